@@ -1,0 +1,133 @@
+// Package codec provides the varint encoding that the internal binary formats share.
+package codec
+
+import (
+	"encoding/binary"
+	"errors"
+)
+
+// ErrMalformed reports input that is truncated or holds an impossible length or value.
+var ErrMalformed = errors.New("malformed encoding")
+
+// AppendUint appends value as an unsigned varint.
+func AppendUint(buffer []byte, value uint64) []byte { return binary.AppendUvarint(buffer, value) }
+
+// AppendInt appends value as a zigzag varint.
+func AppendInt(buffer []byte, value int64) []byte { return binary.AppendVarint(buffer, value) }
+
+// AppendFixed64 appends value as 8 little-endian bytes.
+func AppendFixed64(buffer []byte, value uint64) []byte {
+	return binary.LittleEndian.AppendUint64(buffer, value)
+}
+
+// AppendBool appends value as one byte.
+func AppendBool(buffer []byte, value bool) []byte {
+	if value {
+		return append(buffer, 1)
+	}
+	return append(buffer, 0)
+}
+
+// AppendBytes appends the length of value, then value.
+func AppendBytes(buffer, value []byte) []byte {
+	return append(AppendUint(buffer, uint64(len(value))), value...)
+}
+
+// AppendString appends the length of value, then value.
+func AppendString(buffer []byte, value string) []byte {
+	return append(AppendUint(buffer, uint64(len(value))), value...)
+}
+
+// Reader decodes what the Append functions wrote. After a failure every method returns a zero value
+// and Err returns ErrMalformed, so a caller checks Err once, at the end.
+type Reader struct {
+	data   []byte
+	offset int
+	failed bool
+}
+
+// NewReader returns a Reader of data. Slices that it returns alias data.
+func NewReader(data []byte) Reader { return Reader{data: data} }
+
+// Err returns ErrMalformed if a read failed.
+func (r *Reader) Err() error {
+	if r.failed {
+		return ErrMalformed
+	}
+	return nil
+}
+
+// Fail marks the input as malformed.
+func (r *Reader) Fail() { r.failed, r.offset = true, len(r.data) }
+
+// Len returns the number of unread bytes.
+func (r *Reader) Len() int { return len(r.data) - r.offset }
+
+// Uint reads an unsigned varint.
+func (r *Reader) Uint() uint64 {
+	var value uint64
+	for index, shift := r.offset, uint(0); index < len(r.data) && shift < 64; index, shift = index+1, shift+7 {
+		next := r.data[index]
+		value |= uint64(next&0x7f) << shift
+		if next < 0x80 {
+			r.offset = index + 1
+			return value
+		}
+	}
+	r.Fail()
+	return 0
+}
+
+// Int reads a zigzag varint.
+func (r *Reader) Int() int64 {
+	value := r.Uint()
+	return int64(value>>1) ^ -int64(value&1)
+}
+
+// Byte reads one byte.
+func (r *Reader) Byte() byte {
+	if r.offset >= len(r.data) {
+		r.Fail()
+		return 0
+	}
+	r.offset++
+	return r.data[r.offset-1]
+}
+
+// Bool reads one byte as a boolean.
+func (r *Reader) Bool() bool { return r.Byte() != 0 }
+
+// Fixed64 reads 8 little-endian bytes.
+func (r *Reader) Fixed64() uint64 {
+	if data := r.Raw(8); len(data) == 8 {
+		return binary.LittleEndian.Uint64(data)
+	}
+	return 0
+}
+
+// Count reads the length of a list whose elements take at least one byte each, so that malformed
+// input cannot cause a large allocation.
+func (r *Reader) Count() int {
+	count := r.Uint()
+	if count > uint64(r.Len()) {
+		r.Fail()
+		return 0
+	}
+	return int(count)
+}
+
+// Bytes reads a length-prefixed byte string.
+func (r *Reader) Bytes() []byte { return r.Raw(r.Count()) }
+
+// Raw reads the next length bytes.
+func (r *Reader) Raw(length int) []byte {
+	if length < 0 || length > r.Len() {
+		r.Fail()
+		return nil
+	}
+	r.offset += length
+	return r.data[r.offset-length : r.offset : r.offset]
+}
+
+// Rest reads all unread bytes.
+func (r *Reader) Rest() []byte { return r.Raw(r.Len()) }

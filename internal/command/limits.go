@@ -1,0 +1,33 @@
+package command
+
+// The limits of the public API. docs/limits.md lists them.
+const (
+	MaxOperationCount       = 1000
+	MaxPreconditionCount    = 1000
+	MaxAccountCount         = 256
+	MaxTransactionItemCount = 20_000
+	MaxLeaseItemCount       = 100_000
+	MaxRelatedAccountCount  = 10_000
+	MaxContainerDepth       = 8
+	MaxAttributeBytes       = 1024
+	MaxMetadataBytes        = 4096
+	MaxKindBytes            = 32
+	MaxFillCount            = 20_000
+	MaxInventoryPageSize    = 1000
+	MaxBookDepth            = 100
+	MaxCandleCount          = 240
+	MaxHistoryPageSize      = 1000
+	MaxRequestBytes         = 2 << 20
+)
+
+// The rules of the market.
+const (
+	// MarketCurrency is the currency of all prices.
+	MarketCurrency = 1
+	// FeeDivisor divides a fill's value to give the seller's fee, rounded down.
+	FeeDivisor = 100
+	// MaxDirectProceeds is the most money that an order's own action pays into the actor's wallet.
+	MaxDirectProceeds = 1 << 52
+	// MaxBalanceForDirectProceeds is the highest balance into which an order's own action pays.
+	MaxBalanceForDirectProceeds = 1 << 62
+)
