@@ -1,0 +1,77 @@
+package environment
+
+import (
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// DefaultSyncLatency is the SyncLatency of a healthy disk.
+const DefaultSyncLatency = 500 * time.Microsecond
+
+// Disk is a node's storage, on Pebble's crashable in-memory file system. File contents are durable
+// after a sync of the file, and directory entries after a sync of the directory.
+type Disk struct {
+	// SyncLatency is the mean duration of a sync.
+	SyncLatency time.Duration
+
+	files *vfs.MemFS
+	// mount is the view of the latest process, or nil once files has been replaced.
+	mount  *mount
+	isFull atomic.Bool
+}
+
+// Image is a copy of the durable state of a Disk.
+type Image struct{ files *vfs.MemFS }
+
+func newDisk() *Disk { return &Disk{SyncLatency: DefaultSyncLatency, files: vfs.NewCrashableMem()} }
+
+// SetFull makes every write that extends a file fail with ENOSPC, or ends that.
+func (d *Disk) SetFull(isFull bool) { d.isFull.Store(isFull) }
+
+// SaveImage returns what a power loss would leave now.
+func (d *Disk) SaveImage() Image { return Image{d.files.CrashClone(vfs.CrashCloneCfg{})} }
+
+// RestoreImage rolls the disk back to image. The node must have no process.
+func (d *Disk) RestoreImage(image Image) { d.replaceFiles(image.files.CrashClone(vfs.CrashCloneCfg{})) }
+
+// Wipe empties the disk. The node must have no process.
+func (d *Disk) Wipe() { d.replaceFiles(vfs.NewCrashableMem()) }
+
+// Files returns the file system without fault injection, for inspection and for corrupting files.
+func (d *Disk) Files() vfs.FS { return d.files }
+
+// FlipBit durably inverts the lowest bit of the byte at offset in the file at path.
+func (d *Disk) FlipBit(path string, offset int64) error {
+	file, err := d.files.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	var value [1]byte
+	if _, err := file.ReadAt(value[:], offset); err != nil {
+		return fmt.Errorf("read %s at offset %d: %w", path, offset, err)
+	}
+	value[0] ^= 1
+	if _, err := file.WriteAt(value[:], offset); err != nil {
+		return err
+	}
+	return file.Sync()
+}
+
+func (d *Disk) newMount() *mount {
+	d.mount = &mount{MemFS: d.files, disk: d, lockedPaths: map[string]bool{}}
+	return d.mount
+}
+
+func (d *Disk) dropUnsyncedWrites() {
+	if d.mount != nil && d.mount.hasLostPower() {
+		d.replaceFiles(d.mount.survivingFiles.Load())
+	} else {
+		d.replaceFiles(d.files.CrashClone(vfs.CrashCloneCfg{}))
+	}
+}
+
+func (d *Disk) replaceFiles(files *vfs.MemFS) { d.files, d.mount = files, nil }
