@@ -1,0 +1,126 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/sstable"
+)
+
+const (
+	chunkBytes = 256 << 10
+	// A change starts with the lengths of its key and its value, 4 bytes each.
+	changeHeaderBytes = 8
+	// deletionLength is the value length that marks a deletion.
+	deletionLength = 1<<32 - 1
+)
+
+var chunkPool = sync.Pool{New: func() any { return new([chunkBytes]byte) }}
+
+// Batch is a rows.Writer that collects the changes of one commit. Adding a change only copies it; the
+// sorting is left to Store.Commit, off the apply queue. It is not safe for concurrent use.
+type Batch struct {
+	chunks      [][]byte
+	changeCount int
+	sizeBytes   int64
+}
+
+// change locates one change in a Batch.
+type change struct {
+	// keyPrefix is the first 8 bytes of the key, which decide most comparisons.
+	keyPrefix     uint64
+	chunk, offset uint32
+}
+
+// NewBatch returns an empty batch.
+func NewBatch() *Batch { return &Batch{} }
+
+// Set implements rows.Writer.
+func (b *Batch) Set(key, value []byte) { b.addChange(key, value, uint32(len(value))) }
+
+// Delete implements rows.Writer.
+func (b *Batch) Delete(key []byte) { b.addChange(key, nil, deletionLength) }
+
+// SizeBytes returns the memory that the changes take.
+func (b *Batch) SizeBytes() int64 { return b.sizeBytes }
+
+func (b *Batch) addChange(key, value []byte, valueLength uint32) {
+	size := changeHeaderBytes + len(key) + len(value)
+	if last := len(b.chunks) - 1; last < 0 || cap(b.chunks[last])-len(b.chunks[last]) < size {
+		b.chunks = append(b.chunks, allocateChunk(size))
+	}
+	chunk := &b.chunks[len(b.chunks)-1]
+	*chunk = binary.LittleEndian.AppendUint32(*chunk, uint32(len(key)))
+	*chunk = binary.LittleEndian.AppendUint32(*chunk, valueLength)
+	*chunk = append(append(*chunk, key...), value...)
+	b.changeCount++
+	b.sizeBytes += int64(size)
+}
+
+func allocateChunk(minBytes int) []byte {
+	if minBytes > chunkBytes {
+		return make([]byte, 0, minBytes)
+	}
+	return chunkPool.Get().(*[chunkBytes]byte)[:0]
+}
+
+func (b *Batch) decodeChange(location change) (key, value []byte, deleted bool) {
+	data := b.chunks[location.chunk][location.offset:]
+	keyLength, valueLength := binary.LittleEndian.Uint32(data), binary.LittleEndian.Uint32(data[4:])
+	data = data[changeHeaderBytes:]
+	if valueLength == deletionLength {
+		return data[:keyLength], nil, true
+	}
+	return data[:keyLength], data[keyLength:][:valueLength], false
+}
+
+// sortChanges returns the changes in key order, or an error if a key has two.
+func (b *Batch) sortChanges() (changes []change, err error) {
+	changes = make([]change, 0, b.changeCount)
+	for index, chunk := range b.chunks {
+		for offset := 0; offset < len(chunk); {
+			location := change{chunk: uint32(index), offset: uint32(offset)}
+			key, value, _ := b.decodeChange(location)
+			var prefix [8]byte
+			copy(prefix[:], key)
+			location.keyPrefix = binary.BigEndian.Uint64(prefix[:])
+			changes = append(changes, location)
+			offset += changeHeaderBytes + len(key) + len(value)
+		}
+	}
+	slices.SortFunc(changes, func(left, right change) int {
+		if left.keyPrefix != right.keyPrefix {
+			return cmp.Compare(left.keyPrefix, right.keyPrefix)
+		}
+		leftKey, _, _ := b.decodeChange(left)
+		rightKey, _, _ := b.decodeChange(right)
+		order := bytes.Compare(leftKey, rightKey)
+		if order == 0 && left != right {
+			err = fmt.Errorf("the batch has two changes of key %x", leftKey)
+		}
+		return order
+	})
+	return changes, err
+}
+
+func (b *Batch) writeChange(writer *sstable.Writer, location change) error {
+	key, value, deleted := b.decodeChange(location)
+	if deleted {
+		return writer.Delete(key)
+	}
+	return writer.Set(key, value)
+}
+
+// release empties the batch and returns its chunks to the pool.
+func (b *Batch) release() {
+	for _, chunk := range b.chunks {
+		if cap(chunk) == chunkBytes {
+			chunkPool.Put((*[chunkBytes]byte)(chunk[:chunkBytes]))
+		}
+	}
+	*b = Batch{}
+}

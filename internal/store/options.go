@@ -1,0 +1,102 @@
+package store
+
+import (
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// The tuning of Pebble. journal/storage.md has the measurements.
+const (
+	// Every checkpoint spans the whole key range and adds one L0 sublevel. Pebble compacts L0 at half
+	// of this threshold, so 8 checkpoints share one rewrite of the level below.
+	l0CompactionThreshold = 16
+	baseLevelBytes        = 256 << 20
+	targetFileBytes       = 16 << 20
+	blockBytes            = 8 << 10
+	indexBlockBytes       = 64 << 10
+	bloomBitsPerKey       = 10
+	// bytesPerSync spreads the write-back of a table, which would otherwise delay the WAL's fsync.
+	bytesPerSync = 1 << 20
+	// The memtable is never written.
+	memtableBytes = 64 << 10
+	maxOpenFiles  = 256
+)
+
+// Options configures Open.
+type Options struct {
+	FS        vfs.FS
+	Directory string
+	// Cache is shared by the stores of a node. With nil, the store has a small cache of its own.
+	Cache *Cache
+	// Fatal receives a failed read or compaction, after which the replica cannot continue. It may be nil.
+	Fatal func(error)
+}
+
+// reportFatal passes the wrapped err to o.Fatal and returns it.
+func (o Options) reportFatal(operation string, err error) error {
+	err = wrapError(operation, o.Directory, err)
+	if o.Fatal != nil {
+		o.Fatal(err)
+	}
+	return err
+}
+
+// Cache holds decompressed blocks.
+type Cache struct{ blocks *pebble.Cache }
+
+// NewCache returns a cache that holds up to sizeBytes.
+func NewCache(sizeBytes int64) *Cache { return &Cache{blocks: pebble.NewCache(sizeBytes)} }
+
+// Close frees the cache's memory once the stores that use it are closed too.
+func (c *Cache) Close() { c.blocks.Unref() }
+
+func makePebbleOptions(options Options) *pebble.Options {
+	result := &pebble.Options{
+		FS:                    options.FS,
+		FormatMajorVersion:    pebble.FormatTableFormatV6,
+		DisableWAL:            true,
+		MemTableSize:          memtableBytes,
+		L0CompactionThreshold: l0CompactionThreshold,
+		L0StopWritesThreshold: 1000,
+		LBaseMaxBytes:         baseLevelBytes,
+		BytesPerSync:          bytesPerSync,
+		MaxOpenFiles:          maxOpenFiles,
+		Logger:                quietLogger{options},
+		EventListener: &pebble.EventListener{
+			BackgroundError: func(err error) { _ = options.reportFatal("compact", err) },
+			// The operation that found the corruption also returns it.
+			DataCorruption: func(pebble.DataCorruptionInfo) {},
+		},
+	}
+	if options.Cache != nil {
+		result.Cache = options.Cache.blocks
+	}
+	// The default is a goroutine for each core in each of a node's stores.
+	result.Experimental.FileCacheShards = 2
+	// Read-triggered compactions would undo the batching of checkpoints in L0.
+	result.Experimental.ReadSamplingMultiplier = -1
+	for level := range result.Levels {
+		result.Levels[level] = pebble.LevelOptions{
+			BlockSize:      blockBytes,
+			IndexBlockSize: indexBlockBytes,
+			FilterPolicy:   bloom.FilterPolicy(bloomBitsPerKey),
+		}
+		result.TargetFileSizes[level] = targetFileBytes
+	}
+	result.EnsureDefaults()
+	return result
+}
+
+// quietLogger drops Pebble's messages. Errors arrive as return values and events.
+type quietLogger struct{ options Options }
+
+func (quietLogger) Infof(string, ...any)  {}
+func (quietLogger) Errorf(string, ...any) {}
+
+// Fatalf must not return: Pebble calls it when it cannot tell whether its manifest was written.
+func (l quietLogger) Fatalf(format string, arguments ...any) {
+	panic(l.options.reportFatal("update", fmt.Errorf(format, arguments...)))
+}

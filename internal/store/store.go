@@ -1,0 +1,130 @@
+// Package store keeps the checkpointed rows of one replica in Pebble.
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/dovetailforge/meridian/internal/command"
+	"github.com/dovetailforge/meridian/internal/platform"
+	"github.com/dovetailforge/meridian/internal/rows"
+)
+
+// stagingFileName is the table that is being written for ingestion. A crash may leave it behind.
+const stagingFileName = "staging"
+
+// Store is a rows.Reader whose only write operation is the atomic ingestion of one sorted table.
+//
+// Nothing passes through Pebble's WAL or memtable. The Raft log already makes the changes since the last
+// checkpoint durable, and a checkpoint is large enough to be a table of its own, so a row costs one
+// sequential write instead of a log append, a skiplist insertion and a flush.
+type Store struct {
+	reader
+	database      *pebble.DB
+	options       Options
+	writerOptions sstable.WriterOptions
+	// ingestMutex protects the staging file.
+	ingestMutex sync.Mutex
+}
+
+// Open opens the store in options.Directory, or creates an empty one.
+func Open(options Options) (*Store, error) {
+	pebbleOptions := makePebbleOptions(options)
+	database, err := pebble.Open(options.Directory, pebbleOptions)
+	if err != nil {
+		return nil, wrapError("open", options.Directory, err)
+	}
+	return &Store{
+		reader:        reader{source: database, options: options},
+		database:      database,
+		options:       options,
+		writerOptions: pebbleOptions.MakeWriterOptions(0, database.TableFormat()),
+	}, nil
+}
+
+// Commit applies batch atomically and returns when it is durable. The batch is empty afterwards.
+func (s *Store) Commit(batch *Batch) error {
+	defer batch.release()
+	changes, err := batch.sortChanges()
+	if err != nil || len(changes) == 0 {
+		return wrapError("commit", s.options.Directory, err)
+	}
+	return s.ingestTable(func(writer *sstable.Writer) error {
+		for _, change := range changes {
+			if err := batch.writeChange(writer, change); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// DeleteSlots durably deletes every row of slots.
+func (s *Store) DeleteSlots(slots command.SlotRange) error {
+	return s.ingestTable(func(writer *sstable.Writer) error {
+		return writer.DeleteRange(rows.AppendPrefix(nil, slots.First, 0), rows.AppendPrefix(nil, slots.Last+1, 0))
+	})
+}
+
+func (s *Store) ingestTable(writeRows func(*sstable.Writer) error) error {
+	s.ingestMutex.Lock()
+	defer s.ingestMutex.Unlock()
+	path := s.options.FS.PathJoin(s.options.Directory, stagingFileName)
+	// Create unlinks an existing file, so a leftover that is still linked to a live table is not overwritten.
+	file, err := s.options.FS.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return wrapError("create table", s.options.Directory, err)
+	}
+	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: bytesPerSync})
+	writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file), s.writerOptions)
+	if err := errors.Join(writeRows(writer), writer.Close()); err != nil {
+		return wrapError("write table", s.options.Directory, err)
+	}
+	return wrapError("ingest table", s.options.Directory, s.database.Ingest(context.Background(), []string{path}))
+}
+
+// Export creates directory, which must not exist, and fills it with a synced copy of the store that
+// Open accepts. The tables are hard links.
+func (s *Store) Export(directory string) error {
+	return wrapError("export to", directory, s.database.Checkpoint(directory))
+}
+
+// DiskBytes returns the size of the store's files.
+func (s *Store) DiskBytes() int64 { return int64(s.database.Metrics().DiskSpaceUsage()) }
+
+// Close releases the files. All snapshots must be closed, and no call may be in progress.
+func (s *Store) Close() error { return wrapError("close", s.options.Directory, s.database.Close()) }
+
+// Snapshot is a rows.Reader of the store's content at one instant.
+type Snapshot struct {
+	reader
+	snapshot *pebble.Snapshot
+}
+
+// NewSnapshot returns a snapshot that later commits do not change. The caller closes it.
+func (s *Store) NewSnapshot() *Snapshot {
+	snapshot := s.database.NewSnapshot()
+	return &Snapshot{reader: reader{source: snapshot, options: s.options}, snapshot: snapshot}
+}
+
+// Close releases the snapshot.
+func (s *Snapshot) Close() error { return s.snapshot.Close() }
+
+// wrapError returns nil if err is nil. It translates Pebble's corruption errors to platform.ErrCorrupt.
+func wrapError(operation, directory string, err error) error {
+	switch {
+	case err == nil:
+		return nil
+	case pebble.IsCorruptionError(err):
+		return fmt.Errorf("store: %s %s: %w: %w", operation, directory, platform.ErrCorrupt, err)
+	default:
+		return fmt.Errorf("store: %s %s: %w", operation, directory, err)
+	}
+}
