@@ -1,0 +1,275 @@
+// Package localcluster runs a cluster of `meridian node` processes on the loopback interface, and
+// injects faults into it. `meridian dev`, the benchmarks and the tests use it.
+package localcluster
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/clusterdir"
+)
+
+const (
+	statusPollInterval = 25 * time.Millisecond
+	statusTimeout      = time.Second
+	startTimeout       = 2 * time.Minute
+)
+
+// Options configures a cluster. The counts apply only if Directory does not hold a cluster yet.
+type Options struct {
+	// Binary is the path of the meridian executable. The default is the running executable.
+	Binary string
+	// Directory holds the nodes' data and logs, and is a cluster directory (see package clusterdir).
+	Directory string
+	// NodeCount defaults to ReplicaCount, ReplicaCount to 3, and ShardCount to NodeCount.
+	NodeCount, ReplicaCount, ShardCount int
+	// RackCount defaults to ReplicaCount. The node with index i is in rack i modulo RackCount.
+	RackCount int
+	// FirstClientPort, if not 0, gives the nodes consecutive client ports instead of random ones.
+	FirstClientPort int
+	// CPUs, if not empty, is the set of processors that all nodes share. It needs Linux.
+	CPUs []int
+	// NodeArguments are added to each `meridian node` command, for example "--memory-limit=1GiB".
+	NodeArguments []string
+	// NodeEnvironment holds NAME=VALUE entries that are added to each node's environment.
+	NodeEnvironment []string
+	// EnableProfiling starts a pprof listener on each node's ProfileAddress.
+	EnableProfiling bool
+	// EnableProxies sends all traffic between nodes through TCP proxies, which Node.Isolate needs.
+	EnableProxies bool
+}
+
+// Cluster is a set of node processes. Its methods are safe for concurrent use.
+type Cluster struct {
+	options Options
+
+	mutex  sync.Mutex
+	layout layout
+	nodes  []*Node
+}
+
+// Start creates the cluster in options.Directory, or restarts the one that is there, and waits until
+// it is healthy. The processes end when Stop is called or, on Linux, when the calling process ends.
+func Start(ctx context.Context, options Options) (*Cluster, error) {
+	if err := options.applyDefaults(); err != nil {
+		return nil, err
+	}
+	cluster := &Cluster{options: options}
+	if err := cluster.startNodes(ctx); err != nil {
+		return nil, errors.Join(err, cluster.Stop())
+	}
+	return cluster, nil
+}
+
+func (o *Options) applyDefaults() (err error) {
+	o.ReplicaCount = cmp.Or(o.ReplicaCount, 3)
+	o.NodeCount = cmp.Or(o.NodeCount, o.ReplicaCount)
+	o.ShardCount = cmp.Or(o.ShardCount, o.NodeCount)
+	o.RackCount = cmp.Or(o.RackCount, o.ReplicaCount)
+	if o.RackCount < o.ReplicaCount {
+		return fmt.Errorf("rack count %d is below replica count %d", o.RackCount, o.ReplicaCount)
+	}
+	if o.Directory == "" {
+		return errors.New("the cluster's directory is empty, expected a path")
+	}
+	if o.Directory, err = filepath.Abs(o.Directory); err == nil && o.Binary == "" {
+		o.Binary, err = os.Executable()
+	}
+	return err
+}
+
+func (c *Cluster) startNodes(ctx context.Context) (err error) {
+	if c.layout, err = readLayout(c.options.Directory); err != nil {
+		return err
+	}
+	if len(c.layout.Nodes) == 0 {
+		if err := c.initialize(ctx); err != nil {
+			return err
+		}
+	}
+	for _, nodeLayout := range c.layout.Nodes {
+		node, err := newNode(c, nodeLayout)
+		if err != nil {
+			return err
+		}
+		c.nodes = append(c.nodes, node)
+	}
+	for _, node := range c.nodes {
+		if err := node.Restart(); err != nil {
+			return err
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	_, err = c.WaitUntilHealthy(ctx)
+	return err
+}
+
+// initialize chooses the layout and runs `meridian init` for the first node.
+func (c *Cluster) initialize(ctx context.Context) error {
+	options := &c.options
+	for index := range options.NodeCount {
+		clientPort := 0
+		if options.FirstClientPort != 0 {
+			clientPort = options.FirstClientPort + index
+		}
+		if err := c.layout.addNode(fmt.Sprintf("rack%d", index%options.RackCount+1), clientPort); err != nil {
+			return err
+		}
+	}
+	output, err := exec.CommandContext(ctx, options.Binary, "init",
+		"--cluster-dir", options.Directory,
+		"--data-dir", filepath.Join(options.Directory, "node1"),
+		"--nodes", strconv.Itoa(options.NodeCount),
+		"--shards", strconv.Itoa(options.ShardCount),
+		"--replicas", strconv.Itoa(options.ReplicaCount)).CombinedOutput()
+	if err != nil {
+		return fmt.Errorf("%s init: %w: %s", options.Binary, err, strings.TrimSpace(string(output)))
+	}
+	return c.saveLayout()
+}
+
+func (c *Cluster) saveLayout() error {
+	var addresses []string
+	for _, node := range c.layout.Nodes {
+		addresses = append(addresses, node.ClientAddress)
+	}
+	return errors.Join(clusterdir.WriteAddresses(c.options.Directory, addresses), c.layout.write(c.options.Directory))
+}
+
+// AddNode starts one more node in rack. It does not wait for the node to join.
+func (c *Cluster) AddNode(rack string) (*Node, error) {
+	node, err := c.registerNode(rack)
+	if err != nil {
+		return nil, err
+	}
+	return node, node.Restart()
+}
+
+func (c *Cluster) registerNode(rack string) (*Node, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if err := c.layout.addNode(rack, 0); err != nil {
+		return nil, err
+	}
+	node, err := newNode(c, c.layout.Nodes[len(c.nodes)])
+	if err != nil {
+		return nil, err
+	}
+	c.nodes = append(c.nodes, node)
+	return node, c.saveLayout()
+}
+
+// Directory returns the cluster directory, which any subcommand accepts as --cluster-dir.
+func (c *Cluster) Directory() string { return c.options.Directory }
+
+// Nodes returns all nodes, running or not, in the order of their creation.
+func (c *Cluster) Nodes() []*Node {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return slices.Clone(c.nodes)
+}
+
+// Addresses returns the client address of every node.
+func (c *Cluster) Addresses() []string {
+	var addresses []string
+	for _, node := range c.Nodes() {
+		addresses = append(addresses, node.ClientAddress)
+	}
+	return addresses
+}
+
+// CredentialPath returns the file of the credential for role: "operator", "service", "reader", or
+// "instance", which is valid for all locations.
+func (c *Cluster) CredentialPath(role string) string {
+	return clusterdir.GetCredentialPath(c.options.Directory, role)
+}
+
+// FindNode returns the node that has the ID nodeID in status, or nil.
+func (c *Cluster) FindNode(status *meridianv1.ClusterStatus, nodeID uint32) *Node {
+	for _, nodeStatus := range status.Nodes {
+		for _, node := range c.Nodes() {
+			if nodeStatus.Id == nodeID && nodeStatus.Location.GetClientAddress() == node.ClientAddress {
+				return node
+			}
+		}
+	}
+	return nil
+}
+
+// WaitUntilHealthy waits until every shard has a leader and tolerates as many failures as it can.
+func (c *Cluster) WaitUntilHealthy(ctx context.Context) (*meridianv1.ClusterStatus, error) {
+	return c.WaitUntil(ctx, func(status *meridianv1.ClusterStatus) bool {
+		expected := int32(status.ReplicaCount / 2)
+		return status.Available && status.FailuresTolerated >= expected && status.TopologyGroup.GetFailuresTolerated() >= expected
+	})
+}
+
+// WaitUntil returns the first status that meets condition. It fails if a node exits by itself.
+func (c *Cluster) WaitUntil(ctx context.Context, condition func(*meridianv1.ClusterStatus) bool) (*meridianv1.ClusterStatus, error) {
+	for {
+		status, err := c.GetStatus(ctx)
+		if err == nil && condition(status) {
+			return status, nil
+		}
+		if err := c.CheckProcesses(); err != nil {
+			return nil, err
+		}
+		select {
+		case <-ctx.Done():
+			return nil, errors.Join(fmt.Errorf("wait for the cluster in %s: %w; last status: %v", c.options.Directory, ctx.Err(), status), err)
+		case <-time.After(statusPollInterval):
+		}
+	}
+}
+
+// GetStatus asks the nodes that are running and reachable, in turn, for the cluster's status.
+func (c *Cluster) GetStatus(ctx context.Context) (status *meridianv1.ClusterStatus, err error) {
+	err = errors.New("no node is running")
+	for _, node := range c.Nodes() {
+		if !node.isReachable() {
+			continue
+		}
+		if status, err = node.GetStatus(ctx); err == nil {
+			break
+		}
+	}
+	return status, err
+}
+
+// CheckProcesses returns an error, with the end of its log, for each node that exited by itself.
+func (c *Cluster) CheckProcesses() error {
+	var errs []error
+	for _, node := range c.Nodes() {
+		errs = append(errs, node.checkProcess())
+	}
+	return errors.Join(errs...)
+}
+
+// Stop stops all nodes and keeps their data. It reports the nodes that did not exit cleanly.
+func (c *Cluster) Stop() error {
+	nodes := c.Nodes()
+	errs := make([]error, len(nodes))
+	var stopping sync.WaitGroup
+	for index, node := range nodes {
+		stopping.Go(func() {
+			errs[index] = node.Stop()
+			if node.proxy != nil {
+				node.proxy.close()
+			}
+		})
+	}
+	stopping.Wait()
+	return errors.Join(errs...)
+}

@@ -1,0 +1,99 @@
+package localcluster
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"net"
+	"os"
+	"path/filepath"
+	"strconv"
+)
+
+const (
+	layoutFileName = "layout.json"
+	// Ports are chosen below Linux's ephemeral range, so that no outgoing connection takes the port
+	// of a node that is down.
+	firstPort, portCount = 10000, 22000
+	maxPortAttemptCount  = 1000
+)
+
+// layout is the part of a cluster's configuration that is kept across restarts.
+type layout struct {
+	Nodes []nodeLayout `json:"nodes"`
+}
+
+type nodeLayout struct {
+	Name           string `json:"name"`
+	Rack           string `json:"rack"`
+	ClientAddress  string `json:"client_address"`
+	PeerAddress    string `json:"peer_address"`
+	ProfileAddress string `json:"profile_address"`
+}
+
+// readLayout returns the layout stored in directory, or an empty one.
+func readLayout(directory string) (layout, error) {
+	var stored layout
+	path := filepath.Join(directory, layoutFileName)
+	data, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return stored, nil
+	}
+	if err == nil {
+		err = json.Unmarshal(data, &stored)
+	}
+	if err != nil {
+		return stored, fmt.Errorf("read %s: %w", path, err)
+	}
+	return stored, nil
+}
+
+func (l *layout) write(directory string) error {
+	data, err := json.MarshalIndent(l, "", "  ")
+	if err != nil {
+		return err
+	}
+	path := filepath.Join(directory, layoutFileName)
+	if err := os.WriteFile(path+".new", data, 0o600); err != nil {
+		return err
+	}
+	return os.Rename(path+".new", path)
+}
+
+// addNode appends a node in rack. Its client port is clientPort, or a free one if that is 0.
+func (l *layout) addNode(rack string, clientPort int) error {
+	used := map[string]bool{}
+	for _, node := range l.Nodes {
+		used[node.ClientAddress], used[node.PeerAddress], used[node.ProfileAddress] = true, true, true
+	}
+	node := nodeLayout{Name: fmt.Sprintf("node%d", len(l.Nodes)+1), Rack: rack}
+	for _, address := range []*string{&node.ClientAddress, &node.PeerAddress, &node.ProfileAddress} {
+		var err error
+		if *address, err = findFreeAddress(used); err != nil {
+			return err
+		}
+		used[*address] = true
+	}
+	if clientPort != 0 {
+		node.ClientAddress = formatLoopbackAddress(clientPort)
+	}
+	l.Nodes = append(l.Nodes, node)
+	return nil
+}
+
+func findFreeAddress(used map[string]bool) (string, error) {
+	for range maxPortAttemptCount {
+		address := formatLoopbackAddress(firstPort + rand.IntN(portCount))
+		if used[address] {
+			continue
+		}
+		if listener, err := net.Listen("tcp", address); err == nil {
+			return address, listener.Close()
+		}
+	}
+	return "", fmt.Errorf("no free loopback port from %d to %d in %d attempts", firstPort, firstPort+portCount-1, maxPortAttemptCount)
+}
+
+func formatLoopbackAddress(port int) string { return net.JoinHostPort("127.0.0.1", strconv.Itoa(port)) }

@@ -1,0 +1,18 @@
+//go:build !linux
+
+package localcluster
+
+import (
+	"fmt"
+	"os/exec"
+	"runtime"
+	"syscall"
+)
+
+func configureProcess(command *exec.Cmd, cpus []int) error {
+	if len(cpus) != 0 {
+		return fmt.Errorf("CPU affinity %v needs Linux, not %s", cpus, runtime.GOOS)
+	}
+	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	return nil
+}

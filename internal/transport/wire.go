@@ -1,0 +1,127 @@
+package transport
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/dovetailforge/meridian/internal/platform"
+)
+
+const (
+	// preambleMagic ends with the version of the protocol between nodes.
+	preambleMagic      = "MRDN\x01"
+	preambleFixedBytes = len(preambleMagic) + 2
+	maxAddressBytes    = 255
+
+	// A frame is a 4-byte little-endian header, then the payload. The header has the service in its
+	// top 4 bits and the payload's length in the others. TLS provides the integrity check.
+	frameHeaderBytes = 4
+	frameLengthBits  = 28
+	// MaxFrameBytes is the largest payload that Send accepts.
+	MaxFrameBytes = 64 << 20
+
+	serviceCount = int(platform.ServiceTopology) + 1
+	// serviceControl frames hold one of the control bytes.
+	serviceControl platform.Service = 0
+
+	maxArenaBytes      = 16 << 10
+	maxArenaFrameBytes = maxArenaBytes / 8
+)
+
+// The control bytes.
+const (
+	controlPing byte = iota + 1
+	controlPong
+	// controlAccept is the acceptor's first frame. It confirms the dialer's certificate.
+	controlAccept
+	// controlClose is the last frame on a connection that is closed because it is idle.
+	controlClose
+)
+
+// errProtocol is wrapped by the errors for bytes that no node sends.
+var errProtocol = errors.New("protocol violation")
+
+// lane separates traffic that must not share a connection.
+type lane uint8
+
+const (
+	laneMain lane = iota
+	laneSnapshot
+	laneCount
+)
+
+// Preamble is what the dialer sends in clear text before the TLS handshake, so that a proxy can tell
+// who is calling. The acceptor uses it only after it has authenticated the dialer.
+type Preamble struct {
+	// Address is the dialer's advertised address.
+	Address string
+	lane    lane
+}
+
+func (p Preamble) append(buffer []byte) []byte {
+	return append(append(append(buffer, preambleMagic...), byte(p.lane), byte(len(p.Address))), p.Address...)
+}
+
+// ReadPreamble reads exactly the preamble of a connection.
+func ReadPreamble(reader io.Reader) (Preamble, error) {
+	var fixed [preambleFixedBytes]byte
+	if _, err := io.ReadFull(reader, fixed[:]); err != nil {
+		return Preamble{}, err
+	}
+	magic, rest := fixed[:len(preambleMagic)], fixed[len(preambleMagic):]
+	if string(magic) != preambleMagic || lane(rest[0]) >= laneCount {
+		return Preamble{}, fmt.Errorf("%w: preamble %q, expected %q and a lane below %d", errProtocol, fixed, preambleMagic, laneCount)
+	}
+	address := make([]byte, rest[1])
+	_, err := io.ReadFull(reader, address)
+	return Preamble{Address: string(address), lane: lane(rest[0])}, err
+}
+
+func appendFrameHeader(buffer []byte, service platform.Service, length int) []byte {
+	return binary.LittleEndian.AppendUint32(buffer, uint32(service)<<frameLengthBits|uint32(length))
+}
+
+// frameReader decodes the frames of one connection. Small frames are carved from one arena for each
+// service, so they cost no allocation, and a frame that is kept retains only frames of its own service.
+type frameReader struct {
+	source io.Reader
+	header [frameHeaderBytes]byte
+	arenas [serviceCount]arena
+}
+
+// readFrame returns the next frame, which the caller owns.
+func (r *frameReader) readFrame() (platform.Service, []byte, error) {
+	if _, err := io.ReadFull(r.source, r.header[:]); err != nil {
+		return 0, nil, err
+	}
+	header := binary.LittleEndian.Uint32(r.header[:])
+	service, length := platform.Service(header>>frameLengthBits), int(header&(1<<frameLengthBits-1))
+	if int(service) >= serviceCount || length > MaxFrameBytes || service == serviceControl && length != 1 {
+		return 0, nil, fmt.Errorf("%w: frame with service %d and length %d", errProtocol, service, length)
+	}
+	frame := r.arenas[service].allocate(length)
+	_, err := io.ReadFull(r.source, frame)
+	return service, frame, err
+}
+
+// arena allocates small slices from blocks whose size doubles up to maxArenaBytes, so that a quiet
+// connection holds little memory.
+type arena struct {
+	free       []byte
+	blockBytes int
+}
+
+func (a *arena) allocate(length int) []byte {
+	if length > maxArenaFrameBytes {
+		return make([]byte, length)
+	}
+	if length > len(a.free) {
+		a.blockBytes = min(2*max(a.blockBytes, length), maxArenaBytes)
+		a.free = make([]byte, a.blockBytes)
+	}
+	allocated := a.free[:length:length]
+	a.free = a.free[length:]
+	return allocated
+}
