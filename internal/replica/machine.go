@@ -53,6 +53,9 @@ type Group interface {
 	ConfirmLeadership(leadership Leadership, done func(confirmed bool))
 	// RequestCheckpoint asks for a SaveCheckpoint call soon, after the one in progress if there is one.
 	RequestCheckpoint()
+	// ReportCorruption tells the host that the machine's files are corrupt. From then on the host starts
+	// no Machine method but Close, and the replica is rebuilt from its peers under a new ID.
+	ReportCorruption(err error)
 }
 
 // OpenMachine opens the machine of group id in directory, and returns its durable checkpoint. It runs
