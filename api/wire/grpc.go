@@ -1,0 +1,86 @@
+package wire
+
+import (
+	"fmt"
+
+	"google.golang.org/grpc/mem"
+	"google.golang.org/protobuf/proto"
+)
+
+// encodedMessage is a message that Codec passes through.
+type encodedMessage struct{ bytes []byte }
+
+type generatedMessage interface {
+	MarshalVT() ([]byte, error)
+	UnmarshalVT([]byte) error
+}
+
+// Codec is the standard protobuf codec of gRPC, made faster: it uses generated code where a message
+// has it, and does not decode the batches of a GRPCStream.
+type Codec struct{}
+
+// Name implements encoding.CodecV2.
+func (Codec) Name() string { return "proto" }
+
+// Marshal implements encoding.CodecV2.
+func (Codec) Marshal(value any) (mem.BufferSlice, error) {
+	var encoded []byte
+	var err error
+	switch message := value.(type) {
+	case *encodedMessage:
+		return mem.BufferSlice{mem.Copy(message.bytes, mem.DefaultBufferPool())}, nil
+	case generatedMessage:
+		encoded, err = message.MarshalVT()
+	case proto.Message:
+		encoded, err = proto.Marshal(message)
+	default:
+		err = fmt.Errorf("marshal %T: not a protobuf message", value)
+	}
+	return mem.BufferSlice{mem.SliceBuffer(encoded)}, err
+}
+
+// Unmarshal implements encoding.CodecV2.
+func (Codec) Unmarshal(data mem.BufferSlice, value any) error {
+	switch message := value.(type) {
+	case *encodedMessage:
+		message.bytes = ResetBuffer(message.bytes)
+		for _, buffer := range data {
+			message.bytes = append(message.bytes, buffer.ReadOnlyData()...)
+		}
+		return nil
+	case generatedMessage:
+		return message.UnmarshalVT(data.Materialize())
+	case proto.Message:
+		return proto.Unmarshal(data.Materialize(), message)
+	}
+	return fmt.Errorf("unmarshal %T: not a protobuf message", value)
+}
+
+// MessageStream is either end of a gRPC stream.
+type MessageStream interface {
+	SendMsg(message any) error
+	RecvMsg(message any) error
+}
+
+// GRPCStream is a Stream on a gRPC stream that uses Codec.
+type GRPCStream struct {
+	stream        MessageStream
+	output, input encodedMessage
+}
+
+// NewGRPCStream wraps stream.
+func NewGRPCStream(stream MessageStream) *GRPCStream { return &GRPCStream{stream: stream} }
+
+// Send implements Stream.
+func (s *GRPCStream) Send(batch []byte) error {
+	s.output.bytes = batch
+	err := s.stream.SendMsg(&s.output)
+	s.output.bytes = nil
+	return err
+}
+
+// Receive implements Stream.
+func (s *GRPCStream) Receive() ([]byte, error) {
+	err := s.stream.RecvMsg(&s.input)
+	return s.input.bytes, err
+}

@@ -1,0 +1,104 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+
+	"github.com/dovetailforge/meridian/api/wire"
+)
+
+// Credentials is the content of a credentials file: everything that a caller needs to reach a cluster.
+type Credentials struct {
+	// Addresses holds the host:port of any number of nodes.
+	Addresses []string `json:"addresses"`
+	// ClusterID is pinned: a node of another cluster, such as a restored copy, is refused.
+	ClusterID string `json:"cluster_id"`
+	// CACertificate is the cluster's certificate authority, in PEM form.
+	CACertificate string `json:"ca_certificate"`
+	// Token is the secret that carries the caller's name and role.
+	Token string `json:"token"`
+}
+
+// LoadCredentials reads a credentials file.
+func LoadCredentials(path string) (*Credentials, error) {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("read credentials: %w", err)
+	}
+	loaded := &Credentials{}
+	if err = json.Unmarshal(bytes.TrimPrefix(content, []byte("\ufeff")), loaded); err == nil {
+		_, err = loaded.NewTLSConfig()
+	}
+	if err != nil {
+		return nil, fmt.Errorf("credentials file %s: %w", path, err)
+	}
+	return loaded, nil
+}
+
+// Save atomically writes a credentials file that only its owner can read.
+func (c *Credentials) Save(path string) error {
+	content, err := json.MarshalIndent(c, "", "  ")
+	if err != nil {
+		return err
+	}
+	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".*")
+	if err != nil {
+		return fmt.Errorf("save credentials: %w", err)
+	}
+	defer os.Remove(file.Name())
+	_, err = file.Write(append(content, '\n'))
+	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return fmt.Errorf("save credentials: %w", err)
+	}
+	return os.Rename(file.Name(), path)
+}
+
+// NewTLSConfig returns a configuration that accepts only the nodes of this cluster.
+func (c *Credentials) NewTLSConfig() (*tls.Config, error) {
+	if c.ClusterID == "" {
+		return nil, errors.New("cluster_id is empty")
+	}
+	roots := x509.NewCertPool()
+	if !roots.AppendCertsFromPEM([]byte(c.CACertificate)) {
+		return nil, errors.New("ca_certificate holds no PEM certificate")
+	}
+	return &tls.Config{RootCAs: roots, ServerName: wire.FormatServerName(c.ClusterID), MinVersion: tls.VersionTLS13}, nil
+}
+
+// DialGRPC returns an authenticated gRPC connection to the node at address, for any of its services.
+func (c *Credentials) DialGRPC(address string) (*grpc.ClientConn, error) {
+	config, err := c.NewTLSConfig()
+	if err != nil {
+		return nil, err
+	}
+	return DialGRPC(address, config, c.Token)
+}
+
+// DialGRPC returns a gRPC connection to address that verifies the node with config and presents token.
+func DialGRPC(address string, config *tls.Config, token string) (*grpc.ClientConn, error) {
+	return grpc.NewClient("passthrough:///"+address,
+		grpc.WithTransportCredentials(credentials.NewTLS(config)),
+		grpc.WithPerRPCCredentials(bearerToken(token)),
+		grpc.WithNoProxy(),
+		grpc.WithStaticStreamWindowSize(wire.WindowBytes),
+		grpc.WithStaticConnWindowSize(wire.WindowBytes),
+		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(wire.Codec{}), grpc.MaxCallRecvMsgSize(wire.MaxResponseBatchBytes)))
+}
+
+type bearerToken string
+
+func (t bearerToken) GetRequestMetadata(context.Context, ...string) (map[string]string, error) {
+	return map[string]string{"authorization": "Bearer " + string(t)}, nil
+}
+
+func (bearerToken) RequireTransportSecurity() bool { return true }

@@ -1,0 +1,128 @@
+package auth
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/base64"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"regexp"
+	"strings"
+	"time"
+
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/client"
+)
+
+const (
+	tokenPrefix           = "mt1."
+	maxLocationRangeCount = 64
+	// credentialIDBits keeps an ID exact as a JSON number.
+	credentialIDBits = 53
+	// MaxTokenBytes is above the length of every token that IssueToken returns.
+	MaxTokenBytes = 4096
+)
+
+// ErrUnauthenticated is wrapped by every error that refuses a token.
+var ErrUnauthenticated = errors.New("unauthenticated")
+
+var (
+	namePattern   = regexp.MustCompile(`^[A-Za-z0-9_.@-]{1,64}$`)
+	tokenEncoding = base64.RawURLEncoding.Strict()
+)
+
+// AllLocations returns the locations of an instance credential that is valid everywhere.
+func AllLocations() []*meridianv1.LocationRange {
+	return []*meridianv1.LocationRange{{First: 1, Last: math.MaxUint64}}
+}
+
+// HasLocation reports whether location is in one of the ranges of credential.
+func HasLocation(credential *meridianv1.Credential, location uint64) bool {
+	for _, locations := range credential.Locations {
+		if locations.First <= location && location <= locations.Last {
+			return true
+		}
+	}
+	return false
+}
+
+// HasRole reports whether credential may do what requires the role required. An operator has every
+// role, and instances and services are also readers.
+func HasRole(credential *meridianv1.Credential, required meridianv1.Role) bool {
+	role := credential.GetRole()
+	return role == required || role == meridianv1.Role_ROLE_OPERATOR ||
+		required == meridianv1.Role_ROLE_READER && (role == meridianv1.Role_ROLE_INSTANCE || role == meridianv1.Role_ROLE_SERVICE)
+}
+
+// FormatRole returns the name of role in the CLI and in messages, such as "instance".
+func FormatRole(role meridianv1.Role) string {
+	return strings.ToLower(strings.TrimPrefix(role.String(), "ROLE_"))
+}
+
+func validateCredential(credential *meridianv1.Credential) error {
+	_, isKnownRole := meridianv1.Role_name[int32(credential.Role)]
+	switch rangeCount := len(credential.Locations); {
+	case !namePattern.MatchString(credential.Name):
+		return fmt.Errorf("name %q: expected 1 to 64 of [A-Za-z0-9_.@-]", credential.Name)
+	case !isKnownRole || credential.Role == meridianv1.Role_ROLE_UNSPECIFIED:
+		return fmt.Errorf("role %s: expected reader, instance, service, operator or join", FormatRole(credential.Role))
+	case credential.Role == meridianv1.Role_ROLE_INSTANCE && (rangeCount == 0 || rangeCount > maxLocationRangeCount):
+		return fmt.Errorf("locations has %d ranges: the instance role needs 1 to %d", rangeCount, maxLocationRangeCount)
+	case credential.Role != meridianv1.Role_ROLE_INSTANCE && rangeCount > 0:
+		return fmt.Errorf("locations is set for role %s: only the instance role has locations", FormatRole(credential.Role))
+	case credential.MoneyQuota < 0 || credential.ItemQuota < 0:
+		return fmt.Errorf("money_quota %d, item_quota %d: expected 0 or more", credential.MoneyQuota, credential.ItemQuota)
+	}
+	for _, locations := range credential.Locations {
+		if locations.GetFirst() == 0 || locations.First > locations.Last {
+			return fmt.Errorf("location range %d-%d: expected 1 <= first <= last", locations.GetFirst(), locations.GetLast())
+		}
+	}
+	return nil
+}
+
+// IssueToken validates credential, assigns its Id and CreateTime, and returns its signed token.
+func (a *Authority) IssueToken(credential *meridianv1.Credential) (string, error) {
+	if err := validateCredential(credential); err != nil {
+		return "", err
+	}
+	credential.Id = max(1, binary.LittleEndian.Uint64(generateRandomBytes(8))>>(64-credentialIDBits))
+	credential.CreateTime, credential.Revoked = time.Now().UnixNano(), false
+	claims, err := credential.MarshalVT()
+	if err != nil {
+		return "", err
+	}
+	return tokenPrefix + tokenEncoding.EncodeToString(append(claims, a.signClaims(claims)...)), nil
+}
+
+// IssueCredentials is IssueToken, with the result as a credentials file for the nodes at addresses.
+func (a *Authority) IssueCredentials(credential *meridianv1.Credential, addresses []string) (*client.Credentials, error) {
+	token, err := a.IssueToken(credential)
+	if err != nil {
+		return nil, err
+	}
+	return &client.Credentials{Addresses: addresses, ClusterID: a.ClusterID(), CACertificate: a.CertificatePEM(), Token: token}, nil
+}
+
+func (a *Authority) signClaims(claims []byte) []byte {
+	signer := hmac.New(sha256.New, a.tokenKey)
+	signer.Write(claims)
+	return signer.Sum(nil)
+}
+
+// parseToken checks only the signature of token.
+func (a *Authority) parseToken(token string) (*meridianv1.Credential, error) {
+	encoded, hasPrefix := strings.CutPrefix(token, tokenPrefix)
+	decoded, err := tokenEncoding.DecodeString(encoded)
+	if !hasPrefix || err != nil || len(decoded) < sha256.Size {
+		return nil, fmt.Errorf("%w: the token is missing or malformed", ErrUnauthenticated)
+	}
+	claims, signature := decoded[:len(decoded)-sha256.Size], decoded[len(decoded)-sha256.Size:]
+	credential := &meridianv1.Credential{}
+	if !hmac.Equal(signature, a.signClaims(claims)) || credential.UnmarshalVT(claims) != nil {
+		return nil, fmt.Errorf("%w: the token was not issued by cluster %s", ErrUnauthenticated, a.ClusterID())
+	}
+	return credential, nil
+}

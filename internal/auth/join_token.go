@@ -1,0 +1,72 @@
+package auth
+
+import (
+	"crypto/sha256"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"strings"
+	"time"
+
+	"google.golang.org/grpc"
+
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/client"
+)
+
+const joinTokenPrefix = "mj1."
+
+// IssueJoinToken returns a token with which a new node can verify a seed node and call the services
+// that require the join role. A lifetime of 0 means that it never expires.
+func (a *Authority) IssueJoinToken(lifetime time.Duration) (string, error) {
+	credential := &meridianv1.Credential{Name: "join", Role: meridianv1.Role_ROLE_JOIN}
+	if lifetime != 0 {
+		credential.ExpireTime = time.Now().Add(lifetime).UnixNano()
+	}
+	token, err := a.IssueToken(credential)
+	if err != nil {
+		return "", err
+	}
+	return FormatJoinToken(a.CertificatePEM(), token)
+}
+
+// FormatJoinToken combines the fingerprint of caCertificate, in PEM form, with a token of the join role.
+func FormatJoinToken(caCertificate, token string) (string, error) {
+	block, _ := pem.Decode([]byte(caCertificate))
+	if block == nil {
+		return "", errors.New("ca_certificate holds no PEM certificate")
+	}
+	return joinTokenPrefix + computeFingerprint(block.Bytes) + "." + token, nil
+}
+
+func computeFingerprint(certificate []byte) string {
+	digest := sha256.Sum256(certificate)
+	return tokenEncoding.EncodeToString(digest[:])
+}
+
+// DialSeed returns a gRPC connection to the client port of the node at address. It sends the token
+// only to a node of the cluster that issued joinToken.
+func DialSeed(address, joinToken string) (*grpc.ClientConn, error) {
+	body, hasPrefix := strings.CutPrefix(strings.TrimSpace(joinToken), joinTokenPrefix)
+	fingerprint, token, hasToken := strings.Cut(body, ".")
+	if !hasPrefix || !hasToken {
+		return nil, errors.New("malformed join token: expected " + joinTokenPrefix + "FINGERPRINT.TOKEN")
+	}
+	return client.DialGRPC(address, &tls.Config{
+		MinVersion: tls.VersionTLS13,
+		// The root is known only by its fingerprint, so VerifyConnection replaces the default verification.
+		InsecureSkipVerify: true,
+		VerifyConnection:   func(state tls.ConnectionState) error { return verifyPinnedChain(state.PeerCertificates, fingerprint) },
+	}, token)
+}
+
+func verifyPinnedChain(chain []*x509.Certificate, fingerprint string) error {
+	if len(chain) != 2 || computeFingerprint(chain[1].Raw) != fingerprint {
+		return errors.New("the seed node does not belong to the cluster of the join token")
+	}
+	roots := x509.NewCertPool()
+	roots.AddCert(chain[1])
+	_, err := chain[0].Verify(x509.VerifyOptions{Roots: roots})
+	return err
+}

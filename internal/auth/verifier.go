@@ -1,0 +1,97 @@
+package auth
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+)
+
+// Verifier checks tokens against the authority and the revocation list. It is safe for concurrent use.
+type Verifier struct {
+	authority *Authority
+
+	mutex   sync.Mutex
+	revoked map[uint64]struct{}
+	grants  map[*grant]struct{}
+}
+
+// grant is a call or a stream that is running under a credential.
+type grant struct {
+	credential *meridianv1.Credential
+	cancel     context.CancelCauseFunc
+}
+
+type credentialKey struct{}
+
+// NewVerifier returns a verifier with an empty revocation list.
+func NewVerifier(authority *Authority) *Verifier {
+	return &Verifier{authority: authority, revoked: map[uint64]struct{}{}, grants: map[*grant]struct{}{}}
+}
+
+// Revoke adds credential IDs to the revocation list, which only grows, and cancels their contexts.
+// It never blocks, and is cheap for IDs that are already on the list.
+func (v *Verifier) Revoke(ids ...uint64) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	previousCount := len(v.revoked)
+	for _, id := range ids {
+		v.revoked[id] = struct{}{}
+	}
+	if len(v.revoked) == previousCount {
+		return
+	}
+	for active := range v.grants {
+		if _, isRevoked := v.revoked[active.credential.Id]; isRevoked {
+			active.cancel(newInvalidCredentialError(active.credential, "is revoked"))
+		}
+	}
+}
+
+func newInvalidCredentialError(credential *meridianv1.Credential, reason string) error {
+	return fmt.Errorf("%w: credential %q (ID %d) %s", ErrUnauthenticated, credential.Name, credential.Id, reason)
+}
+
+// Authenticate verifies token and returns a context that carries its credential. When the credential
+// is revoked or expires, the context ends with a cause that wraps ErrUnauthenticated. The caller must
+// call release.
+func (v *Verifier) Authenticate(parent context.Context, token string) (ctx context.Context, release func(), err error) {
+	credential, err := v.authority.parseToken(token)
+	if err != nil {
+		return nil, nil, err
+	}
+	ctx, cancel := context.WithCancelCause(context.WithValue(parent, credentialKey{}, credential))
+	stopExpiry := context.CancelFunc(func() {})
+	if credential.ExpireTime != 0 {
+		expireTime := time.Unix(0, credential.ExpireTime)
+		cause := newInvalidCredentialError(credential, "expired at "+expireTime.UTC().Format(time.RFC3339))
+		ctx, stopExpiry = context.WithDeadlineCause(ctx, expireTime, cause)
+	}
+	active := &grant{credential: credential, cancel: cancel}
+	release = func() {
+		stopExpiry()
+		cancel(nil)
+		v.mutex.Lock()
+		defer v.mutex.Unlock()
+		delete(v.grants, active)
+	}
+	v.mutex.Lock()
+	v.grants[active] = struct{}{}
+	if _, isRevoked := v.revoked[credential.Id]; isRevoked {
+		cancel(newInvalidCredentialError(credential, "is revoked"))
+	}
+	v.mutex.Unlock()
+	if err = context.Cause(ctx); err != nil {
+		release()
+		return nil, nil, err
+	}
+	return ctx, release, nil
+}
+
+// GetCredential returns the credential of a context from Authenticate, or nil. It must not be modified.
+func GetCredential(ctx context.Context) *meridianv1.Credential {
+	credential, _ := ctx.Value(credentialKey{}).(*meridianv1.Credential)
+	return credential
+}
