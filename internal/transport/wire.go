@@ -32,8 +32,8 @@ const (
 
 // The control bytes.
 const (
-	controlPing byte = iota + 1
-	controlPong
+	// controlAcknowledge shows that data has arrived, when there is no other frame to send back.
+	controlAcknowledge byte = iota + 1
 	// controlAccept is the acceptor's first frame. It confirms the dialer's certificate.
 	controlAccept
 	// controlClose is the last frame on a connection that is closed because it is idle.
@@ -89,6 +89,8 @@ type frameReader struct {
 	source io.Reader
 	header [frameHeaderBytes]byte
 	arenas [serviceCount]arena
+	// inPayload is set while readFrame reads the payload of a frame that is not a control frame.
+	inPayload bool
 }
 
 // readFrame returns the next frame, which the caller owns.
@@ -102,7 +104,9 @@ func (r *frameReader) readFrame() (platform.Service, []byte, error) {
 		return 0, nil, fmt.Errorf("%w: frame with service %d and length %d", errProtocol, service, length)
 	}
 	frame := r.arenas[service].allocate(length)
+	r.inPayload = service != serviceControl
 	_, err := io.ReadFull(r.source, frame)
+	r.inPayload = false
 	return service, frame, err
 }
 

@@ -1,0 +1,208 @@
+package transport
+
+import (
+	"crypto/tls"
+	"errors"
+	"net"
+	"runtime"
+	"sync"
+	"sync/atomic"
+)
+
+var (
+	errIdle   = errors.New("closed because it was idle")
+	errSilent = errors.New("no byte arrived within the dead timeout")
+)
+
+// tickTimer counts the monitor's ticks since start. Its methods are safe for concurrent use, and do
+// not write to shared memory unless they change the state.
+type tickTimer struct{ count atomic.Int32 }
+
+// start starts the timer unless it is running.
+func (t *tickTimer) start() {
+	if t.count.Load() == 0 {
+		t.count.CompareAndSwap(0, 1)
+	}
+}
+
+func (t *tickTimer) stop() {
+	if t.count.Load() != 0 {
+		t.count.Store(0)
+	}
+}
+
+// advance adds a tick to a running timer, and returns the ticks that it has counted.
+func (t *tickTimer) advance() int {
+	count := t.count.Load()
+	if count == 0 || !t.count.CompareAndSwap(count, count+1) {
+		return 0
+	}
+	return int(count)
+}
+
+// connection is an authenticated TCP connection, with one goroutine that reads and one that writes.
+type connection struct {
+	link     *link
+	buffered *bufferedSocket
+	secured  *tls.Conn
+	reader   frameReader
+
+	wakeup, writerDone chan struct{}
+	// writerIdle is set while the writer has found nothing to write. link.mutex guards it.
+	writerIdle bool
+	// pendingControl is a control byte for the writer to send, or 0.
+	pendingControl atomic.Uint32
+
+	// silence runs from a write of data to the next byte read, unacknowledged from a read of data to
+	// the next write, and inactivity from the last data in either direction.
+	silence, unacknowledged, inactivity tickTimer
+
+	closeOnce sync.Once
+	closed    chan struct{}
+}
+
+func newConnection(socket net.Conn) *connection {
+	c := &connection{wakeup: make(chan struct{}, 1), writerDone: make(chan struct{}), closed: make(chan struct{})}
+	c.buffered = &bufferedSocket{Conn: socket, onRead: func() {
+		c.silence.stop()
+		// A frame may take longer than the dead timeout to arrive on a slow link.
+		if c.reader.inPayload {
+			c.unacknowledged.start()
+		}
+	}}
+	return c
+}
+
+// run serves the connection until it is closed.
+func (c *connection) run() {
+	transport := c.link.transport
+	defer transport.trackConnection(c)()
+	c.link.attach(c)
+	started := transport.startGoroutine(func() {
+		defer close(c.writerDone)
+		if err := c.writeFrames(); err != nil {
+			c.close(err)
+		}
+	})
+	if started {
+		c.close(c.readFrames())
+	} else {
+		c.close(net.ErrClosed)
+	}
+}
+
+func (c *connection) close(cause error) {
+	c.closeOnce.Do(func() {
+		close(c.closed)
+		c.buffered.Close()
+		c.link.transport.options.Logger.Debug("peer connection closed", "peer", c.link.peer.id, "cause", cause)
+		c.link.detach(c, !errors.Is(cause, errIdle))
+	})
+}
+
+func (c *connection) readFrames() error {
+	for {
+		service, frame, err := c.reader.readFrame()
+		switch {
+		case err != nil:
+			return err
+		case service != serviceControl:
+			c.unacknowledged.start()
+			c.inactivity.stop()
+			c.link.transport.deliverFrame(c.link.peer.id, service, frame)
+		case frame[0] == controlClose:
+			// Each side sends controlClose after its last frame, so neither loses one.
+			c.finishWriting()
+			<-c.writerDone
+			return errIdle
+		}
+	}
+}
+
+// finishWriting makes the writer send controlClose after its present write.
+func (c *connection) finishWriting() {
+	c.link.detach(c, false)
+	c.pendingControl.Store(uint32(controlClose))
+	c.signalWriter()
+}
+
+// wakeWriter is called with link.mutex held.
+func (c *connection) wakeWriter() {
+	if c.writerIdle {
+		c.writerIdle = false
+		c.signalWriter()
+	}
+}
+
+func (c *connection) signalWriter() {
+	select {
+	case c.wakeup <- struct{}{}:
+	default:
+	}
+}
+
+func (c *connection) writeFrames() error {
+	var chunks []*chunk
+	for {
+		if chunks = c.link.takeChunks(c, chunks[:0]); len(chunks) > 0 {
+			if err := c.writeChunks(chunks); err != nil {
+				return err
+			}
+			continue
+		}
+		if control := byte(c.pendingControl.Swap(0)); control != 0 {
+			c.unacknowledged.stop()
+			if err := c.writeControl(control); err != nil || control == controlClose {
+				return err
+			}
+		}
+		select {
+		case <-c.wakeup:
+			// The sender that woke this goroutine usually has more to send. On a busy node, yielding
+			// lets it finish, and so saves system calls.
+			runtime.Gosched()
+		case <-c.closed:
+			return nil
+		}
+	}
+}
+
+func (c *connection) writeChunks(chunks []*chunk) (err error) {
+	c.silence.start()
+	c.unacknowledged.stop()
+	c.inactivity.stop()
+	c.buffered.startBatch()
+	var frameCount, byteCount int
+	for index, chunk := range chunks {
+		if err == nil {
+			_, err = c.secured.Write(chunk.data)
+		}
+		frameCount, byteCount = frameCount+chunk.frameCount, byteCount+len(chunk.data)
+		chunk.release()
+		chunks[index] = nil
+	}
+	c.link.transport.framesSent.Add(uint64(frameCount))
+	c.link.transport.bytesSent.Add(uint64(byteCount))
+	return errors.Join(err, c.buffered.finishBatch())
+}
+
+func (c *connection) writeControl(control byte) error {
+	_, err := c.secured.Write(append(appendFrameHeader(nil, serviceControl, 1), control))
+	return err
+}
+
+// tick advances the connection's timers. Only the monitor calls it.
+func (c *connection) tick(idleTickCount int) {
+	if c.unacknowledged.advance() >= acknowledgeTickCount && c.pendingControl.CompareAndSwap(0, uint32(controlAcknowledge)) {
+		c.signalWriter()
+	}
+	c.inactivity.start()
+	switch inactiveTickCount := c.inactivity.advance(); {
+	case c.silence.advance() > deadTickCount:
+		c.close(errSilent)
+	case inactiveTickCount > idleTickCount+deadTickCount:
+		c.close(errIdle)
+	case inactiveTickCount > idleTickCount:
+		c.finishWriting()
+	}
+}

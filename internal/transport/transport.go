@@ -1,0 +1,330 @@
+// Package transport implements platform.Network over TCP with mutual TLS.
+package transport
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/dovetailforge/meridian/internal/platform"
+)
+
+const (
+	defaultDeadTimeout = 3 * time.Second
+	defaultIdleTimeout = 2 * time.Minute
+	// deadTickCount is the number of monitor ticks in Options.DeadTimeout. Timeouts count ticks, not
+	// time, so that a process that was itself paused does not declare its peers dead.
+	deadTickCount        = 12
+	acknowledgeTickCount = 2
+	maxHandshakeCount    = 2048
+	acceptRetryDelay     = 50 * time.Millisecond
+)
+
+// Options configures a Transport.
+type Options struct {
+	NodeID platform.NodeID
+	// Listener accepts the connections of other nodes. The Transport closes it.
+	Listener net.Listener
+	// Address is where other nodes reach Listener.
+	Address string
+	// DialTLS and AcceptTLS must each present this node's certificate and verify the peer's.
+	DialTLS, AcceptTLS *tls.Config
+	// IdentifyPeer returns the node that the verified certificate names, or an error to refuse it.
+	IdentifyPeer func(tls.ConnectionState) (platform.NodeID, error)
+	// ResolveAddress returns a node's address, or "" if it is unknown.
+	ResolveAddress func(platform.NodeID) string
+	// DeadTimeout limits a handshake, and the wait for any byte after sending data. The default is 3 s.
+	DeadTimeout time.Duration
+	// IdleTimeout closes a connection without traffic. The default is 2 min.
+	IdleTimeout time.Duration
+	Logger      *slog.Logger
+}
+
+// Stats counts a Transport's connections and traffic.
+type Stats struct {
+	ConnectionCount                      int
+	FramesSent, BytesSent, FramesDropped uint64
+}
+
+// Transport is a platform.Network.
+//
+// Two nodes have no connection until one sends to the other. Both then use that connection, and close
+// it when it has been idle; nothing is sent on an idle connection. Snapshots have a second one.
+//
+// Send copies a frame into a bounded queue for its service. The connection's writer takes all that has
+// accumulated, Raft first, and passes it to the kernel in one call, so batches grow with the load and no
+// timer delays a frame.
+//
+// A node that receives data sends something back within half a second. A sender that hears nothing for
+// DeadTimeout therefore closes the connection and dials again, instead of waiting for TCP's backoff.
+type Transport struct {
+	options            Options
+	handlers           [serviceCount]func(platform.NodeID, []byte)
+	disconnectHandlers []func(platform.NodeID)
+	// peers is copied on write, under mutex.
+	peers atomic.Pointer[map[platform.NodeID]*peer]
+
+	framesSent, bytesSent, framesDropped atomic.Uint64
+
+	ctx     context.Context
+	cancel  context.CancelFunc
+	started chan struct{}
+	running sync.WaitGroup
+
+	mutex       sync.Mutex
+	connections map[*connection]struct{}
+}
+
+// peer is another node.
+type peer struct {
+	id    platform.NodeID
+	links [laneCount]link
+	// declaredAddress is from the peer's latest preamble. It lets this node answer a peer that the
+	// topology does not list yet, or lists with its previous address.
+	declaredAddress atomic.Pointer[string]
+}
+
+// New returns a Transport that accepts no connection until Start.
+func New(options Options) *Transport {
+	options.DeadTimeout = cmp.Or(options.DeadTimeout, defaultDeadTimeout)
+	options.IdleTimeout = cmp.Or(options.IdleTimeout, defaultIdleTimeout)
+	t := &Transport{options: options, started: make(chan struct{}), connections: map[*connection]struct{}{}}
+	t.peers.Store(&map[platform.NodeID]*peer{})
+	t.ctx, t.cancel = context.WithCancel(context.Background())
+	return t
+}
+
+// Handle implements platform.Network.
+func (t *Transport) Handle(service platform.Service, handler func(platform.NodeID, []byte)) {
+	t.handlers[service] = handler
+}
+
+// HandleDisconnect implements platform.Network.
+func (t *Transport) HandleDisconnect(handler func(platform.NodeID)) {
+	t.disconnectHandlers = append(t.disconnectHandlers, handler)
+}
+
+// Start begins to accept and to dial. Frames that were sent before wait for it.
+func (t *Transport) Start() {
+	close(t.started)
+	t.startGoroutine(t.acceptConnections)
+	t.startGoroutine(t.monitorConnections)
+}
+
+// Close closes the listener and all connections, and waits until no handler is running.
+func (t *Transport) Close() {
+	t.mutex.Lock()
+	t.cancel()
+	t.mutex.Unlock()
+	t.options.Listener.Close()
+	t.running.Wait()
+}
+
+// Send implements platform.Network. A frame for this node is delivered before Send returns.
+func (t *Transport) Send(destination platform.NodeID, service platform.Service, parts ...[]byte) bool {
+	if destination == t.options.NodeID {
+		t.deliverFrame(destination, service, slices.Concat(parts...))
+		return true
+	}
+	selected := laneMain
+	if service == platform.ServiceSnapshot {
+		selected = laneSnapshot
+	}
+	queued := t.getPeer(destination).links[selected].enqueue(service, parts)
+	if !queued {
+		t.framesDropped.Add(1)
+	}
+	return queued
+}
+
+// Disconnect closes the connections to node, so that it has to authenticate again.
+func (t *Transport) Disconnect(node platform.NodeID) {
+	for _, connection := range t.listConnections() {
+		if connection.link.peer.id == node {
+			connection.close(errors.New("disconnected by this node"))
+		}
+	}
+}
+
+// Stats returns the current counts.
+func (t *Transport) Stats() Stats {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return Stats{len(t.connections), t.framesSent.Load(), t.bytesSent.Load(), t.framesDropped.Load()}
+}
+
+func (t *Transport) deliverFrame(source platform.NodeID, service platform.Service, frame []byte) {
+	if handler := t.handlers[service]; handler != nil {
+		handler(source, frame)
+	}
+}
+
+func (t *Transport) getPeer(id platform.NodeID) *peer {
+	if found := (*t.peers.Load())[id]; found != nil {
+		return found
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	peers := maps.Clone(*t.peers.Load())
+	if peers[id] == nil {
+		created := &peer{id: id}
+		for index := range created.links {
+			created.links[index] = link{transport: t, peer: created, lane: lane(index)}
+		}
+		peers[id] = created
+		t.peers.Store(&peers)
+	}
+	return peers[id]
+}
+
+// startGoroutine runs task unless the Transport is closed, and reports whether it does.
+func (t *Transport) startGoroutine(task func()) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.ctx.Err() != nil {
+		return false
+	}
+	t.running.Go(task)
+	return true
+}
+
+func (t *Transport) acceptConnections() {
+	handshakeSlots := make(chan struct{}, maxHandshakeCount)
+	for t.ctx.Err() == nil {
+		socket, err := t.options.Listener.Accept()
+		if err != nil {
+			if !errors.Is(err, net.ErrClosed) {
+				t.options.Logger.Warn("cannot accept a peer connection", "error", err)
+				t.sleep(acceptRetryDelay)
+			}
+			continue
+		}
+		handshakeSlots <- struct{}{}
+		started := t.startGoroutine(func() {
+			connection, err := t.acceptConnection(socket)
+			<-handshakeSlots
+			if err != nil {
+				socket.Close()
+				t.options.Logger.Debug("refused a peer connection", "remote_address", socket.RemoteAddr(), "error", err)
+				return
+			}
+			connection.run()
+		})
+		if !started {
+			socket.Close()
+		}
+	}
+}
+
+func (t *Transport) acceptConnection(socket net.Conn) (*connection, error) {
+	defer t.limitHandshake(socket)()
+	connection := newConnection(socket)
+	preamble, err := ReadPreamble(connection.buffered)
+	if err != nil {
+		return nil, err
+	}
+	id, err := t.authenticatePeer(connection, tls.Server(connection.buffered, t.options.AcceptTLS))
+	if err != nil {
+		return nil, err
+	}
+	peer := t.getPeer(id)
+	peer.declaredAddress.Store(&preamble.Address)
+	connection.link = &peer.links[preamble.lane]
+	return connection, connection.writeControl(controlAccept)
+}
+
+func (t *Transport) dialConnection(link *link, address string) (_ *connection, err error) {
+	socket, err := (&net.Dialer{Timeout: t.options.DeadTimeout, KeepAlive: -1}).DialContext(t.ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	defer t.limitHandshake(socket)()
+	defer func() {
+		if err != nil {
+			socket.Close()
+		}
+	}()
+	connection := newConnection(socket)
+	connection.link = link
+	if _, err := socket.Write(Preamble{Address: t.options.Address, lane: link.lane}.append(nil)); err != nil {
+		return nil, err
+	}
+	id, err := t.authenticatePeer(connection, tls.Client(connection.buffered, t.options.DialTLS))
+	if err != nil {
+		return nil, err
+	}
+	if id != link.peer.id {
+		return nil, fmt.Errorf("address %s belongs to node %d: %w", address, id, errOtherNode)
+	}
+	service, frame, err := connection.reader.readFrame()
+	if err == nil && (service != serviceControl || frame[0] != controlAccept) {
+		err = fmt.Errorf("%w: first frame has service %d, expected an accept frame", errProtocol, service)
+	}
+	return connection, err
+}
+
+// limitHandshake closes socket after DeadTimeout or Close, unless the returned function is called first.
+func (t *Transport) limitHandshake(socket net.Conn) (finish func()) {
+	ctx, cancel := context.WithTimeout(t.ctx, t.options.DeadTimeout)
+	stop := context.AfterFunc(ctx, func() { socket.Close() })
+	return func() {
+		stop()
+		cancel()
+	}
+}
+
+func (t *Transport) authenticatePeer(connection *connection, secured *tls.Conn) (platform.NodeID, error) {
+	connection.secured, connection.reader.source = secured, secured
+	if err := secured.Handshake(); err != nil {
+		return 0, err
+	}
+	return t.options.IdentifyPeer(secured.ConnectionState())
+}
+
+func (t *Transport) monitorConnections() {
+	interval := t.options.DeadTimeout / deadTickCount
+	for t.sleep(interval) {
+		for _, connection := range t.listConnections() {
+			connection.tick(int(t.options.IdleTimeout / interval))
+		}
+	}
+}
+
+func (t *Transport) listConnections() []*connection {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return slices.Collect(maps.Keys(t.connections))
+}
+
+// trackConnection lists connection until the returned function is called.
+func (t *Transport) trackConnection(connection *connection) (untrack func()) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.connections[connection] = struct{}{}
+	stop := context.AfterFunc(t.ctx, func() { connection.close(net.ErrClosed) })
+	return func() {
+		stop()
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		delete(t.connections, connection)
+	}
+}
+
+// sleep waits for duration, and returns false at once if the Transport is closed.
+func (t *Transport) sleep(duration time.Duration) bool {
+	select {
+	case <-time.After(duration):
+		return true
+	case <-t.ctx.Done():
+		return false
+	}
+}
