@@ -1,0 +1,82 @@
+package workload
+
+// Kind is the type of a call that a bot makes.
+type Kind uint8
+
+// The kinds of actions, of reads, and of the calls that bring a player online outside the mix.
+const (
+	Loot Kind = iota + 1
+	PlaceOrder
+	CancelOrder
+	Trade
+	Craft
+	Consume
+	Kill
+	Restack
+	Transfer
+	TakeFromWreck
+	Jump
+	Claim
+	Sell
+	Buy
+	Withdraw
+	// LoginOrLogout appears in a mix. Each call is then a Login or a Logout.
+	LoginOrLogout
+	Login
+	Logout
+
+	ReadWallet
+	ReadBookDepth
+	ReadInventoryPage
+	ReadOpenOrders
+	ReadHistoryPage
+	ReadItem
+	ReadTradeParties
+	// ReadLoginInventory follows every login, in addition to the read mix.
+	ReadLoginInventory
+
+	// SetupCheckout and SetupCall precede the run.
+	SetupCheckout
+	SetupCall
+	// ReclaimCheckout and ReclaimInventory bring back a player whose instance failed.
+	ReclaimCheckout
+	ReclaimInventory
+
+	// KindCount is above every Kind.
+	KindCount
+)
+
+var kindNames = [KindCount]string{
+	Loot: "loot", PlaceOrder: "place_order", CancelOrder: "cancel_order", Trade: "trade", Craft: "craft",
+	Consume: "consume", Kill: "kill", Restack: "restack", Transfer: "transfer", TakeFromWreck: "take_from_wreck",
+	Jump: "jump", Claim: "claim", Sell: "sell", Buy: "buy", Withdraw: "withdraw",
+	LoginOrLogout: "login_or_logout", Login: "login", Logout: "logout",
+	ReadWallet: "wallet", ReadBookDepth: "book_depth", ReadInventoryPage: "inventory_page",
+	ReadOpenOrders: "open_orders", ReadHistoryPage: "history_page", ReadItem: "get_item",
+	ReadTradeParties: "trade_parties", ReadLoginInventory: "login_inventory",
+	SetupCheckout: "setup_checkout", SetupCall: "setup_call",
+	ReclaimCheckout: "reclaim_checkout", ReclaimInventory: "reclaim_inventory",
+}
+
+// The names that a mix and a read mix may use.
+var (
+	actionNames = kindNames[Loot : LoginOrLogout+1]
+	readNames   = kindNames[ReadWallet : ReadTradeParties+1]
+)
+
+func (k Kind) String() string { return kindNames[k] }
+
+// IsAction reports whether calls of this kind count as actions.
+func (k Kind) IsAction() bool { return Loot <= k && k <= Logout }
+
+// IsRead reports whether calls of this kind count as reads.
+func (k Kind) IsRead() bool { return ReadWallet <= k && k <= ReadLoginInventory }
+
+// NewMixSampler returns a sampler of Kind values with the weights of mix.
+func NewMixSampler(mix map[string]float64) *WeightedSampler {
+	weights := make([]float64, KindCount)
+	for kind, name := range kindNames {
+		weights[kind] = mix[name]
+	}
+	return NewWeightedSampler(weights)
+}
