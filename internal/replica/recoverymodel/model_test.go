@@ -1,0 +1,66 @@
+package recoverymodel
+
+import (
+	"flag"
+	"fmt"
+	"strings"
+	"testing"
+)
+
+var (
+	seedCount = flag.Uint64("seed-count", 4000, "number of schedules for each group size in TestProtocolIsSafeAndLive")
+	firstSeed = flag.Uint64("first-seed", 0, "seed of the first schedule in TestProtocolIsSafeAndLive")
+)
+
+func TestProtocolIsSafeAndLive(t *testing.T) {
+	for _, voterCount := range []int{3, 5} {
+		t.Run(fmt.Sprintf("%d voters", voterCount), func(t *testing.T) {
+			t.Parallel()
+			var statistics Statistics
+			for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+				options := Options{VoterCount: voterCount, Mutation: NoMutation, Seed: seed}
+				if Explore(options, &statistics) != nil {
+					options.Trace = t.Logf
+					t.Fatalf("seed %d: %v", seed, Explore(options, &statistics))
+				}
+			}
+			t.Logf("%+v", statistics)
+			if min(statistics.CommitCount, statistics.ConfigurationChangeCount, statistics.RollbackCount, statistics.RecoveryCount) == 0 {
+				t.Errorf("statistics %+v, expected commits, configuration changes, rollbacks and recoveries", statistics)
+			}
+		})
+	}
+}
+
+// Each seed is the first at which a search from 0 finds the violation.
+func TestEveryRuleIsNecessary(t *testing.T) {
+	const lostCommit, twoLeaders, libraryPanic = "without entry", "second leader", "library panics"
+	for _, test := range []struct {
+		options           Options
+		expectedViolation string
+	}{
+		{Options{Mutation: TrustDisk, VoterCount: 3, Seed: 0}, libraryPanic},
+		{Options{Mutation: VolatileSuspicion, VoterCount: 3, Seed: 2}, libraryPanic},
+		{Options{Mutation: ProbeQuorum, VoterCount: 3, Seed: 39}, lostCommit},
+		{Options{Mutation: ProbeQuorum, VoterCount: 5, Seed: 1781}, lostCommit},
+		{Options{Mutation: ProbeOwnConfiguration, VoterCount: 3, Seed: 3782}, lostCommit},
+		{Options{Mutation: IgnoreNonce, VoterCount: 3, Seed: 4938}, libraryPanic},
+		{Options{Mutation: SkipFence, VoterCount: 3, Seed: 24873}, twoLeaders},
+		{Options{Mutation: FenceMarginOne, VoterCount: 3, Seed: 23756}, twoLeaders},
+		{Options{Mutation: PreVoteKeepsTerm, VoterCount: 3, Seed: 36698}, twoLeaders},
+		{Options{Mutation: ReplyBeforeSync, VoterCount: 3, Seed: 47715}, lostCommit},
+		{Options{Mutation: VoteBelowFloor, VoterCount: 3, Seed: 268}, lostCommit},
+		{Options{Mutation: VoteBelowFloor, VoterCount: 5, Seed: 4}, lostCommit},
+		{Options{Mutation: CampaignBelowFloor, VoterCount: 3, Seed: 55}, lostCommit},
+		{Options{Mutation: CampaignBelowFloor, VoterCount: 5, Seed: 3245}, lostCommit},
+		{Options{Mutation: SingleRound, VoterCount: 3, Seed: 56}, libraryPanic},
+	} {
+		t.Run(fmt.Sprintf("%s with %d voters", test.options.Mutation, test.options.VoterCount), func(t *testing.T) {
+			test.options.Trace = t.Logf
+			err := Explore(test.options, &Statistics{})
+			if err == nil || !strings.Contains(err.Error(), test.expectedViolation) {
+				t.Fatalf("violation %v, expected one that contains %q", err, test.expectedViolation)
+			}
+		})
+	}
+}

@@ -1,0 +1,130 @@
+package recoverymodel
+
+// Mutation removes one rule from the protocol.
+type Mutation string
+
+// The mutations.
+const (
+	// NoMutation is the protocol that package replica implements.
+	NoMutation Mutation = "none"
+	// TrustDisk lets a replica vote at once after a reboot.
+	TrustDisk Mutation = "trust-disk"
+	// VolatileSuspicion forgets the suspect mark when the process restarts without a reboot.
+	VolatileSuspicion Mutation = "volatile-suspicion"
+	// ProbeQuorum ends each round with the replies of a quorum, the prober included.
+	ProbeQuorum Mutation = "probe-quorum"
+	// ProbeOwnConfiguration ignores the later configurations that replies name.
+	ProbeOwnConfiguration Mutation = "probe-own-configuration"
+	// IgnoreNonce accepts replies to the probes of earlier starts.
+	IgnoreNonce Mutation = "ignore-nonce"
+	// SkipFence advances only the prober to the fence term.
+	SkipFence Mutation = "skip-fence"
+	// FenceMarginOne chooses the highest term plus one.
+	FenceMarginOne Mutation = "fence-margin-one"
+	// PreVoteKeepsTerm grants a pre-vote without advancing to the candidate's term.
+	PreVoteKeepsTerm Mutation = "pre-vote-keeps-term"
+	// ReplyBeforeSync answers a probe before the fence term is durable.
+	ReplyBeforeSync Mutation = "reply-before-sync"
+	// VoteBelowFloor votes for logs below the floor.
+	VoteBelowFloor Mutation = "vote-below-floor"
+	// CampaignBelowFloor campaigns with a log below the floor.
+	CampaignBelowFloor Mutation = "campaign-below-floor"
+	// SingleRound is the alternative without a fence term. A responder drops the messages of the prober's
+	// earlier starts, and stops leading or campaigning if it has counted something that the prober forgot.
+	SingleRound Mutation = "single-round"
+)
+
+// recovery is the progress of a suspect replica.
+type recovery struct {
+	// fenceTerm is 0 in the first round.
+	fenceTerm       int
+	responders      replicaSet
+	highestTerm     int
+	highestPosition position
+	// latestEntry carries the latest committed configuration that the replica has heard of.
+	latestEntry entry
+}
+
+// restart restarts the process of r. A reboot also loses the record that proves the disk intact.
+func (m *model) restart(r *replica, isReboot bool) {
+	r.storage = r.synced
+	r.startCount++
+	r.memory = memory{recovery: recovery{highestTerm: r.term, latestEntry: r.getCommittedEntry()}}
+	if isReboot && m.mutation != TrustDisk {
+		r.isSuspect = true
+	} else if m.mutation == VolatileSuspicion {
+		r.isSuspect = false
+	}
+	m.syncStorage(r)
+	m.sendProbes(r)
+}
+
+func (r *replica) getSilentVoters() replicaSet {
+	return r.recovery.latestEntry.configuration.getVoters().without(r.id) &^ r.recovery.responders
+}
+
+func (m *model) sendProbes(r *replica) {
+	if !r.isSuspect {
+		return
+	}
+	for voter := range r.getSilentVoters().listMembers() {
+		m.send(r, voter, message{messageType: messageProbe, nonce: r.startCount, fenceTerm: r.recovery.fenceTerm, position: r.log.getLastPosition()})
+	}
+}
+
+func (m *model) receiveProbe(r *replica, probe *message) {
+	if m.mutation == SingleRound {
+		r.minStartCount[probe.source] = max(r.minStartCount[probe.source], probe.nonce)
+		if r.role != roleLeader || r.match[probe.source] > probe.position.index {
+			r.role = roleFollower
+		}
+	}
+	if m.mutation != SkipFence {
+		r.advanceTerm(probe.fenceTerm)
+	}
+	if m.mutation != ReplyBeforeSync {
+		m.syncStorage(r)
+	}
+	m.send(r, probe.source, message{
+		messageType: messageProbeReply, nonce: probe.nonce, fenceTerm: probe.fenceTerm,
+		term: r.term, position: maxPosition(r.log.getLastPosition(), r.floor), committedEntry: r.getCommittedEntry(),
+	})
+}
+
+func (m *model) receiveProbeReply(r *replica, reply *message) {
+	state := &r.recovery
+	if !r.isSuspect || reply.fenceTerm != state.fenceTerm || reply.nonce != r.startCount && m.mutation != IgnoreNonce {
+		return
+	}
+	state.responders = state.responders.with(reply.source)
+	state.highestTerm = max(state.highestTerm, reply.term)
+	state.highestPosition = maxPosition(state.highestPosition, reply.position)
+	if reply.committedEntry.configurationIndex > state.latestEntry.configurationIndex && m.mutation != ProbeOwnConfiguration {
+		state.latestEntry = reply.committedEntry
+		m.sendProbes(r)
+	}
+	hasQuorum := state.latestEntry.configuration.isQuorum(state.responders.with(r.id))
+	switch {
+	case r.getSilentVoters() != 0 && (m.mutation != ProbeQuorum || !hasQuorum):
+	case m.mutation == SingleRound:
+		m.completeRecovery(r, max(state.highestTerm, r.term))
+		r.vote = r.vote.with(maxReplicaCount - 1).with(maxReplicaCount - 2) // No candidate matches this vote.
+		m.syncStorage(r)
+	case state.fenceTerm == 0:
+		*state = recovery{fenceTerm: state.highestTerm + 2, latestEntry: state.latestEntry}
+		if m.mutation == FenceMarginOne {
+			state.fenceTerm--
+		}
+		m.sendProbes(r)
+	default:
+		m.completeRecovery(r, state.fenceTerm)
+	}
+}
+
+func (m *model) completeRecovery(r *replica, term int) {
+	r.advanceTerm(term)
+	r.floor = maxPosition(r.floor, r.recovery.highestPosition)
+	r.isSuspect, r.lastFenceTerm = false, term
+	m.syncStorage(r)
+	m.statistics.RecoveryCount++
+}
