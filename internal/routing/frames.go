@@ -1,0 +1,166 @@
+package routing
+
+import (
+	"time"
+
+	"github.com/dovetailforge/meridian/internal/codec"
+	"github.com/dovetailforge/meridian/internal/command"
+	"github.com/dovetailforge/meridian/internal/platform"
+)
+
+// The first byte of a ServiceCall frame. A ServiceChannel frame is a shard ID, then the packet.
+const (
+	// frameCalls has the sender's incarnation and a shard ID, then for each call its token, slot, class,
+	// commodity, remaining time in microseconds and payload.
+	frameCalls byte = iota + 1
+	// frameReply has the caller's incarnation, a token and a status, then the payload.
+	frameReply
+	// frameProbe has a shard ID, and asks for a frameHint.
+	frameProbe
+	// frameHint has a shard ID, a leader and a term.
+	frameHint
+)
+
+// targetFrameBytes is the size after which a batch of calls continues in another frame.
+const targetFrameBytes = 16 << 10
+
+// remoteSink returns replies to one process of another node.
+type remoteSink struct {
+	network     platform.Network
+	node        platform.NodeID
+	incarnation uint64
+}
+
+// DeliverReply implements Sink. If the frame is dropped, the caller's Router answers the call.
+func (s *remoteSink) DeliverReply(token uint64, status Status, payload []byte) {
+	scratch := getScratch()
+	scratch.frame = append(codec.AppendFixed64(codec.AppendFixed64(append(scratch.frame[:0], frameReply), s.incarnation), token), byte(status))
+	scratch.sendFrame(s.network, s.node, platform.ServiceCall, payload)
+	scratch.release()
+}
+
+// sendCalls sends calls to node, and returns those that the network dropped at once.
+func (r *Router) sendCalls(node platform.NodeID, shard command.ShardID, calls []Call, now time.Duration, scratch *scratch) []Call {
+	for len(calls) > 0 {
+		frame := codec.AppendUint(codec.AppendFixed64(append(scratch.frame[:0], frameCalls), r.incarnation), uint64(shard))
+		count := 0
+		for ; count < len(calls) && len(frame) < targetFrameBytes; count++ {
+			call := &calls[count]
+			frame = append(codec.AppendUint(codec.AppendFixed64(frame, call.Token), uint64(call.Slot)), byte(call.Class))
+			frame = codec.AppendInt(codec.AppendUint(frame, uint64(call.Commodity)), (call.Deadline - now).Microseconds())
+			frame = codec.AppendBytes(frame, call.Payload)
+		}
+		if scratch.frame = frame; !scratch.sendFrame(r.options.Network, node, platform.ServiceCall, nil) {
+			break
+		}
+		calls = calls[count:]
+	}
+	return calls
+}
+
+func (r *Router) sendProbe(route *route, node platform.NodeID) {
+	if node == r.options.NodeID {
+		route.receiveHint(node, route.getLocalLeader())
+	} else {
+		r.options.Network.Send(node, platform.ServiceCall, codec.AppendUint([]byte{frameProbe}, uint64(route.shard)))
+	}
+}
+
+// sendHint tells node which leader this node's replica of shard knows. After a refusal it does not
+// name this node, which was elected but is not ready.
+func (r *Router) sendHint(node platform.NodeID, shard uint64, isRefusal bool) {
+	var hint leaderHint
+	if route := r.findRoute(shard); route != nil {
+		hint = route.getLocalLeader()
+	}
+	if isRefusal && hint.node == r.options.NodeID {
+		hint.node = 0
+	}
+	frame := codec.AppendUint(codec.AppendUint(codec.AppendUint([]byte{frameHint}, shard), uint64(hint.node)), hint.term)
+	r.options.Network.Send(node, platform.ServiceCall, frame)
+}
+
+// handleCallFrame ignores a malformed frame.
+func (r *Router) handleCallFrame(source platform.NodeID, frame []byte) {
+	peer := r.recordFrame(source)
+	reader := codec.NewReader(frame)
+	switch reader.Byte() {
+	case frameCalls:
+		r.receiveCalls(source, peer, &reader)
+	case frameReply:
+		incarnation, token, status := reader.Fixed64(), reader.Fixed64(), Status(reader.Byte())
+		route := r.findRoute(token >> tokenShardShift)
+		if reader.Err() == nil && incarnation == r.incarnation && route != nil && status <= StatusDeadlineExceeded {
+			route.DeliverReply(token, status, reader.Rest())
+		}
+	case frameProbe:
+		r.sendHint(source, reader.Uint(), false)
+	case frameHint:
+		route, hint := r.findRoute(reader.Uint()), leaderHint{platform.NodeID(reader.Uint()), reader.Uint()}
+		if reader.Err() == nil && route != nil {
+			route.receiveHint(source, hint)
+		}
+	}
+}
+
+func (r *Router) receiveCalls(source platform.NodeID, peer *peer, reader *codec.Reader) {
+	incarnation, route := reader.Fixed64(), r.findRoute(reader.Uint())
+	sink := peer.sink.Load()
+	if sink == nil || sink.incarnation != incarnation {
+		sink = &remoteSink{network: r.options.Network, node: source, incarnation: incarnation}
+		peer.sink.Store(sink)
+	}
+	scratch := getScratch()
+	defer scratch.release()
+	now := r.options.Runtime.MonotonicTime()
+	for reader.Len() > 0 {
+		token, slot, class, commodity := reader.Fixed64(), reader.Uint(), Class(reader.Byte()), uint32(reader.Uint())
+		deadline := now + time.Duration(reader.Int())*time.Microsecond
+		scratch.calls = append(scratch.calls, Call{
+			Slot: command.Slot(slot), Class: class, Commodity: commodity, Deadline: deadline, Payload: reader.Bytes(), Sink: sink, Token: token,
+		})
+		if slot >= command.SlotCount || class >= ClassCount {
+			reader.Fail()
+		}
+	}
+	if reader.Err() == nil {
+		route.submitLocally(scratch.calls)
+	}
+}
+
+// SendPacket implements PacketSender. It drops the packet while the shard has no known leader.
+func (r *Router) SendPacket(destination command.ShardID, packet []byte) {
+	route := r.findRoute(uint64(destination))
+	if route == nil {
+		return
+	}
+	target := platform.NodeID(route.target.Load())
+	route.recordUse(target)
+	switch target {
+	case 0:
+	case r.options.NodeID:
+		if !route.deliverPacket(append([]byte(nil), packet...)) {
+			route.receiveHint(target, leaderHint{})
+		}
+	default:
+		scratch := getScratch()
+		scratch.frame = codec.AppendUint(scratch.frame[:0], uint64(destination))
+		scratch.sendFrame(r.options.Network, target, platform.ServiceChannel, packet)
+		scratch.release()
+	}
+}
+
+func (r *Router) handlePacketFrame(source platform.NodeID, frame []byte) {
+	r.recordFrame(source)
+	reader := codec.NewReader(frame)
+	shard := reader.Uint()
+	if route := r.findRoute(shard); route == nil || !route.deliverPacket(reader.Rest()) {
+		r.sendHint(source, shard, true)
+	}
+}
+
+// deliverPacket reports whether this node's replica took packet as the leader.
+func (r *route) deliverPacket(packet []byte) bool {
+	server := r.getServer()
+	return server != nil && server.ReceivePacket(packet)
+}
