@@ -85,6 +85,7 @@ const (
 	// accepts as much of the money as fits its wallet.
 	OperationSettle
 	// OperationCloseOrder removes the order Key of the book Asset from the account's order index.
+	// With Key 0, it subtracts Amount from the counter of the marker that leads to a payable.
 	OperationCloseOrder
 
 	// OperationReadWallets reads the wallets.

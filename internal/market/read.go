@@ -1,0 +1,67 @@
+package market
+
+import (
+	"cmp"
+	"slices"
+
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/command"
+)
+
+// Read replaces view with the answer to the book query of c. It reuses the elements of view's slices
+// and changes no replicated state.
+func (m *Market) Read(c *command.Command, view *meridianv1.BookView) {
+	*view = meridianv1.BookView{
+		Commodity: c.Order.Commodity, Bids: view.Bids[:0], Asks: view.Asks[:0], Orders: view.Orders[:0], Candles: view.Candles[:0],
+	}
+	b := m.findBook(c.Order.Commodity)
+	if b == nil {
+		return
+	}
+	view.Halted = b.isHalted
+	view.Bids = b.appendDepth(view.Bids, &b.bids, int(c.BookQuery.Depth))
+	view.Asks = b.appendDepth(view.Asks, &b.asks, int(c.BookQuery.Depth))
+	if traderIndex := b.traderIndexes[c.BookQuery.Account]; traderIndex != noIndex {
+		b.readTrader(b.traders.at(traderIndex), view)
+	}
+	for number := b.getFirstCandleNumber(int(c.BookQuery.CandleCount)); number < b.candleCount; number++ {
+		source := b.getCandle(number)
+		*addElement(&view.Candles) = meridianv1.Candle{
+			StartTime: source.startTime, Open: source.open, High: source.high, Low: source.low, Close: source.close, Volume: source.volume,
+		}
+	}
+}
+
+func (b *book) appendDepth(depth []*meridianv1.PriceLevel, side *bookSide, levelCount int) []*meridianv1.PriceLevel {
+	side.levelIndexes.Scan(func(_ int64, index uint32) bool {
+		if len(depth) == levelCount {
+			return false
+		}
+		level := b.levels.at(index)
+		*addElement(&depth) = meridianv1.PriceLevel{Price: level.price, Quantity: level.quantity.saturate(), OrderCount: level.orderCount}
+		return true
+	})
+	return depth
+}
+
+func (b *book) readTrader(t *trader, view *meridianv1.BookView) {
+	view.PayableMoney, view.PayableQuantity = t.money.saturate(), t.goods.saturate()
+	for index := t.openOrders.first; index != noIndex; index = b.orders.at(index).links[traderLinks].next {
+		terms := b.getTerms(index)
+		*addElement(&view.Orders) = meridianv1.Order{
+			Id: terms.id, Side: terms.side, Price: terms.price, RemainingQuantity: terms.quantity, ExpireTime: terms.expireTime,
+		}
+	}
+	slices.SortFunc(view.Orders, func(left, right *meridianv1.Order) int { return cmp.Compare(left.Id, right.Id) })
+}
+
+// addElement extends list by one element and returns it. It reuses a message that is left in the
+// list's capacity.
+func addElement[T any](list *[]*T) *T {
+	length := len(*list)
+	*list = slices.Grow(*list, 1)[:length+1]
+	if (*list)[length] == nil {
+		(*list)[length] = new(T)
+	}
+	return (*list)[length]
+}

@@ -1,0 +1,98 @@
+package market
+
+import "math/bits"
+
+// rowBits holds three bits for each of 64 consecutive records of a pool.
+type rowBits struct {
+	// changed: the record's row must go into the next checkpoint.
+	changed uint64
+	// unwritten: the row belongs to the checkpoint in progress and is not yet written.
+	unwritten uint64
+	// stored: an earlier checkpoint, or the one in progress, has the row.
+	stored uint64
+}
+
+// rowTracker knows which records of a pool differ from their rows. A row's key holds a sequence number
+// that is never reused, so a checkpoint never both deletes and sets one key, and a record that is
+// created and deleted between two checkpoints leaves no trace.
+type rowTracker struct {
+	words []rowBits
+	// nextWord is the first element of words that may have an unwritten bit.
+	nextWord int
+	// deleted and unwrittenDeleted hold the sequence numbers of the rows that the next checkpoint, and
+	// the one in progress, must delete.
+	deleted, unwrittenDeleted []uint64
+	changedCount              int
+
+	writeRow  func(index uint32)
+	deleteRow func(sequence uint64)
+}
+
+// prepareChange writes the record at index if the checkpoint in progress still needs its present value.
+func (t *rowTracker) prepareChange(index uint32) (word *rowBits, bit uint64) {
+	for int(index/64) >= len(t.words) {
+		t.words = append(t.words, rowBits{})
+	}
+	word, bit = &t.words[index/64], 1<<(index%64)
+	if word.unwritten&bit != 0 {
+		word.unwritten &^= bit
+		t.writeRow(index)
+	}
+	return word, bit
+}
+
+// markChanged must precede each change of the record at index.
+func (t *rowTracker) markChanged(index uint32) {
+	if word, bit := t.prepareChange(index); word.changed&bit == 0 {
+		word.changed |= bit
+		t.changedCount++
+	}
+}
+
+// markDeleted must precede the deletion of the record at index, or the change of its sequence number.
+func (t *rowTracker) markDeleted(index uint32, sequence uint64) {
+	word, bit := t.prepareChange(index)
+	if word.changed&bit != 0 {
+		word.changed &^= bit
+		t.changedCount--
+	}
+	if word.stored&bit != 0 {
+		word.stored &^= bit
+		t.deleted = append(t.deleted, sequence)
+	}
+}
+
+// markLoaded records that the record at index was read from its row.
+func (t *rowTracker) markLoaded(index uint32) {
+	word, bit := t.prepareChange(index)
+	word.stored |= bit
+}
+
+func (t *rowTracker) countDirtyRows() int { return t.changedCount + len(t.deleted) }
+
+// capture assigns the changes so far to the checkpoint in progress.
+func (t *rowTracker) capture() {
+	for index := range t.words {
+		word := &t.words[index]
+		*word = rowBits{unwritten: word.changed, stored: word.stored | word.changed}
+	}
+	t.deleted, t.unwrittenDeleted = t.unwrittenDeleted[:0], t.deleted
+	t.nextWord, t.changedCount = 0, 0
+}
+
+// writeRows writes about rowBudget captured changes, and returns the rest of the budget. If that is
+// positive, all are written.
+func (t *rowTracker) writeRows(rowBudget int) int {
+	for ; rowBudget > 0 && len(t.unwrittenDeleted) > 0; rowBudget-- {
+		last := len(t.unwrittenDeleted) - 1
+		t.deleteRow(t.unwrittenDeleted[last])
+		t.unwrittenDeleted = t.unwrittenDeleted[:last]
+	}
+	for ; rowBudget > 0 && t.nextWord < len(t.words); t.nextWord++ {
+		for word := &t.words[t.nextWord]; word.unwritten != 0; word.unwritten &= word.unwritten - 1 {
+			t.writeRow(uint32(t.nextWord*64 + bits.TrailingZeros64(word.unwritten)))
+			rowBudget--
+		}
+	}
+	return rowBudget
+}
