@@ -2,6 +2,7 @@ package store
 
 import (
 	"fmt"
+	"math"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -33,6 +34,9 @@ type Options struct {
 	Cache *Cache
 	// Fatal receives a failed read or compaction, after which the replica cannot continue. It may be nil.
 	Fatal func(error)
+	// Deterministic turns off Pebble's background work, so that a simulation replays exactly. Tables
+	// are then never compacted, so it suits short simulations only.
+	Deterministic bool
 }
 
 // reportFatal passes the wrapped err to o.Fatal and returns it.
@@ -44,15 +48,6 @@ func (o Options) reportFatal(operation string, err error) error {
 	return err
 }
 
-// Cache holds decompressed blocks.
-type Cache struct{ blocks *pebble.Cache }
-
-// NewCache returns a cache that holds up to sizeBytes.
-func NewCache(sizeBytes int64) *Cache { return &Cache{blocks: pebble.NewCache(sizeBytes)} }
-
-// Close frees the cache's memory once the stores that use it are closed too.
-func (c *Cache) Close() { c.blocks.Unref() }
-
 func makePebbleOptions(options Options) *pebble.Options {
 	result := &pebble.Options{
 		FS:                    options.FS,
@@ -60,7 +55,7 @@ func makePebbleOptions(options Options) *pebble.Options {
 		DisableWAL:            true,
 		MemTableSize:          memtableBytes,
 		L0CompactionThreshold: l0CompactionThreshold,
-		L0StopWritesThreshold: 1000,
+		L0StopWritesThreshold: math.MaxInt32,
 		LBaseMaxBytes:         baseLevelBytes,
 		BytesPerSync:          bytesPerSync,
 		MaxOpenFiles:          maxOpenFiles,
@@ -71,6 +66,8 @@ func makePebbleOptions(options Options) *pebble.Options {
 			DataCorruption: func(pebble.DataCorruptionInfo) {},
 		},
 	}
+	result.DisableAutomaticCompactions = options.Deterministic
+	result.DisableTableStats = options.Deterministic
 	if options.Cache != nil {
 		result.Cache = options.Cache.blocks
 	}

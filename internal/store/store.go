@@ -41,12 +41,16 @@ func Open(options Options) (*Store, error) {
 	if err != nil {
 		return nil, wrapError("open", options.Directory, err)
 	}
-	return &Store{
+	store := &Store{
 		reader:        reader{source: database, options: options},
 		database:      database,
 		options:       options,
 		writerOptions: pebbleOptions.MakeWriterOptions(0, database.TableFormat()),
-	}, nil
+	}
+	if options.Cache != nil {
+		options.Cache.stores.Store(store, nil)
+	}
+	return store, nil
 }
 
 // Commit applies batch atomically and returns when it is durable. The batch is empty afterwards.
@@ -100,7 +104,14 @@ func (s *Store) Export(directory string) error {
 func (s *Store) DiskBytes() int64 { return int64(s.database.Metrics().DiskSpaceUsage()) }
 
 // Close releases the files. All snapshots must be closed, and no call may be in progress.
-func (s *Store) Close() error { return wrapError("close", s.options.Directory, s.database.Close()) }
+func (s *Store) Close() error {
+	if s.options.Cache != nil {
+		if _, isOpen := s.options.Cache.stores.LoadAndDelete(s); !isOpen {
+			return nil
+		}
+	}
+	return wrapError("close", s.options.Directory, s.database.Close())
+}
 
 // Snapshot is a rows.Reader of the store's content at one instant.
 type Snapshot struct {
