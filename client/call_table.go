@@ -1,0 +1,122 @@
+package client
+
+import (
+	"time"
+
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+)
+
+const (
+	// A tag is a call's index in the table, below a generation that changes when the index is reused.
+	tagIndexBits    = 21
+	maxPendingCount = 1 << (tagIndexBits - 1)
+	// maxIdleRequestBytes is the largest request buffer that a free call keeps.
+	maxIdleRequestBytes = 4096
+)
+
+type callKind uint8
+
+const (
+	kindRead callKind = iota
+	// kindNewAction has a request ID that this call generated.
+	kindNewAction
+	// kindRepeatedAction has a request ID from the caller, who may have sent it before.
+	kindRepeatedAction
+	kindResolve
+	kindSession
+)
+
+func getCallKind(request *meridianv1.Request) callKind {
+	switch body := request.Body.(type) {
+	case *meridianv1.Request_Action:
+		if len(body.Action.GetRequestId()) == 0 {
+			return kindNewAction
+		}
+		return kindRepeatedAction
+	case *meridianv1.Request_ResolveRequest:
+		return kindResolve
+	case *meridianv1.Request_OpenSession, *meridianv1.Request_RenewSession, *meridianv1.Request_CloseSession:
+		return kindSession
+	}
+	return kindRead
+}
+
+type callState uint8
+
+const (
+	stateFree callState = iota
+	stateQueued
+	stateSent
+	stateAwaitingRetry
+)
+
+// call is a request that has no result yet. Times are durations since the client's creation.
+type call struct {
+	tag          uint64
+	state        callState
+	kind         callKind
+	lastCode     meridianv1.Code
+	attemptCount int
+	deadline     time.Duration
+	retryTime    time.Duration
+	callID       uint64
+	handler      Handler
+	session      *Session
+	request      []byte
+	// lastResponse is the latest response with a 2xx code. It becomes the result at the deadline.
+	lastResponse []byte
+}
+
+// callTable holds the pending calls and reuses their memory. Pointers into it are valid until addCall.
+type callTable struct {
+	calls        []call
+	freeIndexes  []uint32
+	pendingCount int
+	pendingBytes int
+}
+
+func (t *callTable) addCall(requestBytes int) *call {
+	if len(t.freeIndexes) == 0 {
+		t.freeIndexes = append(t.freeIndexes, uint32(len(t.calls)))
+		t.calls = append(t.calls, call{tag: uint64(len(t.calls))})
+	}
+	last := len(t.freeIndexes) - 1
+	added := &t.calls[t.freeIndexes[last]]
+	t.freeIndexes = t.freeIndexes[:last]
+	added.tag += 1 << tagIndexBits
+	if cap(added.request) < requestBytes {
+		added.request = make([]byte, 0, max(requestBytes, 192))
+	}
+	added.request = added.request[:requestBytes]
+	t.pendingCount++
+	t.pendingBytes += requestBytes
+	return added
+}
+
+// findCall returns the pending call with tag, or nil.
+func (t *callTable) findCall(tag uint64) *call {
+	index := tag % (1 << tagIndexBits)
+	if index >= uint64(len(t.calls)) || t.calls[index].tag != tag || t.calls[index].state == stateFree {
+		return nil
+	}
+	return &t.calls[index]
+}
+
+func (t *callTable) removeCall(removed *call) {
+	t.pendingCount--
+	t.pendingBytes -= len(removed.request)
+	t.freeIndexes = append(t.freeIndexes, uint32(removed.tag%(1<<tagIndexBits)))
+	*removed = call{tag: removed.tag, request: removed.request}
+	if cap(removed.request) > maxIdleRequestBytes {
+		removed.request = nil
+	}
+}
+
+// iteratePending yields the pending calls. The loop body may remove them.
+func (t *callTable) iteratePending(yield func(*call) bool) {
+	for index := range t.calls {
+		if t.calls[index].state != stateFree && !yield(&t.calls[index]) {
+			return
+		}
+	}
+}

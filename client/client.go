@@ -1,0 +1,222 @@
+// Package client is the Go SDK of the Meridian ledger. It owns batching, retries, failover and session
+// renewal, and reports one of three outcomes for every call: committed, rejected or unknown.
+//
+// A game server calls Session.Submit during its tick and Client.Flush at the end of it; neither blocks.
+// A service uses the blocking Call. examples/gameserver shows both.
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/api/wire"
+)
+
+// Client is one connection to a cluster. It is safe for concurrent use.
+//
+// Submit encodes a request into a table of pending calls and queues its tag. The link's writer goroutine
+// sends the queue as one batch, and its reader goroutine matches responses to calls and runs their
+// handlers. One timer, armed only while calls are pending, drives retries, deadlines and failover. A
+// call has no goroutine, timer or channel of its own, and in the steady state it allocates nothing.
+type Client struct {
+	options   Options
+	tlsConfig *tls.Config
+	// addresses starts with the preferred address.
+	addresses []string
+	startTime time.Time
+	lifetime  context.Context
+	cancel    context.CancelFunc
+	events    eventLog
+
+	// handlerMutex serializes handlers. It is never acquired while mutex is held.
+	handlerMutex sync.Mutex
+
+	mutex     sync.Mutex
+	isClosed  bool
+	table     callTable
+	sendQueue []uint64
+	budget    retryBudget
+	timer     *time.Timer
+	// timerDeadline is when timer fires, or 0 if it is stopped.
+	timerDeadline time.Duration
+	failoverState
+}
+
+// New returns a client that connects in the background. Calls submitted meanwhile are queued.
+func New(options Options) (*Client, error) {
+	if err := options.applyDefaults(); err != nil {
+		return nil, err
+	}
+	tlsConfig, err := options.Credentials.NewTLSConfig()
+	if err != nil {
+		return nil, err
+	}
+	c := &Client{options: options, tlsConfig: tlsConfig, addresses: orderAddresses(&options), startTime: time.Now()}
+	c.events.recorder = options.Recorder
+	c.budget = retryBudget{tokens: initialRetryTokens, capacity: max(initialRetryTokens, float64(options.MaxPendingCount))}
+	c.linkChanged = make(chan struct{})
+	c.lifetime, c.cancel = context.WithCancel(context.Background())
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.timer = time.AfterFunc(time.Hour, c.runMaintenance)
+	c.timer.Stop()
+	c.startConnecting(c.addresses)
+	return c, nil
+}
+
+func orderAddresses(options *Options) []string {
+	addresses := slices.Clone(options.Credentials.Addresses)
+	rand.Shuffle(len(addresses), func(left, right int) { addresses[left], addresses[right] = addresses[right], addresses[left] })
+	if options.PreferredAddress == "" {
+		return addresses
+	}
+	return append([]string{options.PreferredAddress}, removeAddress(addresses, options.PreferredAddress)...)
+}
+
+func removeAddress(addresses []string, removed string) []string {
+	return slices.DeleteFunc(slices.Clone(addresses), func(address string) bool { return address == removed })
+}
+
+// Dial is New followed by WaitUntilConnected.
+func Dial(ctx context.Context, options Options) (*Client, error) {
+	c, err := New(options)
+	if err != nil {
+		return nil, err
+	}
+	if err := c.WaitUntilConnected(ctx); err != nil {
+		c.Close()
+		return nil, err
+	}
+	return c, nil
+}
+
+func (c *Client) getElapsedTime() time.Duration { return time.Since(c.startTime) }
+
+// Submit queues request and never blocks. Unless it returns an error, which means that nothing was
+// sent, handler receives exactly one result. The caller may reuse request at once.
+//
+// If an action's RequestId is empty, Submit appends a new one to it. An action that already has an ID is
+// taken to be a retry of an earlier call, so a stale lease leaves its outcome unknown.
+func (c *Client) Submit(request *meridianv1.Request, handler Handler) error {
+	_, err := c.submitCall(request, handler, nil, !c.options.ManualFlush)
+	return err
+}
+
+func (c *Client) submitCall(request *meridianv1.Request, handler Handler, session *Session, flush bool) (tag uint64, err error) {
+	if handler == nil || request.GetBody() == nil {
+		return 0, errors.New("submit: handler or request body is nil")
+	}
+	wallTime := time.Now()
+	now, kind := wallTime.Sub(c.startTime), getCallKind(request)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.isClosed {
+		return 0, ErrClosed
+	}
+	if c.isQueueFull(kind) {
+		return 0, ErrQueueFull
+	}
+	if action := request.GetAction(); kind == kindNewAction && action != nil {
+		action.RequestId = appendRequestID(action.RequestId, wallTime.UnixNano())
+	}
+	added, err := c.encodeCall(request)
+	if err != nil {
+		return 0, err
+	}
+	timeout := c.options.RequestTimeout
+	if request.TimeoutMs != 0 {
+		timeout = time.Duration(request.TimeoutMs) * time.Millisecond
+	}
+	added.kind, added.handler, added.session, added.deadline = kind, handler, session, now+timeout
+	added.callID = c.events.recordRequest(wallTime.UnixNano(), added.request)
+	if c.table.pendingCount == 1 {
+		c.stallStartTime = now
+	}
+	c.armTimer(now, min(now+maintenanceInterval, added.deadline))
+	c.queueCall(added)
+	if flush {
+		c.wakeWriter()
+	}
+	return added.tag, nil
+}
+
+func (c *Client) isQueueFull(kind callKind) bool {
+	if kind == kindSession {
+		return c.table.pendingCount >= c.options.MaxPendingCount+maxPendingCount
+	}
+	return c.table.pendingCount >= c.options.MaxPendingCount || c.table.pendingBytes >= c.options.MaxPendingBytes
+}
+
+func (c *Client) encodeCall(request *meridianv1.Request) (*call, error) {
+	size := request.SizeVT()
+	if size > wire.MaxRequestBytes {
+		return nil, &Error{Outcome: OutcomeRejected, Detail: &meridianv1.Error{
+			Code:    meridianv1.Code_CODE_LIMIT_EXCEEDED,
+			Message: fmt.Sprintf("the request has %d bytes, limit %d", size, wire.MaxRequestBytes),
+		}}
+	}
+	added := c.table.addCall(size)
+	if _, err := request.MarshalToSizedBufferVT(added.request); err != nil {
+		c.table.removeCall(added)
+		return nil, fmt.Errorf("encode request: %w", err)
+	}
+	return added, nil
+}
+
+func (c *Client) queueCall(queued *call) {
+	queued.state = stateQueued
+	c.sendQueue = append(c.sendQueue, queued.tag)
+}
+
+// Flush sends the queued requests as one batch. It never blocks.
+func (c *Client) Flush() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.wakeWriter()
+}
+
+// PendingCount returns the number of calls that have no result yet.
+func (c *Client) PendingCount() int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.table.pendingCount
+}
+
+// Call is a blocking Submit. Unless the call committed, the error is an *Error, or one of Submit's.
+// If ctx ends first, the outcome is unknown.
+func (c *Client) Call(ctx context.Context, request *meridianv1.Request) (*meridianv1.Response, error) {
+	return c.awaitCall(ctx, request, nil)
+}
+
+func (c *Client) awaitCall(ctx context.Context, request *meridianv1.Request, session *Session) (*meridianv1.Response, error) {
+	results := make(chan Result, 1)
+	tag, err := c.submitCall(request, HandlerFunc(func(result Result) { results <- result.Clone() }), session, true)
+	if err != nil {
+		return nil, err
+	}
+	stop := context.AfterFunc(ctx, func() {
+		c.failCalls(meridianv1.Code_CODE_DEADLINE_EXCEEDED, context.Cause(ctx).Error(), func(pending *call) bool { return pending.tag == tag })
+	})
+	defer stop()
+	result := <-results
+	return result.Response(), result.Err()
+}
+
+// Close ends the connection and session renewal. The outcome of each pending call is unknown, and its
+// handler runs before Close returns.
+func (c *Client) Close() {
+	c.cancel()
+	c.mutex.Lock()
+	c.isClosed = true
+	c.timer.Stop()
+	c.replaceLink(nil)
+	c.mutex.Unlock()
+	c.failCalls(meridianv1.Code_CODE_UNAVAILABLE, ErrClosed.Error(), func(*call) bool { return true })
+}

@@ -1,0 +1,136 @@
+package client
+
+import (
+	"bytes"
+	"fmt"
+	"time"
+
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/api/wire"
+)
+
+// The field numbers that the client reads or writes without decoding a whole message.
+const (
+	tagField            = 1
+	requestTimeoutField = 2
+	responseErrorField  = 2
+)
+
+// completion is a result whose handler has not run yet.
+type completion struct {
+	result  Result
+	handler Handler
+	callID  uint64
+	// session and fencedRequest are set if the call belongs to a session and has a 3xx code.
+	session       *Session
+	fencedRequest []byte
+}
+
+// peekResponse returns the tag and the error of an encoded Response.
+func peekResponse(response []byte) (tag uint64, failure *meridianv1.Error, err error) {
+	fields := wire.Scanner{Remaining: response}
+	for fields.Scan() {
+		switch fields.Number {
+		case tagField:
+			tag = fields.Value
+		case responseErrorField:
+			failure = &meridianv1.Error{}
+			fields.Malformed = fields.Malformed || failure.UnmarshalVT(fields.Bytes) != nil
+		}
+	}
+	if fields.Malformed {
+		return 0, nil, fmt.Errorf("response: %w", wire.ErrMalformed)
+	}
+	return tag, failure, nil
+}
+
+// matchResponses appends to completions the calls that batch ends, and schedules the retries that it
+// asks for. An error means that source must be closed.
+func (c *Client) matchResponses(source *link, batch []byte, completions []completion) ([]completion, error) {
+	now := c.getElapsedTime()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.link != source {
+		return completions, ErrClosed
+	}
+	responses := wire.Scanner{Remaining: batch}
+	for responses.Scan() {
+		tag, failure, err := peekResponse(responses.Bytes)
+		if err != nil {
+			return completions, err
+		}
+		if tag == 0 {
+			return completions, &Error{Detail: failure}
+		}
+		answered := c.table.findCall(tag)
+		if answered == nil || answered.state != stateSent {
+			continue
+		}
+		class := getCodeClass(failure.GetCode())
+		if class == classNoResult && c.scheduleRetry(answered, now, failure, responses.Bytes) {
+			continue
+		}
+		if class != classNoResult && class != classRefused { // A gateway can produce those without a shard.
+			c.stallStartTime = now
+			c.budget.addAnswer(answered.attemptCount)
+		}
+		completions = append(completions, c.completeCall(answered, failure.GetCode(), responses.Bytes))
+	}
+	if responses.Malformed {
+		return completions, fmt.Errorf("response batch: %w", wire.ErrMalformed)
+	}
+	return completions, nil
+}
+
+func (c *Client) completeCall(ended *call, code meridianv1.Code, response []byte) completion {
+	done := completion{
+		result:  Result{Outcome: ended.determineOutcome(code), Code: code, AttemptCount: ended.attemptCount, Encoded: response},
+		handler: ended.handler, callID: ended.callID,
+	}
+	if ended.session != nil && getCodeClass(code) == classFenced {
+		done.session, done.fencedRequest = ended.session, bytes.Clone(ended.request)
+	}
+	c.table.removeCall(ended)
+	if c.table.pendingCount == 0 {
+		c.timer.Stop()
+		c.timerDeadline, c.sendQueue = 0, c.sendQueue[:0]
+	}
+	return done
+}
+
+func encodeFailure(code meridianv1.Code, message string) []byte {
+	response := meridianv1.Response{Error: &meridianv1.Error{Code: code, Message: message}}
+	encoded, _ := response.MarshalVT() // A message without unknown fields always encodes.
+	return encoded
+}
+
+// failCalls ends the selected pending calls with a response that the client makes itself.
+func (c *Client) failCalls(code meridianv1.Code, message string, isSelected func(*call) bool) {
+	response := encodeFailure(code, message)
+	var completions []completion
+	c.mutex.Lock()
+	for pending := range c.table.iteratePending {
+		if isSelected(pending) {
+			completions = append(completions, c.completeCall(pending, code, response))
+		}
+	}
+	c.mutex.Unlock()
+	c.deliverResults(completions)
+}
+
+func (c *Client) deliverResults(completions []completion) {
+	c.handlerMutex.Lock()
+	defer c.handlerMutex.Unlock()
+	if len(completions) == 0 {
+		return
+	}
+	c.events.recordResults(time.Now().UnixNano(), completions)
+	for index := range completions {
+		done := &completions[index]
+		if done.session != nil {
+			done.session.reportFence(done.result, done.fencedRequest)
+		}
+		done.handler.HandleResult(done.result)
+	}
+	clear(completions)
+}

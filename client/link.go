@@ -1,0 +1,189 @@
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/api/wire"
+)
+
+const (
+	handshakeTimeout = 5 * time.Second
+	// defaultAttemptTimeout is the gateway's timeout for a request without timeout_ms.
+	defaultAttemptTimeout = 5 * time.Second
+	// fullBatchBytes ends a batch. With one more request it is still below wire.MaxRequestBatchBytes.
+	fullBatchBytes = 128 << 10
+)
+
+// link is an authenticated stream to one node.
+type link struct {
+	address string
+	stream  wire.Stream
+	// lifetime ends when the link is closed, by a call of cancel, which never blocks.
+	lifetime context.Context
+	cancel   context.CancelFunc
+	wakeup   chan struct{}
+}
+
+// dialLink connects to address and waits until the node has accepted the token. ctx limits only that.
+func (c *Client) dialLink(ctx context.Context, address string) (*link, error) {
+	dialed := &link{address: address, wakeup: make(chan struct{}, 1)}
+	dialed.lifetime, dialed.cancel = context.WithCancel(c.lifetime)
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	stop := context.AfterFunc(ctx, dialed.cancel)
+	var err error
+	if c.options.Protocol == ProtocolGRPC {
+		dialed.stream, err = c.openGRPCStream(dialed.lifetime, address)
+	} else {
+		dialed.stream, err = c.openFramedStream(dialed.lifetime, address)
+	}
+	if err == nil {
+		err = receiveGreeting(dialed.stream)
+	}
+	if !stop() {
+		err = ctx.Err()
+	}
+	if err != nil {
+		dialed.cancel()
+		return nil, fmt.Errorf("connect to %s: %w", address, convertStatus(err))
+	}
+	return dialed, nil
+}
+
+func (c *Client) openFramedStream(lifetime context.Context, address string) (wire.Stream, error) {
+	socket, err := (&net.Dialer{}).DialContext(lifetime, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	context.AfterFunc(lifetime, func() { _ = socket.Close() })
+	config := c.tlsConfig.Clone()
+	config.NextProtos, config.DynamicRecordSizingDisabled = []string{wire.FramedProtocol}, true
+	stream := wire.NewFramedStream(tls.Client(socket, config), wire.MaxResponseBatchBytes)
+	return stream, stream.Send([]byte(c.options.Credentials.Token))
+}
+
+func (c *Client) openGRPCStream(lifetime context.Context, address string) (wire.Stream, error) {
+	connection, err := DialGRPC(address, c.tlsConfig, c.options.Credentials.Token)
+	if err != nil {
+		return nil, err
+	}
+	context.AfterFunc(lifetime, func() { _ = connection.Close() })
+	exchange, err := meridianv1.NewLedgerClient(connection).Exchange(lifetime)
+	if err != nil {
+		return nil, err
+	}
+	stream := wire.NewGRPCStream(exchange)
+	_ = stream.Send(nil) // The node answers an empty batch. gRPC reports the cause of a failed Send in Receive.
+	return stream, nil
+}
+
+func receiveGreeting(stream wire.Stream) error {
+	encoded, err := stream.Receive()
+	if err != nil {
+		return err
+	}
+	var greeting meridianv1.ResponseBatch
+	if err := greeting.UnmarshalVT(encoded); err != nil {
+		return err
+	}
+	if len(greeting.Responses) > 0 {
+		return &Error{Outcome: OutcomeRejected, Detail: greeting.Responses[0].Error}
+	}
+	return nil
+}
+
+// convertStatus turns a gRPC status that no retry can fix into an *Error.
+func convertStatus(err error) error {
+	code, isPermanent := map[codes.Code]meridianv1.Code{
+		codes.Unauthenticated:  meridianv1.Code_CODE_UNAUTHENTICATED,
+		codes.PermissionDenied: meridianv1.Code_CODE_PERMISSION_DENIED,
+		codes.InvalidArgument:  meridianv1.Code_CODE_INVALID_ARGUMENT,
+	}[status.Code(err)]
+	if !isPermanent {
+		return err
+	}
+	return &Error{Outcome: OutcomeRejected, Detail: &meridianv1.Error{Code: code, Message: status.Convert(err).Message()}}
+}
+
+func (c *Client) wakeWriter() {
+	if c.link != nil && len(c.sendQueue) > 0 {
+		c.link.wakeWriter()
+	}
+}
+
+func (l *link) wakeWriter() {
+	select {
+	case l.wakeup <- struct{}{}:
+	default:
+	}
+}
+
+// runWriter sends batches until target is closed. replaceLink wakes it for that.
+func (c *Client) runWriter(target *link) {
+	var batch []byte
+	for range target.wakeup {
+		if target.lifetime.Err() != nil {
+			return
+		}
+		if batch = c.buildBatch(target, wire.ResetBuffer(batch)); len(batch) == 0 {
+			continue
+		}
+		c.events.flushEvents()
+		if err := target.stream.Send(batch); err != nil {
+			c.dropLink(target)
+			return
+		}
+	}
+}
+
+// buildBatch moves calls from the send queue to batch.
+func (c *Client) buildBatch(target *link, batch []byte) []byte {
+	now := c.getElapsedTime()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.link != target {
+		return batch
+	}
+	takenCount := 0
+	for ; takenCount < len(c.sendQueue) && len(batch) < fullBatchBytes; takenCount++ {
+		queued := c.table.findCall(c.sendQueue[takenCount])
+		if queued == nil || queued.deadline <= now {
+			continue
+		}
+		var storage [24]byte
+		suffix := wire.AppendVarintField(storage[:0], tagField, queued.tag)
+		timeout := min(queued.deadline-now, defaultAttemptTimeout)
+		suffix = wire.AppendVarintField(suffix, requestTimeoutField, uint64(timeout.Milliseconds()+1))
+		batch = wire.AppendElement(batch, queued.request, suffix)
+		queued.state = stateSent
+		queued.attemptCount++
+	}
+	c.sendQueue = c.sendQueue[:copy(c.sendQueue, c.sendQueue[takenCount:])]
+	c.wakeWriter()
+	c.checkPreferredAddress(now)
+	return batch
+}
+
+// runReader delivers responses until source fails or is replaced.
+func (c *Client) runReader(source *link) {
+	var completions []completion
+	for {
+		batch, err := source.stream.Receive()
+		if err == nil {
+			completions, err = c.matchResponses(source, batch, completions[:0])
+			c.deliverResults(completions)
+		}
+		if err != nil {
+			c.dropLink(source)
+			return
+		}
+	}
+}

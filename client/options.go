@@ -1,0 +1,77 @@
+package client
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"time"
+)
+
+// Protocol selects how a client carries its batches.
+type Protocol string
+
+// The protocols. Both carry the same protobuf messages on the same port.
+const (
+	// ProtocolFramed is length-prefixed batches over TLS, the default.
+	ProtocolFramed Protocol = "framed"
+	// ProtocolGRPC is the Exchange stream of the public gRPC API. It costs more CPU for each batch
+	// (journal/client-protocol.md), so it is off by default. Use it behind a proxy that requires HTTP/2.
+	ProtocolGRPC Protocol = "grpc"
+)
+
+// Options configures a Client. Only Credentials is required.
+type Options struct {
+	Credentials *Credentials
+	// PreferredAddress is the node that the client uses while it is healthy. The default is a random
+	// element of Credentials.Addresses.
+	PreferredAddress string
+	Protocol         Protocol
+	// ManualFlush makes Submit only queue requests, so that a Flush at the end of each game tick sends
+	// them in one write. Blocking calls, retries and renewals still flush.
+	ManualFlush bool
+	// RequestTimeout is how long a call is retried before its outcome is reported as unknown, unless the
+	// request sets timeout_ms. The default is 30 s.
+	RequestTimeout time.Duration
+	// FailoverTimeout is how long calls may wait, with no shard answering any of them, before the client
+	// tries another node. It doubles with each recent failover. The default is 400 ms.
+	FailoverTimeout time.Duration
+	// MaxPendingCount and MaxPendingBytes bound the calls that have no result yet. The defaults are
+	// 8,192 calls and 64 MiB. Session calls are exempt.
+	MaxPendingCount, MaxPendingBytes int
+	Retry                            RetryPolicy
+	// Recorder, if set, receives an event for each request and each result.
+	Recorder *Recorder
+}
+
+// RetryPolicy controls the retries after a 2xx code.
+type RetryPolicy struct {
+	// The delay doubles from MinBackoff to MaxBackoff, with jitter, and is never below the response's
+	// retry_after_ms. The defaults are 10 ms and 1 s.
+	MinBackoff, MaxBackoff time.Duration
+	// MaxAttemptCount ends a call at the 2xx code of that attempt. 0 means no limit.
+	MaxAttemptCount int
+}
+
+func (o *Options) applyDefaults() error {
+	o.Protocol = cmp.Or(o.Protocol, ProtocolFramed)
+	o.RequestTimeout = cmp.Or(o.RequestTimeout, 30*time.Second)
+	o.FailoverTimeout = cmp.Or(o.FailoverTimeout, 400*time.Millisecond)
+	o.MaxPendingCount = cmp.Or(o.MaxPendingCount, 8192)
+	o.MaxPendingBytes = cmp.Or(o.MaxPendingBytes, 64<<20)
+	o.Retry.MinBackoff = cmp.Or(o.Retry.MinBackoff, 10*time.Millisecond)
+	o.Retry.MaxBackoff = max(o.Retry.MinBackoff, cmp.Or(o.Retry.MaxBackoff, time.Second))
+	switch {
+	case o.Credentials == nil:
+		return errors.New("option Credentials is nil")
+	case len(o.Credentials.Addresses) == 0 && o.PreferredAddress == "":
+		return errors.New("the credentials have no addresses")
+	case o.Protocol != ProtocolFramed && o.Protocol != ProtocolGRPC:
+		return fmt.Errorf("protocol %q: expected %q or %q", o.Protocol, ProtocolFramed, ProtocolGRPC)
+	case o.MaxPendingCount < 0 || o.MaxPendingCount > maxPendingCount:
+		return fmt.Errorf("option MaxPendingCount %d: expected 1 to %d", o.MaxPendingCount, maxPendingCount)
+	case min(o.RequestTimeout, o.FailoverTimeout, o.Retry.MinBackoff) < 0:
+		return fmt.Errorf("options RequestTimeout %v, FailoverTimeout %v, MinBackoff %v: expected positive durations",
+			o.RequestTimeout, o.FailoverTimeout, o.Retry.MinBackoff)
+	}
+	return nil
+}

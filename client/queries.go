@@ -1,0 +1,129 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"time"
+
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+)
+
+const (
+	inventoryPageSize = 1000
+	// minFeedTimeout is the first limit on the wait for a feed batch. It doubles while no batch arrives.
+	minFeedTimeout = 3 * time.Second
+	maxFeedTimeout = time.Minute
+)
+
+// Resolve settles an unknown outcome. It returns the action's response if it committed. If the error
+// matches ErrRejected, the action did not commit and never will.
+func (c *Client) Resolve(ctx context.Context, actor uint64, requestID []byte) (*meridianv1.Response, error) {
+	return c.Call(ctx, NewResolve(actor, requestID))
+}
+
+// ReadAccount is a linearizable read of one account.
+func (c *Client) ReadAccount(ctx context.Context, query *meridianv1.AccountQuery) (*meridianv1.AccountView, error) {
+	response, err := c.Call(ctx, NewRead(nil, query))
+	if err != nil {
+		return nil, err
+	}
+	if views := response.GetRead().GetAccounts(); len(views) == 1 {
+		return views[0], nil
+	}
+	return nil, fmt.Errorf("read of account %d: the response has no account view", query.GetAccount())
+}
+
+// GetBalance returns the settled funds of account in currency.
+func (c *Client) GetBalance(ctx context.Context, account uint64, currency uint32) (int64, error) {
+	view, err := c.ReadAccount(ctx, &meridianv1.AccountQuery{Account: account, Wallets: true})
+	for _, wallet := range view.GetWallets() {
+		if wallet.Currency == currency {
+			return wallet.Balance, nil
+		}
+	}
+	return 0, err
+}
+
+// ListInventory yields the account's items in ID order, a page at a time. No item is repeated. If all
+// pages have the same Version, they show the account at one instant.
+func (c *Client) ListInventory(ctx context.Context, account uint64) iter.Seq2[*meridianv1.AccountView, error] {
+	return func(yield func(*meridianv1.AccountView, error) bool) {
+		query := &meridianv1.AccountQuery{Account: account, ItemLimit: inventoryPageSize}
+		for {
+			page, err := c.ReadAccount(ctx, query)
+			if len(page.GetItems()) > 0 {
+				query.AfterItemId = page.Items[len(page.Items)-1].Id
+			}
+			if !yield(page, err) || !page.GetHasMoreItems() {
+				return
+			}
+		}
+	}
+}
+
+// Feed passes all transactions after request.After to consume, in serial order. When a node fails it
+// resumes on another, with no gap or repeat. It returns nil at the end of a StopAtPresent feed, and
+// otherwise the error of consume, of ctx or of a refused request.
+func (c *Client) Feed(ctx context.Context, request *meridianv1.FeedRequest, consume func(*meridianv1.FeedBatch) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(c.lifetime, cancel)()
+	reader := feedReader{client: c, request: request.CloneVT(), consume: consume}
+	for attempt := 0; ; attempt++ {
+		err := convertStatus(reader.readFromNode(ctx, c.addresses[attempt%len(c.addresses)]))
+		switch {
+		case reader.consumeError != nil:
+			return reader.consumeError
+		case errors.Is(err, io.EOF):
+			return nil
+		case errors.Is(err, ErrRejected):
+			return err
+		}
+		reader.failureCount++
+		select {
+		case <-time.After(addJitter(c.options.Retry.computeBackoff(reader.failureCount))):
+		case <-ctx.Done():
+			return errors.Join(ctx.Err(), err)
+		}
+	}
+}
+
+type feedReader struct {
+	client       *Client
+	request      *meridianv1.FeedRequest
+	consume      func(*meridianv1.FeedBatch) error
+	consumeError error
+	// failureCount counts the attempts since the last batch.
+	failureCount int
+}
+
+func (r *feedReader) readFromNode(ctx context.Context, address string) error {
+	connection, err := DialGRPC(address, r.client.tlsConfig, r.client.options.Credentials.Token)
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	timeout := min(maxFeedTimeout, minFeedTimeout<<min(r.failureCount/len(r.client.addresses), 8))
+	watchdog := time.AfterFunc(timeout, cancel)
+	defer watchdog.Stop()
+	stream, err := meridianv1.NewLedgerClient(connection).Feed(ctx, r.request)
+	for err == nil {
+		var batch *meridianv1.FeedBatch
+		if batch, err = stream.Recv(); err != nil {
+			break
+		}
+		watchdog.Stop()
+		if r.failureCount = 0; batch.Position != nil {
+			r.request.After = batch.Position.CloneVT()
+		}
+		r.consumeError = r.consume(batch)
+		err = r.consumeError
+		watchdog.Reset(timeout)
+	}
+	return err
+}

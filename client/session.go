@@ -1,0 +1,197 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+)
+
+const (
+	defaultSessionTimeout = 10 * time.Second
+	renewalsPerTimeout    = 4
+	maxReportedLeaseCount = 1 << 16
+)
+
+// SessionOptions configures a Session. Only Location is required.
+type SessionOptions struct {
+	Location uint64
+	// Timeout is how long the session survives without a renewal. The default is 10 s.
+	Timeout time.Duration
+	// OnLeaseLost runs when the ledger refuses an action because this lease is stale, before the action's
+	// handler and under the same rules. The instance must stop using the account's items.
+	OnLeaseLost func(lease *meridianv1.Lease)
+	// OnRevoked runs once, on its own goroutine, when the session has expired, was replaced or was closed
+	// by someone else, or when its credential is refused. All its leases are lost.
+	OnRevoked func(err error)
+}
+
+// Session is one incarnation of a location's instance. It renews itself until it is closed or revoked.
+//
+// It never opens a new incarnation, which would fence out a legitimate replacement, and never moves an
+// action to a newer lease: each action names the leases under which the game computed it. The ledger
+// alone decides whether they are live, so a revoked session still sends what it is given.
+type Session struct {
+	client  *Client
+	options SessionOptions
+	result  *meridianv1.SessionResult
+
+	mutex   sync.Mutex
+	err     error
+	renewal *time.Timer
+	// lostEpochs holds, for each account, the latest epoch that was passed to OnLeaseLost.
+	lostEpochs map[uint64]uint64
+}
+
+// ErrSessionClosed is the Err of a session after Close.
+var ErrSessionClosed = errors.New("session is closed")
+
+// OpenSession starts the location's next incarnation, which revokes the leases of the earlier ones.
+func (c *Client) OpenSession(ctx context.Context, options SessionOptions) (*Session, error) {
+	response, err := c.Call(ctx, &meridianv1.Request{Body: &meridianv1.Request_OpenSession{OpenSession: &meridianv1.OpenSession{
+		Location: options.Location, RequestId: NewRequestID(), TimeoutMs: uint32(options.Timeout.Milliseconds()),
+	}}})
+	if err != nil {
+		return nil, err
+	}
+	options.Timeout = cmp.Or(time.Duration(response.GetSession().GetTimeoutMs())*time.Millisecond, options.Timeout, defaultSessionTimeout)
+	session := &Session{client: c, options: options, result: response.Session}
+	session.scheduleRenewal()
+	return session, nil
+}
+
+// ID returns the session's location and incarnation. The caller must not modify it.
+func (s *Session) ID() *meridianv1.Session { return s.result.GetSession() }
+
+// UnconfirmedShards returns the shards that had not revoked the earlier incarnations when the session opened.
+func (s *Session) UnconfirmedShards() []uint32 { return s.result.GetUnconfirmedShards() }
+
+// Err returns nil while the session is live as far as the client knows, and otherwise why it ended.
+func (s *Session) Err() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.err
+}
+
+// Submit is Client.Submit. It sets the session of an action.
+func (s *Session) Submit(request *meridianv1.Request, handler Handler) error {
+	_, err := s.client.submitCall(s.bindRequest(request), handler, s, !s.client.options.ManualFlush)
+	return err
+}
+
+// Call is Client.Call. It sets the session of an action.
+func (s *Session) Call(ctx context.Context, request *meridianv1.Request) (*meridianv1.Response, error) {
+	return s.client.awaitCall(ctx, s.bindRequest(request), s)
+}
+
+func (s *Session) bindRequest(request *meridianv1.Request) *meridianv1.Request {
+	if action := request.GetAction(); action != nil {
+		action.Session = s.ID()
+	}
+	return request
+}
+
+// Checkout takes the account's next lease and blocks until it is granted.
+func (s *Session) Checkout(ctx context.Context, account uint64, checkout *meridianv1.Checkout) (*meridianv1.Lease, error) {
+	response, err := s.Call(ctx, NewCheckout(account, checkout))
+	if err != nil {
+		return nil, err
+	}
+	return &meridianv1.Lease{Account: account, Epoch: response.GetAction().GetEpoch()}, nil
+}
+
+// Close stops renewal and revokes the session, which returns all its items to their owners.
+func (s *Session) Close(ctx context.Context) error {
+	s.endSession(ErrSessionClosed)
+	_, err := s.client.Call(ctx, &meridianv1.Request{Body: &meridianv1.Request_CloseSession{CloseSession: &meridianv1.CloseSession{Session: s.ID()}}})
+	if GetCode(err) == meridianv1.Code_CODE_SESSION_REVOKED {
+		return nil
+	}
+	return err
+}
+
+// endSession reports whether the session was live.
+func (s *Session) endSession(cause error) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.err != nil {
+		return false
+	}
+	s.err = cause
+	s.renewal.Stop()
+	return true
+}
+
+func (s *Session) reportRevocation(cause error) {
+	if s.endSession(cause) && s.options.OnRevoked != nil {
+		go s.options.OnRevoked(cause)
+	}
+}
+
+func (s *Session) scheduleRenewal() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.err == nil {
+		s.renewal = time.AfterFunc(s.options.Timeout/renewalsPerTimeout, s.renewSession)
+	}
+}
+
+func (s *Session) renewSession() {
+	request := &meridianv1.Request{
+		// A short timeout replaces an attempt that is stuck on its way, well before the session expires.
+		TimeoutMs: uint32(max(1, (s.options.Timeout / renewalsPerTimeout).Milliseconds())),
+		Body:      &meridianv1.Request_RenewSession{RenewSession: &meridianv1.RenewSession{Session: s.ID()}},
+	}
+	_, err := s.client.submitCall(request, HandlerFunc(s.handleRenewal), nil, true)
+	if errors.Is(err, ErrClosed) {
+		s.endSession(err)
+	} else if err != nil {
+		s.scheduleRenewal()
+	}
+}
+
+func (s *Session) handleRenewal(result Result) {
+	switch {
+	case result.Outcome == OutcomeRejected:
+		s.reportRevocation(result.Err())
+	case result.Outcome == OutcomeUnknown && s.Err() == nil:
+		s.renewSession()
+	default:
+		s.scheduleRenewal()
+	}
+}
+
+// reportFence runs the callbacks for a result with a 3xx code.
+func (s *Session) reportFence(result Result, encodedRequest []byte) {
+	if result.Code == meridianv1.Code_CODE_SESSION_REVOKED {
+		s.reportRevocation(result.Err())
+		return
+	}
+	var request meridianv1.Request
+	if s.options.OnLeaseLost == nil || request.UnmarshalVT(encodedRequest) != nil {
+		return
+	}
+	account := result.Response().GetError().GetAccount()
+	for _, lease := range request.GetAction().GetLeases() {
+		if lease.Account == account && s.markLeaseLost(lease) {
+			s.options.OnLeaseLost(lease)
+		}
+	}
+}
+
+// markLeaseLost reports whether the loss of lease has not been reported yet.
+func (s *Session) markLeaseLost(lease *meridianv1.Lease) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.lostEpochs[lease.Account] == lease.Epoch {
+		return false
+	}
+	if s.lostEpochs == nil || len(s.lostEpochs) >= maxReportedLeaseCount {
+		s.lostEpochs = map[uint64]uint64{}
+	}
+	s.lostEpochs[lease.Account] = lease.Epoch
+	return true
+}
