@@ -42,12 +42,36 @@ func selectBit(condition bool, bit uint64) uint64 {
 	return 0
 }
 
-// PeekType returns the type of an encoded command, or 0 if encoded is empty.
-func PeekType(encoded []byte) Type {
-	if len(encoded) == 0 {
-		return 0
+// Header is the part of an encoded command that says how a shard's leader handles it.
+type Header struct {
+	Type     Type
+	Actor    uint64
+	LegCount int
+	UsesBook bool
+}
+
+// PeekHeader decodes the start of a command. The result is meaningless if encoded is malformed.
+func PeekHeader(encoded []byte) Header {
+	reader := codec.NewReader(encoded)
+	header := Header{Type: Type(reader.Byte())}
+	reader.Raw(2)
+	mask := reader.Uint()
+	header.Actor, header.UsesBook = reader.Uint(), mask&hasOrder != 0
+	if mask&hasRequestID != 0 {
+		reader.Raw(len(RequestID{}) + 8)
 	}
-	return Type(encoded[0])
+	if mask&hasSession != 0 {
+		reader.Uint()
+		reader.Uint()
+	}
+	header.LegCount = reader.Count()
+	return header
+}
+
+// IsUnlogged reports whether the leader serves the command without the log: it is a query, or a read
+// of one account or one book.
+func (h Header) IsUnlogged() bool {
+	return h.Type == TypeQuery || h.Type == TypeRead && (h.LegCount == 0 || h.LegCount == 1 && !h.UsesBook)
 }
 
 // Append appends the encoding of the command to buffer.

@@ -213,7 +213,8 @@ type TransactionRecord struct {
 	RequestId []byte `protobuf:"bytes,4,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// A Transaction's kind, or one of the ledger's, which start with a dot: ".checkout", ".extend_lease",
 	// ".return", ".place_order", ".cancel_orders", ".amend_order", ".import", ".freeze", ".halt",
-	// ".settlement", ".expiry" and ".revocation".
+	// ".settlement", ".expiry", ".revocation" and ".open_session", which has no effects: its actor is the
+	// location and its result's epoch is the incarnation.
 	Kind   string `protobuf:"bytes,5,opt,name=kind,proto3" json:"kind,omitempty"`
 	Reason uint32 `protobuf:"varint,6,opt,name=reason,proto3" json:"reason,omitempty"`
 	// The effects on one account or book are in execution order.
