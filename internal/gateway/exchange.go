@@ -1,0 +1,232 @@
+package gateway
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/api/wire"
+	"github.com/dovetailforge/meridian/internal/auth"
+	"github.com/dovetailforge/meridian/internal/routing"
+)
+
+const (
+	minLinger        = time.Millisecond
+	defaultMaxLinger = 4 * time.Millisecond
+	// flushOutputBytes of responses are written without waiting for more.
+	flushOutputBytes = 32 << 10
+	// With pauseOutputBytes of unwritten responses, the exchange stops reading requests.
+	pauseOutputBytes = 1 << 20
+	// With maxOutputBytes, it replaces further answers by a short CODE_OVERLOADED.
+	maxOutputBytes = 64 << 20
+
+	tagField = 1
+)
+
+// exchange is the state of one stream, or of one unary call: its requests in flight and its unwritten
+// responses.
+//
+// The answers to one batch come from many shards at different times, and a write costs far more than a
+// request. So an answer is only appended to output, still encoded, with its tag added. The writer is
+// woken when some batch is completely answered. So that one slow request does not hold back the others,
+// it also wakes after a linger, which is as long as the first waiting answer took, within minLinger and
+// Options.MaxLinger.
+type exchange struct {
+	gateway    *Gateway
+	ctx        context.Context
+	credential *meridianv1.Credential
+	// guaranteedBytes is 0 for a unary call, whose caller could otherwise claim the share many times.
+	guaranteedBytes int64
+	wakeup          chan struct{}
+	// drained is signalled when the writer has taken output.
+	drained       chan struct{}
+	linger        *time.Timer
+	isPingPending atomic.Bool
+
+	mutex        sync.Mutex
+	requests     slab[pendingRequest]
+	batches      slab[pendingBatch]
+	usage        [routing.ClassCount]int64
+	output       []byte
+	isLingering  bool
+	isFlushDue   bool
+	isInputEnded bool
+}
+
+type pendingRequest struct {
+	tag        uint64
+	cost       int64
+	batchIndex uint32
+	class      routing.Class
+}
+
+type pendingBatch struct {
+	arrivalTime time.Duration
+	// referenceCount is the number of unanswered requests, plus 1 while the batch is being submitted.
+	referenceCount, requestCount int32
+}
+
+// slab is a list whose indexes stay valid until they are freed.
+type slab[T any] struct {
+	elements    []T
+	freeIndexes []uint32
+}
+
+func (s *slab[T]) addElement(element T) uint32 {
+	if last := len(s.freeIndexes) - 1; last >= 0 {
+		index := s.freeIndexes[last]
+		s.freeIndexes, s.elements[index] = s.freeIndexes[:last], element
+		return index
+	}
+	s.elements = append(s.elements, element)
+	return uint32(len(s.elements) - 1)
+}
+
+func (s *slab[T]) freeIndex(index uint32) { s.freeIndexes = append(s.freeIndexes, index) }
+
+func (s *slab[T]) isEmpty() bool { return len(s.freeIndexes) == len(s.elements) }
+
+func (g *Gateway) newExchange(ctx context.Context, guaranteedBytes int64) *exchange {
+	e := &exchange{
+		gateway: g, ctx: ctx, credential: auth.GetCredential(ctx), guaranteedBytes: guaranteedBytes,
+		wakeup: make(chan struct{}, 1), drained: make(chan struct{}, 1),
+	}
+	e.linger = time.AfterFunc(time.Hour, func() { notifyChannel(e.wakeup) })
+	e.linger.Stop()
+	return e
+}
+
+func notifyChannel(channel chan struct{}) {
+	select {
+	case channel <- struct{}{}:
+	default:
+	}
+}
+
+func (e *exchange) openBatch(now time.Duration) (batchIndex uint32) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.batches.addElement(pendingBatch{arrivalTime: now, referenceCount: 1})
+}
+
+// closeBatch ends the submission of a batch.
+func (e *exchange) closeBatch(batchIndex uint32) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.releaseBatch(batchIndex)
+}
+
+// admitRequest charges request to the budgets and returns its token, or else the response that refuses it.
+func (e *exchange) admitRequest(request pendingRequest) (token uint64, refusal []byte) {
+	budgets, nodeUsage := &e.gateway.options.Budgets, &e.gateway.usage[request.class]
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	switch used := e.usage[request.class]; {
+	case used >= budgets.ConnectionBytes[request.class]:
+		return 0, connectionBudgetResponse
+	case used+request.cost > e.guaranteedBytes && nodeUsage.Load() >= budgets.NodeBytes[request.class]:
+		return 0, nodeBudgetResponse
+	}
+	e.usage[request.class] += request.cost
+	nodeUsage.Add(request.cost)
+	batch := &e.batches.elements[request.batchIndex]
+	batch.referenceCount++
+	batch.requestCount++
+	return uint64(e.requests.addElement(request)), nil
+}
+
+// refuseRequest answers a request that was not admitted.
+func (e *exchange) refuseRequest(tag uint64, response []byte) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.appendResponse(tag, response)
+}
+
+// DeliverReply implements routing.Sink.
+func (e *exchange) DeliverReply(token uint64, status routing.Status, payload []byte) {
+	if status != routing.StatusAnswered {
+		payload = getStatusResponse(status)
+	}
+	if status == routing.StatusOverloaded {
+		e.gateway.counters.overloadedCount.Add(1)
+	}
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	request := e.requests.elements[token]
+	e.requests.freeIndex(uint32(token))
+	e.usage[request.class] -= request.cost
+	e.gateway.usage[request.class].Add(-request.cost)
+	if len(e.output) >= maxOutputBytes {
+		payload = unreadOutputResponse
+	}
+	e.appendResponse(request.tag, payload)
+	e.releaseBatch(request.batchIndex)
+}
+
+func (e *exchange) appendResponse(tag uint64, response []byte) {
+	var storage [11]byte
+	e.output = wire.AppendElement(e.output, response, wire.AppendVarintField(storage[:0], tagField, tag))
+	if len(e.output) >= flushOutputBytes {
+		e.requestFlush()
+	}
+}
+
+// releaseBatch drops one reference to a batch, and decides when the output is written.
+func (e *exchange) releaseBatch(batchIndex uint32) {
+	batch := &e.batches.elements[batchIndex]
+	if batch.referenceCount--; batch.referenceCount == 0 {
+		e.gateway.counters.observeLatency(e.gateway.options.Runtime.MonotonicTime()-batch.arrivalTime, batch.requestCount)
+		e.batches.freeIndex(batchIndex)
+		e.requestFlush()
+	} else if len(e.output) > 0 && !e.isLingering && !e.isFlushDue {
+		elapsed := e.gateway.options.Runtime.MonotonicTime() - batch.arrivalTime
+		e.isLingering = true
+		e.linger.Reset(min(max(elapsed, minLinger), e.gateway.options.MaxLinger))
+	}
+}
+
+func (e *exchange) requestFlush() {
+	if !e.isFlushDue {
+		e.isFlushDue = true
+		notifyChannel(e.wakeup)
+	}
+}
+
+// takeOutput swaps the unwritten responses with spare. isFinished means that no more will come.
+func (e *exchange) takeOutput(spare []byte) (output []byte, isFinished bool) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.isLingering {
+		e.linger.Stop()
+	}
+	output, e.output, e.isLingering, e.isFlushDue = e.output, spare, false, false
+	if len(output) >= pauseOutputBytes {
+		notifyChannel(e.drained)
+	}
+	return output, e.isInputEnded && e.batches.isEmpty()
+}
+
+// waitForWriter blocks while the caller is not reading its responses. It fails when the stream has ended.
+func (e *exchange) waitForWriter() error {
+	for {
+		e.mutex.Lock()
+		outputBytes := len(e.output)
+		e.mutex.Unlock()
+		if outputBytes < pauseOutputBytes || e.ctx.Err() != nil {
+			return e.ctx.Err()
+		}
+		select {
+		case <-e.drained:
+		case <-e.ctx.Done():
+		}
+	}
+}
+
+func (e *exchange) endInput() {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.isInputEnded = true
+	e.requestFlush()
+}

@@ -1,0 +1,90 @@
+// Package gateway serves the public API on one TLS port: the framed protocol, gRPC and HTTP/JSON. It
+// authenticates callers, enforces roles, limits and budgets, compiles requests and hands them to the router.
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"log/slog"
+	"net/http"
+	"time"
+
+	"google.golang.org/grpc"
+
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/api/wire"
+	"github.com/dovetailforge/meridian/internal/auth"
+	"github.com/dovetailforge/meridian/internal/platform"
+	"github.com/dovetailforge/meridian/internal/routing"
+)
+
+// The ALPN names beside wire.FramedProtocol.
+const (
+	protocolHTTP1 = "http/1.1"
+	protocolHTTP2 = "h2"
+)
+
+// Queries answers the requests that are not commands. Its methods may block.
+type Queries interface {
+	// Handle answers ListOrders, GetItem, ListHistory, GetTransaction and GetProvenance.
+	Handle(ctx context.Context, request *meridianv1.Request) *meridianv1.Response
+	// Feed passes batches to send until the feed ends, ctx ends or send fails.
+	Feed(ctx context.Context, request *meridianv1.FeedRequest, send func(*meridianv1.FeedBatch) error) error
+}
+
+// Options configures a Gateway.
+type Options struct {
+	Cluster  routing.Submitter
+	Runtime  platform.Runtime
+	Queries  Queries
+	Verifier *auth.Verifier
+	TLS      *tls.Config
+	// IsReady, if set, is false while the node cannot reach the cluster. Health checks then fail and new
+	// streams are refused, so that callers choose another node.
+	IsReady func() bool
+	Logger  *slog.Logger
+	// Budgets bounds the requests in flight. The zero value means DefaultBudgets.
+	Budgets Budgets
+	// MaxLinger is the longest that a response waits for the rest of its batch. The default is 4 ms.
+	MaxLinger time.Duration
+}
+
+// Gateway is a node's client port. Register services and handlers before Serve.
+type Gateway struct {
+	options  Options
+	lifetime context.Context
+	cancel   context.CancelFunc
+
+	grpcServer *grpc.Server
+	// methodRoles holds the role that each gRPC method requires, by full method name.
+	methodRoles map[string]meridianv1.Role
+	httpRoutes  *http.ServeMux
+
+	usage    nodeUsage
+	quotas   quotaTable
+	counters counters
+}
+
+// New returns a gateway that serves the Ledger service, health checks and reflection.
+func New(options Options) *Gateway {
+	options.Logger = cmp.Or(options.Logger, slog.Default())
+	options.Budgets = cmp.Or(options.Budgets, DefaultBudgets)
+	options.MaxLinger = cmp.Or(options.MaxLinger, defaultMaxLinger)
+	options.TLS = options.TLS.Clone()
+	// curl and browsers offer both HTTP versions and get the first. gRPC clients offer only HTTP/2.
+	options.TLS.NextProtos = []string{wire.FramedProtocol, protocolHTTP1, protocolHTTP2}
+	g := &Gateway{options: options, methodRoles: map[string]meridianv1.Role{}, httpRoutes: http.NewServeMux()}
+	g.lifetime, g.cancel = context.WithCancel(context.Background())
+	g.initializeGRPC()
+	g.initializeHTTP()
+	return g
+}
+
+func (g *Gateway) isReady() bool { return g.options.IsReady == nil || g.options.IsReady() }
+
+// Close closes the listener and every connection. Calls in flight get no response.
+func (g *Gateway) Close() {
+	g.cancel()
+	g.grpcServer.Stop()
+}

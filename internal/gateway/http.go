@@ -1,0 +1,220 @@
+package gateway
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/google/uuid"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+)
+
+const (
+	maxJSONBodyBytes     = 8 << 20
+	idempotencyKeyHeader = "Idempotency-Key"
+)
+
+var jsonEncoding = protojson.MarshalOptions{UseProtoNames: true}
+
+func (g *Gateway) initializeHTTP() {
+	g.Handle("POST /v1/call", meridianv1.Role_ROLE_READER, http.HandlerFunc(g.handleCall))
+	g.Handle("POST /v1/feed", meridianv1.Role_ROLE_READER, http.HandlerFunc(g.handleFeed))
+	g.Handle("GET /healthz", RolePublic, http.HandlerFunc(g.handleHealth))
+}
+
+// Handle serves an http.ServeMux pattern to callers whose bearer token has role. The request's context
+// carries the credential, and ends when that is revoked.
+func (g *Gateway) Handle(pattern string, role meridianv1.Role, handler http.Handler) {
+	g.httpRoutes.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
+		g.serveAuthorized(role, handler, writer, request)
+	})
+}
+
+func (g *Gateway) serveAuthorized(role meridianv1.Role, handler http.Handler, writer http.ResponseWriter, request *http.Request) {
+	writer.Header().Set("X-Content-Type-Options", "nosniff")
+	ctx, release, failure := g.authorizeToken(request.Context(), parseBearerToken(request.Header.Get("Authorization")), role)
+	if failure != nil {
+		writeFailure(writer, failure)
+		return
+	}
+	defer release()
+	handler.ServeHTTP(writer, request.WithContext(ctx))
+}
+
+func (g *Gateway) handleHealth(writer http.ResponseWriter, _ *http.Request) {
+	if !g.isReady() {
+		http.Error(writer, "the node is not connected to the cluster", http.StatusServiceUnavailable)
+		return
+	}
+	_, _ = io.WriteString(writer, "ok\n")
+}
+
+func (g *Gateway) handleCall(writer http.ResponseWriter, httpRequest *http.Request) {
+	request := &meridianv1.Request{}
+	failure := readJSON(writer, httpRequest, request)
+	if key := httpRequest.Header.Get(idempotencyKeyHeader); failure == nil && key != "" {
+		failure = applyIdempotencyKey(request, key)
+	}
+	if failure != nil {
+		writeFailure(writer, failure)
+		return
+	}
+	writeJSON(writer, g.executeRequest(httpRequest.Context(), request))
+}
+
+// applyIdempotencyKey sets the request ID from a UUID in text form, since JSON would need base64.
+func applyIdempotencyKey(request *meridianv1.Request, key string) *meridianv1.Error {
+	var requestID *[]byte
+	switch body := request.Body.(type) {
+	case *meridianv1.Request_Action:
+		requestID = &body.Action.RequestId
+	case *meridianv1.Request_ResolveRequest:
+		requestID = &body.ResolveRequest.RequestId
+	case *meridianv1.Request_OpenSession:
+		requestID = &body.OpenSession.RequestId
+	case *meridianv1.Request_GetTransaction:
+		requestID = &body.GetTransaction.RequestId
+	default:
+		return nil
+	}
+	parsed, err := uuid.Parse(key)
+	if err != nil {
+		return newFailure(meridianv1.Code_CODE_INVALID_ARGUMENT, "header %s is %.64q, expected a UUID", idempotencyKeyHeader, key)
+	}
+	if len(*requestID) > 0 && !bytes.Equal(*requestID, parsed[:]) {
+		return newFailure(meridianv1.Code_CODE_INVALID_ARGUMENT, "header %s is %s, which differs from request_id", idempotencyKeyHeader, parsed)
+	}
+	*requestID = parsed[:]
+	return nil
+}
+
+// handleFeed writes one FeedBatch on each line. A feed that fails ends with a line that has only an error.
+func (g *Gateway) handleFeed(writer http.ResponseWriter, httpRequest *http.Request) {
+	request, hasOutput := &meridianv1.FeedRequest{}, false
+	failure := readJSON(writer, httpRequest, request)
+	if failure == nil {
+		writer.Header().Set("Content-Type", "application/x-ndjson")
+		failure = g.serveFeed(httpRequest.Context(), request, func(batch *meridianv1.FeedBatch) error {
+			hasOutput = true
+			return errors.Join(writeJSONLine(writer, batch), http.NewResponseController(writer).Flush())
+		})
+	}
+	if failure != nil && hasOutput {
+		_ = writeJSONLine(writer, &meridianv1.Response{Error: failure})
+	} else if failure != nil {
+		writeFailure(writer, failure)
+	}
+}
+
+func (g *Gateway) handleUnaryAsJSON(fullMethodName string, method grpc.MethodHandler, implementation any) {
+	handler := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		var failure *meridianv1.Error
+		response, err := method(implementation, request.Context(), func(message any) error {
+			failure = readJSON(writer, request, message.(proto.Message))
+			return convertToStatus(failure)
+		}, nil)
+		switch {
+		case failure != nil:
+			writeFailure(writer, failure)
+		case err != nil:
+			writeFailure(writer, convertFromStatus(status.Convert(err)))
+		default:
+			writeJSON(writer, response.(proto.Message))
+		}
+	})
+	g.httpRoutes.HandleFunc("POST "+fullMethodName, func(writer http.ResponseWriter, request *http.Request) {
+		g.serveAuthorized(g.methodRoles[fullMethodName], handler, writer, request)
+	})
+}
+
+func convertFromStatus(grpcStatus *status.Status) *meridianv1.Error {
+	code := meridianv1.Code_CODE_UNAVAILABLE
+	switch grpcStatus.Code() {
+	case codes.InvalidArgument, codes.OutOfRange:
+		code = meridianv1.Code_CODE_INVALID_ARGUMENT
+	case codes.NotFound:
+		code = meridianv1.Code_CODE_NOT_FOUND
+	case codes.PermissionDenied:
+		code = meridianv1.Code_CODE_PERMISSION_DENIED
+	case codes.FailedPrecondition, codes.AlreadyExists:
+		code = meridianv1.Code_CODE_PRECONDITION_FAILED
+	}
+	return newFailure(code, "%s", grpcStatus.Message())
+}
+
+// readJSON decodes the request body into message. An empty body leaves it empty.
+func readJSON(writer http.ResponseWriter, request *http.Request, message proto.Message) *meridianv1.Error {
+	controller := http.NewResponseController(writer)
+	_ = controller.SetReadDeadline(time.Now().Add(httpReadTimeout))
+	body, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, maxJSONBodyBytes))
+	_ = controller.SetReadDeadline(time.Time{})
+	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
+		return newFailure(meridianv1.Code_CODE_LIMIT_EXCEEDED, "the body exceeds the limit of %d bytes", maxJSONBodyBytes)
+	}
+	if body = bytes.TrimSpace(bytes.TrimPrefix(body, []byte("\ufeff"))); err == nil && len(body) > 0 {
+		err = protojson.Unmarshal(body, message)
+	}
+	if err != nil {
+		return newFailure(meridianv1.Code_CODE_INVALID_ARGUMENT, "read the JSON body: %.500v", err)
+	}
+	return nil
+}
+
+func writeFailure(writer http.ResponseWriter, failure *meridianv1.Error) {
+	writeJSON(writer, &meridianv1.Response{Error: failure})
+}
+
+func writeJSON(writer http.ResponseWriter, message proto.Message) {
+	writer.Header().Set("Content-Type", "application/json")
+	if response, isResponse := message.(*meridianv1.Response); isResponse && response.Error != nil {
+		if delay := response.Error.RetryAfterMs; delay != 0 {
+			writer.Header().Set("Retry-After", strconv.Itoa(int((delay+999)/1000)))
+		}
+		if response.Error.Code == meridianv1.Code_CODE_UNAUTHENTICATED {
+			writer.Header().Set("WWW-Authenticate", "Bearer")
+		}
+		writer.WriteHeader(getHTTPStatus(response.Error.Code))
+	}
+	_ = writeJSONLine(writer, message) // The caller has gone, and nobody else needs the error.
+}
+
+func writeJSONLine(writer io.Writer, message proto.Message) error {
+	encoded, err := jsonEncoding.Marshal(message)
+	if err == nil {
+		_, err = writer.Write(append(encoded, '\n'))
+	}
+	return err
+}
+
+// getHTTPStatus returns a 5xx status exactly for the codes that leave the outcome unknown.
+func getHTTPStatus(code meridianv1.Code) int {
+	switch code {
+	case meridianv1.Code_CODE_INVALID_ARGUMENT, meridianv1.Code_CODE_LIMIT_EXCEEDED:
+		return http.StatusBadRequest
+	case meridianv1.Code_CODE_UNAUTHENTICATED:
+		return http.StatusUnauthorized
+	case meridianv1.Code_CODE_PERMISSION_DENIED:
+		return http.StatusForbidden
+	case meridianv1.Code_CODE_QUOTA_EXCEEDED:
+		return http.StatusTooManyRequests
+	case meridianv1.Code_CODE_NOT_FOUND:
+		return http.StatusNotFound
+	case meridianv1.Code_CODE_REQUEST_ID_CONFLICT, meridianv1.Code_CODE_STALE_LEASE, meridianv1.Code_CODE_SESSION_REVOKED:
+		return http.StatusConflict
+	case meridianv1.Code_CODE_DEADLINE_EXCEEDED:
+		return http.StatusGatewayTimeout
+	}
+	if code >= meridianv1.Code_CODE_REQUEST_CLOSED {
+		return http.StatusUnprocessableEntity
+	}
+	return http.StatusServiceUnavailable
+}

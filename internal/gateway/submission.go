@@ -1,0 +1,164 @@
+package gateway
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/api/wire"
+	"github.com/dovetailforge/meridian/internal/command"
+	"github.com/dovetailforge/meridian/internal/routing"
+)
+
+const (
+	defaultRequestTimeout = 5 * time.Second
+	maxRequestTimeout     = time.Minute
+	// submitChunkCount requests of a large batch go to the router before the next are decoded.
+	submitChunkCount   = 256
+	batchRequestsField = 1
+)
+
+// submission turns one batch of requests into calls. It comes from a pool instead of belonging to a
+// connection, so that its buffers are few and stay in the CPU's cache.
+type submission struct {
+	exchange     *exchange
+	batchIndex   uint32
+	arrivalTime  time.Duration
+	requestCount int64
+	compiler     command.Compiler
+	// payloads holds the encoded commands of calls, whose Payload fields have only their length so far.
+	payloads []byte
+	calls    []routing.Call
+}
+
+var submissionPool = sync.Pool{New: func() any { return &submission{} }}
+
+func (e *exchange) startSubmission() *submission {
+	s := submissionPool.Get().(*submission)
+	s.exchange, s.arrivalTime, s.requestCount = e, e.gateway.options.Runtime.MonotonicTime(), 0
+	s.batchIndex = e.openBatch(s.arrivalTime)
+	return s
+}
+
+// submitBatch submits an encoded RequestBatch. An error ends the stream.
+func (e *exchange) submitBatch(batch []byte) error {
+	s := e.startSubmission()
+	defer s.finish()
+	for requests := (wire.Scanner{Remaining: batch}); len(requests.Remaining) > 0; {
+		if s.requestCount%submitChunkCount == 0 {
+			s.submitCalls()
+			if err := e.waitForWriter(); err != nil {
+				return err
+			}
+		}
+		if !requests.Scan() || requests.Number != batchRequestsField || requests.Type != protowire.BytesType {
+			return fmt.Errorf("request batch, element %d: %w", s.requestCount, wire.ErrMalformed)
+		}
+		s.addEncodedRequest(requests.Bytes)
+	}
+	return nil
+}
+
+func (s *submission) addEncodedRequest(encoded []byte) {
+	request := &meridianv1.Request{}
+	if len(encoded) > wire.MaxRequestBytes {
+		request.Tag = peekTag(encoded)
+	} else if err := request.UnmarshalVT(encoded); err != nil {
+		s.requestCount++
+		s.exchange.refuseRequest(peekTag(encoded), encodeFailure(newFailure(meridianv1.Code_CODE_INVALID_ARGUMENT, "decode request: %v", err)))
+		return
+	}
+	s.addRequest(request, len(encoded))
+}
+
+// peekTag returns the tag of a request that cannot be decoded, or 0.
+func peekTag(encoded []byte) (tag uint64) {
+	for fields := (wire.Scanner{Remaining: encoded}); fields.Scan(); {
+		if fields.Number == tagField {
+			tag = fields.Value
+		}
+	}
+	return tag
+}
+
+// addRequest checks request in the documented order of precedence, and answers it or adds its call.
+func (s *submission) addRequest(request *meridianv1.Request, encodedBytes int) {
+	e := s.exchange
+	s.requestCount++
+	failure := authorizeRequest(e.credential, request)
+	if encodedBytes > wire.MaxRequestBytes {
+		failure = newFailure(meridianv1.Code_CODE_LIMIT_EXCEEDED, "the request has %d bytes, limit %d", encodedBytes, wire.MaxRequestBytes)
+	}
+	if failure != nil {
+		e.refuseRequest(request.Tag, encodeFailure(failure))
+		return
+	}
+	class, cost, isQuery := classifyRequest(request, encodedBytes)
+	token, refusal := e.admitRequest(pendingRequest{tag: request.Tag, cost: cost, batchIndex: s.batchIndex, class: class})
+	if refusal != nil {
+		e.gateway.counters.overloadedCount.Add(1)
+		e.refuseRequest(request.Tag, refusal)
+		return
+	}
+	timeout := min(cmp.Or(time.Duration(request.TimeoutMs)*time.Millisecond, defaultRequestTimeout), maxRequestTimeout)
+	if isQuery {
+		go e.runQuery(token, request, timeout)
+	} else if failure = s.addCall(request, routing.Call{Class: class, Deadline: s.arrivalTime + timeout, Sink: e, Token: token}); failure != nil {
+		e.DeliverReply(token, routing.StatusAnswered, encodeFailure(failure))
+	}
+}
+
+// addCall compiles request and completes call with it.
+func (s *submission) addCall(request *meridianv1.Request, call routing.Call) *meridianv1.Error {
+	credential, operator := s.exchange.credential, ""
+	if credential.Role == meridianv1.Role_ROLE_OPERATOR {
+		operator = credential.Name
+	}
+	compiled, failure := s.compiler.Compile(request, operator)
+	if failure == nil {
+		failure = s.exchange.gateway.quotas.chargeMints(credential, compiled, s.arrivalTime)
+	}
+	if failure != nil {
+		return failure
+	}
+	offset := len(s.payloads)
+	s.payloads = compiled.Append(s.payloads)
+	call.Slot, call.Commodity, call.Payload = compiled.Slot, compiled.Order.Commodity, s.payloads[offset:]
+	s.calls = append(s.calls, call)
+	return nil
+}
+
+// submitCalls copies the payloads into one allocation, because the router and the shards keep them.
+func (s *submission) submitCalls() {
+	if len(s.calls) == 0 {
+		return
+	}
+	payloads := bytes.Clone(s.payloads)
+	for index := range s.calls {
+		length := len(s.calls[index].Payload)
+		s.calls[index].Payload, payloads = payloads[:length:length], payloads[length:]
+	}
+	s.exchange.gateway.options.Cluster.Submit(s.calls)
+	clear(s.calls)
+	s.calls, s.payloads = s.calls[:0], wire.ResetBuffer(s.payloads)
+}
+
+func (s *submission) finish() {
+	s.submitCalls()
+	s.exchange.gateway.counters.requestCount.Add(s.requestCount)
+	s.exchange.closeBatch(s.batchIndex)
+	s.exchange = nil
+	submissionPool.Put(s)
+}
+
+func (e *exchange) runQuery(token uint64, request *meridianv1.Request, timeout time.Duration) {
+	ctx, cancel := context.WithTimeout(e.ctx, timeout)
+	defer cancel()
+	e.DeliverReply(token, routing.StatusAnswered, encodeResponse(e.gateway.options.Queries.Handle(ctx, request)))
+}
