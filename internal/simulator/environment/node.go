@@ -79,7 +79,7 @@ func (n *Node) PowerOff() {
 }
 
 // PowerOffDuringIO cuts the power inside the running process's operationCount-th next write, sync,
-// rename, link or RemoveAll. A write is torn: a random subset of its sectors becomes durable. The rest of
+// rename, link or RemoveAll; 0 cancels that. A write is torn: a random subset of its sectors becomes durable. The rest of
 // the interrupted task still runs, with Process.IsAlive false and no effect on the disk or the network.
 func (n *Node) PowerOffDuringIO(operationCount int) {
 	n.process.mount.armPowerLoss(operationCount, n.environment.random.Uint64())

@@ -1,0 +1,21 @@
+// Command simulator runs Meridian's deterministic simulations, and checks that they catch planted bugs.
+package main
+
+import (
+	"context"
+	"os"
+	"os/signal"
+
+	"github.com/spf13/cobra"
+)
+
+func main() {
+	root := &cobra.Command{Use: "simulator", Short: "Run deterministic simulations of a Meridian cluster", SilenceUsage: true}
+	root.AddCommand(newRunCommand(), newReplayCommand(), newWorkerCommand())
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
+	err := root.ExecuteContext(ctx)
+	stop()
+	if err != nil {
+		os.Exit(1)
+	}
+}

@@ -1,0 +1,198 @@
+package simulator
+
+import (
+	"time"
+
+	"github.com/dovetailforge/meridian/internal/platform"
+	"github.com/dovetailforge/meridian/internal/replica"
+	"github.com/dovetailforge/meridian/internal/simulator/environment"
+)
+
+// fault is one kind of failure. inject applies it to a node, if it concerns one.
+type fault struct {
+	name   string
+	inject func(injector *faultInjector, n *node)
+}
+
+var faults = []fault{
+	{"kill", (*faultInjector).killProcess},
+	{"kill-all", applyToAllNodes((*faultInjector).killProcess)},
+	{"power-loss", (*faultInjector).cutPower},
+	{"power-loss-all", applyToAllNodes((*faultInjector).cutPower)},
+	{"power-loss-during-io", (*faultInjector).cutPowerDuringIO},
+	{"pause", (*faultInjector).pauseProcess},
+	{"partition", (*faultInjector).partitionNetwork},
+	{"one-way-partition", (*faultInjector).blockLinks},
+	{"bad-network", (*faultInjector).degradeNetwork},
+	{"clock-jump", (*faultInjector).jumpClock},
+	{"slow-disk", (*faultInjector).slowDownDisk},
+	{"full-disk", (*faultInjector).fillDisk},
+	{"wiped-disk", (*faultInjector).wipeDisk},
+	{"old-disk", (*faultInjector).rollBackDisk},
+	{"corrupt-disk", (*faultInjector).corruptDisk},
+	{"membership-change", func(injector *faultInjector, _ *node) { injector.system.changeMembership() }},
+}
+
+// faultInjector injects faults at random times. Each seed enables its own subset of the faults, at its
+// own rate, because a run with all of them seldom gets far enough for a deep interleaving of a few.
+type faultInjector struct {
+	*simulation
+	enabledFaults []fault
+	meanInterval  time.Duration
+	hasEnded      bool
+	// lastStateLoss is the time of the latest wipe, rollback or corruption.
+	lastStateLoss time.Duration
+}
+
+func newFaultInjector(s *simulation) *faultInjector {
+	injector := &faultInjector{simulation: s, meanInterval: drawElement[time.Duration](s.random, 100, 250, 500, 1000) * time.Millisecond}
+	probability := drawElement(s.random, 0.15, 0.3, 0.6)
+	for len(injector.enabledFaults) == 0 {
+		for _, candidate := range faults {
+			if s.DrawChance(probability) {
+				injector.enabledFaults = append(injector.enabledFaults, candidate)
+			}
+		}
+	}
+	return injector
+}
+
+func (f *faultInjector) scheduleFault() {
+	f.Schedule(f.DrawDuration(0, 2*f.meanInterval), func() {
+		if f.hasEnded {
+			return
+		}
+		f.updateStateLoss()
+		chosen, target := drawElement(f.random, f.enabledFaults...), f.drawTarget()
+		f.logger.Warn("inject fault", "fault", chosen.name, "node", target.ID())
+		f.counts["fault "+chosen.name]++
+		chosen.inject(f, target)
+		f.scheduleFault()
+	})
+}
+
+// drawTarget returns a random node, with a bias toward leaders.
+func (f *faultInjector) drawTarget() *node {
+	if leader, exists := f.findLeaders()[drawElement(f.random, f.observer.groupIDs...)]; exists && f.DrawChance(0.4) {
+		return f.nodes[leader.Leader.Node()-1]
+	}
+	return drawElement(f.random, f.nodes...)
+}
+
+// drawFaultDuration returns a duration that is as often below an election timeout as above it.
+func (f *faultInjector) drawFaultDuration() time.Duration {
+	return f.DrawDuration(0, drawElement[time.Duration](f.random, 50, 400, 1500, 3000)*time.Millisecond)
+}
+
+func applyToAllNodes(inject func(*faultInjector, *node)) func(*faultInjector, *node) {
+	return func(f *faultInjector, _ *node) {
+		for _, n := range f.nodes {
+			inject(f, n)
+		}
+	}
+}
+
+func (f *faultInjector) killProcess(n *node) {
+	n.downtime = f.drawFaultDuration()
+	n.Kill()
+}
+
+func (f *faultInjector) cutPower(n *node) {
+	n.downtime = f.drawFaultDuration()
+	n.PowerOff()
+}
+
+// cutPowerDuringIO hits one node, or several at nearly the same instant.
+func (f *faultInjector) cutPowerDuringIO(target *node) {
+	othersProbability := drawElement(f.random, 0.0, 0.0, 1.0)
+	for _, n := range f.nodes {
+		if n.Process() != nil && (n == target || f.DrawChance(othersProbability)) {
+			n.downtime = f.drawFaultDuration()
+			n.PowerOffDuringIO(1 + f.random.IntN(drawElement(f.random, 4, 60)))
+		}
+	}
+}
+
+func (f *faultInjector) pauseProcess(n *node) {
+	n.Pause()
+	f.Schedule(f.drawFaultDuration(), n.Resume)
+}
+
+func (f *faultInjector) partitionNetwork(target *node) {
+	side := []platform.NodeID{target.ID()}
+	if f.DrawChance(0.3) {
+		side = append(side, drawElement(f.random, f.nodes...).ID())
+	}
+	f.Partition(side...)
+	f.Schedule(f.drawFaultDuration(), f.Heal)
+}
+
+func (f *faultInjector) blockLinks(target *node) {
+	isOutbound, probability := f.DrawChance(0.5), drawElement(f.random, 0.5, 1)
+	for _, n := range f.nodes {
+		switch {
+		case n == target || !f.DrawChance(probability):
+		case isOutbound:
+			f.BlockLink(target.ID(), n.ID())
+		default:
+			f.BlockLink(n.ID(), target.ID())
+		}
+	}
+	f.Schedule(f.drawFaultDuration(), f.Heal)
+}
+
+func (f *faultInjector) degradeNetwork(*node) {
+	f.SetConditions(environment.Conditions{
+		MaxDelay:             drawElement[time.Duration](f.random, 1, 5, 30) * time.Millisecond,
+		LossProbability:      drawElement(f.random, 0, 0.02, 0.2),
+		DuplicateProbability: drawElement(f.random, 0, 0.05, 0.3),
+		LongDelayProbability: drawElement(f.random, 0, 0.01, 0.1),
+		MaxLongDelay:         3 * time.Second,
+	})
+}
+
+func (f *faultInjector) jumpClock(n *node) {
+	limit := drawElement(f.random, 50*time.Millisecond, 5*time.Second, 2*time.Hour)
+	n.JumpClock(f.DrawDuration(-limit, limit))
+}
+
+// endFaults repairs the machines and the network. The cluster then gets no help, except that an operator
+// confirms the intact disks if it lost some disk and stays unavailable.
+func (f *faultInjector) endFaults() {
+	const operatorDelay = 10 * time.Second
+	f.logger.Warn("end faults")
+	f.hasEnded = true
+	f.Heal()
+	f.SetConditions(environment.DefaultConditions)
+	for _, n := range f.nodes {
+		n.Disk().SyncLatency = environment.DefaultSyncLatency
+		n.Disk().SetFull(false)
+		n.Resume()
+		f.startNode(n)
+		n.PowerOffDuringIO(0)
+	}
+	f.Schedule(operatorDelay, f.confirmIntactDisks)
+}
+
+func (f *faultInjector) confirmIntactDisks() {
+	if f.countNodesWithLostState() == 0 {
+		return
+	}
+	leaders := f.findLeaders()
+	for _, n := range f.nodes {
+		if !n.hasLostState && hasLeaderlessReplica(n.listReplicas(), leaders) {
+			f.logger.Warn("confirm disk", "node", n.ID())
+			f.counts["operator confirmation"]++
+			n.host.ConfirmDisk()
+		}
+	}
+}
+
+func hasLeaderlessReplica(replicas []replica.GroupStatus, leaders map[replica.GroupID]replica.GroupStatus) bool {
+	for _, status := range replicas {
+		if _, hasLeader := leaders[status.Group]; !hasLeader {
+			return true
+		}
+	}
+	return false
+}
