@@ -188,7 +188,8 @@ func (e *explorer) deliverRandomMessage() bool {
 }
 
 // checkLiveness ends the faults and checks that a new entry commits. The group may stay unavailable only
-// if a rollback erased the last log that reached some floor, which no replica can tell from a lost commit.
+// if no replica that knows itself to be a voter reaches some floor. That looks exactly like a lost commit,
+// so an operator must decide.
 func (e *explorer) checkLiveness() {
 	e.messages, e.delayedLinks = append(e.messages, e.delayedMessages...), [maxReplicaCount]replicaSet{}
 	initialLength := e.committed.length
@@ -210,14 +211,16 @@ func (e *explorer) checkLiveness() {
 	if !e.hasUnreachableFloor() {
 		e.fail("no entry commits after the faults have ended")
 	}
+	e.statistics.UnreachableFloorCount++
 }
 
 func (e *explorer) hasUnreachableFloor() bool {
 	var highestFloor, highestPosition position
+	voters := e.committed.entries[e.committed.length].configuration.incoming
 	for id := range e.replicas {
 		highestFloor = maxPosition(highestFloor, e.replicas[id].floor)
-		if e.committed.entries[e.committed.length].configuration.incoming.contains(id) {
-			highestPosition = maxPosition(highestPosition, e.replicas[id].log.getLastPosition())
+		if r := &e.replicas[id]; (voters & r.getCommittedEntry().configuration.getVoters()).contains(id) {
+			highestPosition = maxPosition(highestPosition, r.log.getLastPosition())
 		}
 	}
 	return highestPosition.isBelow(highestFloor)

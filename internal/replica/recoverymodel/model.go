@@ -8,6 +8,8 @@ import (
 // Statistics counts what schedules have exercised.
 type Statistics struct {
 	StepCount, ElectionCount, CommitCount, ConfigurationChangeCount, RollbackCount, RecoveryCount int
+	// UnreachableFloorCount is the number of schedules that end with the group waiting for an operator.
+	UnreachableFloorCount int
 }
 
 // model is one Raft group, the messages in flight, and the facts that the invariants compare against.

@@ -7,6 +7,9 @@ import (
 	"testing"
 )
 
+// Substrings of the violations.
+const lostCommit, twoLeaders, libraryPanic = "without entry", "second leader", "library panics"
+
 var (
 	seedCount = flag.Uint64("seed-count", 4000, "number of schedules for each group size in TestProtocolIsSafeAndLive")
 	firstSeed = flag.Uint64("first-seed", 0, "seed of the first schedule in TestProtocolIsSafeAndLive")
@@ -33,27 +36,27 @@ func TestProtocolIsSafeAndLive(t *testing.T) {
 }
 
 // Each seed is the first at which a search from 0 finds the violation.
-func TestEveryRuleIsNecessary(t *testing.T) {
-	const lostCommit, twoLeaders, libraryPanic = "without entry", "second leader", "library panics"
+func TestRandomSchedulesNeedTheirRules(t *testing.T) {
 	for _, test := range []struct {
 		options           Options
 		expectedViolation string
 	}{
-		{Options{Mutation: TrustDisk, VoterCount: 3, Seed: 0}, libraryPanic},
-		{Options{Mutation: VolatileSuspicion, VoterCount: 3, Seed: 2}, libraryPanic},
+		{Options{Mutation: TrustDisk, VoterCount: 3, Seed: 55}, lostCommit},
+		{Options{Mutation: TrustDisk, VoterCount: 5, Seed: 39}, lostCommit},
+		{Options{Mutation: VolatileSuspicion, VoterCount: 3, Seed: 109}, lostCommit},
+		{Options{Mutation: VolatileSuspicion, VoterCount: 5, Seed: 49}, lostCommit},
 		{Options{Mutation: ProbeQuorum, VoterCount: 3, Seed: 39}, lostCommit},
 		{Options{Mutation: ProbeQuorum, VoterCount: 5, Seed: 1781}, lostCommit},
-		{Options{Mutation: ProbeOwnConfiguration, VoterCount: 3, Seed: 3782}, lostCommit},
+		{Options{Mutation: ProbeOwnConfiguration, VoterCount: 3, Seed: 5286}, lostCommit},
+		{Options{Mutation: ProbeOwnConfiguration, VoterCount: 5, Seed: 71295}, lostCommit},
 		{Options{Mutation: IgnoreNonce, VoterCount: 3, Seed: 4938}, libraryPanic},
-		{Options{Mutation: SkipFence, VoterCount: 3, Seed: 24873}, twoLeaders},
-		{Options{Mutation: FenceMarginOne, VoterCount: 3, Seed: 23756}, twoLeaders},
-		{Options{Mutation: PreVoteKeepsTerm, VoterCount: 3, Seed: 36698}, twoLeaders},
-		{Options{Mutation: ReplyBeforeSync, VoterCount: 3, Seed: 47715}, lostCommit},
+		{Options{Mutation: IgnoreNonce, VoterCount: 5, Seed: 88827}, libraryPanic},
 		{Options{Mutation: VoteBelowFloor, VoterCount: 3, Seed: 268}, lostCommit},
-		{Options{Mutation: VoteBelowFloor, VoterCount: 5, Seed: 4}, lostCommit},
+		{Options{Mutation: VoteBelowFloor, VoterCount: 5, Seed: 833}, lostCommit},
 		{Options{Mutation: CampaignBelowFloor, VoterCount: 3, Seed: 55}, lostCommit},
 		{Options{Mutation: CampaignBelowFloor, VoterCount: 5, Seed: 3245}, lostCommit},
 		{Options{Mutation: SingleRound, VoterCount: 3, Seed: 56}, libraryPanic},
+		{Options{Mutation: SingleRound, VoterCount: 5, Seed: 503309}, twoLeaders},
 	} {
 		t.Run(fmt.Sprintf("%s with %d voters", test.options.Mutation, test.options.VoterCount), func(t *testing.T) {
 			test.options.Trace = t.Logf

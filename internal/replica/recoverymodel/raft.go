@@ -130,11 +130,9 @@ func (m *model) receiveAppend(r *replica, received *message) {
 	if length > r.log.length || received.log.entries[length] != r.log.entries[length] {
 		r.log = received.log
 	}
-	m.syncStorage(r)
-	hasNewConfiguration := received.log.entries[length].configurationIndex > r.getCommittedEntry().configurationIndex
 	m.advanceCommitIndex(r, received.commitIndex)
-	// The commit index is durable only if it arrives with entries that can depend on it.
-	if hasNewConfiguration && length > received.commitIndex {
+	// The commit index is synced atomically with entries, but never by itself.
+	if r.log != r.synced.log || r.term != r.synced.term {
 		m.syncStorage(r)
 	}
 	m.send(r, received.source, message{messageType: messageAcknowledgement, term: r.term, position: position{index: length}})

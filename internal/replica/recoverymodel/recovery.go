@@ -108,7 +108,7 @@ func (m *model) receiveProbeReply(r *replica, reply *message) {
 	case r.getSilentVoters() != 0 && (m.mutation != ProbeQuorum || !hasQuorum):
 	case m.mutation == SingleRound:
 		m.completeRecovery(r, max(state.highestTerm, r.term))
-		r.vote = r.vote.with(maxReplicaCount - 1).with(maxReplicaCount - 2) // No candidate matches this vote.
+		r.vote = ^replicaSet(0) // No candidate matches this vote, so the replica votes only in later terms.
 		m.syncStorage(r)
 	case state.fenceTerm == 0:
 		*state = recovery{fenceTerm: state.highestTerm + 2, latestEntry: state.latestEntry}

@@ -123,6 +123,7 @@ type replica struct {
 
 type messageType uint8
 
+// Each request type is followed by the type of its response.
 const (
 	messagePreVote messageType = iota
 	messagePreVoteGrant
