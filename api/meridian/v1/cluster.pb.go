@@ -28,7 +28,7 @@ const (
 	ReplicaHealth_REPLICA_HEALTH_OK          ReplicaHealth = 1
 	// The replica is receiving a snapshot or old log entries.
 	ReplicaHealth_REPLICA_HEALTH_CATCHING_UP ReplicaHealth = 2
-	// The replica's node does not report.
+	// The replica's node does not answer.
 	ReplicaHealth_REPLICA_HEALTH_UNREACHABLE ReplicaHealth = 3
 	// The replica's disk may be an old image. It does not vote until its peers or an operator confirm it.
 	ReplicaHealth_REPLICA_HEALTH_SUSPECT ReplicaHealth = 4
@@ -83,6 +83,379 @@ func (ReplicaHealth) EnumDescriptor() ([]byte, []int) {
 	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{0}
 }
 
+type SetNodeStateRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Node  uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
+	// Active, draining or removing.
+	State         NodeState `protobuf:"varint,2,opt,name=state,proto3,enum=meridian.v1.NodeState" json:"state,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetNodeStateRequest) Reset() {
+	*x = SetNodeStateRequest{}
+	mi := &file_meridian_v1_cluster_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetNodeStateRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetNodeStateRequest) ProtoMessage() {}
+
+func (x *SetNodeStateRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_cluster_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetNodeStateRequest.ProtoReflect.Descriptor instead.
+func (*SetNodeStateRequest) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *SetNodeStateRequest) GetNode() uint32 {
+	if x != nil {
+		return x.Node
+	}
+	return 0
+}
+
+func (x *SetNodeStateRequest) GetState() NodeState {
+	if x != nil {
+		return x.State
+	}
+	return NodeState_NODE_STATE_UNSPECIFIED
+}
+
+type SetNodeStateResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetNodeStateResponse) Reset() {
+	*x = SetNodeStateResponse{}
+	mi := &file_meridian_v1_cluster_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetNodeStateResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetNodeStateResponse) ProtoMessage() {}
+
+func (x *SetNodeStateResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_cluster_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetNodeStateResponse.ProtoReflect.Descriptor instead.
+func (*SetNodeStateResponse) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{1}
+}
+
+type ConfirmDiskRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Node          uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfirmDiskRequest) Reset() {
+	*x = ConfirmDiskRequest{}
+	mi := &file_meridian_v1_cluster_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmDiskRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmDiskRequest) ProtoMessage() {}
+
+func (x *ConfirmDiskRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_cluster_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmDiskRequest.ProtoReflect.Descriptor instead.
+func (*ConfirmDiskRequest) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ConfirmDiskRequest) GetNode() uint32 {
+	if x != nil {
+		return x.Node
+	}
+	return 0
+}
+
+type ConfirmDiskResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfirmDiskResponse) Reset() {
+	*x = ConfirmDiskResponse{}
+	mi := &file_meridian_v1_cluster_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmDiskResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmDiskResponse) ProtoMessage() {}
+
+func (x *ConfirmDiskResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_cluster_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmDiskResponse.ProtoReflect.Descriptor instead.
+func (*ConfirmDiskResponse) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{3}
+}
+
+type CreateJoinTokenRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At least 1.
+	LifetimeSeconds uint32 `protobuf:"varint,1,opt,name=lifetime_seconds,json=lifetimeSeconds,proto3" json:"lifetime_seconds,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *CreateJoinTokenRequest) Reset() {
+	*x = CreateJoinTokenRequest{}
+	mi := &file_meridian_v1_cluster_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CreateJoinTokenRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CreateJoinTokenRequest) ProtoMessage() {}
+
+func (x *CreateJoinTokenRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_cluster_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CreateJoinTokenRequest.ProtoReflect.Descriptor instead.
+func (*CreateJoinTokenRequest) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *CreateJoinTokenRequest) GetLifetimeSeconds() uint32 {
+	if x != nil {
+		return x.LifetimeSeconds
+	}
+	return 0
+}
+
+type CreateJoinTokenResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Token         string                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CreateJoinTokenResponse) Reset() {
+	*x = CreateJoinTokenResponse{}
+	mi := &file_meridian_v1_cluster_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CreateJoinTokenResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CreateJoinTokenResponse) ProtoMessage() {}
+
+func (x *CreateJoinTokenResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_cluster_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CreateJoinTokenResponse.ProtoReflect.Descriptor instead.
+func (*CreateJoinTokenResponse) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *CreateJoinTokenResponse) GetToken() string {
+	if x != nil {
+		return x.Token
+	}
+	return ""
+}
+
+type JoinRequest struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Location *NodeLocation          `protobuf:"bytes,1,opt,name=location,proto3" json:"location,omitempty"`
+	// Random, nonzero, and the same in every retry.
+	JoinKey       uint64 `protobuf:"fixed64,2,opt,name=join_key,json=joinKey,proto3" json:"join_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *JoinRequest) Reset() {
+	*x = JoinRequest{}
+	mi := &file_meridian_v1_cluster_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *JoinRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*JoinRequest) ProtoMessage() {}
+
+func (x *JoinRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_cluster_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use JoinRequest.ProtoReflect.Descriptor instead.
+func (*JoinRequest) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *JoinRequest) GetLocation() *NodeLocation {
+	if x != nil {
+		return x.Location
+	}
+	return nil
+}
+
+func (x *JoinRequest) GetJoinKey() uint64 {
+	if x != nil {
+		return x.JoinKey
+	}
+	return 0
+}
+
+// NodeIdentity is what a node stores in its data directory when it is created.
+type NodeIdentity struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Node  uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
+	// The cluster's root secret.
+	Authority     []byte    `protobuf:"bytes,2,opt,name=authority,proto3" json:"authority,omitempty"`
+	Topology      *Topology `protobuf:"bytes,3,opt,name=topology,proto3" json:"topology,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodeIdentity) Reset() {
+	*x = NodeIdentity{}
+	mi := &file_meridian_v1_cluster_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeIdentity) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeIdentity) ProtoMessage() {}
+
+func (x *NodeIdentity) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_cluster_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeIdentity.ProtoReflect.Descriptor instead.
+func (*NodeIdentity) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *NodeIdentity) GetNode() uint32 {
+	if x != nil {
+		return x.Node
+	}
+	return 0
+}
+
+func (x *NodeIdentity) GetAuthority() []byte {
+	if x != nil {
+		return x.Authority
+	}
+	return nil
+}
+
+func (x *NodeIdentity) GetTopology() *Topology {
+	if x != nil {
+		return x.Topology
+	}
+	return nil
+}
+
 type GetStatusRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -91,7 +464,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_meridian_v1_cluster_proto_msgTypes[0]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -103,7 +476,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_cluster_proto_msgTypes[0]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -116,7 +489,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{0}
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 type ClusterStatus struct {
@@ -134,13 +507,15 @@ type ClusterStatus struct {
 	// In slot order.
 	Shards        []*GroupStatus `protobuf:"bytes,8,rep,name=shards,proto3" json:"shards,omitempty"`
 	TopologyGroup *GroupStatus   `protobuf:"bytes,9,opt,name=topology_group,json=topologyGroup,proto3" json:"topology_group,omitempty"`
+	// Every replica and leader is where the topology places it.
+	Settled       bool `protobuf:"varint,10,opt,name=settled,proto3" json:"settled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_meridian_v1_cluster_proto_msgTypes[1]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -152,7 +527,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_cluster_proto_msgTypes[1]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -165,7 +540,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{1}
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ClusterStatus) GetClusterId() string {
@@ -231,16 +606,22 @@ func (x *ClusterStatus) GetTopologyGroup() *GroupStatus {
 	return nil
 }
 
+func (x *ClusterStatus) GetSettled() bool {
+	if x != nil {
+		return x.Settled
+	}
+	return false
+}
+
 type NodeStatus struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Id       uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Location *NodeLocation          `protobuf:"bytes,2,opt,name=location,proto3" json:"location,omitempty"`
 	State    NodeState              `protobuf:"varint,3,opt,name=state,proto3,enum=meridian.v1.NodeState" json:"state,omitempty"`
-	// The node has reported recently.
-	Live         bool   `protobuf:"varint,4,opt,name=live,proto3" json:"live,omitempty"`
-	ReplicaCount uint32 `protobuf:"varint,5,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
-	LeaderCount  uint32 `protobuf:"varint,6,opt,name=leader_count,json=leaderCount,proto3" json:"leader_count,omitempty"`
-	// From the node's latest report.
+	// The node answered the poll.
+	Live          bool       `protobuf:"varint,4,opt,name=live,proto3" json:"live,omitempty"`
+	ReplicaCount  uint32     `protobuf:"varint,5,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
+	LeaderCount   uint32     `protobuf:"varint,6,opt,name=leader_count,json=leaderCount,proto3" json:"leader_count,omitempty"`
 	Usage         *NodeUsage `protobuf:"bytes,7,opt,name=usage,proto3" json:"usage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -248,7 +629,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_meridian_v1_cluster_proto_msgTypes[2]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -260,7 +641,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_cluster_proto_msgTypes[2]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -273,7 +654,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{2}
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *NodeStatus) GetId() uint32 {
@@ -325,126 +706,6 @@ func (x *NodeStatus) GetUsage() *NodeUsage {
 	return nil
 }
 
-// NodeUsage is a node's resource use. Totals count from the start of its process.
-type NodeUsage struct {
-	state              protoimpl.MessageState `protogen:"open.v1"`
-	CpuNsTotal         uint64                 `protobuf:"varint,1,opt,name=cpu_ns_total,json=cpuNsTotal,proto3" json:"cpu_ns_total,omitempty"`
-	RssBytes           uint64                 `protobuf:"varint,2,opt,name=rss_bytes,json=rssBytes,proto3" json:"rss_bytes,omitempty"`
-	DiskAvailableBytes uint64                 `protobuf:"varint,3,opt,name=disk_available_bytes,json=diskAvailableBytes,proto3" json:"disk_available_bytes,omitempty"`
-	// The moving average of the write-ahead log's sync time.
-	SyncLatencyUs uint64 `protobuf:"varint,4,opt,name=sync_latency_us,json=syncLatencyUs,proto3" json:"sync_latency_us,omitempty"`
-	// Open connections to other nodes.
-	ConnectionCount uint32 `protobuf:"varint,5,opt,name=connection_count,json=connectionCount,proto3" json:"connection_count,omitempty"`
-	// The nodes with which it shares a Raft group, and so exchanges heartbeats.
-	HeartbeatPeerCount   uint32 `protobuf:"varint,6,opt,name=heartbeat_peer_count,json=heartbeatPeerCount,proto3" json:"heartbeat_peer_count,omitempty"`
-	FramesSentTotal      uint64 `protobuf:"varint,7,opt,name=frames_sent_total,json=framesSentTotal,proto3" json:"frames_sent_total,omitempty"`
-	BytesSentTotal       uint64 `protobuf:"varint,8,opt,name=bytes_sent_total,json=bytesSentTotal,proto3" json:"bytes_sent_total,omitempty"`
-	TopologyUpdatesTotal uint64 `protobuf:"varint,9,opt,name=topology_updates_total,json=topologyUpdatesTotal,proto3" json:"topology_updates_total,omitempty"`
-	TopologyBytesTotal   uint64 `protobuf:"varint,10,opt,name=topology_bytes_total,json=topologyBytesTotal,proto3" json:"topology_bytes_total,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
-}
-
-func (x *NodeUsage) Reset() {
-	*x = NodeUsage{}
-	mi := &file_meridian_v1_cluster_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *NodeUsage) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*NodeUsage) ProtoMessage() {}
-
-func (x *NodeUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_cluster_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use NodeUsage.ProtoReflect.Descriptor instead.
-func (*NodeUsage) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *NodeUsage) GetCpuNsTotal() uint64 {
-	if x != nil {
-		return x.CpuNsTotal
-	}
-	return 0
-}
-
-func (x *NodeUsage) GetRssBytes() uint64 {
-	if x != nil {
-		return x.RssBytes
-	}
-	return 0
-}
-
-func (x *NodeUsage) GetDiskAvailableBytes() uint64 {
-	if x != nil {
-		return x.DiskAvailableBytes
-	}
-	return 0
-}
-
-func (x *NodeUsage) GetSyncLatencyUs() uint64 {
-	if x != nil {
-		return x.SyncLatencyUs
-	}
-	return 0
-}
-
-func (x *NodeUsage) GetConnectionCount() uint32 {
-	if x != nil {
-		return x.ConnectionCount
-	}
-	return 0
-}
-
-func (x *NodeUsage) GetHeartbeatPeerCount() uint32 {
-	if x != nil {
-		return x.HeartbeatPeerCount
-	}
-	return 0
-}
-
-func (x *NodeUsage) GetFramesSentTotal() uint64 {
-	if x != nil {
-		return x.FramesSentTotal
-	}
-	return 0
-}
-
-func (x *NodeUsage) GetBytesSentTotal() uint64 {
-	if x != nil {
-		return x.BytesSentTotal
-	}
-	return 0
-}
-
-func (x *NodeUsage) GetTopologyUpdatesTotal() uint64 {
-	if x != nil {
-		return x.TopologyUpdatesTotal
-	}
-	return 0
-}
-
-func (x *NodeUsage) GetTopologyBytesTotal() uint64 {
-	if x != nil {
-		return x.TopologyBytesTotal
-	}
-	return 0
-}
-
 // GroupStatus describes a shard or the topology group.
 type GroupStatus struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -458,13 +719,15 @@ type GroupStatus struct {
 	// How many more voters can fail before the group loses its majority. Negative if it has lost it.
 	FailuresTolerated int32            `protobuf:"varint,7,opt,name=failures_tolerated,json=failuresTolerated,proto3" json:"failures_tolerated,omitempty"`
 	Replicas          []*ReplicaStatus `protobuf:"bytes,8,rep,name=replicas,proto3" json:"replicas,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The nodes that should hold the voters, the preferred leader first.
+	Placement     []uint32 `protobuf:"varint,9,rep,packed,name=placement,proto3" json:"placement,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GroupStatus) Reset() {
 	*x = GroupStatus{}
-	mi := &file_meridian_v1_cluster_proto_msgTypes[4]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -476,7 +739,7 @@ func (x *GroupStatus) String() string {
 func (*GroupStatus) ProtoMessage() {}
 
 func (x *GroupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_cluster_proto_msgTypes[4]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -489,7 +752,7 @@ func (x *GroupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupStatus.ProtoReflect.Descriptor instead.
 func (*GroupStatus) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{4}
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GroupStatus) GetId() uint32 {
@@ -548,6 +811,13 @@ func (x *GroupStatus) GetReplicas() []*ReplicaStatus {
 	return nil
 }
 
+func (x *GroupStatus) GetPlacement() []uint32 {
+	if x != nil {
+		return x.Placement
+	}
+	return nil
+}
+
 type ReplicaStatus struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Node      uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -562,7 +832,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_meridian_v1_cluster_proto_msgTypes[5]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -574,7 +844,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_cluster_proto_msgTypes[5]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -587,7 +857,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{5}
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReplicaStatus) GetNode() uint32 {
@@ -629,8 +899,26 @@ var File_meridian_v1_cluster_proto protoreflect.FileDescriptor
 
 const file_meridian_v1_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\x19meridian/v1/cluster.proto\x12\vmeridian.v1\x1a\x1ameridian/v1/topology.proto\"\x12\n" +
-	"\x10GetStatusRequest\"\x89\x03\n" +
+	"\x19meridian/v1/cluster.proto\x12\vmeridian.v1\x1a\x1ameridian/v1/topology.proto\"W\n" +
+	"\x13SetNodeStateRequest\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\rR\x04node\x12,\n" +
+	"\x05state\x18\x02 \x01(\x0e2\x16.meridian.v1.NodeStateR\x05state\"\x16\n" +
+	"\x14SetNodeStateResponse\"(\n" +
+	"\x12ConfirmDiskRequest\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\rR\x04node\"\x15\n" +
+	"\x13ConfirmDiskResponse\"C\n" +
+	"\x16CreateJoinTokenRequest\x12)\n" +
+	"\x10lifetime_seconds\x18\x01 \x01(\rR\x0flifetimeSeconds\"/\n" +
+	"\x17CreateJoinTokenResponse\x12\x14\n" +
+	"\x05token\x18\x01 \x01(\tR\x05token\"_\n" +
+	"\vJoinRequest\x125\n" +
+	"\blocation\x18\x01 \x01(\v2\x19.meridian.v1.NodeLocationR\blocation\x12\x19\n" +
+	"\bjoin_key\x18\x02 \x01(\x06R\ajoinKey\"s\n" +
+	"\fNodeIdentity\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\rR\x04node\x12\x1c\n" +
+	"\tauthority\x18\x02 \x01(\fR\tauthority\x121\n" +
+	"\btopology\x18\x03 \x01(\v2\x15.meridian.v1.TopologyR\btopology\"\x12\n" +
+	"\x10GetStatusRequest\"\xa3\x03\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12)\n" +
@@ -641,7 +929,9 @@ const file_meridian_v1_cluster_proto_rawDesc = "" +
 	"\bwarnings\x18\x06 \x03(\tR\bwarnings\x12-\n" +
 	"\x05nodes\x18\a \x03(\v2\x17.meridian.v1.NodeStatusR\x05nodes\x120\n" +
 	"\x06shards\x18\b \x03(\v2\x18.meridian.v1.GroupStatusR\x06shards\x12?\n" +
-	"\x0etopology_group\x18\t \x01(\v2\x18.meridian.v1.GroupStatusR\rtopologyGroup\"\x8b\x02\n" +
+	"\x0etopology_group\x18\t \x01(\v2\x18.meridian.v1.GroupStatusR\rtopologyGroup\x12\x18\n" +
+	"\asettled\x18\n" +
+	" \x01(\bR\asettled\"\x8b\x02\n" +
 	"\n" +
 	"NodeStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x125\n" +
@@ -650,20 +940,7 @@ const file_meridian_v1_cluster_proto_rawDesc = "" +
 	"\x04live\x18\x04 \x01(\bR\x04live\x12#\n" +
 	"\rreplica_count\x18\x05 \x01(\rR\freplicaCount\x12!\n" +
 	"\fleader_count\x18\x06 \x01(\rR\vleaderCount\x12,\n" +
-	"\x05usage\x18\a \x01(\v2\x16.meridian.v1.NodeUsageR\x05usage\"\xbf\x03\n" +
-	"\tNodeUsage\x12 \n" +
-	"\fcpu_ns_total\x18\x01 \x01(\x04R\n" +
-	"cpuNsTotal\x12\x1b\n" +
-	"\trss_bytes\x18\x02 \x01(\x04R\brssBytes\x120\n" +
-	"\x14disk_available_bytes\x18\x03 \x01(\x04R\x12diskAvailableBytes\x12&\n" +
-	"\x0fsync_latency_us\x18\x04 \x01(\x04R\rsyncLatencyUs\x12)\n" +
-	"\x10connection_count\x18\x05 \x01(\rR\x0fconnectionCount\x120\n" +
-	"\x14heartbeat_peer_count\x18\x06 \x01(\rR\x12heartbeatPeerCount\x12*\n" +
-	"\x11frames_sent_total\x18\a \x01(\x04R\x0fframesSentTotal\x12(\n" +
-	"\x10bytes_sent_total\x18\b \x01(\x04R\x0ebytesSentTotal\x124\n" +
-	"\x16topology_updates_total\x18\t \x01(\x04R\x14topologyUpdatesTotal\x120\n" +
-	"\x14topology_bytes_total\x18\n" +
-	" \x01(\x04R\x12topologyBytesTotal\"\x8f\x02\n" +
+	"\x05usage\x18\a \x01(\v2\x16.meridian.v1.NodeUsageR\x05usage\"\xad\x02\n" +
 	"\vGroupStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x1d\n" +
 	"\n" +
@@ -673,7 +950,8 @@ const file_meridian_v1_cluster_proto_rawDesc = "" +
 	"\x04term\x18\x05 \x01(\x04R\x04term\x12!\n" +
 	"\fcommit_index\x18\x06 \x01(\x04R\vcommitIndex\x12-\n" +
 	"\x12failures_tolerated\x18\a \x01(\x05R\x11failuresTolerated\x126\n" +
-	"\breplicas\x18\b \x03(\v2\x1a.meridian.v1.ReplicaStatusR\breplicas\"\xad\x01\n" +
+	"\breplicas\x18\b \x03(\v2\x1a.meridian.v1.ReplicaStatusR\breplicas\x12\x1c\n" +
+	"\tplacement\x18\t \x03(\rR\tplacement\"\xad\x01\n" +
 	"\rReplicaStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x1d\n" +
 	"\n" +
@@ -690,7 +968,14 @@ const file_meridian_v1_cluster_proto_rawDesc = "" +
 	"\x16REPLICA_HEALTH_SUSPECT\x10\x04\x12\x17\n" +
 	"\x13REPLICA_HEALTH_LOST\x10\x052Q\n" +
 	"\aCluster\x12F\n" +
-	"\tGetStatus\x12\x1d.meridian.v1.GetStatusRequest\x1a\x1a.meridian.v1.ClusterStatusB>Z<github.com/dovetailforge/meridian/api/meridian/v1;meridianv1b\x06proto3"
+	"\tGetStatus\x12\x1d.meridian.v1.GetStatusRequest\x1a\x1a.meridian.v1.ClusterStatus2\x8c\x02\n" +
+	"\x05Admin\x12S\n" +
+	"\fSetNodeState\x12 .meridian.v1.SetNodeStateRequest\x1a!.meridian.v1.SetNodeStateResponse\x12P\n" +
+	"\vConfirmDisk\x12\x1f.meridian.v1.ConfirmDiskRequest\x1a .meridian.v1.ConfirmDiskResponse\x12\\\n" +
+	"\x0fCreateJoinToken\x12#.meridian.v1.CreateJoinTokenRequest\x1a$.meridian.v1.CreateJoinTokenResponse2I\n" +
+	"\n" +
+	"Membership\x12;\n" +
+	"\x04Join\x12\x18.meridian.v1.JoinRequest\x1a\x19.meridian.v1.NodeIdentityB>Z<github.com/dovetailforge/meridian/api/meridian/v1;meridianv1b\x06proto3"
 
 var (
 	file_meridian_v1_cluster_proto_rawDescOnce sync.Once
@@ -705,34 +990,54 @@ func file_meridian_v1_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_meridian_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_meridian_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_meridian_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_meridian_v1_cluster_proto_goTypes = []any{
-	(ReplicaHealth)(0),       // 0: meridian.v1.ReplicaHealth
-	(*GetStatusRequest)(nil), // 1: meridian.v1.GetStatusRequest
-	(*ClusterStatus)(nil),    // 2: meridian.v1.ClusterStatus
-	(*NodeStatus)(nil),       // 3: meridian.v1.NodeStatus
-	(*NodeUsage)(nil),        // 4: meridian.v1.NodeUsage
-	(*GroupStatus)(nil),      // 5: meridian.v1.GroupStatus
-	(*ReplicaStatus)(nil),    // 6: meridian.v1.ReplicaStatus
-	(*NodeLocation)(nil),     // 7: meridian.v1.NodeLocation
-	(NodeState)(0),           // 8: meridian.v1.NodeState
+	(ReplicaHealth)(0),              // 0: meridian.v1.ReplicaHealth
+	(*SetNodeStateRequest)(nil),     // 1: meridian.v1.SetNodeStateRequest
+	(*SetNodeStateResponse)(nil),    // 2: meridian.v1.SetNodeStateResponse
+	(*ConfirmDiskRequest)(nil),      // 3: meridian.v1.ConfirmDiskRequest
+	(*ConfirmDiskResponse)(nil),     // 4: meridian.v1.ConfirmDiskResponse
+	(*CreateJoinTokenRequest)(nil),  // 5: meridian.v1.CreateJoinTokenRequest
+	(*CreateJoinTokenResponse)(nil), // 6: meridian.v1.CreateJoinTokenResponse
+	(*JoinRequest)(nil),             // 7: meridian.v1.JoinRequest
+	(*NodeIdentity)(nil),            // 8: meridian.v1.NodeIdentity
+	(*GetStatusRequest)(nil),        // 9: meridian.v1.GetStatusRequest
+	(*ClusterStatus)(nil),           // 10: meridian.v1.ClusterStatus
+	(*NodeStatus)(nil),              // 11: meridian.v1.NodeStatus
+	(*GroupStatus)(nil),             // 12: meridian.v1.GroupStatus
+	(*ReplicaStatus)(nil),           // 13: meridian.v1.ReplicaStatus
+	(NodeState)(0),                  // 14: meridian.v1.NodeState
+	(*NodeLocation)(nil),            // 15: meridian.v1.NodeLocation
+	(*Topology)(nil),                // 16: meridian.v1.Topology
+	(*NodeUsage)(nil),               // 17: meridian.v1.NodeUsage
 }
 var file_meridian_v1_cluster_proto_depIdxs = []int32{
-	3, // 0: meridian.v1.ClusterStatus.nodes:type_name -> meridian.v1.NodeStatus
-	5, // 1: meridian.v1.ClusterStatus.shards:type_name -> meridian.v1.GroupStatus
-	5, // 2: meridian.v1.ClusterStatus.topology_group:type_name -> meridian.v1.GroupStatus
-	7, // 3: meridian.v1.NodeStatus.location:type_name -> meridian.v1.NodeLocation
-	8, // 4: meridian.v1.NodeStatus.state:type_name -> meridian.v1.NodeState
-	4, // 5: meridian.v1.NodeStatus.usage:type_name -> meridian.v1.NodeUsage
-	6, // 6: meridian.v1.GroupStatus.replicas:type_name -> meridian.v1.ReplicaStatus
-	0, // 7: meridian.v1.ReplicaStatus.health:type_name -> meridian.v1.ReplicaHealth
-	1, // 8: meridian.v1.Cluster.GetStatus:input_type -> meridian.v1.GetStatusRequest
-	2, // 9: meridian.v1.Cluster.GetStatus:output_type -> meridian.v1.ClusterStatus
-	9, // [9:10] is the sub-list for method output_type
-	8, // [8:9] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	14, // 0: meridian.v1.SetNodeStateRequest.state:type_name -> meridian.v1.NodeState
+	15, // 1: meridian.v1.JoinRequest.location:type_name -> meridian.v1.NodeLocation
+	16, // 2: meridian.v1.NodeIdentity.topology:type_name -> meridian.v1.Topology
+	11, // 3: meridian.v1.ClusterStatus.nodes:type_name -> meridian.v1.NodeStatus
+	12, // 4: meridian.v1.ClusterStatus.shards:type_name -> meridian.v1.GroupStatus
+	12, // 5: meridian.v1.ClusterStatus.topology_group:type_name -> meridian.v1.GroupStatus
+	15, // 6: meridian.v1.NodeStatus.location:type_name -> meridian.v1.NodeLocation
+	14, // 7: meridian.v1.NodeStatus.state:type_name -> meridian.v1.NodeState
+	17, // 8: meridian.v1.NodeStatus.usage:type_name -> meridian.v1.NodeUsage
+	13, // 9: meridian.v1.GroupStatus.replicas:type_name -> meridian.v1.ReplicaStatus
+	0,  // 10: meridian.v1.ReplicaStatus.health:type_name -> meridian.v1.ReplicaHealth
+	9,  // 11: meridian.v1.Cluster.GetStatus:input_type -> meridian.v1.GetStatusRequest
+	1,  // 12: meridian.v1.Admin.SetNodeState:input_type -> meridian.v1.SetNodeStateRequest
+	3,  // 13: meridian.v1.Admin.ConfirmDisk:input_type -> meridian.v1.ConfirmDiskRequest
+	5,  // 14: meridian.v1.Admin.CreateJoinToken:input_type -> meridian.v1.CreateJoinTokenRequest
+	7,  // 15: meridian.v1.Membership.Join:input_type -> meridian.v1.JoinRequest
+	10, // 16: meridian.v1.Cluster.GetStatus:output_type -> meridian.v1.ClusterStatus
+	2,  // 17: meridian.v1.Admin.SetNodeState:output_type -> meridian.v1.SetNodeStateResponse
+	4,  // 18: meridian.v1.Admin.ConfirmDisk:output_type -> meridian.v1.ConfirmDiskResponse
+	6,  // 19: meridian.v1.Admin.CreateJoinToken:output_type -> meridian.v1.CreateJoinTokenResponse
+	8,  // 20: meridian.v1.Membership.Join:output_type -> meridian.v1.NodeIdentity
+	16, // [16:21] is the sub-list for method output_type
+	11, // [11:16] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_meridian_v1_cluster_proto_init() }
@@ -747,9 +1052,9 @@ func file_meridian_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meridian_v1_cluster_proto_rawDesc), len(file_meridian_v1_cluster_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   6,
+			NumMessages:   13,
 			NumExtensions: 0,
-			NumServices:   1,
+			NumServices:   3,
 		},
 		GoTypes:           file_meridian_v1_cluster_proto_goTypes,
 		DependencyIndexes: file_meridian_v1_cluster_proto_depIdxs,

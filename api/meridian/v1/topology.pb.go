@@ -30,8 +30,10 @@ const (
 	NodeState_NODE_STATE_ACTIVE NodeState = 1
 	// The node's replicas are moved to other nodes.
 	NodeState_NODE_STATE_DRAINING NodeState = 2
-	// The node has left the cluster for good. Other nodes refuse its connections.
-	NodeState_NODE_STATE_REMOVED NodeState = 3
+	// The node is draining, and is removed once it holds no replica.
+	NodeState_NODE_STATE_REMOVING NodeState = 3
+	// The node has left the cluster for good.
+	NodeState_NODE_STATE_REMOVED NodeState = 4
 )
 
 // Enum value maps for NodeState.
@@ -40,13 +42,15 @@ var (
 		0: "NODE_STATE_UNSPECIFIED",
 		1: "NODE_STATE_ACTIVE",
 		2: "NODE_STATE_DRAINING",
-		3: "NODE_STATE_REMOVED",
+		3: "NODE_STATE_REMOVING",
+		4: "NODE_STATE_REMOVED",
 	}
 	NodeState_value = map[string]int32{
 		"NODE_STATE_UNSPECIFIED": 0,
 		"NODE_STATE_ACTIVE":      1,
 		"NODE_STATE_DRAINING":    2,
-		"NODE_STATE_REMOVED":     3,
+		"NODE_STATE_REMOVING":    3,
+		"NODE_STATE_REMOVED":     4,
 	}
 )
 
@@ -149,21 +153,1300 @@ func (x *NodeLocation) GetRack() string {
 	return ""
 }
 
+// NodeUsage is a node's resource use. Totals count from the start of its process.
+type NodeUsage struct {
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	CpuNsTotal         uint64                 `protobuf:"varint,1,opt,name=cpu_ns_total,json=cpuNsTotal,proto3" json:"cpu_ns_total,omitempty"`
+	RssBytes           uint64                 `protobuf:"varint,2,opt,name=rss_bytes,json=rssBytes,proto3" json:"rss_bytes,omitempty"`
+	DiskAvailableBytes uint64                 `protobuf:"varint,3,opt,name=disk_available_bytes,json=diskAvailableBytes,proto3" json:"disk_available_bytes,omitempty"`
+	// The moving average of the write-ahead log's sync time.
+	SyncLatencyUs uint64 `protobuf:"varint,4,opt,name=sync_latency_us,json=syncLatencyUs,proto3" json:"sync_latency_us,omitempty"`
+	// Open connections to other nodes.
+	ConnectionCount uint32 `protobuf:"varint,5,opt,name=connection_count,json=connectionCount,proto3" json:"connection_count,omitempty"`
+	// The nodes with which it shares a Raft group, and so exchanges heartbeats.
+	HeartbeatPeerCount   uint32 `protobuf:"varint,6,opt,name=heartbeat_peer_count,json=heartbeatPeerCount,proto3" json:"heartbeat_peer_count,omitempty"`
+	FramesSentTotal      uint64 `protobuf:"varint,7,opt,name=frames_sent_total,json=framesSentTotal,proto3" json:"frames_sent_total,omitempty"`
+	BytesSentTotal       uint64 `protobuf:"varint,8,opt,name=bytes_sent_total,json=bytesSentTotal,proto3" json:"bytes_sent_total,omitempty"`
+	TopologyUpdatesTotal uint64 `protobuf:"varint,9,opt,name=topology_updates_total,json=topologyUpdatesTotal,proto3" json:"topology_updates_total,omitempty"`
+	TopologyBytesTotal   uint64 `protobuf:"varint,10,opt,name=topology_bytes_total,json=topologyBytesTotal,proto3" json:"topology_bytes_total,omitempty"`
+	// Elections that the node's replicas won, other than by a transfer of leadership.
+	ElectionsTotal uint64 `protobuf:"varint,11,opt,name=elections_total,json=electionsTotal,proto3" json:"elections_total,omitempty"`
+	WalBytes       uint64 `protobuf:"varint,12,opt,name=wal_bytes,json=walBytes,proto3" json:"wal_bytes,omitempty"`
+	DiskFull       bool   `protobuf:"varint,13,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *NodeUsage) Reset() {
+	*x = NodeUsage{}
+	mi := &file_meridian_v1_topology_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeUsage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeUsage) ProtoMessage() {}
+
+func (x *NodeUsage) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_topology_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeUsage.ProtoReflect.Descriptor instead.
+func (*NodeUsage) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *NodeUsage) GetCpuNsTotal() uint64 {
+	if x != nil {
+		return x.CpuNsTotal
+	}
+	return 0
+}
+
+func (x *NodeUsage) GetRssBytes() uint64 {
+	if x != nil {
+		return x.RssBytes
+	}
+	return 0
+}
+
+func (x *NodeUsage) GetDiskAvailableBytes() uint64 {
+	if x != nil {
+		return x.DiskAvailableBytes
+	}
+	return 0
+}
+
+func (x *NodeUsage) GetSyncLatencyUs() uint64 {
+	if x != nil {
+		return x.SyncLatencyUs
+	}
+	return 0
+}
+
+func (x *NodeUsage) GetConnectionCount() uint32 {
+	if x != nil {
+		return x.ConnectionCount
+	}
+	return 0
+}
+
+func (x *NodeUsage) GetHeartbeatPeerCount() uint32 {
+	if x != nil {
+		return x.HeartbeatPeerCount
+	}
+	return 0
+}
+
+func (x *NodeUsage) GetFramesSentTotal() uint64 {
+	if x != nil {
+		return x.FramesSentTotal
+	}
+	return 0
+}
+
+func (x *NodeUsage) GetBytesSentTotal() uint64 {
+	if x != nil {
+		return x.BytesSentTotal
+	}
+	return 0
+}
+
+func (x *NodeUsage) GetTopologyUpdatesTotal() uint64 {
+	if x != nil {
+		return x.TopologyUpdatesTotal
+	}
+	return 0
+}
+
+func (x *NodeUsage) GetTopologyBytesTotal() uint64 {
+	if x != nil {
+		return x.TopologyBytesTotal
+	}
+	return 0
+}
+
+func (x *NodeUsage) GetElectionsTotal() uint64 {
+	if x != nil {
+		return x.ElectionsTotal
+	}
+	return 0
+}
+
+func (x *NodeUsage) GetWalBytes() uint64 {
+	if x != nil {
+		return x.WalBytes
+	}
+	return 0
+}
+
+func (x *NodeUsage) GetDiskFull() bool {
+	if x != nil {
+		return x.DiskFull
+	}
+	return false
+}
+
+// Topology is the state of the topology group at version, or, if base_version is not 0, the records
+// that changed after base_version. Records are sorted by ID, and are never deleted.
+type Topology struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Version        uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	BaseVersion    uint64                 `protobuf:"varint,2,opt,name=base_version,json=baseVersion,proto3" json:"base_version,omitempty"`
+	Settings       *ClusterSettings       `protobuf:"bytes,3,opt,name=settings,proto3" json:"settings,omitempty"`
+	SlotMapVersion uint64                 `protobuf:"varint,4,opt,name=slot_map_version,json=slotMapVersion,proto3" json:"slot_map_version,omitempty"`
+	Nodes          []*NodeRecord          `protobuf:"bytes,5,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	// The shards, then the topology group.
+	Groups        []*GroupRecord      `protobuf:"bytes,6,rep,name=groups,proto3" json:"groups,omitempty"`
+	Credentials   []*CredentialRecord `protobuf:"bytes,7,rep,name=credentials,proto3" json:"credentials,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Topology) Reset() {
+	*x = Topology{}
+	mi := &file_meridian_v1_topology_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Topology) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Topology) ProtoMessage() {}
+
+func (x *Topology) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_topology_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Topology.ProtoReflect.Descriptor instead.
+func (*Topology) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Topology) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Topology) GetBaseVersion() uint64 {
+	if x != nil {
+		return x.BaseVersion
+	}
+	return 0
+}
+
+func (x *Topology) GetSettings() *ClusterSettings {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
+}
+
+func (x *Topology) GetSlotMapVersion() uint64 {
+	if x != nil {
+		return x.SlotMapVersion
+	}
+	return 0
+}
+
+func (x *Topology) GetNodes() []*NodeRecord {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+func (x *Topology) GetGroups() []*GroupRecord {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
+func (x *Topology) GetCredentials() []*CredentialRecord {
+	if x != nil {
+		return x.Credentials
+	}
+	return nil
+}
+
+// ClusterSettings is fixed when the cluster is created.
+type ClusterSettings struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId    string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	ReplicaCount uint32                 `protobuf:"varint,2,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
+	// The shards are placed once this many nodes have joined.
+	InitialNodeCount  uint32 `protobuf:"varint,3,opt,name=initial_node_count,json=initialNodeCount,proto3" json:"initial_node_count,omitempty"`
+	InitialShardCount uint32 `protobuf:"varint,4,opt,name=initial_shard_count,json=initialShardCount,proto3" json:"initial_shard_count,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *ClusterSettings) Reset() {
+	*x = ClusterSettings{}
+	mi := &file_meridian_v1_topology_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClusterSettings) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClusterSettings) ProtoMessage() {}
+
+func (x *ClusterSettings) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_topology_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClusterSettings.ProtoReflect.Descriptor instead.
+func (*ClusterSettings) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ClusterSettings) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
+}
+
+func (x *ClusterSettings) GetReplicaCount() uint32 {
+	if x != nil {
+		return x.ReplicaCount
+	}
+	return 0
+}
+
+func (x *ClusterSettings) GetInitialNodeCount() uint32 {
+	if x != nil {
+		return x.InitialNodeCount
+	}
+	return 0
+}
+
+func (x *ClusterSettings) GetInitialShardCount() uint32 {
+	if x != nil {
+		return x.InitialShardCount
+	}
+	return 0
+}
+
+type NodeRecord struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// The topology version of the record's last change.
+	Version  uint64        `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	Location *NodeLocation `protobuf:"bytes,3,opt,name=location,proto3" json:"location,omitempty"`
+	State    NodeState     `protobuf:"varint,4,opt,name=state,proto3,enum=meridian.v1.NodeState" json:"state,omitempty"`
+	// From the request that added the node, so that a retry does not add another.
+	JoinKey       uint64 `protobuf:"fixed64,5,opt,name=join_key,json=joinKey,proto3" json:"join_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodeRecord) Reset() {
+	*x = NodeRecord{}
+	mi := &file_meridian_v1_topology_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeRecord) ProtoMessage() {}
+
+func (x *NodeRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_topology_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeRecord.ProtoReflect.Descriptor instead.
+func (*NodeRecord) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *NodeRecord) GetId() uint32 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *NodeRecord) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *NodeRecord) GetLocation() *NodeLocation {
+	if x != nil {
+		return x.Location
+	}
+	return nil
+}
+
+func (x *NodeRecord) GetState() NodeState {
+	if x != nil {
+		return x.State
+	}
+	return NodeState_NODE_STATE_UNSPECIFIED
+}
+
+func (x *NodeRecord) GetJoinKey() uint64 {
+	if x != nil {
+		return x.JoinKey
+	}
+	return 0
+}
+
+type GroupRecord struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Id        uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Version   uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	FirstSlot uint32                 `protobuf:"varint,3,opt,name=first_slot,json=firstSlot,proto3" json:"first_slot,omitempty"`
+	LastSlot  uint32                 `protobuf:"varint,4,opt,name=last_slot,json=lastSlot,proto3" json:"last_slot,omitempty"`
+	// The nodes that should hold the voters, the preferred leader first. Empty until the group is placed.
+	Placement []uint32 `protobuf:"varint,5,rep,packed,name=placement,proto3" json:"placement,omitempty"`
+	// The nodes that held a replica in the Raft configuration at configuration_index.
+	Members            []uint32 `protobuf:"varint,6,rep,packed,name=members,proto3" json:"members,omitempty"`
+	ConfigurationIndex uint64   `protobuf:"varint,7,opt,name=configuration_index,json=configurationIndex,proto3" json:"configuration_index,omitempty"`
+	// Set until all of them have created their replicas.
+	InitialVoters []*InitialVoter `protobuf:"bytes,8,rep,name=initial_voters,json=initialVoters,proto3" json:"initial_voters,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GroupRecord) Reset() {
+	*x = GroupRecord{}
+	mi := &file_meridian_v1_topology_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GroupRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GroupRecord) ProtoMessage() {}
+
+func (x *GroupRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_topology_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GroupRecord.ProtoReflect.Descriptor instead.
+func (*GroupRecord) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *GroupRecord) GetId() uint32 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *GroupRecord) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *GroupRecord) GetFirstSlot() uint32 {
+	if x != nil {
+		return x.FirstSlot
+	}
+	return 0
+}
+
+func (x *GroupRecord) GetLastSlot() uint32 {
+	if x != nil {
+		return x.LastSlot
+	}
+	return 0
+}
+
+func (x *GroupRecord) GetPlacement() []uint32 {
+	if x != nil {
+		return x.Placement
+	}
+	return nil
+}
+
+func (x *GroupRecord) GetMembers() []uint32 {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
+func (x *GroupRecord) GetConfigurationIndex() uint64 {
+	if x != nil {
+		return x.ConfigurationIndex
+	}
+	return 0
+}
+
+func (x *GroupRecord) GetInitialVoters() []*InitialVoter {
+	if x != nil {
+		return x.InitialVoters
+	}
+	return nil
+}
+
+type InitialVoter struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Node  uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
+	// The node's process when the group was planned. No earlier process can have created the replica.
+	Incarnation   uint64 `protobuf:"fixed64,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InitialVoter) Reset() {
+	*x = InitialVoter{}
+	mi := &file_meridian_v1_topology_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InitialVoter) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InitialVoter) ProtoMessage() {}
+
+func (x *InitialVoter) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_topology_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InitialVoter.ProtoReflect.Descriptor instead.
+func (*InitialVoter) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *InitialVoter) GetNode() uint32 {
+	if x != nil {
+		return x.Node
+	}
+	return 0
+}
+
+func (x *InitialVoter) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+type CredentialRecord struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Credential    *Credential            `protobuf:"bytes,2,opt,name=credential,proto3" json:"credential,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CredentialRecord) Reset() {
+	*x = CredentialRecord{}
+	mi := &file_meridian_v1_topology_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CredentialRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CredentialRecord) ProtoMessage() {}
+
+func (x *CredentialRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_topology_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CredentialRecord.ProtoReflect.Descriptor instead.
+func (*CredentialRecord) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *CredentialRecord) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *CredentialRecord) GetCredential() *Credential {
+	if x != nil {
+		return x.Credential
+	}
+	return nil
+}
+
+// NodeReport is a node's view of itself and its replicas.
+type NodeReport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Drawn at random by each process.
+	Incarnation   uint64           `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Location      *NodeLocation    `protobuf:"bytes,2,opt,name=location,proto3" json:"location,omitempty"`
+	Usage         *NodeUsage       `protobuf:"bytes,3,opt,name=usage,proto3" json:"usage,omitempty"`
+	Replicas      []*ReplicaReport `protobuf:"bytes,4,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodeReport) Reset() {
+	*x = NodeReport{}
+	mi := &file_meridian_v1_topology_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeReport) ProtoMessage() {}
+
+func (x *NodeReport) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_topology_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
+func (*NodeReport) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *NodeReport) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *NodeReport) GetLocation() *NodeLocation {
+	if x != nil {
+		return x.Location
+	}
+	return nil
+}
+
+func (x *NodeReport) GetUsage() *NodeUsage {
+	if x != nil {
+		return x.Usage
+	}
+	return nil
+}
+
+func (x *NodeReport) GetReplicas() []*ReplicaReport {
+	if x != nil {
+		return x.Replicas
+	}
+	return nil
+}
+
+type ReplicaReport struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Group     uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	ReplicaId uint64                 `protobuf:"varint,2,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
+	Leader    bool                   `protobuf:"varint,3,opt,name=leader,proto3" json:"leader,omitempty"`
+	Suspect   bool                   `protobuf:"varint,4,opt,name=suspect,proto3" json:"suspect,omitempty"`
+	// The replica follows a leader and applies entries about as fast as they commit.
+	Current            bool   `protobuf:"varint,5,opt,name=current,proto3" json:"current,omitempty"`
+	Term               uint64 `protobuf:"varint,6,opt,name=term,proto3" json:"term,omitempty"`
+	CommitIndex        uint64 `protobuf:"varint,7,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
+	ConfigurationIndex uint64 `protobuf:"varint,8,opt,name=configuration_index,json=configurationIndex,proto3" json:"configuration_index,omitempty"`
+	// Only from a leader, or in the response to a poll.
+	Members []*MemberReport `protobuf:"bytes,9,rep,name=members,proto3" json:"members,omitempty"`
+	// The nodes that a suspect replica has not heard from.
+	AwaitedNodes  []uint32 `protobuf:"varint,10,rep,packed,name=awaited_nodes,json=awaitedNodes,proto3" json:"awaited_nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplicaReport) Reset() {
+	*x = ReplicaReport{}
+	mi := &file_meridian_v1_topology_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplicaReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplicaReport) ProtoMessage() {}
+
+func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_topology_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
+func (*ReplicaReport) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ReplicaReport) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *ReplicaReport) GetReplicaId() uint64 {
+	if x != nil {
+		return x.ReplicaId
+	}
+	return 0
+}
+
+func (x *ReplicaReport) GetLeader() bool {
+	if x != nil {
+		return x.Leader
+	}
+	return false
+}
+
+func (x *ReplicaReport) GetSuspect() bool {
+	if x != nil {
+		return x.Suspect
+	}
+	return false
+}
+
+func (x *ReplicaReport) GetCurrent() bool {
+	if x != nil {
+		return x.Current
+	}
+	return false
+}
+
+func (x *ReplicaReport) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *ReplicaReport) GetCommitIndex() uint64 {
+	if x != nil {
+		return x.CommitIndex
+	}
+	return 0
+}
+
+func (x *ReplicaReport) GetConfigurationIndex() uint64 {
+	if x != nil {
+		return x.ConfigurationIndex
+	}
+	return 0
+}
+
+func (x *ReplicaReport) GetMembers() []*MemberReport {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
+func (x *ReplicaReport) GetAwaitedNodes() []uint32 {
+	if x != nil {
+		return x.AwaitedNodes
+	}
+	return nil
+}
+
+type MemberReport struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ReplicaId uint64                 `protobuf:"varint,1,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
+	Learner   bool                   `protobuf:"varint,2,opt,name=learner,proto3" json:"learner,omitempty"`
+	// Only a leader sets the remaining fields.
+	Active        bool   `protobuf:"varint,3,opt,name=active,proto3" json:"active,omitempty"`
+	CaughtUp      bool   `protobuf:"varint,4,opt,name=caught_up,json=caughtUp,proto3" json:"caught_up,omitempty"`
+	MatchIndex    uint64 `protobuf:"varint,5,opt,name=match_index,json=matchIndex,proto3" json:"match_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MemberReport) Reset() {
+	*x = MemberReport{}
+	mi := &file_meridian_v1_topology_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MemberReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MemberReport) ProtoMessage() {}
+
+func (x *MemberReport) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_topology_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MemberReport.ProtoReflect.Descriptor instead.
+func (*MemberReport) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *MemberReport) GetReplicaId() uint64 {
+	if x != nil {
+		return x.ReplicaId
+	}
+	return 0
+}
+
+func (x *MemberReport) GetLearner() bool {
+	if x != nil {
+		return x.Learner
+	}
+	return false
+}
+
+func (x *MemberReport) GetActive() bool {
+	if x != nil {
+		return x.Active
+	}
+	return false
+}
+
+func (x *MemberReport) GetCaughtUp() bool {
+	if x != nil {
+		return x.CaughtUp
+	}
+	return false
+}
+
+func (x *MemberReport) GetMatchIndex() uint64 {
+	if x != nil {
+		return x.MatchIndex
+	}
+	return 0
+}
+
+// TopologyMessage is a frame of the topology service.
+type TopologyMessage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The version that the sender has.
+	Version uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// What the receiver lacks, if anything.
+	Update *Topology `protobuf:"bytes,2,opt,name=update,proto3" json:"update,omitempty"`
+	// The topology group's leader, if the sender has a replica that knows it.
+	Leader uint32 `protobuf:"varint,3,opt,name=leader,proto3" json:"leader,omitempty"`
+	// A periodic report for the leader. Any node answers it with a message that has no report.
+	Report        *NodeReport       `protobuf:"bytes,4,opt,name=report,proto3" json:"report,omitempty"`
+	Request       *TopologyRequest  `protobuf:"bytes,5,opt,name=request,proto3" json:"request,omitempty"`
+	Response      *TopologyResponse `protobuf:"bytes,6,opt,name=response,proto3" json:"response,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TopologyMessage) Reset() {
+	*x = TopologyMessage{}
+	mi := &file_meridian_v1_topology_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TopologyMessage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TopologyMessage) ProtoMessage() {}
+
+func (x *TopologyMessage) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_topology_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TopologyMessage.ProtoReflect.Descriptor instead.
+func (*TopologyMessage) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *TopologyMessage) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *TopologyMessage) GetUpdate() *Topology {
+	if x != nil {
+		return x.Update
+	}
+	return nil
+}
+
+func (x *TopologyMessage) GetLeader() uint32 {
+	if x != nil {
+		return x.Leader
+	}
+	return 0
+}
+
+func (x *TopologyMessage) GetReport() *NodeReport {
+	if x != nil {
+		return x.Report
+	}
+	return nil
+}
+
+func (x *TopologyMessage) GetRequest() *TopologyRequest {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
+func (x *TopologyMessage) GetResponse() *TopologyResponse {
+	if x != nil {
+		return x.Response
+	}
+	return nil
+}
+
+// TopologyRequest is idempotent, and is repeated until it is answered.
+type TopologyRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	// Types that are valid to be assigned to Body:
+	//
+	//	*TopologyRequest_Join
+	//	*TopologyRequest_SetNodeState
+	//	*TopologyRequest_PutCredential
+	//	*TopologyRequest_Poll
+	//	*TopologyRequest_ConfirmDisk
+	Body          isTopologyRequest_Body `protobuf_oneof:"body"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TopologyRequest) Reset() {
+	*x = TopologyRequest{}
+	mi := &file_meridian_v1_topology_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TopologyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TopologyRequest) ProtoMessage() {}
+
+func (x *TopologyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_topology_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TopologyRequest.ProtoReflect.Descriptor instead.
+func (*TopologyRequest) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *TopologyRequest) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *TopologyRequest) GetBody() isTopologyRequest_Body {
+	if x != nil {
+		return x.Body
+	}
+	return nil
+}
+
+func (x *TopologyRequest) GetJoin() *NodeRecord {
+	if x != nil {
+		if x, ok := x.Body.(*TopologyRequest_Join); ok {
+			return x.Join
+		}
+	}
+	return nil
+}
+
+func (x *TopologyRequest) GetSetNodeState() *NodeRecord {
+	if x != nil {
+		if x, ok := x.Body.(*TopologyRequest_SetNodeState); ok {
+			return x.SetNodeState
+		}
+	}
+	return nil
+}
+
+func (x *TopologyRequest) GetPutCredential() *Credential {
+	if x != nil {
+		if x, ok := x.Body.(*TopologyRequest_PutCredential); ok {
+			return x.PutCredential
+		}
+	}
+	return nil
+}
+
+func (x *TopologyRequest) GetPoll() bool {
+	if x != nil {
+		if x, ok := x.Body.(*TopologyRequest_Poll); ok {
+			return x.Poll
+		}
+	}
+	return false
+}
+
+func (x *TopologyRequest) GetConfirmDisk() bool {
+	if x != nil {
+		if x, ok := x.Body.(*TopologyRequest_ConfirmDisk); ok {
+			return x.ConfirmDisk
+		}
+	}
+	return false
+}
+
+type isTopologyRequest_Body interface {
+	isTopologyRequest_Body()
+}
+
+type TopologyRequest_Join struct {
+	// For the leader: adds a node with this location and join_key.
+	Join *NodeRecord `protobuf:"bytes,2,opt,name=join,proto3,oneof"`
+}
+
+type TopologyRequest_SetNodeState struct {
+	// For the leader: gives the node with this id this state.
+	SetNodeState *NodeRecord `protobuf:"bytes,3,opt,name=set_node_state,json=setNodeState,proto3,oneof"`
+}
+
+type TopologyRequest_PutCredential struct {
+	// For the leader.
+	PutCredential *Credential `protobuf:"bytes,4,opt,name=put_credential,json=putCredential,proto3,oneof"`
+}
+
+type TopologyRequest_Poll struct {
+	// For any node: returns its report.
+	Poll bool `protobuf:"varint,5,opt,name=poll,proto3,oneof"`
+}
+
+type TopologyRequest_ConfirmDisk struct {
+	// For any node: ends the suspect state of its replicas.
+	ConfirmDisk bool `protobuf:"varint,6,opt,name=confirm_disk,json=confirmDisk,proto3,oneof"`
+}
+
+func (*TopologyRequest_Join) isTopologyRequest_Body() {}
+
+func (*TopologyRequest_SetNodeState) isTopologyRequest_Body() {}
+
+func (*TopologyRequest_PutCredential) isTopologyRequest_Body() {}
+
+func (*TopologyRequest_Poll) isTopologyRequest_Body() {}
+
+func (*TopologyRequest_ConfirmDisk) isTopologyRequest_Body() {}
+
+type TopologyResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	// Why the request was refused, or empty.
+	Error string `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
+	// The refusal may end without any action of the caller.
+	Retryable bool `protobuf:"varint,3,opt,name=retryable,proto3" json:"retryable,omitempty"`
+	// The node or shard that the request created.
+	CreatedId     uint32      `protobuf:"varint,4,opt,name=created_id,json=createdId,proto3" json:"created_id,omitempty"`
+	Report        *NodeReport `protobuf:"bytes,5,opt,name=report,proto3" json:"report,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TopologyResponse) Reset() {
+	*x = TopologyResponse{}
+	mi := &file_meridian_v1_topology_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TopologyResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TopologyResponse) ProtoMessage() {}
+
+func (x *TopologyResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_topology_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TopologyResponse.ProtoReflect.Descriptor instead.
+func (*TopologyResponse) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *TopologyResponse) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *TopologyResponse) GetError() string {
+	if x != nil {
+		return x.Error
+	}
+	return ""
+}
+
+func (x *TopologyResponse) GetRetryable() bool {
+	if x != nil {
+		return x.Retryable
+	}
+	return false
+}
+
+func (x *TopologyResponse) GetCreatedId() uint32 {
+	if x != nil {
+		return x.CreatedId
+	}
+	return 0
+}
+
+func (x *TopologyResponse) GetReport() *NodeReport {
+	if x != nil {
+		return x.Report
+	}
+	return nil
+}
+
 var File_meridian_v1_topology_proto protoreflect.FileDescriptor
 
 const file_meridian_v1_topology_proto_rawDesc = "" +
 	"\n" +
-	"\x1ameridian/v1/topology.proto\x12\vmeridian.v1\"\x86\x01\n" +
+	"\x1ameridian/v1/topology.proto\x12\vmeridian.v1\x1a\x1cmeridian/v1/credential.proto\"\x86\x01\n" +
 	"\fNodeLocation\x12!\n" +
 	"\fpeer_address\x18\x01 \x01(\tR\vpeerAddress\x12%\n" +
 	"\x0eclient_address\x18\x02 \x01(\tR\rclientAddress\x12\x18\n" +
 	"\amachine\x18\x03 \x01(\tR\amachine\x12\x12\n" +
-	"\x04rack\x18\x04 \x01(\tR\x04rack*o\n" +
+	"\x04rack\x18\x04 \x01(\tR\x04rack\"\xa2\x04\n" +
+	"\tNodeUsage\x12 \n" +
+	"\fcpu_ns_total\x18\x01 \x01(\x04R\n" +
+	"cpuNsTotal\x12\x1b\n" +
+	"\trss_bytes\x18\x02 \x01(\x04R\brssBytes\x120\n" +
+	"\x14disk_available_bytes\x18\x03 \x01(\x04R\x12diskAvailableBytes\x12&\n" +
+	"\x0fsync_latency_us\x18\x04 \x01(\x04R\rsyncLatencyUs\x12)\n" +
+	"\x10connection_count\x18\x05 \x01(\rR\x0fconnectionCount\x120\n" +
+	"\x14heartbeat_peer_count\x18\x06 \x01(\rR\x12heartbeatPeerCount\x12*\n" +
+	"\x11frames_sent_total\x18\a \x01(\x04R\x0fframesSentTotal\x12(\n" +
+	"\x10bytes_sent_total\x18\b \x01(\x04R\x0ebytesSentTotal\x124\n" +
+	"\x16topology_updates_total\x18\t \x01(\x04R\x14topologyUpdatesTotal\x120\n" +
+	"\x14topology_bytes_total\x18\n" +
+	" \x01(\x04R\x12topologyBytesTotal\x12'\n" +
+	"\x0felections_total\x18\v \x01(\x04R\x0eelectionsTotal\x12\x1b\n" +
+	"\twal_bytes\x18\f \x01(\x04R\bwalBytes\x12\x1b\n" +
+	"\tdisk_full\x18\r \x01(\bR\bdiskFull\"\xcd\x02\n" +
+	"\bTopology\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12!\n" +
+	"\fbase_version\x18\x02 \x01(\x04R\vbaseVersion\x128\n" +
+	"\bsettings\x18\x03 \x01(\v2\x1c.meridian.v1.ClusterSettingsR\bsettings\x12(\n" +
+	"\x10slot_map_version\x18\x04 \x01(\x04R\x0eslotMapVersion\x12-\n" +
+	"\x05nodes\x18\x05 \x03(\v2\x17.meridian.v1.NodeRecordR\x05nodes\x120\n" +
+	"\x06groups\x18\x06 \x03(\v2\x18.meridian.v1.GroupRecordR\x06groups\x12?\n" +
+	"\vcredentials\x18\a \x03(\v2\x1d.meridian.v1.CredentialRecordR\vcredentials\"\xb3\x01\n" +
+	"\x0fClusterSettings\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12#\n" +
+	"\rreplica_count\x18\x02 \x01(\rR\freplicaCount\x12,\n" +
+	"\x12initial_node_count\x18\x03 \x01(\rR\x10initialNodeCount\x12.\n" +
+	"\x13initial_shard_count\x18\x04 \x01(\rR\x11initialShardCount\"\xb6\x01\n" +
+	"\n" +
+	"NodeRecord\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x125\n" +
+	"\blocation\x18\x03 \x01(\v2\x19.meridian.v1.NodeLocationR\blocation\x12,\n" +
+	"\x05state\x18\x04 \x01(\x0e2\x16.meridian.v1.NodeStateR\x05state\x12\x19\n" +
+	"\bjoin_key\x18\x05 \x01(\x06R\ajoinKey\"\x9e\x02\n" +
+	"\vGroupRecord\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1d\n" +
+	"\n" +
+	"first_slot\x18\x03 \x01(\rR\tfirstSlot\x12\x1b\n" +
+	"\tlast_slot\x18\x04 \x01(\rR\blastSlot\x12\x1c\n" +
+	"\tplacement\x18\x05 \x03(\rR\tplacement\x12\x18\n" +
+	"\amembers\x18\x06 \x03(\rR\amembers\x12/\n" +
+	"\x13configuration_index\x18\a \x01(\x04R\x12configurationIndex\x12@\n" +
+	"\x0einitial_voters\x18\b \x03(\v2\x19.meridian.v1.InitialVoterR\rinitialVoters\"D\n" +
+	"\fInitialVoter\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\rR\x04node\x12 \n" +
+	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\"e\n" +
+	"\x10CredentialRecord\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x127\n" +
+	"\n" +
+	"credential\x18\x02 \x01(\v2\x17.meridian.v1.CredentialR\n" +
+	"credential\"\xcb\x01\n" +
+	"\n" +
+	"NodeReport\x12 \n" +
+	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x125\n" +
+	"\blocation\x18\x02 \x01(\v2\x19.meridian.v1.NodeLocationR\blocation\x12,\n" +
+	"\x05usage\x18\x03 \x01(\v2\x16.meridian.v1.NodeUsageR\x05usage\x126\n" +
+	"\breplicas\x18\x04 \x03(\v2\x1a.meridian.v1.ReplicaReportR\breplicas\"\xd2\x02\n" +
+	"\rReplicaReport\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1d\n" +
+	"\n" +
+	"replica_id\x18\x02 \x01(\x04R\treplicaId\x12\x16\n" +
+	"\x06leader\x18\x03 \x01(\bR\x06leader\x12\x18\n" +
+	"\asuspect\x18\x04 \x01(\bR\asuspect\x12\x18\n" +
+	"\acurrent\x18\x05 \x01(\bR\acurrent\x12\x12\n" +
+	"\x04term\x18\x06 \x01(\x04R\x04term\x12!\n" +
+	"\fcommit_index\x18\a \x01(\x04R\vcommitIndex\x12/\n" +
+	"\x13configuration_index\x18\b \x01(\x04R\x12configurationIndex\x123\n" +
+	"\amembers\x18\t \x03(\v2\x19.meridian.v1.MemberReportR\amembers\x12#\n" +
+	"\rawaited_nodes\x18\n" +
+	" \x03(\rR\fawaitedNodes\"\x9d\x01\n" +
+	"\fMemberReport\x12\x1d\n" +
+	"\n" +
+	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x18\n" +
+	"\alearner\x18\x02 \x01(\bR\alearner\x12\x16\n" +
+	"\x06active\x18\x03 \x01(\bR\x06active\x12\x1b\n" +
+	"\tcaught_up\x18\x04 \x01(\bR\bcaughtUp\x12\x1f\n" +
+	"\vmatch_index\x18\x05 \x01(\x04R\n" +
+	"matchIndex\"\x96\x02\n" +
+	"\x0fTopologyMessage\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12-\n" +
+	"\x06update\x18\x02 \x01(\v2\x15.meridian.v1.TopologyR\x06update\x12\x16\n" +
+	"\x06leader\x18\x03 \x01(\rR\x06leader\x12/\n" +
+	"\x06report\x18\x04 \x01(\v2\x17.meridian.v1.NodeReportR\x06report\x126\n" +
+	"\arequest\x18\x05 \x01(\v2\x1c.meridian.v1.TopologyRequestR\arequest\x129\n" +
+	"\bresponse\x18\x06 \x01(\v2\x1d.meridian.v1.TopologyResponseR\bresponse\"\x96\x02\n" +
+	"\x0fTopologyRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12-\n" +
+	"\x04join\x18\x02 \x01(\v2\x17.meridian.v1.NodeRecordH\x00R\x04join\x12?\n" +
+	"\x0eset_node_state\x18\x03 \x01(\v2\x17.meridian.v1.NodeRecordH\x00R\fsetNodeState\x12@\n" +
+	"\x0eput_credential\x18\x04 \x01(\v2\x17.meridian.v1.CredentialH\x00R\rputCredential\x12\x14\n" +
+	"\x04poll\x18\x05 \x01(\bH\x00R\x04poll\x12#\n" +
+	"\fconfirm_disk\x18\x06 \x01(\bH\x00R\vconfirmDiskB\x06\n" +
+	"\x04body\"\xa6\x01\n" +
+	"\x10TopologyResponse\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
+	"\x05error\x18\x02 \x01(\tR\x05error\x12\x1c\n" +
+	"\tretryable\x18\x03 \x01(\bR\tretryable\x12\x1d\n" +
+	"\n" +
+	"created_id\x18\x04 \x01(\rR\tcreatedId\x12/\n" +
+	"\x06report\x18\x05 \x01(\v2\x17.meridian.v1.NodeReportR\x06report*\x88\x01\n" +
 	"\tNodeState\x12\x1a\n" +
 	"\x16NODE_STATE_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11NODE_STATE_ACTIVE\x10\x01\x12\x17\n" +
-	"\x13NODE_STATE_DRAINING\x10\x02\x12\x16\n" +
-	"\x12NODE_STATE_REMOVED\x10\x03B>Z<github.com/dovetailforge/meridian/api/meridian/v1;meridianv1b\x06proto3"
+	"\x13NODE_STATE_DRAINING\x10\x02\x12\x17\n" +
+	"\x13NODE_STATE_REMOVING\x10\x03\x12\x16\n" +
+	"\x12NODE_STATE_REMOVED\x10\x04B>Z<github.com/dovetailforge/meridian/api/meridian/v1;meridianv1b\x06proto3"
 
 var (
 	file_meridian_v1_topology_proto_rawDescOnce sync.Once
@@ -178,17 +1461,51 @@ func file_meridian_v1_topology_proto_rawDescGZIP() []byte {
 }
 
 var file_meridian_v1_topology_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_meridian_v1_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
+var file_meridian_v1_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_meridian_v1_topology_proto_goTypes = []any{
-	(NodeState)(0),       // 0: meridian.v1.NodeState
-	(*NodeLocation)(nil), // 1: meridian.v1.NodeLocation
+	(NodeState)(0),           // 0: meridian.v1.NodeState
+	(*NodeLocation)(nil),     // 1: meridian.v1.NodeLocation
+	(*NodeUsage)(nil),        // 2: meridian.v1.NodeUsage
+	(*Topology)(nil),         // 3: meridian.v1.Topology
+	(*ClusterSettings)(nil),  // 4: meridian.v1.ClusterSettings
+	(*NodeRecord)(nil),       // 5: meridian.v1.NodeRecord
+	(*GroupRecord)(nil),      // 6: meridian.v1.GroupRecord
+	(*InitialVoter)(nil),     // 7: meridian.v1.InitialVoter
+	(*CredentialRecord)(nil), // 8: meridian.v1.CredentialRecord
+	(*NodeReport)(nil),       // 9: meridian.v1.NodeReport
+	(*ReplicaReport)(nil),    // 10: meridian.v1.ReplicaReport
+	(*MemberReport)(nil),     // 11: meridian.v1.MemberReport
+	(*TopologyMessage)(nil),  // 12: meridian.v1.TopologyMessage
+	(*TopologyRequest)(nil),  // 13: meridian.v1.TopologyRequest
+	(*TopologyResponse)(nil), // 14: meridian.v1.TopologyResponse
+	(*Credential)(nil),       // 15: meridian.v1.Credential
 }
 var file_meridian_v1_topology_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	4,  // 0: meridian.v1.Topology.settings:type_name -> meridian.v1.ClusterSettings
+	5,  // 1: meridian.v1.Topology.nodes:type_name -> meridian.v1.NodeRecord
+	6,  // 2: meridian.v1.Topology.groups:type_name -> meridian.v1.GroupRecord
+	8,  // 3: meridian.v1.Topology.credentials:type_name -> meridian.v1.CredentialRecord
+	1,  // 4: meridian.v1.NodeRecord.location:type_name -> meridian.v1.NodeLocation
+	0,  // 5: meridian.v1.NodeRecord.state:type_name -> meridian.v1.NodeState
+	7,  // 6: meridian.v1.GroupRecord.initial_voters:type_name -> meridian.v1.InitialVoter
+	15, // 7: meridian.v1.CredentialRecord.credential:type_name -> meridian.v1.Credential
+	1,  // 8: meridian.v1.NodeReport.location:type_name -> meridian.v1.NodeLocation
+	2,  // 9: meridian.v1.NodeReport.usage:type_name -> meridian.v1.NodeUsage
+	10, // 10: meridian.v1.NodeReport.replicas:type_name -> meridian.v1.ReplicaReport
+	11, // 11: meridian.v1.ReplicaReport.members:type_name -> meridian.v1.MemberReport
+	3,  // 12: meridian.v1.TopologyMessage.update:type_name -> meridian.v1.Topology
+	9,  // 13: meridian.v1.TopologyMessage.report:type_name -> meridian.v1.NodeReport
+	13, // 14: meridian.v1.TopologyMessage.request:type_name -> meridian.v1.TopologyRequest
+	14, // 15: meridian.v1.TopologyMessage.response:type_name -> meridian.v1.TopologyResponse
+	5,  // 16: meridian.v1.TopologyRequest.join:type_name -> meridian.v1.NodeRecord
+	5,  // 17: meridian.v1.TopologyRequest.set_node_state:type_name -> meridian.v1.NodeRecord
+	15, // 18: meridian.v1.TopologyRequest.put_credential:type_name -> meridian.v1.Credential
+	9,  // 19: meridian.v1.TopologyResponse.report:type_name -> meridian.v1.NodeReport
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_meridian_v1_topology_proto_init() }
@@ -196,13 +1513,21 @@ func file_meridian_v1_topology_proto_init() {
 	if File_meridian_v1_topology_proto != nil {
 		return
 	}
+	file_meridian_v1_credential_proto_init()
+	file_meridian_v1_topology_proto_msgTypes[12].OneofWrappers = []any{
+		(*TopologyRequest_Join)(nil),
+		(*TopologyRequest_SetNodeState)(nil),
+		(*TopologyRequest_PutCredential)(nil),
+		(*TopologyRequest_Poll)(nil),
+		(*TopologyRequest_ConfirmDisk)(nil),
+	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meridian_v1_topology_proto_rawDesc), len(file_meridian_v1_topology_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   1,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

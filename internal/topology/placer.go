@@ -1,0 +1,202 @@
+package topology
+
+import (
+	"cmp"
+	"slices"
+
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+)
+
+// maxIncomingReplicaCount bounds the replicas that are being copied to one node.
+const maxIncomingReplicaCount = 2
+
+// placer chooses the nodes of replicas. It never puts two replicas of a group in one rack.
+type placer struct {
+	*planner
+	// candidates holds the nodes that may get a replica, the least loaded first.
+	candidates []uint32
+	// The counts are by node. Only incomingCounts includes the topology group.
+	replicaCounts, leaderCounts, incomingCounts map[uint32]int
+}
+
+func newPlacer(planner *planner) *placer {
+	p := &placer{planner: planner, replicaCounts: map[uint32]int{}, leaderCounts: planner.countLeaders(), incomingCounts: map[uint32]int{}}
+	for _, group := range p.Groups {
+		for _, node := range group.Placement {
+			if group.Id != topologyGroupID {
+				p.replicaCounts[node]++
+			}
+			if p.isIncoming(group, node) {
+				p.incomingCounts[node]++
+			}
+		}
+	}
+	for _, node := range p.Nodes {
+		report := p.observer.getReport(node.Id)
+		if p.isActive(node.Id) && report != nil && node.Location != nil && !report.Usage.GetDiskFull() {
+			p.candidates = append(p.candidates, node.Id)
+		}
+	}
+	p.sortCandidates()
+	return p
+}
+
+// isIncoming reports whether the group's leader has not yet made node a voter.
+func (p *placer) isIncoming(group *meridianv1.GroupRecord, node uint32) bool {
+	leader := p.leaders[group.Id]
+	return leader != nil && !slices.ContainsFunc(leader.Members, func(member *meridianv1.MemberReport) bool {
+		return getReplicaNode(member.ReplicaId) == node && !member.Learner
+	})
+}
+
+func (p *placer) sortCandidates() {
+	type load struct {
+		node                      uint32
+		replicaCount, leaderCount int
+	}
+	loads := make([]load, len(p.candidates))
+	for index, node := range p.candidates {
+		loads[index] = load{node, p.replicaCounts[node], p.leaderCounts[node]}
+	}
+	slices.SortFunc(loads, func(a, b load) int {
+		return cmp.Or(a.replicaCount-b.replicaCount, a.leaderCount-b.leaderCount, cmp.Compare(a.node, b.node))
+	})
+	for index := range loads {
+		p.candidates[index] = loads[index].node
+	}
+}
+
+// completePlacement adds the least loaded nodes to nodes, and returns nil if there are too few racks.
+// Nodes with equal loads are taken in order of ID, so the same sets of nodes recur. That keeps the
+// peers with which a node exchanges heartbeats few, and a double failure less likely to hit any shard.
+func (p *placer) completePlacement(nodes []uint32) []uint32 {
+	nodes = slices.Clone(nodes)
+	for _, candidate := range p.candidates {
+		if !p.sharesRack(candidate, nodes) {
+			if nodes = append(nodes, candidate); len(nodes) == int(p.Settings.ReplicaCount) {
+				return nodes
+			}
+		}
+	}
+	return nil
+}
+
+// growTopologyGroup extends the group from its first node, in one step, once there are enough racks.
+func (p *placer) growTopologyGroup() {
+	if group := p.FindGroup(topologyGroupID); len(group.Placement) < int(p.Settings.ReplicaCount) {
+		if placement := p.completePlacement(group.Placement); placement != nil {
+			p.editGroup(topologyGroupID).Placement = placement
+		}
+	}
+}
+
+// placeInitialShards places all shards once the number of nodes given to `meridian init` has joined.
+func (p *placer) placeInitialShards() {
+	if len(p.Groups[0].Placement) > 0 || len(p.candidates) < int(p.Settings.InitialNodeCount) || p.completePlacement(nil) == nil {
+		return
+	}
+	for _, shard := range p.Shards() {
+		placement := p.completePlacement(nil)
+		slices.SortStableFunc(placement, func(a, b uint32) int { return p.leaderCounts[a] - p.leaderCounts[b] })
+		p.editGroup(shard.Id).Placement = placement
+		p.leaderCounts[placement[0]]++
+		for _, node := range placement {
+			p.replicaCounts[node]++
+		}
+		p.sortCandidates()
+	}
+	for p.balanceLeaders(func(*meridianv1.GroupRecord, uint32) bool { return true }) {
+	}
+	for _, shard := range p.Shards() {
+		shard.InitialVoters = p.listInitialVoters(shard.Placement)
+	}
+	p.logger.Info("placed the initial shards", "shard_count", len(p.Shards()), "node_count", len(p.candidates))
+}
+
+// listInitialVoters names the present processes of nodes, which must be live.
+func (p *planner) listInitialVoters(nodes []uint32) (voters []*meridianv1.InitialVoter) {
+	for _, node := range nodes {
+		voters = append(voters, &meridianv1.InitialVoter{Node: node, Incarnation: p.observer.getReport(node).Incarnation})
+	}
+	return voters
+}
+
+// replaceReplicas moves replicas off the nodes that are dead or not active, one for each group at a time.
+func (p *placer) replaceReplicas() {
+	for _, group := range p.Groups {
+		if !p.canMoveReplicas(group) {
+			continue
+		}
+		// A replica that never arrived is replaced first, since the others wait for it.
+		sources := slices.DeleteFunc(slices.Clone(group.Placement), func(node uint32) bool { return !p.isIncoming(group, node) })
+		if len(sources) == 0 {
+			sources = group.Placement
+		}
+		index := slices.IndexFunc(sources, p.observer.isDead)
+		if index < 0 {
+			index = slices.IndexFunc(sources, func(node uint32) bool { return !p.isActive(node) })
+		}
+		if index >= 0 {
+			p.moveReplica(group, sources[index], p.findTarget(group, sources[index], MaxShardCount), "its node is dead or draining")
+		}
+	}
+}
+
+// balanceReplicas moves a replica of a healthy shard to a node that has at least two fewer.
+func (p *placer) balanceReplicas() {
+	for _, shard := range p.Shards() {
+		if !p.canMoveReplicas(shard) || !isInPlace(shard, p.leaders[shard.Id]) || shard.Version == p.Version {
+			continue
+		}
+		sources := slices.Clone(shard.Placement)
+		// Among equally loaded nodes, the leader moves last.
+		slices.Reverse(sources)
+		slices.SortStableFunc(sources, func(a, b uint32) int { return p.replicaCounts[b] - p.replicaCounts[a] })
+		for _, source := range sources {
+			if target := p.findTarget(shard, source, p.replicaCounts[source]-2); target != 0 && p.observer.isHealthy(target) {
+				p.moveReplica(shard, source, target, "balance")
+				break
+			}
+		}
+	}
+}
+
+func (p *placer) canMoveReplicas(group *meridianv1.GroupRecord) bool {
+	return p.leaders[group.Id] != nil && len(group.InitialVoters) == 0
+}
+
+// findTarget returns the least loaded node that could take the replica of source and has at most
+// maxReplicaCount replicas. It returns 0 if there is none, or if all such nodes are busy.
+func (p *placer) findTarget(group *meridianv1.GroupRecord, source uint32, maxReplicaCount int) uint32 {
+	others := slices.DeleteFunc(slices.Clone(group.Placement), func(node uint32) bool { return node == source })
+	for _, candidate := range p.candidates {
+		if p.replicaCounts[candidate] > maxReplicaCount {
+			break
+		}
+		if candidate == source || p.sharesRack(candidate, others) {
+			continue
+		}
+		if p.incomingCounts[candidate] < maxIncomingReplicaCount {
+			return candidate
+		}
+		// Waiting for a busy node is better than choosing a more loaded one and moving the replica again.
+		maxReplicaCount = p.replicaCounts[candidate]
+	}
+	return 0
+}
+
+// moveReplica does nothing if target is 0.
+func (p *placer) moveReplica(group *meridianv1.GroupRecord, source, target uint32, reason string) {
+	if target == 0 {
+		return
+	}
+	edited := p.editGroup(group.Id)
+	edited.Placement = append(slices.DeleteFunc(edited.Placement, func(node uint32) bool { return node == source }), target)
+	p.incomingCounts[target]++
+	if group.Id != topologyGroupID {
+		p.replicaCounts[source]--
+		p.replicaCounts[target]++
+		p.sortCandidates()
+	}
+	p.logger.Info("moving a replica", "group", group.Id, "from_node", source, "to_node", target, "reason", reason)
+}

@@ -1,0 +1,82 @@
+package topology
+
+import (
+	"log/slog"
+	"slices"
+
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+)
+
+// planner builds the next version of the topology from requests and observations. It does no I/O.
+type planner struct {
+	*draft
+	observer *observer
+	logger   *slog.Logger
+	// leaders holds the report of each group's leader.
+	leaders map[uint32]*meridianv1.ReplicaReport
+}
+
+// plan records what the nodes report, and then decides where replicas and leaders should be.
+func (p *planner) plan() {
+	p.leaders = findLeaders(p.State, p.observer.getReport)
+	p.recordLocations()
+	for _, group := range p.Groups {
+		p.recordMembers(group)
+	}
+	placer := newPlacer(p)
+	placer.growTopologyGroup()
+	placer.placeInitialShards()
+	// Until all have reported, a node that is merely late would look down or empty.
+	if p.observer.hasWarmedUp() {
+		placer.replaceReplicas()
+		placer.balanceReplicas()
+		p.replaceLeaders()
+		p.balanceLeaders(p.canBecomeLeader)
+		p.removeEmptyNodes()
+	}
+}
+
+// recordLocations follows changes of address. A node's machine and rack are fixed once it has declared them.
+func (p *planner) recordLocations() {
+	for _, node := range p.Nodes {
+		location := p.observer.getReport(node.Id).GetLocation()
+		isSameMachine := node.Location == nil || node.Location.Machine == location.GetMachine() && node.Location.Rack == location.GetRack()
+		if location != nil && isSameMachine && !location.EqualVT(node.Location) {
+			p.editNode(node.Id).Location = location
+		}
+	}
+}
+
+func (p *planner) recordMembers(group *meridianv1.GroupRecord) {
+	leader := p.leaders[group.Id]
+	if leader == nil {
+		return
+	}
+	members := listMemberNodes(leader)
+	if leader.ConfigurationIndex > group.ConfigurationIndex || len(group.Members) == 0 && len(members) > 0 {
+		edited := p.editGroup(group.Id)
+		edited.Members, edited.ConfigurationIndex = members, leader.ConfigurationIndex
+	}
+	// Once the group has a leader, it invites any voter that has not created its replica.
+	if len(group.InitialVoters) > 0 && !slices.ContainsFunc(group.InitialVoters, func(voter *meridianv1.InitialVoter) bool {
+		return slices.Contains(members, voter.Node) && !hasVoter(leader, voter.Node) && !p.observer.isDown(voter.Node)
+	}) {
+		p.editGroup(group.Id).InitialVoters = nil
+	}
+}
+
+func (p *planner) removeEmptyNodes() {
+	for _, node := range p.Nodes {
+		if node.State != meridianv1.NodeState_NODE_STATE_REMOVING {
+			continue
+		}
+		if !slices.ContainsFunc(p.Groups, func(group *meridianv1.GroupRecord) bool { return isHost(group, node.Id) }) {
+			p.editNode(node.Id).State = meridianv1.NodeState_NODE_STATE_REMOVED
+			p.logger.Info("node removed", "removed_node", node.Id)
+		}
+	}
+}
+
+func (p *planner) isActive(node uint32) bool {
+	return p.FindNode(node).State == meridianv1.NodeState_NODE_STATE_ACTIVE
+}

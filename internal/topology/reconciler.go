@@ -1,0 +1,157 @@
+package topology
+
+import (
+	"errors"
+	"slices"
+
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/platform"
+	"github.com/dovetailforge/meridian/internal/replica"
+)
+
+const (
+	// transferTickCount is how long the preferred leader must have been caught up before it gets the
+	// leadership. If it has just restarted, the controller prefers another node within that time.
+	transferTickCount = 20
+	// A group with fewer entries than newGroupEntryCount has nothing to replay, so there is no wait.
+	newGroupEntryCount = 32
+	// orphanTickCount is how long a replica may be on a node that the topology does not name for it.
+	// The group's leader may have invited it on a newer version of the topology.
+	orphanTickCount = 100
+	// bootstrapRetryTickCount is the delay after a failure to create a replica.
+	bootstrapRetryTickCount = 10
+)
+
+// reconciler makes this node's replicas follow the topology. It belongs to the Agent's queue.
+type reconciler struct {
+	agent  *Agent
+	groups map[replica.GroupID]*localGroup
+}
+
+// localGroup is what the reconciler remembers of a local replica.
+type localGroup struct {
+	// commitIndex is from the previous tick. A replica is current if it has applied that much.
+	commitIndex uint64
+	isCurrent   bool
+	// The counts are of consecutive ticks.
+	transferableTickCount, orphanedTickCount int
+}
+
+func (r *reconciler) applyChanges(previous State, changes *meridianv1.Topology) {
+	self, host := uint32(r.agent.options.NodeID), r.agent.host
+	for _, group := range changes.Groups {
+		id, previousGroup := replica.GroupID(group.Id), previous.FindGroup(group.Id)
+		if len(group.Placement) > 0 {
+			host.SetPlacement(id, convertNodeIDs(group.Placement))
+		}
+		if findInitialVoter(group, self) != nil && findInitialVoter(previousGroup, self) == nil {
+			r.bootstrapGroup(group.Id)
+		}
+		if isHost(previousGroup, self) && !isHost(group, self) {
+			host.RemoveReplica(id, group.ConfigurationIndex)
+		}
+	}
+	for _, node := range changes.Nodes {
+		if node.Id == self && node.State == meridianv1.NodeState_NODE_STATE_REMOVED {
+			r.agent.options.Logger.Warn("this node has been removed from the cluster; stop it and delete its data directory")
+		}
+	}
+}
+
+func findInitialVoter(group *meridianv1.GroupRecord, node uint32) *meridianv1.InitialVoter {
+	for _, voter := range group.GetInitialVoters() {
+		if voter.Node == node {
+			return voter
+		}
+	}
+	return nil
+}
+
+// buildBootstrapOptions reports false unless this node is an initial voter of group. The replica is
+// suspect unless the group was planned for this very process: an earlier one may have created it and
+// voted, on a disk that has since been replaced by an older image.
+func (a *Agent) buildBootstrapOptions(group *meridianv1.GroupRecord) (replica.BootstrapOptions, bool) {
+	self := findInitialVoter(group, uint32(a.options.NodeID))
+	options := replica.BootstrapOptions{Group: replica.GroupID(group.GetId()), Suspect: self.GetIncarnation() != a.incarnation}
+	for _, voter := range group.GetInitialVoters() {
+		options.Voters = append(options.Voters, replica.InitialID(platform.NodeID(voter.Node)))
+	}
+	return options, self != nil
+}
+
+func (r *reconciler) bootstrapGroup(id uint32) {
+	agent, state := r.agent, r.agent.State()
+	options, isInitialVoter := agent.buildBootstrapOptions(state.FindGroup(id))
+	if !isInitialVoter {
+		return
+	}
+	if id != topologyGroupID {
+		options.Genesis = agent.options.EncodeGenesis(state.Settings)
+	}
+	agent.host.Bootstrap(options, func(err error) {
+		if err != nil && !errors.Is(err, replica.ErrGroupExists) {
+			agent.options.Logger.Error("cannot create a replica", "group", id, "error", err)
+			agent.queue.PostAfter(bootstrapRetryTickCount*agent.options.Tuning.TickInterval, func() { r.bootstrapGroup(id) })
+		}
+	})
+}
+
+func (r *reconciler) runTick(status replica.Status) {
+	state, hasTransferred := r.agent.State(), false
+	for _, group := range status.Groups {
+		local := r.groups[group.Group]
+		if local == nil {
+			local = &localGroup{}
+			r.groups[group.Group] = local
+		}
+		local.isCurrent = group.Leader != 0 && group.AppliedIndex >= local.commitIndex && group.AppliedIndex > 0
+		local.commitIndex = group.CommitIndex
+		record := state.FindGroup(uint32(group.Group))
+		if len(record.GetPlacement()) == 0 {
+			continue
+		}
+		r.removeIfOrphaned(record, local)
+		// One transfer in a tick keeps the pauses of different shards apart.
+		if r.isTransferDue(group, record, local) && !hasTransferred {
+			r.agent.host.TransferLeadership(group.Group, platform.NodeID(record.Placement[0]))
+			local.transferableTickCount, hasTransferred = 0, true
+		}
+	}
+}
+
+func (r *reconciler) removeIfOrphaned(record *meridianv1.GroupRecord, local *localGroup) {
+	if local.orphanedTickCount++; isHost(record, uint32(r.agent.options.NodeID)) {
+		local.orphanedTickCount = 0
+	} else if local.orphanedTickCount%orphanTickCount == 0 {
+		r.agent.host.RemoveReplica(replica.GroupID(record.Id), record.ConfigurationIndex)
+	}
+}
+
+// isTransferDue reports whether this node leads a shard whose preferred leader is ready to.
+func (r *reconciler) isTransferDue(group replica.GroupStatus, record *meridianv1.GroupRecord, local *localGroup) bool {
+	preferred := platform.NodeID(record.Placement[0])
+	isTransferable := group.State == replica.StateLeader && group.Group != replica.TopologyGroupID && preferred != r.agent.options.NodeID &&
+		slices.ContainsFunc(group.Members, func(member replica.MemberStatus) bool {
+			return member.Replica.Node() == preferred && !member.IsLearner && member.IsCaughtUp
+		})
+	if local.transferableTickCount++; !isTransferable {
+		local.transferableTickCount = 0
+	}
+	return local.transferableTickCount >= transferTickCount || isTransferable && group.CommitIndex < newGroupEntryCount
+}
+
+func (r *reconciler) isCurrent(group replica.GroupID) bool {
+	local := r.groups[group]
+	return local != nil && local.isCurrent
+}
+
+// computeDigest hashes the parts of status whose changes the controller should learn at once.
+func (r *reconciler) computeDigest(status replica.Status) (digest uint64) {
+	const multiplier = 0x9E3779B97F4A7C15
+	for _, group := range status.Groups {
+		for _, value := range []uint64{uint64(group.Group), uint64(group.Leader), group.ConfigurationIndex} {
+			digest = (digest ^ value) * multiplier
+		}
+	}
+	return digest
+}
