@@ -1,0 +1,214 @@
+package economy
+
+import (
+	"encoding/binary"
+	"unsafe"
+
+	"github.com/dovetailforge/meridian/internal/codec"
+	"github.com/dovetailforge/meridian/internal/command"
+	"github.com/dovetailforge/meridian/internal/economy/paged"
+	"github.com/dovetailforge/meridian/internal/economy/writeback"
+	"github.com/dovetailforge/meridian/internal/rows"
+)
+
+// accountOverheadBytes is the memory of an account without records, with its map and queue entries.
+const accountOverheadBytes = int64(unsafe.Sizeof(account{})) + 64
+
+// The byte that follows an account's row key in the keys of its pages.
+const (
+	itemPageTag = iota + 1
+	indexPageTag
+)
+
+// The values of Key.High in account.index. Lower values are item IDs, in container links.
+const (
+	// walletKey has the currency in Low and the balance in Amount.
+	walletKey = 1<<63 + iota<<32
+	// claimKey has the claim's key in Low and its holder in Version.
+	claimKey
+	// displacedKey has an item ID in Low; see account.receiveItem.
+	displacedKey
+	// firstOrderKey plus a commodity has an order ID in Low.
+	firstOrderKey
+	lastOrderKey = firstOrderKey + 1<<32 - 1
+)
+
+// account is a resident account. Its row holds the scalar fields and the last page of each tree, which
+// for most accounts is everything. The fields that every command reads share the first cache line.
+type account struct {
+	id uint64
+	// holds is nil unless a reserved plan has a leg on the account.
+	holds *accountHolds
+	epoch uint64
+	// session holds the lease of epoch, unless it is zero (released) or revoked.
+	session command.Session
+	// marketBalance is the wallet of command.MarketCurrency. Other wallets are in index.
+	marketBalance int64
+	state         writeback.State
+	isFrozen      bool
+	isReferenced  bool
+	// coversAll inverts the items' marks: an item is under the lease if its mark differs from coversAll.
+	coversAll bool
+	// hasLinks is true once items has outgrown one page; index then has a link for each contained item.
+	hasLinks         bool
+	otherWalletCount uint32
+
+	itemCount        uint64
+	coveredItemCount uint64
+	inventoryVersion uint64
+	tracker          *writeback.Tracker
+	// items has the key (item ID, container ID).
+	items paged.Tree
+	index paged.Tree
+}
+
+// modify must be called before any change to the account or its trees.
+func (a *account) modify() {
+	if !a.tracker.IsModified(&a.state) {
+		a.tracker.Modify(&a.state, a, a.getSizeBytes())
+	}
+}
+
+func (a *account) getSizeBytes() int64 {
+	return accountOverheadBytes + a.items.LastPageBytes() + a.index.LastPageBytes()
+}
+
+func (a *account) isEmpty() bool {
+	return a.marketBalance == 0 && a.epoch == 0 && a.inventoryVersion == 0 && !a.isFrozen && a.index.IsEmpty()
+}
+
+// attach connects a loaded account to the memory accounting and the checkpoints of e.
+func (a *account) attach(e *Economy) {
+	var prefix paged.Prefix
+	a.AppendKey(prefix[:0])
+	prefix[len(prefix)-1] = itemPageTag
+	a.items.Attach(e.pages, prefix)
+	prefix[len(prefix)-1] = indexPageTag
+	a.index.Attach(e.pages, prefix)
+	a.tracker = e.tracker
+}
+
+// AppendKey implements writeback.Row.
+func (a *account) AppendKey(buffer []byte) []byte {
+	return binary.BigEndian.AppendUint64(rows.AppendPrefix(buffer, command.AccountSlot(a.id), accountTable), a.id)
+}
+
+// AppendValue implements writeback.Row. An empty account is not stored.
+func (a *account) AppendValue(buffer []byte) []byte {
+	if a.isEmpty() {
+		return buffer
+	}
+	buffer = append(buffer, formatVersion)
+	for _, flag := range [...]bool{a.isFrozen, a.coversAll, a.hasLinks} {
+		buffer = codec.AppendBool(buffer, flag)
+	}
+	for _, value := range [...]uint64{
+		a.epoch, a.session.Location, a.session.Incarnation, uint64(a.marketBalance), uint64(a.otherWalletCount),
+		a.itemCount, a.coveredItemCount, a.inventoryVersion,
+	} {
+		buffer = codec.AppendUint(buffer, value)
+	}
+	return a.index.Append(a.items.Append(buffer))
+}
+
+func (a *account) readValue(reader *codec.Reader) {
+	a.isFrozen, a.coversAll, a.hasLinks = reader.Bool(), reader.Bool(), reader.Bool()
+	a.epoch, a.session = reader.Uint(), command.Session{Location: reader.Uint(), Incarnation: reader.Uint()}
+	a.marketBalance, a.otherWalletCount = int64(reader.Uint()), uint32(reader.Uint())
+	a.itemCount, a.coveredItemCount, a.inventoryVersion = reader.Uint(), reader.Uint(), reader.Uint()
+	a.items.Read(reader)
+	a.index.Read(reader)
+}
+
+// findEntry returns the position of key in the index, and its record or nil.
+func (a *account) findEntry(key paged.Key) (paged.Cursor, *paged.Record) {
+	cursor, record := a.index.Seek(key)
+	if record != nil && record.Key != key {
+		record = nil
+	}
+	return cursor, record
+}
+
+// setEntry adds entry to the index, or replaces the entry with its key.
+func (a *account) setEntry(entry paged.Record) {
+	a.modify()
+	if cursor, record := a.findEntry(entry.Key); record != nil {
+		*cursor.Modify() = entry
+	} else {
+		cursor.Insert(entry)
+	}
+}
+
+// addKey adds an index entry that has no value. Its fields are those that take no stored byte.
+func (a *account) addKey(key paged.Key) { a.setEntry(paged.Record{Key: key, Amount: 1, Version: 1}) }
+
+// deleteEntry removes key from the index if it is there.
+func (a *account) deleteEntry(key paged.Key) {
+	if cursor, record := a.findEntry(key); record != nil {
+		a.modify()
+		cursor.Delete()
+	}
+}
+
+// visitEntries calls visit for each index entry whose Key.High is from first to last inclusive, until
+// it returns false.
+func (a *account) visitEntries(first, last uint64, visit func(*paged.Record) bool) {
+	a.index.Ascend(paged.Key{High: first}, paged.Key{High: last, Low: ^uint64(0)}, func(cursor paged.Cursor) bool {
+		return visit(cursor.Record())
+	})
+}
+
+func (a *account) getBalance(currency uint32) int64 {
+	if currency == command.MarketCurrency {
+		return a.marketBalance
+	}
+	if _, record := a.findEntry(paged.Key{High: walletKey, Low: uint64(currency)}); record != nil {
+		return record.Amount
+	}
+	return 0
+}
+
+// addBalance adds delta to a wallet. Evaluation has shown that the result is from 0 to 2^63 - 1.
+func (a *account) addBalance(currency uint32, delta int64) {
+	if delta == 0 {
+		return
+	}
+	previous := a.getBalance(currency)
+	balance := previous + delta
+	if balance < 0 {
+		panicInvariant("account %d: currency %d: balance %d plus %d is out of range", a.id, currency, previous, delta)
+	}
+	a.modify()
+	key := paged.Key{High: walletKey, Low: uint64(currency)}
+	switch {
+	case currency == command.MarketCurrency:
+		a.marketBalance = balance
+	case balance == 0:
+		a.deleteEntry(key)
+		a.otherWalletCount--
+	default:
+		a.setEntry(paged.Record{Key: key, Amount: balance, Version: 1})
+		if previous == 0 {
+			a.otherWalletCount++
+		}
+	}
+}
+
+func (a *account) getClaimHolder(key uint64) uint64 {
+	if _, record := a.findEntry(paged.Key{High: claimKey, Low: key}); record != nil {
+		return record.Version
+	}
+	return 0
+}
+
+func (a *account) setClaimHolder(key, holder uint64) {
+	if holder == 0 {
+		a.deleteEntry(paged.Key{High: claimKey, Low: key})
+	} else {
+		a.setEntry(paged.Record{Key: paged.Key{High: claimKey, Low: key}, Amount: 1, Version: holder})
+	}
+}
+
+func makeOrderKey(commodity uint32, orderID uint64) paged.Key {
+	return paged.Key{High: firstOrderKey + uint64(commodity), Low: orderID}
+}

@@ -1,0 +1,133 @@
+package economy
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/dovetailforge/meridian/internal/codec"
+	"github.com/dovetailforge/meridian/internal/command"
+	"github.com/dovetailforge/meridian/internal/economy/writeback"
+	"github.com/dovetailforge/meridian/internal/rows"
+)
+
+// sessionStatus is what this shard knows of a session.
+type sessionStatus uint8
+
+const (
+	// sessionUnknown means that the opening of the session has not reached this shard.
+	sessionUnknown sessionStatus = iota
+	sessionOpen
+	// sessionDraining means that its leases are still live, but nothing new may depend on them.
+	sessionDraining
+	sessionRevoked
+)
+
+// fence is the state of one location's sessions on this shard. A lease is live only while its
+// incarnation is above revoked, so raising that one value revokes any number of leases.
+type fence struct {
+	location uint64
+	// The highest incarnation that has opened, started draining, and finished draining.
+	opened, draining, revoked uint64
+	// dependents counts the reserved plans that rely on an incarnation's leases. Reserve rebuilds it.
+	dependents []dependentCount
+	state      writeback.State
+}
+
+type dependentCount struct {
+	incarnation uint64
+	planCount   int
+}
+
+// AppendKey implements writeback.Row.
+func (f *fence) AppendKey(buffer []byte) []byte {
+	return binary.BigEndian.AppendUint64(rows.AppendPrefix(buffer, rows.ShardSlot, fenceTable), f.location)
+}
+
+// AppendValue implements writeback.Row.
+func (f *fence) AppendValue(buffer []byte) []byte {
+	buffer = append(buffer, formatVersion)
+	for _, value := range [...]uint64{f.location, f.opened, f.draining, f.revoked} {
+		buffer = codec.AppendUint(buffer, value)
+	}
+	return buffer
+}
+
+func (f *fence) readValue(reader *codec.Reader) {
+	f.location, f.opened, f.draining, f.revoked = reader.Uint(), reader.Uint(), reader.Uint(), reader.Uint()
+}
+
+func (f *fence) addDependents(incarnation uint64, planCount int) {
+	index := slices.IndexFunc(f.dependents, func(entry dependentCount) bool { return entry.incarnation == incarnation })
+	if index < 0 {
+		f.dependents = append(f.dependents, dependentCount{incarnation, planCount})
+	} else if f.dependents[index].planCount += planCount; f.dependents[index].planCount == 0 {
+		f.dependents = slices.Delete(f.dependents, index, index+1)
+	}
+}
+
+func (e *Economy) loadFences() error {
+	return scanTable(e.reader, rows.ShardSlot, fenceTable, func(_, value []byte) error {
+		loaded := new(fence)
+		err := decodeValue(value, loaded.readValue)
+		e.fences[loaded.location] = loaded
+		return err
+	})
+}
+
+func (e *Economy) getSessionStatus(session command.Session) sessionStatus {
+	switch known := e.fences[session.Location]; {
+	case known == nil:
+		return sessionUnknown
+	case session.Incarnation <= known.revoked:
+		return sessionRevoked
+	case session.Incarnation <= known.draining:
+		return sessionDraining
+	case session.Incarnation <= known.opened:
+		return sessionOpen
+	}
+	return sessionUnknown
+}
+
+// getLeaseStatus returns the status of the session that holds the lease of leased, or sessionRevoked
+// if there is none.
+func (e *Economy) getLeaseStatus(leased *account) sessionStatus {
+	if leased.session.Location == 0 {
+		return sessionRevoked
+	}
+	return e.getSessionStatus(leased.session)
+}
+
+// FenceSessions records that the incarnations of location up to opened have opened, and starts draining
+// those up to revoked. Values below earlier ones have no effect.
+func (e *Economy) FenceSessions(location, opened, revoked uint64) {
+	changed := e.fences[location]
+	if changed == nil {
+		changed = &fence{location: location}
+		e.fences[location] = changed
+	}
+	e.tracker.Modify(&changed.state, changed, 0)
+	changed.opened, changed.draining = max(changed.opened, opened), max(changed.draining, revoked)
+}
+
+// IsDraining reports whether location has incarnations that await CompleteRevocation.
+func (e *Economy) IsDraining(location uint64) bool {
+	known := e.fences[location]
+	return known != nil && known.draining > known.revoked
+}
+
+// CompleteRevocation revokes the leases of the draining incarnations of location, in O(1), and returns
+// the highest of them. It returns 0 if none is draining or a reserved plan still depends on one.
+func (e *Economy) CompleteRevocation(location uint64) (revoked uint64) {
+	if !e.IsDraining(location) {
+		return 0
+	}
+	changed := e.fences[location]
+	for _, entry := range changed.dependents {
+		if entry.incarnation <= changed.draining {
+			return 0
+		}
+	}
+	e.tracker.Modify(&changed.state, changed, 0)
+	changed.revoked = changed.draining
+	return changed.revoked
+}

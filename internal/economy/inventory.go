@@ -1,0 +1,159 @@
+package economy
+
+import (
+	"bytes"
+
+	"github.com/dovetailforge/meridian/internal/economy/paged"
+)
+
+// Item is the state of one item.
+type Item struct {
+	ID uint64
+	// Container is the item that contains this one, or 0.
+	Container  uint64
+	Version    uint64
+	Quantity   int64
+	Type       uint32
+	Attributes []byte
+}
+
+func readItem(cursor paged.Cursor) Item {
+	record := cursor.Record()
+	return Item{
+		ID: record.Key.High, Container: record.Key.Low, Version: record.Version, Quantity: record.Amount,
+		Type: record.Type, Attributes: cursor.Attributes(),
+	}
+}
+
+// findItem returns the position of itemID, or that at which it would be inserted.
+func (a *account) findItem(itemID uint64) (cursor paged.Cursor, found bool) {
+	cursor, record := a.items.Seek(paged.Key{High: itemID})
+	return cursor, record != nil && record.Key.High == itemID
+}
+
+// mustFindItem returns the position of an item that a reservation or a contained item keeps in place.
+func (a *account) mustFindItem(itemID uint64) paged.Cursor {
+	cursor, found := a.findItem(itemID)
+	if !found {
+		panicInvariant("account %d: item %d is missing", a.id, itemID)
+	}
+	return cursor
+}
+
+// isCovered reports whether the item at cursor is under the latest lease, live or not.
+func (a *account) isCovered(cursor paged.Cursor) bool { return cursor.IsMarked() != a.coversAll }
+
+func (a *account) setCovered(cursor paged.Cursor, isCovered bool) {
+	if a.isCovered(cursor) == isCovered {
+		return
+	}
+	a.modify()
+	cursor.SetMarked(isCovered != a.coversAll)
+	if isCovered {
+		a.coveredItemCount++
+	} else {
+		a.coveredItemCount--
+	}
+}
+
+// visitChildren calls visit for each item directly in containerID, in ID order, until it returns false.
+// Scanning a single page is faster than maintaining links, so only larger accounts have them.
+func (a *account) visitChildren(containerID uint64, visit func(itemID uint64) bool) {
+	if a.hasLinks {
+		a.visitEntries(containerID, containerID, func(link *paged.Record) bool { return visit(link.Key.Low) })
+		return
+	}
+	records := a.items.LastPage()
+	for index := range records {
+		if key := &records[index].Key; key.Low == containerID && !visit(key.High) {
+			return
+		}
+	}
+}
+
+func (a *account) linkItem(itemID, containerID uint64) {
+	if a.hasLinks && containerID != 0 {
+		a.addKey(paged.Key{High: containerID, Low: itemID})
+	}
+}
+
+func (a *account) unlinkItem(itemID, containerID uint64) {
+	if a.hasLinks && containerID != 0 {
+		a.deleteEntry(paged.Key{High: containerID, Low: itemID})
+	}
+}
+
+// receiveItem adds item to the account.
+//
+// The item may still have a row: its departure committed elsewhere, and the item came back before that
+// decision arrived here. The departure keeps its exclusive hold until then, so nothing reads the item,
+// its former contents or the item count meanwhile. The old row is kept in the index as displaced, so
+// that the stored rows always equal the sum of the applied effects, which the audit relies on.
+func (a *account) receiveItem(item *Item, isCovered bool) {
+	a.modify()
+	cursor, found := a.findItem(item.ID)
+	if found {
+		displaced := *cursor.Record()
+		if displaced.Version >= item.Version {
+			panicInvariant("account %d: item %d arrives at version %d over version %d", a.id, item.ID, item.Version, displaced.Version)
+		}
+		a.setEntry(paged.Record{
+			Key: paged.Key{High: displacedKey, Low: item.ID}, Amount: displaced.Amount, Version: displaced.Version, Type: displaced.Type,
+		})
+		a.removeItem(cursor)
+		cursor, _ = a.findItem(item.ID)
+	}
+	if !a.hasLinks && a.itemCount == paged.PageCapacity {
+		a.hasLinks = true
+		for _, record := range a.items.LastPage() {
+			a.linkItem(record.Key.High, record.Key.Low)
+		}
+	}
+	cursor = cursor.Insert(paged.Record{
+		Key: paged.Key{High: item.ID, Low: item.Container}, Amount: item.Quantity, Version: item.Version, Type: item.Type,
+	})
+	if len(item.Attributes) > 0 {
+		cursor.SetAttributes(item.Attributes)
+	}
+	cursor.SetMarked(isCovered != a.coversAll)
+	a.linkItem(item.ID, item.Container)
+	a.itemCount++
+	if isCovered {
+		a.coveredItemCount++
+	}
+}
+
+// deleteItem removes itemID, which was reserved at reservedVersion, unless it has come back since.
+func (a *account) deleteItem(itemID, reservedVersion uint64) {
+	if cursor := a.mustFindItem(itemID); cursor.Record().Version == reservedVersion {
+		a.removeItem(cursor)
+	} else {
+		a.deleteEntry(paged.Key{High: displacedKey, Low: itemID})
+	}
+}
+
+func (a *account) removeItem(cursor paged.Cursor) {
+	a.modify()
+	key := cursor.Record().Key
+	if a.isCovered(cursor) {
+		a.coveredItemCount--
+	}
+	cursor.Delete()
+	a.unlinkItem(key.High, key.Low)
+	a.itemCount--
+}
+
+// updateItem replaces the state of an item that stays in the account.
+func (a *account) updateItem(item *Item) {
+	a.modify()
+	cursor := a.mustFindItem(item.ID)
+	record := cursor.Modify()
+	if record.Key.Low != item.Container {
+		a.unlinkItem(item.ID, record.Key.Low)
+		a.linkItem(item.ID, item.Container)
+	}
+	record.Key.Low, record.Amount, record.Version = item.Container, item.Quantity, item.Version
+	if !bytes.Equal(cursor.Attributes(), item.Attributes) {
+		cursor.SetAttributes(item.Attributes)
+	}
+}

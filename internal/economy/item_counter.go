@@ -1,0 +1,51 @@
+package economy
+
+import (
+	"github.com/dovetailforge/meridian/internal/codec"
+	"github.com/dovetailforge/meridian/internal/command"
+	"github.com/dovetailforge/meridian/internal/economy/writeback"
+	"github.com/dovetailforge/meridian/internal/rows"
+)
+
+// itemCounter assigns the item IDs of one slot.
+type itemCounter struct {
+	assignedCount uint64
+	// tentativeCount counts the IDs proposed by the evaluation in progress.
+	tentativeCount uint64
+	state          writeback.State
+	slot           command.Slot
+}
+
+// AppendKey implements writeback.Row.
+func (c *itemCounter) AppendKey(buffer []byte) []byte {
+	return rows.AppendPrefix(buffer, c.slot, itemCounterTable)
+}
+
+// AppendValue implements writeback.Row.
+func (c *itemCounter) AppendValue(buffer []byte) []byte {
+	return codec.AppendUint(append(buffer, formatVersion), c.assignedCount)
+}
+
+func (c *itemCounter) readValue(reader *codec.Reader) { c.assignedCount = reader.Uint() }
+
+// proposeIDs returns the first of idCount consecutive IDs, which confirmIDs makes permanent.
+func (c *itemCounter) proposeIDs(idCount int) uint64 {
+	firstID := command.MakeItemID(c.slot, c.assignedCount+c.tentativeCount+1)
+	c.tentativeCount += uint64(idCount)
+	return firstID
+}
+
+func (c *itemCounter) confirmIDs(tracker *writeback.Tracker) {
+	tracker.Modify(&c.state, c, 0)
+	c.assignedCount, c.tentativeCount = c.assignedCount+c.tentativeCount, 0
+}
+
+func (e *Economy) getItemCounter(accountID uint64) *itemCounter {
+	slot := command.AccountSlot(accountID)
+	counter := &e.itemCounters[slot-e.slots.First]
+	if *counter == nil {
+		*counter = &itemCounter{slot: slot}
+		mustLoadRow(e.reader, *counter)
+	}
+	return *counter
+}

@@ -1,0 +1,122 @@
+package paged
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/dovetailforge/meridian/internal/codec"
+)
+
+const pageFormatVersion = 1
+
+// Bits of the byte that precedes an encoded record. An absent Amount or Version is 1.
+const (
+	isMarked = 1 << iota
+	hasLow
+	hasAmount
+	hasVersion
+	hasType
+	hasAttributes
+)
+
+// appendTo appends the encoding of the block. Keys are deltas, so an imported item takes about 6 bytes.
+func (b *block) appendTo(buffer []byte) []byte {
+	buffer = codec.AppendUint(codec.AppendUint(buffer, b.lower.High), b.lower.Low)
+	buffer = codec.AppendUint(codec.AppendUint(buffer, b.markGeneration), uint64(len(b.records)))
+	previousHigh := b.lower.High
+	for index := range b.records {
+		record := &b.records[index]
+		flagsOffset, flags := len(buffer), byte(record.tag&markBit)
+		buffer = codec.AppendUint(append(buffer, 0), record.Key.High-previousHigh)
+		previousHigh = record.Key.High
+		if record.Key.Low != 0 {
+			buffer, flags = codec.AppendInt(buffer, int64(record.Key.Low-record.Key.High)), flags|hasLow
+		}
+		if record.Amount != 1 {
+			buffer, flags = codec.AppendUint(buffer, uint64(record.Amount)), flags|hasAmount
+		}
+		if record.Version != 1 {
+			buffer, flags = codec.AppendUint(buffer, record.Version), flags|hasVersion
+		}
+		if record.Type != 0 {
+			buffer, flags = codec.AppendUint(buffer, uint64(record.Type)), flags|hasType
+		}
+		if attributes := getAttributes(b.attributes, record); attributes != nil {
+			buffer, flags = codec.AppendBytes(buffer, attributes), flags|hasAttributes
+		}
+		buffer[flagsOffset] = flags
+	}
+	return buffer
+}
+
+// readFrom replaces the block with the one that appendTo wrote. The result does not alias the input.
+func (b *block) readFrom(reader *codec.Reader) {
+	*b = block{lower: Key{reader.Uint(), reader.Uint()}, markGeneration: reader.Uint()}
+	recordCount := reader.Count()
+	if recordCount > PageCapacity {
+		reader.Fail()
+		return
+	}
+	if recordCount > 0 {
+		b.records = make([]Record, recordCount, padCapacity(recordCount))
+	}
+	high := b.lower.High
+	for index := range b.records {
+		flags := reader.Byte()
+		high += reader.Uint()
+		record := &b.records[index]
+		*record = Record{Key: Key{High: high}, Amount: 1, Version: 1, tag: uint32(flags & isMarked)}
+		if flags&hasLow != 0 {
+			record.Key.Low = high + uint64(reader.Int())
+		}
+		if flags&hasAmount != 0 {
+			record.Amount = int64(reader.Uint())
+		}
+		if flags&hasVersion != 0 {
+			record.Version = reader.Uint()
+		}
+		if flags&hasType != 0 {
+			record.Type = uint32(reader.Uint())
+		}
+		if flags&hasAttributes != 0 {
+			b.setAttributes(record, reader.Bytes())
+		}
+	}
+}
+
+func (b *block) decodePage(value []byte) error {
+	reader := codec.NewReader(value)
+	if version := reader.Byte(); version != pageFormatVersion {
+		return fmt.Errorf("page format version %d, expected %d", version, pageFormatVersion)
+	}
+	b.readFrom(&reader)
+	return reader.Err()
+}
+
+func appendKey(buffer []byte, key Key) []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(buffer, key.High), key.Low)
+}
+
+// Append appends the part of the tree that its owner stores: the last page.
+func (t *Tree) Append(buffer []byte) []byte {
+	return t.tail.appendTo(codec.AppendUint(buffer, t.markGeneration))
+}
+
+// Read replaces a tree that is not attached with the one that Append wrote.
+func (t *Tree) Read(reader *codec.Reader) {
+	*t = Tree{markGeneration: reader.Uint()}
+	t.tail.readFrom(reader)
+}
+
+// ReadPage replaces a tree that is not attached with the records of one stored page, for VisitLastPage.
+func (t *Tree) ReadPage(value []byte) error {
+	*t = Tree{}
+	return t.tail.decodePage(value)
+}
+
+// VisitLastPage calls visit for each record of the last page, in key order. It reads no row.
+func (t *Tree) VisitLastPage(visit func(Cursor)) {
+	for index := range t.tail.records {
+		visit(Cursor{tree: t, block: &t.tail, index: index})
+	}
+}

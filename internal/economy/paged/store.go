@@ -1,0 +1,116 @@
+package paged
+
+import (
+	"encoding/binary"
+	"fmt"
+	"unsafe"
+
+	"github.com/dovetailforge/meridian/internal/economy/writeback"
+	"github.com/dovetailforge/meridian/internal/rows"
+)
+
+const pageOverheadBytes = int64(unsafe.Sizeof(page{}))
+
+// Prefix starts the row key of every page of one tree. The page's exclusive upper bound follows it.
+type Prefix [12]byte
+
+type pageID struct {
+	prefix Prefix
+	upper  Key
+}
+
+// page is a block that has a row of its own.
+type page struct {
+	block
+	pageID
+	state        writeback.State
+	isDeleted    bool
+	isReferenced bool
+}
+
+// AppendKey implements writeback.Row.
+func (p *page) AppendKey(buffer []byte) []byte {
+	return appendKey(append(buffer, p.prefix[:]...), p.upper)
+}
+
+// AppendValue implements writeback.Row.
+func (p *page) AppendValue(buffer []byte) []byte {
+	if p.isDeleted {
+		return buffer
+	}
+	return p.appendTo(append(buffer, pageFormatVersion))
+}
+
+// Store loads and writes back the pages of many trees, and counts their memory.
+type Store struct {
+	reader        rows.Reader
+	tracker       *writeback.Tracker
+	residentBytes int64
+	// deleted holds the pages deleted since the last BeginCheckpoint. A new page with the same key
+	// reuses the object, because a checkpoint may write a key only once.
+	deleted map[pageID]*page
+}
+
+// NewStore returns a Store that reads pages from reader and writes them through tracker.
+func NewStore(reader rows.Reader, tracker *writeback.Tracker) *Store {
+	return &Store{reader: reader, tracker: tracker, deleted: map[pageID]*page{}}
+}
+
+// ResidentBytes returns the memory of the records of all attached trees.
+func (s *Store) ResidentBytes() int64 { return s.residentBytes }
+
+// BeginCheckpoint must be called together with that of the tracker.
+func (s *Store) BeginCheckpoint() { clear(s.deleted) }
+
+// addModifiedBytes records that a modified block grew by deltaBytes, which may be negative.
+func (s *Store) addModifiedBytes(deltaBytes int64) {
+	if deltaBytes != 0 {
+		s.residentBytes += deltaBytes
+		s.tracker.AddDirtyBytes(deltaBytes)
+	}
+}
+
+func (s *Store) modifyPage(modified *page) {
+	s.tracker.Modify(&modified.state, modified, pageOverheadBytes+modified.getSizeBytes())
+}
+
+func (s *Store) createPage(id pageID, content block) *page {
+	created := s.deleted[id]
+	if created == nil {
+		created = &page{pageID: id}
+	}
+	delete(s.deleted, id)
+	s.tracker.Modify(&created.state, created, 0)
+	created.block, created.isDeleted = content, false
+	s.addModifiedBytes(pageOverheadBytes + created.getSizeBytes())
+	return created
+}
+
+func (s *Store) deletePage(deleted *page) {
+	s.modifyPage(deleted)
+	s.addModifiedBytes(-pageOverheadBytes - deleted.getSizeBytes())
+	deleted.block, deleted.isDeleted = block{}, true
+	s.deleted[deleted.pageID] = deleted
+}
+
+// loadPage reads the stored page that covers key: the first one whose upper bound is above it.
+func (s *Store) loadPage(prefix Prefix, key Key) *page {
+	loaded := &page{pageID: pageID{prefix: prefix}}
+	lower := append(appendKey(prefix[:len(prefix):len(prefix)], key), 0)
+	upper := append(appendKey(prefix[:len(prefix):len(prefix)], Key{^uint64(0), ^uint64(0)}), 0)
+	err := fmt.Errorf("no row after %x", lower)
+	s.reader.Scan(lower, upper, func(rowKey, value []byte) bool {
+		bound := rowKey[len(prefix):]
+		loaded.upper = Key{binary.BigEndian.Uint64(bound), binary.BigEndian.Uint64(bound[8:])}
+		err = loaded.decodePage(value)
+		return false
+	})
+	if err == nil && key.isLess(loaded.lower) {
+		err = fmt.Errorf("the next page starts at %x", loaded.lower)
+	}
+	if err != nil {
+		panic(fmt.Sprintf("paged: corrupt tree %x: loading the page of key %x: %v", prefix, key, err))
+	}
+	s.residentBytes += pageOverheadBytes + loaded.getSizeBytes()
+	return loaded
+}

@@ -1,0 +1,246 @@
+// Package paged provides the ordered set of fixed-size records in which an account keeps its items
+// and indexes. A set of any size loads, changes and writes back only the pages that an operation touches.
+package paged
+
+import (
+	"slices"
+	"sort"
+)
+
+const (
+	// A page with at most mergeThreshold records joins the next one if they have at most mergeLimit in all.
+	mergeThreshold = PageCapacity / 4
+	mergeLimit     = PageCapacity * 3 / 4
+)
+
+// Tree is an ordered set of records, each with attributes and a mark, divided into pages by key range.
+//
+// The last page is part of the Tree value, and its owner stores it in its own row, so a small tree
+// costs no row and no indirection. The owner must mark that row as modified before every change.
+//
+// Every other page is a row whose key ends in the page's upper bound. The row store is therefore the
+// tree's interior: one seek finds the page of a key, and no directory is stored or loaded. That is
+// correct because a changed page stays resident until its checkpoint is durable, so any key range
+// that is not resident is stored exactly as it is. Page boundaries depend only on the sequence of
+// changes, never on residency, so replicas store equal bytes.
+type Tree struct {
+	tail           block
+	markGeneration uint64
+	store          *Store
+	// pages lists the resident pages other than the last, in key order.
+	pages  []*page
+	prefix Prefix
+}
+
+// Cursor is a position in a Tree. It is valid until the next Insert, Delete or eviction.
+type Cursor struct {
+	tree  *Tree
+	block *block
+	// page is nil in the last page.
+	page  *page
+	index int
+}
+
+// Attach makes the tree usable, with its pages under prefix in store.
+func (t *Tree) Attach(store *Store, prefix Prefix) {
+	t.store, t.prefix = store, prefix
+	store.residentBytes += t.tail.getSizeBytes()
+}
+
+// Detach releases the memory of a tree that has no dirty page.
+func (t *Tree) Detach() {
+	t.store.residentBytes -= t.tail.getSizeBytes()
+	for _, resident := range t.pages {
+		t.store.residentBytes -= pageOverheadBytes + resident.getSizeBytes()
+	}
+	*t = Tree{}
+}
+
+// EvictPages evicts the clean pages that were not used since the previous call. It returns the number
+// of pages that it examined.
+func (t *Tree) EvictPages() (examinedCount int) {
+	examinedCount = len(t.pages)
+	t.pages = slices.DeleteFunc(t.pages, func(resident *page) bool {
+		if resident.isReferenced || !t.store.tracker.IsClean(&resident.state) {
+			resident.isReferenced = false
+			return false
+		}
+		t.store.residentBytes -= pageOverheadBytes + resident.getSizeBytes()
+		return true
+	})
+	return examinedCount
+}
+
+// LastPage returns the records of the last page, which the caller must not change.
+func (t *Tree) LastPage() []Record { return t.tail.records }
+
+// LastPageBytes returns the memory of the last page.
+func (t *Tree) LastPageBytes() int64 { return t.tail.getSizeBytes() }
+
+// IsEmpty reports whether the tree has no record and no page beside the last.
+func (t *Tree) IsEmpty() bool { return len(t.tail.records) == 0 && t.tail.lower == Key{} }
+
+// ClearMarks unmarks every record in O(1).
+func (t *Tree) ClearMarks() { t.markGeneration++ }
+
+// Grow makes room for recordCount more records in the last page, as far as they fit it.
+func (t *Tree) Grow(recordCount int) {
+	if capacity := min(len(t.tail.records)+recordCount, PageCapacity); capacity > cap(t.tail.records) {
+		sizeBytes := t.tail.getSizeBytes()
+		t.tail.setCapacity(capacity)
+		t.store.addModifiedBytes(t.tail.getSizeBytes() - sizeBytes)
+	}
+}
+
+// searchPages returns the index in t.pages of the first page whose upper bound is above key.
+func (t *Tree) searchPages(key Key) int {
+	return sort.Search(len(t.pages), func(index int) bool { return key.isLess(t.pages[index].upper) })
+}
+
+// findPage returns a cursor at the start of the page that covers key.
+func (t *Tree) findPage(key Key) Cursor {
+	if !key.isLess(t.tail.lower) {
+		return Cursor{tree: t, block: &t.tail}
+	}
+	index := t.searchPages(key)
+	if index == len(t.pages) || key.isLess(t.pages[index].lower) {
+		t.pages = slices.Insert(t.pages, index, t.store.loadPage(t.prefix, key))
+	}
+	found := t.pages[index]
+	found.isReferenced = true
+	return Cursor{tree: t, block: &found.block, page: found}
+}
+
+// Seek returns the position of key, or that at which it would be inserted, and the record there. The
+// record is nil at the end of a page. Pages never divide records unless their keys have the same High,
+// so Seek(Key{High: high}) finds the record with that High if there is only one.
+func (t *Tree) Seek(key Key) (Cursor, *Record) {
+	cursor := t.findPage(key)
+	cursor.index = cursor.block.search(key)
+	if cursor.index == len(cursor.block.records) {
+		return cursor, nil
+	}
+	return cursor, cursor.Record()
+}
+
+// Ascend calls visit for each record whose key is from first to last inclusive, in key order, until it
+// returns false. visit must not change the tree.
+func (t *Tree) Ascend(first, last Key, visit func(Cursor) bool) {
+	for cursor, _ := t.Seek(first); ; cursor = t.findPage(cursor.page.upper) {
+		for ; cursor.index < len(cursor.block.records); cursor.index++ {
+			if last.isLess(cursor.Record().Key) || !visit(cursor) {
+				return
+			}
+		}
+		if cursor.page == nil || last.isLess(cursor.page.upper) {
+			return
+		}
+	}
+}
+
+// Record returns the record at the cursor, for reading.
+func (c Cursor) Record() *Record { return &c.block.records[c.index] }
+
+// Attributes returns the attributes of the record at the cursor. The bytes never change.
+func (c Cursor) Attributes() []byte { return getAttributes(c.block.attributes, c.Record()) }
+
+// IsMarked reports whether the record at the cursor was marked since the last ClearMarks.
+func (c Cursor) IsMarked() bool {
+	return c.Record().tag&markBit != 0 && c.block.markGeneration == c.tree.markGeneration
+}
+
+// Modify returns the record at the cursor, for a change that keeps its position. Key.Low may change
+// in a tree whose keys all differ in High.
+func (c Cursor) Modify() *Record {
+	c.modifyPage()
+	return c.Record()
+}
+
+func (c Cursor) modifyPage() {
+	if c.page != nil {
+		c.tree.store.modifyPage(c.page)
+	}
+}
+
+// SetMarked sets the mark of the record at the cursor.
+func (c Cursor) SetMarked(marked bool) {
+	if c.IsMarked() != marked {
+		record := c.Modify()
+		c.block.refreshMarks(c.tree.markGeneration)
+		record.tag ^= markBit
+	}
+}
+
+// SetAttributes replaces the attributes of the record at the cursor with a copy of attributes.
+func (c Cursor) SetAttributes(attributes []byte) {
+	record, sizeBytes := c.Modify(), c.block.getSizeBytes()
+	c.block.setAttributes(record, attributes)
+	c.tree.store.addModifiedBytes(c.block.getSizeBytes() - sizeBytes)
+}
+
+// Insert adds record, unmarked and without attributes, at the position that Seek returned for its key.
+// It returns the position of the new record.
+func (c Cursor) Insert(record Record) Cursor {
+	c.modifyPage()
+	if len(c.block.records) == PageCapacity {
+		c.splitPage(record.Key)
+		c, _ = c.tree.Seek(record.Key)
+	}
+	record.tag = 0
+	sizeBytes := c.block.getSizeBytes()
+	c.block.insert(c.index, record)
+	c.tree.store.addModifiedBytes(c.block.getSizeBytes() - sizeBytes)
+	return c
+}
+
+// splitPage moves the lower records of the cursor's full page to a new page, before insertedKey is
+// added: half of them, or all if insertedKey is the highest, so that sequential keys fill their pages.
+func (c Cursor) splitPage(insertedKey Key) {
+	tree, records := c.tree, c.block.records
+	lowerCount, bound := len(records), insertedKey
+	if c.index < len(records) {
+		lowerCount = len(records) / 2
+		bound = records[lowerCount].Key
+	}
+	if records[lowerCount-1].Key.High != bound.High {
+		bound.Low = 0
+	}
+	created := tree.store.createPage(pageID{tree.prefix, bound}, c.block.copyRange(c.block.lower, records[:lowerCount]))
+	tree.pages = slices.Insert(tree.pages, tree.searchPages(created.lower), created)
+	c.replaceBlock(c.block.copyRange(bound, records[lowerCount:]))
+}
+
+func (c Cursor) replaceBlock(content block) {
+	c.tree.store.addModifiedBytes(content.getSizeBytes() - c.block.getSizeBytes())
+	*c.block = content
+}
+
+// Delete removes the record at the cursor.
+func (c Cursor) Delete() {
+	c.modifyPage()
+	sizeBytes := c.block.getSizeBytes()
+	c.block.remove(c.index)
+	c.tree.store.addModifiedBytes(c.block.getSizeBytes() - sizeBytes)
+	if c.page != nil && len(c.page.records) <= mergeThreshold {
+		c.tree.mergeIntoNext(c.page)
+	}
+}
+
+// mergeIntoNext moves the records of sparse into the next page and deletes sparse, if they fit.
+func (t *Tree) mergeIntoNext(sparse *page) {
+	next := t.findPage(sparse.upper)
+	recordCount := len(sparse.records) + len(next.block.records)
+	if len(sparse.records) > 0 && recordCount > mergeLimit {
+		return
+	}
+	next.modifyPage()
+	merged := block{records: make([]Record, 0, padCapacity(recordCount)), lower: sparse.lower, markGeneration: t.markGeneration}
+	for _, source := range [...]*block{&sparse.block, next.block} {
+		source.refreshMarks(t.markGeneration)
+		merged.appendRecords(source, source.records)
+	}
+	index := t.searchPages(sparse.lower)
+	t.pages = slices.Delete(t.pages, index, index+1)
+	t.store.deletePage(sparse)
+	next.replaceBlock(merged)
+}

@@ -1,0 +1,120 @@
+package economy
+
+import (
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/command"
+)
+
+// maxReusedPlanLength is the capacity beyond which a reused Plan frees a list.
+const maxReusedPlanLength = 1024
+
+// Plan is what a yes vote holds and will do on the local legs. The zero value is usable, and Evaluate
+// reuses its memory.
+//
+// It records the results of the evaluation rather than the means to repeat it, because an item that it
+// sends away may be back, in another state, before it commits.
+type Plan struct {
+	legs    []leg
+	wallets []walletChange
+	items   []itemRow
+	claims  []claimHold
+	steps   []step
+	// sessions lists the sessions whose revocation must wait for the decision.
+	sessions []command.Session
+	// leaseItemIDs lists the items, contents included, that a lease command adds or returns.
+	leaseItemIDs []uint64
+	creditLimit  int64
+	vote         vote
+}
+
+// leg is a local account of the command.
+type leg struct {
+	accountID uint64
+	// account is valid while it has the ID accountID; see Economy.loadLegs.
+	account *account
+	holds   holdKinds
+	// isLeased is true if the command names the account's lease.
+	isLeased bool
+	// hasItemEffects is set during Commit.
+	hasItemEffects bool
+}
+
+// walletChange is the net change of one wallet. For a book command it holds the bounds of that change.
+type walletChange struct {
+	leg           int32
+	currency      uint32
+	debit, credit int64
+}
+
+type holdMode uint8
+
+const (
+	holdNone holdMode = iota
+	holdShared
+	holdExclusive
+)
+
+type claimHold struct {
+	leg  int32
+	hold holdMode
+	key  uint64
+}
+
+// itemRow is an item that the command reads, changes or creates, in its state after the operations
+// evaluated so far. A row with an exclusive hold is written at commit.
+type itemRow struct {
+	Item
+	// storedVersion is the version before the command, or 0 if the item was not in the account.
+	storedVersion uint64
+	leg           int32
+	hold          holdMode
+	// isGone is true if the item was deleted or left the account.
+	isGone bool
+
+	// The remaining fields are used only during evaluation.
+	isCheckedOut bool
+	// isPlaced is true if the command chose the item's container.
+	isPlaced bool
+	// The rows placed in a container form a list. Each link is an index in Plan.items plus 1, or 0.
+	firstPlaced, nextPlaced int32
+}
+
+// step is one local effect of an operation, in execution order. The step of a shipment stands for the
+// effects of all its items.
+type step struct {
+	effectType meridianv1.EffectType
+	leg        int32
+	// operation is an index in Command.Operations.
+	operation int32
+	// isForwarded is true if an arriving shipment leaves again, in a container that a later operation sends.
+	isForwarded bool
+	// item holds the item fields of the effect.
+	item          Item
+	relatedItemID uint64
+}
+
+// CreditLimit returns the most money that the book may pay into the actor's wallet with its decision.
+func (p *Plan) CreditLimit() int64 { return p.creditLimit }
+
+// truncate empties list, and frees it if a rare large command grew it.
+func truncate[Element any](list []Element) []Element {
+	if cap(list) > maxReusedPlanLength {
+		return nil
+	}
+	return list[:0]
+}
+
+func (p *Plan) reset() {
+	p.legs, p.wallets, p.items, p.claims = p.legs[:0], truncate(p.wallets), truncate(p.items), truncate(p.claims)
+	p.steps, p.sessions, p.leaseItemIDs, p.creditLimit = truncate(p.steps), p.sessions[:0], truncate(p.leaseItemIDs), 0
+	p.vote.reset()
+}
+
+// loadLegs makes the accounts of plan resident, if it was restored or they were evicted.
+func (e *Economy) loadLegs(plan *Plan) {
+	for index := range plan.legs {
+		if local := &plan.legs[index]; local.account == nil || local.account.id != local.accountID {
+			local.account = e.getAccount(local.accountID)
+		}
+	}
+}

@@ -1,0 +1,62 @@
+package economy
+
+import (
+	"fmt"
+
+	"github.com/dovetailforge/meridian/internal/codec"
+	"github.com/dovetailforge/meridian/internal/command"
+	"github.com/dovetailforge/meridian/internal/economy/writeback"
+	"github.com/dovetailforge/meridian/internal/rows"
+)
+
+// storedRow is a row that can be read back from what its AppendValue wrote after formatVersion.
+type storedRow interface {
+	writeback.Row
+	readValue(reader *codec.Reader)
+}
+
+// decodeValue checks the format version of value, and passes the rest of it to read.
+func decodeValue(value []byte, read func(*codec.Reader)) error {
+	reader := codec.NewReader(value)
+	if version := reader.Byte(); version != formatVersion {
+		return fmt.Errorf("format version %d, expected %d", version, formatVersion)
+	}
+	if read(&reader); reader.Len() != 0 {
+		reader.Fail()
+	}
+	return reader.Err()
+}
+
+// loadRow fills row from reader, and leaves it unchanged if it is not stored.
+func loadRow(reader rows.Reader, row storedRow) (found bool, err error) {
+	key := row.AppendKey(make([]byte, 0, 16))
+	value, found := reader.Get(key, nil)
+	if !found {
+		return false, nil
+	}
+	if err := decodeValue(value, row.readValue); err != nil {
+		return true, fmt.Errorf("row %x: %w", key, err)
+	}
+	return true, nil
+}
+
+// mustLoadRow is loadRow during execution, where a replica with a corrupt row cannot continue.
+func mustLoadRow(reader rows.Reader, row storedRow) (found bool) {
+	found, err := loadRow(reader, row)
+	if err != nil {
+		panicCorrupt(err)
+	}
+	return found
+}
+
+// scanTable calls visit for each row of table in slot, with the part of its key after the table.
+func scanTable(reader rows.Reader, slot command.Slot, table rows.Table, visit func(suffix, value []byte) error) (err error) {
+	prefix := rows.AppendPrefix(nil, slot, table)
+	reader.Scan(prefix, rows.AppendPrefix(nil, slot, table+1), func(key, value []byte) bool {
+		if err = visit(key[len(prefix):], value); err != nil {
+			err = fmt.Errorf("row %x: %w", key, err)
+		}
+		return err == nil
+	})
+	return err
+}

@@ -1,0 +1,191 @@
+package economy
+
+import (
+	"encoding/binary"
+	"maps"
+	"slices"
+	"unsafe"
+
+	"github.com/dovetailforge/meridian/internal/codec"
+	"github.com/dovetailforge/meridian/internal/economy/writeback"
+	"github.com/dovetailforge/meridian/internal/rows"
+)
+
+const (
+	supplyBlockSize  = 32
+	supplyBlockBytes = int64(unsafe.Sizeof(supplyBlock{}))
+	// maxSupplyBlockCount is the number of resident blocks above which a checkpoint evicts the clean ones.
+	maxSupplyBlockCount = 8192
+)
+
+// Supply is what one shard has minted and burned of one item type or currency, for one reason.
+type Supply struct {
+	IsMoney        bool
+	Asset, Reason  uint32
+	Minted, Burned Uint128
+}
+
+// ItemDigest summarizes the item IDs that a shard created, minus those that it deleted. The sum over
+// all shards equals the digest of all existing items if each of them has exactly one holder.
+type ItemDigest struct {
+	Count int64
+	// HashSum is the sum of HashItemID, modulo 2^64.
+	HashSum uint64
+}
+
+// HashItemID returns the contribution of itemID to an ItemDigest.
+func HashItemID(itemID uint64) uint64 { return mixBits(itemID) }
+
+// supplyBlockID identifies a supplyBlock: the reason, the first asset, and in bit 0 whether it is money.
+type supplyBlockID uint64
+
+// supplyBlock is the row of the counters of consecutive assets. Games number their types densely, so
+// blocks keep the map small enough to stay in the CPU cache, and a checkpoint writes few rows.
+type supplyBlock struct {
+	id       supplyBlockID
+	state    writeback.State
+	counters [supplyBlockSize]supplyCounter
+}
+
+type supplyCounter struct{ minted, burned Uint128 }
+
+// AppendKey implements writeback.Row.
+func (b *supplyBlock) AppendKey(buffer []byte) []byte {
+	return binary.BigEndian.AppendUint64(rows.AppendPrefix(buffer, rows.ShardSlot, supplyTable), uint64(b.id))
+}
+
+// AppendValue implements writeback.Row.
+func (b *supplyBlock) AppendValue(buffer []byte) []byte {
+	if b.counters == [supplyBlockSize]supplyCounter{} {
+		return buffer
+	}
+	buffer = codec.AppendUint(append(buffer, formatVersion), uint64(b.id))
+	for _, counter := range b.counters {
+		for _, total := range [...]Uint128{counter.minted, counter.burned} {
+			buffer = codec.AppendUint(codec.AppendUint(buffer, total.High), total.Low)
+		}
+	}
+	return buffer
+}
+
+func (b *supplyBlock) readValue(reader *codec.Reader) {
+	b.id = supplyBlockID(reader.Uint())
+	for index := range b.counters {
+		b.counters[index] = supplyCounter{Uint128{reader.Uint(), reader.Uint()}, Uint128{reader.Uint(), reader.Uint()}}
+	}
+}
+
+func (b *supplyBlock) visitCounters(visit func(Supply)) {
+	for index, counter := range b.counters {
+		if counter != (supplyCounter{}) {
+			visit(Supply{
+				IsMoney: b.id&1 != 0, Asset: uint32(b.id)&^1 + uint32(index), Reason: uint32(b.id >> 32),
+				Minted: counter.minted, Burned: counter.burned,
+			})
+		}
+	}
+}
+
+type digestRow struct {
+	ItemDigest
+	state writeback.State
+}
+
+// AppendKey implements writeback.Row.
+func (d *digestRow) AppendKey(buffer []byte) []byte {
+	return rows.AppendPrefix(buffer, rows.ShardSlot, digestTable)
+}
+
+// AppendValue implements writeback.Row.
+func (d *digestRow) AppendValue(buffer []byte) []byte {
+	return codec.AppendFixed64(codec.AppendInt(append(buffer, formatVersion), d.Count), d.HashSum)
+}
+
+func (d *digestRow) readValue(reader *codec.Reader) {
+	d.Count, d.HashSum = reader.Int(), reader.Fixed64()
+}
+
+// supplyCounters is the shard's record of what entered and left the economy, for the audit.
+type supplyCounters struct {
+	reader  rows.Reader
+	tracker *writeback.Tracker
+	blocks  map[supplyBlockID]*supplyBlock
+	digest  digestRow
+}
+
+func (s *supplyCounters) open(reader rows.Reader, tracker *writeback.Tracker) error {
+	s.reader, s.tracker, s.blocks = reader, tracker, map[supplyBlockID]*supplyBlock{}
+	_, err := loadRow(reader, &s.digest)
+	return err
+}
+
+func (s *supplyCounters) getSizeBytes() int64 { return int64(len(s.blocks)) * supplyBlockBytes }
+
+func (s *supplyCounters) modifyBlock(id supplyBlockID) *supplyBlock {
+	block := s.blocks[id]
+	if block == nil {
+		block = &supplyBlock{id: id}
+		mustLoadRow(s.reader, block)
+		s.blocks[id] = block
+	}
+	if !s.tracker.IsModified(&block.state) {
+		s.tracker.Modify(&block.state, block, supplyBlockBytes)
+	}
+	return block
+}
+
+func makeSupplyBlockID(asset, reason uint32) supplyBlockID {
+	return supplyBlockID(reason)<<32 | supplyBlockID(asset-asset%supplyBlockSize)
+}
+
+func (s *supplyCounters) modifyItemCounter(itemType, reason uint32) *supplyCounter {
+	return &s.modifyBlock(makeSupplyBlockID(itemType, reason)).counters[itemType%supplyBlockSize]
+}
+
+func (s *supplyCounters) modifyMoneyCounter(currency, reason uint32) *supplyCounter {
+	return &s.modifyBlock(makeSupplyBlockID(currency, reason) | 1).counters[currency%supplyBlockSize]
+}
+
+func (s *supplyCounters) addItemID(itemID uint64) {
+	s.tracker.Modify(&s.digest.state, &s.digest, 0)
+	s.digest.Count++
+	s.digest.HashSum += HashItemID(itemID)
+}
+
+func (s *supplyCounters) removeItemID(itemID uint64) {
+	s.tracker.Modify(&s.digest.state, &s.digest, 0)
+	s.digest.Count--
+	s.digest.HashSum -= HashItemID(itemID)
+}
+
+func (s *supplyCounters) evictBlocks() {
+	if len(s.blocks) > maxSupplyBlockCount {
+		maps.DeleteFunc(s.blocks, func(_ supplyBlockID, block *supplyBlock) bool { return s.tracker.IsClean(&block.state) })
+	}
+}
+
+// ResetTotals sets the supply counters and the item digest to zero. After a split, the new shard calls
+// it on its copy of the rows, because the totals so far stay with the original shard. It keeps the
+// copied session fences.
+func (e *Economy) ResetTotals() {
+	ids := slices.Sorted(maps.Keys(e.supply.blocks))
+	if err := scanSupplyBlocks(e.reader, func(block *supplyBlock) { ids = append(ids, block.id) }); err != nil {
+		panicCorrupt(err)
+	}
+	for _, id := range ids {
+		clear(e.supply.modifyBlock(id).counters[:])
+	}
+	e.tracker.Modify(&e.supply.digest.state, &e.supply.digest, 0)
+	e.supply.digest.ItemDigest = ItemDigest{}
+}
+
+func scanSupplyBlocks(reader rows.Reader, visit func(*supplyBlock)) error {
+	var block supplyBlock
+	return scanTable(reader, rows.ShardSlot, supplyTable, func(_, value []byte) error {
+		err := decodeValue(value, block.readValue)
+		if err == nil {
+			visit(&block)
+		}
+		return err
+	})
+}
