@@ -46,6 +46,9 @@ type peer struct {
 // NewSet returns the channels of the shard self, with nothing sent or received.
 func NewSet(self command.ShardID) *Set { return &Set{self: self} }
 
+// Reset forgets every channel, for a new shard that starts from a copy of another's state.
+func (s *Set) Reset() { *s = Set{self: s.self} }
+
 func (s *Set) findPeer(shard command.ShardID) *peer {
 	if int(shard) < len(s.peers) {
 		return s.peers[shard]

@@ -1,0 +1,91 @@
+package shard
+
+import (
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/codec"
+	"github.com/dovetailforge/meridian/internal/command"
+)
+
+// handOff gives the decision to the book's shard. The coordinator can no longer cancel: the book may
+// have committed. A book is never queued or reserved, so it never waits for another shard.
+func (s *Shard) handOff(f *fragment) {
+	if !f.reserved {
+		s.reserve(f)
+	}
+	f.handedOff = true
+	message := codec.AppendInt(s.beginMessage(messageHandoff, f.id, s.clock.Value()), f.plan.CreditLimit())
+	s.sendMessage(f.bookShard, append(message, f.encoded...))
+}
+
+// executeOnBook runs a command on a local book, and leaves its view, or its outcome and effects, in scratch.
+func (s *Shard) executeOnBook(c *command.Command, transactionID uint64, timestamp, creditLimit int64) *meridianv1.Error {
+	if c.Type == command.TypeRead {
+		s.market.Read(c, &s.scratch.bookView)
+		return nil
+	}
+	return s.market.Execute(c, transactionID, timestamp, creditLimit, &s.scratch.outcome, &s.scratch.effects)
+}
+
+// handleHandoff decides another shard's transaction on a local book.
+func (s *Shard) handleHandoff(transactionID uint64, reader *codec.Reader) {
+	c, creditLimit := &s.scratch.bookCommand, reader.Int()
+	if c.Decode(reader.Rest()) != nil {
+		reader.Fail()
+		return
+	}
+	if !s.slots.Contains(command.BookSlot(c.Order.Commodity)) {
+		s.sendRefusal(transactionID, newUnavailableError("the book of commodity %d has left shard %d", c.Order.Commodity, s.id))
+		return
+	}
+	timestamp := s.clock.IssueTimestamp()
+	s.scratch.effects.Reset()
+	if refusal := s.executeOnBook(c, transactionID, timestamp, creditLimit); refusal != nil {
+		s.sendRefusal(transactionID, refusal)
+		return
+	}
+	s.recordEffects(c, transactionID, timestamp)
+	message := s.beginMessage(messageOutcome, transactionID, timestamp)
+	if c.Type == command.TypeRead {
+		message = codec.AppendProto(message, &s.scratch.bookView)
+	} else if c.Type != command.TypeHaltBook {
+		message = s.scratch.outcome.Append(message)
+	}
+	s.sendMessage(getCoordinator(transactionID), message)
+}
+
+// handleOutcome finishes a transaction that a book on another shard has committed.
+func (s *Shard) handleOutcome(f *fragment, timestamp int64, reader *codec.Reader) {
+	if f.command.Type == command.TypeRead {
+		s.scratch.bookView.Reset()
+		if s.scratch.bookView.UnmarshalVT(reader.Rest()) != nil {
+			reader.Fail()
+		}
+	} else if f.command.Type != command.TypeHaltBook {
+		s.scratch.outcome.Read(reader)
+	}
+	s.scratch.effects.Reset()
+	s.commitTransaction(f, timestamp)
+}
+
+func (s *Shard) describeOutcome(c *command.Command, outcome *command.BookOutcome) *meridianv1.OrderResult {
+	s.scratch.orderResult = meridianv1.OrderResult{
+		OrderId: outcome.OrderID, FilledQuantity: outcome.FilledQuantity, FilledValue: outcome.FilledValue,
+		Fee: outcome.Fee, RestingQuantity: outcome.RestingQuantity, MoneyChange: outcome.MoneyChange,
+		QuantityTaken: outcome.QuantityTaken, QuantityDelivered: outcome.QuantityDelivered,
+	}
+	if c.Type == command.TypeCancelOrders {
+		s.scratch.orderResult.CancelledOrderCount = uint32(len(outcome.ClosedOrderIDs))
+	}
+	return &s.scratch.orderResult
+}
+
+// expireOrders removes a bounded number of the orders that the entry's wall time has passed.
+func (s *Shard) expireOrders() {
+	if next := s.market.NextExpireTime(); next == 0 || next > s.clock.WallTime() {
+		return
+	}
+	s.scratch.effects.Reset()
+	if s.market.ExpireOrders(s.clock.WallTime(), &s.scratch.effects) {
+		s.recordOwnTransaction(kindExpiry)
+	}
+}

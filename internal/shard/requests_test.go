@@ -1,0 +1,49 @@
+package shard
+
+import (
+	"testing"
+
+	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+)
+
+func TestCopyOfPendingRequestJoinsItsAttempt(t *testing.T) {
+	c := newTestCluster(t)
+	payer, payee := c.newAccount(1, 10), c.newAccount(2, 0)
+	request := c.newTransaction(payer, pay(payer, payee, 3))
+	first, second := c.submit(request), c.submit(request)
+	c.deliverAmong()
+	third := c.submit(request)
+	for _, copied := range []Waiter{second, third} {
+		if expected := c.requireCode(first, pb.Code_CODE_OK); !c.responses[copied].EqualVT(expected) {
+			t.Fatalf("response %v, expected %v", c.responses[copied], expected)
+		}
+	}
+	c.requireBalance(payee, 3)
+	request.GetAction().GetTransaction().Operations[0].GetPay().Amount++
+	c.requireCode(c.submit(request), pb.Code_CODE_REQUEST_ID_CONFLICT)
+}
+
+func TestUnavailableIsNotStored(t *testing.T) {
+	c := newTestCluster(t)
+	payer, payee := c.newAccount(1, 10), c.newAccount(2, 0)
+	request := c.newTransaction(payer, pay(payer, payee, 3))
+	first := c.submit(request)
+	c.tick(1, 600)
+	c.requireCode(first, pb.Code_CODE_UNAVAILABLE)
+	c.deliverAmong()
+	c.execute(request)
+	c.requireBalance(payee, 3)
+}
+
+func TestResolveCancelsPendingAttempt(t *testing.T) {
+	c := newTestCluster(t)
+	payer, payee := c.newAccount(1, 10), c.newAccount(2, 0)
+	request := c.newTransaction(payer, pay(payer, payee, 3))
+	first := c.submit(request)
+	c.deliver(1, 2)
+	c.requireCode(c.submit(newResolve(request)), pb.Code_CODE_REQUEST_CLOSED)
+	c.deliverAmong()
+	c.requireCode(first, pb.Code_CODE_REQUEST_CLOSED)
+	c.requireCode(c.submit(request), pb.Code_CODE_REQUEST_CLOSED)
+	c.requireBalance(payee, 0)
+}
