@@ -43,6 +43,9 @@ func (e *Environment) Random() *rand.Rand { return e.random }
 // Now returns the simulated time since New.
 func (e *Environment) Now() time.Duration { return e.now }
 
+// WallTime returns the true time in Unix nanoseconds, from which a node's clock may differ.
+func (e *Environment) WallTime() int64 { return startWallTime + int64(e.now) }
+
 // EventCount returns the number of events that have run.
 func (e *Environment) EventCount() uint64 { return e.eventCount }
 

@@ -48,7 +48,7 @@ func (p *Process) IsAlive() bool {
 
 // WallTime implements platform.Runtime.
 func (p *Process) WallTime() int64 {
-	return startWallTime + int64(p.environment.now+p.node.clockOffset)
+	return p.environment.WallTime() + int64(p.node.clockOffset)
 }
 
 // MonotonicTime implements platform.Runtime.
