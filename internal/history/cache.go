@@ -1,0 +1,25 @@
+package history
+
+import "sync/atomic"
+
+// Cache holds the branch nodes of the runs of a node's logs, so that a lookup reads only a leaf from
+// the disk. It is direct-mapped and takes no lock.
+type Cache struct {
+	slots     []atomic.Pointer[cachedNode]
+	lastRunID atomic.Uint64
+}
+
+type cachedNode struct {
+	runID  uint64
+	number uint32
+	block  [nodeBytes]byte
+}
+
+// NewCache returns a cache that grows to about sizeBytes.
+func NewCache(sizeBytes int64) *Cache {
+	return &Cache{slots: make([]atomic.Pointer[cachedNode], max(1, sizeBytes/nodeBytes))}
+}
+
+func (c *Cache) findSlot(runID uint64, number uint32) *atomic.Pointer[cachedNode] {
+	return &c.slots[mixKey(runID<<32|uint64(number))>>32%uint64(len(c.slots))]
+}

@@ -1,0 +1,110 @@
+package history
+
+import (
+	"slices"
+
+	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+)
+
+// The bounds of one call of List, after which it returns a short page.
+const (
+	maxExaminedCount = 20_000
+	maxListBytes     = 512 << 10
+)
+
+// Selection describes the records that List returns.
+type Selection struct {
+	Index Index
+	Key   uint64
+	// Before and MinTimestamp bound the records' positions. MaxPosition and 0 mean no bound.
+	Before       Position
+	MinTimestamp int64
+	// Limit is at least 1.
+	Limit int
+	// Accept reports whether record is selected, and may change what is returned of it.
+	Accept func(record *pb.TransactionRecord) bool
+}
+
+// Listing is the result of List.
+type Listing struct {
+	// Entries is in descending order of position.
+	Entries []Entry
+	// Next is the Before of the next call, or nil if no record is left.
+	Next *Position
+}
+
+// lister holds the progress of one call of List.
+//
+// An index gives addresses in descending order, which is only roughly the order of positions. The lister
+// therefore keeps the best entries so far, and stops at the first page whose maxTimestamp shows that
+// neither it nor an earlier page has a better one.
+type lister struct {
+	Selection
+	reader        *pageReader
+	listing       Listing
+	bodies        []byte
+	examinedCount int
+	err           error
+}
+
+// List returns the newest committed records of selection.
+func (v *View) List(selection Selection) (Listing, error) {
+	bound, err := v.findAddressBound(selection.Before.Timestamp)
+	if err != nil {
+		return Listing{}, v.log.reportError(err)
+	}
+	state := lister{Selection: selection, reader: v.newPageReader(pageBytes)}
+	defer state.reader.release()
+	if err = v.visitKey(selection.Index, posting{selection.Key, bound}, &state.MinTimestamp, state.examineRecord); err == nil {
+		err = state.err
+	}
+	if entries := state.listing.Entries; len(entries) == state.Limit {
+		state.listing.Next = &entries[len(entries)-1].Position
+	}
+	return state.listing, v.log.reportError(err)
+}
+
+// examineRecord reports whether the search has to go on.
+func (l *lister) examineRecord(address recordAddress) bool {
+	var current page
+	if current, l.err = l.reader.readPage(address.getPageNumber()); l.err != nil || current.maxTimestamp < l.MinTimestamp {
+		return false
+	}
+	if l.examinedCount++; l.examinedCount > maxExaminedCount && current.maxTimestamp+1 < l.Before.Timestamp {
+		// Only the records after this page's maxTimestamp are known to be complete.
+		l.listing.Entries = slices.DeleteFunc(l.listing.Entries, func(entry Entry) bool { return entry.Timestamp <= current.maxTimestamp })
+		l.listing.Next = &Position{Timestamp: current.maxTimestamp + 1}
+		return false
+	}
+	if current.minTimestamp > l.Before.Timestamp {
+		return true
+	}
+	var entry Entry
+	if entry, l.err = l.reader.readEntry(address, current); l.err != nil || entry.Timestamp < l.MinTimestamp || entry.Compare(l.Before) >= 0 {
+		return l.err == nil
+	}
+	var record *pb.TransactionRecord
+	if record, l.err = l.reader.decodeEntry(entry); l.err == nil && l.Accept(record) {
+		l.addRecord(record)
+	}
+	return l.err == nil
+}
+
+func (l *lister) addRecord(record *pb.TransactionRecord) {
+	start := len(l.bodies)
+	l.bodies = AppendBody(l.bodies, record)
+	added, entries := Entry{GetPosition(record), l.bodies[start:]}, l.listing.Entries
+	index := len(entries)
+	for index > 0 && entries[index-1].Compare(added.Position) < 0 {
+		index--
+	}
+	entries = slices.Insert(entries, index, added)
+	if len(l.bodies) > maxListBytes {
+		l.Limit = min(l.Limit, len(entries))
+	}
+	if len(entries) >= l.Limit {
+		entries = entries[:l.Limit]
+		l.MinTimestamp = entries[l.Limit-1].Timestamp
+	}
+	l.listing.Entries = entries
+}

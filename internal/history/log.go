@@ -1,0 +1,181 @@
+// Package history stores one shard's part of every transaction, permanently, and indexes it.
+package history
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/klauspost/compress/s2"
+
+	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/command"
+	"github.com/dovetailforge/meridian/internal/platform"
+)
+
+// minCompressedBytes is the least length of a body that is worth a general-purpose compressor. The
+// encoding of a shorter one has already removed what such a compressor would find.
+const minCompressedBytes = 1024
+
+// Log is the history of one replica.
+//
+// Records are encoded one by one and packed into small checksummed pages, which fill segment files. A
+// record's address is known when it is appended, and reading it takes one page. The indexes form a small
+// log-structured merge tree of their own: a memtable for the latest records, then immutable runs that
+// are merged in tiers. Neither a segment nor a posting takes memory once it is in a file.
+//
+// The apply queue only encodes and appends to memory. It queues the file operations as jobs, which run
+// in order in the background. Nothing is durable until Sync, and Open discards what follows its state.
+//
+// Methods run on the apply queue unless their comment says otherwise.
+type Log struct {
+	runtime          platform.Runtime
+	directory        directory
+	cache            *Cache
+	segments         segmentReader
+	memtableCapacity int
+	bufferPageCount  uint64
+	isClosed         atomic.Bool
+	lastRunNumber    atomic.Uint64
+	spareMemtable    atomic.Pointer[memtable]
+
+	// The apply queue owns these fields.
+	tail     tail
+	memtable *memtable
+	// maxLateness is the most by which the timestamp of a late record is below that of an earlier record.
+	maxLateness int64
+	// queuedPageCount is the number of pages that have been given to jobs.
+	queuedPageCount  uint64
+	hasNewJobs       bool
+	body, compressed []byte
+	requestView      View
+
+	// jobMutex is held while jobs run, and protects these fields.
+	jobMutex sync.Mutex
+	writer   segmentWriter
+	jobError error
+
+	// mutex protects the remaining fields, and is never held during I/O.
+	mutex   sync.Mutex
+	version *version
+	// buffers has the pages that may not be in a file yet. Its elements are never overwritten.
+	buffers []*pageBuffer
+	jobs    []job
+	// hasJobTask is true while a background task is due to run the jobs.
+	hasJobTask bool
+	// sequence is that of the last state, and confirmedSequence that of the last confirmed one.
+	sequence, confirmedSequence uint64
+	// obsoleteRuns have been merged, but a state that may still be opened lists them.
+	obsoleteRuns []*run
+	taskCount    int
+	onClosed     func()
+}
+
+// Append adds a copy of record, whose timestamp is not negative.
+func (l *Log) Append(record *pb.TransactionRecord) {
+	l.body = AppendBody(l.body[:0], record)
+	body, flags := l.body, selectBit(record.Error != nil, rejectionFlag)
+	if len(body) >= minCompressedBytes {
+		if l.compressed = s2.Encode(l.compressed[:cap(l.compressed)], body); len(l.compressed) < len(body)-len(body)/8 {
+			body, flags = l.compressed, flags|compressedFlag
+		}
+	}
+	address, isLate := l.tail.appendFrame(GetPosition(record), flags, body)
+	if l.indexRecord(record, address, isLate) {
+		l.maxLateness = max(l.maxLateness, l.tail.openPage.maxTimestamp-record.Timestamp)
+	}
+	if l.memtable.postingCount >= l.memtableCapacity {
+		l.freezeMemtable()
+	}
+}
+
+// indexRecord adds the postings of record, and reports whether one of them is in indexLate.
+func (l *Log) indexRecord(record *pb.TransactionRecord, address recordAddress, isLate bool) bool {
+	l.memtable.addRecord(record, address)
+	if !isLate || record.Error != nil {
+		return false
+	}
+	l.memtable.addPosting(indexLate, uint64(record.Timestamp), address)
+	return true
+}
+
+// FindRequest returns the record with the result or the rejection of (actor, requestID), or nil. After
+// an I/O error or corruption it stops the node and panics, because the replica cannot continue.
+func (l *Log) FindRequest(actor uint64, requestID command.RequestID) *pb.TransactionRecord {
+	l.initializeView(&l.requestView)
+	defer l.requestView.Close()
+	record, err := l.requestView.FindRequest(actor, requestID)
+	if err != nil {
+		l.runtime.Fatal(err)
+		panic(err)
+	}
+	return record
+}
+
+// replaceBuffer queues the rest of the tail's full buffer and returns the next one.
+func (l *Log) replaceBuffer() *pageBuffer {
+	l.queueCompletePages()
+	return l.addBuffer()
+}
+
+func (l *Log) addBuffer() *pageBuffer {
+	added := &pageBuffer{firstPage: l.tail.pageNumber, data: make([]byte, l.bufferPageCount*pageBytes)}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.buffers = append(l.buffers, added)
+	return added
+}
+
+// queueCompletePages queues a job that writes the complete pages of the tail's buffer.
+func (l *Log) queueCompletePages() {
+	buffer, first, end := l.tail.buffer, l.queuedPageCount, l.tail.pageNumber
+	l.queuedPageCount = end
+	l.queueJob(job{run: func() error {
+		if err := l.writer.writePages(first, buffer.getPages(first, end)); err != nil || end < buffer.getEndPage() {
+			return err
+		}
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		l.buffers = slices.Clone(l.buffers[1:])
+		return nil
+	}})
+}
+
+// freezeMemtable starts a new memtable and queues a job that writes the full one as a run.
+func (l *Log) freezeMemtable() {
+	frozen := l.memtable
+	frozen.endAddress, frozen.maxTimestamp = l.tail.getEndAddress(), l.tail.openPage.maxTimestamp
+	if l.memtable = l.spareMemtable.Swap(nil); l.memtable == nil {
+		l.memtable = new(memtable)
+	}
+	l.updateVersion(func(next *version) { next.memtables = append(next.memtables, l.memtable) })
+	l.queueJob(job{run: func() error { return l.writeMemtable(frozen) }})
+}
+
+func (l *Log) writeMemtable(frozen *memtable) error {
+	writer, err := l.createRun(0, frozen.endAddress, frozen.maxTimestamp)
+	if err != nil {
+		return err
+	}
+	if err := writer.writeMemtable(frozen); err != nil {
+		return errors.Join(err, writer.run.file.Close())
+	}
+	l.updateVersion(func(next *version) { next.runs, next.memtables = append(next.runs, writer.run), next.memtables[1:] })
+	l.startMerges()
+	return nil
+}
+
+// reportError adds the directory to err, if it is not nil, and stops the node. Once the log is closed,
+// its files may be gone, and a late reader's error is not fatal.
+func (l *Log) reportError(err error) error {
+	if err == nil {
+		return nil
+	}
+	err = fmt.Errorf("history %s: %w", l.directory.path, err)
+	if !l.isClosed.Load() {
+		l.runtime.Fatal(err)
+	}
+	return err
+}

@@ -1,0 +1,174 @@
+package history
+
+import (
+	"errors"
+	"slices"
+)
+
+const (
+	// mergeWidth runs of one level become one run of the next. A lookup therefore searches about
+	// mergeWidth/2 runs more each time that the log has grown by this factor.
+	mergeWidth = 8
+	// mergeStepPostingCount bounds one background task to a few milliseconds.
+	mergeStepPostingCount = 1 << 17
+)
+
+// merge combines adjacent runs in steps, so that a long merge delays neither others nor Close.
+type merge struct {
+	inputs []*run
+	// pinned keeps the files of inputs open.
+	pinned *version
+	writer *runWriter
+	// iterators has the inputs with postings left in the writer's index, newest first.
+	iterators []*runIterator
+	buffers   []byte
+}
+
+// startMerges starts a merge for each sequence of mergeWidth idle runs of one level.
+func (l *Log) startMerges() {
+	for {
+		started := l.selectMerge()
+		if started == nil {
+			return
+		}
+		l.startTask(func() { l.continueMerge(started) })
+	}
+}
+
+func (l *Log) selectMerge() *merge {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	runs, start := l.version.runs, 0
+	for index, candidate := range runs {
+		switch {
+		case candidate.isMerging:
+			start = index + 1
+		case candidate.level != runs[start].level:
+			start = index
+		case index+1-start == mergeWidth:
+			inputs := runs[start : index+1]
+			for _, input := range inputs {
+				input.isMerging = true
+			}
+			return &merge{inputs: inputs, pinned: l.version.acquire()}
+		}
+	}
+	return nil
+}
+
+// continueMerge runs one step of current, and schedules the next.
+func (l *Log) continueMerge(current *merge) {
+	isComplete, err := l.runMergeStep(current)
+	switch {
+	case err == nil && isComplete:
+		err = l.installMerge(current)
+		l.startMerges()
+	case err == nil && !l.isClosed.Load():
+		l.startTask(func() { l.continueMerge(current) })
+		return
+	case current.writer != nil:
+		// The next Open deletes the partial file.
+		current.writer.run.file.Close()
+	}
+	l.releaseVersion(current.pinned)
+	_ = l.reportError(err)
+}
+
+func (l *Log) runMergeStep(current *merge) (isComplete bool, err error) {
+	if current.writer == nil {
+		newest := current.inputs[len(current.inputs)-1]
+		if current.writer, err = l.createRun(newest.level+1, newest.endAddress, newest.maxTimestamp); err != nil {
+			return false, err
+		}
+		current.buffers = make([]byte, len(current.inputs)*ioChunkBytes/4)
+	}
+	if len(current.iterators) == 0 {
+		if err := current.startTree(); err != nil {
+			return false, err
+		}
+	}
+	if err := current.copyPostings(); err != nil || len(current.iterators) > 0 {
+		return false, err
+	}
+	if current.writer.finishTree(); current.writer.index < indexCount {
+		return false, nil
+	}
+	return true, current.writer.finishRun()
+}
+
+func (m *merge) startTree() error {
+	bufferBytes := len(m.buffers) / len(m.inputs)
+	for index, input := range slices.Backward(m.inputs) {
+		source := &input.trees[m.writer.index]
+		iterator := &runIterator{run: input, nextNode: source.firstNode, endNode: source.endNode, buffer: m.buffers[index*bufferBytes:][:bufferBytes]}
+		if iterator.readNext() {
+			m.iterators = append(m.iterators, iterator)
+		} else if iterator.err != nil {
+			return iterator.err
+		}
+	}
+	return nil
+}
+
+// copyPostings copies one step's postings. The runs cover disjoint addresses, so among equal keys the
+// newest run goes first.
+func (m *merge) copyPostings() error {
+	var keys [mergeWidth]uint64
+	for index, iterator := range m.iterators {
+		keys[index] = iterator.current.key
+	}
+	for count := 0; count < mergeStepPostingCount && len(m.iterators) > 0; count++ {
+		first := findMinimum(keys[:len(m.iterators)])
+		iterator := m.iterators[first]
+		m.writer.addPosting(iterator.current)
+		if iterator.readNext() {
+			keys[first] = iterator.current.key
+			continue
+		}
+		if iterator.err != nil {
+			return iterator.err
+		}
+		m.iterators = slices.Delete(m.iterators, first, first+1)
+		copy(keys[first:], keys[first+1:])
+	}
+	return m.writer.err
+}
+
+// findMinimum returns the index of the first lowest key. It is not inlined, because the compiler uses
+// conditional moves only for a result that no load depends on, and the branch is unpredictable.
+//
+//go:noinline
+func findMinimum(keys []uint64) int {
+	first, minimum := 0, keys[0]
+	for index, key := range keys {
+		if key < minimum {
+			first, minimum = index, key
+		}
+	}
+	return first
+}
+
+// installMerge replaces the inputs with the output, and deletes those that no state lists.
+func (l *Log) installMerge(finished *merge) error {
+	var unlisted []*run
+	l.updateVersion(func(next *version) {
+		start := slices.Index(next.runs, finished.inputs[0])
+		next.runs = slices.Replace(next.runs, start, start+len(finished.inputs), finished.writer.run)
+		for _, input := range finished.inputs {
+			if input.lastSequence < max(1, l.confirmedSequence) {
+				unlisted = append(unlisted, input)
+			} else {
+				l.obsoleteRuns = append(l.obsoleteRuns, input)
+			}
+		}
+	})
+	return l.deleteRuns(unlisted)
+}
+
+// deleteRuns unlinks the files of runs. Views that still use them have them open.
+func (l *Log) deleteRuns(runs []*run) (err error) {
+	for _, deleted := range runs {
+		err = errors.Join(err, l.directory.fs.Remove(l.directory.getPath(makeRunName(deleted.number))))
+	}
+	return err
+}

@@ -1,0 +1,77 @@
+package history
+
+import "encoding/binary"
+
+const (
+	maxFilterBytes    = 64 << 10
+	filterBytesPerKey = 2
+	filterWordBytes   = 8
+)
+
+// requestFilter tells, without a disk read, that a run lacks a new UUIDv7.
+//
+// A new ID is later than the run, so comparing it with the run's highest key would do, if one client with
+// a fast clock or a random ID did not raise that key for ever. The keys that are later than the run's
+// last commit are therefore left out of the horizon, and are kept in a Bloom filter instead.
+type requestFilter struct {
+	// horizon is the highest key that is not later than the run's last commit.
+	horizon uint64
+	// words is the Bloom filter of the time-ordered keys above horizon. Its length is 0 or a power of two.
+	words []byte
+}
+
+func (f *requestFilter) mayContain(key uint64) bool {
+	if key <= f.horizon || key >= unorderedRequestBit {
+		return true
+	}
+	if len(f.words) == 0 {
+		return false
+	}
+	word, mask := f.locateKey(key)
+	return binary.LittleEndian.Uint64(word)&mask == mask
+}
+
+// locateKey returns the word of key and its four bits in that word.
+func (f *requestFilter) locateKey(key uint64) (word []byte, mask uint64) {
+	hash := mixKey(key)
+	mask = 1<<(hash>>58) | 1<<(hash>>52%64) | 1<<(hash>>46%64) | 1<<(hash>>40%64)
+	return f.words[hash>>20*filterWordBytes&uint64(len(f.words)-1):], mask
+}
+
+// requestFilterBuilder builds the filter of a run from its request keys, in ascending order.
+type requestFilterBuilder struct {
+	filter requestFilter
+	// firstFutureKey is the lowest key that is later than the run's last commit.
+	firstFutureKey uint64
+	futureKeyCount int
+}
+
+func newRequestFilterBuilder(maxTimestamp int64) requestFilterBuilder {
+	return requestFilterBuilder{firstFutureKey: uint64(maxTimestamp/nanosecondsPerMillisecond+1) << requestHashBits}
+}
+
+func (b *requestFilterBuilder) addKey(key uint64) {
+	switch {
+	case key >= unorderedRequestBit:
+	case key < b.firstFutureKey:
+		b.filter.horizon = key
+	default:
+		if b.futureKeyCount++; b.filter.words == nil {
+			b.filter.words = make([]byte, maxFilterBytes)
+		}
+		word, mask := b.filter.locateKey(key)
+		binary.LittleEndian.PutUint64(word, binary.LittleEndian.Uint64(word)|mask)
+	}
+}
+
+// buildFilter folds the filter in half until its size suits the number of keys.
+func (b *requestFilterBuilder) buildFilter() requestFilter {
+	words := b.filter.words
+	for half := len(words) / 2; half >= max(filterWordBytes, b.futureKeyCount*filterBytesPerKey); half /= 2 {
+		for index := range half {
+			words[index] |= words[half+index]
+		}
+		words = words[:half]
+	}
+	return requestFilter{horizon: b.filter.horizon, words: append([]byte(nil), words...)}
+}

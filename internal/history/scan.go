@@ -1,0 +1,112 @@
+package history
+
+import "math"
+
+// findPageAfter returns the first page with a committed record after timestamp, or the number of the open
+// page if there is none. It searches from the end, where most timestamps of interest are.
+func (v *View) findPageAfter(timestamp int64) (uint64, error) {
+	reader := v.newPageReader(pageBytes)
+	defer reader.release()
+	low, high := uint64(0), v.pageCount
+	for step := uint64(1); low < high; step = min(step*4, v.pageCount) {
+		probe := high - min(step, (high-low+1)/2)
+		current, err := reader.readPage(probe)
+		if err != nil {
+			return 0, err
+		}
+		if current.maxTimestamp > timestamp {
+			high = probe
+		} else {
+			low = probe + 1
+		}
+	}
+	return low, nil
+}
+
+// FindScanLimit returns a timestamp above after such that the records between the two take about
+// sizeBytes, or math.MaxInt64 if the records that follow after take less.
+func (v *View) FindScanLimit(after int64, sizeBytes int) (int64, error) {
+	number, err := v.findPageAfter(after)
+	if number += uint64(sizeBytes / pageBytes); err != nil || number >= v.pageCount {
+		return math.MaxInt64, v.log.reportError(err)
+	}
+	reader := v.newPageReader(pageBytes)
+	defer reader.release()
+	last, err := reader.readPage(number)
+	return last.maxTimestamp, v.log.reportError(err)
+}
+
+// Scan calls visit, in append order, for each committed record whose timestamp is above after and at
+// most through. The entry's body is valid only during the call. visit returns the errors of a Decoder.
+func (v *View) Scan(after, through int64, visit func(Entry) error) error {
+	if after >= through {
+		return nil
+	}
+	return v.log.reportError(v.scanPages(after, through, visit))
+}
+
+func (v *View) scanPages(after, through int64, visit func(Entry) error) error {
+	first, err := v.findPageAfter(after)
+	if err != nil {
+		return err
+	}
+	reader := v.newPageReader(4 * ioChunkBytes)
+	defer reader.release()
+	isInRange := func(_ recordAddress, stored *frame) bool {
+		return stored.flags&rejectionFlag == 0 && after < stored.Timestamp && stored.Timestamp <= through
+	}
+	end := v.pageCount + 1
+	for number := first; number < end; number++ {
+		current, err := reader.readPage(number)
+		if err == nil && current.minTimestamp <= through {
+			err = reader.visitEntries(number, current, isInRange, func(_ recordAddress, entry Entry) error { return visit(entry) })
+		}
+		if err != nil {
+			return err
+		}
+		if current.maxTimestamp > through {
+			end = min(end, number+lateWindowPages)
+		}
+	}
+	if end > v.pageCount {
+		return nil
+	}
+	return v.scanLateRecords(makeAddress(end, 0), after, through, visit)
+}
+
+func (v *View) scanLateRecords(first recordAddress, after, through int64, visit func(Entry) error) error {
+	addresses, err := v.listLateAddresses(first, after+1, through)
+	if err != nil {
+		return err
+	}
+	reader := v.newPageReader(pageBytes)
+	defer reader.release()
+	for _, address := range addresses {
+		entry, err := reader.readEntryAt(address)
+		if err == nil {
+			err = visit(entry)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// findAddressBound returns an address that is not below that of any committed record up to timestamp.
+func (v *View) findAddressBound(timestamp int64) (recordAddress, error) {
+	if timestamp >= v.openPage.maxTimestamp {
+		return maxAddress, nil
+	}
+	number, err := v.findPageAfter(timestamp)
+	if err != nil {
+		return 0, err
+	}
+	bound := makeAddress(number+lateWindowPages, 0)
+	// A record beyond bound follows one after timestamp, so it is at most maxLateness before timestamp.
+	late, err := v.listLateAddresses(bound, max(timestamp, 0)-v.maxLateness, timestamp)
+	if len(late) > 0 {
+		bound = late[len(late)-1]
+	}
+	return bound, err
+}

@@ -1,0 +1,56 @@
+package history
+
+import (
+	"slices"
+	"sync/atomic"
+)
+
+// version is an immutable list of the parts of a log's indexes, each oldest first. The last memtable is
+// the one that receives postings.
+type version struct {
+	runs           []*run
+	memtables      []*memtable
+	referenceCount atomic.Int32
+}
+
+// acquire adds a reference to a version that has one, and returns the version.
+func (v *version) acquire() *version {
+	v.referenceCount.Add(1)
+	return v
+}
+
+// updateVersion replaces the current version with a copy that change modifies, under l.mutex.
+func (l *Log) updateVersion(change func(next *version)) {
+	l.mutex.Lock()
+	previous := l.version
+	next := &version{runs: slices.Clone(previous.runs), memtables: slices.Clone(previous.memtables)}
+	change(next)
+	for _, listed := range next.runs {
+		listed.referenceCount.Add(1)
+	}
+	for _, listed := range next.memtables {
+		listed.referenceCount.Add(1)
+	}
+	l.version = next.acquire()
+	l.mutex.Unlock()
+	l.releaseVersion(previous)
+}
+
+// releaseVersion drops a reference. It closes the runs and recycles the memtables that are no longer used.
+func (l *Log) releaseVersion(released *version) {
+	if released.referenceCount.Add(-1) > 0 {
+		return
+	}
+	for _, listed := range released.runs {
+		if listed.referenceCount.Add(-1) == 0 {
+			// Closing an unlinked file frees its blocks, which is too slow for the apply queue.
+			l.runtime.RunInBackground(func() { listed.file.Close() })
+		}
+	}
+	for _, listed := range released.memtables {
+		if listed.referenceCount.Add(-1) == 0 {
+			listed.reset()
+			l.spareMemtable.Store(listed)
+		}
+	}
+}
