@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	minLinger        = time.Millisecond
+	defaultMinLinger = time.Millisecond
 	defaultMaxLinger = 4 * time.Millisecond
 	// flushOutputBytes of responses are written without waiting for more.
 	flushOutputBytes = 32 << 10
@@ -31,8 +31,8 @@ const (
 // The answers to one batch come from many shards at different times, and a write costs far more than a
 // request. So an answer is only appended to output, still encoded, with its tag added. The writer is
 // woken when some batch is completely answered. So that one slow request does not hold back the others,
-// it also wakes after a linger, which is as long as the first waiting answer took, within minLinger and
-// Options.MaxLinger.
+// it also wakes after a linger, which is as long as the first waiting answer took, within
+// Options.MinLinger and MaxLinger.
 type exchange struct {
 	gateway    *Gateway
 	ctx        context.Context
@@ -183,7 +183,7 @@ func (e *exchange) releaseBatch(batchIndex uint32) {
 	} else if len(e.output) > 0 && !e.isLingering && !e.isFlushDue {
 		elapsed := e.gateway.options.Runtime.MonotonicTime() - batch.arrivalTime
 		e.isLingering = true
-		e.linger.Reset(min(max(elapsed, minLinger), e.gateway.options.MaxLinger))
+		e.linger.Reset(min(max(elapsed, e.gateway.options.MinLinger), e.gateway.options.MaxLinger))
 	}
 }
 

@@ -46,8 +46,9 @@ type Options struct {
 	Logger  *slog.Logger
 	// Budgets bounds the requests in flight. The zero value means DefaultBudgets.
 	Budgets Budgets
-	// MaxLinger is the longest that a response waits for the rest of its batch. The default is 4 ms.
-	MaxLinger time.Duration
+	// MinLinger and MaxLinger bound how long a response may wait for the rest of its batch. The defaults
+	// are 1 ms and 4 ms.
+	MinLinger, MaxLinger time.Duration
 }
 
 // Gateway is a node's client port. Register services and handlers before Serve.
@@ -70,7 +71,7 @@ type Gateway struct {
 func New(options Options) *Gateway {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	options.Budgets = cmp.Or(options.Budgets, DefaultBudgets)
-	options.MaxLinger = cmp.Or(options.MaxLinger, defaultMaxLinger)
+	options.MinLinger, options.MaxLinger = cmp.Or(options.MinLinger, defaultMinLinger), cmp.Or(options.MaxLinger, defaultMaxLinger)
 	options.TLS = options.TLS.Clone()
 	// curl and browsers offer both HTTP versions and get the first. gRPC clients offer only HTTP/2.
 	options.TLS.NextProtos = []string{wire.FramedProtocol, protocolHTTP1, protocolHTTP2}
