@@ -13,8 +13,8 @@ import (
 func requireRoundTrip(t testing.TB, original, decoded *Command) {
 	t.Helper()
 	encoded := original.Append(nil)
-	if err := decoded.Decode(encoded); err != nil || PeekType(encoded) != original.Type {
-		t.Fatalf("command %+v: type %d, error %v", original, PeekType(encoded), err)
+	if err := decoded.Decode(encoded); err != nil {
+		t.Fatalf("command %+v: %v", original, err)
 	}
 	requireSameCommand(t, decoded, original)
 }

@@ -60,7 +60,7 @@ type bookContents struct {
 	traders pool[trader]
 	levels  pool[priceLevel]
 	// openOrderIndexes is keyed by order ID, and traderIndexes by account.
-	openOrderIndexes, traderIndexes map[uint64]uint32
+	openOrderIndexes, traderIndexes hashIndex
 	bids, asks                      bookSide
 	expiries                        expiryHeap
 	// candles is a ring: candle number n is at n % command.MaxCandleCount.
@@ -180,19 +180,29 @@ func (b *book) takeSequence() uint64 {
 	return b.lastSequence
 }
 
+// findOpenOrder returns noIndex if there is none.
+func (b *book) findOpenOrder(orderID uint64) uint32 {
+	return b.openOrderIndexes.findRecord(orderID, func(index uint32) uint64 { return b.orders.at(index).id })
+}
+
+// findTrader returns noIndex if there is none.
+func (b *book) findTrader(account uint64) uint32 {
+	return b.traderIndexes.findRecord(account, func(index uint32) uint64 { return b.traders.at(index).account })
+}
+
 func (b *book) findOrAddTrader(account uint64) uint32 {
-	index := b.traderIndexes[account]
+	index := b.findTrader(account)
 	if index == noIndex {
 		index = b.traders.allocate()
 		*b.traders.at(index) = trader{account: account}
-		b.traderIndexes[account] = index
+		b.traderIndexes.addRecord(account, index)
 	}
 	return index
 }
 
 func (b *book) releaseTraderIfEmpty(index uint32) {
 	if t := b.traders.at(index); t.sequence == 0 && t.openOrders.first == noIndex {
-		delete(b.traderIndexes, t.account)
+		b.traderIndexes.removeRecord(t.account, index)
 		b.traders.release(index)
 	}
 }
@@ -224,7 +234,7 @@ func (b *book) insertOrder(terms *orderTerms, sequence uint64) uint32 {
 	b.appendToList(&level.orders, levelLinks, index)
 	level.quantity.add(terms.quantity)
 	level.orderCount++
-	b.openOrderIndexes[terms.id] = index
+	b.openOrderIndexes.addRecord(terms.id, index)
 	if terms.expireTime != 0 {
 		b.expiries.addOrder(index)
 	}
@@ -244,7 +254,7 @@ func (b *book) unlinkOrder(index uint32) {
 	o := b.orders.at(index)
 	b.orderRows.markDeleted(index, o.sequence)
 	b.removeFromList(&b.traders.at(o.trader).openOrders, traderLinks, index)
-	delete(b.openOrderIndexes, o.id)
+	b.openOrderIndexes.removeRecord(o.id, index)
 	b.openOrderCount--
 	if o.expireTime != 0 {
 		b.expiries.removeOrder(index)

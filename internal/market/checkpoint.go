@@ -7,7 +7,7 @@ import (
 
 const (
 	// checkpointStepRowCount is about a millisecond of work.
-	checkpointStepRowCount = 4096
+	checkpointStepRowCount = 2048
 	// rowBytes is the estimated size of a row, with its key.
 	rowBytes = 48
 )
@@ -111,7 +111,7 @@ func (b *book) deleteRow(kind rowKind, number uint64) {
 // addContents makes b resident, with empty contents.
 func (m *Market) addContents(b *book) {
 	b.bookContents = &bookContents{
-		openOrderIndexes: map[uint64]uint32{}, traderIndexes: map[uint64]uint32{}, firstChangedCandle: b.candleCount,
+		openOrderIndexes: newHashIndex(), traderIndexes: newHashIndex(), firstChangedCandle: b.candleCount,
 		orderRows:   rowTracker{writeRow: b.writeOrderRow, deleteRow: func(sequence uint64) { b.deleteRow(orderRow, sequence) }},
 		payableRows: rowTracker{writeRow: b.writePayableRow, deleteRow: func(sequence uint64) { b.deleteRow(payableRow, sequence) }},
 	}

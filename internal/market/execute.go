@@ -75,7 +75,7 @@ func validateCommand(b *book, c *command.Command) *meridianv1.Error {
 
 func validateOwnership(b *book, c *command.Command, orderID uint64) *meridianv1.Error {
 	if b != nil {
-		if index := b.openOrderIndexes[orderID]; index != noIndex && b.traders.at(b.orders.at(index).trader).account == c.Actor {
+		if index := b.findOpenOrder(orderID); index != noIndex && b.traders.at(b.orders.at(index).trader).account == c.Actor {
 			return nil
 		}
 	}
@@ -90,7 +90,7 @@ func validateAmendment(b *book, c *command.Command) *meridianv1.Error {
 	if rejection := validateOwnership(b, c, amendment.OrderID); rejection != nil {
 		return rejection
 	}
-	terms := b.getTerms(b.openOrderIndexes[amendment.OrderID])
+	terms := b.getTerms(b.findOpenOrder(amendment.OrderID))
 	shortfall := amendment.Price*min(amendment.Quantity, terms.quantity) - terms.price*terms.quantity
 	if terms.side == sell || shortfall <= amendment.AdditionalFunds {
 		return nil
@@ -182,13 +182,13 @@ func (e *execution) fillOrder(makerIndex uint32, fill *orderTerms) {
 func (e *execution) cancelOrders(orderIDs []uint64, all bool) {
 	b := e.book
 	for _, orderID := range orderIDs {
-		e.cancelOrder(b.openOrderIndexes[orderID])
+		e.cancelOrder(b.findOpenOrder(orderID))
 	}
-	if !all || b.traderIndexes[e.actor] == noIndex {
+	if !all || b.findTrader(e.actor) == noIndex {
 		return
 	}
 	// The last cancellation may release the trader, which leaves its list empty and readable.
-	openOrders := &b.traders.at(b.traderIndexes[e.actor]).openOrders
+	openOrders := &b.traders.at(b.findTrader(e.actor)).openOrders
 	for openOrders.first != noIndex && len(e.outcome.ClosedOrderIDs) < command.MaxFillCount {
 		e.cancelOrder(openOrders.first)
 	}
@@ -224,7 +224,7 @@ func (t *orderTerms) getEscrow() (money, goods int64) {
 
 func (e *execution) amendOrder(amendment *command.Order) {
 	b := e.book
-	index := b.openOrderIndexes[amendment.OrderID]
+	index := b.findOpenOrder(amendment.OrderID)
 	terms := b.getTerms(index)
 	quantity := min(terms.quantity, amendment.Quantity)
 	if terms.price != amendment.Price {

@@ -160,3 +160,5 @@ func requireEqual[T any](t testing.TB, name string, actual, expected T) {
 		t.Fatalf("%s is\n%+v, expected\n%+v", name, actual, expected)
 	}
 }
+
+func countTraders(b *book) int { return int(b.traders.length) - 1 - len(b.traders.free) }

@@ -105,7 +105,7 @@ func (b *book) addPayable(traderIndex uint32, money, goods int64) {
 
 // addMarkerIfPayable reports whether the book owes account anything, and if so counts one marker.
 func (b *book) addMarkerIfPayable(account uint64) bool {
-	traderIndex := b.traderIndexes[account]
+	traderIndex := b.findTrader(account)
 	if traderIndex == noIndex || !b.traders.at(traderIndex).hasProceeds() {
 		return false
 	}

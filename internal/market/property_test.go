@@ -335,6 +335,6 @@ func (s *scenario) checkEverythingSettles() {
 	}
 	requireEqual(s.t, "order index", s.orderIndex, map[indexKey]int64{})
 	for commodity, b := range s.books {
-		requireEqual(s.t, "money, goods and traders left", []int64{s.escrowMoney[commodity], s.escrowGoods[commodity], int64(len(b.traderIndexes))}, []int64{0, 0, 0})
+		requireEqual(s.t, "money, goods and traders left", []int64{s.escrowMoney[commodity], s.escrowGoods[commodity], int64(countTraders(b))}, []int64{0, 0, 0})
 	}
 }

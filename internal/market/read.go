@@ -21,7 +21,7 @@ func (m *Market) Read(c *command.Command, view *meridianv1.BookView) {
 	view.Halted = b.isHalted
 	view.Bids = b.appendDepth(view.Bids, &b.bids, int(c.BookQuery.Depth))
 	view.Asks = b.appendDepth(view.Asks, &b.asks, int(c.BookQuery.Depth))
-	if traderIndex := b.traderIndexes[c.BookQuery.Account]; traderIndex != noIndex {
+	if traderIndex := b.findTrader(c.BookQuery.Account); traderIndex != noIndex {
 		b.readTrader(b.traders.at(traderIndex), view)
 	}
 	for number := b.getFirstCandleNumber(int(c.BookQuery.CandleCount)); number < b.candleCount; number++ {

@@ -81,7 +81,7 @@ func (m *Market) CommitSettlement(c *command.Command, acceptedMoney []int64, eff
 // settlePayable applies the operations of one trader, of which only the first can be an OperationSettle.
 func (b *book) settlePayable(operations []command.Operation, acceptedMoney int64, effects *effect.List) {
 	account := operations[0].Account
-	traderIndex := b.traderIndexes[account]
+	traderIndex := b.findTrader(account)
 	if traderIndex == noIndex || b.traders.at(traderIndex).sequence == 0 {
 		panic(fmt.Sprintf("market: settlement of account %d, which has no payable in book %d", account, b.commodity))
 	}

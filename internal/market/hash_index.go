@@ -1,0 +1,108 @@
+package market
+
+import "hash/maphash"
+
+const (
+	minSlotCount = 8
+	// A hashIndex whose one table would exceed partitionThreshold slots becomes partitionCount tables.
+	partitionThreshold = 1 << 15
+	partitionCount     = 256
+)
+
+// hashSeed is random, so that no client can choose colliding accounts. No result depends on it.
+var hashSeed = maphash.MakeSeed()
+
+func hashKey(key uint64) uint32 { return uint32(maphash.Comparable(hashSeed, key)) }
+
+// hashIndex finds the records of a pool by a key that the records hold. It uses linear probing over
+// 8-byte slots, so an operation usually reads one cache line. That is faster than a Go map (see
+// journal/market-escrow.md). A large index is partitioned, so that growth rehashes only a small part.
+type hashIndex struct {
+	// tables is selected by the low bits of a hash, and a table's slot by the high bits.
+	tables []hashTable
+}
+
+type hashSlot struct{ hash, index uint32 }
+
+type hashTable struct {
+	// slots has a power of two of elements, and is at most half full.
+	slots []hashSlot
+	count int
+}
+
+func newHashIndex() hashIndex { return hashIndex{newHashTables(1, minSlotCount)} }
+
+func newHashTables(tableCount, slotCount int) []hashTable {
+	tables := make([]hashTable, tableCount)
+	for index := range tables {
+		tables[index].slots = make([]hashSlot, slotCount)
+	}
+	return tables
+}
+
+func (h *hashIndex) getTable(hash uint32) *hashTable { return &h.tables[int(hash)&(len(h.tables)-1)] }
+
+func (t *hashTable) getHome(hash uint32) int { return int(uint64(hash) * uint64(len(t.slots)) >> 32) }
+
+func (t *hashTable) wrapPosition(position int) int { return position & (len(t.slots) - 1) }
+
+// findRecord returns the index of the record for which getKey returns key, or noIndex.
+func (h *hashIndex) findRecord(key uint64, getKey func(index uint32) uint64) uint32 {
+	hash := hashKey(key)
+	table := h.getTable(hash)
+	for position := table.getHome(hash); ; position = table.wrapPosition(position + 1) {
+		if slot := table.slots[position]; slot.index == noIndex || slot.hash == hash && getKey(slot.index) == key {
+			return slot.index
+		}
+	}
+}
+
+func (h *hashIndex) addRecord(key uint64, index uint32) {
+	hash := hashKey(key)
+	if table := h.getTable(hash); 2*table.count >= len(table.slots) {
+		h.growTable(table)
+	}
+	h.insertSlot(hashSlot{hash, index})
+}
+
+func (h *hashIndex) insertSlot(slot hashSlot) {
+	table := h.getTable(slot.hash)
+	position := table.getHome(slot.hash)
+	for table.slots[position].index != noIndex {
+		position = table.wrapPosition(position + 1)
+	}
+	table.slots[position] = slot
+	table.count++
+}
+
+func (h *hashIndex) growTable(table *hashTable) {
+	oldSlots := table.slots
+	if len(h.tables) == 1 && len(oldSlots) == partitionThreshold {
+		h.tables = newHashTables(partitionCount, 4*partitionThreshold/partitionCount)
+	} else {
+		*table = hashTable{slots: make([]hashSlot, 2*len(oldSlots))}
+	}
+	for _, slot := range oldSlots {
+		if slot.index != noIndex {
+			h.insertSlot(slot)
+		}
+	}
+}
+
+// removeRecord removes what addRecord added. It moves later slots back instead of leaving a tombstone.
+func (h *hashIndex) removeRecord(key uint64, index uint32) {
+	hash := hashKey(key)
+	table := h.getTable(hash)
+	gap := table.getHome(hash)
+	for table.slots[gap].index != index {
+		gap = table.wrapPosition(gap + 1)
+	}
+	for position := table.wrapPosition(gap + 1); table.slots[position].index != noIndex; position = table.wrapPosition(position + 1) {
+		slot := table.slots[position]
+		if table.wrapPosition(position-table.getHome(slot.hash)) >= table.wrapPosition(position-gap) {
+			table.slots[gap], gap = slot, position
+		}
+	}
+	table.slots[gap] = hashSlot{}
+	table.count--
+}
