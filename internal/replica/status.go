@@ -1,6 +1,11 @@
 package replica
 
-import "time"
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+)
 
 // State is the condition of a local replica.
 type State string
@@ -31,6 +36,8 @@ type Status struct {
 	// SyncLatency is a moving average of the time that a write takes to become durable, or the age of
 	// the oldest waiting write if that is greater.
 	SyncLatency time.Duration
+	// ElectionTimeout is the node's present election timeout.
+	ElectionTimeout time.Duration
 	// LogBytes is the size of the write-ahead log.
 	LogBytes int64
 	// The counters start at 0 when the host opens. ElectionCount counts the elections that local
@@ -53,6 +60,8 @@ type GroupStatus struct {
 	Members []MemberStatus
 	// AwaitedProbes lists the voters that a suspect replica has not heard from.
 	AwaitedProbes []ID
+	// IsBelowFloor reports that the replica has recovered, and waits for a leader with entries that it may have lost.
+	IsBelowFloor bool
 }
 
 // MemberStatus describes a member of a group. Only the leader sets the fields after IsLearner.
@@ -61,10 +70,73 @@ type MemberStatus struct {
 	IsLearner bool
 	// IsActive reports that the member acknowledged the leader within the last second.
 	IsActive bool
-	// IsCaughtUp reports that the member is active and had, at most a second ago, all committed entries.
+	// IsCaughtUp reports that the member is active and has applied what was committed a second ago.
 	IsCaughtUp bool
 	// IsReceivingSnapshot reports that the leader sends the member a snapshot, or is about to.
 	IsReceivingSnapshot bool
 	// MatchIndex is the last index that the member is known to have stored.
 	MatchIndex uint64
+}
+
+func (h *Host) publishStatus() {
+	status, stats := h.counters, h.log.Stats()
+	status.DiskFull, status.LogBytes = h.disk.isFull, h.getLogBytes()
+	status.SyncLatency = max(h.writes.averageLatency, h.writes.getOldestAge(h.now))
+	status.ElectionTimeout = h.timing.getTimeout()
+	status.SyncCount, status.WrittenBytes = stats.SyncCount, stats.WrittenBytes
+	status.Groups = make([]GroupStatus, len(h.groups))
+	for index, g := range h.groups {
+		status.Groups[index] = g.getStatus()
+	}
+	h.status.Store(&status)
+	h.isStatusStale = false
+}
+
+func (g *group) getState() State {
+	switch {
+	case g.raft == nil:
+		return StateOpening
+	case g.isSuspect:
+		return StateSuspect
+	case g.origin == originNone:
+		return StateEmpty
+	case g.role == raft.StateLeader:
+		return StateLeader
+	case g.role == raft.StateFollower:
+		return StateFollower
+	default:
+		return StateCandidate
+	}
+}
+
+func (g *group) getStatus() GroupStatus {
+	status := GroupStatus{
+		Group:              g.id,
+		Replica:            g.replica,
+		State:              g.getState(),
+		Term:               g.hardState.term,
+		Leader:             g.leader,
+		LastIndex:          g.lastEntry.index,
+		CommitIndex:        g.hardState.commit,
+		AppliedIndex:       g.getAppliedIndex(),
+		CheckpointIndex:    g.checkpointIndex,
+		ConfigurationIndex: g.configuration.index,
+		Members:            make([]MemberStatus, len(g.members)),
+		AwaitedProbes:      g.getAwaitedVoters(),
+		IsBelowFloor:       g.raft != nil && g.lastEntry.isBefore(g.floor),
+	}
+	for index, m := range g.members {
+		status.Members[index] = MemberStatus{Replica: m.id, IsLearner: !g.configuration.hasVoter(m.id)}
+	}
+	if g.isLeader() {
+		// The library visits the members by ascending ID too.
+		index := 0
+		g.raft.WithProgress(func(_ uint64, _ raft.ProgressType, progress tracker.Progress) {
+			m, reported := g.members[index], &status.Members[index]
+			reported.IsActive, reported.IsCaughtUp = m.id == g.replica || m.isActive(), m.id == g.replica || m.isCaughtUp()
+			reported.IsReceivingSnapshot, reported.MatchIndex = m.upload != nil, progress.Match
+			index++
+		})
+	}
+	return status
 }

@@ -1,0 +1,160 @@
+package replica
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+)
+
+// slackSegmentCount segments before the current one are always kept, so that a new leader can serve a
+// follower that is slightly behind its checkpoint.
+const slackSegmentCount = 2
+
+// checkpointState schedules a group's checkpoints. Both limits are drawn at random for each checkpoint, so
+// that groups with equal load do not save at the same time.
+type checkpointState struct {
+	// isBusy is set while the machine saves or exports.
+	isBusy      bool
+	isRequested bool
+	lastTime    time.Duration
+	dueTime     time.Duration
+	// remainingBytes is the size of the entries still to be dispatched before the next checkpoint is due.
+	remainingBytes int64
+}
+
+func (c *checkpointState) reset(h *Host) {
+	interval, logBytes := h.tuning.CheckpointInterval, h.tuning.CheckpointLogBytes
+	c.lastTime, c.dueTime = h.now, h.now+h.drawDuration(interval/2, interval*3/2)
+	c.remainingBytes = logBytes*3/4 + int64(h.runtime.Random()%uint64(logBytes/2+1))
+}
+
+func (g *group) canStartCheckpoint() bool {
+	return g.raft != nil && g.applier != nil && !g.checkpoints.isBusy && !g.host.disk.isExhausted
+}
+
+func (g *group) startRequestedCheckpoint() {
+	if g.checkpoints.isRequested && g.canStartCheckpoint() {
+		g.saveCheckpoint(g.finishMachineWork)
+	}
+}
+
+// saveCheckpoint saves the state after the dispatched entries, then calls next, which ends with finishMachineWork.
+func (g *group) saveCheckpoint(next func()) {
+	a, checkpoint := g.applier, newCheckpoint(g.dispatched, g.configuration)
+	g.checkpoints.isBusy, g.checkpoints.isRequested = true, false
+	g.checkpoints.reset(g.host)
+	a.postToMachine(func() {
+		a.machine.SaveCheckpoint(checkpoint, func(err error) {
+			if err != nil {
+				a.fail(fmt.Errorf("save checkpoint %d: %w", checkpoint.Index, err))
+				return
+			}
+			a.postToLoop(func() {
+				g.noteCheckpoint(checkpoint.Index)
+				next()
+			})
+		})
+	})
+}
+
+func (g *group) finishMachineWork() {
+	g.checkpoints.isBusy = false
+	g.startRequestedCheckpoint()
+}
+
+// noteCheckpoint updates the descriptor, which is written before the log is truncated.
+func (g *group) noteCheckpoint(index uint64) {
+	if index > g.initial.index {
+		g.checkpointIndex, g.origin, g.genesis = index, originCheckpoint, nil
+	}
+}
+
+// scheduleCheckpoints starts the checkpoints that are due, oldest first, a few at a time. Once the log has half
+// its maximum size, a group that still needs its older half is due too, however idle it is.
+func (h *Host) scheduleCheckpoints() {
+	var due []*group
+	busyCount, stats := 0, h.log.Stats()
+	isLogLarge := h.getLogBytes() > h.tuning.MaxLogBytes/2
+	for _, g := range h.groups {
+		g.startRequestedCheckpoint()
+		if g.checkpoints.isBusy {
+			busyCount++
+		}
+		if !g.canStartCheckpoint() || g.dispatched.index <= max(g.checkpointIndex, g.initial.index) {
+			continue
+		}
+		pinsLog := isLogLarge && g.getSegmentAfter(g.checkpointIndex) <= (h.firstSegment+stats.LastSegment)/2
+		if pinsLog || g.checkpoints.remainingBytes <= 0 || h.now >= g.checkpoints.dueTime {
+			due = append(due, g)
+		}
+	}
+	slices.SortStableFunc(due, func(first, second *group) int {
+		return cmp.Compare(first.checkpoints.lastTime, second.checkpoints.lastTime)
+	})
+	startCount := max(2, len(h.groups)/4) - busyCount
+	for _, g := range due[:max(0, min(startCount, len(due)))] {
+		g.saveCheckpoint(g.finishMachineWork)
+	}
+}
+
+func (h *Host) getLogBytes() int64 {
+	return int64(h.log.Stats().LastSegment-h.firstSegment+1) * h.tuning.SegmentBytes
+}
+
+// getSegmentAfter returns the oldest segment with a retained entry after index, or the maximum value.
+func (g *group) getSegmentAfter(index uint64) uint64 {
+	if slot := g.log.getSlot(max(index, g.log.base.index) + 1); slot != nil {
+		return slot.location.Segment
+	}
+	return math.MaxUint64
+}
+
+// releaseSegments truncates the log before the oldest entry that a machine or a follower needs.
+func (h *Host) releaseSegments() {
+	lastSegment := h.log.Stats().LastSegment
+	firstNeeded := lastSegment - min(lastSegment, slackSegmentCount)
+	for _, g := range h.groups {
+		if firstNeeded <= h.firstSegment {
+			return
+		}
+		firstNeeded = min(firstNeeded, g.getSegmentAfter(g.checkpointIndex), g.getSegmentForFollowers(lastSegment))
+	}
+	if firstNeeded <= h.firstSegment {
+		return
+	}
+	for _, g := range h.groups {
+		g.log.dropSegments(firstNeeded)
+	}
+	h.firstSegment, h.writes.firstSegment = firstNeeded, firstNeeded
+	h.writes.addRecords(nil, h.encodeHostState()...)
+}
+
+// getSegmentForFollowers returns the oldest segment that a leader keeps for its followers. A follower that
+// needs more than MaxLogBytes gets a snapshot instead. One that is receiving a snapshot may hold four times
+// that, because it could otherwise never catch up.
+func (g *group) getSegmentForFollowers(lastSegment uint64) uint64 {
+	firstNeeded, tuning := uint64(math.MaxUint64), &g.host.tuning
+	if !g.isLeader() || g.host.disk.isFull {
+		return firstNeeded
+	}
+	g.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		m := g.getMember(ID(id))
+		index, limitBytes := progress.Match, tuning.MaxLogBytes
+		switch {
+		case m.upload != nil:
+			index, limitBytes = max(index, m.upload.checkpoint.index), 4*limitBytes
+		case m.isCatchingUpFromSnapshot && m.isActive():
+			limitBytes *= 4
+		}
+		oldestAllowed := lastSegment - min(lastSegment, uint64(limitBytes/tuning.SegmentBytes))
+		if !m.isMissing {
+			firstNeeded = min(firstNeeded, max(g.getSegmentAfter(index), oldestAllowed))
+		}
+	})
+	return firstNeeded
+}

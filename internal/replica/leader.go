@@ -1,0 +1,174 @@
+package replica
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// applyStallTimeout is how long a leader's machine may apply nothing while a follower's is ahead.
+const applyStallTimeout = 3 * time.Second
+
+// leaderState is the state of a replica that leads.
+//
+// A period of leadership starts with a barrier: an empty entry that the leader appends after its election,
+// or after a transfer that failed. When the barrier is dispatched, every earlier entry that will ever commit
+// has been too. Its index is the period's Leadership, which is unique because the entry is committed.
+type leaderState struct {
+	// leadership is 0 until the entry at barrierIndex is dispatched.
+	leadership   Leadership
+	barrierIndex uint64
+	// proposals are those of this pass.
+	proposals []*raftpb.Entry
+	reads     readState
+	// During a transfer, which has lasted transferAge, proposals are dropped.
+	isTransferring bool
+	transferAge    time.Duration
+	// stallAge is how long the machine has stayed at stalledIndex while a follower was ahead.
+	stalledIndex uint64
+	stallAge     time.Duration
+}
+
+func (g *group) startLeading() {
+	g.leading = leaderState{barrierIndex: g.lastEntry.index}
+	for _, m := range g.members {
+		m.memberProgress = g.newMemberProgress()
+	}
+	g.stepLocal(raftpb.MsgBeat)
+}
+
+func (g *group) stopLeading() {
+	g.endPeriod()
+	g.leading = leaderState{}
+	for _, m := range g.members {
+		g.cancelUpload(m)
+	}
+}
+
+// startPeriodIfDue is called after entries were dispatched.
+func (g *group) startPeriodIfDue() {
+	if l := &g.leading; l.barrierIndex != 0 && g.dispatched.index >= l.barrierIndex {
+		l.leadership, l.barrierIndex = Leadership(l.barrierIndex), 0
+		// Any change at a higher index was overwritten.
+		g.lastChangeIndex = 0
+		g.applier.setLeadership(l.leadership)
+	}
+}
+
+func (g *group) endPeriod() {
+	if l := &g.leading; l.leadership != 0 {
+		l.leadership, l.proposals = 0, nil
+		g.applier.setLeadership(0)
+		g.failReads()
+	}
+}
+
+func (g *group) addProposal(leadership Leadership, data []byte) {
+	if l := &g.leading; leadership == l.leadership && leadership != 0 && !l.isTransferring {
+		l.proposals = append(l.proposals, &raftpb.Entry{Data: data})
+		g.markChanged()
+	}
+}
+
+// submitProposals appends the proposals of the pass. The library drops them only if the replica has just
+// stepped down, which ends the period before any other proposal is taken.
+func (g *group) submitProposals() {
+	if l := &g.leading; len(l.proposals) > 0 {
+		g.step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(uint64(g.replica)), Entries: l.proposals})
+		l.proposals = resetSlice(l.proposals)
+	}
+}
+
+func (g *group) tickLeader(elapsed time.Duration) {
+	tuning, responsiveCount := &g.host.tuning, 0
+	for _, m := range g.members {
+		if m.tick(elapsed); m.id == g.replica {
+			m.silence, m.lag, m.hasResponded = 0, 0, true
+		}
+		if m.silence < tuning.MaxElectionTimeout && g.configuration.hasVoter(m.id) {
+			responsiveCount++
+		}
+	}
+	if responsiveCount < g.configuration.getQuorumSize() || g.host.disk.isFull {
+		if g.resign(); !g.isLeader() {
+			return
+		}
+	}
+	g.stepLocal(raftpb.MsgBeat)
+	g.resendConfirmation()
+	if l := &g.leading; !l.isTransferring {
+		g.transferIfStalled(elapsed)
+	} else if l.transferAge += elapsed; l.transferAge > tuning.MinElectionTimeout {
+		g.abortTransfer()
+	}
+}
+
+// resign steps down and tells the voters, so that they campaign at once. A sole voter stays the leader.
+func (g *group) resign() {
+	for _, id := range g.configuration.voters {
+		if id != g.replica {
+			g.sendMessage(message{kind: messageResign, to: id, term: g.hardState.term})
+		}
+	}
+	// The first check marks all followers inactive, and the second finds no active quorum.
+	g.stepLocal(raftpb.MsgCheckQuorum)
+	g.stepLocal(raftpb.MsgCheckQuorum)
+	g.processReady()
+}
+
+// transferIfStalled gives up the leadership if the local disk or machine hangs. A follower that has applied
+// more shows that the cause is local: when a shared disk stalls all replicas, nothing moves.
+func (g *group) transferIfStalled(elapsed time.Duration) {
+	l, appliedIndex := &g.leading, g.getAppliedIndex()
+	var target *member
+	for _, m := range g.members {
+		if m.isActive() && m.appliedIndex > appliedIndex && g.configuration.hasVoter(m.id) &&
+			(target == nil || m.appliedIndex > target.appliedIndex) {
+			target = m
+		}
+	}
+	if target == nil || appliedIndex != l.stalledIndex {
+		l.stalledIndex, l.stallAge = appliedIndex, 0
+		return
+	}
+	l.stallAge += elapsed
+	syncAge := g.host.writes.getOldestAge(g.host.now)
+	if l.stallAge >= applyStallTimeout || min(l.stallAge, syncAge) >= g.host.tuning.MinElectionTimeout {
+		g.logger.Warn("leader has stalled", "applied_index", appliedIndex, "oldest_write_age", syncAge)
+		g.startTransfer(target.id)
+	}
+}
+
+// transferToCaughtUpVoter starts a transfer to the eligible voter with the least lag, if that would stall the
+// group for less than an election does.
+func (g *group) transferToCaughtUpVoter(isEligible func(*member) bool) {
+	if g.processReady(); !g.isLeader() || g.leading.leadership == 0 || g.leading.isTransferring {
+		return
+	}
+	var target *member
+	for _, m := range g.members {
+		if m.id != g.replica && m.isCaughtUp() && m.lag < g.host.tuning.MinElectionTimeout &&
+			g.configuration.hasVoter(m.id) && isEligible(m) && (target == nil || m.lag < target.lag) {
+			target = m
+		}
+	}
+	if target != nil {
+		g.startTransfer(target.id)
+	}
+}
+
+// startTransfer keeps the period until the replica steps down, so that the entries in flight are still applied in it.
+func (g *group) startTransfer(target ID) {
+	g.logger.Info("transferring leadership", "target", target)
+	g.leading.isTransferring, g.leading.transferAge, g.leading.stallAge = true, 0, 0
+	g.raft.TransferLeader(uint64(target))
+	g.markChanged()
+}
+
+// abortTransfer starts a new period, because the transfer may have dropped proposals of the old one.
+func (g *group) abortTransfer() {
+	g.endPeriod()
+	g.leading.isTransferring, g.leading.barrierIndex = false, g.lastEntry.index+1
+	g.raft.TransferLeader(uint64(g.replica))
+	g.step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(uint64(g.replica)), Entries: []*raftpb.Entry{{}}})
+}

@@ -1,0 +1,59 @@
+package wal
+
+import (
+	"errors"
+	"io"
+	"slices"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// IsDiskFull reports whether err is a lack of disk space or quota.
+func IsDiskFull(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}
+
+// SyncDirectory makes the entries of directory durable.
+func SyncDirectory(files vfs.FS, directory string) error {
+	file, err := files.OpenDir(directory)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
+}
+
+// CreateDirectory durably creates directory and its missing ancestors.
+func CreateDirectory(files vfs.FS, directory string) error {
+	if err := files.MkdirAll(directory, 0o700); err != nil {
+		return err
+	}
+	// An ancestor that exists may be the unsynced work of a killed process, so all are synced. One that
+	// cannot be opened belongs to somebody else.
+	for parent := files.PathDir(directory); parent != directory; directory, parent = parent, files.PathDir(parent) {
+		file, err := files.OpenDir(parent)
+		if err != nil {
+			return nil
+		}
+		if err := errors.Join(file.Sync(), file.Close()); err != nil && !errors.Is(err, syscall.EINVAL) && !errors.Is(err, syscall.EROFS) {
+			return err
+		}
+	}
+	return nil
+}
+
+// readFile returns the contents of path, in buffer if that is large enough.
+func readFile(files vfs.FS, path string, buffer []byte) ([]byte, error) {
+	file, err := files.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	buffer = slices.Grow(buffer[:0], int(info.Size()))[:info.Size()]
+	_, err = io.ReadFull(file, buffer)
+	return buffer, err
+}
