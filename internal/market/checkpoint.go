@@ -77,7 +77,7 @@ func (b *book) captureChanges() {
 	b.orderRows.capture()
 	b.payableRows.capture()
 	state := &b.market.checkpoint
-	state.key, state.value = appendHeaderKey(state.key[:0], b.commodity), b.bookHeader.append(state.value[:0])
+	state.key, state.value = appendHeaderKey(state.key[:0], b.commodity), b.appendHeader(state.value[:0])
 	state.writer.Set(state.key, state.value)
 	for number := max(b.firstChangedCandle, b.getFirstCandleNumber(command.MaxCandleCount)); number < b.candleCount; number++ {
 		b.setRow(candleRow, number%command.MaxCandleCount, b.getCandle(number).append(state.value[:0]))

@@ -58,7 +58,7 @@ func appendVarints(buffer []byte, values ...uint64) []byte {
 	return buffer
 }
 
-func (h *bookHeader) append(buffer []byte) []byte {
+func (h *bookHeader) appendHeader(buffer []byte) []byte {
 	buffer = codec.AppendBool(append(buffer, formatVersion), h.isHalted)
 	buffer = appendVarints(buffer, h.lastSequence, uint64(h.openOrderCount), uint64(h.payableCount), uint64(h.nextExpireTime), h.candleCount)
 	return h.burnedFees.append(buffer)
