@@ -31,6 +31,7 @@ type submission struct {
 	batchIndex   uint32
 	arrivalTime  time.Duration
 	requestCount int64
+	decoder      requestDecoder
 	compiler     command.Compiler
 	// payloads holds the encoded commands of calls, whose Payload fields have only their length so far.
 	payloads []byte
@@ -66,15 +67,14 @@ func (e *exchange) submitBatch(batch []byte) error {
 }
 
 func (s *submission) addEncodedRequest(encoded []byte) {
-	request := &meridianv1.Request{}
 	if len(encoded) > wire.MaxRequestBytes {
-		request.Tag = peekTag(encoded)
-	} else if err := request.UnmarshalVT(encoded); err != nil {
+		s.addRequest(&meridianv1.Request{Tag: peekTag(encoded)}, len(encoded))
+	} else if request, err := s.decoder.decodeRequest(encoded); err == nil {
+		s.addRequest(request, len(encoded))
+	} else {
 		s.requestCount++
 		s.exchange.refuseRequest(peekTag(encoded), encodeFailure(newFailure(meridianv1.Code_CODE_INVALID_ARGUMENT, "decode request: %v", err)))
-		return
 	}
-	s.addRequest(request, len(encoded))
 }
 
 // peekTag returns the tag of a request that cannot be decoded, or 0.
