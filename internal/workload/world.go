@@ -41,6 +41,7 @@ type World struct {
 	PlayerCount int
 	Locations   []Location
 
+	playerItemCount           int64
 	commodities, corporations *WeightedSampler
 }
 
@@ -67,8 +68,8 @@ func NewWorld(workload *Workload) *World {
 		corporations: NewWeightedSampler(computeZipfWeights(parameters.Corporations, parameters.Zipf.Corporations)),
 	}
 	// At least half of the players are offline, so that a login always finds one.
-	for itemCount := int64(0); itemCount < parameters.StoredItems || world.PlayerCount < 2*parameters.OnlinePlayers; {
-		itemCount += world.CountPlayerItems(firstPlayer + uint64(world.PlayerCount))
+	for world.playerItemCount < parameters.StoredItems || world.PlayerCount < 2*parameters.OnlinePlayers {
+		world.playerItemCount += world.CountPlayerItems(firstPlayer + uint64(world.PlayerCount))
 		world.PlayerCount++
 	}
 	for index := range world.Locations {
@@ -157,4 +158,36 @@ func (l *Location) CountWrecks() int {
 		return 0
 	}
 	return 16 + len(l.SeatWeights)/10
+}
+
+// ListInitialPlayers returns the location's players that are online at the start.
+func (l *Location) ListInitialPlayers() []uint64 {
+	accounts := make([]uint64, len(l.SeatWeights))
+	for index := range accounts {
+		accounts[index] = l.FirstPlayer + uint64(index)
+	}
+	return accounts
+}
+
+// CountItems returns the number of imported items.
+func (w *World) CountItems() int64 {
+	itemCount := w.playerItemCount
+	for index := range w.Locations {
+		itemCount += int64(w.Locations[index].CountWrecks() * (1 + WreckItemCount))
+	}
+	for _, group := range w.ActorGroups {
+		if group.Stock != "" {
+			itemCount += int64(group.Count)
+		}
+	}
+	return itemCount
+}
+
+// CountOnlineAccounts returns the number of online players and members of actor groups.
+func (w *World) CountOnlineAccounts() int {
+	accountCount := w.World.OnlinePlayers
+	for _, group := range w.ActorGroups {
+		accountCount += group.Count
+	}
+	return accountCount
 }
