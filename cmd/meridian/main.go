@@ -33,6 +33,9 @@ func newRootCommand() *cobra.Command {
 		return fmt.Errorf("%w (see `%s --help`)", err, command.CommandPath())
 	})
 	// One line for each subcommand.
+	root.AddCommand(newBenchCommand())
+	root.AddCommand(newBotCommand())
+	root.AddCommand(newDemoCommand())
 
 	return root
 }

@@ -1,0 +1,31 @@
+package main
+
+import (
+	"os"
+	"runtime"
+	"runtime/debug"
+
+	"github.com/spf13/cobra"
+
+	"github.com/dovetailforge/meridian/internal/bot"
+)
+
+// botGCPercent trades a bot process's memory for fewer collections, whose pauses count as latency.
+const botGCPercent = 400
+
+func newBotCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "bot",
+		Short: "Run one process of a benchmark's load (started by bench)",
+		Long: "Runs game instances and service clients on the Go SDK. `meridian bench` starts one bot process for\n" +
+			"each CPU of the load, and sends it a JSON specification on standard input.",
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			debug.SetGCPercent(botGCPercent)
+			if os.Getenv("GOMAXPROCS") == "" {
+				runtime.GOMAXPROCS(1)
+			}
+			return bot.Run(command.Context(), command.InOrStdin(), command.OutOrStdout())
+		},
+	}
+}

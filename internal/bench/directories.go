@@ -1,0 +1,100 @@
+package bench
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/dovetailforge/meridian/internal/bot"
+	"github.com/dovetailforge/meridian/internal/workload"
+)
+
+// Estimates of disk use, from runs of the peak workload.
+const (
+	nodeBytes         = 256 << 20
+	replicaItemBytes  = 40
+	replicaCallBytes  = 120
+	recordActionBytes = 200 + bot.SampleBytes
+	recordReadBytes   = 300 + bot.SampleBytes
+	recordPlayerBytes = 2500
+)
+
+const sharedMemoryDirectory = "/dev/shm"
+
+// directories holds a run's temporary directories. data is empty for a remote cluster.
+type directories struct{ data, records string }
+
+// createDirectories creates the run's directories if their file systems have room for it.
+func createDirectories(options *Options) (created directories, err error) {
+	dataBytes, recordBytes := estimateDiskBytes(options)
+	recordParent := options.RecordDirectory
+	if recordParent == "" {
+		if recordParent = sharedMemoryDirectory; checkFreeBytes(recordParent, recordBytes) != nil {
+			recordParent, dataBytes = options.Directory, dataBytes+recordBytes
+		}
+	}
+	if created.records, err = createDirectory(recordParent, "meridian-records-", recordBytes); err != nil || options.Remote != nil {
+		return created, err
+	}
+	created.data, err = createDirectory(options.Directory, "meridian-bench-", dataBytes)
+	return created, err
+}
+
+func estimateDiskBytes(options *Options) (dataBytes, recordBytes int64) {
+	w := options.Workload
+	var actionCount, readCount float64
+	for _, name := range workload.SortKeys(w.Streams) {
+		count, _ := w.CountActions(w.Streams[name])
+		actionCount, readCount = actionCount+count, readCount+count*w.Streams[name].ReadsPerAction
+	}
+	replicaBytes := w.World.StoredItems*replicaItemBytes + int64(actionCount*replicaCallBytes)
+	dataBytes = int64(w.Cluster.Nodes)*nodeBytes + int64(options.ReplicaCount)*replicaBytes
+	recordBytes = int64(actionCount*recordActionBytes+readCount*recordReadBytes) + int64(w.World.OnlinePlayers)*recordPlayerBytes
+	if remote := options.Remote; remote != nil && remote.WorkerIndex != 0 {
+		recordBytes /= int64(remote.WorkerCount)
+	}
+	return dataBytes, recordBytes
+}
+
+func createDirectory(parent, prefix string, neededBytes int64) (string, error) {
+	if err := os.MkdirAll(parent, 0o700); err != nil {
+		return "", err
+	}
+	if err := checkFreeBytes(parent, neededBytes); err != nil {
+		return "", err
+	}
+	return os.MkdirTemp(parent, prefix)
+}
+
+func checkFreeBytes(directory string, neededBytes int64) error {
+	var statistics unix.Statfs_t
+	if err := unix.Statfs(directory, &statistics); err != nil {
+		return fmt.Errorf("get the free space of %s: %w", directory, err)
+	}
+	if freeBytes := float64(statistics.Bavail) * float64(statistics.Bsize); freeBytes < float64(neededBytes) {
+		return fmt.Errorf("the run needs about %.1f GB in %s, which has %.1f GB free; lower --scale, --rate or --duration, or choose another directory",
+			float64(neededBytes)/1e9, directory, freeBytes/1e9)
+	}
+	return nil
+}
+
+func (d directories) remove() error {
+	return errors.Join(os.RemoveAll(d.data), os.RemoveAll(d.records))
+}
+
+// measureDirectoryBytes returns the size of the files below directory, skipping any that vanish.
+func measureDirectoryBytes(directory string) (total int64) {
+	_ = filepath.WalkDir(directory, func(_ string, entry fs.DirEntry, err error) error {
+		if err == nil && !entry.IsDir() {
+			if info, err := entry.Info(); err == nil {
+				total += info.Size()
+			}
+		}
+		return nil
+	})
+	return total
+}
