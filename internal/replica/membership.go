@@ -21,7 +21,7 @@ const (
 	// missingTimeout is how long a node must deny having a member before the member is replaced.
 	missingTimeout = 500 * time.Millisecond
 	// bootstrapTimeout is how long the other initial voters have to create their replicas.
-	bootstrapTimeout = 10 * time.Second
+	bootstrapTimeout = 2 * time.Second
 	// membershipQueryInterval is how often a replica without a leader asks whether it has been removed.
 	membershipQueryInterval = time.Second
 	// emptyReplicaTimeout is how long an invited replica waits for a leader before it deletes itself.
@@ -68,15 +68,16 @@ func (g *group) proposeChange(changeType raftpb.ConfChangeType, id ID) {
 	g.processReady()
 }
 
-// getPlacement returns the nodes that should hold voters: by default, those that do.
-func (g *group) getPlacement() (nodes []platform.NodeID, isExplicit bool) {
-	if nodes = g.host.placements[g.id]; len(nodes) > 0 {
-		return nodes, true
+// getPlacement returns the nodes that should hold voters: by default, those that hold members.
+func (g *group) getPlacement() []platform.NodeID {
+	nodes := g.host.placements[g.id]
+	if len(nodes) > 0 {
+		return nodes
 	}
-	for _, id := range g.configuration.voters {
-		nodes = append(nodes, id.Node())
+	for _, m := range g.members {
+		nodes = append(nodes, m.id.Node())
 	}
-	return slices.Compact(nodes), false
+	return slices.Compact(nodes)
 }
 
 // isLost reports whether m must be replaced.
@@ -86,8 +87,7 @@ func (g *group) isLost(m *member) bool {
 }
 
 func (g *group) needsReplicaOn(node platform.NodeID) bool {
-	nodes, _ := g.getPlacement()
-	return slices.Contains(nodes, node) &&
+	return slices.Contains(g.getPlacement(), node) &&
 		!slices.ContainsFunc(g.members, func(m *member) bool { return m.id.Node() == node && !g.isLost(m) })
 }
 
@@ -96,25 +96,41 @@ func (g *group) reconcileMembers() {
 	if !g.canChangeMembers() {
 		return
 	}
-	nodes, isExplicit := g.getPlacement()
+	nodes := g.getPlacement()
 	for _, node := range nodes {
 		if g.needsReplicaOn(node) {
 			g.sendMessage(message{kind: messageInvite, to: ID(node) << 32, configuration: g.configuration})
 		}
 	}
 	for _, id := range g.configuration.learners {
-		switch m, isPlaced := g.getMember(id), slices.Contains(nodes, id.Node()); {
-		case g.isLost(m) || isExplicit && !isPlaced:
-			g.proposeChange(raftpb.ConfChangeRemoveNode, id)
-			return
-		case isPlaced && m.isCaughtUp():
-			g.proposeChange(raftpb.ConfChangeAddNode, id)
+		if g.advanceLearner(g.getMember(id), nodes) {
 			return
 		}
 	}
 	if len(g.configuration.voters) > len(nodes) {
 		g.removeSurplusVoter(nodes)
 	}
+}
+
+// advanceLearner proposes the change that learner needs, and reports whether there is one.
+//
+// A lost voter on the learner's node is removed before the learner is promoted. Otherwise that node would
+// hold two of four voters, and its next failure would stop the group. The removal comes early if it leaves the
+// quorum size as it is, because a suspect replica cannot recover while a lost voter is a member.
+func (g *group) advanceLearner(learner *member, nodes []platform.NodeID) bool {
+	node, voters := learner.id.Node(), g.configuration.voters
+	replacedIndex := slices.IndexFunc(voters, func(id ID) bool { return id.Node() == node })
+	switch {
+	case !slices.Contains(nodes, node) || g.isLost(learner) && !g.needsReplicaOn(node):
+		g.proposeChange(raftpb.ConfChangeRemoveNode, learner.id)
+	case replacedIndex < 0 && learner.isCaughtUp() && !learner.isMissing:
+		g.proposeChange(raftpb.ConfChangeAddNode, learner.id)
+	case replacedIndex >= 0 && g.isLost(g.getMember(voters[replacedIndex])) && (learner.isCaughtUp() || (len(voters)-1)/2 >= len(nodes)/2):
+		g.proposeChange(raftpb.ConfChangeRemoveNode, voters[replacedIndex])
+	default:
+		return false
+	}
+	return true
 }
 
 // removeSurplusVoter removes a voter that is lost or outside the placement. One that is active goes only
