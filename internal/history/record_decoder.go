@@ -47,7 +47,7 @@ func (d *Decoder) Decode(entry Entry) (*pb.TransactionRecord, error) {
 	record := &d.records.allocate(1)[0]
 	record.Timestamp, record.TransactionId = entry.Timestamp, entry.TransactionID
 	mask := d.reader.Uint()
-	record.Kind = d.readKind()
+	record.Kind = readKind(&d.reader)
 	d.readRequest(record, mask)
 	d.readFootprint(record, mask)
 	if mask&hasResult != 0 {
@@ -69,14 +69,21 @@ func (d *Decoder) Decode(entry Entry) (*pb.TransactionRecord, error) {
 	return record, nil
 }
 
-func (d *Decoder) readKind() string {
-	switch code := int(d.reader.Byte()); {
+// GetKind returns the kind of the record without decoding the rest.
+func (e Entry) GetKind() string {
+	reader := codec.NewReader(e.Body)
+	reader.Uint()
+	return readKind(&reader)
+}
+
+func readKind(reader *codec.Reader) string {
+	switch code := int(reader.Byte()); {
 	case code == 0:
-		return string(d.reader.Bytes())
+		return string(reader.Bytes())
 	case code <= len(commonKinds):
 		return commonKinds[code-1]
 	}
-	d.reader.Fail()
+	reader.Fail()
 	return ""
 }
 

@@ -1,0 +1,148 @@
+// Package query answers the requests that read the history, off the commit path. Execute runs on a
+// shard's leader and reads its log. Service runs on any node and combines the answers of the shards.
+package query
+
+import (
+	"fmt"
+	"slices"
+
+	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/command"
+	"github.com/dovetailforge/meridian/internal/history"
+	"github.com/dovetailforge/meridian/internal/rows"
+)
+
+// maxScanBytes bounds the stored records that one request scans.
+const maxScanBytes = 16 << 20
+
+// Source is the state of a shard at the instant when a query's barrier was met.
+type Source struct {
+	Shard          command.ShardID
+	Slots          command.SlotRange
+	SlotMapVersion uint64
+	// Clock is at least the timestamp of every applied transaction.
+	Clock int64
+	// ClosedTimestamp is such that History has every part up to it.
+	ClosedTimestamp int64
+	// History also has the records from before a split, with effects on slots that are now elsewhere.
+	History *history.View
+	// Rows is set only for command.BarrierCheckpoint. All fields are then as of that checkpoint.
+	Rows rows.Reader
+}
+
+// Execute runs the payload of a command.TypeQuery command and returns the payload of its reply. It
+// blocks on file I/O.
+func Execute(source Source, payload []byte) []byte {
+	reply := shardReply{slots: source.Slots, clock: source.Clock, closedTimestamp: source.ClosedTimestamp}
+	request, err := decodeShardRequest(payload)
+	if err == nil {
+		err = source.runOperation(&request, &reply)
+	}
+	if err != nil {
+		return fmt.Appendf([]byte{replyFailed}, "shard %d: %v", source.Shard, err)
+	}
+	return reply.encode()
+}
+
+func (s *Source) runOperation(request *shardRequest, reply *shardReply) error {
+	switch request.operation {
+	case operationGetClock:
+		return nil
+	case operationFindRequest:
+		record, err := s.History.FindRequest(request.key, request.requestID)
+		if record != nil {
+			reply.entries = []history.Entry{{Position: history.GetPosition(record), Body: history.AppendBody(nil, record)}}
+		}
+		return err
+	case operationScan:
+		return s.scanEntries(request, reply)
+	case operationFindPart:
+		timestamp := request.before.Timestamp
+		return s.collectEntries(timestamp-1, timestamp, reply, func(entry history.Entry) bool { return entry.Position == request.before })
+	}
+	return s.listRecords(request, reply)
+}
+
+// limitScan sets reply.through to the end of the closed range of timestamps that request covers.
+func (s *Source) limitScan(request *shardRequest, reply *shardReply) error {
+	after := request.minTimestamp - 1
+	limit, err := s.History.FindScanLimit(after, request.limit)
+	reply.through = max(after, min(limit, request.maxTimestamp, s.ClosedTimestamp))
+	return err
+}
+
+func (s *Source) scanEntries(request *shardRequest, reply *shardReply) error {
+	if err := s.limitScan(request, reply); err != nil {
+		return err
+	}
+	return s.collectEntries(request.minTimestamp-1, reply.through, reply, func(entry history.Entry) bool {
+		return request.kind == "" || entry.GetKind() != request.kind
+	})
+}
+
+// collectEntries puts the selected entries whose timestamps are above after and at most through in
+// reply, in ascending order.
+func (s *Source) collectEntries(after, through int64, reply *shardReply, isSelected func(history.Entry) bool) error {
+	const chunkBytes = 32 << 10
+	var chunk []byte
+	err := s.History.Scan(after, through, func(entry history.Entry) error {
+		if isSelected(entry) {
+			if len(entry.Body) > cap(chunk) {
+				chunk = make([]byte, 0, max(chunkBytes, len(entry.Body)))
+			}
+			entry.Body = append(chunk, entry.Body...)
+			chunk, reply.entries = entry.Body[len(entry.Body):], append(reply.entries, entry)
+		}
+		return nil
+	})
+	slices.SortFunc(reply.entries, func(left, right history.Entry) int { return left.Compare(right.Position) })
+	return err
+}
+
+func (s *Source) listRecords(request *shardRequest, reply *shardReply) error {
+	index, accept := s.chooseFilter(request)
+	if accept == nil {
+		return fmt.Errorf("query operation %d is unknown", request.operation)
+	}
+	selection := history.Selection{
+		Index: index, Key: request.key, Before: request.before, MinTimestamp: request.minTimestamp, Limit: request.limit,
+		Accept: func(record *pb.TransactionRecord) bool {
+			return (request.kind == "" || record.Kind == request.kind) && accept(record)
+		},
+	}
+	listing, err := s.History.List(selection)
+	if err == nil && request.operation == operationListItem && listing.Next == nil && s.Slots.Contains(command.ItemSlot(request.key)) {
+		// An import precedes all other records of its items.
+		var imports history.Listing
+		selection.Index, selection.Key, selection.Limit = history.IndexImport, history.GetImportKey(request.key), 1
+		imports, err = s.History.List(selection)
+		listing.Entries = append(listing.Entries, imports.Entries...)
+	}
+	reply.entries, reply.next = listing.Entries, listing.Next
+	return err
+}
+
+// chooseFilter returns the index of a list operation, and the function that selects and trims its records.
+func (s *Source) chooseFilter(request *shardRequest) (history.Index, func(*pb.TransactionRecord) bool) {
+	key := request.key
+	switch request.operation {
+	case operationListAccount:
+		return history.IndexAccount, func(record *pb.TransactionRecord) bool { return trimToAccount(record, key) }
+	case operationListBook:
+		return history.IndexBook, func(record *pb.TransactionRecord) bool { return trimToBook(record, uint32(key)) }
+	case operationListRelated:
+		return history.IndexRelatedAccount, func(record *pb.TransactionRecord) bool {
+			return request.slots.Contains(command.AccountSlot(record.Actor)) && s.Slots.Contains(command.AccountSlot(record.Actor)) &&
+				trimToAccount(record, record.Actor)
+		}
+	case operationListItem:
+		return history.IndexItem, func(record *pb.TransactionRecord) bool { return trimToItem(record, key) }
+	case operationListPurchases:
+		return history.IndexBook, func(record *pb.TransactionRecord) bool {
+			return trimToPurchases(record, uint32(key), request.filter)
+		}
+	case operationListPlacement:
+		return history.IndexAccount, func(record *pb.TransactionRecord) bool { return record.TransactionId == request.filter }
+	}
+	return 0, nil
+}

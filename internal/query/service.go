@@ -1,0 +1,200 @@
+package query
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/command"
+	"github.com/dovetailforge/meridian/internal/platform"
+	"github.com/dovetailforge/meridian/internal/routing"
+)
+
+// defaultCallTimeout applies to a call to a shard whose context has no deadline.
+const defaultCallTimeout = 5 * time.Second
+
+// Service answers queries on any node. Its methods block, and are safe for concurrent use.
+type Service struct {
+	cluster routing.Cluster
+	runtime platform.Runtime
+}
+
+// NewService returns a Service that reaches the shards through cluster.
+func NewService(cluster routing.Cluster, runtime platform.Runtime) *Service {
+	return &Service{cluster: cluster, runtime: runtime}
+}
+
+// Handle validates and answers a ListOrders, GetItem, ListHistory, GetTransaction or GetProvenance
+// request. It leaves the response's tag unset.
+func (s *Service) Handle(ctx context.Context, request *pb.Request) *pb.Response {
+	response := new(pb.Response)
+	var err error
+	switch body := request.Body.(type) {
+	case *pb.Request_ListOrders:
+		err = s.listOrders(ctx, body.ListOrders, response)
+	case *pb.Request_GetItem:
+		err = s.getItem(ctx, body.GetItem, response)
+	case *pb.Request_ListHistory:
+		err = s.listHistory(ctx, body.ListHistory, response)
+	case *pb.Request_GetTransaction:
+		err = s.getTransaction(ctx, body.GetTransaction, response)
+	case *pb.Request_GetProvenance:
+		err = s.getProvenance(ctx, body.GetProvenance, response)
+	default:
+		err = newError(pb.Code_CODE_INVALID_ARGUMENT, "the request body %T is not a query", body)
+	}
+	if err != nil {
+		return &pb.Response{Error: convertError(err), Timestamp: response.Timestamp}
+	}
+	return response
+}
+
+// requestError is an error with a code of the public API.
+type requestError struct{ details *pb.Error }
+
+func (e requestError) Error() string { return fmt.Sprintf("%v: %s", e.details.Code, e.details.Message) }
+
+func newError(code pb.Code, format string, arguments ...any) error {
+	return requestError{&pb.Error{Code: code, Message: fmt.Sprintf(format, arguments...)}}
+}
+
+// convertError treats an error without a code, such as a failed read on one replica, as temporary.
+func convertError(err error) *pb.Error {
+	if coded, hasCode := errors.AsType[requestError](err); hasCode {
+		return coded.details
+	}
+	return &pb.Error{Code: pb.Code_CODE_UNAVAILABLE, Message: err.Error()}
+}
+
+// statusCodes has the statuses without an answer whose code is not CODE_UNAVAILABLE.
+var statusCodes = map[routing.Status]pb.Code{
+	routing.StatusOverloaded:       pb.Code_CODE_OVERLOADED,
+	routing.StatusNoQuorum:         pb.Code_CODE_NO_QUORUM,
+	routing.StatusDeadlineExceeded: pb.Code_CODE_DEADLINE_EXCEEDED,
+}
+
+// replySink collects the replies to the calls of one Submit, whose tokens are their indexes.
+type replySink struct {
+	statuses []routing.Status
+	payloads [][]byte
+	// delivered has room for all replies.
+	delivered chan struct{}
+}
+
+// DeliverReply implements routing.Sink.
+func (r *replySink) DeliverReply(token uint64, status routing.Status, payload []byte) {
+	r.statuses[token], r.payloads[token] = status, bytes.Clone(payload)
+	r.delivered <- struct{}{}
+}
+
+// submitCalls returns the payloads of the replies to calls, or the error of the first that has none.
+func (s *Service) submitCalls(ctx context.Context, calls ...routing.Call) ([][]byte, error) {
+	timeout := defaultCallTimeout
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		timeout = time.Until(deadline)
+	}
+	sink := &replySink{make([]routing.Status, len(calls)), make([][]byte, len(calls)), make(chan struct{}, len(calls))}
+	for index := range calls {
+		calls[index].Deadline, calls[index].Sink, calls[index].Token = s.runtime.MonotonicTime()+timeout, sink, uint64(index)
+	}
+	s.cluster.Submit(calls)
+	for range calls {
+		select {
+		case <-sink.delivered:
+		case <-ctx.Done():
+			return nil, newError(pb.Code_CODE_DEADLINE_EXCEEDED, "the query ended before a shard replied: %v", ctx.Err())
+		}
+	}
+	for index, status := range sink.statuses {
+		if status != routing.StatusAnswered {
+			return nil, newError(cmp.Or(statusCodes[status], pb.Code_CODE_UNAVAILABLE), "the shard of slot %d did not answer the query", calls[index].Slot)
+		}
+	}
+	return sink.payloads, nil
+}
+
+// target says which shard runs a shardRequest, and when.
+type target struct {
+	slot    command.Slot
+	class   routing.Class
+	barrier command.Barrier
+	// account is that of command.BarrierAccount.
+	account uint64
+	// timestamp is that of command.BarrierAdvance and command.BarrierClosed.
+	timestamp int64
+}
+
+func makeSlotTarget(slot command.Slot) target {
+	return target{slot: slot, class: routing.ClassInteractive}
+}
+
+// makeAccountTarget waits until the history has every transaction of account that was acknowledged.
+func makeAccountTarget(account uint64) target {
+	return target{slot: command.AccountSlot(account), class: routing.ClassInteractive, barrier: command.BarrierAccount, account: account}
+}
+
+func (s *Service) queryShard(ctx context.Context, to target, request shardRequest) (*shardReply, error) {
+	query := command.Command{
+		Type: command.TypeQuery, Slot: to.slot, Barrier: to.barrier, Actor: to.account, Number: uint64(to.timestamp), Payload: request.encode(),
+	}
+	payloads, err := s.submitCalls(ctx, routing.Call{Slot: to.slot, Class: to.class, Payload: query.Append(make([]byte, 0, 128))})
+	if err != nil {
+		return nil, err
+	}
+	return decodeShardReply(payloads[0])
+}
+
+// queryRecords is queryShard that also decodes the reply's entries.
+func (s *Service) queryRecords(ctx context.Context, to target, request shardRequest) (*shardReply, []*pb.TransactionRecord, error) {
+	reply, err := s.queryShard(ctx, to, request)
+	if err != nil {
+		return nil, nil, err
+	}
+	records, err := reply.decodeRecords()
+	return reply, records, err
+}
+
+var compilerPool = sync.Pool{New: func() any { return new(command.Compiler) }}
+
+// submitReads runs reads concurrently and returns their responses, or the first error.
+func (s *Service) submitReads(ctx context.Context, reads ...*pb.Read) ([]*pb.Response, error) {
+	compiler := compilerPool.Get().(*command.Compiler)
+	calls := make([]routing.Call, len(reads))
+	for index, read := range reads {
+		compiled, refusal := compiler.Compile(&pb.Request{Body: &pb.Request_Read{Read: read}}, "")
+		if refusal != nil {
+			return nil, requestError{refusal}
+		}
+		calls[index] = routing.Call{Slot: compiled.Slot, Class: routing.ClassInteractive, Commodity: compiled.Order.Commodity, Payload: compiled.Append(nil)}
+	}
+	compilerPool.Put(compiler)
+	payloads, err := s.submitCalls(ctx, calls...)
+	if err != nil {
+		return nil, err
+	}
+	responses := make([]*pb.Response, len(payloads))
+	for index, payload := range payloads {
+		responses[index] = new(pb.Response)
+		if err := responses[index].UnmarshalVT(payload); err != nil {
+			return nil, err
+		}
+		if refusal := responses[index].Error; refusal != nil {
+			return nil, requestError{refusal}
+		}
+	}
+	return responses, nil
+}
+
+// readAccount runs a linearizable read of one account, and returns its view and timestamp.
+func (s *Service) readAccount(ctx context.Context, query *pb.AccountQuery) (*pb.AccountView, int64, error) {
+	responses, err := s.submitReads(ctx, &pb.Read{Accounts: []*pb.AccountQuery{query}})
+	if err != nil {
+		return nil, 0, err
+	}
+	return responses[0].Read.Accounts[0], responses[0].Timestamp, nil
+}
