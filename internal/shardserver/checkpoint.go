@@ -1,0 +1,188 @@
+package shardserver
+
+import (
+	"fmt"
+	"sync/atomic"
+
+	"github.com/dovetailforge/meridian/internal/codec"
+	"github.com/dovetailforge/meridian/internal/platform"
+	"github.com/dovetailforge/meridian/internal/query"
+	"github.com/dovetailforge/meridian/internal/replica"
+	"github.com/dovetailforge/meridian/internal/routing"
+	"github.com/dovetailforge/meridian/internal/rows"
+	"github.com/dovetailforge/meridian/internal/store"
+)
+
+// manifestFormatVersion is the version of the row at manifestKey.
+const manifestFormatVersion = 1
+
+var manifestKey = rows.AppendPrefix(nil, rows.ShardSlot, rows.FirstReplicaTable)
+
+// manifest is the row that says which log index and which part of the history the other rows match.
+// It is committed atomically with them, so a crash cannot separate the state from its index.
+type manifest struct {
+	host replica.Checkpoint
+	// appliedIndex is host.Index, or higher in the checkpoint of a split, which the host did not start.
+	appliedIndex uint64
+	historyState []byte
+}
+
+func (m *manifest) encode() []byte {
+	encoded := codec.AppendUint(codec.AppendUint(codec.AppendUint(nil, manifestFormatVersion), m.appliedIndex), m.host.Index)
+	return codec.AppendBytes(codec.AppendBytes(encoded, m.host.Metadata), m.historyState)
+}
+
+// readManifest returns the stored manifest, or an empty one for a new replica.
+func readManifest(stored rows.Reader) (manifest, error) {
+	encoded, found := stored.Get(manifestKey, nil)
+	if !found {
+		return manifest{}, nil
+	}
+	reader := codec.NewReader(encoded)
+	if version := reader.Uint(); version != manifestFormatVersion {
+		return manifest{}, fmt.Errorf("manifest format version %d is not the supported version %d", version, manifestFormatVersion)
+	}
+	m := manifest{appliedIndex: reader.Uint(), host: replica.Checkpoint{Index: reader.Uint(), Metadata: reader.Bytes()}, historyState: reader.Bytes()}
+	if err := reader.Err(); err != nil {
+		return manifest{}, fmt.Errorf("manifest: %w: %w", platform.ErrCorrupt, err)
+	}
+	return m, nil
+}
+
+type checkpointState struct {
+	durable manifest
+	active  *activeCheckpoint
+	// isRequested is true from a request for memory's sake until the next checkpoint begins.
+	isRequested bool
+	// hasForeignRows is true from a split until the next checkpoint deletes the child's rows.
+	hasForeignRows bool
+	exportCount    atomic.Int32
+}
+
+// activeCheckpoint is a checkpoint in progress. The rows are written in short steps between log
+// entries while the history syncs in the background; then one commit makes both the durable state.
+type activeCheckpoint struct {
+	manifest                 manifest
+	batch                    *store.Batch
+	hasRows, hasHistoryState bool
+	// queries run on the checkpoint's rows, and on source, which was captured when it began.
+	queries []routing.Call
+	source  query.Source
+	done    func(error)
+}
+
+func (c *activeCheckpoint) closeView() {
+	if c != nil && c.source.History != nil {
+		c.source.History.Close()
+		c.source.History = nil
+	}
+}
+
+// SaveCheckpoint implements replica.Machine.
+func (s *Server) SaveCheckpoint(checkpoint replica.Checkpoint, done func(error)) {
+	if !s.deferWhileSplitting(func() { s.SaveCheckpoint(checkpoint, done) }) {
+		s.runTask(func() { s.beginCheckpoint(checkpoint, done) })
+	}
+}
+
+func (s *Server) beginCheckpoint(checkpoint replica.Checkpoint, done func(error)) {
+	active := &activeCheckpoint{manifest: manifest{host: checkpoint, appliedIndex: s.appliedIndex}, batch: store.NewBatch(), done: done}
+	if active.queries, s.queries.awaitingCheckpoint = s.queries.awaitingCheckpoint, nil; len(active.queries) > 0 {
+		active.source = s.captureSource()
+	}
+	s.checkpoints.active, s.checkpoints.isRequested = active, false
+	s.shard.BeginCheckpoint(active.batch)
+	s.history.Sync(func(state []byte, err error) {
+		if err != nil {
+			s.fail(fmt.Errorf("sync the history: %w", err))
+			return
+		}
+		s.post(func() {
+			active.manifest.historyState, active.hasHistoryState = state, true
+			s.commitCheckpoint(active)
+		})
+	})
+	s.writeCheckpointRows(active)
+}
+
+func (s *Server) writeCheckpointRows(active *activeCheckpoint) {
+	if active.hasRows = s.shard.WriteCheckpoint(); active.hasRows {
+		s.commitCheckpoint(active)
+	} else {
+		s.post(func() { s.writeCheckpointRows(active) })
+	}
+}
+
+// commitCheckpoint makes active durable once both its rows and its history are ready.
+func (s *Server) commitCheckpoint(active *activeCheckpoint) {
+	if !active.hasRows || !active.hasHistoryState {
+		return
+	}
+	active.batch.Set(manifestKey, active.manifest.encode())
+	slots, hasForeignRows := s.shard.Slots(), s.checkpoints.hasForeignRows && s.shard.GetTakenSplit() == nil
+	s.checkpoints.hasForeignRows = s.checkpoints.hasForeignRows && !hasForeignRows
+	s.runInBackground(func() {
+		err := s.store.Commit(active.batch)
+		if err == nil && hasForeignRows {
+			err = s.deleteForeignRows(slots)
+		}
+		if err != nil {
+			s.fail(fmt.Errorf("commit the checkpoint at index %d: %w", active.manifest.host.Index, err))
+			return
+		}
+		s.history.Confirm(active.manifest.historyState)
+		s.post(func() { s.finishCheckpoint(active) })
+	})
+}
+
+func (s *Server) finishCheckpoint(active *activeCheckpoint) {
+	s.shard.EndCheckpoint()
+	s.memoryLimitBytes = s.options.MemoryLimitBytes()
+	s.shard.SetMemoryLimit(s.memoryLimitBytes)
+	s.checkpoints.durable, s.checkpoints.active = active.manifest, nil
+	if len(active.queries) > 0 {
+		active.source.Rows = s.store.NewSnapshot()
+		s.runQueries(active.source, active.queries...)
+	} else {
+		active.closeView()
+	}
+	s.publishStats(0)
+	s.limitDirtyBytes()
+	active.done(nil)
+}
+
+// limitDirtyBytes keeps the changes that cannot be evicted within the memory limit.
+func (s *Server) limitDirtyBytes() {
+	_, dirtyBytes, checkpointBytes := s.shard.GetMemoryUsage()
+	s.intake.holdsBulk.Store(dirtyBytes+checkpointBytes > s.memoryLimitBytes)
+	if dirtyBytes > s.memoryLimitBytes/4*3 && !s.checkpoints.isRequested && s.checkpoints.active == nil {
+		s.checkpoints.isRequested = true
+		s.group.RequestCheckpoint()
+	}
+}
+
+// ExportCheckpoint implements replica.Machine.
+func (s *Server) ExportCheckpoint(directory string, done func(replica.Checkpoint, error)) {
+	if !s.deferWhileSplitting(func() { s.ExportCheckpoint(directory, done) }) {
+		s.exportCheckpoint(directory, done)
+	}
+}
+
+func (s *Server) exportCheckpoint(directory string, done func(replica.Checkpoint, error)) {
+	durable, fs := s.checkpoints.durable, s.options.FS
+	s.checkpoints.exportCount.Add(1)
+	s.runInBackground(func() {
+		defer s.checkpoints.exportCount.Add(-1)
+		err := fs.RemoveAll(directory)
+		if err == nil {
+			err = fs.MkdirAll(directory, 0o700)
+		}
+		if err == nil {
+			err = s.store.Export(fs.PathJoin(directory, storeDirectoryName))
+		}
+		if err == nil {
+			err = s.history.Export(durable.historyState, fs.PathJoin(directory, historyDirectoryName))
+		}
+		done(durable.host, err)
+	})
+}

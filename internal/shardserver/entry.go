@@ -1,0 +1,126 @@
+package shardserver
+
+import (
+	"fmt"
+
+	"github.com/dovetailforge/meridian/internal/codec"
+	"github.com/dovetailforge/meridian/internal/command"
+	"github.com/dovetailforge/meridian/internal/replica"
+	"github.com/dovetailforge/meridian/internal/routing"
+	"github.com/dovetailforge/meridian/internal/shard"
+)
+
+// A log entry is entryFormatVersion, the proposer's period of leadership, its wall time, and inputs.
+// An input is its inputType followed by a byte string or a number.
+const (
+	entryFormatVersion = 1
+	entryHeaderBytes   = 17
+)
+
+type inputType byte
+
+const (
+	// inputCommand holds an encoded command.Command.
+	inputCommand inputType = iota + 1
+	// inputPacket holds a channel packet.
+	inputPacket
+	// inputTick holds the leader's monotonic milliseconds since its previous tick.
+	inputTick
+	// inputElection starts a period of leadership. Its number is unused.
+	inputElection
+	// inputAdvanceClock holds a timestamp that a query waits for.
+	inputAdvanceClock
+	// inputSplit holds an encoded shard.Split.
+	inputSplit
+)
+
+func appendEntryHeader(entry []byte, leadership replica.Leadership, wallTime int64) []byte {
+	return codec.AppendFixed64(codec.AppendFixed64(append(entry, entryFormatVersion), uint64(leadership)), uint64(wallTime))
+}
+
+func appendInput(entry []byte, kind inputType, data []byte) []byte {
+	return codec.AppendBytes(append(entry, byte(kind)), data)
+}
+
+// Apply implements replica.Machine.
+func (s *Server) Apply(index uint64, data []byte) {
+	defer s.recoverFailedRead()
+	if s.isStopped() || index <= s.appliedIndex {
+		return
+	}
+	if s.isSplitting {
+		s.deferred = append(s.deferred, func() { s.Apply(index, data) })
+		return
+	}
+	s.appliedIndex = index
+	reader := codec.NewReader(data)
+	if version := reader.Byte(); version != entryFormatVersion {
+		s.fail(fmt.Errorf("entry %d has format version %d, not the supported version %d", index, version, entryFormatVersion))
+		return
+	}
+	var calls []routing.Call
+	if leadership := replica.Leadership(reader.Fixed64()); leadership == s.leadership {
+		// The next entry replicates while this one executes.
+		calls = s.intake.takeCommittedCalls()
+	}
+	waiters := s.waiters.addAll(calls)
+	s.shard.BeginEntry(int64(reader.Fixed64()))
+	for reader.Len() > 0 {
+		kind := inputType(reader.Byte())
+		var waiter shard.Waiter
+		if kind == inputCommand && len(waiters) > 0 {
+			waiter, waiters = waiters[0], waiters[1:]
+		}
+		s.applyInput(kind, &reader, waiter)
+	}
+	if err := reader.Err(); err != nil {
+		s.fail(fmt.Errorf("entry %d: %w", index, err))
+		return
+	}
+	s.shard.EndEntry()
+	if s.digester != nil {
+		s.options.OnApplied(s.id, index, s.digester.takeDigest(s.shard))
+	}
+	if s.leadership != 0 {
+		s.transmitter.Flush()
+		s.runReadyQueries()
+		s.replies.deliver(s.intake)
+	}
+	s.history.Flush()
+	s.publishStats(1)
+	s.limitDirtyBytes()
+	if s.shard.GetTakenSplit() != nil {
+		s.handOverSplit()
+	}
+}
+
+func (s *Server) applyInput(kind inputType, reader *codec.Reader, waiter shard.Waiter) {
+	switch kind {
+	case inputCommand:
+		s.shard.ApplyCommand(reader.Bytes(), waiter)
+	case inputPacket:
+		if err := s.shard.ApplyPacket(reader.Bytes()); err != nil && s.options.Logger != nil {
+			s.options.Logger.Error("ignoring a channel packet", "shard", s.id, "error", err)
+		}
+	case inputTick:
+		s.ticks.inFlight = false
+		s.shard.ApplyTick(reader.Uint())
+	case inputElection:
+		reader.Uint()
+		s.shard.ApplyElection()
+	case inputAdvanceClock:
+		s.shard.AdvanceClock(int64(reader.Uint()))
+	case inputSplit:
+		s.shard.ApplySplit(reader.Bytes())
+	default:
+		reader.Fail()
+	}
+}
+
+// prefetchActor starts to load the actor of a command that is likely to be its first in a while, so
+// that the leader reads it while the entry replicates.
+func (s *Server) prefetchActor(header command.Header) {
+	if header.Type == command.TypeCheckout && s.shard.MayBeCold(header.Actor) {
+		s.runInBackground(func() { s.shard.Prefetch(header.Actor) })
+	}
+}
