@@ -62,7 +62,7 @@ func (g *generator) makeRecord() *pb.TransactionRecord {
 	}
 	g.counters[origin]++
 	actor := g.drawAccount()
-	record := &pb.TransactionRecord{Timestamp: g.timestamp, TransactionId: uint64(origin+1)<<counterBits | g.counters[origin],
+	record := &pb.TransactionRecord{Timestamp: g.timestamp, TransactionId: g.counters[origin]<<originBits | uint64(origin+1),
 		Actor: actor, RequestId: g.makeRequestID(g.timestamp - int64(30*time.Millisecond)), Reason: 3}
 	if origin != 0 {
 		g.addParticipantEffects(record)

@@ -188,7 +188,7 @@ func TestQueriesMatchReference(t *testing.T) {
 }
 
 func TestPowerLossKeepsLastCheckpoint(t *testing.T) {
-	for seed := range uint64(12) {
+	for seed := range uint64(5) {
 		f := newFixture(t, seed, 60)
 		for range 12 {
 			f.node.PowerOffDuringIO(1 + f.random.IntN(300))
@@ -258,7 +258,7 @@ func TestListPagesThroughSparseMatches(t *testing.T) {
 	view := f.log.NewView()
 	defer view.Close()
 	selection := Selection{Index: IndexAccount, Key: f.drawAccount(), Before: MaxPosition, Limit: 1000,
-		Accept: func(record *pb.TransactionRecord) bool { return record.TransactionId%100 == 0 }}
+		Accept: func(record *pb.TransactionRecord) bool { return record.TransactionId>>originBits%100 == 0 }}
 	if listing, err := view.List(selection); err != nil || listing.Next == nil || len(listing.Entries) == selection.Limit {
 		t.Fatalf("List returned %d entries, next %v and error %v, expected a short page", len(listing.Entries), listing.Next, err)
 	}

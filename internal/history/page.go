@@ -114,8 +114,8 @@ type frame struct {
 func appendFrameHeader(buffer []byte, position, previous Position, flags uint64, bodyBytes int) []byte {
 	buffer = codec.AppendUint(buffer, uint64(bodyBytes)<<frameFlagBits|flags)
 	buffer = codec.AppendInt(buffer, position.Timestamp-previous.Timestamp)
-	buffer = codec.AppendUint(buffer, position.TransactionID>>counterBits)
-	return codec.AppendInt(buffer, int64(position.TransactionID&counterMask-previous.TransactionID&counterMask))
+	buffer = codec.AppendUint(buffer, position.TransactionID%(1<<originBits))
+	return codec.AppendInt(buffer, int64(position.TransactionID>>originBits-previous.TransactionID>>originBits))
 }
 
 // frameIterator walks the frames of one page.
@@ -134,7 +134,7 @@ func (i *frameIterator) readNext() bool {
 	i.flags, i.bodyBytes = length%(1<<frameFlagBits), int(min(length>>frameFlagBits, maxBodyBytes))
 	i.Timestamp += i.reader.Int()
 	origin := i.reader.Uint()
-	i.TransactionID = origin<<counterBits | (i.TransactionID+uint64(i.reader.Int()))&counterMask
+	i.TransactionID = (i.TransactionID>>originBits+uint64(i.reader.Int()))<<originBits | origin
 	i.start = i.reader.Raw(min(i.bodyBytes, i.reader.Len()))
 	return i.reader.Err() == nil && i.bodyBytes < maxBodyBytes
 }

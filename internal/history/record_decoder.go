@@ -155,7 +155,7 @@ func (d *Decoder) readResult(mask uint64) *pb.ActionResult {
 	}
 	if mask&hasOrderResult != 0 {
 		order := &d.orderResults.allocate(1)[0]
-		order.OrderId, order.CancelledOrderCount = readID(&d.reader, d.context.transactionID), uint32(d.reader.Uint())
+		order.OrderId, order.CancelledOrderCount = d.readOrderID(), uint32(d.reader.Uint())
 		for _, value := range listOrderAmounts(order) {
 			*value = d.reader.Int()
 		}
@@ -230,7 +230,7 @@ func (d *Decoder) readUncommonFields(effect *pb.Effect, mask uint64) {
 		effect.Commodity = uint32(d.reader.Uint())
 	}
 	if mask&fieldOrderID != 0 {
-		effect.OrderId = readID(&d.reader, d.context.transactionID)
+		effect.OrderId = d.readOrderID()
 	}
 	if mask&fieldPrice != 0 {
 		effect.Price = d.reader.Int()
@@ -272,6 +272,10 @@ func (d *Decoder) readAccounts() []uint64 {
 		accounts[index] = d.readAccount()
 	}
 	return accounts
+}
+
+func (d *Decoder) readOrderID() uint64 {
+	return moveOriginLast(readID(&d.reader, moveOriginFirst(d.context.transactionID)))
 }
 
 func (d *Decoder) readIDs() []uint64 {

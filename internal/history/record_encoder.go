@@ -128,7 +128,7 @@ func (c *recordContext) appendResult(buffer []byte, result *pb.ActionResult, mas
 		buffer = codec.AppendUint(buffer, result.Epoch)
 	}
 	if order := result.Order; order != nil {
-		buffer = codec.AppendUint(appendID(buffer, order.OrderId, c.transactionID), uint64(order.CancelledOrderCount))
+		buffer = codec.AppendUint(c.appendOrderID(buffer, order.OrderId), uint64(order.CancelledOrderCount))
 		for _, value := range listOrderAmounts(order) {
 			buffer = codec.AppendInt(buffer, *value)
 		}
@@ -237,7 +237,7 @@ func (c *recordContext) appendUncommonFields(buffer []byte, effect *pb.Effect, m
 		buffer = codec.AppendUint(buffer, uint64(effect.Commodity))
 	}
 	if mask&fieldOrderID != 0 {
-		buffer = appendID(buffer, effect.OrderId, c.transactionID)
+		buffer = c.appendOrderID(buffer, effect.OrderId)
 	}
 	if mask&fieldPrice != 0 {
 		buffer = codec.AppendInt(buffer, effect.Price)
@@ -291,6 +291,10 @@ func appendID(buffer []byte, id, base uint64) []byte {
 		return codec.AppendUint(buffer, encodeZigzag(int64(id-base))<<1)
 	}
 	return codec.AppendUint(codec.AppendUint(buffer, id>>counterBits<<1|1), id&counterMask)
+}
+
+func (c *recordContext) appendOrderID(buffer []byte, orderID uint64) []byte {
+	return appendID(buffer, moveOriginFirst(orderID), moveOriginFirst(c.transactionID))
 }
 
 func appendIDs(buffer []byte, ids []uint64) []byte {

@@ -2,6 +2,7 @@ package history
 
 import (
 	"encoding/binary"
+	"math/bits"
 
 	"github.com/dovetailforge/meridian/internal/command"
 )
@@ -109,10 +110,11 @@ const (
 	firstAccountCode
 )
 
-// Item, order and transaction IDs are a 16-bit origin followed by a counter.
+// An item ID is a 16-bit origin followed by a counter. In a transaction or order ID the origin comes last.
 const (
 	counterBits = 48
 	counterMask = 1<<counterBits - 1
+	originBits  = 64 - counterBits
 )
 
 const (
@@ -148,6 +150,11 @@ func getRequestTime(requestID []byte) (milliseconds int64, isTimeOrdered bool) {
 	}
 	return int64(binary.BigEndian.Uint64(requestID) >> 16), true
 }
+
+// moveOriginFirst gives a transaction or order ID the layout of an item ID, and moveOriginLast undoes that.
+func moveOriginFirst(id uint64) uint64 { return bits.RotateLeft64(id, -originBits) }
+
+func moveOriginLast(id uint64) uint64 { return bits.RotateLeft64(id, originBits) }
 
 func encodeZigzag(value int64) uint64 { return uint64(value<<1) ^ uint64(value>>63) }
 
