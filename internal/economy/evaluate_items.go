@@ -162,8 +162,10 @@ func (v *evaluator) moveItem(legIndex, operationIndex int32, operation *command.
 		if depth > command.MaxContainerDepth {
 			return newDepthError(operation.Account, operation.Item, depth)
 		}
-		if itemID := v.plan.items[node.row].ID; itemID&placeholderBit != 0 {
-			vote.placements = append(vote.placements, operationValue{int32(itemID &^ placeholderBit), uint64(depth)})
+		// The hold keeps the item count, which Decide checks, exact.
+		row := &v.plan.items[node.row]
+		if row.hold = max(row.hold, holdShared); row.ID&placeholderBit != 0 {
+			vote.placements = append(vote.placements, operationValue{int32(row.ID &^ placeholderBit), uint64(depth)})
 		} else {
 			vote.movedItemCount++
 		}

@@ -10,9 +10,6 @@ import (
 // checkFences checks the session of a checkout and every local lease that the command names.
 func (v *evaluator) checkFences() *meridianv1.Error {
 	c := v.command
-	if c.Session.Location == 0 && c.Type != command.TypeCheckout && !slices.ContainsFunc(c.Legs, hasEpoch) {
-		return nil
-	}
 	status := v.economy.getSessionStatus(c.Session)
 	var dependentAccountID uint64
 	if c.Type == command.TypeCheckout && v.economy.isLocal(c.Actor) {
@@ -40,8 +37,6 @@ func (v *evaluator) checkFences() *meridianv1.Error {
 	v.plan.sessions = append(v.plan.sessions, c.Session)
 	return nil
 }
-
-func hasEpoch(named command.Leg) bool { return named.Epoch != 0 }
 
 // checkLease requires that session, which has status, holds the account's live lease under epoch.
 func (a *account) checkLease(epoch uint64, session command.Session, status sessionStatus) *meridianv1.Error {

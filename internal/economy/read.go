@@ -102,8 +102,11 @@ func readsLease(operationType command.OperationType) bool {
 // isReadBlocked reports whether a reserved plan may change what operation reads.
 func (a *account) isReadBlocked(operation *command.Operation) bool {
 	holds := a.holds
-	if holds == nil || holds.hasAny(holdsExclusive) {
-		return holds != nil
+	if !holds.hasAny(holdsWrite) {
+		return false
+	}
+	if holds.hasAny(holdsExclusive) {
+		return true
 	}
 	switch operation.Type {
 	case command.OperationReadWallets:

@@ -183,7 +183,7 @@ func (c Cursor) SetAttributes(attributes []byte) {
 func (c Cursor) Insert(record Record) Cursor {
 	c.modifyPage()
 	if len(c.block.records) == PageCapacity {
-		c.splitPage(record.Key)
+		c.splitPage()
 		c, _ = c.tree.Seek(record.Key)
 	}
 	record.tag = 0
@@ -193,15 +193,14 @@ func (c Cursor) Insert(record Record) Cursor {
 	return c
 }
 
-// splitPage moves the lower records of the cursor's full page to a new page, before insertedKey is
-// added: half of them, or all if insertedKey is the highest, so that sequential keys fill their pages.
-func (c Cursor) splitPage(insertedKey Key) {
-	tree, records := c.tree, c.block.records
-	lowerCount, bound := len(records), insertedKey
-	if c.index < len(records) {
-		lowerCount = len(records) / 2
-		bound = records[lowerCount].Key
+// splitPage moves the lower records of the cursor's full page to a new page: half of them, or most if
+// the cursor is at the end, so that ascending keys leave their pages nearly full.
+func (c Cursor) splitPage() {
+	tree, records, lowerCount := c.tree, c.block.records, PageCapacity/2
+	if c.index == len(records) {
+		lowerCount = PageCapacity * 7 / 8
 	}
+	bound := records[lowerCount].Key
 	if records[lowerCount-1].Key.High != bound.High {
 		bound.Low = 0
 	}
