@@ -171,7 +171,7 @@ func (g *group) admitElectionMessage(m *raftpb.Message) bool {
 		g.advanceTerm(m.GetTerm() - 1)
 	}
 	g.processReady()
-	if g.raft == nil || candidateLog.isBefore(g.floor) {
+	if candidateLog.isBefore(g.floor) {
 		return false
 	}
 	if g.isLeader() {

@@ -110,6 +110,7 @@ func (g *group) runMaintenance() {
 	switch {
 	case g.raft == nil:
 	case g.isSuspect:
+		g.queryMembership()
 		g.sendProbes()
 	case g.isLeader():
 		g.advanceUploads()
@@ -132,7 +133,7 @@ func (g *group) handleMessage(m *message) {
 	case m.kind == messageProbeReply:
 		g.handleProbeReply(m)
 	case m.kind == messageMembershipQuery:
-		g.handleMembershipQuery(m.from)
+		g.handleMembershipQuery(m)
 	case m.kind == messageRemoval:
 		g.handleRemoval(m.configuration)
 	case g.isSuspect:
@@ -216,9 +217,6 @@ func (g *group) processReady() {
 		}
 		if ready.SoftState != nil || g.hardState.term != previous.term || g.hardState.vote != previous.vote {
 			g.updateRole(ready.SoftState, previous)
-		}
-		if g.configuration.index > 0 && !g.configuration.hasMember(g.replica) {
-			g.remove()
 		}
 	}
 }

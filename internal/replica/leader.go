@@ -18,6 +18,8 @@ type leaderState struct {
 	// leadership is 0 until the entry at barrierIndex is dispatched.
 	leadership   Leadership
 	barrierIndex uint64
+	// settleIndex is the first entry that was appended after the last configuration change took effect.
+	settleIndex uint64
 	// proposals are those of this pass.
 	proposals []*raftpb.Entry
 	reads     readState
@@ -170,5 +172,9 @@ func (g *group) abortTransfer() {
 	g.endPeriod()
 	g.leading.isTransferring, g.leading.barrierIndex = false, g.lastEntry.index+1
 	g.raft.TransferLeader(uint64(g.replica))
+	g.proposeEmptyEntry()
+}
+
+func (g *group) proposeEmptyEntry() {
 	g.step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(uint64(g.replica)), Entries: []*raftpb.Entry{{}}})
 }

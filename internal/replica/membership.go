@@ -16,6 +16,11 @@ import (
 // The leader compares its configuration with the placement, and makes one change at a time. It never names
 // a new replica: it invites a node, which creates an empty replica with a random ID and answers with that.
 // A node that has lost a replica says so in answer to a heartbeat, and is invited like any other.
+//
+// A removed replica deletes itself only on the leader's word, given once the configuration is settled: an
+// entry appended after the change has committed, so a quorum has stored a commit index that covers the change.
+// Before that, a power loss could return all members to the old configuration, and they would wait for the
+// deleted replica.
 
 const (
 	// missingTimeout is how long a node must deny having a member before the member is replaced.
@@ -42,7 +47,6 @@ func (g *group) setConfiguration(next configuration) {
 	for _, m := range previous {
 		if !next.hasMember(m.id) && g.isLeader() {
 			g.cancelUpload(m)
-			g.handleMembershipQuery(m.id)
 		}
 	}
 	g.deleteReplacedDirectories()
@@ -55,10 +59,18 @@ func (g *group) applyConfigurationChange(entry *raftpb.Entry) {
 		panic(fmt.Sprintf("group %d: entry %d is not a configuration change: %v", g.id, entry.GetIndex(), err))
 	}
 	g.setConfiguration(newConfiguration(entry.GetIndex(), g.raft.ApplyConfChange(&change)))
+	if g.isLeader() {
+		g.leading.settleIndex = g.lastEntry.index + 1
+		g.proposeEmptyEntry()
+	}
+}
+
+func (g *group) isConfigurationSettled() bool {
+	return g.isLeader() && g.leading.leadership != 0 && g.dispatched.index >= g.leading.settleIndex
 }
 
 func (g *group) canChangeMembers() bool {
-	return g.isLeader() && g.leading.leadership != 0 && !g.leading.isTransferring && g.lastChangeIndex <= g.dispatched.index
+	return g.isConfigurationSettled() && !g.leading.isTransferring && g.lastChangeIndex <= g.dispatched.index
 }
 
 func (g *group) proposeChange(changeType raftpb.ConfChangeType, id ID) {
@@ -206,22 +218,28 @@ func (g *group) queryMembership() {
 	} else if g.host.hasElapsed(&g.election.lastQueryTime, membershipQueryInterval) {
 		for _, id := range slices.Concat(known.voters, known.learners) {
 			if id != g.replica {
-				g.sendMessage(message{kind: messageMembershipQuery, to: id})
+				g.sendMessage(message{kind: messageMembershipQuery, to: id, number: uint64(g.replica)})
 			}
 		}
 	}
 }
 
-func (g *group) handleMembershipQuery(from ID) {
-	if g.configuration.index > 0 && !g.configuration.hasMember(from) {
-		g.sendMessage(message{kind: messageRemoval, to: from, configuration: g.configuration})
+// handleMembershipQuery forwards a query once, because the replica that asks may not know the leader.
+func (g *group) handleMembershipQuery(m *message) {
+	switch subject := ID(m.number); {
+	case g.configuration.hasMember(subject):
+	case g.isConfigurationSettled():
+		g.sendMessage(message{kind: messageRemoval, to: subject, configuration: g.configuration})
+	case m.from == subject && g.leader != 0 && !g.isLeader():
+		g.sendMessage(message{kind: messageMembershipQuery, to: g.leader, number: m.number})
 	}
 }
 
-// handleRemoval deletes the replica if it was a member before a committed configuration that lacks it.
-func (g *group) handleRemoval(committed configuration) {
+// handleRemoval deletes the replica if it was a member before a settled configuration that lacks it.
+func (g *group) handleRemoval(settled configuration) {
 	known := g.getKnownConfiguration()
-	if g.raft != nil && known.index > 0 && committed.index > known.index && !committed.hasMember(g.replica) {
+	isNewer := settled.index > known.index || settled.index == known.index && !known.hasMember(g.replica)
+	if g.raft != nil && known.index > 0 && isNewer && !settled.hasMember(g.replica) {
 		g.remove()
 	}
 }

@@ -31,9 +31,9 @@ const (
 	messageInvite
 	// messageInviteReply names that replica as its sender.
 	messageInviteReply
-	// messageMembershipQuery comes from a replica that hears from no leader.
+	// messageMembershipQuery comes from a replica that hears from no leader: number (its ID).
 	messageMembershipQuery
-	// messageRemoval shows a committed configuration without the recipient: configuration.
+	// messageRemoval shows a settled configuration without the recipient: configuration.
 	messageRemoval
 	// messageSnapshotOffer: term, number (the transfer ID), entry (the checkpoint's), manifest.
 	messageSnapshotOffer

@@ -43,10 +43,9 @@ type recoveryState struct {
 func (g *group) startRecovery() {
 	g.recovery = &recoveryState{nonce: g.host.runtime.Random()}
 	// The committed entries in the log may change the configuration.
-	if g.processReady(); g.raft != nil {
-		g.recovery.configuration = g.getKnownConfiguration()
-		g.sendProbes()
-	}
+	g.processReady()
+	g.recovery.configuration = g.getKnownConfiguration()
+	g.sendProbes()
 }
 
 // getAwaitedVoters returns the voters that have not answered the present round.
@@ -74,10 +73,9 @@ func (g *group) sendProbes() {
 	default:
 		g.logger.Info("recovered", "fence_term", r.fenceTerm, "floor_term", r.highestEntry.term, "floor_index", r.highestEntry.index)
 		g.advanceTerm(r.fenceTerm)
-		if g.processReady(); g.raft != nil {
-			g.floor, g.fenceTerm = getLaterEntry(g.floor, r.highestEntry), r.fenceTerm
-			g.endSuspicion()
-		}
+		g.processReady()
+		g.floor, g.fenceTerm = getLaterEntry(g.floor, r.highestEntry), r.fenceTerm
+		g.endSuspicion()
 	}
 }
 
@@ -94,7 +92,7 @@ func (g *group) endSuspicion() {
 
 func (g *group) handleProbe(m *message) {
 	g.advanceTerm(m.fenceTerm)
-	if g.processReady(); g.raft == nil || g.dispatched.index < min(g.hardState.commit, g.lastChangeIndex) {
+	if g.processReady(); g.dispatched.index < min(g.hardState.commit, g.lastChangeIndex) {
 		// The configuration may lack a committed change. The probe will be repeated.
 		return
 	}
@@ -117,9 +115,6 @@ func (g *group) handleProbe(m *message) {
 func (g *group) handleProbeReply(m *message) {
 	r := g.recovery
 	if r == nil || m.number != r.nonce || m.fenceTerm != r.fenceTerm {
-		return
-	}
-	if g.handleRemoval(m.configuration); g.raft == nil {
 		return
 	}
 	if m.configuration.index > r.configuration.index {

@@ -30,7 +30,7 @@ type incomingSnapshot struct {
 }
 
 func (g *group) handleSnapshotOffer(m *message) {
-	if g.processReady(); g.raft == nil || m.term != g.hardState.term || g.isLeader() {
+	if g.processReady(); m.term != g.hardState.term || g.isLeader() {
 		return
 	}
 	if g.incoming != nil && g.incoming.transferID != m.number {
