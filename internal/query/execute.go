@@ -59,6 +59,10 @@ func (s *Source) runOperation(request *shardRequest, reply *shardReply) error {
 	case operationFindPart:
 		timestamp := request.before.Timestamp
 		return s.collectEntries(timestamp-1, timestamp, reply, func(entry history.Entry) bool { return entry.Position == request.before })
+	case operationTallyRows:
+		return s.tallyRows(reply)
+	case operationTallyHistory:
+		return s.tallyHistory(request, reply)
 	}
 	return s.listRecords(request, reply)
 }
