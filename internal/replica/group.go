@@ -181,6 +181,10 @@ func (g *group) handleRaftMessage(m *raftpb.Message) {
 			return
 		}
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
+		if m.GetType() == raftpb.MsgAppResp && m.GetIndex() == 0 && !m.GetReject() && m.GetTerm() <= g.hardState.term {
+			// This answers a message of an earlier term. The library would take it for an empty log, and ask for a snapshot.
+			return
+		}
 		g.observeFollower(m)
 	default:
 		if !g.admitElectionMessage(m) {

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/dovetailforge/meridian/internal/platform"
+	"github.com/dovetailforge/meridian/internal/wal"
 )
 
 // Membership.
@@ -63,6 +64,8 @@ func (g *group) applyConfigurationChange(entry *raftpb.Entry) {
 		g.leading.settleIndex = g.lastEntry.index + 1
 		g.proposeEmptyEntry()
 	}
+	// The change then survives a power loss even if the member that it removed is dead.
+	g.write(func([]wal.Location) {}, g.takeHardStateRecord())
 }
 
 func (g *group) isConfigurationSettled() bool {

@@ -19,6 +19,7 @@ const activeTimeout = time.Second
 type member struct {
 	id ID
 	memberProgress
+	upload *upload
 	// queuedAppendCount counts the member's appends on the host's entryQueue.
 	queuedAppendCount atomic.Int32
 }
@@ -41,7 +42,6 @@ type memberProgress struct {
 	hasSentEmptyAppend bool
 	// confirmedRound is the last read round that the member confirmed.
 	confirmedRound uint64
-	upload         *upload
 	// isCatchingUpFromSnapshot is set from the end of an upload until the member is caught up.
 	isCatchingUpFromSnapshot bool
 }
