@@ -14,6 +14,10 @@ import (
 // ErrGroupExists reports a Bootstrap call for a group that this disk holds or once held.
 var ErrGroupExists = errors.New("group was already created on this node")
 
+// ErrNotInitialVoter reports a Bootstrap call whose Voters do not include this node or, if it has a Parent,
+// the local replica of that group. The group's leader invites the node if it needs a replica there.
+var ErrNotInitialVoter = errors.New("node holds no initial voter")
+
 // Host runs the replicas of a node. Its methods never block and are safe for concurrent use.
 //
 // One queue, the loop, owns every group's Raft state and does no I/O. Each pass takes all that has arrived

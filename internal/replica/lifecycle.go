@@ -89,9 +89,17 @@ func (h *Host) newInitialDescriptor(options BootstrapOptions) (descriptor, error
 			d.replica = id
 		}
 	}
+	if options.Parent != nil {
+		parent := h.groupsByID[*options.Parent]
+		if parent == nil || parent.replica != d.replica {
+			return d, fmt.Errorf("voters %v, parent group %d: %w", options.Voters, *options.Parent, ErrNotInitialVoter)
+		}
+		// A floor that includes the entry shows a recovery after it, so the disk may have forgotten the child.
+		d.isSuspect = d.isSuspect || parent.isSuspect || parent.floor.index >= options.Index
+	}
 	switch {
 	case d.replica == 0:
-		return d, fmt.Errorf("voters %v: expected one on node %d", options.Voters, h.options.NodeID)
+		return d, fmt.Errorf("voters %v, node %d: %w", options.Voters, h.options.NodeID, ErrNotInitialVoter)
 	case options.Index == 0 && options.Directory != "":
 		return d, fmt.Errorf("directory %s with index 0, expected the index of its checkpoint", options.Directory)
 	case options.Index == 0:

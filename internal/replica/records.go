@@ -62,9 +62,8 @@ type descriptor struct {
 	// checkpointIndex is a lower bound of the machine's durable index. The log is needed only after it.
 	checkpointIndex uint64
 	isSuspect       bool
-	// floor and fenceTerm are the results of the last recovery: see recovery.go.
-	floor     entryID
-	fenceTerm uint64
+	// floor is the log position below which the replica votes for nobody: see recovery.go.
+	floor entryID
 }
 
 type hardState struct{ term, vote, commit uint64 }
@@ -96,7 +95,7 @@ func encodeDescriptor(group GroupID, d descriptor) wal.Record {
 	buffer = codec.AppendUint(append(buffer, byte(d.origin)), d.directoryID)
 	buffer = codec.AppendUint(appendConfiguration(buffer, d.initial), d.checkpointIndex)
 	buffer = appendEntryID(codec.AppendBool(buffer, d.isSuspect), d.floor)
-	return wal.Record{Header: codec.AppendUint(buffer, d.fenceTerm), Payload: d.genesis}
+	return wal.Record{Header: buffer, Payload: d.genesis}
 }
 
 func readDescriptor(reader *codec.Reader) descriptor {
@@ -108,7 +107,6 @@ func readDescriptor(reader *codec.Reader) descriptor {
 		checkpointIndex: reader.Uint(),
 		isSuspect:       reader.Bool(),
 		floor:           readEntryID(reader),
-		fenceTerm:       reader.Uint(),
 		genesis:         bytes.Clone(reader.Rest()),
 	}
 }

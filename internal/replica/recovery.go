@@ -74,7 +74,7 @@ func (g *group) sendProbes() {
 		g.logger.Info("recovered", "fence_term", r.fenceTerm, "floor_term", r.highestEntry.term, "floor_index", r.highestEntry.index)
 		g.advanceTerm(r.fenceTerm)
 		g.processReady()
-		g.floor, g.fenceTerm = getLaterEntry(g.floor, r.highestEntry), r.fenceTerm
+		g.floor = getLaterEntry(g.floor, r.highestEntry)
 		g.endSuspicion()
 	}
 }
