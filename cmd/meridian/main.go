@@ -33,6 +33,11 @@ func newRootCommand() *cobra.Command {
 		return fmt.Errorf("%w (see `%s --help`)", err, command.CommandPath())
 	})
 	// One line for each subcommand.
+	root.AddCommand(newInitCommand())
+	root.AddCommand(newNodeCommand())
+	root.AddCommand(newDevCommand())
+	root.AddCommand(newStatusCommand())
+	root.AddCommand(newSplitCommand())
 	root.AddCommand(newBenchCommand())
 	root.AddCommand(newBotCommand())
 	root.AddCommand(newDemoCommand())

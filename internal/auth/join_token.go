@@ -15,7 +15,8 @@ import (
 	"github.com/dovetailforge/meridian/client"
 )
 
-const joinTokenPrefix = "mj1."
+// JoinTokenPrefix starts every join token.
+const JoinTokenPrefix = "mj1."
 
 // IssueJoinToken returns a token with which a new node can verify a seed node and call the services
 // that require the join role. A lifetime of 0 means that it never expires.
@@ -37,7 +38,7 @@ func FormatJoinToken(caCertificate, token string) (string, error) {
 	if block == nil {
 		return "", errors.New("ca_certificate holds no PEM certificate")
 	}
-	return joinTokenPrefix + computeFingerprint(block.Bytes) + "." + token, nil
+	return JoinTokenPrefix + computeFingerprint(block.Bytes) + "." + token, nil
 }
 
 func computeFingerprint(certificate []byte) string {
@@ -48,10 +49,10 @@ func computeFingerprint(certificate []byte) string {
 // DialSeed returns a gRPC connection to the client port of the node at address. It sends the token
 // only to a node of the cluster that issued joinToken.
 func DialSeed(address, joinToken string) (*grpc.ClientConn, error) {
-	body, hasPrefix := strings.CutPrefix(strings.TrimSpace(joinToken), joinTokenPrefix)
+	body, hasPrefix := strings.CutPrefix(strings.TrimSpace(joinToken), JoinTokenPrefix)
 	fingerprint, token, hasToken := strings.Cut(body, ".")
 	if !hasPrefix || !hasToken {
-		return nil, errors.New("malformed join token: expected " + joinTokenPrefix + "FINGERPRINT.TOKEN")
+		return nil, errors.New("malformed join token: expected " + JoinTokenPrefix + "FINGERPRINT.TOKEN")
 	}
 	return client.DialGRPC(address, &tls.Config{
 		MinVersion: tls.VersionTLS13,

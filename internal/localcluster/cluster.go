@@ -17,12 +17,14 @@ import (
 	"time"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/client"
 	"github.com/dovetailforge/meridian/internal/clusterdir"
 )
 
 const (
 	statusPollInterval = 25 * time.Millisecond
-	statusTimeout      = time.Second
+	joinPollInterval   = 5 * time.Millisecond
+	statusTimeout      = 5 * time.Second
 	startTimeout       = 2 * time.Minute
 )
 
@@ -93,7 +95,10 @@ func (c *Cluster) startNodes(ctx context.Context) (err error) {
 	if c.layout, err = readLayout(c.options.Directory); err != nil {
 		return err
 	}
-	if len(c.layout.Nodes) == 0 {
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	isNew := len(c.layout.Nodes) == 0
+	if isNew {
 		if err := c.initialize(ctx); err != nil {
 			return err
 		}
@@ -106,13 +111,15 @@ func (c *Cluster) startNodes(ctx context.Context) (err error) {
 		c.nodes = append(c.nodes, node)
 	}
 	for _, node := range c.nodes {
-		if err := node.Restart(); err != nil {
+		// Joining in turn gives the nodes IDs that match their names.
+		if err = node.Restart(); err == nil && isNew {
+			err = node.waitUntilJoined(ctx)
+		}
+		if err != nil {
 			return err
 		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, startTimeout)
-	defer cancel()
-	_, err = c.WaitUntilHealthy(ctx)
+	_, err = c.WaitUntil(ctx, func(status *meridianv1.ClusterStatus) bool { return isHealthy(status) && (status.Settled || !isNew) })
 	return err
 }
 
@@ -131,6 +138,7 @@ func (c *Cluster) initialize(ctx context.Context) error {
 	output, err := exec.CommandContext(ctx, options.Binary, "init",
 		"--cluster-dir", options.Directory,
 		"--data-dir", filepath.Join(options.Directory, "node1"),
+		"--join-token-lifetime", "0",
 		"--nodes", strconv.Itoa(options.NodeCount),
 		"--shards", strconv.Itoa(options.ShardCount),
 		"--replicas", strconv.Itoa(options.ReplicaCount)).CombinedOutput()
@@ -145,7 +153,17 @@ func (c *Cluster) saveLayout() error {
 	for _, node := range c.layout.Nodes {
 		addresses = append(addresses, node.ClientAddress)
 	}
-	return errors.Join(clusterdir.WriteAddresses(c.options.Directory, addresses), c.layout.write(c.options.Directory))
+	for _, role := range clusterdir.Roles {
+		credentials, err := c.LoadCredentials(role)
+		if err != nil {
+			return err
+		}
+		credentials.Addresses = addresses
+		if err := credentials.Save(c.CredentialPath(role)); err != nil {
+			return err
+		}
+	}
+	return c.layout.write(c.options.Directory)
 }
 
 // AddNode starts one more node in rack. It does not wait for the node to join.
@@ -196,6 +214,11 @@ func (c *Cluster) CredentialPath(role string) string {
 	return clusterdir.GetCredentialPath(c.options.Directory, role)
 }
 
+// LoadCredentials reads the file at CredentialPath, which lists the addresses of all nodes.
+func (c *Cluster) LoadCredentials(role string) (*client.Credentials, error) {
+	return client.LoadCredentials(c.CredentialPath(role))
+}
+
 // FindNode returns the node that has the ID nodeID in status, or nil.
 func (c *Cluster) FindNode(status *meridianv1.ClusterStatus, nodeID uint32) *Node {
 	for _, nodeStatus := range status.Nodes {
@@ -210,10 +233,17 @@ func (c *Cluster) FindNode(status *meridianv1.ClusterStatus, nodeID uint32) *Nod
 
 // WaitUntilHealthy waits until every shard has a leader and tolerates as many failures as it can.
 func (c *Cluster) WaitUntilHealthy(ctx context.Context) (*meridianv1.ClusterStatus, error) {
-	return c.WaitUntil(ctx, func(status *meridianv1.ClusterStatus) bool {
-		expected := int32(status.ReplicaCount / 2)
-		return status.Available && status.FailuresTolerated >= expected && status.TopologyGroup.GetFailuresTolerated() >= expected
-	})
+	return c.WaitUntil(ctx, isHealthy)
+}
+
+// WaitUntilSettled waits until the cluster is healthy, and no replica or leader is on its way to another node.
+func (c *Cluster) WaitUntilSettled(ctx context.Context) (*meridianv1.ClusterStatus, error) {
+	return c.WaitUntil(ctx, func(status *meridianv1.ClusterStatus) bool { return isHealthy(status) && status.Settled })
+}
+
+func isHealthy(status *meridianv1.ClusterStatus) bool {
+	expected := int32(status.ReplicaCount / 2)
+	return status.Available && status.FailuresTolerated >= expected && status.TopologyGroup.GetFailuresTolerated() >= expected
 }
 
 // WaitUntil returns the first status that meets condition. It fails if a node exits by itself.
@@ -257,19 +287,33 @@ func (c *Cluster) CheckProcesses() error {
 	return errors.Join(errs...)
 }
 
+// Destroy kills all nodes and deletes the cluster's directory and their files in shared memory.
+func (c *Cluster) Destroy() error {
+	errs := []error{c.CheckProcesses()}
+	for _, node := range c.Nodes() {
+		errs = append(errs, node.Kill(), node.Wipe())
+	}
+	c.closeProxies()
+	return errors.Join(append(errs, os.RemoveAll(c.options.Directory))...)
+}
+
+func (c *Cluster) closeProxies() {
+	for _, node := range c.Nodes() {
+		if node.proxy != nil {
+			node.proxy.close()
+		}
+	}
+}
+
 // Stop stops all nodes and keeps their data. It reports the nodes that did not exit cleanly.
 func (c *Cluster) Stop() error {
 	nodes := c.Nodes()
 	errs := make([]error, len(nodes))
 	var stopping sync.WaitGroup
 	for index, node := range nodes {
-		stopping.Go(func() {
-			errs[index] = node.Stop()
-			if node.proxy != nil {
-				node.proxy.close()
-			}
-		})
+		stopping.Go(func() { errs[index] = node.Stop() })
 	}
 	stopping.Wait()
+	c.closeProxies()
 	return errors.Join(errs...)
 }

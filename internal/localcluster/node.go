@@ -12,9 +12,9 @@ import (
 	"syscall"
 	"time"
 
-	"google.golang.org/protobuf/encoding/protojson"
-
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/clusterdir"
+	"github.com/dovetailforge/meridian/internal/replica"
 )
 
 const (
@@ -109,7 +109,7 @@ func (n *Node) buildArguments() []string {
 	arguments := []string{
 		"node", "--data-dir", n.DataDirectory, "--listen", n.ClientAddress, "--peer-listen", n.peerAddress,
 		"--machine", n.Name, "--rack", n.Rack,
-		"--join", strings.Join(n.cluster.Addresses(), ","), "--join-token", n.cluster.CredentialPath("join"),
+		"--join", strings.Join(n.cluster.Addresses(), ","), "--join-token", clusterdir.GetJoinTokenPath(options.Directory),
 	}
 	if n.proxy != nil {
 		arguments = append(arguments, "--peer-advertise", n.proxy.listener.Addr().String())
@@ -194,10 +194,25 @@ func (n *Node) signalExit(signals ...syscall.Signal) *process {
 // Wipe deletes the data directory of a node that is not running. After Restart, the node joins
 // under a new node ID.
 func (n *Node) Wipe() error {
+	if err := n.DeletePosition(); err != nil {
+		return err
+	}
+	return os.RemoveAll(n.DataDirectory)
+}
+
+// DeletePosition deletes, as a reboot does, the log position that a stopped node keeps in shared memory.
+func (n *Node) DeletePosition() error {
 	if pid := n.PID(); pid != 0 {
 		return fmt.Errorf("%s is running with PID %d", n.Name, pid)
 	}
-	return os.RemoveAll(n.DataDirectory)
+	path, err := replica.SharedPositionPath(n.DataDirectory)
+	if err == nil {
+		err = os.Remove(path)
+	}
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	return err
 }
 
 // Isolate silently stops all traffic between this node and the others. Clients still reach it.
@@ -230,12 +245,31 @@ func (n *Node) isReachable() bool {
 func (n *Node) GetStatus(ctx context.Context) (*meridianv1.ClusterStatus, error) {
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
-	output, err := exec.CommandContext(ctx, n.cluster.options.Binary, "status", "--json", "--cluster-dir", n.cluster.Directory(), "--address", n.ClientAddress).Output()
+	credentials, err := n.cluster.LoadCredentials("reader")
 	if err != nil {
 		return nil, err
 	}
-	status := &meridianv1.ClusterStatus{}
-	return status, protojson.Unmarshal(output, status)
+	connection, err := credentials.DialGRPC(n.ClientAddress)
+	if err != nil {
+		return nil, err
+	}
+	defer connection.Close()
+	return meridianv1.NewClusterClient(connection).GetStatus(ctx, &meridianv1.GetStatusRequest{})
+}
+
+func (n *Node) waitUntilJoined(ctx context.Context) error {
+	for {
+		if _, err := os.Stat(filepath.Join(n.DataDirectory, clusterdir.IdentityFileName)); err == nil {
+			return nil
+		}
+		if err := n.cluster.CheckProcesses(); err != nil {
+			return err
+		}
+		if err := ctx.Err(); err != nil {
+			return fmt.Errorf("wait for %s to join: %w; see %s", n.Name, err, n.LogPath)
+		}
+		time.Sleep(joinPollInterval)
+	}
 }
 
 func (n *Node) checkProcess() error {

@@ -166,6 +166,7 @@ func (r *route) holdCall(token uint64, status Status) {
 		call.node, r.hasHeldCalls = 0, true
 		switch target := platform.NodeID(r.target.Load()); {
 		case status == StatusWrongShard:
+			r.router.handleWrongShard(r.shard, call.Slot)
 		case refuser == target:
 			r.startSearch(work)
 		case target != 0:

@@ -47,6 +47,8 @@ type Router struct {
 	table atomic.Pointer[routeTable]
 	peers atomic.Pointer[map[platform.NodeID]*peer]
 	mutex sync.Mutex
+	// nextSlotMap is the result of a split that may not have happened yet, or nil.
+	nextSlotMap atomic.Pointer[command.SlotMap]
 }
 
 // routeTable finds routes. It is immutable.
@@ -104,6 +106,18 @@ func (r *Router) SetSlotMap(slotMap *command.SlotMap) {
 	defer r.mutex.Unlock()
 	if table := r.table.Load(); table.slotMap == nil || table.slotMap.Version < slotMap.Version {
 		r.table.Store(&routeTable{slotMap: slotMap, shardsBySlot: shardsBySlot, routes: table.routes})
+	}
+}
+
+// ExpectSlotMap announces the slot map that a planned split will produce. The Router adopts it when
+// the split shard first refuses a moved slot, so calls do not wait for the topology group.
+func (r *Router) ExpectSlotMap(next *command.SlotMap) { r.nextSlotMap.Store(next) }
+
+// handleWrongShard acts on the proof that shard no longer owns slot.
+func (r *Router) handleWrongShard(shard command.ShardID, slot command.Slot) {
+	current, next := r.GetSlotMap(), r.nextSlotMap.Load()
+	if next != nil && next.Version == current.Version+1 && current.FindShard(slot) == shard && next.FindShard(slot) != shard {
+		r.SetSlotMap(next)
 	}
 }
 

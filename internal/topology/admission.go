@@ -45,6 +45,8 @@ func (p *planner) applyRequest(request *meridianv1.TopologyRequest) (createdID u
 		return 0, p.setNodeState(body.SetNodeState.GetId(), body.SetNodeState.GetState())
 	case *meridianv1.TopologyRequest_PutCredential:
 		return 0, p.storeCredential(body.PutCredential)
+	case *meridianv1.TopologyRequest_SplitShard:
+		return p.startSplit(body.SplitShard.GetId(), body.SplitShard.GetLastSlot())
 	default:
 		return 0, fmt.Errorf("request type %T is unknown to this version", body)
 	}

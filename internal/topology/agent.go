@@ -1,8 +1,6 @@
 package topology
 
 import (
-	"errors"
-	"io/fs"
 	"sync/atomic"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
@@ -17,8 +15,6 @@ const (
 	maxQueuedFrameCount = 4 * MaxNodeCount
 	// unansweredTickCount is how long a node may leave a report or a request unanswered.
 	unansweredTickCount = 3
-	// contactTickCount is how long IsConnected stays true after a message from any node.
-	contactTickCount = 30
 )
 
 // Agent is a node's part in the topology. Its exported methods never block and are safe for concurrent use.
@@ -34,12 +30,10 @@ type Agent struct {
 
 	state            atomic.Pointer[meridianv1.Topology]
 	queuedFrameCount atomic.Int64
-	tick             atomic.Int64
-	// contactTick is the tick of the last message from another node, or 0.
-	contactTick atomic.Int64
 
 	// The remaining fields belong to queue.
 	host Host
+	tick int64
 	// controller is not nil while this node leads the topology group.
 	controller *controller
 	reconciler reconciler
@@ -65,18 +59,7 @@ func NewAgent(options Options) *Agent {
 	options.Tuning.applyDefaults()
 	a := &Agent{options: options, queue: options.Runtime.NewQueue("topology"), incarnation: options.Runtime.Random() | 1}
 	a.reconciler = reconciler{agent: a, groups: map[replica.GroupID]*localGroup{}}
-	a.tick.Store(1)
-	cached := &meridianv1.Topology{}
-	payload, err := ReadFile(options.FS, options.CachePath)
-	if err == nil {
-		err = cached.UnmarshalVT(payload)
-	}
-	state := options.Initial
-	if err == nil {
-		state = state.merge(cached)
-	} else if !errors.Is(err, fs.ErrNotExist) {
-		options.Logger.Warn("ignoring the cached topology", "error", err)
-	}
+	state := ReadCache(options.FS, options.CachePath, options.Initial, options.Logger)
 	a.state.Store(state.Topology)
 	a.cachedVersion = state.Version
 	options.Network.Handle(platform.ServiceTopology, a.receiveFrame)
@@ -106,13 +89,6 @@ func (a *Agent) Close(done func()) {
 // State returns the latest State that this node knows.
 func (a *Agent) State() State { return State{a.state.Load()} }
 
-// IsConnected reports whether this node belongs to the cluster and has recently heard from another node.
-func (a *Agent) IsConnected() bool {
-	state, contactTick := a.State(), a.contactTick.Load()
-	return contactTick != 0 && a.tick.Load()-contactTick <= contactTickCount+getReportTickCount(state) &&
-		state.FindNode(uint32(a.options.NodeID)).GetState() != meridianv1.NodeState_NODE_STATE_REMOVED
-}
-
 // SetLocalLeader reports the leader that this node's replica of the topology group knows, or 0.
 func (a *Agent) SetLocalLeader(leader platform.NodeID) {
 	a.queue.Post(func() {
@@ -123,7 +99,8 @@ func (a *Agent) SetLocalLeader(leader platform.NodeID) {
 }
 
 func (a *Agent) runTick() {
-	tick := a.tick.Add(1)
+	a.tick++
+	tick := a.tick
 	status := a.host.Status()
 	a.reconciler.runTick(status)
 	if a.unansweredTick != 0 && tick-a.unansweredTick >= unansweredTickCount || a.leader == 0 {
@@ -148,7 +125,7 @@ func (a *Agent) saveCache() {
 	if state.Version == a.cachedVersion {
 		return
 	}
-	a.cacheTick = a.tick.Load() + cacheTickCount
+	a.cacheTick = a.tick + cacheTickCount
 	if err := WriteFile(a.options.FS, a.options.CachePath, encodeMessage(state)); err != nil {
 		a.options.Logger.Warn("cannot cache the topology", "path", a.options.CachePath, "error", err)
 		return
@@ -216,7 +193,7 @@ func (a *Agent) tryNextLeader() {
 }
 
 func (a *Agent) sendReport() {
-	tick := a.tick.Load()
+	tick := a.tick
 	a.reportTick = tick + getReportTickCount(a.State())
 	if a.unansweredTick == 0 {
 		a.unansweredTick = tick
@@ -253,7 +230,6 @@ func (a *Agent) receiveFrame(source platform.NodeID, frame []byte) {
 		if err := message.UnmarshalVT(frame); err != nil || a.host == nil {
 			return
 		}
-		a.contactTick.Store(a.tick.Load())
 		if message.Update != nil {
 			a.updateCount++
 			a.updateBytes += uint64(len(frame))
@@ -280,4 +256,3 @@ func (a *Agent) handleMessage(source platform.NodeID, message *meridianv1.Topolo
 		a.followLeader(platform.NodeID(message.Leader))
 	}
 }
-

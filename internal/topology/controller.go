@@ -47,7 +47,7 @@ type queuedRequest struct {
 func startController(agent *Agent, group replica.Group, leadership replica.Leadership, state State) *controller {
 	c := &controller{
 		agent: agent, group: group, leadership: leadership, logger: agent.options.Logger, state: state, pushedVersion: state.Version,
-		observer: newObserver(agent.options.Tuning, agent.tick.Load()),
+		observer: newObserver(agent.options.Tuning, agent.tick),
 	}
 	if state.Version == 0 {
 		c.propose(agent.State())
@@ -69,7 +69,7 @@ func (c *controller) enqueueRequest(request queuedRequest) {
 }
 
 func (c *controller) runTick() {
-	c.observer.advance(c.agent.tick.Load(), getReportTickCount(c.state))
+	c.observer.advance(c.agent.tick, getReportTickCount(c.state))
 	c.pushChanges()
 	c.proposeChanges(true)
 }
@@ -124,7 +124,7 @@ func (c *controller) answerRequests() {
 // pushChanges sends new changes to the live nodes, at most once in a tick. A node that has missed
 // earlier ones ignores them, and gets all in the reply to its next report.
 func (c *controller) pushChanges() {
-	tick := c.agent.tick.Load()
+	tick := c.agent.tick
 	if c.pushedVersion == c.state.Version || c.pushTick == tick {
 		return
 	}

@@ -6,10 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
+	"os"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/zeebo/xxh3"
 
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/platform"
 )
 
@@ -64,6 +67,22 @@ func ReadFile(fs vfs.FS, path string) ([]byte, error) {
 		return nil, fmt.Errorf("file %s has format version %d, expected %d", path, version, fileFormatVersion)
 	}
 	return content[fileHeaderBytes:end], nil
+}
+
+// ReadCache returns the State that an Agent cached at path, or initial if that is missing, damaged or older.
+func ReadCache(fs vfs.FS, path string, initial State, logger *slog.Logger) State {
+	cached := &meridianv1.Topology{}
+	payload, err := ReadFile(fs, path)
+	if err == nil {
+		err = cached.UnmarshalVT(payload)
+	}
+	if err == nil {
+		return initial.merge(cached)
+	}
+	if !errors.Is(err, os.ErrNotExist) {
+		logger.Warn("ignoring the cached topology", "error", err)
+	}
+	return initial
 }
 
 // encodeMessage encodes a generated message, which cannot fail.

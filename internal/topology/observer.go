@@ -117,7 +117,9 @@ func (o *observer) isDead(id uint32) bool {
 }
 
 // isHealthy reports whether the node is live, and has not recently been down or had a slow or full disk.
-func (o *observer) isHealthy(id uint32) bool { return o.isLive(id) && o.tick >= o.nodes[id].settledTick }
+func (o *observer) isHealthy(id uint32) bool {
+	return o.isLive(id) && o.tick >= o.nodes[id].settledTick
+}
 
 // getReport returns the latest report of a live node, or nil.
 func (o *observer) getReport(id uint32) *meridianv1.NodeReport {

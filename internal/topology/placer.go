@@ -133,7 +133,7 @@ func (p *placer) replaceReplicas() {
 			sources = group.Placement
 		}
 		index := slices.IndexFunc(sources, p.observer.isDead)
-		if index < 0 {
+		if index < 0 && group.Child == nil {
 			index = slices.IndexFunc(sources, func(node uint32) bool { return !p.isActive(node) })
 		}
 		if index >= 0 {
@@ -145,7 +145,7 @@ func (p *placer) replaceReplicas() {
 // balanceReplicas moves a replica of a healthy shard to a node that has at least two fewer.
 func (p *placer) balanceReplicas() {
 	for _, shard := range p.Shards() {
-		if !p.canMoveReplicas(shard) || !isInPlace(shard, p.leaders[shard.Id]) || shard.Version == p.Version {
+		if !p.canMoveReplicas(shard) || !isInPlace(shard, p.leaders[shard.Id]) || shard.Version == p.Version || shard.Child != nil {
 			continue
 		}
 		sources := slices.Clone(shard.Placement)

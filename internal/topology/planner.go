@@ -20,6 +20,7 @@ type planner struct {
 func (p *planner) plan() {
 	p.leaders = findLeaders(p.State, p.observer.getReport)
 	p.recordLocations()
+	p.finishSplit()
 	for _, group := range p.Groups {
 		p.recordMembers(group)
 	}

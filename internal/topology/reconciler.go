@@ -35,6 +35,9 @@ type localGroup struct {
 	isCurrent   bool
 	// The counts are of consecutive ticks.
 	transferableTickCount, orphanedTickCount int
+	// splitTick is when to propose the shard's split again, after splitAttemptCount attempts.
+	splitTick         int64
+	splitAttemptCount int
 }
 
 func (r *reconciler) applyChanges(previous State, changes *meridianv1.Topology) {
@@ -79,6 +82,21 @@ func (a *Agent) buildBootstrapOptions(group *meridianv1.GroupRecord) (replica.Bo
 	return options, self != nil
 }
 
+// bootstrapReplica succeeds if the replica was created before.
+func (a *Agent) bootstrapReplica(options replica.BootstrapOptions, done func(error)) {
+	if a.host == nil {
+		// A replica that the host has just opened is repeating a split, and Start is about to be called.
+		a.queue.PostAfter(a.options.Tuning.TickInterval, func() { a.bootstrapReplica(options, done) })
+		return
+	}
+	a.host.Bootstrap(options, func(err error) {
+		if errors.Is(err, replica.ErrGroupExists) {
+			err = nil
+		}
+		done(err)
+	})
+}
+
 func (r *reconciler) bootstrapGroup(id uint32) {
 	agent, state := r.agent, r.agent.State()
 	options, isInitialVoter := agent.buildBootstrapOptions(state.FindGroup(id))
@@ -88,8 +106,8 @@ func (r *reconciler) bootstrapGroup(id uint32) {
 	if id != topologyGroupID {
 		options.Genesis = agent.options.EncodeGenesis(state.Settings)
 	}
-	agent.host.Bootstrap(options, func(err error) {
-		if err != nil && !errors.Is(err, replica.ErrGroupExists) {
+	agent.bootstrapReplica(options, func(err error) {
+		if err != nil {
 			agent.options.Logger.Error("cannot create a replica", "group", id, "error", err)
 			agent.queue.PostAfter(bootstrapRetryTickCount*agent.options.Tuning.TickInterval, func() { r.bootstrapGroup(id) })
 		}
@@ -111,6 +129,7 @@ func (r *reconciler) runTick(status replica.Status) {
 			continue
 		}
 		r.removeIfOrphaned(record, local)
+		r.continueSplit(group, record, local)
 		// One transfer in a tick keeps the pauses of different shards apart.
 		if r.isTransferDue(group, record, local) && !hasTransferred {
 			r.agent.host.TransferLeadership(group.Group, platform.NodeID(record.Placement[0]))

@@ -40,20 +40,20 @@ func (a *Agent) SendRequest(destination platform.NodeID, request *meridianv1.Top
 		}
 		request.Id = a.options.Runtime.Random()
 		pending := &pendingRequest{request: request, destination: destination, done: done}
-		pending.deadlineTick = a.tick.Load() + 1 + a.options.Tuning.countTicks(timeout)
+		pending.deadlineTick = a.tick + 1 + a.options.Tuning.countTicks(timeout)
 		a.requests = append(a.requests, pending)
 		a.transmitRequest(pending)
 	})
 }
 
 func (a *Agent) transmitRequest(pending *pendingRequest) {
-	pending.resendTick = a.tick.Load() + unansweredTickCount
+	pending.resendTick = a.tick + unansweredTickCount
 	message := &meridianv1.TopologyMessage{Request: pending.request}
 	if pending.destination == 0 {
 		a.sendMessage(a.leader, message)
 	} else if !a.sendMessage(pending.destination, message) {
 		// The attempt may have started a reconnection, so there is one more before the request fails.
-		pending.resendTick, pending.deadlineTick = 0, min(pending.deadlineTick, a.tick.Load()+2)
+		pending.resendTick, pending.deadlineTick = 0, min(pending.deadlineTick, a.tick+2)
 	}
 }
 
@@ -67,7 +67,7 @@ func (a *Agent) resendRequests() {
 }
 
 func (a *Agent) retryRequests() {
-	tick := a.tick.Load()
+	tick := a.tick
 	a.failRequests(func(pending *pendingRequest) bool { return tick >= pending.deadlineTick })
 	for _, pending := range a.requests {
 		if tick >= pending.resendTick {

@@ -83,7 +83,7 @@ func (b *statusBuilder) buildNodeStatus(node *meridianv1.NodeRecord) *meridianv1
 
 func (b *statusBuilder) buildGroupStatus(record *meridianv1.GroupRecord) *meridianv1.GroupStatus {
 	leader := b.leaders[record.Id]
-	b.status.Settled = b.status.Settled && isInPlace(record, leader)
+	b.status.Settled = b.status.Settled && isInPlace(record, leader) && record.Child == nil
 	view := cmp.Or(leader, b.findLatestView(record))
 	status := &meridianv1.GroupStatus{
 		Id: record.Id, FirstSlot: record.FirstSlot, LastSlot: record.LastSlot, Placement: record.Placement,

@@ -101,6 +101,7 @@ func (c *connection) close(cause error) {
 }
 
 func (c *connection) readFrames() error {
+	transport := c.link.transport
 	for {
 		service, frame, err := c.reader.readFrame()
 		switch {
@@ -109,7 +110,10 @@ func (c *connection) readFrames() error {
 		case service != serviceControl:
 			c.unacknowledged.start()
 			c.inactivity.stop()
-			c.link.transport.deliverFrame(c.link.peer.id, service, frame)
+			if !transport.hasReceived.Load() {
+				transport.hasReceived.Store(true)
+			}
+			transport.deliverFrame(c.link.peer.id, service, frame)
 		case frame[0] == controlClose:
 			// Each side sends controlClose after its last frame, so neither loses one.
 			c.finishWriting()

@@ -74,6 +74,9 @@ type Transport struct {
 	peers atomic.Pointer[map[platform.NodeID]*peer]
 
 	framesSent, bytesSent, framesDropped atomic.Uint64
+	// hasReceived is set when a frame arrives, and cleared by the monitor, which then resets silentTickCount.
+	hasReceived     atomic.Bool
+	silentTickCount atomic.Int64
 
 	ctx     context.Context
 	cancel  context.CancelFunc
@@ -99,6 +102,7 @@ func New(options Options) *Transport {
 	options.IdleTimeout = cmp.Or(options.IdleTimeout, defaultIdleTimeout)
 	t := &Transport{options: options, started: make(chan struct{}), connections: map[*connection]struct{}{}}
 	t.peers.Store(&map[platform.NodeID]*peer{})
+	t.silentTickCount.Store(deadTickCount)
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	return t
 }
@@ -146,13 +150,9 @@ func (t *Transport) Send(destination platform.NodeID, service platform.Service, 
 	return queued
 }
 
-// Disconnect closes the connections to node, so that it has to authenticate again.
-func (t *Transport) Disconnect(node platform.NodeID) {
-	for _, connection := range t.listConnections() {
-		if connection.link.peer.id == node {
-			connection.close(errors.New("disconnected by this node"))
-		}
-	}
+// IsConnected reports whether any node has been heard from within about DeadTimeout.
+func (t *Transport) IsConnected() bool {
+	return t.hasReceived.Load() || t.silentTickCount.Load() < deadTickCount
 }
 
 // Stats returns the current counts.
@@ -293,6 +293,10 @@ func (t *Transport) authenticatePeer(connection *connection, secured *tls.Conn) 
 func (t *Transport) monitorConnections() {
 	interval := t.options.DeadTimeout / deadTickCount
 	for t.sleep(interval) {
+		if t.silentTickCount.Add(1); t.hasReceived.Load() {
+			t.silentTickCount.Store(0)
+			t.hasReceived.Store(false)
+		}
 		for _, connection := range t.listConnections() {
 			connection.tick(int(t.options.IdleTimeout / interval))
 		}

@@ -252,6 +252,103 @@ func (*ConfirmDiskResponse) Descriptor() ([]byte, []int) {
 	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{3}
 }
 
+type SplitShardRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// The shard's present last slot, so that a retry does not split it again.
+	LastSlot      uint32 `protobuf:"varint,2,opt,name=last_slot,json=lastSlot,proto3" json:"last_slot,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SplitShardRequest) Reset() {
+	*x = SplitShardRequest{}
+	mi := &file_meridian_v1_cluster_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SplitShardRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SplitShardRequest) ProtoMessage() {}
+
+func (x *SplitShardRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_cluster_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SplitShardRequest.ProtoReflect.Descriptor instead.
+func (*SplitShardRequest) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *SplitShardRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *SplitShardRequest) GetLastSlot() uint32 {
+	if x != nil {
+		return x.LastSlot
+	}
+	return 0
+}
+
+type SplitShardResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	NewShard      uint32                 `protobuf:"varint,1,opt,name=new_shard,json=newShard,proto3" json:"new_shard,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SplitShardResponse) Reset() {
+	*x = SplitShardResponse{}
+	mi := &file_meridian_v1_cluster_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SplitShardResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SplitShardResponse) ProtoMessage() {}
+
+func (x *SplitShardResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_cluster_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SplitShardResponse.ProtoReflect.Descriptor instead.
+func (*SplitShardResponse) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *SplitShardResponse) GetNewShard() uint32 {
+	if x != nil {
+		return x.NewShard
+	}
+	return 0
+}
+
 type CreateJoinTokenRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// At least 1.
@@ -262,7 +359,7 @@ type CreateJoinTokenRequest struct {
 
 func (x *CreateJoinTokenRequest) Reset() {
 	*x = CreateJoinTokenRequest{}
-	mi := &file_meridian_v1_cluster_proto_msgTypes[4]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -274,7 +371,7 @@ func (x *CreateJoinTokenRequest) String() string {
 func (*CreateJoinTokenRequest) ProtoMessage() {}
 
 func (x *CreateJoinTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_cluster_proto_msgTypes[4]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -287,7 +384,7 @@ func (x *CreateJoinTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateJoinTokenRequest.ProtoReflect.Descriptor instead.
 func (*CreateJoinTokenRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{4}
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CreateJoinTokenRequest) GetLifetimeSeconds() uint32 {
@@ -306,7 +403,7 @@ type CreateJoinTokenResponse struct {
 
 func (x *CreateJoinTokenResponse) Reset() {
 	*x = CreateJoinTokenResponse{}
-	mi := &file_meridian_v1_cluster_proto_msgTypes[5]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -318,7 +415,7 @@ func (x *CreateJoinTokenResponse) String() string {
 func (*CreateJoinTokenResponse) ProtoMessage() {}
 
 func (x *CreateJoinTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_cluster_proto_msgTypes[5]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -331,7 +428,7 @@ func (x *CreateJoinTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateJoinTokenResponse.ProtoReflect.Descriptor instead.
 func (*CreateJoinTokenResponse) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{5}
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CreateJoinTokenResponse) GetToken() string {
@@ -352,7 +449,7 @@ type JoinRequest struct {
 
 func (x *JoinRequest) Reset() {
 	*x = JoinRequest{}
-	mi := &file_meridian_v1_cluster_proto_msgTypes[6]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -364,7 +461,7 @@ func (x *JoinRequest) String() string {
 func (*JoinRequest) ProtoMessage() {}
 
 func (x *JoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_cluster_proto_msgTypes[6]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -377,7 +474,7 @@ func (x *JoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRequest.ProtoReflect.Descriptor instead.
 func (*JoinRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{6}
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *JoinRequest) GetLocation() *NodeLocation {
@@ -407,7 +504,7 @@ type NodeIdentity struct {
 
 func (x *NodeIdentity) Reset() {
 	*x = NodeIdentity{}
-	mi := &file_meridian_v1_cluster_proto_msgTypes[7]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -419,7 +516,7 @@ func (x *NodeIdentity) String() string {
 func (*NodeIdentity) ProtoMessage() {}
 
 func (x *NodeIdentity) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_cluster_proto_msgTypes[7]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -432,7 +529,7 @@ func (x *NodeIdentity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeIdentity.ProtoReflect.Descriptor instead.
 func (*NodeIdentity) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{7}
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *NodeIdentity) GetNode() uint32 {
@@ -464,7 +561,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_meridian_v1_cluster_proto_msgTypes[8]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -476,7 +573,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_cluster_proto_msgTypes[8]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -489,7 +586,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{8}
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 type ClusterStatus struct {
@@ -515,7 +612,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_meridian_v1_cluster_proto_msgTypes[9]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -527,7 +624,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_cluster_proto_msgTypes[9]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -540,7 +637,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{9}
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ClusterStatus) GetClusterId() string {
@@ -629,7 +726,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_meridian_v1_cluster_proto_msgTypes[10]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -641,7 +738,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_cluster_proto_msgTypes[10]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -654,7 +751,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{10}
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *NodeStatus) GetId() uint32 {
@@ -727,7 +824,7 @@ type GroupStatus struct {
 
 func (x *GroupStatus) Reset() {
 	*x = GroupStatus{}
-	mi := &file_meridian_v1_cluster_proto_msgTypes[11]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -739,7 +836,7 @@ func (x *GroupStatus) String() string {
 func (*GroupStatus) ProtoMessage() {}
 
 func (x *GroupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_cluster_proto_msgTypes[11]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -752,7 +849,7 @@ func (x *GroupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupStatus.ProtoReflect.Descriptor instead.
 func (*GroupStatus) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{11}
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GroupStatus) GetId() uint32 {
@@ -832,7 +929,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_meridian_v1_cluster_proto_msgTypes[12]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -844,7 +941,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_cluster_proto_msgTypes[12]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -857,7 +954,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{12}
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReplicaStatus) GetNode() uint32 {
@@ -906,7 +1003,12 @@ const file_meridian_v1_cluster_proto_rawDesc = "" +
 	"\x14SetNodeStateResponse\"(\n" +
 	"\x12ConfirmDiskRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\"\x15\n" +
-	"\x13ConfirmDiskResponse\"C\n" +
+	"\x13ConfirmDiskResponse\"F\n" +
+	"\x11SplitShardRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1b\n" +
+	"\tlast_slot\x18\x02 \x01(\rR\blastSlot\"1\n" +
+	"\x12SplitShardResponse\x12\x1b\n" +
+	"\tnew_shard\x18\x01 \x01(\rR\bnewShard\"C\n" +
 	"\x16CreateJoinTokenRequest\x12)\n" +
 	"\x10lifetime_seconds\x18\x01 \x01(\rR\x0flifetimeSeconds\"/\n" +
 	"\x17CreateJoinTokenResponse\x12\x14\n" +
@@ -968,10 +1070,12 @@ const file_meridian_v1_cluster_proto_rawDesc = "" +
 	"\x16REPLICA_HEALTH_SUSPECT\x10\x04\x12\x17\n" +
 	"\x13REPLICA_HEALTH_LOST\x10\x052Q\n" +
 	"\aCluster\x12F\n" +
-	"\tGetStatus\x12\x1d.meridian.v1.GetStatusRequest\x1a\x1a.meridian.v1.ClusterStatus2\x8c\x02\n" +
+	"\tGetStatus\x12\x1d.meridian.v1.GetStatusRequest\x1a\x1a.meridian.v1.ClusterStatus2\xdb\x02\n" +
 	"\x05Admin\x12S\n" +
 	"\fSetNodeState\x12 .meridian.v1.SetNodeStateRequest\x1a!.meridian.v1.SetNodeStateResponse\x12P\n" +
-	"\vConfirmDisk\x12\x1f.meridian.v1.ConfirmDiskRequest\x1a .meridian.v1.ConfirmDiskResponse\x12\\\n" +
+	"\vConfirmDisk\x12\x1f.meridian.v1.ConfirmDiskRequest\x1a .meridian.v1.ConfirmDiskResponse\x12M\n" +
+	"\n" +
+	"SplitShard\x12\x1e.meridian.v1.SplitShardRequest\x1a\x1f.meridian.v1.SplitShardResponse\x12\\\n" +
 	"\x0fCreateJoinToken\x12#.meridian.v1.CreateJoinTokenRequest\x1a$.meridian.v1.CreateJoinTokenResponse2I\n" +
 	"\n" +
 	"Membership\x12;\n" +
@@ -990,51 +1094,55 @@ func file_meridian_v1_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_meridian_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_meridian_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_meridian_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_meridian_v1_cluster_proto_goTypes = []any{
 	(ReplicaHealth)(0),              // 0: meridian.v1.ReplicaHealth
 	(*SetNodeStateRequest)(nil),     // 1: meridian.v1.SetNodeStateRequest
 	(*SetNodeStateResponse)(nil),    // 2: meridian.v1.SetNodeStateResponse
 	(*ConfirmDiskRequest)(nil),      // 3: meridian.v1.ConfirmDiskRequest
 	(*ConfirmDiskResponse)(nil),     // 4: meridian.v1.ConfirmDiskResponse
-	(*CreateJoinTokenRequest)(nil),  // 5: meridian.v1.CreateJoinTokenRequest
-	(*CreateJoinTokenResponse)(nil), // 6: meridian.v1.CreateJoinTokenResponse
-	(*JoinRequest)(nil),             // 7: meridian.v1.JoinRequest
-	(*NodeIdentity)(nil),            // 8: meridian.v1.NodeIdentity
-	(*GetStatusRequest)(nil),        // 9: meridian.v1.GetStatusRequest
-	(*ClusterStatus)(nil),           // 10: meridian.v1.ClusterStatus
-	(*NodeStatus)(nil),              // 11: meridian.v1.NodeStatus
-	(*GroupStatus)(nil),             // 12: meridian.v1.GroupStatus
-	(*ReplicaStatus)(nil),           // 13: meridian.v1.ReplicaStatus
-	(NodeState)(0),                  // 14: meridian.v1.NodeState
-	(*NodeLocation)(nil),            // 15: meridian.v1.NodeLocation
-	(*Topology)(nil),                // 16: meridian.v1.Topology
-	(*NodeUsage)(nil),               // 17: meridian.v1.NodeUsage
+	(*SplitShardRequest)(nil),       // 5: meridian.v1.SplitShardRequest
+	(*SplitShardResponse)(nil),      // 6: meridian.v1.SplitShardResponse
+	(*CreateJoinTokenRequest)(nil),  // 7: meridian.v1.CreateJoinTokenRequest
+	(*CreateJoinTokenResponse)(nil), // 8: meridian.v1.CreateJoinTokenResponse
+	(*JoinRequest)(nil),             // 9: meridian.v1.JoinRequest
+	(*NodeIdentity)(nil),            // 10: meridian.v1.NodeIdentity
+	(*GetStatusRequest)(nil),        // 11: meridian.v1.GetStatusRequest
+	(*ClusterStatus)(nil),           // 12: meridian.v1.ClusterStatus
+	(*NodeStatus)(nil),              // 13: meridian.v1.NodeStatus
+	(*GroupStatus)(nil),             // 14: meridian.v1.GroupStatus
+	(*ReplicaStatus)(nil),           // 15: meridian.v1.ReplicaStatus
+	(NodeState)(0),                  // 16: meridian.v1.NodeState
+	(*NodeLocation)(nil),            // 17: meridian.v1.NodeLocation
+	(*Topology)(nil),                // 18: meridian.v1.Topology
+	(*NodeUsage)(nil),               // 19: meridian.v1.NodeUsage
 }
 var file_meridian_v1_cluster_proto_depIdxs = []int32{
-	14, // 0: meridian.v1.SetNodeStateRequest.state:type_name -> meridian.v1.NodeState
-	15, // 1: meridian.v1.JoinRequest.location:type_name -> meridian.v1.NodeLocation
-	16, // 2: meridian.v1.NodeIdentity.topology:type_name -> meridian.v1.Topology
-	11, // 3: meridian.v1.ClusterStatus.nodes:type_name -> meridian.v1.NodeStatus
-	12, // 4: meridian.v1.ClusterStatus.shards:type_name -> meridian.v1.GroupStatus
-	12, // 5: meridian.v1.ClusterStatus.topology_group:type_name -> meridian.v1.GroupStatus
-	15, // 6: meridian.v1.NodeStatus.location:type_name -> meridian.v1.NodeLocation
-	14, // 7: meridian.v1.NodeStatus.state:type_name -> meridian.v1.NodeState
-	17, // 8: meridian.v1.NodeStatus.usage:type_name -> meridian.v1.NodeUsage
-	13, // 9: meridian.v1.GroupStatus.replicas:type_name -> meridian.v1.ReplicaStatus
+	16, // 0: meridian.v1.SetNodeStateRequest.state:type_name -> meridian.v1.NodeState
+	17, // 1: meridian.v1.JoinRequest.location:type_name -> meridian.v1.NodeLocation
+	18, // 2: meridian.v1.NodeIdentity.topology:type_name -> meridian.v1.Topology
+	13, // 3: meridian.v1.ClusterStatus.nodes:type_name -> meridian.v1.NodeStatus
+	14, // 4: meridian.v1.ClusterStatus.shards:type_name -> meridian.v1.GroupStatus
+	14, // 5: meridian.v1.ClusterStatus.topology_group:type_name -> meridian.v1.GroupStatus
+	17, // 6: meridian.v1.NodeStatus.location:type_name -> meridian.v1.NodeLocation
+	16, // 7: meridian.v1.NodeStatus.state:type_name -> meridian.v1.NodeState
+	19, // 8: meridian.v1.NodeStatus.usage:type_name -> meridian.v1.NodeUsage
+	15, // 9: meridian.v1.GroupStatus.replicas:type_name -> meridian.v1.ReplicaStatus
 	0,  // 10: meridian.v1.ReplicaStatus.health:type_name -> meridian.v1.ReplicaHealth
-	9,  // 11: meridian.v1.Cluster.GetStatus:input_type -> meridian.v1.GetStatusRequest
+	11, // 11: meridian.v1.Cluster.GetStatus:input_type -> meridian.v1.GetStatusRequest
 	1,  // 12: meridian.v1.Admin.SetNodeState:input_type -> meridian.v1.SetNodeStateRequest
 	3,  // 13: meridian.v1.Admin.ConfirmDisk:input_type -> meridian.v1.ConfirmDiskRequest
-	5,  // 14: meridian.v1.Admin.CreateJoinToken:input_type -> meridian.v1.CreateJoinTokenRequest
-	7,  // 15: meridian.v1.Membership.Join:input_type -> meridian.v1.JoinRequest
-	10, // 16: meridian.v1.Cluster.GetStatus:output_type -> meridian.v1.ClusterStatus
-	2,  // 17: meridian.v1.Admin.SetNodeState:output_type -> meridian.v1.SetNodeStateResponse
-	4,  // 18: meridian.v1.Admin.ConfirmDisk:output_type -> meridian.v1.ConfirmDiskResponse
-	6,  // 19: meridian.v1.Admin.CreateJoinToken:output_type -> meridian.v1.CreateJoinTokenResponse
-	8,  // 20: meridian.v1.Membership.Join:output_type -> meridian.v1.NodeIdentity
-	16, // [16:21] is the sub-list for method output_type
-	11, // [11:16] is the sub-list for method input_type
+	5,  // 14: meridian.v1.Admin.SplitShard:input_type -> meridian.v1.SplitShardRequest
+	7,  // 15: meridian.v1.Admin.CreateJoinToken:input_type -> meridian.v1.CreateJoinTokenRequest
+	9,  // 16: meridian.v1.Membership.Join:input_type -> meridian.v1.JoinRequest
+	12, // 17: meridian.v1.Cluster.GetStatus:output_type -> meridian.v1.ClusterStatus
+	2,  // 18: meridian.v1.Admin.SetNodeState:output_type -> meridian.v1.SetNodeStateResponse
+	4,  // 19: meridian.v1.Admin.ConfirmDisk:output_type -> meridian.v1.ConfirmDiskResponse
+	6,  // 20: meridian.v1.Admin.SplitShard:output_type -> meridian.v1.SplitShardResponse
+	8,  // 21: meridian.v1.Admin.CreateJoinToken:output_type -> meridian.v1.CreateJoinTokenResponse
+	10, // 22: meridian.v1.Membership.Join:output_type -> meridian.v1.NodeIdentity
+	17, // [17:23] is the sub-list for method output_type
+	11, // [11:17] is the sub-list for method input_type
 	11, // [11:11] is the sub-list for extension type_name
 	11, // [11:11] is the sub-list for extension extendee
 	0,  // [0:11] is the sub-list for field type_name
@@ -1052,7 +1160,7 @@ func file_meridian_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meridian_v1_cluster_proto_rawDesc), len(file_meridian_v1_cluster_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

@@ -129,6 +129,7 @@ var Cluster_ServiceDesc = grpc.ServiceDesc{
 const (
 	Admin_SetNodeState_FullMethodName    = "/meridian.v1.Admin/SetNodeState"
 	Admin_ConfirmDisk_FullMethodName     = "/meridian.v1.Admin/ConfirmDisk"
+	Admin_SplitShard_FullMethodName      = "/meridian.v1.Admin/SplitShard"
 	Admin_CreateJoinToken_FullMethodName = "/meridian.v1.Admin/CreateJoinToken"
 )
 
@@ -143,6 +144,9 @@ type AdminClient interface {
 	// ConfirmDisk declares that a node's disk is not an old image, so that its suspect replicas vote
 	// again. A wrong declaration can lose committed actions.
 	ConfirmDisk(ctx context.Context, in *ConfirmDiskRequest, opts ...grpc.CallOption) (*ConfirmDiskResponse, error)
+	// SplitShard moves the upper half of a shard's slots to a new shard on the same nodes, and returns
+	// when that exists. Splits run one at a time. One that has started finishes even if the call fails.
+	SplitShard(ctx context.Context, in *SplitShardRequest, opts ...grpc.CallOption) (*SplitShardResponse, error)
 	// CreateJoinToken returns a token with which new nodes can join.
 	CreateJoinToken(ctx context.Context, in *CreateJoinTokenRequest, opts ...grpc.CallOption) (*CreateJoinTokenResponse, error)
 }
@@ -175,6 +179,16 @@ func (c *adminClient) ConfirmDisk(ctx context.Context, in *ConfirmDiskRequest, o
 	return out, nil
 }
 
+func (c *adminClient) SplitShard(ctx context.Context, in *SplitShardRequest, opts ...grpc.CallOption) (*SplitShardResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SplitShardResponse)
+	err := c.cc.Invoke(ctx, Admin_SplitShard_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *adminClient) CreateJoinToken(ctx context.Context, in *CreateJoinTokenRequest, opts ...grpc.CallOption) (*CreateJoinTokenResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(CreateJoinTokenResponse)
@@ -196,6 +210,9 @@ type AdminServer interface {
 	// ConfirmDisk declares that a node's disk is not an old image, so that its suspect replicas vote
 	// again. A wrong declaration can lose committed actions.
 	ConfirmDisk(context.Context, *ConfirmDiskRequest) (*ConfirmDiskResponse, error)
+	// SplitShard moves the upper half of a shard's slots to a new shard on the same nodes, and returns
+	// when that exists. Splits run one at a time. One that has started finishes even if the call fails.
+	SplitShard(context.Context, *SplitShardRequest) (*SplitShardResponse, error)
 	// CreateJoinToken returns a token with which new nodes can join.
 	CreateJoinToken(context.Context, *CreateJoinTokenRequest) (*CreateJoinTokenResponse, error)
 	mustEmbedUnimplementedAdminServer()
@@ -213,6 +230,9 @@ func (UnimplementedAdminServer) SetNodeState(context.Context, *SetNodeStateReque
 }
 func (UnimplementedAdminServer) ConfirmDisk(context.Context, *ConfirmDiskRequest) (*ConfirmDiskResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ConfirmDisk not implemented")
+}
+func (UnimplementedAdminServer) SplitShard(context.Context, *SplitShardRequest) (*SplitShardResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method SplitShard not implemented")
 }
 func (UnimplementedAdminServer) CreateJoinToken(context.Context, *CreateJoinTokenRequest) (*CreateJoinTokenResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method CreateJoinToken not implemented")
@@ -274,6 +294,24 @@ func _Admin_ConfirmDisk_Handler(srv interface{}, ctx context.Context, dec func(i
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_SplitShard_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SplitShardRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).SplitShard(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_SplitShard_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).SplitShard(ctx, req.(*SplitShardRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Admin_CreateJoinToken_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(CreateJoinTokenRequest)
 	if err := dec(in); err != nil {
@@ -306,6 +344,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ConfirmDisk",
 			Handler:    _Admin_ConfirmDisk_Handler,
+		},
+		{
+			MethodName: "SplitShard",
+			Handler:    _Admin_SplitShard_Handler,
 		},
 		{
 			MethodName: "CreateJoinToken",

@@ -554,6 +554,8 @@ type GroupRecord struct {
 	ConfigurationIndex uint64   `protobuf:"varint,7,opt,name=configuration_index,json=configurationIndex,proto3" json:"configuration_index,omitempty"`
 	// Set until all of them have created their replicas.
 	InitialVoters []*InitialVoter `protobuf:"bytes,8,rep,name=initial_voters,json=initialVoters,proto3" json:"initial_voters,omitempty"`
+	// The shard that will take this one's upper slots, until it exists. At most one shard has a child.
+	Child         *GroupRecord `protobuf:"bytes,9,opt,name=child,proto3" json:"child,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -640,6 +642,13 @@ func (x *GroupRecord) GetConfigurationIndex() uint64 {
 func (x *GroupRecord) GetInitialVoters() []*InitialVoter {
 	if x != nil {
 		return x.InitialVoters
+	}
+	return nil
+}
+
+func (x *GroupRecord) GetChild() *GroupRecord {
+	if x != nil {
+		return x.Child
 	}
 	return nil
 }
@@ -1115,6 +1124,7 @@ type TopologyRequest struct {
 	//	*TopologyRequest_PutCredential
 	//	*TopologyRequest_Poll
 	//	*TopologyRequest_ConfirmDisk
+	//	*TopologyRequest_SplitShard
 	Body          isTopologyRequest_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1209,6 +1219,15 @@ func (x *TopologyRequest) GetConfirmDisk() bool {
 	return false
 }
 
+func (x *TopologyRequest) GetSplitShard() *GroupRecord {
+	if x != nil {
+		if x, ok := x.Body.(*TopologyRequest_SplitShard); ok {
+			return x.SplitShard
+		}
+	}
+	return nil
+}
+
 type isTopologyRequest_Body interface {
 	isTopologyRequest_Body()
 }
@@ -1238,6 +1257,11 @@ type TopologyRequest_ConfirmDisk struct {
 	ConfirmDisk bool `protobuf:"varint,6,opt,name=confirm_disk,json=confirmDisk,proto3,oneof"`
 }
 
+type TopologyRequest_SplitShard struct {
+	// For the leader: starts to split the shard with this id, if it still has this last_slot.
+	SplitShard *GroupRecord `protobuf:"bytes,7,opt,name=split_shard,json=splitShard,proto3,oneof"`
+}
+
 func (*TopologyRequest_Join) isTopologyRequest_Body() {}
 
 func (*TopologyRequest_SetNodeState) isTopologyRequest_Body() {}
@@ -1247,6 +1271,8 @@ func (*TopologyRequest_PutCredential) isTopologyRequest_Body() {}
 func (*TopologyRequest_Poll) isTopologyRequest_Body() {}
 
 func (*TopologyRequest_ConfirmDisk) isTopologyRequest_Body() {}
+
+func (*TopologyRequest_SplitShard) isTopologyRequest_Body() {}
 
 type TopologyResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1373,7 +1399,7 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x125\n" +
 	"\blocation\x18\x03 \x01(\v2\x19.meridian.v1.NodeLocationR\blocation\x12,\n" +
 	"\x05state\x18\x04 \x01(\x0e2\x16.meridian.v1.NodeStateR\x05state\x12\x19\n" +
-	"\bjoin_key\x18\x05 \x01(\x06R\ajoinKey\"\x9e\x02\n" +
+	"\bjoin_key\x18\x05 \x01(\x06R\ajoinKey\"\xce\x02\n" +
 	"\vGroupRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1d\n" +
@@ -1383,7 +1409,8 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"\tplacement\x18\x05 \x03(\rR\tplacement\x12\x18\n" +
 	"\amembers\x18\x06 \x03(\rR\amembers\x12/\n" +
 	"\x13configuration_index\x18\a \x01(\x04R\x12configurationIndex\x12@\n" +
-	"\x0einitial_voters\x18\b \x03(\v2\x19.meridian.v1.InitialVoterR\rinitialVoters\"D\n" +
+	"\x0einitial_voters\x18\b \x03(\v2\x19.meridian.v1.InitialVoterR\rinitialVoters\x12.\n" +
+	"\x05child\x18\t \x01(\v2\x18.meridian.v1.GroupRecordR\x05child\"D\n" +
 	"\fInitialVoter\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\"e\n" +
@@ -1425,14 +1452,16 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"\x06leader\x18\x03 \x01(\rR\x06leader\x12/\n" +
 	"\x06report\x18\x04 \x01(\v2\x17.meridian.v1.NodeReportR\x06report\x126\n" +
 	"\arequest\x18\x05 \x01(\v2\x1c.meridian.v1.TopologyRequestR\arequest\x129\n" +
-	"\bresponse\x18\x06 \x01(\v2\x1d.meridian.v1.TopologyResponseR\bresponse\"\x96\x02\n" +
+	"\bresponse\x18\x06 \x01(\v2\x1d.meridian.v1.TopologyResponseR\bresponse\"\xd3\x02\n" +
 	"\x0fTopologyRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12-\n" +
 	"\x04join\x18\x02 \x01(\v2\x17.meridian.v1.NodeRecordH\x00R\x04join\x12?\n" +
 	"\x0eset_node_state\x18\x03 \x01(\v2\x17.meridian.v1.NodeRecordH\x00R\fsetNodeState\x12@\n" +
 	"\x0eput_credential\x18\x04 \x01(\v2\x17.meridian.v1.CredentialH\x00R\rputCredential\x12\x14\n" +
 	"\x04poll\x18\x05 \x01(\bH\x00R\x04poll\x12#\n" +
-	"\fconfirm_disk\x18\x06 \x01(\bH\x00R\vconfirmDiskB\x06\n" +
+	"\fconfirm_disk\x18\x06 \x01(\bH\x00R\vconfirmDisk\x12;\n" +
+	"\vsplit_shard\x18\a \x01(\v2\x18.meridian.v1.GroupRecordH\x00R\n" +
+	"splitShardB\x06\n" +
 	"\x04body\"\xa6\x01\n" +
 	"\x10TopologyResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
@@ -1488,24 +1517,26 @@ var file_meridian_v1_topology_proto_depIdxs = []int32{
 	1,  // 4: meridian.v1.NodeRecord.location:type_name -> meridian.v1.NodeLocation
 	0,  // 5: meridian.v1.NodeRecord.state:type_name -> meridian.v1.NodeState
 	7,  // 6: meridian.v1.GroupRecord.initial_voters:type_name -> meridian.v1.InitialVoter
-	15, // 7: meridian.v1.CredentialRecord.credential:type_name -> meridian.v1.Credential
-	1,  // 8: meridian.v1.NodeReport.location:type_name -> meridian.v1.NodeLocation
-	2,  // 9: meridian.v1.NodeReport.usage:type_name -> meridian.v1.NodeUsage
-	10, // 10: meridian.v1.NodeReport.replicas:type_name -> meridian.v1.ReplicaReport
-	11, // 11: meridian.v1.ReplicaReport.members:type_name -> meridian.v1.MemberReport
-	3,  // 12: meridian.v1.TopologyMessage.update:type_name -> meridian.v1.Topology
-	9,  // 13: meridian.v1.TopologyMessage.report:type_name -> meridian.v1.NodeReport
-	13, // 14: meridian.v1.TopologyMessage.request:type_name -> meridian.v1.TopologyRequest
-	14, // 15: meridian.v1.TopologyMessage.response:type_name -> meridian.v1.TopologyResponse
-	5,  // 16: meridian.v1.TopologyRequest.join:type_name -> meridian.v1.NodeRecord
-	5,  // 17: meridian.v1.TopologyRequest.set_node_state:type_name -> meridian.v1.NodeRecord
-	15, // 18: meridian.v1.TopologyRequest.put_credential:type_name -> meridian.v1.Credential
-	9,  // 19: meridian.v1.TopologyResponse.report:type_name -> meridian.v1.NodeReport
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	6,  // 7: meridian.v1.GroupRecord.child:type_name -> meridian.v1.GroupRecord
+	15, // 8: meridian.v1.CredentialRecord.credential:type_name -> meridian.v1.Credential
+	1,  // 9: meridian.v1.NodeReport.location:type_name -> meridian.v1.NodeLocation
+	2,  // 10: meridian.v1.NodeReport.usage:type_name -> meridian.v1.NodeUsage
+	10, // 11: meridian.v1.NodeReport.replicas:type_name -> meridian.v1.ReplicaReport
+	11, // 12: meridian.v1.ReplicaReport.members:type_name -> meridian.v1.MemberReport
+	3,  // 13: meridian.v1.TopologyMessage.update:type_name -> meridian.v1.Topology
+	9,  // 14: meridian.v1.TopologyMessage.report:type_name -> meridian.v1.NodeReport
+	13, // 15: meridian.v1.TopologyMessage.request:type_name -> meridian.v1.TopologyRequest
+	14, // 16: meridian.v1.TopologyMessage.response:type_name -> meridian.v1.TopologyResponse
+	5,  // 17: meridian.v1.TopologyRequest.join:type_name -> meridian.v1.NodeRecord
+	5,  // 18: meridian.v1.TopologyRequest.set_node_state:type_name -> meridian.v1.NodeRecord
+	15, // 19: meridian.v1.TopologyRequest.put_credential:type_name -> meridian.v1.Credential
+	6,  // 20: meridian.v1.TopologyRequest.split_shard:type_name -> meridian.v1.GroupRecord
+	9,  // 21: meridian.v1.TopologyResponse.report:type_name -> meridian.v1.NodeReport
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_meridian_v1_topology_proto_init() }
@@ -1520,6 +1551,7 @@ func file_meridian_v1_topology_proto_init() {
 		(*TopologyRequest_PutCredential)(nil),
 		(*TopologyRequest_Poll)(nil),
 		(*TopologyRequest_ConfirmDisk)(nil),
+		(*TopologyRequest_SplitShard)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -161,6 +161,7 @@ func (m *GroupRecord) CloneVT() *GroupRecord {
 	r.FirstSlot = m.FirstSlot
 	r.LastSlot = m.LastSlot
 	r.ConfigurationIndex = m.ConfigurationIndex
+	r.Child = m.Child.CloneVT()
 	if rhs := m.Placement; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -392,6 +393,15 @@ func (m *TopologyRequest_ConfirmDisk) CloneVT() isTopologyRequest_Body {
 	}
 	r := new(TopologyRequest_ConfirmDisk)
 	r.ConfirmDisk = m.ConfirmDisk
+	return r
+}
+
+func (m *TopologyRequest_SplitShard) CloneVT() isTopologyRequest_Body {
+	if m == nil {
+		return (*TopologyRequest_SplitShard)(nil)
+	}
+	r := new(TopologyRequest_SplitShard)
+	r.SplitShard = m.SplitShard.CloneVT()
 	return r
 }
 
@@ -692,6 +702,9 @@ func (this *GroupRecord) EqualVT(that *GroupRecord) bool {
 				return false
 			}
 		}
+	}
+	if !this.Child.EqualVT(that.Child) {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1056,6 +1069,31 @@ func (this *TopologyRequest_ConfirmDisk) EqualVT(thatIface isTopologyRequest_Bod
 	}
 	if this.ConfirmDisk != that.ConfirmDisk {
 		return false
+	}
+	return true
+}
+
+func (this *TopologyRequest_SplitShard) EqualVT(thatIface isTopologyRequest_Body) bool {
+	that, ok := thatIface.(*TopologyRequest_SplitShard)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.SplitShard, that.SplitShard; p != q {
+		if p == nil {
+			p = &GroupRecord{}
+		}
+		if q == nil {
+			q = &GroupRecord{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
 	}
 	return true
 }
@@ -1497,6 +1535,16 @@ func (m *GroupRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Child != nil {
+		size, err := m.Child.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x4a
 	}
 	if len(m.InitialVoters) > 0 {
 		for iNdEx := len(m.InitialVoters) - 1; iNdEx >= 0; iNdEx-- {
@@ -2156,6 +2204,25 @@ func (m *TopologyRequest_ConfirmDisk) MarshalToSizedBufferVT(dAtA []byte) (int, 
 	dAtA[i] = 0x30
 	return len(dAtA) - i, nil
 }
+func (m *TopologyRequest_SplitShard) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *TopologyRequest_SplitShard) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.SplitShard != nil {
+		size, err := m.SplitShard.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3a
+	}
+	return len(dAtA) - i, nil
+}
 func (m *TopologyResponse) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -2433,6 +2500,10 @@ func (m *GroupRecord) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.Child != nil {
+		l = m.Child.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2669,6 +2740,18 @@ func (m *TopologyRequest_ConfirmDisk) SizeVT() (n int) {
 	var l int
 	_ = l
 	n += 2
+	return n
+}
+func (m *TopologyRequest_SplitShard) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.SplitShard != nil {
+		l = m.SplitShard.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	return n
 }
 func (m *TopologyResponse) SizeVT() (n int) {
@@ -4026,6 +4109,42 @@ func (m *GroupRecord) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Child", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Child == nil {
+				m.Child = &GroupRecord{}
+			}
+			if err := m.Child.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5303,6 +5422,47 @@ func (m *TopologyRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			b := bool(v != 0)
 			m.Body = &TopologyRequest_ConfirmDisk{ConfirmDisk: b}
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SplitShard", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Body.(*TopologyRequest_SplitShard); ok {
+				if err := oneof.SplitShard.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &GroupRecord{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Body = &TopologyRequest_SplitShard{SplitShard: v}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -12,6 +12,8 @@ import (
 	"github.com/dovetailforge/meridian/internal/localcluster"
 )
 
+const logTailBytes = 6000
+
 var (
 	binaryDirectory string
 	buildBinaryOnce = sync.OnceValues(buildBinary)
@@ -65,6 +67,15 @@ func Start(t testing.TB, options localcluster.Options) *localcluster.Cluster {
 	t.Cleanup(func() {
 		if err := cluster.Stop(); err != nil {
 			t.Error(err)
+		}
+		for _, node := range cluster.Nodes() {
+			if t.Failed() {
+				log, _ := os.ReadFile(node.LogPath)
+				t.Logf("end of %s:\n%s", node.LogPath, log[max(0, len(log)-logTailBytes):])
+			}
+			if err := node.DeletePosition(); err != nil {
+				t.Error(err)
+			}
 		}
 	})
 	return cluster

@@ -1,0 +1,127 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/dovetailforge/meridian/client"
+	"github.com/dovetailforge/meridian/internal/clusterdir"
+)
+
+const connectTimeout = 2 * time.Second
+
+// connectionFlags says how a subcommand reaches a cluster. A flag overrides its environment variable.
+type connectionFlags struct {
+	addresses        []string
+	credentialsPath  string
+	clusterDirectory string
+}
+
+// addConnectionFlags adds the flags to command and its subcommands.
+func addConnectionFlags(command *cobra.Command) *connectionFlags {
+	flags, set := &connectionFlags{}, command.PersistentFlags()
+	set.StringSliceVar(&flags.addresses, "address", nil, "HOST:PORT of one or more nodes, instead of those in the credentials file ($MERIDIAN_ADDRESS)")
+	set.StringVar(&flags.credentialsPath, "credentials", "", "credentials file, instead of operator.json in the cluster directory ($MERIDIAN_CREDENTIALS)")
+	set.StringVar(&flags.clusterDirectory, "cluster-dir", getDefaultClusterDirectory(), clusterDirectoryUsage)
+	return flags
+}
+
+const clusterDirectoryUsage = "directory of the cluster's credentials ($MERIDIAN_CLUSTER_DIR)"
+
+func getDefaultClusterDirectory() string {
+	return cmp.Or(os.Getenv("MERIDIAN_CLUSTER_DIR"), clusterdir.DefaultPath)
+}
+
+// loadCredentials returns the credentials, with the addresses to use.
+func (f *connectionFlags) loadCredentials() (*client.Credentials, error) {
+	path := cmp.Or(f.credentialsPath, os.Getenv("MERIDIAN_CREDENTIALS"), clusterdir.GetCredentialPath(f.clusterDirectory, "operator"))
+	credentials, err := client.LoadCredentials(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%w; give --credentials or --cluster-dir, or start a cluster with `meridian dev`", err)
+	} else if err != nil {
+		return nil, err
+	}
+	if addresses := cmp.Or(strings.Join(f.addresses, ","), os.Getenv("MERIDIAN_ADDRESS")); addresses != "" {
+		credentials.Addresses = strings.Fields(strings.ReplaceAll(addresses, ",", " "))
+	}
+	if len(credentials.Addresses) == 0 {
+		return nil, fmt.Errorf("credentials file %s has no addresses; give --address", path)
+	}
+	return credentials, nil
+}
+
+// dialLedger returns an SDK client, which the caller closes.
+func (f *connectionFlags) dialLedger(ctx context.Context) (*client.Client, error) {
+	credentials, err := f.loadCredentials()
+	if err != nil {
+		return nil, err
+	}
+	return client.Dial(ctx, client.Options{Credentials: credentials})
+}
+
+// dialGRPC returns a connection, which the caller closes, to the first node that is healthy, or else to
+// the first that answers at all.
+func (f *connectionFlags) dialGRPC(ctx context.Context) (*grpc.ClientConn, error) {
+	credentials, err := f.loadCredentials()
+	if err != nil {
+		return nil, err
+	}
+	var fallbackAddress string
+	var lastError error
+	for _, address := range credentials.Addresses {
+		connection, err := credentials.DialGRPC(address)
+		if err != nil {
+			return nil, err
+		}
+		checkContext, cancel := context.WithTimeout(ctx, connectTimeout)
+		health, err := grpc_health_v1.NewHealthClient(connection).Check(checkContext, &grpc_health_v1.HealthCheckRequest{})
+		cancel()
+		if health.GetStatus() == grpc_health_v1.HealthCheckResponse_SERVING {
+			return connection, nil
+		}
+		connection.Close()
+		if lastError = err; err == nil {
+			fallbackAddress = cmp.Or(fallbackAddress, address)
+		}
+	}
+	if fallbackAddress == "" {
+		return nil, fmt.Errorf("no node answers at %s: %s", strings.Join(credentials.Addresses, ", "), status.Convert(lastError).Message())
+	}
+	return credentials.DialGRPC(fallbackAddress)
+}
+
+// callGRPC runs call on a new connection, and returns its error without gRPC's prefix.
+func (f *connectionFlags) callGRPC(ctx context.Context, call func(*grpc.ClientConn) error) error {
+	connection, err := f.dialGRPC(ctx)
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
+	if err := call(connection); err != nil {
+		return errors.New(status.Convert(err).Message())
+	}
+	return nil
+}
+
+// printMessageJSON writes message to the command's standard output as indented JSON, with every field.
+func printMessageJSON(command *cobra.Command, message proto.Message) error {
+	encoded, err := protojson.MarshalOptions{UseProtoNames: true, EmitUnpopulated: true}.Marshal(message)
+	if err != nil {
+		return err
+	}
+	return printJSON(command, json.RawMessage(encoded))
+}

@@ -1,0 +1,90 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"log/slog"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/dovetailforge/meridian/internal/auth"
+	"github.com/dovetailforge/meridian/internal/clusterdir"
+	"github.com/dovetailforge/meridian/internal/node"
+	"github.com/dovetailforge/meridian/internal/topology"
+)
+
+func newNodeCommand() *cobra.Command {
+	var config node.Config
+	var joinToken, memoryLimit, logLevel, logFormat string
+	command := &cobra.Command{
+		Use:   "node",
+		Short: "Run a node, or drain, remove or repair one",
+		Long: "Run a node until SIGINT or SIGTERM. With an empty data directory it joins the cluster at --join.\n" +
+			"Later starts need neither --join nor the token.",
+		Example: "  meridian node --data-dir /var/lib/meridian --listen :7400 --rack b --join ledger1:7400 --join-token join-token",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) (err error) {
+			limitBytes, err := humanize.ParseBytes(memoryLimit)
+			if err != nil {
+				return fmt.Errorf("--memory-limit %q: expected a size such as 4GiB", memoryLimit)
+			}
+			config.MemoryLimitBytes = int64(limitBytes)
+			if config.DeadNodeTimeout < time.Second {
+				return fmt.Errorf("--dead-node-timeout %v: expected at least 1s", config.DeadNodeTimeout)
+			}
+			if config.Logger, err = newLogger(logLevel, logFormat); err != nil {
+				return err
+			}
+			config.ReadJoinToken = func() (string, error) { return readJoinToken(cmp.Or(joinToken, os.Getenv("MERIDIAN_JOIN_TOKEN"))) }
+			return node.Run(command.Context(), config)
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&config.DataDirectory, "data-dir", getDefaultDataDirectory(getDefaultClusterDirectory()), "the node's data directory")
+	flags.StringVar(&config.ListenAddress, "listen", clusterdir.DefaultClientAddress, "HOST:PORT at which to serve clients")
+	flags.StringVar(&config.PeerListenAddress, "peer-listen", "", "HOST:PORT at which to serve other nodes (default the port after --listen)")
+	flags.StringVar(&config.AdvertisedAddress, "advertise", "", "HOST:PORT at which clients reach --listen (default its host, or this machine's name)")
+	flags.StringVar(&config.AdvertisedPeerAddress, "peer-advertise", "", "HOST:PORT at which nodes reach --peer-listen (default its host, or that of --advertise)")
+	flags.StringVar(&config.Machine, "machine", "", "name of this machine (default its host name)")
+	flags.StringVar(&config.Rack, "rack", "", "name of this machine's rack or zone (default --machine)")
+	flags.StringSliceVar(&config.Seeds, "join", nil, "client addresses of one or more nodes of the cluster")
+	flags.StringVar(&joinToken, "join-token", "", "join token, or a file that holds it ($MERIDIAN_JOIN_TOKEN)")
+	flags.StringVar(&memoryLimit, "memory-limit", humanize.IBytes(node.DefaultMemoryLimitBytes), "memory that the process aims to stay within")
+	flags.DurationVar(&config.DeadNodeTimeout, "dead-node-timeout", topology.DefaultDeadNodeTimeout, "silence after which a node's replicas are rebuilt elsewhere")
+	flags.StringVar(&config.ProfileAddress, "pprof-listen", "", "loopback HOST:PORT at which to serve /debug/pprof/")
+	flags.StringVar(&logLevel, "log-level", "info", "debug, info, warn or error")
+	flags.StringVar(&logFormat, "log-format", "text", "text or json")
+	command.AddCommand(newNodeAdminCommands()...)
+	return command
+}
+
+// readJoinToken returns value if it is a token, and otherwise the content of the file that it names.
+func readJoinToken(value string) (string, error) {
+	if value == "" || strings.HasPrefix(value, auth.JoinTokenPrefix) {
+		return value, nil
+	}
+	content, err := os.ReadFile(value)
+	if err != nil {
+		return "", fmt.Errorf("--join-token is neither a token nor a file: %w", err)
+	}
+	return strings.TrimPrefix(string(content), "\ufeff"), nil
+}
+
+func newLogger(levelName, format string) (*slog.Logger, error) {
+	var level slog.Level
+	if err := level.UnmarshalText([]byte(levelName)); err != nil {
+		return nil, fmt.Errorf("--log-level %q: expected debug, info, warn or error", levelName)
+	}
+	switch options := (&slog.HandlerOptions{Level: level}); strings.ToLower(format) {
+	case "text":
+		return slog.New(slog.NewTextHandler(os.Stderr, options)), nil
+	case "json":
+		return slog.New(slog.NewJSONHandler(os.Stderr, options)), nil
+	default:
+		return nil, fmt.Errorf("--log-format %q: expected text or json", format)
+	}
+}

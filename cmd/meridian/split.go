@@ -1,0 +1,91 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/spf13/cobra"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	grpcstatus "google.golang.org/grpc/status"
+
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/topology"
+)
+
+func newSplitCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "split",
+		Short: "Split shards while they serve",
+		Long: "Move the upper half of a shard's slots to a new shard on the same nodes. The cluster then spreads\n" +
+			"the replicas over its nodes by itself. Shards cannot be merged.",
+		Example: "  meridian split --shard 2\n  meridian split --to 24",
+		Args:    cobra.NoArgs,
+	}
+	flags := addConnectionFlags(command)
+	shardID := command.Flags().Uint32("shard", 0, "split this shard once")
+	shardCount := command.Flags().Int("to", 0, "split the shards with the most slots until there are this many")
+	command.MarkFlagsMutuallyExclusive("shard", "to")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		if *shardID == 0 && *shardCount == 0 {
+			return errors.New("give --shard or --to")
+		}
+		if *shardCount < 0 || *shardCount > topology.MaxShardCount {
+			return fmt.Errorf("--to %d: expected 1 to %d", *shardCount, topology.MaxShardCount)
+		}
+		return flags.callGRPC(command.Context(), func(connection *grpc.ClientConn) error {
+			return splitShards(command, connection, *shardID, *shardCount)
+		})
+	}
+	return command
+}
+
+func splitShards(command *cobra.Command, connection *grpc.ClientConn, shardID uint32, shardCount int) error {
+	status, err := meridianv1.NewClusterClient(connection).GetStatus(command.Context(), &meridianv1.GetStatusRequest{})
+	if err != nil {
+		return err
+	}
+	if shardID != 0 {
+		index := slices.IndexFunc(status.Shards, func(shard *meridianv1.GroupStatus) bool { return shard.Id == shardID })
+		if index < 0 {
+			return fmt.Errorf("--shard %d: expected 1 to %d", shardID, len(status.Shards))
+		}
+		return splitShard(command, connection, status.Shards[index])
+	}
+	if shardCount < len(status.Shards) {
+		return fmt.Errorf("--to %d: the cluster already has %d shards", shardCount, len(status.Shards))
+	}
+	for len(status.Shards) < shardCount {
+		// A shard whose replicas are being moved has to wait, so another of the widest may go first.
+		widest := slices.MaxFunc(status.Shards, func(a, b *meridianv1.GroupStatus) int { return rankForSplit(a) - rankForSplit(b) })
+		if err := splitShard(command, connection, widest); err != nil {
+			return err
+		}
+		if status, err = meridianv1.NewClusterClient(connection).GetStatus(command.Context(), &meridianv1.GetStatusRequest{}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// rankForSplit is greater for a shard with more slots and, among about equal ones, for one that is not moving.
+func rankForSplit(shard *meridianv1.GroupStatus) int {
+	return int(shard.LastSlot-shard.FirstSlot) - 2*(len(shard.Replicas)-len(shard.Placement))
+}
+
+// splitShard repeats the request while the shard is not ready for it.
+func splitShard(command *cobra.Command, connection *grpc.ClientConn, shard *meridianv1.GroupStatus) error {
+	request := &meridianv1.SplitShardRequest{Shard: shard.Id, LastSlot: shard.LastSlot}
+	for {
+		response, err := meridianv1.NewAdminClient(connection).SplitShard(command.Context(), request, grpc.WaitForReady(true))
+		if grpcstatus.Code(err) == codes.Unavailable {
+			fmt.Fprintf(command.ErrOrStderr(), "Waiting to split shard %d: %s\n", shard.Id, grpcstatus.Convert(err).Message())
+			continue
+		}
+		if err == nil {
+			fmt.Fprintf(command.OutOrStdout(), "Split shard %d; the new shard is %d.\n", shard.Id, response.NewShard)
+		}
+		return err
+	}
+}

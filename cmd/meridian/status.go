@@ -1,0 +1,117 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+	"google.golang.org/grpc"
+
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+)
+
+func newStatusCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "status",
+		Short:   "Show the nodes, the shards and how many more failures they tolerate",
+		Example: "  meridian status\n  meridian status --wait 2m --json",
+		Args:    cobra.NoArgs,
+	}
+	flags := addConnectionFlags(command)
+	asJSON := command.Flags().Bool("json", false, "print one JSON object")
+	wait := command.Flags().Duration("wait", 0, "first wait up to this long for the cluster to be available and settled, and fail if it is not")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		deadline := time.Now().Add(*wait)
+		status, err := fetchStatus(command.Context(), flags)
+		for !status.GetSettled() && time.Now().Before(deadline) && command.Context().Err() == nil {
+			time.Sleep(statusPollInterval)
+			status, err = fetchStatus(command.Context(), flags)
+		}
+		switch {
+		case err != nil:
+		case *asJSON:
+			err = printMessageJSON(command, status)
+		default:
+			err = printStatus(command.OutOrStdout(), status)
+		}
+		if err == nil && *wait > 0 && !status.Settled {
+			return fmt.Errorf("the cluster has not settled within --wait %v", *wait)
+		}
+		return err
+	}
+	return command
+}
+
+func fetchStatus(ctx context.Context, flags *connectionFlags) (status *meridianv1.ClusterStatus, err error) {
+	err = flags.callGRPC(ctx, func(connection *grpc.ClientConn) (err error) {
+		status, err = meridianv1.NewClusterClient(connection).GetStatus(ctx, &meridianv1.GetStatusRequest{})
+		return err
+	})
+	return status, err
+}
+
+func printStatus(output io.Writer, status *meridianv1.ClusterStatus) error {
+	summary := fmt.Sprintf("available; every shard tolerates %d more failure(s)", status.FailuresTolerated)
+	if !status.Available {
+		summary = "NOT fully available"
+	}
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	fmt.Fprintf(table, "Cluster %s is %s.\n\n", status.ClusterId, summary)
+	fmt.Fprintln(table, "NODE\tSTATE\tADDRESS\tMACHINE\tRACK\tREPLICAS\tLEADERS\tCONNECTIONS\tMEMORY\tFREE DISK\tSYNC")
+	for _, node := range status.Nodes {
+		state, usage := formatEnum(node.State, "NODE_STATE_"), "-\t-\t-\t-"
+		if node.Live {
+			usage = fmt.Sprintf("%d\t%s\t%s\t%.1f ms", node.Usage.GetConnectionCount(), humanize.IBytes(node.Usage.GetRssBytes()),
+				humanize.IBytes(node.Usage.GetDiskAvailableBytes()), float64(node.Usage.GetSyncLatencyUs())/1000)
+		} else {
+			state += ", DOWN"
+		}
+		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%s\t%d\t%d\t%s\n", node.Id, state, node.Location.GetClientAddress(),
+			node.Location.GetMachine(), node.Location.GetRack(), node.ReplicaCount, node.LeaderCount, usage)
+	}
+	fmt.Fprintln(table, "\nSHARD\tSLOTS\tLEADER\tTERM\tCOMMIT\tLAG\tTOLERATES\tREPLICAS")
+	for _, shard := range status.Shards {
+		fmt.Fprintf(table, "%d\t%d-%d\t%s\n", shard.Id, shard.FirstSlot, shard.LastSlot, formatGroup(shard))
+	}
+	fmt.Fprintf(table, "topology\t-\t%s\n", formatGroup(status.TopologyGroup))
+	for _, warning := range status.Warnings {
+		fmt.Fprintf(table, "\nWarning: %s.\n", warning)
+	}
+	return table.Flush()
+}
+
+// formatGroup returns the columns from LEADER on. The lag is that of the voter that is furthest behind.
+func formatGroup(group *meridianv1.GroupStatus) string {
+	leader, tolerated := "none", "no majority"
+	if group.Leader != 0 {
+		leader = fmt.Sprint(group.Leader)
+	}
+	if group.FailuresTolerated >= 0 {
+		tolerated = fmt.Sprint(group.FailuresTolerated)
+	}
+	var lagEntries uint64
+	var replicas []string
+	for _, replica := range group.Replicas {
+		text := fmt.Sprint(replica.Node)
+		if replica.Voter {
+			lagEntries = max(lagEntries, replica.LagEntries)
+		} else {
+			text += " learner"
+		}
+		if replica.Health != meridianv1.ReplicaHealth_REPLICA_HEALTH_OK {
+			text += " (" + formatEnum(replica.Health, "REPLICA_HEALTH_") + ")"
+		}
+		replicas = append(replicas, text)
+	}
+	return fmt.Sprintf("%s\t%d\t%d\t%d\t%s\t%s", leader, group.Term, group.CommitIndex, lagEntries, tolerated, strings.Join(replicas, ", "))
+}
+
+// formatEnum returns the name of a protobuf enum value as lowercase words, without prefix.
+func formatEnum(value fmt.Stringer, prefix string) string {
+	return strings.ToLower(strings.ReplaceAll(strings.TrimPrefix(value.String(), prefix), "_", " "))
+}

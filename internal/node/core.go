@@ -1,0 +1,224 @@
+// Package node assembles a node from its parts: Core on the platform interfaces alone, and Run around it
+// with sockets, authentication and the gateway.
+package node
+
+import (
+	"cmp"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/command"
+	"github.com/dovetailforge/meridian/internal/platform"
+	"github.com/dovetailforge/meridian/internal/replica"
+	"github.com/dovetailforge/meridian/internal/routing"
+	"github.com/dovetailforge/meridian/internal/shard"
+	"github.com/dovetailforge/meridian/internal/shardserver"
+	"github.com/dovetailforge/meridian/internal/topology"
+)
+
+// The entries of a data directory that Core owns.
+const (
+	hostDirectoryName     = "replicas"
+	topologyCacheFileName = "topology"
+)
+
+// CoreOptions configures a Core.
+type CoreOptions struct {
+	NodeID   platform.NodeID
+	Location *meridianv1.NodeLocation
+	// Topology is any version that lists this node: from topology.NewInitialState, or from its join.
+	Topology topology.State
+	Runtime  platform.Runtime
+	// Network must not have started.
+	Network platform.Network
+	FS      vfs.FS
+	// Directory is the node's data directory, which must exist.
+	Directory string
+	// Positions may be nil; see replica.HostOptions.
+	Positions replica.PositionStore
+	// ResidentBytes is the memory for resident accounts and books, which the node's replicas share.
+	ResidentBytes int64
+	// Shards holds the caches, sizes and hooks of the shard servers. Core sets the other fields.
+	Shards shardserver.Options
+	Logger *slog.Logger
+
+	// The remaining fields are optional.
+	ReplicaTuning      replica.Tuning
+	TopologyTuning     topology.Tuning
+	RouterTickInterval time.Duration
+	// OnTopologyChange is called with the records that changed, first inside OpenCore with all of them.
+	OnTopologyChange func(changes *meridianv1.Topology)
+	// MeasureUsage is that of topology.Options.
+	MeasureUsage func(*meridianv1.NodeUsage)
+	// WrapOpenMachine lets a test observe the machines.
+	WrapOpenMachine func(replica.OpenMachine) replica.OpenMachine
+}
+
+// Core is the part of a node that runs only on platform.Runtime, platform.Network and vfs.FS, so that
+// the simulator can run it: the replicas with their shard servers, the router and the topology agent.
+type Core struct {
+	options CoreOptions
+	agent   *topology.Agent
+	router  *routing.Router
+	host    *replica.Host
+
+	mutex   sync.Mutex
+	servers map[command.ShardID]*shardserver.Server
+}
+
+// OpenCore starts the replicas that are in the data directory, and follows the topology from then on.
+func OpenCore(options CoreOptions) (_ *Core, err error) {
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	c := &Core{options: options, servers: map[command.ShardID]*shardserver.Server{}}
+	c.agent = topology.NewAgent(topology.Options{
+		NodeID: options.NodeID, Location: options.Location, Runtime: options.Runtime, Network: options.Network, FS: options.FS,
+		CachePath: options.FS.PathJoin(options.Directory, topologyCacheFileName), Initial: options.Topology,
+		EncodeGenesis: encodeGenesis, ProposeSplit: c.proposeSplit, OnChange: c.applyTopology,
+		MeasureUsage: options.MeasureUsage, Logger: options.Logger, Tuning: options.TopologyTuning,
+	})
+	state := c.agent.State()
+	c.router = routing.NewRouter(routing.Options{
+		NodeID: options.NodeID, Runtime: options.Runtime, Network: options.Network, TickInterval: options.RouterTickInterval,
+	}, state.BuildSlotMap())
+	c.applyTopology(state, state.Topology)
+
+	openMachine := c.openMachine
+	if options.WrapOpenMachine != nil {
+		openMachine = options.WrapOpenMachine(openMachine)
+	}
+	c.host, err = replica.OpenHost(replica.HostOptions{
+		NodeID: options.NodeID, Runtime: options.Runtime, Network: options.Network, FS: options.FS,
+		Directory: options.FS.PathJoin(options.Directory, hostDirectoryName), Positions: options.Positions,
+		OpenMachine: openMachine, OnLeaderChange: c.handleLeaderChange, Logger: options.Logger, Tuning: options.ReplicaTuning,
+	})
+	if err != nil {
+		return nil, err
+	}
+	c.agent.Start(c.host)
+	return c, nil
+}
+
+// Router returns the node's access to all shards.
+func (c *Core) Router() *routing.Router { return c.router }
+
+// Host returns the node's replicas.
+func (c *Core) Host() *replica.Host { return c.host }
+
+// Agent returns the node's access to the topology, through which it joins, drains and splits.
+func (c *Core) Agent() *topology.Agent { return c.agent }
+
+// Servers returns the shard servers that are open.
+func (c *Core) Servers() map[command.ShardID]*shardserver.Server {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return maps.Clone(c.servers)
+}
+
+// Close fails the waiting calls, closes the replicas and calls done.
+func (c *Core) Close(done func()) {
+	c.router.Close()
+	c.agent.Close(func() { c.host.Close(done) })
+}
+
+func encodeGenesis(settings *meridianv1.ClusterSettings) []byte {
+	return shardserver.EncodeGenesis(command.NewSlotMap(int(settings.InitialShardCount)))
+}
+
+func (c *Core) applyTopology(state topology.State, changes *meridianv1.Topology) {
+	for _, group := range changes.Groups {
+		if replica.GroupID(group.Id) != replica.TopologyGroupID {
+			c.router.SetPlacement(command.ShardID(group.Id), topology.ListHosts(group))
+		}
+	}
+	if state.SlotMapVersion > c.router.GetSlotMap().Version {
+		c.router.SetSlotMap(state.BuildSlotMap())
+	}
+	if split, isSplitting := state.FindSplit(); isSplitting {
+		c.router.SetPlacement(split.Child, split.Nodes)
+		c.router.ExpectSlotMap(split.SlotMap)
+	}
+	if c.options.OnTopologyChange != nil {
+		c.options.OnTopologyChange(changes)
+	}
+}
+
+func (c *Core) handleLeaderChange(group replica.GroupID, leader platform.NodeID, term uint64) {
+	if group == replica.TopologyGroupID {
+		c.agent.SetLocalLeader(leader)
+	} else {
+		c.router.SetLocalLeader(command.ShardID(group), leader, term)
+	}
+}
+
+func (c *Core) openMachine(id replica.GroupID, directory string, genesis []byte, group replica.Group) (replica.Machine, replica.Checkpoint, error) {
+	if id == replica.TopologyGroupID {
+		return c.agent.OpenMachine(directory, group)
+	}
+	options := c.options.Shards
+	options.Runtime, options.FS, options.Logger = c.options.Runtime, c.options.FS, c.options.Logger
+	options.Packets, options.MemoryLimitBytes, options.OnSplit = c.router, c.getReplicaMemoryLimit, c.createChild
+	server, checkpoint, err := shardserver.Open(options, id, directory, genesis, group)
+	if err != nil {
+		return nil, checkpoint, err
+	}
+	machine := &shardMachine{Server: server, core: c, id: command.ShardID(id)}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.servers[machine.id] = server
+	c.router.SetServer(machine.id, server)
+	return machine, checkpoint, nil
+}
+
+// shardMachine is a shard server that leaves the router when the host closes it.
+type shardMachine struct {
+	*shardserver.Server
+	core *Core
+	id   command.ShardID
+}
+
+func (m *shardMachine) Close(done func()) {
+	m.core.mutex.Lock()
+	// The host may already have opened the replica that replaces this one.
+	if m.core.servers[m.id] == m.Server {
+		delete(m.core.servers, m.id)
+		m.core.router.SetServer(m.id, nil)
+	}
+	m.core.mutex.Unlock()
+	m.Server.Close(done)
+}
+
+// getReplicaMemoryLimit divides the memory among the replicas that the node has or is about to get.
+func (c *Core) getReplicaMemoryLimit() int64 {
+	placedCount := 0
+	for _, record := range c.agent.State().Shards() {
+		if slices.Contains(record.Placement, uint32(c.options.NodeID)) {
+			placedCount++
+		}
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.options.ResidentBytes / int64(max(1, placedCount, len(c.servers)))
+}
+
+func (c *Core) proposeSplit(split topology.Split) {
+	if server := c.Servers()[split.Parent]; server != nil {
+		server.ProposeSplit(shard.Split{SlotMap: split.SlotMap, Child: split.Child, Metadata: split.Metadata})
+	}
+}
+
+func (c *Core) createChild(child shardserver.Child, done func()) {
+	c.router.SetSlotMap(child.SlotMap)
+	c.agent.BootstrapChild(child.Metadata, child.Directory, child.Index, func(err error) {
+		if err != nil {
+			c.options.Runtime.Fatal(err)
+			return
+		}
+		done()
+	})
+}

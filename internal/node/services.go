@@ -1,0 +1,28 @@
+package node
+
+import (
+	"crypto/tls"
+
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/auth"
+	"github.com/dovetailforge/meridian/internal/gateway"
+)
+
+// openGateway creates the gateway and registers every service of the client port with its role.
+func (p *process) openGateway(config *tls.Config) {
+	p.gateway = gateway.New(gateway.Options{
+		Cluster: p.core.Router(), Runtime: p.runtime,
+		Verifier: p.verifier, TLS: config, IsReady: p.isReady, Logger: p.logger,
+	})
+	admin := &adminService{agent: p.core.Agent(), authority: p.authority}
+	operators := p.gateway.Registrar(meridianv1.Role_ROLE_OPERATOR)
+	meridianv1.RegisterClusterServer(p.gateway.Registrar(meridianv1.Role_ROLE_READER), admin)
+	meridianv1.RegisterMembershipServer(p.gateway.Registrar(meridianv1.Role_ROLE_JOIN), admin)
+	meridianv1.RegisterAdminServer(operators, admin)
+	meridianv1.RegisterCredentialsServer(operators, auth.NewService(p.verifier, admin))
+}
+
+// isReady is false while the node hears from no other node, and once it has been removed.
+func (p *process) isReady() bool {
+	return p.transport.IsConnected() && p.core.Agent().State().FindNode(p.identity.Node).GetState() != meridianv1.NodeState_NODE_STATE_REMOVED
+}

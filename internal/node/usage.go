@@ -1,0 +1,30 @@
+package node
+
+import (
+	"fmt"
+	"os"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+)
+
+// measureUsage leaves at 0 the figures that the operating system does not provide.
+func (p *process) measureUsage(usage *meridianv1.NodeUsage) {
+	stats := p.transport.Stats()
+	usage.ConnectionCount, usage.FramesSentTotal, usage.BytesSentTotal = uint32(stats.ConnectionCount), stats.FramesSent, stats.BytesSent
+	var resources syscall.Rusage
+	if syscall.Getrusage(syscall.RUSAGE_SELF, &resources) == nil {
+		usage.CpuNsTotal = uint64(resources.Utime.Nano() + resources.Stime.Nano())
+	}
+	if disk, err := vfs.Default.GetDiskUsage(p.config.DataDirectory); err == nil {
+		usage.DiskAvailableBytes = disk.AvailBytes
+	}
+	if content, err := os.ReadFile("/proc/self/statm"); err == nil {
+		var totalPageCount, residentPageCount uint64
+		if _, err := fmt.Sscan(string(content), &totalPageCount, &residentPageCount); err == nil {
+			usage.RssBytes = residentPageCount * uint64(os.Getpagesize())
+		}
+	}
+}

@@ -1,0 +1,146 @@
+package topology
+
+import (
+	"fmt"
+	"slices"
+
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/command"
+	"github.com/dovetailforge/meridian/internal/platform"
+	"github.com/dovetailforge/meridian/internal/replica"
+)
+
+// A shard that cannot drain abandons a split. The delay before the next attempt doubles from
+// splitRetryTickCount, at most maxSplitBackoffShift times, because each attempt delays its callers.
+const (
+	splitRetryTickCount  = 10
+	maxSplitBackoffShift = 4
+)
+
+// Split is a planned division of a shard. It takes three steps, each of which may be repeated:
+//
+//  1. The controller records the child in the parent's record.
+//  2. The parent's leader logs the split. Each of the parent's replicas copies its state at that entry
+//     and creates the child's replica from the copy.
+//  3. When any node reports a replica of the child, the controller updates the slot map.
+//
+// A split is never cancelled, since the controller cannot know that step 2 will not happen.
+type Split struct {
+	Parent, Child command.ShardID
+	// SlotMap is the map after the split.
+	SlotMap *command.SlotMap
+	// Nodes is the child's placement.
+	Nodes []platform.NodeID
+	// Metadata goes into the parent's log, and from there to Agent.BootstrapChild.
+	Metadata []byte
+}
+
+// FindSplit returns the split that is in progress, if there is one.
+func (s State) FindSplit() (Split, bool) {
+	parent := s.findSplittingShard()
+	if parent == nil {
+		return Split{}, false
+	}
+	next := newDraft(s)
+	next.applySplit(parent)
+	return Split{
+		Parent: command.ShardID(parent.Id), Child: command.ShardID(parent.Child.Id), SlotMap: next.BuildSlotMap(),
+		Nodes: ListHosts(parent.Child), Metadata: encodeMessage(parent.Child),
+	}, true
+}
+
+func (s State) findSplittingShard() *meridianv1.GroupRecord {
+	if index := slices.IndexFunc(s.Groups, func(group *meridianv1.GroupRecord) bool { return group.Child != nil }); index >= 0 {
+		return s.Groups[index]
+	}
+	return nil
+}
+
+func (d *draft) applySplit(parent *meridianv1.GroupRecord) {
+	edited := d.editGroup(parent.Id)
+	child := edited.Child
+	edited.LastSlot, edited.Child = child.FirstSlot-1, nil
+	child.Members, child.InitialVoters = slices.Sorted(slices.Values(child.Placement)), nil
+	d.putGroup(child)
+	d.SlotMapVersion++
+}
+
+// startSplit plans the split of the shard that ends at lastSlot, and returns the child's ID.
+func (p *planner) startSplit(id, lastSlot uint32) (uint32, error) {
+	shard := p.FindGroup(id)
+	switch {
+	case shard == nil || id == topologyGroupID:
+		return 0, fmt.Errorf("shard %d does not exist", id)
+	case shard.LastSlot != lastSlot:
+		return p.findCompletedSplit(shard, lastSlot)
+	case shard.Child != nil:
+		return shard.Child.Id, nil
+	case shard.FirstSlot == shard.LastSlot:
+		return 0, fmt.Errorf("shard %d has only slot %d", id, shard.FirstSlot)
+	case len(p.Shards()) >= MaxShardCount:
+		return 0, fmt.Errorf("the cluster has %d shards, which is the limit", len(p.Shards()))
+	case p.findSplittingShard() != nil:
+		return 0, retryableError{fmt.Errorf("shard %d is being split", p.findSplittingShard().Id)}
+	case !isInPlace(shard, findLeaders(p.State, p.observer.getReport)[id]) || slices.ContainsFunc(shard.Placement, func(node uint32) bool { return !p.observer.isLive(node) }):
+		return 0, retryableError{fmt.Errorf("shard %d has a replica that is down, behind or being moved", id)}
+	}
+	leaderCounts, placement := p.countLeaders(), slices.Clone(shard.Placement)
+	slices.SortStableFunc(placement, func(a, b uint32) int { return leaderCounts[a] - leaderCounts[b] })
+	child := &meridianv1.GroupRecord{
+		Id: uint32(len(p.Shards()) + 1), FirstSlot: (shard.FirstSlot + shard.LastSlot + 1) / 2, LastSlot: shard.LastSlot,
+		Placement: placement, InitialVoters: p.listInitialVoters(placement),
+	}
+	p.editGroup(id).Child = child
+	p.logger.Info("splitting a shard", "shard", id, "new_shard", child.Id, "first_slot", child.FirstSlot)
+	return child.Id, nil
+}
+
+// findCompletedSplit answers the retry of a request whose split has finished.
+func (p *planner) findCompletedSplit(shard *meridianv1.GroupRecord, lastSlot uint32) (uint32, error) {
+	for _, child := range p.Shards() {
+		if child.Id > shard.Id && child.FirstSlot == (shard.FirstSlot+lastSlot+1)/2 && child.FirstSlot > shard.LastSlot {
+			return child.Id, nil
+		}
+	}
+	return 0, fmt.Errorf("last_slot %d: shard %d ends at slot %d", lastSlot, shard.Id, shard.LastSlot)
+}
+
+func (p *planner) finishSplit() {
+	parent := p.findSplittingShard()
+	if parent != nil && slices.ContainsFunc(parent.Child.Placement, func(node uint32) bool {
+		return findReplicaReport(p.observer.getReport(node), parent.Child.Id) != nil
+	}) {
+		p.applySplit(parent)
+		p.logger.Info("split a shard", "shard", parent.Id, "new_shard", parent.Child.Id)
+	}
+}
+
+func (r *reconciler) continueSplit(group replica.GroupStatus, record *meridianv1.GroupRecord, local *localGroup) {
+	if record.Child == nil || group.State != replica.StateLeader {
+		local.splitTick, local.splitAttemptCount = 0, 0
+		return
+	}
+	if r.agent.tick >= local.splitTick {
+		split, _ := r.agent.State().FindSplit()
+		r.agent.options.ProposeSplit(split)
+		local.splitTick = r.agent.tick + splitRetryTickCount<<min(local.splitAttemptCount, maxSplitBackoffShift)
+		local.splitAttemptCount++
+	}
+}
+
+// BootstrapChild creates this node's replica of a split's child, if it is one of the child's voters,
+// from the parent's checkpoint at index in directory. It calls done once that is durable.
+func (a *Agent) BootstrapChild(metadata []byte, directory string, index uint64, done func(error)) {
+	child := &meridianv1.GroupRecord{}
+	if err := child.UnmarshalVT(metadata); err != nil {
+		done(fmt.Errorf("decode the split at index %d: %w", index, err))
+		return
+	}
+	options, isInitialVoter := a.buildBootstrapOptions(child)
+	if !isInitialVoter {
+		done(nil)
+		return
+	}
+	options.Directory, options.Index = directory, index
+	a.queue.Post(func() { a.bootstrapReplica(options, done) })
+}
