@@ -6,12 +6,13 @@ import (
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/auth"
 	"github.com/dovetailforge/meridian/internal/gateway"
+	"github.com/dovetailforge/meridian/internal/query"
 )
 
 // openGateway creates the gateway and registers every service of the client port with its role.
 func (p *process) openGateway(config *tls.Config) {
 	p.gateway = gateway.New(gateway.Options{
-		Cluster: p.core.Router(), Runtime: p.runtime,
+		Cluster: p.core.Router(), Runtime: p.runtime, Queries: query.NewService(p.core.Router(), p.runtime),
 		Verifier: p.verifier, TLS: config, IsReady: p.isReady, Logger: p.logger,
 	})
 	admin := &adminService{agent: p.core.Agent(), authority: p.authority}
