@@ -137,7 +137,11 @@ func (f *benchFlags) findRemote(command *cobra.Command) (_ *bench.Remote, err er
 	}
 	remote.ClusterDirectory = cmp.Or(remote.ClusterDirectory, clusterdir.DefaultPath)
 	if len(remote.Addresses) == 0 {
-		remote.Addresses, err = clusterdir.ReadAddresses(remote.ClusterDirectory)
+		credentials, err := (&connectionFlags{clusterDirectory: remote.ClusterDirectory}).loadCredentials()
+		if err != nil {
+			return nil, err
+		}
+		remote.Addresses = credentials.Addresses
 	}
 	if remote.WorkerCount > 1 && !isSet("clock-error") {
 		remote.ClockError = defaultClockError

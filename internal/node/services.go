@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/audit"
 	"github.com/dovetailforge/meridian/internal/auth"
 	"github.com/dovetailforge/meridian/internal/gateway"
 	"github.com/dovetailforge/meridian/internal/query"
@@ -11,14 +12,16 @@ import (
 
 // openGateway creates the gateway and registers every service of the client port with its role.
 func (p *process) openGateway(config *tls.Config) {
+	queries := query.NewService(p.core.Router(), p.runtime)
 	p.gateway = gateway.New(gateway.Options{
-		Cluster: p.core.Router(), Runtime: p.runtime, Queries: query.NewService(p.core.Router(), p.runtime),
+		Cluster: p.core.Router(), Runtime: p.runtime, Queries: queries,
 		Verifier: p.verifier, TLS: config, IsReady: p.isReady, Logger: p.logger,
 	})
 	admin := &adminService{agent: p.core.Agent(), authority: p.authority}
 	operators := p.gateway.Registrar(meridianv1.Role_ROLE_OPERATOR)
 	meridianv1.RegisterClusterServer(p.gateway.Registrar(meridianv1.Role_ROLE_READER), admin)
 	meridianv1.RegisterMembershipServer(p.gateway.Registrar(meridianv1.Role_ROLE_JOIN), admin)
+	meridianv1.RegisterAuditorServer(p.gateway.Registrar(meridianv1.Role_ROLE_READER), audit.NewServer(queries))
 	meridianv1.RegisterAdminServer(operators, admin)
 	meridianv1.RegisterCredentialsServer(operators, auth.NewService(p.verifier, admin))
 }
