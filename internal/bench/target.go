@@ -77,20 +77,33 @@ func (t *target) connect(clusterDirectory string, addresses []string) (err error
 	return nil
 }
 
-// getStatus asks each node in turn until one answers.
-func (t *target) getStatus(ctx context.Context) (status *pb.ClusterStatus, err error) {
-	if t.local != nil {
-		return t.local.GetStatus(ctx)
-	}
+// callAnyNode runs call on each node in turn until it succeeds.
+func (t *target) callAnyNode(call func(*grpc.ClientConn) error) (err error) {
 	for _, connection := range t.connections {
-		attemptContext, cancel := context.WithTimeout(ctx, statusTimeout)
-		status, err = pb.NewClusterClient(connection).GetStatus(attemptContext, &pb.GetStatusRequest{})
-		cancel()
-		if err == nil {
-			return status, nil
+		if err = call(connection); err == nil {
+			break
 		}
 	}
-	return nil, fmt.Errorf("get the cluster's status: %w", err)
+	return err
+}
+
+// getStatus returns the cluster's status. For a local cluster, it waits until a node reports one.
+func (t *target) getStatus(ctx context.Context) (status *pb.ClusterStatus, err error) {
+	if t.local != nil {
+		ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
+		defer cancel()
+		return t.local.WaitUntil(ctx, func(status *pb.ClusterStatus) bool { return len(status.Shards) > 0 })
+	}
+	err = t.callAnyNode(func(connection *grpc.ClientConn) (err error) {
+		ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+		defer cancel()
+		status, err = pb.NewClusterClient(connection).GetStatus(ctx, &pb.GetStatusRequest{})
+		return err
+	})
+	if err != nil {
+		return nil, fmt.Errorf("get the cluster's status: %w", err)
+	}
+	return status, nil
 }
 
 // waitUntilRecovered waits until a local cluster is healthy after the faults.
