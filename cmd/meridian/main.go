@@ -38,6 +38,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newDevCommand())
 	root.AddCommand(newStatusCommand())
 	root.AddCommand(newSplitCommand())
+	root.AddCommand(newImportCommand())
 	root.AddCommand(newBenchCommand())
 	root.AddCommand(newBotCommand())
 	root.AddCommand(newDemoCommand())
