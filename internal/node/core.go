@@ -206,19 +206,15 @@ func (c *Core) getReplicaMemoryLimit() int64 {
 	return c.options.ResidentBytes / int64(max(1, placedCount, len(c.servers)))
 }
 
-func (c *Core) proposeSplit(split topology.Split) {
+func (c *Core) proposeSplit(split topology.Split, metadata []byte) {
 	if server := c.Servers()[split.Parent]; server != nil {
-		server.ProposeSplit(shard.Split{SlotMap: split.SlotMap, Child: split.Child, Metadata: split.Metadata})
+		server.ProposeSplit(shard.Split{SlotMap: split.SlotMap, Child: split.Child, Metadata: metadata})
 	}
 }
 
 func (c *Core) createChild(child shardserver.Child, done func()) {
 	c.router.SetSlotMap(child.SlotMap)
-	c.agent.BootstrapChild(child.Metadata, child.Directory, child.Index, func(err error) {
-		if err != nil {
-			c.options.Runtime.Fatal(err)
-			return
-		}
-		done()
-	})
+	parent := replica.GroupID(child.Parent)
+	options := replica.BootstrapOptions{Group: replica.GroupID(child.Child), Parent: &parent, Directory: child.Directory, Index: child.Index}
+	c.agent.BootstrapChild(options, child.Metadata, done)
 }

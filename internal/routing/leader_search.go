@@ -79,6 +79,8 @@ func (r *route) receiveHint(source platform.NodeID, hint leaderHint) {
 // followers go on naming a leader that has died.
 func (r *route) applyHint(work *followUp, source platform.NodeID, hint leaderHint) {
 	switch {
+	case hint.node == r.leader.node && hint.term > r.leader.term && source != hint.node && r.target.Load() != 0:
+		r.leader = hint
 	case hint.node != 0 && hint.term > r.leader.term:
 		if hint.node != r.leader.node {
 			r.abandonTick = r.router.tick.Load() + abandonTickCount

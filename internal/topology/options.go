@@ -40,8 +40,8 @@ type Options struct {
 	Initial State
 	// EncodeGenesis returns the genesis of each of a cluster's initial shards.
 	EncodeGenesis func(settings *meridianv1.ClusterSettings) []byte
-	// ProposeSplit logs split in the local replica of its parent. The Agent repeats it until it takes effect.
-	ProposeSplit func(split Split)
+	// ProposeSplit logs split, with metadata for Agent.BootstrapChild, in the local replica of its parent. The Agent repeats it until it takes effect.
+	ProposeSplit func(split Split, metadata []byte)
 	// OnChange is called with each State after the one that NewAgent reads, and the records that
 	// changed. It runs on the Agent's queue and must not block.
 	OnChange func(state State, changes *meridianv1.Topology)

@@ -108,17 +108,11 @@ func (p *placer) placeInitialShards() {
 	for p.balanceLeaders(func(*meridianv1.GroupRecord, uint32) bool { return true }) {
 	}
 	for _, shard := range p.Shards() {
-		shard.InitialVoters = p.listInitialVoters(shard.Placement)
+		for _, node := range shard.Placement {
+			shard.InitialVoters = append(shard.InitialVoters, &meridianv1.InitialVoter{Node: node, Incarnation: p.observer.getReport(node).Incarnation})
+		}
 	}
 	p.logger.Info("placed the initial shards", "shard_count", len(p.Shards()), "node_count", len(p.candidates))
-}
-
-// listInitialVoters names the present processes of nodes, which must be live.
-func (p *planner) listInitialVoters(nodes []uint32) (voters []*meridianv1.InitialVoter) {
-	for _, node := range nodes {
-		voters = append(voters, &meridianv1.InitialVoter{Node: node, Incarnation: p.observer.getReport(node).Incarnation})
-	}
-	return voters
 }
 
 // replaceReplicas moves replicas off the nodes that are dead or not active, one for each group at a time.

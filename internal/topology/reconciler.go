@@ -47,8 +47,8 @@ func (r *reconciler) applyChanges(previous State, changes *meridianv1.Topology) 
 		if len(group.Placement) > 0 {
 			host.SetPlacement(id, convertNodeIDs(group.Placement))
 		}
-		if findInitialVoter(group, self) != nil && findInitialVoter(previousGroup, self) == nil {
-			r.bootstrapGroup(group.Id)
+		if voter := findInitialVoter(group, self); voter != nil && findInitialVoter(previousGroup, self) == nil {
+			r.bootstrapGroup(group, voter)
 		}
 		if isHost(previousGroup, self) && !isHost(group, self) {
 			host.RemoveReplica(id, group.ConfigurationIndex)
@@ -70,47 +70,38 @@ func findInitialVoter(group *meridianv1.GroupRecord, node uint32) *meridianv1.In
 	return nil
 }
 
-// buildBootstrapOptions reports false unless this node is an initial voter of group. The replica is
-// suspect unless the group was planned for this very process: an earlier one may have created it and
-// voted, on a disk that has since been replaced by an older image.
-func (a *Agent) buildBootstrapOptions(group *meridianv1.GroupRecord) (replica.BootstrapOptions, bool) {
-	self := findInitialVoter(group, uint32(a.options.NodeID))
-	options := replica.BootstrapOptions{Group: replica.GroupID(group.GetId()), Suspect: self.GetIncarnation() != a.incarnation}
-	for _, voter := range group.GetInitialVoters() {
+// bootstrapGroup creates this node's replica of a new group. The replica is suspect unless the group was
+// planned for this very process: an earlier one may have created it and voted, on a disk that has since
+// been replaced by an older image.
+func (r *reconciler) bootstrapGroup(group *meridianv1.GroupRecord, self *meridianv1.InitialVoter) {
+	agent := r.agent
+	options := replica.BootstrapOptions{Group: replica.GroupID(group.Id), Suspect: self.Incarnation != agent.incarnation}
+	for _, voter := range group.InitialVoters {
 		options.Voters = append(options.Voters, replica.InitialID(platform.NodeID(voter.Node)))
 	}
-	return options, self != nil
+	if group.Id != topologyGroupID {
+		options.Genesis = agent.options.EncodeGenesis(agent.State().Settings)
+	}
+	agent.bootstrapReplica(options, func() {})
 }
 
-// bootstrapReplica succeeds if the replica was created before.
-func (a *Agent) bootstrapReplica(options replica.BootstrapOptions, done func(error)) {
+// bootstrapReplica calls done once the replica exists or is not needed, and retries until then.
+func (a *Agent) bootstrapReplica(options replica.BootstrapOptions, done func()) {
+	retry := func() {
+		a.queue.PostAfter(bootstrapRetryTickCount*a.options.Tuning.TickInterval, func() { a.bootstrapReplica(options, done) })
+	}
 	if a.host == nil {
 		// A replica that the host has just opened is repeating a split, and Start is about to be called.
-		a.queue.PostAfter(a.options.Tuning.TickInterval, func() { a.bootstrapReplica(options, done) })
+		retry()
 		return
 	}
 	a.host.Bootstrap(options, func(err error) {
-		if errors.Is(err, replica.ErrGroupExists) {
-			err = nil
+		if err == nil || errors.Is(err, replica.ErrGroupExists) || errors.Is(err, replica.ErrNotInitialVoter) {
+			done()
+			return
 		}
-		done(err)
-	})
-}
-
-func (r *reconciler) bootstrapGroup(id uint32) {
-	agent, state := r.agent, r.agent.State()
-	options, isInitialVoter := agent.buildBootstrapOptions(state.FindGroup(id))
-	if !isInitialVoter {
-		return
-	}
-	if id != topologyGroupID {
-		options.Genesis = agent.options.EncodeGenesis(state.Settings)
-	}
-	agent.bootstrapReplica(options, func(err error) {
-		if err != nil {
-			agent.options.Logger.Error("cannot create a replica", "group", id, "error", err)
-			agent.queue.PostAfter(bootstrapRetryTickCount*agent.options.Tuning.TickInterval, func() { r.bootstrapGroup(id) })
-		}
+		a.options.Logger.Error("cannot create a replica", "group", options.Group, "error", err)
+		retry()
 	})
 }
 

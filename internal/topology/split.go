@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/codec"
 	"github.com/dovetailforge/meridian/internal/command"
 	"github.com/dovetailforge/meridian/internal/platform"
 	"github.com/dovetailforge/meridian/internal/replica"
@@ -31,8 +32,6 @@ type Split struct {
 	SlotMap *command.SlotMap
 	// Nodes is the child's placement.
 	Nodes []platform.NodeID
-	// Metadata goes into the parent's log, and from there to Agent.BootstrapChild.
-	Metadata []byte
 }
 
 // FindSplit returns the split that is in progress, if there is one.
@@ -45,7 +44,7 @@ func (s State) FindSplit() (Split, bool) {
 	next.applySplit(parent)
 	return Split{
 		Parent: command.ShardID(parent.Id), Child: command.ShardID(parent.Child.Id), SlotMap: next.BuildSlotMap(),
-		Nodes: ListHosts(parent.Child), Metadata: encodeMessage(parent.Child),
+		Nodes: ListHosts(parent.Child),
 	}, true
 }
 
@@ -60,7 +59,11 @@ func (d *draft) applySplit(parent *meridianv1.GroupRecord) {
 	edited := d.editGroup(parent.Id)
 	child := edited.Child
 	edited.LastSlot, edited.Child = child.FirstSlot-1, nil
-	child.Members, child.InitialVoters = slices.Sorted(slices.Values(child.Placement)), nil
+	child.Members = parent.Members
+	// The parent may have replaced a dead node since the child was planned.
+	if slices.ContainsFunc(child.Placement, func(node uint32) bool { return !slices.Contains(parent.Placement, node) }) {
+		child.Placement = parent.Placement
+	}
 	d.putGroup(child)
 	d.SlotMapVersion++
 }
@@ -88,7 +91,7 @@ func (p *planner) startSplit(id, lastSlot uint32) (uint32, error) {
 	slices.SortStableFunc(placement, func(a, b uint32) int { return leaderCounts[a] - leaderCounts[b] })
 	child := &meridianv1.GroupRecord{
 		Id: uint32(len(p.Shards()) + 1), FirstSlot: (shard.FirstSlot + shard.LastSlot + 1) / 2, LastSlot: shard.LastSlot,
-		Placement: placement, InitialVoters: p.listInitialVoters(placement),
+		Placement: placement,
 	}
 	p.editGroup(id).Child = child
 	p.logger.Info("splitting a shard", "shard", id, "new_shard", child.Id, "first_slot", child.FirstSlot)
@@ -107,8 +110,8 @@ func (p *planner) findCompletedSplit(shard *meridianv1.GroupRecord, lastSlot uin
 
 func (p *planner) finishSplit() {
 	parent := p.findSplittingShard()
-	if parent != nil && slices.ContainsFunc(parent.Child.Placement, func(node uint32) bool {
-		return findReplicaReport(p.observer.getReport(node), parent.Child.Id) != nil
+	if parent != nil && slices.ContainsFunc(ListHosts(parent), func(node platform.NodeID) bool {
+		return findReplicaReport(p.observer.getReport(uint32(node)), parent.Child.Id) != nil
 	}) {
 		p.applySplit(parent)
 		p.logger.Info("split a shard", "shard", parent.Id, "new_shard", parent.Child.Id)
@@ -120,27 +123,27 @@ func (r *reconciler) continueSplit(group replica.GroupStatus, record *meridianv1
 		local.splitTick, local.splitAttemptCount = 0, 0
 		return
 	}
-	if r.agent.tick >= local.splitTick {
-		split, _ := r.agent.State().FindSplit()
-		r.agent.options.ProposeSplit(split)
-		local.splitTick = r.agent.tick + splitRetryTickCount<<min(local.splitAttemptCount, maxSplitBackoffShift)
-		local.splitAttemptCount++
+	if r.agent.tick < local.splitTick {
+		return
 	}
+	var metadata []byte
+	for _, member := range group.Members {
+		if !member.IsLearner {
+			metadata = codec.AppendFixed64(metadata, uint64(member.Replica))
+		}
+	}
+	split, _ := r.agent.State().FindSplit()
+	r.agent.options.ProposeSplit(split, metadata)
+	local.splitTick = r.agent.tick + splitRetryTickCount<<min(local.splitAttemptCount, maxSplitBackoffShift)
+	local.splitAttemptCount++
 }
 
-// BootstrapChild creates this node's replica of a split's child, if it is one of the child's voters,
-// from the parent's checkpoint at index in directory. It calls done once that is durable.
-func (a *Agent) BootstrapChild(metadata []byte, directory string, index uint64, done func(error)) {
-	child := &meridianv1.GroupRecord{}
-	if err := child.UnmarshalVT(metadata); err != nil {
-		done(fmt.Errorf("decode the split at index %d: %w", index, err))
-		return
+// BootstrapChild creates this node's replica of a split's child, if it is one of the child's voters, and
+// calls done once that is durable. options names the child, its parent and its checkpoint, and metadata
+// is what the parent's leader passed to Options.ProposeSplit: the parent's voters at that time.
+func (a *Agent) BootstrapChild(options replica.BootstrapOptions, metadata []byte, done func()) {
+	for reader := codec.NewReader(metadata); reader.Len() > 0; {
+		options.Voters = append(options.Voters, replica.ID(reader.Fixed64()))
 	}
-	options, isInitialVoter := a.buildBootstrapOptions(child)
-	if !isInitialVoter {
-		done(nil)
-		return
-	}
-	options.Directory, options.Index = directory, index
 	a.queue.Post(func() { a.bootstrapReplica(options, done) })
 }
