@@ -126,16 +126,32 @@ func (r *reconciler) continueSplit(group replica.GroupStatus, record *meridianv1
 	if r.agent.tick < local.splitTick {
 		return
 	}
-	var metadata []byte
-	for _, member := range group.Members {
-		if !member.IsLearner {
-			metadata = codec.AppendFixed64(metadata, uint64(member.Replica))
-		}
-	}
 	split, _ := r.agent.State().FindSplit()
-	r.agent.options.ProposeSplit(split, metadata)
-	local.splitTick = r.agent.tick + splitRetryTickCount<<min(local.splitAttemptCount, maxSplitBackoffShift)
-	local.splitAttemptCount++
+	if metadata, isValid := encodeChildVoters(group.Members, split.Nodes[0]); isValid {
+		r.agent.options.ProposeSplit(split, metadata)
+		local.splitTick = r.agent.tick + splitRetryTickCount<<min(local.splitAttemptCount, maxSplitBackoffShift)
+		local.splitAttemptCount++
+	}
+}
+
+// encodeChildVoters lists the voters among the sorted members, with the one on firstNode first so that it
+// campaigns first. It reports false while a node has two voters, one of which is being replaced.
+func encodeChildVoters(members []replica.MemberStatus, firstNode platform.NodeID) (encoded []byte, isValid bool) {
+	var previousNode platform.NodeID
+	for _, member := range members {
+		switch node := member.Replica.Node(); {
+		case member.IsLearner:
+			continue
+		case node == previousNode:
+			return nil, false
+		case node == firstNode:
+			encoded = append(codec.AppendFixed64(nil, uint64(member.Replica)), encoded...)
+		default:
+			encoded = codec.AppendFixed64(encoded, uint64(member.Replica))
+		}
+		previousNode = member.Replica.Node()
+	}
+	return encoded, true
 }
 
 // BootstrapChild creates this node's replica of a split's child, if it is one of the child's voters, and
