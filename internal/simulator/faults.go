@@ -74,7 +74,7 @@ func (f *faultInjector) scheduleFault() {
 // drawTarget returns a random node, with a bias toward leaders.
 func (f *faultInjector) drawTarget() *node {
 	if leader, exists := f.findLeaders()[drawElement(f.random, f.observer.groupIDs...)]; exists && f.DrawChance(0.4) {
-		return f.nodes[leader.Leader.Node()-1]
+		return f.getNode(leader.Leader.Node())
 	}
 	return drawElement(f.random, f.nodes...)
 }

@@ -3,6 +3,7 @@ package simulator
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -33,12 +34,15 @@ type node struct {
 	hasCorruptFile bool
 }
 
-func (s *simulation) addNodes(count int) {
-	for index := range count {
-		n := &node{Node: s.AddNode(platform.NodeID(index + 1)), positions: &replica.MemoryPositionStore{}}
-		n.OnExit = func(err error) { s.handleExit(n, err) }
-		s.nodes = append(s.nodes, n)
-	}
+func (s *simulation) addNode(id platform.NodeID) *node {
+	n := &node{Node: s.AddNode(id), positions: &replica.MemoryPositionStore{}}
+	n.OnExit = func(err error) { s.handleExit(n, err) }
+	s.nodes = append(s.nodes, n)
+	return n
+}
+
+func (s *simulation) getNode(id platform.NodeID) *node {
+	return s.nodes[slices.IndexFunc(s.nodes, func(n *node) bool { return n.ID() == id })]
 }
 
 func (s *simulation) startNode(n *node) {
@@ -156,7 +160,7 @@ func (s *simulation) isHealthy() bool {
 }
 
 func (s *simulation) isFollowing(id replica.ID, leader replica.GroupStatus) bool {
-	for _, status := range s.nodes[id.Node()-1].listReplicas() {
+	for _, status := range s.getNode(id.Node()).listReplicas() {
 		if status.Group == leader.Group && status.Replica == id {
 			return status.Term == leader.Term && status.Leader == leader.Replica && status.ConfigurationIndex == leader.ConfigurationIndex
 		}
@@ -173,4 +177,8 @@ func (s *simulation) describeReplicas() string {
 		}
 	}
 	return description.String()
+}
+
+func hasMemberOn(group replica.GroupStatus, id platform.NodeID) bool {
+	return slices.ContainsFunc(group.Members, func(member replica.MemberStatus) bool { return member.Replica.Node() == id })
 }

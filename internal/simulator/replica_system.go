@@ -113,7 +113,7 @@ func (r *replicaSystem) isPlacementComplete() bool {
 	leaders := r.findLeaders()
 	for _, group := range r.groups {
 		for _, id := range group.placement {
-			if !slices.ContainsFunc(leaders[group.id].Members, func(member replica.MemberStatus) bool { return member.Replica.Node() == id }) {
+			if !hasMemberOn(leaders[group.id], id) {
 				return false
 			}
 		}

@@ -6,10 +6,12 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
 	"runtime/debug"
 	"time"
 
+	"github.com/dovetailforge/meridian/internal/platform"
 	"github.com/dovetailforge/meridian/internal/simulator/environment"
 )
 
@@ -76,6 +78,7 @@ type simulation struct {
 
 	counts    map[string]int
 	violation error
+	result    *Result
 }
 
 // Run runs one simulation and returns its first violation. A panic of the simulated code is a violation.
@@ -83,10 +86,19 @@ func Run(options Options) (result Result, violation error) {
 	s := &simulation{Environment: environment.New(options.Seed), trace: options.Trace, counts: map[string]int{}}
 	s.random, s.logger, s.observer = s.Random(), s.newLogger(), newLogObserver(s)
 	s.replicaCount = drawElement(s.random, 3, 3, 5)
-	s.addNodes(s.replicaCount + s.random.IntN(3))
+	for index := range s.replicaCount + s.random.IntN(3) {
+		s.addNode(platform.NodeID(index + 1))
+	}
 	switch options.Target {
 	case TargetReplica:
 		s.system = newReplicaSystem(s)
+	case TargetLedger:
+		ledger, err := newLedgerSystem(s)
+		if err != nil {
+			return Result{}, err
+		}
+		defer ledger.release()
+		s.system = ledger
 	default:
 		return Result{}, fmt.Errorf("target %q, expected %q or %q", options.Target, TargetReplica, TargetLedger)
 	}
@@ -94,7 +106,8 @@ func Run(options Options) (result Result, violation error) {
 		if value := recover(); value != nil {
 			s.fail("panic: %v\n%s", value, debug.Stack())
 		}
-		result, violation = Result{s.Digest(), s.EventCount(), s.Now(), s.counts}, s.violation
+		s.freezeResult()
+		result, violation = *s.result, s.violation
 		s.releaseNodes()
 	}()
 	s.runPhases()
@@ -117,6 +130,13 @@ func (s *simulation) runPhases() {
 	injector.endFaults()
 	if s.waitUntil("the cluster is healthy after the faults", s.isHealthy) {
 		s.system.verify()
+	}
+}
+
+// freezeResult makes the present state the Result, unless there already is one.
+func (s *simulation) freezeResult() {
+	if s.result == nil {
+		s.result = &Result{s.Digest(), s.EventCount(), s.Now(), maps.Clone(s.counts)}
 	}
 }
 

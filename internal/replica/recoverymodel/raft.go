@@ -56,11 +56,11 @@ func (m *model) receiveRaftMessage(r *replica, received *message) {
 		r.advanceTerm(received.term)
 	}
 	switch {
-	case received.term < r.term:
+	case received.term < r.term || received.messageType == messagePreVote && received.term == r.term && r.vote != 0:
 		if received.messageType == messageAppend || received.messageType == messagePreVote {
 			m.reply(r, received, message{messageType: messageRejection, term: r.term})
 		}
-	case received.messageType == messagePreVote && received.term > r.term && m.isEligible(r, received.position):
+	case received.messageType == messagePreVote && m.isEligible(r, received.position):
 		m.reply(r, received, message{messageType: messagePreVoteGrant, term: received.term})
 	case received.messageType == messageVote && r.vote.without(received.source) == 0 && m.isEligible(r, received.position):
 		r.vote = r.vote.with(received.source)

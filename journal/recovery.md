@@ -1,0 +1,122 @@
+# Recovery of a replica whose disk may be old
+
+## Problem
+
+Raft assumes that a replica never forgets a term, a vote or an acknowledged entry. A disk restored from an
+image breaks that and keeps the replica's identity, so nothing on the disk shows it. A record of the last
+synced log position, in memory that survives the process, proves the disk intact after a crash. After a
+reboot there is no such record, and after a power loss of the whole cluster no replica has one.
+
+So the protocol must let a replica that *may* have forgotten anything vote again, when all its peers may be
+in the same state, with no operator. The fault assumption is that the replicas that really lost state are a
+minority of each configuration. Beyond that a committed entry can be physically gone.
+
+## Method
+
+`internal/replica/recoverymodel` is a model of one group that follows the Raft library where it differs
+from the paper: pre-votes, configurations that take effect at commit, a lazily synced commit index, sending
+in parallel with the sync, and a Match index that never decreases. A schedule has 600 random steps: deliver,
+delay or duplicate a message, time out, propose, change the configuration (joint, or add and then remove),
+restart, reboot, roll a disk back to any earlier sync. It checks one leader per term, that each leader holds
+every earlier commit, that commits agree, and that no leader names a commit index beyond a follower's log
+(the library panics on that). It then ends the faults and checks that a new entry commits.
+
+The search is random, not exhaustive: five replicas, two rollbacks and two recoveries need more than 60
+steps, with dozens of choices at each.
+
+## Options
+
+### 1. Always rejoin under a new replica ID
+
+Safe and simple, but it needs a leader. After a full power loss there is none. It stays as the fallback for
+an empty or corrupt disk, and for a suspect replica whose group has a leader while some voter is silent.
+
+### 2. One round of probes, with incarnation filtering (the first design; failed)
+
+The suspect probes every voter once. A responder drops messages from the prober's earlier incarnations, steps
+down if it leads and has counted more than the prober holds, and reports its term and log position. The
+prober takes the highest of each as a floor. The model is generous to it (`SingleRound`): it has a perfect,
+durable order of incarnations, which a rolled-back disk cannot supply by itself. It still fails in three ways.
+
+| replicas | schedule | result |
+|---|---|---|
+| 3, one old disk | A message that the leader sent before it stepped down arrives after the recovery. Its term is current, and its commit index is beyond the shortened log. | The library panics (seed 56). |
+| 5, two old disks | B acknowledges an entry and is rolled back. It probes D, which lacks the entry. D then acknowledges, the leader commits with B and D, is rolled back itself, and answers B's probe. No reply showed the entry. | B is elected without a committed entry (`runLateQuorum`). |
+| 5, two old disks | The same order, with votes instead of acknowledgements. | Two leaders in one term (seed 503309). |
+
+The cause of the last two is that the replies are not taken at one instant. A quorum that counts the
+forgotten promise can complete after one member has replied and before another forgets.
+
+### 3. Two rounds, with a token for each pair of replicas (not built)
+
+The first round makes every voter stop counting the old incarnation; the second collects the positions. That
+repairs the order, but every message needs a token, a restart needs a handshake, and the leader must inspect
+its Match indexes. The stale message of the first row needs yet another rule.
+
+### 4. Two rounds, with the Raft term as the fence (chosen)
+
+Raft already discards whatever belongs to an earlier term, and resets Match in a new one.
+
+1. The suspect collects the term of every voter, and chooses the fence term: the highest plus two.
+2. It makes every voter advance to the fence term, durably, and collects their last log positions. The
+   highest is its floor. It then follows at the fence term, and supports only logs that reach the floor.
+
+A replica that receives a pre-vote request first advances to the candidate's term. So an election in term
+t implies that a quorum durably had t - 1, and one member of that quorum still has it. Every election that
+the suspect can have taken part in is therefore at most one above the highest reply, and below the fence.
+After round 2 no quorum can complete in such a term, and every quorum that did complete has an intact member
+whose reply shows it.
+
+It adds nothing to ordinary messages. Its cost is one election in each group of a rebooted node, which the
+deposed leader starts at once. A killed process pays nothing, because its position record survives.
+
+## Each rule is necessary
+
+`go test -v ./internal/replica/recoverymodel` prints the schedule for each row.
+
+| rule removed | violation | found by |
+|---|---|---|
+| be suspect after a reboot | lost commit | seed 55 (3 replicas), 39 (5) |
+| the suspect mark is durable | lost commit | seed 109 (3), 49 (5) |
+| probe every voter, not a quorum | lost commit | seed 39 (3), 1781 (5) |
+| follow the later configurations that replies name | lost commit | seed 5286 (3), 71295 (5) |
+| a nonce for each start | library panic | seed 4938 (3), 88827 (5) |
+| vote only for logs that reach the floor | lost commit | seed 268 (3), 833 (5) |
+| campaign only with a log that reaches the floor | lost commit | seed 55 (3), 3245 (5) |
+| responders advance to the fence term | lost commit | `runLateQuorum` (5) |
+| responders sync before they reply | lost commit | `runLateQuorum` (5) |
+| plus two, not plus one | two leaders | `runRepeatedCampaign` (3) |
+| a pre-vote advances the term | two leaders | `runUnknownTerm` (5) |
+
+The random search missed the last four in 1,500,000 schedules each on 3 replicas and 150,000 on 5. They are
+scripted from the safety argument, and the same scripts pass with the rule in place. This also says how far
+to trust a clean random search here: it is evidence, and the argument above is the reason.
+
+A reply reports the higher of the responder's log position and its own floor. That rule is not needed under
+the fault assumption. It is there so that a second rollback, before the first replica has caught up, stops
+the group instead of losing the entry.
+
+## Results
+
+RESULTS
+
+## Wrong guesses
+
+- The first long run reported lost commits and two leaders in the chosen protocol, about once in 50,000
+  schedules. The model synced a follower's entries and its commit index in two steps, so an image could hold two
+  configuration changes that both looked uncommitted, and the replica won an election with a quorum that was
+  two configurations old. The protocol was right, but the finding is a real requirement on the write-ahead log:
+  entries and the commit index that came with them must become durable atomically.
+- The same artifact made the random search appear to catch the removal of all eleven rules. Once it was fixed,
+  four removals passed, which is why they are scripted.
+- A single position is not enough for the record outside the data directory. After a rollback the log reuses
+  positions, so an image from the abandoned branch can reach the recorded one. The record also holds a random
+  value that each start writes to the disk.
+
+## Limits
+
+- If no replica that knows itself to be a voter reaches some floor, the group waits for an operator. That happens
+  when the only log with an uncommitted tail is rolled back right after it answered probes, or belongs to a new
+  voter that has not learned of its promotion. No replica can tell it from a lost commit.
+- A group with three replicas, one destroyed and one rebooted before the replacement, also waits for an operator.
+- Restoring a machine's memory from a snapshot is not supported.
