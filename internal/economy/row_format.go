@@ -50,9 +50,18 @@ func mustLoadRow(reader rows.Reader, row storedRow) (found bool) {
 }
 
 // scanTable calls visit for each row of table in slot, with the part of its key after the table.
-func scanTable(reader rows.Reader, slot command.Slot, table rows.Table, visit func(suffix, value []byte) error) (err error) {
-	prefix := rows.AppendPrefix(nil, slot, table)
-	reader.Scan(prefix, rows.AppendPrefix(nil, slot, table+1), func(key, value []byte) bool {
+func scanTable(reader rows.Reader, slot command.Slot, table rows.Table, visit func(suffix, value []byte) error) error {
+	return scanSlots(reader, command.SlotRange{First: slot, Last: slot}, table, visit)
+}
+
+// scanSlots is scanTable for a range of slots. It skips the other tables' rows in one scan, because
+// opening a scan for each of 16,384 slots takes about a second.
+func scanSlots(reader rows.Reader, slots command.SlotRange, table rows.Table, visit func(suffix, value []byte) error) (err error) {
+	prefix := rows.AppendPrefix(nil, slots.First, table)
+	reader.Scan(prefix, rows.AppendPrefix(nil, slots.Last, table+1), func(key, value []byte) bool {
+		if rows.Table(key[len(prefix)-1]) != table {
+			return true
+		}
 		if err = visit(key[len(prefix):], value); err != nil {
 			err = fmt.Errorf("row %x: %w", key, err)
 		}

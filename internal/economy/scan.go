@@ -31,10 +31,8 @@ func ScanRows(reader rows.Reader, slots command.SlotRange, visitor Visitor) erro
 	if visitor.Item == nil {
 		visitor.Item = func(uint64, Item) {}
 	}
-	for slot := slots.First; slot <= slots.Last; slot++ {
-		if err := scanTable(reader, slot, accountTable, visitor.visitAccountRow); err != nil {
-			return err
-		}
+	if err := scanSlots(reader, slots, accountTable, visitor.visitAccountRow); err != nil {
+		return err
 	}
 	if visitor.Supply != nil {
 		if err := scanSupplyBlocks(reader, func(block *supplyBlock) { block.visitCounters(visitor.Supply) }); err != nil {

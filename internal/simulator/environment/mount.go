@@ -4,7 +4,9 @@ import (
 	"errors"
 	"io"
 	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -193,7 +195,9 @@ func (f *file) write(data []byte, offset int64, writeAll func() (int, error)) (i
 	if f.mount.isDetached.Load() {
 		return len(data), nil
 	}
-	if f.mount.disk.isFull.Load() {
+	// Pebble answers a failed manifest write with a panic on its own goroutine. That stops a real node,
+	// but here it would stop the whole simulation.
+	if f.mount.disk.isFull.Load() && !strings.HasPrefix(filepath.Base(f.path), "MANIFEST-") {
 		if info, err := f.Stat(); err != nil || offset+int64(len(data)) > info.Size() {
 			return 0, &os.PathError{Op: "write", Path: f.path, Err: syscall.ENOSPC}
 		}
