@@ -22,7 +22,7 @@ func TestQuickSeeds(t *testing.T) {
 }
 
 func BenchmarkLedgerSeed(b *testing.B) {
-	for seed := uint64(11); b.Loop(); seed++ {
+	for seed := uint64(1); b.Loop(); seed++ {
 		if _, violation := Run(Options{Target: TargetLedger, Seed: seed}); violation != nil {
 			b.Fatalf("seed %d: %v", seed, violation)
 		}
