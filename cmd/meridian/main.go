@@ -37,6 +37,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newNodeCommand())
 	root.AddCommand(newDevCommand())
 	root.AddCommand(newStatusCommand())
+	root.AddCommand(newCredentialCommand())
 	root.AddCommand(newSplitCommand())
 	root.AddCommand(newImportCommand())
 	root.AddCommand(newBenchCommand())

@@ -7,7 +7,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"math"
 	"regexp"
 	"strings"
 	"time"
@@ -33,21 +32,6 @@ var (
 	tokenEncoding = base64.RawURLEncoding.Strict()
 )
 
-// AllLocations returns the locations of an instance credential that is valid everywhere.
-func AllLocations() []*meridianv1.LocationRange {
-	return []*meridianv1.LocationRange{{First: 1, Last: math.MaxUint64}}
-}
-
-// HasLocation reports whether location is in one of the ranges of credential.
-func HasLocation(credential *meridianv1.Credential, location uint64) bool {
-	for _, locations := range credential.Locations {
-		if locations.First <= location && location <= locations.Last {
-			return true
-		}
-	}
-	return false
-}
-
 // HasRole reports whether credential may do what requires the role required. An operator has every
 // role, and instances and services are also readers.
 func HasRole(credential *meridianv1.Credential, required meridianv1.Role) bool {
@@ -59,6 +43,15 @@ func HasRole(credential *meridianv1.Credential, required meridianv1.Role) bool {
 // FormatRole returns the name of role in the CLI and in messages, such as "instance".
 func FormatRole(role meridianv1.Role) string {
 	return strings.ToLower(strings.TrimPrefix(role.String(), "ROLE_"))
+}
+
+// ParseRole returns the role that FormatRole names name, in any letter case.
+func ParseRole(name string) (meridianv1.Role, error) {
+	role := meridianv1.Role(meridianv1.Role_value["ROLE_"+strings.ToUpper(name)])
+	if role == meridianv1.Role_ROLE_UNSPECIFIED || role == meridianv1.Role_ROLE_JOIN {
+		return 0, fmt.Errorf("role %q: expected reader, instance, service or operator", name)
+	}
+	return role, nil
 }
 
 func validateCredential(credential *meridianv1.Credential) error {
