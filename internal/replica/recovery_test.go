@@ -1,0 +1,173 @@
+package replica
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
+
+func TestClusterRestartsWithEveryAcknowledgedValue(t *testing.T) {
+	for _, voterCount := range []int{1, 3, 5} {
+		c := newTestCluster(t, 1, voterCount, voterCount)
+		for range 4 {
+			c.writeValues(70)
+			c.cutPower(c.nodes...)
+			c.startNodes(c.nodes...)
+		}
+		c.writeValues(1)
+		c.waitUntilReplicated(c.nodes...)
+	}
+}
+
+func TestKilledNodeVotesWithoutProbes(t *testing.T) {
+	c := newTestCluster(t, 1, 3, 3)
+	for _, n := range c.nodes {
+		n.Kill()
+	}
+	c.startNodes(c.nodes[1:]...)
+	c.writeValues(1)
+}
+
+func TestRebootedNodeStaysSuspectUntilAnOperatorConfirms(t *testing.T) {
+	c := newTestCluster(t, 1, 3, 3)
+	suspect := c.nodes[2]
+	c.cutPower(c.nodes[0], suspect)
+	c.startNodes(suspect)
+	c.RunFor(time.Second)
+	// The second start finds a recorded position, which must not clear the mark.
+	suspect.Kill()
+	c.startNodes(suspect)
+	c.expectNoLeader(10*time.Second, c.nodes...)
+	if status := suspect.getStatus(); status.State != StateSuspect || !slices.Equal(status.AwaitedProbes, []ID{InitialID(1)}) {
+		t.Fatalf("status %+v, expected a suspect replica that awaits 1.1", status)
+	}
+	suspect.host.ConfirmDisk()
+	c.writeValues(1)
+}
+
+func TestSuspectReplicaIsReplacedIfAVoterStaysSilent(t *testing.T) {
+	c := newTestCluster(t, 1, 5, 5)
+	c.cutPower(c.nodes[3:]...)
+	c.startNodes(c.nodes[3])
+	c.waitUntil("the replica follows under a new ID", func() bool {
+		return c.nodes[3].getStatus().State == StateFollower && c.nodes[3].getStatus().Replica != InitialID(4)
+	})
+	c.writeValues(1)
+}
+
+// TestForgetfulReplicasElectNoLaggingLeader commits values on a bare quorum, makes all its followers forget
+// them, and cuts the leader off. Raft alone would now elect a replica without those values.
+func TestForgetfulReplicasElectNoLaggingLeader(t *testing.T) {
+	for _, test := range []struct {
+		name                string
+		voterCount          int
+		isWiped, isRebooted bool
+	}{
+		{name: "empty disk", voterCount: 3, isWiped: true, isRebooted: true},
+		{name: "old disk", voterCount: 3},
+		{name: "old disk and reboot", voterCount: 3, isRebooted: true},
+		{name: "two old disks and reboots", voterCount: 5, isRebooted: true},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			c := newTestCluster(t, 1, test.voterCount, test.voterCount)
+			quorumSize := test.voterCount/2 + 1
+			forgetful, lagging := c.nodes[1:quorumSize], c.nodes[quorumSize:]
+			var restoreDisks []func()
+			for index, n := range forgetful {
+				lagging[index].Kill()
+				image := n.Disk().SaveImage()
+				restoreDisks = append(restoreDisks, func() { n.Disk().RestoreImage(image) })
+			}
+			c.writeValues(5)
+			c.Partition(1)
+			for index, n := range forgetful {
+				if n.Kill(); test.isRebooted {
+					c.cutPower(n)
+				}
+				if restoreDisks[index](); test.isWiped {
+					n.Disk().Wipe()
+				}
+			}
+			c.startNodes(c.nodes[1:]...)
+			c.expectNoLeader(10*time.Second, c.nodes[1:]...)
+			c.Heal()
+			c.writeValues(1)
+			c.waitUntilReplicated(c.nodes...)
+		})
+	}
+}
+
+func TestRecoveredReplicaVotesForNoLogBelowItsFloor(t *testing.T) {
+	c := newTestCluster(t, 1, 3, 3)
+	forgetful, lagging := c.nodes[1], c.nodes[2]
+	image := forgetful.Disk().SaveImage()
+	lagging.Kill()
+	c.writeValues(5)
+	c.cutPower(forgetful)
+	forgetful.Disk().RestoreImage(image)
+	// With a full disk, the only replica that has the values answers probes but cannot lead.
+	c.nodes[0].Disk().SetFull(true)
+	c.RunFor(time.Second)
+	c.startNodes(forgetful, lagging)
+	c.waitUntil("the replica has recovered", func() bool { return forgetful.getStatus().IsBelowFloor })
+	c.expectNoLeader(10*time.Second, c.nodes...)
+	c.nodes[0].Disk().SetFull(false)
+	c.writeValues(1)
+	c.waitUntilReplicated(c.nodes...)
+}
+
+func TestCorruptReplicaIsRebuiltAndKeptUntilThen(t *testing.T) {
+	restartWith := func(damage func(n *testNode) error) func(*testCluster, *testNode) error {
+		return func(c *testCluster, n *testNode) error {
+			n.Kill()
+			defer c.startNodes(n)
+			return damage(n)
+		}
+	}
+	const machineDirectory = testDirectory + "/replicas/1-100000001-0"
+	for name, corrupt := range map[string]func(c *testCluster, n *testNode) error{
+		"log": restartWith(func(n *testNode) error {
+			return n.Disk().FlipBit(testDirectory+"/wal/"+n.listFiles(logDirectoryName)[0], 50)
+		}),
+		"checkpoint":      restartWith(func(n *testNode) error { return n.Disk().FlipBit(getListPath(machineDirectory), 0) }),
+		"lost checkpoint": restartWith(func(n *testNode) error { return n.Disk().Files().Remove(getListPath(machineDirectory)) }),
+		"reported by the machine": func(_ *testCluster, n *testNode) error {
+			n.machines[testGroup].group.ReportCorruption(errors.New("wrong block checksum"))
+			return nil
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newTestCluster(t, 1, 3, 3)
+			damaged := c.nodes[0]
+			c.writeValues(200)
+			c.RunFor(time.Second)
+			if err := corrupt(c, damaged); err != nil {
+				t.Fatal(err)
+			}
+			c.waitUntil("the old directory is deleted", func() bool {
+				_, err := damaged.Disk().Files().Stat(machineDirectory)
+				return err != nil
+			})
+			if g := damaged.host.groupsByID[testGroup]; g == nil || g.replica == InitialID(1) || !g.configuration.hasVoter(g.replica) {
+				t.Fatalf("status %+v when the old directory went, expected a voter with a new ID", damaged.getStatus())
+			}
+			c.writeValues(1)
+			c.waitUntilReplicated(c.nodes...)
+			if names := damaged.listFiles(""); strings.Contains(strings.Join(names, " "), setAsideLogPrefix) {
+				t.Fatalf("files %q, expected no log that is set aside", names)
+			}
+		})
+	}
+}
+
+func TestDirectoryOfAnotherNodeIsRefused(t *testing.T) {
+	c := newTestCluster(t, 1, 1, 1)
+	c.nodes[0].Kill()
+	process := c.nodes[0].Start()
+	_, err := OpenHost(HostOptions{NodeID: 2, Runtime: process, Network: process, FS: process.FS(), Directory: testDirectory})
+	if err == nil || !strings.Contains(err.Error(), "belongs to node 1, expected node 2") {
+		t.Fatalf("OpenHost returned %v, expected an error that names both nodes", err)
+	}
+}
