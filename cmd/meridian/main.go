@@ -40,7 +40,9 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newCredentialCommand())
 	root.AddCommand(newSplitCommand())
 	root.AddCommand(newImportCommand())
+	root.AddCommand(newAuditCommand())
 	root.AddCommand(newBenchCommand())
+	root.AddCommand(newExportCommand())
 	root.AddCommand(newBotCommand())
 	root.AddCommand(newDemoCommand())
 

@@ -1,0 +1,67 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"math"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+	"google.golang.org/grpc"
+
+	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+)
+
+func newAuditCommand() *cobra.Command {
+	var asJSON bool
+	command := &cobra.Command{
+		Use:   "audit",
+		Short: "Check that money and items are conserved, while the cluster runs",
+		Long: "Audit scans the stored rows of all shards at one consistent cut. It checks that holdings plus escrow\n" +
+			"equal minted minus burned for each currency and item type, that each item has one holder, and that\n" +
+			"containers form trees. It exits with status 1 if a check fails.",
+		Example: "  meridian audit\n  meridian audit --json",
+		Args:    cobra.NoArgs,
+	}
+	connection := addConnectionFlags(command)
+	command.Flags().BoolVar(&asJSON, "json", false, "print the report as JSON, with the totals of every item type and reason")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		var report *pb.AuditReport
+		err := connection.callGRPC(command.Context(), func(channel *grpc.ClientConn) (err error) {
+			report, err = pb.NewAuditorClient(channel).Audit(command.Context(), &pb.AuditRequest{}, grpc.MaxCallRecvMsgSize(math.MaxInt32))
+			return err
+		})
+		switch {
+		case err != nil:
+		case asJSON:
+			err = printMessageJSON(command, report)
+		default:
+			err = printAuditReport(command.OutOrStdout(), report)
+		}
+		if err == nil && !report.Passed {
+			err = fmt.Errorf("the audit failed with %d violations", report.ViolationCount)
+		}
+		return err
+	}
+	return command
+}
+
+func printAuditReport(output io.Writer, report *pb.AuditReport) error {
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	fmt.Fprintf(table, "cut at %s (timestamp %d) over %d shards\n", time.Unix(0, report.Timestamp).UTC().Format(time.RFC3339), report.Timestamp, report.ShardCount)
+	fmt.Fprintf(table, "%d accounts, %d wallets, %d items of %d types, %d open orders\n\n",
+		report.AccountCount, report.WalletCount, report.ItemCount, len(report.ItemTypes), report.OpenOrderCount)
+	fmt.Fprintln(table, "CURRENCY\tHELD\tESCROW\tMINTED\tBURNED")
+	for _, currency := range report.Currencies {
+		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%s\n", currency.Id, currency.Held, currency.Escrow, currency.Minted, currency.Burned)
+	}
+	fmt.Fprintln(table)
+	for _, violation := range report.Violations {
+		fmt.Fprintln(table, "violation:", violation)
+	}
+	if report.Passed {
+		fmt.Fprintln(table, "audit passed")
+	}
+	return table.Flush()
+}

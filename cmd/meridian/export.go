@@ -1,0 +1,60 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/export"
+)
+
+func newExportCommand() *cobra.Command {
+	var outputPath string
+	var resume, follow bool
+	request := &pb.FeedRequest{}
+	command := &cobra.Command{
+		Use:   "export",
+		Short: "Write the history as JSON Lines, in commit order",
+		Example: "  meridian export | jq 'select(.kind == \"kill\")'\n" +
+			"  meridian export --output history.jsonl --resume --follow",
+		Args: cobra.NoArgs,
+	}
+	connection := addConnectionFlags(command)
+	command.Flags().StringVar(&outputPath, "output", "", "file to create, instead of writing to standard output")
+	command.Flags().BoolVar(&resume, "resume", false, "if the output file exists, continue after its last complete line")
+	command.Flags().BoolVar(&follow, "follow", false, "go on with new transactions until interrupted")
+	command.Flags().BoolVar(&request.SkipImports, "skip-imports", false, "omit the transactions of imports")
+	command.RunE = func(command *cobra.Command, _ []string) (err error) {
+		if resume && outputPath == "" {
+			return errors.New("--resume needs --output")
+		}
+		ledger, err := connection.dialLedger(command.Context())
+		if err != nil {
+			return err
+		}
+		defer ledger.Close()
+		output := command.OutOrStdout()
+		if outputPath != "" {
+			var file *export.File
+			if file, err = export.OpenFile(outputPath, resume); err != nil {
+				return err
+			}
+			defer func() { err = errors.Join(err, file.Close()) }()
+			output, request.After = file, file.LastPosition
+		}
+		request.StopAtPresent = !follow
+		var recordCount int
+		err = ledger.Feed(command.Context(), request, func(batch *pb.FeedBatch) error {
+			recordCount += len(batch.Records)
+			return export.WriteRecords(output, batch.Records)
+		})
+		if err != nil && (!follow || command.Context().Err() == nil) {
+			return err
+		}
+		fmt.Fprintf(command.ErrOrStderr(), "exported %d transactions\n", recordCount)
+		return nil
+	}
+	return command
+}
