@@ -53,6 +53,9 @@ type account struct {
 	hasLinks         bool
 	otherWalletCount uint32
 
+	// nonContainers has a bit for each class of item IDs that is known to contain nothing. It is a cache
+	// that is not stored; see visitChildren.
+	nonContainers    uint64
 	itemCount        uint64
 	coveredItemCount uint64
 	inventoryVersion uint64

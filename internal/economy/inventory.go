@@ -57,21 +57,32 @@ func (a *account) setCovered(cursor paged.Cursor, isCovered bool) {
 }
 
 // visitChildren calls visit for each item directly in containerID, in ID order, until it returns false.
-// Scanning a single page is faster than maintaining links, so only larger accounts have them.
+// Scanning a single page is faster than maintaining links, so only larger accounts have them. Most items
+// contain nothing, and nonContainers spares them the scan.
 func (a *account) visitChildren(containerID uint64, visit func(itemID uint64) bool) {
 	if a.hasLinks {
 		a.visitEntries(containerID, containerID, func(link *paged.Record) bool { return visit(link.Key.Low) })
 		return
 	}
-	records := a.items.LastPage()
+	if a.nonContainers&classifyItemID(containerID) != 0 {
+		return
+	}
+	records, containers := a.items.LastPage(), uint64(0)
 	for index := range records {
-		if key := &records[index].Key; key.Low == containerID && !visit(key.High) {
+		key := &records[index].Key
+		if key.Low == containerID && !visit(key.High) {
 			return
 		}
+		containers |= classifyItemID(key.Low)
 	}
+	a.nonContainers = ^containers
 }
 
+// classifyItemID returns the bit of itemID in account.nonContainers.
+func classifyItemID(itemID uint64) uint64 { return 1 << (itemID % 64) }
+
 func (a *account) linkItem(itemID, containerID uint64) {
+	a.nonContainers &^= classifyItemID(containerID)
 	if a.hasLinks && containerID != 0 {
 		a.addKey(paged.Key{High: containerID, Low: itemID})
 	}
