@@ -12,6 +12,7 @@ import (
 	"github.com/dovetailforge/meridian/internal/effect"
 	"github.com/dovetailforge/meridian/internal/market"
 	"github.com/dovetailforge/meridian/internal/ordering"
+	"github.com/dovetailforge/meridian/internal/platform"
 	"github.com/dovetailforge/meridian/internal/rows"
 )
 
@@ -147,7 +148,7 @@ func Open(config Config) (*Shard, error) {
 		return nil, fmt.Errorf("shard %d: read the checkpoint: %w", config.ID, err)
 	}
 	if s.slotMap == nil {
-		return nil, fmt.Errorf("shard %d has neither a checkpoint nor a slot map", config.ID)
+		return nil, fmt.Errorf("shard %d has neither a checkpoint nor a slot map: %w", config.ID, platform.ErrCorrupt)
 	}
 	var found bool
 	if s.slots, found = s.slotMap.FindSlots(s.id); !found {

@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"strings"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -37,9 +39,15 @@ type Store struct {
 // Open opens the store in options.Directory, or creates an empty one.
 func Open(options Options) (*Store, error) {
 	pebbleOptions := makePebbleOptions(options)
+	if err := removeOptionsFiles(options); err != nil {
+		return nil, wrapError("open", options.Directory, err)
+	}
 	database, err := pebble.Open(options.Directory, pebbleOptions)
 	if err != nil {
 		return nil, wrapError("open", options.Directory, err)
+	}
+	if options.Deterministic {
+		database.TestOnlyWaitForCleaning()
 	}
 	store := &Store{
 		reader:        reader{source: database, options: options},
@@ -127,6 +135,21 @@ func (s *Store) NewSnapshot() *Snapshot {
 
 // Close releases the snapshot.
 func (s *Snapshot) Close() error { return s.snapshot.Close() }
+
+// removeOptionsFiles removes the record of the options that Pebble rewrites at every open. It has no
+// checksum, so Pebble would report damage to it as a permanent mismatch and not as corruption.
+func removeOptionsFiles(options Options) error {
+	names, err := options.FS.List(options.Directory)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	for _, name := range names {
+		if strings.HasPrefix(name, "OPTIONS-") {
+			err = errors.Join(err, options.FS.Remove(options.FS.PathJoin(options.Directory, name)))
+		}
+	}
+	return err
+}
 
 // wrapError returns nil if err is nil. It translates Pebble's corruption errors to platform.ErrCorrupt.
 func wrapError(operation, directory string, err error) error {
