@@ -153,13 +153,12 @@ func (t *target) close(keepData bool) error {
 	for _, connection := range t.connections {
 		errs = append(errs, connection.Close())
 	}
-	if t.local == nil {
-		return errors.Join(errs...)
+	switch {
+	case t.local == nil:
+	case keepData:
+		errs = append(errs, t.local.Stop())
+	default:
+		errs = append(errs, t.local.Destroy())
 	}
-	if !keepData {
-		for _, node := range t.local.Nodes() {
-			errs = append(errs, node.Kill())
-		}
-	}
-	return errors.Join(append(errs, t.local.Stop())...)
+	return errors.Join(errs...)
 }

@@ -10,7 +10,6 @@ import (
 	"io"
 	"math/rand/v2"
 	"os"
-	"runtime"
 	"runtime/pprof"
 	"slices"
 	"sync"
@@ -24,7 +23,9 @@ const (
 	// maxPendingCount bounds a host's calls in flight. Further calls count as refused.
 	maxPendingCount = 1 << 17
 	wheelResolution = time.Millisecond
-	pollInterval    = 20 * time.Millisecond
+	// minSleepTime makes a wheel that is behind let the scheduler poll the sockets, which Gosched does not.
+	minSleepTime = 50 * time.Microsecond
+	pollInterval = 20 * time.Millisecond
 )
 
 // process is the state of one bot process.
@@ -202,14 +203,11 @@ func (p *process) turnWheel(ctx context.Context) {
 		slots[phase] = append(slots[phase], h)
 	}
 	p.mutex.Unlock()
+	var wakeTime int64
 	for index, tickTime := 0, p.readClock(); ctx.Err() == nil; index, tickTime = (index+1)%slotCount, tickTime+int64(wheelResolution) {
-		if len(slots[index]) == 0 {
-			continue
-		}
-		if delay := time.Duration(tickTime - p.readClock()); delay > 0 {
-			time.Sleep(delay)
-		} else {
-			runtime.Gosched() // A wheel that is behind must not keep results from being handled.
+		if len(slots[index]) > 0 && tickTime > wakeTime {
+			time.Sleep(max(minSleepTime, time.Duration(tickTime-p.readClock())))
+			wakeTime = p.readClock()
 		}
 		for _, h := range slots[index] {
 			p.mutex.Lock()
