@@ -15,6 +15,9 @@ import (
 	"github.com/dovetailforge/meridian/client"
 )
 
+// ErrOtherCluster refuses a seed node whose certificate does not match the join token.
+var ErrOtherCluster = errors.New("the seed node does not belong to the cluster of the join token")
+
 // JoinTokenPrefix starts every join token.
 const JoinTokenPrefix = "mj1."
 
@@ -64,7 +67,7 @@ func DialSeed(address, joinToken string) (*grpc.ClientConn, error) {
 
 func verifyPinnedChain(chain []*x509.Certificate, fingerprint string) error {
 	if len(chain) != 2 || computeFingerprint(chain[1].Raw) != fingerprint {
-		return errors.New("the seed node does not belong to the cluster of the join token")
+		return ErrOtherCluster
 	}
 	roots := x509.NewCertPool()
 	roots.AddCert(chain[1])

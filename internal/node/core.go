@@ -5,7 +5,6 @@ package node
 import (
 	"cmp"
 	"log/slog"
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -68,18 +67,18 @@ type Core struct {
 	router  *routing.Router
 	host    *replica.Host
 
-	mutex   sync.Mutex
-	servers map[command.ShardID]*shardserver.Server
+	mutex    sync.Mutex
+	machines map[command.ShardID]*shardMachine
 }
 
 // OpenCore starts the replicas that are in the data directory, and follows the topology from then on.
 func OpenCore(options CoreOptions) (_ *Core, err error) {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
-	c := &Core{options: options, servers: map[command.ShardID]*shardserver.Server{}}
+	c := &Core{options: options, machines: map[command.ShardID]*shardMachine{}}
 	c.agent = topology.NewAgent(topology.Options{
 		NodeID: options.NodeID, Location: options.Location, Runtime: options.Runtime, Network: options.Network, FS: options.FS,
 		CachePath: options.FS.PathJoin(options.Directory, topologyCacheFileName), Initial: options.Topology,
-		EncodeGenesis: encodeGenesis, ProposeSplit: c.proposeSplit, OnChange: c.applyTopology,
+		EncodeGenesis: encodeGenesis, RequestCheckpoint: c.requestCheckpoint, ProposeSplit: c.proposeSplit, OnChange: c.applyTopology,
 		MeasureUsage: options.MeasureUsage, Logger: options.Logger, Tuning: options.TopologyTuning,
 	})
 	state := c.agent.State()
@@ -117,7 +116,11 @@ func (c *Core) Agent() *topology.Agent { return c.agent }
 func (c *Core) Servers() map[command.ShardID]*shardserver.Server {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return maps.Clone(c.servers)
+	servers := map[command.ShardID]*shardserver.Server{}
+	for id, machine := range c.machines {
+		servers[id] = machine.Server
+	}
+	return servers
 }
 
 // Close fails the waiting calls, closes the replicas and calls done.
@@ -167,10 +170,10 @@ func (c *Core) openMachine(id replica.GroupID, directory string, genesis []byte,
 	if err != nil {
 		return nil, checkpoint, err
 	}
-	machine := &shardMachine{Server: server, core: c, id: command.ShardID(id)}
+	machine := &shardMachine{Server: server, core: c, group: group, id: command.ShardID(id)}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.servers[machine.id] = server
+	c.machines[machine.id] = machine
 	c.router.SetServer(machine.id, server)
 	return machine, checkpoint, nil
 }
@@ -178,15 +181,16 @@ func (c *Core) openMachine(id replica.GroupID, directory string, genesis []byte,
 // shardMachine is a shard server that leaves the router when the host closes it.
 type shardMachine struct {
 	*shardserver.Server
-	core *Core
-	id   command.ShardID
+	core  *Core
+	group replica.Group
+	id    command.ShardID
 }
 
 func (m *shardMachine) Close(done func()) {
 	m.core.mutex.Lock()
 	// The host may already have opened the replica that replaces this one.
-	if m.core.servers[m.id] == m.Server {
-		delete(m.core.servers, m.id)
+	if m.core.machines[m.id] == m {
+		delete(m.core.machines, m.id)
 		m.core.router.SetServer(m.id, nil)
 	}
 	m.core.mutex.Unlock()
@@ -203,12 +207,24 @@ func (c *Core) getReplicaMemoryLimit() int64 {
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.options.ResidentBytes / int64(max(1, placedCount, len(c.servers)))
+	return c.options.ResidentBytes / int64(max(1, placedCount, len(c.machines)))
+}
+
+func (c *Core) findMachine(id command.ShardID) *shardMachine {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.machines[id]
+}
+
+func (c *Core) requestCheckpoint(id command.ShardID) {
+	if machine := c.findMachine(id); machine != nil {
+		machine.group.RequestCheckpoint()
+	}
 }
 
 func (c *Core) proposeSplit(split topology.Split, metadata []byte) {
-	if server := c.Servers()[split.Parent]; server != nil {
-		server.ProposeSplit(shard.Split{SlotMap: split.SlotMap, Child: split.Child, Metadata: metadata})
+	if machine := c.findMachine(split.Parent); machine != nil {
+		machine.ProposeSplit(shard.Split{SlotMap: split.SlotMap, Child: split.Child, Metadata: metadata})
 	}
 }
 

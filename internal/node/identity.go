@@ -175,7 +175,7 @@ func joinCluster(ctx context.Context, seeds []string, token string, location *me
 				return identity, nil
 			}
 			lastError = fmt.Errorf("join through %s: %s", seed, status.Convert(err).Message())
-			if code := status.Code(err); code != codes.Unavailable && code != codes.DeadlineExceeded {
+			if !isTransient(err) {
 				return nil, lastError
 			}
 		}
@@ -188,6 +188,13 @@ func joinCluster(ctx context.Context, seeds []string, token string, location *me
 		case <-time.After(delay):
 		}
 	}
+}
+
+// isTransient reports whether a failed join may succeed later. gRPC reports a failed TLS verification
+// as unavailability, with only its text.
+func isTransient(err error) bool {
+	code := status.Code(err)
+	return code == codes.DeadlineExceeded || code == codes.Unavailable && !strings.Contains(err.Error(), auth.ErrOtherCluster.Error())
 }
 
 func requestJoin(ctx context.Context, seed, token string, request *meridianv1.JoinRequest) (*meridianv1.NodeIdentity, error) {

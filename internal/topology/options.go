@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/command"
 	"github.com/dovetailforge/meridian/internal/platform"
 	"github.com/dovetailforge/meridian/internal/replica"
 )
@@ -40,6 +41,8 @@ type Options struct {
 	Initial State
 	// EncodeGenesis returns the genesis of each of a cluster's initial shards.
 	EncodeGenesis func(settings *meridianv1.ClusterSettings) []byte
+	// RequestCheckpoint asks the local replica of shard for a checkpoint.
+	RequestCheckpoint func(shard command.ShardID)
 	// ProposeSplit logs split, with metadata for Agent.BootstrapChild, in the local replica of its parent. The Agent repeats it until it takes effect.
 	ProposeSplit func(split Split, metadata []byte)
 	// OnChange is called with each State after the one that NewAgent reads, and the records that

@@ -35,9 +35,7 @@ type localGroup struct {
 	isCurrent   bool
 	// The counts are of consecutive ticks.
 	transferableTickCount, orphanedTickCount int
-	// splitTick is when to propose the shard's split again, after splitAttemptCount attempts.
-	splitTick         int64
-	splitAttemptCount int
+	split                                    splitAttempt
 }
 
 func (r *reconciler) applyChanges(previous State, changes *meridianv1.Topology) {

@@ -16,6 +16,8 @@ import (
 const (
 	splitRetryTickCount  = 10
 	maxSplitBackoffShift = 4
+	// splitPrepareTickCount limits the wait for the checkpoint that precedes a split.
+	splitPrepareTickCount = 300
 )
 
 // Split is a planned division of a shard. It takes three steps, each of which may be repeated:
@@ -118,19 +120,36 @@ func (p *planner) finishSplit() {
 	}
 }
 
+// splitAttempt is a replica's progress in the split that creates child.
+type splitAttempt struct {
+	child uint32
+	// preparedIndex is what the checkpoint before the first proposal must include.
+	preparedIndex uint64
+	// nextTick is when to propose the split, after count proposals.
+	nextTick int64
+	count    int
+}
+
+// continueSplit first has every replica save a checkpoint. The shard pauses at the split for another
+// one, which then has little to write.
 func (r *reconciler) continueSplit(group replica.GroupStatus, record *meridianv1.GroupRecord, local *localGroup) {
-	if record.Child == nil || group.State != replica.StateLeader {
-		local.splitTick, local.splitAttemptCount = 0, 0
+	if record.Child == nil {
 		return
 	}
-	if r.agent.tick < local.splitTick {
+	attempt := &local.split
+	if attempt.child != record.Child.Id {
+		*attempt = splitAttempt{child: record.Child.Id, preparedIndex: group.AppliedIndex, nextTick: r.agent.tick + splitPrepareTickCount}
+		r.agent.options.RequestCheckpoint(command.ShardID(record.Id))
+	}
+	isPrepared := attempt.count == 0 && group.CheckpointIndex >= attempt.preparedIndex
+	if group.State != replica.StateLeader || !isPrepared && r.agent.tick < attempt.nextTick {
 		return
 	}
 	split, _ := r.agent.State().FindSplit()
 	if metadata, isValid := encodeChildVoters(group.Members, split.Nodes[0]); isValid {
 		r.agent.options.ProposeSplit(split, metadata)
-		local.splitTick = r.agent.tick + splitRetryTickCount<<min(local.splitAttemptCount, maxSplitBackoffShift)
-		local.splitAttemptCount++
+		attempt.nextTick = r.agent.tick + splitRetryTickCount<<min(attempt.count, maxSplitBackoffShift)
+		attempt.count++
 	}
 }
 
