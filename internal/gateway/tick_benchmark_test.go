@@ -42,7 +42,7 @@ func (s *delayedShards) Submit(calls []routing.Call) {
 	defer s.mutex.Unlock()
 	for _, call := range calls {
 		roundCount := 0.5
-		if command.PeekType(call.Payload).IsAction() {
+		if command.Type(call.Payload[0]).IsAction() {
 			roundCount = []float64{1, 1, 1, 3, 3}[rand.N(5)]
 		}
 		delay := 1 + int(roundCount*s.roundMilliseconds*math.Exp(0.3*rand.NormFloat64()))
