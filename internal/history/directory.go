@@ -17,6 +17,9 @@ import (
 const (
 	segmentSuffix = ".segment"
 	runSuffix     = ".run"
+	receiptSuffix = ".receipt"
+	// partialSuffix marks a receipt that is being written.
+	partialSuffix = ".partial"
 )
 
 func makeFileName(number uint64, suffix string) string { return fmt.Sprintf("%010d%s", number, suffix) }
@@ -24,6 +27,8 @@ func makeFileName(number uint64, suffix string) string { return fmt.Sprintf("%01
 func makeSegmentName(number uint64) string { return makeFileName(number, segmentSuffix) }
 
 func makeRunName(number uint64) string { return makeFileName(number, runSuffix) }
+
+func makeReceiptName(number uint64) string { return makeFileName(number, receiptSuffix) }
 
 // parseFileName returns the arguments of makeFileName, or an empty suffix for any other name.
 func parseFileName(name string) (number uint64, suffix string) {

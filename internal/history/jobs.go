@@ -103,6 +103,12 @@ func (l *Log) Close(done func()) {
 func (l *Log) releaseFiles() {
 	// What is not synced is not needed, so the error does not matter.
 	_ = l.writer.close()
+	if l.archive != nil {
+		// The mutex waits for a change of the directory that is in progress.
+		l.archiveProgress.mutex.Lock()
+		l.archive.logs.Delete(l)
+		l.archiveProgress.mutex.Unlock()
+	}
 	l.segments.closeFiles(true)
 	l.updateVersion(func(next *version) { next.runs, next.memtables = nil, nil })
 }

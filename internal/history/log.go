@@ -40,6 +40,10 @@ type Log struct {
 	isClosed         atomic.Bool
 	lastRunNumber    atomic.Uint64
 	spareMemtable    atomic.Pointer[memtable]
+	archive          *Archive
+	archiveProgress  archiveProgress
+	// confirmedSegmentCount is the number of sealed segments in the last confirmed state.
+	confirmedSegmentCount atomic.Uint64
 
 	// The apply queue owns these fields.
 	tail     tail
@@ -101,12 +105,16 @@ func (l *Log) indexRecord(record *pb.TransactionRecord, address recordAddress, i
 	return true
 }
 
-// FindRequest returns the record with the result or the rejection of (actor, requestID), or nil. After
-// an I/O error or corruption it stops the node and panics, because the replica cannot continue.
+// FindRequest returns the record with the result or the rejection of (actor, requestID), or nil. If the
+// record is only in the archive, it waits for the archive, since every replica must get the same answer.
+// After an I/O error or corruption it stops the node and panics, because the replica cannot continue.
 func (l *Log) FindRequest(actor uint64, requestID command.RequestID) *pb.TransactionRecord {
 	l.initializeView(&l.requestView)
 	defer l.requestView.Close()
 	record, err := l.requestView.FindRequest(actor, requestID)
+	for errors.Is(err, ErrArchiveUnavailable) && l.archive != nil && l.archive.WaitBeforeRetry(err) {
+		record, err = l.requestView.FindRequest(actor, requestID)
+	}
 	if err != nil {
 		l.runtime.Fatal(err)
 		panic(err)
@@ -174,7 +182,7 @@ func (l *Log) reportError(err error) error {
 		return nil
 	}
 	err = fmt.Errorf("history %s: %w", l.directory.path, err)
-	if !l.isClosed.Load() {
+	if !l.isClosed.Load() && !errors.Is(err, ErrArchiveUnavailable) {
 		l.runtime.Fatal(err)
 	}
 	return err

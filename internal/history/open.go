@@ -25,6 +25,8 @@ type Options struct {
 	Runtime   platform.Runtime
 	// Cache is shared by the logs of a node. With nil, the log has a small cache of its own.
 	Cache *Cache
+	// Archive, if it is not nil, is shared by the logs of a node.
+	Archive *Archive
 	// SegmentBytes is the size of the segments of a new log, rounded up to 2 KiB. 0 means 64 MiB.
 	SegmentBytes int64
 	// MemtablePostingCount is the number of index entries that are written as one run. 0 means 262,144.
@@ -55,6 +57,10 @@ func openLog(options Options, encodedState []byte) (l *Log, err error) {
 		return nil, err
 	}
 	l.startMerges()
+	if l.archive != nil {
+		l.confirmedSegmentCount.Store(opened.getSealedCount())
+		l.archive.logs.Store(l, nil)
+	}
 	return l, nil
 }
 
@@ -63,6 +69,7 @@ func newLog(options Options, opened state) *Log {
 		runtime:           options.Runtime,
 		directory:         directory{options.FS, options.Directory},
 		cache:             options.Cache,
+		archive:           options.Archive,
 		memtableCapacity:  cmp.Or(options.MemtablePostingCount, defaultMemtablePostingCount),
 		bufferPageCount:   min(ioChunkBytes/pageBytes, opened.pagesPerSegment),
 		memtable:          new(memtable),
@@ -82,10 +89,6 @@ func newLog(options Options, opened state) *Log {
 	l.tail.openPage = page{minTimestamp: math.MaxInt64, payload: l.tail.getEmptyPayload()}
 	l.updateVersion(func(next *version) { next.memtables = []*memtable{l.memtable} })
 	return l
-}
-
-func (l *Log) openSegmentFile(number uint64) (segmentFile, error) {
-	return l.directory.openFile(makeSegmentName(number))
 }
 
 func (l *Log) restoreState(opened state) error {
@@ -111,21 +114,24 @@ func (l *Log) restoreState(opened state) error {
 	return l.rebuildMemtable(indexedAddress)
 }
 
-// deleteUnlistedFiles deletes the files that opened does not use, and checks that its segments exist.
+// deleteUnlistedFiles deletes the files that opened does not use. It checks that each segment has a local
+// file or a receipt, and sets l.archiveProgress.
 func (l *Log) deleteUnlistedFiles(opened state) error {
 	names, err := l.directory.listNames()
 	if err != nil {
 		return err
 	}
-	segmentCount := (opened.pageCount + opened.pagesPerSegment - 1) / opened.pagesPerSegment
-	var nextSegment uint64
+	progress, segmentCount := &l.archiveProgress, (opened.pageCount+opened.pagesPerSegment-1)/opened.pagesPerSegment
+	var localNumbers []uint64
 	for _, name := range names {
 		number, suffix := parseFileName(name)
 		switch {
 		case suffix == "" || suffix == runSuffix && slices.Contains(opened.runNumbers, number):
 		case suffix == segmentSuffix && number < segmentCount:
-			if number == nextSegment {
-				nextSegment++
+			localNumbers = append(localNumbers, number)
+		case suffix == receiptSuffix && number < opened.getSealedCount():
+			if number == progress.archivedCount {
+				progress.archivedCount++
 			}
 		default:
 			if err := l.directory.fs.Remove(l.directory.getPath(name)); err != nil {
@@ -133,8 +139,9 @@ func (l *Log) deleteUnlistedFiles(opened state) error {
 			}
 		}
 	}
-	if nextSegment < segmentCount {
-		return fmt.Errorf("%s is missing: %w", makeSegmentName(nextSegment), platform.ErrCorrupt)
+	progress.droppedCount = segmentCount - uint64(len(localNumbers))
+	if progress.droppedCount > progress.archivedCount || len(localNumbers) > 0 && localNumbers[0] != progress.droppedCount {
+		return fmt.Errorf("%d of %d segments are missing, and %d are archived: %w", progress.droppedCount, segmentCount, progress.archivedCount, platform.ErrCorrupt)
 	}
 	return nil
 }

@@ -66,6 +66,7 @@ func (l *Log) Confirm(encodedState []byte) {
 	var unlisted []*run
 	l.mutex.Lock()
 	l.confirmedSequence = max(l.confirmedSequence, confirmed.sequence)
+	l.confirmedSegmentCount.Store(max(l.confirmedSegmentCount.Load(), confirmed.getSealedCount()))
 	l.obsoleteRuns = slices.DeleteFunc(l.obsoleteRuns, func(obsolete *run) bool {
 		if obsolete.lastSequence >= confirmed.sequence {
 			return false
@@ -104,13 +105,8 @@ func (l *Log) exportFiles(encodedState []byte, output directory) error {
 			return err
 		}
 	}
-	for number := range exported.getSealedCount() {
-		if err := l.linkFile(makeSegmentName(number), output); err != nil {
-			return err
-		}
-	}
-	if exported.getOpenSegmentBytes() == 0 {
-		return nil
+	if err := l.linkSealedSegments(exported.getSealedCount(), output); err != nil || exported.getOpenSegmentBytes() == 0 {
+		return err
 	}
 	name := makeSegmentName(exported.getSealedCount())
 	source, err := l.directory.openFile(name)
@@ -119,6 +115,22 @@ func (l *Log) exportFiles(encodedState []byte, output directory) error {
 	}
 	defer source.Close()
 	return output.writeFile(name, io.NewSectionReader(source, 0, exported.getOpenSegmentBytes()))
+}
+
+// linkSealedSegments links the local files and the receipts of the first sealedCount segments.
+func (l *Log) linkSealedSegments(sealedCount uint64, output directory) (err error) {
+	progress := &l.archiveProgress
+	progress.mutex.Lock()
+	defer progress.mutex.Unlock()
+	for number := uint64(0); number < sealedCount && err == nil; number++ {
+		if number < progress.archivedCount {
+			err = l.linkFile(makeReceiptName(number), output)
+		}
+		if number >= progress.droppedCount {
+			err = errors.Join(err, l.linkFile(makeSegmentName(number), output))
+		}
+	}
+	return err
 }
 
 func (l *Log) linkFile(name string, output directory) error {
