@@ -58,6 +58,7 @@ func newNodeCommand() *cobra.Command {
 	flags.StringVar(&config.ProfileAddress, "pprof-listen", "", "loopback HOST:PORT at which to serve /debug/pprof/")
 	flags.StringVar(&logLevel, "log-level", "info", "debug, info, warn or error")
 	flags.StringVar(&logFormat, "log-format", "text", "text or json")
+	addArchiveFlags(command, &config.Archive)
 	command.AddCommand(newNodeAdminCommands()...)
 	return command
 }

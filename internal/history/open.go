@@ -12,7 +12,8 @@ import (
 )
 
 const (
-	defaultSegmentBytes = 64 << 20
+	// DefaultSegmentBytes is the default of Options.SegmentBytes.
+	DefaultSegmentBytes = 64 << 20
 	// defaultMemtablePostingCount is about 50,000 records and 4 MiB.
 	defaultMemtablePostingCount = 1 << 18
 	defaultCacheBytes           = 2 << 20
@@ -44,7 +45,7 @@ func Open(options Options, encodedState []byte) (*Log, error) {
 }
 
 func openLog(options Options, encodedState []byte) (l *Log, err error) {
-	opened := state{pagesPerSegment: uint64(cmp.Or(options.SegmentBytes, defaultSegmentBytes)+pageBytes-1) / pageBytes}
+	opened := state{pagesPerSegment: uint64(cmp.Or(options.SegmentBytes, DefaultSegmentBytes)+pageBytes-1) / pageBytes}
 	if encodedState != nil {
 		if opened, err = decodeState(encodedState); err != nil {
 			return nil, err

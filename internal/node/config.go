@@ -11,6 +11,7 @@ import (
 	"time"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/archive"
 	"github.com/dovetailforge/meridian/internal/topology"
 )
 
@@ -30,6 +31,7 @@ type Config struct {
 	MemoryLimitBytes int64
 	// DeadNodeTimeout is that of topology.Tuning. It applies while this node leads the topology group.
 	DeadNodeTimeout time.Duration
+	Archive         archive.Config
 	// ProfileAddress, if not empty, is a loopback address at which pprof is served.
 	ProfileAddress string
 	Logger         *slog.Logger

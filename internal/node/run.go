@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/archive"
 	"github.com/dovetailforge/meridian/internal/auth"
 	"github.com/dovetailforge/meridian/internal/gateway"
 	"github.com/dovetailforge/meridian/internal/history"
@@ -42,6 +43,7 @@ type process struct {
 	runtime   *platform.System
 	transport *transport.Transport
 	core      *Core
+	archive   *history.Archive
 	gateway   *gateway.Gateway
 	// failures receives the error that stops the node.
 	failures chan error
@@ -63,6 +65,9 @@ func Run(ctx context.Context, config Config) error {
 	}
 	defer lock.Close()
 	p := &process{config: config, logger: config.Logger, location: location, failures: make(chan error, 1)}
+	if p.archive, err = archive.Start(ctx, config.Archive, config.Logger); err != nil {
+		return err
+	}
 	if err := p.loadIdentity(ctx); err != nil {
 		if ctx.Err() != nil {
 			return nil
@@ -167,11 +172,12 @@ func (p *process) start() error {
 func (p *process) openCore() (err error) {
 	budget := newMemoryBudget(p.config.MemoryLimitBytes)
 	budget.configureCollector()
+	historyOptions := history.Options{Cache: history.NewCache(budget.historyCacheBytes), Archive: p.archive, SegmentBytes: p.config.Archive.SegmentBytes}
 	options := CoreOptions{
 		NodeID: platform.NodeID(p.identity.Node), Location: p.location, Topology: topology.State{Topology: p.identity.Topology},
 		Runtime: p.runtime, Network: p.transport, FS: vfs.Default, Directory: p.config.DataDirectory, Logger: p.logger,
 		ResidentBytes:    budget.residentBytes,
-		Shards:           shardserver.Options{Cache: store.NewCache(budget.storeCacheBytes), History: history.Options{Cache: history.NewCache(budget.historyCacheBytes)}},
+		Shards:           shardserver.Options{Cache: store.NewCache(budget.storeCacheBytes), History: historyOptions},
 		TopologyTuning:   topology.Tuning{DeadNodeTimeout: p.config.DeadNodeTimeout},
 		OnTopologyChange: p.revokeCredentials, MeasureUsage: p.measureUsage,
 	}

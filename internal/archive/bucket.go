@@ -1,0 +1,80 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/url"
+	"os"
+	"path"
+	"strings"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+)
+
+// A transfer times out after requestTimeout plus the time that it takes at minBytesPerSecond.
+const (
+	requestTimeout    = 5 * time.Second
+	minBytesPerSecond = 1 << 20
+	maxAttemptCount   = 3
+)
+
+// bucketStore is a history.ObjectStore in a bucket of an S3-compatible store.
+type bucketStore struct {
+	ctx            context.Context
+	client         minio.Core
+	bucket, prefix string
+}
+
+// openBucket makes no request, so a node starts while the store is down. The credentials and the region
+// come only from the environment variables that AWS defines.
+func openBucket(ctx context.Context, location string) (*bucketStore, error) {
+	parsed, err := url.Parse(location)
+	if err != nil || parsed.User != nil {
+		// The location is not repeated, because it may hold a secret.
+		return nil, errors.New("expected a URL without credentials; set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY instead")
+	}
+	bucket, prefix, _ := strings.Cut(strings.Trim(parsed.Path, "/"), "/")
+	if parsed.Scheme != "http" && parsed.Scheme != "https" || parsed.Host == "" || bucket == "" || parsed.RawQuery != "" {
+		return nil, fmt.Errorf("%q: expected http(s)://HOST[:PORT]/BUCKET[/PREFIX]", location)
+	}
+	client, err := minio.New(parsed.Host, &minio.Options{
+		Creds: credentials.NewEnvAWS(), Secure: parsed.Scheme == "https", Region: os.Getenv("AWS_REGION"), MaxRetries: maxAttemptCount,
+	})
+	if err != nil {
+		return nil, fmt.Errorf("%q: %w", location, err)
+	}
+	return &bucketStore{ctx: ctx, client: minio.Core{Client: client}, bucket: bucket, prefix: prefix}, nil
+}
+
+func (b *bucketStore) newTransferContext(sizeBytes int64) (context.Context, context.CancelFunc) {
+	return context.WithTimeout(b.ctx, requestTimeout+time.Duration(sizeBytes/minBytesPerSecond)*time.Second)
+}
+
+// PutObject implements history.ObjectStore.
+func (b *bucketStore) PutObject(name string, content *io.SectionReader) error {
+	ctx, cancel := b.newTransferContext(content.Size())
+	defer cancel()
+	_, err := b.client.PutObject(ctx, b.bucket, path.Join(b.prefix, name), content, content.Size(), "", "", minio.PutObjectOptions{})
+	return err
+}
+
+// ReadObject implements history.ObjectStore.
+func (b *bucketStore) ReadObject(name string, offset, length int64, output io.Writer) error {
+	ctx, cancel := b.newTransferContext(length)
+	defer cancel()
+	var options minio.GetObjectOptions
+	if err := options.SetRange(offset, offset+length-1); err != nil {
+		return err
+	}
+	body, _, _, err := b.client.GetObject(ctx, b.bucket, path.Join(b.prefix, name), options)
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	_, err = io.CopyN(output, body, length)
+	return err
+}
