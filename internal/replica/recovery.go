@@ -61,8 +61,11 @@ func (g *group) getAwaitedVoters() []ID {
 // sendProbes repeats the present round, or ends it if all have answered.
 func (g *group) sendProbes() {
 	r, awaited := g.recovery, g.getAwaitedVoters()
-	for _, id := range awaited {
-		g.sendMessage(message{kind: messageProbe, to: id, number: r.nonce, fenceTerm: r.fenceTerm})
+	// A voter that has answered is asked again, because it may since have removed a silent one.
+	for _, id := range r.configuration.voters {
+		if id != g.replica && len(awaited) > 0 {
+			g.sendMessage(message{kind: messageProbe, to: id, number: r.nonce, fenceTerm: r.fenceTerm})
+		}
 	}
 	switch {
 	case len(awaited) > 0:
@@ -132,7 +135,8 @@ func (g *group) handleProbeReply(m *message) {
 // observeLeaderWhileSuspect gives up the replica's ID if a voter stays silent while the others have a quorum.
 func (g *group) observeLeaderWhileSuspect(term uint64) {
 	r := g.recovery
-	if term < max(r.leaderTerm, g.hardState.term) {
+	// The leader's term may be below this replica's own, which another replica's fence can have raised.
+	if term < r.leaderTerm {
 		return
 	}
 	if term > r.leaderTerm {

@@ -41,22 +41,22 @@ func TestRandomSchedulesNeedTheirRules(t *testing.T) {
 		options           Options
 		expectedViolation string
 	}{
-		{Options{Mutation: TrustDisk, VoterCount: 3, Seed: 55}, lostCommit},
-		{Options{Mutation: TrustDisk, VoterCount: 5, Seed: 39}, lostCommit},
-		{Options{Mutation: VolatileSuspicion, VoterCount: 3, Seed: 109}, lostCommit},
-		{Options{Mutation: VolatileSuspicion, VoterCount: 5, Seed: 49}, lostCommit},
-		{Options{Mutation: ProbeQuorum, VoterCount: 3, Seed: 39}, lostCommit},
-		{Options{Mutation: ProbeQuorum, VoterCount: 5, Seed: 1781}, lostCommit},
-		{Options{Mutation: ProbeOwnConfiguration, VoterCount: 3, Seed: 5286}, lostCommit},
+		{Options{Mutation: TrustDisk, VoterCount: 3, Seed: 41}, twoLeaders},
+		{Options{Mutation: TrustDisk, VoterCount: 5, Seed: 1}, lostCommit},
+		{Options{Mutation: VolatileSuspicion, VoterCount: 3, Seed: 79}, twoLeaders},
+		{Options{Mutation: VolatileSuspicion, VoterCount: 5, Seed: 1808}, lostCommit},
+		{Options{Mutation: ProbeQuorum, VoterCount: 3, Seed: 8}, lostCommit},
+		{Options{Mutation: ProbeQuorum, VoterCount: 5, Seed: 1675}, lostCommit},
+		{Options{Mutation: ProbeOwnConfiguration, VoterCount: 3, Seed: 9134}, lostCommit},
 		{Options{Mutation: ProbeOwnConfiguration, VoterCount: 5, Seed: 71295}, lostCommit},
-		{Options{Mutation: IgnoreNonce, VoterCount: 3, Seed: 4938}, libraryPanic},
-		{Options{Mutation: IgnoreNonce, VoterCount: 5, Seed: 88827}, libraryPanic},
-		{Options{Mutation: VoteBelowFloor, VoterCount: 3, Seed: 268}, lostCommit},
-		{Options{Mutation: VoteBelowFloor, VoterCount: 5, Seed: 833}, lostCommit},
+		{Options{Mutation: IgnoreNonce, VoterCount: 3, Seed: 1188}, libraryPanic},
+		{Options{Mutation: IgnoreNonce, VoterCount: 5, Seed: 272178}, libraryPanic},
+		{Options{Mutation: VoteBelowFloor, VoterCount: 3, Seed: 34}, lostCommit},
+		{Options{Mutation: VoteBelowFloor, VoterCount: 5, Seed: 759}, lostCommit},
 		{Options{Mutation: CampaignBelowFloor, VoterCount: 3, Seed: 55}, lostCommit},
-		{Options{Mutation: CampaignBelowFloor, VoterCount: 5, Seed: 3245}, lostCommit},
-		{Options{Mutation: SingleRound, VoterCount: 3, Seed: 56}, libraryPanic},
-		{Options{Mutation: SingleRound, VoterCount: 5, Seed: 503309}, twoLeaders},
+		{Options{Mutation: CampaignBelowFloor, VoterCount: 5, Seed: 2278}, lostCommit},
+		{Options{Mutation: SingleRound, VoterCount: 3, Seed: 3}, libraryPanic},
+		{Options{Mutation: SingleRound, VoterCount: 5, Seed: 456287}, lostCommit},
 	} {
 		t.Run(fmt.Sprintf("%s with %d voters", test.options.Mutation, test.options.VoterCount), func(t *testing.T) {
 			test.options.Trace = t.Logf
