@@ -43,7 +43,11 @@ type Client struct {
 	table     callTable
 	sendQueue []uint64
 	budget    retryBudget
-	timer     *time.Timer
+	// Calls in budgetedRetries need a token from budget.
+	freeRetries, budgetedRetries retryHeap
+	// expiryScanTime is when to look for calls that are past their deadline.
+	expiryScanTime time.Duration
+	timer          *time.Timer
 	// timerDeadline is when timer fires, or 0 if it is stopped.
 	timerDeadline time.Duration
 	failoverState
@@ -61,7 +65,7 @@ func New(options Options) (*Client, error) {
 	c := &Client{options: options, tlsConfig: tlsConfig, addresses: orderAddresses(&options), startTime: time.Now()}
 	c.events.recorder = options.Recorder
 	c.budget = retryBudget{tokens: initialRetryTokens, capacity: max(initialRetryTokens, float64(options.MaxPendingCount))}
-	c.linkChanged = make(chan struct{})
+	c.linkChanged, c.silenceTimeout = make(chan struct{}), addJitter(options.FailoverTimeout)
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -137,9 +141,11 @@ func (c *Client) submitCall(request *meridianv1.Request, handler Handler, sessio
 	added.kind, added.handler, added.session, added.deadline = kind, handler, session, now+timeout
 	added.callID = c.events.recordRequest(wallTime.UnixNano(), added.request)
 	if c.table.pendingCount == 1 {
-		c.stallStartTime = now
+		c.recordProgress(now)
+		c.expiryScanTime = added.deadline
 	}
-	c.armTimer(now, min(now+maintenanceInterval, added.deadline))
+	c.expiryScanTime = min(c.expiryScanTime, added.deadline)
+	c.armTimer(now, min(now+c.getPingDelay(), added.deadline))
 	c.queueCall(added)
 	if flush {
 		c.wakeWriter()

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -173,20 +174,23 @@ func TestFullQueueRefusesActionsButNotSessionCalls(t *testing.T) {
 }
 
 func TestFailoverResendsPendingCalls(t *testing.T) {
-	for name, injectFault := range map[string]func(*gatewaytest.Node, *gatewaytest.Call){
-		"closed":  func(node *gatewaytest.Node, _ *gatewaytest.Call) { node.Gateway.Close() },
-		"silent":  func(*gatewaytest.Node, *gatewaytest.Call) {},
-		"cut off": func(_ *gatewaytest.Node, call *gatewaytest.Call) { call.Fail(routing.StatusNoQuorum) },
+	for name, injectFault := range map[string]func(*gatewaytest.Node, *gatewaytest.Call, *atomic.Bool){
+		"closed":      func(node *gatewaytest.Node, _ *gatewaytest.Call, _ *atomic.Bool) { node.Gateway.Close() },
+		"silent":      func(_ *gatewaytest.Node, _ *gatewaytest.Call, isCutOff *atomic.Bool) { isCutOff.Store(true) },
+		"partitioned": func(_ *gatewaytest.Node, call *gatewaytest.Call, _ *atomic.Bool) { call.Fail(routing.StatusNoQuorum) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWithEachProtocol(t, func(t *testing.T, protocol client.Protocol) {
 				t.Parallel()
-				cluster := startCluster(t, 2)
+				var isCutOff atomic.Bool
+				cluster := gatewaytest.NewCluster(t)
+				faulty := cluster.StartNode(gateway.Options{IsReady: func() bool { return !isCutOff.Load() }})
+				healthy := cluster.StartNode(gateway.Options{})
 				ledger := cluster.Dial(client.Options{Protocol: protocol, FailoverTimeout: 400 * time.Millisecond})
 				results := gatewaytest.Submit(t, ledger, gatewaytest.NewMint(7, 1))
-				first := cluster.Nodes[0].ReceiveCall()
-				injectFault(cluster.Nodes[0], first)
-				second := cluster.Nodes[1].ReceiveCall()
+				first := faulty.ReceiveCall()
+				injectFault(faulty, first, &isCutOff)
+				second := healthy.ReceiveCall()
 				if second.Command.RequestID != first.Command.RequestID {
 					t.Fatalf("request ID %x after failover, expected %x", second.Command.RequestID, first.Command.RequestID)
 				}
@@ -194,6 +198,19 @@ func TestFailoverResendsPendingCalls(t *testing.T) {
 				results.Expect(t, client.OutcomeCommitted, codeOK)
 			})
 		})
+	}
+}
+
+func TestSlowShardCausesNoFailover(t *testing.T) {
+	t.Parallel()
+	const failoverTimeout = 600 * time.Millisecond
+	cluster := startCluster(t, 2)
+	results := gatewaytest.Submit(t, cluster.Dial(client.Options{FailoverTimeout: failoverTimeout}), gatewaytest.NewMint(7, 1))
+	call := cluster.Nodes[0].ReceiveCall()
+	time.Sleep(3 * failoverTimeout)
+	call.Answer(&meridianv1.Response{})
+	if attemptCount := results.Expect(t, client.OutcomeCommitted, codeOK).AttemptCount; attemptCount != 1 {
+		t.Errorf("attempt count %d, expected 1", attemptCount)
 	}
 }
 

@@ -53,6 +53,9 @@ func (c *Client) matchResponses(source *link, batch []byte, completions []comple
 	if c.link != source {
 		return completions, ErrClosed
 	}
+	if len(batch) == 0 {
+		c.recordLiveness(now)
+	}
 	responses := wire.Scanner{Remaining: batch}
 	for responses.Scan() {
 		tag, failure, err := peekResponse(responses.Bytes)
@@ -62,6 +65,7 @@ func (c *Client) matchResponses(source *link, batch []byte, completions []comple
 		if tag == 0 {
 			return completions, &Error{Detail: failure}
 		}
+		c.observeCode(now, failure.GetCode())
 		answered := c.table.findCall(tag)
 		if answered == nil || answered.state != stateSent {
 			continue
@@ -70,8 +74,7 @@ func (c *Client) matchResponses(source *link, batch []byte, completions []comple
 		if class == classNoResult && c.scheduleRetry(answered, now, failure, responses.Bytes) {
 			continue
 		}
-		if class != classNoResult && class != classRefused { // A gateway can produce those without a shard.
-			c.stallStartTime = now
+		if class != classNoResult {
 			c.budget.addAnswer(answered.attemptCount)
 		}
 		completions = append(completions, c.completeCall(answered, failure.GetCode(), responses.Bytes))

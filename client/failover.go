@@ -13,34 +13,28 @@ import (
 const (
 	// dialStagger is how long a dial runs alone before the next address is tried beside it. A paused
 	// node still accepts TCP connections, so only a timeout reveals it.
-	dialStagger        = 250 * time.Millisecond
-	minReconnectDelay  = 20 * time.Millisecond
-	maxReconnectDelay  = 500 * time.Millisecond
-	maxFailoverShift   = 4
-	failoverResetDelay = 3 * time.Second
+	dialStagger       = 250 * time.Millisecond
+	minReconnectDelay = 20 * time.Millisecond
+	maxReconnectDelay = 500 * time.Millisecond
 	// preferredProbeDelay is the least time between attempts to return to the preferred address.
 	preferredProbeDelay = 10 * time.Second
 )
 
 // failoverState is the part of Client, under its mutex, that chooses the node.
 //
-// A paused node and a node that is cut off from its peers look alike from here: calls wait and no shard
-// answers any of them. The client then dials the other nodes while it keeps the old link, and switches
-// only if the old link is still stalled when a new one is ready. A false suspicion costs one handshake.
+// When it suspects its node, the client dials the others while it keeps the old link, and abandons the
+// dial if the suspicion ends first. Only a switch resends the pending calls.
 type failoverState struct {
-	link         *link
-	isConnecting bool
-	isProbing    bool
+	link *link
+	// cancelDial ends the current round of dials. It is nil unless runConnector is running.
+	cancelDial context.CancelFunc
+	isProbing  bool
 	// connectError is why the latest round of dials failed, or nil.
 	connectError error
 	// linkChanged is closed and replaced when link or connectError changes.
-	linkChanged chan struct{}
-	// stallStartTime is the latest of: the last answer from a shard, the last time when no call was
-	// pending, and the last change of link.
-	stallStartTime      time.Duration
-	failoverTime        time.Duration
-	recentFailoverCount int
-	preferredProbeTime  time.Duration
+	linkChanged        chan struct{}
+	preferredProbeTime time.Duration
+	failureDetector
 }
 
 // WaitUntilConnected blocks until the client has a connection. It fails at once if the cluster refuses
@@ -84,29 +78,6 @@ func isCredentialError(err error) bool {
 	return isCertificateError || getCodeClass(GetCode(err)) == classRefused
 }
 
-// checkStall starts a failover if the link has stalled, and returns the time of the next check.
-func (c *Client) checkStall(now time.Duration) time.Duration {
-	timeout := c.options.FailoverTimeout << c.recentFailoverCount
-	if now-c.failoverTime > 2*timeout+failoverResetDelay {
-		c.recentFailoverCount, timeout = 0, c.options.FailoverTimeout
-	}
-	if len(c.addresses) == 1 {
-		timeout = c.options.FailoverTimeout << maxFailoverShift // Only the TCP connection can be replaced.
-	}
-	if deadline := max(c.stallStartTime, c.failoverTime) + timeout; now < deadline {
-		return deadline
-	}
-	if c.link != nil && !c.isConnecting {
-		c.failoverTime, c.recentFailoverCount = now, min(c.recentFailoverCount+1, maxFailoverShift)
-		if len(c.addresses) == 1 {
-			c.startConnecting(c.addresses)
-		} else {
-			c.startConnecting(removeAddress(c.addresses, c.link.address))
-		}
-	}
-	return now + maintenanceInterval
-}
-
 // checkPreferredAddress moves the client back after a failover, so that load stays spread over the nodes.
 func (c *Client) checkPreferredAddress(now time.Duration) {
 	if now >= c.preferredProbeTime && c.link.address != c.addresses[0] && !c.isProbing {
@@ -142,7 +113,8 @@ func (c *Client) replaceLink(next *link) {
 		c.link.wakeWriter()
 	}
 	now := c.getElapsedTime()
-	c.link, c.stallStartTime, c.preferredProbeTime = next, now, now+addJitter(preferredProbeDelay)
+	c.link, c.preferredProbeTime = next, now+addJitter(preferredProbeDelay)
+	c.recordProgress(now)
 	c.setConnectError(nil)
 	if next == nil {
 		return
@@ -164,18 +136,21 @@ func (c *Client) setConnectError(err error) {
 }
 
 func (c *Client) startConnecting(addresses []string) {
-	if !c.isConnecting && !c.isClosed {
-		c.isConnecting = true
-		go c.runConnector(addresses, c.stallStartTime)
+	if c.cancelDial == nil && !c.isClosed {
+		go c.runConnector(c.startDialRound(), addresses)
 	}
 }
 
-// runConnector dials until the client has a link. It keeps an existing link that has made progress
-// since stallStartTime.
-func (c *Client) runConnector(addresses []string, stallStartTime time.Duration) {
+func (c *Client) startDialRound() (ctx context.Context) {
+	ctx, c.cancelDial = context.WithCancel(c.lifetime)
+	return ctx
+}
+
+// runConnector dials until the client has a link, be it the old one.
+func (c *Client) runConnector(ctx context.Context, addresses []string) {
 	for delay := minReconnectDelay; ; delay = min(2*delay, maxReconnectDelay) {
-		dialed, err := c.dialAnyAddress(addresses)
-		if c.finishConnecting(dialed, err, stallStartTime) {
+		dialed, err := c.dialAnyAddress(ctx, addresses)
+		if ctx = c.finishDialRound(dialed, err); ctx == nil {
 			return
 		}
 		if isCredentialError(err) {
@@ -183,38 +158,38 @@ func (c *Client) runConnector(addresses []string, stallStartTime time.Duration) 
 		}
 		select {
 		case <-time.After(addJitter(delay)):
-		case <-c.lifetime.Done():
+		case <-ctx.Done():
 		}
 		addresses = c.addresses
 	}
 }
 
-func (c *Client) finishConnecting(dialed *link, err error, stallStartTime time.Duration) (isFinished bool) {
+// finishDialRound returns the context of the next round, or nil if none is needed.
+func (c *Client) finishDialRound(dialed *link, err error) context.Context {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.cancelDial()
+	c.cancelDial = nil
 	switch {
 	case err != nil && c.link == nil && !c.isClosed:
 		c.setConnectError(err)
-		return false
+		return c.startDialRound()
 	case err != nil:
-	case c.isClosed || c.link != nil && c.stallStartTime != stallStartTime:
+	case c.isClosed || c.link != nil && c.suspicion == suspicionNone:
 		dialed.cancel()
 	default:
 		c.replaceLink(dialed)
 	}
-	c.isConnecting = false
-	return true
+	return nil
 }
 
 // dialAnyAddress tries addresses in order, overlapping slow dials, and returns the first link. Its error
 // is a credential error only if a node of the cluster refused the token or no node passed verification.
-func (c *Client) dialAnyAddress(addresses []string) (*link, error) {
+func (c *Client) dialAnyAddress(ctx context.Context, addresses []string) (*link, error) {
 	type dialResult struct {
 		link *link
 		err  error
 	}
-	ctx, cancel := context.WithCancel(c.lifetime)
-	defer cancel()
 	results, returned := make(chan dialResult), make(chan struct{})
 	defer close(returned)
 	var lastErr error

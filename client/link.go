@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"net"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -30,6 +31,8 @@ type link struct {
 	lifetime context.Context
 	cancel   context.CancelFunc
 	wakeup   chan struct{}
+	// isPingDue makes the writer send an empty batch.
+	isPingDue atomic.Bool
 }
 
 // dialLink connects to address and waits until the node has accepted the token. ctx limits only that.
@@ -81,7 +84,7 @@ func (c *Client) openGRPCStream(lifetime context.Context, address string) (wire.
 		return nil, err
 	}
 	stream := wire.NewGRPCStream(exchange)
-	_ = stream.Send(nil) // The node answers an empty batch. gRPC reports the cause of a failed Send in Receive.
+	_ = stream.Send(nil) // The node answers a ping. gRPC reports the cause of a failed Send in Receive.
 	return stream, nil
 }
 
@@ -126,6 +129,11 @@ func (l *link) wakeWriter() {
 	}
 }
 
+func (l *link) sendPing() {
+	l.isPingDue.Store(true)
+	l.wakeWriter()
+}
+
 // runWriter sends batches until target is closed. replaceLink wakes it for that.
 func (c *Client) runWriter(target *link) {
 	var batch []byte
@@ -133,11 +141,15 @@ func (c *Client) runWriter(target *link) {
 		if target.lifetime.Err() != nil {
 			return
 		}
-		if batch = c.buildBatch(target, wire.ResetBuffer(batch)); len(batch) == 0 {
-			continue
+		var err error
+		if batch = c.buildBatch(target, wire.ResetBuffer(batch)); len(batch) > 0 {
+			c.events.flushEvents()
+			err = target.stream.Send(batch)
 		}
-		c.events.flushEvents()
-		if err := target.stream.Send(batch); err != nil {
+		if err == nil && target.isPingDue.Swap(false) {
+			err = target.stream.Send(nil)
+		}
+		if err != nil {
 			c.dropLink(target)
 			return
 		}

@@ -32,8 +32,8 @@ type Options struct {
 	// RequestTimeout is how long a call is retried before its outcome is reported as unknown, unless the
 	// request sets timeout_ms. The default is 30 s.
 	RequestTimeout time.Duration
-	// FailoverTimeout is how long calls may wait, with no shard answering any of them, before the client
-	// tries another node. It doubles with each recent failover. The default is 400 ms.
+	// FailoverTimeout is how long the node may answer neither calls nor pings before the client tries
+	// another. Each client adds up to half of it as jitter. The default is 400 ms.
 	FailoverTimeout time.Duration
 	// MaxPendingCount and MaxPendingBytes bound the calls that have no result yet. The defaults are
 	// 8,192 calls and 64 MiB. Session calls are exempt.

@@ -1,7 +1,10 @@
 package client
 
 import (
+	"cmp"
+	"container/heap"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -10,8 +13,9 @@ import (
 )
 
 const (
-	// maintenanceInterval is the longest delay between two checks of the pending calls.
-	maintenanceInterval = 100 * time.Millisecond
+	never = time.Duration(math.MaxInt64)
+	// scanDelayPerCall spaces the scans for expired calls, so that a backlog cannot make them expensive.
+	scanDelayPerCall = 10 * time.Microsecond
 	// minMaintenanceDelay groups retries that are due at about the same time into one batch.
 	minMaintenanceDelay = 4 * time.Millisecond
 	maxSessionBackoff   = 200 * time.Millisecond
@@ -48,6 +52,26 @@ func (b *retryBudget) takeToken(now time.Duration) bool {
 	return true
 }
 
+// retryEntry schedules the call with tag. It is obsolete once that call has left its wait.
+type retryEntry struct {
+	time time.Duration
+	tag  uint64
+}
+
+// retryHeap is a heap.Interface with the earliest entry first.
+type retryHeap []retryEntry
+
+func (h retryHeap) Len() int                  { return len(h) }
+func (h retryHeap) Less(left, right int) bool { return h[left].time < h[right].time }
+func (h retryHeap) Swap(left, right int)      { h[left], h[right] = h[right], h[left] }
+func (h *retryHeap) Push(entry any)           { *h = append(*h, entry.(retryEntry)) }
+
+// Pop returns nil, because the caller has read the entry already.
+func (h *retryHeap) Pop() any {
+	*h = (*h)[:len(*h)-1]
+	return nil
+}
+
 // isRetryFree exempts session calls, and the first retries after a change of leader, from the budget.
 func (c *call) isRetryFree() bool {
 	return c.kind == kindSession || c.attemptCount <= 2 && c.lastCode == meridianv1.Code_CODE_UNAVAILABLE
@@ -72,6 +96,11 @@ func (c *Client) scheduleRetry(refused *call, now time.Duration, failure *meridi
 	refused.state, refused.lastCode = stateAwaitingRetry, failure.Code
 	refused.lastResponse = append(refused.lastResponse[:0], response...)
 	refused.retryTime = now + addJitter(max(backoff, time.Duration(failure.RetryAfterMs)*time.Millisecond))
+	if entry := (retryEntry{time: refused.retryTime, tag: refused.tag}); refused.isRetryFree() {
+		heap.Push(&c.freeRetries, entry)
+	} else {
+		heap.Push(&c.budgetedRetries, entry)
+	}
 	c.armTimer(now, refused.retryTime)
 	return true
 }
@@ -86,41 +115,60 @@ func (c *Client) armTimer(now, deadline time.Duration) {
 }
 
 // runMaintenance ends the calls that are past their deadline, queues the retries that are due, and
-// checks the link.
+// checks the link. Its cost follows the work that is due, not the number of pending calls.
 func (c *Client) runMaintenance() {
-	var completions []completion
 	c.mutex.Lock()
 	now := c.getElapsedTime()
-	nextTime, hasRetry := now+maintenanceInterval, false
-	for pending := range c.table.iteratePending {
-		switch {
-		case now >= pending.deadline:
-			completions = append(completions, c.expireCall(pending))
-			continue
-		case pending.state != stateAwaitingRetry:
-		case now < pending.retryTime:
-			nextTime = min(nextTime, pending.retryTime)
-		case pending.isRetryFree() || c.budget.takeToken(now):
-			c.queueCall(pending)
-			hasRetry = true
-		default:
-			nextTime = min(nextTime, now+time.Second/retryTokensPerSecond)
-		}
-		nextTime = min(nextTime, pending.deadline)
-	}
-	if len(completions) > 0 {
-		c.sendQueue = slices.DeleteFunc(c.sendQueue, func(tag uint64) bool { return c.table.findCall(tag) == nil })
-	}
-	if hasRetry {
+	timerDelay := now - cmp.Or(c.timerDeadline, now)
+	completions := c.expireCalls(now)
+	queuedCount := len(c.sendQueue)
+	nextTime := min(c.expiryScanTime, c.queueRetries(&c.freeRetries, now, nil), c.queueRetries(&c.budgetedRetries, now, &c.budget))
+	if len(c.sendQueue) > queuedCount {
 		c.wakeWriter()
 	}
 	if c.timerDeadline = 0; c.table.pendingCount > 0 && !c.isClosed {
-		c.armTimer(now, min(nextTime, c.checkStall(now)))
+		c.armTimer(now, min(nextTime, c.checkLink(now, timerDelay)))
 	}
 	c.mutex.Unlock()
 	if len(completions) > 0 {
 		c.deliverResults(completions)
 	}
+}
+
+// queueRetries queues the due calls of retries that budget, unless it is nil, has tokens for. It returns
+// the time at which to run again.
+func (c *Client) queueRetries(retries *retryHeap, now time.Duration, budget *retryBudget) time.Duration {
+	for ; len(*retries) > 0; heap.Pop(retries) {
+		first := (*retries)[0]
+		due := c.table.findCall(first.tag)
+		switch {
+		case due == nil || due.state != stateAwaitingRetry || due.retryTime != first.time:
+		case now < first.time:
+			return first.time
+		case budget != nil && !budget.takeToken(now):
+			return now + time.Second/retryTokensPerSecond
+		default:
+			c.queueCall(due)
+		}
+	}
+	return never
+}
+
+func (c *Client) expireCalls(now time.Duration) (completions []completion) {
+	if now < c.expiryScanTime {
+		return nil
+	}
+	earliestDeadline := never
+	for pending := range c.table.iteratePending {
+		if now >= pending.deadline {
+			completions = append(completions, c.expireCall(pending))
+		} else {
+			earliestDeadline = min(earliestDeadline, pending.deadline)
+		}
+	}
+	c.expiryScanTime = max(earliestDeadline, now+time.Duration(c.table.pendingCount)*scanDelayPerCall)
+	c.sendQueue = slices.DeleteFunc(c.sendQueue, func(tag uint64) bool { return c.table.findCall(tag) == nil })
+	return completions
 }
 
 func (c *Client) expireCall(expired *call) completion {

@@ -67,10 +67,13 @@ func (e *exchange) readBatches(stream wire.Stream) error {
 	}
 }
 
-// answerPing makes the writer send a batch even if it is empty.
+// answerPing makes the writer send an empty batch. A node that is cut off does not, so that its callers
+// treat it like one that is paused.
 func (e *exchange) answerPing() {
-	e.isPingPending.Store(true)
-	notifyChannel(e.wakeup)
+	if e.gateway.isReady() {
+		e.isPingPending.Store(true)
+		notifyChannel(e.wakeup)
+	}
 }
 
 func (e *exchange) writeBatches(stream wire.Stream) error {
@@ -81,11 +84,15 @@ func (e *exchange) writeBatches(stream wire.Stream) error {
 			return context.Cause(e.ctx)
 		}
 		output, isFinished = e.takeOutput(wire.ResetBuffer(output))
-		if isPing := e.isPingPending.Load() && e.isPingPending.Swap(false); len(output) == 0 && !isPing {
-			continue
+		var err error
+		if len(output) > 0 {
+			e.gateway.counters.responseBatchCount.Add(1)
+			err = stream.Send(output)
 		}
-		e.gateway.counters.responseBatchCount.Add(1)
-		if err := stream.Send(output); err != nil {
+		if err == nil && e.isPingPending.Swap(false) {
+			err = stream.Send(nil)
+		}
+		if err != nil {
 			return err
 		}
 	}

@@ -1,0 +1,113 @@
+package client
+
+import (
+	"time"
+
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+)
+
+const (
+	// pingDelayDivisor divides Options.FailoverTimeout to give the silence after which the client pings.
+	pingDelayDivisor = 3
+	// unreachableFactor multiplies it to give the time for which a node may only report unreachable shards.
+	unreachableFactor = 3
+	// The timeouts double with each recent suspicion, up to maxSuspicionShift times.
+	maxSuspicionShift   = 4
+	suspicionResetDelay = 5 * time.Second
+)
+
+type suspicion uint8
+
+const (
+	suspicionNone suspicion = iota
+	// suspicionSilent means that the node answers no ping: it is paused, unreachable or cut off from all peers.
+	suspicionSilent
+	// suspicionPartitioned means that the node answers, but reaches none of the shards that calls need.
+	suspicionPartitioned
+)
+
+// failureDetector decides when the node is at fault. Slow or overloaded shards are never evidence: every
+// client would then reconnect and resend at once, which turns a brief stall into a lasting overload.
+type failureDetector struct {
+	silenceTimeout time.Duration
+	// livenessTime is that of the last pong, or of the last progress.
+	livenessTime time.Duration
+	// unreachableTime is when the node first reported an unreachable shard after the last progress, or 0.
+	unreachableTime      time.Duration
+	hasPinged            bool
+	suspicion            suspicion
+	suspicionTime        time.Duration
+	recentSuspicionCount int
+}
+
+func (c *Client) getPingDelay() time.Duration { return c.silenceTimeout / pingDelayDivisor }
+
+// observeCode takes the code of a response. A gateway can produce 1xx and 2xx codes without any shard.
+func (c *Client) observeCode(now time.Duration, code meridianv1.Code) {
+	switch class := getCodeClass(code); {
+	case class != classRefused && class != classNoResult:
+		c.recordProgress(now)
+	case c.unreachableTime == 0 && (code == meridianv1.Code_CODE_UNAVAILABLE || code == meridianv1.Code_CODE_NO_QUORUM):
+		c.unreachableTime = now
+	}
+}
+
+// recordProgress notes that a shard answered, or that there was nothing to wait for until now.
+func (c *Client) recordProgress(now time.Duration) {
+	c.livenessTime, c.unreachableTime, c.hasPinged = now, 0, false
+	c.clearSuspicion()
+}
+
+func (c *Client) recordLiveness(now time.Duration) {
+	c.livenessTime, c.hasPinged = now, false
+	if c.suspicion == suspicionSilent {
+		c.clearSuspicion()
+	}
+}
+
+func (c *Client) clearSuspicion() {
+	if c.suspicion != suspicionNone && c.cancelDial != nil && c.link != nil {
+		c.cancelDial()
+	}
+	c.suspicion = suspicionNone
+}
+
+// checkLink pings a quiet node and starts a failover from a suspect one. timerDelay is how late this
+// check runs. It returns the time of the next check.
+func (c *Client) checkLink(now, timerDelay time.Duration) time.Duration {
+	pingDelay := c.getPingDelay()
+	if c.link == nil || c.cancelDial != nil {
+		return now + pingDelay
+	}
+	if timerDelay > pingDelay/2 { // This process was paused or starved, so responses may be waiting unread.
+		c.livenessTime += timerDelay
+	}
+	timeout := c.silenceTimeout << c.recentSuspicionCount
+	if now-c.suspicionTime > unreachableFactor*timeout+suspicionResetDelay {
+		c.recentSuspicionCount, timeout = 0, c.silenceTimeout
+	}
+	switch silence := now - c.livenessTime; {
+	case c.unreachableTime != 0 && now-max(c.unreachableTime, c.suspicionTime) >= unreachableFactor*timeout && len(c.addresses) > 1:
+		c.startFailover(now, suspicionPartitioned)
+	case silence < pingDelay:
+		return c.livenessTime + pingDelay
+	case !c.hasPinged:
+		c.hasPinged, c.livenessTime = true, now-pingDelay
+		c.link.sendPing()
+	case now >= max(c.livenessTime, c.suspicionTime)+timeout:
+		c.startFailover(now, suspicionSilent)
+	default:
+		c.link.sendPing() // A node that was cut off dropped the earlier one.
+		return min(now+pingDelay, max(c.livenessTime, c.suspicionTime)+timeout)
+	}
+	return now + pingDelay
+}
+
+func (c *Client) startFailover(now time.Duration, cause suspicion) {
+	c.suspicion, c.suspicionTime, c.recentSuspicionCount = cause, now, min(c.recentSuspicionCount+1, maxSuspicionShift)
+	if len(c.addresses) == 1 { // The fault may be in the TCP connection alone.
+		c.startConnecting(c.addresses)
+	} else {
+		c.startConnecting(removeAddress(c.addresses, c.link.address))
+	}
+}
