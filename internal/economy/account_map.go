@@ -41,11 +41,6 @@ func (m *accountMap) get(accountID uint64) *account {
 	return m.entries[probe(m.entries, accountID)].account
 }
 
-// warmEntry loads the first entry of the search for accountID, with no branch that depends on it.
-func (m *accountMap) warmEntry(accountID uint64) uint64 {
-	return m.entries[mixBits(accountID)&uint64(len(m.entries)-1)].id.Load()
-}
-
 // mayContain is safe on any goroutine. It may be wrong while the account's neighbors are being evicted.
 func (m *accountMap) mayContain(accountID uint64) bool {
 	entries := *m.published.Load()

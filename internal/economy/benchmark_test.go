@@ -1,7 +1,6 @@
 package economy
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"runtime"
 	"testing"
@@ -55,10 +54,6 @@ type benchmarkWorld struct {
 	// firstItemIDs holds, for each account, the first of its imported items.
 	firstItemIDs []uint64
 	command      command.Command
-	// actors holds the players of the rest of a log entry, which were warmed together if isWarming.
-	actors      []uint64
-	actorBuffer [32]uint64
-	isWarming   bool
 }
 
 func newBenchmarkWorld(b *testing.B) *benchmarkWorld {
@@ -75,16 +70,7 @@ func newBenchmarkWorld(b *testing.B) *benchmarkWorld {
 
 // begin starts a transaction of a random player, and returns the player and the first item ID.
 func (w *benchmarkWorld) begin() (account, firstItemID uint64) {
-	if len(w.actors) == 0 {
-		w.actors = w.actorBuffer[:]
-		for index := range w.actors {
-			w.actors[index] = 1 + w.random.Uint64N(benchmarkAccountCount)
-		}
-		if w.isWarming {
-			w.WarmAccounts(w.actors)
-		}
-	}
-	account, w.actors = w.actors[0], w.actors[1:]
+	account = 1 + w.random.Uint64N(benchmarkAccountCount)
 	c := &w.command
 	c.Reset()
 	c.Type, c.Actor, c.Session = command.TypeTransaction, account, firstSession
@@ -195,14 +181,12 @@ func BenchmarkActions(b *testing.B) {
 			w.execute(false)
 		}},
 	} {
-		for _, w.isWarming = range []bool{false, true} {
-			b.Run(fmt.Sprintf("%s/warming=%t", action.name, w.isWarming), func(b *testing.B) {
-				b.ReportAllocs()
-				for b.Loop() {
-					action.run()
-				}
-			})
-		}
+		b.Run(action.name, func(b *testing.B) {
+			b.ReportAllocs()
+			for b.Loop() {
+				action.run()
+			}
+		})
 	}
 }
 

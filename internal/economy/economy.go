@@ -65,8 +65,6 @@ type Economy struct {
 	fences       map[uint64]*fence
 	supply       supplyCounters
 	freeHolds    []*accountHolds
-	// warmedSum receives the values that WarmAccounts loads.
-	warmedSum uint64
 
 	evaluator evaluator
 	committer committer

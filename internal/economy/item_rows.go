@@ -15,6 +15,7 @@ import (
 //   - A changed, deleted or departing item is held exclusively.
 //   - A destination container and all its ancestors are held shared, so none of them moves or is deleted,
 //     which keeps the depth valid and rules out cycles.
+//   - The contents of a container that moves inside its account are held shared.
 //   - Nothing can enter a subtree whose root is held exclusively, since the root would be an ancestor of
 //     the destination. What may leave a subtree is held exclusively, so a walk of the subtree waits for it.
 

@@ -74,16 +74,6 @@ func (t *Tree) EvictPages() (examinedCount int) {
 // LastPage returns the records of the last page, which the caller must not change.
 func (t *Tree) LastPage() []Record { return t.tail.records }
 
-// WarmLastPage reads the records that a search of the last page compares first, to bring them into the
-// CPU cache. The result is meaningless; the caller stores it so that the loads are not optimized away.
-func (t *Tree) WarmLastPage() (sum uint64) {
-	records := t.tail.records
-	for index := len(records) - 1; index >= 0; index -= searchStride / 2 {
-		sum += records[index].Key.High
-	}
-	return sum
-}
-
 // LastPageBytes returns the memory of the last page.
 func (t *Tree) LastPageBytes() int64 { return t.tail.getSizeBytes() }
 
