@@ -88,12 +88,18 @@ func (g *generator) makeCommand() *command.Command {
 	case choice < 94:
 		c = newActorCommand(command.TypePlaceOrder, actor)
 		c.Order = command.Order{Commodity: testItemType, Side: pb.Side(1 + g.IntN(2)), Price: 10, Quantity: 1 + g.Int64N(10), Item: g.pickItem(actor)}
-	case choice < 97:
+	case choice < 97 && g.orderCount > 0:
+		// A book closes only orders that it has placed.
 		return newSettlement(
 			operation{Type: command.OperationSettle, Account: actor, Asset: testItemType, Amount: g.Int64N(50), Key: g.Uint64N(3)},
-			operation{Type: command.OperationCloseOrder, Account: g.pickAccount(), Asset: testItemType, Key: 1 + g.Uint64N(g.orderCount+1)})
+			operation{Type: command.OperationCloseOrder, Account: g.pickAccount(), Asset: testItemType, Key: 1 + g.Uint64N(g.orderCount)})
 	case choice < 98:
-		return newImport(actor, makeColumns(1+g.IntN(8), g.IntN(3)))
+		// Each item contains the next, so that later moves reach the depth limit.
+		columns := makeColumns(1+g.IntN(command.MaxContainerDepth), 0)
+		for index := range columns.ContainerIndexes {
+			columns.ContainerIndexes[index] = uint32(index)
+		}
+		return newImport(actor, columns)
 	default:
 		c = newActorCommand(command.TypeFreezeAccount, actor)
 		c.Flag, c.Operator = g.isChosen(10), []byte("operator")

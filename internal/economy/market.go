@@ -131,6 +131,9 @@ func (m *committer) deliverStack(local *leg, commodity uint32, quantity int64) u
 }
 
 // evaluateSettlement adds a step for each local operation, with the accepted money in item.Quantity.
+//
+// Changes of the order index need no exclusive hold. The book's shard timestamps a placement before the
+// settlement that closes the order, and its channel delivers them in that order.
 func (v *evaluator) evaluateSettlement() *meridianv1.Error {
 	for index := range v.command.Operations {
 		operation := &v.command.Operations[index]

@@ -275,7 +275,10 @@ func (*Action_HaltBook) isAction_Body() {}
 // Transaction is the general action. Preconditions are checked against the state before it. Item
 // operations then apply in order. An item may be the subject of only one operation, and an item that
 // the transaction creates or brings from another account cannot be named by ID. Each wallet is checked
-// on its net change. Items that enter an account whose lease is named become checked out.
+// on its net change. Items that enter an account whose lease is named become checked out; a move
+// inside an account does not change that state. A top-level item has depth 1, and the depth limit applies
+// after each operation. The item limit counts every item that a MoveItem moves, contents included, and
+// every stack split to another account. If several guards fail, any one of them may be reported.
 type Transaction struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// "loot", "trade", "craft", "kill", "claim" or the game's own: 1 to 32 of [a-z0-9_-].
@@ -1479,7 +1482,7 @@ func (x *ClaimPrecondition) GetHolder() uint64 {
 
 // Checkout gives the session the actor's next lease epoch, and puts the items, with everything that
 // they contain, in escrow under it. Items of earlier epochs are back with their owner. If the account
-// has a live lease, replace_epoch must equal its epoch: that is a handoff.
+// has a live lease, replace_epoch must equal its epoch: that is a handoff. Otherwise it is ignored.
 type Checkout struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ItemIds       []uint64               `protobuf:"varint,1,rep,packed,name=item_ids,json=itemIds,proto3" json:"item_ids,omitempty"`

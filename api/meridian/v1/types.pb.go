@@ -483,6 +483,8 @@ type Item struct {
 	// The item that contains this one, or 0 at the top level of the account.
 	ContainerId uint64 `protobuf:"varint,4,opt,name=container_id,json=containerId,proto3" json:"container_id,omitempty"`
 	// 1 at creation. Grows by 1 when a transaction changes the quantity, attributes, container or owner.
+	// It grows once however many operations affect the item, also if they set the values that it had, and
+	// not in the transaction that creates the item.
 	Version    uint64 `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"`
 	Attributes []byte `protobuf:"bytes,6,opt,name=attributes,proto3" json:"attributes,omitempty"`
 	// The item is in escrow under the account's live lease.
