@@ -174,22 +174,24 @@ func TestFullQueueRefusesActionsButNotSessionCalls(t *testing.T) {
 }
 
 func TestFailoverResendsPendingCalls(t *testing.T) {
-	for name, injectFault := range map[string]func(*gatewaytest.Node, *gatewaytest.Call, *atomic.Bool){
-		"closed":      func(node *gatewaytest.Node, _ *gatewaytest.Call, _ *atomic.Bool) { node.Gateway.Close() },
-		"silent":      func(_ *gatewaytest.Node, _ *gatewaytest.Call, isCutOff *atomic.Bool) { isCutOff.Store(true) },
-		"partitioned": func(_ *gatewaytest.Node, call *gatewaytest.Call, _ *atomic.Bool) { call.Fail(routing.StatusNoQuorum) },
+	for name, injectFault := range map[string]func(*gatewaytest.Node, *gatewaytest.Call, *atomic.Int64){
+		"closed": func(node *gatewaytest.Node, _ *gatewaytest.Call, _ *atomic.Int64) { node.Gateway.Close() },
+		"cut off": func(_ *gatewaytest.Node, _ *gatewaytest.Call, silence *atomic.Int64) {
+			silence.Store(int64(time.Second))
+		},
+		"partitioned": func(_ *gatewaytest.Node, call *gatewaytest.Call, _ *atomic.Int64) { call.Fail(routing.StatusNoQuorum) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWithEachProtocol(t, func(t *testing.T, protocol client.Protocol) {
 				t.Parallel()
-				var isCutOff atomic.Bool
+				var peerSilence atomic.Int64
 				cluster := gatewaytest.NewCluster(t)
-				faulty := cluster.StartNode(gateway.Options{IsReady: func() bool { return !isCutOff.Load() }})
+				faulty := cluster.StartNode(gateway.Options{GetPeerSilence: func() time.Duration { return time.Duration(peerSilence.Load()) }})
 				healthy := cluster.StartNode(gateway.Options{})
 				ledger := cluster.Dial(client.Options{Protocol: protocol, FailoverTimeout: 400 * time.Millisecond})
 				results := gatewaytest.Submit(t, ledger, gatewaytest.NewMint(7, 1))
 				first := faulty.ReceiveCall()
-				injectFault(faulty, first, &isCutOff)
+				injectFault(faulty, first, &peerSilence)
 				second := healthy.ReceiveCall()
 				if second.Command.RequestID != first.Command.RequestID {
 					t.Fatalf("request ID %x after failover, expected %x", second.Command.RequestID, first.Command.RequestID)

@@ -37,6 +37,8 @@ type requestDecoder struct {
 	mintItems     arena[bodyStorage[meridianv1.Operation_MintItem, meridianv1.MintItem]]
 	burnItems     arena[bodyStorage[meridianv1.Operation_BurnItem, meridianv1.BurnItem]]
 	moveItems     arena[bodyStorage[meridianv1.Operation_MoveItem, meridianv1.MoveItem]]
+	moneyMints    arena[bodyStorage[meridianv1.Operation_MintMoney, meridianv1.MintMoney]]
+	moneyBurns    arena[bodyStorage[meridianv1.Operation_BurnMoney, meridianv1.BurnMoney]]
 	payments      arena[bodyStorage[meridianv1.Operation_Pay, meridianv1.Pay]]
 
 	// kinds holds recent values of Transaction.kind, so that each is allocated once.
@@ -162,7 +164,8 @@ func (d *requestDecoder) decodeAction(encoded []byte) {
 func (d *requestDecoder) decodeTransaction(encoded []byte) {
 	d.transaction = meridianv1.Transaction{}
 	d.operations.length, d.preconditions.length = 0, 0
-	d.mintItems.length, d.burnItems.length, d.moveItems.length, d.payments.length = 0, 0, 0, 0
+	d.mintItems.length, d.burnItems.length, d.moveItems.length = 0, 0, 0
+	d.moneyMints.length, d.moneyBurns.length, d.payments.length = 0, 0, 0
 	for fields, rest := (wire.Scanner{Remaining: encoded}), encoded; d.scanField(&fields); rest = fields.Remaining {
 		switch key := getFieldKey(&fields); {
 		case key == 1<<3|bytesField:
@@ -206,6 +209,12 @@ func (d *requestDecoder) decodeOperation(encoded []byte, operation *meridianv1.O
 	case 3<<3 | bytesField:
 		body := d.moveItems.allocateValue()
 		operation.Body, body.wrapper.MoveItem = &body.wrapper, &body.message
+	case 7<<3 | bytesField:
+		body := d.moneyMints.allocateValue()
+		operation.Body, body.wrapper.MintMoney = &body.wrapper, &body.message
+	case 8<<3 | bytesField:
+		body := d.moneyBurns.allocateValue()
+		operation.Body, body.wrapper.BurnMoney = &body.wrapper, &body.message
 	case 9<<3 | bytesField:
 		body := d.payments.allocateValue()
 		operation.Body, body.wrapper.Pay = &body.wrapper, &body.message

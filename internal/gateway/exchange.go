@@ -13,8 +13,6 @@ import (
 )
 
 const (
-	defaultMinLinger = time.Millisecond
-	defaultMaxLinger = 4 * time.Millisecond
 	// flushOutputBytes of responses are written without waiting for more.
 	flushOutputBytes = 32 << 10
 	// With pauseOutputBytes of unwritten responses, the exchange stops reading requests.
@@ -30,9 +28,8 @@ const (
 //
 // The answers to one batch come from many shards at different times, and a write costs far more than a
 // request. So an answer is only appended to output, still encoded, with its tag added. The writer is
-// woken when some batch is completely answered. So that one slow request does not hold back the others,
-// it also wakes after a linger, which is as long as the first waiting answer took, within
-// Options.MinLinger and MaxLinger.
+// woken when some batch is completely answered, or else after the delay that lingerPolicy chooses, so
+// that one slow request does not hold back the others.
 type exchange struct {
 	gateway    *Gateway
 	ctx        context.Context
@@ -50,6 +47,7 @@ type exchange struct {
 	batches      slab[pendingBatch]
 	usage        [routing.ClassCount]int64
 	output       []byte
+	lingerPolicy lingerPolicy
 	isLingering  bool
 	isFlushDue   bool
 	isInputEnded bool
@@ -92,6 +90,7 @@ func (g *Gateway) newExchange(ctx context.Context, guaranteedBytes int64) *excha
 	e := &exchange{
 		gateway: g, ctx: ctx, credential: auth.GetCredential(ctx), guaranteedBytes: guaranteedBytes,
 		wakeup: make(chan struct{}, 1), drained: make(chan struct{}, 1),
+		lingerPolicy: newLingerPolicy(g.options.MinLinger, g.options.MaxLinger),
 	}
 	e.linger = time.AfterFunc(time.Hour, func() { notifyChannel(e.wakeup) })
 	e.linger.Stop()
@@ -177,13 +176,14 @@ func (e *exchange) appendResponse(tag uint64, response []byte) {
 func (e *exchange) releaseBatch(batchIndex uint32) {
 	batch := &e.batches.elements[batchIndex]
 	if batch.referenceCount--; batch.referenceCount == 0 {
-		e.gateway.counters.observeLatency(e.gateway.options.Runtime.MonotonicTime()-batch.arrivalTime, batch.requestCount)
+		latency := e.gateway.options.Runtime.MonotonicTime() - batch.arrivalTime
+		e.gateway.counters.observeLatency(latency, batch.requestCount)
+		e.lingerPolicy.observeBatch(latency)
 		e.batches.freeIndex(batchIndex)
 		e.requestFlush()
 	} else if len(e.output) > 0 && !e.isLingering && !e.isFlushDue {
-		elapsed := e.gateway.options.Runtime.MonotonicTime() - batch.arrivalTime
 		e.isLingering = true
-		e.linger.Reset(min(max(elapsed, e.gateway.options.MinLinger), e.gateway.options.MaxLinger))
+		e.linger.Reset(e.lingerPolicy.computeDelay(e.gateway.options.Runtime.MonotonicTime() - batch.arrivalTime))
 	}
 }
 

@@ -43,11 +43,14 @@ type Options struct {
 	// IsReady, if set, is false while the node cannot reach the cluster. Health checks then fail and new
 	// streams are refused, so that callers choose another node.
 	IsReady func() bool
-	Logger  *slog.Logger
+	// GetPeerSilence, if set, returns how long ago any other node was heard. It reveals much sooner than
+	// IsReady that the node is cut off, and is used where a false alarm is harmless.
+	GetPeerSilence func() time.Duration
+	Logger         *slog.Logger
 	// Budgets bounds the requests in flight. The zero value means DefaultBudgets.
 	Budgets Budgets
 	// MinLinger and MaxLinger bound how long a response may wait for the rest of its batch. The defaults
-	// are 1 ms and 4 ms.
+	// are 1 ms and 25 ms.
 	MinLinger, MaxLinger time.Duration
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"time"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/api/wire"
@@ -70,7 +71,8 @@ func (e *exchange) readBatches(stream wire.Stream) error {
 // answerPing makes the writer send an empty batch. A node that is cut off does not, so that its callers
 // treat it like one that is paused.
 func (e *exchange) answerPing() {
-	if e.gateway.isReady() {
+	const maxPeerSilence = 150 * time.Millisecond
+	if getSilence := e.gateway.options.GetPeerSilence; e.gateway.isReady() && (getSilence == nil || getSilence() < maxPeerSilence) {
 		e.isPingPending.Store(true)
 		notifyChannel(e.wakeup)
 	}

@@ -22,7 +22,7 @@ import (
 )
 
 const (
-	benchmarkInstanceCount = 1000
+	benchmarkInstanceCount = 500
 	tickMilliseconds       = 50
 	delayWheelLength       = 1024
 )

@@ -15,7 +15,7 @@ func (p *process) openGateway(config *tls.Config) {
 	queries := query.NewService(p.core.Router(), p.runtime)
 	p.gateway = gateway.New(gateway.Options{
 		Cluster: p.core.Router(), Runtime: p.runtime, Queries: queries,
-		Verifier: p.verifier, TLS: config, IsReady: p.isReady, Logger: p.logger,
+		Verifier: p.verifier, TLS: config, IsReady: p.isReady, GetPeerSilence: p.transport.GetSilence, Logger: p.logger,
 	})
 	admin := &adminService{agent: p.core.Agent(), authority: p.authority}
 	operators := p.gateway.Registrar(meridianv1.Role_ROLE_OPERATOR)

@@ -113,6 +113,7 @@ func (c *connection) readFrames() error {
 			if !transport.hasReceived.Load() {
 				transport.hasReceived.Store(true)
 			}
+			transport.recordFrameTime()
 			transport.deliverFrame(c.link.peer.id, service, frame)
 		case frame[0] == controlClose:
 			// Each side sends controlClose after its last frame, so neither loses one.

@@ -27,6 +27,7 @@ const (
 	acknowledgeTickCount = 2
 	maxHandshakeCount    = 2048
 	acceptRetryDelay     = 50 * time.Millisecond
+	frameTimeResolution  = 10 * time.Millisecond
 )
 
 // Options configures a Transport.
@@ -77,6 +78,9 @@ type Transport struct {
 	// hasReceived is set when a frame arrives, and cleared by the monitor, which then resets silentTickCount.
 	hasReceived     atomic.Bool
 	silentTickCount atomic.Int64
+	// frameTime is the time from startTime to the latest frame, within frameTimeResolution.
+	frameTime atomic.Int64
+	startTime time.Time
 
 	ctx     context.Context
 	cancel  context.CancelFunc
@@ -100,7 +104,7 @@ type peer struct {
 func New(options Options) *Transport {
 	options.DeadTimeout = cmp.Or(options.DeadTimeout, defaultDeadTimeout)
 	options.IdleTimeout = cmp.Or(options.IdleTimeout, defaultIdleTimeout)
-	t := &Transport{options: options, started: make(chan struct{}), connections: map[*connection]struct{}{}}
+	t := &Transport{options: options, startTime: time.Now(), started: make(chan struct{}), connections: map[*connection]struct{}{}}
 	t.peers.Store(&map[platform.NodeID]*peer{})
 	t.silentTickCount.Store(deadTickCount)
 	t.ctx, t.cancel = context.WithCancel(context.Background())
@@ -153,6 +157,17 @@ func (t *Transport) Send(destination platform.NodeID, service platform.Service, 
 // IsConnected reports whether any node has been heard from within about DeadTimeout.
 func (t *Transport) IsConnected() bool {
 	return t.hasReceived.Load() || t.silentTickCount.Load() < deadTickCount
+}
+
+// GetSilence returns how long ago the latest frame from any node arrived.
+func (t *Transport) GetSilence() time.Duration {
+	return time.Since(t.startTime) - time.Duration(t.frameTime.Load())
+}
+
+func (t *Transport) recordFrameTime() {
+	if now := int64(time.Since(t.startTime)); now-t.frameTime.Load() > int64(frameTimeResolution) {
+		t.frameTime.Store(now)
+	}
 }
 
 // Stats returns the current counts.

@@ -1,0 +1,38 @@
+package gateway
+
+import "time"
+
+const (
+	defaultMinLinger = time.Millisecond
+	defaultMaxLinger = 25 * time.Millisecond
+)
+
+// lingerPolicy decides how long an answer waits for the rest of its batch.
+//
+// It estimates the time within which nine in ten of the connection's batches are complete. Answers wait
+// until their batch is that old, so most batches need one write. That delays fast answers to the level
+// of ordinary slow ones, but leaves the tail alone: an answer that comes later waits only briefly.
+// journal/client-protocol.md compares it with the alternatives.
+type lingerPolicy struct {
+	minDelay, maxDelay time.Duration
+	batchLatency       time.Duration
+}
+
+func newLingerPolicy(minDelay, maxDelay time.Duration) lingerPolicy {
+	return lingerPolicy{minDelay: minDelay, maxDelay: maxDelay, batchLatency: min(maxDelay, 4*minDelay)}
+}
+
+// observeBatch moves the estimate up by a step, or down by a ninth of one. The steps balance when one
+// batch in ten is slower than the estimate, however much slower it is.
+func (p *lingerPolicy) observeBatch(latency time.Duration) {
+	step := p.batchLatency / 8
+	if latency <= p.batchLatency {
+		step = -step / 9
+	}
+	p.batchLatency = min(max(p.batchLatency+step, p.minDelay), p.maxDelay)
+}
+
+// computeDelay returns how long an answer may wait if its batch arrived batchAge ago.
+func (p *lingerPolicy) computeDelay(batchAge time.Duration) time.Duration {
+	return max(p.batchLatency-batchAge, p.batchLatency/8, p.minDelay)
+}

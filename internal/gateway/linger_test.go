@@ -1,0 +1,27 @@
+package gateway
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+)
+
+func TestLingerFollowsTheNinetiethPercentileAndIgnoresOutliers(t *testing.T) {
+	policy, random := newLingerPolicy(defaultMinLinger, defaultMaxLinger), rand.New(rand.NewPCG(1, 2))
+	const sampleCount = 10_000
+	var totalDelay time.Duration
+	for index := range sampleCount {
+		latency := time.Duration(random.Int64N(int64(10 * time.Millisecond)))
+		if index%100 == 0 {
+			latency = 5 * time.Second
+		}
+		policy.observeBatch(latency)
+		totalDelay += policy.computeDelay(0)
+	}
+	if meanDelay := totalDelay / sampleCount; meanDelay < 8*time.Millisecond || meanDelay > 11*time.Millisecond {
+		t.Errorf("mean delay %v for latencies from 0 to 10 ms, expected about 9 ms", meanDelay)
+	}
+	if delay := policy.computeDelay(time.Second); delay > 2*defaultMinLinger {
+		t.Errorf("delay %v for a late answer, expected about %v", delay, defaultMinLinger)
+	}
+}
