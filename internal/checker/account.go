@@ -1,0 +1,301 @@
+package checker
+
+import (
+	"cmp"
+	"slices"
+
+	v1 "github.com/dovetailforge/meridian/api/meridian/v1"
+)
+
+type wallet struct {
+	currency uint32
+	balance  int64
+}
+
+// walletChanges is the net change of each wallet of one account in one transaction.
+type walletChanges []walletChange
+
+type walletChange struct {
+	currency uint32
+	amount   int128
+}
+
+func (w *walletChanges) add(currency uint32, amount int64) {
+	for index := range *w {
+		if entry := &(*w)[index]; entry.currency == currency {
+			entry.amount = entry.amount.add(amount)
+			return
+		}
+	}
+	*w = append(*w, walletChange{currency, int128{}.add(amount)})
+}
+
+func (w walletChanges) getChange(currency uint32) int128 {
+	for _, entry := range w {
+		if entry.currency == currency {
+			return entry.amount
+		}
+	}
+	return int128{}
+}
+
+// account is the model of one account.
+type account struct {
+	id uint64
+	// wallets holds the nonzero balances in currency order.
+	wallets []wallet
+	// items is read through getItems. Imports stay encoded, in about a fifth of the space, until then.
+	items         inventory
+	packedImports []packedImport
+	version       uint64
+	epoch         uint64
+	// session is the last holder of the lease, or zero after a release.
+	session    sessionID
+	isFrozen   bool
+	claims     map[uint64]uint64
+	orders     map[uint64]orderReference
+	openCount  int
+	shortfalls []shortfall
+}
+
+type packedImport struct {
+	firstID uint64
+	columns []byte
+}
+
+// orderReference follows an order for the checks of the account's order index and of ListOrders.
+type orderReference struct {
+	commodity uint32
+	remainder int64
+	// The order was certainly open from openTime to closeTime, in real time.
+	openTime, closeTime int64
+}
+
+func (p *partition) getAccount(id uint64) *account {
+	found := p.accounts[id]
+	if found == nil {
+		found = &account{id: id}
+		p.accounts[id] = found
+	}
+	return found
+}
+
+func (a *account) getItems() *inventory {
+	for _, packed := range a.packedImports {
+		var columns v1.ItemColumns
+		_ = columns.UnmarshalVT(packed.columns) // applyImport encoded it.
+		visitColumns(&columns, packed.firstID, func(imported item) {
+			if a.items.find(imported.id) == nil { // checkIdentifiers reports a repeat.
+				a.items.insert(imported)
+			}
+		})
+	}
+	a.packedImports = nil
+	return &a.items
+}
+
+func (a *account) findWallet(currency uint32) (index int, found bool) {
+	return slices.BinarySearchFunc(a.wallets, currency, func(w wallet, currency uint32) int { return cmp.Compare(w.currency, currency) })
+}
+
+func (a *account) getBalance(currency uint32) int64 {
+	if index, found := a.findWallet(currency); found {
+		return a.wallets[index].balance
+	}
+	return 0
+}
+
+func (a *account) setBalance(currency uint32, balance int64) {
+	switch index, found := a.findWallet(currency); {
+	case found && balance == 0:
+		a.wallets = slices.Delete(a.wallets, index, index+1)
+	case found:
+		a.wallets[index].balance = balance
+	case balance != 0:
+		a.wallets = slices.Insert(a.wallets, index, wallet{currency, balance})
+	}
+}
+
+// getLiveSession returns the holder of the live lease, or zero.
+func (a *account) getLiveSession(locations locationTable) sessionID {
+	if a.session.location == 0 || locations.isRevoked(a.session, a.id) {
+		return sessionID{}
+	}
+	return a.session
+}
+
+// getLiveEpoch returns the epoch of the live lease, or 0.
+func (a *account) getLiveEpoch(locations locationTable) uint64 {
+	if a.getLiveSession(locations).location == 0 {
+		return 0
+	}
+	return a.epoch
+}
+
+func (a *account) isHeldBy(session sessionID, epoch uint64, locations locationTable) bool {
+	return session.location != 0 && epoch == a.epoch && session == a.getLiveSession(locations)
+}
+
+func (i *item) isCheckedOut(liveEpoch uint64) bool {
+	return liveEpoch != 0 && i.leaseEpoch == liveEpoch
+}
+
+func (p *partition) applyAccountEffects(s *step, a *account, effects []*v1.Effect) {
+	p.walletChanges, p.removedItems = p.walletChanges[:0], p.removedItems[:0]
+	var hasItemEffect bool
+	for _, effect := range effects {
+		switch {
+		case effect.Account != a.id:
+		case isMoneyEffect(effect):
+			p.walletChanges.add(effect.Currency, getMoneyChange(effect))
+		case isItemEffect(effect):
+			hasItemEffect = true
+			p.applyItemEffect(s, a, effect)
+		case effect.Type == itemsImported:
+			hasItemEffect = hasItemEffect || len(effect.Items.GetTypes()) > 0
+			encoded, _ := effect.Items.MarshalVT() // A message without strings always encodes.
+			a.packedImports = append(a.packedImports, packedImport{effect.ItemId, encoded})
+		case isOrderEffect(effect):
+			a.applyOrderEffect(s, effect)
+		default:
+			p.applyStatusEffect(s, a, effect)
+		}
+	}
+	if hasItemEffect {
+		a.version++
+	}
+	for _, id := range p.removedItems {
+		if len(a.items.contents[id]) > 0 && a.items.find(id) == nil {
+			p.reportStep(PromiseSingleOwnership, s, "container %d left account %d without its contents %v", id, a.id, a.items.contents[id])
+		}
+	}
+	for _, entry := range p.walletChanges {
+		balance := entry.amount.add(a.getBalance(entry.currency))
+		if balance.isNegative() || balance.exceedsInt64() {
+			p.reportStep(PromiseConservation, s, "wallet %d of account %d goes out of range: balance %d, change %d",
+				entry.currency, a.id, a.getBalance(entry.currency), entry.amount.saturate())
+		}
+		a.setBalance(entry.currency, balance.saturate())
+		p.checkShortfalls(s, a, entry)
+	}
+}
+
+func (p *partition) applyItemEffect(s *step, a *account, effect *v1.Effect) {
+	items := a.getItems()
+	subject := items.find(effect.ItemId)
+	switch effect.Type {
+	case itemMinted, itemReceived, itemSplitCreated, itemFromMarket:
+		if subject != nil {
+			p.reportStep(PromiseSingleOwnership, s, "account %d already owns the item of {%v}", a.id, effect)
+			return
+		}
+		leaseEpoch, _ := findLease(s.record.Leases, a.id)
+		items.insert(item{
+			id: effect.ItemId, container: effect.ContainerId, version: effect.Version, quantity: effect.Quantity,
+			attributes: hashAttributes(effect.Attributes), leaseEpoch: leaseEpoch, itemType: effect.ItemType,
+		})
+	default:
+		if subject == nil {
+			p.reportStep(PromiseSingleOwnership, s, "account %d does not own the item of {%v}", a.id, effect)
+			return
+		}
+		if before := *subject; !p.changeItem(a, subject, effect) {
+			p.reportStep(PromiseConservation, s, "effect {%v} does not fit the item %+v", effect, before)
+		}
+	}
+	if effect.ContainerId != 0 && !items.isReachable(effect.ItemId) {
+		p.reportStep(PromiseSingleOwnership, s, "the container of {%v} is missing, too deep or inside the item", effect)
+	}
+}
+
+// changeItem applies effect to an item that the account owns, and reports whether it conserves units.
+func (p *partition) changeItem(a *account, subject *item, effect *v1.Effect) (isValid bool) {
+	isValid = subject.itemType == effect.ItemType
+	subject.version = effect.Version
+	switch effect.Type {
+	case itemBurned, itemSplit, itemToMarket:
+		subject.quantity -= effect.Quantity
+		isValid = isValid && subject.quantity >= 0 && (subject.quantity == 0) == (effect.Version == 0)
+		if subject.quantity <= 0 {
+			p.deleteItem(a, subject.id)
+		}
+	case itemSent:
+		isValid = isValid && subject.quantity == effect.Quantity
+		p.removedItems = append(p.removedItems, subject.id)
+		a.items.remove(subject.id)
+	case itemMoved:
+		a.items.move(subject, effect.ContainerId)
+	case itemAttributesSet:
+		subject.attributes = hashAttributes(effect.Attributes)
+	case itemMerged:
+		source := a.items.find(effect.RelatedItemId)
+		if source == nil || source == subject {
+			return false
+		}
+		subject.quantity += effect.Quantity
+		isValid = isValid && source.quantity == effect.Quantity && source.itemType == subject.itemType && subject.quantity > 0
+		p.deleteItem(a, source.id)
+	}
+	return isValid
+}
+
+func (p *partition) deleteItem(a *account, id uint64) {
+	a.items.remove(id)
+	p.removedItems = append(p.removedItems, id)
+	if p.records.mentions.items.contains(id) {
+		p.lastOwners[id] = a.id
+	}
+}
+
+func (p *partition) applyStatusEffect(s *step, a *account, effect *v1.Effect) {
+	leaseEpoch := effect.Epoch
+	switch effect.Type {
+	case claimSet:
+		if a.claims == nil {
+			a.claims = map[uint64]uint64{}
+		}
+		a.claims[effect.Key] = effect.Counterparty
+	case accountFrozen:
+		a.isFrozen = effect.Flag
+	case leaseGranted:
+		session := sessionID{effect.Counterparty, effect.Key}
+		if effect.Epoch != a.epoch+1 || p.locations.isRevoked(session, a.id) {
+			p.reportStep(PromiseFencing, s, "lease {%v} does not follow epoch %d, or its session is revoked", effect, a.epoch)
+		}
+		a.epoch, a.session = effect.Epoch, session
+		if effect.Flag {
+			for held := range a.getItems().iterateAfter(0) {
+				held.leaseEpoch = leaseEpoch
+			}
+		}
+	case leaseReturned:
+		if leaseEpoch = 0; effect.Flag {
+			a.session = sessionID{}
+		}
+	}
+	for _, id := range effect.ItemIds {
+		a.getItems().setLeaseEpoch(id, leaseEpoch, 1)
+	}
+}
+
+func (a *account) applyOrderEffect(s *step, effect *v1.Effect) {
+	if a.orders == nil {
+		a.orders = map[uint64]orderReference{}
+	}
+	reference, isKnown := a.orders[effect.OrderId]
+	if reference.remainder > 0 {
+		a.openCount--
+	}
+	if effect.Type == orderRested {
+		if !isKnown {
+			reference = orderReference{commodity: effect.Commodity, openTime: s.returnTime}
+		}
+		reference.remainder, reference.closeTime = effect.Quantity, never
+	} else if reference.remainder -= effect.Quantity; reference.remainder <= 0 {
+		reference.closeTime = s.invokeTime
+	}
+	if reference.remainder > 0 {
+		a.openCount++
+	}
+	a.orders[effect.OrderId] = reference
+}

@@ -1,0 +1,153 @@
+// Package checker verifies the ledger's promises from the outside: from the records of what clients
+// sent and received, and from the history feed. It is written from the public API and the docs, and
+// imports no package of the ledger.
+//
+// The history's timestamps are a claim: that executing the requests one at a time in that order gives
+// every result, rejection and read that a client saw, and that the order agrees with real time wherever
+// two operations depend on each other. Given the claim, verification is linear and needs no search.
+// docs/guarantees.md lists the checks.
+package checker
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	v1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/client"
+)
+
+// Options configures a check.
+type Options struct {
+	// Client reads the history and the final state. It must have no Recorder that writes to RecordPaths.
+	Client *client.Client
+	// RecordPaths names the files that client.Recorder wrote. They must not change during the check.
+	RecordPaths []string
+	// ClockError bounds the difference between the clocks of any two recording machines.
+	ClockError time.Duration
+	// CompleteRecords states that the records hold every action ever sent to the cluster, imports aside.
+	// Any other transaction is then a violation, and accounts that no record names take no memory.
+	CompleteRecords bool
+	// Parallelism is the number of cores to use. 0 means all.
+	Parallelism int
+}
+
+// historySource passes the whole history to consume, in serial order, and returns consume's error.
+type historySource func(consume func([]*v1.TransactionRecord) error) error
+
+// Verify reads the final state of every account and book that the records name, and then checks the
+// records and those reads against the history. An error means that the check did not finish; a broken
+// promise is a violation in the report.
+func Verify(ctx context.Context, options Options) (*Report, error) {
+	if options.Client == nil {
+		return nil, errors.New("checker.Options.Client is nil")
+	}
+	files, unmapFiles, err := mapFiles(options.RecordPaths)
+	if err != nil {
+		return nil, err
+	}
+	defer unmapFiles()
+	run, err := newVerification(options, files)
+	if err != nil {
+		return nil, err
+	}
+	finalReads, err := readFinalState(ctx, options.Client, &run.records.mentions)
+	if err != nil {
+		return nil, err
+	}
+	if err := run.records.addFiles(finalReads); err != nil {
+		return nil, err
+	}
+	return run.checkHistory(func(consume func([]*v1.TransactionRecord) error) error {
+		return streamHistory(ctx, options.Client, consume)
+	})
+}
+
+// VerifyEvents checks events, whose call IDs are unique, against history, which holds every committed
+// transaction in serial order. It does no I/O, and ignores options.Client and options.RecordPaths.
+func VerifyEvents(events []*v1.ClientEvent, history []*v1.TransactionRecord, options Options) (*Report, error) {
+	file := recordFile{name: "events"}
+	for _, event := range events {
+		if err := file.appendEvent(event); err != nil {
+			return nil, err
+		}
+	}
+	run, err := newVerification(options, []recordFile{file})
+	if err != nil {
+		return nil, err
+	}
+	return run.checkHistory(func(consume func([]*v1.TransactionRecord) error) error { return consume(history) })
+}
+
+// verification is the state that all stages of one check share.
+type verification struct {
+	*reporter
+	clockError      int64
+	completeRecords bool
+	parallelism     int
+	records         *recordSet
+	requests        *requestTable
+	sessions        *sessionTable
+}
+
+func newVerification(options Options, files []recordFile) (*verification, error) {
+	if options.ClockError < 0 {
+		return nil, fmt.Errorf("clock error %v is negative", options.ClockError)
+	}
+	run := &verification{
+		reporter:        &reporter{},
+		clockError:      int64(options.ClockError),
+		completeRecords: options.CompleteRecords,
+		parallelism:     options.Parallelism,
+	}
+	if run.parallelism <= 0 {
+		run.parallelism = runtime.GOMAXPROCS(0)
+	}
+	run.records = &recordSet{parallelism: run.parallelism, mentions: newMentions()}
+	return run, run.records.addFiles(files)
+}
+
+func (v *verification) checkHistory(history historySource) (*Report, error) {
+	v.requests = newRequestTable(v.records)
+	v.sessions = v.indexSessions()
+	replay := v.startReplay()
+	err := history(replay.addTransactions)
+	replay.finish(err == nil)
+	if err != nil {
+		return nil, fmt.Errorf("reading the history: %w", err)
+	}
+	v.checkCalls(replay)
+	return v.buildReport(), nil
+}
+
+// precedes reports whether returnTime is certainly before invokeTime, whichever clocks they come from.
+func (v *verification) precedes(returnTime, invokeTime int64) bool {
+	return returnTime < invokeTime && returnTime+v.clockError < invokeTime
+}
+
+// runTasks calls task for each index below taskCount, on up to workerCount goroutines.
+func runTasks(workerCount, taskCount int, task func(workerIndex, taskIndex int)) {
+	var group sync.WaitGroup
+	var nextIndex atomic.Int64
+	for workerIndex := range min(workerCount, taskCount) {
+		group.Go(func() {
+			for index := int(nextIndex.Add(1)) - 1; index < taskCount; index = int(nextIndex.Add(1)) - 1 {
+				task(workerIndex, index)
+			}
+		})
+	}
+	group.Wait()
+}
+
+// runRanges is runTasks over consecutive ranges that cover the indexes from start to end.
+func runRanges(workerCount, start, end int, task func(workerIndex, start, end int)) {
+	const rangeLength = 16384
+	runTasks(workerCount, (end-start+rangeLength-1)/rangeLength, func(workerIndex, taskIndex int) {
+		rangeStart := start + taskIndex*rangeLength
+		task(workerIndex, rangeStart, min(end, rangeStart+rangeLength))
+	})
+}

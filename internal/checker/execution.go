@@ -1,0 +1,220 @@
+package checker
+
+import (
+	"slices"
+
+	v1 "github.com/dovetailforge/meridian/api/meridian/v1"
+)
+
+// guardFailure is a reason to reject a request. cause is the offending item, currency, key or order.
+type guardFailure struct {
+	code  v1.Code
+	cause uint64
+	// isCertain is false if the API permits both this rejection and a commit, or another code.
+	isCertain bool
+}
+
+// execution computes what a request must do to one account or book: the guards that fail and, if none
+// does, the effects. It continues after a failure, because the API does not order the guards. It never
+// changes the model.
+type execution struct {
+	step     *step
+	failures []guardFailure
+	changes  []change
+	// outcome is the expected result of a market action.
+	outcome orderOutcome
+
+	account       *account
+	walletChanges walletChanges
+	items         overlay
+	// isService is set if the request has no session. liveEpoch is that of the account's lease, or 0.
+	isService bool
+	liveEpoch uint64
+	// isUsed is set once the request does more to the account than deposit.
+	isUsed bool
+	// createdIDs holds the ID that each operation creates, or 0.
+	createdIDs []uint64
+}
+
+func (e *execution) reset(s *step) {
+	e.step, e.failures, e.changes = s, e.failures[:0], e.changes[:0]
+}
+
+func (e *execution) fail(code v1.Code, cause uint64) {
+	e.failures = append(e.failures, guardFailure{code, cause, true})
+}
+
+func (e *execution) allowFailure(code v1.Code) {
+	e.failures = append(e.failures, guardFailure{code: code})
+}
+
+func (e *execution) hasFailure(code v1.Code) bool {
+	return slices.ContainsFunc(e.failures, func(failure guardFailure) bool { return failure.code == code })
+}
+
+// expect adds an effect on the account.
+func (e *execution) expect(expected change) {
+	expected.account = e.account.id
+	e.changes = append(e.changes, expected)
+}
+
+func (e *execution) expectMoney(effectType v1.EffectType, counterparty uint64, currency uint32, amount int64) {
+	e.expect(change{effectType: effectType, counterparty: counterparty, currency: currency, amount: amount})
+	if effectType == moneyBurned || effectType == moneySent {
+		amount = -amount
+	}
+	e.walletChanges.add(currency, amount)
+}
+
+func (e *execution) executeOnAccount(s *step, a *account, locations locationTable) {
+	e.reset(s)
+	// A retry may name newer leases than the attempt that committed.
+	session, leases := newSessionID(s.action.Session), s.action.Leases
+	if s.record != nil {
+		session, leases = newSessionID(s.record.Session), s.record.Leases
+	}
+	e.account, e.walletChanges, e.isUsed = a, e.walletChanges[:0], false
+	e.isService, e.liveEpoch = session.location == 0, a.getLiveEpoch(locations)
+	e.items.reset(a)
+
+	if transaction := s.action.GetTransaction(); transaction != nil {
+		e.executeTransaction(transaction)
+	} else if a.id == s.action.Actor {
+		e.executeActorAction(session, locations)
+	}
+
+	epoch, isNamed := findLease(leases, a.id)
+	if isNamed && !a.isHeldBy(session, epoch, locations) {
+		e.allowFailure(v1.Code_CODE_STALE_LEASE) // checkFence reports a commit.
+	}
+	if !isNamed && !e.isService && s.action.GetCheckout() == nil && (e.isUsed || a.id == s.action.Actor) {
+		e.fail(v1.Code_CODE_PERMISSION_DENIED, a.id)
+	}
+	if a.isFrozen {
+		e.allowFailure(v1.Code_CODE_ACCOUNT_FROZEN)
+		if e.isUsed && s.record != nil && s.record.Operator == "" {
+			e.fail(v1.Code_CODE_ACCOUNT_FROZEN, a.id)
+		}
+	}
+	for _, entry := range e.walletChanges {
+		if balance := entry.amount.add(a.getBalance(entry.currency)); balance.isNegative() {
+			e.fail(v1.Code_CODE_INSUFFICIENT_FUNDS, uint64(entry.currency))
+		} else if balance.exceedsInt64() {
+			e.fail(v1.Code_CODE_OVERFLOW, uint64(entry.currency))
+		}
+	}
+}
+
+// executeActorAction executes any body but a Transaction.
+func (e *execution) executeActorAction(session sessionID, locations locationTable) {
+	a, result := e.account, e.step.record.GetResult()
+	switch body := e.step.action.Body.(type) {
+	case *v1.Action_Checkout:
+		e.executeCheckout(body.Checkout, session, locations)
+	case *v1.Action_ExtendLease:
+		e.isUsed = true
+		e.expect(change{effectType: leaseExtended, epoch: a.epoch, list: e.requireItems(body.ExtendLease.GetItemIds())})
+	case *v1.Action_Return:
+		e.expect(change{
+			effectType: leaseReturned, epoch: a.epoch, list: e.requireItems(body.Return.GetItemIds()), flag: encodeFlag(body.Return.GetRelease()),
+		})
+	case *v1.Action_FreezeAccount:
+		e.expect(change{effectType: accountFrozen, flag: encodeFlag(body.FreezeAccount.GetFrozen())})
+	case *v1.Action_ImportAccount:
+		for _, imported := range body.ImportAccount.GetWallets() {
+			e.expectMoney(moneyMinted, 0, imported.Currency, imported.Balance)
+		}
+		if columns := body.ImportAccount.GetItems(); len(columns.GetTypes()) > 0 {
+			e.expect(change{effectType: itemsImported, item: getCreatedID(result, 0), list: hashColumns(columns)})
+		}
+	case *v1.Action_PlaceOrder, *v1.Action_CancelOrders, *v1.Action_AmendOrder:
+		e.isUsed = true
+		e.executeMarketAction(result)
+	}
+}
+
+func (e *execution) executeCheckout(checkout *v1.Checkout, session sessionID, locations locationTable) {
+	a := e.account
+	e.isUsed = true
+	if locations.isRevoked(session, a.id) {
+		e.fail(v1.Code_CODE_SESSION_REVOKED, session.location)
+	} else if !locations.wasOpened(session) {
+		e.allowFailure(v1.Code_CODE_SESSION_REVOKED)
+	}
+	if e.liveEpoch != 0 && checkout.GetReplaceEpoch() != e.liveEpoch {
+		e.fail(v1.Code_CODE_LEASE_HELD, e.liveEpoch)
+	}
+	if record := e.step.record; record != nil && record.Result.GetEpoch() != a.epoch+1 {
+		e.fail(v1.Code_CODE_STALE_LEASE, record.Result.GetEpoch())
+	}
+	e.expect(change{
+		effectType: leaseGranted, epoch: a.epoch + 1, counterparty: session.location, key: session.incarnation,
+		list: e.requireItems(checkout.GetItemIds()), flag: encodeFlag(checkout.GetAllItems()),
+	})
+}
+
+// requireItems checks that the account owns the items, and returns their hash.
+func (e *execution) requireItems(itemIDs []uint64) uint64 {
+	for _, id := range itemIDs {
+		if e.account.getItems().find(id) == nil {
+			e.fail(v1.Code_CODE_ITEM_NOT_OWNED, id)
+		}
+	}
+	return hashItemIDs(itemIDs)
+}
+
+// executeMarketAction checks the actor's guards, and expects the effects that the result states. The
+// book's partition verifies the result.
+func (e *execution) executeMarketAction(result *v1.ActionResult) {
+	action, order := e.step.action, result.GetOrder()
+	commodity := getCommodity(action)
+	switch place := action.GetPlaceOrder(); place.GetSide() {
+	case sideBuy:
+		e.walletChanges.add(marketCurrency, -place.Price*place.Quantity)
+	case sideSell:
+		e.executeSale(place, order)
+	default:
+		e.walletChanges.add(marketCurrency, -action.GetAmendOrder().GetAdditionalFunds())
+	}
+	e.expect(change{effectType: moneyFromMarket, currency: marketCurrency, commodity: commodity, amount: order.GetMoneyChange()})
+	if order.GetQuantityDelivered() != 0 {
+		e.expect(change{
+			effectType: itemFromMarket, item: getCreatedID(result, 0), itemType: commodity, version: 1,
+			quantity: order.GetQuantityDelivered(), commodity: commodity,
+		})
+	}
+}
+
+func (e *execution) executeSale(place *v1.PlaceOrder, order *v1.OrderResult) {
+	stack, found := e.takeSubject(place.ItemId)
+	if !found {
+		return
+	}
+	if stack.itemType != place.Commodity || stack.attributes != 0 {
+		e.fail(v1.Code_CODE_ITEM_MISMATCH, stack.id)
+	}
+	if len(e.items.listContents(stack.id)) > 0 {
+		e.fail(v1.Code_CODE_CONTAINER_NOT_EMPTY, stack.id)
+	}
+	if stack.quantity < place.Quantity {
+		e.fail(v1.Code_CODE_INSUFFICIENT_QUANTITY, stack.id)
+	}
+	if taken := order.GetQuantityTaken(); taken != 0 {
+		if taken == stack.quantity {
+			stack.version = 0
+		}
+		e.expect(change{
+			effectType: itemToMarket, item: stack.id, itemType: stack.itemType, version: stack.version,
+			quantity: taken, order: e.step.record.TransactionId, commodity: place.Commodity,
+		})
+	}
+}
+
+// getCreatedID returns the ID that the ledger assigned to a new item. For a rejected request it returns
+// a placeholder that no item has.
+func getCreatedID(result *v1.ActionResult, index int) uint64 {
+	if ids := result.GetCreatedItemIds(); index < len(ids) {
+		return ids[index]
+	}
+	return ^uint64(index)
+}

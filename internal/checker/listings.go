@@ -1,0 +1,116 @@
+package checker
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+	"unique"
+
+	v1 "github.com/dovetailforge/meridian/api/meridian/v1"
+)
+
+// historySubject is what a ListHistory call lists.
+type historySubject struct {
+	kind subjectKind
+	id   uint64
+}
+
+func getHistorySubject(query *v1.ListHistory) historySubject {
+	switch {
+	case query.GetCommodity() != 0:
+		return historySubject{subjectBook, uint64(query.Commodity)}
+	case query.GetRelatedAccount() != 0:
+		return historySubject{subjectRelatedAccount, query.RelatedAccount}
+	}
+	return historySubject{subjectAccount, query.GetAccount()}
+}
+
+// historyEntry is one transaction in the history of a subject.
+type historyEntry struct {
+	timestamp     int64
+	transactionID uint64
+	returnTime    int64
+	effectDigest  uint64
+	kind          unique.Handle[string]
+}
+
+func (e *historyEntry) compare(position *v1.Position) int {
+	return cmp.Or(cmp.Compare(e.timestamp, position.Timestamp), cmp.Compare(e.transactionID, position.TransactionId))
+}
+
+func (p *partition) indexHistory(t *task) {
+	subject, record := historySubject{t.kind, t.subject}, t.step.record
+	if !p.records.mentions.histories.contains(subject) {
+		return
+	}
+	entry := historyEntry{record.Timestamp, record.TransactionId, t.step.returnTime, 0, unique.Make(record.Kind)}
+	isListed := t.kind == subjectRelatedAccount || t.kind == subjectAccount && record.Actor == t.subject
+	for _, effect := range t.effects {
+		if t.kind == subjectBook || !isBookEffect(effect) && effect.Account == t.subject {
+			entry.effectDigest += newChange(effect).digest()
+			isListed = true
+		}
+	}
+	if isListed {
+		p.histories[subject] = append(p.histories[subject], entry)
+	}
+}
+
+// checkHistoryPage runs after the replay. The page must be a run of consecutive entries of its subject.
+// Above it may be only transactions that were not yet acknowledged when the call was sent.
+func (r *replay) checkHistoryPage(c *call) {
+	r.readCount.Add(1)
+	query, page := r.records.getRequest(c).GetListHistory(), r.records.getResponse(c).GetHistory()
+	subject := getHistorySubject(query)
+	entries := r.getPartition(subject.id).histories[subject]
+	search := func(position *v1.Position) int {
+		return sort.Search(len(entries), func(index int) bool { return entries[index].compare(position) >= 0 })
+	}
+	if query.GetBefore() != nil {
+		entries = entries[:search(query.Before)]
+	}
+	entries = entries[search(&v1.Position{Timestamp: query.GetMinTimestamp()}):]
+	if page.GetNext() != nil {
+		entries = entries[search(page.Next):]
+	}
+	records := page.GetRecords()
+	for _, entry := range slices.Backward(entries) {
+		switch {
+		case query.GetKind() != "" && entry.kind.Value() != query.Kind:
+		case len(records) > 0 && records[0].Timestamp == entry.timestamp && records[0].TransactionId == entry.transactionID:
+			if records[0].Kind != entry.kind.Value() || subject.kind != subjectRelatedAccount && digestEffects(records[0].Effects) != entry.effectDigest {
+				r.reportCall(PromiseHistory, c, "record {%v} differs from the feed", records[0])
+				return
+			}
+			records = records[1:]
+		case subject.kind == subjectRelatedAccount:
+			// Only the histories of accounts and books are promised to be linearizable.
+		case len(records) < len(page.GetRecords()) || r.precedes(entry.returnTime, c.invokeTime):
+			r.reportCall(PromiseHistory, c, "the page lacks transaction %d of timestamp %d", entry.transactionID, entry.timestamp)
+			return
+		}
+	}
+	if len(records) > 0 {
+		r.reportCall(PromiseHistory, c, "record {%v} is out of order, or not in the feed", records[0])
+	}
+}
+
+// checkOrderList runs after the replay, which has checked each listed book. No book may be missing in
+// which the account had an open order during the whole call.
+func (r *replay) checkOrderList(c *call) {
+	accountID := r.records.getRequest(c).GetListOrders().GetAccount()
+	owner := r.getPartition(accountID).accounts[accountID]
+	if owner == nil {
+		return
+	}
+	listed := set[uint32]{}
+	for _, entry := range r.records.getResponse(c).GetOrders().GetBooks() {
+		listed.add(entry.GetBook().GetCommodity())
+	}
+	for id, reference := range owner.orders {
+		if r.precedes(reference.openTime, c.invokeTime) && r.precedes(c.returnTime, reference.closeTime) && !listed.contains(reference.commodity) {
+			r.reportCall(PromiseRealTimeOrder, c, "the list lacks book %d with the open order %d", reference.commodity, id)
+			return
+		}
+	}
+}

@@ -1,0 +1,245 @@
+package checker
+
+import (
+	"fmt"
+	"slices"
+
+	v1 "github.com/dovetailforge/meridian/api/meridian/v1"
+)
+
+// The compare functions return a description of the first difference from the model, or "".
+
+func (p *partition) checkAccountRead(s *step, a *account) {
+	if s.call.kind == callGetItem {
+		p.checkItemLocation(s, a)
+		return
+	}
+	queries := s.request.GetRead().GetAccounts()
+	index := slices.IndexFunc(queries, func(query *v1.AccountQuery) bool { return query.Account == a.id })
+	query, view := queries[index], s.response.GetRead().GetAccounts()[index]
+	report := func(promise Promise, difference string) {
+		if difference != "" {
+			p.reportStep(promise, s, "account %d: %s", a.id, difference)
+		}
+	}
+	if view.Account != a.id {
+		report(PromiseSerialOrder, fmt.Sprintf("the view is of account %d", view.Account))
+		return
+	}
+	if query.Wallets {
+		report(PromiseSerialOrder, a.compareWallets(view.Wallets))
+	}
+	if query.ItemLimit > 0 {
+		report(PromiseSerialOrder, a.compareListing(query, view, a.getLiveEpoch(p.locations)))
+	} else if len(query.ItemIds) > 0 {
+		report(PromiseSerialOrder, a.compareNamedItems(query.ItemIds, view.Items, a.getLiveEpoch(p.locations)))
+	}
+	if query.Status {
+		report(PromiseFencing, p.compareStatus(s, a, view.Status))
+	}
+	if query.Orders {
+		report(PromiseSerialOrder, a.compareOrderIndex(view.Orders))
+	}
+	report(PromiseSerialOrder, a.compareClaims(query.ClaimKeys, view.Claims))
+}
+
+func (a *account) compareWallets(actual []*v1.Wallet) string {
+	if slices.EqualFunc(a.wallets, actual, func(expected wallet, actual *v1.Wallet) bool {
+		return expected == wallet{actual.Currency, actual.Balance}
+	}) {
+		return ""
+	}
+	return fmt.Sprintf("wallets %v, expected %+v", actual, a.wallets)
+}
+
+func compareItem(expected *item, actual *v1.Item, liveEpoch uint64) string {
+	if expected == nil {
+		return fmt.Sprintf("item {%v} is not in the account", actual)
+	}
+	if actual.CheckedOut == expected.isCheckedOut(liveEpoch) && *expected == (item{
+		id: actual.Id, container: actual.ContainerId, version: actual.Version, attributes: hashAttributes(actual.Attributes),
+		quantity: actual.Quantity, leaseEpoch: expected.leaseEpoch, itemType: actual.Type,
+	}) {
+		return ""
+	}
+	return fmt.Sprintf("item {%v}, expected %+v with live epoch %d", actual, *expected, liveEpoch)
+}
+
+func (a *account) compareListing(query *v1.AccountQuery, view *v1.AccountView, liveEpoch uint64) string {
+	items := a.getItems()
+	var count int
+	var hasMore bool
+	for expected := range items.iterateAfter(query.AfterItemId) {
+		if hasMore = count == int(query.ItemLimit); hasMore {
+			break
+		}
+		if count == len(view.Items) {
+			return fmt.Sprintf("item %+v is missing", *expected)
+		}
+		if difference := compareItem(expected, view.Items[count], liveEpoch); difference != "" {
+			return difference
+		}
+		count++
+	}
+	if count < len(view.Items) {
+		return fmt.Sprintf("item {%v} is unexpected", view.Items[count])
+	}
+	if view.HasMoreItems != hasMore || view.ItemCount != uint64(items.count) || view.Version != a.version {
+		return fmt.Sprintf("has_more_items %t, item_count %d and version %d, expected %t, %d and %d",
+			view.HasMoreItems, view.ItemCount, view.Version, hasMore, items.count, a.version)
+	}
+	return ""
+}
+
+func (a *account) compareNamedItems(itemIDs []uint64, actual []*v1.Item, liveEpoch uint64) string {
+	missing := set[uint64]{}
+	for _, id := range itemIDs {
+		if a.getItems().find(id) != nil {
+			missing.add(id)
+		}
+	}
+	for _, shown := range actual {
+		if difference := compareItem(a.items.find(shown.Id), shown, liveEpoch); difference != "" {
+			return difference
+		}
+		delete(missing, shown.Id)
+	}
+	if len(missing) > 0 {
+		return fmt.Sprintf("items %v are missing", missing)
+	}
+	return ""
+}
+
+func (p *partition) compareStatus(s *step, a *account, actual *v1.AccountStatus) string {
+	session := a.getLiveSession(p.locations)
+	if actual.GetEpoch() != a.epoch || newSessionID(actual.GetSession()) != session || actual.GetFrozen() != a.isFrozen {
+		return fmt.Sprintf("status {%v}, expected epoch %d, session %v and frozen %t", actual, a.epoch, session, a.isFrozen)
+	}
+	if revocation := p.findEarlierRevocation(session, s.invokeTime); revocation != nil {
+		return fmt.Sprintf("session %v still holds the lease after %v", session, p.describeCall(revocation))
+	}
+	return ""
+}
+
+// compareOrderIndex requires every open order. It allows closed ones, which stay until their settlement.
+func (a *account) compareOrderIndex(actual []*v1.OrderReference) string {
+	var openCount int
+	for index, listed := range actual {
+		reference := a.orders[listed.OrderId]
+		if listed.OrderId != 0 && (reference.commodity != listed.Commodity || index > 0 && actual[index-1].OrderId == listed.OrderId) {
+			return fmt.Sprintf("order {%v} never rested, or is listed twice", listed)
+		}
+		if reference.remainder > 0 {
+			openCount++
+		}
+	}
+	if openCount != a.openCount {
+		return fmt.Sprintf("orders %v include %d open ones, expected %d", actual, openCount, a.openCount)
+	}
+	return ""
+}
+
+func (a *account) compareClaims(keys []uint64, actual []*v1.Claim) string {
+	for _, key := range keys {
+		if a.claims[key] != 0 && !slices.ContainsFunc(actual, func(claim *v1.Claim) bool { return claim.Key == key }) {
+			return fmt.Sprintf("claim %d of holder %d is missing", key, a.claims[key])
+		}
+	}
+	for _, claim := range actual {
+		if claim.Holder != a.claims[claim.Key] {
+			return fmt.Sprintf("claim {%v}, expected holder %d", claim, a.claims[claim.Key])
+		}
+	}
+	return ""
+}
+
+func (p *partition) checkItemLocation(s *step, a *account) {
+	itemID, actual := s.request.GetGetItem().GetItemId(), s.response.GetItem()
+	if actual.Item == nil {
+		if p.lastOwners[itemID] != a.id {
+			p.reportStep(PromiseSingleOwnership, s, "account %d has not deleted item %d", a.id, itemID)
+		}
+		return
+	}
+	difference := compareItem(a.getItems().find(itemID), actual.Item, a.getLiveEpoch(p.locations))
+	if difference == "" && actual.Item.CheckedOut && (newSessionID(actual.Session) != a.session || actual.Epoch != a.epoch) ||
+		!actual.Item.CheckedOut && actual.Session != nil {
+		difference = fmt.Sprintf("escrow holder {%v} with epoch %d; the lease has session %v and epoch %d", actual.Session, actual.Epoch, a.session, a.epoch)
+	}
+	if difference != "" {
+		p.reportStep(PromiseSingleOwnership, s, "account %d: %s", a.id, difference)
+	}
+}
+
+func (p *partition) checkBookRead(s *step, b *book) {
+	query, view := s.request.GetRead().GetBook(), s.response.GetRead().GetBook()
+	if s.call.kind == callListOrders {
+		query = &v1.BookQuery{Account: s.request.GetListOrders().GetAccount()}
+		view = s.response.GetOrders().GetBooks()[s.bookIndex].GetBook()
+	}
+	if view.GetCommodity() != b.commodity || view.Halted != b.isHalted {
+		p.reportStep(PromiseSerialOrder, s, "book {%v}, expected commodity %d and halted %t", view, b.commodity, b.isHalted)
+		return
+	}
+	for _, difference := range [...]string{
+		b.compareLevels(sideBuy, int(query.Depth), view.Bids),
+		b.compareLevels(sideSell, int(query.Depth), view.Asks),
+		b.comparePosition(query.Account, view),
+		b.compareCandles(int(query.CandleCount), view.Candles),
+	} {
+		if difference != "" {
+			p.reportStep(PromiseSerialOrder, s, "book %d: %s", b.commodity, difference)
+		}
+	}
+}
+
+func (b *book) compareLevels(side v1.Side, depth int, actual []*v1.PriceLevel) (difference string) {
+	levels := b.getLevels(side)
+	if expectedCount := min(depth, levels.Len()); len(actual) != expectedCount {
+		return fmt.Sprintf("%v has %d levels, expected %d", side, len(actual), expectedCount)
+	}
+	levels.Scan(func(_ int64, expected *level) bool {
+		if len(actual) == 0 {
+			return false
+		}
+		shown, quantity := actual[0], expected.quantity.saturate()
+		if shown.Price != expected.price || shown.Quantity != quantity || shown.OrderCount != expected.orderCount {
+			difference = fmt.Sprintf("%v level {%v}, expected price %d, quantity %d and %d orders", side, shown, expected.price, quantity, expected.orderCount)
+		}
+		actual = actual[1:]
+		return difference == ""
+	})
+	return difference
+}
+
+func (b *book) comparePosition(account uint64, view *v1.BookView) string {
+	var expected position
+	if held := b.positions[account]; held != nil {
+		expected = *held
+	}
+	if money, goods := expected.payableMoney.saturate(), expected.payableGoods.saturate(); view.PayableMoney != money || view.PayableQuantity != goods {
+		return fmt.Sprintf("payable of %d money and %d units, expected %d and %d", view.PayableMoney, view.PayableQuantity, money, goods)
+	}
+	if len(view.Orders) != len(expected.orders) {
+		return fmt.Sprintf("%d open orders %v, expected %d", len(view.Orders), view.Orders, len(expected.orders))
+	}
+	for index, shown := range view.Orders {
+		open := expected.orders[shown.Id]
+		if open == nil || index > 0 && view.Orders[index-1].Id >= shown.Id ||
+			shown.Side != open.side || shown.Price != open.price || shown.RemainingQuantity != open.remainder || shown.ExpireTime != open.expireTime {
+			return fmt.Sprintf("order {%v} is out of order or differs from %+v", shown, open)
+		}
+	}
+	return ""
+}
+
+func (b *book) compareCandles(count int, actual []*v1.Candle) string {
+	expected := b.candles[max(0, len(b.candles)-count):]
+	if slices.EqualFunc(expected, actual, func(expected candle, actual *v1.Candle) bool {
+		return expected.volume.saturate() == actual.Volume &&
+			expected == candle{actual.StartTime, actual.Open, actual.High, actual.Low, actual.Close, expected.volume}
+	}) {
+		return ""
+	}
+	return fmt.Sprintf("candles %v, expected %+v", actual, expected)
+}

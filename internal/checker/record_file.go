@@ -1,0 +1,187 @@
+package checker
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math"
+	"os"
+	"slices"
+	"syscall"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	v1 "github.com/dovetailforge/meridian/api/meridian/v1"
+)
+
+// recordFile is a sequence of length-prefixed ClientEvent messages.
+type recordFile struct {
+	name string
+	data []byte
+}
+
+// eventAddress locates an event: the index of its file, above its offset.
+type eventAddress uint64
+
+const (
+	offsetBitCount              = 44
+	noEvent        eventAddress = math.MaxUint64
+	// never is the return time of a call without a response, and always the invoke time of a
+	// transaction without a call.
+	never, always int64 = math.MaxInt64, math.MinInt64
+)
+
+// The field numbers that are read without decoding the whole message.
+const (
+	eventCallIDField       = 1
+	eventTimeField         = 2
+	eventRequestField      = 3
+	eventResponseField     = 4
+	eventAttemptCountField = 5
+	responseErrorField     = 2
+	responseTimestampField = 3
+	errorCodeField         = 1
+)
+
+// mapFiles maps the files into memory, so that they occupy the page cache and not the heap.
+func mapFiles(paths []string) (files []recordFile, unmapFiles func(), err error) {
+	unmapFiles = func() {
+		for _, file := range files {
+			_ = syscall.Munmap(file.data) // It fails only for an empty file, which is not mapped.
+		}
+	}
+	for _, path := range paths {
+		data, err := mapFile(path)
+		if err != nil {
+			unmapFiles()
+			return nil, nil, fmt.Errorf("record file %s: %w", path, err)
+		}
+		files = append(files, recordFile{name: path, data: data})
+	}
+	return files, unmapFiles, nil
+}
+
+func mapFile(path string) ([]byte, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	if !info.Mode().IsRegular() {
+		return nil, fmt.Errorf("mode %v is not that of a regular file", info.Mode())
+	}
+	if info.Size() == 0 {
+		return nil, nil
+	}
+	return syscall.Mmap(int(file.Fd()), 0, int(info.Size()), syscall.PROT_READ, syscall.MAP_SHARED)
+}
+
+func (f *recordFile) appendEvent(event *v1.ClientEvent) error {
+	size := event.SizeVT()
+	f.data = slices.Grow(binary.AppendUvarint(f.data, uint64(size)), size)
+	start := len(f.data)
+	f.data = f.data[:start+size]
+	_, err := event.MarshalToSizedBufferVT(f.data[start:])
+	return err
+}
+
+// shallowMessage holds the top-level fields of a message whose numbers are below 6.
+type shallowMessage struct {
+	integers [6]uint64
+	messages [6][]byte
+}
+
+func (m *shallowMessage) parse(data []byte) (isValid bool) {
+	*m = shallowMessage{}
+	for len(data) > 0 {
+		number, wireType, length := protowire.ConsumeTag(data)
+		if length < 0 {
+			return false
+		}
+		data = data[length:]
+		switch {
+		case int(number) < len(m.integers) && wireType == protowire.VarintType:
+			m.integers[number], length = protowire.ConsumeVarint(data)
+		case int(number) < len(m.messages) && wireType == protowire.BytesType:
+			m.messages[number], length = protowire.ConsumeBytes(data)
+		default:
+			length = protowire.ConsumeFieldValue(number, wireType, data)
+		}
+		if length < 0 {
+			return false
+		}
+		data = data[length:]
+	}
+	return true
+}
+
+// findTornTail returns the offset from which the file holds only zero bytes. An event that reaches it
+// may be partial, because the client died while it wrote to a preallocated file.
+func (f *recordFile) findTornTail() int {
+	end := len(f.data)
+	for end > 0 && f.data[end-1] == 0 {
+		end--
+	}
+	return end
+}
+
+// joinEvents pairs each request event with its response event.
+func (f *recordFile) joinEvents(fileIndex int) ([]call, error) {
+	var calls []call
+	var event shallowMessage
+	openCalls := map[uint64]int{}
+	for offset, tail := 0, f.findTornTail(); offset < tail; {
+		encoded, length := protowire.ConsumeBytes(f.data[offset:])
+		isValid := length > 0 && event.parse(encoded) &&
+			(event.messages[eventRequestField] == nil) != (event.messages[eventResponseField] == nil)
+		if length < 0 && offset > 0 {
+			break
+		}
+		if length > 0 && offset+length > tail && (!isValid || new(v1.ClientEvent).UnmarshalVT(encoded) != nil) {
+			break
+		}
+		if !isValid {
+			return nil, fmt.Errorf("record file %s: no valid event at offset %d", f.name, offset)
+		}
+		address := eventAddress(fileIndex<<offsetBitCount | offset)
+		callID, eventTime := event.integers[eventCallIDField], int64(event.integers[eventTimeField])
+		index, isOpen := openCalls[callID]
+		switch isRequest := event.messages[eventRequestField] != nil; {
+		case isRequest && !isOpen:
+			openCalls[callID] = len(calls)
+			calls = append(calls, call{
+				request: address, response: noEvent, invokeTime: eventTime, returnTime: never,
+				code: uint16(v1.Code_CODE_UNAVAILABLE),
+			})
+		case !isRequest && isOpen:
+			delete(openCalls, callID)
+			if !calls[index].setResponse(address, eventTime, &event) {
+				return nil, fmt.Errorf("record file %s: malformed response at offset %d", f.name, offset)
+			}
+		default:
+			return nil, fmt.Errorf("record file %s: call ID %d at offset %d is reused or has no request", f.name, callID, offset)
+		}
+		offset += length
+	}
+	return calls, nil
+}
+
+func (c *call) setResponse(address eventAddress, returnTime int64, event *shallowMessage) (isValid bool) {
+	var response, failure shallowMessage
+	if !response.parse(event.messages[eventResponseField]) || !failure.parse(response.messages[responseErrorField]) {
+		return false
+	}
+	c.response, c.returnTime = address, returnTime
+	c.timestamp = int64(response.integers[responseTimestampField])
+	c.code = uint16(failure.integers[errorCodeField])
+	// These codes describe only the last attempt, so an earlier attempt may have committed.
+	isRetried := event.integers[eventAttemptCountField] > 1
+	if code := v1.Code(c.code); code == v1.Code_CODE_UNAUTHENTICATED ||
+		isRetried && code >= v1.Code_CODE_PERMISSION_DENIED && code <= v1.Code_CODE_REQUEST_ID_CONFLICT {
+		c.code = uint16(v1.Code_CODE_UNAVAILABLE)
+	}
+	return true
+}

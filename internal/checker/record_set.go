@@ -1,0 +1,250 @@
+package checker
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	v1 "github.com/dovetailforge/meridian/api/meridian/v1"
+)
+
+type callKind uint8
+
+const (
+	callOther callKind = iota
+	callAction
+	callResolve
+	callGetTransaction
+	callRead
+	callListOrders
+	callGetItem
+	callListHistory
+	callSession
+)
+
+// call is one request and its final response. It has no pointers, so the garbage collector skips the
+// table of calls; the messages are decoded from the record files when they are needed.
+type call struct {
+	request, response      eventAddress
+	invokeTime, returnTime int64
+	timestamp              int64
+	// key and nextIndex chain the calls that name one request ID. See requestTable.
+	key       requestKey
+	nextIndex int32
+	code      uint16
+	kind      callKind
+}
+
+func (c *call) succeeded() bool { return c.code == 0 }
+func (c *call) isUnknown() bool { return c.code/100 == 2 }
+func (c *call) isFenced() bool  { return c.code/100 == 3 }
+
+// isRejected reports whether the response is a rejection that is stored under the request ID.
+func (c *call) isRejected() bool { return c.code/100 == 4 }
+
+// requestKey is a hash of an actor and a request ID.
+type requestKey = xxh3.Uint128
+
+func newRequestKey(actor uint64, requestID []byte) requestKey {
+	return xxh3.Hash128Seed(requestID, actor)
+}
+
+type set[Element comparable] map[Element]struct{}
+
+func (s set[Element]) add(element Element) { s[element] = struct{}{} }
+
+func (s set[Element]) contains(element Element) bool {
+	_, found := s[element]
+	return found
+}
+
+// mentions holds what the records name. The replay keeps extra state only for these.
+type mentions struct {
+	accounts, commodities set[uint64]
+	// histories holds the subjects of ListHistory calls, and items those of GetItem calls.
+	histories set[historySubject]
+	items     set[uint64]
+}
+
+func newMentions() mentions {
+	return mentions{set[uint64]{}, set[uint64]{}, set[historySubject]{}, set[uint64]{}}
+}
+
+// recordSet indexes the calls of all record files.
+type recordSet struct {
+	parallelism int
+	files       []recordFile
+	calls       []call
+	mentions    mentions
+}
+
+func (r *recordSet) addFiles(files []recordFile) error {
+	firstFileIndex, firstCallIndex := len(r.files), len(r.calls)
+	r.files = append(r.files, files...)
+	lists, failures := make([][]call, len(files)), make([]error, len(files))
+	runTasks(r.parallelism, len(files), func(_, index int) {
+		lists[index], failures[index] = files[index].joinEvents(firstFileIndex + index)
+	})
+	if err := errors.Join(failures...); err != nil {
+		return err
+	}
+	r.calls = slices.Concat(append([][]call{r.calls}, lists...)...)
+
+	found, failures := make([]mentions, r.parallelism), make([]error, r.parallelism)
+	for index := range found {
+		found[index] = newMentions()
+	}
+	runRanges(r.parallelism, firstCallIndex, len(r.calls), func(workerIndex, start, end int) {
+		for index := start; index < end && failures[workerIndex] == nil; index++ {
+			failures[workerIndex] = r.classifyCall(&r.calls[index], &found[workerIndex])
+		}
+	})
+	for _, part := range found {
+		maps.Copy(r.mentions.accounts, part.accounts)
+		maps.Copy(r.mentions.commodities, part.commodities)
+		maps.Copy(r.mentions.histories, part.histories)
+		maps.Copy(r.mentions.items, part.items)
+	}
+	return errors.Join(failures...)
+}
+
+func (r *recordSet) classifyCall(c *call, found *mentions) error {
+	event, err := r.decodeEvent(c.request)
+	if err != nil {
+		return err
+	}
+	switch body := event.GetRequest().GetBody().(type) {
+	case *v1.Request_Action:
+		c.kind, c.key = callAction, newRequestKey(body.Action.GetActor(), body.Action.GetRequestId())
+		visitAccounts(body.Action, found.accounts.add)
+		found.commodities.add(uint64(getCommodity(body.Action)))
+	case *v1.Request_ResolveRequest:
+		c.kind, c.key = callResolve, newRequestKey(body.ResolveRequest.GetActor(), body.ResolveRequest.GetRequestId())
+	case *v1.Request_GetTransaction:
+		c.kind, c.key = callGetTransaction, newRequestKey(body.GetTransaction.GetActor(), body.GetTransaction.GetRequestId())
+	case *v1.Request_Read:
+		c.kind = callRead
+		for _, query := range body.Read.GetAccounts() {
+			found.accounts.add(query.GetAccount())
+		}
+	case *v1.Request_ListOrders:
+		c.kind = callListOrders
+	case *v1.Request_GetItem:
+		c.kind = callGetItem
+		found.items.add(body.GetItem.GetItemId())
+		found.accounts.add(r.getResponse(c).GetItem().GetAccount())
+	case *v1.Request_ListHistory:
+		c.kind = callListHistory
+		found.histories.add(getHistorySubject(body.ListHistory))
+		found.accounts.add(body.ListHistory.GetAccount())
+	case *v1.Request_OpenSession, *v1.Request_CloseSession, *v1.Request_RenewSession:
+		c.kind = callSession
+	}
+	return nil
+}
+
+func (r *recordSet) decodeEvent(address eventAddress) (*v1.ClientEvent, error) {
+	encoded, _ := protowire.ConsumeBytes(r.files[address>>offsetBitCount].data[address%(1<<offsetBitCount):])
+	event := &v1.ClientEvent{}
+	if err := event.UnmarshalVT(encoded); err != nil {
+		return nil, fmt.Errorf("%s: %w", r.describeAddress(address), err)
+	}
+	return event, nil
+}
+
+func (r *recordSet) getRequest(c *call) *v1.Request {
+	event, _ := r.decodeEvent(c.request) // classifyCall has decoded it before.
+	return event.GetRequest()
+}
+
+// getResponse returns nil if there is no response. A malformed one is nil too, and then fails the
+// comparison with the model.
+func (r *recordSet) getResponse(c *call) *v1.Response {
+	if c.response == noEvent {
+		return nil
+	}
+	event, _ := r.decodeEvent(c.response)
+	return event.GetResponse()
+}
+
+func (r *recordSet) describeAddress(address eventAddress) string {
+	return fmt.Sprintf("%s offset %d", r.files[address>>offsetBitCount].name, address%(1<<offsetBitCount))
+}
+
+// callDescription formats a call only if its violation is kept.
+type callDescription struct {
+	records *recordSet
+	call    *call
+}
+
+func (d callDescription) String() string {
+	return fmt.Sprintf("call at %s (sent %d, answered %d with %v at timestamp %d) {%.700s}",
+		d.records.describeAddress(d.call.request), d.call.invokeTime, d.call.returnTime, v1.Code(d.call.code),
+		d.call.timestamp, d.records.getRequest(d.call).String())
+}
+
+func (v *verification) describeCall(c *call) fmt.Stringer { return callDescription{v.records, c} }
+
+// reportCall reports a violation whose evidence starts with c.
+func (v *verification) reportCall(promise Promise, c *call, format string, arguments ...any) {
+	v.reportViolation(promise, c.timestamp, format+": %v", append(arguments, v.describeCall(c))...)
+}
+
+// visitAccounts calls visit with each account that action can use or change, possibly with repeats and 0.
+func visitAccounts(action *v1.Action, visit func(account uint64)) {
+	visit(action.GetActor())
+	for _, lease := range action.GetLeases() {
+		visit(lease.GetAccount())
+	}
+	for _, precondition := range action.GetTransaction().GetPreconditions() {
+		visit(precondition.GetItem().GetAccount() | precondition.GetClaim().GetAccount())
+	}
+	for _, operation := range action.GetTransaction().GetOperations() {
+		source, destination := getOperationAccounts(operation)
+		visit(source)
+		if destination != source {
+			visit(destination)
+		}
+	}
+}
+
+// getOperationAccounts returns the account that operation takes from or changes, and the account that
+// receives. They are equal unless it transfers something.
+func getOperationAccounts(operation *v1.Operation) (source, destination uint64) {
+	switch body := operation.GetBody().(type) {
+	case *v1.Operation_MintItem:
+		source = body.MintItem.GetAccount()
+	case *v1.Operation_BurnItem:
+		source = body.BurnItem.GetAccount()
+	case *v1.Operation_MoveItem:
+		source, destination = body.MoveItem.GetAccount(), body.MoveItem.GetToAccount()
+	case *v1.Operation_SplitItem:
+		source, destination = body.SplitItem.GetAccount(), body.SplitItem.GetToAccount()
+	case *v1.Operation_MergeItems:
+		source = body.MergeItems.GetAccount()
+	case *v1.Operation_SetAttributes:
+		source = body.SetAttributes.GetAccount()
+	case *v1.Operation_MintMoney:
+		source = body.MintMoney.GetAccount()
+	case *v1.Operation_BurnMoney:
+		source = body.BurnMoney.GetAccount()
+	case *v1.Operation_Pay:
+		source, destination = body.Pay.GetAccount(), body.Pay.GetToAccount()
+	case *v1.Operation_SetClaim:
+		source = body.SetClaim.GetAccount()
+	}
+	if destination == 0 {
+		destination = source
+	}
+	return source, destination
+}
+
+// getCommodity returns the book that action names, or 0.
+func getCommodity(action *v1.Action) uint32 {
+	return action.GetPlaceOrder().GetCommodity() | action.GetCancelOrders().GetCommodity() |
+		action.GetAmendOrder().GetCommodity() | action.GetHaltBook().GetCommodity()
+}

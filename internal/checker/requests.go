@@ -1,0 +1,306 @@
+package checker
+
+import (
+	"bytes"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"google.golang.org/protobuf/proto"
+
+	v1 "github.com/dovetailforge/meridian/api/meridian/v1"
+)
+
+// requestTable finds the calls that name an (actor, request ID): the action, its retries, and the
+// ResolveRequest and GetTransaction calls.
+type requestTable struct {
+	calls      []call
+	partitions []requestPartition
+	// isCommitted is set, at the first call of a chain, once the history has shown the request.
+	isCommitted []atomic.Bool
+}
+
+type requestPartition struct {
+	firstIndexes map[requestKey]int32
+	mutex        sync.Mutex
+	// unrecorded holds the requests of the history that no call names.
+	unrecorded set[requestKey]
+}
+
+func (c *call) namesRequestID() bool {
+	return c.kind == callAction || c.kind == callResolve || c.kind == callGetTransaction
+}
+
+func newRequestTable(records *recordSet) *requestTable {
+	count := records.parallelism
+	table := &requestTable{
+		calls:       records.calls,
+		partitions:  make([]requestPartition, count),
+		isCommitted: make([]atomic.Bool, len(records.calls)),
+	}
+	indexLists := make([][]int32, count)
+	for index := range table.calls {
+		if c := &table.calls[index]; c.namesRequestID() {
+			list := &indexLists[c.key.Hi%uint64(count)]
+			*list = append(*list, int32(index))
+		}
+	}
+	runTasks(count, count, func(_, partitionIndex int) {
+		firstIndexes := make(map[requestKey]int32, len(indexLists[partitionIndex]))
+		for _, index := range slices.Backward(indexLists[partitionIndex]) {
+			c := &table.calls[index]
+			c.nextIndex = -1
+			if nextIndex, found := firstIndexes[c.key]; found {
+				c.nextIndex = nextIndex
+			}
+			firstIndexes[c.key] = index
+		}
+		table.partitions[partitionIndex].firstIndexes = firstIndexes
+		table.partitions[partitionIndex].unrecorded = set[requestKey]{}
+	})
+	return table
+}
+
+func (t *requestTable) getPartition(key requestKey) *requestPartition {
+	return &t.partitions[key.Hi%uint64(len(t.partitions))]
+}
+
+// findFirstIndex returns the index of the first call of key's chain, or -1.
+func (t *requestTable) findFirstIndex(key requestKey) int32 {
+	if index, found := t.getPartition(key).firstIndexes[key]; found {
+		return index
+	}
+	return -1
+}
+
+func (t *requestTable) iterateChain(firstIndex int32) func(func(*call) bool) {
+	return func(yield func(*call) bool) {
+		for index := firstIndex; index >= 0 && yield(&t.calls[index]); {
+			index = t.calls[index].nextIndex
+		}
+	}
+}
+
+// markCommitted reports whether this is the first time that the history shows the request.
+func (t *requestTable) markCommitted(key requestKey, firstIndex int32) bool {
+	if firstIndex >= 0 {
+		return !t.isCommitted[firstIndex].Swap(true)
+	}
+	partition := t.getPartition(key)
+	partition.mutex.Lock()
+	defer partition.mutex.Unlock()
+	isFirst := !partition.unrecorded.contains(key)
+	partition.unrecorded.add(key)
+	return isFirst
+}
+
+// findEarliestAction returns the earliest call that sent the request, or nil. The request cannot have
+// been executed before that.
+func (t *requestTable) findEarliestAction(firstIndex int32) *call {
+	var earliest *call
+	for c := range t.iterateChain(firstIndex) {
+		if c.kind == callAction && (earliest == nil || c.invokeTime < earliest.invokeTime) {
+			earliest = c
+		}
+	}
+	return earliest
+}
+
+// matchRequest compares the transaction of s with every call that names its request ID, and sets the
+// action and the real-time interval of s.
+func (v *verification) matchRequest(s *step) {
+	record := s.record
+	key := newRequestKey(record.Actor, record.RequestId)
+	firstIndex := v.requests.findFirstIndex(key)
+	if !v.requests.markCommitted(key, firstIndex) {
+		v.reportStep(PromiseAtMostOnce, s, "the history holds its request ID twice")
+	}
+	for c := range v.requests.iterateChain(firstIndex) {
+		if c.succeeded() {
+			s.returnTime = min(s.returnTime, c.returnTime)
+			v.compareAcknowledgement(s, c)
+		}
+	}
+	for c := range v.requests.iterateChain(firstIndex) {
+		isLate := v.precedes(s.returnTime, c.invokeTime)
+		switch {
+		case c.isRejected():
+			v.reportCall(PromiseAtMostOnce, c, "%v committed, but its request ID was rejected", s)
+		case isLate && (c.isFenced() || v1.Code(c.code) == v1.Code_CODE_NOT_FOUND):
+			v.reportCall(PromiseDurability, c, "a call after the acknowledgement of %v did not find its result", s)
+		}
+	}
+	if s.call = v.requests.findEarliestAction(firstIndex); s.call != nil {
+		s.invokeTime = s.call.invokeTime
+		v.selectAction(s, firstIndex)
+	} else if record.Kind != kindImport {
+		v.unrecordedCount.Add(1)
+		if v.completeRecords {
+			v.reportStep(PromiseHistory, s, "no client sent it")
+		}
+	}
+}
+
+func (v *verification) compareAcknowledgement(s *step, c *call) {
+	response := v.records.getResponse(c)
+	if c.kind == callGetTransaction {
+		stored := response.GetTransaction()
+		if stored.GetTimestamp() != s.record.Timestamp || !areResultsEqual(stored.GetResult(), s.record.Result) ||
+			stored.GetKind() != s.record.Kind || digestEffects(stored.GetEffects()) != digestEffects(s.record.Effects) {
+			v.reportCall(PromiseHistory, c, "GetTransaction returned {%v}, but the history holds {%v}", stored, s.record)
+		}
+		return
+	}
+	if c.timestamp != s.record.Timestamp || !areResultsEqual(response.GetAction(), s.record.Result) ||
+		response.GetAction().GetTransactionId() != s.record.TransactionId {
+		v.reportCall(PromiseDurability, c, "the acknowledged result {%v} differs from {%v} of %v at timestamp %d",
+			response.GetAction(), s.record.Result, s, s.record.Timestamp)
+	}
+}
+
+func areResultsEqual(left, right *v1.ActionResult) bool {
+	return left.GetTransactionId() == right.GetTransactionId() && left.GetEpoch() == right.GetEpoch() &&
+		slices.Equal(left.GetCreatedItemIds(), right.GetCreatedItemIds()) &&
+		newOrderOutcome(left.GetOrder()) == newOrderOutcome(right.GetOrder())
+}
+
+// selectAction finds the body that committed. It leaves s.action nil if several bodies may have.
+func (v *verification) selectAction(s *step, firstIndex int32) {
+	var acknowledged, possible *v1.Action
+	var refusedCall *call
+	var isAmbiguous, hasSender bool
+	for c := range v.requests.iterateChain(firstIndex) {
+		if c.kind != callAction {
+			continue
+		}
+		action := v.records.getRequest(c).GetAction()
+		hasEqualFence := haveEqualFence(action, s.record)
+		switch {
+		case c.succeeded():
+			if acknowledged != nil && !haveEqualBodies(acknowledged, action) {
+				v.reportCall(PromiseAtMostOnce, c, "two different bodies were acknowledged as %v", s)
+			}
+			acknowledged, hasSender = action, hasSender || hasEqualFence
+		case c.isUnknown() && hasEqualFence:
+			isAmbiguous = isAmbiguous || possible != nil && !haveEqualBodies(possible, action)
+			possible, hasSender = action, true
+		case hasEqualFence && !c.isRejected():
+			refusedCall = c
+		}
+	}
+	switch {
+	case hasSender:
+	case refusedCall != nil && refusedCall.isFenced():
+		v.reportCall(PromiseFencing, refusedCall, "%v committed under the lease or session for which it was fenced", s)
+	case refusedCall != nil:
+		v.reportCall(PromiseAtMostOnce, refusedCall, "%v committed, but it was refused", s)
+	case v.completeRecords && acknowledged != nil:
+		v.reportStep(PromiseHistory, s, "no call has its session {%v} and leases %v", s.record.Session, s.record.Leases)
+	case v.completeRecords:
+		v.reportStep(PromiseHistory, s, "no call that could commit has its session {%v} and leases %v", s.record.Session, s.record.Leases)
+	}
+	if s.action = acknowledged; acknowledged == nil && !isAmbiguous {
+		s.action = possible
+	}
+	if s.action != nil {
+		v.executedCount.Add(1)
+		v.compareDescription(s)
+	}
+}
+
+// compareDescription checks the fields that the history copies from the request.
+func (v *verification) compareDescription(s *step) {
+	transaction, record := s.action.GetTransaction(), s.record
+	if record.Kind != getKind(s.action) || transaction != nil && (record.Reason != transaction.Reason ||
+		!bytes.Equal(record.Metadata, transaction.Metadata) || !slices.Equal(record.RelatedAccounts, transaction.RelatedAccounts)) {
+		v.reportStep(PromiseHistory, s, "kind, reason %d, metadata %x or related accounts %v differ from the request",
+			record.Reason, record.Metadata, record.RelatedAccounts)
+	}
+}
+
+// The kinds of the ledger's own transactions that the checker treats specially.
+const (
+	kindImport      = ".import"
+	kindPlaceOrder  = ".place_order"
+	kindSettlement  = ".settlement"
+	kindExpiry      = ".expiry"
+	kindRevocation  = ".revocation"
+	kindOpenSession = ".open_session"
+)
+
+func getKind(action *v1.Action) string {
+	switch action.GetBody().(type) {
+	case *v1.Action_Checkout:
+		return ".checkout"
+	case *v1.Action_ExtendLease:
+		return ".extend_lease"
+	case *v1.Action_Return:
+		return ".return"
+	case *v1.Action_PlaceOrder:
+		return kindPlaceOrder
+	case *v1.Action_CancelOrders:
+		return ".cancel_orders"
+	case *v1.Action_AmendOrder:
+		return ".amend_order"
+	case *v1.Action_ImportAccount:
+		return kindImport
+	case *v1.Action_FreezeAccount:
+		return ".freeze"
+	case *v1.Action_HaltBook:
+		return ".halt"
+	}
+	return action.GetTransaction().GetKind()
+}
+
+func haveEqualBodies(left, right *v1.Action) bool {
+	return proto.Equal(&v1.Action{Body: left.Body}, &v1.Action{Body: right.Body})
+}
+
+func haveEqualFence(action *v1.Action, record *v1.TransactionRecord) bool {
+	if newSessionID(action.Session) != newSessionID(record.Session) || len(action.Leases) != len(record.Leases) {
+		return false
+	}
+	for _, lease := range action.Leases {
+		if epoch, isNamed := findLease(record.Leases, lease.Account); !isNamed || epoch != lease.Epoch {
+			return false
+		}
+	}
+	return true
+}
+
+func findLease(leases []*v1.Lease, account uint64) (epoch uint64, isNamed bool) {
+	for _, lease := range leases {
+		if lease.Account == account {
+			return lease.Epoch, true
+		}
+	}
+	return 0, false
+}
+
+// checkOutcomes runs after the replay, once for each request ID.
+func (v *verification) checkOutcomes(firstIndex int32) {
+	isCommitted := v.requests.isCommitted[firstIndex].Load()
+	var rejection *call
+	var isSent, isKnown, hasUnknownCall bool
+	for c := range v.requests.iterateChain(firstIndex) {
+		isSent = isSent || c.kind == callAction
+		isKnown = isKnown || c.succeeded() || c.isRejected()
+		hasUnknownCall = hasUnknownCall || c.kind == callAction && c.isUnknown()
+		switch {
+		case c.succeeded() && !isCommitted:
+			if c.kind != callGetTransaction || v.records.getResponse(c).GetTransaction().GetError() == nil {
+				v.reportCall(PromiseDurability, c, "the history lacks an acknowledged action")
+			}
+		case c.isRejected() && rejection != nil && (c.code != rejection.code || c.timestamp != rejection.timestamp):
+			v.reportCall(PromiseAtMostOnce, c, "one request ID has two rejections: %v, and", v.describeCall(rejection))
+		case c.isRejected():
+			rejection = c
+		}
+	}
+	if isSent && hasUnknownCall && !isKnown {
+		v.unknownCount.Add(1)
+		if isCommitted {
+			v.unknownCommittedCount.Add(1)
+		}
+	}
+}

@@ -1,0 +1,138 @@
+package checker
+
+import (
+	v1 "github.com/dovetailforge/meridian/api/meridian/v1"
+)
+
+type sessionID struct{ location, incarnation uint64 }
+
+func newSessionID(session *v1.Session) sessionID {
+	return sessionID{session.GetLocation(), session.GetIncarnation()}
+}
+
+// sessionTable holds what clients were told about sessions.
+type sessionTable struct {
+	// openCalls holds one acknowledged OpenSession for each session.
+	openCalls map[sessionID]*call
+	// revocations holds, for each location, the calls that every shard confirmed.
+	revocations map[uint64][]confirmedRevocation
+}
+
+type confirmedRevocation struct {
+	lastIncarnation uint64
+	call            *call
+}
+
+func (v *verification) indexSessions() *sessionTable {
+	table := &sessionTable{openCalls: map[sessionID]*call{}, revocations: map[uint64][]confirmedRevocation{}}
+	sessionsByRequest := map[requestKey]sessionID{}
+	for index := range v.records.calls {
+		c := &v.records.calls[index]
+		if c.kind != callSession || !c.succeeded() {
+			continue
+		}
+		request := v.records.getRequest(c)
+		if request.GetRenewSession() != nil {
+			continue
+		}
+		result := v.records.getResponse(c).GetSession()
+		revoked := newSessionID(request.GetCloseSession().GetSession())
+		if open := request.GetOpenSession(); open != nil {
+			session, key := newSessionID(result.GetSession()), newRequestKey(open.Location, open.RequestId)
+			earlier, isRetry := sessionsByRequest[key]
+			if isRetry && earlier != session || !isRetry && table.openCalls[session] != nil {
+				v.reportCall(PromiseFencing, c, "session %v does not correspond to exactly one OpenSession request", session)
+			}
+			sessionsByRequest[key], table.openCalls[session] = session, c
+			revoked = sessionID{open.Location, max(session.incarnation, 1) - 1}
+		}
+		if len(result.GetUnconfirmedShards()) == 0 && revoked.incarnation > 0 {
+			table.revocations[revoked.location] = append(table.revocations[revoked.location], confirmedRevocation{revoked.incarnation, c})
+		}
+	}
+	return table
+}
+
+// findEarlierRevocation returns a call that confirmed the revocation of session before invokeTime, or nil.
+func (v *verification) findEarlierRevocation(session sessionID, invokeTime int64) *call {
+	for _, revocation := range v.sessions.revocations[session.location] {
+		if revocation.lastIncarnation >= session.incarnation && v.precedes(revocation.call.returnTime, invokeTime) {
+			return revocation.call
+		}
+	}
+	return nil
+}
+
+// checkSessionCall runs after the replay, on an acknowledged call. locations is the final model.
+func (v *verification) checkSessionCall(c *call, locations locationTable) {
+	request := v.records.getRequest(c)
+	if renewal := request.GetRenewSession(); renewal != nil {
+		if revocation := v.findEarlierRevocation(newSessionID(renewal.Session), c.invokeTime); revocation != nil {
+			v.reportCall(PromiseFencing, c, "a session was renewed after its revocation by %v", v.describeCall(revocation))
+		}
+	}
+	if open := request.GetOpenSession(); open != nil {
+		session := newSessionID(v.records.getResponse(c).GetSession().GetSession())
+		if session.location != open.Location || !locations.wasOpened(session) {
+			v.reportCall(PromiseDurability, c, "the history lacks the acknowledged session %v", session)
+		}
+	}
+}
+
+// locationTable is the model of sessions, built from the history. Every partition has its own copy.
+type locationTable map[uint64]*location
+
+type location struct {
+	lastIncarnation uint64
+	// maxRevokedIncarnation lets the current incarnation skip the search of revokedRanges.
+	maxRevokedIncarnation uint64
+	revokedRanges         map[slotRange]uint64
+}
+
+type slotRange struct{ first, last uint32 }
+
+func getSlot(account uint64) uint32 { return uint32(account * 0x9E3779B97F4A7C15 >> 50) }
+
+func (t locationTable) getLocation(id uint64) *location {
+	if t[id] == nil {
+		t[id] = &location{revokedRanges: map[slotRange]uint64{}}
+	}
+	return t[id]
+}
+
+// applyTransaction applies an ".open_session" or a ".revocation". It returns false if a new incarnation
+// is not the successor of the last one.
+func (t locationTable) applyTransaction(record *v1.TransactionRecord) (isValid bool) {
+	if record.Kind == kindOpenSession {
+		opened := t.getLocation(record.Actor)
+		isValid = record.Result.GetEpoch() == opened.lastIncarnation+1
+		opened.lastIncarnation = record.Result.GetEpoch()
+		return isValid
+	}
+	for _, effect := range record.Effects {
+		revoked, slots := t.getLocation(effect.Counterparty), slotRange{effect.FirstSlot, effect.LastSlot}
+		revoked.maxRevokedIncarnation = max(revoked.maxRevokedIncarnation, effect.Key)
+		revoked.revokedRanges[slots] = max(revoked.revokedRanges[slots], effect.Key)
+	}
+	return true
+}
+
+func (t locationTable) wasOpened(session sessionID) bool {
+	found := t[session.location]
+	return found != nil && session.incarnation >= 1 && session.incarnation <= found.lastIncarnation
+}
+
+// isRevoked reports whether session has lost its right to hold account.
+func (t locationTable) isRevoked(session sessionID, account uint64) bool {
+	found := t[session.location]
+	if found == nil || found.maxRevokedIncarnation < session.incarnation {
+		return false
+	}
+	slot := getSlot(account)
+	for slots, incarnation := range found.revokedRanges {
+		if incarnation >= session.incarnation && slots.first <= slot && slot <= slots.last {
+			return true
+		}
+	}
+	return false
+}
