@@ -51,7 +51,7 @@ func newVerifyCommand() *cobra.Command {
 	return command
 }
 
-// listRecordFiles replaces each directory among paths by its entries.
+// listRecordFiles replaces each directory among paths by its *.record files.
 func listRecordFiles(paths []string) (files []string, err error) {
 	for _, path := range paths {
 		info, err := os.Stat(path)
@@ -66,11 +66,14 @@ func listRecordFiles(paths []string) (files []string, err error) {
 		if err != nil {
 			return nil, err
 		}
-		if len(entries) == 0 {
-			return nil, fmt.Errorf("directory %s has no record files", path)
-		}
+		previousCount := len(files)
 		for _, entry := range entries {
-			files = append(files, filepath.Join(path, entry.Name()))
+			if filepath.Ext(entry.Name()) == ".record" {
+				files = append(files, filepath.Join(path, entry.Name()))
+			}
+		}
+		if len(files) == previousCount {
+			return nil, fmt.Errorf("directory %s has no *.record files", path)
 		}
 	}
 	return files, nil
