@@ -80,5 +80,5 @@ timestamp order. Each rule was then removed in turn:
 |---|---|
 | A checkout waits for voted plans | the replay, `TestReservationsBlockOnlyWhatConflicts` |
 | A revocation waits for voted plans | the replay, `TestRevocationDrainsVotedPlans` |
-| Voted reads count as dependents | `TestRevocationDrainsVotedPlans` only: the default six seeds miss it |
+| Voted reads count as dependents | the replay, `TestRevocationDrainsVotedPlans` |
 | Draining answers "unavailable" | the replay, `TestRevocationDrainsVotedPlans` |
