@@ -7,8 +7,8 @@ import (
 )
 
 const (
-	// maxAbsentAccountCount bounds the accounts that are resident only to record that they are not stored.
-	maxAbsentAccountCount = 1024
+	// maxProbationCount is the number of recently loaded accounts that stay resident without a second use.
+	maxProbationCount = 2048
 	// Trim examines up to baseTrimCount accounts, and trimCountPerLoad more for each one loaded since
 	// the previous call, so that eviction keeps up with any load rate.
 	baseTrimCount    = 256
@@ -16,13 +16,18 @@ const (
 )
 
 // residency decides which accounts to evict. Every resident account is in exactly one of its queues.
+//
+// An account that is used once, by an import, a deposit or a read, is evicted as soon as possible,
+// whatever the limit, so that such accounts neither fill the memory nor displace the players.
 type residency struct {
 	limitBytes int64
-	// stored is in second-chance order: an account used since it was last examined goes to the back.
-	stored accountQueue
-	// absent holds the accounts that had no row when they were loaded, oldest first. They are kept apart
-	// so that reads of unwritten accounts cannot displace the others.
-	absent    accountQueue
+	// probation holds the latest loads, oldest first.
+	probation accountQueue
+	// unwritten holds the accounts that left probation unused but dirty, until their checkpoint.
+	unwritten accountQueue
+	// active holds the accounts that were used again or have a lease, in second-chance order: one that
+	// was used since it was last examined goes to the back.
+	active    accountQueue
 	loadCount int
 }
 
@@ -61,11 +66,7 @@ func (e *Economy) admitAccount(accountID uint64) *account {
 	loaded.attach(e)
 	e.accounts.add(loaded)
 	e.residency.loadCount++
-	if loaded.isEmpty() {
-		e.residency.absent.push(loaded)
-	} else {
-		e.residency.stored.push(loaded)
-	}
+	e.residency.probation.push(loaded)
 	return loaded
 }
 
@@ -98,38 +99,58 @@ func (e *Economy) SetMemoryLimit(limitBytes int64) { e.residency.limitBytes = li
 // Dirty ones stay until a checkpoint has stored them.
 func (e *Economy) Trim() {
 	queues := &e.residency
-	for len(queues.absent) > maxAbsentAccountCount {
-		if oldest := queues.absent.pop(); oldest.isEmpty() && e.isEvictable(oldest) {
-			e.evictAccount(oldest)
-		} else {
-			queues.stored.push(oldest)
-		}
-	}
 	budget := baseTrimCount + trimCountPerLoad*queues.loadCount
 	queues.loadCount = 0
-	for ; budget > 0 && e.needsEviction(); budget-- {
-		if len(queues.absent) > 0 {
-			queues.stored.push(queues.absent.pop())
-		}
-		if len(queues.stored) == 0 {
-			return
-		}
-		oldest := queues.stored.pop()
-		if !oldest.isReferenced && e.isEvictable(oldest) {
-			e.evictAccount(oldest)
-			continue
-		}
-		oldest.isReferenced = false
-		budget -= oldest.items.EvictPages() + oldest.index.EvictPages()
-		queues.stored.push(oldest)
+	for len(queues.probation) > maxProbationCount {
+		e.endProbation(queues.probation.pop())
 	}
+	for ; budget > 0 && len(queues.unwritten) > 0 && !e.isAwaitingCheckpoint(queues.unwritten[0]); budget-- {
+		e.endProbation(queues.unwritten.pop())
+	}
+	for ; budget > 0 && e.needsEviction(); budget-- {
+		if len(queues.probation) > 0 {
+			e.endProbation(queues.probation.pop())
+		} else if len(queues.active) > 0 {
+			budget -= e.examineActiveAccount(queues.active.pop())
+		}
+	}
+}
+
+func isActive(resident *account) bool {
+	return resident.isReferenced || resident.holds != nil || resident.session.Location != 0
+}
+
+func (e *Economy) isAwaitingCheckpoint(resident *account) bool {
+	return !isActive(resident) && !e.isEvictable(resident)
+}
+
+func (e *Economy) endProbation(resident *account) {
+	switch {
+	case isActive(resident) && !(resident.isEmpty() && e.isEvictable(resident)):
+		e.residency.active.push(resident)
+	case e.isEvictable(resident):
+		e.evictAccount(resident)
+	default:
+		e.residency.unwritten.push(resident)
+	}
+}
+
+// examineActiveAccount evicts oldest, or else its idle pages. It returns the number of pages examined.
+func (e *Economy) examineActiveAccount(oldest *account) (pageCount int) {
+	if !oldest.isReferenced && e.isEvictable(oldest) {
+		e.evictAccount(oldest)
+		return 0
+	}
+	oldest.isReferenced = false
+	e.residency.active.push(oldest)
+	return oldest.items.EvictPages() + oldest.index.EvictPages()
 }
 
 // SetSlots replaces Config.Slots after a split, and forgets the accounts outside slots. They must be
 // checkpointed and have no reservation.
 func (e *Economy) SetSlots(slots command.SlotRange) {
 	e.slots = slots
-	for _, queue := range [...]*accountQueue{&e.residency.stored, &e.residency.absent} {
+	for _, queue := range [...]*accountQueue{&e.residency.probation, &e.residency.unwritten, &e.residency.active} {
 		*queue = slices.DeleteFunc(*queue, func(resident *account) bool {
 			if e.isLocal(resident.id) {
 				return false

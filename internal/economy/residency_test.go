@@ -91,12 +91,28 @@ func TestUnwrittenAccountsAreNeitherKeptNorStored(t *testing.T) {
 	s := newTestShard(t, allSlots)
 	s.checkpoint()
 	rowCount := len(listRows(s.memory))
-	for account := range uint64(5 * maxAbsentAccountCount) {
+	for account := range uint64(5 * maxProbationCount) {
 		s.mustRead(newInventoryRead(account+1, 0, 10))
 	}
 	s.checkpoint()
-	if usage := s.Usage(); usage.AccountCount > maxAbsentAccountCount || len(listRows(s.memory)) != rowCount {
+	if usage := s.Usage(); usage.AccountCount > maxProbationCount || len(listRows(s.memory)) != rowCount {
 		t.Fatalf("usage %+v and %d rows, expected %d rows", usage, len(listRows(s.memory)), rowCount)
+	}
+}
+
+func TestImportedAccountsAreEvictedOnceStored(t *testing.T) {
+	s := newTestShard(t, allSlots)
+	s.mustRun(newCheckout(alice, firstSession, 0))
+	for index := range uint64(3 * maxProbationCount) {
+		s.mustRun(newImport(bob+index, makeColumns(1, 0)))
+		s.Trim()
+	}
+	s.checkpoint()
+	for range 2 * maxProbationCount / baseTrimCount {
+		s.Trim()
+	}
+	if usage := s.Usage(); usage.AccountCount != maxProbationCount+1 || s.MayBeCold(alice) {
+		t.Fatalf("usage %+v, expected the player and the last %d imports", usage, maxProbationCount)
 	}
 }
 
