@@ -36,15 +36,14 @@ an empty or corrupt disk, and for a suspect replica whose group has a leader whi
 The suspect probes every voter once. A responder drops messages from the prober's earlier incarnations, steps
 down if it leads and has counted more than the prober holds, and reports its term and log position. The
 prober takes the highest of each as a floor. The model is generous to it (`SingleRound`): it has a perfect,
-durable order of incarnations, which a rolled-back disk cannot supply by itself. It still fails in three ways.
+durable order of incarnations, which a rolled-back disk cannot supply by itself. It still fails in two ways.
 
 | replicas | schedule | result |
 |---|---|---|
-| 3, one old disk | A message that the leader sent before it stepped down arrives after the recovery. Its term is current, and its commit index is beyond the shortened log. | The library panics (seed 56). |
-| 5, two old disks | B acknowledges an entry and is rolled back. It probes D, which lacks the entry. D then acknowledges, the leader commits with B and D, is rolled back itself, and answers B's probe. No reply showed the entry. | B is elected without a committed entry (`runLateQuorum`). |
-| 5, two old disks | The same order, with votes instead of acknowledgements. | Two leaders in one term (seed 503309). |
+| 3, one old disk | A message that the leader sent before it stepped down arrives after the recovery. Its term is current, and its commit index is beyond the shortened log. | The library panics (seed 3). |
+| 5, two old disks | B acknowledges an entry and is rolled back. It probes D, which lacks the entry. D then acknowledges, the leader commits with B and D, is rolled back itself, and answers B's probe. No reply showed the entry. | B is elected without a committed entry (`runLateQuorum`; the random search finds a lost commit at seed 456287). |
 
-The cause of the last two is that the replies are not taken at one instant. A quorum that counts the
+The cause of the second is that the replies are not taken at one instant. A quorum that counts the
 forgotten promise can complete after one member has replied and before another forgets.
 
 ### 3. Two rounds, with a token for each pair of replicas (not built)
@@ -76,19 +75,19 @@ deposed leader starts at once. A killed process pays nothing, because its positi
 
 | rule removed | violation | found by |
 |---|---|---|
-| be suspect after a reboot | lost commit | seed 55 (3 replicas), 39 (5) |
-| the suspect mark is durable | lost commit | seed 109 (3), 49 (5) |
-| probe every voter, not a quorum | lost commit | seed 39 (3), 1781 (5) |
-| follow the later configurations that replies name | lost commit | seed 5286 (3), 71295 (5) |
-| a nonce for each start | library panic | seed 4938 (3), 88827 (5) |
-| vote only for logs that reach the floor | lost commit | seed 268 (3), 833 (5) |
-| campaign only with a log that reaches the floor | lost commit | seed 55 (3), 3245 (5) |
+| be suspect after a reboot | two leaders, lost commit | seed 41 (3 replicas), 1 (5) |
+| the suspect mark is durable | two leaders, lost commit | seed 79 (3), 1808 (5) |
+| probe every voter, not a quorum | lost commit | seed 8 (3), 1675 (5) |
+| follow the later configurations that replies name | lost commit | seed 9134 (3), 71295 (5) |
+| a nonce for each start | library panic | seed 1188 (3), 272178 (5) |
+| vote only for logs that reach the floor | lost commit | seed 34 (3), 759 (5) |
+| campaign only with a log that reaches the floor | lost commit | seed 55 (3), 2278 (5) |
 | responders advance to the fence term | lost commit | `runLateQuorum` (5) |
 | responders sync before they reply | lost commit | `runLateQuorum` (5) |
 | plus two, not plus one | two leaders | `runRepeatedCampaign` (3) |
 | a pre-vote advances the term | two leaders | `runUnknownTerm` (5) |
 
-The random search missed the last four in 1,500,000 schedules each on 3 replicas and 150,000 on 5. They are
+The random search missed the last four in 500,000 schedules each on 3 and on 5 replicas. They are
 scripted from the safety argument, and the same scripts pass with the rule in place. This also says how far
 to trust a clean random search here: it is evidence, and the argument above is the reason.
 
@@ -109,6 +108,10 @@ RESULTS
   entries and the commit index that came with them must become durable atomically.
 - The same artifact made the random search appear to catch the removal of all eleven rules. Once it was fixed,
   four removals passed, which is why they are scripted.
+- A run of 3,300,000 schedules ended in a group that elected nobody. The model ignored a pre-vote request for its
+  own term, where the library answers it. Only the model changed.
+- The model keeps a removed replica reachable, so it missed that the real one deletes itself: the simulator found
+  that, and a suspect replica that never asked again (journal/simulator.md).
 - A single position is not enough for the record outside the data directory. After a rollback the log reuses
   positions, so an image from the abandoned branch can reach the recorded one. The record also holds a random
   value that each start writes to the disk.

@@ -11,7 +11,7 @@ import (
 
 func main() {
 	root := &cobra.Command{Use: "simulator", Short: "Run deterministic simulations of a Meridian cluster", SilenceUsage: true}
-	root.AddCommand(newRunCommand(), newReplayCommand(), newWorkerCommand())
+	root.AddCommand(newRunCommand(), newReplayCommand(), newMutateCommand(), newWorkerCommand())
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
 	err := root.ExecuteContext(ctx)
 	stop()

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"os"
 	"runtime"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -14,6 +13,7 @@ import (
 
 func newRunCommand() *cobra.Command {
 	var options batch.Options
+	var remainingFailureCount int
 	command := &cobra.Command{
 		Use:     "run",
 		Short:   "Run a range of seeds in parallel",
@@ -24,9 +24,10 @@ func newRunCommand() *cobra.Command {
 				return err
 			}
 			output, startTime := command.OutOrStdout(), time.Now()
-			summary, err := batch.Run(command.Context(), options, func(failure batch.Outcome) {
-				firstLine, _, _ := strings.Cut(failure.Violation, "\n")
-				fmt.Fprintf(output, "seed %d: %s\n    go run ./cmd/simulator replay --target %s --seed %[1]d --trace\n", failure.Seed, firstLine, options.Target)
+			summary, err := batch.Run(command.Context(), options, func(failure batch.Outcome) bool {
+				fmt.Fprintf(output, "seed %d: %s\n    go run ./cmd/simulator replay --target %s --seed %[1]d --trace\n", failure.Seed, failure.GetHeadline(), options.Target)
+				remainingFailureCount--
+				return remainingFailureCount <= 0
 			})
 			printCounts(output, summary.Counts)
 			fmt.Fprintf(output, "%d seeds, %d failed: %d events, %v simulated, %v of CPU, %v elapsed\n", summary.SeedCount, summary.FailureCount,
@@ -39,7 +40,7 @@ func newRunCommand() *cobra.Command {
 	}
 	addRangeFlags(command, &options.Range)
 	command.Flags().IntVar(&options.WorkerCount, "workers", runtime.GOMAXPROCS(0), "number of worker processes")
-	command.Flags().IntVar(&options.MaxFailureCount, "max-failures", 20, "number of failed seeds after which to stop")
+	command.Flags().IntVar(&remainingFailureCount, "max-failures", 20, "number of failed seeds after which to stop")
 	return command
 }
 

@@ -29,6 +29,7 @@ var faults = []fault{
 	{"full-disk", (*faultInjector).fillDisk},
 	{"wiped-disk", (*faultInjector).wipeDisk},
 	{"old-disk", (*faultInjector).rollBackDisk},
+	{"lost-acknowledgements", (*faultInjector).loseAcknowledgements},
 	{"corrupt-disk", (*faultInjector).corruptDisk},
 	{"membership-change", func(injector *faultInjector, _ *node) { injector.system.changeMembership() }},
 }
@@ -57,11 +58,17 @@ func newFaultInjector(s *simulation) *faultInjector {
 	return injector
 }
 
-func (f *faultInjector) scheduleFault() {
-	f.Schedule(f.DrawDuration(0, 2*f.meanInterval), func() {
-		if f.hasEnded {
-			return
+// scheduleDuringFaults runs action after delay, unless the faults have ended by then.
+func (f *faultInjector) scheduleDuringFaults(delay time.Duration, action func()) {
+	f.Schedule(delay, func() {
+		if !f.hasEnded {
+			action()
 		}
+	})
+}
+
+func (f *faultInjector) scheduleFault() {
+	f.scheduleDuringFaults(f.DrawDuration(0, 2*f.meanInterval), func() {
 		f.updateStateLoss()
 		chosen, target := drawElement(f.random, f.enabledFaults...), f.drawTarget()
 		f.logger.Warn("inject fault", "fault", chosen.name, "node", target.ID())

@@ -6,6 +6,7 @@ import (
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/audit"
+	"github.com/dovetailforge/meridian/internal/checker"
 	"github.com/dovetailforge/meridian/internal/query"
 	"github.com/dovetailforge/meridian/internal/replica"
 )
@@ -67,5 +68,9 @@ func (l *ledgerSystem) checkLedger(ctx context.Context, service *query.Service) 
 	if err != nil {
 		return fmt.Errorf("feed: %w", err)
 	}
-	return nil
+	verdict, err := checker.VerifyEvents(l.clients.Events(), records, checker.Options{CompleteRecords: true, Parallelism: 1})
+	if err == nil && verdict.ViolationCount > 0 {
+		err = fmt.Errorf("checker: %v", verdict.Violations[0])
+	}
+	return err
 }

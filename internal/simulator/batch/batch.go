@@ -11,6 +11,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"strings"
 	"sync"
 	"time"
 
@@ -40,8 +41,6 @@ type Options struct {
 	// Executable is the path of the simulator command.
 	Executable  string
 	WorkerCount int
-	// MaxFailureCount is the number of failed seeds after which Run stops.
-	MaxFailureCount int
 }
 
 // Outcome is the result of one seed. Violation is empty if it passed.
@@ -49,6 +48,12 @@ type Outcome struct {
 	simulator.Result
 	Seed      uint64
 	Violation string
+}
+
+// GetHeadline returns the first line of the violation.
+func (o Outcome) GetHeadline() string {
+	headline, _, _ := strings.Cut(o.Violation, "\n")
+	return headline
 }
 
 // Summary adds up the outcomes of a run.
@@ -88,7 +93,7 @@ func runSeed(options simulator.Options, checkReplay bool) Outcome {
 
 type runner struct {
 	options   Options
-	onFailure func(Outcome)
+	onFailure func(Outcome) (shouldStop bool)
 	stop      context.CancelFunc
 
 	mutex    sync.Mutex
@@ -97,9 +102,9 @@ type runner struct {
 }
 
 // Run runs the seeds of options, and calls onFailure, never concurrently, for each that fails.
-func Run(ctx context.Context, options Options, onFailure func(Outcome)) (Summary, error) {
-	if options.WorkerCount < 1 || options.MaxFailureCount < 1 {
-		return Summary{}, fmt.Errorf("worker count %d and failure limit %d, expected at least 1", options.WorkerCount, options.MaxFailureCount)
+func Run(ctx context.Context, options Options, onFailure func(Outcome) (shouldStop bool)) (Summary, error) {
+	if options.WorkerCount < 1 {
+		return Summary{}, fmt.Errorf("worker count %d, expected at least 1", options.WorkerCount)
 	}
 	workerContext, stop := context.WithCancel(ctx)
 	defer stop()
@@ -174,9 +179,8 @@ func (r *runner) recordOutcome(outcome Outcome, seeds *Range) {
 	}
 	if outcome.Violation != "" {
 		r.summary.FailureCount++
-		r.onFailure(outcome)
-	}
-	if r.summary.FailureCount >= r.options.MaxFailureCount {
-		r.stop()
+		if r.onFailure(outcome) {
+			r.stop()
+		}
 	}
 }
