@@ -1,6 +1,7 @@
 package bot
 
 import (
+	"fmt"
 	"time"
 
 	pb "github.com/dovetailforge/meridian/api/meridian/v1"
@@ -81,32 +82,33 @@ func (c *call) submit() {
 func (c *call) HandleResult(result client.Result) {
 	owner := c.host.process
 	c.Latency = time.Duration(owner.readClock() - c.IntendedTime)
-	var response *pb.Response
-	if result.Outcome != client.OutcomeCommitted || c.needsResponse() {
-		response = result.Response()
-	}
 	owner.mutex.Lock()
 	defer owner.mutex.Unlock()
 	switch result.Outcome {
 	case client.OutcomeCommitted:
-		c.finish(Succeeded, nil, response)
+		c.finish(Succeeded, nil, c.decodeResponse(result))
 	case client.OutcomeRejected:
-		c.finish(Rejected, response.GetError(), nil)
+		c.finish(Rejected, result.Response().GetError(), nil)
 	default:
 		owner.status.UnknownCount++
-		c.finish(Unanswered, &pb.Error{Code: result.Code, Message: response.GetError().GetMessage()}, nil)
+		c.finish(Unanswered, &pb.Error{Code: result.Code, Message: result.Response().GetError().GetMessage()}, nil)
 	}
 }
 
-// needsResponse reports whether the model needs any value from a successful response.
-func (c *call) needsResponse() bool {
-	switch c.Kind {
-	case workload.Trade, workload.Consume, workload.Transfer, workload.Withdraw, workload.TakeFromWreck,
-		workload.Claim, workload.Logout:
-		return false
-	default:
-		return c.arrival != nil || !c.Kind.IsRead()
+// decodeResponse returns a successful response, or nil for a read of the mix, whose content only the
+// checker needs. The response to an action is valid until the next call, and costs no allocation.
+func (c *call) decodeResponse(result client.Result) *pb.Response {
+	if c.arrival != nil {
+		return result.Response()
+	} else if c.Kind.IsRead() {
+		return nil
 	}
+	response := c.host.actionResponse
+	response.Action.CreatedItemIds, *response.Action.Order = response.Action.CreatedItemIds[:0], pb.OrderResult{}
+	if err := response.UnmarshalVT(result.Encoded); err != nil {
+		panic(fmt.Sprintf("response %x to %v: %v", result.Encoded, c.Kind, err))
+	}
+	return response
 }
 
 // finish updates the model, logs the sample and frees the call.

@@ -15,6 +15,7 @@ import (
 	"sync"
 	"time"
 
+	pb "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
 	"github.com/dovetailforge/meridian/internal/workload"
 )
@@ -48,9 +49,10 @@ type process struct {
 	instances       []*host
 	instanceSampler *workload.WeightedSampler
 
-	mutex   sync.Mutex
-	random  *rand.Rand
-	builder *requestBuilder
+	mutex          sync.Mutex
+	random         *rand.Rand
+	builder        *requestBuilder
+	actionResponse *pb.Response
 	// startTime is 0 until it is known. tickTime is that of the latest tick.
 	startTime, tickTime int64
 	onlineAccounts      map[uint64]struct{}

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	pb "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
 	"github.com/dovetailforge/meridian/internal/workload"
 )
@@ -20,6 +21,7 @@ func newProcess(spec Spec) *process {
 	p := &process{
 		spec: spec, world: workload.NewWorld(spec.Workload), clockOrigin: time.Now(),
 		random: rand.New(rand.NewPCG(spec.Seed, 0)), builder: newRequestBuilder(),
+		actionResponse: &pb.Response{Action: &pb.ActionResult{Order: &pb.OrderResult{}}},
 		onlineAccounts: map[uint64]struct{}{}, errorCounts: map[errorKey]int64{},
 	}
 	if spec.Replacement != nil {
