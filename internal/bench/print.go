@@ -77,7 +77,7 @@ func (r *Report) PrintSummary(output io.Writer) error {
 	case r.ViolationCount > 0:
 		printRow("Result", "FAILED with %d violations", r.ViolationCount)
 	case r.Verified:
-		printRow("Result", "passed: the checker verified %d calls, and the audit of %d items balances", r.CheckedCount, r.AuditedItemCount)
+		printRow("Result", "passed: the checker verified %d transactions, reads and rejections; the audit of %d items balances", r.CheckedCount, r.AuditedItemCount)
 	default:
 		printRow("Result", "not verified")
 	}

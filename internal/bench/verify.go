@@ -9,34 +9,60 @@ import (
 	"google.golang.org/grpc"
 
 	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/checker"
 )
 
 const maxAuditReportBytes = 1 << 30
 
-// verify runs the checker on the records and audits the ledger, at the same time.
+// verify runs the checker and the audit at the same time, and adds their findings to report.
 func (r *run) verify(ctx context.Context, report *Report) error {
 	r.logf("Verifying the record and auditing the ledger")
-	startTime := time.Now()
+	var checked *checker.Report
 	var audit *pb.AuditReport
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() (err error) {
-		err = r.target.callAnyNode(func(connection *grpc.ClientConn) (err error) {
-			audit, err = pb.NewAuditorClient(connection).Audit(ctx, &pb.AuditRequest{}, grpc.MaxCallRecvMsgSize(maxAuditReportBytes))
-			return err
-		})
-		if err != nil {
-			return fmt.Errorf("audit: %w", err)
-		}
-		r.logf("Audited %d items in %.1f s", audit.ItemCount, time.Since(startTime).Seconds())
-		return nil
-	})
+	group.Go(func() (err error) { checked, err = r.checkRecords(ctx); return err })
+	group.Go(func() (err error) { audit, err = r.auditLedger(ctx); return err })
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	report.AuditedItemCount = int64(audit.ItemCount)
-	report.ViolationCount += int64(audit.ViolationCount)
+	report.Verified, report.CheckedCount, report.AuditedItemCount = true, int64(checked.CheckedCount), int64(audit.ItemCount)
+	report.ViolationCount += int64(checked.ViolationCount) + int64(audit.ViolationCount)
+	for _, violation := range checked.Violations {
+		report.Violations = append(report.Violations, violation.String())
+	}
 	for _, violation := range audit.Violations {
 		report.Violations = append(report.Violations, "audit: "+violation)
 	}
 	return nil
+}
+
+func (r *run) checkRecords(ctx context.Context) (_ *checker.Report, err error) {
+	startTime := time.Now()
+	// Only on a local cluster is every transaction, apart from the import, known to be in the records.
+	options := checker.Options{Client: r.ledger, CompleteRecords: r.Remote == nil}
+	if r.Remote != nil {
+		options.ClockError = r.Remote.ClockError
+	}
+	if options.RecordPaths, err = r.listFiles(recordSuffix); err != nil {
+		return nil, err
+	}
+	checked, err := checker.Verify(ctx, options)
+	if err != nil {
+		return nil, fmt.Errorf("verify the record: %w", err)
+	}
+	r.logf("Checked %d transactions, reads and rejections in %.1f s", checked.CheckedCount, time.Since(startTime).Seconds())
+	return checked, nil
+}
+
+func (r *run) auditLedger(ctx context.Context) (audit *pb.AuditReport, err error) {
+	startTime := time.Now()
+	err = r.target.callAnyNode(func(connection *grpc.ClientConn) (err error) {
+		audit, err = pb.NewAuditorClient(connection).Audit(ctx, &pb.AuditRequest{}, grpc.MaxCallRecvMsgSize(maxAuditReportBytes))
+		return err
+	})
+	if err != nil {
+		return nil, fmt.Errorf("audit: %w", err)
+	}
+	r.logf("Audited %d items in %.1f s", audit.ItemCount, time.Since(startTime).Seconds())
+	return audit, nil
 }
