@@ -41,6 +41,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newSplitCommand())
 	root.AddCommand(newImportCommand())
 	root.AddCommand(newAuditCommand())
+	root.AddCommand(newBackupCommand(), newRestoreCommand(), newSealCommand())
 	root.AddCommand(newVerifyCommand())
 	root.AddCommand(newBenchCommand())
 	root.AddCommand(newExportCommand())

@@ -175,6 +175,21 @@ func (s *Set) HasUnacknowledged() bool {
 // PeerCount returns the number of shards with which this one has exchanged a message.
 func (s *Set) PeerCount() int { return len(s.active) }
 
+// Counts holds the numbers of the last messages that were queued for Peer, acknowledged by it, and
+// received from it.
+type Counts struct {
+	Peer                           command.ShardID
+	Queued, Acknowledged, Received uint64
+}
+
+// ListCounts returns the counts of each channel.
+func (s *Set) ListCounts() (counts []Counts) {
+	for _, p := range s.active {
+		counts = append(counts, Counts{p.shard, p.queued, p.acknowledged, p.received})
+	}
+	return counts
+}
+
 // Append appends the replicated state of the channels to buffer.
 func (s *Set) Append(buffer []byte) []byte {
 	buffer = codec.AppendUint(buffer, uint64(len(s.active)))

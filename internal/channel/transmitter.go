@@ -47,9 +47,10 @@ func (t *transmission) recordAcknowledgement(acknowledged uint64, trimmedBytes i
 
 // Transmitter sends a Set's messages and acknowledgements for one period of leadership.
 type Transmitter struct {
-	set    *Set
-	link   Link
-	packet []byte
+	set      *Set
+	link     Link
+	packet   []byte
+	isPaused bool
 }
 
 // NewTransmitter returns a Transmitter that assumes that no unacknowledged message was sent.
@@ -60,8 +61,14 @@ func NewTransmitter(set *Set, link Link) *Transmitter {
 	return &Transmitter{set: set, link: link}
 }
 
+// SetPaused stops or resumes the sending of messages and acknowledgements.
+func (t *Transmitter) SetPaused(isPaused bool) { t.isPaused = isPaused }
+
 // Flush sends the messages that have not been sent, as far as the window allows.
 func (t *Transmitter) Flush() {
+	if t.isPaused {
+		return
+	}
 	for _, p := range t.set.active {
 		if p.queued > p.acknowledged {
 			t.sendMessages(p)
@@ -71,6 +78,9 @@ func (t *Transmitter) Flush() {
 
 // Tick retransmits after a timeout and sends the acknowledgements that no message has carried.
 func (t *Transmitter) Tick(now time.Duration) {
+	if t.isPaused {
+		return
+	}
 	for _, p := range t.set.active {
 		state := &p.transmission
 		if state.madeProgress || state.sentBytes == 0 {

@@ -2,6 +2,7 @@ package economy
 
 import (
 	"encoding/binary"
+	"maps"
 	"slices"
 
 	"github.com/dovetailforge/meridian/internal/codec"
@@ -107,6 +108,17 @@ func (e *Economy) FenceSessions(location, opened, revoked uint64) {
 	}
 	e.tracker.Modify(&changed.state, changed, 0)
 	changed.opened, changed.draining = max(changed.opened, opened), max(changed.draining, revoked)
+}
+
+// ListOpenSessions returns, in location order, the latest session of each location unless it is draining
+// or revoked.
+func (e *Economy) ListOpenSessions() (sessions []command.Session) {
+	for _, location := range slices.Sorted(maps.Keys(e.fences)) {
+		if known := e.fences[location]; known.opened > known.draining {
+			sessions = append(sessions, command.Session{Location: location, Incarnation: known.opened})
+		}
+	}
+	return sessions
 }
 
 // IsDraining reports whether location has incarnations that await CompleteRevocation.

@@ -44,6 +44,8 @@ type Options struct {
 	CPUs []int
 	// NodeArguments are added to each `meridian node` command, for example "--memory-limit=1GiB".
 	NodeArguments []string
+	// RestoreArguments, if not nil, creates a new cluster with `meridian restore` instead of `meridian init`.
+	RestoreArguments []string
 	// NodeEnvironment holds NAME=VALUE entries that are added to each node's environment.
 	NodeEnvironment []string
 	// EnableProfiling starts a pprof listener on each node's ProfileAddress.
@@ -135,15 +137,18 @@ func (c *Cluster) initialize(ctx context.Context) error {
 			return err
 		}
 	}
-	output, err := exec.CommandContext(ctx, options.Binary, "init",
+	arguments := []string{"init", "--shards", strconv.Itoa(options.ShardCount)}
+	if options.RestoreArguments != nil {
+		arguments = append([]string{"restore"}, options.RestoreArguments...)
+	}
+	output, err := exec.CommandContext(ctx, options.Binary, append(arguments,
 		"--cluster-dir", options.Directory,
 		"--data-dir", filepath.Join(options.Directory, "node1"),
 		"--join-token-lifetime", "0",
 		"--nodes", strconv.Itoa(options.NodeCount),
-		"--shards", strconv.Itoa(options.ShardCount),
-		"--replicas", strconv.Itoa(options.ReplicaCount)).CombinedOutput()
+		"--replicas", strconv.Itoa(options.ReplicaCount))...).CombinedOutput()
 	if err != nil {
-		return fmt.Errorf("%s init: %w: %s", options.Binary, err, strings.TrimSpace(string(output)))
+		return fmt.Errorf("%s %s: %w: %s", options.Binary, arguments[0], err, strings.TrimSpace(string(output)))
 	}
 	return c.saveLayout()
 }

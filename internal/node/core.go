@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/backup"
 	"github.com/dovetailforge/meridian/internal/command"
 	"github.com/dovetailforge/meridian/internal/platform"
 	"github.com/dovetailforge/meridian/internal/replica"
@@ -130,7 +131,7 @@ func (c *Core) Close(done func()) {
 }
 
 func encodeGenesis(settings *meridianv1.ClusterSettings) []byte {
-	return shardserver.EncodeGenesis(command.NewSlotMap(int(settings.InitialShardCount)))
+	return shardserver.EncodeGenesis(topology.BuildInitialSlotMap(settings))
 }
 
 func (c *Core) applyTopology(state topology.State, changes *meridianv1.Topology) {
@@ -162,6 +163,11 @@ func (c *Core) handleLeaderChange(group replica.GroupID, leader platform.NodeID,
 func (c *Core) openMachine(id replica.GroupID, directory string, genesis []byte, group replica.Group) (replica.Machine, replica.Checkpoint, error) {
 	if id == replica.TopologyGroupID {
 		return c.agent.OpenMachine(directory, group)
+	}
+	if source := c.agent.State().Settings.GetRestore(); source != nil && len(genesis) > 0 {
+		if err := backup.RestoreReplica(source, command.ShardID(id), directory); err != nil {
+			return nil, replica.Checkpoint{}, err
+		}
 	}
 	options := c.options.Shards
 	options.Runtime, options.FS, options.Logger = c.options.Runtime, c.options.FS, c.options.Logger

@@ -41,6 +41,8 @@ type InitOptions struct {
 	NodeCount, ShardCount, ReplicaCount uint32
 	// JoinTokenLifetime is 0 for a token that never expires.
 	JoinTokenLifetime time.Duration
+	// Restore, if it is not nil, is the backup from which the shards start.
+	Restore *meridianv1.RestoreSource
 }
 
 // Init creates a cluster's secrets, its credentials and the data directory of its first node, and returns
@@ -56,6 +58,7 @@ func Init(options InitOptions) (clusterID string, err error) {
 	}
 	state, err := topology.NewInitialState(&meridianv1.ClusterSettings{
 		ClusterId: authority.ClusterID(), ReplicaCount: options.ReplicaCount, InitialNodeCount: options.NodeCount, InitialShardCount: options.ShardCount,
+		Restore: options.Restore,
 	}, []*meridianv1.NodeLocation{nil}, credentials)
 	if err != nil {
 		return "", err

@@ -6,6 +6,7 @@ import (
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/audit"
 	"github.com/dovetailforge/meridian/internal/auth"
+	"github.com/dovetailforge/meridian/internal/backup"
 	"github.com/dovetailforge/meridian/internal/gateway"
 	"github.com/dovetailforge/meridian/internal/query"
 )
@@ -23,6 +24,7 @@ func (p *process) openGateway(config *tls.Config) {
 	meridianv1.RegisterMembershipServer(p.gateway.Registrar(meridianv1.Role_ROLE_JOIN), admin)
 	meridianv1.RegisterAuditorServer(p.gateway.Registrar(meridianv1.Role_ROLE_READER), audit.NewServer(queries))
 	meridianv1.RegisterAdminServer(operators, admin)
+	meridianv1.RegisterBackupsServer(operators, &backup.Service{ListServers: p.core.Servers})
 	meridianv1.RegisterCredentialsServer(operators, auth.NewService(p.verifier, admin))
 }
 

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"maps"
 	"slices"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
@@ -186,6 +187,20 @@ func (s *Shard) checkSessions() {
 
 func (s *Shard) hasExpired(state *session) bool {
 	return state.isLive(state.opened) && s.elapsedMs >= state.expiryMs
+}
+
+// RevokeAllSessions ends every session, in a shard that was restored from a backup. It fences the sessions
+// of other shards' locations too, so that no old lease is usable until their revocations arrive.
+func (s *Shard) RevokeAllSessions() {
+	for _, open := range s.economy.ListOpenSessions() {
+		s.handleFence(pendingFence{source: s.id, location: open.Location, opened: open.Incarnation, revoked: open.Incarnation})
+	}
+	for _, location := range slices.Sorted(maps.Keys(s.sessions)) {
+		if state := s.sessions[location]; state.isLive(state.opened) {
+			s.revokeSession(location, state)
+			s.broadcastFence(location, state)
+		}
+	}
 }
 
 // ApplyElection gives every session a full timeout, because it could not be renewed during the election.

@@ -77,6 +77,9 @@ func (s *Shard) continueSplit() {
 	}
 }
 
+// HasSplit reports whether a split is draining or taken.
+func (s *Shard) HasSplit() bool { return s.split != nil }
+
 // GetTakenSplit returns the split that the last entry took, or nil. The caller must then write a
 // checkpoint, give the child a copy of it and call FinishSplit, before it applies another entry.
 func (s *Shard) GetTakenSplit() *Split {

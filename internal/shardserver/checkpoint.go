@@ -22,14 +22,16 @@ var manifestKey = rows.AppendPrefix(nil, rows.ShardSlot, rows.FirstReplicaTable)
 // It is committed atomically with them, so a crash cannot separate the state from its index.
 type manifest struct {
 	host replica.Checkpoint
-	// appliedIndex is host.Index, or higher in the checkpoint of a split, which the host did not start.
+	// appliedIndex is host.Index, or higher in the checkpoint of a split or a backup, which the host did not start.
 	appliedIndex uint64
 	historyState []byte
+	lifecycle    lifecycle
 }
 
 func (m *manifest) encode() []byte {
 	encoded := codec.AppendUint(codec.AppendUint(codec.AppendUint(nil, manifestFormatVersion), m.appliedIndex), m.host.Index)
-	return codec.AppendBytes(codec.AppendBytes(encoded, m.host.Metadata), m.historyState)
+	encoded = codec.AppendBytes(codec.AppendBytes(encoded, m.host.Metadata), m.historyState)
+	return codec.AppendBool(codec.AppendBool(encoded, m.lifecycle.isSealed), m.lifecycle.isRestored)
 }
 
 // readManifest returns the stored manifest, or an empty one for a new replica.
@@ -43,6 +45,7 @@ func readManifest(stored rows.Reader) (manifest, error) {
 		return manifest{}, fmt.Errorf("manifest format version %d is not the supported version %d", version, manifestFormatVersion)
 	}
 	m := manifest{appliedIndex: reader.Uint(), host: replica.Checkpoint{Index: reader.Uint(), Metadata: reader.Bytes()}, historyState: reader.Bytes()}
+	m.lifecycle = lifecycle{isSealed: reader.Bool(), isRestored: reader.Bool()}
 	if err := reader.Err(); err != nil {
 		return manifest{}, fmt.Errorf("manifest: %w: %w", platform.ErrCorrupt, err)
 	}
@@ -80,13 +83,13 @@ func (c *activeCheckpoint) closeView() {
 
 // SaveCheckpoint implements replica.Machine.
 func (s *Server) SaveCheckpoint(checkpoint replica.Checkpoint, done func(error)) {
-	if !s.deferWhileSplitting(func() { s.SaveCheckpoint(checkpoint, done) }) {
+	if retry := func() { s.SaveCheckpoint(checkpoint, done) }; !s.deferWhileSplitting(retry) && !s.deferDuringBackup(retry) {
 		s.runTask(func() { s.beginCheckpoint(checkpoint, done) })
 	}
 }
 
 func (s *Server) beginCheckpoint(checkpoint replica.Checkpoint, done func(error)) {
-	active := &activeCheckpoint{manifest: manifest{host: checkpoint, appliedIndex: s.appliedIndex}, batch: store.NewBatch(), done: done}
+	active := &activeCheckpoint{manifest: manifest{host: checkpoint, appliedIndex: s.appliedIndex, lifecycle: s.lifecycle}, batch: store.NewBatch(), done: done}
 	if active.queries, s.queries.awaitingCheckpoint = s.queries.awaitingCheckpoint, nil; len(active.queries) > 0 {
 		active.source = s.captureSource()
 	}
@@ -163,7 +166,7 @@ func (s *Server) limitDirtyBytes() {
 
 // ExportCheckpoint implements replica.Machine.
 func (s *Server) ExportCheckpoint(directory string, done func(replica.Checkpoint, error)) {
-	if !s.deferWhileSplitting(func() { s.ExportCheckpoint(directory, done) }) {
+	if retry := func() { s.ExportCheckpoint(directory, done) }; !s.deferWhileSplitting(retry) && !s.deferDuringBackup(retry) {
 		s.exportCheckpoint(directory, done)
 	}
 }

@@ -32,6 +32,8 @@ const (
 	inputAdvanceClock
 	// inputSplit holds an encoded shard.Split.
 	inputSplit
+	// inputSeal seals the shard. Its number is unused.
+	inputSeal
 )
 
 func appendEntryHeader(entry []byte, leadership replica.Leadership, wallTime int64) []byte {
@@ -65,6 +67,9 @@ func (s *Server) Apply(index uint64, data []byte) {
 	}
 	waiters := s.waiters.addAll(calls)
 	s.shard.BeginEntry(int64(reader.Fixed64()))
+	if s.lifecycle.isRestored {
+		s.revokeRestoredSessions()
+	}
 	for reader.Len() > 0 {
 		kind := inputType(reader.Byte())
 		var waiter shard.Waiter
@@ -97,7 +102,11 @@ func (s *Server) Apply(index uint64, data []byte) {
 func (s *Server) applyInput(kind inputType, reader *codec.Reader, waiter shard.Waiter) {
 	switch kind {
 	case inputCommand:
-		s.shard.ApplyCommand(reader.Bytes(), waiter)
+		if s.lifecycle.isSealed {
+			s.applySealedCommand(reader.Bytes(), waiter)
+		} else {
+			s.shard.ApplyCommand(reader.Bytes(), waiter)
+		}
 	case inputPacket:
 		if err := s.shard.ApplyPacket(reader.Bytes()); err != nil && s.options.Logger != nil {
 			s.options.Logger.Error("ignoring a channel packet", "shard", s.id, "error", err)
@@ -110,6 +119,9 @@ func (s *Server) applyInput(kind inputType, reader *codec.Reader, waiter shard.W
 		s.shard.ApplyElection()
 	case inputAdvanceClock:
 		s.shard.AdvanceClock(int64(reader.Uint()))
+	case inputSeal:
+		reader.Uint()
+		s.lifecycle.isSealed = true
 	case inputSplit:
 		s.shard.ApplySplit(reader.Bytes())
 	default:

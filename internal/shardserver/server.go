@@ -97,6 +97,9 @@ type Server struct {
 	// isSplitting is true while a split is handed over, and deferred holds the host's calls meanwhile.
 	isSplitting bool
 	deferred    []func()
+	lifecycle   lifecycle
+	// backup is the backup in progress, or nil.
+	backup *Backup
 
 	// failed is true once storage has reported an error, after which the replica does nothing more.
 	failed          atomic.Bool
@@ -139,7 +142,10 @@ func Open(options Options, id replica.GroupID, directory string, genesis []byte,
 	if err := s.openStorage(genesis, fail); err != nil {
 		return nil, replica.Checkpoint{}, err
 	}
-	s.appliedIndex = s.checkpoints.durable.appliedIndex
+	if err := options.FS.RemoveAll(s.getBackupDirectory()); err != nil {
+		return nil, replica.Checkpoint{}, err
+	}
+	s.appliedIndex, s.lifecycle = s.checkpoints.durable.appliedIndex, s.checkpoints.durable.lifecycle
 	if s.shard.GetTakenSplit() != nil {
 		s.isSplitting = true
 		s.post(s.handOverSplit)

@@ -40,8 +40,8 @@ func (s *Server) deferWhileSplitting(task func()) bool {
 // A crash at any point repeats it, because the split stays in the state until a later checkpoint.
 func (s *Server) handOverSplit() {
 	s.isSplitting = true
-	if s.checkpoints.active != nil || s.checkpoints.exportCount.Load() > 0 {
-		s.queue.PostAfter(pollInterval, func() { s.runTask(s.handOverSplit) })
+	if !s.isCheckpointIdle() {
+		s.postAfter(pollInterval, s.handOverSplit)
 		return
 	}
 	child := Child{Parent: s.id, Split: *s.shard.GetTakenSplit(), Directory: s.options.FS.PathJoin(s.directory, splitDirectoryName), Index: s.appliedIndex}

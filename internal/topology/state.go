@@ -11,6 +11,7 @@ import (
 	"slices"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/codec"
 	"github.com/dovetailforge/meridian/internal/command"
 	"github.com/dovetailforge/meridian/internal/platform"
 	"github.com/dovetailforge/meridian/internal/replica"
@@ -34,8 +35,9 @@ func NewInitialState(settings *meridianv1.ClusterSettings, nodes []*meridianv1.N
 	if err := validateSettings(settings); err != nil {
 		return State{}, err
 	}
-	draft := newDraft(State{&meridianv1.Topology{Settings: settings, SlotMapVersion: 1}})
-	for _, shardRange := range command.NewSlotMap(int(settings.InitialShardCount)).Ranges {
+	slotMap := BuildInitialSlotMap(settings)
+	draft := newDraft(State{&meridianv1.Topology{Settings: settings, SlotMapVersion: slotMap.Version}})
+	for _, shardRange := range slotMap.Ranges {
 		draft.putGroup(&meridianv1.GroupRecord{
 			Id: uint32(shardRange.Shard), FirstSlot: uint32(shardRange.Slots.First), LastSlot: uint32(shardRange.Slots.Last),
 		})
@@ -54,6 +56,14 @@ func NewInitialState(settings *meridianv1.ClusterSettings, nodes []*meridianv1.N
 		draft.putCredential(credential)
 	}
 	return draft.State, nil
+}
+
+// BuildInitialSlotMap returns the slot map with which a new or a restored cluster starts.
+func BuildInitialSlotMap(settings *meridianv1.ClusterSettings) *command.SlotMap {
+	if settings.Restore == nil {
+		return command.NewSlotMap(int(settings.InitialShardCount))
+	}
+	return command.ReadSlotMap(new(codec.NewReader(settings.Restore.SlotMap)))
 }
 
 func validateSettings(settings *meridianv1.ClusterSettings) error {

@@ -401,8 +401,10 @@ type ClusterSettings struct {
 	// The shards are placed once this many nodes have joined.
 	InitialNodeCount  uint32 `protobuf:"varint,3,opt,name=initial_node_count,json=initialNodeCount,proto3" json:"initial_node_count,omitempty"`
 	InitialShardCount uint32 `protobuf:"varint,4,opt,name=initial_shard_count,json=initialShardCount,proto3" json:"initial_shard_count,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Set if the initial shards start from a backup.
+	Restore       *RestoreSource `protobuf:"bytes,5,opt,name=restore,proto3" json:"restore,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClusterSettings) Reset() {
@@ -463,6 +465,75 @@ func (x *ClusterSettings) GetInitialShardCount() uint32 {
 	return 0
 }
 
+func (x *ClusterSettings) GetRestore() *RestoreSource {
+	if x != nil {
+		return x.Restore
+	}
+	return nil
+}
+
+type RestoreSource struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The path of the backup on every initial node.
+	Directory      string `protobuf:"bytes,1,opt,name=directory,proto3" json:"directory,omitempty"`
+	ManifestSha256 []byte `protobuf:"bytes,2,opt,name=manifest_sha256,json=manifestSha256,proto3" json:"manifest_sha256,omitempty"`
+	// The backup's shards, in the internal encoding.
+	SlotMap       []byte `protobuf:"bytes,3,opt,name=slot_map,json=slotMap,proto3" json:"slot_map,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RestoreSource) Reset() {
+	*x = RestoreSource{}
+	mi := &file_meridian_v1_topology_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestoreSource) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestoreSource) ProtoMessage() {}
+
+func (x *RestoreSource) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_topology_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestoreSource.ProtoReflect.Descriptor instead.
+func (*RestoreSource) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *RestoreSource) GetDirectory() string {
+	if x != nil {
+		return x.Directory
+	}
+	return ""
+}
+
+func (x *RestoreSource) GetManifestSha256() []byte {
+	if x != nil {
+		return x.ManifestSha256
+	}
+	return nil
+}
+
+func (x *RestoreSource) GetSlotMap() []byte {
+	if x != nil {
+		return x.SlotMap
+	}
+	return nil
+}
+
 type NodeRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -478,7 +549,7 @@ type NodeRecord struct {
 
 func (x *NodeRecord) Reset() {
 	*x = NodeRecord{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[4]
+	mi := &file_meridian_v1_topology_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -490,7 +561,7 @@ func (x *NodeRecord) String() string {
 func (*NodeRecord) ProtoMessage() {}
 
 func (x *NodeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[4]
+	mi := &file_meridian_v1_topology_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -503,7 +574,7 @@ func (x *NodeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeRecord.ProtoReflect.Descriptor instead.
 func (*NodeRecord) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{4}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *NodeRecord) GetId() uint32 {
@@ -562,7 +633,7 @@ type GroupRecord struct {
 
 func (x *GroupRecord) Reset() {
 	*x = GroupRecord{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[5]
+	mi := &file_meridian_v1_topology_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -574,7 +645,7 @@ func (x *GroupRecord) String() string {
 func (*GroupRecord) ProtoMessage() {}
 
 func (x *GroupRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[5]
+	mi := &file_meridian_v1_topology_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -587,7 +658,7 @@ func (x *GroupRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupRecord.ProtoReflect.Descriptor instead.
 func (*GroupRecord) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{5}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GroupRecord) GetId() uint32 {
@@ -664,7 +735,7 @@ type InitialVoter struct {
 
 func (x *InitialVoter) Reset() {
 	*x = InitialVoter{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[6]
+	mi := &file_meridian_v1_topology_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -676,7 +747,7 @@ func (x *InitialVoter) String() string {
 func (*InitialVoter) ProtoMessage() {}
 
 func (x *InitialVoter) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[6]
+	mi := &file_meridian_v1_topology_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -689,7 +760,7 @@ func (x *InitialVoter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitialVoter.ProtoReflect.Descriptor instead.
 func (*InitialVoter) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{6}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *InitialVoter) GetNode() uint32 {
@@ -716,7 +787,7 @@ type CredentialRecord struct {
 
 func (x *CredentialRecord) Reset() {
 	*x = CredentialRecord{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[7]
+	mi := &file_meridian_v1_topology_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -728,7 +799,7 @@ func (x *CredentialRecord) String() string {
 func (*CredentialRecord) ProtoMessage() {}
 
 func (x *CredentialRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[7]
+	mi := &file_meridian_v1_topology_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -741,7 +812,7 @@ func (x *CredentialRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CredentialRecord.ProtoReflect.Descriptor instead.
 func (*CredentialRecord) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{7}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CredentialRecord) GetVersion() uint64 {
@@ -772,7 +843,7 @@ type NodeReport struct {
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[8]
+	mi := &file_meridian_v1_topology_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -784,7 +855,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[8]
+	mi := &file_meridian_v1_topology_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -797,7 +868,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{8}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *NodeReport) GetIncarnation() uint64 {
@@ -849,7 +920,7 @@ type ReplicaReport struct {
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[9]
+	mi := &file_meridian_v1_topology_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -861,7 +932,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[9]
+	mi := &file_meridian_v1_topology_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -874,7 +945,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{9}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReplicaReport) GetGroup() uint32 {
@@ -961,7 +1032,7 @@ type MemberReport struct {
 
 func (x *MemberReport) Reset() {
 	*x = MemberReport{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[10]
+	mi := &file_meridian_v1_topology_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -973,7 +1044,7 @@ func (x *MemberReport) String() string {
 func (*MemberReport) ProtoMessage() {}
 
 func (x *MemberReport) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[10]
+	mi := &file_meridian_v1_topology_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -986,7 +1057,7 @@ func (x *MemberReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberReport.ProtoReflect.Descriptor instead.
 func (*MemberReport) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{10}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *MemberReport) GetReplicaId() uint64 {
@@ -1043,7 +1114,7 @@ type TopologyMessage struct {
 
 func (x *TopologyMessage) Reset() {
 	*x = TopologyMessage{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[11]
+	mi := &file_meridian_v1_topology_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1055,7 +1126,7 @@ func (x *TopologyMessage) String() string {
 func (*TopologyMessage) ProtoMessage() {}
 
 func (x *TopologyMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[11]
+	mi := &file_meridian_v1_topology_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1068,7 +1139,7 @@ func (x *TopologyMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopologyMessage.ProtoReflect.Descriptor instead.
 func (*TopologyMessage) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{11}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *TopologyMessage) GetVersion() uint64 {
@@ -1132,7 +1203,7 @@ type TopologyRequest struct {
 
 func (x *TopologyRequest) Reset() {
 	*x = TopologyRequest{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[12]
+	mi := &file_meridian_v1_topology_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1144,7 +1215,7 @@ func (x *TopologyRequest) String() string {
 func (*TopologyRequest) ProtoMessage() {}
 
 func (x *TopologyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[12]
+	mi := &file_meridian_v1_topology_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1157,7 +1228,7 @@ func (x *TopologyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopologyRequest.ProtoReflect.Descriptor instead.
 func (*TopologyRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{12}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *TopologyRequest) GetId() uint64 {
@@ -1290,7 +1361,7 @@ type TopologyResponse struct {
 
 func (x *TopologyResponse) Reset() {
 	*x = TopologyResponse{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[13]
+	mi := &file_meridian_v1_topology_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1302,7 +1373,7 @@ func (x *TopologyResponse) String() string {
 func (*TopologyResponse) ProtoMessage() {}
 
 func (x *TopologyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[13]
+	mi := &file_meridian_v1_topology_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1315,7 +1386,7 @@ func (x *TopologyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopologyResponse.ProtoReflect.Descriptor instead.
 func (*TopologyResponse) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{13}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *TopologyResponse) GetId() uint64 {
@@ -1386,13 +1457,18 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"\x10slot_map_version\x18\x04 \x01(\x04R\x0eslotMapVersion\x12-\n" +
 	"\x05nodes\x18\x05 \x03(\v2\x17.meridian.v1.NodeRecordR\x05nodes\x120\n" +
 	"\x06groups\x18\x06 \x03(\v2\x18.meridian.v1.GroupRecordR\x06groups\x12?\n" +
-	"\vcredentials\x18\a \x03(\v2\x1d.meridian.v1.CredentialRecordR\vcredentials\"\xb3\x01\n" +
+	"\vcredentials\x18\a \x03(\v2\x1d.meridian.v1.CredentialRecordR\vcredentials\"\xe9\x01\n" +
 	"\x0fClusterSettings\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12#\n" +
 	"\rreplica_count\x18\x02 \x01(\rR\freplicaCount\x12,\n" +
 	"\x12initial_node_count\x18\x03 \x01(\rR\x10initialNodeCount\x12.\n" +
-	"\x13initial_shard_count\x18\x04 \x01(\rR\x11initialShardCount\"\xb6\x01\n" +
+	"\x13initial_shard_count\x18\x04 \x01(\rR\x11initialShardCount\x124\n" +
+	"\arestore\x18\x05 \x01(\v2\x1a.meridian.v1.RestoreSourceR\arestore\"q\n" +
+	"\rRestoreSource\x12\x1c\n" +
+	"\tdirectory\x18\x01 \x01(\tR\tdirectory\x12'\n" +
+	"\x0fmanifest_sha256\x18\x02 \x01(\fR\x0emanifestSha256\x12\x19\n" +
+	"\bslot_map\x18\x03 \x01(\fR\aslotMap\"\xb6\x01\n" +
 	"\n" +
 	"NodeRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
@@ -1490,53 +1566,55 @@ func file_meridian_v1_topology_proto_rawDescGZIP() []byte {
 }
 
 var file_meridian_v1_topology_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_meridian_v1_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_meridian_v1_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_meridian_v1_topology_proto_goTypes = []any{
 	(NodeState)(0),           // 0: meridian.v1.NodeState
 	(*NodeLocation)(nil),     // 1: meridian.v1.NodeLocation
 	(*NodeUsage)(nil),        // 2: meridian.v1.NodeUsage
 	(*Topology)(nil),         // 3: meridian.v1.Topology
 	(*ClusterSettings)(nil),  // 4: meridian.v1.ClusterSettings
-	(*NodeRecord)(nil),       // 5: meridian.v1.NodeRecord
-	(*GroupRecord)(nil),      // 6: meridian.v1.GroupRecord
-	(*InitialVoter)(nil),     // 7: meridian.v1.InitialVoter
-	(*CredentialRecord)(nil), // 8: meridian.v1.CredentialRecord
-	(*NodeReport)(nil),       // 9: meridian.v1.NodeReport
-	(*ReplicaReport)(nil),    // 10: meridian.v1.ReplicaReport
-	(*MemberReport)(nil),     // 11: meridian.v1.MemberReport
-	(*TopologyMessage)(nil),  // 12: meridian.v1.TopologyMessage
-	(*TopologyRequest)(nil),  // 13: meridian.v1.TopologyRequest
-	(*TopologyResponse)(nil), // 14: meridian.v1.TopologyResponse
-	(*Credential)(nil),       // 15: meridian.v1.Credential
+	(*RestoreSource)(nil),    // 5: meridian.v1.RestoreSource
+	(*NodeRecord)(nil),       // 6: meridian.v1.NodeRecord
+	(*GroupRecord)(nil),      // 7: meridian.v1.GroupRecord
+	(*InitialVoter)(nil),     // 8: meridian.v1.InitialVoter
+	(*CredentialRecord)(nil), // 9: meridian.v1.CredentialRecord
+	(*NodeReport)(nil),       // 10: meridian.v1.NodeReport
+	(*ReplicaReport)(nil),    // 11: meridian.v1.ReplicaReport
+	(*MemberReport)(nil),     // 12: meridian.v1.MemberReport
+	(*TopologyMessage)(nil),  // 13: meridian.v1.TopologyMessage
+	(*TopologyRequest)(nil),  // 14: meridian.v1.TopologyRequest
+	(*TopologyResponse)(nil), // 15: meridian.v1.TopologyResponse
+	(*Credential)(nil),       // 16: meridian.v1.Credential
 }
 var file_meridian_v1_topology_proto_depIdxs = []int32{
 	4,  // 0: meridian.v1.Topology.settings:type_name -> meridian.v1.ClusterSettings
-	5,  // 1: meridian.v1.Topology.nodes:type_name -> meridian.v1.NodeRecord
-	6,  // 2: meridian.v1.Topology.groups:type_name -> meridian.v1.GroupRecord
-	8,  // 3: meridian.v1.Topology.credentials:type_name -> meridian.v1.CredentialRecord
-	1,  // 4: meridian.v1.NodeRecord.location:type_name -> meridian.v1.NodeLocation
-	0,  // 5: meridian.v1.NodeRecord.state:type_name -> meridian.v1.NodeState
-	7,  // 6: meridian.v1.GroupRecord.initial_voters:type_name -> meridian.v1.InitialVoter
-	6,  // 7: meridian.v1.GroupRecord.child:type_name -> meridian.v1.GroupRecord
-	15, // 8: meridian.v1.CredentialRecord.credential:type_name -> meridian.v1.Credential
-	1,  // 9: meridian.v1.NodeReport.location:type_name -> meridian.v1.NodeLocation
-	2,  // 10: meridian.v1.NodeReport.usage:type_name -> meridian.v1.NodeUsage
-	10, // 11: meridian.v1.NodeReport.replicas:type_name -> meridian.v1.ReplicaReport
-	11, // 12: meridian.v1.ReplicaReport.members:type_name -> meridian.v1.MemberReport
-	3,  // 13: meridian.v1.TopologyMessage.update:type_name -> meridian.v1.Topology
-	9,  // 14: meridian.v1.TopologyMessage.report:type_name -> meridian.v1.NodeReport
-	13, // 15: meridian.v1.TopologyMessage.request:type_name -> meridian.v1.TopologyRequest
-	14, // 16: meridian.v1.TopologyMessage.response:type_name -> meridian.v1.TopologyResponse
-	5,  // 17: meridian.v1.TopologyRequest.join:type_name -> meridian.v1.NodeRecord
-	5,  // 18: meridian.v1.TopologyRequest.set_node_state:type_name -> meridian.v1.NodeRecord
-	15, // 19: meridian.v1.TopologyRequest.put_credential:type_name -> meridian.v1.Credential
-	6,  // 20: meridian.v1.TopologyRequest.split_shard:type_name -> meridian.v1.GroupRecord
-	9,  // 21: meridian.v1.TopologyResponse.report:type_name -> meridian.v1.NodeReport
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	6,  // 1: meridian.v1.Topology.nodes:type_name -> meridian.v1.NodeRecord
+	7,  // 2: meridian.v1.Topology.groups:type_name -> meridian.v1.GroupRecord
+	9,  // 3: meridian.v1.Topology.credentials:type_name -> meridian.v1.CredentialRecord
+	5,  // 4: meridian.v1.ClusterSettings.restore:type_name -> meridian.v1.RestoreSource
+	1,  // 5: meridian.v1.NodeRecord.location:type_name -> meridian.v1.NodeLocation
+	0,  // 6: meridian.v1.NodeRecord.state:type_name -> meridian.v1.NodeState
+	8,  // 7: meridian.v1.GroupRecord.initial_voters:type_name -> meridian.v1.InitialVoter
+	7,  // 8: meridian.v1.GroupRecord.child:type_name -> meridian.v1.GroupRecord
+	16, // 9: meridian.v1.CredentialRecord.credential:type_name -> meridian.v1.Credential
+	1,  // 10: meridian.v1.NodeReport.location:type_name -> meridian.v1.NodeLocation
+	2,  // 11: meridian.v1.NodeReport.usage:type_name -> meridian.v1.NodeUsage
+	11, // 12: meridian.v1.NodeReport.replicas:type_name -> meridian.v1.ReplicaReport
+	12, // 13: meridian.v1.ReplicaReport.members:type_name -> meridian.v1.MemberReport
+	3,  // 14: meridian.v1.TopologyMessage.update:type_name -> meridian.v1.Topology
+	10, // 15: meridian.v1.TopologyMessage.report:type_name -> meridian.v1.NodeReport
+	14, // 16: meridian.v1.TopologyMessage.request:type_name -> meridian.v1.TopologyRequest
+	15, // 17: meridian.v1.TopologyMessage.response:type_name -> meridian.v1.TopologyResponse
+	6,  // 18: meridian.v1.TopologyRequest.join:type_name -> meridian.v1.NodeRecord
+	6,  // 19: meridian.v1.TopologyRequest.set_node_state:type_name -> meridian.v1.NodeRecord
+	16, // 20: meridian.v1.TopologyRequest.put_credential:type_name -> meridian.v1.Credential
+	7,  // 21: meridian.v1.TopologyRequest.split_shard:type_name -> meridian.v1.GroupRecord
+	10, // 22: meridian.v1.TopologyResponse.report:type_name -> meridian.v1.NodeReport
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_meridian_v1_topology_proto_init() }
@@ -1545,7 +1623,7 @@ func file_meridian_v1_topology_proto_init() {
 		return
 	}
 	file_meridian_v1_credential_proto_init()
-	file_meridian_v1_topology_proto_msgTypes[12].OneofWrappers = []any{
+	file_meridian_v1_topology_proto_msgTypes[13].OneofWrappers = []any{
 		(*TopologyRequest_Join)(nil),
 		(*TopologyRequest_SetNodeState)(nil),
 		(*TopologyRequest_PutCredential)(nil),
@@ -1559,7 +1637,7 @@ func file_meridian_v1_topology_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meridian_v1_topology_proto_rawDesc), len(file_meridian_v1_topology_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,123 @@
+package backup
+
+import (
+	"context"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/command"
+	"github.com/dovetailforge/meridian/internal/shardserver"
+)
+
+const transferChunkBytes = 256 << 10
+
+// Service implements the Backups service of a node.
+type Service struct {
+	pb.UnimplementedBackupsServer
+	// ListServers returns the node's open replicas.
+	ListServers func() map[command.ShardID]*shardserver.Server
+}
+
+func (s *Service) findServer(shard uint32) (*shardserver.Server, error) {
+	if server := s.ListServers()[command.ShardID(shard)]; server != nil {
+		return server, nil
+	}
+	return nil, status.Errorf(codes.Unavailable, "this node has no replica of shard %d", shard)
+}
+
+// awaitCallback calls start and waits for its callback, which a replica that stops never calls.
+func awaitCallback[Result any](ctx context.Context, start func(done func(Result, error))) (result Result, err error) {
+	type outcome struct {
+		result Result
+		err    error
+	}
+	outcomes := make(chan outcome, 1)
+	start(func(result Result, err error) { outcomes <- outcome{result, err} })
+	select {
+	case finished := <-outcomes:
+		return finished.result, finished.err
+	case <-ctx.Done():
+		return result, ctx.Err()
+	}
+}
+
+// SealShard implements pb.BackupsServer.
+func (s *Service) SealShard(ctx context.Context, request *pb.SealShardRequest) (*pb.SealShardResponse, error) {
+	server, err := s.findServer(request.Shard)
+	if err != nil {
+		return nil, err
+	}
+	return awaitCallback(ctx, func(done func(*pb.SealShardResponse, error)) {
+		server.Seal(request.CheckOnly, func(response *pb.SealShardResponse) { done(response, nil) })
+	})
+}
+
+// BackUpShard implements pb.BackupsServer.
+func (s *Service) BackUpShard(stream pb.Backups_BackUpShardServer) error {
+	request, err := receiveStep(stream, pb.BackupStep_BACKUP_STEP_PREPARE)
+	if err != nil {
+		return err
+	}
+	server, err := s.findServer(request.Shard)
+	if err != nil {
+		return err
+	}
+	backup := server.NewBackup()
+	defer backup.Close()
+	var directory string
+	steps := []func(done func(*pb.BackupReply, error)){
+		func(done func(*pb.BackupReply, error)) {
+			backup.Prepare(func(err error) { done(&pb.BackupReply{}, err) })
+		},
+		func(done func(*pb.BackupReply, error)) {
+			backup.Cut(func(cut *pb.ShardCut, err error) { done(&pb.BackupReply{Cut: cut}, err) })
+		},
+		func(done func(*pb.BackupReply, error)) {
+			backup.Resume(func(exported string, err error) {
+				directory = exported
+				done(&pb.BackupReply{}, err)
+			})
+		},
+	}
+	for _, step := range steps {
+		reply, err := awaitCallback(stream.Context(), step)
+		if err != nil {
+			return status.Error(codes.Unavailable, err.Error())
+		}
+		if err := stream.Send(reply); err != nil {
+			return err
+		}
+		if request, err = receiveStep(stream, request.Step+1); err != nil {
+			return err
+		}
+	}
+	return sendFiles(stream, directory)
+}
+
+func receiveStep(stream pb.Backups_BackUpShardServer, expected pb.BackupStep) (*pb.BackupRequest, error) {
+	request, err := stream.Recv()
+	if err == nil && request.Step != expected {
+		err = status.Errorf(codes.InvalidArgument, "step is %v, expected %v", request.Step, expected)
+	}
+	return request, err
+}
+
+func sendFiles(stream pb.Backups_BackUpShardServer, directory string) error {
+	files := os.DirFS(directory)
+	err := fs.WalkDir(files, ".", func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		return readParts(filepath.Join(directory, path), func(data []byte) error { return stream.Send(&pb.BackupReply{Path: path, Data: data}) })
+	})
+	if err == nil {
+		// If the replica was removed meanwhile, a directory may have been listed after its files were gone.
+		_, err = os.Stat(directory)
+	}
+	return err
+}
