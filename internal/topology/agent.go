@@ -13,8 +13,6 @@ const (
 	cacheTickCount = 10
 	// maxQueuedFrameCount bounds the frames that wait for the Agent's queue. Senders repeat what is dropped.
 	maxQueuedFrameCount = 4 * MaxNodeCount
-	// unansweredTickCount is how long a node may leave a report or a request unanswered.
-	unansweredTickCount = 3
 )
 
 // Agent is a node's part in the topology. Its exported methods never block and are safe for concurrent use.
@@ -103,7 +101,7 @@ func (a *Agent) runTick() {
 	tick := a.tick
 	status := a.host.Status()
 	a.reconciler.runTick(status)
-	if a.unansweredTick != 0 && tick-a.unansweredTick >= unansweredTickCount || a.leader == 0 {
+	if a.unansweredTick != 0 && tick-a.unansweredTick >= getReportTickCount(a.State()) || a.leader == 0 {
 		a.tryNextLeader()
 	}
 	if digest := a.reconciler.computeDigest(status); digest != a.reportDigest || tick >= a.reportTick {
@@ -169,6 +167,9 @@ func (a *Agent) handleDisconnect(node platform.NodeID) {
 		a.controller.handleDisconnect(uint32(node))
 	}
 	a.failRequests(func(request *pendingRequest) bool { return request.destination == node })
+	if node == a.leader {
+		a.tryNextLeader()
+	}
 }
 
 // followLeader directs reports and requests to leader from now on.

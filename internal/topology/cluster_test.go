@@ -22,7 +22,7 @@ const (
 // that never get an entry, which is enough for snapshots and membership changes.
 type testCluster struct {
 	*environment.Environment
-	t     *testing.T
+	t     testing.TB
 	nodes map[uint32]*testNode
 }
 
@@ -32,7 +32,31 @@ type testNode struct {
 	initial   State
 	positions *replica.MemoryPositionStore
 	agent     *Agent
+	// traffic counts what the node has sent.
+	traffic traffic
 }
+
+type traffic struct {
+	frameCounts, byteCounts [platform.ServiceTopology + 1]int
+	destinations            map[platform.NodeID]bool
+}
+
+// countingNetwork adds each frame to traffic.
+type countingNetwork struct {
+	platform.Network
+	traffic *traffic
+}
+
+func (n countingNetwork) Send(destination platform.NodeID, service platform.Service, parts ...[]byte) bool {
+	n.traffic.frameCounts[service]++
+	n.traffic.destinations[destination] = true
+	for _, part := range parts {
+		n.traffic.byteCounts[service] += len(part)
+	}
+	return n.Network.Send(destination, service, parts...)
+}
+
+func newTraffic() traffic { return traffic{destinations: map[platform.NodeID]bool{}} }
 
 func newLocation(index, rackCount int) *meridianv1.NodeLocation {
 	name := fmt.Sprint("machine", index)
@@ -40,7 +64,7 @@ func newLocation(index, rackCount int) *meridianv1.NodeLocation {
 }
 
 // startTestCluster creates a cluster as `meridian init` does, with its nodes in replicaCount racks.
-func startTestCluster(t *testing.T, nodeCount, shardCount, replicaCount int) *testCluster {
+func startTestCluster(t testing.TB, nodeCount, shardCount, replicaCount int) *testCluster {
 	c := &testCluster{Environment: environment.New(1), t: t, nodes: map[uint32]*testNode{}}
 	settings := &meridianv1.ClusterSettings{ReplicaCount: uint32(replicaCount), InitialNodeCount: uint32(nodeCount), InitialShardCount: uint32(shardCount)}
 	initial, err := NewInitialState(settings, []*meridianv1.NodeLocation{nil}, nil)
@@ -68,15 +92,17 @@ func (c *testCluster) addNode(id uint32, location *meridianv1.NodeLocation, init
 func (c *testCluster) startNode(id uint32) {
 	node := c.nodes[id]
 	process := node.Start()
+	node.traffic = newTraffic()
+	network := countingNetwork{process, &node.traffic}
 	agent := NewAgent(Options{
-		NodeID: node.ID(), Location: node.location, Runtime: process, Network: process, FS: process.FS(), CachePath: "/topology", Initial: node.initial,
-		EncodeGenesis: func(*meridianv1.ClusterSettings) []byte { return nil }, OnChange: func(state State, _ *meridianv1.Topology) { checkRacks(c.t, state) },
+		NodeID: node.ID(), Location: node.location, Runtime: process, Network: network, FS: process.FS(), CachePath: "/topology", Initial: node.initial,
+		EncodeGenesis: func(*meridianv1.ClusterSettings) []byte { return nil }, OnChange: func(state State, changes *meridianv1.Topology) { checkRacks(c.t, state, changes.Groups) },
 		Logger: slog.New(slog.DiscardHandler), Tuning: Tuning{DeadNodeTimeout: testDeadNodeTimeout, SettleTime: testSettleTime},
 	})
 	stoppedAgent := &Agent{options: agent.options, queue: process.NewQueue("stopped")}
 	stoppedAgent.queue.Close()
 	host, err := replica.OpenHost(replica.HostOptions{
-		NodeID: node.ID(), Runtime: process, Network: process, FS: process.FS(), Directory: "/replicas", Positions: node.positions,
+		NodeID: node.ID(), Runtime: process, Network: network, FS: process.FS(), Directory: "/replicas", Positions: node.positions,
 		Tuning: replica.Tuning{SegmentBytes: 64 << 10},
 		OpenMachine: func(id replica.GroupID, directory string, _ []byte, group replica.Group) (replica.Machine, replica.Checkpoint, error) {
 			if id != replica.TopologyGroupID {
@@ -98,8 +124,8 @@ func (c *testCluster) startNode(id uint32) {
 }
 
 // checkRacks fails the test if a group is placed twice in one rack, or a shard on too few nodes.
-func checkRacks(t *testing.T, state State) {
-	for _, group := range state.Groups {
+func checkRacks(t testing.TB, state State, groups []*meridianv1.GroupRecord) {
+	for _, group := range groups {
 		for index, node := range group.Placement {
 			if state.sharesRack(node, group.Placement[:index]) || group.Id != topologyGroupID && len(group.Placement) != int(state.Settings.ReplicaCount) {
 				t.Fatalf("version %d: group %d has placement %v", state.Version, group.Id, group.Placement)

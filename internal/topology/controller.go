@@ -80,6 +80,7 @@ func (c *controller) proposeChanges(shouldPlan bool) {
 		return
 	}
 	planner := &planner{draft: newDraft(c.state), observer: c.observer, logger: c.logger}
+	planner.recordLocations()
 	c.proposed, c.queued = c.queued, nil
 	for index := range c.proposed {
 		queued := &c.proposed[index]

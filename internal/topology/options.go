@@ -74,6 +74,6 @@ func (t *Tuning) applyDefaults() {
 
 func (t *Tuning) countTicks(duration time.Duration) int64 { return int64(duration / t.TickInterval) }
 
-// getReportTickCount returns the ticks between a node's reports. It grows with the cluster, so that the
-// controller receives at most about 100 reports in a tick.
+// getReportTickCount returns the ticks between a node's reports, which is also how long it waits for an
+// answer. It grows with the cluster, so that the controller receives at most about 100 reports in a tick.
 func getReportTickCount(state State) int64 { return max(3, int64(len(state.Nodes))/100) }

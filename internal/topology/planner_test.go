@@ -70,7 +70,7 @@ func TestInitialPlacementIsEven(t *testing.T) {
 		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
 			p := newTestPlanner(t, test.nodeCount, test.rackCount, test.shardCount, test.replicaCount)
 			p.plan()
-			checkRacks(t, p.State)
+			checkRacks(t, p.State, p.Groups)
 			replicaCounts, leaderCounts, peers := make([]int, test.nodeCount), make([]int, test.nodeCount), map[uint32][]uint32{}
 			for _, shard := range p.Shards() {
 				leaderCounts[shard.Placement[0]-1]++

@@ -47,7 +47,7 @@ func (a *Agent) SendRequest(destination platform.NodeID, request *meridianv1.Top
 }
 
 func (a *Agent) transmitRequest(pending *pendingRequest) {
-	pending.resendTick = a.tick + unansweredTickCount
+	pending.resendTick = a.tick + getReportTickCount(a.State())
 	message := &meridianv1.TopologyMessage{Request: pending.request}
 	if pending.destination == 0 {
 		a.sendMessage(a.leader, message)

@@ -17,6 +17,7 @@ const (
 
 var (
 	errOtherNode      = errors.New("another node answered")
+	errPeerDialled    = errors.New("the peer has dialled this node meanwhile")
 	errUnknownAddress = errors.New("the node's address is unknown")
 )
 
@@ -110,10 +111,12 @@ func (l *link) dial() {
 	case <-l.transport.ctx.Done():
 		return
 	}
-	connection, err := (*connection)(nil), errUnknownAddress
-	if address := l.chooseAddress(); address != "" {
-		connection, err = l.transport.dialConnection(l, address)
+	releaseSlot := func() {}
+	if l.isDeferrable() {
+		releaseSlot = l.transport.acquireDialSlot()
 	}
+	connection, err := l.openConnection()
+	releaseSlot()
 	if err == nil {
 		l.attach(connection)
 	}
@@ -127,12 +130,31 @@ func (l *link) dial() {
 	}
 }
 
+// isDeferrable reports whether the dial is a first one, and only calls and packets wait for it.
+func (l *link) isDeferrable() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.failureCount == 0 && l.queues[platform.ServiceRaft].byteCount+l.queues[platform.ServiceTopology].byteCount == 0 &&
+		l.queues[platform.ServiceCall].byteCount+l.queues[platform.ServiceChannel].byteCount > 0
+}
+
+func (l *link) openConnection() (*connection, error) {
+	l.mutex.Lock()
+	isConnected, failureCount := l.connection != nil, l.failureCount
+	l.mutex.Unlock()
+	if isConnected {
+		return nil, errPeerDialled
+	}
+	address := l.chooseAddress(failureCount)
+	if address == "" {
+		return nil, errUnknownAddress
+	}
+	return l.transport.dialConnection(l, address)
+}
+
 // chooseAddress prefers the address that the peer declared. After failures it alternates with the
 // topology's, since either may be out of date.
-func (l *link) chooseAddress() string {
-	l.mutex.Lock()
-	failureCount := l.failureCount
-	l.mutex.Unlock()
+func (l *link) chooseAddress(failureCount int) string {
 	resolved := l.transport.options.ResolveAddress(l.peer.id)
 	if declared := l.peer.declaredAddress.Load(); declared != nil && (resolved == "" || failureCount%2 == 0) {
 		return *declared

@@ -5,8 +5,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
-	"errors"
-	"fmt"
 	"log/slog"
 	"maps"
 	"net"
@@ -25,9 +23,6 @@ const (
 	// time, so that a process that was itself paused does not declare its peers dead.
 	deadTickCount        = 12
 	acknowledgeTickCount = 2
-	maxHandshakeCount    = 2048
-	acceptRetryDelay     = 50 * time.Millisecond
-	frameTimeResolution  = 10 * time.Millisecond
 )
 
 // Options configures a Transport.
@@ -82,10 +77,11 @@ type Transport struct {
 	frameTime atomic.Int64
 	startTime time.Time
 
-	ctx     context.Context
-	cancel  context.CancelFunc
-	started chan struct{}
-	running sync.WaitGroup
+	ctx       context.Context
+	cancel    context.CancelFunc
+	started   chan struct{}
+	dialSlots chan struct{}
+	running   sync.WaitGroup
 
 	mutex       sync.Mutex
 	connections map[*connection]struct{}
@@ -104,7 +100,7 @@ type peer struct {
 func New(options Options) *Transport {
 	options.DeadTimeout = cmp.Or(options.DeadTimeout, defaultDeadTimeout)
 	options.IdleTimeout = cmp.Or(options.IdleTimeout, defaultIdleTimeout)
-	t := &Transport{options: options, startTime: time.Now(), started: make(chan struct{}), connections: map[*connection]struct{}{}}
+	t := &Transport{options: options, startTime: time.Now(), started: make(chan struct{}), dialSlots: make(chan struct{}, dialSlotCount), connections: map[*connection]struct{}{}}
 	t.peers.Store(&map[platform.NodeID]*peer{})
 	t.silentTickCount.Store(deadTickCount)
 	t.ctx, t.cancel = context.WithCancel(context.Background())
@@ -210,99 +206,6 @@ func (t *Transport) startGoroutine(task func()) bool {
 	}
 	t.running.Go(task)
 	return true
-}
-
-func (t *Transport) acceptConnections() {
-	handshakeSlots := make(chan struct{}, maxHandshakeCount)
-	for t.ctx.Err() == nil {
-		socket, err := t.options.Listener.Accept()
-		if err != nil {
-			if !errors.Is(err, net.ErrClosed) {
-				t.options.Logger.Warn("cannot accept a peer connection", "error", err)
-				t.sleep(acceptRetryDelay)
-			}
-			continue
-		}
-		handshakeSlots <- struct{}{}
-		started := t.startGoroutine(func() {
-			connection, err := t.acceptConnection(socket)
-			<-handshakeSlots
-			if err != nil {
-				socket.Close()
-				t.options.Logger.Debug("refused a peer connection", "remote_address", socket.RemoteAddr(), "error", err)
-				return
-			}
-			connection.run()
-		})
-		if !started {
-			socket.Close()
-		}
-	}
-}
-
-func (t *Transport) acceptConnection(socket net.Conn) (*connection, error) {
-	defer t.limitHandshake(socket)()
-	connection := newConnection(socket)
-	preamble, err := ReadPreamble(connection.buffered)
-	if err != nil {
-		return nil, err
-	}
-	id, err := t.authenticatePeer(connection, tls.Server(connection.buffered, t.options.AcceptTLS))
-	if err != nil {
-		return nil, err
-	}
-	peer := t.getPeer(id)
-	peer.declaredAddress.Store(&preamble.Address)
-	connection.link = &peer.links[preamble.lane]
-	return connection, connection.writeControl(controlAccept)
-}
-
-func (t *Transport) dialConnection(link *link, address string) (_ *connection, err error) {
-	socket, err := (&net.Dialer{Timeout: t.options.DeadTimeout, KeepAlive: -1}).DialContext(t.ctx, "tcp", address)
-	if err != nil {
-		return nil, err
-	}
-	defer t.limitHandshake(socket)()
-	defer func() {
-		if err != nil {
-			socket.Close()
-		}
-	}()
-	connection := newConnection(socket)
-	connection.link = link
-	if _, err := socket.Write(Preamble{Address: t.options.Address, lane: link.lane}.append(nil)); err != nil {
-		return nil, err
-	}
-	id, err := t.authenticatePeer(connection, tls.Client(connection.buffered, t.options.DialTLS))
-	if err != nil {
-		return nil, err
-	}
-	if id != link.peer.id {
-		return nil, fmt.Errorf("address %s belongs to node %d: %w", address, id, errOtherNode)
-	}
-	service, frame, err := connection.reader.readFrame()
-	if err == nil && (service != serviceControl || frame[0] != controlAccept) {
-		err = fmt.Errorf("%w: first frame has service %d, expected an accept frame", errProtocol, service)
-	}
-	return connection, err
-}
-
-// limitHandshake closes socket after DeadTimeout or Close, unless the returned function is called first.
-func (t *Transport) limitHandshake(socket net.Conn) (finish func()) {
-	ctx, cancel := context.WithTimeout(t.ctx, t.options.DeadTimeout)
-	stop := context.AfterFunc(ctx, func() { socket.Close() })
-	return func() {
-		stop()
-		cancel()
-	}
-}
-
-func (t *Transport) authenticatePeer(connection *connection, secured *tls.Conn) (platform.NodeID, error) {
-	connection.secured, connection.reader.source = secured, secured
-	if err := secured.Handshake(); err != nil {
-		return 0, err
-	}
-	return t.options.IdentifyPeer(secured.ConnectionState())
 }
 
 func (t *Transport) monitorConnections() {

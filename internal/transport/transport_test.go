@@ -7,6 +7,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"runtime"
 	"sync"
 	"testing"
 	"time"
@@ -62,7 +63,7 @@ func (n *testNetwork) createNode(id platform.NodeID) *testNode {
 	}
 	listener := listen(n.t)
 	n.addresses.Store(id, listener.Addr().String())
-	node := &testNode{frames: make(chan receivedFrame, 1<<16), disconnected: make(chan platform.NodeID, 16)}
+	node := &testNode{frames: make(chan receivedFrame, 1<<12), disconnected: make(chan platform.NodeID, 16)}
 	node.Transport = New(Options{
 		NodeID: id, Listener: listener, Address: listener.Addr().String(), Logger: slog.New(slog.DiscardHandler),
 		DialTLS: identity.NewPeerClientConfig(0), AcceptTLS: identity.NewPeerServerConfig(), IdentifyPeer: auth.GetPeerNodeID,
@@ -295,4 +296,37 @@ func BenchmarkSendSmallFrames(b *testing.B) {
 		}
 	}
 	receive(b, finished)
+}
+
+// BenchmarkOpenConnections reports the memory, at both ends together, of a quiet connection.
+func BenchmarkOpenConnections(b *testing.B) {
+	const peerCount = 200
+	network := newTestNetwork(b)
+	var peers []*testNode
+	for id := range platform.NodeID(peerCount) {
+		peers = append(peers, network.startNode(id+2))
+	}
+	for b.Loop() {
+		caller, usedBefore := network.startNode(1), measureMemory()
+		for _, peer := range peers {
+			caller.Send(peer.options.NodeID, platform.ServiceCall, []byte("call"))
+		}
+		for _, peer := range peers {
+			receive(b, peer.frames)
+		}
+		b.ReportMetric(float64(measureMemory()-usedBefore)/peerCount, "B/connection")
+		caller.Close()
+		for _, peer := range peers {
+			waitUntil(b, "the connection closes", func() bool { return peer.Stats().ConnectionCount == 0 })
+			receive(b, peer.disconnected)
+		}
+	}
+}
+
+func measureMemory() int64 {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.GC()
+	runtime.ReadMemStats(&stats)
+	return int64(stats.HeapAlloc + stats.StackInuse)
 }
