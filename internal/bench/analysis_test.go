@@ -124,9 +124,8 @@ func TestSearchFindsTheMaximumFromAnyStart(t *testing.T) {
 			t.Errorf("from %g: report %+v and error %v, expected a rate near %d", startRate, report, err, maxRate)
 		}
 	}
-	report, err := searchMaxRate(1000, func(float64) (*Report, error) { return &Report{}, nil })
-	if err != nil || report.WithinLimits || len(report.Steps) != maxHalvingCount+1 {
-		t.Errorf("report %+v and error %v, expected a failing report after %d halvings", report, err, maxHalvingCount)
+	if report, err := searchMaxRate(1000, func(float64) (*Report, error) { return &Report{}, nil }); err == nil {
+		t.Errorf("report %+v, expected an error because no rate passes", report)
 	}
 }
 

@@ -10,7 +10,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/dovetailforge/meridian/internal/bot"
-	"github.com/dovetailforge/meridian/internal/workload"
 )
 
 // Estimates of disk use, from runs of the peak workload.
@@ -46,11 +45,7 @@ func createDirectories(options *Options) (created directories, err error) {
 
 func estimateDiskBytes(options *Options) (dataBytes, recordBytes int64) {
 	w := options.Workload
-	var actionCount, readCount float64
-	for _, name := range workload.SortKeys(w.Streams) {
-		count, _ := w.CountActions(w.Streams[name])
-		actionCount, readCount = actionCount+count, readCount+count*w.Streams[name].ReadsPerAction
-	}
+	actionCount, readCount := w.CountCalls()
 	replicaBytes := w.World.StoredItems*replicaItemBytes + int64(actionCount*replicaCallBytes)
 	dataBytes = int64(w.Cluster.Nodes)*nodeBytes + int64(options.ReplicaCount)*replicaBytes
 	recordBytes = int64(actionCount*recordActionBytes+readCount*recordReadBytes) + int64(w.World.OnlinePlayers)*recordPlayerBytes

@@ -158,7 +158,7 @@ func (r *run) uploadResults(ctx context.Context, own *summary) error {
 
 // completeReport adds the parts of the report that need the ledger.
 func (r *run) completeReport(ctx context.Context, report *Report) error {
-	if r.SkipVerification || (!r.verifyAlways && !report.WithinLimits) {
+	if r.SkipVerification || (r.isSearchStep && !report.WithinLimits) {
 		return nil
 	}
 	if report.HotBookPerSecond != nil {

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 )
@@ -13,7 +14,9 @@ const (
 	maxHalvingCount = 5
 )
 
-// StepReport describes one step of FindMax.
+var errLimitExceeded = errors.New("over 1% of the run's actions took longer than the latency limit")
+
+// StepReport describes one step of FindMax. A step that was stopped early has an infinite latency.
 type StepReport struct {
 	Rate                 float64 `json:"rate"`
 	CommittedPerSecond   float64 `json:"committed_per_second"`
@@ -32,7 +35,11 @@ func FindMax(ctx context.Context, options Options) (*Report, error) {
 		return searchMaxRate(options.Workload.Rate, func(rate float64) (*Report, error) {
 			options.Workload.Rate = rate
 			options.logf("Trying %.0f actions/s", rate)
-			report, err := (&run{Options: &options, workers: peers}).execute(ctx)
+			report, err := (&run{Options: &options, workers: peers, isSearchStep: true}).execute(ctx)
+			if errors.Is(err, errLimitExceeded) {
+				options.logf("Stopped: %v", err)
+				report, err = &Report{WorstWindowP99Ms: InfiniteMilliseconds}, nil
+			}
 			if options.Seed++; options.Remote != nil {
 				options.Remote.SkipImport = true
 			}
@@ -51,9 +58,12 @@ func searchMaxRate(rate float64, runStep func(rate float64) (*Report, error)) (*
 			return nil, fmt.Errorf("at %.0f actions/s, with %.0f the highest passing rate so far: %w", rate, passingRate, err)
 		}
 		steps = append(steps, StepReport{rate, report.CommittedPerSecond, report.WorstWindowP99Ms, report.LedgerCPUUsPerAction, report.WithinLimits})
-		if report.ViolationCount > 0 || (best == nil && !report.WithinLimits && len(steps) > maxHalvingCount) {
+		if report.ViolationCount > 0 {
 			best = report
 			break
+		}
+		if best == nil && !report.WithinLimits && len(steps) > maxHalvingCount {
+			return nil, fmt.Errorf("no rate from %.0f down to %.0f actions/s was within the limits", steps[0].Rate, rate)
 		}
 		if report.WithinLimits {
 			best, passingRate = report, rate

@@ -40,6 +40,9 @@ func (r *run) monitor(ctx context.Context) error {
 				return err
 			}
 		}
+		if r.isSearchStep && r.target.local != nil && r.isCertainToExceedLimit() {
+			return errLimitExceeded
+		}
 		if isLast {
 			break
 		}
@@ -48,6 +51,13 @@ func (r *run) monitor(ctx context.Context) error {
 		r.ledgerUsage.add(r.target.readUsage(ctx))
 	}
 	return context.Cause(ctx)
+}
+
+// isCertainToExceedLimit reports whether more than 1% of all actions of the run have been late. Then
+// the p99 of some action type is above the limit in some window, however the run goes on.
+func (r *run) isCertainToExceedLimit() bool {
+	actionCount, _ := r.Workload.CountCalls()
+	return float64(r.lateCount) > 0.01*actionCount
 }
 
 func (r *run) meterBots() {
@@ -63,8 +73,12 @@ func (r *run) logProgress(elapsed time.Duration, offsets map[*botProcess]int64) 
 	var actions tally
 	for _, process := range r.listBots() {
 		offsets[process], err = process.readSamples(offsets[process], func(sample *bot.Sample) {
-			if sample.Kind.IsAction() {
-				actions.add(sample, true)
+			if !sample.Kind.IsAction() {
+				return
+			}
+			actions.add(sample, true)
+			if sample.Latency > r.Workload.LatencyLimit {
+				r.lateCount++
 			}
 		})
 		if err != nil {

@@ -32,8 +32,8 @@ type run struct {
 	ledger *client.Client
 	// fail ends the run.
 	fail context.CancelCauseFunc
-	// verifyAlways is false if a run that misses the workload's limits need not be verified.
-	verifyAlways bool
+	// isSearchStep is set if a run that misses the workload's limits need not be completed or verified.
+	isSearchStep bool
 
 	botMutex sync.Mutex
 	bots     []*botProcess
@@ -42,6 +42,8 @@ type run struct {
 	startTime             time.Time
 	faults                []*injectedFault
 	ledgerUsage, botUsage usageMeter
+	// lateCount counts the actions so far that took longer than the latency limit.
+	lateCount int64
 	// rssBytes holds the ledger's memory at each second.
 	rssBytes []int64
 }
@@ -49,7 +51,7 @@ type run struct {
 // Run runs the workload once. A violation is in the report, not in the error.
 func Run(ctx context.Context, options Options) (*Report, error) {
 	return runWithWorkers(ctx, &options, func(ctx context.Context, peers *workers) (*Report, error) {
-		return (&run{Options: &options, workers: peers, verifyAlways: true}).execute(ctx)
+		return (&run{Options: &options, workers: peers}).execute(ctx)
 	})
 }
 

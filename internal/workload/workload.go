@@ -228,5 +228,14 @@ func (w *Workload) CountActions(stream *Stream) (actionCount float64, activeTime
 	return actionCount, activeTime
 }
 
+// CountCalls returns the number of actions and of reads that all streams offer in a run.
+func (w *Workload) CountCalls() (actionCount, readCount float64) {
+	for _, stream := range w.Streams {
+		count, _ := w.CountActions(stream)
+		actionCount, readCount = actionCount+count, readCount+count*stream.ReadsPerAction
+	}
+	return actionCount, readCount
+}
+
 // SortKeys returns the keys of values in ascending order.
 func SortKeys[Value any](values map[string]Value) []string { return slices.Sorted(maps.Keys(values)) }
