@@ -1,0 +1,158 @@
+package checker_test
+
+import (
+	"flag"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	v1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/client"
+	"github.com/dovetailforge/meridian/internal/checker"
+	"github.com/dovetailforge/meridian/internal/localcluster"
+	"github.com/dovetailforge/meridian/internal/localcluster/clustertest"
+)
+
+var (
+	trafficSeed   = flag.Uint64("traffic-seed", 1, "seed of the random traffic and of the faults")
+	trafficRounds = flag.Int("traffic-rounds", 3, "number of faults during the random traffic")
+)
+
+func TestMain(m *testing.M) { clustertest.Main(m) }
+
+// recordedCluster is a cluster whose clients share one record file.
+type recordedCluster struct {
+	*localcluster.Cluster
+	recordPath string
+	recorder   *client.Recorder
+}
+
+func startRecordedCluster(t *testing.T, options localcluster.Options) *recordedCluster {
+	t.Helper()
+	cluster := &recordedCluster{Cluster: clustertest.Start(t, options), recordPath: filepath.Join(t.TempDir(), "test.record")}
+	file, err := os.Create(cluster.recordPath)
+	requireNoError(t, err)
+	t.Cleanup(func() { file.Close() })
+	cluster.recorder = client.NewRecorder(file)
+	return cluster
+}
+
+func (c *recordedCluster) dial(t *testing.T, role string, options client.Options) *client.Client {
+	t.Helper()
+	var err error
+	options.Credentials, err = c.LoadCredentials(role)
+	requireNoError(t, err)
+	ledger, err := client.Dial(t.Context(), options)
+	requireNoError(t, err)
+	t.Cleanup(ledger.Close)
+	return ledger
+}
+
+func (c *recordedCluster) verify(t *testing.T) *checker.Report {
+	t.Helper()
+	report, err := checker.Verify(t.Context(), checker.Options{
+		Client: c.dial(t, "reader", client.Options{}), RecordPaths: []string{c.recordPath}, CompleteRecords: true,
+	})
+	requireNoError(t, err)
+	requireNoViolation(t, report)
+	return report
+}
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func requireNoViolation(t *testing.T, report *checker.Report) {
+	t.Helper()
+	for _, violation := range report.Violations {
+		t.Error(violation)
+	}
+	if report.ViolationCount > 0 {
+		t.Fatalf("violation counts %v, expected none", report.CountsByPromise)
+	}
+}
+
+// The bots of the benchmark avoid conflicts. This traffic seeks them, so it tests the ledger's guards
+// and the checker's model of them against each other.
+func TestContendedRandomTrafficKeepsEveryPromiseUnderFaults(t *testing.T) {
+	const callerCount = 24
+	cluster := startRecordedCluster(t, localcluster.Options{ShardCount: 4, EnableProxies: true})
+	world := newRandomWorld()
+	var isStopped atomic.Bool
+	var callers sync.WaitGroup
+	for index := range callerCount {
+		options := client.Options{Recorder: cluster.recorder, RequestTimeout: 2 * time.Second}
+		if index%3 == 0 {
+			options.Retry.MaxAttemptCount = 1 // These callers leave outcomes unknown.
+		}
+		caller := &randomCaller{
+			world: world, random: rand.New(rand.NewPCG(*trafficSeed, uint64(index))),
+			instance: cluster.dial(t, "instance", options), service: cluster.dial(t, "service", options),
+			operator: cluster.dial(t, "operator", options),
+		}
+		callers.Go(func() {
+			for !isStopped.Load() {
+				caller.sendRandomCall(t.Context())
+			}
+		})
+	}
+	stopCallers := func() {
+		isStopped.Store(true)
+		callers.Wait()
+	}
+	defer stopCallers()
+
+	random := rand.New(rand.NewPCG(*trafficSeed, callerCount))
+	for round := range *trafficRounds {
+		world.waitForAnswers(t, 3000)
+		injectFault(t, cluster, cluster.Nodes()[random.IntN(len(cluster.Nodes()))], round, func() { world.waitForAnswers(t, 2000) })
+	}
+	world.waitForAnswers(t, 3000)
+	stopCallers()
+	requireNoError(t, cluster.CheckProcesses())
+
+	report := cluster.verify(t)
+	t.Logf("%+v; codes %v", *report, world.codeCounts)
+	if report.ExecutedCount == 0 || report.ReadCount == 0 || report.RejectionCount == 0 {
+		t.Errorf("report %+v, expected transactions, reads and rejections", *report)
+	}
+	for _, code := range []v1.Code{
+		v1.Code_CODE_STALE_LEASE, v1.Code_CODE_INSUFFICIENT_FUNDS, v1.Code_CODE_INSUFFICIENT_QUANTITY,
+		v1.Code_CODE_ITEM_NOT_OWNED, v1.Code_CODE_LEASE_HELD, v1.Code_CODE_ORDER_NOT_FOUND,
+	} {
+		if world.codeCounts[code] == 0 {
+			t.Errorf("the traffic caused no %v", code)
+		}
+	}
+}
+
+// injectFault takes node away, in a way that depends on round, until wait returns.
+func injectFault(t *testing.T, cluster *recordedCluster, node *localcluster.Node, round int, wait func()) {
+	t.Helper()
+	faults := []struct{ start, end func() error }{
+		{node.Kill, node.Restart},
+		{node.Pause, node.Resume},
+		{node.Isolate, node.Reconnect},
+		{node.Kill, func() error {
+			requireNoError(t, node.DeletePosition())
+			return node.Restart()
+		}},
+		{node.Kill, func() error {
+			requireNoError(t, node.Wipe())
+			return node.Restart()
+		}},
+	}
+	fault := faults[round%len(faults)]
+	requireNoError(t, fault.start())
+	wait()
+	requireNoError(t, fault.end())
+	_, err := cluster.WaitUntilHealthy(t.Context())
+	requireNoError(t, err)
+}
