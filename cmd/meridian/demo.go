@@ -21,7 +21,10 @@ func newDemoCommand() *cobra.Command {
 				return err
 			}
 			output := command.OutOrStdout()
-			report, err := bench.Run(command.Context(), bench.Options{Workload: demo, Seed: uint64(rand.Uint32()), Log: output})
+			report, err := bench.Run(command.Context(), bench.Options{
+				Workload: demo, Seed: uint64(rand.Uint32()), Log: output,
+				OnClusterStart: func(directory string) { printConsoleLink(output, directory) },
+			})
 			if err != nil {
 				return err
 			}

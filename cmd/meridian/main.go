@@ -45,6 +45,10 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newVerifyCommand())
 	root.AddCommand(newBenchCommand())
 	root.AddCommand(newExportCommand())
+	root.AddCommand(newInspectCommand())
+	root.AddCommand(newSupportCommands()...)
+	root.AddCommand(newCompensateCommand())
+	root.AddCommand(newConsoleCommand())
 	root.AddCommand(newBotCommand())
 	root.AddCommand(newDemoCommand())
 

@@ -10,6 +10,7 @@ import (
 	"net/http/pprof"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -45,6 +46,8 @@ type process struct {
 	core      *Core
 	archive   *history.Archive
 	gateway   *gateway.Gateway
+	// served is set once core and gateway are.
+	served atomic.Pointer[metricsCollector]
 	// failures receives the error that stops the node.
 	failures chan error
 }

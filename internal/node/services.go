@@ -7,7 +7,9 @@ import (
 	"github.com/dovetailforge/meridian/internal/audit"
 	"github.com/dovetailforge/meridian/internal/auth"
 	"github.com/dovetailforge/meridian/internal/backup"
+	"github.com/dovetailforge/meridian/internal/console"
 	"github.com/dovetailforge/meridian/internal/gateway"
+	"github.com/dovetailforge/meridian/internal/platform"
 	"github.com/dovetailforge/meridian/internal/query"
 )
 
@@ -26,6 +28,11 @@ func (p *process) openGateway(config *tls.Config) {
 	meridianv1.RegisterAdminServer(operators, admin)
 	meridianv1.RegisterBackupsServer(operators, &backup.Service{ListServers: p.core.Servers})
 	meridianv1.RegisterCredentialsServer(operators, auth.NewService(p.verifier, admin))
+	metrics := &metricsCollector{nodeID: platform.NodeID(p.identity.Node), core: p.core, gateway: p.gateway, measureUsage: p.measureUsage}
+	p.served.Store(metrics)
+	p.gateway.Handle("GET /metrics", meridianv1.Role_ROLE_READER, metrics.newHandler())
+	// The console's files hold no data. Its pages call the API with the viewer's own token.
+	p.gateway.Handle("GET "+console.Path, gateway.RolePublic, console.NewHandler())
 }
 
 // isReady is false while the node hears from no other node, and once it has been removed.

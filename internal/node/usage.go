@@ -14,6 +14,17 @@ import (
 func (p *process) measureUsage(usage *meridianv1.NodeUsage) {
 	stats := p.transport.Stats()
 	usage.ConnectionCount, usage.FramesSentTotal, usage.BytesSentTotal = uint32(stats.ConnectionCount), stats.FramesSent, stats.BytesSent
+	// The core polls only once it runs, but that may be before the gateway exists.
+	if served := p.served.Load(); served != nil {
+		for _, server := range served.core.Servers() {
+			shardStats := server.Stats()
+			usage.ActionsCommittedTotal += shardStats.LeaderCommittedCount
+			usage.ReadsTotal += shardStats.ReadCount
+		}
+		for _, count := range served.gateway.Stats().LatencyCounts {
+			usage.LatencyCounts = append(usage.LatencyCounts, uint64(count))
+		}
+	}
 	var resources syscall.Rusage
 	if syscall.Getrusage(syscall.RUSAGE_SELF, &resources) == nil {
 		usage.CpuNsTotal = uint64(resources.Utime.Nano() + resources.Stime.Nano())

@@ -18,7 +18,7 @@ var commandKinds = [command.TypeQuery + 1]string{
 	command.TypeCheckout: ".checkout", command.TypeExtendLease: ".extend_lease", command.TypeReturn: ".return",
 	command.TypePlaceOrder: ".place_order", command.TypeCancelOrders: ".cancel_orders", command.TypeAmendOrder: ".amend_order",
 	command.TypeImport: ".import", command.TypeFreezeAccount: ".freeze", command.TypeHaltBook: ".halt",
-	command.TypeSettlement: ".settlement", command.TypeOpenSession: ".open_session",
+	command.TypeSettlement: ".settlement", command.TypeOpenSession: ".open_session", command.TypeCloseSession: ".close_session",
 }
 
 // beginRecord returns the header that every shard stores for a transaction, in a record that the
@@ -32,7 +32,7 @@ func (s *Shard) beginRecord(c *command.Command, transactionID uint64, timestamp 
 		// The bytes of a logged command never change.
 		record.Kind = unsafe.String(unsafe.SliceData(c.Kind), len(c.Kind))
 	}
-	if c.Actor != 0 {
+	if c.RequestID != (command.RequestID{}) {
 		record.RequestId = c.RequestID[:]
 	}
 	return record

@@ -60,12 +60,17 @@ func (s *Shard) openSession(c *command.Command, waiter Waiter) {
 	s.revokeSession(location, state)
 	state.opened++
 	state.timeoutMs, state.expiryMs = c.Number, s.elapsedMs+c.Number
-	record := s.beginCoordinatorRecord(c, s.issueTransactionID(), s.clock.IssueTimestamp())
-	record.Result = s.beginActionResult(record.TransactionId)
-	record.Result.Epoch = state.opened
-	s.history.Append(record)
+	s.recordSessionChange(c, state.opened)
 	s.broadcastFence(location, state)
 	s.awaitConfirmations(location, state, waiter)
+}
+
+// recordSessionChange stores the opening or closing of incarnation in the location's history.
+func (s *Shard) recordSessionChange(c *command.Command, incarnation uint64) {
+	record := s.beginCoordinatorRecord(c, s.issueTransactionID(), s.clock.IssueTimestamp())
+	record.Result = s.beginActionResult(record.TransactionId)
+	record.Result.Epoch = incarnation
+	s.history.Append(record)
 }
 
 func (s *Shard) renewSession(c *command.Command, waiter Waiter) {
@@ -91,6 +96,9 @@ func (s *Shard) closeSession(c *command.Command, waiter Waiter) {
 		s.respond(waiter, s.describeSession(location, incarnation, state))
 		return
 	case state.isLive(state.opened):
+		if len(c.Operator) > 0 {
+			s.recordSessionChange(c, state.opened)
+		}
 		s.revokeSession(location, state)
 		s.broadcastFence(location, state)
 	}

@@ -58,6 +58,8 @@ type Stats struct {
 	// ReadCount and RefusedCount count the reads that this replica served as the leader, and the calls
 	// that it refused because of overload.
 	ReadCount, RefusedCount uint64
+	// LeaderCommittedCount is the part of CommittedCount that the replica applied as the leader.
+	LeaderCommittedCount    uint64
 	EntryCount              uint64
 	PendingCount, PeerCount int
 	ResidentBytes           int64
@@ -252,8 +254,13 @@ func (s *Server) publishStats(entryCount uint64) {
 	residentBytes, dirtyBytes, _ := s.shard.GetMemoryUsage()
 	s.statsMutex.Lock()
 	defer s.statsMutex.Unlock()
+	leaderCommittedCount := s.stats.LeaderCommittedCount
+	if s.leadership != 0 {
+		leaderCommittedCount += s.shard.Counters().CommittedCount - s.stats.CommittedCount
+	}
 	s.stats = Stats{
-		Counters: s.shard.Counters(), Slots: s.shard.Slots(), SlotMapVersion: s.shard.SlotMap().Version,
+		LeaderCommittedCount: leaderCommittedCount,
+		Counters:             s.shard.Counters(), Slots: s.shard.Slots(), SlotMapVersion: s.shard.SlotMap().Version,
 		ReadCount: s.reads.servedCount, EntryCount: s.stats.EntryCount + entryCount,
 		PendingCount: s.shard.PendingCount(), PeerCount: s.shard.Channels().PeerCount(), ResidentBytes: residentBytes, DirtyBytes: dirtyBytes,
 	}

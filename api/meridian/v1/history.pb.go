@@ -214,7 +214,8 @@ type TransactionRecord struct {
 	// A Transaction's kind, or one of the ledger's, which start with a dot: ".checkout", ".extend_lease",
 	// ".return", ".place_order", ".cancel_orders", ".amend_order", ".import", ".freeze", ".halt",
 	// ".settlement", ".expiry", ".revocation" and ".open_session", which has no effects: its actor is the
-	// location and its result's epoch is the incarnation.
+	// location and its result's epoch is the incarnation. An operator's CloseSession is recorded in the same
+	// way, as ".close_session" with no request ID.
 	Kind   string `protobuf:"bytes,5,opt,name=kind,proto3" json:"kind,omitempty"`
 	Reason uint32 `protobuf:"varint,6,opt,name=reason,proto3" json:"reason,omitempty"`
 	// The effects on one account or book are in execution order.

@@ -173,8 +173,14 @@ type NodeUsage struct {
 	ElectionsTotal uint64 `protobuf:"varint,11,opt,name=elections_total,json=electionsTotal,proto3" json:"elections_total,omitempty"`
 	WalBytes       uint64 `protobuf:"varint,12,opt,name=wal_bytes,json=walBytes,proto3" json:"wal_bytes,omitempty"`
 	DiskFull       bool   `protobuf:"varint,13,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The actions that the node's present replicas committed, and the reads that they served, as leaders.
+	ActionsCommittedTotal uint64 `protobuf:"varint,20,opt,name=actions_committed_total,json=actionsCommittedTotal,proto3" json:"actions_committed_total,omitempty"`
+	ReadsTotal            uint64 `protobuf:"varint,21,opt,name=reads_total,json=readsTotal,proto3" json:"reads_total,omitempty"`
+	// The requests that came through the node's client port, by latency: element i counts those below
+	// 250 * 2^i microseconds that no earlier element counts.
+	LatencyCounts []uint64 `protobuf:"varint,22,rep,packed,name=latency_counts,json=latencyCounts,proto3" json:"latency_counts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeUsage) Reset() {
@@ -296,6 +302,27 @@ func (x *NodeUsage) GetDiskFull() bool {
 		return x.DiskFull
 	}
 	return false
+}
+
+func (x *NodeUsage) GetActionsCommittedTotal() uint64 {
+	if x != nil {
+		return x.ActionsCommittedTotal
+	}
+	return 0
+}
+
+func (x *NodeUsage) GetReadsTotal() uint64 {
+	if x != nil {
+		return x.ReadsTotal
+	}
+	return 0
+}
+
+func (x *NodeUsage) GetLatencyCounts() []uint64 {
+	if x != nil {
+		return x.LatencyCounts
+	}
+	return nil
 }
 
 // Topology is the state of the topology group at version, or, if base_version is not 0, the records
@@ -1433,7 +1460,7 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"\fpeer_address\x18\x01 \x01(\tR\vpeerAddress\x12%\n" +
 	"\x0eclient_address\x18\x02 \x01(\tR\rclientAddress\x12\x18\n" +
 	"\amachine\x18\x03 \x01(\tR\amachine\x12\x12\n" +
-	"\x04rack\x18\x04 \x01(\tR\x04rack\"\xa2\x04\n" +
+	"\x04rack\x18\x04 \x01(\tR\x04rack\"\xa2\x05\n" +
 	"\tNodeUsage\x12 \n" +
 	"\fcpu_ns_total\x18\x01 \x01(\x04R\n" +
 	"cpuNsTotal\x12\x1b\n" +
@@ -1449,7 +1476,11 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	" \x01(\x04R\x12topologyBytesTotal\x12'\n" +
 	"\x0felections_total\x18\v \x01(\x04R\x0eelectionsTotal\x12\x1b\n" +
 	"\twal_bytes\x18\f \x01(\x04R\bwalBytes\x12\x1b\n" +
-	"\tdisk_full\x18\r \x01(\bR\bdiskFull\"\xcd\x02\n" +
+	"\tdisk_full\x18\r \x01(\bR\bdiskFull\x126\n" +
+	"\x17actions_committed_total\x18\x14 \x01(\x04R\x15actionsCommittedTotal\x12\x1f\n" +
+	"\vreads_total\x18\x15 \x01(\x04R\n" +
+	"readsTotal\x12%\n" +
+	"\x0elatency_counts\x18\x16 \x03(\x04R\rlatencyCounts\"\xcd\x02\n" +
 	"\bTopology\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12!\n" +
 	"\fbase_version\x18\x02 \x01(\x04R\vbaseVersion\x128\n" +

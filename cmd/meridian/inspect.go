@@ -1,0 +1,129 @@
+package main
+
+import (
+	"fmt"
+	"strconv"
+
+	"github.com/google/uuid"
+	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/encoding/prototext"
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/client"
+)
+
+// requestCommand is a subcommand that sends one request and prints its response.
+type requestCommand struct {
+	use, short    string
+	argumentCount int
+	newRequest    func(arguments *argumentParser) *pb.Request
+}
+
+func (r requestCommand) build() *cobra.Command {
+	command := &cobra.Command{Use: r.use, Short: r.short, Args: cobra.ExactArgs(r.argumentCount)}
+	connection := addConnectionFlags(command)
+	asJSON := command.Flags().Bool("json", false, "print the response as JSON")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		parser := &argumentParser{remaining: arguments}
+		request := r.newRequest(parser)
+		if parser.err != nil {
+			return parser.err
+		}
+		ledger, err := connection.dialLedger(command.Context())
+		if err != nil {
+			return err
+		}
+		defer ledger.Close()
+		response, err := ledger.Call(command.Context(), request)
+		if err != nil {
+			return err
+		}
+		response.Tag = 0
+		return printMessage(command, response, *asJSON)
+	}
+	return command
+}
+
+// printMessage writes message as JSON, or as protobuf text, which quotes and escapes the users' strings.
+func printMessage(command *cobra.Command, message proto.Message, asJSON bool) error {
+	if asJSON {
+		return printMessageJSON(command, message)
+	}
+	_, err := fmt.Fprint(command.OutOrStdout(), prototext.Format(message))
+	return err
+}
+
+// argumentParser reads positional arguments in order, and keeps the first error.
+type argumentParser struct {
+	remaining []string
+	err       error
+}
+
+func (p *argumentParser) takeText() string {
+	text := p.remaining[0]
+	p.remaining = p.remaining[1:]
+	return text
+}
+
+func (p *argumentParser) takeID(name string, bitCount int) uint64 {
+	text := p.takeText()
+	id, err := strconv.ParseUint(text, 10, bitCount)
+	if p.err == nil && (err != nil || id == 0) {
+		p.err = fmt.Errorf("%s is %q, expected a positive integer below 2^%d", name, text, bitCount)
+	}
+	return id
+}
+
+func (p *argumentParser) takeAccount() uint64   { return p.takeID("ACCOUNT", 64) }
+func (p *argumentParser) takeCommodity() uint32 { return uint32(p.takeID("COMMODITY", 32)) }
+
+func (p *argumentParser) takeRequestID() []byte {
+	text := p.takeText()
+	id, err := uuid.Parse(text)
+	if p.err == nil && err != nil {
+		p.err = fmt.Errorf("REQUEST_ID is %q, expected a UUID or 32 hexadecimal digits", text)
+	}
+	return id[:]
+}
+
+func newInspectCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "inspect",
+		Short:   "Show an account, item, lease, request or book",
+		Example: "  meridian inspect account 42\n  meridian inspect book 34 --json",
+	}
+	var limit uint32
+	var afterItemID uint64
+	command.PersistentFlags().Uint32Var(&limit, "limit", 50, "the most items, transactions, price levels or candles to show")
+	account := requestCommand{"account ACCOUNT", "Show an account's wallets, lease, orders and items", 1, func(p *argumentParser) *pb.Request {
+		return client.NewRead(nil, &pb.AccountQuery{
+			Account: p.takeAccount(), Wallets: true, Status: true, Orders: true, ItemLimit: limit, AfterItemId: afterItemID,
+		})
+	}}.build()
+	account.Flags().Uint64Var(&afterItemID, "after-item", 0, "list the items whose IDs are above this one")
+	command.AddCommand(account)
+	for _, subcommand := range []requestCommand{
+		{"history ACCOUNT", "Show an account's latest transactions", 1, func(p *argumentParser) *pb.Request {
+			return &pb.Request{Body: &pb.Request_ListHistory{ListHistory: &pb.ListHistory{Account: p.takeAccount(), Limit: limit}}}
+		}},
+		{"lease ACCOUNT", "Show an account's epoch, and the session that holds its lease", 1, func(p *argumentParser) *pb.Request {
+			return client.NewRead(nil, &pb.AccountQuery{Account: p.takeAccount(), Status: true})
+		}},
+		{"item ITEM", "Show an item and its owner", 1, func(p *argumentParser) *pb.Request {
+			return &pb.Request{Body: &pb.Request_GetItem{GetItem: &pb.GetItem{ItemId: p.takeID("ITEM", 64)}}}
+		}},
+		{"provenance ITEM", "Show the transactions that made and moved an item", 1, func(p *argumentParser) *pb.Request {
+			return &pb.Request{Body: &pb.Request_GetProvenance{GetProvenance: &pb.GetProvenance{ItemId: p.takeID("ITEM", 64), Limit: limit}}}
+		}},
+		{"request ACCOUNT REQUEST_ID", "Show the result and effects of an actor's request", 2, func(p *argumentParser) *pb.Request {
+			return &pb.Request{Body: &pb.Request_GetTransaction{GetTransaction: &pb.GetTransaction{Actor: p.takeAccount(), RequestId: p.takeRequestID()}}}
+		}},
+		{"book COMMODITY", "Show a book's depth and candles", 1, func(p *argumentParser) *pb.Request {
+			return client.NewRead(&pb.BookQuery{Commodity: p.takeCommodity(), Depth: limit, CandleCount: limit})
+		}},
+	} {
+		command.AddCommand(subcommand.build())
+	}
+	return command
+}

@@ -1,0 +1,42 @@
+# Example Prometheus alerts. docs/operations.md says what to do about each failure.
+groups:
+  - name: meridian
+    rules:
+      - alert: MeridianShardHasNoLeader
+        expr: max by (group) (meridian_group_is_leader) == 0
+        for: 15s
+        labels: {severity: page}
+        annotations: {summary: "Group {{ $labels.group }} has no leader and commits nothing."}
+      - alert: MeridianNodeDown
+        expr: up{job="meridian"} == 0
+        for: 1m
+        labels: {severity: ticket}
+        annotations: {summary: "Node {{ $labels.instance }} does not answer."}
+      - alert: MeridianReplicaSuspect
+        expr: meridian_group_awaits_probes == 1
+        for: 2m
+        labels: {severity: page}
+        annotations: {summary: "The replica of group {{ $labels.group }} on {{ $labels.instance }} cannot confirm its disk."}
+      - alert: MeridianDiskFillsWithinADay
+        expr: predict_linear(meridian_disk_available_bytes[1h], 86400) < 0 or meridian_disk_full == 1
+        for: 5m
+        labels: {severity: page}
+        annotations: {summary: "The disk of {{ $labels.instance }} is full, or will be within a day."}
+      - alert: MeridianSlowDisk
+        expr: avg_over_time(meridian_wal_sync_seconds[5m]) > 0.02
+        labels: {severity: ticket}
+        annotations: {summary: "Log syncs on {{ $labels.instance }} take over 20 ms."}
+      - alert: MeridianHighLatency
+        expr: histogram_quantile(0.99, sum by (le) (rate(meridian_request_duration_seconds_bucket[1m]))) > 0.064
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "The p99 of requests is over 64 ms."}
+      - alert: MeridianOverloaded
+        expr: sum(rate(meridian_requests_overloaded_total[1m])) > 0.01 * sum(rate(meridian_requests_total[1m]))
+        for: 2m
+        labels: {severity: page}
+        annotations: {summary: "Over 1% of the requests are refused for overload."}
+      - alert: MeridianFrequentElections
+        expr: sum(increase(meridian_elections_total[15m])) > count(count by (group) (meridian_group_is_leader))
+        labels: {severity: ticket}
+        annotations: {summary: "There were more elections in 15 minutes than there are groups."}
