@@ -64,6 +64,10 @@ func (s *Shard) AppendState(buffer []byte) []byte {
 			buffer = codec.AppendUint(buffer, uint64(shard))
 		}
 	}
+	buffer = codec.AppendUint(buffer, uint64(len(s.blockedAccounts)))
+	for _, account := range slices.Sorted(maps.Keys(s.blockedAccounts)) {
+		buffer = appendUints(buffer, account, uint64(s.blockedAccounts[account]))
+	}
 	buffer = codec.AppendUint(buffer, uint64(len(s.fences)))
 	for _, fence := range s.fences {
 		buffer = appendUints(buffer, uint64(fence.source), fence.location, fence.opened, fence.revoked)
@@ -107,6 +111,10 @@ func (s *Shard) readState(stored rows.Reader) (encodedFragments [][]byte, err er
 			state.unconfirmed = append(state.unconfirmed, command.ShardID(reader.Uint()))
 		}
 		s.sessions[location] = state
+	}
+	for range reader.Count() {
+		account := reader.Uint()
+		s.blockedAccounts[account] = command.ShardID(reader.Uint())
 	}
 	for range reader.Count() {
 		s.fences = append(s.fences, pendingFence{command.ShardID(reader.Uint()), reader.Uint(), reader.Uint(), reader.Uint()})

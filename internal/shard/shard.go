@@ -85,6 +85,8 @@ type Shard struct {
 	fragments map[uint64]*fragment
 	attempts  map[requestKey]*fragment
 	reserved  fragmentList
+	// blockedAccounts maps an account to the silent shard that one of its reservations waits for.
+	blockedAccounts map[uint64]command.ShardID
 	// settling holds the destinations with a settlement in flight.
 	settling map[command.ShardID]struct{}
 	// settleAgain lists the destinations whose next settlement starts at the end of the entry.
@@ -140,7 +142,7 @@ func Open(config Config) (*Shard, error) {
 		id: config.ID, slotMap: config.SlotMap, history: config.History, observer: config.Observer,
 		channels:  channel.NewSet(config.ID),
 		fragments: map[uint64]*fragment{}, attempts: map[requestKey]*fragment{},
-		settling: map[command.ShardID]struct{}{}, sessions: map[uint64]*session{},
+		settling: map[command.ShardID]struct{}{}, sessions: map[uint64]*session{}, blockedAccounts: map[uint64]command.ShardID{},
 	}
 	s.queues = ordering.NewQueues(s.evaluateFragment)
 	encodedFragments, err := s.readState(config.Rows)

@@ -34,6 +34,7 @@ func (s *Shard) ApplyTick(elapsedMs uint64) {
 		}
 	}
 	slices.Sort(oldIDs)
+	s.findBlockedAccounts()
 	for _, id := range oldIDs {
 		s.checkOldFragment(s.fragments[id])
 	}
@@ -124,29 +125,31 @@ func (s *Shard) findSilentPeer(f *fragment) *meridianv1.Error {
 	return s.findInPeers(f, s.checkSilence)
 }
 
-// findSilentHolder returns an error if one of the accounts of f is reserved by a transaction that
-// needs a silent shard. Waiting for it would block every fragment that is queued behind f.
-func (s *Shard) findSilentHolder(f *fragment) *meridianv1.Error {
+// findBlockedAccounts lists the accounts that are reserved by a transaction that needs a silent shard.
+func (s *Shard) findBlockedAccounts() {
+	clear(s.blockedAccounts)
 	if !s.channels.HasSilentPeer() {
-		return nil
+		return
 	}
-	// The reserved list is in an order that a checkpoint preserves, so the error is deterministic.
 	for holder := s.reserved.first; holder != nil; holder = holder.next {
-		if !shareAccount(holder.entry.Legs, f.entry.Legs) {
-			continue
-		}
-		if refusal := s.findInPeers(holder, s.checkSilence); refusal != nil {
-			return refusal
+		s.findInPeers(holder, func(shard command.ShardID) *meridianv1.Error {
+			if s.channels.GetSilenceMs(shard) > 0 {
+				for _, leg := range holder.entry.Legs {
+					s.blockedAccounts[leg.Account] = shard
+				}
+			}
+			return nil
+		})
+	}
+}
+
+// findSilentHolder returns an error if an account of f was blocked at the last tick by a shard that is
+// still silent. Waiting for that reservation would block every fragment that is queued behind f.
+func (s *Shard) findSilentHolder(f *fragment) *meridianv1.Error {
+	for _, leg := range f.entry.Legs {
+		if shard, isBlocked := s.blockedAccounts[leg.Account]; isBlocked {
+			return s.checkSilence(shard)
 		}
 	}
 	return nil
-}
-
-func shareAccount(first, second []command.Leg) bool {
-	for _, leg := range first {
-		if slices.ContainsFunc(second, func(other command.Leg) bool { return other.Account == leg.Account }) {
-			return true
-		}
-	}
-	return false
 }
