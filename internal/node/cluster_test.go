@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -11,6 +12,7 @@ import (
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
+	"github.com/dovetailforge/meridian/internal/command"
 	"github.com/dovetailforge/meridian/internal/localcluster"
 	"github.com/dovetailforge/meridian/internal/localcluster/clustertest"
 )
@@ -193,4 +195,37 @@ func TestClusterGrowsAndShrinksUnderLoad(t *testing.T) {
 	c.expectOutput("may be stopped", "node", "remove", "2")
 	c.waitUntilHealthy()
 	c.checkBalances()
+}
+
+func TestShardCommitsWhileTheTopologyGroupAndAnotherShardHaveNoMajority(t *testing.T) {
+	c := startCluster(t, localcluster.Options{NodeCount: 6, ShardCount: 2})
+	status, err := c.GetStatus(c.ctx)
+	c.check(err)
+	if !slices.Equal(slices.Sorted(slices.Values(status.TopologyGroup.Placement)), slices.Sorted(slices.Values(status.Shards[0].Placement))) {
+		t.Fatalf("status %v, expected the first shard on the topology group's nodes", status)
+	}
+	for _, id := range status.TopologyGroup.Placement[:2] {
+		c.check(c.FindNode(status, id).Kill())
+	}
+	restarted := c.FindNode(status, status.Shards[1].Leader)
+	c.check(restarted.Stop())
+	c.check(restarted.Restart())
+
+	mint := func(shard *meridianv1.GroupStatus) error {
+		account := uint64(1)
+		for slot := uint32(command.AccountSlot(account)); slot < shard.FirstSlot || slot > shard.LastSlot; slot = uint32(command.AccountSlot(account)) {
+			account++
+		}
+		request := client.NewTransaction(client.Party{Account: account}, "grant").MintMoney(account, currency, 1).Request()
+		if shard == status.Shards[0] {
+			request.TimeoutMs = 4000
+		}
+		_, err := c.ledger.Call(c.ctx, request)
+		return err
+	}
+	c.check(mint(status.Shards[1]))
+	if err := mint(status.Shards[0]); client.GetCode(err) != meridianv1.Code_CODE_NO_QUORUM {
+		t.Fatalf("action on the shard without a majority: %v", err)
+	}
+	c.expectOutput("the topology group has no leader", "status")
 }

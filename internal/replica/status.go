@@ -56,6 +56,8 @@ type GroupStatus struct {
 	LastIndex, CommitIndex, AppliedIndex, CheckpointIndex uint64
 	// ConfigurationIndex is the log index at which Members took effect. A greater one is more recent.
 	ConfigurationIndex uint64
+	// HasInitialConfiguration reports that the replica was bootstrapped, and Members has not changed since.
+	HasInitialConfiguration bool
 	// Members is sorted by ID. While a replica is being replaced, its node may appear twice.
 	Members []MemberStatus
 	// AwaitedProbes lists the voters that a suspect replica has not heard from.
@@ -125,6 +127,7 @@ func (g *group) getStatus() GroupStatus {
 		AwaitedProbes:      g.getAwaitedVoters(),
 		IsBelowFloor:       g.raft != nil && g.lastEntry.isBefore(g.floor),
 	}
+	status.HasInitialConfiguration = g.initial.index != 0 && g.configuration.index == g.initial.index
 	for index, m := range g.members {
 		status.Members[index] = MemberStatus{Replica: m.id, IsLearner: !g.configuration.hasVoter(m.id)}
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/command"
 	"github.com/dovetailforge/meridian/internal/platform"
 	"github.com/dovetailforge/meridian/internal/replica"
 	"github.com/dovetailforge/meridian/internal/simulator/environment"
@@ -24,6 +25,8 @@ type testCluster struct {
 	*environment.Environment
 	t     testing.TB
 	nodes map[uint32]*testNode
+	// splitMetadata is from the latest proposal of a split.
+	splitMetadata []byte
 }
 
 type testNode struct {
@@ -97,6 +100,7 @@ func (c *testCluster) startNode(id uint32) {
 	agent := NewAgent(Options{
 		NodeID: node.ID(), Location: node.location, Runtime: process, Network: network, FS: process.FS(), CachePath: "/topology", Initial: node.initial,
 		EncodeGenesis: func(*meridianv1.ClusterSettings) []byte { return nil }, OnChange: func(state State, changes *meridianv1.Topology) { checkRacks(c.t, state, changes.Groups) },
+		RequestCheckpoint: func(command.ShardID) {}, ProposeSplit: func(_ Split, metadata []byte) { c.splitMetadata = metadata },
 		Logger: slog.New(slog.DiscardHandler), Tuning: Tuning{DeadNodeTimeout: testDeadNodeTimeout, SettleTime: testSettleTime},
 	})
 	stoppedAgent := &Agent{options: agent.options, queue: process.NewQueue("stopped")}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/command"
 	"github.com/dovetailforge/meridian/internal/replica"
 	"github.com/dovetailforge/meridian/internal/simulator/environment"
 )
@@ -209,6 +210,33 @@ func TestStatusAsksForTheDiskConfirmationThatRestoresAMajority(t *testing.T) {
 	c.waitUntil(5*time.Second, func(status *meridianv1.ClusterStatus) bool {
 		return status.Available && status.TopologyGroup.Leader != 0
 	})
+}
+
+func TestChildSurvivesARebootAlthoughAVoterSkippedTheSplit(t *testing.T) {
+	c := startTestCluster(t, 3, 1, 3)
+	c.RunFor(time.Second)
+	split := &meridianv1.TopologyRequest_SplitShard{SplitShard: &meridianv1.GroupRecord{Id: 1, LastSlot: command.SlotCount - 1}}
+	if _, err := c.sendRequest(0, &meridianv1.TopologyRequest{Body: split}); err != nil || !c.RunUntil(func() bool { return c.splitMetadata != nil }, time.Minute) {
+		t.Fatalf("the split was not proposed; error %v", err)
+	}
+	parent, index := replica.GroupID(1), c.getStatus().Shards[0].CommitIndex
+	for _, id := range []uint32{1, 2} {
+		exported := &machine{agent: c.nodes[id].agent, state: State{&meridianv1.Topology{}}}
+		exported.saved = exported.encodeCheckpoint(replica.Checkpoint{})
+		if err := exported.writeCheckpoint("/child"); err != nil {
+			t.Fatal(err)
+		}
+		c.nodes[id].agent.BootstrapChild(replica.BootstrapOptions{Group: 2, Parent: &parent, Directory: "/child", Index: index}, c.splitMetadata, func() {})
+	}
+	c.RunFor(500 * time.Millisecond)
+	for id := range uint32(3) {
+		c.nodes[id+1].PowerOff()
+		c.nodes[id+1].positions = &replica.MemoryPositionStore{}
+	}
+	for id := range uint32(3) {
+		c.startNode(id + 1)
+	}
+	c.waitUntil(30*time.Second, func(status *meridianv1.ClusterStatus) bool { return isSettled(status) && len(status.Shards) == 2 })
 }
 
 func TestClusterConvergesOnALossyNetworkWithRestarts(t *testing.T) {

@@ -34,8 +34,8 @@ type localGroup struct {
 	commitIndex uint64
 	isCurrent   bool
 	// The counts are of consecutive ticks.
-	transferableTickCount, orphanedTickCount int
-	split                                    splitAttempt
+	transferableTickCount, orphanedTickCount, suspectTickCount int
+	split                                                      splitAttempt
 }
 
 func (r *reconciler) applyChanges(previous State, changes *meridianv1.Topology) {
@@ -119,6 +119,7 @@ func (r *reconciler) runTick(status replica.Status) {
 		}
 		r.removeIfOrphaned(record, local)
 		r.continueSplit(group, record, local)
+		r.reportMissedSplit(group, record, local)
 		// One transfer in a tick keeps the pauses of different shards apart.
 		if r.isTransferDue(group, record, local) && !hasTransferred {
 			r.agent.host.TransferLeadership(group.Group, platform.NodeID(record.Placement[0]))

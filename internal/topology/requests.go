@@ -120,6 +120,8 @@ func (a *Agent) serveRequest(source platform.NodeID, message *meridianv1.Topolog
 	case *meridianv1.TopologyRequest_ConfirmDisk:
 		a.options.Logger.Warn("an operator confirmed this node's disk")
 		a.host.ConfirmDisk()
+	case *meridianv1.TopologyRequest_MissedSplit:
+		a.createMissedChild(message.Request.GetMissedSplit())
 	default:
 		if a.controller != nil {
 			a.controller.enqueueRequest(queuedRequest{source: source, version: message.Version, request: message.Request})

@@ -18,6 +18,8 @@ const (
 	maxSplitBackoffShift = 4
 	// splitPrepareTickCount limits the wait for the checkpoint that precedes a split.
 	splitPrepareTickCount = 300
+	// missedSplitTickCount is how long a suspect child waits for a voter before it asks it to exist.
+	missedSplitTickCount = 20
 )
 
 // Split is a planned division of a shard. It takes three steps, each of which may be repeated:
@@ -93,7 +95,7 @@ func (p *planner) startSplit(id, lastSlot uint32) (uint32, error) {
 	slices.SortStableFunc(placement, func(a, b uint32) int { return leaderCounts[a] - leaderCounts[b] })
 	child := &meridianv1.GroupRecord{
 		Id: uint32(len(p.Shards()) + 1), FirstSlot: (shard.FirstSlot + shard.LastSlot + 1) / 2, LastSlot: shard.LastSlot,
-		Placement: placement,
+		Placement: placement, Parent: id,
 	}
 	p.editGroup(id).Child = child
 	p.logger.Info("splitting a shard", "shard", id, "new_shard", child.Id, "first_slot", child.FirstSlot)
@@ -181,4 +183,41 @@ func (a *Agent) BootstrapChild(options replica.BootstrapOptions, metadata []byte
 		options.Voters = append(options.Voters, replica.ID(reader.Fixed64()))
 	}
 	a.queue.Post(func() { a.bootstrapReplica(options, done) })
+}
+
+// reportMissedSplit covers a voter of a new shard whose parent replica skipped the split, by installing
+// a later snapshot. The child's leader replaces such a voter within seconds. But if the machines reboot
+// before that, the other voters are suspect and would wait for ever for its answer to their probes.
+func (r *reconciler) reportMissedSplit(group replica.GroupStatus, record *meridianv1.GroupRecord, local *localGroup) {
+	if local.suspectTickCount++; group.State != replica.StateSuspect || record.Parent == 0 || !group.HasInitialConfiguration {
+		local.suspectTickCount = 0
+		return
+	}
+	if local.suspectTickCount%missedSplitTickCount != 0 {
+		return
+	}
+	missed := &meridianv1.MissedSplit{Parent: record.Parent, Child: record.Id, Index: group.ConfigurationIndex}
+	for _, member := range group.Members {
+		missed.Voters = append(missed.Voters, uint64(member.Replica))
+	}
+	for _, awaited := range group.AwaitedProbes {
+		request := &meridianv1.TopologyRequest{Body: &meridianv1.TopologyRequest_MissedSplit{MissedSplit: missed}}
+		r.agent.sendMessage(awaited.Node(), &meridianv1.TopologyMessage{Request: request})
+	}
+}
+
+// createMissedChild creates a suspect replica that waits for a snapshot. The host refuses if the node has
+// or had a replica of the child, or no longer has the parent's replica that the split named.
+func (a *Agent) createMissedChild(missed *meridianv1.MissedSplit) {
+	parent := replica.GroupID(missed.Parent)
+	if !slices.ContainsFunc(a.host.Status().Groups, func(group replica.GroupStatus) bool {
+		return group.Group == parent && group.AppliedIndex >= missed.Index
+	}) {
+		return
+	}
+	options := replica.BootstrapOptions{Group: replica.GroupID(missed.Child), Parent: &parent, Index: missed.Index, Suspect: true}
+	for _, voter := range missed.Voters {
+		options.Voters = append(options.Voters, replica.ID(voter))
+	}
+	a.bootstrapReplica(options, func() {})
 }

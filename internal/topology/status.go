@@ -180,9 +180,17 @@ func (b *statusBuilder) addNodeWarnings(node *meridianv1.NodeStatus) {
 	}
 	awaited := map[uint32]bool{}
 	for _, replica := range b.reports[node.Id].Replicas {
-		for _, awaitedNode := range replica.AwaitedNodes {
-			if replica.Suspect && b.leaders[replica.Group] == nil && b.reports[awaitedNode] == nil {
-				awaited[awaitedNode] = true
+		if !replica.Suspect || b.leaders[replica.Group] != nil {
+			continue
+		}
+		candidates := replica.AwaitedNodes
+		if len(candidates) == 0 {
+			// It waits for a leader that has the entries which it may have lost.
+			candidates = listMemberNodes(replica)
+		}
+		for _, candidate := range candidates {
+			if b.reports[candidate] == nil {
+				awaited[candidate] = true
 			}
 		}
 	}

@@ -653,7 +653,9 @@ type GroupRecord struct {
 	// Set until all of them have created their replicas.
 	InitialVoters []*InitialVoter `protobuf:"bytes,8,rep,name=initial_voters,json=initialVoters,proto3" json:"initial_voters,omitempty"`
 	// The shard that will take this one's upper slots, until it exists. At most one shard has a child.
-	Child         *GroupRecord `protobuf:"bytes,9,opt,name=child,proto3" json:"child,omitempty"`
+	Child *GroupRecord `protobuf:"bytes,9,opt,name=child,proto3" json:"child,omitempty"`
+	// The shard from which this one was split, or 0.
+	Parent        uint32 `protobuf:"varint,10,opt,name=parent,proto3" json:"parent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -749,6 +751,13 @@ func (x *GroupRecord) GetChild() *GroupRecord {
 		return x.Child
 	}
 	return nil
+}
+
+func (x *GroupRecord) GetParent() uint32 {
+	if x != nil {
+		return x.Parent
+	}
+	return 0
 }
 
 type InitialVoter struct {
@@ -1223,6 +1232,7 @@ type TopologyRequest struct {
 	//	*TopologyRequest_Poll
 	//	*TopologyRequest_ConfirmDisk
 	//	*TopologyRequest_SplitShard
+	//	*TopologyRequest_MissedSplit
 	Body          isTopologyRequest_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1326,6 +1336,15 @@ func (x *TopologyRequest) GetSplitShard() *GroupRecord {
 	return nil
 }
 
+func (x *TopologyRequest) GetMissedSplit() *MissedSplit {
+	if x != nil {
+		if x, ok := x.Body.(*TopologyRequest_MissedSplit); ok {
+			return x.MissedSplit
+		}
+	}
+	return nil
+}
+
 type isTopologyRequest_Body interface {
 	isTopologyRequest_Body()
 }
@@ -1360,6 +1379,11 @@ type TopologyRequest_SplitShard struct {
 	SplitShard *GroupRecord `protobuf:"bytes,7,opt,name=split_shard,json=splitShard,proto3,oneof"`
 }
 
+type TopologyRequest_MissedSplit struct {
+	// For an initial voter of a split's child.
+	MissedSplit *MissedSplit `protobuf:"bytes,8,opt,name=missed_split,json=missedSplit,proto3,oneof"`
+}
+
 func (*TopologyRequest_Join) isTopologyRequest_Body() {}
 
 func (*TopologyRequest_SetNodeState) isTopologyRequest_Body() {}
@@ -1371,6 +1395,78 @@ func (*TopologyRequest_Poll) isTopologyRequest_Body() {}
 func (*TopologyRequest_ConfirmDisk) isTopologyRequest_Body() {}
 
 func (*TopologyRequest_SplitShard) isTopologyRequest_Body() {}
+
+func (*TopologyRequest_MissedSplit) isTopologyRequest_Body() {}
+
+// MissedSplit asks a node to create, without data, the replica of a child that it should have.
+type MissedSplit struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Parent uint32                 `protobuf:"varint,1,opt,name=parent,proto3" json:"parent,omitempty"`
+	Child  uint32                 `protobuf:"varint,2,opt,name=child,proto3" json:"child,omitempty"`
+	// The index of the split in the parent's log.
+	Index         uint64   `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	Voters        []uint64 `protobuf:"varint,4,rep,packed,name=voters,proto3" json:"voters,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MissedSplit) Reset() {
+	*x = MissedSplit{}
+	mi := &file_meridian_v1_topology_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MissedSplit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MissedSplit) ProtoMessage() {}
+
+func (x *MissedSplit) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_topology_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MissedSplit.ProtoReflect.Descriptor instead.
+func (*MissedSplit) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *MissedSplit) GetParent() uint32 {
+	if x != nil {
+		return x.Parent
+	}
+	return 0
+}
+
+func (x *MissedSplit) GetChild() uint32 {
+	if x != nil {
+		return x.Child
+	}
+	return 0
+}
+
+func (x *MissedSplit) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *MissedSplit) GetVoters() []uint64 {
+	if x != nil {
+		return x.Voters
+	}
+	return nil
+}
 
 type TopologyResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1388,7 +1484,7 @@ type TopologyResponse struct {
 
 func (x *TopologyResponse) Reset() {
 	*x = TopologyResponse{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[14]
+	mi := &file_meridian_v1_topology_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1400,7 +1496,7 @@ func (x *TopologyResponse) String() string {
 func (*TopologyResponse) ProtoMessage() {}
 
 func (x *TopologyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[14]
+	mi := &file_meridian_v1_topology_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1413,7 +1509,7 @@ func (x *TopologyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopologyResponse.ProtoReflect.Descriptor instead.
 func (*TopologyResponse) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{14}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *TopologyResponse) GetId() uint64 {
@@ -1506,7 +1602,7 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x125\n" +
 	"\blocation\x18\x03 \x01(\v2\x19.meridian.v1.NodeLocationR\blocation\x12,\n" +
 	"\x05state\x18\x04 \x01(\x0e2\x16.meridian.v1.NodeStateR\x05state\x12\x19\n" +
-	"\bjoin_key\x18\x05 \x01(\x06R\ajoinKey\"\xce\x02\n" +
+	"\bjoin_key\x18\x05 \x01(\x06R\ajoinKey\"\xe6\x02\n" +
 	"\vGroupRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1d\n" +
@@ -1517,7 +1613,9 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"\amembers\x18\x06 \x03(\rR\amembers\x12/\n" +
 	"\x13configuration_index\x18\a \x01(\x04R\x12configurationIndex\x12@\n" +
 	"\x0einitial_voters\x18\b \x03(\v2\x19.meridian.v1.InitialVoterR\rinitialVoters\x12.\n" +
-	"\x05child\x18\t \x01(\v2\x18.meridian.v1.GroupRecordR\x05child\"D\n" +
+	"\x05child\x18\t \x01(\v2\x18.meridian.v1.GroupRecordR\x05child\x12\x16\n" +
+	"\x06parent\x18\n" +
+	" \x01(\rR\x06parent\"D\n" +
 	"\fInitialVoter\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\"e\n" +
@@ -1559,7 +1657,7 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"\x06leader\x18\x03 \x01(\rR\x06leader\x12/\n" +
 	"\x06report\x18\x04 \x01(\v2\x17.meridian.v1.NodeReportR\x06report\x126\n" +
 	"\arequest\x18\x05 \x01(\v2\x1c.meridian.v1.TopologyRequestR\arequest\x129\n" +
-	"\bresponse\x18\x06 \x01(\v2\x1d.meridian.v1.TopologyResponseR\bresponse\"\xd3\x02\n" +
+	"\bresponse\x18\x06 \x01(\v2\x1d.meridian.v1.TopologyResponseR\bresponse\"\x92\x03\n" +
 	"\x0fTopologyRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12-\n" +
 	"\x04join\x18\x02 \x01(\v2\x17.meridian.v1.NodeRecordH\x00R\x04join\x12?\n" +
@@ -1568,8 +1666,14 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"\x04poll\x18\x05 \x01(\bH\x00R\x04poll\x12#\n" +
 	"\fconfirm_disk\x18\x06 \x01(\bH\x00R\vconfirmDisk\x12;\n" +
 	"\vsplit_shard\x18\a \x01(\v2\x18.meridian.v1.GroupRecordH\x00R\n" +
-	"splitShardB\x06\n" +
-	"\x04body\"\xa6\x01\n" +
+	"splitShard\x12=\n" +
+	"\fmissed_split\x18\b \x01(\v2\x18.meridian.v1.MissedSplitH\x00R\vmissedSplitB\x06\n" +
+	"\x04body\"i\n" +
+	"\vMissedSplit\x12\x16\n" +
+	"\x06parent\x18\x01 \x01(\rR\x06parent\x12\x14\n" +
+	"\x05child\x18\x02 \x01(\rR\x05child\x12\x14\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x16\n" +
+	"\x06voters\x18\x04 \x03(\x04R\x06voters\"\xa6\x01\n" +
 	"\x10TopologyResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12\x1c\n" +
@@ -1597,7 +1701,7 @@ func file_meridian_v1_topology_proto_rawDescGZIP() []byte {
 }
 
 var file_meridian_v1_topology_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_meridian_v1_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_meridian_v1_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_meridian_v1_topology_proto_goTypes = []any{
 	(NodeState)(0),           // 0: meridian.v1.NodeState
 	(*NodeLocation)(nil),     // 1: meridian.v1.NodeLocation
@@ -1614,8 +1718,9 @@ var file_meridian_v1_topology_proto_goTypes = []any{
 	(*MemberReport)(nil),     // 12: meridian.v1.MemberReport
 	(*TopologyMessage)(nil),  // 13: meridian.v1.TopologyMessage
 	(*TopologyRequest)(nil),  // 14: meridian.v1.TopologyRequest
-	(*TopologyResponse)(nil), // 15: meridian.v1.TopologyResponse
-	(*Credential)(nil),       // 16: meridian.v1.Credential
+	(*MissedSplit)(nil),      // 15: meridian.v1.MissedSplit
+	(*TopologyResponse)(nil), // 16: meridian.v1.TopologyResponse
+	(*Credential)(nil),       // 17: meridian.v1.Credential
 }
 var file_meridian_v1_topology_proto_depIdxs = []int32{
 	4,  // 0: meridian.v1.Topology.settings:type_name -> meridian.v1.ClusterSettings
@@ -1627,7 +1732,7 @@ var file_meridian_v1_topology_proto_depIdxs = []int32{
 	0,  // 6: meridian.v1.NodeRecord.state:type_name -> meridian.v1.NodeState
 	8,  // 7: meridian.v1.GroupRecord.initial_voters:type_name -> meridian.v1.InitialVoter
 	7,  // 8: meridian.v1.GroupRecord.child:type_name -> meridian.v1.GroupRecord
-	16, // 9: meridian.v1.CredentialRecord.credential:type_name -> meridian.v1.Credential
+	17, // 9: meridian.v1.CredentialRecord.credential:type_name -> meridian.v1.Credential
 	1,  // 10: meridian.v1.NodeReport.location:type_name -> meridian.v1.NodeLocation
 	2,  // 11: meridian.v1.NodeReport.usage:type_name -> meridian.v1.NodeUsage
 	11, // 12: meridian.v1.NodeReport.replicas:type_name -> meridian.v1.ReplicaReport
@@ -1635,17 +1740,18 @@ var file_meridian_v1_topology_proto_depIdxs = []int32{
 	3,  // 14: meridian.v1.TopologyMessage.update:type_name -> meridian.v1.Topology
 	10, // 15: meridian.v1.TopologyMessage.report:type_name -> meridian.v1.NodeReport
 	14, // 16: meridian.v1.TopologyMessage.request:type_name -> meridian.v1.TopologyRequest
-	15, // 17: meridian.v1.TopologyMessage.response:type_name -> meridian.v1.TopologyResponse
+	16, // 17: meridian.v1.TopologyMessage.response:type_name -> meridian.v1.TopologyResponse
 	6,  // 18: meridian.v1.TopologyRequest.join:type_name -> meridian.v1.NodeRecord
 	6,  // 19: meridian.v1.TopologyRequest.set_node_state:type_name -> meridian.v1.NodeRecord
-	16, // 20: meridian.v1.TopologyRequest.put_credential:type_name -> meridian.v1.Credential
+	17, // 20: meridian.v1.TopologyRequest.put_credential:type_name -> meridian.v1.Credential
 	7,  // 21: meridian.v1.TopologyRequest.split_shard:type_name -> meridian.v1.GroupRecord
-	10, // 22: meridian.v1.TopologyResponse.report:type_name -> meridian.v1.NodeReport
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	15, // 22: meridian.v1.TopologyRequest.missed_split:type_name -> meridian.v1.MissedSplit
+	10, // 23: meridian.v1.TopologyResponse.report:type_name -> meridian.v1.NodeReport
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_meridian_v1_topology_proto_init() }
@@ -1661,6 +1767,7 @@ func file_meridian_v1_topology_proto_init() {
 		(*TopologyRequest_Poll)(nil),
 		(*TopologyRequest_ConfirmDisk)(nil),
 		(*TopologyRequest_SplitShard)(nil),
+		(*TopologyRequest_MissedSplit)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1668,7 +1775,7 @@ func file_meridian_v1_topology_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meridian_v1_topology_proto_rawDesc), len(file_meridian_v1_topology_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
