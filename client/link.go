@@ -69,7 +69,7 @@ func (c *Client) openFramedStream(lifetime context.Context, address string) (wir
 	context.AfterFunc(lifetime, func() { _ = socket.Close() })
 	config := c.tlsConfig.Clone()
 	config.NextProtos, config.DynamicRecordSizingDisabled = []string{wire.FramedProtocol}, true
-	stream := wire.NewFramedStream(tls.Client(socket, config), wire.MaxResponseBatchBytes)
+	stream := wire.NewFramedStream(tls.Client(wire.WrapSocket(socket), config), wire.MaxResponseBatchBytes)
 	return stream, stream.Send([]byte(c.options.Credentials.Token))
 }
 

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"math"
 	"sync"
 	"time"
 
@@ -51,6 +53,9 @@ var ErrSessionClosed = errors.New("session is closed")
 
 // OpenSession starts the location's next incarnation, which revokes the leases of the earlier ones.
 func (c *Client) OpenSession(ctx context.Context, options SessionOptions) (*Session, error) {
+	if milliseconds := options.Timeout.Milliseconds(); options.Timeout != 0 && (milliseconds < 1 || milliseconds > math.MaxUint32) {
+		return nil, fmt.Errorf("session timeout %v: expected 1 to %d ms", options.Timeout, uint32(math.MaxUint32))
+	}
 	response, err := c.Call(ctx, &meridianv1.Request{Body: &meridianv1.Request_OpenSession{OpenSession: &meridianv1.OpenSession{
 		Location: options.Location, RequestId: NewRequestID(), TimeoutMs: uint32(options.Timeout.Milliseconds()),
 	}}})

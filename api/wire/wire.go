@@ -29,7 +29,7 @@ const (
 	// WindowBytes is the HTTP/2 flow control window. A static window avoids a ping for each message.
 	WindowBytes = 4 << 20
 	// MaxIdleBufferBytes is the largest buffer that a connection keeps for reuse.
-	MaxIdleBufferBytes = 256 << 10
+	MaxIdleBufferBytes = 64 << 10
 
 	// batchElementKey is the protobuf key of field 1, length-delimited, in both batch messages.
 	batchElementKey = 1<<3 | byte(protowire.BytesType)

@@ -7,7 +7,7 @@ import (
 	"github.com/dovetailforge/meridian/internal/auth"
 )
 
-// RolePublic, as the role of a method or a handler, requires no token.
+// RolePublic is the role of a method or a handler that requires no token.
 const RolePublic = meridianv1.Role_ROLE_UNSPECIFIED
 
 // authorizeToken returns a context that carries the credential of token and ends when that is revoked.

@@ -70,7 +70,7 @@ func (c *trackedConnection) Close() error { return c.closeOnce() }
 // trackConnection closes socket and returns nil if the gateway has too many.
 func (g *Gateway) trackConnection(socket net.Conn) net.Conn {
 	stop := context.AfterFunc(g.lifetime, func() { _ = socket.Close() })
-	tracked := &trackedConnection{Conn: socket, closeOnce: sync.OnceValue(func() error {
+	tracked := &trackedConnection{Conn: wire.WrapSocket(socket), closeOnce: sync.OnceValue(func() error {
 		stop()
 		g.counters.connectionCount.Add(-1)
 		return socket.Close()
