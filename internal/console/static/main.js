@@ -1,4 +1,4 @@
-// Shows the view that the URL's fragment names: #VIEW/ID. #token=TOKEN signs in.
+// Shows the view that the URL's fragment names: #VIEW/ID. #token=TOKEN signs in, and may add &view=VIEW/ID.
 import { hasToken, saveToken } from "./api.js";
 import { renderCluster } from "./cluster.js";
 import { renderBook, renderSupply } from "./economy.js";
@@ -47,17 +47,17 @@ async function updateContent(content, view, parameters) {
 }
 
 function showView() {
-  const token = new URLSearchParams(location.hash.slice(1)).get("token");
+  const signIn = new URLSearchParams(location.hash.slice(1)), token = signIn.get("token");
   if (token) {
     saveToken(token);
-    history.replaceState(null, "", "#cluster");
+    history.replaceState(null, "", `#${signIn.get("view") ?? "cluster"}`);
   }
   showError("");
   if (!hasToken()) {
     main.replaceChildren(createForm("Token of a reader credential", "", (typed) => (location.hash = `token=${encodeURIComponent(typed)}`)));
     return;
   }
-  const [requestedName, ...parameters] = location.hash.slice(1).split("/");
+  const [requestedName, ...parameters] = location.hash.slice(1).split("/").map(decodeURIComponent);
   const name = Object.hasOwn(views, requestedName) ? requestedName : "cluster", view = views[name];
   for (const link of document.querySelectorAll("nav a")) {
     link.toggleAttribute("aria-current", link.getAttribute("href") === `#${name}`);
