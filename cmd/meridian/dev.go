@@ -22,7 +22,7 @@ func newDevCommand() *cobra.Command {
 		Use:   "dev [-- NODE_FLAGS]",
 		Short: "Run a cluster of node processes on this machine",
 		Long: "Run a cluster of node processes on the loopback interface until Ctrl-C. Its data stays in the cluster\n" +
-			"directory, and the next start continues from it; the counts and the port apply only to a new cluster.",
+			"directory, and the next start continues from it; the counts apply only to a new cluster.",
 		Example: "  meridian dev\n  meridian dev --nodes 6 --shards 12 -- --memory-limit 1GiB",
 		RunE: func(command *cobra.Command, arguments []string) error {
 			if len(arguments) > 0 && command.ArgsLenAtDash() != 0 {
@@ -44,7 +44,7 @@ func newDevCommand() *cobra.Command {
 	flags.IntVar(&options.NodeCount, "nodes", 0, "number of nodes (default --replicas)")
 	flags.IntVar(&options.ShardCount, "shards", 0, "number of shards (default --nodes)")
 	flags.IntVar(&options.ReplicaCount, "replicas", 3, "replicas of each shard: 3 or 5")
-	flags.IntVar(&options.FirstClientPort, "port", defaultDevPort, "client port of the first node, or 0 for random ports")
+	flags.IntVar(&options.FirstClientPort, "port", defaultDevPort, "client port of the first node, or 0 for any free ports")
 	return command
 }
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 	"google.golang.org/grpc"
@@ -13,6 +14,8 @@ import (
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/topology"
 )
+
+const splitRetryDelay = time.Second
 
 func newSplitCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -78,9 +81,10 @@ func rankForSplit(shard *meridianv1.GroupStatus) int {
 func splitShard(command *cobra.Command, connection *grpc.ClientConn, shard *meridianv1.GroupStatus) error {
 	request := &meridianv1.SplitShardRequest{Shard: shard.Id, LastSlot: shard.LastSlot}
 	for {
-		response, err := meridianv1.NewAdminClient(connection).SplitShard(command.Context(), request, grpc.WaitForReady(true))
+		response, err := meridianv1.NewAdminClient(connection).SplitShard(command.Context(), request)
 		if grpcstatus.Code(err) == codes.Unavailable {
 			fmt.Fprintf(command.ErrOrStderr(), "Waiting to split shard %d: %s\n", shard.Id, grpcstatus.Convert(err).Message())
+			time.Sleep(splitRetryDelay)
 			continue
 		}
 		if err == nil {

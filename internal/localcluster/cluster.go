@@ -38,7 +38,7 @@ type Options struct {
 	NodeCount, ReplicaCount, ShardCount int
 	// RackCount defaults to ReplicaCount. The node with index i is in rack i modulo RackCount.
 	RackCount int
-	// FirstClientPort, if not 0, gives the nodes consecutive client ports instead of random ones.
+	// FirstClientPort, if not 0, gives the nodes consecutive client ports instead of their stored or random ones.
 	FirstClientPort int
 	// CPUs, if not empty, is the set of processors that all nodes share. It needs Linux.
 	CPUs []int
@@ -105,6 +105,14 @@ func (c *Cluster) startNodes(ctx context.Context) (err error) {
 			return err
 		}
 	}
+	for index := range c.layout.Nodes {
+		if c.options.FirstClientPort != 0 {
+			c.layout.Nodes[index].ClientAddress = formatLoopbackAddress(c.options.FirstClientPort + index)
+		}
+	}
+	if err := c.saveLayout(); err != nil {
+		return err
+	}
 	for _, nodeLayout := range c.layout.Nodes {
 		node, err := newNode(c, nodeLayout)
 		if err != nil {
@@ -129,11 +137,7 @@ func (c *Cluster) startNodes(ctx context.Context) (err error) {
 func (c *Cluster) initialize(ctx context.Context) error {
 	options := &c.options
 	for index := range options.NodeCount {
-		clientPort := 0
-		if options.FirstClientPort != 0 {
-			clientPort = options.FirstClientPort + index
-		}
-		if err := c.layout.addNode(fmt.Sprintf("rack%d", index%options.RackCount+1), clientPort); err != nil {
+		if err := c.layout.addNode(fmt.Sprintf("rack%d", index%options.RackCount+1)); err != nil {
 			return err
 		}
 	}
@@ -150,7 +154,7 @@ func (c *Cluster) initialize(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("%s %s: %w: %s", options.Binary, arguments[0], err, strings.TrimSpace(string(output)))
 	}
-	return c.saveLayout()
+	return nil
 }
 
 func (c *Cluster) saveLayout() error {
@@ -183,7 +187,7 @@ func (c *Cluster) AddNode(rack string) (*Node, error) {
 func (c *Cluster) registerNode(rack string) (*Node, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if err := c.layout.addNode(rack, 0); err != nil {
+	if err := c.layout.addNode(rack); err != nil {
 		return nil, err
 	}
 	node, err := newNode(c, c.layout.Nodes[len(c.nodes)])

@@ -31,6 +31,7 @@ type nodeLayout struct {
 	ClientAddress  string `json:"client_address"`
 	PeerAddress    string `json:"peer_address"`
 	ProfileAddress string `json:"profile_address"`
+	ProxyAddress   string `json:"proxy_address"`
 }
 
 // readLayout returns the layout stored in directory, or an empty one.
@@ -62,22 +63,25 @@ func (l *layout) write(directory string) error {
 	return os.Rename(path+".new", path)
 }
 
-// addNode appends a node in rack. Its client port is clientPort, or a free one if that is 0.
-func (l *layout) addNode(rack string, clientPort int) error {
+func (n *nodeLayout) listAddresses() []*string {
+	return []*string{&n.ClientAddress, &n.PeerAddress, &n.ProfileAddress, &n.ProxyAddress}
+}
+
+// addNode appends a node in rack, with free ports.
+func (l *layout) addNode(rack string) error {
 	used := map[string]bool{}
 	for _, node := range l.Nodes {
-		used[node.ClientAddress], used[node.PeerAddress], used[node.ProfileAddress] = true, true, true
+		for _, address := range node.listAddresses() {
+			used[*address] = true
+		}
 	}
 	node := nodeLayout{Name: fmt.Sprintf("node%d", len(l.Nodes)+1), Rack: rack}
-	for _, address := range []*string{&node.ClientAddress, &node.PeerAddress, &node.ProfileAddress} {
+	for _, address := range node.listAddresses() {
 		var err error
 		if *address, err = findFreeAddress(used); err != nil {
 			return err
 		}
 		used[*address] = true
-	}
-	if clientPort != 0 {
-		node.ClientAddress = formatLoopbackAddress(clientPort)
 	}
 	l.Nodes = append(l.Nodes, node)
 	return nil

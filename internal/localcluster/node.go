@@ -71,7 +71,7 @@ func newNode(cluster *Cluster, layout nodeLayout) (node *Node, err error) {
 		DataDirectory: directory, LogPath: directory + ".log", cluster: cluster, peerAddress: layout.PeerAddress,
 	}
 	if cluster.options.EnableProxies {
-		node.proxy, err = startProxy(layout.PeerAddress)
+		node.proxy, err = startProxy(layout.ProxyAddress, layout.PeerAddress)
 	}
 	return node, err
 }

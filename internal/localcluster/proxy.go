@@ -23,8 +23,8 @@ type proxy struct {
 	closed  bool
 }
 
-func startProxy(target string) (*proxy, error) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+func startProxy(address, target string) (*proxy, error) {
+	listener, err := net.Listen("tcp", address)
 	if err != nil {
 		return nil, err
 	}
