@@ -3,18 +3,27 @@ package history
 import (
 	"math"
 	"strings"
-	"syscall"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	pb "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/command"
+	"github.com/dovetailforge/meridian/internal/platform"
 )
 
-func getProcessCPUTime(b *testing.B) time.Duration {
-	var usage syscall.Rusage
-	requireNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+// timedRuntime adds up the time of its background tasks.
+type timedRuntime struct {
+	platform.Runtime
+	backgroundTime atomic.Int64
+}
+
+func (r *timedRuntime) RunInBackground(task func()) {
+	r.Runtime.RunInBackground(func() {
+		start := time.Now()
+		task()
+		r.backgroundTime.Add(int64(time.Since(start)))
+	})
 }
 
 func waitUntilIdle(log *Log) {
@@ -42,27 +51,38 @@ func (g *generator) fillRecords(records []*pb.TransactionRecord) {
 	}
 }
 
-// BenchmarkAppend reports, for each record, the time on the apply queue with the duplicate check, the
-// CPU time of the process without that of the generator, and the bytes on disk.
+// BenchmarkAppend fills the 12 logs of a node in turn, so that each finds the CPU's caches cold. For each
+// record it reports the time on the apply queue with the duplicate check, the time of the background work
+// with its waits for the disk, and the bytes on disk.
 func BenchmarkAppend(b *testing.B) {
-	log, records := openOnDisk(b, Options{}), make([]*pb.TransactionRecord, 50)
-	source, start := newGenerator(1, 33_000), getProcessCPUTime(b)
-	for range b.N / len(records) {
-		source.fillRecords(records)
+	const logCount = 12
+	var logs [logCount]*Log
+	var sources [logCount]*generator
+	cache := NewCache(16 << 20)
+	for index := range logs {
+		logs[index], sources[index] = openOnDisk(b, Options{Cache: cache}), newGenerator(uint64(index), 33_000)
 	}
-	generatorTime := getProcessCPUTime(b) - start
-	var applyTime, longestEntry time.Duration
-	for range b.N / len(records) {
-		source.fillRecords(records)
-		entryStart := time.Now()
-		appendEntry(log, records)
-		elapsed := time.Since(entryStart)
-		applyTime, longestEntry = applyTime+elapsed, max(longestEntry, elapsed)
+	runtime := &timedRuntime{Runtime: logs[0].runtime}
+	for _, log := range logs {
+		log.runtime = runtime
 	}
-	waitUntilIdle(log)
+	records := make([]*pb.TransactionRecord, 50)
+	var applyTime time.Duration
+	for entry := range b.N / len(records) {
+		sources[entry%logCount].fillRecords(records)
+		start := time.Now()
+		appendEntry(logs[entry%logCount], records)
+		applyTime += time.Since(start)
+	}
+	for _, log := range logs {
+		waitUntilIdle(log)
+	}
 	b.ReportMetric(float64(applyTime)/float64(b.N), "ns/op")
-	b.ReportMetric(float64(getProcessCPUTime(b)-start-2*generatorTime)/float64(b.N), "cpu-ns/op")
-	b.ReportMetric(float64(longestEntry.Microseconds()), "longest-entry-µs")
+	b.ReportMetric(float64(runtime.backgroundTime.Load())/float64(b.N), "background-ns/op")
+	reportFileSizes(b, logs[0], b.N/logCount+1)
+}
+
+func reportFileSizes(b *testing.B, log *Log, recordCount int) {
 	names, err := log.directory.listNames()
 	requireNoError(b, err)
 	sizes := map[string]float64{}
@@ -73,7 +93,7 @@ func BenchmarkAppend(b *testing.B) {
 		sizes[suffix] += float64(info.Size())
 	}
 	for suffix, size := range sizes {
-		b.ReportMetric(size/float64(b.N), suffix+"-bytes/op")
+		b.ReportMetric(size/float64(recordCount), suffix+"-bytes/op")
 	}
 }
 

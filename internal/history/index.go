@@ -64,14 +64,8 @@ func makeRequestKey(actor uint64, requestID []byte) uint64 {
 	return unorderedRequestBit | hash
 }
 
-// addRecord adds the postings of record, other than that of indexLate.
+// addRecord adds the postings of a committed record to the exported indexes.
 func (m *memtable) addRecord(record *pb.TransactionRecord, address recordAddress) {
-	if record.Result != nil || record.Error != nil {
-		m.addPosting(indexRequest, makeRequestKey(record.Actor, record.RequestId), address)
-	}
-	if record.Error != nil {
-		return
-	}
 	if record.Result != nil {
 		m.addPosting(IndexAccount, record.Actor, address)
 	}

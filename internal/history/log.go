@@ -46,8 +46,9 @@ type Log struct {
 	confirmedSegmentCount atomic.Uint64
 
 	// The apply queue owns these fields.
-	tail     tail
-	memtable *memtable
+	tail           tail
+	memtable       *memtable
+	recentRequests recentRequests
 	// maxLateness is the most by which the timestamp of a late record is below that of an earlier record.
 	maxLateness int64
 	// queuedPageCount is the number of pages that have been given to jobs.
@@ -97,18 +98,27 @@ func (l *Log) Append(record *pb.TransactionRecord) {
 
 // indexRecord adds the postings of record, and reports whether one of them is in indexLate.
 func (l *Log) indexRecord(record *pb.TransactionRecord, address recordAddress, isLate bool) bool {
-	l.memtable.addRecord(record, address)
-	if !isLate || record.Error != nil {
+	if record.Result != nil || record.Error != nil {
+		key := makeRequestKey(record.Actor, record.RequestId)
+		l.recentRequests.addKey(key)
+		l.memtable.addPosting(indexRequest, key, address)
+	}
+	if record.Error != nil {
 		return false
 	}
-	l.memtable.addPosting(indexLate, uint64(record.Timestamp), address)
-	return true
+	if l.memtable.addRecord(record, address); isLate {
+		l.memtable.addPosting(indexLate, uint64(record.Timestamp), address)
+	}
+	return isLate
 }
 
 // FindRequest returns the record with the result or the rejection of (actor, requestID), or nil. If the
 // record is only in the archive, it waits for the archive, since every replica must get the same answer.
 // After an I/O error or corruption it stops the node and panics, because the replica cannot continue.
 func (l *Log) FindRequest(actor uint64, requestID command.RequestID) *pb.TransactionRecord {
+	if l.recentRequests.isNew(makeRequestKey(actor, requestID[:])) {
+		return nil
+	}
 	l.initializeView(&l.requestView)
 	defer l.requestView.Close()
 	record, err := l.requestView.FindRequest(actor, requestID)
@@ -155,8 +165,9 @@ func (l *Log) queueCompletePages() {
 func (l *Log) freezeMemtable() {
 	frozen := l.memtable
 	frozen.endAddress, frozen.maxTimestamp = l.tail.getEndAddress(), l.tail.openPage.maxTimestamp
+	l.recentRequests.startMemtable()
 	if l.memtable = l.spareMemtable.Swap(nil); l.memtable == nil {
-		l.memtable = new(memtable)
+		l.memtable = newMemtableLike(frozen)
 	}
 	l.updateVersion(func(next *version) { next.memtables = append(next.memtables, l.memtable) })
 	l.queueJob(job{run: func() error { return l.writeMemtable(frozen) }})

@@ -183,7 +183,7 @@ func TestQueriesMatchReference(t *testing.T) {
 	}
 	oldest := f.log.version.runs[0]
 	if late := oldest.trees[indexLate]; oldest.level < 2 || oldest.trees[IndexItem].height < 2 || late.firstNode == late.endNode {
-		t.Fatalf("the oldest run %+v lacks two merges, two levels of branches or late records", oldest.runSummary.trees)
+		t.Fatalf("the oldest run %+v lacks two merges, two levels of branches or late records", oldest.trees)
 	}
 }
 
@@ -263,6 +263,28 @@ func TestListPagesThroughSparseMatches(t *testing.T) {
 		t.Fatalf("List returned %d entries, next %v and error %v, expected a short page", len(listing.Entries), listing.Next, err)
 	}
 	assertList(t, view, f.records, selection)
+}
+
+func TestEveryEarlierRequestIsFound(t *testing.T) {
+	f := newFixture(t, 9, 300)
+	for count := 1; count <= 3000; count++ {
+		// All IDs are of the past here, so the lookups take the fast path for new IDs.
+		record := f.makeRecord()
+		if found := f.log.FindRequest(record.Actor, command.RequestID(record.RequestId)); found != nil {
+			t.Fatalf("FindRequest of a new ID returned %v", found)
+		}
+		f.log.Append(record)
+		if f.records = append(f.records, record); count%700 == 0 {
+			f.saveCheckpoint()
+			f.node.PowerOff()
+			f.start()
+		}
+		for _, earlier := range []*pb.TransactionRecord{record, f.records[max(0, count-1-f.random.IntN(100))], f.records[f.random.IntN(count)]} {
+			if found := f.log.FindRequest(earlier.Actor, command.RequestID(earlier.RequestId)); earlier.Result != nil && !found.EqualVT(earlier) {
+				t.Fatalf("after %d records, FindRequest returned %v, expected %v", count, found, earlier)
+			}
+		}
+	}
 }
 
 func TestNewRequestNeedsNoRead(t *testing.T) {

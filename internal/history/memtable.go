@@ -2,7 +2,6 @@ package history
 
 import (
 	"math/bits"
-	"slices"
 	"sync"
 	"sync/atomic"
 )
@@ -16,6 +15,8 @@ type memtable struct {
 	// postings belongs to the apply queue until the memtable is frozen. A view has its own copy of the slices.
 	postings     postingLists
 	postingCount int
+	// lastPostings repeats the end of each list, which is seldom in the CPU's cache.
+	lastPostings [indexCount]posting
 	chains       [indexCount]hashChains
 	// endAddress and maxTimestamp are those of the log when the memtable was frozen.
 	endAddress   recordAddress
@@ -29,11 +30,20 @@ type postingLists [indexCount][]posting
 
 // addPosting drops a repetition of the previous posting. Lookups and runs skip the other repetitions.
 func (m *memtable) addPosting(index Index, key uint64, address recordAddress) {
-	list, added := m.postings[index], posting{key, address}
-	if len(list) == 0 || list[len(list)-1] != added {
-		m.postings[index] = append(list, added)
+	if added := (posting{key, address}); m.lastPostings[index] != added || len(m.postings[index]) == 0 {
+		m.postings[index], m.lastPostings[index] = append(m.postings[index], added), added
 		m.postingCount++
 	}
+}
+
+// newMemtableLike returns an empty memtable with room for a little more than full has, so that the apply
+// queue does not copy its lists as they grow.
+func newMemtableLike(full *memtable) *memtable {
+	created := new(memtable)
+	for index, postings := range full.postings {
+		created.postings[index] = make([]posting, 0, len(postings)*9/8)
+	}
+	return created
 }
 
 // reset empties the memtable and keeps its memory.
@@ -104,15 +114,16 @@ func (h *hashChains) visitKey(postings []posting, from posting, bucketCount int,
 // postingSorter holds the scratch memory of a radix sort.
 type postingSorter struct{ source, target []posting }
 
-var sorterPool = sync.Pool{New: func() any { return new(postingSorter) }}
-
 const radixBits = 11
 
 // sortPostings returns a copy of postings, which are in address order, in the order of a run. The result
 // is valid until the next call. It skips the bits in which all keys agree.
 func (s *postingSorter) sortPostings(postings []posting) []posting {
-	s.source = slices.Grow(s.source[:0], len(postings))[:len(postings)]
-	s.target = slices.Grow(s.target[:0], len(postings))[:len(postings)]
+	if cap(s.source) < len(postings) {
+		// The slack keeps a slightly longer list from causing another allocation.
+		s.source, s.target = make([]posting, len(postings)*9/8), make([]posting, len(postings)*9/8)
+	}
+	s.source, s.target = s.source[:len(postings)], s.target[:len(postings)]
 	var differingBits uint64
 	for index, current := range postings {
 		s.source[len(postings)-1-index] = current

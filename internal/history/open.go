@@ -83,6 +83,7 @@ func newLog(options Options, opened state) *Log {
 	if l.cache == nil {
 		l.cache = NewCache(defaultCacheBytes)
 	}
+	l.recentRequests.keys = make(bloomFilter, max(filterWordBytes, l.getBucketCount()))
 	l.segments.pagesPerSegment, l.segments.openFile = opened.pagesPerSegment, l.openSegmentFile
 	l.writer = segmentWriter{directory: l.directory, pagesPerSegment: opened.pagesPerSegment}
 	l.tail.pageNumber, l.tail.replaceBuffer = opened.pageCount, l.replaceBuffer
@@ -109,9 +110,11 @@ func (l *Log) restoreState(opened state) error {
 			return fmt.Errorf("%s: %w", makeRunName(number), err)
 		}
 		listed.lastSequence, indexedAddress = opened.sequence, listed.endAddress
+		l.recentRequests.maxKey = max(l.recentRequests.maxKey, listed.requests.maxOrderedKey)
 		l.lastRunNumber.Store(max(l.lastRunNumber.Load(), number))
 		l.updateVersion(func(next *version) { next.runs = append(next.runs, listed) })
 	}
+	l.recentRequests.startMemtable()
 	return l.rebuildMemtable(indexedAddress)
 }
 

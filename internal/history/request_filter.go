@@ -1,6 +1,9 @@
 package history
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"slices"
+)
 
 const (
 	maxFilterBytes    = 64 << 10
@@ -16,26 +19,37 @@ const (
 type requestFilter struct {
 	// horizon is the highest key that is not later than the run's last commit.
 	horizon uint64
-	// words is the Bloom filter of the time-ordered keys above horizon. Its length is 0 or a power of two.
-	words []byte
+	// maxOrderedKey is the highest time-ordered key, and future has those above horizon.
+	maxOrderedKey uint64
+	future        bloomFilter
 }
 
 func (f *requestFilter) mayContain(key uint64) bool {
-	if key <= f.horizon || key >= unorderedRequestBit {
-		return true
-	}
-	if len(f.words) == 0 {
+	return key <= f.horizon || key >= unorderedRequestBit || key <= f.maxOrderedKey && f.future.mayContain(key)
+}
+
+// bloomFilter keeps the bits of a key in one word, so that an operation costs one cache miss. Its length
+// is 0, or a power of two and at least one word.
+type bloomFilter []byte
+
+func (f bloomFilter) mayContain(key uint64) bool {
+	if len(f) == 0 {
 		return false
 	}
 	word, mask := f.locateKey(key)
 	return binary.LittleEndian.Uint64(word)&mask == mask
 }
 
+func (f bloomFilter) addKey(key uint64) {
+	word, mask := f.locateKey(key)
+	binary.LittleEndian.PutUint64(word, binary.LittleEndian.Uint64(word)|mask)
+}
+
 // locateKey returns the word of key and its four bits in that word.
-func (f *requestFilter) locateKey(key uint64) (word []byte, mask uint64) {
+func (f bloomFilter) locateKey(key uint64) (word []byte, mask uint64) {
 	hash := mixKey(key)
 	mask = 1<<(hash>>58) | 1<<(hash>>52%64) | 1<<(hash>>46%64) | 1<<(hash>>40%64)
-	return f.words[hash>>20*filterWordBytes&uint64(len(f.words)-1):], mask
+	return f[hash>>20*filterWordBytes&uint64(len(f)-1):], mask
 }
 
 // requestFilterBuilder builds the filter of a run from its request keys, in ascending order.
@@ -54,24 +68,50 @@ func (b *requestFilterBuilder) addKey(key uint64) {
 	switch {
 	case key >= unorderedRequestBit:
 	case key < b.firstFutureKey:
-		b.filter.horizon = key
+		b.filter.horizon, b.filter.maxOrderedKey = key, key
 	default:
-		if b.futureKeyCount++; b.filter.words == nil {
-			b.filter.words = make([]byte, maxFilterBytes)
+		if b.futureKeyCount++; b.filter.future == nil {
+			b.filter.future = make([]byte, maxFilterBytes)
 		}
-		word, mask := b.filter.locateKey(key)
-		binary.LittleEndian.PutUint64(word, binary.LittleEndian.Uint64(word)|mask)
+		b.filter.maxOrderedKey = key
+		b.filter.future.addKey(key)
 	}
 }
 
 // buildFilter folds the filter in half until its size suits the number of keys.
 func (b *requestFilterBuilder) buildFilter() requestFilter {
-	words := b.filter.words
+	words := b.filter.future
 	for half := len(words) / 2; half >= max(filterWordBytes, b.futureKeyCount*filterBytesPerKey); half /= 2 {
 		for index := range half {
 			words[index] |= words[half+index]
 		}
 		words = words[:half]
 	}
-	return requestFilter{horizon: b.filter.horizon, words: append([]byte(nil), words...)}
+	return requestFilter{horizon: b.filter.horizon, maxOrderedKey: b.filter.maxOrderedKey, future: slices.Clone(words)}
+}
+
+// recentRequests tells the apply queue that a request ID is new without a lock or a search, which
+// would miss the CPU's cache several times. It has no false negatives, and any doubt leads to the search.
+type recentRequests struct {
+	// keys has the request keys of the current memtable.
+	keys bloomFilter
+	// maxKey is the highest time-ordered key, and maxOlderKey the highest outside the current memtable.
+	maxKey, maxOlderKey uint64
+}
+
+func (r *recentRequests) isNew(key uint64) bool {
+	return r.maxOlderKey < key && key < unorderedRequestBit && !r.keys.mayContain(key)
+}
+
+func (r *recentRequests) addKey(key uint64) {
+	if key < unorderedRequestBit {
+		r.maxKey = max(r.maxKey, key)
+		r.keys.addKey(key)
+	}
+}
+
+// startMemtable makes all keys so far older ones.
+func (r *recentRequests) startMemtable() {
+	r.maxOlderKey = r.maxKey
+	clear(r.keys)
 }

@@ -63,7 +63,7 @@ type tree struct {
 func (s *runSummary) encode(seed uint64) []byte {
 	buffer := codec.AppendUint(make([]byte, sealBytes), s.level)
 	buffer = codec.AppendInt(codec.AppendUint(buffer, uint64(s.endAddress)), s.maxTimestamp)
-	buffer = codec.AppendBytes(codec.AppendUint(buffer, s.requests.horizon), s.requests.words)
+	buffer = codec.AppendBytes(codec.AppendUint(codec.AppendUint(buffer, s.requests.horizon), s.requests.maxOrderedKey), s.requests.future)
 	for _, current := range s.trees {
 		buffer = codec.AppendUint(codec.AppendUint(buffer, current.minKey), current.maxKey)
 		buffer = codec.AppendUint(codec.AppendUint(buffer, uint64(current.firstNode)), uint64(current.endNode))
@@ -79,11 +79,11 @@ func (s *runSummary) decode(block []byte, seed uint64) error {
 	}
 	reader := codec.NewReader(block[sealBytes:])
 	s.level, s.endAddress, s.maxTimestamp = reader.Uint(), recordAddress(reader.Uint()), reader.Int()
-	s.requests = requestFilter{horizon: reader.Uint(), words: reader.Bytes()}
+	s.requests = requestFilter{horizon: reader.Uint(), maxOrderedKey: reader.Uint(), future: reader.Bytes()}
 	for index := range s.trees {
 		s.trees[index] = tree{reader.Uint(), reader.Uint(), uint32(reader.Uint()), uint32(reader.Uint()), reader.Byte()}
 	}
-	if length := len(s.requests.words); reader.Err() != nil || length&(length-1) != 0 || length%filterWordBytes != 0 {
+	if length := len(s.requests.future); reader.Err() != nil || length&(length-1) != 0 || length%filterWordBytes != 0 {
 		return fmt.Errorf("malformed summary: %w", platform.ErrCorrupt)
 	}
 	return nil

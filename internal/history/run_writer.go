@@ -134,8 +134,8 @@ func (w *runWriter) finishRun() error {
 
 // writeMemtable writes all trees from the postings of a frozen memtable.
 func (w *runWriter) writeMemtable(table *memtable) error {
-	sorter := sorterPool.Get().(*postingSorter)
-	defer sorterPool.Put(sorter)
+	sorter := w.run.cache.takeSorter()
+	defer w.run.cache.returnSorter(sorter)
 	for _, postings := range table.postings {
 		for _, sorted := range sorter.sortPostings(postings) {
 			w.addPosting(sorted)

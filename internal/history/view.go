@@ -73,11 +73,14 @@ func (v *View) getPostings(position int, index Index) []posting {
 	return v.version.memtables[position].postings[index]
 }
 
+// getBucketCount returns the power of two that is about the number of records in a full memtable.
+func (l *Log) getBucketCount() int { return 1 << bits.Len(uint(l.memtableCapacity-1)/4) }
+
 // visitKey calls visit for the addresses up to from.address that index has for from.key, in descending
 // order, until it returns false. It skips the memtables and runs that have no committed record at or
 // after *minTimestamp, which visit may raise.
 func (v *View) visitKey(index Index, from posting, minTimestamp *int64, visit func(recordAddress) bool) error {
-	bucketCount := 1 << bits.Len(uint(v.log.memtableCapacity-1)/4)
+	bucketCount := v.log.getBucketCount()
 	for position, table := range slices.Backward(v.version.memtables) {
 		if position < len(v.version.memtables)-1 && table.maxTimestamp < *minTimestamp {
 			return nil
