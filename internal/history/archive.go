@@ -8,6 +8,7 @@ import (
 	"io"
 	"io/fs"
 	"sync"
+	"sync/atomic"
 
 	"github.com/dovetailforge/meridian/internal/platform"
 )
@@ -15,6 +16,9 @@ import (
 // ErrArchiveUnavailable is wrapped by the error of a read that needs the archive and cannot get a
 // correct page from it. It is not the fault of the replica, so it does not stop the node.
 var ErrArchiveUnavailable = errors.New("the archive is unavailable")
+
+// maxArchiveReadCount bounds the background workers of a node that a slow archive can occupy.
+const maxArchiveReadCount = 8
 
 // ObjectStore holds immutable objects. Its methods block and are safe for concurrent use.
 type ObjectStore interface {
@@ -39,7 +43,8 @@ type Archive struct {
 	WaitBeforeRetry func(err error) bool
 
 	// logs is the set of open logs.
-	logs sync.Map
+	logs      sync.Map
+	readCount atomic.Int32
 }
 
 // archiveProgress is how far the segments of a log have been archived.
@@ -212,12 +217,12 @@ func (l *Log) openSegmentFile(number uint64) (segmentFile, error) {
 	case l.archive == nil:
 		return nil, fmt.Errorf("%w: the segment is only in the archive, and this node has none configured", ErrArchiveUnavailable)
 	}
-	return archivedSegment{l.archive.Store, makeObjectName(number, digest), number * l.segments.pagesPerSegment}, nil
+	return archivedSegment{l.archive, makeObjectName(number, digest), number * l.segments.pagesPerSegment}, nil
 }
 
 // archivedSegment is a segmentFile in an object store.
 type archivedSegment struct {
-	store     ObjectStore
+	archive   *Archive
 	name      string
 	firstPage uint64
 }
@@ -225,8 +230,12 @@ type archivedSegment struct {
 // ReadAt reads whole pages. It verifies them, so that a damaged object is not taken for a corrupt
 // replica: all replicas share the object, and rebuilding one would not help.
 func (s archivedSegment) ReadAt(buffer []byte, offset int64) (int, error) {
+	defer s.archive.readCount.Add(-1)
+	if s.archive.readCount.Add(1) > maxArchiveReadCount {
+		return 0, fmt.Errorf("%w: %d reads are in progress", ErrArchiveUnavailable, maxArchiveReadCount)
+	}
 	output := bytes.NewBuffer(make([]byte, 0, len(buffer)+bytes.MinRead))
-	err := s.store.ReadObject(s.name, offset, int64(len(buffer)), output)
+	err := s.archive.Store.ReadObject(s.name, offset, int64(len(buffer)), output)
 	if clear(buffer[copy(buffer, output.Bytes()):]); err == nil {
 		err = verifyPages(buffer, s.firstPage+uint64(offset/pageBytes))
 	}

@@ -16,8 +16,13 @@ import (
 	"github.com/dovetailforge/meridian/internal/routing"
 )
 
-// rowScanTimeout allows for a shard of a billion items.
-const rowScanTimeout = 10 * time.Minute
+const (
+	// rowScanTimeout allows for a shard of a billion items.
+	rowScanTimeout = 10 * time.Minute
+	// The shards scan their rows in up to scanWaveCount successive groups.
+	scanWaveCount          = 8
+	minConcurrentScanCount = 3
+)
 
 // Cut is the sum of all shards' tallies after exactly the transactions up to Timestamp.
 type Cut struct {
@@ -40,7 +45,9 @@ type cutBuilder struct {
 // highest of the checkpoints' clocks.
 func (s *Service) TallyCut(ctx context.Context) (Cut, error) {
 	builder := cutBuilder{service: s, cut: Cut{Tally: tally.New()}}
-	snapshots, err := queryAllSlots(ctx, s.listShardSlots(), builder.addSnapshot)
+	// A scan keeps a core busy, so only a few shards scan at a time.
+	ranges := s.listShardSlots()
+	snapshots, err := queryAllSlots(ctx, ranges, max(minConcurrentScanCount, len(ranges)/scanWaveCount), builder.addSnapshot)
 	if err != nil {
 		return Cut{}, err
 	}

@@ -30,10 +30,10 @@ func (s *Service) listShardSlots() []command.SlotRange {
 // queryAllSlots covers every slot once with concurrent calls of query, and returns their results in slot
 // order. query asks the shard of slots.First, and returns that shard's slots. If the shard has split,
 // query is called again for the rest, so the slot map is only a hint.
-func queryAllSlots[T any](ctx context.Context, ranges []command.SlotRange, query func(context.Context, command.SlotRange) (T, command.SlotRange, error)) ([]T, error) {
+func queryAllSlots[T any](ctx context.Context, ranges []command.SlotRange, concurrency int, query func(context.Context, command.SlotRange) (T, command.SlotRange, error)) ([]T, error) {
 	results := make([][]T, len(ranges))
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(maxConcurrentShardCount)
+	group.SetLimit(concurrency)
 	for index, slots := range ranges {
 		group.Go(func() error {
 			for slots.First <= slots.Last {

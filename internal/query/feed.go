@@ -117,7 +117,7 @@ func (f *feed) produceBatches(ctx context.Context, stopAtPresent bool) (err erro
 
 // getHighestClock returns a timestamp that is not below that of any acknowledged transaction.
 func (s *Service) getHighestClock(ctx context.Context) (int64, error) {
-	clocks, err := queryAllSlots(ctx, s.listShardSlots(), func(ctx context.Context, slots command.SlotRange) (int64, command.SlotRange, error) {
+	clocks, err := queryAllSlots(ctx, s.listShardSlots(), maxConcurrentShardCount, func(ctx context.Context, slots command.SlotRange) (int64, command.SlotRange, error) {
 		reply, err := s.queryShardWithRetries(ctx, target{slot: slots.First, class: routing.ClassBulk}, shardRequest{operation: operationGetClock}, feedCallTimeout)
 		if err != nil {
 			return 0, slots, err
