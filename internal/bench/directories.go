@@ -17,8 +17,6 @@ const (
 	nodeBytes         = 256 << 20
 	replicaItemBytes  = 40
 	replicaCallBytes  = 120
-	recordActionBytes = 200 + bot.SampleBytes
-	recordReadBytes   = 300 + bot.SampleBytes
 	recordPlayerBytes = 2500
 )
 
@@ -48,7 +46,8 @@ func estimateDiskBytes(options *Options) (dataBytes, recordBytes int64) {
 	actionCount, readCount := w.CountCalls()
 	replicaBytes := w.World.StoredItems*replicaItemBytes + int64(actionCount*replicaCallBytes)
 	dataBytes = int64(w.Cluster.Nodes)*nodeBytes + int64(options.ReplicaCount)*replicaBytes
-	recordBytes = int64(actionCount*recordActionBytes+readCount*recordReadBytes) + int64(w.World.OnlinePlayers)*recordPlayerBytes
+	eventBytes, sampleBytes := bot.EstimateRecordBytes(actionCount, readCount)
+	recordBytes = int64(eventBytes+sampleBytes) + int64(w.World.OnlinePlayers)*recordPlayerBytes
 	if remote := options.Remote; remote != nil && remote.WorkerIndex != 0 {
 		recordBytes /= int64(remote.WorkerCount)
 	}

@@ -59,14 +59,32 @@ func (f *MappedFile) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
+// Reserve allocates and maps the pages for byteCount further bytes. A first access to a page takes
+// several microseconds, which Write then need not spend.
+func (f *MappedFile) Reserve(byteCount int) (err error) {
+	for isReserved := false; !isReserved && err == nil; {
+		f.mutex.Lock()
+		if isReserved = f.size >= f.length+byteCount; !isReserved && f.err == nil {
+			f.err = f.grow()
+		}
+		err = f.err
+		f.mutex.Unlock()
+	}
+	return err
+}
+
 // grow writes zeros instead of truncating, so that a full disk is an error and not a SIGBUS.
 func (f *MappedFile) grow() error {
 	if f.size == maxMappedBytes {
 		return fmt.Errorf("%s has reached its limit of %d bytes", f.file.Name(), maxMappedBytes)
 	}
-	_, err := f.file.WriteAt(zeroBytes[:], int64(f.size))
-	f.size += growthBytes
-	return err
+	if _, err := f.file.WriteAt(zeroBytes[:], int64(f.size)); err != nil {
+		return err
+	}
+	for end := f.size + growthBytes; f.size < end; f.size += os.Getpagesize() {
+		f.mapping[f.size] = 0
+	}
+	return nil
 }
 
 // Close removes the trailing zeros and closes the file. It returns the first error of any Write.

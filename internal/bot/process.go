@@ -35,12 +35,12 @@ const (
 // results. One mutex guards the models of all hosts, which lets a player jump between two of them.
 // The load scales over cores by processes, not by threads, so that mutex is not contended.
 type process struct {
-	spec       Spec
-	world      *workload.World
-	allStreams []*stream
-	samples    *MappedFile
-	recorder   *client.Recorder
-	fail       context.CancelCauseFunc
+	spec            Spec
+	world           *workload.World
+	allStreams      []*stream
+	record, samples *MappedFile
+	recorder        *client.Recorder
+	fail            context.CancelCauseFunc
 	// clockOrigin makes readClock monotonic.
 	clockOrigin time.Time
 
@@ -88,7 +88,7 @@ func Run(ctx context.Context, input io.Reader, output io.Writer) (err error) {
 	}
 	defer func() { err = errors.Join(err, record.Close()) }()
 	p := newProcess(spec)
-	p.recorder = client.NewRecorder(record)
+	p.record, p.recorder = record, client.NewRecorder(record)
 	if p.samples, err = CreateMappedFile(spec.SamplePath); err != nil {
 		return err
 	}
@@ -107,6 +107,9 @@ func (p *process) run(ctx context.Context, output *json.Encoder) error {
 	go p.turnWheel(ctx)
 	isOnline := func() bool { return !slices.ContainsFunc(p.hosts, func(h *host) bool { return h.startupCount > 0 }) }
 	if err := p.waitUntil(ctx, isOnline); err != nil {
+		return err
+	}
+	if err := p.reserveFiles(); err != nil {
 		return err
 	}
 	if err := output.Encode(Status{}); err != nil {

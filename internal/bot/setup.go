@@ -2,6 +2,7 @@ package bot
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"time"
@@ -111,6 +112,29 @@ func (p *process) listMembers(group string, hostIndex, hostCount int) (accounts 
 		accounts = append(accounts, firstMember+uint64(index))
 	}
 	return accounts
+}
+
+// EstimateRecordBytes returns about how much that many calls add to record files, and to sample files.
+func EstimateRecordBytes(actionCount, readCount float64) (recordBytes, sampleBytes int) {
+	const actionBytes, readBytes = 220, 300 // Measured on the peak workload.
+	return int(actionCount*actionBytes + readCount*readBytes), int(actionCount+readCount) * SampleBytes
+}
+
+// reserveFiles takes the cost of growing the files out of the run. A replacement has no time for that.
+func (p *process) reserveFiles() error {
+	if p.spec.Replacement != nil {
+		return nil
+	}
+	var actionCount, readCount float64
+	for _, h := range p.hosts {
+		for _, source := range h.streams {
+			count, _ := p.world.CountActions(source.Stream)
+			actionCount += count * source.share
+			readCount += count * source.share * source.ReadsPerAction
+		}
+	}
+	recordBytes, sampleBytes := EstimateRecordBytes(actionCount, readCount)
+	return errors.Join(p.record.Reserve(recordBytes), p.samples.Reserve(sampleBytes))
 }
 
 func (p *process) forEachHost(ctx context.Context, task func(*host, context.Context) error) error {
