@@ -47,12 +47,12 @@ func (s *Service) TallyCut(ctx context.Context) (Cut, error) {
 	builder := cutBuilder{service: s, cut: Cut{Tally: tally.New()}}
 	// A scan keeps a core busy, so only a few shards scan at a time.
 	ranges := s.listShardSlots()
-	snapshots, err := queryAllSlots(ctx, ranges, max(minConcurrentScanCount, len(ranges)/scanWaveCount), builder.addSnapshot)
+	snapshots, err := queryAllSlots(ctx, ranges, min(s.concurrency, max(minConcurrentScanCount, len(ranges)/scanWaveCount)), builder.addSnapshot)
 	if err != nil {
 		return Cut{}, err
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(maxConcurrentShardCount)
+	group.SetLimit(s.concurrency)
 	for _, snapshot := range snapshots {
 		group.Go(func() error { return builder.rollForward(ctx, snapshot.slots, snapshot.through) })
 	}

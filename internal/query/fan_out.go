@@ -60,7 +60,7 @@ func (s *Service) queryShardWithRetries(ctx context.Context, to target, request 
 		if firstFailure.IsZero() {
 			firstFailure = time.Now()
 		}
-		if err == nil || time.Since(firstFailure) > retryTimeout || waitFor(ctx, retryInterval) != nil {
+		if err == nil || time.Since(firstFailure) > retryTimeout || s.sleep(ctx, retryInterval) != nil {
 			return reply, err
 		}
 	}

@@ -108,7 +108,7 @@ func (f *feed) produceBatches(ctx context.Context, stopAtPresent bool) (err erro
 			return err
 		}
 		if !slowest.hasBacklog {
-			if err := waitFor(ctx, feedPollInterval); err != nil {
+			if err := f.service.sleep(ctx, feedPollInterval); err != nil {
 				return err
 			}
 		}
@@ -117,7 +117,7 @@ func (f *feed) produceBatches(ctx context.Context, stopAtPresent bool) (err erro
 
 // getHighestClock returns a timestamp that is not below that of any acknowledged transaction.
 func (s *Service) getHighestClock(ctx context.Context) (int64, error) {
-	clocks, err := queryAllSlots(ctx, s.listShardSlots(), maxConcurrentShardCount, func(ctx context.Context, slots command.SlotRange) (int64, command.SlotRange, error) {
+	clocks, err := queryAllSlots(ctx, s.listShardSlots(), s.concurrency, func(ctx context.Context, slots command.SlotRange) (int64, command.SlotRange, error) {
 		reply, err := s.queryShardWithRetries(ctx, target{slot: slots.First, class: routing.ClassBulk}, shardRequest{operation: operationGetClock}, feedCallTimeout)
 		if err != nil {
 			return 0, slots, err
@@ -132,7 +132,7 @@ func (f *feed) advanceCursors(ctx context.Context) error {
 	scanBytes := max(minFeedScanBytes, feedRoundBytes/len(f.cursors))
 	remainders, clocks := make([]*feedCursor, len(f.cursors)), make([]int64, len(f.cursors))
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(maxConcurrentShardCount)
+	group.SetLimit(f.service.concurrency)
 	for index, cursor := range f.cursors {
 		if cursor.through < f.endTimestamp && cursor.getUnsentBytes() < scanBytes/2 {
 			group.Go(func() (err error) {

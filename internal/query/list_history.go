@@ -61,7 +61,7 @@ func validatePageSize(limit uint32) error {
 
 // listRelated asks every shard, because a related account is indexed on the shard of each actor.
 func (s *Service) listRelated(ctx context.Context, list shardRequest, response *pb.Response) error {
-	replies, err := queryAllSlots(ctx, s.listShardSlots(), maxConcurrentShardCount, func(ctx context.Context, slots command.SlotRange) (*shardReply, command.SlotRange, error) {
+	replies, err := queryAllSlots(ctx, s.listShardSlots(), s.concurrency, func(ctx context.Context, slots command.SlotRange) (*shardReply, command.SlotRange, error) {
 		request := list
 		request.slots = slots
 		reply, err := s.queryShard(ctx, makeSlotTarget(slots.First), request)

@@ -22,11 +22,21 @@ const defaultCallTimeout = 5 * time.Second
 type Service struct {
 	cluster routing.Cluster
 	runtime platform.Runtime
+	// concurrency bounds the goroutines of one query that call shards.
+	concurrency int
+	// sleep returns after delay, or with an error when ctx ends.
+	sleep func(ctx context.Context, delay time.Duration) error
 }
 
 // NewService returns a Service that reaches the shards through cluster.
 func NewService(cluster routing.Cluster, runtime platform.Runtime) *Service {
-	return &Service{cluster: cluster, runtime: runtime}
+	return &Service{cluster, runtime, maxConcurrentShardCount, waitFor}
+}
+
+// NewSequentialService returns a Service for the simulator. Each of its queries calls cluster.Submit and
+// sleep one at a time, in an order that depends only on the replies.
+func NewSequentialService(cluster routing.Cluster, runtime platform.Runtime, sleep func(context.Context, time.Duration) error) *Service {
+	return &Service{cluster, runtime, 1, sleep}
 }
 
 // Handle validates and answers a ListOrders, GetItem, ListHistory, GetTransaction or GetProvenance
@@ -107,7 +117,11 @@ func (s *Service) submitCalls(ctx context.Context, calls ...routing.Call) ([][]b
 		select {
 		case <-sink.delivered:
 		case <-ctx.Done():
-			return nil, newError(pb.Code_CODE_DEADLINE_EXCEEDED, "the query ended before a shard replied: %v", ctx.Err())
+			// A reply that has arrived is used, whichever case the select statement chose.
+			if len(sink.delivered) == 0 {
+				return nil, newError(pb.Code_CODE_DEADLINE_EXCEEDED, "the query ended before a shard replied: %v", ctx.Err())
+			}
+			<-sink.delivered
 		}
 	}
 	for index, status := range sink.statuses {

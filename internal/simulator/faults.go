@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"slices"
 	"time"
 
 	"github.com/dovetailforge/meridian/internal/platform"
@@ -31,8 +32,10 @@ var faults = []fault{
 	{"old-disk", (*faultInjector).rollBackDisk},
 	{"lost-acknowledgements", (*faultInjector).loseAcknowledgements},
 	{"corrupt-disk", (*faultInjector).corruptDisk},
-	{"membership-change", func(injector *faultInjector, _ *node) { injector.system.changeMembership() }},
 }
+
+// membershipChange is enabled more often than the other faults, because it stands for several operations.
+var membershipChange = fault{"membership-change", func(injector *faultInjector, _ *node) { injector.system.changeMembership() }}
 
 // faultInjector injects faults at random times. Each seed enables its own subset of the faults, at its
 // own rate, because a run with all of them seldom gets far enough for a deep interleaving of a few.
@@ -47,13 +50,16 @@ type faultInjector struct {
 
 func newFaultInjector(s *simulation) *faultInjector {
 	injector := &faultInjector{simulation: s, meanInterval: drawElement[time.Duration](s.random, 100, 250, 500, 1000) * time.Millisecond}
-	probability := drawElement(s.random, 0.15, 0.3, 0.6)
+	probability := drawElement(s.random, 0.1, 0.25, 0.6)
 	for len(injector.enabledFaults) == 0 {
 		for _, candidate := range faults {
 			if s.DrawChance(probability) {
 				injector.enabledFaults = append(injector.enabledFaults, candidate)
 			}
 		}
+	}
+	if s.DrawChance(0.5) {
+		injector.enabledFaults = append(injector.enabledFaults, slices.Repeat([]fault{membershipChange}, 1+len(injector.enabledFaults)/2)...)
 	}
 	return injector
 }

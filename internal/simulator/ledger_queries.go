@@ -2,7 +2,6 @@ package simulator
 
 import (
 	"context"
-	"iter"
 	"time"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
@@ -12,30 +11,70 @@ import (
 	"github.com/dovetailforge/meridian/internal/routing"
 )
 
-// Package query is blocking code that runs on ordinary goroutines. This file connects it to the
-// simulation, through a routing.Cluster whose Submit returns only when every call has its reply.
-
 const queryCallTimeout = 1500 * time.Millisecond
 
-type blockingCluster struct {
-	slotMap *command.SlotMap
-	submit  func(calls []routing.Call)
+// blockingQuery runs the blocking code of package query as a coroutine of the simulation. The code is
+// suspended whenever it calls a shard or sleeps, and the simulation is suspended while the code runs,
+// so the order of events still depends only on the seed.
+//
+// It is the code's routing.Cluster and its clock.
+type blockingQuery struct {
+	// Runtime is nil. A query reads only the monotonic clock, for deadlines that sendCall replaces.
+	platform.Runtime
+	system *ledgerSystem
+	// steps carries what the suspended code asks the simulation to do. That must call resume later.
+	steps chan func(resume func())
+	// resumed continues the code.
+	resumed chan struct{}
 }
 
-func (c blockingCluster) Submit(calls []routing.Call) { c.submit(calls) }
-
-func (c blockingCluster) GetSlotMap() *command.SlotMap { return c.slotMap }
-
-// newQueryService returns a service that knows the first slot map, which every split makes out of date.
-func (l *ledgerSystem) newQueryService(submit func([]routing.Call)) *query.Service {
-	return query.NewService(blockingCluster{l.initialTopologies[1].BuildSlotMap(), submit}, stoppedClock{})
+// startBlockingQuery runs task, and calls done in the simulation when it has returned.
+func (l *ledgerSystem) startBlockingQuery(task func(context.Context, *query.Service), done func()) {
+	q := &blockingQuery{system: l, steps: make(chan func(func())), resumed: make(chan struct{})}
+	go func() {
+		task(l.queryContext, query.NewSequentialService(q, q, q.sleep))
+		q.sendStep(func(func()) { done() })
+	}()
+	q.runNextStep()
 }
 
-// stoppedClock is the runtime of a query service, which only reads the clock, for deadlines that
-// sendCall replaces.
-type stoppedClock struct{ platform.Runtime }
+func (q *blockingQuery) runNextStep() {
+	step := <-q.steps
+	step(func() {
+		q.resumed <- struct{}{}
+		q.runNextStep()
+	})
+}
 
-func (stoppedClock) MonotonicTime() time.Duration { return 0 }
+func (q *blockingQuery) sendStep(step func(resume func())) {
+	select {
+	case q.steps <- step:
+	case <-q.system.queryContext.Done():
+	}
+}
+
+func (q *blockingQuery) suspend(step func(resume func())) {
+	q.sendStep(step)
+	select {
+	case <-q.resumed:
+	case <-q.system.queryContext.Done():
+	}
+}
+
+func (q *blockingQuery) sleep(ctx context.Context, delay time.Duration) error {
+	q.suspend(func(resume func()) { q.system.Schedule(delay, resume) })
+	return ctx.Err()
+}
+
+// Submit returns only when every call has its reply.
+func (q *blockingQuery) Submit(calls []routing.Call) {
+	q.suspend(func(resume func()) { q.system.sendCalls(calls, resume) })
+}
+
+// GetSlotMap returns the first slot map, which every split makes out of date.
+func (q *blockingQuery) GetSlotMap() *command.SlotMap { return q.system.initialSlotMap }
+
+func (q *blockingQuery) MonotonicTime() time.Duration { return 0 }
 
 // onceSink passes on the first reply to a call, and then calls done.
 type onceSink struct {
@@ -68,54 +107,7 @@ func (l *ledgerSystem) sendCalls(calls []routing.Call, done func()) {
 	countReply()
 }
 
-// startQuery runs request as a coroutine, which keeps the simulation deterministic. The request must be
-// one that package query answers on a single goroutine.
 func (l *ledgerSystem) startQuery(request *meridianv1.Request, done func(*meridianv1.Response)) {
 	var response *meridianv1.Response
-	nextCalls, stop := iter.Pull(func(yield func([]routing.Call) bool) {
-		ctx, cancel := context.WithCancel(context.Background())
-		defer cancel()
-		response = l.newQueryService(func(calls []routing.Call) {
-			if !yield(calls) {
-				cancel()
-			}
-		}).Handle(ctx, request)
-	})
-	l.stopQueries = append(l.stopQueries, stop)
-	var resume func()
-	resume = func() {
-		if calls, isRunning := nextCalls(); isRunning {
-			l.sendCalls(calls, resume)
-		} else {
-			done(response)
-		}
-	}
-	resume()
-}
-
-// runConcurrentQuery runs task, which may start goroutines, and simulates until it returns. The order
-// of its calls is up to Go's scheduler, so the digest ends here.
-func (l *ledgerSystem) runConcurrentQuery(task func(context.Context, *query.Service) error) error {
-	l.freezeResult()
-	ctx, cancel := context.WithCancel(context.Background())
-	defer cancel()
-	submitted, result := make(chan []routing.Call), make(chan error, 1)
-	service := l.newQueryService(func(calls []routing.Call) {
-		select {
-		case submitted <- calls:
-		case <-ctx.Done():
-		}
-	})
-	go func() { result <- task(ctx, service) }()
-	for deadline := l.Now() + livenessTimeout; l.Now() < deadline && !l.hasFailed(); {
-		select {
-		case err := <-result:
-			return err
-		case calls := <-submitted:
-			isAnswered := false
-			l.sendCalls(calls, func() { isAnswered = true })
-			l.RunUntil(func() bool { return isAnswered }, livenessTimeout)
-		}
-	}
-	return context.DeadlineExceeded
+	l.startBlockingQuery(func(ctx context.Context, service *query.Service) { response = service.Handle(ctx, request) }, func() { done(response) })
 }

@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"time"
@@ -36,9 +37,13 @@ type ledgerSystem struct {
 	clients           *traffic.Clients
 	// stateDigests holds the first digest that any replica reported after each entry.
 	stateDigests map[appliedEntry]uint64
-	// stopQueries ends the coroutines of the queries.
-	stopQueries []func()
-	isVerifying bool
+	// queryContext ends with the simulation.
+	queryContext   context.Context
+	initialSlotMap *command.SlotMap
+	feed           feedReader
+	isVerifying    bool
+	// runningScanCount counts the audits and feed reads in progress.
+	runningScanCount int
 }
 
 // gateway is the way into one process of a node.
@@ -52,9 +57,9 @@ type appliedEntry struct {
 	index uint64
 }
 
-func newLedgerSystem(s *simulation) (*ledgerSystem, error) {
+func newLedgerSystem(queryContext context.Context, s *simulation) (*ledgerSystem, error) {
 	l := &ledgerSystem{
-		simulation: s, replicaTuning: s.drawTuning(),
+		simulation: s, queryContext: queryContext, replicaTuning: s.drawTuning(),
 		topologyTuning: topology.Tuning{DeadNodeTimeout: drawElement(s.random, time.Second, time.Minute), SettleTime: 500 * time.Millisecond},
 		historyOptions: history.Options{
 			SegmentBytes: drawElement[int64](s.random, 8<<10, 1<<20), MemtablePostingCount: drawElement(s.random, 64, 512, 4096),
@@ -73,6 +78,7 @@ func newLedgerSystem(s *simulation) (*ledgerSystem, error) {
 	for _, n := range s.nodes {
 		l.initialTopologies[n.ID()] = initial
 	}
+	l.initialSlotMap = command.NewSlotMap(int(settings.InitialShardCount))
 	return l, err
 }
 
@@ -128,6 +134,12 @@ func (l *ledgerSystem) startClients() {
 		Environment: l.Environment, Send: l.sendCall, Query: l.startQuery, Fail: l.fail, Logger: l.logger, Counts: l.counts,
 	})
 	l.clients.Start()
+	if l.DrawChance(0.3) {
+		l.repeatUntilVerification(l.readFeed)
+	}
+	if l.DrawChance(0.2) {
+		l.repeatUntilVerification(l.runAudit)
+	}
 }
 
 // sendCall submits call to the router of a random node, as that node's gateway would.
@@ -157,7 +169,7 @@ func (p processSink) DeliverReply(token uint64, status routing.Status, payload [
 	}
 }
 
-// changeMembership does what an operator can: split a shard, drain or reactivate a node, or add one.
+// changeMembership does what an operator can: split a shard, or drain, remove, reactivate or add a node.
 func (l *ledgerSystem) changeMembership() {
 	agent := l.gateways[drawElement(l.random, l.nodes...).ID()].getAgent()
 	if agent == nil {
@@ -172,7 +184,7 @@ func (l *ledgerSystem) changeMembership() {
 		key := l.random.Uint64() | 1
 		request.Body = &meridianv1.TopologyRequest_Join{Join: &meridianv1.NodeRecord{Location: newLocation(fmt.Sprintf("%x", key)), JoinKey: key}}
 	default:
-		nodeState := drawElement(l.random, meridianv1.NodeState_NODE_STATE_DRAINING, meridianv1.NodeState_NODE_STATE_DRAINING, meridianv1.NodeState_NODE_STATE_ACTIVE)
+		nodeState := drawElement(l.random, meridianv1.NodeState_NODE_STATE_DRAINING, meridianv1.NodeState_NODE_STATE_REMOVING, meridianv1.NodeState_NODE_STATE_ACTIVE)
 		request.Body = &meridianv1.TopologyRequest_SetNodeState{SetNodeState: &meridianv1.NodeRecord{Id: drawElement(l.random, state.Nodes...).Id, State: nodeState}}
 	}
 	l.logger.Warn("change the topology", "request", request)
@@ -216,10 +228,4 @@ func (l *ledgerSystem) isPlacementComplete() bool {
 			return !hasMemberOn(leaders[replica.GroupID(group.Id)], platform.NodeID(id))
 		})
 	})
-}
-
-func (l *ledgerSystem) release() {
-	for _, stop := range l.stopQueries {
-		stop()
-	}
 }

@@ -3,10 +3,10 @@
 package simulator
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"log/slog"
-	"maps"
 	"math/rand/v2"
 	"runtime/debug"
 	"time"
@@ -78,7 +78,6 @@ type simulation struct {
 
 	counts    map[string]int
 	violation error
-	result    *Result
 }
 
 // Run runs one simulation and returns its first violation. A panic of the simulated code is a violation.
@@ -93,12 +92,11 @@ func Run(options Options) (result Result, violation error) {
 	case TargetReplica:
 		s.system = newReplicaSystem(s)
 	case TargetLedger:
-		ledger, err := newLedgerSystem(s)
-		if err != nil {
-			return Result{}, err
+		queryContext, stopQueries := context.WithCancel(context.Background())
+		defer stopQueries()
+		if s.system, violation = newLedgerSystem(queryContext, s); violation != nil {
+			return Result{}, violation
 		}
-		defer ledger.release()
-		s.system = ledger
 	default:
 		return Result{}, fmt.Errorf("target %q, expected %q or %q", options.Target, TargetReplica, TargetLedger)
 	}
@@ -106,8 +104,7 @@ func Run(options Options) (result Result, violation error) {
 		if value := recover(); value != nil {
 			s.fail("panic: %v\n%s", value, debug.Stack())
 		}
-		s.freezeResult()
-		result, violation = *s.result, s.violation
+		result, violation = Result{s.Digest(), s.EventCount(), s.Now(), s.counts}, s.violation
 		s.releaseNodes()
 	}()
 	s.runPhases()
@@ -130,13 +127,6 @@ func (s *simulation) runPhases() {
 	injector.endFaults()
 	if s.waitUntil("the cluster is healthy after the faults", s.isHealthy) {
 		s.system.verify()
-	}
-}
-
-// freezeResult makes the present state the Result, unless there already is one.
-func (s *simulation) freezeResult() {
-	if s.result == nil {
-		s.result = &Result{s.Digest(), s.EventCount(), s.Now(), maps.Clone(s.counts)}
 	}
 }
 

@@ -70,13 +70,17 @@ func (c *Clients) readAccounts(first *account) {
 // sendQuery sends a request that is answered from the history or from several shards.
 func (c *Clients) sendQuery(a *account) {
 	request := &meridianv1.Request{}
-	switch earlier := c.drawEarlierAction(); c.random.IntN(4) {
+	switch earlier := c.drawEarlierAction(); c.random.IntN(6) {
 	case 0:
 		request.Body = &meridianv1.Request_ListOrders{ListOrders: &meridianv1.ListOrders{Account: a.id}}
 	case 1:
 		request.Body = &meridianv1.Request_GetItem{GetItem: &meridianv1.GetItem{ItemId: c.drawItem(a, nil).Id}}
 	case 2:
 		request.Body = &meridianv1.Request_ListHistory{ListHistory: &meridianv1.ListHistory{Account: a.id, Limit: 5}}
+	case 3:
+		request.Body = &meridianv1.Request_ListHistory{ListHistory: &meridianv1.ListHistory{RelatedAccount: a.id, Limit: 5}}
+	case 4:
+		request.Body = &meridianv1.Request_ListHistory{ListHistory: &meridianv1.ListHistory{Commodity: c.drawCommodity(), Limit: 5}}
 	default:
 		request.Body = &meridianv1.Request_GetTransaction{GetTransaction: &meridianv1.GetTransaction{Actor: earlier.actor.id, RequestId: earlier.body.RequestId}}
 	}
