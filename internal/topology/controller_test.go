@@ -51,6 +51,15 @@ func TestDeadNodeStaysPlacedIfItsRackHasNoOtherNode(t *testing.T) {
 	c.waitForLoads(0, []uint32{3, 6, 6, 3}, []uint32{2, 0, 2, 2})
 }
 
+func TestIrreplaceableDeadNodeDoesNotBlockTheReplacementOfAnother(t *testing.T) {
+	for _, irreplaceable := range []uint32{2, 5} {
+		c := startTestCluster(t, 6, 6, 5)
+		c.nodes[irreplaceable].Kill()
+		c.nodes[6].Kill()
+		c.waitUntil(3*testDeadNodeTimeout, func(status *meridianv1.ClusterStatus) bool { return status.FailuresTolerated == 1 })
+	}
+}
+
 func TestRestartedNodeLeadsOnlyAfterTheSettleTime(t *testing.T) {
 	c := startTestCluster(t, 3, 6, 3)
 	c.RunFor(5 * time.Second)

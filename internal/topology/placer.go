@@ -126,14 +126,24 @@ func (p *placer) replaceReplicas() {
 		if len(sources) == 0 {
 			sources = group.Placement
 		}
-		index := slices.IndexFunc(sources, p.observer.isDead)
-		if index < 0 && group.Child == nil {
-			index = slices.IndexFunc(sources, func(node uint32) bool { return !p.isActive(node) })
-		}
-		if index >= 0 {
-			p.moveReplica(group, sources[index], p.findTarget(group, sources[index], MaxShardCount), "its node is dead or draining")
+		if !p.moveFirstReplica(group, sources, p.observer.isDead, "dead node") && group.Child == nil {
+			p.moveFirstReplica(group, sources, func(node uint32) bool { return !p.isActive(node) }, "drain")
 		}
 	}
+}
+
+// moveFirstReplica moves the replica of the first of sources that must leave and has a target, if any.
+func (p *placer) moveFirstReplica(group *meridianv1.GroupRecord, sources []uint32, mustLeave func(uint32) bool, reason string) (moved bool) {
+	for _, source := range sources {
+		if !mustLeave(source) {
+			continue
+		}
+		if target := p.findTarget(group, source, MaxShardCount); target != 0 {
+			p.moveReplica(group, source, target, reason)
+			return true
+		}
+	}
+	return false
 }
 
 // balanceReplicas moves a replica of a healthy shard to a node that has at least two fewer.
@@ -179,11 +189,7 @@ func (p *placer) findTarget(group *meridianv1.GroupRecord, source uint32, maxRep
 	return 0
 }
 
-// moveReplica does nothing if target is 0.
 func (p *placer) moveReplica(group *meridianv1.GroupRecord, source, target uint32, reason string) {
-	if target == 0 {
-		return
-	}
 	edited := p.editGroup(group.Id)
 	edited.Placement = append(slices.DeleteFunc(edited.Placement, func(node uint32) bool { return node == source }), target)
 	p.incomingCounts[target]++
