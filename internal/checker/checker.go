@@ -34,6 +34,8 @@ type Options struct {
 	CompleteRecords bool
 	// Parallelism is the number of cores to use. 0 means all.
 	Parallelism int
+	// OnPhase, if set, receives a description of each phase as it starts.
+	OnPhase func(description string)
 }
 
 // historySource passes the whole history to consume, in serial order, and returns consume's error.
@@ -55,6 +57,7 @@ func Verify(ctx context.Context, options Options) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
+	run.startPhase(fmt.Sprintf("Reading the final state of %d accounts", len(run.records.mentions.accounts)))
 	finalReads, err := readFinalState(ctx, options.Client, &run.records.mentions)
 	if err != nil {
 		return nil, err
@@ -63,7 +66,7 @@ func Verify(ctx context.Context, options Options) (*Report, error) {
 		return nil, err
 	}
 	return run.checkHistory(func(consume func([]*v1.TransactionRecord) error) error {
-		return streamHistory(ctx, options.Client, consume)
+		return streamHistory(ctx, options.Client.Feed, run.records.chooseSliceDuration(), consume)
 	})
 }
 
@@ -89,6 +92,7 @@ type verification struct {
 	clockError      int64
 	completeRecords bool
 	parallelism     int
+	startPhase      func(description string)
 	records         *recordSet
 	requests        *requestTable
 	sessions        *sessionTable
@@ -103,23 +107,31 @@ func newVerification(options Options, files []recordFile) (*verification, error)
 		clockError:      int64(options.ClockError),
 		completeRecords: options.CompleteRecords,
 		parallelism:     options.Parallelism,
+		startPhase:      options.OnPhase,
+	}
+	if run.startPhase == nil {
+		run.startPhase = func(string) {}
 	}
 	if run.parallelism <= 0 {
 		run.parallelism = runtime.GOMAXPROCS(0)
 	}
+	run.startPhase(fmt.Sprintf("Indexing %d record files", len(files)))
 	run.records = &recordSet{parallelism: run.parallelism, mentions: newMentions()}
 	return run, run.records.addFiles(files)
 }
 
 func (v *verification) checkHistory(history historySource) (*Report, error) {
+	v.startPhase(fmt.Sprintf("Ordering %d calls", len(v.records.calls)))
 	v.requests = newRequestTable(v.records)
 	v.sessions = v.indexSessions()
 	replay := v.startReplay()
+	v.startPhase("Replaying the history")
 	err := history(replay.addTransactions)
 	replay.finish(err == nil)
 	if err != nil {
 		return nil, fmt.Errorf("reading the history: %w", err)
 	}
+	v.startPhase("Checking outcomes and listings")
 	v.checkCalls(replay)
 	return v.buildReport(), nil
 }

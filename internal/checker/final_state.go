@@ -70,7 +70,3 @@ func (f *recordFile) recordRead(ctx context.Context, ledger *client.Client, requ
 	}
 	return response.GetRead(), f.appendEvent(&v1.ClientEvent{CallId: callID, Time: time.Now().UnixNano(), Response: response})
 }
-
-func streamHistory(ctx context.Context, ledger *client.Client, consume func([]*v1.TransactionRecord) error) error {
-	return ledger.Feed(ctx, &v1.FeedRequest{StopAtPresent: true}, func(batch *v1.FeedBatch) error { return consume(batch.Records) })
-}

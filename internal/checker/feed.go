@@ -1,0 +1,106 @@
+package checker
+
+import (
+	"context"
+	"errors"
+	"math"
+	"sort"
+	"sync"
+	"time"
+
+	v1 "github.com/dovetailforge/meridian/api/meridian/v1"
+)
+
+const (
+	concurrentFeedCount = 8
+	// sliceActionCount is the intended size of a slice, and maxSliceBatchCount bounds what it buffers.
+	sliceActionCount   = 50_000
+	maxSliceBatchCount = 256
+	maxSliceDuration   = time.Second
+)
+
+// feedFunction is client.Client.Feed.
+type feedFunction func(context.Context, *v1.FeedRequest, func(*v1.FeedBatch) error) error
+
+// historySlice is the transactions up to lastTimestamp that follow the previous slice.
+type historySlice struct {
+	lastTimestamp int64
+	batches       chan []*v1.TransactionRecord
+	// These may be read once batches is closed. No transaction lies between lastTimestamp and
+	// nextTimestamp. err is errSliceEnded unless the feed failed or reached the present.
+	nextTimestamp int64
+	err           error
+}
+
+var errSliceEnded = errors.New("end of the slice")
+
+// chooseSliceDuration returns the time in which the recorded clients committed about sliceActionCount
+// actions, or 0 if one stream is fast enough for them.
+func (r *recordSet) chooseSliceDuration() time.Duration {
+	firstTimestamp, lastTimestamp, actionCount := never, int64(0), int64(0)
+	for index := range r.calls {
+		if c := &r.calls[index]; c.kind == callAction && c.succeeded() {
+			firstTimestamp, lastTimestamp, actionCount = min(firstTimestamp, c.timestamp), max(lastTimestamp, c.timestamp), actionCount+1
+		}
+	}
+	if actionCount < 2*sliceActionCount {
+		return 0
+	}
+	return min(time.Duration((lastTimestamp-firstTimestamp)/(actionCount/sliceActionCount))+time.Millisecond, maxSliceDuration)
+}
+
+// streamHistory passes the history up to the present to consume. One feed is bound by one core at each
+// end, so unless sliceDuration is 0 it reads consecutive slices of time with several feeds at once.
+func streamHistory(ctx context.Context, feed feedFunction, sliceDuration time.Duration, consume func([]*v1.TransactionRecord) error) error {
+	if sliceDuration == 0 {
+		return feed(ctx, &v1.FeedRequest{StopAtPresent: true}, func(batch *v1.FeedBatch) error { return consume(batch.Records) })
+	}
+	var readers sync.WaitGroup
+	defer readers.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var pending []*historySlice
+	startSlice := func(after *v1.Position, lastTimestamp int64) {
+		slice := &historySlice{lastTimestamp: lastTimestamp, batches: make(chan []*v1.TransactionRecord, maxSliceBatchCount)}
+		pending = append(pending, slice)
+		readers.Go(func() { slice.readFeed(ctx, feed, after) })
+	}
+	startSlice(nil, 0) // This one only finds the start of the history.
+	for {
+		oldest := pending[0]
+		for records := range oldest.batches {
+			if err := consume(records); err != nil {
+				return err
+			}
+		}
+		if !errors.Is(oldest.err, errSliceEnded) {
+			return oldest.err
+		}
+		for len(pending) <= concurrentFeedCount {
+			start := max(pending[len(pending)-1].lastTimestamp, oldest.nextTimestamp-1)
+			startSlice(&v1.Position{Timestamp: start, TransactionId: math.MaxUint64}, start+int64(sliceDuration))
+		}
+		pending = pending[1:]
+	}
+}
+
+func (s *historySlice) readFeed(ctx context.Context, feed feedFunction, after *v1.Position) {
+	defer close(s.batches)
+	s.err = feed(ctx, &v1.FeedRequest{After: after, StopAtPresent: true}, func(batch *v1.FeedBatch) error {
+		count := sort.Search(len(batch.Records), func(index int) bool { return batch.Records[index].Timestamp > s.lastTimestamp })
+		if count > 0 {
+			select {
+			case s.batches <- batch.Records[:count]:
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		}
+		if s.nextTimestamp = batch.GetPosition().GetTimestamp(); count < len(batch.Records) {
+			s.nextTimestamp = batch.Records[count].Timestamp
+		}
+		if s.nextTimestamp > s.lastTimestamp {
+			return errSliceEnded
+		}
+		return nil
+	})
+}
