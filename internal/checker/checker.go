@@ -66,7 +66,7 @@ func Verify(ctx context.Context, options Options) (*Report, error) {
 		return nil, err
 	}
 	return run.checkHistory(func(consume func([]*v1.TransactionRecord) error) error {
-		return streamHistory(ctx, options.Client.Feed, run.records.chooseSliceDuration(), consume)
+		return streamHistory(ctx, options.Client.Feed, run.records.planSlices(), consume)
 	})
 }
 

@@ -34,9 +34,15 @@ type historySlice struct {
 
 var errSliceEnded = errors.New("end of the slice")
 
-// chooseSliceDuration returns the time in which the recorded clients committed about sliceActionCount
-// actions, or 0 if one stream is fast enough for them.
-func (r *recordSet) chooseSliceDuration() time.Duration {
+// slicePlan divides the history into slices of one duration, and an unbounded one beyond lastTimestamp.
+// The zero value makes it one slice.
+type slicePlan struct {
+	duration      time.Duration
+	lastTimestamp int64
+}
+
+// planSlices chooses the time in which the recorded clients committed about sliceActionCount actions.
+func (r *recordSet) planSlices() slicePlan {
 	firstTimestamp, lastTimestamp, actionCount := never, int64(0), int64(0)
 	for index := range r.calls {
 		if c := &r.calls[index]; c.kind == callAction && c.succeeded() {
@@ -44,15 +50,16 @@ func (r *recordSet) chooseSliceDuration() time.Duration {
 		}
 	}
 	if actionCount < 2*sliceActionCount {
-		return 0
+		return slicePlan{}
 	}
-	return min(time.Duration((lastTimestamp-firstTimestamp)/(actionCount/sliceActionCount))+time.Millisecond, maxSliceDuration)
+	duration := time.Duration((lastTimestamp-firstTimestamp)/(actionCount/sliceActionCount)) + time.Millisecond
+	return slicePlan{min(duration, maxSliceDuration), lastTimestamp}
 }
 
 // streamHistory passes the history up to the present to consume. One feed is bound by one core at each
-// end, so unless sliceDuration is 0 it reads consecutive slices of time with several feeds at once.
-func streamHistory(ctx context.Context, feed feedFunction, sliceDuration time.Duration, consume func([]*v1.TransactionRecord) error) error {
-	if sliceDuration == 0 {
+// end, so it reads consecutive slices of time with several feeds at once.
+func streamHistory(ctx context.Context, feed feedFunction, plan slicePlan, consume func([]*v1.TransactionRecord) error) error {
+	if plan.duration == 0 {
 		return feed(ctx, &v1.FeedRequest{StopAtPresent: true}, func(batch *v1.FeedBatch) error { return consume(batch.Records) })
 	}
 	var readers sync.WaitGroup
@@ -76,9 +83,13 @@ func streamHistory(ctx context.Context, feed feedFunction, sliceDuration time.Du
 		if !errors.Is(oldest.err, errSliceEnded) {
 			return oldest.err
 		}
-		for len(pending) <= concurrentFeedCount {
+		for len(pending) <= concurrentFeedCount && pending[len(pending)-1].lastTimestamp != never {
 			start := max(pending[len(pending)-1].lastTimestamp, oldest.nextTimestamp-1)
-			startSlice(&v1.Position{Timestamp: start, TransactionId: math.MaxUint64}, start+int64(sliceDuration))
+			end := start + int64(plan.duration)
+			if end > plan.lastTimestamp {
+				end = never
+			}
+			startSlice(&v1.Position{Timestamp: start, TransactionId: math.MaxUint64}, end)
 		}
 		pending = pending[1:]
 	}

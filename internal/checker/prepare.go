@@ -108,7 +108,7 @@ func (p *preparer) prepareTransaction(s *step, b *batch) {
 			b.tasks[index] = append(b.tasks[index], task{step: s, kind: subjectSessions, subject: uint64(index)})
 		}
 		p.checkEffectTypes(s)
-	case kindSettlement, kindExpiry:
+	case kindSettlement, kindExpiry, kindCloseSession:
 		p.checkEffectTypes(s)
 	default:
 		p.matchRequest(s)
@@ -117,7 +117,7 @@ func (p *preparer) prepareTransaction(s *step, b *batch) {
 	if record.Kind == kindImport && p.completeRecords && !p.records.mentions.accounts.contains(record.Actor) {
 		return
 	}
-	if session := newSessionID(record.Session); session.location != 0 && record.Kind != kindOpenSession {
+	if session := newSessionID(record.Session); session.location != 0 && s.call != nil {
 		if revocation := p.findEarlierRevocation(session, s.invokeTime); revocation != nil {
 			p.reportStep(PromiseFencing, s, "it was sent after its session was revoked by %v", p.describeCall(revocation))
 		}
