@@ -33,6 +33,7 @@ func newMemoryBudget(limitBytes int64) memoryBudget {
 
 // configureCollector sets what the environment variables GOGC and GOMEMLIMIT have not.
 func (b memoryBudget) configureCollector() {
+	enableHugePages(b.heapBytes)
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gcPercent)
 	}
