@@ -36,9 +36,7 @@ const (
 // account is a resident account. Its row holds the scalar fields and the last page of each tree, which
 // for most accounts is everything. The fields that every command reads share the first cache line.
 type account struct {
-	id uint64
-	// holds is nil unless a reserved plan has a leg on the account.
-	holds *accountHolds
+	id    uint64
 	epoch uint64
 	// session holds the lease of epoch, unless it is zero (released) or revoked.
 	session command.Session
@@ -52,6 +50,10 @@ type account struct {
 	// hasLinks is true once items has outgrown one page; index then has a link for each contained item.
 	hasLinks         bool
 	otherWalletCount uint32
+	// fence is that of session.Location, or nil until it is needed.
+	fence *fence
+
+	holds accountHolds
 
 	// nonContainers has a bit for each class of item IDs that is known to contain nothing. It is a cache
 	// that is not stored; see visitChildren.
@@ -59,7 +61,7 @@ type account struct {
 	itemCount        uint64
 	coveredItemCount uint64
 	inventoryVersion uint64
-	tracker          *writeback.Tracker
+	economy          *Economy
 	// items has the key (item ID, container ID).
 	items paged.Tree
 	index paged.Tree
@@ -67,8 +69,8 @@ type account struct {
 
 // modify must be called before any change to the account or its trees.
 func (a *account) modify() {
-	if !a.tracker.IsModified(&a.state) {
-		a.tracker.Modify(&a.state, a, a.getSizeBytes())
+	if tracker := a.economy.tracker; !tracker.IsModified(&a.state) {
+		tracker.Modify(&a.state, a, a.getSizeBytes())
 	}
 }
 
@@ -88,7 +90,7 @@ func (a *account) attach(e *Economy) {
 	a.items.Attach(e.pages, prefix)
 	prefix[len(prefix)-1] = indexPageTag
 	a.index.Attach(e.pages, prefix)
-	a.tracker = e.tracker
+	a.economy = e
 }
 
 // AppendKey implements writeback.Row.

@@ -96,10 +96,10 @@ func (m *committer) commitStep(planned *step, votes *vote) {
 	switch planned.effectType {
 	case meridianv1.EffectType_EFFECT_TYPE_MONEY_MINTED:
 		m.addMoneyEffect(planned.effectType, local, operation.Asset, operation.Amount)
-		supply.modifyMoneyCounter(operation.Asset, reason).minted.add(operation.Amount)
+		supply.addChange(supplyChange{asset: operation.Asset, reason: reason, amount: operation.Amount, isMoney: true})
 	case meridianv1.EffectType_EFFECT_TYPE_MONEY_BURNED:
 		m.addMoneyEffect(planned.effectType, local, operation.Asset, operation.Amount)
-		supply.modifyMoneyCounter(operation.Asset, reason).burned.add(operation.Amount)
+		supply.addChange(supplyChange{asset: operation.Asset, reason: reason, amount: operation.Amount, isMoney: true, isBurned: true})
 	case meridianv1.EffectType_EFFECT_TYPE_MONEY_SENT:
 		m.addMoneyEffect(planned.effectType, local, operation.Asset, operation.Amount).Counterparty = operation.Target
 	case meridianv1.EffectType_EFFECT_TYPE_MONEY_RECEIVED:
@@ -140,10 +140,10 @@ func (m *committer) commitItemStep(planned *step, local *leg, operation *command
 	added.RelatedItemId = planned.relatedItemID
 	switch planned.effectType {
 	case meridianv1.EffectType_EFFECT_TYPE_ITEM_MINTED:
-		supply.modifyItemCounter(item.Type, m.command.Reason).minted.add(item.Quantity)
+		supply.addChange(supplyChange{asset: item.Type, reason: m.command.Reason, amount: item.Quantity})
 		supply.addItemID(item.ID)
 	case meridianv1.EffectType_EFFECT_TYPE_ITEM_BURNED:
-		supply.modifyItemCounter(item.Type, m.command.Reason).burned.add(item.Quantity)
+		supply.addChange(supplyChange{asset: item.Type, reason: m.command.Reason, amount: item.Quantity, isBurned: true})
 		if item.Version == 0 {
 			supply.removeItemID(item.ID)
 		}

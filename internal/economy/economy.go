@@ -61,10 +61,10 @@ type Economy struct {
 	prefetched prefetchCache
 
 	// itemCounters is indexed by the offset of a slot in slots. A counter is loaded at its first use.
-	itemCounters []*itemCounter
+	itemCounters []itemCounter
 	fences       map[uint64]*fence
 	supply       supplyCounters
-	freeHolds    []*accountHolds
+	held         heldRows
 
 	evaluator evaluator
 	committer committer
@@ -81,7 +81,7 @@ func Open(config Config) (*Economy, error) {
 		fences:    map[uint64]*fence{},
 	}
 	e.evaluator.economy, e.committer.economy = e, e
-	e.itemCounters = make([]*itemCounter, config.Slots.Last-config.Slots.First+1)
+	e.itemCounters = make([]itemCounter, config.Slots.Last-config.Slots.First+1)
 	e.accounts.resize(minTableSize)
 	if err := e.loadFences(); err != nil {
 		return nil, fmt.Errorf("economy: loading session fences: %w", err)
@@ -106,6 +106,7 @@ func (e *Economy) Usage() Usage {
 
 // BeginCheckpoint implements rows.Checkpointer.
 func (e *Economy) BeginCheckpoint(writer rows.Writer) {
+	e.supply.flushChanges()
 	e.tracker.BeginCheckpoint(writer)
 	e.pages.BeginCheckpoint()
 }

@@ -77,7 +77,7 @@ func (v *evaluator) begin(c *command.Command, plan *Plan) {
 		} else if named.Deposit {
 			holds = holdsWrite
 		}
-		v.legIndex.add(listKey{accountID: named.Account})
+		v.legIndex.add(rowKey{accountID: named.Account})
 		plan.legs = append(plan.legs, leg{
 			accountID: named.Account, account: v.economy.getAccount(named.Account), holds: holds, isLeased: named.Epoch != 0,
 		})
@@ -89,7 +89,7 @@ func (v *evaluator) findLeg(accountID uint64) int32 {
 	if !v.economy.isLocal(accountID) {
 		return -1
 	}
-	index := v.legIndex.find(listKey{accountID: accountID})
+	index := v.legIndex.find(rowKey{accountID: accountID})
 	if index < 0 {
 		panicInvariant("a command of actor %d uses account %d, which is not one of its legs", v.command.Actor, accountID)
 	}
@@ -249,7 +249,7 @@ func (v *evaluator) proposeItemIDs(legIndex, operation int32, idCount int) uint6
 }
 
 func (v *evaluator) holdClaim(legIndex int32, key uint64, mode holdMode) *meridianv1.Error {
-	held := v.plan.legs[legIndex].account.holds.getClaim(key)
+	held := v.plan.legs[legIndex].account.getClaimHolds(key)
 	if held.exclusiveCount > 0 || mode == holdExclusive && held.sharedCount > 0 {
 		return errWait
 	}

@@ -15,7 +15,7 @@ type walletSum struct {
 
 // getWalletSum returns the totals of a wallet. The result is valid until the next call.
 func (v *evaluator) getWalletSum(legIndex int32, currency uint32) *walletSum {
-	key := listKey{v.plan.legs[legIndex].accountID, uint64(currency)}
+	key := rowKey{v.plan.legs[legIndex].accountID, uint64(currency)}
 	index := v.walletIndex.find(key)
 	if index < 0 {
 		index = v.walletIndex.add(key)
@@ -26,7 +26,7 @@ func (v *evaluator) getWalletSum(legIndex int32, currency uint32) *walletSum {
 
 // getBalanceRange returns the least and the most that a wallet can hold, however its reserved plans end.
 func (a *account) getBalanceRange(currency uint32) (low, high int64) {
-	balance, pending := a.getBalance(currency), a.holds.getWallet(currency)
+	balance, pending := a.getBalance(currency), a.getWalletHolds(currency)
 	return balance - pending.debit, balance + pending.credit
 }
 

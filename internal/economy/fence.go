@@ -31,7 +31,15 @@ type fence struct {
 	opened, draining, revoked uint64
 	// dependents counts the reserved plans that rely on an incarnation's leases. Reserve rebuilds it.
 	dependents []dependentCount
-	state      writeback.State
+	// dependentsBuffer keeps the usual single element of dependents next to the other fields.
+	dependentsBuffer [1]dependentCount
+	state            writeback.State
+}
+
+// sessionReference is a session with the fence of its location.
+type sessionReference struct {
+	fence       *fence
+	incarnation uint64
 }
 
 type dependentCount struct {
@@ -58,6 +66,9 @@ func (f *fence) readValue(reader *codec.Reader) {
 }
 
 func (f *fence) addDependents(incarnation uint64, planCount int) {
+	if f.dependents == nil {
+		f.dependents = f.dependentsBuffer[:0]
+	}
 	index := slices.IndexFunc(f.dependents, func(entry dependentCount) bool { return entry.incarnation == incarnation })
 	if index < 0 {
 		f.dependents = append(f.dependents, dependentCount{incarnation, planCount})
@@ -75,27 +86,39 @@ func (e *Economy) loadFences() error {
 	})
 }
 
-func (e *Economy) getSessionStatus(session command.Session) sessionStatus {
-	switch known := e.fences[session.Location]; {
-	case known == nil:
+// getStatus returns the status of the session. The fence may be nil.
+func (s sessionReference) getStatus() sessionStatus {
+	switch {
+	case s.fence == nil:
 		return sessionUnknown
-	case session.Incarnation <= known.revoked:
+	case s.incarnation <= s.fence.revoked:
 		return sessionRevoked
-	case session.Incarnation <= known.draining:
+	case s.incarnation <= s.fence.draining:
 		return sessionDraining
-	case session.Incarnation <= known.opened:
+	case s.incarnation <= s.fence.opened:
 		return sessionOpen
 	}
 	return sessionUnknown
 }
 
-// getLeaseStatus returns the status of the session that holds the lease of leased, or sessionRevoked
-// if there is none.
-func (e *Economy) getLeaseStatus(leased *account) sessionStatus {
-	if leased.session.Location == 0 {
+func (e *Economy) findSession(session command.Session) sessionReference {
+	return sessionReference{e.fences[session.Location], session.Incarnation}
+}
+
+// getLeaseHolder returns the session of a lease that was not released.
+func (a *account) getLeaseHolder() sessionReference {
+	if a.fence == nil {
+		a.fence = a.economy.fences[a.session.Location]
+	}
+	return sessionReference{a.fence, a.session.Incarnation}
+}
+
+// getLeaseStatus returns the status of the session that holds the lease, or sessionRevoked if there is none.
+func (a *account) getLeaseStatus() sessionStatus {
+	if a.session.Location == 0 {
 		return sessionRevoked
 	}
-	return e.getSessionStatus(leased.session)
+	return a.getLeaseHolder().getStatus()
 }
 
 // FenceSessions records that the incarnations of location up to opened have opened, and starts draining

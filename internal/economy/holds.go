@@ -4,12 +4,7 @@ import (
 	"math/bits"
 
 	"github.com/dovetailforge/meridian/internal/command"
-)
-
-const (
-	maxFreeHoldsCount = 4096
-	// maxReusedRowCount is the number of held rows beyond which an accountHolds is too large to reuse.
-	maxReusedRowCount = 64
+	"github.com/dovetailforge/meridian/internal/hashtable"
 )
 
 // holdKinds is a set of the ways in which a plan holds an account as a whole.
@@ -42,44 +37,43 @@ type walletHolds struct{ debit, credit int64 }
 // accountHolds is the union of the reservations on one account. It holds only counts and sums, so
 // reserving and releasing a plan cost the same however many other plans are pending.
 type accountHolds struct {
-	kinds      holdKinds
-	kindCounts [8]int32
-	// marketWallet is the entry of wallets for command.MarketCurrency.
-	marketWallet  walletHolds
-	wallets       map[uint32]walletHolds
-	items, claims map[uint64]rowHolds
-	isOversized   bool
+	kinds holdKinds
+	// rowCount is the number of holds that the account has in heldRows.
+	rowCount     int32
+	kindCounts   [8]int32
+	marketWallet walletHolds
 }
 
-// The methods that read an accountHolds accept nil, which holds nothing.
+// heldRows has the holds on the items, claims and other wallets of all accounts. One table for the
+// shard is used often enough to stay in the CPU cache, which a table for each account is not.
+type heldRows struct {
+	items, claims hashtable.Table[rowKey, rowHolds]
+	wallets       hashtable.Table[rowKey, walletHolds]
+}
 
-func (h *accountHolds) hasAny(kinds holdKinds) bool { return h != nil && h.kinds&kinds != 0 }
+func (h *accountHolds) hasAny(kinds holdKinds) bool { return h.kinds&kinds != 0 }
 
-func (h *accountHolds) getItem(itemID uint64) rowHolds {
-	if h == nil {
+func (a *account) isHeld() bool { return a.holds.kinds != 0 }
+
+func (a *account) getItemHolds(itemID uint64) rowHolds {
+	if a.holds.rowCount == 0 {
 		return rowHolds{}
 	}
-	return h.items[itemID]
+	return a.economy.held.items.Get(rowKey{a.id, itemID})
 }
 
-func (h *accountHolds) getClaim(key uint64) rowHolds {
-	if h == nil {
-		return rowHolds{}
+func (a *account) getClaimHolds(key uint64) rowHolds {
+	return a.economy.held.claims.Get(rowKey{a.id, key})
+}
+
+func (a *account) getWalletHolds(currency uint32) walletHolds {
+	if currency == command.MarketCurrency {
+		return a.holds.marketWallet
 	}
-	return h.claims[key]
+	return a.economy.held.wallets.Get(rowKey{a.id, uint64(currency)})
 }
 
-func (h *accountHolds) getWallet(currency uint32) walletHolds {
-	switch {
-	case h == nil:
-		return walletHolds{}
-	case currency == command.MarketCurrency:
-		return h.marketWallet
-	}
-	return h.wallets[currency]
-}
-
-// In the methods that change an accountHolds, sign is 1 to reserve and -1 to release.
+// In the methods that change holds, sign is 1 to reserve and -1 to release.
 
 func (h *accountHolds) addKinds(kinds holdKinds, sign int32) {
 	for remaining := uint8(kinds); remaining != 0; remaining &= remaining - 1 {
@@ -92,33 +86,34 @@ func (h *accountHolds) addKinds(kinds holdKinds, sign int32) {
 	}
 }
 
-func (h *accountHolds) addWallet(change *walletChange, sign int32) {
-	sum := h.getWallet(change.currency)
+func (a *account) addWalletHolds(change *walletChange, sign int32) {
+	sum, key := a.getWalletHolds(change.currency), rowKey{a.id, uint64(change.currency)}
 	sum.debit += int64(sign) * change.debit
 	sum.credit += int64(sign) * change.credit
 	switch {
 	case change.currency == command.MarketCurrency:
-		h.marketWallet = sum
+		a.holds.marketWallet = sum
 	case sum == walletHolds{}:
-		delete(h.wallets, change.currency)
+		a.economy.held.wallets.Delete(key)
 	default:
-		h.wallets[change.currency] = sum
+		a.economy.held.wallets.Set(key, sum)
 	}
 }
 
-func (h *accountHolds) addRow(held map[uint64]rowHolds, key uint64, mode holdMode, sign int32) {
-	counts := held[key]
+func (a *account) addRowHold(table *hashtable.Table[rowKey, rowHolds], id uint64, mode holdMode, sign int32) {
+	a.holds.rowCount += sign
+	key := rowKey{a.id, id}
+	counts := table.Get(key)
 	if mode == holdExclusive {
 		counts.exclusiveCount += sign
 	} else {
 		counts.sharedCount += sign
 	}
 	if counts == (rowHolds{}) {
-		delete(held, key)
-		return
+		table.Delete(key)
+	} else {
+		table.Set(key, counts)
 	}
-	held[key] = counts
-	h.isOversized = h.isOversized || len(held) > maxReusedRowCount
 }
 
 func (e *Economy) addHolds(plan *Plan, sign int32) {
@@ -127,20 +122,18 @@ func (e *Economy) addHolds(plan *Plan, sign int32) {
 	}
 	for index := range plan.wallets {
 		change := &plan.wallets[index]
-		plan.legs[change.leg].account.holds.addWallet(change, sign)
+		plan.legs[change.leg].account.addWalletHolds(change, sign)
 	}
 	for index := range plan.items {
 		if row := &plan.items[index]; row.hold != holdNone && row.storedVersion != 0 {
-			holds := plan.legs[row.leg].account.holds
-			holds.addRow(holds.items, row.ID, row.hold, sign)
+			plan.legs[row.leg].account.addRowHold(&e.held.items, row.ID, row.hold, sign)
 		}
 	}
 	for _, claim := range plan.claims {
-		holds := plan.legs[claim.leg].account.holds
-		holds.addRow(holds.claims, claim.key, claim.hold, sign)
+		plan.legs[claim.leg].account.addRowHold(&e.held.claims, claim.key, claim.hold, sign)
 	}
 	for _, session := range plan.sessions {
-		e.fences[session.Location].addDependents(session.Incarnation, int(sign))
+		session.fence.addDependents(session.incarnation, int(sign))
 	}
 }
 
@@ -148,36 +141,11 @@ func (e *Economy) addHolds(plan *Plan, sign int32) {
 // Evaluate or RestorePlan that filled plan, before any other command is evaluated.
 func (e *Economy) Reserve(_ *command.Command, plan *Plan) {
 	e.loadLegs(plan)
-	for index := range plan.legs {
-		if held := plan.legs[index].account; held.holds == nil {
-			held.holds = e.allocateHolds()
-		}
-	}
 	e.addHolds(plan, 1)
 }
 
 // Release undoes Reserve, in time proportional to the size of plan.
-func (e *Economy) Release(_ *command.Command, plan *Plan) {
-	e.addHolds(plan, -1)
-	for index := range plan.legs {
-		if held := plan.legs[index].account; held.holds.kinds == 0 {
-			if !held.holds.isOversized && len(e.freeHolds) < maxFreeHoldsCount {
-				e.freeHolds = append(e.freeHolds, held.holds)
-			}
-			held.holds = nil
-		}
-	}
-}
-
-func (e *Economy) allocateHolds() *accountHolds {
-	last := len(e.freeHolds) - 1
-	if last < 0 {
-		return &accountHolds{wallets: map[uint32]walletHolds{}, items: map[uint64]rowHolds{}, claims: map[uint64]rowHolds{}}
-	}
-	holds := e.freeHolds[last]
-	e.freeHolds = e.freeHolds[:last]
-	return holds
-}
+func (e *Economy) Release(_ *command.Command, plan *Plan) { e.addHolds(plan, -1) }
 
 // HasReservations reports whether a reserved plan other than a read has a leg on accountID. It does
 // not load the account.

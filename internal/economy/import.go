@@ -44,7 +44,7 @@ func (m *committer) commitImport(actor *leg) {
 		}
 		actor.account.receiveItem(&item, actor.isLeased)
 		supply.addItemID(item.ID)
-		supply.modifyItemCounter(itemType, m.command.Reason).minted.add(item.Quantity)
+		supply.addChange(supplyChange{asset: itemType, reason: m.command.Reason, amount: item.Quantity})
 	}
 	added := m.addItemEffect(meridianv1.EffectType_EFFECT_TYPE_ITEMS_IMPORTED, actor, &Item{ID: firstID})
 	added.Items = columns

@@ -11,9 +11,10 @@ import (
 type itemCounter struct {
 	assignedCount uint64
 	// tentativeCount counts the IDs proposed by the evaluation in progress.
-	tentativeCount uint64
-	state          writeback.State
+	tentativeCount uint32
 	slot           command.Slot
+	isLoaded       bool
+	state          writeback.State
 }
 
 // AppendKey implements writeback.Row.
@@ -30,22 +31,22 @@ func (c *itemCounter) readValue(reader *codec.Reader) { c.assignedCount = reader
 
 // proposeIDs returns the first of idCount consecutive IDs, which confirmIDs makes permanent.
 func (c *itemCounter) proposeIDs(idCount int) uint64 {
-	firstID := command.MakeItemID(c.slot, c.assignedCount+c.tentativeCount+1)
-	c.tentativeCount += uint64(idCount)
+	firstID := command.MakeItemID(c.slot, c.assignedCount+uint64(c.tentativeCount)+1)
+	c.tentativeCount += uint32(idCount)
 	return firstID
 }
 
 func (c *itemCounter) confirmIDs(tracker *writeback.Tracker) {
 	tracker.Modify(&c.state, c, 0)
-	c.assignedCount, c.tentativeCount = c.assignedCount+c.tentativeCount, 0
+	c.assignedCount, c.tentativeCount = c.assignedCount+uint64(c.tentativeCount), 0
 }
 
 func (e *Economy) getItemCounter(accountID uint64) *itemCounter {
 	slot := command.AccountSlot(accountID)
 	counter := &e.itemCounters[slot-e.slots.First]
-	if *counter == nil {
-		*counter = &itemCounter{slot: slot}
-		mustLoadRow(e.reader, *counter)
+	if !counter.isLoaded {
+		counter.slot, counter.isLoaded = slot, true
+		mustLoadRow(e.reader, counter)
 	}
-	return *counter
+	return counter
 }

@@ -37,12 +37,12 @@ type subtreeNode struct {
 }
 
 func (v *evaluator) findRow(legIndex int32, itemID uint64) int32 {
-	return v.itemIndex.find(listKey{v.plan.legs[legIndex].accountID, itemID})
+	return v.itemIndex.find(rowKey{v.plan.legs[legIndex].accountID, itemID})
 }
 
 func (v *evaluator) addRow(row itemRow) int32 {
 	v.plan.items = append(v.plan.items, row)
-	return v.itemIndex.add(listKey{v.plan.legs[row.leg].accountID, row.ID})
+	return v.itemIndex.add(rowKey{v.plan.legs[row.leg].accountID, row.ID})
 }
 
 // loadItemRow returns the row of itemID, which it reads from the account if necessary.
@@ -56,10 +56,10 @@ func (v *evaluator) loadItemRow(legIndex int32, itemID uint64) (int32, *meridian
 	if !found {
 		return noRow, owner.reportMissingItem(itemID)
 	}
-	if owner.holds.getItem(itemID).exclusiveCount > 0 {
+	if owner.getItemHolds(itemID).exclusiveCount > 0 {
 		return noRow, errWait
 	}
-	isCheckedOut := !local.isLeased && owner.isCovered(cursor) && v.economy.getLeaseStatus(owner) != sessionRevoked
+	isCheckedOut := !local.isLeased && owner.isCovered(cursor) && owner.getLeaseStatus() != sessionRevoked
 	return v.addRow(itemRow{Item: readItem(cursor), storedVersion: cursor.Record().Version, leg: legIndex, isCheckedOut: isCheckedOut}), nil
 }
 
@@ -100,7 +100,7 @@ func (v *evaluator) modifyRow(index int32) *meridianv1.Error {
 	if err := v.checkNotCheckedOut(row); err != nil {
 		return err
 	}
-	if local.account.holds.getItem(row.ID).sharedCount > 0 {
+	if local.account.getItemHolds(row.ID).sharedCount > 0 {
 		return errWait
 	}
 	row.hold, row.Version = holdExclusive, row.storedVersion+1
@@ -204,7 +204,7 @@ func (v *evaluator) visitChildRows(parent int32, visit func(itemID uint64) bool)
 func (v *evaluator) checkEmpty(index int32) (err *meridianv1.Error) {
 	owner, containerID := v.plan.legs[v.plan.items[index].leg].account, v.plan.items[index].ID
 	v.visitChildRows(index, func(itemID uint64) bool {
-		if owner.holds.getItem(itemID).exclusiveCount > 0 {
+		if owner.getItemHolds(itemID).exclusiveCount > 0 {
 			err = errWait
 			return true
 		}

@@ -10,10 +10,10 @@ import (
 // checkFences checks the session of a checkout and every local lease that the command names.
 func (v *evaluator) checkFences() *meridianv1.Error {
 	c := v.command
-	status := v.economy.getSessionStatus(c.Session)
+	var session sessionReference
 	var dependentAccountID uint64
 	if c.Type == command.TypeCheckout && v.economy.isLocal(c.Actor) {
-		if status == sessionRevoked {
+		if session = v.economy.findSession(c.Session); session.getStatus() == sessionRevoked {
 			return newAccountError(meridianv1.Code_CODE_SESSION_REVOKED, c.Actor,
 				"incarnation %d of location %d is revoked", c.Session.Incarnation, c.Session.Location)
 		}
@@ -23,23 +23,24 @@ func (v *evaluator) checkFences() *meridianv1.Error {
 		if named.Epoch == 0 || !v.economy.isLocal(named.Account) {
 			continue
 		}
-		if err := v.plan.legs[v.findLeg(named.Account)].account.checkLease(named.Epoch, c.Session, status); err != nil {
+		leased := v.plan.legs[v.findLeg(named.Account)].account
+		if err := leased.checkLease(named.Epoch, c.Session); err != nil {
 			return err
 		}
-		dependentAccountID = named.Account
+		session, dependentAccountID = leased.getLeaseHolder(), named.Account
 	}
 	if dependentAccountID == 0 {
 		return nil
 	}
-	if status != sessionOpen {
+	if status := session.getStatus(); status != sessionOpen {
 		return newSessionUnavailableError(dependentAccountID, c.Session, status)
 	}
-	v.plan.sessions = append(v.plan.sessions, c.Session)
+	v.plan.sessions = append(v.plan.sessions, session)
 	return nil
 }
 
-// checkLease requires that session, which has status, holds the account's live lease under epoch.
-func (a *account) checkLease(epoch uint64, session command.Session, status sessionStatus) *meridianv1.Error {
+// checkLease requires that session holds the account's live lease under epoch.
+func (a *account) checkLease(epoch uint64, session command.Session) *meridianv1.Error {
 	var cause string
 	switch {
 	case a.holds.hasAny(holdsExclusive):
@@ -50,7 +51,7 @@ func (a *account) checkLease(epoch uint64, session command.Session, status sessi
 		cause = "was released"
 	case a.session != session:
 		cause = "belongs to another session"
-	case status == sessionRevoked:
+	case a.getLeaseStatus() == sessionRevoked:
 		cause = "belongs to a revoked session"
 	default:
 		return nil
@@ -81,7 +82,7 @@ func (v *evaluator) evaluateLeaseCommand(legIndex int32) *meridianv1.Error {
 
 // checkHandoff requires that a checkout names the live lease that it replaces, if there is one.
 func (v *evaluator) checkHandoff(leased *account) *meridianv1.Error {
-	status := v.economy.getLeaseStatus(leased)
+	status := leased.getLeaseStatus()
 	if status == sessionRevoked || v.command.Number == leased.epoch {
 		return nil
 	}
@@ -148,7 +149,7 @@ func (v *evaluator) checkLeaseSize(leased *account) *meridianv1.Error {
 func (a *account) replaceLease(session command.Session, coversAll bool) {
 	a.modify()
 	a.items.ClearMarks()
-	a.session, a.coversAll, a.coveredItemCount = session, coversAll, 0
+	a.session, a.fence, a.coversAll, a.coveredItemCount = session, nil, coversAll, 0
 	if coversAll {
 		a.coveredItemCount = a.itemCount
 	}

@@ -2,7 +2,6 @@ package economy
 
 import (
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
-	"github.com/dovetailforge/meridian/internal/command"
 )
 
 // maxReusedPlanLength is the capacity beyond which a reused Plan frees a list.
@@ -20,7 +19,7 @@ type Plan struct {
 	claims  []claimHold
 	steps   []step
 	// sessions lists the sessions whose revocation must wait for the decision.
-	sessions []command.Session
+	sessions []sessionReference
 	// leaseItemIDs lists the items, contents included, that a lease command adds or returns.
 	leaseItemIDs []uint64
 	creditLimit  int64

@@ -69,7 +69,7 @@ func (p *Plan) Append(buffer []byte) []byte {
 	}
 	buffer = appendLength(buffer, p.sessions)
 	for _, session := range p.sessions {
-		buffer = appendUints(buffer, session.Location, session.Incarnation)
+		buffer = appendUints(buffer, session.fence.location, session.incarnation)
 	}
 	return p.AppendVote(appendUints(appendLength(buffer, p.leaseItemIDs), p.leaseItemIDs...))
 }
@@ -77,18 +77,13 @@ func (p *Plan) Append(buffer []byte) []byte {
 // RestorePlan replaces plan with the one of c that Plan.Append wrote. The caller then calls Reserve.
 func (e *Economy) RestorePlan(c *command.Command, encoded []byte, plan *Plan) error {
 	plan.reset()
-	if err := decodeValue(bytes.Clone(encoded), func(reader *codec.Reader) { plan.readFrom(reader, c) }); err != nil {
+	if err := decodeValue(bytes.Clone(encoded), func(reader *codec.Reader) { plan.readFrom(reader, e, c) }); err != nil {
 		return fmt.Errorf("economy: restoring a plan of actor %d: %w", c.Actor, err)
-	}
-	for _, session := range plan.sessions {
-		if e.fences[session.Location] == nil {
-			return fmt.Errorf("economy: restoring a plan of actor %d: location %d has no fence", c.Actor, session.Location)
-		}
 	}
 	return nil
 }
 
-func (p *Plan) readFrom(reader *codec.Reader, c *command.Command) {
+func (p *Plan) readFrom(reader *codec.Reader, e *Economy, c *command.Command) {
 	p.creditLimit = reader.Int()
 	for range reader.Count() {
 		p.legs = append(p.legs, leg{accountID: reader.Uint(), holds: holdKinds(reader.Uint()), isLeased: reader.Bool()})
@@ -115,7 +110,11 @@ func (p *Plan) readFrom(reader *codec.Reader, c *command.Command) {
 		})
 	}
 	for range reader.Count() {
-		p.sessions = append(p.sessions, command.Session{Location: reader.Uint(), Incarnation: reader.Uint()})
+		session := e.findSession(command.Session{Location: reader.Uint(), Incarnation: reader.Uint()})
+		if session.fence == nil {
+			reader.Fail()
+		}
+		p.sessions = append(p.sessions, session)
 	}
 	for range reader.Count() {
 		p.leaseItemIDs = append(p.leaseItemIDs, reader.Uint())

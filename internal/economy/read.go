@@ -16,7 +16,7 @@ import (
 func (e *Economy) TryRead(c *command.Command, result *meridianv1.ReadResult) bool {
 	loadCount := e.residency.loadCount
 	result.Accounts = result.Accounts[:0]
-	_, err := e.readAccount(e.getAccount(c.Actor), c.Operations, appendReused(&result.Accounts))
+	_, err := readAccount(e.getAccount(c.Actor), c.Operations, appendReused(&result.Accounts))
 	// A leader that only serves reads applies no log entry, after which it would trim.
 	if e.residency.loadCount != loadCount || e.needsEviction() {
 		e.Trim()
@@ -28,12 +28,12 @@ func (e *Economy) TryRead(c *command.Command, result *meridianv1.ReadResult) boo
 func (v *evaluator) evaluateRead() *meridianv1.Error {
 	for index := range v.plan.legs {
 		read := v.plan.legs[index].account
-		dependsOnSession, err := v.economy.readAccount(read, v.command.Operations, &v.view)
+		dependsOnSession, err := readAccount(read, v.command.Operations, &v.view)
 		if err != nil {
 			return err
 		}
 		if dependsOnSession {
-			v.plan.sessions = append(v.plan.sessions, read.session)
+			v.plan.sessions = append(v.plan.sessions, read.getLeaseHolder())
 		}
 		encoded, marshalErr := v.view.MarshalVT()
 		if marshalErr != nil {
@@ -69,7 +69,7 @@ func appendReused[Element any](list *[]*Element) *Element {
 
 // readAccount fills view from those of operations that read the account. It reports whether the view
 // shows a live lease, whose revocation would change it.
-func (e *Economy) readAccount(
+func readAccount(
 	read *account, operations []command.Operation, view *meridianv1.AccountView,
 ) (dependsOnSession bool, err *meridianv1.Error) {
 	view.Account, view.HasMoreItems, view.ItemCount, view.Version, view.Status = read.id, false, 0, 0, nil
@@ -83,7 +83,7 @@ func (e *Economy) readAccount(
 			return false, errWait
 		}
 		if readsLease(operation.Type) {
-			status := e.getLeaseStatus(read)
+			status := read.getLeaseStatus()
 			if status == sessionDraining {
 				return false, newSessionUnavailableError(read.id, read.session, status)
 			}
@@ -101,7 +101,7 @@ func readsLease(operationType command.OperationType) bool {
 
 // isReadBlocked reports whether a reserved plan may change what operation reads.
 func (a *account) isReadBlocked(operation *command.Operation) bool {
-	holds := a.holds
+	holds := &a.holds
 	if !holds.hasAny(holdsWrite) {
 		return false
 	}
@@ -115,11 +115,11 @@ func (a *account) isReadBlocked(operation *command.Operation) bool {
 		return holds.hasAny(holdsItems)
 	case command.OperationReadItem:
 		_, found := a.findItem(operation.Item)
-		return holds.getItem(operation.Item).exclusiveCount > 0 || !found && holds.hasAny(holdsIncoming)
+		return a.getItemHolds(operation.Item).exclusiveCount > 0 || !found && holds.hasAny(holdsIncoming)
 	case command.OperationReadOrders:
 		return holds.hasAny(holdsOrders)
 	case command.OperationReadClaim:
-		return holds.getClaim(operation.Key).exclusiveCount > 0
+		return a.getClaimHolds(operation.Key).exclusiveCount > 0
 	}
 	return false
 }

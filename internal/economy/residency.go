@@ -71,7 +71,7 @@ func (e *Economy) admitAccount(accountID uint64) *account {
 }
 
 func (e *Economy) isEvictable(resident *account) bool {
-	return resident.holds == nil && e.tracker.IsClean(&resident.state)
+	return !resident.isHeld() && e.tracker.IsClean(&resident.state)
 }
 
 func (e *Economy) evictAccount(evicted *account) {
@@ -117,7 +117,7 @@ func (e *Economy) Trim() {
 }
 
 func isActive(resident *account) bool {
-	return resident.isReferenced || resident.holds != nil || resident.session.Location != 0
+	return resident.isReferenced || resident.isHeld() || resident.session.Location != 0
 }
 
 func (e *Economy) isAwaitingCheckpoint(resident *account) bool {
@@ -146,10 +146,10 @@ func (e *Economy) examineActiveAccount(oldest *account) (pageCount int) {
 	return oldest.items.EvictPages() + oldest.index.EvictPages()
 }
 
-// SetSlots replaces Config.Slots after a split, and forgets the accounts outside slots. They must be
+// SetSlots narrows Config.Slots after a split, and forgets the accounts outside slots. They must be
 // checkpointed and have no reservation.
 func (e *Economy) SetSlots(slots command.SlotRange) {
-	e.slots = slots
+	e.itemCounters, e.slots = e.itemCounters[slots.First-e.slots.First:slots.Last-e.slots.First+1], slots
 	for _, queue := range [...]*accountQueue{&e.residency.probation, &e.residency.unwritten, &e.residency.active} {
 		*queue = slices.DeleteFunc(*queue, func(resident *account) bool {
 			if e.isLocal(resident.id) {
@@ -162,12 +162,5 @@ func (e *Economy) SetSlots(slots command.SlotRange) {
 			return true
 		})
 	}
-	itemCounters := make([]*itemCounter, slots.Last-slots.First+1)
-	for _, counter := range e.itemCounters {
-		if counter != nil && slots.Contains(counter.slot) {
-			itemCounters[counter.slot-slots.First] = counter
-		}
-	}
-	e.itemCounters = itemCounters
 	e.prefetched.invalidate()
 }

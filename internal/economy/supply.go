@@ -7,6 +7,7 @@ import (
 	"unsafe"
 
 	"github.com/dovetailforge/meridian/internal/codec"
+	"github.com/dovetailforge/meridian/internal/cpucache"
 	"github.com/dovetailforge/meridian/internal/economy/writeback"
 	"github.com/dovetailforge/meridian/internal/rows"
 )
@@ -16,6 +17,8 @@ const (
 	supplyBlockBytes = int64(unsafe.Sizeof(supplyBlock{}))
 	// maxSupplyBlockCount is the number of resident blocks above which a checkpoint evicts the clean ones.
 	maxSupplyBlockCount = 8192
+	// maxSupplyChangeCount is the number of changes that are added to their counters together.
+	maxSupplyChangeCount = 512
 )
 
 // Supply is what one shard has minted and burned of one item type or currency, for one reason.
@@ -86,6 +89,13 @@ func (b *supplyBlock) visitCounters(visit func(Supply)) {
 	}
 }
 
+// supplyChange is an amount that was minted or burned.
+type supplyChange struct {
+	asset, reason     uint32
+	amount            int64
+	isMoney, isBurned bool
+}
+
 type digestRow struct {
 	ItemDigest
 	state writeback.State
@@ -105,8 +115,12 @@ func (d *digestRow) readValue(reader *codec.Reader) {
 	d.Count, d.HashSum = reader.Int(), reader.Fixed64()
 }
 
-// supplyCounters is the shard's record of what entered and left the economy, for the audit.
+// supplyCounters is the shard's record of what entered and left the economy, for the audit. Nothing
+// reads it before a checkpoint, so changes are buffered, and their cache misses overlap when they are added.
 type supplyCounters struct {
+	changes []supplyChange
+	// totals is scratch space for the counter of each change.
+	totals  []*Uint128
 	reader  rows.Reader
 	tracker *writeback.Tracker
 	blocks  map[supplyBlockID]*supplyBlock
@@ -134,16 +148,30 @@ func (s *supplyCounters) modifyBlock(id supplyBlockID) *supplyBlock {
 	return block
 }
 
-func makeSupplyBlockID(asset, reason uint32) supplyBlockID {
-	return supplyBlockID(reason)<<32 | supplyBlockID(asset-asset%supplyBlockSize)
+func (s *supplyCounters) addChange(change supplyChange) {
+	if s.changes = append(s.changes, change); len(s.changes) == maxSupplyChangeCount {
+		s.flushChanges()
+	}
 }
 
-func (s *supplyCounters) modifyItemCounter(itemType, reason uint32) *supplyCounter {
-	return &s.modifyBlock(makeSupplyBlockID(itemType, reason)).counters[itemType%supplyBlockSize]
-}
-
-func (s *supplyCounters) modifyMoneyCounter(currency, reason uint32) *supplyCounter {
-	return &s.modifyBlock(makeSupplyBlockID(currency, reason) | 1).counters[currency%supplyBlockSize]
+func (s *supplyCounters) flushChanges() {
+	for _, change := range s.changes {
+		id := supplyBlockID(change.reason)<<32 | supplyBlockID(change.asset-change.asset%supplyBlockSize)
+		if change.isMoney {
+			id |= 1
+		}
+		counter := &s.modifyBlock(id).counters[change.asset%supplyBlockSize]
+		total := &counter.minted
+		if change.isBurned {
+			total = &counter.burned
+		}
+		cpucache.Prefetch(total)
+		s.totals = append(s.totals, total)
+	}
+	for index, total := range s.totals {
+		total.add(s.changes[index].amount)
+	}
+	s.changes, s.totals = s.changes[:0], s.totals[:0]
 }
 
 func (s *supplyCounters) addItemID(itemID uint64) {
@@ -168,6 +196,7 @@ func (s *supplyCounters) evictBlocks() {
 // it on its copy of the rows, because the totals so far stay with the original shard. It keeps the
 // copied session fences.
 func (e *Economy) ResetTotals() {
+	e.supply.flushChanges()
 	ids := slices.Sorted(maps.Keys(e.supply.blocks))
 	if err := scanSupplyBlocks(e.reader, func(block *supplyBlock) { ids = append(ids, block.id) }); err != nil {
 		panicCorrupt(err)

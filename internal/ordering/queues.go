@@ -5,6 +5,7 @@ import (
 	"sort"
 
 	"github.com/dovetailforge/meridian/internal/command"
+	"github.com/dovetailforge/meridian/internal/hashtable"
 )
 
 // Entry is the queue state of one fragment that has not voted.
@@ -22,7 +23,7 @@ type Entry[Fragment any] struct {
 // fragments conflict on an account unless both are deposits.
 type Queues[Fragment any] struct {
 	evaluate func(Fragment) (voted bool)
-	accounts map[uint64]*accountQueue[Fragment]
+	accounts hashtable.Table[hashtable.ID, *accountQueue[Fragment]]
 	// woken lists the accounts whose queues may hold a fragment that can now vote.
 	woken []uint64
 	free  []*accountQueue[Fragment]
@@ -43,7 +44,7 @@ type element[Fragment any] struct {
 // NewQueues returns empty queues. evaluate is called for a fragment whose turn has come. It either
 // calls Remove and returns true, or returns false to be called again after Wake on one of its accounts.
 func NewQueues[Fragment any](evaluate func(Fragment) (voted bool)) *Queues[Fragment] {
-	return &Queues[Fragment]{evaluate: evaluate, accounts: map[uint64]*accountQueue[Fragment]{}}
+	return &Queues[Fragment]{evaluate: evaluate}
 }
 
 // Submit evaluates entry at once if its turn has come, and queues it unless it votes. It reports
@@ -60,10 +61,10 @@ func (q *Queues[Fragment]) Submit(entry *Entry[Fragment]) (queued bool) {
 func (q *Queues[Fragment]) Insert(entry *Entry[Fragment]) {
 	entry.queued = true
 	for _, leg := range entry.Legs {
-		queue := q.accounts[leg.Account]
+		queue := q.findQueue(leg.Account)
 		if queue == nil {
 			queue = q.allocateQueue()
-			q.accounts[leg.Account] = queue
+			q.accounts.Set(hashtable.ID(leg.Account), queue)
 		}
 		queue.elements = slices.Insert(queue.elements, queue.findIndex(entry.Position), element[Fragment]{entry, leg.Deposit})
 		if !leg.Deposit {
@@ -79,7 +80,7 @@ func (q *Queues[Fragment]) Remove(entry *Entry[Fragment]) {
 	}
 	entry.queued = false
 	for _, leg := range entry.Legs {
-		queue := q.accounts[leg.Account]
+		queue := q.findQueue(leg.Account)
 		if len(queue.elements) > 1 && queue.elements[0].entry == entry {
 			queue.elements[0] = element[Fragment]{}
 			queue.elements = queue.elements[1:]
@@ -89,7 +90,7 @@ func (q *Queues[Fragment]) Remove(entry *Entry[Fragment]) {
 		}
 		switch {
 		case len(queue.elements) == 0:
-			delete(q.accounts, leg.Account)
+			q.accounts.Delete(hashtable.ID(leg.Account))
 			queue.useCount, queue.woken = 0, false
 			q.free = append(q.free, queue)
 		case !leg.Deposit:
@@ -110,7 +111,7 @@ func (q *Queues[Fragment]) Sequence(entry *Entry[Fragment], timestamp int64) {
 
 // Wake notes that a reservation on account was released.
 func (q *Queues[Fragment]) Wake(account uint64) {
-	if queue := q.accounts[account]; queue != nil {
+	if queue := q.findQueue(account); queue != nil {
 		q.wakeQueue(account, queue)
 	}
 }
@@ -118,7 +119,7 @@ func (q *Queues[Fragment]) Wake(account uint64) {
 // EvaluateWoken evaluates every fragment whose turn may have come, until none can vote.
 func (q *Queues[Fragment]) EvaluateWoken() {
 	for index := 0; index < len(q.woken); index++ {
-		if queue := q.accounts[q.woken[index]]; queue != nil && queue.woken {
+		if queue := q.findQueue(q.woken[index]); queue != nil && queue.woken {
 			queue.woken = false
 			q.evaluateQueue(queue)
 		}
@@ -149,7 +150,7 @@ func (q *Queues[Fragment]) isReady(entry *Entry[Fragment]) bool {
 		return false
 	}
 	for _, leg := range entry.Legs {
-		queue := q.accounts[leg.Account]
+		queue := q.findQueue(leg.Account)
 		if queue == nil || leg.Deposit && queue.useCount == 0 {
 			continue
 		}
@@ -163,6 +164,10 @@ func (q *Queues[Fragment]) isReady(entry *Entry[Fragment]) bool {
 		}
 	}
 	return true
+}
+
+func (q *Queues[Fragment]) findQueue(account uint64) *accountQueue[Fragment] {
+	return q.accounts.Get(hashtable.ID(account))
 }
 
 func (q *Queues[Fragment]) wakeQueue(account uint64, queue *accountQueue[Fragment]) {

@@ -78,7 +78,7 @@ func TestWaitingFragmentBlocksAllItsAccountsUntilWoken(t *testing.T) {
 	q.waiting["both"] = false
 	q.Wake(1)
 	q.requireVoted(t, "both", "second account")
-	if len(q.accounts) != 0 {
-		t.Fatalf("%d queues remain, expected none", len(q.accounts))
+	if q.accounts.Len() != 0 {
+		t.Fatalf("%d queues remain, expected none", q.accounts.Len())
 	}
 }

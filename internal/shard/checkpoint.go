@@ -72,14 +72,12 @@ func (s *Shard) AppendState(buffer []byte) []byte {
 	for _, fence := range s.fences {
 		buffer = appendUints(buffer, uint64(fence.source), fence.location, fence.opened, fence.revoked)
 	}
-	buffer = codec.AppendUint(buffer, uint64(len(s.fragments)))
+	buffer = codec.AppendUint(buffer, uint64(s.fragments.Len()))
 	for f := s.reserved.first; f != nil; f = f.next {
 		buffer = s.appendFragment(buffer, f)
 	}
-	for _, id := range slices.Sorted(maps.Keys(s.fragments)) {
-		if f := s.fragments[id]; !f.reserved {
-			buffer = s.appendFragment(buffer, f)
-		}
+	for _, id := range s.listFragmentIDs(func(f *fragment) bool { return !f.reserved }) {
+		buffer = s.appendFragment(buffer, s.findFragment(id))
 	}
 	return buffer
 }

@@ -1,8 +1,12 @@
 package shard
 
 import (
+	"encoding/binary"
+	"slices"
+
 	"github.com/dovetailforge/meridian/internal/command"
 	"github.com/dovetailforge/meridian/internal/economy"
+	"github.com/dovetailforge/meridian/internal/hashtable"
 	"github.com/dovetailforge/meridian/internal/ordering"
 )
 
@@ -50,6 +54,11 @@ type requestKey struct {
 	id    command.RequestID
 }
 
+// Hash implements hashtable.Key.
+func (k requestKey) Hash() uint64 {
+	return hashtable.HashPair(k.actor, hashtable.HashPair(binary.LittleEndian.Uint64(k.id[:]), binary.LittleEndian.Uint64(k.id[8:])))
+}
+
 func getRequestKey(c *command.Command) requestKey { return requestKey{c.Actor, c.RequestID} }
 
 func (f *fragment) decode(encoded []byte) error {
@@ -77,9 +86,9 @@ func (s *Shard) allocateFragment() *fragment {
 // freeFragment recycles a fragment that is neither queued nor reserved.
 func (s *Shard) freeFragment(f *fragment) {
 	if f.tracked {
-		delete(s.fragments, f.id)
+		s.fragments.Delete(hashtable.ID(f.id))
 		if s.isCoordinator(f) && f.command.Type.IsAction() {
-			delete(s.attempts, getRequestKey(&f.command))
+			s.attempts.Delete(getRequestKey(&f.command))
 		}
 	}
 	clear(f.participants)
@@ -93,6 +102,22 @@ func (s *Shard) freeFragment(f *fragment) {
 	}
 }
 
+// findFragment returns the undecided fragment of transactionID, or nil.
+func (s *Shard) findFragment(transactionID uint64) *fragment {
+	return s.fragments.Get(hashtable.ID(transactionID))
+}
+
+// listFragmentIDs returns the transaction IDs of the undecided fragments that isSelected accepts, ascending.
+func (s *Shard) listFragmentIDs(isSelected func(*fragment) bool) (ids []uint64) {
+	for id, f := range s.fragments.All() {
+		if isSelected(f) {
+			ids = append(ids, uint64(id))
+		}
+	}
+	slices.Sort(ids)
+	return ids
+}
+
 func (s *Shard) isCoordinator(f *fragment) bool { return getCoordinator(f.id) == s.id }
 
 // trackFragment records a fragment that outlives the current input.
@@ -101,9 +126,9 @@ func (s *Shard) trackFragment(f *fragment) {
 		return
 	}
 	f.tracked = true
-	s.fragments[f.id] = f
+	s.fragments.Set(hashtable.ID(f.id), f)
 	if s.isCoordinator(f) && f.command.Type.IsAction() {
-		s.attempts[getRequestKey(&f.command)] = f
+		s.attempts.Set(getRequestKey(&f.command), f)
 	}
 }
 

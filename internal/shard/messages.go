@@ -79,7 +79,7 @@ func (s *Shard) applyMessage(source command.ShardID, message []byte) {
 	case messagePing:
 	default:
 		// An attempt that has ended has no fragment, and its ID is never used again.
-		if f := s.fragments[subject]; f != nil {
+		if f := s.findFragment(subject); f != nil {
 			s.applyFragmentMessage(f, source, kind, timestamp, &reader)
 		}
 	}

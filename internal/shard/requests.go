@@ -11,7 +11,7 @@ const maxJoinerCount = 8
 // answerDuplicate handles an action whose request ID has a result or a pending attempt, and reports
 // whether it had. The ID is checked before the lease, so a retry under any lease gets the result.
 func (s *Shard) answerDuplicate(c *command.Command, waiter Waiter) bool {
-	if attempt := s.attempts[getRequestKey(c)]; attempt != nil {
+	if attempt := s.attempts.Get(getRequestKey(c)); attempt != nil {
 		if attempt.command.Fingerprint == c.Fingerprint {
 			s.joinAttempt(attempt, waiter)
 		} else {
@@ -59,7 +59,7 @@ func appendWaiter(waiters []Waiter, waiter Waiter) []Waiter {
 // resolveRequest responds with the request's result, or else closes its ID. A pending attempt is
 // cancelled, unless a book has the decision.
 func (s *Shard) resolveRequest(c *command.Command, waiter Waiter) {
-	attempt := s.attempts[getRequestKey(c)]
+	attempt := s.attempts.Get(getRequestKey(c))
 	if attempt != nil && attempt.handedOff {
 		s.joinAttempt(attempt, waiter)
 		return

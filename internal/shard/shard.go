@@ -10,6 +10,7 @@ import (
 	"github.com/dovetailforge/meridian/internal/command"
 	"github.com/dovetailforge/meridian/internal/economy"
 	"github.com/dovetailforge/meridian/internal/effect"
+	"github.com/dovetailforge/meridian/internal/hashtable"
 	"github.com/dovetailforge/meridian/internal/market"
 	"github.com/dovetailforge/meridian/internal/ordering"
 	"github.com/dovetailforge/meridian/internal/platform"
@@ -82,8 +83,8 @@ type Shard struct {
 
 	// fragments holds the undecided fragments by transaction ID, and attempts those of them that this
 	// shard coordinates by request ID.
-	fragments map[uint64]*fragment
-	attempts  map[requestKey]*fragment
+	fragments hashtable.Table[hashtable.ID, *fragment]
+	attempts  hashtable.Table[requestKey, *fragment]
 	reserved  fragmentList
 	// blockedAccounts maps an account to the silent shard that one of its reservations waits for.
 	blockedAccounts map[uint64]command.ShardID
@@ -140,8 +141,7 @@ type scratch struct {
 func Open(config Config) (*Shard, error) {
 	s := &Shard{
 		id: config.ID, slotMap: config.SlotMap, history: config.History, observer: config.Observer,
-		channels:  channel.NewSet(config.ID),
-		fragments: map[uint64]*fragment{}, attempts: map[requestKey]*fragment{},
+		channels: channel.NewSet(config.ID),
 		settling: map[command.ShardID]struct{}{}, sessions: map[uint64]*session{}, blockedAccounts: map[uint64]command.ShardID{},
 	}
 	s.queues = ordering.NewQueues(s.evaluateFragment)
@@ -254,7 +254,7 @@ func (s *Shard) SlotMap() *command.SlotMap { return s.slotMap }
 func (s *Shard) Counters() Counters { return s.counters }
 
 // PendingCount returns the number of undecided transactions.
-func (s *Shard) PendingCount() int { return len(s.fragments) }
+func (s *Shard) PendingCount() int { return s.fragments.Len() }
 
 // SetMemoryLimit sets the size above which unchanged accounts and books are evicted. The books may
 // take up to half of it, and the accounts get what the books leave.

@@ -63,7 +63,7 @@ func (s *Shard) ApplySplit(encoded []byte) {
 func (s *Shard) continueSplit() {
 	switch {
 	case s.split == nil:
-	case len(s.fragments) == 0 && len(s.fences) == 0:
+	case s.fragments.Len() == 0 && len(s.fences) == 0:
 		s.split.isTaken = true
 		s.slots, _ = s.split.SlotMap.FindSlots(s.id)
 		for _, shardRange := range s.split.SlotMap.Ranges {

@@ -27,16 +27,9 @@ func (s *Shard) ApplyTick(elapsedMs uint64) {
 	}
 	s.elapsedMs += elapsedMs
 	s.channels.AdvanceTime(elapsedMs)
-	var oldIDs []uint64
-	for id, f := range s.fragments {
-		if s.elapsedMs-f.startMs >= pingAgeMs {
-			oldIDs = append(oldIDs, id)
-		}
-	}
-	slices.Sort(oldIDs)
 	s.findBlockedAccounts()
-	for _, id := range oldIDs {
-		s.checkOldFragment(s.fragments[id])
+	for _, id := range s.listFragmentIDs(func(f *fragment) bool { return s.elapsedMs-f.startMs >= pingAgeMs }) {
+		s.checkOldFragment(s.findFragment(id))
 	}
 	s.queues.EvaluateWoken()
 	s.checkSessions()
@@ -46,7 +39,7 @@ func (s *Shard) ApplyTick(elapsedMs uint64) {
 // IsBusy reports whether the shard waits for something, so that it needs frequent ticks.
 func (s *Shard) IsBusy() bool {
 	s.scratch.shards = s.market.AppendDestinations(s.scratch.shards[:0])
-	return len(s.fragments) > 0 || s.split != nil || len(s.scratch.shards) > 0 || s.channels.HasUnacknowledged()
+	return s.fragments.Len() > 0 || s.split != nil || len(s.scratch.shards) > 0 || s.channels.HasUnacknowledged()
 }
 
 // checkOldFragment cancels f if it may and should, and otherwise pings the shards that it waits for.

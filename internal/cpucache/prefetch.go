@@ -1,0 +1,15 @@
+// Package cpucache asks the CPU to load memory into its cache without waiting for it. An ordinary load
+// cannot replace that: it blocks the instructions behind it once the CPU's reorder buffer is full.
+package cpucache
+
+import "unsafe"
+
+// Prefetch starts to load the object at pointer, which must not be nil.
+func Prefetch[T any](pointer *T) { prefetchRange(unsafe.Pointer(pointer), unsafe.Sizeof(*pointer)) }
+
+// PrefetchSlice starts to load the elements of list.
+func PrefetchSlice[T any](list []T) {
+	if len(list) > 0 {
+		prefetchRange(unsafe.Pointer(&list[0]), uintptr(len(list))*unsafe.Sizeof(list[0]))
+	}
+}
