@@ -79,11 +79,25 @@ func (s *Set) Send(destination command.ShardID, message []byte) {
 	p.queued++
 }
 
+func readPacketHeader(reader *codec.Reader) (source, acknowledged, firstNumber uint64) {
+	return reader.Uint(), reader.Uint(), reader.Uint()
+}
+
+// VisitMessages calls visit for each message of packet, duplicates included, until it returns false.
+func VisitMessages(packet []byte, visit func(message []byte) bool) {
+	reader := codec.NewReader(packet)
+	for readPacketHeader(&reader); reader.Len() > 0; {
+		if !visit(reader.Bytes()) {
+			return
+		}
+	}
+}
+
 // Receive applies a logged packet, and calls deliver for each message that is next in order. The
 // messages alias packet.
 func (s *Set) Receive(packet []byte, deliver func(source command.ShardID, message []byte)) error {
 	reader := codec.NewReader(packet)
-	source, acknowledged, number := reader.Uint(), reader.Uint(), reader.Uint()
+	source, acknowledged, number := readPacketHeader(&reader)
 	if reader.Err() != nil || source == 0 || source > maxShardID {
 		return codec.ErrMalformed
 	}

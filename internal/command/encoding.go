@@ -53,6 +53,24 @@ type Header struct {
 // PeekHeader decodes the start of a command. The result is meaningless if encoded is malformed.
 func PeekHeader(encoded []byte) Header {
 	reader := codec.NewReader(encoded)
+	return readHeader(&reader)
+}
+
+// VisitLegAccounts calls visit for the account of each leg of a command, without decoding the rest. The
+// accounts are meaningless if encoded is malformed.
+func VisitLegAccounts(encoded []byte, visit func(account uint64)) {
+	reader := codec.NewReader(encoded)
+	header := readHeader(&reader)
+	for range header.LegCount {
+		visit(readLeg(&reader, header.Actor).Account)
+	}
+}
+
+func readLeg(reader *codec.Reader, actor uint64) Leg {
+	return Leg{Account: reader.Uint() ^ actor, Epoch: reader.Uint(), Deposit: reader.Bool()}
+}
+
+func readHeader(reader *codec.Reader) Header {
 	header := Header{Type: Type(reader.Byte())}
 	reader.Raw(2)
 	mask := reader.Uint()
@@ -203,7 +221,7 @@ func (c *Command) Decode(encoded []byte) error {
 		c.Session = Session{reader.Uint(), reader.Uint()}
 	}
 	for range reader.Count() {
-		c.Legs = append(c.Legs, Leg{Account: reader.Uint() ^ c.Actor, Epoch: reader.Uint(), Deposit: reader.Bool()})
+		c.Legs = append(c.Legs, readLeg(&reader, c.Actor))
 	}
 	if mask&hasOperator != 0 {
 		c.Operator = reader.Bytes()

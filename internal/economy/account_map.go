@@ -1,6 +1,10 @@
 package economy
 
-import "sync/atomic"
+import (
+	"sync/atomic"
+
+	"github.com/dovetailforge/meridian/internal/cpucache"
+)
 
 const minTableSize = 64
 
@@ -39,6 +43,10 @@ func probe(entries []accountEntry, accountID uint64) uint64 {
 
 func (m *accountMap) get(accountID uint64) *account {
 	return m.entries[probe(m.entries, accountID)].account
+}
+
+func (m *accountMap) warmEntry(accountID uint64) {
+	cpucache.Prefetch(&m.entries[mixBits(accountID)&uint64(len(m.entries)-1)])
 }
 
 // mayContain is safe on any goroutine. It may be wrong while the account's neighbors are being evicted.

@@ -16,7 +16,7 @@ func TestVoteOfCancelledAttemptDoesNotCountForRetry(t *testing.T) {
 	c.deliver(1, 2) // The payer's shard votes yes; the vote stays undelivered.
 	coordinator := c.shards[1]
 	coordinator.applyEntry(func() {
-		coordinator.refuseFragment(coordinator.attempts[getRequestKey(c.compile(request))], newUnavailableError("timeout"))
+		coordinator.refuseFragment(coordinator.attempts.Get(getRequestKey(c.compile(request))), newUnavailableError("timeout"))
 	})
 	c.requireCode(first, pb.Code_CODE_UNAVAILABLE)
 	c.deliver(1, 2)
@@ -163,15 +163,15 @@ func TestRandomSchedulesConserveMoney(t *testing.T) {
 			case 2:
 				before := c.shards[shard].AppendState(nil)
 				waiters := map[uint64]Waiter{}
-				for id, f := range c.shards[shard].fragments {
-					waiters[id] = f.waiter
+				for _, f := range c.shards[shard].fragments.All() {
+					waiters[f.id] = f.waiter
 				}
 				c.shards[shard].restart()
 				if !bytes.Equal(c.shards[shard].AppendState(nil), before) {
 					t.Fatalf("seed %d: shard %d differs after a restart", seed, shard)
 				}
 				for id, waiter := range waiters {
-					c.shards[shard].fragments[id].waiter = waiter
+					c.shards[shard].findFragment(id).waiter = waiter
 				}
 			default:
 				c.deliver(testShardIDs[random.IntN(3)], shard)

@@ -5,11 +5,16 @@ import (
 	"github.com/dovetailforge/meridian/internal/command"
 )
 
+// readPrepareHeader reads what precedes the command in a messagePrepare.
+func readPrepareHeader(reader *codec.Reader) (isSole bool, lastSlot command.Slot) {
+	return reader.Bool(), command.Slot(reader.Uint())
+}
+
 // handlePrepare queues this shard's fragment of another shard's transaction. The proposal is sent
 // before the vote and without waiting for it: until the coordinator has it, its own fragment blocks
 // others, which this fragment may be waiting for.
 func (s *Shard) handlePrepare(transactionID uint64, reader *codec.Reader) {
-	isSole, lastSlot := reader.Bool(), command.Slot(reader.Uint())
+	isSole, lastSlot := readPrepareHeader(reader)
 	if lastSlot != s.slots.Last || s.split != nil {
 		s.sendRefusal(transactionID, newUnavailableError("shard %d is splitting, or was split after the transaction was routed", s.id))
 		return

@@ -102,6 +102,7 @@ type Shard struct {
 	economyWritten bool
 	counters       Counters
 	freeFragments  []*fragment
+	lookahead      Lookahead
 	scratch        scratch
 }
 
@@ -144,6 +145,7 @@ func Open(config Config) (*Shard, error) {
 		channels: channel.NewSet(config.ID),
 		settling: map[command.ShardID]struct{}{}, sessions: map[uint64]*session{}, blockedAccounts: map[uint64]command.ShardID{},
 	}
+	s.lookahead.shard = s
 	s.queues = ordering.NewQueues(s.evaluateFragment)
 	encodedFragments, err := s.readState(config.Rows)
 	if err != nil {

@@ -70,7 +70,10 @@ func (s *Server) Apply(index uint64, data []byte) {
 	if s.lifecycle.isRestored {
 		s.revokeRestoredSessions()
 	}
-	for reader.Len() > 0 {
+	for coldBytes := reader.Len(); reader.Len() > 0; {
+		if reader.Len() <= coldBytes {
+			coldBytes = s.warmInputs(reader)
+		}
 		kind := inputType(reader.Byte())
 		var waiter shard.Waiter
 		if kind == inputCommand && len(waiters) > 0 {
@@ -97,6 +100,25 @@ func (s *Server) Apply(index uint64, data []byte) {
 	if s.shard.GetTakenSplit() != nil {
 		s.handOverSplit()
 	}
+}
+
+// warmInputs passes the next few inputs of reader to the shard's lookahead, and returns the size of the rest.
+func (s *Server) warmInputs(reader codec.Reader) (coldBytes int) {
+	lookahead := s.shard.Lookahead()
+	for reader.Len() > 0 && !lookahead.IsFull() {
+		switch inputType(reader.Byte()) {
+		case inputCommand:
+			lookahead.AddCommand(reader.Bytes())
+		case inputPacket:
+			lookahead.AddPacket(reader.Bytes())
+		case inputSplit:
+			reader.Bytes()
+		default:
+			reader.Uint()
+		}
+	}
+	lookahead.Warm()
+	return reader.Len()
 }
 
 func (s *Server) applyInput(kind inputType, reader *codec.Reader, waiter shard.Waiter) {

@@ -45,7 +45,11 @@ func (s *Server) serveReads(leadership replica.Leadership, confirmed bool) {
 		return
 	}
 	calls := s.intake.takeConfirmedReads(s.reads.spareCalls)
-	for _, call := range calls {
+	warmCount := 0
+	for index, call := range calls {
+		if index == warmCount {
+			warmCount += s.warmReads(calls[index:])
+		}
 		if !confirmed {
 			s.replies.add(call, routing.StatusNotLeader)
 		} else if !s.tryRead(call) {
@@ -57,6 +61,16 @@ func (s *Server) serveReads(leadership replica.Leadership, confirmed bool) {
 	s.advanceClockForQueries()
 	s.runReadyQueries()
 	s.replies.deliver(s.intake)
+}
+
+// warmReads passes the first few of calls to the shard's lookahead, and returns their number.
+func (s *Server) warmReads(calls []routing.Call) (warmCount int) {
+	lookahead := s.shard.Lookahead()
+	for ; warmCount < len(calls) && !lookahead.IsFull(); warmCount++ {
+		lookahead.AddCommand(calls[warmCount].Payload)
+	}
+	lookahead.WarmForReads()
+	return warmCount
 }
 
 // tryRead serves a confirmed read or query, and reports false if it must wait for its account.
