@@ -3,6 +3,8 @@ package node
 import (
 	"os"
 	"runtime/debug"
+
+	"github.com/dovetailforge/meridian/internal/hugepage"
 )
 
 const (
@@ -33,7 +35,7 @@ func newMemoryBudget(limitBytes int64) memoryBudget {
 
 // configureCollector sets what the environment variables GOGC and GOMEMLIMIT have not.
 func (b memoryBudget) configureCollector() {
-	enableHugePages(b.heapBytes)
+	hugepage.Enable(b.heapBytes)
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gcPercent)
 	}

@@ -1,8 +1,6 @@
 package shard
 
 import (
-	"slices"
-
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/command"
 )

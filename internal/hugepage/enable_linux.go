@@ -1,4 +1,4 @@
-package node
+package hugepage
 
 import (
 	"bytes"
@@ -9,15 +9,15 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const hugePageStepBytes = 64 << 20
+const stepBytes = 64 << 20
 
-// enableHugePages asks the kernel to back the next heapBytes of the Go heap with transparent huge pages.
+// Enable asks the kernel to back the next heapBytes of the Go heap with transparent huge pages.
 // Most accesses to resident state miss the TLB, and under virtualization that doubles the cost of a cache miss.
 //
 // The runtime has no such option, but it keeps and reuses the address ranges that it has mapped. So the
 // function allocates that much without touching it, sets the advice on the ranges, and frees them. It
 // does nothing unless the kernel awaits such advice and lets a process map memory that it does not use.
-func enableHugePages(heapBytes int64) {
+func Enable(heapBytes int64) {
 	mode, _ := os.ReadFile("/sys/kernel/mm/transparent_hugepage/enabled")
 	overcommit, _ := os.ReadFile("/proc/sys/vm/overcommit_memory")
 	if !bytes.Contains(mode, []byte("[madvise]")) || bytes.HasPrefix(overcommit, []byte("2")) {
@@ -25,8 +25,8 @@ func enableHugePages(heapBytes int64) {
 	}
 	defer debug.SetGCPercent(debug.SetGCPercent(-1))
 	var ranges [][]byte
-	for range heapBytes / hugePageStepBytes {
-		ranges = append(ranges, make([]byte, hugePageStepBytes))
+	for range heapBytes / stepBytes {
+		ranges = append(ranges, make([]byte, stepBytes))
 	}
 	// Freed ranges are returned to the kernel, which keeps the advice.
 	for _, mapped := range ranges {
