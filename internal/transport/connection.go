@@ -7,6 +7,8 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
+
+	"github.com/dovetailforge/meridian/api/wire"
 )
 
 var (
@@ -63,7 +65,7 @@ type connection struct {
 
 func newConnection(socket net.Conn) *connection {
 	c := &connection{wakeup: make(chan struct{}, 1), writerDone: make(chan struct{}), closed: make(chan struct{})}
-	c.buffered = &bufferedSocket{Conn: socket, onRead: func() {
+	c.buffered = &bufferedSocket{Conn: wire.WrapSocket(socket), onRead: func() {
 		c.silence.stop()
 		// A frame may take longer than the dead timeout to arrive on a slow link.
 		if c.reader.inPayload {
