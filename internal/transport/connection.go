@@ -7,11 +7,9 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
-	"time"
-)
 
-// lingerTime is how long calls and packets on a busy connection wait for a Raft frame to share a write with.
-const lingerTime = time.Millisecond
+	"github.com/dovetailforge/meridian/api/wire"
+)
 
 var (
 	errIdle   = errors.New("closed because it was idle")
@@ -53,7 +51,7 @@ type connection struct {
 
 	wakeup, writerDone chan struct{}
 	// writerIdle is set while the writer has found nothing to write. link.mutex guards it.
-	writerIdle, writerLingers, hasUrgentFrames bool
+	writerIdle bool
 	// pendingControl is a control byte for the writer to send, or 0.
 	pendingControl atomic.Uint32
 
@@ -67,7 +65,7 @@ type connection struct {
 
 func newConnection(socket net.Conn) *connection {
 	c := &connection{wakeup: make(chan struct{}, 1), writerDone: make(chan struct{}), closed: make(chan struct{})}
-	c.buffered = &bufferedSocket{Conn: socket, onRead: func() {
+	c.buffered = &bufferedSocket{Conn: wire.WrapSocket(socket), onRead: func() {
 		c.silence.stop()
 		// A frame may take longer than the dead timeout to arrive on a slow link.
 		if c.reader.inPayload {
@@ -136,10 +134,9 @@ func (c *connection) finishWriting() {
 }
 
 // wakeWriter is called with link.mutex held.
-func (c *connection) wakeWriter(isUrgent bool) {
-	c.hasUrgentFrames = c.hasUrgentFrames || isUrgent
-	if c.writerIdle || c.writerLingers && isUrgent {
-		c.writerIdle, c.writerLingers = false, false
+func (c *connection) wakeWriter() {
+	if c.writerIdle {
+		c.writerIdle = false
 		c.signalWriter()
 	}
 }
@@ -153,24 +150,10 @@ func (c *connection) signalWriter() {
 
 func (c *connection) writeFrames() error {
 	var chunks []*chunk
-	var lastWriteTime time.Time
-	timer := time.NewTimer(time.Hour)
-	defer timer.Stop()
 	for {
 		if chunks = c.link.takeChunks(c, chunks[:0]); len(chunks) > 0 {
 			if err := c.writeChunks(chunks); err != nil {
 				return err
-			}
-			now := time.Now()
-			isBusy := now.Sub(lastWriteTime) < 4*lingerTime
-			lastWriteTime = now
-			if isBusy && c.link.startLinger(c) {
-				timer.Reset(lingerTime)
-				select {
-				case <-c.wakeup:
-					timer.Stop()
-				case <-timer.C:
-				}
 			}
 			continue
 		}

@@ -52,8 +52,7 @@ func (l *link) enqueue(service platform.Service, parts [][]byte) bool {
 	}
 	queued := l.queues[service].push(service, parts)
 	if queued && l.connection != nil {
-		isDeferrable := service == platform.ServiceCall || service == platform.ServiceChannel
-		l.connection.wakeWriter(!isDeferrable || l.queues[service].byteCount >= chunkBytes)
+		l.connection.wakeWriter()
 	}
 	return queued
 }
@@ -67,16 +66,8 @@ func (l *link) takeChunks(connection *connection, chunks []*chunk) []*chunk {
 			chunks = l.queues[service].take(chunks, serviceLimits[service].writeBytes)
 		}
 	}
-	connection.writerIdle, connection.writerLingers, connection.hasUrgentFrames = len(chunks) == 0, false, false
+	connection.writerIdle = len(chunks) == 0
 	return chunks
-}
-
-// startLinger reports whether the writer may wait, because no urgent frame is queued.
-func (l *link) startLinger(connection *connection) bool {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	connection.writerLingers = !connection.hasUrgentFrames
-	return connection.writerLingers
 }
 
 // attach makes connection the current one, unless there is one.
