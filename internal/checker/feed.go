@@ -15,7 +15,7 @@ const (
 	concurrentFeedCount = 8
 	// sliceActionCount is the intended size of a slice, and maxSliceBatchCount bounds what it buffers.
 	sliceActionCount   = 50_000
-	maxSliceBatchCount = 256
+	maxSliceBatchCount = 4096
 	maxSliceDuration   = time.Second
 )
 

@@ -4,7 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"sort"
-	"unique"
+
+	"github.com/zeebo/xxh3"
 
 	v1 "github.com/dovetailforge/meridian/api/meridian/v1"
 )
@@ -25,13 +26,13 @@ func getHistorySubject(query *v1.ListHistory) historySubject {
 	return historySubject{subjectAccount, query.GetAccount()}
 }
 
-// historyEntry is one transaction in the history of a subject.
+// historyEntry is one transaction in the history of a subject. It has no pointers.
 type historyEntry struct {
 	timestamp     int64
 	transactionID uint64
 	returnTime    int64
 	effectDigest  uint64
-	kind          unique.Handle[string]
+	kindHash      uint64
 }
 
 func (e *historyEntry) compare(position *v1.Position) int {
@@ -43,7 +44,7 @@ func (p *partition) indexHistory(t *task) {
 	if !p.records.mentions.histories.contains(subject) {
 		return
 	}
-	entry := historyEntry{record.Timestamp, record.TransactionId, t.step.returnTime, 0, unique.Make(record.Kind)}
+	entry := historyEntry{record.Timestamp, record.TransactionId, t.step.returnTime, 0, xxh3.HashString(record.Kind)}
 	isListed := t.kind == subjectRelatedAccount || t.kind == subjectAccount && record.Actor == t.subject
 	for _, effect := range t.effects {
 		if t.kind == subjectBook || !isBookEffect(effect) && effect.Account == t.subject {
@@ -76,9 +77,10 @@ func (r *replay) checkHistoryPage(c *call) {
 	records := page.GetRecords()
 	for _, entry := range slices.Backward(entries) {
 		switch {
-		case query.GetKind() != "" && entry.kind.Value() != query.Kind:
+		case query.GetKind() != "" && entry.kindHash != xxh3.HashString(query.Kind):
 		case len(records) > 0 && records[0].Timestamp == entry.timestamp && records[0].TransactionId == entry.transactionID:
-			if records[0].Kind != entry.kind.Value() || subject.kind != subjectRelatedAccount && digestEffects(records[0].Effects) != entry.effectDigest {
+			if xxh3.HashString(records[0].Kind) != entry.kindHash ||
+				subject.kind != subjectRelatedAccount && digestEffects(records[0].Effects) != entry.effectDigest {
 				r.reportCall(PromiseHistory, c, "record {%v} differs from the feed", records[0])
 				return
 			}

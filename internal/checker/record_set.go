@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"slices"
 
 	"github.com/zeebo/xxh3"
 	"google.golang.org/protobuf/encoding/protowire"
@@ -92,7 +91,7 @@ func (r *recordSet) addFiles(files []recordFile) error {
 	if err := errors.Join(failures...); err != nil {
 		return err
 	}
-	r.calls = slices.Concat(append([][]call{r.calls}, lists...)...)
+	r.appendCalls(lists)
 
 	found, failures := make([]mentions, r.parallelism), make([]error, r.parallelism)
 	for index := range found {
@@ -110,6 +109,23 @@ func (r *recordSet) addFiles(files []recordFile) error {
 		maps.Copy(r.mentions.items, part.items)
 	}
 	return errors.Join(failures...)
+}
+
+// appendCalls copies on all cores, and leaves capacity for the final reads, which costs no memory until
+// it is used.
+func (r *recordSet) appendCalls(lists [][]call) {
+	starts, length := make([]int, len(lists)), len(r.calls)
+	for index, list := range lists {
+		starts[index], length = length, length+len(list)
+	}
+	if length > cap(r.calls) {
+		r.calls = append(make([]call, 0, length+length/4), r.calls...)
+	}
+	r.calls = r.calls[:length]
+	runTasks(r.parallelism, len(lists), func(_, index int) {
+		copy(r.calls[starts[index]:], lists[index])
+		lists[index] = nil
+	})
 }
 
 func (r *recordSet) classifyCall(c *call, found *mentions) error {
