@@ -8,13 +8,19 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"runtime"
+	"slices"
 	"strconv"
+	"sync"
 
 	pb "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/command"
 )
 
-const maxLineBytes = 1 << 30
+const (
+	maxLineBytes = 1 << 30
+	batchBytes   = 4 << 20
+)
 
 // jsonAccount is one line of input. A json.Number is a number or a string that holds one, and is exact.
 type jsonAccount struct {
@@ -33,34 +39,69 @@ type jsonItem struct {
 	Contents   []jsonItem  `json:"contents"`
 }
 
+// parsedLine is one line that is not blank, and the result of parsing it.
+type parsedLine struct {
+	text    []byte
+	account Account
+	err     error
+}
+
+// jsonLinesReader parses a batch of lines at a time on all cores, and returns them in order.
+type jsonLinesReader struct {
+	scanner    *bufio.Scanner
+	lineNumber int
+	batch      []parsedLine
+	// accountLines maps each account so far to its line.
+	accountLines map[uint64]int
+}
+
 // NewJSONLinesSource returns the accounts of input, which has the format of docs/import.md. The
 // source checks everything that does not depend on the ledger's state.
 func NewJSONLinesSource(input io.Reader) Source {
-	scanner := bufio.NewScanner(input)
-	scanner.Buffer(nil, maxLineBytes)
-	lineNumber, accountLines := 0, map[uint64]int{}
-	return func() (Account, error) {
-		for scanner.Scan() {
-			lineNumber++
-			line := bytes.TrimSpace(bytes.TrimPrefix(scanner.Bytes(), []byte("\ufeff")))
-			if len(line) == 0 {
-				continue
-			}
-			account, err := parseAccount(line)
-			if earlierLine, isRepeated := accountLines[account.ID]; err == nil && isRepeated {
-				err = fmt.Errorf("account %d is also on line %d, expected one line for each account", account.ID, earlierLine)
-			}
-			if err != nil {
-				return Account{}, fmt.Errorf("line %d: %w", lineNumber, err)
-			}
-			account.Line, accountLines[account.ID] = lineNumber, lineNumber
-			return account, nil
-		}
-		if err := scanner.Err(); err != nil {
-			return Account{}, fmt.Errorf("line %d: %w", lineNumber+1, err)
+	reader := &jsonLinesReader{scanner: bufio.NewScanner(input), accountLines: map[uint64]int{}}
+	reader.scanner.Buffer(make([]byte, batchBytes), maxLineBytes)
+	return reader.readAccount
+}
+
+func (r *jsonLinesReader) readAccount() (Account, error) {
+	if len(r.batch) == 0 {
+		r.readBatch()
+	}
+	if len(r.batch) == 0 {
+		if err := r.scanner.Err(); err != nil {
+			return Account{}, fmt.Errorf("line %d: %w", r.lineNumber+1, err)
 		}
 		return Account{}, io.EOF
 	}
+	account, err := r.batch[0].account, r.batch[0].err
+	r.batch = r.batch[1:]
+	if earlierLine, isRepeated := r.accountLines[account.ID]; err == nil && isRepeated {
+		err = fmt.Errorf("account %d is also on line %d, expected one line for each account", account.ID, earlierLine)
+	}
+	if err != nil {
+		return Account{}, fmt.Errorf("line %d: %w", account.Line, err)
+	}
+	r.accountLines[account.ID] = account.Line
+	return account, nil
+}
+
+func (r *jsonLinesReader) readBatch() {
+	for byteCount := 0; byteCount < batchBytes && r.scanner.Scan(); {
+		r.lineNumber++
+		if text := bytes.TrimSpace(bytes.TrimPrefix(r.scanner.Bytes(), []byte("\ufeff"))); len(text) > 0 {
+			r.batch = append(r.batch, parsedLine{text: bytes.Clone(text), account: Account{Line: r.lineNumber}})
+			byteCount += len(text)
+		}
+	}
+	var parsing sync.WaitGroup
+	for lines := range slices.Chunk(r.batch, 1+len(r.batch)/runtime.GOMAXPROCS(0)) {
+		parsing.Go(func() {
+			for index := range lines {
+				lines[index].err = parseAccount(lines[index].text, &lines[index].account)
+			}
+		})
+	}
+	parsing.Wait()
 }
 
 // Validate reads all of source without importing it, and adds its content to totals.
@@ -82,29 +123,29 @@ func Validate(source Source, totals *Totals) error {
 	}
 }
 
-func parseAccount(line []byte) (account Account, err error) {
+func parseAccount(line []byte, account *Account) (err error) {
 	var parsed jsonAccount
 	decoder := json.NewDecoder(bytes.NewReader(line))
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(&parsed); err != nil {
-		return account, err
+		return err
 	}
 	if offset := decoder.InputOffset(); offset != int64(len(line)) {
-		return account, fmt.Errorf("unexpected text after the object, at byte %d", offset+1)
+		return fmt.Errorf("unexpected text after the object, at byte %d", offset+1)
 	}
 	if account.ID, err = parseInteger("account", parsed.Account, 1, math.MaxUint64); err != nil {
-		return account, err
+		return err
 	}
 	account.Content = &pb.ImportAccount{Items: &pb.ItemColumns{}}
 	if account.Content.Wallets, err = parsed.parseWallets(); err != nil {
-		return account, err
+		return err
 	}
 	for index, item := range parsed.Items {
 		if err := appendItem(account.Content.Items, item, 0, 1); err != nil {
-			return account, fmt.Errorf("items[%d].%w", index, err)
+			return fmt.Errorf("items[%d].%w", index, err)
 		}
 	}
-	return account, nil
+	return nil
 }
 
 // parseWallets omits wallets whose balance is 0, as the ledger does.
