@@ -19,13 +19,13 @@ import (
 const defaultClockError = 100 * time.Millisecond
 
 type benchFlags struct {
-	options               bench.Options
-	remote                bench.Remote
-	rate, scale           float64
-	duration              time.Duration
-	nodeCount, shardCount int
-	ledgerCPUs, botCPUs   string
-	findMax, json         bool
+	options                  bench.Options
+	remote                   bench.Remote
+	rate, scale, storedScale float64
+	duration                 time.Duration
+	nodeCount, shardCount    int
+	ledgerCPUs, botCPUs      string
+	findMax, json            bool
 }
 
 func newBenchCommand() *cobra.Command {
@@ -46,6 +46,7 @@ func newBenchCommand() *cobra.Command {
 	flags.DurationVar(&f.duration, "duration", 0, "length of the run; a shorter one compresses the fault schedule (default: the workload's)")
 	flags.Uint64Var(&options.Seed, "seed", 0, "seed of the bots (default: random)")
 	flags.Float64Var(&f.scale, "scale", 1, "multiplies the population and the rates")
+	flags.Float64Var(&f.storedScale, "stored-scale", 1, "multiplies only the stored items and wallets; 10 is the full world")
 	flags.BoolVar(&f.findMax, "find-max", false, "search, from --rate, for the highest rate within the latency limit")
 	flags.BoolVar(&f.json, "json", false, "print the report as one JSON object")
 	flags.IntVar(&f.nodeCount, "nodes", 0, "nodes of the local cluster (default: the workload's)")
@@ -103,11 +104,15 @@ func (f *benchFlags) loadWorkload(command *cobra.Command, name string) (*workloa
 	if !(f.scale > 0 && f.scale <= 100) {
 		return nil, fmt.Errorf("--scale is %g, expected above 0 and at most 100", f.scale)
 	}
+	if !(f.storedScale >= 0 && f.storedScale <= 100) {
+		return nil, fmt.Errorf("--stored-scale is %g, expected 0 to 100", f.storedScale)
+	}
 	loaded, err := workload.Load(name)
 	if err != nil {
 		return nil, err
 	}
 	loaded.Scale(f.scale)
+	loaded.ScaleStoredAccounts(f.storedScale)
 	isSet := command.Flags().Changed
 	if isSet("rate") {
 		loaded.Rate = f.rate

@@ -125,8 +125,7 @@ func (w *Workload) Scale(factor float64) {
 	scaleCount(&world.OnlinePlayers, 50*world.Instances)
 	scaleCount(&world.Commodities, 100)
 	scaleCount(&world.Corporations, 10)
-	world.StoredItems = int64(float64(world.StoredItems) * factor)
-	world.StoredWallets = int64(float64(world.StoredWallets) * factor)
+	w.ScaleStoredAccounts(factor)
 	w.Rate *= factor
 	for _, stream := range w.Streams {
 		stream.Rate *= factor
@@ -139,6 +138,12 @@ func (w *Workload) Scale(factor float64) {
 		scaleCount(&w.Faults[index].InstanceCount, 2)
 		scaleCount(&w.Faults[index].ItemCount, 1)
 	}
+}
+
+// ScaleStoredAccounts multiplies the stored items and wallets by factor.
+func (w *Workload) ScaleStoredAccounts(factor float64) {
+	w.World.StoredItems = int64(float64(w.World.StoredItems) * factor)
+	w.World.StoredWallets = int64(float64(w.World.StoredWallets) * factor)
 }
 
 // SetDuration changes the run's duration. A shorter run compresses the phases and the fault schedule
