@@ -97,7 +97,13 @@ the group instead of losing the entry.
 
 ## Results
 
-RESULTS
+| replicas | schedules | steps | elections | commits | configuration changes | rollbacks | recoveries | violations | left to an operator |
+|---|---|---|---|---|---|---|---|---|---|
+| 3 | 5,000,000 | 2.7 billion | 22,679,487 | 47,806,059 | 13,762,682 | 49,513,368 | 29,286,694 | 0 | 10,841 |
+| 5 | 5,000,000 | 2.9 billion | 13,835,139 | 31,432,043 | 8,352,918 | 49,935,390 | 22,614,525 | 0 | 6,339 |
+
+The last column is the first limit below. A schedule has about ten rollbacks, aimed at the replica that has just
+answered something. In an earlier run of 300,000 schedules, 501 ended that way, and 3 of those had no rollback.
 
 ## Wrong guesses
 

@@ -1,0 +1,43 @@
+// A simulation runs one goroutine at a time, so the race detector would only make these seeds ten times
+// slower. TestSeedReplaysExactly covers the handoffs between its goroutines.
+
+//go:build !race
+
+package simulator
+
+import "testing"
+
+// quickSeedCounts is the number of seeds of each target that `go test` runs.
+var quickSeedCounts = map[Target]uint64{TargetReplica: 100, TargetLedger: 30}
+
+// requiredCounts names what the quick seeds must reach, so that they cannot pass by doing nothing.
+var requiredCounts = map[Target][]string{
+	TargetReplica: {"write", "read", "state loss", "fault power-loss-during-io", "fault membership-change"},
+	TargetLedger: {
+		"ok transaction", "ok place_order", "ok checkout", "ok audit", "checked transaction", "checked read", "checked rejection",
+		"error 300 CODE_STALE_LEASE", "state loss", "shard split",
+	},
+}
+
+func TestQuickSeeds(t *testing.T) {
+	for target, seedCount := range quickSeedCounts {
+		t.Run(string(target), func(t *testing.T) {
+			t.Parallel()
+			counts := map[string]int{}
+			for seed := uint64(1); seed <= seedCount; seed++ {
+				result, violation := Run(Options{Target: target, Seed: seed})
+				if violation != nil {
+					t.Errorf("%v\nreproduce with: go run ./cmd/simulator replay --target %s --seed %d --trace", violation, target, seed)
+				}
+				for name, count := range result.Counts {
+					counts[name] += count
+				}
+			}
+			for _, name := range requiredCounts[target] {
+				if counts[name] == 0 {
+					t.Errorf("no %q in %d seeds", name, seedCount)
+				}
+			}
+		})
+	}
+}
