@@ -8,10 +8,14 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/dovetailforge/meridian/internal/bot"
+	"github.com/dovetailforge/meridian/internal/hugepage"
 )
 
-// botGCPercent trades a bot process's memory for fewer collections, whose pauses count as latency.
-const botGCPercent = 400
+const (
+	// botGCPercent trades a bot process's memory for fewer collections, whose pauses count as latency.
+	botGCPercent     = 400
+	botHugePageBytes = 2 << 30
+)
 
 func newBotCommand() *cobra.Command {
 	return &cobra.Command{
@@ -22,6 +26,8 @@ func newBotCommand() *cobra.Command {
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			debug.SetGCPercent(botGCPercent)
+			hugepage.Enable(botHugePageBytes)
+			// A second thread would mostly wait for the process's one mutex, and costs wakeups.
 			if os.Getenv("GOMAXPROCS") == "" {
 				runtime.GOMAXPROCS(1)
 			}
