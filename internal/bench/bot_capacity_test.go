@@ -24,7 +24,7 @@ import (
 func BenchmarkBotCapacity(b *testing.B) {
 	credentials := startNullLedger(b)
 	cpus := listAvailableCPUs()
-	for _, rate := range []float64{7500, 37_500, 75_000} {
+	for _, rate := range []float64{7500, 37_500, 60_000, 75_000} {
 		b.Run(fmt.Sprint(rate), func(b *testing.B) {
 			w, err := workload.Load("peak")
 			if err != nil {
