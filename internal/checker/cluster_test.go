@@ -1,10 +1,14 @@
 package checker_test
 
 import (
+	"errors"
 	"flag"
+	"fmt"
 	"math/rand/v2"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -18,8 +22,9 @@ import (
 )
 
 var (
-	trafficSeed   = flag.Uint64("traffic-seed", 1, "seed of the random traffic and of the faults")
-	trafficRounds = flag.Int("traffic-rounds", 3, "number of faults during the random traffic")
+	trafficSeed     = flag.Uint64("traffic-seed", 1, "seed of the random traffic and of the faults")
+	trafficRounds   = flag.Int("traffic-rounds", 3, "number of faults during the random traffic")
+	trafficReplicas = flag.Int("traffic-replicas", 3, "replicas of each shard during the random traffic")
 )
 
 func TestMain(m *testing.M) { clustertest.Main(m) }
@@ -83,7 +88,9 @@ func requireNoViolation(t *testing.T, report *checker.Report) {
 // and the checker's model of them against each other.
 func TestContendedRandomTrafficKeepsEveryPromiseUnderFaults(t *testing.T) {
 	const callerCount = 24
-	cluster := startRecordedCluster(t, localcluster.Options{ShardCount: 4, EnableProxies: true})
+	cluster := startRecordedCluster(t, localcluster.Options{
+		ReplicaCount: *trafficReplicas, ShardCount: 4, EnableProxies: true, NodeArguments: []string{"--history-segment-size=1MiB"},
+	})
 	world := newRandomWorld()
 	var isStopped atomic.Bool
 	var callers sync.WaitGroup
@@ -133,7 +140,29 @@ func TestContendedRandomTrafficKeepsEveryPromiseUnderFaults(t *testing.T) {
 	}
 }
 
-// injectFault takes node away, in a way that depends on round, until wait returns.
+func (c *recordedCluster) splitShard(t *testing.T) error {
+	status, err := c.GetStatus(t.Context())
+	if err != nil {
+		return err
+	}
+	command := exec.CommandContext(t.Context(), clustertest.GetBinary(t), "split", "--cluster-dir", c.Directory(), "--to", strconv.Itoa(len(status.Shards)+1))
+	if output, err := command.CombinedOutput(); err != nil {
+		return fmt.Errorf("meridian split: %w: %s", err, output)
+	}
+	return nil
+}
+
+func (c *recordedCluster) restartAllNodes() (err error) {
+	for _, node := range c.Nodes() {
+		err = errors.Join(err, node.Kill())
+	}
+	for _, node := range c.Nodes() {
+		err = errors.Join(err, node.Restart())
+	}
+	return err
+}
+
+// injectFault starts a fault that depends on round, and ends it when wait returns.
 func injectFault(t *testing.T, cluster *recordedCluster, node *localcluster.Node, round int, wait func()) {
 	t.Helper()
 	faults := []struct{ start, end func() error }{
@@ -148,6 +177,7 @@ func injectFault(t *testing.T, cluster *recordedCluster, node *localcluster.Node
 			requireNoError(t, node.Wipe())
 			return node.Restart()
 		}},
+		{func() error { return cluster.splitShard(t) }, cluster.restartAllNodes},
 	}
 	fault := faults[round%len(faults)]
 	requireNoError(t, fault.start())

@@ -122,21 +122,26 @@ func getGuardPromise(code v1.Code) Promise {
 
 func (p *partition) checkRejection(t *task) {
 	s, e := t.step, &p.execution
-	code := v1.Code(s.call.code)
+	code, failure := v1.Code(s.call.code), s.response.GetError()
+	var isConfirmed bool
 	if t.kind == subjectBook {
 		e.executeOnBook(s, p.getBook(t.subject))
+		isConfirmed = e.hasFailure(code)
 	} else {
 		a := p.getAccount(t.subject)
 		e.executeOnAccount(s, a, p.locations)
-		if failure := s.response.GetError(); code == v1.Code_CODE_INSUFFICIENT_FUNDS && failure.GetAccount() == a.id {
+		hasEpoch := code == v1.Code_CODE_STALE_LEASE || code == v1.Code_CODE_LEASE_HELD
+		isConfirmed = e.hasFailure(code) && (failure.GetAccount() == a.id || failure.GetAccount() == 0) &&
+			(!hasEpoch || failure.GetCurrentEpoch() == a.epoch)
+		if code == v1.Code_CODE_INSUFFICIENT_FUNDS && failure.GetAccount() == a.id {
 			a.watchShortfall(s, failure.GetCurrency(), e.walletChanges.getChange(failure.GetCurrency()))
 		}
 	}
 	// The capacity limits count the items of all accounts together, which no partition knows.
-	if e.hasFailure(code) || code == v1.Code_CODE_CAPACITY_EXCEEDED {
+	if isConfirmed || code == v1.Code_CODE_CAPACITY_EXCEEDED {
 		s.isConfirmed.Store(true)
 	}
 	if s.pendingSubjectCount.Add(-1) == 0 && !s.isConfirmed.Load() {
-		p.reportStep(PromiseSerialOrder, s, "no guard fails with {%v} at that timestamp", s.response.GetError())
+		p.reportStep(PromiseSerialOrder, s, "no guard fails with {%v} at that timestamp", failure)
 	}
 }

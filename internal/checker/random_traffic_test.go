@@ -15,10 +15,12 @@ import (
 )
 
 const (
-	accountCount   = 10
-	commodityCount = 2
-	firstLocation  = 1001
-	locationCount  = 2
+	accountCount = 10
+	// The first accounts have balances and prices near the limit of int64.
+	richAccountCount = 4
+	commodityCount   = 2
+	firstLocation    = 1001
+	locationCount    = 2
 	// recentCount bounds each list of what the callers have learned.
 	recentCount = 12
 )
@@ -264,8 +266,8 @@ func (c *randomCaller) setOperatorBody(action *v1.Action) {
 		action.Body = &v1.Action_ImportAccount{ImportAccount: &v1.ImportAccount{
 			Wallets: []*v1.Wallet{{Currency: 1, Balance: 500}},
 			Items: &v1.ItemColumns{
-				Types: []uint32{3, 3, 1}, Quantities: []int64{1, 1, 9}, ContainerIndexes: []uint32{0, 1, 2},
-				AttributeLengths: []uint32{0, 2, 0}, Attributes: []byte("ab"),
+				Types: []uint32{3, 3, 3, 3, 3, 3, 1}, Quantities: []int64{1, 1, 1, 1, 1, 1, 9}, ContainerIndexes: []uint32{0, 1, 2, 3, 4, 5, 6},
+				AttributeLengths: []uint32{0, 2, 0, 0, 0, 0, 0}, Attributes: []byte("ab"),
 			},
 		}}
 	case 1:
@@ -278,6 +280,9 @@ func (c *randomCaller) setOperatorBody(action *v1.Action) {
 func (c *randomCaller) setMarketBody(action *v1.Action) {
 	known := drawElement(c, c.world.orders[action.Actor], &v1.OrderReference{Commodity: 1, OrderId: 1})
 	price := 48 + c.random.Int64N(5)
+	if action.Actor <= richAccountCount && c.isDrawn(30) {
+		price <<= 53
+	}
 	switch choice := c.random.IntN(100); {
 	case choice < 3:
 		action.Body = &v1.Action_CancelOrders{CancelOrders: &v1.CancelOrders{Commodity: known.Commodity, All: true}}
@@ -348,7 +353,7 @@ func (c *randomCaller) buildOperation(usable []uint64, earlier []*v1.Operation) 
 	itemID := c.drawItem(account).Id
 	to, containerID, containerOperation := c.drawDestination(usable, earlier)
 	currency, amount := 1+c.random.Uint32N(2), 1+c.random.Int64N(400)
-	if currency == 2 && c.isDrawn(50) {
+	if (currency == 2 || max(account, to) <= richAccountCount) && c.isDrawn(50) {
 		amount = math.MaxInt64 / c.drawQuantity()
 	}
 	operation := &v1.Operation{}
