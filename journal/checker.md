@@ -16,7 +16,7 @@ mistakes, so it was written from the `.proto` comments, the docs and the SDK, wi
 
 ## Running one serial order on all cores
 
-The whole check costs 22 to 27 µs of CPU for each transaction or read, so one goroutine would need about 7 minutes for a full run.
+The whole check costs 24 to 27 µs of CPU for each transaction or read, so one goroutine would need about 7 minutes for a full run.
 Scheduling whole transactions by their dependencies was rejected on paper, because hot books and corporation wallets chain them.
 
 A transaction's record holds everything that passes between its accounts. So each account and book is replayed alone, by the
