@@ -56,14 +56,15 @@ func PeekHeader(encoded []byte) Header {
 	return readHeader(&reader)
 }
 
-// VisitLegAccounts calls visit for the account of each leg of a command, without decoding the rest. The
-// accounts are meaningless if encoded is malformed.
-func VisitLegAccounts(encoded []byte, visit func(account uint64)) {
+// PeekLegs appends the legs of a command to legs, without decoding the rest. They are meaningless if
+// encoded is malformed.
+func PeekLegs(encoded []byte, legs []Leg) []Leg {
 	reader := codec.NewReader(encoded)
 	header := readHeader(&reader)
 	for range header.LegCount {
-		visit(readLeg(&reader, header.Actor).Account)
+		legs = append(legs, readLeg(&reader, header.Actor))
 	}
+	return legs
 }
 
 func readLeg(reader *codec.Reader, actor uint64) Leg {

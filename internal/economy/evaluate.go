@@ -33,7 +33,6 @@ type evaluator struct {
 	subtree          []subtreeNode
 	visitedItemCount int
 	rootItemIDs      []uint64
-	columns          meridianv1.ItemColumns
 	view             meridianv1.AccountView
 }
 

@@ -2,18 +2,23 @@ package economy
 
 import (
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/command"
 )
 
-func decodeColumns(columns *meridianv1.ItemColumns, payload []byte) error {
-	columns.Reset()
-	return columns.UnmarshalVT(payload)
+// loadColumns decodes the items of the import c, unless the plan has them already.
+func (p *Plan) loadColumns(c *command.Command) error {
+	if p.columns != nil {
+		return nil
+	}
+	p.columns = new(meridianv1.ItemColumns)
+	return p.columns.UnmarshalVT(c.Payload)
 }
 
 func (v *evaluator) evaluateImport(legIndex int32) *meridianv1.Error {
-	if err := decodeColumns(&v.columns, v.command.Payload); err != nil {
+	if err := v.plan.loadColumns(v.command); err != nil {
 		return newAccountError(meridianv1.Code_CODE_INVALID_ARGUMENT, v.command.Actor, "items: %v", err)
 	}
-	if itemCount := len(v.columns.Types); itemCount > 0 {
+	if itemCount := len(v.plan.columns.Types); itemCount > 0 {
 		v.plan.legs[legIndex].holds |= holdsItems | holdsIncoming
 		v.proposeItemIDs(legIndex, 0, itemCount)
 	}
@@ -25,14 +30,13 @@ func (m *committer) commitImport(actor *leg) {
 	if len(m.plan.vote.createdIDs) == 0 {
 		return
 	}
-	// The effect refers to the columns, so they are not reused.
-	columns := new(meridianv1.ItemColumns)
-	if err := decodeColumns(columns, m.command.Payload); err != nil {
+	if err := m.plan.loadColumns(m.command); err != nil {
 		panicInvariant("account %d: the evaluated import does not decode: %v", actor.accountID, err)
 	}
+	columns := m.plan.columns
 	firstID, attributes, supply := m.plan.vote.createdIDs[0].value, columns.Attributes, &m.economy.supply
 	actor.account.modify()
-	actor.account.items.Grow(len(columns.Types))
+	actor.account.items.Grow(len(columns.Types), len(attributes))
 	for index, itemType := range columns.Types {
 		item := Item{ID: firstID + uint64(index), Version: 1, Quantity: columns.Quantities[index], Type: itemType}
 		if len(columns.ContainerIndexes) > 0 && columns.ContainerIndexes[index] != 0 {

@@ -24,6 +24,8 @@ type Plan struct {
 	leaseItemIDs []uint64
 	creditLimit  int64
 	vote         vote
+	// columns is the decoded payload of an import, or nil. Its effect refers to it, so it is not reused.
+	columns *meridianv1.ItemColumns
 }
 
 // leg is a local account of the command.
@@ -106,6 +108,7 @@ func truncate[Element any](list []Element) []Element {
 func (p *Plan) reset() {
 	p.legs, p.wallets, p.items, p.claims = p.legs[:0], truncate(p.wallets), truncate(p.items), truncate(p.claims)
 	p.steps, p.sessions, p.leaseItemIDs, p.creditLimit = truncate(p.steps), p.sessions[:0], truncate(p.leaseItemIDs), 0
+	p.columns = nil
 	p.vote.reset()
 }
 

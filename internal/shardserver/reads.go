@@ -67,9 +67,9 @@ func (s *Server) serveReads(leadership replica.Leadership, confirmed bool) {
 func (s *Server) warmReads(calls []routing.Call) (warmCount int) {
 	lookahead := s.shard.Lookahead()
 	for ; warmCount < len(calls) && !lookahead.IsFull(); warmCount++ {
-		lookahead.AddCommand(calls[warmCount].Payload)
+		lookahead.AddRead(calls[warmCount].Payload)
 	}
-	lookahead.WarmForReads()
+	lookahead.Warm()
 	return warmCount
 }
 

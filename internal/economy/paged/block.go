@@ -2,6 +2,7 @@ package paged
 
 import (
 	"encoding/binary"
+	"slices"
 	"unsafe"
 )
 
@@ -100,7 +101,7 @@ func (b *block) compactAttributes(extraBytes int) {
 			sizeBytes += lengthBytes + len(attributes)
 		}
 	}
-	b.attributes = make([]byte, 0, sizeBytes+sizeBytes/2)
+	b.attributes = slices.Grow([]byte(nil), sizeBytes+sizeBytes/2)
 	for index := range b.records {
 		b.setAttributes(&b.records[index], getAttributes(previous, &b.records[index]))
 	}
@@ -117,16 +118,20 @@ func (b *block) refreshMarks(markGeneration uint64) {
 	}
 }
 
-// padCapacity returns the capacity for a page of recordCount records that may grow.
-func padCapacity(recordCount int) int { return min(recordCount+recordCount/8+4, PageCapacity) }
+// allocateRecords returns an empty page with room for recordCount records and a few more. Its capacity
+// is all that the allocator gave, so that the memory accounting is exact.
+func allocateRecords(recordCount int) []Record {
+	return slices.Grow([]Record(nil), min(recordCount+recordCount/16+3, PageCapacity))
+}
 
-func (b *block) setCapacity(capacity int) {
-	b.records = append(make([]Record, 0, capacity), b.records...)
+// resize gives the block the capacity for recordCount records.
+func (b *block) resize(recordCount int) {
+	b.records = append(allocateRecords(recordCount), b.records...)
 }
 
 func (b *block) insert(index int, record Record) {
 	if len(b.records) == cap(b.records) {
-		b.setCapacity(padCapacity(len(b.records)))
+		b.resize(len(b.records))
 	}
 	b.records = b.records[:len(b.records)+1]
 	copy(b.records[index+1:], b.records[index:])
@@ -136,7 +141,7 @@ func (b *block) insert(index int, record Record) {
 func (b *block) remove(index int) {
 	b.records = append(b.records[:index], b.records[index+1:]...)
 	if cap(b.records) > 4*len(b.records)+16 {
-		b.setCapacity(padCapacity(len(b.records)))
+		b.resize(len(b.records))
 	}
 }
 
@@ -150,7 +155,7 @@ func (b *block) appendRecords(source *block, records []Record) {
 
 // copyRange returns a block that starts at lower and holds copies of records, which belong to b.
 func (b *block) copyRange(lower Key, records []Record) block {
-	result := block{records: make([]Record, 0, padCapacity(len(records))), lower: lower, markGeneration: b.markGeneration}
+	result := block{records: allocateRecords(len(records)), lower: lower, markGeneration: b.markGeneration}
 	result.appendRecords(b, records)
 	return result
 }

@@ -58,7 +58,7 @@ func (b *block) readFrom(reader *codec.Reader) {
 		return
 	}
 	if recordCount > 0 {
-		b.records = make([]Record, recordCount, padCapacity(recordCount))
+		b.records = allocateRecords(recordCount)[:recordCount]
 	}
 	high := b.lower.High
 	for index := range b.records {

@@ -83,13 +83,16 @@ func (t *Tree) IsEmpty() bool { return len(t.tail.records) == 0 && t.tail.lower 
 // ClearMarks unmarks every record in O(1).
 func (t *Tree) ClearMarks() { t.markGeneration++ }
 
-// Grow makes room for recordCount more records in the last page, as far as they fit it.
-func (t *Tree) Grow(recordCount int) {
-	if capacity := min(len(t.tail.records)+recordCount, PageCapacity); capacity > cap(t.tail.records) {
-		sizeBytes := t.tail.getSizeBytes()
-		t.tail.setCapacity(capacity)
-		t.store.addModifiedBytes(t.tail.getSizeBytes() - sizeBytes)
+// Grow makes room in the last page for recordCount more records, with attributeBytes in all, if they fit it.
+func (t *Tree) Grow(recordCount, attributeBytes int) {
+	sizeBytes := t.tail.getSizeBytes()
+	if recordCount += len(t.tail.records); recordCount > cap(t.tail.records) && recordCount <= PageCapacity {
+		t.tail.resize(recordCount)
+		if attributeBytes > 0 {
+			t.tail.compactAttributes(attributeBytes)
+		}
 	}
+	t.store.addModifiedBytes(t.tail.getSizeBytes() - sizeBytes)
 }
 
 // searchPages returns the index in t.pages of the first page whose upper bound is above key.
@@ -233,7 +236,7 @@ func (t *Tree) mergeIntoNext(sparse *page) {
 		return
 	}
 	next.modifyPage()
-	merged := block{records: make([]Record, 0, padCapacity(recordCount)), lower: sparse.lower, markGeneration: t.markGeneration}
+	merged := block{records: allocateRecords(recordCount), lower: sparse.lower, markGeneration: t.markGeneration}
 	for _, source := range [...]*block{&sparse.block, next.block} {
 		source.refreshMarks(t.markGeneration)
 		merged.appendRecords(source, source.records)
