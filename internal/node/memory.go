@@ -2,7 +2,9 @@ package node
 
 import (
 	"os"
+	"runtime"
 	"runtime/debug"
+	"runtime/metrics"
 
 	"github.com/dovetailforge/meridian/internal/hugepage"
 )
@@ -40,6 +42,22 @@ func (b memoryBudget) configureCollector() {
 		debug.SetGCPercent(gcPercent)
 	}
 	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(b.heapBytes)
+		b.updateHeapLimit(struct{}{})
 	}
+}
+
+// getHeapLimit returns the runtime's memory limit for a live heap of liveBytes. A limit close to the live
+// heap would make the collector run continuously: the node would slow down, its queues would grow, and
+// with them the live heap. So the limit yields when the live heap comes near it.
+func (b memoryBudget) getHeapLimit(liveBytes int64) int64 {
+	return max(b.heapBytes, liveBytes+liveBytes/3)
+}
+
+// updateHeapLimit sets the runtime's memory limit, now and after every collection.
+func (b memoryBudget) updateHeapLimit(struct{}) {
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	metrics.Read(samples)
+	debug.SetMemoryLimit(b.getHeapLimit(int64(samples[0].Value.Uint64())))
+	// The next collection frees this object. It holds a pointer so that it has an allocation of its own.
+	runtime.AddCleanup(new(*byte), b.updateHeapLimit, struct{}{})
 }
