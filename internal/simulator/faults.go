@@ -9,6 +9,9 @@ import (
 	"github.com/dovetailforge/meridian/internal/simulator/environment"
 )
 
+// operatorDelay is the interval at which an operator looks at the cluster after the faults.
+const operatorDelay = 10 * time.Second
+
 // fault is one kind of failure. inject applies it to a node, if it concerns one.
 type fault struct {
 	name   string
@@ -172,7 +175,6 @@ func (f *faultInjector) jumpClock(n *node) {
 // endFaults repairs the machines and the network. The cluster then gets no help, except that an operator
 // confirms the intact disks if it lost some disk and stays unavailable.
 func (f *faultInjector) endFaults() {
-	const operatorDelay = 10 * time.Second
 	f.logger.Warn("end faults")
 	f.hasEnded = true
 	f.Heal()
@@ -188,6 +190,7 @@ func (f *faultInjector) endFaults() {
 }
 
 func (f *faultInjector) confirmIntactDisks() {
+	f.Schedule(operatorDelay, f.confirmIntactDisks)
 	if f.countNodesWithLostState() == 0 {
 		return
 	}

@@ -34,8 +34,10 @@ type localGroup struct {
 	commitIndex uint64
 	isCurrent   bool
 	// The counts are of consecutive ticks.
-	transferableTickCount, orphanedTickCount, suspectTickCount int
-	split                                                      splitAttempt
+	transferableTickCount, orphanedTickCount int
+	// tickCount counts the ticks since this process first saw the replica.
+	tickCount int
+	split     splitAttempt
 }
 
 func (r *reconciler) applyChanges(previous State, changes *meridianv1.Topology) {
@@ -113,13 +115,13 @@ func (r *reconciler) runTick(status replica.Status) {
 		}
 		local.isCurrent = group.Leader != 0 && group.AppliedIndex >= local.commitIndex && group.AppliedIndex > 0
 		local.commitIndex = group.CommitIndex
+		r.reportMissedSplit(group, state, local)
 		record := state.FindGroup(uint32(group.Group))
 		if len(record.GetPlacement()) == 0 {
 			continue
 		}
 		r.removeIfOrphaned(record, local)
 		r.continueSplit(group, record, local)
-		r.reportMissedSplit(group, record, local)
 		// One transfer in a tick keeps the pauses of different shards apart.
 		if r.isTransferDue(group, record, local) && !hasTransferred {
 			r.agent.host.TransferLeadership(group.Group, platform.NodeID(record.Placement[0]))

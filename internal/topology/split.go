@@ -18,8 +18,9 @@ const (
 	maxSplitBackoffShift = 4
 	// splitPrepareTickCount limits the wait for the checkpoint that precedes a split.
 	splitPrepareTickCount = 300
-	// missedSplitTickCount is how long a suspect child waits for a voter before it asks it to exist.
-	missedSplitTickCount = 20
+	// missedSplitTickCount is how long a child waits for a voter before it asks it to exist. It is below the
+	// time after which the child's leader replaces that voter.
+	missedSplitTickCount = 15
 )
 
 // Split is a planned division of a shard. It takes three steps, each of which may be repeated:
@@ -185,24 +186,29 @@ func (a *Agent) BootstrapChild(options replica.BootstrapOptions, metadata []byte
 	a.queue.Post(func() { a.bootstrapReplica(options, done) })
 }
 
-// reportMissedSplit covers a voter of a new shard whose parent replica skipped the split, by installing
-// a later snapshot. The child's leader replaces such a voter within seconds. But if the machines reboot
-// before that, the other voters are suspect and would wait for ever for its answer to their probes.
-func (r *reconciler) reportMissedSplit(group replica.GroupStatus, record *meridianv1.GroupRecord, local *localGroup) {
-	if local.suspectTickCount++; group.State != replica.StateSuspect || record.Parent == 0 || !group.HasInitialConfiguration {
-		local.suspectTickCount = 0
+// reportMissedSplit covers a voter of a new shard whose parent replica lags, or skipped the split by
+// installing a later snapshot. The child's leader would replace that voter, but until it has, a reboot or
+// one lost disk would leave the child without a quorum for good. So the voter is asked to exist first.
+func (r *reconciler) reportMissedSplit(group replica.GroupStatus, state State, local *localGroup) {
+	if local.tickCount++; local.tickCount < missedSplitTickCount || !group.HasInitialConfiguration || group.Leader != 0 && group.State != replica.StateLeader {
 		return
 	}
-	if local.suspectTickCount%missedSplitTickCount != 0 {
+	parent := state.FindGroup(uint32(group.Group)).GetParent()
+	if splitting := state.findSplittingShard(); splitting != nil && splitting.Child.Id == uint32(group.Group) {
+		parent = splitting.Id
+	}
+	if parent == 0 {
 		return
 	}
-	missed := &meridianv1.MissedSplit{Parent: record.Parent, Child: record.Id, Index: group.ConfigurationIndex}
+	missed := &meridianv1.MissedSplit{Parent: parent, Child: uint32(group.Group), Index: group.ConfigurationIndex}
 	for _, member := range group.Members {
 		missed.Voters = append(missed.Voters, uint64(member.Replica))
 	}
-	for _, awaited := range group.AwaitedProbes {
-		request := &meridianv1.TopologyRequest{Body: &meridianv1.TopologyRequest_MissedSplit{MissedSplit: missed}}
-		r.agent.sendMessage(awaited.Node(), &meridianv1.TopologyMessage{Request: request})
+	request := &meridianv1.TopologyRequest{Body: &meridianv1.TopologyRequest_MissedSplit{MissedSplit: missed}}
+	for _, member := range group.Members {
+		if member.Replica != group.Replica && !member.IsActive {
+			r.agent.sendMessage(member.Replica.Node(), &meridianv1.TopologyMessage{Request: request})
+		}
 	}
 }
 
@@ -210,11 +216,6 @@ func (r *reconciler) reportMissedSplit(group replica.GroupStatus, record *meridi
 // or had a replica of the child, or no longer has the parent's replica that the split named.
 func (a *Agent) createMissedChild(missed *meridianv1.MissedSplit) {
 	parent := replica.GroupID(missed.Parent)
-	if !slices.ContainsFunc(a.host.Status().Groups, func(group replica.GroupStatus) bool {
-		return group.Group == parent && group.AppliedIndex >= missed.Index
-	}) {
-		return
-	}
 	options := replica.BootstrapOptions{Group: replica.GroupID(missed.Child), Parent: &parent, Index: missed.Index, Suspect: true}
 	for _, voter := range missed.Voters {
 		options.Voters = append(options.Voters, replica.ID(voter))
