@@ -56,15 +56,14 @@ func PeekHeader(encoded []byte) Header {
 	return readHeader(&reader)
 }
 
-// PeekLegs appends the legs of a command to legs, without decoding the rest. They are meaningless if
-// encoded is malformed.
-func PeekLegs(encoded []byte, legs []Leg) []Leg {
+// VisitLegAccounts calls visit for the account of each leg of a command, without decoding the rest. The
+// accounts are meaningless if encoded is malformed.
+func VisitLegAccounts(encoded []byte, visit func(account uint64)) {
 	reader := codec.NewReader(encoded)
 	header := readHeader(&reader)
 	for range header.LegCount {
-		legs = append(legs, readLeg(&reader, header.Actor))
+		visit(readLeg(&reader, header.Actor).Account)
 	}
-	return legs
 }
 
 func readLeg(reader *codec.Reader, actor uint64) Leg {

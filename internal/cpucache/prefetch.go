@@ -13,11 +13,3 @@ func PrefetchSlice[T any](list []T) {
 		prefetchRange(unsafe.Pointer(&list[0]), uintptr(len(list))*unsafe.Sizeof(list[0]))
 	}
 }
-
-// maxReusedLength is the number of elements that a reused list is expected to receive.
-const maxReusedLength = 4
-
-// PrefetchCapacity is PrefetchSlice for a reused list, which may be about to receive a few elements.
-func PrefetchCapacity[T any](list []T) {
-	PrefetchSlice(list[:max(len(list), min(cap(list), maxReusedLength))])
-}

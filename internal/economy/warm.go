@@ -1,70 +1,49 @@
 package economy
 
 import (
-	"slices"
-
 	"github.com/dovetailforge/meridian/internal/command"
 	"github.com/dovetailforge/meridian/internal/cpucache"
 )
 
-// The functions in this file start to load state into the CPU cache shortly before its use. They change
-// no result.
-
-// AccountUse announces a command on a local account.
-type AccountUse struct {
-	ID        uint64
-	UsesItems bool
-}
-
-// Warm loads what nearly every command uses.
-func (e *Economy) Warm() {
-	cpucache.Prefetch(e)
-	e.held.items.PrefetchIfSmall()
-}
-
-// WarmAccounts loads the accounts of uses that are resident. Each pass follows one pointer for all of
-// them, so that their cache misses overlap.
-func (e *Economy) WarmAccounts(uses []AccountUse) {
-	for _, use := range uses {
-		e.accounts.warmEntry(use.ID)
+// WarmAccounts starts to load the resident ones of accountIDs, which are local, into the CPU cache,
+// shortly before the commands that use them. It changes no result. Each pass follows one pointer for
+// all the accounts, so that their cache misses overlap.
+func (e *Economy) WarmAccounts(accountIDs []uint64, withItems bool) {
+	for _, id := range accountIDs {
+		e.accounts.warmEntry(id)
 	}
-	for _, use := range uses {
-		if resident := e.accounts.get(use.ID); resident != nil {
+	for _, id := range accountIDs {
+		if resident := e.accounts.get(id); resident != nil {
 			cpucache.Prefetch(resident)
 		}
 	}
-	for _, use := range uses {
-		if resident := e.accounts.get(use.ID); resident != nil && use.UsesItems {
-			resident.warmItems()
+	if !withItems {
+		return
+	}
+	for _, id := range accountIDs {
+		resident := e.accounts.get(id)
+		if resident == nil {
+			continue
+		}
+		if resident.fence != nil {
+			cpucache.Prefetch(resident.fence)
+		}
+		cpucache.Prefetch(&e.itemCounters[command.AccountSlot(id)-e.slots.First])
+		cpucache.PrefetchSlice(resident.items.LastPage())
+		if index := resident.index.LastPage(); !resident.hasLinks {
+			cpucache.PrefetchSlice(index)
 		}
 	}
 }
 
-func (a *account) warmItems() {
-	if a.fence != nil {
-		cpucache.Prefetch(a.fence)
-	}
-	cpucache.Prefetch(&a.economy.itemCounters[command.AccountSlot(a.id)-a.economy.slots.First])
-	cpucache.PrefetchSlice(a.items.LastPage())
-	if !a.hasLinks {
-		cpucache.PrefetchSlice(a.index.LastPage())
-	}
-}
-
-// Warm loads the lists of a plan that is about to be filled or committed.
+// Warm starts to load the lists of a plan that is about to be filled or committed into the CPU cache.
 func (p *Plan) Warm() {
-	cpucache.PrefetchCapacity(p.legs)
-	cpucache.PrefetchCapacity(p.wallets)
-	cpucache.PrefetchCapacity(p.items)
-	cpucache.PrefetchCapacity(p.steps)
-	cpucache.PrefetchCapacity(p.sessions)
-	cpucache.PrefetchSlice(p.vote.createdIDs)
+	cpucache.PrefetchSlice(p.legs)
+	cpucache.PrefetchSlice(p.wallets)
+	cpucache.PrefetchSlice(p.items)
+	cpucache.PrefetchSlice(p.steps)
+	cpucache.PrefetchSlice(p.sessions)
 	cpucache.PrefetchSlice(p.vote.shipments)
 	cpucache.PrefetchSlice(p.vote.cargo)
 	cpucache.PrefetchSlice(p.vote.placements)
-}
-
-// ChangesItems reports whether the commit of the plan may change an item.
-func (p *Plan) ChangesItems() bool {
-	return slices.ContainsFunc(p.legs, func(local leg) bool { return local.holds&holdsItems != 0 })
 }

@@ -1,13 +1,7 @@
 // Package effect collects the effects of a transaction for its history record.
 package effect
 
-import (
-	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
-	"github.com/dovetailforge/meridian/internal/cpucache"
-)
-
-// warmEffectCount covers the effects of most transactions.
-const warmEffectCount = 8
+import meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 
 // List is a reusable list of effects. Slices stored in an effect must stay valid until Reset.
 type List struct {
@@ -24,13 +18,6 @@ func (l *List) Add(effectType meridianv1.EffectType, account uint64) *meridianv1
 	l.count++
 	*added = meridianv1.Effect{Type: effectType, Account: account}
 	return added
-}
-
-// Warm starts to load the first effects into the CPU cache.
-func (l *List) Warm() {
-	for _, reused := range l.effects[:min(len(l.effects), warmEffectCount)] {
-		cpucache.Prefetch(reused)
-	}
 }
 
 // Effects returns the effects added since Reset. They are valid until the next Reset.

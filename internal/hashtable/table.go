@@ -12,8 +12,7 @@ import (
 const (
 	minSlotCount = 16
 	// A table shrinks when it has more than maxSlotsPerEntry slots for each entry.
-	maxSlotsPerEntry       = 16
-	maxPrefetchedSlotCount = 256
+	maxSlotsPerEntry = 32
 	// occupiedBit is set in the stored hash of every entry, so that a hash of 0 marks a free slot.
 	occupiedBit = 1 << 63
 )
@@ -80,13 +79,6 @@ func (t *Table[K, V]) Get(key K) (value V) {
 func (t *Table[K, V]) Prefetch(key K) {
 	if len(t.slots) > 0 {
 		cpucache.Prefetch(&t.slots[key.Hash()&uint64(len(t.slots)-1)])
-	}
-}
-
-// PrefetchIfSmall starts to load the whole table, unless that costs more than a batch of lookups would.
-func (t *Table[K, V]) PrefetchIfSmall() {
-	if len(t.slots) <= maxPrefetchedSlotCount {
-		cpucache.PrefetchSlice(t.slots)
 	}
 }
 

@@ -47,9 +47,6 @@ func NewQueues[Fragment any](evaluate func(Fragment) (voted bool)) *Queues[Fragm
 	return &Queues[Fragment]{evaluate: evaluate}
 }
 
-// Warm starts to load the table of queues into the CPU cache.
-func (q *Queues[Fragment]) Warm() { q.accounts.PrefetchIfSmall() }
-
 // Submit evaluates entry at once if its turn has come, and queues it unless it votes. It reports
 // whether entry is queued.
 func (q *Queues[Fragment]) Submit(entry *Entry[Fragment]) (queued bool) {

@@ -5,7 +5,6 @@ import (
 
 	"github.com/dovetailforge/meridian/internal/codec"
 	"github.com/dovetailforge/meridian/internal/command"
-	"github.com/dovetailforge/meridian/internal/cpucache"
 	"github.com/dovetailforge/meridian/internal/replica"
 	"github.com/dovetailforge/meridian/internal/routing"
 	"github.com/dovetailforge/meridian/internal/shard"
@@ -17,9 +16,6 @@ const (
 	entryFormatVersion = 1
 	entryHeaderBytes   = 17
 )
-
-// warmEntryBytes is the part of an entry that is prefetched before the hardware notices the sequential reads.
-const warmEntryBytes = 8 << 10
 
 type inputType byte
 
@@ -59,8 +55,6 @@ func (s *Server) Apply(index uint64, data []byte) {
 		return
 	}
 	s.appliedIndex = index
-	cpucache.PrefetchSlice(data[:min(len(data), warmEntryBytes)])
-	s.shard.Lookahead().BeginEntry()
 	reader := codec.NewReader(data)
 	if version := reader.Byte(); version != entryFormatVersion {
 		s.fail(fmt.Errorf("entry %d has format version %d, not the supported version %d", index, version, entryFormatVersion))

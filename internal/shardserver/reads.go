@@ -67,9 +67,9 @@ func (s *Server) serveReads(leadership replica.Leadership, confirmed bool) {
 func (s *Server) warmReads(calls []routing.Call) (warmCount int) {
 	lookahead := s.shard.Lookahead()
 	for ; warmCount < len(calls) && !lookahead.IsFull(); warmCount++ {
-		lookahead.AddRead(calls[warmCount].Payload)
+		lookahead.AddCommand(calls[warmCount].Payload)
 	}
-	lookahead.Warm()
+	lookahead.WarmForReads()
 	return warmCount
 }
 
