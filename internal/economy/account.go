@@ -125,20 +125,25 @@ func (a *account) readValue(reader *codec.Reader) {
 	a.index.Read(reader)
 }
 
-// findEntry returns the position of key in the index, and its record or nil.
-func (a *account) findEntry(key paged.Key) (paged.Cursor, *paged.Record) {
-	cursor, record := a.index.Seek(key)
-	if record != nil && record.Key != key {
-		record = nil
+// findEntry returns the position of key in the index, or that at which it would be inserted.
+func (a *account) findEntry(key paged.Key) (cursor paged.Cursor, found bool) {
+	cursor, found = a.index.Seek(key)
+	return cursor, found && cursor.Key() == key
+}
+
+// getEntry returns the index entry of key, or the zero record.
+func (a *account) getEntry(key paged.Key) paged.Record {
+	if cursor, found := a.findEntry(key); found {
+		return cursor.Record()
 	}
-	return cursor, record
+	return paged.Record{}
 }
 
 // setEntry adds entry to the index, or replaces the entry with its key.
 func (a *account) setEntry(entry paged.Record) {
 	a.modify()
-	if cursor, record := a.findEntry(entry.Key); record != nil {
-		*cursor.Modify() = entry
+	if cursor, found := a.findEntry(entry.Key); found {
+		cursor.Replace(entry)
 	} else {
 		cursor.Insert(entry)
 	}
@@ -149,7 +154,7 @@ func (a *account) addKey(key paged.Key) { a.setEntry(paged.Record{Key: key, Amou
 
 // deleteEntry removes key from the index if it is there.
 func (a *account) deleteEntry(key paged.Key) {
-	if cursor, record := a.findEntry(key); record != nil {
+	if cursor, found := a.findEntry(key); found {
 		a.modify()
 		cursor.Delete()
 	}
@@ -157,20 +162,15 @@ func (a *account) deleteEntry(key paged.Key) {
 
 // visitEntries calls visit for each index entry whose Key.High is from first to last inclusive, until
 // it returns false.
-func (a *account) visitEntries(first, last uint64, visit func(*paged.Record) bool) {
-	a.index.Ascend(paged.Key{High: first}, paged.Key{High: last, Low: ^uint64(0)}, func(cursor paged.Cursor) bool {
-		return visit(cursor.Record())
-	})
+func (a *account) visitEntries(first, last uint64, visit func(paged.Cursor) bool) {
+	a.index.Ascend(paged.Key{High: first}, paged.Key{High: last, Low: ^uint64(0)}, visit)
 }
 
 func (a *account) getBalance(currency uint32) int64 {
 	if currency == command.MarketCurrency {
 		return a.marketBalance
 	}
-	if _, record := a.findEntry(paged.Key{High: walletKey, Low: uint64(currency)}); record != nil {
-		return record.Amount
-	}
-	return 0
+	return a.getEntry(paged.Key{High: walletKey, Low: uint64(currency)}).Amount
 }
 
 // addBalance adds delta to a wallet. Evaluation has shown that the result is from 0 to 2^63 - 1.
@@ -200,10 +200,7 @@ func (a *account) addBalance(currency uint32, delta int64) {
 }
 
 func (a *account) getClaimHolder(key uint64) uint64 {
-	if _, record := a.findEntry(paged.Key{High: claimKey, Low: key}); record != nil {
-		return record.Version
-	}
-	return 0
+	return a.getEntry(paged.Key{High: claimKey, Low: key}).Version
 }
 
 func (a *account) setClaimHolder(key, holder uint64) {

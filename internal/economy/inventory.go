@@ -1,10 +1,6 @@
 package economy
 
-import (
-	"bytes"
-
-	"github.com/dovetailforge/meridian/internal/economy/paged"
-)
+import "github.com/dovetailforge/meridian/internal/economy/paged"
 
 // Item is the state of one item.
 type Item struct {
@@ -21,14 +17,18 @@ func readItem(cursor paged.Cursor) Item {
 	record := cursor.Record()
 	return Item{
 		ID: record.Key.High, Container: record.Key.Low, Version: record.Version, Quantity: record.Amount,
-		Type: record.Type, Attributes: cursor.Attributes(),
+		Type: record.Type, Attributes: record.Attributes,
 	}
+}
+
+func (i *Item) makeRecord() paged.Record {
+	return paged.Record{Key: paged.Key{High: i.ID, Low: i.Container}, Amount: i.Quantity, Version: i.Version, Type: i.Type, Attributes: i.Attributes}
 }
 
 // findItem returns the position of itemID, or that at which it would be inserted.
 func (a *account) findItem(itemID uint64) (cursor paged.Cursor, found bool) {
-	cursor, record := a.items.Seek(paged.Key{High: itemID})
-	return cursor, record != nil && record.Key.High == itemID
+	cursor, found = a.items.Seek(paged.Key{High: itemID})
+	return cursor, found && cursor.Key().High == itemID
 }
 
 // mustFindItem returns the position of an item that a reservation or a contained item keeps in place.
@@ -61,15 +61,15 @@ func (a *account) setCovered(cursor paged.Cursor, isCovered bool) {
 // contain nothing, and nonContainers spares them the scan.
 func (a *account) visitChildren(containerID uint64, visit func(itemID uint64) bool) {
 	if a.hasLinks {
-		a.visitEntries(containerID, containerID, func(link *paged.Record) bool { return visit(link.Key.Low) })
+		a.visitEntries(containerID, containerID, func(link paged.Cursor) bool { return visit(link.Key().Low) })
 		return
 	}
 	if a.nonContainers&classifyItemID(containerID) != 0 {
 		return
 	}
-	records, containers := a.items.LastPage(), uint64(0)
-	for index := range records {
-		key := &records[index].Key
+	slots, containers := a.items.LastPage(), uint64(0)
+	for index := range slots {
+		key := &slots[index].Key
 		if key.Low == containerID && !visit(key.High) {
 			return
 		}
@@ -104,7 +104,7 @@ func (a *account) receiveItem(item *Item, isCovered bool) {
 	a.modify()
 	cursor, found := a.findItem(item.ID)
 	if found {
-		displaced := *cursor.Record()
+		displaced := cursor.Record()
 		if displaced.Version >= item.Version {
 			panicInvariant("account %d: item %d arrives at version %d over version %d", a.id, item.ID, item.Version, displaced.Version)
 		}
@@ -116,17 +116,11 @@ func (a *account) receiveItem(item *Item, isCovered bool) {
 	}
 	if !a.hasLinks && a.itemCount == paged.PageCapacity {
 		a.hasLinks = true
-		for _, record := range a.items.LastPage() {
-			a.linkItem(record.Key.High, record.Key.Low)
+		for _, slot := range a.items.LastPage() {
+			a.linkItem(slot.Key.High, slot.Key.Low)
 		}
 	}
-	cursor = cursor.Insert(paged.Record{
-		Key: paged.Key{High: item.ID, Low: item.Container}, Amount: item.Quantity, Version: item.Version, Type: item.Type,
-	})
-	if len(item.Attributes) > 0 {
-		cursor.SetAttributes(item.Attributes)
-	}
-	cursor.SetMarked(isCovered != a.coversAll)
+	cursor.Insert(item.makeRecord()).SetMarked(isCovered != a.coversAll)
 	a.linkItem(item.ID, item.Container)
 	a.itemCount++
 	if isCovered {
@@ -145,7 +139,7 @@ func (a *account) deleteItem(itemID, reservedVersion uint64) {
 
 func (a *account) removeItem(cursor paged.Cursor) {
 	a.modify()
-	key := cursor.Record().Key
+	key := cursor.Key()
 	if a.isCovered(cursor) {
 		a.coveredItemCount--
 	}
@@ -158,13 +152,9 @@ func (a *account) removeItem(cursor paged.Cursor) {
 func (a *account) updateItem(item *Item) {
 	a.modify()
 	cursor := a.mustFindItem(item.ID)
-	record := cursor.Modify()
-	if record.Key.Low != item.Container {
-		a.unlinkItem(item.ID, record.Key.Low)
+	if previousContainer := cursor.Key().Low; previousContainer != item.Container {
+		a.unlinkItem(item.ID, previousContainer)
 		a.linkItem(item.ID, item.Container)
 	}
-	record.Key.Low, record.Amount, record.Version = item.Container, item.Quantity, item.Version
-	if !bytes.Equal(cursor.Attributes(), item.Attributes) {
-		cursor.SetAttributes(item.Attributes)
-	}
+	cursor.Replace(item.makeRecord())
 }

@@ -60,7 +60,8 @@ func (v *evaluator) loadItemRow(legIndex int32, itemID uint64) (int32, *meridian
 		return noRow, errWait
 	}
 	isCheckedOut := !local.isLeased && owner.isCovered(cursor) && owner.getLeaseStatus() != sessionRevoked
-	return v.addRow(itemRow{Item: readItem(cursor), storedVersion: cursor.Record().Version, leg: legIndex, isCheckedOut: isCheckedOut}), nil
+	item := readItem(cursor)
+	return v.addRow(itemRow{Item: item, storedVersion: item.Version, leg: legIndex, isCheckedOut: isCheckedOut}), nil
 }
 
 // reportMissingItem rejects an item that the account lacks, unless a reserved plan may be bringing it.

@@ -83,10 +83,7 @@ func (m *committer) commitBookOutcome(actor *leg, outcome *command.BookOutcome) 
 // has seen, so a settlement in flight never removes the marker of a later payable.
 func (a *account) addPayableMarkers(commodity uint32, markerCount int64) {
 	key := makeOrderKey(commodity, 0)
-	if _, record := a.findEntry(key); record != nil {
-		markerCount += record.Amount
-	}
-	if markerCount > 0 {
+	if markerCount += a.getEntry(key).Amount; markerCount > 0 {
 		a.setEntry(paged.Record{Key: key, Amount: markerCount, Version: 1})
 	} else {
 		a.deleteEntry(key)

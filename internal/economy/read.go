@@ -140,9 +140,9 @@ func (a *account) addToView(operation *command.Operation, isLeaseLive bool, view
 			view.Status.Session = &meridianv1.Session{Location: a.session.Location, Incarnation: a.session.Incarnation}
 		}
 	case command.OperationReadOrders:
-		a.visitEntries(firstOrderKey, lastOrderKey, func(entry *paged.Record) bool {
-			order := appendReused(&view.Orders)
-			order.Commodity, order.OrderId = uint32(entry.Key.High-firstOrderKey), entry.Key.Low
+		a.visitEntries(firstOrderKey, lastOrderKey, func(cursor paged.Cursor) bool {
+			key, order := cursor.Key(), appendReused(&view.Orders)
+			order.Commodity, order.OrderId = uint32(key.High-firstOrderKey), key.Low
 			return true
 		})
 	case command.OperationReadClaim:
@@ -159,8 +159,8 @@ func (a *account) addWalletsToView(view *meridianv1.AccountView) {
 		wallet.Currency, wallet.Balance = command.MarketCurrency, a.marketBalance
 	}
 	if a.otherWalletCount > 0 {
-		a.visitEntries(walletKey, walletKey, func(entry *paged.Record) bool {
-			wallet := appendReused(&view.Wallets)
+		a.visitEntries(walletKey, walletKey, func(cursor paged.Cursor) bool {
+			entry, wallet := cursor.Record(), appendReused(&view.Wallets)
 			wallet.Currency, wallet.Balance = uint32(entry.Key.Low), entry.Amount
 			return true
 		})
@@ -183,5 +183,5 @@ func (a *account) addInventoryToView(afterItemID uint64, itemLimit int, isLeaseL
 func (a *account) addItemToView(cursor paged.Cursor, isLeaseLive bool, view *meridianv1.AccountView) {
 	record, item := cursor.Record(), appendReused(&view.Items)
 	item.Id, item.ContainerId, item.Type, item.Quantity = record.Key.High, record.Key.Low, record.Type, record.Amount
-	item.Version, item.Attributes, item.CheckedOut = record.Version, cursor.Attributes(), isLeaseLive && a.isCovered(cursor)
+	item.Version, item.Attributes, item.CheckedOut = record.Version, record.Attributes, isLeaseLive && a.isCovered(cursor)
 }

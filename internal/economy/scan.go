@@ -69,13 +69,13 @@ func (v *Visitor) visitAccountRow(keySuffix, value []byte) error {
 		v.Wallet(stored.id, command.MarketCurrency, stored.marketBalance)
 	}
 	stored.items.VisitLastPage(func(cursor paged.Cursor) { v.Item(stored.id, readItem(cursor)) })
-	for _, entry := range stored.index.LastPage() {
-		switch entry.Key.High {
+	stored.index.VisitLastPage(func(cursor paged.Cursor) {
+		switch entry := cursor.Record(); entry.Key.High {
 		case walletKey:
 			v.Wallet(stored.id, uint32(entry.Key.Low), entry.Amount)
 		case displacedKey:
 			v.Item(stored.id, Item{ID: entry.Key.Low, Version: entry.Version, Quantity: entry.Amount, Type: entry.Type})
 		}
-	}
+	})
 	return nil
 }

@@ -1,7 +1,9 @@
 package paged
 
 import (
+	"bytes"
 	"encoding/binary"
+	"math"
 	"slices"
 	"unsafe"
 )
@@ -10,10 +12,14 @@ import (
 const PageCapacity = 256
 
 const (
-	recordBytes = int64(unsafe.Sizeof(Record{}))
-	// lengthBytes is the size of the length that precedes a record's attributes in block.attributes.
+	slotBytes = int64(unsafe.Sizeof(Slot{}))
+	// An extension is its length, the Amount and Version of a wide record, and the attributes.
 	lengthBytes = 2
+	wideBytes   = 16
+	// The bits of Slot.tag. A record is wide if its Amount or Version does not fit its slot.
 	markBit     = 1
+	wideBit     = 2
+	offsetShift = 2
 	// searchStride is the distance between the records that the first pass of a search compares.
 	searchStride = 8
 )
@@ -25,85 +31,118 @@ func (k Key) isLess(other Key) bool {
 	return k.High < other.High || k.High == other.High && k.Low < other.Low
 }
 
-// Record is one entry of a Tree. It holds no pointer, so the garbage collector does not scan pages.
+// Record is one entry of a Tree.
 type Record struct {
 	Key     Key
 	Amount  int64
 	Version uint64
 	Type    uint32
-	// tag holds markBit and, above it, the offset of the attributes in block.attributes, or 0 for none.
+	// Attributes, in a record that a Tree returned, never change.
+	Attributes []byte
+}
+
+// Slot is the resident form of a Record: half a cache line, with no pointer for the garbage collector to scan.
+type Slot struct {
+	Key                         Key
+	amount, version, recordType uint32
+	// tag holds markBit, wideBit, and the offset of the record's extension in block.extensions, or 0 for none.
 	tag uint32
 }
 
 // block is the content of one page: the records whose keys are from lower up to the next page's lower.
 type block struct {
-	records []Record
-	lower   Key
+	slots []Slot
+	lower Key
 	// markGeneration is the Tree.markGeneration for which the records' mark bits are valid.
 	markGeneration uint64
-	// attributes is append-only, and is replaced when it is full, so slices of it never change.
-	attributes []byte
+	// extensions is append-only, and is replaced when it is full, so slices of it never change.
+	extensions []byte
 }
 
-func (b *block) getSizeBytes() int64 {
-	return int64(cap(b.records))*recordBytes + int64(cap(b.attributes))
-}
+func (b *block) getSizeBytes() int64 { return int64(cap(b.slots))*slotBytes + int64(cap(b.extensions)) }
 
 // search returns the index of the first record whose key is at least key. The block is usually not in
 // the CPU cache, so the last 64 candidates are compared in two linear passes, whose loads overlap,
 // rather than by bisection, whose loads depend on each other.
 func (b *block) search(key Key) int {
-	records := b.records
-	low, high := 0, len(records)
+	slots := b.slots
+	low, high := 0, len(slots)
 	for high-low > searchStride*searchStride {
-		if middle := (low + high) / 2; records[middle].Key.isLess(key) {
+		if middle := (low + high) / 2; slots[middle].Key.isLess(key) {
 			low = middle + 1
 		} else {
 			high = middle
 		}
 	}
-	for low+searchStride <= high && records[low+searchStride-1].Key.isLess(key) {
+	for low+searchStride <= high && slots[low+searchStride-1].Key.isLess(key) {
 		low += searchStride
 	}
-	for low < high && records[low].Key.isLess(key) {
+	for low < high && slots[low].Key.isLess(key) {
 		low++
 	}
 	return low
 }
 
-func getAttributes(attributes []byte, record *Record) []byte {
-	offset := int(record.tag >> 1)
+func getExtension(extensions []byte, slot *Slot) []byte {
+	offset := int(slot.tag >> offsetShift)
 	if offset == 0 {
 		return nil
 	}
-	end := offset + int(binary.LittleEndian.Uint16(attributes[offset-lengthBytes:]))
-	return attributes[offset:end:end]
+	end := offset + int(binary.LittleEndian.Uint16(extensions[offset-lengthBytes:]))
+	return extensions[offset:end:end]
 }
 
-func (b *block) setAttributes(record *Record, attributes []byte) {
-	record.tag &= markBit
-	if len(attributes) == 0 {
+// setExtension gives slot the concatenation of prefix and suffix as its extension.
+func (b *block) setExtension(slot *Slot, prefix, suffix []byte) {
+	slot.tag &= markBit | wideBit
+	length := len(prefix) + len(suffix)
+	if length == 0 {
 		return
 	}
-	if neededBytes := lengthBytes + len(attributes); cap(b.attributes)-len(b.attributes) < neededBytes {
-		b.compactAttributes(neededBytes)
+	if cap(b.extensions)-len(b.extensions) < lengthBytes+length {
+		b.compactExtensions(lengthBytes + length)
 	}
-	b.attributes = binary.LittleEndian.AppendUint16(b.attributes, uint16(len(attributes)))
-	record.tag |= uint32(len(b.attributes)) << 1
-	b.attributes = append(b.attributes, attributes...)
+	b.extensions = binary.LittleEndian.AppendUint16(b.extensions, uint16(length))
+	slot.tag |= uint32(len(b.extensions)) << offsetShift
+	b.extensions = append(append(b.extensions, prefix...), suffix...)
 }
 
-// compactAttributes copies the attributes still in use to a new array with room for extraBytes more.
-func (b *block) compactAttributes(extraBytes int) {
-	previous, sizeBytes := b.attributes, extraBytes
-	for index := range b.records {
-		if attributes := getAttributes(previous, &b.records[index]); attributes != nil {
-			sizeBytes += lengthBytes + len(attributes)
+// compactExtensions copies the extensions still in use to a new array with room for extraBytes more.
+func (b *block) compactExtensions(extraBytes int) {
+	previous, sizeBytes := b.extensions, extraBytes
+	for index := range b.slots {
+		if extension := getExtension(previous, &b.slots[index]); extension != nil {
+			sizeBytes += lengthBytes + len(extension)
 		}
 	}
-	b.attributes = slices.Grow([]byte(nil), sizeBytes+sizeBytes/2)
-	for index := range b.records {
-		b.setAttributes(&b.records[index], getAttributes(previous, &b.records[index]))
+	b.extensions = slices.Grow([]byte(nil), sizeBytes+sizeBytes/3)
+	for index := range b.slots {
+		b.setExtension(&b.slots[index], nil, getExtension(previous, &b.slots[index]))
+	}
+}
+
+func (b *block) getRecord(slot *Slot) Record {
+	record := Record{slot.Key, int64(slot.amount), uint64(slot.version), slot.recordType, getExtension(b.extensions, slot)}
+	if wide := record.Attributes; slot.tag&wideBit != 0 {
+		record.Amount, record.Version = int64(binary.LittleEndian.Uint64(wide)), binary.LittleEndian.Uint64(wide[8:])
+		record.Attributes = wide[wideBytes:]
+	}
+	return record
+}
+
+// setRecord stores record in slot, which keeps its mark.
+func (b *block) setRecord(slot *Slot, record *Record) {
+	slot.Key, slot.amount, slot.version, slot.recordType = record.Key, uint32(record.Amount), uint32(record.Version), record.Type
+	if uint64(record.Amount)|record.Version > math.MaxUint32 {
+		var wide [wideBytes]byte
+		binary.LittleEndian.PutUint64(wide[:], uint64(record.Amount))
+		binary.LittleEndian.PutUint64(wide[8:], record.Version)
+		slot.tag |= wideBit
+		b.setExtension(slot, wide[:], record.Attributes)
+		return
+	}
+	if slot.tag &^= wideBit; !bytes.Equal(getExtension(b.extensions, slot), record.Attributes) {
+		b.setExtension(slot, nil, record.Attributes)
 	}
 }
 
@@ -113,49 +152,48 @@ func (b *block) refreshMarks(markGeneration uint64) {
 		return
 	}
 	b.markGeneration = markGeneration
-	for index := range b.records {
-		b.records[index].tag &^= markBit
+	for index := range b.slots {
+		b.slots[index].tag &^= markBit
 	}
 }
 
-// allocateRecords returns an empty page with room for recordCount records and a few more. Its capacity
+// allocateSlots returns an empty page with room for recordCount records and a few more. Its capacity
 // is all that the allocator gave, so that the memory accounting is exact.
-func allocateRecords(recordCount int) []Record {
-	return slices.Grow([]Record(nil), min(recordCount+recordCount/16+3, PageCapacity))
+func allocateSlots(recordCount int) []Slot {
+	return slices.Grow([]Slot(nil), min(recordCount+recordCount/16+2, PageCapacity))
 }
 
 // resize gives the block the capacity for recordCount records.
-func (b *block) resize(recordCount int) {
-	b.records = append(allocateRecords(recordCount), b.records...)
-}
+func (b *block) resize(recordCount int) { b.slots = append(allocateSlots(recordCount), b.slots...) }
 
-func (b *block) insert(index int, record Record) {
-	if len(b.records) == cap(b.records) {
-		b.resize(len(b.records))
+func (b *block) insert(index int, record *Record) {
+	if len(b.slots) == cap(b.slots) {
+		b.resize(len(b.slots))
 	}
-	b.records = b.records[:len(b.records)+1]
-	copy(b.records[index+1:], b.records[index:])
-	b.records[index] = record
+	b.slots = b.slots[:len(b.slots)+1]
+	copy(b.slots[index+1:], b.slots[index:])
+	b.slots[index] = Slot{}
+	b.setRecord(&b.slots[index], record)
 }
 
 func (b *block) remove(index int) {
-	b.records = append(b.records[:index], b.records[index+1:]...)
-	if cap(b.records) > 4*len(b.records)+16 {
-		b.resize(len(b.records))
+	b.slots = append(b.slots[:index], b.slots[index+1:]...)
+	if cap(b.slots) > 2*len(b.slots)+16 {
+		b.resize(len(b.slots))
 	}
 }
 
-// appendRecords appends copies of records, which belong to source and sort after those of b.
-func (b *block) appendRecords(source *block, records []Record) {
-	for index := range records {
-		b.records = append(b.records, records[index])
-		b.setAttributes(&b.records[len(b.records)-1], getAttributes(source.attributes, &records[index]))
+// appendSlots appends copies of slots, which belong to source and sort after those of b.
+func (b *block) appendSlots(source *block, slots []Slot) {
+	for index := range slots {
+		b.slots = append(b.slots, slots[index])
+		b.setExtension(&b.slots[len(b.slots)-1], nil, getExtension(source.extensions, &slots[index]))
 	}
 }
 
-// copyRange returns a block that starts at lower and holds copies of records, which belong to b.
-func (b *block) copyRange(lower Key, records []Record) block {
-	result := block{records: allocateRecords(len(records)), lower: lower, markGeneration: b.markGeneration}
-	result.appendRecords(b, records)
+// copyRange returns a block that starts at lower and holds copies of slots, which belong to b.
+func (b *block) copyRange(lower Key, slots []Slot) block {
+	result := block{slots: allocateSlots(len(slots)), lower: lower, markGeneration: b.markGeneration}
+	result.appendSlots(b, slots)
 	return result
 }

@@ -22,11 +22,11 @@ const (
 // appendTo appends the encoding of the block. Keys are deltas, so an imported item takes about 6 bytes.
 func (b *block) appendTo(buffer []byte) []byte {
 	buffer = codec.AppendUint(codec.AppendUint(buffer, b.lower.High), b.lower.Low)
-	buffer = codec.AppendUint(codec.AppendUint(buffer, b.markGeneration), uint64(len(b.records)))
+	buffer = codec.AppendUint(codec.AppendUint(buffer, b.markGeneration), uint64(len(b.slots)))
 	previousHigh := b.lower.High
-	for index := range b.records {
-		record := &b.records[index]
-		flagsOffset, flags := len(buffer), byte(record.tag&markBit)
+	for index := range b.slots {
+		record := b.getRecord(&b.slots[index])
+		flagsOffset, flags := len(buffer), byte(b.slots[index].tag&markBit)
 		buffer = codec.AppendUint(append(buffer, 0), record.Key.High-previousHigh)
 		previousHigh = record.Key.High
 		if record.Key.Low != 0 {
@@ -41,8 +41,8 @@ func (b *block) appendTo(buffer []byte) []byte {
 		if record.Type != 0 {
 			buffer, flags = codec.AppendUint(buffer, uint64(record.Type)), flags|hasType
 		}
-		if attributes := getAttributes(b.attributes, record); attributes != nil {
-			buffer, flags = codec.AppendBytes(buffer, attributes), flags|hasAttributes
+		if len(record.Attributes) > 0 {
+			buffer, flags = codec.AppendBytes(buffer, record.Attributes), flags|hasAttributes
 		}
 		buffer[flagsOffset] = flags
 	}
@@ -58,14 +58,13 @@ func (b *block) readFrom(reader *codec.Reader) {
 		return
 	}
 	if recordCount > 0 {
-		b.records = allocateRecords(recordCount)[:recordCount]
+		b.slots = allocateSlots(recordCount)
 	}
 	high := b.lower.High
-	for index := range b.records {
+	for index := range recordCount {
 		flags := reader.Byte()
 		high += reader.Uint()
-		record := &b.records[index]
-		*record = Record{Key: Key{High: high}, Amount: 1, Version: 1, tag: uint32(flags & isMarked)}
+		record := Record{Key: Key{High: high}, Amount: 1, Version: 1}
 		if flags&hasLow != 0 {
 			record.Key.Low = high + uint64(reader.Int())
 		}
@@ -79,8 +78,10 @@ func (b *block) readFrom(reader *codec.Reader) {
 			record.Type = uint32(reader.Uint())
 		}
 		if flags&hasAttributes != 0 {
-			b.setAttributes(record, reader.Bytes())
+			record.Attributes = reader.Bytes()
 		}
+		b.slots = append(b.slots, Slot{tag: uint32(flags & isMarked)})
+		b.setRecord(&b.slots[index], &record)
 	}
 }
 
@@ -116,7 +117,7 @@ func (t *Tree) ReadPage(value []byte) error {
 
 // VisitLastPage calls visit for each record of the last page, in key order. It reads no row.
 func (t *Tree) VisitLastPage(visit func(Cursor)) {
-	for index := range t.tail.records {
+	for index := range t.tail.slots {
 		visit(Cursor{tree: t, block: &t.tail, index: index})
 	}
 }

@@ -71,14 +71,14 @@ func (t *Tree) EvictPages() (examinedCount int) {
 	return examinedCount
 }
 
-// LastPage returns the records of the last page, which the caller must not change.
-func (t *Tree) LastPage() []Record { return t.tail.records }
+// LastPage returns the slots of the last page, which the caller must not change.
+func (t *Tree) LastPage() []Slot { return t.tail.slots }
 
 // LastPageBytes returns the memory of the last page.
 func (t *Tree) LastPageBytes() int64 { return t.tail.getSizeBytes() }
 
 // IsEmpty reports whether the tree has no record and no page beside the last.
-func (t *Tree) IsEmpty() bool { return len(t.tail.records) == 0 && t.tail.lower == Key{} }
+func (t *Tree) IsEmpty() bool { return len(t.tail.slots) == 0 && t.tail.lower == Key{} }
 
 // ClearMarks unmarks every record in O(1).
 func (t *Tree) ClearMarks() { t.markGeneration++ }
@@ -86,10 +86,10 @@ func (t *Tree) ClearMarks() { t.markGeneration++ }
 // Grow makes room in the last page for recordCount more records, with attributeBytes in all, if they fit it.
 func (t *Tree) Grow(recordCount, attributeBytes int) {
 	sizeBytes := t.tail.getSizeBytes()
-	if recordCount += len(t.tail.records); recordCount > cap(t.tail.records) && recordCount <= PageCapacity {
+	if recordCount += len(t.tail.slots); recordCount > cap(t.tail.slots) && recordCount <= PageCapacity {
 		t.tail.resize(recordCount)
 		if attributeBytes > 0 {
-			t.tail.compactAttributes(attributeBytes)
+			t.tail.compactExtensions(attributeBytes)
 		}
 	}
 	t.store.addModifiedBytes(t.tail.getSizeBytes() - sizeBytes)
@@ -114,24 +114,21 @@ func (t *Tree) findPage(key Key) Cursor {
 	return Cursor{tree: t, block: &found.block, page: found}
 }
 
-// Seek returns the position of key, or that at which it would be inserted, and the record there. The
-// record is nil at the end of a page. Pages never divide records unless their keys have the same High,
+// Seek returns the position of key, or that at which it would be inserted, and whether a record is
+// there: none is at the end of a page. Pages never divide records unless their keys have the same High,
 // so Seek(Key{High: high}) finds the record with that High if there is only one.
-func (t *Tree) Seek(key Key) (Cursor, *Record) {
-	cursor := t.findPage(key)
+func (t *Tree) Seek(key Key) (cursor Cursor, hasRecord bool) {
+	cursor = t.findPage(key)
 	cursor.index = cursor.block.search(key)
-	if cursor.index == len(cursor.block.records) {
-		return cursor, nil
-	}
-	return cursor, cursor.Record()
+	return cursor, cursor.index < len(cursor.block.slots)
 }
 
 // Ascend calls visit for each record whose key is from first to last inclusive, in key order, until it
 // returns false. visit must not change the tree.
 func (t *Tree) Ascend(first, last Key, visit func(Cursor) bool) {
 	for cursor, _ := t.Seek(first); ; cursor = t.findPage(cursor.page.upper) {
-		for ; cursor.index < len(cursor.block.records); cursor.index++ {
-			if last.isLess(cursor.Record().Key) || !visit(cursor) {
+		for ; cursor.index < len(cursor.block.slots); cursor.index++ {
+			if last.isLess(cursor.Key()) || !visit(cursor) {
 				return
 			}
 		}
@@ -141,22 +138,26 @@ func (t *Tree) Ascend(first, last Key, visit func(Cursor) bool) {
 	}
 }
 
-// Record returns the record at the cursor, for reading.
-func (c Cursor) Record() *Record { return &c.block.records[c.index] }
+func (c Cursor) getSlot() *Slot { return &c.block.slots[c.index] }
 
-// Attributes returns the attributes of the record at the cursor. The bytes never change.
-func (c Cursor) Attributes() []byte { return getAttributes(c.block.attributes, c.Record()) }
+// Key returns the key of the record at the cursor.
+func (c Cursor) Key() Key { return c.getSlot().Key }
+
+// Record returns the record at the cursor.
+func (c Cursor) Record() Record { return c.block.getRecord(c.getSlot()) }
 
 // IsMarked reports whether the record at the cursor was marked since the last ClearMarks.
 func (c Cursor) IsMarked() bool {
-	return c.Record().tag&markBit != 0 && c.block.markGeneration == c.tree.markGeneration
+	return c.getSlot().tag&markBit != 0 && c.block.markGeneration == c.tree.markGeneration
 }
 
-// Modify returns the record at the cursor, for a change that keeps its position. Key.Low may change
-// in a tree whose keys all differ in High.
-func (c Cursor) Modify() *Record {
+// Replace replaces the record at the cursor, which keeps its mark, with a copy of record. The key must
+// keep its position: Key.Low may change in a tree whose keys all differ in High.
+func (c Cursor) Replace(record Record) {
 	c.modifyPage()
-	return c.Record()
+	sizeBytes := c.block.getSizeBytes()
+	c.block.setRecord(c.getSlot(), &record)
+	c.tree.store.addModifiedBytes(c.block.getSizeBytes() - sizeBytes)
 }
 
 func (c Cursor) modifyPage() {
@@ -168,30 +169,22 @@ func (c Cursor) modifyPage() {
 // SetMarked sets the mark of the record at the cursor.
 func (c Cursor) SetMarked(marked bool) {
 	if c.IsMarked() != marked {
-		record := c.Modify()
+		c.modifyPage()
 		c.block.refreshMarks(c.tree.markGeneration)
-		record.tag ^= markBit
+		c.getSlot().tag ^= markBit
 	}
 }
 
-// SetAttributes replaces the attributes of the record at the cursor with a copy of attributes.
-func (c Cursor) SetAttributes(attributes []byte) {
-	record, sizeBytes := c.Modify(), c.block.getSizeBytes()
-	c.block.setAttributes(record, attributes)
-	c.tree.store.addModifiedBytes(c.block.getSizeBytes() - sizeBytes)
-}
-
-// Insert adds record, unmarked and without attributes, at the position that Seek returned for its key.
+// Insert adds a copy of record, unmarked, at the position that Seek returned for its key.
 // It returns the position of the new record.
 func (c Cursor) Insert(record Record) Cursor {
 	c.modifyPage()
-	if len(c.block.records) == PageCapacity {
+	if len(c.block.slots) == PageCapacity {
 		c.splitPage()
 		c, _ = c.tree.Seek(record.Key)
 	}
-	record.tag = 0
 	sizeBytes := c.block.getSizeBytes()
-	c.block.insert(c.index, record)
+	c.block.insert(c.index, &record)
 	c.tree.store.addModifiedBytes(c.block.getSizeBytes() - sizeBytes)
 	return c
 }
@@ -199,17 +192,17 @@ func (c Cursor) Insert(record Record) Cursor {
 // splitPage moves the lower records of the cursor's full page to a new page: half of them, or most if
 // the cursor is at the end, so that ascending keys leave their pages nearly full.
 func (c Cursor) splitPage() {
-	tree, records, lowerCount := c.tree, c.block.records, PageCapacity/2
-	if c.index == len(records) {
+	tree, slots, lowerCount := c.tree, c.block.slots, PageCapacity/2
+	if c.index == len(slots) {
 		lowerCount = PageCapacity * 7 / 8
 	}
-	bound := records[lowerCount].Key
-	if records[lowerCount-1].Key.High != bound.High {
+	bound := slots[lowerCount].Key
+	if slots[lowerCount-1].Key.High != bound.High {
 		bound.Low = 0
 	}
-	created := tree.store.createPage(pageID{tree.prefix, bound}, c.block.copyRange(c.block.lower, records[:lowerCount]))
+	created := tree.store.createPage(pageID{tree.prefix, bound}, c.block.copyRange(c.block.lower, slots[:lowerCount]))
 	tree.pages = slices.Insert(tree.pages, tree.searchPages(created.lower), created)
-	c.replaceBlock(c.block.copyRange(bound, records[lowerCount:]))
+	c.replaceBlock(c.block.copyRange(bound, slots[lowerCount:]))
 }
 
 func (c Cursor) replaceBlock(content block) {
@@ -223,7 +216,7 @@ func (c Cursor) Delete() {
 	sizeBytes := c.block.getSizeBytes()
 	c.block.remove(c.index)
 	c.tree.store.addModifiedBytes(c.block.getSizeBytes() - sizeBytes)
-	if c.page != nil && len(c.page.records) <= mergeThreshold {
+	if c.page != nil && len(c.page.slots) <= mergeThreshold {
 		c.tree.mergeIntoNext(c.page)
 	}
 }
@@ -231,15 +224,15 @@ func (c Cursor) Delete() {
 // mergeIntoNext moves the records of sparse into the next page and deletes sparse, if they fit.
 func (t *Tree) mergeIntoNext(sparse *page) {
 	next := t.findPage(sparse.upper)
-	recordCount := len(sparse.records) + len(next.block.records)
-	if len(sparse.records) > 0 && recordCount > mergeLimit {
+	recordCount := len(sparse.slots) + len(next.block.slots)
+	if len(sparse.slots) > 0 && recordCount > mergeLimit {
 		return
 	}
 	next.modifyPage()
-	merged := block{records: allocateRecords(recordCount), lower: sparse.lower, markGeneration: t.markGeneration}
+	merged := block{slots: allocateSlots(recordCount), lower: sparse.lower, markGeneration: t.markGeneration}
 	for _, source := range [...]*block{&sparse.block, next.block} {
 		source.refreshMarks(t.markGeneration)
-		merged.appendRecords(source, source.records)
+		merged.appendSlots(source, source.slots)
 	}
 	index := t.searchPages(sparse.lower)
 	t.pages = slices.Delete(t.pages, index, index+1)

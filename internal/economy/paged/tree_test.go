@@ -41,8 +41,8 @@ func openTree(memory *rows.Memory) *treeOwner {
 
 func (o *treeOwner) seekForChange(key Key) (cursor Cursor, found bool) {
 	o.tracker.Modify(&o.state, o, 0)
-	cursor, record := o.tree.Seek(key)
-	return cursor, record != nil && record.Key == key
+	cursor, found = o.tree.Seek(key)
+	return cursor, found && cursor.Key() == key
 }
 
 func (o *treeOwner) beginCheckpoint() {
@@ -79,8 +79,8 @@ func assertRecords(t *testing.T, tree *Tree, expected map[Key]expectedRecord) {
 		}
 		keys = keys[1:]
 		if value := expected[record.Key]; record.Amount != value.amount || cursor.IsMarked() != value.isMarked ||
-			!bytes.Equal(cursor.Attributes(), value.attributes) {
-			t.Fatalf("key %v: amount %d, mark %t, attributes %q, expected %+v", record.Key, record.Amount, cursor.IsMarked(), cursor.Attributes(), value)
+			!bytes.Equal(record.Attributes, value.attributes) {
+			t.Fatalf("key %v: amount %d, mark %t, attributes %q, expected %+v", record.Key, record.Amount, cursor.IsMarked(), record.Attributes, value)
 		}
 		return true
 	})
@@ -101,9 +101,8 @@ func changeRandomRecord(owner *treeOwner, expected map[Key]expectedRecord, rando
 	if !found {
 		cursor = cursor.Insert(Record{Key: key})
 	}
-	value := expectedRecord{random.Int64N(3), bytes.Repeat([]byte{byte(random.Int())}, max(0, random.IntN(40)-20)), random.IntN(2) == 0}
-	cursor.Modify().Amount = value.amount
-	cursor.SetAttributes(value.attributes)
+	value := expectedRecord{random.Int64N(3) << (31 * random.IntN(2)), bytes.Repeat([]byte{byte(random.Int())}, max(0, random.IntN(40)-20)), random.IntN(2) == 0}
+	cursor.Replace(Record{Key: key, Amount: value.amount, Version: 1, Attributes: value.attributes})
 	cursor.SetMarked(value.isMarked)
 	expected[key] = value
 }
