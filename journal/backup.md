@@ -35,3 +35,10 @@ shard also fences all sessions that it knows, in its first entry.
 Sealing a cluster in the gateways, through the topology, would be simpler. But a gateway with an old topology would go on accepting
 actions, so sealing is an entry in each shard's log instead. The refusal has a code of an unknown outcome, because the request may be a
 retry of one that committed.
+
+## Under load
+
+One run at 60,000 actions/s had the feed, the archive, a backup and an audit active, on a machine with a load average of 50 to 77
+from other jobs. The cut took 1.3 ms, and p99 was 32 to 42 ms in the seconds of the backup. From one to four seconds after its end, p99
+rose to 778 ms. The cause was not found: the deletion of the exported files and the other jobs are both candidates. Seconds with
+no operation in progress reached 169 ms, so this run does not show whether p99 stays below 50 ms.
