@@ -75,6 +75,7 @@ func newRouterPair(leader *countingLeader, shardCount int) (routers [2]*Router) 
 	for shard := range command.ShardID(shardCount) {
 		routers[0].SetPlacement(shard+1, []platform.NodeID{2})
 		routers[1].SetServer(shard+1, leader)
+		routers[1].SetLocalLeader(shard+1, 2, 1)
 	}
 	return routers
 }
