@@ -151,6 +151,7 @@ func (s *Server) finishCheckpoint(active *activeCheckpoint) {
 	}
 	s.publishStats(0)
 	s.limitDirtyBytes()
+	s.logPreparedSplit()
 	active.done(nil)
 }
 

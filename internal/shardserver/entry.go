@@ -34,6 +34,8 @@ const (
 	inputSplit
 	// inputSeal seals the shard. Its number is unused.
 	inputSeal
+	// inputCheckpoint makes every replica take a checkpoint soon. Its number is unused.
+	inputCheckpoint
 )
 
 func appendEntryHeader(entry []byte, leadership replica.Leadership, wallTime int64) []byte {
@@ -141,6 +143,9 @@ func (s *Server) applyInput(kind inputType, reader *codec.Reader, waiter shard.W
 		s.shard.ApplyElection()
 	case inputAdvanceClock:
 		s.shard.AdvanceClock(int64(reader.Uint()))
+	case inputCheckpoint:
+		reader.Uint()
+		s.group.RequestCheckpoint()
 	case inputSeal:
 		reader.Uint()
 		s.lifecycle.isSealed = true

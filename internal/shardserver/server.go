@@ -96,6 +96,8 @@ type Server struct {
 	closed      bool
 	// appliedIndex is the index of the last entry in the state. After a split it may be ahead of the host's.
 	appliedIndex uint64
+	// splitInput is the split that the leader logs after its next checkpoint.
+	splitInput []byte
 	// isSplitting is true while a split is handed over, and deferred holds the host's calls meanwhile.
 	isSplitting bool
 	deferred    []func()
@@ -273,7 +275,7 @@ func (s *Server) SetLeadership(leadership replica.Leadership) {
 	} else if s.deferWhileSplitting(func() { s.SetLeadership(leadership) }) {
 		return
 	}
-	s.leadership, s.transmitter = leadership, nil
+	s.leadership, s.transmitter, s.splitInput = leadership, nil, nil
 	unlogged, proposed := s.intake.setLeadership(leadership)
 	s.replies.addAll(unlogged, routing.StatusNotLeader)
 	s.replies.addAll(proposed, routing.StatusUnavailable)

@@ -21,10 +21,26 @@ type Child struct {
 	Index     uint64
 }
 
-// ProposeSplit logs split if this replica leads. It is safe on any goroutine. The split is abandoned if
+// ProposeSplit starts split if this replica leads. It is safe on any goroutine. The split is abandoned if
 // the shard cannot drain quickly, so the caller repeats it until Stats shows the new slots.
+//
+// The shard pauses for the split's own checkpoint, so every replica first takes an ordinary one, which
+// leaves that one little to write.
 func (s *Server) ProposeSplit(split shard.Split) {
-	s.intake.addEncodedInput(appendInput(nil, inputSplit, split.Append(nil)))
+	s.post(func() {
+		if s.leadership != 0 && s.splitInput == nil && split.SlotMap.Version > s.shard.SlotMap().Version {
+			s.splitInput = appendInput(nil, inputSplit, split.Append(nil))
+			s.intake.addControlInput(inputCheckpoint, 0)
+		}
+	})
+}
+
+// logPreparedSplit logs the split that waited for a checkpoint, if there is one.
+func (s *Server) logPreparedSplit() {
+	if s.splitInput != nil {
+		s.intake.addEncodedInput(s.splitInput)
+		s.splitInput = nil
+	}
 }
 
 // deferWhileSplitting reports whether a split is being handed over, and if so runs task afterwards.
