@@ -1,0 +1,135 @@
+# The client protocol
+
+## Problem
+
+At peak, 3,000 instances each send one batch in every 50 ms tick: 60,000 batches a second whatever the action rate. At 60,000
+actions/s a batch holds one action and one read. A small write to a socket costs 14 to 25 µs of CPU on the test machines, and the
+whole budget is 40 µs an action. So the costs of a tick (writes, wakeups, framing) matter more than those of a request.
+
+## Method
+
+All figures are from an otherwise idle 8-core AMD EPYC guest. Variants were switched in one binary and run alternately, three times
+each. A cell is the median, with the range in brackets. In each row only the named choice differs from the final design.
+
+- **Real**: `meridian bench` with `peak` at `--scale 0.25` (750 instances, 15,000 actions/s, so the full load's rate on each
+  connection), 7.5 million stored items, 10 s, no verification, the ledger on 6 cores and the bots on 2. The bots' CPU includes
+  generating the load and recording it.
+- **Ticks**: `go test ./internal/gateway -run '^$' -bench Ticks -benchtime 80x -cpu 4`. 500 SDK clients and a gateway share one
+  process, in front of scripted shards. *Light* is 1 action and 1 read a tick with 2 ms consensus rounds. *Heavy* is 10 and 10 with
+  6 ms rounds. Its CPU covers both ends and the harness.
+
+Real was measured early, when the ledger used 320 to 350 µs an action and nearly filled its cores. **The ledger's CPU in it tells the
+variants apart in no case.** Whatever the gateway saved, the shards probably spent on smaller batches. The bots' CPU and Ticks do.
+
+## gRPC streams against a framed protocol
+
+Both carry the same `RequestBatch` and `ResponseBatch` bytes on the same port, chosen by ALPN. gRPC got its best case: a codec that
+passes encoded batches through, static flow control windows (no bandwidth probes), and the same coalescing.
+
+| | Framed | gRPC |
+|---|---|---|
+| Real: bots' CPU, µs an action | 63 (62-63) | 96 (95-100) |
+| Real: ledger's CPU, µs an action | 325 (317-351) | 340 (329-343) |
+| Real: p99, ms | 42 (38-57) | 94 (77-134) |
+| Ticks light: CPU, µs a tick | 112 (105-114) | 162 (156-173) |
+| Ticks heavy: CPU, µs a tick | 195 (189-200) | 262 (253-273) |
+| Ticks heavy: action p99, ms | 34 (34-36) | 55 (54-60) |
+| Ticks light: allocations a tick | 4.8 | 26.3 |
+
+gRPC costs 50 to 67 µs more for each tick. It passes every message through one more goroutine in each direction at each end. In Real
+the gRPC client also lacks the raw socket calls described below, which explain about 22 of the bots' 33 µs, and its worse p99 is
+probably the bots' two cores running out.
+
+The SDK uses the framed protocol, which is about 100 lines. gRPC is the public API, so it stays, and the SDK keeps it as an option
+for HTTP/2 proxies.
+
+## When to write responses
+
+The answers to one batch come from many shards: a read after half a round, most actions after one, a trade after three.
+
+1. **No linger.** Wake the writer at each answer.
+2. **Linger by elapsed time** (commit aa4c894). Write when a batch is complete, or after as long as the first answer took, within 1
+   to 4 ms.
+3. **Linger by quantile.** Write when a batch is complete, or when it is as old as the 90th percentile of the connection's batches,
+   at most 25 ms. Later answers wait an eighth of that, at least 1 ms.
+
+| | 1. None | 2. Elapsed | 3. Quantile |
+|---|---|---|---|
+| Ticks light: writes a tick | 1.77 | 1.48 | 1.14 |
+| Ticks light: CPU, µs | 124 (111-132) | 119 (115-120) | 112 (105-114) |
+| Ticks light: action p50 / p99, ms | 3.9 / 12.1 | 3.9 / 12.0 | 3.8 / 12.0 |
+| Ticks light: read p50 / p99, ms | 2.1 / 3.8 | 3.4 / 6.8 | 3.8 / 9.3 |
+| Ticks heavy: writes a tick | 9.0 | 4.1 | 2.0 |
+| Ticks heavy: CPU, µs | 366 (359-367) | 252 (230-255) | 195 (189-200) |
+| Ticks heavy: action p50 / p99, ms | 10.5 / 35.6 | 12.4 / 34.9 | 23.9 / 34.4 |
+| Ticks heavy: read p50 / p99, ms | 5.3 / 17.5 | 6.3 / 13.3 | 23.5 / 26.8 |
+| Real: bots' CPU, µs an action | 78 (77-81) | 72 (70-74) | 63 (62-63) |
+| Real: action p50, ms | 13.5 (11-14) | 11.8 (12-13) | 16.6 (13-22) |
+| Real: action p99, ms | 44 (40-56) | 50 (34-51) | 42 (38-57) |
+| Real: read p99, ms | 27 (24-31) | 29 (22-29) | 31 (30-35) |
+
+The first guess, 2, assumed that a batch completes within a few milliseconds. Under load it does not, and load is when writes hurt.
+With 3 the actions' p99 is unchanged, and a heavy tick costs 47% less than with 1 and 23% less than with 2. The price is the median,
+which doubles under heavy load, and the reads' p99, which rises toward that of the actions. We accept it: a game applies results at its
+next tick, so any latency below 50 ms looks alike, and the limit is on p99. A lone request never waits, since its batch is complete.
+
+The estimate steps up by an eighth or down by a seventy-second, instead of averaging. One request that waits 5 s for a dead shard then
+moves it by one step.
+
+## Raw socket calls
+
+Go announces each system call to its scheduler in case it blocks. That can wake the monitor thread, which hands the processor to
+another thread when a call is slow. A write to a non-blocking socket never blocks, but on loopback it runs the receiver's TCP stack too.
+`wire.WrapSocket` makes the same calls with `RawSyscall`, and still waits in the runtime's poller.
+
+| | Standard | Raw |
+|---|---|---|
+| Real: bots' CPU, µs an action | 85 (83-86) | 63 (62-63) |
+| Real: ledger's CPU, µs an action | 326 (319-342) | 325 (317-351) |
+| Ticks light: CPU, µs | 113 (101-116) | 112 (105-114) |
+| Ticks heavy: CPU, µs | 188 (185-192) | 195 (189-200) |
+
+It gains 26% in the bots and nothing measurable elsewhere. A bot process has one core, where the monitor thread competes with the work;
+Ticks has idle processors. It is kept for the bots, and for game servers that give the SDK as little room.
+
+## Decoding without garbage
+
+The generated decoder allocates each nested message and each oneof wrapper. `requestDecoder` walks only the five container messages,
+into memory that it reuses, and gives the innermost messages to their generated code. On anything unusual it starts over with the
+generated decoder, and a fuzz test requires equal results.
+
+| | Generated | Reused |
+|---|---|---|
+| `BenchmarkDecodeRequest`, ns a request | 1,059 (1,056-1,105) | 607 (603-610) |
+| Bytes and allocations a request | 558 and 11 | 39 and about 1 |
+| Ticks heavy: CPU, µs | 228 (216-233) | 195 (189-200) |
+| Ticks heavy: allocations a tick | 166 | 6.6 |
+
+The decoder, the compiler and their buffers come from a pool instead of belonging to a connection, because 3,000 sets would each be
+cold. A batch's commands share one allocation. A shard's answer is never decoded: the gateway appends the tag, since concatenated
+protobuf messages merge, and the SDK reads only the tag and the error unless the caller asks for more.
+
+## Not built
+
+- **Skipping the read that returns `EAGAIN`.** All reads together were about 1.6 µs a tick on the gateway, against 14 for writes. The
+  runtime forgets a readiness event between two reads, so TLS would have had to run inside one poller callback.
+- **Writing from the goroutine that delivers the last answer.** It saves a wakeup, but that goroutine is a shard's apply queue or a
+  peer's reader, and the write would stall every other connection.
+
+## Failover: a design that collapsed
+
+The first SDK (commit 62e3409) had one rule for a paused node and a cut-off one: if no shard answers any call for 400 ms, dial another
+node. It passed every small test. In the first full-size run, on a crowded machine, one stall of over 400 ms made all 3,000 clients
+reconnect and resend together. Handshakes took 17% of the bots' CPU and 11% of the nodes', the stall grew, and nothing committed for
+60 s. The timer also scanned every pending call, which was 29% of the bots' CPU with that backlog.
+
+The rule confused a slow cluster with a bad node. Now:
+
+- After a third of the timeout the client pings. A node answers unless it has heard no peer for 150 ms. Only missing pongs, or more
+  than three timeouts of nothing but "unavailable", cause a failover. Slow or overloaded shards never do.
+- Each client jitters its timeout, discounts the lateness of its own timer, and abandons the dial if the old node speaks first.
+- Retries wait in a heap, and the scan for expired calls runs only when a deadline is due.
+
+One run of `machine-loss` (`--scale 0.03`, 40 s, a crowded machine) then had a longest stall of 650 ms, no unknown outcome and no lost
+session. The worst one-second p99 was 338 ms after the kill, 578 ms after the pause and 672 ms after the cut-off, each about the time
+that the shards had no leader.
