@@ -22,10 +22,8 @@ const (
 // Budgets bounds the cost of the requests in flight, for each admission class. No class can use the
 // budget of another, so a flood of actions never delays a session renewal.
 type Budgets struct {
+	// For interactive requests, loadLimiter chooses a limit of at most NodeBytes.
 	ConnectionBytes, NodeBytes [routing.ClassCount]int64
-	// GuaranteedBytes is what a stream may have in flight in each class even when NodeBytes is used up,
-	// so that busy instances cannot starve the others.
-	GuaranteedBytes int64
 }
 
 // DefaultBudgets are the budgets that docs/limits.md lists.
@@ -36,7 +34,19 @@ var DefaultBudgets = Budgets{
 	NodeBytes: [routing.ClassCount]int64{
 		routing.ClassSession: 16 << 20, routing.ClassInteractive: 64 << 20, routing.ClassCheckout: 16 << 20, routing.ClassBulk: 128 << 20,
 	},
-	GuaranteedBytes: 8 << 10,
+}
+
+func (g *Gateway) getNodeLimit(class routing.Class) int64 {
+	if class == routing.ClassInteractive {
+		return g.limiter.limitBytes.Load()
+	}
+	return g.options.Budgets.NodeBytes[class]
+}
+
+// getGuaranteedShare returns the usage up to which a stream is served although the node is at nodeLimit,
+// so that busy instances cannot starve the others. The shares add up to nodeLimit once more.
+func (g *Gateway) getGuaranteedShare(nodeLimit int64) int64 {
+	return nodeLimit / max(1, g.counters.connectionCount.Load())
 }
 
 // nodeUsage is the cost of all requests in flight, for each class.

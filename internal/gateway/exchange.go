@@ -34,9 +34,9 @@ type exchange struct {
 	gateway    *Gateway
 	ctx        context.Context
 	credential *meridianv1.Credential
-	// guaranteedBytes is 0 for a unary call, whose caller could otherwise claim the share many times.
-	guaranteedBytes int64
-	wakeup          chan struct{}
+	// isStream is false for a unary call, which has no guaranteed share: its caller could claim it many times.
+	isStream bool
+	wakeup   chan struct{}
 	// drained is signalled when the writer has taken output.
 	drained       chan struct{}
 	linger        *time.Timer
@@ -58,6 +58,7 @@ type pendingRequest struct {
 	cost       int64
 	batchIndex uint32
 	class      routing.Class
+	isAction   bool
 }
 
 type pendingBatch struct {
@@ -86,9 +87,9 @@ func (s *slab[T]) freeIndex(index uint32) { s.freeIndexes = append(s.freeIndexes
 
 func (s *slab[T]) isEmpty() bool { return len(s.freeIndexes) == len(s.elements) }
 
-func (g *Gateway) newExchange(ctx context.Context, guaranteedBytes int64) *exchange {
+func (g *Gateway) newExchange(ctx context.Context, isStream bool) *exchange {
 	e := &exchange{
-		gateway: g, ctx: ctx, credential: auth.GetCredential(ctx), guaranteedBytes: guaranteedBytes,
+		gateway: g, ctx: ctx, credential: auth.GetCredential(ctx), isStream: isStream,
 		wakeup: make(chan struct{}, 1), drained: make(chan struct{}, 1),
 		lingerPolicy: newLingerPolicy(g.options.MinLinger, g.options.MaxLinger),
 	}
@@ -119,13 +120,14 @@ func (e *exchange) closeBatch(batchIndex uint32) {
 
 // admitRequest charges request to the budgets and returns its token, or else the response that refuses it.
 func (e *exchange) admitRequest(request pendingRequest) (token uint64, refusal []byte) {
-	budgets, nodeUsage := &e.gateway.options.Budgets, &e.gateway.usage[request.class]
+	g := e.gateway
+	nodeUsage, nodeLimit := &g.usage[request.class], g.getNodeLimit(request.class)
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	switch used := e.usage[request.class]; {
-	case used >= budgets.ConnectionBytes[request.class]:
+	case used >= g.options.Budgets.ConnectionBytes[request.class]:
 		return 0, connectionBudgetResponse
-	case used+request.cost > e.guaranteedBytes && nodeUsage.Load() >= budgets.NodeBytes[request.class]:
+	case nodeUsage.Load() >= nodeLimit && !(e.isStream && used <= g.getGuaranteedShare(nodeLimit)):
 		return 0, nodeBudgetResponse
 	}
 	e.usage[request.class] += request.cost
@@ -157,11 +159,24 @@ func (e *exchange) DeliverReply(token uint64, status routing.Status, payload []b
 	e.requests.freeIndex(uint32(token))
 	e.usage[request.class] -= request.cost
 	e.gateway.usage[request.class].Add(-request.cost)
+	if request.class == routing.ClassInteractive {
+		e.reportLoad(request, status)
+	}
 	if len(e.output) >= maxOutputBytes {
 		payload = unreadOutputResponse
 	}
 	e.appendResponse(request.tag, payload)
 	e.releaseBatch(request.batchIndex)
+}
+
+func (e *exchange) reportLoad(request pendingRequest, status routing.Status) {
+	limiter := e.gateway.limiter
+	if status == routing.StatusAnswered {
+		limiter.answeredBytes.Add(request.cost)
+	}
+	if request.isAction && status != routing.StatusOverloaded {
+		limiter.observeAction(e.gateway.options.Runtime.MonotonicTime() - e.batches.elements[request.batchIndex].arrivalTime)
+	}
 }
 
 func (e *exchange) appendResponse(tag uint64, response []byte) {

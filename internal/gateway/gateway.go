@@ -66,6 +66,7 @@ type Gateway struct {
 	httpRoutes  *http.ServeMux
 
 	usage    nodeUsage
+	limiter  *loadLimiter
 	quotas   quotaTable
 	counters counters
 }
@@ -80,6 +81,7 @@ func New(options Options) *Gateway {
 	options.TLS.NextProtos = []string{wire.FramedProtocol, protocolHTTP1, protocolHTTP2}
 	g := &Gateway{options: options, methodRoles: map[string]meridianv1.Role{}, httpRoutes: http.NewServeMux()}
 	g.lifetime, g.cancel = context.WithCancel(context.Background())
+	g.limiter = newLoadLimiter(options.Budgets.NodeBytes[routing.ClassInteractive])
 	g.initializeGRPC()
 	g.initializeHTTP()
 	return g

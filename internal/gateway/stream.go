@@ -25,7 +25,7 @@ func (g *Gateway) serveExchange(ctx context.Context, stream wire.Stream, sendsGr
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	e := g.newExchange(ctx, g.options.Budgets.GuaranteedBytes)
+	e := g.newExchange(ctx, true)
 	context.AfterFunc(ctx, func() { notifyChannel(e.wakeup) })
 	go func() {
 		if err := e.readBatches(stream); errors.Is(err, io.EOF) {
@@ -103,7 +103,7 @@ func (e *exchange) writeBatches(stream wire.Stream) error {
 
 // executeRequest runs one unary call through the same checks and budgets as a stream.
 func (g *Gateway) executeRequest(ctx context.Context, request *meridianv1.Request) *meridianv1.Response {
-	e := g.newExchange(ctx, 0)
+	e := g.newExchange(ctx, false)
 	submission := e.startSubmission()
 	submission.addRequest(request, request.SizeVT())
 	submission.finish()

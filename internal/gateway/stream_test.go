@@ -148,7 +148,7 @@ func TestStatusesBecomeCodesThatSayWhenToRetry(t *testing.T) {
 
 func TestBudgetsIsolateClassesAndConnections(t *testing.T) {
 	budgets := gateway.DefaultBudgets
-	budgets.NodeBytes[routing.ClassInteractive], budgets.ConnectionBytes[routing.ClassCheckout], budgets.GuaranteedBytes = 1, 1, 1000
+	budgets.NodeBytes[routing.ClassInteractive], budgets.ConnectionBytes[routing.ClassCheckout] = 1, 1
 	cluster, node := startCluster(t, gateway.Options{Budgets: budgets})
 	busy, other := cluster.Dial(client.Options{Retry: singleAttempt}), cluster.Dial(client.Options{Retry: singleAttempt})
 	var admitted []*gatewaytest.Call

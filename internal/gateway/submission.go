@@ -43,6 +43,7 @@ var submissionPool = sync.Pool{New: func() any { return &submission{} }}
 func (e *exchange) startSubmission() *submission {
 	s := submissionPool.Get().(*submission)
 	s.exchange, s.arrivalTime, s.requestCount = e, e.gateway.options.Runtime.MonotonicTime(), 0
+	e.gateway.limiter.updateLimit(s.arrivalTime)
 	s.batchIndex = e.openBatch(s.arrivalTime)
 	return s
 }
@@ -100,7 +101,7 @@ func (s *submission) addRequest(request *meridianv1.Request, encodedBytes int) {
 		return
 	}
 	class, cost, isQuery := classifyRequest(request, encodedBytes)
-	token, refusal := e.admitRequest(pendingRequest{tag: request.Tag, cost: cost, batchIndex: s.batchIndex, class: class})
+	token, refusal := e.admitRequest(pendingRequest{tag: request.Tag, cost: cost, batchIndex: s.batchIndex, class: class, isAction: request.GetAction() != nil})
 	if refusal != nil {
 		e.gateway.counters.overloadedCount.Add(1)
 		e.refuseRequest(request.Tag, refusal)
