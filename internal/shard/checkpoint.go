@@ -51,7 +51,7 @@ func appendUints(buffer []byte, values ...uint64) []byte {
 // AppendState appends everything but the accounts and books. Replicas at one log index append equal bytes.
 func (s *Shard) AppendState(buffer []byte) []byte {
 	buffer = appendUints(buffer, stateFormatVersion, uint64(s.clock.Value()), s.elapsedMs, s.transactionCount)
-	buffer = s.appendEpochs(s.channels.Append(s.slotMap.Append(buffer)))
+	buffer = s.channels.Append(s.slotMap.Append(buffer))
 	if buffer = codec.AppendBool(codec.AppendBool(buffer, s.awaitsSettlements), s.split != nil); s.split != nil {
 		buffer = s.split.Append(buffer)
 	}
@@ -96,7 +96,6 @@ func (s *Shard) readState(stored rows.Reader) (encodedFragments [][]byte, err er
 	s.elapsedMs, s.transactionCount = reader.Uint(), reader.Uint()
 	s.slotMap = command.ReadSlotMap(&reader)
 	s.channels = channel.ReadSet(s.id, &reader)
-	s.readEpochs(&reader)
 	if s.awaitsSettlements = reader.Bool(); reader.Bool() {
 		s.split = readSplit(&reader)
 	}
@@ -167,9 +166,6 @@ func (s *Shard) restoreFragment(encoded []byte) error {
 	}
 	if !reserved {
 		s.queues.Insert(&f.entry)
-		if !f.entry.Sequenced {
-			s.epochs.unmergedIDs = append(s.epochs.unmergedIDs, f.id)
-		}
 		return nil
 	}
 	if err := s.economy.RestorePlan(&f.command, reader.Rest(), &f.plan); err != nil {

@@ -19,13 +19,13 @@ func (s *Shard) startTransaction(f *fragment) {
 		s.abortTransaction(f, 0, refusal)
 		return
 	}
-	epoch := s.epochs.closed[s.id] + 1
+	s.proposePosition(f, len(f.participants) == 0)
 	for _, p := range f.participants {
 		slots, _ := s.slotMap.FindSlots(p.shard)
-		message := codec.AppendUint(s.beginMessage(messagePrepare, f.id, 0), epoch)
+		message := codec.AppendBool(s.beginMessage(messagePrepare, f.id, f.entry.Position.Timestamp), len(f.participants) == 1)
 		s.sendMessage(p.shard, append(codec.AppendUint(message, uint64(slots.Last)), f.encoded...))
 	}
-	s.queueInEpoch(f, epoch)
+	s.queueFragment(f)
 }
 
 func (s *Shard) findParticipants(f *fragment) {
@@ -45,6 +45,19 @@ func (s *Shard) findParticipants(f *fragment) {
 
 func (f *fragment) findParticipant(shard command.ShardID) int {
 	return slices.IndexFunc(f.participants, func(p participant) bool { return p.shard == shard })
+}
+
+func (s *Shard) handleProposal(f *fragment, proposal int64) {
+	f.maxProposal = max(f.maxProposal, proposal)
+	if f.proposalCount++; f.proposalCount < len(f.participants) {
+		return
+	}
+	if len(f.participants) > 1 {
+		for _, p := range f.participants {
+			s.sendMessage(p.shard, s.beginMessage(messageSequence, f.id, f.maxProposal))
+		}
+	}
+	s.queues.Sequence(&f.entry, f.maxProposal)
 }
 
 func (s *Shard) handleVoteYes(f *fragment, source command.ShardID, vote []byte) {

@@ -142,6 +142,20 @@ func (s *Shard) selectLocalLegs(f *fragment) {
 	}
 }
 
+// proposePosition gives a new fragment a position after every fragment that the shard knows of.
+func (s *Shard) proposePosition(f *fragment, sequenced bool) {
+	f.startMs = s.elapsedMs
+	f.entry.Position = ordering.Position{Timestamp: s.clock.IssueTimestamp(), TransactionID: f.id}
+	f.entry.Sequenced = sequenced
+}
+
+// queueFragment evaluates a new fragment if it can, and otherwise leaves it to wait for its turn.
+func (s *Shard) queueFragment(f *fragment) {
+	if s.queues.Submit(&f.entry) {
+		s.trackFragment(f)
+	}
+}
+
 // reserve makes a fragment that votes yes hold what its plan needs.
 func (s *Shard) reserve(f *fragment) {
 	s.trackFragment(f)

@@ -18,8 +18,10 @@ const (
 	// messagePrepare carries a command to a participant: whether it is the only one, the last slot
 	// that the coordinator believes it owns, and the command.
 	messagePrepare messageType = iota + 1
-	// messageEpochClosed has as its subject the epoch that the sender has closed.
-	messageEpochClosed
+	// messageProposal carries a participant's proposal in its timestamp.
+	messageProposal
+	// messageSequence carries the largest proposal in its timestamp.
+	messageSequence
 	// messageVoteYes carries the participant's plan summary.
 	messageVoteYes
 	// messageRefusal carries an error from a participant or from a book.
@@ -74,8 +76,6 @@ func (s *Shard) applyMessage(source command.ShardID, message []byte) {
 		s.handleFenceConfirmed(pendingFence{source: source, location: subject, opened: reader.Uint(), revoked: reader.Uint()})
 	case messageSlotMap:
 		s.adoptSlotMap(command.ReadSlotMap(&reader))
-	case messageEpochClosed:
-		s.epochs.closed[source] = subject
 	case messagePing:
 	default:
 		// An attempt that has ended has no fragment, and its ID is never used again.
@@ -90,6 +90,10 @@ func (s *Shard) applyMessage(source command.ShardID, message []byte) {
 
 func (s *Shard) applyFragmentMessage(f *fragment, source command.ShardID, kind messageType, timestamp int64, reader *codec.Reader) {
 	switch kind {
+	case messageProposal:
+		s.handleProposal(f, timestamp)
+	case messageSequence:
+		s.queues.Sequence(&f.entry, timestamp)
 	case messageVoteYes:
 		s.handleVoteYes(f, source, reader.Rest())
 	case messageRefusal:

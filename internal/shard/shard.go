@@ -95,7 +95,6 @@ type Shard struct {
 	// awaitsSettlements is true while a settlement that was grouped by an older slot map is in flight.
 	awaitsSettlements bool
 	split             *Split
-	epochs            epochs
 	sessions          map[uint64]*session
 	fences            []pendingFence
 
@@ -147,7 +146,6 @@ func Open(config Config) (*Shard, error) {
 		settling: map[command.ShardID]struct{}{}, sessions: map[uint64]*session{}, blockedAccounts: map[uint64]command.ShardID{},
 	}
 	s.lookahead.shard = s
-	s.epochs.closed = map[command.ShardID]uint64{}
 	s.queues = ordering.NewQueues(s.evaluateFragment)
 	encodedFragments, err := s.readState(config.Rows)
 	if err != nil {
@@ -239,7 +237,6 @@ func (s *Shard) AdvanceClock(timestamp int64) { s.clock.Observe(max(timestamp, s
 // EndEntry finishes a log entry.
 func (s *Shard) EndEntry() {
 	s.continueSettlements()
-	s.advanceEpochs()
 	s.completeFences()
 	s.continueSplit()
 	s.economy.Trim()
