@@ -227,14 +227,3 @@ func ReadSet(self command.ShardID, reader *codec.Reader) *Set {
 	s.AdvanceTime(0)
 	return s
 }
-
-// PeekMessages visits the messages of packet, whether or not they are next in order.
-func PeekMessages(packet []byte, visit func(message []byte)) {
-	reader := codec.NewReader(packet)
-	reader.Uint()
-	reader.Uint()
-	reader.Uint()
-	for reader.Len() > 0 {
-		visit(reader.Bytes())
-	}
-}

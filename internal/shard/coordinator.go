@@ -19,20 +19,13 @@ func (s *Shard) startTransaction(f *fragment) {
 		s.abortTransaction(f, 0, refusal)
 		return
 	}
-	s.proposePosition(f, true)
-	if !f.hasLastAgent() {
-		for _, p := range f.participants {
-			s.sendPrepare(f, p.shard, nil)
-		}
+	s.proposePosition(f, len(f.participants) == 0)
+	for _, p := range f.participants {
+		slots, _ := s.slotMap.FindSlots(p.shard)
+		message := codec.AppendBool(s.beginMessage(messagePrepare, f.id, f.entry.Position.Timestamp), len(f.participants) == 1)
+		s.sendMessage(p.shard, append(codec.AppendUint(message, uint64(slots.Last)), f.encoded...))
 	}
 	s.queueFragment(f)
-}
-
-// sendPrepare sends the command to a participant, which decides if vote, the coordinator's, is given.
-func (s *Shard) sendPrepare(f *fragment, destination command.ShardID, vote []byte) {
-	slots, _ := s.slotMap.FindSlots(destination)
-	message := codec.AppendBytes(codec.AppendBool(s.beginMessage(messagePrepare, f.id, s.clock.Value()), f.handedOff), vote)
-	s.sendMessage(destination, append(codec.AppendUint(message, uint64(slots.Last)), f.encoded...))
 }
 
 func (s *Shard) findParticipants(f *fragment) {
@@ -52,6 +45,19 @@ func (s *Shard) findParticipants(f *fragment) {
 
 func (f *fragment) findParticipant(shard command.ShardID) int {
 	return slices.IndexFunc(f.participants, func(p participant) bool { return p.shard == shard })
+}
+
+func (s *Shard) handleProposal(f *fragment, proposal int64) {
+	f.maxProposal = max(f.maxProposal, proposal)
+	if f.proposalCount++; f.proposalCount < len(f.participants) {
+		return
+	}
+	if len(f.participants) > 1 {
+		for _, p := range f.participants {
+			s.sendMessage(p.shard, s.beginMessage(messageSequence, f.id, f.maxProposal))
+		}
+	}
+	s.queues.Sequence(&f.entry, f.maxProposal)
 }
 
 func (s *Shard) handleVoteYes(f *fragment, source command.ShardID, vote []byte) {
@@ -142,7 +148,7 @@ func (s *Shard) commitAction(f *fragment, votes [][]byte, timestamp int64, resul
 
 // sendCommit sends each participant the decision, with the other shards' votes if it needs them.
 func (s *Shard) sendCommit(f *fragment, timestamp int64) {
-	if len(f.participants) == 0 || f.hasLastAgent() {
+	if len(f.participants) == 0 {
 		return
 	}
 	needsVotes := economy.NeedsVotes(&f.command)

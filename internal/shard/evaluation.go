@@ -22,10 +22,6 @@ func (s *Shard) evaluateFragment(f *fragment) (voted bool) {
 		s.observer.RetryReads(f.command.Actor)
 		s.respond(f.waiter, s.beginResponse(s.clock.Value()))
 		s.freeFragment(f)
-	case f.hasLastAgent() && s.isCoordinator(f):
-		s.handToLastAgent(f)
-	case f.hasLastAgent():
-		s.decideAsLastAgent(f)
 	case !s.isCoordinator(f):
 		s.reserve(f)
 		s.sendMessage(getCoordinator(f.id), f.plan.AppendVote(s.beginMessage(messageVoteYes, f.id, f.voteClock)))

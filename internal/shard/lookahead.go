@@ -51,7 +51,7 @@ func (l *Lookahead) AddPacket(packet []byte) {
 		case messagePrepare:
 			readPrepareHeader(&reader)
 			l.AddCommand(reader.Rest())
-		case messageDecided, messageVoteYes, messageCommit, messageOutcome:
+		case messageProposal, messageSequence, messageVoteYes, messageCommit, messageOutcome:
 			// A vote usually follows the proposal of the same transaction.
 			if last := len(l.transactionIDs) - 1; last < 0 || l.transactionIDs[last] != subject {
 				l.shard.fragments.Prefetch(subject)

@@ -18,8 +18,10 @@ const (
 	// messagePrepare carries a command to a participant: whether it is the only one, the last slot
 	// that the coordinator believes it owns, and the command.
 	messagePrepare messageType = iota + 1
-	// messageDecided carries the last agent's commit timestamp, the result and its vote.
-	messageDecided
+	// messageProposal carries a participant's proposal in its timestamp.
+	messageProposal
+	// messageSequence carries the largest proposal in its timestamp.
+	messageSequence
 	// messageVoteYes carries the participant's plan summary.
 	messageVoteYes
 	// messageRefusal carries an error from a participant or from a book.
@@ -88,8 +90,10 @@ func (s *Shard) applyMessage(source command.ShardID, message []byte) {
 
 func (s *Shard) applyFragmentMessage(f *fragment, source command.ShardID, kind messageType, timestamp int64, reader *codec.Reader) {
 	switch kind {
-	case messageDecided:
-		s.handleDecided(f, timestamp, reader)
+	case messageProposal:
+		s.handleProposal(f, timestamp)
+	case messageSequence:
+		s.queues.Sequence(&f.entry, timestamp)
 	case messageVoteYes:
 		s.handleVoteYes(f, source, reader.Rest())
 	case messageRefusal:

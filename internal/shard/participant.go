@@ -6,15 +6,15 @@ import (
 )
 
 // readPrepareHeader reads what precedes the command in a messagePrepare.
-func readPrepareHeader(reader *codec.Reader) (decides bool, vote []byte, lastSlot command.Slot) {
-	return reader.Bool(), reader.Bytes(), command.Slot(reader.Uint())
+func readPrepareHeader(reader *codec.Reader) (isSole bool, lastSlot command.Slot) {
+	return reader.Bool(), command.Slot(reader.Uint())
 }
 
 // handlePrepare queues this shard's fragment of another shard's transaction. The proposal is sent
 // before the vote and without waiting for it: until the coordinator has it, its own fragment blocks
 // others, which this fragment may be waiting for.
 func (s *Shard) handlePrepare(transactionID uint64, reader *codec.Reader) {
-	decides, vote, lastSlot := readPrepareHeader(reader)
+	isSole, lastSlot := readPrepareHeader(reader)
 	if lastSlot != s.slots.Last || s.split != nil {
 		s.sendRefusal(transactionID, newUnavailableError("shard %d is splitting, or was split after the transaction was routed", s.id))
 		return
@@ -26,10 +26,8 @@ func (s *Shard) handlePrepare(transactionID uint64, reader *codec.Reader) {
 	}
 	f.id = transactionID
 	s.selectLocalLegs(f)
-	s.proposePosition(f, true)
-	if decides {
-		f.participants = append(f.participants, participant{getCoordinator(f.id), vote})
-	}
+	s.proposePosition(f, isSole)
+	s.sendMessage(getCoordinator(f.id), s.beginMessage(messageProposal, f.id, f.entry.Position.Timestamp))
 	s.queueFragment(f)
 }
 

@@ -48,9 +48,6 @@ func (s *Shard) checkOldFragment(f *fragment) {
 		if refusal == nil && !f.reserved {
 			refusal = s.findSilentHolder(f)
 		}
-		if refusal == nil && !s.isCoordinator(f) && s.elapsedMs-f.startMs >= deadlockTimeoutMs {
-			refusal = newUnavailableError("transaction %d may be deadlocked on shard %d", f.id, s.id)
-		}
 		if refusal == nil && s.elapsedMs-f.startMs >= attemptTimeoutMs {
 			refusal = newUnavailableError("transaction %d was undecided on shard %d after %d ms", f.id, s.id, attemptTimeoutMs)
 		}

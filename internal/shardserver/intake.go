@@ -137,10 +137,6 @@ func (s *Server) ReceivePacket(packet []byte) (isLeader bool) {
 		in.packets, in.packetBytes = append(in.packets, packet), in.packetBytes+len(packet)
 	}
 	in.proposeAndUnlock()
-	s.post(func() {
-		s.shard.RespondEarly(packet)
-		s.replies.deliver(in)
-	})
 	return isLeader
 }
 
