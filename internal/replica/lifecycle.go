@@ -91,11 +91,16 @@ func (h *Host) newInitialDescriptor(options BootstrapOptions) (descriptor, error
 	}
 	if options.Parent != nil {
 		parent := h.groupsByID[*options.Parent]
-		if parent == nil || parent.replica != d.replica {
+		switch isSetAside, isRemoved := h.removedGroups[*options.Parent]; {
+		case parent != nil && parent.replica == d.replica:
+			// A floor that includes the entry shows a recovery after it, so the disk may have forgotten the child.
+			d.isSuspect = d.isSuspect || parent.isSuspect || parent.floor.index >= options.Index
+		case isRemoved && !isSetAside:
+			// The parent's replica was moved away before it reached the entry.
+			d.isSuspect = true
+		default:
 			return d, fmt.Errorf("voters %v, parent group %d: %w", options.Voters, *options.Parent, ErrNotInitialVoter)
 		}
-		// A floor that includes the entry shows a recovery after it, so the disk may have forgotten the child.
-		d.isSuspect = d.isSuspect || parent.isSuspect || parent.floor.index >= options.Index
 	}
 	switch {
 	case d.replica == 0:

@@ -23,8 +23,9 @@ import (
 // lacks an entry which it once acknowledged.
 
 // maxSuspectHeartbeatCount is the number of one leader's heartbeats after which a suspect replica that still
-// lacks an answer gives up its ID. The others have then kept a quorum for several election timeouts.
-const maxSuspectHeartbeatCount = 160
+// lacks an answer gives up its ID. That cannot be undone and costs a snapshot, so it waits 20 s at the default
+// interval: the leader has usually replaced a lost voter by then, which lets the recovery complete.
+const maxSuspectHeartbeatCount = 800
 
 type recoveryState struct {
 	nonce uint64

@@ -56,8 +56,9 @@ type GroupStatus struct {
 	LastIndex, CommitIndex, AppliedIndex, CheckpointIndex uint64
 	// ConfigurationIndex is the log index at which Members took effect. A greater one is more recent.
 	ConfigurationIndex uint64
-	// HasInitialConfiguration reports that the replica was bootstrapped, and Members has not changed since.
-	HasInitialConfiguration bool
+	// InitialVoters and InitialIndex are the group's first configuration, if the replica was bootstrapped.
+	InitialVoters []ID
+	InitialIndex  uint64
 	// Members is sorted by ID. While a replica is being replaced, its node may appear twice.
 	Members []MemberStatus
 	// AwaitedProbes lists the voters that a suspect replica has not heard from.
@@ -127,7 +128,7 @@ func (g *group) getStatus() GroupStatus {
 		AwaitedProbes:      g.getAwaitedVoters(),
 		IsBelowFloor:       g.raft != nil && g.lastEntry.isBefore(g.floor),
 	}
-	status.HasInitialConfiguration = g.initial.index != 0 && g.configuration.index == g.initial.index
+	status.InitialVoters, status.InitialIndex = g.initial.voters, g.initial.index
 	for index, m := range g.members {
 		status.Members[index] = MemberStatus{Replica: m.id, IsLearner: !g.configuration.hasVoter(m.id)}
 	}

@@ -190,7 +190,7 @@ func (a *Agent) BootstrapChild(options replica.BootstrapOptions, metadata []byte
 // installing a later snapshot. The child's leader would replace that voter, but until it has, a reboot or
 // one lost disk would leave the child without a quorum for good. So the voter is asked to exist first.
 func (r *reconciler) reportMissedSplit(group replica.GroupStatus, state State, local *localGroup) {
-	if local.tickCount++; local.tickCount < missedSplitTickCount || !group.HasInitialConfiguration || group.Leader != 0 && group.State != replica.StateLeader {
+	if local.tickCount++; local.tickCount < missedSplitTickCount || group.InitialIndex == 0 || group.Leader != 0 && group.State != replica.StateLeader {
 		return
 	}
 	parent := state.FindGroup(uint32(group.Group)).GetParent()
@@ -200,20 +200,20 @@ func (r *reconciler) reportMissedSplit(group replica.GroupStatus, state State, l
 	if parent == 0 {
 		return
 	}
-	missed := &meridianv1.MissedSplit{Parent: parent, Child: uint32(group.Group), Index: group.ConfigurationIndex}
-	for _, member := range group.Members {
-		missed.Voters = append(missed.Voters, uint64(member.Replica))
+	missed := &meridianv1.MissedSplit{Parent: parent, Child: uint32(group.Group), Index: group.InitialIndex}
+	for _, voter := range group.InitialVoters {
+		missed.Voters = append(missed.Voters, uint64(voter))
 	}
 	request := &meridianv1.TopologyRequest{Body: &meridianv1.TopologyRequest_MissedSplit{MissedSplit: missed}}
 	for _, member := range group.Members {
-		if member.Replica != group.Replica && !member.IsActive {
+		if member.Replica != group.Replica && !member.IsActive && slices.Contains(group.InitialVoters, member.Replica) {
 			r.agent.sendMessage(member.Replica.Node(), &meridianv1.TopologyMessage{Request: request})
 		}
 	}
 }
 
 // createMissedChild creates a suspect replica that waits for a snapshot. The host refuses if the node has
-// or had a replica of the child, or no longer has the parent's replica that the split named.
+// or had a replica of the child, or has lost the parent's replica that the split named.
 func (a *Agent) createMissedChild(missed *meridianv1.MissedSplit) {
 	parent := replica.GroupID(missed.Parent)
 	options := replica.BootstrapOptions{Group: replica.GroupID(missed.Child), Parent: &parent, Index: missed.Index, Suspect: true}
