@@ -6,6 +6,7 @@ import (
 
 	"github.com/dovetailforge/meridian/internal/codec"
 	"github.com/dovetailforge/meridian/internal/command"
+	"github.com/dovetailforge/meridian/internal/cpucache"
 )
 
 // SilenceThresholdMs is how long a peer may leave messages unacknowledged before it counts as silent.
@@ -124,12 +125,15 @@ const (
 	maxShardID = 1<<16 - 1
 	// maxIdleOutboxBytes is the most capacity that an empty outbox keeps.
 	maxIdleOutboxBytes = 1 << 20
+	maxPrefetchedBytes = 1 << 10
 )
 
 func (s *Set) trimOutbox(p *peer, acknowledged uint64) {
 	if acknowledged <= p.acknowledged {
 		return
 	}
+	// Each length leads to the next, and they have left the CPU cache since they were written.
+	cpucache.PrefetchSlice(p.outbox[p.head:min(len(p.outbox), p.head+maxPrefetchedBytes)])
 	reader := codec.NewReader(p.outbox[p.head:])
 	for ; p.acknowledged < acknowledged; p.acknowledged++ {
 		reader.Bytes()

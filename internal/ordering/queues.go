@@ -47,6 +47,9 @@ func NewQueues[Fragment any](evaluate func(Fragment) (voted bool)) *Queues[Fragm
 	return &Queues[Fragment]{evaluate: evaluate}
 }
 
+// Warm starts to load the entry of account in the table of queues into the CPU cache.
+func (q *Queues[Fragment]) Warm(account uint64) { q.accounts.Prefetch(hashtable.ID(account)) }
+
 // Submit evaluates entry at once if its turn has come, and queues it unless it votes. It reports
 // whether entry is queued.
 func (q *Queues[Fragment]) Submit(entry *Entry[Fragment]) (queued bool) {

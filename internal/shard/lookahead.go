@@ -39,6 +39,7 @@ func (l *Lookahead) AddCommand(encoded []byte) {
 func (l *Lookahead) addAccount(account uint64) {
 	if len(l.accountIDs) < maxLookaheadCount && l.shard.slots.Contains(command.AccountSlot(account)) {
 		l.accountIDs = append(l.accountIDs, account)
+		l.shard.queues.Warm(account)
 	}
 }
 
