@@ -61,7 +61,7 @@ func newBenchCommand() *cobra.Command {
 	flags.StringVar(&options.RecordDirectory, "record-dir", "", "parent directory of the bots' records (default: /dev/shm if it has room)")
 	flags.StringVar(&options.ProfileDirectory, "profile-dir", "", "directory that receives profiles of the local nodes and the bots")
 	flags.BoolVar(&options.Keep, "keep", false, "keep the data, logs and records")
-	flags.BoolVar(&options.SkipVerification, "skip-verification", false, "omit the checker and the audit, for profiling")
+	flags.BoolVar(&options.SkipVerification, "skip-verification", false, "write no record and omit the checker, for profiling and very long runs; the audit still runs")
 	flags.StringSliceVar(&remote.Addresses, "address", nil, "use the running cluster with these client addresses")
 	flags.StringVar(&remote.ClusterDirectory, "cluster-dir", "", "use the running cluster whose credentials are in this directory (default with --address: "+clusterdir.DefaultPath+")")
 	flags.BoolVar(&remote.SkipImport, "skip-import", false, "the running cluster already holds this workload's world")

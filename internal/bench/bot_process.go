@@ -47,6 +47,9 @@ func (r *run) startBot(load assignment, replacement *bot.Replacement) (*botProce
 		assignment: load, recordPath: path + recordSuffix, samplePath: path + ".samples",
 		online: make(chan struct{}), exited: make(chan struct{}),
 	}
+	if r.SkipVerification {
+		process.recordPath = ""
+	}
 	spec := bot.Spec{
 		Workload: r.Workload, Seed: r.Seed ^ uint64(r.workers.index)<<48 ^ uint64(len(r.bots))<<32, Protocol: r.Protocol,
 		InstanceCredentials: r.target.instance, ServiceCredentials: r.target.service,

@@ -48,7 +48,10 @@ func estimateDiskBytes(options *Options) (dataBytes, recordBytes int64) {
 	dataBytes = int64(w.Cluster.Nodes)*nodeBytes + int64(options.ReplicaCount)*replicaBytes
 	eventBytes, sampleBytes := bot.EstimateRecordBytes(actionCount, readCount)
 	recordBytes = int64(eventBytes+sampleBytes) + int64(w.World.OnlinePlayers)*recordPlayerBytes
-	if remote := options.Remote; remote != nil && remote.WorkerIndex != 0 {
+	if options.SkipVerification {
+		recordBytes = int64(sampleBytes)
+	}
+	if remote := options.Remote; remote != nil && (remote.WorkerIndex != 0 || options.SkipVerification) {
 		recordBytes /= int64(remote.WorkerCount)
 	}
 	return dataBytes, recordBytes

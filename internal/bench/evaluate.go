@@ -142,11 +142,9 @@ func (r *run) uploadResults(ctx context.Context, own *summary) error {
 	if err := os.WriteFile(summaryPath, encoded, 0o600); err != nil {
 		return err
 	}
-	var paths []string
-	if !r.SkipVerification {
-		if paths, err = r.listFiles(recordSuffix); err != nil {
-			return err
-		}
+	paths, err := r.listFiles(recordSuffix)
+	if err != nil {
+		return err
 	}
 	for _, path := range append(paths, summaryPath) {
 		if err := r.workers.uploadFile(ctx, path); err != nil {
@@ -158,7 +156,7 @@ func (r *run) uploadResults(ctx context.Context, own *summary) error {
 
 // completeReport adds the parts of the report that need the ledger.
 func (r *run) completeReport(ctx context.Context, report *Report) error {
-	if r.SkipVerification || (r.isSearchStep && !report.WithinLimits) {
+	if r.isSearchStep && !report.WithinLimits {
 		return nil
 	}
 	if report.HotBookPerSecond != nil {

@@ -35,7 +35,7 @@ type Options struct {
 	Keep bool
 	// ProfileDirectory, if not empty, receives profiles of the nodes and the bots.
 	ProfileDirectory string
-	// SkipVerification omits the checker and the audit. Such a run is for profiling, not for publication.
+	// SkipVerification omits the record and the checker, but not the audit.
 	SkipVerification bool
 
 	// LedgerCPUs and BotCPUs restrict the processes. By default the bots get a quarter of the machine.

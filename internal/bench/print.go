@@ -79,7 +79,7 @@ func (r *Report) PrintSummary(output io.Writer) error {
 	case r.Verified:
 		printRow("Result", "passed: the checker verified %d transactions, reads and rejections; the audit of %d items balances", r.CheckedCount, r.AuditedItemCount)
 	default:
-		printRow("Result", "not verified")
+		printRow("Result", "not verified; the audit of %d items balances", r.AuditedItemCount)
 	}
 	return table.Flush()
 }

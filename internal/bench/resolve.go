@@ -29,17 +29,20 @@ type requestKey struct {
 
 // resolveUnknownActions asks the ledger for the outcome of every action whose bot was killed or got
 // no final reply, and adds those calls to the record. It returns the number that remain unknown.
+// Without records it can resolve none.
 func (r *run) resolveUnknownActions(ctx context.Context) (unknownCount int64, err error) {
 	var keys []requestKey
 	for _, process := range r.listBots() {
-		if process.isKilled.Load() || process.status.UnknownCount > 0 {
+		if process.recordPath == "" {
+			unknownCount += process.status.UnknownCount
+		} else if process.isKilled.Load() || process.status.UnknownCount > 0 {
 			if keys, err = appendUnknownActions(keys, process.recordPath); err != nil {
 				return 0, fmt.Errorf("read %s: %w", process.recordPath, err)
 			}
 		}
 	}
 	if len(keys) == 0 {
-		return 0, nil
+		return unknownCount, nil
 	}
 	r.logf("Resolving %d actions whose outcome their bots did not learn", len(keys))
 	record, err := bot.CreateMappedFile(filepath.Join(r.directories.records, fmt.Sprintf("resolver-%d%s", r.workers.index, recordSuffix)))

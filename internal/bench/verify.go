@@ -16,16 +16,18 @@ const maxAuditReportBytes = 1 << 30
 
 // verify runs the checker and the audit at the same time, and adds their findings to report.
 func (r *run) verify(ctx context.Context, report *Report) error {
-	r.logf("Verifying the record and auditing the ledger")
-	var checked *checker.Report
+	r.logf("Checking the results")
+	checked := &checker.Report{}
 	var audit *pb.AuditReport
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() (err error) { checked, err = r.checkRecords(ctx); return err })
+	if !r.SkipVerification {
+		group.Go(func() (err error) { checked, err = r.checkRecords(ctx); return err })
+	}
 	group.Go(func() (err error) { audit, err = r.auditLedger(ctx); return err })
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	report.Verified, report.CheckedCount, report.AuditedItemCount = true, int64(checked.CheckedCount), int64(audit.ItemCount)
+	report.Verified, report.CheckedCount, report.AuditedItemCount = !r.SkipVerification, int64(checked.CheckedCount), int64(audit.ItemCount)
 	report.ViolationCount += int64(checked.ViolationCount) + int64(audit.ViolationCount)
 	for _, violation := range checked.Violations {
 		report.Violations = append(report.Violations, violation.String())

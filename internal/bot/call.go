@@ -90,7 +90,9 @@ func (c *call) HandleResult(result client.Result) {
 	case client.OutcomeRejected:
 		c.finish(Rejected, result.Response().GetError(), nil)
 	default:
-		owner.status.UnknownCount++
+		if !c.Kind.IsRead() {
+			owner.status.UnknownCount++
+		}
 		c.finish(Unanswered, &pb.Error{Code: result.Code, Message: result.Response().GetError().GetMessage()}, nil)
 	}
 }

@@ -17,7 +17,7 @@ type Spec struct {
 	// Locations holds the indexes in World.Locations of the instances that the process runs.
 	Locations      []int
 	ServiceClients []ServiceClient
-	// RecordPath and SamplePath are the files that the process creates.
+	// RecordPath and SamplePath are the files that the process creates. RecordPath may be empty.
 	RecordPath, SamplePath string
 	// ProfilePath, if not empty, receives a CPU profile of the run.
 	ProfilePath string
@@ -51,7 +51,7 @@ type Instruction struct {
 type Status struct {
 	// SubstitutedCount counts actions that became loot because no player could do the drawn type.
 	SubstitutedCount int64
-	// UnknownCount counts calls that ended without a known outcome.
+	// UnknownCount counts actions that ended without a known outcome.
 	UnknownCount int64
 	// LostSessionCount counts sessions that the ledger revoked.
 	LostSessionCount int64

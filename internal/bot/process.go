@@ -82,13 +82,14 @@ func Run(ctx context.Context, input io.Reader, output io.Writer) (err error) {
 	if err := spec.Workload.Prepare(); err != nil {
 		return err
 	}
-	record, err := CreateMappedFile(spec.RecordPath)
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, record.Close()) }()
 	p := newProcess(spec)
-	p.record, p.recorder = record, client.NewRecorder(record)
+	if spec.RecordPath != "" {
+		if p.record, err = CreateMappedFile(spec.RecordPath); err != nil {
+			return err
+		}
+		defer func() { err = errors.Join(err, p.record.Close()) }()
+		p.recorder = client.NewRecorder(p.record)
+	}
 	if p.samples, err = CreateMappedFile(spec.SamplePath); err != nil {
 		return err
 	}

@@ -134,6 +134,9 @@ func (p *process) reserveFiles() error {
 		}
 	}
 	recordBytes, sampleBytes := EstimateRecordBytes(actionCount, readCount)
+	if p.record == nil {
+		return p.samples.Reserve(sampleBytes)
+	}
 	return errors.Join(p.record.Reserve(recordBytes), p.samples.Reserve(sampleBytes))
 }
 
