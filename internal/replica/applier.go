@@ -3,6 +3,7 @@ package replica
 import (
 	"fmt"
 	"sync/atomic"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -22,6 +23,9 @@ type applier struct {
 	appliedIndex atomic.Uint64
 	// backlogBytes is the size of the entries that are dispatched but not applied.
 	backlogBytes atomic.Int64
+	// held collects the dispatched entries that a follower has not posted, since heldTime. Both belong to the loop.
+	held     *applyBatch
+	heldTime time.Duration
 }
 
 // applyBatch is a run of committed entries.
@@ -40,6 +44,9 @@ type applyEntry struct {
 
 // ApplyQueue implements Group.
 func (a *applier) ApplyQueue() platform.Queue { return a.queue }
+
+// ScheduleRound implements Group.
+func (a *applier) ScheduleRound(submit func()) { a.group.host.inbox.addSubmitter(submit) }
 
 // Propose implements Group.
 func (a *applier) Propose(leadership Leadership, data []byte) {
@@ -79,8 +86,9 @@ func (a *applier) postToLoop(task func()) {
 	})
 }
 
-// postToMachine runs task on the apply queue, unless the machine has been stopped by then.
+// postToMachine runs task on the apply queue after the dispatched entries, unless the machine has been stopped by then.
 func (a *applier) postToMachine(task func()) {
+	a.postHeldEntries()
 	a.queue.Post(func() {
 		if !a.isStopped.Load() {
 			task()
@@ -133,12 +141,15 @@ func (a *applier) applyBatch(batch *applyBatch) {
 // of data, so the backlog takes little memory.
 func (g *group) dispatchEntries(entries []*raftpb.Entry) {
 	a := g.applier
-	batch := &applyBatch{entries: make([]applyEntry, 0, len(entries))}
+	if a.held == nil {
+		a.held, a.heldTime = &applyBatch{}, g.host.now
+	}
+	batch, addedBytes := a.held, int64(0)
 	isLagging := a.backlogBytes.Load() > g.host.tuning.EntryCacheBytes
 	for _, entry := range entries {
 		g.dispatched = getEntryID(entry)
 		slot := g.log.getSlot(entry.GetIndex())
-		batch.totalBytes += int64(slot.dataBytes + entryOverheadBytes)
+		addedBytes += int64(slot.dataBytes + entryOverheadBytes)
 		switch {
 		case entry.GetType() != raftpb.EntryNormal:
 			g.applyConfigurationChange(entry)
@@ -151,9 +162,10 @@ func (g *group) dispatchEntries(entries []*raftpb.Entry) {
 		}
 	}
 	batch.lastIndex = g.dispatched.index
-	g.checkpoints.remainingBytes -= batch.totalBytes
-	a.backlogBytes.Add(batch.totalBytes)
-	a.queue.Post(func() { a.applyBatch(batch) })
+	batch.totalBytes += addedBytes
+	g.checkpoints.remainingBytes -= addedBytes
+	a.backlogBytes.Add(addedBytes)
+	g.postHeldEntriesIfUrgent()
 	g.startPeriodIfDue()
 }
 

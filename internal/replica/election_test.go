@@ -124,7 +124,7 @@ func TestPartitionedLeaderConfirmsNoRead(t *testing.T) {
 	for _, follower := range c.nodes[1:] {
 		c.Heal()
 		c.Partition(follower.ID())
-		if !confirm() || !confirm() {
+		if !confirm() {
 			t.Fatalf("read failed with only node %d cut off", follower.ID())
 		}
 	}

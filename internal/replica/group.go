@@ -154,7 +154,9 @@ func (g *group) handleMessage(m *message) {
 func (g *group) handleCurrentTermMessage(m *message) {
 	switch m.kind {
 	case messageConfirm:
-		g.sendMessage(message{kind: messageConfirmReply, to: m.from, term: m.term, number: m.number})
+		g.host.confirmReplies = append(g.host.confirmReplies, message{
+			kind: messageConfirmReply, group: g.id, from: g.replica, to: m.from, term: m.term, number: m.number,
+		})
 	case messageConfirmReply:
 		g.handleConfirmReply(m.from, m.number)
 	case messageResign:
@@ -310,6 +312,7 @@ func (g *group) updateRole(state *raft.SoftState, previous hardState) {
 	case wasLeader && !g.isLeader():
 		g.stopLeading()
 	}
+	g.postHeldEntriesIfUrgent()
 	g.updateElectionState(wasLeader, previous)
 	if g.leader != previousLeader || g.leader != 0 && g.hardState.term != previous.term {
 		g.reportLeader()

@@ -22,9 +22,9 @@ var ErrNotInitialVoter = errors.New("node holds no initial voter")
 //
 // One queue, the loop, owns every group's Raft state and does no I/O. Each pass takes all that has arrived
 // (frames, proposals, reads, finished syncs), steps the groups, and ends with one append to the write-ahead
-// log and one frame for each peer. So batches grow with the load and no timer delays them. The log syncs on
-// its own queue, and each machine applies on its own. A leader sends entries while it writes them; only
-// acknowledgements and votes wait for the sync.
+// log and one frame for each peer. The machines propose in common rounds, so that a pass has the entries of
+// all groups. The log syncs on its own queue, and each machine applies on its own. A leader sends entries
+// while it writes them; only acknowledgements and votes wait for the sync.
 //
 // The Raft library is never ticked, because it draws its timeouts from crypto/rand. The host's one timer
 // drives heartbeats, elections and the quorum check instead: see election.go.
@@ -56,7 +56,10 @@ type Host struct {
 	groupsByID map[GroupID]*group
 	// changedGroups lists the groups that this pass has stepped.
 	changedGroups []*group
-	usedInput     input
+	// usedInput and usedSubmitters are emptied slices for the inbox.
+	usedInput      input
+	usedSubmitters []func()
+	confirmReplies []message
 	// removedGroups holds the groups whose last replica here has ended, and whether its files are set aside.
 	removedGroups map[GroupID]bool
 	// setAsideGroups holds the groups with files of an earlier replica that wait for its replacement.

@@ -12,12 +12,15 @@ const maxInboxFrameBytes = 256 << 20
 
 // inbox collects the loop's input from other goroutines, and schedules one pass for all of it.
 type inbox struct {
-	loop    platform.Queue
-	runPass func()
+	loop              platform.Queue
+	runPass, runRound func()
 
 	mutex       sync.Mutex
 	pending     input
 	isScheduled bool
+	// submitters wait for the next round. isRoundScheduled is true from the first until a round finds none.
+	submitters       []func()
+	isRoundScheduled bool
 }
 
 // input is what one pass of the loop handles.
@@ -51,7 +54,7 @@ type read struct {
 
 func (i *inbox) addFrame(source platform.NodeID, frame []byte) {
 	i.mutex.Lock()
-	defer i.unlockAndSchedule()
+	defer i.unlockAndRun()
 	if i.pending.frameBytes < maxInboxFrameBytes {
 		i.pending.frames = append(i.pending.frames, receivedFrame{source, frame})
 		i.pending.frameBytes += len(frame) + entryOverheadBytes
@@ -60,7 +63,7 @@ func (i *inbox) addFrame(source platform.NodeID, frame []byte) {
 
 func (i *inbox) addLocations(locations []wal.Location) {
 	i.mutex.Lock()
-	defer i.unlockAndSchedule()
+	defer i.unlockAndRun()
 	i.pending.locations = append(i.pending.locations, locations...)
 }
 
@@ -88,13 +91,47 @@ func (i *inbox) addTick() {
 	i.pending.hasTick = true
 }
 
-func (i *inbox) unlockAndSchedule() {
-	wasScheduled := i.isScheduled
-	i.isScheduled = true
+func (i *inbox) addSubmitter(submit func()) {
+	i.mutex.Lock()
+	i.submitters = append(i.submitters, submit)
+	wasScheduled := i.isRoundScheduled
+	i.isRoundScheduled = true
 	i.mutex.Unlock()
 	if !wasScheduled {
+		i.loop.Post(i.runRound)
+	}
+}
+
+// takeSubmitters exchanges the waiting submitters for the empty slice used. If there are any, the caller
+// must run a pass and schedule another round.
+func (i *inbox) takeSubmitters(used []func()) []func() {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	taken := i.submitters
+	i.submitters, i.isRoundScheduled = used, len(taken) > 0
+	i.isScheduled = i.isScheduled || len(taken) > 0
+	return taken
+}
+
+func (i *inbox) unlockAndSchedule() {
+	if i.unlockAndClaimPass() {
 		i.loop.Post(i.runPass)
 	}
+}
+
+// unlockAndRun is for the network and the log, which hold no lock and have nothing more urgent to do.
+func (i *inbox) unlockAndRun() {
+	if i.unlockAndClaimPass() {
+		i.loop.PostOrRun(i.runPass)
+	}
+}
+
+// unlockAndClaimPass reports whether the caller must start a pass.
+func (i *inbox) unlockAndClaimPass() bool {
+	defer i.mutex.Unlock()
+	wasScheduled := i.isScheduled
+	i.isScheduled = true
+	return !wasScheduled
 }
 
 // swap returns the pending input, and collects further input in the slices of used.

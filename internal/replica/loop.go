@@ -6,11 +6,18 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/dovetailforge/meridian/internal/platform"
+	"github.com/dovetailforge/meridian/internal/wal"
 )
 
 // maintenanceTickCount is the number of ticks between runs of the work that is not urgent: membership,
 // recovery probes, snapshot offers, checkpoints, log truncation and status.
 const maintenanceTickCount = 4
+
+// The bounds of the time between two rounds.
+const (
+	minRoundInterval = time.Millisecond
+	maxRoundInterval = 5 * time.Millisecond
+)
 
 // postRequest runs task on the loop, unless the host is closing.
 func (h *Host) postRequest(task func()) {
@@ -21,7 +28,41 @@ func (h *Host) postRequest(task func()) {
 	})
 }
 
-// runPass is the loop's only task.
+// runRound has the machines submit their batches, and sends them all in one pass. Rounds are 1.5 times the
+// write latency apart: closer ones would only wait for the log, and on a busy node, where writes
+// are slow, larger batches save CPU.
+func (h *Host) runRound() {
+	submitters := h.inbox.takeSubmitters(h.usedSubmitters)
+	if len(submitters) > 0 {
+		h.loop.PostAfter(min(max(h.writes.averageLatency*3/2, minRoundInterval), maxRoundInterval), h.inbox.runRound)
+		for _, submit := range submitters {
+			submit()
+		}
+		h.runPass()
+	}
+	h.usedSubmitters = resetSlice(submitters)
+}
+
+// sendConfirmReplies lets the replies share a frame with the acknowledgements of this pass's entries.
+func (h *Host) sendConfirmReplies() {
+	replies := h.confirmReplies
+	if len(replies) == 0 {
+		return
+	}
+	h.confirmReplies = nil
+	send := func([]wal.Location) {
+		for index := range replies {
+			h.outbox.addMessage(&replies[index])
+		}
+	}
+	if len(h.writes.records) > 0 && max(h.writes.averageLatency, h.writes.getOldestAge(h.now)) < 4*time.Millisecond {
+		h.writes.addRecords(send)
+	} else {
+		send(nil)
+	}
+}
+
+// runPass handles all that is in the inbox.
 func (h *Host) runPass() {
 	in := h.inbox.swap(h.usedInput)
 	h.now = h.runtime.MonotonicTime()
@@ -45,8 +86,10 @@ func (h *Host) runPass() {
 	}
 	h.usedInput = in.reset()
 	h.processGroups()
+	h.sendConfirmReplies()
 	h.writes.flush(h.log, h.now)
 	h.outbox.flush()
+	h.startFollowerBatches()
 	if h.isStatusStale {
 		h.publishStatus()
 	}

@@ -44,6 +44,10 @@ type Machine interface {
 type Group interface {
 	// ApplyQueue returns the queue on which the host calls the Machine.
 	ApplyQueue() platform.Queue
+	// ScheduleRound calls submit in the node's next round, on the host's queue, never inside this call.
+	// submit must not block. The Propose and ConfirmLeadership calls that all groups make in one round
+	// share one sync and one frame for each peer. A round starts at once unless the last was very recent.
+	ScheduleRound(submit func())
 	// Propose appends data, which must not be empty and is not modified afterwards, to the log. The
 	// proposals of one period are applied in the order of the calls and none is skipped, until
 	// SetLeadership ends the period; then any remaining prefix may still commit.

@@ -34,7 +34,7 @@ func OpenHost(options HostOptions) (*Host, error) {
 		start:          startRecord{node: options.NodeID, incarnation: options.Runtime.Random() | 1},
 	}
 	h.timing = newElectionTiming(h.tuning)
-	h.inbox.runPass = h.runPass
+	h.inbox.runPass, h.inbox.runRound = h.runPass, h.runRound
 	if options.Positions != nil {
 		h.start.previous = options.Positions.Load()
 	}

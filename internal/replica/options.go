@@ -48,7 +48,7 @@ type HostOptions struct {
 
 // Tuning holds a host's timeouts and sizes. A zero field takes its default.
 type Tuning struct {
-	// HeartbeatInterval is the period of the host's only timer. The default is 25 ms.
+	// HeartbeatInterval is the period of the host's ticks. The default is 25 ms.
 	HeartbeatInterval time.Duration
 	// MinElectionTimeout and MaxElectionTimeout bound the election timeout, which follows the longest
 	// recent gap between the leader's messages. The defaults are 250 ms and 750 ms.

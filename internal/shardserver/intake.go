@@ -37,12 +37,15 @@ const (
 	entryPacketBytes = 1 << 20
 	// maxQueuedCallBytes bounds the commands of one class that wait for an entry.
 	maxQueuedCallBytes = 32 << 20
+	// maxEntriesInFlight lets a call join the log while earlier entries replicate. Once those hold
+	// maxPipelinedCallCount calls the shard is behind, and the backlog stays here, where classes have shares.
+	maxEntriesInFlight    = 3
+	maxPipelinedCallCount = 512
 )
 
-// intake admits calls and packets on the leader, and forms them into log entries. One entry
-// replicates at a time, so batches grow with the load and no timer is involved. Every class has a
-// share of each entry, which keeps a backlog in one from delaying the others. It is safe for
-// concurrent use.
+// intake admits calls and packets on the leader, and forms them into log entries. It submits
+// one entry and one batch of reads in each of the node's rounds. Every class has a share of each entry,
+// which keeps a backlog in one from delaying the others. It is safe for concurrent use.
 type intake struct {
 	server       *Server
 	refusedCount atomic.Uint64
@@ -56,9 +59,13 @@ type intake struct {
 	packetBytes int
 	queued      [routing.ClassCount][]routing.Call
 	queuedBytes [routing.ClassCount]int
-	// proposed holds the calls of the entry in flight, if isProposing, in their order in the entry.
-	proposed, spareProposed []routing.Call
-	isProposing             bool
+	// proposed holds the calls of the entries in flight, in log order, and entryCallCounts how many each has.
+	proposed        []routing.Call
+	entryCallCounts []int
+	committed       []routing.Call
+	// isScheduled is true while a call of submitTask, which is submitBatches, is due.
+	isScheduled bool
+	submitTask  func()
 	// reads wait for the next confirmation of leadership, and confirming for the one in flight.
 	reads, confirming []routing.Call
 	isConfirming      bool
@@ -66,7 +73,11 @@ type intake struct {
 	bookOutstanding   [bookBudgetCount]int32
 }
 
-func newIntake(server *Server) *intake { return &intake{server: server} }
+func newIntake(server *Server) *intake {
+	in := &intake{server: server}
+	in.submitTask = in.submitBatches
+	return in
+}
 
 // Submit implements routing.Submitter.
 func (s *Server) Submit(calls []routing.Call) {
@@ -83,9 +94,8 @@ func (s *Server) Submit(calls []routing.Call) {
 			}
 		}
 		in.refusedCount.Add(uint64(len(refused)))
-		in.confirmReads()
 	}
-	in.proposeAndUnlock()
+	in.scheduleAndUnlock()
 	for _, call := range refused {
 		call.Sink.DeliverReply(call.Token, status, nil)
 	}
@@ -136,7 +146,7 @@ func (s *Server) ReceivePacket(packet []byte) (isLeader bool) {
 	if isLeader && in.packetBytes < maxQueuedPacketBytes {
 		in.packets, in.packetBytes = append(in.packets, packet), in.packetBytes+len(packet)
 	}
-	in.proposeAndUnlock()
+	in.scheduleAndUnlock()
 	return isLeader
 }
 
@@ -150,27 +160,61 @@ func (in *intake) addEncodedInput(input []byte) {
 	if in.leadership != 0 {
 		in.control = append(in.control, input...)
 	}
-	in.proposeAndUnlock()
+	in.scheduleAndUnlock()
 }
 
-// takeCommittedCalls returns the calls of the entry in flight, which has committed, and proposes the
-// next entry. The slice is valid until the next call.
+// takeCommittedCalls returns the calls of the oldest entry in flight, which has committed. The slice is
+// valid until the next call.
 func (in *intake) takeCommittedCalls() []routing.Call {
 	in.mutex.Lock()
-	calls := in.proposed
-	clear(in.spareProposed)
-	in.proposed, in.spareProposed, in.isProposing = in.spareProposed[:0], calls, false
-	in.proposeAndUnlock()
-	return calls
+	defer in.scheduleAndUnlock()
+	count := in.entryCallCounts[0]
+	clear(in.committed)
+	in.committed = append(in.committed[:0], in.proposed[:count]...)
+	in.proposed, in.entryCallCounts = slices.Delete(in.proposed, 0, count), slices.Delete(in.entryCallCounts, 0, 1)
+	return in.committed
 }
 
-// proposeAndUnlock proposes an entry unless one is in flight, and releases the mutex.
-func (in *intake) proposeAndUnlock() {
+func (in *intake) hasCalls(class routing.Class) bool {
+	return len(in.queued[class]) > 0 && (class != routing.ClassBulk || !in.holdsBulk.Load())
+}
+
+func (in *intake) canPropose() bool {
+	if len(in.entryCallCounts) >= maxEntriesInFlight || len(in.proposed) >= maxPipelinedCallCount {
+		return false
+	}
+	for class := range routing.ClassCount {
+		if in.hasCalls(class) {
+			return true
+		}
+	}
+	return len(in.control) > 0 || len(in.packets) > 0
+}
+
+func (in *intake) canConfirm() bool { return !in.isConfirming && len(in.reads) > 0 }
+
+// scheduleAndUnlock joins the node's next round if there is something to submit, and releases the mutex.
+func (in *intake) scheduleAndUnlock() {
+	isDue := !in.isScheduled && (in.canPropose() || in.canConfirm())
+	in.isScheduled = in.isScheduled || isDue
+	in.mutex.Unlock()
+	if isDue {
+		in.server.group.ScheduleRound(in.submitTask)
+	}
+}
+
+// submitBatches proposes one entry and starts one confirmation of leadership, as far as they are due.
+func (in *intake) submitBatches() {
 	var expired []routing.Call
-	if in.leadership != 0 && !in.isProposing {
+	in.mutex.Lock()
+	in.isScheduled = false
+	if in.canPropose() {
 		expired = in.proposeEntry()
 	}
-	in.mutex.Unlock()
+	if in.canConfirm() {
+		in.confirmReads()
+	}
+	in.scheduleAndUnlock()
 	for _, call := range expired {
 		in.answerCall(call, routing.StatusDeadlineExceeded, nil)
 	}
@@ -179,28 +223,30 @@ func (in *intake) proposeAndUnlock() {
 // proposeEntry logs each class's share of what waits. It returns the calls that were past their deadline.
 func (in *intake) proposeEntry() (expired []routing.Call) {
 	const inputOverheadBytes = 5
-	packetCount, size := 0, 0
+	packetCount, size, earlierCount := 0, 0, len(in.proposed)
 	for ; packetCount < len(in.packets) && size < entryPacketBytes; packetCount++ {
 		size += len(in.packets[packetCount])
 	}
 	in.packetBytes -= size
 	for class := range routing.ClassCount {
-		if len(in.queued[class]) > 0 && (class != routing.ClassBulk || !in.holdsBulk.Load()) {
+		if in.hasCalls(class) {
 			size += in.selectCalls(class, &expired)
 		}
 	}
-	if len(in.control)+packetCount+len(in.proposed) == 0 {
+	calls := in.proposed[earlierCount:]
+	if len(in.control)+packetCount+len(calls) == 0 {
 		return expired
 	}
-	entry := make([]byte, 0, entryHeaderBytes+len(in.control)+size+inputOverheadBytes*(packetCount+len(in.proposed)))
+	entry := make([]byte, 0, entryHeaderBytes+len(in.control)+size+inputOverheadBytes*(packetCount+len(calls)))
 	entry = append(appendEntryHeader(entry, in.leadership, in.server.options.Runtime.WallTime()), in.control...)
 	for _, packet := range in.packets[:packetCount] {
 		entry = appendInput(entry, inputPacket, packet)
 	}
-	for index := range in.proposed {
-		entry = appendInput(entry, inputCommand, in.proposed[index].Payload)
+	for index := range calls {
+		entry = appendInput(entry, inputCommand, calls[index].Payload)
 	}
-	in.control, in.packets, in.isProposing = in.control[:0], slices.Delete(in.packets, 0, packetCount), true
+	in.control, in.packets = in.control[:0], slices.Delete(in.packets, 0, packetCount)
+	in.entryCallCounts = append(in.entryCallCounts, len(calls))
 	in.server.group.Propose(in.leadership, entry)
 	return expired
 }
@@ -221,12 +267,9 @@ func (in *intake) selectCalls(class routing.Class, expired *[]routing.Call) (siz
 	return size
 }
 
-// confirmReads asks for one confirmation of leadership for all the reads that have arrived, unless
-// one is in flight, which began too early for them. The caller holds the mutex.
+// confirmReads asks for one confirmation of leadership for all the reads that have arrived. One that
+// is in flight began too early for them, and must end first. The caller holds the mutex.
 func (in *intake) confirmReads() {
-	if in.isConfirming || len(in.reads) == 0 {
-		return
-	}
 	in.reads, in.confirming, in.isConfirming = in.confirming[:0], in.reads, true
 	leadership := in.leadership
 	in.server.group.ConfirmLeadership(leadership, func(confirmed bool) { in.server.serveReads(leadership, confirmed) })
@@ -235,10 +278,9 @@ func (in *intake) confirmReads() {
 // takeConfirmedReads exchanges the emptied slice spare for the reads whose confirmation has ended.
 func (in *intake) takeConfirmedReads(spare []routing.Call) []routing.Call {
 	in.mutex.Lock()
-	defer in.mutex.Unlock()
+	defer in.scheduleAndUnlock()
 	calls := in.confirming
 	in.confirming, in.isConfirming = spare, false
-	in.confirmReads()
 	return calls
 }
 
@@ -251,7 +293,7 @@ func (in *intake) setLeadership(leadership replica.Leadership) (unlogged, propos
 		unlogged = append(unlogged, in.confirming...)
 	}
 	proposed = in.proposed
-	in.leadership, in.isProposing, in.isConfirming = leadership, false, false
+	in.leadership, in.entryCallCounts, in.isConfirming = leadership, nil, false
 	in.control, in.packets, in.proposed, in.reads, in.confirming, in.packetBytes = nil, nil, nil, nil, nil, 0
 	clear(in.queued[:])
 	clear(in.queuedBytes[:])

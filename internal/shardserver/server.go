@@ -69,7 +69,7 @@ type Stats struct {
 // Server is one replica of a shard. It is a replica.Machine and a routing.Server.
 //
 // Callers on any goroutine add to the intake, which proposes everything that has arrived as one log
-// entry whenever the previous entry has committed. All other work runs on the apply queue: every
+// entry in each of the node's rounds. All other work runs on the apply queue: every
 // replica applies the entry, and the leader then sends the packets and replies that it caused.
 type Server struct {
 	id               command.ShardID

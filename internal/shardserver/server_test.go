@@ -50,7 +50,9 @@ func TestLossOfLeadershipTellsLoggedCallsFromUnloggedOnes(t *testing.T) {
 	account := c.newAccount(c.slotMap.Ranges[0].Slots)
 	c.execute(c.newMint(account, account))
 	c.groups[1].hasMajority = false
-	proposed, queued := c.start(c.newMint(account, account)), c.start(c.newMint(account, account))
+	proposed := c.start(c.newMint(account, account))
+	c.environment.RunFor(10 * commitDelay)
+	queued := c.start(c.newMint(account, account))
 	c.groups[1].server.SetLeadership(0)
 	if proposed.status != routing.StatusUnavailable || queued.status != routing.StatusNotLeader {
 		t.Fatalf("statuses %d and %d, expected StatusUnavailable and StatusNotLeader", proposed.status, queued.status)

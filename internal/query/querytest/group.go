@@ -20,6 +20,8 @@ type group struct {
 
 func (g *group) ApplyQueue() platform.Queue { return g.queue }
 
+func (g *group) ScheduleRound(submit func()) { g.queue.Post(submit) }
+
 func (g *group) Propose(_ replica.Leadership, data []byte) {
 	g.queue.Post(func() {
 		if !g.isClosing {
