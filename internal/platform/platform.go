@@ -13,9 +13,6 @@ type NodeID uint32
 type Queue interface {
 	// Post schedules task and never blocks. Callers bound what they post.
 	Post(task func())
-	// PostOrRun is Post, except that an idle queue may run task before it returns, on the calling
-	// goroutine, which saves a wakeup. The caller holds no lock that task needs.
-	PostOrRun(task func())
 	// PostAfter posts task once delay has passed on the monotonic clock.
 	PostAfter(delay time.Duration, task func())
 	// Close drops the tasks that have not started and all that are posted later. It does not wait.

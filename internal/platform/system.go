@@ -74,8 +74,6 @@ func (s *System) NewQueue(name string) Queue {
 	s.queues[queue] = struct{}{}
 	s.running.Go(func() {
 		pprof.Do(context.Background(), pprof.Labels("queue", name), func(context.Context) { queue.runTasks() })
-		queue.inlineMutex.Lock()
-		defer queue.inlineMutex.Unlock()
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		delete(s.queues, queue)
@@ -101,31 +99,7 @@ type systemQueue struct {
 
 	mutex sync.Mutex
 	tasks []func()
-	// idle is true while the queue's goroutine waits and no task runs on another.
-	idle bool
-	// inlineMutex is held while PostOrRun runs a task, so that Stop can wait for it.
-	inlineMutex sync.Mutex
-}
-
-func (q *systemQueue) PostOrRun(task func()) {
-	q.mutex.Lock()
-	wasIdle := q.idle
-	q.idle = false
-	q.mutex.Unlock()
-	if !wasIdle {
-		q.Post(task)
-		return
-	}
-	q.inlineMutex.Lock()
-	if !q.closed.Load() && !q.system.stopped.Load() {
-		task()
-	}
-	q.inlineMutex.Unlock()
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	if q.idle = len(q.tasks) == 0; !q.idle {
-		q.wake()
-	}
+	idle  bool
 }
 
 func (q *systemQueue) Post(task func()) {

@@ -154,9 +154,7 @@ func (g *group) handleMessage(m *message) {
 func (g *group) handleCurrentTermMessage(m *message) {
 	switch m.kind {
 	case messageConfirm:
-		g.host.confirmReplies = append(g.host.confirmReplies, message{
-			kind: messageConfirmReply, group: g.id, from: g.replica, to: m.from, term: m.term, number: m.number,
-		})
+		g.sendMessage(message{kind: messageConfirmReply, to: m.from, term: m.term, number: m.number})
 	case messageConfirmReply:
 		g.handleConfirmReply(m.from, m.number)
 	case messageResign:

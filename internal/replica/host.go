@@ -59,7 +59,6 @@ type Host struct {
 	// usedInput and usedSubmitters are emptied slices for the inbox.
 	usedInput      input
 	usedSubmitters []func()
-	confirmReplies []message
 	// removedGroups holds the groups whose last replica here has ended, and whether its files are set aside.
 	removedGroups map[GroupID]bool
 	// setAsideGroups holds the groups with files of an earlier replica that wait for its replacement.

@@ -54,7 +54,7 @@ type read struct {
 
 func (i *inbox) addFrame(source platform.NodeID, frame []byte) {
 	i.mutex.Lock()
-	defer i.unlockAndRun()
+	defer i.unlockAndSchedule()
 	if i.pending.frameBytes < maxInboxFrameBytes {
 		i.pending.frames = append(i.pending.frames, receivedFrame{source, frame})
 		i.pending.frameBytes += len(frame) + entryOverheadBytes
@@ -63,7 +63,7 @@ func (i *inbox) addFrame(source platform.NodeID, frame []byte) {
 
 func (i *inbox) addLocations(locations []wal.Location) {
 	i.mutex.Lock()
-	defer i.unlockAndRun()
+	defer i.unlockAndSchedule()
 	i.pending.locations = append(i.pending.locations, locations...)
 }
 
@@ -114,24 +114,12 @@ func (i *inbox) takeSubmitters(used []func()) []func() {
 }
 
 func (i *inbox) unlockAndSchedule() {
-	if i.unlockAndClaimPass() {
-		i.loop.Post(i.runPass)
-	}
-}
-
-// unlockAndRun is for the network and the log, which hold no lock and have nothing more urgent to do.
-func (i *inbox) unlockAndRun() {
-	if i.unlockAndClaimPass() {
-		i.loop.PostOrRun(i.runPass)
-	}
-}
-
-// unlockAndClaimPass reports whether the caller must start a pass.
-func (i *inbox) unlockAndClaimPass() bool {
-	defer i.mutex.Unlock()
 	wasScheduled := i.isScheduled
 	i.isScheduled = true
-	return !wasScheduled
+	i.mutex.Unlock()
+	if !wasScheduled {
+		i.loop.Post(i.runPass)
+	}
 }
 
 // swap returns the pending input, and collects further input in the slices of used.

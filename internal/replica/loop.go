@@ -6,7 +6,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/dovetailforge/meridian/internal/platform"
-	"github.com/dovetailforge/meridian/internal/wal"
 )
 
 // maintenanceTickCount is the number of ticks between runs of the work that is not urgent: membership,
@@ -43,25 +42,6 @@ func (h *Host) runRound() {
 	h.usedSubmitters = resetSlice(submitters)
 }
 
-// sendConfirmReplies lets the replies share a frame with the acknowledgements of this pass's entries.
-func (h *Host) sendConfirmReplies() {
-	replies := h.confirmReplies
-	if len(replies) == 0 {
-		return
-	}
-	h.confirmReplies = nil
-	send := func([]wal.Location) {
-		for index := range replies {
-			h.outbox.addMessage(&replies[index])
-		}
-	}
-	if len(h.writes.records) > 0 && max(h.writes.averageLatency, h.writes.getOldestAge(h.now)) < 4*time.Millisecond {
-		h.writes.addRecords(send)
-	} else {
-		send(nil)
-	}
-}
-
 // runPass handles all that is in the inbox.
 func (h *Host) runPass() {
 	in := h.inbox.swap(h.usedInput)
@@ -86,7 +66,6 @@ func (h *Host) runPass() {
 	}
 	h.usedInput = in.reset()
 	h.processGroups()
-	h.sendConfirmReplies()
 	h.writes.flush(h.log, h.now)
 	h.outbox.flush()
 	h.startFollowerBatches()

@@ -127,8 +127,6 @@ func (q *queue) Post(task func()) {
 	}
 }
 
-func (q *queue) PostOrRun(task func()) { q.Post(task) }
-
 func (q *queue) PostAfter(delay time.Duration, task func()) {
 	q.process.schedule(max(delay, 0), func() { q.Post(task) })
 }
