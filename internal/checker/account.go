@@ -83,12 +83,8 @@ func (p *partition) getAccount(id uint64) *account {
 func (a *account) getItems() *inventory {
 	for _, packed := range a.packedImports {
 		var columns v1.ItemColumns
-		_ = columns.UnmarshalVT(packed.columns) // applyImport encoded it.
-		visitColumns(&columns, packed.firstID, func(imported item) {
-			if a.items.find(imported.id) == nil { // checkIdentifiers reports a repeat.
-				a.items.insert(imported)
-			}
-		})
+		_ = columns.UnmarshalVT(packed.columns) // applyAccountEffects encoded it.
+		a.items.insertColumns(&columns, packed.firstID)
 	}
 	a.packedImports = nil
 	return &a.items
@@ -165,8 +161,8 @@ func (p *partition) applyAccountEffects(s *step, a *account, effects []*v1.Effec
 		a.version++
 	}
 	for _, id := range p.removedItems {
-		if len(a.items.contents[id]) > 0 && a.items.find(id) == nil {
-			p.reportStep(PromiseSingleOwnership, s, "container %d left account %d without its contents %v", id, a.id, a.items.contents[id])
+		if contents := a.items.getContents(id); len(contents) > 0 && a.items.find(id) == nil {
+			p.reportStep(PromiseSingleOwnership, s, "container %d left account %d without its contents %v", id, a.id, contents)
 		}
 	}
 	for _, entry := range p.walletChanges {

@@ -30,7 +30,7 @@ type Options struct {
 	// ClockError bounds the difference between the clocks of any two recording machines.
 	ClockError time.Duration
 	// CompleteRecords states that the records hold every action ever sent to the cluster, imports aside.
-	// Any other transaction is then a violation, and accounts that no record names take no memory.
+	// Any other transaction is then a violation, and the imports of accounts that no record names are not read.
 	CompleteRecords bool
 	// Parallelism is the number of cores to use. 0 means all.
 	Parallelism int
@@ -53,9 +53,17 @@ func Verify(ctx context.Context, options Options) (*Report, error) {
 		return nil, err
 	}
 	defer unmapFiles()
+	defer limitHeap()()
 	run, err := newVerification(options, files)
 	if err != nil {
 		return nil, err
+	}
+	var prefix historyPrefix
+	if options.CompleteRecords {
+		run.startPhase(fmt.Sprintf("Reading the imports of %d accounts", len(run.records.mentions.accounts)))
+		if prefix, err = readHistoryPrefix(ctx, options.Client, run.records); err != nil {
+			return nil, err
+		}
 	}
 	run.startPhase(fmt.Sprintf("Reading the final state of %d accounts", len(run.records.mentions.accounts)))
 	finalReads, err := readFinalState(ctx, options.Client, &run.records.mentions)
@@ -66,7 +74,10 @@ func Verify(ctx context.Context, options Options) (*Report, error) {
 		return nil, err
 	}
 	return run.checkHistory(func(consume func([]*v1.TransactionRecord) error) error {
-		return streamHistory(ctx, options.Client.Feed, run.records.planSlices(), consume)
+		if err := prefix.stream(ctx, options.Client.Feed, consume); err != nil {
+			return err
+		}
+		return streamHistory(ctx, options.Client.Feed, run.records.planSlices(prefix.lastTimestamp), consume)
 	})
 }
 
@@ -124,6 +135,9 @@ func (v *verification) checkHistory(history historySource) (*Report, error) {
 	v.startPhase(fmt.Sprintf("Ordering %d calls", len(v.records.calls)))
 	v.requests = newRequestTable(v.records)
 	v.sessions = v.indexSessions()
+	for _, windows := range v.records.mentions.histories {
+		windows.prepareSearch()
+	}
 	replay := v.startReplay()
 	v.startPhase("Replaying the history")
 	err := history(replay.addTransactions)

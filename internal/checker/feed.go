@@ -12,9 +12,9 @@ import (
 )
 
 const (
-	concurrentFeedCount = 8
+	maxFeedCount = 8
 	// sliceActionCount is the intended size of a slice, and maxSliceBatchCount bounds what it buffers.
-	sliceActionCount   = 50_000
+	sliceActionCount   = 30_000
 	maxSliceBatchCount = 4096
 	maxSliceDuration   = time.Second
 )
@@ -34,15 +34,20 @@ type historySlice struct {
 
 var errSliceEnded = errors.New("end of the slice")
 
-// slicePlan divides the history into slices of one duration, and an unbounded one beyond lastTimestamp.
-// The zero value makes it one slice.
+// slicePlan divides the history after startTimestamp into slices of one duration, and an unbounded one
+// beyond lastTimestamp. With a duration of 0 it is one slice.
 type slicePlan struct {
-	duration      time.Duration
-	lastTimestamp int64
+	startTimestamp, lastTimestamp int64
+	duration                      time.Duration
+	feedCount                     int
+}
+
+func getPositionAfter(timestamp int64) *v1.Position {
+	return &v1.Position{Timestamp: timestamp, TransactionId: math.MaxUint64}
 }
 
 // planSlices chooses the time in which the recorded clients committed about sliceActionCount actions.
-func (r *recordSet) planSlices() slicePlan {
+func (r *recordSet) planSlices(startTimestamp int64) slicePlan {
 	firstTimestamp, lastTimestamp, actionCount := never, int64(0), int64(0)
 	for index := range r.calls {
 		if c := &r.calls[index]; c.kind == callAction && c.succeeded() {
@@ -50,29 +55,30 @@ func (r *recordSet) planSlices() slicePlan {
 		}
 	}
 	if actionCount < 2*sliceActionCount {
-		return slicePlan{}
+		return slicePlan{startTimestamp: startTimestamp}
 	}
 	duration := time.Duration((lastTimestamp-firstTimestamp)/(actionCount/sliceActionCount)) + time.Millisecond
-	return slicePlan{min(duration, maxSliceDuration), lastTimestamp}
+	return slicePlan{startTimestamp, lastTimestamp, min(duration, maxSliceDuration), min(r.parallelism/2+1, maxFeedCount)}
 }
 
 // streamHistory passes the history up to the present to consume. One feed is bound by one core at each
 // end, so it reads consecutive slices of time with several feeds at once.
 func streamHistory(ctx context.Context, feed feedFunction, plan slicePlan, consume func([]*v1.TransactionRecord) error) error {
 	if plan.duration == 0 {
-		return feed(ctx, &v1.FeedRequest{StopAtPresent: true}, func(batch *v1.FeedBatch) error { return consume(batch.Records) })
+		request := &v1.FeedRequest{After: getPositionAfter(plan.startTimestamp), StopAtPresent: true}
+		return feed(ctx, request, func(batch *v1.FeedBatch) error { return consume(batch.Records) })
 	}
 	var readers sync.WaitGroup
 	defer readers.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var pending []*historySlice
-	startSlice := func(after *v1.Position, lastTimestamp int64) {
+	startSlice := func(startTimestamp, lastTimestamp int64) {
 		slice := &historySlice{lastTimestamp: lastTimestamp, batches: make(chan []*v1.TransactionRecord, maxSliceBatchCount)}
 		pending = append(pending, slice)
-		readers.Go(func() { slice.readFeed(ctx, feed, after) })
+		readers.Go(func() { slice.readFeed(ctx, feed, getPositionAfter(startTimestamp)) })
 	}
-	startSlice(nil, 0) // This one only finds the start of the history.
+	startSlice(plan.startTimestamp, plan.startTimestamp) // This one only finds the first transaction.
 	for {
 		oldest := pending[0]
 		for records := range oldest.batches {
@@ -83,13 +89,13 @@ func streamHistory(ctx context.Context, feed feedFunction, plan slicePlan, consu
 		if !errors.Is(oldest.err, errSliceEnded) {
 			return oldest.err
 		}
-		for len(pending) <= concurrentFeedCount && pending[len(pending)-1].lastTimestamp != never {
+		for len(pending) <= plan.feedCount && pending[len(pending)-1].lastTimestamp != never {
 			start := max(pending[len(pending)-1].lastTimestamp, oldest.nextTimestamp-1)
 			end := start + int64(plan.duration)
 			if end > plan.lastTimestamp {
 				end = never
 			}
-			startSlice(&v1.Position{Timestamp: start, TransactionId: math.MaxUint64}, end)
+			startSlice(start, end)
 		}
 		pending = pending[1:]
 	}

@@ -45,7 +45,7 @@ func TestSlicedFeedHasNoGapOrRepeat(t *testing.T) {
 				actual = append(actual, records...)
 				return nil
 			}
-			plan := slicePlan{duration, lastTimestamp}
+			plan := slicePlan{lastTimestamp: lastTimestamp, duration: duration, feedCount: 3}
 			if err := streamHistory(t.Context(), newScriptedFeed(history, nil, nil), plan, consume); err != nil || !slices.Equal(actual, history) {
 				t.Errorf("plan %v: %d records and error %v, expected the %d of the history", plan, len(actual), err, len(history))
 			}

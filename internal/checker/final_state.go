@@ -20,27 +20,34 @@ const (
 // readFinalState reads every mentioned account and book, and returns the calls as records. They are
 // then checked like any other reads, so the ledger need not be idle.
 func readFinalState(ctx context.Context, ledger *client.Client, mentioned *mentions) ([]recordFile, error) {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
 	accounts, commodities := slices.Collect(maps.Keys(mentioned.accounts)), slices.Collect(maps.Keys(mentioned.commodities))
 	files := make([]recordFile, concurrentReadCount)
-	runTasks(len(files), len(accounts)+len(commodities), func(workerIndex, index int) {
-		if ctx.Err() != nil {
-			return
-		}
+	err := runReads(ctx, len(accounts)+len(commodities), func(ctx context.Context, workerIndex, index int) (err error) {
 		file := &files[workerIndex]
 		file.name = "the final reads"
-		var err error
 		if index < len(accounts) {
 			err = file.readAccount(ctx, ledger, accounts[index])
 		} else if commodity := uint32(commodities[index-len(accounts)]); commodity != 0 {
 			_, err = file.recordRead(ctx, ledger, client.NewRead(&v1.BookQuery{Commodity: commodity, Depth: maxBookDepth, CandleCount: maxCandleCount}))
 		}
-		if err != nil {
+		return err
+	})
+	return files, err
+}
+
+// runReads is runTasks on concurrentReadCount goroutines. It stops at the first error.
+func runReads(ctx context.Context, readCount int, read func(ctx context.Context, workerIndex, readIndex int) error) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	runTasks(concurrentReadCount, readCount, func(workerIndex, readIndex int) {
+		if ctx.Err() != nil {
+			return
+		}
+		if err := read(ctx, workerIndex, readIndex); err != nil {
 			cancel(err)
 		}
 	})
-	return files, context.Cause(ctx)
+	return context.Cause(ctx)
 }
 
 func (f *recordFile) readAccount(ctx context.Context, ledger *client.Client, account uint64) error {

@@ -1,9 +1,12 @@
 package checker
 
 import (
+	"cmp"
 	"iter"
 	"slices"
 	"sort"
+
+	v1 "github.com/dovetailforge/meridian/api/meridian/v1"
 )
 
 const (
@@ -25,8 +28,39 @@ type item struct {
 type inventory struct {
 	pages [][]item
 	count int
-	// contents lists the items that are directly in each container.
-	contents map[uint64][]uint64
+	// links has one entry for each item that is in a container, sorted by container and then item.
+	links []link
+}
+
+type link struct{ container, id uint64 }
+
+func compareLinks(left, right link) int {
+	return cmp.Or(cmp.Compare(left.container, right.container), cmp.Compare(left.id, right.id))
+}
+
+// insertCompactly is slices.Insert with less spare capacity, because inventories are most of the model.
+func insertCompactly[Element any](list []Element, index int, element Element) []Element {
+	if len(list) == cap(list) {
+		list = append(slices.Grow([]Element(nil), len(list)+len(list)/8+4), list...)
+	}
+	return slices.Insert(list, index, element)
+}
+
+// insertColumns adds the items of an import, except those whose ID is present.
+func (v *inventory) insertColumns(columns *v1.ItemColumns, firstID uint64) {
+	if count := len(columns.Types); v.count == 0 && count > 0 {
+		v.pages = [][]item{slices.Grow([]item(nil), min(count, maxPageLength))}
+	}
+	visitColumns(columns, firstID, func(imported item) {
+		if v.find(imported.id) != nil {
+			return // checkIdentifiers reports the repeat.
+		}
+		v.insertRow(imported)
+		if imported.container != 0 {
+			v.links = insertCompactly(v.links, len(v.links), link{imported.container, imported.id})
+		}
+	})
+	slices.SortFunc(v.links, compareLinks)
 }
 
 // search returns the position of the first item whose ID is at least id, or the end of the last page.
@@ -50,12 +84,15 @@ func (v *inventory) find(id uint64) *item {
 // insert adds an item whose ID is not present.
 func (v *inventory) insert(added item) {
 	v.attach(added.id, added.container)
-	if v.count++; v.count == 1 {
-		v.pages = [][]item{{added}}
-		return
+	v.insertRow(added)
+}
+
+func (v *inventory) insertRow(added item) {
+	if v.count++; len(v.pages) == 0 {
+		v.pages = [][]item{nil}
 	}
 	pageIndex, index := v.search(added.id)
-	page := slices.Insert(v.pages[pageIndex], index, added)
+	page := insertCompactly(v.pages[pageIndex], index, added)
 	v.pages[pageIndex] = page
 	if len(page) >= maxPageLength {
 		v.pages[pageIndex] = slices.Clone(page[:len(page)/2])
@@ -80,26 +117,27 @@ func (v *inventory) move(moved *item, container uint64) {
 }
 
 func (v *inventory) attach(id, container uint64) {
-	if container == 0 {
-		return
+	if container != 0 {
+		index, _ := slices.BinarySearchFunc(v.links, link{container, id}, compareLinks)
+		v.links = insertCompactly(v.links, index, link{container, id})
 	}
-	if v.contents == nil {
-		v.contents = map[uint64][]uint64{}
-	}
-	v.contents[container] = append(v.contents[container], id)
 }
 
 func (v *inventory) detach(id, container uint64) {
-	if container == 0 {
-		return
+	if container != 0 {
+		index, _ := slices.BinarySearchFunc(v.links, link{container, id}, compareLinks)
+		v.links = slices.Delete(v.links, index, index+1)
 	}
-	siblings := v.contents[container]
-	if len(siblings) == 1 {
-		delete(v.contents, container)
-		return
+}
+
+// getContents returns the links of the items that are directly in container.
+func (v *inventory) getContents(container uint64) []link {
+	start := sort.Search(len(v.links), func(index int) bool { return v.links[index].container >= container })
+	end := start
+	for end < len(v.links) && v.links[end].container == container {
+		end++
 	}
-	siblings[slices.Index(siblings, id)] = siblings[len(siblings)-1]
-	v.contents[container] = siblings[:len(siblings)-1]
+	return v.links[start:end]
 }
 
 // iterateAfter yields the items whose IDs are above afterID.
@@ -123,8 +161,8 @@ func (v *inventory) iterateAfter(afterID uint64) iter.Seq[*item] {
 func (v *inventory) setLeaseEpoch(id, epoch uint64, depth int) {
 	if found := v.find(id); found != nil && depth <= maxDepth {
 		found.leaseEpoch = epoch
-		for _, content := range v.contents[id] {
-			v.setLeaseEpoch(content, epoch, depth+1)
+		for _, content := range v.getContents(id) {
+			v.setLeaseEpoch(content.id, epoch, depth+1)
 		}
 	}
 }

@@ -39,9 +39,38 @@ func (e *historyEntry) compare(position *v1.Position) int {
 	return cmp.Or(cmp.Compare(e.timestamp, position.Timestamp), cmp.Compare(e.transactionID, position.TransactionId))
 }
 
+// pageWindow bounds the transactions that a history page holds or may be required to hold: those from
+// minTimestamp on that are at most maxTimestamp or were acknowledged before invokeTime.
+type pageWindow struct{ minTimestamp, maxTimestamp, invokeTime int64 }
+
+// pageWindows holds the windows of one subject. The replay keeps no history entry outside them.
+type pageWindows []pageWindow
+
+func newPageWindow(c *call, page *v1.HistoryPage) pageWindow {
+	window := pageWindow{minTimestamp: page.GetNext().GetTimestamp(), invokeTime: c.invokeTime}
+	if records := page.GetRecords(); len(records) > 0 {
+		window.maxTimestamp = records[0].Timestamp
+	}
+	return window
+}
+
+// prepareSearch sorts the windows, and extends each to the upper bounds of those that start earlier.
+func (w pageWindows) prepareSearch() {
+	slices.SortFunc(w, func(left, right pageWindow) int { return cmp.Compare(left.minTimestamp, right.minTimestamp) })
+	for index := 1; index < len(w); index++ {
+		w[index].maxTimestamp = max(w[index].maxTimestamp, w[index-1].maxTimestamp)
+		w[index].invokeTime = max(w[index].invokeTime, w[index-1].invokeTime)
+	}
+}
+
+func (v *verification) isInWindow(windows pageWindows, s *step) bool {
+	count := sort.Search(len(windows), func(index int) bool { return windows[index].minTimestamp > s.timestamp })
+	return count > 0 && (s.timestamp <= windows[count-1].maxTimestamp || v.precedes(s.returnTime, windows[count-1].invokeTime))
+}
+
 func (p *partition) indexHistory(t *task) {
 	subject, record := historySubject{t.kind, t.subject}, t.step.record
-	if !p.records.mentions.histories.contains(subject) {
+	if !p.isInWindow(p.records.mentions.histories[subject], t.step) {
 		return
 	}
 	entry := historyEntry{record.Timestamp, record.TransactionId, t.step.returnTime, 0, xxh3.HashString(record.Kind)}

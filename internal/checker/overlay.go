@@ -51,7 +51,10 @@ func (o *overlay) remove(id uint64) { o.written[id] = item{} }
 
 // listContents returns the items that are directly in container.
 func (o *overlay) listContents(container uint64) []uint64 {
-	ids := slices.Concat(o.account.getItems().contents[container], o.added[container])
+	ids := slices.Clone(o.added[container])
+	for _, content := range o.account.getItems().getContents(container) {
+		ids = append(ids, content.id)
+	}
 	slices.Sort(ids)
 	return slices.DeleteFunc(slices.Compact(ids), func(id uint64) bool {
 		written, isWritten := o.written[id]

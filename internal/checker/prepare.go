@@ -134,7 +134,7 @@ func (p *preparer) routeRecord(record *v1.TransactionRecord) {
 		p.addRoute(subjectAccount, lease.Account, nil)
 	}
 	for _, account := range record.RelatedAccounts {
-		if p.records.mentions.histories.contains(historySubject{subjectRelatedAccount, account}) {
+		if p.records.mentions.histories[historySubject{subjectRelatedAccount, account}] != nil {
 			p.addRoute(subjectRelatedAccount, account, nil)
 		}
 	}

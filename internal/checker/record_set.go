@@ -23,6 +23,7 @@ const (
 	callGetItem
 	callListHistory
 	callSession
+	callRenewal
 )
 
 // call is one request and its final response. It has no pointers, so the garbage collector skips the
@@ -64,13 +65,13 @@ func (s set[Element]) contains(element Element) bool {
 // mentions holds what the records name. The replay keeps extra state only for these.
 type mentions struct {
 	accounts, commodities set[uint64]
-	// histories holds the subjects of ListHistory calls, and items those of GetItem calls.
-	histories set[historySubject]
+	// histories holds what the answered ListHistory calls cover, and items the subjects of GetItem calls.
+	histories map[historySubject]pageWindows
 	items     set[uint64]
 }
 
 func newMentions() mentions {
-	return mentions{set[uint64]{}, set[uint64]{}, set[historySubject]{}, set[uint64]{}}
+	return mentions{set[uint64]{}, set[uint64]{}, map[historySubject]pageWindows{}, set[uint64]{}}
 }
 
 // recordSet indexes the calls of all record files.
@@ -105,7 +106,9 @@ func (r *recordSet) addFiles(files []recordFile) error {
 	for _, part := range found {
 		maps.Copy(r.mentions.accounts, part.accounts)
 		maps.Copy(r.mentions.commodities, part.commodities)
-		maps.Copy(r.mentions.histories, part.histories)
+		for subject, windows := range part.histories {
+			r.mentions.histories[subject] = append(r.mentions.histories[subject], windows...)
+		}
 		maps.Copy(r.mentions.items, part.items)
 	}
 	return errors.Join(failures...)
@@ -155,10 +158,14 @@ func (r *recordSet) classifyCall(c *call, found *mentions) error {
 		found.accounts.add(r.getResponse(c).GetItem().GetAccount())
 	case *v1.Request_ListHistory:
 		c.kind = callListHistory
-		found.histories.add(getHistorySubject(body.ListHistory))
+		if subject := getHistorySubject(body.ListHistory); c.succeeded() {
+			found.histories[subject] = append(found.histories[subject], newPageWindow(c, r.getResponse(c).GetHistory()))
+		}
 		found.accounts.add(body.ListHistory.GetAccount())
-	case *v1.Request_OpenSession, *v1.Request_CloseSession, *v1.Request_RenewSession:
+	case *v1.Request_OpenSession, *v1.Request_CloseSession:
 		c.kind = callSession
+	case *v1.Request_RenewSession:
+		c.kind = callRenewal
 	}
 	return nil
 }

@@ -14,7 +14,8 @@ const (
 	batchStepCount = 2048
 	// batchEffectCount ends a batch of large transactions early, to bound its memory.
 	batchEffectCount = 32768
-	maxQueuedBatches = 96
+	// queuedBatchesPerCore bounds the decoded steps in flight, which every garbage collection scans.
+	queuedBatchesPerCore = 3
 )
 
 // step is one point of the serial order: a transaction, a read or a rejection.
@@ -93,7 +94,7 @@ type replay struct {
 }
 
 func (v *verification) startReplay() *replay {
-	r := &replay{verification: v, observations: v.listObservations(), queues: []chan *batch{make(chan *batch, maxQueuedBatches)}}
+	r := &replay{verification: v, observations: v.listObservations(), queues: []chan *batch{make(chan *batch, queuedBatchesPerCore*v.parallelism)}}
 	prepareQueue := r.queues[0]
 	for index := range v.parallelism {
 		preparer, partition := newPreparer(v), newPartition(v)
@@ -112,7 +113,7 @@ func (v *verification) startReplay() *replay {
 
 // startConsumer passes every prepared batch to consume, in serial order.
 func (r *replay) startConsumer(consume func(*batch)) {
-	queue := make(chan *batch, maxQueuedBatches)
+	queue := make(chan *batch, queuedBatchesPerCore*r.parallelism)
 	r.queues = append(r.queues, queue)
 	r.group.Go(func() {
 		for b := range queue {
@@ -259,7 +260,7 @@ func (v *verification) checkCalls(r *replay) {
 					v.reportCall(PromiseSingleOwnership, c, "an item whose creation was acknowledged at %d was not found", returnTime)
 				}
 			case !c.succeeded():
-			case c.kind == callSession:
+			case c.kind == callSession, c.kind == callRenewal:
 				v.checkSessionCall(c, r.partitions[0].locations)
 			case c.kind == callListHistory:
 				r.checkHistoryPage(c)

@@ -32,9 +32,6 @@ func (v *verification) indexSessions() *sessionTable {
 			continue
 		}
 		request := v.records.getRequest(c)
-		if request.GetRenewSession() != nil {
-			continue
-		}
 		result := v.records.getResponse(c).GetSession()
 		revoked := newSessionID(request.GetCloseSession().GetSession())
 		if open := request.GetOpenSession(); open != nil {
