@@ -25,7 +25,8 @@ import (
 type Options struct {
 	// Client reads the history and the final state. It must have no Recorder that writes to RecordPaths.
 	Client *client.Client
-	// RecordPaths names the files that client.Recorder wrote. They must not change during the check.
+	// RecordPaths names files that client.Recorder or CompressRecord wrote. They must not change during
+	// the check.
 	RecordPaths []string
 	// ClockError bounds the difference between the clocks of any two recording machines.
 	ClockError time.Duration

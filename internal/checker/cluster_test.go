@@ -1,6 +1,7 @@
 package checker_test
 
 import (
+	"bytes"
 	"errors"
 	"flag"
 	"fmt"
@@ -67,6 +68,14 @@ func (c *recordedCluster) verify(t *testing.T) *checker.Report {
 	return report
 }
 
+func (c *recordedCluster) compressRecord(t *testing.T) {
+	t.Helper()
+	var compressed bytes.Buffer
+	requireNoError(t, checker.CompressRecord(&compressed, c.recordPath))
+	c.recordPath += ".zst"
+	requireNoError(t, os.WriteFile(c.recordPath, compressed.Bytes(), 0o600))
+}
+
 func requireNoError(t *testing.T, err error) {
 	t.Helper()
 	if err != nil {
@@ -126,6 +135,10 @@ func TestContendedRandomTrafficKeepsEveryPromiseUnderFaults(t *testing.T) {
 	requireNoError(t, cluster.CheckProcesses())
 
 	report := cluster.verify(t)
+	cluster.compressRecord(t)
+	if compressed := cluster.verify(t); compressed.ExecutedCount != report.ExecutedCount || compressed.RejectionCount != report.RejectionCount {
+		t.Errorf("report of the compressed record %+v, expected %+v", *compressed, *report)
+	}
 	t.Logf("%+v; codes %v", *report, world.codeCounts)
 	if report.ExecutedCount == 0 || report.ReadCount == 0 || report.RejectionCount == 0 {
 		t.Errorf("report %+v, expected transactions, reads and rejections", *report)

@@ -13,10 +13,12 @@ import (
 	v1 "github.com/dovetailforge/meridian/api/meridian/v1"
 )
 
-// recordFile is a sequence of length-prefixed ClientEvent messages.
+// recordFile is a sequence of length-prefixed ClientEvent messages, plain or compressed.
 type recordFile struct {
 	name string
 	data []byte
+	// frames holds the blocks of a compressed file, once visitEvents has run.
+	frames [][]byte
 }
 
 // eventAddress locates an event: the index of its file, above its offset.
@@ -118,23 +120,32 @@ func (m *shallowMessage) parse(data []byte) (isValid bool) {
 	return true
 }
 
-// findTornTail returns the offset from which the file holds only zero bytes. An event that reaches it
-// may be partial, because the client died while it wrote to a preallocated file.
-func (f *recordFile) findTornTail() int {
-	end := len(f.data)
-	for end > 0 && f.data[end-1] == 0 {
-		end--
+// eventVisitor receives an event's offset, its bytes with their length prefix, and its fields.
+type eventVisitor func(offset int, encoded []byte, event *shallowMessage) error
+
+// visitEvents calls visit with each whole event of the file.
+func (f *recordFile) visitEvents(visit eventVisitor) (err error) {
+	if isCompressed(f.data) {
+		err = f.visitCompressedEvents(visit)
+	} else {
+		err = visitPlainEvents(f.data, 0, visit)
 	}
-	return end
+	if err != nil {
+		return fmt.Errorf("record file %s: %w", f.name, err)
+	}
+	return nil
 }
 
-// joinEvents pairs each request event with its response event.
-func (f *recordFile) joinEvents(fileIndex int) ([]call, error) {
-	var calls []call
+// visitPlainEvents ignores a partial last event, which a client leaves if it dies during a write. In a
+// preallocated file, zero bytes follow it.
+func visitPlainEvents(data []byte, baseOffset int, visit eventVisitor) error {
+	tail := len(data)
+	for tail > 0 && data[tail-1] == 0 {
+		tail--
+	}
 	var event shallowMessage
-	openCalls := map[uint64]int{}
-	for offset, tail := 0, f.findTornTail(); offset < tail; {
-		encoded, length := protowire.ConsumeBytes(f.data[offset:])
+	for offset := 0; offset < tail; {
+		encoded, length := protowire.ConsumeBytes(data[offset:])
 		isValid := length > 0 && event.parse(encoded) &&
 			(event.messages[eventRequestField] == nil) != (event.messages[eventResponseField] == nil)
 		if length < 0 && offset > 0 {
@@ -144,29 +155,47 @@ func (f *recordFile) joinEvents(fileIndex int) ([]call, error) {
 			break
 		}
 		if !isValid {
-			return nil, fmt.Errorf("record file %s: no valid event at offset %d", f.name, offset)
+			return fmt.Errorf("no valid event at offset %d", baseOffset+offset)
 		}
-		address := eventAddress(fileIndex<<offsetBitCount | offset)
-		callID, eventTime := event.integers[eventCallIDField], int64(event.integers[eventTimeField])
-		index, isOpen := openCalls[callID]
-		switch isRequest := event.messages[eventRequestField] != nil; {
-		case isRequest && !isOpen:
-			openCalls[callID] = len(calls)
-			calls = append(calls, call{
-				request: address, response: noEvent, invokeTime: eventTime, returnTime: never,
-				code: uint16(v1.Code_CODE_UNAVAILABLE),
-			})
-		case !isRequest && isOpen:
-			delete(openCalls, callID)
-			if !calls[index].setResponse(address, eventTime, &event) {
-				return nil, fmt.Errorf("record file %s: malformed response at offset %d", f.name, offset)
-			}
-		default:
-			return nil, fmt.Errorf("record file %s: call ID %d at offset %d is reused or has no request", f.name, callID, offset)
+		if err := visit(baseOffset+offset, data[offset:offset+length], &event); err != nil {
+			return err
 		}
 		offset += length
 	}
-	return calls, nil
+	return nil
+}
+
+// joinEvents pairs each request event with its response event, and returns the calls in chunks.
+func (f *recordFile) joinEvents(fileIndex int) ([][]call, error) {
+	const chunkLength = 1024
+	var chunks [][]call
+	openCalls := map[uint64]*call{}
+	err := f.visitEvents(func(offset int, _ []byte, event *shallowMessage) error {
+		address := eventAddress(fileIndex<<offsetBitCount | offset)
+		callID, eventTime := event.integers[eventCallIDField], int64(event.integers[eventTimeField])
+		openCall, isOpen := openCalls[callID]
+		switch isRequest := event.messages[eventRequestField] != nil; {
+		case isRequest && !isOpen:
+			if len(chunks) == 0 || len(chunks[len(chunks)-1]) == chunkLength {
+				chunks = append(chunks, make([]call, 0, chunkLength))
+			}
+			chunk := &chunks[len(chunks)-1]
+			*chunk = append(*chunk, call{
+				request: address, response: noEvent, invokeTime: eventTime, returnTime: never,
+				code: uint16(v1.Code_CODE_UNAVAILABLE),
+			})
+			openCalls[callID] = &(*chunk)[len(*chunk)-1]
+		case !isRequest && isOpen:
+			delete(openCalls, callID)
+			if !openCall.setResponse(address, eventTime, event) {
+				return fmt.Errorf("malformed response at offset %d", offset)
+			}
+		default:
+			return fmt.Errorf("call ID %d at offset %d is reused or has no request", callID, offset)
+		}
+		return nil
+	})
+	return chunks, err
 }
 
 func (c *call) setResponse(address eventAddress, returnTime int64, event *shallowMessage) (isValid bool) {

@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"bytes"
 	"slices"
 	"strings"
 	"testing"
@@ -29,7 +30,8 @@ func TestRecordOfDeadClientMayEndAnywhere(t *testing.T) {
 	for length := requestLength; length <= len(data); length++ {
 		for _, zeroCount := range []int{0, 100} {
 			file := recordFile{data: slices.Concat(data[:length], make([]byte, zeroCount))}
-			calls, err := file.joinEvents(0)
+			chunks, err := file.joinEvents(0)
+			calls := slices.Concat(chunks...)
 			if err != nil || len(calls) != 1 {
 				t.Fatalf("length %d and %d zero bytes: %d calls and error %v, expected 1 call", length, zeroCount, len(calls), err)
 			}
@@ -52,6 +54,33 @@ func TestDamagedRecordIsAnError(t *testing.T) {
 		file := recordFile{name: "damaged.record", data: damaged}
 		if _, err := file.joinEvents(0); err == nil || !strings.Contains(err.Error(), file.name) {
 			t.Errorf("%s: error %v, expected one that names the file", name, err)
+		}
+	}
+}
+
+func TestDamagedCompressedRecordIsAnError(t *testing.T) {
+	data, _ := encodeCall(t)
+	var buffer bytes.Buffer
+	if err := (&recordFile{data: data}).compress(&buffer); err != nil {
+		t.Fatal(err)
+	}
+	joinEvents := func(data []byte) ([]call, error) {
+		chunks, err := (&recordFile{data: data}).joinEvents(0)
+		return slices.Concat(chunks...), err
+	}
+	expected, _ := joinEvents(data)
+	compressed := buffer.Bytes()
+	if actual, err := joinEvents(compressed); err != nil || !slices.Equal(actual, expected) {
+		t.Fatalf("calls %v and error %v, expected %v", actual, err, expected)
+	}
+	for index := 1; index < len(compressed); index++ {
+		if _, err := joinEvents(compressed[:index]); err == nil {
+			t.Errorf("no error for the first %d of %d bytes", index, len(compressed))
+		}
+		damaged := slices.Clone(compressed)
+		damaged[index] ^= 1
+		if actual, err := joinEvents(damaged); err == nil && !slices.Equal(actual, expected) {
+			t.Errorf("no error for a flipped bit at offset %d", index)
 		}
 	}
 }

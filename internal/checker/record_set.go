@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 	"google.golang.org/protobuf/encoding/protowire"
@@ -80,19 +81,20 @@ type recordSet struct {
 	files       []recordFile
 	calls       []call
 	mentions    mentions
+	blocks      blockCache
 }
 
 func (r *recordSet) addFiles(files []recordFile) error {
 	firstFileIndex, firstCallIndex := len(r.files), len(r.calls)
 	r.files = append(r.files, files...)
-	lists, failures := make([][]call, len(files)), make([]error, len(files))
+	lists, failures := make([][][]call, len(files)), make([]error, len(files))
 	runTasks(r.parallelism, len(files), func(_, index int) {
-		lists[index], failures[index] = files[index].joinEvents(firstFileIndex + index)
+		lists[index], failures[index] = r.files[firstFileIndex+index].joinEvents(firstFileIndex + index)
 	})
 	if err := errors.Join(failures...); err != nil {
 		return err
 	}
-	r.appendCalls(lists)
+	r.appendCalls(slices.Concat(lists...))
 
 	found, failures := make([]mentions, r.parallelism), make([]error, r.parallelism)
 	for index := range found {
@@ -114,21 +116,17 @@ func (r *recordSet) addFiles(files []recordFile) error {
 	return errors.Join(failures...)
 }
 
-// appendCalls copies on all cores, and leaves capacity for the final reads, which costs no memory until
-// it is used.
+// appendCalls copies on all cores, and leaves capacity for the final reads.
 func (r *recordSet) appendCalls(lists [][]call) {
 	starts, length := make([]int, len(lists)), len(r.calls)
 	for index, list := range lists {
 		starts[index], length = length, length+len(list)
 	}
 	if length > cap(r.calls) {
-		r.calls = append(make([]call, 0, length+length/4), r.calls...)
+		r.calls = append(make([]call, 0, length+length/16), r.calls...)
 	}
 	r.calls = r.calls[:length]
-	runTasks(r.parallelism, len(lists), func(_, index int) {
-		copy(r.calls[starts[index]:], lists[index])
-		lists[index] = nil
-	})
+	runTasks(r.parallelism, len(lists), func(_, index int) { copy(r.calls[starts[index]:], lists[index]) })
 }
 
 func (r *recordSet) classifyCall(c *call, found *mentions) error {
@@ -171,7 +169,12 @@ func (r *recordSet) classifyCall(c *call, found *mentions) error {
 }
 
 func (r *recordSet) decodeEvent(address eventAddress) (*v1.ClientEvent, error) {
-	encoded, _ := protowire.ConsumeBytes(r.files[address>>offsetBitCount].data[address%(1<<offsetBitCount):])
+	file, offset := &r.files[address>>offsetBitCount], address%(1<<offsetBitCount)
+	data := file.data
+	if file.frames != nil {
+		data, offset = r.blocks.getBlock(uint64(address/blockBytes), file.frames[offset/blockBytes]), offset%blockBytes
+	}
+	encoded, _ := protowire.ConsumeBytes(data[min(int(offset), len(data)):])
 	event := &v1.ClientEvent{}
 	if err := event.UnmarshalVT(encoded); err != nil {
 		return nil, fmt.Errorf("%s: %w", r.describeAddress(address), err)
