@@ -31,7 +31,7 @@ func OpenHost(options HostOptions) (*Host, error) {
 		changingGroups: map[GroupID]bool{},
 		placements:     map[GroupID][]platform.NodeID{},
 		outbox:         outbox{network: options.Network},
-		start:          startRecord{node: options.NodeID, incarnation: options.Runtime.Random() | 1},
+		start:          startRecord{node: options.NodeID},
 	}
 	h.timing = newElectionTiming(h.tuning)
 	h.inbox.runPass, h.inbox.runRound = h.runPass, h.runRound
@@ -72,13 +72,15 @@ func (h *Host) openLog() (*replayState, error) {
 	}
 	if errors.Is(err, platform.ErrCorrupt) {
 		h.logger.Error("setting the write-ahead log aside; all replicas of this node will be rebuilt", "error", err)
-		if err = h.directories.setLogAside(h.start.incarnation); err == nil {
+		if err = h.directories.setLogAside(h.runtime.Random()); err == nil {
 			state, err = h.replayLog()
 		}
 	}
 	if err != nil {
 		return nil, err
 	}
+	startCount := max(getStartCount(state.start.incarnation), getStartCount(h.start.previous.Incarnation)) + 1
+	h.start.incarnation = startCount<<startCountShift | h.runtime.Random()>>(64-startCountShift) | 1
 	h.log.Start()
 	h.firstSegment = h.log.Stats().FirstSegment
 	return state, nil
@@ -102,7 +104,8 @@ func (h *Host) replayLog() (state *replayState, err error) {
 	return state, err
 }
 
-// verifyLog checks that the log belongs to this node and reaches the recorded position.
+// verifyLog checks that the log belongs to this node and reaches the recorded position. It forgets a
+// record that is out of date.
 func (h *Host) verifyLog(state *replayState) error {
 	found, recorded := Position{state.start.incarnation, h.log.Stats().Sequence}, h.start.previous
 	if found.Sequence == 0 {
@@ -121,6 +124,9 @@ func (h *Host) verifyLog(state *replayState) error {
 	case found.Incarnation == recorded.Incarnation && found.Sequence >= recorded.Sequence:
 	case state.start.previous == recorded:
 		// The last process accepted the disk and ended before it stored a position, so it acknowledged nothing.
+	case getStartCount(found.Incarnation) > getStartCount(recorded.Incarnation):
+		// The node has since run without this record, such as under another path or user.
+		h.start.previous = Position{}
 	default:
 		return fmt.Errorf("the disk is old: its log ends at %+v, but this node has synced %+v: %w", found, recorded, platform.ErrCorrupt)
 	}

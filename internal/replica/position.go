@@ -4,11 +4,15 @@ import "sync"
 
 // Position identifies the last synced write of a node's write-ahead log.
 type Position struct {
-	// Incarnation is drawn at random at each start, and is never 0.
+	// Incarnation identifies a start of the node: a count of starts above startCountShift random bits. It is never 0.
 	Incarnation uint64
 	// Sequence counts the log's synced writes.
 	Sequence uint64
 }
+
+const startCountShift = 40
+
+func getStartCount(incarnation uint64) uint64 { return incarnation >> startCountShift }
 
 // PositionStore keeps a Position in memory that survives the process but not a reboot, and that is not
 // restored with an image of the disk. Its methods are never called concurrently.

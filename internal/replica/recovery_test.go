@@ -171,3 +171,38 @@ func TestDirectoryOfAnotherNodeIsRefused(t *testing.T) {
 		t.Fatalf("OpenHost returned %v, expected an error that names both nodes", err)
 	}
 }
+
+func TestOutdatedPositionRecordMakesReplicasSuspectAndKeepsThem(t *testing.T) {
+	c := newTestCluster(t, 1, 1, 1)
+	n, outdated := c.nodes[0], c.nodes[0].positions
+	c.cutPower(n)
+	c.startNodes(n)
+	c.writeValues(1)
+	n.Kill()
+	n.positions = outdated
+	c.startNodes(n)
+	if !n.host.groups[0].isSuspect {
+		t.Fatal("the replica is trusted, expected it to be suspect")
+	}
+	c.writeValues(1)
+}
+
+func TestLogThatWasSetAsideCanBePutBack(t *testing.T) {
+	c := newTestCluster(t, 1, 1, 1)
+	n := c.nodes[0]
+	image, expectedValues := n.Disk().SaveImage(), c.acknowledged
+	c.writeValues(1)
+	n.Kill()
+	n.Disk().RestoreImage(image)
+	c.startNodes(n)
+	c.expectNoLeader(time.Second, n)
+	c.cutPower(n)
+	files, names := n.Disk().Files(), n.listFiles("")
+	logPath := files.PathJoin(testDirectory, logDirectoryName)
+	if err := errors.Join(files.RemoveAll(logPath), files.Rename(files.PathJoin(testDirectory, names[len(names)-1]), logPath)); err != nil {
+		t.Fatal(err)
+	}
+	c.startNodes(n)
+	c.acknowledged = expectedValues
+	c.waitUntilReplicated(n)
+}
