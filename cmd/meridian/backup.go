@@ -13,7 +13,7 @@ import (
 )
 
 func newBackupCommand() *cobra.Command {
-	options := backup.Options{BytesPerSecond: 256 << 20}
+	options := backup.Options{BytesPerSecond: backup.DefaultBytesPerSecond}
 	var asJSON bool
 	command := &cobra.Command{
 		Use:   "backup DIRECTORY",

@@ -48,6 +48,7 @@ func newBenchCommand() *cobra.Command {
 	flags.Float64Var(&f.scale, "scale", 1, "multiplies the population and the rates")
 	flags.Float64Var(&f.storedScale, "stored-scale", 1, "multiplies only the stored items and wallets; 10 is the full world")
 	flags.BoolVar(&f.findMax, "find-max", false, "search, from --rate, for the highest rate within the latency limit")
+	flags.BoolVar(&options.WithOperations, "with-operations", false, "also follow the feed, archive the history, take a backup and poll the status")
 	flags.BoolVar(&f.json, "json", false, "print the report as one JSON object")
 	flags.IntVar(&f.nodeCount, "nodes", 0, "nodes of the local cluster (default: the workload's)")
 	flags.IntVar(&f.shardCount, "shards", 0, "shards of the local cluster (default: the workload's)")

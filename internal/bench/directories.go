@@ -22,8 +22,9 @@ const (
 
 const sharedMemoryDirectory = "/dev/shm"
 
-// directories holds a run's temporary directories. data is empty for a remote cluster.
-type directories struct{ data, records string }
+// directories holds a run's temporary directories. data is empty for a remote cluster, and backup without
+// Options.WithOperations.
+type directories struct{ data, records, backup string }
 
 // createDirectories creates the run's directories if their file systems have room for it.
 func createDirectories(options *Options) (created directories, err error) {
@@ -33,6 +34,14 @@ func createDirectories(options *Options) (created directories, err error) {
 		if recordParent = sharedMemoryDirectory; checkFreeBytes(recordParent, recordBytes) != nil {
 			recordParent, dataBytes = options.Directory, dataBytes+recordBytes
 		}
+	}
+	if options.WithOperations {
+		// The backup has the size of one replica, and the archive about half of it.
+		replicaBytes := dataBytes / int64(options.ReplicaCount)
+		if created.backup, err = createDirectory(options.Directory, "meridian-backup-", 0); err != nil {
+			return created, err
+		}
+		dataBytes += 3 * replicaBytes / 2
 	}
 	if created.records, err = createDirectory(recordParent, "meridian-records-", recordBytes); err != nil || options.Remote != nil {
 		return created, err
@@ -80,7 +89,7 @@ func checkFreeBytes(directory string, neededBytes int64) error {
 }
 
 func (d directories) remove() error {
-	return errors.Join(os.RemoveAll(d.data), os.RemoveAll(d.records))
+	return errors.Join(os.RemoveAll(d.data), os.RemoveAll(d.records), os.RemoveAll(d.backup))
 }
 
 // measureDirectoryBytes returns the size of the files below directory, skipping any that vanish.

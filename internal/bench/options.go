@@ -37,6 +37,8 @@ type Options struct {
 	ProfileDirectory string
 	// SkipVerification omits the record and the checker, but not the audit.
 	SkipVerification bool
+	// WithOperations adds a reader of the feed, the archive, a backup and the console's polling to the load.
+	WithOperations bool
 
 	// LedgerCPUs and BotCPUs restrict the processes. By default the bots get a quarter of the machine.
 	LedgerCPUs, BotCPUs []int

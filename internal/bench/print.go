@@ -56,6 +56,12 @@ func (r *Report) PrintSummary(output io.Writer) error {
 	if r.BackgroundP99Ms != nil {
 		printRow("Background", "p99 %s, %.2f%% committed", formatMilliseconds(*r.BackgroundP99Ms), 100**r.BackgroundCommittedFraction)
 	}
+	if operations := r.Operations; operations != nil {
+		printRow("Feed", "%d records, lag p99 %s, at most %s", operations.FeedRecordCount,
+			formatMilliseconds(operations.FeedLagP99Ms), formatMilliseconds(operations.FeedLagMaxMs))
+		printRow("Operations", "backup of %d MiB in %.1f s, from %.0f s; %d MiB archived; status p99 %s", operations.BackupBytes>>20,
+			operations.BackupSeconds, operations.BackupAtSeconds, operations.ArchivedBytes>>20, formatMilliseconds(operations.StatusP99Ms))
+	}
 	for _, fault := range r.Faults {
 		if fault.Nodes != nil {
 			printRow("Fault", "%s %v at %.0f s: its shards committed again after %v s", fault.Type, fault.Nodes, fault.AtSeconds, fault.LeaderlessSeconds)

@@ -61,6 +61,8 @@ type Report struct {
 	StaleCommitCount            *int64   `json:"stale_commit_count,omitempty"`
 	ReclaimSeconds              *float64 `json:"reclaim_seconds,omitempty"`
 
+	Operations *OperationsReport `json:"operations,omitempty"`
+
 	ByAction map[string]CallReport `json:"by_action"`
 	ByRead   map[string]CallReport `json:"by_read"`
 	Faults   []FaultReport         `json:"faults,omitempty"`
@@ -134,7 +136,8 @@ func (r *run) buildReport(total *summary, faults []FaultReport, status *pb.Clust
 		RejectedCount:      actions.RejectedCount, UnansweredCount: actions.Latency.Count - actions.SucceededCount - actions.RejectedCount,
 		UnknownCount: total.UnknownCount, SubstitutedCount: total.Status.SubstitutedCount,
 		LostSessionCount: total.Status.LostSessionCount, ErrorCounts: total.Status.ErrorCounts,
-		Timeline: Timeline{CommittedCount: total.CommitCounts, LedgerRSSBytes: r.rssBytes[1:]},
+		Operations: r.operations,
+		Timeline:   Timeline{CommittedCount: total.CommitCounts, LedgerRSSBytes: r.rssBytes[1:]},
 	}
 	for index := range total.Shards {
 		report.LongestStallMs = max(report.LongestStallMs, total.Shards[index].findLongestStall())

@@ -46,6 +46,8 @@ type run struct {
 	lateCount int64
 	// rssBytes holds the ledger's memory at each second.
 	rssBytes []int64
+	// operations is nil without Options.WithOperations.
+	operations *OperationsReport
 }
 
 // Run runs the workload once. A violation is in the report, not in the error.
@@ -118,7 +120,7 @@ func (r *run) release(hasFailed bool) (err error) {
 		}
 	}
 	if r.Keep {
-		r.logf("Kept %s %s", r.directories.data, r.directories.records)
+		r.logf("Kept %s %s %s", r.directories.data, r.directories.records, r.directories.backup)
 		return err
 	}
 	return errors.Join(err, r.directories.remove())
@@ -188,6 +190,9 @@ func (r *run) applyLoad(ctx context.Context) error {
 		for _, node := range r.target.local.Nodes() {
 			group.Go(func() error { r.profileNode(groupContext, node); return nil })
 		}
+	}
+	if r.WithOperations && r.workers.index == 0 {
+		group.Go(func() error { return r.runOperations(groupContext) })
 	}
 	processes := r.listBots()
 	for index, scheduled := range r.Workload.Faults {

@@ -39,9 +39,17 @@ func openTarget(ctx context.Context, options *Options, directory string) (*targe
 	size := options.Workload.Cluster
 	options.logf("Starting %d nodes with %d shards of %d replicas", size.Nodes, size.Shards, options.ReplicaCount)
 	var err error
+	var archiveArguments []string
+	if options.WithOperations {
+		argument, err := createArchive(directory)
+		if err != nil {
+			return t, err
+		}
+		archiveArguments = []string{argument}
+	}
 	t.local, err = localcluster.Start(ctx, localcluster.Options{
 		Binary: options.Binary, Directory: directory, NodeCount: size.Nodes, ShardCount: size.Shards,
-		ReplicaCount: options.ReplicaCount, CPUs: options.LedgerCPUs, NodeArguments: options.NodeArguments,
+		ReplicaCount: options.ReplicaCount, CPUs: options.LedgerCPUs, NodeArguments: append(archiveArguments, options.NodeArguments...),
 		EnableProfiling: options.ProfileDirectory != "", EnableProxies: options.Workload.HasFault(workload.IsolateNodes),
 	})
 	if err != nil {
