@@ -12,7 +12,11 @@ import (
 	"github.com/dovetailforge/meridian/internal/localcluster"
 )
 
-const logTailBytes = 6000
+const (
+	logTailBytes = 6000
+	// binaryVariable names an executable to use instead of building one, such as that of another commit.
+	binaryVariable = "MERIDIAN_TEST_BINARY"
+)
 
 var (
 	binaryDirectory string
@@ -45,6 +49,9 @@ func GetBinary(t testing.TB) string {
 }
 
 func buildBinary() (string, error) {
+	if path := os.Getenv(binaryVariable); path != "" {
+		return filepath.Abs(path)
+	}
 	path := filepath.Join(binaryDirectory, "meridian")
 	output, err := exec.Command("go", "build", "-o", path, "github.com/dovetailforge/meridian/cmd/meridian").CombinedOutput()
 	if err != nil {
