@@ -113,7 +113,7 @@ func (p *provenance) addItem(ctx context.Context, itemID, owner uint64, before h
 func (p *provenance) takeNewestStep(ctx context.Context) (record *pb.TransactionRecord, err error) {
 	step := p.pending[len(p.pending)-1]
 	p.pending = p.pending[:len(p.pending)-1]
-	// A settlement has no request ID. It is reported with only its effect on the item.
+	// A settlement or an expiry has no request ID. It is reported with only the effects that were reached.
 	if record = step.part; record.Actor != 0 {
 		if record, _, err = p.service.findTransaction(ctx, record.Actor, command.RequestID(record.RequestId)); err != nil {
 			return nil, err
@@ -176,9 +176,7 @@ func (p *provenance) addOrderSources(ctx context.Context, record *pb.Transaction
 			if order.Side != pb.Side_SIDE_SELL || order.Commodity != delivered.Commodity {
 				return nil
 			}
-			// An order's ID is that of the transaction that placed it.
-			search := shardRequest{operation: operationListPlacement, key: order.Account, filter: order.OrderId, before: history.GetPosition(record), limit: 1}
-			return p.addSales(ctx, makeAccountTarget(order.Account), search, func(*pb.TransactionRecord) bool { return true })
+			return p.addPlacement(ctx, order, history.GetPosition(record))
 		})
 		if err != nil {
 			return err
@@ -187,36 +185,50 @@ func (p *provenance) addOrderSources(ctx context.Context, record *pb.Transaction
 	return nil
 }
 
-// addPurchases adds the newest sales into the account's resting buy orders, which make up the quantity
-// that a settlement delivered.
-func (p *provenance) addPurchases(ctx context.Context, delivered *pb.Effect, before history.Position) error {
-	search := shardRequest{operation: operationListPurchases, key: uint64(delivered.Commodity), filter: delivered.Account, before: before, limit: 1}
-	missingQuantity, saleCount := delivered.Quantity, 0
-	return p.addSales(ctx, makeSlotTarget(command.BookSlot(delivered.Commodity)), search, func(sale *pb.TransactionRecord) bool {
-		for _, fill := range sale.Effects {
-			missingQuantity -= fill.Quantity
-		}
-		saleCount++
-		return missingQuantity <= 0 || saleCount == maxSourceCount
+// addPlacement adds the transaction that placed a sell order, whose ID is that of the order.
+func (p *provenance) addPlacement(ctx context.Context, order *pb.Effect, before history.Position) error {
+	search := shardRequest{operation: operationListPlacement, key: order.Account, filter: order.OrderId, before: before, limit: 1}
+	return p.visitRecords(ctx, makeAccountTarget(order.Account), search, func(placement *pb.TransactionRecord) (bool, error) {
+		p.findStep(placement).isSale = true
+		return true, nil
 	})
 }
 
-// addSales adds the transactions that search lists, until isLast holds for one.
-func (p *provenance) addSales(ctx context.Context, to target, search shardRequest, isLast func(*pb.TransactionRecord) bool) error {
+// addPurchases adds the newest sales into the account's resting buy orders, and its newest expired sell
+// orders, which make up the quantity that a settlement delivered.
+func (p *provenance) addPurchases(ctx context.Context, delivered *pb.Effect, before history.Position) error {
+	search := shardRequest{operation: operationListPurchases, key: uint64(delivered.Commodity), filter: delivered.Account, before: before, limit: 1}
+	missingQuantity, sourceCount := delivered.Quantity, 0
+	return p.visitRecords(ctx, makeSlotTarget(command.BookSlot(delivered.Commodity)), search, func(record *pb.TransactionRecord) (isLast bool, err error) {
+		p.findStep(record).isSale = true
+		sourceCount++
+		for _, order := range record.Effects {
+			missingQuantity -= order.Quantity
+			if order.Type == pb.EffectType_EFFECT_TYPE_ORDER_EXPIRED && sourceCount < maxSourceCount && err == nil {
+				sourceCount++
+				err = p.addPlacement(ctx, order, history.GetPosition(record))
+			}
+		}
+		return missingQuantity <= 0 || sourceCount >= maxSourceCount, err
+	})
+}
+
+// visitRecords calls visit for the transactions that search lists, until it reports the last one.
+func (p *provenance) visitRecords(ctx context.Context, to target, search shardRequest, visit func(*pb.TransactionRecord) (isLast bool, err error)) error {
 	for emptyPageCount := 0; emptyPageCount < maxSearchPageCount; {
-		reply, sales, err := p.service.queryRecords(ctx, to, search)
+		reply, records, err := p.service.queryRecords(ctx, to, search)
 		if err != nil {
 			return err
 		}
-		for _, sale := range sales {
-			if p.findStep(sale).isSale = true; isLast(sale) {
-				return nil
+		for _, record := range records {
+			if isLast, err := visit(record); isLast || err != nil {
+				return err
 			}
 		}
 		if reply.next == nil {
 			return nil
 		}
-		if search.before = *reply.next; len(sales) == 0 {
+		if search.before = *reply.next; len(records) == 0 {
 			emptyPageCount++
 		}
 	}

@@ -229,6 +229,24 @@ func TestProvenanceFollowsSplitsMergesCraftsAndFills(t *testing.T) {
 	}
 }
 
+func TestProvenanceFollowsExpiredSellOrder(t *testing.T) {
+	cluster := querytest.Start(t, 4)
+	mint := newTransaction(1, "mine").MintItem(client.Stack{Type: 1, Quantity: 5}, client.Destination{Account: 1})
+	stack := cluster.Commit(mint.Request()).Action.CreatedItemIds[0]
+	order := &pb.PlaceOrder{Commodity: 1, Side: pb.Side_SIDE_SELL, Price: 10, Quantity: 5, ItemId: stack, ExpireTime: time.Now().UnixNano()}
+	cluster.Commit(client.NewPlaceOrder(client.Party{Account: 1}, order))
+	for ctx := cluster.NewContext(); len(cluster.ListItems(1)) == 0 && ctx.Err() == nil; {
+		time.Sleep(time.Millisecond)
+	}
+	var kinds []string
+	for _, record := range runQuery(cluster, &pb.GetProvenance{ItemId: cluster.ListItems(1)[0].Id}).History.GetRecords() {
+		kinds = append(kinds, record.Kind)
+	}
+	if expected := strings.Fields(".settlement .expiry .place_order mine"); !slices.Equal(kinds, expected) {
+		t.Fatalf("the provenance has kinds %v, expected %v", kinds, expected)
+	}
+}
+
 func TestBadQueriesNameTheCause(t *testing.T) {
 	cluster := querytest.Start(t, 2)
 	for _, test := range []struct {

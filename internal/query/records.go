@@ -37,10 +37,12 @@ func trimToBook(record *pb.TransactionRecord, commodity uint32) bool {
 	return keepEffects(record, func(found *pb.Effect) bool { return found.Commodity == commodity && effect.IsOnBook(found.Type) })
 }
 
-// trimToPurchases keeps the fills of the resting buy orders of account.
+// trimToPurchases keeps the effects that make goods payable to account: the fills of its resting buy
+// orders, and the expiries of its sell orders.
 func trimToPurchases(record *pb.TransactionRecord, commodity uint32, account uint64) bool {
 	return trimToBook(record, commodity) && keepEffects(record, func(found *pb.Effect) bool {
-		return found.Type == pb.EffectType_EFFECT_TYPE_ORDER_FILLED && found.Side == pb.Side_SIDE_BUY && found.Account == account
+		return found.Account == account && (found.Type == pb.EffectType_EFFECT_TYPE_ORDER_FILLED && found.Side == pb.Side_SIDE_BUY ||
+			found.Type == pb.EffectType_EFFECT_TYPE_ORDER_EXPIRED && found.Side == pb.Side_SIDE_SELL)
 	})
 }
 
