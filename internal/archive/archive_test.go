@@ -6,6 +6,7 @@ import (
 	"io"
 	"io/fs"
 	"log/slog"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -53,19 +54,17 @@ func checkObjects(t *testing.T, location string) {
 	}
 }
 
-// checkCluster checks that a real cluster answers from the archive once its leader has deleted the segments.
-func checkCluster(t *testing.T, location string) {
-	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
-	defer cancel()
+// archiveActions commits requests on a real cluster, and waits until its leader has deleted the first segments.
+func archiveActions(ctx context.Context, t *testing.T, location string) (ledger *client.Client, requests []*pb.Request, results []*pb.ActionResult) {
 	cluster := clustertest.Start(t, localcluster.Options{ShardCount: 1, NodeArguments: []string{
 		"--archive=" + location, "--archive-redundant", "--archive-local-size=0", "--history-segment-size=16KiB",
 	}})
 	credentials, err := cluster.LoadCredentials("operator")
 	requireNoError(t, err)
-	ledger, err := client.Dial(ctx, client.Options{Credentials: credentials})
+	ledger, err = client.Dial(ctx, client.Options{Credentials: credentials})
 	requireNoError(t, err)
-	defer ledger.Close()
-	requests, results := make([]*pb.Request, 200), make([]*pb.ActionResult, 200)
+	t.Cleanup(ledger.Close)
+	requests, results = make([]*pb.Request, 200), make([]*pb.ActionResult, 200)
 	for index := range requests {
 		requests[index] = client.NewTransaction(client.Party{Account: 1}, "loot").SetMetadata(make([]byte, 800)).
 			MintItem(client.Stack{Type: 1, Quantity: 1}, client.Destination{Account: 1}).Request()
@@ -83,7 +82,45 @@ func checkCluster(t *testing.T, location string) {
 		requireNoError(t, ctx.Err())
 		time.Sleep(50 * time.Millisecond)
 	}
+	return ledger, requests, results
+}
 
+func TestUnavailableArchiveDelaysOnlyRequestsThatNeedIt(t *testing.T) {
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	location := t.TempDir()
+	ledger, requests, results := archiveActions(ctx, t, location)
+	requireNoError(t, os.Rename(location, location+".offline"))
+	for _, request := range []*pb.Request{requests[0], client.NewResolve(1, requests[1].GetAction().RequestId)} {
+		shortContext, cancel := context.WithTimeout(ctx, time.Second)
+		if response, err := ledger.Call(shortContext, request); err == nil {
+			t.Errorf("an archived request returned %v without the archive", response)
+		}
+		cancel()
+	}
+	for _, requestID := range [][]byte{client.NewRequestID(), []byte("not-time-ordered")} {
+		request := client.NewLoot(client.Party{Account: 1}, client.Stack{Type: 1, Quantity: 1}).Request()
+		request.GetAction().RequestId = requestID
+		_, err := ledger.Call(ctx, request)
+		requireNoError(t, err)
+	}
+
+	requireNoError(t, os.Rename(location+".offline", location))
+	resolved, err := ledger.Resolve(ctx, 1, requests[1].GetAction().RequestId)
+	if err != nil || !resolved.Action.EqualVT(results[1]) {
+		t.Fatalf("ResolveRequest returned %v and error %v, expected %v", resolved, err, results[1])
+	}
+	requests[2].GetAction().GetTransaction().Kind = "other"
+	if _, err := ledger.Call(ctx, requests[2]); client.GetCode(err) != pb.Code_CODE_REQUEST_ID_CONFLICT {
+		t.Fatalf("an archived request ID with another body returned %v, expected a conflict", err)
+	}
+}
+
+// checkCluster checks that a real cluster answers from the archive.
+func checkCluster(t *testing.T, location string) {
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	ledger, requests, results := archiveActions(ctx, t, location)
 	retried, err := ledger.Call(ctx, requests[0])
 	if err != nil || !retried.Action.EqualVT(results[0]) {
 		t.Fatalf("the retry of an archived request returned %v and error %v, expected %v", retried, err, results[0])

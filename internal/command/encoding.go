@@ -56,6 +56,16 @@ func PeekHeader(encoded []byte) Header {
 	return readHeader(&reader)
 }
 
+// PeekRequestID returns the request ID of a command, if it has one, without decoding the rest.
+func PeekRequestID(encoded []byte) (requestID RequestID, hasID bool) {
+	reader := codec.NewReader(encoded)
+	reader.Raw(3)
+	hasID = reader.Uint()&hasRequestID != 0
+	reader.Uint()
+	copy(requestID[:], reader.Raw(len(requestID)))
+	return requestID, hasID
+}
+
 // VisitLegAccounts calls visit for the account of each leg of a command, without decoding the rest. The
 // accounts are meaningless if encoded is malformed.
 func VisitLegAccounts(encoded []byte, visit func(account uint64)) {

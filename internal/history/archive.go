@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/dovetailforge/meridian/internal/command"
 	"github.com/dovetailforge/meridian/internal/platform"
 )
 
@@ -19,6 +20,9 @@ var ErrArchiveUnavailable = errors.New("the archive is unavailable")
 
 // maxArchiveReadCount bounds the background workers of a node that a slow archive can occupy.
 const maxArchiveReadCount = 8
+
+// maxRequestLeadMs is how far a recent request ID may be ahead of the clock.
+const maxRequestLeadMs = 100
 
 // ObjectStore holds immutable objects. Its methods block and are safe for concurrent use.
 type ObjectStore interface {
@@ -53,6 +57,15 @@ type archiveProgress struct {
 	mutex sync.Mutex
 	// The first archivedCount segments have a receipt, and the first droppedCount of those no local file.
 	archivedCount, droppedCount uint64
+}
+
+// IsRecentRequest reports whether requestID is a UUIDv7 from between the sealing of the last segment and
+// about the wall time now. A sealed segment has such an ID only if it was sent before its own time. The
+// method is safe on any goroutine.
+func (l *Log) IsRecentRequest(requestID command.RequestID, now int64) bool {
+	milliseconds, isTimeOrdered := getRequestTime(requestID[:])
+	return isTimeOrdered && l.sealedTimestamp.Load()/nanosecondsPerMillisecond < milliseconds &&
+		milliseconds <= now/nanosecondsPerMillisecond+maxRequestLeadMs
 }
 
 // Advance archives one segment, and deletes one, in each log that has one that is due. It reports whether

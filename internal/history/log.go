@@ -44,6 +44,8 @@ type Log struct {
 	archiveProgress  archiveProgress
 	// confirmedSegmentCount is the number of sealed segments in the last confirmed state.
 	confirmedSegmentCount atomic.Uint64
+	// sealedTimestamp is at least the timestamp of every record in a sealed segment.
+	sealedTimestamp atomic.Int64
 
 	// The apply queue owns these fields.
 	tail           tail
@@ -135,6 +137,9 @@ func (l *Log) FindRequest(actor uint64, requestID command.RequestID) *pb.Transac
 // replaceBuffer queues the rest of the tail's full buffer and returns the next one.
 func (l *Log) replaceBuffer() *pageBuffer {
 	l.queueCompletePages()
+	if l.tail.pageNumber%l.segments.pagesPerSegment < l.bufferPageCount {
+		l.sealedTimestamp.Store(l.tail.openPage.maxTimestamp)
+	}
 	return l.addBuffer()
 }
 

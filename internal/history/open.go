@@ -60,6 +60,7 @@ func openLog(options Options, encodedState []byte) (l *Log, err error) {
 	l.startMerges()
 	if l.archive != nil {
 		l.confirmedSegmentCount.Store(opened.getSealedCount())
+		l.sealedTimestamp.Store(l.tail.openPage.maxTimestamp)
 		l.archive.logs.Store(l, nil)
 	}
 	return l, nil

@@ -20,6 +20,22 @@ func (s *Service) getTransaction(ctx context.Context, request *pb.GetTransaction
 	return err
 }
 
+// EncodeRequestLookup returns the query, for the shard of actor, of the record that it has of requestID.
+func EncodeRequestLookup(actor uint64, requestID command.RequestID) []byte {
+	request := shardRequest{operation: operationFindRequest, key: actor, requestID: requestID}
+	lookup := command.Command{Type: command.TypeQuery, Slot: command.AccountSlot(actor), Payload: request.encode()}
+	return lookup.Append(nil)
+}
+
+// DecodeRequestLookup returns the record in the reply to that query, or nil if there is none.
+func DecodeRequestLookup(payload []byte) (*pb.TransactionRecord, error) {
+	reply, err := decodeShardReply(payload)
+	if err != nil || len(reply.entries) == 0 {
+		return nil, err
+	}
+	return new(history.Decoder).Decode(reply.entries[0])
+}
+
 // findTransaction returns the whole record of a request, and the clock of the actor's shard.
 func (s *Service) findTransaction(ctx context.Context, actor uint64, requestID command.RequestID) (*pb.TransactionRecord, int64, error) {
 	reply, records, err := s.queryRecords(ctx, makeAccountTarget(actor), shardRequest{operation: operationFindRequest, key: actor, requestID: requestID})

@@ -30,7 +30,18 @@ func (s *Shard) answerDuplicate(c *command.Command, waiter Waiter) bool {
 // findStoredResult returns the record of the command's request ID, or nil. If the record is of
 // another body, it returns one that holds only the conflict.
 func (s *Shard) findStoredResult(c *command.Command) *meridianv1.TransactionRecord {
-	record := s.history.FindRequest(c.Actor, c.RequestID)
+	return checkFingerprint(c, s.history.FindRequest(c.Actor, c.RequestID))
+}
+
+// MakeStoredResponse returns the response to the action or the ResolveRequest c, whose request ID has record.
+func MakeStoredResponse(c *command.Command, record *meridianv1.TransactionRecord) *meridianv1.Response {
+	if c.Type != command.TypeResolve {
+		record = checkFingerprint(c, record)
+	}
+	return &meridianv1.Response{Timestamp: record.Timestamp, Action: record.Result, Error: record.Error}
+}
+
+func checkFingerprint(c *command.Command, record *meridianv1.TransactionRecord) *meridianv1.TransactionRecord {
 	if record == nil || record.Fingerprint == c.Fingerprint || record.Error.GetCode() == meridianv1.Code_CODE_REQUEST_CLOSED {
 		return record
 	}

@@ -80,7 +80,9 @@ func newIntake(server *Server) *intake {
 }
 
 // Submit implements routing.Submitter.
-func (s *Server) Submit(calls []routing.Call) {
+func (s *Server) Submit(calls []routing.Call) { s.submitCalls(s.replaceOldRequests(calls)) }
+
+func (s *Server) submitCalls(calls []routing.Call) {
 	in := s.intake
 	var refused []routing.Call
 	in.mutex.Lock()
