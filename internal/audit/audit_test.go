@@ -26,9 +26,18 @@ func runAudit(t *testing.T, cluster *querytest.Cluster) *pb.AuditReport {
 	return report
 }
 
-// replayFeed returns the money in wallets and the number of items after the transactions up to timestamp.
-func replayFeed(t *testing.T, cluster *querytest.Cluster, timestamp int64) (money *big.Int, itemCount uint64) {
-	money, items := new(big.Int), map[uint64]bool{}
+// quantitySigns has the effects that change the units of an item type that accounts hold.
+var quantitySigns = map[pb.EffectType]int64{
+	pb.EffectType_EFFECT_TYPE_ITEM_MINTED: 1, pb.EffectType_EFFECT_TYPE_ITEM_BURNED: -1,
+	pb.EffectType_EFFECT_TYPE_ITEM_RECEIVED: 1, pb.EffectType_EFFECT_TYPE_ITEM_SENT: -1,
+	pb.EffectType_EFFECT_TYPE_ITEM_SPLIT_CREATED: 1, pb.EffectType_EFFECT_TYPE_ITEM_SPLIT: -1,
+	pb.EffectType_EFFECT_TYPE_ITEM_FROM_MARKET: 1, pb.EffectType_EFFECT_TYPE_ITEM_TO_MARKET: -1,
+}
+
+// replayFeed returns the money in wallets, the number of items and the units of each item type after the
+// transactions up to timestamp.
+func replayFeed(t *testing.T, cluster *querytest.Cluster, timestamp int64) (money *big.Int, itemCount uint64, quantities map[uint32]int64) {
+	money, items, quantities := new(big.Int), map[uint64]bool{}, map[uint32]int64{}
 	err := cluster.Queries.Feed(cluster.NewContext(), &pb.FeedRequest{StopAtPresent: true}, func(batch *pb.FeedBatch) error {
 		for _, record := range slices.DeleteFunc(batch.Records, func(record *pb.TransactionRecord) bool { return record.Timestamp > timestamp }) {
 			for _, effect := range record.Effects {
@@ -36,10 +45,12 @@ func replayFeed(t *testing.T, cluster *querytest.Cluster, timestamp int64) (mone
 				if effect.Currency == 1 {
 					money.Add(money, big.NewInt(effect.Amount*[]int64{1: 1, -1, -1, 1, -1, 1}[effect.Type]))
 				}
-				for index := range effect.Items.GetTypes() {
+				for index, itemType := range effect.Items.GetTypes() {
+					quantities[itemType] += effect.Items.Quantities[index]
 					items[effect.ItemId+uint64(index)] = true
 				}
 				if effect.ItemType != 0 {
+					quantities[effect.ItemType] += quantitySigns[effect.Type] * effect.Quantity
 					if items[effect.ItemId] = true; effect.Version == 0 {
 						delete(items, effect.ItemId)
 					}
@@ -54,7 +65,7 @@ func replayFeed(t *testing.T, cluster *querytest.Cluster, timestamp int64) (mone
 	if err != nil {
 		t.Fatal(err)
 	}
-	return money, uint64(len(items))
+	return money, uint64(len(items)), quantities
 }
 
 func TestAuditUnderLoadAndSplitsEqualsReplayedFeed(t *testing.T) {
@@ -83,7 +94,16 @@ func TestAuditUnderLoadAndSplitsEqualsReplayedFeed(t *testing.T) {
 	<-splitDone
 	load.Stop()
 	for _, report := range reports {
-		if money, itemCount := replayFeed(t, cluster, report.Timestamp); report.Currencies[0].Held != money.String() || report.ItemCount != itemCount {
+		money, itemCount, quantities := replayFeed(t, cluster, report.Timestamp)
+		if len(report.ItemTypes) != len(quantities) {
+			t.Errorf("the audit counted %d item types, expected %d", len(report.ItemTypes), len(quantities))
+		}
+		for _, itemType := range report.ItemTypes {
+			if expected := fmt.Sprint(quantities[itemType.Id]); itemType.Held != expected {
+				t.Errorf("the audit counted %s units of type %d, expected %s", itemType.Held, itemType.Id, expected)
+			}
+		}
+		if report.Currencies[0].Held != money.String() || report.ItemCount != itemCount {
 			t.Errorf("the audit counted %d items and money %s, expected %d and %s", report.ItemCount, report.Currencies[0].Held, itemCount, money)
 		}
 	}

@@ -126,12 +126,16 @@ func (r *replay) checkHistoryPage(c *call) {
 	}
 }
 
+func isPagedOrderList(request *v1.Request, response *v1.Response) bool {
+	return request.GetListOrders().GetAfter() != nil || response.GetOrders().GetNext() != nil
+}
+
 // checkOrderList runs after the replay, which has checked each listed book. No book may be missing in
 // which the account had an open order during the whole call.
 func (r *replay) checkOrderList(c *call) {
 	accountID := r.records.getRequest(c).GetListOrders().GetAccount()
 	owner := r.getPartition(accountID).accounts[accountID]
-	if owner == nil {
+	if owner == nil || isPagedOrderList(r.records.getRequest(c), r.records.getResponse(c)) {
 		return
 	}
 	listed := set[uint32]{}

@@ -38,7 +38,7 @@ func (p *partition) checkAccountRead(s *step, a *account) {
 		report(PromiseFencing, p.compareStatus(s, a, view.Status))
 	}
 	if query.Orders {
-		report(PromiseSerialOrder, a.compareOrderIndex(view.Orders))
+		report(PromiseSerialOrder, a.compareOrderIndex(view.Orders, view.HasMoreOrders || query.AfterOrder != nil))
 	}
 	report(PromiseSerialOrder, a.compareClaims(query.ClaimKeys, view.Claims))
 }
@@ -121,8 +121,8 @@ func (p *partition) compareStatus(s *step, a *account, actual *v1.AccountStatus)
 	return ""
 }
 
-// compareOrderIndex requires every open order. It allows closed ones, which stay until their settlement.
-func (a *account) compareOrderIndex(actual []*v1.OrderReference) string {
+// compareOrderIndex requires every open order, unless isPartial. It allows closed ones, which stay until their settlement.
+func (a *account) compareOrderIndex(actual []*v1.OrderReference, isPartial bool) string {
 	var openCount int
 	for index, listed := range actual {
 		reference := a.orders[listed.OrderId]
@@ -133,7 +133,7 @@ func (a *account) compareOrderIndex(actual []*v1.OrderReference) string {
 			openCount++
 		}
 	}
-	if openCount != a.openCount {
+	if openCount != a.openCount && !isPartial {
 		return fmt.Sprintf("orders %v include %d open ones, expected %d", actual, openCount, a.openCount)
 	}
 	return ""
@@ -173,7 +173,9 @@ func (p *partition) checkItemLocation(s *step, a *account) {
 
 func (p *partition) checkBookRead(s *step, b *book) {
 	query, view := s.request.GetRead().GetBook(), s.response.GetRead().GetBook()
+	isPartial := view.GetHasMoreOrders() || len(query.GetOrderIds()) > 0
 	if s.call.kind == callListOrders {
+		isPartial = isPagedOrderList(s.request, s.response)
 		query = &v1.BookQuery{Account: s.request.GetListOrders().GetAccount()}
 		view = s.response.GetOrders().GetBooks()[s.bookIndex].GetBook()
 	}
@@ -184,7 +186,7 @@ func (p *partition) checkBookRead(s *step, b *book) {
 	for _, difference := range [...]string{
 		b.compareLevels(sideBuy, int(query.Depth), view.Bids),
 		b.compareLevels(sideSell, int(query.Depth), view.Asks),
-		b.comparePosition(query.Account, view),
+		b.comparePosition(query.Account, view, isPartial),
 		b.compareCandles(int(query.CandleCount), view.Candles),
 	} {
 		if difference != "" {
@@ -212,7 +214,8 @@ func (b *book) compareLevels(side v1.Side, depth int, actual []*v1.PriceLevel) (
 	return difference
 }
 
-func (b *book) comparePosition(account uint64, view *v1.BookView) string {
+// comparePosition requires every open order of account, unless isPartial.
+func (b *book) comparePosition(account uint64, view *v1.BookView, isPartial bool) string {
 	var expected position
 	if held := b.positions[account]; held != nil {
 		expected = *held
@@ -220,7 +223,7 @@ func (b *book) comparePosition(account uint64, view *v1.BookView) string {
 	if money, goods := expected.payableMoney.saturate(), expected.payableGoods.saturate(); view.PayableMoney != money || view.PayableQuantity != goods {
 		return fmt.Sprintf("payable of %d money and %d units, expected %d and %d", view.PayableMoney, view.PayableQuantity, money, goods)
 	}
-	if len(view.Orders) != len(expected.orders) {
+	if len(view.Orders) != len(expected.orders) && !isPartial {
 		return fmt.Sprintf("%d open orders %v, expected %d", len(view.Orders), view.Orders, len(expected.orders))
 	}
 	for index, shown := range view.Orders {

@@ -96,7 +96,7 @@ const (
 	OperationReadItem
 	// OperationReadStatus reads the lease and the frozen flag.
 	OperationReadStatus
-	// OperationReadOrders reads the order index.
+	// OperationReadOrders reads up to Amount entries of the order index, after commodity Asset and order Key.
 	OperationReadOrders
 	// OperationReadClaim reads the claim Key.
 	OperationReadClaim

@@ -9,10 +9,13 @@ func (c *Compiler) compileRead(read *meridianv1.Read) {
 	if len(accounts) == 0 && book == nil {
 		c.rejectArgument("", "is empty, expected at least one account or a book")
 	}
-	itemCount, claimCount := 0, 0
+	itemCount, claimCount, orderQueryCount := 0, 0, 0
 	for _, query := range accounts {
 		itemCount += int(min(query.GetItemLimit(), MaxInventoryPageSize)) + len(query.GetItemIds())
 		claimCount += len(query.GetClaimKeys())
+		if query.GetOrders() {
+			orderQueryCount++
+		}
 	}
 	c.requireAtMost("accounts", len(accounts), MaxAccountCount, "elements")
 	c.requireAtMost("accounts", itemCount, MaxTransactionItemCount, "requested items in total")
@@ -22,7 +25,7 @@ func (c *Compiler) compileRead(read *meridianv1.Read) {
 	}
 	for index, query := range accounts {
 		c.enterElement("read.accounts", index)
-		c.compileAccountQuery(query)
+		c.compileAccountQuery(query, MaxOrderPageSize/max(orderQueryCount, 1))
 	}
 	if book != nil {
 		c.compileBookQuery(book)
@@ -33,7 +36,7 @@ func (c *Compiler) compileRead(read *meridianv1.Read) {
 	}
 }
 
-func (c *Compiler) compileAccountQuery(query *meridianv1.AccountQuery) {
+func (c *Compiler) compileAccountQuery(query *meridianv1.AccountQuery, orderLimit int) {
 	account, firstOperation := query.GetAccount(), len(c.command.Operations)
 	if c.findLeg(account) != nil {
 		c.rejectArgument("account", "is %d, which an earlier element names", account)
@@ -49,7 +52,10 @@ func (c *Compiler) compileAccountQuery(query *meridianv1.AccountQuery) {
 		c.addOperation(OperationReadStatus, "", account)
 	}
 	if query.Orders {
-		c.addOperation(OperationReadOrders, "", account)
+		operation := c.addOperation(OperationReadOrders, "", account)
+		operation.Amount, operation.Asset, operation.Key = int64(orderLimit), query.AfterOrder.GetCommodity(), query.AfterOrder.GetOrderId()
+	} else if query.AfterOrder != nil {
+		c.rejectArgument("after_order", "is set, but orders is false")
 	}
 	for _, key := range query.ClaimKeys {
 		c.addOperation(OperationReadClaim, "", account).Key = key
@@ -80,6 +86,10 @@ func (c *Compiler) compileBookQuery(query *meridianv1.BookQuery) {
 	c.beginBookAction(TypeRead, "read.book", query.Commodity)
 	c.requireAtMost("depth", int(query.Depth), MaxBookDepth, "price levels")
 	c.requireAtMost("candle_count", int(query.CandleCount), MaxCandleCount, "candles")
+	if c.requireDistinctIDs("order_ids", query.OrderIds, MaxOrderPageSize); len(query.OrderIds) > 0 && query.Account == 0 {
+		c.rejectArgument("order_ids", "has %d elements, but account is 0", len(query.OrderIds))
+	}
+	c.command.IDs = append(c.command.IDs, query.OrderIds...)
 	c.command.BookQuery = BookQuery{Account: query.Account, Depth: query.Depth, CandleCount: query.CandleCount}
 	c.command.Slot = BookSlot(query.Commodity)
 }

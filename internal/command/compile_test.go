@@ -125,7 +125,7 @@ var validRequests = []struct {
 		Operations: []Operation{
 			{Type: OperationReadWallets, Account: 2}, {Type: OperationReadInventory, Account: 2, Amount: 5, Item: 6},
 			{Type: OperationReadItem, Account: 1, Item: 7}, {Type: OperationReadStatus, Account: 1},
-			{Type: OperationReadOrders, Account: 1}, {Type: OperationReadClaim, Account: 1, Key: 8},
+			{Type: OperationReadOrders, Account: 1, Amount: MaxOrderPageSize}, {Type: OperationReadClaim, Account: 1, Key: 8},
 		},
 	}},
 	{`read {book {commodity: 3 depth: 4 account: 5 candle_count: 6}}`, Command{Type: TypeRead, Order: Order{Commodity: 3}, BookQuery: BookQuery{Account: 5, Depth: 4, CandleCount: 6}}},

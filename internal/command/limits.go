@@ -14,6 +14,7 @@ const (
 	MaxKindBytes            = 32
 	MaxFillCount            = 20_000
 	MaxInventoryPageSize    = 1000
+	MaxOrderPageSize        = 20_000
 	MaxBookDepth            = 100
 	MaxCandleCount          = 240
 	MaxHistoryPageSize      = 1000

@@ -1,6 +1,7 @@
 package economy
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -72,7 +73,7 @@ func appendReused[Element any](list *[]*Element) *Element {
 func readAccount(
 	read *account, operations []command.Operation, view *meridianv1.AccountView,
 ) (dependsOnSession bool, err *meridianv1.Error) {
-	view.Account, view.HasMoreItems, view.ItemCount, view.Version, view.Status = read.id, false, 0, 0, nil
+	view.Account, view.HasMoreItems, view.HasMoreOrders, view.ItemCount, view.Version, view.Status = read.id, false, false, 0, 0, nil
 	view.Wallets, view.Items, view.Orders, view.Claims = view.Wallets[:0], view.Items[:0], view.Orders[:0], view.Claims[:0]
 	for index := range operations {
 		operation := &operations[index]
@@ -140,17 +141,24 @@ func (a *account) addToView(operation *command.Operation, isLeaseLive bool, view
 			view.Status.Session = &meridianv1.Session{Location: a.session.Location, Incarnation: a.session.Incarnation}
 		}
 	case command.OperationReadOrders:
-		a.visitEntries(firstOrderKey, lastOrderKey, func(cursor paged.Cursor) bool {
-			key, order := cursor.Key(), appendReused(&view.Orders)
-			order.Commodity, order.OrderId = uint32(key.High-firstOrderKey), key.Low
-			return true
-		})
+		a.addOrdersToView(makeOrderKey(operation.Asset, operation.Key), cmp.Or(int(operation.Amount), command.MaxOrderPageSize), view)
 	case command.OperationReadClaim:
 		if holder := a.getClaimHolder(operation.Key); holder != 0 {
 			claim := appendReused(&view.Claims)
 			claim.Key, claim.Holder = operation.Key, holder
 		}
 	}
+}
+
+func (a *account) addOrdersToView(after paged.Key, orderLimit int, view *meridianv1.AccountView) {
+	a.index.Ascend(after, paged.Key{High: lastOrderKey, Low: math.MaxUint64}, func(cursor paged.Cursor) bool {
+		key := cursor.Key()
+		if view.HasMoreOrders = len(view.Orders) >= orderLimit; !view.HasMoreOrders && key != after {
+			order := appendReused(&view.Orders)
+			order.Commodity, order.OrderId = uint32(key.High-firstOrderKey), key.Low
+		}
+		return !view.HasMoreOrders
+	})
 }
 
 func (a *account) addWalletsToView(view *meridianv1.AccountView) {

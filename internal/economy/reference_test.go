@@ -427,7 +427,10 @@ func (r *reference) addToView(a *referenceAccount, o operation, view *pb.Account
 		}
 	case command.OperationReadOrders:
 		for _, key := range slices.SortedFunc(maps.Keys(a.orders), func(a, b [2]uint64) int { return slices.Compare(a[:], b[:]) }) {
-			if a.orders[key] > 0 {
+			if a.orders[key] == 0 || slices.Compare(key[:], []uint64{uint64(o.Asset), o.Key}) <= 0 {
+				continue
+			}
+			if view.HasMoreOrders = len(view.Orders) == int(o.Amount); !view.HasMoreOrders {
 				view.Orders = append(view.Orders, &pb.OrderReference{Commodity: uint32(key[0]), OrderId: key[1]})
 			}
 		}

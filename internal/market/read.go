@@ -22,7 +22,7 @@ func (m *Market) Read(c *command.Command, view *meridianv1.BookView) {
 	view.Bids = b.appendDepth(view.Bids, &b.bids, int(c.BookQuery.Depth))
 	view.Asks = b.appendDepth(view.Asks, &b.asks, int(c.BookQuery.Depth))
 	if traderIndex := b.findTrader(c.BookQuery.Account); traderIndex != noIndex {
-		b.readTrader(b.traders.at(traderIndex), view)
+		b.readTrader(traderIndex, c.IDs, view)
 	}
 	for number := b.getFirstCandleNumber(int(c.BookQuery.CandleCount)); number < b.candleCount; number++ {
 		source := b.getCandle(number)
@@ -44,13 +44,27 @@ func (b *book) appendDepth(depth []*meridianv1.PriceLevel, side *bookSide, level
 	return depth
 }
 
-func (b *book) readTrader(t *trader, view *meridianv1.BookView) {
+// readTrader adds the trader's payable to view, and its orders among orderIDs or else its oldest ones.
+func (b *book) readTrader(traderIndex uint32, orderIDs []uint64, view *meridianv1.BookView) {
+	t := b.traders.at(traderIndex)
 	view.PayableMoney, view.PayableQuantity = t.money.saturate(), t.goods.saturate()
-	for index := t.openOrders.first; index != noIndex; index = b.orders.at(index).links[traderLinks].next {
+	addOrder := func(index uint32) {
 		terms := b.getTerms(index)
 		*addElement(&view.Orders) = meridianv1.Order{
 			Id: terms.id, Side: terms.side, Price: terms.price, RemainingQuantity: terms.quantity, ExpireTime: terms.expireTime,
 		}
+	}
+	for _, orderID := range orderIDs {
+		if index := b.findOpenOrder(orderID); index != noIndex && b.orders.at(index).trader == traderIndex {
+			addOrder(index)
+		}
+	}
+	if len(orderIDs) == 0 {
+		index := t.openOrders.first
+		for ; index != noIndex && len(view.Orders) < command.MaxOrderPageSize; index = b.orders.at(index).links[traderLinks].next {
+			addOrder(index)
+		}
+		view.HasMoreOrders = index != noIndex
 	}
 	slices.SortFunc(view.Orders, func(left, right *meridianv1.Order) int { return cmp.Compare(left.Id, right.Id) })
 }

@@ -72,8 +72,12 @@ func BenchmarkMarket(b *testing.B) {
 			traders[orderCount], _ = createTrader(b, orderCount)
 		}
 		return sample{run: func() {
-			books := call(&pb.Request{Body: &pb.Request_ListOrders{ListOrders: &pb.ListOrders{Account: traders[orderCount]}}}).Orders.Books
-			if count := len(books[0].Book.Orders); count != orderCount {
+			query, count := &pb.ListOrders{Account: traders[orderCount]}, 0
+			for hasMore := true; hasMore; hasMore = query.After != nil {
+				page := call(&pb.Request{Body: &pb.Request_ListOrders{ListOrders: query}}).Orders
+				count, query.After = count+len(page.Books[0].Book.Orders), page.Next
+			}
+			if count != orderCount {
 				b.Fatalf("%d orders are listed, expected %d", count, orderCount)
 			}
 		}}

@@ -84,9 +84,11 @@ type AccountQuery struct {
 	// Returns those of these items that the account owns. Excludes item_limit.
 	ItemIds []uint64 `protobuf:"varint,5,rep,packed,name=item_ids,json=itemIds,proto3" json:"item_ids,omitempty"`
 	// Returns the lease and the frozen flag.
-	Status        bool     `protobuf:"varint,6,opt,name=status,proto3" json:"status,omitempty"`
-	Orders        bool     `protobuf:"varint,7,opt,name=orders,proto3" json:"orders,omitempty"`
-	ClaimKeys     []uint64 `protobuf:"varint,8,rep,packed,name=claim_keys,json=claimKeys,proto3" json:"claim_keys,omitempty"`
+	Status bool `protobuf:"varint,6,opt,name=status,proto3" json:"status,omitempty"`
+	// Lists the order index after after_order. The accounts of one read share 20,000 entries equally.
+	Orders        bool            `protobuf:"varint,7,opt,name=orders,proto3" json:"orders,omitempty"`
+	ClaimKeys     []uint64        `protobuf:"varint,8,rep,packed,name=claim_keys,json=claimKeys,proto3" json:"claim_keys,omitempty"`
+	AfterOrder    *OrderReference `protobuf:"bytes,9,opt,name=after_order,json=afterOrder,proto3" json:"after_order,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -177,15 +179,24 @@ func (x *AccountQuery) GetClaimKeys() []uint64 {
 	return nil
 }
 
+func (x *AccountQuery) GetAfterOrder() *OrderReference {
+	if x != nil {
+		return x.AfterOrder
+	}
+	return nil
+}
+
 type BookQuery struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Commodity uint32                 `protobuf:"varint,1,opt,name=commodity,proto3" json:"commodity,omitempty"`
 	// The number of best price levels on each side.
 	Depth uint32 `protobuf:"varint,2,opt,name=depth,proto3" json:"depth,omitempty"`
-	// If not 0, returns this account's open orders and payable.
+	// If not 0, returns this account's payable, and its oldest 20,000 open orders.
 	Account uint64 `protobuf:"varint,3,opt,name=account,proto3" json:"account,omitempty"`
 	// The number of most recent one-minute candles.
-	CandleCount   uint32 `protobuf:"varint,4,opt,name=candle_count,json=candleCount,proto3" json:"candle_count,omitempty"`
+	CandleCount uint32 `protobuf:"varint,4,opt,name=candle_count,json=candleCount,proto3" json:"candle_count,omitempty"`
+	// Returns instead those of these orders that are open and belong to account.
+	OrderIds      []uint64 `protobuf:"varint,5,rep,packed,name=order_ids,json=orderIds,proto3" json:"order_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -246,6 +257,13 @@ func (x *BookQuery) GetCandleCount() uint32 {
 		return x.CandleCount
 	}
 	return 0
+}
+
+func (x *BookQuery) GetOrderIds() []uint64 {
+	if x != nil {
+		return x.OrderIds
+	}
+	return nil
 }
 
 type ReadResult struct {
@@ -313,10 +331,11 @@ type AccountView struct {
 	// The number of committed transactions that created, changed or removed an item of the account.
 	Version uint64         `protobuf:"varint,6,opt,name=version,proto3" json:"version,omitempty"`
 	Status  *AccountStatus `protobuf:"bytes,7,opt,name=status,proto3" json:"status,omitempty"`
-	// Every open order, and closed orders until their settlement.
+	// The open orders, and closed orders until their settlement, by commodity and then order ID.
 	Orders []*OrderReference `protobuf:"bytes,8,rep,name=orders,proto3" json:"orders,omitempty"`
 	// The requested claims that have a holder.
 	Claims        []*Claim `protobuf:"bytes,9,rep,name=claims,proto3" json:"claims,omitempty"`
+	HasMoreOrders bool     `protobuf:"varint,10,opt,name=has_more_orders,json=hasMoreOrders,proto3" json:"has_more_orders,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -412,6 +431,13 @@ func (x *AccountView) GetClaims() []*Claim {
 		return x.Claims
 	}
 	return nil
+}
+
+func (x *AccountView) GetHasMoreOrders() bool {
+	if x != nil {
+		return x.HasMoreOrders
+	}
+	return false
 }
 
 type AccountStatus struct {
@@ -594,6 +620,7 @@ type BookView struct {
 	// Oldest first.
 	Candles       []*Candle `protobuf:"bytes,7,rep,name=candles,proto3" json:"candles,omitempty"`
 	Halted        bool      `protobuf:"varint,8,opt,name=halted,proto3" json:"halted,omitempty"`
+	HasMoreOrders bool      `protobuf:"varint,9,opt,name=has_more_orders,json=hasMoreOrders,proto3" json:"has_more_orders,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -680,6 +707,13 @@ func (x *BookView) GetCandles() []*Candle {
 func (x *BookView) GetHalted() bool {
 	if x != nil {
 		return x.Halted
+	}
+	return false
+}
+
+func (x *BookView) GetHasMoreOrders() bool {
+	if x != nil {
+		return x.HasMoreOrders
 	}
 	return false
 }
@@ -905,10 +939,13 @@ func (x *Candle) GetVolume() int64 {
 	return 0
 }
 
-// ListOrders returns an account's open orders and payables. Each book is read at its own instant.
+// ListOrders returns an account's open orders and payables, up to 20,000 orders at a time. Each book is
+// read at its own instant. A book that spans pages has its payable in each.
 type ListOrders struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Account       uint64                 `protobuf:"varint,1,opt,name=account,proto3" json:"account,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Account uint64                 `protobuf:"varint,1,opt,name=account,proto3" json:"account,omitempty"`
+	// The previous page's next.
+	After         *OrderReference `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -950,9 +987,18 @@ func (x *ListOrders) GetAccount() uint64 {
 	return 0
 }
 
+func (x *ListOrders) GetAfter() *OrderReference {
+	if x != nil {
+		return x.After
+	}
+	return nil
+}
+
 type OrderList struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Books         []*BookOrders          `protobuf:"bytes,1,rep,name=books,proto3" json:"books,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Books []*BookOrders          `protobuf:"bytes,1,rep,name=books,proto3" json:"books,omitempty"`
+	// Set if there may be more orders.
+	Next          *OrderReference `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -990,6 +1036,13 @@ func (*OrderList) Descriptor() ([]byte, []int) {
 func (x *OrderList) GetBooks() []*BookOrders {
 	if x != nil {
 		return x.Books
+	}
+	return nil
+}
+
+func (x *OrderList) GetNext() *OrderReference {
+	if x != nil {
+		return x.Next
 	}
 	return nil
 }
@@ -1169,7 +1222,7 @@ const file_meridian_v1_read_proto_rawDesc = "" +
 	"\x16meridian/v1/read.proto\x12\vmeridian.v1\x1a\x17meridian/v1/types.proto\"i\n" +
 	"\x04Read\x125\n" +
 	"\baccounts\x18\x01 \x03(\v2\x19.meridian.v1.AccountQueryR\baccounts\x12*\n" +
-	"\x04book\x18\x02 \x01(\v2\x16.meridian.v1.BookQueryR\x04book\"\xef\x01\n" +
+	"\x04book\x18\x02 \x01(\v2\x16.meridian.v1.BookQueryR\x04book\"\xad\x02\n" +
 	"\fAccountQuery\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\x04R\aaccount\x12\x18\n" +
 	"\awallets\x18\x02 \x01(\bR\awallets\x12\x1d\n" +
@@ -1180,16 +1233,19 @@ const file_meridian_v1_read_proto_rawDesc = "" +
 	"\x06status\x18\x06 \x01(\bR\x06status\x12\x16\n" +
 	"\x06orders\x18\a \x01(\bR\x06orders\x12\x1d\n" +
 	"\n" +
-	"claim_keys\x18\b \x03(\x04R\tclaimKeys\"|\n" +
+	"claim_keys\x18\b \x03(\x04R\tclaimKeys\x12<\n" +
+	"\vafter_order\x18\t \x01(\v2\x1b.meridian.v1.OrderReferenceR\n" +
+	"afterOrder\"\x99\x01\n" +
 	"\tBookQuery\x12\x1c\n" +
 	"\tcommodity\x18\x01 \x01(\rR\tcommodity\x12\x14\n" +
 	"\x05depth\x18\x02 \x01(\rR\x05depth\x12\x18\n" +
 	"\aaccount\x18\x03 \x01(\x04R\aaccount\x12!\n" +
-	"\fcandle_count\x18\x04 \x01(\rR\vcandleCount\"m\n" +
+	"\fcandle_count\x18\x04 \x01(\rR\vcandleCount\x12\x1b\n" +
+	"\torder_ids\x18\x05 \x03(\x04R\borderIds\"m\n" +
 	"\n" +
 	"ReadResult\x124\n" +
 	"\baccounts\x18\x01 \x03(\v2\x18.meridian.v1.AccountViewR\baccounts\x12)\n" +
-	"\x04book\x18\x02 \x01(\v2\x15.meridian.v1.BookViewR\x04book\"\xf3\x02\n" +
+	"\x04book\x18\x02 \x01(\v2\x15.meridian.v1.BookViewR\x04book\"\x9b\x03\n" +
 	"\vAccountView\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\x04R\aaccount\x12-\n" +
 	"\awallets\x18\x02 \x03(\v2\x13.meridian.v1.WalletR\awallets\x12'\n" +
@@ -1200,7 +1256,9 @@ const file_meridian_v1_read_proto_rawDesc = "" +
 	"\aversion\x18\x06 \x01(\x04R\aversion\x122\n" +
 	"\x06status\x18\a \x01(\v2\x1a.meridian.v1.AccountStatusR\x06status\x123\n" +
 	"\x06orders\x18\b \x03(\v2\x1b.meridian.v1.OrderReferenceR\x06orders\x12*\n" +
-	"\x06claims\x18\t \x03(\v2\x12.meridian.v1.ClaimR\x06claims\"m\n" +
+	"\x06claims\x18\t \x03(\v2\x12.meridian.v1.ClaimR\x06claims\x12&\n" +
+	"\x0fhas_more_orders\x18\n" +
+	" \x01(\bR\rhasMoreOrders\"m\n" +
 	"\rAccountStatus\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12.\n" +
 	"\asession\x18\x02 \x01(\v2\x14.meridian.v1.SessionR\asession\x12\x16\n" +
@@ -1210,7 +1268,7 @@ const file_meridian_v1_read_proto_rawDesc = "" +
 	"\border_id\x18\x02 \x01(\x04R\aorderId\"1\n" +
 	"\x05Claim\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x16\n" +
-	"\x06holder\x18\x02 \x01(\x04R\x06holder\"\xc5\x02\n" +
+	"\x06holder\x18\x02 \x01(\x04R\x06holder\"\xed\x02\n" +
 	"\bBookView\x12\x1c\n" +
 	"\tcommodity\x18\x01 \x01(\rR\tcommodity\x12+\n" +
 	"\x04bids\x18\x02 \x03(\v2\x17.meridian.v1.PriceLevelR\x04bids\x12+\n" +
@@ -1219,7 +1277,8 @@ const file_meridian_v1_read_proto_rawDesc = "" +
 	"\rpayable_money\x18\x05 \x01(\x03R\fpayableMoney\x12)\n" +
 	"\x10payable_quantity\x18\x06 \x01(\x03R\x0fpayableQuantity\x12-\n" +
 	"\acandles\x18\a \x03(\v2\x13.meridian.v1.CandleR\acandles\x12\x16\n" +
-	"\x06halted\x18\b \x01(\bR\x06halted\"_\n" +
+	"\x06halted\x18\b \x01(\bR\x06halted\x12&\n" +
+	"\x0fhas_more_orders\x18\t \x01(\bR\rhasMoreOrders\"_\n" +
 	"\n" +
 	"PriceLevel\x12\x14\n" +
 	"\x05price\x18\x01 \x01(\x03R\x05price\x12\x1a\n" +
@@ -1240,12 +1299,14 @@ const file_meridian_v1_read_proto_rawDesc = "" +
 	"\x04high\x18\x03 \x01(\x03R\x04high\x12\x10\n" +
 	"\x03low\x18\x04 \x01(\x03R\x03low\x12\x14\n" +
 	"\x05close\x18\x05 \x01(\x03R\x05close\x12\x16\n" +
-	"\x06volume\x18\x06 \x01(\x03R\x06volume\"&\n" +
+	"\x06volume\x18\x06 \x01(\x03R\x06volume\"Y\n" +
 	"\n" +
 	"ListOrders\x12\x18\n" +
-	"\aaccount\x18\x01 \x01(\x04R\aaccount\":\n" +
+	"\aaccount\x18\x01 \x01(\x04R\aaccount\x121\n" +
+	"\x05after\x18\x02 \x01(\v2\x1b.meridian.v1.OrderReferenceR\x05after\"k\n" +
 	"\tOrderList\x12-\n" +
-	"\x05books\x18\x01 \x03(\v2\x17.meridian.v1.BookOrdersR\x05books\"U\n" +
+	"\x05books\x18\x01 \x03(\v2\x17.meridian.v1.BookOrdersR\x05books\x12/\n" +
+	"\x04next\x18\x02 \x01(\v2\x1b.meridian.v1.OrderReferenceR\x04next\"U\n" +
 	"\n" +
 	"BookOrders\x12)\n" +
 	"\x04book\x18\x01 \x01(\v2\x15.meridian.v1.BookViewR\x04book\x12\x1c\n" +
@@ -1297,28 +1358,31 @@ var file_meridian_v1_read_proto_goTypes = []any{
 var file_meridian_v1_read_proto_depIdxs = []int32{
 	1,  // 0: meridian.v1.Read.accounts:type_name -> meridian.v1.AccountQuery
 	2,  // 1: meridian.v1.Read.book:type_name -> meridian.v1.BookQuery
-	4,  // 2: meridian.v1.ReadResult.accounts:type_name -> meridian.v1.AccountView
-	8,  // 3: meridian.v1.ReadResult.book:type_name -> meridian.v1.BookView
-	17, // 4: meridian.v1.AccountView.wallets:type_name -> meridian.v1.Wallet
-	18, // 5: meridian.v1.AccountView.items:type_name -> meridian.v1.Item
-	5,  // 6: meridian.v1.AccountView.status:type_name -> meridian.v1.AccountStatus
-	6,  // 7: meridian.v1.AccountView.orders:type_name -> meridian.v1.OrderReference
-	7,  // 8: meridian.v1.AccountView.claims:type_name -> meridian.v1.Claim
-	19, // 9: meridian.v1.AccountStatus.session:type_name -> meridian.v1.Session
-	9,  // 10: meridian.v1.BookView.bids:type_name -> meridian.v1.PriceLevel
-	9,  // 11: meridian.v1.BookView.asks:type_name -> meridian.v1.PriceLevel
-	10, // 12: meridian.v1.BookView.orders:type_name -> meridian.v1.Order
-	11, // 13: meridian.v1.BookView.candles:type_name -> meridian.v1.Candle
-	20, // 14: meridian.v1.Order.side:type_name -> meridian.v1.Side
-	14, // 15: meridian.v1.OrderList.books:type_name -> meridian.v1.BookOrders
-	8,  // 16: meridian.v1.BookOrders.book:type_name -> meridian.v1.BookView
-	18, // 17: meridian.v1.ItemLocation.item:type_name -> meridian.v1.Item
-	19, // 18: meridian.v1.ItemLocation.session:type_name -> meridian.v1.Session
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	6,  // 2: meridian.v1.AccountQuery.after_order:type_name -> meridian.v1.OrderReference
+	4,  // 3: meridian.v1.ReadResult.accounts:type_name -> meridian.v1.AccountView
+	8,  // 4: meridian.v1.ReadResult.book:type_name -> meridian.v1.BookView
+	17, // 5: meridian.v1.AccountView.wallets:type_name -> meridian.v1.Wallet
+	18, // 6: meridian.v1.AccountView.items:type_name -> meridian.v1.Item
+	5,  // 7: meridian.v1.AccountView.status:type_name -> meridian.v1.AccountStatus
+	6,  // 8: meridian.v1.AccountView.orders:type_name -> meridian.v1.OrderReference
+	7,  // 9: meridian.v1.AccountView.claims:type_name -> meridian.v1.Claim
+	19, // 10: meridian.v1.AccountStatus.session:type_name -> meridian.v1.Session
+	9,  // 11: meridian.v1.BookView.bids:type_name -> meridian.v1.PriceLevel
+	9,  // 12: meridian.v1.BookView.asks:type_name -> meridian.v1.PriceLevel
+	10, // 13: meridian.v1.BookView.orders:type_name -> meridian.v1.Order
+	11, // 14: meridian.v1.BookView.candles:type_name -> meridian.v1.Candle
+	20, // 15: meridian.v1.Order.side:type_name -> meridian.v1.Side
+	6,  // 16: meridian.v1.ListOrders.after:type_name -> meridian.v1.OrderReference
+	14, // 17: meridian.v1.OrderList.books:type_name -> meridian.v1.BookOrders
+	6,  // 18: meridian.v1.OrderList.next:type_name -> meridian.v1.OrderReference
+	8,  // 19: meridian.v1.BookOrders.book:type_name -> meridian.v1.BookView
+	18, // 20: meridian.v1.ItemLocation.item:type_name -> meridian.v1.Item
+	19, // 21: meridian.v1.ItemLocation.session:type_name -> meridian.v1.Session
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_meridian_v1_read_proto_init() }
