@@ -31,7 +31,7 @@ type Options struct {
 	// ClockError bounds the difference between the clocks of any two recording machines.
 	ClockError time.Duration
 	// CompleteRecords states that the records hold every action ever sent to the cluster, imports aside.
-	// Any other transaction is then a violation, and the imports of accounts that no record names are not read.
+	// Any other transaction is then a violation.
 	CompleteRecords bool
 	// Parallelism is the number of cores to use. 0 means all.
 	Parallelism int
@@ -43,8 +43,8 @@ type Options struct {
 type historySource func(consume func([]*v1.TransactionRecord) error) error
 
 // Verify reads the final state of every account and book that the records name, and then checks the
-// records and those reads against the history. An error means that the check did not finish; a broken
-// promise is a violation in the report.
+// records and those reads against the history. It replays those accounts, or all if there are no records.
+// An error means that the check did not finish; a broken promise is a violation in the report.
 func Verify(ctx context.Context, options Options) (*Report, error) {
 	if options.Client == nil {
 		return nil, errors.New("checker.Options.Client is nil")
@@ -60,7 +60,7 @@ func Verify(ctx context.Context, options Options) (*Report, error) {
 		return nil, err
 	}
 	var prefix historyPrefix
-	if options.CompleteRecords {
+	if run.skipsOtherAccounts = len(run.records.calls) > 0; run.skipsOtherAccounts {
 		run.startPhase(fmt.Sprintf("Reading the imports of %d accounts", len(run.records.mentions.accounts)))
 		if prefix, err = readHistoryPrefix(ctx, options.Client, run.records); err != nil {
 			return nil, err
@@ -103,11 +103,13 @@ type verification struct {
 	*reporter
 	clockError      int64
 	completeRecords bool
-	parallelism     int
-	startPhase      func(description string)
-	records         *recordSet
-	requests        *requestTable
-	sessions        *sessionTable
+	// skipsOtherAccounts is set if only the accounts that the records mention are replayed.
+	skipsOtherAccounts bool
+	parallelism        int
+	startPhase         func(description string)
+	records            *recordSet
+	requests           *requestTable
+	sessions           *sessionTable
 }
 
 func newVerification(options Options, files []recordFile) (*verification, error) {

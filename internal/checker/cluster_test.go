@@ -93,6 +93,40 @@ func requireNoViolation(t *testing.T, report *checker.Report) {
 	}
 }
 
+func TestRecordOfOneClientAmongOthersIsChecked(t *testing.T) {
+	cluster := startRecordedCluster(t, localcluster.Options{})
+	other := &scenarioRun{t: t, ledger: cluster.dial(t, "operator", client.Options{})}
+	recorded := &scenarioRun{t: t, ledger: cluster.dial(t, "operator", client.Options{Recorder: cluster.recorder})}
+	importItem := func(account uint64) uint64 {
+		items := &v1.ItemColumns{Types: []uint32{ore}, Quantities: []int64{5}}
+		action := &v1.Action{Body: &v1.Action_ImportAccount{ImportAccount: &v1.ImportAccount{Items: items}}}
+		return other.commit("import", client.NewAction(client.Party{Account: account}, action)).CreatedItemIds[0]
+	}
+	firstID, secondID := importItem(seller), importItem(buyer)
+	other.commit("move", newMove(seller, buyer, firstID))
+	importItem(buyer)
+	recorded.commit("move", newMove(buyer, player, secondID))
+	other.commit("move", newMove(seller, buyer, importItem(seller)))
+	importItem(player)
+
+	reader := cluster.dial(t, "reader", client.Options{})
+	for _, testCase := range []struct {
+		options                                         checker.Options
+		expectedUnrecordedCount, expectedViolationCount int
+	}{
+		{options: checker.Options{RecordPaths: []string{cluster.recordPath}}, expectedUnrecordedCount: 2},
+		{options: checker.Options{RecordPaths: []string{cluster.recordPath}, CompleteRecords: true}, expectedUnrecordedCount: 2, expectedViolationCount: 2},
+		{expectedUnrecordedCount: 3},
+	} {
+		testCase.options.Client = reader
+		report, err := checker.Verify(t.Context(), testCase.options)
+		requireNoError(t, err)
+		if report.UnrecordedCount != testCase.expectedUnrecordedCount || report.ViolationCount != testCase.expectedViolationCount {
+			t.Errorf("report %+v, expected %+v", *report, testCase)
+		}
+	}
+}
+
 // The bots of the benchmark avoid conflicts. This traffic seeks them, so it tests the ledger's guards
 // and the checker's model of them against each other.
 func TestContendedRandomTrafficKeepsEveryPromiseUnderFaults(t *testing.T) {

@@ -114,9 +114,6 @@ func (p *preparer) prepareTransaction(s *step, b *batch) {
 		p.matchRequest(s)
 	}
 	p.collectCreatedItems(s)
-	if record.Kind == kindImport && p.completeRecords && !p.records.mentions.accounts.contains(record.Actor) {
-		return
-	}
 	if session := newSessionID(record.Session); session.location != 0 && s.call != nil {
 		if revocation := p.findEarlierRevocation(session, s.invokeTime); revocation != nil {
 			p.reportStep(PromiseFencing, s, "it was sent after its session was revoked by %v", p.describeCall(revocation))
@@ -126,6 +123,12 @@ func (p *preparer) prepareTransaction(s *step, b *batch) {
 		p.routeAction(s.action)
 	}
 	p.routeRecord(record)
+	// A recorded action keeps all its routes, so that an effect on an account that it does not name is found.
+	if s.action == nil && p.skipsOtherAccounts {
+		p.routes = slices.DeleteFunc(p.routes, func(r route) bool {
+			return r.kind == subjectAccount && !p.records.mentions.accounts.contains(r.subject)
+		})
+	}
 }
 
 func (p *preparer) routeRecord(record *v1.TransactionRecord) {
