@@ -15,6 +15,7 @@ import (
 	"github.com/dovetailforge/meridian/internal/platform"
 	"github.com/dovetailforge/meridian/internal/replica"
 	"github.com/dovetailforge/meridian/internal/simulator/environment"
+	"github.com/dovetailforge/meridian/internal/wal"
 )
 
 const counterFileName = "counter"
@@ -78,7 +79,7 @@ func (m *counterMachine) replaceFile(content []byte) error {
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err
 	}
-	return errors.Join(fs.Rename(path+".new", path), syncDirectory(fs, m.directory))
+	return errors.Join(fs.Rename(path+".new", path), wal.SyncDirectory(fs, m.directory))
 }
 
 func (m *counterMachine) ExportCheckpoint(directory string, done func(replica.Checkpoint, error)) {
@@ -88,7 +89,7 @@ func (m *counterMachine) ExportCheckpoint(directory string, done func(replica.Ch
 		err = fs.MkdirAll(directory, 0o700)
 	}
 	if err == nil && checkpoint.Index != 0 {
-		err = errors.Join(fs.Link(fs.PathJoin(m.directory, counterFileName), fs.PathJoin(directory, counterFileName)), syncDirectory(fs, directory))
+		err = errors.Join(fs.Link(fs.PathJoin(m.directory, counterFileName), fs.PathJoin(directory, counterFileName)), wal.SyncDirectory(fs, directory))
 	}
 	done(checkpoint, err)
 }
@@ -121,12 +122,4 @@ func readCounterFile(fs vfs.FS, directory string) (counterState, replica.Checkpo
 	}
 	reader := codec.NewReader(content[:length])
 	return counterState{reader.Uint(), reader.Uint()}, replica.Checkpoint{Index: reader.Uint(), Metadata: reader.Bytes()}, nil
-}
-
-func syncDirectory(fs vfs.FS, path string) error {
-	directory, err := fs.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
 }

@@ -21,6 +21,7 @@ type fault struct {
 var faults = []fault{
 	{"kill", (*faultInjector).killProcess},
 	{"kill-all", applyToAllNodes((*faultInjector).killProcess)},
+	{"shutdown", (*faultInjector).shutDownProcess},
 	{"power-loss", (*faultInjector).cutPower},
 	{"power-loss-all", applyToAllNodes((*faultInjector).cutPower)},
 	{"power-loss-during-io", (*faultInjector).cutPowerDuringIO},
@@ -111,6 +112,24 @@ func applyToAllNodes(inject func(*faultInjector, *node)) func(*faultInjector, *n
 func (f *faultInjector) killProcess(n *node) {
 	n.downtime = f.drawFaultDuration()
 	n.Kill()
+}
+
+// shutDownProcess stops a process cleanly. If that hangs, the cluster never becomes healthy.
+func (f *faultInjector) shutDownProcess(n *node) {
+	shutDown, process := n.shutDown, n.Process()
+	if shutDown == nil {
+		return
+	}
+	n.shutDown = nil
+	process.RunInBackground(func() {
+		shutDown(func() {
+			f.Schedule(0, func() {
+				if n.Process() == process {
+					f.killProcess(n)
+				}
+			})
+		})
+	})
 }
 
 func (f *faultInjector) cutPower(n *node) {

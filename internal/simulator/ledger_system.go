@@ -17,6 +17,7 @@ import (
 	"github.com/dovetailforge/meridian/internal/simulator/traffic"
 	"github.com/dovetailforge/meridian/internal/store"
 	"github.com/dovetailforge/meridian/internal/topology"
+	"github.com/dovetailforge/meridian/internal/wal"
 )
 
 const (
@@ -94,7 +95,7 @@ func (l *ledgerSystem) startNode(n *node) error {
 	if err := process.FS().MkdirAll(dataDirectory, 0o700); err != nil {
 		return err
 	}
-	if err := syncDirectory(process.FS(), "/"); err != nil {
+	if err := wal.SyncDirectory(process.FS(), "/"); err != nil {
 		return err
 	}
 	shards := shardserver.Options{Cache: cache, Deterministic: true, History: l.historyOptions}
@@ -115,7 +116,7 @@ func (l *ledgerSystem) startNode(n *node) error {
 	if err != nil {
 		return err
 	}
-	n.host, l.gateways[n.ID()] = core.Host(), gateway{core, process.NewQueue("gateway")}
+	n.host, n.shutDown, l.gateways[n.ID()] = core.Host(), core.Close, gateway{core, process.NewQueue("gateway")}
 	return nil
 }
 

@@ -20,6 +20,8 @@ type node struct {
 	*environment.Node
 	// host belongs to the running process, or is nil.
 	host *replica.Host
+	// shutDown closes the running process's replicas as SIGTERM does. It is nil once that has begun.
+	shutDown func(done func())
 	// release, if set, frees what the ended process holds outside the simulation.
 	release func()
 	// downtime is the delay before the next restart.
@@ -74,7 +76,7 @@ func (n *node) releaseProcess() {
 	if n.release != nil {
 		n.release()
 	}
-	n.host, n.release = nil, nil
+	n.host, n.shutDown, n.release = nil, nil, nil
 }
 
 func (s *simulation) releaseNodes() {
@@ -152,7 +154,7 @@ func (s *simulation) isHealthy() bool {
 		}
 	}
 	for _, n := range s.nodes {
-		if n.host == nil {
+		if n.shutDown == nil {
 			return false
 		}
 	}

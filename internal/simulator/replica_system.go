@@ -68,7 +68,7 @@ func (r *replicaSystem) startNode(n *node) error {
 	if err != nil {
 		return err
 	}
-	n.host = host
+	n.host, n.shutDown = host, host.Close
 	for _, group := range r.groups {
 		host.SetPlacement(group.id, group.placement)
 		if !r.isBootstrapped && slices.Contains(group.placement, n.ID()) {

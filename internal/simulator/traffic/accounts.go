@@ -115,10 +115,18 @@ func (c *Clients) findAccount(id uint64, fallback *account) *account {
 
 func (c *Clients) importAccount(a *account) {
 	items := &meridianv1.ItemColumns{Types: []uint32{3, 1, 2, 1, 2}, Quantities: []int64{1, 20, 20, 200, 200}, ContainerIndexes: []uint32{0, 1, 1, 0, 0}}
-	if a == c.accounts[0] && c.drawChance(0.1) {
+	addItem := func(itemType, container uint32) {
+		items.Types, items.Quantities, items.ContainerIndexes = append(items.Types, itemType), append(items.Quantities, 5), append(items.ContainerIndexes, container)
+	}
+	if c.drawChance(0.15) {
+		// Moving this chain of containers into another item exceeds the depth limit.
+		for container := uint32(1); len(items.Types) < 4+command.MaxContainerDepth; container = uint32(len(items.Types)) {
+			addItem(itemTypeCount, container)
+		}
+	} else if a == c.accounts[0] && c.drawChance(0.1) {
 		// The account is about to outgrow one page of storage.
 		for range 245 {
-			items.Types, items.Quantities, items.ContainerIndexes = append(items.Types, 1), append(items.Quantities, 5), append(items.ContainerIndexes, c.random.Uint32N(2))
+			addItem(1, c.random.Uint32N(2))
 		}
 	}
 	imported := &meridianv1.ImportAccount{Wallets: []*meridianv1.Wallet{{Currency: command.MarketCurrency, Balance: 2000}}, Items: items}
