@@ -40,6 +40,8 @@ type peer struct {
 	queued uint64
 	// waitedMs is the logged time for which the outbox has been non-empty with no acknowledgement.
 	waitedMs uint64
+	// probeNumber is a message whose acknowledgement is being timed, and probeAgeMs its logged age.
+	probeNumber, probeAgeMs uint64
 
 	transmission transmission
 }
@@ -163,6 +165,11 @@ func (s *Set) AdvanceTime(elapsedMs uint64) {
 		if p.waitedMs >= SilenceThresholdMs {
 			s.silentCount++
 		}
+		if p.acknowledged < p.probeNumber {
+			p.probeAgeMs += elapsedMs
+		} else if elapsedMs > 0 {
+			p.probeNumber, p.probeAgeMs = p.queued, 0
+		}
 	}
 }
 
@@ -175,6 +182,15 @@ func (s *Set) GetSilenceMs(shard command.ShardID) uint64 {
 		return p.waitedMs
 	}
 	return 0
+}
+
+// GetBacklog returns how many messages shard has not acknowledged, and a lower bound of the age of the
+// oldest. Unlike silence, that age also grows while a slow peer acknowledges earlier messages.
+func (s *Set) GetBacklog(shard command.ShardID) (messageCount, ageMs uint64) {
+	if p := s.findPeer(shard); p != nil && p.acknowledged < p.probeNumber {
+		return p.queued - p.acknowledged, p.probeAgeMs
+	}
+	return 0, 0
 }
 
 // GetOutboxBytes returns the size of the messages that shard has not acknowledged.
@@ -212,7 +228,7 @@ func (s *Set) ListCounts() (counts []Counts) {
 func (s *Set) Append(buffer []byte) []byte {
 	buffer = codec.AppendUint(buffer, uint64(len(s.active)))
 	for _, p := range s.active {
-		for _, value := range [...]uint64{uint64(p.shard), p.received, p.acknowledged, p.queued, p.waitedMs} {
+		for _, value := range [...]uint64{uint64(p.shard), p.received, p.acknowledged, p.queued, p.waitedMs, p.probeNumber, p.probeAgeMs} {
 			buffer = codec.AppendUint(buffer, value)
 		}
 		buffer = codec.AppendBytes(buffer, p.outbox[p.head:])
@@ -226,6 +242,7 @@ func ReadSet(self command.ShardID, reader *codec.Reader) *Set {
 	for range reader.Count() {
 		p := s.ensurePeer(command.ShardID(reader.Uint() & maxShardID))
 		p.received, p.acknowledged, p.queued, p.waitedMs = reader.Uint(), reader.Uint(), reader.Uint(), reader.Uint()
+		p.probeNumber, p.probeAgeMs = reader.Uint(), reader.Uint()
 		p.outbox = slices.Clone(reader.Bytes())
 	}
 	s.AdvanceTime(0)

@@ -16,6 +16,10 @@ const (
 	payableRetryIntervalMs = 1000
 	// maxOutboxBytes is the size of an outbox at which no new transaction may add to it.
 	maxOutboxBytes = 16 << 20
+	// A peer is overloaded if it has left more than maxBacklogCount messages unacknowledged, the
+	// oldest for maxBacklogAgeMs. New transactions that need it would only lengthen its queue.
+	maxBacklogCount = 128
+	maxBacklogAgeMs = 200
 )
 
 // ApplyTick adds elapsedMs of the leader's monotonic time, and acts on what has timed out.
@@ -87,12 +91,16 @@ func (s *Shard) checkPeer(shard command.ShardID) *meridianv1.Error {
 	if s.split != nil {
 		return newUnavailableError("shard %d is splitting", s.id)
 	}
-	if size := s.channels.GetOutboxBytes(shard); size > maxOutboxBytes {
+	if refusal := s.checkSilence(shard); refusal != nil {
+		return refusal
+	}
+	size := s.channels.GetOutboxBytes(shard)
+	if count, ageMs := s.channels.GetBacklog(shard); size > maxOutboxBytes || count > maxBacklogCount && ageMs >= maxBacklogAgeMs {
 		refusal := newError(meridianv1.Code_CODE_OVERLOADED, "shard %d has %d bytes queued for shard %d", s.id, size, shard)
 		refusal.RetryAfterMs = overloadedRetryMs
 		return refusal
 	}
-	return s.checkSilence(shard)
+	return nil
 }
 
 func (s *Shard) checkSilence(shard command.ShardID) *meridianv1.Error {

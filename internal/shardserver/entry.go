@@ -57,6 +57,7 @@ func (s *Server) Apply(index uint64, data []byte) {
 		return
 	}
 	s.appliedIndex = index
+	startTime := s.options.Runtime.MonotonicTime()
 	reader := codec.NewReader(data)
 	if version := reader.Byte(); version != entryFormatVersion {
 		s.fail(fmt.Errorf("entry %d has format version %d, not the supported version %d", index, version, entryFormatVersion))
@@ -97,6 +98,7 @@ func (s *Server) Apply(index uint64, data []byte) {
 		s.replies.deliver(s.intake)
 	}
 	s.history.Flush()
+	s.intake.pacer.observeEntry(len(data), s.options.Runtime.MonotonicTime()-startTime)
 	s.publishStats(1)
 	s.limitDirtyBytes()
 	if s.shard.GetTakenSplit() != nil {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/dovetailforge/meridian/internal/codec"
 	"github.com/dovetailforge/meridian/internal/command"
@@ -15,7 +16,7 @@ import (
 type classLimit struct {
 	// outstandingCount is the most calls that are admitted and unanswered.
 	outstandingCount int
-	// entryCount and entryBytes are the class's share of a log entry.
+	// entryCount and entryBytes bound the class's share of a log entry, which the pacer chooses.
 	entryCount, entryBytes int
 }
 
@@ -49,6 +50,7 @@ const (
 type intake struct {
 	server       *Server
 	refusedCount atomic.Uint64
+	pacer        pacer
 	// holdsBulk keeps bulk calls out of the log while unwritten changes exceed the memory limit.
 	holdsBulk atomic.Bool
 
@@ -85,13 +87,14 @@ func (s *Server) Submit(calls []routing.Call) { s.submitCalls(s.replaceOldReques
 func (s *Server) submitCalls(calls []routing.Call) {
 	in := s.intake
 	var refused []routing.Call
+	now := s.options.Runtime.MonotonicTime()
 	in.mutex.Lock()
 	status := routing.StatusOverloaded
 	if in.leadership == 0 {
 		refused, status = calls, routing.StatusNotLeader
 	} else {
 		for _, call := range calls {
-			if !in.admitCall(call) {
+			if !in.admitCall(call, now) {
 				refused = append(refused, call)
 			}
 		}
@@ -103,17 +106,20 @@ func (s *Server) submitCalls(calls []routing.Call) {
 	}
 }
 
-func (in *intake) admitCall(call routing.Call) bool {
+func (in *intake) admitCall(call routing.Call, now time.Duration) bool {
 	bookCount := &in.bookOutstanding[call.Commodity%bookBudgetCount]
 	if in.outstanding[call.Class] >= classLimits[call.Class].outstandingCount || in.queuedBytes[call.Class] >= maxQueuedCallBytes ||
 		call.Commodity != 0 && *bookCount >= maxBookCallCount {
+		return false
+	}
+	header := command.PeekHeader(call.Payload)
+	if !header.IsUnlogged() && !in.pacer.admitCall(call.Class, in.queuedBytes[call.Class], now) {
 		return false
 	}
 	in.outstanding[call.Class]++
 	if call.Commodity != 0 {
 		*bookCount++
 	}
-	header := command.PeekHeader(call.Payload)
 	if _, isBarrier := call.Sink.(*barrierSink); header.IsUnlogged() && !isBarrier {
 		in.reads = append(in.reads, call)
 		return true
@@ -229,7 +235,7 @@ func (in *intake) proposeEntry() (expired []routing.Call) {
 	for ; packetCount < len(in.packets) && size < entryPacketBytes; packetCount++ {
 		size += len(in.packets[packetCount])
 	}
-	in.packetBytes -= size
+	in.packetBytes, in.pacer.packetBytes = in.packetBytes-size, size
 	for class := range routing.ClassCount {
 		if in.hasCalls(class) {
 			size += in.selectCalls(class, &expired)
@@ -256,8 +262,8 @@ func (in *intake) proposeEntry() (expired []routing.Call) {
 // selectCalls moves the share of class from queued to proposed or expired, and returns its size.
 func (in *intake) selectCalls(class routing.Class, expired *[]routing.Call) (size int) {
 	queued, limit, now := in.queued[class], classLimits[class], in.server.options.Runtime.MonotonicTime()
-	count := 0
-	for ; count < min(len(queued), limit.entryCount) && size < limit.entryBytes; count++ {
+	count, shareBytes := 0, in.pacer.getShareBytes(class)
+	for ; count < min(len(queued), limit.entryCount) && size < shareBytes; count++ {
 		size += len(queued[count].Payload)
 		if queued[count].Deadline < now {
 			*expired = append(*expired, queued[count])
