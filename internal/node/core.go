@@ -75,6 +75,7 @@ type Core struct {
 // OpenCore starts the replicas that are in the data directory, and follows the topology from then on.
 func OpenCore(options CoreOptions) (_ *Core, err error) {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	options.Shards.MemoryPool = shardserver.NewMemoryPool(options.ResidentBytes)
 	c := &Core{options: options, machines: map[command.ShardID]*shardMachine{}}
 	c.agent = topology.NewAgent(topology.Options{
 		NodeID: options.NodeID, Location: options.Location, Runtime: options.Runtime, Network: options.Network, FS: options.FS,

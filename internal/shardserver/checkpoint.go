@@ -141,7 +141,6 @@ func (s *Server) commitCheckpoint(active *activeCheckpoint) {
 func (s *Server) finishCheckpoint(active *activeCheckpoint) {
 	s.shard.EndCheckpoint()
 	s.memoryLimitBytes = s.options.MemoryLimitBytes()
-	s.shard.SetMemoryLimit(s.memoryLimitBytes)
 	s.checkpoints.durable, s.checkpoints.active = active.manifest, nil
 	if len(active.queries) > 0 {
 		active.source.Rows = s.store.NewSnapshot()
@@ -150,16 +149,18 @@ func (s *Server) finishCheckpoint(active *activeCheckpoint) {
 		active.closeView()
 	}
 	s.publishStats(0)
-	s.limitDirtyBytes()
+	s.limitMemory()
 	s.logPreparedSplit()
 	active.done(nil)
 }
 
-// limitDirtyBytes keeps the changes that cannot be evicted within the memory limit.
-func (s *Server) limitDirtyBytes() {
-	_, dirtyBytes, checkpointBytes := s.shard.GetMemoryUsage()
-	s.intake.holdsBulk.Store(dirtyBytes+checkpointBytes > s.memoryLimitBytes)
-	if dirtyBytes > s.memoryLimitBytes/4*3 && !s.checkpoints.isRequested && s.checkpoints.active == nil {
+// limitMemory sets the shard's memory limit, and keeps the changes that cannot be evicted within it.
+func (s *Server) limitMemory() {
+	residentBytes, dirtyBytes, checkpointBytes := s.shard.GetMemoryUsage()
+	limitBytes := s.memoryLoan.updateLimit(residentBytes, s.memoryLimitBytes)
+	s.shard.SetMemoryLimit(limitBytes)
+	s.intake.holdsBulk.Store(dirtyBytes+checkpointBytes > limitBytes)
+	if dirtyBytes > limitBytes/4*3 && !s.checkpoints.isRequested && s.checkpoints.active == nil {
 		s.checkpoints.isRequested = true
 		s.group.RequestCheckpoint()
 	}

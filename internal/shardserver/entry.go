@@ -100,7 +100,7 @@ func (s *Server) Apply(index uint64, data []byte) {
 	s.history.Flush()
 	s.intake.pacer.observeEntry(len(data), s.options.Runtime.MonotonicTime()-startTime)
 	s.publishStats(1)
-	s.limitDirtyBytes()
+	s.limitMemory()
 	if s.shard.GetTakenSplit() != nil {
 		s.handOverSplit()
 	}

@@ -36,8 +36,10 @@ type Options struct {
 	Cache   *store.Cache
 	// Deterministic is store.Options.Deterministic, for the simulator.
 	Deterministic bool
-	// MemoryLimitBytes returns the limit of one replica's resident accounts and books.
+	// MemoryLimitBytes returns one replica's share of the memory for resident accounts and books.
 	MemoryLimitBytes func() int64
+	// MemoryPool, if set, lets a replica exceed that share.
+	MemoryPool *MemoryPool
 	// History holds the sizes and the cache of each history log. The server sets its other fields.
 	History history.Options
 	Logger  *slog.Logger
@@ -83,6 +85,7 @@ type Server struct {
 	intake           *intake
 	digester         *digester
 	memoryLimitBytes int64
+	memoryLoan       memoryLoan
 
 	// leadership and transmitter are 0 and nil unless the replica leads.
 	leadership  replica.Leadership
@@ -119,7 +122,7 @@ func EncodeGenesis(slotMap *command.SlotMap) []byte { return slotMap.Append(nil)
 func Open(options Options, id replica.GroupID, directory string, genesis []byte, group replica.Group) (_ *Server, _ replica.Checkpoint, err error) {
 	s := &Server{
 		id: command.ShardID(id), options: options, directory: directory, group: group, queue: group.ApplyQueue(),
-		memoryLimitBytes: options.MemoryLimitBytes(),
+		memoryLimitBytes: options.MemoryLimitBytes(), memoryLoan: memoryLoan{pool: options.MemoryPool},
 	}
 	s.intake = newIntake(s)
 	s.reads.parked = map[uint64]*parkedReads{}
@@ -317,6 +320,7 @@ func (s *Server) Close(done func()) {
 }
 
 func (s *Server) closeStorage(done func()) {
+	s.memoryLoan.release()
 	if s.store != nil {
 		if err := s.store.Close(); err != nil && s.options.Logger != nil {
 			s.options.Logger.Warn("closing the row store failed", "shard", s.id, "error", err)

@@ -1,0 +1,45 @@
+package shardserver
+
+import "sync/atomic"
+
+// MemoryPool lets a replica whose state is larger than its even share of a node's memory use what the
+// other replicas leave. It is safe for concurrent use.
+type MemoryPool struct {
+	freeBytes atomic.Int64
+}
+
+// NewMemoryPool returns a pool for limitBytes of resident accounts and books.
+func NewMemoryPool(limitBytes int64) *MemoryPool {
+	pool := new(MemoryPool)
+	pool.freeBytes.Store(limitBytes)
+	return pool
+}
+
+// memoryLoan is one replica's part of a MemoryPool, which may be nil.
+type memoryLoan struct {
+	pool       *MemoryPool
+	takenBytes int64
+}
+
+// loanStepDivisor divides the share to give the change in size below which a replica does not write to the pool.
+const loanStepDivisor = 256
+
+// updateLimit records residentBytes and returns the replica's limit: at least shareBytes, and more
+// while the pool has room. So when the pool is full, the replicas that are above their share evict.
+func (l *memoryLoan) updateLimit(residentBytes, shareBytes int64) (limitBytes int64) {
+	if l.pool == nil {
+		return shareBytes
+	}
+	if change := residentBytes - l.takenBytes; max(change, -change) > shareBytes/loanStepDivisor {
+		l.pool.freeBytes.Add(-change)
+		l.takenBytes = residentBytes
+	}
+	return max(shareBytes, l.takenBytes+l.pool.freeBytes.Load())
+}
+
+func (l *memoryLoan) release() {
+	if l.pool != nil {
+		l.pool.freeBytes.Add(l.takenBytes)
+	}
+	*l = memoryLoan{}
+}

@@ -1,0 +1,21 @@
+package shardserver
+
+import "testing"
+
+func TestReplicaBorrowsOnlyWhatOthersLeave(t *testing.T) {
+	const shareBytes = 1000
+	pool := NewMemoryPool(2 * shareBytes)
+	large, small := memoryLoan{pool: pool}, memoryLoan{pool: pool}
+	assertLimit := func(loan *memoryLoan, residentBytes, expectedBytes int64) {
+		t.Helper()
+		if limitBytes := loan.updateLimit(residentBytes, shareBytes); limitBytes != expectedBytes {
+			t.Fatalf("limit %d with %d bytes resident, expected %d", limitBytes, residentBytes, expectedBytes)
+		}
+	}
+	assertLimit(&small, 300, 2000)
+	assertLimit(&large, 1500, 1700)
+	assertLimit(&small, 900, shareBytes)
+	assertLimit(&large, 1500, 1100)
+	small.release()
+	assertLimit(&large, 1100, 2000)
+}
