@@ -1,0 +1,75 @@
+# The deterministic simulator
+
+## Problem
+
+The promises must hold under faults whose harmful interleavings are milliseconds wide. Tests on real processes reach
+few of them and cannot repeat one. The simulator has to run the production code, replay exactly, and be cheap enough
+for 100,000 runs.
+
+## Choices
+
+**Tasks, not goroutines.** The core runs only on `platform.Runtime`, `platform.Network` and `vfs.FS`, so the simulator
+is an event heap on one thread. `testing/synctest` was the alternative: it fakes time, but leaves the order of
+goroutines to the scheduler, and exists only in tests.
+
+**Pebble's crashable MemFS under a wrapper.** Its listings and its partial crash clones follow map order, so neither
+replays. The wrapper sorts listings and makes only the clone that drops every unsynced write. To tear a write it writes a seeded
+subset of the sectors, syncs, and clones. The interrupted task runs on to its end against the abandoned files, and
+every observer ignores a process that is no longer alive; that avoids unwinding production code with a panic.
+
+**Disk latency is charged before a queue's next task.** A task takes no simulated time. Delaying the effects of a task
+that synced would have stalled the Raft loop behind a slow disk, which the real node does not do.
+
+**Queries as coroutines.** Package `query` blocks and fans out on goroutines. The first version ran the feed and the
+audit only at the end, outside the digest, with real sleeps. With a concurrency of 1 and an injected sleep, exactly one
+goroutine runs at a time, so both now run among the faults and splits, and replay.
+
+**No model of the economy here.** The independent checker replays the client record against the feed. The simulator adds
+only what a client cannot see: the log and a digest of each replica's state after every entry.
+
+**Worker processes.** A panic on one of Pebble's goroutines, or an endless loop, would otherwise end the whole range.
+
+## Cost of a seed
+
+| change | CPU for one `ledger` seed |
+|---|---|
+| first version | 1.87 s, and 798 MB allocated (14 seeds) |
+| the audit scans a shard with one iterator instead of one for each of 16,384 slots; this was a fault of the product too | 0.23 s and 102 MB (25 seeds) |
+| in ranges, with the checker, more splits, and feeds and audits during the faults | 0.36 to 0.39 s (2,000 and 1,500 seeds) |
+
+The first two rows are `BenchmarkLedgerSeed`, the last is `simulator run`, all single runs on a busy machine. The aim was
+0.2 s. Of the second row, 18% is Pebble's ingestion of checkpoints, 16% its reads after evictions and 14% opening replicas; those
+are the paths under test, so they stay. A `replica` seed takes 0.04 to 0.05 s.
+
+## Bugs found
+
+A seed replays only on the commit where it was found, or the one named. None of these lost an acknowledged action or gave a
+wrong answer. Each left a group without a quorum, or a replica or node unable to return.
+
+| # | seeds | cause | fix |
+|---|---|---|---|
+| 1 | `replica` 41, 173, 428 | A replacement was promoted before the lost voter was removed. A second fault of the same node left 2 of 4 voters, for good. About 1% of all seeds. | Remove the lost voter first. |
+| 2 | `replica` 3920, 4211, 4787, 6278 | A removed voter deleted itself before any other had synced that commit index. After a power loss all waited for its probe reply. | It deletes itself only once a later entry has committed, and a configuration change syncs the commit index. |
+| 3 | `replica` 4831 | The library asked for a snapshot in the same `Ready` as the election, and becoming leader reset that request. The follower never caught up. The trigger was a stale-term reply with index 0, which the library took for an acknowledgement. | Keep the request; drop that reply. |
+| 4 | `ledger` 112, 332 | Pebble's OPTIONS file has no checksum. A flipped bit was reported as a mismatch of options, so the node stopped at every start. | Delete the file before opening; Pebble rewrites it. |
+| 5 | `ledger` 499 | A flipped bit made Pebble drop the tail of its manifest silently. The empty store was not reported as corrupt. | Report it, so that the replica is rebuilt. |
+| 6 | `ledger` 112, after fix 4 | A suspect replica asked only the voters that had not answered, so it never learned that the silent one was removed. Another replica's fence had also raised its term above the leader's, so it ignored the heartbeats that start the fallback. | Ask every voter again; count any leader's heartbeats. |
+| 7 | `ledger` 2428 at 1cb8d84 | A parent replica skipped a split through a snapshot, so one voter of the new shard never existed. After a power loss the others waited for it. | A suspect voter asks that node to create an empty, suspect replica. |
+| 8 | `ledger` 11635, 13805, 14598 at 8efaa79; 15 of 30,000 at 7af9c24 | The same missing voter, and then one lost disk: one replica of three. Fix 7 acted only for suspect replicas, only in the first configuration, and only while the parent replica was still there. | Ask after 1.5 s, before the leader replaces the voter, in any configuration, also if the parent replica has moved. |
+| 9 | a variant with more splits | A suspect replica gave up its ID after 4 s of a leader's heartbeats, which delayed frames prolonged. With two disks lost of five, that removed the third vote for good, where an operator could have confirmed it. | Wait 20 s, by which time a lost voter is usually replaced. This narrows the window and does not close it. |
+
+Bug 8 took three attempts. The first fixed two of its three seeds. To measure the second, the fault mix was changed
+for one experiment to about two splits a seed, with partitions, power losses and lost disks: 5 of 2,500 seeds
+still failed, one of them by bug 9. After the third, 0 of 3,000 did.
+
+## Faults of the simulator itself
+
+- Three of 300 seeds did not replay. The corruption fault chose among files that Pebble was deleting on its own goroutine.
+  The store now waits for that cleanup when it runs in a simulation.
+- With independent faults, 300 seeds did not catch a replica that trusts its old disk or votes below its floor. The
+  fault that has a bare majority commit and then forget was added for that. They are now caught after 8 and 334 seeds.
+- At first any failure counted as catching a planted bug. "Read without ReadIndex" was then caught by bug 7, which has
+  nothing to do with it, and "wiped replica votes" by a clash during bootstrap. Each mutation now names its violation.
+- Statement coverage of 1,000 seeds was 82 to 100% in the packages from the router to the store, and showed that no run shut a
+  node down cleanly or reached the depth limit. Both were added. Late history records, which need a longer history,
+  are still left to the unit tests of package `history`.
