@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/dovetailforge/meridian/api/wire"
 )
@@ -52,6 +53,9 @@ type connection struct {
 	wakeup, writerDone chan struct{}
 	// writerIdle is set while the writer has found nothing to write. link.mutex guards it.
 	writerIdle bool
+	// writerPaused is set if a Raft frame must signal the writer, which may be pausing. link.mutex guards it.
+	writerPaused bool
+	pauseTimer   *time.Timer
 	// pendingControl is a control byte for the writer to send, or 0.
 	pendingControl atomic.Uint32
 
@@ -64,7 +68,7 @@ type connection struct {
 }
 
 func newConnection(socket net.Conn) *connection {
-	c := &connection{wakeup: make(chan struct{}, 1), writerDone: make(chan struct{}), closed: make(chan struct{})}
+	c := &connection{wakeup: make(chan struct{}, 1), writerDone: make(chan struct{}), closed: make(chan struct{}), pauseTimer: time.NewTimer(0)}
 	c.buffered = &bufferedSocket{Conn: wire.WrapSocket(socket), onRead: func() {
 		c.silence.stop()
 		// A frame may take longer than the dead timeout to arrive on a slow link.
@@ -190,7 +194,10 @@ func (c *connection) writeChunks(chunks []*chunk) (err error) {
 	}
 	c.link.transport.framesSent.Add(uint64(frameCount))
 	c.link.transport.bytesSent.Add(uint64(byteCount))
-	return errors.Join(err, c.buffered.finishBatch())
+	if err = errors.Join(err, c.buffered.finishBatch()); err == nil {
+		c.pauseWriter(byteCount)
+	}
+	return err
 }
 
 func (c *connection) writeControl(control byte) error {

@@ -53,6 +53,9 @@ func (l *link) enqueue(service platform.Service, parts [][]byte) bool {
 	queued := l.queues[service].push(service, parts)
 	if queued && l.connection != nil {
 		l.connection.wakeWriter()
+		if service == platform.ServiceRaft {
+			l.connection.endPause()
+		}
 	}
 	return queued
 }

@@ -85,6 +85,8 @@ type Transport struct {
 
 	mutex       sync.Mutex
 	connections map[*connection]struct{}
+	// connectionCount is len(connections), for readers that do not hold mutex.
+	connectionCount atomic.Int64
 }
 
 // peer is another node.
@@ -232,12 +234,14 @@ func (t *Transport) trackConnection(connection *connection) (untrack func()) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.connections[connection] = struct{}{}
+	t.connectionCount.Store(int64(len(t.connections)))
 	stop := context.AfterFunc(t.ctx, func() { connection.close(net.ErrClosed) })
 	return func() {
 		stop()
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
 		delete(t.connections, connection)
+		t.connectionCount.Store(int64(len(t.connections)))
 	}
 }
 
