@@ -74,5 +74,7 @@ table of calls, which have left the cache since the instance's previous tick.
 - The first full-size run committed nothing for a minute, and the bots looked guilty, at 50% CPU. The cause was a pause
   in the nodes' collector, after which all 3,000 clients failed over at once and spent their time on TLS handshakes.
   See [overload](overload.md).
+- Inventory sizes and prices came from the account number times the golden ratio, which is also the ledger's slot hash. Shards with equal player counts
+  then held 52 to over 150 MB. They now use another multiplier.
 - A `--find-max` step far above the maximum spent over a minute draining and resolving its backlog. A step now stops once
   more than 1% of the run's actions are late, since some window's p99 must then exceed the limit.

@@ -73,7 +73,7 @@ func (w *World) NewGenerator() *Generator {
 // Generate returns the content of an account of segment, with each container directly before its
 // contents. The result depends only on the world and the account, and is valid until the next call.
 func (g *Generator) Generate(segment Segment, account uint64) *pb.ImportAccount {
-	g.source.Seed(g.world.World.Seed, account*goldenRatio)
+	g.source.Seed(g.world.World.Seed, account*spreadMultiplier)
 	items := g.content.Items
 	items.Types, items.Quantities, items.ContainerIndexes = items.Types[:0], items.Quantities[:0], items.ContainerIndexes[:0]
 	items.AttributeLengths, items.Attributes = items.AttributeLengths[:0], items.Attributes[:0]

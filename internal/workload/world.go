@@ -25,8 +25,9 @@ const (
 
 const (
 	minSeatCount = 4
-	// goldenRatio is 2^64 divided by the golden ratio. Its multiples spread evenly over [0, 2^64).
-	goldenRatio = 0x9E3779B97F4A7C15
+	// spreadMultiplier is 2^64 times the fraction of the square root of 2. Its multiples spread evenly over
+	// [0, 2^64), independently of those of the golden ratio, from which the ledger computes slots.
+	spreadMultiplier = 0x6A09E667F3BCC909
 )
 
 // World is the layout of a workload's accounts. Every process computes the same World from the same
@@ -118,12 +119,12 @@ func findCoprimeStride(count int) int {
 
 // CountPlayerItems returns the number of items that are imported for a player.
 func (w *World) CountPlayerItems(account uint64) int64 {
-	return w.World.ItemsPerPlayer.findQuantile((account + w.World.Seed) * goldenRatio)
+	return w.World.ItemsPerPlayer.findQuantile((account + w.World.Seed) * spreadMultiplier)
 }
 
 // FindPrice returns the price around which a commodity trades.
 func (w *World) FindPrice(commodity uint32) int64 {
-	return w.World.Price.findQuantile((uint64(commodity) + w.World.Seed) * goldenRatio)
+	return w.World.Price.findQuantile((uint64(commodity) + w.World.Seed) * spreadMultiplier)
 }
 
 // DrawCommodity returns a Zipf-distributed commodity.
