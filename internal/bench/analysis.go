@@ -129,22 +129,19 @@ func (a *analyzer) addSample(s *summary, sample *bot.Sample) {
 	}
 }
 
-// summarize reads the samples of all processes in parallel. What a fenced process does after its
-// fault counts as stale attempts, not as load.
+// summarize reads the samples of all processes in parallel.
 func (a *analyzer) summarize(processes []*botProcess) (*summary, error) {
 	summaries := make([]summary, len(processes))
 	var group errgroup.Group
 	for index, process := range processes {
-		s, endTime := &summaries[index], int64(math.MaxInt64)
+		s := &summaries[index]
 		s.Shards = make([]shardActivity, len(a.outages))
-		if process.fencedTime.IsZero() {
+		if process.fencedTime.Load() == 0 {
 			s.Status = process.status
-		} else {
-			endTime = process.fencedTime.UnixNano()
 		}
 		group.Go(func() error {
 			_, err := process.readSamples(0, func(sample *bot.Sample) {
-				if sample.EndTime() < endTime {
+				if process.isLoad(sample) {
 					a.addSample(s, sample)
 				}
 			})

@@ -33,8 +33,9 @@ type botProcess struct {
 	// status is valid once exited is closed, unless isKilled is set.
 	status   bot.Status
 	isKilled atomic.Bool
-	// fencedTime, if set, is when a fault took the process's players away while it kept running.
-	fencedTime time.Time
+	// fencedTime, if not 0, is the Unix nanosecond at which a fault took the process's players away
+	// while it kept running.
+	fencedTime atomic.Int64
 }
 
 // startBot starts a process. If it fails at any time, the run ends with its error message.
@@ -115,6 +116,12 @@ func (p *botProcess) readSamples(offset int64, visit func(*bot.Sample)) (int64, 
 		return offset, nil
 	}
 	return offset, err
+}
+
+// isLoad reports whether a sample counts as load. What a fenced process does counts as stale attempts.
+func (p *botProcess) isLoad(sample *bot.Sample) bool {
+	fencedTime := p.fencedTime.Load()
+	return fencedTime == 0 || sample.EndTime() < fencedTime
 }
 
 // listBots returns every process that was started, running or not.

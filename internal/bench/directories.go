@@ -18,35 +18,54 @@ const (
 	replicaItemBytes  = 40
 	replicaCallBytes  = 120
 	recordPlayerBytes = 2500
+	// compressionRatio is the size of a compressed record relative to the record with its samples.
+	compressionRatio = 0.42
 )
 
 const sharedMemoryDirectory = "/dev/shm"
 
-// directories holds a run's temporary directories. data is empty for a remote cluster, and backup without
-// Options.WithOperations.
-type directories struct{ data, records, backup string }
+// directories holds a run's temporary directories.
+type directories struct {
+	// data is that of a local cluster, or empty.
+	data    string
+	records string
+	// collected receives every worker's compressed records on worker 0 of several, and is otherwise empty.
+	collected string
+	// backup is empty without Options.WithOperations.
+	backup string
+}
 
 // createDirectories creates the run's directories if their file systems have room for it.
 func createDirectories(options *Options) (created directories, err error) {
-	dataBytes, recordBytes := estimateDiskBytes(options)
+	diskBytes, recordBytes := estimateDiskBytes(options)
+	remote, replicaBytes := options.Remote, diskBytes/int64(max(1, options.ReplicaCount))
+	if remote != nil {
+		diskBytes, recordBytes = int64(float64(recordBytes)*compressionRatio), recordBytes/int64(remote.WorkerCount)
+		if options.SkipVerification {
+			diskBytes = 0
+		}
+	}
 	recordParent := options.RecordDirectory
 	if recordParent == "" {
 		if recordParent = sharedMemoryDirectory; checkFreeBytes(recordParent, recordBytes) != nil {
-			recordParent, dataBytes = options.Directory, dataBytes+recordBytes
+			recordParent, diskBytes = options.Directory, diskBytes+recordBytes
 		}
 	}
 	if options.WithOperations {
 		// The backup has the size of one replica, and the archive about half of it.
-		replicaBytes := dataBytes / int64(options.ReplicaCount)
 		if created.backup, err = createDirectory(options.Directory, "meridian-backup-", 0); err != nil {
 			return created, err
 		}
-		dataBytes += 3 * replicaBytes / 2
+		diskBytes += 3 * replicaBytes / 2
 	}
-	if created.records, err = createDirectory(recordParent, "meridian-records-", recordBytes); err != nil || options.Remote != nil {
-		return created, err
+	created.records, err = createDirectory(recordParent, "meridian-records-", recordBytes)
+	switch {
+	case err != nil:
+	case remote == nil:
+		created.data, err = createDirectory(options.Directory, "meridian-bench-", diskBytes)
+	case remote.WorkerCount > 1 && remote.WorkerIndex == 0:
+		created.collected, err = createDirectory(options.Directory, "meridian-collected-", diskBytes)
 	}
-	created.data, err = createDirectory(options.Directory, "meridian-bench-", dataBytes)
 	return created, err
 }
 
@@ -59,9 +78,6 @@ func estimateDiskBytes(options *Options) (dataBytes, recordBytes int64) {
 	recordBytes = int64(eventBytes+sampleBytes) + int64(w.World.OnlinePlayers)*recordPlayerBytes
 	if options.SkipVerification {
 		recordBytes = int64(sampleBytes)
-	}
-	if remote := options.Remote; remote != nil && (remote.WorkerIndex != 0 || options.SkipVerification) {
-		recordBytes /= int64(remote.WorkerCount)
 	}
 	return dataBytes, recordBytes
 }
@@ -89,7 +105,7 @@ func checkFreeBytes(directory string, neededBytes int64) error {
 }
 
 func (d directories) remove() error {
-	return errors.Join(os.RemoveAll(d.data), os.RemoveAll(d.records), os.RemoveAll(d.backup))
+	return errors.Join(os.RemoveAll(d.data), os.RemoveAll(d.records), os.RemoveAll(d.collected), os.RemoveAll(d.backup))
 }
 
 // measureDirectoryBytes returns the size of the files below directory, skipping any that vanish.

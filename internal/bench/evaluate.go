@@ -4,13 +4,17 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"io"
 	"math"
 	"os"
 	"path/filepath"
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/checker"
 	"github.com/dovetailforge/meridian/internal/workload"
 )
 
@@ -42,7 +46,7 @@ func (r *run) evaluate(ctx context.Context) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	total.UnknownCount, total.BotCPUTime = unknownCount, r.botUsage.cpuTime
+	total.UnknownCount, total.BotCPUTime, total.RecordBytes = unknownCount, r.botUsage.cpuTime, measureDirectoryBytes(r.directories.records)
 	if err := r.collectResults(ctx, total); err != nil {
 		return nil, err
 	}
@@ -95,11 +99,11 @@ func (r *run) analyzeFaults(analysis *analyzer) ([]FaultReport, error) {
 	return reports, nil
 }
 
-func (r *run) listFiles(suffix string) (paths []string, err error) {
-	entries, err := os.ReadDir(r.directories.records)
+func listFiles(directory, suffix string) (paths []string, err error) {
+	entries, err := os.ReadDir(directory)
 	for _, entry := range entries {
 		if filepath.Ext(entry.Name()) == suffix {
-			paths = append(paths, filepath.Join(r.directories.records, entry.Name()))
+			paths = append(paths, filepath.Join(directory, entry.Name()))
 		}
 	}
 	return paths, err
@@ -107,15 +111,16 @@ func (r *run) listFiles(suffix string) (paths []string, err error) {
 
 // collectResults moves every worker's summary and records to worker 0, which merges the summaries into own.
 func (r *run) collectResults(ctx context.Context, own *summary) error {
-	if r.workers.index != 0 {
-		if err := r.uploadResults(ctx, own); err != nil {
-			return fmt.Errorf("upload the results: %w", err)
-		}
+	if r.workers.count == 1 {
+		return nil
+	}
+	if err := r.uploadResults(ctx, own); err != nil {
+		return fmt.Errorf("upload the results: %w", err)
 	}
 	if _, err := exchangeValues(ctx, r.workers, "uploaded"); err != nil || r.workers.index != 0 {
 		return err
 	}
-	paths, err := r.listFiles(summarySuffix)
+	paths, err := listFiles(r.directories.collected, summarySuffix)
 	if err != nil {
 		return err
 	}
@@ -133,25 +138,29 @@ func (r *run) collectResults(ctx context.Context, own *summary) error {
 	return nil
 }
 
+// uploadResults compresses the records in parallel, and then frees their memory for the checker.
 func (r *run) uploadResults(ctx context.Context, own *summary) error {
-	encoded, err := json.Marshal(own)
+	paths, err := listFiles(r.directories.records, recordSuffix)
 	if err != nil {
 		return err
 	}
-	summaryPath := filepath.Join(r.directories.records, fmt.Sprintf("worker-%d%s", r.workers.index, summarySuffix))
-	if err := os.WriteFile(summaryPath, encoded, 0o600); err != nil {
+	r.logf("Sending %d records to worker 0", len(paths))
+	group, ctx := errgroup.WithContext(ctx)
+	for _, path := range paths {
+		group.Go(func() error {
+			return r.workers.uploadFile(ctx, filepath.Base(path), func(output io.Writer) error { return checker.CompressRecord(output, path) })
+		})
+	}
+	if r.workers.index != 0 {
+		group.Go(func() error {
+			name := fmt.Sprintf("worker-%d%s", r.workers.index, summarySuffix)
+			return r.workers.uploadFile(ctx, name, func(output io.Writer) error { return json.NewEncoder(output).Encode(own) })
+		})
+	}
+	if err := group.Wait(); err != nil || r.Keep {
 		return err
 	}
-	paths, err := r.listFiles(recordSuffix)
-	if err != nil {
-		return err
-	}
-	for _, path := range append(paths, summaryPath) {
-		if err := r.workers.uploadFile(ctx, path); err != nil {
-			return err
-		}
-	}
-	return nil
+	return os.RemoveAll(r.directories.records)
 }
 
 // completeReport adds the parts of the report that need the ledger.

@@ -51,10 +51,10 @@ func (r *run) injectInstanceFault(ctx context.Context, fault *injectedFault) err
 	case workload.KillInstances:
 		fault.victim.kill()
 	case workload.FreezeInstance:
-		fault.victim.fencedTime = fault.beginTime
+		fault.victim.fencedTime.Store(fault.beginTime.UnixNano())
 		err = fault.victim.handle.Signal(syscall.SIGSTOP)
 	default:
-		fault.victim.fencedTime = fault.beginTime
+		fault.victim.fencedTime.Store(fault.beginTime.UnixNano())
 	}
 	if err = errors.Join(err, directory.update()); err != nil {
 		return err
@@ -65,11 +65,34 @@ func (r *run) injectInstanceFault(ctx context.Context, fault *injectedFault) err
 		r.logf("Killed (SIGKILL) %d instances with %d players, and restarted them", len(fault.victim.locations), len(fault.players))
 		return r.reconnectPlayers(fault, directory, fault.ElsewhereFraction)
 	case workload.FreezeInstance:
-		return r.replaceFrozenInstance(ctx, fault, directory)
+		err = r.replaceFrozenInstance(ctx, fault, directory)
 	default:
 		r.logf("Other instances take over the %d players of one that keeps playing under its old leases", len(fault.players))
-		return r.reconnectPlayers(fault, directory, 1)
+		err = r.reconnectPlayers(fault, directory, 1)
 	}
+	if err != nil {
+		return err
+	}
+	return r.logFirstStaleAction(ctx, fault.victim)
+}
+
+// logFirstStaleAction waits, until the end of the run, for the ledger to fence an action of victim.
+func (r *run) logFirstStaleAction(ctx context.Context, victim *botProcess) error {
+	var refusal *pb.Error
+	for refusal == nil && victim.recordPath != "" && time.Since(r.startTime) < r.Workload.Duration-detectionTime {
+		err := errors.Join(sleep(ctx, detectionTime), readEvents(victim.recordPath, func(event *pb.ClientEvent) {
+			if failure := event.GetResponse().GetError(); refusal == nil && failure.GetCode() == pb.Code_CODE_STALE_LEASE {
+				refusal = failure
+			}
+		}))
+		if err != nil {
+			return err
+		}
+	}
+	if refusal != nil {
+		r.logf("The ledger refuses the old instance's actions: %v: %s", refusal.Code, refusal.Message)
+	}
+	return nil
 }
 
 func (r *run) replaceFrozenInstance(ctx context.Context, fault *injectedFault, directory *playerDirectory) error {

@@ -73,7 +73,7 @@ func (r *run) logProgress(elapsed time.Duration, offsets map[*botProcess]int64) 
 	var actions tally
 	for _, process := range r.listBots() {
 		offsets[process], err = process.readSamples(offsets[process], func(sample *bot.Sample) {
-			if !sample.Kind.IsAction() {
+			if !sample.Kind.IsAction() || !process.isLoad(sample) {
 				return
 			}
 			actions.add(sample, true)

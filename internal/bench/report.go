@@ -130,7 +130,7 @@ func (r *run) buildReport(total *summary, faults []FaultReport, status *pb.Clust
 		LedgerCPUUsPerAction: divide(r.ledgerUsage.cpuTime.Microseconds(), actions.PunctualCount),
 		BotCPUUsPerAction:    divide(total.BotCPUTime.Microseconds(), actions.PunctualCount),
 		LedgerRSSBytes:       r.ledgerUsage.maxRSSBytes, NodeRSSBytes: r.ledgerUsage.maxProcessRSSBytes,
-		LedgerDiskBytes: measureDirectoryBytes(r.directories.data), RecordBytes: measureDirectoryBytes(r.directories.records),
+		LedgerDiskBytes: measureDirectoryBytes(r.directories.data), RecordBytes: total.RecordBytes,
 
 		CrossShardFraction: divide(total.CrossShardCount, actions.SucceededCount),
 		RejectedCount:      actions.RejectedCount, UnansweredCount: actions.Latency.Count - actions.SucceededCount - actions.RejectedCount,

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -76,37 +77,42 @@ func (r *run) resolveUnknownActions(ctx context.Context) (unknownCount int64, er
 // appendUnknownActions appends the actions of a record file that have no response, or one with a 2xx
 // code, or one with a 3xx code after several attempts.
 func appendUnknownActions(keys []requestKey, path string) ([]requestKey, error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	reader, open := bufio.NewReaderSize(file, 1<<20), map[uint64]requestKey{}
-	var encoded []byte
-	for {
-		length, err := binary.ReadUvarint(reader)
-		if errors.Is(err, io.EOF) || (err == nil && length == 0) {
-			break
-		} else if err != nil {
-			return nil, err
-		}
-		encoded = slices.Grow(encoded[:0], int(length))[:length]
-		event := &pb.ClientEvent{}
-		if _, err := io.ReadFull(reader, encoded); err != nil {
-			return nil, err
-		}
-		if err := event.UnmarshalVT(encoded); err != nil {
-			return nil, err
-		}
+	open := map[uint64]requestKey{}
+	err := readEvents(path, func(event *pb.ClientEvent) {
 		codeClass := event.GetResponse().GetError().GetCode() / 100
 		if action := event.GetRequest().GetAction(); action != nil {
 			open[event.CallId] = requestKey{action.Actor, [16]byte(action.RequestId)}
 		} else if codeClass != 2 && (codeClass != 3 || event.AttemptCount == 1) {
 			delete(open, event.CallId)
 		}
+	})
+	return slices.AppendSeq(keys, maps.Values(open)), err
+}
+
+// readEvents calls visit for each event of a record file, which may still be growing.
+func readEvents(path string, visit func(*pb.ClientEvent)) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
 	}
-	for _, key := range open {
-		keys = append(keys, key)
+	defer file.Close()
+	reader := bufio.NewReaderSize(file, 1<<20)
+	var encoded []byte
+	for {
+		length, err := binary.ReadUvarint(reader)
+		if errors.Is(err, io.EOF) || (err == nil && length == 0) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		encoded = slices.Grow(encoded[:0], int(length))[:length]
+		event := &pb.ClientEvent{}
+		if _, err := io.ReadFull(reader, encoded); err != nil {
+			return err
+		}
+		if err := event.UnmarshalVT(encoded); err != nil {
+			return err
+		}
+		visit(event)
 	}
-	return keys, nil
 }

@@ -90,7 +90,7 @@ func (r *run) execute(ctx context.Context) (report *Report, err error) {
 	if r.directories, err = createDirectories(r.Options); err != nil {
 		return nil, err
 	}
-	r.workers.setUploadDirectory(r.directories.records)
+	r.workers.setUploadDirectory(r.directories.collected)
 	if r.target, err = openTarget(ctx, r.Options, r.directories.data); err != nil {
 		return nil, err
 	}
@@ -120,7 +120,7 @@ func (r *run) release(hasFailed bool) (err error) {
 		}
 	}
 	if r.Keep {
-		r.logf("Kept %s %s %s", r.directories.data, r.directories.records, r.directories.backup)
+		r.logf("Kept %s %s %s %s", r.directories.data, r.directories.records, r.directories.collected, r.directories.backup)
 		return err
 	}
 	return errors.Join(err, r.directories.remove())

@@ -60,6 +60,7 @@ type summary struct {
 	UnknownCount int64
 	Status       bot.Status
 	BotCPUTime   time.Duration
+	RecordBytes  int64
 }
 
 func (s *summary) findTally(window int, kind workload.Kind) *tally {
@@ -87,6 +88,7 @@ func (s *summary) merge(other *summary) {
 	s.CrossShardCount += other.CrossShardCount
 	s.UnknownCount += other.UnknownCount
 	s.BotCPUTime += other.BotCPUTime
+	s.RecordBytes += other.RecordBytes
 	s.Status.SubstitutedCount += other.Status.SubstitutedCount
 	s.Status.LostSessionCount += other.Status.LostSessionCount
 	if s.Status.ErrorCounts == nil {

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -43,9 +44,9 @@ func (r *run) checkRecords(ctx context.Context) (_ *checker.Report, err error) {
 	// Only on a local cluster is every transaction, apart from the import, known to be in the records.
 	options := checker.Options{Client: r.ledger, CompleteRecords: r.Remote == nil}
 	if r.Remote != nil {
-		options.ClockError = r.Remote.ClockError
+		options.ClockError, options.OnPhase = r.Remote.ClockError, func(description string) { r.logf("Checker: %s", description) }
 	}
-	if options.RecordPaths, err = r.listFiles(recordSuffix); err != nil {
+	if options.RecordPaths, err = listFiles(cmp.Or(r.directories.collected, r.directories.records), recordSuffix); err != nil {
 		return nil, err
 	}
 	checked, err := checker.Verify(ctx, options)

@@ -12,13 +12,10 @@ import (
 	"net"
 	"net/http"
 	"os"
-	"path/filepath"
 	"strconv"
 	"sync"
 	"syscall"
 	"time"
-
-	"github.com/klauspost/compress/s2"
 )
 
 const (
@@ -138,20 +135,24 @@ func (w *workers) arrive(ctx context.Context, name string, index int, value json
 }
 
 func (w *workers) handleUpload(request *http.Request) (any, error) {
+	return nil, w.storeFile(request.PathValue("name"), request.Body)
+}
+
+func (w *workers) storeFile(name string, content io.Reader) error {
 	w.mutex.Lock()
 	directory := w.uploadDirectory
 	w.mutex.Unlock()
 	root, err := os.OpenRoot(directory)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer root.Close()
-	file, err := root.OpenFile(request.PathValue("name"), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	file, err := root.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	_, err = io.Copy(file, s2.NewReader(request.Body))
-	return nil, errors.Join(err, file.Close())
+	_, err = io.Copy(file, content)
+	return errors.Join(err, file.Close())
 }
 
 func (w *workers) handleError(request *http.Request) (any, error) {
@@ -203,20 +204,15 @@ func exchangeValues[Value any](ctx context.Context, w *workers, value Value) (va
 	return values, json.Unmarshal(reply, &values)
 }
 
-// uploadFile copies a file to the record directory of worker 0.
-func (w *workers) uploadFile(ctx context.Context, path string) error {
-	file, err := os.Open(path)
-	if err != nil {
-		return err
+// uploadFile stores what write produces in the upload directory of worker 0.
+func (w *workers) uploadFile(ctx context.Context, name string, write func(io.Writer) error) (err error) {
+	content, contentWriter := io.Pipe()
+	defer content.Close()
+	go func() { contentWriter.CloseWithError(write(contentWriter)) }()
+	if w.index == 0 {
+		return w.storeFile(name, content)
 	}
-	defer file.Close()
-	body, bodyWriter := io.Pipe()
-	go func() {
-		compressor := s2.NewWriter(bodyWriter)
-		_, err := io.Copy(compressor, file)
-		bodyWriter.CloseWithError(errors.Join(err, compressor.Close()))
-	}()
-	_, err = w.post(ctx, "/files/"+filepath.Base(path), body)
+	_, err = w.post(ctx, "/files/"+name, content)
 	return err
 }
 
