@@ -34,6 +34,7 @@ func newVerifyCommand() *cobra.Command {
 			return err
 		}
 		defer options.Client.Close()
+		options.OnPhase = func(description string) { fmt.Fprintln(command.ErrOrStderr(), description) }
 		report, err := checker.Verify(command.Context(), options)
 		if err != nil {
 			return err

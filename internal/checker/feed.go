@@ -13,6 +13,8 @@ import (
 
 const (
 	maxFeedCount = 8
+	// coresPerFeed is the number of cores that one feed keeps busy. Slices cost the ledger more CPU.
+	coresPerFeed = 8
 	// sliceActionCount is the intended size of a slice, and maxSliceBatchCount bounds what it buffers.
 	sliceActionCount   = 30_000
 	maxSliceBatchCount = 4096
@@ -54,7 +56,7 @@ func (r *recordSet) planSlices(startTimestamp int64) slicePlan {
 			firstTimestamp, lastTimestamp, actionCount = min(firstTimestamp, c.timestamp), max(lastTimestamp, c.timestamp), actionCount+1
 		}
 	}
-	if actionCount < 2*sliceActionCount {
+	if actionCount < 2*sliceActionCount || r.parallelism <= coresPerFeed {
 		return slicePlan{startTimestamp: startTimestamp}
 	}
 	duration := time.Duration((lastTimestamp-firstTimestamp)/(actionCount/sliceActionCount)) + time.Millisecond

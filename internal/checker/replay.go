@@ -243,7 +243,9 @@ func (v *verification) checkCalls(r *replay) {
 	v.checkIdentifiers(r.preparers)
 	runTasks(v.parallelism, len(v.requests.partitions), func(_, index int) {
 		for _, firstIndex := range v.requests.partitions[index].firstIndexes {
-			v.checkOutcomes(firstIndex)
+			if firstIndex >= 0 {
+				v.checkOutcomes(firstIndex)
+			}
 		}
 	})
 	creationTimes := map[uint64]int64{}

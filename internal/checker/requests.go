@@ -21,7 +21,9 @@ type requestTable struct {
 }
 
 type requestPartition struct {
-	firstIndexes map[requestKey]int32
+	// firstIndexes is an open-addressing hash table of the first call of each chain, with -1 in empty
+	// slots. The keys are in the calls, so it takes a seventh of the space of a map.
+	firstIndexes []int32
 	mutex        sync.Mutex
 	// unrecorded holds the requests of the history that no call names.
 	unrecorded set[requestKey]
@@ -46,17 +48,12 @@ func newRequestTable(records *recordSet) *requestTable {
 		}
 	}
 	runTasks(count, count, func(_, partitionIndex int) {
-		firstIndexes := make(map[requestKey]int32, len(indexLists[partitionIndex]))
-		for _, index := range slices.Backward(indexLists[partitionIndex]) {
-			c := &table.calls[index]
-			c.nextIndex = -1
-			if nextIndex, found := firstIndexes[c.key]; found {
-				c.nextIndex = nextIndex
-			}
-			firstIndexes[c.key] = index
+		partition, indexes := &table.partitions[partitionIndex], indexLists[partitionIndex]
+		partition.firstIndexes, partition.unrecorded = slices.Repeat([]int32{-1}, 2*len(indexes)+1), set[requestKey]{}
+		for _, index := range slices.Backward(indexes) {
+			slot := table.findSlot(table.calls[index].key)
+			table.calls[index].nextIndex, *slot = *slot, index
 		}
-		table.partitions[partitionIndex].firstIndexes = firstIndexes
-		table.partitions[partitionIndex].unrecorded = set[requestKey]{}
 	})
 	return table
 }
@@ -65,13 +62,18 @@ func (t *requestTable) getPartition(key requestKey) *requestPartition {
 	return &t.partitions[key.Hi%uint64(len(t.partitions))]
 }
 
-// findFirstIndex returns the index of the first call of key's chain, or -1.
-func (t *requestTable) findFirstIndex(key requestKey) int32 {
-	if index, found := t.getPartition(key).firstIndexes[key]; found {
-		return index
+// findSlot returns the slot of key, or the empty slot in which it belongs.
+func (t *requestTable) findSlot(key requestKey) *int32 {
+	slots := t.getPartition(key).firstIndexes
+	index := int(key.Lo % uint64(len(slots)))
+	for slots[index] >= 0 && t.calls[slots[index]].key != key {
+		index = (index + 1) % len(slots)
 	}
-	return -1
+	return &slots[index]
 }
+
+// findFirstIndex returns the index of the first call of key's chain, or -1.
+func (t *requestTable) findFirstIndex(key requestKey) int32 { return *t.findSlot(key) }
 
 func (t *requestTable) iterateChain(firstIndex int32) func(func(*call) bool) {
 	return func(yield func(*call) bool) {
