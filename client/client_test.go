@@ -89,6 +89,18 @@ func TestRetryKeepsTheRequestIDAndHonorsRetryAfter(t *testing.T) {
 	}
 }
 
+func TestManualFlushStillRetriesWithoutAnotherFlush(t *testing.T) {
+	cluster := startCluster(t, 1)
+	ledger := cluster.Dial(client.Options{ManualFlush: true})
+	results := gatewaytest.Submit(t, ledger, gatewaytest.NewMint(7, 1))
+	ledger.Flush()
+	for _, status := range []routing.Status{routing.StatusUnavailable, routing.StatusOverloaded} {
+		cluster.Nodes[0].ReceiveCall().Fail(status)
+	}
+	cluster.Nodes[0].ReceiveCall().Answer(&meridianv1.Response{})
+	results.Expect(t, client.OutcomeCommitted, codeOK)
+}
+
 func TestOutcomeIsRejectedOnlyIfNoCopyCanCommit(t *testing.T) {
 	const rejected, unknown = client.OutcomeRejected, client.OutcomeUnknown
 	cluster := startCluster(t, 1)
