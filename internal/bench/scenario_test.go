@@ -122,6 +122,22 @@ func TestScenarios(t *testing.T) {
 	}
 }
 
+func TestOperationsRunBesideTheLoad(t *testing.T) {
+	options := newSmallOptions(t, "peak", 3*time.Second)
+	options.WithOperations = true
+	report, err := Run(t.Context(), options)
+	if err != nil {
+		t.Fatalf("seed %d: %v", options.Seed, err)
+	}
+	assertCorrect(t, report)
+	if operations := report.Operations; operations.FeedRecordCount == 0 || operations.FeedLagMaxMs == 0 || operations.BackupBytes == 0 {
+		t.Errorf("the operations are %+v, expected feed records with a lag, and a backup", operations)
+	}
+	if entries, err := os.ReadDir(options.Directory); err != nil || len(entries) != 0 {
+		t.Errorf("the run left %v with error %v, expected nothing", entries, err)
+	}
+}
+
 func TestWorkersShareOneRun(t *testing.T) {
 	const workerCount = 3
 	cluster := clustertest.Start(t, localcluster.Options{})
