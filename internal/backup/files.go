@@ -17,6 +17,9 @@ import (
 // writebackBytes spreads the write-back of a large file, which may share a disk with a node's WAL.
 const writebackBytes = 1 << 20
 
+// cachedBytes is about how much of a file stays in the page cache while it is written.
+const cachedBytes = 4 << 20
+
 // fileSetWriter writes synced files below a directory, one after another, and lists them.
 type fileSetWriter struct {
 	directory string
@@ -33,7 +36,10 @@ func (w *fileSetWriter) writePart(path string, data []byte) error {
 			return err
 		}
 	}
-	w.files[len(w.files)-1].SizeBytes += int64(len(data))
+	last := w.files[len(w.files)-1]
+	if last.SizeBytes += int64(len(data)); last.SizeBytes%cachedBytes < int64(len(data)) {
+		dropCachedPages(w.file)
+	}
 	w.hash.Write(data)
 	_, err := w.file.Write(data)
 	return err
@@ -62,7 +68,9 @@ func (w *fileSetWriter) finishFile() error {
 	}
 	file, last := w.file, w.files[len(w.files)-1]
 	w.file, last.Sha256 = nil, hex.EncodeToString(w.hash.Sum(nil))
-	return errors.Join(file.Sync(), file.Close(), wal.SyncDirectory(vfs.Default, filepath.Dir(filepath.Join(w.directory, last.Path))))
+	err := file.Sync()
+	dropCachedPages(file)
+	return errors.Join(err, file.Close(), wal.SyncDirectory(vfs.Default, filepath.Dir(filepath.Join(w.directory, last.Path))))
 }
 
 // finish returns the list of the files, which are durable unless there is an error.

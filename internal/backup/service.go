@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"sync"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -21,6 +22,8 @@ type Service struct {
 	pb.UnimplementedBackupsServer
 	// ListServers returns the node's open replicas.
 	ListServers func() map[command.ShardID]*shardserver.Server
+
+	exportMutex sync.Mutex
 }
 
 func (s *Service) findServer(shard uint32) (*shardserver.Server, error) {
@@ -44,6 +47,14 @@ func awaitCallback[Result any](ctx context.Context, start func(done func(Result,
 	case <-ctx.Done():
 		return result, ctx.Err()
 	}
+}
+
+// awaitError is awaitCallback for a callback without a result.
+func awaitError(ctx context.Context, start func(done func(error))) error {
+	_, err := awaitCallback(ctx, func(done func(struct{}, error)) {
+		start(func(err error) { done(struct{}{}, err) })
+	})
+	return err
 }
 
 // SealShard implements pb.BackupsServer.
@@ -70,22 +81,23 @@ func (s *Service) BackUpShard(stream pb.Backups_BackUpShardServer) error {
 	backup := server.NewBackup()
 	defer backup.Close()
 	var directory string
-	steps := []func(done func(*pb.BackupReply, error)){
-		func(done func(*pb.BackupReply, error)) {
-			backup.Prepare(func(err error) { done(&pb.BackupReply{}, err) })
+	ctx := stream.Context()
+	steps := []func(reply *pb.BackupReply) error{
+		func(*pb.BackupReply) error { return awaitError(ctx, backup.Prepare) },
+		func(reply *pb.BackupReply) (err error) {
+			reply.Cut, err = awaitCallback(ctx, backup.Cut)
+			return err
 		},
-		func(done func(*pb.BackupReply, error)) {
-			backup.Cut(func(cut *pb.ShardCut, err error) { done(&pb.BackupReply{Cut: cut}, err) })
-		},
-		func(done func(*pb.BackupReply, error)) {
-			backup.Resume(func(exported string, err error) {
-				directory = exported
-				done(&pb.BackupReply{}, err)
-			})
+		func(*pb.BackupReply) (err error) {
+			if err = awaitError(ctx, backup.Resume); err == nil {
+				directory, err = s.exportCheckpoint(ctx, backup)
+			}
+			return err
 		},
 	}
 	for _, step := range steps {
-		reply, err := awaitCallback(stream.Context(), step)
+		reply := new(pb.BackupReply)
+		err := step(reply)
 		if err != nil {
 			return status.Error(codes.Unavailable, err.Error())
 		}
@@ -97,6 +109,14 @@ func (s *Service) BackUpShard(stream pb.Backups_BackUpShardServer) error {
 		}
 	}
 	return sendFiles(stream, directory)
+}
+
+// exportCheckpoint lets one of the node's shards write its checkpoint at a time. All of them at once take
+// the processors from the players.
+func (s *Service) exportCheckpoint(ctx context.Context, backup *shardserver.Backup) (directory string, err error) {
+	s.exportMutex.Lock()
+	defer s.exportMutex.Unlock()
+	return awaitCallback(ctx, backup.Export)
 }
 
 func receiveStep(stream pb.Backups_BackUpShardServer, expected pb.BackupStep) (*pb.BackupRequest, error) {

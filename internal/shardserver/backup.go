@@ -12,7 +12,7 @@ import (
 const (
 	// backupDirectoryName is the subdirectory that holds the files of a backup until they are transferred.
 	backupDirectoryName = "backup"
-	// maxPreparedTime bounds how long a backup that is not cut delays the host's checkpoints.
+	// maxPreparedTime bounds how long a backup that waits for its next step delays the host's checkpoints.
 	maxPreparedTime = 20 * time.Second
 	// maxPauseTime bounds the pause of the channels. It is well below channel.SilenceThresholdMs.
 	maxPauseTime = 200 * time.Millisecond
@@ -36,7 +36,9 @@ type Backup struct {
 	holdsCheckpoints bool
 	deferred         []func()
 	isCut, isClosed  bool
-	exportError      error
+	// unwritten is the checkpoint of the cut, until the writing of its rows starts.
+	unwritten   *activeCheckpoint
+	exportError error
 }
 
 // NewBackup returns a backup that the caller closes.
@@ -71,7 +73,8 @@ func (b *Backup) Cut(done func(*meridianv1.ShardCut, error)) {
 		b.transmitter.SetPaused(true)
 		s.postAfter(maxPauseTime, b.resumeChannels)
 		done(s.describeCut(), nil)
-		s.beginCheckpoint(s.checkpoints.durable.host, func(error) {
+		s.postAfter(maxPreparedTime, b.writeRows)
+		b.unwritten = s.cutCheckpoint(s.checkpoints.durable.host, func(error) {
 			s.exportCheckpoint(s.getBackupDirectory(), func(_ replica.Checkpoint, err error) {
 				s.post(func() {
 					b.exportError = err
@@ -82,20 +85,37 @@ func (b *Backup) Cut(done func(*meridianv1.ShardCut, error)) {
 	})
 }
 
-// Resume resumes the channels. It then passes done the directory with the checkpoint's files, which has
-// every action that the shard acknowledged before Cut.
-func (b *Backup) Resume(done func(directory string, err error)) {
+// Resume resumes the channels. If done gets no error, the checkpoint has every action that the shard
+// acknowledged before Cut.
+func (b *Backup) Resume(done func(error)) {
 	s := b.server
 	s.post(func() {
 		b.resumeChannels()
 		s.group.ConfirmLeadership(b.leadership, func(confirmed bool) {
-			if !confirmed || !b.isCut {
-				done("", errBackupInterrupted)
-				return
+			if confirmed && b.isCut {
+				done(nil)
+			} else {
+				done(errBackupInterrupted)
 			}
-			s.pollUntil(b.hasReleased, func() { done(s.getBackupDirectory(), b.exportError) })
 		})
 	})
+}
+
+// Export completes the checkpoint, and passes done the directory with its files. This is the expensive
+// step, and the shards need not take it at the same time.
+func (b *Backup) Export(done func(directory string, err error)) {
+	s := b.server
+	s.post(func() {
+		b.writeRows()
+		s.pollUntil(b.hasReleased, func() { done(s.getBackupDirectory(), b.exportError) })
+	})
+}
+
+func (b *Backup) writeRows() {
+	if checkpoint := b.unwritten; checkpoint != nil {
+		b.unwritten = nil
+		b.server.writeCheckpointRows(checkpoint)
+	}
 }
 
 // Close ends the backup at any step, and deletes its files.
@@ -108,6 +128,7 @@ func (b *Backup) Close() {
 		b.isClosed = true
 		b.resumeChannels()
 		b.releaseIfNotCut()
+		b.writeRows()
 		s.pollUntil(b.hasReleased, func() {
 			s.runInBackground(func() {
 				// After a failure, the next backup or the next start deletes the files.

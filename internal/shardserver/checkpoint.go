@@ -89,6 +89,11 @@ func (s *Server) SaveCheckpoint(checkpoint replica.Checkpoint, done func(error))
 }
 
 func (s *Server) beginCheckpoint(checkpoint replica.Checkpoint, done func(error)) {
+	s.writeCheckpointRows(s.cutCheckpoint(checkpoint, done))
+}
+
+// cutCheckpoint fixes the content of a checkpoint, which the caller passes to writeCheckpointRows.
+func (s *Server) cutCheckpoint(checkpoint replica.Checkpoint, done func(error)) *activeCheckpoint {
 	active := &activeCheckpoint{manifest: manifest{host: checkpoint, appliedIndex: s.appliedIndex, lifecycle: s.lifecycle}, batch: store.NewBatch(), done: done}
 	if active.queries, s.queries.awaitingCheckpoint = s.queries.awaitingCheckpoint, nil; len(active.queries) > 0 {
 		active.source = s.captureSource()
@@ -105,7 +110,7 @@ func (s *Server) beginCheckpoint(checkpoint replica.Checkpoint, done func(error)
 			s.commitCheckpoint(active)
 		})
 	})
-	s.writeCheckpointRows(active)
+	return active
 }
 
 func (s *Server) writeCheckpointRows(active *activeCheckpoint) {
