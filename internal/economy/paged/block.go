@@ -167,8 +167,12 @@ func allocateSlots(recordCount int) []Slot {
 func (b *block) resize(recordCount int) { b.slots = append(allocateSlots(recordCount), b.slots...) }
 
 func (b *block) insert(index int, record *Record) {
-	if len(b.slots) == cap(b.slots) {
-		b.resize(len(b.slots))
+	if recordCount := len(b.slots); recordCount == cap(b.slots) {
+		// Appending to a later page of a tree is usually part of a bulk insertion, which fills it.
+		if index == recordCount && b.lower != (Key{}) {
+			recordCount += recordCount/2 + 8
+		}
+		b.resize(recordCount)
 	}
 	b.slots = b.slots[:len(b.slots)+1]
 	copy(b.slots[index+1:], b.slots[index:])
