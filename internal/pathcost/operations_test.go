@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc"
 
 	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/client"
 	"github.com/dovetailforge/meridian/internal/backup"
 	"github.com/dovetailforge/meridian/internal/localcluster"
 )
@@ -31,6 +32,23 @@ func BenchmarkOperations(b *testing.B) {
 			}{{"audit", f.prepareAudit}, {"backup", f.prepareBackup}, {"restart", f.prepareRestart}, {"rebuild", f.prepareRebuild}} {
 				b.Run(path.name, func(b *testing.B) { f.measurePath(b, func() sample { return path.prepare(b) }) })
 			}
+		})
+	}
+}
+
+// BenchmarkReplay restarts a node right after a burst of actions, most of which no checkpoint holds yet.
+func BenchmarkReplay(b *testing.B) {
+	const accountCount = 100_000
+	f := startFixture(b)
+	first := f.importAccounts(b, accountCount, makeContent(itemsPerAccount, false))
+	for _, actionCount := range []int{100_000, 1_000_000} {
+		b.Run(fmt.Sprint(actionCount), func(b *testing.B) {
+			f.measurePath(b, func() sample {
+				f.commitAll(b, actionCount, func(index int) *pb.Request {
+					return client.NewLoot(client.Party{Account: first + uint64(index%accountCount)}, client.Stack{Type: 1, Quantity: 1}).Request()
+				})
+				return f.prepareRestart(b)
+			})
 		})
 	}
 }
