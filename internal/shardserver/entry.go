@@ -68,6 +68,9 @@ func (s *Server) Apply(index uint64, data []byte) {
 		// The next entry replicates while this one executes.
 		calls = s.intake.takeCommittedCalls()
 	}
+	if hasBulkCall(calls) {
+		defer s.scheduleBulkWork(s.options.Runtime.MonotonicTime())
+	}
 	waiters := s.waiters.addAll(calls)
 	s.shard.BeginEntry(int64(reader.Fixed64()))
 	if s.lifecycle.isRestored {

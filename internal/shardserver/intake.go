@@ -73,6 +73,7 @@ type intake struct {
 	isConfirming      bool
 	outstanding       [routing.ClassCount]int
 	bookOutstanding   [bookBudgetCount]int32
+	bulkPacer         bulkPacer
 }
 
 func newIntake(server *Server) *intake {
@@ -184,7 +185,7 @@ func (in *intake) takeCommittedCalls() []routing.Call {
 }
 
 func (in *intake) hasCalls(class routing.Class) bool {
-	return len(in.queued[class]) > 0 && (class != routing.ClassBulk || !in.holdsBulk.Load())
+	return len(in.queued[class]) > 0 && (class != routing.ClassBulk || !in.holdsBulk.Load() && !in.bulkPacer.isPaused)
 }
 
 func (in *intake) canPropose() bool {
@@ -255,6 +256,7 @@ func (in *intake) proposeEntry() (expired []routing.Call) {
 	}
 	in.control, in.packets = in.control[:0], slices.Delete(in.packets, 0, packetCount)
 	in.entryCallCounts = append(in.entryCallCounts, len(calls))
+	in.bulkPacer.noteEntry(calls, in.server.options.Runtime.MonotonicTime())
 	in.server.group.Propose(in.leadership, entry)
 	return expired
 }
@@ -305,5 +307,6 @@ func (in *intake) setLeadership(leadership replica.Leadership) (unlogged, propos
 	in.control, in.packets, in.proposed, in.reads, in.confirming, in.packetBytes = nil, nil, nil, nil, nil, 0
 	clear(in.queued[:])
 	clear(in.queuedBytes[:])
+	in.bulkPacer = bulkPacer{}
 	return unlogged, proposed
 }
