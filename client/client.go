@@ -181,13 +181,10 @@ func (c *Client) queueCall(queued *call) {
 	c.sendQueue = append(c.sendQueue, queued.tag)
 }
 
-// Flush sends the queued requests, and the retries that are due, as one batch. It never blocks.
+// Flush sends the queued requests as one batch. It never blocks.
 func (c *Client) Flush() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if len(c.budgetedRetries) > 0 {
-		c.queueRetries(&c.budgetedRetries, c.getElapsedTime(), &c.budget)
-	}
 	c.wakeWriter()
 }
 

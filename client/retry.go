@@ -13,15 +13,12 @@ import (
 )
 
 const (
-	// never is beyond any deadline, and small enough to add delays to.
-	never = time.Duration(math.MaxInt64 / 2)
+	never = time.Duration(math.MaxInt64)
 	// scanDelayPerCall spaces the scans for expired calls, so that a backlog cannot make them expensive.
 	scanDelayPerCall = 10 * time.Microsecond
 	// minMaintenanceDelay groups retries that are due at about the same time into one batch.
 	minMaintenanceDelay = 4 * time.Millisecond
-	// maxFlushWait is a little longer than a usual game tick.
-	maxFlushWait      = 60 * time.Millisecond
-	maxSessionBackoff = 200 * time.Millisecond
+	maxSessionBackoff   = 200 * time.Millisecond
 
 	initialRetryTokens   = 100
 	retryTokensPerSecond = 20
@@ -101,21 +98,11 @@ func (c *Client) scheduleRetry(refused *call, now time.Duration, failure *meridi
 	refused.retryTime = now + addJitter(max(backoff, time.Duration(failure.RetryAfterMs)*time.Millisecond))
 	if entry := (retryEntry{time: refused.retryTime, tag: refused.tag}); refused.isRetryFree() {
 		heap.Push(&c.freeRetries, entry)
-		c.armTimer(now, entry.time)
 	} else {
 		heap.Push(&c.budgetedRetries, entry)
-		c.armTimer(now, entry.time+c.getFlushWait())
 	}
+	c.armTimer(now, refused.retryTime)
 	return true
-}
-
-// getFlushWait returns how long a due retry from the budget waits for a Flush to carry it. A write of its
-// own would cost an overloaded node more than the request.
-func (c *Client) getFlushWait() time.Duration {
-	if c.options.ManualFlush {
-		return maxFlushWait
-	}
-	return 0
 }
 
 // armTimer makes runMaintenance run no later than about deadline.
@@ -135,7 +122,7 @@ func (c *Client) runMaintenance() {
 	timerDelay := now - cmp.Or(c.timerDeadline, now)
 	completions := c.expireCalls(now)
 	queuedCount := len(c.sendQueue)
-	nextTime := min(c.expiryScanTime, c.queueRetries(&c.freeRetries, now, nil), c.queueRetries(&c.budgetedRetries, now, &c.budget)+c.getFlushWait())
+	nextTime := min(c.expiryScanTime, c.queueRetries(&c.freeRetries, now, nil), c.queueRetries(&c.budgetedRetries, now, &c.budget))
 	if len(c.sendQueue) > queuedCount {
 		c.wakeWriter()
 	}

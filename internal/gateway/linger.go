@@ -11,7 +11,7 @@ const (
 //
 // It estimates the time within which nine in ten of the connection's batches are complete. Answers wait
 // until their batch is that old, so most batches need one write. That delays fast answers to the level
-// of ordinary slow ones, but leaves the tail alone: an answer that comes later waits a tenth longer.
+// of ordinary slow ones, but leaves the tail alone: an answer that comes later waits only briefly.
 // journal/client-protocol.md compares it with the alternatives.
 type lingerPolicy struct {
 	minDelay, maxDelay time.Duration
@@ -34,5 +34,5 @@ func (p *lingerPolicy) observeBatch(latency time.Duration) {
 
 // computeDelay returns how long an answer may wait if its batch arrived batchAge ago.
 func (p *lingerPolicy) computeDelay(batchAge time.Duration) time.Duration {
-	return min(max(p.batchLatency-batchAge, batchAge/10, p.minDelay), p.maxDelay)
+	return max(p.batchLatency-batchAge, p.batchLatency/8, p.minDelay)
 }

@@ -21,7 +21,7 @@ func TestLingerFollowsTheNinetiethPercentileAndIgnoresOutliers(t *testing.T) {
 	if meanDelay := totalDelay / sampleCount; meanDelay < 8*time.Millisecond || meanDelay > 11*time.Millisecond {
 		t.Errorf("mean delay %v for latencies from 0 to 10 ms, expected about 9 ms", meanDelay)
 	}
-	if delay := policy.computeDelay(40 * time.Millisecond); delay != 4*time.Millisecond {
-		t.Errorf("delay %v for an answer after 40 ms, expected 4 ms", delay)
+	if delay := policy.computeDelay(time.Second); delay > 2*defaultMinLinger {
+		t.Errorf("delay %v for a late answer, expected about %v", delay, defaultMinLinger)
 	}
 }
