@@ -133,3 +133,35 @@ The rule confused a slow cluster with a bad node. Now:
 One run of `machine-loss` (`--scale 0.03`, 40 s, a crowded machine) then had a longest stall of 650 ms, no unknown outcome and no lost
 session. The worst one-second p99 was 338 ms after the kill, 578 ms after the pause and 672 ms after the cut-off, each about the time
 that the shards had no leader.
+
+## Overload: an adaptive limit at the gateway
+
+The first budgets were fixed: 64 MiB of interactive requests on each node, about 100,000 of them. On a slow cluster that is seconds of
+queue. Callers timed out while the shards still ran their requests, and the backlog itself made each action dearer.
+
+`loadLimiter` sets the budget to 400 ms of the measured throughput, and multiplies it by 0.6 in each 100 ms window in which most actions
+took over 100 ms. It ignores a slow minority, which is what one dead shard or one hot book looks like. A stream's guaranteed share became
+an equal part of the current limit: 8 KiB for each of 1,000 streams was a long queue by itself.
+
+`overload` at `--scale 0.1` with the ledger on 4 cores, 105,000 actions/s offered for 15 s, one binary, no verification. The ledger
+saturates at 30,000 to 40,000/s.
+
+| | Fixed (one run) | Adaptive (three runs) |
+|---|---|---|
+| Commits a second during the overload, mean | 2,697 | 34,603 (30,332-36,595) |
+| The same, worst second | 6 | 27,766 (23,793-29,709) |
+| Seconds until p99 is below 100 ms again | 5 | 1 to 2 |
+| Peak memory of three nodes, MiB | 9,106 | 4,578 (4,475-4,773) |
+
+An earlier pair of runs at 90,000/s agreed: 10 to 9,500 commits a second against 23,000 to 39,000.
+
+We feared that it would slow the burst after a rack loss. It helps. Two alternating runs each of `rack-loss` at `--scale 0.25`, 20 s,
+with the checker passing: players had their items back in 0.62 and 0.65 s against 0.83 and 0.89 s, and the background p99 was 85 and
+92 ms against 167 and 225 ms.
+
+It has a cost. It refuses part of a burst that a fixed budget would have queued, and the bots' initial login of all players then ran past
+the 1 s timeout of `overload` in two of seven runs. That unmeasured setup now has its own timeout of 60 s.
+
+**Failed: fewer writes under overload** (commit a1768ea, removed). Writes to clients were 13% of the nodes' profile, so refused requests were
+made to wait for the next tick's flush, and late answers to linger for a tenth of their age. At 120,000/s offered the ledger committed
+40,181/s (34,980-40,870) with both and 40,415/s (38,379-41,155) without, at 122 against 126 µs an action: no difference beyond the noise.
