@@ -127,7 +127,7 @@ func (e *exchange) admitRequest(request pendingRequest) (token uint64, refusal [
 	switch used := e.usage[request.class]; {
 	case used >= g.options.Budgets.ConnectionBytes[request.class]:
 		return 0, connectionBudgetResponse
-	case nodeUsage.Load() >= nodeLimit && !(e.isStream && used <= g.getGuaranteedShare(nodeLimit)):
+	case nodeUsage.Load() >= nodeLimit && (!e.isStream || used > g.getGuaranteedShare(nodeLimit)):
 		return 0, nodeBudgetResponse
 	}
 	e.usage[request.class] += request.cost
