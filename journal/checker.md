@@ -68,7 +68,7 @@ A sliced feed asks each stream for its own present, so it would never end on a l
 The slice after the last recorded action is therefore unbounded.
 
 The remaining CPU is a quarter decoding of records, and the rest mostly cache misses in the model. Imports stay encoded until an
-account is used, and with complete records those of unnamed accounts are dropped after their IDs are noted.
+account is used.
 
 ## Does it find anything?
 
@@ -78,3 +78,35 @@ must pass, among them commuting deposits and a stale read within the clock error
 
 The benchmark's bots avoid conflicts: 914 of 2.4 million actions were rejected, all with one code. That leaves most guards of both
 the ledger and the model unused, so `random_traffic_test.go` seeks conflicts instead. It provokes every 3xx and 4xx code but 415.
+
+It has found no violation in the ledger so far: in six longer runs of that traffic on 3 and 5 replicas, in nine benchmark workloads at
+6,000 actions/s, and in one `machine-loss` at full size. That run was overloaded by other work on the machine, so it also covered 1.4
+million unknown outcomes and their resolution. Its check took 94 s, beside the audit; the goal of well under a minute is not shown.
+
+## Fitting a long run on a small machine
+
+On an 8-core machine with 32 GiB, 9 million actions took 27 GB and over 3 minutes, much of it in garbage collection. The next runs
+needed 36 million actions over 2 billion items. These changes went in together, so only the gains stated here were measured alone.
+
+| Change | Why |
+|---|---|
+| Fetch imports with `ListHistory`, only for the accounts that the records name, and let the feed skip the rest | The cost no longer depends on the size of the world. Accounts are replayed independently, so others can simply be left out. It gives up the uniqueness check of the unread imports' IDs, which the audit covers. |
+| A sorted slice of (container, item) pairs instead of a map of slices, and pages that grow by an eighth | Fewer objects for the collector to trace, and less spare capacity. |
+| Keep a history entry only if a recorded page could cover it | A busy account kept all its entries for the sake of one page of 20. |
+| An open-addressing table of 4-byte indexes for request IDs | 8 bytes a request instead of a measured 59 in a map. |
+| Queues in proportion to the cores | Every collection scans the decoded steps in flight. |
+| A heap limit of three quarters of the available memory | Most of the heap has no pointers, yet it doubled the collector's goal. |
+| Records in zstd blocks of 64 KiB, read in place through a cache | 1,531 MB became 675 MB. Decompression takes 11% of the CPU, because each of five passes repeats it. |
+
+Afterwards 1.9 million actions and as many reads needed 1.5 GB of live heap, with 4% of the CPU in background collection. From the
+heap profile, 36 million actions should need about 14 GB. That is an extrapolation.
+
+Slices of the feed do not pay on 8 cores, so such a machine uses one feed. Three alternating runs of each:
+
+| Feeds | Time | Ledger CPU |
+|---|---|---|
+| Five, over slices | 17.7, 19.2, 18.2 s | 55, 53, 59 s |
+| One | 17.5, 16.9, 18.3 s | 33, 35, 35 s |
+
+Streaming the records in time windows, with no table of all calls, was not built. A retry or a `ResolveRequest` may come at any time
+after its request, so the windows would need that table anyway.
