@@ -124,15 +124,8 @@ func (a *arrival) begin(replaceEpoch uint64) {
 }
 
 func (a *arrival) submit(c *call) {
-	// Before the run all players arrive at once, and wait out the refusals that this causes, however short
-	// the workload's timeout is.
-	const setupTimeoutMilliseconds = 60_000
 	c.arrival = a
-	if a.kind == workload.SetupCheckout {
-		a.host.builder.request.TimeoutMs = setupTimeoutMilliseconds
-	}
 	c.submit()
-	a.host.builder.request.TimeoutMs = 0
 }
 
 func (a *arrival) sendCheckout(replaceEpoch uint64) {

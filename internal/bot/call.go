@@ -73,6 +73,10 @@ func (h *host) beginTransaction(kind workload.Kind, actor, other *player) *call 
 // submit hands the request in the builder to the SDK, which sends it at the end of the tick.
 func (c *call) submit() {
 	c.host.pendingCount++
+	c.host.builder.request.TimeoutMs = 0
+	if timeout := c.host.world.Retry.Timeout; timeout < setupTimeout && (c.arrival == nil || c.arrival.kind != workload.SetupCheckout) {
+		c.host.builder.request.TimeoutMs = uint32(timeout.Milliseconds())
+	}
 	if err := c.host.client.Submit(&c.host.builder.request, c); err != nil {
 		c.finish(Refused, &pb.Error{Code: pb.Code_CODE_OVERLOADED, Message: err.Error()}, nil)
 	}

@@ -14,8 +14,13 @@ import (
 	"github.com/dovetailforge/meridian/internal/workload"
 )
 
-// maxConnectCount bounds the hosts that connect or close at once.
-const maxConnectCount = 512
+const (
+	// maxConnectCount bounds the hosts that connect or close at once.
+	maxConnectCount = 512
+	// setupTimeout is the least timeout of connections, sessions and the calls before the run, which all
+	// come at once. The workload's own timeout may be far shorter.
+	setupTimeout = time.Minute
+)
 
 // newProcess builds the hosts of spec and queues their arrivals.
 func newProcess(spec Spec) *process {
@@ -159,7 +164,7 @@ func (h *host) connect(ctx context.Context) (err error) {
 	if h.client, err = client.Dial(ctx, client.Options{
 		Credentials: credentials, PreferredAddress: credentials.Addresses[h.locationIndex%len(credentials.Addresses)],
 		Protocol: h.spec.Protocol, ManualFlush: true, Recorder: h.recorder,
-		RequestTimeout: h.world.Retry.Timeout, MaxPendingCount: 2 * maxPendingCount,
+		RequestTimeout: max(setupTimeout, h.world.Retry.Timeout), MaxPendingCount: 2 * maxPendingCount,
 		Retry: client.RetryPolicy{MinBackoff: h.world.Retry.MinBackoff, MaxBackoff: h.world.Retry.MaxBackoff},
 	}); err != nil || !isInstance {
 		return err
