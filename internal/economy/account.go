@@ -6,6 +6,7 @@ import (
 
 	"github.com/dovetailforge/meridian/internal/codec"
 	"github.com/dovetailforge/meridian/internal/command"
+	"github.com/dovetailforge/meridian/internal/cpucache"
 	"github.com/dovetailforge/meridian/internal/economy/paged"
 	"github.com/dovetailforge/meridian/internal/economy/writeback"
 	"github.com/dovetailforge/meridian/internal/rows"
@@ -100,6 +101,7 @@ func (a *account) AppendKey(buffer []byte) []byte {
 
 // AppendValue implements writeback.Row. An empty account is not stored.
 func (a *account) AppendValue(buffer []byte) []byte {
+	cpucache.Prefetch(a)
 	if a.isEmpty() {
 		return buffer
 	}

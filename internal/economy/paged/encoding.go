@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/dovetailforge/meridian/internal/codec"
+	"github.com/dovetailforge/meridian/internal/cpucache"
 )
 
 const pageFormatVersion = 1
@@ -21,6 +22,8 @@ const (
 
 // appendTo appends the encoding of the block. Keys are deltas, so an imported item takes about 6 bytes.
 func (b *block) appendTo(buffer []byte) []byte {
+	cpucache.PrefetchSlice(b.slots)
+	cpucache.PrefetchSlice(b.extensions)
 	buffer = codec.AppendUint(codec.AppendUint(buffer, b.lower.High), b.lower.Low)
 	buffer = codec.AppendUint(codec.AppendUint(buffer, b.markGeneration), uint64(len(b.slots)))
 	previousHigh := b.lower.High
