@@ -32,8 +32,9 @@ A split at the end of a page first left the page full and started an empty one, 
 ascending IDs. Review showed that descending arrivals would then create a page per item. The split now
 leaves the page seven eighths full.
 
-In memory a record is 40 bytes with no pointer, in one sorted array per page, with attributes in a second
-array. The collector marks up to three objects per account and scans none of the items. A forced
+In memory a record is 32 bytes with no pointer, in one sorted array per page. Attributes, and the rare
+quantity or version beyond 32 bits, are in a second array. Records were 40 bytes when this page's timings
+were taken; [apply-path.md](apply-path.md) has the later work. The collector marks up to three objects per account and scans none of the items. A forced
 collection of 200,000 accounts with 12 million items took 155 ms on two threads, sweeping included.
 
 | measure | result |
@@ -98,8 +99,10 @@ the account, two rounds in the page and a supply counter. Two attempts to hide i
   from 1.8 to 1.3 µs but a payment from 1.1 to 1.6. Without them, a wallet read went from 0.58 to 0.34 µs
   and the writes stayed within the noise. That did not justify a second pass over each log entry.
 - **Huge pages**, by `madvise` on the heap: 6 to 30% faster on eight of nine actions, in one run in
-  which the kernel could not collapse the whole heap. It is a setting of the process or the host, not of
-  this package.
+  which the kernel could not collapse the whole heap. It is a setting of the process, not of this package.
+
+Both were tried again on the real workload, with a prefetch instruction instead of ordinary loads; see
+[apply-path.md](apply-path.md).
 
 ## Tests
 

@@ -126,7 +126,7 @@ func (e *Economy) isAwaitingCheckpoint(resident *account) bool {
 
 func (e *Economy) endProbation(resident *account) {
 	switch {
-	case isActive(resident) && !(resident.isEmpty() && e.isEvictable(resident)):
+	case isActive(resident) && (!resident.isEmpty() || !e.isEvictable(resident)):
 		e.residency.active.push(resident)
 	case e.isEvictable(resident):
 		e.evictAccount(resident)
