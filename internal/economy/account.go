@@ -8,6 +8,7 @@ import (
 	"github.com/dovetailforge/meridian/internal/command"
 	"github.com/dovetailforge/meridian/internal/cpucache"
 	"github.com/dovetailforge/meridian/internal/economy/paged"
+	"github.com/dovetailforge/meridian/internal/economy/slab"
 	"github.com/dovetailforge/meridian/internal/economy/writeback"
 	"github.com/dovetailforge/meridian/internal/rows"
 )
@@ -51,6 +52,7 @@ type account struct {
 	// hasLinks is true once items has outgrown one page; index then has a link for each contained item.
 	hasLinks         bool
 	otherWalletCount uint32
+	slab             slab.ID
 	// fence is that of session.Location, or nil until it is needed.
 	fence *fence
 

@@ -12,6 +12,7 @@ import (
 
 	"github.com/dovetailforge/meridian/internal/command"
 	"github.com/dovetailforge/meridian/internal/economy/paged"
+	"github.com/dovetailforge/meridian/internal/economy/slab"
 	"github.com/dovetailforge/meridian/internal/economy/writeback"
 	"github.com/dovetailforge/meridian/internal/rows"
 )
@@ -56,9 +57,10 @@ type Economy struct {
 	tracker *writeback.Tracker
 	pages   *paged.Store
 
-	accounts   accountMap
-	residency  residency
-	prefetched prefetchCache
+	accounts         accountMap
+	accountAllocator *slab.Allocator[account]
+	residency        residency
+	prefetched       prefetchCache
 
 	// itemCounters is indexed by the offset of a slot in slots. A counter is loaded at its first use.
 	itemCounters []itemCounter
@@ -78,7 +80,7 @@ func Open(config Config) (*Economy, error) {
 	e := &Economy{
 		reader: config.Rows, slots: config.Slots, tracker: tracker, pages: paged.NewStore(config.Rows, tracker),
 		residency: residency{limitBytes: config.MemoryLimitBytes},
-		fences:    map[uint64]*fence{},
+		fences:    map[uint64]*fence{}, accountAllocator: slab.NewAllocator[account](1),
 	}
 	e.evaluator.economy, e.committer.economy = e, e
 	e.itemCounters = make([]itemCounter, config.Slots.Last-config.Slots.First+1)

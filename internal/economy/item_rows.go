@@ -61,6 +61,7 @@ func (v *evaluator) loadItemRow(legIndex int32, itemID uint64) (int32, *meridian
 	}
 	isCheckedOut := !local.isLeased && owner.isCovered(cursor) && owner.getLeaseStatus() != sessionRevoked
 	item := readItem(cursor)
+	item.Attributes = v.plan.copyAttributes(item.Attributes)
 	return v.addRow(itemRow{Item: item, storedVersion: item.Version, leg: legIndex, isCheckedOut: isCheckedOut}), nil
 }
 

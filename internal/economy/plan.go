@@ -1,6 +1,8 @@
 package economy
 
 import (
+	"slices"
+
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 )
 
@@ -22,8 +24,10 @@ type Plan struct {
 	sessions []sessionReference
 	// leaseItemIDs lists the items, contents included, that a lease command adds or returns.
 	leaseItemIDs []uint64
-	creditLimit  int64
-	vote         vote
+	// attributes holds copies of the attributes of stored items, whose pages may change meanwhile.
+	attributes  []byte
+	creditLimit int64
+	vote        vote
 	// columns is the decoded payload of an import, or nil. Its effect refers to it, so it is not reused.
 	columns *meridianv1.ItemColumns
 }
@@ -108,8 +112,18 @@ func truncate[Element any](list []Element) []Element {
 func (p *Plan) reset() {
 	p.legs, p.wallets, p.items, p.claims = p.legs[:0], truncate(p.wallets), truncate(p.items), truncate(p.claims)
 	p.steps, p.sessions, p.leaseItemIDs, p.creditLimit = truncate(p.steps), p.sessions[:0], truncate(p.leaseItemIDs), 0
-	p.columns = nil
+	p.attributes, p.columns = truncate(p.attributes), nil
 	p.vote.reset()
+}
+
+// copyAttributes returns a copy of attributes that is valid until the plan is reused.
+func (p *Plan) copyAttributes(attributes []byte) []byte {
+	if len(attributes) == 0 {
+		return nil
+	}
+	start := len(p.attributes)
+	p.attributes = append(p.attributes, attributes...)
+	return slices.Clip(p.attributes[start:])
 }
 
 // loadLegs makes the accounts of plan resident, if it was restored or they were evicted.

@@ -27,7 +27,9 @@ func (e *Economy) Prefetch(accountID uint64) {
 		return
 	}
 	if invalidationCount, isCached := e.prefetched.beginLoad(accountID); !isCached {
-		e.prefetched.add(e.loadAccount(accountID), invalidationCount)
+		loaded := &account{id: accountID}
+		mustLoadRow(e.reader, loaded)
+		e.prefetched.add(loaded, invalidationCount)
 	}
 }
 

@@ -11,7 +11,7 @@ import (
 )
 
 // TryRead serves the read c of one local account at this instant, and sets result.Accounts, whose
-// memory it reuses. It returns false if a reserved plan may change what c reads, or if c reads the
+// memory it reuses, and which is valid until the next call on the Economy. It returns false if a reserved plan may change what c reads, or if c reads the
 // state of a lease whose session is draining. It changes no replicated state, and must not be called
 // between an Evaluate and its Reserve or Commit.
 func (e *Economy) TryRead(c *command.Command, result *meridianv1.ReadResult) bool {

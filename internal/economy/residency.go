@@ -2,6 +2,7 @@ package economy
 
 import (
 	"slices"
+	"unsafe"
 
 	"github.com/dovetailforge/meridian/internal/command"
 )
@@ -52,17 +53,16 @@ func (e *Economy) getAccount(accountID uint64) *account {
 	return resident
 }
 
-func (e *Economy) loadAccount(accountID uint64) *account {
-	loaded := &account{id: accountID}
-	mustLoadRow(e.reader, loaded)
-	return loaded
-}
-
 func (e *Economy) admitAccount(accountID uint64) *account {
-	loaded := e.prefetched.take(accountID)
-	if loaded == nil {
-		loaded = e.loadAccount(accountID)
+	array, slabID := e.accountAllocator.Allocate(1)
+	loaded := &array[:1][0]
+	if prefetched := e.prefetched.take(accountID); prefetched != nil {
+		*loaded = *prefetched
+	} else {
+		*loaded = account{id: accountID}
+		mustLoadRow(e.reader, loaded)
 	}
+	loaded.slab = slabID
 	loaded.attach(e)
 	e.accounts.add(loaded)
 	e.residency.loadCount++
@@ -79,6 +79,7 @@ func (e *Economy) evictAccount(evicted *account) {
 	evicted.items.Detach()
 	evicted.index.Detach()
 	evicted.id = 0
+	e.accountAllocator.Free(unsafe.Slice(evicted, 1), evicted.slab)
 }
 
 func (e *Economy) getResidentBytes() int64 {

@@ -59,7 +59,7 @@ func (s *schedule) submit(c *command.Command) {
 	if c.Type == command.TypeRead && len(c.Legs) == 1 {
 		shard, views := s.findShard(c.Actor), new(pb.ReadResult)
 		if shard.replicas[s.random.IntN(2)].TryRead(c, views) {
-			s.history = append(s.history, &attempt{command: c, timestamp: shard.clock, sequence: math.MaxInt, views: views})
+			s.history = append(s.history, &attempt{command: c, timestamp: shard.clock, sequence: math.MaxInt, views: views.CloneVT()})
 			return
 		}
 	}

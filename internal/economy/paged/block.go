@@ -4,8 +4,9 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math"
-	"slices"
 	"unsafe"
+
+	"github.com/dovetailforge/meridian/internal/economy/slab"
 )
 
 // PageCapacity is the most records that a page holds. A Tree with no more than this has a single page.
@@ -37,7 +38,7 @@ type Record struct {
 	Amount  int64
 	Version uint64
 	Type    uint32
-	// Attributes, in a record that a Tree returned, never change.
+	// Attributes, in a record that a Tree returned, are valid until a tree of the Store changes or evicts.
 	Attributes []byte
 }
 
@@ -55,8 +56,17 @@ type block struct {
 	lower Key
 	// markGeneration is the Tree.markGeneration for which the records' mark bits are valid.
 	markGeneration uint64
-	// extensions is append-only, and is replaced when it is full, so slices of it never change.
+	// extensions is append-only, and is compacted into a new array when it is full.
 	extensions []byte
+	// store allocates slots and extensions, from these slabs. It is nil in a tree that is not attached.
+	store                     *Store
+	slotsSlab, extensionsSlab slab.ID
+}
+
+// freeArrays releases the memory of a block that is no longer used.
+func (b *block) freeArrays() {
+	b.store.getSlotAllocator().Free(b.slots, b.slotsSlab)
+	b.store.getExtensionAllocator().Free(b.extensions, b.extensionsSlab)
 }
 
 func (b *block) getSizeBytes() int64 { return int64(cap(b.slots))*slotBytes + int64(cap(b.extensions)) }
@@ -109,16 +119,18 @@ func (b *block) setExtension(slot *Slot, prefix, suffix []byte) {
 
 // compactExtensions copies the extensions still in use to a new array with room for extraBytes more.
 func (b *block) compactExtensions(extraBytes int) {
-	previous, sizeBytes := b.extensions, extraBytes
+	previous, previousSlab, sizeBytes := b.extensions, b.extensionsSlab, extraBytes
 	for index := range b.slots {
 		if extension := getExtension(previous, &b.slots[index]); extension != nil {
 			sizeBytes += lengthBytes + len(extension)
 		}
 	}
-	b.extensions = slices.Grow([]byte(nil), sizeBytes+sizeBytes/3)
+	allocator := b.store.getExtensionAllocator()
+	b.extensions, b.extensionsSlab = allocator.Allocate(sizeBytes + sizeBytes/4)
 	for index := range b.slots {
 		b.setExtension(&b.slots[index], nil, getExtension(previous, &b.slots[index]))
 	}
+	allocator.Free(previous, previousSlab)
 }
 
 func (b *block) getRecord(slot *Slot) Record {
@@ -157,14 +169,14 @@ func (b *block) refreshMarks(markGeneration uint64) {
 	}
 }
 
-// allocateSlots returns an empty page with room for recordCount records and a few more. Its capacity
-// is all that the allocator gave, so that the memory accounting is exact.
-func allocateSlots(recordCount int) []Slot {
-	return slices.Grow([]Slot(nil), min(recordCount+recordCount/16+2, PageCapacity))
+// resize gives the block room for recordCount records and a few more.
+func (b *block) resize(recordCount int) {
+	allocator := b.store.getSlotAllocator()
+	slots, slotsSlab := allocator.Allocate(min(recordCount+recordCount/32+2, PageCapacity))
+	slots = append(slots, b.slots...)
+	allocator.Free(b.slots, b.slotsSlab)
+	b.slots, b.slotsSlab = slots, slotsSlab
 }
-
-// resize gives the block the capacity for recordCount records.
-func (b *block) resize(recordCount int) { b.slots = append(allocateSlots(recordCount), b.slots...) }
 
 func (b *block) insert(index int, record *Record) {
 	if recordCount := len(b.slots); recordCount == cap(b.slots) {
@@ -197,7 +209,8 @@ func (b *block) appendSlots(source *block, slots []Slot) {
 
 // copyRange returns a block that starts at lower and holds copies of slots, which belong to b.
 func (b *block) copyRange(lower Key, slots []Slot) block {
-	result := block{slots: allocateSlots(len(slots)), lower: lower, markGeneration: b.markGeneration}
+	result := block{lower: lower, markGeneration: b.markGeneration, store: b.store}
+	result.resize(len(slots))
 	result.appendSlots(b, slots)
 	return result
 }

@@ -54,14 +54,14 @@ func (b *block) appendTo(buffer []byte) []byte {
 
 // readFrom replaces the block with the one that appendTo wrote. The result does not alias the input.
 func (b *block) readFrom(reader *codec.Reader) {
-	*b = block{lower: Key{reader.Uint(), reader.Uint()}, markGeneration: reader.Uint()}
+	*b = block{lower: Key{reader.Uint(), reader.Uint()}, markGeneration: reader.Uint(), store: b.store}
 	recordCount := reader.Count()
 	if recordCount > PageCapacity {
 		reader.Fail()
 		return
 	}
 	if recordCount > 0 {
-		b.slots = allocateSlots(recordCount)
+		b.resize(recordCount)
 	}
 	high := b.lower.High
 	for index := range recordCount {

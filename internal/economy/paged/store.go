@@ -5,11 +5,16 @@ import (
 	"fmt"
 	"unsafe"
 
+	"github.com/dovetailforge/meridian/internal/economy/slab"
 	"github.com/dovetailforge/meridian/internal/economy/writeback"
 	"github.com/dovetailforge/meridian/internal/rows"
 )
 
-const pageOverheadBytes = int64(unsafe.Sizeof(page{}))
+const (
+	pageOverheadBytes         = int64(unsafe.Sizeof(page{}))
+	slotGranularity           = 4
+	extensionGranularityBytes = 64
+)
 
 // Prefix starts the row key of every page of one tree. The page's exclusive upper bound follows it.
 type Prefix [12]byte
@@ -46,6 +51,8 @@ type Store struct {
 	reader        rows.Reader
 	tracker       *writeback.Tracker
 	residentBytes int64
+	slots         *slab.Allocator[Slot]
+	extensions    *slab.Allocator[byte]
 	// deleted holds the pages deleted since the last BeginCheckpoint. A new page with the same key
 	// reuses the object, because a checkpoint may write a key only once.
 	deleted map[pageID]*page
@@ -53,7 +60,32 @@ type Store struct {
 
 // NewStore returns a Store that reads pages from reader and writes them through tracker.
 func NewStore(reader rows.Reader, tracker *writeback.Tracker) *Store {
-	return &Store{reader: reader, tracker: tracker, deleted: map[pageID]*page{}}
+	return &Store{
+		reader: reader, tracker: tracker, deleted: map[pageID]*page{},
+		slots: slab.NewAllocator[Slot](slotGranularity), extensions: slab.NewAllocator[byte](extensionGranularityBytes),
+	}
+}
+
+// The allocators of a nil Store are nil, which allocates ordinary objects.
+
+func (s *Store) getSlotAllocator() *slab.Allocator[Slot] {
+	if s == nil {
+		return nil
+	}
+	return s.slots
+}
+
+func (s *Store) getExtensionAllocator() *slab.Allocator[byte] {
+	if s == nil {
+		return nil
+	}
+	return s.extensions
+}
+
+// evictBlock releases a block that is not modified, and overheadBytes with it.
+func (s *Store) evictBlock(evicted *block, overheadBytes int64) {
+	s.residentBytes -= overheadBytes + evicted.getSizeBytes()
+	evicted.freeArrays()
 }
 
 // ResidentBytes returns the memory of the records of all attached trees.
@@ -89,13 +121,14 @@ func (s *Store) createPage(id pageID, content block) *page {
 func (s *Store) deletePage(deleted *page) {
 	s.modifyPage(deleted)
 	s.addModifiedBytes(-pageOverheadBytes - deleted.getSizeBytes())
+	deleted.freeArrays()
 	deleted.block, deleted.isDeleted = block{}, true
 	s.deleted[deleted.pageID] = deleted
 }
 
 // loadPage reads the stored page that covers key: the first one whose upper bound is above it.
 func (s *Store) loadPage(prefix Prefix, key Key) *page {
-	loaded := &page{pageID: pageID{prefix: prefix}}
+	loaded := &page{block: block{store: s}, pageID: pageID{prefix: prefix}}
 	lower := append(appendKey(prefix[:len(prefix):len(prefix)], key), 0)
 	upper := append(appendKey(prefix[:len(prefix):len(prefix)], Key{^uint64(0), ^uint64(0)}), 0)
 	err := fmt.Errorf("no row after %x", lower)

@@ -26,7 +26,6 @@ const (
 type Tree struct {
 	tail           block
 	markGeneration uint64
-	store          *Store
 	// pages lists the resident pages other than the last, in key order.
 	pages  []*page
 	prefix Prefix
@@ -43,15 +42,21 @@ type Cursor struct {
 
 // Attach makes the tree usable, with its pages under prefix in store.
 func (t *Tree) Attach(store *Store, prefix Prefix) {
-	t.store, t.prefix = store, prefix
+	t.prefix, t.tail.store = prefix, store
+	if len(t.tail.slots) > 0 {
+		t.tail.resize(len(t.tail.slots))
+	}
+	if len(t.tail.extensions) > 0 {
+		t.tail.compactExtensions(0)
+	}
 	store.residentBytes += t.tail.getSizeBytes()
 }
 
 // Detach releases the memory of a tree that has no dirty page.
 func (t *Tree) Detach() {
-	t.store.residentBytes -= t.tail.getSizeBytes()
+	t.tail.store.evictBlock(&t.tail, 0)
 	for _, resident := range t.pages {
-		t.store.residentBytes -= pageOverheadBytes + resident.getSizeBytes()
+		t.tail.store.evictBlock(&resident.block, pageOverheadBytes)
 	}
 	*t = Tree{}
 }
@@ -61,11 +66,11 @@ func (t *Tree) Detach() {
 func (t *Tree) EvictPages() (examinedCount int) {
 	examinedCount = len(t.pages)
 	t.pages = slices.DeleteFunc(t.pages, func(resident *page) bool {
-		if resident.isReferenced || !t.store.tracker.IsClean(&resident.state) {
+		if resident.isReferenced || !t.tail.store.tracker.IsClean(&resident.state) {
 			resident.isReferenced = false
 			return false
 		}
-		t.store.residentBytes -= pageOverheadBytes + resident.getSizeBytes()
+		t.tail.store.evictBlock(&resident.block, pageOverheadBytes)
 		return true
 	})
 	return examinedCount
@@ -92,7 +97,7 @@ func (t *Tree) Grow(recordCount, attributeBytes int) {
 			t.tail.compactExtensions(attributeBytes)
 		}
 	}
-	t.store.addModifiedBytes(t.tail.getSizeBytes() - sizeBytes)
+	t.tail.store.addModifiedBytes(t.tail.getSizeBytes() - sizeBytes)
 }
 
 // searchPages returns the index in t.pages of the first page whose upper bound is above key.
@@ -107,7 +112,7 @@ func (t *Tree) findPage(key Key) Cursor {
 	}
 	index := t.searchPages(key)
 	if index == len(t.pages) || key.isLess(t.pages[index].lower) {
-		t.pages = slices.Insert(t.pages, index, t.store.loadPage(t.prefix, key))
+		t.pages = slices.Insert(t.pages, index, t.tail.store.loadPage(t.prefix, key))
 	}
 	found := t.pages[index]
 	found.isReferenced = true
@@ -157,12 +162,12 @@ func (c Cursor) Replace(record Record) {
 	c.modifyPage()
 	sizeBytes := c.block.getSizeBytes()
 	c.block.setRecord(c.getSlot(), &record)
-	c.tree.store.addModifiedBytes(c.block.getSizeBytes() - sizeBytes)
+	c.block.store.addModifiedBytes(c.block.getSizeBytes() - sizeBytes)
 }
 
 func (c Cursor) modifyPage() {
 	if c.page != nil {
-		c.tree.store.modifyPage(c.page)
+		c.block.store.modifyPage(c.page)
 	}
 }
 
@@ -185,7 +190,7 @@ func (c Cursor) Insert(record Record) Cursor {
 	}
 	sizeBytes := c.block.getSizeBytes()
 	c.block.insert(c.index, &record)
-	c.tree.store.addModifiedBytes(c.block.getSizeBytes() - sizeBytes)
+	c.block.store.addModifiedBytes(c.block.getSizeBytes() - sizeBytes)
 	return c
 }
 
@@ -200,13 +205,14 @@ func (c Cursor) splitPage() {
 	if slots[lowerCount-1].Key.High != bound.High {
 		bound.Low = 0
 	}
-	created := tree.store.createPage(pageID{tree.prefix, bound}, c.block.copyRange(c.block.lower, slots[:lowerCount]))
+	created := c.block.store.createPage(pageID{tree.prefix, bound}, c.block.copyRange(c.block.lower, slots[:lowerCount]))
 	tree.pages = slices.Insert(tree.pages, tree.searchPages(created.lower), created)
 	c.replaceBlock(c.block.copyRange(bound, slots[lowerCount:]))
 }
 
 func (c Cursor) replaceBlock(content block) {
-	c.tree.store.addModifiedBytes(content.getSizeBytes() - c.block.getSizeBytes())
+	c.block.store.addModifiedBytes(content.getSizeBytes() - c.block.getSizeBytes())
+	c.block.freeArrays()
 	*c.block = content
 }
 
@@ -215,7 +221,7 @@ func (c Cursor) Delete() {
 	c.modifyPage()
 	sizeBytes := c.block.getSizeBytes()
 	c.block.remove(c.index)
-	c.tree.store.addModifiedBytes(c.block.getSizeBytes() - sizeBytes)
+	c.block.store.addModifiedBytes(c.block.getSizeBytes() - sizeBytes)
 	if c.page != nil && len(c.page.slots) <= mergeThreshold {
 		c.tree.mergeIntoNext(c.page)
 	}
@@ -229,13 +235,14 @@ func (t *Tree) mergeIntoNext(sparse *page) {
 		return
 	}
 	next.modifyPage()
-	merged := block{slots: allocateSlots(recordCount), lower: sparse.lower, markGeneration: t.markGeneration}
+	merged := block{lower: sparse.lower, markGeneration: t.markGeneration, store: t.tail.store}
+	merged.resize(recordCount)
 	for _, source := range [...]*block{&sparse.block, next.block} {
 		source.refreshMarks(t.markGeneration)
 		merged.appendSlots(source, source.slots)
 	}
 	index := t.searchPages(sparse.lower)
 	t.pages = slices.Delete(t.pages, index, index+1)
-	t.store.deletePage(sparse)
+	t.tail.store.deletePage(sparse)
 	next.replaceBlock(merged)
 }
