@@ -69,8 +69,11 @@ func (f *fragment) decode(encoded []byte) error {
 // isBarrier reports whether the fragment only waits until nothing is reserved on its account.
 func (f *fragment) isBarrier() bool { return f.command.Type == command.TypeQuery }
 
-// maxFreeFragmentCount bounds the memory that a burst of pending transactions leaves behind.
-const maxFreeFragmentCount = 4096
+// These bound the memory that a burst of pending transactions, or of large ones, leaves behind.
+const (
+	maxFreeFragmentCount    = 2048
+	maxReusedOperationCount = 128
+)
 
 func (s *Shard) allocateFragment() *fragment {
 	if last := len(s.freeFragments) - 1; last >= 0 {
@@ -97,7 +100,7 @@ func (s *Shard) freeFragment(f *fragment) {
 	f.tracked, f.handedOff, f.waiter = false, false, 0
 	f.proposalCount, f.voteCount, f.bookShard, f.settlementShard = 0, 0, 0, 0
 	f.maxProposal, f.voteClock = 0, 0
-	if len(s.freeFragments) < maxFreeFragmentCount {
+	if len(s.freeFragments) < maxFreeFragmentCount && cap(f.command.Operations) <= maxReusedOperationCount {
 		s.freeFragments = append(s.freeFragments, f)
 	}
 }
