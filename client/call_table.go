@@ -58,7 +58,7 @@ type call struct {
 	lastCode     meridianv1.Code
 	attemptCount int
 	deadline     time.Duration
-	sendTime     time.Duration
+	retryTime    time.Duration
 	callID       uint64
 	handler      Handler
 	session      *Session

@@ -43,8 +43,8 @@ type Client struct {
 	table     callTable
 	sendQueue []uint64
 	budget    retryBudget
-	// A retry waits in delayedRetries for its backoff, and then in dueRetries for a token from budget.
-	delayedRetries, dueRetries retryHeap
+	// Calls in budgetedRetries need a token from budget.
+	freeRetries, budgetedRetries retryHeap
 	// expiryScanTime is when to look for calls that are past their deadline.
 	expiryScanTime time.Duration
 	timer          *time.Timer

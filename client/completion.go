@@ -75,7 +75,7 @@ func (c *Client) matchResponses(source *link, batch []byte, completions []comple
 			continue
 		}
 		if class != classNoResult {
-			c.budget.addAnswer(answered.attemptCount, now-answered.sendTime)
+			c.budget.addAnswer(answered.attemptCount)
 		}
 		completions = append(completions, c.completeCall(answered, failure.GetCode(), responses.Bytes))
 	}

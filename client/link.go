@@ -175,7 +175,7 @@ func (c *Client) buildBatch(target *link, batch []byte) []byte {
 		timeout := min(queued.deadline-now, defaultAttemptTimeout)
 		suffix = wire.AppendVarintField(suffix, requestTimeoutField, uint64(timeout.Milliseconds()+1))
 		batch = wire.AppendElement(batch, queued.request, suffix)
-		queued.state, queued.sendTime = stateSent, now
+		queued.state = stateSent
 		queued.attemptCount++
 	}
 	c.sendQueue = c.sendQueue[:copy(c.sendQueue, c.sendQueue[takenCount:])]

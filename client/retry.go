@@ -22,27 +22,20 @@ const (
 
 	initialRetryTokens   = 100
 	retryTokensPerSecond = 20
-	// fastAnswerLatency is the latency below which an answer shows that the cluster has spare capacity.
-	fastAnswerLatency = 50 * time.Millisecond
 )
 
-// retryBudget keeps retries from multiplying an overload. A retry costs one token. Fast answers earn
-// tokens, and a fast answer to a retry earns two, so a backlog drains at a doubling rate for as long as
-// the cluster keeps up. Without a token a call waits; it does not fail.
+// retryBudget keeps retries from multiplying an overload. A retry costs one token. Answers earn tokens,
+// and an answered retry earns two, so a backlog drains at a doubling rate once the cluster recovers.
+// Without a token a call waits; it does not fail.
 type retryBudget struct {
 	tokens, capacity float64
 	refillTime       time.Duration
 }
 
-func (b *retryBudget) addAnswer(attemptCount int, attemptLatency time.Duration) {
-	var earned float64
-	switch isFast := attemptLatency < fastAnswerLatency; {
-	case isFast && attemptCount > 1:
+func (b *retryBudget) addAnswer(attemptCount int) {
+	earned := 0.2
+	if attemptCount > 1 {
 		earned = 2
-	case isFast:
-		earned = 0.2
-	case attemptCount > 1:
-		earned = 0.5
 	}
 	b.tokens = min(b.capacity, b.tokens+earned)
 }
@@ -59,26 +52,17 @@ func (b *retryBudget) takeToken(now time.Duration) bool {
 	return true
 }
 
-// retryEntry stands for the call with tag. It is obsolete once that call has ended or was sent again.
+// retryEntry schedules the call with tag. It is obsolete once that call has left its wait.
 type retryEntry struct {
-	key          time.Duration
-	tag          uint64
-	attemptCount int
+	time time.Duration
+	tag  uint64
 }
 
-// findWaitingCall returns nil if entry is obsolete.
-func (c *Client) findWaitingCall(entry retryEntry) *call {
-	if found := c.table.findCall(entry.tag); found != nil && found.state == stateAwaitingRetry && found.attemptCount == entry.attemptCount {
-		return found
-	}
-	return nil
-}
-
-// retryHeap is a heap.Interface with the smallest key first.
+// retryHeap is a heap.Interface with the earliest entry first.
 type retryHeap []retryEntry
 
 func (h retryHeap) Len() int                  { return len(h) }
-func (h retryHeap) Less(left, right int) bool { return h[left].key < h[right].key }
+func (h retryHeap) Less(left, right int) bool { return h[left].time < h[right].time }
 func (h retryHeap) Swap(left, right int)      { h[left], h[right] = h[right], h[left] }
 func (h *retryHeap) Push(entry any)           { *h = append(*h, entry.(retryEntry)) }
 
@@ -111,12 +95,13 @@ func (c *Client) scheduleRetry(refused *call, now time.Duration, failure *meridi
 	}
 	refused.state, refused.lastCode = stateAwaitingRetry, failure.Code
 	refused.lastResponse = append(refused.lastResponse[:0], response...)
-	if failure.Code == meridianv1.Code_CODE_OVERLOADED && refused.attemptCount > 1 {
-		c.budget.tokens /= 2
+	refused.retryTime = now + addJitter(max(backoff, time.Duration(failure.RetryAfterMs)*time.Millisecond))
+	if entry := (retryEntry{time: refused.retryTime, tag: refused.tag}); refused.isRetryFree() {
+		heap.Push(&c.freeRetries, entry)
+	} else {
+		heap.Push(&c.budgetedRetries, entry)
 	}
-	retryTime := now + addJitter(max(backoff, time.Duration(failure.RetryAfterMs)*time.Millisecond))
-	heap.Push(&c.delayedRetries, retryEntry{key: retryTime, tag: refused.tag, attemptCount: refused.attemptCount})
-	c.armTimer(now, retryTime)
+	c.armTimer(now, refused.retryTime)
 	return true
 }
 
@@ -137,7 +122,7 @@ func (c *Client) runMaintenance() {
 	timerDelay := now - cmp.Or(c.timerDeadline, now)
 	completions := c.expireCalls(now)
 	queuedCount := len(c.sendQueue)
-	nextTime := min(c.expiryScanTime, c.endBackoffs(now), c.spendBudget(now))
+	nextTime := min(c.expiryScanTime, c.queueRetries(&c.freeRetries, now, nil), c.queueRetries(&c.budgetedRetries, now, &c.budget))
 	if len(c.sendQueue) > queuedCount {
 		c.wakeWriter()
 	}
@@ -150,33 +135,19 @@ func (c *Client) runMaintenance() {
 	}
 }
 
-// endBackoffs queues the due retries that are free, and passes the others to spendBudget. It returns the
-// time at which to run again.
-func (c *Client) endBackoffs(now time.Duration) time.Duration {
-	for ; len(c.delayedRetries) > 0; heap.Pop(&c.delayedRetries) {
-		entry := c.delayedRetries[0]
-		switch due := c.findWaitingCall(entry); {
-		case due == nil:
-		case now < entry.key:
-			return entry.key
-		case due.isRetryFree():
-			c.queueCall(due)
+// queueRetries queues the due calls of retries that budget, unless it is nil, has tokens for. It returns
+// the time at which to run again.
+func (c *Client) queueRetries(retries *retryHeap, now time.Duration, budget *retryBudget) time.Duration {
+	for ; len(*retries) > 0; heap.Pop(retries) {
+		first := (*retries)[0]
+		due := c.table.findCall(first.tag)
+		switch {
+		case due == nil || due.state != stateAwaitingRetry || due.retryTime != first.time:
+		case now < first.time:
+			return first.time
+		case budget != nil && !budget.takeToken(now):
+			return now + time.Second/retryTokensPerSecond
 		default:
-			entry.key = -due.deadline
-			heap.Push(&c.dueRetries, entry)
-		}
-	}
-	return never
-}
-
-// spendBudget queues due retries while there are tokens, the latest deadline first, so that new calls do
-// not wait behind the backlog of an outage. It returns the time at which to run again.
-func (c *Client) spendBudget(now time.Duration) time.Duration {
-	for ; len(c.dueRetries) > 0; heap.Pop(&c.dueRetries) {
-		if due := c.findWaitingCall(c.dueRetries[0]); due != nil {
-			if !c.budget.takeToken(now) {
-				return now + time.Second/retryTokensPerSecond
-			}
 			c.queueCall(due)
 		}
 	}
@@ -197,8 +168,6 @@ func (c *Client) expireCalls(now time.Duration) (completions []completion) {
 	}
 	c.expiryScanTime = max(earliestDeadline, now+time.Duration(c.table.pendingCount)*scanDelayPerCall)
 	c.sendQueue = slices.DeleteFunc(c.sendQueue, func(tag uint64) bool { return c.table.findCall(tag) == nil })
-	c.dueRetries = slices.DeleteFunc(c.dueRetries, func(entry retryEntry) bool { return c.findWaitingCall(entry) == nil })
-	heap.Init(&c.dueRetries)
 	return completions
 }
 

@@ -21,27 +21,12 @@ func TestRetryBudgetRefillsWithTimeAndAnswers(t *testing.T) {
 		t.Errorf("%d tokens after 1 s, expected %d", tokenCount, retryTokensPerSecond)
 	}
 	for range 10 {
-		budget.addAnswer(2, time.Millisecond)
-		budget.addAnswer(1, fastAnswerLatency)
+		budget.addAnswer(2)
 	}
 	if tokenCount := countTokens(budget, time.Second); tokenCount != 20 {
-		t.Errorf("%d tokens after 10 fast retries and 10 slow answers, expected 20", tokenCount)
+		t.Errorf("%d tokens after 10 answered retries, expected 20", tokenCount)
 	}
 	if tokenCount := countTokens(budget, time.Hour); tokenCount != initialRetryTokens {
 		t.Errorf("%d tokens after an idle hour, expected %d", tokenCount, initialRetryTokens)
-	}
-}
-
-func TestScarceTokensGoToTheNewestCall(t *testing.T) {
-	c := &Client{budget: retryBudget{tokens: 1}}
-	for index := range 3 {
-		waiting := c.table.addCall(0)
-		waiting.state, waiting.attemptCount, waiting.deadline = stateAwaitingRetry, 1, time.Duration(index+1)*time.Second
-		c.delayedRetries = append(c.delayedRetries, retryEntry{tag: waiting.tag, attemptCount: 1})
-	}
-	c.endBackoffs(0)
-	c.spendBudget(0)
-	if expected := c.table.calls[2].tag; len(c.sendQueue) != 1 || c.sendQueue[0] != expected {
-		t.Errorf("queued tags %v, expected only %d", c.sendQueue, expected)
 	}
 }
