@@ -165,3 +165,10 @@ the 1 s timeout of `overload` in two of seven runs. That unmeasured setup now ha
 **Failed: fewer writes under overload** (commit a1768ea, removed). Writes to clients were 13% of the nodes' profile, so refused requests were
 made to wait for the next tick's flush, and late answers to linger for a tenth of their age. At 120,000/s offered the ledger committed
 40,181/s (34,980-40,870) with both and 40,415/s (38,379-41,155) without, at 122 against 126 µs an action: no difference beyond the noise.
+
+**Failed: a more careful retry budget** (commit 29ff7ae, removed). After a quorum loss, the backlog of retries competes with new calls. So
+only answers within 50 ms earned full tokens, a refused retry halved them, and the newest calls were retried first. Two alternating runs
+each of `quorum-loss` (`--scale 0.25`, 35 s, six nodes on 6 cores, a 9 s outage) show no clear gain: latency was normal 11 and 10 s
+after the return with it, and 13 and 9 s without, and the background p99 was 6.8 and 5.6 s against 8.3 and 5.2 s. In the first seconds
+after the return the cluster commits less than the offered 15,000/s with either budget, so on that machine the limit seems to be capacity
+while the restarted nodes catch up. The target of 5 s is not met there.
