@@ -13,7 +13,7 @@ import (
 )
 
 // stateFormatVersion is the version of the row at stateKey.
-const stateFormatVersion = 2
+const stateFormatVersion = 1
 
 // stateKey holds everything but the accounts and books: clocks, channels, sessions and fragments.
 var stateKey = rows.AppendPrefix(nil, rows.ShardSlot, rows.FirstShardTable)
