@@ -2,6 +2,7 @@ package simulator
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -18,6 +19,16 @@ func (f *faultInjector) slowDownDisk(n *node) {
 func (f *faultInjector) fillDisk(n *node) {
 	n.Disk().SetFull(true)
 	f.Schedule(f.drawFaultDuration(), func() { n.Disk().SetFull(false) })
+}
+
+// failSync fails one sync, in half of the cases not of the write-ahead log, whose syncs are most of all.
+// It spares Pebble's directories, because Pebble answers some failed syncs with a panic on its own goroutine.
+func (f *faultInjector) failSync(n *node) {
+	sparesLog := f.DrawChance(0.5)
+	n.hasFailedSync = true
+	n.Disk().FailNextSync(func(path string) bool {
+		return !strings.Contains(path, "/rows") && (!sparesLog || !strings.HasSuffix(path, ".wal"))
+	})
 }
 
 func (f *faultInjector) wipeDisk(n *node) {

@@ -32,6 +32,7 @@ var faults = []fault{
 	{"clock-jump", (*faultInjector).jumpClock},
 	{"slow-disk", (*faultInjector).slowDownDisk},
 	{"full-disk", (*faultInjector).fillDisk},
+	{"failed-sync", (*faultInjector).failSync},
 	{"wiped-disk", (*faultInjector).wipeDisk},
 	{"old-disk", (*faultInjector).rollBackDisk},
 	{"lost-acknowledgements", (*faultInjector).loseAcknowledgements},
@@ -201,6 +202,7 @@ func (f *faultInjector) endFaults() {
 	for _, n := range f.nodes {
 		n.Disk().SyncLatency = environment.DefaultSyncLatency
 		n.Disk().SetFull(false)
+		n.Disk().FailNextSync(nil)
 		n.Resume()
 		f.startNode(n)
 		n.PowerOffDuringIO(0)

@@ -34,6 +34,7 @@ type node struct {
 	hasLostState bool
 	// hasCorruptFile is true once a bit was flipped. The node may notice that at any later time.
 	hasCorruptFile bool
+	hasFailedSync  bool
 }
 
 func (s *simulation) addNode(id platform.NodeID) *node {
@@ -63,9 +64,12 @@ func (s *simulation) startNode(n *node) {
 
 func (s *simulation) handleExit(n *node, err error) {
 	s.logger.Info("process exited", "node", n.ID(), "error", err)
-	isExpected := errors.Is(err, syscall.ENOSPC) || n.hasCorruptFile && errors.Is(err, platform.ErrCorrupt)
+	isExpected := errors.Is(err, syscall.ENOSPC) || n.hasCorruptFile && errors.Is(err, platform.ErrCorrupt) ||
+		n.hasFailedSync && strings.Contains(fmt.Sprint(err), syscall.EIO.Error())
 	if err != nil && !isExpected {
 		s.fail("node %d stopped without a disk fault: %v", n.ID(), err)
+	} else if err != nil {
+		s.counts["node stopped by a disk error"]++
 	}
 	n.releaseProcess()
 	s.Schedule(max(n.downtime, 20*time.Millisecond), func() { s.startNode(n) })

@@ -21,6 +21,8 @@ type Disk struct {
 	// mount is the view of the latest process, or nil once files has been replaced.
 	mount  *mount
 	isFull atomic.Bool
+	// failsSync selects the file whose sync fails next, or is nil.
+	failsSync atomic.Pointer[func(path string) bool]
 }
 
 // Image is a copy of the durable state of a Disk.
@@ -30,6 +32,16 @@ func newDisk() *Disk { return &Disk{SyncLatency: DefaultSyncLatency, files: vfs.
 
 // SetFull makes every write that extends a file fail with ENOSPC, or ends that.
 func (d *Disk) SetFull(isFull bool) { d.isFull.Store(isFull) }
+
+// FailNextSync makes the next sync of a file or directory whose path matches fail with EIO, and leaves
+// its writes unsynced. nil cancels that.
+func (d *Disk) FailNextSync(matches func(path string) bool) {
+	if matches == nil {
+		d.failsSync.Store(nil)
+	} else {
+		d.failsSync.Store(&matches)
+	}
+}
 
 // SaveImage returns what a power loss would leave now.
 func (d *Disk) SaveImage() Image { return Image{d.files.CrashClone(vfs.CrashCloneCfg{})} }

@@ -184,6 +184,10 @@ func (f *file) WriteAt(data []byte, offset int64) (int, error) {
 
 func (f *file) Sync() error {
 	return f.mount.modify(func() error {
+		if matches := f.mount.disk.failsSync.Load(); matches != nil && (*matches)(f.path) {
+			f.mount.disk.failsSync.Store(nil)
+			return &os.PathError{Op: "sync", Path: f.path, Err: syscall.EIO}
+		}
 		f.mount.syncCount.Add(1)
 		return f.File.Sync()
 	})
