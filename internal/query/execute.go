@@ -75,13 +75,25 @@ func (s *Source) limitScan(request *shardRequest, reply *shardReply) error {
 	return err
 }
 
+// maxSkippedWindowCount is how many times its limit a scan may read while it skips every record. An
+// import of the whole world would otherwise cost a round trip for each limit's worth.
+const maxSkippedWindowCount = 32
+
 func (s *Source) scanEntries(request *shardRequest, reply *shardReply) error {
-	if err := s.limitScan(request, reply); err != nil {
-		return err
+	window := *request
+	for range maxSkippedWindowCount {
+		if err := s.limitScan(&window, reply); err != nil {
+			return err
+		}
+		err := s.collectEntries(window.minTimestamp-1, reply.through, reply, func(entry history.Entry) bool {
+			return request.kind == "" || entry.GetKind() != request.kind
+		})
+		if err != nil || len(reply.entries) > 0 || reply.through >= min(request.maxTimestamp, s.ClosedTimestamp) {
+			return err
+		}
+		window.minTimestamp = reply.through + 1
 	}
-	return s.collectEntries(request.minTimestamp-1, reply.through, reply, func(entry history.Entry) bool {
-		return request.kind == "" || entry.GetKind() != request.kind
-	})
+	return nil
 }
 
 // collectEntries puts the selected entries whose timestamps are above after and at most through in
