@@ -51,3 +51,43 @@ Nothing is global, so a dead shard hurts only the transactions that name it or w
   nearly every fill its own three-round transaction.
 - **A split drains instead of moving pending transactions.** Moving them would mean splitting channel sequence numbers and
   re-addressing votes in flight. Draining costs a few rounds of refused cross-shard attempts on one shard.
+
+## Measured
+
+Two alternatives were built on a892147, the chosen design: Calvin's epochs in 56db3b1, and escrow first with the last
+shard deciding in 7c0a6fe, where a 100 ms timeout breaks deadlocks. The commit after each removes it.
+
+### One machine
+
+All three ran at the same time on a 32-core guest, each on its own 8 ledger cores and 2 bot cores, with the core sets
+rotated between three rounds. They shared the disk and the host's noise. The command was
+`meridian bench WORKLOAD --scale 0.25 --stored-scale 0 --duration D --json`. Runs this short compress the faults to 2 s in
+`machine-loss` and 5 s in `quorum-loss`. The checker passed every run. Times are in milliseconds, as the median of three
+runs, with the worst in parentheses.
+
+| workload | figure | Skeen (chosen) | Calvin | escrow first |
+|---|---|---|---|---|
+| `peak`, 25,000/s, 12 s | p50 | 10.7 (59) | 16.3 (121) | 8.9 (50) |
+| | p99 | 22.8 (4,620) | 30.1 (7,832) | 21.9 (4,719) |
+| | CPU µs an action | 248 | 255 | 249 |
+| `hot-wallet`, 25,000/s, 10 s | p50 | 12.7 (19.8) | 12.4 and 18.0 | 5.7 (8.4) |
+| | p99 | 58 (64) | 57 and 60 | 30 (42) |
+| `market-crash`, 16 s | p50 | 8.6 (10.4) | 12.9 (15.6) | 7.7 (9.5) |
+| | p99 | 17.8 (22.9) | 27.0 (29.3) | 15.8 (21.4) |
+| | settlement p99 | 56 (57) | 59 (61) | 56 (57) |
+| `machine-loss`, 24 s | longest stall | 585 (588) | 597 (666) | 593 (597) |
+| | background p99 | 125 (383) | 582 (582) | 369 (389) |
+| `quorum-loss`, 20 s | p50 | 15.2 (15.7) | 46 (48) | 13.2 (13.8) |
+| | background p99 | 561 (578) | 5,997 (6,259) | 301 (659) |
+
+The first round of `peak` coincided with heavy CPU steal, which saturated all three: they committed 24,990, 18,603 and
+24,654 actions/s. One `hot-wallet` run of Calvin did not start, because two clusters chose the same port.
+
+- **Calvin loses on `peak`, `market-crash` and both faults**, and ties on `hot-wallet`. Its median is 50% higher on
+  `peak`, and a shard without a majority stops every shard for the whole outage, as predicted.
+- **Escrow first has the lowest latency without faults.** The saved round takes 1 to 2 ms off the median of `peak`, and
+  halves the latency of `hot-wallet`. It saves no CPU. Under faults its background p99 and Skeen's differ by less than
+  the runs of one design do.
+- These workloads do not show escrow first's cost: bots never use an item in two calls at once, and wallets are far
+  from empty, so opposing transactions almost never wait for each other. Each one that does costs a 100 ms timeout and
+  a retry. The experiment has not run in the simulator.
