@@ -19,7 +19,7 @@ import (
 
 const (
 	// DefaultBytesPerSecond is the usual Options.BytesPerSecond.
-	DefaultBytesPerSecond = 128 << 20
+	DefaultBytesPerSecond = 64 << 20
 	// stepTimeout bounds each step before the transfer, and each part of a file.
 	stepTimeout = time.Minute
 	// concurrentTransferCount shards are transferred at a time.
