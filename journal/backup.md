@@ -42,3 +42,5 @@ One run at 60,000 actions/s had the feed, the archive, a backup and an audit act
 from other jobs. The cut took 1.3 ms, and p99 was 32 to 42 ms in the seconds of the backup. From one to four seconds after its end, p99
 rose to 778 ms. The cause was not found: the deletion of the exported files and the other jobs are both candidates. Seconds with
 no operation in progress reached 169 ms, so this run does not show whether p99 stays below 50 ms.
+
+Later runs on an idle machine found two causes of slow seconds, both processor time: see [other-paths.md](other-paths.md#backups-under-load).
