@@ -180,6 +180,7 @@ func (v *evaluator) sendSubtree(root, operationIndex int32) *meridianv1.Error {
 	if err := v.collectSubtree(root); err != nil {
 		return err
 	}
+	v.plan.vote.cargo = slices.Grow(v.plan.vote.cargo, len(v.subtree))
 	for _, node := range v.subtree {
 		if err := v.modifyRow(node.row); err != nil {
 			return err

@@ -41,7 +41,7 @@ func (v *evaluator) findRow(legIndex int32, itemID uint64) int32 {
 }
 
 func (v *evaluator) addRow(row itemRow) int32 {
-	v.plan.items = append(v.plan.items, row)
+	v.plan.items = append(growByDoubling(v.plan.items), row)
 	return v.itemIndex.add(rowKey{v.plan.legs[row.leg].accountID, row.ID})
 }
 
@@ -227,7 +227,7 @@ func (v *evaluator) collectSubtree(root int32) (err *meridianv1.Error) {
 			if child, err = v.loadItemRow(legIndex, itemID); err != nil {
 				return false
 			}
-			v.subtree = append(v.subtree, subtreeNode{child, parent.depth + 1})
+			v.subtree = append(growByDoubling(v.subtree), subtreeNode{child, parent.depth + 1})
 			if v.visitedItemCount+len(v.subtree) > command.MaxTransactionItemCount {
 				err = newItemCountError(v.plan.legs[legIndex].accountID)
 			}

@@ -22,7 +22,7 @@ func (x *listIndex) reset() { x.keys, x.indexes = truncate(x.keys), nil }
 
 // add records that key is the next element of the list, and returns its index.
 func (x *listIndex) add(key rowKey) int32 {
-	x.keys = append(x.keys, key)
+	x.keys = append(growByDoubling(x.keys), key)
 	return int32(len(x.keys) - 1)
 }
 

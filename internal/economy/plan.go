@@ -109,6 +109,15 @@ func truncate[Element any](list []Element) []Element {
 	return list[:0]
 }
 
+// growByDoubling gives list room for one more element. append grows a long list by only a quarter, which
+// would copy the lists of a large command five times over.
+func growByDoubling[Element any](list []Element) []Element {
+	if len(list) < cap(list) {
+		return list
+	}
+	return slices.Grow(list, len(list)+1)
+}
+
 func (p *Plan) reset() {
 	p.legs, p.wallets, p.items, p.claims = p.legs[:0], truncate(p.wallets), truncate(p.items), truncate(p.claims)
 	p.steps, p.sessions, p.leaseItemIDs, p.creditLimit = truncate(p.steps), p.sessions[:0], truncate(p.leaseItemIDs), 0

@@ -88,7 +88,9 @@ func (v *vote) mergeFrom(reader *codec.Reader) {
 	v.movedItemCount += int(reader.Uint())
 	for range reader.Count() {
 		operation, start := int32(reader.Uint()), len(v.cargo)
-		for range reader.Count() {
+		itemCount := reader.Count()
+		v.cargo = slices.Grow(v.cargo, itemCount)
+		for range itemCount {
 			v.cargo = append(v.cargo, cargoItem{decodeItem(reader), int(reader.Byte())})
 		}
 		v.shipments = append(v.shipments, shipment{operation, start, len(v.cargo)})
