@@ -20,7 +20,7 @@ import (
 const maxCredentialLifetime = 100 * 365 * 24 * time.Hour
 
 func newCredentialCommand() *cobra.Command {
-	command := &cobra.Command{Use: "credential", Short: "Create, list and revoke credentials"}
+	command := &cobra.Command{Use: "credential", Short: "Create, list and revoke credentials", Args: cobra.NoArgs, RunE: printHelp}
 	flags := addConnectionFlags(command)
 	command.AddCommand(newCredentialCreateCommand(flags), newCredentialListCommand(flags), newCredentialRevokeCommand(flags))
 	return command

@@ -6,8 +6,6 @@ import (
 
 	"github.com/google/uuid"
 	"github.com/spf13/cobra"
-	"google.golang.org/protobuf/encoding/prototext"
-	"google.golang.org/protobuf/proto"
 
 	pb "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
@@ -43,15 +41,6 @@ func (r requestCommand) build() *cobra.Command {
 		return printMessage(command, response, *asJSON)
 	}
 	return command
-}
-
-// printMessage writes message as JSON, or as protobuf text, which quotes and escapes the users' strings.
-func printMessage(command *cobra.Command, message proto.Message, asJSON bool) error {
-	if asJSON {
-		return printMessageJSON(command, message)
-	}
-	_, err := fmt.Fprint(command.OutOrStdout(), prototext.Format(message))
-	return err
 }
 
 // argumentParser reads positional arguments in order, and keeps the first error.
@@ -92,6 +81,8 @@ func newInspectCommand() *cobra.Command {
 		Use:     "inspect",
 		Short:   "Show an account, item, lease, request or book",
 		Example: "  meridian inspect account 42\n  meridian inspect book 34 --json",
+		Args:    cobra.NoArgs,
+		RunE:    printHelp,
 	}
 	var limit uint32
 	var afterItemID uint64

@@ -32,28 +32,31 @@ func newRootCommand() *cobra.Command {
 	root.SetFlagErrorFunc(func(command *cobra.Command, err error) error {
 		return fmt.Errorf("%w (see `%s --help`)", err, command.CommandPath())
 	})
-	// One line for each subcommand.
-	root.AddCommand(newInitCommand())
-	root.AddCommand(newNodeCommand())
-	root.AddCommand(newDevCommand())
-	root.AddCommand(newStatusCommand())
-	root.AddCommand(newCredentialCommand())
-	root.AddCommand(newSplitCommand())
-	root.AddCommand(newImportCommand())
-	root.AddCommand(newAuditCommand())
-	root.AddCommand(newBackupCommand(), newRestoreCommand(), newSealCommand())
-	root.AddCommand(newVerifyCommand())
-	root.AddCommand(newBenchCommand())
-	root.AddCommand(newExportCommand())
-	root.AddCommand(newInspectCommand())
-	root.AddCommand(newSupportCommands()...)
-	root.AddCommand(newCompensateCommand())
-	root.AddCommand(newConsoleCommand())
-	root.AddCommand(newBotCommand())
-	root.AddCommand(newDemoCommand())
-
+	for _, group := range []struct {
+		title    string
+		commands []*cobra.Command
+	}{
+		{"On this machine:", []*cobra.Command{newDemoCommand(), newDevCommand()}},
+		{"Operations:", []*cobra.Command{
+			newInitCommand(), newNodeCommand(), newStatusCommand(), newConsoleCommand(), newCredentialCommand(), newSplitCommand(),
+		}},
+		{"Data:", []*cobra.Command{
+			newImportCommand(), newExportCommand(), newAuditCommand(), newBackupCommand(), newSealCommand(), newRestoreCommand(),
+		}},
+		{"Support:", append(newSupportCommands(), newInspectCommand(), newCompensateCommand())},
+		{"Benchmarks:", []*cobra.Command{newBenchCommand(), newBotCommand(), newVerifyCommand()}},
+	} {
+		root.AddGroup(&cobra.Group{ID: group.title, Title: group.title})
+		for _, command := range group.commands {
+			command.GroupID = group.title
+			root.AddCommand(command)
+		}
+	}
 	return root
 }
+
+// printHelp runs a command that only groups others. Cobra checks the arguments only of a command that runs.
+func printHelp(command *cobra.Command, _ []string) error { return command.Help() }
 
 // printJSON writes value to the command's standard output as indented JSON.
 func printJSON(command *cobra.Command, value any) error {

@@ -54,6 +54,8 @@ func TestCompensationAppliesOncePerTicket(t *testing.T) {
 	r.expectOutput(`"balance": "9007199254740993".*"item_count": "1"`, "inspect account 42 --json")
 	r.expectOutput("quantity: 3.*account: 42", "inspect item "+item)
 	r.expectOutput(`"compensation".*"SUP-1".*operator: "operator"`, "inspect provenance "+item)
+	requestID := r.expectOutput(`request_id: ([0-9a-f-]{36})\n`, "inspect history 42")
+	r.expectOutput(`timestamp: \d+ \(20\d\d-.*EFFECT_TYPE_MONEY_MINTED.*"SUP-1"`, "inspect request 42 "+requestID)
 	r.expectOutput(`error: --money is "1=-5"`, "compensate 42 --money 1=-5 --ticket SUP-2")
 	r.expectOutput(`error: ACCOUNT is "x"`, "inspect account x")
 	r.expectOutput("error: .*NOT_FOUND", "inspect request 42 0190a0a0-0000-7000-8000-000000000000")
