@@ -124,10 +124,15 @@ func Validate(source Source, totals *Totals) error {
 }
 
 func parseAccount(line []byte, account *Account) (err error) {
+	if line[0] != '{' {
+		return fmt.Errorf("the text begins with %.12q, expected one whole JSON object on each line", line)
+	}
 	var parsed jsonAccount
 	decoder := json.NewDecoder(bytes.NewReader(line))
 	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(&parsed); err != nil {
+	if err := decoder.Decode(&parsed); errors.Is(err, io.ErrUnexpectedEOF) {
+		return errors.New("the object does not end on this line, expected one whole JSON object on each line")
+	} else if err != nil {
 		return err
 	}
 	if offset := decoder.InputOffset(); offset != int64(len(line)) {
