@@ -42,6 +42,7 @@ func startSeaweedFS(t *testing.T) string {
 	var output bytes.Buffer
 	server := exec.CommandContext(t.Context(), "weed", arguments...)
 	server.Dir, server.Stdout, server.Stderr = directory, &output, &output
+	server.Env = append(server.Environ(), "TMPDIR="+directory) // for its log files
 	requireNoError(t, server.Start())
 	t.Cleanup(func() {
 		// The end of the test's context kills the server.

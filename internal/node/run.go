@@ -186,6 +186,7 @@ func (p *process) openCore() (err error) {
 	}
 	if positions, err := replica.OpenSharedPositionStore(p.config.DataDirectory); err == nil {
 		options.Positions = positions
+		p.logger.Info("keeping the log position in shared memory", "position_file", positions.Path)
 	} else {
 		p.logger.Warn("no shared memory: after each restart the replicas will wait for their peers", "error", err)
 	}

@@ -22,6 +22,8 @@ const (
 // SharedPositionStore is a PositionStore in a mapped file in shared memory. It writes two checksummed
 // slots in turn, so a process that is killed inside Store leaves the previous position intact.
 type SharedPositionStore struct {
+	// Path is the mapped file.
+	Path       string
 	memory     []byte
 	storeCount uint64
 }
@@ -54,7 +56,7 @@ func OpenSharedPositionStore(dataDirectory string) (*SharedPositionStore, error)
 		// A record that this process cannot update must not be trusted by the next one.
 		return nil, errors.Join(fmt.Errorf("map %s: %w", path, err), os.Remove(path))
 	}
-	return &SharedPositionStore{memory: memory}, nil
+	return &SharedPositionStore{Path: path, memory: memory}, nil
 }
 
 func mapPositionFile(file *os.File) ([]byte, error) {
