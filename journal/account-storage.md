@@ -34,7 +34,7 @@ leaves the page seven eighths full.
 
 In memory a record is 32 bytes with no pointer, in one sorted array per page. Attributes, and the rare
 quantity or version beyond 32 bits, are in a second array. Records were 40 bytes when this page's timings
-were taken; [apply-path.md](apply-path.md) has the later work. The collector marks up to three objects per account and scans none of the items. A forced
+were taken; [apply-path.md](apply-path.md) has the later work. The collector scans none of the items. Before accounts and pages came from slabs, a forced
 collection of 200,000 accounts with 12 million items took 155 ms on two threads, sweeping included.
 
 | measure | result |
