@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -90,7 +92,7 @@ func (n *Node) Restart() error {
 	}
 	defer log.Close()
 	command.Stdout, command.Stderr = log, log
-	command.Env = append(os.Environ(), n.cluster.options.NodeEnvironment...)
+	command.Env = n.cluster.options.buildNodeEnvironment()
 	started := &process{exited: make(chan struct{})}
 	err = StartProcess(command, n.cluster.options.CPUs, func(exitError error) {
 		started.exitError = exitError
@@ -102,6 +104,18 @@ func (n *Node) Restart() error {
 	started.handle = command.Process
 	n.process, n.paused = started, false
 	return nil
+}
+
+// buildNodeEnvironment returns the environment of a node's process. Nodes that share CPUs each get a
+// GOMAXPROCS of 1.25 times their share, so that one node's collector cannot occupy every CPU and a busier
+// node can still use idle ones (journal/performance.md). An inherited or configured value takes precedence.
+func (o *Options) buildNodeEnvironment() []string {
+	var defaults []string
+	if cpuCount := len(o.CPUs); cpuCount > 0 && o.NodeCount > 1 {
+		processorCount := math.Ceil(1.25 * float64(cpuCount) / float64(o.NodeCount))
+		defaults = []string{fmt.Sprintf("GOMAXPROCS=%.0f", processorCount)}
+	}
+	return slices.Concat(defaults, os.Environ(), o.NodeEnvironment)
 }
 
 func (n *Node) buildArguments() []string {
