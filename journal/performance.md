@@ -1,0 +1,54 @@
+# Speed on the 32-core machine
+
+## Problem
+
+The [baseline](baseline.md) held 60,000 actions/s at 294 µs an action and a p99 of 79 ms. The targets were 300,000/s at
+70 µs within 50 ms, on the way to an estimated floor of 40 µs. This entry covers what only the whole machine shows.
+[batching.md](batching.md), [client-protocol.md](client-protocol.md) and [account-storage.md](account-storage.md) have the
+changes to each component, with their own gains.
+
+## Method
+
+An otherwise idle 32-core AMD EPYC guest, the ledger on 24 cores. Unless a row says otherwise it is one run of
+`meridian bench peak --stored-scale 0 --skip-verification --rate R`, 15 or 20 s long. The host has other tenants: the
+guest's CPUs waited for it between 0.1% and 8% of the time, and p99 follows that. Single runs find large effects only.
+
+## Where the first version saturated
+
+At e0f8bfe, 120,000/s committed in full at 167 µs and a p99 of 241 ms. I guessed that 12 shards were too few for 24
+cores. Wrong: each node applies all 12, so there were already 36 apply goroutines, and more shards only add cross-shard
+actions and shrink batches.
+
+| shards, with 180,000/s offered | 12 | 24 | 48 |
+|---|---|---|---|
+| committed a second | 114,329 | 104,542 | 94,657 |
+| CPU, µs an action | 187 | 208 | 233 |
+
+## The tail was the collector
+
+At 9e9657c and 120,000/s, the p99 of single seconds alternated between about 22 ms and 100 to 350 ms. `GODEBUG=gctrace=1`
+showed a live heap of 2.3 GB under a goal of 3.0 GB, so a cycle every 2.5 s, each marking for 100 to 230 ms. The mark time
+was cache misses on small objects, mostly accounts and their pages. With `--memory-limit 12GiB`, p99 was 52 ms against
+354 ms, which confirmed it.
+
+Raising the default would have hidden the cause. Accounts and pages now come from slabs (79091d0). The mark workers were
+7.4% of the nodes' CPU in the profile of e0f8bfe and 2.8% in that of 428ade5, which also differ in other changes and in load.
+
+## Three processes on the same cores
+
+Each node saw 24 CPUs and ran 24 threads, so one node's collector could take every core from the other two.
+
+| layout at 120,000/s | 9e9657c: p50, p99 in ms; CPU in µs | 428ade5: the same |
+|---|---|---|
+| 3 nodes, 24 threads each | 21.8, 97; 166 | 27.9, 161; 148 |
+| 3 nodes, each on its own 8 cores | 26.0, 354; 163 | 18.3, 126; 134 |
+| 3 nodes, 8 threads each | 10.8, 165; 154 | |
+| **3 nodes, 10 threads each** | | 11.2, 32; 142 |
+| 6 nodes, each on its own 4 cores | 10.9, 74; 146 | 20.6, 129; 141 |
+| 6 nodes, 5 threads each | | 18.2, 42; 139 |
+| 3 nodes on their own cores, 24 shards | 19.5, 1,614; 169 | |
+
+Separate cores are cheapest, and won at 60,000/s (p99 14.5 against 21.9 ms), but near saturation the node with the
+busiest leaders cannot borrow the others' idle time. A quarter more threads than the node's share keeps both, so the local
+cluster now sets that. The first two rows of the second column had three times the CPU steal of the chosen one, so this table
+overstates the gain. A node on its own machine is not affected.
