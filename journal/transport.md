@@ -20,6 +20,10 @@ carries nothing, and a large frame on a slow link cannot delay the answer, as it
 replicas when the leader that it uses refuses, disconnects or is silent for 100 ms. Within a term it believes only the leader itself, since followers go on
 naming a dead one. A test found that a follower's confirmation of a guessed leader restarted the silence timer, so calls went to a paused leader for 160 ms longer.
 
+**A failed connection fails its calls.** At first only a refused redial did. After a reset between two live nodes the redial succeeds and the leader is not silent,
+so the calls and replies that were in the sockets waited for their deadlines, 5 s by default. The router now answers them with an unknown outcome at once. Raft and
+the topology do not get this hint, since a reset is no reason for an election.
+
 ## Fewer system calls
 
 In a profile of `peak` at 60,000 actions/s, reading and writing peer sockets was 11% of a node's CPU. Two changes were run alternately, three times each, at 40,000

@@ -65,4 +65,7 @@ type Network interface {
 	// HandleDisconnect adds a handler for the hint that a node's process has ended: its connection
 	// was closed and a new one was refused. The hint may be wrong or absent.
 	HandleDisconnect(handler func(node NodeID))
+	// HandleConnectionLoss adds a handler for the hint that frames to or from a node, which may be alive,
+	// were lost with their connection. The handler must not block. The hint may be wrong or absent.
+	HandleConnectionLoss(handler func(node NodeID))
 }

@@ -40,6 +40,8 @@ func (n directNetwork) Handle(service platform.Service, handler func(platform.No
 
 func (directNetwork) HandleDisconnect(func(platform.NodeID)) {}
 
+func (directNetwork) HandleConnectionLoss(func(platform.NodeID)) {}
+
 // startSystemHosts runs hosts on real goroutines and files, with groups 1 to groupCount on nodes 1 to 3.
 func startSystemHosts(tb testing.TB, nodeCount, groupCount int, tuning Tuning, open func(nodeIndex int) OpenMachine) []*Host {
 	var hosts []*Host

@@ -40,6 +40,8 @@ func (n *directNetwork) Handle(service platform.Service, handler func(platform.N
 
 func (n *directNetwork) HandleDisconnect(func(platform.NodeID)) {}
 
+func (n *directNetwork) HandleConnectionLoss(func(platform.NodeID)) {}
+
 // countingLeader is a Server that echoes calls, and a Sink.
 type countingLeader struct {
 	testing.TB

@@ -181,6 +181,10 @@ func (r *route) handleDisconnect(node platform.NodeID) {
 		if node == r.leader.node {
 			r.startSearch(work)
 		}
-		r.failPendingCalls(work, StatusUnavailable, func(call *pendingCall) bool { return call.node == node })
+		r.failSentCalls(work, node)
 	})
+}
+
+func (r *route) failSentCalls(work *followUp, node platform.NodeID) {
+	r.failPendingCalls(work, StatusUnavailable, func(call *pendingCall) bool { return call.node == node })
 }

@@ -77,6 +77,7 @@ func NewRouter(options Options, slotMap *command.SlotMap) *Router {
 	options.Network.Handle(platform.ServiceCall, r.handleCallFrame)
 	options.Network.Handle(platform.ServiceChannel, r.handlePacketFrame)
 	options.Network.HandleDisconnect(r.handleDisconnect)
+	options.Network.HandleConnectionLoss(r.handleConnectionLoss)
 	r.queue.PostAfter(options.TickInterval, r.runTick)
 	return r
 }
@@ -210,6 +211,12 @@ func (r *Router) recordFrame(source platform.NodeID) *peer {
 
 func (r *Router) handleDisconnect(node platform.NodeID) {
 	r.visitRoutes(func(route *route) { route.handleDisconnect(node) })
+}
+
+// handleConnectionLoss fails the calls that were sent to node. If it is alive, nothing else would end the
+// lost ones before their deadlines.
+func (r *Router) handleConnectionLoss(node platform.NodeID) {
+	r.visitRoutes(func(route *route) { route.update(func(work *followUp) { route.failSentCalls(work, node) }) })
 }
 
 func (r *Router) runTick() {

@@ -189,6 +189,21 @@ func TestSlowCallOnALiveLeaderWaitsUntilItsDeadline(t *testing.T) {
 	c.expectReply(token, reply{status: routing.StatusDeadlineExceeded}, 200*time.Millisecond)
 }
 
+func TestLostConnectionToALiveLeaderFailsItsCallsAtOnce(t *testing.T) {
+	c := newTestCluster(t, 1)
+	c.servers[1].isStalled = true
+	token := c.submit(gatewayID, routing.Call{})
+	c.RunFor(10 * time.Millisecond)
+	c.nodes[gatewayID].Process().ReportConnectionLoss(2)
+	if c.replies[token] != nil {
+		t.Fatalf("reply %+v after the loss of the connection to a follower, expected none", c.replies[token])
+	}
+	c.nodes[gatewayID].Process().ReportConnectionLoss(1)
+	c.expectReply(token, reply{status: routing.StatusUnavailable}, 0)
+	c.servers[1].isStalled = false
+	c.expectAnswer(c.submit(gatewayID, routing.Call{}), 1, 10*time.Millisecond)
+}
+
 func TestReplyToAnEarlierProcessIsIgnored(t *testing.T) {
 	c := newTestCluster(t, 1)
 	c.servers[1].isStalled = true

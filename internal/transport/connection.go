@@ -65,6 +65,8 @@ type connection struct {
 
 	closeOnce sync.Once
 	closed    chan struct{}
+	// hasFailed is set under closeOnce, unless the connection was closed because it was idle.
+	hasFailed bool
 }
 
 func newConnection(socket net.Conn) *connection {
@@ -95,6 +97,11 @@ func (c *connection) run() {
 	} else {
 		c.close(net.ErrClosed)
 	}
+	if c.hasFailed && c.link.lane == laneMain && transport.ctx.Err() == nil {
+		for _, handler := range transport.lossHandlers {
+			handler(c.link.peer.id)
+		}
+	}
 }
 
 func (c *connection) close(cause error) {
@@ -102,7 +109,8 @@ func (c *connection) close(cause error) {
 		close(c.closed)
 		c.buffered.Close()
 		c.link.transport.options.Logger.Debug("peer connection closed", "peer", c.link.peer.id, "cause", cause)
-		c.link.detach(c, !errors.Is(cause, errIdle))
+		c.hasFailed = !errors.Is(cause, errIdle)
+		c.link.detach(c, c.hasFailed)
 	})
 }
 

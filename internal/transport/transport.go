@@ -66,6 +66,7 @@ type Transport struct {
 	options            Options
 	handlers           [serviceCount]func(platform.NodeID, []byte)
 	disconnectHandlers []func(platform.NodeID)
+	lossHandlers       []func(platform.NodeID)
 	// peers is copied on write, under mutex.
 	peers atomic.Pointer[map[platform.NodeID]*peer]
 
@@ -117,6 +118,11 @@ func (t *Transport) Handle(service platform.Service, handler func(platform.NodeI
 // HandleDisconnect implements platform.Network.
 func (t *Transport) HandleDisconnect(handler func(platform.NodeID)) {
 	t.disconnectHandlers = append(t.disconnectHandlers, handler)
+}
+
+// HandleConnectionLoss implements platform.Network.
+func (t *Transport) HandleConnectionLoss(handler func(platform.NodeID)) {
+	t.lossHandlers = append(t.lossHandlers, handler)
 }
 
 // Start begins to accept and to dial. Frames that were sent before wait for it.

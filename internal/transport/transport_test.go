@@ -9,6 +9,7 @@ import (
 	"net"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -36,6 +37,7 @@ type testNode struct {
 	*Transport
 	frames       chan receivedFrame
 	disconnected chan platform.NodeID
+	lossCount    atomic.Int64
 }
 
 func newTestNetwork(t testing.TB) *testNetwork {
@@ -78,6 +80,7 @@ func (n *testNetwork) createNode(id platform.NodeID) *testNode {
 		node.Handle(service, func(source platform.NodeID, frame []byte) { node.frames <- receivedFrame{source, service, frame} })
 	}
 	node.HandleDisconnect(func(id platform.NodeID) { node.disconnected <- id })
+	node.HandleConnectionLoss(func(platform.NodeID) { node.lossCount.Add(1) })
 	n.t.Cleanup(node.Close)
 	return node
 }
@@ -197,8 +200,8 @@ func TestIdleConnectionClosesWithoutLossOrHint(t *testing.T) {
 		}
 		waitUntil(t, "both sides close the connection", func() bool { return sender.Stats().ConnectionCount+receiver.Stats().ConnectionCount == 0 })
 	}
-	if count := len(sender.disconnected) + len(receiver.disconnected); count != 0 {
-		t.Fatalf("%d disconnect hints, expected none", count)
+	if count := len(sender.disconnected) + len(receiver.disconnected) + int(sender.lossCount.Load()+receiver.lossCount.Load()); count != 0 {
+		t.Fatalf("%d hints, expected none", count)
 	}
 }
 
@@ -239,6 +242,7 @@ func TestSilentConnectionIsReplaced(t *testing.T) {
 	silence <- struct{}{}
 	silence <- struct{}{}
 	sendUntilReceived(t, sender, receiver)
+	waitUntil(t, "the sender reports the lost connection", func() bool { return sender.lossCount.Load() > 0 })
 }
 
 func TestOnlyTheNamedNodeOfTheSameClusterGetsFrames(t *testing.T) {

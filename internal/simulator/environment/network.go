@@ -60,6 +60,18 @@ func (p *Process) HandleDisconnect(handler func(node platform.NodeID)) {
 	p.disconnectHandlers = append(p.disconnectHandlers, handler)
 }
 
+// HandleConnectionLoss implements platform.Network.
+func (p *Process) HandleConnectionLoss(handler func(node platform.NodeID)) {
+	p.lossHandlers = append(p.lossHandlers, handler)
+}
+
+// ReportConnectionLoss gives the process the hint that its connection to peer has failed.
+func (p *Process) ReportConnectionLoss(peer platform.NodeID) {
+	for _, handler := range p.lossHandlers {
+		handler(peer)
+	}
+}
+
 // Send implements platform.Network. It returns false if destination has no process; a blocked link
 // loses frames silently.
 func (p *Process) Send(destination platform.NodeID, service platform.Service, parts ...[]byte) bool {

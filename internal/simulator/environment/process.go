@@ -30,6 +30,7 @@ type Process struct {
 
 	handlers           map[platform.Service]func(platform.NodeID, []byte)
 	disconnectHandlers []func(platform.NodeID)
+	lossHandlers       []func(platform.NodeID)
 }
 
 var (
