@@ -24,6 +24,12 @@ With C, matching only adds to a payable and a settlement subtracts exactly its o
 - A cancellation removes its order at once, and deferred proceeds may have no order. A marker entry, order ID 0, covers these.
 - The marker was first specified as a flag. That was wrong in two ways. A settlement built before a cancellation and committed after it cleared the new marker. And a full wallet took the notice but not the money, which left no entry. The marker is now a counter that both sides increment and that a settlement decrements by the count that it saw. The property test checks the invariant as it runs.
 
+## A settlement that overtakes its order
+
+The first version assumed that the notice of a closed order follows the outcome of its placement, because both use one FIFO channel. A split breaks that. The book's shard keeps no fragment of an order that it has decided, so it can split with the outcome still in its outbox. The new shard then fills the order and settles on its own channel. The account deleted an index entry that did not exist yet, and the late outcome added it for ever: `read` listed a closed order. No money or item was affected. This was found by reading; the simulator's splits had not shown it.
+
+Delaying the split until the outbox is empty was rejected, because a busy book's outbox never is. Instead a settlement waits if the entry that it removes is missing while the account has an undecided order.
+
 ## Rows and checkpoints
 
 | Option | Why or why not |

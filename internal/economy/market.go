@@ -130,7 +130,8 @@ func (m *committer) deliverStack(local *leg, commodity uint32, quantity int64) u
 // evaluateSettlement adds a step for each local operation, with the accepted money in item.Quantity.
 //
 // Changes of the order index need no exclusive hold. The book's shard timestamps a placement before the
-// settlement that closes the order, and its channel delivers them in that order.
+// settlement that closes the order, and its channel delivers them in that order. Only after a split of that
+// shard can the settlement come first, on the new shard's channel. It then waits for the entry that it removes.
 func (v *evaluator) evaluateSettlement() *meridianv1.Error {
 	for index := range v.command.Operations {
 		operation := &v.command.Operations[index]
@@ -141,6 +142,10 @@ func (v *evaluator) evaluateSettlement() *meridianv1.Error {
 		local := &v.plan.legs[legIndex]
 		added := v.addStep(meridianv1.EffectType_EFFECT_TYPE_UNSPECIFIED, legIndex, int32(index))
 		if operation.Type == command.OperationCloseOrder {
+			owner := local.account
+			if owner.holds.hasAny(holdsOrders) && owner.getEntry(makeOrderKey(operation.Asset, operation.Key)).Amount < max(operation.Amount, 1) {
+				return errWait
+			}
 			local.holds |= holdsOrders
 			continue
 		}

@@ -16,9 +16,6 @@ const minPayableOperationCount = 3
 // BuildSettlement replaces c with a settlement of the oldest payables of destination, which must have
 // some. It changes nothing, so an aborted settlement needs no cleanup. At most one settlement for each
 // destination may be undecided.
-//
-// The notice of a closed order cannot overtake the outcome that put the order into the account's index:
-// the book sent that outcome when it executed the placement, on the FIFO channel that carries c later.
 func (m *Market) BuildSettlement(destination command.ShardID, c *command.Command) {
 	c.Reset()
 	c.Type = command.TypeSettlement
