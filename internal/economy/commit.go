@@ -17,8 +17,8 @@ type committer struct {
 // Commit applies plan to the local legs of c and adds their effects, which alias c, plan and remoteVotes.
 // It cannot fail. A reserved plan must be released first, with no Evaluate in between.
 //
-// remoteVotes holds the votes of the other shards if NeedsVotes. outcome is the book's decision of an
-// order, a cancellation or an amendment; the result is the ID of the stack that it delivered, or 0.
+// If NeedsVotes, remoteVotes holds the votes of the other shards, or the result of AppendArrivals. outcome is the
+// book's decision of an order, a cancellation or an amendment; the result is the ID of the stack that it delivered, or 0.
 func (e *Economy) Commit(
 	c *command.Command, plan *Plan, remoteVotes [][]byte, outcome *command.BookOutcome, effects *effect.List,
 ) (deliveredItemID uint64) {

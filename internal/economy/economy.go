@@ -72,6 +72,9 @@ type Economy struct {
 	committer committer
 	// mergedVotes is scratch space for the union of a transaction's votes.
 	mergedVotes vote
+	// decidedVotes is the union of the votes of the last Decide, and arrivals the scratch space of AppendArrivals.
+	decidedVotes *vote
+	arrivals     vote
 }
 
 // Open returns the Economy whose checkpoint is in config.Rows.

@@ -133,6 +133,11 @@ func (s *schedule) decide(a *attempt) {
 	} else {
 		a.code = shard.replicas[1].Decide(a.command, &local.plans[1], local.remoteVotes, &a.result).GetCode()
 	}
+	if a.code == pb.Code_CODE_OK && NeedsVotes(a.command) {
+		for index := 1; index < len(a.fragments); index++ {
+			a.fragments[index].remoteVotes = [][]byte{shard.replicas[1].AppendArrivals(nil, a.command, a.shards[index].slots)}
+		}
+	}
 	if a.command.UsesBook() {
 		a.outcome = s.random.makeOutcome(a.command.Order)
 	}

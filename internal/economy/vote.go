@@ -56,8 +56,17 @@ func (v *vote) reset() {
 }
 
 // AppendVote appends what the other shards of the command need to know from a yes vote.
-func (p *Plan) AppendVote(buffer []byte) []byte {
-	v := &p.vote
+func (p *Plan) AppendVote(buffer []byte) []byte { return p.vote.appendTo(buffer) }
+
+// GetViewBytes returns the size of the encoded account views in the vote of a read.
+func (p *Plan) GetViewBytes() (viewBytes int) {
+	for _, view := range p.vote.views {
+		viewBytes += len(view)
+	}
+	return viewBytes
+}
+
+func (v *vote) appendTo(buffer []byte) []byte {
 	for _, list := range [...][]operationValue{v.createdIDs, v.placements, v.acceptedMoney} {
 		buffer = appendLength(buffer, list)
 		for _, entry := range list {
@@ -161,6 +170,7 @@ func NeedsVotes(c *command.Command) bool {
 // no state.
 func (e *Economy) Decide(c *command.Command, plan *Plan, remoteVotes [][]byte, result *meridianv1.ActionResult) *meridianv1.Error {
 	votes := e.mergedVotes.merge(&plan.vote, remoteVotes)
+	e.decidedVotes = votes
 	if err := votes.checkPlacements(c); err != nil {
 		return err
 	}
@@ -172,6 +182,24 @@ func (e *Economy) Decide(c *command.Command, plan *Plan, remoteVotes [][]byte, r
 		result.Epoch = e.getAccount(c.Actor).epoch + 1
 	}
 	return nil
+}
+
+// AppendArrivals appends a vote with the items that the accounts of slots receive from other shards. It
+// replaces the other shards' votes in that shard's Commit, and the arrivals of all shards together are
+// within the limit that Decide checks. It must follow a successful Decide of c, and precede its Commit.
+func (e *Economy) AppendArrivals(buffer []byte, c *command.Command, slots command.SlotRange) []byte {
+	arrivals := &e.arrivals
+	for _, sent := range e.decidedVotes.shipments {
+		operation, start := &c.Operations[sent.operation], len(arrivals.cargo)
+		if slots.Contains(command.AccountSlot(operation.Target)) && !slots.Contains(command.AccountSlot(operation.Account)) {
+			e.decidedVotes.visitShipment(sent.operation, 0, 0, func(item Item, depth int) {
+				arrivals.cargo = append(arrivals.cargo, cargoItem{item, depth})
+			})
+			arrivals.shipments = append(arrivals.shipments, shipment{sent.operation, start, len(arrivals.cargo)})
+		}
+	}
+	defer arrivals.reset()
+	return arrivals.appendTo(buffer)
 }
 
 func (v *vote) checkPlacements(c *command.Command) *meridianv1.Error {

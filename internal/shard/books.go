@@ -33,8 +33,8 @@ func (s *Shard) handleHandoff(transactionID uint64, reader *codec.Reader) {
 		reader.Fail()
 		return
 	}
-	if !s.slots.Contains(command.BookSlot(c.Order.Commodity)) {
-		s.sendRefusal(transactionID, newUnavailableError("the book of commodity %d has left shard %d", c.Order.Commodity, s.id))
+	if refusal := s.checkHandoff(c, transactionID); refusal != nil {
+		s.sendRefusal(transactionID, refusal)
 		return
 	}
 	timestamp := s.clock.IssueTimestamp()
@@ -51,6 +51,17 @@ func (s *Shard) handleHandoff(transactionID uint64, reader *codec.Reader) {
 		message = s.scratch.outcome.Append(message)
 	}
 	s.sendMessage(getCoordinator(transactionID), message)
+}
+
+// checkHandoff returns the reason why a book must not decide the command c of transactionID, or nil.
+func (s *Shard) checkHandoff(c *command.Command, transactionID uint64) *meridianv1.Error {
+	if !s.slots.Contains(command.BookSlot(c.Order.Commodity)) {
+		return newUnavailableError("the book of commodity %d has left shard %d", c.Order.Commodity, s.id)
+	}
+	if c.Type == command.TypeRead {
+		return s.checkReadBudget(transactionID)
+	}
+	return nil
 }
 
 // handleOutcome finishes a transaction that a book on another shard has committed.

@@ -146,24 +146,15 @@ func (s *Shard) commitAction(f *fragment, votes [][]byte, timestamp int64, resul
 	}
 }
 
-// sendCommit sends each participant the decision, with the other shards' votes if it needs them.
+// sendCommit sends each participant the decision, with the items that it receives from other shards.
 func (s *Shard) sendCommit(f *fragment, timestamp int64) {
-	if len(f.participants) == 0 {
-		return
-	}
-	needsVotes := economy.NeedsVotes(&f.command)
-	if needsVotes {
-		s.scratch.payload = f.plan.AppendVote(s.scratch.payload[:0])
-	}
+	needsVotes := len(f.participants) > 0 && economy.NeedsVotes(&f.command)
 	for _, destination := range f.participants {
 		message := s.beginMessage(messageCommit, f.id, timestamp)
 		if needsVotes {
+			slots, _ := s.slotMap.FindSlots(destination.shard)
+			s.scratch.payload = s.economy.AppendArrivals(s.scratch.payload[:0], &f.command, slots)
 			message = codec.AppendBytes(message, s.scratch.payload)
-			for _, other := range f.participants {
-				if other.shard != destination.shard {
-					message = codec.AppendBytes(message, other.vote)
-				}
-			}
 		}
 		s.sendMessage(destination.shard, message)
 	}

@@ -2,6 +2,7 @@ package shard
 
 import (
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/command"
 	"github.com/dovetailforge/meridian/internal/economy"
 )
 
@@ -35,6 +36,8 @@ func (s *Shard) evaluateFragment(f *fragment) (voted bool) {
 
 func (s *Shard) checkGuards(f *fragment) (economy.Verdict, *meridianv1.Error) {
 	switch {
+	case f.command.Type == command.TypeRead:
+		return s.evaluateRead(f)
 	case !f.isBarrier():
 		return s.economy.Evaluate(&f.command, &f.plan)
 	case s.economy.HasReservations(f.command.Actor):

@@ -165,6 +165,7 @@ func (s *Shard) reserve(f *fragment) {
 	s.economy.Reserve(&f.command, &f.plan)
 	f.reserved, f.voteClock = true, s.clock.Value()
 	s.reserved.pushBack(f)
+	s.readBudget.heldBytes += f.plan.GetViewBytes()
 }
 
 // release takes a fragment out of the queues and gives up its reservations. The fragment stays
@@ -174,6 +175,7 @@ func (s *Shard) release(f *fragment) {
 	if f.reserved {
 		s.economy.Release(&f.command, &f.plan)
 		s.reserved.remove(f)
+		s.readBudget.heldBytes -= f.plan.GetViewBytes()
 	}
 }
 

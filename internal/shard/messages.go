@@ -26,7 +26,7 @@ const (
 	messageVoteYes
 	// messageRefusal carries an error from a participant or from a book.
 	messageRefusal
-	// messageCommit carries the commit timestamp, and the other shards' votes if items cross shards.
+	// messageCommit carries the commit timestamp, and the items that arrive from other shards.
 	messageCommit
 	// messageAbort ends an attempt without effects.
 	messageAbort

@@ -23,6 +23,12 @@ func newUnavailableError(format string, arguments ...any) *meridianv1.Error {
 	return refusal
 }
 
+func newOverloadedError(format string, arguments ...any) *meridianv1.Error {
+	refusal := newError(meridianv1.Code_CODE_OVERLOADED, format, arguments...)
+	refusal.RetryAfterMs = overloadedRetryMs
+	return refusal
+}
+
 // isRetryable reports whether code means that an attempt ended with no result.
 func isRetryable(code meridianv1.Code) bool { return code/100 == 2 }
 

@@ -83,9 +83,10 @@ type Shard struct {
 
 	// fragments holds the undecided fragments by transaction ID, and attempts those of them that this
 	// shard coordinates by request ID.
-	fragments hashtable.Table[hashtable.ID, *fragment]
-	attempts  hashtable.Table[requestKey, *fragment]
-	reserved  fragmentList
+	fragments  hashtable.Table[hashtable.ID, *fragment]
+	attempts   hashtable.Table[requestKey, *fragment]
+	reserved   fragmentList
+	readBudget readBudget
 	// blockedAccounts maps an account to the silent shard that one of its reservations waits for.
 	blockedAccounts map[uint64]command.ShardID
 	// settling holds the destinations with a settlement in flight.
@@ -181,6 +182,7 @@ func Open(config Config) (*Shard, error) {
 // BeginEntry starts a log entry that carries the leader's wallTime.
 func (s *Shard) BeginEntry(wallTime int64) {
 	s.clock.SetWallTime(wallTime)
+	s.readBudget.entryBytes = 0
 	s.expireOrders()
 }
 

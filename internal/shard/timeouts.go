@@ -96,9 +96,7 @@ func (s *Shard) checkPeer(shard command.ShardID) *meridianv1.Error {
 	}
 	size := s.channels.GetOutboxBytes(shard)
 	if count, ageMs := s.channels.GetBacklog(shard); size > maxOutboxBytes || count > maxBacklogCount && ageMs >= maxBacklogAgeMs {
-		refusal := newError(meridianv1.Code_CODE_OVERLOADED, "shard %d has %d bytes queued for shard %d", s.id, size, shard)
-		refusal.RetryAfterMs = overloadedRetryMs
-		return refusal
+		return newOverloadedError("shard %d has %d bytes queued for shard %d", s.id, size, shard)
 	}
 	return nil
 }

@@ -83,6 +83,8 @@ func (s *Server) tryRead(call routing.Call) bool {
 		s.replies.add(call, routing.StatusWrongShard)
 	case c.Type == command.TypeQuery:
 		return s.tryQuery(call, c)
+	case s.replies.isFull():
+		s.replies.add(call, routing.StatusOverloaded)
 	case s.shard.TryRead(c, &s.reads.response):
 		s.replies.addResponse(call, &s.reads.response)
 		s.reads.servedCount++

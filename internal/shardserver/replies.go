@@ -65,6 +65,14 @@ func (t *waiterTable) removeExpired(now time.Duration, visit func(routing.Call))
 	}
 }
 
+const (
+	// maxReplyBytes is the size of one task's replies at which further reads are refused. A read of
+	// 50 bytes can have a response of 1 MiB, so the limits on the calls do not bound it.
+	maxReplyBytes = 32 << 20
+	// maxIdleReplyBytes is the most capacity that an empty replyBuffer keeps for payloads.
+	maxIdleReplyBytes = 4 << 20
+)
+
 // replyBuffer collects the replies of one task, so that they reach each connection together.
 type replyBuffer struct {
 	replies  []reply
@@ -88,7 +96,13 @@ func (b *replyBuffer) addAll(calls []routing.Call, status routing.Status) {
 	}
 }
 
+func (b *replyBuffer) isFull() bool { return len(b.payloads) >= maxReplyBytes }
+
 func (b *replyBuffer) addResponse(call routing.Call, response *meridianv1.Response) {
+	if response.Read != nil && b.isFull() {
+		b.add(call, routing.StatusOverloaded)
+		return
+	}
 	b.payloads = codec.AppendProto(b.payloads, response)
 	b.add(call, routing.StatusAnswered)
 }
@@ -111,6 +125,9 @@ func (b *replyBuffer) deliver(in *intake) {
 	}
 	clear(b.replies)
 	b.replies, b.payloads = b.replies[:0], b.payloads[:0]
+	if cap(b.payloads) > maxIdleReplyBytes {
+		b.payloads = nil
+	}
 }
 
 // observer is the Server as its shard sees it.

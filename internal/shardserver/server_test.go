@@ -1,6 +1,7 @@
 package shardserver
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -125,4 +126,27 @@ func TestSplitMovesRequestIDsLeasesAndSessions(t *testing.T) {
 	if stale := c.waitForReply(c.start(newLoot(session)), time.Second); stale.response.Error.GetCode() != pb.Code_CODE_STALE_LEASE {
 		t.Fatalf("response %v, expected CODE_STALE_LEASE", &stale.response)
 	}
+}
+
+func TestBurstOfLargeReadsIsBounded(t *testing.T) {
+	c := newTestCluster(t)
+	account := c.newAccount(c.slotMap.Ranges[0].Slots)
+	mint := &pb.MintItem{Account: account, Type: 1, Quantity: 1, Attributes: make([]byte, command.MaxAttributeBytes)}
+	operations := slices.Repeat([]*pb.Operation{{Body: &pb.Operation_MintItem{MintItem: mint}}}, command.MaxInventoryPageSize)
+	c.execute(c.newAction(account, &pb.Action{Body: &pb.Action_Transaction{Transaction: &pb.Transaction{Kind: "test", Operations: operations}}}))
+	read := newWalletRead(account)
+	read.GetRead().Accounts[0].ItemLimit = command.MaxInventoryPageSize
+	limit := maxReplyBytes/(command.MaxInventoryPageSize*command.MaxAttributeBytes) + 1
+	var calls []*testCall
+	for range 3 * limit {
+		calls = append(calls, c.start(read))
+	}
+	statusCounts := map[routing.Status]int{}
+	for _, call := range calls {
+		statusCounts[c.waitForReply(call, time.Second).status]++
+	}
+	if count := statusCounts[routing.StatusAnswered]; count == 0 || count > limit || count+statusCounts[routing.StatusOverloaded] != len(calls) {
+		t.Fatalf("status counts %v, expected 1 to %d answers and StatusOverloaded for the rest", statusCounts, limit)
+	}
+	c.execute(read)
 }
