@@ -90,4 +90,33 @@ The first round of `peak` coincided with heavy CPU steal, which saturated all th
   the runs of one design do.
 - These workloads do not show escrow first's cost: bots never use an item in two calls at once, and wallets are far
   from empty, so opposing transactions almost never wait for each other. Each one that does costs a 100 ms timeout and
-  a retry. The experiment has not run in the simulator.
+  a retry.
+
+### Separate machines
+
+Each design had three 8-core machines with two nodes each, 12 shards, and one load machine. The designs ran at the same
+time and changed machines between rounds. The command was `meridian bench WORKLOAD --scale 0.15 --stored-scale 0
+--duration 20s --skip-verification`. One of three rounds did not start, so each cell has two runs, in milliseconds.
+
+| workload | figure | Skeen (chosen) | Calvin | escrow first |
+|---|---|---|---|---|
+| `peak`, 9,000/s | p50 | 24, 27 | 36, 29 | 16, 32 |
+| | p99 | 50, 53 | 67, 53 | 31, 73 |
+| `hot-wallet`, 10,000/s | p50 | 53, 59 | 40, 35 | 16, 42 |
+| | p99 | 118, 121 | 112, 104 | 74, 102 |
+| `market-crash` | p99 | 57, 48 | 48, 50 | 91, 84 |
+| `peak`, one node killed | p99 | 79, 60 | 183, 199 | 115, 97 |
+| `peak`, two nodes killed for 7 s | p99 | 178, 7,504 | 215, 198 | 7,733, 175 |
+
+The last row compares nothing: the two nodes shared a shard only in the runs with 7 s. The machines differ more than the
+designs do, except that Calvin doubles the tail of a failover and Skeen is slowest on `hot-wallet`.
+
+Escrow first then passed 200 simulator seeds and the checker's contended traffic, in which 24 callers fight over 10 accounts.
+There it left 135 calls with an unknown outcome, against 45, in one run each.
+
+### Verdict
+
+Calvin is out. Between the other two it is close. Escrow first has the lower median and halves `hot-wallet`; it had the worse
+tail in `market-crash` and in failovers on separate machines, saves no CPU, and turns contention into timeouts. Skeen's
+order stays, because it is the one that has passed the full fault tests and it cannot deadlock. The gain worth taking from the
+experiment is its reply before the last log entry, which would also fit orders, whose book decides last. That is not built.
