@@ -11,7 +11,7 @@ ten times what the package benchmarks had suggested. And with the default 4 GiB,
 An 8-core AMD EPYC guest: three nodes on six cores, the bots on two. Unless stated, the command was
 `meridian bench peak --scale 0.25 --duration 30s --skip-verification --profile-dir DIR`, and the figure
 is the CPU time under `Server.Apply` divided by the committed actions and by three replicas. Each row is
-one run. Work that no change touched varied by up to 20% between runs, so a difference below about 5% in
+one run unless stated. Work that no change touched varied by up to 20% between runs, so a difference below about 5% in
 the last column, Apply divided by the rest of the node's CPU, means nothing.
 
 ## Apply
@@ -24,7 +24,7 @@ the last column, Apply divided by the rest of the node's CPU, means nothing.
 | prefetch of the next inputs' fragments, accounts and pages | 25,000/s | 20.8 | 0.46 |
 | the same code | 40,000/s | 14.9 | 0.54 |
 | prefetch of the shard's scratch state too, and fewer pages (0076aad, removed in edbb7b4) | 40,000/s | 15.8 | 0.56 |
-| profile-guided optimization, on later code, two runs with and one without | 40,000/s | 16.1 and 17.1, against 16.9 | 0.57 and 0.62, against 0.62 |
+| profile-guided optimization, on later code, two runs with and two without | 40,000/s | 16.1 and 17.1, against 16.9 and 15.5 | 0.57 and 0.62, against 0.62 and 0.57 |
 
 **Huge pages were the only large gain.** The kernel was in `madvise` mode and Go never advises. The node
 now allocates its heap's address range at startup without touching it, advises it, and frees it; the
@@ -63,6 +63,14 @@ Slabs are ordinary Go arrays rather than mapped memory. They then count toward t
 no `Close`, and a stale reference can read wrong bytes but cannot crash. The price of reusing memory is
 that attributes no longer stay valid for ever: a plan copies those of the items that it touches.
 
-At full size (200 million items, 400,000 players, the default 4 GiB) the guest carries 20,000 actions/s.
-Before the slabs, a node then had a live heap of 2.1 GiB and a resident set of 3.4 GiB, and collection took
-3.6 µs an action, 4% of its CPU. It passed its checkpoints without a stall.
+At full size (200 million items, 400,000 players, the default 4 GiB, 20,000 actions/s), a node passed its
+checkpoints without a stall and had a resident set of 3.4 GiB, with and without slabs:
+
+| | live objects | live heap | collection, µs an action |
+|---|---|---|---|
+| ordinary objects | 2.5 million | 2.1 GiB | 3.4 to 3.6 (two runs) |
+| slabs | 0.7 million | 2.5 GiB | 2.7 |
+
+The gain is smaller than in the benchmark, because the live heap grew and cycles became more frequent. The
+likely cause is slabs that the import filled and left partly empty. Later logins reuse that room, and
+eviction bounds the total, but nothing compacts it.
