@@ -20,8 +20,11 @@ const (
 	minMaintenanceDelay = 4 * time.Millisecond
 	maxSessionBackoff   = 200 * time.Millisecond
 
-	initialRetryTokens   = 100
-	retryTokensPerSecond = 20
+	initialRetryTokens = 100
+	// retryTokensPerSecond is small because thousands of clients each spend it on messages of their own.
+	retryTokensPerSecond = 4
+	// tokenPollInterval is how often a call that waits for a token looks for one that an answer has earned.
+	tokenPollInterval = 100 * time.Millisecond
 )
 
 // retryBudget keeps retries from multiplying an overload. A retry costs one token. Answers earn tokens,
@@ -146,7 +149,7 @@ func (c *Client) queueRetries(retries *retryHeap, now time.Duration, budget *ret
 		case now < first.time:
 			return first.time
 		case budget != nil && !budget.takeToken(now):
-			return now + time.Second/retryTokensPerSecond
+			return now + tokenPollInterval
 		default:
 			c.queueCall(due)
 		}
