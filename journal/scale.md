@@ -1,0 +1,52 @@
+# Many machines
+
+All runs were on rented 8-core guests whose network is a userspace tunnel: 2.6 ms for an idle round trip, and a core or more
+of each machine at 30,000 packets a second. CPU steal reached 13%. [docs/scale.md](../docs/scale.md) has the figures that
+still hold. This is what happened on the way.
+
+## The packet rate bends the curve
+
+`peak` at 60,000 actions/s had a p50 of 31 ms on 6 machines and 50 to 57 ms on 12, with the nodes using a third of their
+cores. The tunnel's processes were at 60 to 85%. A node sends each call, reply and channel packet as soon as it has it, and
+with more peers fewer of them share a write.
+
+| change, 12 machines, 24 shards, 60,000/s, one run each | p50 | p99 |
+|---|---|---|
+| e0f8bfe | 57 | 2,458 |
+| ea32dad: node-wide Raft rounds | 50 | 259 |
+| a later build, no pause (the control) | 36 | 95 |
+| the same, a pause of 150 µs for each open connection after a write | 30 | 101 |
+| the same, 400 µs | 32 | 111 |
+
+The pause of 150 µs was kept. **Its own gain is 36 to 30 ms in the median, and nothing in the p99.** The message of commit
+39aee33 claims 50 to 30: it was written before the control had run, and most of that difference was the hosts' noise or
+other changes. A fixed linger had lost on one machine ([transport.md](transport.md)), so the pause starts at 7 connections.
+
+What remains is the number of hops. A trade crosses the network in 6 round trips: client to gateway, gateway to leader, three
+consensus rounds and one exchange between the shards. At 3 to 4 ms each, with the waits for rounds and syncs, that is a median of
+25 to 30 ms, and the p99 of 50 ms was met only in quiet periods. Not tried: sending from the SDK straight to the
+leader, and replying before the last round ([ordering.md](ordering.md)).
+
+## Splits
+
+The first growth from 3 to 12 machines lost nothing, but stalled a shard for 1.73 s: the split's checkpoint wrote 30 s of
+changes while the shard was paused. Every replica now takes an ordinary checkpoint first.
+
+## The full world
+
+- The import of 2 billion items took 137 s by the benchmark's clock, of which about the first minute was spent waiting for nodes
+  that had not joined yet.
+- The check of a 60 s run took 338 s, with the checker idle for most of it. The feed skipped 33 million import records
+  at 2 MiB for each round trip. A scan that skips everything now reads up to 32 windows.
+
+## Failures
+
+- **A congestion collapse.** After all six nodes lost power at 60,000 actions/s, they replayed for 14 s and then committed 5 to 40% of
+  the load for 20 s. That led to [overload.md](overload.md). The checker of that time ran out of memory on the record, so that run
+  is unverified; the fault runs were repeated at 18,000 actions/s.
+- **A restored image that was never synced.** The test copied an old image over two data directories without `sync`, and the next power
+  loss emptied their files. Both nodes refused to start. After a further power loss with a reboot, the other four stayed
+  suspect, as designed. `meridian node confirm-disk` and two empty nodes brought the cluster back, and the checker passed. The fault
+  was in the test, which then synced its copy.
+- **Old seeds.** Nodes that were started while a seed address still belonged to the previous cluster exited with "the seed node does not
+  belong to the cluster of the join token", and two clusters waited for them for minutes.
