@@ -6,16 +6,22 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"syscall"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	pb "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/bot"
 	"github.com/dovetailforge/meridian/internal/workload"
 )
 
-// detectionTime is how long an instance has been frozen when the game decides to replace it.
-const detectionTime = 500 * time.Millisecond
+const (
+	// detectionTime is how long an instance has been frozen when the game decides to replace it.
+	detectionTime          = 500 * time.Millisecond
+	maxConcurrentReadCount = 1024
+)
 
 // playerDirectory stands in for the game's directory of online players. It follows one process's samples.
 type playerDirectory struct {
@@ -99,12 +105,9 @@ func (r *run) replaceFrozenInstance(ctx context.Context, fault *injectedFault, d
 	if err := sleep(ctx, detectionTime); err != nil {
 		return err
 	}
-	for _, account := range fault.players {
-		view, err := r.ledger.ReadAccount(ctx, &pb.AccountQuery{Account: account, ItemLimit: 1})
-		if err != nil {
-			return err
-		}
-		fault.heldItemCount += int64(view.ItemCount)
+	var err error
+	if fault.heldItemCount, err = r.countItems(ctx, fault.players); err != nil {
+		return err
 	}
 	r.logf("Froze (SIGSTOP) an instance with %d players and %d items, and started its replacement", len(fault.players), fault.heldItemCount)
 	if err := r.reconnectPlayers(fault, directory, 0); err != nil {
@@ -115,6 +118,22 @@ func (r *run) replaceFrozenInstance(ctx context.Context, fault *injectedFault, d
 	}
 	r.logf("Resumed the frozen instance")
 	return fault.victim.handle.Signal(syscall.SIGCONT)
+}
+
+// countItems reads accounts concurrently, because the replacement of their instance waits for it.
+func (r *run) countItems(ctx context.Context, accounts []uint64) (int64, error) {
+	var itemCount atomic.Int64
+	var reads errgroup.Group
+	reads.SetLimit(maxConcurrentReadCount)
+	for _, account := range accounts {
+		reads.Go(func() error {
+			view, err := r.ledger.ReadAccount(ctx, &pb.AccountQuery{Account: account, ItemLimit: 1})
+			itemCount.Add(int64(view.GetItemCount()))
+			return err
+		})
+	}
+	err := reads.Wait()
+	return itemCount.Load(), err
 }
 
 // reconnectPlayers sends elsewhereFraction of the victim's players to other processes. Unless the
