@@ -7,7 +7,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -16,6 +15,8 @@ import (
 	"time"
 
 	"github.com/minio/minio-go/v7"
+
+	"github.com/dovetailforge/meridian/internal/localcluster"
 )
 
 const identities = `{"identities": [{"name": "test", "credentials": [{"accessKey": "access", "secretKey": "secret"}], "actions": ["Admin"]}]}`
@@ -30,14 +31,12 @@ func startSeaweedFS(t *testing.T) string {
 		"-s3", "-s3.config=" + configPath, "-s3.port.iceberg=0",
 		"-filer.localSocket=" + filepath.Join(directory, "filer"), "-s3.localSocket=" + filepath.Join(directory, "s3"),
 	}
-	var listeners []net.Listener
+	addresses := map[string]string{}
 	for _, flag := range strings.Fields("s3.port s3.port.grpc master.port master.port.grpc volume.port volume.port.grpc filer.port filer.port.grpc") {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		address, err := localcluster.ReserveFreeAddress()
 		requireNoError(t, err)
-		listeners, arguments = append(listeners, listener), append(arguments, fmt.Sprintf("-%s=%d", flag, listener.Addr().(*net.TCPAddr).Port))
-	}
-	for _, listener := range listeners {
-		listener.Close()
+		_, port, _ := strings.Cut(address, ":")
+		addresses[flag], arguments = address, append(arguments, fmt.Sprintf("-%s=%s", flag, port))
 	}
 	var output bytes.Buffer
 	server := exec.CommandContext(t.Context(), "weed", arguments...)
@@ -50,7 +49,7 @@ func startSeaweedFS(t *testing.T) string {
 			t.Log(output.String())
 		}
 	})
-	return "http://" + listeners[0].Addr().String()
+	return "http://" + addresses["s3.port"]
 }
 
 func TestBucket(t *testing.T) {

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"math"
 	"math/rand/v2"
-	"net"
 	"os"
 	"sync"
 	"testing"
@@ -141,18 +140,17 @@ func TestOperationsRunBesideTheLoad(t *testing.T) {
 func TestWorkersShareOneRun(t *testing.T) {
 	const workerCount = 3
 	cluster := clustertest.Start(t, localcluster.Options{})
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	coordinatorAddress, err := localcluster.ReserveFreeAddress()
 	if err != nil {
 		t.Fatal(err)
 	}
-	listener.Close()
 	reports, errs := make([]*Report, workerCount), make([]error, workerCount)
 	var running sync.WaitGroup
 	for index := range workerCount {
 		options := newSmallOptions(t, "peak", 2*time.Second)
 		options.Remote = &Remote{
 			ClusterDirectory: cluster.Directory(), Addresses: cluster.Addresses(),
-			WorkerIndex: index, WorkerCount: workerCount, CoordinatorAddress: listener.Addr().String(),
+			WorkerIndex: index, WorkerCount: workerCount, CoordinatorAddress: coordinatorAddress,
 		}
 		running.Go(func() { reports[index], errs[index] = Run(t.Context(), options) })
 	}

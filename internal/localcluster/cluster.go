@@ -16,12 +16,16 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
 	"github.com/dovetailforge/meridian/internal/clusterdir"
 )
 
 const (
+	lockFileName = "lock"
+
 	statusPollInterval = 25 * time.Millisecond
 	joinPollInterval   = 5 * time.Millisecond
 	statusTimeout      = 5 * time.Second
@@ -56,7 +60,8 @@ type Options struct {
 
 // Cluster is a set of node processes. Its methods are safe for concurrent use.
 type Cluster struct {
-	options Options
+	options     Options
+	releaseLock func() error
 
 	mutex  sync.Mutex
 	layout layout
@@ -69,7 +74,7 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 	if err := options.applyDefaults(); err != nil {
 		return nil, err
 	}
-	cluster := &Cluster{options: options}
+	cluster := &Cluster{options: options, releaseLock: func() error { return nil }}
 	if err := cluster.startNodes(ctx); err != nil {
 		return nil, errors.Join(err, cluster.Stop())
 	}
@@ -105,6 +110,13 @@ func (c *Cluster) startNodes(ctx context.Context) (err error) {
 			return err
 		}
 	}
+	// A second run would replace the addresses in the credentials, and take the first run's nodes for its own.
+	lock, err := vfs.Default.Lock(filepath.Join(c.options.Directory, lockFileName))
+	if err != nil {
+		return fmt.Errorf("lock %s, whose cluster may be running already: %w", c.options.Directory, err)
+	}
+	c.releaseLock = sync.OnceValue(lock.Close)
+	c.layout.reserveAddresses()
 	for index := range c.layout.Nodes {
 		if c.options.FirstClientPort != 0 {
 			c.layout.Nodes[index].ClientAddress = formatLoopbackAddress(c.options.FirstClientPort + index)
@@ -303,7 +315,7 @@ func (c *Cluster) Destroy() error {
 		errs = append(errs, node.Kill(), node.Wipe())
 	}
 	c.closeProxies()
-	return errors.Join(append(errs, os.RemoveAll(c.options.Directory))...)
+	return errors.Join(append(errs, c.releaseLock(), os.RemoveAll(c.options.Directory))...)
 }
 
 func (c *Cluster) closeProxies() {
@@ -324,5 +336,5 @@ func (c *Cluster) Stop() error {
 	}
 	stopping.Wait()
 	c.closeProxies()
-	return errors.Join(errs...)
+	return errors.Join(append(errs, c.releaseLock())...)
 }

@@ -5,20 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"math/rand/v2"
-	"net"
 	"os"
 	"path/filepath"
-	"strconv"
 )
 
-const (
-	layoutFileName = "layout.json"
-	// Ports are chosen below Linux's ephemeral range, so that no outgoing connection takes the port
-	// of a node that is down.
-	firstPort, portCount = 10000, 22000
-	maxPortAttemptCount  = 1000
-)
+const layoutFileName = "layout.json"
 
 // layout is the part of a cluster's configuration that is kept across restarts.
 type layout struct {
@@ -68,36 +59,22 @@ func (n *nodeLayout) listAddresses() []*string {
 }
 
 // addNode appends a node in rack, with free ports.
-func (l *layout) addNode(rack string) error {
-	used := map[string]bool{}
-	for _, node := range l.Nodes {
-		for _, address := range node.listAddresses() {
-			used[*address] = true
-		}
-	}
+func (l *layout) addNode(rack string) (err error) {
 	node := nodeLayout{Name: fmt.Sprintf("node%d", len(l.Nodes)+1), Rack: rack}
 	for _, address := range node.listAddresses() {
-		var err error
-		if *address, err = findFreeAddress(used); err != nil {
+		if *address, err = ReserveFreeAddress(); err != nil {
 			return err
 		}
-		used[*address] = true
 	}
 	l.Nodes = append(l.Nodes, node)
 	return nil
 }
 
-func findFreeAddress(used map[string]bool) (string, error) {
-	for range maxPortAttemptCount {
-		address := formatLoopbackAddress(firstPort + rand.IntN(portCount))
-		if used[address] {
-			continue
-		}
-		if listener, err := net.Listen("tcp", address); err == nil {
-			return address, listener.Close()
+// reserveAddresses reserves the ports of a stored layout, unless they are reserved already.
+func (l *layout) reserveAddresses() {
+	for _, node := range l.Nodes {
+		for _, address := range node.listAddresses() {
+			tryReserveAddress(*address)
 		}
 	}
-	return "", fmt.Errorf("no free loopback port from %d to %d in %d attempts", firstPort, firstPort+portCount-1, maxPortAttemptCount)
 }
-
-func formatLoopbackAddress(port int) string { return net.JoinHostPort("127.0.0.1", strconv.Itoa(port)) }

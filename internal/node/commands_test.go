@@ -62,6 +62,7 @@ func TestBadInputGetsAnErrorThatNamesIt(t *testing.T) {
 		arguments []string
 		expected  string
 	}{
+		{[]string{"dev", "--port", "0"}, "may be running already"},
 		{[]string{"init"}, "belongs to another cluster"},
 		{[]string{"init", "--cluster-dir", "new", "--data-dir", stopped.DataDirectory}, "is not empty"},
 		{[]string{"init", "--cluster-dir", "new", "--replicas", "2"}, "replica count 2"},
