@@ -129,7 +129,6 @@ func (g *group) forgetLeader() {
 		e.campaignDelay = max(e.campaignDelay, g.host.tuning.MinElectionTimeout)
 	}
 	g.election.isLeaderLost = true
-	g.postHeldEntriesIfUrgent()
 	g.step(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum()})
 }
 
