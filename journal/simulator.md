@@ -43,8 +43,8 @@ are the paths under test, so they stay. A `replica` seed takes 0.04 to 0.05 s.
 
 ## Bugs found
 
-A seed replays only on the commit where it was found, or the one named. None of these lost an acknowledged action or gave a
-wrong answer. Each left a group without a quorum, or a replica or node unable to return.
+A seed replays only on the commit where it was found, or the one named. None of these lost an acknowledged action or
+changed an outcome. The last put the wrong item in an error; each of the others left a group without a quorum, or a replica or node unable to return.
 
 | # | seeds | cause | fix |
 |---|---|---|---|
@@ -57,6 +57,7 @@ wrong answer. Each left a group without a quorum, or a replica or node unable to
 | 7 | `ledger` 2428 at 1cb8d84 | A parent replica skipped a split through a snapshot, so one voter of the new shard never existed. After a power loss the others waited for it. | A suspect voter asks that node to create an empty, suspect replica. |
 | 8 | `ledger` 11635, 13805, 14598 at 8efaa79; 15 of 30,000 at 7af9c24 | The same missing voter, and then one lost disk: one replica of three. Fix 7 acted only for suspect replicas, only in the first configuration, and only while the parent replica was still there. | Ask after 1.5 s, before the leader replaces the voter, in any configuration, also if the parent replica has moved. |
 | 9 | a variant with more splits | A suspect replica gave up its ID after 4 s of a leader's heartbeats, which delayed frames prolonged. With two disks lost of five, that removed the third vote for good, where an operator could have confirmed it. | Wait 20 s, by which time a lost voter is usually replaced. This narrows the window and does not close it. |
+| 10 | `ledger` 80445 at 04c3555 | Two operations of one transaction exceeded the depth limit, on different shards. The rejection was right, but named the item of the second, because the coordinator checked in the order of the votes. Found by the checker. | Check in the order of the operations. |
 
 Bug 8 took three attempts. The first fixed two of its three seeds. To measure the second, the fault mix was changed
 for one experiment to about two splits a seed, with partitions, power losses and lost disks: 5 of 2,500 seeds

@@ -204,6 +204,8 @@ func (e *Economy) AppendArrivals(buffer []byte, c *command.Command, slots comman
 
 func (v *vote) checkPlacements(c *command.Command) *meridianv1.Error {
 	itemCount := v.movedItemCount
+	// The votes arrive in any order. An error names the first operation that exceeds the depth.
+	slices.SortFunc(v.placements, func(first, second operationValue) int { return cmp.Compare(first.operation, second.operation) })
 	for _, placement := range v.placements {
 		if itemCount > command.MaxTransactionItemCount {
 			break
