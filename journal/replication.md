@@ -52,7 +52,8 @@ Longest time until another replica accepts proposals, in simulated time (`TestFa
 The first run on real processes (`machine-loss`, 60,000 actions/s, a machine under other load) gave 0.36 s for a
 paused leader and 0.25 s for one that was cut off, but 0.62 s for a killed one. The election itself took 18 ms.
 It began 0.55 s after the signal. The likely cause is that Linux frees a process's memory, here 3 GB in small
-pages, before it closes its sockets.
+pages, before it closes its sockets. Later, with huge pages, a quiet 8-core guest at 15,000 actions/s gave 0.08 s
+for a kill, 0.30 s for a pause and 0.26 s for a cut. Ten minutes there without faults had no change of leader.
 
 A hung disk cannot be told from a stall of a disk that all local nodes share by the age of a write alone, and
 moving leaders in such a stall only adds to it. The leader therefore also needs a follower that has applied more.
