@@ -132,16 +132,27 @@ func (c *Cluster) startNodes(ctx context.Context) (err error) {
 		}
 		c.nodes = append(c.nodes, node)
 	}
-	for _, node := range c.nodes {
-		// Joining in turn gives the nodes IDs that match their names.
+	for index, node := range c.nodes {
 		if err = node.Restart(); err == nil && isNew {
-			err = node.waitUntilJoined(ctx)
+			err = c.waitForNewNode(ctx, index)
 		}
 		if err != nil {
 			return err
 		}
 	}
 	_, err = c.WaitUntil(ctx, func(status *meridianv1.ClusterStatus) bool { return isHealthy(status) && (status.Settled || !isNew) })
+	return err
+}
+
+// waitForNewNode gives every new cluster the same node IDs and placement. IDs follow the order of the joins,
+// and the topology group takes the nodes that report first, which need not be those that joined first.
+func (c *Cluster) waitForNewNode(ctx context.Context, index int) error {
+	err := c.nodes[index].waitUntilJoined(ctx)
+	if err == nil && index+1 == c.options.ReplicaCount && index+1 < len(c.nodes) {
+		_, err = c.WaitUntil(ctx, func(status *meridianv1.ClusterStatus) bool {
+			return len(status.TopologyGroup.GetPlacement()) == c.options.ReplicaCount
+		})
+	}
 	return err
 }
 
