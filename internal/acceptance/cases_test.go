@@ -24,6 +24,8 @@ func TestKnownDuplicationsOnHealthyCluster(t *testing.T) {
 		{"container_cycle", testContainerCycle},
 		{"container_with_contents", testContainerWithContents},
 		{"stack_split_before_trade", testStackSplitBeforeTrade},
+		{"attributes_change_before_trade", testAttributesChangeBeforeTrade},
+		{"claims_race", testClaimsRace},
 		{"craft_races_with_transfer", testCraftRacesWithTransfer},
 		{"debits_race_on_one_balance", testDebitsRaceOnOneBalance},
 		{"order_value_overflow", testOrderValueOverflow},

@@ -164,3 +164,31 @@ func testDebitsRaceOnOneBalance(s *scenario) {
 	s.expectCommittedCount(50, debits...)
 	s.expectHoldings(payer, 0, 0)
 }
+
+func testClaimsRace(s *scenario) {
+	const key = 7
+	location, first, second := s.createAccount(0), s.createAccount(0), s.createAccount(0)
+	newClaim := func(claimant client.Party, previousHolder uint64) *attempt {
+		return &attempt{sender: s.service, request: client.NewClaim(claimant, location, key, previousHolder).Request()}
+	}
+	firstClaim := newClaim(first, 0)
+	s.expectCommittedCount(1, firstClaim, newClaim(second, 0))
+	holder, other := first, second
+	if firstClaim.getCode() != codeOK {
+		holder, other = second, first
+	}
+	s.expectCode(s.service, newClaim(other, other.Account).request, meridianv1.Code_CODE_PRECONDITION_FAILED)
+	s.commit(s.service, newClaim(other, holder.Account).request)
+}
+
+func testAttributesChangeBeforeTrade(s *scenario) {
+	seller, buyer := s.createAccount(0), s.createAccount(10)
+	itemID := s.mintItem(seller, 1, 0)
+	trade := client.NewTrade(client.Offer{Party: seller, Items: s.listItems(seller)}, client.Offer{Party: buyer, Currency: currency, Amount: 10})
+	s.commit(s.service, newTransaction(seller).SetAttributes(seller.Account, itemID, []byte("damaged")).Request())
+	s.expectCode(s.service, trade.Request(), meridianv1.Code_CODE_PRECONDITION_FAILED)
+	s.expectHoldings(buyer, 10, 0)
+	if attributes := s.listItems(seller)[0].Attributes; string(attributes) != "damaged" {
+		s.Errorf("attributes %q, expected %q", attributes, "damaged")
+	}
+}
