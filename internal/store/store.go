@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 
@@ -45,6 +46,9 @@ func Open(options Options) (*Store, error) {
 	database, err := pebble.Open(options.Directory, pebbleOptions)
 	if err != nil {
 		return nil, wrapError("open", options.Directory, err)
+	}
+	if err := verifySequenceNumbers(database); err != nil {
+		return nil, wrapError("open", options.Directory, errors.Join(err, database.Close()))
 	}
 	if options.Deterministic {
 		database.TestOnlyWaitForCleaning()
@@ -135,6 +139,22 @@ func (s *Store) NewSnapshot() *Snapshot {
 
 // Close releases the snapshot.
 func (s *Snapshot) Close() error { return s.snapshot.Close() }
+
+// verifySequenceNumbers detects a damaged manifest. Pebble takes a record with a wrong checksum for a torn
+// tail, and drops it and all later ones. That is harmless if it leaves an earlier checkpoint. But the first
+// record lists tables without the last sequence number, so by itself it hides their rows at first, and
+// later lets them shadow newer ones.
+func verifySequenceNumbers(database *pebble.DB) error {
+	snapshot := database.NewSnapshot()
+	nextNumber := database.Metrics().Snapshots.EarliestSeqNum
+	levels, err := database.SSTables()
+	for _, table := range slices.Concat(levels...) {
+		if table.LargestSeqNum >= nextNumber {
+			err = fmt.Errorf("table %s has sequence number %s, expected less than %s: %w", table.FileNum, table.LargestSeqNum, nextNumber, platform.ErrCorrupt)
+		}
+	}
+	return errors.Join(err, snapshot.Close())
+}
 
 // removeOptionsFiles removes the record of the options that Pebble rewrites at every open. It has no
 // checksum, so Pebble would report damage to it as a permanent mismatch and not as corruption.
