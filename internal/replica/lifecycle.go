@@ -44,7 +44,11 @@ func (h *Host) createReplica(id GroupID, d descriptor, done func(*group)) {
 
 func (h *Host) bootstrapReplica(options BootstrapOptions, done func(error)) {
 	id := options.Group
-	if _, wasRemoved := h.removedGroups[id]; wasRemoved || h.groupsByID[id] != nil || h.changingGroups[id] {
+	isSetAside, wasRemoved := h.removedGroups[id]
+	// A split's missed voter may follow an invited replica that never got data. It is suspect, so it is
+	// safe even if it did exist: it then learns of its removal from the replies to its probes.
+	isMissedVoter := options.Parent != nil && options.Suspect && options.Directory == "" && !isSetAside
+	if wasRemoved && !isMissedVoter || h.groupsByID[id] != nil || h.changingGroups[id] {
 		done(fmt.Errorf("bootstrap group %d: %w", id, ErrGroupExists))
 		return
 	}

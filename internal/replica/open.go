@@ -142,7 +142,7 @@ func (h *Host) restoreReplicas(state *replayState, found []replicaDirectory) {
 		stored.isSuspect = stored.isSuspect || h.start.previous == Position{}
 		if stored.isSuspect && stored.origin == originNone && stored.initial.index == 0 {
 			// It knows no voter to probe, and has no data.
-			h.removedGroups[id] = true
+			h.removedGroups[id] = slices.ContainsFunc(found, func(directory replicaDirectory) bool { return directory.group == id })
 			continue
 		}
 		h.addGroup(id, *stored)
