@@ -153,6 +153,21 @@ func TestPlanHostsEachLocationOnceAndSizesTheVictims(t *testing.T) {
 	}
 }
 
+func TestPlanGivesWorkerZeroInstancesThatSurviveItsFaults(t *testing.T) {
+	world := workload.NewWorld(loadWorkload(t, "rack-loss"))
+	for _, workerCount := range []int{1, 16, 64} {
+		survivorCount := 0
+		for _, process := range planProcesses(world, 0, workerCount, 4) {
+			if process.faultIndex < 0 {
+				survivorCount += len(process.locations)
+			}
+		}
+		if survivorCount == 0 {
+			t.Errorf("worker 0 of %d has no instance outside the fault", workerCount)
+		}
+	}
+}
+
 func TestParseCPUList(t *testing.T) {
 	if cpus, err := ParseCPUList("0-2,7"); err != nil || !slices.Equal(cpus, []int{0, 1, 2, 7}) {
 		t.Errorf("CPUs %v and error %v, expected [0 1 2 7]", cpus, err)

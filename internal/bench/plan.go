@@ -39,6 +39,8 @@ func planProcesses(world *workload.World, workerIndex, workerCount, processCount
 		}
 		victims = append(victims, assignment{locations: locations, faultIndex: index})
 	}
+	// Worker 0 keeps at least half of a worker's share, because the victims' players reconnect to its instances.
+	workerWeights[0] = min(workerWeights[0], 1/float64(workerCount))
 	var locations []int
 	for index := range world.Locations {
 		if !isReserved[index] {
