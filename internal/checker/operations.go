@@ -114,6 +114,11 @@ func (e *execution) takeSubject(id uint64) (subject item, found bool) {
 func (e *execution) placeItem(placed item, operation placement) {
 	if placed.container != 0 {
 		e.isUsed = e.isUsed || operation.GetContainerId() != 0
+		// An ID cannot name an item that an earlier operation created or brought from another account.
+		if id := operation.GetContainerId(); id != 0 && e.account.getItems().find(id) == nil {
+			e.fail(v1.Code_CODE_ITEM_NOT_OWNED, id)
+			return
+		}
 		if _, found := e.takeSubject(placed.container); !found {
 			return
 		}
