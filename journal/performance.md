@@ -52,3 +52,34 @@ Separate cores are cheapest, and won at 60,000/s (p99 14.5 against 21.9 ms), but
 busiest leaders cannot borrow the others' idle time. A quarter more threads than the node's share keeps both, so the local
 cluster now sets that. The first two rows of the second column had three times the CPU steal of the chosen one, so this table
 overstates the gain. A node on its own machine is not affected.
+
+## Against the baseline
+
+`meridian bench peak --json` with every default, one run each, 45 minutes apart and not alternating.
+
+| | p50, ms | p99, ms | worst window, ms | CPU, µs an action | import, s |
+|---|---|---|---|---|---|
+| `baseline` | 13.6 | 79 | 190 | 294 | 36 |
+| 46b3d45 | 7.6 | 33 | 264 | 256 | 30 |
+
+The p99 of a typical second fell from about 55 to 17 ms. The worst window got worse. The baseline's run had three times the CPU steal.
+
+## Open: stalls after the import
+
+I tuned on the small world, to save the import's time, and expected the result to carry over. It did not. With 200 million
+items, every run stalled in its first 15 s, also when the host was quiet:
+
+| rate | longest stall | p99 of the affected seconds, ms |
+|---|---|---|
+| 60,000/s | 186 ms | 297, 322 and 276, in seconds 5, 6 and 13 |
+| 90,000/s | 187 ms | 492, 1,532 and 573 in seconds 9 to 11; 136 and 249 in seconds 13 and 15 |
+| 120,000/s | 121 ms | 193 in second 5, then 6,259, falling by a second each second |
+
+The remaining 105 s of the first run had one second above 35 ms. The candidates are the compactions and the first checkpoint
+after the import, on the one disk that also holds three logs. Neither has been tested. The last row looks like a second problem: a
+stall over 100 ms shrinks the gateway's limit, and the refused calls then wait for a retry budget that refills by 4 tokens a second
+([overload.md](overload.md)). That too is an inference from the timeline.
+
+The fault runs in [the manual](../docs/performance.md) are of 46b3d45, except `machine-loss`, `market-crash` and `quorum-loss`,
+which like the hot keys, `transfers` and the 8-core run are of a03bb8f. The first two of those had 7 to 9% CPU steal. An earlier
+`rack-loss`, in which the rack did not return, reclaimed in 1.35 s with a background p99 of 27 ms.
