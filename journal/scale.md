@@ -50,3 +50,19 @@ changes while the shard was paused. Every replica now takes an ordinary checkpoi
   was in the test, which then synced its copy.
 - **Old seeds.** Nodes that were started while a seed address still belonged to the previous cluster exited with "the seed node does not
   belong to the cluster of the join token", and two clusters waited for them for minutes.
+- **A 10-minute run without a check.** The full world held 60,000 actions/s for 10 minutes, and the benchmark then failed at its first
+  instance fault: with 16 workers, the victims outweighed worker 0's share, so it had no other instance for their players. The
+  record was lost with it. Worker 0 now keeps at least half a share.
+
+## 1,008 nodes: a collapse
+
+21 nodes on each of 48 machines, 336 shards. All joined, and elected 337 leaders in 337 elections. Idle, the median node had 3
+connections, 2 heartbeat peers and 62 MiB. The import worked. Then 3,000 instances connected and 400,000 players logged in. Within 20 s
+only 205 nodes answered a status request in time. The median node went to 144, 390 and 680 connections, some 14,000 sockets on a
+machine, the tunnel's process was at 96% of its one thread, dials timed out, and the sessions expired before the load began. A rack was killed
+on schedule about a minute into that, so the failure to recover has two causes that the run cannot tell apart. There was one attempt.
+
+The cause is the full mesh, which had been written down as a cost in memory (36 KB a connection) and is really a cost in packets: handshakes,
+and one small write for each peer where a small cluster has one large one. The same effect makes an action cost 149 µs on 12 machines and 266 to
+364 µs on 48. What to build: routing in the SDK, which removes the gateway's connections; one connection for each pair of machines; a
+limit on concurrent dials.
