@@ -58,11 +58,13 @@ type call struct {
 	lastCode     meridianv1.Code
 	attemptCount int
 	deadline     time.Duration
-	retryTime    time.Duration
+	sendTime     time.Duration
 	callID       uint64
 	handler      Handler
 	session      *Session
 	request      []byte
+	// backlogEndTime is when the call leaves the backlog. It is 0 until the first CODE_NO_QUORUM.
+	backlogEndTime time.Duration
 	// lastResponse is the latest response with a 2xx code. It becomes the result at the deadline.
 	lastResponse []byte
 }

@@ -45,6 +45,7 @@ type Client struct {
 	budget    retryBudget
 	// Calls in budgetedRetries need a token from budget.
 	freeRetries, budgetedRetries retryHeap
+	backlog                      retryBacklog
 	// expiryScanTime is when to look for calls that are past their deadline.
 	expiryScanTime time.Duration
 	timer          *time.Timer
@@ -65,6 +66,7 @@ func New(options Options) (*Client, error) {
 	c := &Client{options: options, tlsConfig: tlsConfig, addresses: orderAddresses(&options), startTime: time.Now()}
 	c.events.recorder = options.Recorder
 	c.budget = retryBudget{tokens: initialRetryTokens, capacity: max(initialRetryTokens, float64(options.MaxPendingCount))}
+	c.backlog.budget = c.budget
 	c.linkChanged, c.silenceTimeout = make(chan struct{}), addJitter(options.FailoverTimeout)
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
 	c.mutex.Lock()

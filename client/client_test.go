@@ -215,6 +215,38 @@ func TestFailoverResendsPendingCalls(t *testing.T) {
 	}
 }
 
+func TestCallLeavesNodeThatIsCatchingUp(t *testing.T) {
+	t.Parallel()
+	cluster := gatewaytest.NewCluster(t)
+	cluster.StartNode(gateway.Options{IsCatchingUp: func() bool { return true }})
+	current := cluster.StartNode(gateway.Options{})
+	results := gatewaytest.Submit(t, cluster.Dial(client.Options{FailoverTimeout: 400 * time.Millisecond}), gatewaytest.NewMint(7, 1))
+	current.ReceiveCall().Answer(&meridianv1.Response{})
+	results.Expect(t, client.OutcomeCommitted, codeOK)
+}
+
+func TestEveryCallInTheBacklogIsRetried(t *testing.T) {
+	t.Parallel()
+	const callCount = 20
+	cluster := startCluster(t, 1)
+	ledger := cluster.Dial(client.Options{})
+	var results []gatewaytest.Results
+	var calls []*gatewaytest.Call
+	for index := range callCount {
+		results = append(results, gatewaytest.Submit(t, ledger, gatewaytest.NewMint(uint64(index+1), 1)))
+		calls = append(calls, cluster.Nodes[0].ReceiveCall())
+	}
+	for _, call := range calls {
+		call.Fail(routing.StatusNoQuorum)
+	}
+	for range callCount {
+		cluster.Nodes[0].ReceiveCall().Answer(&meridianv1.Response{})
+	}
+	for _, result := range results {
+		result.Expect(t, client.OutcomeCommitted, codeOK)
+	}
+}
+
 func TestSlowShardCausesNoFailover(t *testing.T) {
 	t.Parallel()
 	const failoverTimeout = 600 * time.Millisecond

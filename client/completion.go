@@ -71,11 +71,15 @@ func (c *Client) matchResponses(source *link, batch []byte, completions []comple
 			continue
 		}
 		class := getCodeClass(failure.GetCode())
+		if class == classNoResult || now-answered.sendTime > slowAttemptLatency {
+			c.backlog.reduceRate(now)
+		}
 		if class == classNoResult && c.scheduleRetry(answered, now, failure, responses.Bytes) {
 			continue
 		}
 		if class != classNoResult {
 			c.budget.addAnswer(answered.attemptCount)
+			c.backlog.budget.addAnswer(answered.attemptCount)
 		}
 		completions = append(completions, c.completeCall(answered, failure.GetCode(), responses.Bytes))
 	}

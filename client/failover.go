@@ -87,8 +87,12 @@ func (c *Client) checkPreferredAddress(now time.Duration) {
 	}
 }
 
+// probePreferredAddress requires an answer to a ping, which a node gives only once it has caught up.
 func (c *Client) probePreferredAddress() {
 	dialed, err := c.dialLink(c.lifetime, c.addresses[0])
+	if err == nil {
+		err = dialed.exchangePing(c.options.FailoverTimeout)
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.isProbing = false; err == nil && !c.isClosed {
@@ -114,13 +118,16 @@ func (c *Client) replaceLink(next *link) {
 	}
 	now := c.getElapsedTime()
 	c.link, c.preferredProbeTime = next, now+addJitter(preferredProbeDelay)
+	wasPartitioned := c.suspicion == suspicionPartitioned
 	c.recordProgress(now)
 	c.setConnectError(nil)
 	if next == nil {
 		return
 	}
 	for pending := range c.table.iteratePending {
-		if pending.state == stateSent || pending.state == stateAwaitingRetry && pending.lastCode != meridianv1.Code_CODE_OVERLOADED {
+		// Another node helps the backlog only if the previous one was cut off from the shards.
+		isDelayed := pending.lastCode == meridianv1.Code_CODE_OVERLOADED || now < pending.backlogEndTime && !wasPartitioned
+		if pending.state == stateSent || pending.state == stateAwaitingRetry && !isDelayed {
 			c.queueCall(pending)
 		}
 	}

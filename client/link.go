@@ -129,6 +129,22 @@ func (l *link) wakeWriter() {
 	}
 }
 
+// exchangePing closes a link that has no reader or writer yet, unless the node answers a ping within timeout.
+func (l *link) exchangePing(timeout time.Duration) error {
+	timer := time.AfterFunc(timeout, l.cancel)
+	err := l.stream.Send(nil)
+	if err == nil {
+		err = receiveGreeting(l.stream)
+	}
+	if !timer.Stop() {
+		err = context.DeadlineExceeded
+	}
+	if err != nil {
+		l.cancel()
+	}
+	return err
+}
+
 func (l *link) sendPing() {
 	l.isPingDue.Store(true)
 	l.wakeWriter()
@@ -175,7 +191,7 @@ func (c *Client) buildBatch(target *link, batch []byte) []byte {
 		timeout := min(queued.deadline-now, defaultAttemptTimeout)
 		suffix = wire.AppendVarintField(suffix, requestTimeoutField, uint64(timeout.Milliseconds()+1))
 		batch = wire.AppendElement(batch, queued.request, suffix)
-		queued.state = stateSent
+		queued.state, queued.sendTime = stateSent, now
 		queued.attemptCount++
 	}
 	c.sendQueue = c.sendQueue[:copy(c.sendQueue, c.sendQueue[takenCount:])]

@@ -55,10 +55,25 @@ func (b *retryBudget) takeToken(now time.Duration) bool {
 	return true
 }
 
-// retryEntry schedules the call with tag. It is obsolete once that call has left its wait.
+// retryLimiter limits the rate of the retries in one queue.
+type retryLimiter interface {
+	// admitRetry returns 0 and counts a retry, or returns the delay after which to call it again.
+	admitRetry(now time.Duration) (delay time.Duration)
+}
+
+// admitRetry implements retryLimiter.
+func (b *retryBudget) admitRetry(now time.Duration) (delay time.Duration) {
+	if b.takeToken(now) {
+		return 0
+	}
+	return tokenPollInterval
+}
+
+// retryEntry schedules the call with tag. It is obsolete once that call has left the wait after attemptCount attempts.
 type retryEntry struct {
-	time time.Duration
-	tag  uint64
+	time         time.Duration
+	tag          uint64
+	attemptCount int
 }
 
 // retryHeap is a heap.Interface with the earliest entry first.
@@ -98,13 +113,21 @@ func (c *Client) scheduleRetry(refused *call, now time.Duration, failure *meridi
 	}
 	refused.state, refused.lastCode = stateAwaitingRetry, failure.Code
 	refused.lastResponse = append(refused.lastResponse[:0], response...)
-	refused.retryTime = now + addJitter(max(backoff, time.Duration(failure.RetryAfterMs)*time.Millisecond))
-	if entry := (retryEntry{time: refused.retryTime, tag: refused.tag}); refused.isRetryFree() {
+	if refused.backlogEndTime == 0 && failure.Code == meridianv1.Code_CODE_NO_QUORUM && refused.kind != kindSession {
+		refused.backlogEndTime = now + time.Duration(maxBacklogWaitFraction*float64(refused.deadline-now))
+	}
+	delay := addJitter(max(backoff, time.Duration(failure.RetryAfterMs)*time.Millisecond))
+	switch entry := (retryEntry{time: now + delay, tag: refused.tag, attemptCount: refused.attemptCount}); {
+	case entry.time < refused.backlogEndTime:
+		c.backlog.addRetry(entry, refused.sendTime, now)
+		entry.time = refused.backlogEndTime
+		heap.Push(&c.budgetedRetries, entry)
+	case refused.isRetryFree():
 		heap.Push(&c.freeRetries, entry)
-	} else {
+	default:
 		heap.Push(&c.budgetedRetries, entry)
 	}
-	c.armTimer(now, refused.retryTime)
+	c.armTimer(now, now+delay)
 	return true
 }
 
@@ -125,7 +148,8 @@ func (c *Client) runMaintenance() {
 	timerDelay := now - cmp.Or(c.timerDeadline, now)
 	completions := c.expireCalls(now)
 	queuedCount := len(c.sendQueue)
-	nextTime := min(c.expiryScanTime, c.queueRetries(&c.freeRetries, now, nil), c.queueRetries(&c.budgetedRetries, now, &c.budget))
+	nextTime := min(c.expiryScanTime, c.queueRetries(&c.freeRetries, now, nil), c.queueRetries(&c.budgetedRetries, now, &c.budget),
+		c.queueRetries(&c.backlog.retries, now, &c.backlog))
 	if len(c.sendQueue) > queuedCount {
 		c.wakeWriter()
 	}
@@ -138,21 +162,24 @@ func (c *Client) runMaintenance() {
 	}
 }
 
-// queueRetries queues the due calls of retries that budget, unless it is nil, has tokens for. It returns
+// queueRetries queues the due calls of retries that limiter, unless it is nil, admits. It returns
 // the time at which to run again.
-func (c *Client) queueRetries(retries *retryHeap, now time.Duration, budget *retryBudget) time.Duration {
+func (c *Client) queueRetries(retries *retryHeap, now time.Duration, limiter retryLimiter) time.Duration {
 	for ; len(*retries) > 0; heap.Pop(retries) {
 		first := (*retries)[0]
 		due := c.table.findCall(first.tag)
-		switch {
-		case due == nil || due.state != stateAwaitingRetry || due.retryTime != first.time:
-		case now < first.time:
-			return first.time
-		case budget != nil && !budget.takeToken(now):
-			return now + tokenPollInterval
-		default:
-			c.queueCall(due)
+		if due == nil || due.state != stateAwaitingRetry || due.attemptCount != first.attemptCount {
+			continue
 		}
+		if now < first.time {
+			return first.time
+		}
+		if limiter != nil {
+			if delay := limiter.admitRetry(now); delay > 0 {
+				return now + delay
+			}
+		}
+		c.queueCall(due)
 	}
 	return never
 }

@@ -46,7 +46,9 @@ type Options struct {
 	// GetPeerSilence, if set, returns how long ago any other node was heard. It reveals much sooner than
 	// IsReady that the node is cut off, and is used where a false alarm is harmless.
 	GetPeerSilence func() time.Duration
-	Logger         *slog.Logger
+	// IsCatchingUp, if set, is true while the node applies the entries that it missed. It then answers no pings.
+	IsCatchingUp func() bool
+	Logger       *slog.Logger
 	// Budgets bounds the requests in flight. The zero value means DefaultBudgets.
 	Budgets Budgets
 	// MinLinger and MaxLinger bound how long a response may wait for the rest of its batch. The defaults

@@ -68,10 +68,13 @@ func (e *exchange) readBatches(stream wire.Stream) error {
 	}
 }
 
-// answerPing makes the writer send an empty batch. A node that is cut off does not, so that its callers
-// treat it like one that is paused.
+// answerPing makes the writer send an empty batch. A node that is cut off or catching up does not, so that
+// its callers treat it like one that is paused.
 func (e *exchange) answerPing() {
 	const maxPeerSilence = 150 * time.Millisecond
+	if isCatchingUp := e.gateway.options.IsCatchingUp; isCatchingUp != nil && isCatchingUp() {
+		return
+	}
 	if getSilence := e.gateway.options.GetPeerSilence; e.gateway.isReady() && (getSilence == nil || getSilence() < maxPeerSilence) {
 		e.isPingPending.Store(true)
 		notifyChannel(e.wakeup)

@@ -19,6 +19,7 @@ func (p *process) openGateway(config *tls.Config) {
 	p.gateway = gateway.New(gateway.Options{
 		Cluster: p.core.Router(), Runtime: p.runtime, Queries: queries,
 		Verifier: p.verifier, TLS: config, IsReady: p.isReady, GetPeerSilence: p.transport.GetSilence, Logger: p.logger,
+		IsCatchingUp: p.core.Agent().IsCatchingUp,
 	})
 	admin := &adminService{agent: p.core.Agent(), authority: p.authority}
 	operators := p.gateway.Registrar(meridianv1.Role_ROLE_OPERATOR)

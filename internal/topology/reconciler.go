@@ -24,8 +24,9 @@ const (
 
 // reconciler makes this node's replicas follow the topology. It belongs to the Agent's queue.
 type reconciler struct {
-	agent  *Agent
-	groups map[replica.GroupID]*localGroup
+	agent   *Agent
+	groups  map[replica.GroupID]*localGroup
+	catchUp catchUpTracker
 }
 
 // localGroup is what the reconciler remembers of a local replica.
@@ -128,6 +129,7 @@ func (r *reconciler) runTick(status replica.Status) {
 			local.transferableTickCount, hasTransferred = 0, true
 		}
 	}
+	r.catchUp.runTick(status.Groups, r.isCurrent)
 }
 
 func (r *reconciler) removeIfOrphaned(record *meridianv1.GroupRecord, local *localGroup) {

@@ -34,7 +34,7 @@ func (a *Agent) buildReport(isPoll bool) *meridianv1.NodeReport {
 func (a *Agent) buildReplicaReport(group replica.GroupStatus, isPoll bool) *meridianv1.ReplicaReport {
 	report := &meridianv1.ReplicaReport{
 		Group: uint32(group.Group), ReplicaId: uint64(group.Replica), Term: group.Term,
-		Leader: group.State == replica.StateLeader, Current: a.reconciler.isCurrent(group.Group),
+		Leader: group.State == replica.StateLeader, Current: a.reconciler.isCurrent(group.Group) && !a.IsCatchingUp(),
 		Suspect:     group.State == replica.StateSuspect || group.IsBelowFloor && group.Leader == 0,
 		CommitIndex: group.CommitIndex, ConfigurationIndex: group.ConfigurationIndex,
 	}
