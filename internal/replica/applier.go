@@ -3,7 +3,6 @@ package replica
 import (
 	"fmt"
 	"sync/atomic"
-	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -23,9 +22,9 @@ type applier struct {
 	appliedIndex atomic.Uint64
 	// backlogBytes is the size of the entries that are dispatched but not applied.
 	backlogBytes atomic.Int64
-	// held collects the dispatched entries that a follower has not posted, since heldTime. Both belong to the loop.
-	held     *applyBatch
-	heldTime time.Duration
+	// held and isCatchingUp, which describes the entries that were last posted, belong to the loop.
+	held         heldEntries
+	isCatchingUp bool
 }
 
 // applyBatch is a run of committed entries.
@@ -141,10 +140,7 @@ func (a *applier) applyBatch(batch *applyBatch) {
 // of data, so the backlog takes little memory.
 func (g *group) dispatchEntries(entries []*raftpb.Entry) {
 	a := g.applier
-	if a.held == nil {
-		a.held, a.heldTime = &applyBatch{}, g.host.now
-	}
-	batch, addedBytes := a.held, int64(0)
+	batch, addedBytes := a.held.getOpenBatch(g.host.now), int64(0)
 	isLagging := a.backlogBytes.Load() > g.host.tuning.EntryCacheBytes
 	for _, entry := range entries {
 		g.dispatched = getEntryID(entry)
@@ -163,6 +159,7 @@ func (g *group) dispatchEntries(entries []*raftpb.Entry) {
 	}
 	batch.lastIndex = g.dispatched.index
 	batch.totalBytes += addedBytes
+	a.held.totalBytes += addedBytes
 	g.checkpoints.remainingBytes -= addedBytes
 	a.backlogBytes.Add(addedBytes)
 	g.postHeldEntriesIfUrgent()

@@ -129,6 +129,7 @@ func (g *group) forgetLeader() {
 		e.campaignDelay = max(e.campaignDelay, g.host.tuning.MinElectionTimeout)
 	}
 	g.election.isLeaderLost = true
+	g.postHeldEntriesIfUrgent()
 	g.step(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum()})
 }
 

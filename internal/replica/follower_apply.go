@@ -4,54 +4,87 @@ import "time"
 
 // A follower's machine answers nobody, yet followers are most of a node's apply work. The entries of a round
 // commit together, so applying them at once would occupy every core just when the leaders and the network need
-// one. The host therefore holds a follower's entries and starts the oldest batch once it has waited followerDelay
+// one. The host therefore holds a follower's entries and starts the oldest once they have waited followerDelay
 // for each follower that is applying, and once more. The number of busy followers then settles at what the load needs.
+//
+// A node that returns from an outage leads nothing and has a backlog in every group. It works off only
+// Tuning.CatchUpCount of those at a time, which leaves cores for its clients.
 const (
 	followerDelay    = 10 * time.Millisecond
 	maxFollowerDelay = 100 * time.Millisecond
-	// maxHeldBytes is the size at which a batch starts at once, as in a catch-up.
-	maxHeldBytes = 1 << 20
+	// batchBytes is the size at which a batch is full. A follower that holds that much is catching up.
+	batchBytes = 1 << 20
 )
 
-// postHeldEntries gives the held entries to the apply queue.
-func (a *applier) postHeldEntries() {
-	if batch := a.held; batch != nil {
-		a.held = nil
-		a.queue.Post(func() { a.applyBatch(batch) })
-	}
+// heldEntries are dispatched entries that have not been posted to the apply queue.
+type heldEntries struct {
+	batches    []*applyBatch
+	totalBytes int64
+	startTime  time.Duration
 }
 
-func (a *applier) isApplying() bool {
-	if a.held == nil {
-		return a.backlogBytes.Load() > 0
+// getOpenBatch returns the batch to add entries to.
+func (e *heldEntries) getOpenBatch(now time.Duration) *applyBatch {
+	if len(e.batches) == 0 {
+		e.startTime = now
 	}
-	return a.backlogBytes.Load() > a.held.totalBytes
+	if len(e.batches) == 0 || e.batches[len(e.batches)-1].totalBytes >= batchBytes {
+		e.batches = append(e.batches, &applyBatch{})
+	}
+	return e.batches[len(e.batches)-1]
 }
+
+func (a *applier) postHeldEntries() {
+	if len(a.held.batches) == 0 {
+		return
+	}
+	for _, batch := range a.held.batches {
+		a.queue.Post(func() { a.applyBatch(batch) })
+	}
+	a.isCatchingUp = a.held.totalBytes >= batchBytes
+	a.held = heldEntries{batches: resetSlice(a.held.batches)}
+}
+
+func (a *applier) isApplying() bool { return a.backlogBytes.Load() > a.held.totalBytes }
 
 // postHeldEntriesIfUrgent does not let entries wait on a replica that leads, or may be about to.
 func (g *group) postHeldEntriesIfUrgent() {
-	if a := g.applier; a != nil && a.held != nil && (g.leader == 0 || g.isLeader() || a.held.totalBytes >= maxHeldBytes) {
-		a.postHeldEntries()
+	if g.applier != nil && (g.isLeader() || g.election.isLeaderLost) {
+		g.applier.postHeldEntries()
 	}
 }
 
 // startFollowerBatches posts the held entries that are due.
 func (h *Host) startFollowerBatches() {
-	for {
-		var oldest *applier
-		delay := followerDelay
-		for _, g := range h.groups {
-			switch a := g.applier; {
-			case a == nil || g.isLeader():
-			case a.isApplying():
-				delay += followerDelay
-			case a.held != nil && (oldest == nil || a.heldTime < oldest.heldTime):
-				oldest = a
+	for next := h.findDueFollower(); next != nil; next = h.findDueFollower() {
+		next.postHeldEntries()
+	}
+}
+
+func (h *Host) findDueFollower() *applier {
+	delay, catchUpCount, isLeading := followerDelay, 0, false
+	for _, g := range h.groups {
+		if g.isLeader() {
+			isLeading = true
+		} else if a := g.applier; a != nil && a.isApplying() {
+			if delay += followerDelay; a.isCatchingUp {
+				catchUpCount++
 			}
 		}
-		if oldest == nil || h.now-oldest.heldTime < min(delay, maxFollowerDelay) {
-			return
-		}
-		oldest.postHeldEntries()
 	}
+	var oldest *applier
+	for _, g := range h.groups {
+		a := g.applier
+		if a == nil || len(a.held.batches) == 0 || a.isApplying() {
+			continue
+		}
+		isDue := h.now-a.held.startTime >= min(delay, maxFollowerDelay)
+		if a.held.totalBytes >= batchBytes {
+			isDue = isLeading || catchUpCount < h.tuning.CatchUpCount
+		}
+		if isDue && (oldest == nil || a.held.startTime < oldest.held.startTime) {
+			oldest = a
+		}
+	}
+	return oldest
 }

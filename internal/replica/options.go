@@ -66,6 +66,9 @@ type Tuning struct {
 	MaxLogBytes int64
 	// EntryCacheBytes bounds the durable entries that each group keeps in memory. The default is 16 MiB.
 	EntryCacheBytes int64
+	// CatchUpCount is the number of followers that work off a backlog at a time, on a node that leads no
+	// group. It should be half the cores. The default is 2.
+	CatchUpCount int
 	// SnapshotChunkBytes is the size of a snapshot frame. The default is 512 KiB.
 	SnapshotChunkBytes int64
 	// SnapshotBytesPerSecond limits the snapshot data that the node sends. The default is 200 MiB.
@@ -84,6 +87,7 @@ func (t Tuning) withDefaults() Tuning {
 	t.SegmentBytes = cmp.Or(t.SegmentBytes, 16<<20)
 	t.MaxLogBytes = cmp.Or(t.MaxLogBytes, 2<<30)
 	t.EntryCacheBytes = cmp.Or(t.EntryCacheBytes, 16<<20)
+	t.CatchUpCount = cmp.Or(t.CatchUpCount, 2)
 	t.SnapshotChunkBytes = cmp.Or(t.SnapshotChunkBytes, 512<<10)
 	t.SnapshotBytesPerSecond = cmp.Or(t.SnapshotBytesPerSecond, 200<<20)
 	t.MinFreeDiskBytes = cmp.Or(t.MinFreeDiskBytes, 128<<20)
