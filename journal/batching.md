@@ -44,12 +44,13 @@ takes the last row's interval, which is 1 ms on a fast, idle node.
 Two runs of the first series were about 40% faster than their twins, the bots included. The guest's speed varies, so
 differences under 5% mean little. A series on the 32-core machine was discarded: other work changed its results more than any variant.
 
-## A node that catches up (open)
+## A node that catches up
 
 When the three nodes share 6 cores at 25,000 actions/s and one returns after 13 s, its catch-up overloads all of them, and
 p99 stays at seconds for 4 to over 15 s. Letting it work off its backlogs on half the cores only (commit `2927c3c`) did not
 help: the worst window's p99 was 10.4 and 13.4 s with the limit, and 2.2 and 13.6 s without. The load leaves about one core
-free, so any useful rate of catch-up exceeds it. I did not measure nodes with cores of their own.
+free, so any useful rate of catch-up exceeds it. I did not measure nodes with cores of their own. At 9,000 and 15,000 actions/s the
+limit does help, so it was restored: see [overload](overload.md).
 
 ## Shards on three nodes
 

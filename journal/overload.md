@@ -56,12 +56,45 @@ runs each, all with the checker passing and no unknown outcome:
 | `machine-loss` | longest stall 0.56 s (killed 0.11 s, paused 0.56 s, cut off 0.52 s) | met |
 | `quorum-loss` | the six shards without a majority commit nothing, and every other action commits. p99 is 150 to 250 ms for three seconds of the outage. After the return, the backlog takes 10 to 15 s, during which background p99 is 7 to 11 s. | not met |
 
+## Recovery after an outage
+
+The table above predates this section. The schedule of `rack-loss` was changed after a run missed its target when the rack returned,
+so that the rack stayed down until the end (68e4f88). The miss was the system's, so the schedule was restored (a159806). The runs
+below use the restored schedule.
+
+A timeline of `quorum-loss` showed 29,000 commits/s for two seconds after the return, at 9,000 offered. The retry budget doubles with each
+round trip, so it drains a backlog at saturation. A client that changed nodes also resent its whole backlog with no budget. An earlier
+budget that followed latency and served new calls first (29ff7ae) had made no difference. There are three changes:
+
+- **Pacing.** Calls that got `NO_QUORUM` have their own queue and budget in the SDK. It drains at an eighth to all of the rate at which
+  it grew. The fraction rises with time, and each slow answer halves it.
+- **Gating.** A restarted node gets no leaders, and answers no pings, until it has caught up in every group. Clients return to their
+  preferred node only if it answers a ping.
+- **Limit.** A node that leads nothing catches up on half its cores (2927c3c, restored).
+
+Background p99 in ms on the same guest, with `--stored-scale 0 --duration 40s`. Each cell is one run, and the differences between the
+last three rows may be noise. Every run passed the checker with no unknown outcome, and committed all of its background.
+
+| build | `quorum-loss`, scale 0.15 | `rack-loss`, 0.15 | `rack-loss`, 0.25 |
+|---|---|---|---|
+| before | 2,376 | | 403 |
+| pacing | 246 | 178 | |
+| pacing and gating | 467 | 133 | |
+| pacing and limit | | 87 | |
+| all three | 98 | 104 | 73 |
+| target | 50 | 100 | 100 |
+
+In `rack-loss` at 0.25, the worst second after the return had a p99 of 4,555 ms before and 93 ms after. In `quorum-loss`, the p99 of new
+actions is at most 96 ms from 4 s after the return, against about 35 ms before the fault. None of this was measured at full scale.
+
+The cost is that the refused calls finish later: after a 10 s outage, the slowest took 32 s instead of 15 s. With pacing alone and the
+full 30 s outage, background p99 was 151 ms, and the slowest calls took 53 s of their 60 s timeout. A call therefore now leaves the
+paced queue for good after three quarters of its remaining time.
+
 ## Open problems
 
-- **The return from `quorum-loss` is bound by capacity.** The bots keep retrying for 60 s, so the whole backlog comes back at once, on
-  cores that the restarted nodes also need to catch up. To be normal in 5 s after 30 s without half of the shards takes almost five times
-  the load. A retry budget that follows latency and serves new calls first (29ff7ae) made no difference.
-- **A node that returns slows the others on the same cores.** After 13 s down, its catch-up cut commits to half for about 5 s.
+- **`quorum-loss` still misses its background p99 of 50 ms** on the 8-core guest. See the previous section.
+- **Catching up needs spare capacity.** Near saturation, a node that returns still overloads those that share its cores ([batching](batching.md)).
 - **A hot book beyond saturation takes the background with it.** In the first table's crash, the background's p99 was 11 s in both
   builds. The gateway's limit does not distinguish sells from other actions, and the same instances send both.
 
