@@ -91,9 +91,13 @@ The cost is that the refused calls finish later: after a 10 s outage, the slowes
 full 30 s outage, background p99 was 151 ms, and the slowest calls took 53 s of their 60 s timeout. A call therefore now leaves the
 paced queue for good after three quarters of its remaining time.
 
+One run of the final build at scale 0.15 on the full schedule (120 s, with a 30 s outage) met the target: background p99 was 38 ms,
+every action committed, and new actions had a p99 of 26 ms two seconds after the restart. The refused calls took up to 46 s.
+
 ## Open problems
 
-- **`quorum-loss` still misses its background p99 of 50 ms** on the 8-core guest. See the previous section.
+- **The recovery targets have little margin.** In 40 s runs at scale 0.15, where the seconds around the fault weigh more, `quorum-loss`
+  (98 ms) and `rack-loss` (104 ms) still miss them.
 - **Catching up needs spare capacity.** Near saturation, a node that returns still overloads those that share its cores ([batching](batching.md)).
 - **A hot book beyond saturation takes the background with it.** In the first table's crash, the background's p99 was 11 s in both
   builds. The gateway's limit does not distinguish sells from other actions, and the same instances send both.
