@@ -58,14 +58,14 @@ put the wrong item in an error. Each of the others left a group without a quorum
 | 8 | `ledger` 11635, 13805, 14598 at 8efaa79; 15 of 30,000 at 7af9c24 | The same missing voter, and then one lost disk: one replica of three. Fix 7 acted only for suspect replicas, only in the first configuration, and only while the parent replica was still there. | Ask after 1.5 s, before the leader replaces the voter, in any configuration, also if the parent replica has moved. |
 | 9 | a variant with more splits | A suspect replica gave up its ID after 4 s of a leader's heartbeats, which delayed frames prolonged. With two disks lost of five, that removed the third vote for good, where an operator could have confirmed it. | Wait 20 s, by which time a lost voter is usually replaced. This narrows the window and does not close it. |
 | 10 | `ledger` 80445 at 04c3555 | Two operations of one transaction exceeded the depth limit, on different shards. The rejection was right, but named the item of the second, because the coordinator checked in the order of the votes. Found by the checker. | Check in the order of the operations. |
-| 11 | `ledger` 145625, 161043, 183280, 185429, 192072 at a159806 (replicas differ in state); probably also 202837 at a7eb689 (the audit fails) | Pebble takes a manifest record with a wrong checksum for a torn tail. The first record lists the tables but not the last sequence number, so with one flipped bit in the second, the store opened below its own tables: their rows were invisible, and later shadowed newer ones. | `store.Open` reports corruption if a table is above the visible sequence number. |
+| 11 | `ledger` 145625, 161043, 183280, 185429, 192072 at a159806 (replicas differ in state), and 202837 at a7eb689 (the audit fails) | Pebble takes a manifest record with a wrong checksum for a torn tail. The first record lists the tables but not the last sequence number, so with one flipped bit in the second, the store opened below its own tables: their rows were invisible, and later shadowed newer ones. | `store.Open` reports corruption if a table is above the visible sequence number. |
 | 12 | `ledger` 195532 at a159806 | Bug 8 again: the leader's invitation overtook the request to create the missing voter, and the invited replica's tombstone then blocked it. | A missed voter may follow an invited replica that got no data. |
 
 Bug 8 took three attempts. The first fixed two of its three seeds. To measure the second, the fault mix was changed
 for one experiment to about two splits a seed, with partitions, power losses and lost disks: 5 of 2,500 seeds
 still failed, one of them by bug 9. After the third, 0 of 3,000 did, and 1 of 100,000 ordinary seeds (bug 12).
 
-Bugs 11 and 12 are the whole yield of the first run of 100,000 seeds, and about 50,000 earlier seeds had shown no sign of bug 11.
+Bugs 11 and 12 are the whole yield of the first run of 100,000 seeds, and about 70,000 other seeds had hit bug 11 once.
 After its fix, a variant that flips bits only in manifests, mostly near their ends, ran 2,000 seeds with 8,583 damaged disks. A dropped
 last edit leaves an earlier checkpoint, which the host replays from or rebuilds, and no seed failed by it. One failed by a fault of
 the checker: it let an operation name, as a container, an item that an earlier operation had brought from another account, so it
