@@ -83,3 +83,12 @@ stall over 100 ms shrinks the gateway's limit, and the refused calls then wait f
 The fault runs in [the manual](../docs/performance.md) are of 46b3d45, except `machine-loss`, `market-crash` and `quorum-loss`,
 which like the hot keys, `transfers` and the 8-core run are of a03bb8f. The first two of those had 7 to 9% CPU steal. An earlier
 `rack-loss`, in which the rack did not return, reclaimed in 1.35 s with a background p99 of 27 ms.
+
+The load curve, the PostgreSQL comparison and the lower rates of `hot-wallet` and `transfers` are of 8584163. On the small world it
+committed 179,510 of 180,000 offered actions a second at 114 µs, where e0f8bfe had committed 114,329 at 187 µs (10 s and 20 s runs).
+
+## Not done
+
+No maximum was found with `--find-max`, no figure of `peak` is the median of three 120 s runs, and the baseline was not run alternately
+with later versions. The next steps, by expected gain: find the stalls after the import; then the apply path, which is 32 µs above its
+floor; then the sockets, 26 µs above theirs.
