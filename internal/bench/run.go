@@ -135,7 +135,10 @@ func (r *run) compareWorkloads(ctx context.Context) error {
 	if err == nil && len(slices.Compact(digests)) != 1 {
 		err = errors.New("the workers differ in their workload, rate, duration, scale or worker count")
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return r.checkClocks(ctx)
 }
 
 func (r *run) loadWorld(ctx context.Context) error {
