@@ -171,10 +171,19 @@ func (s *Server) limitMemory() {
 	}
 }
 
-// ExportCheckpoint implements replica.Machine.
+// ExportCheckpoint implements replica.Machine. It verifies the files, because another replica will copy them.
 func (s *Server) ExportCheckpoint(directory string, done func(replica.Checkpoint, error)) {
 	if retry := func() { s.ExportCheckpoint(directory, done) }; !s.deferWhileSplitting(retry) && !s.deferDuringBackup(retry) {
-		s.exportCheckpoint(directory, done)
+		historyState, fs := s.checkpoints.durable.historyState, s.options.FS
+		s.exportCheckpoint(directory, func(checkpoint replica.Checkpoint, err error) {
+			if err == nil {
+				err = s.store.VerifyExport(fs.PathJoin(directory, storeDirectoryName))
+			}
+			if err == nil {
+				err = s.history.VerifyExport(historyState, fs.PathJoin(directory, historyDirectoryName))
+			}
+			done(checkpoint, err)
+		})
 	}
 }
 

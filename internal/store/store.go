@@ -33,6 +33,7 @@ type Store struct {
 	database      *pebble.DB
 	options       Options
 	writerOptions sstable.WriterOptions
+	readerOptions sstable.ReaderOptions
 	// ingestMutex protects the staging file.
 	ingestMutex sync.Mutex
 }
@@ -58,6 +59,7 @@ func Open(options Options) (*Store, error) {
 		database:      database,
 		options:       options,
 		writerOptions: pebbleOptions.MakeWriterOptions(0, database.TableFormat()),
+		readerOptions: pebbleOptions.MakeReaderOptions(),
 	}
 	if options.Cache != nil {
 		options.Cache.stores.Store(store, nil)

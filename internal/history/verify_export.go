@@ -1,0 +1,76 @@
+package history
+
+import (
+	"errors"
+	"fmt"
+	"os"
+)
+
+// verifyBufferBytes is a multiple of pageBytes and of nodeBytes.
+const verifyBufferBytes = 256 << 10
+
+// VerifyExport reads every page and index node that Export put in outputDirectory for encodedState. It
+// returns platform.ErrCorrupt for a wrong checksum. Without it, damage that no query has read yet would
+// be copied to another replica, and one bad disk could cost a shard its majority. It blocks.
+func (l *Log) VerifyExport(encodedState []byte, outputDirectory string) error {
+	if encodedState == nil {
+		return nil
+	}
+	exported, err := decodeState(encodedState)
+	output, buffer := directory{l.directory.fs, outputDirectory}, make([]byte, verifyBufferBytes)
+	for index := 0; err == nil && index < len(exported.runNumbers); index++ {
+		err = verifyRun(output, exported.runNumbers[index], buffer)
+	}
+	for number := uint64(0); err == nil && number*exported.pagesPerSegment < exported.pageCount; number++ {
+		firstPage := number * exported.pagesPerSegment
+		err = verifySegment(output, number, firstPage, min(exported.pagesPerSegment, exported.pageCount-firstPage), buffer)
+	}
+	if err != nil {
+		return fmt.Errorf("history %s: verify export: %w", l.directory.path, err)
+	}
+	return nil
+}
+
+func verifyRun(output directory, number uint64, buffer []byte) error {
+	file, err := output.openFile(makeRunName(number))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	exported := &run{number: number, file: file}
+	err = exported.readSummary()
+	var nodeCount uint32
+	for _, current := range exported.trees {
+		nodeCount = max(nodeCount, current.endNode)
+	}
+	const batchNodeCount = verifyBufferBytes / nodeBytes
+	for first := uint32(0); err == nil && first < nodeCount; first += batchNodeCount {
+		err = exported.readNodes(buffer[:min(batchNodeCount, nodeCount-first)*nodeBytes], first)
+	}
+	return err
+}
+
+// verifySegment skips a segment that was dropped after it was archived, of which only a receipt is exported.
+func verifySegment(output directory, number, firstPage, pageCount uint64, buffer []byte) error {
+	name := makeSegmentName(number)
+	if _, err := output.fs.Stat(output.getPath(name)); errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	file, err := output.openFile(name)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	const batchPageCount = verifyBufferBytes / pageBytes
+	for first := uint64(0); err == nil && first < pageCount; first += batchPageCount {
+		count := min(batchPageCount, pageCount-first)
+		err = readExactly(file, buffer[:count*pageBytes], int64(first*pageBytes))
+		for index := uint64(0); err == nil && index < count; index++ {
+			_, err = decodePage(buffer[index*pageBytes:][:pageBytes], firstPage+first+index)
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w", name, err)
+	}
+	return nil
+}
