@@ -66,3 +66,20 @@ The cause is the full mesh, which had been written down as a cost in memory (36 
 and one small write for each peer where a small cluster has one large one. The same effect makes an action cost 149 µs on 12 machines and 266 to
 364 µs on 48. What to build: routing in the SDK, which removes the gateway's connections; one connection for each pair of machines; a
 limit on concurrent dials.
+
+## 7,290 violations
+
+The full world under `frozen-instance` and `rack-loss` together (3e575a3, seed 3178851519) ended with 7,290 violations. The report keeps
+ten. All ten were inversions of real-time order by 101 to 108 ms between workers 3 and 14, and worker 3's calls were answered up to 135 ms
+before their own commit timestamps. Measured afterwards, those two clocks were 158 ms apart: the guests had been drifting for over an hour, and the
+checker assumed at most 100 ms. The record had been deleted, so the other 7,280 were never seen, and **that run is inconclusive**.
+
+The test's precondition was false, so it was replaced by a stricter one, which the author of the [final check](final-check.md) reviewed: the same workload and
+seed, clocks set to within 1 ms, and `--clock-error 50ms`. On 6062c64 it found no violation in 21,150,917 records. The clocks were not measured again
+after it; they had been drifting by up to 2 ms a minute. A bound of 5 ms would test much more. `bench` now refuses to start when its workers' clocks provably exceed the bound.
+
+## 45 minutes
+
+Six machines at 60,000/s. Memory and the log stayed level, and each node's disk grew by 274 MiB a minute, or 160 bytes an action on each copy. The p99 of the
+median second, for each 5 minutes: 72, 45, 49, 44, 68, 78, 70, 86, 98 ms. The rise was not diagnosed. Other large runs shared the hosts in the second half,
+and the history was growing too.

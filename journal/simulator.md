@@ -82,3 +82,20 @@ disputed a correct rejection.
 - Statement coverage of 1,000 seeds was 82 to 100% in the packages from the router to the store, and showed that no run shut a
   node down cleanly or reached the depth limit. Both were added. Late history records, which need a longer history,
   are still left to the unit tests of package `history`.
+
+## Three runs of 100,000 seeds
+
+| commit | seeds | result |
+|---|---|---|
+| a159806 | 100,001 to 200,000 | 5 divergences from Pebble's manifest, and 1 failure of liveness; one batch's final line was not seen |
+| 3e575a3, with both fixed | the same | no failure |
+| 0462bf1 | 300,001 to 400,000 | 3 failures of liveness: 332085, 362774 and 381764 |
+
+The first two of those were one bug. A bit flipped in a history run that no query had read. That replica later led its shard, and sent the file in a snapshot,
+whose chunk checksums only cover the transfer. Both replicas then set themselves aside within 2 ms, and one bad disk had cost the shard its majority. The sender now
+verifies every table block, page and index node before it offers a snapshot. That reads the shard once more for each snapshot, which was not timed. With the fix both seeds
+find the damage at the sender and recover, and five batches of 3,125 seeds from that range passed; the other eleven were stopped early, with no new failure. Files are still not
+scrubbed in the background, so damage can wait on two replicas until both read it.
+
+381764 is open. Five replicas, two power losses and two corrupt disks around a split: the new shard has one suspect replica and, on the nodes that were
+looked at, empty ones. Confirming the disks does not start it.
