@@ -91,3 +91,9 @@ Its replacement keeps the workload and the seed, synchronizes the clocks to 1 ms
 it finds an inversion above about 51 ms. Shorter ones remain invisible between machines, though not in the runs above, which have one
 clock. The new guard in `internal/bench/clocks.go` finds only a provable difference at the start, and no later drift. This review
 covers the method; the two runs were not repeated here.
+
+## After the last fix
+
+Snapshot verification (a2d3fd2) came after this check. Two workloads were run again with it, by its author and with the same checker, at 60,000 actions/s for 40 s
+with `--stored-scale 0`. `rack-loss`: 7,104,318 records, players back in 1.2 s, background p99 25 ms. `machine-loss`: 7,023,598 records, longest stall
+490 ms. Neither had a violation, an unknown outcome or a lost session.
