@@ -59,6 +59,8 @@ type descriptor struct {
 	directoryID uint64
 	// initial is the configuration that the group was bootstrapped with. Its index is 0 on a replica that joined.
 	initial configuration
+	// parent is the group whose split bootstrapped the replica, or 0.
+	parent GroupID
 	// checkpointIndex is a lower bound of the machine's durable index. The log is needed only after it.
 	checkpointIndex uint64
 	isSuspect       bool
@@ -95,7 +97,7 @@ func encodeDescriptor(group GroupID, d descriptor) wal.Record {
 	buffer = codec.AppendUint(append(buffer, byte(d.origin)), d.directoryID)
 	buffer = codec.AppendUint(appendConfiguration(buffer, d.initial), d.checkpointIndex)
 	buffer = appendEntryID(codec.AppendBool(buffer, d.isSuspect), d.floor)
-	return wal.Record{Header: buffer, Payload: d.genesis}
+	return wal.Record{Header: codec.AppendUint(buffer, uint64(d.parent)), Payload: d.genesis}
 }
 
 func readDescriptor(reader *codec.Reader) descriptor {
@@ -107,6 +109,7 @@ func readDescriptor(reader *codec.Reader) descriptor {
 		checkpointIndex: reader.Uint(),
 		isSuspect:       reader.Bool(),
 		floor:           readEntryID(reader),
+		parent:          GroupID(reader.Uint()),
 		genesis:         bytes.Clone(reader.Rest()),
 	}
 }

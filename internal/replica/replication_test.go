@@ -166,31 +166,3 @@ func TestReplicaThatMissedItsRemovalIsDeleted(t *testing.T) {
 	c.Heal()
 	c.waitUntil("the replica is deleted", func() bool { return len(removed.listFiles(replicasDirectoryName)) == 0 })
 }
-
-func TestChildGroupStartsFromAnExportedDirectory(t *testing.T) {
-	const child, splitIndex = testGroup + 1, 4
-	c := newTestCluster(t, 1, 4, 3)
-	expectedValues := []string{"from the parent"}
-	options := BootstrapOptions{Group: child, Parent: new(testGroup), Index: splitIndex, Voters: []ID{InitialID(1), InitialID(2), InitialID(3)}}
-	if err := c.bootstrapReplica(c.nodes[3], options); !errors.Is(err, ErrNotInitialVoter) {
-		t.Fatalf("Bootstrap on a node without the parent returned %v, expected ErrNotInitialVoter", err)
-	}
-	// Node 2 has no directory, and node 3 never calls Bootstrap.
-	for index, directory := range []string{"/export", ""} {
-		n := c.nodes[index]
-		if options.Directory = directory; directory != "" {
-			parentCheckpoint := listCheckpoint{Checkpoint{Index: splitIndex - 1, Metadata: []byte("the parent's")}, expectedValues}
-			if err := writeListCheckpoint(n.Disk().Files(), directory, parentCheckpoint); err != nil {
-				t.Fatal(err)
-			}
-		}
-		if err := c.bootstrapReplica(n, options); err != nil {
-			t.Fatal(err)
-		}
-	}
-	c.waitUntil("all three nodes hold the child's state", func() bool {
-		return !slices.ContainsFunc(c.nodes[:3], func(n *testNode) bool {
-			return n.machines[child] == nil || !slices.Equal(n.machines[child].getValues(), expectedValues)
-		})
-	})
-}

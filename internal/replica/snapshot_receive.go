@@ -118,17 +118,31 @@ func (g *group) cancelIncomingSnapshot() {
 // committed entry: a log without the checkpoint's entry has none after it. The next offer is answered as done.
 func (g *group) installIncomingSnapshot() {
 	incoming := g.incoming
-	if g.processReady(); g.raft == nil || !incoming.isComplete || g.pendingWriteCount > 0 || g.holdsEntry(incoming.checkpoint) {
+	if !g.canSwitchDirectory() || !incoming.isComplete || g.holdsEntry(incoming.checkpoint) {
 		return
 	}
 	g.logger.Info("installing a snapshot", "index", incoming.checkpoint.index)
 	g.incoming = nil
 	g.host.downloadCount--
 	g.host.counters.SnapshotsInstalled++
+	g.switchDirectory(incoming.transferID, incoming.checkpoint.index, func() {})
+}
+
+// canSwitchDirectory reports whether Raft runs and waits for no write.
+func (g *group) canSwitchDirectory() bool {
+	g.processReady()
+	return g.raft != nil && g.pendingWriteCount == 0
+}
+
+// switchDirectory reopens the replica on another directory, with an empty log, and calls done once that is durable.
+func (g *group) switchDirectory(directoryID, checkpointIndex uint64, done func()) {
+	g.cancelIncomingSnapshot()
 	g.origin, g.genesis, g.log = originCheckpoint, nil, entryLog{}
-	g.directoryID, g.checkpointIndex = incoming.transferID, incoming.checkpoint.index
-	g.write(func([]wal.Location) { g.afterClose(g.open) },
-		wal.Record{Header: beginRecord(recordClearLog, g.id)}, encodeDescriptor(g.id, g.descriptor))
+	g.directoryID, g.checkpointIndex = directoryID, checkpointIndex
+	g.write(func([]wal.Location) {
+		g.afterClose(g.open)
+		done()
+	}, wal.Record{Header: beginRecord(recordClearLog, g.id)}, encodeDescriptor(g.id, g.descriptor))
 	g.closeMachine(func() {})
 }
 

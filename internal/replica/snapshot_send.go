@@ -49,7 +49,7 @@ func (g *group) advanceUploads() {
 			g.failUpload(m, errors.New("the member does not fetch it"))
 		case u.manifest != nil:
 			g.offerSnapshot(m)
-		case u.transferID == 0 && m.isActive() && h.uploadCount < maxUploadCount && g.canStartCheckpoint():
+		case u.transferID == 0 && m.isActive() && h.uploadCount < maxUploadCount && g.canStartCheckpoint() && !g.hasUnreplicatedChild():
 			h.uploadCount++
 			u.transferID = h.runtime.Random() | 1
 			// A new checkpoint includes the member in its configuration, and leaves it the fewest entries to fetch.
@@ -101,6 +101,8 @@ func (g *group) finishExport(m *member, u *upload, last entryID, files manifest,
 		g.failUpload(m, err)
 	case err != nil:
 		g.handleStorageError(fmt.Errorf("export checkpoint: %w", err))
+	case g.hasUnreplicatedChild():
+		g.failUpload(m, errors.New("a split's child has not committed an entry yet"))
 	default:
 		u.checkpoint, u.manifest = last, files.encode()
 		u.lastRequestTime.Store(int64(g.host.now))

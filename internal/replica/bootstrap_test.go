@@ -1,0 +1,88 @@
+package replica
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+)
+
+const childGroup, splitIndex = testGroup + 1, 4
+
+var childValues = []string{"from the parent"}
+
+func newChildOptions() BootstrapOptions {
+	return BootstrapOptions{Group: childGroup, Parent: new(testGroup), Index: splitIndex, Voters: []ID{InitialID(1), InitialID(2), InitialID(3)}}
+}
+
+// applySplit does what the parent's machine on n does at the split's entry.
+func (c *testCluster) applySplit(n *testNode) {
+	c.t.Helper()
+	options := newChildOptions()
+	options.Directory = "/export"
+	parentCheckpoint := listCheckpoint{Checkpoint{Index: splitIndex - 1, Metadata: []byte("the parent's")}, childValues}
+	if err := errors.Join(writeListCheckpoint(n.Disk().Files(), options.Directory, parentCheckpoint), c.bootstrapReplica(n, options)); err != nil {
+		c.t.Fatal(err)
+	}
+}
+
+func (c *testCluster) createEmptyChild(n *testNode, isSuspect bool) {
+	c.t.Helper()
+	options := newChildOptions()
+	options.Suspect = isSuspect
+	if err := c.bootstrapReplica(n, options); err != nil {
+		c.t.Fatal(err)
+	}
+}
+
+func (c *testCluster) waitForChildValues(nodes ...*testNode) {
+	c.t.Helper()
+	c.waitUntil("the nodes hold the child's state", func() bool {
+		return !slices.ContainsFunc(nodes, func(n *testNode) bool {
+			return n.machines[childGroup] == nil || !slices.Equal(n.machines[childGroup].getValues(), childValues)
+		})
+	})
+}
+
+func TestChildGroupStartsFromAnExportedDirectory(t *testing.T) {
+	c := newTestCluster(t, 1, 4, 3)
+	if err := c.bootstrapReplica(c.nodes[3], newChildOptions()); !errors.Is(err, ErrNotInitialVoter) {
+		t.Fatalf("Bootstrap on a node without the parent returned %v, expected ErrNotInitialVoter", err)
+	}
+	// Node 3 never calls Bootstrap.
+	c.applySplit(c.nodes[0])
+	c.createEmptyChild(c.nodes[1], false)
+	c.waitForChildValues(c.nodes[:3]...)
+}
+
+func TestChildSurvivesTheLossOfItsFirstReplicaIfTheOthersWereCreatedEmpty(t *testing.T) {
+	c := newTestCluster(t, 1, 3, 3)
+	first, lagging := c.nodes[0], c.nodes[1:]
+	c.applySplit(first)
+	c.cutPower(first)
+	first.Disk().Wipe()
+	for _, n := range lagging {
+		c.createEmptyChild(n, true)
+		c.applySplit(n)
+		n.Kill()
+	}
+	c.startNodes(c.nodes...)
+	c.waitForChildValues(c.nodes...)
+}
+
+func TestParentSendsNoSnapshotUntilItsChildIsReplicated(t *testing.T) {
+	c := newTestCluster(t, 1, 3, 3)
+	lagging := c.nodes[2]
+	lagging.Kill()
+	c.applySplit(c.nodes[0])
+	c.writeValues(600)
+	c.RunFor(time.Second)
+	c.startNodes(lagging)
+	if c.RunFor(5 * time.Second); lagging.host.Status().SnapshotsInstalled != 0 {
+		t.Fatal("node 3 skipped the split by a snapshot while the child had one copy")
+	}
+	c.applySplit(c.nodes[1])
+	c.waitUntil("node 3 installs a snapshot", func() bool { return lagging.host.Status().SnapshotsInstalled > 0 })
+	c.waitUntilReplicated(c.nodes...)
+	c.waitForChildValues(c.nodes...)
+}
