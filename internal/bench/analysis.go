@@ -108,7 +108,8 @@ func (a *analyzer) addSample(s *summary, sample *bot.Sample) {
 	s.Seconds[intended/time.Second].add(sample, isPunctual)
 	shards := a.findShards(sample)
 	if a.isBackground(sample, shards) {
-		s.Background.add(sample, isPunctual)
+		s.BackgroundSeconds = extend(s.BackgroundSeconds, len(s.Seconds))
+		s.BackgroundSeconds[intended/time.Second].add(sample, isPunctual)
 	}
 	if sample.Outcome == bot.Refused {
 		return

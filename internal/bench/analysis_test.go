@@ -80,7 +80,11 @@ func TestAnalysisAttributesAStallToItsShard(t *testing.T) {
 	if length := time.Duration(stall.endTime - stall.beginTime); length != 700*time.Millisecond {
 		t.Errorf("outage of %v, expected 700ms", length)
 	}
-	if background := total.Background.Latency; background.Count != 5300 || background.findQuantile(1) != 0.1 {
+	var background histogram
+	for index := range total.BackgroundSeconds {
+		background.merge(&total.BackgroundSeconds[index].Latency)
+	}
+	if background.Count != 5300 || background.findQuantile(1) != 0.1 {
 		t.Errorf("%d background actions of at most %g ms, expected 5300 and 0.1", background.Count, background.findQuantile(1))
 	}
 	if total.CrossShardCount != 3000 {

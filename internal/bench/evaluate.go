@@ -90,6 +90,18 @@ func (r *run) analyzeFaults(analysis *analyzer) ([]FaultReport, error) {
 			Type: fault.Type, AtSeconds: fault.At.Seconds(), Nodes: fault.nodeNames,
 			LeaderlessSeconds: listOutageSeconds(fault.leaderlessShards), NoQuorumSeconds: listOutageSeconds(fault.minorityShards),
 		}
+		if !fault.returnTime.IsZero() {
+			meter := recoveryMeter{analysis: analysis, electedTime: fault.injectedTime.UnixNano(), returnTime: fault.returnTime.UnixNano()}
+			for _, shard := range fault.leaderlessShards {
+				if !slices.Contains(fault.minorityShards, shard) {
+					meter.electedTime = max(meter.electedTime, outages[shard].endTime)
+				}
+			}
+			if err := visitSamples(r.listBots(), meter.addSample); err != nil {
+				return nil, err
+			}
+			reports[index].RecoveryReport = meter.buildReport()
+		}
 		if fault.victim != nil {
 			if err := r.analyzeInstanceFault(fault, &reports[index]); err != nil {
 				return nil, err

@@ -19,8 +19,8 @@ const preparationTime = 300 * time.Millisecond
 // injectedFault is a fault that has happened.
 type injectedFault struct {
 	workload.Fault
-	// The fault took effect between beginTime and injectedTime.
-	beginTime, injectedTime time.Time
+	// The fault took effect between beginTime and injectedTime. Its nodes were told to return at returnTime.
+	beginTime, injectedTime, returnTime time.Time
 
 	nodeNames []string
 	// leaderlessShards lost their leader. Those in minorityShards also lost their majority.
@@ -90,6 +90,7 @@ func (r *run) injectNodeFault(ctx context.Context, fault *injectedFault) error {
 		return err
 	}
 	r.logf("%s %s", operation.endReport, names)
+	fault.returnTime = time.Now()
 	return applyToNodes(nodes, operation.end)
 }
 

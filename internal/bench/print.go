@@ -65,6 +65,9 @@ func (r *Report) PrintSummary(output io.Writer) error {
 	for _, fault := range r.Faults {
 		if fault.Nodes != nil {
 			printRow("Fault", "%s %v at %.0f s: its shards committed again after %v s", fault.Type, fault.Nodes, fault.AtSeconds, fault.LeaderlessSeconds)
+			if fault.RecoveryReport != nil {
+				printRow("Recovery", "%s", fault.formatRecovery())
+			}
 		} else {
 			printRow("Fault", "%s at %.0f s: %d of %d players had their %d items back after %.2f s", fault.Type, fault.AtSeconds,
 				fault.ReclaimedPlayerCount, fault.PlayerCount, fault.ReclaimedItemCount, fault.ReclaimSeconds)

@@ -88,6 +88,7 @@ type FaultReport struct {
 	// For each shard that lost its leader, and each that lost its majority: the time to its next commit.
 	LeaderlessSeconds []float64 `json:"leaderless_seconds,omitempty"`
 	NoQuorumSeconds   []float64 `json:"no_quorum_seconds,omitempty"`
+	*RecoveryReport
 
 	PlayerCount          int     `json:"player_count,omitempty"`
 	ReclaimedPlayerCount int     `json:"reclaimed_player_count,omitempty"`
@@ -100,9 +101,10 @@ type FaultReport struct {
 
 // Timeline has one element in each list for each second of the run.
 type Timeline struct {
-	CommittedCount []int64   `json:"committed_count"`
-	P99Ms          []float64 `json:"p99_ms"`
-	LedgerRSSBytes []int64   `json:"ledger_rss_bytes"`
+	CommittedCount  []int64   `json:"committed_count"`
+	P99Ms           []float64 `json:"p99_ms"`
+	BackgroundP99Ms []float64 `json:"background_p99_ms,omitempty"`
+	LedgerRSSBytes  []int64   `json:"ledger_rss_bytes"`
 }
 
 // divide returns the quotient to four decimal places, or 0 if denominator is 0.
@@ -149,12 +151,23 @@ func (r *run) buildReport(total *summary, faults []FaultReport, status *pb.Clust
 	report.WithinLimits = actions.SucceededCount > 0 && report.WorstWindowP99Ms <= 1000*w.LatencyLimit.Seconds() &&
 		float64(actions.RejectedCount) < w.RejectionLimit*float64(actions.Latency.Count)
 	report.addHotBook(w, total)
-	if background := &total.Background; background.Latency.Count > 0 && len(w.HotKeys)+len(w.Faults) > 0 {
-		report.BackgroundP99Ms = new(background.Latency.findQuantile(0.99))
-		report.BackgroundCommittedFraction = new(divide(background.SucceededCount, background.Latency.Count-background.RejectedCount))
+	if len(w.HotKeys)+len(w.Faults) > 0 {
+		report.addBackground(total.BackgroundSeconds)
 	}
-	report.addFaults(faults)
+	report.addFaults(faults, w.LatencyLimit)
 	return report
+}
+
+func (r *Report) addBackground(seconds []tally) {
+	var background tally
+	for index := range seconds {
+		background.merge(&seconds[index])
+		r.Timeline.BackgroundP99Ms = append(r.Timeline.BackgroundP99Ms, seconds[index].Latency.findQuantile(0.99))
+	}
+	if background.Latency.Count > 0 {
+		r.BackgroundP99Ms = new(background.Latency.findQuantile(0.99))
+		r.BackgroundCommittedFraction = new(divide(background.SucceededCount, background.Latency.Count-background.RejectedCount))
+	}
 }
 
 func (r *Report) addCallTypes(total *summary) {
@@ -193,11 +206,14 @@ func (r *Report) addHotBook(w *workload.Workload, total *summary) {
 	}
 }
 
-func (r *Report) addFaults(faults []FaultReport) {
+func (r *Report) addFaults(faults []FaultReport, latencyLimit time.Duration) {
 	r.Faults = faults
 	var staleAttemptCount, staleCommitCount int64
 	var reclaimSeconds float64
 	for _, fault := range faults {
+		if fault.RecoveryReport != nil {
+			fault.setRecoverySeconds(r.Timeline.P99Ms, 1000*latencyLimit.Seconds())
+		}
 		if fault.Type == workload.FreezeInstance || fault.Type == workload.TakeOverPlayers {
 			r.StaleAttemptCount, r.StaleCommitCount = &staleAttemptCount, &staleCommitCount
 		}

@@ -52,9 +52,10 @@ type summary struct {
 	Seconds      []tally
 	CommitCounts []int64
 	// Shards is in slot order.
-	Shards          []shardActivity
-	Background      tally
-	CrossShardCount int64
+	Shards []shardActivity
+	// BackgroundSeconds is the part of Seconds that touches nothing hot and no shard without a leader.
+	BackgroundSeconds []tally
+	CrossShardCount   int64
 
 	// UnknownCount counts the actions whose outcome could not be resolved after the run.
 	UnknownCount int64
@@ -84,7 +85,7 @@ func (s *summary) merge(other *summary) {
 		target.Waiting.merge(source.Waiting)
 		target.Committed.merge(source.Committed)
 	})
-	s.Background.merge(&other.Background)
+	mergeSlices(&s.BackgroundSeconds, other.BackgroundSeconds, (*tally).merge)
 	s.CrossShardCount += other.CrossShardCount
 	s.UnknownCount += other.UnknownCount
 	s.BotCPUTime += other.BotCPUTime
