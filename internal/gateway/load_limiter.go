@@ -9,24 +9,27 @@ import (
 
 const (
 	limiterWindow = 100 * time.Millisecond
-	// slowActionLatency is twice the latency limit of the API.
+	// A window is slow if most of its actions took longer than slowActionLatency, twice the API's latency limit.
 	slowActionLatency = 100 * time.Millisecond
-	// In the absence of overload, the limit is the larger of minBaseBytes and the work of baseQueueDelay.
-	baseQueueDelay = 400 * time.Millisecond
-	minBaseBytes   = 8 << 20
+	// overloadWindowCount slow windows in a row are an overload, unless latency is falling.
+	overloadWindowCount = 3
+	// In an overload, the limit is the larger of minLimitBytes and the work of overloadQueueDelay.
+	overloadQueueDelay = 120 * time.Millisecond
+	minLimitBytes      = 256 << 10
 	// throughputDecay is how much of the highest throughput is remembered after one window.
 	throughputDecay = 0.9
-	minLimitFactor  = 1.0 / 32
-	limitDecrease   = 0.6
-	limitIncrease   = 1.05
+	// limitIncrease multiplies the limit after each window that is not slow.
+	limitIncrease = 1.25
 )
 
 // loadLimiter adapts the node's budget for interactive requests to what the cluster can do.
 //
 // A fixed budget that suits a fast cluster is seconds of queue in a slow one. Callers then time out while
-// the shards still execute their requests, and almost nothing useful commits. So the limit follows the
-// measured throughput, and shrinks in every window in which most actions were slow. One slow or dead shard
-// does not shrink it, because the node would then refuse requests for the healthy ones too.
+// the shards still execute their requests, and almost nothing useful commits. So in an overload the limit is
+// a short queue at the measured throughput, which still keeps the shards busy.
+//
+// Two causes of slow actions leave the limit alone, because refusals would only add work and delay: one slow
+// or dead shard, which affects a minority, and the queue behind a stall, whose latency falls as it drains.
 type loadLimiter struct {
 	maxBytes   int64
 	limitBytes atomic.Int64
@@ -34,15 +37,18 @@ type loadLimiter struct {
 	windowEnd atomic.Int64
 	_         [40]byte // Every request reads the fields above, and every answer writes those below.
 
-	answeredBytes, actionCount, slowActionCount atomic.Int64
+	answeredBytes, actionCount, slowActionCount, slowLatencySum atomic.Int64
 
-	mutex                  sync.Mutex
-	bytesPerSecond, factor float64
+	mutex           sync.Mutex
+	bytesPerSecond  float64
+	slowWindowCount int
+	// slowLatency is the mean latency of the slow actions in the latest slow window.
+	slowLatency time.Duration
 }
 
 func newLoadLimiter(maxBytes int64) *loadLimiter {
-	limiter := &loadLimiter{maxBytes: maxBytes, factor: 1}
-	limiter.limitBytes.Store(min(maxBytes, minBaseBytes))
+	limiter := &loadLimiter{maxBytes: maxBytes}
+	limiter.limitBytes.Store(maxBytes)
 	return limiter
 }
 
@@ -51,6 +57,7 @@ func (l *loadLimiter) observeAction(latency time.Duration) {
 	l.actionCount.Add(1)
 	if latency > slowActionLatency {
 		l.slowActionCount.Add(1)
+		l.slowLatencySum.Add(int64(latency))
 	}
 }
 
@@ -68,10 +75,16 @@ func (l *loadLimiter) updateLimit(now time.Duration) {
 	l.windowEnd.Store(int64(now + limiterWindow))
 	windowCount := float64(duration) / float64(limiterWindow)
 	l.bytesPerSecond = max(float64(l.answeredBytes.Swap(0))/duration.Seconds(), l.bytesPerSecond*math.Pow(throughputDecay, windowCount))
-	if 2*l.slowActionCount.Swap(0) > l.actionCount.Swap(0) {
-		l.factor = max(minLimitFactor, l.factor*limitDecrease)
+	limitBytes := float64(l.limitBytes.Load())
+	actionCount, slowCount, latencySum := l.actionCount.Swap(0), l.slowActionCount.Swap(0), l.slowLatencySum.Swap(0)
+	if 2*slowCount <= actionCount {
+		l.slowWindowCount, limitBytes = 0, limitBytes*math.Pow(limitIncrease, windowCount)
 	} else {
-		l.factor = min(1, l.factor*math.Pow(limitIncrease, windowCount))
+		latency := time.Duration(latencySum / slowCount)
+		if l.slowWindowCount++; l.slowWindowCount >= overloadWindowCount && latency >= l.slowLatency {
+			limitBytes = max(minLimitBytes, l.bytesPerSecond*overloadQueueDelay.Seconds())
+		}
+		l.slowLatency = latency
 	}
-	l.limitBytes.Store(min(l.maxBytes, int64(l.factor*max(minBaseBytes, l.bytesPerSecond*baseQueueDelay.Seconds()))))
+	l.limitBytes.Store(int64(min(float64(l.maxBytes), limitBytes)))
 }

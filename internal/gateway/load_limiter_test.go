@@ -5,33 +5,70 @@ import (
 	"time"
 )
 
-func TestLoadLimitFollowsThroughputAndShrinksOnlyIfMostActionsAreSlow(t *testing.T) {
-	const maxBytes, bytesPerWindow = 64 << 20, 10 << 20
-	const fullLimit = bytesPerWindow * int64(baseQueueDelay/limiterWindow)
-	limiter := newLoadLimiter(maxBytes)
-	var now time.Duration
-	for _, phase := range []struct {
-		name                              string
-		windowCount, slowPercent          int
-		answeredBytes, expectedLimitBytes int64
-	}{
-		{name: "idle", windowCount: 1, expectedLimitBytes: minBaseBytes},
-		{name: "busy", windowCount: 1, answeredBytes: bytesPerWindow, expectedLimitBytes: fullLimit},
-		{name: "one slow shard", windowCount: 20, slowPercent: 40, answeredBytes: bytesPerWindow, expectedLimitBytes: fullLimit},
-		{name: "overload", windowCount: 10, slowPercent: 60, answeredBytes: bytesPerWindow, expectedLimitBytes: fullLimit / 32},
-		{name: "recovery", windowCount: 80, answeredBytes: bytesPerWindow, expectedLimitBytes: fullLimit},
-		{name: "fast cluster", windowCount: 1, answeredBytes: 10 * bytesPerWindow, expectedLimitBytes: maxBytes},
-	} {
-		for range phase.windowCount {
-			limiter.answeredBytes.Add(phase.answeredBytes)
-			for percent := range 100 {
-				limiter.observeAction(map[bool]time.Duration{true: time.Second, false: time.Millisecond}[percent < phase.slowPercent])
+const testRequestBytes = 1 << 10
+
+// queueModel is a first-in, first-out server behind a loadLimiter. It advances by one millisecond a step.
+type queueModel struct {
+	limiter      *loadLimiter
+	now          time.Duration
+	arrivalTimes []time.Duration
+}
+
+type queueResult struct {
+	answeredCount, refusedCount int
+	lastLatency                 time.Duration
+}
+
+// runLoad offers arrivalCount actions and answers at most serviceCount in each step of duration.
+func (m *queueModel) runLoad(duration time.Duration, arrivalCount, serviceCount int) (result queueResult) {
+	for endTime := m.now + duration; m.now < endTime; m.now += time.Millisecond {
+		m.limiter.updateLimit(m.now)
+		for range arrivalCount {
+			if int64(len(m.arrivalTimes))*testRequestBytes < m.limiter.limitBytes.Load() {
+				m.arrivalTimes = append(m.arrivalTimes, m.now)
+			} else {
+				result.refusedCount++
 			}
-			limiter.updateLimit(now)
-			now += limiterWindow
 		}
-		if limitBytes := limiter.limitBytes.Load(); limitBytes != phase.expectedLimitBytes {
-			t.Fatalf("%s: limit %d, expected %d", phase.name, limitBytes, phase.expectedLimitBytes)
+		for range min(serviceCount, len(m.arrivalTimes)) {
+			result.lastLatency, m.arrivalTimes = m.now-m.arrivalTimes[0], m.arrivalTimes[1:]
+			result.answeredCount++
+			m.limiter.answeredBytes.Add(testRequestBytes)
+			m.limiter.observeAction(result.lastLatency)
 		}
+	}
+	return result
+}
+
+func TestLoadLimiterRefusesNothingAfterStall(t *testing.T) {
+	model := queueModel{limiter: newLoadLimiter(64 << 20)}
+	model.runLoad(time.Second, 30, 40)
+	stall, drain := model.runLoad(800*time.Millisecond, 30, 0), model.runLoad(2500*time.Millisecond, 30, 40)
+	if stall.refusedCount+drain.refusedCount != 0 || drain.lastLatency != 0 {
+		t.Errorf("stall %+v and drain %+v, expected no refusal and a final latency of 0", stall, drain)
+	}
+}
+
+func TestLoadLimiterKeepsOverloadedServerBusyWithShortQueue(t *testing.T) {
+	model := queueModel{limiter: newLoadLimiter(64 << 20)}
+	if result := model.runLoad(3*time.Second, 30, 10); result.answeredCount != 30_000 || result.lastLatency > overloadQueueDelay {
+		t.Errorf("overload %+v, expected 30000 answers and a final latency of at most %v", result, overloadQueueDelay)
+	}
+	result := model.runLoad(3*time.Second, 5, 10)
+	if limitBytes := model.limiter.limitBytes.Load(); result.refusedCount != 0 || limitBytes != model.limiter.maxBytes {
+		t.Errorf("recovery %+v with limit %d, expected no refusal and %d", result, limitBytes, model.limiter.maxBytes)
+	}
+}
+
+func TestLoadLimiterIgnoresSlowMinority(t *testing.T) {
+	limiter := newLoadLimiter(64 << 20)
+	for now := time.Duration(0); now < 2*time.Second; now += limiterWindow {
+		for _, latency := range []time.Duration{time.Millisecond, time.Millisecond, time.Second + now} {
+			limiter.observeAction(latency)
+		}
+		limiter.updateLimit(now)
+	}
+	if limitBytes := limiter.limitBytes.Load(); limitBytes != limiter.maxBytes {
+		t.Errorf("limit %d, expected %d", limitBytes, limiter.maxBytes)
 	}
 }
