@@ -46,6 +46,7 @@ type Client struct {
 	// Calls in budgetedRetries need a token from budget.
 	freeRetries, budgetedRetries retryHeap
 	backlog                      retryBacklog
+	lastBatchTime                time.Duration
 	// expiryScanTime is when to look for calls that are past their deadline.
 	expiryScanTime time.Duration
 	timer          *time.Timer

@@ -180,6 +180,7 @@ func (c *Client) buildBatch(target *link, batch []byte) []byte {
 	if c.link != target {
 		return batch
 	}
+	c.addRetriesToBatch(now)
 	takenCount := 0
 	for ; takenCount < len(c.sendQueue) && len(batch) < fullBatchBytes; takenCount++ {
 		queued := c.table.findCall(c.sendQueue[takenCount])

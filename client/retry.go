@@ -18,7 +18,10 @@ const (
 	scanDelayPerCall = 10 * time.Microsecond
 	// minMaintenanceDelay groups retries that are due at about the same time into one batch.
 	minMaintenanceDelay = 4 * time.Millisecond
-	maxSessionBackoff   = 200 * time.Millisecond
+	// retryBatchDelay is how long after a batch a retry that needs a token waits to join the next one. A message
+	// costs a node ten times as much as a refused request in it, and a game server sends one in each tick.
+	retryBatchDelay   = 75 * time.Millisecond
+	maxSessionBackoff = 200 * time.Millisecond
 
 	initialRetryTokens = 100
 	// retryTokensPerSecond is small because thousands of clients each spend it on messages of their own.
@@ -148,8 +151,12 @@ func (c *Client) runMaintenance() {
 	timerDelay := now - cmp.Or(c.timerDeadline, now)
 	completions := c.expireCalls(now)
 	queuedCount := len(c.sendQueue)
-	nextTime := min(c.expiryScanTime, c.queueRetries(&c.freeRetries, now, nil), c.queueRetries(&c.budgetedRetries, now, &c.budget),
-		c.queueRetries(&c.backlog.retries, now, &c.backlog))
+	nextTime := min(c.expiryScanTime, c.queueRetries(&c.freeRetries, now, nil))
+	if batchTime := c.lastBatchTime + retryBatchDelay; now >= batchTime {
+		nextTime = min(nextTime, c.queueLimitedRetries(now))
+	} else if len(c.budgetedRetries) > 0 {
+		nextTime = min(nextTime, batchTime)
+	}
 	if len(c.sendQueue) > queuedCount {
 		c.wakeWriter()
 	}
@@ -159,6 +166,19 @@ func (c *Client) runMaintenance() {
 	c.mutex.Unlock()
 	if len(completions) > 0 {
 		c.deliverResults(completions)
+	}
+}
+
+// queueLimitedRetries queues the due retries that have a token, and returns the time at which to run again.
+func (c *Client) queueLimitedRetries(now time.Duration) time.Duration {
+	return min(c.queueRetries(&c.budgetedRetries, now, &c.budget), c.queueRetries(&c.backlog.retries, now, &c.backlog))
+}
+
+// addRetriesToBatch adds the due retries to a send queue that is about to be sent.
+func (c *Client) addRetriesToBatch(now time.Duration) {
+	if len(c.sendQueue) > 0 {
+		c.lastBatchTime = now
+		c.queueLimitedRetries(now)
 	}
 }
 
