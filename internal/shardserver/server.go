@@ -57,6 +57,8 @@ type Stats struct {
 	shard.Counters
 	Slots          command.SlotRange
 	SlotMapVersion uint64
+	// IsSealed is true once the shard refuses all actions and sessions.
+	IsSealed bool
 	// ReadCount and RefusedCount count the reads that this replica served as the leader, and the calls
 	// that it refused because of overload.
 	ReadCount, RefusedCount uint64
@@ -264,8 +266,8 @@ func (s *Server) publishStats(entryCount uint64) {
 		leaderCommittedCount += s.shard.Counters().CommittedCount - s.stats.CommittedCount
 	}
 	s.stats = Stats{
-		LeaderCommittedCount: leaderCommittedCount,
-		Counters:             s.shard.Counters(), Slots: s.shard.Slots(), SlotMapVersion: s.shard.SlotMap().Version,
+		LeaderCommittedCount: leaderCommittedCount, IsSealed: s.lifecycle.isSealed,
+		Counters: s.shard.Counters(), Slots: s.shard.Slots(), SlotMapVersion: s.shard.SlotMap().Version,
 		ReadCount: s.reads.servedCount, EntryCount: s.stats.EntryCount + entryCount,
 		PendingCount: s.shard.PendingCount(), PeerCount: s.shard.Channels().PeerCount(), ResidentBytes: residentBytes, DirtyBytes: dirtyBytes,
 	}
