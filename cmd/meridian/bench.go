@@ -52,6 +52,7 @@ func newBenchCommand() *cobra.Command {
 	flags.BoolVar(&f.json, "json", false, "print the report as one JSON object")
 	flags.IntVar(&f.nodeCount, "nodes", 0, "nodes of the local cluster (default: the workload's)")
 	flags.IntVar(&f.shardCount, "shards", 0, "shards of the local cluster (default: the workload's)")
+	flags.IntVar(&options.MachineCount, "machines", 0, "machines that the local nodes declare (default: one for each node)")
 	flags.IntVar(&options.ReplicaCount, "replicas", 3, "replicas of each shard of the local cluster")
 	flags.StringArrayVar(&options.NodeArguments, "node-argument", nil, "an argument for each local node; repeatable")
 	flags.StringVar(&f.ledgerCPUs, "ledger-cpus", "", "CPUs of the local nodes, such as 0-23 (default: the first three quarters of 8 or more)")

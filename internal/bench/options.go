@@ -45,7 +45,9 @@ type Options struct {
 	BotProcessCount     int
 	Protocol            client.Protocol
 	ReplicaCount        int
-	NodeArguments       []string
+	// MachineCount is that of localcluster.Options.
+	MachineCount  int
+	NodeArguments []string
 	// OnClusterStart, if set, runs when a local cluster is healthy, with its cluster directory.
 	OnClusterStart func(clusterDirectory string)
 

@@ -40,8 +40,9 @@ type Options struct {
 	Directory string
 	// NodeCount defaults to ReplicaCount, ReplicaCount to 3, and ShardCount to NodeCount.
 	NodeCount, ReplicaCount, ShardCount int
-	// RackCount defaults to ReplicaCount. The node with index i is in rack i modulo RackCount.
-	RackCount int
+	// MachineCount defaults to NodeCount, and RackCount to ReplicaCount. The node with index i declares
+	// machine i modulo MachineCount, and the machine with index j is in rack j modulo RackCount.
+	MachineCount, RackCount int
 	// FirstClientPort, if not 0, gives the nodes consecutive client ports instead of their stored or random ones.
 	FirstClientPort int
 	// CPUs, if not empty, is the set of processors that all nodes share. It needs Linux.
@@ -86,6 +87,10 @@ func (o *Options) applyDefaults() (err error) {
 	o.NodeCount = cmp.Or(o.NodeCount, o.ReplicaCount)
 	o.ShardCount = cmp.Or(o.ShardCount, o.NodeCount)
 	o.RackCount = cmp.Or(o.RackCount, o.ReplicaCount)
+	o.MachineCount = cmp.Or(o.MachineCount, o.NodeCount)
+	if o.MachineCount < min(o.ReplicaCount, o.NodeCount) {
+		return fmt.Errorf("machine count %d is below replica count %d", o.MachineCount, o.ReplicaCount)
+	}
 	if o.RackCount < o.ReplicaCount {
 		return fmt.Errorf("rack count %d is below replica count %d", o.RackCount, o.ReplicaCount)
 	}
@@ -160,7 +165,8 @@ func (c *Cluster) waitForNewNode(ctx context.Context, index int) error {
 func (c *Cluster) initialize(ctx context.Context) error {
 	options := &c.options
 	for index := range options.NodeCount {
-		if err := c.layout.addNode(fmt.Sprintf("rack%d", index%options.RackCount+1)); err != nil {
+		machineIndex := index % options.MachineCount
+		if err := c.layout.addNode(machineIndex, fmt.Sprintf("rack%d", machineIndex%options.RackCount+1)); err != nil {
 			return err
 		}
 	}
@@ -210,7 +216,7 @@ func (c *Cluster) AddNode(rack string) (*Node, error) {
 func (c *Cluster) registerNode(rack string) (*Node, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if err := c.layout.addNode(rack); err != nil {
+	if err := c.layout.addNode(len(c.nodes), rack); err != nil {
 		return nil, err
 	}
 	node, err := newNode(c, c.layout.Nodes[len(c.nodes)])

@@ -18,6 +18,7 @@ type layout struct {
 
 type nodeLayout struct {
 	Name           string `json:"name"`
+	Machine        string `json:"machine"`
 	Rack           string `json:"rack"`
 	ClientAddress  string `json:"client_address"`
 	PeerAddress    string `json:"peer_address"`
@@ -58,9 +59,9 @@ func (n *nodeLayout) listAddresses() []*string {
 	return []*string{&n.ClientAddress, &n.PeerAddress, &n.ProfileAddress, &n.ProxyAddress}
 }
 
-// addNode appends a node in rack, with free ports.
-func (l *layout) addNode(rack string) (err error) {
-	node := nodeLayout{Name: fmt.Sprintf("node%d", len(l.Nodes)+1), Rack: rack}
+// addNode appends a node with free ports. A machine has the name of its first node.
+func (l *layout) addNode(machineIndex int, rack string) (err error) {
+	node := nodeLayout{Name: fmt.Sprintf("node%d", len(l.Nodes)+1), Machine: fmt.Sprintf("node%d", machineIndex+1), Rack: rack}
 	for _, address := range node.listAddresses() {
 		if *address, err = ReserveFreeAddress(); err != nil {
 			return err

@@ -1,6 +1,7 @@
 package localcluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -26,8 +27,8 @@ const (
 
 // Node is one `meridian node` process and its data directory. Its methods are safe for concurrent use.
 type Node struct {
-	// Name is also the machine that the node declares.
 	Name           string
+	Machine        string
 	Rack           string
 	ClientAddress  string
 	ProfileAddress string
@@ -69,7 +70,8 @@ func (p *process) isRunning() bool {
 func newNode(cluster *Cluster, layout nodeLayout) (node *Node, err error) {
 	directory := filepath.Join(cluster.options.Directory, layout.Name)
 	node = &Node{
-		Name: layout.Name, Rack: layout.Rack, ClientAddress: layout.ClientAddress, ProfileAddress: layout.ProfileAddress,
+		Name: layout.Name, Machine: cmp.Or(layout.Machine, layout.Name), Rack: layout.Rack,
+		ClientAddress: layout.ClientAddress, ProfileAddress: layout.ProfileAddress,
 		DataDirectory: directory, LogPath: directory + ".log", cluster: cluster, peerAddress: layout.PeerAddress,
 	}
 	if cluster.options.EnableProxies {
@@ -122,7 +124,7 @@ func (n *Node) buildArguments() []string {
 	options := &n.cluster.options
 	arguments := []string{
 		"node", "--data-dir", n.DataDirectory, "--listen", n.ClientAddress, "--peer-listen", n.peerAddress,
-		"--machine", n.Name, "--rack", n.Rack,
+		"--machine", n.Machine, "--rack", n.Rack,
 		"--join", strings.Join(n.cluster.Addresses(), ","), "--join-token", clusterdir.GetJoinTokenPath(options.Directory),
 	}
 	if n.proxy != nil {

@@ -15,6 +15,7 @@ import (
 	"github.com/dovetailforge/meridian/internal/backup"
 	"github.com/dovetailforge/meridian/internal/command"
 	"github.com/dovetailforge/meridian/internal/platform"
+	"github.com/dovetailforge/meridian/internal/relay"
 	"github.com/dovetailforge/meridian/internal/replica"
 	"github.com/dovetailforge/meridian/internal/routing"
 	"github.com/dovetailforge/meridian/internal/shard"
@@ -52,6 +53,8 @@ type CoreOptions struct {
 	ReplicaTuning      replica.Tuning
 	TopologyTuning     topology.Tuning
 	RouterTickInterval time.Duration
+	// MaxDirectCount is that of relay.NewLayout. The default is relay.DefaultMaxDirectCount.
+	MaxDirectCount int
 	// OnTopologyChange is called with the records that changed, first inside OpenCore with all of them.
 	OnTopologyChange func(changes *meridianv1.Topology)
 	// MeasureUsage is that of topology.Options.
@@ -65,6 +68,7 @@ type CoreOptions struct {
 type Core struct {
 	options CoreOptions
 	agent   *topology.Agent
+	relay   *relay.Network
 	router  *routing.Router
 	host    *replica.Host
 
@@ -84,8 +88,9 @@ func OpenCore(options CoreOptions) (_ *Core, err error) {
 		MeasureUsage: options.MeasureUsage, Logger: options.Logger, Tuning: options.TopologyTuning,
 	})
 	state := c.agent.State()
+	c.relay = relay.NewNetwork(options.NodeID, options.Runtime, options.Network)
 	c.router = routing.NewRouter(routing.Options{
-		NodeID: options.NodeID, Runtime: options.Runtime, Network: options.Network, TickInterval: options.RouterTickInterval,
+		NodeID: options.NodeID, Runtime: options.Runtime, Network: c.relay, TickInterval: options.RouterTickInterval,
 	}, state.BuildSlotMap())
 	c.applyTopology(state, state.Topology)
 
@@ -128,6 +133,7 @@ func (c *Core) Servers() map[command.ShardID]*shardserver.Server {
 // Close fails the waiting calls, closes the replicas and calls done.
 func (c *Core) Close(done func()) {
 	c.router.Close()
+	c.relay.Close()
 	c.agent.Close(func() { c.host.Close(done) })
 }
 
@@ -136,6 +142,16 @@ func encodeGenesis(settings *meridianv1.ClusterSettings) []byte {
 }
 
 func (c *Core) applyTopology(state topology.State, changes *meridianv1.Topology) {
+	if len(changes.Nodes) > 0 {
+		members := make([]relay.Member, len(state.Nodes))
+		for index, node := range state.Nodes {
+			members[index] = relay.Member{
+				ID: platform.NodeID(node.Id), Machine: node.Location.GetMachine(), Rack: node.Location.GetRack(),
+				IsRemoved: node.State == meridianv1.NodeState_NODE_STATE_REMOVED,
+			}
+		}
+		c.relay.SetLayout(relay.NewLayout(members, cmp.Or(c.options.MaxDirectCount, relay.DefaultMaxDirectCount)))
+	}
 	for _, group := range changes.Groups {
 		if replica.GroupID(group.Id) != replica.TopologyGroupID {
 			c.router.SetPlacement(command.ShardID(group.Id), topology.ListHosts(group))

@@ -51,6 +51,8 @@ const (
 	ServiceCall
 	// ServiceTopology carries topology updates and node reports.
 	ServiceTopology
+	// ServiceRelay carries the frames of ServiceChannel and ServiceCall between nodes that have no connection.
+	ServiceRelay
 )
 
 // Network exchanges frames with the other nodes. A frame may be lost, delayed, duplicated or

@@ -135,7 +135,11 @@ func (r *Router) SendPacket(destination command.ShardID, packet []byte) {
 		return
 	}
 	target := platform.NodeID(route.target.Load())
-	route.recordUse(target)
+	// A packet for a node that has just been heard from may be a bare acknowledgement, which nothing answers.
+	// Any other is retransmitted if it is lost.
+	if target == 0 || !r.wasHeardRecently(target) {
+		route.recordUse(target)
+	}
 	switch target {
 	case 0:
 	case r.options.NodeID:

@@ -209,6 +209,11 @@ func (r *Router) recordFrame(source platform.NodeID) *peer {
 	return peer
 }
 
+func (r *Router) wasHeardRecently(node platform.NodeID) bool {
+	heardTick := r.getPeer(node).heardTick.Load()
+	return heardTick != 0 && r.tick.Load()-heardTick < probeLeaderTickCount
+}
+
 func (r *Router) handleDisconnect(node platform.NodeID) {
 	r.visitRoutes(func(route *route) { route.handleDisconnect(node) })
 }

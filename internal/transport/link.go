@@ -138,7 +138,7 @@ func (l *link) isDeferrable() bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	return l.failureCount == 0 && l.queues[platform.ServiceRaft].byteCount+l.queues[platform.ServiceTopology].byteCount == 0 &&
-		l.queues[platform.ServiceCall].byteCount+l.queues[platform.ServiceChannel].byteCount > 0
+		l.queues[platform.ServiceCall].byteCount+l.queues[platform.ServiceChannel].byteCount+l.queues[platform.ServiceRelay].byteCount > 0
 }
 
 func (l *link) openConnection() (*connection, error) {

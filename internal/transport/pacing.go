@@ -20,10 +20,18 @@ const (
 	unpacedWriteBytes = chunkBytes
 )
 
+// GetWritePause returns the pause after a small write on a node with connectionCount connections.
+func GetWritePause(connectionCount int) time.Duration {
+	if pause := time.Duration(connectionCount) * pausePerConnection; pause >= minPause {
+		return min(pause, maxPause)
+	}
+	return 0
+}
+
 // pauseWriter lets frames accumulate after a write of byteCount bytes.
 func (c *connection) pauseWriter(byteCount int) {
-	pause := min(time.Duration(c.link.transport.connectionCount.Load())*pausePerConnection, maxPause)
-	if pause < minPause || byteCount >= unpacedWriteBytes {
+	pause := GetWritePause(int(c.link.transport.connectionCount.Load()))
+	if pause == 0 || byteCount >= unpacedWriteBytes {
 		return
 	}
 	c.link.mutex.Lock()
