@@ -186,9 +186,17 @@ func (c *Client) queueCall(queued *call) {
 
 // Flush sends the queued requests as one batch. It never blocks.
 func (c *Client) Flush() {
+	var onLoop *loopLink
 	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.wakeWriter()
+	if c.link != nil && len(c.sendQueue) > 0 {
+		if onLoop = c.link.onLoop.Load(); onLoop == nil {
+			c.link.wakeWriter()
+		}
+	}
+	c.mutex.Unlock()
+	if onLoop != nil {
+		onLoop.HandleWritable()
+	}
 }
 
 // PendingCount returns the number of calls that have no result yet.

@@ -34,17 +34,38 @@ func startCluster(t *testing.T, nodeCount int) *gatewaytest.Cluster {
 	return cluster
 }
 
-func runWithEachProtocol(t *testing.T, test func(t *testing.T, protocol client.Protocol)) {
+func runWithEachProtocol(t *testing.T, test func(t *testing.T, protocol client.Protocol, loop *client.EventLoop)) {
 	for _, protocol := range []client.Protocol{client.ProtocolFramed, client.ProtocolGRPC} {
-		t.Run(string(protocol), func(t *testing.T) { test(t, protocol) })
+		t.Run(string(protocol), func(t *testing.T) { test(t, protocol, nil) })
 	}
+	t.Run("event loop", func(t *testing.T) { test(t, client.ProtocolFramed, startEventLoop(t)) })
+}
+
+func startEventLoop(t *testing.T) *client.EventLoop {
+	loop, err := client.NewEventLoop()
+	if errors.Is(err, errors.ErrUnsupported) {
+		t.Skip(err)
+	} else if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(loop.Close)
+	return loop
+}
+
+func TestPendingCallSurvivesTheEndOfItsEventLoop(t *testing.T) {
+	cluster, loop := startCluster(t, 1), startEventLoop(t)
+	results := gatewaytest.Submit(t, cluster.Dial(client.Options{EventLoop: loop}), gatewaytest.NewMint(7, 1))
+	cluster.Nodes[0].ReceiveCall()
+	loop.Close()
+	cluster.Nodes[0].ReceiveCall().Answer(&meridianv1.Response{})
+	results.Expect(t, client.OutcomeCommitted, codeOK)
 }
 
 func TestResponsesAreMatchedInAnyOrder(t *testing.T) {
-	runWithEachProtocol(t, func(t *testing.T, protocol client.Protocol) {
+	runWithEachProtocol(t, func(t *testing.T, protocol client.Protocol, loop *client.EventLoop) {
 		const callCount = 3000
 		cluster := startCluster(t, 1)
-		ledger := cluster.Dial(client.Options{Protocol: protocol, ManualFlush: true})
+		ledger := cluster.Dial(client.Options{Protocol: protocol, EventLoop: loop, ManualFlush: true})
 		var results []gatewaytest.Results
 		for index := range callCount {
 			results = append(results, gatewaytest.Submit(t, ledger, gatewaytest.NewMint(uint64(index+1), 1)))
@@ -194,13 +215,13 @@ func TestFailoverResendsPendingCalls(t *testing.T) {
 		"partitioned": func(_ *gatewaytest.Node, call *gatewaytest.Call, _ *atomic.Int64) { call.Fail(routing.StatusNoQuorum) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			runWithEachProtocol(t, func(t *testing.T, protocol client.Protocol) {
+			runWithEachProtocol(t, func(t *testing.T, protocol client.Protocol, loop *client.EventLoop) {
 				t.Parallel()
 				var peerSilence atomic.Int64
 				cluster := gatewaytest.NewCluster(t)
 				faulty := cluster.StartNode(gateway.Options{GetPeerSilence: func() time.Duration { return time.Duration(peerSilence.Load()) }})
 				healthy := cluster.StartNode(gateway.Options{})
-				ledger := cluster.Dial(client.Options{Protocol: protocol, FailoverTimeout: 400 * time.Millisecond})
+				ledger := cluster.Dial(client.Options{Protocol: protocol, EventLoop: loop, FailoverTimeout: 400 * time.Millisecond})
 				results := gatewaytest.Submit(t, ledger, gatewaytest.NewMint(7, 1))
 				first := faulty.ReceiveCall()
 				injectFault(faulty, first, &peerSilence)
@@ -300,10 +321,10 @@ func TestDialRefusesAnotherCluster(t *testing.T) {
 }
 
 func TestRevocationLeavesSentCallsUnknownAndRejectsNewOnes(t *testing.T) {
-	runWithEachProtocol(t, func(t *testing.T, protocol client.Protocol) {
+	runWithEachProtocol(t, func(t *testing.T, protocol client.Protocol, loop *client.EventLoop) {
 		cluster := startCluster(t, 1)
 		credential := &meridianv1.Credential{Role: meridianv1.Role_ROLE_SERVICE}
-		ledger := cluster.Dial(client.Options{Protocol: protocol, Credentials: cluster.IssueCredentials(credential)})
+		ledger := cluster.Dial(client.Options{Protocol: protocol, EventLoop: loop, Credentials: cluster.IssueCredentials(credential)})
 		results := gatewaytest.Submit(t, ledger, gatewaytest.NewMint(7, 1))
 		cluster.Nodes[0].ReceiveCall()
 		cluster.Verifier.Revoke(credential.Id)

@@ -131,8 +131,7 @@ func (c *Client) replaceLink(next *link) {
 			c.queueCall(pending)
 		}
 	}
-	go c.runWriter(next)
-	go c.runReader(next)
+	go c.runLink(next)
 	c.wakeWriter()
 }
 

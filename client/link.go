@@ -13,6 +13,7 @@ import (
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/api/wire"
+	"github.com/dovetailforge/meridian/internal/eventloop"
 )
 
 const (
@@ -27,6 +28,9 @@ const (
 type link struct {
 	address string
 	stream  wire.Stream
+	// socket is nil for gRPC. onLoop is set once an event loop serves the link instead of a reader and a writer.
+	socket *eventloop.Socket
+	onLoop atomic.Pointer[loopLink]
 	// lifetime ends when the link is closed, by a call of cancel, which never blocks.
 	lifetime context.Context
 	cancel   context.CancelFunc
@@ -46,7 +50,7 @@ func (c *Client) dialLink(ctx context.Context, address string) (*link, error) {
 	if c.options.Protocol == ProtocolGRPC {
 		dialed.stream, err = c.openGRPCStream(dialed.lifetime, address)
 	} else {
-		dialed.stream, err = c.openFramedStream(dialed.lifetime, address)
+		err = c.openFramedStream(dialed)
 	}
 	if err == nil {
 		err = receiveGreeting(dialed.stream)
@@ -61,16 +65,17 @@ func (c *Client) dialLink(ctx context.Context, address string) (*link, error) {
 	return dialed, nil
 }
 
-func (c *Client) openFramedStream(lifetime context.Context, address string) (wire.Stream, error) {
-	socket, err := (&net.Dialer{}).DialContext(lifetime, "tcp", address)
+func (c *Client) openFramedStream(dialed *link) error {
+	socket, err := (&net.Dialer{}).DialContext(dialed.lifetime, "tcp", dialed.address)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	context.AfterFunc(lifetime, func() { _ = socket.Close() })
+	context.AfterFunc(dialed.lifetime, func() { _ = socket.Close() })
 	config := c.tlsConfig.Clone()
 	config.NextProtos, config.DynamicRecordSizingDisabled = []string{wire.FramedProtocol}, true
-	stream := wire.NewFramedStream(tls.Client(wire.WrapSocket(socket), config), wire.MaxResponseBatchBytes)
-	return stream, stream.Send([]byte(c.options.Credentials.Token))
+	dialed.socket = eventloop.NewSocket(socket)
+	dialed.stream = wire.NewFramedStream(tls.Client(dialed.socket, config), wire.MaxResponseBatchBytes)
+	return dialed.stream.Send([]byte(c.options.Credentials.Token))
 }
 
 func (c *Client) openGRPCStream(lifetime context.Context, address string) (wire.Stream, error) {
@@ -123,6 +128,10 @@ func (c *Client) wakeWriter() {
 }
 
 func (l *link) wakeWriter() {
+	if onLoop := l.onLoop.Load(); onLoop != nil {
+		onLoop.connection.ScheduleWrite(0)
+		return
+	}
 	select {
 	case l.wakeup <- struct{}{}:
 	default:
@@ -150,26 +159,35 @@ func (l *link) sendPing() {
 	l.wakeWriter()
 }
 
-// runWriter sends batches until target is closed. replaceLink wakes it for that.
-func (c *Client) runWriter(target *link) {
-	var batch []byte
+// runLink sends batches until target is closed, unless an event loop takes it over. replaceLink wakes it for that.
+func (c *Client) runLink(target *link) {
+	if c.runOnEventLoop(target) {
+		return
+	}
+	go c.runReader(target)
 	for range target.wakeup {
 		if target.lifetime.Err() != nil {
 			return
 		}
-		var err error
-		if batch = c.buildBatch(target, wire.ResetBuffer(batch)); len(batch) > 0 {
-			c.events.flushEvents()
-			err = target.stream.Send(batch)
-		}
-		if err == nil && target.isPingDue.Swap(false) {
-			err = target.stream.Send(nil)
-		}
-		if err != nil {
+		if c.writeBatch(target) != nil {
 			c.dropLink(target)
 			return
 		}
 	}
+}
+
+// writeBatch sends one batch of the queued calls, and a ping if one is due.
+func (c *Client) writeBatch(target *link) (err error) {
+	batch := wire.GetBuffer()
+	defer batch.Release()
+	if batch.Bytes = c.buildBatch(target, batch.Bytes); len(batch.Bytes) > 0 {
+		c.events.flushEvents()
+		err = target.stream.Send(batch.Bytes)
+	}
+	if err == nil && target.isPingDue.Swap(false) {
+		err = target.stream.Send(nil)
+	}
+	return err
 }
 
 // buildBatch moves calls from the send queue to batch.
@@ -207,12 +225,18 @@ func (c *Client) runReader(source *link) {
 	for {
 		batch, err := source.stream.Receive()
 		if err == nil {
-			completions, err = c.matchResponses(source, batch, completions[:0])
-			c.deliverResults(completions)
+			completions, err = c.handleBatch(source, batch, completions)
 		}
 		if err != nil {
 			c.dropLink(source)
 			return
 		}
 	}
+}
+
+// handleBatch runs the handlers of the calls that a response batch ends. It returns scratch for reuse.
+func (c *Client) handleBatch(source *link, batch []byte, scratch []completion) ([]completion, error) {
+	completions, err := c.matchResponses(source, batch, scratch[:0])
+	c.deliverResults(completions)
+	return completions, err
 }

@@ -1,11 +1,14 @@
 package wire
 
 import (
+	"errors"
 	"io"
 	"net"
 	"os"
 	"syscall"
 	"unsafe"
+
+	"golang.org/x/sys/unix"
 )
 
 // WrapSocket returns a connection whose reads and writes cost less CPU, or else connection itself.
@@ -24,8 +27,8 @@ func WrapSocket(connection net.Conn) net.Conn {
 		return connection
 	}
 	socket := &rawSocket{Conn: connection, raw: raw}
-	socket.reading.initialize(syscall.SYS_READ)
-	socket.writing.initialize(syscall.SYS_WRITE)
+	socket.reading.initialize(ReceiveFromSocket)
+	socket.writing.initialize(SendToSocket)
 	return socket
 }
 
@@ -40,30 +43,51 @@ type rawSocket struct {
 type transfer struct {
 	buffer    []byte
 	byteCount int
-	errno     syscall.Errno
+	err       error
 	// attempt makes the call, and returns false if the socket is not ready.
 	attempt func(descriptor uintptr) bool
 }
 
-func (t *transfer) initialize(systemCall uintptr) {
-	t.attempt = func(descriptor uintptr) bool {
-		for {
-			byteCount, _, errno := syscall.RawSyscall(systemCall, descriptor, uintptr(unsafe.Pointer(&t.buffer[0])), uintptr(len(t.buffer)))
-			if errno != syscall.EINTR {
-				t.byteCount, t.errno = int(byteCount), errno
-				return errno != syscall.EAGAIN
-			}
+// ReceiveFromSocket reads from a non-blocking socket. It returns syscall.EAGAIN if there is no input, and 0 at the end.
+func ReceiveFromSocket(descriptor int, buffer []byte) (int, error) {
+	return callSocket("recvfrom", unix.SYS_RECVFROM, descriptor, buffer, 0)
+}
+
+// SendToSocket writes a prefix of data to a non-blocking socket. It returns syscall.EAGAIN if the socket is full.
+func SendToSocket(descriptor int, data []byte) (int, error) {
+	return callSocket("sendto", unix.SYS_SENDTO, descriptor, data, unix.MSG_NOSIGNAL)
+}
+
+// callSocket avoids read and write, whose checks in the kernel's file layer cost several cache misses.
+func callSocket(name string, number uintptr, descriptor int, buffer []byte, flags uintptr) (int, error) {
+	for {
+		byteCount, _, errno := syscall.RawSyscall6(number, uintptr(descriptor), uintptr(unsafe.Pointer(unsafe.SliceData(buffer))), uintptr(len(buffer)), flags, 0, 0)
+		switch errno {
+		case 0:
+			return int(byteCount), nil
+		case syscall.EINTR:
+		case syscall.EAGAIN:
+			return 0, syscall.EAGAIN
+		default:
+			return 0, os.NewSyscallError(name, errno)
 		}
 	}
 }
 
-func (t *transfer) getResult(name string, waitErr error) (int, error) {
+func (t *transfer) initialize(systemCall func(descriptor int, buffer []byte) (int, error)) {
+	t.attempt = func(descriptor uintptr) bool {
+		t.byteCount, t.err = systemCall(int(descriptor), t.buffer)
+		return !errors.Is(t.err, syscall.EAGAIN)
+	}
+}
+
+func (t *transfer) getResult(waitErr error) (int, error) {
 	t.buffer = nil
 	switch {
 	case waitErr != nil:
 		return 0, waitErr
-	case t.errno != 0:
-		return 0, os.NewSyscallError(name, t.errno)
+	case t.err != nil:
+		return 0, t.err
 	case t.byteCount == 0:
 		return 0, io.EOF
 	}
@@ -75,14 +99,14 @@ func (s *rawSocket) Read(buffer []byte) (int, error) {
 		return 0, nil
 	}
 	s.reading.buffer = buffer
-	return s.reading.getResult("read", s.raw.Read(s.reading.attempt))
+	return s.reading.getResult(s.raw.Read(s.reading.attempt))
 }
 
 func (s *rawSocket) Write(buffer []byte) (writtenCount int, err error) {
 	for writtenCount < len(buffer) && err == nil {
 		var byteCount int
 		s.writing.buffer = buffer[writtenCount:]
-		byteCount, err = s.writing.getResult("write", s.raw.Write(s.writing.attempt))
+		byteCount, err = s.writing.getResult(s.raw.Write(s.writing.attempt))
 		writtenCount += byteCount
 	}
 	return writtenCount, err

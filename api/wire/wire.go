@@ -5,9 +5,6 @@ package wire
 import (
 	"encoding/binary"
 	"errors"
-	"fmt"
-	"io"
-	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
 )
@@ -104,82 +101,4 @@ func (s *Scanner) Scan() bool {
 func (s *Scanner) stopMalformed() bool {
 	s.Remaining, s.Malformed = nil, true
 	return false
-}
-
-// ResetBuffer returns buffer emptied for reuse, or nil if it is too large to keep.
-func ResetBuffer(buffer []byte) []byte {
-	if cap(buffer) > MaxIdleBufferBytes {
-		return nil
-	}
-	return buffer[:0]
-}
-
-// Stream carries encoded batches in both directions, over gRPC or the framed protocol. One goroutine
-// may send while another receives.
-type Stream interface {
-	// Send blocks until it has written batch, which it does not keep.
-	Send(batch []byte) error
-	// Receive returns the next batch, which is valid until the next call.
-	Receive() ([]byte, error)
-}
-
-// FramedStream is a Stream of the framed protocol.
-type FramedStream struct {
-	// MaxFrameBytes limits the payload of a received frame.
-	MaxFrameBytes int
-
-	connection  io.ReadWriter
-	output      []byte
-	input       []byte
-	inputOffset int
-}
-
-// ErrFrameTooLarge reports a frame above FramedStream.MaxFrameBytes.
-var ErrFrameTooLarge = errors.New("frame too large")
-
-// NewFramedStream returns a stream on connection that receives frames of up to maxFrameBytes.
-func NewFramedStream(connection io.ReadWriter, maxFrameBytes int) *FramedStream {
-	return &FramedStream{connection: connection, MaxFrameBytes: maxFrameBytes}
-}
-
-// Send implements Stream with one Write.
-func (s *FramedStream) Send(batch []byte) error {
-	s.output = append(binary.BigEndian.AppendUint32(s.output, uint32(len(batch))), batch...)
-	_, err := s.connection.Write(s.output)
-	s.output = ResetBuffer(s.output)
-	return err
-}
-
-// Receive implements Stream.
-func (s *FramedStream) Receive() ([]byte, error) {
-	if s.inputOffset == len(s.input) {
-		s.input, s.inputOffset = ResetBuffer(s.input), 0
-	}
-	header, err := s.readBytes(FrameHeaderBytes)
-	if err != nil {
-		return nil, err
-	}
-	length := binary.BigEndian.Uint32(header)
-	if uint64(length) > uint64(s.MaxFrameBytes) {
-		return nil, fmt.Errorf("%w: %d bytes, limit %d", ErrFrameTooLarge, length, s.MaxFrameBytes)
-	}
-	return s.readBytes(int(length))
-}
-
-// readBytes consumes byteCount bytes. The buffer grows with the bytes that arrive, not with byteCount.
-func (s *FramedStream) readBytes(byteCount int) ([]byte, error) {
-	const minReadBytes = 1024
-	for len(s.input)-s.inputOffset < byteCount {
-		if s.inputOffset > 0 && cap(s.input)-len(s.input) < minReadBytes {
-			s.input, s.inputOffset = s.input[:copy(s.input, s.input[s.inputOffset:])], 0
-		}
-		s.input = slices.Grow(s.input, minReadBytes)
-		readCount, err := s.connection.Read(s.input[len(s.input):cap(s.input)])
-		if readCount == 0 && err != nil {
-			return nil, err
-		}
-		s.input = s.input[:len(s.input)+readCount]
-	}
-	s.inputOffset += byteCount
-	return s.input[s.inputOffset-byteCount : s.inputOffset], nil
 }

@@ -40,7 +40,9 @@ type process struct {
 	allStreams      []*stream
 	record, samples *MappedFile
 	recorder        *client.Recorder
-	fail            context.CancelCauseFunc
+	// eventLoop is nil on a system without one.
+	eventLoop *client.EventLoop
+	fail      context.CancelCauseFunc
 	// clockOrigin makes readClock monotonic.
 	clockOrigin time.Time
 
@@ -94,6 +96,11 @@ func Run(ctx context.Context, input io.Reader, output io.Writer) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, p.samples.Close()) }()
+	if p.eventLoop, err = client.NewEventLoop(); err == nil {
+		defer p.eventLoop.Close()
+	} else if !errors.Is(err, errors.ErrUnsupported) {
+		return err
+	}
 	ctx, p.fail = context.WithCancelCause(ctx)
 	defer p.fail(nil)
 	defer p.closeClients()

@@ -36,21 +36,27 @@ type exchange struct {
 	credential *meridianv1.Credential
 	// isStream is false for a unary call, which has no guaranteed share: its caller could claim it many times.
 	isStream bool
-	wakeup   chan struct{}
+	writer   writeScheduler
 	// drained is signalled when the writer has taken output.
 	drained       chan struct{}
-	linger        *time.Timer
 	isPingPending atomic.Bool
 
-	mutex        sync.Mutex
-	requests     slab[pendingRequest]
-	batches      slab[pendingBatch]
-	usage        [routing.ClassCount]int64
-	output       []byte
-	lingerPolicy lingerPolicy
-	isLingering  bool
-	isFlushDue   bool
-	isInputEnded bool
+	mutex    sync.Mutex
+	requests slab[pendingRequest]
+	batches  slab[pendingBatch]
+	usage    [routing.ClassCount]int64
+	// spareOutput is the result of the last takeOutput.
+	output, spareOutput []byte
+	lingerPolicy        lingerPolicy
+	isLingering         bool
+	isFlushDue          bool
+	isInputEnded        bool
+}
+
+// writeScheduler makes the writer of an exchange call takeOutput.
+type writeScheduler interface {
+	// ScheduleWrite never blocks. A delay of 0 cancels a longer one.
+	ScheduleWrite(delay time.Duration)
 }
 
 type pendingRequest struct {
@@ -87,15 +93,11 @@ func (s *slab[T]) freeIndex(index uint32) { s.freeIndexes = append(s.freeIndexes
 
 func (s *slab[T]) isEmpty() bool { return len(s.freeIndexes) == len(s.elements) }
 
-func (g *Gateway) newExchange(ctx context.Context, isStream bool) *exchange {
-	e := &exchange{
-		gateway: g, ctx: ctx, credential: auth.GetCredential(ctx), isStream: isStream,
-		wakeup: make(chan struct{}, 1), drained: make(chan struct{}, 1),
+func (g *Gateway) newExchange(ctx context.Context, writer writeScheduler, isStream bool) *exchange {
+	return &exchange{
+		gateway: g, ctx: ctx, credential: auth.GetCredential(ctx), isStream: isStream, writer: writer, drained: make(chan struct{}, 1),
 		lingerPolicy: newLingerPolicy(g.options.MinLinger, g.options.MaxLinger),
 	}
-	e.linger = time.AfterFunc(time.Hour, func() { notifyChannel(e.wakeup) })
-	e.linger.Stop()
-	return e
 }
 
 func notifyChannel(channel chan struct{}) {
@@ -198,40 +200,38 @@ func (e *exchange) releaseBatch(batchIndex uint32) {
 		e.requestFlush()
 	} else if len(e.output) > 0 && !e.isLingering && !e.isFlushDue {
 		e.isLingering = true
-		e.linger.Reset(e.lingerPolicy.computeDelay(e.gateway.options.Runtime.MonotonicTime() - batch.arrivalTime))
+		e.writer.ScheduleWrite(e.lingerPolicy.computeDelay(e.gateway.options.Runtime.MonotonicTime() - batch.arrivalTime))
 	}
 }
 
 func (e *exchange) requestFlush() {
 	if !e.isFlushDue {
 		e.isFlushDue = true
-		notifyChannel(e.wakeup)
+		e.writer.ScheduleWrite(0)
 	}
 }
 
-// takeOutput swaps the unwritten responses with spare. isFinished means that no more will come.
-func (e *exchange) takeOutput(spare []byte) (output []byte, isFinished bool) {
+// takeOutput returns the unwritten responses, which are valid until the next call. isFinished means that no more will come.
+func (e *exchange) takeOutput() (output []byte, isFinished bool) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if e.isLingering {
-		e.linger.Stop()
-	}
-	output, e.output, e.isLingering, e.isFlushDue = e.output, spare, false, false
+	output, e.isLingering, e.isFlushDue = e.output, false, false
+	e.output, e.spareOutput = e.spareOutput, wire.ResetBuffer(output)
 	if len(output) >= pauseOutputBytes {
 		notifyChannel(e.drained)
 	}
 	return output, e.isInputEnded && e.batches.isEmpty()
 }
 
-// waitForWriter blocks while the caller is not reading its responses. It fails when the stream has ended.
-func (e *exchange) waitForWriter() error {
-	for {
-		e.mutex.Lock()
-		outputBytes := len(e.output)
-		e.mutex.Unlock()
-		if outputBytes < pauseOutputBytes || e.ctx.Err() != nil {
-			return e.ctx.Err()
-		}
+func (e *exchange) isOutputFull() bool {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return len(e.output) >= pauseOutputBytes
+}
+
+// waitForWriter blocks while the caller is not reading its responses, until the stream ends.
+func (e *exchange) waitForWriter() {
+	for e.isOutputFull() && e.ctx.Err() == nil {
 		select {
 		case <-e.drained:
 		case <-e.ctx.Done():

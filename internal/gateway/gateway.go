@@ -67,6 +67,8 @@ type Gateway struct {
 	methodRoles map[string]meridianv1.Role
 	httpRoutes  *http.ServeMux
 
+	loops []*eventLoop
+
 	usage    nodeUsage
 	limiter  *loadLimiter
 	quotas   quotaTable
@@ -86,6 +88,7 @@ func New(options Options) *Gateway {
 	g.limiter = newLoadLimiter(options.Budgets.NodeBytes[routing.ClassInteractive])
 	g.initializeGRPC()
 	g.initializeHTTP()
+	g.startEventLoops()
 	return g
 }
 

@@ -138,7 +138,11 @@ type ledgerService struct {
 }
 
 func (s ledgerService) Exchange(stream meridianv1.Ledger_ExchangeServer) error {
-	return convertToStatus(s.gateway.serveExchange(stream.Context(), wire.NewGRPCStream(stream), false))
+	err := errNotReady
+	if s.gateway.isReady() {
+		err = s.gateway.serveExchange(stream.Context(), wire.NewGRPCStream(stream))
+	}
+	return convertToStatus(describeInterruption(err))
 }
 
 func (s ledgerService) Call(ctx context.Context, request *meridianv1.Request) (*meridianv1.Response, error) {

@@ -14,6 +14,7 @@ import (
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/api/wire"
 	"github.com/dovetailforge/meridian/internal/auth"
+	"github.com/dovetailforge/meridian/internal/eventloop"
 )
 
 const (
@@ -61,19 +62,20 @@ func (g *Gateway) Serve(listener net.Listener) error {
 
 // trackedConnection is a socket that counts toward maxConnectionCount and is closed with the gateway.
 type trackedConnection struct {
-	net.Conn
+	*eventloop.Socket
 	closeOnce func() error
 }
 
 func (c *trackedConnection) Close() error { return c.closeOnce() }
 
 // trackConnection closes socket and returns nil if the gateway has too many.
-func (g *Gateway) trackConnection(socket net.Conn) net.Conn {
+func (g *Gateway) trackConnection(socket net.Conn) *trackedConnection {
 	stop := context.AfterFunc(g.lifetime, func() { _ = socket.Close() })
-	tracked := &trackedConnection{Conn: wire.WrapSocket(socket), closeOnce: sync.OnceValue(func() error {
+	wrapped := eventloop.NewSocket(socket)
+	tracked := &trackedConnection{Socket: wrapped, closeOnce: sync.OnceValue(func() error {
 		stop()
 		g.counters.connectionCount.Add(-1)
-		return socket.Close()
+		return wrapped.Close()
 	})}
 	if g.counters.connectionCount.Add(1) > maxConnectionCount {
 		_ = tracked.Close()
@@ -83,7 +85,7 @@ func (g *Gateway) trackConnection(socket net.Conn) net.Conn {
 }
 
 // dispatchConnection completes the TLS handshake and passes the connection to the protocol that it chose.
-func (g *Gateway) dispatchConnection(socket net.Conn, grpcListener, httpListener *handoffListener) {
+func (g *Gateway) dispatchConnection(socket *trackedConnection, grpcListener, httpListener *handoffListener) {
 	connection := tls.Server(socket, g.options.TLS)
 	_ = socket.SetDeadline(time.Now().Add(handshakeTimeout))
 	if err := connection.Handshake(); err != nil {
@@ -106,7 +108,7 @@ func (g *Gateway) dispatchConnection(socket net.Conn, grpcListener, httpListener
 }
 
 // serveFramed runs the framed protocol, and reports why it ends in a response with tag 0.
-func (g *Gateway) serveFramed(connection *tls.Conn, socket net.Conn) {
+func (g *Gateway) serveFramed(connection *tls.Conn, socket *trackedConnection) {
 	defer socket.Close()
 	stream := wire.NewFramedStream(connection, auth.MaxTokenBytes)
 	token, err := stream.Receive()
@@ -120,12 +122,30 @@ func (g *Gateway) serveFramed(connection *tls.Conn, socket net.Conn) {
 	if failure == nil {
 		defer release()
 		defer context.AfterFunc(ctx, limitWrites)()
-		failure = g.serveExchange(ctx, stream, true)
+		failure = describeInterruption(g.serveFramedExchange(ctx, stream, socket.Socket))
 	}
 	if failure != nil {
 		limitWrites()
 		_ = stream.Send(wire.AppendElement(nil, encodeFailure(failure), nil))
 	}
+}
+
+// serveFramedExchange greets the caller and serves its batches, on an event loop if possible.
+func (g *Gateway) serveFramedExchange(ctx context.Context, stream *wire.FramedStream, socket *eventloop.Socket) error {
+	if !g.isReady() {
+		return errNotReady
+	}
+	if err := stream.Send(nil); err != nil {
+		return err
+	}
+	if loop := g.selectEventLoop(); loop != nil {
+		loop.connectionCount.Add(1)
+		defer loop.connectionCount.Add(-1)
+		if connection, err := loop.Attach(socket, stream); err == nil {
+			return loop.serveExchange(ctx, connection)
+		}
+	}
+	return g.serveExchange(ctx, stream)
 }
 
 // handoffListener passes connections whose handshake is complete to a server that expects a net.Listener.

@@ -14,19 +14,12 @@ import (
 // serveExchange answers the batches of stream. It returns nil once the caller has ended its side and
 // has every response, and otherwise the reason why the stream ends. The caller of serveExchange then
 // closes the stream, which ends the goroutine that reads it.
-func (g *Gateway) serveExchange(ctx context.Context, stream wire.Stream, sendsGreeting bool) *meridianv1.Error {
-	if !g.isReady() {
-		return newFailure(meridianv1.Code_CODE_UNAVAILABLE, "the node is not connected to the cluster")
-	}
-	if sendsGreeting {
-		if err := stream.Send(nil); err != nil {
-			return describeInterruption(err)
-		}
-	}
+func (g *Gateway) serveExchange(ctx context.Context, stream wire.Stream) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	e := g.newExchange(ctx, true)
-	context.AfterFunc(ctx, func() { notifyChannel(e.wakeup) })
+	signal := newWriteSignal()
+	e := g.newExchange(ctx, signal, true)
+	context.AfterFunc(ctx, func() { signal.ScheduleWrite(0) })
 	go func() {
 		if err := e.readBatches(stream); errors.Is(err, io.EOF) {
 			e.endInput()
@@ -34,16 +27,39 @@ func (g *Gateway) serveExchange(ctx context.Context, stream wire.Stream, sendsGr
 			cancel(err)
 		}
 	}()
-	if err := e.writeBatches(stream); err != nil {
-		return describeInterruption(err)
-	}
-	return nil
+	return e.writeBatches(stream, signal.wakeup)
 }
 
-// describeInterruption converts the error that ended a stream or a call.
+// writeSignal is the writeScheduler of a writer that is a goroutine.
+type writeSignal struct {
+	wakeup chan struct{}
+	timer  *time.Timer
+}
+
+func newWriteSignal() *writeSignal {
+	s := &writeSignal{wakeup: make(chan struct{}, 1)}
+	s.timer = time.AfterFunc(time.Hour, func() { notifyChannel(s.wakeup) })
+	s.timer.Stop()
+	return s
+}
+
+func (s *writeSignal) ScheduleWrite(delay time.Duration) {
+	if delay > 0 {
+		s.timer.Reset(delay)
+		return
+	}
+	s.timer.Stop()
+	notifyChannel(s.wakeup)
+}
+
+var errNotReady = errors.New("the node is not connected to the cluster")
+
+// describeInterruption converts the error that ended a stream or a call, and returns nil for nil.
 func describeInterruption(err error) *meridianv1.Error {
 	code := meridianv1.Code_CODE_UNAVAILABLE
 	switch {
+	case err == nil:
+		return nil
 	case errors.Is(err, auth.ErrUnauthenticated):
 		code = meridianv1.Code_CODE_UNAUTHENTICATED
 	case errors.Is(err, wire.ErrMalformed):
@@ -77,18 +93,18 @@ func (e *exchange) answerPing() {
 	}
 	if getSilence := e.gateway.options.GetPeerSilence; e.gateway.isReady() && (getSilence == nil || getSilence() < maxPeerSilence) {
 		e.isPingPending.Store(true)
-		notifyChannel(e.wakeup)
+		e.writer.ScheduleWrite(0)
 	}
 }
 
-func (e *exchange) writeBatches(stream wire.Stream) error {
-	var output []byte
+func (e *exchange) writeBatches(stream wire.Stream, wakeup <-chan struct{}) error {
 	for isFinished := false; !isFinished; {
-		<-e.wakeup
+		<-wakeup
 		if e.ctx.Err() != nil {
 			return context.Cause(e.ctx)
 		}
-		output, isFinished = e.takeOutput(wire.ResetBuffer(output))
+		var output []byte
+		output, isFinished = e.takeOutput()
 		var err error
 		if len(output) > 0 {
 			e.gateway.counters.responseBatchCount.Add(1)
@@ -106,19 +122,18 @@ func (e *exchange) writeBatches(stream wire.Stream) error {
 
 // executeRequest runs one unary call through the same checks and budgets as a stream.
 func (g *Gateway) executeRequest(ctx context.Context, request *meridianv1.Request) *meridianv1.Response {
-	e := g.newExchange(ctx, false)
-	submission := e.startSubmission()
-	submission.addRequest(request, request.SizeVT())
-	submission.finish()
+	signal := newWriteSignal()
+	e := g.newExchange(ctx, signal, false)
+	e.submitRequest(request)
 	for {
 		select {
-		case <-e.wakeup:
+		case <-signal.wakeup:
 		case <-ctx.Done():
 			// Also when the credential was revoked meanwhile, the request may still commit.
 			return &meridianv1.Response{Tag: request.Tag, Error: newFailure(meridianv1.Code_CODE_UNAVAILABLE, "%v", context.Cause(ctx))}
 		}
 		var batch meridianv1.ResponseBatch
-		output, _ := e.takeOutput(nil)
+		output, _ := e.takeOutput()
 		if err := batch.UnmarshalVT(output); err != nil {
 			return &meridianv1.Response{Tag: request.Tag, Error: newFailure(meridianv1.Code_CODE_UNAVAILABLE, "decode the shard's answer: %v", err)}
 		}

@@ -214,7 +214,7 @@ func TestAnswersOfOneBatchShareOneWrite(t *testing.T) {
 	}
 }
 
-func openFramedStream(t *testing.T, cluster *gatewaytest.Cluster) *wire.FramedStream {
+func openFramedStream(t *testing.T, cluster *gatewaytest.Cluster) (*wire.FramedStream, *tls.Conn) {
 	credentials := issueCredentials(cluster, meridianv1.Role_ROLE_READER)
 	config := mustSucceed(credentials.NewTLSConfig())
 	config.NextProtos = []string{wire.FramedProtocol}
@@ -224,7 +224,7 @@ func openFramedStream(t *testing.T, cluster *gatewaytest.Cluster) *wire.FramedSt
 	if greeting := exchangeFrames(t, stream, []byte(credentials.Token)); len(greeting) != 0 {
 		t.Fatalf("greeting %v, expected an empty batch", greeting)
 	}
-	return stream
+	return stream, connection
 }
 
 func exchangeFrames(t *testing.T, stream wire.Stream, frame []byte) []*meridianv1.Response {
@@ -237,7 +237,7 @@ func exchangeFrames(t *testing.T, stream wire.Stream, frame []byte) []*meridianv
 
 func TestBadRequestIsRefusedAloneAndBadBatchEndsTheStream(t *testing.T) {
 	cluster, _ := startCluster(t, gateway.Options{Cluster: committingShards{}, MinLinger: time.Hour, MaxLinger: time.Hour})
-	stream := openFramedStream(t, cluster)
+	stream, _ := openFramedStream(t, cluster)
 	batch := wire.AppendElement(nil, wire.AppendVarintField(nil, 1, 1), []byte{3<<3 | 2, 100})
 	batch = wire.AppendElement(batch, wire.AppendVarintField(nil, 1, 2), make([]byte, wire.MaxRequestBytes))
 	batch = wire.AppendElement(batch, mustSucceed(newWalletRead(3).MarshalVT()), nil)
@@ -259,7 +259,7 @@ func TestBadRequestIsRefusedAloneAndBadBatchEndsTheStream(t *testing.T) {
 func TestLargeBatchIsAnsweredCompletelyDespiteBackpressure(t *testing.T) {
 	const requestCount = 200_000
 	cluster, _ := startCluster(t, gateway.Options{})
-	stream := openFramedStream(t, cluster)
+	stream, _ := openFramedStream(t, cluster)
 	var batch []byte
 	for tag := range uint64(requestCount) {
 		batch = wire.AppendElement(batch, wire.AppendVarintField(nil, 1, tag+1), nil)
@@ -271,5 +271,35 @@ func TestLargeBatchIsAnsweredCompletelyDespiteBackpressure(t *testing.T) {
 	}
 	if responses := exchangeFrames(t, stream, nil); len(responses) != 0 {
 		t.Errorf("%d responses to an empty batch, expected none", len(responses))
+	}
+}
+
+func TestFramedStreamEndsOnlyAfterItsLastLargeResponse(t *testing.T) {
+	const requestCount = 40
+	cluster, node := startCluster(t, gateway.Options{})
+	stream, connection := openFramedStream(t, cluster)
+	var batch []byte
+	for tag := range uint64(requestCount) {
+		batch = wire.AppendElement(batch, mustSucceed(newWalletRead(tag+1).MarshalVT()), nil)
+	}
+	if err := errors.Join(stream.Send(batch), connection.CloseWrite()); err != nil {
+		t.Fatal(err)
+	}
+	message := strings.Repeat("x", 400<<10)
+	for range requestCount {
+		node.ReceiveCall().Answer(&meridianv1.Response{Error: &meridianv1.Error{Message: message}})
+	}
+	var received meridianv1.ResponseBatch
+	frame, err := stream.Receive()
+	for err == nil && received.UnmarshalVT(frame) == nil {
+		frame, err = stream.Receive()
+	}
+	if !errors.Is(err, io.EOF) || len(received.Responses) != requestCount {
+		t.Fatalf("%v after %d responses, expected EOF after %d", err, len(received.Responses), requestCount)
+	}
+	for index, response := range received.Responses {
+		if response.Tag != uint64(index+1) || response.Error.Message != message {
+			t.Errorf("response %d has tag %d and %d bytes, expected tag %d and %d", index, response.Tag, len(response.Error.Message), index+1, len(message))
+		}
 	}
 }

@@ -24,9 +24,11 @@ const (
 	batchRequestsField = 1
 )
 
-// submission turns one batch of requests into calls. It comes from a pool instead of belonging to a
-// connection, so that its buffers are few and stay in the CPU's cache.
+// submission turns batches of requests into calls. It belongs to an event loop or comes from a pool, instead of
+// belonging to a connection, so that its buffers are few and stay in the CPU's cache.
 type submission struct {
+	gateway *Gateway
+	// The next four fields describe the current batch.
 	exchange     *exchange
 	batchIndex   uint32
 	arrivalTime  time.Duration
@@ -40,22 +42,61 @@ type submission struct {
 
 var submissionPool = sync.Pool{New: func() any { return &submission{} }}
 
-func (e *exchange) startSubmission() *submission {
+func (g *Gateway) getSubmission() *submission {
 	s := submissionPool.Get().(*submission)
-	s.exchange, s.arrivalTime, s.requestCount = e, e.gateway.options.Runtime.MonotonicTime(), 0
-	e.gateway.limiter.updateLimit(s.arrivalTime)
-	s.batchIndex = e.openBatch(s.arrivalTime)
+	s.gateway = g
 	return s
 }
 
-// submitBatch submits an encoded RequestBatch. An error ends the stream.
-func (e *exchange) submitBatch(batch []byte) error {
-	s := e.startSubmission()
+// finish submits the remaining calls and returns s to the pool.
+func (s *submission) finish() {
+	s.submitCalls()
+	s.gateway = nil
+	submissionPool.Put(s)
+}
+
+// submitRequest submits request as a batch of its own.
+func (e *exchange) submitRequest(request *meridianv1.Request) {
+	s := e.gateway.getSubmission()
 	defer s.finish()
+	s.beginBatch(e)
+	s.addRequest(request, request.SizeVT())
+	s.endBatch()
+}
+
+// submitBatch submits an encoded RequestBatch as fast as the caller reads the responses. An error ends the stream.
+func (e *exchange) submitBatch(batch []byte) error {
+	s := e.gateway.getSubmission()
+	defer s.finish()
+	return s.addBatch(e, batch, true)
+}
+
+func (s *submission) beginBatch(e *exchange) {
+	s.exchange, s.arrivalTime, s.requestCount = e, s.gateway.options.Runtime.MonotonicTime(), 0
+	s.gateway.limiter.updateLimit(s.arrivalTime)
+	s.batchIndex = e.openBatch(s.arrivalTime)
+}
+
+func (s *submission) endBatch() {
+	s.gateway.counters.requestCount.Add(s.requestCount)
+	s.exchange.closeBatch(s.batchIndex)
+	s.exchange = nil
+}
+
+// addBatch adds the requests of an encoded RequestBatch of e. The last calls remain for submitCalls.
+func (s *submission) addBatch(e *exchange, batch []byte, mayBlock bool) error {
+	s.beginBatch(e)
+	defer s.endBatch()
 	for requests := (wire.Scanner{Remaining: batch}); len(requests.Remaining) > 0; {
-		if s.requestCount%submitChunkCount == 0 {
+		if len(s.calls) >= submitChunkCount {
 			s.submitCalls()
-			if err := e.waitForWriter(); err != nil {
+		}
+		if s.requestCount%submitChunkCount == 0 {
+			if mayBlock {
+				s.submitCalls()
+				e.waitForWriter()
+			}
+			if err := e.ctx.Err(); err != nil {
 				return err
 			}
 		}
@@ -123,7 +164,7 @@ func (s *submission) addCall(request *meridianv1.Request, call routing.Call) *me
 	}
 	compiled, failure := s.compiler.Compile(request, operator)
 	if failure == nil {
-		failure = s.exchange.gateway.quotas.chargeMints(credential, compiled, s.arrivalTime)
+		failure = s.gateway.quotas.chargeMints(credential, compiled, s.arrivalTime)
 	}
 	if failure != nil {
 		return failure
@@ -145,17 +186,9 @@ func (s *submission) submitCalls() {
 		length := len(s.calls[index].Payload)
 		s.calls[index].Payload, payloads = payloads[:length:length], payloads[length:]
 	}
-	s.exchange.gateway.options.Cluster.Submit(s.calls)
+	s.gateway.options.Cluster.Submit(s.calls)
 	clear(s.calls)
 	s.calls, s.payloads = s.calls[:0], wire.ResetBuffer(s.payloads)
-}
-
-func (s *submission) finish() {
-	s.submitCalls()
-	s.exchange.gateway.counters.requestCount.Add(s.requestCount)
-	s.exchange.closeBatch(s.batchIndex)
-	s.exchange = nil
-	submissionPool.Put(s)
 }
 
 func (e *exchange) runQuery(token uint64, request *meridianv1.Request, timeout time.Duration) {

@@ -1,0 +1,75 @@
+package client
+
+import (
+	"context"
+	"sync"
+
+	"github.com/dovetailforge/meridian/api/wire"
+	"github.com/dovetailforge/meridian/internal/eventloop"
+)
+
+// EventLoop serves the connections of many clients from one goroutine. See Options.EventLoop.
+type EventLoop struct {
+	loop *eventloop.Loop
+	// completions is scratch space of the loop's goroutine.
+	completions []completion
+}
+
+// NewEventLoop starts a loop. On a system other than Linux it returns errors.ErrUnsupported.
+func NewEventLoop() (*EventLoop, error) {
+	loop, err := eventloop.New(nil)
+	if err != nil {
+		return nil, err
+	}
+	return &EventLoop{loop: loop}, nil
+}
+
+// Close ends the loop. Clients that still use it reconnect and continue without it.
+func (l *EventLoop) Close() { l.loop.Close() }
+
+// loopLink is the eventloop.Handler of a link.
+type loopLink struct {
+	client     *Client
+	link       *link
+	eventLoop  *EventLoop
+	connection *eventloop.Connection
+	// writeMutex keeps batches in order.
+	writeMutex sync.Mutex
+}
+
+// runOnEventLoop moves target to the client's event loop, and reports whether that was possible.
+func (c *Client) runOnEventLoop(target *link) bool {
+	stream, isFramed := target.stream.(*wire.FramedStream)
+	if !isFramed || c.options.EventLoop == nil {
+		return false
+	}
+	connection, err := c.options.EventLoop.loop.Attach(target.socket, stream)
+	if err != nil {
+		return false
+	}
+	handler := &loopLink{client: c, link: target, eventLoop: c.options.EventLoop, connection: connection}
+	target.onLoop.Store(handler)
+	connection.Start(handler)
+	context.AfterFunc(target.lifetime, connection.Close)
+	return true
+}
+
+func (l *loopLink) HandleFrame(batch []byte) {
+	var err error
+	if l.eventLoop.completions, err = l.client.handleBatch(l.link, batch, l.eventLoop.completions); err != nil {
+		l.client.dropLink(l.link)
+	}
+}
+
+// HandleWritable also runs on a goroutine that calls Flush.
+func (l *loopLink) HandleWritable() {
+	l.writeMutex.Lock()
+	defer l.writeMutex.Unlock()
+	if !l.connection.IsCongested() && l.client.writeBatch(l.link) != nil {
+		l.connection.Close()
+	}
+}
+
+func (l *loopLink) HandleReadError(error) { l.client.dropLink(l.link) }
+
+func (l *loopLink) HandleClose() { l.client.dropLink(l.link) }
