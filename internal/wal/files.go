@@ -42,8 +42,8 @@ func CreateDirectory(files vfs.FS, directory string) error {
 	return nil
 }
 
-// readFile returns the contents of path, in buffer if that is large enough.
-func readFile(files vfs.FS, path string, buffer []byte) ([]byte, error) {
+// readFile returns the first maxBytes of path, in buffer if that is large enough.
+func readFile(files vfs.FS, path string, buffer []byte, maxBytes int64) ([]byte, error) {
 	file, err := files.Open(path)
 	if err != nil {
 		return nil, err
@@ -53,7 +53,8 @@ func readFile(files vfs.FS, path string, buffer []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	buffer = slices.Grow(buffer[:0], int(info.Size()))[:info.Size()]
+	length := int(min(info.Size(), maxBytes))
+	buffer = slices.Grow(buffer[:0], length)[:length]
 	_, err = io.ReadFull(file, buffer)
 	return buffer, err
 }

@@ -64,7 +64,7 @@ type Stats struct {
 // Log is a write-ahead log in numbered segment files.
 //
 // One queue writes. It takes all records that were appended while the previous sync ran, writes them as
-// one frame and calls fdatasync once. A frame is written only after the previous one is durable, so only
+// one frame and syncs once. A frame is written only after the previous one is durable, so only
 // the last frame can be torn: an invalid frame that is followed by a later one is corruption.
 //
 // Segments are filled with zeros before use, or recycled, by a second queue. A sync therefore changes no
@@ -277,7 +277,7 @@ func (l *Log) openSegment(number uint64) error {
 	if err != nil {
 		return errors.Join(err, file.Close())
 	}
-	l.file, l.fileBytes = file, int(info.Size())
+	l.file, l.fileBytes = bypassPageCache(file), int(info.Size())
 	return nil
 }
 

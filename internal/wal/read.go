@@ -42,6 +42,10 @@ func (l *Log) readFromSegment(locations []Location, records [][]byte) error {
 		return err
 	}
 	defer file.Close()
+	if locations[0].Segment >= l.Stats().LastSegment {
+		// Cached reads of a file must not run concurrently with direct writes.
+		file = bypassPageCache(file)
+	}
 	for index, location := range locations {
 		record := make([]byte, location.length)
 		if count, err := file.ReadAt(record, int64(location.offset)); count < len(record) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/zeebo/xxh3"
@@ -44,7 +45,12 @@ func (l *Log) recover() error {
 	scanner := segmentScanner{salt: l.salt, visit: l.options.Replay, tail: tail{segment: l.segments.first}}
 	var data []byte
 	for number := l.segments.first; number <= l.segments.last; number++ {
-		if data, err = readFile(files, l.segments.getPath(number), data); err != nil {
+		maxBytes := int64(math.MaxInt64)
+		if number > scanner.tail.segment+minSpareCount {
+			// Whole segments without a frame precede this one, so it is a spare unless it starts with a frame.
+			maxBytes = sectorBytes
+		}
+		if data, err = readFile(files, l.segments.getPath(number), data, maxBytes); err != nil {
 			return err
 		}
 		if err := scanner.scanSegment(number, data); err != nil {
@@ -69,7 +75,7 @@ func (l *Log) recover() error {
 // loadSalt reads the format file, or creates it for a new log.
 func (l *Log) loadSalt() (uint64, error) {
 	path := l.options.FS.PathJoin(l.options.Directory, formatFileName)
-	data, err := readFile(l.options.FS, path, nil)
+	data, err := readFile(l.options.FS, path, nil, sectorBytes)
 	if errors.Is(err, fs.ErrNotExist) && l.segments.last == 0 {
 		salt := l.options.Runtime.Random()
 		data = codec.AppendFixed64(codec.AppendFixed64(nil, formatVersion), salt)

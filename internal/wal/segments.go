@@ -16,10 +16,12 @@ import (
 const (
 	segmentSuffix     = ".wal"
 	temporaryFileName = "incomplete.tmp"
-	// minSpareCount spare segments are created ahead of the writer. Up to maxSpareCount released ones are kept.
+	// minSpareCount spare segments are created ahead of the writer.
 	minSpareCount = 2
-	maxSpareCount = 16
-	zeroFillBytes = 64 << 10
+	// Released segments are recycled up to keptSpareCount spares, or up to the free disk space over freeSpaceDivisor.
+	keptSpareCount   = 16
+	freeSpaceDivisor = 16
+	zeroFillBytes    = 256 << 10
 )
 
 // segmentPool prepares the segments after the one being written, and recycles or deletes released ones.
@@ -107,7 +109,7 @@ func (p *segmentPool) maintainFiles() {
 	var err error
 	switch {
 	case hasReleased:
-		err = p.retireSegment(spareCount < maxSpareCount)
+		err = p.retireSegment(p.hasRoomForSpare(spareCount))
 	case spareCount < expectedSpareCount:
 		err = p.createSegment()
 	default:
@@ -128,6 +130,16 @@ func (p *segmentPool) maintainFiles() {
 			p.maintainFiles()
 		})
 	}
+}
+
+// hasRoomForSpare reports whether another segment may be kept beside spareCount. A log shrinks by hundreds of
+// megabytes at a checkpoint and soon needs them again, and creating a segment costs as much as filling it.
+func (p *segmentPool) hasRoomForSpare(spareCount uint64) bool {
+	if spareCount < keptSpareCount {
+		return true
+	}
+	usage, err := p.options.FS.GetDiskUsage(p.options.Directory)
+	return err == nil && spareCount*uint64(p.options.SegmentBytes) < usage.AvailBytes/freeSpaceDivisor
 }
 
 // retireSegment recycles or deletes the oldest file. Each change is synced before the next, so that a power
@@ -154,6 +166,7 @@ func (p *segmentPool) retireSegment(isRecycled bool) error {
 
 func (p *segmentPool) createSegment() error {
 	err := p.createFile(p.getPath(p.last+1), func(file vfs.File) error {
+		file = bypassPageCache(file)
 		zeros := make([]byte, min(zeroFillBytes, p.options.SegmentBytes))
 		for remaining := p.options.SegmentBytes; remaining > 0; remaining -= int64(len(zeros)) {
 			if _, err := file.Write(zeros[:min(remaining, int64(len(zeros)))]); err != nil {
