@@ -2,5 +2,11 @@
 
 package hugepage
 
-// Enable does nothing: only Linux takes advice on transparent huge pages.
-func Enable(int64) {}
+// Enable has no effect outside Linux.
+func Enable(int64) *Heap { return new(Heap) }
+
+// Populate has no effect outside Linux.
+func (*Heap) Populate(int64) {}
+
+// Heap is empty outside Linux.
+type Heap struct{}

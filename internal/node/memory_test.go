@@ -4,11 +4,15 @@ import (
 	"testing"
 )
 
-func TestHeapLimitYieldsToTheLiveHeap(t *testing.T) {
+func TestCollectorSettingsFollowTheLiveHeap(t *testing.T) {
 	budget := newMemoryBudget(DefaultMemoryLimitBytes)
-	for liveBytes, expected := range map[int64]int64{0: 3584 << 20, 2 << 30: 3584 << 20, 3 << 30: 4 << 30} {
-		if limit := budget.getHeapLimit(liveBytes); limit != expected {
-			t.Errorf("limit %d for a live heap of %d bytes, expected %d", limit, liveBytes, expected)
+	for liveBytes, expected := range map[int64]collectorSettings{
+		0:          {gcPercent: 400, memoryLimitBytes: 3968 << 20},
+		2304 << 20: {gcPercent: 50, memoryLimitBytes: 3968 << 20},
+		5 << 30:    {gcPercent: 20, memoryLimitBytes: 7 << 30},
+	} {
+		if settings := budget.getCollectorSettings(liveBytes); settings != expected {
+			t.Errorf("settings %+v for a live heap of %d bytes, expected %+v", settings, liveBytes, expected)
 		}
 	}
 }
