@@ -74,12 +74,12 @@ func (g *group) noteCheckpoint(index uint64) {
 	}
 }
 
-// scheduleCheckpoints starts the checkpoints that are due, oldest first, a few at a time. Once the log has half
-// its maximum size, a group that still needs its older half is due too, however idle it is.
+// scheduleCheckpoints starts the checkpoints that are due, oldest first, a few at a time. A group that
+// keeps the log at half its maximum size is due too, however idle it is.
 func (h *Host) scheduleCheckpoints() {
 	var due []*group
 	busyCount, stats := 0, h.log.Stats()
-	isLogLarge := h.getLogBytes() > h.tuning.MaxLogBytes/2
+	pinningSegment := stats.LastSegment - min(stats.LastSegment, uint64(h.tuning.MaxLogBytes/2/h.tuning.SegmentBytes))
 	for _, g := range h.groups {
 		g.startRequestedCheckpoint()
 		if g.checkpoints.isBusy {
@@ -88,7 +88,7 @@ func (h *Host) scheduleCheckpoints() {
 		if !g.canStartCheckpoint() || g.dispatched.index <= max(g.checkpointIndex, g.initial.index) {
 			continue
 		}
-		pinsLog := isLogLarge && g.getSegmentAfter(g.checkpointIndex) <= (h.firstSegment+stats.LastSegment)/2
+		pinsLog := g.getSegmentAfter(g.checkpointIndex) < pinningSegment
 		if pinsLog || g.checkpoints.remainingBytes <= 0 || h.now >= g.checkpoints.dueTime {
 			due = append(due, g)
 		}

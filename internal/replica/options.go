@@ -57,12 +57,12 @@ type Tuning struct {
 	// default is 30 s.
 	CheckpointInterval time.Duration
 	// CheckpointLogBytes is the mean size of the entries after which a group saves a checkpoint sooner.
-	// The default is 64 MiB.
+	// The default is 128 MiB.
 	CheckpointLogBytes int64
 	// SegmentBytes is the size of a write-ahead log file. The default is 16 MiB.
 	SegmentBytes int64
 	// MaxLogBytes is the size of the write-ahead log above which entries are no longer kept for a
-	// follower that lags, so that it needs a snapshot. The default is 2 GiB.
+	// follower that lags, so that it needs a snapshot. The default is 4 GiB.
 	MaxLogBytes int64
 	// EntryCacheBytes bounds the durable entries that each group keeps in memory. The default is 16 MiB.
 	EntryCacheBytes int64
@@ -83,9 +83,9 @@ func (t Tuning) withDefaults() Tuning {
 	t.MinElectionTimeout = cmp.Or(t.MinElectionTimeout, 250*time.Millisecond)
 	t.MaxElectionTimeout = max(cmp.Or(t.MaxElectionTimeout, 750*time.Millisecond), t.MinElectionTimeout)
 	t.CheckpointInterval = cmp.Or(t.CheckpointInterval, 30*time.Second)
-	t.CheckpointLogBytes = cmp.Or(t.CheckpointLogBytes, 64<<20)
+	t.CheckpointLogBytes = cmp.Or(t.CheckpointLogBytes, 128<<20)
 	t.SegmentBytes = cmp.Or(t.SegmentBytes, 16<<20)
-	t.MaxLogBytes = cmp.Or(t.MaxLogBytes, 2<<30)
+	t.MaxLogBytes = cmp.Or(t.MaxLogBytes, 4<<30)
 	t.EntryCacheBytes = cmp.Or(t.EntryCacheBytes, 16<<20)
 	t.CatchUpCount = cmp.Or(t.CatchUpCount, 2)
 	t.SnapshotChunkBytes = cmp.Or(t.SnapshotChunkBytes, 512<<10)
