@@ -3,12 +3,13 @@ package history
 import "sync/atomic"
 
 // Cache holds the branch nodes of the runs of a node's logs, so that a lookup reads only a leaf from
-// the disk. It is direct-mapped and takes no lock.
+// the disk. It is direct-mapped and takes no lock. The logs also share their spare memory through it, and
+// must have the same Options.MemtablePostingCount.
 type Cache struct {
 	slots     []atomic.Pointer[cachedNode]
 	lastRunID atomic.Uint64
-	// sorters keeps scratch memory between runs. A sync.Pool would lose it to the collector in between.
-	sorters [2]atomic.Pointer[postingSorter]
+	sorters   spares[postingSorter]
+	memtables spares[memtable]
 }
 
 type cachedNode struct {
@@ -26,18 +27,22 @@ func (c *Cache) findSlot(runID uint64, number uint32) *atomic.Pointer[cachedNode
 	return &c.slots[mixKey(runID<<32|uint64(number))>>32%uint64(len(c.slots))]
 }
 
-func (c *Cache) takeSorter() *postingSorter {
-	for index := range c.sorters {
-		if sorter := c.sorters[index].Swap(nil); sorter != nil {
-			return sorter
+// spares keeps a few large objects for reuse. A sync.Pool would lose them to the collector in between.
+type spares[T any] [3]atomic.Pointer[T]
+
+// take returns a spare, or nil.
+func (s *spares[T]) take() *T {
+	for index := range s {
+		if spare := s[index].Swap(nil); spare != nil {
+			return spare
 		}
 	}
-	return new(postingSorter)
+	return nil
 }
 
-func (c *Cache) returnSorter(sorter *postingSorter) {
-	for index := range c.sorters {
-		if c.sorters[index].CompareAndSwap(nil, sorter) {
+func (s *spares[T]) put(spare *T) {
+	for index := range s {
+		if s[index].CompareAndSwap(nil, spare) {
 			return
 		}
 	}

@@ -1,5 +1,7 @@
 package history
 
+import "time"
+
 // The backlog at which the apply queue runs the jobs itself, which bounds the memory of a log on a slow disk.
 const (
 	maxBufferCount   = 256
@@ -64,14 +66,27 @@ func (l *Log) takeJobs(isTask bool) []job {
 }
 
 // startTask runs task in the background, and makes Close wait for it.
-func (l *Log) startTask(task func()) {
+func (l *Log) startTask(task func()) { l.runtime.RunInBackground(l.registerTask(task)) }
+
+// startPacedTask is startTask after the delay that the budget sets for the step that began at startTime.
+func (l *Log) startPacedTask(startTime time.Duration, urgency int, task func()) {
+	if l.maintenance == nil {
+		l.startTask(task)
+		return
+	}
+	registered := l.registerTask(task)
+	l.maintenance.ScheduleStep(startTime, urgency, func() { l.runtime.RunInBackground(registered) })
+}
+
+// registerTask makes Close wait until the returned function has run task.
+func (l *Log) registerTask(task func()) func() {
 	l.mutex.Lock()
+	defer l.mutex.Unlock()
 	l.taskCount++
-	l.mutex.Unlock()
-	l.runtime.RunInBackground(func() {
+	return func() {
 		task()
 		l.finishTask()
-	})
+	}
 }
 
 func (l *Log) finishTask() {

@@ -12,6 +12,7 @@ import (
 
 	pb "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/command"
+	"github.com/dovetailforge/meridian/internal/pacing"
 	"github.com/dovetailforge/meridian/internal/platform"
 )
 
@@ -39,18 +40,23 @@ type Log struct {
 	bufferPageCount  uint64
 	isClosed         atomic.Bool
 	lastRunNumber    atomic.Uint64
-	spareMemtable    atomic.Pointer[memtable]
-	archive          *Archive
-	archiveProgress  archiveProgress
+	maintenance      *pacing.Budget
+	// viewCount is the number of open views, which is incremented under mutex. spareBuffers are in none of them.
+	viewCount       atomic.Int32
+	spareBuffers    spares[pageBuffer]
+	archive         *Archive
+	archiveProgress archiveProgress
 	// confirmedSegmentCount is the number of sealed segments in the last confirmed state.
 	confirmedSegmentCount atomic.Uint64
 	// sealedTimestamp is at least the timestamp of every record in a sealed segment.
 	sealedTimestamp atomic.Int64
 
 	// The apply queue owns these fields.
-	tail           tail
-	memtable       *memtable
-	recentRequests recentRequests
+	tail     tail
+	memtable *memtable
+	// freezePostingCount is the size at which memtable is frozen.
+	freezePostingCount int
+	recentRequests     recentRequests
 	// maxLateness is the most by which the timestamp of a late record is below that of an earlier record.
 	maxLateness int64
 	// queuedPageCount is the number of pages that have been given to jobs.
@@ -93,7 +99,7 @@ func (l *Log) Append(record *pb.TransactionRecord) {
 	if l.indexRecord(record, address, isLate) {
 		l.maxLateness = max(l.maxLateness, l.tail.openPage.maxTimestamp-record.Timestamp)
 	}
-	if l.memtable.postingCount >= l.memtableCapacity {
+	if l.memtable.postingCount >= l.freezePostingCount {
 		l.freezeMemtable()
 	}
 }
@@ -144,7 +150,12 @@ func (l *Log) replaceBuffer() *pageBuffer {
 }
 
 func (l *Log) addBuffer() *pageBuffer {
-	added := &pageBuffer{firstPage: l.tail.pageNumber, data: make([]byte, l.bufferPageCount*pageBytes)}
+	added := l.spareBuffers.take()
+	if added == nil {
+		added = &pageBuffer{data: make([]byte, l.bufferPageCount*pageBytes)}
+	}
+	added.firstPage = l.tail.pageNumber
+	clear(added.data)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.buffers = append(l.buffers, added)
@@ -161,7 +172,9 @@ func (l *Log) queueCompletePages() {
 		}
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
-		l.buffers = slices.Clone(l.buffers[1:])
+		if l.buffers = slices.Clone(l.buffers[1:]); l.viewCount.Load() == 0 {
+			l.spareBuffers.put(buffer)
+		}
 		return nil
 	}})
 }
@@ -170,8 +183,8 @@ func (l *Log) queueCompletePages() {
 func (l *Log) freezeMemtable() {
 	frozen := l.memtable
 	frozen.endAddress, frozen.maxTimestamp = l.tail.getEndAddress(), l.tail.openPage.maxTimestamp
-	l.recentRequests.startMemtable()
-	if l.memtable = l.spareMemtable.Swap(nil); l.memtable == nil {
+	l.freezePostingCount = l.memtableCapacity
+	if l.memtable = l.cache.memtables.take(); l.memtable == nil {
 		l.memtable = newMemtableLike(frozen)
 	}
 	l.updateVersion(func(next *version) { next.memtables = append(next.memtables, l.memtable) })

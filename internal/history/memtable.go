@@ -46,10 +46,13 @@ func newMemtableLike(full *memtable) *memtable {
 	return created
 }
 
-// reset empties the memtable and keeps its memory.
+// reset empties the memtable and keeps the memory that it used.
 func (m *memtable) reset() {
 	m.postingCount = 0
 	for index := range indexCount {
+		if length := len(m.postings[index]); length < cap(m.postings[index])/4 {
+			m.postings[index], m.chains[index].links = make([]posting, 0, 2*length), nil
+		}
 		m.postings[index] = m.postings[index][:0]
 		clear(m.chains[index].heads)
 		m.chains[index].links = m.chains[index].links[:0]

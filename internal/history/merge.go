@@ -9,8 +9,8 @@ const (
 	// mergeWidth runs of one level become one run of the next. A lookup therefore searches about
 	// mergeWidth/2 runs more each time that the log has grown by this factor.
 	mergeWidth = 8
-	// mergeStepPostingCount bounds one background task to a few milliseconds.
-	mergeStepPostingCount = 1 << 17
+	// mergeStepPostingCount bounds one background task to about a millisecond.
+	mergeStepPostingCount = 1 << 15
 )
 
 // merge combines adjacent runs in steps, so that a long merge delays neither others nor Close.
@@ -58,13 +58,14 @@ func (l *Log) selectMerge() *merge {
 
 // continueMerge runs one step of current, and schedules the next.
 func (l *Log) continueMerge(current *merge) {
+	startTime := l.runtime.MonotonicTime()
 	isComplete, err := l.runMergeStep(current)
 	switch {
 	case err == nil && isComplete:
 		err = l.installMerge(current)
 		l.startMerges()
 	case err == nil && !l.isClosed.Load():
-		l.startTask(func() { l.continueMerge(current) })
+		l.startPacedTask(startTime, l.getMergeUrgency(current), func() { l.continueMerge(current) })
 		return
 	case current.writer != nil:
 		// The next Open deletes the partial file.
@@ -72,6 +73,19 @@ func (l *Log) continueMerge(current *merge) {
 	}
 	l.releaseVersion(current.pinned)
 	_ = l.reportError(err)
+}
+
+// getMergeUrgency rises with each two runs that have reached the level of the inputs since current began.
+func (l *Log) getMergeUrgency(current *merge) int {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	runCount := 0
+	for _, listed := range l.version.runs {
+		if listed.level == current.inputs[0].level {
+			runCount++
+		}
+	}
+	return (runCount - mergeWidth) / 2
 }
 
 func (l *Log) runMergeStep(current *merge) (isComplete bool, err error) {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/dovetailforge/meridian/internal/pacing"
 	"github.com/dovetailforge/meridian/internal/platform"
 )
 
@@ -28,6 +29,8 @@ type Options struct {
 	Cache *Cache
 	// Archive, if it is not nil, is shared by the logs of a node.
 	Archive *Archive
+	// Maintenance paces the merges. With nil they run at full speed.
+	Maintenance *pacing.Budget
 	// SegmentBytes is the size of the segments of a new log, rounded up to 2 KiB. 0 means 64 MiB.
 	SegmentBytes int64
 	// MemtablePostingCount is the number of index entries that are written as one run. 0 means 262,144.
@@ -71,6 +74,7 @@ func newLog(options Options, opened state) *Log {
 		runtime:           options.Runtime,
 		directory:         directory{options.FS, options.Directory},
 		cache:             options.Cache,
+		maintenance:       options.Maintenance,
 		archive:           options.Archive,
 		memtableCapacity:  cmp.Or(options.MemtablePostingCount, defaultMemtablePostingCount),
 		bufferPageCount:   min(ioChunkBytes/pageBytes, opened.pagesPerSegment),
@@ -84,7 +88,9 @@ func newLog(options Options, opened state) *Log {
 	if l.cache == nil {
 		l.cache = NewCache(defaultCacheBytes)
 	}
-	l.recentRequests.keys = make(bloomFilter, max(filterWordBytes, l.getBucketCount()))
+	// Logs with equal load would otherwise write all their runs at the same times.
+	l.freezePostingCount = l.memtableCapacity - int(l.runtime.Random()%uint64(l.memtableCapacity))
+	l.recentRequests = newRecentRequests(max(filterWordBytes, l.getBucketCount()))
 	l.segments.pagesPerSegment, l.segments.openFile = opened.pagesPerSegment, l.openSegmentFile
 	l.writer = segmentWriter{directory: l.directory, pagesPerSegment: opened.pagesPerSegment}
 	l.tail.pageNumber, l.tail.replaceBuffer = opened.pageCount, l.replaceBuffer
@@ -111,11 +117,10 @@ func (l *Log) restoreState(opened state) error {
 			return fmt.Errorf("%s: %w", makeRunName(number), err)
 		}
 		listed.lastSequence, indexedAddress = opened.sequence, listed.endAddress
-		l.recentRequests.maxKey = max(l.recentRequests.maxKey, listed.requests.maxOrderedKey)
+		l.recentRequests.maxForgottenKey = max(l.recentRequests.maxForgottenKey, listed.requests.maxOrderedKey)
 		l.lastRunNumber.Store(max(l.lastRunNumber.Load(), number))
 		l.updateVersion(func(next *version) { next.runs = append(next.runs, listed) })
 	}
-	l.recentRequests.startMemtable()
 	return l.rebuildMemtable(indexedAddress)
 }
 

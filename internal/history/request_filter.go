@@ -89,29 +89,3 @@ func (b *requestFilterBuilder) buildFilter() requestFilter {
 	}
 	return requestFilter{horizon: b.filter.horizon, maxOrderedKey: b.filter.maxOrderedKey, future: slices.Clone(words)}
 }
-
-// recentRequests tells the apply queue that a request ID is new without a lock or a search, which
-// would miss the CPU's cache several times. It has no false negatives, and any doubt leads to the search.
-type recentRequests struct {
-	// keys has the request keys of the current memtable.
-	keys bloomFilter
-	// maxKey is the highest time-ordered key, and maxOlderKey the highest outside the current memtable.
-	maxKey, maxOlderKey uint64
-}
-
-func (r *recentRequests) isNew(key uint64) bool {
-	return r.maxOlderKey < key && key < unorderedRequestBit && !r.keys.mayContain(key)
-}
-
-func (r *recentRequests) addKey(key uint64) {
-	if key < unorderedRequestBit {
-		r.maxKey = max(r.maxKey, key)
-		r.keys.addKey(key)
-	}
-}
-
-// startMemtable makes all keys so far older ones.
-func (r *recentRequests) startMemtable() {
-	r.maxOlderKey = r.maxKey
-	clear(r.keys)
-}

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"encoding/binary"
 
 	"github.com/dovetailforge/meridian/internal/codec"
@@ -11,7 +12,7 @@ const (
 	ioChunkBytes = 64 << 10
 	// writebackBytes is how much a growing file may hold before its write-back is started. A larger burst
 	// at the next fsync would delay the fsyncs of the WAL.
-	writebackBytes  = 4 << 20
+	writebackBytes  = 1 << 20
 	maxPostingBytes = 2 * binary.MaxVarintLen64
 )
 
@@ -35,7 +36,10 @@ type runWriter struct {
 
 // newRunWriter starts the first tree of output, whose summary lacks only the trees and the filter.
 func newRunWriter(output *run) *runWriter {
-	return &runWriter{run: output, requests: newRequestFilterBuilder(output.maxTimestamp), leaf: make([]byte, 0, nodeBytes)}
+	return &runWriter{
+		run: output, requests: newRequestFilterBuilder(output.maxTimestamp),
+		leaf: make([]byte, 0, nodeBytes), output: make([]byte, 0, ioChunkBytes),
+	}
 }
 
 // addPosting appends a posting to the current tree. It drops a repetition of the last one.
@@ -123,8 +127,7 @@ func (w *runWriter) writeOutput() {
 	w.output = w.output[:0]
 }
 
-// finishRun writes the summary after the last tree. It does not sync the file: most runs are merged
-// before a state lists them, and then never have to reach the disk.
+// finishRun writes the summary after the last tree. The file is synced when a state first lists it.
 func (w *runWriter) finishRun() error {
 	w.run.requests = w.requests.buildFilter()
 	w.output = append(w.output, w.run.encode(w.run.number)...)
@@ -134,8 +137,8 @@ func (w *runWriter) finishRun() error {
 
 // writeMemtable writes all trees from the postings of a frozen memtable.
 func (w *runWriter) writeMemtable(table *memtable) error {
-	sorter := w.run.cache.takeSorter()
-	defer w.run.cache.returnSorter(sorter)
+	sorter := cmp.Or(w.run.cache.sorters.take(), new(postingSorter))
+	defer w.run.cache.sorters.put(sorter)
 	for _, postings := range table.postings {
 		for _, sorted := range sorter.sortPostings(postings) {
 			w.addPosting(sorted)

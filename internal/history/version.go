@@ -50,7 +50,7 @@ func (l *Log) releaseVersion(released *version) {
 	for _, listed := range released.memtables {
 		if listed.referenceCount.Add(-1) == 0 {
 			listed.reset()
-			l.spareMemtable.Store(listed)
+			l.cache.memtables.put(listed)
 		}
 	}
 }

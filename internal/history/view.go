@@ -32,12 +32,16 @@ func (l *Log) initializeView(view *View) {
 	view.log, view.postings, view.maxLateness = l, l.memtable.postings, l.maxLateness
 	view.pageCount, view.openPage = l.tail.pageNumber, l.tail.openPage
 	l.mutex.Lock()
+	l.viewCount.Add(1)
 	view.version, view.buffers = l.version.acquire(), l.buffers
 	l.mutex.Unlock()
 }
 
 // Close releases the view. It runs on any goroutine, once.
-func (v *View) Close() { v.log.releaseVersion(v.version) }
+func (v *View) Close() {
+	v.log.viewCount.Add(-1)
+	v.log.releaseVersion(v.version)
+}
 
 // FindRequest returns the record with the result or the rejection of (actor, requestID), or nil.
 func (v *View) FindRequest(actor uint64, requestID command.RequestID) (*pb.TransactionRecord, error) {

@@ -21,6 +21,7 @@ import (
 	"github.com/dovetailforge/meridian/internal/auth"
 	"github.com/dovetailforge/meridian/internal/gateway"
 	"github.com/dovetailforge/meridian/internal/history"
+	"github.com/dovetailforge/meridian/internal/pacing"
 	"github.com/dovetailforge/meridian/internal/platform"
 	"github.com/dovetailforge/meridian/internal/replica"
 	"github.com/dovetailforge/meridian/internal/shardserver"
@@ -30,7 +31,9 @@ import (
 )
 
 const (
-	lockFileName             = "lock"
+	lockFileName = "lock"
+	// maintenanceCoreFraction is the share of the cores for merges and compactions that have no backlog.
+	maintenanceCoreFraction  = 1.0 / 16
 	profileReadHeaderTimeout = 10 * time.Second
 )
 
@@ -176,7 +179,8 @@ func (p *process) start() error {
 func (p *process) openCore() (err error) {
 	budget := newMemoryBudget(p.config.MemoryLimitBytes)
 	budget.configureCollector()
-	historyOptions := history.Options{Cache: history.NewCache(budget.historyCacheBytes), Archive: p.archive, SegmentBytes: p.config.Archive.SegmentBytes}
+	maintenance := pacing.NewBudget(p.runtime, float64(runtime.GOMAXPROCS(0))*maintenanceCoreFraction)
+	historyOptions := history.Options{Maintenance: maintenance, Cache: history.NewCache(budget.historyCacheBytes), Archive: p.archive, SegmentBytes: p.config.Archive.SegmentBytes}
 	options := CoreOptions{
 		NodeID: platform.NodeID(p.identity.Node), Location: p.location, Topology: topology.State{Topology: p.identity.Topology},
 		Runtime: p.runtime, Network: p.transport, FS: vfs.Default, Directory: p.config.DataDirectory, Logger: p.logger,

@@ -169,7 +169,7 @@ func (s *Server) openStorage(genesis []byte, fail func(error)) (err error) {
 	fs := s.options.FS
 	s.store, err = store.Open(store.Options{
 		FS: fs, Directory: fs.PathJoin(s.directory, storeDirectoryName), Cache: s.options.Cache,
-		Deterministic: s.options.Deterministic, Fatal: fail,
+		Maintenance: s.options.History.Maintenance, Deterministic: s.options.Deterministic, Fatal: fail,
 	})
 	if err != nil {
 		return err

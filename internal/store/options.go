@@ -7,6 +7,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/dovetailforge/meridian/internal/pacing"
 )
 
 // The tuning of Pebble. journal/storage.md has the measurements.
@@ -32,6 +34,8 @@ type Options struct {
 	Directory string
 	// Cache is shared by the stores of a node. With nil, the store has a small cache of its own.
 	Cache *Cache
+	// Maintenance paces the compactions. With nil they run at full speed.
+	Maintenance *pacing.Budget
 	// Fatal receives a failed read or compaction, after which the replica cannot continue. It may be nil.
 	Fatal func(error)
 	// Deterministic turns off Pebble's background work, so that a simulation replays exactly. Tables

@@ -8,14 +8,14 @@ import (
 
 // reader implements rows.Reader on a database or a snapshot.
 type reader struct {
-	source  pebble.Reader
-	options Options
+	source    pebble.Reader
+	options   Options
+	iterators *iteratorPool
 }
 
 // Get implements rows.Reader.
 func (r *reader) Get(key, buffer []byte) ([]byte, bool) {
-	// Pebble's Get skips the bloom filters of the last level, where most absent keys end their search.
-	iterator, err := r.source.NewIter(&pebble.IterOptions{UseL6Filters: true})
+	iterator, err := r.iterators.acquire(r.source)
 	r.checkError(err)
 	found := iterator.SeekPrefixGE(key)
 	if found {
@@ -23,7 +23,7 @@ func (r *reader) Get(key, buffer []byte) ([]byte, bool) {
 		value, err = iterator.ValueAndErr()
 		buffer = append(buffer, value...)
 	}
-	r.checkError(errors.Join(err, iterator.Close()))
+	r.checkError(errors.Join(err, r.iterators.release(iterator)))
 	return buffer, found
 }
 

@@ -31,6 +31,7 @@ const stagingFileName = "staging"
 type Store struct {
 	reader
 	database      *pebble.DB
+	files         *pacedFiles
 	options       Options
 	writerOptions sstable.WriterOptions
 	readerOptions sstable.ReaderOptions
@@ -40,7 +41,11 @@ type Store struct {
 
 // Open opens the store in options.Directory, or creates an empty one.
 func Open(options Options) (*Store, error) {
+	files, iterators := &pacedFiles{FS: options.FS, budget: options.Maintenance}, new(iteratorPool)
 	pebbleOptions := makePebbleOptions(options)
+	pebbleOptions.FS = files
+	// The event holds a mutex that closing an iterator needs. An idle iterator has no error.
+	pebbleOptions.EventListener.CompactionEnd = func(pebble.CompactionInfo) { go func() { _ = iterators.invalidate() }() }
 	if err := removeOptionsFiles(options); err != nil {
 		return nil, wrapError("open", options.Directory, err)
 	}
@@ -55,7 +60,8 @@ func Open(options Options) (*Store, error) {
 		database.TestOnlyWaitForCleaning()
 	}
 	store := &Store{
-		reader:        reader{source: database, options: options},
+		reader:        reader{source: database, options: options, iterators: iterators},
+		files:         files,
 		database:      database,
 		options:       options,
 		writerOptions: pebbleOptions.MakeWriterOptions(0, database.TableFormat()),
@@ -105,7 +111,9 @@ func (s *Store) ingestTable(writeRows func(*sstable.Writer) error) error {
 	if err := errors.Join(writeRows(writer), writer.Close()); err != nil {
 		return wrapError("write table", s.options.Directory, err)
 	}
-	return wrapError("ingest table", s.options.Directory, s.database.Ingest(context.Background(), []string{path}))
+	err = s.database.Ingest(context.Background(), []string{path})
+	s.files.setBacklog(s.database.Metrics().Levels[0].Sublevels)
+	return wrapError("ingest table", s.options.Directory, errors.Join(err, s.iterators.invalidate()))
 }
 
 // Export creates directory, which must not exist, and fills it with a synced copy of the store that
@@ -124,7 +132,8 @@ func (s *Store) Close() error {
 			return nil
 		}
 	}
-	return wrapError("close", s.options.Directory, s.database.Close())
+	s.files.urgency.Store(closingUrgency)
+	return wrapError("close", s.options.Directory, errors.Join(s.iterators.invalidate(), s.database.Close()))
 }
 
 // Snapshot is a rows.Reader of the store's content at one instant.
@@ -136,11 +145,11 @@ type Snapshot struct {
 // NewSnapshot returns a snapshot that later commits do not change. The caller closes it.
 func (s *Store) NewSnapshot() *Snapshot {
 	snapshot := s.database.NewSnapshot()
-	return &Snapshot{reader: reader{source: snapshot, options: s.options}, snapshot: snapshot}
+	return &Snapshot{reader: reader{source: snapshot, options: s.options, iterators: new(iteratorPool)}, snapshot: snapshot}
 }
 
 // Close releases the snapshot.
-func (s *Snapshot) Close() error { return s.snapshot.Close() }
+func (s *Snapshot) Close() error { return errors.Join(s.iterators.invalidate(), s.snapshot.Close()) }
 
 // verifySequenceNumbers detects a damaged manifest. Pebble takes a record with a wrong checksum for a torn
 // tail, and drops it and all later ones. That is harmless if it leaves an earlier checkpoint. But the first

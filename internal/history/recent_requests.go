@@ -1,0 +1,58 @@
+package history
+
+const (
+	requestGenerationCount = 8
+	// recentBytesPerKey makes about 1 in 2,000 lookups a false positive.
+	recentBytesPerKey = 4
+)
+
+// recentRequests tells the apply queue that a request ID is new without a lock or a search, which
+// would miss the CPU's cache several times. It has no false negatives, and any doubt leads to the search.
+//
+// It remembers over 100,000 time-ordered keys, so that requests that were delayed by seconds stay cheap:
+// a backlog must not slow down the shard that has to work it off.
+type recentRequests struct {
+	// generations is in order of age, the newest first.
+	generations [requestGenerationCount]requestGeneration
+	// keyCount is the number of keys in the newest generation.
+	keyCount int
+	// maxForgottenKey is the highest time-ordered key of the log that may be in no generation.
+	maxForgottenKey uint64
+}
+
+type requestGeneration struct {
+	keys   bloomFilter
+	maxKey uint64
+}
+
+// newRecentRequests returns a set whose generations have filterBytes each, a length of a bloomFilter.
+func newRecentRequests(filterBytes int) (created recentRequests) {
+	for index := range created.generations {
+		created.generations[index].keys = make(bloomFilter, filterBytes)
+	}
+	return created
+}
+
+func (r *recentRequests) isNew(key uint64) bool {
+	for index := range r.generations {
+		if generation := &r.generations[index]; key <= generation.maxKey && generation.keys.mayContain(key) {
+			return false
+		}
+	}
+	return r.maxForgottenKey < key && key < unorderedRequestBit
+}
+
+func (r *recentRequests) addKey(key uint64) {
+	if key >= unorderedRequestBit {
+		return
+	}
+	newest := &r.generations[0]
+	if r.keyCount++; r.keyCount*recentBytesPerKey > len(newest.keys) {
+		oldest := r.generations[requestGenerationCount-1]
+		copy(r.generations[1:], r.generations[:])
+		clear(oldest.keys)
+		*newest, r.keyCount, r.maxForgottenKey = requestGeneration{keys: oldest.keys}, 1, max(r.maxForgottenKey, oldest.maxKey)
+	}
+	newest.maxKey = max(newest.maxKey, key)
+	newest.keys.addKey(key)
+}

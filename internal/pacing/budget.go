@@ -1,0 +1,64 @@
+// Package pacing spreads a node's deferrable work over time.
+package pacing
+
+import (
+	"sync"
+	"time"
+
+	"github.com/dovetailforge/meridian/internal/platform"
+)
+
+const (
+	// maxStepDuration bounds the charge for one step. A longer one was blocked or preempted.
+	maxStepDuration = 10 * time.Millisecond
+	// minDelay is the shortest delay that is worth a timer. Shorter ones accumulate.
+	minDelay = 2 * time.Millisecond
+)
+
+// Budget limits the tasks that share it to a number of cores in total. A task works in steps of about a
+// millisecond, and waits after each.
+//
+// The shards of a node have equal load, so their merges and compactions become due in the same second.
+// Without a common limit they take every core for as long as they last, which grows with the data.
+//
+// A task that falls behind raises its urgency from 0. Each increment doubles its speed, so a budget that is too
+// small never leaves an unbounded backlog. A Budget is safe for concurrent use.
+type Budget struct {
+	runtime   platform.Runtime
+	timers    platform.Queue
+	coreCount float64
+
+	mutex sync.Mutex
+	// nextStepTime is when the steps so far will have used no more than coreCount on average.
+	nextStepTime time.Duration
+}
+
+// NewBudget returns a budget of coreCount cores, which is positive.
+func NewBudget(runtime platform.Runtime, coreCount float64) *Budget {
+	return &Budget{runtime: runtime, timers: runtime.NewQueue("pacing"), coreCount: coreCount}
+}
+
+// BeginStep returns the startTime of a step that begins now.
+func (b *Budget) BeginStep() (startTime time.Duration) { return b.runtime.MonotonicTime() }
+
+// EndStep charges the step that began at startTime, and returns the delay before the task's next step.
+func (b *Budget) EndStep(startTime time.Duration, urgency int) time.Duration {
+	now := b.runtime.MonotonicTime()
+	duration := min(now-startTime, maxStepDuration)
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.nextStepTime = max(b.nextStepTime, now-duration) + time.Duration(float64(duration>>urgency)/b.coreCount)
+	if delay := (b.nextStepTime - now) >> urgency; delay >= minDelay {
+		return delay
+	}
+	return 0
+}
+
+// ScheduleStep calls EndStep, and after the delay startNextStep, which must not block.
+func (b *Budget) ScheduleStep(startTime time.Duration, urgency int, startNextStep func()) {
+	if delay := b.EndStep(startTime, urgency); delay > 0 {
+		b.timers.PostAfter(delay, startNextStep)
+	} else {
+		startNextStep()
+	}
+}
