@@ -135,7 +135,7 @@ func (g *group) forgetLeader() {
 
 // canLead reports whether the replica may ask for votes.
 func (g *group) canLead() bool {
-	return g.configuration.hasVoter(g.replica) && !g.isSuspect && !g.lastEntry.isBefore(g.floor) && !g.host.disk.isFull
+	return g.configuration.hasVoter(g.replica) && g.isTrusted() && !g.host.disk.isFull
 }
 
 func (g *group) campaignIfDue() {
@@ -164,7 +164,10 @@ func (g *group) admitElectionMessage(m *raftpb.Message) bool {
 	case raftpb.MsgPreVoteResp:
 		return !g.election.hasYielded || m.GetReject()
 	case raftpb.MsgVoteResp:
-		return true
+		// A vote for another log belongs to a campaign in the same term that an old disk has forgotten.
+		return m.GetReject() || m.GetLogTerm() == g.lastEntry.term
+	case raftpb.MsgVote:
+		g.candidateLogTerms[ID(m.GetFrom())] = m.GetLogTerm()
 	}
 	candidateLog := entryID{m.GetLogTerm(), m.GetIndex()}
 	if m.GetType() == raftpb.MsgPreVote {

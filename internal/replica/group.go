@@ -55,6 +55,8 @@ type group struct {
 	lastChangeIndex uint64
 	// members has an element for each member of configuration, sorted by ID.
 	members []*member
+	// candidateLogTerms holds the term of the last log entry in each replica's latest vote request.
+	candidateLogTerms map[ID]uint64
 
 	election    electionState
 	leading     leaderState
@@ -111,7 +113,7 @@ func (g *group) runMaintenance() {
 	case g.raft == nil:
 	case g.isSuspect:
 		g.queryMembership()
-		g.sendProbes()
+		g.advanceRecovery()
 	case g.isLeader():
 		g.advanceUploads()
 		g.reconcileMembers()
@@ -138,7 +140,7 @@ func (g *group) handleMessage(m *message) {
 		g.handleRemoval(m.configuration)
 	case g.isSuspect:
 		if isHeartbeat {
-			g.observeLeaderWhileSuspect(m.term)
+			g.recovery.leader = m.from
 		}
 	case m.kind == messageRaft:
 		g.handleRaftMessage(m.raft)
@@ -292,6 +294,8 @@ func (g *group) sendRaftMessage(m *raftpb.Message) {
 		return
 	case raftpb.MsgHeartbeatResp:
 		m.Index = new(g.getAppliedIndex())
+	case raftpb.MsgVoteResp:
+		m.LogTerm = new(g.candidateLogTerms[ID(m.GetTo())])
 	}
 	if isPeerMessage(m.GetType()) {
 		g.sendMessage(message{kind: messageRaft, to: ID(m.GetTo()), raft: m})

@@ -17,13 +17,14 @@ const initialTerm = 1
 
 func (h *Host) addGroup(id GroupID, stored storedReplica) *group {
 	g := &group{
-		host:             h,
-		id:               id,
-		logger:           h.logger.With("group", id, "replica", stored.replica.String()),
-		storedReplica:    stored,
-		writtenHardState: stored.hardState,
-		applyQueue:       h.runtime.NewQueue(fmt.Sprintf("apply-%d", id)),
-		creationTime:     h.now,
+		host:              h,
+		id:                id,
+		logger:            h.logger.With("group", id, "replica", stored.replica.String()),
+		storedReplica:     stored,
+		writtenHardState:  stored.hardState,
+		applyQueue:        h.runtime.NewQueue(fmt.Sprintf("apply-%d", id)),
+		candidateLogTerms: map[ID]uint64{},
+		creationTime:      h.now,
 	}
 	delete(h.removedGroups, id)
 	h.groupsByID[id] = g

@@ -13,7 +13,8 @@ const wireVersion = 1
 type messageKind byte
 
 const (
-	// messageRaft: raft. A MsgHeartbeatResp carries the sender's applied index in Index.
+	// messageRaft: raft. A MsgHeartbeatResp carries the sender's applied index in Index, and a MsgVoteResp
+	// repeats the LogTerm of its request.
 	messageRaft messageKind = iota + 1
 	// messageConfirm asks a voter whether term is still its term: term, number (the round).
 	messageConfirm
@@ -23,7 +24,7 @@ const (
 	messageResign
 	// messageProbe comes from a suspect replica: number (the nonce), fenceTerm.
 	messageProbe
-	// messageProbeReply: number, fenceTerm, term, entry (the log position), configuration.
+	// messageProbeReply: number, fenceTerm, term, entry (the log position), committedTerm, isTrusted, configuration.
 	messageProbeReply
 	// messageMissing says that the sender's node does not hold the replica that a heartbeat was for.
 	messageMissing
@@ -49,6 +50,8 @@ type message struct {
 	raft          *raftpb.Message
 	term, number  uint64
 	fenceTerm     uint64
+	committedTerm uint64
+	isTrusted     bool
 	entry         entryID
 	configuration configuration
 	manifest      []byte
@@ -84,6 +87,7 @@ func (b *frameBuilder) addMessage(m *message) {
 		b.addRaftMessage(m.raft)
 	} else {
 		b.buffer = codec.AppendUint(codec.AppendUint(codec.AppendUint(b.buffer, m.term), m.number), m.fenceTerm)
+		b.buffer = codec.AppendBool(codec.AppendUint(b.buffer, m.committedTerm), m.isTrusted)
 		b.buffer = codec.AppendBytes(appendConfiguration(appendEntryID(b.buffer, m.entry), m.configuration), m.manifest)
 	}
 	b.totalBytes += len(b.buffer) - previousBytes
@@ -139,6 +143,7 @@ func decodeFrame(frame []byte, visit func(message)) error {
 			m.term = m.raft.GetTerm()
 		} else {
 			m.term, m.number, m.fenceTerm = reader.Uint(), reader.Uint(), reader.Uint()
+			m.committedTerm, m.isTrusted = reader.Uint(), reader.Bool()
 			m.entry, m.configuration, m.manifest = readEntryID(&reader), readConfiguration(&reader), reader.Bytes()
 		}
 		if reader.Err() == nil {

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"errors"
 	"slices"
 
 	"github.com/dovetailforge/meridian/internal/wal"
@@ -21,24 +20,34 @@ import (
 // The replica then stores the fence as its term and the highest log position as its floor. It never again
 // votes for a log that ends before the floor, its own included, so it cannot help to elect a leader that
 // lacks an entry which it once acknowledged.
+//
+// If a voter stays silent, the others can stand in for it, provided that they have a quorum without the replica.
+//
+//  1. The terms of a quorum of trusted voters, which are neither suspect nor below their floors, give a fence
+//     above every term that has had a leader. The silent voter may still be a candidate in a higher one.
+//  2. The round ends when a voter reports a committed entry of a term at or above the fence. That entry is newer
+//     than all that the replica forgot, so no candidate that holds a forgotten vote can win any more.
+//
+// A suspect replica never gives up its ID or its data, so an operator can always confirm its disk.
 
-// maxSuspectHeartbeatCount is the number of one leader's heartbeats after which a suspect replica that still
-// lacks an answer gives up its ID. That cannot be undone and costs a snapshot, so it waits 20 s at the default
-// interval: the leader has usually replaced a lost voter by then, which lets the recovery complete.
-const maxSuspectHeartbeatCount = 800
+// maxProbeRetryCount is how often the first round is repeated before a trusted quorum ends it: 1 s by default.
+const maxProbeRetryCount = 10
 
 type recoveryState struct {
 	nonce uint64
 	// fenceTerm is 0 in the first round.
-	fenceTerm     uint64
-	configuration configuration
-	// responders, highestTerm and highestEntry cover the replies of the present round.
-	responders   []ID
-	highestTerm  uint64
-	highestEntry entryID
-	// heartbeatCount counts the heartbeats from the leader of leaderTerm.
-	leaderTerm     uint64
-	heartbeatCount int
+	fenceTerm uint64
+	// isFenceComplete reports that fenceTerm was derived from the terms of all voters.
+	isFenceComplete bool
+	configuration   configuration
+	retryCount      int
+	// leader sent the last heartbeat. It is probed too, because all voters of configuration may have been replaced.
+	leader ID
+	// responders, trustedResponders and highestEntry cover the replies of the present round.
+	responders, trustedResponders []ID
+	highestEntry                  entryID
+	// highestTerm, and committedTerm of the latest committed entry, cover all replies.
+	highestTerm, committedTerm uint64
 }
 
 func (g *group) startRecovery() {
@@ -46,7 +55,7 @@ func (g *group) startRecovery() {
 	// The committed entries in the log may change the configuration.
 	g.processReady()
 	g.recovery.configuration = g.getKnownConfiguration()
-	g.sendProbes()
+	g.advanceRecovery()
 }
 
 // getAwaitedVoters returns the voters that have not answered the present round.
@@ -59,27 +68,47 @@ func (g *group) getAwaitedVoters() []ID {
 	})
 }
 
-// sendProbes repeats the present round, or ends it if all have answered.
-func (g *group) sendProbes() {
-	r, awaited := g.recovery, g.getAwaitedVoters()
-	// A voter that has answered is asked again, because it may since have removed a silent one.
+func (r *recoveryState) hasTrustedQuorum() bool {
+	trustedCount := 0
 	for _, id := range r.configuration.voters {
-		if id != g.replica && len(awaited) > 0 {
-			g.sendMessage(message{kind: messageProbe, to: id, number: r.nonce, fenceTerm: r.fenceTerm})
+		if slices.Contains(r.trustedResponders, id) {
+			trustedCount++
 		}
 	}
+	return trustedCount >= r.configuration.getQuorumSize()
+}
+
+func (r *recoveryState) hasCommitAfterFence() bool {
+	return r.fenceTerm != 0 && r.committedTerm >= r.fenceTerm
+}
+
+// advanceRecovery ends the present round if its replies suffice, and otherwise repeats it.
+func (g *group) advanceRecovery() {
+	r, hasAllReplies := g.recovery, len(g.getAwaitedVoters()) == 0
 	switch {
-	case len(awaited) > 0:
-	case r.fenceTerm == 0:
-		r.fenceTerm = max(r.highestTerm, g.raft.BasicStatus().GetTerm()) + 2
-		r.responders, r.highestEntry = nil, entryID{}
-		g.sendProbes()
-	default:
-		g.logger.Info("recovered", "fence_term", r.fenceTerm, "floor_term", r.highestEntry.term, "floor_index", r.highestEntry.index)
-		g.advanceTerm(r.fenceTerm)
+	case hasAllReplies && r.isFenceComplete || r.hasCommitAfterFence():
+		g.logger.Info("recovered", "fence_term", r.fenceTerm, "floor_term", r.highestEntry.term, "floor_index", r.highestEntry.index,
+			"silent_voters", g.getAwaitedVoters())
+		g.advanceTerm(max(r.fenceTerm, r.committedTerm))
 		g.processReady()
 		g.floor = getLaterEntry(g.floor, r.highestEntry)
 		g.endSuspicion()
+	case hasAllReplies || r.fenceTerm == 0 && r.retryCount >= maxProbeRetryCount && r.hasTrustedQuorum():
+		r.fenceTerm, r.isFenceComplete = max(r.highestTerm, g.raft.BasicStatus().GetTerm())+2, hasAllReplies
+		r.responders, r.trustedResponders, r.highestEntry = nil, nil, entryID{}
+		g.advanceRecovery()
+	default:
+		r.retryCount++
+		// A voter that has answered is asked again, because it may since have committed an entry or removed a silent voter.
+		recipients := r.configuration.voters
+		if r.leader != 0 && !r.configuration.hasVoter(r.leader) {
+			recipients = append(slices.Clone(recipients), r.leader)
+		}
+		for _, id := range recipients {
+			if id != g.replica {
+				g.sendMessage(message{kind: messageProbe, to: id, number: r.nonce, fenceTerm: r.fenceTerm})
+			}
+		}
 	}
 }
 
@@ -107,6 +136,8 @@ func (g *group) handleProbe(m *message) {
 		fenceTerm:     m.fenceTerm,
 		term:          g.hardState.term,
 		entry:         getLaterEntry(g.lastEntry, g.floor),
+		committedTerm: g.dispatched.term,
+		isTrusted:     g.isTrusted(),
 		configuration: g.getKnownConfiguration(),
 	}
 	var records []wal.Record
@@ -125,31 +156,23 @@ func (g *group) handleProbeReply(m *message) {
 		r.configuration = m.configuration
 	}
 	r.highestTerm, r.highestEntry = max(r.highestTerm, m.term), getLaterEntry(r.highestEntry, m.entry)
+	r.committedTerm = max(r.committedTerm, m.committedTerm)
 	if !slices.Contains(r.responders, m.from) {
 		r.responders = append(r.responders, m.from)
 	}
-	if len(g.getAwaitedVoters()) == 0 {
-		g.sendProbes()
+	if m.isTrusted && !slices.Contains(r.trustedResponders, m.from) {
+		r.trustedResponders = append(r.trustedResponders, m.from)
+	}
+	if len(g.getAwaitedVoters()) == 0 || r.hasCommitAfterFence() {
+		g.advanceRecovery()
 	}
 }
 
-// observeLeaderWhileSuspect gives up the replica's ID if a voter stays silent while the others have a quorum.
-func (g *group) observeLeaderWhileSuspect(term uint64) {
-	r := g.recovery
-	// The leader's term may be below this replica's own, which another replica's fence can have raised.
-	if term < r.leaderTerm {
-		return
-	}
-	if term > r.leaderTerm {
-		r.leaderTerm, r.heartbeatCount = term, 0
-	}
-	if r.heartbeatCount++; r.heartbeatCount > maxSuspectHeartbeatCount {
-		g.abandon(errors.New("the disk may be old, and a voter does not answer recovery probes"))
-	}
-}
+// isTrusted reports whether the replica is known to lack nothing that it has promised.
+func (g *group) isTrusted() bool { return !g.isSuspect && !g.lastEntry.isBefore(g.floor) }
 
 func (g *group) confirmDisk() {
-	if g.isSuspect || g.lastEntry.isBefore(g.floor) {
+	if !g.isTrusted() {
 		g.logger.Warn("an operator confirmed the disk", "awaited_voters", g.getAwaitedVoters())
 		g.floor = entryID{}
 		g.endSuspicion()

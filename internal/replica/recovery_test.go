@@ -47,14 +47,52 @@ func TestRebootedNodeStaysSuspectUntilAnOperatorConfirms(t *testing.T) {
 	c.writeValues(1)
 }
 
-func TestSuspectReplicaIsReplacedIfAVoterStaysSilent(t *testing.T) {
+// With one voter of five dead, the others reboot in turn, each with an old disk. A second voter then dies.
+func TestSuspectReplicaRecoversUnderItsIDIfAVoterStaysSilent(t *testing.T) {
 	c := newTestCluster(t, 1, 5, 5)
-	c.cutPower(c.nodes[3:]...)
-	c.startNodes(c.nodes[3])
-	c.waitUntil("the replica follows under a new ID", func() bool {
-		return c.nodes[3].getStatus().State == StateFollower && c.nodes[3].getStatus().Replica != InitialID(4)
-	})
+	c.cutPower(c.nodes[4])
+	for _, n := range c.nodes[:4] {
+		image := n.Disk().SaveImage()
+		c.writeValues(3)
+		c.cutPower(n)
+		n.Disk().RestoreImage(image)
+		c.startNodes(n)
+		c.waitUntil("the replica has caught up", func() bool {
+			return n.machines[testGroup] != nil && slices.Equal(n.machines[testGroup].getValues(), c.acknowledged)
+		})
+		if id := n.getStatus().Replica; id != InitialID(n.ID()) {
+			t.Fatalf("node %d has replica %s, expected its initial ID", n.ID(), id)
+		}
+	}
+	c.cutPower(c.waitForLeader(c.nodes...))
 	c.writeValues(1)
+}
+
+func TestSuspectReplicaKeepsItsVoteForAnOperatorToConfirm(t *testing.T) {
+	c := newTestCluster(t, 1, 3, 3)
+	silent, suspect := c.nodes[1], c.nodes[2]
+	c.cutPower(suspect)
+	c.BlockLink(silent.ID(), suspect.ID())
+	c.startNodes(suspect)
+	if c.RunUntil(func() bool { return suspect.getStatus().Replica != InitialID(3) }, time.Minute) {
+		t.Fatalf("status %+v, expected replica 3.1 to stay", suspect.getStatus())
+	}
+	c.cutPower(silent)
+	suspect.host.ConfirmDisk()
+	c.writeValues(1)
+}
+
+func TestSuspectReplicaRecoversAfterAllVotersThatItKnowsWereReplaced(t *testing.T) {
+	c := newTestCluster(t, 1, 5, 3)
+	n := c.nodes[2]
+	image := n.Disk().SaveImage()
+	c.setPlacement(3, 4, 5)
+	c.waitUntilReplicated(c.nodes[2:]...)
+	c.cutPower(c.nodes[:3]...)
+	n.Disk().RestoreImage(image)
+	c.startNodes(n)
+	c.writeValues(1)
+	c.waitUntilReplicated(c.nodes[2:]...)
 }
 
 // TestForgetfulReplicasElectNoLaggingLeader commits values on a bare quorum, makes all its followers forget

@@ -15,6 +15,9 @@
 // The fence ends every term in which the replica can have voted or acknowledged, so whatever it forgot
 // can no longer complete a quorum, and every quorum that it did complete shows in the floor.
 //
+// If a voter is silent, a quorum of voters that are neither suspect nor below their floors ends the first round,
+// and the second ends when one of them has committed an entry of a term at or above the fence.
+//
 // The fault assumption is that the replicas that have lost state are a minority of each configuration.
 // A replica counts from its rollback until it holds an entry that was committed at or after its fence term.
 package recoverymodel

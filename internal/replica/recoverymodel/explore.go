@@ -123,7 +123,7 @@ func (e *explorer) runOnLeader(action func(r *replica)) {
 // timeOut retransmits, or starts an election if no replica leads the term of r.
 func (e *explorer) timeOut(r *replica) {
 	e.completeSync(r)
-	e.sendProbes(r)
+	e.retryProbes(r)
 	for id := range e.replicas {
 		if leader := &e.replicas[id]; leader.role == roleLeader && leader.term >= r.term && !e.delayedLinks[id].contains(r.id) {
 			e.completeSync(leader)

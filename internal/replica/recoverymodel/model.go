@@ -8,6 +8,8 @@ import (
 // Statistics counts what schedules have exercised.
 type Statistics struct {
 	StepCount, ElectionCount, CommitCount, ConfigurationChangeCount, RollbackCount, RecoveryCount int
+	// QuorumRecoveryCount is the part of RecoveryCount in which a trusted quorum stood in for a silent voter.
+	QuorumRecoveryCount int
 	// UnreachableFloorCount is the number of schedules that end with the group waiting for an operator.
 	UnreachableFloorCount int
 }

@@ -28,7 +28,7 @@ func TestProtocolIsSafeAndLive(t *testing.T) {
 				}
 			}
 			t.Logf("%+v", statistics)
-			if min(statistics.CommitCount, statistics.ConfigurationChangeCount, statistics.RollbackCount, statistics.RecoveryCount) == 0 {
+			if min(statistics.CommitCount, statistics.ConfigurationChangeCount, statistics.RollbackCount, statistics.QuorumRecoveryCount) == 0 {
 				t.Errorf("statistics %+v, expected commits, configuration changes, rollbacks and recoveries", statistics)
 			}
 		})

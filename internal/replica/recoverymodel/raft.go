@@ -64,9 +64,11 @@ func (m *model) receiveRaftMessage(r *replica, received *message) {
 		m.reply(r, received, message{messageType: messagePreVoteGrant, term: received.term})
 	case received.messageType == messageVote && r.vote.without(received.source) == 0 && m.isEligible(r, received.position):
 		r.vote = r.vote.with(received.source)
-		m.reply(r, received, message{messageType: messageVoteGrant, term: r.term})
+		m.reply(r, received, message{messageType: messageVoteGrant, term: r.term, position: received.position})
 	case received.messageType == messageVoteGrant && r.role == roleCandidate:
-		m.countGrant(r, received.source)
+		if received.position.term == r.log.getLastPosition().term || m.mutation == CountVoteForOtherLog {
+			m.countGrant(r, received.source)
+		}
 	case received.messageType == messageAppend:
 		m.receiveAppend(r, received)
 	case received.messageType == messageAcknowledgement && r.role == roleLeader:

@@ -29,6 +29,12 @@ const (
 	VoteBelowFloor Mutation = "vote-below-floor"
 	// CampaignBelowFloor campaigns with a log below the floor.
 	CampaignBelowFloor Mutation = "campaign-below-floor"
+	// TrustSuspectVoters counts every other voter toward the quorum that stands in for a silent one.
+	TrustSuspectVoters Mutation = "trust-suspect-voters"
+	// SkipCommitAfterFence ends the second round with the replies of a trusted quorum.
+	SkipCommitAfterFence Mutation = "skip-commit-after-fence"
+	// CountVoteForOtherLog counts a vote whatever log it was granted for.
+	CountVoteForOtherLog Mutation = "count-vote-for-other-log"
 	// SingleRound is the alternative without a fence term. A responder drops the messages of the prober's
 	// earlier starts, and stops leading or campaigning if it has counted something that the prober forgot.
 	SingleRound Mutation = "single-round"
@@ -37,10 +43,12 @@ const (
 // recovery is the progress of a suspect replica.
 type recovery struct {
 	// fenceTerm is 0 in the first round.
-	fenceTerm       int
-	responders      replicaSet
-	highestTerm     int
-	highestPosition position
+	fenceTerm int
+	// isFenceComplete reports that fenceTerm was derived from the terms of all voters.
+	isFenceComplete               bool
+	responders, trustedResponders replicaSet
+	highestTerm                   int
+	highestPosition               position
 	// latestEntry carries the latest committed configuration that the replica has heard of.
 	latestEntry entry
 }
@@ -63,11 +71,26 @@ func (r *replica) getSilentVoters() replicaSet {
 	return r.recovery.latestEntry.configuration.getVoters().without(r.id) &^ r.recovery.responders
 }
 
-func (m *model) sendProbes(r *replica) {
+// retryProbes lets a trusted quorum end the first round, and otherwise asks all voters again.
+func (m *model) retryProbes(r *replica) {
+	if state := &r.recovery; r.isSuspect && state.fenceTerm == 0 && state.hasTrustedQuorum() {
+		m.startSecondRound(r, false)
+	} else {
+		m.probeVoters(r, state.latestEntry.configuration.getVoters())
+	}
+}
+
+func (r *recovery) hasTrustedQuorum() bool {
+	return r.latestEntry.configuration.isQuorum(r.trustedResponders)
+}
+
+func (m *model) sendProbes(r *replica) { m.probeVoters(r, r.getSilentVoters()) }
+
+func (m *model) probeVoters(r *replica, voters replicaSet) {
 	if !r.isSuspect {
 		return
 	}
-	for voter := range r.getSilentVoters().listMembers() {
+	for voter := range voters.without(r.id).listMembers() {
 		m.send(r, voter, message{messageType: messageProbe, nonce: r.startCount, fenceTerm: r.recovery.fenceTerm, position: r.log.getLastPosition()})
 	}
 }
@@ -88,6 +111,7 @@ func (m *model) receiveProbe(r *replica, probe *message) {
 	m.send(r, probe.source, message{
 		messageType: messageProbeReply, nonce: probe.nonce, fenceTerm: probe.fenceTerm,
 		term: r.term, position: maxPosition(r.log.getLastPosition(), r.floor), committedEntry: r.getCommittedEntry(),
+		isTrusted: !r.isSuspect && !r.log.getLastPosition().isBelow(r.floor),
 	})
 }
 
@@ -97,6 +121,9 @@ func (m *model) receiveProbeReply(r *replica, reply *message) {
 		return
 	}
 	state.responders = state.responders.with(reply.source)
+	if reply.isTrusted || m.mutation == TrustSuspectVoters {
+		state.trustedResponders = state.trustedResponders.with(reply.source)
+	}
 	state.highestTerm = max(state.highestTerm, reply.term)
 	state.highestPosition = maxPosition(state.highestPosition, reply.position)
 	if reply.committedEntry.configurationIndex > state.latestEntry.configurationIndex && m.mutation != ProbeOwnConfiguration {
@@ -104,21 +131,28 @@ func (m *model) receiveProbeReply(r *replica, reply *message) {
 		m.sendProbes(r)
 	}
 	hasQuorum := state.latestEntry.configuration.isQuorum(state.responders.with(r.id))
-	switch {
+	switch committedTerm := int(reply.committedEntry.term); {
+	case state.fenceTerm != 0 && (committedTerm >= state.fenceTerm || m.mutation == SkipCommitAfterFence && state.hasTrustedQuorum()):
+		m.completeRecovery(r, max(state.fenceTerm, committedTerm))
 	case r.getSilentVoters() != 0 && (m.mutation != ProbeQuorum || !hasQuorum):
 	case m.mutation == SingleRound:
 		m.completeRecovery(r, max(state.highestTerm, r.term))
 		r.vote = ^replicaSet(0) // No candidate matches this vote, so the replica votes only in later terms.
 		m.syncStorage(r)
-	case state.fenceTerm == 0:
-		*state = recovery{fenceTerm: state.highestTerm + 2, latestEntry: state.latestEntry}
-		if m.mutation == FenceMarginOne {
-			state.fenceTerm--
-		}
-		m.sendProbes(r)
+	case !state.isFenceComplete:
+		m.startSecondRound(r, true)
 	default:
 		m.completeRecovery(r, state.fenceTerm)
 	}
+}
+
+func (m *model) startSecondRound(r *replica, isFenceComplete bool) {
+	state := &r.recovery
+	*state = recovery{fenceTerm: max(state.highestTerm, state.fenceTerm) + 2, isFenceComplete: isFenceComplete, latestEntry: state.latestEntry}
+	if m.mutation == FenceMarginOne {
+		state.fenceTerm--
+	}
+	m.sendProbes(r)
 }
 
 func (m *model) completeRecovery(r *replica, term int) {
@@ -127,4 +161,7 @@ func (m *model) completeRecovery(r *replica, term int) {
 	r.isSuspect, r.lastFenceTerm = false, term
 	m.syncStorage(r)
 	m.statistics.RecoveryCount++
+	if !r.recovery.isFenceComplete {
+		m.statistics.QuorumRecoveryCount++
+	}
 }

@@ -118,6 +118,39 @@ func runUnknownTerm(s scenario) {
 	s.deliverAll(forgottenVote)
 }
 
+// runCampaignAfterCommit has replica 2 vote for replica 0 in term 8. Replica 0 forgets that campaign and recovers
+// while replica 2 is silent. Replica 2 then forgets its vote, which arrives in the next campaign of term 8.
+func runCampaignAfterCommit(s scenario) {
+	emptyImage := s.replicas[0].synced
+	// The fences of interrupted recoveries can raise the term of a single replica.
+	s.replicas[0].advanceTerm(7)
+	s.startElection(0, 1)
+	s.restoreImage(1, emptyImage)
+	s.exchange(messageProbe, 1, 2, 3, 4)
+	s.exchange(messagePreVote, 0, 2)
+	s.deliverAll(s.take(messageVote, 0, 2))
+	forgottenVote := s.take(messageVoteGrant, 2, 0)
+	s.restoreImage(0, emptyImage)
+	s.exchange(messageProbe, 1, 0, 0, 2, 3, 4)
+	s.exchange(messageProbe, 0, 1, 3, 4)
+	s.retryProbes(&s.replicas[0])
+	s.exchange(messageProbe, 0, 1, 3, 4)
+	s.startElection(3, 1, 4)
+	s.collectVotes(3, 1, 4)
+	s.exchange(messageAppend, 3, 1, 4)
+	s.retryProbes(&s.replicas[0])
+	s.exchange(messageProbe, 0, 3)
+	s.exchange(messageAppend, 3, 0, 1, 4)
+	s.messages = nil
+	s.restoreImage(2, emptyImage)
+	s.exchange(messageProbe, 2, 0, 1, 3, 4, 0, 1, 3, 4)
+	s.startElection(0, 1, 2)
+	s.startElection(3, 2, 4)
+	s.collectVotes(3, 2, 4)
+	s.collectVotes(0, 1)
+	s.deliverAll(forgottenVote)
+}
+
 // These schedules are too long for the random search to find.
 func TestScenariosNeedTheirRules(t *testing.T) {
 	for _, test := range []struct {
@@ -131,6 +164,7 @@ func TestScenariosNeedTheirRules(t *testing.T) {
 		{ReplyBeforeSync, 5, runLateQuorum, lostCommit},
 		{FenceMarginOne, 3, runRepeatedCampaign, twoLeaders},
 		{PreVoteKeepsTerm, 5, runUnknownTerm, twoLeaders},
+		{CountVoteForOtherLog, 5, runCampaignAfterCommit, twoLeaders},
 	} {
 		t.Run(string(test.mutation), func(t *testing.T) {
 			mutated := newModel(test.voterCount, test.mutation, &Statistics{})

@@ -145,7 +145,7 @@ type message struct {
 	source, destination int
 	sourceStartCount    int
 	term                int
-	// position is the sender's last position, or what an acknowledgement covers.
+	// position is the sender's last position, or what an acknowledgement or a vote covers.
 	position position
 
 	// An append carries the leader's whole log, its commit index and its Match index for the destination.
@@ -154,4 +154,5 @@ type message struct {
 
 	nonce, fenceTerm int
 	committedEntry   entry
+	isTrusted        bool
 }
