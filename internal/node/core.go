@@ -14,6 +14,7 @@ import (
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/backup"
 	"github.com/dovetailforge/meridian/internal/command"
+	"github.com/dovetailforge/meridian/internal/diskwait"
 	"github.com/dovetailforge/meridian/internal/platform"
 	"github.com/dovetailforge/meridian/internal/relay"
 	"github.com/dovetailforge/meridian/internal/replica"
@@ -55,6 +56,8 @@ type CoreOptions struct {
 	RouterTickInterval time.Duration
 	// MaxDirectCount is that of relay.NewLayout. The default is relay.DefaultMaxDirectCount.
 	MaxDirectCount int
+	// MachineFS is FS for the state machines. Without it, a full disk in a checkpoint stops the node.
+	MachineFS *diskwait.FS
 	// OnTopologyChange is called with the records that changed, first inside OpenCore with all of them.
 	OnTopologyChange func(changes *meridianv1.Topology)
 	// MeasureUsage is that of topology.Options.
@@ -66,11 +69,12 @@ type CoreOptions struct {
 // Core is the part of a node that runs only on platform.Runtime, platform.Network and vfs.FS, so that
 // the simulator can run it: the replicas with their shard servers, the router and the topology agent.
 type Core struct {
-	options CoreOptions
-	agent   *topology.Agent
-	relay   *relay.Network
-	router  *routing.Router
-	host    *replica.Host
+	options   CoreOptions
+	agent     *topology.Agent
+	relay     *relay.Network
+	router    *routing.Router
+	host      *replica.Host
+	machineFS vfs.FS
 
 	mutex    sync.Mutex
 	machines map[command.ShardID]*shardMachine
@@ -94,13 +98,17 @@ func OpenCore(options CoreOptions) (_ *Core, err error) {
 	}, state.BuildSlotMap())
 	c.applyTopology(state, state.Topology)
 
+	var isWaitingForSpace func() bool
+	if c.machineFS = options.FS; options.MachineFS != nil {
+		c.machineFS, isWaitingForSpace = options.MachineFS, options.MachineFS.IsWaiting
+	}
 	openMachine := c.openMachine
 	if options.WrapOpenMachine != nil {
 		openMachine = options.WrapOpenMachine(openMachine)
 	}
 	c.host, err = replica.OpenHost(replica.HostOptions{
 		NodeID: options.NodeID, Runtime: options.Runtime, Network: options.Network, FS: options.FS,
-		Directory: options.FS.PathJoin(options.Directory, hostDirectoryName), Positions: options.Positions,
+		Directory: options.FS.PathJoin(options.Directory, hostDirectoryName), Positions: options.Positions, IsWaitingForSpace: isWaitingForSpace,
 		OpenMachine: openMachine, OnLeaderChange: c.handleLeaderChange, Logger: options.Logger, Tuning: options.ReplicaTuning,
 	})
 	if err != nil {
@@ -179,7 +187,7 @@ func (c *Core) handleLeaderChange(group replica.GroupID, leader platform.NodeID,
 
 func (c *Core) openMachine(id replica.GroupID, directory string, genesis []byte, group replica.Group) (replica.Machine, replica.Checkpoint, error) {
 	if id == replica.TopologyGroupID {
-		return c.agent.OpenMachine(directory, group)
+		return c.agent.OpenMachine(c.machineFS, directory, group)
 	}
 	if source := c.agent.State().Settings.GetRestore(); source != nil && len(genesis) > 0 {
 		if err := backup.RestoreReplica(source, command.ShardID(id), directory); err != nil {
@@ -187,7 +195,7 @@ func (c *Core) openMachine(id replica.GroupID, directory string, genesis []byte,
 		}
 	}
 	options := c.options.Shards
-	options.Runtime, options.FS, options.Logger = c.options.Runtime, c.options.FS, c.options.Logger
+	options.Runtime, options.FS, options.Logger = c.options.Runtime, c.machineFS, c.options.Logger
 	options.Packets, options.MemoryLimitBytes, options.OnSplit = c.router, c.getReplicaMemoryLimit, c.createChild
 	server, checkpoint, err := shardserver.Open(options, id, directory, genesis, group)
 	if err != nil {

@@ -19,6 +19,7 @@ import (
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/archive"
 	"github.com/dovetailforge/meridian/internal/auth"
+	"github.com/dovetailforge/meridian/internal/diskwait"
 	"github.com/dovetailforge/meridian/internal/gateway"
 	"github.com/dovetailforge/meridian/internal/history"
 	"github.com/dovetailforge/meridian/internal/pacing"
@@ -53,7 +54,9 @@ type process struct {
 	// served is set once core and gateway are.
 	served atomic.Pointer[metricsCollector]
 	// failures receives the error that stops the node.
-	failures chan error
+	failures            chan error
+	isStopping          atomic.Bool
+	diskSpaceRetryCount atomic.Int64
 }
 
 // Run runs a node until ctx ends, and then closes it. If the node cannot continue, as after a failed
@@ -184,6 +187,7 @@ func (p *process) openCore() (err error) {
 	options := CoreOptions{
 		NodeID: platform.NodeID(p.identity.Node), Location: p.location, Topology: topology.State{Topology: p.identity.Topology},
 		Runtime: p.runtime, Network: p.transport, FS: vfs.Default, Directory: p.config.DataDirectory, Logger: p.logger,
+		MachineFS:        diskwait.NewFS(vfs.Default, p.waitForDiskSpace),
 		ResidentBytes:    budget.residentBytes,
 		Shards:           shardserver.Options{Cache: store.NewCache(budget.storeCacheBytes), History: historyOptions},
 		ReplicaTuning:    replica.Tuning{CatchUpCount: (runtime.GOMAXPROCS(0) + 1) / 2},
@@ -240,6 +244,7 @@ func (p *process) fail(err error) {
 
 // stop closes the sockets first, so that the other nodes elect new leaders at once.
 func (p *process) stop() error {
+	p.isStopping.Store(true)
 	p.gateway.Close()
 	p.transport.Close()
 	closed := make(chan struct{})

@@ -159,7 +159,8 @@ func (h *Host) pollDiskSpace() {
 		h.inbox.addTask(func() {
 			// On a file system that reports no usage, only a failed write shows that it is full.
 			reserveBytes := uint64(h.tuning.MinFreeDiskBytes)
-			isFull := err == nil && usage.AvailBytes < reserveBytes || h.log.Stats().IsDiskFull
+			isFull := err == nil && usage.AvailBytes < reserveBytes || h.log.Stats().IsDiskFull ||
+				h.options.IsWaitingForSpace != nil && h.options.IsWaitingForSpace()
 			if isFull != h.disk.isFull {
 				h.logger.Warn("disk space changed", "accepts_entries", !isFull, "available_bytes", usage.AvailBytes)
 			}

@@ -41,6 +41,9 @@ type HostOptions struct {
 	// OnLeaderChange, if set, reports the leader that a local replica knows, or 0 for none. It runs on
 	// the host's queue and must not block.
 	OnLeaderChange func(group GroupID, leader platform.NodeID, term uint64)
+	// IsWaitingForSpace, if set, reports whether a machine's write waits for disk space. The disk then counts as
+	// full whatever free space it reports, as under a quota. It must not block.
+	IsWaitingForSpace func() bool
 	// Logger may be nil.
 	Logger *slog.Logger
 	Tuning Tuning

@@ -110,9 +110,9 @@ func (c *testCluster) startNode(id uint32) {
 		Tuning: replica.Tuning{SegmentBytes: 64 << 10},
 		OpenMachine: func(id replica.GroupID, directory string, _ []byte, group replica.Group) (replica.Machine, replica.Checkpoint, error) {
 			if id != replica.TopologyGroupID {
-				return stoppedAgent.OpenMachine(directory, group)
+				return stoppedAgent.OpenMachine(process.FS(), directory, group)
 			}
-			return agent.OpenMachine(directory, group)
+			return agent.OpenMachine(process.FS(), directory, group)
 		},
 		OnLeaderChange: func(group replica.GroupID, leader platform.NodeID, _ uint64) {
 			if group == replica.TopologyGroupID {

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"io/fs"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/codec"
 	"github.com/dovetailforge/meridian/internal/platform"
@@ -18,6 +20,7 @@ const checkpointFileName = "checkpoint"
 // The state starts empty, and the first leader logs the initial topology.
 type machine struct {
 	agent     *Agent
+	files     vfs.FS
 	directory string
 	group     replica.Group
 	state     State
@@ -27,12 +30,12 @@ type machine struct {
 }
 
 // OpenMachine opens this node's replica of the topology group in directory.
-func (a *Agent) OpenMachine(directory string, group replica.Group) (replica.Machine, replica.Checkpoint, error) {
-	m := &machine{agent: a, directory: directory, group: group, state: State{&meridianv1.Topology{}}}
-	payload, err := ReadFile(a.options.FS, a.options.FS.PathJoin(directory, checkpointFileName))
+func (a *Agent) OpenMachine(files vfs.FS, directory string, group replica.Group) (replica.Machine, replica.Checkpoint, error) {
+	m := &machine{agent: a, files: files, directory: directory, group: group, state: State{&meridianv1.Topology{}}}
+	payload, err := ReadFile(files, files.PathJoin(directory, checkpointFileName))
 	if errors.Is(err, fs.ErrNotExist) {
 		m.saved = m.encodeCheckpoint(replica.Checkpoint{})
-		return m, replica.Checkpoint{}, a.options.FS.MkdirAll(directory, 0o700)
+		return m, replica.Checkpoint{}, files.MkdirAll(directory, 0o700)
 	}
 	if err != nil {
 		return nil, replica.Checkpoint{}, err
@@ -80,11 +83,10 @@ func (m *machine) ExportCheckpoint(directory string, done func(replica.Checkpoin
 }
 
 func (m *machine) writeCheckpoint(directory string) error {
-	files := m.agent.options.FS
-	if err := files.MkdirAll(directory, 0o700); err != nil {
+	if err := m.files.MkdirAll(directory, 0o700); err != nil {
 		return err
 	}
-	return WriteFile(files, files.PathJoin(directory, checkpointFileName), m.saved)
+	return WriteFile(m.files, m.files.PathJoin(directory, checkpointFileName), m.saved)
 }
 
 func (m *machine) Close(done func()) {

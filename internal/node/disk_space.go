@@ -1,0 +1,23 @@
+package node
+
+import (
+	"fmt"
+	"time"
+)
+
+const (
+	diskSpaceRetryInterval = 100 * time.Millisecond
+	// diskSpaceLogPeriod is the number of retries for each line in the log.
+	diskSpaceLogPeriod = 600
+)
+
+// waitForDiskSpace delays a machine's write that failed with err. A node that is stopping cannot close that
+// machine, so it exits without doing so. That loses nothing, like any crash.
+func (p *process) waitForDiskSpace(err error) {
+	if p.isStopping.Load() {
+		p.fail(fmt.Errorf("close the replicas: %w", err))
+	} else if p.diskSpaceRetryCount.Add(1)%diskSpaceLogPeriod == 1 {
+		p.logger.Warn("a write waits for disk space", "error", err)
+	}
+	time.Sleep(diskSpaceRetryInterval)
+}
