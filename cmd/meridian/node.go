@@ -14,12 +14,13 @@ import (
 	"github.com/dovetailforge/meridian/internal/auth"
 	"github.com/dovetailforge/meridian/internal/clusterdir"
 	"github.com/dovetailforge/meridian/internal/node"
+	"github.com/dovetailforge/meridian/internal/scrub"
 	"github.com/dovetailforge/meridian/internal/topology"
 )
 
 func newNodeCommand() *cobra.Command {
 	var config node.Config
-	var joinToken, memoryLimit, logLevel, logFormat string
+	var joinToken, memoryLimit, scrubRate, logLevel, logFormat string
 	command := &cobra.Command{
 		Use:   "node",
 		Short: "Run a node, or drain, remove or repair one",
@@ -35,6 +36,13 @@ func newNodeCommand() *cobra.Command {
 			config.MemoryLimitBytes = int64(limitBytes)
 			if config.DeadNodeTimeout < time.Second {
 				return fmt.Errorf("--dead-node-timeout %v: expected at least 1s", config.DeadNodeTimeout)
+			}
+			scrubBytes, err := humanize.ParseBytes(scrubRate)
+			if err != nil {
+				return fmt.Errorf("--scrub-rate %q: expected a size such as 4MiB", scrubRate)
+			}
+			if config.Scrub.BytesPerSecond = int64(scrubBytes); config.Scrub.Interval <= 0 {
+				return fmt.Errorf("--scrub-interval %v: expected a positive duration", config.Scrub.Interval)
 			}
 			if config.Logger, err = newLogger(logLevel, logFormat); err != nil {
 				return err
@@ -55,6 +63,8 @@ func newNodeCommand() *cobra.Command {
 	flags.StringVar(&joinToken, "join-token", "", "join token, or a file that holds it ($MERIDIAN_JOIN_TOKEN)")
 	flags.StringVar(&memoryLimit, "memory-limit", humanize.IBytes(node.DefaultMemoryLimitBytes), "memory that the process aims to stay within")
 	flags.DurationVar(&config.DeadNodeTimeout, "dead-node-timeout", topology.DefaultDeadNodeTimeout, "silence after which a node's replicas are rebuilt elsewhere")
+	flags.StringVar(&scrubRate, "scrub-rate", humanize.IBytes(scrub.DefaultBytesPerSecond), "bytes of stored files to verify each second, or 0 for none")
+	flags.DurationVar(&config.Scrub.Interval, "scrub-interval", scrub.DefaultInterval, "pause before each pass over the stored files")
 	flags.StringVar(&config.ProfileAddress, "pprof-listen", "", "loopback HOST:PORT at which to serve /debug/pprof/")
 	flags.StringVar(&logLevel, "log-level", "info", "debug, info, warn or error")
 	flags.StringVar(&logFormat, "log-format", "text", "text or json")

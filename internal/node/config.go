@@ -12,6 +12,7 @@ import (
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/archive"
+	"github.com/dovetailforge/meridian/internal/scrub"
 	"github.com/dovetailforge/meridian/internal/topology"
 )
 
@@ -32,6 +33,7 @@ type Config struct {
 	// DeadNodeTimeout is that of topology.Tuning. It applies while this node leads the topology group.
 	DeadNodeTimeout time.Duration
 	Archive         archive.Config
+	Scrub           scrub.Options
 	// ProfileAddress, if not empty, is a loopback address at which pprof is served.
 	ProfileAddress string
 	Logger         *slog.Logger

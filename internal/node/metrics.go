@@ -12,12 +12,14 @@ import (
 	"github.com/dovetailforge/meridian/internal/gateway"
 	"github.com/dovetailforge/meridian/internal/platform"
 	"github.com/dovetailforge/meridian/internal/replica"
+	"github.com/dovetailforge/meridian/internal/scrub"
 )
 
 // metricsCollector reads the node's own counters at each scrape, so metrics cost the commit path nothing.
 type metricsCollector struct {
 	nodeID       platform.NodeID
 	core         *Core
+	scrubber     *scrub.Scrubber
 	gateway      *gateway.Gateway
 	measureUsage func(*meridianv1.NodeUsage)
 }
@@ -43,6 +45,7 @@ func (c *metricsCollector) Collect(metrics chan<- prometheus.Metric) {
 		writer.addFlag("group_has_leader", "1 if this replica knows a leader.", group.Leader != 0)
 		writer.addFlag("group_is_leader", "1 if this replica leads.", group.Leader.Node() == c.nodeID)
 		writer.addFlag("group_awaits_probes", "1 while this replica does not vote because its disk may be old.", len(group.AwaitedProbes) > 0)
+		writer.addFlag("group_damaged", "1 while this replica has a damaged file and waits to be rebuilt.", group.IsDamaged)
 		writer.addGauge("group_commit_index", "The index of the last log entry known to be committed.", float64(group.CommitIndex))
 		writer.addGauge("group_applied_index", "The index of the last log entry executed.", float64(group.AppliedIndex))
 	}
@@ -67,6 +70,9 @@ func (c *metricsCollector) collectNode(writer metricWriter, host replica.Status)
 	writer.addCounter("wal_syncs_total", "Syncs of the write-ahead log.", host.SyncCount)
 	writer.addCounter("elections_total", "Elections won, other than by a transfer of leadership.", host.ElectionCount)
 	writer.addCounter("snapshots_installed_total", "Snapshots received from other replicas.", host.SnapshotsInstalled)
+	writer.addCounter("scrub_read_bytes_total", "Bytes read by the scrub.", c.scrubber.ReadBytes.Load())
+	writer.addCounter("scrub_passes_total", "Completed passes of the scrub over all tables and history files.", c.scrubber.PassCount.Load())
+	writer.addCounter("scrub_damaged_files_total", "Damaged files found by the scrub.", c.scrubber.DamagedFileCount.Load())
 	writer.addGauge("peer_connections", "Open connections to other nodes.", float64(usage.ConnectionCount))
 	writer.addCounter("peer_sent_bytes_total", "Bytes sent to other nodes.", usage.BytesSentTotal)
 	writer.addGauge("client_connections", "Open connections from clients.", float64(stats.ConnectionCount))

@@ -25,6 +25,7 @@ import (
 	"github.com/dovetailforge/meridian/internal/pacing"
 	"github.com/dovetailforge/meridian/internal/platform"
 	"github.com/dovetailforge/meridian/internal/replica"
+	"github.com/dovetailforge/meridian/internal/scrub"
 	"github.com/dovetailforge/meridian/internal/shardserver"
 	"github.com/dovetailforge/meridian/internal/store"
 	"github.com/dovetailforge/meridian/internal/topology"
@@ -51,6 +52,7 @@ type process struct {
 	core      *Core
 	archive   *history.Archive
 	gateway   *gateway.Gateway
+	scrubber  scrub.Scrubber
 	// served is set once core and gateway are.
 	served atomic.Pointer[metricsCollector]
 	// failures receives the error that stops the node.
@@ -87,6 +89,7 @@ func Run(ctx context.Context, config Config) error {
 	if err := p.start(); err != nil {
 		return err
 	}
+	go p.scrubber.Run(ctx, config.Scrub, p.listChecks, p.logger)
 	select {
 	case err := <-p.failures:
 		return err

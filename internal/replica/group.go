@@ -64,6 +64,8 @@ type group struct {
 	// recovery is set while a suspect replica probes.
 	recovery *recoveryState
 	incoming *incomingSnapshot
+	// damage is the latent damage in the open machine's files, or nil: see damage.go.
+	damage error
 }
 
 func (g *group) isLeader() bool { return g.raft != nil && g.role == raft.StateLeader }
@@ -109,6 +111,9 @@ func (g *group) tick(elapsed time.Duration) {
 }
 
 func (g *group) runMaintenance() {
+	if g.damage != nil {
+		g.requestRebuild()
+	}
 	switch {
 	case g.raft == nil:
 	case g.isSuspect:
@@ -165,6 +170,12 @@ func (g *group) handleCurrentTermMessage(m *message) {
 		g.handleSnapshotOffer(m)
 	case messageSnapshotDone:
 		g.handleSnapshotDone(m.from, m.number)
+	case messageDamaged:
+		g.handleDamaged(m.from)
+	case messageRebuild:
+		if g.damage != nil {
+			g.abandon(g.damage)
+		}
 	}
 }
 

@@ -29,6 +29,8 @@ type leaderState struct {
 	// stallAge is how long the machine has stayed at stalledIndex while a follower was ahead.
 	stalledIndex uint64
 	stallAge     time.Duration
+	// releasedMember is the last damaged member that was allowed to give up its ID.
+	releasedMember ID
 }
 
 func (g *group) startLeading() {
@@ -149,7 +151,7 @@ func (g *group) transferToCaughtUpVoter(isEligible func(*member) bool) {
 	}
 	var target *member
 	for _, m := range g.members {
-		if m.id != g.replica && m.isCaughtUp() && m.lag < g.host.tuning.MinElectionTimeout &&
+		if m.id != g.replica && !m.isDamaged && m.isCaughtUp() && m.lag < g.host.tuning.MinElectionTimeout &&
 			g.configuration.hasVoter(m.id) && isEligible(m) && (target == nil || m.lag < target.lag) {
 			target = m
 		}

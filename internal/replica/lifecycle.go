@@ -162,7 +162,7 @@ func (g *group) closeMachine(done func()) {
 		g.leader = 0
 		g.reportLeader()
 	}
-	g.raft, g.applier, g.recovery, g.checkpoints = nil, nil, nil, checkpointState{}
+	g.raft, g.applier, g.recovery, g.damage, g.checkpoints = nil, nil, nil, nil, checkpointState{}
 	h.isStatusStale = true
 	if a == nil {
 		// An earlier call may still be closing the machine.

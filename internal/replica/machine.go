@@ -34,7 +34,7 @@ type Machine interface {
 	SaveCheckpoint(checkpoint Checkpoint, done func(error))
 	// ExportCheckpoint fills the new directory with immutable, synced files from which an OpenMachine
 	// function opens the latest durable checkpoint. It uses hard links where it can. It is never
-	// concurrent with SaveCheckpoint.
+	// concurrent with SaveCheckpoint. An error that wraps platform.ErrCorrupt counts as latent damage.
 	ExportCheckpoint(directory string, done func(Checkpoint, error))
 	// Close fails the waiting calls, waits for background work and releases the files.
 	Close(done func())
@@ -60,6 +60,9 @@ type Group interface {
 	// ReportCorruption tells the host that the machine's files are corrupt. From then on the host starts
 	// no Machine method but Close, and the replica is rebuilt from its peers under a new ID.
 	ReportCorruption(err error)
+	// ReportLatentDamage tells the host of damage in a file that the machine has not needed yet. The replica
+	// goes on working, and is rebuilt once the group can spare it.
+	ReportLatentDamage(err error)
 }
 
 // OpenMachine opens the machine of group id in directory, and returns its durable checkpoint. It runs

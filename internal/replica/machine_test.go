@@ -17,9 +17,10 @@ import (
 
 // listMachine is a Machine whose state is the list of its entries. It keeps its checkpoint in a subdirectory.
 type listMachine struct {
-	files     vfs.FS
-	directory string
-	group     Group
+	files       vfs.FS
+	directory   string
+	group       Group
+	exportError error
 
 	mutex      sync.Mutex
 	values     []string
@@ -88,7 +89,7 @@ func (m *listMachine) SaveCheckpoint(checkpoint Checkpoint, done func(error)) {
 
 func (m *listMachine) ExportCheckpoint(directory string, done func(Checkpoint, error)) {
 	saved, err := m.readCheckpoint()
-	done(saved.Checkpoint, errors.Join(err, writeListCheckpoint(m.files, directory, saved)))
+	done(saved.Checkpoint, errors.Join(err, m.exportError, writeListCheckpoint(m.files, directory, saved)))
 }
 
 func (m *listMachine) Close(done func()) {

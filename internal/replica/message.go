@@ -40,6 +40,10 @@ const (
 	messageSnapshotOffer
 	// messageSnapshotDone says that the sender durably holds the offered entry: term, number.
 	messageSnapshotDone
+	// messageDamaged tells the leader that the sender has latent damage: term.
+	messageDamaged
+	// messageRebuild lets a damaged replica give up its ID: term.
+	messageRebuild
 )
 
 // message is an element of a ServiceRaft frame.

@@ -44,6 +44,7 @@ type memberProgress struct {
 	confirmedRound uint64
 	// isCatchingUpFromSnapshot is set from the end of an upload until the member is caught up.
 	isCatchingUpFromSnapshot bool
+	isDamaged                bool
 }
 
 func (m *member) isActive() bool { return m.hasResponded && m.silence < activeTimeout }

@@ -49,13 +49,17 @@ func (g *group) advanceUploads() {
 			g.failUpload(m, errors.New("the member does not fetch it"))
 		case u.manifest != nil:
 			g.offerSnapshot(m)
-		case u.transferID == 0 && m.isActive() && h.uploadCount < maxUploadCount && g.canStartCheckpoint() && !g.hasUnreplicatedChild():
+		case u.transferID == 0 && m.isActive() && g.canStartUpload():
 			h.uploadCount++
 			u.transferID = h.runtime.Random() | 1
 			// A new checkpoint includes the member in its configuration, and leaves it the fewest entries to fetch.
 			g.saveCheckpoint(func() { g.exportSnapshot(m, u) })
 		}
 	}
+}
+
+func (g *group) canStartUpload() bool {
+	return g.host.uploadCount < maxUploadCount && g.canStartCheckpoint() && g.damage == nil && !g.hasUnreplicatedChild()
 }
 
 func (g *group) offerSnapshot(m *member) {
@@ -98,6 +102,9 @@ func (g *group) finishExport(m *member, u *upload, last entryID, files manifest,
 	case m.upload != u:
 		g.host.snapshotServer.removeExport(u.transferID)
 	case wal.IsDiskFull(err):
+		g.failUpload(m, err)
+	case errors.Is(err, platform.ErrCorrupt):
+		g.noteDamage(err)
 		g.failUpload(m, err)
 	case err != nil:
 		g.handleStorageError(fmt.Errorf("export checkpoint: %w", err))

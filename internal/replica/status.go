@@ -65,6 +65,8 @@ type GroupStatus struct {
 	AwaitedProbes []ID
 	// IsBelowFloor reports that the replica has recovered, and waits for a leader with entries that it may have lost.
 	IsBelowFloor bool
+	// IsDamaged reports that the replica has a damaged file, and waits until the group can spare it for a rebuild.
+	IsDamaged bool
 }
 
 // MemberStatus describes a member of a group. Only the leader sets the fields after IsLearner.
@@ -126,6 +128,7 @@ func (g *group) getStatus() GroupStatus {
 		ConfigurationIndex: g.configuration.index,
 		Members:            make([]MemberStatus, len(g.members)),
 		AwaitedProbes:      g.getAwaitedVoters(),
+		IsDamaged:          g.damage != nil,
 		IsBelowFloor:       g.raft != nil && g.lastEntry.isBefore(g.floor),
 	}
 	status.InitialVoters, status.InitialIndex = g.initial.voters, g.initial.index

@@ -39,9 +39,10 @@ type testGroup struct {
 	hasMajority bool
 }
 
-func (g *testGroup) ApplyQueue() platform.Queue  { return g.queue }
-func (g *testGroup) ScheduleRound(submit func()) { g.queue.PostAfter(commitDelay, submit) }
-func (g *testGroup) ReportCorruption(err error)  { panic(err) }
+func (g *testGroup) ApplyQueue() platform.Queue   { return g.queue }
+func (g *testGroup) ScheduleRound(submit func())  { g.queue.PostAfter(commitDelay, submit) }
+func (g *testGroup) ReportCorruption(err error)   { panic(err) }
+func (g *testGroup) ReportLatentDamage(err error) { panic(err) }
 
 func (g *testGroup) Propose(_ replica.Leadership, data []byte) {
 	if g.hasMajority {

@@ -117,6 +117,7 @@ func (l *ledgerSystem) startNode(n *node) error {
 		return err
 	}
 	n.host, n.shutDown, l.gateways[n.ID()] = core.Host(), core.Close, gateway{core, process.NewQueue("gateway")}
+	l.scheduleScrub(n, core)
 	return nil
 }
 

@@ -35,8 +35,8 @@ func (a *Agent) buildReplicaReport(group replica.GroupStatus, isPoll bool) *meri
 	report := &meridianv1.ReplicaReport{
 		Group: uint32(group.Group), ReplicaId: uint64(group.Replica), Term: group.Term,
 		Leader: group.State == replica.StateLeader, Current: a.reconciler.isCurrent(group.Group) && !a.IsCatchingUp(),
-		Suspect:     group.State == replica.StateSuspect || group.IsBelowFloor && group.Leader == 0,
-		CommitIndex: group.CommitIndex, ConfigurationIndex: group.ConfigurationIndex,
+		Suspect: group.State == replica.StateSuspect || group.IsBelowFloor && group.Leader == 0,
+		Damaged: group.IsDamaged, CommitIndex: group.CommitIndex, ConfigurationIndex: group.ConfigurationIndex,
 	}
 	for _, awaited := range group.AwaitedProbes {
 		report.AwaitedNodes = append(report.AwaitedNodes, uint32(awaited.Node()))

@@ -180,6 +180,9 @@ func (b *statusBuilder) addNodeWarnings(node *meridianv1.NodeStatus) {
 	}
 	awaited := map[uint32]bool{}
 	for _, replica := range b.reports[node.Id].Replicas {
+		if replica.Damaged {
+			b.addWarning("shard %d has a damaged file on node %d: that replica is rebuilt once all others are caught up; check the disk", replica.Group, node.Id)
+		}
 		if !replica.Suspect || b.leaders[replica.Group] != nil {
 			continue
 		}

@@ -949,7 +949,9 @@ type ReplicaReport struct {
 	// Only from a leader, or in the response to a poll.
 	Members []*MemberReport `protobuf:"bytes,9,rep,name=members,proto3" json:"members,omitempty"`
 	// The nodes that a suspect replica has not heard from.
-	AwaitedNodes  []uint32 `protobuf:"varint,10,rep,packed,name=awaited_nodes,json=awaitedNodes,proto3" json:"awaited_nodes,omitempty"`
+	AwaitedNodes []uint32 `protobuf:"varint,10,rep,packed,name=awaited_nodes,json=awaitedNodes,proto3" json:"awaited_nodes,omitempty"`
+	// A file is damaged, and the replica waits to be rebuilt.
+	Damaged       bool `protobuf:"varint,11,opt,name=damaged,proto3" json:"damaged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1052,6 +1054,13 @@ func (x *ReplicaReport) GetAwaitedNodes() []uint32 {
 		return x.AwaitedNodes
 	}
 	return nil
+}
+
+func (x *ReplicaReport) GetDamaged() bool {
+	if x != nil {
+		return x.Damaged
+	}
+	return false
 }
 
 type MemberReport struct {
@@ -1629,7 +1638,7 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x125\n" +
 	"\blocation\x18\x02 \x01(\v2\x19.meridian.v1.NodeLocationR\blocation\x12,\n" +
 	"\x05usage\x18\x03 \x01(\v2\x16.meridian.v1.NodeUsageR\x05usage\x126\n" +
-	"\breplicas\x18\x04 \x03(\v2\x1a.meridian.v1.ReplicaReportR\breplicas\"\xd2\x02\n" +
+	"\breplicas\x18\x04 \x03(\v2\x1a.meridian.v1.ReplicaReportR\breplicas\"\xec\x02\n" +
 	"\rReplicaReport\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1d\n" +
 	"\n" +
@@ -1642,7 +1651,8 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"\x13configuration_index\x18\b \x01(\x04R\x12configurationIndex\x123\n" +
 	"\amembers\x18\t \x03(\v2\x19.meridian.v1.MemberReportR\amembers\x12#\n" +
 	"\rawaited_nodes\x18\n" +
-	" \x03(\rR\fawaitedNodes\"\x9d\x01\n" +
+	" \x03(\rR\fawaitedNodes\x12\x18\n" +
+	"\adamaged\x18\v \x01(\bR\adamaged\"\x9d\x01\n" +
 	"\fMemberReport\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x18\n" +

@@ -301,6 +301,7 @@ func (m *ReplicaReport) CloneVT() *ReplicaReport {
 	r.Term = m.Term
 	r.CommitIndex = m.CommitIndex
 	r.ConfigurationIndex = m.ConfigurationIndex
+	r.Damaged = m.Damaged
 	if rhs := m.Members; rhs != nil {
 		tmpContainer := make([]*MemberReport, len(rhs))
 		for k, v := range rhs {
@@ -972,6 +973,9 @@ func (this *ReplicaReport) EqualVT(that *ReplicaReport) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.Damaged != that.Damaged {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2098,6 +2102,16 @@ func (m *ReplicaReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Damaged {
+		i--
+		if m.Damaged {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
+	}
 	if len(m.AwaitedNodes) > 0 {
 		var pksize2 int
 		for _, num := range m.AwaitedNodes {
@@ -3018,6 +3032,9 @@ func (m *ReplicaReport) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.Damaged {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5580,6 +5597,26 @@ func (m *ReplicaReport) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field AwaitedNodes", wireType)
 			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Damaged", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Damaged = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -45,6 +45,8 @@ func (g *group) RequestCheckpoint() {
 
 func (g *group) ReportCorruption(err error) { g.t.Error(err) }
 
+func (g *group) ReportLatentDamage(err error) { g.t.Error(err) }
+
 func (g *group) saveCheckpoint(done func()) {
 	if g.isSaving {
 		g.queue.PostAfter(retryInterval, func() { g.saveCheckpoint(done) })

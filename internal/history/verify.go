@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"os"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // verifyBufferBytes is a multiple of pageBytes and of nodeBytes.
@@ -13,22 +15,41 @@ const verifyBufferBytes = 256 << 10
 // returns platform.ErrCorrupt for a wrong checksum. Without it, damage that no query has read yet would
 // be copied to another replica, and one bad disk could cost a shard its majority. It blocks.
 func (l *Log) VerifyExport(encodedState []byte, outputDirectory string) error {
-	if encodedState == nil {
-		return nil
-	}
-	exported, err := decodeState(encodedState)
-	output, buffer := directory{l.directory.fs, outputDirectory}, make([]byte, verifyBufferBytes)
-	for index := 0; err == nil && index < len(exported.runNumbers); index++ {
-		err = verifyRun(output, exported.runNumbers[index], buffer)
-	}
-	for number := uint64(0); err == nil && number*exported.pagesPerSegment < exported.pageCount; number++ {
-		firstPage := number * exported.pagesPerSegment
-		err = verifySegment(output, number, firstPage, min(exported.pagesPerSegment, exported.pageCount-firstPage), buffer)
+	verifiers, err := listVerifiers(encodedState, outputDirectory)
+	for index := 0; err == nil && index < len(verifiers); index++ {
+		err = verifiers[index](l.directory.fs)
 	}
 	if err != nil {
 		return fmt.Errorf("history %s: verify export: %w", l.directory.path, err)
 	}
 	return nil
+}
+
+// ListVerifiers returns, for each file of encodedState, a function that verifies it as VerifyExport does.
+// The functions may be called one at a time on any goroutine, also after Close.
+func (l *Log) ListVerifiers(encodedState []byte) ([]func(vfs.FS) error, error) {
+	return listVerifiers(encodedState, l.directory.path)
+}
+
+func listVerifiers(encodedState []byte, path string) (verifiers []func(vfs.FS) error, err error) {
+	if encodedState == nil {
+		return nil, nil
+	}
+	listed, err := decodeState(encodedState)
+	if err != nil {
+		return nil, err
+	}
+	buffer := make([]byte, verifyBufferBytes)
+	for _, number := range listed.runNumbers {
+		verifiers = append(verifiers, func(files vfs.FS) error { return verifyRun(directory{files, path}, number, buffer) })
+	}
+	for number := uint64(0); number*listed.pagesPerSegment < listed.pageCount; number++ {
+		firstPage := number * listed.pagesPerSegment
+		verifiers = append(verifiers, func(files vfs.FS) error {
+			return verifySegment(directory{files, path}, number, firstPage, min(listed.pagesPerSegment, listed.pageCount-firstPage), buffer)
+		})
+	}
+	return verifiers, nil
 }
 
 func verifyRun(output directory, number uint64, buffer []byte) error {

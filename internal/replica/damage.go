@@ -1,0 +1,51 @@
+package replica
+
+import "slices"
+
+// Latent damage.
+//
+// A scrub or an export can find damage in a file that the machine has not needed. Such a replica still votes and
+// applies correctly, and its peers may have latent damage too, so setting it aside at once could cost the quorum.
+// It therefore stays, sends no snapshot, and passes the leadership on. The leader lets one damaged replica at a
+// time give up its ID, and only while all others are caught up.
+
+// minVoterCountForRebuild is the size of the smallest group that has a quorum without one of its voters.
+const minVoterCountForRebuild = 3
+
+// ReportLatentDamage implements Group.
+func (a *applier) ReportLatentDamage(err error) {
+	a.postToLoop(func() { a.group.noteDamage(err) })
+}
+
+func (g *group) noteDamage(err error) {
+	if g.damage == nil {
+		g.logger.Error("a file is damaged; the replica will be rebuilt once its peers are healthy", "error", err)
+		g.damage, g.host.isStatusStale = err, true
+	}
+}
+
+// requestRebuild is called at each maintenance of a damaged replica.
+func (g *group) requestRebuild() {
+	if g.isLeader() {
+		g.transferToCaughtUpVoter(func(*member) bool { return true })
+	} else if g.leader != 0 {
+		g.sendMessage(message{kind: messageDamaged, to: g.leader, term: g.hardState.term})
+	}
+}
+
+func (g *group) handleDamaged(id ID) {
+	damaged, l := g.getMember(id), &g.leading
+	if g.processReady(); damaged == nil || !g.isLeader() {
+		return
+	}
+	damaged.isDamaged = true
+	canSpareVoter := g.canChangeMembers() && g.damage == nil && !g.configuration.hasMember(l.releasedMember) &&
+		len(g.configuration.learners) == 0 && len(g.members) >= minVoterCountForRebuild &&
+		!slices.ContainsFunc(g.members, func(m *member) bool { return m != damaged && (!m.isCaughtUp() || m.isMissing) })
+	if canSpareVoter {
+		l.releasedMember = id
+	}
+	if l.releasedMember == id {
+		g.sendMessage(message{kind: messageRebuild, to: id, term: g.hardState.term})
+	}
+}

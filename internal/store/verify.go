@@ -1,0 +1,52 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const tableSuffix = ".sst"
+
+// VerifyExport reads every block of the tables that Export put in directory, and returns
+// platform.ErrCorrupt for a wrong checksum, so that damage is not copied to another replica. It blocks.
+func (s *Store) VerifyExport(directory string) error {
+	names, err := s.options.FS.List(directory)
+	for _, name := range names {
+		if err == nil && strings.HasSuffix(name, tableSuffix) {
+			err = s.verifyTable(s.options.FS, s.options.FS.PathJoin(directory, name))
+		}
+	}
+	return wrapError("verify export", directory, err)
+}
+
+// ListVerifiers returns, for each live table, a function that verifies it as VerifyExport does. The functions
+// may be called after Close.
+func (s *Store) ListVerifiers() (verifiers []func(vfs.FS) error, err error) {
+	levels, err := s.database.SSTables()
+	for _, table := range slices.Concat(levels...) {
+		path := s.options.FS.PathJoin(s.options.Directory, table.BackingSSTNum.String()+tableSuffix)
+		verifiers = append(verifiers, func(files vfs.FS) error { return wrapError("verify", path, s.verifyTable(files, path)) })
+	}
+	return verifiers, wrapError("list the tables of", s.options.Directory, err)
+}
+
+func (s *Store) verifyTable(files vfs.FS, path string) error {
+	file, err := files.Open(path)
+	if err != nil {
+		return err
+	}
+	readable, err := sstable.NewSimpleReadable(file)
+	if err != nil {
+		return errors.Join(err, file.Close())
+	}
+	table, err := sstable.NewReader(context.Background(), readable, s.readerOptions)
+	if err != nil {
+		return errors.Join(err, readable.Close())
+	}
+	return errors.Join(table.ValidateBlockChecksums(), table.Close())
+}
