@@ -230,7 +230,7 @@ func TestChildSurvivesARebootAlthoughAVoterSkippedTheSplit(t *testing.T) {
 	}
 	parent, index := replica.GroupID(1), c.getStatus().Shards[0].CommitIndex
 	for _, id := range []uint32{1, 2} {
-		exported := &machine{agent: c.nodes[id].agent, state: State{&meridianv1.Topology{}}}
+		exported := &machine{files: c.nodes[id].agent.options.FS, agent: c.nodes[id].agent, state: State{&meridianv1.Topology{}}}
 		exported.saved = exported.encodeCheckpoint(replica.Checkpoint{})
 		if err := exported.writeCheckpoint("/child"); err != nil {
 			t.Fatal(err)

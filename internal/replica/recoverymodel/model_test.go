@@ -29,7 +29,7 @@ func TestProtocolIsSafeAndLive(t *testing.T) {
 			}
 			t.Logf("%+v", statistics)
 			if min(statistics.CommitCount, statistics.ConfigurationChangeCount, statistics.RollbackCount, statistics.QuorumRecoveryCount) == 0 {
-				t.Errorf("statistics %+v, expected commits, configuration changes, rollbacks and recoveries", statistics)
+				t.Errorf("statistics %+v, expected commits, configuration changes, rollbacks and recoveries through a quorum", statistics)
 			}
 		})
 	}
@@ -43,20 +43,20 @@ func TestRandomSchedulesNeedTheirRules(t *testing.T) {
 	}{
 		{Options{Mutation: TrustDisk, VoterCount: 3, Seed: 41}, twoLeaders},
 		{Options{Mutation: TrustDisk, VoterCount: 5, Seed: 1}, lostCommit},
-		{Options{Mutation: VolatileSuspicion, VoterCount: 3, Seed: 79}, twoLeaders},
-		{Options{Mutation: VolatileSuspicion, VoterCount: 5, Seed: 1808}, lostCommit},
-		{Options{Mutation: ProbeQuorum, VoterCount: 3, Seed: 8}, lostCommit},
-		{Options{Mutation: ProbeQuorum, VoterCount: 5, Seed: 1675}, lostCommit},
-		{Options{Mutation: ProbeOwnConfiguration, VoterCount: 3, Seed: 9134}, lostCommit},
-		{Options{Mutation: ProbeOwnConfiguration, VoterCount: 5, Seed: 71295}, lostCommit},
-		{Options{Mutation: IgnoreNonce, VoterCount: 3, Seed: 1188}, libraryPanic},
-		{Options{Mutation: IgnoreNonce, VoterCount: 5, Seed: 272178}, libraryPanic},
-		{Options{Mutation: VoteBelowFloor, VoterCount: 3, Seed: 34}, lostCommit},
-		{Options{Mutation: VoteBelowFloor, VoterCount: 5, Seed: 759}, lostCommit},
+		{Options{Mutation: VolatileSuspicion, VoterCount: 3, Seed: 3462}, twoLeaders},
+		{Options{Mutation: VolatileSuspicion, VoterCount: 5, Seed: 3074}, lostCommit},
+		{Options{Mutation: ProbeQuorum, VoterCount: 3, Seed: 26}, lostCommit},
+		{Options{Mutation: ProbeQuorum, VoterCount: 5, Seed: 4907}, lostCommit},
+		{Options{Mutation: ProbeOwnConfiguration, VoterCount: 3, Seed: 207}, lostCommit},
+		{Options{Mutation: ProbeOwnConfiguration, VoterCount: 5, Seed: 28537}, lostCommit},
+		{Options{Mutation: IgnoreNonce, VoterCount: 3, Seed: 7490}, libraryPanic},
+		{Options{Mutation: IgnoreNonce, VoterCount: 5, Seed: 131973}, libraryPanic},
+		{Options{Mutation: VoteBelowFloor, VoterCount: 3, Seed: 39}, lostCommit},
+		{Options{Mutation: VoteBelowFloor, VoterCount: 5, Seed: 96}, lostCommit},
 		{Options{Mutation: CampaignBelowFloor, VoterCount: 3, Seed: 55}, lostCommit},
-		{Options{Mutation: CampaignBelowFloor, VoterCount: 5, Seed: 2278}, lostCommit},
-		{Options{Mutation: SingleRound, VoterCount: 3, Seed: 3}, libraryPanic},
-		{Options{Mutation: SingleRound, VoterCount: 5, Seed: 456287}, lostCommit},
+		{Options{Mutation: CampaignBelowFloor, VoterCount: 5, Seed: 1111}, lostCommit},
+		{Options{Mutation: SingleRound, VoterCount: 3, Seed: 23}, libraryPanic},
+		{Options{Mutation: SingleRound, VoterCount: 5, Seed: 0}, libraryPanic},
 	} {
 		t.Run(fmt.Sprintf("%s with %d voters", test.options.Mutation, test.options.VoterCount), func(t *testing.T) {
 			test.options.Trace = t.Logf

@@ -52,6 +52,13 @@ func (s scenario) restoreImage(id int, image storage) {
 	s.restart(&s.replicas[id], true)
 }
 
+// probeTwice runs both rounds of a recovery in which only peers answer.
+func (s scenario) probeTwice(prober int, peers ...int) {
+	s.exchange(messageProbe, prober, peers...)
+	s.retryProbes(&s.replicas[prober])
+	s.exchange(messageProbe, prober, peers...)
+}
+
 // runLateQuorum has replica 1 acknowledge an entry and lose it. While it recovers, leader 0 completes a
 // quorum with that acknowledgement and replica 2, which has already replied, and then loses the entry too.
 func runLateQuorum(s scenario) {
@@ -132,9 +139,7 @@ func runCampaignAfterCommit(s scenario) {
 	forgottenVote := s.take(messageVoteGrant, 2, 0)
 	s.restoreImage(0, emptyImage)
 	s.exchange(messageProbe, 1, 0, 0, 2, 3, 4)
-	s.exchange(messageProbe, 0, 1, 3, 4)
-	s.retryProbes(&s.replicas[0])
-	s.exchange(messageProbe, 0, 1, 3, 4)
+	s.probeTwice(0, 1, 3, 4)
 	s.startElection(3, 1, 4)
 	s.collectVotes(3, 1, 4)
 	s.exchange(messageAppend, 3, 1, 4)
@@ -151,6 +156,40 @@ func runCampaignAfterCommit(s scenario) {
 	s.deliverAll(forgottenVote)
 }
 
+// runSilentCandidate has replicas 1 and 2 support the campaign of replica 0, forget it, and recover while that
+// replica is silent. It then completes its election with the forgotten vote.
+func runSilentCandidate(s scenario) {
+	emptyImage := s.replicas[1].synced
+	s.replicas[0].advanceTerm(7)
+	s.startElection(0, 1)
+	s.restoreImage(1, emptyImage)
+	s.probeTwice(1, 2, 3, 4)
+	s.exchange(messagePreVote, 0, 2)
+	s.collectVotes(0, 2)
+	s.restoreImage(2, emptyImage)
+	s.probeTwice(2, 1, 3, 4)
+	s.startElection(3, 2, 4)
+	s.collectVotes(3, 2, 4)
+	s.exchange(messageAppend, 3, 2, 4)
+	s.collectVotes(0, 1)
+	s.probeTwice(1, 0, 2, 3, 4)
+}
+
+// runSilentLeader has replicas 1 and 2 follow leader 0 in term 3 and forget it. Only the leader knows that term.
+func runSilentLeader(s scenario) {
+	emptyImage := s.replicas[1].synced
+	for range 3 {
+		s.startElection(0, 1, 2)
+	}
+	s.collectVotes(0, 1, 2)
+	s.exchange(messageAppend, 0, 1, 2)
+	s.restoreImage(1, emptyImage)
+	s.restoreImage(2, emptyImage)
+	s.probeTwice(1, 2, 3, 4)
+	s.probeTwice(1, 0, 2, 3, 4)
+	s.exchange(messageAppend, 0, 1)
+}
+
 // These schedules are too long for the random search to find.
 func TestScenariosNeedTheirRules(t *testing.T) {
 	for _, test := range []struct {
@@ -164,6 +203,8 @@ func TestScenariosNeedTheirRules(t *testing.T) {
 		{ReplyBeforeSync, 5, runLateQuorum, lostCommit},
 		{FenceMarginOne, 3, runRepeatedCampaign, twoLeaders},
 		{PreVoteKeepsTerm, 5, runUnknownTerm, twoLeaders},
+		{TrustSuspectVoters, 5, runSilentLeader, libraryPanic},
+		{SkipCommitAfterFence, 5, runSilentCandidate, lostCommit},
 		{CountVoteForOtherLog, 5, runCampaignAfterCommit, twoLeaders},
 	} {
 		t.Run(string(test.mutation), func(t *testing.T) {
