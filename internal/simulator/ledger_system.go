@@ -32,6 +32,8 @@ type ledgerSystem struct {
 	replicaTuning  replica.Tuning
 	topologyTuning topology.Tuning
 	historyOptions history.Options
+	// maxDirectCount is 2 in the runs that relay calls as a large cluster does.
+	maxDirectCount int
 	// initialTopologies holds what each node was created with, which survives the loss of its disk.
 	initialTopologies map[platform.NodeID]topology.State
 	gateways          map[platform.NodeID]gateway
@@ -60,7 +62,7 @@ type appliedEntry struct {
 
 func newLedgerSystem(queryContext context.Context, s *simulation) (*ledgerSystem, error) {
 	l := &ledgerSystem{
-		simulation: s, queryContext: queryContext, replicaTuning: s.drawTuning(),
+		simulation: s, queryContext: queryContext, replicaTuning: s.drawTuning(), maxDirectCount: drawElement(s.random, 0, 0, 2),
 		topologyTuning: topology.Tuning{DeadNodeTimeout: drawElement(s.random, time.Second, time.Minute), SettleTime: 500 * time.Millisecond},
 		historyOptions: history.Options{
 			SegmentBytes: drawElement[int64](s.random, 8<<10, 1<<20), MemtablePostingCount: drawElement(s.random, 64, 512, 4096),
@@ -110,7 +112,7 @@ func (l *ledgerSystem) startNode(n *node) error {
 		Runtime: process, Network: process, FS: process.FS(), Directory: dataDirectory, Positions: n.getPositionStore(),
 		// Each process has its own memory limit, so the replicas of a shard differ in what they evict.
 		ResidentBytes: drawElement[int64](l.random, 1, 16<<10, 64<<20), Shards: shards,
-		Logger: l.logger.With("node", n.ID()), ReplicaTuning: l.replicaTuning, TopologyTuning: l.topologyTuning,
+		Logger: l.logger.With("node", n.ID()), ReplicaTuning: l.replicaTuning, TopologyTuning: l.topologyTuning, MaxDirectCount: l.maxDirectCount,
 		WrapOpenMachine: func(open replica.OpenMachine) replica.OpenMachine { return l.observer.observeMachines(n, open) },
 	})
 	if err != nil {
