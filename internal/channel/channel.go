@@ -86,13 +86,11 @@ func readPacketHeader(reader *codec.Reader) (source, acknowledged, firstNumber u
 	return reader.Uint(), reader.Uint(), reader.Uint()
 }
 
-// VisitMessages calls visit for each message of packet, duplicates included, until it returns false.
-func VisitMessages(packet []byte, visit func(message []byte) bool) {
+// VisitMessages calls visit for each message of packet, duplicates included.
+func VisitMessages(packet []byte, visit func(message []byte)) {
 	reader := codec.NewReader(packet)
 	for readPacketHeader(&reader); reader.Len() > 0; {
-		if !visit(reader.Bytes()) {
-			return
-		}
+		visit(reader.Bytes())
 	}
 }
 

@@ -66,16 +66,6 @@ func PeekRequestID(encoded []byte) (requestID RequestID, hasID bool) {
 	return requestID, hasID
 }
 
-// VisitLegAccounts calls visit for the account of each leg of a command, without decoding the rest. The
-// accounts are meaningless if encoded is malformed.
-func VisitLegAccounts(encoded []byte, visit func(account uint64)) {
-	reader := codec.NewReader(encoded)
-	header := readHeader(&reader)
-	for range header.LegCount {
-		visit(readLeg(&reader, header.Actor).Account)
-	}
-}
-
 func readLeg(reader *codec.Reader, actor uint64) Leg {
 	return Leg{Account: reader.Uint() ^ actor, Epoch: reader.Uint(), Deposit: reader.Bool()}
 }

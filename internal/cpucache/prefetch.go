@@ -13,3 +13,8 @@ func PrefetchSlice[T any](list []T) {
 		prefetchRange(unsafe.Pointer(&list[0]), uintptr(len(list))*unsafe.Sizeof(list[0]))
 	}
 }
+
+// PrefetchCapacity starts to load the first elementCount elements of the capacity of list.
+func PrefetchCapacity[T any](list []T, elementCount int) {
+	PrefetchSlice(list[:min(elementCount, cap(list))])
+}

@@ -70,6 +70,7 @@ type Economy struct {
 
 	evaluator evaluator
 	committer committer
+	warmLegs  []warmLeg
 	// mergedVotes is scratch space for the union of a transaction's votes.
 	mergedVotes vote
 	// decidedVotes is the union of the votes of the last Decide, and arrivals the scratch space of AppendArrivals.

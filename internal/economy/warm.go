@@ -5,45 +5,100 @@ import (
 	"github.com/dovetailforge/meridian/internal/cpucache"
 )
 
-// WarmAccounts starts to load the resident ones of accountIDs, which are local, into the CPU cache,
-// shortly before the commands that use them. It changes no result. Each pass follows one pointer for
-// all the accounts, so that their cache misses overlap.
-func (e *Economy) WarmAccounts(accountIDs []uint64, withItems bool) {
-	for _, id := range accountIDs {
-		e.accounts.warmEntry(id)
+// typicalListLength is the number of elements of each list that Plan.Warm loads at least.
+const typicalListLength = 4
+
+// accountParts is a set of the parts of an account that are separate from its fields.
+type accountParts uint8
+
+const (
+	partItems accountParts = 1 << iota
+	partIndex
+)
+
+// warmLeg is a local account of a command that Warm was given.
+type warmLeg struct {
+	accountID uint64
+	account   *account
+	parts     accountParts
+}
+
+// getUsedParts returns the parts of its accounts that c is likely to use.
+func getUsedParts(c *command.Command) (parts accountParts) {
+	if c.UsesBook() || c.Type == command.TypeSettlement {
+		return partItems | partIndex
 	}
-	for _, id := range accountIDs {
-		if resident := e.accounts.get(id); resident != nil {
+	for index := range c.Operations {
+		switch operation := &c.Operations[index]; operation.Type {
+		case command.OperationMintMoney, command.OperationBurnMoney, command.OperationPay:
+			if operation.Asset != command.MarketCurrency {
+				parts |= partIndex
+			}
+		case command.OperationCheckClaim, command.OperationSetClaim, command.OperationReadOrders, command.OperationReadClaim:
+			parts |= partIndex
+		case command.OperationReadWallets, command.OperationReadStatus:
+		default:
+			parts |= partItems
+		}
+	}
+	return parts
+}
+
+// Warm starts to load the resident local accounts of commands into the CPU cache, shortly before they are
+// evaluated or committed. It changes no result. Each pass follows one pointer for all the accounts, so
+// that their cache misses overlap.
+func (e *Economy) Warm(commands []*command.Command) {
+	legs := e.warmLegs[:0]
+	for _, c := range commands {
+		parts := getUsedParts(c)
+		for _, named := range c.Legs {
+			if e.isLocal(named.Account) {
+				e.accounts.warmEntry(named.Account)
+				legs = append(legs, warmLeg{accountID: named.Account, parts: parts})
+			}
+		}
+	}
+	for index := range legs {
+		if resident := e.accounts.get(legs[index].accountID); resident != nil {
 			cpucache.Prefetch(resident)
+			legs[index].account = resident
 		}
 	}
-	if !withItems {
-		return
+	for _, local := range legs {
+		if local.account != nil {
+			e.warmParts(local.account, local.parts)
+		}
 	}
-	for _, id := range accountIDs {
-		resident := e.accounts.get(id)
-		if resident == nil {
-			continue
-		}
-		if resident.fence != nil {
-			cpucache.Prefetch(resident.fence)
-		}
-		cpucache.Prefetch(&e.itemCounters[command.AccountSlot(id)-e.slots.First])
-		cpucache.PrefetchSlice(resident.items.LastPage())
-		if index := resident.index.LastPage(); !resident.hasLinks {
-			cpucache.PrefetchSlice(index)
-		}
+	e.warmLegs = legs
+}
+
+func (e *Economy) warmParts(resident *account, parts accountParts) {
+	if resident.fence != nil {
+		cpucache.Prefetch(resident.fence)
+	}
+	if parts&partItems != 0 {
+		cpucache.Prefetch(&e.itemCounters[command.AccountSlot(resident.id)-e.slots.First])
+		resident.items.Warm()
+	}
+	if parts&partIndex != 0 {
+		resident.index.Warm()
 	}
 }
 
-// Warm starts to load the lists of a plan that is about to be filled or committed into the CPU cache.
+// Warm starts to load the lists of a plan into the CPU cache, for its commit and its next use.
 func (p *Plan) Warm() {
-	cpucache.PrefetchSlice(p.legs)
-	cpucache.PrefetchSlice(p.wallets)
-	cpucache.PrefetchSlice(p.items)
-	cpucache.PrefetchSlice(p.steps)
-	cpucache.PrefetchSlice(p.sessions)
-	cpucache.PrefetchSlice(p.vote.shipments)
-	cpucache.PrefetchSlice(p.vote.cargo)
-	cpucache.PrefetchSlice(p.vote.placements)
+	warmList(p.legs)
+	warmList(p.wallets)
+	warmList(p.items)
+	warmList(p.steps)
+	warmList(p.sessions)
+	warmList(p.attributes)
+	warmList(p.vote.createdIDs)
+	warmList(p.vote.shipments)
+	warmList(p.vote.cargo)
+	warmList(p.vote.placements)
+}
+
+func warmList[Element any](list []Element) {
+	cpucache.PrefetchCapacity(list, max(len(list), typicalListLength))
 }

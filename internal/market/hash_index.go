@@ -1,6 +1,6 @@
 package market
 
-import "hash/maphash"
+import "github.com/dovetailforge/meridian/internal/hashtable"
 
 const (
 	minSlotCount = 8
@@ -9,17 +9,15 @@ const (
 	partitionCount     = 256
 )
 
-// hashSeed is random, so that no client can choose colliding accounts. No result depends on it.
-var hashSeed = maphash.MakeSeed()
-
-func hashKey(key uint64) uint32 { return uint32(maphash.Comparable(hashSeed, key)) }
+func hashKey(key uint64) uint32 { return uint32(hashtable.ID(key).Hash()) }
 
 // hashIndex finds the records of a pool by a key that the records hold. It uses linear probing over
 // 8-byte slots, so an operation usually reads one cache line. That is faster than a Go map (see
 // journal/market-escrow.md). A large index is partitioned, so that growth rehashes only a small part.
 type hashIndex struct {
-	// tables is selected by the low bits of a hash, and a table's slot by the high bits.
-	tables []hashTable
+	// table is used until partitions replaces it. The low bits of a hash select a partition, and the high bits a slot.
+	table      hashTable
+	partitions []hashTable
 }
 
 type hashSlot struct{ hash, index uint32 }
@@ -30,7 +28,9 @@ type hashTable struct {
 	count int
 }
 
-func newHashIndex() hashIndex { return hashIndex{newHashTables(1, minSlotCount)} }
+func newHashIndex() hashIndex {
+	return hashIndex{table: hashTable{slots: make([]hashSlot, minSlotCount)}}
+}
 
 func newHashTables(tableCount, slotCount int) []hashTable {
 	tables := make([]hashTable, tableCount)
@@ -40,7 +40,19 @@ func newHashTables(tableCount, slotCount int) []hashTable {
 	return tables
 }
 
-func (h *hashIndex) getTable(hash uint32) *hashTable { return &h.tables[int(hash)&(len(h.tables)-1)] }
+func (h *hashIndex) getTable(hash uint32) *hashTable {
+	if h.partitions == nil {
+		return &h.table
+	}
+	return &h.partitions[hash%partitionCount]
+}
+
+// getHomeSlot returns the slot at which a search for key begins.
+func (h *hashIndex) getHomeSlot(key uint64) *hashSlot {
+	hash := hashKey(key)
+	table := h.getTable(hash)
+	return &table.slots[table.getHome(hash)]
+}
 
 func (t *hashTable) getHome(hash uint32) int { return int(uint64(hash) * uint64(len(t.slots)) >> 32) }
 
@@ -77,8 +89,8 @@ func (h *hashIndex) insertSlot(slot hashSlot) {
 
 func (h *hashIndex) growTable(table *hashTable) {
 	oldSlots := table.slots
-	if len(h.tables) == 1 && len(oldSlots) == partitionThreshold {
-		h.tables = newHashTables(partitionCount, 4*partitionThreshold/partitionCount)
+	if h.partitions == nil && len(oldSlots) == partitionThreshold {
+		h.partitions = newHashTables(partitionCount, 4*partitionThreshold/partitionCount)
 	} else {
 		*table = hashTable{slots: make([]hashSlot, 2*len(oldSlots))}
 	}

@@ -23,5 +23,5 @@ func TestHashIndexFindsExactlyThePresentRecords(t *testing.T) {
 		}
 		isPresent[record] = !isPresent[record]
 	}
-	requireEqual(t, "table count", len(index.tables), partitionCount)
+	requireEqual(t, "table count", len(index.partitions), partitionCount)
 }

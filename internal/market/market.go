@@ -5,9 +5,11 @@ package market
 import (
 	"container/heap"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/dovetailforge/meridian/internal/command"
+	"github.com/dovetailforge/meridian/internal/hashtable"
 	"github.com/dovetailforge/meridian/internal/rows"
 )
 
@@ -48,7 +50,7 @@ type Usage struct {
 type Market struct {
 	config Config
 	// books has the header of every book. Only those in residentBooks have contents.
-	books         map[uint32]*book
+	books         hashtable.Table[hashtable.ID, *book]
 	residentBooks []*book
 	trimCursor    int
 	expiringBooks bookHeap
@@ -63,11 +65,13 @@ type Market struct {
 	checkpoint    checkpointState
 	residentBytes int64
 	dirtyBytes    int64
+	// uses is the scratch space of Warm.
+	uses []bookUse
 }
 
 // Open loads the market from the last checkpoint. Call SetSlotMap before any settlement method.
 func Open(config Config) (*Market, error) {
-	m := &Market{config: config, books: map[uint32]*book{}, checkpoint: checkpointState{generation: 1, durableGeneration: 1}}
+	m := &Market{config: config, checkpoint: checkpointState{generation: 1, durableGeneration: 1}}
 	m.SetSlotMap(command.NewSlotMap(1))
 	headers, err := scanHeaders(config.Rows, config.Slots)
 	if err != nil {
@@ -89,14 +93,14 @@ func Open(config Config) (*Market, error) {
 
 func (m *Market) addBook(header bookHeader) *book {
 	b := &book{bookHeader: header, market: m, heapIndex: -1}
-	m.books[header.commodity] = b
+	m.books.Set(hashtable.ID(header.commodity), b)
 	m.residentBytes += bookHeaderBytes
 	return b
 }
 
 // findBook returns the book of commodity with its contents, or nil if it was never changed.
 func (m *Market) findBook(commodity uint32) *book {
-	b := m.books[commodity]
+	b := m.books.Get(hashtable.ID(commodity))
 	if b == nil {
 		return nil
 	}
@@ -167,8 +171,8 @@ func (m *Market) dropContents(b *book) {
 // settlement of them may be in flight.
 func (m *Market) SetSlots(slots command.SlotRange) {
 	m.config.Slots, m.sequence = slots, 0
-	for commodity, b := range m.books { // The result does not depend on the iteration order.
-		if slots.Contains(command.BookSlot(commodity)) {
+	for commodity, b := range maps.Collect(m.books.All()) { // The result does not depend on the iteration order.
+		if slots.Contains(command.BookSlot(b.commodity)) {
 			m.sequence = max(m.sequence, b.lastSequence)
 			continue
 		}
@@ -180,7 +184,7 @@ func (m *Market) SetSlots(slots command.SlotRange) {
 		}
 		m.dropContents(b)
 		m.residentBytes -= bookHeaderBytes
-		delete(m.books, commodity)
+		m.books.Delete(commodity)
 	}
 	m.residentBooks = slices.DeleteFunc(m.residentBooks, func(b *book) bool { return b.bookContents == nil })
 	m.rebuildQueues()

@@ -1,26 +1,34 @@
 package market
 
+import "github.com/dovetailforge/meridian/internal/cpucache"
+
 const chunkLength = 1024
 
 // array is a growable array in chunks, so that growth never copies more than one chunk. A pointer to
 // an element is valid until the next grow.
 type array[T any] struct {
-	chunks [][]T
-	length uint32
+	// firstChunk starts empty and has no indirection, because most books are small.
+	firstChunk  []T
+	laterChunks []*[chunkLength]T
+	length      uint32
 }
 
-func (a *array[T]) at(index uint32) *T { return &a.chunks[index/chunkLength][index%chunkLength] }
+func (a *array[T]) at(index uint32) *T {
+	if index < chunkLength {
+		return &a.firstChunk[index]
+	}
+	return &a.laterChunks[index/chunkLength-1][index%chunkLength]
+}
 
 // grow adds an element, whose value is unspecified, and returns its index.
 func (a *array[T]) grow() uint32 {
-	chunkIndex := int(a.length / chunkLength)
-	if chunkIndex == len(a.chunks) {
-		// The first chunk starts empty, because most books are small.
-		a.chunks = append(a.chunks, make([]T, 0, min(chunkIndex, 1)*chunkLength))
-	}
-	if chunk := &a.chunks[chunkIndex]; int(a.length%chunkLength) == len(*chunk) {
+	switch {
+	case int(a.length) < len(a.firstChunk)+len(a.laterChunks)*chunkLength:
+	case a.length < chunkLength:
 		var zero T
-		*chunk = append(*chunk, zero)
+		a.firstChunk = append(a.firstChunk, zero)
+	default:
+		a.laterChunks = append(a.laterChunks, new([chunkLength]T))
 	}
 	a.length++
 	return a.length - 1
@@ -50,3 +58,23 @@ func (p *pool[T]) allocate() uint32 {
 }
 
 func (p *pool[T]) release(index uint32) { p.free = append(p.free, index) }
+
+// warmRecord starts to load the record at index, if there is memory for one, into the CPU cache.
+func (p *pool[T]) warmRecord(index uint32) {
+	if int(index) < cap(p.firstChunk) {
+		cpucache.PrefetchSlice(p.firstChunk[index : index+1])
+	} else if index < p.length {
+		cpucache.Prefetch(p.at(index))
+	}
+}
+
+func (p *pool[T]) warmFreeList() { cpucache.PrefetchCapacity(p.free[max(len(p.free)-1, 0):], 1) }
+
+// warmNextRecord starts to load the record that allocate will return.
+func (p *pool[T]) warmNextRecord() {
+	if last := len(p.free) - 1; last >= 0 {
+		p.warmRecord(p.free[last])
+	} else {
+		p.warmRecord(p.length)
+	}
+}

@@ -334,7 +334,7 @@ func (s *scenario) checkEverythingSettles() {
 		s.advanceSettlement(s.AppendDestinations(nil)[0], math.MaxInt64)
 	}
 	requireEqual(s.t, "order index", s.orderIndex, map[indexKey]int64{})
-	for commodity, b := range s.books {
-		requireEqual(s.t, "money, goods and traders left", []int64{s.escrowMoney[commodity], s.escrowGoods[commodity], int64(countTraders(b))}, []int64{0, 0, 0})
+	for _, b := range s.books.All() {
+		requireEqual(s.t, "money, goods and traders left", []int64{s.escrowMoney[b.commodity], s.escrowGoods[b.commodity], int64(countTraders(b))}, []int64{0, 0, 0})
 	}
 }

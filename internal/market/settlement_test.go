@@ -61,7 +61,7 @@ func TestRefusedProceedsStayClaimableAndBlockNobody(t *testing.T) {
 		newSettle(bystander, 10, 0), newNotice(bystander, orderID), newSettle(seller, 900, 0), newMarkerRemoval(seller, 1),
 	})
 	f.commitSettlement(settlement, math.MaxInt64)
-	requireEqual(t, "trader count", countTraders(f.books[ore]), 0)
+	requireEqual(t, "trader count", countTraders(f.books.Get(ore)), 0)
 }
 
 func TestSettlementsRespectTheLimitsAndDeliverEverything(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"sort"
 
 	"github.com/dovetailforge/meridian/internal/command"
+	"github.com/dovetailforge/meridian/internal/cpucache"
 	"github.com/dovetailforge/meridian/internal/hashtable"
 )
 
@@ -34,6 +35,8 @@ type accountQueue[Fragment any] struct {
 	// useCount is the number of elements that are not deposits.
 	useCount int
 	woken    bool
+	// buffer keeps the elements of a short queue in the same cache line.
+	buffer [1]element[Fragment]
 }
 
 type element[Fragment any] struct {
@@ -49,6 +52,15 @@ func NewQueues[Fragment any](evaluate func(Fragment) (voted bool)) *Queues[Fragm
 
 // Warm starts to load the entry of account in the table of queues into the CPU cache.
 func (q *Queues[Fragment]) Warm(account uint64) { q.accounts.Prefetch(hashtable.ID(account)) }
+
+// WarmEntry starts to load the queues that hold entry. Their accounts should have been passed to Warm.
+func (q *Queues[Fragment]) WarmEntry(entry *Entry[Fragment]) {
+	if entry.queued {
+		for _, leg := range entry.Legs {
+			cpucache.Prefetch(q.findQueue(leg.Account))
+		}
+	}
+}
 
 // Submit evaluates entry at once if its turn has come, and queues it unless it votes. It reports
 // whether entry is queued.
@@ -94,7 +106,7 @@ func (q *Queues[Fragment]) Remove(entry *Entry[Fragment]) {
 		switch {
 		case len(queue.elements) == 0:
 			q.accounts.Delete(hashtable.ID(leg.Account))
-			queue.useCount, queue.woken = 0, false
+			queue.elements, queue.useCount, queue.woken = queue.buffer[:0], 0, false
 			q.free = append(q.free, queue)
 		case !leg.Deposit:
 			queue.useCount--
@@ -186,7 +198,9 @@ func (q *Queues[Fragment]) allocateQueue() *accountQueue[Fragment] {
 		q.free = q.free[:last]
 		return queue
 	}
-	return &accountQueue[Fragment]{}
+	queue := &accountQueue[Fragment]{}
+	queue.elements = queue.buffer[:0]
+	return queue
 }
 
 // findIndex returns the index of the first element that is not before position.

@@ -26,13 +26,19 @@ func (s *Shard) executeOnBook(c *command.Command, transactionID uint64, timestam
 	return s.market.Execute(c, transactionID, timestamp, creditLimit, &s.scratch.outcome, &s.scratch.effects)
 }
 
+// readHandoffHeader reads what precedes the command in a messageHandoff.
+func readHandoffHeader(reader *codec.Reader) (creditLimit int64) { return reader.Int() }
+
 // handleHandoff decides another shard's transaction on a local book.
 func (s *Shard) handleHandoff(transactionID uint64, reader *codec.Reader) {
-	c, creditLimit := &s.scratch.bookCommand, reader.Int()
-	if c.Decode(reader.Rest()) != nil {
+	creditLimit := readHandoffHeader(reader)
+	f, err := s.decodeFragment(reader.Rest())
+	if err != nil {
 		reader.Fail()
 		return
 	}
+	defer s.freeFragment(f)
+	c := &f.command
 	if refusal := s.checkHandoff(c, transactionID); refusal != nil {
 		s.sendRefusal(transactionID, refusal)
 		return

@@ -168,7 +168,8 @@ func (s *Shard) restoreFragment(encoded []byte) error {
 		s.queues.Insert(&f.entry)
 		return nil
 	}
-	if err := s.economy.RestorePlan(&f.command, reader.Rest(), &f.plan); err != nil {
+	s.attachPlan(f)
+	if err := s.economy.RestorePlan(&f.command, reader.Rest(), f.plan); err != nil {
 		return fmt.Errorf("transaction %d: %w", f.id, err)
 	}
 	s.reserve(f)

@@ -101,7 +101,7 @@ func (s *Shard) commitTransaction(f *fragment, timestamp int64) {
 	result := s.beginActionResult(f.id)
 	if c.Type.IsAction() {
 		// Only a transaction can be refused here, and it has no book that has committed already.
-		if refusal := s.economy.Decide(c, &f.plan, votes, result); refusal != nil {
+		if refusal := s.economy.Decide(c, f.plan, votes, result); refusal != nil {
 			s.abortTransaction(f, timestamp, refusal)
 			return
 		}
@@ -111,7 +111,7 @@ func (s *Shard) commitTransaction(f *fragment, timestamp int64) {
 	switch c.Type {
 	case command.TypeRead:
 		response.Read = &meridianv1.ReadResult{}
-		s.economy.CollectViews(c, &f.plan, votes, response.Read)
+		s.economy.CollectViews(c, f.plan, votes, response.Read)
 		if c.UsesBook() {
 			response.Read.Book = &s.scratch.bookView
 		}
@@ -134,7 +134,7 @@ func (s *Shard) commitAction(f *fragment, votes [][]byte, timestamp int64, resul
 		result.Order = s.describeOutcome(c, outcome)
 	}
 	s.release(f)
-	if itemID := s.economy.Commit(c, &f.plan, votes, outcome, &s.scratch.effects); itemID != 0 {
+	if itemID := s.economy.Commit(c, f.plan, votes, outcome, &s.scratch.effects); itemID != 0 {
 		result.CreatedItemIds = append(result.CreatedItemIds, itemID)
 	}
 	record := s.beginCoordinatorRecord(c, f.id, timestamp)

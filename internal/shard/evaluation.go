@@ -9,6 +9,7 @@ import (
 // evaluateFragment checks the guards of a fragment whose turn has come, and votes unless the answer
 // depends on how an earlier voter ends.
 func (s *Shard) evaluateFragment(f *fragment) (voted bool) {
+	s.attachPlan(f)
 	verdict, refusal := s.checkGuards(f)
 	if verdict == economy.VerdictWait {
 		if refusal = s.findSilentHolder(f); refusal == nil {
@@ -39,7 +40,7 @@ func (s *Shard) checkGuards(f *fragment) (economy.Verdict, *meridianv1.Error) {
 	case f.command.Type == command.TypeRead:
 		return s.evaluateRead(f)
 	case !f.isBarrier():
-		return s.economy.Evaluate(&f.command, &f.plan)
+		return s.economy.Evaluate(&f.command, f.plan)
 	case s.economy.HasReservations(f.command.Actor):
 		return economy.VerdictWait, nil
 	default:

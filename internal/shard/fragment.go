@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/dovetailforge/meridian/internal/command"
+	"github.com/dovetailforge/meridian/internal/cpucache"
 	"github.com/dovetailforge/meridian/internal/economy"
 	"github.com/dovetailforge/meridian/internal/hashtable"
 	"github.com/dovetailforge/meridian/internal/ordering"
@@ -16,7 +17,8 @@ type fragment struct {
 	encoded []byte
 	command command.Command
 	entry   ordering.Entry[*fragment]
-	plan    economy.Plan
+	// plan is nil until the first evaluation, so that the fragments that end at once share one that is in the CPU cache.
+	plan *economy.Plan
 	// startMs is the shard's elapsedMs when the fragment arrived.
 	startMs uint64
 	// tracked is true once the fragment is in Shard.fragments. One that ends at once never is.
@@ -86,6 +88,35 @@ func (s *Shard) allocateFragment() *fragment {
 	return f
 }
 
+// attachPlan gives f a plan, unless it has one.
+func (s *Shard) attachPlan(f *fragment) {
+	if f.plan != nil {
+		return
+	}
+	if last := len(s.freePlans) - 1; last >= 0 {
+		f.plan, s.freePlans = s.freePlans[last], s.freePlans[:last]
+	} else {
+		f.plan = &economy.Plan{}
+	}
+}
+
+// warmFreePlans starts to load the two plans that attachPlan will return next: the second, and the lists of the first.
+func (s *Shard) warmFreePlans() {
+	if last := len(s.freePlans) - 1; last > 0 {
+		s.freePlans[last].Warm()
+		cpucache.Prefetch(s.freePlans[last-1])
+	}
+}
+
+// warmLists starts to load the fragment's lists, with room for operationCount operations, into the CPU cache.
+func (f *fragment) warmLists(operationCount int) {
+	const typicalLegCount = 2
+	cpucache.PrefetchCapacity(f.command.Legs, typicalLegCount)
+	cpucache.PrefetchCapacity(f.entry.Legs, 1)
+	cpucache.PrefetchCapacity(f.participants, 1)
+	cpucache.PrefetchCapacity(f.command.Operations, operationCount)
+}
+
 // freeFragment recycles a fragment that is neither queued nor reserved.
 func (s *Shard) freeFragment(f *fragment) {
 	if f.tracked {
@@ -94,9 +125,12 @@ func (s *Shard) freeFragment(f *fragment) {
 			s.attempts.Delete(getRequestKey(&f.command))
 		}
 	}
+	if f.plan != nil && len(s.freePlans) < maxFreeFragmentCount {
+		s.freePlans = append(s.freePlans, f.plan)
+	}
 	clear(f.participants)
 	f.command.Reset()
-	f.encoded, f.participants, f.joiners = nil, f.participants[:0], nil
+	f.encoded, f.plan, f.participants, f.joiners = nil, nil, f.participants[:0], nil
 	f.tracked, f.handedOff, f.waiter = false, false, 0
 	f.proposalCount, f.voteCount, f.bookShard, f.settlementShard = 0, 0, 0, 0
 	f.maxProposal, f.voteClock = 0, 0
@@ -162,9 +196,10 @@ func (s *Shard) queueFragment(f *fragment) {
 // reserve makes a fragment that votes yes hold what its plan needs.
 func (s *Shard) reserve(f *fragment) {
 	s.trackFragment(f)
-	s.economy.Reserve(&f.command, &f.plan)
+	s.economy.Reserve(&f.command, f.plan)
 	f.reserved, f.voteClock = true, s.clock.Value()
 	s.reserved.pushBack(f)
+	s.warmFreePlans()
 	s.readBudget.heldBytes += f.plan.GetViewBytes()
 }
 
@@ -173,7 +208,7 @@ func (s *Shard) reserve(f *fragment) {
 func (s *Shard) release(f *fragment) {
 	s.queues.Remove(&f.entry)
 	if f.reserved {
-		s.economy.Release(&f.command, &f.plan)
+		s.economy.Release(&f.command, f.plan)
 		s.reserved.remove(f)
 		s.readBudget.heldBytes -= f.plan.GetViewBytes()
 	}

@@ -61,9 +61,14 @@ func (s *Shard) sendRefusal(transactionID uint64, refusal *meridianv1.Error) {
 	s.sendMessage(getCoordinator(transactionID), codec.AppendProto(message, refusal))
 }
 
+func readMessageHeader(reader *codec.Reader) (kind messageType, subject uint64, timestamp int64) {
+	return messageType(reader.Byte()), reader.Uint(), int64(reader.Fixed64())
+}
+
 func (s *Shard) applyMessage(source command.ShardID, message []byte) {
+	s.lookahead.advanceTo(message)
 	reader := codec.NewReader(message)
-	kind, subject, timestamp := messageType(reader.Byte()), reader.Uint(), int64(reader.Fixed64())
+	kind, subject, timestamp := readMessageHeader(&reader)
 	s.clock.Observe(timestamp)
 	switch kind {
 	case messagePrepare:

@@ -19,8 +19,8 @@ func (s *Shard) handlePrepare(transactionID uint64, reader *codec.Reader) {
 		s.sendRefusal(transactionID, newUnavailableError("shard %d is splitting, or was split after the transaction was routed", s.id))
 		return
 	}
-	f := s.allocateFragment()
-	if f.decode(reader.Rest()) != nil {
+	f, err := s.decodeFragment(reader.Rest())
+	if err != nil {
 		reader.Fail()
 		return
 	}
@@ -41,7 +41,7 @@ func (s *Shard) handleCommit(f *fragment, timestamp int64, reader *codec.Reader)
 		}
 		s.scratch.votes = votes
 		s.scratch.effects.Reset()
-		s.economy.Commit(&f.command, &f.plan, votes, nil, &s.scratch.effects)
+		s.economy.Commit(&f.command, f.plan, votes, nil, &s.scratch.effects)
 		s.recordEffects(&f.command, f.id, timestamp)
 	}
 	s.discardFragment(f)

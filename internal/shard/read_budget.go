@@ -28,7 +28,7 @@ func (s *Shard) evaluateRead(f *fragment) (economy.Verdict, *meridianv1.Error) {
 	if refusal := s.checkReadBudget(f.id); refusal != nil {
 		return economy.VerdictNo, refusal
 	}
-	verdict, refusal := s.economy.Evaluate(&f.command, &f.plan)
+	verdict, refusal := s.economy.Evaluate(&f.command, f.plan)
 	viewBytes := f.plan.GetViewBytes()
 	if s.readBudget.entryBytes += viewBytes; viewBytes > maxViewBytes {
 		return economy.VerdictNo, newError(meridianv1.Code_CODE_CAPACITY_EXCEEDED,

@@ -41,10 +41,10 @@ func (s *Shard) startSettlement(destination command.ShardID) {
 // commitSettlement subtracts from the payables exactly what the accounts accepted.
 func (s *Shard) commitSettlement(f *fragment, votes [][]byte, timestamp int64) {
 	c := &f.command
-	s.scratch.amounts = economy.AcceptedMoney(c, &f.plan, votes, s.scratch.amounts[:0])
+	s.scratch.amounts = economy.AcceptedMoney(c, f.plan, votes, s.scratch.amounts[:0])
 	s.market.CommitSettlement(c, s.scratch.amounts, &s.scratch.effects)
 	s.release(f)
-	s.economy.Commit(c, &f.plan, votes, nil, &s.scratch.effects)
+	s.economy.Commit(c, f.plan, votes, nil, &s.scratch.effects)
 	s.recordEffects(c, f.id, timestamp)
 	delete(s.settling, f.settlementShard)
 	if len(c.Operations) >= backlogOperationCount {

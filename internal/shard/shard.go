@@ -103,6 +103,7 @@ type Shard struct {
 	economyWritten bool
 	counters       Counters
 	freeFragments  []*fragment
+	freePlans      []*economy.Plan
 	lookahead      Lookahead
 	scratch        scratch
 }
@@ -124,7 +125,6 @@ type scratch struct {
 	votes           [][]byte
 	amounts         []int64
 	shards          []command.ShardID
-	bookCommand     command.Command
 	outcome         command.BookOutcome
 	effects         effect.List
 	record          meridianv1.TransactionRecord
@@ -183,13 +183,14 @@ func Open(config Config) (*Shard, error) {
 func (s *Shard) BeginEntry(wallTime int64) {
 	s.clock.SetWallTime(wallTime)
 	s.readBudget.entryBytes = 0
+	s.warmFreePlans()
 	s.expireOrders()
 }
 
 // ApplyCommand executes an encoded command, which must stay unchanged afterwards.
 func (s *Shard) ApplyCommand(encoded []byte, waiter Waiter) {
-	f := s.allocateFragment()
-	err := f.decode(encoded)
+	s.lookahead.advanceTo(encoded)
+	f, err := s.decodeFragment(encoded)
 	switch c := &f.command; {
 	case err != nil:
 		s.respondWithError(waiter, 0, newError(meridianv1.Code_CODE_INVALID_ARGUMENT, "logged command: %v", err))
@@ -238,6 +239,7 @@ func (s *Shard) AdvanceClock(timestamp int64) { s.clock.Observe(max(timestamp, s
 
 // EndEntry finishes a log entry.
 func (s *Shard) EndEntry() {
+	s.lookahead.reset()
 	s.continueSettlements()
 	s.completeFences()
 	s.continueSplit()
@@ -279,7 +281,11 @@ const shardIDBits = 16
 // issueTransactionID returns a new ID, whose low bits name this shard as its coordinator.
 func (s *Shard) issueTransactionID() uint64 {
 	s.transactionCount++
-	return s.transactionCount<<shardIDBits | uint64(s.id)
+	return s.makeTransactionID(s.transactionCount)
+}
+
+func (s *Shard) makeTransactionID(number uint64) uint64 {
+	return number<<shardIDBits | uint64(s.id)
 }
 
 func getCoordinator(transactionID uint64) command.ShardID {

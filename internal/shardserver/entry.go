@@ -5,6 +5,7 @@ import (
 
 	"github.com/dovetailforge/meridian/internal/codec"
 	"github.com/dovetailforge/meridian/internal/command"
+	"github.com/dovetailforge/meridian/internal/cpucache"
 	"github.com/dovetailforge/meridian/internal/replica"
 	"github.com/dovetailforge/meridian/internal/routing"
 	"github.com/dovetailforge/meridian/internal/shard"
@@ -15,6 +16,8 @@ import (
 const (
 	entryFormatVersion = 1
 	entryHeaderBytes   = 17
+	// maxWarmEntryBytes is the start of an entry that is loaded into the CPU cache at once.
+	maxWarmEntryBytes = 32 << 10
 )
 
 type inputType byte
@@ -57,6 +60,7 @@ func (s *Server) Apply(index uint64, data []byte) {
 		return
 	}
 	s.appliedIndex = index
+	cpucache.PrefetchSlice(data[:min(len(data), maxWarmEntryBytes)])
 	startTime := s.options.Runtime.MonotonicTime()
 	reader := codec.NewReader(data)
 	if version := reader.Byte(); version != entryFormatVersion {
@@ -76,10 +80,7 @@ func (s *Server) Apply(index uint64, data []byte) {
 	if s.lifecycle.isRestored {
 		s.revokeRestoredSessions()
 	}
-	for coldBytes := reader.Len(); reader.Len() > 0; {
-		if reader.Len() <= coldBytes {
-			coldBytes = s.warmInputs(reader)
-		}
+	for s.announceInputs(reader); reader.Len() > 0; {
 		kind := inputType(reader.Byte())
 		var waiter shard.Waiter
 		if kind == inputCommand && len(waiters) > 0 {
@@ -109,10 +110,10 @@ func (s *Server) Apply(index uint64, data []byte) {
 	}
 }
 
-// warmInputs passes the next few inputs of reader to the shard's lookahead, and returns the size of the rest.
-func (s *Server) warmInputs(reader codec.Reader) (coldBytes int) {
+// announceInputs passes the inputs of reader to the shard's lookahead.
+func (s *Server) announceInputs(reader codec.Reader) {
 	lookahead := s.shard.Lookahead()
-	for reader.Len() > 0 && !lookahead.IsFull() {
+	for reader.Len() > 0 {
 		switch inputType(reader.Byte()) {
 		case inputCommand:
 			lookahead.AddCommand(reader.Bytes())
@@ -124,8 +125,6 @@ func (s *Server) warmInputs(reader codec.Reader) (coldBytes int) {
 			reader.Uint()
 		}
 	}
-	lookahead.Warm()
-	return reader.Len()
 }
 
 func (s *Server) applyInput(kind inputType, reader *codec.Reader, waiter shard.Waiter) {

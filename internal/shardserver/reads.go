@@ -7,12 +7,16 @@ import (
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/command"
+	"github.com/dovetailforge/meridian/internal/cpucache"
 	"github.com/dovetailforge/meridian/internal/replica"
 	"github.com/dovetailforge/meridian/internal/routing"
 )
 
 // barrierTimeout exceeds the time after which the shard refuses a fragment that has not voted.
 const barrierTimeout = 5 * time.Second
+
+// readWindowCount is the number of reads whose accounts and books are loaded into the CPU cache together.
+const readWindowCount = 24
 
 // readState is the leader's state of the reads that are not logged.
 //
@@ -21,9 +25,11 @@ const barrierTimeout = 5 * time.Second
 // On a busy account that instant may never come by itself, so the leader logs one barrier for all the
 // parked reads: it queues like a transaction and holds back later ones until the earlier ones are decided.
 type readState struct {
-	parked      map[uint64]*parkedReads
-	spareCalls  []routing.Call
-	command     command.Command
+	parked     map[uint64]*parkedReads
+	spareCalls []routing.Call
+	command    command.Command
+	// window holds the commands of the reads that are served together.
+	window      []*command.Command
 	response    meridianv1.Response
 	servedCount uint64
 }
@@ -45,16 +51,12 @@ func (s *Server) serveReads(leadership replica.Leadership, confirmed bool) {
 		return
 	}
 	calls := s.intake.takeConfirmedReads(s.reads.spareCalls)
-	warmCount := 0
-	for index, call := range calls {
-		if index == warmCount {
-			warmCount += s.warmReads(calls[index:])
+	if confirmed {
+		for window := range slices.Chunk(calls, readWindowCount) {
+			s.serveReadWindow(window)
 		}
-		if !confirmed {
-			s.replies.add(call, routing.StatusNotLeader)
-		} else if !s.tryRead(call) {
-			s.parkRead(s.reads.command.Actor, call)
-		}
+	} else {
+		s.replies.addAll(calls, routing.StatusNotLeader)
 	}
 	clear(calls)
 	s.reads.spareCalls = calls[:0]
@@ -63,22 +65,50 @@ func (s *Server) serveReads(leadership replica.Leadership, confirmed bool) {
 	s.replies.deliver(s.intake)
 }
 
-// warmReads passes the first few of calls to the shard's lookahead, and returns their number.
-func (s *Server) warmReads(calls []routing.Call) (warmCount int) {
-	lookahead := s.shard.Lookahead()
-	for ; warmCount < len(calls) && !lookahead.IsFull(); warmCount++ {
-		lookahead.AddCommand(calls[warmCount].Payload)
+// serveReadWindow serves or parks calls, which it overwrites.
+func (s *Server) serveReadWindow(calls []routing.Call) {
+	for len(s.reads.window) < len(calls) {
+		s.reads.window = append(s.reads.window, &command.Command{})
 	}
-	lookahead.WarmForReads()
-	return warmCount
+	for index := range calls {
+		cpucache.PrefetchSlice(calls[index].Payload)
+		cpucache.Prefetch(s.reads.window[index])
+	}
+	for _, c := range s.reads.window[:len(calls)] {
+		cpucache.PrefetchCapacity(c.Legs, 1)
+		cpucache.PrefetchCapacity(c.Operations, 1)
+	}
+	decoded := calls[:0]
+	for _, call := range calls {
+		if s.decodeRead(call, s.reads.window[len(decoded)]) {
+			decoded = append(decoded, call)
+		}
+	}
+	s.shard.Lookahead().WarmCommands(s.reads.window[:len(decoded)])
+	for index, call := range decoded {
+		if c := s.reads.window[index]; !s.tryDecodedRead(call, c) {
+			s.parkRead(c.Actor, call)
+		}
+	}
 }
 
 // tryRead serves a confirmed read or query, and reports false if it must wait for its account.
 func (s *Server) tryRead(call routing.Call) bool {
 	c := &s.reads.command
-	switch {
-	case c.Decode(call.Payload) != nil:
+	return !s.decodeRead(call, c) || s.tryDecodedRead(call, c)
+}
+
+// decodeRead decodes call into c, or else answers it and reports false.
+func (s *Server) decodeRead(call routing.Call, c *command.Command) bool {
+	err := c.Decode(call.Payload)
+	if err != nil {
 		s.replies.add(call, routing.StatusUnavailable)
+	}
+	return err == nil
+}
+
+func (s *Server) tryDecodedRead(call routing.Call, c *command.Command) bool {
+	switch {
 	case !s.shard.Slots().Contains(c.Slot):
 		s.replies.add(call, routing.StatusWrongShard)
 	case c.Type == command.TypeQuery:

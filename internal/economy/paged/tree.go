@@ -5,12 +5,17 @@ package paged
 import (
 	"slices"
 	"sort"
+
+	"github.com/dovetailforge/meridian/internal/cpucache"
 )
 
 const (
 	// A page with at most mergeThreshold records joins the next one if they have at most mergeLimit in all.
 	mergeThreshold = PageCapacity / 4
 	mergeLimit     = PageCapacity * 3 / 4
+	// Warm loads warmSlotCount free slots, and up to maxWarmExtensionBytes of extensions.
+	warmSlotCount         = 3
+	maxWarmExtensionBytes = 768
 )
 
 // Tree is an ordered set of records, each with attributes and a mark, divided into pages by key range.
@@ -245,4 +250,10 @@ func (t *Tree) mergeIntoNext(sparse *page) {
 	t.pages = slices.Delete(t.pages, index, index+1)
 	t.tail.store.deletePage(sparse)
 	next.replaceBlock(merged)
+}
+
+// Warm starts to load the last page into the CPU cache, with the room that the next records will take.
+func (t *Tree) Warm() {
+	cpucache.PrefetchCapacity(t.tail.slots, len(t.tail.slots)+warmSlotCount)
+	cpucache.PrefetchCapacity(t.tail.extensions, maxWarmExtensionBytes)
 }
