@@ -42,6 +42,9 @@ type accountHolds struct {
 	rowCount     int32
 	kindCounts   [8]int32
 	marketWallet walletHolds
+	// unindexedPlan, if set, holds items of the account that are not in heldRows yet. Most plans are
+	// released before anything else looks at their accounts' items, and never enter that table.
+	unindexedPlan *Plan
 }
 
 // heldRows has the holds on the items, claims and other wallets of all accounts. One table for the
@@ -56,6 +59,16 @@ func (h *accountHolds) hasAny(kinds holdKinds) bool { return h.kinds&kinds != 0 
 func (a *account) isHeld() bool { return a.holds.kinds != 0 }
 
 func (a *account) getItemHolds(itemID uint64) rowHolds {
+	if a.holds.kinds == 0 {
+		return rowHolds{}
+	}
+	return a.findItemHolds(itemID)
+}
+
+func (a *account) findItemHolds(itemID uint64) rowHolds {
+	if a.holds.unindexedPlan != nil {
+		a.economy.indexItemHolds(a.holds.unindexedPlan, 1)
+	}
 	if a.holds.rowCount == 0 {
 		return rowHolds{}
 	}
@@ -116,6 +129,27 @@ func (a *account) addRowHold(table *hashtable.Table[rowKey, rowHolds], id uint64
 	}
 }
 
+func (r *itemRow) isHeld() bool { return r.hold != holdNone && r.storedVersion != 0 }
+
+// indexItemHolds adds the item holds of plan to heldRows, or removes them.
+func (e *Economy) indexItemHolds(plan *Plan, sign int32) {
+	plan.detachUnindexed()
+	plan.isIndexed = sign > 0
+	for index := range plan.items {
+		if row := &plan.items[index]; row.isHeld() {
+			plan.legs[row.leg].account.addRowHold(&e.held.items, row.ID, row.hold, sign)
+		}
+	}
+}
+
+func (p *Plan) detachUnindexed() {
+	for index := range p.legs {
+		if holds := &p.legs[index].account.holds; holds.unindexedPlan == p {
+			holds.unindexedPlan = nil
+		}
+	}
+}
+
 func (e *Economy) addHolds(plan *Plan, sign int32) {
 	for index := range plan.legs {
 		plan.legs[index].account.holds.addKinds(plan.legs[index].holds, sign)
@@ -123,11 +157,6 @@ func (e *Economy) addHolds(plan *Plan, sign int32) {
 	for index := range plan.wallets {
 		change := &plan.wallets[index]
 		plan.legs[change.leg].account.addWalletHolds(change, sign)
-	}
-	for index := range plan.items {
-		if row := &plan.items[index]; row.hold != holdNone && row.storedVersion != 0 {
-			plan.legs[row.leg].account.addRowHold(&e.held.items, row.ID, row.hold, sign)
-		}
 	}
 	for _, claim := range plan.claims {
 		plan.legs[claim.leg].account.addRowHold(&e.held.claims, claim.key, claim.hold, sign)
@@ -142,10 +171,25 @@ func (e *Economy) addHolds(plan *Plan, sign int32) {
 func (e *Economy) Reserve(_ *command.Command, plan *Plan) {
 	e.loadLegs(plan)
 	e.addHolds(plan, 1)
+	for index := range plan.items {
+		row := &plan.items[index]
+		if holds := &plan.legs[row.leg].account.holds; row.isHeld() && holds.unindexedPlan != plan {
+			if holds.unindexedPlan != nil {
+				e.indexItemHolds(holds.unindexedPlan, 1)
+			}
+			holds.unindexedPlan = plan
+		}
+	}
 }
 
 // Release undoes Reserve, in time proportional to the size of plan.
-func (e *Economy) Release(_ *command.Command, plan *Plan) { e.addHolds(plan, -1) }
+func (e *Economy) Release(_ *command.Command, plan *Plan) {
+	if e.addHolds(plan, -1); plan.isIndexed {
+		e.indexItemHolds(plan, -1)
+	} else {
+		plan.detachUnindexed()
+	}
+}
 
 // HasReservations reports whether a reserved plan other than a read has a leg on accountID. It does
 // not load the account.

@@ -27,7 +27,9 @@ type Plan struct {
 	// attributes holds copies of the attributes of stored items, whose pages may change meanwhile.
 	attributes  []byte
 	creditLimit int64
-	vote        vote
+	// isIndexed is true while the holds on items are in heldRows.
+	isIndexed bool
+	vote      vote
 	// columns is the decoded payload of an import, or nil. Its effect refers to it, so it is not reused.
 	columns *meridianv1.ItemColumns
 }
