@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math"
+	"math/bits"
 	"unsafe"
 
 	"github.com/dovetailforge/meridian/internal/economy/slab"
@@ -21,8 +22,6 @@ const (
 	markBit     = 1
 	wideBit     = 2
 	offsetShift = 2
-	// searchStride is the distance between the records that the first pass of a search compares.
-	searchStride = 8
 )
 
 // Key orders records by High, then Low.
@@ -71,24 +70,15 @@ func (b *block) freeArrays() {
 
 func (b *block) getSizeBytes() int64 { return int64(cap(b.slots))*slotBytes + int64(cap(b.extensions)) }
 
-// search returns the index of the first record whose key is at least key. The block is usually not in
-// the CPU cache, so the last 64 candidates are compared in two linear passes, whose loads overlap,
-// rather than by bisection, whose loads depend on each other.
+// search returns the index of the first record whose key is at least key. It bisects with arithmetic
+// instead of branches, half of which would be mispredicted.
 func (b *block) search(key Key) int {
-	slots := b.slots
-	low, high := 0, len(slots)
-	for high-low > searchStride*searchStride {
-		if middle := (low + high) / 2; slots[middle].Key.isLess(key) {
-			low = middle + 1
-		} else {
-			high = middle
-		}
-	}
-	for low+searchStride <= high && slots[low+searchStride-1].Key.isLess(key) {
-		low += searchStride
-	}
-	for low < high && slots[low].Key.isLess(key) {
-		low++
+	slots, low := b.slots, 0
+	for length := len(slots); length > 0; length >>= 1 {
+		middle := &slots[low+length>>1].Key
+		_, isLess := bits.Sub64(middle.Low, key.Low, 0)
+		_, isLess = bits.Sub64(middle.High, key.High, isLess)
+		low += (length + 1) >> 1 & -int(isLess)
 	}
 	return low
 }
