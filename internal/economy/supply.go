@@ -9,6 +9,7 @@ import (
 	"github.com/dovetailforge/meridian/internal/codec"
 	"github.com/dovetailforge/meridian/internal/cpucache"
 	"github.com/dovetailforge/meridian/internal/economy/writeback"
+	"github.com/dovetailforge/meridian/internal/hashtable"
 	"github.com/dovetailforge/meridian/internal/rows"
 )
 
@@ -18,7 +19,7 @@ const (
 	// maxSupplyBlockCount is the number of resident blocks above which a checkpoint evicts the clean ones.
 	maxSupplyBlockCount = 8192
 	// maxSupplyChangeCount is the number of changes that are added to their counters together.
-	maxSupplyChangeCount = 512
+	maxSupplyChangeCount = 32
 )
 
 // Supply is what one shard has minted and burned of one item type or currency, for one reason.
@@ -40,7 +41,7 @@ type ItemDigest struct {
 func HashItemID(itemID uint64) uint64 { return mixBits(itemID) }
 
 // supplyBlockID identifies a supplyBlock: the reason, the first asset, and in bit 0 whether it is money.
-type supplyBlockID uint64
+type supplyBlockID = hashtable.ID
 
 // supplyBlock is the row of the counters of consecutive assets. Games number their types densely, so
 // blocks keep the map small enough to stay in the CPU cache, and a checkpoint writes few rows.
@@ -96,6 +97,14 @@ type supplyChange struct {
 	isMoney, isBurned bool
 }
 
+func (c *supplyChange) getBlockID() supplyBlockID {
+	id := supplyBlockID(c.reason)<<32 | supplyBlockID(c.asset-c.asset%supplyBlockSize)
+	if c.isMoney {
+		id |= 1
+	}
+	return id
+}
+
 type digestRow struct {
 	ItemDigest
 	state writeback.State
@@ -118,29 +127,28 @@ func (d *digestRow) readValue(reader *codec.Reader) {
 // supplyCounters is the shard's record of what entered and left the economy, for the audit. Nothing
 // reads it before a checkpoint, so changes are buffered, and their cache misses overlap when they are added.
 type supplyCounters struct {
-	changes []supplyChange
-	// totals is scratch space for the counter of each change.
-	totals  []*Uint128
-	reader  rows.Reader
-	tracker *writeback.Tracker
-	blocks  map[supplyBlockID]*supplyBlock
-	digest  digestRow
+	changes     [maxSupplyChangeCount]supplyChange
+	changeCount int
+	reader      rows.Reader
+	tracker     *writeback.Tracker
+	blocks      hashtable.Table[supplyBlockID, *supplyBlock]
+	digest      digestRow
 }
 
 func (s *supplyCounters) open(reader rows.Reader, tracker *writeback.Tracker) error {
-	s.reader, s.tracker, s.blocks = reader, tracker, map[supplyBlockID]*supplyBlock{}
+	s.reader, s.tracker = reader, tracker
 	_, err := loadRow(reader, &s.digest)
 	return err
 }
 
-func (s *supplyCounters) getSizeBytes() int64 { return int64(len(s.blocks)) * supplyBlockBytes }
+func (s *supplyCounters) getSizeBytes() int64 { return int64(s.blocks.Len()) * supplyBlockBytes }
 
 func (s *supplyCounters) modifyBlock(id supplyBlockID) *supplyBlock {
-	block := s.blocks[id]
+	block := s.blocks.Get(id)
 	if block == nil {
 		block = &supplyBlock{id: id}
 		mustLoadRow(s.reader, block)
-		s.blocks[id] = block
+		s.blocks.Set(id, block)
 	}
 	if !s.tracker.IsModified(&block.state) {
 		s.tracker.Modify(&block.state, block, supplyBlockBytes)
@@ -149,29 +157,32 @@ func (s *supplyCounters) modifyBlock(id supplyBlockID) *supplyBlock {
 }
 
 func (s *supplyCounters) addChange(change supplyChange) {
-	if s.changes = append(s.changes, change); len(s.changes) == maxSupplyChangeCount {
+	s.changes[s.changeCount] = change
+	if s.changeCount++; s.changeCount == maxSupplyChangeCount {
 		s.flushChanges()
 	}
 }
 
 func (s *supplyCounters) flushChanges() {
-	for _, change := range s.changes {
-		id := supplyBlockID(change.reason)<<32 | supplyBlockID(change.asset-change.asset%supplyBlockSize)
-		if change.isMoney {
-			id |= 1
-		}
-		counter := &s.modifyBlock(id).counters[change.asset%supplyBlockSize]
-		total := &counter.minted
-		if change.isBurned {
-			total = &counter.burned
-		}
-		cpucache.Prefetch(total)
-		s.totals = append(s.totals, total)
+	changes := s.changes[:s.changeCount]
+	for index := range changes {
+		s.blocks.Prefetch(changes[index].getBlockID())
 	}
-	for index, total := range s.totals {
-		total.add(s.changes[index].amount)
+	for index := range changes {
+		if block := s.blocks.Get(changes[index].getBlockID()); block != nil {
+			cpucache.Prefetch(&block.state)
+			cpucache.Prefetch(&block.counters[changes[index].asset%supplyBlockSize])
+		}
 	}
-	s.changes, s.totals = s.changes[:0], s.totals[:0]
+	for index := range changes {
+		change := &changes[index]
+		if counter := &s.modifyBlock(change.getBlockID()).counters[change.asset%supplyBlockSize]; change.isBurned {
+			counter.burned.add(change.amount)
+		} else {
+			counter.minted.add(change.amount)
+		}
+	}
+	s.changeCount = 0
 }
 
 func (s *supplyCounters) addItemID(itemID uint64) {
@@ -187,8 +198,12 @@ func (s *supplyCounters) removeItemID(itemID uint64) {
 }
 
 func (s *supplyCounters) evictBlocks() {
-	if len(s.blocks) > maxSupplyBlockCount {
-		maps.DeleteFunc(s.blocks, func(_ supplyBlockID, block *supplyBlock) bool { return s.tracker.IsClean(&block.state) })
+	if s.blocks.Len() > maxSupplyBlockCount {
+		for id, block := range maps.Collect(s.blocks.All()) {
+			if s.tracker.IsClean(&block.state) {
+				s.blocks.Delete(id)
+			}
+		}
 	}
 }
 
@@ -197,7 +212,7 @@ func (s *supplyCounters) evictBlocks() {
 // copied session fences.
 func (e *Economy) ResetTotals() {
 	e.supply.flushChanges()
-	ids := slices.Sorted(maps.Keys(e.supply.blocks))
+	ids := slices.Sorted(maps.Keys(maps.Collect(e.supply.blocks.All())))
 	if err := scanSupplyBlocks(e.reader, func(block *supplyBlock) { ids = append(ids, block.id) }); err != nil {
 		panicCorrupt(err)
 	}
