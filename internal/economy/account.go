@@ -35,9 +35,16 @@ const (
 	lastOrderKey = firstOrderKey + 1<<32 - 1
 )
 
-// account is a resident account. Its row holds the scalar fields and the last page of each tree, which
-// for most accounts is everything. The fields that every command reads share the first cache line.
+// account refers to a resident account of an Economy.
 type account struct {
+	*accountState
+	economy *Economy
+}
+
+// accountState is a resident account. Its row holds the scalar fields and the last page of each tree, which
+// for most accounts is everything. It fills five cache lines and has no pointer, so the garbage collector
+// does not scan it.
+type accountState struct {
 	id    uint64
 	epoch uint64
 	// session holds the lease of epoch, unless it is zero (released) or revoked.
@@ -52,9 +59,7 @@ type account struct {
 	// hasLinks is true once items has outgrown one page; index then has a link for each contained item.
 	hasLinks         bool
 	otherWalletCount uint32
-	slab             slab.ID
-	// fence is that of session.Location, or nil until it is needed.
-	fence *fence
+	address          slab.Address
 
 	holds accountHolds
 
@@ -64,45 +69,54 @@ type account struct {
 	itemCount        uint64
 	coveredItemCount uint64
 	inventoryVersion uint64
-	economy          *Economy
 	// items has the key (item ID, container ID).
-	items paged.Tree
-	index paged.Tree
+	items paged.Root
+	index paged.Root
 }
 
 // modify must be called before any change to the account or its trees.
-func (a *account) modify() {
+func (a account) modify() {
 	if tracker := a.economy.tracker; !tracker.IsModified(&a.state) {
-		tracker.Modify(&a.state, a, a.getSizeBytes())
+		tracker.Modify(&a.state, a.accountState, a.getSizeBytes())
 	}
 }
 
-func (a *account) getSizeBytes() int64 {
+func (a *accountState) getSizeBytes() int64 {
 	return accountOverheadBytes + a.items.LastPageBytes() + a.index.LastPageBytes()
 }
 
-func (a *account) isEmpty() bool {
+func (a *accountState) isEmpty() bool {
 	return a.marketBalance == 0 && a.epoch == 0 && a.inventoryVersion == 0 && !a.isFrozen && a.index.IsEmpty()
 }
 
-// attach connects a loaded account to the memory accounting and the checkpoints of e.
-func (a *account) attach(e *Economy) {
+func (a account) getItems() paged.Tree { return a.economy.pages.GetTree(&a.items) }
+
+func (a account) getIndex() paged.Tree { return a.economy.pages.GetTree(&a.index) }
+
+// initialize makes the state that of the empty account accountID.
+func (a *accountState) initialize(accountID uint64) {
+	*a = accountState{id: accountID}
 	var prefix paged.Prefix
 	a.AppendKey(prefix[:0])
 	prefix[len(prefix)-1] = itemPageTag
-	a.items.Attach(e.pages, prefix)
+	a.items = paged.MakeRoot(prefix)
 	prefix[len(prefix)-1] = indexPageTag
-	a.index.Attach(e.pages, prefix)
-	a.economy = e
+	a.index = paged.MakeRoot(prefix)
+}
+
+// evictTrees releases the memory of the account's trees, which have no dirty page.
+func (a account) evictTrees() {
+	a.getItems().Evict()
+	a.getIndex().Evict()
 }
 
 // AppendKey implements writeback.Row.
-func (a *account) AppendKey(buffer []byte) []byte {
+func (a *accountState) AppendKey(buffer []byte) []byte {
 	return binary.BigEndian.AppendUint64(rows.AppendPrefix(buffer, command.AccountSlot(a.id), accountTable), a.id)
 }
 
 // AppendValue implements writeback.Row. An empty account is not stored.
-func (a *account) AppendValue(buffer []byte) []byte {
+func (a *accountState) AppendValue(buffer []byte, pages *paged.Store) []byte {
 	cpucache.Prefetch(a)
 	if a.isEmpty() {
 		return buffer
@@ -117,26 +131,26 @@ func (a *account) AppendValue(buffer []byte) []byte {
 	} {
 		buffer = codec.AppendUint(buffer, value)
 	}
-	return a.index.Append(a.items.Append(buffer))
+	return pages.GetTree(&a.index).Append(pages.GetTree(&a.items).Append(buffer))
 }
 
-func (a *account) readValue(reader *codec.Reader) {
+func (a account) readValue(reader *codec.Reader) {
 	a.isFrozen, a.coversAll, a.hasLinks = reader.Bool(), reader.Bool(), reader.Bool()
 	a.epoch, a.session = reader.Uint(), command.Session{Location: reader.Uint(), Incarnation: reader.Uint()}
 	a.marketBalance, a.otherWalletCount = int64(reader.Uint()), uint32(reader.Uint())
 	a.itemCount, a.coveredItemCount, a.inventoryVersion = reader.Uint(), reader.Uint(), reader.Uint()
-	a.items.Read(reader)
-	a.index.Read(reader)
+	a.getItems().Read(reader)
+	a.getIndex().Read(reader)
 }
 
 // findEntry returns the position of key in the index, or that at which it would be inserted.
-func (a *account) findEntry(key paged.Key) (cursor paged.Cursor, found bool) {
-	cursor, found = a.index.Seek(key)
+func (a account) findEntry(key paged.Key) (cursor paged.Cursor, found bool) {
+	cursor, found = a.getIndex().Seek(key)
 	return cursor, found && cursor.Key() == key
 }
 
 // getEntry returns the index entry of key, or the zero record.
-func (a *account) getEntry(key paged.Key) paged.Record {
+func (a account) getEntry(key paged.Key) paged.Record {
 	if cursor, found := a.findEntry(key); found {
 		return cursor.Record()
 	}
@@ -144,7 +158,7 @@ func (a *account) getEntry(key paged.Key) paged.Record {
 }
 
 // setEntry adds entry to the index, or replaces the entry with its key.
-func (a *account) setEntry(entry paged.Record) {
+func (a account) setEntry(entry paged.Record) {
 	a.modify()
 	if cursor, found := a.findEntry(entry.Key); found {
 		cursor.Replace(entry)
@@ -154,10 +168,10 @@ func (a *account) setEntry(entry paged.Record) {
 }
 
 // addKey adds an index entry that has no value. Its fields are those that take no stored byte.
-func (a *account) addKey(key paged.Key) { a.setEntry(paged.Record{Key: key, Amount: 1, Version: 1}) }
+func (a account) addKey(key paged.Key) { a.setEntry(paged.Record{Key: key, Amount: 1, Version: 1}) }
 
 // deleteEntry removes key from the index if it is there.
-func (a *account) deleteEntry(key paged.Key) {
+func (a account) deleteEntry(key paged.Key) {
 	if cursor, found := a.findEntry(key); found {
 		a.modify()
 		cursor.Delete()
@@ -166,11 +180,11 @@ func (a *account) deleteEntry(key paged.Key) {
 
 // visitEntries calls visit for each index entry whose Key.High is from first to last inclusive, until
 // it returns false.
-func (a *account) visitEntries(first, last uint64, visit func(paged.Cursor) bool) {
-	a.index.Ascend(paged.Key{High: first}, paged.Key{High: last, Low: ^uint64(0)}, visit)
+func (a account) visitEntries(first, last uint64, visit func(paged.Cursor) bool) {
+	a.getIndex().Ascend(paged.Key{High: first}, paged.Key{High: last, Low: ^uint64(0)}, visit)
 }
 
-func (a *account) getBalance(currency uint32) int64 {
+func (a account) getBalance(currency uint32) int64 {
 	if currency == command.MarketCurrency {
 		return a.marketBalance
 	}
@@ -178,7 +192,7 @@ func (a *account) getBalance(currency uint32) int64 {
 }
 
 // addBalance adds delta to a wallet. Evaluation has shown that the result is from 0 to 2^63 - 1.
-func (a *account) addBalance(currency uint32, delta int64) {
+func (a account) addBalance(currency uint32, delta int64) {
 	if delta == 0 {
 		return
 	}
@@ -203,11 +217,11 @@ func (a *account) addBalance(currency uint32, delta int64) {
 	}
 }
 
-func (a *account) getClaimHolder(key uint64) uint64 {
+func (a account) getClaimHolder(key uint64) uint64 {
 	return a.getEntry(paged.Key{High: claimKey, Low: key}).Version
 }
 
-func (a *account) setClaimHolder(key, holder uint64) {
+func (a account) setClaimHolder(key, holder uint64) {
 	if holder == 0 {
 		a.deleteEntry(paged.Key{High: claimKey, Low: key})
 	} else {

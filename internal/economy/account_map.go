@@ -20,7 +20,7 @@ type accountMap struct {
 type accountEntry struct {
 	// id is 0 in a free entry.
 	id      atomic.Uint64
-	account *account
+	account *accountState
 }
 
 // mixBits is a bijection in which every output bit depends on every input bit.
@@ -41,7 +41,7 @@ func probe(entries []accountEntry, accountID uint64) uint64 {
 	}
 }
 
-func (m *accountMap) get(accountID uint64) *account {
+func (m *accountMap) get(accountID uint64) *accountState {
 	return m.entries[probe(m.entries, accountID)].account
 }
 
@@ -55,14 +55,14 @@ func (m *accountMap) mayContain(accountID uint64) bool {
 	return entries[probe(entries, accountID)].id.Load() == accountID
 }
 
-func (m *accountMap) add(added *account) {
+func (m *accountMap) add(added *accountState) {
 	if m.count++; 2*m.count > len(m.entries) {
 		m.resize(2 * len(m.entries))
 	}
 	m.entries[probe(m.entries, added.id)].set(added.id, added)
 }
 
-func (e *accountEntry) set(accountID uint64, resident *account) {
+func (e *accountEntry) set(accountID uint64, resident *accountState) {
 	e.account = resident
 	e.id.Store(accountID)
 }

@@ -13,7 +13,7 @@ import (
 	"github.com/dovetailforge/meridian/internal/command"
 	"github.com/dovetailforge/meridian/internal/economy/paged"
 	"github.com/dovetailforge/meridian/internal/economy/slab"
-	"github.com/dovetailforge/meridian/internal/economy/writeback"
+	"github.com/dovetailforge/meridian/internal/hashtable"
 	"github.com/dovetailforge/meridian/internal/rows"
 )
 
@@ -54,17 +54,19 @@ type Usage struct {
 type Economy struct {
 	reader  rows.Reader
 	slots   command.SlotRange
-	tracker *writeback.Tracker
+	tracker *paged.Tracker
 	pages   *paged.Store
 
 	accounts         accountMap
-	accountAllocator *slab.Allocator[account]
+	accountAllocator *slab.Allocator[accountState]
 	residency        residency
 	prefetched       prefetchCache
+	// loadedKey and loadedValue are the scratch space of admitAccount.
+	loadedKey, loadedValue []byte
 
 	// itemCounters is indexed by the offset of a slot in slots. A counter is loaded at its first use.
 	itemCounters []itemCounter
-	fences       map[uint64]*fence
+	fences       hashtable.Table[hashtable.ID, *fence]
 	supply       supplyCounters
 	held         heldRows
 
@@ -80,11 +82,12 @@ type Economy struct {
 
 // Open returns the Economy whose checkpoint is in config.Rows.
 func Open(config Config) (*Economy, error) {
-	tracker := writeback.NewTracker()
+	pages := paged.NewStore(config.Rows)
+	tracker := pages.Tracker()
 	e := &Economy{
-		reader: config.Rows, slots: config.Slots, tracker: tracker, pages: paged.NewStore(config.Rows, tracker),
-		residency: residency{limitBytes: config.MemoryLimitBytes},
-		fences:    map[uint64]*fence{}, accountAllocator: slab.NewAllocator[account](1),
+		reader: config.Rows, slots: config.Slots, tracker: tracker, pages: pages,
+		residency:        residency{limitBytes: config.MemoryLimitBytes},
+		accountAllocator: slab.NewAllocator[accountState](1),
 	}
 	e.evaluator.economy, e.committer.economy = e, e
 	e.itemCounters = make([]itemCounter, config.Slots.Last-config.Slots.First+1)

@@ -25,7 +25,7 @@ func (v *evaluator) getWalletSum(legIndex int32, currency uint32) *walletSum {
 }
 
 // getBalanceRange returns the least and the most that a wallet can hold, however its reserved plans end.
-func (a *account) getBalanceRange(currency uint32) (low, high int64) {
+func (a account) getBalanceRange(currency uint32) (low, high int64) {
 	balance, pending := a.getBalance(currency), a.getWalletHolds(currency)
 	return balance - pending.debit, balance + pending.credit
 }
@@ -57,7 +57,7 @@ func (v *evaluator) addWalletChange(change walletChange) {
 	}
 }
 
-func (a *account) checkDebit(currency uint32, debit Uint128) *meridianv1.Error {
+func (a account) checkDebit(currency uint32, debit Uint128) *meridianv1.Error {
 	low, high := a.getBalanceRange(currency)
 	if debit.saturate() <= uint64(low) {
 		return nil
@@ -71,7 +71,7 @@ func (a *account) checkDebit(currency uint32, debit Uint128) *meridianv1.Error {
 	return err
 }
 
-func (a *account) checkCredit(currency uint32, credit Uint128) *meridianv1.Error {
+func (a account) checkCredit(currency uint32, credit Uint128) *meridianv1.Error {
 	low, high := a.getBalanceRange(currency)
 	if credit.saturate() <= uint64(math.MaxInt64-high) {
 		return nil

@@ -7,7 +7,9 @@ import (
 
 	"github.com/dovetailforge/meridian/internal/codec"
 	"github.com/dovetailforge/meridian/internal/command"
+	"github.com/dovetailforge/meridian/internal/economy/paged"
 	"github.com/dovetailforge/meridian/internal/economy/writeback"
+	"github.com/dovetailforge/meridian/internal/hashtable"
 	"github.com/dovetailforge/meridian/internal/rows"
 )
 
@@ -53,7 +55,7 @@ func (f *fence) AppendKey(buffer []byte) []byte {
 }
 
 // AppendValue implements writeback.Row.
-func (f *fence) AppendValue(buffer []byte) []byte {
+func (f *fence) AppendValue(buffer []byte, _ *paged.Store) []byte {
 	buffer = append(buffer, formatVersion)
 	for _, value := range [...]uint64{f.location, f.opened, f.draining, f.revoked} {
 		buffer = codec.AppendUint(buffer, value)
@@ -81,7 +83,7 @@ func (e *Economy) loadFences() error {
 	return scanTable(e.reader, rows.ShardSlot, fenceTable, func(_, value []byte) error {
 		loaded := new(fence)
 		err := decodeValue(value, loaded.readValue)
-		e.fences[loaded.location] = loaded
+		e.fences.Set(hashtable.ID(loaded.location), loaded)
 		return err
 	})
 }
@@ -101,20 +103,17 @@ func (s sessionReference) getStatus() sessionStatus {
 	return sessionUnknown
 }
 
+func (e *Economy) findFence(location uint64) *fence { return e.fences.Get(hashtable.ID(location)) }
+
 func (e *Economy) findSession(session command.Session) sessionReference {
-	return sessionReference{e.fences[session.Location], session.Incarnation}
+	return sessionReference{e.findFence(session.Location), session.Incarnation}
 }
 
 // getLeaseHolder returns the session of a lease that was not released.
-func (a *account) getLeaseHolder() sessionReference {
-	if a.fence == nil {
-		a.fence = a.economy.fences[a.session.Location]
-	}
-	return sessionReference{a.fence, a.session.Incarnation}
-}
+func (a account) getLeaseHolder() sessionReference { return a.economy.findSession(a.session) }
 
 // getLeaseStatus returns the status of the session that holds the lease, or sessionRevoked if there is none.
-func (a *account) getLeaseStatus() sessionStatus {
+func (a account) getLeaseStatus() sessionStatus {
 	if a.session.Location == 0 {
 		return sessionRevoked
 	}
@@ -124,10 +123,10 @@ func (a *account) getLeaseStatus() sessionStatus {
 // FenceSessions records that the incarnations of location up to opened have opened, and starts draining
 // those up to revoked. Values below earlier ones have no effect.
 func (e *Economy) FenceSessions(location, opened, revoked uint64) {
-	changed := e.fences[location]
+	changed := e.findFence(location)
 	if changed == nil {
 		changed = &fence{location: location}
-		e.fences[location] = changed
+		e.fences.Set(hashtable.ID(location), changed)
 	}
 	e.tracker.Modify(&changed.state, changed, 0)
 	changed.opened, changed.draining = max(changed.opened, opened), max(changed.draining, revoked)
@@ -136,9 +135,9 @@ func (e *Economy) FenceSessions(location, opened, revoked uint64) {
 // ListOpenSessions returns, in location order, the latest session of each location unless it is draining
 // or revoked.
 func (e *Economy) ListOpenSessions() (sessions []command.Session) {
-	for _, location := range slices.Sorted(maps.Keys(e.fences)) {
-		if known := e.fences[location]; known.opened > known.draining {
-			sessions = append(sessions, command.Session{Location: location, Incarnation: known.opened})
+	for _, location := range slices.Sorted(maps.Keys(maps.Collect(e.fences.All()))) {
+		if known := e.fences.Get(location); known.opened > known.draining {
+			sessions = append(sessions, command.Session{Location: known.location, Incarnation: known.opened})
 		}
 	}
 	return sessions
@@ -146,7 +145,7 @@ func (e *Economy) ListOpenSessions() (sessions []command.Session) {
 
 // IsDraining reports whether location has incarnations that await CompleteRevocation.
 func (e *Economy) IsDraining(location uint64) bool {
-	known := e.fences[location]
+	known := e.findFence(location)
 	return known != nil && known.draining > known.revoked
 }
 
@@ -156,7 +155,7 @@ func (e *Economy) CompleteRevocation(location uint64) (revoked uint64) {
 	if !e.IsDraining(location) {
 		return 0
 	}
-	changed := e.fences[location]
+	changed := e.findFence(location)
 	for _, entry := range changed.dependents {
 		if entry.incarnation <= changed.draining {
 			return 0

@@ -39,12 +39,11 @@ type walletHolds struct{ debit, credit int64 }
 type accountHolds struct {
 	kinds holdKinds
 	// rowCount is the number of holds that the account has in heldRows.
-	rowCount     int32
-	kindCounts   [8]int32
-	marketWallet walletHolds
-	// unindexedPlan, if set, holds items of the account that are not in heldRows yet. Most plans are
-	// released before anything else looks at their accounts' items, and never enter that table.
-	unindexedPlan *Plan
+	rowCount int32
+	// unindexedNumber is that of the one unindexed plan that holds items of the account, or 0.
+	unindexedNumber uint32
+	kindCounts      [8]int32
+	marketWallet    walletHolds
 }
 
 // heldRows has the holds on the items, claims and other wallets of all accounts. One table for the
@@ -52,34 +51,35 @@ type accountHolds struct {
 type heldRows struct {
 	items, claims hashtable.Table[rowKey, rowHolds]
 	wallets       hashtable.Table[rowKey, walletHolds]
+	// unindexedPlans holds, at their numbers minus 1, the reserved plans whose holds are not in items yet.
+	// Most plans are released before anything else looks at their accounts' items, and never enter that table.
+	unindexedPlans []*Plan
+	freeNumbers    []uint32
 }
 
 func (h *accountHolds) hasAny(kinds holdKinds) bool { return h.kinds&kinds != 0 }
 
-func (a *account) isHeld() bool { return a.holds.kinds != 0 }
+func (a *accountState) isHeld() bool { return a.holds.kinds != 0 }
 
-func (a *account) getItemHolds(itemID uint64) rowHolds {
+func (a account) getItemHolds(itemID uint64) rowHolds {
 	if a.holds.kinds == 0 {
 		return rowHolds{}
 	}
 	return a.findItemHolds(itemID)
 }
 
-func (a *account) findItemHolds(itemID uint64) rowHolds {
-	if a.holds.unindexedPlan != nil {
-		a.economy.indexItemHolds(a.holds.unindexedPlan, 1)
-	}
-	if a.holds.rowCount == 0 {
+func (a account) findItemHolds(itemID uint64) rowHolds {
+	if a.indexItemHolds(); a.holds.rowCount == 0 {
 		return rowHolds{}
 	}
 	return a.economy.held.items.Get(rowKey{a.id, itemID})
 }
 
-func (a *account) getClaimHolds(key uint64) rowHolds {
+func (a account) getClaimHolds(key uint64) rowHolds {
 	return a.economy.held.claims.Get(rowKey{a.id, key})
 }
 
-func (a *account) getWalletHolds(currency uint32) walletHolds {
+func (a account) getWalletHolds(currency uint32) walletHolds {
 	if currency == command.MarketCurrency {
 		return a.holds.marketWallet
 	}
@@ -99,7 +99,7 @@ func (h *accountHolds) addKinds(kinds holdKinds, sign int32) {
 	}
 }
 
-func (a *account) addWalletHolds(change *walletChange, sign int32) {
+func (a account) addWalletHolds(change *walletChange, sign int32) {
 	sum, key := a.getWalletHolds(change.currency), rowKey{a.id, uint64(change.currency)}
 	sum.debit += int64(sign) * change.debit
 	sum.credit += int64(sign) * change.credit
@@ -113,7 +113,7 @@ func (a *account) addWalletHolds(change *walletChange, sign int32) {
 	}
 }
 
-func (a *account) addRowHold(table *hashtable.Table[rowKey, rowHolds], id uint64, mode holdMode, sign int32) {
+func (a account) addRowHold(table *hashtable.Table[rowKey, rowHolds], id uint64, mode holdMode, sign int32) {
 	a.holds.rowCount += sign
 	key := rowKey{a.id, id}
 	counts := table.Get(key)
@@ -131,9 +131,16 @@ func (a *account) addRowHold(table *hashtable.Table[rowKey, rowHolds], id uint64
 
 func (r *itemRow) isHeld() bool { return r.hold != holdNone && r.storedVersion != 0 }
 
-// indexItemHolds adds the item holds of plan to heldRows, or removes them.
-func (e *Economy) indexItemHolds(plan *Plan, sign int32) {
-	plan.detachUnindexed()
+// indexItemHolds makes heldRows.items complete for the account.
+func (a account) indexItemHolds() {
+	if number := a.holds.unindexedNumber; number != 0 {
+		plan := a.economy.held.unindexedPlans[number-1]
+		a.economy.held.removeUnindexed(plan)
+		a.economy.addItemHolds(plan, 1)
+	}
+}
+
+func (e *Economy) addItemHolds(plan *Plan, sign int32) {
 	plan.isIndexed = sign > 0
 	for index := range plan.items {
 		if row := &plan.items[index]; row.isHeld() {
@@ -142,12 +149,31 @@ func (e *Economy) indexItemHolds(plan *Plan, sign int32) {
 	}
 }
 
-func (p *Plan) detachUnindexed() {
-	for index := range p.legs {
-		if holds := &p.legs[index].account.holds; holds.unindexedPlan == p {
-			holds.unindexedPlan = nil
+// addUnindexed records that plan holds an item of owner.
+func (h *heldRows) addUnindexed(plan *Plan, owner account) {
+	if plan.unindexedNumber == 0 {
+		if len(h.freeNumbers) == 0 {
+			h.unindexedPlans = append(h.unindexedPlans, nil)
+			h.freeNumbers = append(h.freeNumbers, uint32(len(h.unindexedPlans)))
+		}
+		last := len(h.freeNumbers) - 1
+		plan.unindexedNumber, h.freeNumbers = h.freeNumbers[last], h.freeNumbers[:last]
+		h.unindexedPlans[plan.unindexedNumber-1] = plan
+	}
+	if owner.holds.unindexedNumber != plan.unindexedNumber {
+		owner.indexItemHolds()
+		owner.holds.unindexedNumber = plan.unindexedNumber
+	}
+}
+
+func (h *heldRows) removeUnindexed(plan *Plan) {
+	for index := range plan.legs {
+		if holds := &plan.legs[index].account.holds; holds.unindexedNumber == plan.unindexedNumber {
+			holds.unindexedNumber = 0
 		}
 	}
+	h.unindexedPlans[plan.unindexedNumber-1], h.freeNumbers = nil, append(h.freeNumbers, plan.unindexedNumber)
+	plan.unindexedNumber = 0
 }
 
 func (e *Economy) addHolds(plan *Plan, sign int32) {
@@ -173,11 +199,8 @@ func (e *Economy) Reserve(_ *command.Command, plan *Plan) {
 	e.addHolds(plan, 1)
 	for index := range plan.items {
 		row := &plan.items[index]
-		if holds := &plan.legs[row.leg].account.holds; row.isHeld() && holds.unindexedPlan != plan {
-			if holds.unindexedPlan != nil {
-				e.indexItemHolds(holds.unindexedPlan, 1)
-			}
-			holds.unindexedPlan = plan
+		if row.isHeld() {
+			e.held.addUnindexed(plan, plan.legs[row.leg].account)
 		}
 	}
 }
@@ -185,9 +208,9 @@ func (e *Economy) Reserve(_ *command.Command, plan *Plan) {
 // Release undoes Reserve, in time proportional to the size of plan.
 func (e *Economy) Release(_ *command.Command, plan *Plan) {
 	if e.addHolds(plan, -1); plan.isIndexed {
-		e.indexItemHolds(plan, -1)
-	} else {
-		plan.detachUnindexed()
+		e.addItemHolds(plan, -1)
+	} else if plan.unindexedNumber != 0 {
+		e.held.removeUnindexed(plan)
 	}
 }
 

@@ -36,7 +36,7 @@ func (m *committer) commitImport(actor *leg) {
 	columns := m.plan.columns
 	firstID, attributes, supply := m.plan.vote.createdIDs[0].value, columns.Attributes, &m.economy.supply
 	actor.account.modify()
-	actor.account.items.Grow(len(columns.Types), len(attributes))
+	actor.account.getItems().Grow(len(columns.Types), len(attributes))
 	for index, itemType := range columns.Types {
 		item := Item{ID: firstID + uint64(index), Version: 1, Quantity: columns.Quantities[index], Type: itemType}
 		if len(columns.ContainerIndexes) > 0 && columns.ContainerIndexes[index] != 0 {

@@ -26,13 +26,13 @@ func (i *Item) makeRecord() paged.Record {
 }
 
 // findItem returns the position of itemID, or that at which it would be inserted.
-func (a *account) findItem(itemID uint64) (cursor paged.Cursor, found bool) {
-	cursor, found = a.items.Seek(paged.Key{High: itemID})
+func (a account) findItem(itemID uint64) (cursor paged.Cursor, found bool) {
+	cursor, found = a.getItems().Seek(paged.Key{High: itemID})
 	return cursor, found && cursor.Key().High == itemID
 }
 
 // mustFindItem returns the position of an item that a reservation or a contained item keeps in place.
-func (a *account) mustFindItem(itemID uint64) paged.Cursor {
+func (a account) mustFindItem(itemID uint64) paged.Cursor {
 	cursor, found := a.findItem(itemID)
 	if !found {
 		panicInvariant("account %d: item %d is missing", a.id, itemID)
@@ -41,9 +41,9 @@ func (a *account) mustFindItem(itemID uint64) paged.Cursor {
 }
 
 // isCovered reports whether the item at cursor is under the latest lease, live or not.
-func (a *account) isCovered(cursor paged.Cursor) bool { return cursor.IsMarked() != a.coversAll }
+func (a account) isCovered(cursor paged.Cursor) bool { return cursor.IsMarked() != a.coversAll }
 
-func (a *account) setCovered(cursor paged.Cursor, isCovered bool) {
+func (a account) setCovered(cursor paged.Cursor, isCovered bool) {
 	if a.isCovered(cursor) == isCovered {
 		return
 	}
@@ -59,7 +59,7 @@ func (a *account) setCovered(cursor paged.Cursor, isCovered bool) {
 // visitChildren calls visit for each item directly in containerID, in ID order, until it returns false.
 // Scanning a single page is faster than maintaining links, so only larger accounts have them. Most items
 // contain nothing, and nonContainers spares them the scan.
-func (a *account) visitChildren(containerID uint64, visit func(itemID uint64) bool) {
+func (a account) visitChildren(containerID uint64, visit func(itemID uint64) bool) {
 	if a.hasLinks {
 		a.visitEntries(containerID, containerID, func(link paged.Cursor) bool { return visit(link.Key().Low) })
 		return
@@ -67,7 +67,7 @@ func (a *account) visitChildren(containerID uint64, visit func(itemID uint64) bo
 	if a.nonContainers&classifyItemID(containerID) != 0 {
 		return
 	}
-	slots, containers := a.items.LastPage(), uint64(0)
+	slots, containers := a.getItems().LastPage(), uint64(0)
 	for index := range slots {
 		key := &slots[index].Key
 		if key.Low == containerID && !visit(key.High) {
@@ -81,14 +81,14 @@ func (a *account) visitChildren(containerID uint64, visit func(itemID uint64) bo
 // classifyItemID returns the bit of itemID in account.nonContainers.
 func classifyItemID(itemID uint64) uint64 { return 1 << (itemID % 64) }
 
-func (a *account) linkItem(itemID, containerID uint64) {
+func (a account) linkItem(itemID, containerID uint64) {
 	a.nonContainers &^= classifyItemID(containerID)
 	if a.hasLinks && containerID != 0 {
 		a.addKey(paged.Key{High: containerID, Low: itemID})
 	}
 }
 
-func (a *account) unlinkItem(itemID, containerID uint64) {
+func (a account) unlinkItem(itemID, containerID uint64) {
 	if a.hasLinks && containerID != 0 {
 		a.deleteEntry(paged.Key{High: containerID, Low: itemID})
 	}
@@ -100,7 +100,7 @@ func (a *account) unlinkItem(itemID, containerID uint64) {
 // decision arrived here. The departure keeps its exclusive hold until then, so nothing reads the item,
 // its former contents or the item count meanwhile. The old row is kept in the index as displaced, so
 // that the stored rows always equal the sum of the applied effects, which the audit relies on.
-func (a *account) receiveItem(item *Item, isCovered bool) {
+func (a account) receiveItem(item *Item, isCovered bool) {
 	a.modify()
 	cursor, found := a.findItem(item.ID)
 	if found {
@@ -116,7 +116,7 @@ func (a *account) receiveItem(item *Item, isCovered bool) {
 	}
 	if !a.hasLinks && a.itemCount == paged.PageCapacity {
 		a.hasLinks = true
-		for _, slot := range a.items.LastPage() {
+		for _, slot := range a.getItems().LastPage() {
 			a.linkItem(slot.Key.High, slot.Key.Low)
 		}
 	}
@@ -129,7 +129,7 @@ func (a *account) receiveItem(item *Item, isCovered bool) {
 }
 
 // deleteItem removes itemID, which was reserved at reservedVersion, unless it has come back since.
-func (a *account) deleteItem(itemID, reservedVersion uint64) {
+func (a account) deleteItem(itemID, reservedVersion uint64) {
 	if cursor := a.mustFindItem(itemID); cursor.Record().Version == reservedVersion {
 		a.removeItem(cursor)
 	} else {
@@ -137,7 +137,7 @@ func (a *account) deleteItem(itemID, reservedVersion uint64) {
 	}
 }
 
-func (a *account) removeItem(cursor paged.Cursor) {
+func (a account) removeItem(cursor paged.Cursor) {
 	a.modify()
 	key := cursor.Key()
 	if a.isCovered(cursor) {
@@ -149,7 +149,7 @@ func (a *account) removeItem(cursor paged.Cursor) {
 }
 
 // updateItem replaces the state of an item that stays in the account.
-func (a *account) updateItem(item *Item) {
+func (a account) updateItem(item *Item) {
 	a.modify()
 	cursor := a.mustFindItem(item.ID)
 	if previousContainer := cursor.Key().Low; previousContainer != item.Container {

@@ -3,6 +3,7 @@ package economy
 import (
 	"github.com/dovetailforge/meridian/internal/codec"
 	"github.com/dovetailforge/meridian/internal/command"
+	"github.com/dovetailforge/meridian/internal/economy/paged"
 	"github.com/dovetailforge/meridian/internal/economy/writeback"
 	"github.com/dovetailforge/meridian/internal/rows"
 )
@@ -23,7 +24,7 @@ func (c *itemCounter) AppendKey(buffer []byte) []byte {
 }
 
 // AppendValue implements writeback.Row.
-func (c *itemCounter) AppendValue(buffer []byte) []byte {
+func (c *itemCounter) AppendValue(buffer []byte, _ *paged.Store) []byte {
 	return codec.AppendUint(append(buffer, formatVersion), c.assignedCount)
 }
 
@@ -36,7 +37,7 @@ func (c *itemCounter) proposeIDs(idCount int) uint64 {
 	return firstID
 }
 
-func (c *itemCounter) confirmIDs(tracker *writeback.Tracker) {
+func (c *itemCounter) confirmIDs(tracker *paged.Tracker) {
 	tracker.Modify(&c.state, c, 0)
 	c.assignedCount, c.tentativeCount = c.assignedCount+uint64(c.tentativeCount), 0
 }

@@ -66,7 +66,7 @@ func (v *evaluator) loadItemRow(legIndex int32, itemID uint64) (int32, *meridian
 }
 
 // reportMissingItem rejects an item that the account lacks, unless a reserved plan may be bringing it.
-func (a *account) reportMissingItem(itemID uint64) *meridianv1.Error {
+func (a account) reportMissingItem(itemID uint64) *meridianv1.Error {
 	if a.holds.hasAny(holdsIncoming) {
 		return errWait
 	}

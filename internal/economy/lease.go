@@ -40,7 +40,7 @@ func (v *evaluator) checkFences() *meridianv1.Error {
 }
 
 // checkLease requires that session holds the account's live lease under epoch.
-func (a *account) checkLease(epoch uint64, session command.Session) *meridianv1.Error {
+func (a account) checkLease(epoch uint64, session command.Session) *meridianv1.Error {
 	var cause string
 	switch {
 	case a.holds.hasAny(holdsExclusive):
@@ -81,7 +81,7 @@ func (v *evaluator) evaluateLeaseCommand(legIndex int32) *meridianv1.Error {
 }
 
 // checkHandoff requires that a checkout names the live lease that it replaces, if there is one.
-func (v *evaluator) checkHandoff(leased *account) *meridianv1.Error {
+func (v *evaluator) checkHandoff(leased account) *meridianv1.Error {
 	status := leased.getLeaseStatus()
 	if status == sessionRevoked || v.command.Number == leased.epoch {
 		return nil
@@ -97,7 +97,7 @@ func (v *evaluator) checkHandoff(leased *account) *meridianv1.Error {
 
 // collectLeaseItems sets plan.leaseItemIDs to the named items and their contents, each once. Only
 // deposits can be pending, and they add no item to an existing container.
-func (v *evaluator) collectLeaseItems(leased *account) *meridianv1.Error {
+func (v *evaluator) collectLeaseItems(leased account) *meridianv1.Error {
 	v.rootItemIDs = append(truncate(v.rootItemIDs), v.command.IDs...)
 	slices.Sort(v.rootItemIDs)
 	roots, itemIDs := slices.Compact(v.rootItemIDs), v.plan.leaseItemIDs
@@ -122,7 +122,7 @@ func (v *evaluator) collectLeaseItems(leased *account) *meridianv1.Error {
 	return nil
 }
 
-func (v *evaluator) checkLeaseSize(leased *account) *meridianv1.Error {
+func (v *evaluator) checkLeaseSize(leased account) *meridianv1.Error {
 	c, itemCount := v.command, uint64(len(v.plan.leaseItemIDs))
 	switch {
 	case c.Type == command.TypeCheckout && c.Flag:
@@ -146,10 +146,10 @@ func (v *evaluator) checkLeaseSize(leased *account) *meridianv1.Error {
 }
 
 // replaceLease gives the account's lease to session, with no item or all of them, in O(1).
-func (a *account) replaceLease(session command.Session, coversAll bool) {
+func (a account) replaceLease(session command.Session, coversAll bool) {
 	a.modify()
-	a.items.ClearMarks()
-	a.session, a.fence, a.coversAll, a.coveredItemCount = session, nil, coversAll, 0
+	a.getItems().ClearMarks()
+	a.session, a.coversAll, a.coveredItemCount = session, coversAll, 0
 	if coversAll {
 		a.coveredItemCount = a.itemCount
 	}

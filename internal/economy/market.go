@@ -81,7 +81,7 @@ func (m *committer) commitBookOutcome(actor *leg, outcome *command.BookOutcome) 
 // addPayableMarkers changes the count that keeps (commodity, order ID 0) in the order index, so that a
 // payable with no order can be found. The book mirrors the count and a settlement subtracts what it
 // has seen, so a settlement in flight never removes the marker of a later payable.
-func (a *account) addPayableMarkers(commodity uint32, markerCount int64) {
+func (a account) addPayableMarkers(commodity uint32, markerCount int64) {
 	key := makeOrderKey(commodity, 0)
 	if markerCount += a.getEntry(key).Amount; markerCount > 0 {
 		a.setEntry(paged.Record{Key: key, Amount: markerCount, Version: 1})

@@ -27,9 +27,11 @@ type Plan struct {
 	// attributes holds copies of the attributes of stored items, whose pages may change meanwhile.
 	attributes  []byte
 	creditLimit int64
-	// isIndexed is true while the holds on items are in heldRows.
-	isIndexed bool
-	vote      vote
+	// isIndexed is true while the holds on items are in heldRows.items. Until then, unindexedNumber is
+	// the plan's number in heldRows.unindexedPlans, or 0 if it holds no item.
+	isIndexed       bool
+	unindexedNumber uint32
+	vote            vote
 	// columns is the decoded payload of an import, or nil. Its effect refers to it, so it is not reused.
 	columns *meridianv1.ItemColumns
 }
@@ -38,7 +40,7 @@ type Plan struct {
 type leg struct {
 	accountID uint64
 	// account is valid while it has the ID accountID; see Economy.loadLegs.
-	account *account
+	account account
 	holds   holdKinds
 	// isLeased is true if the command names the account's lease.
 	isLeased bool
@@ -140,7 +142,7 @@ func (p *Plan) copyAttributes(attributes []byte) []byte {
 // loadLegs makes the accounts of plan resident, if it was restored or they were evicted.
 func (e *Economy) loadLegs(plan *Plan) {
 	for index := range plan.legs {
-		if local := &plan.legs[index]; local.account == nil || local.account.id != local.accountID {
+		if local := &plan.legs[index]; local.account.accountState == nil || local.account.id != local.accountID {
 			local.account = e.getAccount(local.accountID)
 		}
 	}

@@ -3,9 +3,12 @@ package economy
 import "sync"
 
 // prefetchGenerationBytes is the size at which the older half of a prefetchCache is dropped.
-const prefetchGenerationBytes = 8 << 20
+const prefetchGenerationBytes = 2 << 20
 
-// prefetchCache holds accounts that other goroutines loaded ahead of the apply queue.
+// prefetchEntryBytes is the size of an entry without its value.
+const prefetchEntryBytes = 64
+
+// prefetchCache holds the rows of accounts that other goroutines read ahead of the apply queue.
 //
 // An entry is used only for an account that is not resident, whose state is therefore that of the last
 // completed checkpoint. So an entry is valid if its read began after that checkpoint's EndCheckpoint,
@@ -13,7 +16,7 @@ const prefetchGenerationBytes = 8 << 20
 type prefetchCache struct {
 	mutex             sync.Mutex
 	invalidationCount uint64
-	recent, older     map[uint64]*account
+	recent, older     map[uint64][]byte
 	recentBytes       int64
 }
 
@@ -27,43 +30,43 @@ func (e *Economy) Prefetch(accountID uint64) {
 		return
 	}
 	if invalidationCount, isCached := e.prefetched.beginLoad(accountID); !isCached {
-		loaded := &account{id: accountID}
-		mustLoadRow(e.reader, loaded)
-		e.prefetched.add(loaded, invalidationCount)
+		value, _ := e.reader.Get((&accountState{id: accountID}).AppendKey(nil), nil)
+		e.prefetched.add(accountID, value, invalidationCount)
 	}
 }
 
 func (c *prefetchCache) beginLoad(accountID uint64) (invalidationCount uint64, isCached bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.invalidationCount, c.recent[accountID] != nil
+	_, isCached = c.recent[accountID]
+	return c.invalidationCount, isCached
 }
 
-func (c *prefetchCache) add(loaded *account, invalidationCount uint64) {
+func (c *prefetchCache) add(accountID uint64, value []byte, invalidationCount uint64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if invalidationCount != c.invalidationCount {
 		return
 	}
 	if c.recent == nil || c.recentBytes > prefetchGenerationBytes {
-		c.older, c.recent, c.recentBytes = c.recent, map[uint64]*account{}, 0
+		c.older, c.recent, c.recentBytes = c.recent, map[uint64][]byte{}, 0
 	}
-	c.recent[loaded.id] = loaded
-	c.recentBytes += loaded.getSizeBytes()
+	c.recent[accountID] = value
+	c.recentBytes += prefetchEntryBytes + int64(len(value))
 }
 
-// take removes accountID from the cache and returns it, or returns nil.
-func (c *prefetchCache) take(accountID uint64) *account {
+// take removes accountID from the cache and returns its row, which is empty if none is stored.
+func (c *prefetchCache) take(accountID uint64) (value []byte, isCached bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if taken := c.recent[accountID]; taken != nil {
+	if value, isCached = c.recent[accountID]; isCached {
 		delete(c.recent, accountID)
-		c.recentBytes -= taken.getSizeBytes()
-		return taken
+		c.recentBytes -= prefetchEntryBytes + int64(len(value))
+		return value, true
 	}
-	taken := c.older[accountID]
+	value, isCached = c.older[accountID]
 	delete(c.older, accountID)
-	return taken
+	return value, isCached
 }
 
 func (c *prefetchCache) invalidate() {

@@ -71,7 +71,7 @@ func appendReused[Element any](list *[]*Element) *Element {
 // readAccount fills view from those of operations that read the account. It reports whether the view
 // shows a live lease, whose revocation would change it.
 func readAccount(
-	read *account, operations []command.Operation, view *meridianv1.AccountView,
+	read account, operations []command.Operation, view *meridianv1.AccountView,
 ) (dependsOnSession bool, err *meridianv1.Error) {
 	view.Account, view.HasMoreItems, view.HasMoreOrders, view.ItemCount, view.Version, view.Status = read.id, false, false, 0, 0, nil
 	view.Wallets, view.Items, view.Orders, view.Claims = view.Wallets[:0], view.Items[:0], view.Orders[:0], view.Claims[:0]
@@ -101,7 +101,7 @@ func readsLease(operationType command.OperationType) bool {
 }
 
 // isReadBlocked reports whether a reserved plan may change what operation reads.
-func (a *account) isReadBlocked(operation *command.Operation) bool {
+func (a account) isReadBlocked(operation *command.Operation) bool {
 	holds := &a.holds
 	if !holds.hasAny(holdsWrite) {
 		return false
@@ -125,7 +125,7 @@ func (a *account) isReadBlocked(operation *command.Operation) bool {
 	return false
 }
 
-func (a *account) addToView(operation *command.Operation, isLeaseLive bool, view *meridianv1.AccountView) {
+func (a account) addToView(operation *command.Operation, isLeaseLive bool, view *meridianv1.AccountView) {
 	switch operation.Type {
 	case command.OperationReadWallets:
 		a.addWalletsToView(view)
@@ -150,8 +150,8 @@ func (a *account) addToView(operation *command.Operation, isLeaseLive bool, view
 	}
 }
 
-func (a *account) addOrdersToView(after paged.Key, orderLimit int, view *meridianv1.AccountView) {
-	a.index.Ascend(after, paged.Key{High: lastOrderKey, Low: math.MaxUint64}, func(cursor paged.Cursor) bool {
+func (a account) addOrdersToView(after paged.Key, orderLimit int, view *meridianv1.AccountView) {
+	a.getIndex().Ascend(after, paged.Key{High: lastOrderKey, Low: math.MaxUint64}, func(cursor paged.Cursor) bool {
 		key := cursor.Key()
 		if view.HasMoreOrders = len(view.Orders) >= orderLimit; !view.HasMoreOrders && key != after {
 			order := appendReused(&view.Orders)
@@ -161,7 +161,7 @@ func (a *account) addOrdersToView(after paged.Key, orderLimit int, view *meridia
 	})
 }
 
-func (a *account) addWalletsToView(view *meridianv1.AccountView) {
+func (a account) addWalletsToView(view *meridianv1.AccountView) {
 	if a.marketBalance != 0 {
 		wallet := appendReused(&view.Wallets)
 		wallet.Currency, wallet.Balance = command.MarketCurrency, a.marketBalance
@@ -175,12 +175,12 @@ func (a *account) addWalletsToView(view *meridianv1.AccountView) {
 	}
 }
 
-func (a *account) addInventoryToView(afterItemID uint64, itemLimit int, isLeaseLive bool, view *meridianv1.AccountView) {
+func (a account) addInventoryToView(afterItemID uint64, itemLimit int, isLeaseLive bool, view *meridianv1.AccountView) {
 	view.ItemCount, view.Version = a.itemCount, a.inventoryVersion
 	if afterItemID == math.MaxUint64 {
 		return
 	}
-	a.items.Ascend(paged.Key{High: afterItemID + 1}, paged.Key{High: math.MaxUint64}, func(cursor paged.Cursor) bool {
+	a.getItems().Ascend(paged.Key{High: afterItemID + 1}, paged.Key{High: math.MaxUint64}, func(cursor paged.Cursor) bool {
 		if view.HasMoreItems = len(view.Items) >= itemLimit; !view.HasMoreItems {
 			a.addItemToView(cursor, isLeaseLive, view)
 		}
@@ -188,7 +188,7 @@ func (a *account) addInventoryToView(afterItemID uint64, itemLimit int, isLeaseL
 	})
 }
 
-func (a *account) addItemToView(cursor paged.Cursor, isLeaseLive bool, view *meridianv1.AccountView) {
+func (a account) addItemToView(cursor paged.Cursor, isLeaseLive bool, view *meridianv1.AccountView) {
 	record, item := cursor.Record(), appendReused(&view.Items)
 	item.Id, item.ContainerId, item.Type, item.Quantity = record.Key.High, record.Key.Low, record.Type, record.Amount
 	item.Version, item.Attributes, item.CheckedOut = record.Version, record.Attributes, isLeaseLive && a.isCovered(cursor)

@@ -1,10 +1,11 @@
 package economy
 
 import (
+	"fmt"
 	"slices"
-	"unsafe"
 
 	"github.com/dovetailforge/meridian/internal/command"
+	"github.com/dovetailforge/meridian/internal/economy/slab"
 )
 
 const (
@@ -32,11 +33,11 @@ type residency struct {
 	loadCount int
 }
 
-type accountQueue []*account
+type accountQueue []*accountState
 
-func (q *accountQueue) push(pushed *account) { *q = append(*q, pushed) }
+func (q *accountQueue) push(pushed *accountState) { *q = append(*q, pushed) }
 
-func (q *accountQueue) pop() *account {
+func (q *accountQueue) pop() *accountState {
 	popped := (*q)[0]
 	(*q)[0], *q = nil, (*q)[1:]
 	return popped
@@ -44,42 +45,46 @@ func (q *accountQueue) pop() *account {
 
 // getAccount returns accountID, which it loads if necessary. The result is valid until the next Trim,
 // or for as long as it has holds.
-func (e *Economy) getAccount(accountID uint64) *account {
+func (e *Economy) getAccount(accountID uint64) account {
 	resident := e.accounts.get(accountID)
 	if resident == nil {
 		return e.admitAccount(accountID)
 	}
 	resident.isReferenced = true
-	return resident
+	return account{resident, e}
 }
 
-func (e *Economy) admitAccount(accountID uint64) *account {
-	array, slabID := e.accountAllocator.Allocate(1)
-	loaded := &array[:1][0]
-	if prefetched := e.prefetched.take(accountID); prefetched != nil {
-		*loaded = *prefetched
-	} else {
-		*loaded = account{id: accountID}
-		mustLoadRow(e.reader, loaded)
+func (e *Economy) admitAccount(accountID uint64) account {
+	address := e.accountAllocator.Allocate(1).Address
+	loaded := account{e.accountAllocator.GetElement(address, 0), e}
+	loaded.initialize(accountID)
+	loaded.address = address
+	value, isPrefetched := e.prefetched.take(accountID)
+	if !isPrefetched {
+		e.loadedKey = loaded.AppendKey(e.loadedKey[:0])
+		e.loadedValue, _ = e.reader.Get(e.loadedKey, e.loadedValue[:0])
+		value = e.loadedValue
 	}
-	loaded.slab = slabID
-	loaded.attach(e)
-	e.accounts.add(loaded)
+	if len(value) > 0 {
+		if err := decodeValue(value, loaded.readValue); err != nil {
+			panicCorrupt(fmt.Errorf("row of account %d: %w", accountID, err))
+		}
+	}
+	e.accounts.add(loaded.accountState)
 	e.residency.loadCount++
-	e.residency.probation.push(loaded)
+	e.residency.probation.push(loaded.accountState)
 	return loaded
 }
 
-func (e *Economy) isEvictable(resident *account) bool {
+func (e *Economy) isEvictable(resident *accountState) bool {
 	return !resident.isHeld() && e.tracker.IsClean(&resident.state)
 }
 
-func (e *Economy) evictAccount(evicted *account) {
+func (e *Economy) evictAccount(evicted *accountState) {
 	e.accounts.remove(evicted.id)
-	evicted.items.Detach()
-	evicted.index.Detach()
+	account{evicted, e}.evictTrees()
 	evicted.id = 0
-	e.accountAllocator.Free(unsafe.Slice(evicted, 1), evicted.slab)
+	e.accountAllocator.Free(slab.Array{Address: evicted.address, Capacity: 1})
 }
 
 func (e *Economy) getResidentBytes() int64 {
@@ -117,15 +122,15 @@ func (e *Economy) Trim() {
 	}
 }
 
-func isActive(resident *account) bool {
+func isActive(resident *accountState) bool {
 	return resident.isReferenced || resident.isHeld() || resident.session.Location != 0
 }
 
-func (e *Economy) isAwaitingCheckpoint(resident *account) bool {
+func (e *Economy) isAwaitingCheckpoint(resident *accountState) bool {
 	return !isActive(resident) && !e.isEvictable(resident)
 }
 
-func (e *Economy) endProbation(resident *account) {
+func (e *Economy) endProbation(resident *accountState) {
 	switch {
 	case isActive(resident) && (!resident.isEmpty() || !e.isEvictable(resident)):
 		e.residency.active.push(resident)
@@ -137,14 +142,14 @@ func (e *Economy) endProbation(resident *account) {
 }
 
 // examineActiveAccount evicts oldest, or else its idle pages. It returns the number of pages examined.
-func (e *Economy) examineActiveAccount(oldest *account) (pageCount int) {
+func (e *Economy) examineActiveAccount(oldest *accountState) (pageCount int) {
 	if !oldest.isReferenced && e.isEvictable(oldest) {
 		e.evictAccount(oldest)
 		return 0
 	}
 	oldest.isReferenced = false
 	e.residency.active.push(oldest)
-	return oldest.items.EvictPages() + oldest.index.EvictPages()
+	return e.pages.GetTree(&oldest.items).EvictPages() + e.pages.GetTree(&oldest.index).EvictPages()
 }
 
 // SetSlots narrows Config.Slots after a split, and forgets the accounts outside slots. They must be
@@ -152,7 +157,7 @@ func (e *Economy) examineActiveAccount(oldest *account) (pageCount int) {
 func (e *Economy) SetSlots(slots command.SlotRange) {
 	e.itemCounters, e.slots = e.itemCounters[slots.First-e.slots.First:slots.Last-e.slots.First+1], slots
 	for _, queue := range [...]*accountQueue{&e.residency.probation, &e.residency.unwritten, &e.residency.active} {
-		*queue = slices.DeleteFunc(*queue, func(resident *account) bool {
+		*queue = slices.DeleteFunc(*queue, func(resident *accountState) bool {
 			if e.isLocal(resident.id) {
 				return false
 			}

@@ -1,6 +1,8 @@
 package economy
 
 import (
+	"reflect"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -200,5 +202,22 @@ func TestTruncatedPlanIsRejected(t *testing.T) {
 		if err := s.RestorePlan(trade, encoded[:length], new(Plan)); err == nil {
 			t.Fatalf("RestorePlan accepted the first %d of %d bytes", length, len(encoded))
 		}
+	}
+}
+
+func hasPointer(examined reflect.Type) bool {
+	switch examined.Kind() {
+	case reflect.Struct:
+		return slices.ContainsFunc(reflect.VisibleFields(examined), func(field reflect.StructField) bool { return hasPointer(field.Type) })
+	case reflect.Array:
+		return hasPointer(examined.Elem())
+	default:
+		return examined.Kind() > reflect.Complex128
+	}
+}
+
+func TestResidentAccountHasNoPointer(t *testing.T) {
+	if hasPointer(reflect.TypeFor[accountState]()) {
+		t.Fatal("accountState has a pointer, so the garbage collector would scan every resident account")
 	}
 }

@@ -5,13 +5,12 @@ import (
 
 	"github.com/dovetailforge/meridian/internal/codec"
 	"github.com/dovetailforge/meridian/internal/command"
-	"github.com/dovetailforge/meridian/internal/economy/writeback"
 	"github.com/dovetailforge/meridian/internal/rows"
 )
 
 // storedRow is a row that can be read back from what its AppendValue wrote after formatVersion.
 type storedRow interface {
-	writeback.Row
+	AppendKey(buffer []byte) []byte
 	readValue(reader *codec.Reader)
 }
 

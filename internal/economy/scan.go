@@ -17,6 +17,7 @@ type Visitor struct {
 	Wallet func(account uint64, currency uint32, balance int64)
 	// Item receives each item. The items always equal the sum of the applied effects, so an item that came
 	// back before its departure was applied appears twice, once without its container and attributes.
+	// item.Attributes is valid only during the call.
 	Item   func(account uint64, item Item)
 	Supply func(Supply)
 	Digest func(ItemDigest)
@@ -31,7 +32,9 @@ func ScanRows(reader rows.Reader, slots command.SlotRange, visitor Visitor) erro
 	if visitor.Item == nil {
 		visitor.Item = func(uint64, Item) {}
 	}
-	if err := scanSlots(reader, slots, accountTable, visitor.visitAccountRow); err != nil {
+	stored := account{new(accountState), &Economy{pages: paged.NewStore(reader)}}
+	visitRow := func(keySuffix, value []byte) error { return visitor.visitAccountRow(stored, keySuffix, value) }
+	if err := scanSlots(reader, slots, accountTable, visitRow); err != nil {
 		return err
 	}
 	if visitor.Supply != nil {
@@ -47,20 +50,21 @@ func ScanRows(reader rows.Reader, slots command.SlotRange, visitor Visitor) erro
 	return err
 }
 
-// visitAccountRow visits the row of an account or of one of its pages.
-func (v *Visitor) visitAccountRow(keySuffix, value []byte) error {
+// visitAccountRow visits the row of an account or of one of its pages, which it decodes into stored.
+func (v *Visitor) visitAccountRow(stored account, keySuffix, value []byte) error {
 	if len(keySuffix) < accountIDBytes {
 		return codec.ErrMalformed
 	}
-	stored := account{id: binary.BigEndian.Uint64(keySuffix)}
+	stored.initialize(binary.BigEndian.Uint64(keySuffix))
+	defer stored.evictTrees()
 	var err error
 	switch {
 	case len(keySuffix) == accountIDBytes:
 		err = decodeValue(value, stored.readValue)
 	case keySuffix[accountIDBytes] == itemPageTag:
-		err = stored.items.ReadPage(value)
+		err = stored.getItems().ReadPage(value)
 	default:
-		err = stored.index.ReadPage(value)
+		err = stored.getIndex().ReadPage(value)
 	}
 	if err != nil {
 		return err
@@ -68,8 +72,8 @@ func (v *Visitor) visitAccountRow(keySuffix, value []byte) error {
 	if stored.marketBalance != 0 {
 		v.Wallet(stored.id, command.MarketCurrency, stored.marketBalance)
 	}
-	stored.items.VisitLastPage(func(cursor paged.Cursor) { v.Item(stored.id, readItem(cursor)) })
-	stored.index.VisitLastPage(func(cursor paged.Cursor) {
+	stored.getItems().VisitLastPage(func(cursor paged.Cursor) { v.Item(stored.id, readItem(cursor)) })
+	stored.getIndex().VisitLastPage(func(cursor paged.Cursor) {
 		switch entry := cursor.Record(); entry.Key.High {
 		case walletKey:
 			v.Wallet(stored.id, uint32(entry.Key.Low), entry.Amount)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/dovetailforge/meridian/internal/codec"
 	"github.com/dovetailforge/meridian/internal/cpucache"
+	"github.com/dovetailforge/meridian/internal/economy/paged"
 	"github.com/dovetailforge/meridian/internal/economy/writeback"
 	"github.com/dovetailforge/meridian/internal/hashtable"
 	"github.com/dovetailforge/meridian/internal/rows"
@@ -59,7 +60,7 @@ func (b *supplyBlock) AppendKey(buffer []byte) []byte {
 }
 
 // AppendValue implements writeback.Row.
-func (b *supplyBlock) AppendValue(buffer []byte) []byte {
+func (b *supplyBlock) AppendValue(buffer []byte, _ *paged.Store) []byte {
 	if b.counters == [supplyBlockSize]supplyCounter{} {
 		return buffer
 	}
@@ -116,7 +117,7 @@ func (d *digestRow) AppendKey(buffer []byte) []byte {
 }
 
 // AppendValue implements writeback.Row.
-func (d *digestRow) AppendValue(buffer []byte) []byte {
+func (d *digestRow) AppendValue(buffer []byte, _ *paged.Store) []byte {
 	return codec.AppendFixed64(codec.AppendInt(append(buffer, formatVersion), d.Count), d.HashSum)
 }
 
@@ -130,12 +131,12 @@ type supplyCounters struct {
 	changes     [maxSupplyChangeCount]supplyChange
 	changeCount int
 	reader      rows.Reader
-	tracker     *writeback.Tracker
+	tracker     *paged.Tracker
 	blocks      hashtable.Table[supplyBlockID, *supplyBlock]
 	digest      digestRow
 }
 
-func (s *supplyCounters) open(reader rows.Reader, tracker *writeback.Tracker) error {
+func (s *supplyCounters) open(reader rows.Reader, tracker *paged.Tracker) error {
 	s.reader, s.tracker = reader, tracker
 	_, err := loadRow(reader, &s.digest)
 	return err

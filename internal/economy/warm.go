@@ -3,6 +3,7 @@ package economy
 import (
 	"github.com/dovetailforge/meridian/internal/command"
 	"github.com/dovetailforge/meridian/internal/cpucache"
+	"github.com/dovetailforge/meridian/internal/hashtable"
 )
 
 // typicalListLength is the number of elements of each list that Plan.Warm loads at least.
@@ -14,19 +15,23 @@ type accountParts uint8
 const (
 	partItems accountParts = 1 << iota
 	partIndex
+	partFence
 )
 
 // warmLeg is a local account of a command that Warm was given.
 type warmLeg struct {
 	accountID uint64
-	account   *account
+	account   *accountState
 	parts     accountParts
 }
 
 // getUsedParts returns the parts of its accounts that c is likely to use.
 func getUsedParts(c *command.Command) (parts accountParts) {
+	if c.Session.Location != 0 {
+		parts = partFence
+	}
 	if c.UsesBook() || c.Type == command.TypeSettlement {
-		return partItems | partIndex
+		return parts | partItems | partIndex
 	}
 	for index := range c.Operations {
 		switch operation := &c.Operations[index]; operation.Type {
@@ -38,7 +43,7 @@ func getUsedParts(c *command.Command) (parts accountParts) {
 			parts |= partIndex
 		case command.OperationReadWallets, command.OperationReadStatus:
 		default:
-			parts |= partItems
+			parts |= partItems | partFence
 		}
 	}
 	return parts
@@ -66,22 +71,41 @@ func (e *Economy) Warm(commands []*command.Command) {
 	}
 	for _, local := range legs {
 		if local.account != nil {
+			e.warmAddresses(local.account, local.parts)
+		}
+	}
+	for _, local := range legs {
+		if local.account != nil {
 			e.warmParts(local.account, local.parts)
 		}
 	}
 	e.warmLegs = legs
 }
 
-func (e *Economy) warmParts(resident *account, parts accountParts) {
-	if resident.fence != nil {
-		cpucache.Prefetch(resident.fence)
+func (e *Economy) warmAddresses(resident *accountState, parts accountParts) {
+	if parts&partFence != 0 {
+		e.fences.Prefetch(hashtable.ID(resident.session.Location))
+	}
+	if parts&partItems != 0 {
+		e.pages.GetTree(&resident.items).WarmAddresses()
+	}
+	if parts&partIndex != 0 {
+		e.pages.GetTree(&resident.index).WarmAddresses()
+	}
+}
+
+func (e *Economy) warmParts(resident *accountState, parts accountParts) {
+	if parts&partFence != 0 {
+		if known := e.findFence(resident.session.Location); known != nil {
+			cpucache.Prefetch(known)
+		}
 	}
 	if parts&partItems != 0 {
 		cpucache.Prefetch(&e.itemCounters[command.AccountSlot(resident.id)-e.slots.First])
-		resident.items.Warm()
+		e.pages.GetTree(&resident.items).Warm()
 	}
 	if parts&partIndex != 0 {
-		resident.index.Warm()
+		e.pages.GetTree(&resident.index).Warm()
 	}
 }
 

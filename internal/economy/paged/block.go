@@ -7,6 +7,7 @@ import (
 	"math/bits"
 	"unsafe"
 
+	"github.com/dovetailforge/meridian/internal/codec"
 	"github.com/dovetailforge/meridian/internal/economy/slab"
 )
 
@@ -50,30 +51,31 @@ type Slot struct {
 }
 
 // block is the content of one page: the records whose keys are from lower up to the next page's lower.
+// Its arrays belong to a Store.
 type block struct {
-	slots []Slot
+	slots slab.Array
 	lower Key
-	// markGeneration is the Tree.markGeneration for which the records' mark bits are valid.
-	markGeneration uint64
 	// extensions is append-only, and is compacted into a new array when it is full.
-	extensions []byte
-	// store allocates slots and extensions, from these slabs. It is nil in a tree that is not attached.
-	store                     *Store
-	slotsSlab, extensionsSlab slab.ID
+	extensions slab.Array
+	// markGeneration is the Root.markGeneration for which the records' mark bits are valid.
+	markGeneration uint64
 }
 
 // freeArrays releases the memory of a block that is no longer used.
-func (b *block) freeArrays() {
-	b.store.getSlotAllocator().Free(b.slots, b.slotsSlab)
-	b.store.getExtensionAllocator().Free(b.extensions, b.extensionsSlab)
+func (b *block) freeArrays(store *Store) {
+	store.slots.Free(b.slots)
+	store.extensions.Free(b.extensions)
 }
 
-func (b *block) getSizeBytes() int64 { return int64(cap(b.slots))*slotBytes + int64(cap(b.extensions)) }
+func (b *block) getRecordCount() int { return int(b.slots.Length) }
 
-// search returns the index of the first record whose key is at least key. It bisects with arithmetic
+func (b *block) getSizeBytes() int64 {
+	return int64(b.slots.Capacity)*slotBytes + int64(b.extensions.Capacity)
+}
+
+// searchSlots returns the index of the first record whose key is at least key. It bisects with arithmetic
 // instead of branches, half of which would be mispredicted.
-func (b *block) search(key Key) int {
-	slots, low := b.slots, 0
+func searchSlots(slots []Slot, key Key) (low int) {
 	for length := len(slots); length > 0; length >>= 1 {
 		middle := &slots[low+length>>1].Key
 		_, isLess := bits.Sub64(middle.Low, key.Low, 0)
@@ -83,8 +85,8 @@ func (b *block) search(key Key) int {
 	return low
 }
 
-func getExtension(extensions []byte, slot *Slot) []byte {
-	offset := int(slot.tag >> offsetShift)
+func (s *Slot) getExtension(extensions []byte) []byte {
+	offset := int(s.tag >> offsetShift)
 	if offset == 0 {
 		return nil
 	}
@@ -92,115 +94,160 @@ func getExtension(extensions []byte, slot *Slot) []byte {
 	return extensions[offset:end:end]
 }
 
-// setExtension gives slot the concatenation of prefix and suffix as its extension.
-func (b *block) setExtension(slot *Slot, prefix, suffix []byte) {
-	slot.tag &= markBit | wideBit
-	length := len(prefix) + len(suffix)
-	if length == 0 {
-		return
-	}
-	if cap(b.extensions)-len(b.extensions) < lengthBytes+length {
-		b.compactExtensions(lengthBytes + length)
-	}
-	b.extensions = binary.LittleEndian.AppendUint16(b.extensions, uint16(length))
-	slot.tag |= uint32(len(b.extensions)) << offsetShift
-	b.extensions = append(append(b.extensions, prefix...), suffix...)
+// beginExtension appends the length of the slot's new extension, whose bytes the caller appends next.
+func (s *Slot) beginExtension(extensions []byte, length int) []byte {
+	extensions = binary.LittleEndian.AppendUint16(extensions, uint16(length))
+	s.tag = s.tag&(markBit|wideBit) | uint32(len(extensions))<<offsetShift
+	return extensions
 }
 
-// compactExtensions copies the extensions still in use to a new array with room for extraBytes more.
-func (b *block) compactExtensions(extraBytes int) {
-	previous, previousSlab, sizeBytes := b.extensions, b.extensionsSlab, extraBytes
-	for index := range b.slots {
-		if extension := getExtension(previous, &b.slots[index]); extension != nil {
+// setFields stores record in the slot, which keeps its mark and loses its extension. It returns the
+// length of the extension that record needs.
+func (s *Slot) setFields(record *Record) (length int) {
+	s.Key, s.amount, s.version, s.recordType = record.Key, uint32(record.Amount), uint32(record.Version), record.Type
+	if s.tag &= markBit; uint64(record.Amount)|record.Version > math.MaxUint32 {
+		s.tag, length = s.tag|wideBit, wideBytes
+	}
+	return length + len(record.Attributes)
+}
+
+// appendExtension appends the extension of record, whose length setFields returned.
+func (s *Slot) appendExtension(extensions []byte, record *Record, length int) []byte {
+	if extensions = s.beginExtension(extensions, length); s.tag&wideBit != 0 {
+		extensions = codec.AppendFixed64(codec.AppendFixed64(extensions, uint64(record.Amount)), record.Version)
+	}
+	return append(extensions, record.Attributes...)
+}
+
+// copyExtensions gives slots, which are part of the block, copies of their extensions in source.
+func (b *block) copyExtensions(store *Store, slots []Slot, source []byte) {
+	extensions := store.extensions.Get(b.extensions)
+	for index := range slots {
+		if extension := slots[index].getExtension(source); extension != nil {
+			extensions = append(slots[index].beginExtension(extensions, len(extension)), extension...)
+		}
+	}
+	b.extensions.Length = int32(len(extensions))
+}
+
+func measureExtensions(slots []Slot, extensions []byte) (sizeBytes int) {
+	for index := range slots {
+		if extension := slots[index].getExtension(extensions); extension != nil {
 			sizeBytes += lengthBytes + len(extension)
 		}
 	}
-	allocator := b.store.getExtensionAllocator()
-	b.extensions, b.extensionsSlab = allocator.Allocate(sizeBytes + sizeBytes/4)
-	for index := range b.slots {
-		b.setExtension(&b.slots[index], nil, getExtension(previous, &b.slots[index]))
-	}
-	allocator.Free(previous, previousSlab)
+	return sizeBytes
 }
 
-func (b *block) getRecord(slot *Slot) Record {
-	record := Record{slot.Key, int64(slot.amount), uint64(slot.version), slot.recordType, getExtension(b.extensions, slot)}
-	if wide := record.Attributes; slot.tag&wideBit != 0 {
-		record.Amount, record.Version = int64(binary.LittleEndian.Uint64(wide)), binary.LittleEndian.Uint64(wide[8:])
-		record.Attributes = wide[wideBytes:]
+// allocateExtensions returns an array for sizeBytes of extensions and a few more.
+func (s *Store) allocateExtensions(sizeBytes int) slab.Array {
+	if sizeBytes == 0 {
+		return slab.Array{}
 	}
-	return record
+	return s.extensions.Allocate(sizeBytes + sizeBytes/4)
+}
+
+// compactExtensions copies the extensions still in use to a new array with room for extraBytes more.
+func (b *block) compactExtensions(store *Store, extraBytes int) {
+	slots, previous, source := store.slots.Get(b.slots), b.extensions, store.extensions.Get(b.extensions)
+	b.extensions = store.allocateExtensions(measureExtensions(slots, source) + extraBytes)
+	b.copyExtensions(store, slots, source)
+	store.extensions.Free(previous)
+}
+
+func (b *block) readRecord(store *Store, slot *Slot, record *Record) {
+	record.Key, record.Amount, record.Version, record.Type = slot.Key, int64(slot.amount), uint64(slot.version), slot.recordType
+	if record.Attributes = nil; slot.tag>>offsetShift == 0 {
+		return
+	}
+	extension := slot.getExtension(store.extensions.Get(b.extensions))
+	if slot.tag&wideBit != 0 {
+		record.Amount, record.Version = int64(binary.LittleEndian.Uint64(extension)), binary.LittleEndian.Uint64(extension[8:])
+		extension = extension[wideBytes:]
+	}
+	record.Attributes = extension
 }
 
 // setRecord stores record in slot, which keeps its mark.
-func (b *block) setRecord(slot *Slot, record *Record) {
-	slot.Key, slot.amount, slot.version, slot.recordType = record.Key, uint32(record.Amount), uint32(record.Version), record.Type
-	if uint64(record.Amount)|record.Version > math.MaxUint32 {
-		var wide [wideBytes]byte
-		binary.LittleEndian.PutUint64(wide[:], uint64(record.Amount))
-		binary.LittleEndian.PutUint64(wide[8:], record.Version)
-		slot.tag |= wideBit
-		b.setExtension(slot, wide[:], record.Attributes)
+func (b *block) setRecord(store *Store, slot *Slot, record *Record) {
+	previous := Slot{tag: slot.tag}
+	length := slot.setFields(record)
+	if length == 0 {
 		return
 	}
-	if slot.tag &^= wideBit; !bytes.Equal(getExtension(b.extensions, slot), record.Attributes) {
-		b.setExtension(slot, nil, record.Attributes)
-	}
-}
-
-// refreshMarks clears the marks of generations before markGeneration.
-func (b *block) refreshMarks(markGeneration uint64) {
-	if b.markGeneration == markGeneration {
+	if (previous.tag|slot.tag)&wideBit == 0 && bytes.Equal(previous.getExtension(store.extensions.Get(b.extensions)), record.Attributes) {
+		slot.tag = previous.tag
 		return
 	}
-	b.markGeneration = markGeneration
-	for index := range b.slots {
-		b.slots[index].tag &^= markBit
+	if int(b.extensions.Capacity-b.extensions.Length) < lengthBytes+length {
+		b.compactExtensions(store, lengthBytes+length)
 	}
+	b.extensions.Length = int32(len(slot.appendExtension(store.extensions.Get(b.extensions), record, length)))
 }
 
 // resize gives the block room for recordCount records and a few more.
-func (b *block) resize(recordCount int) {
-	allocator := b.store.getSlotAllocator()
-	slots, slotsSlab := allocator.Allocate(min(recordCount+recordCount/32+2, PageCapacity))
-	slots = append(slots, b.slots...)
-	allocator.Free(b.slots, b.slotsSlab)
-	b.slots, b.slotsSlab = slots, slotsSlab
+func (b *block) resize(store *Store, recordCount int) {
+	slots := store.slots.Allocate(min(recordCount+recordCount/32+2, PageCapacity))
+	slots.Length = b.slots.Length
+	copy(store.slots.Get(slots), store.slots.Get(b.slots))
+	store.slots.Free(b.slots)
+	b.slots = slots
 }
 
-func (b *block) insert(index int, record *Record) {
-	if recordCount := len(b.slots); recordCount == cap(b.slots) {
+func (b *block) insert(store *Store, index int, record *Record) {
+	if recordCount := b.getRecordCount(); b.slots.Length == b.slots.Capacity {
 		// Appending to a later page of a tree is usually part of a bulk insertion, which fills it.
 		if index == recordCount && b.lower != (Key{}) {
 			recordCount += recordCount/2 + 8
 		}
-		b.resize(recordCount)
+		b.resize(store, recordCount)
 	}
-	b.slots = b.slots[:len(b.slots)+1]
-	copy(b.slots[index+1:], b.slots[index:])
-	b.slots[index] = Slot{}
-	b.setRecord(&b.slots[index], record)
+	b.slots.Length++
+	slots := store.slots.Get(b.slots)
+	copy(slots[index+1:], slots[index:])
+	slots[index].tag = 0
+	b.setRecord(store, &slots[index], record)
 }
 
-func (b *block) remove(index int) {
-	b.slots = append(b.slots[:index], b.slots[index+1:]...)
-	if cap(b.slots) > 2*len(b.slots)+16 {
-		b.resize(len(b.slots))
+func (b *block) remove(store *Store, index int) {
+	slots := store.slots.Get(b.slots)
+	copy(slots[index:], slots[index+1:])
+	if b.slots.Length--; b.slots.Capacity > 2*b.slots.Length+16 {
+		b.resize(store, b.getRecordCount())
 	}
 }
 
-// appendSlots appends copies of slots, which belong to source and sort after those of b.
-func (b *block) appendSlots(source *block, slots []Slot) {
-	for index := range slots {
-		b.slots = append(b.slots, slots[index])
-		b.setExtension(&b.slots[len(b.slots)-1], nil, getExtension(source.extensions, &slots[index]))
-	}
+// reserve gives an empty block room for recordCount records with extensionBytes of extensions.
+func (b *block) reserve(store *Store, recordCount, extensionBytes int) {
+	b.resize(store, recordCount)
+	b.extensions = store.allocateExtensions(extensionBytes)
+}
+
+// appendSlots appends copies of slots, which belong to source, sort after those of b, and fit its arrays.
+func (b *block) appendSlots(store *Store, source *block, slots []Slot) {
+	start := b.getRecordCount()
+	b.slots.Length += int32(len(slots))
+	added := store.slots.Get(b.slots)[start:]
+	copy(added, slots)
+	b.copyExtensions(store, added, store.extensions.Get(source.extensions))
 }
 
 // copyRange returns a block that starts at lower and holds copies of slots, which belong to b.
-func (b *block) copyRange(lower Key, slots []Slot) block {
-	result := block{lower: lower, markGeneration: b.markGeneration, store: b.store}
-	result.resize(len(slots))
-	result.appendSlots(b, slots)
+func (b *block) copyRange(store *Store, lower Key, slots []Slot) block {
+	result := block{lower: lower, markGeneration: b.markGeneration}
+	result.reserve(store, len(slots), measureExtensions(slots, store.extensions.Get(b.extensions)))
+	result.appendSlots(store, b, slots)
 	return result
+}
+
+// refreshMarks clears the marks of generations before markGeneration.
+func (b *block) refreshMarks(store *Store, markGeneration uint64) {
+	if b.markGeneration == markGeneration {
+		return
+	}
+	b.markGeneration = markGeneration
+	slots := store.slots.Get(b.slots)
+	for index := range slots {
+		slots[index].tag &^= markBit
+	}
 }

@@ -21,15 +21,17 @@ const (
 )
 
 // appendTo appends the encoding of the block. Keys are deltas, so an imported item takes about 6 bytes.
-func (b *block) appendTo(buffer []byte) []byte {
-	cpucache.PrefetchSlice(b.slots)
-	cpucache.PrefetchSlice(b.extensions)
+func (b *block) appendTo(store *Store, buffer []byte) []byte {
+	slots := store.slots.Get(b.slots)
+	cpucache.PrefetchSlice(slots)
+	cpucache.PrefetchSlice(store.extensions.Get(b.extensions))
 	buffer = codec.AppendUint(codec.AppendUint(buffer, b.lower.High), b.lower.Low)
-	buffer = codec.AppendUint(codec.AppendUint(buffer, b.markGeneration), uint64(len(b.slots)))
+	buffer = codec.AppendUint(codec.AppendUint(buffer, b.markGeneration), uint64(len(slots)))
 	previousHigh := b.lower.High
-	for index := range b.slots {
-		record := b.getRecord(&b.slots[index])
-		flagsOffset, flags := len(buffer), byte(b.slots[index].tag&markBit)
+	var record Record
+	for index := range slots {
+		b.readRecord(store, &slots[index], &record)
+		flagsOffset, flags := len(buffer), byte(slots[index].tag&markBit)
 		buffer = codec.AppendUint(append(buffer, 0), record.Key.High-previousHigh)
 		previousHigh = record.Key.High
 		if record.Key.Low != 0 {
@@ -52,19 +54,20 @@ func (b *block) appendTo(buffer []byte) []byte {
 	return buffer
 }
 
-// readFrom replaces the block with the one that appendTo wrote. The result does not alias the input.
-func (b *block) readFrom(reader *codec.Reader) {
-	*b = block{lower: Key{reader.Uint(), reader.Uint()}, markGeneration: reader.Uint(), store: b.store}
+// readFrom fills an empty block with the one that appendTo wrote. The result does not alias the input.
+func (b *block) readFrom(store *Store, reader *codec.Reader) {
+	*b = block{lower: Key{reader.Uint(), reader.Uint()}, markGeneration: reader.Uint()}
 	recordCount := reader.Count()
 	if recordCount > PageCapacity {
 		reader.Fail()
 		return
 	}
 	if recordCount > 0 {
-		b.resize(recordCount)
+		b.resize(store, recordCount)
 	}
-	high := b.lower.High
-	for index := range recordCount {
+	b.slots.Length = int32(recordCount)
+	slots, extensions, high := store.slots.Get(b.slots), store.decodedExtensions[:0], b.lower.High
+	for index := range slots {
 		flags := reader.Byte()
 		high += reader.Uint()
 		record := Record{Key: Key{High: high}, Amount: 1, Version: 1}
@@ -83,17 +86,22 @@ func (b *block) readFrom(reader *codec.Reader) {
 		if flags&hasAttributes != 0 {
 			record.Attributes = reader.Bytes()
 		}
-		b.slots = append(b.slots, Slot{tag: uint32(flags & isMarked)})
-		b.setRecord(&b.slots[index], &record)
+		slots[index].tag = uint32(flags & isMarked)
+		if length := slots[index].setFields(&record); length > 0 {
+			extensions = slots[index].appendExtension(extensions, &record, length)
+		}
 	}
+	b.extensions, store.decodedExtensions = store.allocateExtensions(len(extensions)), extensions
+	b.extensions.Length = int32(len(extensions))
+	copy(store.extensions.Get(b.extensions), extensions)
 }
 
-func (b *block) decodePage(value []byte) error {
+func (b *block) decodePage(store *Store, value []byte) error {
 	reader := codec.NewReader(value)
 	if version := reader.Byte(); version != pageFormatVersion {
 		return fmt.Errorf("page format version %d, expected %d", version, pageFormatVersion)
 	}
-	b.readFrom(&reader)
+	b.readFrom(store, &reader)
 	return reader.Err()
 }
 
@@ -102,25 +110,27 @@ func appendKey(buffer []byte, key Key) []byte {
 }
 
 // Append appends the part of the tree that its owner stores: the last page.
-func (t *Tree) Append(buffer []byte) []byte {
-	return t.tail.appendTo(codec.AppendUint(buffer, t.markGeneration))
+func (t Tree) Append(buffer []byte) []byte {
+	return t.tail.appendTo(t.store, codec.AppendUint(buffer, t.markGeneration))
 }
 
-// Read replaces a tree that is not attached with the one that Append wrote.
-func (t *Tree) Read(reader *codec.Reader) {
-	*t = Tree{markGeneration: reader.Uint()}
-	t.tail.readFrom(reader)
+// Read fills an empty tree with the one that Append wrote.
+func (t Tree) Read(reader *codec.Reader) {
+	t.markGeneration = reader.Uint()
+	t.tail.readFrom(t.store, reader)
+	t.store.residentBytes += t.tail.getSizeBytes()
 }
 
-// ReadPage replaces a tree that is not attached with the records of one stored page, for VisitLastPage.
-func (t *Tree) ReadPage(value []byte) error {
-	*t = Tree{}
-	return t.tail.decodePage(value)
+// ReadPage fills an empty tree with the records of one stored page, for VisitLastPage.
+func (t Tree) ReadPage(value []byte) error {
+	err := t.tail.decodePage(t.store, value)
+	t.store.residentBytes += t.tail.getSizeBytes()
+	return err
 }
 
 // VisitLastPage calls visit for each record of the last page, in key order. It reads no row.
-func (t *Tree) VisitLastPage(visit func(Cursor)) {
-	for index := range t.tail.slots {
-		visit(Cursor{tree: t, block: &t.tail, index: index})
+func (t Tree) VisitLastPage(visit func(Cursor)) {
+	for index := range t.tail.getRecordCount() {
+		visit(Cursor{tree: t, index: index})
 	}
 }

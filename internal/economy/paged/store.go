@@ -7,6 +7,7 @@ import (
 
 	"github.com/dovetailforge/meridian/internal/economy/slab"
 	"github.com/dovetailforge/meridian/internal/economy/writeback"
+	"github.com/dovetailforge/meridian/internal/hashtable"
 	"github.com/dovetailforge/meridian/internal/rows"
 )
 
@@ -18,6 +19,11 @@ const (
 
 // Prefix starts the row key of every page of one tree. The page's exclusive upper bound follows it.
 type Prefix [12]byte
+
+// Hash implements hashtable.Key.
+func (p Prefix) Hash() uint64 {
+	return hashtable.HashPair(binary.LittleEndian.Uint64(p[:]), uint64(binary.LittleEndian.Uint32(p[8:])))
+}
 
 type pageID struct {
 	prefix Prefix
@@ -39,56 +45,55 @@ func (p *page) AppendKey(buffer []byte) []byte {
 }
 
 // AppendValue implements writeback.Row.
-func (p *page) AppendValue(buffer []byte) []byte {
+func (p *page) AppendValue(buffer []byte, store *Store) []byte {
 	if p.isDeleted {
 		return buffer
 	}
-	return p.appendTo(append(buffer, pageFormatVersion))
+	return p.appendTo(store, append(buffer, pageFormatVersion))
 }
+
+// Tracker is the write-back tracker of rows that may own trees.
+type Tracker = writeback.Tracker[*Store]
 
 // Store loads and writes back the pages of many trees, and counts their memory.
 type Store struct {
 	reader        rows.Reader
-	tracker       *writeback.Tracker
+	tracker       *Tracker
 	residentBytes int64
-	slots         *slab.Allocator[Slot]
-	extensions    *slab.Allocator[byte]
+	slots         slab.Allocator[Slot]
+	extensions    slab.Allocator[byte]
+	// pages lists, for each tree, the resident pages other than the last, in key order.
+	pages hashtable.Table[Prefix, []*page]
+	// decodedExtensions is the scratch space of block.readFrom.
+	decodedExtensions []byte
 	// deleted holds the pages deleted since the last BeginCheckpoint. A new page with the same key
 	// reuses the object, because a checkpoint may write a key only once.
 	deleted map[pageID]*page
 }
 
-// NewStore returns a Store that reads pages from reader and writes them through tracker.
-func NewStore(reader rows.Reader, tracker *writeback.Tracker) *Store {
-	return &Store{
-		reader: reader, tracker: tracker, deleted: map[pageID]*page{},
-		slots: slab.NewAllocator[Slot](slotGranularity), extensions: slab.NewAllocator[byte](extensionGranularityBytes),
+// NewStore returns a Store that reads pages from reader.
+func NewStore(reader rows.Reader) *Store {
+	s := &Store{
+		reader: reader, deleted: map[pageID]*page{},
+		slots: *slab.NewAllocator[Slot](slotGranularity), extensions: *slab.NewAllocator[byte](extensionGranularityBytes),
 	}
+	s.tracker = writeback.NewTracker(s)
+	return s
 }
 
-// The allocators of a nil Store are nil, which allocates ordinary objects.
+// Tracker returns the tracker of the store's pages, which the owners of its trees share.
+func (s *Store) Tracker() *Tracker { return s.tracker }
 
-func (s *Store) getSlotAllocator() *slab.Allocator[Slot] {
-	if s == nil {
-		return nil
-	}
-	return s.slots
-}
-
-func (s *Store) getExtensionAllocator() *slab.Allocator[byte] {
-	if s == nil {
-		return nil
-	}
-	return s.extensions
-}
+// GetTree returns the tree of root.
+func (s *Store) GetTree(root *Root) Tree { return Tree{root, s} }
 
 // evictBlock releases a block that is not modified, and overheadBytes with it.
 func (s *Store) evictBlock(evicted *block, overheadBytes int64) {
 	s.residentBytes -= overheadBytes + evicted.getSizeBytes()
-	evicted.freeArrays()
+	evicted.freeArrays(s)
 }
 
-// ResidentBytes returns the memory of the records of all attached trees.
+// ResidentBytes returns the memory of the records of all trees.
 func (s *Store) ResidentBytes() int64 { return s.residentBytes }
 
 // BeginCheckpoint must be called together with that of the tracker.
@@ -121,21 +126,21 @@ func (s *Store) createPage(id pageID, content block) *page {
 func (s *Store) deletePage(deleted *page) {
 	s.modifyPage(deleted)
 	s.addModifiedBytes(-pageOverheadBytes - deleted.getSizeBytes())
-	deleted.freeArrays()
+	deleted.freeArrays(s)
 	deleted.block, deleted.isDeleted = block{}, true
 	s.deleted[deleted.pageID] = deleted
 }
 
 // loadPage reads the stored page that covers key: the first one whose upper bound is above it.
 func (s *Store) loadPage(prefix Prefix, key Key) *page {
-	loaded := &page{block: block{store: s}, pageID: pageID{prefix: prefix}}
+	loaded := &page{pageID: pageID{prefix: prefix}}
 	lower := append(appendKey(prefix[:len(prefix):len(prefix)], key), 0)
 	upper := append(appendKey(prefix[:len(prefix):len(prefix)], Key{^uint64(0), ^uint64(0)}), 0)
 	err := fmt.Errorf("no row after %x", lower)
 	s.reader.Scan(lower, upper, func(rowKey, value []byte) bool {
 		bound := rowKey[len(prefix):]
 		loaded.upper = Key{binary.BigEndian.Uint64(bound), binary.BigEndian.Uint64(bound[8:])}
-		err = loaded.decodePage(value)
+		err = loaded.decodePage(s, value)
 		return false
 	})
 	if err == nil && key.isLess(loaded.lower) {

@@ -20,22 +20,21 @@ var maxKey = Key{^uint64(0), ^uint64(0)}
 type treeOwner struct {
 	tree    Tree
 	state   writeback.State
-	tracker *writeback.Tracker
+	tracker *Tracker
 	store   *Store
 	memory  *rows.Memory
 }
 
-func (o *treeOwner) AppendKey(buffer []byte) []byte   { return append(buffer, "owner"...) }
-func (o *treeOwner) AppendValue(buffer []byte) []byte { return o.tree.Append(buffer) }
+func (o *treeOwner) AppendKey(buffer []byte) []byte             { return append(buffer, "owner"...) }
+func (o *treeOwner) AppendValue(buffer []byte, _ *Store) []byte { return o.tree.Append(buffer) }
 
 func openTree(memory *rows.Memory) *treeOwner {
-	owner := &treeOwner{tracker: writeback.NewTracker(), memory: memory}
-	owner.store = NewStore(memory, owner.tracker)
+	store, root := NewStore(memory), MakeRoot(Prefix{1})
+	owner := &treeOwner{tree: store.GetTree(&root), tracker: store.Tracker(), store: store, memory: memory}
 	if value, found := memory.Get(owner.AppendKey(nil), nil); found {
 		reader := codec.NewReader(value)
 		owner.tree.Read(&reader)
 	}
-	owner.tree.Attach(owner.store, Prefix{1})
 	return owner
 }
 
@@ -131,8 +130,8 @@ func TestTreeMatchesMapThroughCheckpointsAndEviction(t *testing.T) {
 				assertRecords(t, &owner.tree, expected)
 				assertRecords(t, &openTree(owner.memory).tree, atCheckpoint)
 			}
-			if owner.tree.Detach(); owner.store.ResidentBytes() != 0 {
-				t.Fatalf("%d resident bytes after Detach, expected 0", owner.store.ResidentBytes())
+			if owner.tree.Evict(); owner.store.ResidentBytes() != 0 {
+				t.Fatalf("%d resident bytes after Evict, expected 0", owner.store.ResidentBytes())
 			}
 		})
 	}

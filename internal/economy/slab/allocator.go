@@ -1,16 +1,19 @@
 // Package slab allocates many small arrays from a few large ones.
 //
 // The garbage collector spends two cache misses on every live object, even one without pointers. With
-// a million pages and accounts, that made each collection long enough to set the tail latency.
+// a million pages and accounts, that made each collection long enough to set the tail latency. An array is
+// named by numbers, so a type that refers to arrays needs no pointer, and its own slabs are not scanned.
 package slab
 
 import (
 	"math/bits"
 	"unsafe"
+
+	"github.com/dovetailforge/meridian/internal/cpucache"
 )
 
 const (
-	// maxArrayBytes is the size above which an array is an ordinary object.
+	// maxArrayBytes is the size above which an array has a slab of its own.
 	maxArrayBytes = 16 << 10
 	// A new slab has a quarter of its class's memory, so that a small allocator stays small, up to maxSlabBytes.
 	maxSlabBytes      = 256 << 10
@@ -20,8 +23,20 @@ const (
 	classBits = 4
 )
 
-// ID identifies the slab of an array. It is 0 for an ordinary object.
-type ID uint32
+// slabID is an index in Allocator.slabs. That of an array with no capacity is 0.
+type slabID uint32
+
+// Address is the start of an array.
+type Address struct {
+	slab   slabID
+	offset uint32
+}
+
+// Array is a slice without a pointer. The zero value is empty.
+type Array struct {
+	Address
+	Length, Capacity int32
+}
 
 // Allocator allocates arrays of T in size classes. A slab holds arrays of one class, and is left to the
 // garbage collector once all of them are free. It is not safe for concurrent use.
@@ -30,19 +45,19 @@ type Allocator[T any] struct {
 	granularity int
 	// classes is indexed by array length divided by granularity.
 	classes []class
-	// slabs is indexed by ID minus 1.
-	slabs   []slab[T]
-	freeIDs []ID
+	// elements holds the memory of each slab, apart from the rest so that it takes few cache lines.
+	elements [][]T
+	slabs    []slab
+	freeIDs  []slabID
 }
 
 type class struct {
 	// partial lists the slabs that have a free array.
-	partial    []ID
+	partial    []slabID
 	arrayCount int
 }
 
-type slab[T any] struct {
-	elements []T
+type slab struct {
 	// freeOffsets lists the offsets in elements of the free arrays.
 	freeOffsets []uint32
 	// partialIndex is the slab's index in class.partial, while it has a free array.
@@ -51,7 +66,7 @@ type slab[T any] struct {
 
 // NewAllocator returns an Allocator of arrays whose lengths are multiples of granularity, a power of two.
 func NewAllocator[T any](granularity int) *Allocator[T] {
-	return &Allocator[T]{granularity: granularity}
+	return &Allocator[T]{granularity: granularity, elements: make([][]T, 1), slabs: make([]slab, 1)}
 }
 
 func getElementBytes[T any]() int {
@@ -59,25 +74,39 @@ func getElementBytes[T any]() int {
 	return int(unsafe.Sizeof(element))
 }
 
-// Allocate returns an empty slice with a capacity of at least minCapacity, which is positive. Its
-// elements are unspecified. A nil Allocator returns ordinary objects.
-func (a *Allocator[T]) Allocate(minCapacity int) ([]T, ID) {
-	if a == nil || minCapacity*getElementBytes[T]() > maxArrayBytes {
-		return make([]T, 0, minCapacity), 0
-	}
+// Get returns the elements of array. They keep their values until the next Allocate after its Free.
+func (a *Allocator[T]) Get(array Array) []T {
+	start := int(array.offset)
+	return a.elements[array.slab][start : start+int(array.Length) : start+int(array.Capacity)]
+}
+
+// GetElement returns the element at index of the array at address.
+func (a *Allocator[T]) GetElement(address Address, index int) *T {
+	return &a.elements[address.slab][int(address.offset)+index]
+}
+
+// WarmAddress starts to load what Get needs to find the array at address into the CPU cache.
+func (a *Allocator[T]) WarmAddress(address Address) { cpucache.Prefetch(&a.elements[address.slab]) }
+
+// Allocate returns an empty array with a capacity of at least minCapacity, which is positive. Its
+// elements are unspecified.
+func (a *Allocator[T]) Allocate(minCapacity int) Array {
 	step := max(a.granularity, 1<<max(bits.Len(uint(minCapacity-1))-classBits, 0))
 	capacity := (minCapacity + step - 1) &^ (step - 1)
+	if capacity*getElementBytes[T]() > maxArrayBytes {
+		return Array{Address: Address{slab: a.createSlab(capacity)}, Capacity: int32(capacity)}
+	}
 	owner := a.getClass(capacity)
 	if len(owner.partial) == 0 {
 		a.addSlab(owner, capacity)
 	}
 	id := owner.partial[len(owner.partial)-1]
-	source := &a.slabs[id-1]
-	offset := int(source.freeOffsets[len(source.freeOffsets)-1])
+	source := &a.slabs[id]
+	offset := source.freeOffsets[len(source.freeOffsets)-1]
 	if source.freeOffsets = source.freeOffsets[:len(source.freeOffsets)-1]; len(source.freeOffsets) == 0 {
 		owner.partial = owner.partial[:len(owner.partial)-1]
 	}
-	return source.elements[offset : offset : offset+capacity], id
+	return Array{Address: Address{id, offset}, Capacity: int32(capacity)}
 }
 
 func (a *Allocator[T]) getClass(capacity int) *class {
@@ -88,39 +117,51 @@ func (a *Allocator[T]) getClass(capacity int) *class {
 	return &a.classes[index]
 }
 
+func (a *Allocator[T]) createSlab(elementCount int) slabID {
+	if len(a.freeIDs) == 0 {
+		a.freeIDs = append(a.freeIDs, slabID(len(a.slabs)))
+		a.slabs, a.elements = append(a.slabs, slab{}), append(a.elements, nil)
+	}
+	id := a.freeIDs[len(a.freeIDs)-1]
+	a.elements[id], a.freeIDs = make([]T, elementCount), a.freeIDs[:len(a.freeIDs)-1]
+	return id
+}
+
+func (a *Allocator[T]) deleteSlab(id slabID) {
+	a.slabs[id], a.elements[id], a.freeIDs = slab{}, nil, append(a.freeIDs, id)
+}
+
 func (a *Allocator[T]) addSlab(owner *class, capacity int) {
 	arrayCount := max(minArraysPerSlab, min(owner.arrayCount/slabGrowthDivisor, maxSlabBytes/(capacity*getElementBytes[T]())))
-	added := slab[T]{elements: make([]T, arrayCount*capacity), freeOffsets: make([]uint32, arrayCount), partialIndex: len(owner.partial)}
+	id, added := a.createSlab(arrayCount*capacity), slab{freeOffsets: make([]uint32, arrayCount), partialIndex: len(owner.partial)}
 	for index := range arrayCount {
 		added.freeOffsets[index] = uint32((arrayCount - 1 - index) * capacity)
 	}
-	if len(a.freeIDs) == 0 {
-		a.slabs = append(a.slabs, slab[T]{})
-		a.freeIDs = append(a.freeIDs, ID(len(a.slabs)))
-	}
-	id := a.freeIDs[len(a.freeIDs)-1]
-	a.slabs[id-1], a.freeIDs = added, a.freeIDs[:len(a.freeIDs)-1]
+	a.slabs[id] = added
 	owner.partial, owner.arrayCount = append(owner.partial, id), owner.arrayCount+arrayCount
 }
 
-// Free releases an array that Allocate returned with id. array has that start and capacity. Its
-// elements keep their values until the next Allocate.
-func (a *Allocator[T]) Free(array []T, id ID) {
+// Free releases an array that Allocate returned, or the zero Array.
+func (a *Allocator[T]) Free(array Array) {
+	id, capacity := array.slab, int(array.Capacity)
 	if id == 0 {
 		return
 	}
-	source, owner := &a.slabs[id-1], a.getClass(cap(array))
+	if capacity*getElementBytes[T]() > maxArrayBytes {
+		a.deleteSlab(id)
+		return
+	}
+	source, owner := &a.slabs[id], a.getClass(capacity)
 	if len(source.freeOffsets) == 0 {
 		source.partialIndex, owner.partial = len(owner.partial), append(owner.partial, id)
 	}
-	offsetBytes := uintptr(unsafe.Pointer(unsafe.SliceData(array))) - uintptr(unsafe.Pointer(&source.elements[0]))
-	source.freeOffsets = append(source.freeOffsets, uint32(int(offsetBytes)/getElementBytes[T]()))
+	source.freeOffsets = append(source.freeOffsets, array.offset)
 	// The class keeps its last partial slab, so that alternating calls do not allocate one each time.
-	if last := len(owner.partial) - 1; last > 0 && len(source.freeOffsets)*cap(array) == len(source.elements) {
+	if last := len(owner.partial) - 1; last > 0 && len(source.freeOffsets)*capacity == len(a.elements[id]) {
 		moved := owner.partial[last]
-		a.slabs[moved-1].partialIndex = source.partialIndex
+		a.slabs[moved].partialIndex = source.partialIndex
 		owner.partial[source.partialIndex] = moved
 		owner.partial, owner.arrayCount = owner.partial[:last], owner.arrayCount-len(source.freeOffsets)
-		*source, a.freeIDs = slab[T]{}, append(a.freeIDs, id)
+		a.deleteSlab(id)
 	}
 }

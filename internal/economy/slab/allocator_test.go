@@ -8,8 +8,7 @@ import (
 
 func TestArraysNeverOverlapAndEmptySlabsAreDropped(t *testing.T) {
 	type allocation struct {
-		array []uint64
-		id    ID
+		array Array
 		value uint64
 	}
 	allocator, random := NewAllocator[uint64](4), rand.New(rand.NewPCG(1, 2))
@@ -17,10 +16,10 @@ func TestArraysNeverOverlapAndEmptySlabsAreDropped(t *testing.T) {
 	freeRandomArray := func() {
 		index := random.IntN(len(live))
 		freed := live[index]
-		if slices.ContainsFunc(freed.array, func(element uint64) bool { return element != freed.value }) {
+		if slices.ContainsFunc(allocator.Get(freed.array), func(element uint64) bool { return element != freed.value }) {
 			t.Fatalf("the array of allocation %d was overwritten", freed.value)
 		}
-		allocator.Free(freed.array[:0], freed.id)
+		allocator.Free(freed.array)
 		live[index], live = live[len(live)-1], live[:len(live)-1]
 	}
 	for step := range uint64(40_000) {
@@ -29,19 +28,21 @@ func TestArraysNeverOverlapAndEmptySlabsAreDropped(t *testing.T) {
 			continue
 		}
 		minCapacity := 1 + random.IntN(1<<random.IntN(13))
-		array, id := allocator.Allocate(minCapacity)
+		allocated := allocator.Allocate(minCapacity)
+		array := allocator.Get(allocated)
 		if len(array) != 0 || cap(array) < minCapacity || cap(array) > minCapacity+minCapacity/8+3 {
 			t.Fatalf("length %d and capacity %d for a minCapacity of %d", len(array), cap(array), minCapacity)
 		}
 		for range cap(array) {
 			array = append(array, step)
 		}
-		live = append(live, allocation{array, id, step})
+		allocated.Length = allocated.Capacity
+		live = append(live, allocation{allocated, step})
 	}
 	for len(live) > 0 {
 		freeRandomArray()
 	}
-	slabCount := len(allocator.slabs) - len(allocator.freeIDs)
+	slabCount := len(allocator.slabs) - 1 - len(allocator.freeIDs)
 	for _, emptied := range allocator.classes {
 		slabCount -= min(len(emptied.partial), 1)
 	}

@@ -11,12 +11,12 @@ const (
 	rowOverheadBytes = 64
 )
 
-// Row is resident state that is stored under one key.
-type Row interface {
+// Row is resident state that is stored under one key. Memory holds what a row refers to without a pointer.
+type Row[Memory any] interface {
 	// AppendKey appends the row's key to buffer.
 	AppendKey(buffer []byte) []byte
 	// AppendValue appends the row's value to buffer. Appending nothing deletes the stored row.
-	AppendValue(buffer []byte) []byte
+	AppendValue(buffer []byte, memory Memory) []byte
 }
 
 // State is the Tracker's record of one row, kept inside the row. The zero value is a clean row.
@@ -26,9 +26,9 @@ type State struct {
 	isUnwritten bool
 }
 
-type dirtyRow struct {
+type dirtyRow[Memory any] struct {
 	state *State
-	row   Row
+	row   Row[Memory]
 }
 
 // Tracker implements rows.Checkpointer with copy-on-write at row granularity.
@@ -37,12 +37,13 @@ type dirtyRow struct {
 // checkpoint holds each row of the closed generation as it was at that instant: either WriteCheckpoint
 // reaches the row first, or Modify writes it just before its next change. So a row is encoded once per
 // checkpoint and is never copied in memory. It stays dirty, and must stay resident, until EndCheckpoint.
-type Tracker struct {
+type Tracker[Memory any] struct {
+	memory            Memory
 	generation        uint32
 	durableGeneration uint32
-	dirty             []dirtyRow
+	dirty             []dirtyRow[Memory]
 	// closed lists the rows of the checkpoint in progress; those before closedOffset are written.
-	closed       []dirtyRow
+	closed       []dirtyRow[Memory]
 	closedOffset int
 	writer       rows.Writer
 	key, value   []byte
@@ -51,16 +52,18 @@ type Tracker struct {
 }
 
 // NewTracker returns a Tracker with no dirty row.
-func NewTracker() *Tracker { return &Tracker{generation: 1} }
+func NewTracker[Memory any](memory Memory) *Tracker[Memory] {
+	return &Tracker[Memory]{memory: memory, generation: 1}
+}
 
 // IsModified reports whether Modify was called for state since the last BeginCheckpoint.
-func (t *Tracker) IsModified(state *State) bool { return state.generation == t.generation }
+func (t *Tracker[Memory]) IsModified(state *State) bool { return state.generation == t.generation }
 
 // IsClean reports whether the stored row equals the resident one, which may then be evicted.
-func (t *Tracker) IsClean(state *State) bool { return state.generation <= t.durableGeneration }
+func (t *Tracker[Memory]) IsClean(state *State) bool { return state.generation <= t.durableGeneration }
 
 // Modify must be called before row changes. sizeBytes is the memory that row occupies.
-func (t *Tracker) Modify(state *State, row Row, sizeBytes int64) {
+func (t *Tracker[Memory]) Modify(state *State, row Row[Memory], sizeBytes int64) {
 	if t.IsModified(state) {
 		return
 	}
@@ -68,21 +71,21 @@ func (t *Tracker) Modify(state *State, row Row, sizeBytes int64) {
 		t.writeRow(row)
 	}
 	state.generation, state.isUnwritten = t.generation, true
-	t.dirty = append(t.dirty, dirtyRow{state, row})
+	t.dirty = append(t.dirty, dirtyRow[Memory]{state, row})
 	t.dirtyBytes += sizeBytes
 }
 
 // AddDirtyBytes records that a modified row grew by deltaBytes, which may be negative.
-func (t *Tracker) AddDirtyBytes(deltaBytes int64) { t.dirtyBytes += deltaBytes }
+func (t *Tracker[Memory]) AddDirtyBytes(deltaBytes int64) { t.dirtyBytes += deltaBytes }
 
 // DirtyBytes returns the memory of the rows modified since the last BeginCheckpoint.
-func (t *Tracker) DirtyBytes() int64 { return t.dirtyBytes }
+func (t *Tracker[Memory]) DirtyBytes() int64 { return t.dirtyBytes }
 
 // CheckpointBytes returns the memory of the rows of the checkpoint in progress.
-func (t *Tracker) CheckpointBytes() int64 { return t.checkpointBytes }
+func (t *Tracker[Memory]) CheckpointBytes() int64 { return t.checkpointBytes }
 
 // BeginCheckpoint implements rows.Checkpointer.
-func (t *Tracker) BeginCheckpoint(writer rows.Writer) {
+func (t *Tracker[Memory]) BeginCheckpoint(writer rows.Writer) {
 	if t.writer != nil {
 		panic("writeback: BeginCheckpoint before the previous EndCheckpoint")
 	}
@@ -93,10 +96,10 @@ func (t *Tracker) BeginCheckpoint(writer rows.Writer) {
 }
 
 // WriteCheckpoint implements rows.Checkpointer.
-func (t *Tracker) WriteCheckpoint() (complete bool) {
+func (t *Tracker[Memory]) WriteCheckpoint() (complete bool) {
 	for budgetBytes := stepBudgetBytes; budgetBytes > 0 && t.closedOffset < len(t.closed); t.closedOffset++ {
 		entry := t.closed[t.closedOffset]
-		t.closed[t.closedOffset] = dirtyRow{}
+		t.closed[t.closedOffset] = dirtyRow[Memory]{}
 		budgetBytes -= rowOverheadBytes
 		if !t.IsModified(entry.state) {
 			entry.state.isUnwritten = false
@@ -107,15 +110,15 @@ func (t *Tracker) WriteCheckpoint() (complete bool) {
 }
 
 // EndCheckpoint implements rows.Checkpointer.
-func (t *Tracker) EndCheckpoint() {
+func (t *Tracker[Memory]) EndCheckpoint() {
 	if t.closedOffset < len(t.closed) {
 		panic("writeback: EndCheckpoint before WriteCheckpoint reported completion")
 	}
 	t.writer, t.durableGeneration, t.checkpointBytes = nil, t.generation-1, 0
 }
 
-func (t *Tracker) writeRow(row Row) (valueBytes int) {
-	t.key, t.value = row.AppendKey(t.key[:0]), row.AppendValue(t.value[:0])
+func (t *Tracker[Memory]) writeRow(row Row[Memory]) (valueBytes int) {
+	t.key, t.value = row.AppendKey(t.key[:0]), row.AppendValue(t.value[:0], t.memory)
 	if len(t.value) == 0 {
 		t.writer.Delete(t.key)
 	} else {
