@@ -156,7 +156,7 @@ func (l *Loop) runCycles() {
 		switch {
 		case len(l.events) == maxEventCount:
 			runtime.Gosched()
-		case max(l.activity.currentCount, l.activity.previousCount) >= minPollingConnectionCount && pollInterval > 0:
+		case max(l.activity.currentCount, l.activity.previousCount) >= minPollingConnectionCount:
 			time.Sleep(max(time.Microsecond, cycleStartTime+pollInterval-l.getElapsedTime()))
 		default:
 			l.waitForWork(timer, nextWriteTime)

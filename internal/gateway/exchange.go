@@ -71,6 +71,8 @@ type pendingBatch struct {
 	arrivalTime time.Duration
 	// referenceCount is the number of unanswered requests, plus 1 while the batch is being submitted.
 	referenceCount, requestCount int32
+	// isObserved is set once lingerPolicy has the latency of the batch.
+	isObserved bool
 }
 
 // slab is a list whose indexes stay valid until they are freed.
@@ -192,10 +194,14 @@ func (e *exchange) appendResponse(tag uint64, response []byte) {
 // releaseBatch drops one reference to a batch, and decides when the output is written.
 func (e *exchange) releaseBatch(batchIndex uint32) {
 	batch := &e.batches.elements[batchIndex]
-	if batch.referenceCount--; batch.referenceCount == 0 {
+	batch.referenceCount--
+	if !batch.isObserved && isMostlyAnswered(batch.referenceCount, batch.requestCount) {
+		batch.isObserved = true
+		e.lingerPolicy.observeBatch(e.gateway.options.Runtime.MonotonicTime() - batch.arrivalTime)
+	}
+	if batch.referenceCount == 0 {
 		latency := e.gateway.options.Runtime.MonotonicTime() - batch.arrivalTime
 		e.gateway.counters.observeLatency(latency, batch.requestCount)
-		e.lingerPolicy.observeBatch(latency)
 		e.batches.freeIndex(batchIndex)
 		e.requestFlush()
 	} else if len(e.output) > 0 && !e.isLingering && !e.isFlushDue {

@@ -9,7 +9,7 @@ const (
 
 // lingerPolicy decides how long an answer waits for the rest of its batch.
 //
-// It estimates the time within which nine in ten of the connection's batches are complete. Answers wait
+// It estimates the time within which nine in ten of the connection's batches are mostly answered. Answers wait
 // until their batch is that old, so most batches need one write. That delays fast answers to the level
 // of ordinary slow ones, but leaves the tail alone: an answer that comes later waits only briefly.
 // journal/client-protocol.md compares it with the alternatives.
@@ -20,6 +20,13 @@ type lingerPolicy struct {
 
 func newLingerPolicy(minDelay, maxDelay time.Duration) lingerPolicy {
 	return lingerPolicy{minDelay: minDelay, maxDelay: maxDelay, batchLatency: min(maxDelay, 4*minDelay)}
+}
+
+// isMostlyAnswered disregards the slowest thirty-second of a batch. The last answer of a large batch is an
+// outlier, and to wait for it would give that latency to the whole batch.
+func isMostlyAnswered(unansweredCount, requestCount int32) bool {
+	const stragglerDivisor = 32
+	return unansweredCount <= (requestCount+stragglerDivisor/2)/stragglerDivisor
 }
 
 // observeBatch moves the estimate up by a step, or down by a ninth of one. The steps balance when one
