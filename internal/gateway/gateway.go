@@ -67,7 +67,8 @@ type Gateway struct {
 	methodRoles map[string]meridianv1.Role
 	httpRoutes  *http.ServeMux
 
-	loops []*eventLoop
+	loops   []*eventLoop
+	queries queryPool
 
 	usage    nodeUsage
 	limiter  *loadLimiter
@@ -89,6 +90,7 @@ func New(options Options) *Gateway {
 	g.initializeGRPC()
 	g.initializeHTTP()
 	g.startEventLoops()
+	context.AfterFunc(g.lifetime, g.queries.close)
 	return g
 }
 

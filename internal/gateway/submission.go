@@ -3,7 +3,6 @@ package gateway
 import (
 	"bytes"
 	"cmp"
-	"context"
 	"fmt"
 	"sync"
 	"time"
@@ -150,7 +149,7 @@ func (s *submission) addRequest(request *meridianv1.Request, encodedBytes int) {
 	}
 	timeout := min(cmp.Or(time.Duration(request.TimeoutMs)*time.Millisecond, defaultRequestTimeout), maxRequestTimeout)
 	if isQuery {
-		go e.runQuery(token, request, timeout)
+		e.gateway.queries.startQuery(queryTask{e, token, request, timeout})
 	} else if failure = s.addCall(request, routing.Call{Class: class, Deadline: s.arrivalTime + timeout, Sink: e, Token: token}); failure != nil {
 		e.DeliverReply(token, routing.StatusAnswered, encodeFailure(failure))
 	}
@@ -189,10 +188,4 @@ func (s *submission) submitCalls() {
 	s.gateway.options.Cluster.Submit(s.calls)
 	clear(s.calls)
 	s.calls, s.payloads = s.calls[:0], wire.ResetBuffer(s.payloads)
-}
-
-func (e *exchange) runQuery(token uint64, request *meridianv1.Request, timeout time.Duration) {
-	ctx, cancel := context.WithTimeout(e.ctx, timeout)
-	defer cancel()
-	e.DeliverReply(token, routing.StatusAnswered, encodeResponse(e.gateway.options.Queries.Handle(ctx, request)))
 }
