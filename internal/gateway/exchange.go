@@ -45,6 +45,9 @@ type exchange struct {
 	requests slab[pendingRequest]
 	batches  slab[pendingBatch]
 	usage    [routing.ClassCount]int64
+	// The node's counters lack usageChange and load until publishLoad, because every core writes to them.
+	usageChange [routing.ClassCount]int64
+	load        loadSample
 	// spareOutput is the result of the last takeOutput.
 	output, spareOutput []byte
 	lingerPolicy        lingerPolicy
@@ -120,6 +123,7 @@ func (e *exchange) closeBatch(batchIndex uint32) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	e.releaseBatch(batchIndex)
+	e.publishLoad()
 }
 
 // admitRequest charges request to the budgets and returns its token, or else the response that refuses it.
@@ -131,11 +135,11 @@ func (e *exchange) admitRequest(request pendingRequest) (token uint64, refusal [
 	switch used := e.usage[request.class]; {
 	case used >= g.options.Budgets.ConnectionBytes[request.class]:
 		return 0, connectionBudgetResponse
-	case nodeUsage.Load() >= nodeLimit && (!e.isStream || used > g.getGuaranteedShare(nodeLimit)):
+	case nodeUsage.Load()+e.usageChange[request.class] >= nodeLimit && (!e.isStream || used > g.getGuaranteedShare(nodeLimit)):
 		return 0, nodeBudgetResponse
 	}
 	e.usage[request.class] += request.cost
-	nodeUsage.Add(request.cost)
+	e.usageChange[request.class] += request.cost
 	batch := &e.batches.elements[request.batchIndex]
 	batch.referenceCount++
 	batch.requestCount++
@@ -162,7 +166,7 @@ func (e *exchange) DeliverReply(token uint64, status routing.Status, payload []b
 	request := e.requests.elements[token]
 	e.requests.freeIndex(uint32(token))
 	e.usage[request.class] -= request.cost
-	e.gateway.usage[request.class].Add(-request.cost)
+	e.usageChange[request.class] -= request.cost
 	if request.class == routing.ClassInteractive {
 		e.reportLoad(request, status)
 	}
@@ -174,13 +178,25 @@ func (e *exchange) DeliverReply(token uint64, status routing.Status, payload []b
 }
 
 func (e *exchange) reportLoad(request pendingRequest, status routing.Status) {
-	limiter := e.gateway.limiter
 	if status == routing.StatusAnswered {
-		limiter.answeredBytes.Add(request.cost)
+		e.load.answeredBytes += request.cost
 	}
 	if request.isAction && status != routing.StatusOverloaded {
-		limiter.observeAction(e.gateway.options.Runtime.MonotonicTime() - e.batches.elements[request.batchIndex].arrivalTime)
+		e.load.observeAction(e.gateway.options.Runtime.MonotonicTime() - e.batches.elements[request.batchIndex].arrivalTime)
 	}
+}
+
+// publishLoad runs when a batch has been submitted or answered, and at each write.
+func (e *exchange) publishLoad() {
+	for class, change := range e.usageChange {
+		if change != 0 {
+			e.gateway.usage[class].Add(change)
+		}
+	}
+	if e.load != (loadSample{}) {
+		e.gateway.limiter.addSample(e.load)
+	}
+	e.usageChange, e.load = [routing.ClassCount]int64{}, loadSample{}
 }
 
 func (e *exchange) appendResponse(tag uint64, response []byte) {
@@ -203,6 +219,7 @@ func (e *exchange) releaseBatch(batchIndex uint32) {
 		latency := e.gateway.options.Runtime.MonotonicTime() - batch.arrivalTime
 		e.gateway.counters.observeLatency(latency, batch.requestCount)
 		e.batches.freeIndex(batchIndex)
+		e.publishLoad()
 		e.requestFlush()
 	} else if len(e.output) > 0 && !e.isLingering && !e.isFlushDue {
 		e.isLingering = true
@@ -221,6 +238,7 @@ func (e *exchange) requestFlush() {
 func (e *exchange) takeOutput() (output []byte, isFinished bool) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
+	e.publishLoad()
 	output, e.isLingering, e.isFlushDue = e.output, false, false
 	e.output, e.spareOutput = e.spareOutput, wire.ResetBuffer(output)
 	if len(output) >= pauseOutputBytes {

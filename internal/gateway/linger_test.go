@@ -25,3 +25,11 @@ func TestLingerFollowsTheNinetiethPercentileAndIgnoresOutliers(t *testing.T) {
 		t.Errorf("delay %v for a late answer, expected about %v", delay, defaultMinLinger)
 	}
 }
+
+func TestOnlyLargeBatchesHaveDisregardedAnswers(t *testing.T) {
+	for requestCount, stragglerCount := range map[int32]int32{0: 0, 15: 0, 16: 1, 320: 10} {
+		if !isMostlyAnswered(stragglerCount, requestCount) || isMostlyAnswered(stragglerCount+1, requestCount) {
+			t.Errorf("batch of %d requests, expected exactly %d answers to be disregarded", requestCount, stragglerCount)
+		}
+	}
+}

@@ -35,7 +35,7 @@ type loadLimiter struct {
 	limitBytes atomic.Int64
 	// windowEnd is a time of platform.Runtime.MonotonicTime.
 	windowEnd atomic.Int64
-	_         [40]byte // Every request reads the fields above, and every answer writes those below.
+	_         [40]byte // Every request reads the fields above, and every batch writes those below.
 
 	answeredBytes, actionCount, slowActionCount, slowLatencySum atomic.Int64
 
@@ -52,12 +52,26 @@ func newLoadLimiter(maxBytes int64) *loadLimiter {
 	return limiter
 }
 
+// loadSample sums up replies to interactive requests.
+type loadSample struct {
+	answeredBytes, actionCount, slowActionCount, slowLatencySum int64
+}
+
 // observeAction takes the time until any reply to an action, other than a refusal for overload.
-func (l *loadLimiter) observeAction(latency time.Duration) {
-	l.actionCount.Add(1)
+func (s *loadSample) observeAction(latency time.Duration) {
+	s.actionCount++
 	if latency > slowActionLatency {
-		l.slowActionCount.Add(1)
-		l.slowLatencySum.Add(int64(latency))
+		s.slowActionCount++
+		s.slowLatencySum += int64(latency)
+	}
+}
+
+func (l *loadLimiter) addSample(sample loadSample) {
+	l.answeredBytes.Add(sample.answeredBytes)
+	l.actionCount.Add(sample.actionCount)
+	if sample.slowActionCount > 0 {
+		l.slowActionCount.Add(sample.slowActionCount)
+		l.slowLatencySum.Add(sample.slowLatencySum)
 	}
 }
 

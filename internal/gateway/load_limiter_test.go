@@ -7,6 +7,12 @@ import (
 
 const testRequestBytes = 1 << 10
 
+func reportAnswer(limiter *loadLimiter, latency time.Duration) {
+	sample := loadSample{answeredBytes: testRequestBytes}
+	sample.observeAction(latency)
+	limiter.addSample(sample)
+}
+
 // queueModel is a first-in, first-out server behind a loadLimiter. It advances by one millisecond a step.
 type queueModel struct {
 	limiter      *loadLimiter
@@ -33,8 +39,7 @@ func (m *queueModel) runLoad(duration time.Duration, arrivalCount, serviceCount 
 		for range min(serviceCount, len(m.arrivalTimes)) {
 			result.lastLatency, m.arrivalTimes = m.now-m.arrivalTimes[0], m.arrivalTimes[1:]
 			result.answeredCount++
-			m.limiter.answeredBytes.Add(testRequestBytes)
-			m.limiter.observeAction(result.lastLatency)
+			reportAnswer(m.limiter, result.lastLatency)
 		}
 	}
 	return result
@@ -64,7 +69,7 @@ func TestLoadLimiterIgnoresSlowMinority(t *testing.T) {
 	limiter := newLoadLimiter(64 << 20)
 	for now := time.Duration(0); now < 2*time.Second; now += limiterWindow {
 		for _, latency := range []time.Duration{time.Millisecond, time.Millisecond, time.Second + now} {
-			limiter.observeAction(latency)
+			reportAnswer(limiter, latency)
 		}
 		limiter.updateLimit(now)
 	}
