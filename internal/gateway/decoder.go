@@ -27,6 +27,8 @@ type requestDecoder struct {
 	book        meridianv1.BookQuery
 
 	transactionBody meridianv1.Action_Transaction
+	checkout        bodyStorage[meridianv1.Action_Checkout, meridianv1.Checkout]
+	itemReturn      bodyStorage[meridianv1.Action_Return, meridianv1.Return]
 	placeOrder      bodyStorage[meridianv1.Action_PlaceOrder, meridianv1.PlaceOrder]
 	cancelOrders    bodyStorage[meridianv1.Action_CancelOrders, meridianv1.CancelOrders]
 
@@ -146,6 +148,14 @@ func (d *requestDecoder) decodeAction(encoded []byte) {
 		case key == 5<<3|bytesField && d.action.Body == nil:
 			d.action.Body, d.transactionBody.Transaction = &d.transactionBody, &d.transaction
 			d.decodeTransaction(fields.Bytes)
+		case key == 6<<3|bytesField && d.action.Body == nil:
+			body := &d.checkout
+			d.action.Body, body.wrapper.Checkout, body.message = &body.wrapper, &body.message, meridianv1.Checkout{}
+			d.checkError(body.message.UnmarshalVT(fields.Bytes))
+		case key == 8<<3|bytesField && d.action.Body == nil:
+			body := &d.itemReturn
+			d.action.Body, body.wrapper.Return, body.message = &body.wrapper, &body.message, meridianv1.Return{}
+			d.checkError(body.message.UnmarshalVT(fields.Bytes))
 		case key == 9<<3|bytesField && d.action.Body == nil:
 			body := &d.placeOrder
 			d.action.Body, body.wrapper.PlaceOrder, body.message = &body.wrapper, &body.message, meridianv1.PlaceOrder{}
