@@ -92,7 +92,7 @@ func (s *scenario) expectStrictOrder(records []*meridianv1.TransactionRecord, di
 // readFeed returns the actions of the scenario's accounts after a position, which may be nil.
 func (s *scenario) readFeed(after *meridianv1.Position) (records []*meridianv1.TransactionRecord) {
 	s.requireNoError(s.service.Feed(s.Context(), &meridianv1.FeedRequest{After: after, StopAtPresent: true}, func(batch *meridianv1.FeedBatch) error {
-		records = append(records, slices.DeleteFunc(batch.Records, func(record *meridianv1.TransactionRecord) bool {
+		records = append(records, slices.DeleteFunc(batch.CloneVT().Records, func(record *meridianv1.TransactionRecord) bool {
 			return !slices.Contains(s.accounts, record.Actor) || record.Kind == ".open_session"
 		})...)
 		return nil

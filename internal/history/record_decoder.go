@@ -310,6 +310,8 @@ const maxSlabLength = 512
 type slab[T any] struct {
 	elements  []T
 	usedCount int
+	// totalCount is the number of elements allocated since the last reset.
+	totalCount int
 }
 
 func (s *slab[T]) allocate(count int) []T {
@@ -317,10 +319,17 @@ func (s *slab[T]) allocate(count int) []T {
 		s.elements, s.usedCount = make([]T, max(count, min(2*len(s.elements), maxSlabLength))), 0
 	}
 	s.usedCount += count
+	s.totalCount += count
 	return s.elements[s.usedCount-count : s.usedCount : s.usedCount]
 }
 
+// maxReusedLength bounds the elements that a slab keeps for reuse.
+const maxReusedLength = 1 << 15
+
 func (s *slab[T]) reset() {
 	clear(s.elements[:s.usedCount])
-	s.usedCount = 0
+	if len(s.elements) < min(s.totalCount, maxReusedLength) {
+		s.elements = make([]T, min(2*s.totalCount, maxReusedLength))
+	}
+	s.usedCount, s.totalCount = 0, 0
 }

@@ -20,8 +20,8 @@ const (
 	// feedRoundBytes is about how much of the stored history one round reads from all shards together.
 	feedRoundBytes   = 2 << 20
 	minFeedScanBytes = 16 << 10
-	// maxFeedBatchBytes of stored records are well below gRPC's default limit of 4 MiB as protobuf.
-	maxFeedBatchBytes = 128 << 10
+	// maxFeedBatchBytes of stored records fit a core's cache once they are decoded.
+	maxFeedBatchBytes = 32 << 10
 	// feedQueueLength batches wait for the sender, so that the next round overlaps their transmission.
 	feedQueueLength = 2 * feedRoundBytes / maxFeedBatchBytes
 	// feedPollInterval is the pause after a round that reached the closed timestamp.
@@ -46,7 +46,7 @@ type feed struct {
 	endTimestamp int64
 	// clock is the highest clock of any shard. The others are advanced to it, so that none holds the feed back.
 	clock   int64
-	batches chan *pb.FeedBatch
+	batches chan encodedBatch
 }
 
 type feedCursor struct {
@@ -58,17 +58,11 @@ type feedCursor struct {
 	parts []feedPart
 }
 
-type feedPart struct {
-	history.Position
-	record    *pb.TransactionRecord
-	sizeBytes int
-}
-
 // Feed calls send with the committed transactions in serial order, until ctx ends, send fails, a shard
 // stays unavailable or the request's end is reached. While the shards answer, it sends a batch at
-// least every few tenths of a second, with or without records.
+// least every few tenths of a second, with or without records. The records are valid only during the call of send.
 func (s *Service) Feed(ctx context.Context, request *pb.FeedRequest, send func(*pb.FeedBatch) error) error {
-	f := &feed{service: s, position: importPosition(request.GetAfter()), endTimestamp: math.MaxInt64, batches: make(chan *pb.FeedBatch, feedQueueLength)}
+	f := &feed{service: s, position: importPosition(request.GetAfter()), endTimestamp: math.MaxInt64, batches: make(chan encodedBatch, feedQueueLength)}
 	if request.GetSkipImports() {
 		f.skippedKind = importKind
 	}
@@ -82,8 +76,14 @@ func (s *Service) Feed(ctx context.Context, request *pb.FeedRequest, send func(*
 		defer close(f.batches)
 		return f.produceBatches(ctx, request.GetStopAtPresent())
 	})
-	for batch := range f.batches {
-		if err := send(batch); err != nil {
+	var decoder history.Decoder
+	for encoded := range f.batches {
+		decoder.Reset()
+		batch, err := encoded.decode(&decoder)
+		if err == nil {
+			err = send(batch)
+		}
+		if err != nil {
 			cancel()
 			_ = producer.Wait()
 			return err
@@ -153,7 +153,7 @@ func (f *feed) advanceCursors(ctx context.Context) error {
 
 func (c *feedCursor) getUnsentBytes() (sizeBytes int) {
 	for _, part := range c.parts {
-		sizeBytes += part.sizeBytes
+		sizeBytes += part.getSizeBytes()
 	}
 	return sizeBytes
 }
@@ -170,17 +170,14 @@ func (f *feed) advanceCursor(ctx context.Context, cursor *feedCursor, scanBytes 
 	if err != nil {
 		return nil, 0, err
 	}
-	records, err := reply.decodeRecords()
-	if err != nil {
-		return nil, 0, err
-	}
 	if reply.slots.Last < cursor.slots.Last {
 		remainder = &feedCursor{slots: command.SlotRange{First: reply.slots.Last + 1, Last: cursor.slots.Last}, through: cursor.through, hasBacklog: true}
 		cursor.slots.Last = reply.slots.Last
 	}
-	for index, entry := range reply.entries {
-		if entry.Compare(f.position) > 0 && trimToSlots(records[index], cursor.slots) {
-			cursor.parts = append(cursor.parts, feedPart{entry.Position, records[index], maxEntryHeaderBytes + len(entry.Body)})
+	cursor.parts = slices.Grow(cursor.parts, len(reply.entries))
+	for _, entry := range reply.entries {
+		if entry.Compare(f.position) > 0 {
+			cursor.parts = append(cursor.parts, feedPart{entry, cursor.slots})
 		}
 	}
 	cursor.through, cursor.hasBacklog = reply.through, reply.through < reply.closedTimestamp
@@ -217,30 +214,26 @@ func mergeParts(lists [][]feedPart) []feedPart {
 
 // queueBatches queues the transactions up to the timestamp through, in at least one batch.
 func (f *feed) queueBatches(ctx context.Context, through int64) error {
-	var records []*pb.TransactionRecord
-	var sizeBytes int
-	for _, part := range f.takeParts(through) {
-		if last := len(records) - 1; last >= 0 && part.Position == f.position {
-			records[last], sizeBytes = joinParts(records[last], part.record), sizeBytes+part.sizeBytes
-			continue
-		}
-		if sizeBytes += part.sizeBytes; sizeBytes > maxFeedBatchBytes && len(records) > 0 {
-			if err := f.queueBatch(ctx, records); err != nil {
+	parts := f.takeParts(through)
+	var startIndex, sizeBytes int
+	for index, part := range parts {
+		if sizeBytes += part.getSizeBytes(); sizeBytes > maxFeedBatchBytes && index > startIndex && part.Position != f.position {
+			if err := f.queueBatch(ctx, parts[startIndex:index]); err != nil {
 				return err
 			}
-			records, sizeBytes = nil, part.sizeBytes
+			startIndex, sizeBytes = index, part.getSizeBytes()
 		}
-		records, f.position = append(records, part.record), part.Position
+		f.position = part.Position
 	}
 	if end := (history.Position{Timestamp: through, TransactionID: math.MaxUint64}); end.Compare(f.position) > 0 {
 		f.position = end
 	}
-	return f.queueBatch(ctx, records)
+	return f.queueBatch(ctx, parts[startIndex:])
 }
 
-func (f *feed) queueBatch(ctx context.Context, records []*pb.TransactionRecord) error {
+func (f *feed) queueBatch(ctx context.Context, parts []feedPart) error {
 	select {
-	case f.batches <- &pb.FeedBatch{Records: records, Position: exportPosition(&f.position)}:
+	case f.batches <- encodedBatch{parts, f.position}:
 		return nil
 	case <-ctx.Done():
 		return ctx.Err()

@@ -24,7 +24,7 @@ func readFeed(t *testing.T, cluster *querytest.Cluster, request *pb.FeedRequest)
 	t.Helper()
 	request.StopAtPresent = true
 	err := cluster.Queries.Feed(cluster.NewContext(), request, func(batch *pb.FeedBatch) error {
-		records = append(records, batch.Records...)
+		records = append(records, batch.CloneVT().Records...)
 		return nil
 	})
 	if err != nil {
@@ -101,7 +101,7 @@ func TestFeedIsCompleteAcrossSplitsFailuresAndResumption(t *testing.T) {
 		for request := new(pb.FeedRequest); request.After.GetTimestamp() <= endTimestamp.Load(); {
 			batchCount := 0
 			err := cluster.Queries.Feed(cluster.NewContext(), request.CloneVT(), func(batch *pb.FeedBatch) error {
-				followed, request.After = append(followed, batch.Records...), batch.Position
+				followed, request.After = append(followed, batch.CloneVT().Records...), batch.Position
 				if batchCount++; batchCount == 6 {
 					return errStopFeed
 				}
@@ -146,7 +146,7 @@ func TestFeedSplitsLargeHistoryIntoBoundedBatches(t *testing.T) {
 	}
 	var records []*pb.TransactionRecord
 	err := cluster.Queries.Feed(cluster.NewContext(), &pb.FeedRequest{StopAtPresent: true}, func(batch *pb.FeedBatch) error {
-		if records = append(records, batch.Records...); batch.SizeVT() > 1<<20 {
+		if records = append(records, batch.CloneVT().Records...); batch.SizeVT() > 1<<20 {
 			t.Errorf("a batch has %d bytes", batch.SizeVT())
 		}
 		return nil

@@ -113,7 +113,7 @@ func (l *ledgerSystem) readFeed(done func(error)) {
 	var err error
 	l.startBlockingQuery(func(ctx context.Context, service *query.Service) {
 		err = service.Feed(ctx, &meridianv1.FeedRequest{After: l.feed.position, StopAtPresent: true}, func(batch *meridianv1.FeedBatch) error {
-			l.feed = feedReader{append(l.feed.records, batch.Records...), batch.Position}
+			l.feed = feedReader{append(l.feed.records, batch.CloneVT().Records...), batch.Position}
 			return nil
 		})
 	}, func() { done(err) })
