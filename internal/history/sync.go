@@ -84,10 +84,20 @@ func (l *Log) Confirm(encodedState []byte) {
 // encodedState, the last confirmed state or nil. All but the open segment are hard links. It runs on any
 // goroutine and blocks.
 func (l *Log) Export(encodedState []byte, outputDirectory string) error {
+	return l.exportState(encodedState, outputDirectory, false)
+}
+
+// ExportForCopying is Export for files that are only read. The open segment is a hard link too, so it goes on
+// growing. Open ignores the pages beyond encodedState.
+func (l *Log) ExportForCopying(encodedState []byte, outputDirectory string) error {
+	return l.exportState(encodedState, outputDirectory, true)
+}
+
+func (l *Log) exportState(encodedState []byte, outputDirectory string, linksOpenSegment bool) error {
 	output := directory{l.directory.fs, outputDirectory}
 	err := output.create()
 	if err == nil && encodedState != nil {
-		err = l.exportFiles(encodedState, output)
+		err = l.exportFiles(encodedState, output, linksOpenSegment)
 	}
 	if err = errors.Join(err, output.sync()); err != nil {
 		return fmt.Errorf("history %s: export to %s: %w", l.directory.path, outputDirectory, err)
@@ -95,7 +105,7 @@ func (l *Log) Export(encodedState []byte, outputDirectory string) error {
 	return nil
 }
 
-func (l *Log) exportFiles(encodedState []byte, output directory) error {
+func (l *Log) exportFiles(encodedState []byte, output directory, linksOpenSegment bool) error {
 	exported, err := decodeState(encodedState)
 	if err != nil {
 		return err
@@ -109,6 +119,9 @@ func (l *Log) exportFiles(encodedState []byte, output directory) error {
 		return err
 	}
 	name := makeSegmentName(exported.getSealedCount())
+	if linksOpenSegment {
+		return l.linkFile(name, output)
+	}
 	source, err := l.directory.openFile(name)
 	if err != nil {
 		return err

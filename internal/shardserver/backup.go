@@ -75,7 +75,7 @@ func (b *Backup) Cut(done func(*meridianv1.ShardCut, error)) {
 		done(s.describeCut(), nil)
 		s.postAfter(maxPreparedTime, b.writeRows)
 		b.unwritten = s.cutCheckpoint(s.checkpoints.durable.host, func(error) {
-			s.exportCheckpoint(s.getBackupDirectory(), func(_ replica.Checkpoint, err error) {
+			s.exportCheckpoint(s.getBackupDirectory(), s.history.ExportForCopying, func(_ replica.Checkpoint, err error) {
 				s.post(func() {
 					b.exportError = err
 					b.releaseCheckpoints()

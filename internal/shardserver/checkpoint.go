@@ -175,7 +175,7 @@ func (s *Server) limitMemory() {
 func (s *Server) ExportCheckpoint(directory string, done func(replica.Checkpoint, error)) {
 	if retry := func() { s.ExportCheckpoint(directory, done) }; !s.deferWhileSplitting(retry) && !s.deferDuringBackup(retry) {
 		historyState, fs := s.checkpoints.durable.historyState, s.options.FS
-		s.exportCheckpoint(directory, func(checkpoint replica.Checkpoint, err error) {
+		s.exportCheckpoint(directory, s.history.Export, func(checkpoint replica.Checkpoint, err error) {
 			if err == nil {
 				err = s.store.VerifyExport(fs.PathJoin(directory, storeDirectoryName))
 			}
@@ -187,7 +187,7 @@ func (s *Server) ExportCheckpoint(directory string, done func(replica.Checkpoint
 	}
 }
 
-func (s *Server) exportCheckpoint(directory string, done func(replica.Checkpoint, error)) {
+func (s *Server) exportCheckpoint(directory string, exportHistory func(state []byte, directory string) error, done func(replica.Checkpoint, error)) {
 	durable, fs := s.checkpoints.durable, s.options.FS
 	s.checkpoints.exportCount.Add(1)
 	s.runInBackground(func() {
@@ -200,7 +200,7 @@ func (s *Server) exportCheckpoint(directory string, done func(replica.Checkpoint
 			err = s.store.Export(fs.PathJoin(directory, storeDirectoryName))
 		}
 		if err == nil {
-			err = s.history.Export(durable.historyState, fs.PathJoin(directory, historyDirectoryName))
+			err = exportHistory(durable.historyState, fs.PathJoin(directory, historyDirectoryName))
 		}
 		done(durable.host, err)
 	})

@@ -62,7 +62,7 @@ func (s *Server) handOverSplit() {
 	}
 	child := Child{Parent: s.id, Split: *s.shard.GetTakenSplit(), Directory: s.options.FS.PathJoin(s.directory, splitDirectoryName), Index: s.appliedIndex}
 	s.beginCheckpoint(s.checkpoints.durable.host, func(error) {
-		s.exportCheckpoint(child.Directory, func(_ replica.Checkpoint, err error) {
+		s.exportCheckpoint(child.Directory, s.history.Export, func(_ replica.Checkpoint, err error) {
 			if err != nil {
 				s.fail(fmt.Errorf("export the state of the new shard %d: %w", child.Child, err))
 				return
