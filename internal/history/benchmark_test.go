@@ -36,6 +36,12 @@ func waitUntilIdle(log *Log) {
 
 // appendEntry does for records what a shard does for one log entry.
 func appendEntry(log *Log, records []*pb.TransactionRecord) {
+	log.WarmTail(len(records))
+	for _, record := range records {
+		if record.Result != nil {
+			log.WarmRequest(record.Actor, command.RequestID(record.RequestId))
+		}
+	}
 	for _, record := range records {
 		if record.Result != nil {
 			log.FindRequest(record.Actor, command.RequestID(record.RequestId))
