@@ -1,12 +1,20 @@
 package archive
 
 import (
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/dovetailforge/meridian/internal/wal"
 )
+
+// writebackBytes spreads the write-back of an object, which may share a disk with the WAL.
+const writebackBytes = 1 << 20
 
 // directoryStore is a history.ObjectStore with one file for each object. Several nodes may share it.
 type directoryStore struct{ path string }
@@ -21,23 +29,21 @@ func openDirectory(path string) (*directoryStore, error) {
 
 // PutObject implements history.ObjectStore.
 func (d *directoryStore) PutObject(name string, content *io.SectionReader) error {
-	file, err := os.CreateTemp(d.path, ".partial-")
+	partialPath := filepath.Join(d.path, ".partial-"+rand.Text())
+	file, err := vfs.Default.Create(partialPath, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	defer os.Remove(file.Name())
+	defer os.Remove(partialPath)
+	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: writebackBytes})
 	_, err = io.Copy(file, content)
-	if err = errors.Join(err, file.Chmod(0o644), file.Sync(), file.Close()); err != nil {
+	if err = errors.Join(err, os.Chmod(partialPath, 0o644), file.Sync(), file.Close()); err != nil {
 		return err
 	}
-	if err := os.Rename(file.Name(), filepath.Join(d.path, name)); err != nil {
+	if err := os.Rename(partialPath, filepath.Join(d.path, name)); err != nil {
 		return err
 	}
-	directory, err := os.Open(d.path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
+	return wal.SyncDirectory(vfs.Default, d.path)
 }
 
 // ReadObject implements history.ObjectStore.

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 
 	"github.com/dovetailforge/meridian/internal/command"
+	"github.com/dovetailforge/meridian/internal/pacing"
 	"github.com/dovetailforge/meridian/internal/platform"
 )
 
@@ -132,21 +133,53 @@ func (l *Log) storeSegment(number uint64) ([]byte, error) {
 		return nil, err
 	}
 	defer file.Close()
-	digest, err := l.hashSegment(file, number)
+	throttle := l.maintenance.NewThrottle(l.getArchiveUrgency)
+	source := throttledReader{file, throttle}
+	digest, err := l.hashSegment(source, number)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", makeSegmentName(number), err)
 	}
 	name, size := makeObjectName(number, digest), int64(l.segments.pagesPerSegment)*pageBytes
-	if l.archive.verifyObject(name, size, digest) == nil {
+	if l.archive.verifyObject(name, size, digest, throttle) == nil {
 		return digest, nil
 	}
-	if err = l.archive.Store.PutObject(name, io.NewSectionReader(file, 0, size)); err == nil {
-		err = l.archive.verifyObject(name, size, digest)
+	if err = l.archive.Store.PutObject(name, io.NewSectionReader(source, 0, size)); err == nil {
+		err = l.archive.verifyObject(name, size, digest, throttle)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("archive object %s: %w", name, err)
 	}
 	return digest, nil
+}
+
+// getArchiveUrgency rises with each two segments that wait for their copy or for their deletion.
+func (l *Log) getArchiveUrgency() int {
+	progress, sealedCount := &l.archiveProgress, l.confirmedSegmentCount.Load()
+	finishedCount := progress.archivedCount
+	if l.archive.IsRedundant {
+		finishedCount = min(finishedCount, progress.droppedCount+l.archive.LocalSegmentCount)
+	}
+	return int(sealedCount-min(finishedCount, sealedCount)) / 2
+}
+
+type throttledReader struct {
+	source   io.ReaderAt
+	throttle *pacing.Throttle
+}
+
+func (r throttledReader) ReadAt(buffer []byte, offset int64) (int, error) {
+	r.throttle.AddBytes(len(buffer))
+	return r.source.ReadAt(buffer, offset)
+}
+
+type throttledWriter struct {
+	output   io.Writer
+	throttle *pacing.Throttle
+}
+
+func (w throttledWriter) Write(data []byte) (int, error) {
+	w.throttle.AddBytes(len(data))
+	return w.output.Write(data)
 }
 
 // hashSegment returns the digest of a segment whose pages all have the right checksum.
@@ -174,9 +207,9 @@ func verifyPages(pages []byte, firstPage uint64) error {
 	return nil
 }
 
-func (a *Archive) verifyObject(name string, size int64, digest []byte) error {
+func (a *Archive) verifyObject(name string, size int64, digest []byte, throttle *pacing.Throttle) error {
 	hash := sha256.New()
-	if err := a.Store.ReadObject(name, 0, size, hash); err != nil {
+	if err := a.Store.ReadObject(name, 0, size, throttledWriter{hash, throttle}); err != nil {
 		return err
 	}
 	if actual := hash.Sum(nil); !bytes.Equal(actual, digest) {

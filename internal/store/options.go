@@ -18,11 +18,13 @@ const (
 	l0CompactionThreshold = 16
 	baseLevelBytes        = 256 << 20
 	targetFileBytes       = 16 << 20
-	blockBytes            = 8 << 10
+	blockBytes            = 4 << 10
 	indexBlockBytes       = 64 << 10
 	bloomBitsPerKey       = 10
 	// bytesPerSync spreads the write-back of a table, which would otherwise delay the WAL's fsync.
 	bytesPerSync = 1 << 20
+	// deletedBytesPerSecond spreads the deletions after a compaction, whose discards would delay the WAL likewise.
+	deletedBytesPerSecond = 64 << 20
 	// The memtable is never written.
 	memtableBytes = 64 << 10
 	maxOpenFiles  = 256
@@ -72,6 +74,9 @@ func makePebbleOptions(options Options) *pebble.Options {
 	}
 	result.DisableAutomaticCompactions = options.Deterministic
 	result.DisableTableStats = options.Deterministic
+	if options.Maintenance != nil {
+		result.TargetByteDeletionRate = deletedBytesPerSecond
+	}
 	if options.Cache != nil {
 		result.Cache = options.Cache.blocks
 	}

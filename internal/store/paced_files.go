@@ -2,7 +2,6 @@ package store
 
 import (
 	"sync/atomic"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -12,8 +11,6 @@ import (
 const (
 	// compactionCategory is the category with which Pebble creates the output of a compaction.
 	compactionCategory vfs.DiskWriteCategory = "pebble-compaction"
-	// compactionStepBytes of output take about a millisecond.
-	compactionStepBytes = 256 << 10
 	// closingUrgency ends the pacing of a compaction for which Close waits.
 	closingUrgency = 64
 )
@@ -27,10 +24,10 @@ type pacedFiles struct {
 
 func (p *pacedFiles) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := p.FS.Create(path, category)
-	if err != nil || category != compactionCategory || p.budget == nil {
+	if err != nil || category != compactionCategory {
 		return file, err
 	}
-	return &pacedFile{File: file, files: p, stepTime: p.budget.BeginStep()}, nil
+	return pacedFile{file, p.budget.NewThrottle(func() int { return int(p.urgency.Load()) })}, nil
 }
 
 func (p *pacedFiles) Unwrap() vfs.FS { return p.FS }
@@ -42,15 +39,10 @@ func (p *pacedFiles) setBacklog(sublevelCount int32) {
 
 type pacedFile struct {
 	vfs.File
-	files     *pacedFiles
-	stepTime  time.Duration
-	stepBytes int
+	throttle *pacing.Throttle
 }
 
-func (f *pacedFile) Write(data []byte) (int, error) {
-	if f.stepBytes += len(data); f.stepBytes >= compactionStepBytes {
-		time.Sleep(f.files.budget.EndStep(f.stepTime, int(f.files.urgency.Load())))
-		f.stepTime, f.stepBytes = f.files.budget.BeginStep(), 0
-	}
+func (f pacedFile) Write(data []byte) (int, error) {
+	f.throttle.AddBytes(len(data))
 	return f.File.Write(data)
 }
