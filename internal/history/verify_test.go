@@ -2,8 +2,10 @@ package history
 
 import (
 	"errors"
+	"os"
 	"testing"
 
+	pb "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/platform"
 )
 
@@ -19,5 +21,30 @@ func TestVerifyExportReportsDamagedFiles(t *testing.T) {
 			t.Errorf("%s: error %v, expected ErrCorrupt", name, err)
 		}
 		requireNoError(t, f.node.Disk().FlipBit("export/"+name, 5000))
+	}
+}
+
+func BenchmarkVerifyExport(b *testing.B) {
+	log, source := openOnDisk(b, Options{Cache: NewCache(16 << 20)}), newGenerator(1, 33_000)
+	records := make([]*pb.TransactionRecord, 1000)
+	for range 2000 {
+		source.fillRecords(records)
+		appendEntry(log, records)
+	}
+	states := make(chan []byte)
+	log.Sync(func(state []byte, _ error) { states <- state })
+	state, outputDirectory := <-states, b.TempDir()+"/export"
+	requireNoError(b, log.Export(state, outputDirectory))
+	entries, err := os.ReadDir(outputDirectory)
+	requireNoError(b, err)
+	var totalBytes int64
+	for _, entry := range entries {
+		info, err := entry.Info()
+		requireNoError(b, err)
+		totalBytes += info.Size()
+	}
+	b.SetBytes(totalBytes)
+	for b.Loop() {
+		requireNoError(b, log.VerifyExport(state, outputDirectory))
 	}
 }

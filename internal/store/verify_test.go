@@ -47,3 +47,12 @@ func TestVerifierOfALiveTableWorksAfterClose(t *testing.T) {
 		t.Fatalf("error %v, expected ErrCorrupt", err)
 	}
 }
+
+func BenchmarkVerifyExport(b *testing.B) {
+	store, directory := importAccounts(b), b.TempDir()+"/export"
+	requireNoError(b, store.Export(directory))
+	b.SetBytes(store.DiskBytes())
+	for b.Loop() {
+		requireNoError(b, store.VerifyExport(directory))
+	}
+}
