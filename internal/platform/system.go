@@ -12,11 +12,11 @@ import (
 
 // System is the Runtime of a real process: each queue is a goroutine.
 type System struct {
-	startTime       time.Time
-	onFatal         func(error)
-	stopped         atomic.Bool
-	backgroundSlots chan struct{}
-	running         sync.WaitGroup
+	startTime time.Time
+	onFatal   func(error)
+	stopped   atomic.Bool
+	workers   workerPool
+	running   sync.WaitGroup
 
 	mutex  sync.Mutex
 	queues map[*systemQueue]struct{}
@@ -25,10 +25,10 @@ type System struct {
 // NewSystem returns a Runtime whose Fatal method stops all queues and calls onFatal.
 func NewSystem(onFatal func(error)) *System {
 	return &System{
-		startTime:       time.Now(),
-		onFatal:         onFatal,
-		backgroundSlots: make(chan struct{}, max(16, 2*runtime.GOMAXPROCS(0))),
-		queues:          map[*systemQueue]struct{}{},
+		startTime: time.Now(),
+		onFatal:   onFatal,
+		workers:   workerPool{maxCount: max(16, 2*runtime.GOMAXPROCS(0))},
+		queues:    map[*systemQueue]struct{}{},
 	}
 }
 
@@ -46,20 +46,6 @@ func (s *System) Fatal(err error) {
 	if !s.stopped.Swap(true) {
 		s.onFatal(err)
 	}
-}
-
-// RunInBackground implements Runtime.
-func (s *System) RunInBackground(task func()) {
-	if s.stopped.Load() {
-		return
-	}
-	s.running.Go(func() {
-		s.backgroundSlots <- struct{}{}
-		defer func() { <-s.backgroundSlots }()
-		if !s.stopped.Load() {
-			task()
-		}
-	})
 }
 
 // NewQueue implements Runtime.
@@ -89,6 +75,7 @@ func (s *System) Stop() {
 		queue.Close()
 	}
 	s.mutex.Unlock()
+	s.workers.close()
 	s.running.Wait()
 }
 
