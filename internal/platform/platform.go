@@ -47,11 +47,13 @@ const (
 	ServiceSnapshot
 	// ServiceChannel carries the packets of shard-to-shard channels.
 	ServiceChannel
-	// ServiceCall carries forwarded requests and their replies.
+	// ServiceCall carries forwarded requests.
 	ServiceCall
 	// ServiceTopology carries topology updates and node reports.
 	ServiceTopology
-	// ServiceRelay carries the frames of ServiceChannel and ServiceCall between nodes that have no connection.
+	// ServiceReply carries the replies to forwarded requests. Its handler must not keep a frame.
+	ServiceReply
+	// ServiceRelay carries packets, calls and replies between nodes that have no connection.
 	ServiceRelay
 )
 
@@ -62,7 +64,7 @@ type Network interface {
 	// returns false if it dropped the frame at once: the node is unreachable or its queue is full.
 	Send(destination NodeID, service Service, parts ...[]byte) bool
 	// Handle sets the handler of service, before the network starts. The handler runs on any goroutine,
-	// must not block, and may keep frame, which nobody modifies afterwards.
+	// must not block, and may keep frame, which nobody modifies afterwards, unless the service is ServiceReply.
 	Handle(service Service, handler func(source NodeID, frame []byte))
 	// HandleDisconnect adds a handler for the hint that a node's process has ended: its connection
 	// was closed and a new one was refused. The hint may be wrong or absent.

@@ -100,7 +100,7 @@ func BenchmarkClusterCosts(b *testing.B) {
 }
 
 func measureCosts(b *testing.B, shape clusterShape, actionsPerSecond int) {
-	const actionCount = 600_000
+	const actionCount = 300_000
 	c := newTestCluster(b, 1, shape)
 	routers, replyCount := startRouters(c), replyCounter(0)
 	runActions := func() {

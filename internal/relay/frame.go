@@ -13,6 +13,7 @@ type messageKind uint8
 
 const (
 	kindCall messageKind = iota + 1
+	kindReply
 	kindChannel
 	// kindLossNotice and kindExitNotice tell a source that a relay dropped its message. The payload is the
 	// ID of that message's destination, which was unreachable or whose process had ended.
@@ -26,6 +27,8 @@ func getMessageKind(service platform.Service) messageKind {
 	switch service {
 	case platform.ServiceCall:
 		return kindCall
+	case platform.ServiceReply:
+		return kindReply
 	case platform.ServiceChannel:
 		return kindChannel
 	default:

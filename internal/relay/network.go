@@ -21,7 +21,7 @@ const (
 	checkTickCount = 50
 )
 
-// Network is a platform.Network that sends the frames of ServiceCall and ServiceChannel along the links of a
+// Network is a platform.Network that sends calls, replies and channel packets along the links of a
 // Layout. Other services, frames for a linked node and heavy flows go to the underlying network unchanged.
 // Without a Layout everything does, and the Network has no timer.
 //

@@ -9,12 +9,11 @@ import (
 )
 
 // The first byte of a ServiceCall frame. A ServiceChannel frame is a shard ID, then the packet.
+// A ServiceReply frame has the caller's incarnation, a token and a status, then the payload.
 const (
 	// frameCalls has the sender's incarnation and a shard ID, then for each call its token, slot, class,
 	// commodity, remaining time in microseconds and payload.
 	frameCalls byte = iota + 1
-	// frameReply has the caller's incarnation, a token and a status, then the payload.
-	frameReply
 	// frameProbe has a shard ID, and asks for a frameHint.
 	frameProbe
 	// frameHint has a shard ID, a leader and a term.
@@ -34,8 +33,8 @@ type remoteSink struct {
 // DeliverReply implements Sink. If the frame is dropped, the caller's Router answers the call.
 func (s *remoteSink) DeliverReply(token uint64, status Status, payload []byte) {
 	scratch := getScratch()
-	scratch.frame = append(codec.AppendFixed64(codec.AppendFixed64(append(scratch.frame[:0], frameReply), s.incarnation), token), byte(status))
-	scratch.sendFrame(s.network, s.node, platform.ServiceCall, payload)
+	scratch.frame = append(codec.AppendFixed64(codec.AppendFixed64(scratch.frame[:0], s.incarnation), token), byte(status))
+	scratch.sendFrame(s.network, s.node, platform.ServiceReply, payload)
 	scratch.release()
 }
 
@@ -87,12 +86,6 @@ func (r *Router) handleCallFrame(source platform.NodeID, frame []byte) {
 	switch reader.Byte() {
 	case frameCalls:
 		r.receiveCalls(source, peer, &reader)
-	case frameReply:
-		incarnation, token, status := reader.Fixed64(), reader.Fixed64(), Status(reader.Byte())
-		route := r.findRoute(token >> tokenShardShift)
-		if reader.Err() == nil && incarnation == r.incarnation && route != nil && status <= StatusDeadlineExceeded {
-			route.DeliverReply(token, status, reader.Rest())
-		}
 	case frameProbe:
 		r.sendHint(source, reader.Uint(), false)
 	case frameHint:
@@ -100,6 +93,16 @@ func (r *Router) handleCallFrame(source platform.NodeID, frame []byte) {
 		if reader.Err() == nil && route != nil {
 			route.receiveHint(source, hint)
 		}
+	}
+}
+
+func (r *Router) handleReplyFrame(source platform.NodeID, frame []byte) {
+	r.recordFrame(source)
+	reader := codec.NewReader(frame)
+	incarnation, token, status := reader.Fixed64(), reader.Fixed64(), Status(reader.Byte())
+	route := r.findRoute(token >> tokenShardShift)
+	if reader.Err() == nil && incarnation == r.incarnation && route != nil && status <= StatusDeadlineExceeded {
+		route.DeliverReply(token, status, reader.Rest())
 	}
 }
 

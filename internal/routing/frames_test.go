@@ -13,7 +13,7 @@ import (
 type directNetwork struct {
 	id       platform.NodeID
 	peer     *directNetwork
-	handlers [platform.ServiceTopology + 1]func(platform.NodeID, []byte)
+	handlers [platform.ServiceRelay + 1]func(platform.NodeID, []byte)
 	// frames holds a reused buffer for each level of nested Send calls.
 	frames [][]byte
 	depth  int
@@ -84,7 +84,7 @@ func newRouterPair(leader *countingLeader, shardCount int) (routers [2]*Router) 
 
 func FuzzHandleFrames(f *testing.F) {
 	f.Add(slices.Concat([]byte{frameCalls}, make([]byte, 8), []byte{1}, make([]byte, 8), []byte{5, 1, 0, 2, 1, 'x'}))
-	f.Add(append([]byte{frameReply}, make([]byte, 17)...))
+	f.Add(make([]byte, 17))
 	f.Add([]byte{frameProbe, 200, 1})
 	f.Add([]byte{frameHint, 1, 2, 3})
 	f.Fuzz(func(t *testing.T, frame []byte) {
@@ -92,6 +92,7 @@ func FuzzHandleFrames(f *testing.F) {
 		routers := newRouterPair(leader, 1)
 		routers[1].handleCallFrame(1, frame)
 		routers[1].handlePacketFrame(1, frame)
+		routers[1].handleReplyFrame(1, frame)
 		routers[0].Submit([]Call{{Sink: leader, Deadline: time.Hour}})
 		if leader.answerCount != 1 {
 			t.Fatalf("%d answers after the frame, expected 1", leader.answerCount)

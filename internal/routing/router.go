@@ -18,7 +18,7 @@ const defaultTickInterval = 20 * time.Millisecond
 type Options struct {
 	NodeID  platform.NodeID
 	Runtime platform.Runtime
-	// Network must not have started: NewRouter sets the handlers of ServiceCall and ServiceChannel.
+	// Network must not have started: NewRouter sets the handlers of ServiceCall, ServiceReply and ServiceChannel.
 	Network platform.Network
 	// TickInterval is the unit of all of the Router's timeouts. The default is 20 ms.
 	TickInterval time.Duration
@@ -75,6 +75,7 @@ func NewRouter(options Options, slotMap *command.SlotMap) *Router {
 	r.peers.Store(&map[platform.NodeID]*peer{})
 	r.SetSlotMap(slotMap)
 	options.Network.Handle(platform.ServiceCall, r.handleCallFrame)
+	options.Network.Handle(platform.ServiceReply, r.handleReplyFrame)
 	options.Network.Handle(platform.ServiceChannel, r.handlePacketFrame)
 	options.Network.HandleDisconnect(r.handleDisconnect)
 	options.Network.HandleConnectionLoss(r.handleConnectionLoss)

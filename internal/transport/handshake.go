@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bufio"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -117,7 +118,7 @@ func (t *Transport) limitHandshake(socket net.Conn) (finish func()) {
 }
 
 func (t *Transport) authenticatePeer(connection *connection, secured *tls.Conn) (platform.NodeID, error) {
-	connection.secured, connection.reader.source = secured, secured
+	connection.secured, connection.reader.source = secured, bufio.NewReaderSize(secured, plaintextBufferBytes)
 	if err := secured.Handshake(); err != nil {
 		return 0, err
 	}

@@ -3,6 +3,7 @@ package transport
 import (
 	"errors"
 	"io"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -92,11 +93,7 @@ func (l *link) detach(connection *connection, failed bool) {
 		return
 	}
 	l.connection = nil
-	hasFrames := false
-	for index := range l.queues {
-		hasFrames = hasFrames || l.queues[index].byteCount > 0
-	}
-	if hasFrames || failed && l.lane == laneMain {
+	if l.hasFrames() || failed && l.lane == laneMain {
 		l.startDial()
 	}
 }
@@ -138,7 +135,12 @@ func (l *link) isDeferrable() bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	return l.failureCount == 0 && l.queues[platform.ServiceRaft].byteCount+l.queues[platform.ServiceTopology].byteCount == 0 &&
-		l.queues[platform.ServiceCall].byteCount+l.queues[platform.ServiceChannel].byteCount+l.queues[platform.ServiceRelay].byteCount > 0
+		l.lane == laneMain && l.hasFrames()
+}
+
+// hasFrames is called with mutex held.
+func (l *link) hasFrames() bool {
+	return slices.ContainsFunc(l.queues[:], func(queue frameQueue) bool { return queue.byteCount > 0 })
 }
 
 func (l *link) openConnection() (*connection, error) {

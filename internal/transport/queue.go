@@ -10,7 +10,8 @@ import (
 const chunkBytes = 32 << 10
 
 var servicesByPriority = []platform.Service{
-	platform.ServiceRaft, platform.ServiceTopology, platform.ServiceChannel, platform.ServiceRelay, platform.ServiceCall, platform.ServiceSnapshot,
+	platform.ServiceRaft, platform.ServiceTopology, platform.ServiceChannel, platform.ServiceReply,
+	platform.ServiceRelay, platform.ServiceCall, platform.ServiceSnapshot,
 }
 
 // serviceLimits gives, for each service, the bytes that may wait for one peer, and the bytes that one
@@ -20,6 +21,7 @@ var serviceLimits = [serviceCount]struct{ queueBytes, writeBytes int }{
 	platform.ServiceTopology: {4 << 20, 128 << 10},
 	platform.ServiceChannel:  {16 << 20, 256 << 10},
 	platform.ServiceRelay:    {16 << 20, 256 << 10},
+	platform.ServiceReply:    {16 << 20, 256 << 10},
 	platform.ServiceCall:     {16 << 20, 256 << 10},
 	platform.ServiceSnapshot: {16 << 20, 256 << 10},
 }

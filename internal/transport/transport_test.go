@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bufio"
 	"bytes"
 	"encoding/binary"
 	"errors"
@@ -77,7 +78,12 @@ func (n *testNetwork) createNode(id platform.NodeID) *testNode {
 		},
 	})
 	for _, service := range servicesByPriority {
-		node.Handle(service, func(source platform.NodeID, frame []byte) { node.frames <- receivedFrame{source, service, frame} })
+		node.Handle(service, func(source platform.NodeID, frame []byte) {
+			if service == platform.ServiceReply {
+				frame = bytes.Clone(frame)
+			}
+			node.frames <- receivedFrame{source, service, frame}
+		})
 	}
 	node.HandleDisconnect(func(id platform.NodeID) { node.disconnected <- id })
 	node.HandleConnectionLoss(func(platform.NodeID) { node.lossCount.Add(1) })
@@ -122,7 +128,7 @@ func sendUntilReceived(t testing.TB, sender, receiver *testNode) {
 func TestFramesArriveIntactAndInOrder(t *testing.T) {
 	network := newTestNetwork(t)
 	sender, receiver := network.startNode(1), network.startNode(2)
-	lengths := []int{0, 1, maxArenaFrameBytes, maxArenaFrameBytes + 1, chunkBytes - frameHeaderBytes, chunkBytes, 3 << 20, 7}
+	lengths := []int{0, 1, maxArenaFrameBytes, maxArenaFrameBytes + 1, plaintextBufferBytes, plaintextBufferBytes + 1, chunkBytes - frameHeaderBytes, chunkBytes, 3 << 20, 7}
 	for _, service := range servicesByPriority {
 		for index, length := range lengths {
 			payload := bytes.Repeat([]byte{byte(index)}, length)
@@ -262,7 +268,7 @@ func FuzzReadFrames(f *testing.F) {
 	f.Add(appendFrameHeader(Preamble{lane: laneSnapshot}.append(nil), serviceControl, 0))
 	f.Add(binary.LittleEndian.AppendUint32(Preamble{}.append(nil), 1<<32-1))
 	f.Fuzz(func(t *testing.T, input []byte) {
-		reader := frameReader{source: bytes.NewReader(input)}
+		reader := frameReader{source: bufio.NewReader(bytes.NewReader(input))}
 		preamble, err := ReadPreamble(reader.source)
 		if err != nil {
 			return

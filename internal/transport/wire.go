@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bufio"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -26,8 +27,10 @@ const (
 	// serviceControl frames hold one of the control bytes.
 	serviceControl platform.Service = 0
 
-	maxArenaBytes      = 16 << 10
-	maxArenaFrameBytes = maxArenaBytes / 8
+	// plaintextBufferBytes is the size of a TLS record. Each read from crypto/tls takes two locks.
+	plaintextBufferBytes = 16 << 10
+	maxArenaBytes        = 16 << 10
+	maxArenaFrameBytes   = maxArenaBytes / 8
 )
 
 // The control bytes.
@@ -86,28 +89,42 @@ func appendFrameHeader(buffer []byte, service platform.Service, length int) []by
 // frameReader decodes the frames of one connection. Small frames are carved from one arena for each
 // service, so they cost no allocation, and a frame that is kept retains only frames of its own service.
 type frameReader struct {
-	source io.Reader
-	header [frameHeaderBytes]byte
+	source *bufio.Reader
 	arenas [serviceCount]arena
 	// inPayload is set while readFrame reads the payload of a frame that is not a control frame.
 	inPayload bool
 }
 
-// readFrame returns the next frame, which the caller owns.
+// readFrame returns the next frame, which the caller owns. One of ServiceReply is valid only until the next call.
 func (r *frameReader) readFrame() (platform.Service, []byte, error) {
-	if _, err := io.ReadFull(r.source, r.header[:]); err != nil {
+	encoded, err := r.borrowBytes(frameHeaderBytes)
+	if err != nil {
 		return 0, nil, err
 	}
-	header := binary.LittleEndian.Uint32(r.header[:])
+	header := binary.LittleEndian.Uint32(encoded)
 	service, length := platform.Service(header>>frameLengthBits), int(header&(1<<frameLengthBits-1))
 	if int(service) >= serviceCount || length > MaxFrameBytes || service == serviceControl && length != 1 {
 		return 0, nil, fmt.Errorf("%w: frame with service %d and length %d", errProtocol, service, length)
 	}
-	frame := r.arenas[service].allocate(length)
+	var frame []byte
 	r.inPayload = service != serviceControl
-	_, err := io.ReadFull(r.source, frame)
+	if service == platform.ServiceReply && length <= r.source.Size() {
+		frame, err = r.borrowBytes(length)
+	} else {
+		frame = r.arenas[service].allocate(length)
+		_, err = io.ReadFull(r.source, frame)
+	}
 	r.inPayload = false
 	return service, frame, err
+}
+
+// borrowBytes consumes the next length bytes, and returns them in the buffer of source.
+func (r *frameReader) borrowBytes(length int) ([]byte, error) {
+	data, err := r.source.Peek(length)
+	if err == nil {
+		_, err = r.source.Discard(length)
+	}
+	return data, err
 }
 
 // arena allocates small slices from blocks whose size doubles up to maxArenaBytes, so that a quiet
