@@ -51,6 +51,8 @@ const (
 	ServiceCall
 	// ServiceTopology carries topology updates and node reports.
 	ServiceTopology
+	// ServiceDelta carries the changes that a shard's leader has made to its followers, on the connections of ServiceSnapshot.
+	ServiceDelta
 	// ServiceReply carries the replies to forwarded requests. Its handler must not keep a frame.
 	ServiceReply
 	// ServiceRelay carries packets, calls and replies between nodes that have no connection.

@@ -11,7 +11,7 @@ const chunkBytes = 32 << 10
 
 var servicesByPriority = []platform.Service{
 	platform.ServiceRaft, platform.ServiceTopology, platform.ServiceChannel, platform.ServiceReply,
-	platform.ServiceRelay, platform.ServiceCall, platform.ServiceSnapshot,
+	platform.ServiceRelay, platform.ServiceCall, platform.ServiceDelta, platform.ServiceSnapshot,
 }
 
 // serviceLimits gives, for each service, the bytes that may wait for one peer, and the bytes that one
@@ -23,6 +23,7 @@ var serviceLimits = [serviceCount]struct{ queueBytes, writeBytes int }{
 	platform.ServiceRelay:    {16 << 20, 256 << 10},
 	platform.ServiceReply:    {16 << 20, 256 << 10},
 	platform.ServiceCall:     {16 << 20, 256 << 10},
+	platform.ServiceDelta:    {16 << 20, 1 << 20},
 	platform.ServiceSnapshot: {16 << 20, 256 << 10},
 }
 

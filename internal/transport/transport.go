@@ -54,7 +54,7 @@ type Stats struct {
 // Transport is a platform.Network.
 //
 // Two nodes have no connection until one sends to the other. Both then use that connection, and close
-// it when it has been idle; nothing is sent on an idle connection. Snapshots have a second one.
+// it when it has been idle; nothing is sent on an idle connection. Snapshots and deltas have a second one.
 //
 // Send copies a frame into a bounded queue for its service. The connection's writer takes all that has
 // accumulated, Raft first, and passes it to the kernel in one call, so batches grow with the load and no
@@ -148,7 +148,7 @@ func (t *Transport) Send(destination platform.NodeID, service platform.Service, 
 		return true
 	}
 	selected := laneMain
-	if service == platform.ServiceSnapshot {
+	if service == platform.ServiceSnapshot || service == platform.ServiceDelta {
 		selected = laneSnapshot
 	}
 	queued := t.getPeer(destination).links[selected].enqueue(service, parts)
