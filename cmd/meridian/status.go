@@ -60,6 +60,9 @@ func printStatus(output io.Writer, status *meridianv1.ClusterStatus) error {
 	if !status.Available {
 		summary = "NOT fully available"
 	}
+	if status.Sealed {
+		summary = "SEALED and commits no more actions. For reads it is " + summary
+	}
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	fmt.Fprintf(table, "Cluster %s is %s.\n\n", status.ClusterId, summary)
 	fmt.Fprintln(table, "NODE\tSTATE\tADDRESS\tMACHINE\tRACK\tREPLICAS\tLEADERS\tCONNECTIONS\tMEMORY\tFREE DISK\tSYNC")

@@ -215,6 +215,9 @@ func (c *testCluster) assertSealedAcrossRestart() {
 	if after, err := c.ledger.GetBalance(c.ctx, 1, 1); refusal == nil || err != nil || after != before {
 		c.t.Fatalf("a sealed cluster answered %v and changed a balance from %d to %d (error %v)", refusal, before, after, err)
 	}
+	if status, err := c.GetStatus(c.ctx); err != nil || !status.Sealed {
+		c.t.Fatalf("a sealed cluster has status %v and error %v, expected sealed", status, err)
+	}
 }
 
 func TestSealedBackupNeedsNoConfirmationAndIsVerified(t *testing.T) {
@@ -223,6 +226,9 @@ func TestSealedBackupNeedsNoConfirmationAndIsVerified(t *testing.T) {
 	requireNoError(t, err)
 	status, err := old.GetStatus(old.ctx)
 	requireNoError(t, err)
+	if status.Sealed {
+		t.Fatal("the status of a new cluster is sealed")
+	}
 	old.run("seal", "--cluster-id", status.ClusterId)
 	old.run("backup", directory)
 	assertCommandFails(t, "is not empty", "backup", directory, "--cluster-dir", old.Directory())

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -61,7 +62,10 @@ func (s *adminService) sendRequest(ctx context.Context, destination uint32, requ
 
 func (s *adminService) GetStatus(ctx context.Context, _ *meridianv1.GetStatusRequest) (*meridianv1.ClusterStatus, error) {
 	return awaitResult(ctx, func(done func(*meridianv1.ClusterStatus, error)) {
-		s.agent.CollectStatus(func(collected *meridianv1.ClusterStatus) { done(collected, nil) })
+		s.agent.CollectStatus(func(collected *meridianv1.ClusterStatus) {
+			collected.Sealed = slices.ContainsFunc(collected.Nodes, func(node *meridianv1.NodeStatus) bool { return node.Usage.GetSealed() })
+			done(collected, nil)
+		})
 	})
 }
 

@@ -20,6 +20,7 @@ func (p *process) measureUsage(usage *meridianv1.NodeUsage) {
 			shardStats := server.Stats()
 			usage.ActionsCommittedTotal += shardStats.LeaderCommittedCount
 			usage.ReadsTotal += shardStats.ReadCount
+			usage.Sealed = usage.Sealed || shardStats.IsSealed
 		}
 		for _, count := range served.gateway.Stats().LatencyCounts {
 			usage.LatencyCounts = append(usage.LatencyCounts, uint64(count))

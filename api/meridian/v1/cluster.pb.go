@@ -605,7 +605,9 @@ type ClusterStatus struct {
 	Shards        []*GroupStatus `protobuf:"bytes,8,rep,name=shards,proto3" json:"shards,omitempty"`
 	TopologyGroup *GroupStatus   `protobuf:"bytes,9,opt,name=topology_group,json=topologyGroup,proto3" json:"topology_group,omitempty"`
 	// Every replica and leader is where the topology places it.
-	Settled       bool `protobuf:"varint,10,opt,name=settled,proto3" json:"settled,omitempty"`
+	Settled bool `protobuf:"varint,10,opt,name=settled,proto3" json:"settled,omitempty"`
+	// `meridian seal` has reached at least one shard, which commits no more actions.
+	Sealed        bool `protobuf:"varint,11,opt,name=sealed,proto3" json:"sealed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -706,6 +708,13 @@ func (x *ClusterStatus) GetTopologyGroup() *GroupStatus {
 func (x *ClusterStatus) GetSettled() bool {
 	if x != nil {
 		return x.Settled
+	}
+	return false
+}
+
+func (x *ClusterStatus) GetSealed() bool {
+	if x != nil {
+		return x.Sealed
 	}
 	return false
 }
@@ -1020,7 +1029,7 @@ const file_meridian_v1_cluster_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x1c\n" +
 	"\tauthority\x18\x02 \x01(\fR\tauthority\x121\n" +
 	"\btopology\x18\x03 \x01(\v2\x15.meridian.v1.TopologyR\btopology\"\x12\n" +
-	"\x10GetStatusRequest\"\xa3\x03\n" +
+	"\x10GetStatusRequest\"\xbb\x03\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12)\n" +
@@ -1033,7 +1042,8 @@ const file_meridian_v1_cluster_proto_rawDesc = "" +
 	"\x06shards\x18\b \x03(\v2\x18.meridian.v1.GroupStatusR\x06shards\x12?\n" +
 	"\x0etopology_group\x18\t \x01(\v2\x18.meridian.v1.GroupStatusR\rtopologyGroup\x12\x18\n" +
 	"\asettled\x18\n" +
-	" \x01(\bR\asettled\"\x8b\x02\n" +
+	" \x01(\bR\asettled\x12\x16\n" +
+	"\x06sealed\x18\v \x01(\bR\x06sealed\"\x8b\x02\n" +
 	"\n" +
 	"NodeStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x125\n" +

@@ -225,6 +225,7 @@ func (m *ClusterStatus) CloneVT() *ClusterStatus {
 	r.FailuresTolerated = m.FailuresTolerated
 	r.TopologyGroup = m.TopologyGroup.CloneVT()
 	r.Settled = m.Settled
+	r.Sealed = m.Sealed
 	if rhs := m.Warnings; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -617,6 +618,9 @@ func (this *ClusterStatus) EqualVT(that *ClusterStatus) bool {
 		return false
 	}
 	if this.Settled != that.Settled {
+		return false
+	}
+	if this.Sealed != that.Sealed {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1233,6 +1237,16 @@ func (m *ClusterStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Sealed {
+		i--
+		if m.Sealed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.Settled {
 		i--
 		if m.Settled {
@@ -1765,6 +1779,9 @@ func (m *ClusterStatus) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Settled {
+		n += 2
+	}
+	if m.Sealed {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -3028,6 +3045,26 @@ func (m *ClusterStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Settled = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Sealed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Sealed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -179,6 +179,8 @@ type NodeUsage struct {
 	// The requests that came through the node's client port, by latency: element i counts those below
 	// 250 * 2^i microseconds that no earlier element counts.
 	LatencyCounts []uint64 `protobuf:"varint,22,rep,packed,name=latency_counts,json=latencyCounts,proto3" json:"latency_counts,omitempty"`
+	// One of the node's replicas belongs to a sealed shard.
+	Sealed        bool `protobuf:"varint,23,opt,name=sealed,proto3" json:"sealed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -323,6 +325,13 @@ func (x *NodeUsage) GetLatencyCounts() []uint64 {
 		return x.LatencyCounts
 	}
 	return nil
+}
+
+func (x *NodeUsage) GetSealed() bool {
+	if x != nil {
+		return x.Sealed
+	}
+	return false
 }
 
 // Topology is the state of the topology group at version, or, if base_version is not 0, the records
@@ -1565,7 +1574,7 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"\fpeer_address\x18\x01 \x01(\tR\vpeerAddress\x12%\n" +
 	"\x0eclient_address\x18\x02 \x01(\tR\rclientAddress\x12\x18\n" +
 	"\amachine\x18\x03 \x01(\tR\amachine\x12\x12\n" +
-	"\x04rack\x18\x04 \x01(\tR\x04rack\"\xa2\x05\n" +
+	"\x04rack\x18\x04 \x01(\tR\x04rack\"\xba\x05\n" +
 	"\tNodeUsage\x12 \n" +
 	"\fcpu_ns_total\x18\x01 \x01(\x04R\n" +
 	"cpuNsTotal\x12\x1b\n" +
@@ -1585,7 +1594,8 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"\x17actions_committed_total\x18\x14 \x01(\x04R\x15actionsCommittedTotal\x12\x1f\n" +
 	"\vreads_total\x18\x15 \x01(\x04R\n" +
 	"readsTotal\x12%\n" +
-	"\x0elatency_counts\x18\x16 \x03(\x04R\rlatencyCounts\"\xcd\x02\n" +
+	"\x0elatency_counts\x18\x16 \x03(\x04R\rlatencyCounts\x12\x16\n" +
+	"\x06sealed\x18\x17 \x01(\bR\x06sealed\"\xcd\x02\n" +
 	"\bTopology\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12!\n" +
 	"\fbase_version\x18\x02 \x01(\x04R\vbaseVersion\x128\n" +

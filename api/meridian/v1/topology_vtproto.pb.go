@@ -60,6 +60,7 @@ func (m *NodeUsage) CloneVT() *NodeUsage {
 	r.DiskFull = m.DiskFull
 	r.ActionsCommittedTotal = m.ActionsCommittedTotal
 	r.ReadsTotal = m.ReadsTotal
+	r.Sealed = m.Sealed
 	if rhs := m.LatencyCounts; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -583,6 +584,9 @@ func (this *NodeUsage) EqualVT(that *NodeUsage) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.Sealed != that.Sealed {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1397,6 +1401,18 @@ func (m *NodeUsage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Sealed {
+		i--
+		if m.Sealed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb8
 	}
 	if len(m.LatencyCounts) > 0 {
 		var pksize2 int
@@ -2758,6 +2774,9 @@ func (m *NodeUsage) SizeVT() (n int) {
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
+	if m.Sealed {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3814,6 +3833,26 @@ func (m *NodeUsage) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field LatencyCounts", wireType)
 			}
+		case 23:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Sealed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Sealed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

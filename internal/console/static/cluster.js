@@ -69,9 +69,10 @@ export async function renderCluster() {
   const /** @type {Message[]} */ nodes = status.nodes ?? [], /** @type {Message[]} */ shards = status.shards ?? [];
   addSample(nodes);
   const latest = samples.at(-1), tolerated = status.failures_tolerated ?? 0;
+  const availability = status.available ? "Available" : "Unavailable";
   return [
     createRow(
-      createFigure("Cluster", status.available ? "Available" : "Unavailable", status.available ? "good" : "bad"),
+      createFigure("Cluster", status.sealed ? "Sealed" : availability, status.available && !status.sealed ? "good" : "bad"),
       createFigure("Failures tolerated", String(Math.max(0, tolerated)), tolerated > 0 ? "good" : "bad"),
       createFigure("Actions per second", latest ? formatInteger(Math.round(latest.actionRate)) : "…"),
       createFigure("p99 at the gateways", latest ? `${latest.p99.toFixed(1)} ms` : "…"),
