@@ -32,7 +32,8 @@ func TestNumberOfFollowersThatStartToApply(t *testing.T) {
 			for range followerCount {
 				a := &applier{queue: queue, held: heldEntries{batches: []*applyBatch{{}}, totalBytes: test.heldBytes}}
 				a.backlogBytes.Store(test.heldBytes)
-				h.groups = append(h.groups, &group{applier: a})
+				a.group = &group{applier: a}
+				h.groups = append(h.groups, a.group)
 			}
 			if test.isLeading {
 				h.groups = append(h.groups, &group{raft: &raft.RawNode{}, role: raft.StateLeader})
