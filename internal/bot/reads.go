@@ -3,7 +3,6 @@ package bot
 import (
 	"cmp"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/workload"
 )
 
@@ -31,12 +30,12 @@ func (h *host) sendRead(source *hostStream, kind workload.Kind) {
 	case workload.ReadInventoryPage:
 		builder.addAccountQuery(c.Actor).ItemLimit = parameters.InventoryPageSize
 	case workload.ReadOpenOrders:
-		builder.request.Body = &pb.Request_ListOrders{ListOrders: &pb.ListOrders{Account: c.Actor}}
+		builder.setOrderQuery(c.Actor)
 	case workload.ReadHistoryPage:
-		builder.request.Body = &pb.Request_ListHistory{ListHistory: &pb.ListHistory{Account: c.Actor, Limit: parameters.HistoryPageSize}}
+		builder.setHistoryQuery(c.Actor, parameters.HistoryPageSize)
 	default:
 		c.Actor = 0
-		builder.request.Body = &pb.Request_GetItem{GetItem: &pb.GetItem{ItemId: h.lastMovedItemID}}
+		builder.setItemQuery(h.lastMovedItemID)
 	}
 	c.submit()
 }

@@ -25,6 +25,9 @@ type requestBuilder struct {
 
 	actionBody      pb.Request_Action
 	readBody        pb.Request_Read
+	ordersBody      pb.Request_ListOrders
+	historyBody     pb.Request_ListHistory
+	itemBody        pb.Request_GetItem
 	transactionBody pb.Action_Transaction
 	checkoutBody    pb.Action_Checkout
 	releaseBody     pb.Action_Return
@@ -51,6 +54,7 @@ func newRequestBuilder() *requestBuilder {
 	b.transactionBody.Transaction, b.checkoutBody.Checkout = &b.transaction, &b.checkout
 	b.placeOrderBody.PlaceOrder, b.cancelBody.CancelOrders = &b.placeOrder, &b.cancelOrders
 	b.releaseBody.Return = &pb.Return{Release: true}
+	b.ordersBody.ListOrders, b.historyBody.ListHistory, b.itemBody.GetItem = &pb.ListOrders{}, &pb.ListHistory{}, &pb.GetItem{}
 	return b
 }
 
@@ -202,4 +206,16 @@ func (b *requestBuilder) addAccountQuery(account uint64) *pb.AccountQuery {
 func (b *requestBuilder) setBookQuery(commodity, depth uint32) {
 	b.book.Commodity, b.book.Depth = commodity, depth
 	b.read.Book = &b.book
+}
+
+func (b *requestBuilder) setOrderQuery(account uint64) {
+	b.request.Body, b.ordersBody.ListOrders.Account = &b.ordersBody, account
+}
+
+func (b *requestBuilder) setHistoryQuery(account uint64, limit uint32) {
+	b.request.Body, b.historyBody.ListHistory.Account, b.historyBody.ListHistory.Limit = &b.historyBody, account, limit
+}
+
+func (b *requestBuilder) setItemQuery(itemID uint64) {
+	b.request.Body, b.itemBody.GetItem.ItemId = &b.itemBody, itemID
 }
