@@ -4,7 +4,9 @@ import (
 	"crypto/tls"
 	"errors"
 	"io"
+	"runtime"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -301,5 +303,44 @@ func TestFramedStreamEndsOnlyAfterItsLastLargeResponse(t *testing.T) {
 		if response.Tag != uint64(index+1) || response.Error.Message != message {
 			t.Errorf("response %d has tag %d and %d bytes, expected tag %d and %d", index, response.Tag, len(response.Error.Message), index+1, len(message))
 		}
+	}
+}
+
+// echoingShards answers each command, from another goroutine, with its actor as the timestamp.
+type echoingShards struct{}
+
+func (echoingShards) Submit(calls []routing.Call) {
+	for _, call := range calls {
+		answered := gatewaytest.Call{Call: call}
+		if answered.Command.Decode(call.Payload) == nil {
+			go answered.Answer(&meridianv1.Response{Timestamp: int64(answered.Command.Actor)})
+		}
+	}
+}
+
+// With one event loop and this many connections, the loop polls and submits the calls of several together.
+func TestEachOfManyConnectionsGetsItsOwnAnswers(t *testing.T) {
+	const clientCount, callCount = 100, 60
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(3))
+	cluster, node := startCluster(t, gateway.Options{Cluster: echoingShards{}})
+	var clients [clientCount]*client.Client
+	for index := range clients {
+		clients[index] = cluster.Dial(client.Options{})
+	}
+	var callers sync.WaitGroup
+	for callerIndex := range 3 * clientCount {
+		callers.Go(func() {
+			for callIndex := range callCount {
+				account := 1 + callerIndex*callCount + callIndex
+				response, err := clients[callerIndex%clientCount].Call(t.Context(), gatewaytest.NewMint(uint64(account), 1))
+				if err != nil || response.Timestamp != int64(account) {
+					t.Errorf("response %v, %v, expected timestamp %d", response, err, account)
+				}
+			}
+		})
+	}
+	callers.Wait()
+	if stats := node.Gateway.Stats(); stats.InFlightBytes != [routing.ClassCount]int64{} {
+		t.Errorf("%v bytes in flight, expected none", stats.InFlightBytes)
 	}
 }
