@@ -29,7 +29,7 @@ const (
 // counts connections and not messages, so that a few callers who wait for each response are never slowed.
 type Loop struct {
 	poller     *poller
-	afterReads func(isPolling bool)
+	afterReads func()
 	startTime  time.Time
 	wakeup     chan struct{}
 	// watchRequests makes watchPoller signal wakeup once, when a socket is ready.
@@ -82,7 +82,7 @@ func (a *activityCounter) recordInput(c *Connection) {
 
 // New starts a loop that calls afterReads, unless it is nil, after the reads of each cycle. On a system
 // other than Linux it returns errors.ErrUnsupported.
-func New(afterReads func(isPolling bool)) (*Loop, error) {
+func New(afterReads func()) (*Loop, error) {
 	poller, err := newPoller()
 	if err != nil {
 		return nil, err
@@ -100,9 +100,6 @@ func (l *Loop) Close() {
 	l.isClosed = true
 	l.wakeBy(0)
 }
-
-// Wake ensures that another cycle starts.
-func (l *Loop) Wake() { l.postTask(func() {}) }
 
 // postTask runs task in the next cycle. It returns false, and drops task, if the loop is closed.
 func (l *Loop) postTask(task func()) bool {
@@ -159,7 +156,7 @@ func (l *Loop) runCycles() {
 		switch {
 		case len(l.events) == maxEventCount:
 			runtime.Gosched()
-		case l.isPolling():
+		case max(l.activity.currentCount, l.activity.previousCount) >= minPollingConnectionCount:
 			time.Sleep(max(time.Microsecond, cycleStartTime+pollInterval-l.getElapsedTime()))
 		default:
 			l.waitForWork(timer, nextWriteTime)
@@ -172,10 +169,6 @@ func (l *Loop) runCycles() {
 	}
 	close(l.watchRequests)
 	_ = l.poller.close()
-}
-
-func (l *Loop) isPolling() bool {
-	return max(l.activity.currentCount, l.activity.previousCount) >= minPollingConnectionCount
 }
 
 // runTasks returns false if the loop is closed.
@@ -196,7 +189,7 @@ func (l *Loop) handleEvents() {
 		l.connections[ready.descriptor].handleEvent(ready)
 	}
 	if l.afterReads != nil {
-		l.afterReads(l.isPolling())
+		l.afterReads()
 	}
 }
 

@@ -26,7 +26,6 @@ type eventLoop struct {
 	*eventloop.Loop
 	connectionCount atomic.Int64
 	submission      submission
-	inbox           replyInbox
 }
 
 // startEventLoops starts none on a system without them. Each connection then has two goroutines, like a gRPC stream.
@@ -34,22 +33,12 @@ func (g *Gateway) startEventLoops() {
 	for range (runtime.GOMAXPROCS(0) + processorsPerLoop - 1) / processorsPerLoop {
 		loop := &eventLoop{submission: submission{gateway: g}}
 		var err error
-		if loop.Loop, err = eventloop.New(loop.finishReads); err != nil {
+		if loop.Loop, err = eventloop.New(loop.submission.submitCalls); err != nil {
 			g.options.Logger.Info("client connections are served without event loops", "error", err)
 			return
 		}
-		loop.inbox.wakeLoop = loop.Wake
 		context.AfterFunc(g.lifetime, loop.Close)
 		g.loops = append(g.loops, loop)
-	}
-}
-
-func (l *eventLoop) finishReads(isPolling bool) {
-	l.submission.submitCalls()
-	l.inbox.forwardReplies()
-	// Unless the loop polls, each reply in the inbox would wake it.
-	if l.submission.inbox = nil; isPolling {
-		l.submission.inbox = &l.inbox
 	}
 }
 

@@ -9,7 +9,6 @@ import (
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/api/wire"
 	"github.com/dovetailforge/meridian/internal/auth"
-	"github.com/dovetailforge/meridian/internal/cpucache"
 	"github.com/dovetailforge/meridian/internal/routing"
 )
 
@@ -152,21 +151,6 @@ func (e *exchange) refuseRequest(tag uint64, response []byte) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	e.appendResponse(tag, response)
-}
-
-// prefetchRequest starts to load what DeliverReply accesses for token.
-func (e *exchange) prefetchRequest(token uint64) {
-	const typicalResponseBytes = 128
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	cpucache.Prefetch(&e.requests.elements[token])
-	cpucache.Prefetch(&e.batches.elements[0])
-	prefetchSpareCapacity(e.requests.freeIndexes, 1)
-	prefetchSpareCapacity(e.output, typicalResponseBytes)
-}
-
-func prefetchSpareCapacity[T any](list []T, elementCount int) {
-	cpucache.PrefetchSlice(list[len(list):min(cap(list), len(list)+elementCount)])
 }
 
 // DeliverReply implements routing.Sink.

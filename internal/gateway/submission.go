@@ -27,8 +27,6 @@ const (
 // belonging to a connection, so that its buffers are few and stay in the CPU's cache.
 type submission struct {
 	gateway *Gateway
-	// inbox, if set, receives the replies.
-	inbox *replyInbox
 	// The next four fields describe the current batch.
 	exchange     *exchange
 	batchIndex   uint32
@@ -174,9 +172,6 @@ func (s *submission) addCall(request *meridianv1.Request, call routing.Call) *me
 	s.payloads = compiled.Append(s.payloads)
 	call.Slot, call.Commodity, call.Payload = compiled.Slot, compiled.Order.Commodity, s.payloads[offset:]
 	s.calls = append(s.calls, call)
-	if s.inbox != nil {
-		s.inbox.redirectCall(s.exchange, &s.calls[len(s.calls)-1])
-	}
 	return nil
 }
 
