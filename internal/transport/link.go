@@ -81,6 +81,7 @@ func (l *link) attach(connection *connection) {
 	l.failureCount, l.redialTime, l.exitReported = 0, time.Time{}, false
 	if l.connection == nil {
 		l.connection = connection
+		l.countPeer(1)
 	}
 }
 
@@ -93,8 +94,15 @@ func (l *link) detach(connection *connection, failed bool) {
 		return
 	}
 	l.connection = nil
+	l.countPeer(-1)
 	if l.hasFrames() || failed && l.lane == laneMain {
 		l.startDial()
+	}
+}
+
+func (l *link) countPeer(change int64) {
+	if l.lane == laneMain {
+		l.transport.connectedPeerCount.Add(change)
 	}
 }
 

@@ -8,11 +8,11 @@ import (
 
 // A node's calls and packets are spread over all the other nodes, so the larger the cluster, the fewer
 // frames share a write, until each costs a system call and a network packet of its own. A connection
-// therefore pauses after a write, for a time that grows with the number of connections, which bounds the
+// therefore pauses after a write, for a time that grows with the number of peers, which bounds the
 // node's writes per second. A quiet connection still sends at once, and a Raft frame ends the pause.
 // See journal/scale.md.
 const (
-	pausePerConnection = 150 * time.Microsecond
+	pausePerPeer = 150 * time.Microsecond
 	// minPause is the pause below which a timer costs more than it saves.
 	minPause = time.Millisecond
 	maxPause = 4 * time.Millisecond
@@ -20,9 +20,9 @@ const (
 	unpacedWriteBytes = chunkBytes
 )
 
-// GetWritePause returns the pause after a small write on a node with connectionCount connections.
-func GetWritePause(connectionCount int) time.Duration {
-	if pause := time.Duration(connectionCount) * pausePerConnection; pause >= minPause {
+// GetWritePause returns the pause after a small write on a node that is connected to peerCount others.
+func GetWritePause(peerCount int) time.Duration {
+	if pause := time.Duration(peerCount) * pausePerPeer; pause >= minPause {
 		return min(pause, maxPause)
 	}
 	return 0
@@ -30,7 +30,7 @@ func GetWritePause(connectionCount int) time.Duration {
 
 // pauseWriter lets frames accumulate after a write of byteCount bytes.
 func (c *connection) pauseWriter(byteCount int) {
-	pause := GetWritePause(int(c.link.transport.connectionCount.Load()))
+	pause := GetWritePause(int(c.link.transport.connectedPeerCount.Load()))
 	if pause == 0 || byteCount >= unpacedWriteBytes {
 		return
 	}

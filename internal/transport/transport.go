@@ -71,6 +71,8 @@ type Transport struct {
 	peers atomic.Pointer[map[platform.NodeID]*peer]
 
 	framesSent, bytesSent, framesDropped atomic.Uint64
+	// connectedPeerCount counts the links of laneMain that have a connection.
+	connectedPeerCount atomic.Int64
 	// hasReceived is set when a frame arrives, and cleared by the monitor, which then resets silentTickCount.
 	hasReceived     atomic.Bool
 	silentTickCount atomic.Int64
@@ -86,8 +88,6 @@ type Transport struct {
 
 	mutex       sync.Mutex
 	connections map[*connection]struct{}
-	// connectionCount is len(connections), for readers that do not hold mutex.
-	connectionCount atomic.Int64
 }
 
 // peer is another node.
@@ -240,14 +240,12 @@ func (t *Transport) trackConnection(connection *connection) (untrack func()) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.connections[connection] = struct{}{}
-	t.connectionCount.Store(int64(len(t.connections)))
 	stop := context.AfterFunc(t.ctx, func() { connection.close(net.ErrClosed) })
 	return func() {
 		stop()
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
 		delete(t.connections, connection)
-		t.connectionCount.Store(int64(len(t.connections)))
 	}
 }
 
