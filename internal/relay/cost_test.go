@@ -81,8 +81,8 @@ func startRouters(c *testCluster) (routers []*routing.Router) {
 	return routers
 }
 
-// BenchmarkClusterCosts counts what the routers and relays of a simulated cluster send for 60,000 actions
-// and 60,000 reads a second. It derives the writes from the transport's pauses, and leaves out Raft.
+// BenchmarkClusterCosts counts what the routers and relays of a simulated cluster send for each action
+// and its read. It derives the writes from the transport's pauses, and leaves out Raft.
 func BenchmarkClusterCosts(b *testing.B) {
 	for _, size := range []struct{ nodeCount, machineCount, actionsPerSecond int }{
 		{10, 10, 60_000}, {48, 48, 240_000}, {100, 100, 60_000}, {100, 100, 600_000},
@@ -118,16 +118,21 @@ func measureCosts(b *testing.B, shape clusterShape, actionsPerSecond int) {
 	}
 	isExternal := func(pair nodePair) bool { return c.getMachine(pair.source) != c.getMachine(pair.destination) }
 	var frameCount, writeCount, externalWriteCount, externalSocketCount float64
+	packets := packetCounter{unansweredTimes: map[nodePair]time.Duration{}}
 	c.onSend = func(pair nodePair, _ platform.Service) {
 		if frameCount++; writeTimes[pair] < c.Now() {
 			writeTimes[pair] = max(c.Now(), writeTimes[pair]+transport.GetWritePause(connectionCounts[pair.source]))
 			if writeCount++; isExternal(pair) {
 				externalWriteCount++
+				packets.addWrite(pair, c.Now())
 			}
 		}
 	}
 	runActions()
 	c.onSend = nil
+	for pair := range packets.unansweredTimes {
+		packets.addAcknowledgements(pair, c.Now())
+	}
 	if c.RunFor(time.Second); replyCount != 4*actionCount {
 		b.Fatalf("%d calls were answered, expected %d", replyCount, 4*actionCount)
 	}
@@ -141,4 +146,37 @@ func measureCosts(b *testing.B, shape clusterShape, actionsPerSecond int) {
 	b.ReportMetric(frameCount/actionCount, "frames/action")
 	b.ReportMetric(writeCount/actionCount, "writes/action")
 	b.ReportMetric(externalWriteCount/actionCount, "external-writes/action")
+	b.ReportMetric(packets.count/actionCount, "external-packets/action")
+}
+
+// TCP acknowledges by itself data that nothing answers, and later the transport does too.
+const (
+	tcpAcknowledgeDelay       = 40 * time.Millisecond
+	transportAcknowledgeDelay = 375 * time.Millisecond
+)
+
+// packetCounter estimates the packets of small writes, with their bare acknowledgements.
+type packetCounter struct {
+	count float64
+	// unansweredTimes holds the time of the first write that none in the other direction has followed.
+	unansweredTimes map[nodePair]time.Duration
+}
+
+func (p *packetCounter) addWrite(pair nodePair, now time.Duration) {
+	p.count++
+	p.addAcknowledgements(nodePair{pair.destination, pair.source}, now)
+	if startTime, exists := p.unansweredTimes[pair]; !exists || now-startTime >= transportAcknowledgeDelay {
+		p.addAcknowledgements(pair, now)
+		p.unansweredTimes[pair] = now
+	}
+}
+
+func (p *packetCounter) addAcknowledgements(pair nodePair, now time.Duration) {
+	switch startTime, exists := p.unansweredTimes[pair]; {
+	case exists && now-startTime >= transportAcknowledgeDelay:
+		p.count += 3 // TCP's, the transport's, and TCP's for the transport's.
+	case exists && now-startTime >= tcpAcknowledgeDelay:
+		p.count++
+	}
+	delete(p.unansweredTimes, pair)
 }

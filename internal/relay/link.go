@@ -10,11 +10,11 @@ import (
 
 // The timeouts of a link, in ticks of 20 ms.
 const (
-	// A relay acknowledges within 40 ms and is avoided after 120 ms. A message's destination has 160 and
+	// A relay acknowledges within 100 ms and is avoided after 180 ms. A message's destination has 200 and
 	// 300 ms: a detour rarely helps there, and a later acknowledgement more often finds a frame to share.
-	relayAcknowledgeTickCount       = 2
-	relayTimeoutTickCount           = 6
-	destinationAcknowledgeTickCount = 8
+	relayAcknowledgeTickCount       = 5
+	relayTimeoutTickCount           = 9
+	destinationAcknowledgeTickCount = 10
 	destinationTimeoutTickCount     = 15
 	// handshakeTickCount extends the timeouts of a link that has never acknowledged.
 	handshakeTickCount = 10

@@ -102,7 +102,7 @@ func TestFailedRelaysOnlyDelayTheFramesOfOtherNodes(t *testing.T) {
 		// needsDirectConnections is set if all the hops of some paths fail.
 		needsDirectConnections bool
 	}{
-		{name: "node", isVictim: func(id platform.NodeID, _ int) bool { return id == 2 }, maxDelay: 140 * time.Millisecond},
+		{name: "node", isVictim: func(id platform.NodeID, _ int) bool { return id == 2 }, maxDelay: 200 * time.Millisecond},
 		{name: "rack", isVictim: func(_ platform.NodeID, machine int) bool { return machine%3 == 0 }, maxDelay: 5 * time.Millisecond},
 		{
 			name: "quarter of each rack", isVictim: func(_ platform.NodeID, machine int) bool { return machine%4 == 0 },
