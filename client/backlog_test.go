@@ -12,7 +12,7 @@ func newTestBacklog(endTime time.Duration) *retryBacklog {
 	backlog := &retryBacklog{budget: retryBudget{tokens: 1e6, capacity: 1e6}}
 	for now := time.Duration(0); now < endTime; now += time.Second / testGrowthPerSecond {
 		backlog.addRetry(retryEntry{time: now}, now, now)
-		backlog.reduceRate(now)
+		backlog.observeAttempt(now, 0, true)
 	}
 	return backlog
 }
@@ -28,22 +28,30 @@ func countAdmittedRetries(backlog *retryBacklog, startTime time.Duration) (retry
 	return retryCount
 }
 
-func TestBacklogRateRisesToGrowthRate(t *testing.T) {
-	const endTime = 10 * time.Second
-	backlog := newTestBacklog(endTime)
-	if retryCount := countAdmittedRetries(backlog, endTime); retryCount < 15 || retryCount > 25 {
-		t.Errorf("%d retries in the first second, expected 15 to 25", retryCount)
-	}
-	if retryCount := countAdmittedRetries(backlog, endTime+time.Minute); retryCount < 100 || retryCount > 110 {
-		t.Errorf("%d retries a second after 1 minute, expected 100 to 110", retryCount)
-	}
-}
-
-func TestBacklogRateIsHalvedBySlowResponse(t *testing.T) {
-	backlog := newTestBacklog(10 * time.Second)
-	backlog.reduceRate(time.Minute)
-	if retryCount := countAdmittedRetries(backlog, time.Minute); retryCount < 50 || retryCount > 65 {
-		t.Errorf("%d retries a second after a slow response, expected 50 to 65", retryCount)
+func TestBacklogRateFollowsMajorityOfRetries(t *testing.T) {
+	now := 10 * time.Second
+	backlog := newTestBacklog(now)
+	for _, phase := range []struct {
+		name                     string
+		windowCount, slowPercent int
+		minCount, maxCount       int
+	}{
+		{name: "outage", minCount: 25, maxCount: 28},
+		{name: "slow minority", windowCount: 10, slowPercent: 40, minCount: 900, maxCount: 1150},
+		{name: "slow majority", windowCount: 30, slowPercent: 60, minCount: 25, maxCount: 28},
+	} {
+		for index := range 100 * phase.windowCount {
+			latency := slowAttemptLatency
+			if index%10 < phase.slowPercent/10 {
+				latency++
+			}
+			backlog.observeAttempt(now, latency, false)
+			now += drainWindow / 100
+		}
+		if retryCount := countAdmittedRetries(backlog, now); retryCount < phase.minCount || retryCount > phase.maxCount {
+			t.Errorf("%s: %d retries a second, expected %d to %d", phase.name, retryCount, phase.minCount, phase.maxCount)
+		}
+		now += time.Second
 	}
 }
 

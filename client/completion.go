@@ -71,8 +71,8 @@ func (c *Client) matchResponses(source *link, batch []byte, completions []comple
 			continue
 		}
 		class := getCodeClass(failure.GetCode())
-		if class == classNoResult || now-answered.sendTime > slowAttemptLatency {
-			c.backlog.reduceRate(now)
+		if answered.backlogEndTime != 0 {
+			c.backlog.observeAttempt(now, now-answered.sendTime, class == classNoResult)
 		}
 		if class == classNoResult && c.scheduleRetry(answered, now, failure, responses.Bytes) {
 			continue
