@@ -2,9 +2,9 @@ package node
 
 import (
 	"os"
-	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"time"
 
 	"github.com/dovetailforge/meridian/internal/hugepage"
 )
@@ -17,24 +17,22 @@ const (
 	minGCPercent = 20
 	// minPopulatedBytes is the least heap goal whose memory is made resident in advance. An idle node stays below it.
 	minPopulatedBytes = 256 << 20
+	heapPollInterval  = 100 * time.Millisecond
 )
 
-// collectorSettings are the parameters of Go's collector for one size of the live heap.
-//
-// The percentage sets the heap goal. The runtime's memory limit is above that and only catches a sudden growth: near the
-// limit, the runtime returns free pages to the kernel in every cycle, and the apply queues then fault them in again.
-type collectorSettings struct{ gcPercent, memoryLimitBytes int64 }
-
-func (b memoryBudget) getCollectorSettings(liveBytes int64) collectorSettings {
-	percent := min(max((b.heapGoalBytes-liveBytes)*100/max(liveBytes, 1), minGCPercent), maxGCPercent)
-	return collectorSettings{gcPercent: percent, memoryLimitBytes: max(b.runtimeBytes, liveBytes*(100+2*minGCPercent)/100)}
+// getGCPercent returns the growth of a live heap of liveBytes at which the next collection ends.
+func (b memoryBudget) getGCPercent(liveBytes int64) int64 {
+	return min(max((b.heapGoalBytes-liveBytes)*100/max(liveBytes, 1), minGCPercent), maxGCPercent)
 }
 
-// configureCollector adapts the collector to the live heap for the life of the process, unless the environment
-// variable GOGC or GOMEMLIMIT is set.
+// configureCollector keeps the heap goal within the budget for the life of the process, unless the environment
+// variable GOGC is set.
+//
+// It does not use the runtime's memory limit. Near that limit the runtime returns free pages to the kernel in every
+// cycle, and the apply queues then fault them in again.
 func (b memoryBudget) configureCollector() {
-	heap := hugepage.Enable(b.runtimeBytes)
-	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
+	heap := hugepage.Enable(b.limitBytes)
+	if os.Getenv("GOGC") != "" {
 		return
 	}
 	goals := make(chan int64, 1)
@@ -46,30 +44,19 @@ func (b memoryBudget) configureCollector() {
 	go b.adaptCollector(goals)
 }
 
-// adaptCollector updates the settings after each collection, and offers the new heap goal to goals.
+// adaptCollector follows the size of the live heap, and offers each heap goal to goals.
 func (b memoryBudget) adaptCollector(goals chan<- int64) {
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	for previous := (collectorSettings{}); ; waitForCollection() {
+	for percent := int64(0); ; time.Sleep(heapPollInterval) {
 		metrics.Read(samples)
 		liveBytes := int64(samples[0].Value.Uint64())
-		settings := b.getCollectorSettings(liveBytes)
-		// Each of these calls stops all goroutines.
-		if settings.gcPercent != previous.gcPercent {
-			debug.SetGCPercent(int(settings.gcPercent))
+		// SetGCPercent stops all goroutines.
+		if next := b.getGCPercent(liveBytes); next != percent {
+			percent = next
+			debug.SetGCPercent(int(percent))
 		}
-		if settings.memoryLimitBytes != previous.memoryLimitBytes {
-			debug.SetMemoryLimit(settings.memoryLimitBytes)
-		}
-		previous = settings
-		if goalBytes := liveBytes * (100 + settings.gcPercent) / 100; goalBytes >= minPopulatedBytes && len(goals) == 0 {
+		if goalBytes := liveBytes * (100 + percent) / 100; goalBytes >= minPopulatedBytes && len(goals) == 0 {
 			goals <- goalBytes
 		}
 	}
-}
-
-func waitForCollection() {
-	collected := make(chan struct{})
-	// The next collection frees this object. It holds a pointer so that it has an allocation of its own.
-	runtime.AddCleanup(new(*byte), func(done chan struct{}) { close(done) }, collected)
-	<-collected
 }

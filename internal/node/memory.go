@@ -12,15 +12,14 @@ const (
 type memoryBudget struct {
 	residentBytes, storeCacheBytes, historyCacheBytes int64
 	// heapGoalBytes is the size of the heap at which a collection ends. It leaves room for fragmentation, stacks and
-	// the runtime's metadata, which runtimeBytes includes.
+	// the runtime's metadata, and for the store's cache, which is outside the Go heap in a build with cgo.
 	heapGoalBytes int64
-	// runtimeBytes leaves room for the store's cache, which is outside the Go heap in a build with cgo.
-	runtimeBytes int64
+	limitBytes    int64
 }
 
 func newMemoryBudget(limitBytes int64) memoryBudget {
 	return memoryBudget{
 		residentBytes: limitBytes * 45 / 100, storeCacheBytes: limitBytes / 32, historyCacheBytes: limitBytes / 64,
-		heapGoalBytes: limitBytes * 27 / 32, runtimeBytes: limitBytes * 31 / 32,
+		heapGoalBytes: limitBytes * 13 / 16, limitBytes: limitBytes,
 	}
 }

@@ -4,15 +4,11 @@ import (
 	"testing"
 )
 
-func TestCollectorSettingsFollowTheLiveHeap(t *testing.T) {
+func TestGCPercentFollowsTheLiveHeap(t *testing.T) {
 	budget := newMemoryBudget(DefaultMemoryLimitBytes)
-	for liveBytes, expected := range map[int64]collectorSettings{
-		0:          {gcPercent: 400, memoryLimitBytes: 3968 << 20},
-		2304 << 20: {gcPercent: 50, memoryLimitBytes: 3968 << 20},
-		5 << 30:    {gcPercent: 20, memoryLimitBytes: 7 << 30},
-	} {
-		if settings := budget.getCollectorSettings(liveBytes); settings != expected {
-			t.Errorf("settings %+v for a live heap of %d bytes, expected %+v", settings, liveBytes, expected)
+	for liveBytes, expected := range map[int64]int64{0: 400, 1664 << 20: 100, 2560 << 20: 30, 5 << 30: 20} {
+		if percent := budget.getGCPercent(liveBytes); percent != expected {
+			t.Errorf("%d%% for a live heap of %d bytes, expected %d%%", percent, liveBytes, expected)
 		}
 	}
 }
