@@ -10,6 +10,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/dovetailforge/meridian/internal/command"
 	"github.com/dovetailforge/meridian/internal/pacing"
 	"github.com/dovetailforge/meridian/internal/platform"
@@ -252,7 +254,7 @@ func (l *Log) dropSegment(number uint64, digest []byte) error {
 
 // openSegmentFile opens the local file of a segment, or else its object.
 func (l *Log) openSegmentFile(number uint64) (segmentFile, error) {
-	file, err := l.directory.openFile(makeSegmentName(number))
+	file, err := l.directory.openFile(makeSegmentName(number), vfs.RandomReadsOption)
 	if !errors.Is(err, fs.ErrNotExist) {
 		return file, err
 	}
@@ -292,3 +294,5 @@ func (s archivedSegment) ReadAt(buffer []byte, offset int64) (int, error) {
 }
 
 func (archivedSegment) Close() error { return nil }
+
+func (archivedSegment) Prefetch(_, _ int64) error { return nil }

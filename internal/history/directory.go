@@ -72,8 +72,8 @@ func (d directory) listNames() ([]string, error) {
 }
 
 // openFile opens a file that must exist.
-func (d directory) openFile(name string) (vfs.File, error) {
-	file, err := d.fs.Open(d.getPath(name))
+func (d directory) openFile(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := d.fs.Open(d.getPath(name), options...)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%w: %w", err, platform.ErrCorrupt)
 	}

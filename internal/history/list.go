@@ -2,6 +2,7 @@ package history
 
 import (
 	"slices"
+	"time"
 
 	pb "github.com/dovetailforge/meridian/api/meridian/v1"
 )
@@ -10,6 +11,13 @@ import (
 const (
 	maxExaminedCount = 20_000
 	maxListBytes     = 512 << 10
+)
+
+const (
+	// maxReadAheadCount bounds the records whose pages List requests from the disk at once.
+	maxReadAheadCount = 64
+	// minDiskReadDuration separates a read of the disk from one of the page cache.
+	minDiskReadDuration = 60 * time.Microsecond
 )
 
 // Selection describes the records that List returns.
@@ -44,7 +52,9 @@ type lister struct {
 	listing       Listing
 	bodies        []byte
 	examinedCount int
-	err           error
+	// pending holds addresses that are not examined yet, and that the listing needs if all are accepted.
+	pending []recordAddress
+	err     error
 }
 
 // List returns the newest committed records of selection.
@@ -53,15 +63,42 @@ func (v *View) List(selection Selection) (Listing, error) {
 	if err != nil {
 		return Listing{}, v.log.reportError(err)
 	}
-	state := lister{Selection: selection, reader: v.newPageReader(pageBytes)}
+	state := lister{Selection: selection, reader: v.newPageReader(pageBytes), pending: make([]recordAddress, 0, min(selection.Limit, maxReadAheadCount))}
 	defer state.reader.release()
-	if err = v.visitKey(selection.Index, posting{selection.Key, bound}, &state.MinTimestamp, state.examineRecord); err == nil {
+	if err = v.visitKey(selection.Index, posting{selection.Key, bound}, &state.MinTimestamp, state.addAddress); err == nil {
+		state.examinePending()
 		err = state.err
 	}
 	if entries := state.listing.Entries; len(entries) == state.Limit {
 		state.listing.Next = &entries[len(entries)-1].Position
 	}
 	return state.listing, v.log.reportError(err)
+}
+
+// addAddress reports whether the search has to go on.
+func (l *lister) addAddress(address recordAddress) bool {
+	l.pending = append(l.pending, address)
+	return len(l.pending) < min(l.Limit-len(l.listing.Entries), maxReadAheadCount) || l.examinePending()
+}
+
+// examinePending reports whether the search has to go on. A player's records are in different pages, and once one
+// of them is not cached, the older ones are not either. Their reads then overlap instead of taking turns.
+func (l *lister) examinePending() bool {
+	log, addresses, isPrefetched := l.reader.view.log, l.pending, false
+	l.pending = l.pending[:0]
+	for index, address := range addresses {
+		startTime := log.runtime.MonotonicTime()
+		if !l.examineRecord(address) {
+			return false
+		}
+		if !isPrefetched && log.runtime.MonotonicTime()-startTime > minDiskReadDuration {
+			isPrefetched = true
+			for _, older := range addresses[index+1:] {
+				l.reader.prefetchPage(older.getPageNumber())
+			}
+		}
+	}
+	return true
 }
 
 // examineRecord reports whether the search has to go on.

@@ -64,6 +64,13 @@ func (r *pageReader) readPage(number uint64) (page, error) {
 	return decodePage(r.window[(number-r.windowPage)*pageBytes:][:pageBytes], number)
 }
 
+// prefetchPage starts to read the page with number from the disk, if it is in a file.
+func (r *pageReader) prefetchPage(number uint64) {
+	if number < r.view.buffers[0].firstPage {
+		r.view.log.segments.prefetchPage(number)
+	}
+}
+
 // visitEntries calls visit for the records that start in current, the page with number, and that
 // isSelected accepts.
 func (r *pageReader) visitEntries(number uint64, current page, isSelected func(recordAddress, *frame) bool, visit func(recordAddress, Entry) error) error {

@@ -9,12 +9,13 @@ import (
 )
 
 // maxOpenSegmentCount bounds the segment files that a log keeps open for reading.
-const maxOpenSegmentCount = 16
+const maxOpenSegmentCount = 64
 
 // segmentFile is the content of a segment, wherever it is stored.
 type segmentFile interface {
 	io.ReaderAt
 	io.Closer
+	Prefetch(offset, length int64) error
 }
 
 // openSegment is a segmentFile that is closed when its last reference is released.
@@ -53,6 +54,14 @@ func (r *segmentReader) readPages(buffer []byte, firstPage uint64) error {
 		return fmt.Errorf("%s: %w", makeSegmentName(number), err)
 	}
 	return nil
+}
+
+// prefetchPage is a hint, so it leaves any error to readPages.
+func (r *segmentReader) prefetchPage(number uint64) {
+	if segment, err := r.acquireSegment(number / r.pagesPerSegment); err == nil {
+		_ = segment.file.Prefetch(int64(number%r.pagesPerSegment)*pageBytes, pageBytes)
+		segment.release()
+	}
 }
 
 func (r *segmentReader) acquireSegment(number uint64) (*openSegment, error) {
