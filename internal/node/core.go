@@ -84,6 +84,7 @@ type Core struct {
 func OpenCore(options CoreOptions) (_ *Core, err error) {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	options.Shards.MemoryPool = shardserver.NewMemoryPool(options.ResidentBytes)
+	options.Shards.QueryLimiter = new(shardserver.QueryLimiter)
 	c := &Core{options: options, machines: map[command.ShardID]*shardMachine{}}
 	c.agent = topology.NewAgent(topology.Options{
 		NodeID: options.NodeID, Location: options.Location, Runtime: options.Runtime, Network: options.Network, FS: options.FS,

@@ -72,7 +72,10 @@ func (s *Server) captureSource() query.Source {
 
 // runQueries answers calls from source in the background, and then closes source.
 func (s *Server) runQueries(source query.Source, calls ...routing.Call) {
-	s.runInBackground(func() {
+	s.backgroundCount.Add(1)
+	s.options.QueryLimiter.startQuery(s.options.Runtime, func() {
+		defer s.backgroundCount.Add(-1)
+		defer s.recoverFailedRead()
 		defer source.History.Close()
 		if snapshot, isSnapshot := source.Rows.(interface{ Close() error }); isSnapshot {
 			defer snapshot.Close()

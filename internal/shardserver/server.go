@@ -40,6 +40,8 @@ type Options struct {
 	MemoryLimitBytes func() int64
 	// MemoryPool, if set, lets a replica exceed that share.
 	MemoryPool *MemoryPool
+	// QueryLimiter is shared by the replicas of a node. It may be nil.
+	QueryLimiter *QueryLimiter
 	// History holds the sizes and the cache of each history log. The server sets its other fields.
 	History history.Options
 	Logger  *slog.Logger
