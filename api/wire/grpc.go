@@ -11,7 +11,8 @@ import (
 type encodedMessage struct{ bytes []byte }
 
 type generatedMessage interface {
-	MarshalVT() ([]byte, error)
+	SizeVT() int
+	MarshalToSizedBufferVT([]byte) (int, error)
 	UnmarshalVT([]byte) error
 }
 
@@ -30,13 +31,24 @@ func (Codec) Marshal(value any) (mem.BufferSlice, error) {
 	case *encodedMessage:
 		return mem.BufferSlice{mem.Copy(message.bytes, mem.DefaultBufferPool())}, nil
 	case generatedMessage:
-		encoded, err = message.MarshalVT()
+		return marshalGenerated(message)
 	case proto.Message:
 		encoded, err = proto.Marshal(message)
 	default:
 		err = fmt.Errorf("marshal %T: not a protobuf message", value)
 	}
 	return mem.BufferSlice{mem.SliceBuffer(encoded)}, err
+}
+
+// marshalGenerated encodes a large message into a buffer that gRPC reuses once it has been sent.
+func marshalGenerated(message generatedMessage) (mem.BufferSlice, error) {
+	size, pool := message.SizeVT(), mem.DefaultBufferPool()
+	if mem.IsBelowBufferPoolingThreshold(size) {
+		pool = mem.NopBufferPool{}
+	}
+	buffer := pool.Get(size)
+	_, err := message.MarshalToSizedBufferVT(*buffer)
+	return mem.BufferSlice{mem.NewBuffer(buffer, pool)}, err
 }
 
 // Unmarshal implements encoding.CodecV2.
