@@ -38,6 +38,14 @@ func AppendString(buffer []byte, value string) []byte {
 	return append(AppendUint(buffer, uint64(len(value))), value...)
 }
 
+// AppendSection appends what appendContent appends, after its length as 4 little-endian bytes.
+func AppendSection(buffer []byte, appendContent func([]byte) []byte) []byte {
+	start := len(buffer)
+	buffer = appendContent(binary.LittleEndian.AppendUint32(buffer, 0))
+	binary.LittleEndian.PutUint32(buffer[start:], uint32(len(buffer)-start-4))
+	return buffer
+}
+
 // Reader decodes what the Append functions wrote. After a failure every method returns a zero value
 // and Err returns ErrMalformed, so a caller checks Err once, at the end.
 type Reader struct {
@@ -104,6 +112,17 @@ func (r *Reader) Fixed64() uint64 {
 	}
 	return 0
 }
+
+// Fixed32 reads 4 little-endian bytes.
+func (r *Reader) Fixed32() uint32 {
+	if data := r.Raw(4); len(data) == 4 {
+		return binary.LittleEndian.Uint32(data)
+	}
+	return 0
+}
+
+// Section reads the content that AppendSection wrote.
+func (r *Reader) Section() []byte { return r.Raw(int(r.Fixed32())) }
 
 // Count reads the length of a list whose elements take at least one byte each, so that malformed
 // input cannot cause a large allocation.

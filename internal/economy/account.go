@@ -111,8 +111,10 @@ func (a account) evictTrees() {
 }
 
 // AppendKey implements writeback.Row.
-func (a *accountState) AppendKey(buffer []byte) []byte {
-	return binary.BigEndian.AppendUint64(rows.AppendPrefix(buffer, command.AccountSlot(a.id), accountTable), a.id)
+func (a *accountState) AppendKey(buffer []byte) []byte { return appendAccountKey(buffer, a.id) }
+
+func appendAccountKey(buffer []byte, accountID uint64) []byte {
+	return binary.BigEndian.AppendUint64(rows.AppendPrefix(buffer, command.AccountSlot(accountID), accountTable), accountID)
 }
 
 // AppendValue implements writeback.Row. An empty account is not stored.
@@ -121,7 +123,11 @@ func (a *accountState) AppendValue(buffer []byte, pages *paged.Store) []byte {
 	if a.isEmpty() {
 		return buffer
 	}
-	buffer = append(buffer, formatVersion)
+	return pages.GetTree(&a.index).Append(pages.GetTree(&a.items).Append(a.appendScalars(append(buffer, formatVersion))))
+}
+
+// appendScalars appends the stored fields other than the trees, in less than 128 bytes.
+func (a *accountState) appendScalars(buffer []byte) []byte {
 	for _, flag := range [...]bool{a.isFrozen, a.coversAll, a.hasLinks} {
 		buffer = codec.AppendBool(buffer, flag)
 	}
@@ -131,16 +137,20 @@ func (a *accountState) AppendValue(buffer []byte, pages *paged.Store) []byte {
 	} {
 		buffer = codec.AppendUint(buffer, value)
 	}
-	return pages.GetTree(&a.index).Append(pages.GetTree(&a.items).Append(buffer))
+	return buffer
 }
 
 func (a account) readValue(reader *codec.Reader) {
+	a.readScalars(reader)
+	a.getItems().Read(reader)
+	a.getIndex().Read(reader)
+}
+
+func (a *accountState) readScalars(reader *codec.Reader) {
 	a.isFrozen, a.coversAll, a.hasLinks = reader.Bool(), reader.Bool(), reader.Bool()
 	a.epoch, a.session = reader.Uint(), command.Session{Location: reader.Uint(), Incarnation: reader.Uint()}
 	a.marketBalance, a.otherWalletCount = int64(reader.Uint()), uint32(reader.Uint())
 	a.itemCount, a.coveredItemCount, a.inventoryVersion = reader.Uint(), reader.Uint(), reader.Uint()
-	a.getItems().Read(reader)
-	a.getIndex().Read(reader)
 }
 
 // findEntry returns the position of key in the index, or that at which it would be inserted.

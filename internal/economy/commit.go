@@ -41,6 +41,9 @@ func (e *Economy) Commit(
 			local.account.inventoryVersion++
 		}
 	}
+	if e.delta.isRecording {
+		e.recordCommit(c, plan)
+	}
 	return deliveredItemID
 }
 

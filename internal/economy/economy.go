@@ -69,6 +69,7 @@ type Economy struct {
 	fences       hashtable.Table[hashtable.ID, *fence]
 	supply       supplyCounters
 	held         heldRows
+	delta        deltaRecorder
 
 	evaluator evaluator
 	committer committer
@@ -127,5 +128,6 @@ func (e *Economy) WriteCheckpoint() (complete bool) { return e.tracker.WriteChec
 func (e *Economy) EndCheckpoint() {
 	e.tracker.EndCheckpoint()
 	e.prefetched.invalidate()
+	e.delta.recordsLoads = false
 	e.supply.evictBlocks()
 }

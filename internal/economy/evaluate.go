@@ -46,7 +46,7 @@ func (e *Economy) Evaluate(c *command.Command, plan *Plan) (Verdict, *meridianv1
 	err := v.checkGuards()
 	for _, counter := range v.counters {
 		if err == nil {
-			counter.confirmIDs(e.tracker)
+			e.confirmIDs(counter)
 		}
 		counter.tentativeCount = 0
 	}
@@ -238,7 +238,7 @@ func (v *evaluator) addStep(effectType meridianv1.EffectType, legIndex, operatio
 
 // proposeItemIDs returns the first of idCount new IDs from the slot of a leg, as the result of operation.
 func (v *evaluator) proposeItemIDs(legIndex, operation int32, idCount int) uint64 {
-	counter := v.economy.getItemCounter(v.plan.legs[legIndex].accountID)
+	counter := v.economy.getItemCounter(command.AccountSlot(v.plan.legs[legIndex].accountID))
 	if counter.tentativeCount == 0 {
 		v.counters = append(v.counters, counter)
 	}

@@ -1,6 +1,7 @@
 package economy
 
 import (
+	"cmp"
 	"encoding/binary"
 	"maps"
 	"slices"
@@ -123,13 +124,20 @@ func (a account) getLeaseStatus() sessionStatus {
 // FenceSessions records that the incarnations of location up to opened have opened, and starts draining
 // those up to revoked. Values below earlier ones have no effect.
 func (e *Economy) FenceSessions(location, opened, revoked uint64) {
+	known := cmp.Or(e.findFence(location), &fence{})
+	e.setFence(location, max(known.opened, opened), max(known.draining, revoked), known.revoked)
+}
+
+func (e *Economy) setFence(location, opened, draining, revoked uint64) {
 	changed := e.findFence(location)
 	if changed == nil {
 		changed = &fence{location: location}
 		e.fences.Set(hashtable.ID(location), changed)
 	}
 	e.tracker.Modify(&changed.state, changed, 0)
-	changed.opened, changed.draining = max(changed.opened, opened), max(changed.draining, revoked)
+	if changed.opened, changed.draining, changed.revoked = opened, draining, revoked; e.delta.isRecording {
+		e.delta.fences = codec.AppendBytes(e.delta.fences, changed.AppendValue(nil, nil))
+	}
 }
 
 // ListOpenSessions returns, in location order, the latest session of each location unless it is draining
@@ -161,7 +169,6 @@ func (e *Economy) CompleteRevocation(location uint64) (revoked uint64) {
 			return 0
 		}
 	}
-	e.tracker.Modify(&changed.state, changed, 0)
-	changed.revoked = changed.draining
+	e.setFence(location, changed.opened, changed.draining, changed.draining)
 	return changed.revoked
 }

@@ -37,13 +37,18 @@ func (c *itemCounter) proposeIDs(idCount int) uint64 {
 	return firstID
 }
 
-func (c *itemCounter) confirmIDs(tracker *paged.Tracker) {
-	tracker.Modify(&c.state, c, 0)
-	c.assignedCount, c.tentativeCount = c.assignedCount+uint64(c.tentativeCount), 0
+func (e *Economy) confirmIDs(counter *itemCounter) {
+	e.setItemCounter(counter, counter.assignedCount+uint64(counter.tentativeCount))
 }
 
-func (e *Economy) getItemCounter(accountID uint64) *itemCounter {
-	slot := command.AccountSlot(accountID)
+func (e *Economy) setItemCounter(counter *itemCounter, assignedCount uint64) {
+	e.tracker.Modify(&counter.state, counter, 0)
+	if counter.assignedCount, counter.tentativeCount = assignedCount, 0; e.delta.isRecording {
+		e.delta.itemCounters = codec.AppendUint(codec.AppendUint(e.delta.itemCounters, uint64(counter.slot)), assignedCount)
+	}
+}
+
+func (e *Economy) getItemCounter(slot command.Slot) *itemCounter {
 	counter := &e.itemCounters[slot-e.slots.First]
 	if !counter.isLoaded {
 		counter.slot, counter.isLoaded = slot, true

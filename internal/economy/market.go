@@ -118,9 +118,9 @@ func (m *committer) addMarketMoneyEffect(local *leg, commodity uint32, change in
 
 // deliverStack creates a top-level stack of goods from a book, and returns its ID.
 func (m *committer) deliverStack(local *leg, commodity uint32, quantity int64) uint64 {
-	counter := m.economy.getItemCounter(local.accountID)
+	counter := m.economy.getItemCounter(command.AccountSlot(local.accountID))
 	stack := Item{ID: counter.proposeIDs(1), Version: 1, Quantity: quantity, Type: commodity}
-	counter.confirmIDs(m.economy.tracker)
+	m.economy.confirmIDs(counter)
 	local.account.receiveItem(&stack, local.isLeased)
 	m.economy.supply.addItemID(stack.ID)
 	m.addItemEffect(meridianv1.EffectType_EFFECT_TYPE_ITEM_FROM_MARKET, local, &stack).Commodity = commodity

@@ -30,7 +30,7 @@ func (e *Economy) Prefetch(accountID uint64) {
 		return
 	}
 	if invalidationCount, isCached := e.prefetched.beginLoad(accountID); !isCached {
-		value, _ := e.reader.Get((&accountState{id: accountID}).AppendKey(nil), nil)
+		value, _ := e.reader.Get(appendAccountKey(nil, accountID), nil)
 		e.prefetched.add(accountID, value, invalidationCount)
 	}
 }

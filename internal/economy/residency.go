@@ -54,18 +54,31 @@ func (e *Economy) getAccount(accountID uint64) account {
 	return account{resident, e}
 }
 
+// findOrAdmitAccount is getAccount, but does not count as a use.
+func (e *Economy) findOrAdmitAccount(accountID uint64) account {
+	if resident := e.accounts.get(accountID); resident != nil {
+		return account{resident, e}
+	}
+	return e.admitAccount(accountID)
+}
+
 func (e *Economy) admitAccount(accountID uint64) account {
-	address := e.accountAllocator.Allocate(1).Address
-	loaded := account{e.accountAllocator.GetElement(address, 0), e}
-	loaded.initialize(accountID)
-	loaded.address = address
 	value, isPrefetched := e.prefetched.take(accountID)
 	if !isPrefetched {
-		e.loadedKey = loaded.AppendKey(e.loadedKey[:0])
+		e.loadedKey = appendAccountKey(e.loadedKey[:0], accountID)
 		e.loadedValue, _ = e.reader.Get(e.loadedKey, e.loadedValue[:0])
 		value = e.loadedValue
 	}
-	if len(value) > 0 {
+	e.recordLoad(accountID, value)
+	return e.admitRow(accountID, value)
+}
+
+// admitRow makes accountID resident, given its row, which is empty if none is stored.
+func (e *Economy) admitRow(accountID uint64, value []byte) account {
+	address := e.accountAllocator.Allocate(1).Address
+	loaded := account{e.accountAllocator.GetElement(address, 0), e}
+	loaded.initialize(accountID)
+	if loaded.address = address; len(value) > 0 {
 		if err := decodeValue(value, loaded.readValue); err != nil {
 			panicCorrupt(fmt.Errorf("row of account %d: %w", accountID, err))
 		}

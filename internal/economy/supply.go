@@ -134,6 +134,9 @@ type supplyCounters struct {
 	tracker     *paged.Tracker
 	blocks      hashtable.Table[supplyBlockID, *supplyBlock]
 	digest      digestRow
+	// delta has the changes since Economy.ResetDelta, if isRecording.
+	delta                         []byte
+	isRecording, hasDigestChanged bool
 }
 
 func (s *supplyCounters) open(reader rows.Reader, tracker *paged.Tracker) error {
@@ -158,7 +161,9 @@ func (s *supplyCounters) modifyBlock(id supplyBlockID) *supplyBlock {
 }
 
 func (s *supplyCounters) addChange(change supplyChange) {
-	s.changes[s.changeCount] = change
+	if s.changes[s.changeCount] = change; s.isRecording {
+		s.recordChange(&change)
+	}
 	if s.changeCount++; s.changeCount == maxSupplyChangeCount {
 		s.flushChanges()
 	}
@@ -186,15 +191,20 @@ func (s *supplyCounters) flushChanges() {
 	s.changeCount = 0
 }
 
+func (s *supplyCounters) modifyDigest() *digestRow {
+	if s.hasDigestChanged = true; !s.tracker.IsModified(&s.digest.state) {
+		s.tracker.Modify(&s.digest.state, &s.digest, 0)
+	}
+	return &s.digest
+}
+
 func (s *supplyCounters) addItemID(itemID uint64) {
-	s.tracker.Modify(&s.digest.state, &s.digest, 0)
-	s.digest.Count++
+	s.modifyDigest().Count++
 	s.digest.HashSum += HashItemID(itemID)
 }
 
 func (s *supplyCounters) removeItemID(itemID uint64) {
-	s.tracker.Modify(&s.digest.state, &s.digest, 0)
-	s.digest.Count--
+	s.modifyDigest().Count--
 	s.digest.HashSum -= HashItemID(itemID)
 }
 
@@ -220,8 +230,7 @@ func (e *Economy) ResetTotals() {
 	for _, id := range ids {
 		clear(e.supply.modifyBlock(id).counters[:])
 	}
-	e.tracker.Modify(&e.supply.digest.state, &e.supply.digest, 0)
-	e.supply.digest.ItemDigest = ItemDigest{}
+	e.supply.modifyDigest().ItemDigest = ItemDigest{}
 }
 
 func scanSupplyBlocks(reader rows.Reader, visit func(*supplyBlock)) error {

@@ -58,10 +58,17 @@ func (e *Economy) Warm(commands []*command.Command) {
 		parts := getUsedParts(c)
 		for _, named := range c.Legs {
 			if e.isLocal(named.Account) {
-				e.accounts.warmEntry(named.Account)
 				legs = append(legs, warmLeg{accountID: named.Account, parts: parts})
 			}
 		}
+	}
+	e.warmAccounts(legs)
+}
+
+// warmAccounts loads the accounts of legs, which it keeps as scratch space.
+func (e *Economy) warmAccounts(legs []warmLeg) {
+	for index := range legs {
+		e.accounts.warmEntry(legs[index].accountID)
 	}
 	for index := range legs {
 		if resident := e.accounts.get(legs[index].accountID); resident != nil {

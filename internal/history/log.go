@@ -64,6 +64,7 @@ type Log struct {
 	hasNewJobs       bool
 	body, compressed []byte
 	requestView      View
+	delta            deltaRecorder
 
 	// jobMutex is held while jobs run, and protects these fields.
 	jobMutex sync.Mutex
@@ -96,8 +97,16 @@ func (l *Log) Append(record *pb.TransactionRecord) {
 		}
 	}
 	address, isLate := l.tail.appendFrame(GetPosition(record), flags, body)
-	if l.indexRecord(record, address, isLate) {
-		l.maxLateness = max(l.maxLateness, l.tail.openPage.maxTimestamp-record.Timestamp)
+	if isLate = l.indexRecord(record, address, isLate); l.delta.isRecording {
+		l.delta.recordFrame(GetPosition(record), flags, body, l.memtable, address)
+	}
+	l.finishAppend(record.Timestamp, isLate)
+}
+
+// finishAppend follows the indexing of a record, which has a posting in indexLate if isLate.
+func (l *Log) finishAppend(timestamp int64, isLate bool) {
+	if isLate {
+		l.maxLateness = max(l.maxLateness, l.tail.openPage.maxTimestamp-timestamp)
 	}
 	if l.memtable.postingCount >= l.freezePostingCount {
 		l.freezeMemtable()

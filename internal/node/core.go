@@ -62,6 +62,9 @@ type CoreOptions struct {
 	OnTopologyChange func(changes *meridianv1.Topology)
 	// MeasureUsage is that of topology.Options.
 	MeasureUsage func(*meridianv1.NodeUsage)
+	// FollowersExecute makes this node's leaders send no deltas. Execution costs a follower over twice as much
+	// (journal/follower-deltas.md), so only the simulator sets it, to compare the replicas after every entry.
+	FollowersExecute bool
 	// WrapOpenMachine lets a test observe the machines.
 	WrapOpenMachine func(replica.OpenMachine) replica.OpenMachine
 }
@@ -98,6 +101,7 @@ func OpenCore(options CoreOptions) (_ *Core, err error) {
 		NodeID: options.NodeID, Runtime: options.Runtime, Network: c.relay, TickInterval: options.RouterTickInterval,
 	}, state.BuildSlotMap())
 	c.applyTopology(state, state.Topology)
+	options.Network.Handle(platform.ServiceDelta, c.receiveDelta)
 
 	var isWaitingForSpace func() bool
 	if c.machineFS = options.FS; options.MachineFS != nil {
@@ -198,6 +202,9 @@ func (c *Core) openMachine(id replica.GroupID, directory string, genesis []byte,
 	options := c.options.Shards
 	options.Runtime, options.FS, options.Logger = c.options.Runtime, c.machineFS, c.options.Logger
 	options.Packets, options.MemoryLimitBytes, options.OnSplit = c.router, c.getReplicaMemoryLimit, c.createChild
+	if !c.options.FollowersExecute {
+		options.Followers = (*followerLink)(c)
+	}
 	server, checkpoint, err := shardserver.Open(options, id, directory, genesis, group)
 	if err != nil {
 		return nil, checkpoint, err

@@ -18,12 +18,17 @@ func (s *Shard) handOff(f *fragment) {
 }
 
 // executeOnBook runs a command on a local book, and leaves its view, or its outcome and effects, in scratch.
-func (s *Shard) executeOnBook(c *command.Command, transactionID uint64, timestamp, creditLimit int64) *meridianv1.Error {
+func (s *Shard) executeOnBook(f *fragment, transactionID uint64, timestamp, creditLimit int64) *meridianv1.Error {
+	c := &f.command
 	if c.Type == command.TypeRead {
 		s.market.Read(c, &s.scratch.bookView)
 		return nil
 	}
-	return s.market.Execute(c, transactionID, timestamp, creditLimit, &s.scratch.outcome, &s.scratch.effects)
+	refusal := s.market.Execute(c, transactionID, timestamp, creditLimit, &s.scratch.outcome, &s.scratch.effects)
+	if refusal == nil {
+		s.recordBookChange(bookChangeExecute, f.encoded, int64(transactionID), timestamp, creditLimit)
+	}
+	return refusal
 }
 
 // readHandoffHeader reads what precedes the command in a messageHandoff.
@@ -45,7 +50,7 @@ func (s *Shard) handleHandoff(transactionID uint64, reader *codec.Reader) {
 	}
 	timestamp := s.clock.IssueTimestamp()
 	s.scratch.effects.Reset()
-	if refusal := s.executeOnBook(c, transactionID, timestamp, creditLimit); refusal != nil {
+	if refusal := s.executeOnBook(f, transactionID, timestamp, creditLimit); refusal != nil {
 		s.sendRefusal(transactionID, refusal)
 		return
 	}
@@ -102,6 +107,7 @@ func (s *Shard) expireOrders() {
 		return
 	}
 	s.scratch.effects.Reset()
+	s.recordBookChange(bookChangeExpire, nil, s.clock.WallTime())
 	if s.market.ExpireOrders(s.clock.WallTime(), &s.scratch.effects) {
 		s.recordOwnTransaction(kindExpiry)
 	}

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -73,6 +74,7 @@ func (s *Shard) AppendState(buffer []byte) []byte {
 		buffer = appendUints(buffer, uint64(fence.source), fence.location, fence.opened, fence.revoked)
 	}
 	buffer = codec.AppendUint(buffer, uint64(s.fragments.Len()))
+	s.warmFragments()
 	for f := s.reserved.first; f != nil; f = f.next {
 		buffer = s.appendFragment(buffer, f)
 	}
@@ -88,6 +90,14 @@ func (s *Shard) readState(stored rows.Reader) (encodedFragments [][]byte, err er
 	if !found {
 		return nil, nil
 	}
+	if encodedFragments, err = s.decodeState(encoded); errors.Is(err, codec.ErrMalformed) {
+		err = fmt.Errorf("%w: %w", platform.ErrCorrupt, err)
+	}
+	return encodedFragments, err
+}
+
+// decodeState restores what AppendState wrote, except for the fragments, which it returns.
+func (s *Shard) decodeState(encoded []byte) (encodedFragments [][]byte, err error) {
 	reader := codec.NewReader(encoded)
 	if version := reader.Uint(); version != stateFormatVersion {
 		return nil, fmt.Errorf("state format version %d is not the supported version %d", version, stateFormatVersion)
@@ -120,10 +130,7 @@ func (s *Shard) readState(stored rows.Reader) (encodedFragments [][]byte, err er
 	for range reader.Count() {
 		encodedFragments = append(encodedFragments, reader.Bytes())
 	}
-	if err := reader.Err(); err != nil {
-		return nil, fmt.Errorf("%w: %w", platform.ErrCorrupt, err)
-	}
-	return encodedFragments, nil
+	return encodedFragments, reader.Err()
 }
 
 func (s *Shard) appendFragment(buffer []byte, f *fragment) []byte {
@@ -139,6 +146,15 @@ func (s *Shard) appendFragment(buffer []byte, f *fragment) []byte {
 	}
 	s.scratch.payload = encoded
 	return codec.AppendBytes(buffer, encoded)
+}
+
+func (s *Shard) restoreFragments(encodedFragments [][]byte) error {
+	for _, encoded := range encodedFragments {
+		if err := s.restoreFragment(encoded); err != nil {
+			return fmt.Errorf("restore a pending transaction: %w", err)
+		}
+	}
+	return nil
 }
 
 func (s *Shard) restoreFragment(encoded []byte) error {

@@ -82,7 +82,7 @@ func (s *Shard) decideTransaction(f *fragment) {
 	switch {
 	case f.bookShard == s.id:
 		timestamp := s.clock.IssueTimestamp()
-		if refusal := s.executeOnBook(&f.command, f.id, timestamp, f.plan.CreditLimit()); refusal != nil {
+		if refusal := s.executeOnBook(f, f.id, timestamp, f.plan.CreditLimit()); refusal != nil {
 			s.abortTransaction(f, timestamp, refusal)
 			return
 		}

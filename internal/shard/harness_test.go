@@ -58,12 +58,17 @@ func (s *testShard) open(id command.ShardID) {
 
 // restart replaces the shard with one opened from a checkpoint of it.
 func (s *testShard) restart() {
+	s.saveCheckpoint()
+	s.open(s.id)
+}
+
+func (s *testShard) saveCheckpoint() {
 	s.BeginCheckpoint(s.rows)
 	for complete := false; !complete; {
 		complete = s.WriteCheckpoint()
 	}
 	s.rows.Commit()
-	s.open(s.id)
+	s.EndCheckpoint()
 }
 
 func (s *testShard) Append(record *pb.TransactionRecord) {
@@ -78,6 +83,12 @@ func (s *testShard) FindRequest(actor uint64, id command.RequestID) *pb.Transact
 	}
 	return nil
 }
+
+func (*testShard) ResetDelta(bool)                       {}
+func (*testShard) Delta() []byte                         { return nil }
+func (*testShard) ApplyDelta([]byte) error               { return nil }
+func (*testShard) WarmRequest(uint64, command.RequestID) {}
+func (*testShard) WarmTail(int)                          {}
 
 func (s *testShard) Respond(waiter Waiter, response *pb.Response) {
 	if s.cluster.responses[waiter] != nil {

@@ -152,10 +152,11 @@ func (l *Lookahead) warmWindow() {
 			f.plan.Warm()
 		}
 		if s.isCoordinator(f) {
-			s.attempts.Prefetch(getRequestKey(&f.command))
+			s.warmRequest(&f.command)
 		}
 		l.addCommand(&f.command)
 	}
+	s.history.WarmTail(len(l.commands))
 	l.WarmCommands(l.commands)
 	for _, f := range l.resumed {
 		s.queues.WarmEntry(&f.entry)
@@ -184,13 +185,18 @@ func (l *Lookahead) decodeCommands(window []input) {
 			continue
 		}
 		if c := &f.command; next.kind == 0 && (c.Type.IsAction() || c.Type == command.TypeRead) {
-			s.attempts.Prefetch(getRequestKey(c))
+			s.warmRequest(c)
 			if transactionCount++; len(c.Legs) > 1 || c.UsesBook() {
 				s.fragments.Prefetch(hashtable.ID(s.makeTransactionID(transactionCount)))
 			}
 		}
 		l.addCommand(&f.command)
 	}
+}
+
+func (s *Shard) warmRequest(c *command.Command) {
+	s.attempts.Prefetch(getRequestKey(c))
+	s.history.WarmRequest(c.Actor, c.RequestID)
 }
 
 func (l *Lookahead) addCommand(c *command.Command) {
@@ -206,4 +212,20 @@ func (l *Lookahead) addCommand(c *command.Command) {
 func (l *Lookahead) WarmCommands(commands []*command.Command) {
 	l.shard.market.Warm(commands)
 	l.shard.economy.Warm(commands)
+}
+
+// warmFragments loads what AppendState reads of the pending fragments.
+func (s *Shard) warmFragments() {
+	for _, f := range s.fragments.All() {
+		cpucache.Prefetch(f)
+	}
+	for _, f := range s.fragments.All() {
+		cpucache.PrefetchSlice(f.encoded)
+		if cpucache.PrefetchSlice(f.participants); f.reserved {
+			cpucache.Prefetch(f.plan)
+		}
+	}
+	for f := s.reserved.first; f != nil; f = f.next {
+		f.plan.Warm()
+	}
 }

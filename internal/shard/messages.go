@@ -67,6 +67,7 @@ func readMessageHeader(reader *codec.Reader) (kind messageType, subject uint64, 
 
 func (s *Shard) applyMessage(source command.ShardID, message []byte) {
 	s.lookahead.advanceTo(message)
+	s.delta.inputCount++
 	reader := codec.NewReader(message)
 	kind, subject, timestamp := readMessageHeader(&reader)
 	s.clock.Observe(timestamp)

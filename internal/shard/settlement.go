@@ -43,6 +43,7 @@ func (s *Shard) commitSettlement(f *fragment, votes [][]byte, timestamp int64) {
 	c := &f.command
 	s.scratch.amounts = economy.AcceptedMoney(c, f.plan, votes, s.scratch.amounts[:0])
 	s.market.CommitSettlement(c, s.scratch.amounts, &s.scratch.effects)
+	s.recordBookChange(bookChangeSettle, f.encoded, s.scratch.amounts...)
 	s.release(f)
 	s.economy.Commit(c, f.plan, votes, nil, &s.scratch.effects)
 	s.recordEffects(c, f.id, timestamp)

@@ -27,6 +27,14 @@ type History interface {
 	Append(record *meridianv1.TransactionRecord)
 	// FindRequest returns the record that holds the result of a request, or nil.
 	FindRequest(actor uint64, id command.RequestID) *meridianv1.TransactionRecord
+	// WarmRequest and WarmTail start to load what FindRequest and the next recordCount appends use into the CPU cache.
+	WarmRequest(actor uint64, id command.RequestID)
+	WarmTail(recordCount int)
+	// ResetDelta forgets the recorded appends, and starts or stops recording.
+	ResetDelta(isRecording bool)
+	// Delta returns the recorded appends, and ApplyDelta repeats them on another replica.
+	Delta() []byte
+	ApplyDelta(delta []byte) error
 }
 
 // Observer receives what only the leader acts on. Its methods may call the Shard's read methods.
@@ -102,6 +110,8 @@ type Shard struct {
 	// economyWritten is true once the checkpoint in progress holds all of the economy.
 	economyWritten bool
 	counters       Counters
+	delta          deltaRecorder
+	suspended      suspendedState
 	freeFragments  []*fragment
 	freePlans      []*economy.Plan
 	lookahead      Lookahead
@@ -171,10 +181,8 @@ func Open(config Config) (*Shard, error) {
 	if s.split != nil && s.split.Child == s.id {
 		s.becomeChild()
 	}
-	for _, encoded := range encodedFragments {
-		if err := s.restoreFragment(encoded); err != nil {
-			return nil, fmt.Errorf("shard %d: restore a pending transaction: %w", s.id, err)
-		}
+	if err := s.restoreFragments(encodedFragments); err != nil {
+		return nil, fmt.Errorf("shard %d: %w", s.id, err)
 	}
 	return s, nil
 }
@@ -190,6 +198,7 @@ func (s *Shard) BeginEntry(wallTime int64) {
 // ApplyCommand executes an encoded command, which must stay unchanged afterwards.
 func (s *Shard) ApplyCommand(encoded []byte, waiter Waiter) {
 	s.lookahead.advanceTo(encoded)
+	s.delta.inputCount++
 	f, err := s.decodeFragment(encoded)
 	switch c := &f.command; {
 	case err != nil:
@@ -260,7 +269,7 @@ func (s *Shard) SlotMap() *command.SlotMap { return s.slotMap }
 func (s *Shard) Counters() Counters { return s.counters }
 
 // PendingCount returns the number of undecided transactions.
-func (s *Shard) PendingCount() int { return s.fragments.Len() }
+func (s *Shard) PendingCount() int { return s.fragments.Len() + s.suspended.pendingCount }
 
 // SetMemoryLimit sets the size above which unchanged accounts and books are evicted. The books may
 // take up to half of it, and the accounts get what the books leave.

@@ -26,6 +26,7 @@ const (
 func (s *Shard) ApplyTick(elapsedMs uint64) {
 	if (s.elapsedMs+elapsedMs)/payableRetryIntervalMs != s.elapsedMs/payableRetryIntervalMs {
 		s.market.RetryPayables()
+		s.recordBookChange(bookChangeRetry, nil)
 	}
 	s.elapsedMs += elapsedMs
 	s.channels.AdvanceTime(elapsedMs)

@@ -59,6 +59,17 @@ func (s *Server) Apply(index uint64, data []byte) {
 		s.deferred = append(s.deferred, func() { s.Apply(index, data) })
 		return
 	}
+	if s.leadership == 0 {
+		s.followEntry(index, data)
+	} else {
+		s.executeEntry(index, data)
+	}
+}
+
+func (s *Server) executeEntry(index uint64, data []byte) {
+	if !s.resumeShard() {
+		return
+	}
 	s.appliedIndex = index
 	cpucache.PrefetchSlice(data[:min(len(data), maxWarmEntryBytes)])
 	startTime := s.options.Runtime.MonotonicTime()
@@ -78,6 +89,7 @@ func (s *Server) Apply(index uint64, data []byte) {
 	waiters := s.waiters.addAll(calls)
 	s.shard.BeginEntry(int64(reader.Fixed64()))
 	if s.lifecycle.isRestored {
+		s.deltaSender.needsExecution = true
 		s.revokeRestoredSessions()
 	}
 	for s.announceInputs(reader); reader.Len() > 0; {
@@ -103,6 +115,7 @@ func (s *Server) Apply(index uint64, data []byte) {
 	}
 	s.history.Flush()
 	s.intake.pacer.observeEntry(len(data), s.options.Runtime.MonotonicTime()-startTime)
+	s.sendDeltaIfFull()
 	s.publishStats(1)
 	s.limitMemory()
 	if s.shard.GetTakenSplit() != nil {
@@ -149,10 +162,11 @@ func (s *Server) applyInput(kind inputType, reader *codec.Reader, waiter shard.W
 		s.shard.AdvanceClock(int64(reader.Uint()))
 	case inputCheckpoint:
 		reader.Uint()
+		s.deltaSender.needsExecution = true
 		s.group.RequestCheckpoint()
 	case inputSeal:
 		reader.Uint()
-		s.lifecycle.isSealed = true
+		s.lifecycle.isSealed, s.deltaSender.needsExecution = true, true
 	case inputSplit:
 		s.shard.ApplySplit(reader.Bytes())
 	default:

@@ -32,8 +32,10 @@ type testCluster struct {
 }
 
 type testGroup struct {
-	queue       platform.Queue
-	server      *Server
+	queue  platform.Queue
+	server *Server
+	// follower, if set, gets the same entries.
+	follower    *Server
 	index       uint64
 	isSaving    bool
 	hasMajority bool
@@ -48,7 +50,9 @@ func (g *testGroup) Propose(_ replica.Leadership, data []byte) {
 	if g.hasMajority {
 		g.queue.PostAfter(commitDelay, func() {
 			g.index++
-			g.server.Apply(g.index, data)
+			if g.server.Apply(g.index, data); g.follower != nil {
+				g.follower.Apply(g.index, data)
+			}
 		})
 	}
 }

@@ -33,7 +33,9 @@ type Options struct {
 	Runtime platform.Runtime
 	FS      vfs.FS
 	Packets routing.PacketSender
-	Cache   *store.Cache
+	// Followers, if set, takes the leader's deltas. Without it, every replica executes every entry.
+	Followers Followers
+	Cache     *store.Cache
 	// Deterministic is store.Options.Deterministic, for the simulator.
 	Deterministic bool
 	// MemoryLimitBytes returns one replica's share of the memory for resident accounts and books.
@@ -65,11 +67,12 @@ type Stats struct {
 	// that it refused because of overload.
 	ReadCount, RefusedCount uint64
 	// LeaderCommittedCount is the part of CommittedCount that the replica applied as the leader.
-	LeaderCommittedCount    uint64
-	EntryCount              uint64
-	PendingCount, PeerCount int
-	ResidentBytes           int64
-	DirtyBytes              int64
+	LeaderCommittedCount uint64
+	// DeltaEntryCount is the part of EntryCount that the replica applied from deltas instead of executing it.
+	EntryCount, DeltaEntryCount uint64
+	PendingCount, PeerCount     int
+	ResidentBytes               int64
+	DirtyBytes                  int64
 }
 
 // Server is one replica of a shard. It is a replica.Machine and a routing.Server.
@@ -92,15 +95,18 @@ type Server struct {
 	memoryLoan       memoryLoan
 
 	// leadership and transmitter are 0 and nil unless the replica leads.
-	leadership  replica.Leadership
-	transmitter *channel.Transmitter
-	waiters     waiterTable
-	replies     replyBuffer
-	reads       readState
-	queries     queryState
-	checkpoints checkpointState
-	ticks       tickState
-	closed      bool
+	leadership      replica.Leadership
+	transmitter     *channel.Transmitter
+	waiters         waiterTable
+	replies         replyBuffer
+	reads           readState
+	queries         queryState
+	checkpoints     checkpointState
+	ticks           tickState
+	deltaSender     deltaSender
+	follower        follower
+	deltaEntryCount uint64
+	closed          bool
 	// appliedIndex is the index of the last entry in the state. After a split it may be ahead of the host's.
 	appliedIndex uint64
 	// splitInput is the split that the leader logs after its next checkpoint.
@@ -270,19 +276,23 @@ func (s *Server) publishStats(entryCount uint64) {
 	s.stats = Stats{
 		LeaderCommittedCount: leaderCommittedCount, IsSealed: s.lifecycle.isSealed,
 		Counters: s.shard.Counters(), Slots: s.shard.Slots(), SlotMapVersion: s.shard.SlotMap().Version,
-		ReadCount: s.reads.servedCount, EntryCount: s.stats.EntryCount + entryCount,
+		ReadCount: s.reads.servedCount, EntryCount: s.stats.EntryCount + entryCount, DeltaEntryCount: s.deltaEntryCount,
 		PendingCount: s.shard.PendingCount(), PeerCount: s.shard.Channels().PeerCount(), ResidentBytes: residentBytes, DirtyBytes: dirtyBytes,
 	}
 }
 
 // SetLeadership implements replica.Machine.
 func (s *Server) SetLeadership(leadership replica.Leadership) {
+	if leadership != 0 {
+		s.catchUp()
+	}
 	if s.isStopped() {
 		leadership = 0
 	} else if s.deferWhileSplitting(func() { s.SetLeadership(leadership) }) {
 		return
 	}
 	s.leadership, s.transmitter, s.splitInput = leadership, nil, nil
+	s.startDelta()
 	unlogged, proposed := s.intake.setLeadership(leadership)
 	s.replies.addAll(unlogged, routing.StatusNotLeader)
 	s.replies.addAll(proposed, routing.StatusUnavailable)

@@ -45,4 +45,5 @@ func (s *Server) runTick() {
 	s.retryAllParkedReads()
 	s.failWaitingCalls(now, routing.StatusDeadlineExceeded)
 	s.replies.deliver(s.intake)
+	s.sendDeltaIfDue(now)
 }

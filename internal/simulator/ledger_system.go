@@ -113,7 +113,8 @@ func (l *ledgerSystem) startNode(n *node) error {
 		// Each process has its own memory limit, so the replicas of a shard differ in what they evict.
 		ResidentBytes: drawElement[int64](l.random, 1, 16<<10, 64<<20), Shards: shards,
 		Logger: l.logger.With("node", n.ID()), ReplicaTuning: l.replicaTuning, TopologyTuning: l.topologyTuning, MaxDirectCount: l.maxDirectCount,
-		WrapOpenMachine: func(open replica.OpenMachine) replica.OpenMachine { return l.observer.observeMachines(n, open) },
+		FollowersExecute: drawElement(l.random, false, false, true),
+		WrapOpenMachine:  func(open replica.OpenMachine) replica.OpenMachine { return l.observer.observeMachines(n, open) },
 	})
 	if err != nil {
 		return err

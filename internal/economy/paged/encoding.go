@@ -31,27 +31,53 @@ func (b *block) appendTo(store *Store, buffer []byte) []byte {
 	var record Record
 	for index := range slots {
 		b.readRecord(store, &slots[index], &record)
-		flagsOffset, flags := len(buffer), byte(slots[index].tag&markBit)
-		buffer = codec.AppendUint(append(buffer, 0), record.Key.High-previousHigh)
+		buffer = appendRecord(buffer, &record, record.Key.High-previousHigh, byte(slots[index].tag&markBit))
 		previousHigh = record.Key.High
-		if record.Key.Low != 0 {
-			buffer, flags = codec.AppendInt(buffer, int64(record.Key.Low-record.Key.High)), flags|hasLow
-		}
-		if record.Amount != 1 {
-			buffer, flags = codec.AppendUint(buffer, uint64(record.Amount)), flags|hasAmount
-		}
-		if record.Version != 1 {
-			buffer, flags = codec.AppendUint(buffer, record.Version), flags|hasVersion
-		}
-		if record.Type != 0 {
-			buffer, flags = codec.AppendUint(buffer, uint64(record.Type)), flags|hasType
-		}
-		if len(record.Attributes) > 0 {
-			buffer, flags = codec.AppendBytes(buffer, record.Attributes), flags|hasAttributes
-		}
-		buffer[flagsOffset] = flags
 	}
 	return buffer
+}
+
+// appendRecord appends record, with encodedHigh for its Key.High. flags is isMarked or 0.
+func appendRecord(buffer []byte, record *Record, encodedHigh uint64, flags byte) []byte {
+	flagsOffset := len(buffer)
+	buffer = codec.AppendUint(append(buffer, 0), encodedHigh)
+	if record.Key.Low != 0 {
+		buffer, flags = codec.AppendInt(buffer, int64(record.Key.Low-record.Key.High)), flags|hasLow
+	}
+	if record.Amount != 1 {
+		buffer, flags = codec.AppendUint(buffer, uint64(record.Amount)), flags|hasAmount
+	}
+	if record.Version != 1 {
+		buffer, flags = codec.AppendUint(buffer, record.Version), flags|hasVersion
+	}
+	if record.Type != 0 {
+		buffer, flags = codec.AppendUint(buffer, uint64(record.Type)), flags|hasType
+	}
+	if len(record.Attributes) > 0 {
+		buffer, flags = codec.AppendBytes(buffer, record.Attributes), flags|hasAttributes
+	}
+	buffer[flagsOffset] = flags
+	return buffer
+}
+
+// readFields fills a zero record from what appendRecord wrote after flags and encodedHigh.
+func (r *Record) readFields(reader *codec.Reader, high uint64, flags byte) {
+	r.Key.High, r.Amount, r.Version = high, 1, 1
+	if flags&hasLow != 0 {
+		r.Key.Low = high + uint64(reader.Int())
+	}
+	if flags&hasAmount != 0 {
+		r.Amount = int64(reader.Uint())
+	}
+	if flags&hasVersion != 0 {
+		r.Version = reader.Uint()
+	}
+	if flags&hasType != 0 {
+		r.Type = uint32(reader.Uint())
+	}
+	if flags&hasAttributes != 0 {
+		r.Attributes = reader.Bytes()
+	}
 }
 
 // readFrom fills an empty block with the one that appendTo wrote. The result does not alias the input.
@@ -68,24 +94,10 @@ func (b *block) readFrom(store *Store, reader *codec.Reader) {
 	b.slots.Length = int32(recordCount)
 	slots, extensions, high := store.slots.Get(b.slots), store.decodedExtensions[:0], b.lower.High
 	for index := range slots {
+		var record Record
 		flags := reader.Byte()
 		high += reader.Uint()
-		record := Record{Key: Key{High: high}, Amount: 1, Version: 1}
-		if flags&hasLow != 0 {
-			record.Key.Low = high + uint64(reader.Int())
-		}
-		if flags&hasAmount != 0 {
-			record.Amount = int64(reader.Uint())
-		}
-		if flags&hasVersion != 0 {
-			record.Version = reader.Uint()
-		}
-		if flags&hasType != 0 {
-			record.Type = uint32(reader.Uint())
-		}
-		if flags&hasAttributes != 0 {
-			record.Attributes = reader.Bytes()
-		}
+		record.readFields(reader, high, flags)
 		slots[index].tag = uint32(flags & isMarked)
 		if length := slots[index].setFields(&record); length > 0 {
 			extensions = slots[index].appendExtension(extensions, &record, length)

@@ -66,6 +66,7 @@ type Store struct {
 	pages hashtable.Table[Prefix, []*page]
 	// decodedExtensions is the scratch space of block.readFrom.
 	decodedExtensions []byte
+	delta             deltaRecorder
 	// deleted holds the pages deleted since the last BeginCheckpoint. A new page with the same key
 	// reuses the object, because a checkpoint may write a key only once.
 	deleted map[pageID]*page

@@ -97,7 +97,10 @@ func (r *Root) LastPageBytes() int64 { return r.tail.getSizeBytes() }
 func (r *Root) IsEmpty() bool { return r.tail.getRecordCount() == 0 && r.tail.lower == Key{} }
 
 // ClearMarks unmarks every record in O(1).
-func (t Tree) ClearMarks() { t.markGeneration++ }
+func (t Tree) ClearMarks() {
+	t.recordChange(changeClearMarks, Key{}, nil)
+	t.markGeneration++
+}
 
 // Grow makes room in the last page for recordCount more records, with attributeBytes in all, if they fit it.
 func (t Tree) Grow(recordCount, attributeBytes int) {
@@ -184,6 +187,7 @@ func (c Cursor) IsMarked() bool {
 // Replace replaces the record at the cursor, which keeps its mark, with a copy of record. The key must
 // keep its position: Key.Low may change in a tree whose keys all differ in High.
 func (c Cursor) Replace(record Record) {
+	c.tree.recordChange(changeReplace, c.Key(), &record)
 	c.modifyPage()
 	sizeBytes := c.getBlock().getSizeBytes()
 	c.getBlock().setRecord(c.tree.store, c.getSlot(), &record)
@@ -199,6 +203,7 @@ func (c Cursor) modifyPage() {
 // SetMarked sets the mark of the record at the cursor.
 func (c Cursor) SetMarked(marked bool) {
 	if c.IsMarked() != marked {
+		c.tree.recordChange(changeToggleMark, c.Key(), nil)
 		c.modifyPage()
 		c.getBlock().refreshMarks(c.tree.store, c.tree.markGeneration)
 		c.getSlot().tag ^= markBit
@@ -208,6 +213,7 @@ func (c Cursor) SetMarked(marked bool) {
 // Insert adds a copy of record, unmarked, at the position that Seek returned for its key.
 // It returns the position of the new record.
 func (c Cursor) Insert(record Record) Cursor {
+	c.tree.recordChange(changeInsert, record.Key, &record)
 	c.modifyPage()
 	if c.getBlock().getRecordCount() == PageCapacity {
 		c.splitPage()
@@ -244,6 +250,7 @@ func (c Cursor) replaceBlock(content block) {
 
 // Delete removes the record at the cursor.
 func (c Cursor) Delete() {
+	c.tree.recordChange(changeDelete, c.Key(), nil)
 	c.modifyPage()
 	sizeBytes := c.getBlock().getSizeBytes()
 	c.getBlock().remove(c.tree.store, c.index)
