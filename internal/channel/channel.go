@@ -94,6 +94,17 @@ func VisitMessages(packet []byte, visit func(message []byte)) {
 	}
 }
 
+// Warm starts to load both ends of the outbox for the source of packet into the CPU cache. Receive
+// reads the acknowledged messages, and most new ones cause a reply.
+func (s *Set) Warm(packet []byte) {
+	reader := codec.NewReader(packet)
+	source, acknowledged, _ := readPacketHeader(&reader)
+	if p := s.findPeer(command.ShardID(source)); p != nil {
+		cpucache.PrefetchCapacity(p.outbox[p.head:], int(min(acknowledged-p.acknowledged, maxWarmMessageCount))*typicalMessageBytes)
+		cpucache.PrefetchCapacity(p.outbox[len(p.outbox):], 2*typicalMessageBytes)
+	}
+}
+
 // Receive applies a logged packet, and calls deliver for each message that is next in order. The
 // messages alias packet.
 func (s *Set) Receive(packet []byte, deliver func(source command.ShardID, message []byte)) error {
@@ -124,16 +135,15 @@ func (s *Set) Receive(packet []byte, deliver func(source command.ShardID, messag
 const (
 	maxShardID = 1<<16 - 1
 	// maxIdleOutboxBytes is the most capacity that an empty outbox keeps.
-	maxIdleOutboxBytes = 1 << 20
-	maxPrefetchedBytes = 1 << 10
+	maxIdleOutboxBytes  = 1 << 20
+	maxWarmMessageCount = 32
+	typicalMessageBytes = 96
 )
 
 func (s *Set) trimOutbox(p *peer, acknowledged uint64) {
 	if acknowledged <= p.acknowledged {
 		return
 	}
-	// Each length leads to the next, and they have left the CPU cache since they were written.
-	cpucache.PrefetchSlice(p.outbox[p.head:min(len(p.outbox), p.head+maxPrefetchedBytes)])
 	reader := codec.NewReader(p.outbox[p.head:])
 	for ; p.acknowledged < acknowledged; p.acknowledged++ {
 		reader.Bytes()

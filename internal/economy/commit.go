@@ -28,6 +28,8 @@ func (e *Economy) Commit(
 	switch {
 	case c.Type == command.TypeTransaction && len(plan.vote.shipments)+len(plan.vote.placements) == 0:
 		m.commitOperations(&plan.vote)
+	case c.Type == command.TypeTransaction && plan == e.decidedPlan:
+		m.commitOperations(e.decidedVotes)
 	case c.Type == command.TypeTransaction:
 		m.commitOperations(e.mergedVotes.merge(&plan.vote, remoteVotes))
 	case c.Type == command.TypeSettlement:
@@ -41,7 +43,7 @@ func (e *Economy) Commit(
 			local.account.inventoryVersion++
 		}
 	}
-	if e.delta.isRecording {
+	if e.decidedPlan = nil; e.delta.isRecording {
 		e.recordCommit(c, plan)
 	}
 	return deliveredItemID

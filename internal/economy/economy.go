@@ -79,6 +79,8 @@ type Economy struct {
 	// decidedVotes is the union of the votes of the last Decide, and arrivals the scratch space of AppendArrivals.
 	decidedVotes *vote
 	arrivals     vote
+	// decidedPlan is the plan of decidedVotes, until the next call that may change either.
+	decidedPlan *Plan
 }
 
 // Open returns the Economy whose checkpoint is in config.Rows.

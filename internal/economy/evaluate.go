@@ -42,6 +42,7 @@ type evaluator struct {
 // draining or not yet known here. c must stay unchanged until plan is committed or released.
 func (e *Economy) Evaluate(c *command.Command, plan *Plan) (Verdict, *meridianv1.Error) {
 	v := &e.evaluator
+	e.decidedPlan = nil
 	v.begin(c, plan)
 	err := v.checkGuards()
 	for _, counter := range v.counters {

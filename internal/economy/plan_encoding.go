@@ -76,6 +76,7 @@ func (p *Plan) Append(buffer []byte) []byte {
 
 // RestorePlan replaces plan with the one of c that Plan.Append wrote. The caller then calls Reserve.
 func (e *Economy) RestorePlan(c *command.Command, encoded []byte, plan *Plan) error {
+	e.decidedPlan = nil
 	plan.reset()
 	if err := decodeValue(bytes.Clone(encoded), func(reader *codec.Reader) { plan.readFrom(reader, e, c) }); err != nil {
 		return fmt.Errorf("economy: restoring a plan of actor %d: %w", c.Actor, err)

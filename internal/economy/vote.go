@@ -3,6 +3,7 @@ package economy
 import (
 	"cmp"
 	"slices"
+	"sort"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/codec"
@@ -12,6 +13,9 @@ import (
 // placeholderBit is set in the ID of the row that stands for a shipment in its destination account,
 // which learns the real items only from the sender's vote. The other bits are the operation's index.
 const placeholderBit = 1 << 63
+
+// emptyVote is the encoding of a vote that tells nothing, such as that of a payment.
+var emptyVote = string(new(vote).appendTo(nil))
 
 // vote is the part of a plan that other shards need. The union of a command's votes is also a vote.
 type vote struct {
@@ -112,7 +116,7 @@ func (v *vote) mergeFrom(reader *codec.Reader) {
 // merge returns the union of local and remoteVotes, with createdIDs and shipments in operation order.
 // It uses v as scratch space.
 func (v *vote) merge(local *vote, remoteVotes [][]byte) *vote {
-	if len(remoteVotes) == 0 {
+	if len(remoteVotes) == 0 || len(remoteVotes) == 1 && string(remoteVotes[0]) == emptyVote {
 		return local
 	}
 	v.reset()
@@ -137,10 +141,8 @@ func (v *vote) merge(local *vote, remoteVotes [][]byte) *vote {
 // visitShipment calls visit for each item that operation sends, each after its container, given the
 // container and the depth of the first item.
 func (v *vote) visitShipment(operation int32, containerID uint64, depth int, visit func(item Item, depth int)) {
-	index, found := slices.BinarySearchFunc(v.shipments, operation, func(sent shipment, operation int32) int {
-		return cmp.Compare(sent.operation, operation)
-	})
-	if !found {
+	index := sort.Search(len(v.shipments), func(index int) bool { return v.shipments[index].operation >= operation })
+	if index == len(v.shipments) || v.shipments[index].operation != operation {
 		panicInvariant("no vote has the items of operation %d", operation)
 	}
 	for _, cargo := range v.cargo[v.shipments[index].start:v.shipments[index].end] {
@@ -170,7 +172,7 @@ func NeedsVotes(c *command.Command) bool {
 // no state.
 func (e *Economy) Decide(c *command.Command, plan *Plan, remoteVotes [][]byte, result *meridianv1.ActionResult) *meridianv1.Error {
 	votes := e.mergedVotes.merge(&plan.vote, remoteVotes)
-	e.decidedVotes = votes
+	e.decidedVotes, e.decidedPlan = votes, plan
 	if err := votes.checkPlacements(c); err != nil {
 		return err
 	}

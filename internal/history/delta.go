@@ -16,6 +16,9 @@ type deltaRecorder struct {
 	isRecording bool
 	encoded     []byte
 	previous    deltaContext
+// lengths are those of the posting lists of memtable after the previous record.
+memtable *memtable
+lengths [indexLate]int
 }
 
 // deltaContext holds the latest position and keys of a delta. The next ones are encoded as differences.
@@ -26,30 +29,33 @@ type deltaContext struct {
 
 // ResetDelta forgets the recorded appends, and starts or stops recording.
 func (l *Log) ResetDelta(isRecording bool) {
-	l.delta = deltaRecorder{isRecording: isRecording, encoded: l.delta.encoded[:0]}
+	l.delta = deltaRecorder{isRecording: isRecording, encoded: l.delta.encoded[:0], memtable: l.memtable}
+for index := range indexLate {
+l.delta.lengths[index] = len(l.memtable.postings[index])
+}
 }
 
 // Delta returns the records that were appended since ResetDelta, for ApplyDelta.
 func (l *Log) Delta() []byte { return l.delta.encoded }
 
 // recordFrame records a record whose postings, other than a late one, are the last in source.
-func (r *deltaRecorder) recordFrame(position Position, flags uint64, body []byte, source *memtable, address recordAddress) {
+func (r *deltaRecorder) recordFrame(position Position, flags uint64, body []byte, source *memtable) {
 	encoded := codec.AppendUint(codec.AppendInt(r.encoded, position.Timestamp-r.previous.timestamp), position.TransactionID)
 	encoded, r.previous.timestamp = codec.AppendBytes(codec.AppendUint(encoded, flags), body), position.Timestamp
 	maskOffset := len(encoded)
 	encoded = append(encoded, 0)
+	if source != r.memtable {
+		r.memtable, r.lengths = source, [indexLate]int{}
+	}
 	for index := range indexLate {
-		if source.lastPostings[index].address != address {
+		postings := source.postings[index][r.lengths[index]:]
+		if len(postings) == 0 {
 			continue
 		}
-		postings := source.postings[index]
-		start := len(postings)
-		for start > 0 && postings[start-1].address == address {
-			start--
-		}
+		r.lengths[index] += len(postings)
 		encoded[maskOffset] |= 1 << index
-		encoded = codec.AppendUint(encoded, uint64(len(postings)-start))
-		for _, added := range postings[start:] {
+		encoded = codec.AppendUint(encoded, uint64(len(postings)))
+		for _, added := range postings {
 			encoded, r.previous.keys[index] = codec.AppendUint(encoded, added.key^r.previous.keys[index]), added.key
 		}
 	}

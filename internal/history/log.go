@@ -98,7 +98,7 @@ func (l *Log) Append(record *pb.TransactionRecord) {
 	}
 	address, isLate := l.tail.appendFrame(GetPosition(record), flags, body)
 	if isLate = l.indexRecord(record, address, isLate); l.delta.isRecording {
-		l.delta.recordFrame(GetPosition(record), flags, body, l.memtable, address)
+		l.delta.recordFrame(GetPosition(record), flags, body, l.memtable)
 	}
 	l.finishAppend(record.Timestamp, isLate)
 }

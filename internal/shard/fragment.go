@@ -199,7 +199,10 @@ func (s *Shard) reserve(f *fragment) {
 	s.economy.Reserve(&f.command, f.plan)
 	f.reserved, f.voteClock = true, s.clock.Value()
 	s.reserved.pushBack(f)
-	s.warmFreePlans()
+	if len(f.participants) != 1 {
+		// The vote of a sole participant usually comes next, and frees the plan again.
+		s.warmFreePlans()
+	}
 	s.readBudget.heldBytes += f.plan.GetViewBytes()
 }
 

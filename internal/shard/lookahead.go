@@ -54,6 +54,7 @@ func (l *Lookahead) AddCommand(encoded []byte) { l.inputs = append(l.inputs, inp
 
 // AddPacket adds the messages of a channel packet, which may be malformed.
 func (l *Lookahead) AddPacket(packet []byte) {
+	l.shard.channels.Warm(packet)
 	channel.VisitMessages(packet, func(message []byte) {
 		reader := codec.NewReader(message)
 		l.inputs = append(l.inputs, input{data: message, kind: messageType(reader.Byte()), subject: hashtable.ID(reader.Uint())})
