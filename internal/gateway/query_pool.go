@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"time"
 
@@ -75,10 +74,8 @@ func (p *queryPool) close() {
 func (t queryTask) answerQuery() {
 	ctx, cancel := context.WithTimeout(t.exchange.ctx, t.timeout)
 	defer cancel()
-	response := t.exchange.gateway.options.Queries.Handle(ctx, t.request)
-	encoded, size := wire.GetBuffer(), response.SizeVT()
+	encoded := wire.GetBuffer()
 	defer encoded.Release()
-	encoded.Bytes = slices.Grow(encoded.Bytes, size)[:size]
-	_, _ = response.MarshalToSizedBufferVT(encoded.Bytes) // It has no failure path for these messages.
+	encoded.Bytes = t.exchange.gateway.options.Queries.AppendResponse(ctx, encoded.Bytes, t.request)
 	t.exchange.DeliverReply(t.token, routing.StatusAnswered, encoded.Bytes)
 }

@@ -26,8 +26,8 @@ import (
 // endlessQueries finds no item, and has a feed that sends one batch and then waits.
 type endlessQueries struct{}
 
-func (endlessQueries) Handle(context.Context, *meridianv1.Request) *meridianv1.Response {
-	return &meridianv1.Response{Error: &meridianv1.Error{Code: meridianv1.Code_CODE_NOT_FOUND}}
+func (endlessQueries) AppendResponse(_ context.Context, buffer []byte, _ *meridianv1.Request) []byte {
+	return append(buffer, mustSucceed((&meridianv1.Response{Error: &meridianv1.Error{Code: meridianv1.Code_CODE_NOT_FOUND}}).MarshalVT())...)
 }
 
 func (endlessQueries) Feed(ctx context.Context, _ *meridianv1.FeedRequest, send func(*meridianv1.FeedBatch) error) error {

@@ -74,7 +74,7 @@ func (s *Service) listRelated(ctx context.Context, list shardRequest, response *
 		return err
 	}
 	merged := mergeListings(replies, list.limit)
-	records, err := merged.decodeRecords()
+	records, err := merged.decodeRecords(nil)
 	response.Timestamp, response.History = merged.clock, &pb.HistoryPage{Records: records, Next: exportPosition(merged.next)}
 	return err
 }

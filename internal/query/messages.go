@@ -130,8 +130,11 @@ func decodeShardReply(payload []byte) (*shardReply, error) {
 	return reply, nil
 }
 
-func (r *shardReply) decodeRecords() (records []*pb.TransactionRecord, err error) {
-	var decoder history.Decoder
+// decodeRecords allocates the records from decoder, or from a new one if that is nil.
+func (r *shardReply) decodeRecords(decoder *history.Decoder) (records []*pb.TransactionRecord, err error) {
+	if decoder == nil {
+		decoder = new(history.Decoder)
+	}
 	records = make([]*pb.TransactionRecord, len(r.entries))
 	for index, entry := range r.entries {
 		if records[index], err = decoder.Decode(entry); err != nil {

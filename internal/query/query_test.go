@@ -27,7 +27,11 @@ func runQuery(cluster *querytest.Cluster, body any) *pb.Response {
 	case *pb.GetProvenance:
 		request.Body = &pb.Request_GetProvenance{GetProvenance: body}
 	}
-	return cluster.Queries.Handle(cluster.NewContext(), request)
+	response := new(pb.Response)
+	if err := response.UnmarshalVT(cluster.Queries.AppendResponse(cluster.NewContext(), nil, request)); err != nil {
+		panic(err)
+	}
+	return response
 }
 
 // waitForSettlement returns once no book has a payable.

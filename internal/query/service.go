@@ -6,11 +6,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	pb "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/command"
+	"github.com/dovetailforge/meridian/internal/history"
 	"github.com/dovetailforge/meridian/internal/platform"
 	"github.com/dovetailforge/meridian/internal/routing"
 )
@@ -26,17 +29,38 @@ type Service struct {
 	concurrency int
 	// sleep returns after delay, or with an error when ctx ends.
 	sleep func(ctx context.Context, delay time.Duration) error
+	// decoder is set only in a copy that runs one sequential query, whose records it then holds.
+	decoder *history.Decoder
 }
 
 // NewService returns a Service that reaches the shards through cluster.
 func NewService(cluster routing.Cluster, runtime platform.Runtime) *Service {
-	return &Service{cluster, runtime, maxConcurrentShardCount, waitFor}
+	return &Service{cluster: cluster, runtime: runtime, concurrency: maxConcurrentShardCount, sleep: waitFor}
 }
 
 // NewSequentialService returns a Service for the simulator. Each of its queries calls cluster.Submit and
 // sleep one at a time, in an order that depends only on the replies.
 func NewSequentialService(cluster routing.Cluster, runtime platform.Runtime, sleep func(context.Context, time.Duration) error) *Service {
-	return &Service{cluster, runtime, 1, sleep}
+	return &Service{cluster: cluster, runtime: runtime, concurrency: 1, sleep: sleep}
+}
+
+var decoderPool = sync.Pool{New: func() any { return new(history.Decoder) }}
+
+// AppendResponse appends the encoding of Handle's response to buffer. The frequent queries then reuse the
+// memory of their decoded records, which is tens of kilobytes for a page.
+func (s *Service) AppendResponse(ctx context.Context, buffer []byte, request *pb.Request) []byte {
+	service := s
+	if request.GetListHistory() != nil || request.GetGetItem() != nil {
+		service = new(*s)
+		service.decoder = decoderPool.Get().(*history.Decoder)
+		defer decoderPool.Put(service.decoder)
+		defer service.decoder.Reset()
+	}
+	response := service.Handle(ctx, request)
+	size := response.SizeVT()
+	buffer = slices.Grow(buffer, size)[:len(buffer)+size]
+	_, _ = response.MarshalToSizedBufferVT(buffer[len(buffer)-size:]) // It has no failure path for these messages.
+	return buffer
 }
 
 // Handle validates and answers a ListOrders, GetItem, ListHistory, GetTransaction or GetProvenance
@@ -90,38 +114,37 @@ var statusCodes = map[routing.Status]pb.Code{
 
 // replySink collects the replies to the calls of one Submit, whose tokens are their indexes.
 type replySink struct {
-	statuses []routing.Status
-	payloads [][]byte
-	// delivered has room for all replies.
-	delivered chan struct{}
+	statuses       []routing.Status
+	payloads       [][]byte
+	deliveredCount atomic.Int64
+	// completed is closed by the last reply.
+	completed chan struct{}
 }
 
-// DeliverReply implements routing.Sink.
 func (r *replySink) DeliverReply(token uint64, status routing.Status, payload []byte) {
 	r.statuses[token], r.payloads[token] = status, bytes.Clone(payload)
-	r.delivered <- struct{}{}
+	if r.deliveredCount.Add(1) == int64(len(r.statuses)) {
+		close(r.completed)
+	}
 }
 
-// submitCalls returns the payloads of the replies to calls, or the error of the first that has none.
+// submitCalls returns the payloads of the replies to one or more calls, or the error of the first that has none.
 func (s *Service) submitCalls(ctx context.Context, calls ...routing.Call) ([][]byte, error) {
 	timeout := defaultCallTimeout
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		timeout = time.Until(deadline)
 	}
-	sink := &replySink{make([]routing.Status, len(calls)), make([][]byte, len(calls)), make(chan struct{}, len(calls))}
+	sink := &replySink{statuses: make([]routing.Status, len(calls)), payloads: make([][]byte, len(calls)), completed: make(chan struct{})}
 	for index := range calls {
 		calls[index].Deadline, calls[index].Sink, calls[index].Token = s.runtime.MonotonicTime()+timeout, sink, uint64(index)
 	}
 	s.cluster.Submit(calls)
-	for range calls {
-		select {
-		case <-sink.delivered:
-		case <-ctx.Done():
-			// A reply that has arrived is used, whichever case the select statement chose.
-			if len(sink.delivered) == 0 {
-				return nil, newError(pb.Code_CODE_DEADLINE_EXCEEDED, "the query ended before a shard replied: %v", ctx.Err())
-			}
-			<-sink.delivered
+	select {
+	case <-sink.completed:
+	case <-ctx.Done():
+		// Replies that have arrived are used, whichever case the select statement chose.
+		if sink.deliveredCount.Load() < int64(len(calls)) {
+			return nil, newError(pb.Code_CODE_DEADLINE_EXCEEDED, "the query ended before a shard replied: %v", ctx.Err())
 		}
 	}
 	for index, status := range sink.statuses {
@@ -169,7 +192,7 @@ func (s *Service) queryRecords(ctx context.Context, to target, request shardRequ
 	if err != nil {
 		return nil, nil, err
 	}
-	records, err := reply.decodeRecords()
+	records, err := reply.decodeRecords(s.decoder)
 	return reply, records, err
 }
 
