@@ -86,6 +86,9 @@ func Run(ctx context.Context, config Config) error {
 		}
 		return err
 	}
+	if err := platform.RaiseTimerSlack(); err != nil {
+		p.logger.Info("the timer slack stays at its default, which costs CPU", "cause", err)
+	}
 	if err := p.start(); err != nil {
 		return err
 	}
