@@ -75,10 +75,10 @@ func (t *Table[K, V]) Get(key K) (value V) {
 	return t.slots[t.findSlot(key, key.Hash()|occupiedBit)].value
 }
 
-// Prefetch starts to load the slot at which a search for key begins.
+// Prefetch starts to load the slot at which a search for key begins, and the next, which Delete reads.
 func (t *Table[K, V]) Prefetch(key K) {
 	if len(t.slots) > 0 {
-		cpucache.Prefetch(&t.slots[key.Hash()&uint64(len(t.slots)-1)])
+		cpucache.PrefetchCapacity(t.slots[key.Hash()&uint64(len(t.slots)-1):], 2)
 	}
 }
 

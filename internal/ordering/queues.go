@@ -33,15 +33,17 @@ type Queues[Fragment any] struct {
 type accountQueue[Fragment any] struct {
 	elements []element[Fragment]
 	// useCount is the number of elements that are not deposits.
-	useCount int
+	useCount int32
 	woken    bool
 	// buffer keeps the elements of a short queue in the same cache line.
 	buffer [1]element[Fragment]
 }
 
 type element[Fragment any] struct {
-	entry   *Entry[Fragment]
-	deposit bool
+	entry *Entry[Fragment]
+	// position repeats that of entry, so that a search of a long queue reads only its elements.
+	position Position
+	deposit  bool
 }
 
 // NewQueues returns empty queues. evaluate is called for a fragment whose turn has come. It either
@@ -81,7 +83,7 @@ func (q *Queues[Fragment]) Insert(entry *Entry[Fragment]) {
 			queue = q.allocateQueue()
 			q.accounts.Set(hashtable.ID(leg.Account), queue)
 		}
-		queue.elements = slices.Insert(queue.elements, queue.findIndex(entry.Position), element[Fragment]{entry, leg.Deposit})
+		queue.elements = slices.Insert(queue.elements, queue.findIndex(entry.Position), element[Fragment]{entry, entry.Position, leg.Deposit})
 		if !leg.Deposit {
 			queue.useCount++
 		}
@@ -170,7 +172,7 @@ func (q *Queues[Fragment]) isReady(entry *Entry[Fragment]) bool {
 			continue
 		}
 		for _, other := range queue.elements {
-			if !other.entry.Position.IsBefore(entry.Position) {
+			if !other.position.IsBefore(entry.Position) {
 				break
 			}
 			if !leg.Deposit || !other.deposit {
@@ -195,7 +197,9 @@ func (q *Queues[Fragment]) wakeQueue(account uint64, queue *accountQueue[Fragmen
 func (q *Queues[Fragment]) allocateQueue() *accountQueue[Fragment] {
 	if last := len(q.free) - 1; last >= 0 {
 		queue := q.free[last]
-		q.free = q.free[:last]
+		if q.free = q.free[:last]; last > 0 {
+			cpucache.Prefetch(q.free[last-1])
+		}
 		return queue
 	}
 	queue := &accountQueue[Fragment]{}
@@ -205,5 +209,5 @@ func (q *Queues[Fragment]) allocateQueue() *accountQueue[Fragment] {
 
 // findIndex returns the index of the first element that is not before position.
 func (q *accountQueue[Fragment]) findIndex(position Position) int {
-	return sort.Search(len(q.elements), func(index int) bool { return !q.elements[index].entry.Position.IsBefore(position) })
+	return sort.Search(len(q.elements), func(index int) bool { return !q.elements[index].position.IsBefore(position) })
 }

@@ -3,6 +3,7 @@ package shard
 import (
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/command"
+	"github.com/dovetailforge/meridian/internal/cpucache"
 )
 
 const (
@@ -31,6 +32,9 @@ func (s *Shard) ApplyTick(elapsedMs uint64) {
 	s.elapsedMs += elapsedMs
 	s.channels.AdvanceTime(elapsedMs)
 	s.findBlockedAccounts()
+	for _, f := range s.fragments.All() {
+		cpucache.Prefetch(&f.startMs)
+	}
 	for _, id := range s.listFragmentIDs(func(f *fragment) bool { return s.elapsedMs-f.startMs >= pingAgeMs }) {
 		s.checkOldFragment(s.findFragment(id))
 	}
