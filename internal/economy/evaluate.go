@@ -197,13 +197,13 @@ func (v *evaluator) evaluateSource(legIndex, index int32, operation *command.Ope
 		return v.holdClaim(legIndex, operation.Key, holdExclusive)
 	case command.OperationMintMoney:
 		v.addStep(meridianv1.EffectType_EFFECT_TYPE_MONEY_MINTED, legIndex, index)
-		v.getWalletSum(legIndex, operation.Asset).credit.add(operation.Amount)
+		v.getWalletSum(legIndex, operation.Asset).credit.Add(operation.Amount)
 	case command.OperationBurnMoney:
 		v.addStep(meridianv1.EffectType_EFFECT_TYPE_MONEY_BURNED, legIndex, index)
-		v.getWalletSum(legIndex, operation.Asset).debit.add(operation.Amount)
+		v.getWalletSum(legIndex, operation.Asset).debit.Add(operation.Amount)
 	case command.OperationPay:
 		v.addStep(meridianv1.EffectType_EFFECT_TYPE_MONEY_SENT, legIndex, index)
-		v.getWalletSum(legIndex, operation.Asset).debit.add(operation.Amount)
+		v.getWalletSum(legIndex, operation.Asset).debit.Add(operation.Amount)
 	}
 	return nil
 }
@@ -218,7 +218,7 @@ func (v *evaluator) evaluateTarget(index int32, operation *command.Operation) *m
 	case legIndex < 0:
 	case operation.Type == command.OperationPay:
 		v.addStep(meridianv1.EffectType_EFFECT_TYPE_MONEY_RECEIVED, legIndex, index)
-		v.getWalletSum(legIndex, operation.Asset).credit.add(operation.Amount)
+		v.getWalletSum(legIndex, operation.Asset).credit.Add(operation.Amount)
 	default:
 		return v.receiveShipment(legIndex, index, operation)
 	}

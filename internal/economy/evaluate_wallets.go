@@ -4,13 +4,14 @@ import (
 	"math"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/uint128"
 )
 
 // walletSum is the total of a command's debits and credits of one wallet.
 type walletSum struct {
 	leg           int32
 	currency      uint32
-	debit, credit Uint128
+	debit, credit uint128.Total
 }
 
 // getWalletSum returns the totals of a wallet. The result is valid until the next call.
@@ -36,8 +37,8 @@ func (v *evaluator) checkWallets() *meridianv1.Error {
 		sum := &v.walletSums[index]
 		owner, change := v.plan.legs[sum.leg].account, walletChange{leg: sum.leg, currency: sum.currency}
 		var err *meridianv1.Error
-		if debit, isCredit := sum.debit.subtract(sum.credit); isCredit {
-			credit, _ := sum.credit.subtract(sum.debit)
+		if debit, isCredit := sum.debit.GetDifference(sum.credit); isCredit {
+			credit, _ := sum.credit.GetDifference(sum.debit)
 			change.credit, err = int64(credit.Low), owner.checkCredit(sum.currency, credit)
 		} else {
 			change.debit, err = int64(debit.Low), owner.checkDebit(sum.currency, debit)
@@ -57,12 +58,12 @@ func (v *evaluator) addWalletChange(change walletChange) {
 	}
 }
 
-func (a account) checkDebit(currency uint32, debit Uint128) *meridianv1.Error {
+func (a account) checkDebit(currency uint32, debit uint128.Total) *meridianv1.Error {
 	low, high := a.getBalanceRange(currency)
-	if debit.saturate() <= uint64(low) {
+	if debit.IsAtMost(low) {
 		return nil
 	}
-	if debit.saturate() <= uint64(high) {
+	if debit.IsAtMost(high) {
 		return errWait
 	}
 	err := newAccountError(meridianv1.Code_CODE_INSUFFICIENT_FUNDS, a.id,
@@ -71,12 +72,12 @@ func (a account) checkDebit(currency uint32, debit Uint128) *meridianv1.Error {
 	return err
 }
 
-func (a account) checkCredit(currency uint32, credit Uint128) *meridianv1.Error {
+func (a account) checkCredit(currency uint32, credit uint128.Total) *meridianv1.Error {
 	low, high := a.getBalanceRange(currency)
-	if credit.saturate() <= uint64(math.MaxInt64-high) {
+	if credit.IsAtMost(math.MaxInt64 - high) {
 		return nil
 	}
-	if credit.saturate() <= uint64(math.MaxInt64-low) {
+	if credit.IsAtMost(math.MaxInt64 - low) {
 		return errWait
 	}
 	err := newAccountError(meridianv1.Code_CODE_OVERFLOW, a.id,

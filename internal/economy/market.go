@@ -7,6 +7,7 @@ import (
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/command"
 	"github.com/dovetailforge/meridian/internal/economy/paged"
+	"github.com/dovetailforge/meridian/internal/uint128"
 )
 
 // evaluateBookCommand reserves the most that the book can take from the actor, and room for the most
@@ -14,10 +15,10 @@ import (
 func (v *evaluator) evaluateBookCommand(legIndex int32) *meridianv1.Error {
 	c, local := v.command, &v.plan.legs[legIndex]
 	local.holds |= holdsOrders | holdsItems | holdsIncoming
-	var debit Uint128
+	var debit uint128.Total
 	switch {
 	case c.Type == command.TypeAmendOrder:
-		debit.add(c.Order.AdditionalFunds)
+		debit.Add(c.Order.AdditionalFunds)
 	case c.Type == command.TypePlaceOrder && c.Order.Side == meridianv1.Side_SIDE_BUY:
 		debit.High, debit.Low = bits.Mul64(uint64(c.Order.Price), uint64(c.Order.Quantity))
 	case c.Type == command.TypePlaceOrder:
@@ -174,7 +175,7 @@ func (v *evaluator) acceptMoney(legIndex int32, amount int64) (accepted int64, e
 		}
 		local.holds |= holdsExclusive
 	}
-	sum.credit.add(accepted)
+	sum.credit.Add(accepted)
 	return accepted, nil
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/dovetailforge/meridian/internal/economy/writeback"
 	"github.com/dovetailforge/meridian/internal/hashtable"
 	"github.com/dovetailforge/meridian/internal/rows"
+	"github.com/dovetailforge/meridian/internal/uint128"
 )
 
 const (
@@ -27,7 +28,7 @@ const (
 type Supply struct {
 	IsMoney        bool
 	Asset, Reason  uint32
-	Minted, Burned Uint128
+	Minted, Burned uint128.Total
 }
 
 // ItemDigest summarizes the item IDs that a shard created, minus those that it deleted. The sum over
@@ -52,7 +53,7 @@ type supplyBlock struct {
 	counters [supplyBlockSize]supplyCounter
 }
 
-type supplyCounter struct{ minted, burned Uint128 }
+type supplyCounter struct{ minted, burned uint128.Total }
 
 // AppendKey implements writeback.Row.
 func (b *supplyBlock) AppendKey(buffer []byte) []byte {
@@ -66,9 +67,7 @@ func (b *supplyBlock) AppendValue(buffer []byte, _ *paged.Store) []byte {
 	}
 	buffer = codec.AppendUint(append(buffer, formatVersion), uint64(b.id))
 	for _, counter := range b.counters {
-		for _, total := range [...]Uint128{counter.minted, counter.burned} {
-			buffer = codec.AppendUint(codec.AppendUint(buffer, total.High), total.Low)
-		}
+		buffer = counter.burned.Append(counter.minted.Append(buffer))
 	}
 	return buffer
 }
@@ -76,7 +75,7 @@ func (b *supplyBlock) AppendValue(buffer []byte, _ *paged.Store) []byte {
 func (b *supplyBlock) readValue(reader *codec.Reader) {
 	b.id = supplyBlockID(reader.Uint())
 	for index := range b.counters {
-		b.counters[index] = supplyCounter{Uint128{reader.Uint(), reader.Uint()}, Uint128{reader.Uint(), reader.Uint()}}
+		b.counters[index] = supplyCounter{uint128.ReadTotal(reader), uint128.ReadTotal(reader)}
 	}
 }
 
@@ -183,9 +182,9 @@ func (s *supplyCounters) flushChanges() {
 	for index := range changes {
 		change := &changes[index]
 		if counter := &s.modifyBlock(change.getBlockID()).counters[change.asset%supplyBlockSize]; change.isBurned {
-			counter.burned.add(change.amount)
+			counter.burned.Add(change.amount)
 		} else {
-			counter.minted.add(change.amount)
+			counter.minted.Add(change.amount)
 		}
 	}
 	s.changeCount = 0

@@ -4,6 +4,7 @@ import (
 	"github.com/tidwall/btree"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/uint128"
 )
 
 const (
@@ -34,7 +35,7 @@ type bookHeader struct {
 	nextExpireTime int64
 	// candleCount counts the book's candles since its creation.
 	candleCount uint64
-	burnedFees  total
+	burnedFees  uint128.Total
 }
 
 // book is the order book of one commodity.
@@ -79,7 +80,7 @@ type bookSide struct {
 
 type priceLevel struct {
 	price      int64
-	quantity   total
+	quantity   uint128.Total
 	orders     orderList
 	orderCount uint32
 	side       meridianv1.Side
@@ -232,7 +233,7 @@ func (b *book) insertOrder(terms *orderTerms, sequence uint64) uint32 {
 	o.level = b.findOrAddLevel(terms.side, terms.price)
 	level := b.levels.at(o.level)
 	b.appendToList(&level.orders, levelLinks, index)
-	level.quantity.add(terms.quantity)
+	level.quantity.Add(terms.quantity)
 	level.orderCount++
 	b.openOrderIndexes.addRecord(terms.id, index)
 	if terms.expireTime != 0 {
@@ -246,7 +247,7 @@ func (b *book) reduceOrder(index uint32, quantity int64) {
 	b.orderRows.markChanged(index)
 	o := b.orders.at(index)
 	o.remainder -= quantity
-	b.levels.at(o.level).quantity.subtract(quantity)
+	b.levels.at(o.level).quantity.Subtract(quantity)
 }
 
 // unlinkOrder takes an open order out of every list and index, and deletes its row.
@@ -261,7 +262,7 @@ func (b *book) unlinkOrder(index uint32) {
 	}
 	level := b.levels.at(o.level)
 	b.removeFromList(&level.orders, levelLinks, index)
-	level.quantity.subtract(o.remainder)
+	level.quantity.Subtract(o.remainder)
 	if level.orderCount--; level.orderCount == 0 {
 		levels := b.getSide(level.side)
 		levels.levelIndexes.Delete(getPriceRank(level.side, level.price))

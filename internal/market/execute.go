@@ -7,6 +7,7 @@ import (
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/command"
 	"github.com/dovetailforge/meridian/internal/effect"
+	"github.com/dovetailforge/meridian/internal/uint128"
 )
 
 // execution is one action on a book, after the checks that can reject it.
@@ -17,7 +18,7 @@ type execution struct {
 	outcome   *command.BookOutcome
 	effects   *effect.List
 	// money and goods are what the book owes the actor for this action.
-	money, goods total
+	money, goods uint128.Total
 	// fees is the sum of all fees, whoever paid them.
 	fees int64
 }
@@ -120,14 +121,14 @@ func (e *execution) enterOrder(terms orderTerms, escrow int64, isImmediate bool)
 	if terms.side == buy {
 		surplus := escrow - outcome.FilledValue - terms.price*outcome.RestingQuantity
 		outcome.MoneyChange = min(surplus, 0)
-		e.money.add(max(surplus, 0))
-		e.goods.add(outcome.FilledQuantity)
+		e.money.Add(max(surplus, 0))
+		e.goods.Add(outcome.FilledQuantity)
 		return
 	}
 	surplus := escrow - outcome.FilledQuantity - outcome.RestingQuantity
 	outcome.QuantityTaken, outcome.Fee = max(-surplus, 0), e.fees
-	e.goods.add(max(surplus, 0))
-	e.money.add(outcome.FilledValue - e.fees)
+	e.goods.Add(max(surplus, 0))
+	e.money.Add(outcome.FilledValue - e.fees)
 }
 
 // matchOrder fills taker against the other side and lowers its quantity. It returns false if a rule
@@ -173,7 +174,7 @@ func (e *execution) fillOrder(makerIndex uint32, fill *orderTerms) {
 	e.outcome.FilledQuantity += fill.quantity
 	e.outcome.FilledValue += value
 	e.fees += fee
-	b.burnedFees.add(fee)
+	b.burnedFees.Add(fee)
 	b.recordTrade(e.timestamp, fill.price, fill.quantity)
 	filled := b.addOrderEffect(e.effects, meridianv1.EffectType_EFFECT_TYPE_ORDER_FILLED, fill)
 	filled.Counterparty, filled.Amount = e.actor, fee
@@ -210,8 +211,8 @@ func (e *execution) withdrawOrder(index uint32) orderTerms {
 
 func (e *execution) returnEscrow(terms *orderTerms) {
 	money, goods := terms.getEscrow()
-	e.money.add(money)
-	e.goods.add(goods)
+	e.money.Add(money)
+	e.goods.Add(goods)
 }
 
 // getEscrow returns what the book holds for an order. One of the two amounts is 0.
@@ -247,12 +248,12 @@ func (e *execution) amendOrder(amendment *command.Order) {
 // deliverProceeds gives the actor what its wallet and one stack can take, and makes the rest payable.
 func (e *execution) deliverProceeds(creditLimit int64) {
 	b, outcome := e.book, e.outcome
-	outcome.MoneyChange += e.money.take(creditLimit)
-	outcome.QuantityDelivered = e.goods.take(math.MaxInt64)
-	isDeferred := !e.money.isZero() || !e.goods.isZero()
-	for !e.money.isZero() || !e.goods.isZero() {
+	outcome.MoneyChange += e.money.Take(creditLimit)
+	outcome.QuantityDelivered = e.goods.Take(math.MaxInt64)
+	isDeferred := !e.money.IsZero() || !e.goods.IsZero()
+	for !e.money.IsZero() || !e.goods.IsZero() {
 		deferred := b.addEffect(e.effects, meridianv1.EffectType_EFFECT_TYPE_PAYABLE_DEFERRED, e.actor)
-		deferred.Amount, deferred.Quantity = e.money.take(math.MaxInt64), e.goods.take(math.MaxInt64)
+		deferred.Amount, deferred.Quantity = e.money.Take(math.MaxInt64), e.goods.Take(math.MaxInt64)
 		b.addPayable(b.findOrAddTrader(e.actor), deferred.Amount, deferred.Quantity)
 	}
 	// Closing an order can remove the last index entry that leads the account to an earlier payable.

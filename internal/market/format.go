@@ -8,6 +8,7 @@ import (
 	"github.com/dovetailforge/meridian/internal/codec"
 	"github.com/dovetailforge/meridian/internal/command"
 	"github.com/dovetailforge/meridian/internal/rows"
+	"github.com/dovetailforge/meridian/internal/uint128"
 )
 
 // The keys of a book, with big-endian integers, are
@@ -61,7 +62,7 @@ func appendVarints(buffer []byte, values ...uint64) []byte {
 func (h *bookHeader) appendHeader(buffer []byte) []byte {
 	buffer = codec.AppendBool(append(buffer, formatVersion), h.isHalted)
 	buffer = appendVarints(buffer, h.lastSequence, uint64(h.openOrderCount), uint64(h.payableCount), uint64(h.nextExpireTime), h.candleCount)
-	return h.burnedFees.append(buffer)
+	return h.burnedFees.Append(buffer)
 }
 
 func decodeHeader(key, value []byte) (bookHeader, error) {
@@ -75,7 +76,7 @@ func decodeHeader(key, value []byte) (bookHeader, error) {
 	header := bookHeader{
 		commodity: binary.BigEndian.Uint32(key[commodityOffset:]), isHalted: reader.Bool(), lastSequence: reader.Uint(),
 		openOrderCount: int(reader.Uint()), payableCount: int(reader.Uint()), nextExpireTime: int64(reader.Uint()),
-		candleCount: reader.Uint(), burnedFees: readTotal(&reader),
+		candleCount: reader.Uint(), burnedFees: uint128.ReadTotal(&reader),
 	}
 	return header, checkEndOfRow(key, &reader)
 }
@@ -92,12 +93,12 @@ func readOrderTerms(reader *codec.Reader) orderTerms {
 }
 
 func (p *payable) append(buffer []byte, account uint64) []byte {
-	buffer = p.goods.append(p.money.append(codec.AppendUint(buffer, account)))
+	buffer = p.goods.Append(p.money.Append(codec.AppendUint(buffer, account)))
 	return codec.AppendBool(codec.AppendUint(buffer, uint64(p.markerCount)), p.isSetAside)
 }
 
 func readPayable(reader *codec.Reader) (account uint64, stored payable) {
-	return reader.Uint(), payable{money: readTotal(reader), goods: readTotal(reader), markerCount: uint32(reader.Uint()), isSetAside: reader.Bool()}
+	return reader.Uint(), payable{money: uint128.ReadTotal(reader), goods: uint128.ReadTotal(reader), markerCount: uint32(reader.Uint()), isSetAside: reader.Bool()}
 }
 
 func (c *candle) append(buffer []byte) []byte {

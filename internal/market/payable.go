@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/dovetailforge/meridian/internal/command"
+	"github.com/dovetailforge/meridian/internal/uint128"
 )
 
 // maxRetryCount bounds the payables that one RetryPayables returns to the queues.
@@ -13,7 +14,7 @@ const maxRetryCount = 4096
 // payable is what a book owes an account. Matching only adds to it, and a settlement subtracts exactly
 // its own amounts, so the two need no mutual exclusion.
 type payable struct {
-	money, goods total
+	money, goods uint128.Total
 	// markerCount mirrors the counter of the entry (commodity, order ID 0) in the account's order index,
 	// which leads readers to a payable that no indexed order leads to. It is a counter so that a
 	// settlement in flight cannot remove a marker that was added after the settlement was built.
@@ -22,7 +23,7 @@ type payable struct {
 	isSetAside bool
 }
 
-func (p *payable) hasProceeds() bool { return !p.money.isZero() || !p.goods.isZero() }
+func (p *payable) hasProceeds() bool { return !p.money.IsZero() || !p.goods.IsZero() }
 
 // queuedPayable refers to a trader. It is stale once the trader has another sequence number.
 type queuedPayable struct {
@@ -99,8 +100,8 @@ func (b *book) dequeuePayable(traderIndex uint32) *trader {
 
 func (b *book) addPayable(traderIndex uint32, money, goods int64) {
 	t := b.enqueuePayable(traderIndex)
-	t.money.add(money)
-	t.goods.add(goods)
+	t.money.Add(money)
+	t.goods.Add(goods)
 }
 
 // addMarkerIfPayable reports whether the book owes account anything, and if so counts one marker.

@@ -38,7 +38,7 @@ func (b *book) appendDepth(depth []*meridianv1.PriceLevel, side *bookSide, level
 			return false
 		}
 		level := b.levels.at(index)
-		*addElement(&depth) = meridianv1.PriceLevel{Price: level.price, Quantity: level.quantity.saturate(), OrderCount: level.orderCount}
+		*addElement(&depth) = meridianv1.PriceLevel{Price: level.price, Quantity: level.quantity.Saturate(), OrderCount: level.orderCount}
 		return true
 	})
 	return depth
@@ -47,7 +47,7 @@ func (b *book) appendDepth(depth []*meridianv1.PriceLevel, side *bookSide, level
 // readTrader adds the trader's payable to view, and its orders among orderIDs or else its oldest ones.
 func (b *book) readTrader(traderIndex uint32, orderIDs []uint64, view *meridianv1.BookView) {
 	t := b.traders.at(traderIndex)
-	view.PayableMoney, view.PayableQuantity = t.money.saturate(), t.goods.saturate()
+	view.PayableMoney, view.PayableQuantity = t.money.Saturate(), t.goods.Saturate()
 	addOrder := func(index uint32) {
 		terms := b.getTerms(index)
 		*addElement(&view.Orders) = meridianv1.Order{

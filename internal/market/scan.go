@@ -8,6 +8,7 @@ import (
 	"github.com/dovetailforge/meridian/internal/codec"
 	"github.com/dovetailforge/meridian/internal/command"
 	"github.com/dovetailforge/meridian/internal/rows"
+	"github.com/dovetailforge/meridian/internal/uint128"
 )
 
 // BookTotals is what one book's rows hold. Money is in command.MarketCurrency, and quantities are
@@ -28,17 +29,17 @@ func ScanRows(reader rows.Reader, slots command.SlotRange, visit func(BookTotals
 		return err
 	}
 	for _, header := range headers {
-		var escrowMoney, escrowGoods total
+		var escrowMoney, escrowGoods uint128.Total
 		payableMoney, payableGoods := new(big.Int), new(big.Int)
 		err := scanContents(reader, &header, contentsVisitor{
 			visitOrder: func(_ uint64, terms orderTerms) {
 				money, goods := terms.getEscrow()
-				escrowMoney.add(money)
-				escrowGoods.add(goods)
+				escrowMoney.Add(money)
+				escrowGoods.Add(goods)
 			},
 			visitPayable: func(_, _ uint64, stored payable) {
-				payableMoney.Add(payableMoney, stored.money.toBigInt())
-				payableGoods.Add(payableGoods, stored.goods.toBigInt())
+				payableMoney.Add(payableMoney, stored.money.Big())
+				payableGoods.Add(payableGoods, stored.goods.Big())
 			},
 			visitCandle: func(candle) {},
 		})
@@ -46,9 +47,9 @@ func ScanRows(reader rows.Reader, slots command.SlotRange, visit func(BookTotals
 			return err
 		}
 		visit(BookTotals{
-			Commodity: header.commodity, OpenOrderCount: header.openOrderCount, EscrowMoney: escrowMoney.toBigInt(),
-			EscrowQuantity: escrowGoods.toBigInt(), PayableMoney: payableMoney, PayableQuantity: payableGoods,
-			BurnedFees: header.burnedFees.toBigInt(),
+			Commodity: header.commodity, OpenOrderCount: header.openOrderCount, EscrowMoney: escrowMoney.Big(),
+			EscrowQuantity: escrowGoods.Big(), PayableMoney: payableMoney, PayableQuantity: payableGoods,
+			BurnedFees: header.burnedFees.Big(),
 		})
 	}
 	return nil

@@ -43,10 +43,10 @@ func (b *book) appendOperations(t *trader, c *command.Command) {
 		c.Operations = append(c.Operations, command.Operation{Type: operationType, Account: t.account, Asset: b.commodity, Amount: amount, Key: key})
 	}
 	if t.hasProceeds() {
-		appendOperation(command.OperationSettle, t.money.saturate(), uint64(t.goods.saturate()))
+		appendOperation(command.OperationSettle, t.money.Saturate(), uint64(t.goods.Saturate()))
 	}
 	// The account's index must lead to this book until the last of the proceeds is delivered.
-	if !t.money.fitsInt64() || !t.goods.fitsInt64() {
+	if !t.money.FitsInt64() || !t.goods.FitsInt64() {
 		return
 	}
 	if t.markerCount > 0 {
@@ -105,8 +105,8 @@ func (b *book) settlePayable(operations []command.Operation, acceptedMoney int64
 }
 
 func (b *book) subtractProceeds(t *trader, money, goods int64, effects *effect.List) {
-	t.money.subtract(money)
-	t.goods.subtract(goods)
+	t.money.Subtract(money)
+	t.goods.Subtract(goods)
 	if money != 0 || goods != 0 {
 		settled := b.addEffect(effects, meridianv1.EffectType_EFFECT_TYPE_PAYABLE_SETTLED, t.account)
 		settled.Amount, settled.Quantity = money, goods
