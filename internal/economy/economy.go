@@ -45,8 +45,8 @@ type Usage struct {
 	DirtyBytes int64
 	// CheckpointBytes is the part of ResidentBytes that stays resident until the next EndCheckpoint.
 	CheckpointBytes int64
-	// AccountCount is the number of resident accounts.
-	AccountCount int
+	// AccountCount and LocationCount are the numbers of resident accounts and session fences.
+	AccountCount, LocationCount int
 }
 
 // Economy is the accounts of one shard. It implements rows.Checkpointer. Only Prefetch and MayBeCold
@@ -112,7 +112,7 @@ func (e *Economy) isLocal(accountID uint64) bool {
 func (e *Economy) Usage() Usage {
 	return Usage{
 		ResidentBytes: e.getResidentBytes(), DirtyBytes: e.tracker.DirtyBytes(),
-		CheckpointBytes: e.tracker.CheckpointBytes(), AccountCount: e.accounts.count,
+		CheckpointBytes: e.tracker.CheckpointBytes(), AccountCount: e.accounts.count, LocationCount: e.fences.Len(),
 	}
 }
 
@@ -132,4 +132,5 @@ func (e *Economy) EndCheckpoint() {
 	e.prefetched.invalidate()
 	e.delta.recordsLoads = false
 	e.supply.evictBlocks()
+	e.evictFences()
 }

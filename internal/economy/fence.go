@@ -84,7 +84,9 @@ func (e *Economy) loadFences() error {
 	return scanTable(e.reader, rows.ShardSlot, fenceTable, func(_, value []byte) error {
 		loaded := new(fence)
 		err := decodeValue(value, loaded.readValue)
-		e.fences.Set(hashtable.ID(loaded.location), loaded)
+		if !loaded.isClosed() {
+			e.fences.Set(hashtable.ID(loaded.location), loaded)
+		}
 		return err
 	})
 }
@@ -104,7 +106,26 @@ func (s sessionReference) getStatus() sessionStatus {
 	return sessionUnknown
 }
 
-func (e *Economy) findFence(location uint64) *fence { return e.fences.Get(hashtable.ID(location)) }
+// findFence returns the fence of location, which it loads if necessary, or nil if it has none.
+func (e *Economy) findFence(location uint64) *fence {
+	if resident := e.fences.Get(hashtable.ID(location)); resident != nil {
+		return resident
+	}
+	loaded := &fence{location: location}
+	if !mustLoadRow(e.reader, loaded) {
+		return nil
+	}
+	e.fences.Set(hashtable.ID(location), loaded)
+	return loaded
+}
+
+// isClosed reports whether all sessions of the location are revoked. Only then may the fence be evicted:
+// no plan depends on it, and ListOpenSessions omits it.
+func (f *fence) isClosed() bool { return f.revoked >= max(f.opened, f.draining) }
+
+func (e *Economy) evictFences() {
+	e.fences.DeleteFunc(func(resident *fence) bool { return resident.isClosed() && e.tracker.IsClean(&resident.state) })
+}
 
 func (e *Economy) findSession(session command.Session) sessionReference {
 	return sessionReference{e.findFence(session.Location), session.Incarnation}
@@ -149,6 +170,14 @@ func (e *Economy) ListOpenSessions() (sessions []command.Session) {
 		}
 	}
 	return sessions
+}
+
+// GetRevokedIncarnation returns the highest incarnation of location whose revocation is complete, or 0.
+func (e *Economy) GetRevokedIncarnation(location uint64) uint64 {
+	if known := e.findFence(location); known != nil {
+		return known.revoked
+	}
+	return 0
 }
 
 // IsDraining reports whether location has incarnations that await CompleteRevocation.

@@ -209,11 +209,7 @@ func (s *supplyCounters) removeItemID(itemID uint64) {
 
 func (s *supplyCounters) evictBlocks() {
 	if s.blocks.Len() > maxSupplyBlockCount {
-		for id, block := range maps.Collect(s.blocks.All()) {
-			if s.tracker.IsClean(&block.state) {
-				s.blocks.Delete(id)
-			}
-		}
+		s.blocks.DeleteFunc(func(block *supplyBlock) bool { return s.tracker.IsClean(&block.state) })
 	}
 }
 

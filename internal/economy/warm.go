@@ -103,7 +103,7 @@ func (e *Economy) warmAddresses(resident *accountState, parts accountParts) {
 
 func (e *Economy) warmParts(resident *accountState, parts accountParts) {
 	if parts&partFence != 0 {
-		if known := e.findFence(resident.session.Location); known != nil {
+		if known := e.fences.Get(hashtable.ID(resident.session.Location)); known != nil {
 			cpucache.Prefetch(known)
 		}
 	}

@@ -115,6 +115,19 @@ func (t *Table[K, V]) Delete(key K) {
 	}
 }
 
+// DeleteFunc removes the entries whose value isDeleted accepts.
+func (t *Table[K, V]) DeleteFunc(isDeleted func(V) bool) {
+	var keys []K
+	for key, value := range t.All() {
+		if isDeleted(value) {
+			keys = append(keys, key)
+		}
+	}
+	for _, key := range keys {
+		t.Delete(key)
+	}
+}
+
 func (t *Table[K, V]) resize(slotCount int) {
 	previous := t.slots
 	t.slots = make([]slot[K, V], slotCount)

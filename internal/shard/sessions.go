@@ -28,6 +28,18 @@ func (state *session) isLive(incarnation uint64) bool {
 	return state != nil && incarnation == state.opened && incarnation > state.revoked
 }
 
+// findSession returns the state of location, or nil if it never had a session. That of a location which
+// checkSessions has forgotten comes from this shard's own fence, and is not in Shard.sessions.
+func (s *Shard) findSession(location uint64) *session {
+	if state := s.sessions[location]; state != nil {
+		return state
+	}
+	if revoked := s.economy.GetRevokedIncarnation(location); revoked != 0 {
+		return &session{opened: revoked, revoked: revoked}
+	}
+	return nil
+}
+
 func newRevokedError(location, incarnation uint64) *meridianv1.Error {
 	refusal := newError(meridianv1.Code_CODE_SESSION_REVOKED, "incarnation %d of location %d is not the live session", incarnation, location)
 	refusal.Account = location
@@ -37,7 +49,7 @@ func newRevokedError(location, incarnation uint64) *meridianv1.Error {
 // openSession starts a location's next incarnation. The history stores it under the request ID, so
 // that a delayed copy cannot replace a later incarnation.
 func (s *Shard) openSession(c *command.Command, waiter Waiter) {
-	location, state := c.Actor, s.sessions[c.Actor]
+	location, state := c.Actor, s.findSession(c.Actor)
 	if s.attempts.Get(getRequestKey(c)) != nil {
 		s.respondWithError(waiter, 0, newUnavailableError("request_id %x has a pending attempt with another body", c.RequestID))
 		return
@@ -55,8 +67,8 @@ func (s *Shard) openSession(c *command.Command, waiter Waiter) {
 	}
 	if state == nil {
 		state = &session{}
-		s.sessions[location] = state
 	}
+	s.sessions[location] = state
 	s.revokeSession(location, state)
 	state.opened++
 	state.timeoutMs, state.expiryMs = c.Number, s.elapsedMs+c.Number
@@ -87,7 +99,7 @@ func (s *Shard) renewSession(c *command.Command, waiter Waiter) {
 
 // closeSession revokes the named incarnation, or the latest if it is 0. Closing twice succeeds.
 func (s *Shard) closeSession(c *command.Command, waiter Waiter) {
-	location, incarnation, state := c.Actor, c.Session.Incarnation, s.sessions[c.Actor]
+	location, incarnation, state := c.Actor, c.Session.Incarnation, s.findSession(c.Actor)
 	switch {
 	case state == nil || incarnation > state.opened:
 		s.respondWithError(waiter, s.clock.Value(), newRevokedError(location, incarnation))
@@ -174,11 +186,14 @@ func (s *Shard) describeSession(location, incarnation uint64, state *session) *m
 	return response
 }
 
-// checkSessions revokes the expired sessions and answers the waiters whose deadline has passed.
+// checkSessions revokes the expired sessions, answers the waiters whose deadline has passed, and forgets the
+// revocations that every shard has confirmed, which have no waiter.
 func (s *Shard) checkSessions() {
 	var locations []uint64
 	for location, state := range s.sessions {
-		if len(state.waiters) > 0 || s.hasExpired(state) {
+		if state.opened == state.revoked && len(state.unconfirmed) == 0 {
+			delete(s.sessions, location)
+		} else if len(state.waiters) > 0 || s.hasExpired(state) {
 			locations = append(locations, location)
 		}
 	}

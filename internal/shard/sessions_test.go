@@ -122,3 +122,21 @@ func TestSessionExpiresOnlyAfterFullTimeoutSinceElection(t *testing.T) {
 	i.deliverAmong()
 	i.requireCode(i.submit(i.newLoot()), pb.Code_CODE_STALE_LEASE)
 }
+
+func TestClosedLocationLeavesMemoryAndKeepsItsIncarnation(t *testing.T) {
+	i := newTestInstance(t)
+	closeSession := &pb.Request{Body: &pb.Request_CloseSession{CloseSession: &pb.CloseSession{Session: i.session}}}
+	i.execute(closeSession)
+	i.tick(3, 1)
+	for id, s := range i.shards {
+		if s.saveCheckpoint(); len(s.sessions)+s.economy.Usage().LocationCount != 0 {
+			t.Fatalf("shard %d has %d sessions and %d fences in memory, expected none", id, len(s.sessions), s.economy.Usage().LocationCount)
+		}
+	}
+	i.requireCode(i.submit(i.newLoot()), pb.Code_CODE_STALE_LEASE)
+	i.requireCode(i.submit(i.newCheckout(i.other, i.session, 0)), pb.Code_CODE_SESSION_REVOKED)
+	i.execute(closeSession)
+	if next := i.execute(i.newOpenSession(i.session.Location)).Session.Session; next.Incarnation != i.session.Incarnation+1 {
+		t.Fatalf("incarnation %d after %d", next.Incarnation, i.session.Incarnation)
+	}
+}
