@@ -6,7 +6,6 @@ import (
 
 	"github.com/dovetailforge/meridian/internal/codec"
 	"github.com/dovetailforge/meridian/internal/command"
-	"github.com/dovetailforge/meridian/internal/cpucache"
 	"github.com/dovetailforge/meridian/internal/economy/paged"
 	"github.com/dovetailforge/meridian/internal/economy/slab"
 	"github.com/dovetailforge/meridian/internal/economy/writeback"
@@ -119,7 +118,6 @@ func appendAccountKey(buffer []byte, accountID uint64) []byte {
 
 // AppendValue implements writeback.Row. An empty account is not stored.
 func (a *accountState) AppendValue(buffer []byte, pages *paged.Store) []byte {
-	cpucache.Prefetch(a)
 	if a.isEmpty() {
 		return buffer
 	}

@@ -3,6 +3,7 @@ package economy
 import (
 	"github.com/dovetailforge/meridian/internal/command"
 	"github.com/dovetailforge/meridian/internal/cpucache"
+	"github.com/dovetailforge/meridian/internal/economy/paged"
 	"github.com/dovetailforge/meridian/internal/hashtable"
 )
 
@@ -114,6 +115,16 @@ func (e *Economy) warmParts(resident *accountState, parts accountParts) {
 	if parts&partIndex != 0 {
 		e.pages.GetTree(&resident.index).Warm()
 	}
+}
+
+// WarmValue implements writeback.Warmer.
+func (a *accountState) WarmValue(stage int, pages *paged.Store) {
+	if stage == 0 {
+		cpucache.Prefetch(a)
+		return
+	}
+	pages.GetTree(&a.items).Warm()
+	pages.GetTree(&a.index).Warm()
 }
 
 // Warm starts to load the lists of a plan into the CPU cache, for its commit and its next use.

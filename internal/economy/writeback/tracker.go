@@ -9,6 +9,8 @@ const (
 	stepBudgetBytes = 192 << 10
 	// rowOverheadBytes charges a step for the cache misses of visiting a row.
 	rowOverheadBytes = 64
+	// warmDistance is the number of rows by which each stage of warmRows precedes the next.
+	warmDistance = 2
 )
 
 // Row is resident state that is stored under one key. Memory holds what a row refers to without a pointer.
@@ -18,6 +20,16 @@ type Row[Memory any] interface {
 	// AppendValue appends the row's value to buffer. Appending nothing deletes the stored row.
 	AppendValue(buffer []byte, memory Memory) []byte
 }
+
+// Warmer is a Row whose value is partly outside it.
+type Warmer[Memory any] interface {
+	// WarmValue starts to load what AppendValue reads into the CPU cache. Its stages, from 0 to
+	// WarmStageCount - 1, each follow one reference.
+	WarmValue(stage int, memory Memory)
+}
+
+// WarmStageCount is the number of stages of Warmer.WarmValue.
+const WarmStageCount = 2
 
 // State is the Tracker's record of one row, kept inside the row. The zero value is a clean row.
 type State struct {
@@ -98,6 +110,7 @@ func (t *Tracker[Memory]) BeginCheckpoint(writer rows.Writer) {
 // WriteCheckpoint implements rows.Checkpointer.
 func (t *Tracker[Memory]) WriteCheckpoint() (complete bool) {
 	for budgetBytes := stepBudgetBytes; budgetBytes > 0 && t.closedOffset < len(t.closed); t.closedOffset++ {
+		t.warmRows()
 		entry := t.closed[t.closedOffset]
 		t.closed[t.closedOffset] = dirtyRow[Memory]{}
 		budgetBytes -= rowOverheadBytes
@@ -107,6 +120,16 @@ func (t *Tracker[Memory]) WriteCheckpoint() (complete bool) {
 		}
 	}
 	return t.closedOffset == len(t.closed)
+}
+
+func (t *Tracker[Memory]) warmRows() {
+	for stage := range WarmStageCount {
+		if index := t.closedOffset + (WarmStageCount-stage)*warmDistance; index < len(t.closed) {
+			if warmer, isWarmer := t.closed[index].row.(Warmer[Memory]); isWarmer {
+				warmer.WarmValue(stage, t.memory)
+			}
+		}
+	}
 }
 
 // EndCheckpoint implements rows.Checkpointer.
