@@ -36,14 +36,14 @@ func (m *recoveryMeter) addSample(sample *bot.Sample) {
 	}
 	m.backlogTime = max(m.backlogTime, time.Duration(sample.EndTime()-m.returnTime))
 	if sample.Kind.IsAction() && sample.IntendedTime >= m.electedTime && m.analysis.isBackground(sample, m.analysis.findShards(sample)) {
-		m.background.add(sample, true)
+		m.background.add(sample, sample.EndTime() <= m.returnTime+int64(m.analysis.workload.LatencyLimit))
 	}
 }
 
 func (m *recoveryMeter) buildReport() *RecoveryReport {
 	return &RecoveryReport{
 		OutageP99Ms:             m.background.Latency.findQuantile(0.99),
-		OutageCommittedFraction: divide(m.background.SucceededCount, m.background.Latency.Count-m.background.RejectedCount),
+		OutageCommittedFraction: divide(m.background.PunctualCount, m.background.Latency.Count-m.background.RejectedCount),
 		ReturnAtSeconds:         divide(m.returnTime-m.analysis.startTime, int64(time.Second)),
 		BacklogSeconds:          divide(int64(m.backlogTime), int64(time.Second)),
 	}

@@ -20,13 +20,14 @@ func TestRecoveryNeedsAnEmptyBacklogAndNormalLatency(t *testing.T) {
 		{Kind: workload.Loot, Actor: healthyAccount, IntendedTime: second, Outcome: bot.Refused},
 		{Kind: workload.Loot, Actor: healthyAccount, IntendedTime: 3 * second, Latency: time.Millisecond},
 		{Kind: workload.Loot, Actor: healthyAccount, IntendedTime: 3 * second, Outcome: bot.Refused},
+		{Kind: workload.Loot, Actor: healthyAccount, IntendedTime: 3 * second, Latency: 2 * time.Second},
 		{Kind: workload.Loot, Actor: lostAccount, IntendedTime: 3 * second, Latency: 2500 * time.Millisecond},
 		{Kind: workload.Loot, Actor: healthyAccount, IntendedTime: 5 * second, Latency: time.Minute},
 	} {
 		meter.addSample(&sample)
 	}
 	report := meter.buildReport()
-	expected := RecoveryReport{OutageP99Ms: InfiniteMilliseconds, OutageCommittedFraction: 0.5, ReturnAtSeconds: 4, BacklogSeconds: 1.5}
+	expected := RecoveryReport{OutageP99Ms: InfiniteMilliseconds, OutageCommittedFraction: 0.3333, ReturnAtSeconds: 4, BacklogSeconds: 1.5}
 	p99Ms := []float64{9, 9, 9, 9, 9, 9, 9, 9, 51, 9, 9, 9}
 	if report.setRecoverySeconds(p99Ms[:11], 50); *report != expected {
 		t.Errorf("report %+v, expected %+v", *report, expected)
