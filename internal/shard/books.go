@@ -6,15 +6,15 @@ import (
 	"github.com/dovetailforge/meridian/internal/command"
 )
 
-// handOff gives the decision to the book's shard. The coordinator can no longer cancel: the book may
+// handOff gives the decision to f.decidingShard. The coordinator can no longer cancel: that shard may
 // have committed. A book is never queued or reserved, so it never waits for another shard.
-func (s *Shard) handOff(f *fragment) {
+func (s *Shard) handOff(f *fragment, header int64) {
 	if !f.reserved {
 		s.reserve(f)
 	}
 	f.handedOff = true
-	message := codec.AppendInt(s.beginMessage(messageHandoff, f.id, s.clock.Value()), f.plan.CreditLimit())
-	s.sendMessage(f.bookShard, append(message, f.encoded...))
+	message := codec.AppendInt(s.beginMessage(messageHandoff, f.id, s.clock.Value()), header)
+	s.sendMessage(f.decidingShard, append(message, f.encoded...))
 }
 
 // executeOnBook runs a command on a local book, and leaves its view, or its outcome and effects, in scratch.
@@ -31,12 +31,13 @@ func (s *Shard) executeOnBook(f *fragment, transactionID uint64, timestamp, cred
 	return refusal
 }
 
-// readHandoffHeader reads what precedes the command in a messageHandoff.
-func readHandoffHeader(reader *codec.Reader) (creditLimit int64) { return reader.Int() }
+// readHandoffHeader reads what precedes the command in a messageHandoff: the credit limit for a book, or
+// else the number of accounts to credit.
+func readHandoffHeader(reader *codec.Reader) int64 { return reader.Int() }
 
-// handleHandoff decides another shard's transaction on a local book.
+// handleHandoff decides another shard's transaction on a local book or local wallets.
 func (s *Shard) handleHandoff(transactionID uint64, reader *codec.Reader) {
-	creditLimit := readHandoffHeader(reader)
+	header := readHandoffHeader(reader)
 	f, err := s.decodeFragment(reader.Rest())
 	if err != nil {
 		reader.Fail()
@@ -44,13 +45,17 @@ func (s *Shard) handleHandoff(transactionID uint64, reader *codec.Reader) {
 	}
 	defer s.freeFragment(f)
 	c := &f.command
+	if !c.UsesBook() {
+		s.decideCredits(f, transactionID, header)
+		return
+	}
 	if refusal := s.checkHandoff(c, transactionID); refusal != nil {
 		s.sendRefusal(transactionID, refusal)
 		return
 	}
 	timestamp := s.clock.IssueTimestamp()
 	s.scratch.effects.Reset()
-	if refusal := s.executeOnBook(f, transactionID, timestamp, creditLimit); refusal != nil {
+	if refusal := s.executeOnBook(f, transactionID, timestamp, header); refusal != nil {
 		s.sendRefusal(transactionID, refusal)
 		return
 	}
@@ -75,14 +80,14 @@ func (s *Shard) checkHandoff(c *command.Command, transactionID uint64) *meridian
 	return nil
 }
 
-// handleOutcome finishes a transaction that a book on another shard has committed.
+// handleOutcome finishes a transaction that f.decidingShard has committed.
 func (s *Shard) handleOutcome(f *fragment, timestamp int64, reader *codec.Reader) {
 	if f.command.Type == command.TypeRead {
 		s.scratch.bookView.Reset()
 		if s.scratch.bookView.UnmarshalVT(reader.Rest()) != nil {
 			reader.Fail()
 		}
-	} else if f.command.Type != command.TypeHaltBook {
+	} else if f.command.UsesBook() && f.command.Type != command.TypeHaltBook {
 		s.scratch.outcome.Read(reader)
 	}
 	s.scratch.effects.Reset()

@@ -135,7 +135,7 @@ func (s *Shard) decodeState(encoded []byte) (encodedFragments [][]byte, err erro
 
 func (s *Shard) appendFragment(buffer []byte, f *fragment) []byte {
 	encoded := appendUints(codec.AppendBytes(s.scratch.payload[:0], f.encoded), f.id, f.startMs, uint64(f.entry.Position.Timestamp),
-		uint64(f.voteClock), uint64(f.maxProposal), uint64(f.proposalCount), uint64(f.voteCount), uint64(f.bookShard), uint64(f.settlementShard))
+		uint64(f.voteClock), uint64(f.maxProposal), uint64(f.proposalCount), uint64(f.voteCount), uint64(f.decidingShard), uint64(f.settlementShard))
 	encoded = codec.AppendBool(codec.AppendBool(codec.AppendBool(encoded, f.entry.Sequenced), f.handedOff), f.reserved)
 	encoded = codec.AppendUint(encoded, uint64(len(f.participants)))
 	for _, p := range f.participants {
@@ -166,7 +166,7 @@ func (s *Shard) restoreFragment(encoded []byte) error {
 	f.entry.Position.TransactionID = f.id
 	voteClock := int64(reader.Uint())
 	f.maxProposal, f.proposalCount, f.voteCount = int64(reader.Uint()), int(reader.Uint()), int(reader.Uint())
-	f.bookShard, f.settlementShard = command.ShardID(reader.Uint()), command.ShardID(reader.Uint())
+	f.decidingShard, f.settlementShard = command.ShardID(reader.Uint()), command.ShardID(reader.Uint())
 	f.entry.Sequenced, f.handedOff = reader.Bool(), reader.Bool()
 	reserved := reader.Bool()
 	for range reader.Count() {

@@ -11,9 +11,14 @@ import (
 
 // startTransaction begins a new attempt of the command in f, with this shard as its coordinator.
 func (s *Shard) startTransaction(f *fragment) {
+	if s.routeTransaction(f); s.isRemoteCredit(f) {
+		f.decidingShard, f.participants = f.participants[0].shard, f.participants[:0]
+	}
+	s.startAttempt(f)
+}
+
+func (s *Shard) startAttempt(f *fragment) {
 	f.id = s.issueTransactionID()
-	s.selectLocalLegs(f)
-	s.findParticipants(f)
 	if refusal := s.checkPeers(f); refusal != nil {
 		f.participants = f.participants[:0]
 		s.abortTransaction(f, 0, refusal)
@@ -28,9 +33,11 @@ func (s *Shard) startTransaction(f *fragment) {
 	s.queueFragment(f)
 }
 
-func (s *Shard) findParticipants(f *fragment) {
+// routeTransaction finds the local legs of f, its participants and the shard of its book.
+func (s *Shard) routeTransaction(f *fragment) {
+	s.selectLocalLegs(f)
 	if f.command.UsesBook() {
-		f.bookShard = s.slotMap.FindShard(command.BookSlot(f.command.Order.Commodity))
+		f.decidingShard = s.slotMap.FindShard(command.BookSlot(f.command.Order.Commodity))
 	}
 	if len(f.entry.Legs) == len(f.command.Legs) {
 		return
@@ -76,19 +83,21 @@ func (s *Shard) collectVotes(f *fragment) [][]byte {
 	return s.scratch.votes
 }
 
-// decideTransaction commits a transaction whose fragments have all voted yes, or lets its book decide.
+// decideTransaction commits a transaction whose fragments have all voted yes, or hands it off.
 func (s *Shard) decideTransaction(f *fragment) {
 	s.scratch.effects.Reset()
 	switch {
-	case f.bookShard == s.id:
+	case f.decidingShard == s.id:
 		timestamp := s.clock.IssueTimestamp()
 		if refusal := s.executeOnBook(f, f.id, timestamp, f.plan.CreditLimit()); refusal != nil {
 			s.abortTransaction(f, timestamp, refusal)
 			return
 		}
 		s.commitTransaction(f, timestamp)
-	case f.bookShard != 0:
-		s.handOff(f)
+	case f.command.UsesBook():
+		s.handOff(f, f.plan.CreditLimit())
+	case f.decidingShard != 0:
+		s.handOffCredits(f)
 	default:
 		s.commitTransaction(f, s.clock.IssueTimestamp())
 	}

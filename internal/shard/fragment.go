@@ -34,9 +34,9 @@ type fragment struct {
 	proposalCount, voteCount int
 	// maxProposal is the largest proposal so far.
 	maxProposal int64
-	// bookShard is the shard that decides the transaction if it uses a book.
-	bookShard command.ShardID
-	// handedOff is true once the decision is with another shard's book.
+	// decidingShard is the shard of the transaction's book or of its remote credits, or 0.
+	decidingShard command.ShardID
+	// handedOff is true once the decision is with another shard.
 	handedOff bool
 	// settlementShard is the destination of a settlement.
 	settlementShard command.ShardID
@@ -132,7 +132,7 @@ func (s *Shard) freeFragment(f *fragment) {
 	f.command.Reset()
 	f.encoded, f.plan, f.participants, f.joiners = nil, nil, f.participants[:0], nil
 	f.tracked, f.handedOff, f.waiter = false, false, 0
-	f.proposalCount, f.voteCount, f.bookShard, f.settlementShard = 0, 0, 0, 0
+	f.proposalCount, f.voteCount, f.decidingShard, f.settlementShard = 0, 0, 0, 0
 	f.maxProposal, f.voteClock = 0, 0
 	if len(s.freeFragments) < maxFreeFragmentCount && cap(f.command.Operations) <= maxReusedOperationCount {
 		s.freeFragments = append(s.freeFragments, f)

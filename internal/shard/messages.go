@@ -30,9 +30,9 @@ const (
 	messageCommit
 	// messageAbort ends an attempt without effects.
 	messageAbort
-	// messageHandoff gives a book the decision: the credit limit and the command.
+	// messageHandoff gives the decision to a book or to the shard of the payees: a header and the command.
 	messageHandoff
-	// messageOutcome carries a book's commit timestamp, and its outcome or view.
+	// messageOutcome carries that shard's commit timestamp, and a book's outcome or view.
 	messageOutcome
 	// messageFence carries a location's highest opened and highest revoked incarnation.
 	messageFence
@@ -42,6 +42,8 @@ const (
 	messagePing
 	// messageSlotMap carries the slot map after the sender's split.
 	messageSlotMap
+	// messageDecline returns the decision of credits that cannot commit at once.
+	messageDecline
 )
 
 // beginMessage returns the start of a message, in a buffer that the next call reuses.
@@ -114,6 +116,8 @@ func (s *Shard) applyFragmentMessage(f *fragment, source command.ShardID, kind m
 	case messageAbort:
 		s.release(f)
 		s.discardFragment(f)
+	case messageDecline:
+		s.handleDecline(f)
 	case messageOutcome:
 		s.handleOutcome(f, timestamp, reader)
 	default:

@@ -47,7 +47,7 @@ func TestOpposingTradesDoNotDeadlock(t *testing.T) {
 func TestDebitWaitsForAcknowledgedCredit(t *testing.T) {
 	c := newTestCluster(t)
 	payer, payee := c.newAccount(1, 10), c.newAccount(2, 0)
-	payment := c.submit(c.newTransaction(payer, pay(payer, payee, 10)))
+	payment := c.submit(c.newTransaction(payer, burnMoney(payer, 10), mintMoney(payee, 10)))
 	c.deliver(1, 2, 1)
 	c.requireCode(payment, pb.Code_CODE_OK)
 	if response := c.tryRead(payee); response != nil {

@@ -68,7 +68,7 @@ func appendWaiter(waiters []Waiter, waiter Waiter) []Waiter {
 }
 
 // resolveRequest responds with the request's result, or else closes its ID. A pending attempt is
-// cancelled, unless a book has the decision.
+// cancelled, unless another shard has the decision.
 func (s *Shard) resolveRequest(c *command.Command, waiter Waiter) {
 	attempt := s.attempts.Get(getRequestKey(c))
 	if attempt != nil && attempt.handedOff {

@@ -26,7 +26,7 @@ func TestCopyOfPendingRequestJoinsItsAttempt(t *testing.T) {
 func TestUnavailableIsNotStored(t *testing.T) {
 	c := newTestCluster(t)
 	payer, payee := c.newAccount(1, 10), c.newAccount(2, 0)
-	request := c.newTransaction(payer, pay(payer, payee, 3))
+	request := c.newTransaction(payer, burnMoney(payer, 3), mintMoney(payee, 3))
 	first := c.submit(request)
 	c.tick(1, 600)
 	c.requireCode(first, pb.Code_CODE_UNAVAILABLE)
@@ -38,7 +38,7 @@ func TestUnavailableIsNotStored(t *testing.T) {
 func TestResolveCancelsPendingAttempt(t *testing.T) {
 	c := newTestCluster(t)
 	payer, payee := c.newAccount(1, 10), c.newAccount(2, 0)
-	request := c.newTransaction(payer, pay(payer, payee, 3))
+	request := c.newTransaction(payer, burnMoney(payer, 3), mintMoney(payee, 3))
 	first := c.submit(request)
 	c.deliver(1, 2)
 	c.requireCode(c.submit(newResolve(request)), pb.Code_CODE_REQUEST_CLOSED)

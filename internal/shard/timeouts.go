@@ -83,8 +83,8 @@ func (s *Shard) findInPeers(f *fragment, check func(command.ShardID) *meridianv1
 			return refusal
 		}
 	}
-	if f.bookShard != 0 && f.bookShard != s.id {
-		return check(f.bookShard)
+	if f.decidingShard != 0 && f.decidingShard != s.id {
+		return check(f.decidingShard)
 	}
 	return nil
 }
