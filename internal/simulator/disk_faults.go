@@ -7,7 +7,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/dovetailforge/meridian/internal/platform"
 	"github.com/dovetailforge/meridian/internal/simulator/environment"
 )
 
@@ -44,38 +43,6 @@ func (f *faultInjector) rollBackDisk(n *node) {
 		if f.stopForStateLoss(n) {
 			n.Disk().RestoreImage(drawElement(f.random, n.images...))
 		}
-	})
-}
-
-// loseAcknowledgements sets up the case that recovery exists for, which independent faults seldom reach.
-// A leader commits with a bare majority. It is then cut off, while the followers of that majority come
-// back with old or empty disks and meet the replicas that missed those commits.
-func (f *faultInjector) loseAcknowledgements(*node) {
-	leader, exists := f.findLeaders()[drawElement(f.random, f.observer.groupIDs...)]
-	if !exists {
-		return
-	}
-	majority := []platform.NodeID{leader.Leader.Node()}
-	images := map[platform.NodeID]environment.Image{}
-	for _, index := range f.random.Perm(len(leader.Members)) {
-		if id := leader.Members[index].Replica.Node(); len(majority) <= f.replicaCount/2 && !slices.Contains(majority, id) {
-			majority, images[id] = append(majority, id), f.getNode(id).Disk().SaveImage()
-		}
-	}
-	f.Partition(majority...)
-	f.scheduleDuringFaults(f.DrawDuration(0, 500*time.Millisecond), func() {
-		for _, id := range majority[1:] {
-			switch n := f.getNode(id); {
-			case !f.stopForStateLoss(n):
-			case f.DrawChance(0.3):
-				n.Disk().Wipe()
-			default:
-				n.Disk().RestoreImage(images[id])
-			}
-		}
-		f.Heal()
-		// A leader that stays reachable for a moment can answer the probes of a recovery.
-		f.scheduleDuringFaults(drawElement(f.random, 0, f.drawFaultDuration()), func() { f.partitionNetwork(f.getNode(majority[0])) })
 	})
 }
 

@@ -37,6 +37,8 @@ var faults = []fault{
 	{"old-disk", (*faultInjector).rollBackDisk},
 	{"lost-acknowledgements", (*faultInjector).loseAcknowledgements},
 	{"corrupt-disk", (*faultInjector).corruptDisk},
+	{"interrupted-split", (*faultInjector).interruptSplit},
+	{"old-disk-during-outage", (*faultInjector).rollBackDuringOutage},
 }
 
 // membershipChange is enabled more often than the other faults, because it stands for several operations.

@@ -18,6 +18,8 @@ type logObserver struct {
 	groups     map[replica.GroupID]*observedGroup
 	// groupIDs lists the keys of groups in the order of their creation.
 	groupIDs []replica.GroupID
+	// onNewGroup, if set, receives the node that is the first to open a group.
+	onNewGroup func(*node)
 }
 
 type observedGroup struct {
@@ -43,6 +45,9 @@ func (o *logObserver) observeMachines(n *node, open replica.OpenMachine) replica
 		if o.groups[id] == nil {
 			o.groups[id] = &observedGroup{leaderships: map[replica.Leadership]platform.NodeID{}}
 			o.groupIDs = append(o.groupIDs, id)
+			if o.onNewGroup != nil {
+				o.onNewGroup(n)
+			}
 		}
 		return &observedMachine{
 			Machine: machine, simulation: o.simulation, process: process, node: n.ID(),
