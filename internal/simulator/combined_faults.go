@@ -68,4 +68,3 @@ func (f *faultInjector) loseAcknowledgements(*node) {
 		f.scheduleDuringFaults(drawElement(f.random, 0, f.drawFaultDuration()), func() { f.partitionNetwork(f.getNode(majority[0])) })
 	})
 }
-

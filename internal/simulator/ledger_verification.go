@@ -36,6 +36,7 @@ func (l *ledgerSystem) verify() {
 	l.completeScan("the feed reaches the present", l.readFeed)
 	if !l.hasFailed() {
 		l.checkClientRecord()
+		l.compareStoredState()
 	}
 }
 

@@ -26,6 +26,10 @@ type observedGroup struct {
 	// entries is ordered by index.
 	entries     []observedEntry
 	leaderships map[replica.Leadership]platform.NodeID
+	// handles has the latest replica that each node opened, until it is asked for the final checkpoint.
+	handles map[platform.NodeID]replica.Group
+	// finalIndex, if not 0, is the last index that the machines may apply.
+	finalIndex uint64
 }
 
 type observedEntry struct{ index, dataHash uint64 }
@@ -43,17 +47,36 @@ func (o *logObserver) observeMachines(n *node, open replica.OpenMachine) replica
 			return nil, checkpoint, err
 		}
 		if o.groups[id] == nil {
-			o.groups[id] = &observedGroup{leaderships: map[replica.Leadership]platform.NodeID{}}
+			o.groups[id] = &observedGroup{leaderships: map[replica.Leadership]platform.NodeID{}, handles: map[platform.NodeID]replica.Group{}}
 			o.groupIDs = append(o.groupIDs, id)
 			if o.onNewGroup != nil {
 				o.onNewGroup(n)
 			}
 		}
+		o.groups[id].handles[n.ID()] = group
 		return &observedMachine{
 			Machine: machine, simulation: o.simulation, process: process, node: n.ID(),
 			id: id, group: o.groups[id], appliedIndex: checkpoint.Index,
 		}, checkpoint, nil
 	}
+}
+
+// endLog withholds from all machines the entries that none has applied yet.
+func (g *observedGroup) endLog() { g.finalIndex = g.entries[len(g.entries)-1].index }
+
+// saveFinalCheckpoint reports whether the replica on n has saved the entry at finalIndex, and otherwise asks it to.
+func (o *logObserver) saveFinalCheckpoint(id replica.GroupID, n *node) bool {
+	for _, status := range n.listReplicas() {
+		switch group := o.groups[id]; {
+		case status.Group != id:
+		case status.CheckpointIndex >= group.finalIndex:
+			return true
+		case status.AppliedIndex >= group.finalIndex && group.handles[n.ID()] != nil:
+			group.handles[n.ID()].RequestCheckpoint()
+			delete(group.handles, n.ID())
+		}
+	}
+	return false
 }
 
 type observedMachine struct {
@@ -67,6 +90,9 @@ type observedMachine struct {
 }
 
 func (m *observedMachine) Apply(index uint64, data []byte) {
+	if m.group.finalIndex != 0 && index > m.group.finalIndex {
+		return
+	}
 	if m.process.IsAlive() {
 		m.checkEntry(observedEntry{index, xxh3.Hash(data)})
 	}

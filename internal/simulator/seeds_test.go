@@ -15,7 +15,7 @@ var requiredCounts = map[Target][]string{
 	TargetReplica: {"write", "read", "state loss", "fault power-loss-during-io", "fault membership-change"},
 	TargetLedger: {
 		"ok transaction", "ok place_order", "ok checkout", "ok audit", "checked transaction", "checked read", "checked rejection",
-		"error 300 CODE_STALE_LEASE", "state loss", "shard split",
+		"error 300 CODE_STALE_LEASE", "state loss", "shard split", "compared row",
 	},
 }
 

@@ -98,3 +98,9 @@
   file: internal/shard/checkpoint.go
   original: "state.timeoutMs, state.expiryMs,"
   mutated: "state.timeoutMs, 0,"
+- name: delta-omits-fence
+  expected_violation: "stored row"
+  target: ledger
+  file: internal/economy/delta.go
+  original: "e.setFence(changed.location, changed.opened, changed.draining, changed.revoked)"
+  mutated: ""
