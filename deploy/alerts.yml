@@ -17,6 +17,10 @@ groups:
         for: 2m
         labels: {severity: page}
         annotations: {summary: "The replica of group {{ $labels.group }} on {{ $labels.instance }} cannot confirm its disk."}
+      - alert: MeridianDamagedFile
+        expr: increase(meridian_scrub_damaged_files_total[1d]) > 0 or meridian_group_damaged == 1
+        labels: {severity: ticket}
+        annotations: {summary: "The disk of {{ $labels.instance }} has damaged a file."}
       - alert: MeridianDiskFillsWithinADay
         expr: predict_linear(meridian_disk_available_bytes[1h], 86400) < 0 or meridian_disk_full == 1
         for: 5m

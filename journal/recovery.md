@@ -29,7 +29,7 @@ steps, with dozens of choices at each.
 ### 1. Always rejoin under a new replica ID
 
 Safe and simple, but it needs a leader. After a full power loss there is none. It stays as the fallback for
-an empty or corrupt disk, and for a suspect replica whose group has a leader while some voter is silent.
+an empty or corrupt disk. Until commit 50d7799 it also served a suspect replica whose group had a leader while some voter was silent.
 
 ### 2. One round of probes, with incarnation filtering (the first design; failed)
 
@@ -41,7 +41,7 @@ durable order of incarnations, which a rolled-back disk cannot supply by itself.
 | replicas | schedule | result |
 |---|---|---|
 | 3, one old disk | A message that the leader sent before it stepped down arrives after the recovery. Its term is current, and its commit index is beyond the shortened log. | The library panics (seed 3). |
-| 5, two old disks | B acknowledges an entry and is rolled back. It probes D, which lacks the entry. D then acknowledges, the leader commits with B and D, is rolled back itself, and answers B's probe. No reply showed the entry. | B is elected without a committed entry (`runLateQuorum`; the random search finds a lost commit at seed 456287). |
+| 5, two old disks | B acknowledges an entry and is rolled back. It probes D, which lacks the entry. D then acknowledges, the leader commits with B and D, is rolled back itself, and answers B's probe. No reply showed the entry. | B is elected without a committed entry (`runLateQuorum`; the random search found a lost commit at seed 456287 before commit 50d7799, and none in 500,000 schedules since). |
 
 The cause of the second is that the replies are not taken at one instant. A quorum that counts the
 forgotten promise can complete after one member has replied and before another forgets.
@@ -69,6 +69,31 @@ whose reply shows it.
 It adds nothing to ordinary messages. Its cost is one election in each group of a rebooted node, which the
 deposed leader starts at once. A killed process pays nothing, because its position record survives.
 
+## A voter that stays silent
+
+Option 4 needs every voter. At first, a suspect replica that heard a leader for 20 s gave up its ID. With five replicas, one dead and one rebooted,
+that left three votes until a snapshot had arrived. One more lost disk then ended the group, although only two disks of five were lost
+and an operator could have confirmed the third (simulator bug 9).
+
+| option | why not |
+|---|---|
+| Never give up the ID | Nothing is lost, but with one node dead, the second reboot of a rolling upgrade stops the shard. |
+| The leader removes the silent voter | The same window with other roles: that voter may be intact, and now loses its vote. |
+| Keep the old replica until the new one is promoted | A node would have to run and route two replicas of one group. |
+| Recover under the same ID, through a quorum (chosen) | |
+
+A voter is *trusted* if it is neither suspect nor below its floor. After 1 s, the terms of a trusted quorum end the first round. Every term that
+has had a leader is known to one of them, so the fence is above it. The silent voter may still be a candidate in a higher term, with the forgotten vote,
+and replies alone cannot exclude that. So the second round ends only when a voter reports a *committed* entry of a term at or above the fence. That entry was
+created after the restart, and a quorum without the suspect holds it. Every older candidate has a log below it and cannot win, and the floor covers it. If the
+silent voter answers first, its reply completes a first round and the ordinary second one follows.
+
+While writing that argument I found one more schedule. The replica may now resume below a term in which it once campaigned, campaign there again, and count a delayed
+vote from a voter that has since forgotten it. A vote therefore repeats the term of the log that it was granted for. The removed fallback had also hidden a
+case: a disk so old that every voter it names has been replaced. The replica now probes the sender of a heartbeat too.
+
+A recovery with a silent voter took 20 s and a snapshot. It now takes 1 s and one election. With three replicas, a trusted quorum is all the others, so nothing changes.
+
 ## Each rule is necessary
 
 `go test -v ./internal/replica/recoverymodel` prints the schedule for each row.
@@ -76,18 +101,21 @@ deposed leader starts at once. A killed process pays nothing, because its positi
 | rule removed | violation | found by |
 |---|---|---|
 | be suspect after a reboot | two leaders, lost commit | seed 41 (3 replicas), 1 (5) |
-| the suspect mark is durable | two leaders, lost commit | seed 79 (3), 1808 (5) |
-| probe every voter, not a quorum | lost commit | seed 8 (3), 1675 (5) |
-| follow the later configurations that replies name | lost commit | seed 9134 (3), 71295 (5) |
-| a nonce for each start | library panic | seed 1188 (3), 272178 (5) |
-| vote only for logs that reach the floor | lost commit | seed 34 (3), 759 (5) |
-| campaign only with a log that reaches the floor | lost commit | seed 55 (3), 2278 (5) |
+| the suspect mark is durable | two leaders, lost commit | seed 3462 (3), 3074 (5) |
+| probe every voter, not a quorum that includes the prober | lost commit | seed 26 (3), 4907 (5) |
+| follow the later configurations that replies name | lost commit | seed 207 (3), 28537 (5) |
+| a nonce for each start | library panic | seed 7490 (3), 131973 (5) |
+| vote only for logs that reach the floor | lost commit | seed 39 (3), 96 (5) |
+| campaign only with a log that reaches the floor | lost commit | seed 55 (3), 1111 (5) |
 | responders advance to the fence term | lost commit | `runLateQuorum` (5) |
 | responders sync before they reply | lost commit | `runLateQuorum` (5) |
 | plus two, not plus one | two leaders | `runRepeatedCampaign` (3) |
 | a pre-vote advances the term | two leaders | `runUnknownTerm` (5) |
+| only trusted voters stand in for a silent one | library panic | `runSilentLeader` (5) |
+| then wait for a commit at or above the fence | lost commit | `runSilentCandidate` (5) |
+| a vote names the term of its log | two leaders | `runCampaignAfterCommit` (5) |
 
-The random search missed the last four in 500,000 schedules each on 3 and on 5 replicas. They are
+The random search missed six of the last seven in 500,000 schedules each, and was not completed for the last. They are
 scripted from the safety argument, and the same scripts pass with the rule in place. This also says how far
 to trust a clean random search here: it is evidence, and the argument above is the reason.
 
@@ -96,6 +124,8 @@ the fault assumption. It is there so that a second rollback, before the first re
 the group instead of losing the entry.
 
 ## Results
+
+Before the rules for a silent voter ([docs/simulator.md](../docs/simulator.md#recovery-model) has the run with them):
 
 | replicas | schedules | steps | elections | commits | configuration changes | rollbacks | recoveries | violations | left to an operator |
 |---|---|---|---|---|---|---|---|---|---|

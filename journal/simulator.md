@@ -93,9 +93,23 @@ disputed a correct rejection.
 
 The first two of those were one bug. A bit flipped in a history run that no query had read. That replica later led its shard, and sent the file in a snapshot,
 whose chunk checksums only cover the transfer. Both replicas then set themselves aside within 2 ms, and one bad disk had cost the shard its majority. The sender now
-verifies every table block, page and index node before it offers a snapshot. That reads the shard once more for each snapshot, which was not timed. With the fix both seeds
-find the damage at the sender and recover, and five batches of 3,125 seeds from that range passed; the other eleven were stopped early, with no new failure. Files are still not
-scrubbed in the background, so damage can wait on two replicas until both read it.
+verifies every table block, page and index node before it offers a snapshot. That reads the shard once more for each snapshot. With the fix both seeds
+find the damage at the sender and recover, and five batches of 3,125 seeds from that range passed; the other eleven were stopped early, with no new failure. [disk-faults.md](disk-faults.md) has its cost, and the scrub.
 
-381764 is open. Five replicas, two power losses and two corrupt disks around a split: the new shard has one suspect replica and, on the nodes that were
-looked at, empty ones. Confirming the disks does not start it.
+381764 looked like a failure of liveness, and was one of durability, caused by the fixes of bugs 7 and 8. One node applied a split just before a power loss. Its replica of the new
+shard then had the others create empty ones. When their parents reached the split, the new shard "already existed", so each deleted its copy. The shard was left with one
+copy, and the loss of that one disk would have lost acknowledged actions. Any follower that lagged by 1.5 s at a split did the same; a snapshot usually repaired it at once. An empty
+replica now adopts the checkpoint. The same reasoning gave a second way to lose a copy, which no seed had shown: skipping the split by a snapshot of the parent. The parent now sends none until the new shard has committed an entry.
+
+## Aimed faults, and a check of followers
+
+| variant | seeds | result |
+|---|---|---|
+| half of all faults interrupt a split | 1,000 `ledger`, with 1,612 splits; 6 of the first 30 seeds adopt a checkpoint | no failure |
+| five replicas, old disks during outages, a quorum stands in after 100 ms | 5,000 `replica` | no failure |
+
+Both faults are now in the ordinary mix. Even so, the bug of seed 381764, planted again, was not caught in ten minutes on six busy workers: it needs the only copy to be
+lost within the fraction of a second before a snapshot. It is not among the planted bugs, and two scripted tests in `internal/replica/bootstrap_test.go` guard the rules.
+
+When followers began to apply the leader's deltas, they stopped reporting a digest for each entry, and the audit and the checker see only leaders. Each seed now ends by comparing the rows and history of all replicas.
+A delta that omits a session's fence fails that check in 4 of 5 seeds.
