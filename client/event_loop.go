@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"sync"
+	"time"
 
 	"github.com/dovetailforge/meridian/api/wire"
 	"github.com/dovetailforge/meridian/internal/eventloop"
@@ -17,7 +18,8 @@ type EventLoop struct {
 
 // NewEventLoop starts a loop. On a system other than Linux it returns errors.ErrUnsupported.
 func NewEventLoop() (*EventLoop, error) {
-	loop, err := eventloop.New(nil)
+	const pollInterval = 250 * time.Microsecond
+	loop, err := eventloop.New(pollInterval, nil)
 	if err != nil {
 		return nil, err
 	}

@@ -217,7 +217,11 @@ func (p *process) turnWheel(ctx context.Context) {
 	}
 	p.mutex.Unlock()
 	var wakeTime int64
-	for index, tickTime := 0, p.readClock(); ctx.Err() == nil; index, tickTime = (index+1)%slotCount, tickTime+int64(wheelResolution) {
+	tickTime := p.readClock()
+	if err := raiseTimerResolution(ctx, wheelResolution); err != nil {
+		p.fail(err)
+	}
+	for index := 0; ctx.Err() == nil; index, tickTime = (index+1)%slotCount, tickTime+int64(wheelResolution) {
 		if len(slots[index]) > 0 && tickTime > wakeTime {
 			time.Sleep(max(minSleepTime, time.Duration(tickTime-p.readClock())))
 			wakeTime = p.readClock()

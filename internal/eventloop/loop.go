@@ -9,9 +9,8 @@ import (
 )
 
 const (
-	// A loop on which minPollingConnectionCount connections had input within activityWindow polls every pollInterval.
+	// A loop on which minPollingConnectionCount connections had input within activityWindow polls on its timer.
 	minPollingConnectionCount = 32
-	pollInterval              = time.Millisecond
 	activityWindow            = 100 * time.Millisecond
 
 	// A cycle reads at most maxReadBytes from each of at most maxEventCount connections.
@@ -28,10 +27,11 @@ const (
 // message costs more than the message, so cycles start on a timer and nothing else wakes the loop. The choice
 // counts connections and not messages, so that a few callers who wait for each response are never slowed.
 type Loop struct {
-	poller     *poller
-	afterReads func()
-	startTime  time.Time
-	wakeup     chan struct{}
+	poller       *poller
+	pollInterval time.Duration
+	afterReads   func()
+	startTime    time.Time
+	wakeup       chan struct{}
 	// watchRequests makes watchPoller signal wakeup once, when a socket is ready.
 	watchRequests chan struct{}
 
@@ -80,14 +80,17 @@ func (a *activityCounter) recordInput(c *Connection) {
 	}
 }
 
-// New starts a loop that calls afterReads, unless it is nil, after the reads of each cycle. On a system
-// other than Linux it returns errors.ErrUnsupported.
-func New(afterReads func()) (*Loop, error) {
+// New starts a loop whose timer has pollInterval. It calls afterReads, unless that is nil, after the reads
+// of each cycle. On a system other than Linux it returns errors.ErrUnsupported.
+func New(pollInterval time.Duration, afterReads func()) (*Loop, error) {
 	poller, err := newPoller()
 	if err != nil {
 		return nil, err
 	}
-	l := &Loop{poller: poller, afterReads: afterReads, startTime: time.Now(), wakeup: make(chan struct{}, 1), watchRequests: make(chan struct{}, 1)}
+	l := &Loop{
+		poller: poller, pollInterval: pollInterval, afterReads: afterReads, startTime: time.Now(),
+		wakeup: make(chan struct{}, 1), watchRequests: make(chan struct{}, 1),
+	}
 	go l.runCycles()
 	go l.watchPoller()
 	return l, nil
@@ -157,7 +160,7 @@ func (l *Loop) runCycles() {
 		case len(l.events) == maxEventCount:
 			runtime.Gosched()
 		case max(l.activity.currentCount, l.activity.previousCount) >= minPollingConnectionCount:
-			time.Sleep(max(time.Microsecond, cycleStartTime+pollInterval-l.getElapsedTime()))
+			time.Sleep(max(time.Microsecond, cycleStartTime+l.pollInterval-l.getElapsedTime()))
 		default:
 			l.waitForWork(timer, nextWriteTime)
 		}

@@ -85,7 +85,7 @@ func startEchoServer(t *testing.T) *echoServer {
 	authority := mustSucceed(auth.NewAuthority())
 	credentials := client.Credentials{ClusterID: authority.ClusterID(), CACertificate: authority.CertificatePEM()}
 	server := &echoServer{
-		t: t, loop: mustSucceed(eventloop.New(nil)), listener: mustSucceed(net.Listen("tcp", "127.0.0.1:0")),
+		t: t, loop: mustSucceed(eventloop.New(time.Millisecond, nil)), listener: mustSucceed(net.Listen("tcp", "127.0.0.1:0")),
 		serverConfig: mustSucceed(authority.IssueNodeIdentity(1)).NewGatewayConfig(), clientConfig: mustSucceed(credentials.NewTLSConfig()),
 	}
 	t.Cleanup(func() {

@@ -7,6 +7,7 @@ import (
 	"net"
 	"runtime"
 	"sync/atomic"
+	"time"
 
 	"github.com/dovetailforge/meridian/api/wire"
 	"github.com/dovetailforge/meridian/internal/eventloop"
@@ -15,6 +16,8 @@ import (
 const (
 	// Client connections take under a quarter of a node's CPU. Fewer loops make larger batches for the router.
 	processorsPerLoop = 3
+	// A request and its response each wait for half of pollInterval on average.
+	pollInterval = time.Millisecond
 	// A request batch above maxInlineBatchBytes gets a goroutine, so that it does not delay the loop's other connections.
 	maxInlineBatchBytes = 32 << 10
 	// For the same reason, a cycle writes responses to one connection only until they reach maxCycleOutputBytes.
@@ -33,7 +36,7 @@ func (g *Gateway) startEventLoops() {
 	for range (runtime.GOMAXPROCS(0) + processorsPerLoop - 1) / processorsPerLoop {
 		loop := &eventLoop{submission: submission{gateway: g}}
 		var err error
-		if loop.Loop, err = eventloop.New(loop.submission.submitCalls); err != nil {
+		if loop.Loop, err = eventloop.New(pollInterval, loop.submission.submitCalls); err != nil {
 			g.options.Logger.Info("client connections are served without event loops", "error", err)
 			return
 		}
