@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/dovetailforge/meridian/api/wire"
+	"github.com/dovetailforge/meridian/internal/cpucache"
 	"github.com/dovetailforge/meridian/internal/eventloop"
 )
 
@@ -45,7 +46,7 @@ func (c *Client) runOnEventLoop(target *link) bool {
 	if !isFramed || c.options.EventLoop == nil {
 		return false
 	}
-	connection, err := c.options.EventLoop.loop.Attach(target.socket, stream)
+	connection, err := c.options.EventLoop.loop.Attach(target.socket, target.tlsConnection, stream)
 	if err != nil {
 		return false
 	}
@@ -55,6 +56,8 @@ func (c *Client) runOnEventLoop(target *link) bool {
 	context.AfterFunc(target.lifetime, connection.Close)
 	return true
 }
+
+func (l *loopLink) Prefetch() { cpucache.Prefetch(l.client) }
 
 func (l *loopLink) HandleFrame(batch []byte) {
 	var err error

@@ -28,9 +28,10 @@ const (
 type link struct {
 	address string
 	stream  wire.Stream
-	// socket is nil for gRPC. onLoop is set once an event loop serves the link instead of a reader and a writer.
-	socket *eventloop.Socket
-	onLoop atomic.Pointer[loopLink]
+	// socket and tlsConnection are nil for gRPC. onLoop is set once an event loop serves the link instead of a reader and a writer.
+	socket        *eventloop.Socket
+	tlsConnection *tls.Conn
+	onLoop        atomic.Pointer[loopLink]
 	// lifetime ends when the link is closed, by a call of cancel, which never blocks.
 	lifetime context.Context
 	cancel   context.CancelFunc
@@ -74,7 +75,8 @@ func (c *Client) openFramedStream(dialed *link) error {
 	config := c.tlsConfig.Clone()
 	config.NextProtos, config.DynamicRecordSizingDisabled = []string{wire.FramedProtocol}, true
 	dialed.socket = eventloop.NewSocket(socket)
-	dialed.stream = wire.NewFramedStream(tls.Client(dialed.socket, config), wire.MaxResponseBatchBytes)
+	dialed.tlsConnection = tls.Client(dialed.socket, config)
+	dialed.stream = wire.NewFramedStream(dialed.tlsConnection, wire.MaxResponseBatchBytes)
 	return dialed.stream.Send([]byte(c.options.Credentials.Token))
 }
 

@@ -2,16 +2,20 @@ package eventloop
 
 import (
 	"bytes"
+	"crypto/tls"
 	"errors"
 	"net"
 	"sync/atomic"
 	"time"
 
 	"github.com/dovetailforge/meridian/api/wire"
+	"github.com/dovetailforge/meridian/internal/cpucache"
 )
 
 // Handler receives the events of one connection. Its methods run on the loop's goroutine and must not block.
 type Handler interface {
+	// Prefetch starts to load the handler's state into the CPU's cache.
+	Prefetch()
 	// HandleFrame takes a frame that is valid until it returns or, if it calls PauseReading, until ResumeReading.
 	HandleFrame(frame []byte)
 	// HandleReadError reports why no more frames will come. After io.EOF the peer may still be reading.
@@ -24,19 +28,20 @@ type Handler interface {
 
 // Connection is a framed stream on a Loop. Its methods never block, and all but PauseReading are safe for concurrent use.
 type Connection struct {
-	loop    *Loop
-	socket  *Socket
-	stream  *wire.FramedStream
-	handler Handler
+	loop          *Loop
+	socket        *Socket
+	tlsConnection *tls.Conn
+	stream        *wire.FramedStream
+	handler       Handler
 	// writeTime is when HandleWritable is due, or never.
 	writeTime         atomic.Int64
 	activityWindowEnd time.Duration
 }
 
-// Attach takes over socket, on which stream runs. No other goroutine may be using either, and the caller must
-// not be a Handler. Nothing is read until Start. After an error, both still work as before.
-func (l *Loop) Attach(socket *Socket, stream *wire.FramedStream) (*Connection, error) {
-	c := &Connection{loop: l, socket: socket, stream: stream}
+// Attach takes over socket, on which tlsConnection and stream run. No other goroutine may be using them, and the caller must
+// not be a Handler. Nothing is read until Start. After an error, they still work as before.
+func (l *Loop) Attach(socket *Socket, tlsConnection *tls.Conn, stream *wire.FramedStream) (*Connection, error) {
+	c := &Connection{loop: l, socket: socket, tlsConnection: tlsConnection, stream: stream}
 	c.writeTime.Store(int64(never))
 	result := make(chan error, 1)
 	if !l.postTask(func() { result <- l.addConnection(c) }) {
@@ -122,6 +127,17 @@ func (c *Connection) closeNow() {
 	c.socket.closeDescriptor()
 	if c.handler != nil {
 		c.handler.HandleClose()
+	}
+}
+
+// prefetchState starts to load objects that have left the cache since the connection's last tick, and that
+// would otherwise miss one after another.
+func (c *Connection) prefetchState() {
+	cpucache.Prefetch(c.socket)
+	cpucache.Prefetch(c.stream)
+	cpucache.Prefetch(c.tlsConnection)
+	if c.handler != nil {
+		c.handler.Prefetch()
 	}
 }
 

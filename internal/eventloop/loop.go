@@ -6,6 +6,8 @@ import (
 	"runtime"
 	"sync"
 	"time"
+
+	"github.com/dovetailforge/meridian/internal/cpucache"
 )
 
 const (
@@ -189,6 +191,10 @@ func (l *Loop) runTasks() bool {
 func (l *Loop) handleEvents() {
 	l.events = l.poller.appendEvents(l.events[:0])
 	for _, ready := range l.events {
+		cpucache.Prefetch(l.connections[ready.descriptor])
+	}
+	for _, ready := range l.events {
+		l.connections[ready.descriptor].prefetchState()
 		l.connections[ready.descriptor].handleEvent(ready)
 	}
 	if l.afterReads != nil {
@@ -205,9 +211,15 @@ func (l *Loop) runDueWrites() time.Duration {
 	l.mutex.Unlock()
 	now, nextTime, remaining := l.getElapsedTime(), never, l.writes[:0]
 	for _, write := range l.writes {
+		if write.dueTime <= now {
+			cpucache.Prefetch(write.connection)
+		}
+	}
+	for _, write := range l.writes {
 		if write.dueTime > now {
 			remaining, nextTime = append(remaining, write), min(nextTime, write.dueTime)
 		} else if write.connection.writeTime.CompareAndSwap(int64(write.dueTime), int64(never)) {
+			write.connection.prefetchState()
 			write.connection.runWriteHandler()
 		}
 	}

@@ -44,6 +44,7 @@ func (h *echoHandler) HandleFrame(frame []byte) {
 	h.connection.Send(frame)
 }
 
+func (*echoHandler) Prefetch()                   {}
 func (h *echoHandler) HandleReadError(err error) { h.readErrors <- err }
 func (h *echoHandler) HandleWritable()           { h.writable <- struct{}{} }
 func (h *echoHandler) HandleClose()              { close(h.closed) }
@@ -104,11 +105,12 @@ func (s *echoServer) connectPeer(earlyFrames ...string) *peer {
 	var sender sync.WaitGroup
 	sender.Go(func() { p.sendFrames(append([]string{"token"}, earlyFrames...)...) })
 	socket := eventloop.NewSocket(mustSucceed(s.listener.Accept()))
-	stream := wire.NewFramedStream(tls.Server(socket, s.serverConfig), largeFrameBytes)
+	tlsConnection := tls.Server(socket, s.serverConfig)
+	stream := wire.NewFramedStream(tlsConnection, largeFrameBytes)
 	mustSucceed(stream.Receive())
 	sender.Wait()
 	p.handler = &echoHandler{
-		connection: mustSucceed(s.loop.Attach(socket, stream)),
+		connection: mustSucceed(s.loop.Attach(socket, tlsConnection, stream)),
 		readErrors: make(chan error, 1), writable: make(chan struct{}, 1<<16), closed: make(chan struct{}),
 	}
 	p.handler.connection.Start(p.handler)

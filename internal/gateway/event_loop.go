@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/dovetailforge/meridian/api/wire"
+	"github.com/dovetailforge/meridian/internal/cpucache"
 	"github.com/dovetailforge/meridian/internal/eventloop"
 )
 
@@ -60,7 +61,7 @@ var errExchangeFinished = errors.New("the caller has ended the stream and has ev
 // serveExchange is Gateway.serveExchange for a connection of the loop.
 func (l *eventLoop) serveExchange(ctx context.Context, connection *eventloop.Connection) error {
 	ctx, cancel := context.WithCancelCause(ctx)
-	connection.Start(&loopStream{loop: l, connection: connection, exchange: l.submission.gateway.newExchange(ctx, connection, true), cancel: cancel})
+	connection.Start(&loopStream{loop: l, connection: connection, exchange: l.submission.gateway.makeExchange(ctx, connection, true), cancel: cancel})
 	<-ctx.Done()
 	if err := context.Cause(ctx); !errors.Is(err, errExchangeFinished) {
 		return err
@@ -72,14 +73,16 @@ func (l *eventLoop) serveExchange(ctx context.Context, connection *eventloop.Con
 type loopStream struct {
 	loop       *eventLoop
 	connection *eventloop.Connection
-	exchange   *exchange
+	exchange   exchange
 	cancel     context.CancelCauseFunc
 	// unwritten holds the responses that were taken from exchange but exceeded maxCycleOutputBytes.
 	unwritten []byte
 }
 
+func (s *loopStream) Prefetch() { cpucache.Prefetch(s) }
+
 func (s *loopStream) HandleFrame(batch []byte) {
-	switch e := s.exchange; {
+	switch e := &s.exchange; {
 	case len(batch) == 0:
 		e.answerPing()
 	case len(batch) > maxInlineBatchBytes || e.isOutputFull():
@@ -108,7 +111,7 @@ func (s *loopStream) HandleReadError(err error) {
 }
 
 func (s *loopStream) HandleWritable() {
-	e, isFinished := s.exchange, false
+	e, isFinished := &s.exchange, false
 	if len(s.unwritten) == 0 {
 		if s.unwritten, isFinished = e.takeOutput(); isFinished && len(s.unwritten) == 0 && !e.isPingPending.Load() {
 			s.cancel(errExchangeFinished)

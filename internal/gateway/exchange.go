@@ -9,6 +9,7 @@ import (
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/api/wire"
 	"github.com/dovetailforge/meridian/internal/auth"
+	"github.com/dovetailforge/meridian/internal/cpucache"
 	"github.com/dovetailforge/meridian/internal/routing"
 )
 
@@ -78,28 +79,8 @@ type pendingBatch struct {
 	isObserved bool
 }
 
-// slab is a list whose indexes stay valid until they are freed.
-type slab[T any] struct {
-	elements    []T
-	freeIndexes []uint32
-}
-
-func (s *slab[T]) addElement(element T) uint32 {
-	if last := len(s.freeIndexes) - 1; last >= 0 {
-		index := s.freeIndexes[last]
-		s.freeIndexes, s.elements[index] = s.freeIndexes[:last], element
-		return index
-	}
-	s.elements = append(s.elements, element)
-	return uint32(len(s.elements) - 1)
-}
-
-func (s *slab[T]) freeIndex(index uint32) { s.freeIndexes = append(s.freeIndexes, index) }
-
-func (s *slab[T]) isEmpty() bool { return len(s.freeIndexes) == len(s.elements) }
-
-func (g *Gateway) newExchange(ctx context.Context, writer writeScheduler, isStream bool) *exchange {
-	return &exchange{
+func (g *Gateway) makeExchange(ctx context.Context, writer writeScheduler, isStream bool) exchange {
+	return exchange{
 		gateway: g, ctx: ctx, credential: auth.GetCredential(ctx), isStream: isStream, writer: writer, drained: make(chan struct{}, 1),
 		lingerPolicy: newLingerPolicy(g.options.MinLinger, g.options.MaxLinger),
 	}
@@ -115,6 +96,8 @@ func notifyChannel(channel chan struct{}) {
 func (e *exchange) openBatch(now time.Duration) (batchIndex uint32) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
+	cpucache.Prefetch(e.credential)
+	e.requests.prefetchNextElement()
 	return e.batches.addElement(pendingBatch{arrivalTime: now, referenceCount: 1})
 }
 
@@ -140,7 +123,7 @@ func (e *exchange) admitRequest(request pendingRequest) (token uint64, refusal [
 	}
 	e.usage[request.class] += request.cost
 	e.usageChange[request.class] += request.cost
-	batch := &e.batches.elements[request.batchIndex]
+	batch := &e.batches.elements[request.batchIndex].value
 	batch.referenceCount++
 	batch.requestCount++
 	return uint64(e.requests.addElement(request)), nil
@@ -163,7 +146,7 @@ func (e *exchange) DeliverReply(token uint64, status routing.Status, payload []b
 	}
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	request := e.requests.elements[token]
+	request := e.requests.elements[token].value
 	e.requests.freeIndex(uint32(token))
 	e.usage[request.class] -= request.cost
 	e.usageChange[request.class] -= request.cost
@@ -182,7 +165,7 @@ func (e *exchange) reportLoad(request pendingRequest, status routing.Status) {
 		e.load.answeredBytes += request.cost
 	}
 	if request.isAction && status != routing.StatusOverloaded {
-		e.load.observeAction(e.gateway.options.Runtime.MonotonicTime() - e.batches.elements[request.batchIndex].arrivalTime)
+		e.load.observeAction(e.gateway.options.Runtime.MonotonicTime() - e.batches.elements[request.batchIndex].value.arrivalTime)
 	}
 }
 
@@ -209,7 +192,7 @@ func (e *exchange) appendResponse(tag uint64, response []byte) {
 
 // releaseBatch drops one reference to a batch, and decides when the output is written.
 func (e *exchange) releaseBatch(batchIndex uint32) {
-	batch := &e.batches.elements[batchIndex]
+	batch := &e.batches.elements[batchIndex].value
 	batch.referenceCount--
 	if !batch.isObserved && isMostlyAnswered(batch.referenceCount, batch.requestCount) {
 		batch.isObserved = true

@@ -122,7 +122,7 @@ func (g *Gateway) serveFramed(connection *tls.Conn, socket *trackedConnection) {
 	if failure == nil {
 		defer release()
 		defer context.AfterFunc(ctx, limitWrites)()
-		failure = describeInterruption(g.serveFramedExchange(ctx, stream, socket.Socket))
+		failure = describeInterruption(g.serveFramedExchange(ctx, stream, connection, socket.Socket))
 	}
 	if failure != nil {
 		limitWrites()
@@ -131,7 +131,7 @@ func (g *Gateway) serveFramed(connection *tls.Conn, socket *trackedConnection) {
 }
 
 // serveFramedExchange greets the caller and serves its batches, on an event loop if possible.
-func (g *Gateway) serveFramedExchange(ctx context.Context, stream *wire.FramedStream, socket *eventloop.Socket) error {
+func (g *Gateway) serveFramedExchange(ctx context.Context, stream *wire.FramedStream, tlsConnection *tls.Conn, socket *eventloop.Socket) error {
 	if !g.isReady() {
 		return errNotReady
 	}
@@ -141,7 +141,7 @@ func (g *Gateway) serveFramedExchange(ctx context.Context, stream *wire.FramedSt
 	if loop := g.selectEventLoop(); loop != nil {
 		loop.connectionCount.Add(1)
 		defer loop.connectionCount.Add(-1)
-		if connection, err := loop.Attach(socket, stream); err == nil {
+		if connection, err := loop.Attach(socket, tlsConnection, stream); err == nil {
 			return loop.serveExchange(ctx, connection)
 		}
 	}

@@ -18,7 +18,7 @@ func (g *Gateway) serveExchange(ctx context.Context, stream wire.Stream) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	signal := newWriteSignal()
-	e := g.newExchange(ctx, signal, true)
+	e := g.makeExchange(ctx, signal, true)
 	context.AfterFunc(ctx, func() { signal.ScheduleWrite(0) })
 	go func() {
 		if err := e.readBatches(stream); errors.Is(err, io.EOF) {
@@ -123,7 +123,7 @@ func (e *exchange) writeBatches(stream wire.Stream, wakeup <-chan struct{}) erro
 // executeRequest runs one unary call through the same checks and budgets as a stream.
 func (g *Gateway) executeRequest(ctx context.Context, request *meridianv1.Request) *meridianv1.Response {
 	signal := newWriteSignal()
-	e := g.newExchange(ctx, signal, false)
+	e := g.makeExchange(ctx, signal, false)
 	e.submitRequest(request)
 	for {
 		select {
