@@ -47,7 +47,7 @@ func (c *metricsCollector) Collect(metrics chan<- prometheus.Metric) {
 		writer.addFlag("group_awaits_probes", "1 while this replica does not vote because its disk may be old.", len(group.AwaitedProbes) > 0)
 		writer.addFlag("group_damaged", "1 while this replica has a damaged file and waits to be rebuilt.", group.IsDamaged)
 		writer.addGauge("group_commit_index", "The index of the last log entry known to be committed.", float64(group.CommitIndex))
-		writer.addGauge("group_applied_index", "The index of the last log entry executed.", float64(group.AppliedIndex))
+		writer.addGauge("group_applied_index", "The index of the last log entry passed to the state machine.", float64(group.AppliedIndex))
 	}
 	for id, server := range c.core.Servers() {
 		writer, stats := metricWriter{metrics, prometheus.Labels{"shard": strconv.Itoa(int(id))}}, server.Stats()
@@ -55,6 +55,8 @@ func (c *metricsCollector) Collect(metrics chan<- prometheus.Metric) {
 		writer.addCounter("shard_reads_total", "Reads of one account or book served by this replica.", stats.ReadCount)
 		writer.addCounter("shard_actions_rejected_total", "Actions rejected by a guard. Every replica counts them.", stats.RejectedCount)
 		writer.addCounter("shard_attempts_abandoned_total", "Attempts that ended with no result. Every replica counts them.", stats.AbandonedCount)
+		writer.addCounter("shard_entries_total", "Log entries applied.", stats.EntryCount)
+		writer.addCounter("shard_delta_entries_total", "Log entries applied from the leader's deltas instead of being executed.", stats.DeltaEntryCount)
 		writer.addGauge("shard_pending_transactions", "Undecided transactions.", float64(stats.PendingCount))
 		writer.addGauge("shard_resident_bytes", "Memory of the resident accounts and books.", float64(stats.ResidentBytes))
 	}

@@ -104,3 +104,21 @@
   file: internal/economy/delta.go
   original: "e.setFence(changed.location, changed.opened, changed.draining, changed.revoked)"
   mutated: ""
+- name: delta-omits-inventory-version
+  expected_violation: "stored row"
+  target: ledger
+  file: internal/economy/delta.go
+  original: "if changed.readScalars(&fields); fields.Err() != nil {"
+  mutated: "changed.readScalars(&fields); if changed.inventoryVersion = 0; fields.Err() != nil {"
+- name: delta-omits-request-id
+  expected_violation: "has digest"
+  target: ledger
+  file: internal/history/delta.go
+  original: "l.recentRequests.addKey(key)"
+  mutated: "_ = key"
+- name: checkpoint-omits-waiting-entries
+  expected_violation: "has digest"
+  target: ledger
+  file: internal/shardserver/checkpoint.go
+  original: "s.catchUp()"
+  mutated: "s.resumeShard()"
