@@ -13,7 +13,7 @@ import (
 )
 
 // accountOverheadBytes is the memory of an account without records, with its map and queue entries.
-const accountOverheadBytes = int64(unsafe.Sizeof(account{})) + 64
+const accountOverheadBytes = int64(unsafe.Sizeof(accountState{})) + 64
 
 // The byte that follows an account's row key in the keys of its pages.
 const (
