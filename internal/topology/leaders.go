@@ -52,6 +52,29 @@ func (p *planner) replaceLeaders() {
 	}
 }
 
+// spreadLeadersOverRacks moves leaderships to racks that have at least two fewer, where that leaves the nodes
+// as even as before. If each node has one replica, balanceLeaders accepts all leaders in one rack.
+func (p *planner) spreadLeadersOverRacks() {
+	getRack := func(node uint32) string { return p.FindNode(node).Location.GetRack() }
+	counts, rackCounts := p.countLeaders(), map[string]int{}
+	for node, count := range counts {
+		rackCounts[getRack(node)] += count
+	}
+	for _, shard := range p.Shards() {
+		leader, chosen := shard.Placement[0], shard.Placement[0]
+		counts[leader]--
+		rackCounts[getRack(leader)]--
+		for _, node := range shard.Placement {
+			if counts[node] <= counts[leader] && rackCounts[getRack(node)] < rackCounts[getRack(chosen)] {
+				chosen = node
+			}
+		}
+		counts[chosen]++
+		rackCounts[getRack(chosen)]++
+		p.setPreferredLeader(shard.Id, chosen)
+	}
+}
+
 // leaderMove is the step by which a search reached a node: it would take over shard from source.
 type leaderMove struct{ shard, source uint32 }
 

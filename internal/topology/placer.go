@@ -107,6 +107,7 @@ func (p *placer) placeInitialShards() {
 	}
 	for p.balanceLeaders(func(*meridianv1.GroupRecord, uint32) bool { return true }) {
 	}
+	p.spreadLeadersOverRacks()
 	for _, shard := range p.Shards() {
 		for _, node := range shard.Placement {
 			shard.InitialVoters = append(shard.InitialVoters, &meridianv1.InitialVoter{Node: node, Incarnation: p.observer.getReport(node).Incarnation})

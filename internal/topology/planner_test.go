@@ -91,6 +91,18 @@ func TestInitialPlacementIsEven(t *testing.T) {
 	}
 }
 
+func TestLeadersOfNodesWithOneReplicaAreSpreadOverRacks(t *testing.T) {
+	p := newTestPlanner(t, 36, 3, 12, 3)
+	p.plan()
+	leaderCounts := map[string]int{}
+	for _, shard := range p.Shards() {
+		leaderCounts[p.FindNode(shard.Placement[0]).Location.Rack]++
+	}
+	if !slices.Equal(slices.Collect(maps.Values(leaderCounts)), []int{4, 4, 4}) {
+		t.Fatalf("leader counts %v, expected 4 in each rack", leaderCounts)
+	}
+}
+
 func TestShardsAreNotPlacedInTooFewRacks(t *testing.T) {
 	p := newTestPlanner(t, 6, 2, 6, 3)
 	if p.plan(); len(p.Groups[0].Placement) != 0 {
