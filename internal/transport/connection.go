@@ -55,7 +55,9 @@ type connection struct {
 	writerIdle bool
 	// writerPaused is set if a Raft frame must signal the writer, which may be pausing. link.mutex guards it.
 	writerPaused bool
-	pauseTimer   *time.Timer
+	// pauseTimer and load belong to the writer.
+	pauseTimer *time.Timer
+	load       loadMeter
 	// pendingControl is a control byte for the writer to send, or 0.
 	pendingControl atomic.Uint32
 
@@ -203,7 +205,7 @@ func (c *connection) writeChunks(chunks []*chunk) (err error) {
 	c.link.transport.framesSent.Add(uint64(frameCount))
 	c.link.transport.bytesSent.Add(uint64(byteCount))
 	if err = errors.Join(err, c.buffered.finishBatch()); err == nil {
-		c.pauseWriter(byteCount)
+		c.pauseWriter(frameCount, byteCount)
 	}
 	return err
 }

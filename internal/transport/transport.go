@@ -57,8 +57,8 @@ type Stats struct {
 // it when it has been idle; nothing is sent on an idle connection. Snapshots and deltas have a second one.
 //
 // Send copies a frame into a bounded queue for its service. The connection's writer takes all that has
-// accumulated, Raft first, and passes it to the kernel in one call, so batches grow with the load and no
-// timer delays a frame.
+// accumulated, Raft first, and passes it to the kernel in one call, so batches grow with the load. No
+// timer delays a Raft frame, or any frame on a quiet connection.
 //
 // A node that receives data sends something back within half a second. A sender that hears nothing for
 // DeadTimeout therefore closes the connection and dials again, instead of waiting for TCP's backoff.
