@@ -22,6 +22,9 @@ var errNoInput error = syscall.EAGAIN
 // Socket is the net.Conn below a TLS connection. It blocks like any other, for the handshake, until a Loop takes it over.
 type Socket struct {
 	net.Conn
+	// OnClose, if set, runs at each call of Close.
+	OnClose func()
+
 	original   net.Conn
 	connection atomic.Pointer[Connection]
 	// poller is nil until the socket is attached.
@@ -45,6 +48,9 @@ func NewSocket(connection net.Conn) *Socket {
 
 // Close implements net.Conn. On an attached socket it is Connection.Close.
 func (s *Socket) Close() error {
+	if s.OnClose != nil {
+		s.OnClose()
+	}
 	if connection := s.connection.Load(); connection != nil {
 		connection.Close()
 		return nil

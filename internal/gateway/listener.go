@@ -60,23 +60,15 @@ func (g *Gateway) Serve(listener net.Listener) error {
 	}
 }
 
-// trackedConnection is a socket that counts toward maxConnectionCount and is closed with the gateway.
-type trackedConnection struct {
-	*eventloop.Socket
-	closeOnce func() error
-}
-
-func (c *trackedConnection) Close() error { return c.closeOnce() }
-
-// trackConnection closes socket and returns nil if the gateway has too many.
-func (g *Gateway) trackConnection(socket net.Conn) *trackedConnection {
+// trackConnection returns a socket that counts toward maxConnectionCount and is closed with the gateway. It
+// closes socket and returns nil if the gateway has too many.
+func (g *Gateway) trackConnection(socket net.Conn) *eventloop.Socket {
 	stop := context.AfterFunc(g.lifetime, func() { _ = socket.Close() })
-	wrapped := eventloop.NewSocket(socket)
-	tracked := &trackedConnection{Socket: wrapped, closeOnce: sync.OnceValue(func() error {
+	tracked := eventloop.NewSocket(socket)
+	tracked.OnClose = sync.OnceFunc(func() {
 		stop()
 		g.counters.connectionCount.Add(-1)
-		return wrapped.Close()
-	})}
+	})
 	if g.counters.connectionCount.Add(1) > maxConnectionCount {
 		_ = tracked.Close()
 		return nil
@@ -85,7 +77,7 @@ func (g *Gateway) trackConnection(socket net.Conn) *trackedConnection {
 }
 
 // dispatchConnection completes the TLS handshake and passes the connection to the protocol that it chose.
-func (g *Gateway) dispatchConnection(socket *trackedConnection, grpcListener, httpListener *handoffListener) {
+func (g *Gateway) dispatchConnection(socket *eventloop.Socket, grpcListener, httpListener *handoffListener) {
 	connection := tls.Server(socket, g.options.TLS)
 	_ = socket.SetDeadline(time.Now().Add(handshakeTimeout))
 	if err := connection.Handshake(); err != nil {
@@ -108,7 +100,7 @@ func (g *Gateway) dispatchConnection(socket *trackedConnection, grpcListener, ht
 }
 
 // serveFramed runs the framed protocol, and reports why it ends in a response with tag 0.
-func (g *Gateway) serveFramed(connection *tls.Conn, socket *trackedConnection) {
+func (g *Gateway) serveFramed(connection *tls.Conn, socket *eventloop.Socket) {
 	defer socket.Close()
 	stream := wire.NewFramedStream(connection, auth.MaxTokenBytes)
 	token, err := stream.Receive()
@@ -122,7 +114,7 @@ func (g *Gateway) serveFramed(connection *tls.Conn, socket *trackedConnection) {
 	if failure == nil {
 		defer release()
 		defer context.AfterFunc(ctx, limitWrites)()
-		failure = describeInterruption(g.serveFramedExchange(ctx, stream, connection, socket.Socket))
+		failure = describeInterruption(g.serveFramedExchange(ctx, stream, connection, socket))
 	}
 	if failure != nil {
 		limitWrites()

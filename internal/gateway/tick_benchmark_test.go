@@ -134,3 +134,12 @@ func runTicks(b *testing.B, protocol client.Protocol, actionCount int, shards *d
 		}
 	}
 }
+
+// BenchmarkLoneCall measures the round trip of one caller through an otherwise idle gateway.
+func BenchmarkLoneCall(b *testing.B) {
+	cluster, _ := startCluster(b, gateway.Options{Cluster: echoingShards{}})
+	ledger, read := cluster.Dial(client.Options{}), newWalletRead(0)
+	for b.Loop() {
+		mustSucceed(ledger.Call(b.Context(), read))
+	}
+}
