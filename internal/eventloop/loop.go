@@ -33,9 +33,6 @@ type Loop struct {
 	pollInterval time.Duration
 	afterReads   func()
 	startTime    time.Time
-	wakeup       chan struct{}
-	// watchRequests makes watchPoller signal wakeup once, when a socket is ready.
-	watchRequests chan struct{}
 
 	mutex           sync.Mutex
 	tasks           []func()
@@ -89,12 +86,8 @@ func New(pollInterval time.Duration, afterReads func()) (*Loop, error) {
 	if err != nil {
 		return nil, err
 	}
-	l := &Loop{
-		poller: poller, pollInterval: pollInterval, afterReads: afterReads, startTime: time.Now(),
-		wakeup: make(chan struct{}, 1), watchRequests: make(chan struct{}, 1),
-	}
+	l := &Loop{poller: poller, pollInterval: pollInterval, afterReads: afterReads, startTime: time.Now()}
 	go l.runCycles()
-	go l.watchPoller()
 	return l, nil
 }
 
@@ -130,29 +123,13 @@ func (l *Loop) requestWrite(write scheduledWrite) {
 func (l *Loop) wakeBy(dueTime time.Duration) {
 	if dueTime < l.wakeTime {
 		l.wakeTime = 0
-		notifyChannel(l.wakeup)
-	}
-}
-
-func notifyChannel(channel chan struct{}) {
-	select {
-	case channel <- struct{}{}:
-	default:
+		l.poller.setDeadline(l.startTime)
 	}
 }
 
 func (l *Loop) getElapsedTime() time.Duration { return time.Since(l.startTime) }
 
-func (l *Loop) watchPoller() {
-	for range l.watchRequests {
-		if l.poller.waitUntilReady() == nil {
-			notifyChannel(l.wakeup)
-		}
-	}
-}
-
 func (l *Loop) runCycles() {
-	timer := time.NewTimer(never)
 	for l.runTasks() {
 		cycleStartTime := l.getElapsedTime()
 		l.activity.advanceWindow(cycleStartTime)
@@ -164,7 +141,7 @@ func (l *Loop) runCycles() {
 		case max(l.activity.currentCount, l.activity.previousCount) >= minPollingConnectionCount:
 			time.Sleep(max(time.Microsecond, cycleStartTime+l.pollInterval-l.getElapsedTime()))
 		default:
-			l.waitForWork(timer, nextWriteTime)
+			l.waitForWork(nextWriteTime)
 		}
 	}
 	for _, c := range l.connections {
@@ -172,7 +149,6 @@ func (l *Loop) runCycles() {
 			c.closeNow()
 		}
 	}
-	close(l.watchRequests)
 	_ = l.poller.close()
 }
 
@@ -228,24 +204,19 @@ func (l *Loop) runDueWrites() time.Duration {
 	return nextTime
 }
 
-func (l *Loop) waitForWork(timer *time.Timer, nextWriteTime time.Duration) {
+func (l *Loop) waitForWork(nextWriteTime time.Duration) {
+	var deadline time.Time
+	if nextWriteTime != never {
+		deadline = l.startTime.Add(nextWriteTime)
+	}
 	l.mutex.Lock()
 	hasWork := len(l.tasks) > 0 || len(l.requestedWrites) > 0 || l.isClosed
 	if !hasWork {
 		l.wakeTime = nextWriteTime
+		l.poller.setDeadline(deadline)
 	}
 	l.mutex.Unlock()
-	if hasWork {
-		return
-	}
-	notifyChannel(l.watchRequests)
-	if nextWriteTime == never {
-		<-l.wakeup
-		return
-	}
-	timer.Reset(nextWriteTime - l.getElapsedTime())
-	select {
-	case <-l.wakeup:
-	case <-timer.C:
+	if hasWork || !l.poller.waitUntilReady() {
+		runtime.Gosched() // The goroutines that the handlers woke may have no other processor.
 	}
 }

@@ -2,8 +2,10 @@ package eventloop
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -77,11 +79,7 @@ func (p *poller) setInterest(descriptor int, isReading, isWriting bool) {
 
 // appendEvents appends the sockets that are ready now.
 func (p *poller) appendEvents(events []event) []event {
-	count, _, errno := syscall.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.descriptor), uintptr(unsafe.Pointer(&p.events)), maxEventCount, 0, 0, 0)
-	if errno != 0 {
-		return events
-	}
-	for _, ready := range p.events[:count] {
+	for _, ready := range p.events[:pollEvents(p.descriptor, p.events[:])] {
 		events = append(events, event{
 			descriptor: int(ready.Fd), isReadable: ready.Events&unix.EPOLLIN != 0, isWritable: ready.Events&unix.EPOLLOUT != 0,
 			isFailed: ready.Events&(unix.EPOLLERR|unix.EPOLLHUP) != 0,
@@ -90,15 +88,30 @@ func (p *poller) appendEvents(events []event) []event {
 	return events
 }
 
-// waitUntilReady blocks until a socket may be ready. It fails after close.
-func (p *poller) waitUntilReady() error {
-	isArmed := false
-	return p.rawNotifier.Read(func(notifier uintptr) bool {
-		events := [1]unix.EpollEvent{{Events: unix.EPOLLIN | unix.EPOLLONESHOT}}
-		if !isArmed {
-			isArmed = unix.EpollCtl(int(notifier), unix.EPOLL_CTL_MOD, p.descriptor, &events[0]) == nil
+// setDeadline limits waitUntilReady, including a call that is in progress. The zero time means no limit.
+func (p *poller) setDeadline(deadline time.Time) { _ = p.notifier.SetReadDeadline(deadline) }
+
+// waitUntilReady returns when a socket may be ready or the deadline has passed, and reports whether it had to wait.
+func (p *poller) waitUntilReady() (hasWaited bool) {
+	_ = p.rawNotifier.Read(func(notifier uintptr) bool {
+		if !hasWaited {
+			_ = unix.EpollCtl(int(notifier), unix.EPOLL_CTL_MOD, p.descriptor, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLONESHOT})
 		}
-		count, _ := unix.EpollWait(int(notifier), events[:], 0) // Taking the event disarms the entry.
-		return count != 0
+		isReady := pollEvents(int(notifier), p.events[:1]) > 0 // Taking the event disarms the entry.
+		hasWaited = hasWaited || !isReady
+		return isReady
 	})
+	return hasWaited
+}
+
+// pollEvents is epoll_wait without a wait. It returns the number of events.
+func pollEvents(descriptor int, events []unix.EpollEvent) int {
+	for {
+		count, _, errno := syscall.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(descriptor), uintptr(unsafe.Pointer(&events[0])), uintptr(len(events)), 0, 0, 0)
+		if errno == 0 {
+			return int(count)
+		} else if errno != syscall.EINTR {
+			panic(fmt.Sprintf("epoll_pwait on descriptor %d: %v", descriptor, errno))
+		}
+	}
 }

@@ -5,6 +5,7 @@ package eventloop
 import (
 	"errors"
 	"syscall"
+	"time"
 )
 
 // poller exists only on Linux. Elsewhere New fails, so none of its methods is called.
@@ -16,4 +17,5 @@ func (*poller) addSocket(syscall.RawConn) (int, error) { return 0, errors.ErrUns
 func (*poller) closeSocket(int)                        {}
 func (*poller) setInterest(int, bool, bool)            {}
 func (*poller) appendEvents(events []event) []event    { return events }
-func (*poller) waitUntilReady() error                  { return errors.ErrUnsupported }
+func (*poller) setDeadline(time.Time)                  {}
+func (*poller) waitUntilReady() bool                   { return false }
