@@ -69,6 +69,21 @@ it. The goal is not met. At low rates the cost is that of the messages. At satur
 What remains is flat: two thirds is building and encoding requests, mostly cache misses in the model and in the SDK's
 table of calls, which have left the cache since the instance's previous tick.
 
+### Against a real cluster
+
+The table above predates the SDK's event loop, with which `Flush` writes on the wheel's goroutine and one goroutine reads all connections.
+[The client protocol](client-protocol.md#event-loops) has its gain and the method. These are single runs on a crowded 32-core guest, with
+the bots on 2 cores and the record on:
+
+| Command | Equivalent on 8 cores | CPU µs an action | Use of the 2 cores |
+|---|---|---|---|
+| `peak --scale 0.25 --stored-scale 0 --rate 75000` | 300,000/s | 17.4 | 65% |
+| `transfers --scale 0.25 --rate 100000` | 400,000/s | 7.9 | 39% |
+
+**Late ticks.** An idle Go scheduler rounds a sleep up to a millisecond, so ticks were sent late, and that counted as the ledger's latency.
+A `timerfd` now wakes the scheduler at each slot of the wheel. In one pair at 7,500/s, p50 fell from 15.5 to 14.5 ms for 4% more CPU in the
+bots; a second pair was disturbed by the host (29.6 to 21.5 ms, 6% more). Waking every 0.5 ms gained the same 1.0 to 1.2 ms for 75% more CPU.
+
 ## Wrong guesses
 
 - The first full-size run committed nothing for a minute, and the bots looked guilty, at 50% CPU. The cause was a pause

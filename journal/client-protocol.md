@@ -109,10 +109,62 @@ The decoder, the compiler and their buffers come from a pool instead of belongin
 cold. A batch's commands share one allocation. A shard's answer is never decoded: the gateway appends the tag, since concatenated
 protobuf messages merge, and the SDK reads only the tag and the error unless the caller asks for more.
 
+## Event loops
+
+With a reader and a writer goroutine for each connection, client connections took 31% of the nodes' CPU at 150,000/s. A tick cost
+two goroutine wakeups, often with a thread wakeup each, a timer, a read that returned `EAGAIN`, and misses on stacks and buffers.
+`internal/eventloop` replaces that with a few epoll loops. `crypto/tls` runs on them unchanged, because it continues a record after a
+temporary error.
+
+The figures from here to the failover section come from a crowded 32-core guest, on which consecutive runs differ by 20%. So most are
+**paired**: two clusters with their bots run at once on the same 6 + 2 cores. Variants without an effect then differ by about 5% in total CPU.
+The workload is `peak --stored-scale 0` without verification. Profile totals leave out the prefaulting of the heap.
+
+Three pairs at `--scale 0.1 --rate 12000`, one binary, loops in both the gateway and the bots:
+
+| | Goroutines | Event loops |
+|---|---|---|
+| Reading, submitting, delivering and writing, s of profile | 3.40; 3.63; 4.12 | 2.58; 2.95; 2.91 |
+| All of the nodes' profile, s | 15.3; 16.9; 13.5 | 13.4; 15.3; 13.0 |
+| Bots' CPU, µs an action | 63; 61; 62 | 44; 41; 46 |
+| p50, ms | 28; 23; 51 | 29; 26; 41 |
+| `BenchmarkLoneCall`, alternating, µs | 100; 76; 104 | 95; 99; 90 |
+
+That is a quarter less, not the half that we aimed for. What remains at the 300,000/s rate of each connection
+(`--scale 0.25 --rate 75000`, 14 cores, one run, before prefetching), in µs an action: the kernel's writes 5.5, its reads and epoll 1.4,
+TLS and framing 1.9, decoding 2.4, compiling 1.7, the router 1.7, the rest of the loop 2.1, delivering replies 2.3, queries 3.4. A write
+costs about 15 µs, over half of it the receiver's TCP stack on loopback. Decoding costs three times what it does in a benchmark,
+probably because its code has left the caches since the last cycle.
+
+**Writes were already near one a tick.** The kernel counts 1.1 to 1.3 response segments for each request batch while p50 is below about
+23 ms, and 1.5 to 1.9 once batches outlast the linger's limit of 25 ms.
+
+| Change | Its own gain |
+|---|---|
+| Poll on a 1 ms timer when 32 connections are active, instead of waking for each message | One run each at 15,000/s, not paired: bots 72 to 37 µs an action, nodes 279 to 272. |
+| `sendto` and `recvfrom` instead of `write` and `read` | The file layer's own time was 7% of the socket calls in `perf`. Not timed alone. |
+| Prefetch the objects of a cycle's connections; free lists inside the slabs | One pair at 12,000/s on 750 connections: the loops' user time fell 21%, while untouched code in them fell 3 to 17%. Bots 49.5 to 45.9 µs. |
+| An idle loop waits in the runtime's poller itself, not through a helper goroutine | `BenchmarkLoneCall`: 118, 113 and 122 µs became 95, 99 and 90. |
+| The linger estimate disregards the slowest thirty-second of a batch | One run each at 15,000/s, not paired: p50 16.8 to 13.1 ms, p99 46 to 44, with 1.11 and 1.10 writes a batch. |
+| Reuse the goroutines of queries | Stack growth was 1.8 µs an action in a node's profile, and below 0.7 in a later one. |
+| Reuse the decoded records of a history query | A page of 20 records allocates 12 kB instead of 52. One pair showed no change in CPU. |
+| Add to the node's load counters once a batch; decode checkouts and returns in place | Not timed alone. |
+
+**Failed: an inbox for replies** (commit 326d5ca, removed). A reply takes a chain of cache misses in its exchange. With the inbox a shard
+only copied it, and the loop prefetched 32 exchanges at a time. In one pair at 30,000/s on 12 + 4 cores, 0.95 s of profile became 0.23 s
+in the shards and 0.69 s in the loops.
+
+Also tried, and not kept:
+
+- **Polling every 2.5 ms.** One pair: 2% less CPU in the nodes for 2.3 ms more at p50.
+- **Reno instead of BBR** on client sockets. One pair: writes took 0.49 s against 0.50.
+- **Huge pages for the program's text** (`MADV_COLLAPSE`). In four pairs the nodes' CPU changed by -8, -2, -4 and +6%.
+
 ## Not built
 
-- **Skipping the read that returns `EAGAIN`.** All reads together were about 1.6 µs a tick on the gateway, against 14 for writes. The
-  runtime forgets a readiness event between two reads, so TLS would have had to run inside one poller callback.
+- **`io_uring`.** Entering the kernel is about 1% of the system calls' time. The rest is work that it would also do.
+- **One pass that decodes and compiles.** It could save about 1.5 µs an action, but every check would exist twice, because HTTP and unary
+  gRPC calls arrive decoded.
 - **Writing from the goroutine that delivers the last answer.** It saves a wakeup, but that goroutine is a shard's apply queue or a
   peer's reader, and the write would stall every other connection.
 
