@@ -70,7 +70,7 @@ type Tuning struct {
 	// EntryCacheBytes bounds the durable entries that each group keeps in memory. The default is 16 MiB.
 	EntryCacheBytes int64
 	// CatchUpCount is the number of followers that work off a backlog at a time, on a node that leads no
-	// group. It should be half the cores. The default is 2.
+	// shard. It should be half the cores. The default is 2.
 	CatchUpCount int
 	// SnapshotChunkBytes is the size of a snapshot frame. The default is 512 KiB.
 	SnapshotChunkBytes int64

@@ -35,7 +35,7 @@ func (t *catchUpTracker) runTick(groups []replica.GroupStatus, isCurrent func(re
 	}
 	isBehind, isLeading := false, false
 	for _, group := range groups {
-		isLeading = isLeading || group.State == replica.StateLeader
+		isLeading = isLeading || group.State == replica.StateLeader && group.Group != replica.TopologyGroupID
 		switch {
 		case t.currentTickCounts[group.Group] >= caughtUpTickCount:
 		case isCurrent(group.Group):
@@ -49,6 +49,6 @@ func (t *catchUpTracker) runTick(groups []replica.GroupStatus, isCurrent func(re
 	t.isCatchingUp.Store(isBehind && !isLeading)
 }
 
-// IsCatchingUp reports whether the node has recently started, leads no group, and is still applying the
+// IsCatchingUp reports whether the node has recently started, leads no shard, and is still applying the
 // entries that it missed. It may be called from any goroutine.
 func (a *Agent) IsCatchingUp() bool { return a.reconciler.catchUp.isCatchingUp.Load() }

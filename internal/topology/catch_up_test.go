@@ -21,6 +21,7 @@ func TestCatchUpTracker(t *testing.T) {
 		},
 		"ends at the timeout":             {{followers, maxCatchUpTickCount, false, true}, {followers, 1, false, false}},
 		"ignores a group without leader":  {{[]replica.GroupStatus{followers[0], {Group: 2}}, 10, false, false}},
+		"includes the topology's leader":  {{[]replica.GroupStatus{{Group: replica.TopologyGroupID, Leader: 1, State: replica.StateLeader}, followers[1]}, 10, false, true}},
 		"excludes a node that is leading": {{[]replica.GroupStatus{{Group: 1, Leader: 1, State: replica.StateLeader}, followers[1]}, 10, false, false}},
 	} {
 		t.Run(name, func(t *testing.T) {
