@@ -2,13 +2,14 @@ package store
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/binary"
 	"fmt"
 	"slices"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/sstable"
+
+	"github.com/dovetailforge/meridian/internal/cpucache"
 )
 
 const (
@@ -31,8 +32,8 @@ type Batch struct {
 
 // change locates one change in a Batch.
 type change struct {
-	// keyPrefix is the first 8 bytes of the key, which decide most comparisons.
-	keyPrefix     uint64
+	// keyPrefix is the first 16 bytes of the key, which decide most comparisons.
+	keyPrefix     [2]uint64
 	chunk, offset uint32
 }
 
@@ -85,16 +86,16 @@ func (b *Batch) sortChanges() (changes []change, err error) {
 		for offset := 0; offset < len(chunk); {
 			location := change{chunk: uint32(index), offset: uint32(offset)}
 			key, value, _ := b.decodeChange(location)
-			var prefix [8]byte
+			var prefix [16]byte
 			copy(prefix[:], key)
-			location.keyPrefix = binary.BigEndian.Uint64(prefix[:])
+			location.keyPrefix = [2]uint64{binary.BigEndian.Uint64(prefix[:]), binary.BigEndian.Uint64(prefix[8:])}
 			changes = append(changes, location)
 			offset += changeHeaderBytes + len(key) + len(value)
 		}
 	}
 	slices.SortFunc(changes, func(left, right change) int {
-		if left.keyPrefix != right.keyPrefix {
-			return cmp.Compare(left.keyPrefix, right.keyPrefix)
+		if order := slices.Compare(left.keyPrefix[:], right.keyPrefix[:]); order != 0 {
+			return order
 		}
 		leftKey, _, _ := b.decodeChange(left)
 		rightKey, _, _ := b.decodeChange(right)
@@ -105,6 +106,20 @@ func (b *Batch) sortChanges() (changes []change, err error) {
 		return order
 	})
 	return changes, err
+}
+
+// writeChanges writes changes, whose order is unrelated to that of their memory.
+func (b *Batch) writeChanges(writer *sstable.Writer, changes []change) error {
+	const prefetchDistance, prefetchBytes = 2, 512
+	for index, location := range changes {
+		later := changes[min(index+prefetchDistance, len(changes)-1)]
+		data := b.chunks[later.chunk][later.offset:]
+		cpucache.PrefetchSlice(data[:min(len(data), prefetchBytes)])
+		if err := b.writeChange(writer, location); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (b *Batch) writeChange(writer *sstable.Writer, location change) error {

@@ -27,7 +27,7 @@ func (p *pacedFiles) Create(path string, category vfs.DiskWriteCategory) (vfs.Fi
 	if err != nil || category != compactionCategory {
 		return file, err
 	}
-	return pacedFile{file, p.budget.NewThrottle(func() int { return int(p.urgency.Load()) })}, nil
+	return pacedFile{newBufferedFile(file), p.budget.NewThrottle(func() int { return int(p.urgency.Load()) })}, nil
 }
 
 func (p *pacedFiles) Unwrap() vfs.FS { return p.FS }

@@ -67,6 +67,8 @@ func Open(options Options) (*Store, error) {
 		writerOptions: pebbleOptions.MakeWriterOptions(0, database.TableFormat()),
 		readerOptions: pebbleOptions.MakeReaderOptions(),
 	}
+	// Rows are varints, which seldom compress. Only a compaction tries, because its output is kept for longer.
+	store.writerOptions.Compression = sstable.NoCompression
 	if options.Cache != nil {
 		options.Cache.stores.Store(store, nil)
 	}
@@ -80,14 +82,7 @@ func (s *Store) Commit(batch *Batch) error {
 	if err != nil || len(changes) == 0 {
 		return wrapError("commit", s.options.Directory, err)
 	}
-	return s.ingestTable(func(writer *sstable.Writer) error {
-		for _, change := range changes {
-			if err := batch.writeChange(writer, change); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
+	return s.ingestTable(func(writer *sstable.Writer) error { return batch.writeChanges(writer, changes) })
 }
 
 // DeleteSlots durably deletes every row of slots.
@@ -106,7 +101,7 @@ func (s *Store) ingestTable(writeRows func(*sstable.Writer) error) error {
 	if err != nil {
 		return wrapError("create table", s.options.Directory, err)
 	}
-	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: bytesPerSync})
+	file = vfs.NewSyncingFile(newBufferedFile(file), vfs.SyncingFileOptions{BytesPerSync: bytesPerSync})
 	writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file), s.writerOptions)
 	if err := errors.Join(writeRows(writer), writer.Close()); err != nil {
 		return wrapError("write table", s.options.Directory, err)
