@@ -146,7 +146,7 @@ func getNodeHeader(block []byte) (height uint8, entryCount int) {
 	return block[sealBytes], int(binary.LittleEndian.Uint16(block[sealBytes+1:]))
 }
 
-func (r *run) readBranch(number uint32) ([]byte, error) {
+func (r *run) readCachedNode(number uint32) ([]byte, error) {
 	slot := r.cache.findSlot(r.cacheID, number)
 	node := slot.Load()
 	if node == nil || node.runID != r.cacheID || node.number != number {
@@ -164,7 +164,7 @@ func (r *run) findLeaf(index Index, target posting) (uint32, error) {
 	searched := &r.trees[index]
 	number := searched.endNode - 1
 	for range searched.height {
-		block, err := r.readBranch(number)
+		block, err := r.readCachedNode(number)
 		if err != nil {
 			return 0, err
 		}
@@ -202,6 +202,13 @@ func (r *run) visitPostings(index Index, from posting, maxKey uint64, visit func
 	buffer := leafPool.Get().(*[nodeBytes]byte)
 	defer leafPool.Put(buffer)
 	iterator := runIterator{run: r, nextNode: leaf, endNode: r.trees[index].endNode, buffer: buffer[:]}
+	if index == indexRequest && leaf < iterator.endNode {
+		// The requests of a backlog are from about the same time, so they search the same leaves.
+		if iterator.unread, err = r.readCachedNode(leaf); err != nil {
+			return false, err
+		}
+		iterator.nextNode++
+	}
 	for iterator.readNext() && iterator.current.key <= maxKey {
 		if !iterator.current.isBefore(from) && !visit(iterator.current.address) {
 			return false, nil
