@@ -115,11 +115,18 @@ func (s *Server) cutCheckpoint(checkpoint replica.Checkpoint, done func(error)) 
 }
 
 func (s *Server) writeCheckpointRows(active *activeCheckpoint) {
-	if active.hasRows = s.shard.WriteCheckpoint(); active.hasRows {
-		s.commitCheckpoint(active)
-	} else {
+	if !s.writeCheckpointStep(active) {
 		s.post(func() { s.writeCheckpointRows(active) })
 	}
+}
+
+// writeCheckpointStep reports whether active has all its rows.
+func (s *Server) writeCheckpointStep(active *activeCheckpoint) bool {
+	if !active.hasRows && s.shard.WriteCheckpoint() {
+		active.hasRows = true
+		s.commitCheckpoint(active)
+	}
+	return active.hasRows
 }
 
 // commitCheckpoint makes active durable once both its rows and its history are ready.
@@ -165,7 +172,16 @@ func (s *Server) limitMemory() {
 	residentBytes, dirtyBytes, checkpointBytes := s.shard.GetMemoryUsage()
 	limitBytes := s.memoryLoan.updateLimit(residentBytes, s.memoryLimitBytes)
 	s.shard.SetMemoryLimit(limitBytes)
-	s.intake.holdsBulk.Store(dirtyBytes+checkpointBytes > limitBytes)
+	isOverLimit := dirtyBytes+checkpointBytes > limitBytes
+	// The node's followers stand in for those of this shard, whose memory a leader does not see.
+	isNodeOverLimit := s.memoryLoan.updatePinnedBytes(dirtyBytes+checkpointBytes, s.memoryLimitBytes)
+	s.intake.holdsBulk.Store(isOverLimit || isNodeOverLimit)
+	if active := s.checkpoints.active; isOverLimit && active != nil && s.leadership == 0 {
+		// A follower cannot hold back its input, and with a backlog its checkpoint gets only one step for each batch.
+		for !active.hasRows {
+			s.writeCheckpointStep(active)
+		}
+	}
 	if dirtyBytes > limitBytes/4*3 && !s.checkpoints.isRequested && s.checkpoints.active == nil {
 		s.checkpoints.isRequested = true
 		s.group.RequestCheckpoint()

@@ -84,6 +84,8 @@ func (s *Server) executeEntry(index uint64, data []byte) {
 		calls = s.intake.takeCommittedCalls()
 	}
 	if hasBulkCall(calls) {
+		// The delta of an import is as large as its entry, and slower to apply.
+		s.deltaSender.needsExecution = true
 		defer s.scheduleBulkWork(s.options.Runtime.MonotonicTime())
 	}
 	waiters := s.waiters.addAll(calls)

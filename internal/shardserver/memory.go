@@ -5,20 +5,23 @@ import "sync/atomic"
 // MemoryPool lets a replica whose state is larger than its even share of a node's memory use what the
 // other replicas leave. It is safe for concurrent use.
 type MemoryPool struct {
-	freeBytes atomic.Int64
+	limitBytes int64
+	freeBytes  atomic.Int64
+	// pinnedBytes is the size of the replicas' changes that no checkpoint has stored, which cannot be evicted.
+	pinnedBytes atomic.Int64
 }
 
 // NewMemoryPool returns a pool for limitBytes of resident accounts and books.
 func NewMemoryPool(limitBytes int64) *MemoryPool {
-	pool := new(MemoryPool)
+	pool := &MemoryPool{limitBytes: limitBytes}
 	pool.freeBytes.Store(limitBytes)
 	return pool
 }
 
 // memoryLoan is one replica's part of a MemoryPool, which may be nil.
 type memoryLoan struct {
-	pool       *MemoryPool
-	takenBytes int64
+	pool                    *MemoryPool
+	takenBytes, pinnedBytes int64
 }
 
 // loanStepDivisor divides the share to give the change in size below which a replica does not write to the pool.
@@ -37,9 +40,22 @@ func (l *memoryLoan) updateLimit(residentBytes, shareBytes int64) (limitBytes in
 	return max(shareBytes, l.takenBytes+l.pool.freeBytes.Load())
 }
 
+// updatePinnedBytes records the replica's part of MemoryPool.pinnedBytes, and reports whether the total exceeds the pool.
+func (l *memoryLoan) updatePinnedBytes(pinnedBytes, shareBytes int64) (isPoolExceeded bool) {
+	if l.pool == nil {
+		return false
+	}
+	if change := pinnedBytes - l.pinnedBytes; max(change, -change) > shareBytes/loanStepDivisor {
+		l.pool.pinnedBytes.Add(change)
+		l.pinnedBytes = pinnedBytes
+	}
+	return l.pool.pinnedBytes.Load() > l.pool.limitBytes
+}
+
 func (l *memoryLoan) release() {
 	if l.pool != nil {
 		l.pool.freeBytes.Add(l.takenBytes)
+		l.pool.pinnedBytes.Add(-l.pinnedBytes)
 	}
 	*l = memoryLoan{}
 }

@@ -19,3 +19,14 @@ func TestReplicaBorrowsOnlyWhatOthersLeave(t *testing.T) {
 	small.release()
 	assertLimit(&large, 1100, 2000)
 }
+
+func TestPinnedBytesOfAllReplicasCount(t *testing.T) {
+	pool := NewMemoryPool(2000)
+	leader, follower := memoryLoan{pool: pool}, memoryLoan{pool: pool}
+	if follower.updatePinnedBytes(1900, 1000) || !leader.updatePinnedBytes(200, 1000) {
+		t.Error("expected a pool of 2000 bytes to be exceeded by 2100 pinned bytes, and not by 1900")
+	}
+	if follower.release(); leader.updatePinnedBytes(200, 1000) {
+		t.Error("the pool is still exceeded after the follower's release")
+	}
+}
