@@ -74,3 +74,39 @@ checkpoints without a stall and had a resident set of 3.4 GiB, with and without 
 The gain is smaller than in the benchmark, because the live heap grew and cycles became more frequent. The
 likely cause is slabs that the import filled and left partly empty. Later logins reuse that room, and
 eviction bounds the total, but nothing compacts it.
+
+## A second round
+
+Profiles of real runs were too noisy for changes of a few percent. So one node's entries and reads were recorded in `peak --scale 0.25
+--stored-scale 0 --rate 30000`, and replayed on one thread through real servers, stores and histories. Several builds ran in turns of 500 entries, so that the
+noise of a busy 32-core guest hit all alike. The replay cost 12 µs an action, as one replica did in the real run. A recording is valid only until the
+protocol changes, and the tool was not kept.
+
+I first took its error for 1%. Reversing the builds' order showed a bias of up to 5% against the earlier ones, and two processes of one build differed by up to 10%.
+The table therefore has both orders.
+
+| change, each on top of the previous | time of Apply: parent first; parent last |
+|---|---|
+| Decode 32 inputs ahead, and prefetch their books, attributes and tables too; a separate pool of plans (026929a) | -8%; -5% |
+| Enter item holds in the table only when another command looks at the account | -5%; -1% |
+| Search a page without branches | -1%; -5% |
+| Prefetch the supply counters' table slots and states, with a buffer a sixteenth the size | -2%; +6%; and -2% with two processes of each: within the noise |
+| Accounts without pointers (98a3f0f) | +5%; +1% |
+| Merge the votes once; prefetch the outboxes | -1%, one order |
+| Positions inside queue elements; prefetch in the scan for timeouts | -6%; +3%. `transfers` -8%; +1%. `hot-wallet` -7%; +1% |
+| Not kept: decoding a varint from one 8-byte load, which is then no longer inlined | +3%, one order |
+| Not kept: windows of 16 inputs; prefetching a large account's page before its search | 0%; +1%, one order |
+
+With two processes of each build in random order, all of it together took Apply from 12.1 to 10.9 µs and a read from 2.5 to 2.2 µs. That includes the history's
+changes of the same period. Real runs did not confirm the gain for reads: 2.4 to 3.6 µs, against 2.7 and 3.0 before.
+
+**The guess that cache misses still dominated was wrong.** On this guest a dependent miss takes 200 to 380 ns and a prefetch 25 ns, so I expected more prefetching to
+halve the time. Callgrind, on a smaller recording with its reads, counted 33,000 instructions and 1,060 instruction cache misses an action: 12,400 instructions in the economy, 4,100 in the history,
+3,600 in the shard, 3,800 in decoding and 1,900 in prefetching. Replaying 100 ms or 1 s of one shard at a time saved only 12% and 19%.
+[follower-deltas.md](follower-deltas.md) has what paid.
+
+**Accounts without pointers** are for the collector, which spent three quarters of each cycle scanning them. An account now names its pages by slab and offset, and
+is 320 bytes instead of 448. A forced collection of 200,000 accounts went from 39 to 24 ms, in one run each. The change first counted the 16-byte handle as the
+account's size, which made the memory estimate 12% too low.
+
+Prefetching the next rows of a checkpoint took an account from 4.3, 4.0 and 2.9 µs to 2.6, 3.1 and 2.8 µs in `BenchmarkCheckpoint`.
