@@ -27,19 +27,18 @@ var serviceLimits = [serviceCount]struct{ queueBytes, writeBytes int }{
 	platform.ServiceSnapshot: {16 << 20, 256 << 10},
 }
 
-// chunk holds whole encoded frames.
+// chunk holds encoded frames. A frame that does not fit starts a new chunk, and continues in further ones.
 type chunk struct {
-	data       []byte
+	data []byte
+	// frameCount counts the frames that end in the chunk. If it is 0, a frame continues in the next.
 	frameCount int
 }
 
 var chunkPool = sync.Pool{New: func() any { return &chunk{data: make([]byte, 0, chunkBytes)} }}
 
 func (c *chunk) release() {
-	if cap(c.data) == chunkBytes {
-		c.data, c.frameCount = c.data[:0], 0
-		chunkPool.Put(c)
-	}
+	c.data, c.frameCount = c.data[:0], 0
+	chunkPool.Put(c)
 }
 
 // frameQueue is a bounded FIFO queue of one service's frames. An empty queue holds no buffer.
@@ -57,35 +56,33 @@ func (q *frameQueue) push(service platform.Service, parts [][]byte) bool {
 	if q.byteCount >= serviceLimits[service].queueBytes || length > MaxFrameBytes {
 		return false
 	}
-	last := q.reserveBytes(frameHeaderBytes + length)
+	q.byteCount += frameHeaderBytes + length
+	if len(q.chunks) == 0 || len(q.chunks[len(q.chunks)-1].data)+frameHeaderBytes+length > chunkBytes {
+		q.addChunk()
+	}
+	last := q.chunks[len(q.chunks)-1]
 	last.data = appendFrameHeader(last.data, service, length)
 	for _, part := range parts {
+		for len(last.data)+len(part) > chunkBytes {
+			freeBytes := chunkBytes - len(last.data)
+			last.data, part = append(last.data, part[:freeBytes]...), part[freeBytes:]
+			last = q.addChunk()
+		}
 		last.data = append(last.data, part...)
 	}
 	last.frameCount++
 	return true
 }
 
-// reserveBytes returns the last chunk, after adding one if that has less than byteCount bytes free.
-func (q *frameQueue) reserveBytes(byteCount int) *chunk {
-	q.byteCount += byteCount
-	if len(q.chunks) > 0 {
-		if last := q.chunks[len(q.chunks)-1]; cap(last.data)-len(last.data) >= byteCount {
-			return last
-		}
-	}
-	if byteCount > chunkBytes {
-		q.chunks = append(q.chunks, &chunk{data: make([]byte, 0, byteCount)})
-	} else {
-		q.chunks = append(q.chunks, chunkPool.Get().(*chunk))
-	}
+func (q *frameQueue) addChunk() *chunk {
+	q.chunks = append(q.chunks, chunkPool.Get().(*chunk))
 	return q.chunks[len(q.chunks)-1]
 }
 
-// take moves the oldest chunks to taken, until they hold limitBytes or the queue is empty.
+// take moves the oldest chunks to taken, until they hold limitBytes and only whole frames, or the queue is empty.
 func (q *frameQueue) take(taken []*chunk, limitBytes int) []*chunk {
 	count, takenBytes := 0, 0
-	for ; count < len(q.chunks) && takenBytes < limitBytes; count++ {
+	for ; count < len(q.chunks) && (takenBytes < limitBytes || q.chunks[count-1].frameCount == 0); count++ {
 		takenBytes += len(q.chunks[count].data)
 	}
 	taken = append(taken, q.chunks[:count]...)

@@ -263,6 +263,23 @@ func TestOnlyTheNamedNodeOfTheSameClusterGetsFrames(t *testing.T) {
 	}
 }
 
+func TestQueueYieldsOnlyWholeFrames(t *testing.T) {
+	var queue frameQueue
+	lengths := []int{5, 3 * chunkBytes, 2*chunkBytes - frameHeaderBytes, chunkBytes}
+	for _, length := range lengths {
+		queue.push(platform.ServiceCall, [][]byte{make([]byte, length)})
+	}
+	for _, length := range lengths {
+		byteCount := 0
+		for _, chunk := range queue.take(nil, 1) {
+			byteCount += len(chunk.data)
+		}
+		if byteCount != frameHeaderBytes+length {
+			t.Fatalf("took %d bytes, expected one frame with a payload of %d", byteCount, length)
+		}
+	}
+}
+
 func TestConnectionIsBusyOnlyWhileItsFrameRateIsHigh(t *testing.T) {
 	meter, now := loadMeter{}, time.Duration(0)
 	for _, phase := range []struct {
