@@ -84,7 +84,14 @@ func (p *Process) Send(destination platform.NodeID, service platform.Service, pa
 	}
 	frame := slices.Concat(parts...)
 	deliver := func(receiver *Process) {
-		if handler := receiver.handlers[service]; handler != nil {
+		switch handler := receiver.handlers[service]; {
+		case handler == nil:
+		case service == platform.ServiceReply:
+			// The real transport reuses the memory of these frames.
+			borrowed := slices.Clone(frame)
+			handler(source, borrowed)
+			clear(borrowed)
+		default:
 			handler(source, frame)
 		}
 	}
