@@ -86,7 +86,6 @@ func (g *group) submitProposals() {
 func (g *group) tickLeader(elapsed time.Duration) {
 	tuning, responsiveCount := &g.host.tuning, 0
 	for _, m := range g.members {
-		g.sendDeferredAppend(m)
 		if m.tick(elapsed); m.id == g.replica {
 			m.silence, m.lag, m.hasResponded = 0, 0, true
 		}

@@ -27,9 +27,9 @@ type member struct {
 // memberProgress is reset for each term in which the local replica leads.
 type memberProgress struct {
 	// silence is the time since the last response, or since the election.
-	silence                         time.Duration
-	hasResponded                    bool
-	acknowledgedIndex, appliedIndex uint64
+	silence      time.Duration
+	hasResponded bool
+	appliedIndex uint64
 	// lag is the age of the last commit index that the member is known to have applied.
 	lag time.Duration
 	// targetIndex is the commit index of targetAge ago, which the member has yet to report as applied.
@@ -44,7 +44,6 @@ type memberProgress struct {
 	confirmedRound uint64
 	// isCatchingUpFromSnapshot is set from the end of an upload until the member is caught up.
 	isCatchingUpFromSnapshot bool
-	deferred                 deferredAppend
 	isDamaged                bool
 }
 
@@ -85,8 +84,6 @@ func (g *group) observeFollower(response *raftpb.Message) {
 	m.silence, m.hasResponded, m.isMissing, m.missingAge = 0, true, false, 0
 	if response.GetReject() {
 		m.hasSentEmptyAppend = false
-	} else if response.GetType() == raftpb.MsgAppResp {
-		m.acknowledgedIndex = max(m.acknowledgedIndex, response.GetIndex())
 	}
 	if response.GetType() == raftpb.MsgHeartbeatResp {
 		m.appliedIndex = max(m.appliedIndex, response.GetIndex())
@@ -104,7 +101,7 @@ func (g *group) observeFollower(response *raftpb.Message) {
 // ones, so one is let through in each tick.
 func (g *group) sendAppend(request *raftpb.Message) {
 	m := g.getMember(ID(request.GetTo()))
-	if m == nil || g.deferAppend(m, request) {
+	if m == nil {
 		return
 	}
 	if len(request.GetEntries()) == 0 {
@@ -113,10 +110,6 @@ func (g *group) sendAppend(request *raftpb.Message) {
 		}
 		m.hasSentEmptyAppend = true
 	}
-	g.transmitAppend(m, request)
-}
-
-func (g *group) transmitAppend(m *member, request *raftpb.Message) {
 	// Once one append is queued, the following ones are too, so that they stay in order.
 	if m.queuedAppendCount.Load() == 0 && !slices.ContainsFunc(request.GetEntries(), isPlaceholder) {
 		g.sendMessage(message{kind: messageRaft, to: m.id, raft: request})
