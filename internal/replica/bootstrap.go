@@ -76,13 +76,12 @@ func (h *Host) newInitialDescriptor(options BootstrapOptions) (descriptor, error
 	}
 	if options.Parent != nil {
 		d.parent = *options.Parent
-		parent := h.groupsByID[d.parent]
-		switch isSetAside, isRemoved := h.removedGroups[d.parent]; {
+		switch parent := h.groupsByID[d.parent]; {
 		case parent != nil && parent.replica == d.replica:
 			// A floor that includes the entry shows a recovery after it, so the disk may have forgotten the child.
 			d.isSuspect = d.isSuspect || parent.isSuspect || parent.floor.index >= options.Index
-		case isRemoved && !isSetAside:
-			// The parent's replica was moved away before it reached the entry.
+		case slices.Contains(h.formerReplicas[d.parent], d.replica):
+			// The parent's replica ended before it reached the entry. This log held it, so it would hold the child too.
 			d.isSuspect = true
 		default:
 			return d, fmt.Errorf("voters %v, parent group %d: %w", options.Voters, d.parent, ErrNotInitialVoter)

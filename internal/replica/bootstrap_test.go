@@ -86,3 +86,26 @@ func TestParentSendsNoSnapshotUntilItsChildIsReplicated(t *testing.T) {
 	c.waitUntilReplicated(c.nodes...)
 	c.waitForChildValues(c.nodes...)
 }
+
+func TestMissedVoterIsCreatedAfterItsParentMovedAwayAndBack(t *testing.T) {
+	c := newTestCluster(t, 1, 4, 3)
+	wiped, missed := c.nodes[1], c.nodes[2]
+	c.setPlacement(1, 2, 4)
+	c.waitUntilReplicated(c.nodes[0], c.nodes[1], c.nodes[3])
+	c.setPlacement(1, 2, 3)
+	c.waitUntilReplicated(c.nodes[:3]...)
+	// The log's first segments are released before the restart.
+	c.writeValues(600)
+	c.RunFor(time.Second)
+	missed.Kill()
+	c.cutPower(wiped)
+	wiped.Disk().Wipe()
+	c.startNodes(wiped, missed)
+	if err := c.bootstrapReplica(wiped, newChildOptions()); !errors.Is(err, ErrNotInitialVoter) {
+		t.Fatalf("Bootstrap on a wiped disk returned %v, expected ErrNotInitialVoter", err)
+	}
+	c.applySplit(c.nodes[0])
+	c.createEmptyChild(missed, true)
+	missed.host.ConfirmDisk()
+	c.waitForChildValues(c.nodes[:3]...)
+}

@@ -64,25 +64,27 @@ func (c configuration) hasMember(id ID) bool {
 
 func (c configuration) getQuorumSize() int { return len(c.voters)/2 + 1 }
 
-func appendConfiguration(buffer []byte, c configuration) []byte {
-	buffer = codec.AppendUint(buffer, c.index)
-	for _, ids := range [][]ID{c.voters, c.learners} {
-		buffer = codec.AppendUint(buffer, uint64(len(ids)))
-		for _, id := range ids {
-			buffer = codec.AppendUint(buffer, uint64(id))
-		}
+func appendIDs(buffer []byte, ids []ID) []byte {
+	buffer = codec.AppendUint(buffer, uint64(len(ids)))
+	for _, id := range ids {
+		buffer = codec.AppendUint(buffer, uint64(id))
 	}
 	return buffer
 }
 
-func readConfiguration(reader *codec.Reader) configuration {
-	readIDs := func() (ids []ID) {
-		for range reader.Count() {
-			ids = append(ids, ID(reader.Uint()))
-		}
-		return ids
+func readIDs(reader *codec.Reader) (ids []ID) {
+	for range reader.Count() {
+		ids = append(ids, ID(reader.Uint()))
 	}
-	return configuration{index: reader.Uint(), voters: readIDs(), learners: readIDs()}
+	return ids
+}
+
+func appendConfiguration(buffer []byte, c configuration) []byte {
+	return appendIDs(appendIDs(codec.AppendUint(buffer, c.index), c.voters), c.learners)
+}
+
+func readConfiguration(reader *codec.Reader) configuration {
+	return configuration{index: reader.Uint(), voters: readIDs(reader), learners: readIDs(reader)}
 }
 
 // metadataVersion is the format version of Checkpoint.Metadata. The machine checksums it.

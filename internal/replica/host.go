@@ -61,6 +61,8 @@ type Host struct {
 	usedSubmitters []func()
 	// removedGroups holds the groups whose last replica here has ended, and whether its files are set aside.
 	removedGroups map[GroupID]bool
+	// formerReplicas holds the IDs of each group's latest replicas that have ended here.
+	formerReplicas map[GroupID][]ID
 	// setAsideGroups holds the groups with files of an earlier replica that wait for its replacement.
 	setAsideGroups map[GroupID]bool
 	// changingGroups holds the groups whose replica is being created or closed, outside of groups.

@@ -15,6 +15,9 @@ import (
 // initialTerm is the term of the imaginary entry that a bootstrapped group's log starts after.
 const initialTerm = 1
 
+// maxFormerReplicaCount bounds each list of Host.formerReplicas.
+const maxFormerReplicaCount = 16
+
 func (h *Host) addGroup(id GroupID, stored storedReplica) *group {
 	g := &group{
 		host:              h,
@@ -255,6 +258,9 @@ func (g *group) endReplica(isSetAside bool) {
 			}
 		}
 	}
-	h.writes.addRecords(func([]wal.Location) { finish() }, encodeRemoval(g.id, isSetAside))
+	former := h.formerReplicas[g.id]
+	former = append(former[max(0, len(former)+1-maxFormerReplicaCount):], g.replica)
+	h.formerReplicas[g.id] = former
+	h.writes.addRecords(func([]wal.Location) { finish() }, encodeRemoval(g.id, isSetAside), encodeFormerReplicas(g.id, former))
 	g.stop(finish)
 }

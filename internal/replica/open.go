@@ -136,7 +136,7 @@ func (h *Host) verifyLog(state *replayState) error {
 // restoreReplicas queues the process's first write, which marks the replicas suspect if nothing vouches for
 // the disk, and opens their machines once it is durable.
 func (h *Host) restoreReplicas(state *replayState, found []replicaDirectory) {
-	h.removedGroups = state.removedGroups
+	h.removedGroups, h.formerReplicas = state.removedGroups, state.formerReplicas
 	for _, id := range getSortedKeys(state.replicas) {
 		stored := state.replicas[id]
 		stored.isSuspect = stored.isSuspect || h.start.previous == Position{}
@@ -173,6 +173,9 @@ func (h *Host) encodeHostState() []wal.Record {
 	records := []wal.Record{encodeStart(h.start)}
 	for _, id := range getSortedKeys(h.removedGroups) {
 		records = append(records, encodeRemoval(id, h.removedGroups[id]))
+	}
+	for _, id := range getSortedKeys(h.formerReplicas) {
+		records = append(records, encodeFormerReplicas(id, h.formerReplicas[id]))
 	}
 	for _, g := range h.groups {
 		records = append(records, encodeDescriptor(g.id, g.descriptor), encodeHardState(g.id, g.hardState))

@@ -115,7 +115,7 @@ type BootstrapOptions struct {
 	// replica certainly never ran before, on this disk or on one that was lost.
 	Suspect bool
 	// Parent is set, instead of Suspect, if the entry at Index of that group creates this one. Voters are
-	// then IDs of the parent's replicas. Only a node that has that replica, or has deleted it, can create the voter, and
+	// then IDs of the parent's replicas. Only a node that has that replica, or remembers it, can create the voter, and
 	// it creates a suspect one if it may have done so before on a disk that was lost.
 	Parent *GroupID
 }

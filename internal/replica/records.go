@@ -28,6 +28,8 @@ const (
 	recordClearLog
 	// recordRemoval ends the group's replica, and says whether its files are set aside or deleted.
 	recordRemoval
+	// recordFormerReplicas holds the IDs of the group's latest replicas that ended here, and replaces the previous list.
+	recordFormerReplicas
 )
 
 // startRecord is the first record that a process writes.
@@ -132,6 +134,10 @@ func encodeRemoval(group GroupID, isSetAside bool) wal.Record {
 	return wal.Record{Header: codec.AppendBool(beginRecord(recordRemoval, group), isSetAside)}
 }
 
+func encodeFormerReplicas(group GroupID, ids []ID) wal.Record {
+	return wal.Record{Header: appendIDs(beginRecord(recordFormerReplicas, group), ids)}
+}
+
 // readEntryData returns the data of the entry records at locations. It blocks on the disk.
 func readEntryData(log *wal.Log, locations []wal.Location) ([][]byte, error) {
 	records, err := log.Read(locations)
@@ -149,11 +155,12 @@ type replayState struct {
 	start    startRecord
 	replicas map[GroupID]*storedReplica
 	// removedGroups holds the groups whose last replica here has ended, and whether its files are set aside.
-	removedGroups map[GroupID]bool
+	removedGroups  map[GroupID]bool
+	formerReplicas map[GroupID][]ID
 }
 
 func newReplayState() *replayState {
-	return &replayState{replicas: map[GroupID]*storedReplica{}, removedGroups: map[GroupID]bool{}}
+	return &replayState{replicas: map[GroupID]*storedReplica{}, removedGroups: map[GroupID]bool{}, formerReplicas: map[GroupID][]ID{}}
 }
 
 func (s *replayState) applyRecord(record []byte, location wal.Location) error {
@@ -179,8 +186,10 @@ func (s *replayState) applyRecord(record []byte, location wal.Location) error {
 	case recordRemoval:
 		delete(s.replicas, group)
 		s.removedGroups[group] = reader.Bool()
+	case recordFormerReplicas:
+		s.formerReplicas[group] = readIDs(&reader)
 	default:
-		return fmt.Errorf("unsupported record kind %d, expected 1 to %d", kind, recordRemoval)
+		return fmt.Errorf("unsupported record kind %d, expected 1 to %d", kind, recordFormerReplicas)
 	}
 	return reader.Err()
 }
