@@ -7,6 +7,7 @@ package slab
 
 import (
 	"math/bits"
+	"slices"
 	"unsafe"
 
 	"github.com/dovetailforge/meridian/internal/cpucache"
@@ -153,7 +154,10 @@ func (a *Allocator[T]) Free(array Array) {
 	}
 	source, owner := &a.slabs[id], a.getClass(capacity)
 	if len(source.freeOffsets) == 0 {
-		source.partialIndex, owner.partial = len(owner.partial), append(owner.partial, id)
+		// The slab that is being filled stays last. Taking this one would put a new array in every slab of an eviction.
+		source.partialIndex = max(len(owner.partial)-1, 0)
+		owner.partial = slices.Insert(owner.partial, source.partialIndex, id)
+		a.slabs[owner.partial[len(owner.partial)-1]].partialIndex = len(owner.partial) - 1
 	}
 	source.freeOffsets = append(source.freeOffsets, array.offset)
 	// The class keeps its last partial slab, so that alternating calls do not allocate one each time.

@@ -50,3 +50,24 @@ func TestArraysNeverOverlapAndEmptySlabsAreDropped(t *testing.T) {
 		t.Fatalf("%d slabs remain beside one for each class, expected 0", slabCount)
 	}
 }
+
+func TestAllocationsDuringAnEvictionDoNotPinItsSlabs(t *testing.T) {
+	const arrayCount, arrayBytes, freesPerAllocation = 20_000, 2048, 5
+	allocator := NewAllocator[byte](16)
+	evicted := make([]Array, arrayCount)
+	for index := range evicted {
+		evicted[index] = allocator.Allocate(arrayBytes)
+	}
+	for index, array := range evicted {
+		if allocator.Free(array); index%freesPerAllocation == 0 {
+			allocator.Allocate(arrayBytes)
+		}
+	}
+	slabBytes, liveBytes := 0, arrayCount/freesPerAllocation*arrayBytes
+	for _, elements := range allocator.elements {
+		slabBytes += len(elements)
+	}
+	if slabBytes > liveBytes*5/4 {
+		t.Errorf("%d bytes of slabs for %d bytes of arrays, expected at most a quarter more", slabBytes, liveBytes)
+	}
+}
