@@ -5,6 +5,7 @@ package query
 import (
 	"fmt"
 	"slices"
+	"sync"
 
 	pb "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/command"
@@ -28,12 +29,24 @@ type Source struct {
 	History *history.View
 	// Rows is set only for command.BarrierCheckpoint. All fields are then as of that checkpoint.
 	Rows rows.Reader
+
+	scanned *scanBuffer
 }
+
+// scanBuffer holds the entries of one scan until its reply is encoded.
+type scanBuffer struct {
+	entries []history.Entry
+	bodies  []byte
+}
+
+var scanBufferPool = sync.Pool{New: func() any { return new(scanBuffer) }}
 
 // Execute runs the payload of a command.TypeQuery command and returns the payload of its reply. It
 // blocks on file I/O.
 func Execute(source Source, payload []byte) []byte {
 	reply := shardReply{slots: source.Slots, clock: source.Clock, closedTimestamp: source.ClosedTimestamp}
+	source.scanned = scanBufferPool.Get().(*scanBuffer)
+	defer scanBufferPool.Put(source.scanned)
 	request, err := decodeShardRequest(payload)
 	if err == nil {
 		err = source.runOperation(&request, &reply)
@@ -99,18 +112,17 @@ func (s *Source) scanEntries(request *shardRequest, reply *shardReply) error {
 // collectEntries puts the selected entries whose timestamps are above after and at most through in
 // reply, in ascending order.
 func (s *Source) collectEntries(after, through int64, reply *shardReply, isSelected func(history.Entry) bool) error {
-	const chunkBytes = 32 << 10
-	var chunk []byte
+	clear(s.scanned.entries)
+	entries, bodies := s.scanned.entries[:0], s.scanned.bodies[:0]
 	err := s.History.Scan(after, through, func(entry history.Entry) error {
 		if isSelected(entry) {
-			if len(entry.Body) > cap(chunk) {
-				chunk = make([]byte, 0, max(chunkBytes, len(entry.Body)))
-			}
-			entry.Body = append(chunk, entry.Body...)
-			chunk, reply.entries = entry.Body[len(entry.Body):], append(reply.entries, entry)
+			bodies = append(bodies, entry.Body...)
+			entry.Body = bodies[len(bodies)-len(entry.Body):]
+			entries = append(entries, entry)
 		}
 		return nil
 	})
+	*s.scanned, reply.entries = scanBuffer{entries, bodies}, entries
 	slices.SortFunc(reply.entries, func(left, right history.Entry) int { return left.Compare(right.Position) })
 	return err
 }

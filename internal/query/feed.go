@@ -45,8 +45,9 @@ type feed struct {
 	// endTimestamp is the last timestamp to send.
 	endTimestamp int64
 	// clock is the highest clock of any shard. The others are advanced to it, so that none holds the feed back.
-	clock   int64
-	batches chan encodedBatch
+	clock       int64
+	batches     chan encodedBatch
+	mergeBuffer []feedPart
 }
 
 type feedCursor struct {
@@ -187,21 +188,29 @@ func (f *feed) advanceCursor(ctx context.Context, cursor *feedCursor, scanBytes 
 // takeParts removes the parts up to the timestamp through from the cursors, and returns them in ascending
 // order. The parts of one transaction are in slot order.
 func (f *feed) takeParts(through int64) []feedPart {
-	var lists [][]feedPart
-	for _, cursor := range f.cursors {
+	lists, totalCount := make([][]feedPart, len(f.cursors)), 0
+	for index, cursor := range f.cursors {
 		count := sort.Search(len(cursor.parts), func(index int) bool { return cursor.parts[index].Timestamp > through })
-		lists, cursor.parts = append(lists, cursor.parts[:count]), slices.Clone(cursor.parts[count:])
+		lists[index], totalCount = cursor.parts[:count], totalCount+count
 	}
-	return mergeParts(lists)
+	f.mergeBuffer = slices.Grow(f.mergeBuffer[:0], totalCount)[:totalCount]
+	merged := mergeParts(lists, make([]feedPart, totalCount), f.mergeBuffer)
+	clear(f.mergeBuffer)
+	for index, cursor := range f.cursors {
+		cursor.parts = slices.Delete(cursor.parts, 0, len(lists[index]))
+	}
+	return merged
 }
 
-// mergeParts merges one or more ascending lists. Equal positions keep the order of their lists.
-func mergeParts(lists [][]feedPart) []feedPart {
+// mergeParts merges one or more ascending lists into the start of output, and returns that. Equal positions keep the
+// order of their lists. output and buffer each have room for all parts.
+func mergeParts(lists [][]feedPart, output, buffer []feedPart) []feedPart {
+	merged := output[:0]
 	if len(lists) == 1 {
-		return lists[0]
+		return append(merged, lists[0]...)
 	}
-	left, right := mergeParts(lists[:len(lists)/2]), mergeParts(lists[len(lists)/2:])
-	merged := make([]feedPart, 0, len(left)+len(right))
+	left := mergeParts(lists[:len(lists)/2], buffer, output)
+	right := mergeParts(lists[len(lists)/2:], buffer[len(left):], output)
 	for len(left) > 0 && len(right) > 0 {
 		if left[0].Compare(right[0].Position) <= 0 {
 			merged, left = append(merged, left[0]), left[1:]
