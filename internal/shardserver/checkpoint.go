@@ -182,7 +182,7 @@ func (s *Server) limitMemory() {
 			s.writeCheckpointStep(active)
 		}
 	}
-	if dirtyBytes > limitBytes/4*3 && !s.checkpoints.isRequested && s.checkpoints.active == nil {
+	if dirtyBytes > limitBytes/8*7 && !s.checkpoints.isRequested && s.checkpoints.active == nil {
 		s.checkpoints.isRequested = true
 		s.group.RequestCheckpoint()
 	}
