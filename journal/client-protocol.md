@@ -159,6 +159,9 @@ Also tried, and not kept:
 - **Polling every 2.5 ms.** One pair: 2% less CPU in the nodes for 2.3 ms more at p50.
 - **Reno instead of BBR** on client sockets. One pair: writes took 0.49 s against 0.50.
 - **Huge pages for the program's text** (`MADV_COLLAPSE`). In four pairs the nodes' CPU changed by -8, -2, -4 and +6%.
+- **Profile-guided optimization of the whole node.** In three pairs the profile's total changed by +1.6, -0.2 and -3.5%.
+- **One loop instead of two** at 60,000/s on 8 cores. Two alternating runs each: 111 and 112 µs an action against 111 and 113. The loops
+  still take 24 to 30% of the nodes' CPU there, and the kernel's writes alone 10 to 14%, because a batch holds under two actions.
 
 ## Not built
 
