@@ -12,8 +12,8 @@ const (
 	drainIncrease  = 1
 	drainDecrease  = 0.8
 	drainWindow    = 80 * time.Millisecond
-	// slowAttemptLatency is the latency limit of the API.
-	slowAttemptLatency = 50 * time.Millisecond
+	// slowAttemptLatency keeps the shards' batches large, but is below the queue delay at which nodes refuse calls.
+	slowAttemptLatency = 150 * time.Millisecond
 	// minBacklogRetriesPerSecond lets a client with few calls notice the end of the outage soon.
 	minBacklogRetriesPerSecond = 8
 	// minBacklogAge keeps one batch of calls from counting as an unbounded growth rate.

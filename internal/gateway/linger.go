@@ -5,6 +5,8 @@ import "time"
 const (
 	defaultMinLinger = time.Millisecond
 	defaultMaxLinger = 25 * time.Millisecond
+	// An answer older than overloadAge has missed the API's latency limit. It waits longer, which saves writes.
+	overloadAge = 60 * time.Millisecond
 )
 
 // lingerPolicy decides how long an answer waits for the rest of its batch.
@@ -41,5 +43,5 @@ func (p *lingerPolicy) observeBatch(latency time.Duration) {
 
 // computeDelay returns how long an answer may wait if its batch arrived batchAge ago.
 func (p *lingerPolicy) computeDelay(batchAge time.Duration) time.Duration {
-	return max(p.batchLatency-batchAge, p.batchLatency/8, p.minDelay)
+	return max(p.batchLatency-batchAge, p.batchLatency/8, min(p.maxDelay, (batchAge-overloadAge)/2), p.minDelay)
 }

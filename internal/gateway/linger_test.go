@@ -21,8 +21,11 @@ func TestLingerFollowsTheNinetiethPercentileAndIgnoresOutliers(t *testing.T) {
 	if meanDelay := totalDelay / sampleCount; meanDelay < 8*time.Millisecond || meanDelay > 11*time.Millisecond {
 		t.Errorf("mean delay %v for latencies from 0 to 10 ms, expected about 9 ms", meanDelay)
 	}
-	if delay := policy.computeDelay(time.Second); delay > 2*defaultMinLinger {
+	if delay := policy.computeDelay(overloadAge); delay > 2*defaultMinLinger {
 		t.Errorf("delay %v for a late answer, expected about %v", delay, defaultMinLinger)
+	}
+	if delay := policy.computeDelay(time.Second); delay != defaultMaxLinger {
+		t.Errorf("delay %v in an overload, expected %v", delay, defaultMaxLinger)
 	}
 }
 

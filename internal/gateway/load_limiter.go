@@ -14,7 +14,7 @@ const (
 	// overloadWindowCount slow windows in a row are an overload, unless latency is falling.
 	overloadWindowCount = 3
 	// In an overload, the limit is the larger of minLimitBytes and the work of overloadQueueDelay.
-	overloadQueueDelay = 120 * time.Millisecond
+	overloadQueueDelay = 250 * time.Millisecond
 	minLimitBytes      = 256 << 10
 	// throughputDecay is how much of the highest throughput is remembered after one window.
 	throughputDecay = 0.9
