@@ -83,3 +83,37 @@ after it; they had been drifting by up to 2 ms a minute. A bound of 5 ms would t
 Six machines at 60,000/s. Memory and the log stayed level, and each node's disk grew by 274 MiB a minute, or 160 bytes an action on each copy. The p99 of the
 median second, for each 5 minutes: 72, 45, 49, 44, 68, 78, 70, 86, 98 ms. The rise was not diagnosed. Other large runs shared the hosts in the second half,
 and the history was growing too.
+
+## Relays
+
+This section alone was measured on one shared machine and on the simulated network. [docs/scale.md](../docs/scale.md#relays) has the tables.
+
+| Option | Connections a node at 1,008 nodes on 48 machines | Outcome |
+|---|---|---|
+| Routing in the SDK | 335 between leaders, and up to 3,000 from instances | Not built: an instance should keep one connection |
+| A grid of nodes | 62 | Crosses the network twice. As the row for 1,000 machines shows, 17 packets an action against 11 |
+| One link for each pair of machines | 22 | Kept: 4.9 packets an action, for three times the writes, most of them on loopback |
+| That, in a grid of machines when there are many | | Kept, since a node alone on its machine has no other way to bound its connections |
+
+The first model counted only writes, and showed no gain at 60,000 actions/s: 6.2 between machines against 5.5. The gain is in acknowledgements. A direct link of such
+a cluster carries a frame every second or two, and each exchange ends with three bare packets.
+
+**Retransmit or report.** A relay that dies could simply fail the calls that passed through it. But a relay that is only slow looks the same, and unknown outcomes
+would add retries just when the cluster is overloaded. Each hop therefore keeps its frames, and a false suspicion costs one duplicate. A hop acknowledges a frame
+only after a whole tick, since it could otherwise be killed with the frame still in its queue.
+
+What the fault tests found:
+
+- With rows in the order of joining, the silent loss of a rack delayed frames between the other racks by up to 0.7 s in a plain grid, and 1.1 s with several nodes on a machine: one timeout
+  after another. Probing all links after any timeout brought the first to 0.6 s. Giving each rack its own rows brought both under 5 ms. The loss of a quarter of every rack is tested against a bound of 1.5 s.
+- A relay that had been cut off suspected all its links when it returned, and dropped frames. The limit now applies to a frame's time at the relay, and not to the age of the suspicion.
+- The acknowledgement that ended a suspicion also covered frames that the fault had lost. Those are now sent again.
+
+Acknowledging within 40 ms made 16.0 writes an action on a grid of 1,000, and 100 ms made 13.1. The price is a detour after 180 ms instead of 120, which is still below the election timeout.
+
+Two costs turned up on the way. A router probed a leader 100 ms after each bare channel acknowledgement, since nothing answers one. And with one replica on each
+node, the placement put every leader in the first rack: `rack-loss` on 96 nodes reported that 24 of 24 shards had lost their leader. The run of 1,008 nodes had that
+shape too, so a third of its machines probably served all calls.
+
+**Relays made the median worse on one machine:** 38 against 17 ms on 144 nodes, and 18 against 11 ms on 192, at about the same CPU. Loopback makes a connection nearly free, and the
+cores were nearly full. On 192 nodes the players logged in within 2.3 s against 8.2 s. The threshold of 32 nodes rests on the model alone, which gives 17% fewer packets at 48.
