@@ -92,10 +92,6 @@ func Run(ctx context.Context, config Config) error {
 	if err := p.start(); err != nil {
 		return err
 	}
-	// This raises GOMAXPROCS, so it follows the components that take their sizes from it.
-	if err := platform.EnableIdlePriority(); err != nil {
-		p.logger.Info("followers apply entries at normal priority, which raises latency under load", "cause", err)
-	}
 	go p.scrubber.Run(ctx, config.Scrub, p.listChecks, p.logger)
 	select {
 	case err := <-p.failures:

@@ -25,9 +25,6 @@ type Runtime interface {
 	NewQueue(name string) Queue
 	// RunInBackground runs task on a worker pool, in no particular order, and never blocks.
 	RunInBackground(task func())
-	// RunAtIdlePriority calls task, which no request waits for, and lets all other work take its core.
-	// task must not call RunAtIdlePriority.
-	RunAtIdlePriority(task func())
 	// WallTime returns Unix nanoseconds. It may jump in either direction.
 	WallTime() int64
 	// MonotonicTime returns the time since an arbitrary instant. It never decreases.

@@ -22,8 +22,6 @@ type applier struct {
 	appliedIndex atomic.Uint64
 	// backlogBytes is the size of the entries that are dispatched but not applied.
 	backlogBytes atomic.Int64
-	// isUrgent makes the posted entries run at normal priority.
-	isUrgent atomic.Bool
 	// held and isCatchingUp, which describes the entries that were last posted, belong to the loop.
 	held         heldEntries
 	isCatchingUp bool

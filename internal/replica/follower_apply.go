@@ -1,15 +1,11 @@
 package replica
 
-import (
-	"slices"
-	"time"
-)
+import "time"
 
 // A follower's machine answers nobody, yet followers are most of a node's apply work. The entries of a round
 // commit together, so applying them at once would occupy every core just when the leaders and the network need
 // one. The host therefore holds a follower's entries and starts the oldest once they have waited followerDelay
 // for each follower that is applying, and once more. The number of busy followers then settles at what the load needs.
-// They run at idle priority, so they give way to the work that a request waits for.
 //
 // A node that returns from an outage leads no shard and has a backlog in every group. It works off only
 // Tuning.CatchUpCount of those at a time, which leaves cores for its clients.
@@ -18,8 +14,6 @@ const (
 	maxFollowerDelay = 100 * time.Millisecond
 	// batchBytes is the size at which a batch is full. A follower that holds that much is catching up.
 	batchBytes = 1 << 20
-	// maxIdleBacklogBytes bounds what a follower on a saturated node must apply before it could lead.
-	maxIdleBacklogBytes = 1 << 20
 )
 
 // heldEntries are dispatched entries that have not been posted to the apply queue.
@@ -41,36 +35,21 @@ func (e *heldEntries) getOpenBatch(now time.Duration) *applyBatch {
 }
 
 func (a *applier) postHeldEntries() {
-	g := a.group
-	a.isUrgent.Store(g.mayLead() || a.backlogBytes.Load() > maxIdleBacklogBytes && slices.ContainsFunc(g.host.groups, (*group).leadsShard))
 	if len(a.held.batches) == 0 {
 		return
 	}
 	for _, batch := range a.held.batches {
-		a.queue.Post(func() { a.RunAtApplyPriority(func() { a.applyBatch(batch) }) })
+		a.queue.Post(func() { a.applyBatch(batch) })
 	}
 	a.isCatchingUp = a.held.totalBytes >= batchBytes
 	a.held = heldEntries{batches: resetSlice(a.held.batches)}
 }
 
-// RunAtApplyPriority implements Group.
-func (a *applier) RunAtApplyPriority(task func()) {
-	if a.isUrgent.Load() {
-		task()
-	} else {
-		a.group.host.runtime.RunAtIdlePriority(task)
-	}
-}
-
 func (a *applier) isApplying() bool { return a.backlogBytes.Load() > a.held.totalBytes }
 
-func (g *group) leadsShard() bool { return g.isLeader() && g.id != TopologyGroupID }
-
-// mayLead reports whether the replica leads, or may be about to.
-func (g *group) mayLead() bool { return g.isLeader() || g.election.isLeaderLost }
-
+// postHeldEntriesIfUrgent does not let entries wait on a replica that leads, or may be about to.
 func (g *group) postHeldEntriesIfUrgent() {
-	if g.applier != nil && g.mayLead() {
+	if g.applier != nil && (g.isLeader() || g.election.isLeaderLost) {
 		g.applier.postHeldEntries()
 	}
 }
@@ -85,7 +64,7 @@ func (h *Host) startFollowerBatches() {
 func (h *Host) findDueFollower() *applier {
 	delay, catchUpCount, isLeading := followerDelay, 0, false
 	for _, g := range h.groups {
-		if g.leadsShard() {
+		if g.isLeader() && g.id != TopologyGroupID {
 			isLeading = true
 		} else if a := g.applier; a != nil && a.isApplying() {
 			if delay += followerDelay; a.isCatchingUp {

@@ -32,8 +32,7 @@ func TestNumberOfFollowersThatStartToApply(t *testing.T) {
 			for range followerCount {
 				a := &applier{queue: queue, held: heldEntries{batches: []*applyBatch{{}}, totalBytes: test.heldBytes}}
 				a.backlogBytes.Store(test.heldBytes)
-				a.group = &group{applier: a}
-				h.groups = append(h.groups, a.group)
+				h.groups = append(h.groups, &group{applier: a})
 			}
 			if test.isLeading {
 				h.groups = append(h.groups, &group{raft: &raft.RawNode{}, role: raft.StateLeader})

@@ -44,9 +44,6 @@ type Machine interface {
 type Group interface {
 	// ApplyQueue returns the queue on which the host calls the Machine.
 	ApplyQueue() platform.Queue
-	// RunAtApplyPriority calls task at the priority that Machine.Apply would have, which is idle on most followers.
-	// It must not be called from Apply.
-	RunAtApplyPriority(task func())
 	// ScheduleRound calls submit in the node's next round, on the host's queue, never inside this call.
 	// submit must not block. The Propose and ConfirmLeadership calls that all groups make in one round
 	// share one sync and one frame for each peer. A round starts at once unless the last was very recent.

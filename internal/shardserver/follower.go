@@ -65,14 +65,9 @@ func DeliverDelta(frame []byte, findServer func(command.ShardID) *Server) {
 	reader := codec.NewReader(frame)
 	s, delta := findServer(command.ShardID(reader.Uint())), receivedDelta{reader.Uint(), reader.Uint(), reader.Rest()}
 	if s != nil && reader.Err() == nil && s.follower.addDelta(delta, s.options.Runtime.MonotonicTime()) {
-		s.post(s.advanceFollower)
-		s.postAfter(deltaTimeout, s.advanceFollower)
-	}
-}
-
-func (s *Server) advanceFollower() {
-	if len(s.follower.entries) > 0 {
-		s.group.RunAtApplyPriority(func() { s.applyWaitingEntries(false) })
+		advance := func() { s.applyWaitingEntries(false) }
+		s.post(advance)
+		s.postAfter(deltaTimeout, advance)
 	}
 }
 

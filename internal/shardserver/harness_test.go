@@ -194,5 +194,3 @@ func newWalletRead(account uint64) *pb.Request {
 }
 
 func getBalance(response *pb.Response) int64 { return response.Read.Accounts[0].Wallets[0].Balance }
-
-func (*testGroup) RunAtApplyPriority(task func()) { task() }

@@ -22,8 +22,6 @@ func (g *group) ApplyQueue() platform.Queue { return g.queue }
 
 func (g *group) ScheduleRound(submit func()) { g.queue.Post(submit) }
 
-func (*group) RunAtApplyPriority(task func()) { task() }
-
 func (g *group) Propose(_ replica.Leadership, data []byte) {
 	g.queue.Post(func() {
 		if !g.isClosing {

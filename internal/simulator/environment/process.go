@@ -66,9 +66,6 @@ func (p *Process) Fatal(err error) {
 	}
 }
 
-// RunAtIdlePriority implements platform.Runtime.
-func (*Process) RunAtIdlePriority(task func()) { task() }
-
 // RunInBackground implements platform.Runtime.
 func (p *Process) RunInBackground(task func()) {
 	p.schedule(p.environment.DrawDuration(0, maxBackgroundDelay+p.node.disk.SyncLatency), task)
