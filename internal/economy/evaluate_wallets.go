@@ -47,6 +47,8 @@ func (v *evaluator) checkWallets() *meridianv1.Error {
 			return err
 		}
 		v.addWalletChange(change)
+		// Changes that cancel out are still effects in the history, so a read must wait for them too.
+		v.plan.legs[sum.leg].holds |= holdsWallets
 	}
 	return nil
 }

@@ -98,6 +98,17 @@ func TestSettlementDeliversWhatFitsAndKeepsTheRestVisible(t *testing.T) {
 	}
 }
 
+func TestReadWaitsForWalletChangesThatCancelOut(t *testing.T) {
+	s := newTestShard(t, allSlots)
+	readWallets := newRead(operation{Type: command.OperationReadWallets, Account: alice})
+	voted := s.reserve(newTransaction(makeMintMoney(alice, 33), makePayment(alice, bob, 33)))
+	if s.TryRead(readWallets, new(pb.ReadResult)) {
+		t.Fatal("the read overtook a transaction that another shard may have committed")
+	}
+	voted.commit()
+	s.mustRead(readWallets)
+}
+
 func TestSupersededLeaseIsFenced(t *testing.T) {
 	s := newTestShard(t, allSlots)
 	otherSession := command.Session{Location: testLocation + 1, Incarnation: 1}

@@ -62,6 +62,11 @@ func (c *Clients) sendPayout(payer *account) {
 			payout.Operations = append(payout.Operations, c.drawPay(payer, a))
 		}
 	}
+	if len(payout.Operations) > 1 && c.drawChance(0.3) {
+		// The mint and the first payment cancel out.
+		mint, pay := payout.Operations[0].GetMintMoney(), payout.Operations[1].GetPay()
+		pay.Currency, pay.Amount = mint.Currency, mint.Amount
+	}
 	c.sendTransaction(payer, payout)
 }
 
