@@ -157,6 +157,9 @@ in the shards and 0.69 s in the loops.
 Also tried, and not kept:
 
 - **Polling every 2.5 ms.** One pair: 2% less CPU in the nodes for 2.3 ms more at p50.
+- **Shorter delays at moderate load**, one pair each at `--scale 0.125 --rate 7500`, where the host's noise sets p99. Without any linger,
+  p50 fell from 12.8 to 9.5 ms, but that of trades stayed at 15.3 and p99 at 38. The 80th percentile as the estimate, with about 0.2 ms for
+  late answers, changed no latency. Polling every 0.4 ms took 0.9 ms off the trades' p50, and p99 was 46 against 40.
 - **Reno instead of BBR** on client sockets. One pair: writes took 0.49 s against 0.50.
 - **Huge pages for the program's text** (`MADV_COLLAPSE`). In four pairs the nodes' CPU changed by -8, -2, -4 and +6%.
 - **Profile-guided optimization of the whole node.** In three pairs the profile's total changed by +1.6, -0.2 and -3.5%.
