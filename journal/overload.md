@@ -94,11 +94,98 @@ paced queue for good after three quarters of its remaining time.
 One run of the final build at scale 0.15 on the full schedule (120 s, with a 30 s outage) met the target: background p99 was 38 ms,
 every action committed, and new actions had a p99 of 26 ms two seconds after the restart. The refused calls took up to 46 s.
 
+## A stall is not an overload
+
+The sections above describe the first limiter and the first pacing. From here on, runs are on a busy 32-core guest whose speed varied by
+half between minutes, with 6 ledger cores, `--scale 0.25 --stored-scale 0`, and one run for each figure unless stated. *Alternating* means
+that one run switched between the variants each second, and the figure is the median over each variant's 5 to 12 seconds.
+
+Well below saturation, one stall caused seconds of latency. We blamed the SDK's retry budget, but a stall refuses about ten calls of a
+client that has a hundred tokens. The limiter was at fault. It multiplied its limit by 0.6 in each slow window, down to 12 ms of work, which
+is less than a healthy cluster has in flight, and needed 7 s to return. All nodes got SIGSTOP for 400 ms at 28,000/s:
+
+| | commits in that second and the next two | worst p99 of a second | seconds with p99 above 400 ms |
+|---|---|---|---|
+| before | 14,700; 21,300; 35,300 | 5,177 ms | 6 |
+| after (02685ca, bac10ee) | 17,300; 39,100; 28,200 | 1,032 ms | 2 |
+
+The limit now stays at its maximum until latency has been high for 300 ms and is not falling, and is then a fixed delay times the
+throughput, so it cannot undershoot. Retries join the next tick's batch. The two changes were not timed apart.
+
+Alternating, with 120,000/s offered to 4 cores, in thousands of commits a second:
+
+| queue of 120 ms | 250 ms | entries of 96 KiB or more | late answers linger longer | all three |
+|---|---|---|---|---|
+| 69 | 80 | 54 | 69 | 98 |
+
+Seconds of one variant differed by up to a factor of 2. The longer queue and the linger were kept (76adb29).
+
+`overload --scale 0.5 --rate 35000 --ledger-cpus 0-3` offers 105,000/s for 30 s. At 35,000/s, `peak` was just beyond its limit there, with a worst
+window of 56 ms. The first run had idle priority (below), and 4 to 7% of CPU steal in most of its last 20 s.
+
+| run | commits/s in the overload | worst second | memory of three nodes | p99 of a second, from 5 s later | checker |
+|---|---|---|---|---|---|
+| 1 | 48,000 | 24,100 | 10.7 GB | 34 to 117 ms, against 20 to 34 before | passed |
+| 2 | 70,000 | 44,000 | 11.0 GB | 14 to 37 ms, and once 77; 27 after 1 s | not run |
+
+## Draining an outage's backlog
+
+In `quorum-loss`, 60% of the actions need a lost shard, so 30 s leave 18 s of load. Elections end 0.5 s after the restart. To finish
+within 5 s, the cluster must commit five times its normal load, 300,000/s at full size, while one survivor leads all six shards and two nodes
+replay. The first pacing never exceeded the rate at which the backlog grew, so it needed over 30 s. Each client now raises its rate until
+most of its retries are slow (82deea6). These runs have the full 30 s outage, from 5 or 10 s into the run.
+
+| a client slows down if | idle priority (below) | backlog, s | p99 of new actions meanwhile, ms |
+|---|---|---|---|
+| any answer exceeds 150 ms | no, and no deltas yet | 14.7 | up to 7,900 |
+| any answer exceeds 50 ms | yes | 8.1 | 300 to 1,400 |
+| most retries exceed 50 ms | yes | 7.6, 7.1, 7.3; 14.3 with CPU steal | 140 to 540 |
+| the same, with a multiplicative increase and rounds 3 ms apart | yes | 8.8 | 140 to 480 |
+| the same, with catch-up in batches of 128 KiB | yes | 8.1 | 120 to 570 |
+| most retries exceed 150 ms | yes | 4.4 | 110 to 930 |
+| the same | no | 8.8; 8.1 with a `GOMAXPROCS` of twice the share | 460 to 1,660 |
+| most retries exceed 100 ms, and leaders queue 16 shares instead of 4 | no | 10.9; 12.6 with entries of 48 KiB or more | 270 to 1,510 |
+| most retries exceed 50 ms, with both | no | 14.4 | 200 to 650 |
+
+No variant kept new actions within 50 ms, so the threshold is 150 ms, which ends the drain soonest. During the outage, at least 99.97% of the other
+actions committed. Their p99 was 27 to 37 ms in ten runs, 46 to 57 ms in three with CPU steal, and 249 and 330 ms in two.
+
+The logs also showed that a returning node that won the topology group's election counted as leading, which ended its limit and its gating (0383a53).
+
+## Idle priority for followers: removed
+
+Followers applied entries in Linux's `SCHED_IDLE` class, with extra Go processors for them and a watchdog thread that restored normal priority
+every 100 ms (c528e0b, removed in 9b5bc9a). A nice value of 19 gained nothing on `peak`. Alternating p99 in ms:
+
+| workload | normal | idle |
+|---|---|---|
+| `transfers`, 110,000/s | 82 | 43 |
+| `peak`, 32,000/s | 99 | 63 |
+| `peak` on 12 cores, 60,000/s and 85,000/s | 58, 48 | 56, 39 |
+| `peak` once followers applied deltas, 30,000/s and 70,000/s | 54, 220 | 52, 168 |
+
+Deltas took most of the gain. The cost showed with a busy loop on every core: the longest stall of `machine-loss` was 4.7 s instead of 0.86 s. A
+killed node took 13 s to exit, probably because its idle threads had lost their watchdog. It also needed a privilege that most users lack.
+
+## Payments into a hot wallet
+
+In `hot-wallet` at 40,000/s, with its streams switched each second, the median p99 was 38 ms for payments alone, 55 with the debits, 56 with the
+reads, and 72 with both. A payment queued behind each unsequenced debit and each read barrier, for two rounds each. Letting it pass them while it
+reserves could deadlock. So the payee's shard now decides last and reserves nothing, like a book (7529d69).
+
+| | before | after |
+|---|---|---|
+| `hot-wallet`, 40,000/s: p50 and p99, ms (both runs had one slow second) | 20.7, 67 | 13.2, 63 |
+| `transfers`, 150,000/s: p50 and p99, ms | 22.8, 87 | 9.9, 27 |
+| the same: CPU, µs an action | 31.3 | 26.4 |
+
+The price is that a payment sent to a shard in the half second before it counts as silent cannot be cancelled, as with an order. The payer's
+money stays reserved until that shard returns.
+
 ## Open problems
 
-- **The recovery targets have little margin.** In 40 s runs at scale 0.15, where the seconds around the fault weigh more, `quorum-loss`
-  (98 ms) and `rack-loss` (104 ms) still miss them.
-- **Catching up needs spare capacity.** Near saturation, a node that returns still overloads those that share its cores ([batching](batching.md)).
+- **`quorum-loss` is not normal within 5 s.** The drain takes 8 to 9 s on six shared cores and slows new actions, so the whole run's background p99 is
+  600 to 900 ms. The returning nodes replay on the same cores, and the survivor keeps all its leaders until they have caught up.
 - **A hot book beyond saturation takes the background with it.** In the first table's crash, the background's p99 was 11 s in both
   builds. The gateway's limit does not distinguish sells from other actions, and the same instances send both.
 
@@ -116,3 +203,7 @@ ahead of the Raft loop. With 3,000 connections and the ledger on 4 cores, CPU µ
 
 It seemed to win by 12% until the quiet runs, where commits and stalls were alike too. With the limiter, no run without it had a stall above
 0.62 s or lost a session. It was left out.
+
+**Other batching delays**, alternating on `peak`. Rounds at least 3 ms apart saved 0 to 5% of the CPU at the same p99, and would slow a lone
+caller. Rounds 0.5 ms apart, eight entries in flight, and a follower delay of 50 ms changed neither. A linger of at most 4 ms cut the median
+from 27 to 17 ms and raised p99 from 52 to 60 ms.
