@@ -180,7 +180,20 @@ reserves could deadlock. So the payee's shard now decides last and reserves noth
 | the same: CPU, µs an action | 31.3 | 26.4 |
 
 The price is that a payment sent to a shard in the half second before it counts as silent cannot be cancelled, as with an order. The payer's
-money stays reserved until that shard returns.
+money stays reserved until that shard returns. The first version also let a read of the payer sort before a payment that the payee's shard had
+committed, if the payer's wallet changes cancelled out (fixed in bdbda02).
+
+## Other workloads after these changes
+
+| run | result |
+|---|---|
+| `hot-wallet`, 100,000/s, scale 0.5, 12 cores | p99 23 ms |
+| `hot-book`, 150,000/s, scale 0.5, 12 cores | p99 40 ms |
+| `transfers`, 400,000/s, full size, 12 cores | p99 61 ms, 22 µs an action |
+| `market-crash`, 32 s, with idle priority | worst window 40 ms, settlement p99 60 ms |
+| the same for 40 s without it, with the checker | p99 39 ms, worst window 58 ms, settlement p99 63 ms |
+| the same for 24 s at scale 0.5 on 12 cores | worst window 1,245 ms and settlement p99 971 ms, from three slow seconds of unknown cause |
+| `rack-loss`, 40 s, with the checker | items back in 0.65 s, background p99 72 ms |
 
 ## Open problems
 
