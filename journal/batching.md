@@ -76,3 +76,20 @@ A replica applies on one core. A node therefore needs enough replicas to use its
 The interval barely changes the CPU in this small world, where a checkpoint has few accounts to write. Replay takes about
 a seventh of the time that it covers. 30 s stays the default: only a restart of a majority waits for replay, and with the full
 population each checkpoint writes more accounts. The limit of 64 MiB of entries bounds the replay at higher rates.
+
+## Sending only to a quorum
+
+With followers on deltas, the Raft loop was 10% of a node's CPU at 45,000 actions/s, a quarter of it allocation. Commit `021147d` sent each round's
+entries to one follower only, and merged them for the other until the next tick, or until two entries were uncommitted. I expected 5%.
+
+Separate runs of 10 s said 1 to 7%, but one binary's median latency varied from 14 to 24 ms between them. So one run of 64 s switched between four variants
+every 3 s (`peak --scale 0.25 --stored-scale 0`, 45,000 actions/s, three nodes on 6 cores). Latencies are medians over ten or eleven seconds each.
+
+| rounds apart, in write latencies | appends go to | CPU, µs an action | p50, ms | p99, ms |
+|---|---|---|---|---|
+| 1.5 | all | 102.0 | 18.6 | 34.6 |
+| 1.5 | a quorum | 101.5 | 17.9 | 32.3 |
+| 0.75 | all | 104.0 | 15.3 | 36.6 |
+| 0.75 | a quorum | 102.8 | 18.2 | 34.1 |
+
+About 1% does not pay for a commit that waits when one follower stalls, so `c725804` removed it.
