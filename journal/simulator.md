@@ -56,7 +56,7 @@ put the wrong item in an error. Each of the others left a group without a quorum
 | 6 | `ledger` 112, after fix 4 | A suspect replica asked only the voters that had not answered, so it never learned that the silent one was removed. Another replica's fence had also raised its term above the leader's, so it ignored the heartbeats that start the fallback. | Ask every voter again; count any leader's heartbeats. |
 | 7 | `ledger` 2428 at 1cb8d84 | A parent replica skipped a split through a snapshot, so one voter of the new shard never existed. After a power loss the others waited for it. | A suspect voter asks that node to create an empty, suspect replica. |
 | 8 | `ledger` 11635, 13805, 14598 at 8efaa79; 15 of 30,000 at 7af9c24 | The same missing voter, and then one lost disk: one replica of three. Fix 7 acted only for suspect replicas, only in the first configuration, and only while the parent replica was still there. | Ask after 1.5 s, before the leader replaces the voter, in any configuration, also if the parent replica has moved. |
-| 9 | a variant with more splits | A suspect replica gave up its ID after 4 s of a leader's heartbeats, which delayed frames prolonged. With two disks lost of five, that removed the third vote for good, where an operator could have confirmed it. | Wait 20 s, by which time a lost voter is usually replaced. This narrows the window and does not close it. |
+| 9 | a variant with more splits | A suspect replica gave up its ID after 4 s of a leader's heartbeats, which delayed frames prolonged. With two disks lost of five, that removed the third vote for good, where an operator could have confirmed it. | Wait 20 s, by which time a lost voter is usually replaced. This narrowed the window; [recovery.md](recovery.md#a-voter-that-stays-silent) closes it. |
 | 10 | `ledger` 80445 at 04c3555 | Two operations of one transaction exceeded the depth limit, on different shards. The rejection was right, but named the item of the second, because the coordinator checked in the order of the votes. Found by the checker. | Check in the order of the operations. |
 | 11 | `ledger` 145625, 161043, 183280, 185429, 192072 at a159806 (replicas differ in state), and 202837 at a7eb689 (the audit fails) | Pebble takes a manifest record with a wrong checksum for a torn tail. The first record lists the tables but not the last sequence number, so with one flipped bit in the second, the store opened below its own tables: their rows were invisible, and later shadowed newer ones. | `store.Open` reports corruption if a table is above the visible sequence number. |
 | 12 | `ledger` 195532 at a159806 | Bug 8 again: the leader's invitation overtook the request to create the missing voter, and the invited replica's tombstone then blocked it. | A missed voter may follow an invited replica that got no data. |
@@ -113,3 +113,12 @@ lost within the fraction of a second before a snapshot. It is not among the plan
 
 When followers began to apply the leader's deltas, they stopped reporting a digest for each entry, and the audit and the checker see only leaders. Each seed now ends by comparing the rows and history of all replicas.
 A delta that omits a session's fence fails that check in 4 of 5 seeds.
+
+The aimed faults found two more bugs, both older than they are.
+
+| seed | cause | fix |
+|---|---|---|
+| `ledger` 1040485 at 937a1d5 | A node was down at a split. Its replica of the parent was moved away, and then back under a new ID, so it looked like a wiped node and refused to create the new shard's voter. One wiped disk then left one vote of three, for good. | The log remembers each group's last 16 replicas. Letting any node create the voter was simpler, but two wiped disks would then outvote the survivor instead of stopping the shard. |
+| 6634 of a variant at 1cb3d53 in which three quarters of the faults interrupt a split | A transaction minted 33 and paid 33, so it held no wallet of the payer. The payee's shard committed it and showed it. A later read of the payer did not wait, and got an earlier timestamp. Its balance was right, but the checker found the cycle. | Hold the wallet whatever the net change. Three payouts in ten now pay out exactly what they mint, in their first payment. |
+
+Each seed passes on its commit with only its fix applied. Two runs of that variant were stopped after 7 minutes each, with no other failure.
