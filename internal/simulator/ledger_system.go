@@ -32,6 +32,7 @@ type ledgerSystem struct {
 	replicaTuning  replica.Tuning
 	topologyTuning topology.Tuning
 	historyOptions history.Options
+	residentSizes  []int64
 	// maxDirectCount is 2 in the runs that relay calls as a large cluster does.
 	maxDirectCount int
 	// initialTopologies holds what each node was created with, which survives the loss of its disk.
@@ -67,6 +68,7 @@ func newLedgerSystem(queryContext context.Context, s *simulation) (*ledgerSystem
 		historyOptions: history.Options{
 			SegmentBytes: drawElement[int64](s.random, 8<<10, 1<<20), MemtablePostingCount: drawElement(s.random, 64, 512, 4096),
 		},
+		residentSizes:     []int64{1, 16 << 10, 64 << 20},
 		initialTopologies: map[platform.NodeID]topology.State{}, gateways: map[platform.NodeID]gateway{}, stateDigests: map[appliedEntry]uint64{},
 	}
 	settings := &meridianv1.ClusterSettings{
@@ -111,7 +113,7 @@ func (l *ledgerSystem) startNode(n *node) error {
 		NodeID: n.ID(), Location: initial.FindNode(uint32(n.ID())).Location, Topology: initial,
 		Runtime: process, Network: process, FS: process.FS(), Directory: dataDirectory, Positions: n.getPositionStore(),
 		// Each process has its own memory limit, so the replicas of a shard differ in what they evict.
-		ResidentBytes: drawElement[int64](l.random, 1, 16<<10, 64<<20), Shards: shards,
+		ResidentBytes: drawElement(l.random, l.residentSizes...), Shards: shards,
 		Logger: l.logger.With("node", n.ID()), ReplicaTuning: l.replicaTuning, TopologyTuning: l.topologyTuning, MaxDirectCount: l.maxDirectCount,
 		FollowersExecute: drawElement(l.random, false, false, true),
 		WrapOpenMachine:  func(open replica.OpenMachine) replica.OpenMachine { return l.observer.observeMachines(n, open) },

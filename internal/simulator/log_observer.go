@@ -20,6 +20,8 @@ type logObserver struct {
 	groupIDs []replica.GroupID
 	// onNewGroup, if set, receives the node that is the first to open a group.
 	onNewGroup func(*node)
+	// skipsEntries is true if the logs began before the simulation.
+	skipsEntries bool
 }
 
 type observedGroup struct {
@@ -93,7 +95,7 @@ func (m *observedMachine) Apply(index uint64, data []byte) {
 	if m.group.finalIndex != 0 && index > m.group.finalIndex {
 		return
 	}
-	if m.process.IsAlive() {
+	if m.process.IsAlive() && !m.simulation.observer.skipsEntries {
 		m.checkEntry(observedEntry{index, xxh3.Hash(data)})
 	}
 	m.appliedIndex = index
