@@ -19,7 +19,7 @@ while apply tasks took up to 618 ms and timers fired up to 545 ms late.
 2. **A collection every 3 s**, with 2.7 GB live. Marking and write barriers were 6.8% of the CPU.
 3. **All 36 replicas wrote a run in the same second**, because they have equal load. Merges and compactions are as synchronized,
    and each level of merges lasts 8 times as long as the one before.
-4. **Followers were up to 2.6 s behind when the logins ended**, because they loaded each account on the apply queue. They now get
+4. **Followers were behind when the logins ended**, with batches of up to 2.6 s, because they loaded each account on the apply queue. They now get
    the row with the leader's delta ([apply-path.md](apply-path.md)).
 
 On the whole idle machine, `peak --with-operations --duration 45s`, three runs each, with the other components' changes too:
@@ -32,8 +32,8 @@ On the whole idle machine, `peak --with-operations --duration 45s`, three runs e
 ## The heap
 
 The goal is now set through `GOGC`, and a goroutine populates the pages up to it with `MADV_POPULATE_WRITE`. I first kept the memory
-limit as a backstop, 15% above the goal. That still left 2,500 faults a second and the scavenger at 0.44% of the CPU. Without it they are
-under 100 a second and 0.04%.
+limit as a backstop, 15% above the goal. That still left 2,500 faults a second and the scavenger at 0.44% of the CPU. Later runs without it, at the default limit
+instead of 1.5 GiB, had under 100 a second and 0.04%.
 
 Starting collections early, to avoid assists, was not built: assists were 4 ms of a cycle's 150.
 
