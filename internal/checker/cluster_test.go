@@ -5,6 +5,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"io/fs"
 	"math/rand/v2"
 	"os"
 	"os/exec"
@@ -26,6 +27,9 @@ var (
 	trafficSeed     = flag.Uint64("traffic-seed", 1, "seed of the random traffic and of the faults")
 	trafficRounds   = flag.Int("traffic-rounds", 3, "number of faults during the random traffic")
 	trafficReplicas = flag.Int("traffic-replicas", 3, "replicas of each shard during the random traffic")
+
+	trafficClusterDirectory = flag.String("traffic-cluster-dir", "", "credentials of a new, running cluster that receives the random traffic")
+	trafficDuration         = flag.Duration("traffic-duration", time.Minute, "duration of the random traffic with -traffic-cluster-dir")
 )
 
 func TestMain(m *testing.M) { clustertest.Main(m) }
@@ -49,8 +53,13 @@ func startRecordedCluster(t *testing.T, options localcluster.Options) *recordedC
 
 func (c *recordedCluster) dial(t *testing.T, role string, options client.Options) *client.Client {
 	t.Helper()
+	return dialCluster(t, c.Directory(), role, options)
+}
+
+func dialCluster(t *testing.T, clusterDirectory, role string, options client.Options) *client.Client {
+	t.Helper()
 	var err error
-	options.Credentials, err = c.LoadCredentials(role)
+	options.Credentials, err = client.LoadCredentials(filepath.Join(clusterDirectory, role+".json"))
 	requireNoError(t, err)
 	ledger, err := client.Dial(t.Context(), options)
 	requireNoError(t, err)
@@ -60,8 +69,13 @@ func (c *recordedCluster) dial(t *testing.T, role string, options client.Options
 
 func (c *recordedCluster) verify(t *testing.T) *checker.Report {
 	t.Helper()
+	return verifyRecord(t, c.Directory(), c.recordPath)
+}
+
+func verifyRecord(t *testing.T, clusterDirectory, recordPath string) *checker.Report {
+	t.Helper()
 	report, err := checker.Verify(t.Context(), checker.Options{
-		Client: c.dial(t, "reader", client.Options{}), RecordPaths: []string{c.recordPath}, CompleteRecords: true,
+		Client: dialCluster(t, clusterDirectory, "reader", client.Options{}), RecordPaths: []string{recordPath}, CompleteRecords: true,
 	})
 	requireNoError(t, err)
 	requireNoViolation(t, report)
@@ -127,25 +141,22 @@ func TestRecordOfOneClientAmongOthersIsChecked(t *testing.T) {
 	}
 }
 
-// The bots of the benchmark avoid conflicts. This traffic seeks them, so it tests the ledger's guards
-// and the checker's model of them against each other.
-func TestContendedRandomTrafficKeepsEveryPromiseUnderFaults(t *testing.T) {
-	const callerCount = 24
-	cluster := startRecordedCluster(t, localcluster.Options{
-		ReplicaCount: *trafficReplicas, ShardCount: 4, EnableProxies: true, NodeArguments: []string{"--history-segment-size=1MiB"},
-	})
-	world := newRandomWorld()
+const callerCount = 24
+
+func startRandomCallers(t *testing.T, clusterDirectory string, recorder *client.Recorder) (world *randomWorld, stopCallers func()) {
+	t.Helper()
+	world = newRandomWorld()
 	var isStopped atomic.Bool
 	var callers sync.WaitGroup
 	for index := range callerCount {
-		options := client.Options{Recorder: cluster.recorder, RequestTimeout: 2 * time.Second}
+		options := client.Options{Recorder: recorder, RequestTimeout: 2 * time.Second}
 		if index%3 == 0 {
 			options.Retry.MaxAttemptCount = 1 // These callers leave outcomes unknown.
 		}
 		caller := &randomCaller{
 			world: world, random: rand.New(rand.NewPCG(*trafficSeed, uint64(index))),
-			instance: cluster.dial(t, "instance", options), service: cluster.dial(t, "service", options),
-			operator: cluster.dial(t, "operator", options),
+			instance: dialCluster(t, clusterDirectory, "instance", options), service: dialCluster(t, clusterDirectory, "service", options),
+			operator: dialCluster(t, clusterDirectory, "operator", options),
 		}
 		callers.Go(func() {
 			for !isStopped.Load() {
@@ -153,10 +164,36 @@ func TestContendedRandomTrafficKeepsEveryPromiseUnderFaults(t *testing.T) {
 			}
 		})
 	}
-	stopCallers := func() {
+	return world, func() {
 		isStopped.Store(true)
 		callers.Wait()
 	}
+}
+
+// The caller injects the faults, and must end them within -traffic-duration. The record stays in
+// -traffic-cluster-dir for `meridian verify`.
+func TestRandomTrafficOnRunningClusterKeepsEveryPromise(t *testing.T) {
+	if *trafficClusterDirectory == "" {
+		t.Skip("-traffic-cluster-dir is not set")
+	}
+	file, err := os.OpenFile(filepath.Join(*trafficClusterDirectory, "traffic.record"), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	requireNoError(t, err)
+	t.Cleanup(func() { file.Close() })
+	world, stopCallers := startRandomCallers(t, *trafficClusterDirectory, client.NewRecorder(file))
+	defer stopCallers()
+	time.Sleep(*trafficDuration)
+	world.waitForAnswers(t, 3000)
+	stopCallers()
+	t.Logf("%+v; codes %v", *verifyRecord(t, *trafficClusterDirectory, file.Name()), world.codeCounts)
+}
+
+// The bots of the benchmark avoid conflicts. This traffic seeks them, so it tests the ledger's guards
+// and the checker's model of them against each other.
+func TestContendedRandomTrafficKeepsEveryPromiseUnderFaults(t *testing.T) {
+	cluster := startRecordedCluster(t, localcluster.Options{
+		ReplicaCount: *trafficReplicas, ShardCount: 4, EnableProxies: true, NodeArguments: []string{"--history-segment-size=1MiB"},
+	})
+	world, stopCallers := startRandomCallers(t, cluster.Directory(), cluster.recorder)
 	defer stopCallers()
 
 	random := rand.New(rand.NewPCG(*trafficSeed, callerCount))
@@ -209,9 +246,26 @@ func (c *recordedCluster) restartAllNodes() (err error) {
 	return err
 }
 
+// corruptReplicaFiles inverts the middle byte of every table and history segment.
+func corruptReplicaFiles(dataDirectory string) error {
+	return filepath.WalkDir(dataDirectory, func(path string, _ fs.DirEntry, err error) error {
+		if extension := filepath.Ext(path); err != nil || extension != ".sst" && extension != ".segment" {
+			return err
+		}
+		content, err := os.ReadFile(path)
+		if err != nil || len(content) == 0 {
+			return err
+		}
+		content[len(content)/2] ^= 0xFF
+		// A split leaves hard links, through which a second write would undo the first.
+		return errors.Join(os.Remove(path), os.WriteFile(path, content, 0o600))
+	})
+}
+
 // injectFault starts a fault that depends on round, and ends it when wait returns.
 func injectFault(t *testing.T, cluster *recordedCluster, node *localcluster.Node, round int, wait func()) {
 	t.Helper()
+	imageDirectory := node.DataDirectory + ".image"
 	faults := []struct{ start, end func() error }{
 		{node.Kill, node.Restart},
 		{node.Pause, node.Resume},
@@ -225,6 +279,21 @@ func injectFault(t *testing.T, cluster *recordedCluster, node *localcluster.Node
 			return node.Restart()
 		}},
 		{func() error { return cluster.splitShard(t) }, cluster.restartAllNodes},
+		{func() error {
+			requireNoError(t, node.Kill())
+			requireNoError(t, os.CopyFS(imageDirectory, os.DirFS(node.DataDirectory)))
+			return node.Restart()
+		}, func() error {
+			requireNoError(t, node.Kill())
+			requireNoError(t, node.DeletePosition())
+			requireNoError(t, os.RemoveAll(node.DataDirectory))
+			requireNoError(t, os.Rename(imageDirectory, node.DataDirectory))
+			return node.Restart()
+		}},
+		{node.Kill, func() error {
+			requireNoError(t, corruptReplicaFiles(node.DataDirectory))
+			return node.Restart()
+		}},
 	}
 	fault := faults[round%len(faults)]
 	requireNoError(t, fault.start())
