@@ -16,9 +16,9 @@ type deltaRecorder struct {
 	isRecording bool
 	encoded     []byte
 	previous    deltaContext
-// lengths are those of the posting lists of memtable after the previous record.
-memtable *memtable
-lengths [indexLate]int
+	// lengths are those of the posting lists of memtable after the previous record.
+	memtable *memtable
+	lengths  [indexLate]int
 }
 
 // deltaContext holds the latest position and keys of a delta. The next ones are encoded as differences.
@@ -30,9 +30,9 @@ type deltaContext struct {
 // ResetDelta forgets the recorded appends, and starts or stops recording.
 func (l *Log) ResetDelta(isRecording bool) {
 	l.delta = deltaRecorder{isRecording: isRecording, encoded: l.delta.encoded[:0], memtable: l.memtable}
-for index := range indexLate {
-l.delta.lengths[index] = len(l.memtable.postings[index])
-}
+	for index := range indexLate {
+		l.delta.lengths[index] = len(l.memtable.postings[index])
+	}
 }
 
 // Delta returns the records that were appended since ResetDelta, for ApplyDelta.

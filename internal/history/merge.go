@@ -75,7 +75,7 @@ func (l *Log) continueMerge(current *merge) {
 	_ = l.reportError(err)
 }
 
-// getMergeUrgency rises with each two runs that have reached the level of the inputs since current began.
+// getMergeUrgency rises with each four runs that have reached the level of the inputs since current began.
 func (l *Log) getMergeUrgency(current *merge) int {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -85,7 +85,7 @@ func (l *Log) getMergeUrgency(current *merge) int {
 			runCount++
 		}
 	}
-	return (runCount - mergeWidth) / 2
+	return (runCount - mergeWidth) / 4
 }
 
 func (l *Log) runMergeStep(current *merge) (isComplete bool, err error) {

@@ -2,6 +2,7 @@ package store
 
 import (
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -11,6 +12,8 @@ type Cache struct {
 	blocks *pebble.Cache
 	// stores is the set of the open stores that use the cache.
 	stores sync.Map
+	// compacting identifies the store whose turn it is to compact, or is nil.
+	compacting atomic.Pointer[pacedFiles]
 }
 
 // NewCache returns a cache that holds up to sizeBytes.

@@ -45,7 +45,13 @@ func Open(options Options) (*Store, error) {
 	pebbleOptions := makePebbleOptions(options)
 	pebbleOptions.FS = files
 	// The event holds a mutex that closing an iterator needs. An idle iterator has no error.
-	pebbleOptions.EventListener.CompactionEnd = func(pebble.CompactionInfo) { go func() { _ = iterators.invalidate() }() }
+	pebbleOptions.EventListener.CompactionEnd = func(pebble.CompactionInfo) {
+		files.endTurn()
+		go func() { _ = iterators.invalidate() }()
+	}
+	if options.Cache != nil && options.Maintenance != nil {
+		files.compacting = &options.Cache.compacting
+	}
 	if err := removeOptionsFiles(options); err != nil {
 		return nil, wrapError("open", options.Directory, err)
 	}
