@@ -51,7 +51,7 @@ type Options struct {
 	Logger       *slog.Logger
 	// Budgets bounds the requests in flight. The zero value means DefaultBudgets.
 	Budgets Budgets
-	// MinLinger and MaxLinger bound how long a response may wait for the rest of its batch. The defaults
+	// MinLinger and MaxLinger bound the estimate by which a response waits for the rest of its batch. The defaults
 	// are 1 ms and 25 ms.
 	MinLinger, MaxLinger time.Duration
 }

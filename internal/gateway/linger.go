@@ -5,6 +5,8 @@ import "time"
 const (
 	defaultMinLinger = time.Millisecond
 	defaultMaxLinger = 25 * time.Millisecond
+	// fastBatchLatency is the estimate below which the cluster is assumed to have CPU for additional writes.
+	fastBatchLatency = 20 * time.Millisecond
 	// An answer older than overloadAge has missed the API's latency limit. It waits longer, which saves writes.
 	overloadAge = 60 * time.Millisecond
 )
@@ -15,6 +17,9 @@ const (
 // until their batch is that old, so most batches need one write. That delays fast answers to the level
 // of ordinary slow ones, but leaves the tail alone: an answer that comes later waits only briefly.
 // journal/client-protocol.md compares it with the alternatives.
+//
+// The estimate overshoots after a few slow batches, which adds to the p99 when latencies are close together. Below
+// fastBatchLatency, answers therefore wait for only three quarters of it, and late ones not at all. See journal/latency.md.
 type lingerPolicy struct {
 	minDelay, maxDelay time.Duration
 	batchLatency       time.Duration
@@ -43,5 +48,8 @@ func (p *lingerPolicy) observeBatch(latency time.Duration) {
 
 // computeDelay returns how long an answer may wait if its batch arrived batchAge ago.
 func (p *lingerPolicy) computeDelay(batchAge time.Duration) time.Duration {
+	if p.batchLatency < fastBatchLatency && batchAge < overloadAge {
+		return max(p.batchLatency*3/4-batchAge, 0)
+	}
 	return max(p.batchLatency-batchAge, p.batchLatency/8, min(p.maxDelay, (batchAge-overloadAge)/2), p.minDelay)
 }
