@@ -14,7 +14,7 @@ const maintenanceTickCount = 4
 
 // The bounds of the time between two rounds.
 const (
-	minRoundInterval = time.Millisecond
+	minRoundInterval = 500 * time.Microsecond
 	maxRoundInterval = 5 * time.Millisecond
 )
 
@@ -27,13 +27,19 @@ func (h *Host) postRequest(task func()) {
 	})
 }
 
-// runRound has the machines submit their batches, and sends them all in one pass. Rounds are 1.5 times the
-// write latency apart: closer ones would only wait for the log, and on a busy node, where writes
-// are slow, larger batches save CPU.
+// computeRoundInterval returns the time between two rounds. On a busy node, where writeLatency is high, that
+// approaches 1.5 times writeLatency, because larger batches save CPU. A node with fast writes spends idle CPU on
+// closer rounds. See journal/latency.md.
+func computeRoundInterval(writeLatency time.Duration) time.Duration {
+	const idleWriteLatency = 500 * time.Microsecond
+	return min(max((writeLatency-idleWriteLatency)*3/2, minRoundInterval), maxRoundInterval)
+}
+
+// runRound has the machines submit their batches, and sends them all in one pass.
 func (h *Host) runRound() {
 	submitters := h.inbox.takeSubmitters(h.usedSubmitters)
 	if len(submitters) > 0 {
-		h.loop.PostAfter(min(max(h.writes.averageLatency*3/2, minRoundInterval), maxRoundInterval), h.inbox.runRound)
+		h.loop.PostAfter(computeRoundInterval(h.writes.averageLatency), h.inbox.runRound)
 		for _, submit := range submitters {
 			submit()
 		}
