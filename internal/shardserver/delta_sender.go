@@ -14,7 +14,7 @@ const (
 	minDeltaBytes       = 256 << 10
 	changesPerStateByte = 4
 	// maxDeltaBytes is the size above which a delta is not sent.
-	maxDeltaBytes = 4 << 20
+	maxDeltaBytes = 8 << 20
 )
 
 // deltaSender is the leader's state of the delta that its shard is recording.

@@ -13,12 +13,13 @@ import (
 )
 
 const (
-	// deltaTimeout is the time after a delta's arrival for which entries wait for the next one.
-	deltaTimeout = 200 * time.Millisecond
+	// deltaTimeout is the time after a delta's arrival for which entries wait for the next one. It and the bounds
+	// below must hold on a saturated node, where executing the entries too would deepen the overload.
+	deltaTimeout = time.Second
 	// maxWaitingEntryBytes bounds the entries that wait for a delta, and maxQueuedDeltaBytes the deltas
 	// that wait for their entries.
-	maxWaitingEntryBytes = 4 << 20
-	maxQueuedDeltaBytes  = 8 << 20
+	maxWaitingEntryBytes = 16 << 20
+	maxQueuedDeltaBytes  = 24 << 20
 )
 
 // Followers is the unreliable link from a leader to the other replicas of its shard. It is safe for concurrent use.
