@@ -121,6 +121,23 @@ leaves are now cached. Synchronized merges remain the likeliest cause of the ris
 
 One cost did grow badly. Outside the page cache, a page of 50 records took 26, 15 and 20 ms. With overlapping reads and no read-ahead it takes 3.3, 2.3 and 4.2 ms.
 
+## A collapse after 10 to 15 million actions
+
+At 300,000/s with the default world, six runs of six collapsed between their 20th and 51st second and did not recover. A quarter of that world at
+55,000/s on 6 cores with 1 GiB a node did the same after 60 s. Its profiles showed a trigger and a trap.
+
+The trigger was about 10% more CPU, from several things that begin together: merges 2.4%, compactions 1.9%, more collections 1.7%, more checkpoints 1.4%
+and reloads of evicted accounts 1.3%. Compactions also doubled their share with every checkpoint, all twelve at once. They now take turns and double
+for every eight. Delta frames, 41% of all allocation, now come from a pool.
+
+The trap was that a saturated leader's deltas missed their followers' bounds, so these executed the entries too, for another 14%. The timeout went from
+200 ms to 1 s, and the bounds by size rose with it.
+
+| one run each | p99, ms | last second's p99, ms | followers' share of execution, near the end | memory of a node, GB |
+|---|---|---|---|---|
+| before, 75 s | 6,390 | 10,158 | 39% | 1.39 |
+| all three changes, 90 s | 241 | 262 | 1% | 1.17 |
+
 ## Left
 
 At 60,000/s on 8 cores, seconds with a collection have a p99 of 27 to 64 ms, and most others 20 to 24 ms. A node collects every 12 s, for 250 ms of CPU. That now

@@ -66,7 +66,8 @@ type Network interface {
 	// returns false if it dropped the frame at once: the node is unreachable or its queue is full.
 	Send(destination NodeID, service Service, parts ...[]byte) bool
 	// Handle sets the handler of service, before the network starts. The handler runs on any goroutine,
-	// must not block, and may keep frame, which nobody modifies afterwards, unless the service is ServiceReply.
+	// must not block, and may keep frame, which nobody modifies afterwards, unless the service is ServiceReply
+	// or ServiceDelta.
 	Handle(service Service, handler func(source NodeID, frame []byte))
 	// HandleDisconnect adds a handler for the hint that a node's process has ended: its connection
 	// was closed and a new one was refused. The hint may be wrong or absent.

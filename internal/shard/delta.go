@@ -60,8 +60,8 @@ func (s *Shard) AppendDelta(buffer []byte) []byte {
 	return s.AppendState(codec.AppendSection(buffer, s.economy.AppendDelta))
 }
 
-// ApplyDelta takes the place of the entries of delta, which must start at the present state and stay
-// unchanged afterwards. The shard then executes nothing and serves no read until Resume. After an error
+// ApplyDelta takes the place of the entries of delta, which must start at the present state, and is not
+// kept. The shard then executes nothing and serves no read until Resume. After an error
 // other than ErrDeltaVersion, it is unusable.
 func (s *Shard) ApplyDelta(delta []byte) error {
 	reader := codec.NewReader(delta)
@@ -74,7 +74,7 @@ func (s *Shard) ApplyDelta(delta []byte) error {
 		*count += reader.Uint()
 	}
 	err := errors.Join(s.history.ApplyDelta(reader.Bytes()), s.applyBookDelta(reader.Bytes()), s.economy.ApplyDelta(reader.Section()), reader.Err())
-	s.suspended.state = reader.Rest()
+	s.suspended.state = append(s.suspended.state[:0], reader.Rest()...)
 	s.economy.Trim()
 	s.market.Trim()
 	return err

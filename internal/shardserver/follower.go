@@ -60,11 +60,11 @@ type receivedDelta struct {
 	data                 []byte
 }
 
-// DeliverDelta passes a frame of Followers.SendDelta, which it keeps, to the server that findServer returns
+// DeliverDelta passes a frame of Followers.SendDelta, which it copies, to the server that findServer returns
 // for its shard, unless that is nil. It never blocks, and is safe on any goroutine.
 func DeliverDelta(frame []byte, findServer func(command.ShardID) *Server) {
 	reader := codec.NewReader(frame)
-	s, delta := findServer(command.ShardID(reader.Uint())), receivedDelta{reader.Uint(), reader.Uint(), reader.Rest()}
+	s, delta := findServer(command.ShardID(reader.Uint())), receivedDelta{reader.Uint(), reader.Uint(), copyDelta(reader.Rest())}
 	if s != nil && reader.Err() == nil && s.follower.addDelta(delta, s.options.Runtime.MonotonicTime()) {
 		advance := func() { s.applyWaitingEntries(false) }
 		s.post(advance)
@@ -96,6 +96,7 @@ func (f *follower) findDelta(appliedIndex uint64) (delta receivedDelta, deadline
 			return f.deltas[0], f.deadline
 		}
 		f.deltaBytes -= f.deltas[0].getSizeBytes()
+		releaseDelta(f.deltas[0].data)
 		f.deltas = slices.Delete(f.deltas, 0, 1)
 	}
 	return receivedDelta{}, f.deadline

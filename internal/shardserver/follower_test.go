@@ -48,7 +48,8 @@ func TestFollowerTakesOverWithEveryCommittedAndPendingTransaction(t *testing.T) 
 		"no delta":          {testFollowers{countCopies: func(int) int { return 0 }}, false},
 	} {
 		t.Run(name, func(t *testing.T) {
-			const stepCount = 2030
+			// The first late delta that the follower can use arrives after twice the delay.
+			const stepCount = 7030
 			c := newTestCluster(t)
 			follower, group := c.addFollower(&test.followers), c.groups[1]
 			local, remote := c.newAccount(c.slotMap.Ranges[0].Slots), c.newAccount(c.slotMap.Ranges[1].Slots)

@@ -86,7 +86,7 @@ func (p *Process) Send(destination platform.NodeID, service platform.Service, pa
 	deliver := func(receiver *Process) {
 		switch handler := receiver.handlers[service]; {
 		case handler == nil:
-		case service == platform.ServiceReply:
+		case service == platform.ServiceReply || service == platform.ServiceDelta:
 			// The real transport reuses the memory of these frames.
 			borrowed := slices.Clone(frame)
 			handler(source, borrowed)
