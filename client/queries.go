@@ -16,6 +16,8 @@ const (
 	// minFeedTimeout is the first limit on the wait for a feed batch. It doubles while no batch arrives.
 	minFeedTimeout = 3 * time.Second
 	maxFeedTimeout = time.Minute
+	// finiteFeedRetryTimeout limits the retries of a StopAtPresent feed, from the first failure after a batch.
+	finiteFeedRetryTimeout = 2 * time.Minute
 )
 
 // Resolve settles an unknown outcome. It returns the action's response if it committed. If the error
@@ -66,12 +68,14 @@ func (c *Client) ListInventory(ctx context.Context, account uint64) iter.Seq2[*m
 
 // Feed passes all transactions after request.After to consume, in serial order. When a node fails it
 // resumes on another, with no gap or repeat. It returns nil at the end of a StopAtPresent feed, and
-// otherwise the error of consume, of ctx or of a refused request.
+// otherwise the error of consume, of ctx or of a refused request. A StopAtPresent feed also fails after
+// two minutes of retries without a batch.
 func (c *Client) Feed(ctx context.Context, request *meridianv1.FeedRequest, consume func(*meridianv1.FeedBatch) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(c.lifetime, cancel)()
 	reader := feedReader{client: c, request: request.CloneVT(), consume: consume}
+	var retryDeadline time.Time
 	for attempt := 0; ; attempt++ {
 		err := convertStatus(reader.readFromNode(ctx, c.addresses[attempt%len(c.addresses)]))
 		switch {
@@ -82,7 +86,12 @@ func (c *Client) Feed(ctx context.Context, request *meridianv1.FeedRequest, cons
 		case errors.Is(err, ErrRejected):
 			return err
 		}
-		reader.failureCount++
+		if reader.failureCount++; reader.failureCount == 1 {
+			retryDeadline = time.Now().Add(finiteFeedRetryTimeout)
+		}
+		if request.GetStopAtPresent() && time.Now().After(retryDeadline) {
+			return fmt.Errorf("no node of %v has served the feed for %v: %w", c.addresses, finiteFeedRetryTimeout, err)
+		}
 		select {
 		case <-time.After(addJitter(c.options.Retry.computeBackoff(reader.failureCount))):
 		case <-ctx.Done():
