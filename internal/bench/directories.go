@@ -18,6 +18,8 @@ const (
 	replicaItemBytes  = 40
 	replicaCallBytes  = 120
 	recordPlayerBytes = 2500
+	// maxLogBytes is the size at which a node's write-ahead log stops growing with the data.
+	maxLogBytes = 2 << 30
 	// compressionRatio is the size of a compressed record relative to the record with its samples.
 	compressionRatio = 0.42
 )
@@ -73,7 +75,8 @@ func estimateDiskBytes(options *Options) (dataBytes, recordBytes int64) {
 	w := options.Workload
 	actionCount, readCount := w.CountCalls()
 	replicaBytes := w.World.StoredItems*replicaItemBytes + int64(actionCount*replicaCallBytes)
-	dataBytes = int64(w.Cluster.Nodes)*nodeBytes + int64(options.ReplicaCount)*replicaBytes
+	nodeCount, storedBytes := int64(w.Cluster.Nodes), int64(options.ReplicaCount)*replicaBytes
+	dataBytes = nodeCount*nodeBytes + storedBytes + min(storedBytes, nodeCount*maxLogBytes)
 	eventBytes, sampleBytes := bot.EstimateRecordBytes(actionCount, readCount)
 	recordBytes = int64(eventBytes+sampleBytes) + int64(w.World.OnlinePlayers)*recordPlayerBytes
 	if options.SkipVerification {
