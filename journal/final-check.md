@@ -1,32 +1,141 @@
 # The final check
 
-The checks had passed on earlier commits, and recovery code changed until the end. This entry lists the promises afresh and
-repeats the checks on commit `6062c64`. It was done from the docs, the CLI and the checker's tests, without reading the ledger's
-implementation. **No run found a violation. Several latency targets are missed.**
+Commit `2109b3b` was checked on separate machines, and two earlier commits on one machine. The check was made from the docs, the CLI
+and the public API, without reading the ledger's implementation. **No run found a violation of a safety promise. On separate
+machines, recovery under load was slow, 12 to 28% of the sessions expired, and one run left 24 outcomes unknown.**
 
 ## What is promised, and what checks it
 
-| Promise | Check | Repeated here |
+| Promise | Check | Repeated on |
 |---|---|---|
-| 1. An acknowledged action survives the loss of a minority | The checker's `durability` after kills and wiped disks | Yes |
-| 1. ... and a power loss | The simulator; the runs in [scale.md](../docs/scale.md) | The simulator only |
-| 1. A request ID takes effect at most once | `at-most-once`; dropped replies in `internal/acceptance` | Yes |
-| 2. One owner, conserved totals, no item in two places in a read | `single-ownership`, `conservation`, `serial-order`; the audit | Yes |
-| 3. One serial order, linearizable reads, players see their own actions | `serial-order`, `real-time-order` | Yes |
-| 4. No commit under a superseded lease | `fencing`; `stale_commit_count` of `frozen-instance` | Yes |
-| 5. A shard without a majority refuses writes and never forks | `quorum-loss`; the minority test below; `durability` | Yes |
-| 5. Live play continues | `background_committed_fraction`, `lost_session_count` | Yes |
-| Price-time priority and fees; a history and feed with no gap or repeat | `matching`, `history` | Yes |
-| A node with an empty, old or corrupt disk catches up before it votes | The simulator; wiped disks in the contended traffic | Yes |
-| A split loses nothing | The contended traffic; the simulator | Yes |
-| Bad input gets a clear error and changes nothing | `internal/acceptance`; the tests of `internal/command` | The first only |
-| A backup is one cut, and a restore fences the old cluster | The tests of `internal/backup` | No |
-| An archived request ID still deduplicates | The tests of `internal/archive` | No |
-| Roles, revocation and quotas hold; a ticket applies once | The tests of `internal/gateway`, `internal/auth` and `cmd/meridian` | No |
-| Overload keeps memory bounded | `overload`; [overload.md](overload.md) | No |
+| 1. An acknowledged action survives the loss of a minority, and a power loss | The checker's `durability` | Separate machines, but see [Not checked](#not-checked) |
+| 1. A request ID takes effect at most once | `at-most-once`; dropped replies in `internal/acceptance` | Separate machines; one |
+| 2. One owner, conserved totals, no item twice in a read | `single-ownership`, `conservation`, `serial-order`; the audit | Separate machines |
+| 3. One serial order and linearizable reads, whatever the clocks | `serial-order`, `real-time-order` | Separate machines |
+| 4. No commit under a superseded lease | `fencing`; `stale_commit_count` of `frozen-instance` | Separate machines; one |
+| 5. A shard without a majority refuses writes and never forks | The probes below; `durability` | Separate machines |
+| 5. Live play continues | `lost_session_count` | **Holds on one machine only** |
+| Price-time priority and fees; a history with no gap or repeat | `matching`, `history` | Separate machines |
+| A node with an old disk catches up before it votes or answers | The probes below | Separate machines |
+| A full disk loses nothing; a dead node's replicas are rebuilt | The checker; `meridian status` | Separate machines |
+| An empty or corrupt disk is rebuilt; the scrub finds damage; a split loses nothing | The contended traffic; the disk runs below | One machine |
+| Replicas are equal, also when they apply deltas | The disk runs | One machine |
+| The feed reproduces the audit; a backup is one cut | The disk runs | One machine |
+| Relays lose and repeat nothing | The checker on 36 nodes | One machine |
+| Bad input changes nothing; roles and revocation hold; a ticket or an import applies once | `internal/acceptance`; the docs' commands | One machine |
 
-[guarantees.md](../docs/guarantees.md) had omitted three things, and now states them: the operator errors that void the promises,
-that SIGKILL cannot find a missing `fsync`, and that the checker does not know when a shard lacks a majority.
+## Separate machines, commit `2109b3b`
+
+Six guests of 4 cores in three racks, or five in five racks for 5 replicas, and one load machine of 8 cores. The network is a
+userspace tunnel with a round trip of 2 ms. In a 6 s trial, the six committed about 45,000 of 60,000 offered actions/s, so the runs
+offer less. Each ran once, with 3,000 instances, 400,000 players and 48 million items.
+
+```sh
+meridian node --dead-node-timeout 25s --scrub-interval 20s ...
+meridian bench peak --cluster-dir DIRECTORY --stored-scale 0 --rate RATE --duration DURATION --json
+```
+
+| Run | Replicas | Load | Faults, in order |
+|---|---|---|---|
+| A | 3 | 25,000/s, 225 s | Old disks. Power loss of a node, a rack (R) and all nodes. One-way partitions in each direction. Power loss of a node (R) and a rack. A disk of 50 operations/s. Clocks an hour ahead and behind, and back. A full disk. Power loss of all nodes (R). A destroyed node |
+| B | 5 | 15,000/s, 170 s | Old disks. Power loss of one node, two (R) and all |
+| C | 5 | 15,000/s, 55 s, on B's cluster with `--skip-import` | Power loss of all nodes (R). A destroyed node |
+
+(R) means that the log position in `/dev/shm` was deleted too, as by a reboot.
+
+| Run | Seed | Checked | Violations | Unknown outcomes | Committed/s | Unanswered actions | Lost sessions | Longest stall |
+|---|---|---|---|---|---|---|---|---|
+| A | 2579996895 | 12,168,647 | 0 | 0 | 19,200 | 786,892 | 837 | 24 s |
+| B | 1677541830 | 8,789,994 | 0 | **24** | 14,178 | 56,616 | 366 | 73 s |
+| C | 3261479277 | 7,225,439 | 0 | 0 | 12,201 | 377 | 666 | 25 s |
+
+Every audit passed. B and C replay the same history, so their counts overlap. B's faults started 88 s late by mistake, and its last
+one came in the load's last second. C was added so that the remaining two would also have load.
+
+**Old disks.** Two nodes' directories were copied and synced. A minority was cut off, so that it lagged. The copies were then restored,
+one with and one without its log position, and the only current replica of each shard was cut off instead. A majority was thus
+connected but lacked acknowledged actions. Each node got 12 mints and 12 reads by HTTP. All 120 mints and 120 reads whose results were
+kept got status 503 or 504; the results of one node were destroyed with it.
+
+A second cluster on the same machines had the faults of A and B under
+`go test ./internal/checker -run RunningCluster -traffic-cluster-dir DIRECTORY`:
+
+| Replicas | `-traffic-seed` | Checked | Rejections | Unknown outcomes, left on purpose | Violations |
+|---|---|---|---|---|---|
+| 3 | 93 | 65,493 | 23,572 | 641, of which 130 committed | 0 |
+| 5 | 95 | 74,881 | 27,561 | 516, of which 78 committed | 0 |
+
+### Open findings
+
+- **Sessions expire after an outage has ended.** In A, no shard had a majority from second 36 to 44. The cluster then committed
+  1,400 to 16,000 actions/s for 14 s, and mass rejections, nearly all for a stale lease, began by second 55, one session timeout after the return. The bots do not
+  open new sessions, so the committed rate stayed near 19,500/s. The cause was not diagnosed.
+- **A power loss of all nodes stalls shards for up to 25 s** in A and C. In B it came while two nodes were suspect and a third was
+  still being rebuilt. Nothing committed for 26 s, and the longest stall was 73 s.
+- **A rebooted node was still suspect in all ten shards 11 s after its start** in B, and took 17 to 23 s after its next start. Its
+  topology replica took 0.4 s. Rebuilding the node with the old disk took about 100 s, with those faults in between.
+- **B's 24 unknown outcomes miss the target of none.** The benchmark was resolving 64,853 actions when C's power loss stopped the
+  cluster. That is the probable cause, and is not proved. The checker accepts either outcome for them.
+
+## One machine, earlier commits
+
+A 32-core AMD EPYC guest at load averages of 45 to 127, so no latency is given. `meridian bench` ran with `--stored-scale 0`. Every
+run had 0 violations, unknown outcomes, unanswered actions and lost sessions. "Faults" is a workload of 45 s in which the node with
+the most leaders is killed three times, paused and cut off, and then all nodes are killed.
+
+| Commit | Workload | `--scale` | Actions/s | Seed | Checked |
+|---|---|---|---|---|---|
+| `6347d0d` | `hot-wallet`, faults | 0.1 | 20,000 | 2271514789 | 1,074,901 |
+| | `transfers`, faults | 0.1 | 40,000 | 1692406434 | 2,000,000 |
+| | `hot-book`, faults | 0.1 | 15,000 | 3221259114 | 775,746 |
+| | `peak`, faults, 5 replicas | 0.1 | 10,000 | 537678789 | 1,149,096 |
+| | Disk run, 3 replicas | 0.05 | 5,000 | 1136632298 | 1,354,256 |
+| `176789d` | Disk run, 5 replicas | 0.05 | 3,000 | 2864780822 | 854,174 |
+| | `peak`, faults, 36 nodes on 12 declared machines | 0.02 | 500 | 2393062402 | 88,381 |
+| | `peak`, faults, `--memory-limit 256MiB` | 0.1 | 5,000 | 293497335 | 675,172 |
+| | `rack-loss`, 40 s | 0.1 | 6,000 | 3071195242 | 718,462 |
+| | `quorum-loss`, 40 s | 0.1 | 6,000 | 2642021494 | 707,422 |
+| | `frozen-instance`, 40 s: none of 129 stale attempts committed | 0.1 | 6,000 | 3043481654 | 708,192 |
+| | `market-crash`, 40 s | 0.1 | 7,375 | 46271268 | 787,898 |
+
+On `6347d0d`, `internal/acceptance` passed, and so did the contended traffic: 12 rounds on 3 and on 5 replicas (68,862 and 67,269
+checked), and 16 rounds with old and corrupt disks (92,544).
+
+A **disk run** is 120 s of `peak` with four splits, an old disk, a backup, a wiped disk, damaged tables and segments on a running node,
+and a reboot of all nodes. The scrub reported damage in both runs, and those replicas were rebuilt. Afterwards:
+
+| Check | 3 replicas | 5 replicas |
+|---|---|---|
+| With each node killed in turn, the audit's totals are the same and `meridian verify` passes | Yes; 21 of 30 replicas led | Yes; 28 of 50 led |
+| Every sealed history segment is identical on all replicas | 119 segments | 83 segments |
+| A backup of the sealed cluster restores to the same totals, and the record passes against it | Yes | Yes |
+| The backup under load restores, and passes the audit and `meridian verify` | Yes | Yes |
+| The effects in `meridian export` sum to the audit's 2,012 totals and its item count | For the restored backup | For it and the whole run |
+
+The first sum, over the whole run with 3 replicas, differed in 500 totals. The script had not subtracted
+`PAYABLE_SETTLED` from the escrow. That cluster was gone before the corrected script finished.
+
+## The docs
+
+The commands of the README (except `go test ./...`), and most of those in api.md, support.md, import.md, security.md, history.md,
+backup.md and deployment.md, ran with the binary outside the clone. There were two faults:
+
+- `meridian export` waited silently for 10 minutes after its cluster had ended. `a1f06d1` addresses that, and was not checked here.
+- storage.md said that no background task verifies cold files, which the scrub does.
+
+## Not checked
+
+- **The loss of an unsynced log write on real machines.** Their power loss keeps `O_DIRECT` writes, so it tests only the stores and
+  the history. `strace` showed `RWF_DSYNC` on all 177 log writes of a 2 s sample. Torn and lost log writes are left to the simulator,
+  which was not run here.
+- Faults at 60,000 actions/s, and every latency target.
+- Commits after `2109b3b`.
+- Relays on separate machines, the archive, mint quotas, overload, the console and the systemd unit.
+- The rows of the replicas that never led, and whether locations were evicted.
+
+# The earlier check, of commit `6062c64`
+
+It predates deltas, direct I/O, relays and the scrub. No run found a violation, and several latency targets were missed.
 
 ## Faults at 60,000 actions/s
 
