@@ -1,6 +1,6 @@
 # The baseline
 
-The tag `baseline` is commit 9e48f08, the first that was measured doing the main job from start to finish at
+The baseline is commit 9e48f08, the first that was measured doing the main job from start to finish at
 one-machine size. Later versions are compared with it.
 
 `meridian bench peak --json`, with every default, on a 32-core AMD EPYC guest: three nodes and 12 shards on 24 cores,

@@ -64,7 +64,7 @@ overstates the gain. A node on its own machine is not affected.
 
 The p99 of a typical second fell from about 55 to 17 ms. The worst window got worse. The baseline's run had three times the CPU steal.
 
-## Open: stalls after the import
+## Stalls after the import, as first seen
 
 I tuned on the small world, to save the import's time, and expected the result to carry over. It did not. With 200 million
 items, every run stalled in its first 15 s, also when the host was quiet:
@@ -87,8 +87,46 @@ which like the hot keys, `transfers` and the 8-core run are of a03bb8f. The firs
 The load curve, the PostgreSQL comparison and the lower rates of `hot-wallet` and `transfers` are of 8584163. On the small world it
 committed 179,510 of 180,000 offered actions a second at 114 µs, where e0f8bfe had committed 114,329 at 187 µs (10 s and 20 s runs).
 
+## The second round
+
+[apply-path.md](apply-path.md), [client-protocol.md](client-protocol.md), [tail-latency.md](tail-latency.md), which explains the stalls above, and
+[latency.md](latency.md) have each change. These are the whole machine's figures. Each pair of rows alternated three times on a guest
+with steady CPU, with fresh seeds and **without the checker**. That guest's host still varied from one pair to the next.
+
+| `peak` | commit | committed, thousands/s | p99, ms | CPU, µs |
+|---|---|---|---|---|
+| small, 180,000/s, 10 s | 9e48f08, the baseline | 44; 41; 46 | 60,031; 52,429; 46,137 | 516; 567; 507 |
+| | 92becc4 | 180; 180; 179 | 139; 94; 99 | 110; 109; 110 |
+| small, 180,000/s, 15 s | 92becc4 | 168; 180; 180 | 3,260; 158; 204 | 122; 108; 111 |
+| | 8c7f95a: event loops, resident heap, direct I/O | 180 | 56; 177; 74 | 100; 97; 102 |
+| small, 260,000/s, 15 s | 8c7f95a | 254; 260; 260 | 1,147; 187; 344 | 83; 80; 81 |
+| | 2b9856f: deltas, idle priority | 260 | 42; 34; 30 | 60; 60; 58 |
+| default, 300,000/s, 60 s | 8ecaa85 | 258; 286; 279 | all collapsed | 82; 69; 72 |
+| | 6347d0d | 259; 258; 284 | all collapsed | 78; 82; 67 |
+| default, 260,000/s, 65 s, a noisy host | 718d0db with 8 GiB | 209; 260; 260 | collapsed; 55; 64 | 90; 61; 62 |
+| | 718d0db with 4 GiB | 215; 243; 209 | all collapsed | 94; 78; 96 |
+| default, 260,000/s, 60 s | 718d0db | 249; 232; 260 | 6,324; 34,865; 68 | 78; 86; 68 |
+| | e283106: one compaction at a time, deltas kept in overload | 260 | 60; 162; 120 | 67; 68; 70 |
+| default, 60,000/s with operations, 45 s | 92becc4 | 60 | 3,391; 59; 25 | 244; 233; 252 |
+| | 3f2a7ca | 60 | 41; 17; 18 | 136; 132; 139 |
+
+With 60,000/s on 8 cores (small, 15 s), the pairs' p99 in ms were: 92becc4 249, 13,107, 193 against 8c7f95a 356, 206, 90; 8c7f95a
+178, 70, 165 against 2b9856f 23, 20, 23; 718d0db 21, 25, 26 against e283106 28, 22, 20. So closer rounds and the shorter linger show
+no gain there, and the CPU went from 94 to 97 µs. They are candidates for removal.
+
+At 937a1d5, which still had idle priority, `transfers` held 400,000/s on 12 cores at a p99 of 24, 28 and 27 ms, and `hot-wallet` 100,000/s at 19, 19
+and 69 ms. The verified runs of 2109b3b on the ordinary guest gave 62 and 42 ms. How much of that is the host and how much the
+removal of idle priority is not known.
+
+**Short runs misled us again.** 260,000/s within 50 ms for 15 s on the small world suggested that 300,000/s was near. With the default
+world every run at that rate collapsed after 20 to 51 s, when compactions, merges and evictions began and followers fell back to
+executing. The fixes hold at 260,000/s; 300,000/s was not tried again. Likewise the 45 s runs with operations covered only the first 34 s of a
+75 s backup. The verified 120 s run was slow from about 30 s into its backup, with a p99 of 105 ms, and that is not diagnosed.
+
+The verified runs in [the manual](../docs/performance.md) are of 2109b3b.
+
 ## Not done
 
-No maximum was found with `--find-max`, no figure of `peak` is the median of three 120 s runs, and the baseline was not run alternately
-with later versions. The next steps, by expected gain: find the stalls after the import; then the apply path, which is 32 µs above its
-floor; then the sockets, 26 µs above theirs.
+No maximum was found with `--find-max`, and no figure of `peak` is the median of three 120 s runs. The PostgreSQL comparison and the
+path costs were not repeated. The next steps: the collector's 550,000 objects, since more memory cut the CPU clearly; the later part of a backup;
+the event loops, which are still a quarter of the CPU at 60,000/s.
