@@ -102,6 +102,8 @@ func (a *analyzer) addSample(s *summary, sample *bot.Sample) {
 	isPunctual := end <= a.workload.Duration+a.workload.LatencyLimit
 	s.findTally(int(intended/a.workload.Window), sample.Kind).add(sample, isPunctual)
 	if sample.Kind.IsRead() {
+		s.ReadSeconds = extend(s.ReadSeconds, int(intended/time.Second)+1)
+		s.ReadSeconds[intended/time.Second].add(sample, isPunctual)
 		return
 	}
 	s.Seconds = extend(s.Seconds, int(intended/time.Second)+1)

@@ -43,8 +43,8 @@ func (r *Report) PrintSummary(output io.Writer) error {
 		r.Workload, r.InstanceCount, r.PlayerCount, r.ItemCount, r.NodeCount, r.ShardCount)
 	printRow("Actions", "%.0f committed/s of %.0f offered/s, %.0f%% across shards; %d rejected, %d unanswered, %d unknown",
 		r.CommittedPerSecond, r.OfferedPerSecond, 100*r.CrossShardFraction, r.RejectedCount, r.UnansweredCount, r.UnknownCount)
-	printRow("Latency", "p50 %s, p99 %s, worst window p99 %s, read p99 %s, longest stall %d ms", formatMilliseconds(r.P50Ms),
-		formatMilliseconds(r.P99Ms), formatMilliseconds(r.WorstWindowP99Ms), formatMilliseconds(r.ReadP99Ms), r.LongestStallMs)
+	printRow("Latency", "p50 %s, p99 %s, worst window p99 %s, read p99 %s, longest stall %d ms, %d elections", formatMilliseconds(r.P50Ms),
+		formatMilliseconds(r.P99Ms), formatMilliseconds(r.WorstWindowP99Ms), formatMilliseconds(r.ReadP99Ms), r.LongestStallMs, r.ElectionCount)
 	printRow("Cost", "ledger %.1f µs of CPU an action and %.2f GiB of memory; bots %.1f µs an action",
 		r.LedgerCPUUsPerAction, float64(r.LedgerRSSBytes)/(1<<30), r.BotCPUUsPerAction)
 	if r.HotBookPerSecond != nil {
@@ -72,6 +72,9 @@ func (r *Report) PrintSummary(output io.Writer) error {
 			printRow("Fault", "%s at %.0f s: %d of %d players had their %d items back after %.2f s", fault.Type, fault.AtSeconds,
 				fault.ReclaimedPlayerCount, fault.PlayerCount, fault.ReclaimedItemCount, fault.ReclaimSeconds)
 		}
+	}
+	if r.LostSessionCount > 0 {
+		printRow("Sessions", "%d were revoked although no fault hit their instance", r.LostSessionCount)
 	}
 	if r.StaleAttemptCount != nil {
 		printRow("Fencing", "%d actions were sent under stale leases, and %d of them committed", *r.StaleAttemptCount, *r.StaleCommitCount)

@@ -2,7 +2,6 @@ package bench
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/dovetailforge/meridian/internal/bot"
@@ -17,8 +16,10 @@ type RecoveryReport struct {
 	OutageCommittedFraction float64 `json:"outage_committed_fraction"`
 	ReturnAtSeconds         float64 `json:"return_at_seconds"`
 	BacklogSeconds          float64 `json:"backlog_seconds"`
-	// RecoverySeconds is nil if the run ended before latency was normal.
-	RecoverySeconds *float64 `json:"recovery_seconds"`
+	// NewCallRecoverySeconds and RecoverySeconds are nil if the run ended before latency was normal. Only the
+	// second also requires an empty backlog.
+	NewCallRecoverySeconds *float64 `json:"new_call_recovery_seconds"`
+	RecoverySeconds        *float64 `json:"recovery_seconds"`
 }
 
 // recoveryMeter collects the samples of one node fault. Times are in Unix nanoseconds.
@@ -49,12 +50,23 @@ func (m *recoveryMeter) buildReport() *RecoveryReport {
 	}
 }
 
-// setRecoverySeconds finds the first second after the end of the backlog from which normalSecondCount
-// elements of p99Ms, the timeline, are at most limitMs.
-func (r *RecoveryReport) setRecoverySeconds(p99Ms []float64, limitMs float64) {
-	for second := int(r.ReturnAtSeconds+r.BacklogSeconds) + 1; second+normalSecondCount <= len(p99Ms); second++ {
-		if slices.Max(p99Ms[second:second+normalSecondCount]) <= limitMs {
-			r.RecoverySeconds = new(divide(int64(1000*(float64(second)-r.ReturnAtSeconds)), 1000.0))
+// isNormal reports whether the actions and the reads that were due in second each have a p99 of at most limitMs.
+func (t *Timeline) isNormal(second int, limitMs float64) bool {
+	return t.P99Ms[second] <= limitMs && (second >= len(t.ReadP99Ms) || t.ReadP99Ms[second] <= limitMs)
+}
+
+// setRecoverySeconds finds the first normalSecondCount normal seconds after the end of the backlog. New calls
+// have recovered at the start of the uninterrupted series of normal seconds that includes those.
+func (r *RecoveryReport) setRecoverySeconds(timeline *Timeline, limitMs float64) {
+	measureFromReturn := func(second int) *float64 {
+		return new(divide(int64(1000*max(0, float64(second)-r.ReturnAtSeconds)), 1000.0))
+	}
+	firstNormalSecond, drainedSecond := int(r.ReturnAtSeconds), int(r.ReturnAtSeconds+r.BacklogSeconds)+1
+	for second := firstNormalSecond; second < len(timeline.P99Ms); second++ {
+		if !timeline.isNormal(second, limitMs) {
+			firstNormalSecond = second + 1
+		} else if recoveredSecond := max(firstNormalSecond, drainedSecond); second+1 >= recoveredSecond+normalSecondCount {
+			r.NewCallRecoverySeconds, r.RecoverySeconds = measureFromReturn(firstNormalSecond), measureFromReturn(recoveredSecond)
 			return
 		}
 	}
@@ -63,7 +75,7 @@ func (r *RecoveryReport) setRecoverySeconds(p99Ms []float64, limitMs float64) {
 func (r *RecoveryReport) formatRecovery() string {
 	normal := "latency was not normal by the end"
 	if r.RecoverySeconds != nil {
-		normal = fmt.Sprintf("latency was normal after %.1f s", *r.RecoverySeconds)
+		normal = fmt.Sprintf("latency was normal after %.1f s, that of new calls after %.1f s", *r.RecoverySeconds, *r.NewCallRecoverySeconds)
 	}
 	return fmt.Sprintf("%.2f%% of the background committed during the outage, with p99 %s; from the return, the backlog took %.1f s and %s",
 		100*r.OutageCommittedFraction, formatMilliseconds(r.OutageP99Ms), r.BacklogSeconds, normal)

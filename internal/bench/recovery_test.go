@@ -29,10 +29,21 @@ func TestRecoveryNeedsAnEmptyBacklogAndNormalLatency(t *testing.T) {
 	report := meter.buildReport()
 	expected := RecoveryReport{OutageP99Ms: InfiniteMilliseconds, OutageCommittedFraction: 0.3333, ReturnAtSeconds: 4, BacklogSeconds: 1.5}
 	p99Ms := []float64{9, 9, 9, 9, 9, 9, 9, 9, 51, 9, 9, 9}
-	if report.setRecoverySeconds(p99Ms[:11], 50); *report != expected {
+	if report.setRecoverySeconds(&Timeline{P99Ms: p99Ms[:11]}, 50); *report != expected {
 		t.Errorf("report %+v, expected %+v", *report, expected)
 	}
-	if report.setRecoverySeconds(p99Ms, 50); report.RecoverySeconds == nil || *report.RecoverySeconds != 5 {
+	if report.setRecoverySeconds(&Timeline{P99Ms: p99Ms}, 50); report.RecoverySeconds == nil || *report.RecoverySeconds != 5 {
 		t.Errorf("%s, expected normal latency after 5 s", report.formatRecovery())
+	}
+}
+
+func TestNewCallsRecoverAfterLastSlowSecondOfActionsOrReads(t *testing.T) {
+	report := RecoveryReport{ReturnAtSeconds: 1, BacklogSeconds: 5.5}
+	report.setRecoverySeconds(&Timeline{
+		P99Ms:     []float64{9, 51, 9, 9, 9, 9, 9, 9, 9, 9},
+		ReadP99Ms: []float64{9, 9, 9, 51, 9, 9, 9, 9, 9, 9},
+	}, 50)
+	if report.RecoverySeconds == nil || *report.RecoverySeconds != 6 || *report.NewCallRecoverySeconds != 3 {
+		t.Errorf("%s, expected 6 s and 3 s", report.formatRecovery())
 	}
 }

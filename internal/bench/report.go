@@ -29,6 +29,7 @@ type Report struct {
 	WorstWindowP99Ms   float64 `json:"worst_window_p99_ms"`
 	ReadP99Ms          float64 `json:"read_p99_ms"`
 	LongestStallMs     int     `json:"longest_stall_ms"`
+	ElectionCount      uint64  `json:"election_count"`
 	WithinLimits       bool    `json:"within_limits"`
 
 	LedgerCPUUsPerAction float64 `json:"ledger_cpu_us_per_action"`
@@ -103,6 +104,7 @@ type FaultReport struct {
 type Timeline struct {
 	CommittedCount  []int64   `json:"committed_count"`
 	P99Ms           []float64 `json:"p99_ms"`
+	ReadP99Ms       []float64 `json:"read_p99_ms"`
 	BackgroundP99Ms []float64 `json:"background_p99_ms,omitempty"`
 	LedgerRSSBytes  []int64   `json:"ledger_rss_bytes"`
 }
@@ -127,7 +129,7 @@ func (r *run) buildReport(total *summary, faults []FaultReport, status *pb.Clust
 		CommittedPerSecond: divide(actions.PunctualCount, w.Duration.Seconds()),
 		ReadsPerSecond:     divide(reads.PunctualCount, w.Duration.Seconds()),
 		P50Ms:              actions.Latency.findQuantile(0.5), P99Ms: actions.Latency.findQuantile(0.99),
-		ReadP99Ms: reads.Latency.findQuantile(0.99),
+		ReadP99Ms: reads.Latency.findQuantile(0.99), ElectionCount: r.elections.electionCount,
 
 		LedgerCPUUsPerAction: divide(r.ledgerUsage.cpuTime.Microseconds(), actions.PunctualCount),
 		BotCPUUsPerAction:    divide(total.BotCPUTime.Microseconds(), actions.PunctualCount),
@@ -146,6 +148,9 @@ func (r *run) buildReport(total *summary, faults []FaultReport, status *pb.Clust
 	}
 	for index := range total.Seconds {
 		report.Timeline.P99Ms = append(report.Timeline.P99Ms, total.Seconds[index].Latency.findQuantile(0.99))
+	}
+	for index := range total.ReadSeconds {
+		report.Timeline.ReadP99Ms = append(report.Timeline.ReadP99Ms, total.ReadSeconds[index].Latency.findQuantile(0.99))
 	}
 	report.addCallTypes(total)
 	report.WithinLimits = actions.SucceededCount > 0 && report.WorstWindowP99Ms <= 1000*w.LatencyLimit.Seconds() &&
@@ -212,7 +217,7 @@ func (r *Report) addFaults(faults []FaultReport, latencyLimit time.Duration) {
 	var reclaimSeconds float64
 	for _, fault := range faults {
 		if fault.RecoveryReport != nil {
-			fault.setRecoverySeconds(r.Timeline.P99Ms, 1000*latencyLimit.Seconds())
+			fault.setRecoverySeconds(&r.Timeline, 1000*latencyLimit.Seconds())
 		}
 		if fault.Type == workload.FreezeInstance || fault.Type == workload.TakeOverPlayers {
 			r.StaleAttemptCount, r.StaleCommitCount = &staleAttemptCount, &staleCommitCount

@@ -42,6 +42,7 @@ type run struct {
 	startTime             time.Time
 	faults                []*injectedFault
 	ledgerUsage, botUsage usageMeter
+	elections             electionMeter
 	// lateCount counts the actions so far that took longer than the latency limit.
 	lateCount int64
 	// rssBytes holds the ledger's memory at each second.
@@ -189,6 +190,9 @@ func (r *run) startBots(ctx context.Context) error {
 func (r *run) applyLoad(ctx context.Context) error {
 	group, groupContext := errgroup.WithContext(ctx)
 	group.Go(func() error { return r.monitor(groupContext) })
+	if r.workers.index == 0 {
+		group.Go(func() error { return r.meterElections(groupContext) })
+	}
 	if r.ProfileDirectory != "" && r.target.local != nil {
 		for _, node := range r.target.local.Nodes() {
 			group.Go(func() error { r.profileNode(groupContext, node); return nil })

@@ -51,6 +51,8 @@ type summary struct {
 	// Seconds holds actions by the second of their intended time, and CommitCounts by that of their reply.
 	Seconds      []tally
 	CommitCounts []int64
+	// ReadSeconds holds reads by the second of their intended time.
+	ReadSeconds []tally
 	// Shards is in slot order.
 	Shards []shardActivity
 	// BackgroundSeconds is the part of Seconds that touches nothing hot and no shard without a leader.
@@ -80,6 +82,7 @@ func mergeSlices[Element any](target *[]Element, source []Element, merge func(ta
 func (s *summary) merge(other *summary) {
 	mergeSlices(&s.Windows, other.Windows, func(target, source *[]tally) { mergeSlices(target, *source, (*tally).merge) })
 	mergeSlices(&s.Seconds, other.Seconds, (*tally).merge)
+	mergeSlices(&s.ReadSeconds, other.ReadSeconds, (*tally).merge)
 	mergeSlices(&s.CommitCounts, other.CommitCounts, func(target, source *int64) { *target += *source })
 	mergeSlices(&s.Shards, other.Shards, func(target, source *shardActivity) {
 		target.Waiting.merge(source.Waiting)
