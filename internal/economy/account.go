@@ -76,7 +76,7 @@ type accountState struct {
 // modify must be called before any change to the account or its trees.
 func (a account) modify() {
 	if tracker := a.economy.tracker; !tracker.IsModified(&a.state) {
-		tracker.Modify(&a.state, a.accountState, a.getSizeBytes())
+		tracker.ModifyTableRow(a.address, a.getSizeBytes())
 	}
 }
 
@@ -107,6 +107,15 @@ func (a *accountState) initialize(accountID uint64) {
 func (a account) evictTrees() {
 	a.getItems().Evict()
 	a.getIndex().Evict()
+}
+
+// accountRows is the Economy as the writeback.Table of its accounts.
+type accountRows Economy
+
+// GetRow implements writeback.Table.
+func (r *accountRows) GetRow(address slab.Address) (*writeback.State, writeback.Row[*paged.Store]) {
+	resident := r.accounts.getState(address)
+	return &resident.state, resident
 }
 
 // AppendKey implements writeback.Row.

@@ -4,13 +4,17 @@ import (
 	"sync/atomic"
 
 	"github.com/dovetailforge/meridian/internal/cpucache"
+	"github.com/dovetailforge/meridian/internal/economy/slab"
 )
 
 const minTableSize = 64
 
 // accountMap maps account IDs to resident accounts by linear probing, at most half full, so a lookup
 // usually costs one cache miss. One goroutine changes it; others may call mayContain meanwhile.
+//
+// It and the other lists of all accounts hold addresses in states, which the garbage collector does not follow.
 type accountMap struct {
+	states  slab.Allocator[accountState]
 	entries []accountEntry
 	count   int
 	// published is entries, for other goroutines.
@@ -20,7 +24,7 @@ type accountMap struct {
 type accountEntry struct {
 	// id is 0 in a free entry.
 	id      atomic.Uint64
-	account *accountState
+	address slab.Address
 }
 
 // mixBits is a bijection in which every output bit depends on every input bit.
@@ -42,7 +46,14 @@ func probe(entries []accountEntry, accountID uint64) uint64 {
 }
 
 func (m *accountMap) get(accountID uint64) *accountState {
-	return m.entries[probe(m.entries, accountID)].account
+	if address := m.entries[probe(m.entries, accountID)].address; address != (slab.Address{}) {
+		return m.getState(address)
+	}
+	return nil
+}
+
+func (m *accountMap) getState(address slab.Address) *accountState {
+	return m.states.GetElement(address, 0)
 }
 
 func (m *accountMap) warmEntry(accountID uint64) {
@@ -59,11 +70,11 @@ func (m *accountMap) add(added *accountState) {
 	if m.count++; 2*m.count > len(m.entries) {
 		m.resize(2 * len(m.entries))
 	}
-	m.entries[probe(m.entries, added.id)].set(added.id, added)
+	m.entries[probe(m.entries, added.id)].set(added.id, added.address)
 }
 
-func (e *accountEntry) set(accountID uint64, resident *accountState) {
-	e.account = resident
+func (e *accountEntry) set(accountID uint64, address slab.Address) {
+	e.address = address
 	e.id.Store(accountID)
 }
 
@@ -71,7 +82,7 @@ func (m *accountMap) resize(size int) {
 	entries := make([]accountEntry, size)
 	for index := range m.entries {
 		if id := m.entries[index].id.Load(); id != 0 {
-			entries[probe(entries, id)].set(id, m.entries[index].account)
+			entries[probe(entries, id)].set(id, m.entries[index].address)
 		}
 	}
 	m.entries = entries
@@ -82,13 +93,13 @@ func (m *accountMap) resize(size int) {
 func (m *accountMap) remove(accountID uint64) {
 	mask := uint64(len(m.entries) - 1)
 	free := probe(m.entries, accountID)
-	for index := (free + 1) & mask; m.entries[index].account != nil; index = (index + 1) & mask {
+	for index := (free + 1) & mask; m.entries[index].id.Load() != 0; index = (index + 1) & mask {
 		id := m.entries[index].id.Load()
 		if (index-mixBits(id))&mask >= (index-free)&mask {
-			m.entries[free].set(id, m.entries[index].account)
+			m.entries[free].set(id, m.entries[index].address)
 			free = index
 		}
 	}
-	m.entries[free].set(0, nil)
+	m.entries[free].set(0, slab.Address{})
 	m.count--
 }

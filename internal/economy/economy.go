@@ -57,10 +57,9 @@ type Economy struct {
 	tracker *paged.Tracker
 	pages   *paged.Store
 
-	accounts         accountMap
-	accountAllocator *slab.Allocator[accountState]
-	residency        residency
-	prefetched       prefetchCache
+	accounts   accountMap
+	residency  residency
+	prefetched prefetchCache
 	// loadedKey and loadedValue are the scratch space of admitAccount.
 	loadedKey, loadedValue []byte
 
@@ -89,9 +88,10 @@ func Open(config Config) (*Economy, error) {
 	tracker := pages.Tracker()
 	e := &Economy{
 		reader: config.Rows, slots: config.Slots, tracker: tracker, pages: pages,
-		residency:        residency{limitBytes: config.MemoryLimitBytes},
-		accountAllocator: slab.NewAllocator[accountState](1),
+		residency: residency{limitBytes: config.MemoryLimitBytes},
+		accounts:  accountMap{states: *slab.NewAllocator[accountState](1)},
 	}
+	tracker.SetTable((*accountRows)(e))
 	e.evaluator.economy, e.committer.economy = e, e
 	e.itemCounters = make([]itemCounter, config.Slots.Last-config.Slots.First+1)
 	e.accounts.resize(minTableSize)

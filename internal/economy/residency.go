@@ -33,14 +33,14 @@ type residency struct {
 	loadCount int
 }
 
-type accountQueue []*accountState
+type accountQueue []slab.Address
 
-func (q *accountQueue) push(pushed *accountState) { *q = append(*q, pushed) }
+func (q *accountQueue) push(pushed *accountState) { *q = append(*q, pushed.address) }
 
-func (q *accountQueue) pop() *accountState {
-	popped := (*q)[0]
-	(*q)[0], *q = nil, (*q)[1:]
-	return popped
+func (e *Economy) popAccount(queue *accountQueue) *accountState {
+	address := (*queue)[0]
+	*queue = (*queue)[1:]
+	return e.accounts.getState(address)
 }
 
 // getAccount returns accountID, which it loads if necessary. The result is valid until the next Trim,
@@ -75,8 +75,8 @@ func (e *Economy) admitAccount(accountID uint64) account {
 
 // admitRow makes accountID resident, given its row, which is empty if none is stored.
 func (e *Economy) admitRow(accountID uint64, value []byte) account {
-	address := e.accountAllocator.Allocate(1).Address
-	loaded := account{e.accountAllocator.GetElement(address, 0), e}
+	address := e.accounts.states.Allocate(1).Address
+	loaded := account{e.accounts.getState(address), e}
 	loaded.initialize(accountID)
 	if loaded.address = address; len(value) > 0 {
 		if err := decodeValue(value, loaded.readValue); err != nil {
@@ -97,7 +97,7 @@ func (e *Economy) evictAccount(evicted *accountState) {
 	e.accounts.remove(evicted.id)
 	account{evicted, e}.evictTrees()
 	evicted.id = 0
-	e.accountAllocator.Free(slab.Array{Address: evicted.address, Capacity: 1})
+	e.accounts.states.Free(slab.Array{Address: evicted.address, Capacity: 1})
 }
 
 func (e *Economy) getResidentBytes() int64 {
@@ -121,16 +121,16 @@ func (e *Economy) Trim() {
 	budget := baseTrimCount + trimCountPerLoad*queues.loadCount
 	queues.loadCount = 0
 	for len(queues.probation) > maxProbationCount {
-		e.endProbation(queues.probation.pop())
+		e.endProbation(e.popAccount(&queues.probation))
 	}
-	for ; budget > 0 && len(queues.unwritten) > 0 && !e.isAwaitingCheckpoint(queues.unwritten[0]); budget-- {
-		e.endProbation(queues.unwritten.pop())
+	for ; budget > 0 && len(queues.unwritten) > 0 && !e.isAwaitingCheckpoint(e.accounts.getState(queues.unwritten[0])); budget-- {
+		e.endProbation(e.popAccount(&queues.unwritten))
 	}
 	for ; budget > 0 && e.needsEviction(); budget-- {
 		if len(queues.probation) > 0 {
-			e.endProbation(queues.probation.pop())
+			e.endProbation(e.popAccount(&queues.probation))
 		} else if len(queues.active) > 0 {
-			budget -= e.examineActiveAccount(queues.active.pop())
+			budget -= e.examineActiveAccount(e.popAccount(&queues.active))
 		}
 	}
 }
@@ -170,7 +170,8 @@ func (e *Economy) examineActiveAccount(oldest *accountState) (pageCount int) {
 func (e *Economy) SetSlots(slots command.SlotRange) {
 	e.itemCounters, e.slots = e.itemCounters[slots.First-e.slots.First:slots.Last-e.slots.First+1], slots
 	for _, queue := range [...]*accountQueue{&e.residency.probation, &e.residency.unwritten, &e.residency.active} {
-		*queue = slices.DeleteFunc(*queue, func(resident *accountState) bool {
+		*queue = slices.DeleteFunc(*queue, func(address slab.Address) bool {
+			resident := e.accounts.getState(address)
 			if e.isLocal(resident.id) {
 				return false
 			}

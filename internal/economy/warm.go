@@ -3,7 +3,7 @@ package economy
 import (
 	"github.com/dovetailforge/meridian/internal/command"
 	"github.com/dovetailforge/meridian/internal/cpucache"
-	"github.com/dovetailforge/meridian/internal/economy/paged"
+	"github.com/dovetailforge/meridian/internal/economy/slab"
 	"github.com/dovetailforge/meridian/internal/hashtable"
 )
 
@@ -117,14 +117,15 @@ func (e *Economy) warmParts(resident *accountState, parts accountParts) {
 	}
 }
 
-// WarmValue implements writeback.Warmer.
-func (a *accountState) WarmValue(stage int, pages *paged.Store) {
+// WarmRow implements writeback.Table.
+func (r *accountRows) WarmRow(address slab.Address, stage int) {
+	resident := r.accounts.getState(address)
 	if stage == 0 {
-		cpucache.Prefetch(a)
+		cpucache.Prefetch(resident)
 		return
 	}
-	pages.GetTree(&a.items).Warm()
-	pages.GetTree(&a.index).Warm()
+	r.pages.GetTree(&resident.items).Warm()
+	r.pages.GetTree(&resident.index).Warm()
 }
 
 // Warm starts to load the lists of a plan into the CPU cache, for its commit and its next use.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/dovetailforge/meridian/internal/command"
 	"github.com/dovetailforge/meridian/internal/cpucache"
+	"github.com/dovetailforge/meridian/internal/freelist"
 	"github.com/dovetailforge/meridian/internal/hashtable"
 )
 
@@ -27,7 +28,7 @@ type Queues[Fragment any] struct {
 	accounts hashtable.Table[hashtable.ID, *accountQueue[Fragment]]
 	// woken lists the accounts whose queues may hold a fragment that can now vote.
 	woken []uint64
-	free  []*accountQueue[Fragment]
+	free  freelist.List[accountQueue[Fragment]]
 }
 
 type accountQueue[Fragment any] struct {
@@ -109,7 +110,7 @@ func (q *Queues[Fragment]) Remove(entry *Entry[Fragment]) {
 		case len(queue.elements) == 0:
 			q.accounts.Delete(hashtable.ID(leg.Account))
 			queue.elements, queue.useCount, queue.woken = queue.buffer[:0], 0, false
-			q.free = append(q.free, queue)
+			q.free.Push(queue)
 		case !leg.Deposit:
 			queue.useCount--
 			q.wakeQueue(leg.Account, queue)
@@ -125,6 +126,9 @@ func (q *Queues[Fragment]) Sequence(entry *Entry[Fragment], timestamp int64) {
 	entry.Position.Timestamp, entry.Sequenced = timestamp, true
 	q.Submit(entry)
 }
+
+// Trim releases part of the memory that was not used since the previous call.
+func (q *Queues[Fragment]) Trim() { q.free.Trim() }
 
 // Wake notes that a reservation on account was released.
 func (q *Queues[Fragment]) Wake(account uint64) {
@@ -195,10 +199,9 @@ func (q *Queues[Fragment]) wakeQueue(account uint64, queue *accountQueue[Fragmen
 }
 
 func (q *Queues[Fragment]) allocateQueue() *accountQueue[Fragment] {
-	if last := len(q.free) - 1; last >= 0 {
-		queue := q.free[last]
-		if q.free = q.free[:last]; last > 0 {
-			cpucache.Prefetch(q.free[last-1])
+	if queue := q.free.Pop(); queue != nil {
+		if next := q.free.Peek(0); next != nil {
+			cpucache.Prefetch(next)
 		}
 		return queue
 	}

@@ -77,6 +77,7 @@ func (s *Shard) ApplyDelta(delta []byte) error {
 	s.suspended.state = append(s.suspended.state[:0], reader.Rest()...)
 	s.economy.Trim()
 	s.market.Trim()
+	s.trimFreeLists()
 	return err
 }
 

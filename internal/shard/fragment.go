@@ -71,16 +71,11 @@ func (f *fragment) decode(encoded []byte) error {
 // isBarrier reports whether the fragment only waits until nothing is reserved on its account.
 func (f *fragment) isBarrier() bool { return f.command.Type == command.TypeQuery }
 
-// These bound the memory that a burst of pending transactions, or of large ones, leaves behind.
-const (
-	maxFreeFragmentCount    = 2048
-	maxReusedOperationCount = 128
-)
+// maxReusedOperationCount bounds the memory that a large transaction leaves behind.
+const maxReusedOperationCount = 128
 
 func (s *Shard) allocateFragment() *fragment {
-	if last := len(s.freeFragments) - 1; last >= 0 {
-		f := s.freeFragments[last]
-		s.freeFragments = s.freeFragments[:last]
+	if f := s.freeFragments.Pop(); f != nil {
 		return f
 	}
 	f := &fragment{}
@@ -93,19 +88,24 @@ func (s *Shard) attachPlan(f *fragment) {
 	if f.plan != nil {
 		return
 	}
-	if last := len(s.freePlans) - 1; last >= 0 {
-		f.plan, s.freePlans = s.freePlans[last], s.freePlans[:last]
-	} else {
+	if f.plan = s.freePlans.Pop(); f.plan == nil {
 		f.plan = &economy.Plan{}
 	}
 }
 
 // warmFreePlans starts to load the two plans that attachPlan will return next: the second, and the lists of the first.
 func (s *Shard) warmFreePlans() {
-	if last := len(s.freePlans) - 1; last > 0 {
-		s.freePlans[last].Warm()
-		cpucache.Prefetch(s.freePlans[last-1])
+	if second := s.freePlans.Peek(1); second != nil {
+		s.freePlans.Peek(0).Warm()
+		cpucache.Prefetch(second)
 	}
+}
+
+// trimFreeLists follows each tick and each delta.
+func (s *Shard) trimFreeLists() {
+	s.freeFragments.Trim()
+	s.freePlans.Trim()
+	s.queues.Trim()
 }
 
 // warmLists starts to load the fragment's lists, with room for operationCount operations, into the CPU cache.
@@ -125,8 +125,8 @@ func (s *Shard) freeFragment(f *fragment) {
 			s.attempts.Delete(getRequestKey(&f.command))
 		}
 	}
-	if f.plan != nil && len(s.freePlans) < maxFreeFragmentCount {
-		s.freePlans = append(s.freePlans, f.plan)
+	if f.plan != nil {
+		s.freePlans.Push(f.plan)
 	}
 	clear(f.participants)
 	f.command.Reset()
@@ -134,8 +134,8 @@ func (s *Shard) freeFragment(f *fragment) {
 	f.tracked, f.handedOff, f.waiter = false, false, 0
 	f.proposalCount, f.voteCount, f.decidingShard, f.settlementShard = 0, 0, 0, 0
 	f.maxProposal, f.voteClock = 0, 0
-	if len(s.freeFragments) < maxFreeFragmentCount && cap(f.command.Operations) <= maxReusedOperationCount {
-		s.freeFragments = append(s.freeFragments, f)
+	if cap(f.command.Operations) <= maxReusedOperationCount {
+		s.freeFragments.Push(f)
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/dovetailforge/meridian/internal/command"
 	"github.com/dovetailforge/meridian/internal/economy"
 	"github.com/dovetailforge/meridian/internal/effect"
+	"github.com/dovetailforge/meridian/internal/freelist"
 	"github.com/dovetailforge/meridian/internal/hashtable"
 	"github.com/dovetailforge/meridian/internal/market"
 	"github.com/dovetailforge/meridian/internal/ordering"
@@ -112,8 +113,8 @@ type Shard struct {
 	counters       Counters
 	delta          deltaRecorder
 	suspended      suspendedState
-	freeFragments  []*fragment
-	freePlans      []*economy.Plan
+	freeFragments  freelist.List[fragment]
+	freePlans      freelist.List[economy.Plan]
 	lookahead      Lookahead
 	scratch        scratch
 }

@@ -41,6 +41,7 @@ func (s *Shard) ApplyTick(elapsedMs uint64) {
 	s.queues.EvaluateWoken()
 	s.checkSessions()
 	s.startSettlements()
+	s.trimFreeLists()
 }
 
 // IsBusy reports whether the shard waits for something, so that it needs frequent ticks.

@@ -2,14 +2,17 @@
 // incrementally while they go on changing.
 package writeback
 
-import "github.com/dovetailforge/meridian/internal/rows"
+import (
+	"github.com/dovetailforge/meridian/internal/economy/slab"
+	"github.com/dovetailforge/meridian/internal/rows"
+)
 
 const (
 	// stepBudgetBytes is what one call of WriteCheckpoint encodes: about a millisecond of work.
 	stepBudgetBytes = 192 << 10
 	// rowOverheadBytes charges a step for the cache misses of visiting a row.
 	rowOverheadBytes = 64
-	// warmDistance is the number of rows by which each stage of warmRows precedes the next.
+	// warmDistance is the number of rows by which each stage of Table.WarmRow precedes the next.
 	warmDistance = 2
 )
 
@@ -21,14 +24,16 @@ type Row[Memory any] interface {
 	AppendValue(buffer []byte, memory Memory) []byte
 }
 
-// Warmer is a Row whose value is partly outside it.
-type Warmer[Memory any] interface {
-	// WarmValue starts to load what AppendValue reads into the CPU cache. Its stages, from 0 to
+// Table holds rows that are so many that the garbage collector should not see a pointer to each.
+type Table[Memory any] interface {
+	// GetRow returns the row at address, and its State.
+	GetRow(address slab.Address) (*State, Row[Memory])
+	// WarmRow starts to load what the row's AppendValue reads into the CPU cache. Its stages, from 0 to
 	// WarmStageCount - 1, each follow one reference.
-	WarmValue(stage int, memory Memory)
+	WarmRow(address slab.Address, stage int)
 }
 
-// WarmStageCount is the number of stages of Warmer.WarmValue.
+// WarmStageCount is the number of stages of Table.WarmRow.
 const WarmStageCount = 2
 
 // State is the Tracker's record of one row, kept inside the row. The zero value is a clean row.
@@ -43,6 +48,14 @@ type dirtyRow[Memory any] struct {
 	row   Row[Memory]
 }
 
+// dirtyList holds the rows of one generation. addresses are those in the Table.
+type dirtyList[Memory any] struct {
+	rows      []dirtyRow[Memory]
+	addresses []slab.Address
+}
+
+func (l *dirtyList[Memory]) getLength() int { return len(l.addresses) + len(l.rows) }
+
 // Tracker implements rows.Checkpointer with copy-on-write at row granularity.
 //
 // Modifications belong to a generation, and BeginCheckpoint closes the current one in O(1). The
@@ -53,9 +66,10 @@ type Tracker[Memory any] struct {
 	memory            Memory
 	generation        uint32
 	durableGeneration uint32
-	dirty             []dirtyRow[Memory]
-	// closed lists the rows of the checkpoint in progress; those before closedOffset are written.
-	closed       []dirtyRow[Memory]
+	table             Table[Memory]
+	dirty             dirtyList[Memory]
+	// closed lists the rows of the checkpoint in progress; closedOffset of them are written, the Table's first.
+	closed       dirtyList[Memory]
 	closedOffset int
 	writer       rows.Writer
 	key, value   []byte
@@ -68,6 +82,9 @@ func NewTracker[Memory any](memory Memory) *Tracker[Memory] {
 	return &Tracker[Memory]{memory: memory, generation: 1}
 }
 
+// SetTable sets the Table of ModifyTableRow.
+func (t *Tracker[Memory]) SetTable(table Table[Memory]) { t.table = table }
+
 // IsModified reports whether Modify was called for state since the last BeginCheckpoint.
 func (t *Tracker[Memory]) IsModified(state *State) bool { return state.generation == t.generation }
 
@@ -76,14 +93,25 @@ func (t *Tracker[Memory]) IsClean(state *State) bool { return state.generation <
 
 // Modify must be called before row changes. sizeBytes is the memory that row occupies.
 func (t *Tracker[Memory]) Modify(state *State, row Row[Memory], sizeBytes int64) {
-	if t.IsModified(state) {
-		return
+	if !t.IsModified(state) {
+		t.markModified(state, row, sizeBytes)
+		t.dirty.rows = append(t.dirty.rows, dirtyRow[Memory]{state, row})
 	}
+}
+
+// ModifyTableRow is Modify for the row at address in the Table.
+func (t *Tracker[Memory]) ModifyTableRow(address slab.Address, sizeBytes int64) {
+	if state, row := t.table.GetRow(address); !t.IsModified(state) {
+		t.markModified(state, row, sizeBytes)
+		t.dirty.addresses = append(t.dirty.addresses, address)
+	}
+}
+
+func (t *Tracker[Memory]) markModified(state *State, row Row[Memory], sizeBytes int64) {
 	if state.isUnwritten {
 		t.writeRow(row)
 	}
 	state.generation, state.isUnwritten = t.generation, true
-	t.dirty = append(t.dirty, dirtyRow[Memory]{state, row})
 	t.dirtyBytes += sizeBytes
 }
 
@@ -103,38 +131,41 @@ func (t *Tracker[Memory]) BeginCheckpoint(writer rows.Writer) {
 	}
 	t.writer = writer
 	t.generation++
-	t.dirty, t.closed, t.closedOffset = t.closed[:0], t.dirty, 0
+	t.dirty, t.closed, t.closedOffset = dirtyList[Memory]{t.closed.rows[:0], t.closed.addresses[:0]}, t.dirty, 0
 	t.dirtyBytes, t.checkpointBytes = 0, t.dirtyBytes
 }
 
 // WriteCheckpoint implements rows.Checkpointer.
 func (t *Tracker[Memory]) WriteCheckpoint() (complete bool) {
-	for budgetBytes := stepBudgetBytes; budgetBytes > 0 && t.closedOffset < len(t.closed); t.closedOffset++ {
-		t.warmRows()
-		entry := t.closed[t.closedOffset]
-		t.closed[t.closedOffset] = dirtyRow[Memory]{}
+	for budgetBytes := stepBudgetBytes; budgetBytes > 0 && t.closedOffset < t.closed.getLength(); t.closedOffset++ {
 		budgetBytes -= rowOverheadBytes
-		if !t.IsModified(entry.state) {
-			entry.state.isUnwritten = false
-			budgetBytes -= t.writeRow(entry.row)
+		if state, row := t.takeClosedRow(); !t.IsModified(state) {
+			state.isUnwritten = false
+			budgetBytes -= t.writeRow(row)
 		}
 	}
-	return t.closedOffset == len(t.closed)
+	return t.closedOffset == t.closed.getLength()
 }
 
-func (t *Tracker[Memory]) warmRows() {
+// takeClosedRow returns the row at closedOffset.
+func (t *Tracker[Memory]) takeClosedRow() (*State, Row[Memory]) {
+	addresses := t.closed.addresses
+	if index := t.closedOffset - len(addresses); index >= 0 {
+		entry := t.closed.rows[index]
+		t.closed.rows[index] = dirtyRow[Memory]{}
+		return entry.state, entry.row
+	}
 	for stage := range WarmStageCount {
-		if index := t.closedOffset + (WarmStageCount-stage)*warmDistance; index < len(t.closed) {
-			if warmer, isWarmer := t.closed[index].row.(Warmer[Memory]); isWarmer {
-				warmer.WarmValue(stage, t.memory)
-			}
+		if index := t.closedOffset + (WarmStageCount-stage)*warmDistance; index < len(addresses) {
+			t.table.WarmRow(addresses[index], stage)
 		}
 	}
+	return t.table.GetRow(addresses[t.closedOffset])
 }
 
 // EndCheckpoint implements rows.Checkpointer.
 func (t *Tracker[Memory]) EndCheckpoint() {
-	if t.closedOffset < len(t.closed) {
+	if t.closedOffset < t.closed.getLength() {
 		panic("writeback: EndCheckpoint before WriteCheckpoint reported completion")
 	}
 	t.writer, t.durableGeneration, t.checkpointBytes = nil, t.generation-1, 0
