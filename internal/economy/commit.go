@@ -44,7 +44,7 @@ func (e *Economy) Commit(
 		}
 	}
 	if e.decidedPlan = nil; e.delta.isRecording {
-		e.recordCommit(c, plan)
+		e.recordCommit(plan)
 	}
 	return deliveredItemID
 }

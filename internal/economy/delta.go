@@ -16,7 +16,7 @@ const deltaWindowCount = 24
 // evaluating a command. Reservations are not part of it. The trees and the supply record their own changes.
 type deltaRecorder struct {
 	isRecording bool
-	// accounts has, for each account of each commit, its ID, the parts that the command uses, the length
+	// accounts has, for each account of each commit, its ID, the length
 	// of the trees' delta after the commit, whether it was used before, and its scalar fields.
 	accounts []byte
 	// itemCounters has a slot and its new count for each change, and fences each changed row.
@@ -86,11 +86,11 @@ func (e *Economy) applyLoad(reader *codec.Reader) {
 }
 
 // recordCommit records the accounts that the commit of plan may have changed.
-func (e *Economy) recordCommit(c *command.Command, plan *Plan) {
-	encoded, parts := e.delta.accounts, getUsedParts(c)&^partFence
+func (e *Economy) recordCommit(plan *Plan) {
+	encoded := e.delta.accounts
 	for index := range plan.legs {
 		if changed := plan.legs[index].account; e.tracker.IsModified(&changed.state) {
-			encoded = binary.LittleEndian.AppendUint32(append(codec.AppendUint(encoded, changed.id), byte(parts)), uint32(len(e.pages.Delta())))
+			encoded = binary.LittleEndian.AppendUint32(codec.AppendUint(encoded, changed.id), uint32(len(e.pages.Delta())))
 			lengthOffset := len(encoded)
 			encoded = changed.appendScalars(codec.AppendBool(append(encoded, 0), changed.isReferenced))
 			encoded[lengthOffset] = byte(len(encoded) - lengthOffset - 1)
@@ -100,12 +100,12 @@ func (e *Economy) recordCommit(c *command.Command, plan *Plan) {
 }
 
 func (e *Economy) applyAccountDelta(accounts, trees []byte) error {
-	reader, treeReader := codec.NewReader(accounts), paged.NewDeltaReader(trees, e.modifyTree)
+	reader, treeReader := codec.NewReader(accounts), e.pages.NewDeltaReader(trees, e.modifyTree)
 	var scalars [deltaWindowCount][]byte
 	for reader.Len() > 0 {
 		legs, treesEnd := e.warmLegs[:0], 0
 		for len(legs) < deltaWindowCount && reader.Len() > 0 {
-			legs = append(legs, warmLeg{accountID: reader.Uint(), parts: accountParts(reader.Byte())})
+			legs = append(legs, warmLeg{accountID: reader.Uint()})
 			treesEnd, scalars[len(legs)-1] = int(reader.Fixed32()), reader.Raw(int(reader.Byte()))
 		}
 		if err := reader.Err(); err != nil {

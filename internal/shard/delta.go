@@ -10,7 +10,7 @@ import (
 
 const (
 	// deltaFormatVersion is the first byte of a delta. A replica of another version executes the entries instead.
-	deltaFormatVersion = 1
+	deltaFormatVersion = 2
 	// maxDeltaOutboxBytes is the size of the unacknowledged messages above which no delta is made.
 	maxDeltaOutboxBytes = 2 << 20
 )

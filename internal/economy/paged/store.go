@@ -39,6 +39,12 @@ type page struct {
 	isReferenced bool
 }
 
+// pageReference repeats the upper bound of its page, so that a search of a list reads no page.
+type pageReference struct {
+	*page
+	upper Key
+}
+
 // AppendKey implements writeback.Row.
 func (p *page) AppendKey(buffer []byte) []byte {
 	return appendKey(append(buffer, p.prefix[:]...), p.upper)
@@ -63,10 +69,12 @@ type Store struct {
 	slots         slab.Allocator[Slot]
 	extensions    slab.Allocator[byte]
 	// pages lists, for each tree, the resident pages other than the last, in key order.
-	pages hashtable.Table[Prefix, []*page]
+	pages hashtable.Table[Prefix, []pageReference]
 	// decodedExtensions is the scratch space of block.readFrom.
 	decodedExtensions []byte
-	delta             deltaRecorder
+	// decodedChanges is the scratch space of a DeltaReader.
+	decodedChanges [64]change
+	delta          deltaRecorder
 	// deleted holds the pages deleted since the last BeginCheckpoint. A new page with the same key
 	// reuses the object, because a checkpoint may write a key only once.
 	deleted map[pageID]*page

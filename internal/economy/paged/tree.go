@@ -52,9 +52,9 @@ type Cursor struct {
 	index int
 }
 
-func (t Tree) getPages() []*page { return t.store.pages.Get(t.prefix) }
+func (t Tree) getPages() []pageReference { return t.store.pages.Get(t.prefix) }
 
-func (t Tree) setPages(pages []*page) {
+func (t Tree) setPages(pages []pageReference) {
 	if len(pages) == 0 {
 		t.store.pages.Delete(t.prefix)
 	} else {
@@ -76,7 +76,7 @@ func (t Tree) Evict() {
 // of pages that it examined.
 func (t Tree) EvictPages() (examinedCount int) {
 	pages := t.getPages()
-	t.setPages(slices.DeleteFunc(pages, func(resident *page) bool {
+	t.setPages(slices.DeleteFunc(pages, func(resident pageReference) bool {
 		if resident.isReferenced || !t.store.tracker.IsClean(&resident.state) {
 			resident.isReferenced = false
 			return false
@@ -98,7 +98,7 @@ func (r *Root) IsEmpty() bool { return r.tail.getRecordCount() == 0 && r.tail.lo
 
 // ClearMarks unmarks every record in O(1).
 func (t Tree) ClearMarks() {
-	t.recordChange(changeClearMarks, Key{}, nil)
+	Cursor{tree: t}.recordChange(changeClearMarks, nil)
 	t.markGeneration++
 }
 
@@ -115,7 +115,7 @@ func (t Tree) Grow(recordCount, attributeBytes int) {
 }
 
 // searchPages returns the index in pages of the first page whose upper bound is above key.
-func searchPages(pages []*page, key Key) int {
+func searchPages(pages []pageReference, key Key) int {
 	return sort.Search(len(pages), func(index int) bool { return key.isLess(pages[index].upper) })
 }
 
@@ -127,12 +127,25 @@ func (t Tree) findPage(key Key) Cursor {
 	pages := t.getPages()
 	index := searchPages(pages, key)
 	if index == len(pages) || key.isLess(pages[index].lower) {
-		pages = slices.Insert(pages, index, t.store.loadPage(t.prefix, key))
+		loaded := t.store.loadPage(t.prefix, key)
+		pages = slices.Insert(pages, index, pageReference{loaded, loaded.upper})
 		t.setPages(pages)
 	}
-	found := pages[index]
+	found := pages[index].page
 	found.isReferenced = true
 	return Cursor{tree: t, page: found}
+}
+
+// findResidentBlock returns the block that probably covers key, or nil. It reads no page.
+func (t Tree) findResidentBlock(key Key) *block {
+	if !key.isLess(t.tail.lower) {
+		return &t.tail
+	}
+	pages := t.getPages()
+	if index := searchPages(pages, key); index < len(pages) {
+		return &pages[index].block
+	}
+	return nil
 }
 
 // Seek returns the position of key, or that at which it would be inserted, and whether a record is
@@ -187,7 +200,7 @@ func (c Cursor) IsMarked() bool {
 // Replace replaces the record at the cursor, which keeps its mark, with a copy of record. The key must
 // keep its position: Key.Low may change in a tree whose keys all differ in High.
 func (c Cursor) Replace(record Record) {
-	c.tree.recordChange(changeReplace, c.Key(), &record)
+	c.recordChange(changeReplace, &record)
 	c.modifyPage()
 	sizeBytes := c.getBlock().getSizeBytes()
 	c.getBlock().setRecord(c.tree.store, c.getSlot(), &record)
@@ -203,7 +216,7 @@ func (c Cursor) modifyPage() {
 // SetMarked sets the mark of the record at the cursor.
 func (c Cursor) SetMarked(marked bool) {
 	if c.IsMarked() != marked {
-		c.tree.recordChange(changeToggleMark, c.Key(), nil)
+		c.recordChange(changeToggleMark, nil)
 		c.modifyPage()
 		c.getBlock().refreshMarks(c.tree.store, c.tree.markGeneration)
 		c.getSlot().tag ^= markBit
@@ -213,7 +226,7 @@ func (c Cursor) SetMarked(marked bool) {
 // Insert adds a copy of record, unmarked, at the position that Seek returned for its key.
 // It returns the position of the new record.
 func (c Cursor) Insert(record Record) Cursor {
-	c.tree.recordChange(changeInsert, record.Key, &record)
+	c.recordChange(changeInsert, &record)
 	c.modifyPage()
 	if c.getBlock().getRecordCount() == PageCapacity {
 		c.splitPage()
@@ -238,7 +251,7 @@ func (c Cursor) splitPage() {
 	}
 	created := c.tree.store.createPage(pageID{tree.prefix, bound}, c.getBlock().copyRange(tree.store, c.getBlock().lower, slots[:lowerCount]))
 	pages := tree.getPages()
-	tree.setPages(slices.Insert(pages, searchPages(pages, created.lower), created))
+	tree.setPages(slices.Insert(pages, searchPages(pages, created.lower), pageReference{created, bound}))
 	c.replaceBlock(c.getBlock().copyRange(tree.store, bound, slots[lowerCount:]))
 }
 
@@ -250,7 +263,7 @@ func (c Cursor) replaceBlock(content block) {
 
 // Delete removes the record at the cursor.
 func (c Cursor) Delete() {
-	c.tree.recordChange(changeDelete, c.Key(), nil)
+	c.recordChange(changeDelete, nil)
 	c.modifyPage()
 	sizeBytes := c.getBlock().getSizeBytes()
 	c.getBlock().remove(c.tree.store, c.index)
@@ -287,8 +300,14 @@ func (t Tree) WarmAddresses() {
 	t.store.extensions.WarmAddress(t.tail.extensions.Address)
 }
 
-// Warm starts to load the last page into the CPU cache, with the room that the next records will take.
+// Warm starts to load the last page into the CPU cache, with the room that the next records will take. Of a
+// large page it loads only what every search reads.
 func (t Tree) Warm() {
-	cpucache.PrefetchCapacity(t.LastPage(), t.tail.getRecordCount()+warmSlotCount)
+	slots := t.LastPage()
+	if len(slots) > maxWarmSlotCount {
+		warmSearch(slots)
+		slots = slots[len(slots)-1:]
+	}
+	cpucache.PrefetchCapacity(slots, len(slots)+warmSlotCount)
 	cpucache.PrefetchCapacity(t.store.extensions.Get(t.tail.extensions), maxWarmExtensionBytes)
 }
