@@ -77,12 +77,14 @@ func (h *hashChains) findChain(postings []posting, key uint64, bucketCount int) 
 	if h.heads == nil {
 		h.heads = make([]uint32, bucketCount)
 	}
-	for index := len(h.links); index < len(postings); index++ {
-		bucket := &h.heads[mixKey(postings[index].key)>>shift]
-		h.links = append(h.links, *bucket)
+	heads, links := h.heads, h.links
+	for index := len(links); index < len(postings); index++ {
+		bucket := &heads[mixKey(postings[index].key)>>shift]
+		links = append(links, *bucket)
 		*bucket = uint32(index + 1)
 	}
-	return h.heads[mixKey(key)>>shift], h.links
+	h.links = links
+	return heads[mixKey(key)>>shift], links
 }
 
 // mixKey hashes key. The multiplier is not that of command.AccountSlot, whose top bits are nearly

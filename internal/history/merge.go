@@ -2,6 +2,7 @@ package history
 
 import (
 	"errors"
+	"math"
 	"slices"
 )
 
@@ -131,11 +132,14 @@ func (m *merge) copyPostings() error {
 	for index, iterator := range m.iterators {
 		keys[index] = iterator.current.key
 	}
-	for count := 0; count < mergeStepPostingCount && len(m.iterators) > 0; count++ {
-		first := findMinimum(keys[:len(m.iterators)])
-		iterator := m.iterators[first]
-		m.writer.addPosting(iterator.current)
-		if iterator.readNext() {
+	for count := 0; count < mergeStepPostingCount && len(m.iterators) > 0; {
+		first, maxKey := findMinimum(keys[:len(m.iterators)])
+		iterator, hasNext := m.iterators[first], true
+		for ; hasNext && iterator.current.key <= maxKey && count < mergeStepPostingCount; count++ {
+			m.writer.addPosting(iterator.current)
+			hasNext = iterator.readNext()
+		}
+		if hasNext {
 			keys[first] = iterator.current.key
 			continue
 		}
@@ -148,18 +152,18 @@ func (m *merge) copyPostings() error {
 	return m.writer.err
 }
 
-// findMinimum returns the index of the first lowest key. It is not inlined, because the compiler uses
-// conditional moves only for a result that no load depends on, and the branch is unpredictable.
+// findMinimum returns the index of the first lowest key, and the highest key with which it would remain that. It is
+// not inlined, because the compiler uses conditional moves only for a result that no load depends on.
 //
 //go:noinline
-func findMinimum(keys []uint64) int {
-	first, minimum := 0, keys[0]
-	for index, key := range keys {
-		if key < minimum {
-			first, minimum = index, key
+func findMinimum(keys []uint64) (first int, maxKey uint64) {
+	lowest, second := keys[0], uint64(math.MaxUint64)
+	for index, key := range keys[1:] {
+		if second = min(second, max(key, lowest)); key < lowest {
+			first, lowest = index+1, key
 		}
 	}
-	return first
+	return first, max(lowest, max(second, 1)-1)
 }
 
 // installMerge replaces the inputs with the output, and deletes those that no state lists.

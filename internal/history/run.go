@@ -223,7 +223,8 @@ type runIterator struct {
 	nextNode, endNode uint32
 	// buffer receives nodes. unread is the part of it that follows the current leaf.
 	buffer, unread []byte
-	leaf           codec.Reader
+	leaf           []byte
+	leafOffset     int
 	remainingCount int
 	current        posting
 	err            error
@@ -237,9 +238,10 @@ func (i *runIterator) readNext() bool {
 		}
 	}
 	i.remainingCount--
-	i.current.key += i.leaf.Uint()
-	i.current.address += recordAddress(decodeZigzag(i.leaf.Uint()))
-	if i.leaf.Err() != nil {
+	keyChange, keyBytes := readLeafVarint(i.leaf[i.leafOffset:])
+	addressChange, addressBytes := readLeafVarint(i.leaf[i.leafOffset+max(keyBytes, 0):])
+	i.current = posting{i.current.key + keyChange, i.current.address + recordAddress(decodeZigzag(addressChange))}
+	if i.leafOffset += keyBytes + addressBytes; keyBytes <= 0 || addressBytes <= 0 {
 		i.err = fmt.Errorf("%s has a malformed leaf: %w", makeRunName(i.run.number), platform.ErrCorrupt)
 		return false
 	}
@@ -259,7 +261,7 @@ func (i *runIterator) readNode() bool {
 		i.nextNode += nodeCount
 	}
 	if height, entryCount := getNodeHeader(i.unread); height == 0 {
-		i.leaf, i.remainingCount, i.current = codec.NewReader(i.unread[nodeHeaderBytes:nodeBytes]), entryCount, posting{}
+		i.leaf, i.leafOffset, i.remainingCount, i.current = i.unread[:nodeBytes], nodeHeaderBytes, entryCount, posting{}
 	}
 	i.unread = i.unread[nodeBytes:]
 	return true

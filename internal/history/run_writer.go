@@ -27,7 +27,8 @@ type runWriter struct {
 
 	index Index
 	// leaf and branches are the unfinished nodes of the current tree, without their headers.
-	leaf         []byte
+	leaf         [nodeBytes - nodeHeaderBytes]byte
+	leafBytes    int
 	postingCount int
 	branches     [][]byte
 	// last is the last posting of the tree. base is the same, but zero at the start of a leaf.
@@ -38,7 +39,7 @@ type runWriter struct {
 func newRunWriter(output *run) *runWriter {
 	return &runWriter{
 		run: output, requests: newRequestFilterBuilder(output.maxTimestamp),
-		leaf: make([]byte, 0, nodeBytes), output: make([]byte, 0, ioChunkBytes),
+		output: make([]byte, 0, ioChunkBytes),
 	}
 }
 
@@ -49,21 +50,21 @@ func (w *runWriter) addPosting(added posting) {
 		w.run.trees[w.index].minKey = added.key
 	case added == w.last:
 		return
-	case len(w.leaf) > nodeBytes-nodeHeaderBytes-maxPostingBytes:
+	case w.leafBytes > len(w.leaf)-maxPostingBytes:
 		w.finishLeaf()
 	}
 	if w.index == indexRequest {
 		w.requests.addKey(added.key)
 	}
-	w.leaf = codec.AppendUint(w.leaf, added.key-w.base.key)
-	w.leaf = codec.AppendUint(w.leaf, encodeZigzag(int64(added.address-w.base.address)))
+	w.leafBytes += putLeafVarint(w.leaf[w.leafBytes:], added.key-w.base.key)
+	w.leafBytes += putLeafVarint(w.leaf[w.leafBytes:], encodeZigzag(int64(added.address-w.base.address)))
 	w.last, w.base = added, added
 	w.postingCount++
 }
 
 func (w *runWriter) finishLeaf() {
-	w.writeNode(0, w.postingCount, w.leaf)
-	w.leaf, w.postingCount, w.base = w.leaf[:0], 0, posting{}
+	w.writeNode(0, w.postingCount, w.leaf[:w.leafBytes])
+	w.leafBytes, w.postingCount, w.base = 0, 0, posting{}
 	w.addChild(0)
 }
 
