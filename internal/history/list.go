@@ -31,6 +31,16 @@ type Selection struct {
 	Limit int
 	// Accept reports whether record is selected, and may change what is returned of it.
 	Accept func(record *pb.TransactionRecord) bool
+	// MaxVerbatimBytes is the length up to which a body is returned as it is stored, without a call of Accept.
+	MaxVerbatimBytes int
+	// Buffer, if it is not nil, holds the listing's entries until its next use.
+	Buffer *EntryBuffer
+}
+
+// EntryBuffer is reusable memory for entries and their bodies.
+type EntryBuffer struct {
+	Entries []Entry
+	Bodies  []byte
 }
 
 // Listing is the result of List.
@@ -65,6 +75,11 @@ func (v *View) List(selection Selection) (Listing, error) {
 	}
 	state := lister{Selection: selection, reader: v.newPageReader(pageBytes), pending: make([]recordAddress, 0, min(selection.Limit, maxReadAheadCount))}
 	defer state.reader.release()
+	if buffer := selection.Buffer; buffer != nil {
+		clear(buffer.Entries)
+		state.listing.Entries, state.bodies = buffer.Entries[:0], buffer.Bodies[:0]
+		defer func() { buffer.Entries, buffer.Bodies = state.listing.Entries, state.bodies }()
+	}
 	if err = v.visitKey(selection.Index, posting{selection.Key, bound}, &state.MinTimestamp, state.addAddress); err == nil {
 		state.examinePending()
 		err = state.err
@@ -120,17 +135,21 @@ func (l *lister) examineRecord(address recordAddress) bool {
 	if entry, l.err = l.reader.readEntry(address, current); l.err != nil || entry.Timestamp < l.MinTimestamp || entry.Compare(l.Before) >= 0 {
 		return l.err == nil
 	}
+	if len(entry.Body) <= l.MaxVerbatimBytes {
+		l.addEntry(entry.Position, append(l.bodies, entry.Body...))
+		return true
+	}
 	var record *pb.TransactionRecord
 	if record, l.err = l.reader.decodeEntry(entry); l.err == nil && l.Accept(record) {
-		l.addRecord(record)
+		l.addEntry(entry.Position, AppendBody(l.bodies, record))
 	}
 	return l.err == nil
 }
 
-func (l *lister) addRecord(record *pb.TransactionRecord) {
-	start := len(l.bodies)
-	l.bodies = AppendBody(l.bodies, record)
-	added, entries := Entry{GetPosition(record), l.bodies[start:]}, l.listing.Entries
+// addEntry adds the entry at position. bodies is l.bodies followed by its body.
+func (l *lister) addEntry(position Position, bodies []byte) {
+	added, entries := Entry{position, bodies[len(l.bodies):]}, l.listing.Entries
+	l.bodies = bodies
 	index := len(entries)
 	for index > 0 && entries[index-1].Compare(added.Position) < 0 {
 		index--

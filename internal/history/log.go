@@ -20,6 +20,9 @@ import (
 // encoding of a shorter one has already removed what such a compressor would find.
 const minCompressedBytes = 1024
 
+// maxSpareBufferCount is more than the buffers that one delta fills.
+const maxSpareBufferCount = 16
+
 // Log is the history of one replica.
 //
 // Records are encoded one by one and packed into small checksummed pages, which fill segment files. A
@@ -43,7 +46,7 @@ type Log struct {
 	maintenance      *pacing.Budget
 	// viewCount is the number of open views, which is incremented under mutex. spareBuffers are in none of them.
 	viewCount       atomic.Int32
-	spareBuffers    spares[pageBuffer]
+	spareBuffers    chan *pageBuffer
 	archive         *Archive
 	archiveProgress archiveProgress
 	// confirmedSegmentCount is the number of sealed segments in the last confirmed state.
@@ -159,12 +162,14 @@ func (l *Log) replaceBuffer() *pageBuffer {
 }
 
 func (l *Log) addBuffer() *pageBuffer {
-	added := l.spareBuffers.take()
-	if added == nil {
+	var added *pageBuffer
+	select {
+	case added = <-l.spareBuffers:
+		clear(added.data)
+	default:
 		added = &pageBuffer{data: make([]byte, l.bufferPageCount*pageBytes)}
 	}
 	added.firstPage = l.tail.pageNumber
-	clear(added.data)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.buffers = append(l.buffers, added)
@@ -181,8 +186,8 @@ func (l *Log) queueCompletePages() {
 		}
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
-		if l.buffers = slices.Clone(l.buffers[1:]); l.viewCount.Load() == 0 {
-			l.spareBuffers.put(buffer)
+		if l.buffers = slices.Clone(l.buffers[1:]); l.viewCount.Load() == 0 && len(l.spareBuffers) < maxSpareBufferCount {
+			l.spareBuffers <- buffer
 		}
 		return nil
 	}})

@@ -78,6 +78,7 @@ func newLog(options Options, opened state) *Log {
 		archive:           options.Archive,
 		memtableCapacity:  cmp.Or(options.MemtablePostingCount, defaultMemtablePostingCount),
 		bufferPageCount:   min(ioChunkBytes/pageBytes, opened.pagesPerSegment),
+		spareBuffers:      make(chan *pageBuffer, maxSpareBufferCount),
 		memtable:          new(memtable),
 		maxLateness:       opened.maxLateness,
 		queuedPageCount:   opened.pageCount,

@@ -16,6 +16,9 @@ import (
 // maxScanBytes bounds the stored records that one request scans.
 const maxScanBytes = 16 << 20
 
+// maxUntrimmedBytes is the length up to which sending a whole record costs less than trimming it.
+const maxUntrimmedBytes = 256
+
 // Source is the state of a shard at the instant when a query's barrier was met.
 type Source struct {
 	Shard          command.ShardID
@@ -30,23 +33,18 @@ type Source struct {
 	// Rows is set only for command.BarrierCheckpoint. All fields are then as of that checkpoint.
 	Rows rows.Reader
 
-	scanned *scanBuffer
+	// buffer holds the entries of a scan or a listing until the reply is encoded.
+	buffer *history.EntryBuffer
 }
 
-// scanBuffer holds the entries of one scan until its reply is encoded.
-type scanBuffer struct {
-	entries []history.Entry
-	bodies  []byte
-}
-
-var scanBufferPool = sync.Pool{New: func() any { return new(scanBuffer) }}
+var entryBufferPool = sync.Pool{New: func() any { return new(history.EntryBuffer) }}
 
 // Execute runs the payload of a command.TypeQuery command and returns the payload of its reply. It
 // blocks on file I/O.
 func Execute(source Source, payload []byte) []byte {
 	reply := shardReply{slots: source.Slots, clock: source.Clock, closedTimestamp: source.ClosedTimestamp}
-	source.scanned = scanBufferPool.Get().(*scanBuffer)
-	defer scanBufferPool.Put(source.scanned)
+	source.buffer = entryBufferPool.Get().(*history.EntryBuffer)
+	defer entryBufferPool.Put(source.buffer)
 	request, err := decodeShardRequest(payload)
 	if err == nil {
 		err = source.runOperation(&request, &reply)
@@ -112,8 +110,8 @@ func (s *Source) scanEntries(request *shardRequest, reply *shardReply) error {
 // collectEntries puts the selected entries whose timestamps are above after and at most through in
 // reply, in ascending order.
 func (s *Source) collectEntries(after, through int64, reply *shardReply, isSelected func(history.Entry) bool) error {
-	clear(s.scanned.entries)
-	entries, bodies := s.scanned.entries[:0], s.scanned.bodies[:0]
+	clear(s.buffer.Entries)
+	entries, bodies := s.buffer.Entries[:0], s.buffer.Bodies[:0]
 	err := s.History.Scan(after, through, func(entry history.Entry) error {
 		if isSelected(entry) {
 			bodies = append(bodies, entry.Body...)
@@ -122,7 +120,7 @@ func (s *Source) collectEntries(after, through int64, reply *shardReply, isSelec
 		}
 		return nil
 	})
-	*s.scanned, reply.entries = scanBuffer{entries, bodies}, entries
+	s.buffer.Entries, s.buffer.Bodies, reply.entries = entries, bodies, entries
 	slices.SortFunc(reply.entries, func(left, right history.Entry) int { return left.Compare(right.Position) })
 	return err
 }
@@ -133,16 +131,20 @@ func (s *Source) listRecords(request *shardRequest, reply *shardReply) error {
 		return fmt.Errorf("query operation %d is unknown", request.operation)
 	}
 	selection := history.Selection{
-		Index: index, Key: request.key, Before: request.before, MinTimestamp: request.minTimestamp, Limit: request.limit,
+		Index: index, Key: request.key, Before: request.before, MinTimestamp: request.minTimestamp, Limit: request.limit, Buffer: s.buffer,
 		Accept: func(record *pb.TransactionRecord) bool {
 			return (request.kind == "" || record.Kind == request.kind) && accept(record)
 		},
+	}
+	if request.operation == operationListAccount && request.kind == "" {
+		// Every record in the index of an account has something for it.
+		selection.MaxVerbatimBytes = maxUntrimmedBytes
 	}
 	listing, err := s.History.List(selection)
 	if err == nil && request.operation == operationListItem && listing.Next == nil && s.Slots.Contains(command.ItemSlot(request.key)) {
 		// An import precedes all other records of its items.
 		var imports history.Listing
-		selection.Index, selection.Key, selection.Limit = history.IndexImport, history.GetImportKey(request.key), 1
+		selection.Index, selection.Key, selection.Limit, selection.Buffer = history.IndexImport, history.GetImportKey(request.key), 1, nil
 		imports, err = s.History.List(selection)
 		listing.Entries = append(listing.Entries, imports.Entries...)
 	}

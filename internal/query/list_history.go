@@ -34,6 +34,9 @@ func (s *Service) listHistory(ctx context.Context, request *pb.ListHistory, resp
 		return s.listRelated(ctx, list, response)
 	}
 	reply, records, err := s.queryRecords(ctx, to, list)
+	if request.Account != 0 {
+		records = slices.DeleteFunc(records, func(record *pb.TransactionRecord) bool { return !trimToAccount(record, request.Account) })
+	}
 	if err == nil {
 		response.Timestamp, response.History = reply.clock, &pb.HistoryPage{Records: records, Next: exportPosition(reply.next)}
 	}

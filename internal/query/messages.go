@@ -19,7 +19,8 @@ const (
 	operationGetClock operation = iota + 1
 	// operationFindRequest uses key (the actor) and requestID.
 	operationFindRequest
-	// The list operations use key, before, minTimestamp, limit and kind.
+	// The list operations use key, before, minTimestamp, limit and kind. The caller of operationListAccount
+	// applies trimToAccount, which the shard omits for short records.
 	operationListAccount
 	operationListBook
 	operationListRelated
