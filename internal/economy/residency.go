@@ -15,12 +15,18 @@ const (
 	// the previous call, so that eviction keeps up with any load rate.
 	baseTrimCount    = 256
 	trimCountPerLoad = 4
+	// An account with a lease is evicted only if memory is over the limit by more than this fraction of it.
+	leasedExcessDivisor = 16
+	// Below that, Trim skips up to baseSkipCount such accounts, and skipCountPerLoad more for each load.
+	baseSkipCount    = 4
+	skipCountPerLoad = 32
 )
 
 // residency decides which accounts to evict. Every resident account is in exactly one of its queues.
 //
 // An account that is used once, by an import, a deposit or a read, is evicted as soon as possible,
 // whatever the limit, so that such accounts neither fill the memory nor displace the players.
+// Accounts with a lease go last: a pass over the queue can take less time than a player's next action.
 type residency struct {
 	limitBytes int64
 	// probation holds the latest loads, oldest first.
@@ -118,7 +124,7 @@ func (e *Economy) SetMemoryLimit(limitBytes int64) { e.residency.limitBytes = li
 // Dirty ones stay until a checkpoint has stored them.
 func (e *Economy) Trim() {
 	queues := &e.residency
-	budget := baseTrimCount + trimCountPerLoad*queues.loadCount
+	budget, skipBudget := baseTrimCount+trimCountPerLoad*queues.loadCount, baseSkipCount+skipCountPerLoad*queues.loadCount
 	queues.loadCount = 0
 	for len(queues.probation) > maxProbationCount {
 		e.endProbation(e.popAccount(&queues.probation))
@@ -126,13 +132,24 @@ func (e *Economy) Trim() {
 	for ; budget > 0 && len(queues.unwritten) > 0 && !e.isAwaitingCheckpoint(e.accounts.getState(queues.unwritten[0])); budget-- {
 		e.endProbation(e.popAccount(&queues.unwritten))
 	}
-	for ; budget > 0 && e.needsEviction(); budget-- {
-		if len(queues.probation) > 0 {
+	for ; budget > 0 && skipBudget > 0 && e.needsEviction(); budget-- {
+		switch {
+		case len(queues.probation) > 0:
 			e.endProbation(e.popAccount(&queues.probation))
-		} else if len(queues.active) > 0 {
+		case len(queues.active) == 0:
+			return
+		case e.isKeptForLease(e.accounts.getState(queues.active[0])):
+			queues.active.push(e.popAccount(&queues.active))
+			budget, skipBudget = budget+1, skipBudget-1
+		default:
 			budget -= e.examineActiveAccount(e.popAccount(&queues.active))
 		}
 	}
+}
+
+func (e *Economy) isKeptForLease(resident *accountState) bool {
+	limitBytes := e.residency.limitBytes
+	return resident.session.Location != 0 && e.getResidentBytes() <= limitBytes+limitBytes/leasedExcessDivisor
 }
 
 func isActive(resident *accountState) bool {

@@ -118,6 +118,39 @@ func TestImportedAccountsAreEvictedOnceStored(t *testing.T) {
 	}
 }
 
+func TestAccountsWithALeaseAreEvictedLast(t *testing.T) {
+	const pairCount = 100
+	s := newTestShard(t, allSlots)
+	for index := range uint64(pairCount) {
+		s.mustRun(newCheckout(bob+2*index, firstSession, 0))
+		s.mint(bob+2*index+1, 0)
+		s.mustRead(newInventoryRead(bob+2*index+1, 0, 10))
+	}
+	s.checkpoint()
+	trimTo := func(limitBytes int64) (leasedCount int) {
+		t.Helper()
+		s.SetMemoryLimit(limitBytes)
+		for range 4 * pairCount {
+			s.Trim()
+		}
+		if usage := s.Usage(); usage.AccountCount >= 2*pairCount || usage.ResidentBytes > limitBytes+limitBytes/leasedExcessDivisor {
+			t.Fatalf("usage %+v, expected evictions down to about %d resident bytes", usage, limitBytes)
+		}
+		for index := range uint64(pairCount) {
+			if s.accounts.get(bob+2*index) != nil {
+				leasedCount++
+			}
+		}
+		return leasedCount
+	}
+	if leasedCount := trimTo(s.Usage().ResidentBytes * 95 / 100); leasedCount != pairCount {
+		t.Errorf("%d accounts with a lease are resident, expected all %d", leasedCount, pairCount)
+	}
+	if leasedCount := trimTo(s.Usage().ResidentBytes / 4); leasedCount == pairCount {
+		t.Error("no account with a lease was evicted at a quarter of the memory")
+	}
+}
+
 func TestPrefetchAvoidsTheReadOfAnAccount(t *testing.T) {
 	s := newTestShard(t, allSlots)
 	s.mint(alice, 0)
