@@ -75,23 +75,31 @@ func (g *group) noteCheckpoint(index uint64) {
 }
 
 // scheduleCheckpoints starts the checkpoints that are due, oldest first, a few at a time. A group that
-// keeps the log at half its maximum size is due too, however idle it is.
+// keeps the log at half its maximum size is due too, however idle it is. A checkpoint that is due only by time
+// waits, for up to half an interval, until three quarters of the mean spacing have passed since the node's last one.
 func (h *Host) scheduleCheckpoints() {
 	var due []*group
-	busyCount, stats := 0, h.log.Stats()
+	var earliest *group
+	var lastStartTime time.Duration
+	busyCount, stats, interval := 0, h.log.Stats(), h.tuning.CheckpointInterval
 	pinningSegment := stats.LastSegment - min(stats.LastSegment, uint64(h.tuning.MaxLogBytes/2/h.tuning.SegmentBytes))
 	for _, g := range h.groups {
 		g.startRequestedCheckpoint()
-		if g.checkpoints.isBusy {
+		if lastStartTime = max(lastStartTime, g.checkpoints.lastTime); g.checkpoints.isBusy {
 			busyCount++
 		}
 		if !g.canStartCheckpoint() || g.dispatched.index <= max(g.checkpointIndex, g.initial.index) {
 			continue
 		}
 		pinsLog := g.getSegmentAfter(g.checkpointIndex) < pinningSegment
-		if pinsLog || g.checkpoints.remainingBytes <= 0 || h.now >= g.checkpoints.dueTime {
+		if pinsLog || g.checkpoints.remainingBytes <= 0 || h.now >= g.checkpoints.dueTime+interval/2 {
 			due = append(due, g)
+		} else if h.now >= g.checkpoints.dueTime && (earliest == nil || g.checkpoints.dueTime < earliest.checkpoints.dueTime) {
+			earliest = g
 		}
+	}
+	if earliest != nil && len(due) == 0 && h.now-lastStartTime >= interval*3/4/time.Duration(len(h.groups)) {
+		due = append(due, earliest)
 	}
 	slices.SortStableFunc(due, func(first, second *group) int {
 		return cmp.Compare(first.checkpoints.lastTime, second.checkpoints.lastTime)

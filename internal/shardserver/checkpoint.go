@@ -172,9 +172,11 @@ func (s *Server) limitMemory() {
 	residentBytes, dirtyBytes, checkpointBytes := s.shard.GetMemoryUsage()
 	limitBytes := s.memoryLoan.updateLimit(residentBytes, s.memoryLimitBytes)
 	s.shard.SetMemoryLimit(limitBytes)
-	isOverLimit := dirtyBytes+checkpointBytes > limitBytes
+	// The sum counts a row twice if it has changed again during its checkpoint, as most of the players' rows do.
+	pinnedBytes := min(dirtyBytes+checkpointBytes, residentBytes/16*15)
+	isOverLimit := pinnedBytes > limitBytes
 	// The node's followers stand in for those of this shard, whose memory a leader does not see.
-	isNodeOverLimit := s.memoryLoan.updatePinnedBytes(dirtyBytes+checkpointBytes, s.memoryLimitBytes)
+	isNodeOverLimit := s.memoryLoan.updatePinnedBytes(pinnedBytes, s.memoryLimitBytes)
 	s.intake.holdsBulk.Store(isOverLimit || isNodeOverLimit)
 	if active := s.checkpoints.active; isOverLimit && active != nil && s.leadership == 0 {
 		// A follower cannot hold back its input, and with a backlog its checkpoint gets only one step for each batch.
@@ -182,7 +184,7 @@ func (s *Server) limitMemory() {
 			s.writeCheckpointStep(active)
 		}
 	}
-	if dirtyBytes > limitBytes/8*7 && !s.checkpoints.isRequested && s.checkpoints.active == nil {
+	if dirtyBytes > limitBytes/16*15 && !s.checkpoints.isRequested && s.checkpoints.active == nil {
 		s.checkpoints.isRequested = true
 		s.group.RequestCheckpoint()
 	}
