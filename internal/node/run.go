@@ -35,7 +35,7 @@ import (
 const (
 	lockFileName = "lock"
 	// maintenanceCoreFraction is the share of the cores for merges and compactions that have no backlog.
-	maintenanceCoreFraction  = 1.0 / 16
+	maintenanceCoreFraction  = 1.0 / 32
 	profileReadHeaderTimeout = 10 * time.Second
 )
 
@@ -190,10 +190,12 @@ func (p *process) openCore() (err error) {
 	budget.configureCollector()
 	maintenance := pacing.NewBudget(p.runtime, float64(runtime.GOMAXPROCS(0))*maintenanceCoreFraction)
 	historyOptions := history.Options{Maintenance: maintenance, Cache: history.NewCache(budget.historyCacheBytes), Archive: p.archive, SegmentBytes: p.config.Archive.SegmentBytes}
+	files := pacing.NewDeletionFS()
+	go files.ReleaseFiles()
 	options := CoreOptions{
 		NodeID: platform.NodeID(p.identity.Node), Location: p.location, Topology: topology.State{Topology: p.identity.Topology},
-		Runtime: p.runtime, Network: p.transport, FS: vfs.Default, Directory: p.config.DataDirectory, Logger: p.logger,
-		MachineFS:        diskwait.NewFS(vfs.Default, p.waitForDiskSpace),
+		Runtime: p.runtime, Network: p.transport, FS: files, Directory: p.config.DataDirectory, Logger: p.logger,
+		MachineFS:        diskwait.NewFS(files, p.waitForDiskSpace),
 		ResidentBytes:    budget.residentBytes,
 		Shards:           shardserver.Options{Cache: store.NewCache(budget.storeCacheBytes), History: historyOptions},
 		ReplicaTuning:    replica.Tuning{CatchUpCount: (runtime.GOMAXPROCS(0) + 1) / 2},

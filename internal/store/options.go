@@ -23,8 +23,6 @@ const (
 	bloomBitsPerKey       = 10
 	// bytesPerSync spreads the write-back of a table, which would otherwise delay the WAL's fsync.
 	bytesPerSync = 1 << 20
-	// deletedBytesPerSecond spreads the deletions after a compaction, whose discards would delay the WAL likewise.
-	deletedBytesPerSecond = 64 << 20
 	// The memtable is never written.
 	memtableBytes = 64 << 10
 	maxOpenFiles  = 256
@@ -74,9 +72,6 @@ func makePebbleOptions(options Options) *pebble.Options {
 	}
 	result.DisableAutomaticCompactions = options.Deterministic
 	result.DisableTableStats = options.Deterministic
-	if options.Maintenance != nil {
-		result.TargetByteDeletionRate = deletedBytesPerSecond
-	}
 	if options.Cache != nil {
 		result.Cache = options.Cache.blocks
 	}
