@@ -91,6 +91,7 @@ func (s *Shard) renewSession(c *command.Command, waiter Waiter) {
 		s.respondWithError(waiter, s.clock.Value(), newRevokedError(c.Actor, c.Session.Incarnation))
 		return
 	}
+	s.observeRenewal(state)
 	state.expiryMs = s.elapsedMs + state.timeoutMs
 	if waiter != 0 {
 		s.respond(waiter, s.describeSession(c.Actor, state.opened, state))
@@ -206,10 +207,6 @@ func (s *Shard) checkSessions() {
 		}
 		s.awaitConfirmations(location, state, 0)
 	}
-}
-
-func (s *Shard) hasExpired(state *session) bool {
-	return state.isLive(state.opened) && s.elapsedMs >= state.expiryMs
 }
 
 // RevokeAllSessions ends every session, in a shard that was restored from a backup. It fences the sessions

@@ -106,6 +106,7 @@ type Shard struct {
 	awaitsSettlements bool
 	split             *Split
 	sessions          map[uint64]*session
+	sessionGrace      sessionGrace
 	fences            []pendingFence
 
 	// economyWritten is true once the checkpoint in progress holds all of the economy.

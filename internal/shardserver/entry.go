@@ -39,6 +39,8 @@ const (
 	inputSeal
 	// inputCheckpoint makes every replica take a checkpoint soon. Its number is unused.
 	inputCheckpoint
+	// inputGraceTick replaces inputTick while renewals of sessions are delayed.
+	inputGraceTick
 )
 
 func appendEntryHeader(entry []byte, leadership replica.Leadership, wallTime int64) []byte {
@@ -157,6 +159,9 @@ func (s *Server) applyInput(kind inputType, reader *codec.Reader, waiter shard.W
 	case inputTick:
 		s.ticks.inFlight = false
 		s.shard.ApplyTick(reader.Uint())
+	case inputGraceTick:
+		s.ticks.inFlight = false
+		s.shard.ApplyGraceTick(reader.Uint())
 	case inputElection:
 		reader.Uint()
 		s.shard.ApplyElection()

@@ -39,7 +39,11 @@ func (s *Server) runTick() {
 	now := s.options.Runtime.MonotonicTime()
 	if elapsed := now - s.ticks.lastTime; !s.ticks.inFlight && (elapsed >= idleTickInterval || s.shard.IsBusy()) {
 		s.ticks = tickState{lastTime: now, inFlight: true}
-		s.intake.addControlInput(inputTick, uint64(min(elapsed, idleTickInterval).Milliseconds()))
+		kind := inputTick
+		if s.shard.AreRenewalsDelayed() {
+			kind = inputGraceTick
+		}
+		s.intake.addControlInput(kind, uint64(min(elapsed, idleTickInterval).Milliseconds()))
 	}
 	s.transmitter.Tick(now)
 	s.retryAllParkedReads()

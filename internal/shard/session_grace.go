@@ -1,0 +1,62 @@
+package shard
+
+const (
+	// Renewals count as delayed while more than 1/overdueSessionDivisor of the live sessions, and at least
+	// minOverdueSessionCount, are overdue, and for lateRenewalGraceMs after the renewal of an overdue one.
+	overdueSessionDivisor  = 4
+	minOverdueSessionCount = 4
+	lateRenewalGraceMs     = 5000
+	// A session outlives its timeout by at most maxGraceFactor timeouts, and by at most maxGraceMs.
+	maxGraceFactor = 5
+	maxGraceMs     = 60_000
+)
+
+// sessionGrace postpones expiries while live instances cannot reach the shard (journal/sessions.md).
+//
+// A shard can have a leader while its clients are still reconnecting, or are cut off from the cluster. It cannot
+// tell one such instance from a dead one, but it sees the pattern: many sessions are overdue together, and then
+// overdue ones are renewed. The leader then logs ticks for ApplyGraceTick. Neither field is replicated state.
+type sessionGrace struct {
+	// endMs is the value of Shard.elapsedMs until which the latest late renewal counts.
+	endMs uint64
+	// isApplying is true during ApplyGraceTick.
+	isApplying bool
+}
+
+// isOverdue reports whether half of the timeout of state has passed, in which an instance renews twice.
+func (s *Shard) isOverdue(state *session) bool { return s.elapsedMs+state.timeoutMs/2 > state.expiryMs }
+
+// observeRenewal precedes the renewal of state.
+func (s *Shard) observeRenewal(state *session) {
+	if s.isOverdue(state) {
+		s.sessionGrace.endMs = s.elapsedMs + lateRenewalGraceMs
+	}
+}
+
+// AreRenewalsDelayed reports whether the leader's next tick should be one for ApplyGraceTick.
+func (s *Shard) AreRenewalsDelayed() bool {
+	liveCount, overdueCount := 0, 0
+	for _, state := range s.sessions {
+		if state.isLive(state.opened) {
+			if liveCount++; s.isOverdue(state) {
+				overdueCount++
+			}
+		}
+	}
+	return s.elapsedMs < s.sessionGrace.endMs || overdueCount >= minOverdueSessionCount && overdueCount*overdueSessionDivisor > liveCount
+}
+
+// ApplyGraceTick is ApplyTick, except that a session expires only once it has also used up its grace period.
+func (s *Shard) ApplyGraceTick(elapsedMs uint64) {
+	s.sessionGrace.isApplying = true
+	s.ApplyTick(elapsedMs)
+	s.sessionGrace.isApplying = false
+}
+
+func (s *Shard) hasExpired(state *session) bool {
+	expiryMs := state.expiryMs
+	if s.sessionGrace.isApplying {
+		expiryMs += min(maxGraceFactor*state.timeoutMs, maxGraceMs)
+	}
+	return state.isLive(state.opened) && s.elapsedMs >= expiryMs
+}
