@@ -11,11 +11,14 @@ import (
 )
 
 const (
-	// dialStagger is how long a dial runs alone before the next address is tried beside it. A paused
-	// node still accepts TCP connections, so only a timeout reveals it.
-	dialStagger       = 250 * time.Millisecond
+	// The stagger is how long a dial runs before the next address is tried beside it. A paused node still accepts
+	// TCP connections, so only a timeout reveals it. A node is just as slow when thousands of clients reconnect, and
+	// each further handshake then slows them all. So the stagger doubles with each overlapping dial, and starts at
+	// outageDialStagger if another node has failed too (journal/sessions.md).
+	minDialStagger    = 250 * time.Millisecond
+	outageDialStagger = 2 * time.Second
 	minReconnectDelay = 20 * time.Millisecond
-	maxReconnectDelay = 500 * time.Millisecond
+	maxReconnectDelay = time.Second
 	// preferredProbeDelay is the least time between attempts to return to the preferred address.
 	preferredProbeDelay = 10 * time.Second
 )
@@ -143,7 +146,11 @@ func (c *Client) setConnectError(err error) {
 
 func (c *Client) startConnecting(addresses []string) {
 	if c.cancelDial == nil && !c.isClosed {
-		go c.runConnector(c.startDialRound(), addresses)
+		stagger := minDialStagger
+		if c.recentSuspicionCount > 1 {
+			stagger = outageDialStagger
+		}
+		go c.runConnector(c.startDialRound(), addresses, stagger)
 	}
 }
 
@@ -153,9 +160,9 @@ func (c *Client) startDialRound() (ctx context.Context) {
 }
 
 // runConnector dials until the client has a link, be it the old one.
-func (c *Client) runConnector(ctx context.Context, addresses []string) {
+func (c *Client) runConnector(ctx context.Context, addresses []string, stagger time.Duration) {
 	for delay := minReconnectDelay; ; delay = min(2*delay, maxReconnectDelay) {
-		dialed, err := c.dialAnyAddress(ctx, addresses)
+		dialed, err := c.dialAnyAddress(ctx, addresses, stagger)
 		if ctx = c.finishDialRound(dialed, err); ctx == nil {
 			return
 		}
@@ -166,7 +173,7 @@ func (c *Client) runConnector(ctx context.Context, addresses []string) {
 		case <-time.After(addJitter(delay)):
 		case <-ctx.Done():
 		}
-		addresses = c.addresses
+		addresses, stagger = c.addresses, outageDialStagger
 	}
 }
 
@@ -179,6 +186,7 @@ func (c *Client) finishDialRound(dialed *link, err error) context.Context {
 	switch {
 	case err != nil && c.link == nil && !c.isClosed:
 		c.setConnectError(err)
+		c.recordOutage(c.getElapsedTime())
 		return c.startDialRound()
 	case err != nil:
 	case c.isClosed || c.link != nil && c.suspicion == suspicionNone:
@@ -191,7 +199,7 @@ func (c *Client) finishDialRound(dialed *link, err error) context.Context {
 
 // dialAnyAddress tries addresses in order, overlapping slow dials, and returns the first link. Its error
 // is a credential error only if a node of the cluster refused the token or no node passed verification.
-func (c *Client) dialAnyAddress(ctx context.Context, addresses []string) (*link, error) {
+func (c *Client) dialAnyAddress(ctx context.Context, addresses []string, stagger time.Duration) (*link, error) {
 	type dialResult struct {
 		link *link
 		err  error
@@ -200,10 +208,10 @@ func (c *Client) dialAnyAddress(ctx context.Context, addresses []string) (*link,
 	defer close(returned)
 	var lastErr error
 	for runningCount := 0; runningCount > 0 || len(addresses) > 0; {
-		var stagger <-chan time.Time
+		var staggerEnd <-chan time.Time
 		if len(addresses) > 0 {
 			address := addresses[0]
-			addresses, runningCount, stagger = addresses[1:], runningCount+1, time.After(dialStagger)
+			addresses, runningCount, staggerEnd = addresses[1:], runningCount+1, time.After(stagger)
 			go func() {
 				dialed, err := c.dialLink(ctx, address)
 				select {
@@ -223,7 +231,8 @@ func (c *Client) dialAnyAddress(ctx context.Context, addresses []string) (*link,
 			if runningCount--; lastErr == nil || !isCredentialError(result.err) {
 				lastErr = result.err
 			}
-		case <-stagger:
+		case <-staggerEnd:
+			stagger *= 2
 		}
 	}
 	return nil, lastErr

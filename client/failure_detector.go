@@ -12,8 +12,9 @@ const (
 	// unreachableFactor multiplies it to give the time for which a node may only report unreachable shards.
 	unreachableFactor = 3
 	// The timeouts double with each recent suspicion, up to maxSuspicionShift times.
-	maxSuspicionShift   = 4
-	suspicionResetDelay = 5 * time.Second
+	maxSuspicionShift    = 4
+	outageSuspicionShift = 3
+	suspicionResetDelay  = 5 * time.Second
 )
 
 type suspicion uint8
@@ -63,6 +64,12 @@ func (c *Client) recordLiveness(now time.Duration) {
 	if c.suspicion == suspicionSilent {
 		c.clearSuspicion()
 	}
+}
+
+// recordOutage notes that no node accepted a connection. All of them will be slow when they return, so the
+// timeouts start as after outageSuspicionShift suspicions.
+func (c *Client) recordOutage(now time.Duration) {
+	c.suspicionTime, c.recentSuspicionCount = now, outageSuspicionShift
 }
 
 func (c *Client) clearSuspicion() {

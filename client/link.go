@@ -17,6 +17,8 @@ import (
 )
 
 const (
+	// connectTimeout allows one retransmission, and keeps a machine without power from prolonging a round of dials.
+	connectTimeout   = 1500 * time.Millisecond
 	handshakeTimeout = 5 * time.Second
 	// defaultAttemptTimeout is the gateway's timeout for a request without timeout_ms.
 	defaultAttemptTimeout = 5 * time.Second
@@ -67,7 +69,7 @@ func (c *Client) dialLink(ctx context.Context, address string) (*link, error) {
 }
 
 func (c *Client) openFramedStream(dialed *link) error {
-	socket, err := (&net.Dialer{}).DialContext(dialed.lifetime, "tcp", dialed.address)
+	socket, err := (&net.Dialer{Timeout: connectTimeout}).DialContext(dialed.lifetime, "tcp", dialed.address)
 	if err != nil {
 		return err
 	}
