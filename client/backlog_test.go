@@ -1,64 +1,55 @@
 package client
 
 import (
+	"slices"
 	"testing"
 	"time"
 )
 
-const testGrowthPerSecond = 100
-
-// newTestBacklog returns the backlog of an outage that ends at endTime, with ample tokens.
-func newTestBacklog(endTime time.Duration) *retryBacklog {
-	backlog := &retryBacklog{budget: retryBudget{tokens: 1e6, capacity: 1e6}}
-	for now := time.Duration(0); now < endTime; now += time.Second / testGrowthPerSecond {
-		backlog.addRetry(retryEntry{time: now}, now, now)
-		backlog.observeAttempt(now, 0, true)
+// admitRetries returns the calls that backlog admits at now.
+func admitRetries(backlog *retryBacklog, now time.Duration) (admitted []*call) {
+	for next := new(call); backlog.admitRetry(now, next) == 0; next = new(call) {
+		admitted = append(admitted, next)
 	}
-	return backlog
+	return admitted
 }
 
-// countAdmittedRetries returns the number of retries that backlog admits in the second after startTime.
-func countAdmittedRetries(backlog *retryBacklog, startTime time.Duration) (retryCount int) {
-	for now := startTime; now < startTime+time.Second; {
-		delay := backlog.admitRetry(now)
-		if now += delay; delay == 0 {
-			retryCount++
-		}
+func TestBacklogWindowFollowsItsSize(t *testing.T) {
+	const waitingCount = 100 * backlogWindowDivisor
+	backlog := &retryBacklog{retries: make(retryHeap, waitingCount), budget: retryBudget{tokens: 1e6, capacity: 1e6}}
+	admitted := admitRetries(backlog, 0)
+	if len(admitted) != 100+minBacklogWindow {
+		t.Fatalf("%d retries in flight, expected %d", len(admitted), 100+minBacklogWindow)
 	}
-	return retryCount
-}
-
-func TestBacklogRateFollowsMajorityOfRetries(t *testing.T) {
-	now := 10 * time.Second
-	backlog := newTestBacklog(now)
-	for _, phase := range []struct {
-		name                     string
-		windowCount, slowPercent int
-		minCount, maxCount       int
-	}{
-		{name: "outage", minCount: 25, maxCount: 28},
-		{name: "slow minority", windowCount: 10, slowPercent: 40, minCount: 900, maxCount: 1150},
-		{name: "slow majority", windowCount: 30, slowPercent: 60, minCount: 25, maxCount: 28},
-	} {
-		for index := range 100 * phase.windowCount {
-			latency := slowAttemptLatency
-			if index%10 < phase.slowPercent/10 {
-				latency++
-			}
-			backlog.observeAttempt(now, latency, false)
-			now += drainWindow / 100
-		}
-		if retryCount := countAdmittedRetries(backlog, now); retryCount < phase.minCount || retryCount > phase.maxCount {
-			t.Errorf("%s: %d retries a second, expected %d to %d", phase.name, retryCount, phase.minCount, phase.maxCount)
-		}
-		now += time.Second
+	backlog.endAttempt(admitted[0])
+	backlog.endAttempt(admitted[0])
+	if retryCount := len(admitRetries(backlog, 0)); retryCount != 1 {
+		t.Errorf("%d retries after the end of one attempt, expected 1", retryCount)
 	}
 }
 
 func TestBacklogRetryNeedsToken(t *testing.T) {
-	backlog := newTestBacklog(10 * time.Second)
-	backlog.budget = retryBudget{refillTime: time.Minute}
-	if retryCount := countAdmittedRetries(backlog, time.Minute); retryCount > retryTokensPerSecond {
-		t.Errorf("%d retries a second with an empty budget, expected at most %d", retryCount, retryTokensPerSecond)
+	if retryCount := len(admitRetries(&retryBacklog{}, time.Second)); retryCount != retryTokensPerSecond {
+		t.Errorf("%d retries in a second with an empty budget, expected %d", retryCount, retryTokensPerSecond)
+	}
+}
+
+func TestNewLinkCarriesRenewalFirstAndDefersOldCalls(t *testing.T) {
+	const now = 10 * time.Second
+	c := &Client{}
+	addCall := func(kind callKind, state callState, submitTime time.Duration) (tag uint64) {
+		added := c.table.addCall(1)
+		added.kind, added.isRenewal, added.state, added.submitTime, added.deadline = kind, kind == kindSession, state, submitTime, time.Minute
+		if state == stateQueued {
+			c.queueCall(added)
+		}
+		return added.tag
+	}
+	addCall(kindNewAction, stateSent, 0)
+	addCall(kindRead, stateQueued, time.Second)
+	recentTag := addCall(kindNewAction, stateQueued, now)
+	expected := []uint64{addCall(kindSession, stateSent, 0), recentTag}
+	if c.resendCalls(now); !slices.Equal(c.sendQueue, expected) || len(c.backlog.retries) != 2 {
+		t.Errorf("send queue %v and %d calls in the backlog, expected %v and 2", c.sendQueue, len(c.backlog.retries), expected)
 	}
 }

@@ -52,18 +52,21 @@ const (
 
 // call is a request that has no result yet. Times are durations since the client's creation.
 type call struct {
-	tag          uint64
-	state        callState
-	kind         callKind
+	tag   uint64
+	state callState
+	kind  callKind
+	// isDeferred is set while an attempt from the backlog is queued or sent.
+	isDeferred   bool
+	isRenewal    bool
 	lastCode     meridianv1.Code
 	attemptCount int
 	deadline     time.Duration
-	sendTime     time.Duration
+	submitTime   time.Duration
 	callID       uint64
 	handler      Handler
 	session      *Session
 	request      []byte
-	// backlogEndTime is when the call leaves the backlog. It is 0 until the first CODE_NO_QUORUM.
+	// backlogEndTime is when the call leaves the backlog. It is 0 until the call first joins it.
 	backlogEndTime time.Duration
 	// lastResponse is the latest response with a 2xx code. It becomes the result at the deadline.
 	lastResponse []byte

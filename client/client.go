@@ -142,6 +142,7 @@ func (c *Client) submitCall(request *meridianv1.Request, handler Handler, sessio
 		timeout = time.Duration(request.TimeoutMs) * time.Millisecond
 	}
 	added.kind, added.handler, added.session, added.deadline = kind, handler, session, now+timeout
+	added.submitTime, added.isRenewal = now, request.GetRenewSession() != nil
 	added.callID = c.events.recordRequest(wallTime.UnixNano(), added.request)
 	if c.table.pendingCount == 1 {
 		c.recordProgress(now)
@@ -181,7 +182,11 @@ func (c *Client) encodeCall(request *meridianv1.Request) (*call, error) {
 
 func (c *Client) queueCall(queued *call) {
 	queued.state = stateQueued
-	c.sendQueue = append(c.sendQueue, queued.tag)
+	if queued.isRenewal {
+		c.sendQueue = slices.Insert(c.sendQueue, 0, queued.tag)
+	} else {
+		c.sendQueue = append(c.sendQueue, queued.tag)
+	}
 }
 
 // Flush sends the queued requests as one batch. It never blocks.

@@ -71,15 +71,14 @@ func (c *Client) matchResponses(source *link, batch []byte, completions []comple
 			continue
 		}
 		class := getCodeClass(failure.GetCode())
-		if answered.backlogEndTime != 0 {
-			c.backlog.observeAttempt(now, now-answered.sendTime, class == classNoResult)
-		}
+		isRetry := answered.attemptCount > 1 || answered.isDeferred
+		c.backlog.endAttempt(answered)
 		if class == classNoResult && c.scheduleRetry(answered, now, failure, responses.Bytes) {
 			continue
 		}
 		if class != classNoResult {
-			c.budget.addAnswer(answered.attemptCount)
-			c.backlog.budget.addAnswer(answered.attemptCount)
+			c.budget.addAnswer(isRetry)
+			c.backlog.budget.addAnswer(isRetry)
 		}
 		completions = append(completions, c.completeCall(answered, failure.GetCode(), responses.Bytes))
 	}
@@ -97,6 +96,7 @@ func (c *Client) completeCall(ended *call, code meridianv1.Code, response []byte
 	if ended.session != nil && getCodeClass(code) == classFenced {
 		done.session, done.fencedRequest = ended.session, bytes.Clone(ended.request)
 	}
+	c.backlog.endAttempt(ended)
 	c.table.removeCall(ended)
 	if c.table.pendingCount == 0 {
 		c.timer.Stop()

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
@@ -29,6 +30,8 @@ const (
 // dial if the suspicion ends first. Only a switch resends the pending calls.
 type failoverState struct {
 	link *link
+	// linkTime is when link last changed.
+	linkTime time.Duration
 	// cancelDial ends the current round of dials. It is nil unless runConnector is running.
 	cancelDial context.CancelFunc
 	isProbing  bool
@@ -85,14 +88,28 @@ func isCredentialError(err error) bool {
 func (c *Client) checkPreferredAddress(now time.Duration) {
 	if now >= c.preferredProbeTime && c.link.address != c.addresses[0] && !c.isProbing {
 		c.preferredProbeTime = now + addJitter(preferredProbeDelay)
-		c.isProbing = true
-		go c.probePreferredAddress()
+		c.startProbe(c.addresses[:1])
 	}
 }
 
-// probePreferredAddress requires an answer to a ping, which a node gives only once it has caught up.
-func (c *Client) probePreferredAddress() {
-	dialed, err := c.dialLink(c.lifetime, c.addresses[0])
+// tryNextNode moves the client to the next node that answers, unless its link is younger than minLinkAge.
+func (c *Client) tryNextNode(minLinkAge time.Duration) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.link != nil && c.cancelDial == nil && !c.isProbing && len(c.addresses) > 1 && c.getElapsedTime()-c.linkTime >= minLinkAge {
+		index := slices.Index(c.addresses, c.link.address)
+		c.startProbe(slices.Concat(c.addresses[index+1:], c.addresses[:index]))
+	}
+}
+
+func (c *Client) startProbe(addresses []string) {
+	c.isProbing = true
+	go c.probeAddresses(addresses)
+}
+
+// probeAddresses replaces a link that works. It requires an answer to a ping, which a node gives only once it has caught up.
+func (c *Client) probeAddresses(addresses []string) {
+	dialed, err := c.dialAnyAddress(c.lifetime, addresses, outageDialStagger)
 	if err == nil {
 		err = dialed.exchangePing(c.options.FailoverTimeout)
 	}
@@ -120,22 +137,26 @@ func (c *Client) replaceLink(next *link) {
 		c.link.wakeWriter()
 	}
 	now := c.getElapsedTime()
-	c.link, c.preferredProbeTime = next, now+addJitter(preferredProbeDelay)
-	wasPartitioned := c.suspicion == suspicionPartitioned
+	c.link, c.linkTime, c.preferredProbeTime = next, now, now+addJitter(preferredProbeDelay)
 	c.recordProgress(now)
 	c.setConnectError(nil)
 	if next == nil {
 		return
 	}
+	c.resendCalls(now)
+	go c.runLink(next)
+	c.wakeWriter()
+}
+
+// resendCalls queues the pending calls for a new link, or moves them to the backlog if they have waited for long.
+func (c *Client) resendCalls(now time.Duration) {
 	for pending := range c.table.iteratePending {
-		// Another node helps the backlog only if the previous one was cut off from the shards.
-		isDelayed := pending.lastCode == meridianv1.Code_CODE_OVERLOADED || now < pending.backlogEndTime && !wasPartitioned
-		if pending.state == stateSent || pending.state == stateAwaitingRetry && !isDelayed {
+		isWaiting := pending.state == stateAwaitingRetry && (pending.lastCode == meridianv1.Code_CODE_OVERLOADED || now < pending.backlogEndTime)
+		if c.backlog.endAttempt(pending); !isWaiting && !c.addToBacklog(pending, now, now) && pending.state != stateQueued {
 			c.queueCall(pending)
 		}
 	}
-	go c.runLink(next)
-	c.wakeWriter()
+	c.pruneSendQueue()
 }
 
 func (c *Client) setConnectError(err error) {

@@ -213,8 +213,12 @@ func (c *Client) buildBatch(target *link, batch []byte) []byte {
 		suffix := wire.AppendVarintField(storage[:0], tagField, queued.tag)
 		timeout := min(queued.deadline-now, defaultAttemptTimeout)
 		suffix = wire.AppendVarintField(suffix, requestTimeoutField, uint64(timeout.Milliseconds()+1))
-		batch = wire.AppendElement(batch, queued.request, suffix)
-		queued.state, queued.sendTime = stateSent, now
+		if queued.isDeferred {
+			batch = wire.AppendDeferredRequest(batch, queued.request, suffix)
+		} else {
+			batch = wire.AppendElement(batch, queued.request, suffix)
+		}
+		queued.state = stateSent
 		queued.attemptCount++
 	}
 	c.sendQueue = c.sendQueue[:copy(c.sendQueue, c.sendQueue[takenCount:])]

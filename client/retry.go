@@ -38,9 +38,9 @@ type retryBudget struct {
 	refillTime       time.Duration
 }
 
-func (b *retryBudget) addAnswer(attemptCount int) {
+func (b *retryBudget) addAnswer(isRetry bool) {
 	earned := 0.2
-	if attemptCount > 1 {
+	if isRetry {
 		earned = 2
 	}
 	b.tokens = min(b.capacity, b.tokens+earned)
@@ -61,11 +61,11 @@ func (b *retryBudget) takeToken(now time.Duration) bool {
 // retryLimiter limits the rate of the retries in one queue.
 type retryLimiter interface {
 	// admitRetry returns 0 and counts a retry, or returns the delay after which to call it again.
-	admitRetry(now time.Duration) (delay time.Duration)
+	admitRetry(now time.Duration, retried *call) (delay time.Duration)
 }
 
 // admitRetry implements retryLimiter.
-func (b *retryBudget) admitRetry(now time.Duration) (delay time.Duration) {
+func (b *retryBudget) admitRetry(now time.Duration, _ *call) (delay time.Duration) {
 	if b.takeToken(now) {
 		return 0
 	}
@@ -116,15 +116,9 @@ func (c *Client) scheduleRetry(refused *call, now time.Duration, failure *meridi
 	}
 	refused.state, refused.lastCode = stateAwaitingRetry, failure.Code
 	refused.lastResponse = append(refused.lastResponse[:0], response...)
-	if refused.backlogEndTime == 0 && failure.Code == meridianv1.Code_CODE_NO_QUORUM && refused.kind != kindSession {
-		refused.backlogEndTime = now + time.Duration(maxBacklogWaitFraction*float64(refused.deadline-now))
-	}
 	delay := addJitter(max(backoff, time.Duration(failure.RetryAfterMs)*time.Millisecond))
 	switch entry := (retryEntry{time: now + delay, tag: refused.tag, attemptCount: refused.attemptCount}); {
-	case entry.time < refused.backlogEndTime:
-		c.backlog.addRetry(entry, refused.sendTime, now)
-		entry.time = refused.backlogEndTime
-		heap.Push(&c.budgetedRetries, entry)
+	case c.addToBacklog(refused, now, entry.time):
 	case refused.isRetryFree():
 		heap.Push(&c.freeRetries, entry)
 	default:
@@ -195,7 +189,7 @@ func (c *Client) queueRetries(retries *retryHeap, now time.Duration, limiter ret
 			return first.time
 		}
 		if limiter != nil {
-			if delay := limiter.admitRetry(now); delay > 0 {
+			if delay := limiter.admitRetry(now, due); delay > 0 {
 				return now + delay
 			}
 		}
@@ -217,8 +211,16 @@ func (c *Client) expireCalls(now time.Duration) (completions []completion) {
 		}
 	}
 	c.expiryScanTime = max(earliestDeadline, now+time.Duration(c.table.pendingCount)*scanDelayPerCall)
-	c.sendQueue = slices.DeleteFunc(c.sendQueue, func(tag uint64) bool { return c.table.findCall(tag) == nil })
+	c.pruneSendQueue()
 	return completions
+}
+
+// pruneSendQueue removes the calls that have ended or have moved to the backlog.
+func (c *Client) pruneSendQueue() {
+	c.sendQueue = slices.DeleteFunc(c.sendQueue, func(tag uint64) bool {
+		queued := c.table.findCall(tag)
+		return queued == nil || queued.state != stateQueued
+	})
 }
 
 func (c *Client) expireCall(expired *call) completion {

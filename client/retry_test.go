@@ -21,7 +21,7 @@ func TestRetryBudgetRefillsWithTimeAndAnswers(t *testing.T) {
 		t.Errorf("%d tokens after 1 s, expected %d", tokenCount, retryTokensPerSecond)
 	}
 	for range 10 {
-		budget.addAnswer(2)
+		budget.addAnswer(true)
 	}
 	if tokenCount := countTokens(budget, time.Second); tokenCount != 20 {
 		t.Errorf("%d tokens after 10 answered retries, expected 20", tokenCount)

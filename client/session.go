@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"math/bits"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -40,6 +42,11 @@ type Session struct {
 	client  *Client
 	options SessionOptions
 	result  *meridianv1.SessionResult
+	// renewalPhase keeps instances that start or recover together from renewing, and changing nodes, together.
+	renewalPhase time.Duration
+
+	// failedRenewalCount counts the consecutive renewals without a result. Only their handler uses it.
+	failedRenewalCount uint
 
 	mutex   sync.Mutex
 	err     error
@@ -63,7 +70,7 @@ func (c *Client) OpenSession(ctx context.Context, options SessionOptions) (*Sess
 		return nil, err
 	}
 	options.Timeout = cmp.Or(time.Duration(response.GetSession().GetTimeoutMs())*time.Millisecond, options.Timeout, defaultSessionTimeout)
-	session := &Session{client: c, options: options, result: response.Session}
+	session := &Session{client: c, options: options, result: response.Session, renewalPhase: rand.N(options.Timeout)}
 	session.scheduleRenewal()
 	return session, nil
 }
@@ -140,7 +147,8 @@ func (s *Session) scheduleRenewal() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.err == nil {
-		s.renewal = time.AfterFunc(s.options.Timeout/renewalsPerTimeout, s.renewSession)
+		interval := s.options.Timeout / renewalsPerTimeout
+		s.renewal = time.AfterFunc(interval-(s.client.getElapsedTime()+s.renewalPhase)%interval, s.renewSession)
 	}
 }
 
@@ -163,8 +171,14 @@ func (s *Session) handleRenewal(result Result) {
 	case result.Outcome == OutcomeRejected:
 		s.reportRevocation(result.Err())
 	case result.Outcome == OutcomeUnknown && s.Err() == nil:
+		// A node that reaches other shards, but not this session's, is never suspected. The shard may also have no
+		// majority, so the intervals between changes of the node double.
+		if s.failedRenewalCount++; bits.OnesCount(s.failedRenewalCount) == 1 {
+			s.client.tryNextNode(s.options.Timeout / renewalsPerTimeout / 2)
+		}
 		s.renewSession()
 	default:
+		s.failedRenewalCount = 0
 		s.scheduleRenewal()
 	}
 }

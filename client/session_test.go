@@ -82,3 +82,12 @@ func TestLostLeaseIsReportedOnceBeforeTheResult(t *testing.T) {
 		t.Errorf("lost lease %v, expected account 7, epoch 4", lease)
 	}
 }
+
+func TestRenewalLeavesNodeThatCannotReachItsShard(t *testing.T) {
+	cluster := startCluster(t, 2)
+	openSession(t, cluster, client.SessionOptions{Location: 9, Timeout: 200 * time.Millisecond})
+	// The first node answers pings but no renewal, and the client never suspects it.
+	if call := cluster.Nodes[1].ReceiveCall(); call.Command.Type != command.TypeRenewSession {
+		t.Fatalf("command %+v on the second node, expected a renewal", call.Command)
+	}
+}

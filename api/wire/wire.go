@@ -30,6 +30,8 @@ const (
 
 	// batchElementKey is the protobuf key of field 1, length-delimited, in both batch messages.
 	batchElementKey = 1<<3 | byte(protowire.BytesType)
+	// DeferredRequestsField is the number of RequestBatch.deferred_requests.
+	DeferredRequestsField = 2
 )
 
 // ErrMalformed reports bytes that are not a valid encoding of the expected message.
@@ -43,6 +45,14 @@ func FormatServerName(clusterID string) string { return clusterID + ".meridian" 
 func AppendElement(batch, body, suffix []byte) []byte {
 	batch = binary.AppendUvarint(append(batch, batchElementKey), uint64(len(body)+len(suffix)))
 	return append(append(batch, body...), suffix...)
+}
+
+// AppendDeferredRequest is AppendElement for RequestBatch.deferred_requests.
+func AppendDeferredRequest(batch, body, suffix []byte) []byte {
+	keyIndex := len(batch)
+	batch = AppendElement(batch, body, suffix)
+	batch[keyIndex] = DeferredRequestsField<<3 | byte(protowire.BytesType)
+	return batch
 }
 
 // AppendVarintField appends a protobuf field of the varint wire type.

@@ -21,6 +21,9 @@ const (
 	// With maxOutputBytes, it replaces further answers by a short CODE_OVERLOADED.
 	maxOutputBytes = 64 << 20
 
+	// deferredLinger is how long the answer to a deferred request waits to share the write of the next game tick.
+	deferredLinger = 60 * time.Millisecond
+
 	tagField = 1
 )
 
@@ -41,6 +44,8 @@ type exchange struct {
 	// drained is signalled when the writer has taken output.
 	drained       chan struct{}
 	isPingPending atomic.Bool
+	// deferredBytes is the exchange's part of the deferredQueue, and is under its mutex.
+	deferredBytes int
 
 	mutex    sync.Mutex
 	requests slab[pendingRequest]
@@ -53,6 +58,7 @@ type exchange struct {
 	output, spareOutput []byte
 	lingerPolicy        lingerPolicy
 	isLingering         bool
+	hasDeferredOutput   bool
 	isFlushDue          bool
 	isInputEnded        bool
 }
@@ -77,6 +83,8 @@ type pendingBatch struct {
 	referenceCount, requestCount int32
 	// isObserved is set once lingerPolicy has the latency of the batch.
 	isObserved bool
+	// A deferred batch is slow on purpose, so it is left out of all measures of latency.
+	isDeferred bool
 }
 
 func (g *Gateway) makeExchange(ctx context.Context, writer writeScheduler, isStream bool) exchange {
@@ -93,12 +101,12 @@ func notifyChannel(channel chan struct{}) {
 	}
 }
 
-func (e *exchange) openBatch(now time.Duration) (batchIndex uint32) {
+func (e *exchange) openBatch(now time.Duration, isDeferred bool) (batchIndex uint32) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	cpucache.Prefetch(e.credential)
 	e.requests.prefetchNextElement()
-	return e.batches.addElement(pendingBatch{arrivalTime: now, referenceCount: 1})
+	return e.batches.addElement(pendingBatch{arrivalTime: now, referenceCount: 1, isDeferred: isDeferred})
 }
 
 // closeBatch ends the submission of a batch.
@@ -126,6 +134,9 @@ func (e *exchange) admitRequest(request pendingRequest) (token uint64, refusal [
 	batch := &e.batches.elements[request.batchIndex].value
 	batch.referenceCount++
 	batch.requestCount++
+	if batch.isDeferred {
+		g.limiter.deferred.inFlightCount.Add(1)
+	}
 	return uint64(e.requests.addElement(request)), nil
 }
 
@@ -150,9 +161,7 @@ func (e *exchange) DeliverReply(token uint64, status routing.Status, payload []b
 	e.requests.freeIndex(uint32(token))
 	e.usage[request.class] -= request.cost
 	e.usageChange[request.class] -= request.cost
-	if request.class == routing.ClassInteractive {
-		e.reportLoad(request, status)
-	}
+	e.reportLoad(request, status)
 	if len(e.output) >= maxOutputBytes {
 		payload = unreadOutputResponse
 	}
@@ -161,11 +170,18 @@ func (e *exchange) DeliverReply(token uint64, status routing.Status, payload []b
 }
 
 func (e *exchange) reportLoad(request pendingRequest, status routing.Status) {
+	batch, limiter := &e.batches.elements[request.batchIndex].value, &e.gateway.limiter.deferred
+	if batch.isDeferred {
+		limiter.inFlightCount.Add(-1)
+	}
+	if request.class != routing.ClassInteractive {
+		return
+	}
 	if status == routing.StatusAnswered {
 		e.load.answeredBytes += request.cost
 	}
-	if request.isAction && status != routing.StatusOverloaded {
-		e.load.observeAction(e.gateway.options.Runtime.MonotonicTime() - e.batches.elements[request.batchIndex].value.arrivalTime)
+	if request.isAction && status != routing.StatusOverloaded && !batch.isDeferred {
+		e.load.observeAction(e.gateway.options.Runtime.MonotonicTime()-batch.arrivalTime, time.Duration(limiter.lateLatency.Load()))
 	}
 }
 
@@ -193,7 +209,10 @@ func (e *exchange) appendResponse(tag uint64, response []byte) {
 // releaseBatch drops one reference to a batch, and decides when the output is written.
 func (e *exchange) releaseBatch(batchIndex uint32) {
 	batch := &e.batches.elements[batchIndex].value
-	batch.referenceCount--
+	if batch.referenceCount--; batch.isDeferred {
+		e.releaseDeferredBatch(batchIndex)
+		return
+	}
 	if !batch.isObserved && isMostlyAnswered(batch.referenceCount, batch.requestCount) {
 		batch.isObserved = true
 		e.lingerPolicy.observeBatch(e.gateway.options.Runtime.MonotonicTime() - batch.arrivalTime)
@@ -210,6 +229,17 @@ func (e *exchange) releaseBatch(batchIndex uint32) {
 	}
 }
 
+func (e *exchange) releaseDeferredBatch(batchIndex uint32) {
+	if e.batches.elements[batchIndex].value.referenceCount == 0 {
+		e.batches.freeIndex(batchIndex)
+		e.publishLoad()
+	}
+	if (len(e.output) > 0 || e.isInputEnded) && !e.hasDeferredOutput && !e.isLingering && !e.isFlushDue {
+		e.hasDeferredOutput = true
+		e.writer.ScheduleWrite(deferredLinger)
+	}
+}
+
 func (e *exchange) requestFlush() {
 	if !e.isFlushDue {
 		e.isFlushDue = true
@@ -222,7 +252,7 @@ func (e *exchange) takeOutput() (output []byte, isFinished bool) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	e.publishLoad()
-	output, e.isLingering, e.isFlushDue = e.output, false, false
+	output, e.isLingering, e.hasDeferredOutput, e.isFlushDue = e.output, false, false, false
 	e.output, e.spareOutput = e.spareOutput, wire.ResetBuffer(output)
 	if len(output) >= pauseOutputBytes {
 		notifyChannel(e.drained)

@@ -40,6 +40,7 @@ func encodeFailure(failure *meridianv1.Error) []byte {
 var (
 	connectionBudgetResponse = encodeFailure(newFailure(meridianv1.Code_CODE_OVERLOADED, "the connection has too many requests of this class in flight"))
 	nodeBudgetResponse       = encodeFailure(newFailure(meridianv1.Code_CODE_OVERLOADED, "the node has too many requests of this class in flight"))
+	deferredQueueResponse    = encodeFailure(newFailure(meridianv1.Code_CODE_OVERLOADED, "the queue of deferred requests is full"))
 	unreadOutputResponse     = encodeFailure(newFailure(meridianv1.Code_CODE_OVERLOADED, "the connection has too many unread responses"))
 	overloadedResponse       = encodeFailure(newFailure(meridianv1.Code_CODE_OVERLOADED, "the shard's queue is full"))
 	noQuorumResponse         = encodeFailure(newFailure(meridianv1.Code_CODE_NO_QUORUM, "the shard has no reachable majority"))

@@ -72,6 +72,7 @@ type Gateway struct {
 
 	usage    nodeUsage
 	limiter  *loadLimiter
+	deferred deferredQueue
 	quotas   quotaTable
 	counters counters
 }

@@ -37,29 +37,38 @@ type loadLimiter struct {
 	windowEnd atomic.Int64
 	_         [40]byte // Every request reads the fields above, and every batch writes those below.
 
-	answeredBytes, actionCount, slowActionCount, slowLatencySum atomic.Int64
+	answeredBytes, actionCount, slowActionCount, slowLatencySum, lateActionCount, latencySum atomic.Int64
 
 	mutex           sync.Mutex
 	bytesPerSecond  float64
 	slowWindowCount int
 	// slowLatency is the mean latency of the slow actions in the latest slow window.
 	slowLatency time.Duration
+
+	_        [64]byte
+	deferred deferredLimiter
 }
 
 func newLoadLimiter(maxBytes int64) *loadLimiter {
 	limiter := &loadLimiter{maxBytes: maxBytes}
 	limiter.limitBytes.Store(maxBytes)
+	limiter.deferred.initialize()
 	return limiter
 }
 
 // loadSample sums up replies to interactive requests.
 type loadSample struct {
-	answeredBytes, actionCount, slowActionCount, slowLatencySum int64
+	answeredBytes, actionCount, slowActionCount, slowLatencySum, lateActionCount, latencySum int64
 }
 
-// observeAction takes the time until any reply to an action, other than a refusal for overload.
-func (s *loadSample) observeAction(latency time.Duration) {
+// observeAction takes the time until any reply to an action, other than a refusal for overload. lateLatency is
+// that of deferredLimiter.
+func (s *loadSample) observeAction(latency, lateLatency time.Duration) {
 	s.actionCount++
+	s.latencySum += int64(latency)
+	if latency > lateLatency {
+		s.lateActionCount++
+	}
 	if latency > slowActionLatency {
 		s.slowActionCount++
 		s.slowLatencySum += int64(latency)
@@ -69,6 +78,10 @@ func (s *loadSample) observeAction(latency time.Duration) {
 func (l *loadLimiter) addSample(sample loadSample) {
 	l.answeredBytes.Add(sample.answeredBytes)
 	l.actionCount.Add(sample.actionCount)
+	l.latencySum.Add(sample.latencySum)
+	if sample.lateActionCount > 0 {
+		l.lateActionCount.Add(sample.lateActionCount)
+	}
 	if sample.slowActionCount > 0 {
 		l.slowActionCount.Add(sample.slowActionCount)
 		l.slowLatencySum.Add(sample.slowLatencySum)
@@ -91,6 +104,7 @@ func (l *loadLimiter) updateLimit(now time.Duration) {
 	l.bytesPerSecond = max(float64(l.answeredBytes.Swap(0))/duration.Seconds(), l.bytesPerSecond*math.Pow(throughputDecay, windowCount))
 	limitBytes := float64(l.limitBytes.Load())
 	actionCount, slowCount, latencySum := l.actionCount.Swap(0), l.slowActionCount.Swap(0), l.slowLatencySum.Swap(0)
+	l.deferred.closeWindow(actionCount, l.lateActionCount.Swap(0), time.Duration(l.latencySum.Swap(0)))
 	if 2*slowCount <= actionCount {
 		l.slowWindowCount, limitBytes = 0, limitBytes*math.Pow(limitIncrease, windowCount)
 	} else {

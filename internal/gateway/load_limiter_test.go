@@ -9,7 +9,7 @@ const testRequestBytes = 1 << 10
 
 func reportAnswer(limiter *loadLimiter, latency time.Duration) {
 	sample := loadSample{answeredBytes: testRequestBytes}
-	sample.observeAction(latency)
+	sample.observeAction(latency, time.Duration(limiter.deferred.lateLatency.Load()))
 	limiter.addSample(sample)
 }
 

@@ -19,24 +19,32 @@ const (
 	defaultRequestTimeout = 5 * time.Second
 	maxRequestTimeout     = time.Minute
 	// submitChunkCount requests of a large batch go to the router before the next are decoded.
-	submitChunkCount   = 256
-	batchRequestsField = 1
+	submitChunkCount = 256
 )
 
 // submission turns batches of requests into calls. It belongs to an event loop or comes from a pool, instead of
 // belonging to a connection, so that its buffers are few and stay in the CPU's cache.
 type submission struct {
 	gateway *Gateway
-	// The next four fields describe the current batch.
-	exchange     *exchange
-	batchIndex   uint32
-	arrivalTime  time.Duration
-	requestCount int64
-	decoder      requestDecoder
-	compiler     command.Compiler
+	currentBatch
+	decoder  requestDecoder
+	compiler command.Compiler
 	// payloads holds the encoded commands of calls, whose Payload fields have only their length so far.
 	payloads []byte
 	calls    []routing.Call
+	// deferredRequests is an encoded batch of deferredCount requests that are not in the node's queue yet.
+	deferredRequests []byte
+	deferredCount    int64
+}
+
+// currentBatch describes the batch that a submission is reading.
+type currentBatch struct {
+	exchange    *exchange
+	batchIndex  uint32
+	arrivalTime time.Duration
+	// queueDelay is how long a deferred batch has waited.
+	queueDelay   time.Duration
+	requestCount int64
 }
 
 var submissionPool = sync.Pool{New: func() any { return &submission{} }}
@@ -71,12 +79,15 @@ func (e *exchange) submitBatch(batch []byte) error {
 }
 
 func (s *submission) beginBatch(e *exchange) {
-	s.exchange, s.arrivalTime, s.requestCount = e, s.gateway.options.Runtime.MonotonicTime(), 0
+	s.currentBatch = currentBatch{exchange: e, arrivalTime: s.gateway.options.Runtime.MonotonicTime()}
 	s.gateway.limiter.updateLimit(s.arrivalTime)
-	s.batchIndex = e.openBatch(s.arrivalTime)
+	s.batchIndex = e.openBatch(s.arrivalTime, false)
 }
 
 func (s *submission) endBatch() {
+	if s.deferredCount > 0 {
+		s.queueDeferredRequests()
+	}
 	s.gateway.counters.requestCount.Add(s.requestCount)
 	s.exchange.closeBatch(s.batchIndex)
 	s.exchange = nil
@@ -86,11 +97,11 @@ func (s *submission) endBatch() {
 func (s *submission) addBatch(e *exchange, batch []byte, mayBlock bool) error {
 	s.beginBatch(e)
 	defer s.endBatch()
-	for requests := (wire.Scanner{Remaining: batch}); len(requests.Remaining) > 0; {
+	for index, requests := 0, (wire.Scanner{Remaining: batch}); len(requests.Remaining) > 0; index++ {
 		if len(s.calls) >= submitChunkCount {
 			s.submitCalls()
 		}
-		if s.requestCount%submitChunkCount == 0 {
+		if index%submitChunkCount == 0 {
 			if mayBlock {
 				s.submitCalls()
 				e.waitForWriter()
@@ -99,10 +110,14 @@ func (s *submission) addBatch(e *exchange, batch []byte, mayBlock bool) error {
 				return err
 			}
 		}
-		if !requests.Scan() || requests.Number != batchRequestsField || requests.Type != protowire.BytesType {
-			return fmt.Errorf("request batch, element %d: %w", s.requestCount, wire.ErrMalformed)
+		if !requests.Scan() || requests.Number > wire.DeferredRequestsField || requests.Type != protowire.BytesType {
+			return fmt.Errorf("request batch, element %d: %w", index, wire.ErrMalformed)
 		}
-		s.addEncodedRequest(requests.Bytes)
+		if requests.Number == wire.DeferredRequestsField {
+			s.deferRequest(requests.Bytes)
+		} else {
+			s.addEncodedRequest(requests.Bytes)
+		}
 	}
 	return nil
 }
@@ -148,8 +163,10 @@ func (s *submission) addRequest(request *meridianv1.Request, encodedBytes int) {
 		return
 	}
 	timeout := min(cmp.Or(time.Duration(request.TimeoutMs)*time.Millisecond, defaultRequestTimeout), maxRequestTimeout)
-	if isQuery {
-		e.gateway.queries.startQuery(queryTask{e, token, request, timeout})
+	if timeout <= s.queueDelay {
+		e.DeliverReply(token, routing.StatusDeadlineExceeded, nil)
+	} else if isQuery {
+		e.gateway.queries.startQuery(queryTask{e, token, request, timeout - s.queueDelay})
 	} else if failure = s.addCall(request, routing.Call{Class: class, Deadline: s.arrivalTime + timeout, Sink: e, Token: token}); failure != nil {
 		e.DeliverReply(token, routing.StatusAnswered, encodeFailure(failure))
 	}

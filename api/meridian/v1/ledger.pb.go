@@ -22,10 +22,13 @@ const (
 )
 
 type RequestBatch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Requests      []*Request             `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Requests []*Request             `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
+	// Requests that an outage has delayed. The node queues them, and serves them from the capacity that
+	// other requests leave. The time in that queue counts toward timeout_ms.
+	DeferredRequests []*Request `protobuf:"bytes,2,rep,name=deferred_requests,json=deferredRequests,proto3" json:"deferred_requests,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *RequestBatch) Reset() {
@@ -61,6 +64,13 @@ func (*RequestBatch) Descriptor() ([]byte, []int) {
 func (x *RequestBatch) GetRequests() []*Request {
 	if x != nil {
 		return x.Requests
+	}
+	return nil
+}
+
+func (x *RequestBatch) GetDeferredRequests() []*Request {
+	if x != nil {
+		return x.DeferredRequests
 	}
 	return nil
 }
@@ -743,9 +753,10 @@ var File_meridian_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_meridian_v1_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x18meridian/v1/ledger.proto\x12\vmeridian.v1\x1a\x18meridian/v1/action.proto\x1a\x19meridian/v1/history.proto\x1a\x16meridian/v1/read.proto\x1a\x17meridian/v1/types.proto\"@\n" +
+	"\x18meridian/v1/ledger.proto\x12\vmeridian.v1\x1a\x18meridian/v1/action.proto\x1a\x19meridian/v1/history.proto\x1a\x16meridian/v1/read.proto\x1a\x17meridian/v1/types.proto\"\x83\x01\n" +
 	"\fRequestBatch\x120\n" +
-	"\brequests\x18\x01 \x03(\v2\x14.meridian.v1.RequestR\brequests\"D\n" +
+	"\brequests\x18\x01 \x03(\v2\x14.meridian.v1.RequestR\brequests\x12A\n" +
+	"\x11deferred_requests\x18\x02 \x03(\v2\x14.meridian.v1.RequestR\x10deferredRequests\"D\n" +
 	"\rResponseBatch\x123\n" +
 	"\tresponses\x18\x01 \x03(\v2\x15.meridian.v1.ResponseR\tresponses\"\xe0\x05\n" +
 	"\aRequest\x12\x10\n" +
@@ -845,40 +856,41 @@ var file_meridian_v1_ledger_proto_goTypes = []any{
 }
 var file_meridian_v1_ledger_proto_depIdxs = []int32{
 	2,  // 0: meridian.v1.RequestBatch.requests:type_name -> meridian.v1.Request
-	3,  // 1: meridian.v1.ResponseBatch.responses:type_name -> meridian.v1.Response
-	9,  // 2: meridian.v1.Request.action:type_name -> meridian.v1.Action
-	10, // 3: meridian.v1.Request.read:type_name -> meridian.v1.Read
-	4,  // 4: meridian.v1.Request.resolve_request:type_name -> meridian.v1.ResolveRequest
-	5,  // 5: meridian.v1.Request.open_session:type_name -> meridian.v1.OpenSession
-	6,  // 6: meridian.v1.Request.renew_session:type_name -> meridian.v1.RenewSession
-	7,  // 7: meridian.v1.Request.close_session:type_name -> meridian.v1.CloseSession
-	11, // 8: meridian.v1.Request.list_orders:type_name -> meridian.v1.ListOrders
-	12, // 9: meridian.v1.Request.get_item:type_name -> meridian.v1.GetItem
-	13, // 10: meridian.v1.Request.list_history:type_name -> meridian.v1.ListHistory
-	14, // 11: meridian.v1.Request.get_transaction:type_name -> meridian.v1.GetTransaction
-	15, // 12: meridian.v1.Request.get_provenance:type_name -> meridian.v1.GetProvenance
-	16, // 13: meridian.v1.Response.error:type_name -> meridian.v1.Error
-	17, // 14: meridian.v1.Response.action:type_name -> meridian.v1.ActionResult
-	18, // 15: meridian.v1.Response.read:type_name -> meridian.v1.ReadResult
-	8,  // 16: meridian.v1.Response.session:type_name -> meridian.v1.SessionResult
-	19, // 17: meridian.v1.Response.orders:type_name -> meridian.v1.OrderList
-	20, // 18: meridian.v1.Response.item:type_name -> meridian.v1.ItemLocation
-	21, // 19: meridian.v1.Response.history:type_name -> meridian.v1.HistoryPage
-	22, // 20: meridian.v1.Response.transaction:type_name -> meridian.v1.TransactionRecord
-	23, // 21: meridian.v1.RenewSession.session:type_name -> meridian.v1.Session
-	23, // 22: meridian.v1.CloseSession.session:type_name -> meridian.v1.Session
-	23, // 23: meridian.v1.SessionResult.session:type_name -> meridian.v1.Session
-	0,  // 24: meridian.v1.Ledger.Exchange:input_type -> meridian.v1.RequestBatch
-	2,  // 25: meridian.v1.Ledger.Call:input_type -> meridian.v1.Request
-	24, // 26: meridian.v1.Ledger.Feed:input_type -> meridian.v1.FeedRequest
-	1,  // 27: meridian.v1.Ledger.Exchange:output_type -> meridian.v1.ResponseBatch
-	3,  // 28: meridian.v1.Ledger.Call:output_type -> meridian.v1.Response
-	25, // 29: meridian.v1.Ledger.Feed:output_type -> meridian.v1.FeedBatch
-	27, // [27:30] is the sub-list for method output_type
-	24, // [24:27] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	2,  // 1: meridian.v1.RequestBatch.deferred_requests:type_name -> meridian.v1.Request
+	3,  // 2: meridian.v1.ResponseBatch.responses:type_name -> meridian.v1.Response
+	9,  // 3: meridian.v1.Request.action:type_name -> meridian.v1.Action
+	10, // 4: meridian.v1.Request.read:type_name -> meridian.v1.Read
+	4,  // 5: meridian.v1.Request.resolve_request:type_name -> meridian.v1.ResolveRequest
+	5,  // 6: meridian.v1.Request.open_session:type_name -> meridian.v1.OpenSession
+	6,  // 7: meridian.v1.Request.renew_session:type_name -> meridian.v1.RenewSession
+	7,  // 8: meridian.v1.Request.close_session:type_name -> meridian.v1.CloseSession
+	11, // 9: meridian.v1.Request.list_orders:type_name -> meridian.v1.ListOrders
+	12, // 10: meridian.v1.Request.get_item:type_name -> meridian.v1.GetItem
+	13, // 11: meridian.v1.Request.list_history:type_name -> meridian.v1.ListHistory
+	14, // 12: meridian.v1.Request.get_transaction:type_name -> meridian.v1.GetTransaction
+	15, // 13: meridian.v1.Request.get_provenance:type_name -> meridian.v1.GetProvenance
+	16, // 14: meridian.v1.Response.error:type_name -> meridian.v1.Error
+	17, // 15: meridian.v1.Response.action:type_name -> meridian.v1.ActionResult
+	18, // 16: meridian.v1.Response.read:type_name -> meridian.v1.ReadResult
+	8,  // 17: meridian.v1.Response.session:type_name -> meridian.v1.SessionResult
+	19, // 18: meridian.v1.Response.orders:type_name -> meridian.v1.OrderList
+	20, // 19: meridian.v1.Response.item:type_name -> meridian.v1.ItemLocation
+	21, // 20: meridian.v1.Response.history:type_name -> meridian.v1.HistoryPage
+	22, // 21: meridian.v1.Response.transaction:type_name -> meridian.v1.TransactionRecord
+	23, // 22: meridian.v1.RenewSession.session:type_name -> meridian.v1.Session
+	23, // 23: meridian.v1.CloseSession.session:type_name -> meridian.v1.Session
+	23, // 24: meridian.v1.SessionResult.session:type_name -> meridian.v1.Session
+	0,  // 25: meridian.v1.Ledger.Exchange:input_type -> meridian.v1.RequestBatch
+	2,  // 26: meridian.v1.Ledger.Call:input_type -> meridian.v1.Request
+	24, // 27: meridian.v1.Ledger.Feed:input_type -> meridian.v1.FeedRequest
+	1,  // 28: meridian.v1.Ledger.Exchange:output_type -> meridian.v1.ResponseBatch
+	3,  // 29: meridian.v1.Ledger.Call:output_type -> meridian.v1.Response
+	25, // 30: meridian.v1.Ledger.Feed:output_type -> meridian.v1.FeedBatch
+	28, // [28:31] is the sub-list for method output_type
+	25, // [25:28] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_meridian_v1_ledger_proto_init() }

@@ -31,6 +31,13 @@ func (m *RequestBatch) CloneVT() *RequestBatch {
 		}
 		r.Requests = tmpContainer
 	}
+	if rhs := m.DeferredRequests; rhs != nil {
+		tmpContainer := make([]*Request, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.DeferredRequests = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -324,6 +331,23 @@ func (this *RequestBatch) EqualVT(that *RequestBatch) bool {
 	}
 	for i, vx := range this.Requests {
 		vy := that.Requests[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Request{}
+			}
+			if q == nil {
+				q = &Request{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if len(this.DeferredRequests) != len(that.DeferredRequests) {
+		return false
+	}
+	for i, vx := range this.DeferredRequests {
+		vy := that.DeferredRequests[i]
 		if p, q := vx, vy; p != q {
 			if p == nil {
 				p = &Request{}
@@ -877,6 +901,18 @@ func (m *RequestBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.DeferredRequests) > 0 {
+		for iNdEx := len(m.DeferredRequests) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.DeferredRequests[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x12
+		}
 	}
 	if len(m.Requests) > 0 {
 		for iNdEx := len(m.Requests) - 1; iNdEx >= 0; iNdEx-- {
@@ -1583,6 +1619,12 @@ func (m *RequestBatch) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if len(m.DeferredRequests) > 0 {
+		for _, e := range m.DeferredRequests {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1951,6 +1993,40 @@ func (m *RequestBatch) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Requests = append(m.Requests, &Request{})
 			if err := m.Requests[len(m.Requests)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeferredRequests", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DeferredRequests = append(m.DeferredRequests, &Request{})
+			if err := m.DeferredRequests[len(m.DeferredRequests)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
