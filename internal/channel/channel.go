@@ -184,10 +184,18 @@ func (s *Set) AdvanceTime(elapsedMs uint64) {
 // HasSilentPeer reports whether any peer is silent.
 func (s *Set) HasSilentPeer() bool { return s.silentCount > 0 }
 
+// GetWaitedMs returns how long shard has had messages to acknowledge and has acknowledged none.
+func (s *Set) GetWaitedMs(shard command.ShardID) uint64 {
+	if p := s.findPeer(shard); p != nil {
+		return p.waitedMs
+	}
+	return 0
+}
+
 // GetSilenceMs returns how long shard has been waited for if it is silent, and otherwise 0.
 func (s *Set) GetSilenceMs(shard command.ShardID) uint64 {
-	if p := s.findPeer(shard); p != nil && p.waitedMs >= SilenceThresholdMs {
-		return p.waitedMs
+	if waitedMs := s.GetWaitedMs(shard); waitedMs >= SilenceThresholdMs {
+		return waitedMs
 	}
 	return 0
 }

@@ -57,6 +57,27 @@ func (v *evaluator) holdStackForSale(legIndex int32) *meridianv1.Error {
 	return v.checkEmpty(index)
 }
 
+// AssignDeliveredItemID puts into the vote of plan the ID of the stack that a book may deliver for c, so that
+// the book's shard can name it. It does nothing for other commands.
+func (e *Economy) AssignDeliveredItemID(c *command.Command, plan *Plan) {
+	if c.UsesBook() && c.Type != command.TypeHaltBook {
+		plan.vote.createdIDs = append(plan.vote.createdIDs, operationValue{value: e.assignItemID(c.Actor)})
+	}
+}
+
+// ReadDeliveredItemID returns the ID that AssignDeliveredItemID put into encodedVote.
+func (e *Economy) ReadDeliveredItemID(encodedVote []byte) uint64 {
+	e.decidedPlan = nil
+	return e.mergedVotes.merge(&noVote, [][]byte{encodedVote}).createdIDs[0].value
+}
+
+func (e *Economy) assignItemID(accountID uint64) uint64 {
+	counter := e.getItemCounter(command.AccountSlot(accountID))
+	itemID := counter.proposeIDs(1)
+	e.confirmIDs(counter)
+	return itemID
+}
+
 func (m *committer) commitBookOutcome(actor *leg, outcome *command.BookOutcome) (deliveredItemID uint64) {
 	commodity, owner := m.command.Order.Commodity, actor.account
 	if outcome.QuantityTaken > 0 {
@@ -119,9 +140,12 @@ func (m *committer) addMarketMoneyEffect(local *leg, commodity uint32, change in
 
 // deliverStack creates a top-level stack of goods from a book, and returns its ID.
 func (m *committer) deliverStack(local *leg, commodity uint32, quantity int64) uint64 {
-	counter := m.economy.getItemCounter(command.AccountSlot(local.accountID))
-	stack := Item{ID: counter.proposeIDs(1), Version: 1, Quantity: quantity, Type: commodity}
-	m.economy.confirmIDs(counter)
+	stack := Item{Version: 1, Quantity: quantity, Type: commodity}
+	if assigned := m.plan.vote.createdIDs; len(assigned) > 0 {
+		stack.ID = assigned[0].value
+	} else {
+		stack.ID = m.economy.assignItemID(local.accountID)
+	}
 	local.account.receiveItem(&stack, local.isLeased)
 	m.economy.supply.addItemID(stack.ID)
 	m.addItemEffect(meridianv1.EffectType_EFFECT_TYPE_ITEM_FROM_MARKET, local, &stack).Commodity = commodity

@@ -14,8 +14,11 @@ import (
 // which learns the real items only from the sender's vote. The other bits are the operation's index.
 const placeholderBit = 1 << 63
 
-// emptyVote is the encoding of a vote that tells nothing, such as that of a payment.
-var emptyVote = string(new(vote).appendTo(nil))
+// noVote is a vote that tells nothing, such as that of a payment, and emptyVote its encoding.
+var (
+	noVote    vote
+	emptyVote = string(noVote.appendTo(nil))
+)
 
 // vote is the part of a plan that other shards need. The union of a command's votes is also a vote.
 type vote struct {

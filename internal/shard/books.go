@@ -6,17 +6,6 @@ import (
 	"github.com/dovetailforge/meridian/internal/command"
 )
 
-// handOff gives the decision to f.decidingShard. The coordinator can no longer cancel: that shard may
-// have committed. A book is never queued or reserved, so it never waits for another shard.
-func (s *Shard) handOff(f *fragment, header int64) {
-	if !f.reserved {
-		s.reserve(f)
-	}
-	f.handedOff = true
-	message := codec.AppendInt(s.beginMessage(messageHandoff, f.id, s.clock.Value()), header)
-	s.sendMessage(f.decidingShard, append(message, f.encoded...))
-}
-
 // executeOnBook runs a command on a local book, and leaves its view, or its outcome and effects, in scratch.
 func (s *Shard) executeOnBook(f *fragment, transactionID uint64, timestamp, creditLimit int64) *meridianv1.Error {
 	c := &f.command
@@ -31,42 +20,32 @@ func (s *Shard) executeOnBook(f *fragment, transactionID uint64, timestamp, cred
 	return refusal
 }
 
-// readHandoffHeader reads what precedes the command in a messageHandoff: the credit limit for a book, or
-// else the number of accounts to credit.
-func readHandoffHeader(reader *codec.Reader) int64 { return reader.Int() }
-
-// handleHandoff decides another shard's transaction on a local book or local wallets.
-func (s *Shard) handleHandoff(transactionID uint64, reader *codec.Reader) {
-	header := readHandoffHeader(reader)
-	f, err := s.decodeFragment(reader.Rest())
-	if err != nil {
-		reader.Fail()
-		return
-	}
-	defer s.freeFragment(f)
+// decideOnBook decides another shard's transaction. A book is never queued or reserved, so it never declines.
+func (s *Shard) decideOnBook(f *fragment, header handoffHeader) {
 	c := &f.command
-	if !c.UsesBook() {
-		s.decideCredits(f, transactionID, header)
-		return
-	}
-	if refusal := s.checkHandoff(c, transactionID); refusal != nil {
-		s.sendRefusal(transactionID, refusal)
+	if refusal := s.checkHandoff(c, f.id); refusal != nil {
+		s.sendRefusal(f.id, refusal)
 		return
 	}
 	timestamp := s.clock.IssueTimestamp()
-	s.scratch.effects.Reset()
-	if refusal := s.executeOnBook(f, transactionID, timestamp, header); refusal != nil {
-		s.sendRefusal(transactionID, refusal)
+	if refusal := s.executeOnBook(f, f.id, timestamp, header.number); refusal != nil {
+		s.sendRefusal(f.id, refusal)
 		return
 	}
-	s.recordEffects(c, transactionID, timestamp)
-	message := s.beginMessage(messageOutcome, transactionID, timestamp)
+	s.recordEffects(c, f.id, timestamp)
+	result := s.beginActionResult(f.id)
+	if len(header.vote) > 0 && c.Type != command.TypeHaltBook {
+		if result.Order = s.describeOutcome(c, &s.scratch.outcome); result.Order.QuantityDelivered > 0 {
+			result.CreatedItemIds = append(result.CreatedItemIds, s.economy.ReadDeliveredItemID(header.vote))
+		}
+	}
+	message := s.beginOutcome(f, header, timestamp, result)
 	if c.Type == command.TypeRead {
 		message = codec.AppendProto(message, &s.scratch.bookView)
 	} else if c.Type != command.TypeHaltBook {
 		message = s.scratch.outcome.Append(message)
 	}
-	s.sendMessage(getCoordinator(transactionID), message)
+	s.sendMessage(getCoordinator(f.id), message)
 }
 
 // checkHandoff returns the reason why a book must not decide the command c of transactionID, or nil.
@@ -78,20 +57,6 @@ func (s *Shard) checkHandoff(c *command.Command, transactionID uint64) *meridian
 		return s.checkReadBudget(transactionID)
 	}
 	return nil
-}
-
-// handleOutcome finishes a transaction that f.decidingShard has committed.
-func (s *Shard) handleOutcome(f *fragment, timestamp int64, reader *codec.Reader) {
-	if f.command.Type == command.TypeRead {
-		s.scratch.bookView.Reset()
-		if s.scratch.bookView.UnmarshalVT(reader.Rest()) != nil {
-			reader.Fail()
-		}
-	} else if f.command.UsesBook() && f.command.Type != command.TypeHaltBook {
-		s.scratch.outcome.Read(reader)
-	}
-	s.scratch.effects.Reset()
-	s.commitTransaction(f, timestamp)
 }
 
 func (s *Shard) describeOutcome(c *command.Command, outcome *command.BookOutcome) *meridianv1.OrderResult {

@@ -11,7 +11,7 @@ import (
 
 // startTransaction begins a new attempt of the command in f, with this shard as its coordinator.
 func (s *Shard) startTransaction(f *fragment) {
-	if s.routeTransaction(f); s.isRemoteCredit(f) {
+	if s.routeTransaction(f); s.canHandOff(f) {
 		f.decidingShard, f.participants = f.participants[0].shard, f.participants[:0]
 	}
 	s.startAttempt(f)
@@ -93,23 +93,21 @@ func (s *Shard) decideTransaction(f *fragment) {
 			s.abortTransaction(f, timestamp, refusal)
 			return
 		}
-		s.commitTransaction(f, timestamp)
-	case f.command.UsesBook():
-		s.handOff(f, f.plan.CreditLimit())
+		s.commitTransaction(f, timestamp, s.collectVotes(f))
 	case f.decidingShard != 0:
-		s.handOffCredits(f)
+		s.handOff(f)
 	default:
-		s.commitTransaction(f, s.clock.IssueTimestamp())
+		s.commitTransaction(f, s.clock.IssueTimestamp(), s.collectVotes(f))
 	}
 }
 
 // commitTransaction applies the coordinator's fragment, records the result, responds and tells the
 // participants. If a book decided, scratch holds its outcome or view, and its effects if it is local.
-func (s *Shard) commitTransaction(f *fragment, timestamp int64) {
-	c, votes := &f.command, s.collectVotes(f)
+func (s *Shard) commitTransaction(f *fragment, timestamp int64, votes [][]byte) {
+	c := &f.command
 	result := s.beginActionResult(f.id)
 	if c.Type.IsAction() {
-		// Only a transaction can be refused here, and it has no book that has committed already.
+		// A shard that has committed already has made the same check.
 		if refusal := s.economy.Decide(c, f.plan, votes, result); refusal != nil {
 			s.abortTransaction(f, timestamp, refusal)
 			return
@@ -140,7 +138,7 @@ func (s *Shard) commitAction(f *fragment, votes [][]byte, timestamp int64, resul
 	var outcome *command.BookOutcome
 	if c.UsesBook() && c.Type != command.TypeHaltBook {
 		outcome = &s.scratch.outcome
-		result.Order = s.describeOutcome(c, outcome)
+		result.Order, result.CreatedItemIds = s.describeOutcome(c, outcome), result.CreatedItemIds[:0]
 	}
 	s.release(f)
 	if itemID := s.economy.Commit(c, f.plan, votes, outcome, &s.scratch.effects); itemID != 0 {

@@ -34,7 +34,7 @@ type fragment struct {
 	proposalCount, voteCount int
 	// maxProposal is the largest proposal so far.
 	maxProposal int64
-	// decidingShard is the shard of the transaction's book or of its remote credits, or 0.
+	// decidingShard is the shard of the transaction's book or the one that it is handed off to, or 0.
 	decidingShard command.ShardID
 	// handedOff is true once the decision is with another shard.
 	handedOff bool

@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"testing"
 
+	"google.golang.org/protobuf/proto"
+
 	pb "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/channel"
 	"github.com/dovetailforge/meridian/internal/command"
@@ -13,15 +15,19 @@ import (
 
 // testCluster is three shards whose packets move only when the test delivers them.
 type testCluster struct {
-	t            *testing.T
-	slotMap      *command.SlotMap
-	shards       map[command.ShardID]*testShard
-	packets      map[[2]command.ShardID][][]byte
-	responses    map[Waiter]*pb.Response
-	waiterCount  Waiter
-	requestCount uint64
-	lastAccount  uint64
-	wallTime     int64
+	t         *testing.T
+	slotMap   *command.SlotMap
+	shards    map[command.ShardID]*testShard
+	packets   map[[2]command.ShardID][][]byte
+	responses map[Waiter]*pb.Response
+	// earlyResponses holds the responses that deciding shards have sent, for the waiters in handedOff.
+	earlyResponses map[Waiter]*pb.Response
+	handedOff      map[uint64]Waiter
+	waiterCount    Waiter
+	requestCount   uint64
+	lastAccount    uint64
+	wallTime       int64
+	entryVersion   byte
 }
 
 type testShard struct {
@@ -38,13 +44,27 @@ var testShardIDs = []command.ShardID{1, 2, 3}
 func newTestCluster(t *testing.T) *testCluster {
 	c := &testCluster{
 		t: t, slotMap: command.NewSlotMap(len(testShardIDs)), shards: map[command.ShardID]*testShard{},
-		packets: map[[2]command.ShardID][][]byte{}, responses: map[Waiter]*pb.Response{}, wallTime: 1e15,
+		packets: map[[2]command.ShardID][][]byte{}, responses: map[Waiter]*pb.Response{}, wallTime: 1e15, entryVersion: EntryVersion,
+		earlyResponses: map[Waiter]*pb.Response{}, handedOff: map[uint64]Waiter{},
 	}
 	for _, id := range testShardIDs {
 		c.shards[id] = &testShard{cluster: c, rows: rows.NewMemory()}
 		c.shards[id].open(id)
 	}
 	return c
+}
+
+// newOrderedTestCluster returns a cluster that hands off only orders and payments. Its other transactions on two
+// shards take the path that follows a declined handoff.
+func newOrderedTestCluster(t *testing.T) *testCluster {
+	c := newTestCluster(t)
+	c.entryVersion = actionHandoffVersion - 1
+	return c
+}
+
+func runOnBothProtocols(t *testing.T, test func(*testing.T, func(*testing.T) *testCluster)) {
+	t.Run("handoff", func(t *testing.T) { test(t, newTestCluster) })
+	t.Run("ordered", func(t *testing.T) { test(t, newOrderedTestCluster) })
 }
 
 func (s *testShard) open(id command.ShardID) {
@@ -94,7 +114,14 @@ func (s *testShard) Respond(waiter Waiter, response *pb.Response) {
 	if s.cluster.responses[waiter] != nil {
 		s.cluster.t.Fatalf("waiter %d was answered twice", waiter)
 	}
+	if early := s.cluster.earlyResponses[waiter]; early != nil && !proto.Equal(early, response) {
+		s.cluster.t.Fatalf("waiter %d got %v from the deciding shard and %v from the coordinator", waiter, early, response)
+	}
 	s.cluster.responses[waiter] = response.CloneVT()
+}
+
+func (s *testShard) ExpectOutcome(waiter Waiter, transactionID uint64) {
+	s.cluster.handedOff[transactionID] = waiter
 }
 
 func (s *testShard) Redirect(waiter Waiter)                    { s.cluster.t.Fatalf("waiter %d was redirected", waiter) }
@@ -102,13 +129,20 @@ func (s *testShard) RetryReads(uint64)                         {}
 func (s *testShard) GetLeader(command.ShardID) platform.NodeID { return 1 }
 
 func (s *testShard) SendPacket(destination command.ShardID, packet []byte) {
+	VisitResponses(packet, func(transactionID uint64, encoded []byte) {
+		response := &pb.Response{}
+		if err := response.UnmarshalVT(encoded); err != nil {
+			s.cluster.t.Fatal(err)
+		}
+		s.cluster.earlyResponses[s.cluster.handedOff[transactionID]] = response
+	})
 	link := [2]command.ShardID{s.id, destination}
 	s.cluster.packets[link] = append(s.cluster.packets[link], append([]byte(nil), packet...))
 }
 
 func (s *testShard) applyEntry(apply func()) {
 	s.cluster.wallTime += 1000
-	s.BeginEntry(s.cluster.wallTime + s.clockSkew)
+	s.BeginEntry(s.cluster.entryVersion, s.cluster.wallTime+s.clockSkew)
 	apply()
 	s.EndEntry()
 	s.transmitter.Flush()

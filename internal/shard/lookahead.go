@@ -108,8 +108,8 @@ func (i *input) getCommand() []byte {
 	switch i.kind {
 	case messagePrepare:
 		readPrepareHeader(&reader)
-	case messageHandoff:
-		readHandoffHeader(&reader)
+	case messageHandoff, messageActionHandoff:
+		readHandoffHeader(i.kind, &reader)
 	}
 	return reader.Rest()
 }
@@ -118,7 +118,7 @@ func (l *Lookahead) warmWindow() {
 	s, window := l.shard, l.selectWindow()
 	for index := range window {
 		next := &window[index]
-		if next.kind == 0 || next.kind == messagePrepare || next.kind == messageHandoff {
+		if next.kind == 0 || next.kind == messagePrepare || next.kind == messageHandoff || next.kind == messageActionHandoff {
 			next.fragment = s.allocateFragment()
 			cpucache.Prefetch(next.fragment)
 		}

@@ -30,9 +30,9 @@ const (
 	messageCommit
 	// messageAbort ends an attempt without effects.
 	messageAbort
-	// messageHandoff gives the decision to a book or to the shard of the payees: a header and the command.
+	// messageHandoff gives the decision to another shard: a header and the command.
 	messageHandoff
-	// messageOutcome carries that shard's commit timestamp, and a book's outcome or view.
+	// messageOutcome carries that shard's commit timestamp, and its vote, or a book's outcome or view.
 	messageOutcome
 	// messageFence carries a location's highest opened and highest revoked incarnation.
 	messageFence
@@ -42,8 +42,12 @@ const (
 	messagePing
 	// messageSlotMap carries the slot map after the sender's split.
 	messageSlotMap
-	// messageDecline returns the decision of credits that cannot commit at once.
+	// messageDecline returns the decision of a transaction that cannot commit at once.
 	messageDecline
+	// messageActionHandoff is the coordinator's vote, followed by the content of a messageHandoff.
+	messageActionHandoff
+	// messageActionOutcome answers that with the caller's response, followed by the content of a messageOutcome.
+	messageActionOutcome
 )
 
 // beginMessage returns the start of a message, in a buffer that the next call reuses.
@@ -76,8 +80,8 @@ func (s *Shard) applyMessage(source command.ShardID, message []byte) {
 	switch kind {
 	case messagePrepare:
 		s.handlePrepare(subject, &reader)
-	case messageHandoff:
-		s.handleHandoff(subject, &reader)
+	case messageHandoff, messageActionHandoff:
+		s.handleHandoff(kind, subject, &reader)
 	case messageFence:
 		s.handleFence(pendingFence{source: source, location: subject, opened: reader.Uint(), revoked: reader.Uint()})
 	case messageFenceConfirmed:
@@ -118,6 +122,9 @@ func (s *Shard) applyFragmentMessage(f *fragment, source command.ShardID, kind m
 		s.discardFragment(f)
 	case messageDecline:
 		s.handleDecline(f)
+	case messageActionOutcome:
+		reader.Bytes()
+		s.handleOutcome(f, timestamp, reader)
 	case messageOutcome:
 		s.handleOutcome(f, timestamp, reader)
 	default:

@@ -9,7 +9,7 @@ import (
 )
 
 func TestVoteOfCancelledAttemptDoesNotCountForRetry(t *testing.T) {
-	c := newTestCluster(t)
+	c := newOrderedTestCluster(t)
 	actor, payer := c.newAccount(1, 0), c.newAccount(2, 10)
 	request := c.newTransaction(actor, pay(payer, actor, 10))
 	first := c.submit(request)
@@ -30,9 +30,13 @@ func TestVoteOfCancelledAttemptDoesNotCountForRetry(t *testing.T) {
 }
 
 func TestOpposingTradesDoNotDeadlock(t *testing.T) {
+	runOnBothProtocols(t, checkOpposingTradesDoNotDeadlock)
+}
+
+func checkOpposingTradesDoNotDeadlock(t *testing.T, newCluster func(*testing.T) *testCluster) {
 	// Each participant queues behind the other's unsequenced fragment. Progress needs the proposal to
 	// be sent before the vote, and a sequenced fragment to leave the position of its proposal.
-	c := newTestCluster(t)
+	c := newCluster(t)
 	first, second := c.newAccount(1, 10), c.newAccount(2, 10)
 	forward := c.submit(c.newTransaction(first, pay(first, second, 1), burnMoney(second, 2)))
 	backward := c.submit(c.newTransaction(second, pay(second, first, 3), burnMoney(first, 4)))
@@ -45,7 +49,7 @@ func TestOpposingTradesDoNotDeadlock(t *testing.T) {
 }
 
 func TestDebitWaitsForAcknowledgedCredit(t *testing.T) {
-	c := newTestCluster(t)
+	c := newOrderedTestCluster(t)
 	payer, payee := c.newAccount(1, 10), c.newAccount(2, 0)
 	payment := c.submit(c.newTransaction(payer, burnMoney(payer, 10), mintMoney(payee, 10)))
 	c.deliver(1, 2, 1)
@@ -60,7 +64,7 @@ func TestDebitWaitsForAcknowledgedCredit(t *testing.T) {
 }
 
 func TestUseWaitsForAcknowledgedIncomingItem(t *testing.T) {
-	c := newTestCluster(t)
+	c := newOrderedTestCluster(t)
 	giver, taker, third := c.newAccount(1, 0), c.newAccount(2, 0), c.newAccount(2, 0)
 	item := c.mintItem(giver, 5, 1)
 	gift := c.submit(c.newTransaction(giver, moveItem(giver, taker, item)))
@@ -73,7 +77,11 @@ func TestUseWaitsForAcknowledgedIncomingItem(t *testing.T) {
 }
 
 func TestItemThatReturnsBeforeItsDepartureIsAppliedSurvives(t *testing.T) {
-	c := newTestCluster(t)
+	runOnBothProtocols(t, checkItemThatReturnsBeforeItsDepartureIsAppliedSurvives)
+}
+
+func checkItemThatReturnsBeforeItsDepartureIsAppliedSurvives(t *testing.T, newCluster func(*testing.T) *testCluster) {
+	c := newCluster(t)
 	broker, owner, other := c.newAccount(1, 0), c.newAccount(2, 0), c.newAccount(3, 0)
 	item := c.mintItem(owner, 5, 1)
 	// The return is queued and reserved on the owner's shard only after the departure has voted there.
@@ -116,7 +124,11 @@ func TestInstantReadSortsBeforeLaterCommitsWhenTheClockJumpsBack(t *testing.T) {
 }
 
 func TestRejectionTakesTheClockOfTheShardThatVotedNo(t *testing.T) {
-	c := newTestCluster(t)
+	runOnBothProtocols(t, checkRejectionTakesTheClockOfTheShardThatVotedNo)
+}
+
+func checkRejectionTakesTheClockOfTheShardThatVotedNo(t *testing.T, newCluster func(*testing.T) *testCluster) {
+	c := newCluster(t)
 	actor, payer := c.newAccount(1, 0), c.newAccount(2, 0)
 	payment := c.submit(c.newTransaction(actor, pay(payer, actor, 1)))
 	c.deliver(1, 2)
@@ -129,7 +141,7 @@ func TestRejectionTakesTheClockOfTheShardThatVotedNo(t *testing.T) {
 }
 
 func TestSilentShardDoesNotBlockOtherCommands(t *testing.T) {
-	c := newTestCluster(t)
+	c := newOrderedTestCluster(t)
 	remote, local := c.newAccount(1, 0), c.newAccount(2, 10)
 	c.submit(c.newTransaction(remote, pay(local, remote, 6)))
 	c.deliver(1, 2) // Shard 1 is never heard from again.
@@ -146,8 +158,12 @@ func TestSilentShardDoesNotBlockOtherCommands(t *testing.T) {
 // TestRandomSchedulesConserveMoney interleaves payments among few accounts with random delivery and
 // restarts. Every payment must end, and a restart must restore the exact protocol state.
 func TestRandomSchedulesConserveMoney(t *testing.T) {
+	runOnBothProtocols(t, checkRandomSchedulesConserveMoney)
+}
+
+func checkRandomSchedulesConserveMoney(t *testing.T, newCluster func(*testing.T) *testCluster) {
 	for seed := range uint64(200) {
-		c, random := newTestCluster(t), rand.New(rand.NewPCG(seed, 0))
+		c, random := newCluster(t), rand.New(rand.NewPCG(seed, 0))
 		var accounts []uint64
 		for index := range 5 {
 			accounts = append(accounts, c.newAccount(testShardIDs[index%3], 10))

@@ -24,7 +24,7 @@ func TestCopyOfPendingRequestJoinsItsAttempt(t *testing.T) {
 }
 
 func TestUnavailableIsNotStored(t *testing.T) {
-	c := newTestCluster(t)
+	c := newOrderedTestCluster(t)
 	payer, payee := c.newAccount(1, 10), c.newAccount(2, 0)
 	request := c.newTransaction(payer, burnMoney(payer, 3), mintMoney(payee, 3))
 	first := c.submit(request)
@@ -36,7 +36,7 @@ func TestUnavailableIsNotStored(t *testing.T) {
 }
 
 func TestResolveCancelsPendingAttempt(t *testing.T) {
-	c := newTestCluster(t)
+	c := newOrderedTestCluster(t)
 	payer, payee := c.newAccount(1, 10), c.newAccount(2, 0)
 	request := c.newTransaction(payer, burnMoney(payer, 3), mintMoney(payee, 3))
 	first := c.submit(request)

@@ -18,6 +18,14 @@ import (
 	"github.com/dovetailforge/meridian/internal/rows"
 )
 
+const (
+	// EntryVersion is the format version of new log entries. A stored entry is executed by the rules of its own
+	// version, so that a replay repeats the messages and IDs of its first execution.
+	EntryVersion = 2
+	// Before actionHandoffVersion, only orders and payments are handed off, with neither a vote nor a response.
+	actionHandoffVersion = 2
+)
+
 // Waiter identifies, on the leader, a caller that awaits a response. It is 0 on the followers, and
 // never affects the replicated state.
 type Waiter uint64
@@ -42,6 +50,9 @@ type History interface {
 type Observer interface {
 	// Respond answers waiter, which is not 0. response is valid only during the call.
 	Respond(waiter Waiter, response *meridianv1.Response)
+	// ExpectOutcome reports that waiter, which is not 0, may get the response of transactionID from VisitResponses.
+	// Respond still follows.
+	ExpectOutcome(waiter Waiter, transactionID uint64)
 	// Redirect tells waiter, which is not 0, that another shard owns the command's slot.
 	Redirect(waiter Waiter)
 	// RetryReads reports that a read of account that had to wait may now succeed.
@@ -71,7 +82,8 @@ type Config struct {
 //     uses a book, hands that decision to the book's shard. It then tells the participants.
 //
 // Reservations last until the decision is applied, so commit timestamps are a strict serial order. A
-// command on one shard with nothing queued on its accounts takes all four steps in one call.
+// command on one shard with nothing queued on its accounts takes all four steps in one call, and one on
+// two shards first tries a shorter protocol (handoff.go).
 // Channels never lose a message, so the protocol has no recovery code: a failed shard is only slow,
 // and timeouts (timeouts.go) keep it from delaying the commands that do not need it.
 type Shard struct {
@@ -85,7 +97,8 @@ type Shard struct {
 	history  History
 	observer Observer
 
-	clock ordering.Clock
+	entryVersion byte
+	clock        ordering.Clock
 	// elapsedMs is the sum of the logged ticks: the leaders' monotonic time, without the elections.
 	elapsedMs        uint64
 	transactionCount uint64
@@ -189,8 +202,9 @@ func Open(config Config) (*Shard, error) {
 	return s, nil
 }
 
-// BeginEntry starts a log entry that carries the leader's wallTime.
-func (s *Shard) BeginEntry(wallTime int64) {
+// BeginEntry starts a log entry that has the format version and carries the leader's wallTime.
+func (s *Shard) BeginEntry(version byte, wallTime int64) {
+	s.entryVersion = version
 	s.clock.SetWallTime(wallTime)
 	s.readBudget.entryBytes = 0
 	s.warmFreePlans()

@@ -11,11 +11,10 @@ import (
 	"github.com/dovetailforge/meridian/internal/shard"
 )
 
-// A log entry is entryFormatVersion, the proposer's period of leadership, its wall time, and inputs.
+// A log entry is shard.EntryVersion, the proposer's period of leadership, its wall time, and inputs.
 // An input is its inputType followed by a byte string or a number.
 const (
-	entryFormatVersion = 1
-	entryHeaderBytes   = 17
+	entryHeaderBytes = 17
 	// maxWarmEntryBytes is the start of an entry that is loaded into the CPU cache at once.
 	maxWarmEntryBytes = 32 << 10
 )
@@ -44,7 +43,7 @@ const (
 )
 
 func appendEntryHeader(entry []byte, leadership replica.Leadership, wallTime int64) []byte {
-	return codec.AppendFixed64(codec.AppendFixed64(append(entry, entryFormatVersion), uint64(leadership)), uint64(wallTime))
+	return codec.AppendFixed64(codec.AppendFixed64(append(entry, shard.EntryVersion), uint64(leadership)), uint64(wallTime))
 }
 
 func appendInput(entry []byte, kind inputType, data []byte) []byte {
@@ -76,8 +75,9 @@ func (s *Server) executeEntry(index uint64, data []byte) {
 	cpucache.PrefetchSlice(data[:min(len(data), maxWarmEntryBytes)])
 	startTime := s.options.Runtime.MonotonicTime()
 	reader := codec.NewReader(data)
-	if version := reader.Byte(); version != entryFormatVersion {
-		s.fail(fmt.Errorf("entry %d has format version %d, not the supported version %d", index, version, entryFormatVersion))
+	version := reader.Byte()
+	if version == 0 || version > shard.EntryVersion {
+		s.fail(fmt.Errorf("entry %d has format version %d, expected 1 to %d", index, version, shard.EntryVersion))
 		return
 	}
 	var calls []routing.Call
@@ -91,7 +91,7 @@ func (s *Server) executeEntry(index uint64, data []byte) {
 		defer s.scheduleBulkWork(s.options.Runtime.MonotonicTime())
 	}
 	waiters := s.waiters.addAll(calls)
-	s.shard.BeginEntry(int64(reader.Fixed64()))
+	s.shard.BeginEntry(version, int64(reader.Fixed64()))
 	if s.lifecycle.isRestored {
 		s.deltaSender.needsExecution = true
 		s.revokeRestoredSessions()

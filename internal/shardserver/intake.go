@@ -156,6 +156,7 @@ func (s *Server) ReceivePacket(packet []byte) (isLeader bool) {
 		in.packets, in.packetBytes = append(in.packets, packet), in.packetBytes+len(packet)
 	}
 	in.scheduleAndUnlock()
+	s.answerHandedOffCalls(packet)
 	return isLeader
 }
 

@@ -1,69 +1,14 @@
 package shardserver
 
 import (
-	"time"
+	"sync"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/codec"
+	"github.com/dovetailforge/meridian/internal/hashtable"
 	"github.com/dovetailforge/meridian/internal/routing"
 	"github.com/dovetailforge/meridian/internal/shard"
 )
-
-// waiterTable holds the logged calls that await the shard's response. A shard.Waiter is an index and
-// a generation, so a response that comes after its call has expired finds nothing.
-type waiterTable struct {
-	slots       []waiterSlot
-	freeIndexes []uint32
-	added       []shard.Waiter
-}
-
-type waiterSlot struct {
-	// call.Sink is nil if the slot is free.
-	call       routing.Call
-	generation uint32
-}
-
-// addAll returns a waiter for each call, in a slice that the next call reuses.
-func (t *waiterTable) addAll(calls []routing.Call) []shard.Waiter {
-	t.added = t.added[:0]
-	for _, call := range calls {
-		index := uint32(len(t.slots))
-		if last := len(t.freeIndexes) - 1; last >= 0 {
-			index, t.freeIndexes = t.freeIndexes[last], t.freeIndexes[:last]
-		} else {
-			t.slots = append(t.slots, waiterSlot{})
-		}
-		slot := &t.slots[index]
-		slot.call, slot.call.Payload = call, nil
-		t.added = append(t.added, shard.Waiter(slot.generation)<<32|shard.Waiter(index+1))
-	}
-	return t.added
-}
-
-// remove returns the call of waiter, unless it was removed before.
-func (t *waiterTable) remove(waiter shard.Waiter) (call routing.Call, found bool) {
-	index := uint32(waiter) - 1
-	if t.slots[index].generation != uint32(waiter>>32) {
-		return routing.Call{}, false
-	}
-	return t.freeSlot(index), true
-}
-
-func (t *waiterTable) freeSlot(index uint32) routing.Call {
-	slot := &t.slots[index]
-	call := slot.call
-	*slot = waiterSlot{generation: slot.generation + 1}
-	t.freeIndexes = append(t.freeIndexes, index)
-	return call
-}
-
-func (t *waiterTable) removeExpired(now time.Duration, visit func(routing.Call)) {
-	for index := range t.slots {
-		if call := &t.slots[index].call; call.Sink != nil && call.Deadline <= now {
-			visit(t.freeSlot(uint32(index)))
-		}
-	}
-}
 
 const (
 	// maxReplyBytes is the size of one task's replies at which further reads are refused. A read of
@@ -107,6 +52,11 @@ func (b *replyBuffer) addResponse(call routing.Call, response *meridianv1.Respon
 	b.add(call, routing.StatusAnswered)
 }
 
+func (b *replyBuffer) addEncodedResponse(call routing.Call, response []byte) {
+	b.payloads = append(b.payloads, response...)
+	b.add(call, routing.StatusAnswered)
+}
+
 // deliver releases the calls' admission and passes the replies to their sinks.
 func (b *replyBuffer) deliver(in *intake) {
 	if len(b.replies) == 0 {
@@ -130,6 +80,17 @@ func (b *replyBuffer) deliver(in *intake) {
 	}
 }
 
+var replyBufferPool = sync.Pool{New: func() any { return &replyBuffer{} }}
+
+// answerHandedOffCalls answers the calls whose commit on another shard packet reports, without waiting until
+// this shard has logged it. It is safe on any goroutine.
+func (s *Server) answerHandedOffCalls(packet []byte) {
+	replies := replyBufferPool.Get().(*replyBuffer)
+	s.waiters.takeHandedOffCalls(packet, replies)
+	replies.deliver(s.intake)
+	replyBufferPool.Put(replies)
+}
+
 // observer is the Server as its shard sees it.
 type observer Server
 
@@ -138,6 +99,11 @@ func (o *observer) Respond(waiter shard.Waiter, response *meridianv1.Response) {
 	if call, found := o.waiters.remove(waiter); found {
 		o.replies.addResponse(call, response)
 	}
+}
+
+// ExpectOutcome implements shard.Observer.
+func (o *observer) ExpectOutcome(waiter shard.Waiter, transactionID uint64) {
+	o.waiters.markHandedOff(waiter, hashtable.ID(transactionID))
 }
 
 // Redirect implements shard.Observer.
