@@ -19,7 +19,8 @@ const (
 	// With pauseOutputBytes of unwritten responses, the exchange stops reading requests.
 	pauseOutputBytes = 1 << 20
 	// With maxOutputBytes, it replaces further answers by a short CODE_OVERLOADED.
-	maxOutputBytes = 64 << 20
+	maxOutputBytes     = 64 << 20
+	maxWarmOutputBytes = 512
 
 	// deferredLinger is how long the answer to a deferred request waits to share the write of the next game tick.
 	deferredLinger = 60 * time.Millisecond
@@ -147,6 +148,9 @@ func (e *exchange) refuseRequest(tag uint64, response []byte) {
 	e.appendResponse(tag, response)
 }
 
+// WarmReply implements routing.WarmSink.
+func (e *exchange) WarmReply() { cpucache.Prefetch(e) }
+
 // DeliverReply implements routing.Sink.
 func (e *exchange) DeliverReply(token uint64, status routing.Status, payload []byte) {
 	if status != routing.StatusAnswered {
@@ -157,6 +161,8 @@ func (e *exchange) DeliverReply(token uint64, status routing.Status, payload []b
 	}
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
+	cpucache.Prefetch(&e.batches.elements[0])
+	cpucache.PrefetchCapacity(e.output[len(e.output):], min(len(payload), maxWarmOutputBytes)+1)
 	request := e.requests.elements[token].value
 	e.requests.freeIndex(uint32(token))
 	e.usage[request.class] -= request.cost

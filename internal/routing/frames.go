@@ -9,7 +9,6 @@ import (
 )
 
 // The first byte of a ServiceCall frame. A ServiceChannel frame is a shard ID, then the packet.
-// A ServiceReply frame has the caller's incarnation, a token and a status, then the payload.
 const (
 	// frameCalls has the sender's incarnation and a shard ID, then for each call its token, slot, class,
 	// commodity, remaining time in microseconds and payload.
@@ -22,21 +21,6 @@ const (
 
 // targetFrameBytes is the size after which a batch of calls continues in another frame.
 const targetFrameBytes = 16 << 10
-
-// remoteSink returns replies to one process of another node.
-type remoteSink struct {
-	network     platform.Network
-	node        platform.NodeID
-	incarnation uint64
-}
-
-// DeliverReply implements Sink. If the frame is dropped, the caller's Router answers the call.
-func (s *remoteSink) DeliverReply(token uint64, status Status, payload []byte) {
-	scratch := getScratch()
-	scratch.frame = append(codec.AppendFixed64(codec.AppendFixed64(scratch.frame[:0], s.incarnation), token), byte(status))
-	scratch.sendFrame(s.network, s.node, platform.ServiceReply, payload)
-	scratch.release()
-}
 
 // sendCalls sends calls to node, and returns those that the network dropped at once.
 func (r *Router) sendCalls(node platform.NodeID, shard command.ShardID, calls []Call, now time.Duration, scratch *scratch) []Call {
@@ -93,16 +77,6 @@ func (r *Router) handleCallFrame(source platform.NodeID, frame []byte) {
 		if reader.Err() == nil && route != nil {
 			route.receiveHint(source, hint)
 		}
-	}
-}
-
-func (r *Router) handleReplyFrame(source platform.NodeID, frame []byte) {
-	r.recordFrame(source)
-	reader := codec.NewReader(frame)
-	incarnation, token, status := reader.Fixed64(), reader.Fixed64(), Status(reader.Byte())
-	route := r.findRoute(token >> tokenShardShift)
-	if reader.Err() == nil && incarnation == r.incarnation && route != nil && status <= StatusDeadlineExceeded {
-		route.DeliverReply(token, status, reader.Rest())
 	}
 }
 

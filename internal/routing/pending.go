@@ -2,6 +2,7 @@ package routing
 
 import (
 	"github.com/dovetailforge/meridian/internal/command"
+	"github.com/dovetailforge/meridian/internal/cpucache"
 	"github.com/dovetailforge/meridian/internal/platform"
 )
 
@@ -54,6 +55,13 @@ func (t *pendingTable) add(call *Call, node platform.NodeID) uint64 {
 	token := uint64(t.shard)<<tokenShardShift | uint64(t.sequence)<<tokenSequenceShift | uint64(index)
 	t.calls[index] = pendingCall{Call: *call, token: token, node: node}
 	return token
+}
+
+// warm starts to load the call with token into the CPU cache.
+func (t *pendingTable) warm(token uint64) {
+	if index := int(uint16(token)); index < len(t.calls) {
+		cpucache.Prefetch(&t.calls[index])
+	}
 }
 
 // find returns the call with token, or nil if it has been answered.

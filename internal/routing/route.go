@@ -143,16 +143,9 @@ func (r *route) DeliverReply(token uint64, status Status, payload []byte) {
 		r.holdCall(token, status)
 		return
 	}
-	r.mutex.Lock()
-	call := r.pending.find(token)
-	if call == nil {
-		r.mutex.Unlock()
-		return
+	for _, reply := range r.removeAnsweredCalls([]Reply{{Token: token}}) {
+		reply.Sink.DeliverReply(reply.Token, status, payload)
 	}
-	sink, callerToken := call.Sink, call.Token
-	r.pending.remove(call)
-	r.mutex.Unlock()
-	sink.DeliverReply(callerToken, status, payload)
 }
 
 // holdCall keeps a refused call for another attempt: when a leader is found, or else at the next tick.

@@ -22,6 +22,8 @@ const (
 type replyBuffer struct {
 	replies  []reply
 	payloads []byte
+	// delivered is the scratch space of deliver.
+	delivered []routing.Reply
 }
 
 type reply struct {
@@ -70,11 +72,15 @@ func (b *replyBuffer) deliver(in *intake) {
 	start := 0
 	for index := range b.replies {
 		next := &b.replies[index]
-		next.call.Sink.DeliverReply(next.call.Token, next.status, b.payloads[start:next.payloadEnd:next.payloadEnd])
+		b.delivered = append(b.delivered, routing.Reply{
+			Sink: next.call.Sink, Token: next.call.Token, Status: next.status, Payload: b.payloads[start:next.payloadEnd:next.payloadEnd],
+		})
 		start = next.payloadEnd
 	}
+	routing.DeliverReplies(b.delivered)
 	clear(b.replies)
-	b.replies, b.payloads = b.replies[:0], b.payloads[:0]
+	clear(b.delivered)
+	b.replies, b.delivered, b.payloads = b.replies[:0], b.delivered[:0], b.payloads[:0]
 	if cap(b.payloads) > maxIdleReplyBytes {
 		b.payloads = nil
 	}

@@ -13,7 +13,7 @@ import (
 
 const (
 	// preambleMagic ends with the version of the protocol between nodes.
-	preambleMagic      = "MRDN\x01"
+	preambleMagic      = "MRDN\x02"
 	preambleFixedBytes = len(preambleMagic) + 2
 	maxAddressBytes    = 255
 
