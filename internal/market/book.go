@@ -1,8 +1,6 @@
 package market
 
 import (
-	"github.com/tidwall/btree"
-
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/uint128"
 )
@@ -62,20 +60,13 @@ type bookContents struct {
 	levels  pool[priceLevel]
 	// openOrderIndexes is keyed by order ID, and traderIndexes by account.
 	openOrderIndexes, traderIndexes hashIndex
-	bids, asks                      bookSide
+	bids, asks                      levelIndex
 	expiries                        expiryHeap
 	// candles is a ring: candle number n is at n % command.MaxCandleCount.
 	candles []candle
 	// firstChangedCandle is the number of the first candle that differs from its row.
 	firstChangedCandle     uint64
 	orderRows, payableRows rowTracker
-}
-
-// bookSide holds the price levels of one side.
-type bookSide struct {
-	// levelIndexes is keyed by getPriceRank, so the best price is first.
-	levelIndexes btree.Map[int64, uint32]
-	bestLevel    uint32
 }
 
 type priceLevel struct {
@@ -150,7 +141,7 @@ func (b *book) removeFromList(list *orderList, links int, index uint32) {
 	}
 }
 
-func (b *book) getSide(side meridianv1.Side) *bookSide {
+func (b *book) getSide(side meridianv1.Side) *levelIndex {
 	if side == buy {
 		return &b.bids
 	}
@@ -210,12 +201,11 @@ func (b *book) releaseTraderIfEmpty(index uint32) {
 
 func (b *book) findOrAddLevel(side meridianv1.Side, price int64) uint32 {
 	levels, rank := b.getSide(side), getPriceRank(side, price)
-	index, found := levels.levelIndexes.Get(rank)
-	if !found {
+	index := levels.findLevel(rank)
+	if index == noIndex {
 		index = b.levels.allocate()
 		*b.levels.at(index) = priceLevel{price: price, side: side}
-		levels.levelIndexes.Set(rank, index)
-		_, levels.bestLevel, _ = levels.levelIndexes.Min()
+		levels.addLevel(rank, index)
 	}
 	return index
 }
@@ -264,9 +254,7 @@ func (b *book) unlinkOrder(index uint32) {
 	b.removeFromList(&level.orders, levelLinks, index)
 	level.quantity.Subtract(o.remainder)
 	if level.orderCount--; level.orderCount == 0 {
-		levels := b.getSide(level.side)
-		levels.levelIndexes.Delete(getPriceRank(level.side, level.price))
-		_, levels.bestLevel, _ = levels.levelIndexes.Min()
+		b.getSide(level.side).removeLevel(getPriceRank(level.side, level.price))
 		b.levels.release(o.level)
 	}
 }

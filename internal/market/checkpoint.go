@@ -85,14 +85,15 @@ func (b *book) captureChanges() {
 	b.firstChangedCandle = b.candleCount
 }
 
-func (b *book) writeOrderRow(index uint32) {
-	terms := b.getTerms(index)
-	b.setRow(orderRow, b.orders.at(index).sequence, terms.append(b.market.checkpoint.value[:0]))
-}
-
-func (b *book) writePayableRow(index uint32) {
-	t := b.traders.at(index)
-	b.setRow(payableRow, t.sequence, t.append(b.market.checkpoint.value[:0], t.account))
+// writeRow writes the order or the payable at index.
+func (b *book) writeRow(kind rowKind, index uint32) {
+	if buffer := b.market.checkpoint.value[:0]; kind == orderRow {
+		terms := b.getTerms(index)
+		b.setRow(kind, b.orders.at(index).sequence, terms.append(buffer))
+	} else {
+		t := b.traders.at(index)
+		b.setRow(kind, t.sequence, t.append(buffer, t.account))
+	}
 }
 
 // setRow writes a row. value becomes the scratch buffer of the next one.
@@ -112,8 +113,7 @@ func (b *book) deleteRow(kind rowKind, number uint64) {
 func (m *Market) addContents(b *book) {
 	b.bookContents = &bookContents{
 		openOrderIndexes: newHashIndex(), traderIndexes: newHashIndex(), firstChangedCandle: b.candleCount,
-		orderRows:   rowTracker{writeRow: b.writeOrderRow, deleteRow: func(sequence uint64) { b.deleteRow(orderRow, sequence) }},
-		payableRows: rowTracker{writeRow: b.writePayableRow, deleteRow: func(sequence uint64) { b.deleteRow(payableRow, sequence) }},
+		orderRows: rowTracker{book: b, kind: orderRow}, payableRows: rowTracker{book: b, kind: payableRow},
 	}
 	b.expiries.orders = &b.orders
 	m.residentBooks = append(m.residentBooks, b)

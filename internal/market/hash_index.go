@@ -69,6 +69,11 @@ func (h *hashIndex) findRecord(key uint64, getKey func(index uint32) uint64) uin
 	}
 }
 
+// findCandidate is findRecord without the comparison of the keys, so it reads no record.
+func (h *hashIndex) findCandidate(key uint64) uint32 {
+	return h.findRecord(key, func(uint32) uint64 { return key })
+}
+
 func (h *hashIndex) addRecord(key uint64, index uint32) {
 	hash := hashKey(key)
 	if table := h.getTable(hash); 2*table.count >= len(table.slots) {

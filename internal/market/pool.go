@@ -61,6 +61,9 @@ func (p *pool[T]) release(index uint32) { p.free = append(p.free, index) }
 
 // warmRecord starts to load the record at index, if there is memory for one, into the CPU cache.
 func (p *pool[T]) warmRecord(index uint32) {
+	if index == noIndex {
+		return
+	}
 	if int(index) < cap(p.firstChunk) {
 		cpucache.PrefetchSlice(p.firstChunk[index : index+1])
 	} else if index < p.length {

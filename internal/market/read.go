@@ -32,15 +32,16 @@ func (m *Market) Read(c *command.Command, view *meridianv1.BookView) {
 	}
 }
 
-func (b *book) appendDepth(depth []*meridianv1.PriceLevel, side *bookSide, levelCount int) []*meridianv1.PriceLevel {
-	side.levelIndexes.Scan(func(_ int64, index uint32) bool {
-		if len(depth) == levelCount {
-			return false
+func (b *book) appendDepth(depth []*meridianv1.PriceLevel, side *levelIndex, levelCount int) []*meridianv1.PriceLevel {
+	if levelCount == 0 {
+		return depth
+	}
+	for index := range side.listLevels() {
+		level, added := b.levels.at(index), addElement(&depth)
+		if added.Price, added.Quantity, added.OrderCount = level.price, level.quantity.Saturate(), level.orderCount; len(depth) == levelCount {
+			break
 		}
-		level := b.levels.at(index)
-		*addElement(&depth) = meridianv1.PriceLevel{Price: level.price, Quantity: level.quantity.Saturate(), OrderCount: level.orderCount}
-		return true
-	})
+	}
 	return depth
 }
 

@@ -24,8 +24,8 @@ type rowTracker struct {
 	deleted, unwrittenDeleted []uint64
 	changedCount              int
 
-	writeRow  func(index uint32)
-	deleteRow func(sequence uint64)
+	book *book
+	kind rowKind
 }
 
 // prepareChange writes the record at index if the checkpoint in progress still needs its present value.
@@ -36,7 +36,7 @@ func (t *rowTracker) prepareChange(index uint32) (word *rowBits, bit uint64) {
 	word, bit = &t.words[index/64], 1<<(index%64)
 	if word.unwritten&bit != 0 {
 		word.unwritten &^= bit
-		t.writeRow(index)
+		t.book.writeRow(t.kind, index)
 	}
 	return word, bit
 }
@@ -85,12 +85,12 @@ func (t *rowTracker) capture() {
 func (t *rowTracker) writeRows(rowBudget int) int {
 	for ; rowBudget > 0 && len(t.unwrittenDeleted) > 0; rowBudget-- {
 		last := len(t.unwrittenDeleted) - 1
-		t.deleteRow(t.unwrittenDeleted[last])
+		t.book.deleteRow(t.kind, t.unwrittenDeleted[last])
 		t.unwrittenDeleted = t.unwrittenDeleted[:last]
 	}
 	for ; rowBudget > 0 && t.nextWord < len(t.words); t.nextWord++ {
 		for word := &t.words[t.nextWord]; word.unwritten != 0; word.unwritten &= word.unwritten - 1 {
-			t.writeRow(uint32(t.nextWord*64 + bits.TrailingZeros64(word.unwritten)))
+			t.book.writeRow(t.kind, uint32(t.nextWord*64+bits.TrailingZeros64(word.unwritten)))
 			rowBudget--
 		}
 	}

@@ -7,9 +7,10 @@ import (
 )
 
 const (
-	// maxWarmLevelCount and maxWarmWordCount are the sizes up to which all price levels and row bits of a book are loaded.
-	maxWarmLevelCount = 48
-	maxWarmWordCount  = 8
+	// maxWarmLevelCount is the number of a side's best price levels that are loaded.
+	maxWarmLevelCount = 32
+	// maxWarmWordCount is the size up to which all row bits of a book are loaded.
+	maxWarmWordCount = 8
 )
 
 // bookUse is a command's use of a book for one account.
@@ -18,6 +19,8 @@ type bookUse struct {
 	account   uint64
 	command   *command.Command
 	book      *book
+	// The command probably uses these records: the order that it cancels or fills, and the level at which it rests.
+	trader, order, level uint32
 }
 
 // Warm starts to load the resident local books of commands into the CPU cache, shortly before they are
@@ -25,9 +28,12 @@ type bookUse struct {
 func (m *Market) Warm(commands []*command.Command) {
 	m.uses = m.uses[:0]
 	for _, c := range commands {
-		if c.UsesBook() {
+		switch {
+		case c.UsesBook() && c.Type == command.TypeRead:
+			m.addUse(c, c.Order.Commodity, c.BookQuery.Account)
+		case c.UsesBook():
 			m.addUse(c, c.Order.Commodity, c.Actor)
-		} else if c.Type == command.TypeSettlement {
+		case c.Type == command.TypeSettlement:
 			for index := range c.Operations {
 				m.addUse(c, c.Operations[index].Asset, c.Operations[index].Account)
 			}
@@ -52,6 +58,9 @@ func (m *Market) Warm(commands []*command.Command) {
 	for index := range resident {
 		resident[index].warmRecords()
 	}
+	for index := range resident {
+		resident[index].warmLinkedRecords()
+	}
 }
 
 func (m *Market) addUse(c *command.Command, commodity uint32, account uint64) {
@@ -63,13 +72,18 @@ func (m *Market) addUse(c *command.Command, commodity uint32, account uint64) {
 
 func (u *bookUse) warmArrays() {
 	b, c := u.book, u.command
-	if c.Type != command.TypeSettlement {
-		cpucache.PrefetchCapacity(b.levels.firstChunk, min(int(b.levels.length), maxWarmLevelCount))
+	if u.account != 0 {
+		cpucache.Prefetch(b.traderIndexes.getHomeSlot(u.account))
 	}
 	if c.Type == command.TypeRead {
+		b.bids.warmBestEntries(u.getDepth())
+		b.asks.warmBestEntries(u.getDepth())
 		return
 	}
-	cpucache.Prefetch(b.traderIndexes.getHomeSlot(u.account))
+	if c.Type == command.TypePlaceOrder {
+		b.getSide(c.Order.Side).warmBestEntries(maxWarmLevelCount)
+		b.levels.warmRecord(u.getMakerLevel())
+	}
 	if len(c.IDs) > 0 {
 		cpucache.Prefetch(b.openOrderIndexes.getHomeSlot(c.IDs[0]))
 	}
@@ -79,20 +93,56 @@ func (u *bookUse) warmArrays() {
 	cpucache.PrefetchCapacity(b.payableRows.words, maxWarmWordCount)
 }
 
+func (u *bookUse) getDepth() int { return min(int(u.command.BookQuery.Depth), maxWarmLevelCount) }
+
+func (u *bookUse) getMakerLevel() uint32 {
+	return u.book.getSide(buy + sell - u.command.Order.Side).bestLevel
+}
+
 func (u *bookUse) warmRecords() {
 	b, c := u.book, u.command
-	if c.Type == command.TypeRead {
-		return
+	if u.account != 0 {
+		u.trader = b.traderIndexes.findCandidate(u.account)
+		b.traders.warmRecord(u.trader)
 	}
-	b.traders.warmRecord(b.traderIndexes.getHomeSlot(u.account).index)
-	if len(c.IDs) > 0 {
-		b.orders.warmRecord(b.openOrderIndexes.getHomeSlot(c.IDs[0]).index)
-	}
-	if c.Type == command.TypePlaceOrder {
+	switch {
+	case c.Type == command.TypeRead:
+		for _, side := range [...]*levelIndex{&b.bids, &b.asks} {
+			for _, entry := range side.getBestEntries(u.getDepth()) {
+				b.levels.warmRecord(entry.level)
+			}
+		}
+	case len(c.IDs) > 0:
+		u.order = b.openOrderIndexes.findCandidate(c.IDs[0])
+		b.orders.warmRecord(u.order)
+	case c.Type == command.TypePlaceOrder:
 		b.orders.warmNextRecord()
 		b.traders.warmNextRecord()
-		if best := b.getSide(buy + sell - c.Order.Side).bestLevel; best != noIndex {
-			b.orders.warmRecord(b.levels.at(best).orders.first)
+		u.level = b.getSide(c.Order.Side).findLevel(getPriceRank(c.Order.Side, c.Order.Price))
+		b.levels.warmRecord(u.level)
+		if best := u.getMakerLevel(); best != noIndex && u.level == noIndex {
+			u.order = b.levels.at(best).orders.first
+			b.orders.warmRecord(u.order)
 		}
+	}
+}
+
+func (u *bookUse) warmLinkedRecords() {
+	b := u.book
+	if u.trader != noIndex {
+		t := b.traders.at(u.trader)
+		b.orders.warmRecord(t.openOrders.last)
+		b.orders.warmRecord(t.closedOrders.first)
+	}
+	if u.level != noIndex {
+		b.orders.warmRecord(b.levels.at(u.level).orders.last)
+	}
+	if u.order != noIndex {
+		o := b.orders.at(u.order)
+		b.levels.warmRecord(o.level)
+		b.traders.warmRecord(o.trader)
+		b.orders.warmRecord(o.links[levelLinks].previous)
+		b.orders.warmRecord(o.links[levelLinks].next)
+		cpucache.Prefetch(b.openOrderIndexes.getHomeSlot(o.id))
 	}
 }
