@@ -70,10 +70,6 @@ func (l *Log) startTask(task func()) { l.runtime.RunInBackground(l.registerTask(
 
 // startPacedTask is startTask after the delay that the budget sets for the step that began at startTime.
 func (l *Log) startPacedTask(startTime time.Duration, urgency int, task func()) {
-	if l.maintenance == nil {
-		l.startTask(task)
-		return
-	}
 	registered := l.registerTask(task)
 	l.maintenance.ScheduleStep(startTime, urgency, func() { l.runtime.RunInBackground(registered) })
 }

@@ -19,7 +19,7 @@ type memoryBudget struct {
 
 func newMemoryBudget(limitBytes int64) memoryBudget {
 	return memoryBudget{
-		residentBytes: limitBytes * 40 / 100, storeCacheBytes: limitBytes / 32, historyCacheBytes: limitBytes / 64,
+		residentBytes: limitBytes * 40 / 100, storeCacheBytes: limitBytes / 64, historyCacheBytes: limitBytes / 64,
 		heapGoalBytes: limitBytes * 13 / 16, limitBytes: limitBytes,
 	}
 }

@@ -35,7 +35,9 @@ import (
 const (
 	lockFileName = "lock"
 	// maintenanceCoreFraction is the share of the cores for merges and compactions that have no backlog.
-	maintenanceCoreFraction  = 1.0 / 32
+	maintenanceCoreFraction = 1.0 / 32
+	// checkpointCoreFraction is the share of the cores for checkpoints for which nothing waits.
+	checkpointCoreFraction   = 1.0 / 20
 	profileReadHeaderTimeout = 10 * time.Second
 )
 
@@ -202,6 +204,7 @@ func (p *process) openCore() (err error) {
 		TopologyTuning:   topology.Tuning{DeadNodeTimeout: p.config.DeadNodeTimeout},
 		OnTopologyChange: p.revokeCredentials, MeasureUsage: p.measureUsage,
 	}
+	options.Shards.CheckpointBudget = pacing.NewBudget(p.runtime, float64(runtime.GOMAXPROCS(0))*checkpointCoreFraction)
 	if positions, err := replica.OpenSharedPositionStore(p.config.DataDirectory); err == nil {
 		options.Positions = positions
 		p.logger.Info("keeping the log position in shared memory", "position_file", positions.Path)

@@ -9,6 +9,8 @@ import (
 )
 
 const (
+	// MaxUrgency is the urgency of a task that is not delayed.
+	MaxUrgency = 64
 	// maxStepDuration bounds the charge for one step. A longer one was blocked or preempted.
 	maxStepDuration = 10 * time.Millisecond
 	// minDelay is the shortest delay that is worth a timer. Shorter ones accumulate.
@@ -54,9 +56,12 @@ func (b *Budget) EndStep(startTime time.Duration, urgency int) time.Duration {
 	return 0
 }
 
-// ScheduleStep calls EndStep, and after the delay startNextStep, which must not block.
+// ScheduleStep calls EndStep, and after the delay startNextStep, which must not block. A nil Budget
+// has no delay.
 func (b *Budget) ScheduleStep(startTime time.Duration, urgency int, startNextStep func()) {
-	if delay := b.EndStep(startTime, urgency); delay > 0 {
+	if b == nil {
+		startNextStep()
+	} else if delay := b.EndStep(startTime, urgency); delay > 0 {
 		b.timers.PostAfter(delay, startNextStep)
 	} else {
 		startNextStep()

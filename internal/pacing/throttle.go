@@ -9,7 +9,8 @@ import (
 const stepBytes = 256 << 10
 
 // Throttle paces a task that processes a stream of bytes on a goroutine of its own. The task must not hold
-// a queue or a background worker, and cannot run in the simulator. It is safe for concurrent use.
+// a queue, holds a background worker only if few such tasks run at once, and cannot run in the simulator.
+// It is safe for concurrent use.
 type Throttle struct {
 	budget     *Budget
 	getUrgency func() int
@@ -29,7 +30,11 @@ func (b *Budget) NewThrottle(getUrgency func() int) *Throttle {
 }
 
 // AddBytes records that the task has processed byteCount more bytes, and sleeps if that ends a step.
+// A nil Throttle never sleeps.
 func (t *Throttle) AddBytes(byteCount int) {
+	if t == nil {
+		return
+	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.totalBytes += byteCount; t.totalBytes >= stepBytes && t.budget != nil {

@@ -3,8 +3,10 @@ package shardserver
 import (
 	"fmt"
 	"sync/atomic"
+	"time"
 
 	"github.com/dovetailforge/meridian/internal/codec"
+	"github.com/dovetailforge/meridian/internal/pacing"
 	"github.com/dovetailforge/meridian/internal/platform"
 	"github.com/dovetailforge/meridian/internal/query"
 	"github.com/dovetailforge/meridian/internal/replica"
@@ -57,6 +59,8 @@ type checkpointState struct {
 	active  *activeCheckpoint
 	// isRequested is true from a request for memory's sake until the next checkpoint begins.
 	isRequested bool
+	// isUrgent is true from requestUrgentCheckpoint until the next checkpoint begins.
+	isUrgent bool
 	// hasForeignRows is true from a split until the next checkpoint deletes the child's rows.
 	hasForeignRows bool
 	exportCount    atomic.Int32
@@ -72,6 +76,34 @@ type activeCheckpoint struct {
 	queries []routing.Call
 	source  query.Source
 	done    func(error)
+
+	startTime time.Duration
+	isUrgent  atomic.Bool
+}
+
+// speedDoublingTime bounds the duration of a checkpoint that is too large for its budget.
+const speedDoublingTime = time.Second
+
+// endPacing lets the checkpoint, which may be nil, continue at full speed.
+func (c *activeCheckpoint) endPacing() {
+	if c != nil {
+		c.isUrgent.Store(true)
+	}
+}
+
+// getCheckpointUrgency is safe on any goroutine.
+func (s *Server) getCheckpointUrgency(active *activeCheckpoint) int {
+	if active.isUrgent.Load() {
+		return pacing.MaxUrgency
+	}
+	return int((s.options.Runtime.MonotonicTime() - active.startTime) / speedDoublingTime)
+}
+
+// requestUrgentCheckpoint requests a checkpoint for which a split or a query waits.
+func (s *Server) requestUrgentCheckpoint() {
+	s.checkpoints.isUrgent = true
+	s.checkpoints.active.endPacing()
+	s.group.RequestCheckpoint()
 }
 
 func (c *activeCheckpoint) closeView() {
@@ -99,7 +131,8 @@ func (s *Server) cutCheckpoint(checkpoint replica.Checkpoint, done func(error)) 
 	if active.queries, s.queries.awaitingCheckpoint = s.queries.awaitingCheckpoint, nil; len(active.queries) > 0 {
 		active.source = s.captureSource()
 	}
-	s.checkpoints.active, s.checkpoints.isRequested = active, false
+	active.isUrgent.Store(s.checkpoints.isUrgent || s.isSplitting)
+	s.checkpoints.active, s.checkpoints.isRequested, s.checkpoints.isUrgent = active, false, false
 	s.shard.BeginCheckpoint(active.batch)
 	s.history.Sync(func(state []byte, err error) {
 		if err != nil {
@@ -115,8 +148,15 @@ func (s *Server) cutCheckpoint(checkpoint replica.Checkpoint, done func(error)) 
 }
 
 func (s *Server) writeCheckpointRows(active *activeCheckpoint) {
-	if !s.writeCheckpointStep(active) {
-		s.post(func() { s.writeCheckpointRows(active) })
+	active.startTime = s.options.Runtime.MonotonicTime()
+	s.continueCheckpoint(active)
+}
+
+func (s *Server) continueCheckpoint(active *activeCheckpoint) {
+	if startTime := s.options.Runtime.MonotonicTime(); !s.writeCheckpointStep(active) {
+		s.options.CheckpointBudget.ScheduleStep(startTime, s.getCheckpointUrgency(active), func() {
+			s.post(func() { s.continueCheckpoint(active) })
+		})
 	}
 }
 
@@ -138,6 +178,7 @@ func (s *Server) commitCheckpoint(active *activeCheckpoint) {
 	slots, hasForeignRows := s.shard.Slots(), s.checkpoints.hasForeignRows && s.shard.GetTakenSplit() == nil
 	s.checkpoints.hasForeignRows = s.checkpoints.hasForeignRows && !hasForeignRows
 	s.runInBackground(func() {
+		active.batch.Throttle = s.options.CheckpointBudget.NewThrottle(func() int { return s.getCheckpointUrgency(active) })
 		err := s.store.Commit(active.batch)
 		if err == nil && hasForeignRows {
 			err = s.deleteForeignRows(slots)
@@ -177,7 +218,9 @@ func (s *Server) limitMemory() {
 	isOverLimit := pinnedBytes > limitBytes
 	// The node's followers stand in for those of this shard, whose memory a leader does not see.
 	isNodeOverLimit := s.memoryLoan.updatePinnedBytes(pinnedBytes, s.memoryLimitBytes)
-	s.intake.holdsBulk.Store(isOverLimit || isNodeOverLimit)
+	if s.intake.holdsBulk.Store(isOverLimit || isNodeOverLimit); isOverLimit || isNodeOverLimit {
+		s.checkpoints.active.endPacing()
+	}
 	if active := s.checkpoints.active; isOverLimit && active != nil && s.leadership == 0 {
 		// A follower cannot hold back its input, and with a backlog its checkpoint gets only one step for each batch.
 		for !active.hasRows {

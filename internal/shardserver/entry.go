@@ -170,7 +170,7 @@ func (s *Server) applyInput(kind inputType, reader *codec.Reader, waiter shard.W
 	case inputCheckpoint:
 		reader.Uint()
 		s.deltaSender.needsExecution = true
-		s.group.RequestCheckpoint()
+		s.requestUrgentCheckpoint()
 	case inputSeal:
 		reader.Uint()
 		s.lifecycle.isSealed, s.deltaSender.needsExecution = true, true

@@ -34,7 +34,7 @@ func (s *Server) tryQuery(call routing.Call, c *command.Command) bool {
 		s.queries.advanceTo = max(s.queries.advanceTo, timestamp)
 	case command.BarrierCheckpoint:
 		s.queries.awaitingCheckpoint = append(s.queries.awaitingCheckpoint, call)
-		s.group.RequestCheckpoint()
+		s.requestUrgentCheckpoint()
 	default:
 		if c.Barrier == command.BarrierAccount && s.shard.HasReservations(c.Actor) {
 			return false

@@ -15,6 +15,7 @@ import (
 	"github.com/dovetailforge/meridian/internal/codec"
 	"github.com/dovetailforge/meridian/internal/command"
 	"github.com/dovetailforge/meridian/internal/history"
+	"github.com/dovetailforge/meridian/internal/pacing"
 	"github.com/dovetailforge/meridian/internal/platform"
 	"github.com/dovetailforge/meridian/internal/replica"
 	"github.com/dovetailforge/meridian/internal/routing"
@@ -42,6 +43,8 @@ type Options struct {
 	MemoryLimitBytes func() int64
 	// MemoryPool, if set, lets a replica exceed that share.
 	MemoryPool *MemoryPool
+	// CheckpointBudget paces the checkpoints of a node. With nil they run at full speed.
+	CheckpointBudget *pacing.Budget
 	// QueryLimiter is shared by the replicas of a node. It may be nil.
 	QueryLimiter *QueryLimiter
 	// History holds the sizes and the cache of each history log. The server sets its other fields.

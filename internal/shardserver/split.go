@@ -56,6 +56,7 @@ func (s *Server) deferWhileSplitting(task func()) bool {
 // A crash at any point repeats it, because the split stays in the state until a later checkpoint.
 func (s *Server) handOverSplit() {
 	s.isSplitting = true
+	s.checkpoints.active.endPacing()
 	if !s.isCheckpointIdle() {
 		s.postAfter(pollInterval, s.handOverSplit)
 		return

@@ -2,14 +2,17 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"fmt"
+	"math/bits"
 	"slices"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/sstable"
 
 	"github.com/dovetailforge/meridian/internal/cpucache"
+	"github.com/dovetailforge/meridian/internal/pacing"
 )
 
 const (
@@ -18,6 +21,9 @@ const (
 	changeHeaderBytes = 8
 	// deletionLength is the value length that marks a deletion.
 	deletionLength = 1<<32 - 1
+	// Sorting or writing a change takes about as long as writing changeCostBytes of a value.
+	changeCostBytes = 128
+	slotKeyBits     = 16
 )
 
 var chunkPool = sync.Pool{New: func() any { return new([chunkBytes]byte) }}
@@ -25,6 +31,9 @@ var chunkPool = sync.Pool{New: func() any { return new([chunkBytes]byte) }}
 // Batch is a rows.Writer that collects the changes of one commit. Adding a change only copies it; the
 // sorting is left to Store.Commit, off the apply queue. It is not safe for concurrent use.
 type Batch struct {
+	// Throttle, if it is not nil, paces Store.Commit.
+	Throttle *pacing.Throttle
+
 	chunks      [][]byte
 	changeCount int
 	sizeBytes   int64
@@ -79,9 +88,9 @@ func (b *Batch) decodeChange(location change) (key, value []byte, deleted bool) 
 	return data[:keyLength], data[keyLength:][:valueLength], false
 }
 
-// sortChanges returns the changes in key order, or an error if a key has two.
-func (b *Batch) sortChanges() (changes []change, err error) {
-	changes = make([]change, 0, b.changeCount)
+// listChanges returns the changes in the order of their memory.
+func (b *Batch) listChanges() []change {
+	changes := make([]change, 0, b.changeCount)
 	for index, chunk := range b.chunks {
 		for offset := 0; offset < len(chunk); {
 			location := change{chunk: uint32(index), offset: uint32(offset)}
@@ -92,9 +101,35 @@ func (b *Batch) sortChanges() (changes []change, err error) {
 			changes = append(changes, location)
 			offset += changeHeaderBytes + len(key) + len(value)
 		}
+		b.Throttle.AddBytes(len(chunk))
 	}
+	return changes
+}
+
+// partitionChanges orders changes by the first bits of their keys, which are those of a slot. It returns them with
+// the end of each partition. A partition is small enough to be sorted within a step.
+func partitionChanges(changes []change) (partitioned []change, ends []uint32) {
+	bitCount := min(bits.Len(uint(len(changes))), slotKeyBits)
+	partitioned, ends = make([]change, len(changes)), make([]uint32, 1<<bitCount)
+	for _, location := range changes {
+		ends[location.keyPrefix[0]>>(64-bitCount)]++
+	}
+	var total uint32
+	for index, count := range ends {
+		ends[index], total = total, total+count
+	}
+	for _, location := range changes {
+		end := &ends[location.keyPrefix[0]>>(64-bitCount)]
+		partitioned[*end] = location
+		*end++
+	}
+	return partitioned, ends
+}
+
+// sortChanges puts changes in key order. It returns an error if a key has two.
+func (b *Batch) sortChanges(changes []change) (err error) {
 	slices.SortFunc(changes, func(left, right change) int {
-		if order := slices.Compare(left.keyPrefix[:], right.keyPrefix[:]); order != 0 {
+		if order := cmp.Or(cmp.Compare(left.keyPrefix[0], right.keyPrefix[0]), cmp.Compare(left.keyPrefix[1], right.keyPrefix[1])); order != 0 {
 			return order
 		}
 		leftKey, _, _ := b.decodeChange(left)
@@ -105,12 +140,23 @@ func (b *Batch) sortChanges() (changes []change, err error) {
 		}
 		return order
 	})
-	return changes, err
+	return err
 }
 
-// writeChanges writes changes, whose order is unrelated to that of their memory.
-func (b *Batch) writeChanges(writer *sstable.Writer, changes []change) error {
+// writeChanges writes the changes in key order, which is unrelated to that of their memory.
+func (b *Batch) writeChanges(writer *sstable.Writer) error {
 	const prefetchDistance, prefetchBytes = 2, 512
+	changes, ends := partitionChanges(b.listChanges())
+	var start uint32
+	for _, end := range ends {
+		if end > start {
+			if err := b.sortChanges(changes[start:end]); err != nil {
+				return err
+			}
+			b.Throttle.AddBytes(int(end-start) * changeCostBytes)
+		}
+		start = end
+	}
 	for index, location := range changes {
 		later := changes[min(index+prefetchDistance, len(changes)-1)]
 		data := b.chunks[later.chunk][later.offset:]
@@ -124,7 +170,7 @@ func (b *Batch) writeChanges(writer *sstable.Writer, changes []change) error {
 
 func (b *Batch) writeChange(writer *sstable.Writer, location change) error {
 	key, value, deleted := b.decodeChange(location)
-	if deleted {
+	if b.Throttle.AddBytes(changeCostBytes + len(value)); deleted {
 		return writer.Delete(key)
 	}
 	return writer.Set(key, value)

@@ -12,8 +12,6 @@ import (
 const (
 	// compactionCategory is the category with which Pebble creates the output of a compaction.
 	compactionCategory vfs.DiskWriteCategory = "pebble-compaction"
-	// closingUrgency ends the pacing of a compaction for which Close waits.
-	closingUrgency = 64
 	// checkpointsPerUrgency further checkpoints in L0 double the speed of a compaction.
 	checkpointsPerUrgency = 8
 	// concurrentUrgency is the urgency from which a compaction does not wait for that of another store.

@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/dovetailforge/meridian/internal/command"
+	"github.com/dovetailforge/meridian/internal/pacing"
 	"github.com/dovetailforge/meridian/internal/platform"
 	"github.com/dovetailforge/meridian/internal/rows"
 )
@@ -84,11 +85,10 @@ func Open(options Options) (*Store, error) {
 // Commit applies batch atomically and returns when it is durable. The batch is empty afterwards.
 func (s *Store) Commit(batch *Batch) error {
 	defer batch.release()
-	changes, err := batch.sortChanges()
-	if err != nil || len(changes) == 0 {
-		return wrapError("commit", s.options.Directory, err)
+	if batch.changeCount == 0 {
+		return nil
 	}
-	return s.ingestTable(func(writer *sstable.Writer) error { return batch.writeChanges(writer, changes) })
+	return s.ingestTable(batch.writeChanges)
 }
 
 // DeleteSlots durably deletes every row of slots.
@@ -133,7 +133,7 @@ func (s *Store) Close() error {
 			return nil
 		}
 	}
-	s.files.urgency.Store(closingUrgency)
+	s.files.urgency.Store(pacing.MaxUrgency)
 	return wrapError("close", s.options.Directory, errors.Join(s.iterators.invalidate(), s.database.Close()))
 }
 
