@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"os"
+	"sync"
 	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -29,6 +30,9 @@ type directFile struct {
 	isSynced bool
 }
 
+// bufferPool passes the buffer of one segment on to the next.
+var bufferPool = sync.Pool{New: func() any { return new([]byte) }}
+
 // bypassPageCache returns a directFile, or file itself if its file system has no direct I/O in blocks of blockBytes.
 func bypassPageCache(file vfs.File) vfs.File {
 	if file.Fd() == vfs.InvalidFd {
@@ -37,7 +41,7 @@ func bypassPageCache(file vfs.File) vfs.File {
 	if _, err := unix.FcntlInt(file.Fd(), unix.F_SETFL, unix.O_DIRECT); err != nil {
 		return file
 	}
-	direct := &directFile{File: file}
+	direct := &directFile{File: file, buffer: *bufferPool.Get().(*[]byte)}
 	if _, err := unix.Preadv2(int(file.Fd()), [][]byte{direct.getBuffer(blockBytes)}, blockBytes, unix.RWF_DSYNC); err != nil {
 		_, _ = unix.FcntlInt(file.Fd(), unix.F_SETFL, 0) // If this fails, so does the next operation.
 		return file
@@ -74,6 +78,12 @@ func (f *directFile) Write(data []byte) (int, error) {
 // WriteAt returns when data is durable. A separate sync would make the goroutine wait for a processor twice.
 func (f *directFile) WriteAt(data []byte, offset int64) (int, error) {
 	return f.writeBlocks(data, offset, unix.RWF_DSYNC)
+}
+
+func (f *directFile) Close() error {
+	bufferPool.Put(new(f.buffer))
+	f.buffer = nil
+	return f.File.Close()
 }
 
 func (f *directFile) SyncData() error {
