@@ -28,7 +28,7 @@ const (
 // Queries answers the requests that are not commands. Its methods may block.
 type Queries interface {
 	// AppendResponse appends the encoded Response to a ListOrders, GetItem, ListHistory, GetTransaction or GetProvenance.
-	AppendResponse(ctx context.Context, buffer []byte, request *meridianv1.Request) []byte
+	AppendResponse(ctx context.Context, buffer []byte, request *meridianv1.Request, timeout time.Duration) []byte
 	// Feed passes batches to send until the feed ends, ctx ends or send fails.
 	Feed(ctx context.Context, request *meridianv1.FeedRequest, send func(*meridianv1.FeedBatch) error) error
 }

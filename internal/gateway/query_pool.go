@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"context"
 	"sync"
 	"time"
 
@@ -72,10 +71,8 @@ func (p *queryPool) close() {
 }
 
 func (t queryTask) answerQuery() {
-	ctx, cancel := context.WithTimeout(t.exchange.ctx, t.timeout)
-	defer cancel()
 	encoded := wire.GetBuffer()
 	defer encoded.Release()
-	encoded.Bytes = t.exchange.gateway.options.Queries.AppendResponse(ctx, encoded.Bytes, t.request)
+	encoded.Bytes = t.exchange.gateway.options.Queries.AppendResponse(t.exchange.ctx, encoded.Bytes, t.request, t.timeout)
 	t.exchange.DeliverReply(t.token, routing.StatusAnswered, encoded.Bytes)
 }

@@ -3,6 +3,7 @@ package gateway_test
 import (
 	"context"
 	"testing"
+	"time"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
@@ -16,7 +17,7 @@ type blockingQueries struct {
 	started, released chan struct{}
 }
 
-func (q blockingQueries) AppendResponse(_ context.Context, buffer []byte, request *meridianv1.Request) []byte {
+func (q blockingQueries) AppendResponse(_ context.Context, buffer []byte, request *meridianv1.Request, _ time.Duration) []byte {
 	q.started <- struct{}{}
 	<-q.released
 	return append(buffer, mustSucceed((&meridianv1.Response{Timestamp: int64(request.GetGetItem().ItemId)}).MarshalVT())...)

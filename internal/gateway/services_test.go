@@ -26,7 +26,7 @@ import (
 // endlessQueries finds no item, and has a feed that sends one batch and then waits.
 type endlessQueries struct{}
 
-func (endlessQueries) AppendResponse(_ context.Context, buffer []byte, _ *meridianv1.Request) []byte {
+func (endlessQueries) AppendResponse(_ context.Context, buffer []byte, _ *meridianv1.Request, _ time.Duration) []byte {
 	return append(buffer, mustSucceed((&meridianv1.Response{Error: &meridianv1.Error{Code: meridianv1.Code_CODE_NOT_FOUND}}).MarshalVT())...)
 }
 

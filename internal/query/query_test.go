@@ -28,7 +28,7 @@ func runQuery(cluster *querytest.Cluster, body any) *pb.Response {
 		request.Body = &pb.Request_GetProvenance{GetProvenance: body}
 	}
 	response := new(pb.Response)
-	if err := response.UnmarshalVT(cluster.Queries.AppendResponse(cluster.NewContext(), nil, request)); err != nil {
+	if err := response.UnmarshalVT(cluster.Queries.AppendResponse(cluster.NewContext(), nil, request, time.Minute)); err != nil {
 		panic(err)
 	}
 	return response

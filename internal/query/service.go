@@ -31,6 +31,8 @@ type Service struct {
 	sleep func(ctx context.Context, delay time.Duration) error
 	// decoder is set only in a copy that runs one sequential query, whose records it then holds.
 	decoder *history.Decoder
+	// deadline is set only in a copy that runs one query, whose context has none.
+	deadline time.Duration
 }
 
 // NewService returns a Service that reaches the shards through cluster.
@@ -46,17 +48,28 @@ func NewSequentialService(cluster routing.Cluster, runtime platform.Runtime, sle
 
 var decoderPool = sync.Pool{New: func() any { return new(history.Decoder) }}
 
-// AppendResponse appends the encoding of Handle's response to buffer. The frequent queries then reuse the
-// memory of their decoded records, which is tens of kilobytes for a page.
-func (s *Service) AppendResponse(ctx context.Context, buffer []byte, request *pb.Request) []byte {
-	service := s
-	if request.GetListHistory() != nil || request.GetGetItem() != nil {
-		service = new(*s)
-		service.decoder = decoderPool.Get().(*history.Decoder)
+// AppendResponse appends the encoding of Handle's response to buffer.
+//
+// The frequent queries are short, so like commands they are not cancelled with ctx, which would cost a fifth of
+// their time. They also reuse the memory of their decoded records, which is tens of kilobytes for a page.
+func (s *Service) AppendResponse(ctx context.Context, buffer []byte, request *pb.Request, timeout time.Duration) []byte {
+	service := *s
+	switch request.Body.(type) {
+	case *pb.Request_ListOrders:
+		// It makes only reads, which always get a reply by their deadline.
+		service.deadline = s.runtime.MonotonicTime() + timeout
+		return appendMessage(buffer, service.Handle(context.WithoutCancel(ctx), request))
+	case *pb.Request_ListHistory, *pb.Request_GetItem:
+		ctx, service.decoder = context.WithoutCancel(ctx), decoderPool.Get().(*history.Decoder)
 		defer decoderPool.Put(service.decoder)
 		defer service.decoder.Reset()
 	}
-	response := service.Handle(ctx, request)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	return appendMessage(buffer, service.Handle(ctx, request))
+}
+
+func appendMessage(buffer []byte, response *pb.Response) []byte {
 	size := response.SizeVT()
 	buffer = slices.Grow(buffer, size)[:len(buffer)+size]
 	_, _ = response.MarshalToSizedBufferVT(buffer[len(buffer)-size:]) // It has no failure path for these messages.
@@ -119,6 +132,15 @@ type replySink struct {
 	deliveredCount atomic.Int64
 	// completed is closed by the last reply.
 	completed chan struct{}
+	// Most sinks have one call, and need no other memory for it.
+	firstStatus  [1]routing.Status
+	firstPayload [1][]byte
+}
+
+func newReplySink(callCount int) *replySink {
+	sink := &replySink{completed: make(chan struct{})}
+	sink.statuses, sink.payloads = slices.Grow(sink.firstStatus[:0], callCount)[:callCount], slices.Grow(sink.firstPayload[:0], callCount)[:callCount]
+	return sink
 }
 
 func (r *replySink) DeliverReply(token uint64, status routing.Status, payload []byte) {
@@ -128,15 +150,23 @@ func (r *replySink) DeliverReply(token uint64, status routing.Status, payload []
 	}
 }
 
-// submitCalls returns the payloads of the replies to one or more calls, or the error of the first that has none.
-func (s *Service) submitCalls(ctx context.Context, calls ...routing.Call) ([][]byte, error) {
+// getDeadline returns the routing.Call.Deadline of a query with ctx.
+func (s *Service) getDeadline(ctx context.Context) time.Duration {
+	if s.deadline != 0 {
+		return s.deadline
+	}
 	timeout := defaultCallTimeout
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		timeout = time.Until(deadline)
 	}
-	sink := &replySink{statuses: make([]routing.Status, len(calls)), payloads: make([][]byte, len(calls)), completed: make(chan struct{})}
+	return s.runtime.MonotonicTime() + timeout
+}
+
+// submitCalls returns the payloads of the replies to one or more calls, or the error of the first that has none.
+func (s *Service) submitCalls(ctx context.Context, calls ...routing.Call) ([][]byte, error) {
+	deadline, sink := s.getDeadline(ctx), newReplySink(len(calls))
 	for index := range calls {
-		calls[index].Deadline, calls[index].Sink, calls[index].Token = s.runtime.MonotonicTime()+timeout, sink, uint64(index)
+		calls[index].Deadline, calls[index].Sink, calls[index].Token = deadline, sink, uint64(index)
 	}
 	s.cluster.Submit(calls)
 	select {
@@ -196,18 +226,28 @@ func (s *Service) queryRecords(ctx context.Context, to target, request shardRequ
 	return reply, records, err
 }
 
-var compilerPool = sync.Pool{New: func() any { return new(command.Compiler) }}
+// readCompiler is the reusable memory for compiling a read.
+type readCompiler struct {
+	command.Compiler
+	request pb.Request
+	body    pb.Request_Read
+	encoded []byte
+}
+
+var compilerPool = sync.Pool{New: func() any { return new(readCompiler) }}
 
 // submitReads runs reads concurrently and returns their responses, or the first error.
 func (s *Service) submitReads(ctx context.Context, reads ...*pb.Read) ([]*pb.Response, error) {
-	compiler := compilerPool.Get().(*command.Compiler)
+	compiler := compilerPool.Get().(*readCompiler)
 	calls := make([]routing.Call, len(reads))
 	for index, read := range reads {
-		compiled, refusal := compiler.Compile(&pb.Request{Body: &pb.Request_Read{Read: read}}, "")
+		compiler.body.Read, compiler.request.Body = read, &compiler.body
+		compiled, refusal := compiler.Compile(&compiler.request, "")
 		if refusal != nil {
 			return nil, requestError{refusal}
 		}
-		calls[index] = routing.Call{Slot: compiled.Slot, Class: routing.ClassInteractive, Commodity: compiled.Order.Commodity, Payload: compiled.Append(nil)}
+		compiler.encoded = compiled.Append(compiler.encoded[:0])
+		calls[index] = routing.Call{Slot: compiled.Slot, Class: routing.ClassInteractive, Commodity: compiled.Order.Commodity, Payload: bytes.Clone(compiler.encoded)}
 	}
 	compilerPool.Put(compiler)
 	payloads, err := s.submitCalls(ctx, calls...)
