@@ -17,12 +17,19 @@ type testEnd struct {
 	transmitter              *Transmitter
 	outgoing                 [][]byte
 	sentCount, receivedCount uint64
+	isLeaderUnknown          bool
 }
 
 func (e *testEnd) SendPacket(_ command.ShardID, packet []byte) {
 	e.outgoing = append(e.outgoing, bytes.Clone(packet))
 }
-func (e *testEnd) GetLeader(command.ShardID) platform.NodeID { return 1 }
+
+func (e *testEnd) GetLeader(command.ShardID) platform.NodeID {
+	if e.isLeaderUnknown {
+		return 0
+	}
+	return 1
+}
 
 func (e *testEnd) restart() {
 	reader := codec.NewReader(e.set.Append(nil))
@@ -102,4 +109,17 @@ func FuzzReceive(f *testing.F) {
 			t.Fatalf("delivered %d bytes from a packet of %d", deliveredBytes, len(packet))
 		}
 	})
+}
+
+func TestMessageIsSentAgainAsSoonAsItsLeaderIsConfirmed(t *testing.T) {
+	sender, receiver := &testEnd{set: NewSet(1)}, &testEnd{set: NewSet(2)}
+	sender.restart()
+	for number, isLeaderUnknown := range []bool{false, true, false} {
+		sender.isLeaderUnknown, sender.outgoing = isLeaderUnknown, nil
+		sender.set.Send(2, binary.LittleEndian.AppendUint64(nil, uint64(number)))
+		sender.transmitter.Flush()
+	}
+	if receiver.receive(t, sender.outgoing[0]); receiver.receivedCount != 3 {
+		t.Errorf("%d messages in the last packet, expected 3", receiver.receivedCount)
+	}
 }

@@ -99,7 +99,10 @@ func (t *Transmitter) Tick(now time.Duration) {
 
 func (t *Transmitter) sendMessages(p *peer) {
 	state := &p.transmission
-	if leader := t.link.GetLeader(p.shard); leader != state.leader && leader != 0 {
+	if leader := t.link.GetLeader(p.shard); leader == 0 {
+		// The link drops these packets, so they are sent again even if the same node is confirmed as the leader.
+		state.leader = 0
+	} else if leader != state.leader {
 		state.leader, state.sent, state.sentBytes, state.probing = leader, p.acknowledged, 0, false
 	}
 	for state.sent < p.queued && state.sentBytes < windowBytes && (!state.probing || state.sentBytes == 0) {

@@ -217,12 +217,18 @@ func (c *Core) openMachine(id replica.GroupID, directory string, genesis []byte,
 	return machine, checkpoint, nil
 }
 
-// shardMachine is a shard server that leaves the router when the host closes it.
+// shardMachine is a shard server that tells the router when it begins to serve, and when the host closes it.
 type shardMachine struct {
 	*shardserver.Server
 	core  *Core
 	group replica.Group
 	id    command.ShardID
+}
+
+func (m *shardMachine) SetLeadership(leadership replica.Leadership) {
+	if m.Server.SetLeadership(leadership); m.IsServing() {
+		m.core.router.AnnounceLeader(m.id)
+	}
 }
 
 func (m *shardMachine) Close(done func()) {

@@ -45,6 +45,8 @@ func (s *modelShard) ReceivePacket(packet []byte) bool {
 	return true
 }
 
+func (s *modelShard) IsServing() bool { return true }
+
 func (s *modelShard) sendPacket(destination command.ShardID, step byte) {
 	delay := consensusTime
 	if step == transactionPacketCount {

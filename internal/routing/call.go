@@ -81,6 +81,8 @@ type Server interface {
 	// ReceivePacket takes a channel packet, which it may keep. It never blocks, and reports whether
 	// the replica leads. It is safe for concurrent use.
 	ReceivePacket(packet []byte) (isLeader bool)
+	// IsServing reports whether the replica accepts calls. An elected one does once it has applied its log.
+	IsServing() bool
 }
 
 // PacketSender is the unreliable link beneath the shards' channels. It is safe for concurrent use.

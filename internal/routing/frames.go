@@ -49,15 +49,11 @@ func (r *Router) sendProbe(route *route, node platform.NodeID) {
 	}
 }
 
-// sendHint tells node which leader this node's replica of shard knows. After a refusal it does not
-// name this node, which was elected but is not ready.
-func (r *Router) sendHint(node platform.NodeID, shard uint64, isRefusal bool) {
+// sendHint tells node which leader this node's replica of shard knows.
+func (r *Router) sendHint(node platform.NodeID, shard uint64) {
 	var hint leaderHint
 	if route := r.findRoute(shard); route != nil {
 		hint = route.getLocalLeader()
-	}
-	if isRefusal && hint.node == r.options.NodeID {
-		hint.node = 0
 	}
 	frame := codec.AppendUint(codec.AppendUint(codec.AppendUint([]byte{frameHint}, shard), uint64(hint.node)), hint.term)
 	r.options.Network.Send(node, platform.ServiceCall, frame)
@@ -71,7 +67,7 @@ func (r *Router) handleCallFrame(source platform.NodeID, frame []byte) {
 	case frameCalls:
 		r.receiveCalls(source, peer, &reader)
 	case frameProbe:
-		r.sendHint(source, reader.Uint(), false)
+		r.sendHint(source, reader.Uint())
 	case frameHint:
 		route, hint := r.findRoute(reader.Uint()), leaderHint{platform.NodeID(reader.Uint()), reader.Uint()}
 		if reader.Err() == nil && route != nil {
@@ -136,7 +132,7 @@ func (r *Router) handlePacketFrame(source platform.NodeID, frame []byte) {
 	reader := codec.NewReader(frame)
 	shard := reader.Uint()
 	if route := r.findRoute(shard); route == nil || !route.deliverPacket(reader.Rest()) {
-		r.sendHint(source, shard, true)
+		r.sendHint(source, shard)
 	}
 }
 

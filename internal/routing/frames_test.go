@@ -57,6 +57,8 @@ func (l *countingLeader) Submit(calls []Call) {
 	}
 }
 
+func (l *countingLeader) IsServing() bool { return true }
+
 func (l *countingLeader) ReceivePacket([]byte) bool { return true }
 
 func (l *countingLeader) DeliverReply(_ uint64, status Status, _ []byte) {

@@ -65,10 +65,16 @@ func (r *route) setLocalLeader(hint leaderHint) {
 	})
 }
 
+// getLocalLeader does not name this node while its replica still applies its log. Every router would otherwise
+// send it all held calls in each tick, only to have them refused.
 func (r *route) getLocalLeader() leaderHint {
 	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	return r.local
+	hint := r.local
+	r.mutex.Unlock()
+	if server := r.getServer(); hint.node == r.router.options.NodeID && (server == nil || !server.IsServing()) {
+		hint.node = 0
+	}
+	return hint
 }
 
 func (r *route) receiveHint(source platform.NodeID, hint leaderHint) {

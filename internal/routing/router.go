@@ -139,6 +139,17 @@ func (r *Router) SetLocalLeader(shard command.ShardID, leader platform.NodeID, t
 	r.getOrCreateRoute(shard).setLocalLeader(leaderHint{leader, term})
 }
 
+// AnnounceLeader tells this Router and its recent peers that the local replica of shard has begun to serve, so
+// that their searches end before the next tick.
+func (r *Router) AnnounceLeader(shard command.ShardID) {
+	r.sendProbe(r.getOrCreateRoute(shard), r.options.NodeID)
+	for _, node := range slices.Sorted(maps.Keys(*r.peers.Load())) {
+		if r.wasHeardRecently(node) {
+			r.sendHint(node, uint64(shard))
+		}
+	}
+}
+
 // GetLeader implements PacketSender.
 func (r *Router) GetLeader(shard command.ShardID) platform.NodeID {
 	if route := r.findRoute(uint64(shard)); route != nil {

@@ -19,18 +19,20 @@ var replicaIDs = []platform.NodeID{1, 2, 3}
 
 // echoServer answers each call with its own node's ID and the call's payload.
 type echoServer struct {
-	id        platform.NodeID
-	isLeader  bool
-	isStalled bool
-	slots     command.SlotRange
-	stalled   []routing.Call
-	packets   []string
+	id           platform.NodeID
+	isLeader     bool
+	isStalled    bool
+	slots        command.SlotRange
+	stalled      []routing.Call
+	packets      []string
+	refusedCount int
 }
 
 func (s *echoServer) Submit(calls []routing.Call) {
 	for _, call := range calls {
 		switch {
 		case !s.isLeader:
+			s.refusedCount++
 			call.Sink.DeliverReply(call.Token, routing.StatusNotLeader, nil)
 		case !s.slots.Contains(call.Slot):
 			call.Sink.DeliverReply(call.Token, routing.StatusWrongShard, nil)
@@ -41,6 +43,8 @@ func (s *echoServer) Submit(calls []routing.Call) {
 		}
 	}
 }
+
+func (s *echoServer) IsServing() bool { return s.isLeader }
 
 func (s *echoServer) ReceivePacket(packet []byte) bool {
 	if s.isLeader {
@@ -176,6 +180,20 @@ func TestShardWithoutMajorityRefusesAtOnceUntilItReturns(t *testing.T) {
 	c.electLeader(3)
 	c.RunFor(150 * time.Millisecond)
 	c.expectAnswer(c.submit(gatewayID, routing.Call{}), 3, 10*time.Millisecond)
+}
+
+func TestElectedLeaderGetsNoCallsUntilItAnnouncesThatItServes(t *testing.T) {
+	c := newTestCluster(t, 1)
+	c.electLeader(2)
+	c.servers[2].isLeader = false
+	remote, local := c.submit(gatewayID, routing.Call{}), c.submit(2, routing.Call{})
+	if c.RunFor(time.Second + 5*time.Millisecond); c.servers[2].refusedCount > 2 {
+		t.Errorf("%d refusals, expected at most one for each of 2 calls", c.servers[2].refusedCount)
+	}
+	c.servers[2].isLeader = true
+	c.routers[2].AnnounceLeader(1)
+	c.expectAnswer(local, 2, 0)
+	c.expectAnswer(remote, 2, 10*time.Millisecond)
 }
 
 func TestSlowCallOnALiveLeaderWaitsUntilItsDeadline(t *testing.T) {

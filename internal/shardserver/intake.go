@@ -160,6 +160,13 @@ func (s *Server) ReceivePacket(packet []byte) (isLeader bool) {
 	return isLeader
 }
 
+// IsServing implements routing.Server.
+func (s *Server) IsServing() bool {
+	s.intake.mutex.Lock()
+	defer s.intake.mutex.Unlock()
+	return s.intake.leadership != 0
+}
+
 // addControlInput logs one of the leader's own inputs, ahead of everything else that waits.
 func (in *intake) addControlInput(kind inputType, number uint64) {
 	in.addEncodedInput(codec.AppendUint([]byte{byte(kind)}, number))

@@ -294,6 +294,10 @@ func (s *Server) SetLeadership(leadership replica.Leadership) {
 	} else if s.deferWhileSplitting(func() { s.SetLeadership(leadership) }) {
 		return
 	}
+	if s.leadership != 0 && !s.isStopped() {
+		// The next leader would otherwise have to execute the entries since the last delta.
+		s.sendDelta()
+	}
 	s.leadership, s.transmitter, s.splitInput = leadership, nil, nil
 	s.startDelta()
 	unlogged, proposed := s.intake.setLeadership(leadership)
