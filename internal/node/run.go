@@ -205,6 +205,8 @@ func (p *process) openCore() (err error) {
 		OnTopologyChange: p.revokeCredentials, MeasureUsage: p.measureUsage,
 	}
 	options.Shards.CheckpointBudget = pacing.NewBudget(p.runtime, float64(runtime.GOMAXPROCS(0))*checkpointCoreFraction)
+	options.Shards.IsBusy = pacing.AreProcessorsBusy
+	maintenance.IsBusy, options.Shards.CheckpointBudget.IsBusy = options.Shards.IsBusy, options.Shards.IsBusy
 	if positions, err := replica.OpenSharedPositionStore(p.config.DataDirectory); err == nil {
 		options.Positions = positions
 		p.logger.Info("keeping the log position in shared memory", "position_file", positions.Path)

@@ -14,7 +14,8 @@ const (
 	// maxStepDuration bounds the charge for one step. A longer one was blocked or preempted.
 	maxStepDuration = 10 * time.Millisecond
 	// minDelay is the shortest delay that is worth a timer. Shorter ones accumulate.
-	minDelay = 2 * time.Millisecond
+	minDelay  = 2 * time.Millisecond
+	busyDelay = 8 * time.Millisecond
 )
 
 // Budget limits the tasks that share it to a number of cores in total. A task works in steps of about a
@@ -26,6 +27,9 @@ const (
 // A task that falls behind raises its urgency from 0. Each increment doubles its speed, so a budget that is too
 // small never leaves an unbounded backlog. A Budget is safe for concurrent use.
 type Budget struct {
+	// IsBusy, if it is set before the first step, slows the tasks of urgency 0 further while it returns true.
+	IsBusy func() bool
+
 	runtime   platform.Runtime
 	timers    platform.Queue
 	coreCount float64
@@ -46,11 +50,13 @@ func (b *Budget) BeginStep() (startTime time.Duration) { return b.runtime.Monoto
 // EndStep charges the step that began at startTime, and returns the delay before the task's next step.
 func (b *Budget) EndStep(startTime time.Duration, urgency int) time.Duration {
 	now := b.runtime.MonotonicTime()
-	duration := min(now-startTime, maxStepDuration)
+	duration, isBusy := min(now-startTime, maxStepDuration), urgency == 0 && b.IsBusy != nil && b.IsBusy()
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.nextStepTime = max(b.nextStepTime, now-duration) + time.Duration(float64(duration>>urgency)/b.coreCount)
-	if delay := (b.nextStepTime - now) >> urgency; delay >= minDelay {
+	if delay := (b.nextStepTime - now) >> urgency; isBusy {
+		return max(delay, busyDelay)
+	} else if delay >= minDelay {
 		return delay
 	}
 	return 0

@@ -83,7 +83,7 @@ func (s *Server) executeEntry(index uint64, data []byte) {
 	var calls []routing.Call
 	if leadership := replica.Leadership(reader.Fixed64()); leadership == s.leadership {
 		// The next entry replicates while this one executes.
-		calls = s.intake.takeCommittedCalls()
+		calls = s.intake.takeCommittedCalls(data)
 	}
 	if hasBulkCall(calls) {
 		// The delta of an import is as large as its entry, and slower to apply.

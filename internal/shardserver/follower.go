@@ -20,6 +20,9 @@ const (
 	// that wait for their entries.
 	maxWaitingEntryBytes = 16 << 20
 	maxQueuedDeltaBytes  = 24 << 20
+	// On a busy node a delta waits in steps of busyDelay, until maxBusyDelay after its arrival.
+	busyDelay    = 5 * time.Millisecond
+	maxBusyDelay = 250 * time.Millisecond
 )
 
 // Followers is the unreliable link from a leader to the other replicas of its shard. It is safe for concurrent use.
@@ -39,6 +42,8 @@ type Followers interface {
 type follower struct {
 	entries    []waitingEntry
 	entryBytes int
+	// isPostponed is true while a timer of busyDelay runs.
+	isPostponed bool
 
 	// mutex protects the remaining fields.
 	mutex sync.Mutex
@@ -58,13 +63,15 @@ type waitingEntry struct {
 type receivedDelta struct {
 	startIndex, endIndex uint64
 	data                 []byte
+	arrivalTime          time.Duration
 }
 
 // DeliverDelta passes a frame of Followers.SendDelta, which it copies, to the server that findServer returns
 // for its shard, unless that is nil. It never blocks, and is safe on any goroutine.
 func DeliverDelta(frame []byte, findServer func(command.ShardID) *Server) {
 	reader := codec.NewReader(frame)
-	s, delta := findServer(command.ShardID(reader.Uint())), receivedDelta{reader.Uint(), reader.Uint(), copyDelta(reader.Rest())}
+	s := findServer(command.ShardID(reader.Uint()))
+	delta := receivedDelta{startIndex: reader.Uint(), endIndex: reader.Uint(), data: copyDelta(reader.Rest())}
 	if s != nil && reader.Err() == nil && s.follower.addDelta(delta, s.options.Runtime.MonotonicTime()) {
 		advance := func() { s.applyWaitingEntries(false) }
 		s.post(advance)
@@ -78,6 +85,7 @@ func (f *follower) addDelta(delta receivedDelta, now time.Duration) (isAdded boo
 	if last := len(f.deltas) - 1; last >= 0 && (delta.startIndex < f.deltas[last].endIndex || f.deltaBytes >= maxQueuedDeltaBytes) {
 		return false
 	}
+	delta.arrivalTime = now
 	f.deltas, f.deltaBytes, f.deadline = append(f.deltas, delta), f.deltaBytes+delta.getSizeBytes(), now+deltaTimeout
 	return true
 }
@@ -127,6 +135,9 @@ func (s *Server) applyWaitingEntries(isUrgent bool) {
 		case len(f.entries) == 0:
 			return
 		case isUsable && f.entries[len(f.entries)-1].index >= delta.endIndex:
+			if !isUrgent && s.postponeDelta(delta) {
+				return
+			}
 			if s.applyDelta(delta) {
 				continue
 			}
@@ -136,6 +147,19 @@ func (s *Server) applyWaitingEntries(isUrgent bool) {
 		}
 		s.executeEntry(f.entries[0].index, f.entries[0].data)
 	}
+}
+
+// postponeDelta reports whether delta should leave the processors to work that callers wait for, and then schedules another attempt.
+func (s *Server) postponeDelta(delta receivedDelta) bool {
+	f := &s.follower
+	if !f.isPostponed && s.options.IsBusy != nil && s.options.Runtime.MonotonicTime()-delta.arrivalTime < maxBusyDelay && s.options.IsBusy() {
+		f.isPostponed = true
+		s.postAfter(busyDelay, func() {
+			f.isPostponed = false
+			s.applyWaitingEntries(false)
+		})
+	}
+	return f.isPostponed
 }
 
 // applyDelta reports false if the entries of delta must be executed instead.

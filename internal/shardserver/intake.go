@@ -42,6 +42,7 @@ const (
 	// maxPipelinedCallCount calls the shard is behind, and the backlog stays here, where classes have shares.
 	maxEntriesInFlight    = 3
 	maxPipelinedCallCount = 512
+	maxSpareEntryBytes    = 256 << 10
 )
 
 // intake admits calls and packets on the leader, and forms them into log entries. It submits
@@ -65,6 +66,8 @@ type intake struct {
 	proposed        []routing.Call
 	entryCallCounts []int
 	committed       []routing.Call
+	// entryBuffers holds the entries in flight, and spareBuffers the memory of earlier ones.
+	entryBuffers, spareBuffers [][]byte
 	// isScheduled is true while a call of submitTask, which is submitBatches, is due.
 	isScheduled bool
 	submitTask  func()
@@ -180,11 +183,16 @@ func (in *intake) addEncodedInput(input []byte) {
 	in.scheduleAndUnlock()
 }
 
-// takeCommittedCalls returns the calls of the oldest entry in flight, which has committed. The slice is
+// takeCommittedCalls returns the calls of the oldest entry in flight, which has committed as data. The slice is
 // valid until the next call.
-func (in *intake) takeCommittedCalls() []routing.Call {
+func (in *intake) takeCommittedCalls(data []byte) []routing.Call {
 	in.mutex.Lock()
 	defer in.scheduleAndUnlock()
+	// The Raft library copies a proposal, after which nothing refers to the original.
+	if buffer := in.entryBuffers[0]; &buffer[0] != &data[0] && cap(buffer) <= maxSpareEntryBytes {
+		in.spareBuffers = append(in.spareBuffers, buffer[:0])
+	}
+	in.entryBuffers = slices.Delete(in.entryBuffers, 0, 1)
 	count := in.entryCallCounts[0]
 	clear(in.committed)
 	in.committed = append(in.committed[:0], in.proposed[:count]...)
@@ -254,7 +262,11 @@ func (in *intake) proposeEntry() (expired []routing.Call) {
 	if len(in.control)+packetCount+len(calls) == 0 {
 		return expired
 	}
-	entry := make([]byte, 0, entryHeaderBytes+len(in.control)+size+inputOverheadBytes*(packetCount+len(calls)))
+	var entry []byte
+	if last := len(in.spareBuffers) - 1; last >= 0 {
+		entry, in.spareBuffers = in.spareBuffers[last], in.spareBuffers[:last]
+	}
+	entry = slices.Grow(entry, entryHeaderBytes+len(in.control)+size+inputOverheadBytes*(packetCount+len(calls)))
 	entry = append(appendEntryHeader(entry, in.leadership, in.server.options.Runtime.WallTime()), in.control...)
 	for _, packet := range in.packets[:packetCount] {
 		entry = appendInput(entry, inputPacket, packet)
@@ -263,7 +275,7 @@ func (in *intake) proposeEntry() (expired []routing.Call) {
 		entry = appendInput(entry, inputCommand, calls[index].Payload)
 	}
 	in.control, in.packets = in.control[:0], slices.Delete(in.packets, 0, packetCount)
-	in.entryCallCounts = append(in.entryCallCounts, len(calls))
+	in.entryCallCounts, in.entryBuffers = append(in.entryCallCounts, len(calls)), append(in.entryBuffers, entry)
 	in.bulkPacer.noteEntry(calls, in.server.options.Runtime.MonotonicTime())
 	in.server.group.Propose(in.leadership, entry)
 	return expired
@@ -313,6 +325,7 @@ func (in *intake) setLeadership(leadership replica.Leadership) (unlogged, propos
 	proposed = in.proposed
 	in.leadership, in.entryCallCounts, in.isConfirming = leadership, nil, false
 	in.control, in.packets, in.proposed, in.reads, in.confirming, in.packetBytes = nil, nil, nil, nil, nil, 0
+	in.entryBuffers, in.spareBuffers = nil, nil
 	clear(in.queued[:])
 	clear(in.queuedBytes[:])
 	in.bulkPacer = bulkPacer{}

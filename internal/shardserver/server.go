@@ -36,7 +36,9 @@ type Options struct {
 	Packets routing.PacketSender
 	// Followers, if set, takes the leader's deltas. Without it, every replica executes every entry.
 	Followers Followers
-	Cache     *store.Cache
+	// IsBusy, if set, reports whether the node has no idle processor. A follower then postpones its deltas.
+	IsBusy func() bool
+	Cache  *store.Cache
 	// Deterministic is store.Options.Deterministic, for the simulator.
 	Deterministic bool
 	// MemoryLimitBytes returns one replica's share of the memory for resident accounts and books.
