@@ -4,6 +4,7 @@ import (
 	"time"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/cpucache"
 )
 
 const (
@@ -12,6 +13,7 @@ const (
 	maxPendingCount = 1 << (tagIndexBits - 1)
 	// maxIdleRequestBytes is the largest request buffer that a free call keeps.
 	maxIdleRequestBytes = 4096
+	typicalRequestBytes = 64
 )
 
 type callKind uint8
@@ -88,6 +90,10 @@ func (t *callTable) addCall(requestBytes int) *call {
 	last := len(t.freeIndexes) - 1
 	added := &t.calls[t.freeIndexes[last]]
 	t.freeIndexes = t.freeIndexes[:last]
+	if last > 1 {
+		cpucache.PrefetchCapacity(t.calls[t.freeIndexes[last-1]].request, typicalRequestBytes)
+		cpucache.Prefetch(&t.calls[t.freeIndexes[last-2]])
+	}
 	added.tag += 1 << tagIndexBits
 	if cap(added.request) < requestBytes {
 		added.request = make([]byte, 0, max(requestBytes, 192))
@@ -96,6 +102,13 @@ func (t *callTable) addCall(requestBytes int) *call {
 	t.pendingCount++
 	t.pendingBytes += requestBytes
 	return added
+}
+
+// warmCall starts to load the call with tag into the CPU cache.
+func (t *callTable) warmCall(tag uint64) {
+	if index := tag % (1 << tagIndexBits); index < uint64(len(t.calls)) {
+		cpucache.Prefetch(&t.calls[index])
+	}
 }
 
 // findCall returns the pending call with tag, or nil.

@@ -7,6 +7,7 @@ import (
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/api/wire"
+	"github.com/dovetailforge/meridian/internal/cpucache"
 )
 
 // The field numbers that the client reads or writes without decoding a whole message.
@@ -57,30 +58,20 @@ func (c *Client) matchResponses(source *link, batch []byte, completions []comple
 		c.recordLiveness(now)
 	}
 	responses := wire.Scanner{Remaining: batch}
-	for responses.Scan() {
-		tag, failure, err := peekResponse(responses.Bytes)
+	var window [responseWindowCount]peekedResponse
+	for count := len(window); count == len(window); {
+		var err error
+		for count = 0; count < len(window) && responses.Scan(); count++ {
+			if window[count], err = c.peekAndWarm(responses.Bytes); err != nil {
+				break
+			}
+		}
+		for _, response := range window[:count] {
+			completions = c.matchResponse(now, response, completions)
+		}
 		if err != nil {
 			return completions, err
 		}
-		if tag == 0 {
-			return completions, &Error{Detail: failure}
-		}
-		c.observeCode(now, failure.GetCode())
-		answered := c.table.findCall(tag)
-		if answered == nil || answered.state != stateSent {
-			continue
-		}
-		class := getCodeClass(failure.GetCode())
-		isRetry := answered.attemptCount > 1 || answered.isDeferred
-		c.backlog.endAttempt(answered)
-		if class == classNoResult && c.scheduleRetry(answered, now, failure, responses.Bytes) {
-			continue
-		}
-		if class != classNoResult {
-			c.budget.addAnswer(isRetry)
-			c.backlog.budget.addAnswer(isRetry)
-		}
-		completions = append(completions, c.completeCall(answered, failure.GetCode(), responses.Bytes))
 	}
 	if responses.Malformed {
 		return completions, fmt.Errorf("response batch: %w", wire.ErrMalformed)
@@ -88,11 +79,51 @@ func (c *Client) matchResponses(source *link, batch []byte, completions []comple
 	return completions, nil
 }
 
+// responseWindowCount is the number of responses whose calls are loaded into the CPU cache together.
+const responseWindowCount = 16
+
+type peekedResponse struct {
+	tag     uint64
+	failure *meridianv1.Error
+	encoded []byte
+}
+
+// peekAndWarm returns an error if encoded is malformed or ends the stream.
+func (c *Client) peekAndWarm(encoded []byte) (peekedResponse, error) {
+	tag, failure, err := peekResponse(encoded)
+	if err == nil && tag == 0 {
+		err = &Error{Detail: failure}
+	}
+	c.table.warmCall(tag)
+	return peekedResponse{tag, failure, encoded}, err
+}
+
+func (c *Client) matchResponse(now time.Duration, response peekedResponse, completions []completion) []completion {
+	failure := response.failure
+	c.observeCode(now, failure.GetCode())
+	answered := c.table.findCall(response.tag)
+	if answered == nil || answered.state != stateSent {
+		return completions
+	}
+	class := getCodeClass(failure.GetCode())
+	isRetry := answered.attemptCount > 1 || answered.isDeferred
+	c.backlog.endAttempt(answered)
+	if class == classNoResult && c.scheduleRetry(answered, now, failure, response.encoded) {
+		return completions
+	}
+	if class != classNoResult {
+		c.budget.addAnswer(isRetry)
+		c.backlog.budget.addAnswer(isRetry)
+	}
+	return append(completions, c.completeCall(answered, failure.GetCode(), response.encoded))
+}
+
 func (c *Client) completeCall(ended *call, code meridianv1.Code, response []byte) completion {
 	done := completion{
 		result:  Result{Outcome: ended.determineOutcome(code), Code: code, AttemptCount: ended.attemptCount, Encoded: response},
 		handler: ended.handler, callID: ended.callID,
 	}
+	cpucache.PrefetchReferent(ended.handler)
 	if ended.session != nil && getCodeClass(code) == classFenced {
 		done.session, done.fencedRequest = ended.session, bytes.Clone(ended.request)
 	}

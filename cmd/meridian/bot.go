@@ -26,12 +26,12 @@ func newBotCommand() *cobra.Command {
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			debug.SetGCPercent(botGCPercent)
-			hugepage.Enable(botHugePageBytes)
+			heap := hugepage.Enable(botHugePageBytes)
 			// A second thread would mostly wait for the process's one mutex, and costs wakeups.
 			if os.Getenv("GOMAXPROCS") == "" {
 				runtime.GOMAXPROCS(1)
 			}
-			return bot.Run(command.Context(), command.InOrStdin(), command.OutOrStdout())
+			return bot.Run(command.Context(), command.InOrStdin(), command.OutOrStdout(), heap.PopulateGoal)
 		},
 	}
 }

@@ -83,6 +83,10 @@ func (o *Options) applyDefaults() (err error) {
 	}
 	if o.Remote == nil && len(available) >= minPartitionedCPUCount {
 		boundary := len(available) * 3 / 4
+		// The interrupts of a disk with one queue usually go to the last CPU, where they would saturate a bot.
+		if botCount := len(available) - boundary; o.LedgerCPUs == nil && o.BotCPUs == nil {
+			o.BotCPUs, o.LedgerCPUs = available[:botCount], available[botCount:]
+		}
 		if o.LedgerCPUs == nil {
 			o.LedgerCPUs = available[:boundary]
 		}

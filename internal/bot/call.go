@@ -6,6 +6,7 @@ import (
 
 	pb "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
+	"github.com/dovetailforge/meridian/internal/cpucache"
 	"github.com/dovetailforge/meridian/internal/workload"
 )
 
@@ -84,6 +85,9 @@ func (c *call) submit() {
 
 // HandleResult implements client.Handler.
 func (c *call) HandleResult(result client.Result) {
+	if c.receiver != nil {
+		cpucache.Prefetch(c.receiver)
+	}
 	owner := c.host.process
 	c.Latency = time.Duration(owner.readClock() - c.IntendedTime)
 	owner.mutex.Lock()

@@ -3,6 +3,7 @@ package bot
 import (
 	"math/rand/v2"
 
+	"github.com/dovetailforge/meridian/internal/cpucache"
 	"github.com/dovetailforge/meridian/internal/workload"
 )
 
@@ -49,6 +50,9 @@ type roster struct {
 	players []*player
 	// seats draws a seat by its activity. If it is nil, all players are equally active.
 	seats *workload.WeightedSampler
+	// drawnSeats[:drawnCount] are the results of the next draws.
+	drawnCount int
+	drawnSeats [8]uint64
 }
 
 func (r *roster) add(joining *player) {
@@ -68,7 +72,28 @@ func (r *roster) draw(random *rand.Rand) *player {
 	if r.seats == nil {
 		return r.players[random.IntN(len(r.players))]
 	}
-	return r.players[r.seats.Draw(random)%len(r.players)]
+	if r.drawnCount == 0 {
+		r.seats.DrawAll(random, r.drawnSeats[:])
+		r.drawnCount = len(r.drawnSeats)
+		r.warmDrawnPlayers()
+	}
+	r.drawnCount--
+	return *r.getSeat(r.drawnSeats[r.drawnCount])
+}
+
+func (r *roster) getSeat(seat uint64) **player { return &r.players[seat%uint64(len(r.players))] }
+
+// warmDrawnPlayers starts to load the players of the next draws into the CPU cache.
+func (r *roster) warmDrawnPlayers() {
+	if len(r.players) == 0 {
+		return
+	}
+	for _, seat := range r.drawnSeats[:r.drawnCount] {
+		cpucache.Prefetch(r.getSeat(seat))
+	}
+	for _, seat := range r.drawnSeats[:r.drawnCount] {
+		cpucache.Prefetch(*r.getSeat(seat))
+	}
 }
 
 // drawContainer returns one of the player's containers, or 0 for the top level.

@@ -17,6 +17,7 @@ import (
 
 	pb "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
+	"github.com/dovetailforge/meridian/internal/cpucache"
 	"github.com/dovetailforge/meridian/internal/workload"
 )
 
@@ -71,8 +72,8 @@ type process struct {
 }
 
 // Run runs one bot process. It reads a Spec and then Instructions from input, and writes two Status
-// values to output.
-func Run(ctx context.Context, input io.Reader, output io.Writer) (err error) {
+// values to output. It calls reserveMemory once its players are online, before the run.
+func Run(ctx context.Context, input io.Reader, output io.Writer, reserveMemory func()) (err error) {
 	decoder := json.NewDecoder(input)
 	var spec Spec
 	if err := decoder.Decode(&spec); err != nil {
@@ -105,10 +106,10 @@ func Run(ctx context.Context, input io.Reader, output io.Writer) (err error) {
 	defer p.fail(nil)
 	defer p.closeClients()
 	go p.readInstructions(decoder)
-	return p.run(ctx, json.NewEncoder(output))
+	return p.run(ctx, json.NewEncoder(output), reserveMemory)
 }
 
-func (p *process) run(ctx context.Context, output *json.Encoder) error {
+func (p *process) run(ctx context.Context, output *json.Encoder, reserveMemory func()) error {
 	if err := p.forEachHost(ctx, (*host).connect); err != nil {
 		return err
 	}
@@ -117,8 +118,12 @@ func (p *process) run(ctx context.Context, output *json.Encoder) error {
 	if err := p.waitUntil(ctx, isOnline); err != nil {
 		return err
 	}
-	if err := p.reserveFiles(); err != nil {
-		return err
+	// A replacement has no time for this.
+	if p.spec.Replacement == nil {
+		reserveMemory()
+		if err := p.reserveFiles(); err != nil {
+			return err
+		}
 	}
 	if err := output.Encode(Status{}); err != nil {
 		return err
@@ -227,6 +232,10 @@ func (p *process) turnWheel(ctx context.Context) {
 			wakeTime = p.readClock()
 		}
 		for _, h := range slots[index] {
+			cpucache.Prefetch(h)
+		}
+		for _, h := range slots[index] {
+			cpucache.Prefetch(h.client)
 			p.mutex.Lock()
 			p.tickTime = tickTime
 			h.runTick()

@@ -125,11 +125,8 @@ func EstimateRecordBytes(actionCount, readCount float64) (recordBytes, sampleByt
 	return int(actionCount*actionBytes + readCount*readBytes), int(actionCount+readCount) * SampleBytes
 }
 
-// reserveFiles takes the cost of growing the files out of the run. A replacement has no time for that.
+// reserveFiles takes the cost of growing the files out of the run.
 func (p *process) reserveFiles() error {
-	if p.spec.Replacement != nil {
-		return nil
-	}
 	var actionCount, readCount float64
 	for _, h := range p.hosts {
 		for _, source := range h.streams {

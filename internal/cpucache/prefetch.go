@@ -2,7 +2,10 @@
 // cannot replace that: it blocks the instructions behind it once the CPU's reorder buffer is full.
 package cpucache
 
-import "unsafe"
+import (
+	"reflect"
+	"unsafe"
+)
 
 // Prefetch starts to load the object at pointer, which must not be nil.
 func Prefetch[T any](pointer *T) { prefetchRange(unsafe.Pointer(pointer), unsafe.Sizeof(*pointer)) }
@@ -17,4 +20,12 @@ func PrefetchSlice[T any](list []T) {
 // PrefetchCapacity starts to load the first elementCount elements of the capacity of list.
 func PrefetchCapacity[T any](list []T, elementCount int) {
 	PrefetchSlice(list[:min(elementCount, cap(list))])
+}
+
+// PrefetchReferent starts to load the start of the object that value points to, if it is a pointer.
+func PrefetchReferent(value any) {
+	const sizeBytes = 192
+	if pointer := reflect.ValueOf(value); pointer.Kind() == reflect.Pointer {
+		prefetchRange(pointer.UnsafePointer(), sizeBytes)
+	}
 }

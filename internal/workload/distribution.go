@@ -7,6 +7,8 @@ import (
 	"math/rand/v2"
 
 	"go.yaml.in/yaml/v3"
+
+	"github.com/dovetailforge/meridian/internal/cpucache"
 )
 
 // quantileCount is the resolution of a log-normal distribution. It is a power of two.
@@ -110,9 +112,25 @@ func NewWeightedSampler(weights []float64) *WeightedSampler {
 }
 
 // Draw returns a random index.
-func (s *WeightedSampler) Draw(random *rand.Rand) int {
-	value := random.Uint64()
-	index := (value >> 32) * uint64(len(s.columns)) >> 32
+func (s *WeightedSampler) Draw(random *rand.Rand) int { return s.findIndex(random.Uint64()) }
+
+// DrawAll fills indexes with independent draws, whose cache misses overlap.
+func (s *WeightedSampler) DrawAll(random *rand.Rand, indexes []uint64) {
+	for position := range indexes {
+		indexes[position] = random.Uint64()
+		cpucache.Prefetch(&s.columns[s.findColumn(indexes[position])])
+	}
+	for position, value := range indexes {
+		indexes[position] = uint64(s.findIndex(value))
+	}
+}
+
+func (s *WeightedSampler) findColumn(value uint64) uint64 {
+	return (value >> 32) * uint64(len(s.columns)) >> 32
+}
+
+func (s *WeightedSampler) findIndex(value uint64) int {
+	index := s.findColumn(value)
 	if column := s.columns[index]; uint32(value) >= column.threshold {
 		return int(column.alias)
 	}
