@@ -61,7 +61,7 @@ func newNodeCommand() *cobra.Command {
 	flags.StringVar(&config.Rack, "rack", "", "name of this machine's rack or zone (default --machine)")
 	flags.StringSliceVar(&config.Seeds, "join", nil, "client addresses of one or more nodes of the cluster")
 	flags.StringVar(&joinToken, "join-token", "", "join token, or a file that holds it ($MERIDIAN_JOIN_TOKEN)")
-	flags.StringVar(&memoryLimit, "memory-limit", humanize.IBytes(node.DefaultMemoryLimitBytes), "memory that the process aims to stay within")
+	flags.StringVar(&memoryLimit, "memory-limit", humanize.IBytes(node.FindDefaultMemoryLimit()), "memory that the process aims to stay within")
 	flags.DurationVar(&config.DeadNodeTimeout, "dead-node-timeout", topology.DefaultDeadNodeTimeout, "silence after which a node's replicas are rebuilt elsewhere")
 	flags.StringVar(&scrubRate, "scrub-rate", humanize.IBytes(scrub.DefaultBytesPerSecond), "bytes of stored files to verify each second, or 0 for none")
 	flags.DurationVar(&config.Scrub.Interval, "scrub-interval", scrub.DefaultInterval, "pause before each pass over the stored files")

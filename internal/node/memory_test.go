@@ -12,3 +12,14 @@ func TestGCPercentFollowsTheLiveHeap(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyLargeMachinesDoubleTheDefaultMemoryLimit(t *testing.T) {
+	for _, test := range []struct {
+		processorCount        int
+		memoryBytes, expected uint64
+	}{{4, 128 << 30, 4 << 30}, {32, 16 << 30, 4 << 30}, {32, 0, 4 << 30}, {8, 64 << 30, 8 << 30}} {
+		if limitBytes := computeDefaultMemoryLimit(test.processorCount, test.memoryBytes); limitBytes != test.expected {
+			t.Errorf("limit of %d bytes for %+v", limitBytes, test)
+		}
+	}
+}

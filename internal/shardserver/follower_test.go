@@ -103,3 +103,23 @@ func TestFollowerExecutesEntriesOnceDeltasStop(t *testing.T) {
 		t.Fatalf("the follower has applied %d actions after deltaTimeout, expected %d", follower.Stats().CommittedCount, c.requestCount)
 	}
 }
+
+func TestBusyFollowerPostponesDeltasUpToMaxBusyDelay(t *testing.T) {
+	c := newTestCluster(t)
+	follower := c.addFollower(&testFollowers{countCopies: func(int) int { return 1 }})
+	account := c.newAccount(c.slotMap.Ranges[0].Slots)
+	for follower.Stats().DeltaEntryCount == 0 && c.requestCount < 1000 {
+		c.execute(c.newMint(account, account))
+	}
+	follower.options.IsBusy = func() bool { return true }
+	before := follower.Stats()
+	for c.requestCount < before.CommittedCount+1000 {
+		c.execute(c.newMint(account, account))
+	}
+	if deltaCount := len(follower.follower.deltas); deltaCount == 0 || deltaCount > int(maxBusyDelay/deltaInterval)+1 {
+		t.Errorf("%d deltas wait, expected those of the last %v", deltaCount, maxBusyDelay)
+	}
+	if after := follower.Stats(); after.DeltaEntryCount == before.DeltaEntryCount || after.EntryCount-before.EntryCount != after.DeltaEntryCount-before.DeltaEntryCount {
+		t.Errorf("statistics %+v after %+v, expected only deltas in between", after, before)
+	}
+}

@@ -104,6 +104,7 @@ func (l *ledgerSystem) startNode(n *node) error {
 	}
 	shards := shardserver.Options{Cache: cache, Deterministic: true, History: l.historyOptions}
 	shards.History.Cache = history.NewCache(drawElement[int64](l.random, 16<<10, cacheBytes))
+	shards.IsBusy = func() bool { return process.Random()%4 > 0 }
 	shards.OnApplied = func(shard command.ShardID, index, digest uint64) {
 		if process.IsAlive() {
 			l.checkStateDigest(n, appliedEntry{shard, index}, digest)
