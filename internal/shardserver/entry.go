@@ -80,11 +80,13 @@ func (s *Server) executeEntry(index uint64, data []byte) {
 		s.fail(fmt.Errorf("entry %d has format version %d, expected 1 to %d", index, version, shard.EntryVersion))
 		return
 	}
-	var calls []routing.Call
+	var calls, reads []routing.Call
 	if leadership := replica.Leadership(reader.Fixed64()); leadership == s.leadership {
 		// The next entry replicates while this one executes.
-		calls = s.intake.takeCommittedCalls(data)
+		calls, reads = s.intake.takeCommittedCalls(data)
 	}
+	// Before the entry, the reads do not have to wait for the transactions that it starts.
+	s.serveConfirmedReads(reads)
 	if hasBulkCall(calls) {
 		// The delta of an import is as large as its entry, and slower to apply.
 		s.deltaSender.needsExecution = true

@@ -62,21 +62,26 @@ type intake struct {
 	packetBytes int
 	queued      [routing.ClassCount][]routing.Call
 	queuedBytes [routing.ClassCount]int
-	// proposed holds the calls of the entries in flight, in log order, and entryCallCounts how many each has.
-	proposed        []routing.Call
-	entryCallCounts []int
-	committed       []routing.Call
-	// entryBuffers holds the entries in flight, and spareBuffers the memory of earlier ones.
-	entryBuffers, spareBuffers [][]byte
+	// proposed and proposedReads hold the calls and the reads of entries, which are in flight, in log order.
+	proposed, proposedReads []routing.Call
+	entries                 []proposedEntry
+	committed               []routing.Call
+	// spareBuffers holds the memory of committed entries.
+	spareBuffers [][]byte
 	// isScheduled is true while a call of submitTask, which is submitBatches, is due.
 	isScheduled bool
 	submitTask  func()
-	// reads wait for the next confirmation of leadership, and confirming for the one in flight.
+	// reads wait for the next entry or confirmation of leadership, and confirming for the one in flight.
 	reads, confirming []routing.Call
 	isConfirming      bool
 	outstanding       [routing.ClassCount]int
 	bookOutstanding   [bookBudgetCount]int32
 	bulkPacer         bulkPacer
+}
+
+type proposedEntry struct {
+	data                 []byte
+	callCount, readCount int
 }
 
 func newIntake(server *Server) *intake {
@@ -183,21 +188,21 @@ func (in *intake) addEncodedInput(input []byte) {
 	in.scheduleAndUnlock()
 }
 
-// takeCommittedCalls returns the calls of the oldest entry in flight, which has committed as data. The slice is
-// valid until the next call.
-func (in *intake) takeCommittedCalls(data []byte) []routing.Call {
+// takeCommittedCalls returns the calls and the reads of the oldest entry in flight, which has committed as data.
+// The slices are valid until the next call.
+func (in *intake) takeCommittedCalls(data []byte) (calls, reads []routing.Call) {
 	in.mutex.Lock()
 	defer in.scheduleAndUnlock()
+	entry := in.entries[0]
 	// The Raft library copies a proposal, after which nothing refers to the original.
-	if buffer := in.entryBuffers[0]; &buffer[0] != &data[0] && cap(buffer) <= maxSpareEntryBytes {
-		in.spareBuffers = append(in.spareBuffers, buffer[:0])
+	if &entry.data[0] != &data[0] && cap(entry.data) <= maxSpareEntryBytes {
+		in.spareBuffers = append(in.spareBuffers, entry.data[:0])
 	}
-	in.entryBuffers = slices.Delete(in.entryBuffers, 0, 1)
-	count := in.entryCallCounts[0]
 	clear(in.committed)
-	in.committed = append(in.committed[:0], in.proposed[:count]...)
-	in.proposed, in.entryCallCounts = slices.Delete(in.proposed, 0, count), slices.Delete(in.entryCallCounts, 0, 1)
-	return in.committed
+	in.committed = append(append(in.committed[:0], in.proposed[:entry.callCount]...), in.proposedReads[:entry.readCount]...)
+	in.proposed, in.proposedReads = slices.Delete(in.proposed, 0, entry.callCount), slices.Delete(in.proposedReads, 0, entry.readCount)
+	in.entries = slices.Delete(in.entries, 0, 1)
+	return in.committed[:entry.callCount], in.committed[entry.callCount:]
 }
 
 func (in *intake) hasCalls(class routing.Class) bool {
@@ -205,7 +210,7 @@ func (in *intake) hasCalls(class routing.Class) bool {
 }
 
 func (in *intake) canPropose() bool {
-	if len(in.entryCallCounts) >= maxEntriesInFlight || len(in.proposed) >= maxPipelinedCallCount {
+	if len(in.entries) >= maxEntriesInFlight || len(in.proposed) >= maxPipelinedCallCount {
 		return false
 	}
 	for class := range routing.ClassCount {
@@ -275,7 +280,10 @@ func (in *intake) proposeEntry() (expired []routing.Call) {
 		entry = appendInput(entry, inputCommand, calls[index].Payload)
 	}
 	in.control, in.packets = in.control[:0], slices.Delete(in.packets, 0, packetCount)
-	in.entryCallCounts, in.entryBuffers = append(in.entryCallCounts, len(calls)), append(in.entryBuffers, entry)
+	// The commit of the entry confirms the leadership for the reads that arrived before it.
+	in.entries = append(in.entries, proposedEntry{entry, len(calls), len(in.reads)})
+	in.proposedReads = append(in.proposedReads, in.reads...)
+	in.reads = slices.Delete(in.reads, 0, len(in.reads))
 	in.bulkPacer.noteEntry(calls, in.server.options.Runtime.MonotonicTime())
 	in.server.group.Propose(in.leadership, entry)
 	return expired
@@ -318,14 +326,14 @@ func (in *intake) takeConfirmedReads(spare []routing.Call) []routing.Call {
 func (in *intake) setLeadership(leadership replica.Leadership) (unlogged, proposed []routing.Call) {
 	in.mutex.Lock()
 	defer in.mutex.Unlock()
-	unlogged = slices.Concat(slices.Concat(in.queued[:]...), in.reads)
+	unlogged = slices.Concat(slices.Concat(in.queued[:]...), in.reads, in.proposedReads)
 	if in.isConfirming {
 		unlogged = append(unlogged, in.confirming...)
 	}
 	proposed = in.proposed
-	in.leadership, in.entryCallCounts, in.isConfirming = leadership, nil, false
+	in.leadership, in.entries, in.isConfirming = leadership, nil, false
 	in.control, in.packets, in.proposed, in.reads, in.confirming, in.packetBytes = nil, nil, nil, nil, nil, 0
-	in.entryBuffers, in.spareBuffers = nil, nil
+	in.proposedReads, in.spareBuffers = nil, nil
 	clear(in.queued[:])
 	clear(in.queuedBytes[:])
 	in.bulkPacer = bulkPacer{}

@@ -52,17 +52,24 @@ func (s *Server) serveReads(leadership replica.Leadership, confirmed bool) {
 	}
 	calls := s.intake.takeConfirmedReads(s.reads.spareCalls)
 	if confirmed {
-		for window := range slices.Chunk(calls, readWindowCount) {
-			s.serveReadWindow(window)
-		}
+		s.serveConfirmedReads(calls)
 	} else {
 		s.replies.addAll(calls, routing.StatusNotLeader)
 	}
 	clear(calls)
 	s.reads.spareCalls = calls[:0]
-	s.advanceClockForQueries()
-	s.runReadyQueries()
 	s.replies.deliver(s.intake)
+}
+
+// serveConfirmedReads serves or parks calls, which it overwrites.
+func (s *Server) serveConfirmedReads(calls []routing.Call) {
+	for window := range slices.Chunk(calls, readWindowCount) {
+		s.serveReadWindow(window)
+	}
+	if len(calls) > 0 {
+		s.advanceClockForQueries()
+		s.runReadyQueries()
+	}
 }
 
 // serveReadWindow serves or parks calls, which it overwrites.

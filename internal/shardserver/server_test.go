@@ -37,12 +37,21 @@ func TestReadsOfContinuouslyHeldWalletSeeAcknowledgedDeposits(t *testing.T) {
 	}
 }
 
+// One read joins an entry, which never commits, and one asks for a confirmation, which fails.
 func TestDeposedLeaderServesNoRead(t *testing.T) {
 	c := newTestCluster(t)
-	account := c.newAccount(c.slotMap.Ranges[0].Slots)
+	account, server := c.newAccount(c.slotMap.Ranges[0].Slots), c.groups[1].server
 	c.groups[1].hasMajority = false
+	c.start(c.newMint(account, account))
+	withEntry := c.start(newWalletRead(account))
+	if c.environment.RunFor(time.Second); withEntry.isDone || len(server.intake.proposedReads) != 1 {
+		t.Fatalf("done: %t with status %d, expected the read to wait for its entry", withEntry.isDone, withEntry.status)
+	}
 	if call := c.waitForReply(c.start(newWalletRead(account)), time.Second); call.status != routing.StatusNotLeader {
-		t.Fatalf("status %d, expected StatusNotLeader", call.status)
+		t.Fatalf("status %d of a read without an entry, expected StatusNotLeader", call.status)
+	}
+	if server.SetLeadership(0); !withEntry.isDone || withEntry.status != routing.StatusNotLeader {
+		t.Fatalf("done: %t with status %d after the leader stepped down, expected StatusNotLeader", withEntry.isDone, withEntry.status)
 	}
 }
 
