@@ -39,9 +39,13 @@ type failureDetector struct {
 	suspicion            suspicion
 	suspicionTime        time.Duration
 	recentSuspicionCount int
+	// slowTime is when the node was last silent for silenceTimeout. Until that has ceased, the timeouts stay long.
+	slowTime time.Duration
 }
 
-func (c *Client) getPingDelay() time.Duration { return c.silenceTimeout / pingDelayDivisor }
+func (c *Client) getPingDelay() time.Duration {
+	return (c.silenceTimeout << c.recentSuspicionCount) / pingDelayDivisor
+}
 
 // observeCode takes the code of a response. A gateway can produce 1xx and 2xx codes without any shard.
 func (c *Client) observeCode(now time.Duration, code meridianv1.Code) {
@@ -90,7 +94,10 @@ func (c *Client) checkLink(now, timerDelay time.Duration) time.Duration {
 		c.livenessTime += timerDelay
 	}
 	timeout := c.silenceTimeout << c.recentSuspicionCount
-	if now-c.suspicionTime > unreachableFactor*timeout+suspicionResetDelay {
+	if now-c.livenessTime >= c.silenceTimeout {
+		c.slowTime = now
+	}
+	if now-max(c.suspicionTime, c.slowTime) > unreachableFactor*timeout+suspicionResetDelay {
 		c.recentSuspicionCount, timeout = 0, c.silenceTimeout
 	}
 	switch silence := now - c.livenessTime; {
