@@ -10,7 +10,7 @@ import (
 const (
 	// minBacklogAge is the age of a call that no ordinary change of leader explains.
 	minBacklogAge = 1500 * time.Millisecond
-	// The calls in flight from the backlog are at most minBacklogWindow plus 1/backlogWindowDivisor of those that wait.
+	// The calls in flight from the backlog are at most minBacklogWindow plus 1/backlogWindowDivisor of its peak size.
 	minBacklogWindow     = 16
 	backlogWindowDivisor = 16
 	// A call leaves the backlog for the ordinary retry queue once this fraction of its remaining time has passed.
@@ -28,11 +28,21 @@ type retryBacklog struct {
 	budget retryBudget
 	// inFlightCount is the number of calls with isDeferred.
 	inFlightCount int
+	// peakCount is the greatest length of retries since the backlog was last empty.
+	peakCount int
+}
+
+func (b *retryBacklog) addRetry(entry retryEntry) {
+	if len(b.retries)+b.inFlightCount == 0 {
+		b.peakCount = 0
+	}
+	heap.Push(&b.retries, entry)
+	b.peakCount = max(b.peakCount, len(b.retries))
 }
 
 // admitRetry implements retryLimiter.
 func (b *retryBacklog) admitRetry(now time.Duration, retried *call) (delay time.Duration) {
-	if b.inFlightCount >= minBacklogWindow+len(b.retries)/backlogWindowDivisor {
+	if b.inFlightCount >= minBacklogWindow+b.peakCount/backlogWindowDivisor {
 		return tokenPollInterval
 	}
 	if delay = b.budget.admitRetry(now, retried); delay == 0 {
@@ -63,7 +73,7 @@ func (c *Client) addToBacklog(delayed *call, now, retryTime time.Duration) (isAd
 		return false
 	}
 	delayed.state = stateAwaitingRetry
-	heap.Push(&c.backlog.retries, retryEntry{time: retryTime, tag: delayed.tag, attemptCount: delayed.attemptCount})
+	c.backlog.addRetry(retryEntry{time: retryTime, tag: delayed.tag, attemptCount: delayed.attemptCount})
 	heap.Push(&c.budgetedRetries, retryEntry{time: delayed.backlogEndTime, tag: delayed.tag, attemptCount: delayed.attemptCount})
 	return true
 }

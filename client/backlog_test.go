@@ -14,9 +14,13 @@ func admitRetries(backlog *retryBacklog, now time.Duration) (admitted []*call) {
 	return admitted
 }
 
-func TestBacklogWindowFollowsItsSize(t *testing.T) {
+func TestBacklogWindowFollowsItsPeakSize(t *testing.T) {
 	const waitingCount = 100 * backlogWindowDivisor
-	backlog := &retryBacklog{retries: make(retryHeap, waitingCount), budget: retryBudget{tokens: 1e6, capacity: 1e6}}
+	backlog := &retryBacklog{budget: retryBudget{tokens: 1e6, capacity: 1e6}}
+	for range waitingCount {
+		backlog.addRetry(retryEntry{})
+	}
+	backlog.retries = backlog.retries[:1]
 	admitted := admitRetries(backlog, 0)
 	if len(admitted) != 100+minBacklogWindow {
 		t.Fatalf("%d retries in flight, expected %d", len(admitted), 100+minBacklogWindow)

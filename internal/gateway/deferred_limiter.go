@@ -6,9 +6,9 @@ import (
 )
 
 const (
-	// An action is late after minLateLatency, which leaves 20 ms of the API's latency limit for the tail and
+	// An action is late after minLateLatency, which leaves half of the API's latency limit for the tail and
 	// the network. On a slow cluster it is late after lateLatencyFactor times the baseline.
-	minLateLatency    = 30 * time.Millisecond
+	minLateLatency    = 25 * time.Millisecond
 	lateLatencyFactor = 3
 	// The baseline rises by 1/baselineDriftDivisor in each window, and so doubles in 70 s.
 	baselineDriftDivisor = 1000
@@ -16,7 +16,7 @@ const (
 	lateActionDivisor = 32
 
 	minDeferredLimit, maxDeferredLimit           = 32, 16384
-	deferredLimitIncrease, deferredLimitDecrease = 1.15, 0.75
+	deferredLimitIncrease, deferredLimitDecrease = 1.2, 0.8
 )
 
 // deferredLimiter gives deferred requests the capacity that other requests leave (journal/overload.md).
