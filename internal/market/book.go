@@ -13,7 +13,7 @@ const (
 // The estimated resident sizes, with index entries.
 const (
 	bookHeaderBytes   = 192
-	bookContentsBytes = 1024
+	bookContentsBytes = 1280
 	orderBytes        = 64 + 32
 	traderBytes       = 80 + 32
 	levelBytes        = 40 + 24
@@ -55,18 +55,23 @@ type book struct {
 // so that removal is O(1). A closed order stays in its trader's list of notices until settlement has
 // removed it from the account's order index.
 type bookContents struct {
+	bookDepth
 	orders  pool[order]
 	traders pool[trader]
-	levels  pool[priceLevel]
 	// openOrderIndexes is keyed by order ID, and traderIndexes by account.
 	openOrderIndexes, traderIndexes hashIndex
-	bids, asks                      levelIndex
 	expiries                        expiryHeap
 	// candles is a ring: candle number n is at n % command.MaxCandleCount.
-	candles []candle
+	candles vector[candle]
 	// firstChangedCandle is the number of the first candle that differs from its row.
 	firstChangedCandle     uint64
 	orderRows, payableRows rowTracker
+}
+
+// bookDepth is the part of bookContents that a read of the depth uses.
+type bookDepth struct {
+	levels     pool[priceLevel]
+	bids, asks levelIndex
 }
 
 type priceLevel struct {
@@ -185,9 +190,9 @@ func (b *book) findTrader(account uint64) uint32 {
 func (b *book) findOrAddTrader(account uint64) uint32 {
 	index := b.findTrader(account)
 	if index == noIndex {
-		index = b.traders.allocate()
+		index = b.traders.allocate(b.market.memory)
 		*b.traders.at(index) = trader{account: account}
-		b.traderIndexes.addRecord(account, index)
+		b.traderIndexes.addRecord(b.market.memory, account, index)
 	}
 	return index
 }
@@ -195,7 +200,7 @@ func (b *book) findOrAddTrader(account uint64) uint32 {
 func (b *book) releaseTraderIfEmpty(index uint32) {
 	if t := b.traders.at(index); t.sequence == 0 && t.openOrders.first == noIndex {
 		b.traderIndexes.removeRecord(t.account, index)
-		b.traders.release(index)
+		b.traders.release(b.market.memory, index)
 	}
 }
 
@@ -203,16 +208,16 @@ func (b *book) findOrAddLevel(side meridianv1.Side, price int64) uint32 {
 	levels, rank := b.getSide(side), getPriceRank(side, price)
 	index := levels.findLevel(rank)
 	if index == noIndex {
-		index = b.levels.allocate()
+		index = b.levels.allocate(b.market.memory)
 		*b.levels.at(index) = priceLevel{price: price, side: side}
-		levels.addLevel(rank, index)
+		levels.addLevel(b.market.memory, rank, index)
 	}
 	return index
 }
 
 // insertOrder adds an open or closed order at the end of its lists, and returns its index.
 func (b *book) insertOrder(terms *orderTerms, sequence uint64) uint32 {
-	traderIndex, index := b.findOrAddTrader(terms.account), b.orders.allocate()
+	traderIndex, index := b.findOrAddTrader(terms.account), b.orders.allocate(b.market.memory)
 	o, t := b.orders.at(index), b.traders.at(traderIndex)
 	*o = order{id: terms.id, sequence: sequence, remainder: terms.quantity, expireTime: terms.expireTime, trader: traderIndex}
 	if terms.quantity == 0 {
@@ -225,7 +230,7 @@ func (b *book) insertOrder(terms *orderTerms, sequence uint64) uint32 {
 	b.appendToList(&level.orders, levelLinks, index)
 	level.quantity.Add(terms.quantity)
 	level.orderCount++
-	b.openOrderIndexes.addRecord(terms.id, index)
+	b.openOrderIndexes.addRecord(b.market.memory, terms.id, index)
 	if terms.expireTime != 0 {
 		b.expiries.addOrder(index)
 	}
@@ -255,7 +260,7 @@ func (b *book) unlinkOrder(index uint32) {
 	level.quantity.Subtract(o.remainder)
 	if level.orderCount--; level.orderCount == 0 {
 		b.getSide(level.side).removeLevel(getPriceRank(level.side, level.price))
-		b.levels.release(o.level)
+		b.levels.release(b.market.memory, o.level)
 	}
 }
 
@@ -264,7 +269,7 @@ func (b *book) unlinkOrder(index uint32) {
 func (b *book) deleteOrder(index uint32) {
 	b.unlinkOrder(index)
 	b.releaseTraderIfEmpty(b.orders.at(index).trader)
-	b.orders.release(index)
+	b.orders.release(b.market.memory, index)
 }
 
 // closeOrder turns an open order into a notice for settlement. The caller adds to the trader's payable.
@@ -281,7 +286,18 @@ func (b *book) isEvictable() bool {
 	return b.payableCount == 0 && b.openOrderCount <= maxEvictableOrderCount
 }
 
+// releaseVectors frees the memory of contents that are no longer used.
+func (c *bookContents) releaseVectors() {
+	for _, owner := range [...]interface{ release() }{
+		&c.levels.firstChunk, &c.levels.free, &c.bids, &c.asks, &c.orders.firstChunk, &c.orders.free,
+		&c.traders.firstChunk, &c.traders.free, &c.openOrderIndexes, &c.traderIndexes, &c.expiries.entries.firstChunk,
+		&c.candles, &c.orderRows, &c.payableRows,
+	} {
+		owner.release()
+	}
+}
+
 func (c *bookContents) estimateBytes() int64 {
 	return bookContentsBytes + int64(c.orders.length)*orderBytes + int64(c.traders.length)*traderBytes +
-		int64(c.levels.length)*levelBytes + int64(c.expiries.Len())*expiryBytes + int64(len(c.candles))*candleBytes
+		int64(c.levels.length)*levelBytes + int64(c.expiries.Len())*expiryBytes + int64(c.candles.length)*candleBytes
 }

@@ -112,10 +112,10 @@ func (b *book) deleteRow(kind rowKind, number uint64) {
 // addContents makes b resident, with empty contents.
 func (m *Market) addContents(b *book) {
 	b.bookContents = &bookContents{
-		openOrderIndexes: newHashIndex(), traderIndexes: newHashIndex(), firstChangedCandle: b.candleCount,
+		openOrderIndexes: newHashIndex(m.memory), traderIndexes: newHashIndex(m.memory), firstChangedCandle: b.candleCount,
 		orderRows: rowTracker{book: b, kind: orderRow}, payableRows: rowTracker{book: b, kind: payableRow},
 	}
-	b.expiries.orders = &b.orders
+	b.expiries.orders, b.expiries.memory = &b.orders, m.memory
 	m.residentBooks = append(m.residentBooks, b)
 }
 
@@ -131,7 +131,7 @@ func (m *Market) loadContents(b *book) error {
 			b.payableRows.markLoaded(index)
 			b.appendToQueue(index)
 		},
-		visitCandle: func(stored candle) { b.candles = append(b.candles, stored) },
+		visitCandle: func(stored candle) { b.candles.addElement(m.memory, stored) },
 	})
 	m.updateResidentBytes(b)
 	return err

@@ -93,6 +93,7 @@ type expiry struct {
 type expiryHeap struct {
 	entries array[expiry]
 	orders  *pool[order]
+	memory  *allocator
 }
 
 // getFirstTime returns the earliest expire time, or 0 if the heap is empty.
@@ -127,7 +128,7 @@ func (h *expiryHeap) Swap(i, j int) {
 }
 
 // Push adds an unset entry. It ignores its argument, because passing an entry as an interface allocates.
-func (h *expiryHeap) Push(any) { h.entries.grow() }
+func (h *expiryHeap) Push(any) { h.entries.grow(h.memory) }
 
 func (h *expiryHeap) Pop() any {
 	h.entries.length--

@@ -161,4 +161,4 @@ func requireEqual[T any](t testing.TB, name string, actual, expected T) {
 	}
 }
 
-func countTraders(b *book) int { return int(b.traders.length) - 1 - len(b.traders.free) }
+func countTraders(b *book) int { return int(b.traders.length) - 1 - int(b.traders.free.length) }

@@ -24,20 +24,25 @@ type hashSlot struct{ hash, index uint32 }
 
 type hashTable struct {
 	// slots has a power of two of elements, and is at most half full.
-	slots []hashSlot
+	slots vector[hashSlot]
 	count int
 }
 
-func newHashIndex() hashIndex {
-	return hashIndex{table: hashTable{slots: make([]hashSlot, minSlotCount)}}
+func newHashIndex(memory *allocator) hashIndex {
+	return hashIndex{table: newHashTable(memory, minSlotCount)}
 }
 
-func newHashTables(tableCount, slotCount int) []hashTable {
-	tables := make([]hashTable, tableCount)
-	for index := range tables {
-		tables[index].slots = make([]hashSlot, slotCount)
+func newHashTable(memory *allocator, slotCount int) (created hashTable) {
+	created.slots.setLength(memory, slotCount)
+	clear(created.slots.getElements())
+	return created
+}
+
+func (h *hashIndex) release() {
+	h.table.slots.release()
+	for index := range h.partitions {
+		h.partitions[index].slots.release()
 	}
-	return tables
 }
 
 func (h *hashIndex) getTable(hash uint32) *hashTable {
@@ -51,19 +56,21 @@ func (h *hashIndex) getTable(hash uint32) *hashTable {
 func (h *hashIndex) getHomeSlot(key uint64) *hashSlot {
 	hash := hashKey(key)
 	table := h.getTable(hash)
-	return &table.slots[table.getHome(hash)]
+	return &table.slots.getElements()[table.getHome(hash)]
 }
 
-func (t *hashTable) getHome(hash uint32) int { return int(uint64(hash) * uint64(len(t.slots)) >> 32) }
+func (t *hashTable) getHome(hash uint32) int {
+	return int(uint64(hash) * uint64(t.slots.length) >> 32)
+}
 
-func (t *hashTable) wrapPosition(position int) int { return position & (len(t.slots) - 1) }
+func (t *hashTable) wrapPosition(position int) int { return position & (int(t.slots.length) - 1) }
 
 // findRecord returns the index of the record for which getKey returns key, or noIndex.
 func (h *hashIndex) findRecord(key uint64, getKey func(index uint32) uint64) uint32 {
 	hash := hashKey(key)
 	table := h.getTable(hash)
 	for position := table.getHome(hash); ; position = table.wrapPosition(position + 1) {
-		if slot := table.slots[position]; slot.index == noIndex || slot.hash == hash && getKey(slot.index) == key {
+		if slot := table.slots.getElements()[position]; slot.index == noIndex || slot.hash == hash && getKey(slot.index) == key {
 			return slot.index
 		}
 	}
@@ -74,10 +81,10 @@ func (h *hashIndex) findCandidate(key uint64) uint32 {
 	return h.findRecord(key, func(uint32) uint64 { return key })
 }
 
-func (h *hashIndex) addRecord(key uint64, index uint32) {
+func (h *hashIndex) addRecord(memory *allocator, key uint64, index uint32) {
 	hash := hashKey(key)
-	if table := h.getTable(hash); 2*table.count >= len(table.slots) {
-		h.growTable(table)
+	if table := h.getTable(hash); 2*table.count >= int(table.slots.length) {
+		h.growTable(memory, table)
 	}
 	h.insertSlot(hashSlot{hash, index})
 }
@@ -85,21 +92,25 @@ func (h *hashIndex) addRecord(key uint64, index uint32) {
 func (h *hashIndex) insertSlot(slot hashSlot) {
 	table := h.getTable(slot.hash)
 	position := table.getHome(slot.hash)
-	for table.slots[position].index != noIndex {
+	for table.slots.getElements()[position].index != noIndex {
 		position = table.wrapPosition(position + 1)
 	}
-	table.slots[position] = slot
+	table.slots.getElements()[position] = slot
 	table.count++
 }
 
-func (h *hashIndex) growTable(table *hashTable) {
+func (h *hashIndex) growTable(memory *allocator, table *hashTable) {
 	oldSlots := table.slots
-	if h.partitions == nil && len(oldSlots) == partitionThreshold {
-		h.partitions = newHashTables(partitionCount, 4*partitionThreshold/partitionCount)
+	defer oldSlots.release()
+	if h.partitions == nil && int(oldSlots.length) == partitionThreshold {
+		h.table, h.partitions = hashTable{}, make([]hashTable, partitionCount)
+		for index := range h.partitions {
+			h.partitions[index] = newHashTable(memory, 4*partitionThreshold/partitionCount)
+		}
 	} else {
-		*table = hashTable{slots: make([]hashSlot, 2*len(oldSlots))}
+		*table = newHashTable(memory, 2*int(oldSlots.length))
 	}
-	for _, slot := range oldSlots {
+	for _, slot := range oldSlots.getElements() {
 		if slot.index != noIndex {
 			h.insertSlot(slot)
 		}
@@ -111,15 +122,15 @@ func (h *hashIndex) removeRecord(key uint64, index uint32) {
 	hash := hashKey(key)
 	table := h.getTable(hash)
 	gap := table.getHome(hash)
-	for table.slots[gap].index != index {
+	for table.slots.getElements()[gap].index != index {
 		gap = table.wrapPosition(gap + 1)
 	}
-	for position := table.wrapPosition(gap + 1); table.slots[position].index != noIndex; position = table.wrapPosition(position + 1) {
-		slot := table.slots[position]
+	for position := table.wrapPosition(gap + 1); table.slots.getElements()[position].index != noIndex; position = table.wrapPosition(position + 1) {
+		slot := table.slots.getElements()[position]
 		if table.wrapPosition(position-table.getHome(slot.hash)) >= table.wrapPosition(position-gap) {
-			table.slots[gap], gap = slot, position
+			table.slots.getElements()[gap], gap = slot, position
 		}
 	}
-	table.slots[gap] = hashSlot{}
+	table.slots.getElements()[gap] = hashSlot{}
 	table.count--
 }

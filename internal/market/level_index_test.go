@@ -4,6 +4,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+
+	"github.com/dovetailforge/meridian/internal/economy/slab"
 )
 
 // The index grows to many leaves and becomes empty again, three times. Each rank is its own level.
@@ -11,6 +13,7 @@ func TestLevelIndexEqualsASortedList(t *testing.T) {
 	const rankCount = 10 * maxLeafLength
 	var index levelIndex
 	var expected []uint32
+	memory := slab.NewAllocator[cacheLine](1)
 	random := rand.New(rand.NewPCG(1, 2))
 	for range 6 {
 		for _, number := range random.Perm(rankCount) {
@@ -22,7 +25,7 @@ func TestLevelIndexEqualsASortedList(t *testing.T) {
 				expected = slices.Delete(expected, position, position+1)
 			} else {
 				requireEqual(t, "level of an absent rank", index.findLevel(int64(level)), noIndex)
-				index.addLevel(int64(level), level)
+				index.addLevel(memory, int64(level), level)
 				expected = slices.Insert(expected, position, level)
 			}
 			if actual := slices.Collect(index.listLevels()); !slices.Equal(actual, expected) {

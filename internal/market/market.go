@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/dovetailforge/meridian/internal/command"
+	"github.com/dovetailforge/meridian/internal/economy/slab"
 	"github.com/dovetailforge/meridian/internal/hashtable"
 	"github.com/dovetailforge/meridian/internal/rows"
 )
@@ -49,6 +50,7 @@ type Usage struct {
 // running.
 type Market struct {
 	config Config
+	memory *allocator
 	// books has the header of every book. Only those in residentBooks have contents.
 	books         hashtable.Table[hashtable.ID, *book]
 	residentBooks []*book
@@ -71,7 +73,7 @@ type Market struct {
 
 // Open loads the market from the last checkpoint. Call SetSlotMap before any settlement method.
 func Open(config Config) (*Market, error) {
-	m := &Market{config: config, checkpoint: checkpointState{generation: 1, durableGeneration: 1}}
+	m := &Market{config: config, memory: slab.NewAllocator[cacheLine](1), checkpoint: checkpointState{generation: 1, durableGeneration: 1}}
 	m.SetSlotMap(command.NewSlotMap(1))
 	headers, err := scanHeaders(config.Rows, config.Slots)
 	if err != nil {
@@ -163,6 +165,9 @@ func (m *Market) Trim() {
 }
 
 func (m *Market) dropContents(b *book) {
+	if b.bookContents != nil {
+		b.releaseVectors()
+	}
 	m.residentBytes -= b.residentBytes
 	b.bookContents, b.residentBytes = nil, 0
 }

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -336,5 +337,23 @@ func (s *scenario) checkEverythingSettles() {
 	requireEqual(s.t, "order index", s.orderIndex, map[indexKey]int64{})
 	for _, b := range s.books.All() {
 		requireEqual(s.t, "money, goods and traders left", []int64{s.escrowMoney[b.commodity], s.escrowGoods[b.commodity], int64(countTraders(b))}, []int64{0, 0, 0})
+		b.releaseVectors()
+		requireEqual(s.t, "cache lines left after releaseVectors", countCacheLines(reflect.ValueOf(*b.bookContents)), 0)
 	}
+}
+
+// countCacheLines returns the capacity of the vectors in value.
+func countCacheLines(value reflect.Value) (lineCount int64) {
+	if value.Kind() == reflect.Slice {
+		for _, element := range value.Seq2() {
+			lineCount += countCacheLines(element)
+		}
+	} else if value.Kind() == reflect.Struct {
+		for description, field := range value.Fields() {
+			if lineCount += countCacheLines(field); description.Name == "lineCount" {
+				lineCount += field.Int()
+			}
+		}
+	}
+	return lineCount
 }

@@ -16,12 +16,12 @@ type rowBits struct {
 // that is never reused, so a checkpoint never both deletes and sets one key, and a record that is
 // created and deleted between two checkpoints leaves no trace.
 type rowTracker struct {
-	words []rowBits
+	words vector[rowBits]
 	// nextWord is the first element of words that may have an unwritten bit.
 	nextWord int
 	// deleted and unwrittenDeleted hold the sequence numbers of the rows that the next checkpoint, and
 	// the one in progress, must delete.
-	deleted, unwrittenDeleted []uint64
+	deleted, unwrittenDeleted vector[uint64]
 	changedCount              int
 
 	book *book
@@ -30,10 +30,10 @@ type rowTracker struct {
 
 // prepareChange writes the record at index if the checkpoint in progress still needs its present value.
 func (t *rowTracker) prepareChange(index uint32) (word *rowBits, bit uint64) {
-	for int(index/64) >= len(t.words) {
-		t.words = append(t.words, rowBits{})
+	for int(index/64) >= int(t.words.length) {
+		t.words.addElement(t.book.market.memory, rowBits{})
 	}
-	word, bit = &t.words[index/64], 1<<(index%64)
+	word, bit = &t.words.getElements()[index/64], 1<<(index%64)
 	if word.unwritten&bit != 0 {
 		word.unwritten &^= bit
 		t.book.writeRow(t.kind, index)
@@ -58,7 +58,7 @@ func (t *rowTracker) markDeleted(index uint32, sequence uint64) {
 	}
 	if word.stored&bit != 0 {
 		word.stored &^= bit
-		t.deleted = append(t.deleted, sequence)
+		t.deleted.addElement(t.book.market.memory, sequence)
 	}
 }
 
@@ -68,31 +68,36 @@ func (t *rowTracker) markLoaded(index uint32) {
 	word.stored |= bit
 }
 
-func (t *rowTracker) countDirtyRows() int { return t.changedCount + len(t.deleted) }
+func (t *rowTracker) countDirtyRows() int { return t.changedCount + int(t.deleted.length) }
 
 // capture assigns the changes so far to the checkpoint in progress.
 func (t *rowTracker) capture() {
-	for index := range t.words {
-		word := &t.words[index]
+	for index := range t.words.getElements() {
+		word := &t.words.getElements()[index]
 		*word = rowBits{unwritten: word.changed, stored: word.stored | word.changed}
 	}
-	t.deleted, t.unwrittenDeleted = t.unwrittenDeleted[:0], t.deleted
+	t.deleted, t.unwrittenDeleted = t.unwrittenDeleted, t.deleted
+	t.deleted.length = 0
 	t.nextWord, t.changedCount = 0, 0
 }
 
 // writeRows writes about rowBudget captured changes, and returns the rest of the budget. If that is
 // positive, all are written.
 func (t *rowTracker) writeRows(rowBudget int) int {
-	for ; rowBudget > 0 && len(t.unwrittenDeleted) > 0; rowBudget-- {
-		last := len(t.unwrittenDeleted) - 1
-		t.book.deleteRow(t.kind, t.unwrittenDeleted[last])
-		t.unwrittenDeleted = t.unwrittenDeleted[:last]
+	for ; rowBudget > 0 && int(t.unwrittenDeleted.length) > 0; rowBudget-- {
+		t.book.deleteRow(t.kind, t.unwrittenDeleted.removeLastElement())
 	}
-	for ; rowBudget > 0 && t.nextWord < len(t.words); t.nextWord++ {
-		for word := &t.words[t.nextWord]; word.unwritten != 0; word.unwritten &= word.unwritten - 1 {
+	for ; rowBudget > 0 && t.nextWord < int(t.words.length); t.nextWord++ {
+		for word := &t.words.getElements()[t.nextWord]; word.unwritten != 0; word.unwritten &= word.unwritten - 1 {
 			t.book.writeRow(t.kind, uint32(t.nextWord*64+bits.TrailingZeros64(word.unwritten)))
 			rowBudget--
 		}
 	}
 	return rowBudget
+}
+
+func (t *rowTracker) release() {
+	t.words.release()
+	t.deleted.release()
+	t.unwrittenDeleted.release()
 }

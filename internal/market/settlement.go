@@ -121,5 +121,5 @@ func (b *book) removeNotice(t *trader, orderID uint64) {
 	}
 	b.orderRows.markDeleted(index, b.orders.at(index).sequence)
 	b.removeFromList(&t.closedOrders, traderLinks, index)
-	b.orders.release(index)
+	b.orders.release(b.market.memory, index)
 }

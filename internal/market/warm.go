@@ -48,7 +48,7 @@ func (m *Market) Warm(commands []*command.Command) {
 	resident := m.uses[:0]
 	for _, use := range m.uses {
 		if use.book != nil && use.book.bookContents != nil {
-			cpucache.Prefetch(use.book.bookContents)
+			use.warmContents()
 			resident = append(resident, use)
 		}
 	}
@@ -67,6 +67,14 @@ func (m *Market) addUse(c *command.Command, commodity uint32, account uint64) {
 	if m.config.Slots.Contains(command.BookSlot(commodity)) {
 		m.books.Prefetch(hashtable.ID(commodity))
 		m.uses = append(m.uses, bookUse{commodity: hashtable.ID(commodity), account: account, command: c})
+	}
+}
+
+func (u *bookUse) warmContents() {
+	if u.command.Type == command.TypeRead && u.account == 0 {
+		cpucache.Prefetch(&u.book.bookDepth)
+	} else {
+		cpucache.Prefetch(u.book.bookContents)
 	}
 }
 
@@ -89,8 +97,8 @@ func (u *bookUse) warmArrays() {
 	}
 	b.orders.warmFreeList()
 	b.traders.warmFreeList()
-	cpucache.PrefetchCapacity(b.orderRows.words, maxWarmWordCount)
-	cpucache.PrefetchCapacity(b.payableRows.words, maxWarmWordCount)
+	cpucache.PrefetchCapacity(b.orderRows.words.getElements(), maxWarmWordCount)
+	cpucache.PrefetchCapacity(b.payableRows.words.getElements(), maxWarmWordCount)
 }
 
 func (u *bookUse) getDepth() int { return min(int(u.command.BookQuery.Depth), maxWarmLevelCount) }
