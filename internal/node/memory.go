@@ -20,6 +20,6 @@ type memoryBudget struct {
 func newMemoryBudget(limitBytes int64) memoryBudget {
 	return memoryBudget{
 		residentBytes: limitBytes * 40 / 100, storeCacheBytes: limitBytes / 64, historyCacheBytes: limitBytes / 64,
-		heapGoalBytes: limitBytes * 13 / 16, limitBytes: limitBytes,
+		heapGoalBytes: limitBytes * 7 / 8, limitBytes: limitBytes,
 	}
 }

@@ -19,7 +19,7 @@ const (
 	baseLevelBytes        = 256 << 20
 	targetFileBytes       = 16 << 20
 	blockBytes            = 4 << 10
-	indexBlockBytes       = 64 << 10
+	indexBlockBytes       = 16 << 10
 	bloomBitsPerKey       = 10
 	// bytesPerSync spreads the write-back of a table, which would otherwise delay the WAL's fsync.
 	bytesPerSync = 1 << 20
