@@ -9,6 +9,11 @@ import (
 const (
 	// deltaInterval is the time after which the leader's next tick ends a delta.
 	deltaInterval = 75 * time.Millisecond
+	// In an overload, with more than one pending transaction for each changeBytesPerPending of changes, it is
+	// maxDeltaInterval. The shard would otherwise find execution cheaper than the delta, which deepens the overload.
+	maxDeltaInterval        = deltaTimeout * 2 / 5
+	changeBytesPerPending   = 1 << 10
+	minOverloadPendingCount = 256
 	// A delta ends sooner once its changes have minDeltaBytes, which bounds a follower's task, and
 	// changesPerStateByte times the size of the protocol state, which every delta repeats.
 	minDeltaBytes       = 256 << 10
@@ -48,7 +53,11 @@ func (s *Server) sendDeltaIfFull() {
 }
 
 func (s *Server) sendDeltaIfDue(now time.Duration) {
-	if now-s.deltaSender.startTime >= deltaInterval && !s.isSplitting {
+	interval := deltaInterval
+	if s.shard.PendingCount() > max(minOverloadPendingCount, s.shard.GetDeltaBytes()/changeBytesPerPending) {
+		interval = maxDeltaInterval
+	}
+	if now-s.deltaSender.startTime >= interval && !s.isSplitting {
 		s.sendDelta()
 	}
 }
