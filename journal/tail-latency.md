@@ -140,5 +140,5 @@ The trap was that a saturated leader's deltas missed their followers' bounds, so
 
 ## Left
 
-At 60,000/s on 8 cores, seconds with a collection have a p99 of 27 to 64 ms, and most others 20 to 24 ms. A node collects every 12 s, for 250 ms of CPU. That now
-follows its 550,000 small objects, mostly those of books and of Pebble's cache.
+At 60,000/s on 8 cores, seconds with a collection had a p99 of 27 to 64 ms, and most others 20 to 24 ms. A node collected every 12 s, for 250 ms of CPU.
+[background-work.md](background-work.md) continues from there.
