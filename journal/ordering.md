@@ -119,4 +119,4 @@ There it left 135 calls with an unknown outcome, against 45, in one run each.
 Calvin is out. Between the other two it is close. Escrow first has the lower median and halves `hot-wallet`; it had the worse
 tail in `market-crash` and in failovers on separate machines, saves no CPU, and turns contention into timeouts. Skeen's
 order stays, because it is the one that has passed the full fault tests and it cannot deadlock. The gain worth taking from the
-experiment is its reply before the last log entry, which would also fit orders, whose book decides last. That is not built.
+experiment is its reply before the last log entry, which would also fit orders, whose book decides last. [two-round-commit.md](two-round-commit.md) built that later.

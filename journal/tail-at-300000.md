@@ -1,0 +1,52 @@
+# From 200,000 to 300,000 actions/s
+
+## Problem
+
+At 29ca756, `peak` committed 280,000/s at 71 µs an action, but with a p99 of 259 ms. The profile was flat. Even at 200,000/s, with a third of the cores idle, p99 was 65 ms.
+
+## Method
+
+A throwaway build logged, for every 100 ms and every process, the count, sum and maximum of each queue's waits and tasks, beside collections and the kernel's counters.
+Comparing the slowest tenth of the periods with the faster half named the causes. Variants were switched at random every 500 ms within one run, as in
+[latency.md](latency.md). Changes that cannot be switched were read from profiles, in which untouched functions varied by 5%.
+
+- **74% of the slowest periods had a collection on some node.** Each node collected every 2.4 to 4 s. An execution trace showed why 80 ms of marking hurt: it took 3 of the
+  10 processors, and write barriers cost the others another 150 ms, so the log's writer and the connections' readers waited for a processor.
+- **At 290,000/s a bot fell 850 ms behind.** The last CPU spends over a quarter of its time on the disk's interrupts, and the bots' heaps grew into memory that the host had to supply.
+- **In an overload, followers executed every entry**, because a leader with more pending transactions than inputs in 75 ms sent no delta.
+
+## Kept
+
+| Change | Its own effect |
+|---|---|
+| [Two rounds instead of three](two-round-commit.md) | Trades 27% faster |
+| The account map, eviction queues and dirty list hold addresses instead of 2 million pointers; free lists shrink (e18bc79) | Scanned in a cycle: 263 MB, then 134 to 208. Marking: 290 ms, then 140 to 255 |
+| Deltas name slots by index; large pages are searched in two stages of prefetches (ad41ba9) | Searches and prefetches of pages 4.0 to 1.9 µs an action; about 1.5 µs net |
+| Replies travel and are matched in batches (d0875fa) | `exchange.DeliverReply` 2.1 to 1.4 µs; the connections' readers 5.2 to 4.1 |
+| Deltas and maintenance wait while every processor is busy (3473b15) | Mean latency of a trade during a collection: 37 to 33 ms, and 42 to 32, in two runs. The part for maintenance showed nothing by itself |
+| Proposals reuse their buffers (the same commit) | They were 9% of all allocation |
+| Bots avoid the last CPU, populate their heap, and prefetch; so does the SDK (504eafb) | A bot's worst delay in a typical 100 ms: 11 to 3 ms. Its CPU: 17 µs an action without the record, then 16 with it |
+| 8 GiB by default on a large node (9bde836) | At 250,000/s, 8 collections in 50 s instead of 57 in 60 s. The price is that memory |
+| An entry's commit confirms the reads before it (82efc89) | CPU -2.1%, trades -3%, at 60,000/s on 8 cores |
+| Deltas of 400 ms in an overload (8a38109) | 230,000/s offered to 12 cores at half scale, one run each: the followers' share of execution fell from 40% to 2%, and the full rate held for 14 s instead of none. Both runs then fell to about 145,000/s |
+
+[performance.md](performance.md) had declined to raise the memory limit, because that would hide the cause. What is left of the garbage is mostly log entries, whose
+bytes the pending transactions, the votes and Raft's cache all share. Recycling those needs reference counts on the commit path, where a mistake corrupts data.
+
+## Without gain
+
+| Variant | CPU | Mean latency of a trade |
+|---|---|---|
+| Profile-guided optimization, on one of three nodes and then on the other two | -1.4% | |
+| Each node on its own third of the cores; five runs | -1 to -4% | -4 to +1%; at 24 cores the slowest calls +4 to +14% |
+| `GOMAXPROCS` of 8, 9 and 13 instead of 10 | -2 to -4%, -1%, +1% | -15 and +6%, -6%, +4%; with 9, a quarter worse during collections |
+| Each apply queue locked to a thread | -2.4% | +21% |
+| Rounds 1.3 to 2 ms apart; six runs | -4 to +2% | -10 to +8% |
+| Eight entries in flight; four runs | -1 to +2% | -7 to +20% |
+| A gateway cycle of 2 ms; two runs | -1 to -2% | -8 and +11% |
+| Channel packets end a connection's pause; two runs | 0% | +3 and +7% |
+| Each bot on one CPU | | -5 to +6% |
+
+## The host still decides
+
+One run at 300,000/s met 10 to 20% of CPU steal. It saturated after 22 s, fell to about 230,000/s, and did not recover within its 70 s.
