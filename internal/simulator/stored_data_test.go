@@ -26,7 +26,7 @@ import (
 
 const (
 	// storedDataPath holds the data directory of each node under its ID, and their feed as storedFeedName.
-	storedDataPath   = "testdata/data-version1.zip"
+	storedDataPath   = "testdata/data-version2.zip"
 	storedFeedName   = "feed"
 	storedNodeCount  = 3
 	storedShardCount = 2
@@ -145,11 +145,17 @@ func extractTree(archive fs.FS, name string, files vfs.FS) error {
 
 // The stored data has the formats of the log and its entries, the topology, the rows, the segments and the runs.
 // A change that makes this test fail also makes users' data directories unreadable, or replays their logs differently.
-func TestDataOfFormatVersion1IsOpened(t *testing.T) {
+func TestDataOfFormatVersion1IsOpened(t *testing.T) { checkStoredData(t, "testdata/data-version1.zip") }
+
+func TestDataWithEntriesOfVersion2IsOpened(t *testing.T) {
 	if *shouldWriteData {
 		writeStoredData(t)
 	}
-	archive, err := zip.OpenReader(storedDataPath)
+	checkStoredData(t, storedDataPath)
+}
+
+func checkStoredData(t *testing.T, archivePath string) {
+	archive, err := zip.OpenReader(archivePath)
 	requireNoError(t, err)
 	defer archive.Close()
 	encodedFeed, err := fs.ReadFile(archive, storedFeedName)
