@@ -19,7 +19,7 @@ The guesses were wrong. Dirty pages expire after 600 s on this guest and stayed 
 A 105 s run of 29ca756 was slow in the same part, though less: seconds 54 to 88 had a p99 of 24 to 59 ms, and the first 15 had 12 to 18 ms. CPU steal rose
 in that part too, so the following is a coincidence in time and not a proof.
 
-- The import leaves six checkpoints in L0, and the backup's cut adds one. So all 36 replicas compacted between seconds 48 and 97, while the first segments were
+- The import leaves about six checkpoints in L0, and the backup's cut adds one. So all 36 replicas compacted between seconds 48 and 97, while the first segments were
   archived. That took up to 2 cores and 440 MB/s of writes. The budget, 0.6 cores a node, was six times what compactions need on average.
 - 2 GB were discarded within two seconds, during which a write took 0.5 to 0.9 ms instead of 0.15 ms, and p99 reached 51 ms. Only compacted tables were deleted at a limited rate,
   and that for each store.
@@ -87,6 +87,12 @@ goal went from 13/16 to 7/8 of the limit.
 | the same with digits of 8 bits, **dropped** | | 1.12 |
 
 Frequent queries no longer register a context with their connection's, which with its timer was 0.65% of the CPU. The gain was not measured.
+
+## Path costs
+
+One run of `internal/pathcost` at e3a985d, on another guest than the previous one, was as fast or faster on most paths. A backup was slower: 1.5 s instead of 1.0 s for 5 million items, and 15 s
+instead of 9.2 s for 50 million. A rebuild of those took 5.3 s instead of 4.4 s. Their paced checkpoints are a likely part of that, which was not tested. The worst gap is still a move of
+20,000 items, with a bystander p99 of 73 ms, and was not worked on.
 
 ## Not done
 
