@@ -1,6 +1,9 @@
 package replica
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // A follower's machine answers nobody, yet followers are most of a node's apply work. The entries of a round
 // commit together, so applying them at once would occupy every core just when the leaders and the network need
@@ -8,7 +11,8 @@ import "time"
 // for each follower that is applying, and once more. The number of busy followers then settles at what the load needs.
 //
 // A node that returns from an outage leads no shard and has a backlog in every group. It works off only
-// Tuning.CatchUpCount of those at a time, which leaves cores for its clients.
+// Tuning.CatchUpCount of those at a time, which leaves cores for its clients. After an outage of all nodes it
+// is elected in some groups. Those have no service until their leader has replayed its log, so the followers wait.
 const (
 	followerDelay    = 10 * time.Millisecond
 	maxFollowerDelay = 100 * time.Millisecond
@@ -34,22 +38,25 @@ func (e *heldEntries) getOpenBatch(now time.Duration) *applyBatch {
 	return e.batches[len(e.batches)-1]
 }
 
-func (a *applier) postHeldEntries() {
-	if len(a.held.batches) == 0 {
+func (a *applier) postHeldEntries() { a.postHeldBatches(len(a.held.batches)) }
+
+func (a *applier) postHeldBatches(count int) {
+	if count == 0 {
 		return
 	}
-	for _, batch := range a.held.batches {
+	a.isCatchingUp = a.held.totalBytes >= batchBytes
+	for _, batch := range a.held.batches[:count] {
+		a.held.totalBytes -= batch.totalBytes
 		a.queue.Post(func() { a.applyBatch(batch) })
 	}
-	a.isCatchingUp = a.held.totalBytes >= batchBytes
-	a.held = heldEntries{batches: resetSlice(a.held.batches)}
+	a.held.batches = slices.Delete(a.held.batches, 0, count)
 }
 
 func (a *applier) isApplying() bool { return a.backlogBytes.Load() > a.held.totalBytes }
 
-// postHeldEntriesIfUrgent does not let entries wait on a replica that leads, or may be about to.
+// postHeldEntriesIfUrgent does not let entries wait on a replica that leads, or may be about to and is not catching up.
 func (g *group) postHeldEntriesIfUrgent() {
-	if g.applier != nil && (g.isLeader() || g.election.isLeaderLost) {
+	if g.applier != nil && (g.isLeader() || g.election.isLeaderLost && g.applier.held.totalBytes < batchBytes) {
 		g.applier.postHeldEntries()
 	}
 }
@@ -57,15 +64,15 @@ func (g *group) postHeldEntriesIfUrgent() {
 // startFollowerBatches posts the held entries that are due.
 func (h *Host) startFollowerBatches() {
 	for next := h.findDueFollower(); next != nil; next = h.findDueFollower() {
-		next.postHeldEntries()
+		next.postHeldBatches(1)
 	}
 }
 
 func (h *Host) findDueFollower() *applier {
-	delay, catchUpCount, isLeading := followerDelay, 0, false
+	delay, catchUpCount, isLeading, isLeaderReplaying := followerDelay, 0, false, false
 	for _, g := range h.groups {
 		if g.isLeader() && g.id != TopologyGroupID {
-			isLeading = true
+			isLeading, isLeaderReplaying = true, isLeaderReplaying || g.getAppliedIndex() < uint64(g.leading.leadership)
 		} else if a := g.applier; a != nil && a.isApplying() {
 			if delay += followerDelay; a.isCatchingUp {
 				catchUpCount++
@@ -80,7 +87,7 @@ func (h *Host) findDueFollower() *applier {
 		}
 		isDue := h.now-a.held.startTime >= min(delay, maxFollowerDelay)
 		if a.held.totalBytes >= batchBytes {
-			isDue = isLeading || catchUpCount < h.tuning.CatchUpCount
+			isDue = !isLeaderReplaying && (isLeading || g.election.isLeaderLost || catchUpCount < h.tuning.CatchUpCount)
 		}
 		if isDue && (oldest == nil || a.held.startTime < oldest.held.startTime) {
 			oldest = a

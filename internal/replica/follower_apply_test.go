@@ -16,6 +16,7 @@ func TestNumberOfFollowersThatStartToApply(t *testing.T) {
 		age           time.Duration
 		heldBytes     int64
 		isLeading     bool
+		leadership    Leadership
 		expectedCount int
 	}{
 		{name: "new entries", age: followerDelay / 2, heldBytes: 100, expectedCount: 0},
@@ -24,18 +25,19 @@ func TestNumberOfFollowersThatStartToApply(t *testing.T) {
 		{name: "overdue entries", age: maxFollowerDelay, heldBytes: 100, expectedCount: followerCount},
 		{name: "backlogs after an outage", age: time.Minute, heldBytes: batchBytes, expectedCount: 4},
 		{name: "backlogs on a node that leads", heldBytes: batchBytes, isLeading: true, expectedCount: followerCount},
+		{name: "backlogs while a leader replays", heldBytes: batchBytes, isLeading: true, leadership: 1, expectedCount: 0},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			// The queue never runs, so a follower that has started stays busy.
 			queue := environment.New(1).AddNode(1).Start().NewQueue("apply")
 			h := &Host{now: test.age, tuning: Tuning{CatchUpCount: 4}}
 			for range followerCount {
-				a := &applier{queue: queue, held: heldEntries{batches: []*applyBatch{{}}, totalBytes: test.heldBytes}}
+				a := &applier{queue: queue, held: heldEntries{batches: []*applyBatch{{totalBytes: test.heldBytes}}, totalBytes: test.heldBytes}}
 				a.backlogBytes.Store(test.heldBytes)
 				h.groups = append(h.groups, &group{applier: a})
 			}
 			if test.isLeading {
-				h.groups = append(h.groups, &group{raft: &raft.RawNode{}, role: raft.StateLeader})
+				h.groups = append(h.groups, &group{raft: &raft.RawNode{}, role: raft.StateLeader, leading: leaderState{leadership: test.leadership}})
 			}
 			h.startFollowerBatches()
 			startedCount := 0
