@@ -69,7 +69,7 @@ A second cluster on the same machines had the faults of A and B under
 
 - **Sessions expire after an outage has ended.** In A, no shard had a majority from second 36 to 44. The cluster then committed
   1,400 to 16,000 actions/s for 14 s, and mass rejections, nearly all for a stale lease, began by second 55, one session timeout after the return. The bots do not
-  open new sessions, so the committed rate stayed near 19,500/s. The cause was not diagnosed.
+  open new sessions, so the committed rate stayed near 19,500/s. [sessions.md](sessions.md) has the later diagnosis of this finding and the next two.
 - **A power loss of all nodes stalls shards for up to 25 s** in A and C. In B it came while two nodes were suspect and a third was
   still being rebuilt. Nothing committed for 26 s, and the longest stall was 73 s.
 - **A rebooted node was still suspect in all ten shards 11 s after its start** in B, and took 17 to 23 s after its next start. Its

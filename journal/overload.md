@@ -195,10 +195,55 @@ committed, if the payer's wallet changes cancelled out (fixed in bdbda02).
 | the same for 24 s at scale 0.5 on 12 cores | worst window 1,245 ms and settlement p99 971 ms, from three slow seconds of unknown cause |
 | `rack-loss`, 40 s, with the checker | items back in 0.65 s, background p99 72 ms |
 
+## Deferred requests
+
+A client sends about 20 actions a second, too few to see a p99, so no rule in the SDK could protect new calls. A gateway sees over 1,000 in 100 ms. The SDK now marks its backlog, and
+the gateway queues it and adapts how much is in flight to the latency of the other actions (24d7a2e). That replaced the pacing above. Calls in flight were already unordered.
+We did not add a class on the leaders, because it would not limit the gateways' and followers' work. A deferred batch is kept out of the linger estimate and the load limiter.
+
+`quorum-loss --stored-scale 0` at full size on 32 cores, with the 30 s outage. Each row is one run. The second and third started the outage earlier and had no checker. The last two passed it.
+
+| build | outage p99, ms | new calls normal after, s | worst p99 of a second from 2 s after the return to the backlog's end, ms | backlog, s | whole run's background p99, ms |
+|---|---|---|---|---|---|
+| client pacing, as published before | 38 | 20 | 1,700 | 20 | 803 |
+| deferred requests, late after 30 ms | 27 | 20.9 | 289 | 13.3 | 100 |
+| and cheaper changes of leader | 26 | 6.9 | 59 | 13.9 | 31 |
+| and late after 25 ms, with a window from the backlog's peak size | 26 | 1.0 | 38 | 11.2 | 27 |
+| the same, with the guest waiting for its host a fifth of the time | 66 | 3.9 | 74 | 11.4 | 185 |
+
+Unrelated speed-ups also landed between the rows. In the first run with deferred requests, reads and actions were equally slow for 10 s after the drain. The bots' samples were on
+the disk in that run only, which is the probable cause. It also had 117 ms in a second with two transfers of leadership.
+
+**Changes of leader** (e71c97b). An elected replica dropped packets until it had applied its log, and they waited 150 ms for a retransmission. With transfers forced about twice a second, on
+6 shards at 35,000/s and 6 cores with up to 14% CPU steal:
+
+| build | p99 of each run, ms |
+|---|---|
+| before | 113, 114 |
+| the leader is announced only when it serves | 118, 66 |
+| and dropped packets are sent again at once | 31, 532, 74, 78 |
+| and the old leader sends its last delta | 80, 58, 38, 22 |
+
+The noise is as large as each step's gain.
+
+`cluster-restart --duration 40s` at full size had a longest stall of 7.7 s. New calls were normal 7.6 s after the restart, and the backlog took 13.6 s.
+
+## Overload at full size
+
+`overload --rate 35000 --stored-scale 0 --ledger-cpus 0-3 --bot-cpus 8-31` offers 105,000 actions/s from 3,000 instances for 30 s. Both runs passed the checker and lost no session.
+
+| run | commits/s in the overload | worst second | memory of three nodes, before and after | p99 of a second, from 1 s to 11 s later |
+|---|---|---|---|---|
+| 1 | 61,000 | 27,000 | 10.8 and 11.3 GB | 15 to 26 ms |
+| 2 | 68,000 | 42,000 | 10.8 and 11.2 GB | 13 to 42 ms |
+
+The maximum of 35,000/s is an estimate. `peak` had a worst window of 36 ms at 20,000/s, and a p99 of 31 to 44 ms in four seconds at 30,000/s. A sweep of three clusters side by side, at 35,000 to 55,000/s, failed:
+each committed about 12,000/s, while they shared one disk and the guest waited for its host.
+
 ## Open problems
 
-- **`quorum-loss` is not normal within 5 s.** The drain takes 8 to 9 s on six shared cores and slows new actions, so the whole run's background p99 is
-  600 to 900 ms. The returning nodes replay on the same cores, and the survivor keeps all its leaders until they have caught up.
+- **The backlog of `quorum-loss` takes 11 s**, at up to 200,000 commits/s. Five seconds would need about 300,000/s.
+- **One second of one overload run fell below 80% of the maximum**, to 77%.
 - **A hot book beyond saturation takes the background with it.** In the first table's crash, the background's p99 was 11 s in both
   builds. The gateway's limit does not distinguish sells from other actions, and the same instances send both.
 
