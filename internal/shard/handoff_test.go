@@ -150,3 +150,38 @@ func TestTransactionForShardThatStoppedAcknowledgingCanBeCancelled(t *testing.T)
 	c.requireCode(payment, pb.Code_CODE_UNAVAILABLE)
 	c.requireBalance(payer, 10)
 }
+
+func TestSilentDecidingShardDoesNotBlockOtherCommands(t *testing.T) {
+	c := newTestCluster(t)
+	remote, local := c.newAccount(1, 0), c.newAccount(2, 10)
+	first := c.submit(c.newTransaction(local, burnMoney(local, 6), mintMoney(remote, 6)))
+	blocked := c.submit(c.newTransaction(local, burnMoney(local, 6)))
+	c.requirePending(blocked)
+	c.tick(2, 600)
+	c.requireCode(blocked, pb.Code_CODE_UNAVAILABLE)
+	c.requireCode(c.submit(c.newTransaction(local, burnMoney(local, 4))), pb.Code_CODE_OK)
+	c.tick(2, 60000)
+	c.requirePending(first)
+	c.deliverAmong()
+	c.requireBalance(local, 0)
+	c.requireBalance(remote, 6)
+}
+
+func TestDebitWaitsForCreditThatWasAnsweredEarly(t *testing.T) {
+	c := newTestCluster(t)
+	actor, payer := c.newAccount(1, 0), c.newAccount(2, 10)
+	request := c.newTransaction(actor, pay(payer, actor, 10))
+	first := c.submit(request)
+	c.deliver(1, 2)
+	c.requireEarlyResponse(first)
+	if response := c.tryRead(actor); response != nil {
+		t.Fatalf("read %v before the acknowledged payment was applied", response)
+	}
+	debit := c.submit(c.newTransaction(actor, burnMoney(actor, 10)))
+	resolve := c.submit(newResolve(request))
+	c.requirePending(debit)
+	c.requirePending(resolve)
+	c.deliverAmong()
+	c.requireCode(debit, pb.Code_CODE_OK)
+	c.requireCode(resolve, pb.Code_CODE_OK)
+}

@@ -55,6 +55,22 @@ func TestDeposedLeaderServesNoRead(t *testing.T) {
 	}
 }
 
+// The leader may have been deposed between the acknowledgement of that entry and the arrival of the read.
+func TestEntryProposedBeforeReadDoesNotConfirmIt(t *testing.T) {
+	c := newTestCluster(t)
+	account, group := c.newAccount(c.slotMap.Ranges[0].Slots), c.groups[1]
+	c.execute(c.newMint(account, account))
+	earlier := c.start(c.newMint(account, account))
+	group.server.intake.submitBatches()
+	group.hasMajority = false
+	c.start(c.newMint(account, account))
+	read := c.start(newWalletRead(account))
+	group.server.intake.submitBatches()
+	if c.environment.RunFor(time.Second); earlier.status != routing.StatusAnswered || !earlier.isDone || read.isDone {
+		t.Fatalf("earlier action done: %t, read done: %t; expected an answer only to the action", earlier.isDone, read.isDone)
+	}
+}
+
 func TestLossOfLeadershipTellsLoggedCallsFromUnloggedOnes(t *testing.T) {
 	c := newTestCluster(t)
 	account := c.newAccount(c.slotMap.Ranges[0].Slots)
