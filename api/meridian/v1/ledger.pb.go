@@ -542,7 +542,8 @@ type OpenSession struct {
 	Location uint64                 `protobuf:"varint,1,opt,name=location,proto3" json:"location,omitempty"`
 	// 16 bytes. A retry returns the same incarnation, and never replaces a later one.
 	RequestId []byte `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	// The session expires after this time without a renewal. 0 means 10,000.
+	// The session expires after this time without a renewal. 0 means 10,000. While the renewals of many sessions are
+	// overdue together, it lasts up to five timeouts longer, and at most 60 s longer.
 	TimeoutMs     uint32 `protobuf:"varint,3,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
