@@ -125,8 +125,10 @@ executing. The fixes hold at 260,000/s; 300,000/s was not tried again. Likewise 
 
 The verified runs in [the manual](../docs/performance.md) are of 2109b3b.
 
-## Not done
+## Not done in that round
 
 No maximum was found with `--find-max`, and no figure of `peak` is the median of three 120 s runs. The PostgreSQL comparison and the
 path costs were not repeated. The next steps: the collector's 550,000 objects, since more memory cut the CPU clearly; the later part of a backup;
 the event loops, which are still a quarter of the CPU at 60,000/s.
+
+[tail-at-300000.md](tail-at-300000.md) continues from here.

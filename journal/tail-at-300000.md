@@ -47,6 +47,21 @@ bytes the pending transactions, the votes and Raft's cache all share. Recycling 
 | Channel packets end a connection's pause; two runs | 0% | +3 and +7% |
 | Each bot on one CPU | | -5 to +6% |
 
-## The host still decides
+## What still misses at 300,000/s
 
-One run at 300,000/s met 10 to 20% of CPU steal. It saturated after 22 s, fell to about 230,000/s, and did not recover within its 70 s.
+A 60 s run on a quiet host had no second above 39 ms. **Three verified runs of 120 s then missed the limit.** They alternated with 29ca756, which ran without the checker, on the guest with steady CPU.
+
+| Commit | Committed, thousands/s | p99, ms | Worst window, ms | CPU, µs |
+|---|---|---|---|---|
+| 29ca756 | 227; 250; 246 | collapsed after 44 to 54 s | | 93; 83; 84 |
+| 0defd00 | 300 | 183; 72; 133 | 311; 256; 328 | 58; 56; 57 |
+
+Most seconds had a p99 near 18 ms, between episodes of 2 to 14 s with up to 520 ms. I blamed the write-back of the bots' record, wrongly: it is in shared memory.
+Those runs had no probes. Two runs with probes, on the other guest, had such episodes:
+
+- One met 10 to 20% of CPU steal. It saturated after 22 s and fell to about 230,000/s. That led to the longer deltas.
+- In the other, the virtual disk slowed from second 43 to 77 at an unchanged 370 MB/s: a flush took 1 ms instead of 0.15, and single log writes up to 205 ms.
+  **The ledger did not recover when the disk did.** With the retries it committed about 260,000/s for the remaining 43 s. The run was ended before its check.
+
+So the disk is the probable cause, and that is not proved. The next steps are to write less than 1.2 kB an action, and to make refusals and retries cheap enough that a
+ledger near its capacity leaves an overload by itself.
