@@ -1,5 +1,133 @@
 # The final check
 
+Commit `5a09150` was measured on one machine. Most other checks ran on its parent, `0defd00`, which differs only in tests, docs and a comment.
+The check was made from the docs, the CLI and the public API. Only the [review of changed tests](#review-of-changed-tests) read the implementation.
+**No run found a violation, left an outcome unknown after recovery, or lost a live instance's session. Three latency targets are missed, and the
+two-round commit has [a cost in availability](#a-handoff-to-a-shard-without-a-majority).**
+
+## Promises and their checks
+
+| Promise | Check | Repeated on this code |
+|---|---|---|
+| 1. An acknowledged action survives the loss of a minority, also one answered before the actor's shard logged its outcome | The checker's `durability` | Processes; lost unsynced writes only in the simulator |
+| 1. A request ID takes effect at most once | `at-most-once`; `internal/acceptance` | Yes |
+| 2. One owner, conserved totals, no item twice in a read | `single-ownership`, `conservation`, `serial-order`; the audit | Yes |
+| 3. One serial order and linearizable reads | `serial-order`, `real-time-order` | Processes; clock jumps only in the simulator |
+| 4. No commit under a superseded lease | `fencing`; `frozen-instance` | Yes |
+| 5. A shard without a majority refuses writes and never forks | `quorum-loss`; the handoff test below; `durability` | Yes |
+| 5. Live play continues | `lost_session_count`, `outage_committed_fraction` | On one machine only |
+| A dead instance's session expires | [Session expiry](#session-expiry) | Yes |
+| Price-time priority and fees; a history with no gap or repeat | `matching`, `history` | Yes |
+| An empty, old or corrupt disk is rebuilt; a split loses nothing | The contended traffic | Yes |
+| Replicas are equal; a full disk loses nothing | The simulator | Yes |
+| Version 1 data opens with the new binary | The upgrade runs below | Yes |
+| Bad input changes nothing; roles and revocation hold | `internal/acceptance` | Yes |
+| The feed reproduces the audit; a backup restores as one cut | The earlier check's disk runs | No |
+
+## Full scale
+
+`meridian bench WORKLOAD --json`, once each and alone on a 32-core AMD EPYC guest, with the checker. All but `peak` have `--stored-scale 0`.
+Runs last 120 s unless stated. Each had 0 violations, unknown outcomes, unanswered actions and lost sessions. Steal is the share of all CPU time during the load.
+
+| Workload | Seed | Checked | Steal | Result | Target |
+|---|---|---|---|---|---|
+| `peak --with-operations` | 91541553 | 16,962,103 | 0.2% | p99 32 ms, **69 ms in the worst window**; feed lag at most 194 ms | 50 ms in each window: **missed**. 1 s: met |
+| `quorum-loss` | 2457927751 | 17,056,531 | 0.3% | Six shards committed nothing for 31 s. All background actions committed, with p99 25 ms. New calls were normal 3.9 s after the return, and **all after 13.9 s** | 99.9%, 50 ms: met. Normal in 5 s: **missed** |
+| `machine-loss` | 3956776583 | 16,956,132 | 1.2% | Longest stall 261 ms. No leader for 0.12 s after the kill, 0.27 s after the pause and 0.25 s after the cut-off | 1 s, and 300 ms for a kill: met |
+| `rack-loss` | 1279343215 | 17,039,362 | 0.1% | All 47,907 players had their items back in 1.30 s; background p99 15 ms | 3 s, 100 ms: met |
+| `market-crash` | 2762053790 | 18,837,133 | 2.0% | All 25,000 sells/s committed, with p99 18 ms; worst window 23 ms; background p99 17 ms; settlement p99 58 ms | 50 ms, and 250 ms for settlement: met |
+| `frozen-instance` | 253137860 | 16,958,369 | 1.7% | None of 831 stale attempts committed; all 9,643 items were back in 0.24 s | 1 s: met |
+| `cluster-restart`, 40 s | 1592663612 | 7,028,607 | 2.5% | Longest stall 5.8 s. New calls were normal 7.5 s after the restart, and all after 12.5 s | No loss: met |
+| `hot-book`, 30 s | 3292337188 | 5,221,774 | 0.2% | All 150,000 sells/s committed, with p99 32 ms, and **52 ms in the worst window** | 50 ms in each window: **missed** |
+
+## Repeated faults
+
+These runs shared 16 cores, so no latency is given. Each had 0 violations.
+
+"Faults" is a workload of 60 s on 6 nodes, or 10 for 5 replicas, at `--scale 0.1`. It kills, pauses and cuts off the node with the most leaders, a rack and a shard's
+majority, for 1 to 3 s each, and then kills all nodes. "Upgrade" runs three nodes and the bots of `29ca756` at `--scale 0.05`, sends SIGKILL to all nodes after about 12 s of
+25, and starts them with the new binary. About 40% of its actions cross shards. The audit and `meridian verify --complete` passed afterwards.
+None of these six runs had an unanswered action, an unknown outcome or a lost session.
+
+| Run | Replicas | `--rate` | Seed | Checked |
+|---|---|---|---|---|
+| `peak`, faults | 3 | 15,000 | 778427978 | 2,097,083 |
+| `peak`, faults | 5 | 8,000 | 4072764646 | 1,208,250 |
+| `hot-wallet`, faults | 3 | 15,000 | 1033053142 | 1,074,902 |
+| `hot-book`, faults | 3 | 15,000 | 3499531079 | 1,026,744 |
+| `peak`, upgrade | 3 | 10,000 | 4261755089 | 620,733 |
+| `market-crash`, upgrade | 3 | 10,000 | 786712585 | 649,598 |
+
+| Command | Result |
+|---|---|
+| `go test ./internal/checker -run Contended -traffic-rounds 12 -traffic-seed 714307` | 76,446 checked, with 27,801 rejections and 214 outcomes left unknown on purpose |
+| The same with `-traffic-replicas 5 -traffic-seed 708285` | 77,174 checked, with 28,054 rejections and 291 such outcomes |
+| `simulator run --first-seed 9100001 --seed-count 2000` | 0 failures in 129 million events |
+| `simulator mutate` | All 20 planted bugs are caught. `read-without-read-index` took 582 seeds and `vote-below-floor` 324; the docs said 250 |
+
+### A handoff to a shard without a majority
+
+Two of six nodes were paused, and 60 transactions were sent by HTTP at once. Each burns the actor's money and mints into another account. In 11, the actor's shard kept its
+majority and the other lost it. After 15 s:
+
+| Request for those 11 actors | `29ca756` | Now |
+|---|---|---|
+| A mint | Commits | Commits |
+| A read of the wallets | Succeeds | `NO_QUORUM` |
+| `resolve_request` | Closes the ID | `NO_QUORUM` |
+
+After the return all 11 had committed, and all 120 balances agreed with the resolved outcomes. Before, only orders and payments were handed off. guarantees.md now states this cost.
+
+### Session expiry
+
+Sessions were opened by HTTP on three shards, each with one lease, and a read polled that lease. The results agree with architecture.md, within 3% and a tick. No live session expired.
+
+| Dead sessions | Live sessions | Timeout | Lease ended after |
+|---|---|---|---|
+| 1 | 0 | 10 s | 10.2 s |
+| 3 | 40 | 10 s | 10.2 s |
+| 60 | 0 | 10 s | 61.0 to 61.6 s |
+| 60 | 0 | 20 s | 81.6 to 82.3 s |
+| 3 | 40, renewed only after 70% of the timeout | 3 s | 18.4 s |
+
+## Review of changed tests
+
+This covers the changes since `29ca756`. The workloads, the checker and the planted bugs are unchanged. The experiments used `go test -overlay`.
+
+**`TestDeposedLeaderServesNoRead` is as strict.** It keeps its assertion, and adds a read that joins an entry which never commits. But no test required that entry to be proposed
+*after* the read. A planted bug that attached reads to the oldest entry in flight passed the package's tests and 400 simulator seeds.
+`TestEntryProposedBeforeReadDoesNotConfirmIt` was added, and fails with that bug.
+
+**Seven tests moved to `newOrderedTestCluster` with unchanged assertions.** That cluster applies entries of version 1, so it does not reach the four steps through a declined handoff.
+All seven also pass with version 2 when only payments are handed off. They no longer cover the usual path of a transaction on two shards:
+
+| Test | Why it fails with a handoff | Counterpart with a handoff |
+|---|---|---|
+| `VoteOfCancelledAttemptDoesNotCountForRetry` | It forces a cancellation, which a handoff forbids | The planted bug `cancel-after-handoff` |
+| `DebitWaitsForAcknowledgedCredit` | The credit is applied before the reply | **Was missing**; now `DebitWaitsForCreditThatWasAnsweredEarly` |
+| `UseWaitsForAcknowledgedIncomingItem` | The item arrives before the reply | `ActorSeesTradeThatWasAnsweredBeforeItsShardLoggedTheOutcome` |
+| `SilentShardDoesNotBlockOtherCommands` | The reservation is on the coordinator instead | **Was missing**; now `SilentDecidingShardDoesNotBlockOtherCommands` |
+| `UnavailableIsNotStored` | A handoff has no timeout | In part: `TransactionForShardThatStoppedAcknowledgingCanBeCancelled`, which does not retry |
+| `ResolveCancelsPendingAttempt` | A handoff cannot be closed | `ResolveWaitsForHandedOffCredit`, for the new behaviour |
+| `RemoteCreditPassesQueuedDebitAndLeavesWalletReadable` | The debit is rejected at once, not queued | None; its payment uses the handoff of version 1 |
+
+Of the other changes:
+
+- `TestBacklogRateFollowsMajorityOfRetries` went with the SDK's rate control. The gateway's deferred requests have new tests. The expected `GOGC` values follow the new heap target.
+- `recovery_seconds` is stricter, since reads now count. `new_call_recovery_seconds` is new and easier, and is not used for the target above.
+- The bots draw from the same distributions. They now have the first quarter of the CPUs, and a node on this machine defaults to 8 GiB instead of 4. Both affect comparisons with earlier figures.
+
+## The README and the changed docs
+
+The README's commands except `go test ./...`, api.md's `curl` calls, `split`, `export` and `verify` ran from a fresh clone, with the binary outside it.
+The docs omitted the cost of a handoff, did not mention the grace period where they define a session's timeout, and advised an upgrade by racks that the new protocol version forbids. `5a09150` corrects those.
+
+## Not repeated
+
+Separate machines and real power loss; overload; `--find-max` and the other throughput targets; ten minutes without an election; a restore; relays; the console; the systemd unit; the path costs.
+
+# The earlier check, of commit `2109b3b`
+
 Commit `2109b3b` was checked on separate machines, and two earlier commits on one machine. The check was made from the docs, the CLI
 and the public API, without reading the ledger's implementation. **No run found a violation of a safety promise. On separate
 machines, recovery under load was slow, 12 to 28% of the sessions expired, and one run left 24 outcomes unknown.**
@@ -67,6 +195,9 @@ A second cluster on the same machines had the faults of A and B under
 
 ### Open findings
 
+None was repeated on separate machines, so all four remain open there. On one machine, the first was reproduced and [fixed](sessions.md), and the
+final check lost no session and left no outcome unknown. The second remains: that page measures stalls of 18 to 19 s after a reboot of all nodes on few cores. The third has only a probable cause.
+
 - **Sessions expire after an outage has ended.** In A, no shard had a majority from second 36 to 44. The cluster then committed
   1,400 to 16,000 actions/s for 14 s, and mass rejections, nearly all for a stale lease, began by second 55, one session timeout after the return. The bots do not
   open new sessions, so the committed rate stayed near 19,500/s. [sessions.md](sessions.md) has the later diagnosis of this finding and the next two.
@@ -120,7 +251,7 @@ The first sum, over the whole run with 3 replicas, differed in 500 totals. The s
 The commands of the README (except `go test ./...`), and most of those in api.md, support.md, import.md, security.md, history.md,
 backup.md and deployment.md, ran with the binary outside the clone. There were two faults:
 
-- `meridian export` waited silently for 10 minutes after its cluster had ended. `a1f06d1` addresses that, and was not checked here.
+- `meridian export` waited silently for 10 minutes after its cluster had ended. `a1f06d1` addresses that. In the final check, an export started against a stopped cluster failed after 30 s.
 - storage.md said that no background task verifies cold files, which the scrub does.
 
 ## Not checked
@@ -133,7 +264,7 @@ backup.md and deployment.md, ran with the binary outside the clone. There were t
 - Relays on separate machines, the archive, mint quotas, overload, the console and the systemd unit.
 - The rows of the replicas that never led, and whether locations were evicted.
 
-# The earlier check, of commit `6062c64`
+# The first check, of commit `6062c64`
 
 It predates deltas, direct I/O, relays and the scrub. No run found a violation, and several latency targets were missed.
 
