@@ -65,3 +65,11 @@ Those runs had no probes. Two runs with probes, on the other guest, had such epi
 
 So the disk is the probable cause, and that is not proved. The next steps are to write less than 1.2 kB an action, and to make refusals and retries cheap enough that a
 ledger near its capacity leaves an overload by itself.
+
+A verified run on that other guest, just before 82efc89, had a p99 of 49 ms and a worst window of 79 ms, at 62 µs.
+
+## Operations at 60,000/s
+
+Two of three verified runs of `peak --with-operations` were slow from second 59 or 67, for 30 to 45 s, with worst windows of 69 and 204 ms. That is when the first segments are
+archived and the compactions run. In the first, CPU was level, with no steal, and waits for I/O rose. The third run, and one with probes, did the same work with no slowdown.
+So [background-work.md](background-work.md) did not remove the cause. Slowing the backup, the archive and the compactions while the log's writes are slow was not tried.
