@@ -73,3 +73,8 @@ A verified run on that other guest, just before 82efc89, had a p99 of 49 ms and 
 Two of three verified runs of `peak --with-operations` were slow from second 59 or 67, for 30 to 45 s, with worst windows of 69 and 204 ms. That is when the first segments are
 archived and the compactions run. In the first, CPU was level, with no steal, and waits for I/O rose. The third run, and one with probes, did the same work with no slowdown.
 So [background-work.md](background-work.md) did not remove the cause. Slowing the backup, the archive and the compactions while the log's writes are slow was not tried.
+
+## At 240,000/s
+
+Three more alternating runs of 120 s missed too, on a host that was slower than before: p99 96, 70 and 46 ms, with worst windows of 494, 245 and 161 ms. 29ca756 committed only
+203,000 to 232,000/s there. One verified run on the other guest passed, with a p99 of 27 ms and a worst window of 35 ms.

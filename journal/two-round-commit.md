@@ -48,3 +48,8 @@ The last run had two slow seconds of unknown cause.
   in the same way. To bound their number, handoffs to accounts stop after 150 ms without an acknowledgement; payments used to go on for 500 ms.
 - The outcome carries the response, so the coordinator's log holds it too.
 - A replay must repeat the first execution, so entries have version 2, and those of version 1 keep their rules.
+
+## Tests
+
+Seven tests of the ordered protocol failed, because their transactions were now handed off. They keep their assertions and run entries of version 1. The
+[independent check](final-check.md) named four that had no counterpart for a handoff, and `handoff_test.go` now has those. The last two were added after that check.

@@ -185,3 +185,39 @@ func TestDebitWaitsForCreditThatWasAnsweredEarly(t *testing.T) {
 	c.requireCode(debit, pb.Code_CODE_OK)
 	c.requireCode(resolve, pb.Code_CODE_OK)
 }
+
+func TestUnavailableIsNotStoredWhileHandoffsAreSuspended(t *testing.T) {
+	c := newTestCluster(t)
+	earlier, payer, payee := c.newAccount(1, 1), c.newAccount(1, 10), c.newAccount(2, 0)
+	c.submit(c.newTransaction(earlier, pay(earlier, payee, 1)))
+	c.tick(1, maxHandoffWaitMs)
+	request := c.newTransaction(payer, burnMoney(payer, 4), mintMoney(payee, 4))
+	first := c.submit(request)
+	c.tick(1, channel.SilenceThresholdMs)
+	c.requireCode(first, pb.Code_CODE_UNAVAILABLE)
+	c.deliverAmong()
+	retry := c.submit(request)
+	c.deliver(1, 2)
+	c.requireEarlyResponse(retry)
+	c.deliverAmong()
+	c.requireBalance(payer, 6)
+	c.requireBalance(payee, 5)
+}
+
+// The debit needs three shards, so it is queued while the payment is handed off.
+func TestHandoffPassesQueuedDebitAndLeavesWalletReadable(t *testing.T) {
+	c := newTestCluster(t)
+	payer, treasury := c.newAccount(1, 10), c.newAccount(2, 0)
+	debit := c.submit(c.newTransaction(treasury, burnMoney(treasury, 4), mintMoney(c.newAccount(1, 0), 2), mintMoney(c.newAccount(3, 0), 2)))
+	payment := c.submit(c.newTransaction(payer, pay(payer, treasury, 10)))
+	c.deliver(1, 2)
+	c.requireEarlyResponse(payment)
+	c.requirePending(debit)
+	if c.requireBalance(treasury, 10); c.tryRead(payer) != nil {
+		t.Fatal("a read of the payer succeeded before the outcome arrived")
+	}
+	c.deliverAmong()
+	if paidAt, debitAt := c.requireCode(payment, pb.Code_CODE_OK).Timestamp, c.requireCode(debit, pb.Code_CODE_OK).Timestamp; debitAt <= paidAt {
+		t.Fatalf("debit at %d, expected after the payment at %d that funds it", debitAt, paidAt)
+	}
+}
