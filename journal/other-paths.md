@@ -96,6 +96,15 @@ The move takes 33 to 40 ms now, and took 43 to 58 ms in the first run. The outli
 121 ms in four of ten series, one of them after both changes. Their cause was not found; the first touch of fresh memory, which is
 slow on these guests, is a candidate. A transaction is atomic, so the remaining remedy is a lower limit on its items.
 
+That candidate was the cause. Only heap goals from 256 MiB were made resident in advance, to keep an idle node small, so the benchmark's small nodes
+took their faults of huge pages on the apply queue. An idle node grows toward its goal anyway: from 70 to 85 MB in its first 48 s. Every goal is now populated.
+Four alternations on 16 cores, each with a series through the SDK and one through HTTP:
+
+| heap goals populated | median time of the move, ms | bystander p99, ms | bystander maximum, ms |
+|---|---|---|---|
+| from 256 MiB | 51 to 121 | 62 to 109 | 138 |
+| **all** | 20 to 51 | 10 to 40 | 57 |
+
 ## Request IDs in an unavailable archive
 
 With `--archive-redundant`, the duplicate check of an archived request ID made the shard wait for the archive. Fetching the record on

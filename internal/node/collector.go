@@ -14,10 +14,8 @@ const (
 	maxGCPercent = 400
 	// minGCPercent applies even if the heap then exceeds its budget. With less the collector would run
 	// continuously: the node would slow down, its queues would grow, and with them the live heap.
-	minGCPercent = 20
-	// minPopulatedBytes is the least heap goal whose memory is made resident in advance. An idle node stays below it.
-	minPopulatedBytes = 256 << 20
-	heapPollInterval  = 100 * time.Millisecond
+	minGCPercent     = 20
+	heapPollInterval = 100 * time.Millisecond
 )
 
 // getGCPercent returns the growth of a live heap of liveBytes at which the next collection ends.
@@ -55,8 +53,8 @@ func (b memoryBudget) adaptCollector(goals chan<- int64) {
 			percent = next
 			debug.SetGCPercent(int(percent))
 		}
-		if goalBytes := liveBytes * (100 + percent) / 100; goalBytes >= minPopulatedBytes && len(goals) == 0 {
-			goals <- goalBytes
+		if len(goals) == 0 {
+			goals <- liveBytes * (100 + percent) / 100
 		}
 	}
 }
