@@ -24,6 +24,9 @@ const readWindowCount = 24
 // holds what it reads. Until then it is parked on its account, and tried again at each release there.
 // On a busy account that instant may never come by itself, so the leader logs one barrier for all the
 // parked reads: it queues like a transaction and holds back later ones until the earlier ones are decided.
+//
+// An account has at most one barrier, even if the reads that it was logged for have been served. Each barrier stops the
+// account's queue for two rounds, during which further reads are parked, so several would keep replacing each other.
 type readState struct {
 	parked     map[uint64]*parkedReads
 	spareCalls []routing.Call
@@ -36,7 +39,7 @@ type readState struct {
 
 type parkedReads struct {
 	calls []routing.Call
-	// hasBarrier is true while a barrier that was logged for these calls has not ended.
+	// hasBarrier is true while a barrier that was logged for the account has not ended.
 	hasBarrier bool
 }
 
@@ -147,9 +150,15 @@ func (s *Server) retryParkedReads(account uint64) {
 		return
 	}
 	if parked.calls = slices.DeleteFunc(parked.calls, s.tryRead); len(parked.calls) == 0 {
-		delete(s.reads.parked, account)
+		s.reads.removeIfUnused(account, parked)
 	} else if !parked.hasBarrier && s.shard.HasReservations(account) {
 		s.logBarrier(account, parked)
+	}
+}
+
+func (r *readState) removeIfUnused(account uint64, parked *parkedReads) {
+	if len(parked.calls) == 0 && !parked.hasBarrier {
+		delete(r.parked, account)
 	}
 }
 
@@ -184,7 +193,8 @@ func (b *barrierSink) DeliverReply(account uint64, status routing.Status, payloa
 	isRefused := status == routing.StatusAnswered && response.UnmarshalVT(payload) == nil && response.Error != nil
 	s.post(func() {
 		b.parked.hasBarrier = false
-		if !isRefused || s.reads.parked[account] != b.parked {
+		if !isRefused {
+			s.reads.removeIfUnused(account, b.parked)
 			return
 		}
 		delete(s.reads.parked, account)
@@ -200,9 +210,8 @@ func (b *barrierSink) DeliverReply(account uint64, status routing.Status, payloa
 func (s *Server) failParkedReads(now time.Duration, status routing.Status) {
 	for _, account := range slices.Sorted(maps.Keys(s.reads.parked)) {
 		parked := s.reads.parked[account]
-		if parked.calls = s.failExpiredCalls(parked.calls, now, status); len(parked.calls) == 0 {
-			delete(s.reads.parked, account)
-		}
+		parked.calls = s.failExpiredCalls(parked.calls, now, status)
+		s.reads.removeIfUnused(account, parked)
 	}
 }
 
