@@ -21,7 +21,7 @@ const (
 	checkoutShareDivisor = 8
 	// A class refuses calls while its queue has not been empty for maxBacklogTime and holds more than
 	// maxBacklogEntryCount shares.
-	maxBacklogTime       = 100 * time.Millisecond
+	maxBacklogTime       = 500 * time.Millisecond
 	maxBacklogEntryCount = 4
 )
 

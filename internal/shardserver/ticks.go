@@ -13,12 +13,17 @@ const (
 	// the most that one tick counts, so that a leader that was paused does not expire sessions and
 	// peers whose messages are only waiting in its queues.
 	idleTickInterval = 250 * time.Millisecond
+	// maxBusyTickTime is the most that a tick of a busy shard counts. After a stall of this shard, its peers would
+	// otherwise appear to be slow, and it would refuse new transactions or stop handing them off.
+	maxBusyTickTime = 2 * tickInterval
 )
 
 // tickState is the leader's state of the logged ticks, through which timeouts become replicated inputs.
 type tickState struct {
 	lastTime time.Duration
 	inFlight bool
+	// idleTime is the length of the timer's periods since lastTime that needed no tick.
+	idleTime time.Duration
 }
 
 // startTicks runs the timer of the present period of leadership.
@@ -38,12 +43,15 @@ func (s *Server) startTicks() {
 func (s *Server) runTick() {
 	now := s.options.Runtime.MonotonicTime()
 	if elapsed := now - s.ticks.lastTime; !s.ticks.inFlight && (elapsed >= idleTickInterval || s.shard.IsBusy()) {
+		elapsed = min(elapsed, idleTickInterval, s.ticks.idleTime+maxBusyTickTime)
 		s.ticks = tickState{lastTime: now, inFlight: true}
 		kind := inputTick
 		if s.shard.AreRenewalsDelayed() {
 			kind = inputGraceTick
 		}
-		s.intake.addControlInput(kind, uint64(min(elapsed, idleTickInterval).Milliseconds()))
+		s.intake.addControlInput(kind, uint64(elapsed.Milliseconds()))
+	} else if !s.ticks.inFlight {
+		s.ticks.idleTime += tickInterval
 	}
 	s.transmitter.Tick(now)
 	s.retryAllParkedReads()

@@ -65,3 +65,14 @@ func TestGracePeriodEndsIfAllInstancesAreDead(t *testing.T) {
 		c.requireRenewalCode(session, pb.Code_CODE_SESSION_REVOKED)
 	}
 }
+
+func TestOwnStallCountsOnlyBrieflyAgainstPeers(t *testing.T) {
+	c := newTestCluster(t)
+	c.holdWallet()
+	server := c.groups[1].server
+	server.ticks.lastTime -= time.Second
+	c.environment.RunFor(tickInterval)
+	if waitTime := time.Duration(server.shard.Channels().GetWaitedMs(2)) * time.Millisecond; waitTime != maxBusyTickTime {
+		t.Errorf("the peer has been awaited for %v after a stall of 1 s, expected %v", waitTime, maxBusyTickTime)
+	}
+}
