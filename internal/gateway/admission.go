@@ -36,11 +36,16 @@ var DefaultBudgets = Budgets{
 	},
 }
 
-func (g *Gateway) getNodeLimit(class routing.Class) int64 {
-	if class == routing.ClassInteractive {
+// getNodeLimit returns the usage from which requests are refused. Those of a stream are queued before that.
+func (g *Gateway) getNodeLimit(class routing.Class, isStream bool) int64 {
+	if class == routing.ClassInteractive && !isStream {
 		return g.limiter.limitBytes.Load()
 	}
 	return g.options.Budgets.NodeBytes[class]
+}
+
+func (g *Gateway) updateLimits(now time.Duration) {
+	g.limiter.updateLimit(now, g.usage[routing.ClassInteractive].Load())
 }
 
 // getGuaranteedShare returns the usage up to which a stream is served although the node is at nodeLimit,

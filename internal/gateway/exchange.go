@@ -24,8 +24,13 @@ const (
 
 	// deferredLinger is how long the answer to a deferred request waits to share the write of the next game tick.
 	deferredLinger = 60 * time.Millisecond
-
-	tagField = 1
+	// saturatedLinger is how long an answer waits for the rest of its batch on a saturated node. The answers of a batch
+	// are then far apart, and writing them as they come would triple the writes just when CPU is short.
+	saturatedLinger = 40 * time.Millisecond
+	// A batch that has been queued for overloadAge shows that the cluster is short of CPU. Its answers wait for
+	// 1/queuedLingerDivisor of its queue delay, up to maxQueuedLinger, so the longer the queue, the fewer the writes.
+	queuedLingerDivisor = 3
+	maxQueuedLinger     = 100 * time.Millisecond
 )
 
 // exchange is the state of one stream, or of one unary call: its requests in flight and its unwritten
@@ -45,8 +50,8 @@ type exchange struct {
 	// drained is signalled when the writer has taken output.
 	drained       chan struct{}
 	isPingPending atomic.Bool
-	// deferredBytes is the exchange's part of the deferredQueue, and is under its mutex.
-	deferredBytes int
+	// queuedBytes is the exchange's part of the requestQueues, and is under their mutex.
+	queuedBytes [queueKindCount]int64
 
 	mutex    sync.Mutex
 	requests slab[pendingRequest]
@@ -59,7 +64,7 @@ type exchange struct {
 	output, spareOutput []byte
 	lingerPolicy        lingerPolicy
 	isLingering         bool
-	hasDeferredOutput   bool
+	hasDelayedOutput    bool
 	isFlushDue          bool
 	isInputEnded        bool
 }
@@ -76,16 +81,19 @@ type pendingRequest struct {
 	batchIndex uint32
 	class      routing.Class
 	isAction   bool
+	bookIndex  uint16
 }
 
 type pendingBatch struct {
-	arrivalTime time.Duration
+	arrivalTime, queueDelay time.Duration
 	// referenceCount is the number of unanswered requests, plus 1 while the batch is being submitted.
 	referenceCount, requestCount int32
 	// isObserved is set once lingerPolicy has the latency of the batch.
 	isObserved bool
 	// A deferred batch is slow on purpose, so it is left out of all measures of latency.
 	isDeferred bool
+	// hasQueuedRequests is set if requests have moved from the batch to a queue.
+	hasQueuedRequests bool
 }
 
 func (g *Gateway) makeExchange(ctx context.Context, writer writeScheduler, isStream bool) exchange {
@@ -110,10 +118,31 @@ func (e *exchange) openBatch(now time.Duration, isDeferred bool) (batchIndex uin
 	return e.batches.addElement(pendingBatch{arrivalTime: now, referenceCount: 1, isDeferred: isDeferred})
 }
 
-// closeBatch ends the submission of a batch.
-func (e *exchange) closeBatch(batchIndex uint32) {
+// startQueuedBatch records that a batch leaves its queue.
+func (e *exchange) startQueuedBatch(batchIndex uint32, queueDelay time.Duration) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
+	e.batches.elements[batchIndex].value.queueDelay = queueDelay
+}
+
+// publishUsage lets the first part of a large batch count against the node's limits.
+func (e *exchange) publishUsage() {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.publishLoad()
+}
+
+func (e *exchange) getUsage(class routing.Class) int64 {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.usage[class]
+}
+
+// closeBatch ends the submission of a batch.
+func (e *exchange) closeBatch(batchIndex uint32, hasQueuedRequests bool) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.batches.elements[batchIndex].value.hasQueuedRequests = hasQueuedRequests
 	e.releaseBatch(batchIndex)
 	e.publishLoad()
 }
@@ -121,7 +150,7 @@ func (e *exchange) closeBatch(batchIndex uint32) {
 // admitRequest charges request to the budgets and returns its token, or else the response that refuses it.
 func (e *exchange) admitRequest(request pendingRequest) (token uint64, refusal []byte) {
 	g := e.gateway
-	nodeUsage, nodeLimit := &g.usage[request.class], g.getNodeLimit(request.class)
+	nodeUsage, nodeLimit := &g.usage[request.class], g.getNodeLimit(request.class, e.isStream)
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	switch used := e.usage[request.class]; {
@@ -138,6 +167,7 @@ func (e *exchange) admitRequest(request pendingRequest) (token uint64, refusal [
 	if batch.isDeferred {
 		g.limiter.deferred.inFlightCount.Add(1)
 	}
+	g.limiter.books.addOrders(request.bookIndex, 1)
 	return uint64(e.requests.addElement(request)), nil
 }
 
@@ -180,6 +210,7 @@ func (e *exchange) reportLoad(request pendingRequest, status routing.Status) {
 	if batch.isDeferred {
 		limiter.inFlightCount.Add(-1)
 	}
+	e.gateway.limiter.books.addOrders(request.bookIndex, -1)
 	if request.class != routing.ClassInteractive {
 		return
 	}
@@ -187,7 +218,7 @@ func (e *exchange) reportLoad(request pendingRequest, status routing.Status) {
 		e.load.answeredBytes += request.cost
 	}
 	if request.isAction && status != routing.StatusOverloaded && !batch.isDeferred {
-		e.load.observeAction(e.gateway.options.Runtime.MonotonicTime()-batch.arrivalTime, time.Duration(limiter.lateLatency.Load()))
+		e.load.observeAction(e.gateway.options.Runtime.MonotonicTime()-batch.arrivalTime, batch.queueDelay, time.Duration(limiter.lateLatency.Load()))
 	}
 }
 
@@ -215,8 +246,15 @@ func (e *exchange) appendResponse(tag uint64, response []byte) {
 // releaseBatch drops one reference to a batch, and decides when the output is written.
 func (e *exchange) releaseBatch(batchIndex uint32) {
 	batch := &e.batches.elements[batchIndex].value
-	if batch.referenceCount--; batch.isDeferred {
-		e.releaseDeferredBatch(batchIndex)
+	switch batch.referenceCount--; {
+	case batch.isDeferred:
+		e.releaseDelayedBatch(batchIndex, deferredLinger)
+		return
+	case batch.queueDelay >= overloadAge:
+		e.releaseDelayedBatch(batchIndex, min(batch.queueDelay/queuedLingerDivisor, maxQueuedLinger))
+		return
+	case batch.requestCount == 0 && batch.hasQueuedRequests:
+		e.releaseDelayedBatch(batchIndex, e.lingerPolicy.maxDelay)
 		return
 	}
 	if !batch.isObserved && isMostlyAnswered(batch.referenceCount, batch.requestCount) {
@@ -224,25 +262,37 @@ func (e *exchange) releaseBatch(batchIndex uint32) {
 		e.lingerPolicy.observeBatch(e.gateway.options.Runtime.MonotonicTime() - batch.arrivalTime)
 	}
 	if batch.referenceCount == 0 {
-		latency := e.gateway.options.Runtime.MonotonicTime() - batch.arrivalTime
-		e.gateway.counters.observeLatency(latency, batch.requestCount)
-		e.batches.freeIndex(batchIndex)
-		e.publishLoad()
+		e.freeBatch(batchIndex)
 		e.requestFlush()
 	} else if len(e.output) > 0 && !e.isLingering && !e.isFlushDue {
 		e.isLingering = true
-		e.writer.ScheduleWrite(e.lingerPolicy.computeDelay(e.gateway.options.Runtime.MonotonicTime() - batch.arrivalTime))
+		e.writer.ScheduleWrite(e.computeLinger(batch))
 	}
 }
 
-func (e *exchange) releaseDeferredBatch(batchIndex uint32) {
-	if e.batches.elements[batchIndex].value.referenceCount == 0 {
-		e.batches.freeIndex(batchIndex)
-		e.publishLoad()
+func (e *exchange) computeLinger(batch *pendingBatch) time.Duration {
+	if e.gateway.limiter.isSaturated.Load() {
+		return saturatedLinger
 	}
-	if (len(e.output) > 0 || e.isInputEnded) && !e.hasDeferredOutput && !e.isLingering && !e.isFlushDue {
-		e.hasDeferredOutput = true
-		e.writer.ScheduleWrite(deferredLinger)
+	return e.lingerPolicy.computeDelay(e.gateway.options.Runtime.MonotonicTime() - batch.arrivalTime)
+}
+
+func (e *exchange) freeBatch(batchIndex uint32) {
+	if batch := &e.batches.elements[batchIndex].value; !batch.isDeferred {
+		e.gateway.counters.observeLatency(e.gateway.options.Runtime.MonotonicTime()-batch.arrivalTime, batch.requestCount)
+	}
+	e.batches.freeIndex(batchIndex)
+	e.publishLoad()
+}
+
+// releaseDelayedBatch is releaseBatch for a batch whose completion is not worth a write before linger has passed.
+func (e *exchange) releaseDelayedBatch(batchIndex uint32, linger time.Duration) {
+	if e.batches.elements[batchIndex].value.referenceCount == 0 {
+		e.freeBatch(batchIndex)
+	}
+	if (len(e.output) > 0 || e.isInputEnded) && !e.hasDelayedOutput && !e.isLingering && !e.isFlushDue {
+		e.hasDelayedOutput = true
+		e.writer.ScheduleWrite(linger)
 	}
 }
 
@@ -258,7 +308,7 @@ func (e *exchange) takeOutput() (output []byte, isFinished bool) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	e.publishLoad()
-	output, e.isLingering, e.hasDeferredOutput, e.isFlushDue = e.output, false, false, false
+	output, e.isLingering, e.hasDelayedOutput, e.isFlushDue = e.output, false, false, false
 	e.output, e.spareOutput = e.spareOutput, wire.ResetBuffer(output)
 	if len(output) >= pauseOutputBytes {
 		notifyChannel(e.drained)

@@ -10,6 +10,7 @@ import (
 // The least delays before a retry.
 const (
 	overloadedRetryMilliseconds  = 50
+	queueRetryMilliseconds       = 500
 	noQuorumRetryMilliseconds    = 250
 	unavailableRetryMilliseconds = 5
 )
@@ -36,11 +37,17 @@ func encodeFailure(failure *meridianv1.Error) []byte {
 	return encodeResponse(&meridianv1.Response{Error: failure})
 }
 
+// encodeQueueFailure returns the refusal of a queue that holds seconds of work, which an early retry would find unchanged.
+func encodeQueueFailure(message string) []byte {
+	return encodeFailure(&meridianv1.Error{Code: meridianv1.Code_CODE_OVERLOADED, Message: message, RetryAfterMs: queueRetryMilliseconds})
+}
+
 // Refusals come in floods, so their responses are encoded once.
 var (
 	connectionBudgetResponse = encodeFailure(newFailure(meridianv1.Code_CODE_OVERLOADED, "the connection has too many requests of this class in flight"))
 	nodeBudgetResponse       = encodeFailure(newFailure(meridianv1.Code_CODE_OVERLOADED, "the node has too many requests of this class in flight"))
-	deferredQueueResponse    = encodeFailure(newFailure(meridianv1.Code_CODE_OVERLOADED, "the queue of deferred requests is full"))
+	fullQueueResponse        = encodeQueueFailure("the node's queue is full")
+	queueDelayResponse       = encodeQueueFailure("the request waited too long in the node's queue")
 	unreadOutputResponse     = encodeFailure(newFailure(meridianv1.Code_CODE_OVERLOADED, "the connection has too many unread responses"))
 	overloadedResponse       = encodeFailure(newFailure(meridianv1.Code_CODE_OVERLOADED, "the shard's queue is full"))
 	noQuorumResponse         = encodeFailure(newFailure(meridianv1.Code_CODE_NO_QUORUM, "the shard has no reachable majority"))

@@ -8,6 +8,7 @@ import (
 	"crypto/tls"
 	"log/slog"
 	"net/http"
+	"runtime"
 	"time"
 
 	"google.golang.org/grpc"
@@ -51,6 +52,8 @@ type Options struct {
 	Logger       *slog.Logger
 	// Budgets bounds the requests in flight. The zero value means DefaultBudgets.
 	Budgets Budgets
+	// ProcessorCount scales the limits beyond which requests are queued. The default is GOMAXPROCS.
+	ProcessorCount int
 	// MinLinger and MaxLinger bound the estimate by which a response waits for the rest of its batch. The defaults
 	// are 1 ms and 25 ms.
 	MinLinger, MaxLinger time.Duration
@@ -72,7 +75,7 @@ type Gateway struct {
 
 	usage    nodeUsage
 	limiter  *loadLimiter
-	deferred deferredQueue
+	queues   requestQueues
 	quotas   quotaTable
 	counters counters
 }
@@ -87,7 +90,7 @@ func New(options Options) *Gateway {
 	options.TLS.NextProtos = []string{wire.FramedProtocol, protocolHTTP1, protocolHTTP2}
 	g := &Gateway{options: options, methodRoles: map[string]meridianv1.Role{}, httpRoutes: http.NewServeMux()}
 	g.lifetime, g.cancel = context.WithCancel(context.Background())
-	g.limiter = newLoadLimiter(options.Budgets.NodeBytes[routing.ClassInteractive])
+	g.limiter = newLoadLimiter(options.Budgets.NodeBytes[routing.ClassInteractive], cmp.Or(options.ProcessorCount, runtime.GOMAXPROCS(0)))
 	g.initializeGRPC()
 	g.initializeHTTP()
 	g.startEventLoops()

@@ -9,7 +9,7 @@ const testRequestBytes = 1 << 10
 
 func reportAnswer(limiter *loadLimiter, latency time.Duration) {
 	sample := loadSample{answeredBytes: testRequestBytes}
-	sample.observeAction(latency, time.Duration(limiter.deferred.lateLatency.Load()))
+	sample.observeAction(latency, 0, time.Duration(limiter.deferred.lateLatency.Load()))
 	limiter.addSample(sample)
 }
 
@@ -28,7 +28,7 @@ type queueResult struct {
 // runLoad offers arrivalCount actions and answers at most serviceCount in each step of duration.
 func (m *queueModel) runLoad(duration time.Duration, arrivalCount, serviceCount int) (result queueResult) {
 	for endTime := m.now + duration; m.now < endTime; m.now += time.Millisecond {
-		m.limiter.updateLimit(m.now)
+		m.limiter.updateLimit(m.now, 0)
 		for range arrivalCount {
 			if int64(len(m.arrivalTimes))*testRequestBytes < m.limiter.limitBytes.Load() {
 				m.arrivalTimes = append(m.arrivalTimes, m.now)
@@ -46,7 +46,7 @@ func (m *queueModel) runLoad(duration time.Duration, arrivalCount, serviceCount 
 }
 
 func TestLoadLimiterRefusesNothingAfterStall(t *testing.T) {
-	model := queueModel{limiter: newLoadLimiter(64 << 20)}
+	model := queueModel{limiter: newLoadLimiter(64<<20, 1)}
 	model.runLoad(time.Second, 30, 40)
 	stall, drain := model.runLoad(800*time.Millisecond, 30, 0), model.runLoad(2500*time.Millisecond, 30, 40)
 	if stall.refusedCount+drain.refusedCount != 0 || drain.lastLatency != 0 {
@@ -55,7 +55,7 @@ func TestLoadLimiterRefusesNothingAfterStall(t *testing.T) {
 }
 
 func TestLoadLimiterKeepsOverloadedServerBusyWithShortQueue(t *testing.T) {
-	model := queueModel{limiter: newLoadLimiter(64 << 20)}
+	model := queueModel{limiter: newLoadLimiter(64<<20, 1)}
 	if result := model.runLoad(3*time.Second, 30, 10); result.answeredCount != 30_000 || result.lastLatency > overloadQueueDelay {
 		t.Errorf("overload %+v, expected 30000 answers and a final latency of at most %v", result, overloadQueueDelay)
 	}
@@ -66,12 +66,12 @@ func TestLoadLimiterKeepsOverloadedServerBusyWithShortQueue(t *testing.T) {
 }
 
 func TestLoadLimiterIgnoresSlowMinority(t *testing.T) {
-	limiter := newLoadLimiter(64 << 20)
+	limiter := newLoadLimiter(64<<20, 1)
 	for now := time.Duration(0); now < 2*time.Second; now += limiterWindow {
 		for _, latency := range []time.Duration{time.Millisecond, time.Millisecond, time.Second + now} {
 			reportAnswer(limiter, latency)
 		}
-		limiter.updateLimit(now)
+		limiter.updateLimit(now, 0)
 	}
 	if limitBytes := limiter.limitBytes.Load(); limitBytes != limiter.maxBytes {
 		t.Errorf("limit %d, expected %d", limitBytes, limiter.maxBytes)

@@ -178,7 +178,11 @@ func TestBudgetsIsolateClassesAndConnections(t *testing.T) {
 }
 
 func openExchange(t *testing.T, cluster *gatewaytest.Cluster) meridianv1.Ledger_ExchangeClient {
-	connection := mustSucceed(issueCredentials(cluster, meridianv1.Role_ROLE_READER).DialGRPC(cluster.Nodes[0].Address))
+	return openExchangeWithRole(t, cluster, meridianv1.Role_ROLE_READER)
+}
+
+func openExchangeWithRole(t *testing.T, cluster *gatewaytest.Cluster, role meridianv1.Role) meridianv1.Ledger_ExchangeClient {
+	connection := mustSucceed(issueCredentials(cluster, role).DialGRPC(cluster.Nodes[0].Address))
 	t.Cleanup(func() { _ = connection.Close() })
 	return mustSucceed(meridianv1.NewLedgerClient(connection).Exchange(t.Context()))
 }

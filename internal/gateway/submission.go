@@ -30,11 +30,9 @@ type submission struct {
 	decoder  requestDecoder
 	compiler command.Compiler
 	// payloads holds the encoded commands of calls, whose Payload fields have only their length so far.
-	payloads []byte
-	calls    []routing.Call
-	// deferredRequests is an encoded batch of deferredCount requests that are not in the node's queue yet.
-	deferredRequests []byte
-	deferredCount    int64
+	payloads  []byte
+	calls     []routing.Call
+	collected [queueKindCount]collectedRequests
 }
 
 // currentBatch describes the batch that a submission is reading.
@@ -42,9 +40,12 @@ type currentBatch struct {
 	exchange    *exchange
 	batchIndex  uint32
 	arrivalTime time.Duration
-	// queueDelay is how long a deferred batch has waited.
-	queueDelay   time.Duration
-	requestCount int64
+	// queueDelay is how long the batch has waited in the gateway.
+	queueDelay                    time.Duration
+	requestCount, overloadedCount int64
+	// mayQueueOrders is false for a batch that comes from queueBook or queueDeferred.
+	mayQueueOrders    bool
+	hasQueuedRequests bool
 }
 
 var submissionPool = sync.Pool{New: func() any { return &submission{} }}
@@ -79,17 +80,22 @@ func (e *exchange) submitBatch(batch []byte) error {
 }
 
 func (s *submission) beginBatch(e *exchange) {
-	s.currentBatch = currentBatch{exchange: e, arrivalTime: s.gateway.options.Runtime.MonotonicTime()}
-	s.gateway.limiter.updateLimit(s.arrivalTime)
+	s.currentBatch = currentBatch{exchange: e, arrivalTime: s.gateway.options.Runtime.MonotonicTime(), mayQueueOrders: true}
+	s.gateway.updateLimits(s.arrivalTime)
 	s.batchIndex = e.openBatch(s.arrivalTime, false)
 }
 
 func (s *submission) endBatch() {
-	if s.deferredCount > 0 {
-		s.queueDeferredRequests()
+	for kind := range queueKindCount {
+		if s.collected[kind].count > 0 {
+			s.queueCollectedRequests(kind)
+		}
+	}
+	if s.overloadedCount > 0 {
+		s.gateway.counters.overloadedCount.Add(s.overloadedCount)
 	}
 	s.gateway.counters.requestCount.Add(s.requestCount)
-	s.exchange.closeBatch(s.batchIndex)
+	s.exchange.closeBatch(s.batchIndex, s.hasQueuedRequests)
 	s.exchange = nil
 }
 
@@ -97,6 +103,7 @@ func (s *submission) endBatch() {
 func (s *submission) addBatch(e *exchange, batch []byte, mayBlock bool) error {
 	s.beginBatch(e)
 	defer s.endBatch()
+	mustQueue := false
 	for index, requests := 0, (wire.Scanner{Remaining: batch}); len(requests.Remaining) > 0; index++ {
 		if len(s.calls) >= submitChunkCount {
 			s.submitCalls()
@@ -109,13 +116,20 @@ func (s *submission) addBatch(e *exchange, batch []byte, mayBlock bool) error {
 			if err := e.ctx.Err(); err != nil {
 				return err
 			}
+			if index > 0 {
+				e.publishUsage()
+			}
+			mustQueue = e.mustQueue(requests.Remaining)
 		}
 		if !requests.Scan() || requests.Number > wire.DeferredRequestsField || requests.Type != protowire.BytesType {
 			return fmt.Errorf("request batch, element %d: %w", index, wire.ErrMalformed)
 		}
-		if requests.Number == wire.DeferredRequestsField {
-			s.deferRequest(requests.Bytes)
-		} else {
+		switch {
+		case requests.Number == wire.DeferredRequestsField:
+			s.collectRequest(queueDeferred, requests.Bytes)
+		case mustQueue && isInteractive(requests.Bytes):
+			s.collectRequest(queueAdmission, requests.Bytes)
+		default:
 			s.addEncodedRequest(requests.Bytes)
 		}
 	}
@@ -124,23 +138,25 @@ func (s *submission) addBatch(e *exchange, batch []byte, mayBlock bool) error {
 
 func (s *submission) addEncodedRequest(encoded []byte) {
 	if len(encoded) > wire.MaxRequestBytes {
-		s.addRequest(&meridianv1.Request{Tag: peekTag(encoded)}, len(encoded))
-	} else if request, err := s.decoder.decodeRequest(encoded); err == nil {
-		s.addRequest(request, len(encoded))
-	} else {
-		s.requestCount++
-		s.exchange.refuseRequest(peekTag(encoded), encodeFailure(newFailure(meridianv1.Code_CODE_INVALID_ARGUMENT, "decode request: %v", err)))
+		s.addRequest(&meridianv1.Request{Tag: peekHeader(encoded).tag}, len(encoded))
+		return
 	}
+	request, err := s.decoder.decodeRequest(encoded)
+	if err != nil {
+		s.requestCount++
+		s.exchange.refuseRequest(peekHeader(encoded).tag, encodeFailure(newFailure(meridianv1.Code_CODE_INVALID_ARGUMENT, "decode request: %v", err)))
+		return
+	}
+	if bookIndex := getBookIndex(request); s.mayQueueOrders && !s.gateway.limiter.books.hasCapacity(bookIndex) {
+		s.collected[queueBook].bookIndex = bookIndex
+		s.collectRequest(queueBook, encoded)
+		return
+	}
+	s.addRequest(request, len(encoded))
 }
 
-// peekTag returns the tag of a request that cannot be decoded, or 0.
-func peekTag(encoded []byte) (tag uint64) {
-	for fields := (wire.Scanner{Remaining: encoded}); fields.Scan(); {
-		if fields.Number == tagField {
-			tag = fields.Value
-		}
-	}
-	return tag
+func getTimeout(timeoutMs uint32) time.Duration {
+	return min(cmp.Or(time.Duration(timeoutMs)*time.Millisecond, defaultRequestTimeout), maxRequestTimeout)
 }
 
 // addRequest checks request in the documented order of precedence, and answers it or adds its call.
@@ -156,13 +172,15 @@ func (s *submission) addRequest(request *meridianv1.Request, encodedBytes int) {
 		return
 	}
 	class, cost, isQuery := classifyRequest(request, encodedBytes)
-	token, refusal := e.admitRequest(pendingRequest{tag: request.Tag, cost: cost, batchIndex: s.batchIndex, class: class, isAction: request.GetAction() != nil})
+	token, refusal := e.admitRequest(pendingRequest{
+		tag: request.Tag, cost: cost, batchIndex: s.batchIndex, class: class, isAction: request.GetAction() != nil, bookIndex: getBookIndex(request),
+	})
 	if refusal != nil {
-		e.gateway.counters.overloadedCount.Add(1)
+		s.overloadedCount++
 		e.refuseRequest(request.Tag, refusal)
 		return
 	}
-	timeout := min(cmp.Or(time.Duration(request.TimeoutMs)*time.Millisecond, defaultRequestTimeout), maxRequestTimeout)
+	timeout := getTimeout(request.TimeoutMs)
 	if timeout <= s.queueDelay {
 		e.DeliverReply(token, routing.StatusDeadlineExceeded, nil)
 	} else if isQuery {

@@ -79,7 +79,10 @@ func (c *Cluster) StartNode(options gateway.Options, configure ...func(*gateway.
 	if options.Cluster == nil {
 		options.Cluster = node
 	}
-	options.Runtime, options.Verifier, options.TLS = platform.NewSystem(nil), c.Verifier, identity.NewGatewayConfig()
+	if options.Runtime == nil {
+		options.Runtime = platform.NewSystem(nil)
+	}
+	options.Verifier, options.TLS = c.Verifier, identity.NewGatewayConfig()
 	options.Logger = slog.New(slog.DiscardHandler)
 	node.Gateway = gateway.New(options)
 	for _, function := range configure {
