@@ -94,6 +94,22 @@ Together, in that form, they gain less than their rows suggest. In F the trades'
 medians of its periods were even 25.4 ms without them and 26.4 ms with them. In G, near saturation, p99 fell 7% and CPU rose 0.2%. They were not timed on
 the steady host or in a large cluster before this entry.
 
+## With a slow disk, and without one
+
+With the data in shared memory, the default world on 8 cores had a p99 of 10 to 12 ms in its best seconds, and 25 to 40 ms in most, while other jobs used the guest's
+other cores. So at 80% utilization the neighbors alone decide the target, even without a disk.
+
+The same setup then got an injected delay of 1.2 ms for each write to the log, at half scale, 90,000/s and 12 cores, of which 38 to 49% were idle. A second run also stalled
+all writes for 30 ms of every 100. Its p99 was about 48 ms, so a stall is not amplified while CPU is idle. Each cell has both runs.
+
+| Variant | Mean latency of a trade, % | CPU, % |
+|---|---|---|
+| 12 entries and 2,048 calls in flight, instead of 3 and 512 | 0, -2 | +2, -3 |
+| Rounds at most 2 ms apart, instead of 5 | -8, -10 | +3, +7 |
+| A busy connection does not pause | -10, -9 | +7, +6 |
+
+None was kept. The last two buy latency with CPU, and every missed target is short of CPU. They would suit a node that measures its machine's idle time.
+
 ## Not built
 
 - Fewer and shorter collections: reuse the memory of Raft frames and entries, and keep fewer pointers in the heap.
