@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/dovetailforge/meridian/internal/pacing"
 	"github.com/dovetailforge/meridian/internal/wal"
 )
 
@@ -17,20 +18,23 @@ import (
 const writebackBytes = 1 << 20
 
 // directoryStore is a history.ObjectStore with one file for each object. Several nodes may share it.
-type directoryStore struct{ path string }
+type directoryStore struct {
+	path  string
+	files vfs.FS
+}
 
 // openDirectory does not create path, because a missing directory usually means a missing mount.
 func openDirectory(path string) (*directoryStore, error) {
 	if info, err := os.Stat(path); err != nil || !info.IsDir() {
 		return nil, fmt.Errorf("%q: expected an existing directory or an http(s) URL", path)
 	}
-	return &directoryStore{path}, nil
+	return &directoryStore{path, pacing.NewWritebackFS()}, nil
 }
 
 // PutObject implements history.ObjectStore.
 func (d *directoryStore) PutObject(name string, content *io.SectionReader) error {
 	partialPath := filepath.Join(d.path, ".partial-"+rand.Text())
-	file, err := vfs.Default.Create(partialPath, vfs.WriteCategoryUnspecified)
+	file, err := d.files.Create(partialPath, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
@@ -43,7 +47,7 @@ func (d *directoryStore) PutObject(name string, content *io.SectionReader) error
 	if err := os.Rename(partialPath, filepath.Join(d.path, name)); err != nil {
 		return err
 	}
-	return wal.SyncDirectory(vfs.Default, d.path)
+	return wal.SyncDirectory(d.files, d.path)
 }
 
 // ReadObject implements history.ObjectStore.

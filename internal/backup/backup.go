@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc"
 
 	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/pacing"
 	"github.com/dovetailforge/meridian/internal/wal"
 )
 
@@ -24,6 +25,10 @@ const (
 	stepTimeout = time.Minute
 	// concurrentTransferCount shards are transferred at a time.
 	concurrentTransferCount = 4
+	// slowDiskRateDivisor divides a limited transfer rate while the backup's disk is slow.
+	slowDiskRateDivisor = 2
+	// maxCatchUpTime is how much of a stall a limited transfer makes up for at full speed.
+	maxCatchUpTime = 100 * time.Millisecond
 )
 
 // Options configures Cluster.BackUp.
@@ -65,9 +70,9 @@ func (c *Cluster) BackUp(ctx context.Context, options Options) (*pb.BackupManife
 		return nil, fmt.Errorf("cut the shards: %w", err)
 	}
 	defer current.cancel(nil)
-	transferCount := min(concurrentTransferCount, len(current.streams))
+	transferCount, files := min(concurrentTransferCount, len(current.streams)), pacing.NewWritebackFS()
 	err = current.runOnShards(transferCount, func(index int) error {
-		return current.transferShard(index, options.Directory, options.BytesPerSecond/int64(transferCount))
+		return current.transferShard(index, files, options.Directory, options.BytesPerSecond/int64(transferCount))
 	})
 	if err == nil {
 		err = writeManifest(options.Directory, current.manifest)
@@ -161,12 +166,12 @@ func verifyChannels(cuts []*pb.ShardCut) error {
 	return nil
 }
 
-func (a *attempt) transferShard(index int, directory string, bytesPerSecond int64) error {
+func (a *attempt) transferShard(index int, files *pacing.WritebackFS, directory string, bytesPerSecond int64) error {
 	shard := a.manifest.Shards[index]
-	output := fileSetWriter{directory: getShardDirectory(directory, shard.Cut.Shard)}
+	output := fileSetWriter{output: files, directory: getShardDirectory(directory, shard.Cut.Shard)}
 	defer output.abandonFile()
 	a.sendStep(index, pb.BackupStep_BACKUP_STEP_TRANSFER)
-	for start, totalBytes := time.Now(), 0; ; {
+	for nextPartTime := time.Now(); ; {
 		reply, err := a.receiveReply(index)
 		if errors.Is(err, io.EOF) {
 			shard.Files, err = output.finish()
@@ -178,8 +183,14 @@ func (a *attempt) transferShard(index int, directory string, bytesPerSecond int6
 		if err != nil {
 			return err
 		}
-		if totalBytes += len(reply.Data); bytesPerSecond > 0 {
-			time.Sleep(time.Duration(float64(totalBytes)/float64(bytesPerSecond)*float64(time.Second)) - time.Since(start))
+		if bytesPerSecond <= 0 {
+			continue
 		}
+		interval := time.Duration(len(reply.Data)) * time.Second / time.Duration(bytesPerSecond)
+		if files.IsDiskSlow() {
+			interval *= slowDiskRateDivisor
+		}
+		nextPartTime = nextPartTime.Add(max(interval, time.Since(nextPartTime)-maxCatchUpTime))
+		time.Sleep(time.Until(nextPartTime))
 	}
 }

@@ -22,6 +22,7 @@ const cachedBytes = 4 << 20
 
 // fileSetWriter writes synced files below a directory, one after another, and lists them.
 type fileSetWriter struct {
+	output    vfs.FS
 	directory string
 	files     []*pb.BackupFile
 	// file and hash belong to the last of files, until it is finished.
@@ -53,7 +54,7 @@ func (w *fileSetWriter) startFile(path string) error {
 	if err := errors.Join(w.finishFile(), wal.CreateDirectory(vfs.Default, filepath.Dir(fullPath))); err != nil {
 		return err
 	}
-	file, err := vfs.Default.Create(fullPath, vfs.WriteCategoryUnspecified)
+	file, err := w.output.Create(fullPath, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}

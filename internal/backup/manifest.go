@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/encoding/protojson"
 
 	pb "github.com/dovetailforge/meridian/api/meridian/v1"
@@ -29,7 +30,7 @@ func writeManifest(directory string, manifest *pb.BackupManifest) error {
 	if err != nil {
 		return err
 	}
-	output := fileSetWriter{directory: directory}
+	output := fileSetWriter{output: vfs.Default, directory: directory}
 	defer output.abandonFile()
 	if err := output.writePart(manifestFileName, encoded); err != nil {
 		return err

@@ -77,7 +77,7 @@ func RestoreReplica(source *pb.RestoreSource, shard command.ShardID, directory s
 		if !bytes.Equal(opened.digest, source.ManifestSha256) || index < 0 {
 			return fmt.Errorf("%s holds another backup than the one given to `meridian restore`", source.Directory)
 		}
-		output := fileSetWriter{directory: outputDirectory}
+		output := fileSetWriter{output: vfs.Default, directory: outputDirectory}
 		defer output.abandonFile()
 		if err := opened.readShard(opened.Manifest.Shards[index], output.writePart); err != nil {
 			return err

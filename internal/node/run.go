@@ -192,7 +192,8 @@ func (p *process) openCore() (err error) {
 	budget.configureCollector()
 	maintenance := pacing.NewBudget(p.runtime, float64(runtime.GOMAXPROCS(0))*maintenanceCoreFraction)
 	historyOptions := history.Options{Maintenance: maintenance, Cache: history.NewCache(budget.historyCacheBytes), Archive: p.archive, SegmentBytes: p.config.Archive.SegmentBytes}
-	files := pacing.NewDeletionFS()
+	writeback := pacing.NewWritebackFS()
+	files := pacing.NewDeletionFS(writeback)
 	go files.ReleaseFiles()
 	options := CoreOptions{
 		NodeID: platform.NodeID(p.identity.Node), Location: p.location, Topology: topology.State{Topology: p.identity.Topology},
@@ -207,6 +208,7 @@ func (p *process) openCore() (err error) {
 	options.Shards.CheckpointBudget = pacing.NewBudget(p.runtime, float64(runtime.GOMAXPROCS(0))*checkpointCoreFraction)
 	options.Shards.IsBusy = pacing.AreProcessorsBusy
 	maintenance.IsBusy, options.Shards.CheckpointBudget.IsBusy = options.Shards.IsBusy, options.Shards.IsBusy
+	maintenance.IsDiskSlow, options.Shards.CheckpointBudget.IsDiskSlow = writeback.IsDiskSlow, writeback.IsDiskSlow
 	if positions, err := replica.OpenSharedPositionStore(p.config.DataDirectory); err == nil {
 		options.Positions = positions
 		p.logger.Info("keeping the log position in shared memory", "position_file", positions.Path)

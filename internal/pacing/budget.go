@@ -29,6 +29,8 @@ const (
 type Budget struct {
 	// IsBusy, if it is set before the first step, slows the tasks of urgency 0 further while it returns true.
 	IsBusy func() bool
+	// IsDiskSlow, if it is set before the first step, multiplies the charge for the steps of urgency 0 while it returns true.
+	IsDiskSlow func() bool
 
 	runtime   platform.Runtime
 	timers    platform.Queue
@@ -51,9 +53,13 @@ func (b *Budget) BeginStep() (startTime time.Duration) { return b.runtime.Monoto
 func (b *Budget) EndStep(startTime time.Duration, urgency int) time.Duration {
 	now := b.runtime.MonotonicTime()
 	duration, isBusy := min(now-startTime, maxStepDuration), urgency == 0 && b.IsBusy != nil && b.IsBusy()
+	charge := duration >> urgency
+	if urgency == 0 && b.IsDiskSlow != nil && b.IsDiskSlow() {
+		charge *= slowDelayFactor
+	}
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.nextStepTime = max(b.nextStepTime, now-duration) + time.Duration(float64(duration>>urgency)/b.coreCount)
+	b.nextStepTime = max(b.nextStepTime, now-duration) + time.Duration(float64(charge)/b.coreCount)
 	if delay := (b.nextStepTime - now) >> urgency; isBusy {
 		return max(delay, busyDelay)
 	} else if delay >= minDelay {

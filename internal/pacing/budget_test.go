@@ -9,11 +9,12 @@ import (
 )
 
 // measureCores returns the mean number of cores that taskCount endless tasks use under a budget of a quarter core.
-func measureCores(taskCount, urgency int) float64 {
+func measureCores(taskCount, urgency int, isDiskSlow bool) float64 {
 	const runDuration, stepDuration = 20 * time.Second, time.Millisecond
 	simulation := environment.New(1)
 	process := simulation.AddNode(1).Start()
 	budget, workers := NewBudget(process, 0.25), process.NewQueue("workers")
+	budget.IsDiskSlow = func() bool { return isDiskSlow }
 	var busyDuration time.Duration
 	var runStep func()
 	runStep = func() {
@@ -33,10 +34,11 @@ func measureCores(taskCount, urgency int) float64 {
 func TestTasksShareTheBudget(t *testing.T) {
 	for _, test := range []struct {
 		taskCount, urgency int
+		isDiskSlow         bool
 		expectedCores      float64
-	}{{1, 0, 0.25}, {12, 0, 0.25}, {12, 2, 1}, {3, 64, 3}} {
-		if cores := measureCores(test.taskCount, test.urgency); math.Abs(cores/test.expectedCores-1) > 0.05 {
-			t.Errorf("%d tasks of urgency %d use %.2f cores, expected %.2f", test.taskCount, test.urgency, cores, test.expectedCores)
+	}{{1, 0, false, 0.25}, {12, 0, false, 0.25}, {12, 2, false, 1}, {3, 64, false, 3}, {12, 0, true, 0.0625}, {12, 1, true, 0.5}} {
+		if cores := measureCores(test.taskCount, test.urgency, test.isDiskSlow); math.Abs(cores/test.expectedCores-1) > 0.05 {
+			t.Errorf("%+v: the tasks use %.2f cores", test, cores)
 		}
 	}
 }

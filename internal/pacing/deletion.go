@@ -1,6 +1,7 @@
 package pacing
 
 import (
+	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -9,6 +10,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
+
+	"github.com/dovetailforge/meridian/internal/wal"
 )
 
 const (
@@ -21,34 +24,39 @@ const (
 	// A backlog above the disk's free space over freeSpaceDivisor is released without a delay.
 	freeSpaceDivisor = 8
 	maxReleaseDelay  = time.Second
+	// A larger file is truncated by releaseStepBytes at a time, unless it is still open readerTimeout after its deletion.
+	releaseStepBytes = 2 << 20
+	readerTimeout    = time.Second
 )
 
-// DeletionFS is vfs.Default, except that the blocks of deleted files are freed at a limited rate.
+// DeletionFS frees the blocks of deleted files at a limited rate.
 //
 // A file system may discard the blocks that it frees. After an import, a compaction or a backup that is gigabytes
 // at once, which delays the writes of the log for seconds. A deleted file loses its name at once, but is kept
-// open until its turn. The kernel frees it if the process ends first.
+// open until its turn, and is then truncated in steps. The kernel frees it if the process ends first.
 type DeletionFS struct {
 	vfs.FS
+	isDiskSlow   func() bool
 	deferred     chan deletedFile
 	backlogBytes atomic.Int64
 }
 
 type deletedFile struct {
 	*os.File
-	sizeBytes int64
+	sizeBytes    int64
+	deletionTime time.Time
 }
 
 // NewDeletionFS returns a file system whose owner calls ReleaseFiles.
-func NewDeletionFS() *DeletionFS {
-	return &DeletionFS{FS: vfs.Default, deferred: make(chan deletedFile, maxDeferredFileCount)}
+func NewDeletionFS(files *WritebackFS) *DeletionFS {
+	return &DeletionFS{FS: files, isDiskSlow: files.IsDiskSlow, deferred: make(chan deletedFile, maxDeferredFileCount)}
 }
 
 // Remove implements vfs.FS.
 func (d *DeletionFS) Remove(path string) error {
 	if info, err := os.Lstat(path); err == nil && info.Mode().IsRegular() && info.Size() >= minDeferredFileBytes {
-		if file, err := os.Open(path); err == nil {
-			defer d.deferRelease(deletedFile{file, info.Size()})
+		if file, err := os.OpenFile(path, os.O_RDWR, 0); err == nil {
+			defer d.deferRelease(deletedFile{file, info.Size(), time.Now()})
 		}
 	}
 	return d.FS.Remove(path)
@@ -95,18 +103,51 @@ func (d *DeletionFS) releaseFile(file deletedFile) {
 // ReleaseFiles frees the deleted files for the life of the process.
 func (d *DeletionFS) ReleaseFiles() {
 	for {
-		time.Sleep(d.releaseNextFile())
+		d.releaseNextFile(time.Sleep)
 	}
 }
 
-// releaseNextFile waits for a deleted file, frees it, and returns the delay before the next.
-func (d *DeletionFS) releaseNextFile() time.Duration {
+// releaseNextFile waits for a deleted file and frees it, in steps if that is safe. It calls sleep after each step.
+func (d *DeletionFS) releaseNextFile(sleep func(time.Duration)) {
 	file := <-d.deferred
-	defer d.releaseFile(file)
-	backlogBytes := d.backlogBytes.Load()
+	if file.sizeBytes > releaseStepBytes && d.prepareTruncation(file, sleep) {
+		for file.sizeBytes > releaseStepBytes && file.Truncate(file.sizeBytes-releaseStepBytes) == nil {
+			file.sizeBytes -= releaseStepBytes
+			d.backlogBytes.Add(-releaseStepBytes)
+			sleep(d.getDelay(file, releaseStepBytes))
+		}
+	}
+	delay := d.getDelay(file, file.sizeBytes)
+	d.releaseFile(file)
+	sleep(delay)
+}
+
+// prepareTruncation reports whether nobody can read file any more, not even after a power loss.
+func (d *DeletionFS) prepareTruncation(file deletedFile, sleep func(time.Duration)) bool {
+	if !file.hasFreeSpaceFor(d.backlogBytes.Load()) {
+		return false
+	}
+	if sleep(readerTimeout - time.Since(file.deletionTime)); checkExclusiveAccess(file.File) != nil {
+		return false
+	}
+	// The removal is durable once the nearest remaining directory is synced.
+	for path := file.Name(); path != filepath.Dir(path); path = filepath.Dir(path) {
+		if err := wal.SyncDirectory(d.FS, filepath.Dir(path)); !errors.Is(err, fs.ErrNotExist) {
+			return err == nil
+		}
+	}
+	return false
+}
+
+// getDelay returns the delay after releasedBytes of file.
+func (d *DeletionFS) getDelay(file deletedFile, releasedBytes int64) time.Duration {
+	backlogBytes, minBytesPerSecond := d.backlogBytes.Load(), float64(minReleasedBytesPerSecond)
 	if !file.hasFreeSpaceFor(backlogBytes) {
 		return 0
 	}
-	bytesPerSecond := max(minReleasedBytesPerSecond, float64(backlogBytes)/maxBacklogTime.Seconds())
-	return min(time.Duration(float64(file.sizeBytes)/bytesPerSecond*float64(time.Second)), maxReleaseDelay)
+	if d.isDiskSlow() {
+		minBytesPerSecond /= slowDelayFactor
+	}
+	bytesPerSecond := max(minBytesPerSecond, float64(backlogBytes)/maxBacklogTime.Seconds())
+	return min(time.Duration(float64(releasedBytes)/bytesPerSecond*float64(time.Second)), maxReleaseDelay)
 }

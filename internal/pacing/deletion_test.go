@@ -15,7 +15,7 @@ func TestDeletionDefersOnlyLargeFilesWithoutAnotherLink(t *testing.T) {
 	writeFile := func(name string, sizeBytes int) error {
 		return os.WriteFile(filepath.Join(directory, name), make([]byte, sizeBytes), 0o600)
 	}
-	files := NewDeletionFS()
+	files := NewDeletionFS(NewWritebackFS())
 	err := errors.Join(os.Mkdir(directory, 0o700), writeFile("small", 100), writeFile("large", 2<<20), writeFile("linked", 3<<20),
 		os.Link(filepath.Join(directory, "linked"), linkPath), files.RemoveAll(directory))
 	if err != nil {
@@ -30,7 +30,8 @@ func TestDeletionDefersOnlyLargeFilesWithoutAnotherLink(t *testing.T) {
 	if backlogBytes := files.backlogBytes.Load(); backlogBytes != 2<<20 {
 		t.Fatalf("backlog of %d bytes, expected %d", backlogBytes, 2<<20)
 	}
-	if delay := files.releaseNextFile(); delay != time.Second/16 || files.backlogBytes.Load() != 0 {
+	var delay time.Duration
+	if files.releaseNextFile(func(added time.Duration) { delay += added }); delay != time.Second/16 || files.backlogBytes.Load() != 0 {
 		t.Errorf("delay %v and backlog of %d bytes, expected %v and 0", delay, files.backlogBytes.Load(), time.Second/16)
 	}
 }
