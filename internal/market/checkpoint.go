@@ -24,6 +24,14 @@ type checkpointState struct {
 	changedBooks, unwrittenBooks []*book
 	writer                       rows.Writer
 	key, value                   []byte
+	// hasLegacyLayout is true until the first checkpoint if the rows had no layoutKey. legacyHeaders are theirs.
+	hasLegacyLayout bool
+	legacyHeaders   []bookHeader
+}
+
+func (s *checkpointState) writeHeader(header *bookHeader) {
+	s.key, s.value = appendHeaderKey(s.key[:0], header.commodity), header.appendHeader(s.value[:0])
+	s.writer.Set(s.key, s.value)
 }
 
 // BeginCheckpoint implements rows.Checkpointer.
@@ -35,6 +43,9 @@ func (m *Market) BeginCheckpoint(writer rows.Writer) {
 	state.generation++
 	state.writer, m.dirtyBytes = writer, 0
 	state.changedBooks, state.unwrittenBooks = state.unwrittenBooks, state.changedBooks
+	if state.hasLegacyLayout {
+		m.upgradeLayout()
+	}
 }
 
 // WriteCheckpoint implements rows.Checkpointer.
@@ -77,8 +88,7 @@ func (b *book) captureChanges() {
 	b.orderRows.capture()
 	b.payableRows.capture()
 	state := &b.market.checkpoint
-	state.key, state.value = appendHeaderKey(state.key[:0], b.commodity), b.appendHeader(state.value[:0])
-	state.writer.Set(state.key, state.value)
+	state.writeHeader(&b.bookHeader)
 	for number := max(b.firstChangedCandle, b.getFirstCandleNumber(command.MaxCandleCount)); number < b.candleCount; number++ {
 		b.setRow(candleRow, number%command.MaxCandleCount, b.getCandle(number).append(state.value[:0]))
 	}

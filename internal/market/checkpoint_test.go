@@ -16,7 +16,7 @@ func TestCheckpointWritesOnlyWhatChanged(t *testing.T) {
 	for range 1000 {
 		f.placeOrder(bystander, sell, 20, 1)
 	}
-	requireEqual(t, "rows of the header and the orders", f.takeCheckpoint(), 1001)
+	requireEqual(t, "rows of the layout, the header and the orders", f.takeCheckpoint(), 1002)
 	requireEqual(t, "rows without a change", f.takeCheckpoint(), 0)
 	for range 1000 {
 		f.placeOrder(seller, sell, 10, 1)
@@ -113,5 +113,9 @@ func TestDamagedRowsAreReported(t *testing.T) {
 	err := scanAfter(func(memory *rows.Memory) { memory.Set(appendHeaderKey(nil, ore), []byte{9}) })
 	if err == nil || !strings.Contains(err.Error(), "format version 9") {
 		t.Errorf("error %v, expected one that names format version 9", err)
+	}
+	err = scanAfter(func(memory *rows.Memory) { memory.Set(layoutKey, []byte{9}) })
+	if err == nil || !strings.Contains(err.Error(), "layout version 09") {
+		t.Errorf("error %v, expected one that names layout version 09", err)
 	}
 }

@@ -13,13 +13,17 @@ import (
 
 // The keys of a book, with big-endian integers, are
 //
-//	slot, headerTable, commodity
+//	rows.ShardSlot, headerTable, commodity
 //	slot, contentsTable, commodity, rowKind, number
 //
 // where number is the sequence number of an order or payable, or the ring index of a candle. The header
 // starts with the format version of all the book's rows. The store provides the checksums.
+//
+// The headers are adjacent, so that Open reads few blocks. Both halves of a split keep all of them, and ignore
+// those of the other's slots.
 const (
 	formatVersion = 1
+	layoutVersion = 2
 
 	headerTable   = rows.FirstMarketTable
 	contentsTable = rows.FirstMarketTable + 1
@@ -40,12 +44,15 @@ const (
 	rowKindLimit
 )
 
+// layoutKey precedes the headers, and holds layoutVersion. Rows without it have the layout of legacy_headers.go.
+var layoutKey = rows.AppendPrefix(nil, rows.ShardSlot, headerTable)
+
 func appendBookKey(key []byte, table rows.Table, commodity uint32) []byte {
 	return binary.BigEndian.AppendUint32(rows.AppendPrefix(key, command.BookSlot(commodity), table), commodity)
 }
 
 func appendHeaderKey(key []byte, commodity uint32) []byte {
-	return appendBookKey(key, headerTable, commodity)
+	return binary.BigEndian.AppendUint32(append(key, layoutKey...), commodity)
 }
 
 func appendRowKey(key []byte, commodity uint32, kind rowKind, number uint64) []byte {

@@ -75,11 +75,17 @@ type Market struct {
 func Open(config Config) (*Market, error) {
 	m := &Market{config: config, memory: slab.NewAllocator[cacheLine](1), checkpoint: checkpointState{generation: 1, durableGeneration: 1}}
 	m.SetSlotMap(command.NewSlotMap(1))
-	headers, err := scanHeaders(config.Rows, config.Slots)
+	headers, isLegacy, err := scanHeaders(config.Rows)
 	if err != nil {
 		return nil, err
 	}
+	if isLegacy {
+		m.checkpoint.hasLegacyLayout, m.checkpoint.legacyHeaders = true, headers
+	}
 	for _, header := range headers {
+		if !config.Slots.Contains(command.BookSlot(header.commodity)) {
+			continue
+		}
 		b := m.addBook(header)
 		m.sequence = max(m.sequence, header.lastSequence)
 		m.scheduleExpiry(b)

@@ -24,11 +24,14 @@ type BookTotals struct {
 
 // ScanRows sums the stored rows of each book in slots, for an audit. It may run on any goroutine.
 func ScanRows(reader rows.Reader, slots command.SlotRange, visit func(BookTotals)) error {
-	headers, err := scanHeaders(reader, slots)
+	headers, _, err := scanHeaders(reader)
 	if err != nil {
 		return err
 	}
 	for _, header := range headers {
+		if !slots.Contains(command.BookSlot(header.commodity)) {
+			continue
+		}
 		var escrowMoney, escrowGoods uint128.Total
 		payableMoney, payableGoods := new(big.Int), new(big.Int)
 		err := scanContents(reader, &header, contentsVisitor{
@@ -55,27 +58,24 @@ func ScanRows(reader rows.Reader, slots command.SlotRange, visit func(BookTotals
 	return nil
 }
 
-// scanHeaders returns the headers of the books in slots. The first row of another table tells it which
-// slot to seek next, so it seeks at most once for each slot and skips empty ones.
-func scanHeaders(reader rows.Reader, slots command.SlotRange) (headers []bookHeader, err error) {
-	upper := rows.AppendPrefix(nil, slots.Last, headerTable+1)
-	for nextSlot := slots.First; nextSlot <= slots.Last && err == nil; {
-		lower := rows.AppendPrefix(nil, nextSlot, headerTable)
-		nextSlot = slots.Last + 1
-		reader.Scan(lower, upper, func(key, value []byte) bool {
-			if table := rows.Table(key[tableOffset]); table != headerTable {
-				if nextSlot = command.Slot(binary.BigEndian.Uint16(key)); table > headerTable {
-					nextSlot++
-				}
-				return false
-			}
-			var header bookHeader
-			header, err = decodeHeader(key, value)
-			headers = append(headers, header)
-			return err == nil
-		})
+// scanHeaders returns the headers of all stored books, which may include some of other shards. isLegacy reports that the
+// rows have no layoutKey.
+func scanHeaders(reader rows.Reader) (headers []bookHeader, isLegacy bool, err error) {
+	layout, found := reader.Get(layoutKey, nil)
+	if !found {
+		headers, err = scanLegacyHeaders(reader)
+		return headers, true, err
 	}
-	return headers, err
+	if len(layout) != 1 || layout[0] != layoutVersion {
+		return nil, false, fmt.Errorf("the market's rows have layout version %x, expected %d", layout, layoutVersion)
+	}
+	reader.Scan(appendHeaderKey(nil, 0), rows.AppendPrefix(nil, rows.ShardSlot, headerTable+1), func(key, value []byte) bool {
+		var header bookHeader
+		header, err = decodeHeader(key, value)
+		headers = append(headers, header)
+		return err == nil
+	})
+	return headers, false, err
 }
 
 // contentsVisitor receives a book's orders and payables in sequence order, and its candles in ring order.

@@ -15,8 +15,9 @@ import (
 	"github.com/dovetailforge/meridian/internal/store"
 )
 
-// manifestFormatVersion is the version of the row at manifestKey.
-const manifestFormatVersion = 1
+// manifestFormatVersion is the version of the row at manifestKey. Version 1 has the same fields. Version 2 stops a
+// build that would look for the books' headers in their slots, and find none.
+const manifestFormatVersion = 2
 
 var manifestKey = rows.AppendPrefix(nil, rows.ShardSlot, rows.FirstReplicaTable)
 
@@ -43,8 +44,8 @@ func readManifest(stored rows.Reader) (manifest, error) {
 		return manifest{}, nil
 	}
 	reader := codec.NewReader(encoded)
-	if version := reader.Uint(); version != manifestFormatVersion {
-		return manifest{}, fmt.Errorf("manifest format version %d is not the supported version %d", version, manifestFormatVersion)
+	if version := reader.Uint(); version < 1 || version > manifestFormatVersion {
+		return manifest{}, fmt.Errorf("manifest format version %d is not a supported version, 1 to %d", version, manifestFormatVersion)
 	}
 	m := manifest{appliedIndex: reader.Uint(), host: replica.Checkpoint{Index: reader.Uint(), Metadata: reader.Bytes()}, historyState: reader.Bytes()}
 	m.lifecycle = lifecycle{isSealed: reader.Bool(), isRestored: reader.Bool()}
