@@ -103,10 +103,18 @@ type writebackFile struct {
 	startOffset, endOffset int64
 	isQueued               bool
 
-	// requestMutex is held during a request, and protects err.
+	// requestMutex is held during a request.
 	requestMutex sync.Mutex
 	// err is that of the first failed request. The kernel reports a failed write-back only once, so a later fsync succeeds.
-	err error
+	// Every later SyncTo, sync and Close returns it instead.
+	err atomic.Pointer[error]
+}
+
+func (f *writebackFile) getError() error {
+	if err := f.err.Load(); err != nil {
+		return *err
+	}
+	return nil
 }
 
 func (f *writebackFile) SyncTo(length int64) (isFullSync bool, err error) {
@@ -114,7 +122,7 @@ func (f *writebackFile) SyncTo(length int64) (isFullSync bool, err error) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if length <= f.endOffset {
-		return false, nil
+		return false, f.getError()
 	}
 	w.backlogBytes.Add(length - f.endOffset)
 	if f.endOffset = length; !f.isQueued {
@@ -122,7 +130,7 @@ func (f *writebackFile) SyncTo(length int64) (isFullSync bool, err error) {
 			go w.serveQueue(f)
 		}
 	}
-	return false, nil
+	return false, f.getError()
 }
 
 func (f *writebackFile) Sync() error { return errors.Join(f.finishWriteback(), f.File.Sync()) }
@@ -135,7 +143,7 @@ func (f *writebackFile) Close() error {
 	defer f.requestMutex.Unlock()
 	_, endOffset := f.getBacklog()
 	f.takeRange(endOffset)
-	return f.File.Close()
+	return errors.Join(f.getError(), f.File.Close())
 }
 
 // finishWriteback writes back the rest of a file on which SyncTo was called, and returns the first error of any request.
@@ -154,9 +162,9 @@ func (f *writebackFile) finishWriteback() error {
 			break
 		}
 	}
-	f.requestMutex.Lock()
+	f.requestMutex.Lock() // Waits for the queue's request.
 	defer f.requestMutex.Unlock()
-	return f.err
+	return f.getError()
 }
 
 func (f *writebackFile) getBacklog() (startOffset, endOffset int64) {
@@ -181,11 +189,13 @@ func (f *writebackFile) writeRequest(urgency int) time.Duration {
 	defer f.requestMutex.Unlock()
 	urgency = min(urgency, maxRequestUrgency)
 	offset, length := f.takeRange(requestBytes << urgency)
-	if length == 0 || f.err != nil {
+	if length == 0 || f.getError() != nil {
 		return 0
 	}
 	startTime := time.Now()
-	f.err = f.owner.writeRange(f.File, offset, length)
+	if err := f.owner.writeRange(f.File, offset, length); err != nil {
+		f.err.Store(&err)
+	}
 	duration := time.Since(startTime) >> urgency
 	if duration <= slowRequestTime {
 		return 0

@@ -103,7 +103,7 @@ func TestSyncWritesEachRangeOnce(t *testing.T) {
 	}
 }
 
-func TestSyncReportsFailedWriteback(t *testing.T) {
+func TestEveryLaterCallReportsFailedWriteback(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		files := NewWritebackFS()
 		files.writeRange = func(_ vfs.File, offset, _ int64) error {
@@ -115,9 +115,10 @@ func TestSyncReportsFailedWriteback(t *testing.T) {
 		file := createSparseFile(t, files, 2<<20)
 		queueWriteback(t, file, 1<<20)
 		synctest.Wait()
-		for _, err := range []error{file.SyncData(), file.Sync()} {
+		_, queueError := file.SyncTo(2 << 20)
+		for call, err := range map[string]error{"SyncTo": queueError, "SyncData": file.SyncData(), "Sync": file.Sync(), "Close": file.Close()} {
 			if !errors.Is(err, syscall.EIO) {
-				t.Errorf("sync returned %v, expected %v", err, syscall.EIO)
+				t.Errorf("%s returned %v, expected %v", call, err, syscall.EIO)
 			}
 		}
 	})
