@@ -190,6 +190,8 @@ func (s *Server) openStorage(genesis []byte, fail func(error)) (err error) {
 	if s.checkpoints.durable, err = readManifest(s.store); err != nil {
 		return err
 	}
+	// A checkpoint of all resident rows has about a quarter of their size in memory.
+	s.store.PreloadNewestTables(s.memoryLimitBytes / 3)
 	historyOptions := s.options.History
 	historyOptions.FS, historyOptions.Directory = fs, fs.PathJoin(s.directory, historyDirectoryName)
 	historyOptions.Runtime = failureRuntime{s.options.Runtime, fail}

@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -11,10 +12,16 @@ type reader struct {
 	source    pebble.Reader
 	options   Options
 	iterators *iteratorPool
+	// isRecovering is true from Open until the first commit. Most reads then load online players, whose rows are in
+	// every recent checkpoint. An iterator would read a block of each.
+	isRecovering atomic.Bool
 }
 
 // Get implements rows.Reader.
 func (r *reader) Get(key, buffer []byte) ([]byte, bool) {
+	if r.isRecovering.Load() {
+		return r.getFromNewestTable(key, buffer)
+	}
 	iterator, err := r.iterators.acquire(r.source)
 	r.checkError(err)
 	found := iterator.SeekPrefixGE(key)
@@ -25,6 +32,18 @@ func (r *reader) Get(key, buffer []byte) ([]byte, bool) {
 	}
 	r.checkError(errors.Join(err, r.iterators.release(iterator)))
 	return buffer, found
+}
+
+// getFromNewestTable is a Get that stops at the first table with key.
+func (r *reader) getFromNewestTable(key, buffer []byte) ([]byte, bool) {
+	value, closer, err := r.source.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return buffer, false
+	}
+	r.checkError(err)
+	buffer = append(buffer, value...)
+	r.checkError(closer.Close())
+	return buffer, true
 }
 
 // Scan implements rows.Reader.

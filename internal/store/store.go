@@ -76,6 +76,7 @@ func Open(options Options) (*Store, error) {
 	}
 	// Rows are varints, which seldom compress. Only a compaction tries, because its output is kept for longer.
 	store.writerOptions.Compression = sstable.NoCompression
+	store.isRecovering.Store(true)
 	if options.Cache != nil {
 		options.Cache.stores.Store(store, nil)
 	}
@@ -85,6 +86,7 @@ func Open(options Options) (*Store, error) {
 // Commit applies batch atomically and returns when it is durable. The batch is empty afterwards.
 func (s *Store) Commit(batch *Batch) error {
 	defer batch.release()
+	defer s.isRecovering.Store(false)
 	if batch.changeCount == 0 {
 		return nil
 	}
