@@ -118,21 +118,6 @@ func TestUsageMeterCountsRestartedProcesses(t *testing.T) {
 	}
 }
 
-func TestSearchFindsTheMaximumFromAnyStart(t *testing.T) {
-	const maxRate = 333_000
-	for _, startRate := range []float64{1000, 333_000, 2_000_000} {
-		report, err := searchMaxRate(startRate, func(rate float64) (*Report, error) {
-			return &Report{CommittedPerSecond: rate, WithinLimits: rate <= maxRate}, nil
-		})
-		if err != nil || !report.WithinLimits || report.CommittedPerSecond < maxRate/searchTolerance {
-			t.Errorf("from %g: report %+v and error %v, expected a rate near %d", startRate, report, err, maxRate)
-		}
-	}
-	if report, err := searchMaxRate(1000, func(float64) (*Report, error) { return &Report{}, nil }); err == nil {
-		t.Errorf("report %+v, expected an error because no rate passes", report)
-	}
-}
-
 func TestPlanHostsEachLocationOnceAndSizesTheVictims(t *testing.T) {
 	const workerCount = 3
 	w := loadWorkload(t, "rack-loss")

@@ -20,6 +20,8 @@ const (
 	// reportDelay is how old the usage in a remote cluster's status can be.
 	reportDelay    = 2 * time.Second
 	maxProfileTime = 30 * time.Second
+	// sampleDelay is the time that a bot may take to write the sample of a call that has ended.
+	sampleDelay = 500 * time.Millisecond
 )
 
 // monitor meters the processes from the start of the load to its end, and logs each second's figures.
@@ -40,8 +42,10 @@ func (r *run) monitor(ctx context.Context) error {
 				return err
 			}
 		}
-		if r.isSearchStep && r.target.local != nil && r.isCertainToExceedLimit() {
-			return errLimitExceeded
+		if r.isSearchStep && r.target.local != nil {
+			if err := r.checkEndedWindows(elapsed); err != nil {
+				return err
+			}
 		}
 		if isLast {
 			break
@@ -53,11 +57,15 @@ func (r *run) monitor(ctx context.Context) error {
 	return context.Cause(ctx)
 }
 
-// isCertainToExceedLimit reports whether more than 1% of all actions of the run have been late. Then
-// the p99 of some action type is above the limit in some window, however the run goes on.
-func (r *run) isCertainToExceedLimit() bool {
-	actionCount, _ := r.Workload.CountCalls()
-	return float64(r.lateCount) > 0.01*actionCount
+// checkEndedWindows returns a *limitError if a window has missed the latency limit. It waits until the calls of the
+// window that have no sample yet are late, so they can only raise its p99.
+func (r *run) checkEndedWindows(elapsed time.Duration) error {
+	endedCount := int(max(0, elapsed-r.Workload.LatencyLimit-sampleDelay) / r.Workload.Window)
+	ended := summary{Windows: r.progress.Windows[:min(endedCount, len(r.progress.Windows))]}
+	if worstMs := ended.findWorstWindowP99(); worstMs > 1000*r.Workload.LatencyLimit.Seconds() {
+		return &limitError{worstMs}
+	}
+	return nil
 }
 
 func (r *run) meterBots() {
@@ -73,12 +81,14 @@ func (r *run) logProgress(elapsed time.Duration, offsets map[*botProcess]int64) 
 	var actions tally
 	for _, process := range r.listBots() {
 		offsets[process], err = process.readSamples(offsets[process], func(sample *bot.Sample) {
-			if !sample.Kind.IsAction() || !process.isLoad(sample) {
+			if !process.isLoad(sample) {
 				return
 			}
-			actions.add(sample, true)
-			if sample.Latency > r.Workload.LatencyLimit {
-				r.lateCount++
+			if sample.Kind.IsAction() {
+				actions.add(sample, true)
+			}
+			if intended := time.Duration(sample.IntendedTime - r.startTime.UnixNano()); r.isSearchStep && intended >= 0 {
+				r.progress.findTally(int(intended/r.Workload.Window), sample.Kind).add(sample, true)
 			}
 		})
 		if err != nil {

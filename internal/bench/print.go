@@ -80,7 +80,11 @@ func (r *Report) PrintSummary(output io.Writer) error {
 		printRow("Fencing", "%d actions were sent under stale leases, and %d of them committed", *r.StaleAttemptCount, *r.StaleCommitCount)
 	}
 	for _, step := range r.Steps {
-		printRow("Step", "%.0f/s: worst window p99 %s, within limits: %t", step.Rate, formatMilliseconds(step.WorstWindowP99Ms), step.WithinLimits)
+		label := "Step"
+		if step.IsProbe {
+			label = "Probe"
+		}
+		printRow(label, "%.0f/s: worst window p99 %s, within limits: %t", step.Rate, formatMilliseconds(step.WorstWindowP99Ms), step.WithinLimits)
 	}
 	for _, violation := range r.Violations {
 		printRow("Violation", "%s", violation)

@@ -177,7 +177,7 @@ func (r *Report) addBackground(seconds []tally) {
 
 func (r *Report) addCallTypes(total *summary) {
 	r.ByAction, r.ByRead = map[string]CallReport{}, map[string]CallReport{}
-	r.WorstWindowP99Ms = total.findWorstP99(workload.Kind.IsRead)
+	r.WorstWindowP99Ms = total.findWorstWindowP99()
 	for kind := range workload.KindCount {
 		isKind := func(other workload.Kind) bool { return other == kind }
 		calls := sumKinds(total.Windows, isKind)
@@ -191,7 +191,7 @@ func (r *Report) addCallTypes(total *summary) {
 		if kind.IsRead() {
 			r.ByRead[kind.String()] = row
 		} else {
-			r.ByAction[kind.String()], r.WorstWindowP99Ms = row, max(r.WorstWindowP99Ms, row.WorstWindowP99Ms)
+			r.ByAction[kind.String()] = row
 		}
 	}
 }

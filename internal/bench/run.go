@@ -43,8 +43,8 @@ type run struct {
 	faults                []*injectedFault
 	ledgerUsage, botUsage usageMeter
 	elections             electionMeter
-	// lateCount counts the actions so far that took longer than the latency limit.
-	lateCount int64
+	// progress has the Windows of the calls that have ended so far, if isSearchStep.
+	progress summary
 	// rssBytes holds the ledger's memory at each second.
 	rssBytes []int64
 	// operations is nil without Options.WithOperations.

@@ -123,3 +123,14 @@ func (s *summary) findWorstP99(include func(workload.Kind) bool) (worst float64)
 	}
 	return worst
 }
+
+// findWorstWindowP99 returns the highest p99 of any type of action, or of the reads, in any window.
+func (s *summary) findWorstWindowP99() float64 {
+	worst := s.findWorstP99(workload.Kind.IsRead)
+	for kind := range workload.KindCount {
+		if kind.IsAction() {
+			worst = max(worst, s.findWorstP99(func(other workload.Kind) bool { return other == kind }))
+		}
+	}
+	return worst
+}
