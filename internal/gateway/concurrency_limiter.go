@@ -13,7 +13,7 @@ const (
 	// An action is prompt if it is answered within targetActionLatency of its admission.
 	targetActionLatency = 30 * time.Millisecond
 	// ordersPerProcessor is the limit of one book.
-	ordersPerProcessor = 256
+	ordersPerProcessor = 768
 	// Books are spread over bookCounterCount counters by their commodity.
 	bookCounterCount = 1021
 )
