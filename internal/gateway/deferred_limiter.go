@@ -6,17 +6,19 @@ import (
 )
 
 const (
-	// An action is late after minLateLatency, which leaves half of the API's latency limit for the tail and
-	// the network. On a slow cluster it is late after lateLatencyFactor times the baseline.
-	minLateLatency    = 25 * time.Millisecond
+	// An action is late after minLateLatency, which leaves a fifth of the API's latency limit for the response's
+	// delivery. On a slow cluster it is late after lateLatencyFactor times the baseline.
+	minLateLatency    = 40 * time.Millisecond
 	lateLatencyFactor = 3
 	// The baseline rises by 1/baselineDriftDivisor in each window, and so doubles in 70 s.
 	baselineDriftDivisor = 1000
 	// A window is congested if more than 1/lateActionDivisor of its actions are late.
-	lateActionDivisor = 32
+	lateActionDivisor = 8
 
 	minDeferredLimit, maxDeferredLimit           = 32, 16384
 	deferredLimitIncrease, deferredLimitDecrease = 1.2, 0.8
+	// deferredLimitStartIncrease applies instead while the mean latency is under a third of that of a late action.
+	deferredLimitStartIncrease = 2
 )
 
 // deferredLimiter gives deferred requests the capacity that other requests leave (journal/overload.md).
@@ -51,8 +53,8 @@ func (l *deferredLimiter) hasCapacity() bool {
 // closeWindow takes the window's actions that were not deferred. A limit that is not in use decays, so that the
 // next backlog starts slowly.
 func (l *deferredLimiter) closeWindow(actionCount, lateActionCount int64, latencySum time.Duration) {
+	mean := latencySum / time.Duration(max(1, actionCount))
 	if actionCount > 0 {
-		mean := latencySum / time.Duration(actionCount)
 		if l.baseline += l.baseline / baselineDriftDivisor; l.baseline == 0 || mean < l.baseline {
 			l.baseline = mean
 		}
@@ -61,6 +63,9 @@ func (l *deferredLimiter) closeWindow(actionCount, lateActionCount int64, latenc
 	factor := deferredLimitDecrease
 	if l.wasReached.Swap(false) && lateActionCount*lateActionDivisor <= actionCount {
 		factor = deferredLimitIncrease
+		if 3*mean < time.Duration(l.lateLatency.Load()) {
+			factor = deferredLimitStartIncrease
+		}
 	}
 	l.limit.Store(min(max(int64(factor*float64(l.limit.Load())), minDeferredLimit), maxDeferredLimit))
 }
