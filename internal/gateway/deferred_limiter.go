@@ -6,19 +6,19 @@ import (
 )
 
 const (
-	// An action is late after minLateLatency, which leaves a fifth of the API's latency limit for the response's
-	// delivery. On a slow cluster it is late after lateLatencyFactor times the baseline.
-	minLateLatency    = 40 * time.Millisecond
+	// An action is late after minLateLatency, which leaves 20 ms of the API's latency limit for the tail and
+	// the network. On a slow cluster it is late after lateLatencyFactor times the baseline.
+	minLateLatency    = 30 * time.Millisecond
 	lateLatencyFactor = 3
 	// The baseline rises by 1/baselineDriftDivisor in each window, and so doubles in 70 s.
 	baselineDriftDivisor = 1000
 	// A window is congested if more than 1/lateActionDivisor of its actions are late.
-	lateActionDivisor = 8
+	lateActionDivisor = 32
 
-	minDeferredLimit, maxDeferredLimit           = 32, 16384
+	minDeferredLimit, maxDeferredLimit           = 128, 16384
 	deferredLimitIncrease, deferredLimitDecrease = 1.2, 0.8
-	// deferredLimitStartIncrease applies instead while the mean latency is under a third of that of a late action.
-	deferredLimitStartIncrease = 2
+	// deferredLimitStartIncrease applies instead while the mean latency is under half of that of a late action.
+	deferredLimitStartIncrease = 1.6
 )
 
 // deferredLimiter gives deferred requests the capacity that other requests leave (journal/overload.md).
@@ -63,7 +63,7 @@ func (l *deferredLimiter) closeWindow(actionCount, lateActionCount int64, latenc
 	factor := deferredLimitDecrease
 	if l.wasReached.Swap(false) && lateActionCount*lateActionDivisor <= actionCount {
 		factor = deferredLimitIncrease
-		if 3*mean < time.Duration(l.lateLatency.Load()) {
+		if 2*mean < time.Duration(l.lateLatency.Load()) {
 			factor = deferredLimitStartIncrease
 		}
 	}

@@ -42,3 +42,14 @@ func TestUsualLatencyOfSlowClusterIsNotLate(t *testing.T) {
 		t.Errorf("actions are late after %v, expected about three times %v", lateLatency, latency)
 	}
 }
+
+func TestDeferredLimitRisesFasterFarBelowSaturation(t *testing.T) {
+	for latency, expected := range map[time.Duration]int64{time.Millisecond: 204, minLateLatency * 2 / 3: 153} {
+		limiter := deferredLimiter{baseline: time.Millisecond}
+		limiter.initialize()
+		limiter.wasReached.Store(true)
+		if limiter.closeWindow(1, 0, latency); limiter.limit.Load() != expected {
+			t.Errorf("limit %d after a window with the latency %v, expected %d", limiter.limit.Load(), latency, expected)
+		}
+	}
+}
