@@ -5,40 +5,52 @@ import (
 	"math/bits"
 )
 
-// The lengths of the varints in a leaf are unpredictable, so these functions process 8 bytes without a branch.
-const (
-	continuationBits = 0x8080808080808080
-	// maxWordValue is the highest value whose varint has at most 8 bytes.
-	maxWordValue = 1<<56 - 1
-)
+// A posting in a leaf is two varints of unpredictable lengths. These functions process a pair of up to 8 bytes as one word.
+const continuationBits = 0x8080808080808080
 
-// putLeafVarint is binary.PutUvarint for a buffer of at least binary.MaxVarintLen64 bytes, which it may all overwrite.
-func putLeafVarint(buffer []byte, value uint64) (length int) {
-	if value > maxWordValue {
-		return binary.PutUvarint(buffer, value)
+// getVarintLength divides by 7 as a multiplication by 37/256, which is precise enough for up to 64 bits.
+func getVarintLength(value uint64) uint { return uint(bits.Len64(value|1)-1)*37>>8 + 1 }
+
+// putVarintPair is binary.PutUvarint of two values, for a buffer of at least maxPostingBytes, which it may all overwrite.
+func putVarintPair(buffer []byte, first, second uint64) (length int) {
+	firstLength := getVarintLength(first)
+	pairLength := firstLength + getVarintLength(second)
+	if pairLength > 8 {
+		return binary.PutUvarint(buffer, first) + binary.PutUvarint(buffer[firstLength:], second)
 	}
-	// 37/256 is 1/7, precisely enough for up to 56 bits.
-	continuedCount := uint(bits.Len64(value|1)-1) * 37 >> 8
-	value = value&0x000000000FFFFFFF | value<<4&0x0FFFFFFF00000000
-	value = value&0x00003FFF00003FFF | value<<2&0x3FFF00003FFF0000
-	value = value&0x007F007F007F007F | value<<1&0x7F007F007F007F00
-	binary.LittleEndian.PutUint64(buffer, value|continuationBits&(1<<(8*continuedCount%64)-1))
-	return int(continuedCount) + 1
+	word := first | second<<(7*firstLength%64)
+	word = word&0x000000000FFFFFFF | word<<4&0x0FFFFFFF00000000
+	word = word&0x00003FFF00003FFF | word<<2&0x3FFF00003FFF0000
+	word = word&0x007F007F007F007F | word<<1&0x7F007F007F007F00
+	continued := continuationBits & (uint64(1)<<((8*pairLength-1)%64) - 1) &^ (1 << ((8*firstLength - 1) % 64))
+	binary.LittleEndian.PutUint64(buffer, word|continued)
+	return int(pairLength)
 }
 
-// readLeafVarint is binary.Uvarint.
-func readLeafVarint(buffer []byte) (value uint64, length int) {
+// readVarintPair is binary.Uvarint of two values. length is 0 if either is truncated or overflows.
+func readVarintPair(buffer []byte) (first, second uint64, length int) {
 	if len(buffer) < 8 {
-		return binary.Uvarint(buffer)
+		return readLongVarintPair(buffer)
 	}
-	value = binary.LittleEndian.Uint64(buffer)
-	lastBytes := ^value & continuationBits
-	if lastBytes == 0 {
-		return binary.Uvarint(buffer)
+	word := binary.LittleEndian.Uint64(buffer)
+	ends := ^word & continuationBits
+	laterEnds := ends & (ends - 1)
+	if laterEnds == 0 {
+		return readLongVarintPair(buffer)
 	}
-	value &= lastBytes ^ (lastBytes - 1)
-	value = value&0x007F007F007F007F | value&0x7F007F007F007F00>>1
-	value = value&0x00003FFF00003FFF | value&0x3FFF00003FFF0000>>2
-	value = value&0x000000000FFFFFFF | value&0x0FFFFFFF00000000>>4
-	return value, bits.TrailingZeros64(lastBytes)>>3 + 1
+	word &= laterEnds ^ (laterEnds - 1)
+	word = word&0x007F007F007F007F | word&0x7F007F007F007F00>>1
+	word = word&0x00003FFF00003FFF | word&0x3FFF00003FFF0000>>2
+	word = word&0x000000000FFFFFFF | word&0x0FFFFFFF00000000>>4
+	firstBitCount := 7 * uint(bits.TrailingZeros64(ends)>>3+1) % 64
+	return word & (1<<firstBitCount - 1), word >> firstBitCount, bits.TrailingZeros64(laterEnds)>>3 + 1
+}
+
+func readLongVarintPair(buffer []byte) (first, second uint64, length int) {
+	if first, firstLength := binary.Uvarint(buffer); firstLength > 0 {
+		if second, secondLength := binary.Uvarint(buffer[firstLength:]); secondLength > 0 {
+			return first, second, firstLength + secondLength
+		}
+	}
+	return 0, 0, 0
 }

@@ -6,22 +6,35 @@ import (
 	"testing"
 )
 
-func TestLeafVarintsEqualThoseOfTheStandardLibrary(t *testing.T) {
-	for shift := range 65 {
-		for _, expected := range []uint64{1<<shift - 1, 1 << shift, 0xD6E8FEB86659FD93 >> shift} {
-			buffer, encoded := bytes.Repeat([]byte{0xFF}, 2*binary.MaxVarintLen64), binary.AppendUvarint(nil, expected)
-			if actual := buffer[:putLeafVarint(buffer, expected)]; !bytes.Equal(actual, encoded) {
-				t.Fatalf("value %d is encoded as %x, expected %x", expected, actual, encoded)
+func TestVarintPairsEqualStandardEncoding(t *testing.T) {
+	var values []uint64
+	for bitCount := range 65 {
+		values = append(values, 1<<bitCount-1, 1<<bitCount, 0xD1B54A32D192ED03>>bitCount)
+	}
+	for _, first := range values {
+		for _, second := range values {
+			expected, buffer := binary.AppendUvarint(binary.AppendUvarint(nil, first), second), make([]byte, maxPostingBytes)
+			if length := putVarintPair(buffer, first, second); !bytes.Equal(buffer[:length], expected) {
+				t.Fatalf("%d and %d are encoded as %x, expected %x", first, second, buffer[:length], expected)
 			}
-			for _, suffixBytes := range []int{0, 8} {
-				actual, length := readLeafVarint(append(encoded, bytes.Repeat([]byte{0xFF}, suffixBytes)...))
-				if actual != expected || length != len(encoded) {
-					t.Fatalf("%x is decoded as %d with length %d, expected %d", encoded, actual, length, expected)
+			for _, suffix := range [][]byte{nil, bytes.Repeat([]byte{0x7f}, 8), bytes.Repeat([]byte{0xff}, 8)} {
+				encoded := append(bytes.Clone(expected), suffix...)
+				if actualFirst, actualSecond, length := readVarintPair(encoded); actualFirst != first || actualSecond != second || length != len(expected) {
+					t.Fatalf("%x is decoded as %d and %d in %d bytes, expected %d and %d in %d", encoded, actualFirst, actualSecond, length, first, second, len(expected))
 				}
 			}
-			if _, length := readLeafVarint(encoded[:len(encoded)-1]); length > 0 {
-				t.Fatalf("%x without its last byte has length %d, expected an error", encoded, length)
+			if _, _, length := readVarintPair(expected[:len(expected)-1]); length != 0 {
+				t.Fatalf("%x without its last byte has length %d, expected 0", expected, length)
 			}
+		}
+	}
+}
+
+func TestOverflowingVarintPairIsRejected(t *testing.T) {
+	overflowing := append(bytes.Repeat([]byte{0xff}, binary.MaxVarintLen64), 1, 1)
+	for _, encoded := range [][]byte{overflowing, append([]byte{1}, overflowing...)} {
+		if _, _, length := readVarintPair(encoded); length != 0 {
+			t.Errorf("%x has length %d, expected 0", encoded, length)
 		}
 	}
 }

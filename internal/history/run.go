@@ -238,10 +238,9 @@ func (i *runIterator) readNext() bool {
 		}
 	}
 	i.remainingCount--
-	keyChange, keyBytes := readLeafVarint(i.leaf[i.leafOffset:])
-	addressChange, addressBytes := readLeafVarint(i.leaf[i.leafOffset+max(keyBytes, 0):])
+	keyChange, addressChange, length := readVarintPair(i.leaf[i.leafOffset:])
 	i.current = posting{i.current.key + keyChange, i.current.address + recordAddress(decodeZigzag(addressChange))}
-	if i.leafOffset += keyBytes + addressBytes; keyBytes <= 0 || addressBytes <= 0 {
+	if i.leafOffset += length; length == 0 {
 		i.err = fmt.Errorf("%s has a malformed leaf: %w", makeRunName(i.run.number), platform.ErrCorrupt)
 		return false
 	}

@@ -56,8 +56,7 @@ func (w *runWriter) addPosting(added posting) {
 	if w.index == indexRequest {
 		w.requests.addKey(added.key)
 	}
-	w.leafBytes += putLeafVarint(w.leaf[w.leafBytes:], added.key-w.base.key)
-	w.leafBytes += putLeafVarint(w.leaf[w.leafBytes:], encodeZigzag(int64(added.address-w.base.address)))
+	w.leafBytes += putVarintPair(w.leaf[w.leafBytes:], added.key-w.base.key, encodeZigzag(int64(added.address-w.base.address)))
 	w.last, w.base = added, added
 	w.postingCount++
 }
