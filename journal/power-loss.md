@@ -1,0 +1,82 @@
+# Power loss on separate kernels
+
+The two-round commit had lost unsynced writes only in the simulator. No separate machines were available, so commit `bf9cc8f` ran in
+**emulated QEMU guests on one machine, at 200 actions/s**. That says nothing about latency or about faults at full load.
+
+**No run of that build found a violation. Three runs had shards stalled for 1 to 2.5 minutes after a total power loss, and two commands hung.**
+The scenarios were written from the docs and the CLI. The implementation was read only to remove the log's sync for the control, and to diagnose the stall.
+
+## Method
+
+| Part | Setup |
+|---|---|
+| Guest | One node on Linux 6.1 and ext4, with 3 emulated processors and 1 GiB. `--memory-limit 256MiB --history-segment-size 256KiB --scrub-interval 20s` |
+| Load | `meridian bench peak --address ... --scale 0.005 --stored-scale 0 --rate 200` on the host, with its checker. 6 shards; about 39% of the actions cross shards |
+| Power loss | SIGKILL of QEMU, then a new boot. All shards have leaders 9 to 17 s later |
+| Disk | An NBD server with a volatile write cache. At a power loss it reverts all the 512-byte sectors written since the last flush, or a random half. A plain image would keep unsynced `O_DIRECT` writes |
+| Network | A bridge in a network namespace. A partition silently drops packets between guests; clients reach all |
+| Probes | 12 mints and 12 reads by HTTP to a chosen node. Those that should succeed are retried for 10 s |
+
+A run passes with no violation, unknown outcome, lost session, node exit or damaged file, with every probe as expected, and with a passing
+`meridian status --wait` and audit. Up to 11 guests shared 16 cores with other work. The scripts are not in the repository.
+
+## Runs
+
+Every verdict of the checker had 0 unknown outcomes and 0 lost sessions. An action is unanswered after 60 s of retries, and is resolved afterwards.
+
+| Faults | Nodes, replicas | Seed | Checked | Violations | Unanswered | Result |
+|---|---|---|---|---|---|---|
+| Control, **built without `RWF_DSYNC`**: 2 total power losses | 3, 3 | 164219 | 33,393 | **418** | 1,362 | Fails, as it must: acknowledged actions are missing |
+| The same with the real build | 3, 3 | 46594 | 35,391 | 0 | 0 | Pass |
+| Twice: power loss of a node, a rack, all at once, all within a second, and all during recovery | 6, 3 | 484203 | No verdict | | | **Fail**: the stall |
+| The same, with two nodes for the rack | 5, 5 | 48839 | 90,009 | 0 | 0 | Pass |
+| 6 total power losses: 3 in a checkpoint, 2 at a new history segment, 1 untimed | 3, 3 | 570764 | 93,457 | 0 | 477 | Pass |
+| Power loss of a node, and of all 2 s later; written to reproduce the stall | 3, 3 | 765971 | 71,570 | 0 | 9,997 | **Fail**: the stall |
+| An old disk while the leader is cut off, 3 times | 3, 3 | 153325 | 81,192 | 0 | 395 | Pass |
+| Two old disks, likewise | 5, 5 | 438191 | 80,394 | 0 | 873 | Pass |
+| Twice: a leader cut off both ways, outbound only and inbound only | 3, 3 | 880895 | 73,017 | 0 | 0 | Pass; longest stall 1.1 s |
+| A disk of 20 operations/s, 2 total power losses, and clock steps of 1 to 48 hours | 3, 3 | 536636 | 56,860 | 0 | 10,547 | **Fail**: the stall, and the slow disk kept its leaders |
+| An empty disk; then a total power loss that destroys a node, and `confirm-disk` | 3, 3 | 429275 | 73,045 | 0 | 0 | Pass |
+| A node destroyed, rebuilt elsewhere after `--dead-node-timeout 25s` and removed; 2 total power losses | 6, 3 | 432066 | No verdict | | | **Fail**: the audit hung |
+
+The two runs without a verdict were ended at their limit of 300 s. Copies of their disks were then opened by native nodes. Both passed the audit, and `meridian verify`
+found no violation in their records. Run 484203 never reached the resolution of its 9,995 unknown outcomes; run 432066 had none.
+
+**Old disks.** A minority was cut off while actions committed. The other followers then rebooted from earlier images, and the only current replica was cut off instead.
+All 576 probes got `NO_QUORUM`, the status showed suspect replicas, and the cluster recovered by itself after the partition.
+
+## Findings
+
+**1. Shards stall after a total power loss that leaves unequal logs.** They had a leader and all replicas, and the status said "available" with a lag of 0. In run 536636,
+five of six shards committed at most four entries in 105 s, and then resumed by themselves. The longest stall of run 765971 was 154 s.
+In runs 484203 and 536636, the shards of the first stall were those whose new leader had a longer log than its followers.
+
+Successive goroutine dumps of run 765971 show the leaders' queue of evicted entries in `queueAppend` and `wal.Log.Read`, which makes one direct read for each record.
+The probable cause is that each heartbeat response queues the same append again, faster than it is read, and that later appends wait behind those copies.
+The guests' slow reads make this more likely than it would be on a local SSD.
+
+**2. `meridian status` can hang.** Twice, a call that was in flight at a total power loss had not returned after 189 and 221 s, long after the nodes had.
+
+**3. The benchmark's audit hung** for 145 s in run 432066, on a healthy cluster whose first address was dead. The cause was not established.
+
+**4. Minor.** Just after a cluster's creation, the status once showed `TOLERATES 2` for a topology group of three replicas. While a node is down,
+the benchmark's progress lines can count the commits in bursts of 5 s.
+
+## Errors of the test
+
+- **The slow disk was not slow enough.** Its syncs took 91 to 134 ms, and the others' 27 to 53 ms, which is mostly below the documented factor of 4. The stall then
+  delayed that run's clock steps, so only those of one hour had load. The probes succeeded after the others.
+- **Three runs for index merges (seed 955133) failed in their setup, before any fault.** In two, replicas without a checkpoint were still replaying a preloaded history after 75 s. In the third, the script missed the start of the merge.
+- No log segment filled in the 50 s for which run 570764 waited, so one power loss was untimed.
+
+Six fault-free runs of 30 s chose the rate before any fault run. None had a violation.
+
+| Actions/s | Guests | Seeds | p99 | Probes, without retries |
+|---|---|---|---|---|
+| 1,000, at `--scale 0.01` and 128 MiB | 3 of 2 processors | 419826 | 25 s; 844 commits/s | 19 of 48 refused |
+| 500 | 3 and 5 of 2 processors | 337301, 976492 | 1.9 and 2.1 s | 19 and 9 of 24 refused |
+| 200 | 3 of 1, 2 and 4 processors | 1, 2, 4 | 7.7, 4.4 and 2.0 s | All succeeded |
+
+## Not checked
+
+Real machines and disks; any rate near the target; a power loss in an index merge, at a change of log segment, or in a recycled one; an old disk without a reboot; a full disk; shard splits.
