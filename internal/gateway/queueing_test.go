@@ -160,9 +160,13 @@ func TestQueueOfStalledClusterRefusesItsOldestRequests(t *testing.T) {
 	for node.ReceiveCall().Class != routing.ClassSession {
 		queuedCount--
 	}
+	queuedBytes := node.Gateway.Stats().QueuedBytes
 	clock.time.Store(int64(3 * time.Second))
 	if counts := countCodes(stream, queuedCount); queuedCount == 0 || counts[meridianv1.Code_CODE_OVERLOADED] != queuedCount {
 		t.Errorf("response counts %v, expected CODE_OVERLOADED for %d queued requests", counts, queuedCount)
+	}
+	if finalBytes := node.Gateway.Stats().QueuedBytes; queuedBytes == 0 || finalBytes != 0 {
+		t.Errorf("QueuedBytes went from %d to %d, expected from above 0 to 0", queuedBytes, finalBytes)
 	}
 }
 

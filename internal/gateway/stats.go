@@ -17,12 +17,14 @@ const (
 // Stats is a reading of the gateway's counters. The counts are totals since the node started.
 type Stats struct {
 	ConnectionCount int64
-	// RequestCount counts attempts, and OverloadedCount those that a budget or a shard's queue refused.
+	// RequestCount counts attempts, and OverloadedCount those that a budget or a queue refused.
 	RequestCount, OverloadedCount int64
 	// ResponseBatchCount counts the writes to streams.
 	ResponseBatchCount int64
 	// InFlightBytes is the used part of Budgets.NodeBytes.
 	InFlightBytes [routing.ClassCount]int64
+	// QueuedBytes is the size of the requests that wait in the gateway's queues.
+	QueuedBytes int64
 	// LatencyCounts counts admitted requests by the time from the arrival of their batch to its last
 	// answer. Element i is for latencies below GetLatencyBound(i), and the last also for all above.
 	LatencyCounts [LatencyBucketCount]int64
@@ -48,6 +50,9 @@ func (g *Gateway) Stats() Stats {
 	}
 	for class := range g.usage {
 		stats.InFlightBytes[class] = g.usage[class].Load()
+	}
+	for kind := range queueKindCount {
+		stats.QueuedBytes += g.queues.queuedBytes[kind].Load()
 	}
 	for index := range stats.LatencyCounts {
 		stats.LatencyCounts[index] = g.counters.latencyCounts[index].Load()

@@ -81,6 +81,7 @@ func (c *metricsCollector) collectNode(writer metricWriter, host replica.Status)
 	writer.addGauge("client_connections", "Open connections from clients.", float64(stats.ConnectionCount))
 	writer.addCounter("requests_total", "Attempts received from clients.", uint64(stats.RequestCount))
 	writer.addCounter("requests_overloaded_total", "Attempts refused with CODE_OVERLOADED.", uint64(stats.OverloadedCount))
+	writer.addGauge("requests_queued_bytes", "Size of the requests that wait in the gateway for capacity.", float64(stats.QueuedBytes))
 	// The gateway keeps no sum, so each request counts as the upper bound of its bucket.
 	buckets, totalCount, totalSeconds := map[float64]uint64{}, uint64(0), 0.0
 	for index, count := range stats.LatencyCounts {
