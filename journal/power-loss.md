@@ -32,6 +32,7 @@ Every verdict of the checker had 0 unknown outcomes and 0 lost sessions. An acti
 | The same, with two nodes for the rack | 5, 5 | 48839 | 90,009 | 0 | 0 | Pass |
 | 6 total power losses: 3 in a checkpoint, 2 at a new history segment, 1 untimed | 3, 3 | 570764 | 93,457 | 0 | 477 | Pass |
 | Power loss of a node, and of all 2 s later; written to reproduce the stall | 3, 3 | 765971 | 71,570 | 0 | 9,997 | **Fail**: the stall |
+| 3 total power losses, each in an index merge on one or two nodes. They came in the replay of a preloaded history, before the recorded load; 2 shards | 3, 3 | 955133 | 583,237 | 0 | 0 | Pass |
 | An old disk while the leader is cut off, 3 times | 3, 3 | 153325 | 81,192 | 0 | 395 | Pass |
 | Two old disks, likewise | 5, 5 | 438191 | 80,394 | 0 | 873 | Pass |
 | Twice: a leader cut off both ways, outbound only and inbound only | 3, 3 | 880895 | 73,017 | 0 | 0 | Pass; longest stall 1.1 s |
@@ -66,7 +67,7 @@ the benchmark's progress lines can count the commits in bursts of 5 s.
 
 - **The slow disk was not slow enough.** Its syncs took 91 to 134 ms, and the others' 27 to 53 ms, which is mostly below the documented factor of 4. The stall then
   delayed that run's clock steps, so only those of one hour had load. The probes succeeded after the others.
-- **Three runs for index merges (seed 955133) failed in their setup, before any fault.** In two, replicas without a checkpoint were still replaying a preloaded history after 75 s. In the third, the script missed the start of the merge.
+- **Three runs for index merges (seed 955133) failed in their setup, before any fault.** In two, replicas without a checkpoint were still replaying a preloaded history after 75 s. In the third, the script missed the start of the merge. The setup was changed after each, and the fourth run is in the table.
 - No log segment filled in the 50 s for which run 570764 waited, so one power loss was untimed.
 
 Six fault-free runs of 30 s chose the rate before any fault run. None had a violation.
@@ -79,4 +80,4 @@ Six fault-free runs of 30 s chose the rate before any fault run. None had a viol
 
 ## Not checked
 
-Real machines and disks; any rate near the target; a power loss in an index merge, at a change of log segment, or in a recycled one; an old disk without a reboot; a full disk; shard splits.
+Real machines and disks; any rate near the target; a power loss in an index merge under load, at a change of log segment, or in a recycled one; an old disk without a reboot; the move of leaders off a slow disk; a full disk; shard splits.
