@@ -26,7 +26,8 @@ func (q blockingQueries) AppendResponse(_ context.Context, buffer []byte, reques
 func TestNoQueryWaitsForAnother(t *testing.T) {
 	const queryCount = 700 // More than the pool keeps idle.
 	queries := blockingQueries{started: make(chan struct{}, queryCount), released: make(chan struct{}, queryCount)}
-	cluster, _ := startCluster(t, gateway.Options{Queries: queries})
+	// The queries cost 5.5 MiB, which exceeds the concurrency limit of two processors.
+	cluster, _ := startCluster(t, gateway.Options{Queries: queries, ProcessorCount: 8})
 	ledger := cluster.Dial(client.Options{})
 	for round := range 2 {
 		var results [queryCount]gatewaytest.Results
