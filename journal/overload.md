@@ -1,5 +1,7 @@
 # Overload
 
+[metastable-overload.md](metastable-overload.md) continues this entry: the gateway now queues what it refuses here.
+
 ## Problem
 
 Every queue was bounded from the start, but by fixed sizes that suit a fast cluster. In a slow one they were seconds of work,
@@ -240,12 +242,44 @@ The noise is as large as each step's gain.
 The maximum of 35,000/s is an estimate. `peak` had a worst window of 36 ms at 20,000/s, and a p99 of 31 to 44 ms in four seconds at 30,000/s. A sweep of three clusters side by side, at 35,000 to 55,000/s, failed:
 each committed about 12,000/s, while they shared one disk and the guest waited for its host.
 
-## Open problems
+## Three times a measured maximum
 
-- **The backlog of `quorum-loss` takes 11 s**, at up to 200,000 commits/s. Five seconds would need about 300,000/s.
-- **One second of one overload run fell below 80% of the maximum**, to 77%.
-- **A hot book beyond saturation takes the background with it.** In the first table's crash, the background's p99 was 11 s in both
-  builds. The gateway's limit does not distinguish sells from other actions, and the same instances send both.
+With the gateway's queues (5ab40a4), `peak --find-max --rate 40000 --duration 20s --scale 0.25 --stored-scale 0 --ledger-cpus 0-3 --bot-cpus 4-7` took 3 minutes and five steps.
+It passed at 25,937/s, with a worst window of 41 ms, and failed at 28,284/s. The guest was busy; in quiet seconds the same cores had a p99 under 50 ms at 50,000 to 62,000/s and scale 0.17.
+An earlier search, with more load on the guest, found no passing rate down to 938/s. `overload` at that maximum offers 77,800/s. Each run passed the checker, with no unknown outcome and no lost session.
+
+| run | commits/s in the overload | worst second | memory of three nodes, before and after | worst p99 of a second, from 1 s later |
+|---|---|---|---|---|
+| 1 | 73,400 | 45,900 | 10.6 and 11.6 GB | 25 ms |
+| 2 | 68,200 | 42,300 | 10.7 and 11.6 GB | 29 ms |
+| 3 | 74,400 | 55,200 | 10.8 and 11.6 GB | 15 ms |
+
+Saturation is far above the rate that keeps 50 ms, so these runs were saturated for only about half of their 30 s.
+
+One further run, without the checker, offered 180,000/s, seven times the maximum, while the host was so slow that 30,000/s had a p99 of 140 to 400 ms. The shards committed at least 37,000 in every second.
+The bots received 45,800/s within their 1 s timeout, and only 11,000 in the worst second. They sent unevenly then, so they were probably saturated on their four cores.
+Memory went from 9.3 to 11.6 GB, and p99 was 30 ms one second after the end.
+
+## What limits the drain
+
+`quorum-loss --stored-scale 0` at full size, one run each. The first three started the outage after 4 s, so the returning nodes replayed the import. Only the last had the checker, which passed.
+
+| variant | commits/s in the drain, thousands | p99 of new calls meanwhile, ms | backlog, s |
+|---|---|---|---|
+| as above, with the gateway's queues | 160 to 237 | 27 to 35, once 78 | 9.9 |
+| late after 40 ms for an eighth (19c482f), a `GOMAXPROCS` of 8 instead of 5, and one replay at a time; the host took 4 cores | 156 to 213 | 67 to 82 | 12.7 |
+| the same; the host took 2 cores | 188 to 234 | 68 to 147 | 8.7 |
+| late after 30 ms for 3%, from a limit of 128 that rises faster (5ab40a4) | 150 to 209 | 40 to 54, once 83 | 10.9 |
+| the same for the whole 120 s, with cheaper loads of rows (1153c6b) | 194 to 228 | 39 to 50 | 8.4 |
+
+The last run's `recovery_seconds` was 8.9. The faster start gains about a second: the second after the elections commits 188,000 to 198,000 instead of 106,000.
+
+- **The survivor is the limit.** It leads all six shards, each of the 1.1 million delayed actions needs it, and it uses 4.4 of its 5 processors. At the 340,000/s that five seconds require, it would need about 8 cores.
+- **The returning nodes cannot take leaders in time.** In the fourth run they got them after 8 to 13 s. They replay into an empty cache, and half of that time loads accounts from the store.
+  Together they use 6.5 cores, 1.7 of them to make their heaps resident.
+- Searches for old request IDs reach 130,000 a second, but only in the last third of the drain, whose rate is no lower.
+
+More processors and a looser threshold did not come near five seconds, and broke the limit for new calls, so neither was kept.
 
 ## Tried without gain
 
