@@ -10,9 +10,11 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/keepalive"
 
 	"github.com/dovetailforge/meridian/api/wire"
 )
@@ -84,12 +86,20 @@ func (c *Credentials) DialGRPC(address string) (*grpc.ClientConn, error) {
 	return DialGRPC(address, config, c.Token)
 }
 
+// A gRPC call fails if its node, after keepaliveInterval of silence, does not answer a ping within keepaliveTimeout.
+// A node that loses power closes no connection. The library accepts no shorter interval.
+const (
+	keepaliveInterval = 10 * time.Second
+	keepaliveTimeout  = 5 * time.Second
+)
+
 // DialGRPC returns a gRPC connection to address that verifies the node with config and presents token.
 func DialGRPC(address string, config *tls.Config, token string) (*grpc.ClientConn, error) {
 	return grpc.NewClient("passthrough:///"+address,
 		grpc.WithTransportCredentials(credentials.NewTLS(config)),
 		grpc.WithPerRPCCredentials(bearerToken(token)),
 		grpc.WithNoProxy(),
+		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: keepaliveInterval, Timeout: keepaliveTimeout}),
 		grpc.WithStaticStreamWindowSize(wire.WindowBytes),
 		grpc.WithStaticConnWindowSize(wire.WindowBytes),
 		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(wire.Codec{}), grpc.MaxCallRecvMsgSize(wire.MaxResponseBatchBytes)))
