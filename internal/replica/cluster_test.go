@@ -30,8 +30,8 @@ type testNode struct {
 	host      *Host
 	positions *MemoryPositionStore
 	machines  map[GroupID]*listMachine
-	// sentFrameCount counts the ServiceRaft frames of all the node's processes.
-	sentFrameCount int
+	// sentFrameCount and sentBytes count the ServiceRaft frames of all the node's processes.
+	sentFrameCount, sentBytes int
 }
 
 type countingNetwork struct {
@@ -42,6 +42,9 @@ type countingNetwork struct {
 func (n countingNetwork) Send(destination platform.NodeID, service platform.Service, parts ...[]byte) bool {
 	if service == platform.ServiceRaft {
 		n.node.sentFrameCount++
+		for _, part := range parts {
+			n.node.sentBytes += len(part)
+		}
 	}
 	return n.Network.Send(destination, service, parts...)
 }

@@ -6,7 +6,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/dovetailforge/meridian/internal/platform"
 	"github.com/dovetailforge/meridian/internal/wal"
@@ -40,6 +42,8 @@ type memberProgress struct {
 	missingAge time.Duration
 	// hasSentEmptyAppend is cleared at every tick.
 	hasSentEmptyAppend bool
+	// lastAppendIndex is the first index of the last append that had entries.
+	lastAppendIndex uint64
 	// confirmedRound is the last read round that the member confirmed.
 	confirmedRound uint64
 	// isCatchingUpFromSnapshot is set from the end of an upload until the member is caught up.
@@ -98,14 +102,23 @@ func (g *group) observeFollower(response *raftpb.Message) {
 //
 // The library follows every commit with an empty MsgApp, which the follower answers. That doubles the
 // messages, and the next entry or heartbeat carries the commit index anyway. Empty appends also detect lost
-// ones, so one is let through in each tick.
+// ones, so one is let through in each tick, unless an append is still queued.
+//
+// The library also repeats a probe, with its entries, for each heartbeat response. On a slow disk or link those copies
+// would queue faster than they drain, and delay every later append. So a repeated probe is sent without entries.
 func (g *group) sendAppend(request *raftpb.Message) {
 	m := g.getMember(ID(request.GetTo()))
 	if m == nil {
 		return
 	}
+	if entries := request.GetEntries(); len(entries) > 0 {
+		if entries[0].GetIndex() == m.lastAppendIndex && g.isProbing(m.id) {
+			request.Entries = nil
+		}
+		m.lastAppendIndex = entries[0].GetIndex()
+	}
 	if len(request.GetEntries()) == 0 {
-		if m.hasSentEmptyAppend {
+		if m.hasSentEmptyAppend || m.queuedAppendCount.Load() > 0 {
 			return
 		}
 		m.hasSentEmptyAppend = true
@@ -116,6 +129,14 @@ func (g *group) sendAppend(request *raftpb.Message) {
 	} else if m.queuedAppendCount.Load() < maxInflightCount {
 		g.queueAppend(m, request)
 	}
+}
+
+// isProbing reports whether the leader is still searching for the last entry that follower has in common with it.
+func (g *group) isProbing(follower ID) (isProbing bool) {
+	g.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		isProbing = isProbing || ID(id) == follower && progress.State == tracker.StateProbe
+	})
+	return isProbing
 }
 
 func (g *group) queueAppend(m *member, request *raftpb.Message) {
