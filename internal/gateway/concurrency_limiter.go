@@ -12,6 +12,8 @@ const (
 	concurrencyBytesPerProcessor = 2 << 20
 	// An action is prompt if it is answered within targetActionLatency of its admission.
 	targetActionLatency = 30 * time.Millisecond
+	// stallMarginDivisor divides the base limit to give what a window without an answer admits.
+	stallMarginDivisor = 16
 	// ordersPerProcessor is the limit of one book.
 	ordersPerProcessor = 768
 	// Books are spread over bookCounterCount counters by their commodity.
@@ -32,9 +34,10 @@ type concurrencyLimiter struct {
 }
 
 // closeWindow takes the replies of a window, and the cost of the requests in flight at its end. A window without any
-// answer is a stall, which leaves the limit unchanged.
+// answer admits a few more requests, because those in flight may all wait for one slow shard or archive.
 func (l *concurrencyLimiter) closeWindow(sample loadSample, usedBytes int64) {
 	if sample.answeredBytes == 0 && sample.actionCount == 0 {
+		l.limitBytes.Store(max(l.limitBytes.Load(), usedBytes+l.baseBytes/stallMarginDivisor))
 		return
 	}
 	// The margin goes from baseBytes if no action exceeded targetActionLatency to -baseBytes if all did.

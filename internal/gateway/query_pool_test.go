@@ -26,8 +26,7 @@ func (q blockingQueries) AppendResponse(_ context.Context, buffer []byte, reques
 func TestNoQueryWaitsForAnother(t *testing.T) {
 	const queryCount = 700 // More than the pool keeps idle.
 	queries := blockingQueries{started: make(chan struct{}, queryCount), released: make(chan struct{}, queryCount)}
-	// The queries cost 5.5 MiB, which exceeds the concurrency limit of two processors.
-	cluster, _ := startCluster(t, gateway.Options{Queries: queries, ProcessorCount: 8})
+	cluster, _ := startCluster(t, gateway.Options{Queries: queries})
 	ledger := cluster.Dial(client.Options{})
 	for round := range 2 {
 		var results [queryCount]gatewaytest.Results
