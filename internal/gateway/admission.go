@@ -36,10 +36,14 @@ var DefaultBudgets = Budgets{
 	},
 }
 
-// getNodeLimit returns the usage from which requests are refused. Those of a stream are queued before that.
+// getNodeLimit returns the usage from which requests are refused. Those of a stream are queued before that, and
+// then keep the usage at the adaptive limit. Unary calls cannot wait, so together they have a share beyond it.
 func (g *Gateway) getNodeLimit(class routing.Class, isStream bool) int64 {
+	const unaryShareDivisor = 4
 	if class == routing.ClassInteractive && !isStream {
-		return g.limiter.limitBytes.Load()
+		if limitBytes := g.limiter.limitBytes.Load(); g.unaryBytes.Load() >= limitBytes/unaryShareDivisor {
+			return limitBytes
+		}
 	}
 	return g.options.Budgets.NodeBytes[class]
 }

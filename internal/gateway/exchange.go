@@ -168,6 +168,9 @@ func (e *exchange) admitRequest(request pendingRequest) (token uint64, refusal [
 		g.limiter.deferred.inFlightCount.Add(1)
 	}
 	g.limiter.books.addOrders(request.bookIndex, 1)
+	if !e.isStream && request.class == routing.ClassInteractive {
+		g.unaryBytes.Add(request.cost)
+	}
 	return uint64(e.requests.addElement(request)), nil
 }
 
@@ -213,6 +216,9 @@ func (e *exchange) reportLoad(request pendingRequest, status routing.Status) {
 	e.gateway.limiter.books.addOrders(request.bookIndex, -1)
 	if request.class != routing.ClassInteractive {
 		return
+	}
+	if !e.isStream {
+		e.gateway.unaryBytes.Add(-request.cost)
 	}
 	if status == routing.StatusAnswered {
 		e.load.answeredBytes += request.cost

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net/http"
 	"runtime"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -78,6 +79,8 @@ type Gateway struct {
 	queues   requestQueues
 	quotas   quotaTable
 	counters counters
+	// unaryBytes is the part of the interactive usage that belongs to unary calls.
+	unaryBytes atomic.Int64
 }
 
 // New returns a gateway that serves the Ledger service, health checks and reflection.
