@@ -1,5 +1,62 @@
 # The final check
 
+This check is of commit `a3ac63c`. It began on `8d77c3e`, where it found that [queued streams starved unary calls](power-loss.md#repeats-after-the-fixes).
+The implementation was read only to diagnose that, and for the review of changed tests and of the gRPC keepalive.
+**No run found a violation, left an outcome unknown or lost a session. `quorum-loss` still misses its recovery target. Three scenarios on emulated guests
+failed in their last run: in two a guest did not boot, and in one the slow disk kept its leaders.**
+
+## What each run checks
+
+"Guests" are the [emulated machines](power-loss.md#repeats-after-the-fixes) at 200 actions/s. The other runs are below.
+
+| Promise | Checked by |
+|---|---|
+| 1. An acknowledged action survives the loss of a minority | `machine-loss`, `rack-loss`, `cluster-restart`; guests, for lost unsynced writes and old or empty disks |
+| 1. At most once; 2. one owner and conserved totals; 3. one serial order and linearizable reads | The checker and the audit of every run. Clock steps ran only on `8d77c3e` |
+| 4. No commit under a superseded lease | `frozen-instance`, `rack-loss` |
+| 5. A shard without a majority refuses writes and never forks; live play continues | `quorum-loss`; the guests' probes with an old or destroyed disk |
+| Price-time priority, fees and settlement; a history with no gap or repeat | `market-crash`; the checker of every run |
+| A saturated gateway keeps committing, in bounded memory | `overload` |
+| Unequal logs do not stall a shard; the new write-back and deletion lose nothing | Guests. Their files are small, so the paced deletion of large files may not have run |
+| A version 1 manifest converts, and the earlier build then refuses the data | The upgrade run |
+| A gRPC call fails 15 s after its node goes silent | In part: no command hung on the guests, but the 15 s were not timed |
+
+**Not checked on this code:** separate machines; a power loss near full load, in an index merge or during the manifest's conversion; the move of leaders off a slow disk;
+the exact bounds of the gateway's queues and of disk pacing; backups, restores, the feed and the archive; `--find-max` and the throughput targets; ten minutes without an election;
+relays; the systemd unit. Splits, full or corrupt disks, access control, the console and the simulator were left to `.ci/run`.
+
+## Runs at full load
+
+`meridian bench WORKLOAD --stored-scale 0 --json`, once each and alone on a 32-core AMD EPYC guest, with the checker. They offer 60,000 actions/s for 120 s unless stated.
+Only `overload` left actions unanswered. A `machine-loss` run of `8d77c3e` was stopped before its load, to change the binary.
+
+| Workload | Seed | Checked | Steal | Result | Target |
+|---|---|---|---|---|---|
+| `machine-loss` | 162760001 | 16,955,833 | 0.3% | Longest stall 240 ms. No leader for 0.13 s after the kill, and 0.25 s after the pause or the cut-off | 1 s, and 300 ms for a kill: met |
+| `quorum-loss` | 1631750894 | 17,044,727 | 4.7% | Six shards committed nothing for 31 s. All background actions committed, with p99 26 ms. New calls were normal 2.9 s after the return, and **all after 11.9 s** | 99.9%, 50 ms: met. Normal in 5 s: **missed** |
+| `rack-loss` | 2970416387 | 17,042,048 | 2.8% | All 47,885 players had their items back in 1.25 s; background p99 22 ms | 3 s, 100 ms: met |
+| `frozen-instance` | 3850144739 | 16,957,916 | 0.2% | None of 826 stale attempts committed; 9,774 items were back in 0.30 s | 1 s: met |
+| `market-crash` | 4047021387 | 18,837,998 | 0.2% | All 25,000 further sells/s committed, with p99 12 ms; worst window 14 ms; background p99 11 ms; settlement p99 55 ms | 50 ms, and 250 ms for settlement: met |
+| `cluster-restart`, 40 s | 3035762715 | 7,021,643 | 0.2% | Longest stall 5.0 s. New calls were normal 6.6 s after the restart, and all after 7.6 s | No loss: met |
+| `overload --rate 35000 --ledger-cpus 0-3 --bot-cpus 8-31`, 60 s | 105733109 | 6,938,373 | 0.3% | 59,600 of 105,000 offered actions/s committed, and 49,700 in the worst second. Memory stayed at 12.2 GB. The next three seconds had a p99 of 627, 39 and 14 ms | 80% of the maximum, bounded memory, normal in 5 s: met. The maximum of 35,000/s is an estimate |
+
+The frozen instance's players had 9,772 items just after its SIGSTOP. The other two probably came from actions in flight; the checker and the audit passed.
+
+**Upgrade.** Three nodes and the bots of `bf9cc8f` ran `market-crash --scale 0.05 --stored-scale 0 --rate 10000 --duration 100s` (seed 3261008069). All nodes got SIGKILL after 45 and 93 s,
+and started with `a3ac63c` each time. Both builds wrote checkpoints before their kill. The audit and `meridian verify --complete` passed, with 2,262,752 checked and none unanswered.
+`bf9cc8f` then exited with "manifest format version 2 is not the supported version 1", and `a3ac63c` passed both checks again on that data.
+
+## Tests changed since `98739f3`
+
+**No test, workload or check became weaker.** The workloads, bots, checker, simulator, planted bugs and stored fixtures are unchanged.
+
+- The three tests of the deferred queue moved to `queueing_test.go` with their assertions. The tests of varints and of the rate search were replaced by stricter ones.
+- `TestCheckpointWritesOnlyWhatChanged` expects one more row in the first checkpoint, the layout's version, and still none without a change.
+- `--find-max` still reports only a whole run within the unchanged limits, or a run with a violation. A probe only chooses the next rate, and a failed one can only lower the result.
+  Probes and steps that stop early have no checker, so a search verifies fewer runs than before. This is from reading the code and its tests.
+
+# The check of commit `5a09150`
+
 Commit `5a09150` was measured on one machine. Most other checks ran on its parent, `0defd00`, which differs only in tests, docs and a comment.
 The check was made from the docs, the CLI and the public API. Only the [review of changed tests](#review-of-changed-tests) read the implementation.
 **No run found a violation, left an outcome unknown after recovery, or lost a live instance's session. Three latency targets are missed, and the
@@ -196,7 +253,7 @@ A second cluster on the same machines had the faults of A and B under
 ### Open findings
 
 None was repeated on separate machines, so all four remain open there. On one machine, the first was reproduced and [fixed](sessions.md), and the
-final check lost no session and left no outcome unknown. The second remains: that page measures stalls of 18 to 19 s after a reboot of all nodes on few cores. The third has only a probable cause.
+later checks lost no session and left no outcome unknown. The second remains: that page measures stalls of 18 to 19 s after a reboot of all nodes on few cores. The third has only a probable cause.
 
 - **Sessions expire after an outage has ended.** In A, no shard had a majority from second 36 to 44. The cluster then committed
   1,400 to 16,000 actions/s for 14 s, and mass rejections, nearly all for a stale lease, began by second 55, one session timeout after the return. The bots do not
@@ -251,7 +308,7 @@ The first sum, over the whole run with 3 replicas, differed in 500 totals. The s
 The commands of the README (except `go test ./...`), and most of those in api.md, support.md, import.md, security.md, history.md,
 backup.md and deployment.md, ran with the binary outside the clone. There were two faults:
 
-- `meridian export` waited silently for 10 minutes after its cluster had ended. `a1f06d1` addresses that. In the final check, an export started against a stopped cluster failed after 30 s.
+- `meridian export` waited silently for 10 minutes after its cluster had ended. `a1f06d1` addresses that. In the check of `5a09150`, an export started against a stopped cluster failed after 30 s.
 - storage.md said that no background task verifies cold files, which the scrub does.
 
 ## Not checked

@@ -5,6 +5,7 @@ The two-round commit had lost unsynced writes only in the simulator. No separate
 
 **No run of that build found a violation. Three runs had shards stalled for 1 to 2.5 minutes after a total power loss, and two commands hung.**
 The scenarios were written from the docs and the CLI. The implementation was read only to remove the log's sync for the control, and to diagnose the stall.
+Neither the stall nor a hang of a command recurred in the [repeats after the fixes](#repeats-after-the-fixes), which found another bug.
 
 ## Method
 
@@ -77,6 +78,39 @@ Six fault-free runs of 30 s chose the rate before any fault run. None had a viol
 | 1,000, at `--scale 0.01` and 128 MiB | 3 of 2 processors | 419826 | 25 s; 844 commits/s | 19 of 48 refused |
 | 500 | 3 and 5 of 2 processors | 337301, 976492 | 1.9 and 2.1 s | 19 and 9 of 24 refused |
 | 200 | 3 of 1, 2 and 4 processors | 1, 2, 4 | 7.7, 4.4 and 2.0 s | All succeeded |
+
+## Repeats after the fixes
+
+In `8d77c3e`, a repeated Raft probe carries no entries and gRPC connections have a keepalive. `a3ac63c` fixes finding 5. Each row is one run, with the scenario,
+limits and seed of the first table. Every run had **0 violations, unknown outcomes and lost sessions**, and a passing audit. Eight or nine guests shared 16 cores.
+The longest stall includes the outages and boots, which can follow each other.
+
+| Commit | Faults | Seed | Checked | Unanswered | Longest stall, s | Result |
+|---|---|---|---|---|---|---|
+| `bf9cc8f` | Control: power loss of a node, and of all 2 s later | 765971 | 66,141 | 13,448 | 139 | Fails again: the stall |
+| `8d77c3e` | The same | 765971 | 85,668 | 0 | 28 | Pass |
+| | Power losses, 6 nodes | 484203 | 88,743 | 740 | 46 | Pass |
+| | Power losses, 5 replicas | 48839 | 89,353 | 492 | 59 | **Fail**: finding 5 |
+| | Old disk | 153325 | 81,313 | 117 | 23 | **Fail**: finding 5 |
+| | 5 power losses, 4 of them at checkpoints or segments | 570764 | 91,262 | 1,652 | 42 | Pass, with more unanswered actions than before |
+| | Slow disk and clock steps | 536636 | 73,147 | 0 | 29 | **Fail**: the slow disk kept its leaders |
+| | Destroyed node | 432066 | 58,527 | 3,235 | 88 | **Fail**: a guest did not boot. The audit took 3.2 s |
+| | Partitions | 880895 | 73,103 | 0 | 2.0 | Pass |
+| `a3ac63c` | Power loss of a node, and of all 2 s later | 765971 | 85,495 | 0 | 29 | Pass |
+| | Power losses, 5 replicas | 48839 | 89,808 | 0 | 48 | Pass |
+| | Old disk | 153325 | 81,399 | 0 | 19 | Pass |
+| | 4 power losses, 2 of them at checkpoints | 570764 | 63,674 | 15,319 | 134 | **Fail**: a guest did not boot |
+| | Empty disk and `confirm-disk` | 429275 | 73,120 | 0 | 16 | Pass |
+
+**Finding 5: queued streams starved unary calls.** While the backlog of an outage drained, 4 and 20 of 24 HTTP probes still got `OVERLOADED` after 10 s of retries.
+The gateway's new queues kept its usage at the limit, and a unary call cannot wait. Those calls now have a share of their own, and all 168 such probes succeeded.
+That is weak evidence by itself, because the machine was less busy: five simulator workers of low priority had shared it during runs of `8d77c3e`.
+`TestUnaryCallsHaveAShareWhileStreamsFillTheLimit` tests the rule.
+
+**Two of 241 boots hung** in the guest's kernel or init process, before the node was started. The cause is unknown, and neither run was repeated. The other replicas had rebooted too,
+so they waited for that node, as guarantees.md states, and the status advised `confirm-disk`. Three and six shards had no leader until the next power loss restarted the guest.
+
+**The slow disk was again not slow enough.** Its syncs took 102 to 164 ms, at most 2.7 times the median. All clock steps had load this time.
 
 ## Not checked
 
