@@ -77,3 +77,22 @@ The first version had no safety violation in 4,000 seeds, but 37 of them never b
 
 Three planted bugs (no suspect mark, no floor, no comparison with the recorded position) each fail
 `TestForgetfulReplicasElectNoLaggingLeader`.
+
+## Repeated probes
+
+In [power-loss.md](power-loss.md), shards with a leader and a majority committed nothing for minutes. Each had logged its barrier and three more entries, which first suggested
+a hung apply queue, and then an entry too large to send. Both were wrong. The stalled groups were exactly those whose leader had a longer log than its followers.
+
+The library repeats a probe, with up to 512 KiB of entries, for each heartbeat response. After a reboot those entries are read from the log, on one queue for the node.
+Once a read takes longer than a heartbeat interval, the copies accumulate, and every later append of those members waits behind them. The simulator charges nothing
+for bytes, so its seeds did not show it.
+
+| Option | |
+|---|---|
+| Never send entries in a probe | Not built: each new leader would need another round trip |
+| Repeat the entries only after some append response | Not built: stale responses arrive at the rate of heartbeats too |
+| **Send a repeated probe without entries** | A follower whose sync takes 1 s gets 1 copy instead of 40. A lost probe costs one more round trip |
+
+The same flood may explain the stalls of 24 and 73 s after power losses on separate machines. That was not tested.
+
+`meridian status` called the cluster available throughout, because every shard had a leader. It still does not report a leader that commits nothing.
