@@ -78,3 +78,17 @@ So [background-work.md](background-work.md) did not remove the cause. Slowing th
 
 Three more alternating runs of 120 s missed too, on a host that was slower than before: p99 96, 70 and 46 ms, with worst windows of 494, 245 and 161 ms. 29ca756 committed only
 203,000 to 232,000/s there. One verified run on the other guest passed, with a p99 of 27 ms and a worst window of 35 ms.
+
+## After queueing and paced write-back
+
+A probed run of 98739f3 slowed at second 43 again, with a log write of 30 to 40 ms in most periods of 100 ms, and without steal. The repeated second suggested a fixed cause. A rate limit and a
+full host cache were [tested and not confirmed](disk-sharing.md). A probed run of 004741e had no write above 22 ms. Its slow seconds had 2 to 9% of steal, and its fast ones none.
+
+8d77c3e, which also has the [gateway's queues](metastable-overload.md), then alternated with 98739f3. The older one ran without the checker.
+
+| Commit | Committed, thousands/s | p99, ms | Worst window, ms | CPU, µs |
+|---|---|---|---|---|
+| 98739f3 | 300; 289; 300 | 133; 8,159; 5,636 | 420; 11,928; 13,042 | 61; 59; 61 |
+| 8d77c3e | 300 | 47; 69; 125 | 126; 229; 251 | 58; 56; 56 |
+
+A slow second no longer grows into an overload. The limit is still missed, because a quarter of idle CPU does not absorb this host's slow periods.
