@@ -81,3 +81,12 @@ The ledger was short of CPU in these runs. A book whose own thread saturates on 
 - With a backlog of over 2.5 s, a refused call starts again at the queue's end, so the slowest 1% wait until the backlog is gone.
 - A multi-account read still stops a popular account for several rounds.
 - One bot process saturates near 75,000 actions/s, and sooner when most calls time out.
+
+## Two faults of the queue
+
+| Fault | How it showed | Change |
+|---|---|---|
+| Requests that all wait for one slow shard or archive filled the limit, and with no answer it never rose | `TestNoQueryWaitsForAnother` failed on two processors. It was first given eight (bc3f796), which hid the fault | A window without an answer admits a sixteenth more, and the test is restored (8d77c3e) |
+| Queued requests took every free slot, so unary calls were refused | `old3` and `power5` in [power-loss.md](power-loss.md) | Unary calls together may exceed the adaptive limit by a quarter (a3ac63c) |
+
+Neither change was timed by itself.
