@@ -4,7 +4,7 @@ import (
 	"time"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
-	"github.com/dovetailforge/meridian/internal/cpucache"
+	"github.com/dovetailforge/meridian/internal/base/memory/cpucache"
 )
 
 const (

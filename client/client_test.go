@@ -19,9 +19,9 @@ import (
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
-	"github.com/dovetailforge/meridian/internal/gateway"
-	"github.com/dovetailforge/meridian/internal/gateway/gatewaytest"
-	"github.com/dovetailforge/meridian/internal/routing"
+	"github.com/dovetailforge/meridian/internal/cluster/routing"
+	"github.com/dovetailforge/meridian/internal/server/gateway"
+	"github.com/dovetailforge/meridian/internal/server/gateway/gatewaytest"
 )
 
 const codeOK = meridianv1.Code_CODE_OK

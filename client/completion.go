@@ -7,7 +7,7 @@ import (
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/api/wire"
-	"github.com/dovetailforge/meridian/internal/cpucache"
+	"github.com/dovetailforge/meridian/internal/base/memory/cpucache"
 )
 
 // The field numbers that the client reads or writes without decoding a whole message.

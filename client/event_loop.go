@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/dovetailforge/meridian/api/wire"
-	"github.com/dovetailforge/meridian/internal/cpucache"
-	"github.com/dovetailforge/meridian/internal/eventloop"
+	"github.com/dovetailforge/meridian/internal/base/eventloop"
+	"github.com/dovetailforge/meridian/internal/base/memory/cpucache"
 )
 
 // EventLoop serves the connections of many clients from one goroutine. See Options.EventLoop.

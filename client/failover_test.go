@@ -7,7 +7,7 @@ import (
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
-	"github.com/dovetailforge/meridian/internal/gateway/gatewaytest"
+	"github.com/dovetailforge/meridian/internal/server/gateway/gatewaytest"
 )
 
 // The test asserts only a lower bound on a delay, so a slow machine cannot fail it.

@@ -13,7 +13,7 @@ import (
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/api/wire"
-	"github.com/dovetailforge/meridian/internal/eventloop"
+	"github.com/dovetailforge/meridian/internal/base/eventloop"
 )
 
 const (

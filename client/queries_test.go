@@ -8,8 +8,8 @@ import (
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
-	"github.com/dovetailforge/meridian/internal/gateway"
-	"github.com/dovetailforge/meridian/internal/gateway/gatewaytest"
+	"github.com/dovetailforge/meridian/internal/server/gateway"
+	"github.com/dovetailforge/meridian/internal/server/gateway/gatewaytest"
 )
 
 // failingFeed has the transactions with timestamps 1 to 5, and fails after sending each.

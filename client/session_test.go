@@ -6,9 +6,9 @@ import (
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
-	"github.com/dovetailforge/meridian/internal/command"
-	"github.com/dovetailforge/meridian/internal/gateway/gatewaytest"
-	"github.com/dovetailforge/meridian/internal/routing"
+	"github.com/dovetailforge/meridian/internal/cluster/routing"
+	"github.com/dovetailforge/meridian/internal/ledger/command"
+	"github.com/dovetailforge/meridian/internal/server/gateway/gatewaytest"
 )
 
 func openSession(t *testing.T, cluster *gatewaytest.Cluster, options client.SessionOptions) *client.Session {

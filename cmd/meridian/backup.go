@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	pb "github.com/dovetailforge/meridian/api/meridian/v1"
-	"github.com/dovetailforge/meridian/internal/backup"
+	"github.com/dovetailforge/meridian/internal/server/backup"
 )
 
 func newBackupCommand() *cobra.Command {

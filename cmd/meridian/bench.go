@@ -10,17 +10,17 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/dovetailforge/meridian/internal/bench"
-	"github.com/dovetailforge/meridian/internal/clusterdir"
-	"github.com/dovetailforge/meridian/internal/workload"
+	"github.com/dovetailforge/meridian/internal/admin/clusterdir"
+	"github.com/dovetailforge/meridian/internal/bench/runner"
+	"github.com/dovetailforge/meridian/internal/bench/workload"
 )
 
 // defaultClockError is the assumed difference between the clocks of several workers.
 const defaultClockError = 100 * time.Millisecond
 
 type benchFlags struct {
-	options                  bench.Options
-	remote                   bench.Remote
+	options                  runner.Options
+	remote                   runner.Remote
 	rate, scale, storedScale float64
 	duration                 time.Duration
 	nodeCount, shardCount    int
@@ -83,14 +83,14 @@ func (f *benchFlags) run(command *cobra.Command, name string) (err error) {
 	var errs [4]error
 	options.Workload, errs[0] = f.loadWorkload(command, name)
 	options.Remote, errs[1] = f.findRemote(command)
-	options.LedgerCPUs, errs[2] = bench.ParseCPUList(f.ledgerCPUs)
-	options.BotCPUs, errs[3] = bench.ParseCPUList(f.botCPUs)
+	options.LedgerCPUs, errs[2] = runner.ParseCPUList(f.ledgerCPUs)
+	options.BotCPUs, errs[3] = runner.ParseCPUList(f.botCPUs)
 	if err := errors.Join(errs[:]...); err != nil {
 		return err
 	}
-	runBenchmark := bench.Run
+	runBenchmark := runner.Run
 	if f.findMax {
-		runBenchmark = bench.FindMax
+		runBenchmark = runner.FindMax
 	}
 	report, err := runBenchmark(command.Context(), options)
 	if err != nil {
@@ -132,7 +132,7 @@ func (f *benchFlags) loadWorkload(command *cobra.Command, name string) (*workloa
 }
 
 // findRemote returns nil if the flags ask for a local cluster.
-func (f *benchFlags) findRemote(command *cobra.Command) (_ *bench.Remote, err error) {
+func (f *benchFlags) findRemote(command *cobra.Command) (_ *runner.Remote, err error) {
 	remote, isSet := &f.remote, command.Flags().Changed
 	if len(remote.Addresses) == 0 && remote.ClusterDirectory == "" {
 		for _, name := range []string{"skip-import", "worker-index", "worker-count", "coordinator", "clock-error"} {

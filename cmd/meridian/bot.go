@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/dovetailforge/meridian/internal/bot"
-	"github.com/dovetailforge/meridian/internal/hugepage"
+	"github.com/dovetailforge/meridian/internal/base/memory/hugepage"
+	"github.com/dovetailforge/meridian/internal/bench/bot"
 )
 
 const (

@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/dovetailforge/meridian/internal/clusterdir"
-	"github.com/dovetailforge/meridian/internal/console"
+	"github.com/dovetailforge/meridian/internal/admin/clusterdir"
+	"github.com/dovetailforge/meridian/internal/server/console"
 )
 
 func newConsoleCommand() *cobra.Command {

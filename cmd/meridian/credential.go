@@ -13,7 +13,7 @@ import (
 	"google.golang.org/grpc"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
-	"github.com/dovetailforge/meridian/internal/auth"
+	"github.com/dovetailforge/meridian/internal/server/auth"
 )
 
 // maxCredentialLifetime keeps the expiry time within the range of Unix nanoseconds.

@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/dovetailforge/meridian/internal/bench"
-	"github.com/dovetailforge/meridian/internal/workload"
+	"github.com/dovetailforge/meridian/internal/bench/runner"
+	"github.com/dovetailforge/meridian/internal/bench/workload"
 )
 
 func newDemoCommand() *cobra.Command {
@@ -21,7 +21,7 @@ func newDemoCommand() *cobra.Command {
 				return err
 			}
 			output := command.OutOrStdout()
-			report, err := bench.Run(command.Context(), bench.Options{
+			report, err := runner.Run(command.Context(), runner.Options{
 				Workload: demo, Seed: uint64(rand.Uint32()), Log: output,
 				OnClusterStart: func(directory string) { printConsoleLink(output, directory) },
 			})

@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/dovetailforge/meridian/internal/localcluster"
+	"github.com/dovetailforge/meridian/internal/admin/localcluster"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	pb "github.com/dovetailforge/meridian/api/meridian/v1"
-	"github.com/dovetailforge/meridian/internal/export"
+	"github.com/dovetailforge/meridian/internal/admin/export"
 )
 
 func newExportCommand() *cobra.Command {

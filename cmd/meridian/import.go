@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
-	"github.com/dovetailforge/meridian/internal/importer"
+	"github.com/dovetailforge/meridian/internal/admin/importer"
 )
 
 type importFlags struct {

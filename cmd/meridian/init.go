@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/dovetailforge/meridian/internal/clusterdir"
-	"github.com/dovetailforge/meridian/internal/node"
+	"github.com/dovetailforge/meridian/internal/admin/clusterdir"
+	"github.com/dovetailforge/meridian/internal/server/node"
 )
 
 const defaultJoinTokenLifetime = 24 * time.Hour

@@ -11,11 +11,11 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"github.com/dovetailforge/meridian/internal/auth"
-	"github.com/dovetailforge/meridian/internal/clusterdir"
-	"github.com/dovetailforge/meridian/internal/node"
-	"github.com/dovetailforge/meridian/internal/scrub"
-	"github.com/dovetailforge/meridian/internal/topology"
+	"github.com/dovetailforge/meridian/internal/admin/clusterdir"
+	"github.com/dovetailforge/meridian/internal/cluster/topology"
+	"github.com/dovetailforge/meridian/internal/server/auth"
+	"github.com/dovetailforge/meridian/internal/server/node"
+	"github.com/dovetailforge/meridian/internal/storage/scrub"
 )
 
 func newNodeCommand() *cobra.Command {

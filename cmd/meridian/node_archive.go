@@ -6,8 +6,8 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"github.com/dovetailforge/meridian/internal/archive"
-	"github.com/dovetailforge/meridian/internal/history"
+	"github.com/dovetailforge/meridian/internal/storage/archive"
+	"github.com/dovetailforge/meridian/internal/storage/history"
 )
 
 func addArchiveFlags(command *cobra.Command, config *archive.Config) {

@@ -8,8 +8,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/dovetailforge/meridian/client"
-	"github.com/dovetailforge/meridian/internal/backup"
-	"github.com/dovetailforge/meridian/internal/node"
+	"github.com/dovetailforge/meridian/internal/server/backup"
+	"github.com/dovetailforge/meridian/internal/server/node"
 )
 
 func newRestoreCommand() *cobra.Command {

@@ -12,7 +12,7 @@ import (
 	grpcstatus "google.golang.org/grpc/status"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
-	"github.com/dovetailforge/meridian/internal/topology"
+	"github.com/dovetailforge/meridian/internal/cluster/topology"
 )
 
 const splitRetryDelay = time.Second

@@ -10,8 +10,8 @@ import (
 	"testing"
 
 	"github.com/dovetailforge/meridian/client"
-	"github.com/dovetailforge/meridian/internal/localcluster"
-	"github.com/dovetailforge/meridian/internal/localcluster/clustertest"
+	"github.com/dovetailforge/meridian/internal/admin/localcluster"
+	"github.com/dovetailforge/meridian/internal/admin/localcluster/clustertest"
 )
 
 func TestMain(m *testing.M) { clustertest.Main(m) }

@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/dovetailforge/meridian/internal/checker"
+	"github.com/dovetailforge/meridian/internal/verify/checker"
 )
 
 func newVerifyCommand() *cobra.Command {

@@ -11,8 +11,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/dovetailforge/meridian/internal/simulator/batch"
-	"github.com/dovetailforge/meridian/internal/simulator/mutation"
+	"github.com/dovetailforge/meridian/internal/verify/simulator/batch"
+	"github.com/dovetailforge/meridian/internal/verify/simulator/mutation"
 )
 
 const maxViolationRunes = 200
@@ -60,7 +60,7 @@ func selectMutations(names []string) ([]mutation.Mutation, error) {
 	for _, name := range names {
 		index := slices.IndexFunc(all, func(candidate mutation.Mutation) bool { return candidate.Name == name })
 		if index < 0 {
-			return nil, fmt.Errorf("no mutation is named %q; see internal/simulator/mutation/mutations.yaml", name)
+			return nil, fmt.Errorf("no mutation is named %q; see internal/verify/simulator/mutation/mutations.yaml", name)
 		}
 		selected = append(selected, all[index])
 	}

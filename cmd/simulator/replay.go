@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/dovetailforge/meridian/internal/simulator"
+	"github.com/dovetailforge/meridian/internal/verify/simulator"
 )
 
 func newReplayCommand() *cobra.Command {

@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/dovetailforge/meridian/internal/simulator/batch"
+	"github.com/dovetailforge/meridian/internal/verify/simulator/batch"
 )
 
 func newRunCommand() *cobra.Command {

@@ -4,8 +4,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/dovetailforge/meridian/internal/localcluster"
-	"github.com/dovetailforge/meridian/internal/localcluster/clustertest"
+	"github.com/dovetailforge/meridian/internal/admin/localcluster"
+	"github.com/dovetailforge/meridian/internal/admin/localcluster/clustertest"
 )
 
 func TestMain(m *testing.M) { clustertest.Main(m) }

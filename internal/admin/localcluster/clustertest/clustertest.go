@@ -1,0 +1,89 @@
+// Package clustertest starts local clusters for tests.
+package clustertest
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"sync"
+	"testing"
+
+	"github.com/dovetailforge/meridian/internal/admin/localcluster"
+)
+
+const (
+	logTailBytes = 6000
+	// binaryVariable names an executable to use instead of building one, such as that of another commit.
+	binaryVariable = "MERIDIAN_TEST_BINARY"
+)
+
+var (
+	binaryDirectory string
+	buildBinaryOnce = sync.OnceValues(buildBinary)
+)
+
+// Main runs the tests of a package that uses this one, and removes the binary. Call it from TestMain.
+func Main(m *testing.M) {
+	var err error
+	if binaryDirectory, err = os.MkdirTemp("", "meridian-binary-"); err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		os.Exit(1)
+	}
+	code := m.Run()
+	os.RemoveAll(binaryDirectory)
+	os.Exit(code)
+}
+
+// GetBinary returns the path of the meridian executable, which it builds on the first call.
+func GetBinary(t testing.TB) string {
+	t.Helper()
+	if binaryDirectory == "" {
+		t.Fatal("TestMain must call clustertest.Main")
+	}
+	path, err := buildBinaryOnce()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return path
+}
+
+func buildBinary() (string, error) {
+	if path := os.Getenv(binaryVariable); path != "" {
+		return filepath.Abs(path)
+	}
+	path := filepath.Join(binaryDirectory, "meridian")
+	output, err := exec.Command("go", "build", "-o", path, "github.com/dovetailforge/meridian/cmd/meridian").CombinedOutput()
+	if err != nil {
+		return "", fmt.Errorf("build the meridian binary: %w: %s", err, output)
+	}
+	return path, nil
+}
+
+// Start starts a cluster, by default in a temporary directory, and stops it when the test ends.
+func Start(t testing.TB, options localcluster.Options) *localcluster.Cluster {
+	t.Helper()
+	options.Binary = GetBinary(t)
+	if options.Directory == "" {
+		options.Directory = t.TempDir()
+	}
+	cluster, err := localcluster.Start(t.Context(), options)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		if err := cluster.Stop(); err != nil {
+			t.Error(err)
+		}
+		for _, node := range cluster.Nodes() {
+			if t.Failed() {
+				log, _ := os.ReadFile(node.LogPath)
+				t.Logf("end of %s:\n%s", node.LogPath, log[max(0, len(log)-logTailBytes):])
+			}
+			if err := node.DeletePosition(); err != nil {
+				t.Error(err)
+			}
+		}
+	})
+	return cluster
+}

@@ -1,0 +1,310 @@
+package localcluster
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/admin/clusterdir"
+	"github.com/dovetailforge/meridian/internal/cluster/replica"
+)
+
+const (
+	stopTimeout  = 30 * time.Second
+	logTailBytes = 4000
+)
+
+// Node is one `meridian node` process and its data directory. Its methods are safe for concurrent use.
+type Node struct {
+	Name           string
+	Machine        string
+	Rack           string
+	ClientAddress  string
+	ProfileAddress string
+	DataDirectory  string
+	LogPath        string
+
+	cluster     *Cluster
+	peerAddress string
+	proxy       *proxy
+
+	mutex    sync.Mutex
+	process  *process
+	paused   bool
+	isolated bool
+}
+
+// process is one run of a node.
+type process struct {
+	handle *os.Process
+	exited chan struct{}
+	// exitError is valid once exited is closed.
+	exitError error
+	// signalled is set if Kill or Stop caused the exit. Node.mutex guards it.
+	signalled bool
+}
+
+func (p *process) isRunning() bool {
+	if p == nil {
+		return false
+	}
+	select {
+	case <-p.exited:
+		return false
+	default:
+		return true
+	}
+}
+
+func newNode(cluster *Cluster, layout nodeLayout) (node *Node, err error) {
+	directory := filepath.Join(cluster.options.Directory, layout.Name)
+	node = &Node{
+		Name: layout.Name, Machine: cmp.Or(layout.Machine, layout.Name), Rack: layout.Rack,
+		ClientAddress: layout.ClientAddress, ProfileAddress: layout.ProfileAddress,
+		DataDirectory: directory, LogPath: directory + ".log", cluster: cluster, peerAddress: layout.PeerAddress,
+	}
+	if cluster.options.EnableProxies {
+		node.proxy, err = startProxy(layout.ProxyAddress, layout.PeerAddress)
+	}
+	return node, err
+}
+
+// Restart starts the process of a node that is not running. It does not wait until the node serves.
+func (n *Node) Restart() error {
+	command := exec.Command(n.cluster.options.Binary, n.buildArguments()...)
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if n.process.isRunning() {
+		return fmt.Errorf("%s is already running with PID %d", n.Name, n.process.handle.Pid)
+	}
+	log, err := os.OpenFile(n.LogPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	command.Stdout, command.Stderr = log, log
+	command.Env = n.cluster.options.buildNodeEnvironment()
+	started := &process{exited: make(chan struct{})}
+	err = StartProcess(command, n.cluster.options.CPUs, func(exitError error) {
+		started.exitError = exitError
+		close(started.exited)
+	})
+	if err != nil {
+		return fmt.Errorf("start %s: %w", n.Name, err)
+	}
+	started.handle = command.Process
+	n.process, n.paused = started, false
+	return nil
+}
+
+// buildNodeEnvironment returns the environment of a node's process. Nodes that share CPUs each get a
+// GOMAXPROCS of 1.25 times their share, so that one node's collector cannot occupy every CPU and a busier
+// node can still use idle ones (journal/performance.md). An inherited or configured value takes precedence.
+func (o *Options) buildNodeEnvironment() []string {
+	var defaults []string
+	if cpuCount := len(o.CPUs); cpuCount > 0 && o.NodeCount > 1 {
+		processorCount := math.Ceil(1.25 * float64(cpuCount) / float64(o.NodeCount))
+		defaults = []string{fmt.Sprintf("GOMAXPROCS=%.0f", processorCount)}
+	}
+	return slices.Concat(defaults, os.Environ(), o.NodeEnvironment)
+}
+
+func (n *Node) buildArguments() []string {
+	options := &n.cluster.options
+	arguments := []string{
+		"node", "--data-dir", n.DataDirectory, "--listen", n.ClientAddress, "--peer-listen", n.peerAddress,
+		"--machine", n.Machine, "--rack", n.Rack,
+		"--join", strings.Join(n.cluster.Addresses(), ","), "--join-token", clusterdir.GetJoinTokenPath(options.Directory),
+	}
+	if n.proxy != nil {
+		arguments = append(arguments, "--peer-advertise", n.proxy.listener.Addr().String())
+	}
+	if options.EnableProfiling {
+		arguments = append(arguments, "--pprof-listen", n.ProfileAddress)
+	}
+	return append(arguments, options.NodeArguments...)
+}
+
+// PID returns the ID of the node's process, or 0 if it is not running.
+func (n *Node) PID() int {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if !n.process.isRunning() {
+		return 0
+	}
+	return n.process.handle.Pid
+}
+
+// Pause sends SIGSTOP.
+func (n *Node) Pause() error { return n.setPaused(true, syscall.SIGSTOP) }
+
+// Resume sends SIGCONT.
+func (n *Node) Resume() error { return n.setPaused(false, syscall.SIGCONT) }
+
+func (n *Node) setPaused(paused bool, signal syscall.Signal) error {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if !n.process.isRunning() {
+		return fmt.Errorf("%s is not running", n.Name)
+	}
+	n.paused = paused
+	return n.process.handle.Signal(signal)
+}
+
+// Kill sends SIGKILL and waits for the exit. It does nothing if the node is not running.
+func (n *Node) Kill() error {
+	if ending := n.signalExit(syscall.SIGKILL); ending != nil {
+		<-ending.exited
+	}
+	return nil
+}
+
+// Stop sends SIGTERM and waits for the exit. It returns an error unless the node exits cleanly.
+func (n *Node) Stop() error {
+	ending := n.signalExit(syscall.SIGTERM, syscall.SIGCONT)
+	if ending == nil {
+		return n.checkProcess()
+	}
+	select {
+	case <-ending.exited:
+		var exitError *exec.ExitError
+		// A process that has not installed its signal handler yet is ended by the signal itself.
+		if ending.exitError == nil || errors.As(ending.exitError, &exitError) && exitError.Sys().(syscall.WaitStatus).Signal() == syscall.SIGTERM {
+			return nil
+		}
+		return n.describeExit(ending.exitError)
+	case <-time.After(stopTimeout):
+		// SIGQUIT writes the stacks of all goroutines to the log.
+		n.signalExit(syscall.SIGQUIT)
+		<-ending.exited
+		return fmt.Errorf("%s did not exit within %v of SIGTERM; see %s", n.Name, stopTimeout, n.LogPath)
+	}
+}
+
+// signalExit sends signals to the running process and returns it, or returns nil if there is none.
+func (n *Node) signalExit(signals ...syscall.Signal) *process {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if !n.process.isRunning() {
+		return nil
+	}
+	n.process.signalled = true
+	for _, signal := range signals {
+		// Signal fails only if the process has just exited.
+		_ = n.process.handle.Signal(signal)
+	}
+	return n.process
+}
+
+// Wipe deletes the data directory of a node that is not running. After Restart, the node joins
+// under a new node ID.
+func (n *Node) Wipe() error {
+	if err := n.DeletePosition(); err != nil {
+		return err
+	}
+	return os.RemoveAll(n.DataDirectory)
+}
+
+// DeletePosition deletes, as a reboot does, the log position that a stopped node keeps in shared memory.
+func (n *Node) DeletePosition() error {
+	if pid := n.PID(); pid != 0 {
+		return fmt.Errorf("%s is running with PID %d", n.Name, pid)
+	}
+	path, err := replica.SharedPositionPath(n.DataDirectory)
+	if err == nil {
+		err = os.Remove(path)
+	}
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	return err
+}
+
+// Isolate silently stops all traffic between this node and the others. Clients still reach it.
+// It needs Options.EnableProxies.
+func (n *Node) Isolate() error { return n.setIsolated(true) }
+
+// Reconnect ends the isolation.
+func (n *Node) Reconnect() error { return n.setIsolated(false) }
+
+func (n *Node) setIsolated(isolated bool) error {
+	if n.proxy == nil {
+		return fmt.Errorf("cannot isolate %s: Options.EnableProxies is false", n.Name)
+	}
+	n.mutex.Lock()
+	n.isolated = isolated
+	n.mutex.Unlock()
+	for _, node := range n.cluster.Nodes() {
+		node.proxy.setBlocked(n.proxy.listener.Addr().String(), isolated)
+	}
+	return nil
+}
+
+func (n *Node) isReachable() bool {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.process.isRunning() && !n.paused && !n.isolated
+}
+
+// GetStatus returns the cluster's status as this node reports it.
+func (n *Node) GetStatus(ctx context.Context) (*meridianv1.ClusterStatus, error) {
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	credentials, err := n.cluster.LoadCredentials("reader")
+	if err != nil {
+		return nil, err
+	}
+	connection, err := credentials.DialGRPC(n.ClientAddress)
+	if err != nil {
+		return nil, err
+	}
+	defer connection.Close()
+	return meridianv1.NewClusterClient(connection).GetStatus(ctx, &meridianv1.GetStatusRequest{})
+}
+
+func (n *Node) waitUntilJoined(ctx context.Context) error {
+	for {
+		if _, err := os.Stat(filepath.Join(n.DataDirectory, clusterdir.IdentityFileName)); err == nil {
+			return nil
+		}
+		if err := n.cluster.CheckProcesses(); err != nil {
+			return err
+		}
+		if err := ctx.Err(); err != nil {
+			return fmt.Errorf("wait for %s to join: %w; see %s", n.Name, err, n.LogPath)
+		}
+		time.Sleep(joinPollInterval)
+	}
+}
+
+func (n *Node) checkProcess() error {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if n.process == nil || n.process.isRunning() || n.process.signalled {
+		return nil
+	}
+	return n.describeExit(n.process.exitError)
+}
+
+func (n *Node) describeExit(exitError error) error {
+	if exitError == nil {
+		exitError = errors.New("exit status 0")
+	}
+	log, readError := os.ReadFile(n.LogPath)
+	tail := string(log[max(0, len(log)-logTailBytes):])
+	if start := strings.LastIndex(string(log), "\npanic: "); start >= 0 {
+		tail = string(log[start+1 : min(len(log), start+logTailBytes)])
+	}
+	return errors.Join(fmt.Errorf("%s exited: %w; from %s:\n%s", n.Name, exitError, n.LogPath, strings.TrimSpace(tail)), readError)
+}

@@ -1,0 +1,222 @@
+// Package eventloop serves many TLS connections of the framed protocol from one goroutine. It requires Linux.
+package eventloop
+
+import (
+	"math"
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/dovetailforge/meridian/internal/base/memory/cpucache"
+)
+
+const (
+	// A loop on which minPollingConnectionCount connections had input within activityWindow polls on its timer.
+	minPollingConnectionCount = 32
+	activityWindow            = 100 * time.Millisecond
+
+	// A cycle reads at most maxReadBytes from each of at most maxEventCount connections.
+	maxEventCount = 128
+	maxReadBytes  = 64 << 10
+
+	never = time.Duration(math.MaxInt64)
+)
+
+// Loop runs the handlers of its connections on one goroutine, in cycles: posted tasks, one read from each
+// socket that has input, and the writes that are due.
+//
+// With few active connections, a cycle starts as soon as there is work. With many, waking a thread for each
+// message costs more than the message, so cycles start on a timer and nothing else wakes the loop. The choice
+// counts connections and not messages, so that a few callers who wait for each response are never slowed.
+type Loop struct {
+	poller       *poller
+	pollInterval time.Duration
+	afterReads   func()
+	startTime    time.Time
+
+	mutex           sync.Mutex
+	tasks           []func()
+	requestedWrites []scheduledWrite
+	// wakeTime is when a loop that is waiting for work starts its next cycle anyway. Otherwise it is 0.
+	wakeTime time.Duration
+	isClosed bool
+
+	// The remaining fields belong to the loop's goroutine. connections is indexed by descriptor.
+	connections []*Connection
+	writes      []scheduledWrite
+	events      []event
+	activity    activityCounter
+	readBuffer  [maxReadBytes]byte
+}
+
+type event struct {
+	descriptor                       int
+	isReadable, isWritable, isFailed bool
+}
+
+// scheduledWrite is obsolete unless dueTime equals connection.writeTime.
+type scheduledWrite struct {
+	connection *Connection
+	dueTime    time.Duration
+}
+
+// activityCounter counts the distinct connections that had input in the current and the previous window.
+type activityCounter struct {
+	windowEnd                   time.Duration
+	currentCount, previousCount int
+}
+
+func (a *activityCounter) advanceWindow(now time.Duration) {
+	if now >= a.windowEnd {
+		*a = activityCounter{windowEnd: now + activityWindow, previousCount: a.currentCount}
+	}
+}
+
+func (a *activityCounter) recordInput(c *Connection) {
+	if c.activityWindowEnd != a.windowEnd {
+		c.activityWindowEnd = a.windowEnd
+		a.currentCount++
+	}
+}
+
+// New starts a loop whose timer has pollInterval. It calls afterReads, unless that is nil, after the reads
+// of each cycle. On a system other than Linux it returns errors.ErrUnsupported.
+func New(pollInterval time.Duration, afterReads func()) (*Loop, error) {
+	poller, err := newPoller()
+	if err != nil {
+		return nil, err
+	}
+	l := &Loop{poller: poller, pollInterval: pollInterval, afterReads: afterReads, startTime: time.Now()}
+	go l.runCycles()
+	return l, nil
+}
+
+// Close makes the loop close its connections and end. It does not wait for that.
+func (l *Loop) Close() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.isClosed = true
+	l.wakeBy(0)
+}
+
+// postTask runs task in the next cycle. It returns false, and drops task, if the loop is closed.
+func (l *Loop) postTask(task func()) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if !l.isClosed {
+		l.tasks = append(l.tasks, task)
+		l.wakeBy(0)
+	}
+	return !l.isClosed
+}
+
+func (l *Loop) requestWrite(write scheduledWrite) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if !l.isClosed {
+		l.requestedWrites = append(l.requestedWrites, write)
+		l.wakeBy(write.dueTime)
+	}
+}
+
+// wakeBy wakes a loop that would otherwise wait beyond dueTime. The caller holds mutex.
+func (l *Loop) wakeBy(dueTime time.Duration) {
+	if dueTime < l.wakeTime {
+		l.wakeTime = 0
+		l.poller.setDeadline(l.startTime)
+	}
+}
+
+func (l *Loop) getElapsedTime() time.Duration { return time.Since(l.startTime) }
+
+func (l *Loop) runCycles() {
+	for l.runTasks() {
+		cycleStartTime := l.getElapsedTime()
+		l.activity.advanceWindow(cycleStartTime)
+		l.handleEvents()
+		nextWriteTime := l.runDueWrites()
+		switch {
+		case len(l.events) == maxEventCount:
+			runtime.Gosched()
+		case max(l.activity.currentCount, l.activity.previousCount) >= minPollingConnectionCount:
+			time.Sleep(max(time.Microsecond, cycleStartTime+l.pollInterval-l.getElapsedTime()))
+		default:
+			l.waitForWork(nextWriteTime)
+		}
+	}
+	for _, c := range l.connections {
+		if c != nil {
+			c.closeNow()
+		}
+	}
+	_ = l.poller.close()
+}
+
+// runTasks returns false if the loop is closed.
+func (l *Loop) runTasks() bool {
+	l.mutex.Lock()
+	tasks, isClosed := l.tasks, l.isClosed
+	l.tasks, l.wakeTime = nil, 0
+	l.mutex.Unlock()
+	for _, task := range tasks {
+		task()
+	}
+	return !isClosed
+}
+
+func (l *Loop) handleEvents() {
+	l.events = l.poller.appendEvents(l.events[:0])
+	for _, ready := range l.events {
+		cpucache.Prefetch(l.connections[ready.descriptor])
+	}
+	for _, ready := range l.events {
+		l.connections[ready.descriptor].prefetchState()
+		l.connections[ready.descriptor].handleEvent(ready)
+	}
+	if l.afterReads != nil {
+		l.afterReads()
+	}
+}
+
+// runDueWrites returns the time of the earliest write that remains.
+func (l *Loop) runDueWrites() time.Duration {
+	l.mutex.Lock()
+	l.writes = append(l.writes, l.requestedWrites...)
+	clear(l.requestedWrites)
+	l.requestedWrites = l.requestedWrites[:0]
+	l.mutex.Unlock()
+	now, nextTime, remaining := l.getElapsedTime(), never, l.writes[:0]
+	for _, write := range l.writes {
+		if write.dueTime <= now {
+			cpucache.Prefetch(write.connection)
+		}
+	}
+	for _, write := range l.writes {
+		if write.dueTime > now {
+			remaining, nextTime = append(remaining, write), min(nextTime, write.dueTime)
+		} else if write.connection.writeTime.CompareAndSwap(int64(write.dueTime), int64(never)) {
+			write.connection.prefetchState()
+			write.connection.runWriteHandler()
+		}
+	}
+	clear(l.writes[len(remaining):])
+	l.writes = remaining
+	return nextTime
+}
+
+func (l *Loop) waitForWork(nextWriteTime time.Duration) {
+	var deadline time.Time
+	if nextWriteTime != never {
+		deadline = l.startTime.Add(nextWriteTime)
+	}
+	l.mutex.Lock()
+	hasWork := len(l.tasks) > 0 || len(l.requestedWrites) > 0 || l.isClosed
+	if !hasWork {
+		l.wakeTime = nextWriteTime
+		l.poller.setDeadline(deadline)
+	}
+	l.mutex.Unlock()
+	if hasWork || !l.poller.waitUntilReady() {
+		runtime.Gosched() // The goroutines that the handlers woke may have no other processor.
+	}
+}

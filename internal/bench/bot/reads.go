@@ -1,0 +1,58 @@
+package bot
+
+import (
+	"cmp"
+
+	"github.com/dovetailforge/meridian/internal/bench/workload"
+)
+
+func (h *host) sendRead(source *hostStream, kind workload.Kind) {
+	if kind == workload.ReadTradeParties {
+		h.dueTradeReadCount++
+		return
+	}
+	if h.refuseIfBlocked(source, kind) {
+		return
+	}
+	subject := source.roster.draw(h.random)
+	if kind == workload.ReadItem && h.lastMovedItemID == 0 {
+		kind = workload.ReadInventoryPage // No trade has committed yet.
+	}
+	c, builder, parameters := h.newCall(kind, subject.account), h.builder, &h.world.Reads
+	builder.beginRead()
+	switch kind {
+	case workload.ReadWallet:
+		c.Actor = cmp.Or(source.hotAccount, c.Actor)
+		builder.addAccountQuery(c.Actor).Wallets = true
+	case workload.ReadBookDepth:
+		c.Actor, c.Commodity = 0, cmp.Or(source.hotCommodity, h.world.DrawCommodity(h.random))
+		builder.setBookQuery(c.Commodity, parameters.BookDepth)
+	case workload.ReadInventoryPage:
+		builder.addAccountQuery(c.Actor).ItemLimit = parameters.InventoryPageSize
+	case workload.ReadOpenOrders:
+		builder.setOrderQuery(c.Actor)
+	case workload.ReadHistoryPage:
+		builder.setHistoryQuery(c.Actor, parameters.HistoryPageSize)
+	default:
+		c.Actor = 0
+		builder.setItemQuery(h.lastMovedItemID)
+	}
+	c.submit()
+}
+
+// sendDueTradeRead reads both parties of the trade that was just submitted, if such a read is due.
+// The read travels in the same batch as the trade, so the trade is in flight.
+func (h *host) sendDueTradeRead(seller, buyer *player, itemID uint64) {
+	if h.dueTradeReadCount == 0 {
+		return
+	}
+	h.dueTradeReadCount--
+	c := h.newCall(workload.ReadTradeParties, seller.account)
+	c.OtherAccount = buyer.account
+	h.builder.beginRead()
+	for _, account := range [...]uint64{seller.account, buyer.account} {
+		query := h.builder.addAccountQuery(account)
+		query.Wallets, query.ItemIds = true, append(query.ItemIds, itemID)
+	}
+	c.submit()
+}

@@ -1,0 +1,221 @@
+package bot
+
+import (
+	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/bench/workload"
+)
+
+// requestBuilder builds one request at a time without allocating. The SDK encodes a request before
+// Submit returns, so all its messages can be used again for the next.
+type requestBuilder struct {
+	request     pb.Request
+	action      pb.Action
+	transaction pb.Transaction
+	leases      [2]pb.Lease
+	// operations holds a preallocated message of each type for each operation index.
+	operations []*operationMessages
+	attributes []byte
+
+	checkout     pb.Checkout
+	placeOrder   pb.PlaceOrder
+	cancelOrders pb.CancelOrders
+	read         pb.Read
+	accounts     [2]pb.AccountQuery
+	book         pb.BookQuery
+
+	actionBody      pb.Request_Action
+	readBody        pb.Request_Read
+	ordersBody      pb.Request_ListOrders
+	historyBody     pb.Request_ListHistory
+	itemBody        pb.Request_GetItem
+	transactionBody pb.Action_Transaction
+	checkoutBody    pb.Action_Checkout
+	releaseBody     pb.Action_Return
+	placeOrderBody  pb.Action_PlaceOrder
+	cancelBody      pb.Action_CancelOrders
+}
+
+type operationMessages struct {
+	operation pb.Operation
+	mintItem  pb.Operation_MintItem
+	burnItem  pb.Operation_BurnItem
+	moveItem  pb.Operation_MoveItem
+	splitItem pb.Operation_SplitItem
+	merge     pb.Operation_MergeItems
+	mintMoney pb.Operation_MintMoney
+	burnMoney pb.Operation_BurnMoney
+	pay       pb.Operation_Pay
+	setClaim  pb.Operation_SetClaim
+}
+
+func newRequestBuilder() *requestBuilder {
+	b := &requestBuilder{}
+	b.actionBody.Action, b.readBody.Read = &b.action, &b.read
+	b.transactionBody.Transaction, b.checkoutBody.Checkout = &b.transaction, &b.checkout
+	b.placeOrderBody.PlaceOrder, b.cancelBody.CancelOrders = &b.placeOrder, &b.cancelOrders
+	b.releaseBody.Return = &pb.Return{Release: true}
+	b.ordersBody.ListOrders, b.historyBody.ListHistory, b.itemBody.GetItem = &pb.ListOrders{}, &pb.ListHistory{}, &pb.GetItem{}
+	return b
+}
+
+// beginAction starts an action that names no lease. session is nil for a service client.
+func (b *requestBuilder) beginAction(session *pb.Session, actor uint64) {
+	b.request.Body = &b.actionBody
+	b.action.Actor, b.action.Session = actor, session
+	b.action.RequestId, b.action.Leases = b.action.RequestId[:0], b.action.Leases[:0]
+}
+
+// addLease names the lease of holder, if it has one.
+func (b *requestBuilder) addLease(holder *player) {
+	if holder.epoch != 0 {
+		lease := &b.leases[len(b.action.Leases)]
+		lease.Account, lease.Epoch = holder.account, holder.epoch
+		b.action.Leases = append(b.action.Leases, lease)
+	}
+}
+
+// beginTransaction makes the action an empty transaction, with kind as its kind and reason.
+func (b *requestBuilder) beginTransaction(kind workload.Kind) {
+	b.action.Body = &b.transactionBody
+	transaction := &b.transaction
+	transaction.Kind, transaction.Reason = kind.String(), uint32(kind)
+	transaction.Operations, transaction.Preconditions = transaction.Operations[:0], nil
+	transaction.RelatedAccounts, b.attributes = transaction.RelatedAccounts[:0], b.attributes[:0]
+}
+
+func (b *requestBuilder) addOperation() *operationMessages {
+	index := len(b.transaction.Operations)
+	if index == len(b.operations) {
+		b.operations = append(b.operations, &operationMessages{
+			mintItem:  pb.Operation_MintItem{MintItem: &pb.MintItem{}},
+			burnItem:  pb.Operation_BurnItem{BurnItem: &pb.BurnItem{}},
+			moveItem:  pb.Operation_MoveItem{MoveItem: &pb.MoveItem{}},
+			splitItem: pb.Operation_SplitItem{SplitItem: &pb.SplitItem{}},
+			merge:     pb.Operation_MergeItems{MergeItems: &pb.MergeItems{}},
+			mintMoney: pb.Operation_MintMoney{MintMoney: &pb.MintMoney{Currency: workload.Currency}},
+			burnMoney: pb.Operation_BurnMoney{BurnMoney: &pb.BurnMoney{Currency: workload.Currency}},
+			pay:       pb.Operation_Pay{Pay: &pb.Pay{Currency: workload.Currency}},
+			setClaim:  pb.Operation_SetClaim{SetClaim: &pb.SetClaim{}},
+		})
+	}
+	messages := b.operations[index]
+	b.transaction.Operations = append(b.transaction.Operations, &messages.operation)
+	return messages
+}
+
+func (b *requestBuilder) mintItem(account uint64, item stack, attributes []byte, containerID uint64) {
+	messages := b.addOperation()
+	messages.operation.Body = &messages.mintItem
+	mint := messages.mintItem.MintItem
+	mint.Account, mint.Type, mint.Quantity = account, item.itemType, item.quantity
+	mint.Attributes, mint.ContainerId = attributes, containerID
+}
+
+// burnItem burns quantity units, or the whole stack if quantity is 0.
+func (b *requestBuilder) burnItem(account, itemID uint64, quantity int64) {
+	messages := b.addOperation()
+	messages.operation.Body = &messages.burnItem
+	burn := messages.burnItem.BurnItem
+	burn.Account, burn.ItemId, burn.Quantity, burn.All = account, itemID, quantity, quantity == 0
+}
+
+func (b *requestBuilder) moveItem(account, itemID, toAccount, containerID uint64) *pb.MoveItem {
+	messages := b.addOperation()
+	messages.operation.Body = &messages.moveItem
+	move := messages.moveItem.MoveItem
+	move.Account, move.ItemId, move.ToAccount = account, itemID, toAccount
+	move.ContainerId, move.ContainerOperation = containerID, 0
+	return move
+}
+
+func (b *requestBuilder) splitItem(account, itemID uint64, quantity int64, containerID uint64) {
+	messages := b.addOperation()
+	messages.operation.Body = &messages.splitItem
+	split := messages.splitItem.SplitItem
+	split.Account, split.ItemId, split.Quantity, split.ContainerId = account, itemID, quantity, containerID
+}
+
+func (b *requestBuilder) mergeItems(account, itemID, sourceItemID uint64) {
+	messages := b.addOperation()
+	messages.operation.Body = &messages.merge
+	merge := messages.merge.MergeItems
+	merge.Account, merge.ItemId, merge.SourceItemId = account, itemID, sourceItemID
+}
+
+func (b *requestBuilder) mintMoney(account uint64, amount int64) {
+	messages := b.addOperation()
+	messages.operation.Body = &messages.mintMoney
+	messages.mintMoney.MintMoney.Account, messages.mintMoney.MintMoney.Amount = account, amount
+}
+
+func (b *requestBuilder) burnMoney(account uint64, amount int64) {
+	messages := b.addOperation()
+	messages.operation.Body = &messages.burnMoney
+	messages.burnMoney.BurnMoney.Account, messages.burnMoney.BurnMoney.Amount = account, amount
+}
+
+func (b *requestBuilder) pay(account, toAccount uint64, amount int64) {
+	messages := b.addOperation()
+	messages.operation.Body = &messages.pay
+	pay := messages.pay.Pay
+	pay.Account, pay.ToAccount, pay.Amount = account, toAccount, amount
+}
+
+func (b *requestBuilder) setClaim(account, key, holder uint64) {
+	messages := b.addOperation()
+	messages.operation.Body = &messages.setClaim
+	claim := messages.setClaim.SetClaim
+	claim.Account, claim.Key, claim.Holder = account, key, holder
+}
+
+// setCheckout makes the action a checkout of all items.
+func (b *requestBuilder) setCheckout(replaceEpoch uint64) {
+	b.action.Body = &b.checkoutBody
+	b.checkout.AllItems, b.checkout.ReplaceEpoch = true, replaceEpoch
+}
+
+// setOrder makes the action a limit order. itemID is 0 for a buy.
+func (b *requestBuilder) setOrder(commodity uint32, price, quantity int64, itemID uint64, immediateOrCancel bool) {
+	b.action.Body = &b.placeOrderBody
+	placed := &b.placeOrder
+	placed.Commodity, placed.Price, placed.Quantity = commodity, price, quantity
+	placed.Side, placed.ItemId, placed.ImmediateOrCancel = pb.Side_SIDE_SELL, itemID, immediateOrCancel
+	if itemID == 0 {
+		placed.Side = pb.Side_SIDE_BUY
+	}
+}
+
+func (b *requestBuilder) setCancellation(open order) {
+	b.action.Body = &b.cancelBody
+	b.cancelOrders.Commodity, b.cancelOrders.OrderIds = open.commodity, append(b.cancelOrders.OrderIds[:0], open.id)
+}
+
+func (b *requestBuilder) beginRead() {
+	b.request.Body = &b.readBody
+	b.read.Accounts, b.read.Book = b.read.Accounts[:0], nil
+}
+
+// addAccountQuery adds a query that selects nothing yet.
+func (b *requestBuilder) addAccountQuery(account uint64) *pb.AccountQuery {
+	query := &b.accounts[len(b.read.Accounts)]
+	query.Account, query.Wallets, query.ItemLimit, query.AfterItemId, query.ItemIds = account, false, 0, 0, query.ItemIds[:0]
+	b.read.Accounts = append(b.read.Accounts, query)
+	return query
+}
+
+func (b *requestBuilder) setBookQuery(commodity, depth uint32) {
+	b.book.Commodity, b.book.Depth = commodity, depth
+	b.read.Book = &b.book
+}
+
+func (b *requestBuilder) setOrderQuery(account uint64) {
+	b.request.Body, b.ordersBody.ListOrders.Account = &b.ordersBody, account
+}
+
+func (b *requestBuilder) setHistoryQuery(account uint64, limit uint32) {
+	b.request.Body, b.historyBody.ListHistory.Account, b.historyBody.ListHistory.Limit = &b.historyBody, account, limit
+}
+
+func (b *requestBuilder) setItemQuery(itemID uint64) {
+	b.request.Body, b.itemBody.GetItem.ItemId = &b.itemBody, itemID
+}

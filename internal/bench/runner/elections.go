@@ -1,0 +1,50 @@
+package runner
+
+import (
+	"context"
+	"time"
+
+	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+)
+
+// electionMeter sums the elections that the nodes have won since its first reading.
+type electionMeter struct {
+	previous      map[uint32]*pb.NodeUsage
+	electionCount uint64
+}
+
+// addStatus takes a reading. A total that is lower than the previous one is that of a new process.
+func (m *electionMeter) addStatus(status *pb.ClusterStatus) {
+	isFirst := m.previous == nil
+	if isFirst {
+		m.previous = map[uint32]*pb.NodeUsage{}
+	}
+	for _, node := range status.Nodes {
+		usage, previous := node.Usage, m.previous[node.Id]
+		if usage == nil {
+			continue
+		}
+		switch m.previous[node.Id] = usage; {
+		case isFirst:
+		case usage.CpuNsTotal < previous.GetCpuNsTotal() || usage.ElectionsTotal < previous.GetElectionsTotal():
+			m.electionCount += usage.ElectionsTotal
+		default:
+			m.electionCount += usage.ElectionsTotal - previous.GetElectionsTotal()
+		}
+	}
+}
+
+// meterElections reads the cluster's status from the start of the load until it covers the end.
+func (r *run) meterElections(ctx context.Context) error {
+	endTime := r.Workload.Duration + reportDelay
+	for elapsed := time.Duration(0); elapsed < endTime+remoteUsageInterval; elapsed += remoteUsageInterval {
+		if err := r.sleepUntil(ctx, min(elapsed, endTime)); err != nil {
+			return err
+		}
+		// The counters are totals, so the next reading makes up for one that fails.
+		if status, err := r.target.getStatus(ctx); err == nil {
+			r.elections.addStatus(status)
+		}
+	}
+	return nil
+}

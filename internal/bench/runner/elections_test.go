@@ -1,0 +1,26 @@
+package runner
+
+import (
+	"testing"
+
+	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+)
+
+func TestElectionsAreCountedFromFirstReadingAndAcrossRestarts(t *testing.T) {
+	var meter electionMeter
+	for _, reading := range []struct {
+		name          string
+		usage         *pb.NodeUsage
+		expectedCount uint64
+	}{
+		{name: "first", usage: &pb.NodeUsage{CpuNsTotal: 100, ElectionsTotal: 2}},
+		{name: "election", usage: &pb.NodeUsage{CpuNsTotal: 200, ElectionsTotal: 3}, expectedCount: 1},
+		{name: "node is down", expectedCount: 1},
+		{name: "new process", usage: &pb.NodeUsage{CpuNsTotal: 10, ElectionsTotal: 4}, expectedCount: 5},
+	} {
+		meter.addStatus(&pb.ClusterStatus{Nodes: []*pb.NodeStatus{{Id: 1, Usage: reading.usage}}})
+		if meter.electionCount != reading.expectedCount {
+			t.Fatalf("%s: %d elections, expected %d", reading.name, meter.electionCount, reading.expectedCount)
+		}
+	}
+}

@@ -1,0 +1,167 @@
+package runner
+
+import (
+	"errors"
+	"math"
+	"math/rand/v2"
+	"os"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/dovetailforge/meridian/internal/admin/localcluster"
+	"github.com/dovetailforge/meridian/internal/admin/localcluster/clustertest"
+	"github.com/dovetailforge/meridian/internal/bench/workload"
+)
+
+func TestMain(m *testing.M) { clustertest.Main(m) }
+
+// newSmallOptions returns the options of a run that fits on two cores and uses no CPU sets.
+func newSmallOptions(t *testing.T, name string, duration time.Duration) Options {
+	t.Helper()
+	w := loadWorkload(t, name)
+	w.Scale(0.004)
+	w.World.StoredItems, w.Cluster.Shards = 0, 6
+	w.SetDuration(duration)
+	directory := t.TempDir()
+	return Options{
+		Workload: w, Seed: uint64(rand.Uint32()), Log: t.Output(), Binary: clustertest.GetBinary(t),
+		Directory: directory, RecordDirectory: directory,
+		LedgerCPUs: listAvailableCPUs(), BotCPUs: listAvailableCPUs(), BotProcessCount: 2,
+	}
+}
+
+func assertCorrect(t *testing.T, report *Report) {
+	t.Helper()
+	if !report.Verified || report.CheckedCount == 0 || report.ViolationCount != 0 || report.UnknownCount != 0 || report.CommittedPerSecond == 0 {
+		t.Errorf("seed %d: verified %t, %d checked, %d unknown, %g committed/s, violations %q; expected a verified run with commits and nothing else",
+			report.Seed, report.Verified, report.CheckedCount, report.UnknownCount, report.CommittedPerSecond, report.Violations)
+	}
+}
+
+func assertPeakMix(t *testing.T, report *Report) {
+	offeredCount := report.OfferedPerSecond * report.DurationSeconds
+	for name, percent := range loadWorkload(t, "peak").Streams["peak"].Mix {
+		actual, expected := float64(report.ByAction[name].OfferedCount), offeredCount*percent/100
+		if name == workload.LoginOrLogout.String() {
+			actual = float64(report.ByAction["login"].OfferedCount + report.ByAction["logout"].OfferedCount)
+		}
+		if math.Abs(actual-expected) > 6*math.Sqrt(expected) {
+			t.Errorf("%g %s actions, expected about %.0f", actual, name, expected)
+		}
+	}
+	if float64(report.RejectedCount) > 0.02*offeredCount {
+		t.Errorf("%d of %g actions were rejected, expected under 2%%: %v", report.RejectedCount, offeredCount, report.ErrorCounts)
+	}
+}
+
+func assertPlayersReclaimed(t *testing.T, report *Report) {
+	for _, fault := range report.Faults {
+		if fault.Nodes == nil && (fault.PlayerCount == 0 || fault.ReclaimedPlayerCount != fault.PlayerCount) {
+			t.Errorf("%s: %d of %d players reconnected, expected all", fault.Type, fault.ReclaimedPlayerCount, fault.PlayerCount)
+		}
+	}
+}
+
+func assertStaleActionsFenced(t *testing.T, report *Report) {
+	assertPlayersReclaimed(t, report)
+	for _, fault := range report.Faults {
+		if fault.StaleAttemptCount == 0 || fault.StaleCommitCount != 0 {
+			t.Errorf("%s: %d stale attempts and %d stale commits, expected some and none", fault.Type, fault.StaleAttemptCount, fault.StaleCommitCount)
+		}
+	}
+}
+
+func assertSellsSettled(t *testing.T, report *Report) {
+	if *report.HotBookMatchedFraction < 0.5 {
+		t.Errorf("%g of the sells matched, expected at least half", *report.HotBookMatchedFraction)
+	}
+}
+
+func assertSomeShardsLostQuorum(t *testing.T, report *Report) {
+	if count := len(report.Faults[0].NoQuorumSeconds); count == 0 || count == report.ShardCount {
+		t.Errorf("%d of %d shards lost their majority, expected some but not all", count, report.ShardCount)
+	}
+}
+
+// TestScenarios checks correctness only. It asserts nothing about speed.
+func TestScenarios(t *testing.T) {
+	for _, scenario := range []struct {
+		name     string
+		duration time.Duration
+		assert   func(*testing.T, *Report)
+	}{
+		{"peak", 4 * time.Second, assertPeakMix},
+		{"market-crash", 3 * time.Second, assertSellsSettled},
+		{"hot-book", 2 * time.Second, assertSellsSettled},
+		{"hot-wallet", 2 * time.Second, nil},
+		{"transfers", 2 * time.Second, nil},
+		{"overload", 3 * time.Second, nil},
+		{"frozen-instance", 10 * time.Second, assertStaleActionsFenced},
+		{"rack-loss", 6 * time.Second, assertPlayersReclaimed},
+		{"machine-loss", 15 * time.Second, nil},
+		{"quorum-loss", 8 * time.Second, assertSomeShardsLostQuorum},
+		{"cluster-restart", 5 * time.Second, nil},
+	} {
+		t.Run(scenario.name, func(t *testing.T) {
+			t.Parallel()
+			options := newSmallOptions(t, scenario.name, scenario.duration)
+			report, err := Run(t.Context(), options)
+			if err != nil {
+				t.Fatalf("seed %d: %v", options.Seed, err)
+			}
+			assertCorrect(t, report)
+			if scenario.assert != nil {
+				scenario.assert(t, report)
+			}
+			if entries, err := os.ReadDir(options.Directory); err != nil || len(entries) != 0 {
+				t.Errorf("the run left %v with error %v, expected nothing", entries, err)
+			}
+		})
+	}
+}
+
+func TestOperationsRunBesideTheLoad(t *testing.T) {
+	options := newSmallOptions(t, "peak", 3*time.Second)
+	options.WithOperations = true
+	report, err := Run(t.Context(), options)
+	if err != nil {
+		t.Fatalf("seed %d: %v", options.Seed, err)
+	}
+	assertCorrect(t, report)
+	if operations := report.Operations; operations.FeedRecordCount == 0 || operations.FeedLagMaxMs == 0 || operations.BackupBytes == 0 {
+		t.Errorf("the operations are %+v, expected feed records with a lag, and a backup", operations)
+	}
+	if entries, err := os.ReadDir(options.Directory); err != nil || len(entries) != 0 {
+		t.Errorf("the run left %v with error %v, expected nothing", entries, err)
+	}
+}
+
+func TestWorkersShareOneRun(t *testing.T) {
+	const workerCount = 3
+	cluster := clustertest.Start(t, localcluster.Options{})
+	coordinatorAddress, err := localcluster.ReserveFreeAddress()
+	if err != nil {
+		t.Fatal(err)
+	}
+	reports, errs := make([]*Report, workerCount), make([]error, workerCount)
+	var running sync.WaitGroup
+	for index := range workerCount {
+		options := newSmallOptions(t, "peak", 2*time.Second)
+		options.Remote = &Remote{
+			ClusterDirectory: cluster.Directory(), Addresses: cluster.Addresses(),
+			WorkerIndex: index, WorkerCount: workerCount, CoordinatorAddress: coordinatorAddress,
+		}
+		running.Go(func() { reports[index], errs[index] = Run(t.Context(), options) })
+	}
+	running.Wait()
+	if err := errors.Join(errs...); err != nil {
+		t.Fatal(err)
+	}
+	for _, report := range reports {
+		assertCorrect(t, report)
+		if math.Abs(report.OfferedPerSecond-240) > 12 {
+			t.Errorf("%g actions/s were offered, expected the 240 of all workers", report.OfferedPerSecond)
+		}
+	}
+}

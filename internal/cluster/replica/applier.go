@@ -1,0 +1,181 @@
+package replica
+
+import (
+	"fmt"
+	"sync/atomic"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/dovetailforge/meridian/internal/base/platform"
+	"github.com/dovetailforge/meridian/internal/storage/wal"
+)
+
+// applier connects one opened Machine to its group. It is the Group that the machine sees, and the loop calls
+// the machine through it, in the order of the apply queue.
+type applier struct {
+	group *group
+	queue platform.Queue
+	// machine belongs to queue. It is nil if the open failed.
+	machine Machine
+	// isStopped makes the queued calls return at once, except Close.
+	isStopped    atomic.Bool
+	appliedIndex atomic.Uint64
+	// backlogBytes is the size of the entries that are dispatched but not applied.
+	backlogBytes atomic.Int64
+	// held and isCatchingUp, which describes the entries that were last posted, belong to the loop.
+	held         heldEntries
+	isCatchingUp bool
+}
+
+// applyBatch is a run of committed entries.
+type applyBatch struct {
+	// entries omits those that are not for the machine. One with nil data is read from the next of locations.
+	entries    []applyEntry
+	locations  []wal.Location
+	lastIndex  uint64
+	totalBytes int64
+}
+
+type applyEntry struct {
+	index uint64
+	data  []byte
+}
+
+// ApplyQueue implements Group.
+func (a *applier) ApplyQueue() platform.Queue { return a.queue }
+
+// ScheduleRound implements Group.
+func (a *applier) ScheduleRound(submit func()) { a.group.host.inbox.addSubmitter(submit) }
+
+// Propose implements Group.
+func (a *applier) Propose(leadership Leadership, data []byte) {
+	a.group.host.inbox.addProposal(proposal{a.group, leadership, data})
+}
+
+// ConfirmLeadership implements Group.
+func (a *applier) ConfirmLeadership(leadership Leadership, done func(confirmed bool)) {
+	a.group.host.inbox.addRead(read{a.group, leadership, done})
+}
+
+// RequestCheckpoint implements Group.
+func (a *applier) RequestCheckpoint() {
+	a.postToLoop(func() {
+		a.group.checkpoints.isRequested = true
+		a.group.startRequestedCheckpoint()
+	})
+}
+
+// ReportCorruption implements Group.
+func (a *applier) ReportCorruption(err error) {
+	a.fail(fmt.Errorf("%w: %w", platform.ErrCorrupt, err))
+}
+
+// fail stops the calls to the machine, and has the loop rebuild the replica or stop the node.
+func (a *applier) fail(err error) {
+	a.isStopped.Store(true)
+	a.postToLoop(func() { a.group.handleStorageError(err) })
+}
+
+// postToLoop runs task on the loop, unless the machine has been closed by then.
+func (a *applier) postToLoop(task func()) {
+	a.group.host.inbox.addTask(func() {
+		if a.group.applier == a {
+			task()
+		}
+	})
+}
+
+// postToMachine runs task on the apply queue after the dispatched entries, unless the machine has been stopped by then.
+func (a *applier) postToMachine(task func()) {
+	a.postHeldEntries()
+	a.queue.Post(func() {
+		if !a.isStopped.Load() {
+			task()
+		}
+	})
+}
+
+func (a *applier) setLeadership(leadership Leadership) {
+	a.postToMachine(func() { a.machine.SetLeadership(leadership) })
+}
+
+func (a *applier) finishReads(callbacks []func(bool), isConfirmed bool) {
+	if len(callbacks) == 0 {
+		return
+	}
+	a.queue.Post(func() {
+		for _, done := range callbacks {
+			done(isConfirmed && !a.isStopped.Load())
+		}
+	})
+}
+
+func (a *applier) applyBatch(batch *applyBatch) {
+	if a.isStopped.Load() {
+		return
+	}
+	var loaded [][]byte
+	if len(batch.locations) > 0 {
+		var err error
+		if loaded, err = readEntryData(a.group.host.log, batch.locations); err != nil {
+			a.fail(err)
+			return
+		}
+	}
+	for _, entry := range batch.entries {
+		if entry.data == nil {
+			entry.data, loaded = loaded[0], loaded[1:]
+		}
+		if a.machine.Apply(entry.index, entry.data); a.isStopped.Load() {
+			return
+		}
+		a.appliedIndex.Store(entry.index)
+	}
+	a.appliedIndex.Store(batch.lastIndex)
+	a.backlogBytes.Add(-batch.totalBytes)
+}
+
+// dispatchEntries gives committed, durable entries to the apply queue, and applies configuration changes at
+// once. Raft therefore never waits for the machine. While the machine lags, the batch holds locations instead
+// of data, so the backlog takes little memory.
+func (g *group) dispatchEntries(entries []*raftpb.Entry) {
+	a := g.applier
+	batch, addedBytes := a.held.getOpenBatch(g.host.now), int64(0)
+	isLagging := a.backlogBytes.Load() > g.host.tuning.EntryCacheBytes
+	for _, entry := range entries {
+		g.dispatched = getEntryID(entry)
+		slot := g.log.getSlot(entry.GetIndex())
+		addedBytes += int64(slot.dataBytes + entryOverheadBytes)
+		switch {
+		case entry.GetType() != raftpb.EntryNormal:
+			g.applyConfigurationChange(entry)
+		case slot.dataBytes == 0:
+		case isLagging || isPlaceholder(entry):
+			batch.entries = append(batch.entries, applyEntry{index: entry.GetIndex()})
+			batch.locations = append(batch.locations, slot.location)
+		default:
+			batch.entries = append(batch.entries, applyEntry{entry.GetIndex(), entry.GetData()})
+		}
+	}
+	batch.lastIndex = g.dispatched.index
+	batch.totalBytes += addedBytes
+	a.held.totalBytes += addedBytes
+	g.checkpoints.remainingBytes -= addedBytes
+	a.backlogBytes.Add(addedBytes)
+	g.postHeldEntriesIfUrgent()
+	g.startPeriodIfDue()
+}
+
+func (g *group) getAppliedIndex() uint64 {
+	if g.applier == nil {
+		return 0
+	}
+	return g.applier.appliedIndex.Load()
+}
+
+func (g *group) getApplyBacklogBytes() int64 {
+	if g.applier == nil {
+		return 0
+	}
+	return g.applier.backlogBytes.Load()
+}

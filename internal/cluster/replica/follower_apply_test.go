@@ -1,0 +1,54 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/dovetailforge/meridian/internal/verify/simulator/environment"
+)
+
+func TestNumberOfFollowersThatStartToApply(t *testing.T) {
+	const followerCount = 12
+	for _, test := range []struct {
+		name          string
+		age           time.Duration
+		heldBytes     int64
+		isLeading     bool
+		leadership    Leadership
+		expectedCount int
+	}{
+		{name: "new entries", age: followerDelay / 2, heldBytes: 100, expectedCount: 0},
+		{name: "due entries", age: followerDelay, heldBytes: 100, expectedCount: 1},
+		{name: "older entries", age: 3 * followerDelay, heldBytes: 100, expectedCount: 3},
+		{name: "overdue entries", age: maxFollowerDelay, heldBytes: 100, expectedCount: followerCount},
+		{name: "backlogs after an outage", age: time.Minute, heldBytes: batchBytes, expectedCount: 4},
+		{name: "backlogs on a node that leads", heldBytes: batchBytes, isLeading: true, expectedCount: followerCount},
+		{name: "backlogs while a leader replays", heldBytes: batchBytes, isLeading: true, leadership: 1, expectedCount: 0},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			// The queue never runs, so a follower that has started stays busy.
+			queue := environment.New(1).AddNode(1).Start().NewQueue("apply")
+			h := &Host{now: test.age, tuning: Tuning{CatchUpCount: 4}}
+			for range followerCount {
+				a := &applier{queue: queue, held: heldEntries{batches: []*applyBatch{{totalBytes: test.heldBytes}}, totalBytes: test.heldBytes}}
+				a.backlogBytes.Store(test.heldBytes)
+				h.groups = append(h.groups, &group{applier: a})
+			}
+			if test.isLeading {
+				h.groups = append(h.groups, &group{raft: &raft.RawNode{}, role: raft.StateLeader, leading: leaderState{leadership: test.leadership}})
+			}
+			h.startFollowerBatches()
+			startedCount := 0
+			for _, g := range h.groups[:followerCount] {
+				if g.applier.isApplying() {
+					startedCount++
+				}
+			}
+			if startedCount != test.expectedCount {
+				t.Fatalf("%d followers started, expected %d", startedCount, test.expectedCount)
+			}
+		})
+	}
+}

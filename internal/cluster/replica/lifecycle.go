@@ -1,0 +1,266 @@
+package replica
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/dovetailforge/meridian/internal/base/platform"
+	"github.com/dovetailforge/meridian/internal/storage/wal"
+)
+
+// initialTerm is the term of the imaginary entry that a bootstrapped group's log starts after.
+const initialTerm = 1
+
+// maxFormerReplicaCount bounds each list of Host.formerReplicas.
+const maxFormerReplicaCount = 16
+
+func (h *Host) addGroup(id GroupID, stored storedReplica) *group {
+	g := &group{
+		host:              h,
+		id:                id,
+		logger:            h.logger.With("group", id, "replica", stored.replica.String()),
+		storedReplica:     stored,
+		writtenHardState:  stored.hardState,
+		applyQueue:        h.runtime.NewQueue(fmt.Sprintf("apply-%d", id)),
+		candidateLogTerms: map[ID]uint64{},
+		creationTime:      h.now,
+	}
+	delete(h.removedGroups, id)
+	h.groupsByID[id] = g
+	h.groups = append(slices.Clone(h.groups), g)
+	slices.SortFunc(h.groups, func(first, second *group) int { return cmp.Compare(first.id, second.id) })
+	h.isStatusStale = true
+	return g
+}
+
+// createReplica adds a replica with an empty log, and opens it once it is durable.
+func (h *Host) createReplica(id GroupID, d descriptor, done func(*group)) {
+	g := h.addGroup(id, storedReplica{descriptor: d})
+	g.write(func([]wal.Location) {
+		g.open()
+		done(g)
+	}, wal.Record{Header: beginRecord(recordClearLog, id)}, encodeDescriptor(id, d), g.takeHardStateRecord())
+}
+
+func (g *group) getDirectory() replicaDirectory {
+	return replicaDirectory{g.id, g.replica, g.directoryID}
+}
+
+// open opens the machine, if the replica has one, and then starts Raft.
+func (g *group) open() {
+	h := g.host
+	if g.isStopped {
+		return
+	}
+	if g.origin == originNone {
+		g.startRaft(entryID{}, configuration{})
+		return
+	}
+	a, d, directory := &applier{group: g, queue: g.applyQueue}, g.descriptor, g.getDirectory()
+	g.applier = a
+	h.openMachineCount++
+	a.postToMachine(func() {
+		var machine Machine
+		var checkpoint Checkpoint
+		err := h.directories.prepareMachine(directory, d.origin)
+		if err == nil {
+			machine, checkpoint, err = h.options.OpenMachine(g.id, h.directories.getPath(directory), d.genesis, a)
+		}
+		if err != nil {
+			a.fail(fmt.Errorf("open machine: %w", err))
+			return
+		}
+		a.machine = machine
+		a.postToLoop(func() {
+			if err := g.resumeFromCheckpoint(checkpoint); err != nil {
+				g.handleStorageError(err)
+			}
+		})
+	})
+}
+
+func (g *group) resumeFromCheckpoint(checkpoint Checkpoint) error {
+	if checkpoint.Index < g.checkpointIndex {
+		return fmt.Errorf("machine is at index %d, expected at least %d: %w", checkpoint.Index, g.checkpointIndex, platform.ErrCorrupt)
+	}
+	// Up to the initial index, the metadata is absent or belongs to the group that exported the checkpoint.
+	last, members := entryID{initialTerm, g.initial.index}, g.initial
+	if checkpoint.Index > g.initial.index {
+		var err error
+		if last, members, err = decodeCheckpoint(checkpoint); err != nil {
+			return err
+		}
+	}
+	if err := g.log.attachCheckpoint(last); err != nil {
+		return err
+	}
+	g.noteCheckpoint(checkpoint.Index)
+	g.applier.appliedIndex.Store(last.index)
+	g.startRaft(last, members)
+	return nil
+}
+
+// startRaft creates the library's state, for a machine that has applied last.
+func (g *group) startRaft(last entryID, members configuration) {
+	g.lastEntry, g.dispatched, g.role, g.leader = g.log.getLastEntry(), last, raft.StateFollower, 0
+	if g.hardState.term < last.term {
+		g.hardState = hardState{term: last.term}
+	}
+	g.hardState.commit = min(max(g.hardState.commit, last.index), g.lastEntry.index)
+	var err error
+	g.raft, err = raft.NewRawNode(&raft.Config{
+		ID: uint64(g.replica),
+		// The library is never ticked, so with CheckQuorum it refuses votes until forgetLeader.
+		ElectionTick:              2,
+		HeartbeatTick:             1,
+		CheckQuorum:               true,
+		PreVote:                   true,
+		Storage:                   raftStorage{&g.log, g.hardState, members},
+		Applied:                   last.index,
+		AsyncStorageWrites:        true,
+		MaxSizePerMsg:             maxAppendBytes,
+		MaxCommittedSizePerReady:  2 * maxAppendBytes,
+		MaxInflightMsgs:           maxInflightCount,
+		MaxInflightBytes:          maxInflightBytes,
+		DisableProposalForwarding: true,
+		StepDownOnRemoval:         true,
+		Logger:                    raftLogger{g.logger},
+	})
+	if err != nil {
+		g.handleStorageError(err)
+		return
+	}
+	g.setConfiguration(members)
+	g.deleteUnusedSnapshots()
+	g.checkpoints.reset(g.host)
+	g.election = electionState{lastQueryTime: g.host.now}
+	g.markChanged()
+	g.host.isStatusStale = true
+	if g.isSuspect {
+		g.startRecovery()
+	} else {
+		g.campaignIfPreferred()
+	}
+}
+
+// campaignIfPreferred spares a new group, and a sole voter, the first election timeout.
+func (g *group) campaignIfPreferred() {
+	if g.campaignsFirst || len(g.configuration.voters) == 1 {
+		g.campaignsFirst, g.election.isLeaderLost = false, true
+		g.campaignIfDue()
+	}
+}
+
+// closeMachine stops Raft and the machine, then calls done on the loop.
+func (g *group) closeMachine(done func()) {
+	h, a := g.host, g.applier
+	if g.isLeader() {
+		g.stopLeading()
+	}
+	if g.leader != 0 {
+		g.leader = 0
+		g.reportLeader()
+	}
+	g.raft, g.applier, g.recovery, g.damage, g.checkpoints = nil, nil, nil, nil, checkpointState{}
+	h.isStatusStale = true
+	if a == nil {
+		// An earlier call may still be closing the machine.
+		g.afterClose(done)
+		return
+	}
+	a.isStopped.Store(true)
+	g.closeCallbacks = []func(){done}
+	finish := func() {
+		h.inbox.addTask(func() {
+			callbacks := g.closeCallbacks
+			g.closeCallbacks = nil
+			for _, callback := range callbacks {
+				callback()
+			}
+			h.releaseMachine()
+		})
+	}
+	a.queue.Post(func() {
+		if a.machine == nil {
+			finish()
+		} else {
+			a.machine.Close(finish)
+		}
+	})
+}
+
+func (g *group) afterClose(done func()) {
+	if g.closeCallbacks == nil {
+		done()
+	} else {
+		g.closeCallbacks = append(g.closeCallbacks, done)
+	}
+}
+
+// stop ends the replica's activity for good, then calls done on the loop.
+func (g *group) stop(done func()) {
+	g.isStopped = true
+	g.cancelIncomingSnapshot()
+	g.closeMachine(func() {
+		g.applyQueue.Close()
+		done()
+	})
+}
+
+// remove deletes a replica that is no longer a member.
+func (g *group) remove() {
+	g.logger.Info("deleting the replica")
+	g.endReplica(false)
+}
+
+// abandon gives up the replica's ID, so that the leader replaces it. Its files stay until then.
+func (g *group) abandon(cause error) {
+	g.logger.Error("setting the replica aside; it will be rebuilt under a new ID", "error", cause)
+	if g.processReady(); g.isLeader() {
+		g.resign()
+	}
+	g.endReplica(true)
+}
+
+// handleStorageError rebuilds the replica if err reports corruption, and otherwise stops the node.
+func (g *group) handleStorageError(err error) {
+	switch {
+	case g.isStopped:
+	case errors.Is(err, platform.ErrCorrupt):
+		g.abandon(err)
+	default:
+		g.host.runtime.Fatal(fmt.Errorf("group %d: %w", g.id, err))
+	}
+}
+
+func (g *group) endReplica(isSetAside bool) {
+	if g.isStopped {
+		return
+	}
+	h := g.host
+	delete(h.groupsByID, g.id)
+	h.groups = slices.DeleteFunc(slices.Clone(h.groups), func(other *group) bool { return other == g })
+	h.removedGroups[g.id], h.changingGroups[g.id] = isSetAside, true
+	if isSetAside {
+		h.setAsideGroups[g.id] = true
+	}
+	// The files go once the removal is durable and the machine is closed.
+	remainingCount := 2
+	finish := func() {
+		if remainingCount--; remainingCount == 0 {
+			delete(h.changingGroups, g.id)
+			if !isSetAside {
+				h.deleteDirectories(g.id, func(replicaDirectory) bool { return true })
+			}
+		}
+	}
+	former := h.formerReplicas[g.id]
+	former = append(former[max(0, len(former)+1-maxFormerReplicaCount):], g.replica)
+	h.formerReplicas[g.id] = former
+	h.writes.addRecords(func([]wal.Location) { finish() }, encodeRemoval(g.id, isSetAside), encodeFormerReplicas(g.id, former))
+	g.stop(finish)
+}

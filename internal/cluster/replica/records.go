@@ -1,0 +1,202 @@
+package replica
+
+import (
+	"bytes"
+	"fmt"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/dovetailforge/meridian/internal/base/codec"
+	"github.com/dovetailforge/meridian/internal/base/platform"
+	"github.com/dovetailforge/meridian/internal/storage/wal"
+)
+
+// recordKind is the first byte of a write-ahead log record. A group ID follows it. A changed layout takes a
+// new kind, which an older version refuses to open.
+type recordKind byte
+
+const (
+	// recordStart holds a startRecord. Its group ID is 0.
+	recordStart recordKind = iota + 1
+	// recordDescriptor holds a descriptor, which replaces the previous one.
+	recordDescriptor
+	// recordHardState holds a hardState, which replaces the previous one.
+	recordHardState
+	// recordEntry holds an entry ID, type and data. It replaces the entries from its index on.
+	recordEntry
+	// recordClearLog discards the group's entries.
+	recordClearLog
+	// recordRemoval ends the group's replica, and says whether its files are set aside or deleted.
+	recordRemoval
+	// recordFormerReplicas holds the IDs of the group's latest replicas that ended here, and replaces the previous list.
+	recordFormerReplicas
+)
+
+// startRecord is the first record that a process writes.
+type startRecord struct {
+	node        platform.NodeID
+	incarnation uint64
+	// previous is what the PositionStore held at the start.
+	previous Position
+}
+
+// origin says where a replica's machine comes from.
+type origin byte
+
+const (
+	// originNone is an empty replica, which has no machine.
+	originNone origin = iota
+	// originGenesis is a machine that can still be recreated from the genesis bytes and the log.
+	originGenesis
+	// originCheckpoint is a machine that exists only in its directory.
+	originCheckpoint
+)
+
+// descriptor is the durable state of a replica, apart from its hard state, entries and machine.
+type descriptor struct {
+	replica ID
+	origin  origin
+	genesis []byte
+	// directoryID distinguishes the machine's directory from those of the replica's other snapshots.
+	directoryID uint64
+	// initial is the configuration that the group was bootstrapped with. Its index is 0 on a replica that joined.
+	initial configuration
+	// parent is the group whose split bootstrapped the replica, or 0.
+	parent GroupID
+	// checkpointIndex is a lower bound of the machine's durable index. The log is needed only after it.
+	checkpointIndex uint64
+	isSuspect       bool
+	// floor is the log position below which the replica votes for nobody: see recovery.go.
+	floor entryID
+}
+
+type hardState struct{ term, vote, commit uint64 }
+
+// storedReplica is what the write-ahead log holds of a replica.
+type storedReplica struct {
+	descriptor
+	hardState hardState
+	log       entryLog
+}
+
+func beginRecord(kind recordKind, group GroupID) []byte {
+	return codec.AppendUint(append(make([]byte, 0, 32), byte(kind)), uint64(group))
+}
+
+func encodeStart(start startRecord) wal.Record {
+	buffer := codec.AppendUint(beginRecord(recordStart, 0), uint64(start.node))
+	buffer = codec.AppendUint(buffer, start.incarnation)
+	buffer = codec.AppendUint(buffer, start.previous.Incarnation)
+	return wal.Record{Header: codec.AppendUint(buffer, start.previous.Sequence)}
+}
+
+func readStart(reader *codec.Reader) startRecord {
+	return startRecord{platform.NodeID(reader.Uint()), reader.Uint(), Position{reader.Uint(), reader.Uint()}}
+}
+
+func encodeDescriptor(group GroupID, d descriptor) wal.Record {
+	buffer := codec.AppendUint(beginRecord(recordDescriptor, group), uint64(d.replica))
+	buffer = codec.AppendUint(append(buffer, byte(d.origin)), d.directoryID)
+	buffer = codec.AppendUint(appendConfiguration(buffer, d.initial), d.checkpointIndex)
+	buffer = appendEntryID(codec.AppendBool(buffer, d.isSuspect), d.floor)
+	return wal.Record{Header: codec.AppendUint(buffer, uint64(d.parent)), Payload: d.genesis}
+}
+
+func readDescriptor(reader *codec.Reader) descriptor {
+	return descriptor{
+		replica:         ID(reader.Uint()),
+		origin:          origin(reader.Byte()),
+		directoryID:     reader.Uint(),
+		initial:         readConfiguration(reader),
+		checkpointIndex: reader.Uint(),
+		isSuspect:       reader.Bool(),
+		floor:           readEntryID(reader),
+		parent:          GroupID(reader.Uint()),
+		genesis:         bytes.Clone(reader.Rest()),
+	}
+}
+
+func encodeHardState(group GroupID, state hardState) wal.Record {
+	buffer := codec.AppendUint(beginRecord(recordHardState, group), state.term)
+	return wal.Record{Header: codec.AppendUint(codec.AppendUint(buffer, state.vote), state.commit)}
+}
+
+func encodeEntry(group GroupID, entry *raftpb.Entry) wal.Record {
+	buffer := appendEntryID(beginRecord(recordEntry, group), getEntryID(entry))
+	return wal.Record{Header: append(buffer, byte(entry.GetType())), Payload: entry.GetData()}
+}
+
+func readEntry(reader *codec.Reader) *raftpb.Entry {
+	return newEntry(readEntryID(reader), raftpb.EntryType(reader.Byte()), reader.Rest())
+}
+
+func encodeRemoval(group GroupID, isSetAside bool) wal.Record {
+	return wal.Record{Header: codec.AppendBool(beginRecord(recordRemoval, group), isSetAside)}
+}
+
+func encodeFormerReplicas(group GroupID, ids []ID) wal.Record {
+	return wal.Record{Header: appendIDs(beginRecord(recordFormerReplicas, group), ids)}
+}
+
+// readEntryData returns the data of the entry records at locations. It blocks on the disk.
+func readEntryData(log *wal.Log, locations []wal.Location) ([][]byte, error) {
+	records, err := log.Read(locations)
+	for index, record := range records {
+		reader := codec.NewReader(record[1:])
+		reader.Uint()
+		records[index] = readEntry(&reader).GetData()
+	}
+	return records, err
+}
+
+// replayState accumulates the records of a log. Because old segments are released, a replica's entries may
+// come before its restated descriptor.
+type replayState struct {
+	start    startRecord
+	replicas map[GroupID]*storedReplica
+	// removedGroups holds the groups whose last replica here has ended, and whether its files are set aside.
+	removedGroups  map[GroupID]bool
+	formerReplicas map[GroupID][]ID
+}
+
+func newReplayState() *replayState {
+	return &replayState{replicas: map[GroupID]*storedReplica{}, removedGroups: map[GroupID]bool{}, formerReplicas: map[GroupID][]ID{}}
+}
+
+func (s *replayState) applyRecord(record []byte, location wal.Location) error {
+	reader := codec.NewReader(record)
+	kind, group := recordKind(reader.Byte()), GroupID(reader.Uint())
+	switch kind {
+	case recordStart:
+		s.start = readStart(&reader)
+	case recordDescriptor:
+		s.getReplica(group).descriptor = readDescriptor(&reader)
+		delete(s.removedGroups, group)
+	case recordHardState:
+		s.getReplica(group).hardState = hardState{reader.Uint(), reader.Uint(), reader.Uint()}
+	case recordEntry:
+		entry := readEntry(&reader)
+		if entry.GetIndex() == 0 {
+			reader.Fail()
+			break
+		}
+		s.getReplica(group).log.replayEntry(entry, location)
+	case recordClearLog:
+		s.getReplica(group).log = entryLog{}
+	case recordRemoval:
+		delete(s.replicas, group)
+		s.removedGroups[group] = reader.Bool()
+	case recordFormerReplicas:
+		s.formerReplicas[group] = readIDs(&reader)
+	default:
+		return fmt.Errorf("unsupported record kind %d, expected 1 to %d", kind, recordFormerReplicas)
+	}
+	return reader.Err()
+}
+
+func (s *replayState) getReplica(group GroupID) *storedReplica {
+	if s.replicas[group] == nil {
+		s.replicas[group] = &storedReplica{}
+	}
+	return s.replicas[group]
+}

@@ -1,0 +1,180 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/dovetailforge/meridian/internal/storage/wal"
+)
+
+// Recovery of a replica whose disk may be old.
+//
+// An old disk may have forgotten votes and acknowledgements, on which Raft's safety rests. A replica that
+// cannot rule this out is suspect: it drops all Raft messages, and probes every voter of the newest
+// configuration that it knows or is told of, in two rounds.
+//
+//  1. It collects their terms. The fence is the highest term plus 2. No term at or above the fence has seen an
+//     election: a vote request in term t follows a pre-vote that made a quorum store t-1.
+//  2. Each voter advances to the fence, syncs, and reports the end of its log. From then on it ignores every
+//     message that the replica sent before, and no leader counts a forgotten acknowledgement.
+//
+// The replica then stores the fence as its term and the highest log position as its floor. It never again
+// votes for a log that ends before the floor, its own included, so it cannot help to elect a leader that
+// lacks an entry which it once acknowledged.
+//
+// If a voter stays silent, the others can stand in for it, provided that they have a quorum without the replica.
+//
+//  1. The terms of a quorum of trusted voters, which are neither suspect nor below their floors, give a fence
+//     above every term that has had a leader. The silent voter may still be a candidate in a higher one.
+//  2. The round ends when a voter reports a committed entry of a term at or above the fence. That entry is newer
+//     than all that the replica forgot, so no candidate that holds a forgotten vote can win any more.
+//
+// A suspect replica never gives up its ID or its data, so an operator can always confirm its disk.
+
+// maxProbeRetryCount is how often the first round is repeated before a trusted quorum ends it: 1 s by default.
+const maxProbeRetryCount = 10
+
+type recoveryState struct {
+	nonce uint64
+	// fenceTerm is 0 in the first round.
+	fenceTerm uint64
+	// isFenceComplete reports that fenceTerm was derived from the terms of all voters.
+	isFenceComplete bool
+	configuration   configuration
+	retryCount      int
+	// leader sent the last heartbeat. It is probed too, because all voters of configuration may have been replaced.
+	leader ID
+	// responders, trustedResponders and highestEntry cover the replies of the present round.
+	responders, trustedResponders []ID
+	highestEntry                  entryID
+	// highestTerm, and committedTerm of the latest committed entry, cover all replies.
+	highestTerm, committedTerm uint64
+}
+
+func (g *group) startRecovery() {
+	g.recovery = &recoveryState{nonce: g.host.runtime.Random()}
+	// The committed entries in the log may change the configuration.
+	g.processReady()
+	g.recovery.configuration = g.getKnownConfiguration()
+	g.advanceRecovery()
+}
+
+// getAwaitedVoters returns the voters that have not answered the present round.
+func (g *group) getAwaitedVoters() []ID {
+	if g.recovery == nil {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(g.recovery.configuration.voters), func(id ID) bool {
+		return id == g.replica || slices.Contains(g.recovery.responders, id)
+	})
+}
+
+func (r *recoveryState) hasTrustedQuorum() bool {
+	trustedCount := 0
+	for _, id := range r.configuration.voters {
+		if slices.Contains(r.trustedResponders, id) {
+			trustedCount++
+		}
+	}
+	return trustedCount >= r.configuration.getQuorumSize()
+}
+
+func (r *recoveryState) hasCommitAfterFence() bool {
+	return r.fenceTerm != 0 && r.committedTerm >= r.fenceTerm
+}
+
+// advanceRecovery ends the present round if its replies suffice, and otherwise repeats it.
+func (g *group) advanceRecovery() {
+	r, hasAllReplies := g.recovery, len(g.getAwaitedVoters()) == 0
+	switch {
+	case hasAllReplies && r.isFenceComplete || r.hasCommitAfterFence():
+		g.logger.Info("recovered", "fence_term", r.fenceTerm, "floor_term", r.highestEntry.term, "floor_index", r.highestEntry.index,
+			"silent_voters", g.getAwaitedVoters())
+		g.advanceTerm(max(r.fenceTerm, r.committedTerm))
+		g.processReady()
+		g.floor = getLaterEntry(g.floor, r.highestEntry)
+		g.endSuspicion()
+	case hasAllReplies || r.fenceTerm == 0 && r.retryCount >= maxProbeRetryCount && r.hasTrustedQuorum():
+		r.fenceTerm, r.isFenceComplete = max(r.highestTerm, g.raft.BasicStatus().GetTerm())+2, hasAllReplies
+		r.responders, r.trustedResponders, r.highestEntry = nil, nil, entryID{}
+		g.advanceRecovery()
+	default:
+		r.retryCount++
+		// A voter that has answered is asked again, because it may since have committed an entry or removed a silent voter.
+		recipients := r.configuration.voters
+		if r.leader != 0 && !r.configuration.hasVoter(r.leader) {
+			recipients = append(slices.Clone(recipients), r.leader)
+		}
+		for _, id := range recipients {
+			if id != g.replica {
+				g.sendMessage(message{kind: messageProbe, to: id, number: r.nonce, fenceTerm: r.fenceTerm})
+			}
+		}
+	}
+}
+
+// endSuspicion writes the descriptor. Votes and acknowledgements wait for that write, like for any other.
+func (g *group) endSuspicion() {
+	g.isSuspect, g.recovery = false, nil
+	g.host.isStatusStale = true
+	g.write(func([]wal.Location) {
+		if g.raft != nil {
+			g.campaignIfPreferred()
+		}
+	}, encodeDescriptor(g.id, g.descriptor))
+}
+
+func (g *group) handleProbe(m *message) {
+	g.advanceTerm(m.fenceTerm)
+	if g.processReady(); g.dispatched.index < min(g.hardState.commit, g.lastChangeIndex) {
+		// The configuration may lack a committed change. The probe will be repeated.
+		return
+	}
+	reply := message{
+		kind:          messageProbeReply,
+		to:            m.from,
+		number:        m.number,
+		fenceTerm:     m.fenceTerm,
+		term:          g.hardState.term,
+		entry:         getLaterEntry(g.lastEntry, g.floor),
+		committedTerm: g.dispatched.term,
+		isTrusted:     g.isTrusted(),
+		configuration: g.getKnownConfiguration(),
+	}
+	var records []wal.Record
+	if g.hardState != g.writtenHardState {
+		records = append(records, g.takeHardStateRecord())
+	}
+	g.write(func([]wal.Location) { g.sendMessage(reply) }, records...)
+}
+
+func (g *group) handleProbeReply(m *message) {
+	r := g.recovery
+	if r == nil || m.number != r.nonce || m.fenceTerm != r.fenceTerm {
+		return
+	}
+	if m.configuration.index > r.configuration.index {
+		r.configuration = m.configuration
+	}
+	r.highestTerm, r.highestEntry = max(r.highestTerm, m.term), getLaterEntry(r.highestEntry, m.entry)
+	r.committedTerm = max(r.committedTerm, m.committedTerm)
+	if !slices.Contains(r.responders, m.from) {
+		r.responders = append(r.responders, m.from)
+	}
+	if m.isTrusted && !slices.Contains(r.trustedResponders, m.from) {
+		r.trustedResponders = append(r.trustedResponders, m.from)
+	}
+	if len(g.getAwaitedVoters()) == 0 || r.hasCommitAfterFence() {
+		g.advanceRecovery()
+	}
+}
+
+// isTrusted reports whether the replica is known to lack nothing that it has promised.
+func (g *group) isTrusted() bool { return !g.isSuspect && !g.lastEntry.isBefore(g.floor) }
+
+func (g *group) confirmDisk() {
+	if !g.isTrusted() {
+		g.logger.Warn("an operator confirmed the disk", "awaited_voters", g.getAwaitedVoters())
+		g.floor = entryID{}
+		g.endSuspicion()
+	}
+}

@@ -1,0 +1,288 @@
+package replica
+
+import (
+	"errors"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/dovetailforge/meridian/internal/base/platform"
+	"github.com/dovetailforge/meridian/internal/storage/wal"
+)
+
+const (
+	// maxDownloadCount is the number of snapshots that a node receives at a time.
+	maxDownloadCount = 4
+	// downloadWindow is the number of chunks that a download requests ahead of the one that it writes.
+	downloadWindow = 8
+	// downloadSyncBytes bounds a download's unsynced data, which a sync of the write-ahead log may have to wait for.
+	downloadSyncBytes = 2 << 20
+	// offerTimeout is how long a download outlives its last offer.
+	offerTimeout = 5 * time.Second
+)
+
+// incomingSnapshot is the loop's view of a download.
+type incomingSnapshot struct {
+	transferID    uint64
+	checkpoint    entryID
+	lastOfferTime time.Duration
+	isComplete    bool
+}
+
+func (g *group) handleSnapshotOffer(m *message) {
+	if g.processReady(); m.term != g.hardState.term || g.isLeader() {
+		return
+	}
+	if g.incoming != nil && g.incoming.transferID != m.number {
+		g.cancelIncomingSnapshot()
+	}
+	switch {
+	case g.holdsEntry(m.entry):
+		g.cancelIncomingSnapshot()
+		g.sendMessage(message{kind: messageSnapshotDone, to: m.from, term: m.term, number: m.number})
+	case g.incoming != nil:
+		g.incoming.lastOfferTime = g.host.now
+		g.installIncomingSnapshot()
+		h, transferID := g.host, m.number
+		h.fileQueue.Post(func() {
+			if d := h.downloads[transferID]; d != nil {
+				d.repeatRequests()
+			}
+		})
+	case !g.host.disk.isFull && g.host.downloadCount < maxDownloadCount:
+		g.startDownload(m)
+	}
+}
+
+// holdsEntry reports whether the replica durably holds a committed entry, in its log or its machine.
+func (g *group) holdsEntry(committed entryID) bool {
+	return committed.index <= g.dispatched.index || g.log.hasEntry(committed)
+}
+
+func (g *group) startDownload(offer *message) {
+	files, err := decodeManifest(offer.manifest)
+	if err != nil {
+		g.logger.Warn("ignored a snapshot offer", "error", err)
+		return
+	}
+	h := g.host
+	incoming := &incomingSnapshot{transferID: offer.number, checkpoint: offer.entry, lastOfferTime: h.now}
+	g.incoming = incoming
+	h.downloadCount++
+	d := &download{
+		host:       h,
+		source:     offer.from.Node(),
+		transferID: offer.number,
+		directory:  h.directories.getPath(replicaDirectory{g.id, g.replica, offer.number}),
+		manifest:   files,
+		chunks:     map[int64][]byte{},
+	}
+	d.done = func(err error) {
+		h.inbox.addTask(func() {
+			switch {
+			case g.incoming != incoming:
+			case err != nil:
+				g.logger.Warn("cannot store a snapshot", "error", err)
+				g.cancelIncomingSnapshot()
+			default:
+				incoming.isComplete = true
+				g.installIncomingSnapshot()
+			}
+		})
+	}
+	h.fileQueue.Post(d.start)
+}
+
+func (g *group) expireIncomingSnapshot() {
+	if g.incoming != nil && g.host.now-g.incoming.lastOfferTime > offerTimeout {
+		g.cancelIncomingSnapshot()
+	}
+}
+
+func (g *group) cancelIncomingSnapshot() {
+	if g.incoming == nil {
+		return
+	}
+	h, cancelled := g.host, replicaDirectory{g.id, g.replica, g.incoming.transferID}
+	g.incoming = nil
+	h.downloadCount--
+	h.fileQueue.Post(func() {
+		if d := h.downloads[cancelled.directoryID]; d != nil {
+			d.stop()
+		}
+	})
+	h.postDeletion(g.id, func(directory replicaDirectory) bool { return directory == cancelled }, false)
+}
+
+// installIncomingSnapshot restarts the replica on a complete download, with an empty log. That discards no
+// committed entry: a log without the checkpoint's entry has none after it. The next offer is answered as done.
+func (g *group) installIncomingSnapshot() {
+	incoming := g.incoming
+	if !g.canSwitchDirectory() || !incoming.isComplete || g.holdsEntry(incoming.checkpoint) {
+		return
+	}
+	g.logger.Info("installing a snapshot", "index", incoming.checkpoint.index)
+	g.incoming = nil
+	g.host.downloadCount--
+	g.host.counters.SnapshotsInstalled++
+	g.switchDirectory(incoming.transferID, incoming.checkpoint.index, func() {})
+}
+
+// canSwitchDirectory reports whether Raft runs and waits for no write.
+func (g *group) canSwitchDirectory() bool {
+	g.processReady()
+	return g.raft != nil && g.pendingWriteCount == 0
+}
+
+// switchDirectory reopens the replica on another directory, with an empty log, and calls done once that is durable.
+func (g *group) switchDirectory(directoryID, checkpointIndex uint64, done func()) {
+	g.cancelIncomingSnapshot()
+	g.origin, g.genesis, g.log = originCheckpoint, nil, entryLog{}
+	g.directoryID, g.checkpointIndex = directoryID, checkpointIndex
+	g.write(func([]wal.Location) {
+		g.afterClose(g.open)
+		done()
+	}, wal.Record{Header: beginRecord(recordClearLog, g.id)}, encodeDescriptor(g.id, g.descriptor))
+	g.closeMachine(func() {})
+}
+
+// download writes a snapshot's stream into its files. It belongs to the host's fileQueue.
+type download struct {
+	host       *Host
+	source     platform.NodeID
+	transferID uint64
+	directory  string
+	manifest   manifest
+	done       func(error)
+
+	// The stream is written up to offset and requested up to requestedOffset. chunks holds what came early.
+	offset, requestedOffset int64
+	chunks                  map[int64][]byte
+	// entryIndex is the element of manifest being written, to file if that is open.
+	entryIndex    int
+	file          vfs.File
+	unsyncedBytes int
+	// idleOfferCount counts the offers since the last chunk.
+	idleOfferCount int
+}
+
+func (d *download) start() {
+	d.host.downloads[d.transferID] = d
+	d.advance(d.host.options.FS.MkdirAll(d.directory, 0o700))
+}
+
+func (d *download) stop() {
+	delete(d.host.downloads, d.transferID)
+	if d.file != nil {
+		_ = d.file.Close()
+	}
+}
+
+func (d *download) getChunkBytes(offset int64) int64 {
+	return min(d.host.tuning.SnapshotChunkBytes, maxChunkBytes, d.manifest.getStreamBytes()-offset)
+}
+
+func (d *download) requestChunk(offset int64) {
+	chunk{transferID: d.transferID, offset: offset, length: d.getChunkBytes(offset)}.send(d.host.options.Network, d.source)
+}
+
+// repeatRequests is called for each offer. It asks again for the missing chunks after 2, 4, 8, 16, 32, ... idle offers.
+func (d *download) repeatRequests() {
+	d.idleOfferCount++
+	if count := d.idleOfferCount; count < 2 || count&(count-1) != 0 && count%16 != 0 {
+		return
+	}
+	for offset := d.offset; offset < d.requestedOffset; offset += d.getChunkBytes(offset) {
+		if d.chunks[offset] == nil {
+			d.requestChunk(offset)
+		}
+	}
+}
+
+func (d *download) handleChunk(c chunk) {
+	if c.offset < d.offset || c.offset >= d.requestedOffset || c.length != d.getChunkBytes(c.offset) {
+		return
+	}
+	d.chunks[c.offset], d.idleOfferCount = c.data, 0
+	var err error
+	for data := d.chunks[d.offset]; data != nil && err == nil; data = d.chunks[d.offset] {
+		delete(d.chunks, d.offset)
+		err = d.writeStream(data)
+	}
+	d.advance(err)
+}
+
+// advance requests further chunks, or ends the download after the last one or after err.
+func (d *download) advance(err error) {
+	streamBytes := d.manifest.getStreamBytes()
+	if err == nil && d.offset < streamBytes {
+		for d.requestedOffset < min(streamBytes, d.offset+downloadWindow*d.getChunkBytes(0)) {
+			d.requestChunk(d.requestedOffset)
+			d.requestedOffset += d.getChunkBytes(d.requestedOffset)
+		}
+		return
+	}
+	if err == nil {
+		err = d.writeStream(nil)
+	}
+	if err == nil {
+		err = d.syncDirectories()
+	}
+	d.stop()
+	d.done(err)
+}
+
+// writeStream writes the next bytes of the stream, and creates the directories and empty files among them.
+func (d *download) writeStream(data []byte) error {
+	files := d.host.options.FS
+	for ; d.entryIndex < len(d.manifest); d.entryIndex++ {
+		entry := d.manifest[d.entryIndex]
+		path := files.PathJoin(d.directory, entry.path)
+		if entry.isDirectory {
+			if err := files.MkdirAll(path, 0o700); err != nil {
+				return err
+			}
+			continue
+		}
+		if d.file == nil {
+			file, err := files.Create(path, vfs.WriteCategoryUnspecified)
+			if err != nil {
+				return err
+			}
+			d.file = file
+		}
+		length := int(min(int64(len(data)), entry.offset+entry.length-d.offset))
+		// WriteAt, unlike Write, is not allowed to modify the frame.
+		if _, err := d.file.WriteAt(data[:length], d.offset-entry.offset); err != nil {
+			return err
+		}
+		data, d.offset, d.unsyncedBytes = data[length:], d.offset+int64(length), d.unsyncedBytes+length
+		if d.offset < entry.offset+entry.length {
+			return d.syncIfDue()
+		}
+		err := errors.Join(d.file.Sync(), d.file.Close())
+		if d.file, d.unsyncedBytes = nil, 0; err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (d *download) syncIfDue() error {
+	if d.unsyncedBytes < downloadSyncBytes {
+		return nil
+	}
+	d.unsyncedBytes = 0
+	return d.file.SyncData()
+}
+
+func (d *download) syncDirectories() error {
+	files := d.host.options.FS
+	var err error
+	for _, entry := range d.manifest {
+		if entry.isDirectory {
+			err = errors.Join(err, wal.SyncDirectory(files, files.PathJoin(d.directory, entry.path)))
+		}
+	}
+	return errors.Join(err, wal.SyncDirectory(files, d.directory), wal.SyncDirectory(files, files.PathDir(d.directory)))
+}

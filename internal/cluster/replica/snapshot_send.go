@@ -1,0 +1,235 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sort"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/dovetailforge/meridian/internal/base/platform"
+	"github.com/dovetailforge/meridian/internal/storage/wal"
+)
+
+const (
+	// maxUploadCount is the number of snapshots that a node sends at a time.
+	maxUploadCount = 2
+	// uploadTimeout is how long an offered snapshot may go without a request for a chunk.
+	uploadTimeout = 10 * time.Second
+)
+
+// upload is a snapshot that a leader owes a member.
+type upload struct {
+	// transferID is 0 while the upload waits for its turn.
+	transferID uint64
+	// checkpoint is zero, and manifest nil, until the export has finished.
+	checkpoint entryID
+	manifest   []byte
+	// lastRequestTime, a time.Duration, is set by the snapshotServer.
+	lastRequestTime atomic.Int64
+}
+
+func (g *group) requestUpload(id ID) {
+	if m := g.getMember(id); m != nil && m.upload == nil {
+		m.upload = &upload{}
+	}
+}
+
+// advanceUploads starts, offers or gives up the group's uploads.
+func (g *group) advanceUploads() {
+	h := g.host
+	for _, m := range g.members {
+		switch u := m.upload; {
+		case u == nil:
+		case m.isMissing || m.silence > uploadTimeout || u.manifest != nil && h.now-time.Duration(u.lastRequestTime.Load()) > uploadTimeout:
+			g.failUpload(m, errors.New("the member does not fetch it"))
+		case u.manifest != nil:
+			g.offerSnapshot(m)
+		case u.transferID == 0 && m.isActive() && g.canStartUpload():
+			h.uploadCount++
+			u.transferID = h.runtime.Random() | 1
+			// A new checkpoint includes the member in its configuration, and leaves it the fewest entries to fetch.
+			g.saveCheckpoint(func() { g.exportSnapshot(m, u) })
+		}
+	}
+}
+
+func (g *group) canStartUpload() bool {
+	return g.host.uploadCount < maxUploadCount && g.canStartCheckpoint() && g.damage == nil && !g.hasUnreplicatedChild()
+}
+
+func (g *group) offerSnapshot(m *member) {
+	u := m.upload
+	g.sendMessage(message{kind: messageSnapshotOffer, to: m.id, term: g.hardState.term, number: u.transferID, entry: u.checkpoint, manifest: u.manifest})
+}
+
+func (g *group) exportSnapshot(m *member, u *upload) {
+	h, a := g.host, g.applier
+	directory := h.directories.getExportPath(u.transferID)
+	onExported := func(checkpoint Checkpoint, err error) {
+		h.snapshotServer.queue.Post(func() {
+			var last entryID
+			var files manifest
+			if err == nil {
+				last, _, err = decodeCheckpoint(checkpoint)
+			}
+			if err == nil {
+				files, err = h.snapshotServer.addExport(u, m.id.Node())
+			}
+			h.inbox.addTask(func() {
+				if g.applier == a {
+					g.finishMachineWork()
+				}
+				g.finishExport(m, u, last, files, err)
+			})
+		})
+	}
+	a.postToMachine(func() {
+		if err := h.options.FS.MkdirAll(directory, 0o700); err != nil {
+			onExported(Checkpoint{}, err)
+		} else {
+			a.machine.ExportCheckpoint(directory, onExported)
+		}
+	})
+}
+
+func (g *group) finishExport(m *member, u *upload, last entryID, files manifest, err error) {
+	switch {
+	case m.upload != u:
+		g.host.snapshotServer.removeExport(u.transferID)
+	case wal.IsDiskFull(err):
+		g.failUpload(m, err)
+	case errors.Is(err, platform.ErrCorrupt):
+		g.noteDamage(err)
+		g.failUpload(m, err)
+	case err != nil:
+		g.handleStorageError(fmt.Errorf("export checkpoint: %w", err))
+	case g.hasUnreplicatedChild():
+		g.failUpload(m, errors.New("a split's child has not committed an entry yet"))
+	default:
+		u.checkpoint, u.manifest = last, files.encode()
+		u.lastRequestTime.Store(int64(g.host.now))
+		g.logger.Info("sending a snapshot", "member", m.id.String(), "index", last.index, "bytes", files.getStreamBytes())
+		g.offerSnapshot(m)
+	}
+}
+
+func (g *group) handleSnapshotDone(from ID, transferID uint64) {
+	m := g.getMember(from)
+	if m == nil || m.upload == nil || m.upload.manifest == nil || m.upload.transferID != transferID {
+		return
+	}
+	g.step(&raftpb.Message{
+		Type: raftpb.MsgAppResp.Enum(), From: new(uint64(from)), Term: new(g.hardState.term), Index: new(m.upload.checkpoint.index),
+	})
+	g.raft.ReportSnapshot(uint64(from), raft.SnapshotFinish)
+	g.cancelUpload(m)
+	m.isCatchingUpFromSnapshot = true
+	g.host.counters.SnapshotsSent++
+}
+
+// failUpload makes the library ask again after the member's next heartbeat response.
+func (g *group) failUpload(m *member, cause error) {
+	g.logger.Warn("cancelled a snapshot", "member", m.id.String(), "error", cause)
+	g.cancelUpload(m)
+	g.raft.ReportSnapshot(uint64(m.id), raft.SnapshotFailure)
+	g.markChanged()
+}
+
+func (g *group) cancelUpload(m *member) {
+	if u := m.upload; u != nil && u.transferID != 0 {
+		g.host.uploadCount--
+		// An export in progress is removed by finishExport.
+		if u.manifest != nil {
+			g.host.snapshotServer.removeExport(u.transferID)
+		}
+	}
+	m.upload = nil
+}
+
+// snapshotServer answers requests for chunks on its own queue, within the node's rate limit.
+type snapshotServer struct {
+	host  *Host
+	queue platform.Queue
+	// exports and nextSendTime belong to queue.
+	exports      map[uint64]*export
+	nextSendTime time.Duration
+	buffer       []byte
+}
+
+type export struct {
+	upload      *upload
+	destination platform.NodeID
+	manifest    manifest
+}
+
+func newSnapshotServer(h *Host) *snapshotServer {
+	return &snapshotServer{host: h, queue: h.runtime.NewQueue("snapshot-send"), exports: map[uint64]*export{}}
+}
+
+// addExport lists an exported directory and serves it. It runs on the server's queue.
+func (s *snapshotServer) addExport(u *upload, destination platform.NodeID) (manifest, error) {
+	files, err := manifest(nil).appendDirectory(s.host.options.FS, s.host.directories.getExportPath(u.transferID), "")
+	if err == nil {
+		s.exports[u.transferID] = &export{u, destination, files}
+	}
+	return files, err
+}
+
+func (s *snapshotServer) removeExport(transferID uint64) {
+	s.queue.Post(func() {
+		if delete(s.exports, transferID); len(s.exports) == 0 {
+			s.buffer = nil
+		}
+		if err := s.host.options.FS.RemoveAll(s.host.directories.getExportPath(transferID)); err != nil {
+			s.host.logger.Warn("cannot delete an exported snapshot", "error", err)
+		}
+	})
+}
+
+func (s *snapshotServer) scheduleChunk(source platform.NodeID, request chunk) {
+	now := s.host.runtime.MonotonicTime()
+	delay := max(0, s.nextSendTime-now)
+	s.nextSendTime = now + delay + time.Duration(request.length*int64(time.Second)/s.host.tuning.SnapshotBytesPerSecond)
+	s.queue.PostAfter(delay, func() {
+		s.host.queuedSnapshotBytes.Add(-request.length)
+		e := s.exports[request.transferID]
+		if e == nil || e.destination != source || request.offset > e.manifest.getStreamBytes()-request.length {
+			return
+		}
+		s.buffer = slices.Grow(s.buffer[:0], int(request.length))
+		request.data = s.buffer[:request.length]
+		if err := s.readChunk(e, request); err != nil {
+			// The upload times out, and the next one starts from a new export.
+			s.host.logger.Warn("cannot read an exported snapshot", "error", err)
+			return
+		}
+		e.upload.lastRequestTime.Store(int64(s.host.runtime.MonotonicTime()))
+		request.send(s.host.options.Network, source)
+	})
+}
+
+// readChunk fills c.data from the files that it spans.
+func (s *snapshotServer) readChunk(e *export, c chunk) error {
+	files, directory := s.host.options.FS, s.host.directories.getExportPath(c.transferID)
+	for data, offset := c.data, c.offset; len(data) > 0; {
+		entry := e.manifest[sort.Search(len(e.manifest), func(index int) bool {
+			return e.manifest[index].offset+e.manifest[index].length > offset
+		})]
+		file, err := files.Open(files.PathJoin(directory, entry.path))
+		if err != nil {
+			return err
+		}
+		length := min(int64(len(data)), entry.offset+entry.length-offset)
+		count, err := file.ReadAt(data[:length], offset-entry.offset)
+		if _ = file.Close(); int64(count) < length {
+			return fmt.Errorf("read %s: %w", entry.path, err)
+		}
+		data, offset = data[length:], offset+length
+	}
+	return nil
+}

@@ -1,0 +1,143 @@
+package routing
+
+import (
+	"time"
+
+	"github.com/dovetailforge/meridian/internal/base/codec"
+	"github.com/dovetailforge/meridian/internal/base/platform"
+	"github.com/dovetailforge/meridian/internal/ledger/command"
+)
+
+// The first byte of a ServiceCall frame. A ServiceChannel frame is a shard ID, then the packet.
+const (
+	// frameCalls has the sender's incarnation and a shard ID, then for each call its token, slot, class,
+	// commodity, remaining time in microseconds and payload.
+	frameCalls byte = iota + 1
+	// frameProbe has a shard ID, and asks for a frameHint.
+	frameProbe
+	// frameHint has a shard ID, a leader and a term.
+	frameHint
+)
+
+// targetFrameBytes is the size after which a batch of calls continues in another frame.
+const targetFrameBytes = 16 << 10
+
+// sendCalls sends calls to node, and returns those that the network dropped at once.
+func (r *Router) sendCalls(node platform.NodeID, shard command.ShardID, calls []Call, now time.Duration, scratch *scratch) []Call {
+	for len(calls) > 0 {
+		frame := codec.AppendUint(codec.AppendFixed64(append(scratch.frame[:0], frameCalls), r.incarnation), uint64(shard))
+		count := 0
+		for ; count < len(calls) && len(frame) < targetFrameBytes; count++ {
+			call := &calls[count]
+			frame = append(codec.AppendUint(codec.AppendFixed64(frame, call.Token), uint64(call.Slot)), byte(call.Class))
+			frame = codec.AppendInt(codec.AppendUint(frame, uint64(call.Commodity)), (call.Deadline - now).Microseconds())
+			frame = codec.AppendBytes(frame, call.Payload)
+		}
+		if scratch.frame = frame; !scratch.sendFrame(r.options.Network, node, platform.ServiceCall, nil) {
+			break
+		}
+		calls = calls[count:]
+	}
+	return calls
+}
+
+func (r *Router) sendProbe(route *route, node platform.NodeID) {
+	if node == r.options.NodeID {
+		route.receiveHint(node, route.getLocalLeader())
+	} else {
+		r.options.Network.Send(node, platform.ServiceCall, codec.AppendUint([]byte{frameProbe}, uint64(route.shard)))
+	}
+}
+
+// sendHint tells node which leader this node's replica of shard knows.
+func (r *Router) sendHint(node platform.NodeID, shard uint64) {
+	var hint leaderHint
+	if route := r.findRoute(shard); route != nil {
+		hint = route.getLocalLeader()
+	}
+	frame := codec.AppendUint(codec.AppendUint(codec.AppendUint([]byte{frameHint}, shard), uint64(hint.node)), hint.term)
+	r.options.Network.Send(node, platform.ServiceCall, frame)
+}
+
+// handleCallFrame ignores a malformed frame.
+func (r *Router) handleCallFrame(source platform.NodeID, frame []byte) {
+	peer := r.recordFrame(source)
+	reader := codec.NewReader(frame)
+	switch reader.Byte() {
+	case frameCalls:
+		r.receiveCalls(source, peer, &reader)
+	case frameProbe:
+		r.sendHint(source, reader.Uint())
+	case frameHint:
+		route, hint := r.findRoute(reader.Uint()), leaderHint{platform.NodeID(reader.Uint()), reader.Uint()}
+		if reader.Err() == nil && route != nil {
+			route.receiveHint(source, hint)
+		}
+	}
+}
+
+func (r *Router) receiveCalls(source platform.NodeID, peer *peer, reader *codec.Reader) {
+	incarnation, route := reader.Fixed64(), r.findRoute(reader.Uint())
+	sink := peer.sink.Load()
+	if sink == nil || sink.incarnation != incarnation {
+		sink = &remoteSink{network: r.options.Network, node: source, incarnation: incarnation}
+		peer.sink.Store(sink)
+	}
+	scratch := getScratch()
+	defer scratch.release()
+	now := r.options.Runtime.MonotonicTime()
+	for reader.Len() > 0 {
+		token, slot, class, commodity := reader.Fixed64(), reader.Uint(), Class(reader.Byte()), uint32(reader.Uint())
+		deadline := now + time.Duration(reader.Int())*time.Microsecond
+		scratch.calls = append(scratch.calls, Call{
+			Slot: command.Slot(slot), Class: class, Commodity: commodity, Deadline: deadline, Payload: reader.Bytes(), Sink: sink, Token: token,
+		})
+		if slot >= command.SlotCount || class >= ClassCount {
+			reader.Fail()
+		}
+	}
+	if reader.Err() == nil {
+		route.submitLocally(scratch.calls)
+	}
+}
+
+// SendPacket implements PacketSender. It drops the packet while the shard has no known leader.
+func (r *Router) SendPacket(destination command.ShardID, packet []byte) {
+	route := r.findRoute(uint64(destination))
+	if route == nil {
+		return
+	}
+	target := platform.NodeID(route.target.Load())
+	// A packet for a node that has just been heard from may be a bare acknowledgement, which nothing answers.
+	// Any other is retransmitted if it is lost.
+	if target == 0 || !r.wasHeardRecently(target) {
+		route.recordUse(target)
+	}
+	switch target {
+	case 0:
+	case r.options.NodeID:
+		if !route.deliverPacket(append([]byte(nil), packet...)) {
+			route.receiveHint(target, leaderHint{})
+		}
+	default:
+		scratch := getScratch()
+		scratch.frame = codec.AppendUint(scratch.frame[:0], uint64(destination))
+		scratch.sendFrame(r.options.Network, target, platform.ServiceChannel, packet)
+		scratch.release()
+	}
+}
+
+func (r *Router) handlePacketFrame(source platform.NodeID, frame []byte) {
+	r.recordFrame(source)
+	reader := codec.NewReader(frame)
+	shard := reader.Uint()
+	if route := r.findRoute(shard); route == nil || !route.deliverPacket(reader.Rest()) {
+		r.sendHint(source, shard)
+	}
+}
+
+// deliverPacket reports whether this node's replica took packet as the leader.
+func (r *route) deliverPacket(packet []byte) bool {
+	server := r.getServer()
+	return server != nil && server.ReceivePacket(packet)
+}

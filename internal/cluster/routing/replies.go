@@ -1,0 +1,169 @@
+package routing
+
+import (
+	"sync"
+
+	"github.com/dovetailforge/meridian/internal/base/codec"
+	"github.com/dovetailforge/meridian/internal/base/platform"
+)
+
+const (
+	// A ServiceReply frame has the caller's incarnation, then for each reply its token, status and payload. It takes no
+	// further reply at replyFrameBytes, so that the transport can usually pass it on without a copy.
+	replyFrameBytes = 8 << 10
+	// openFrameCount is the number of nodes for which a batch of replies builds frames at once.
+	openFrameCount = 16
+	// replyWindowCount is the number of replies whose cache misses overlap.
+	replyWindowCount = 32
+)
+
+// Reply is the reply to one call.
+type Reply struct {
+	Sink    Sink
+	Token   uint64
+	Status  Status
+	Payload []byte
+}
+
+// WarmSink is a Sink whose state is usually in another core's cache.
+type WarmSink interface {
+	// WarmReply starts to load what DeliverReply uses into the CPU cache.
+	WarmReply()
+}
+
+// remoteSink returns replies to one process of another node. If a frame is dropped, that node's Router answers its calls.
+type remoteSink struct {
+	network     platform.Network
+	node        platform.NodeID
+	incarnation uint64
+}
+
+// DeliverReply implements Sink.
+func (s *remoteSink) DeliverReply(token uint64, status Status, payload []byte) {
+	DeliverReplies([]Reply{{s, token, status, payload}})
+}
+
+// DeliverReplies passes each reply to its Sink, at a lower cost than separate calls and in any order.
+func DeliverReplies(replies []Reply) {
+	batch := replyBatchPool.Get().(*replyBatch)
+	for index := range replies {
+		switch next := &replies[index]; sink := next.Sink.(type) {
+		case *remoteSink:
+			batch.addRemoteReply(sink, next)
+		case *route:
+			batch.addLocalReply(sink, next)
+		default:
+			sink.DeliverReply(next.Token, next.Status, next.Payload)
+		}
+	}
+	batch.finish()
+}
+
+// replyBatch collects replies into one frame for each node, and into windows of one route.
+type replyBatch struct {
+	frames [openFrameCount]replyFrame
+	route  *route
+	window []Reply
+}
+
+var replyBatchPool = sync.Pool{New: func() any { return &replyBatch{} }}
+
+// replyFrame is an unsent frame, unless sink is nil. parts is the argument of Network.Send.
+type replyFrame struct {
+	sink  *remoteSink
+	parts [2][]byte
+}
+
+func (b *replyBatch) addRemoteReply(sink *remoteSink, reply *Reply) {
+	frame := &b.frames[sink.node%openFrameCount]
+	if frame.sink != sink {
+		frame.send()
+		frame.sink, frame.parts[0] = sink, codec.AppendFixed64(frame.parts[0][:0], sink.incarnation)
+	}
+	encoded := codec.AppendUint(append(codec.AppendFixed64(frame.parts[0], reply.Token), byte(reply.Status)), uint64(len(reply.Payload)))
+	if len(encoded)+len(reply.Payload) < replyFrameBytes {
+		frame.parts[0] = append(encoded, reply.Payload...)
+		return
+	}
+	frame.parts = [2][]byte{encoded, reply.Payload}
+	frame.send()
+}
+
+func (f *replyFrame) send() {
+	if f.sink != nil {
+		f.sink.network.Send(f.sink.node, platform.ServiceReply, f.parts[:]...)
+		f.sink, f.parts[1] = nil, nil
+	}
+}
+
+func (b *replyBatch) addLocalReply(sink *route, reply *Reply) {
+	if reply.Status != StatusAnswered {
+		sink.DeliverReply(reply.Token, reply.Status, reply.Payload)
+		return
+	}
+	if sink != b.route || len(b.window) == replyWindowCount {
+		b.deliverWindow()
+	}
+	b.route, b.window = sink, append(b.window, *reply)
+}
+
+func (b *replyBatch) deliverWindow() {
+	if len(b.window) == 0 {
+		return
+	}
+	answered := b.route.removeAnsweredCalls(b.window)
+	for index := range answered {
+		if sink, isWarmSink := answered[index].Sink.(WarmSink); isWarmSink {
+			sink.WarmReply()
+		}
+	}
+	for _, reply := range answered {
+		reply.Sink.DeliverReply(reply.Token, reply.Status, reply.Payload)
+	}
+	clear(b.window)
+	b.route, b.window = nil, b.window[:0]
+}
+
+// finish delivers the remaining replies and returns b to the pool.
+func (b *replyBatch) finish() {
+	for index := range b.frames {
+		b.frames[index].send()
+	}
+	b.deliverWindow()
+	replyBatchPool.Put(b)
+}
+
+// removeAnsweredCalls returns those of replies whose calls were pending, each with its caller's Sink and Token.
+// It overwrites replies.
+func (r *route) removeAnsweredCalls(replies []Reply) []Reply {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for index := range replies {
+		r.pending.warm(replies[index].Token)
+	}
+	answered := replies[:0]
+	for _, reply := range replies {
+		if call := r.pending.find(reply.Token); call != nil {
+			answered = append(answered, Reply{call.Sink, call.Token, reply.Status, reply.Payload})
+			r.pending.remove(call)
+		}
+	}
+	return answered
+}
+
+// handleReplyFrame ignores the rest of a malformed frame.
+func (r *Router) handleReplyFrame(source platform.NodeID, frame []byte) {
+	r.recordFrame(source)
+	reader := codec.NewReader(frame)
+	if reader.Fixed64() != r.incarnation {
+		return
+	}
+	batch := replyBatchPool.Get().(*replyBatch)
+	for reader.Len() > 0 {
+		reply := Reply{Token: reader.Fixed64(), Status: Status(reader.Byte()), Payload: reader.Bytes()}
+		if route := r.findRoute(reply.Token >> tokenShardShift); reader.Err() == nil && route != nil && reply.Status <= StatusDeadlineExceeded {
+			batch.addLocalReply(route, &reply)
+		}
+	}
+	batch.finish()
+}

@@ -1,0 +1,207 @@
+package shardserver
+
+import (
+	"errors"
+	"time"
+
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/cluster/replica"
+	"github.com/dovetailforge/meridian/internal/ledger/channel"
+)
+
+const (
+	// backupDirectoryName is the subdirectory that holds the files of a backup until they are transferred.
+	backupDirectoryName = "backup"
+	// maxPreparedTime bounds how long a backup that waits for its next step delays the host's checkpoints.
+	maxPreparedTime = 20 * time.Second
+	// maxPauseTime bounds the pause of the channels. It is well below channel.SilenceThresholdMs.
+	maxPauseTime = 200 * time.Millisecond
+)
+
+var errBackupInterrupted = errors.New("the backup was interrupted by a change of leader, a split or a timeout")
+
+// Backup is this shard's part of a consistent cut of all shards. Its methods are safe on any goroutine,
+// and are called in the order of their declaration. A callback is not called if the replica stops.
+//
+// The shards influence each other only through channels. Each leader pauses its channels in the task in
+// which it begins a checkpoint, and the caller resumes them once all have done so. No checkpoint can then
+// hold a message or an acknowledgement that another's has not sent, so the checkpoints together are a state
+// that the cluster could have been in, with its undecided transactions. Actions that need one shard go on
+// during the pause. The caller verifies the cut from the channels' counts instead of trusting the timing.
+type Backup struct {
+	server      *Server
+	leadership  replica.Leadership
+	transmitter *channel.Transmitter
+	// holdsCheckpoints defers the host's checkpoints and exports, which then wait in deferred.
+	holdsCheckpoints bool
+	deferred         []func()
+	isCut, isClosed  bool
+	// unwritten is the checkpoint of the cut, until the writing of its rows starts.
+	unwritten   *activeCheckpoint
+	exportError error
+}
+
+// NewBackup returns a backup that the caller closes.
+func (s *Server) NewBackup() *Backup { return &Backup{server: s} }
+
+// Prepare calls done once Cut can begin a checkpoint at once.
+func (b *Backup) Prepare(done func(error)) {
+	s := b.server
+	s.post(func() {
+		switch {
+		case s.leadership == 0:
+			done(errors.New("this replica does not lead the shard"))
+		case s.backup != nil:
+			done(errors.New("another backup is in progress"))
+		default:
+			s.backup, b.leadership, b.transmitter, b.holdsCheckpoints = b, s.leadership, s.transmitter, true
+			s.postAfter(maxPreparedTime, b.releaseIfNotCut)
+			s.pollUntil(s.isCheckpointIdle, func() { done(nil) })
+		}
+	})
+}
+
+// Cut begins the checkpoint and pauses the channels.
+func (b *Backup) Cut(done func(*meridianv1.ShardCut, error)) {
+	s := b.server
+	s.post(func() {
+		if !b.holdsCheckpoints || b.isCut || s.leadership != b.leadership || !s.isCheckpointIdle() || s.isSplitting || s.shard.HasSplit() {
+			done(nil, errBackupInterrupted)
+			return
+		}
+		b.isCut = true
+		b.transmitter.SetPaused(true)
+		s.postAfter(maxPauseTime, b.resumeChannels)
+		done(s.describeCut(), nil)
+		s.postAfter(maxPreparedTime, b.writeRows)
+		b.unwritten = s.cutCheckpoint(s.checkpoints.durable.host, func(error) {
+			s.exportCheckpoint(s.getBackupDirectory(), s.history.ExportForCopying, func(_ replica.Checkpoint, err error) {
+				s.post(func() {
+					b.exportError = err
+					b.releaseCheckpoints()
+				})
+			})
+		})
+	})
+}
+
+// Resume resumes the channels. If done gets no error, the checkpoint has every action that the shard
+// acknowledged before Cut.
+func (b *Backup) Resume(done func(error)) {
+	s := b.server
+	s.post(func() {
+		b.resumeChannels()
+		s.group.ConfirmLeadership(b.leadership, func(confirmed bool) {
+			if confirmed && b.isCut {
+				done(nil)
+			} else {
+				done(errBackupInterrupted)
+			}
+		})
+	})
+}
+
+// Export completes the checkpoint, and passes done the directory with its files. This is the expensive
+// step, and the shards need not take it at the same time.
+func (b *Backup) Export(done func(directory string, err error)) {
+	s := b.server
+	s.post(func() {
+		b.writeRows()
+		s.pollUntil(b.hasReleased, func() { done(s.getBackupDirectory(), b.exportError) })
+	})
+}
+
+func (b *Backup) writeRows() {
+	if checkpoint := b.unwritten; checkpoint != nil {
+		b.unwritten = nil
+		b.server.writeCheckpointRows(checkpoint)
+	}
+}
+
+// Close ends the backup at any step, and deletes its files.
+func (b *Backup) Close() {
+	s := b.server
+	s.post(func() {
+		if s.backup != b || b.isClosed {
+			return
+		}
+		b.isClosed = true
+		b.resumeChannels()
+		b.releaseIfNotCut()
+		b.writeRows()
+		s.pollUntil(b.hasReleased, func() {
+			s.runInBackground(func() {
+				// After a failure, the next backup or the next start deletes the files.
+				_ = s.options.FS.RemoveAll(s.getBackupDirectory())
+				s.post(func() { s.backup = nil })
+			})
+		})
+	})
+}
+
+func (b *Backup) resumeChannels() {
+	if b.transmitter != nil && b.transmitter == b.server.transmitter {
+		b.transmitter.SetPaused(false)
+		b.transmitter.Flush()
+	}
+}
+
+func (b *Backup) hasReleased() bool { return !b.holdsCheckpoints }
+
+func (b *Backup) releaseIfNotCut() {
+	if !b.isCut {
+		b.releaseCheckpoints()
+	}
+}
+
+func (b *Backup) releaseCheckpoints() {
+	deferred := b.deferred
+	b.holdsCheckpoints, b.deferred = false, nil
+	for _, task := range deferred {
+		task()
+	}
+}
+
+// deferDuringBackup reports whether a backup holds the checkpoints, and if so runs task afterwards.
+func (s *Server) deferDuringBackup(task func()) bool {
+	if s.backup == nil || !s.backup.holdsCheckpoints {
+		return false
+	}
+	s.backup.deferred = append(s.backup.deferred, task)
+	return true
+}
+
+func (s *Server) getBackupDirectory() string {
+	return s.options.FS.PathJoin(s.directory, backupDirectoryName)
+}
+
+func (s *Server) isCheckpointIdle() bool {
+	return s.checkpoints.active == nil && s.checkpoints.exportCount.Load() == 0
+}
+
+func (s *Server) postAfter(delay time.Duration, task func()) {
+	s.queue.PostAfter(delay, func() { s.runTask(task) })
+}
+
+// pollUntil runs task on the apply queue once condition holds.
+func (s *Server) pollUntil(condition func() bool, task func()) {
+	if condition() {
+		task()
+	} else {
+		s.postAfter(pollInterval, func() { s.pollUntil(condition, task) })
+	}
+}
+
+func (s *Server) describeCut() *meridianv1.ShardCut {
+	slots := s.shard.Slots()
+	cut := &meridianv1.ShardCut{
+		Shard: uint32(s.id), FirstSlot: uint32(slots.First), LastSlot: uint32(slots.Last),
+		SlotMapVersion: s.shard.SlotMap().Version, Clock: s.shard.Clock(), Sealed: s.lifecycle.isSealed,
+	}
+	for _, counts := range s.shard.Channels().ListCounts() {
+		cut.Channels = append(cut.Channels, &meridianv1.ChannelCounts{
+			Peer: uint32(counts.Peer), Queued: counts.Queued, Acknowledged: counts.Acknowledged, Received: counts.Received,
+		})
+	}
+	return cut
+}

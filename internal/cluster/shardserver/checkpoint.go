@@ -1,0 +1,270 @@
+package shardserver
+
+import (
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/dovetailforge/meridian/internal/base/codec"
+	"github.com/dovetailforge/meridian/internal/base/platform"
+	"github.com/dovetailforge/meridian/internal/cluster/replica"
+	"github.com/dovetailforge/meridian/internal/cluster/routing"
+	"github.com/dovetailforge/meridian/internal/ledger/rows"
+	"github.com/dovetailforge/meridian/internal/server/query"
+	"github.com/dovetailforge/meridian/internal/storage/diskio/pacing"
+	"github.com/dovetailforge/meridian/internal/storage/store"
+)
+
+// manifestFormatVersion is the version of the row at manifestKey. Version 1 has the same fields. Version 2 stops a
+// build that would look for the books' headers in their slots, and find none.
+const manifestFormatVersion = 2
+
+var manifestKey = rows.AppendPrefix(nil, rows.ShardSlot, rows.FirstReplicaTable)
+
+// manifest is the row that says which log index and which part of the history the other rows match.
+// It is committed atomically with them, so a crash cannot separate the state from its index.
+type manifest struct {
+	host replica.Checkpoint
+	// appliedIndex is host.Index, or higher in the checkpoint of a split or a backup, which the host did not start.
+	appliedIndex uint64
+	historyState []byte
+	lifecycle    lifecycle
+}
+
+func (m *manifest) encode() []byte {
+	encoded := codec.AppendUint(codec.AppendUint(codec.AppendUint(nil, manifestFormatVersion), m.appliedIndex), m.host.Index)
+	encoded = codec.AppendBytes(codec.AppendBytes(encoded, m.host.Metadata), m.historyState)
+	return codec.AppendBool(codec.AppendBool(encoded, m.lifecycle.isSealed), m.lifecycle.isRestored)
+}
+
+// readManifest returns the stored manifest, or an empty one for a new replica.
+func readManifest(stored rows.Reader) (manifest, error) {
+	encoded, found := stored.Get(manifestKey, nil)
+	if !found {
+		return manifest{}, nil
+	}
+	reader := codec.NewReader(encoded)
+	if version := reader.Uint(); version < 1 || version > manifestFormatVersion {
+		return manifest{}, fmt.Errorf("manifest format version %d is not a supported version, 1 to %d", version, manifestFormatVersion)
+	}
+	m := manifest{appliedIndex: reader.Uint(), host: replica.Checkpoint{Index: reader.Uint(), Metadata: reader.Bytes()}, historyState: reader.Bytes()}
+	m.lifecycle = lifecycle{isSealed: reader.Bool(), isRestored: reader.Bool()}
+	if err := reader.Err(); err != nil {
+		return manifest{}, fmt.Errorf("manifest: %w: %w", platform.ErrCorrupt, err)
+	}
+	return m, nil
+}
+
+type checkpointState struct {
+	durable manifest
+	active  *activeCheckpoint
+	// isRequested is true from a request for memory's sake until the next checkpoint begins.
+	isRequested bool
+	// isUrgent is true from requestUrgentCheckpoint until the next checkpoint begins.
+	isUrgent bool
+	// hasForeignRows is true from a split until the next checkpoint deletes the child's rows.
+	hasForeignRows bool
+	exportCount    atomic.Int32
+}
+
+// activeCheckpoint is a checkpoint in progress. The rows are written in short steps between log
+// entries while the history syncs in the background; then one commit makes both the durable state.
+type activeCheckpoint struct {
+	manifest                 manifest
+	batch                    *store.Batch
+	hasRows, hasHistoryState bool
+	// queries run on the checkpoint's rows, and on source, which was captured when it began.
+	queries []routing.Call
+	source  query.Source
+	done    func(error)
+
+	startTime time.Duration
+	isUrgent  atomic.Bool
+}
+
+// speedDoublingTime bounds the duration of a checkpoint that is too large for its budget.
+const speedDoublingTime = time.Second
+
+// endPacing lets the checkpoint, which may be nil, continue at full speed.
+func (c *activeCheckpoint) endPacing() {
+	if c != nil {
+		c.isUrgent.Store(true)
+	}
+}
+
+// getCheckpointUrgency is safe on any goroutine.
+func (s *Server) getCheckpointUrgency(active *activeCheckpoint) int {
+	if active.isUrgent.Load() {
+		return pacing.MaxUrgency
+	}
+	return int((s.options.Runtime.MonotonicTime() - active.startTime) / speedDoublingTime)
+}
+
+// requestUrgentCheckpoint requests a checkpoint for which a split or a query waits.
+func (s *Server) requestUrgentCheckpoint() {
+	s.checkpoints.isUrgent = true
+	s.checkpoints.active.endPacing()
+	s.group.RequestCheckpoint()
+}
+
+func (c *activeCheckpoint) closeView() {
+	if c != nil && c.source.History != nil {
+		c.source.History.Close()
+		c.source.History = nil
+	}
+}
+
+// SaveCheckpoint implements replica.Machine.
+func (s *Server) SaveCheckpoint(checkpoint replica.Checkpoint, done func(error)) {
+	s.catchUp()
+	if retry := func() { s.SaveCheckpoint(checkpoint, done) }; !s.deferWhileSplitting(retry) && !s.deferDuringBackup(retry) {
+		s.runTask(func() { s.beginCheckpoint(checkpoint, done) })
+	}
+}
+
+func (s *Server) beginCheckpoint(checkpoint replica.Checkpoint, done func(error)) {
+	s.writeCheckpointRows(s.cutCheckpoint(checkpoint, done))
+}
+
+// cutCheckpoint fixes the content of a checkpoint, which the caller passes to writeCheckpointRows.
+func (s *Server) cutCheckpoint(checkpoint replica.Checkpoint, done func(error)) *activeCheckpoint {
+	active := &activeCheckpoint{manifest: manifest{host: checkpoint, appliedIndex: s.appliedIndex, lifecycle: s.lifecycle}, batch: store.NewBatch(), done: done}
+	if active.queries, s.queries.awaitingCheckpoint = s.queries.awaitingCheckpoint, nil; len(active.queries) > 0 {
+		active.source = s.captureSource()
+	}
+	active.isUrgent.Store(s.checkpoints.isUrgent || s.isSplitting)
+	s.checkpoints.active, s.checkpoints.isRequested, s.checkpoints.isUrgent = active, false, false
+	s.shard.BeginCheckpoint(active.batch)
+	s.history.Sync(func(state []byte, err error) {
+		if err != nil {
+			s.fail(fmt.Errorf("sync the history: %w", err))
+			return
+		}
+		s.post(func() {
+			active.manifest.historyState, active.hasHistoryState = state, true
+			s.commitCheckpoint(active)
+		})
+	})
+	return active
+}
+
+func (s *Server) writeCheckpointRows(active *activeCheckpoint) {
+	active.startTime = s.options.Runtime.MonotonicTime()
+	s.continueCheckpoint(active)
+}
+
+func (s *Server) continueCheckpoint(active *activeCheckpoint) {
+	if startTime := s.options.Runtime.MonotonicTime(); !s.writeCheckpointStep(active) {
+		s.options.CheckpointBudget.ScheduleStep(startTime, s.getCheckpointUrgency(active), func() {
+			s.post(func() { s.continueCheckpoint(active) })
+		})
+	}
+}
+
+// writeCheckpointStep reports whether active has all its rows.
+func (s *Server) writeCheckpointStep(active *activeCheckpoint) bool {
+	if !active.hasRows && s.shard.WriteCheckpoint() {
+		active.hasRows = true
+		s.commitCheckpoint(active)
+	}
+	return active.hasRows
+}
+
+// commitCheckpoint makes active durable once both its rows and its history are ready.
+func (s *Server) commitCheckpoint(active *activeCheckpoint) {
+	if !active.hasRows || !active.hasHistoryState {
+		return
+	}
+	active.batch.Set(manifestKey, active.manifest.encode())
+	slots, hasForeignRows := s.shard.Slots(), s.checkpoints.hasForeignRows && s.shard.GetTakenSplit() == nil
+	s.checkpoints.hasForeignRows = s.checkpoints.hasForeignRows && !hasForeignRows
+	s.runInBackground(func() {
+		active.batch.Throttle = s.options.CheckpointBudget.NewThrottle(func() int { return s.getCheckpointUrgency(active) })
+		err := s.store.Commit(active.batch)
+		if err == nil && hasForeignRows {
+			err = s.deleteForeignRows(slots)
+		}
+		if err != nil {
+			s.fail(fmt.Errorf("commit the checkpoint at index %d: %w", active.manifest.host.Index, err))
+			return
+		}
+		s.history.Confirm(active.manifest.historyState)
+		s.post(func() { s.finishCheckpoint(active) })
+	})
+}
+
+func (s *Server) finishCheckpoint(active *activeCheckpoint) {
+	s.shard.EndCheckpoint()
+	s.memoryLimitBytes = s.options.MemoryLimitBytes()
+	s.checkpoints.durable, s.checkpoints.active = active.manifest, nil
+	if len(active.queries) > 0 {
+		active.source.Rows = s.store.NewSnapshot()
+		s.runQueries(active.source, active.queries...)
+	} else {
+		active.closeView()
+	}
+	s.publishStats(0)
+	s.limitMemory()
+	s.logPreparedSplit()
+	active.done(nil)
+}
+
+// limitMemory sets the shard's memory limit, and keeps the changes that cannot be evicted within it.
+func (s *Server) limitMemory() {
+	residentBytes, dirtyBytes, checkpointBytes := s.shard.GetMemoryUsage()
+	limitBytes := s.memoryLoan.updateLimit(residentBytes, s.memoryLimitBytes)
+	s.shard.SetMemoryLimit(limitBytes)
+	// The sum counts a row twice if it has changed again during its checkpoint, as most of the players' rows do.
+	pinnedBytes := min(dirtyBytes+checkpointBytes, residentBytes/16*15)
+	isOverLimit := pinnedBytes > limitBytes
+	// The node's followers stand in for those of this shard, whose memory a leader does not see.
+	isNodeOverLimit := s.memoryLoan.updatePinnedBytes(pinnedBytes, s.memoryLimitBytes)
+	if s.intake.holdsBulk.Store(isOverLimit || isNodeOverLimit); isOverLimit || isNodeOverLimit {
+		s.checkpoints.active.endPacing()
+	}
+	if active := s.checkpoints.active; isOverLimit && active != nil && s.leadership == 0 {
+		// A follower cannot hold back its input, and with a backlog its checkpoint gets only one step for each batch.
+		for !active.hasRows {
+			s.writeCheckpointStep(active)
+		}
+	}
+	if dirtyBytes > limitBytes/16*15 && !s.checkpoints.isRequested && s.checkpoints.active == nil {
+		s.checkpoints.isRequested = true
+		s.group.RequestCheckpoint()
+	}
+}
+
+// ExportCheckpoint implements replica.Machine. It verifies the files, because another replica will copy them.
+func (s *Server) ExportCheckpoint(directory string, done func(replica.Checkpoint, error)) {
+	if retry := func() { s.ExportCheckpoint(directory, done) }; !s.deferWhileSplitting(retry) && !s.deferDuringBackup(retry) {
+		historyState, fs := s.checkpoints.durable.historyState, s.options.FS
+		s.exportCheckpoint(directory, s.history.Export, func(checkpoint replica.Checkpoint, err error) {
+			if err == nil {
+				err = s.store.VerifyExport(fs.PathJoin(directory, storeDirectoryName))
+			}
+			if err == nil {
+				err = s.history.VerifyExport(historyState, fs.PathJoin(directory, historyDirectoryName))
+			}
+			done(checkpoint, err)
+		})
+	}
+}
+
+func (s *Server) exportCheckpoint(directory string, exportHistory func(state []byte, directory string) error, done func(replica.Checkpoint, error)) {
+	durable, fs := s.checkpoints.durable, s.options.FS
+	s.checkpoints.exportCount.Add(1)
+	s.runInBackground(func() {
+		defer s.checkpoints.exportCount.Add(-1)
+		err := fs.RemoveAll(directory)
+		if err == nil {
+			err = fs.MkdirAll(directory, 0o700)
+		}
+		if err == nil {
+			err = s.store.Export(fs.PathJoin(directory, storeDirectoryName))
+		}
+		if err == nil {
+			err = exportHistory(durable.historyState, fs.PathJoin(directory, historyDirectoryName))
+		}
+		done(durable.host, err)
+	})
+}

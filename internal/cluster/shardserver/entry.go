@@ -1,0 +1,192 @@
+package shardserver
+
+import (
+	"fmt"
+
+	"github.com/dovetailforge/meridian/internal/base/codec"
+	"github.com/dovetailforge/meridian/internal/base/memory/cpucache"
+	"github.com/dovetailforge/meridian/internal/cluster/replica"
+	"github.com/dovetailforge/meridian/internal/cluster/routing"
+	"github.com/dovetailforge/meridian/internal/ledger/command"
+	"github.com/dovetailforge/meridian/internal/ledger/shard"
+)
+
+// A log entry is shard.EntryVersion, the proposer's period of leadership, its wall time, and inputs.
+// An input is its inputType followed by a byte string or a number.
+const (
+	entryHeaderBytes = 17
+	// maxWarmEntryBytes is the start of an entry that is loaded into the CPU cache at once.
+	maxWarmEntryBytes = 32 << 10
+)
+
+type inputType byte
+
+const (
+	// inputCommand holds an encoded command.Command.
+	inputCommand inputType = iota + 1
+	// inputPacket holds a channel packet.
+	inputPacket
+	// inputTick holds the leader's monotonic milliseconds since its previous tick.
+	inputTick
+	// inputElection starts a period of leadership. Its number is unused.
+	inputElection
+	// inputAdvanceClock holds a timestamp that a query waits for.
+	inputAdvanceClock
+	// inputSplit holds an encoded shard.Split.
+	inputSplit
+	// inputSeal seals the shard. Its number is unused.
+	inputSeal
+	// inputCheckpoint makes every replica take a checkpoint soon. Its number is unused.
+	inputCheckpoint
+	// inputGraceTick replaces inputTick while renewals of sessions are delayed.
+	inputGraceTick
+)
+
+func appendEntryHeader(entry []byte, leadership replica.Leadership, wallTime int64) []byte {
+	return codec.AppendFixed64(codec.AppendFixed64(append(entry, shard.EntryVersion), uint64(leadership)), uint64(wallTime))
+}
+
+func appendInput(entry []byte, kind inputType, data []byte) []byte {
+	return codec.AppendBytes(append(entry, byte(kind)), data)
+}
+
+// Apply implements replica.Machine.
+func (s *Server) Apply(index uint64, data []byte) {
+	defer s.recoverFailedRead()
+	if s.isStopped() || index <= s.appliedIndex {
+		return
+	}
+	if s.isSplitting {
+		s.deferred = append(s.deferred, func() { s.Apply(index, data) })
+		return
+	}
+	if s.leadership == 0 {
+		s.followEntry(index, data)
+	} else {
+		s.executeEntry(index, data)
+	}
+}
+
+func (s *Server) executeEntry(index uint64, data []byte) {
+	if !s.resumeShard() {
+		return
+	}
+	s.appliedIndex = index
+	cpucache.PrefetchSlice(data[:min(len(data), maxWarmEntryBytes)])
+	startTime := s.options.Runtime.MonotonicTime()
+	reader := codec.NewReader(data)
+	version := reader.Byte()
+	if version == 0 || version > shard.EntryVersion {
+		s.fail(fmt.Errorf("entry %d has format version %d, expected 1 to %d", index, version, shard.EntryVersion))
+		return
+	}
+	var calls, reads []routing.Call
+	if leadership := replica.Leadership(reader.Fixed64()); leadership == s.leadership {
+		// The next entry replicates while this one executes.
+		calls, reads = s.intake.takeCommittedCalls(data)
+	}
+	// Before the entry, the reads do not have to wait for the transactions that it starts.
+	s.serveConfirmedReads(reads)
+	if hasBulkCall(calls) {
+		// The delta of an import is as large as its entry, and slower to apply.
+		s.deltaSender.needsExecution = true
+		defer s.scheduleBulkWork(s.options.Runtime.MonotonicTime())
+	}
+	waiters := s.waiters.addAll(calls)
+	s.shard.BeginEntry(version, int64(reader.Fixed64()))
+	if s.lifecycle.isRestored {
+		s.deltaSender.needsExecution = true
+		s.revokeRestoredSessions()
+	}
+	for s.announceInputs(reader); reader.Len() > 0; {
+		kind := inputType(reader.Byte())
+		var waiter shard.Waiter
+		if kind == inputCommand && len(waiters) > 0 {
+			waiter, waiters = waiters[0], waiters[1:]
+		}
+		s.applyInput(kind, &reader, waiter)
+	}
+	if err := reader.Err(); err != nil {
+		s.fail(fmt.Errorf("entry %d: %w", index, err))
+		return
+	}
+	s.shard.EndEntry()
+	if s.digester != nil {
+		s.options.OnApplied(s.id, index, s.digester.takeDigest(s.shard))
+	}
+	if s.leadership != 0 {
+		s.transmitter.Flush()
+		s.runReadyQueries()
+		s.replies.deliver(s.intake)
+	}
+	s.history.Flush()
+	s.intake.pacer.observeEntry(len(data), s.options.Runtime.MonotonicTime()-startTime)
+	s.sendDeltaIfFull()
+	s.publishStats(1)
+	s.limitMemory()
+	if s.shard.GetTakenSplit() != nil {
+		s.handOverSplit()
+	}
+}
+
+// announceInputs passes the inputs of reader to the shard's lookahead.
+func (s *Server) announceInputs(reader codec.Reader) {
+	lookahead := s.shard.Lookahead()
+	for reader.Len() > 0 {
+		switch inputType(reader.Byte()) {
+		case inputCommand:
+			lookahead.AddCommand(reader.Bytes())
+		case inputPacket:
+			lookahead.AddPacket(reader.Bytes())
+		case inputSplit:
+			reader.Bytes()
+		default:
+			reader.Uint()
+		}
+	}
+}
+
+func (s *Server) applyInput(kind inputType, reader *codec.Reader, waiter shard.Waiter) {
+	switch kind {
+	case inputCommand:
+		if s.lifecycle.isSealed {
+			s.applySealedCommand(reader.Bytes(), waiter)
+		} else {
+			s.shard.ApplyCommand(reader.Bytes(), waiter)
+		}
+	case inputPacket:
+		if err := s.shard.ApplyPacket(reader.Bytes()); err != nil && s.options.Logger != nil {
+			s.options.Logger.Error("ignoring a channel packet", "shard", s.id, "error", err)
+		}
+	case inputTick:
+		s.ticks.inFlight = false
+		s.shard.ApplyTick(reader.Uint())
+	case inputGraceTick:
+		s.ticks.inFlight = false
+		s.shard.ApplyGraceTick(reader.Uint())
+	case inputElection:
+		reader.Uint()
+		s.shard.ApplyElection()
+	case inputAdvanceClock:
+		s.shard.AdvanceClock(int64(reader.Uint()))
+	case inputCheckpoint:
+		reader.Uint()
+		s.deltaSender.needsExecution = true
+		s.requestUrgentCheckpoint()
+	case inputSeal:
+		reader.Uint()
+		s.lifecycle.isSealed, s.deltaSender.needsExecution = true, true
+	case inputSplit:
+		s.shard.ApplySplit(reader.Bytes())
+	default:
+		reader.Fail()
+	}
+}
+
+// prefetchActor starts to load the actor of a command that is likely to be its first in a while, so
+// that the leader reads it while the entry replicates.
+func (s *Server) prefetchActor(header command.Header) {
+	if header.Type == command.TypeCheckout && s.shard.MayBeCold(header.Actor) {
+		s.runInBackground(func() { s.shard.Prefetch(header.Actor) })
+	}
+}

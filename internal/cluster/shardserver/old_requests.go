@@ -1,0 +1,63 @@
+package shardserver
+
+import (
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/base/codec"
+	"github.com/dovetailforge/meridian/internal/cluster/routing"
+	"github.com/dovetailforge/meridian/internal/ledger/command"
+	"github.com/dovetailforge/meridian/internal/ledger/shard"
+	"github.com/dovetailforge/meridian/internal/server/query"
+)
+
+// archiveRetryMs is the delay after which a caller should retry if the archive is unavailable.
+const archiveRetryMs = 1000
+
+// requestLookup is the sink of the query that looks for the result of a call before it is logged.
+//
+// Every replica checks a logged request ID for a duplicate, and must wait for the archive if it has deleted
+// that record. A stored result never changes, so the leader answers such a call itself. A slow or
+// unavailable archive then delays only that call.
+type requestLookup struct {
+	server  *Server
+	call    routing.Call
+	command command.Command
+}
+
+// replaceOldRequests returns calls with a query in place of each whose result may be only in the archive.
+func (s *Server) replaceOldRequests(calls []routing.Call) []routing.Call {
+	if archive := s.options.History.Archive; archive == nil || !archive.IsRedundant {
+		return calls
+	}
+	now, replaced := s.options.Runtime.WallTime(), make([]routing.Call, len(calls))
+	for index, call := range calls {
+		replaced[index] = call
+		if requestID, hasID := command.PeekRequestID(call.Payload); !hasID || s.history.IsRecentRequest(requestID, now) {
+			continue
+		}
+		if lookup := (&requestLookup{server: s, call: call}); lookup.command.Decode(call.Payload) == nil {
+			payload := query.EncodeRequestLookup(lookup.command.Actor, lookup.command.RequestID)
+			replaced[index] = routing.Call{Slot: call.Slot, Class: call.Class, Deadline: call.Deadline, Payload: payload, Sink: lookup}
+		}
+	}
+	return replaced
+}
+
+// DeliverReply implements routing.Sink.
+func (l *requestLookup) DeliverReply(_ uint64, status routing.Status, payload []byte) {
+	if status != routing.StatusAnswered {
+		l.call.Sink.DeliverReply(l.call.Token, status, nil)
+		return
+	}
+	var response *meridianv1.Response
+	switch record, err := query.DecodeRequestLookup(payload); {
+	case err != nil:
+		response = &meridianv1.Response{Error: &meridianv1.Error{Code: meridianv1.Code_CODE_UNAVAILABLE, Message: err.Error(), RetryAfterMs: archiveRetryMs}}
+	case record == nil || l.command.Type == command.TypeOpenSession:
+		// The reply to a repeated OpenSession depends on the session's present state.
+		l.server.submitCalls([]routing.Call{l.call})
+		return
+	default:
+		response = shard.MakeStoredResponse(&l.command, record)
+	}
+	l.call.Sink.DeliverReply(l.call.Token, routing.StatusAnswered, codec.AppendProto(nil, response))
+}

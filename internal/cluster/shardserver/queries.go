@@ -1,0 +1,115 @@
+package shardserver
+
+import (
+	"slices"
+	"time"
+
+	"github.com/dovetailforge/meridian/internal/cluster/routing"
+	"github.com/dovetailforge/meridian/internal/ledger/command"
+	"github.com/dovetailforge/meridian/internal/server/query"
+)
+
+// queryState holds the leader's queries that wait for their barrier.
+type queryState struct {
+	timed []timedQuery
+	// advanceTo is the highest timestamp that a query needs and that no logged input has asked for.
+	advanceTo int64
+	// awaitingCheckpoint holds the queries for the next checkpoint that begins.
+	awaitingCheckpoint []routing.Call
+}
+
+// timedQuery waits until the clock, or the closed timestamp if needsClosed, reaches timestamp.
+type timedQuery struct {
+	call        routing.Call
+	timestamp   int64
+	needsClosed bool
+}
+
+// tryQuery runs or schedules a confirmed query, and reports false if it must wait for its account.
+func (s *Server) tryQuery(call routing.Call, c *command.Command) bool {
+	switch c.Barrier {
+	case command.BarrierAdvance, command.BarrierClosed:
+		timestamp := max(int64(c.Number), s.options.Runtime.WallTime(), s.shard.Clock())
+		s.queries.timed = append(s.queries.timed, timedQuery{call, timestamp, c.Barrier == command.BarrierClosed})
+		s.queries.advanceTo = max(s.queries.advanceTo, timestamp)
+	case command.BarrierCheckpoint:
+		s.queries.awaitingCheckpoint = append(s.queries.awaitingCheckpoint, call)
+		s.requestUrgentCheckpoint()
+	default:
+		if c.Barrier == command.BarrierAccount && s.shard.HasReservations(c.Actor) {
+			return false
+		}
+		s.runQueries(s.captureSource(), call)
+	}
+	return true
+}
+
+func (s *Server) advanceClockForQueries() {
+	if s.queries.advanceTo > s.shard.Clock() {
+		s.intake.addControlInput(inputAdvanceClock, uint64(s.queries.advanceTo))
+	}
+	s.queries.advanceTo = 0
+}
+
+// runReadyQueries starts the timed queries whose timestamp has been reached.
+func (s *Server) runReadyQueries() {
+	s.queries.timed = slices.DeleteFunc(s.queries.timed, func(waiting timedQuery) bool {
+		isReady := waiting.timestamp <= s.shard.GetClosedTimestamp() || !waiting.needsClosed && waiting.timestamp <= s.shard.Clock()
+		if isReady {
+			s.runQueries(s.captureSource(), waiting.call)
+		}
+		return isReady
+	})
+}
+
+// captureSource returns the shard's present history and clocks. The caller closes its History.
+func (s *Server) captureSource() query.Source {
+	return query.Source{
+		Shard: s.id, Slots: s.shard.Slots(), SlotMapVersion: s.shard.SlotMap().Version,
+		Clock: s.shard.Clock(), ClosedTimestamp: s.shard.GetClosedTimestamp(), History: s.history.NewView(),
+	}
+}
+
+// runQueries answers calls from source in the background, and then closes source.
+func (s *Server) runQueries(source query.Source, calls ...routing.Call) {
+	s.backgroundCount.Add(1)
+	s.options.QueryLimiter.startQuery(s.options.Runtime, func() {
+		defer s.backgroundCount.Add(-1)
+		defer s.recoverFailedRead()
+		defer source.History.Close()
+		if snapshot, isSnapshot := source.Rows.(interface{ Close() error }); isSnapshot {
+			defer snapshot.Close()
+		}
+		for _, call := range calls {
+			s.runQuery(source, call)
+		}
+	})
+}
+
+func (s *Server) runQuery(source query.Source, call routing.Call) {
+	status := routing.StatusUnavailable
+	var result []byte
+	defer func() { s.intake.answerCall(call, status, result) }()
+	var c command.Command
+	switch {
+	case c.Decode(call.Payload) != nil:
+	case !source.Slots.Contains(c.Slot):
+		status = routing.StatusWrongShard
+	default:
+		result = query.Execute(source, c.Payload)
+		status = routing.StatusAnswered
+	}
+}
+
+func (s *Server) failQueries(now time.Duration, status routing.Status) {
+	s.queries.awaitingCheckpoint = s.failExpiredCalls(s.queries.awaitingCheckpoint, now, status)
+	if active := s.checkpoints.active; active != nil {
+		active.queries = s.failExpiredCalls(active.queries, now, status)
+	}
+	s.queries.timed = slices.DeleteFunc(s.queries.timed, func(waiting timedQuery) bool {
+		if waiting.call.Deadline <= now {
+			s.replies.add(waiting.call, status)
+		}
+		return waiting.call.Deadline <= now
+	})
+}

@@ -1,0 +1,32 @@
+package shardserver
+
+import (
+	"sync"
+	"testing"
+	"testing/synctest"
+
+	"github.com/dovetailforge/meridian/internal/base/platform"
+)
+
+func TestBlockedQueriesLeaveBackgroundWorkers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		system := platform.NewSystem(func(err error) { t.Error(err) })
+		defer system.Stop()
+		var limiter QueryLimiter
+		var queries sync.WaitGroup
+		diskReady, hasOtherTaskRun := make(chan struct{}), false
+		for range 1000 {
+			queries.Add(1)
+			limiter.startQuery(system, func() {
+				<-diskReady
+				queries.Done()
+			})
+		}
+		system.RunInBackground(func() { hasOtherTaskRun = true })
+		if synctest.Wait(); !hasOtherTaskRun {
+			t.Error("a background task waits for the blocked queries")
+		}
+		close(diskReady)
+		queries.Wait()
+	})
+}

@@ -1,0 +1,127 @@
+package shardserver
+
+import (
+	"sync"
+
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/base/codec"
+	"github.com/dovetailforge/meridian/internal/base/memory/hashtable"
+	"github.com/dovetailforge/meridian/internal/cluster/routing"
+	"github.com/dovetailforge/meridian/internal/ledger/shard"
+)
+
+const (
+	// maxReplyBytes is the size of one task's replies at which further reads are refused. A read of
+	// 50 bytes can have a response of 1 MiB, so the limits on the calls do not bound it.
+	maxReplyBytes = 32 << 20
+	// maxIdleReplyBytes is the most capacity that an empty replyBuffer keeps for payloads.
+	maxIdleReplyBytes = 4 << 20
+)
+
+// replyBuffer collects the replies of one task, so that they reach each connection together.
+type replyBuffer struct {
+	replies  []reply
+	payloads []byte
+	// delivered is the scratch space of deliver.
+	delivered []routing.Reply
+}
+
+type reply struct {
+	call   routing.Call
+	status routing.Status
+	// payloadEnd is the end of the reply's payload in payloads; it starts where the previous one ends.
+	payloadEnd int
+}
+
+func (b *replyBuffer) add(call routing.Call, status routing.Status) {
+	b.replies = append(b.replies, reply{call, status, len(b.payloads)})
+}
+
+func (b *replyBuffer) addAll(calls []routing.Call, status routing.Status) {
+	for _, call := range calls {
+		b.add(call, status)
+	}
+}
+
+func (b *replyBuffer) isFull() bool { return len(b.payloads) >= maxReplyBytes }
+
+func (b *replyBuffer) addResponse(call routing.Call, response *meridianv1.Response) {
+	if response.Read != nil && b.isFull() {
+		b.add(call, routing.StatusOverloaded)
+		return
+	}
+	b.payloads = codec.AppendProto(b.payloads, response)
+	b.add(call, routing.StatusAnswered)
+}
+
+func (b *replyBuffer) addEncodedResponse(call routing.Call, response []byte) {
+	b.payloads = append(b.payloads, response...)
+	b.add(call, routing.StatusAnswered)
+}
+
+// deliver releases the calls' admission and passes the replies to their sinks.
+func (b *replyBuffer) deliver(in *intake) {
+	if len(b.replies) == 0 {
+		return
+	}
+	in.mutex.Lock()
+	for index := range b.replies {
+		in.releaseCall(&b.replies[index].call)
+	}
+	in.mutex.Unlock()
+	start := 0
+	for index := range b.replies {
+		next := &b.replies[index]
+		b.delivered = append(b.delivered, routing.Reply{
+			Sink: next.call.Sink, Token: next.call.Token, Status: next.status, Payload: b.payloads[start:next.payloadEnd:next.payloadEnd],
+		})
+		start = next.payloadEnd
+	}
+	routing.DeliverReplies(b.delivered)
+	clear(b.replies)
+	clear(b.delivered)
+	b.replies, b.delivered, b.payloads = b.replies[:0], b.delivered[:0], b.payloads[:0]
+	if cap(b.payloads) > maxIdleReplyBytes {
+		b.payloads = nil
+	}
+}
+
+var replyBufferPool = sync.Pool{New: func() any { return &replyBuffer{} }}
+
+// answerHandedOffCalls answers the calls whose commit on another shard packet reports, without waiting until
+// this shard has logged it. It is safe on any goroutine.
+func (s *Server) answerHandedOffCalls(packet []byte) {
+	replies := replyBufferPool.Get().(*replyBuffer)
+	s.waiters.takeHandedOffCalls(packet, replies)
+	replies.deliver(s.intake)
+	replyBufferPool.Put(replies)
+}
+
+// observer is the Server as its shard sees it.
+type observer Server
+
+// Respond implements shard.Observer.
+func (o *observer) Respond(waiter shard.Waiter, response *meridianv1.Response) {
+	if call, found := o.waiters.remove(waiter); found {
+		o.replies.addResponse(call, response)
+	}
+}
+
+// ExpectOutcome implements shard.Observer.
+func (o *observer) ExpectOutcome(waiter shard.Waiter, transactionID uint64) {
+	o.waiters.markHandedOff(waiter, hashtable.ID(transactionID))
+}
+
+// Redirect implements shard.Observer.
+func (o *observer) Redirect(waiter shard.Waiter) {
+	if call, found := o.waiters.remove(waiter); found {
+		o.replies.add(call, routing.StatusWrongShard)
+	}
+}
+
+// RetryReads implements shard.Observer.
+func (o *observer) RetryReads(account uint64) {
+	if len(o.reads.parked) > 0 {
+		(*Server)(o).retryParkedReads(account)
+	}
+}

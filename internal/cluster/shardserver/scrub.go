@@ -1,0 +1,26 @@
+package shardserver
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/dovetailforge/meridian/internal/storage/scrub"
+)
+
+// ListChecks passes done a check for each immutable file of the durable checkpoint. It is safe on any goroutine.
+// done runs on the apply queue, or never if the replica has stopped.
+func (s *Server) ListChecks(done func([]scrub.Check)) {
+	s.post(func() {
+		tables, storeError := s.store.ListVerifiers()
+		historyFiles, historyError := s.history.ListVerifiers(s.checkpoints.durable.historyState)
+		if err := errors.Join(storeError, historyError); err != nil {
+			s.fail(err)
+			return
+		}
+		var checks []scrub.Check
+		for _, verify := range slices.Concat(tables, historyFiles) {
+			checks = append(checks, scrub.Check{Verify: verify, ReportDamage: s.group.ReportLatentDamage})
+		}
+		done(checks)
+	})
+}

@@ -1,0 +1,359 @@
+// Package shardserver connects a shard's state machine to its Raft group, its storage and its callers.
+package shardserver
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/dovetailforge/meridian/internal/base/codec"
+	"github.com/dovetailforge/meridian/internal/base/platform"
+	"github.com/dovetailforge/meridian/internal/cluster/replica"
+	"github.com/dovetailforge/meridian/internal/cluster/routing"
+	"github.com/dovetailforge/meridian/internal/ledger/channel"
+	"github.com/dovetailforge/meridian/internal/ledger/command"
+	"github.com/dovetailforge/meridian/internal/ledger/shard"
+	"github.com/dovetailforge/meridian/internal/storage/diskio/pacing"
+	"github.com/dovetailforge/meridian/internal/storage/history"
+	"github.com/dovetailforge/meridian/internal/storage/store"
+)
+
+// The subdirectories of a replica's directory.
+const (
+	storeDirectoryName   = "rows"
+	historyDirectoryName = "history"
+)
+
+// Options holds what the servers of a node share.
+type Options struct {
+	Runtime platform.Runtime
+	FS      vfs.FS
+	Packets routing.PacketSender
+	// Followers, if set, takes the leader's deltas. Without it, every replica executes every entry.
+	Followers Followers
+	// IsBusy, if set, reports whether the node has no idle processor. A follower then postpones its deltas.
+	IsBusy func() bool
+	Cache  *store.Cache
+	// Deterministic is store.Options.Deterministic, for the simulator.
+	Deterministic bool
+	// MemoryLimitBytes returns one replica's share of the memory for resident accounts and books.
+	MemoryLimitBytes func() int64
+	// MemoryPool, if set, lets a replica exceed that share.
+	MemoryPool *MemoryPool
+	// CheckpointBudget paces the checkpoints of a node. With nil they run at full speed.
+	CheckpointBudget *pacing.Budget
+	// QueryLimiter is shared by the replicas of a node. It may be nil.
+	QueryLimiter *QueryLimiter
+	// History holds the sizes and the cache of each history log. The server sets its other fields.
+	History history.Options
+	Logger  *slog.Logger
+	// OnSplit creates the local replica of a new shard, which may rename child.Directory, and calls done
+	// once that is durable or is not needed. After a restart it may be called again for the same child.
+	// It runs on any goroutine.
+	OnSplit func(child Child, done func())
+	// OnApplied, if set, receives after each entry a hash of the history records that it made and of
+	// the shard's protocol state. It must be equal on all replicas. It is too slow for production.
+	OnApplied func(shard command.ShardID, index, digest uint64)
+}
+
+// Stats describes a replica. The counts start when it is opened.
+type Stats struct {
+	shard.Counters
+	Slots          command.SlotRange
+	SlotMapVersion uint64
+	// IsSealed is true once the shard refuses all actions and sessions.
+	IsSealed bool
+	// ReadCount and RefusedCount count the reads that this replica served as the leader, and the calls
+	// that it refused because of overload.
+	ReadCount, RefusedCount uint64
+	// LeaderCommittedCount is the part of CommittedCount that the replica applied as the leader.
+	LeaderCommittedCount uint64
+	// DeltaEntryCount is the part of EntryCount that the replica applied from deltas instead of executing it.
+	EntryCount, DeltaEntryCount uint64
+	PendingCount, PeerCount     int
+	ResidentBytes               int64
+	DirtyBytes                  int64
+}
+
+// Server is one replica of a shard. It is a replica.Machine and a routing.Server.
+//
+// Callers on any goroutine add to the intake, which proposes everything that has arrived as one log
+// entry in each of the node's rounds. All other work runs on the apply queue: every
+// replica applies the entry, and the leader then sends the packets and replies that it caused.
+type Server struct {
+	id               command.ShardID
+	options          Options
+	directory        string
+	group            replica.Group
+	queue            platform.Queue
+	store            *store.Store
+	history          *history.Log
+	shard            *shard.Shard
+	intake           *intake
+	digester         *digester
+	memoryLimitBytes int64
+	memoryLoan       memoryLoan
+
+	// leadership and transmitter are 0 and nil unless the replica leads.
+	leadership      replica.Leadership
+	transmitter     *channel.Transmitter
+	waiters         waiterTable
+	replies         replyBuffer
+	reads           readState
+	queries         queryState
+	checkpoints     checkpointState
+	ticks           tickState
+	deltaSender     deltaSender
+	follower        follower
+	deltaEntryCount uint64
+	closed          bool
+	// appliedIndex is the index of the last entry in the state. After a split it may be ahead of the host's.
+	appliedIndex uint64
+	// splitInput is the split that the leader logs after its next checkpoint.
+	splitInput []byte
+	// isSplitting is true while a split is handed over, and deferred holds the host's calls meanwhile.
+	isSplitting bool
+	deferred    []func()
+	lifecycle   lifecycle
+	// backup is the backup in progress, or nil.
+	backup *Backup
+
+	// failed is true once storage has reported an error, after which the replica does nothing more.
+	failed          atomic.Bool
+	backgroundCount atomic.Int64
+	statsMutex      sync.Mutex
+	stats           Stats
+}
+
+// EncodeGenesis returns the genesis of the shards of a new cluster.
+func EncodeGenesis(slotMap *command.SlotMap) []byte { return slotMap.Append(nil) }
+
+// Open opens the replica of shard id in directory. It has the contract of replica.OpenMachine.
+func Open(options Options, id replica.GroupID, directory string, genesis []byte, group replica.Group) (_ *Server, _ replica.Checkpoint, err error) {
+	s := &Server{
+		id: command.ShardID(id), options: options, directory: directory, group: group, queue: group.ApplyQueue(),
+		memoryLimitBytes: options.MemoryLimitBytes(), memoryLoan: memoryLoan{pool: options.MemoryPool},
+	}
+	s.intake = newIntake(s)
+	s.reads.parked = map[uint64]*parkedReads{}
+	var openFailure atomic.Pointer[error]
+	var opened atomic.Bool
+	fail := func(err error) {
+		if opened.Load() {
+			s.fail(err)
+		} else {
+			openFailure.CompareAndSwap(nil, &err)
+		}
+	}
+	defer func() {
+		if failure := openFailure.Load(); failure != nil {
+			_ = recover() // A failed read panics after it has reported its error.
+			err = *failure
+		}
+		if err != nil {
+			s.closeStorage(func() {})
+			err = fmt.Errorf("open shard %d in %s: %w", id, directory, err)
+		}
+		opened.Store(true)
+	}()
+	if err := s.openStorage(genesis, fail); err != nil {
+		return nil, replica.Checkpoint{}, err
+	}
+	if err := options.FS.RemoveAll(s.getBackupDirectory()); err != nil {
+		return nil, replica.Checkpoint{}, err
+	}
+	s.appliedIndex, s.lifecycle = s.checkpoints.durable.appliedIndex, s.checkpoints.durable.lifecycle
+	if s.shard.GetTakenSplit() != nil {
+		s.isSplitting = true
+		s.post(s.handOverSplit)
+	} else if err := s.deleteForeignRows(s.shard.Slots()); err != nil {
+		return nil, replica.Checkpoint{}, err
+	}
+	s.publishStats(0)
+	return s, s.checkpoints.durable.host, nil
+}
+
+func (s *Server) openStorage(genesis []byte, fail func(error)) (err error) {
+	fs := s.options.FS
+	s.store, err = store.Open(store.Options{
+		FS: fs, Directory: fs.PathJoin(s.directory, storeDirectoryName), Cache: s.options.Cache,
+		Maintenance: s.options.History.Maintenance, Deterministic: s.options.Deterministic, Fatal: fail,
+	})
+	if err != nil {
+		return err
+	}
+	if s.checkpoints.durable, err = readManifest(s.store); err != nil {
+		return err
+	}
+	// A checkpoint of all resident rows has about a quarter of their size in memory.
+	s.store.PreloadNewestTables(s.memoryLimitBytes / 3)
+	historyOptions := s.options.History
+	historyOptions.FS, historyOptions.Directory = fs, fs.PathJoin(s.directory, historyDirectoryName)
+	historyOptions.Runtime = failureRuntime{s.options.Runtime, fail}
+	if s.history, err = history.Open(historyOptions, s.checkpoints.durable.historyState); err != nil {
+		return err
+	}
+	config := shard.Config{ID: s.id, Rows: s.store, History: s.history, Observer: (*observer)(s), MemoryLimitBytes: s.memoryLimitBytes}
+	if s.options.OnApplied != nil {
+		s.digester = &digester{History: s.history}
+		config.History = s.digester
+	}
+	if len(genesis) > 0 {
+		reader := codec.NewReader(genesis)
+		if config.SlotMap = command.ReadSlotMap(&reader); reader.Err() != nil {
+			return fmt.Errorf("genesis: %w", reader.Err())
+		}
+	}
+	s.shard, err = shard.Open(config)
+	return err
+}
+
+// failureRuntime is a Runtime whose Fatal goes to the server, which can survive corruption.
+type failureRuntime struct {
+	platform.Runtime
+	fail func(error)
+}
+
+func (r failureRuntime) Fatal(err error) { r.fail(err) }
+
+// fail has a corrupt replica rebuilt from its peers, and stops the node for any other error.
+func (s *Server) fail(err error) {
+	if s.failed.Swap(true) {
+		return
+	}
+	if err = fmt.Errorf("shard %d: %w", s.id, err); errors.Is(err, platform.ErrCorrupt) {
+		s.group.ReportCorruption(err)
+	} else {
+		s.options.Runtime.Fatal(err)
+	}
+}
+
+// recoverFailedRead is deferred by each task that reads storage. A failed read calls fail and then
+// panics, to unwind a state machine that has no error paths. Any other panic goes on.
+func (s *Server) recoverFailedRead() {
+	if s.failed.Load() {
+		_ = recover()
+	}
+}
+
+func (s *Server) isStopped() bool { return s.closed || s.failed.Load() }
+
+// post runs task on the apply queue, unless the replica has stopped by then.
+func (s *Server) post(task func()) { s.queue.Post(func() { s.runTask(task) }) }
+
+func (s *Server) runTask(task func()) {
+	defer s.recoverFailedRead()
+	if !s.isStopped() {
+		task()
+	}
+}
+
+// runInBackground runs task off the apply queue. Close waits for it.
+func (s *Server) runInBackground(task func()) {
+	s.backgroundCount.Add(1)
+	s.options.Runtime.RunInBackground(func() {
+		defer s.backgroundCount.Add(-1)
+		defer s.recoverFailedRead()
+		task()
+	})
+}
+
+// Stats returns the replica's state as of its last entry. It is safe on any goroutine.
+func (s *Server) Stats() Stats {
+	s.statsMutex.Lock()
+	stats := s.stats
+	s.statsMutex.Unlock()
+	stats.RefusedCount = s.intake.refusedCount.Load()
+	return stats
+}
+
+func (s *Server) publishStats(entryCount uint64) {
+	residentBytes, dirtyBytes, _ := s.shard.GetMemoryUsage()
+	s.statsMutex.Lock()
+	defer s.statsMutex.Unlock()
+	leaderCommittedCount := s.stats.LeaderCommittedCount
+	if s.leadership != 0 {
+		leaderCommittedCount += s.shard.Counters().CommittedCount - s.stats.CommittedCount
+	}
+	s.stats = Stats{
+		LeaderCommittedCount: leaderCommittedCount, IsSealed: s.lifecycle.isSealed,
+		Counters: s.shard.Counters(), Slots: s.shard.Slots(), SlotMapVersion: s.shard.SlotMap().Version,
+		ReadCount: s.reads.servedCount, EntryCount: s.stats.EntryCount + entryCount, DeltaEntryCount: s.deltaEntryCount,
+		PendingCount: s.shard.PendingCount(), PeerCount: s.shard.Channels().PeerCount(), ResidentBytes: residentBytes, DirtyBytes: dirtyBytes,
+	}
+}
+
+// SetLeadership implements replica.Machine.
+func (s *Server) SetLeadership(leadership replica.Leadership) {
+	if leadership != 0 {
+		s.catchUp()
+	}
+	if s.isStopped() {
+		leadership = 0
+	} else if s.deferWhileSplitting(func() { s.SetLeadership(leadership) }) {
+		return
+	}
+	if s.leadership != 0 && !s.isStopped() {
+		// The next leader would otherwise have to execute the entries since the last delta.
+		s.sendDelta()
+	}
+	s.leadership, s.transmitter, s.splitInput = leadership, nil, nil
+	s.startDelta()
+	unlogged, proposed := s.intake.setLeadership(leadership)
+	s.replies.addAll(unlogged, routing.StatusNotLeader)
+	s.replies.addAll(proposed, routing.StatusUnavailable)
+	s.failWaitingCalls(maxDeadline, routing.StatusUnavailable)
+	s.replies.deliver(s.intake)
+	if leadership != 0 {
+		s.transmitter = channel.NewTransmitter(s.shard.Channels(), s.options.Packets)
+		s.intake.addControlInput(inputElection, 0)
+		s.startTicks()
+		s.transmitter.Flush()
+	}
+}
+
+const (
+	maxDeadline = time.Duration(1<<63 - 1)
+	// pollInterval is the period at which a rare operation checks whether background work has ended.
+	pollInterval = 5 * time.Millisecond
+)
+
+// failWaitingCalls answers the calls that have left the intake and whose deadline is before now.
+func (s *Server) failWaitingCalls(now time.Duration, status routing.Status) {
+	s.waiters.removeExpired(now, func(call routing.Call) { s.replies.add(call, status) })
+	s.failParkedReads(now, status)
+	s.failQueries(now, status)
+}
+
+// Close implements replica.Machine.
+func (s *Server) Close(done func()) {
+	if !s.closed {
+		s.closed = true
+		s.SetLeadership(0)
+	}
+	if s.backgroundCount.Load() > 0 {
+		s.queue.PostAfter(pollInterval, func() { s.Close(done) })
+		return
+	}
+	s.checkpoints.active.closeView()
+	s.closeStorage(done)
+}
+
+func (s *Server) closeStorage(done func()) {
+	s.memoryLoan.release()
+	if s.store != nil {
+		if err := s.store.Close(); err != nil && s.options.Logger != nil {
+			s.options.Logger.Warn("closing the row store failed", "shard", s.id, "error", err)
+		}
+	}
+	if s.history == nil {
+		done()
+		return
+	}
+	s.history.Close(done)
+}

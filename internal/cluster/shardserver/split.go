@@ -1,0 +1,109 @@
+package shardserver
+
+import (
+	"fmt"
+
+	"github.com/dovetailforge/meridian/internal/cluster/replica"
+	"github.com/dovetailforge/meridian/internal/ledger/command"
+	"github.com/dovetailforge/meridian/internal/ledger/rows"
+	"github.com/dovetailforge/meridian/internal/ledger/shard"
+)
+
+// splitDirectoryName is the subdirectory in which a replica prepares its child's state.
+const splitDirectoryName = "child"
+
+// Child is the initial state of the shard that a split creates. It is equal on all the parent's replicas.
+type Child struct {
+	Parent command.ShardID
+	shard.Split
+	// Directory is the child's checkpoint, as of the parent's entry at Index.
+	Directory string
+	Index     uint64
+}
+
+// ProposeSplit starts split if this replica leads. It is safe on any goroutine. The split is abandoned if
+// the shard cannot drain quickly, so the caller repeats it until Stats shows the new slots.
+//
+// The shard pauses for the split's own checkpoint, so every replica first takes an ordinary one, which
+// leaves that one little to write.
+func (s *Server) ProposeSplit(split shard.Split) {
+	s.post(func() {
+		if s.leadership != 0 && s.splitInput == nil && split.SlotMap.Version > s.shard.SlotMap().Version {
+			s.splitInput = appendInput(nil, inputSplit, split.Append(nil))
+			s.intake.addControlInput(inputCheckpoint, 0)
+		}
+	})
+}
+
+// logPreparedSplit logs the split that waited for a checkpoint, if there is one.
+func (s *Server) logPreparedSplit() {
+	if s.splitInput != nil {
+		s.intake.addEncodedInput(s.splitInput)
+		s.splitInput = nil
+	}
+}
+
+// deferWhileSplitting reports whether a split is being handed over, and if so runs task afterwards.
+// The parent's state must stay at the split's entry until a checkpoint holds it.
+func (s *Server) deferWhileSplitting(task func()) bool {
+	if s.isSplitting {
+		s.deferred = append(s.deferred, task)
+	}
+	return s.isSplitting
+}
+
+// handOverSplit checkpoints the state of a split that was just taken, and passes a copy to the node.
+// A crash at any point repeats it, because the split stays in the state until a later checkpoint.
+func (s *Server) handOverSplit() {
+	s.isSplitting = true
+	s.checkpoints.active.endPacing()
+	if !s.isCheckpointIdle() {
+		s.postAfter(pollInterval, s.handOverSplit)
+		return
+	}
+	child := Child{Parent: s.id, Split: *s.shard.GetTakenSplit(), Directory: s.options.FS.PathJoin(s.directory, splitDirectoryName), Index: s.appliedIndex}
+	s.beginCheckpoint(s.checkpoints.durable.host, func(error) {
+		s.exportCheckpoint(child.Directory, s.history.Export, func(_ replica.Checkpoint, err error) {
+			if err != nil {
+				s.fail(fmt.Errorf("export the state of the new shard %d: %w", child.Child, err))
+				return
+			}
+			s.options.OnSplit(child, func() { s.post(func() { s.finishSplit(child.Directory) }) })
+		})
+	})
+}
+
+func (s *Server) finishSplit(childDirectory string) {
+	if err := s.options.FS.RemoveAll(childDirectory); err != nil {
+		s.fail(err)
+		return
+	}
+	s.shard.FinishSplit()
+	s.isSplitting, s.checkpoints.hasForeignRows = false, true
+	s.publishStats(0)
+	s.group.RequestCheckpoint()
+	deferred := s.deferred
+	s.deferred = nil
+	for _, task := range deferred {
+		task()
+	}
+}
+
+// deleteForeignRows deletes the rows that a split left outside slots. The durable checkpoint must not
+// hold a split that this replica may still have to hand over.
+func (s *Server) deleteForeignRows(slots command.SlotRange) error {
+	for _, foreign := range [...][2]command.Slot{{0, slots.First}, {slots.Last + 1, command.SlotCount}} {
+		hasRows := false
+		s.store.Scan(rows.AppendPrefix(nil, foreign[0], 0), rows.AppendPrefix(nil, foreign[1], 0), func(_, _ []byte) bool {
+			hasRows = true
+			return false
+		})
+		if !hasRows {
+			continue
+		}
+		if err := s.store.DeleteSlots(command.SlotRange{First: foreign[0], Last: foreign[1] - 1}); err != nil {
+			return fmt.Errorf("delete the rows of slots %d to %d: %w", foreign[0], foreign[1]-1, err)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,216 @@
+package topology
+
+import (
+	"fmt"
+	"log/slog"
+	"slices"
+	"testing"
+	"time"
+
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/base/platform"
+	"github.com/dovetailforge/meridian/internal/cluster/replica"
+	"github.com/dovetailforge/meridian/internal/ledger/command"
+	"github.com/dovetailforge/meridian/internal/verify/simulator/environment"
+)
+
+const (
+	testDeadNodeTimeout = 8 * time.Second
+	testSettleTime      = 3 * time.Second
+)
+
+// testCluster runs real agents and replica hosts in a simulation. Its shards are topology machines
+// that never get an entry, which is enough for snapshots and membership changes.
+type testCluster struct {
+	*environment.Environment
+	t     testing.TB
+	nodes map[uint32]*testNode
+	// splitMetadata is from the latest proposal of a split.
+	splitMetadata []byte
+}
+
+type testNode struct {
+	*environment.Node
+	location  *meridianv1.NodeLocation
+	initial   State
+	positions *replica.MemoryPositionStore
+	agent     *Agent
+	// traffic counts what the node has sent.
+	traffic traffic
+}
+
+type traffic struct {
+	frameCounts, byteCounts [platform.ServiceTopology + 1]int
+	destinations            map[platform.NodeID]bool
+}
+
+// countingNetwork adds each frame to traffic.
+type countingNetwork struct {
+	platform.Network
+	traffic *traffic
+}
+
+func (n countingNetwork) Send(destination platform.NodeID, service platform.Service, parts ...[]byte) bool {
+	n.traffic.frameCounts[service]++
+	n.traffic.destinations[destination] = true
+	for _, part := range parts {
+		n.traffic.byteCounts[service] += len(part)
+	}
+	return n.Network.Send(destination, service, parts...)
+}
+
+func newTraffic() traffic { return traffic{destinations: map[platform.NodeID]bool{}} }
+
+func newLocation(index, rackCount int) *meridianv1.NodeLocation {
+	name := fmt.Sprint("machine", index)
+	return &meridianv1.NodeLocation{PeerAddress: name + ":2", ClientAddress: name + ":1", Machine: name, Rack: fmt.Sprint("rack", index%rackCount)}
+}
+
+// startTestCluster creates a cluster as `meridian init` does, with its nodes in replicaCount racks.
+func startTestCluster(t testing.TB, nodeCount, shardCount, replicaCount int) *testCluster {
+	c := &testCluster{Environment: environment.New(1), t: t, nodes: map[uint32]*testNode{}}
+	settings := &meridianv1.ClusterSettings{ReplicaCount: uint32(replicaCount), InitialNodeCount: uint32(nodeCount), InitialShardCount: uint32(shardCount)}
+	initial, err := NewInitialState(settings, []*meridianv1.NodeLocation{nil}, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	c.addNode(1, newLocation(0, replicaCount), initial)
+	for index := 1; index < nodeCount; index++ {
+		c.joinNode(newLocation(index, replicaCount))
+	}
+	c.waitUntilSettled(5 * time.Second)
+	return c
+}
+
+func (c *testCluster) addNode(id uint32, location *meridianv1.NodeLocation, initial State) {
+	c.nodes[id] = &testNode{Node: c.AddNode(platform.NodeID(id)), location: location, initial: initial, positions: &replica.MemoryPositionStore{}}
+	c.nodes[id].OnExit = func(err error) {
+		if err != nil {
+			c.t.Fatalf("node %d failed: %v", id, err)
+		}
+	}
+	c.startNode(id)
+}
+
+func (c *testCluster) startNode(id uint32) {
+	node := c.nodes[id]
+	process := node.Start()
+	node.traffic = newTraffic()
+	network := countingNetwork{process, &node.traffic}
+	agent := NewAgent(Options{
+		NodeID: node.ID(), Location: node.location, Runtime: process, Network: network, FS: process.FS(), CachePath: "/topology", Initial: node.initial,
+		EncodeGenesis: func(*meridianv1.ClusterSettings) []byte { return nil }, OnChange: func(state State, changes *meridianv1.Topology) { checkRacks(c.t, state, changes.Groups) },
+		RequestCheckpoint: func(command.ShardID) {}, ProposeSplit: func(_ Split, metadata []byte) { c.splitMetadata = metadata },
+		Logger: slog.New(slog.DiscardHandler), Tuning: Tuning{DeadNodeTimeout: testDeadNodeTimeout, SettleTime: testSettleTime},
+	})
+	stoppedAgent := &Agent{options: agent.options, queue: process.NewQueue("stopped")}
+	stoppedAgent.queue.Close()
+	host, err := replica.OpenHost(replica.HostOptions{
+		NodeID: node.ID(), Runtime: process, Network: network, FS: process.FS(), Directory: "/replicas", Positions: node.positions,
+		Tuning: replica.Tuning{SegmentBytes: 64 << 10},
+		OpenMachine: func(id replica.GroupID, directory string, _ []byte, group replica.Group) (replica.Machine, replica.Checkpoint, error) {
+			if id != replica.TopologyGroupID {
+				return stoppedAgent.OpenMachine(process.FS(), directory, group)
+			}
+			return agent.OpenMachine(process.FS(), directory, group)
+		},
+		OnLeaderChange: func(group replica.GroupID, leader platform.NodeID, _ uint64) {
+			if group == replica.TopologyGroupID {
+				agent.SetLocalLeader(leader)
+			}
+		},
+	})
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	agent.Start(host)
+	node.agent = agent
+}
+
+// checkRacks fails the test if a group is placed twice in one rack, or a shard on too few nodes.
+func checkRacks(t testing.TB, state State, groups []*meridianv1.GroupRecord) {
+	for _, group := range groups {
+		for index, node := range group.Placement {
+			if state.sharesRack(node, group.Placement[:index]) || group.Id != topologyGroupID && len(group.Placement) != int(state.Settings.ReplicaCount) {
+				t.Fatalf("version %d: group %d has placement %v", state.Version, group.Id, group.Placement)
+			}
+		}
+	}
+}
+
+// findAgent returns the agent of the running node with the highest ID.
+func (c *testCluster) findAgent() *Agent {
+	for id := uint32(len(c.nodes)); ; id-- {
+		if c.nodes[id].Process() != nil {
+			return c.nodes[id].agent
+		}
+	}
+}
+
+func (c *testCluster) sendRequest(destination uint32, request *meridianv1.TopologyRequest) (response *meridianv1.TopologyResponse, err error) {
+	c.findAgent().SendRequest(platform.NodeID(destination), request, 5*time.Second, func(r *meridianv1.TopologyResponse, e error) { response, err = r, e })
+	c.RunUntil(func() bool { return response != nil || err != nil }, time.Minute)
+	return response, err
+}
+
+func newJoinRequest(location *meridianv1.NodeLocation, key uint64) *meridianv1.TopologyRequest {
+	return &meridianv1.TopologyRequest{Body: &meridianv1.TopologyRequest_Join{Join: &meridianv1.NodeRecord{Location: location, JoinKey: key}}}
+}
+
+func (c *testCluster) joinNode(location *meridianv1.NodeLocation) uint32 {
+	c.t.Helper()
+	response, err := c.sendRequest(0, newJoinRequest(location, c.Random().Uint64()))
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	c.addNode(response.CreatedId, location, c.findAgent().State())
+	return response.CreatedId
+}
+
+func (c *testCluster) setNodeState(id uint32, state meridianv1.NodeState) error {
+	body := &meridianv1.TopologyRequest_SetNodeState{SetNodeState: &meridianv1.NodeRecord{Id: id, State: state}}
+	_, err := c.sendRequest(0, &meridianv1.TopologyRequest{Body: body})
+	return err
+}
+
+func (c *testCluster) getStatus() (status *meridianv1.ClusterStatus) {
+	c.findAgent().CollectStatus(func(collected *meridianv1.ClusterStatus) { status = collected })
+	c.RunUntil(func() bool { return status != nil }, time.Minute)
+	return status
+}
+
+func (c *testCluster) waitUntil(timeout time.Duration, condition func(*meridianv1.ClusterStatus) bool) *meridianv1.ClusterStatus {
+	c.t.Helper()
+	for deadline := c.Now() + timeout; ; c.RunFor(200 * time.Millisecond) {
+		if status := c.getStatus(); condition(status) {
+			return status
+		} else if c.Now() > deadline {
+			c.t.Fatalf("the condition is false after %v; status: %v", timeout, status)
+		}
+	}
+}
+
+func (c *testCluster) waitUntilSettled(timeout time.Duration) *meridianv1.ClusterStatus {
+	c.t.Helper()
+	return c.waitUntil(timeout, isSettled)
+}
+
+func isSettled(status *meridianv1.ClusterStatus) bool {
+	return status.Settled && status.TopologyGroup.FailuresTolerated == int32(status.ReplicaCount/2)
+}
+
+// hasLoads returns a condition on the replicas, and unless that is nil on the leaders, of each listed node.
+func hasLoads(replicaCounts, leaderCounts []uint32) func(*meridianv1.ClusterStatus) bool {
+	return func(status *meridianv1.ClusterStatus) bool {
+		var replicas, leaders []uint32
+		for _, node := range status.Nodes {
+			replicas, leaders = append(replicas, node.ReplicaCount), append(leaders, node.LeaderCount)
+		}
+		return slices.Equal(replicas, replicaCounts) && (leaderCounts == nil || slices.Equal(leaders, leaderCounts))
+	}
+}
+
+func (c *testCluster) waitForLoads(timeout time.Duration, replicaCounts, leaderCounts []uint32) {
+	c.t.Helper()
+	c.waitUntil(timeout, hasLoads(replicaCounts, leaderCounts))
+}

@@ -1,0 +1,140 @@
+package topology
+
+import (
+	"errors"
+	"log/slog"
+
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/base/platform"
+	"github.com/dovetailforge/meridian/internal/cluster/replica"
+)
+
+const maxQueuedRequestCount = 2 * MaxNodeCount
+
+// controller decides the changes to the topology during one period of leadership of the topology group.
+//
+// It has at most one change in the log at a time, built on the committed State from all the requests
+// that have arrived and from the nodes' latest reports. It keeps nothing else that matters: a new leader
+// gets fresh reports within a second and carries on from the State. It never changes a Raft group
+// itself. It only names the nodes that should hold the voters, and the group's leader gets there by
+// ordinary membership changes, so no decision of the controller can break a quorum.
+type controller struct {
+	agent      *Agent
+	group      replica.Group
+	leadership replica.Leadership
+	logger     *slog.Logger
+	// state is the committed State.
+	state    State
+	observer *observer
+
+	queued []queuedRequest
+	// proposed holds the requests of the change in the log, while isProposing is set.
+	proposed    []queuedRequest
+	isProposing bool
+	// pushTick is the tick in which changes were last sent to all nodes, and pushedVersion their version.
+	pushTick      int64
+	pushedVersion uint64
+}
+
+type queuedRequest struct {
+	source platform.NodeID
+	// version is that of the source's State.
+	version  uint64
+	request  *meridianv1.TopologyRequest
+	response *meridianv1.TopologyResponse
+}
+
+func startController(agent *Agent, group replica.Group, leadership replica.Leadership, state State) *controller {
+	c := &controller{
+		agent: agent, group: group, leadership: leadership, logger: agent.options.Logger, state: state, pushedVersion: state.Version,
+		observer: newObserver(agent.options.Tuning, agent.tick),
+	}
+	if state.Version == 0 {
+		c.propose(agent.State())
+	}
+	return c
+}
+
+func (c *controller) handleReport(node uint32, message *meridianv1.TopologyMessage) {
+	c.observer.recordReport(node, message.Report)
+}
+
+func (c *controller) handleDisconnect(node uint32) { c.observer.recordDisconnect(node) }
+
+func (c *controller) enqueueRequest(request queuedRequest) {
+	if len(c.queued) < maxQueuedRequestCount {
+		c.queued = append(c.queued, request)
+		c.proposeChanges(false)
+	}
+}
+
+func (c *controller) runTick() {
+	c.observer.advance(c.agent.tick, getReportTickCount(c.state))
+	c.pushChanges()
+	c.proposeChanges(true)
+}
+
+// proposeChanges answers the queued requests and, with shouldPlan, also acts on the reports.
+func (c *controller) proposeChanges(shouldPlan bool) {
+	if c.isProposing {
+		return
+	}
+	planner := &planner{draft: newDraft(c.state), observer: c.observer, logger: c.logger}
+	planner.recordLocations()
+	c.proposed, c.queued = c.queued, nil
+	for index := range c.proposed {
+		queued := &c.proposed[index]
+		createdID, err := planner.applyRequest(queued.request)
+		queued.response = &meridianv1.TopologyResponse{Id: queued.request.Id, CreatedId: createdID}
+		if err != nil {
+			queued.response.Error, queued.response.Retryable = err.Error(), errors.As(err, new(retryableError))
+		}
+	}
+	if shouldPlan {
+		planner.plan()
+	}
+	if planner.changed {
+		c.propose(planner.State)
+	} else {
+		c.answerRequests()
+	}
+}
+
+func (c *controller) propose(next State) {
+	c.isProposing = true
+	c.group.Propose(c.leadership, encodeMessage(next.GetChanges(c.state.Version)))
+}
+
+func (c *controller) handleCommit(state State) {
+	c.state, c.isProposing = state, false
+	c.answerRequests()
+	c.pushChanges()
+	// Planning too, because a steady stream of requests could otherwise occupy every tick.
+	if len(c.queued) > 0 {
+		c.proposeChanges(true)
+	}
+}
+
+func (c *controller) answerRequests() {
+	for _, proposed := range c.proposed {
+		c.agent.sendReply(proposed.source, proposed.version, proposed.response)
+	}
+	c.proposed = nil
+}
+
+// pushChanges sends new changes to the live nodes, at most once in a tick. A node that has missed
+// earlier ones ignores them, and gets all in the reply to its next report.
+func (c *controller) pushChanges() {
+	tick := c.agent.tick
+	if c.pushedVersion == c.state.Version || c.pushTick == tick {
+		return
+	}
+	changes := c.state.GetChanges(c.pushedVersion)
+	c.pushTick, c.pushedVersion = tick, c.state.Version
+	frame := encodeMessage(&meridianv1.TopologyMessage{Version: c.state.Version, Leader: uint32(c.agent.options.NodeID), Update: changes})
+	for _, node := range c.state.Nodes {
+		if id := platform.NodeID(node.Id); id != c.agent.options.NodeID && c.observer.isLive(node.Id) {
+			c.agent.options.Network.Send(id, platform.ServiceTopology, frame)
+		}
+	}
+}

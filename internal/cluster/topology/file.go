@@ -1,0 +1,95 @@
+package topology
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/zeebo/xxh3"
+
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/base/platform"
+)
+
+// A file is fileMagic, a format version byte, the payload, and the xxh3 hash of all before it.
+const (
+	fileMagic         = "MRDNTOP"
+	fileFormatVersion = 1
+	fileHeaderBytes   = len(fileMagic) + 1
+	fileChecksumBytes = 8
+)
+
+// WriteFile atomically and durably replaces the file at path with payload, a format version and a checksum.
+func WriteFile(fs vfs.FS, path string, payload []byte) error {
+	content := append(append([]byte(fileMagic), fileFormatVersion), payload...)
+	content = binary.LittleEndian.AppendUint64(content, xxh3.Hash(content))
+	file, err := fs.Create(path+".new", vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	if _, err = file.Write(content); err == nil {
+		err = file.Sync()
+	}
+	if err = errors.Join(err, file.Close()); err == nil {
+		err = fs.Rename(path+".new", path)
+	}
+	if err != nil {
+		return err
+	}
+	directory, err := fs.OpenDir(fs.PathDir(path))
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
+
+// ReadFile returns the payload that WriteFile stored. An error for damage wraps platform.ErrCorrupt.
+func ReadFile(fs vfs.FS, path string) ([]byte, error) {
+	file, err := fs.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	content, err := io.ReadAll(file)
+	if err != nil {
+		return nil, err
+	}
+	end := len(content) - fileChecksumBytes
+	if end < fileHeaderBytes || !bytes.HasPrefix(content, []byte(fileMagic)) || binary.LittleEndian.Uint64(content[end:]) != xxh3.Hash(content[:end]) {
+		return nil, fmt.Errorf("file %s of %d bytes has a wrong checksum: %w", path, len(content), platform.ErrCorrupt)
+	}
+	if version := content[len(fileMagic)]; version != fileFormatVersion {
+		return nil, fmt.Errorf("file %s has format version %d, expected %d", path, version, fileFormatVersion)
+	}
+	return content[fileHeaderBytes:end], nil
+}
+
+// ReadCache returns the State that an Agent cached at path, or initial if that is missing, damaged or older.
+func ReadCache(fs vfs.FS, path string, initial State, logger *slog.Logger) State {
+	cached := &meridianv1.Topology{}
+	payload, err := ReadFile(fs, path)
+	if err == nil {
+		err = cached.UnmarshalVT(payload)
+	}
+	if err == nil {
+		return initial.merge(cached)
+	}
+	if !errors.Is(err, os.ErrNotExist) {
+		logger.Warn("ignoring the cached topology", "error", err)
+	}
+	return initial
+}
+
+// encodeMessage encodes a generated message, which cannot fail.
+func encodeMessage(message interface{ MarshalVT() ([]byte, error) }) []byte {
+	encoded, err := message.MarshalVT()
+	if err != nil {
+		panic(fmt.Sprintf("encode %T: %v", message, err))
+	}
+	return encoded
+}

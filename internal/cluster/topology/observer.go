@@ -1,0 +1,171 @@
+package topology
+
+import (
+	"slices"
+	"time"
+
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/cluster/replica"
+)
+
+const (
+	// A node is down after missedReportCount report intervals and downTickCount ticks without a report.
+	missedReportCount = 3
+	downTickCount     = 10
+	// A disk is slow once its sync time has been above minSlowSyncLatency, and slowSyncFactor times the
+	// median of the live nodes, for slowTickCount ticks.
+	minSlowSyncLatency = 20 * time.Millisecond
+	slowSyncFactor     = 4
+	slowTickCount      = 20
+)
+
+// observer turns the nodes' reports into the controller's judgements. Times are in the Agent's ticks,
+// so a pause of the controller's own process does not make other nodes look silent.
+type observer struct {
+	tuning          Tuning
+	startTick, tick int64
+	// silenceTickCount is how long a live node may be silent.
+	silenceTickCount int64
+	nodes            map[uint32]*observedNode
+}
+
+type observedNode struct {
+	report     *meridianv1.NodeReport
+	reportTick int64
+	isLive     bool
+	// settledTick is when the node, which has come back or been slow, may be given work again.
+	settledTick int64
+	// slowTickCount counts the consecutive ticks in which its disk was slow.
+	slowTickCount int
+}
+
+func newObserver(tuning Tuning, tick int64) *observer {
+	return &observer{tuning: tuning, startTick: tick, tick: tick, silenceTickCount: downTickCount, nodes: map[uint32]*observedNode{}}
+}
+
+func (o *observer) recordReport(id uint32, report *meridianv1.NodeReport) {
+	node := o.nodes[id]
+	if node == nil {
+		node = &observedNode{}
+		o.nodes[id] = node
+	}
+	hasReturned := node.report != nil && (!node.isLive || node.report.Incarnation != report.Incarnation)
+	// A node that this controller has not heard from has also returned, unless it is new.
+	if hasReturned || node.report == nil && len(report.Replicas) > 0 && o.hasWarmedUp() && !hasOnlyTopologyReplica(report) {
+		o.unsettleNode(node)
+	}
+	node.report, node.reportTick, node.isLive = report, o.tick, true
+}
+
+func hasOnlyTopologyReplica(report *meridianv1.NodeReport) bool {
+	return len(report.Replicas) == 1 && report.Replicas[0].Group == topologyGroupID
+}
+
+func (o *observer) recordDisconnect(id uint32) {
+	if node := o.nodes[id]; node != nil {
+		node.isLive = false
+	}
+}
+
+func (o *observer) unsettleNode(node *observedNode) {
+	node.settledTick = o.tick + o.tuning.countTicks(o.tuning.SettleTime)
+}
+
+func (o *observer) advance(tick, reportTickCount int64) {
+	o.tick, o.silenceTickCount = tick, missedReportCount*reportTickCount+downTickCount
+	var latencies []uint64
+	for _, node := range o.nodes {
+		if node.isLive = node.isLive && tick-node.reportTick <= o.silenceTickCount; node.isLive {
+			latencies = append(latencies, node.report.Usage.GetSyncLatencyUs())
+		}
+	}
+	if len(latencies) == 0 {
+		return
+	}
+	slices.Sort(latencies)
+	threshold := max(uint64(minSlowSyncLatency.Microseconds()), slowSyncFactor*latencies[(len(latencies)-1)/2])
+	for _, node := range o.nodes {
+		if node.slowTickCount++; node.report.Usage.GetSyncLatencyUs() <= threshold {
+			node.slowTickCount = 0
+		}
+		if node.slowTickCount >= slowTickCount || node.report.Usage.GetDiskFull() {
+			o.unsettleNode(node)
+		}
+	}
+}
+
+// hasWarmedUp reports whether every live node has had time to report to this controller.
+func (o *observer) hasWarmedUp() bool { return o.tick-o.startTick > o.silenceTickCount }
+
+func (o *observer) isLive(id uint32) bool {
+	node := o.nodes[id]
+	return node != nil && node.isLive
+}
+
+// isDown reports whether the node is known not to be live.
+func (o *observer) isDown(id uint32) bool {
+	return !o.isLive(id) && (o.nodes[id] != nil || o.hasWarmedUp())
+}
+
+// isDead reports whether the node has been silent for Tuning.DeadNodeTimeout.
+func (o *observer) isDead(id uint32) bool {
+	reportTick := o.startTick
+	if node := o.nodes[id]; node != nil {
+		reportTick = node.reportTick
+	}
+	return o.isDown(id) && o.tick-reportTick >= o.tuning.countTicks(o.tuning.DeadNodeTimeout)
+}
+
+// isHealthy reports whether the node is live, and has not recently been down or had a slow or full disk.
+func (o *observer) isHealthy(id uint32) bool {
+	return o.isLive(id) && o.tick >= o.nodes[id].settledTick
+}
+
+// getReport returns the latest report of a live node, or nil.
+func (o *observer) getReport(id uint32) *meridianv1.NodeReport {
+	if !o.isLive(id) {
+		return nil
+	}
+	return o.nodes[id].report
+}
+
+// findReplicaReport returns the part of report, which may be nil, about group, or nil.
+func findReplicaReport(report *meridianv1.NodeReport, group uint32) *meridianv1.ReplicaReport {
+	return findRecord(report.GetReplicas(), (*meridianv1.ReplicaReport).GetGroup, group)
+}
+
+// findLeaders returns, for each group, the report of the leader with the highest term.
+func findLeaders(state State, getReport func(node uint32) *meridianv1.NodeReport) map[uint32]*meridianv1.ReplicaReport {
+	leaders := map[uint32]*meridianv1.ReplicaReport{}
+	for _, node := range state.Nodes {
+		for _, report := range getReport(node.Id).GetReplicas() {
+			if report.Leader && report.Term > leaders[report.Group].GetTerm() {
+				leaders[report.Group] = report
+			}
+		}
+	}
+	return leaders
+}
+
+func getReplicaNode(replicaID uint64) uint32 { return uint32(replica.ID(replicaID).Node()) }
+
+// listMemberNodes returns the nodes of the members that report lists, in ascending order.
+func listMemberNodes(report *meridianv1.ReplicaReport) (nodes []uint32) {
+	for _, member := range report.GetMembers() {
+		nodes = append(nodes, getReplicaNode(member.ReplicaId))
+	}
+	return slices.Compact(nodes)
+}
+
+// hasVoter reports whether leader, which may be nil, lists a voter on node that is caught up.
+func hasVoter(leader *meridianv1.ReplicaReport, node uint32) bool {
+	return slices.ContainsFunc(leader.GetMembers(), func(member *meridianv1.MemberReport) bool {
+		return getReplicaNode(member.ReplicaId) == node && !member.Learner && (member.CaughtUp || member.ReplicaId == leader.ReplicaId)
+	})
+}
+
+// isInPlace reports whether the members that leader lists are the group's placement, and all are caught up.
+func isInPlace(group *meridianv1.GroupRecord, leader *meridianv1.ReplicaReport) bool {
+	return leader != nil && len(leader.Members) == len(group.Placement) &&
+		!slices.ContainsFunc(group.Placement, func(node uint32) bool { return !hasVoter(leader, node) })
+}

@@ -1,0 +1,79 @@
+package topology
+
+import (
+	"cmp"
+	"log/slog"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/base/platform"
+	"github.com/dovetailforge/meridian/internal/cluster/replica"
+	"github.com/dovetailforge/meridian/internal/ledger/command"
+)
+
+// DefaultDeadNodeTimeout is the default of Tuning.DeadNodeTimeout. It lets a machine reboot.
+const DefaultDeadNodeTimeout = 2 * time.Minute
+
+// Host is what an Agent uses of a replica.Host.
+type Host interface {
+	Bootstrap(options replica.BootstrapOptions, done func(error))
+	SetPlacement(group replica.GroupID, nodes []platform.NodeID)
+	TransferLeadership(group replica.GroupID, node platform.NodeID)
+	RemoveReplica(group replica.GroupID, configurationIndex uint64)
+	ConfirmDisk()
+	Status() replica.Status
+}
+
+// Options configures an Agent.
+type Options struct {
+	NodeID platform.NodeID
+	// Location is this node's present location. Its addresses may differ from the topology's.
+	Location *meridianv1.NodeLocation
+	Runtime  platform.Runtime
+	// Network must not have started: NewAgent sets the handler of ServiceTopology.
+	Network platform.Network
+	FS      vfs.FS
+	// CachePath is the file in which the Agent keeps the latest State.
+	CachePath string
+	// Initial is the State with which the node was created. It is used if there is no later one.
+	Initial State
+	// EncodeGenesis returns the genesis of each of a cluster's initial shards.
+	EncodeGenesis func(settings *meridianv1.ClusterSettings) []byte
+	// RequestCheckpoint asks the local replica of shard for a checkpoint.
+	RequestCheckpoint func(shard command.ShardID)
+	// ProposeSplit logs split, with metadata for Agent.BootstrapChild, in the local replica of its parent. The Agent repeats it until it takes effect.
+	ProposeSplit func(split Split, metadata []byte)
+	// OnChange is called with each State after the one that NewAgent reads, and the records that
+	// changed. It runs on the Agent's queue and must not block.
+	OnChange func(state State, changes *meridianv1.Topology)
+	// MeasureUsage, if set, adds the figures of the process and the network to usage.
+	MeasureUsage func(usage *meridianv1.NodeUsage)
+	Logger       *slog.Logger
+	Tuning       Tuning
+}
+
+// Tuning holds the timeouts of the Agent and the controller. A zero field takes its default.
+type Tuning struct {
+	// TickInterval is the period of the Agent's timer, and the unit of the timeouts that are not listed
+	// here. The default is 100 ms.
+	TickInterval time.Duration
+	// DeadNodeTimeout is how long a node may be silent before its replicas are rebuilt on other nodes.
+	DeadNodeTimeout time.Duration
+	// SettleTime is how long a node must have been back, or its disk fast again, before it is given
+	// leaders or replicas. The default is 10 s.
+	SettleTime time.Duration
+}
+
+func (t *Tuning) applyDefaults() {
+	t.TickInterval = cmp.Or(t.TickInterval, 100*time.Millisecond)
+	t.DeadNodeTimeout = cmp.Or(t.DeadNodeTimeout, DefaultDeadNodeTimeout)
+	t.SettleTime = cmp.Or(t.SettleTime, 10*time.Second)
+}
+
+func (t *Tuning) countTicks(duration time.Duration) int64 { return int64(duration / t.TickInterval) }
+
+// getReportTickCount returns the ticks between a node's reports, which is also how long it waits for an
+// answer. It grows with the cluster, so that the controller receives at most about 100 reports in a tick.
+func getReportTickCount(state State) int64 { return max(3, int64(len(state.Nodes))/100) }

@@ -1,0 +1,53 @@
+package topology
+
+import (
+	"slices"
+
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/base/platform"
+	"github.com/dovetailforge/meridian/internal/cluster/replica"
+)
+
+// buildReport returns this node's report. The answer to a poll also has the process's usage, and the
+// members of the groups that this node does not lead.
+func (a *Agent) buildReport(isPoll bool) *meridianv1.NodeReport {
+	status := a.host.Status()
+	report := &meridianv1.NodeReport{Incarnation: a.incarnation, Location: a.options.Location, Usage: &meridianv1.NodeUsage{
+		SyncLatencyUs: uint64(status.SyncLatency.Microseconds()), DiskFull: status.DiskFull, WalBytes: uint64(status.LogBytes),
+		ElectionsTotal: status.ElectionCount, TopologyUpdatesTotal: a.updateCount, TopologyBytesTotal: a.updateBytes,
+	}}
+	peers := []platform.NodeID{a.options.NodeID}
+	for _, group := range status.Groups {
+		report.Replicas = append(report.Replicas, a.buildReplicaReport(group, isPoll))
+		for _, member := range group.Members {
+			peers = append(peers, member.Replica.Node())
+		}
+	}
+	slices.Sort(peers)
+	report.Usage.HeartbeatPeerCount = uint32(len(slices.Compact(peers)) - 1)
+	if isPoll && a.options.MeasureUsage != nil {
+		a.options.MeasureUsage(report.Usage)
+	}
+	return report
+}
+
+func (a *Agent) buildReplicaReport(group replica.GroupStatus, isPoll bool) *meridianv1.ReplicaReport {
+	report := &meridianv1.ReplicaReport{
+		Group: uint32(group.Group), ReplicaId: uint64(group.Replica), Term: group.Term,
+		Leader: group.State == replica.StateLeader, Current: a.reconciler.isCurrent(group.Group) && !a.IsCatchingUp(),
+		Suspect: group.State == replica.StateSuspect || group.IsBelowFloor && group.Leader == 0,
+		Damaged: group.IsDamaged, CommitIndex: group.CommitIndex, ConfigurationIndex: group.ConfigurationIndex,
+	}
+	for _, awaited := range group.AwaitedProbes {
+		report.AwaitedNodes = append(report.AwaitedNodes, uint32(awaited.Node()))
+	}
+	if report.Leader || isPoll {
+		for _, member := range group.Members {
+			report.Members = append(report.Members, &meridianv1.MemberReport{
+				ReplicaId: uint64(member.Replica), Learner: member.IsLearner,
+				Active: member.IsActive, CaughtUp: member.IsCaughtUp, MatchIndex: member.MatchIndex,
+			})
+		}
+	}
+	return report
+}

@@ -1,0 +1,224 @@
+package topology
+
+import (
+	"fmt"
+	"slices"
+
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/base/codec"
+	"github.com/dovetailforge/meridian/internal/base/platform"
+	"github.com/dovetailforge/meridian/internal/cluster/replica"
+	"github.com/dovetailforge/meridian/internal/ledger/command"
+)
+
+// A shard that cannot drain abandons a split. The delay before the next attempt doubles from
+// splitRetryTickCount, at most maxSplitBackoffShift times, because each attempt delays its callers.
+const (
+	splitRetryTickCount  = 10
+	maxSplitBackoffShift = 4
+	// splitPrepareTickCount limits the wait for the checkpoint that precedes a split.
+	splitPrepareTickCount = 300
+	// missedSplitTickCount is how long a child waits for a voter before it asks it to exist. It is below the
+	// time after which the child's leader replaces that voter.
+	missedSplitTickCount = 15
+)
+
+// Split is a planned division of a shard. It takes three steps, each of which may be repeated:
+//
+//  1. The controller records the child in the parent's record.
+//  2. The parent's leader logs the split. Each of the parent's replicas copies its state at that entry
+//     and creates the child's replica from the copy.
+//  3. When any node reports a replica of the child, the controller updates the slot map.
+//
+// A split is never cancelled, since the controller cannot know that step 2 will not happen.
+type Split struct {
+	Parent, Child command.ShardID
+	// SlotMap is the map after the split.
+	SlotMap *command.SlotMap
+	// Nodes is the child's placement.
+	Nodes []platform.NodeID
+}
+
+// FindSplit returns the split that is in progress, if there is one.
+func (s State) FindSplit() (Split, bool) {
+	parent := s.findSplittingShard()
+	if parent == nil {
+		return Split{}, false
+	}
+	next := newDraft(s)
+	next.applySplit(parent)
+	return Split{
+		Parent: command.ShardID(parent.Id), Child: command.ShardID(parent.Child.Id), SlotMap: next.BuildSlotMap(),
+		Nodes: ListHosts(parent.Child),
+	}, true
+}
+
+func (s State) findSplittingShard() *meridianv1.GroupRecord {
+	if index := slices.IndexFunc(s.Groups, func(group *meridianv1.GroupRecord) bool { return group.Child != nil }); index >= 0 {
+		return s.Groups[index]
+	}
+	return nil
+}
+
+func (d *draft) applySplit(parent *meridianv1.GroupRecord) {
+	edited := d.editGroup(parent.Id)
+	child := edited.Child
+	edited.LastSlot, edited.Child = child.FirstSlot-1, nil
+	child.Members = parent.Members
+	// The parent may have replaced a dead node since the child was planned.
+	if slices.ContainsFunc(child.Placement, func(node uint32) bool { return !slices.Contains(parent.Placement, node) }) {
+		child.Placement = parent.Placement
+	}
+	d.putGroup(child)
+	d.SlotMapVersion++
+}
+
+// startSplit plans the split of the shard that ends at lastSlot, and returns the child's ID.
+func (p *planner) startSplit(id, lastSlot uint32) (uint32, error) {
+	shard := p.FindGroup(id)
+	switch {
+	case shard == nil || id == topologyGroupID:
+		return 0, fmt.Errorf("shard %d does not exist", id)
+	case shard.LastSlot != lastSlot:
+		return p.findCompletedSplit(shard, lastSlot)
+	case shard.Child != nil:
+		return shard.Child.Id, nil
+	case shard.FirstSlot == shard.LastSlot:
+		return 0, fmt.Errorf("shard %d has only slot %d", id, shard.FirstSlot)
+	case len(p.Shards()) >= MaxShardCount:
+		return 0, fmt.Errorf("the cluster has %d shards, which is the limit", len(p.Shards()))
+	case p.findSplittingShard() != nil:
+		return 0, retryableError{fmt.Errorf("shard %d is being split", p.findSplittingShard().Id)}
+	case !isInPlace(shard, findLeaders(p.State, p.observer.getReport)[id]) || slices.ContainsFunc(shard.Placement, func(node uint32) bool { return !p.observer.isLive(node) }):
+		return 0, retryableError{fmt.Errorf("shard %d has a replica that is down, behind or being moved", id)}
+	}
+	leaderCounts, placement := p.countLeaders(), slices.Clone(shard.Placement)
+	slices.SortStableFunc(placement, func(a, b uint32) int { return leaderCounts[a] - leaderCounts[b] })
+	child := &meridianv1.GroupRecord{
+		Id: uint32(len(p.Shards()) + 1), FirstSlot: (shard.FirstSlot + shard.LastSlot + 1) / 2, LastSlot: shard.LastSlot,
+		Placement: placement, Parent: id,
+	}
+	p.editGroup(id).Child = child
+	p.logger.Info("splitting a shard", "shard", id, "new_shard", child.Id, "first_slot", child.FirstSlot)
+	return child.Id, nil
+}
+
+// findCompletedSplit answers the retry of a request whose split has finished.
+func (p *planner) findCompletedSplit(shard *meridianv1.GroupRecord, lastSlot uint32) (uint32, error) {
+	for _, child := range p.Shards() {
+		if child.Id > shard.Id && child.FirstSlot == (shard.FirstSlot+lastSlot+1)/2 && child.FirstSlot > shard.LastSlot {
+			return child.Id, nil
+		}
+	}
+	return 0, fmt.Errorf("last_slot %d: shard %d ends at slot %d", lastSlot, shard.Id, shard.LastSlot)
+}
+
+func (p *planner) finishSplit() {
+	parent := p.findSplittingShard()
+	if parent != nil && slices.ContainsFunc(ListHosts(parent), func(node platform.NodeID) bool {
+		return findReplicaReport(p.observer.getReport(uint32(node)), parent.Child.Id) != nil
+	}) {
+		p.applySplit(parent)
+		p.logger.Info("split a shard", "shard", parent.Id, "new_shard", parent.Child.Id)
+	}
+}
+
+// splitAttempt is a replica's progress in the split that creates child.
+type splitAttempt struct {
+	child uint32
+	// preparedIndex is what the checkpoint before the first proposal must include.
+	preparedIndex uint64
+	// nextTick is when to propose the split, after count proposals.
+	nextTick int64
+	count    int
+}
+
+// continueSplit first has every replica save a checkpoint. The shard pauses at the split for another
+// one, which then has little to write.
+func (r *reconciler) continueSplit(group replica.GroupStatus, record *meridianv1.GroupRecord, local *localGroup) {
+	if record.Child == nil {
+		return
+	}
+	attempt := &local.split
+	if attempt.child != record.Child.Id {
+		*attempt = splitAttempt{child: record.Child.Id, preparedIndex: group.AppliedIndex, nextTick: r.agent.tick + splitPrepareTickCount}
+		r.agent.options.RequestCheckpoint(command.ShardID(record.Id))
+	}
+	isPrepared := attempt.count == 0 && group.CheckpointIndex >= attempt.preparedIndex
+	if group.State != replica.StateLeader || !isPrepared && r.agent.tick < attempt.nextTick {
+		return
+	}
+	split, _ := r.agent.State().FindSplit()
+	if metadata, isValid := encodeChildVoters(group.Members, split.Nodes[0]); isValid {
+		r.agent.options.ProposeSplit(split, metadata)
+		attempt.nextTick = r.agent.tick + splitRetryTickCount<<min(attempt.count, maxSplitBackoffShift)
+		attempt.count++
+	}
+}
+
+// encodeChildVoters lists the voters among the sorted members, with the one on firstNode first so that it
+// campaigns first. It reports false while a node has two voters, one of which is being replaced.
+func encodeChildVoters(members []replica.MemberStatus, firstNode platform.NodeID) (encoded []byte, isValid bool) {
+	var previousNode platform.NodeID
+	for _, member := range members {
+		switch node := member.Replica.Node(); {
+		case member.IsLearner:
+			continue
+		case node == previousNode:
+			return nil, false
+		case node == firstNode:
+			encoded = append(codec.AppendFixed64(nil, uint64(member.Replica)), encoded...)
+		default:
+			encoded = codec.AppendFixed64(encoded, uint64(member.Replica))
+		}
+		previousNode = member.Replica.Node()
+	}
+	return encoded, true
+}
+
+// BootstrapChild creates this node's replica of a split's child, if it is one of the child's voters, and
+// calls done once that is durable. options names the child, its parent and its checkpoint, and metadata
+// is what the parent's leader passed to Options.ProposeSplit: the parent's voters at that time.
+func (a *Agent) BootstrapChild(options replica.BootstrapOptions, metadata []byte, done func()) {
+	for reader := codec.NewReader(metadata); reader.Len() > 0; {
+		options.Voters = append(options.Voters, replica.ID(reader.Fixed64()))
+	}
+	a.queue.Post(func() { a.bootstrapReplica(options, done) })
+}
+
+// reportMissedSplit covers a voter of a new shard whose parent replica lags, or skipped the split by
+// installing a later snapshot. The child's leader would replace that voter, but until it has, a reboot or
+// one lost disk would leave the child without a quorum for good. So the voter is asked to exist first.
+func (r *reconciler) reportMissedSplit(group replica.GroupStatus, state State, local *localGroup) {
+	if local.tickCount++; local.tickCount < missedSplitTickCount || group.InitialIndex == 0 || group.Leader != 0 && group.State != replica.StateLeader {
+		return
+	}
+	parent := state.FindGroup(uint32(group.Group)).GetParent()
+	if splitting := state.findSplittingShard(); splitting != nil && splitting.Child.Id == uint32(group.Group) {
+		parent = splitting.Id
+	}
+	if parent == 0 {
+		return
+	}
+	missed := &meridianv1.MissedSplit{Parent: parent, Child: uint32(group.Group), Index: group.InitialIndex}
+	for _, voter := range group.InitialVoters {
+		missed.Voters = append(missed.Voters, uint64(voter))
+	}
+	request := &meridianv1.TopologyRequest{Body: &meridianv1.TopologyRequest_MissedSplit{MissedSplit: missed}}
+	for _, member := range group.Members {
+		if member.Replica != group.Replica && !member.IsActive && slices.Contains(group.InitialVoters, member.Replica) {
+			r.agent.sendMessage(member.Replica.Node(), &meridianv1.TopologyMessage{Request: request})
+		}
+	}
+}
+
+// createMissedChild creates a suspect replica that waits for a snapshot. The host refuses if the node has
+// or had a replica of the child, or has lost the parent's replica that the split named.
+func (a *Agent) createMissedChild(missed *meridianv1.MissedSplit) {
+	parent := replica.GroupID(missed.Parent)
+	options := replica.BootstrapOptions{Group: replica.GroupID(missed.Child), Parent: &parent, Index: missed.Index, Suspect: true}
+	for _, voter := range missed.Voters {
+		options.Voters = append(options.Voters, replica.ID(voter))
+	}
+	a.bootstrapReplica(options, func() {})
+}

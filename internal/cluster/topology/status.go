@@ -1,0 +1,205 @@
+package topology
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/base/platform"
+)
+
+// A poll waits longer in a larger cluster, where it may first have to open many connections.
+const (
+	pollTimeout        = 500 * time.Millisecond
+	pollTimeoutPerNode = 3 * time.Millisecond
+)
+
+// CollectStatus polls every node and calls done, on the Agent's queue, with the cluster's status. It does
+// not use the topology group, because an operator needs the status most when that has no majority.
+func (a *Agent) CollectStatus(done func(*meridianv1.ClusterStatus)) {
+	nodes := slices.DeleteFunc(slices.Clone(a.State().Nodes), func(node *meridianv1.NodeRecord) bool {
+		return node.State == meridianv1.NodeState_NODE_STATE_REMOVED
+	})
+	timeout := pollTimeout + time.Duration(len(nodes))*pollTimeoutPerNode
+	reports := map[uint32]*meridianv1.NodeReport{}
+	for _, node := range nodes {
+		request := &meridianv1.TopologyRequest{Body: &meridianv1.TopologyRequest_Poll{Poll: true}}
+		a.SendRequest(platform.NodeID(node.Id), request, timeout, func(response *meridianv1.TopologyResponse, _ error) {
+			// A node that does not answer has a nil report.
+			if reports[node.Id] = response.GetReport(); len(reports) == len(nodes) {
+				done(buildStatus(a.State(), reports))
+			}
+		})
+	}
+}
+
+type statusBuilder struct {
+	state   State
+	reports map[uint32]*meridianv1.NodeReport
+	leaders map[uint32]*meridianv1.ReplicaReport
+	status  *meridianv1.ClusterStatus
+}
+
+func buildStatus(state State, reports map[uint32]*meridianv1.NodeReport) *meridianv1.ClusterStatus {
+	status := &meridianv1.ClusterStatus{
+		ClusterId: state.Settings.ClusterId, TopologyVersion: state.Version, ReplicaCount: state.Settings.ReplicaCount,
+		Available: true, Settled: true, FailuresTolerated: int32(state.Settings.ReplicaCount / 2),
+	}
+	b := statusBuilder{state, reports, findLeaders(state, func(node uint32) *meridianv1.NodeReport { return reports[node] }), status}
+	for _, record := range state.Shards() {
+		shard := b.buildGroupStatus(record)
+		status.Shards = append(status.Shards, shard)
+		status.Available = status.Available && shard.Leader != 0
+		status.Settled = status.Settled && shard.Leader != 0 && len(record.Placement) > 0 && shard.Leader == record.Placement[0]
+		status.FailuresTolerated = min(status.FailuresTolerated, shard.FailuresTolerated)
+	}
+	slices.SortFunc(status.Shards, func(a, b *meridianv1.GroupStatus) int { return cmp.Compare(a.FirstSlot, b.FirstSlot) })
+	status.TopologyGroup = b.buildGroupStatus(state.FindGroup(topologyGroupID))
+	for _, node := range state.Nodes {
+		if node.State != meridianv1.NodeState_NODE_STATE_REMOVED {
+			status.Nodes = append(status.Nodes, b.buildNodeStatus(node))
+		}
+	}
+	b.addWarnings()
+	return status
+}
+
+func (b *statusBuilder) buildNodeStatus(node *meridianv1.NodeRecord) *meridianv1.NodeStatus {
+	report := b.reports[node.Id]
+	status := &meridianv1.NodeStatus{Id: node.Id, Location: node.Location, State: node.State, Live: report != nil, Usage: report.GetUsage()}
+	for _, shard := range b.status.Shards {
+		if slices.ContainsFunc(shard.Replicas, func(replica *meridianv1.ReplicaStatus) bool { return replica.Node == node.Id }) {
+			status.ReplicaCount++
+		}
+		if shard.Leader == node.Id {
+			status.LeaderCount++
+		}
+	}
+	return status
+}
+
+func (b *statusBuilder) buildGroupStatus(record *meridianv1.GroupRecord) *meridianv1.GroupStatus {
+	leader := b.leaders[record.Id]
+	b.status.Settled = b.status.Settled && isInPlace(record, leader) && record.Child == nil
+	view := cmp.Or(leader, b.findLatestView(record))
+	status := &meridianv1.GroupStatus{
+		Id: record.Id, FirstSlot: record.FirstSlot, LastSlot: record.LastSlot, Placement: record.Placement,
+		Leader: getReplicaNode(leader.GetReplicaId()), Term: view.GetTerm(), CommitIndex: view.GetCommitIndex(),
+	}
+	for _, member := range view.GetMembers() {
+		status.Replicas = append(status.Replicas, b.buildReplicaStatus(view, member))
+	}
+	if view == nil {
+		for _, node := range record.Members {
+			status.Replicas = append(status.Replicas, &meridianv1.ReplicaStatus{Node: node, Voter: true, Health: meridianv1.ReplicaHealth_REPLICA_HEALTH_UNREACHABLE})
+		}
+	}
+	var voterCount, healthyCount int32
+	for _, replica := range status.Replicas {
+		if replica.Voter {
+			voterCount++
+			if replica.Health == meridianv1.ReplicaHealth_REPLICA_HEALTH_OK {
+				healthyCount++
+			}
+		}
+	}
+	status.FailuresTolerated = healthyCount - (voterCount/2 + 1)
+	return status
+}
+
+// findLatestView returns the report of the replica with the most recent configuration, or nil.
+func (b *statusBuilder) findLatestView(record *meridianv1.GroupRecord) (latest *meridianv1.ReplicaReport) {
+	for _, node := range ListHosts(record) {
+		report := findReplicaReport(b.reports[uint32(node)], record.Id)
+		if len(report.GetMembers()) > 0 && report.ConfigurationIndex >= latest.GetConfigurationIndex() {
+			latest = report
+		}
+	}
+	return latest
+}
+
+func (b *statusBuilder) buildReplicaStatus(view *meridianv1.ReplicaReport, member *meridianv1.MemberReport) *meridianv1.ReplicaStatus {
+	node := getReplicaNode(member.ReplicaId)
+	status := &meridianv1.ReplicaStatus{Node: node, ReplicaId: member.ReplicaId, Voter: !member.Learner, Health: meridianv1.ReplicaHealth_REPLICA_HEALTH_OK}
+	isFollower := view.Leader && member.ReplicaId != view.ReplicaId
+	if isFollower {
+		status.LagEntries = view.CommitIndex - min(view.CommitIndex, member.MatchIndex)
+	}
+	switch own := findReplicaReport(b.reports[node], view.Group); {
+	case b.reports[node] == nil:
+		status.Health = meridianv1.ReplicaHealth_REPLICA_HEALTH_UNREACHABLE
+	case own.GetReplicaId() != member.ReplicaId:
+		status.Health = meridianv1.ReplicaHealth_REPLICA_HEALTH_LOST
+	case own.Suspect:
+		status.Health = meridianv1.ReplicaHealth_REPLICA_HEALTH_SUSPECT
+	case member.Learner || isFollower && !member.CaughtUp:
+		status.Health = meridianv1.ReplicaHealth_REPLICA_HEALTH_CATCHING_UP
+	}
+	return status
+}
+
+func (b *statusBuilder) addWarning(format string, arguments ...any) {
+	b.status.Warnings = append(b.status.Warnings, fmt.Sprintf(format, arguments...))
+}
+
+func (b *statusBuilder) addWarnings() {
+	liveCount := 0
+	for _, node := range b.status.Nodes {
+		if node.Live {
+			liveCount++
+			b.addNodeWarnings(node)
+		} else {
+			b.addWarning("node %d (%s) does not answer: restart it, or remove it with `meridian node remove %d`", node.Id, node.Location.GetPeerAddress(), node.Id)
+		}
+	}
+	if settings := b.state.Settings; len(b.state.Groups[0].Placement) == 0 {
+		b.addWarning("the shards start when %d nodes in at least %d racks are up; now %d nodes are up, in %d racks",
+			settings.InitialNodeCount, settings.ReplicaCount, liveCount, b.state.countActiveRacks(0))
+		return
+	}
+	var leaderless []uint32
+	for _, shard := range b.status.Shards {
+		if shard.Leader == 0 {
+			leaderless = append(leaderless, shard.Id)
+		}
+	}
+	if len(leaderless) > 0 {
+		b.addWarning("shards %v have no leader: they commit nothing until a majority of their replicas is up", leaderless)
+	}
+	if b.status.TopologyGroup.Leader == 0 {
+		b.addWarning("the topology group has no leader: actions commit, but no node can join and no replica is replaced")
+	}
+}
+
+func (b *statusBuilder) addNodeWarnings(node *meridianv1.NodeStatus) {
+	if node.Usage.GetDiskFull() {
+		b.addWarning("the disk of node %d is full: free some space, or drain the node", node.Id)
+	}
+	awaited := map[uint32]bool{}
+	for _, replica := range b.reports[node.Id].Replicas {
+		if replica.Damaged {
+			b.addWarning("shard %d has a damaged file on node %d: that replica is rebuilt once all others are caught up; check the disk", replica.Group, node.Id)
+		}
+		if !replica.Suspect || b.leaders[replica.Group] != nil {
+			continue
+		}
+		candidates := replica.AwaitedNodes
+		if len(candidates) == 0 {
+			// It waits for a leader that has the entries which it may have lost.
+			candidates = listMemberNodes(replica)
+		}
+		for _, candidate := range candidates {
+			if b.reports[candidate] == nil {
+				awaited[candidate] = true
+			}
+		}
+	}
+	if len(awaited) > 0 {
+		b.addWarning("node %d cannot rule out that its disk is an old image, and waits for nodes %v: start them or, "+
+			"if they are lost and this disk was not restored from an image, run `meridian node confirm-disk %d`",
+			node.Id, slices.Sorted(maps.Keys(awaited)), node.Id)
+	}
+}

@@ -1,0 +1,126 @@
+package transport
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/dovetailforge/meridian/internal/base/platform"
+)
+
+const (
+	maxHandshakeCount = 2048
+	// When load reaches a large cluster, each node dials hundreds of others. Done all at once, the
+	// handshakes would compete for the CPU until they all time out. A dial to a silent node gives up its
+	// slot after maxDialSlotTime.
+	dialSlotCount       = 16
+	maxDialSlotTime     = 250 * time.Millisecond
+	acceptRetryDelay    = 50 * time.Millisecond
+	frameTimeResolution = 10 * time.Millisecond
+)
+
+func (t *Transport) acceptConnections() {
+	handshakeSlots := make(chan struct{}, maxHandshakeCount)
+	for t.ctx.Err() == nil {
+		socket, err := t.options.Listener.Accept()
+		if err != nil {
+			if !errors.Is(err, net.ErrClosed) {
+				t.options.Logger.Warn("cannot accept a peer connection", "error", err)
+				t.sleep(acceptRetryDelay)
+			}
+			continue
+		}
+		handshakeSlots <- struct{}{}
+		started := t.startGoroutine(func() {
+			connection, err := t.acceptConnection(socket)
+			<-handshakeSlots
+			if err != nil {
+				socket.Close()
+				t.options.Logger.Debug("refused a peer connection", "remote_address", socket.RemoteAddr(), "error", err)
+				return
+			}
+			connection.run()
+		})
+		if !started {
+			socket.Close()
+		}
+	}
+}
+
+func (t *Transport) acceptConnection(socket net.Conn) (*connection, error) {
+	defer t.limitHandshake(socket)()
+	connection := newConnection(socket)
+	preamble, err := ReadPreamble(connection.buffered)
+	if err != nil {
+		return nil, err
+	}
+	id, err := t.authenticatePeer(connection, tls.Server(connection.buffered, t.options.AcceptTLS))
+	if err != nil {
+		return nil, err
+	}
+	peer := t.getPeer(id)
+	peer.declaredAddress.Store(&preamble.Address)
+	connection.link = &peer.links[preamble.lane]
+	return connection, connection.writeControl(controlAccept)
+}
+
+// acquireDialSlot waits until fewer than dialSlotCount dials hold a slot.
+func (t *Transport) acquireDialSlot() (release func()) {
+	t.dialSlots <- struct{}{}
+	release = sync.OnceFunc(func() { <-t.dialSlots })
+	time.AfterFunc(maxDialSlotTime, release)
+	return release
+}
+
+func (t *Transport) dialConnection(link *link, address string) (_ *connection, err error) {
+	socket, err := (&net.Dialer{Timeout: t.options.DeadTimeout, KeepAlive: -1}).DialContext(t.ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	defer t.limitHandshake(socket)()
+	defer func() {
+		if err != nil {
+			socket.Close()
+		}
+	}()
+	connection := newConnection(socket)
+	connection.link = link
+	if _, err := socket.Write(Preamble{Address: t.options.Address, lane: link.lane}.append(nil)); err != nil {
+		return nil, err
+	}
+	id, err := t.authenticatePeer(connection, tls.Client(connection.buffered, t.options.DialTLS))
+	if err != nil {
+		return nil, err
+	}
+	if id != link.peer.id {
+		return nil, fmt.Errorf("address %s belongs to node %d: %w", address, id, errOtherNode)
+	}
+	service, frame, err := connection.reader.readFrame()
+	if err == nil && (service != serviceControl || frame[0] != controlAccept) {
+		err = fmt.Errorf("%w: first frame has service %d, expected an accept frame", errProtocol, service)
+	}
+	return connection, err
+}
+
+// limitHandshake closes socket after DeadTimeout or Close, unless the returned function is called first.
+func (t *Transport) limitHandshake(socket net.Conn) (finish func()) {
+	ctx, cancel := context.WithTimeout(t.ctx, t.options.DeadTimeout)
+	stop := context.AfterFunc(ctx, func() { socket.Close() })
+	return func() {
+		stop()
+		cancel()
+	}
+}
+
+func (t *Transport) authenticatePeer(connection *connection, secured *tls.Conn) (platform.NodeID, error) {
+	connection.secured, connection.reader.source = secured, bufio.NewReaderSize(secured, plaintextBufferBytes)
+	if err := secured.Handshake(); err != nil {
+		return 0, err
+	}
+	return t.options.IdentifyPeer(secured.ConnectionState())
+}

@@ -1,0 +1,208 @@
+package transport
+
+import (
+	"errors"
+	"io"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/dovetailforge/meridian/internal/base/platform"
+)
+
+const (
+	minRedialDelay = 10 * time.Millisecond
+	maxRedialDelay = 250 * time.Millisecond
+)
+
+var (
+	errOtherNode      = errors.New("another node answered")
+	errPeerDialled    = errors.New("the peer has dialled this node meanwhile")
+	errUnknownAddress = errors.New("the node's address is unknown")
+)
+
+// link holds the frames for one lane of one peer, and the connection that carries them.
+type link struct {
+	transport *Transport
+	peer      *peer
+	lane      lane
+
+	mutex  sync.Mutex
+	queues [serviceCount]frameQueue
+	// connection is the one that this side writes frames to, or nil. If both sides dialled at once,
+	// each may write to a different one.
+	connection *connection
+	dialing    bool
+	// failureCount counts the dials that failed since the last connection. While it is not 0, frames
+	// are dropped, and a Send after redialTime starts another dial.
+	failureCount int
+	redialTime   time.Time
+	// exitReported is set once the disconnect handlers have run for the present series of failures.
+	exitReported bool
+}
+
+func (l *link) enqueue(service platform.Service, parts [][]byte) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.connection == nil {
+		l.startDial()
+		if l.failureCount > 0 {
+			return false
+		}
+	}
+	queued := l.queues[service].push(service, parts)
+	if queued && l.connection != nil {
+		l.connection.wakeWriter()
+		if service == platform.ServiceRaft {
+			l.connection.endPause()
+		}
+	}
+	return queued
+}
+
+// takeChunks appends the next chunks to write, most urgent first, if connection is the current one.
+func (l *link) takeChunks(connection *connection, chunks []*chunk) []*chunk {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.connection == connection {
+		for _, service := range servicesByPriority {
+			chunks = l.queues[service].take(chunks, serviceLimits[service].writeBytes)
+		}
+	}
+	connection.writerIdle = len(chunks) == 0
+	return chunks
+}
+
+// attach makes connection the current one, unless there is one.
+func (l *link) attach(connection *connection) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.failureCount, l.redialTime, l.exitReported = 0, time.Time{}, false
+	if l.connection == nil {
+		l.connection = connection
+		l.countPeer(1)
+	}
+}
+
+// detach stops the use of connection. After a failure it dials at once, to learn whether the peer's
+// process has ended.
+func (l *link) detach(connection *connection, failed bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.connection != connection {
+		return
+	}
+	l.connection = nil
+	l.countPeer(-1)
+	if l.hasFrames() || failed && l.lane == laneMain {
+		l.startDial()
+	}
+}
+
+func (l *link) countPeer(change int64) {
+	if l.lane == laneMain {
+		l.transport.connectedPeerCount.Add(change)
+	}
+}
+
+// startDial is called with mutex held.
+func (l *link) startDial() {
+	if !l.dialing && !time.Now().Before(l.redialTime) {
+		l.dialing = l.transport.startGoroutine(l.dial)
+	}
+}
+
+func (l *link) dial() {
+	select {
+	case <-l.transport.started:
+	case <-l.transport.ctx.Done():
+		return
+	}
+	releaseSlot := func() {}
+	if l.isDeferrable() {
+		releaseSlot = l.transport.acquireDialSlot()
+	}
+	connection, err := l.openConnection()
+	releaseSlot()
+	if err == nil {
+		l.attach(connection)
+	}
+	if l.finishDial(err) {
+		for _, handler := range l.transport.disconnectHandlers {
+			handler(l.peer.id)
+		}
+	}
+	if err == nil {
+		connection.run()
+	}
+}
+
+// isDeferrable reports whether the dial is a first one, and only calls and packets wait for it.
+func (l *link) isDeferrable() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.failureCount == 0 && l.queues[platform.ServiceRaft].byteCount+l.queues[platform.ServiceTopology].byteCount == 0 &&
+		l.lane == laneMain && l.hasFrames()
+}
+
+// hasFrames is called with mutex held.
+func (l *link) hasFrames() bool {
+	return slices.ContainsFunc(l.queues[:], func(queue frameQueue) bool { return queue.byteCount > 0 })
+}
+
+func (l *link) openConnection() (*connection, error) {
+	l.mutex.Lock()
+	isConnected, failureCount := l.connection != nil, l.failureCount
+	l.mutex.Unlock()
+	if isConnected {
+		return nil, errPeerDialled
+	}
+	address := l.chooseAddress(failureCount)
+	if address == "" {
+		return nil, errUnknownAddress
+	}
+	return l.transport.dialConnection(l, address)
+}
+
+// chooseAddress prefers the address that the peer declared. After failures it alternates with the
+// topology's, since either may be out of date.
+func (l *link) chooseAddress(failureCount int) string {
+	resolved := l.transport.options.ResolveAddress(l.peer.id)
+	if declared := l.peer.declaredAddress.Load(); declared != nil && (resolved == "" || failureCount%2 == 0) {
+		return *declared
+	}
+	return resolved
+}
+
+// finishDial records the result of a dial, and reports whether it newly suggests that the peer has exited.
+func (l *link) finishDial(err error) (exited bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.dialing = false
+	if err == nil || l.connection != nil || l.transport.ctx.Err() != nil {
+		return false
+	}
+	if l.failureCount == 0 {
+		l.transport.options.Logger.Info("peer is unreachable", "peer", l.peer.id, "error", err)
+	}
+	l.redialTime = time.Now().Add(min(minRedialDelay<<min(l.failureCount, 8), maxRedialDelay))
+	l.failureCount++
+	for index := range l.queues {
+		l.queues[index] = frameQueue{}
+	}
+	exited = l.lane == laneMain && !l.exitReported && isRefusal(err)
+	l.exitReported = l.exitReported || exited
+	return exited
+}
+
+// isRefusal reports whether a dial failed because the node's process does not listen at the address.
+// A listener that is closing, or a proxy, accepts the connection first and then closes it.
+func isRefusal(err error) bool {
+	for _, cause := range []error{syscall.ECONNREFUSED, syscall.ECONNRESET, syscall.EPIPE, io.EOF, errOtherNode} {
+		if errors.Is(err, cause) {
+			return true
+		}
+	}
+	return false
+}

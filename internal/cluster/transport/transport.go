@@ -1,0 +1,260 @@
+// Package transport implements platform.Network over TCP with mutual TLS.
+package transport
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"log/slog"
+	"maps"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/dovetailforge/meridian/internal/base/platform"
+)
+
+const (
+	defaultDeadTimeout = 3 * time.Second
+	defaultIdleTimeout = 2 * time.Minute
+	// deadTickCount is the number of monitor ticks in Options.DeadTimeout. Timeouts count ticks, not
+	// time, so that a process that was itself paused does not declare its peers dead.
+	deadTickCount        = 12
+	acknowledgeTickCount = 2
+)
+
+// Options configures a Transport.
+type Options struct {
+	NodeID platform.NodeID
+	// Listener accepts the connections of other nodes. The Transport closes it.
+	Listener net.Listener
+	// Address is where other nodes reach Listener.
+	Address string
+	// DialTLS and AcceptTLS must each present this node's certificate and verify the peer's.
+	DialTLS, AcceptTLS *tls.Config
+	// IdentifyPeer returns the node that the verified certificate names, or an error to refuse it.
+	IdentifyPeer func(tls.ConnectionState) (platform.NodeID, error)
+	// ResolveAddress returns a node's address, or "" if it is unknown.
+	ResolveAddress func(platform.NodeID) string
+	// DeadTimeout limits a handshake, and the wait for any byte after sending data. The default is 3 s.
+	DeadTimeout time.Duration
+	// IdleTimeout closes a connection without traffic. The default is 2 min.
+	IdleTimeout time.Duration
+	Logger      *slog.Logger
+}
+
+// Stats counts a Transport's connections and traffic.
+type Stats struct {
+	ConnectionCount                      int
+	FramesSent, BytesSent, FramesDropped uint64
+}
+
+// Transport is a platform.Network.
+//
+// Two nodes have no connection until one sends to the other. Both then use that connection, and close
+// it when it has been idle; nothing is sent on an idle connection. Snapshots and deltas have a second one.
+//
+// Send copies a frame into a bounded queue for its service. The connection's writer takes all that has
+// accumulated, Raft first, and passes it to the kernel in one call, so batches grow with the load. No
+// timer delays a Raft frame, or any frame on a quiet connection.
+//
+// A node that receives data sends something back within half a second. A sender that hears nothing for
+// DeadTimeout therefore closes the connection and dials again, instead of waiting for TCP's backoff.
+type Transport struct {
+	options            Options
+	handlers           [serviceCount]func(platform.NodeID, []byte)
+	disconnectHandlers []func(platform.NodeID)
+	lossHandlers       []func(platform.NodeID)
+	// peers is copied on write, under mutex.
+	peers atomic.Pointer[map[platform.NodeID]*peer]
+
+	framesSent, bytesSent, framesDropped atomic.Uint64
+	// connectedPeerCount counts the links of laneMain that have a connection.
+	connectedPeerCount atomic.Int64
+	// hasReceived is set when a frame arrives, and cleared by the monitor, which then resets silentTickCount.
+	hasReceived     atomic.Bool
+	silentTickCount atomic.Int64
+	// frameTime is the time from startTime to the latest frame, within frameTimeResolution.
+	frameTime atomic.Int64
+	startTime time.Time
+
+	ctx       context.Context
+	cancel    context.CancelFunc
+	started   chan struct{}
+	dialSlots chan struct{}
+	running   sync.WaitGroup
+
+	mutex       sync.Mutex
+	connections map[*connection]struct{}
+}
+
+// peer is another node.
+type peer struct {
+	id    platform.NodeID
+	links [laneCount]link
+	// declaredAddress is from the peer's latest preamble. It lets this node answer a peer that the
+	// topology does not list yet, or lists with its previous address.
+	declaredAddress atomic.Pointer[string]
+}
+
+// New returns a Transport that accepts no connection until Start.
+func New(options Options) *Transport {
+	options.DeadTimeout = cmp.Or(options.DeadTimeout, defaultDeadTimeout)
+	options.IdleTimeout = cmp.Or(options.IdleTimeout, defaultIdleTimeout)
+	t := &Transport{options: options, startTime: time.Now(), started: make(chan struct{}), dialSlots: make(chan struct{}, dialSlotCount), connections: map[*connection]struct{}{}}
+	t.peers.Store(&map[platform.NodeID]*peer{})
+	t.silentTickCount.Store(deadTickCount)
+	t.ctx, t.cancel = context.WithCancel(context.Background())
+	return t
+}
+
+// Handle implements platform.Network.
+func (t *Transport) Handle(service platform.Service, handler func(platform.NodeID, []byte)) {
+	t.handlers[service] = handler
+}
+
+// HandleDisconnect implements platform.Network.
+func (t *Transport) HandleDisconnect(handler func(platform.NodeID)) {
+	t.disconnectHandlers = append(t.disconnectHandlers, handler)
+}
+
+// HandleConnectionLoss implements platform.Network.
+func (t *Transport) HandleConnectionLoss(handler func(platform.NodeID)) {
+	t.lossHandlers = append(t.lossHandlers, handler)
+}
+
+// Start begins to accept and to dial. Frames that were sent before wait for it.
+func (t *Transport) Start() {
+	close(t.started)
+	t.startGoroutine(t.acceptConnections)
+	t.startGoroutine(t.monitorConnections)
+}
+
+// Close closes the listener and all connections, and waits until no handler is running.
+func (t *Transport) Close() {
+	t.mutex.Lock()
+	t.cancel()
+	t.mutex.Unlock()
+	t.options.Listener.Close()
+	t.running.Wait()
+}
+
+// Send implements platform.Network. A frame for this node is delivered before Send returns.
+func (t *Transport) Send(destination platform.NodeID, service platform.Service, parts ...[]byte) bool {
+	if destination == t.options.NodeID {
+		t.deliverFrame(destination, service, slices.Concat(parts...))
+		return true
+	}
+	selected := laneMain
+	if service == platform.ServiceSnapshot || service == platform.ServiceDelta {
+		selected = laneSnapshot
+	}
+	queued := t.getPeer(destination).links[selected].enqueue(service, parts)
+	if !queued {
+		t.framesDropped.Add(1)
+	}
+	return queued
+}
+
+// IsConnected reports whether any node has been heard from within about DeadTimeout.
+func (t *Transport) IsConnected() bool {
+	return t.hasReceived.Load() || t.silentTickCount.Load() < deadTickCount
+}
+
+// GetSilence returns how long ago the latest frame from any node arrived.
+func (t *Transport) GetSilence() time.Duration {
+	return time.Since(t.startTime) - time.Duration(t.frameTime.Load())
+}
+
+func (t *Transport) recordFrameTime() {
+	if now := int64(time.Since(t.startTime)); now-t.frameTime.Load() > int64(frameTimeResolution) {
+		t.frameTime.Store(now)
+	}
+}
+
+// Stats returns the current counts.
+func (t *Transport) Stats() Stats {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return Stats{len(t.connections), t.framesSent.Load(), t.bytesSent.Load(), t.framesDropped.Load()}
+}
+
+func (t *Transport) deliverFrame(source platform.NodeID, service platform.Service, frame []byte) {
+	if handler := t.handlers[service]; handler != nil {
+		handler(source, frame)
+	}
+}
+
+func (t *Transport) getPeer(id platform.NodeID) *peer {
+	if found := (*t.peers.Load())[id]; found != nil {
+		return found
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	peers := maps.Clone(*t.peers.Load())
+	if peers[id] == nil {
+		created := &peer{id: id}
+		for index := range created.links {
+			created.links[index] = link{transport: t, peer: created, lane: lane(index)}
+		}
+		peers[id] = created
+		t.peers.Store(&peers)
+	}
+	return peers[id]
+}
+
+// startGoroutine runs task unless the Transport is closed, and reports whether it does.
+func (t *Transport) startGoroutine(task func()) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.ctx.Err() != nil {
+		return false
+	}
+	t.running.Go(task)
+	return true
+}
+
+func (t *Transport) monitorConnections() {
+	interval := t.options.DeadTimeout / deadTickCount
+	for t.sleep(interval) {
+		if t.silentTickCount.Add(1); t.hasReceived.Load() {
+			t.silentTickCount.Store(0)
+			t.hasReceived.Store(false)
+		}
+		for _, connection := range t.listConnections() {
+			connection.tick(int(t.options.IdleTimeout / interval))
+		}
+	}
+}
+
+func (t *Transport) listConnections() []*connection {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return slices.Collect(maps.Keys(t.connections))
+}
+
+// trackConnection lists connection until the returned function is called.
+func (t *Transport) trackConnection(connection *connection) (untrack func()) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.connections[connection] = struct{}{}
+	stop := context.AfterFunc(t.ctx, func() { connection.close(net.ErrClosed) })
+	return func() {
+		stop()
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		delete(t.connections, connection)
+	}
+}
+
+// sleep waits for duration, and returns false at once if the Transport is closed.
+func (t *Transport) sleep(duration time.Duration) bool {
+	select {
+	case <-time.After(duration):
+		return true
+	case <-t.ctx.Done():
+		return false
+	}
+}

@@ -1,0 +1,274 @@
+// Package channel turns an unreliable packet link between shards into exactly-once FIFO delivery.
+package channel
+
+import (
+	"slices"
+
+	"github.com/dovetailforge/meridian/internal/base/codec"
+	"github.com/dovetailforge/meridian/internal/base/memory/cpucache"
+	"github.com/dovetailforge/meridian/internal/ledger/command"
+)
+
+// SilenceThresholdMs is how long a peer may leave messages unacknowledged before it counts as silent.
+const SilenceThresholdMs = 500
+
+// Set holds one shard's ends of its channels. It is replicated state: every replica queues the same
+// messages, and changes it only while applying the log.
+//
+// Messages to a peer are numbered from 1 and stay in the outbox until the peer acknowledges them. The
+// leader's Transmitter sends them in packets. The receiver logs a packet, accepts only the next
+// number, and acknowledges cumulatively in its own packets. Neither a lost packet nor a change of
+// leader on either side can therefore lose, repeat or reorder a message.
+type Set struct {
+	self command.ShardID
+	// peers is indexed by shard ID; an element is nil until the two shards exchange a message.
+	peers []*peer
+	// active lists the non-nil peers in ID order.
+	active      []*peer
+	silentCount int
+}
+
+type peer struct {
+	shard command.ShardID
+	// received is the number of the last message accepted from the peer.
+	received uint64
+	// acknowledged is the number of the last message that the peer accepted.
+	acknowledged uint64
+	// outbox[head:] holds the messages acknowledged+1 to queued, each preceded by its length.
+	outbox []byte
+	head   int
+	queued uint64
+	// waitedMs is the logged time for which the outbox has been non-empty with no acknowledgement.
+	waitedMs uint64
+	// probeNumber is a message whose acknowledgement is being timed, and probeAgeMs its logged age.
+	probeNumber, probeAgeMs uint64
+
+	transmission transmission
+}
+
+// NewSet returns the channels of the shard self, with nothing sent or received.
+func NewSet(self command.ShardID) *Set { return &Set{self: self} }
+
+// Reset forgets every channel, for a new shard that starts from a copy of another's state.
+func (s *Set) Reset() { *s = Set{self: s.self} }
+
+func (s *Set) findPeer(shard command.ShardID) *peer {
+	if int(shard) < len(s.peers) {
+		return s.peers[shard]
+	}
+	return nil
+}
+
+func (s *Set) ensurePeer(shard command.ShardID) *peer {
+	if existing := s.findPeer(shard); existing != nil {
+		return existing
+	}
+	if missing := int(shard) + 1 - len(s.peers); missing > 0 {
+		s.peers = append(s.peers, make([]*peer, missing)...)
+	}
+	s.peers[shard] = &peer{shard: shard}
+	s.active = append(s.active, s.peers[shard])
+	slices.SortFunc(s.active, func(a, b *peer) int { return int(a.shard) - int(b.shard) })
+	return s.peers[shard]
+}
+
+// Send copies message to the outbox for destination.
+func (s *Set) Send(destination command.ShardID, message []byte) {
+	p := s.ensurePeer(destination)
+	if p.head > len(p.outbox)/2 && len(p.outbox)+len(message) >= cap(p.outbox) {
+		p.outbox, p.head = p.outbox[:copy(p.outbox, p.outbox[p.head:])], 0
+	}
+	p.outbox = codec.AppendBytes(p.outbox, message)
+	p.queued++
+}
+
+func readPacketHeader(reader *codec.Reader) (source, acknowledged, firstNumber uint64) {
+	return reader.Uint(), reader.Uint(), reader.Uint()
+}
+
+// VisitMessages calls visit for each message of packet, duplicates included.
+func VisitMessages(packet []byte, visit func(message []byte)) {
+	reader := codec.NewReader(packet)
+	for readPacketHeader(&reader); reader.Len() > 0; {
+		visit(reader.Bytes())
+	}
+}
+
+// Warm starts to load both ends of the outbox for the source of packet into the CPU cache. Receive
+// reads the acknowledged messages, and most new ones cause a reply.
+func (s *Set) Warm(packet []byte) {
+	reader := codec.NewReader(packet)
+	source, acknowledged, _ := readPacketHeader(&reader)
+	if p := s.findPeer(command.ShardID(source)); p != nil {
+		cpucache.PrefetchCapacity(p.outbox[p.head:], int(min(acknowledged-p.acknowledged, maxWarmMessageCount))*typicalMessageBytes)
+		cpucache.PrefetchCapacity(p.outbox[len(p.outbox):], 2*typicalMessageBytes)
+	}
+}
+
+// Receive applies a logged packet, and calls deliver for each message that is next in order. The
+// messages alias packet.
+func (s *Set) Receive(packet []byte, deliver func(source command.ShardID, message []byte)) error {
+	reader := codec.NewReader(packet)
+	source, acknowledged, number := readPacketHeader(&reader)
+	if reader.Err() != nil || source == 0 || source > maxShardID {
+		return codec.ErrMalformed
+	}
+	p := s.ensurePeer(command.ShardID(source))
+	if acknowledged > p.queued {
+		return codec.ErrMalformed
+	}
+	s.trimOutbox(p, acknowledged)
+	for ; reader.Len() > 0; number++ {
+		message := reader.Bytes()
+		if reader.Err() != nil {
+			return reader.Err()
+		}
+		p.transmission.owesAcknowledgement = true
+		if number == p.received+1 {
+			p.received++
+			deliver(p.shard, message)
+		}
+	}
+	return nil
+}
+
+const (
+	maxShardID = 1<<16 - 1
+	// maxIdleOutboxBytes is the most capacity that an empty outbox keeps.
+	maxIdleOutboxBytes  = 1 << 20
+	maxWarmMessageCount = 32
+	typicalMessageBytes = 96
+)
+
+func (s *Set) trimOutbox(p *peer, acknowledged uint64) {
+	if acknowledged <= p.acknowledged {
+		return
+	}
+	reader := codec.NewReader(p.outbox[p.head:])
+	for ; p.acknowledged < acknowledged; p.acknowledged++ {
+		reader.Bytes()
+	}
+	trimmedBytes := len(p.outbox) - p.head - reader.Len()
+	p.head += trimmedBytes
+	if p.head == len(p.outbox) {
+		p.outbox, p.head = p.outbox[:0], 0
+		if cap(p.outbox) > maxIdleOutboxBytes {
+			p.outbox = nil
+		}
+	}
+	p.transmission.recordAcknowledgement(acknowledged, trimmedBytes)
+	if p.waitedMs >= SilenceThresholdMs {
+		s.silentCount--
+	}
+	p.waitedMs = 0
+}
+
+// AdvanceTime adds logged time to the wait of every peer that has unacknowledged messages.
+func (s *Set) AdvanceTime(elapsedMs uint64) {
+	s.silentCount = 0
+	for _, p := range s.active {
+		if p.queued > p.acknowledged {
+			p.waitedMs += elapsedMs
+		}
+		if p.waitedMs >= SilenceThresholdMs {
+			s.silentCount++
+		}
+		if p.acknowledged < p.probeNumber {
+			p.probeAgeMs += elapsedMs
+		} else if elapsedMs > 0 {
+			p.probeNumber, p.probeAgeMs = p.queued, 0
+		}
+	}
+}
+
+// HasSilentPeer reports whether any peer is silent.
+func (s *Set) HasSilentPeer() bool { return s.silentCount > 0 }
+
+// GetWaitedMs returns how long shard has had messages to acknowledge and has acknowledged none.
+func (s *Set) GetWaitedMs(shard command.ShardID) uint64 {
+	if p := s.findPeer(shard); p != nil {
+		return p.waitedMs
+	}
+	return 0
+}
+
+// GetSilenceMs returns how long shard has been waited for if it is silent, and otherwise 0.
+func (s *Set) GetSilenceMs(shard command.ShardID) uint64 {
+	if waitedMs := s.GetWaitedMs(shard); waitedMs >= SilenceThresholdMs {
+		return waitedMs
+	}
+	return 0
+}
+
+// GetBacklog returns how many messages shard has not acknowledged, and a lower bound of the age of the
+// oldest. Unlike silence, that age also grows while a slow peer acknowledges earlier messages.
+func (s *Set) GetBacklog(shard command.ShardID) (messageCount, ageMs uint64) {
+	if p := s.findPeer(shard); p != nil && p.acknowledged < p.probeNumber {
+		return p.queued - p.acknowledged, p.probeAgeMs
+	}
+	return 0, 0
+}
+
+// GetOutboxBytes returns the size of the messages that shard has not acknowledged.
+func (s *Set) GetOutboxBytes(shard command.ShardID) int {
+	if p := s.findPeer(shard); p != nil {
+		return len(p.outbox) - p.head
+	}
+	return 0
+}
+
+// GetTotalOutboxBytes returns the size of all unacknowledged messages.
+func (s *Set) GetTotalOutboxBytes() (sizeBytes int) {
+	for _, p := range s.active {
+		sizeBytes += len(p.outbox) - p.head
+	}
+	return sizeBytes
+}
+
+// HasUnacknowledged reports whether any outbox holds a message.
+func (s *Set) HasUnacknowledged() bool {
+	return slices.ContainsFunc(s.active, func(p *peer) bool { return p.queued > p.acknowledged })
+}
+
+// PeerCount returns the number of shards with which this one has exchanged a message.
+func (s *Set) PeerCount() int { return len(s.active) }
+
+// Counts holds the numbers of the last messages that were queued for Peer, acknowledged by it, and
+// received from it.
+type Counts struct {
+	Peer                           command.ShardID
+	Queued, Acknowledged, Received uint64
+}
+
+// ListCounts returns the counts of each channel.
+func (s *Set) ListCounts() (counts []Counts) {
+	for _, p := range s.active {
+		counts = append(counts, Counts{p.shard, p.queued, p.acknowledged, p.received})
+	}
+	return counts
+}
+
+// Append appends the replicated state of the channels to buffer.
+func (s *Set) Append(buffer []byte) []byte {
+	buffer = codec.AppendUint(buffer, uint64(len(s.active)))
+	for _, p := range s.active {
+		for _, value := range [...]uint64{uint64(p.shard), p.received, p.acknowledged, p.queued, p.waitedMs, p.probeNumber, p.probeAgeMs} {
+			buffer = codec.AppendUint(buffer, value)
+		}
+		buffer = codec.AppendBytes(buffer, p.outbox[p.head:])
+	}
+	return buffer
+}
+
+// ReadSet decodes what Append wrote for the shard self.
+func ReadSet(self command.ShardID, reader *codec.Reader) *Set {
+	s := NewSet(self)
+	for range reader.Count() {
+		p := s.ensurePeer(command.ShardID(reader.Uint() & maxShardID))
+		p.received, p.acknowledged, p.queued, p.waitedMs = reader.Uint(), reader.Uint(), reader.Uint(), reader.Uint()
+		p.probeNumber, p.probeAgeMs = reader.Uint(), reader.Uint()
+		p.outbox = slices.Clone(reader.Bytes())
+	}
+	s.AdvanceTime(0)
+	return s
+}

@@ -1,0 +1,130 @@
+package channel
+
+import (
+	"time"
+
+	"github.com/dovetailforge/meridian/internal/base/codec"
+	"github.com/dovetailforge/meridian/internal/base/platform"
+	"github.com/dovetailforge/meridian/internal/ledger/command"
+)
+
+const (
+	// maxPacketBytes is the size at which a packet takes no further message.
+	maxPacketBytes = 256 << 10
+	// windowBytes is the size of the sent, unacknowledged messages at which sending pauses.
+	windowBytes = 4 << 20
+	// retransmitTimeout is how long the oldest sent message may go unacknowledged. It exceeds two
+	// intervals of Tick, because an acknowledgement with no message to travel with waits for a tick.
+	retransmitTimeout = 150 * time.Millisecond
+)
+
+// Link sends packets to the leaders of other shards.
+type Link interface {
+	// SendPacket copies packet and may lose it.
+	SendPacket(destination command.ShardID, packet []byte)
+	// GetLeader returns the presumed leader of shard, or 0.
+	GetLeader(shard command.ShardID) platform.NodeID
+}
+
+// transmission is the leader's own progress on one channel. It is not replicated.
+type transmission struct {
+	// sent is the number of the last message sent, and sentBytes the size of those still in the outbox.
+	sent      uint64
+	sentBytes int
+	// probing limits the window to one packet, from a timeout until the next acknowledgement.
+	probing             bool
+	owesAcknowledgement bool
+	// madeProgress is true if the wait for an acknowledgement restarted since the last tick.
+	madeProgress bool
+	waitStart    time.Duration
+	leader       platform.NodeID
+}
+
+func (t *transmission) recordAcknowledgement(acknowledged uint64, trimmedBytes int) {
+	t.sent, t.sentBytes = max(t.sent, acknowledged), max(0, t.sentBytes-trimmedBytes)
+	t.probing, t.madeProgress = false, true
+}
+
+// Transmitter sends a Set's messages and acknowledgements for one period of leadership.
+type Transmitter struct {
+	set      *Set
+	link     Link
+	packet   []byte
+	isPaused bool
+}
+
+// NewTransmitter returns a Transmitter that assumes that no unacknowledged message was sent.
+func NewTransmitter(set *Set, link Link) *Transmitter {
+	for _, p := range set.active {
+		p.transmission = transmission{sent: p.acknowledged, owesAcknowledgement: true}
+	}
+	return &Transmitter{set: set, link: link}
+}
+
+// SetPaused stops or resumes the sending of messages and acknowledgements.
+func (t *Transmitter) SetPaused(isPaused bool) { t.isPaused = isPaused }
+
+// Flush sends the messages that have not been sent, as far as the window allows.
+func (t *Transmitter) Flush() {
+	if t.isPaused {
+		return
+	}
+	for _, p := range t.set.active {
+		if p.queued > p.acknowledged {
+			t.sendMessages(p)
+		}
+	}
+}
+
+// Tick retransmits after a timeout and sends the acknowledgements that no message has carried.
+func (t *Transmitter) Tick(now time.Duration) {
+	if t.isPaused {
+		return
+	}
+	for _, p := range t.set.active {
+		state := &p.transmission
+		if state.madeProgress || state.sentBytes == 0 {
+			state.waitStart, state.madeProgress = now, false
+		} else if now-state.waitStart >= retransmitTimeout {
+			state.sent, state.sentBytes, state.probing = p.acknowledged, 0, true
+		}
+		if p.queued > p.acknowledged {
+			t.sendMessages(p)
+		}
+		if state.owesAcknowledgement {
+			t.sendPacket(p, nil)
+		}
+	}
+}
+
+func (t *Transmitter) sendMessages(p *peer) {
+	state := &p.transmission
+	if leader := t.link.GetLeader(p.shard); leader == 0 {
+		// The link drops these packets, so they are sent again even if the same node is confirmed as the leader.
+		state.leader = 0
+	} else if leader != state.leader {
+		state.leader, state.sent, state.sentBytes, state.probing = leader, p.acknowledged, 0, false
+	}
+	for state.sent < p.queued && state.sentBytes < windowBytes && (!state.probing || state.sentBytes == 0) {
+		unsent, count := p.outbox[p.head+state.sentBytes:], p.queued-state.sent
+		if len(unsent) > maxPacketBytes {
+			reader := codec.NewReader(unsent)
+			for count = 0; len(unsent)-reader.Len() < maxPacketBytes; count++ {
+				reader.Bytes()
+			}
+			unsent = unsent[:len(unsent)-reader.Len()]
+		}
+		t.sendPacket(p, unsent)
+		state.madeProgress = state.madeProgress || state.sentBytes == 0
+		state.sent, state.sentBytes = state.sent+count, state.sentBytes+len(unsent)
+	}
+}
+
+// sendPacket sends the source shard, the acknowledgement, the number of the first message, and messages.
+func (t *Transmitter) sendPacket(p *peer, messages []byte) {
+	t.packet = codec.AppendUint(t.packet[:0], uint64(t.set.self))
+	t.packet = codec.AppendUint(codec.AppendUint(t.packet, p.received), p.transmission.sent+1)
+	t.packet = append(t.packet, messages...)
+	p.transmission.owesAcknowledgement = false
+	t.link.SendPacket(p.shard, t.packet)
+}

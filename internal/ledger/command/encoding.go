@@ -1,0 +1,329 @@
+package command
+
+import (
+	"encoding/binary"
+	"slices"
+
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/base/codec"
+)
+
+// Bits of the mask that says which optional parts of a command are encoded.
+const (
+	hasFlag = 1 << iota
+	hasRequestID
+	hasSession
+	hasKind
+	hasOrder
+	hasIDs
+	hasNumber
+	hasBookQuery
+	hasMetadata
+	hasOperator
+	hasPayload
+)
+
+// Bits of the mask that says which fields of an operation are encoded.
+const (
+	hasAccount = 1 << iota // The account differs from that of the previous operation.
+	hasAsset
+	hasTarget
+	hasItem
+	hasContainer
+	hasAmount
+	hasKey
+	hasAttributes
+)
+
+func selectBit(condition bool, bit uint64) uint64 {
+	if condition {
+		return bit
+	}
+	return 0
+}
+
+// Header is the part of an encoded command that says how a shard's leader handles it.
+type Header struct {
+	Type     Type
+	Actor    uint64
+	LegCount int
+	UsesBook bool
+}
+
+// PeekHeader decodes the start of a command. The result is meaningless if encoded is malformed.
+func PeekHeader(encoded []byte) Header {
+	reader := codec.NewReader(encoded)
+	return readHeader(&reader)
+}
+
+// PeekRequestID returns the request ID of a command, if it has one, without decoding the rest.
+func PeekRequestID(encoded []byte) (requestID RequestID, hasID bool) {
+	reader := codec.NewReader(encoded)
+	reader.Raw(3)
+	hasID = reader.Uint()&hasRequestID != 0
+	reader.Uint()
+	copy(requestID[:], reader.Raw(len(requestID)))
+	return requestID, hasID
+}
+
+func readLeg(reader *codec.Reader, actor uint64) Leg {
+	return Leg{Account: reader.Uint() ^ actor, Epoch: reader.Uint(), Deposit: reader.Bool()}
+}
+
+func readHeader(reader *codec.Reader) Header {
+	header := Header{Type: Type(reader.Byte())}
+	reader.Raw(2)
+	mask := reader.Uint()
+	header.Actor, header.UsesBook = reader.Uint(), mask&hasOrder != 0
+	if mask&hasRequestID != 0 {
+		reader.Raw(len(RequestID{}) + 8)
+	}
+	if mask&hasSession != 0 {
+		reader.Uint()
+		reader.Uint()
+	}
+	header.LegCount = reader.Count()
+	return header
+}
+
+// IsUnlogged reports whether the leader serves the command without the log: it is a query, or a read
+// of one account or one book.
+func (h Header) IsUnlogged() bool {
+	return h.Type == TypeQuery || h.Type == TypeRead && (h.LegCount == 0 || h.LegCount == 1 && !h.UsesBook)
+}
+
+// Append appends the encoding of the command to buffer.
+func (c *Command) Append(buffer []byte) []byte {
+	mask := selectBit(c.Flag, hasFlag) | selectBit(c.RequestID != RequestID{}, hasRequestID) |
+		selectBit(c.Session != Session{}, hasSession) | selectBit(len(c.Kind) > 0, hasKind) |
+		selectBit(c.UsesBook(), hasOrder) | selectBit(len(c.IDs) > 0, hasIDs) |
+		selectBit(c.Number != 0 || c.Barrier != 0, hasNumber) | selectBit(c.BookQuery != BookQuery{}, hasBookQuery) |
+		selectBit(len(c.Metadata) > 0, hasMetadata) | selectBit(len(c.Operator) > 0, hasOperator) |
+		selectBit(len(c.Payload) > 0, hasPayload)
+	buffer = binary.LittleEndian.AppendUint16(append(buffer, byte(c.Type)), uint16(c.Slot))
+	buffer = codec.AppendUint(codec.AppendUint(buffer, mask), c.Actor)
+	if mask&hasRequestID != 0 {
+		buffer = codec.AppendFixed64(append(buffer, c.RequestID[:]...), c.Fingerprint)
+	}
+	if mask&hasSession != 0 {
+		buffer = codec.AppendUint(codec.AppendUint(buffer, c.Session.Location), c.Session.Incarnation)
+	}
+	buffer = codec.AppendUint(buffer, uint64(len(c.Legs)))
+	for _, leg := range c.Legs {
+		buffer = codec.AppendBool(codec.AppendUint(codec.AppendUint(buffer, leg.Account^c.Actor), leg.Epoch), leg.Deposit)
+	}
+	if mask&hasOperator != 0 {
+		buffer = codec.AppendBytes(buffer, c.Operator)
+	}
+	return c.appendBody(buffer, mask)
+}
+
+// AppendBody appends the parts of the command that Fingerprint covers.
+func (c *Command) AppendBody(buffer []byte) []byte {
+	return c.appendBody(codec.AppendBool(append(buffer, byte(c.Type)), c.Flag), ^uint64(0))
+}
+
+func (c *Command) appendBody(buffer []byte, mask uint64) []byte {
+	if mask&hasKind != 0 {
+		buffer = codec.AppendUint(codec.AppendBytes(buffer, c.Kind), uint64(c.Reason))
+	}
+	if mask&hasOrder != 0 {
+		order := &c.Order
+		for _, value := range [...]uint64{
+			uint64(order.Commodity), uint64(order.Side), uint64(order.Price), uint64(order.Quantity),
+			order.Item, order.OrderID, uint64(order.ExpireTime), uint64(order.AdditionalFunds),
+		} {
+			buffer = codec.AppendUint(buffer, value)
+		}
+	}
+	if mask&hasIDs != 0 {
+		buffer = codec.AppendUint(buffer, uint64(len(c.IDs)))
+		var previous uint64
+		for _, id := range c.IDs {
+			buffer, previous = codec.AppendInt(buffer, int64(id-previous)), id
+		}
+	}
+	if mask&hasNumber != 0 {
+		buffer = append(codec.AppendUint(buffer, c.Number), byte(c.Barrier))
+	}
+	if mask&hasBookQuery != 0 {
+		buffer = codec.AppendUint(buffer, c.BookQuery.Account)
+		buffer = codec.AppendUint(codec.AppendUint(buffer, uint64(c.BookQuery.Depth)), uint64(c.BookQuery.CandleCount))
+	}
+	if mask&hasMetadata != 0 {
+		buffer = codec.AppendBytes(buffer, c.Metadata)
+	}
+	if mask&hasPayload != 0 {
+		buffer = codec.AppendBytes(buffer, c.Payload)
+	}
+	buffer = codec.AppendUint(buffer, uint64(len(c.Operations)))
+	previousAccount := c.Actor
+	for index := range c.Operations {
+		buffer = c.Operations[index].append(buffer, previousAccount)
+		previousAccount = c.Operations[index].Account
+	}
+	return buffer
+}
+
+func (o *Operation) append(buffer []byte, previousAccount uint64) []byte {
+	mask := selectBit(o.Account != previousAccount, hasAccount) | selectBit(o.Asset != 0, hasAsset) |
+		selectBit(o.Target != 0, hasTarget) | selectBit(o.Item != 0, hasItem) |
+		selectBit(o.Container != 0 || o.ContainerOperation != 0, hasContainer) | selectBit(o.Amount != 0, hasAmount) |
+		selectBit(o.Key != 0, hasKey) | selectBit(len(o.Attributes) > 0, hasAttributes)
+	buffer = append(buffer, byte(o.Type), byte(mask))
+	if mask&hasAccount != 0 {
+		buffer = codec.AppendUint(buffer, o.Account)
+	}
+	if mask&hasAsset != 0 {
+		buffer = codec.AppendUint(buffer, uint64(o.Asset))
+	}
+	if mask&hasTarget != 0 {
+		buffer = codec.AppendUint(buffer, o.Target)
+	}
+	if mask&hasItem != 0 {
+		buffer = codec.AppendFixed64(buffer, o.Item)
+	}
+	if mask&hasContainer != 0 {
+		buffer = codec.AppendUint(codec.AppendFixed64(buffer, o.Container), uint64(o.ContainerOperation))
+	}
+	if mask&hasAmount != 0 {
+		buffer = codec.AppendUint(buffer, uint64(o.Amount))
+	}
+	if mask&hasKey != 0 {
+		buffer = codec.AppendUint(buffer, o.Key)
+	}
+	if mask&hasAttributes != 0 {
+		buffer = codec.AppendBytes(buffer, o.Attributes)
+	}
+	return buffer
+}
+
+// Reset empties the command and keeps the capacity of Legs, Operations and IDs.
+func (c *Command) Reset() {
+	clear(c.Operations)
+	*c = Command{Legs: c.Legs[:0], Operations: c.Operations[:0], IDs: c.IDs[:0]}
+}
+
+// Decode replaces the command with the one in encoded, which must stay unchanged while it is in use.
+func (c *Command) Decode(encoded []byte) error {
+	c.Reset()
+	reader := codec.NewReader(encoded)
+	c.Type = Type(reader.Byte())
+	c.Slot = Slot(reader.Byte())
+	c.Slot |= Slot(reader.Byte()) << 8
+	mask := reader.Uint()
+	c.Flag, c.Actor = mask&hasFlag != 0, reader.Uint()
+	if mask&hasRequestID != 0 {
+		copy(c.RequestID[:], reader.Raw(len(c.RequestID)))
+		c.Fingerprint = reader.Fixed64()
+	}
+	if mask&hasSession != 0 {
+		c.Session = Session{reader.Uint(), reader.Uint()}
+	}
+	for range reader.Count() {
+		c.Legs = append(c.Legs, readLeg(&reader, c.Actor))
+	}
+	if mask&hasOperator != 0 {
+		c.Operator = reader.Bytes()
+	}
+	c.decodeBody(&reader, mask)
+	if c.Type < TypeTransaction || c.Type > TypeQuery || c.Slot >= SlotCount || reader.Len() != 0 {
+		reader.Fail()
+	}
+	return reader.Err()
+}
+
+func (c *Command) decodeBody(reader *codec.Reader, mask uint64) {
+	if mask&hasKind != 0 {
+		c.Kind, c.Reason = reader.Bytes(), uint32(reader.Uint())
+	}
+	if mask&hasOrder != 0 {
+		c.Order = Order{
+			Commodity: uint32(reader.Uint()), Side: meridianv1.Side(reader.Uint()), Price: int64(reader.Uint()),
+			Quantity: int64(reader.Uint()), Item: reader.Uint(), OrderID: reader.Uint(),
+			ExpireTime: int64(reader.Uint()), AdditionalFunds: int64(reader.Uint()),
+		}
+	}
+	if mask&hasIDs != 0 {
+		var id uint64
+		for range reader.Count() {
+			id += uint64(reader.Int())
+			c.IDs = append(c.IDs, id)
+		}
+	}
+	if mask&hasNumber != 0 {
+		c.Number, c.Barrier = reader.Uint(), Barrier(reader.Byte())
+	}
+	if mask&hasBookQuery != 0 {
+		c.BookQuery = BookQuery{Account: reader.Uint(), Depth: uint32(reader.Uint()), CandleCount: uint32(reader.Uint())}
+	}
+	if mask&hasMetadata != 0 {
+		c.Metadata = reader.Bytes()
+	}
+	if mask&hasPayload != 0 {
+		c.Payload = reader.Bytes()
+	}
+	operationCount := reader.Count()
+	c.Operations = slices.Grow(c.Operations, operationCount)[:operationCount]
+	previousAccount := c.Actor
+	for index := range c.Operations {
+		c.Operations[index].decode(reader, previousAccount)
+		previousAccount = c.Operations[index].Account
+	}
+}
+
+func (o *Operation) decode(reader *codec.Reader, previousAccount uint64) {
+	*o = Operation{Type: OperationType(reader.Byte()), Account: previousAccount}
+	mask := reader.Byte()
+	if mask&hasAccount != 0 {
+		o.Account = reader.Uint()
+	}
+	if mask&hasAsset != 0 {
+		o.Asset = uint32(reader.Uint())
+	}
+	if mask&hasTarget != 0 {
+		o.Target = reader.Uint()
+	}
+	if mask&hasItem != 0 {
+		o.Item = reader.Fixed64()
+	}
+	if mask&hasContainer != 0 {
+		o.Container, o.ContainerOperation = reader.Fixed64(), uint32(reader.Uint())
+	}
+	if mask&hasAmount != 0 {
+		o.Amount = int64(reader.Uint())
+	}
+	if mask&hasKey != 0 {
+		o.Key = reader.Uint()
+	}
+	if mask&hasAttributes != 0 {
+		o.Attributes = reader.Bytes()
+	}
+}
+
+// Append appends the encoding of the outcome to buffer.
+func (o *BookOutcome) Append(buffer []byte) []byte {
+	buffer = codec.AppendUint(buffer, o.OrderID)
+	for _, value := range [...]int64{
+		o.FilledQuantity, o.FilledValue, o.Fee, o.RestingQuantity, o.MoneyChange, o.QuantityTaken, o.QuantityDelivered,
+	} {
+		buffer = codec.AppendInt(buffer, value)
+	}
+	buffer = codec.AppendUint(codec.AppendBool(buffer, o.HasPayable), uint64(len(o.ClosedOrderIDs)))
+	for _, orderID := range o.ClosedOrderIDs {
+		buffer = codec.AppendUint(buffer, orderID)
+	}
+	return buffer
+}
+
+// Read replaces the outcome with the one that Append wrote.
+func (o *BookOutcome) Read(reader *codec.Reader) {
+	*o = BookOutcome{
+		OrderID: reader.Uint(), FilledQuantity: reader.Int(), FilledValue: reader.Int(), Fee: reader.Int(),
+		RestingQuantity: reader.Int(), MoneyChange: reader.Int(), QuantityTaken: reader.Int(),
+		QuantityDelivered: reader.Int(), HasPayable: reader.Bool(), ClosedOrderIDs: o.ClosedOrderIDs[:0],
+	}
+	for range reader.Count() {
+		o.ClosedOrderIDs = append(o.ClosedOrderIDs, reader.Uint())
+	}
+}

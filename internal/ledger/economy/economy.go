@@ -1,0 +1,136 @@
+// Package economy holds the rules and the state of accounts: wallets, items, containers, claims, leases
+// and the order index. It does no I/O of its own and is deterministic.
+//
+// A command passes through Evaluate, which checks its guards and fills a Plan; Reserve, which holds what
+// the plan needs while other shards vote; Release; and Commit, which cannot fail. Commands that are
+// reserved at the same time may get their commit timestamps in either order, so Evaluate answers yes or
+// no only if the answer and all effects are the same in every order, and otherwise asks to wait.
+package economy
+
+import (
+	"fmt"
+
+	"github.com/dovetailforge/meridian/internal/base/memory/hashtable"
+	"github.com/dovetailforge/meridian/internal/base/memory/slab"
+	"github.com/dovetailforge/meridian/internal/ledger/command"
+	"github.com/dovetailforge/meridian/internal/ledger/economy/paged"
+	"github.com/dovetailforge/meridian/internal/ledger/rows"
+)
+
+// The tables. The first two are in the slots that they describe, the others in rows.ShardSlot.
+const (
+	accountTable = rows.FirstEconomyTable + iota
+	itemCounterTable
+	fenceTable
+	supplyTable
+	digestTable
+)
+
+// formatVersion is the first byte of every stored value and encoded plan.
+const formatVersion = 1
+
+// Config holds the parameters of Open.
+type Config struct {
+	Rows rows.Reader
+	// Slots selects the local legs of a command.
+	Slots command.SlotRange
+	// MemoryLimitBytes is the memory above which Trim evicts clean accounts. 0 means no limit.
+	MemoryLimitBytes int64
+}
+
+// Usage describes the memory in use.
+type Usage struct {
+	ResidentBytes int64
+	// DirtyBytes is the part of ResidentBytes that changed since the last BeginCheckpoint.
+	DirtyBytes int64
+	// CheckpointBytes is the part of ResidentBytes that stays resident until the next EndCheckpoint.
+	CheckpointBytes int64
+	// AccountCount and LocationCount are the numbers of resident accounts and session fences.
+	AccountCount, LocationCount int
+}
+
+// Economy is the accounts of one shard. It implements rows.Checkpointer. Only Prefetch and MayBeCold
+// may be called concurrently with other methods.
+type Economy struct {
+	reader  rows.Reader
+	slots   command.SlotRange
+	tracker *paged.Tracker
+	pages   *paged.Store
+
+	accounts   accountMap
+	residency  residency
+	prefetched prefetchCache
+	// loadedKey and loadedValue are the scratch space of admitAccount.
+	loadedKey, loadedValue []byte
+
+	// itemCounters is indexed by the offset of a slot in slots. A counter is loaded at its first use.
+	itemCounters []itemCounter
+	fences       hashtable.Table[hashtable.ID, *fence]
+	supply       supplyCounters
+	held         heldRows
+	delta        deltaRecorder
+
+	evaluator evaluator
+	committer committer
+	warmLegs  []warmLeg
+	// mergedVotes is scratch space for the union of a transaction's votes.
+	mergedVotes vote
+	// decidedVotes is the union of the votes of the last Decide, and arrivals the scratch space of AppendArrivals.
+	decidedVotes *vote
+	arrivals     vote
+	// decidedPlan is the plan of decidedVotes, until the next call that may change either.
+	decidedPlan *Plan
+}
+
+// Open returns the Economy whose checkpoint is in config.Rows.
+func Open(config Config) (*Economy, error) {
+	pages := paged.NewStore(config.Rows)
+	tracker := pages.Tracker()
+	e := &Economy{
+		reader: config.Rows, slots: config.Slots, tracker: tracker, pages: pages,
+		residency: residency{limitBytes: config.MemoryLimitBytes},
+		accounts:  accountMap{states: *slab.NewAllocator[accountState](1)},
+	}
+	tracker.SetTable((*accountRows)(e))
+	e.evaluator.economy, e.committer.economy = e, e
+	e.itemCounters = make([]itemCounter, config.Slots.Last-config.Slots.First+1)
+	e.accounts.resize(minTableSize)
+	if err := e.loadFences(); err != nil {
+		return nil, fmt.Errorf("economy: loading session fences: %w", err)
+	}
+	if err := e.supply.open(config.Rows, tracker); err != nil {
+		return nil, fmt.Errorf("economy: loading the item digest: %w", err)
+	}
+	return e, nil
+}
+
+func (e *Economy) isLocal(accountID uint64) bool {
+	return e.slots.Contains(command.AccountSlot(accountID))
+}
+
+// Usage returns the memory in use, in O(1).
+func (e *Economy) Usage() Usage {
+	return Usage{
+		ResidentBytes: e.getResidentBytes(), DirtyBytes: e.tracker.DirtyBytes(),
+		CheckpointBytes: e.tracker.CheckpointBytes(), AccountCount: e.accounts.count, LocationCount: e.fences.Len(),
+	}
+}
+
+// BeginCheckpoint implements rows.Checkpointer.
+func (e *Economy) BeginCheckpoint(writer rows.Writer) {
+	e.supply.flushChanges()
+	e.tracker.BeginCheckpoint(writer)
+	e.pages.BeginCheckpoint()
+}
+
+// WriteCheckpoint implements rows.Checkpointer.
+func (e *Economy) WriteCheckpoint() (complete bool) { return e.tracker.WriteCheckpoint() }
+
+// EndCheckpoint implements rows.Checkpointer.
+func (e *Economy) EndCheckpoint() {
+	e.tracker.EndCheckpoint()
+	e.prefetched.invalidate()
+	e.delta.recordsLoads = false
+	e.supply.evictBlocks()
+	e.evictFences()
+}

@@ -1,0 +1,269 @@
+package economy
+
+import (
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/ledger/command"
+)
+
+// Verdict is the result of Evaluate.
+type Verdict uint8
+
+// The verdicts.
+const (
+	// VerdictYes means that the guards hold however the reserved plans end.
+	VerdictYes Verdict = iota
+	// VerdictNo means that a guard fails however the reserved plans end.
+	VerdictNo
+	// VerdictWait means that the verdict or an effect depends on a plan reserved on a local account.
+	VerdictWait
+)
+
+// evaluator is the state of one call of Evaluate. Its methods return nil if a guard holds, errWait if
+// that is undecided, and otherwise the rejection.
+type evaluator struct {
+	economy *Economy
+	command *command.Command
+	plan    *Plan
+	// The indexes of plan.legs, plan.items and walletSums.
+	legIndex, itemIndex, walletIndex listIndex
+	walletSums                       []walletSum
+	// counters lists the item counters that have tentative IDs.
+	counters []*itemCounter
+	// subtree is the result of collectSubtree, and visitedItemCount the total length of those results.
+	subtree          []subtreeNode
+	visitedItemCount int
+	rootItemIDs      []uint64
+	view             meridianv1.AccountView
+}
+
+// Evaluate checks the guards of the local legs of c against the state and the reservations, and on
+// VerdictYes fills plan and assigns the new item IDs. No other verdict changes state. VerdictNo comes
+// with an error: a fence (3xx, checked first), a rejection (4xx), or CODE_UNAVAILABLE if a session is
+// draining or not yet known here. c must stay unchanged until plan is committed or released.
+func (e *Economy) Evaluate(c *command.Command, plan *Plan) (Verdict, *meridianv1.Error) {
+	v := &e.evaluator
+	e.decidedPlan = nil
+	v.begin(c, plan)
+	err := v.checkGuards()
+	for _, counter := range v.counters {
+		if err == nil {
+			e.confirmIDs(counter)
+		}
+		counter.tentativeCount = 0
+	}
+	switch err {
+	case nil:
+		return VerdictYes, nil
+	case errWait:
+		return VerdictWait, nil
+	}
+	return VerdictNo, err
+}
+
+func (v *evaluator) begin(c *command.Command, plan *Plan) {
+	plan.reset()
+	v.command, v.plan = c, plan
+	v.legIndex.reset()
+	v.itemIndex.reset()
+	v.walletIndex.reset()
+	v.walletSums, v.counters, v.visitedItemCount = v.walletSums[:0], v.counters[:0], 0
+	for _, named := range c.Legs {
+		if !v.economy.isLocal(named.Account) {
+			continue
+		}
+		holds := holdsWrite | holdsUse
+		if c.Type == command.TypeRead {
+			holds = holdsRead
+		} else if named.Deposit {
+			holds = holdsWrite
+		}
+		v.legIndex.add(rowKey{accountID: named.Account})
+		plan.legs = append(plan.legs, leg{
+			accountID: named.Account, account: v.economy.getAccount(named.Account), holds: holds, isLeased: named.Epoch != 0,
+		})
+	}
+}
+
+// findLeg returns the index of accountID in plan.legs, or -1 if the account is on another shard.
+func (v *evaluator) findLeg(accountID uint64) int32 {
+	if !v.economy.isLocal(accountID) {
+		return -1
+	}
+	index := v.legIndex.find(rowKey{accountID: accountID})
+	if index < 0 {
+		panicInvariant("a command of actor %d uses account %d, which is not one of its legs", v.command.Actor, accountID)
+	}
+	return index
+}
+
+func (v *evaluator) checkGuards() *meridianv1.Error {
+	c := v.command
+	if c.Type == command.TypeRead {
+		return v.evaluateRead()
+	}
+	if err := v.checkFences(); err != nil {
+		return err
+	}
+	if err := v.checkAccounts(); err != nil {
+		return err
+	}
+	switch c.Type {
+	case command.TypeTransaction:
+		return v.evaluateOperations()
+	case command.TypeSettlement:
+		return v.evaluateSettlement()
+	}
+	// The other commands change only the actor. Their other legs are named leases, which are only fenced.
+	actor := v.findLeg(c.Actor)
+	if actor < 0 {
+		return nil
+	}
+	switch c.Type {
+	case command.TypeCheckout, command.TypeExtendLease, command.TypeReturn:
+		return v.evaluateLeaseCommand(actor)
+	case command.TypeFreezeAccount:
+		return v.holdAccountExclusively(actor)
+	case command.TypePlaceOrder, command.TypeCancelOrders, command.TypeAmendOrder:
+		return v.evaluateBookCommand(actor)
+	case command.TypeImport:
+		return v.evaluateImport(actor)
+	}
+	return nil
+}
+
+// checkAccounts checks what applies to every write: holds on whole accounts, and the frozen flag.
+func (v *evaluator) checkAccounts() *meridianv1.Error {
+	c := v.command
+	mayUseFrozen := len(c.Operator) > 0 || c.Type == command.TypeReturn || c.Type == command.TypeFreezeAccount
+	for index := range v.plan.legs {
+		local := &v.plan.legs[index]
+		if local.account.holds.hasAny(holdsRead | holdsExclusive) {
+			return errWait
+		}
+		if local.account.isFrozen && local.holds&holdsUse != 0 && !mayUseFrozen {
+			return newAccountError(meridianv1.Code_CODE_ACCOUNT_FROZEN, local.accountID, "the account is frozen")
+		}
+	}
+	return nil
+}
+
+// holdAccountExclusively prepares a change of the lease or the frozen flag. It waits for the plans that
+// were checked against them, which are all but the deposits.
+func (v *evaluator) holdAccountExclusively(legIndex int32) *meridianv1.Error {
+	local := &v.plan.legs[legIndex]
+	if local.account.holds.hasAny(holdsUse) {
+		return errWait
+	}
+	local.holds |= holdsExclusive
+	return nil
+}
+
+func (v *evaluator) evaluateOperations() *meridianv1.Error {
+	for index := range v.command.Operations {
+		operation := &v.command.Operations[index]
+		if source := v.findLeg(operation.Account); source >= 0 {
+			if err := v.evaluateSource(source, int32(index), operation); err != nil {
+				return err
+			}
+		}
+		if err := v.evaluateTarget(int32(index), operation); err != nil {
+			return err
+		}
+	}
+	return v.checkWallets()
+}
+
+// evaluateSource evaluates the part of operation that concerns operation.Account.
+func (v *evaluator) evaluateSource(legIndex, index int32, operation *command.Operation) *meridianv1.Error {
+	switch operation.Type {
+	case command.OperationCheckItem:
+		return v.checkItem(legIndex, operation)
+	case command.OperationCheckClaim:
+		return v.checkClaim(legIndex, operation)
+	case command.OperationMintItem:
+		return v.mintItem(legIndex, index, operation)
+	case command.OperationBurnItem:
+		return v.burnItem(legIndex, index, operation)
+	case command.OperationMoveItem:
+		return v.moveItem(legIndex, index, operation)
+	case command.OperationSplitItem:
+		return v.splitItem(legIndex, index, operation)
+	case command.OperationMergeItems:
+		return v.mergeItems(legIndex, index, operation)
+	case command.OperationSetAttributes:
+		return v.setAttributes(legIndex, index, operation)
+	case command.OperationSetClaim:
+		v.addStep(meridianv1.EffectType_EFFECT_TYPE_CLAIM_SET, legIndex, index)
+		return v.holdClaim(legIndex, operation.Key, holdExclusive)
+	case command.OperationMintMoney:
+		v.addStep(meridianv1.EffectType_EFFECT_TYPE_MONEY_MINTED, legIndex, index)
+		v.getWalletSum(legIndex, operation.Asset).credit.Add(operation.Amount)
+	case command.OperationBurnMoney:
+		v.addStep(meridianv1.EffectType_EFFECT_TYPE_MONEY_BURNED, legIndex, index)
+		v.getWalletSum(legIndex, operation.Asset).debit.Add(operation.Amount)
+	case command.OperationPay:
+		v.addStep(meridianv1.EffectType_EFFECT_TYPE_MONEY_SENT, legIndex, index)
+		v.getWalletSum(legIndex, operation.Asset).debit.Add(operation.Amount)
+	}
+	return nil
+}
+
+// evaluateTarget evaluates the part of operation that concerns another local account, if it has one.
+func (v *evaluator) evaluateTarget(index int32, operation *command.Operation) *meridianv1.Error {
+	if operation.Type != command.OperationPay && !isShipment(operation) {
+		return nil
+	}
+	legIndex := v.findLeg(operation.Target)
+	switch {
+	case legIndex < 0:
+	case operation.Type == command.OperationPay:
+		v.addStep(meridianv1.EffectType_EFFECT_TYPE_MONEY_RECEIVED, legIndex, index)
+		v.getWalletSum(legIndex, operation.Asset).credit.Add(operation.Amount)
+	default:
+		return v.receiveShipment(legIndex, index, operation)
+	}
+	return nil
+}
+
+// isShipment reports whether operation sends items to another account.
+func isShipment(operation *command.Operation) bool {
+	return (operation.Type == command.OperationMoveItem || operation.Type == command.OperationSplitItem) &&
+		operation.Target != operation.Account
+}
+
+// addStep appends a step and returns it. The result is valid until the next call.
+func (v *evaluator) addStep(effectType meridianv1.EffectType, legIndex, operation int32) *step {
+	v.plan.steps = append(v.plan.steps, step{effectType: effectType, leg: legIndex, operation: operation})
+	return &v.plan.steps[len(v.plan.steps)-1]
+}
+
+// proposeItemIDs returns the first of idCount new IDs from the slot of a leg, as the result of operation.
+func (v *evaluator) proposeItemIDs(legIndex, operation int32, idCount int) uint64 {
+	counter := v.economy.getItemCounter(command.AccountSlot(v.plan.legs[legIndex].accountID))
+	if counter.tentativeCount == 0 {
+		v.counters = append(v.counters, counter)
+	}
+	firstID := counter.proposeIDs(idCount)
+	v.plan.vote.createdIDs = append(v.plan.vote.createdIDs, operationValue{operation, firstID})
+	return firstID
+}
+
+func (v *evaluator) holdClaim(legIndex int32, key uint64, mode holdMode) *meridianv1.Error {
+	held := v.plan.legs[legIndex].account.getClaimHolds(key)
+	if held.exclusiveCount > 0 || mode == holdExclusive && held.sharedCount > 0 {
+		return errWait
+	}
+	v.plan.claims = append(v.plan.claims, claimHold{legIndex, mode, key})
+	return nil
+}
+
+func (v *evaluator) checkClaim(legIndex int32, operation *command.Operation) *meridianv1.Error {
+	if err := v.holdClaim(legIndex, operation.Key, holdShared); err != nil {
+		return err
+	}
+	if holder := v.plan.legs[legIndex].account.getClaimHolder(operation.Key); holder != operation.Target {
+		return newAccountError(meridianv1.Code_CODE_PRECONDITION_FAILED, operation.Account,
+			"claim %d has holder %d, expected %d", operation.Key, holder, operation.Target)
+	}
+	return nil
+}

@@ -1,0 +1,160 @@
+package economy
+
+import "github.com/dovetailforge/meridian/internal/ledger/economy/paged"
+
+// Item is the state of one item.
+type Item struct {
+	ID uint64
+	// Container is the item that contains this one, or 0.
+	Container  uint64
+	Version    uint64
+	Quantity   int64
+	Type       uint32
+	Attributes []byte
+}
+
+func readItem(cursor paged.Cursor) Item {
+	record := cursor.Record()
+	return Item{
+		ID: record.Key.High, Container: record.Key.Low, Version: record.Version, Quantity: record.Amount,
+		Type: record.Type, Attributes: record.Attributes,
+	}
+}
+
+func (i *Item) makeRecord() paged.Record {
+	return paged.Record{Key: paged.Key{High: i.ID, Low: i.Container}, Amount: i.Quantity, Version: i.Version, Type: i.Type, Attributes: i.Attributes}
+}
+
+// findItem returns the position of itemID, or that at which it would be inserted.
+func (a account) findItem(itemID uint64) (cursor paged.Cursor, found bool) {
+	cursor, found = a.getItems().Seek(paged.Key{High: itemID})
+	return cursor, found && cursor.Key().High == itemID
+}
+
+// mustFindItem returns the position of an item that a reservation or a contained item keeps in place.
+func (a account) mustFindItem(itemID uint64) paged.Cursor {
+	cursor, found := a.findItem(itemID)
+	if !found {
+		panicInvariant("account %d: item %d is missing", a.id, itemID)
+	}
+	return cursor
+}
+
+// isCovered reports whether the item at cursor is under the latest lease, live or not.
+func (a account) isCovered(cursor paged.Cursor) bool { return cursor.IsMarked() != a.coversAll }
+
+func (a account) setCovered(cursor paged.Cursor, isCovered bool) {
+	if a.isCovered(cursor) == isCovered {
+		return
+	}
+	a.modify()
+	cursor.SetMarked(isCovered != a.coversAll)
+	if isCovered {
+		a.coveredItemCount++
+	} else {
+		a.coveredItemCount--
+	}
+}
+
+// visitChildren calls visit for each item directly in containerID, in ID order, until it returns false.
+// Scanning a single page is faster than maintaining links, so only larger accounts have them. Most items
+// contain nothing, and nonContainers spares them the scan.
+func (a account) visitChildren(containerID uint64, visit func(itemID uint64) bool) {
+	if a.hasLinks {
+		a.visitEntries(containerID, containerID, func(link paged.Cursor) bool { return visit(link.Key().Low) })
+		return
+	}
+	if a.nonContainers&classifyItemID(containerID) != 0 {
+		return
+	}
+	slots, containers := a.getItems().LastPage(), uint64(0)
+	for index := range slots {
+		key := &slots[index].Key
+		if key.Low == containerID && !visit(key.High) {
+			return
+		}
+		containers |= classifyItemID(key.Low)
+	}
+	a.nonContainers = ^containers
+}
+
+// classifyItemID returns the bit of itemID in account.nonContainers.
+func classifyItemID(itemID uint64) uint64 { return 1 << (itemID % 64) }
+
+func (a account) linkItem(itemID, containerID uint64) {
+	a.nonContainers &^= classifyItemID(containerID)
+	if a.hasLinks && containerID != 0 {
+		a.addKey(paged.Key{High: containerID, Low: itemID})
+	}
+}
+
+func (a account) unlinkItem(itemID, containerID uint64) {
+	if a.hasLinks && containerID != 0 {
+		a.deleteEntry(paged.Key{High: containerID, Low: itemID})
+	}
+}
+
+// receiveItem adds item to the account.
+//
+// The item may still have a row: its departure committed elsewhere, and the item came back before that
+// decision arrived here. The departure keeps its exclusive hold until then, so nothing reads the item,
+// its former contents or the item count meanwhile. The old row is kept in the index as displaced, so
+// that the stored rows always equal the sum of the applied effects, which the audit relies on.
+func (a account) receiveItem(item *Item, isCovered bool) {
+	a.modify()
+	cursor, found := a.findItem(item.ID)
+	if found {
+		displaced := cursor.Record()
+		if displaced.Version >= item.Version {
+			panicInvariant("account %d: item %d arrives at version %d over version %d", a.id, item.ID, item.Version, displaced.Version)
+		}
+		a.setEntry(paged.Record{
+			Key: paged.Key{High: displacedKey, Low: item.ID}, Amount: displaced.Amount, Version: displaced.Version, Type: displaced.Type,
+		})
+		a.removeItem(cursor)
+		cursor, _ = a.findItem(item.ID)
+	}
+	if !a.hasLinks && a.itemCount == paged.PageCapacity {
+		a.hasLinks = true
+		for _, slot := range a.getItems().LastPage() {
+			a.linkItem(slot.Key.High, slot.Key.Low)
+		}
+	}
+	cursor.Insert(item.makeRecord()).SetMarked(isCovered != a.coversAll)
+	a.linkItem(item.ID, item.Container)
+	a.itemCount++
+	if isCovered {
+		a.coveredItemCount++
+	}
+}
+
+// deleteItem removes itemID, which was reserved at reservedVersion, unless it has come back since.
+func (a account) deleteItem(itemID, reservedVersion uint64) {
+	if cursor := a.mustFindItem(itemID); cursor.Record().Version == reservedVersion {
+		a.removeItem(cursor)
+	} else {
+		a.deleteEntry(paged.Key{High: displacedKey, Low: itemID})
+	}
+}
+
+func (a account) removeItem(cursor paged.Cursor) {
+	a.modify()
+	key := cursor.Key()
+	if a.isCovered(cursor) {
+		a.coveredItemCount--
+	}
+	cursor.Delete()
+	a.unlinkItem(key.High, key.Low)
+	a.itemCount--
+}
+
+// updateItem replaces the state of an item that stays in the account.
+func (a account) updateItem(item *Item) {
+	a.modify()
+	cursor := a.mustFindItem(item.ID)
+	if previousContainer := cursor.Key().Low; previousContainer != item.Container {
+		a.unlinkItem(item.ID, previousContainer)
+		a.linkItem(item.ID, item.Container)
+	}
+	cursor.Replace(item.makeRecord())
+}

@@ -1,0 +1,239 @@
+package economy
+
+import (
+	"cmp"
+	"slices"
+
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/ledger/command"
+)
+
+// This file maintains plan.items: the view of the container trees in which a transaction's operations
+// see the results of the earlier ones. Rows are named by index, because the list grows.
+//
+// The holds keep that view valid until the commit:
+//   - A changed, deleted or departing item is held exclusively.
+//   - A destination container and all its ancestors are held shared, so none of them moves or is deleted,
+//     which keeps the depth valid and rules out cycles.
+//   - The contents of a container that moves inside its account are held shared.
+//   - Nothing can enter a subtree whose root is held exclusively, since the root would be an ancestor of
+//     the destination. What may leave a subtree is held exclusively, so a walk of the subtree waits for it.
+
+// noRow is the row index of the top level of an account.
+const noRow = -1
+
+// destination is where an operation puts an item.
+type destination struct {
+	row         int32
+	containerID uint64
+	// depth is that of an item put there: 1 at the top level.
+	depth int
+}
+
+type subtreeNode struct {
+	row int32
+	// depth is the distance from the root of the subtree.
+	depth int
+}
+
+func (v *evaluator) findRow(legIndex int32, itemID uint64) int32 {
+	return v.itemIndex.find(rowKey{v.plan.legs[legIndex].accountID, itemID})
+}
+
+func (v *evaluator) addRow(row itemRow) int32 {
+	v.plan.items = append(growByDoubling(v.plan.items), row)
+	return v.itemIndex.add(rowKey{v.plan.legs[row.leg].accountID, row.ID})
+}
+
+// loadItemRow returns the row of itemID, which it reads from the account if necessary.
+func (v *evaluator) loadItemRow(legIndex int32, itemID uint64) (int32, *meridianv1.Error) {
+	if index := v.findRow(legIndex, itemID); index >= 0 {
+		return index, nil
+	}
+	local := &v.plan.legs[legIndex]
+	owner := local.account
+	cursor, found := owner.findItem(itemID)
+	if !found {
+		return noRow, owner.reportMissingItem(itemID)
+	}
+	if owner.getItemHolds(itemID).exclusiveCount > 0 {
+		return noRow, errWait
+	}
+	isCheckedOut := !local.isLeased && owner.isCovered(cursor) && owner.getLeaseStatus() != sessionRevoked
+	item := readItem(cursor)
+	item.Attributes = v.plan.copyAttributes(item.Attributes)
+	return v.addRow(itemRow{Item: item, storedVersion: item.Version, leg: legIndex, isCheckedOut: isCheckedOut}), nil
+}
+
+// reportMissingItem rejects an item that the account lacks, unless a reserved plan may be bringing it.
+func (a account) reportMissingItem(itemID uint64) *meridianv1.Error {
+	if a.holds.hasAny(holdsIncoming) {
+		return errWait
+	}
+	return newNotOwnedError(a.id, itemID)
+}
+
+// loadNamedRow returns the row of an item that the command names by ID.
+func (v *evaluator) loadNamedRow(legIndex int32, itemID uint64) (int32, *meridianv1.Error) {
+	index, err := v.loadItemRow(legIndex, itemID)
+	if err == nil && (v.plan.items[index].isGone || v.plan.items[index].storedVersion == 0) {
+		err = newNotOwnedError(v.plan.legs[legIndex].accountID, itemID)
+	}
+	return index, err
+}
+
+// loadSubjectRow returns the row of an item that the command names by ID and changes.
+func (v *evaluator) loadSubjectRow(legIndex int32, itemID uint64) (int32, *meridianv1.Error) {
+	index, err := v.loadNamedRow(legIndex, itemID)
+	if err != nil {
+		return noRow, err
+	}
+	if v.plan.items[index].hold == holdExclusive {
+		return noRow, newItemError(meridianv1.Code_CODE_INVALID_ARGUMENT, v.plan.legs[legIndex].accountID, itemID,
+			"is the subject of two operations")
+	}
+	return index, v.modifyRow(index)
+}
+
+// modifyRow holds a row exclusively and gives it its version after the transaction.
+func (v *evaluator) modifyRow(index int32) *meridianv1.Error {
+	row := &v.plan.items[index]
+	local := &v.plan.legs[row.leg]
+	if err := v.checkNotCheckedOut(row); err != nil {
+		return err
+	}
+	if local.account.getItemHolds(row.ID).sharedCount > 0 {
+		return errWait
+	}
+	row.hold, row.Version = holdExclusive, row.storedVersion+1
+	local.holds |= holdsItems
+	return nil
+}
+
+func (v *evaluator) checkNotCheckedOut(row *itemRow) *meridianv1.Error {
+	if !row.isCheckedOut {
+		return nil
+	}
+	owner := v.plan.legs[row.leg].account
+	return newItemError(meridianv1.Code_CODE_ITEM_CHECKED_OUT, owner.id, row.ID,
+		"is checked out to location %d under epoch %d", owner.session.Location, owner.epoch)
+}
+
+// holdDestination resolves the destination of operation in a leg, and holds it with its ancestors.
+// movedRow is the row that moves there from elsewhere in the account, or noRow.
+func (v *evaluator) holdDestination(legIndex int32, operation *command.Operation, movedRow int32) (destination, *meridianv1.Error) {
+	if operation.Container == 0 && operation.ContainerOperation == 0 {
+		return destination{row: noRow, depth: 1}, nil
+	}
+	container, err := v.loadContainerRow(legIndex, operation)
+	if err != nil {
+		return destination{}, err
+	}
+	result := destination{row: container, containerID: v.plan.items[container].ID, depth: 1}
+	for ancestor := container; err == nil; ancestor, err = v.loadItemRow(legIndex, v.plan.items[ancestor].Container) {
+		row := &v.plan.items[ancestor]
+		if ancestor == movedRow {
+			return result, newItemError(meridianv1.Code_CODE_CONTAINER_CYCLE, operation.Account, row.ID,
+				"cannot move into container %d, which is itself or part of its contents", result.containerID)
+		}
+		row.hold = max(row.hold, holdShared)
+		if result.depth++; row.Container == 0 {
+			return result, v.checkNotCheckedOut(&v.plan.items[container])
+		}
+	}
+	return result, err
+}
+
+func (v *evaluator) loadContainerRow(legIndex int32, operation *command.Operation) (int32, *meridianv1.Error) {
+	if operation.ContainerOperation == 0 {
+		return v.loadNamedRow(legIndex, operation.Container)
+	}
+	createdIDs := v.plan.vote.createdIDs
+	position, found := slices.BinarySearchFunc(createdIDs, int32(operation.ContainerOperation-1), func(created operationValue, index int32) int {
+		return cmp.Compare(created.operation, index)
+	})
+	if found {
+		if index := v.findRow(legIndex, createdIDs[position].value); index >= 0 && !v.plan.items[index].isGone {
+			return index, nil
+		}
+	}
+	return noRow, newAccountError(meridianv1.Code_CODE_ITEM_NOT_OWNED, v.plan.legs[legIndex].accountID,
+		"the container of container_operation is not in the account")
+}
+
+// placeRow puts a row that has not been placed yet into target.
+func (v *evaluator) placeRow(index int32, target destination) {
+	row := &v.plan.items[index]
+	row.Container, row.isPlaced = target.containerID, true
+	if target.row != noRow {
+		container := &v.plan.items[target.row]
+		row.nextPlaced, container.firstPlaced = container.firstPlaced, index+1
+	}
+}
+
+// createRow adds a new item, or the placeholder of a shipment, at the destination of operation.
+func (v *evaluator) createRow(legIndex int32, operation *command.Operation, item Item) (destination, *meridianv1.Error) {
+	target, err := v.holdDestination(legIndex, operation, noRow)
+	if err != nil {
+		return target, err
+	}
+	local := &v.plan.legs[legIndex]
+	if target.depth > command.MaxContainerDepth {
+		return target, newDepthError(local.accountID, target.containerID, target.depth)
+	}
+	local.holds |= holdsItems | holdsIncoming
+	v.placeRow(v.addRow(itemRow{Item: item, leg: legIndex, hold: holdExclusive}), target)
+	return target, nil
+}
+
+// visitChildRows calls visit for each item directly in the row parent, until it returns false.
+func (v *evaluator) visitChildRows(parent int32, visit func(itemID uint64) bool) {
+	for link := v.plan.items[parent].firstPlaced; link != 0; link = v.plan.items[link-1].nextPlaced {
+		if child := &v.plan.items[link-1]; !child.isGone && !visit(child.ID) {
+			return
+		}
+	}
+	if row := &v.plan.items[parent]; row.storedVersion != 0 {
+		legIndex := row.leg
+		v.plan.legs[legIndex].account.visitChildren(row.ID, func(itemID uint64) bool {
+			index := v.findRow(legIndex, itemID)
+			return index >= 0 && (v.plan.items[index].isGone || v.plan.items[index].isPlaced) || visit(itemID)
+		})
+	}
+}
+
+// checkEmpty requires that the row at index, which is held exclusively, contains nothing.
+func (v *evaluator) checkEmpty(index int32) (err *meridianv1.Error) {
+	owner, containerID := v.plan.legs[v.plan.items[index].leg].account, v.plan.items[index].ID
+	v.visitChildRows(index, func(itemID uint64) bool {
+		if owner.getItemHolds(itemID).exclusiveCount > 0 {
+			err = errWait
+			return true
+		}
+		err = newItemError(meridianv1.Code_CODE_CONTAINER_NOT_EMPTY, owner.id, containerID, "is not empty")
+		return false
+	})
+	return err
+}
+
+// collectSubtree sets v.subtree to the row root and its contents, each after its container.
+func (v *evaluator) collectSubtree(root int32) (err *meridianv1.Error) {
+	legIndex := v.plan.items[root].leg
+	v.subtree = append(truncate(v.subtree), subtreeNode{row: root})
+	for position := 0; position < len(v.subtree) && err == nil; position++ {
+		parent := v.subtree[position]
+		v.visitChildRows(parent.row, func(itemID uint64) bool {
+			var child int32
+			if child, err = v.loadItemRow(legIndex, itemID); err != nil {
+				return false
+			}
+			v.subtree = append(growByDoubling(v.subtree), subtreeNode{child, parent.depth + 1})
+			if v.visitedItemCount+len(v.subtree) > command.MaxTransactionItemCount {
+				err = newItemCountError(v.plan.legs[legIndex].accountID)
+			}
+			return err == nil
+		})
+	}
+	v.visitedItemCount += len(v.subtree)
+	return err
+}

@@ -1,0 +1,180 @@
+package economy
+
+import (
+	"slices"
+
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/ledger/command"
+)
+
+// checkFences checks the session of a checkout and every local lease that the command names.
+func (v *evaluator) checkFences() *meridianv1.Error {
+	c := v.command
+	var session sessionReference
+	var dependentAccountID uint64
+	if c.Type == command.TypeCheckout && v.economy.isLocal(c.Actor) {
+		if session = v.economy.findSession(c.Session); session.getStatus() == sessionRevoked {
+			return newAccountError(meridianv1.Code_CODE_SESSION_REVOKED, c.Actor,
+				"incarnation %d of location %d is revoked", c.Session.Incarnation, c.Session.Location)
+		}
+		dependentAccountID = c.Actor
+	}
+	for _, named := range c.Legs {
+		if named.Epoch == 0 || !v.economy.isLocal(named.Account) {
+			continue
+		}
+		leased := v.plan.legs[v.findLeg(named.Account)].account
+		if err := leased.checkLease(named.Epoch, c.Session); err != nil {
+			return err
+		}
+		session, dependentAccountID = leased.getLeaseHolder(), named.Account
+	}
+	if dependentAccountID == 0 {
+		return nil
+	}
+	if status := session.getStatus(); status != sessionOpen {
+		return newSessionUnavailableError(dependentAccountID, c.Session, status)
+	}
+	v.plan.sessions = append(v.plan.sessions, session)
+	return nil
+}
+
+// checkLease requires that session holds the account's live lease under epoch.
+func (a account) checkLease(epoch uint64, session command.Session) *meridianv1.Error {
+	var cause string
+	switch {
+	case a.holds.hasAny(holdsExclusive):
+		return errWait
+	case epoch != a.epoch:
+		cause = "is not the latest"
+	case a.session.Location == 0:
+		cause = "was released"
+	case a.session != session:
+		cause = "belongs to another session"
+	case a.getLeaseStatus() == sessionRevoked:
+		cause = "belongs to a revoked session"
+	default:
+		return nil
+	}
+	err := newAccountError(meridianv1.Code_CODE_STALE_LEASE, a.id, "lease epoch %d %s (current epoch %d)", epoch, cause, a.epoch)
+	err.CurrentEpoch = a.epoch
+	return err
+}
+
+// evaluateLeaseCommand evaluates a checkout, an extension or a return.
+func (v *evaluator) evaluateLeaseCommand(legIndex int32) *meridianv1.Error {
+	c, local := v.command, &v.plan.legs[legIndex]
+	if c.Type == command.TypeCheckout {
+		if err := v.checkHandoff(local.account); err != nil {
+			return err
+		}
+	} else if !local.isLeased {
+		return newAccountError(meridianv1.Code_CODE_INVALID_ARGUMENT, c.Actor, "leases does not name the actor's lease")
+	}
+	if err := v.holdAccountExclusively(legIndex); err != nil {
+		return err
+	}
+	if err := v.collectLeaseItems(local.account); err != nil {
+		return err
+	}
+	return v.checkLeaseSize(local.account)
+}
+
+// checkHandoff requires that a checkout names the live lease that it replaces, if there is one.
+func (v *evaluator) checkHandoff(leased account) *meridianv1.Error {
+	status := leased.getLeaseStatus()
+	if status == sessionRevoked || v.command.Number == leased.epoch {
+		return nil
+	}
+	if status == sessionDraining {
+		return newSessionUnavailableError(leased.id, leased.session, status)
+	}
+	err := newAccountError(meridianv1.Code_CODE_LEASE_HELD, leased.id, "location %d holds the lease under epoch %d, but replace_epoch is %d",
+		leased.session.Location, leased.epoch, v.command.Number)
+	err.CurrentEpoch = leased.epoch
+	return err
+}
+
+// collectLeaseItems sets plan.leaseItemIDs to the named items and their contents, each once. Only
+// deposits can be pending, and they add no item to an existing container.
+func (v *evaluator) collectLeaseItems(leased account) *meridianv1.Error {
+	v.rootItemIDs = append(truncate(v.rootItemIDs), v.command.IDs...)
+	slices.Sort(v.rootItemIDs)
+	roots, itemIDs := slices.Compact(v.rootItemIDs), v.plan.leaseItemIDs
+	for _, itemID := range roots {
+		if _, found := leased.findItem(itemID); !found {
+			return leased.reportMissingItem(itemID)
+		}
+	}
+	if v.command.Flag {
+		return nil
+	}
+	itemIDs = append(itemIDs, roots...)
+	for position := 0; position < len(itemIDs) && len(itemIDs) <= command.MaxLeaseItemCount; position++ {
+		leased.visitChildren(itemIDs[position], func(itemID uint64) bool {
+			if _, isRoot := slices.BinarySearch(roots, itemID); !isRoot {
+				itemIDs = append(itemIDs, itemID)
+			}
+			return len(itemIDs) <= command.MaxLeaseItemCount
+		})
+	}
+	v.plan.leaseItemIDs = itemIDs
+	return nil
+}
+
+func (v *evaluator) checkLeaseSize(leased account) *meridianv1.Error {
+	c, itemCount := v.command, uint64(len(v.plan.leaseItemIDs))
+	switch {
+	case c.Type == command.TypeCheckout && c.Flag:
+		if leased.holds.hasAny(holdsIncoming) {
+			return errWait
+		}
+		itemCount = leased.itemCount
+	case c.Type == command.TypeExtendLease && itemCount <= command.MaxLeaseItemCount:
+		itemCount = leased.coveredItemCount
+		for _, itemID := range v.plan.leaseItemIDs {
+			if !leased.isCovered(leased.mustFindItem(itemID)) {
+				itemCount++
+			}
+		}
+	}
+	if itemCount > command.MaxLeaseItemCount {
+		return newAccountError(meridianv1.Code_CODE_CAPACITY_EXCEEDED, leased.id,
+			"the lease would cover more than %d items, contents included", command.MaxLeaseItemCount)
+	}
+	return nil
+}
+
+// replaceLease gives the account's lease to session, with no item or all of them, in O(1).
+func (a account) replaceLease(session command.Session, coversAll bool) {
+	a.modify()
+	a.getItems().ClearMarks()
+	a.session, a.coversAll, a.coveredItemCount = session, coversAll, 0
+	if coversAll {
+		a.coveredItemCount = a.itemCount
+	}
+}
+
+func (m *committer) commitLeaseCommand(actor *leg) {
+	c, leased := m.command, actor.account
+	effectType := meridianv1.EffectType_EFFECT_TYPE_LEASE_EXTENDED
+	switch c.Type {
+	case command.TypeCheckout:
+		effectType = meridianv1.EffectType_EFFECT_TYPE_LEASE_GRANTED
+		leased.replaceLease(c.Session, c.Flag)
+		leased.epoch++
+	case command.TypeReturn:
+		effectType = meridianv1.EffectType_EFFECT_TYPE_LEASE_RETURNED
+		if c.Flag {
+			leased.replaceLease(command.Session{}, false)
+		}
+	}
+	for _, itemID := range m.plan.leaseItemIDs {
+		leased.setCovered(leased.mustFindItem(itemID), c.Type != command.TypeReturn)
+	}
+	added := m.effects.Add(effectType, leased.id)
+	added.Epoch, added.ItemIds, added.Flag = leased.epoch, c.IDs, c.Flag
+	if c.Type == command.TypeCheckout {
+		added.Counterparty, added.Key = c.Session.Location, c.Session.Incarnation
+	}
+}

@@ -1,0 +1,313 @@
+// Package paged provides the ordered set of fixed-size records in which an account keeps its items
+// and indexes. A set of any size loads, changes and writes back only the pages that an operation touches.
+package paged
+
+import (
+	"slices"
+	"sort"
+
+	"github.com/dovetailforge/meridian/internal/base/memory/cpucache"
+)
+
+const (
+	// A page with at most mergeThreshold records joins the next one if they have at most mergeLimit in all.
+	mergeThreshold = PageCapacity / 4
+	mergeLimit     = PageCapacity * 3 / 4
+	// Warm loads warmSlotCount free slots, and up to maxWarmExtensionBytes of extensions.
+	warmSlotCount         = 3
+	maxWarmExtensionBytes = 768
+)
+
+// Tree is an ordered set of records, each with attributes and a mark, divided into pages by key range.
+//
+// The last page is part of the Root, and its owner stores it in its own row, so a small tree
+// costs no row and no indirection. The owner must mark that row as modified before every change.
+//
+// Every other page is a row whose key ends in the page's upper bound. The row store is therefore the
+// tree's interior: one seek finds the page of a key, and no directory is stored or loaded. That is
+// correct because a changed page stays resident until its checkpoint is durable, so any key range
+// that is not resident is stored exactly as it is. Page boundaries depend only on the sequence of
+// changes, never on residency, so replicas store equal bytes.
+type Tree struct {
+	*Root
+	store *Store
+}
+
+// Root is the part of a Tree that lies in its owner. It has no pointer.
+type Root struct {
+	tail           block
+	markGeneration uint64
+	prefix         Prefix
+}
+
+// MakeRoot returns the root of an empty tree whose pages are stored under prefix.
+func MakeRoot(prefix Prefix) Root { return Root{prefix: prefix} }
+
+// Cursor is a position in a Tree. It is valid until the next Insert, Delete or eviction. It has only four
+// words, so that the compiler keeps it in registers.
+type Cursor struct {
+	tree Tree
+	// page is nil in the last page.
+	page  *page
+	index int
+}
+
+func (t Tree) getPages() []pageReference { return t.store.pages.Get(t.prefix) }
+
+func (t Tree) setPages(pages []pageReference) {
+	if len(pages) == 0 {
+		t.store.pages.Delete(t.prefix)
+	} else {
+		t.store.pages.Set(t.prefix, pages)
+	}
+}
+
+// Evict releases the memory of a tree that has no dirty page, and leaves its root empty.
+func (t Tree) Evict() {
+	t.store.evictBlock(&t.tail, 0)
+	for _, resident := range t.getPages() {
+		t.store.evictBlock(&resident.block, pageOverheadBytes)
+	}
+	t.setPages(nil)
+	*t.Root = Root{}
+}
+
+// EvictPages evicts the clean pages that were not used since the previous call. It returns the number
+// of pages that it examined.
+func (t Tree) EvictPages() (examinedCount int) {
+	pages := t.getPages()
+	t.setPages(slices.DeleteFunc(pages, func(resident pageReference) bool {
+		if resident.isReferenced || !t.store.tracker.IsClean(&resident.state) {
+			resident.isReferenced = false
+			return false
+		}
+		t.store.evictBlock(&resident.block, pageOverheadBytes)
+		return true
+	}))
+	return len(pages)
+}
+
+// LastPage returns the slots of the last page, which the caller must not change.
+func (t Tree) LastPage() []Slot { return t.store.slots.Get(t.tail.slots) }
+
+// LastPageBytes returns the memory of the last page.
+func (r *Root) LastPageBytes() int64 { return r.tail.getSizeBytes() }
+
+// IsEmpty reports whether the tree has no record and no page beside the last.
+func (r *Root) IsEmpty() bool { return r.tail.getRecordCount() == 0 && r.tail.lower == Key{} }
+
+// ClearMarks unmarks every record in O(1).
+func (t Tree) ClearMarks() {
+	Cursor{tree: t}.recordChange(changeClearMarks, nil)
+	t.markGeneration++
+}
+
+// Grow makes room in the last page for recordCount more records, with attributeBytes in all, if they fit it.
+func (t Tree) Grow(recordCount, attributeBytes int) {
+	sizeBytes := t.tail.getSizeBytes()
+	if recordCount += t.tail.getRecordCount(); recordCount > int(t.tail.slots.Capacity) && recordCount <= PageCapacity {
+		t.tail.resize(t.store, recordCount)
+		if attributeBytes > 0 {
+			t.tail.compactExtensions(t.store, attributeBytes)
+		}
+	}
+	t.store.addModifiedBytes(t.tail.getSizeBytes() - sizeBytes)
+}
+
+// searchPages returns the index in pages of the first page whose upper bound is above key.
+func searchPages(pages []pageReference, key Key) int {
+	return sort.Search(len(pages), func(index int) bool { return key.isLess(pages[index].upper) })
+}
+
+// findPage returns a cursor at the start of the page that covers key.
+func (t Tree) findPage(key Key) Cursor {
+	if !key.isLess(t.tail.lower) {
+		return Cursor{tree: t}
+	}
+	pages := t.getPages()
+	index := searchPages(pages, key)
+	if index == len(pages) || key.isLess(pages[index].lower) {
+		loaded := t.store.loadPage(t.prefix, key)
+		pages = slices.Insert(pages, index, pageReference{loaded, loaded.upper})
+		t.setPages(pages)
+	}
+	found := pages[index].page
+	found.isReferenced = true
+	return Cursor{tree: t, page: found}
+}
+
+// findResidentBlock returns the block that probably covers key, or nil. It reads no page.
+func (t Tree) findResidentBlock(key Key) *block {
+	if !key.isLess(t.tail.lower) {
+		return &t.tail
+	}
+	pages := t.getPages()
+	if index := searchPages(pages, key); index < len(pages) {
+		return &pages[index].block
+	}
+	return nil
+}
+
+// Seek returns the position of key, or that at which it would be inserted, and whether a record is
+// there: none is at the end of a page. Pages never divide records unless their keys have the same High,
+// so Seek(Key{High: high}) finds the record with that High if there is only one.
+func (t Tree) Seek(key Key) (cursor Cursor, hasRecord bool) {
+	cursor = t.findPage(key)
+	cursor.index = searchSlots(t.store.slots.Get(cursor.getBlock().slots), key)
+	return cursor, cursor.index < cursor.getBlock().getRecordCount()
+}
+
+// Ascend calls visit for each record whose key is from first to last inclusive, in key order, until it
+// returns false. visit must not change the tree.
+func (t Tree) Ascend(first, last Key, visit func(Cursor) bool) {
+	for cursor, _ := t.Seek(first); ; cursor = t.findPage(cursor.page.upper) {
+		for ; cursor.index < cursor.getBlock().getRecordCount(); cursor.index++ {
+			if last.isLess(cursor.Key()) || !visit(cursor) {
+				return
+			}
+		}
+		if cursor.page == nil || last.isLess(cursor.page.upper) {
+			return
+		}
+	}
+}
+
+func (c Cursor) getBlock() *block {
+	if c.page != nil {
+		return &c.page.block
+	}
+	return &c.tree.tail
+}
+
+func (c Cursor) getSlot() *Slot {
+	return c.tree.store.slots.GetElement(c.getBlock().slots.Address, c.index)
+}
+
+// Key returns the key of the record at the cursor.
+func (c Cursor) Key() Key { return c.getSlot().Key }
+
+// Record returns the record at the cursor.
+func (c Cursor) Record() (record Record) {
+	c.getBlock().readRecord(c.tree.store, c.getSlot(), &record)
+	return record
+}
+
+// IsMarked reports whether the record at the cursor was marked since the last ClearMarks.
+func (c Cursor) IsMarked() bool {
+	return c.getSlot().tag&markBit != 0 && c.getBlock().markGeneration == c.tree.markGeneration
+}
+
+// Replace replaces the record at the cursor, which keeps its mark, with a copy of record. The key must
+// keep its position: Key.Low may change in a tree whose keys all differ in High.
+func (c Cursor) Replace(record Record) {
+	c.recordChange(changeReplace, &record)
+	c.modifyPage()
+	sizeBytes := c.getBlock().getSizeBytes()
+	c.getBlock().setRecord(c.tree.store, c.getSlot(), &record)
+	c.tree.store.addModifiedBytes(c.getBlock().getSizeBytes() - sizeBytes)
+}
+
+func (c Cursor) modifyPage() {
+	if c.page != nil {
+		c.tree.store.modifyPage(c.page)
+	}
+}
+
+// SetMarked sets the mark of the record at the cursor.
+func (c Cursor) SetMarked(marked bool) {
+	if c.IsMarked() != marked {
+		c.recordChange(changeToggleMark, nil)
+		c.modifyPage()
+		c.getBlock().refreshMarks(c.tree.store, c.tree.markGeneration)
+		c.getSlot().tag ^= markBit
+	}
+}
+
+// Insert adds a copy of record, unmarked, at the position that Seek returned for its key.
+// It returns the position of the new record.
+func (c Cursor) Insert(record Record) Cursor {
+	c.recordChange(changeInsert, &record)
+	c.modifyPage()
+	if c.getBlock().getRecordCount() == PageCapacity {
+		c.splitPage()
+		c, _ = c.tree.Seek(record.Key)
+	}
+	sizeBytes := c.getBlock().getSizeBytes()
+	c.getBlock().insert(c.tree.store, c.index, &record)
+	c.tree.store.addModifiedBytes(c.getBlock().getSizeBytes() - sizeBytes)
+	return c
+}
+
+// splitPage moves the lower records of the cursor's full page to a new page: half of them, or most if
+// the cursor is at the end, so that ascending keys leave their pages nearly full.
+func (c Cursor) splitPage() {
+	tree, slots, lowerCount := c.tree, c.tree.store.slots.Get(c.getBlock().slots), PageCapacity/2
+	if c.index == len(slots) {
+		lowerCount = PageCapacity * 7 / 8
+	}
+	bound := slots[lowerCount].Key
+	if slots[lowerCount-1].Key.High != bound.High {
+		bound.Low = 0
+	}
+	created := c.tree.store.createPage(pageID{tree.prefix, bound}, c.getBlock().copyRange(tree.store, c.getBlock().lower, slots[:lowerCount]))
+	pages := tree.getPages()
+	tree.setPages(slices.Insert(pages, searchPages(pages, created.lower), pageReference{created, bound}))
+	c.replaceBlock(c.getBlock().copyRange(tree.store, bound, slots[lowerCount:]))
+}
+
+func (c Cursor) replaceBlock(content block) {
+	c.tree.store.addModifiedBytes(content.getSizeBytes() - c.getBlock().getSizeBytes())
+	c.getBlock().freeArrays(c.tree.store)
+	*c.getBlock() = content
+}
+
+// Delete removes the record at the cursor.
+func (c Cursor) Delete() {
+	c.recordChange(changeDelete, nil)
+	c.modifyPage()
+	sizeBytes := c.getBlock().getSizeBytes()
+	c.getBlock().remove(c.tree.store, c.index)
+	c.tree.store.addModifiedBytes(c.getBlock().getSizeBytes() - sizeBytes)
+	if c.page != nil && c.page.getRecordCount() <= mergeThreshold {
+		c.tree.mergeIntoNext(c.page)
+	}
+}
+
+// mergeIntoNext moves the records of sparse into the next page and deletes sparse, if they fit.
+func (t Tree) mergeIntoNext(sparse *page) {
+	next := t.findPage(sparse.upper)
+	recordCount := sparse.getRecordCount() + next.getBlock().getRecordCount()
+	if sparse.getRecordCount() > 0 && recordCount > mergeLimit {
+		return
+	}
+	next.modifyPage()
+	merged := block{lower: sparse.lower, markGeneration: t.markGeneration}
+	merged.reserve(t.store, recordCount, int(sparse.extensions.Length+next.getBlock().extensions.Length))
+	for _, source := range [...]*block{&sparse.block, next.getBlock()} {
+		source.refreshMarks(t.store, t.markGeneration)
+		merged.appendSlots(t.store, source, t.store.slots.Get(source.slots))
+	}
+	pages := t.getPages()
+	index := searchPages(pages, sparse.lower)
+	t.setPages(slices.Delete(pages, index, index+1))
+	t.store.deletePage(sparse)
+	next.replaceBlock(merged)
+}
+
+// WarmAddresses starts to load what Warm needs into the CPU cache.
+func (t Tree) WarmAddresses() {
+	t.store.slots.WarmAddress(t.tail.slots.Address)
+	t.store.extensions.WarmAddress(t.tail.extensions.Address)
+}
+
+// Warm starts to load the last page into the CPU cache, with the room that the next records will take. Of a
+// large page it loads only what every search reads.
+func (t Tree) Warm() {
+	slots := t.LastPage()
+	if len(slots) > maxWarmSlotCount {
+		warmSearch(slots)
+		slots = slots[len(slots)-1:]
+	}
+	cpucache.PrefetchCapacity(slots, len(slots)+warmSlotCount)
+	cpucache.PrefetchCapacity(t.store.extensions.Get(t.tail.extensions), maxWarmExtensionBytes)
+}

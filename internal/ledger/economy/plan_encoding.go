@@ -1,0 +1,124 @@
+package economy
+
+import (
+	"bytes"
+	"fmt"
+
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/base/codec"
+	"github.com/dovetailforge/meridian/internal/ledger/command"
+)
+
+func appendUints(buffer []byte, values ...uint64) []byte {
+	for _, value := range values {
+		buffer = codec.AppendUint(buffer, value)
+	}
+	return buffer
+}
+
+func appendLength[Element any](buffer []byte, list []Element) []byte {
+	return codec.AppendUint(buffer, uint64(len(list)))
+}
+
+// readIndex reads an index into a list of the given length.
+func readIndex(reader *codec.Reader, length int) int32 {
+	index := reader.Uint()
+	if index >= uint64(length) {
+		reader.Fail()
+		return 0
+	}
+	return int32(index)
+}
+
+func (i *Item) appendTo(buffer []byte) []byte {
+	buffer = appendUints(codec.AppendFixed64(buffer, i.ID), i.Container, i.Version, uint64(i.Quantity), uint64(i.Type))
+	return codec.AppendBytes(buffer, i.Attributes)
+}
+
+func decodeItem(reader *codec.Reader) Item {
+	return Item{
+		ID: reader.Fixed64(), Container: reader.Uint(), Version: reader.Uint(), Quantity: int64(reader.Uint()),
+		Type: uint32(reader.Uint()), Attributes: reader.Bytes(),
+	}
+}
+
+// Append appends the encoding of a voted plan to buffer, for a checkpoint.
+func (p *Plan) Append(buffer []byte) []byte {
+	buffer = appendLength(codec.AppendInt(append(buffer, formatVersion), p.creditLimit), p.legs)
+	for _, local := range p.legs {
+		buffer = codec.AppendBool(appendUints(buffer, local.accountID, uint64(local.holds)), local.isLeased)
+	}
+	buffer = appendLength(buffer, p.wallets)
+	for _, change := range p.wallets {
+		buffer = appendUints(buffer, uint64(change.leg), uint64(change.currency), uint64(change.debit), uint64(change.credit))
+	}
+	buffer = appendLength(buffer, p.items)
+	for index := range p.items {
+		row := &p.items[index]
+		buffer = codec.AppendBool(appendUints(row.appendTo(buffer), row.storedVersion, uint64(row.leg), uint64(row.hold)), row.isGone)
+	}
+	buffer = appendLength(buffer, p.claims)
+	for _, claim := range p.claims {
+		buffer = appendUints(buffer, uint64(claim.leg), uint64(claim.hold), claim.key)
+	}
+	buffer = appendLength(buffer, p.steps)
+	for index := range p.steps {
+		planned := &p.steps[index]
+		buffer = appendUints(buffer, uint64(planned.effectType), uint64(planned.leg), uint64(planned.operation), planned.relatedItemID)
+		buffer = planned.item.appendTo(codec.AppendBool(buffer, planned.isForwarded))
+	}
+	buffer = appendLength(buffer, p.sessions)
+	for _, session := range p.sessions {
+		buffer = appendUints(buffer, session.fence.location, session.incarnation)
+	}
+	return p.AppendVote(appendUints(appendLength(buffer, p.leaseItemIDs), p.leaseItemIDs...))
+}
+
+// RestorePlan replaces plan with the one of c that Plan.Append wrote. The caller then calls Reserve.
+func (e *Economy) RestorePlan(c *command.Command, encoded []byte, plan *Plan) error {
+	e.decidedPlan = nil
+	plan.reset()
+	if err := decodeValue(bytes.Clone(encoded), func(reader *codec.Reader) { plan.readFrom(reader, e, c) }); err != nil {
+		return fmt.Errorf("economy: restoring a plan of actor %d: %w", c.Actor, err)
+	}
+	return nil
+}
+
+func (p *Plan) readFrom(reader *codec.Reader, e *Economy, c *command.Command) {
+	p.creditLimit = reader.Int()
+	for range reader.Count() {
+		p.legs = append(p.legs, leg{accountID: reader.Uint(), holds: holdKinds(reader.Uint()), isLeased: reader.Bool()})
+	}
+	for range reader.Count() {
+		p.wallets = append(p.wallets, walletChange{
+			leg: readIndex(reader, len(p.legs)), currency: uint32(reader.Uint()), debit: int64(reader.Uint()), credit: int64(reader.Uint()),
+		})
+	}
+	for range reader.Count() {
+		p.items = append(p.items, itemRow{
+			Item: decodeItem(reader), storedVersion: reader.Uint(), leg: readIndex(reader, len(p.legs)),
+			hold: holdMode(reader.Uint()), isGone: reader.Bool(),
+		})
+	}
+	for range reader.Count() {
+		p.claims = append(p.claims, claimHold{leg: readIndex(reader, len(p.legs)), hold: holdMode(reader.Uint()), key: reader.Uint()})
+	}
+	for range reader.Count() {
+		p.steps = append(p.steps, step{
+			effectType: meridianv1.EffectType(reader.Uint()), leg: readIndex(reader, len(p.legs)),
+			operation: readIndex(reader, len(c.Operations)), relatedItemID: reader.Uint(),
+			isForwarded: reader.Bool(), item: decodeItem(reader),
+		})
+	}
+	for range reader.Count() {
+		session := e.findSession(command.Session{Location: reader.Uint(), Incarnation: reader.Uint()})
+		if session.fence == nil {
+			reader.Fail()
+		}
+		p.sessions = append(p.sessions, session)
+	}
+	for range reader.Count() {
+		p.leaseItemIDs = append(p.leaseItemIDs, reader.Uint())
+	}
+	p.vote.mergeFrom(reader)
+}

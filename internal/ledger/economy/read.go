@@ -1,0 +1,197 @@
+package economy
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/ledger/command"
+	"github.com/dovetailforge/meridian/internal/ledger/economy/paged"
+)
+
+// TryRead serves the read c of one local account at this instant, and sets result.Accounts, whose
+// memory it reuses, and which is valid until the next call on the Economy. It returns false if a reserved plan may change what c reads, or if c reads the
+// state of a lease whose session is draining. It changes no replicated state, and must not be called
+// between an Evaluate and its Reserve or Commit.
+func (e *Economy) TryRead(c *command.Command, result *meridianv1.ReadResult) bool {
+	loadCount, loads := e.residency.loadCount, e.delta.loads
+	result.Accounts = result.Accounts[:0]
+	_, err := readAccount(e.getAccount(c.Actor), c.Operations, appendReused(&result.Accounts))
+	// The followers do not need an account that was only read.
+	e.delta.loads = e.delta.loads[:len(loads)]
+	// A leader that only serves reads applies no log entry, after which it would trim.
+	if e.residency.loadCount != loadCount || e.needsEviction() {
+		e.Trim()
+	}
+	return err == nil
+}
+
+// evaluateRead puts the view of each local account into the vote.
+func (v *evaluator) evaluateRead() *meridianv1.Error {
+	for index := range v.plan.legs {
+		read := v.plan.legs[index].account
+		dependsOnSession, err := readAccount(read, v.command.Operations, &v.view)
+		if err != nil {
+			return err
+		}
+		if dependsOnSession {
+			v.plan.sessions = append(v.plan.sessions, read.getLeaseHolder())
+		}
+		encoded, marshalErr := v.view.MarshalVT()
+		if marshalErr != nil {
+			panicInvariant("account %d: encoding its view: %v", read.id, marshalErr)
+		}
+		v.plan.vote.views = append(v.plan.vote.views, encoded)
+	}
+	return nil
+}
+
+// CollectViews sets result.Accounts to the views of the read c, in request order, once every vote is yes.
+func (e *Economy) CollectViews(c *command.Command, plan *Plan, remoteVotes [][]byte, result *meridianv1.ReadResult) {
+	result.Accounts, e.decidedPlan = make([]*meridianv1.AccountView, len(c.Legs)), nil
+	for _, encoded := range e.mergedVotes.merge(&plan.vote, remoteVotes).views {
+		view := new(meridianv1.AccountView)
+		if err := view.UnmarshalVT(encoded); err != nil {
+			panicInvariant("a vote on a read of account %d has a malformed view: %v", c.Actor, err)
+		}
+		result.Accounts[slices.IndexFunc(c.Legs, func(named command.Leg) bool { return named.Account == view.Account })] = view
+	}
+}
+
+// appendReused extends list by one element and returns it, reusing an object beyond the list's length.
+// The caller sets all its fields.
+func appendReused[Element any](list *[]*Element) *Element {
+	length := len(*list)
+	*list = slices.Grow(*list, 1)[:length+1]
+	if (*list)[length] == nil {
+		(*list)[length] = new(Element)
+	}
+	return (*list)[length]
+}
+
+// readAccount fills view from those of operations that read the account. It reports whether the view
+// shows a live lease, whose revocation would change it.
+func readAccount(
+	read account, operations []command.Operation, view *meridianv1.AccountView,
+) (dependsOnSession bool, err *meridianv1.Error) {
+	view.Account, view.HasMoreItems, view.HasMoreOrders, view.ItemCount, view.Version, view.Status = read.id, false, false, 0, 0, nil
+	view.Wallets, view.Items, view.Orders, view.Claims = view.Wallets[:0], view.Items[:0], view.Orders[:0], view.Claims[:0]
+	for index := range operations {
+		operation := &operations[index]
+		if operation.Account != read.id {
+			continue
+		}
+		if read.isReadBlocked(operation) {
+			return false, errWait
+		}
+		if readsLease(operation.Type) {
+			status := read.getLeaseStatus()
+			if status == sessionDraining {
+				return false, newSessionUnavailableError(read.id, read.session, status)
+			}
+			dependsOnSession = status != sessionRevoked
+		}
+		read.addToView(operation, dependsOnSession, view)
+	}
+	return dependsOnSession, nil
+}
+
+func readsLease(operationType command.OperationType) bool {
+	return operationType == command.OperationReadInventory || operationType == command.OperationReadItem ||
+		operationType == command.OperationReadStatus
+}
+
+// isReadBlocked reports whether a reserved plan may change what operation reads.
+func (a account) isReadBlocked(operation *command.Operation) bool {
+	holds := &a.holds
+	if !holds.hasAny(holdsWrite) {
+		return false
+	}
+	if holds.hasAny(holdsExclusive) {
+		return true
+	}
+	switch operation.Type {
+	case command.OperationReadWallets:
+		return holds.hasAny(holdsWallets)
+	case command.OperationReadInventory:
+		return holds.hasAny(holdsItems)
+	case command.OperationReadItem:
+		_, found := a.findItem(operation.Item)
+		return a.getItemHolds(operation.Item).exclusiveCount > 0 || !found && holds.hasAny(holdsIncoming)
+	case command.OperationReadOrders:
+		return holds.hasAny(holdsOrders)
+	case command.OperationReadClaim:
+		return a.getClaimHolds(operation.Key).exclusiveCount > 0
+	}
+	return false
+}
+
+func (a account) addToView(operation *command.Operation, isLeaseLive bool, view *meridianv1.AccountView) {
+	switch operation.Type {
+	case command.OperationReadWallets:
+		a.addWalletsToView(view)
+	case command.OperationReadInventory:
+		a.addInventoryToView(operation.Item, int(operation.Amount), isLeaseLive, view)
+	case command.OperationReadItem:
+		if cursor, found := a.findItem(operation.Item); found {
+			a.addItemToView(cursor, isLeaseLive, view)
+		}
+	case command.OperationReadStatus:
+		view.Status = &meridianv1.AccountStatus{Epoch: a.epoch, Frozen: a.isFrozen}
+		if isLeaseLive {
+			view.Status.Session = &meridianv1.Session{Location: a.session.Location, Incarnation: a.session.Incarnation}
+		}
+	case command.OperationReadOrders:
+		a.addOrdersToView(makeOrderKey(operation.Asset, operation.Key), cmp.Or(int(operation.Amount), command.MaxOrderPageSize), view)
+	case command.OperationReadClaim:
+		if holder := a.getClaimHolder(operation.Key); holder != 0 {
+			claim := appendReused(&view.Claims)
+			claim.Key, claim.Holder = operation.Key, holder
+		}
+	}
+}
+
+func (a account) addOrdersToView(after paged.Key, orderLimit int, view *meridianv1.AccountView) {
+	a.getIndex().Ascend(after, paged.Key{High: lastOrderKey, Low: math.MaxUint64}, func(cursor paged.Cursor) bool {
+		key := cursor.Key()
+		if view.HasMoreOrders = len(view.Orders) >= orderLimit; !view.HasMoreOrders && key != after {
+			order := appendReused(&view.Orders)
+			order.Commodity, order.OrderId = uint32(key.High-firstOrderKey), key.Low
+		}
+		return !view.HasMoreOrders
+	})
+}
+
+func (a account) addWalletsToView(view *meridianv1.AccountView) {
+	if a.marketBalance != 0 {
+		wallet := appendReused(&view.Wallets)
+		wallet.Currency, wallet.Balance = command.MarketCurrency, a.marketBalance
+	}
+	if a.otherWalletCount > 0 {
+		a.visitEntries(walletKey, walletKey, func(cursor paged.Cursor) bool {
+			entry, wallet := cursor.Record(), appendReused(&view.Wallets)
+			wallet.Currency, wallet.Balance = uint32(entry.Key.Low), entry.Amount
+			return true
+		})
+	}
+}
+
+func (a account) addInventoryToView(afterItemID uint64, itemLimit int, isLeaseLive bool, view *meridianv1.AccountView) {
+	view.ItemCount, view.Version = a.itemCount, a.inventoryVersion
+	if afterItemID == math.MaxUint64 {
+		return
+	}
+	a.getItems().Ascend(paged.Key{High: afterItemID + 1}, paged.Key{High: math.MaxUint64}, func(cursor paged.Cursor) bool {
+		if view.HasMoreItems = len(view.Items) >= itemLimit; !view.HasMoreItems {
+			a.addItemToView(cursor, isLeaseLive, view)
+		}
+		return !view.HasMoreItems
+	})
+}
+
+func (a account) addItemToView(cursor paged.Cursor, isLeaseLive bool, view *meridianv1.AccountView) {
+	record, item := cursor.Record(), appendReused(&view.Items)
+	item.Id, item.ContainerId, item.Type, item.Quantity = record.Key.High, record.Key.Low, record.Type, record.Amount
+	item.Version, item.Attributes, item.CheckedOut = record.Version, record.Attributes, isLeaseLive && a.isCovered(cursor)
+}

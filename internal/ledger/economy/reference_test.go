@@ -1,0 +1,450 @@
+package economy
+
+import (
+	"bytes"
+	"cmp"
+	"maps"
+	"math"
+	"math/big"
+	"slices"
+
+	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/ledger/command"
+)
+
+// reference is the serial specification of the economy: one command at a time, on plain maps.
+type reference struct {
+	accounts map[uint64]*referenceAccount
+	// isRevoked reports whether the shard of an account has revoked a session.
+	isRevoked func(account uint64, session command.Session) bool
+
+	// The state of the command in progress. named holds copies of its accounts.
+	command    *command.Command
+	named      map[uint64]*referenceAccount
+	createdIDs []uint64
+	mintedIDs  map[uint32]uint64
+	isChanged  map[uint64]bool
+	isUnnamed  map[uint64]bool
+	netChanges map[[2]uint64]*big.Int
+	effects    []*pb.Effect
+}
+
+type referenceItem struct {
+	Item
+	// epoch is that of the lease that covers the item, or 0.
+	epoch uint64
+}
+
+type referenceAccount struct {
+	id, epoch, version uint64
+	session            command.Session
+	isFrozen           bool
+	wallets            map[uint32]int64
+	items              map[uint64]referenceItem
+	claims             map[uint64]uint64
+	orders             map[[2]uint64]int64
+}
+
+// rejection is the panic with which the reference abandons a command.
+type rejection pb.Code
+
+func require(condition bool, code pb.Code) {
+	if !condition {
+		panic(rejection(code))
+	}
+}
+
+func (r *reference) copyAccount(id uint64) *referenceAccount {
+	copied := referenceAccount{
+		id: id, wallets: map[uint32]int64{}, items: map[uint64]referenceItem{}, claims: map[uint64]uint64{}, orders: map[[2]uint64]int64{},
+	}
+	if stored := r.accounts[id]; stored != nil {
+		copied = *stored
+		copied.wallets, copied.items = maps.Clone(stored.wallets), maps.Clone(stored.items)
+		copied.claims, copied.orders = maps.Clone(stored.claims), maps.Clone(stored.orders)
+	}
+	return &copied
+}
+
+// execute runs c, which takes the IDs of its new items from createdIDs, and returns its effects or code.
+func (r *reference) execute(c *command.Command, createdIDs []uint64, outcome *command.BookOutcome) (effects []*pb.Effect, code pb.Code) {
+	*r = reference{
+		accounts: r.accounts, isRevoked: r.isRevoked, command: c, createdIDs: createdIDs, named: map[uint64]*referenceAccount{},
+		mintedIDs: map[uint32]uint64{}, isChanged: map[uint64]bool{}, isUnnamed: map[uint64]bool{}, netChanges: map[[2]uint64]*big.Int{},
+	}
+	defer func() {
+		if recovered := recover(); recovered != nil {
+			code = pb.Code(recovered.(rejection))
+		}
+	}()
+	r.checkLegs()
+	r.executeBody(r.named[c.Actor], outcome)
+	for _, key := range slices.SortedFunc(maps.Keys(r.netChanges), func(a, b [2]uint64) int { return slices.Compare(a[:], b[:]) }) {
+		wallets := r.named[key[0]].wallets
+		balance := new(big.Int).Add(r.netChanges[key], big.NewInt(wallets[uint32(key[1])]))
+		require(balance.Sign() >= 0, pb.Code_CODE_INSUFFICIENT_FUNDS)
+		require(balance.IsInt64(), pb.Code_CODE_OVERFLOW)
+		wallets[uint32(key[1])] = balance.Int64()
+	}
+	for id, changed := range r.named {
+		if slices.ContainsFunc(r.effects, func(added *pb.Effect) bool { return added.Account == id && added.ItemId != 0 }) {
+			changed.version++
+		}
+		r.accounts[id] = changed
+	}
+	return r.effects, pb.Code_CODE_OK
+}
+
+func (r *reference) isLive(a *referenceAccount) bool {
+	return a.session.Location != 0 && !r.isRevoked(a.id, a.session)
+}
+
+func (r *reference) isCheckedOut(a *referenceAccount, item referenceItem) bool {
+	return r.isLive(a) && item.epoch == a.epoch
+}
+
+func (r *reference) checkLegs() {
+	c := r.command
+	require(c.Type != command.TypeCheckout || !r.isRevoked(c.Actor, c.Session), pb.Code_CODE_SESSION_REVOKED)
+	for _, named := range c.Legs {
+		a := r.copyAccount(named.Account)
+		r.named[a.id] = a
+		require(named.Epoch == 0 || named.Epoch == a.epoch && a.session == c.Session && r.isLive(a), pb.Code_CODE_STALE_LEASE)
+	}
+	for _, named := range c.Legs {
+		require(!r.named[named.Account].isFrozen || named.Deposit || c.Type == command.TypeReturn || len(c.Operator) > 0, pb.Code_CODE_ACCOUNT_FROZEN)
+	}
+}
+
+func (r *reference) getNamedEpoch(a *referenceAccount) uint64 {
+	return r.command.Legs[slices.IndexFunc(r.command.Legs, func(named command.Leg) bool { return named.Account == a.id })].Epoch
+}
+
+func (r *reference) addEffect(effectType pb.EffectType, a *referenceAccount, added *pb.Effect) {
+	added.Type, added.Account = effectType, a.id
+	r.effects = append(r.effects, added)
+}
+
+func (r *reference) addItemEffect(effectType pb.EffectType, a *referenceAccount, item referenceItem, added *pb.Effect) {
+	added.ItemId, added.ItemType, added.Version = item.ID, item.Type, item.Version
+	r.addEffect(effectType, a, added)
+}
+
+func (r *reference) addMoney(effectType pb.EffectType, a *referenceAccount, change int64, added *pb.Effect) {
+	key := [2]uint64{a.id, uint64(added.Currency)}
+	if r.netChanges[key] == nil {
+		r.netChanges[key] = new(big.Int)
+	}
+	r.netChanges[key].Add(r.netChanges[key], big.NewInt(change))
+	if added.Amount = max(change, -change); change != 0 {
+		r.addEffect(effectType, a, added)
+	}
+}
+
+func (r *reference) takeCreatedID() uint64 {
+	// A rejected command has no IDs, so it gets unused ones.
+	id := 1<<62 + uint64(len(r.effects))
+	if len(r.createdIDs) > 0 {
+		id, r.createdIDs = r.createdIDs[0], r.createdIDs[1:]
+	}
+	r.isChanged[id] = true
+	return id
+}
+
+func (r *reference) getItem(a *referenceAccount, id uint64) referenceItem {
+	item, found := a.items[id]
+	require(found && !r.isUnnamed[id], pb.Code_CODE_ITEM_NOT_OWNED)
+	return item
+}
+
+func (r *reference) requireUsable(a *referenceAccount, item referenceItem) {
+	require(r.getNamedEpoch(a) != 0 || !r.isCheckedOut(a, item), pb.Code_CODE_ITEM_CHECKED_OUT)
+}
+
+func (r *reference) changeItem(a *referenceAccount, item referenceItem) referenceItem {
+	r.requireUsable(a, item)
+	if !r.isChanged[item.ID] {
+		item.Version++
+	}
+	r.isChanged[item.ID] = true
+	return item
+}
+
+func (r *reference) addItem(a *referenceAccount, item Item) referenceItem {
+	a.items[item.ID], r.isUnnamed[item.ID] = referenceItem{item, r.getNamedEpoch(a)}, true
+	require(a.getDepth(item.ID) <= command.MaxContainerDepth, pb.Code_CODE_DEPTH_EXCEEDED)
+	return a.items[item.ID]
+}
+
+func (a *referenceAccount) getDepth(id uint64) (depth int) {
+	for ; id != 0; id = a.items[id].Container {
+		depth++
+	}
+	return depth
+}
+
+func (a *referenceAccount) listSubtree(root uint64) []uint64 {
+	children := map[uint64][]uint64{}
+	for id, item := range a.items {
+		children[item.Container] = append(children[item.Container], id)
+	}
+	ids := []uint64{root}
+	for index := 0; index < len(ids); index++ {
+		ids = append(ids, children[ids[index]]...)
+	}
+	return ids
+}
+
+// removeUnits takes quantity from a stack, and returns the stack as its effect shows it.
+func (a *referenceAccount) removeUnits(item referenceItem, quantity int64) referenceItem {
+	require(quantity <= item.Quantity, pb.Code_CODE_INSUFFICIENT_QUANTITY)
+	item.Quantity -= quantity
+	if a.items[item.ID] = item; item.Quantity == 0 {
+		require(len(a.listSubtree(item.ID)) == 1, pb.Code_CODE_CONTAINER_NOT_EMPTY)
+		delete(a.items, item.ID)
+		item.Version = 0
+	}
+	return item
+}
+
+func (r *reference) getDestination(a *referenceAccount, o operation, movedIDs []uint64) uint64 {
+	if o.ContainerOperation != 0 {
+		_, found := a.items[r.mintedIDs[o.ContainerOperation]]
+		require(found, pb.Code_CODE_ITEM_NOT_OWNED)
+		o.Container = r.mintedIDs[o.ContainerOperation]
+	} else if o.Container != 0 {
+		r.getItem(a, o.Container)
+	}
+	require(!slices.Contains(movedIDs, o.Container), pb.Code_CODE_CONTAINER_CYCLE)
+	if o.Container != 0 {
+		r.requireUsable(a, a.items[o.Container])
+	}
+	return o.Container
+}
+
+func (r *reference) executeBody(actor *referenceAccount, outcome *command.BookOutcome) {
+	switch c := r.command; c.Type {
+	case command.TypeCheckout, command.TypeExtendLease, command.TypeReturn:
+		r.executeLeaseCommand(actor)
+	case command.TypeFreezeAccount:
+		actor.isFrozen = c.Flag
+		r.addEffect(pb.EffectType_EFFECT_TYPE_ACCOUNT_FROZEN, actor, &pb.Effect{Flag: c.Flag})
+	case command.TypePlaceOrder:
+		r.placeOrder(actor, c.Order, outcome)
+	case command.TypeImport:
+		r.importItems(actor)
+	default:
+		for index, o := range c.Operations {
+			r.executeOperation(r.named[o.Account], uint32(index+1), o)
+		}
+	}
+}
+
+func (r *reference) executeOperation(a *referenceAccount, number uint32, o operation) {
+	switch o.Type {
+	case command.OperationCheckItem:
+		item := r.getItem(a, o.Item)
+		require((o.Key == 0 || o.Key == item.Version) && (o.Amount == 0 || o.Amount == item.Quantity), pb.Code_CODE_PRECONDITION_FAILED)
+	case command.OperationCheckClaim:
+		require(a.claims[o.Key] == o.Target, pb.Code_CODE_PRECONDITION_FAILED)
+	case command.OperationSetClaim:
+		a.claims[o.Key] = o.Target
+		r.addEffect(pb.EffectType_EFFECT_TYPE_CLAIM_SET, a, &pb.Effect{Key: o.Key, Counterparty: o.Target})
+	case command.OperationMintMoney:
+		r.addMoney(pb.EffectType_EFFECT_TYPE_MONEY_MINTED, a, o.Amount, &pb.Effect{Currency: o.Asset})
+	case command.OperationBurnMoney:
+		r.addMoney(pb.EffectType_EFFECT_TYPE_MONEY_BURNED, a, -o.Amount, &pb.Effect{Currency: o.Asset})
+	case command.OperationPay:
+		r.addMoney(pb.EffectType_EFFECT_TYPE_MONEY_SENT, a, -o.Amount, &pb.Effect{Currency: o.Asset, Counterparty: o.Target})
+		r.addMoney(pb.EffectType_EFFECT_TYPE_MONEY_RECEIVED, r.named[o.Target], o.Amount, &pb.Effect{Currency: o.Asset, Counterparty: a.id})
+	case command.OperationSettle:
+		r.receiveFromMarket(a, o.Asset, o.Amount, int64(o.Key))
+	case command.OperationCloseOrder:
+		a.orders[[2]uint64{uint64(o.Asset), o.Key}] = 0
+	case command.OperationMintItem:
+		r.mintedIDs[number] = r.takeCreatedID()
+		item := r.addItem(a, Item{r.mintedIDs[number], r.getDestination(a, o, nil), 1, o.Amount, o.Asset, o.Attributes})
+		r.addItemEffect(pb.EffectType_EFFECT_TYPE_ITEM_MINTED, a, item, &pb.Effect{Quantity: o.Amount, ContainerId: item.Container, Attributes: o.Attributes})
+	default:
+		r.executeItemOperation(a, r.changeItem(a, r.getItem(a, o.Item)), o)
+	}
+}
+
+func (r *reference) executeItemOperation(a *referenceAccount, item referenceItem, o operation) {
+	switch o.Type {
+	case command.OperationBurnItem:
+		quantity := cmp.Or(o.Amount, item.Quantity)
+		r.addItemEffect(pb.EffectType_EFFECT_TYPE_ITEM_BURNED, a, a.removeUnits(item, quantity), &pb.Effect{Quantity: quantity})
+	case command.OperationSetAttributes:
+		item.Attributes = o.Attributes
+		a.items[item.ID] = item
+		r.addItemEffect(pb.EffectType_EFFECT_TYPE_ITEM_ATTRIBUTES_SET, a, item, &pb.Effect{Attributes: o.Attributes})
+	case command.OperationMergeItems:
+		source := r.changeItem(a, r.getItem(a, o.Key))
+		require(source.Type == item.Type && bytes.Equal(source.Attributes, item.Attributes), pb.Code_CODE_ITEM_MISMATCH)
+		a.removeUnits(source, source.Quantity)
+		require(source.Quantity <= math.MaxInt64-item.Quantity, pb.Code_CODE_OVERFLOW)
+		item.Quantity += source.Quantity
+		a.items[item.ID] = item
+		r.addItemEffect(pb.EffectType_EFFECT_TYPE_ITEM_MERGED, a, item, &pb.Effect{Quantity: source.Quantity, RelatedItemId: source.ID})
+	case command.OperationSplitItem:
+		require(o.Amount < item.Quantity, pb.Code_CODE_INSUFFICIENT_QUANTITY)
+		target := r.named[o.Target]
+		stack := r.addItem(target, Item{r.takeCreatedID(), r.getDestination(target, o, nil), 1, o.Amount, item.Type, item.Attributes})
+		r.addItemEffect(pb.EffectType_EFFECT_TYPE_ITEM_SPLIT, a, a.removeUnits(item, o.Amount),
+			&pb.Effect{Quantity: o.Amount, RelatedItemId: stack.ID, Counterparty: target.id})
+		r.addItemEffect(pb.EffectType_EFFECT_TYPE_ITEM_SPLIT_CREATED, target, stack,
+			&pb.Effect{Quantity: o.Amount, RelatedItemId: item.ID, Counterparty: a.id, ContainerId: stack.Container, Attributes: stack.Attributes})
+	case command.OperationMoveItem:
+		r.moveItem(a, r.named[o.Target], item, o)
+	}
+}
+
+func (r *reference) moveItem(a, target *referenceAccount, root referenceItem, o operation) {
+	ids := a.listSubtree(root.ID)
+	root.Container = r.getDestination(target, o, ids)
+	a.items[root.ID] = root
+	if a == target {
+		for _, id := range ids {
+			require(a.getDepth(id) <= command.MaxContainerDepth, pb.Code_CODE_DEPTH_EXCEEDED)
+		}
+		r.addItemEffect(pb.EffectType_EFFECT_TYPE_ITEM_MOVED, a, root, &pb.Effect{ContainerId: root.Container})
+		return
+	}
+	for _, id := range ids {
+		item := r.addItem(target, r.changeItem(a, a.items[id]).Item)
+		delete(a.items, id)
+		r.addItemEffect(pb.EffectType_EFFECT_TYPE_ITEM_SENT, a, item, &pb.Effect{Quantity: item.Quantity, Counterparty: target.id})
+		r.addItemEffect(pb.EffectType_EFFECT_TYPE_ITEM_RECEIVED, target, item,
+			&pb.Effect{Quantity: item.Quantity, Counterparty: a.id, ContainerId: item.Container, Attributes: item.Attributes})
+	}
+}
+
+func (r *reference) executeLeaseCommand(a *referenceAccount) {
+	c := r.command
+	added, effectType, epoch := &pb.Effect{ItemIds: c.IDs, Flag: c.Flag}, pb.EffectType_EFFECT_TYPE_LEASE_EXTENDED, a.epoch
+	var ids []uint64
+	switch c.Type {
+	case command.TypeCheckout:
+		require(!r.isLive(a) || c.Number == a.epoch, pb.Code_CODE_LEASE_HELD)
+		a.epoch, a.session = a.epoch+1, c.Session
+		effectType, epoch = pb.EffectType_EFFECT_TYPE_LEASE_GRANTED, a.epoch
+		added.Counterparty, added.Key = c.Session.Location, c.Session.Incarnation
+		if c.Flag {
+			ids = slices.Collect(maps.Keys(a.items))
+		}
+	case command.TypeReturn:
+		if effectType, epoch = pb.EffectType_EFFECT_TYPE_LEASE_RETURNED, 0; c.Flag {
+			a.session = command.Session{}
+		}
+	}
+	for _, id := range c.IDs {
+		ids = append(ids, a.listSubtree(r.getItem(a, id).ID)...)
+	}
+	for _, id := range ids {
+		a.items[id] = referenceItem{a.items[id].Item, epoch}
+	}
+	added.Epoch = a.epoch
+	r.addEffect(effectType, a, added)
+}
+
+func (r *reference) placeOrder(a *referenceAccount, order command.Order, outcome *command.BookOutcome) {
+	if order.Side == pb.Side_SIDE_BUY {
+		require(a.wallets[command.MarketCurrency] >= order.Price*order.Quantity, pb.Code_CODE_INSUFFICIENT_FUNDS)
+	} else {
+		stack := r.changeItem(a, r.getItem(a, order.Item))
+		require(stack.Type == order.Commodity && len(stack.Attributes) == 0, pb.Code_CODE_ITEM_MISMATCH)
+		require(stack.Quantity >= order.Quantity, pb.Code_CODE_INSUFFICIENT_QUANTITY)
+		require(len(a.listSubtree(stack.ID)) == 1, pb.Code_CODE_CONTAINER_NOT_EMPTY)
+		if outcome.QuantityTaken > 0 {
+			r.addItemEffect(pb.EffectType_EFFECT_TYPE_ITEM_TO_MARKET, a, a.removeUnits(stack, outcome.QuantityTaken),
+				&pb.Effect{Quantity: outcome.QuantityTaken, OrderId: outcome.OrderID, Commodity: order.Commodity})
+		}
+	}
+	r.receiveFromMarket(a, order.Commodity, outcome.MoneyChange, outcome.QuantityDelivered)
+	a.orders[[2]uint64{uint64(order.Commodity), outcome.OrderID}] = outcome.RestingQuantity
+}
+
+func (r *reference) receiveFromMarket(a *referenceAccount, commodity uint32, money, quantity int64) {
+	effectType := pb.EffectType_EFFECT_TYPE_MONEY_FROM_MARKET
+	if money < 0 {
+		effectType = pb.EffectType_EFFECT_TYPE_MONEY_TO_MARKET
+	}
+	r.addMoney(effectType, a, money, &pb.Effect{Currency: command.MarketCurrency, Commodity: commodity})
+	if quantity > 0 {
+		stack := r.addItem(a, Item{ID: r.takeCreatedID(), Version: 1, Quantity: quantity, Type: commodity})
+		r.addItemEffect(pb.EffectType_EFFECT_TYPE_ITEM_FROM_MARKET, a, stack, &pb.Effect{Quantity: quantity, Commodity: commodity})
+	}
+}
+
+func (r *reference) importItems(a *referenceAccount) {
+	columns, firstID := new(pb.ItemColumns), r.takeCreatedID()
+	if err := columns.UnmarshalVT(r.command.Payload); err != nil {
+		panic(err)
+	}
+	for index, containerIndex := range columns.ContainerIndexes {
+		item := Item{ID: firstID + uint64(index), Version: 1, Quantity: columns.Quantities[index], Type: columns.Types[index]}
+		if containerIndex != 0 {
+			item.Container = firstID + uint64(containerIndex) - 1
+		}
+		r.addItem(a, item)
+	}
+	r.addEffect(pb.EffectType_EFFECT_TYPE_ITEMS_IMPORTED, a, &pb.Effect{ItemId: firstID, Items: columns})
+}
+
+func (r *reference) read(c *command.Command) *pb.ReadResult {
+	result := &pb.ReadResult{}
+	for _, named := range c.Legs {
+		a, view := r.copyAccount(named.Account), &pb.AccountView{Account: named.Account}
+		for _, o := range c.Operations {
+			if o.Account == a.id {
+				r.addToView(a, o, view)
+			}
+		}
+		result.Accounts = append(result.Accounts, view)
+	}
+	return result
+}
+
+func (r *reference) addToView(a *referenceAccount, o operation, view *pb.AccountView) {
+	var itemIDs []uint64
+	switch o.Type {
+	case command.OperationReadWallets:
+		for _, currency := range slices.Sorted(maps.Keys(a.wallets)) {
+			if a.wallets[currency] != 0 {
+				view.Wallets = append(view.Wallets, &pb.Wallet{Currency: currency, Balance: a.wallets[currency]})
+			}
+		}
+	case command.OperationReadInventory:
+		itemIDs = slices.DeleteFunc(slices.Sorted(maps.Keys(a.items)), func(id uint64) bool { return id <= o.Item })
+		view.ItemCount, view.Version, view.HasMoreItems = uint64(len(a.items)), a.version, len(itemIDs) > int(o.Amount)
+		itemIDs = itemIDs[:min(len(itemIDs), int(o.Amount))]
+	case command.OperationReadItem:
+		itemIDs = []uint64{o.Item}
+	case command.OperationReadStatus:
+		if view.Status = (&pb.AccountStatus{Epoch: a.epoch, Frozen: a.isFrozen}); r.isLive(a) {
+			view.Status.Session = &pb.Session{Location: a.session.Location, Incarnation: a.session.Incarnation}
+		}
+	case command.OperationReadOrders:
+		for _, key := range slices.SortedFunc(maps.Keys(a.orders), func(a, b [2]uint64) int { return slices.Compare(a[:], b[:]) }) {
+			if a.orders[key] == 0 || slices.Compare(key[:], []uint64{uint64(o.Asset), o.Key}) <= 0 {
+				continue
+			}
+			if view.HasMoreOrders = len(view.Orders) == int(o.Amount); !view.HasMoreOrders {
+				view.Orders = append(view.Orders, &pb.OrderReference{Commodity: uint32(key[0]), OrderId: key[1]})
+			}
+		}
+	case command.OperationReadClaim:
+		if a.claims[o.Key] != 0 {
+			view.Claims = append(view.Claims, &pb.Claim{Key: o.Key, Holder: a.claims[o.Key]})
+		}
+	}
+	for _, id := range itemIDs {
+		if item, found := a.items[id]; found {
+			view.Items = append(view.Items, &pb.Item{
+				Id: id, Type: item.Type, Quantity: item.Quantity, ContainerId: item.Container, Version: item.Version,
+				Attributes: item.Attributes, CheckedOut: r.isCheckedOut(a, item),
+			})
+		}
+	}
+}

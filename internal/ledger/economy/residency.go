@@ -1,0 +1,203 @@
+package economy
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/dovetailforge/meridian/internal/base/memory/slab"
+	"github.com/dovetailforge/meridian/internal/ledger/command"
+)
+
+const (
+	// maxProbationCount is the number of recently loaded accounts that stay resident without a second use.
+	maxProbationCount = 2048
+	// Trim examines up to baseTrimCount accounts, and trimCountPerLoad more for each one loaded since
+	// the previous call, so that eviction keeps up with any load rate.
+	baseTrimCount    = 256
+	trimCountPerLoad = 4
+	// An account with a lease is evicted only if memory is over the limit by more than this fraction of it.
+	leasedExcessDivisor = 16
+	// Below that, Trim skips up to baseSkipCount such accounts, and skipCountPerLoad more for each load.
+	baseSkipCount    = 4
+	skipCountPerLoad = 32
+)
+
+// residency decides which accounts to evict. Every resident account is in exactly one of its queues.
+//
+// An account that is used once, by an import, a deposit or a read, is evicted as soon as possible,
+// whatever the limit, so that such accounts neither fill the memory nor displace the players.
+// Accounts with a lease go last: a pass over the queue can take less time than a player's next action.
+type residency struct {
+	limitBytes int64
+	// probation holds the latest loads, oldest first.
+	probation accountQueue
+	// unwritten holds the accounts that left probation unused but dirty, until their checkpoint.
+	unwritten accountQueue
+	// active holds the accounts that were used again or have a lease, in second-chance order: one that
+	// was used since it was last examined goes to the back.
+	active    accountQueue
+	loadCount int
+}
+
+type accountQueue []slab.Address
+
+func (q *accountQueue) push(pushed *accountState) { *q = append(*q, pushed.address) }
+
+func (e *Economy) popAccount(queue *accountQueue) *accountState {
+	address := (*queue)[0]
+	*queue = (*queue)[1:]
+	return e.accounts.getState(address)
+}
+
+// getAccount returns accountID, which it loads if necessary. The result is valid until the next Trim,
+// or for as long as it has holds.
+func (e *Economy) getAccount(accountID uint64) account {
+	resident := e.accounts.get(accountID)
+	if resident == nil {
+		return e.admitAccount(accountID)
+	}
+	resident.isReferenced = true
+	return account{resident, e}
+}
+
+// findOrAdmitAccount is getAccount, but does not count as a use.
+func (e *Economy) findOrAdmitAccount(accountID uint64) account {
+	if resident := e.accounts.get(accountID); resident != nil {
+		return account{resident, e}
+	}
+	return e.admitAccount(accountID)
+}
+
+func (e *Economy) admitAccount(accountID uint64) account {
+	value, isPrefetched := e.prefetched.take(accountID)
+	if !isPrefetched {
+		e.loadedKey = appendAccountKey(e.loadedKey[:0], accountID)
+		e.loadedValue, _ = e.reader.Get(e.loadedKey, e.loadedValue[:0])
+		value = e.loadedValue
+	}
+	e.recordLoad(accountID, value)
+	return e.admitRow(accountID, value)
+}
+
+// admitRow makes accountID resident, given its row, which is empty if none is stored.
+func (e *Economy) admitRow(accountID uint64, value []byte) account {
+	address := e.accounts.states.Allocate(1).Address
+	loaded := account{e.accounts.getState(address), e}
+	loaded.initialize(accountID)
+	if loaded.address = address; len(value) > 0 {
+		if err := decodeValue(value, loaded.readValue); err != nil {
+			panicCorrupt(fmt.Errorf("row of account %d: %w", accountID, err))
+		}
+	}
+	e.accounts.add(loaded.accountState)
+	e.residency.loadCount++
+	e.residency.probation.push(loaded.accountState)
+	return loaded
+}
+
+func (e *Economy) isEvictable(resident *accountState) bool {
+	return !resident.isHeld() && e.tracker.IsClean(&resident.state)
+}
+
+func (e *Economy) evictAccount(evicted *accountState) {
+	e.accounts.remove(evicted.id)
+	account{evicted, e}.evictTrees()
+	evicted.id = 0
+	e.accounts.states.Free(slab.Array{Address: evicted.address, Capacity: 1})
+}
+
+func (e *Economy) getResidentBytes() int64 {
+	return e.pages.ResidentBytes() + int64(e.accounts.count)*accountOverheadBytes + e.supply.getSizeBytes()
+}
+
+// needsEviction reports whether memory is over the limit with enough of it clean to be worth a search.
+func (e *Economy) needsEviction() bool {
+	limitBytes, residentBytes := e.residency.limitBytes, e.getResidentBytes()
+	cleanBytes := residentBytes - max(e.tracker.DirtyBytes(), e.tracker.CheckpointBytes())
+	return limitBytes > 0 && residentBytes > limitBytes && cleanBytes > residentBytes/32
+}
+
+// SetMemoryLimit replaces Config.MemoryLimitBytes.
+func (e *Economy) SetMemoryLimit(limitBytes int64) { e.residency.limitBytes = limitBytes }
+
+// Trim evicts clean accounts and pages while memory is over the limit, with a bounded amount of work.
+// Dirty ones stay until a checkpoint has stored them.
+func (e *Economy) Trim() {
+	queues := &e.residency
+	budget, skipBudget := baseTrimCount+trimCountPerLoad*queues.loadCount, baseSkipCount+skipCountPerLoad*queues.loadCount
+	queues.loadCount = 0
+	for len(queues.probation) > maxProbationCount {
+		e.endProbation(e.popAccount(&queues.probation))
+	}
+	for ; budget > 0 && len(queues.unwritten) > 0 && !e.isAwaitingCheckpoint(e.accounts.getState(queues.unwritten[0])); budget-- {
+		e.endProbation(e.popAccount(&queues.unwritten))
+	}
+	for ; budget > 0 && skipBudget > 0 && e.needsEviction(); budget-- {
+		switch {
+		case len(queues.probation) > 0:
+			e.endProbation(e.popAccount(&queues.probation))
+		case len(queues.active) == 0:
+			return
+		case e.isKeptForLease(e.accounts.getState(queues.active[0])):
+			queues.active.push(e.popAccount(&queues.active))
+			budget, skipBudget = budget+1, skipBudget-1
+		default:
+			budget -= e.examineActiveAccount(e.popAccount(&queues.active))
+		}
+	}
+}
+
+func (e *Economy) isKeptForLease(resident *accountState) bool {
+	limitBytes := e.residency.limitBytes
+	return resident.session.Location != 0 && e.getResidentBytes() <= limitBytes+limitBytes/leasedExcessDivisor
+}
+
+func isActive(resident *accountState) bool {
+	return resident.isReferenced || resident.isHeld() || resident.session.Location != 0
+}
+
+func (e *Economy) isAwaitingCheckpoint(resident *accountState) bool {
+	return !isActive(resident) && !e.isEvictable(resident)
+}
+
+func (e *Economy) endProbation(resident *accountState) {
+	switch {
+	case isActive(resident) && (!resident.isEmpty() || !e.isEvictable(resident)):
+		e.residency.active.push(resident)
+	case e.isEvictable(resident):
+		e.evictAccount(resident)
+	default:
+		e.residency.unwritten.push(resident)
+	}
+}
+
+// examineActiveAccount evicts oldest, or else its idle pages. It returns the number of pages examined.
+func (e *Economy) examineActiveAccount(oldest *accountState) (pageCount int) {
+	if !oldest.isReferenced && e.isEvictable(oldest) {
+		e.evictAccount(oldest)
+		return 0
+	}
+	oldest.isReferenced = false
+	e.residency.active.push(oldest)
+	return e.pages.GetTree(&oldest.items).EvictPages() + e.pages.GetTree(&oldest.index).EvictPages()
+}
+
+// SetSlots narrows Config.Slots after a split, and forgets the accounts outside slots. They must be
+// checkpointed and have no reservation.
+func (e *Economy) SetSlots(slots command.SlotRange) {
+	e.itemCounters, e.slots = e.itemCounters[slots.First-e.slots.First:slots.Last-e.slots.First+1], slots
+	for _, queue := range [...]*accountQueue{&e.residency.probation, &e.residency.unwritten, &e.residency.active} {
+		*queue = slices.DeleteFunc(*queue, func(address slab.Address) bool {
+			resident := e.accounts.getState(address)
+			if e.isLocal(resident.id) {
+				return false
+			}
+			if !e.isEvictable(resident) {
+				panicInvariant("account %d leaves the shard while it is dirty or reserved", resident.id)
+			}
+			e.evictAccount(resident)
+			return true
+		})
+	}
+	e.prefetched.invalidate()
+}

@@ -1,0 +1,240 @@
+package economy
+
+import (
+	"encoding/binary"
+	"maps"
+	"slices"
+	"unsafe"
+
+	"github.com/dovetailforge/meridian/internal/base/codec"
+	"github.com/dovetailforge/meridian/internal/base/memory/cpucache"
+	"github.com/dovetailforge/meridian/internal/base/memory/hashtable"
+	"github.com/dovetailforge/meridian/internal/ledger/economy/paged"
+	"github.com/dovetailforge/meridian/internal/ledger/economy/writeback"
+	"github.com/dovetailforge/meridian/internal/ledger/rows"
+	"github.com/dovetailforge/meridian/internal/ledger/uint128"
+)
+
+const (
+	supplyBlockSize  = 32
+	supplyBlockBytes = int64(unsafe.Sizeof(supplyBlock{}))
+	// maxSupplyBlockCount is the number of resident blocks above which a checkpoint evicts the clean ones.
+	maxSupplyBlockCount = 8192
+	// maxSupplyChangeCount is the number of changes that are added to their counters together.
+	maxSupplyChangeCount = 32
+)
+
+// Supply is what one shard has minted and burned of one item type or currency, for one reason.
+type Supply struct {
+	IsMoney        bool
+	Asset, Reason  uint32
+	Minted, Burned uint128.Total
+}
+
+// ItemDigest summarizes the item IDs that a shard created, minus those that it deleted. The sum over
+// all shards equals the digest of all existing items if each of them has exactly one holder.
+type ItemDigest struct {
+	Count int64
+	// HashSum is the sum of HashItemID, modulo 2^64.
+	HashSum uint64
+}
+
+// HashItemID returns the contribution of itemID to an ItemDigest.
+func HashItemID(itemID uint64) uint64 { return mixBits(itemID) }
+
+// supplyBlockID identifies a supplyBlock: the reason, the first asset, and in bit 0 whether it is money.
+type supplyBlockID = hashtable.ID
+
+// supplyBlock is the row of the counters of consecutive assets. Games number their types densely, so
+// blocks keep the map small enough to stay in the CPU cache, and a checkpoint writes few rows.
+type supplyBlock struct {
+	id       supplyBlockID
+	state    writeback.State
+	counters [supplyBlockSize]supplyCounter
+}
+
+type supplyCounter struct{ minted, burned uint128.Total }
+
+// AppendKey implements writeback.Row.
+func (b *supplyBlock) AppendKey(buffer []byte) []byte {
+	return binary.BigEndian.AppendUint64(rows.AppendPrefix(buffer, rows.ShardSlot, supplyTable), uint64(b.id))
+}
+
+// AppendValue implements writeback.Row.
+func (b *supplyBlock) AppendValue(buffer []byte, _ *paged.Store) []byte {
+	if b.counters == [supplyBlockSize]supplyCounter{} {
+		return buffer
+	}
+	buffer = codec.AppendUint(append(buffer, formatVersion), uint64(b.id))
+	for _, counter := range b.counters {
+		buffer = counter.burned.Append(counter.minted.Append(buffer))
+	}
+	return buffer
+}
+
+func (b *supplyBlock) readValue(reader *codec.Reader) {
+	b.id = supplyBlockID(reader.Uint())
+	for index := range b.counters {
+		b.counters[index] = supplyCounter{uint128.ReadTotal(reader), uint128.ReadTotal(reader)}
+	}
+}
+
+func (b *supplyBlock) visitCounters(visit func(Supply)) {
+	for index, counter := range b.counters {
+		if counter != (supplyCounter{}) {
+			visit(Supply{
+				IsMoney: b.id&1 != 0, Asset: uint32(b.id)&^1 + uint32(index), Reason: uint32(b.id >> 32),
+				Minted: counter.minted, Burned: counter.burned,
+			})
+		}
+	}
+}
+
+// supplyChange is an amount that was minted or burned.
+type supplyChange struct {
+	asset, reason     uint32
+	amount            int64
+	isMoney, isBurned bool
+}
+
+func (c *supplyChange) getBlockID() supplyBlockID {
+	id := supplyBlockID(c.reason)<<32 | supplyBlockID(c.asset-c.asset%supplyBlockSize)
+	if c.isMoney {
+		id |= 1
+	}
+	return id
+}
+
+type digestRow struct {
+	ItemDigest
+	state writeback.State
+}
+
+// AppendKey implements writeback.Row.
+func (d *digestRow) AppendKey(buffer []byte) []byte {
+	return rows.AppendPrefix(buffer, rows.ShardSlot, digestTable)
+}
+
+// AppendValue implements writeback.Row.
+func (d *digestRow) AppendValue(buffer []byte, _ *paged.Store) []byte {
+	return codec.AppendFixed64(codec.AppendInt(append(buffer, formatVersion), d.Count), d.HashSum)
+}
+
+func (d *digestRow) readValue(reader *codec.Reader) {
+	d.Count, d.HashSum = reader.Int(), reader.Fixed64()
+}
+
+// supplyCounters is the shard's record of what entered and left the economy, for the audit. Nothing
+// reads it before a checkpoint, so changes are buffered, and their cache misses overlap when they are added.
+type supplyCounters struct {
+	changes     [maxSupplyChangeCount]supplyChange
+	changeCount int
+	reader      rows.Reader
+	tracker     *paged.Tracker
+	blocks      hashtable.Table[supplyBlockID, *supplyBlock]
+	digest      digestRow
+	// delta has the changes since Economy.ResetDelta, if isRecording.
+	delta                         []byte
+	isRecording, hasDigestChanged bool
+}
+
+func (s *supplyCounters) open(reader rows.Reader, tracker *paged.Tracker) error {
+	s.reader, s.tracker = reader, tracker
+	_, err := loadRow(reader, &s.digest)
+	return err
+}
+
+func (s *supplyCounters) getSizeBytes() int64 { return int64(s.blocks.Len()) * supplyBlockBytes }
+
+func (s *supplyCounters) modifyBlock(id supplyBlockID) *supplyBlock {
+	block := s.blocks.Get(id)
+	if block == nil {
+		block = &supplyBlock{id: id}
+		mustLoadRow(s.reader, block)
+		s.blocks.Set(id, block)
+	}
+	if !s.tracker.IsModified(&block.state) {
+		s.tracker.Modify(&block.state, block, supplyBlockBytes)
+	}
+	return block
+}
+
+func (s *supplyCounters) addChange(change supplyChange) {
+	if s.changes[s.changeCount] = change; s.isRecording {
+		s.recordChange(&change)
+	}
+	if s.changeCount++; s.changeCount == maxSupplyChangeCount {
+		s.flushChanges()
+	}
+}
+
+func (s *supplyCounters) flushChanges() {
+	changes := s.changes[:s.changeCount]
+	for index := range changes {
+		s.blocks.Prefetch(changes[index].getBlockID())
+	}
+	for index := range changes {
+		if block := s.blocks.Get(changes[index].getBlockID()); block != nil {
+			cpucache.Prefetch(&block.state)
+			cpucache.Prefetch(&block.counters[changes[index].asset%supplyBlockSize])
+		}
+	}
+	for index := range changes {
+		change := &changes[index]
+		if counter := &s.modifyBlock(change.getBlockID()).counters[change.asset%supplyBlockSize]; change.isBurned {
+			counter.burned.Add(change.amount)
+		} else {
+			counter.minted.Add(change.amount)
+		}
+	}
+	s.changeCount = 0
+}
+
+func (s *supplyCounters) modifyDigest() *digestRow {
+	if s.hasDigestChanged = true; !s.tracker.IsModified(&s.digest.state) {
+		s.tracker.Modify(&s.digest.state, &s.digest, 0)
+	}
+	return &s.digest
+}
+
+func (s *supplyCounters) addItemID(itemID uint64) {
+	s.modifyDigest().Count++
+	s.digest.HashSum += HashItemID(itemID)
+}
+
+func (s *supplyCounters) removeItemID(itemID uint64) {
+	s.modifyDigest().Count--
+	s.digest.HashSum -= HashItemID(itemID)
+}
+
+func (s *supplyCounters) evictBlocks() {
+	if s.blocks.Len() > maxSupplyBlockCount {
+		s.blocks.DeleteFunc(func(block *supplyBlock) bool { return s.tracker.IsClean(&block.state) })
+	}
+}
+
+// ResetTotals sets the supply counters and the item digest to zero. After a split, the new shard calls
+// it on its copy of the rows, because the totals so far stay with the original shard. It keeps the
+// copied session fences.
+func (e *Economy) ResetTotals() {
+	e.supply.flushChanges()
+	ids := slices.Sorted(maps.Keys(maps.Collect(e.supply.blocks.All())))
+	if err := scanSupplyBlocks(e.reader, func(block *supplyBlock) { ids = append(ids, block.id) }); err != nil {
+		panicCorrupt(err)
+	}
+	for _, id := range ids {
+		clear(e.supply.modifyBlock(id).counters[:])
+	}
+	e.supply.modifyDigest().ItemDigest = ItemDigest{}
+}
+
+func scanSupplyBlocks(reader rows.Reader, visit func(*supplyBlock)) error {
+	var block supplyBlock
+	return scanTable(reader, rows.ShardSlot, supplyTable, func(_, value []byte) error {
+		err := decodeValue(value, block.readValue)
+		if err == nil {
+			visit(&block)
+		}
+		return err
+	})
+}

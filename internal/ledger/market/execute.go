@@ -1,0 +1,280 @@
+package market
+
+import (
+	"fmt"
+	"math"
+
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/ledger/command"
+	"github.com/dovetailforge/meridian/internal/ledger/command/effect"
+	"github.com/dovetailforge/meridian/internal/ledger/uint128"
+)
+
+// execution is one action on a book, after the checks that can reject it.
+type execution struct {
+	book      *book
+	actor     uint64
+	timestamp int64
+	outcome   *command.BookOutcome
+	effects   *effect.List
+	// money and goods are what the book owes the actor for this action.
+	money, goods uint128.Total
+	// fees is the sum of all fees, whoever paid them.
+	fees int64
+}
+
+// Execute decides a compiled TypePlaceOrder, TypeCancelOrders, TypeAmendOrder or TypeHaltBook command
+// whose account has voted yes. It replaces outcome and adds the book's effects. A placed order's ID is
+// transactionID. Money beyond creditLimit becomes payable. After an error, which is a 4xx rejection,
+// the market is unchanged.
+func (m *Market) Execute(
+	c *command.Command, transactionID uint64, timestamp, creditLimit int64, outcome *command.BookOutcome, effects *effect.List,
+) *meridianv1.Error {
+	*outcome = command.BookOutcome{ClosedOrderIDs: outcome.ClosedOrderIDs[:0]}
+	b := m.findBook(c.Order.Commodity)
+	if rejection := validateCommand(b, c); rejection != nil {
+		return rejection
+	}
+	if b == nil {
+		b = m.createBook(c.Order.Commodity)
+	}
+	m.beginChange(b)
+	e := execution{book: b, actor: c.Actor, timestamp: timestamp, outcome: outcome, effects: effects}
+	switch c.Type {
+	case command.TypePlaceOrder:
+		e.placeOrder(&c.Order, transactionID, c.Flag)
+	case command.TypeCancelOrders:
+		e.cancelOrders(c.IDs, c.Flag)
+	case command.TypeAmendOrder:
+		e.amendOrder(&c.Order)
+	case command.TypeHaltBook:
+		b.isHalted = c.Flag
+		b.addEffect(effects, meridianv1.EffectType_EFFECT_TYPE_BOOK_HALTED, 0).Flag = c.Flag
+	default:
+		panic(fmt.Sprintf("market: command type %d is not an action on a book", c.Type))
+	}
+	e.deliverProceeds(creditLimit)
+	m.finishChange(b)
+	return nil
+}
+
+// validateCommand returns the rejection of c, if any. b is nil for a book that does not exist.
+func validateCommand(b *book, c *command.Command) *meridianv1.Error {
+	if b != nil && b.isHalted && (c.Type == command.TypePlaceOrder || c.Type == command.TypeAmendOrder) {
+		return &meridianv1.Error{Code: meridianv1.Code_CODE_BOOK_HALTED, Message: fmt.Sprintf("the book of commodity %d is halted", b.commodity)}
+	}
+	for _, orderID := range c.IDs {
+		if rejection := validateOwnership(b, c, orderID); rejection != nil {
+			return rejection
+		}
+	}
+	if c.Type == command.TypeAmendOrder {
+		return validateAmendment(b, c)
+	}
+	return nil
+}
+
+func validateOwnership(b *book, c *command.Command, orderID uint64) *meridianv1.Error {
+	if b != nil {
+		if index := b.findOpenOrder(orderID); index != noIndex && b.traders.at(b.orders.at(index).trader).account == c.Actor {
+			return nil
+		}
+	}
+	return &meridianv1.Error{
+		Code: meridianv1.Code_CODE_ORDER_NOT_FOUND, Account: c.Actor, OrderId: orderID,
+		Message: fmt.Sprintf("account %d has no open order %d in the book of commodity %d", c.Actor, orderID, c.Order.Commodity),
+	}
+}
+
+func validateAmendment(b *book, c *command.Command) *meridianv1.Error {
+	amendment := &c.Order
+	if rejection := validateOwnership(b, c, amendment.OrderID); rejection != nil {
+		return rejection
+	}
+	terms := b.getTerms(b.findOpenOrder(amendment.OrderID))
+	shortfall := amendment.Price*min(amendment.Quantity, terms.quantity) - terms.price*terms.quantity
+	if terms.side == sell || shortfall <= amendment.AdditionalFunds {
+		return nil
+	}
+	return &meridianv1.Error{
+		Code: meridianv1.Code_CODE_INSUFFICIENT_FUNDS, Account: c.Actor, OrderId: terms.id, Currency: command.MarketCurrency,
+		Message: fmt.Sprintf("order %d at price %d needs %d more in escrow, but additional_funds is %d", terms.id, amendment.Price, shortfall, amendment.AdditionalFunds),
+	}
+}
+
+func (e *execution) placeOrder(placed *command.Order, orderID uint64, isImmediate bool) {
+	terms := orderTerms{id: orderID, account: e.actor, side: placed.Side, price: placed.Price, quantity: placed.Quantity, expireTime: placed.ExpireTime}
+	e.enterOrder(terms, 0, isImmediate)
+}
+
+// enterOrder matches an order and rests its remainder. escrow is what the book already holds for it:
+// money for a buy, and goods for a sell. The difference from what it needs is taken or returned.
+func (e *execution) enterOrder(terms orderTerms, escrow int64, isImmediate bool) {
+	b, outcome := e.book, e.outcome
+	outcome.OrderID = terms.id
+	if mayRest := e.matchOrder(&terms); mayRest && !isImmediate && terms.quantity > 0 {
+		b.orderRows.markChanged(b.insertOrder(&terms, b.takeSequence()))
+		b.openOrderCount++
+		b.addOrderEffect(e.effects, meridianv1.EffectType_EFFECT_TYPE_ORDER_RESTED, &terms).ExpireTime = terms.expireTime
+		outcome.RestingQuantity = terms.quantity
+	}
+	if terms.side == buy {
+		surplus := escrow - outcome.FilledValue - terms.price*outcome.RestingQuantity
+		outcome.MoneyChange = min(surplus, 0)
+		e.money.Add(max(surplus, 0))
+		e.goods.Add(outcome.FilledQuantity)
+		return
+	}
+	surplus := escrow - outcome.FilledQuantity - outcome.RestingQuantity
+	outcome.QuantityTaken, outcome.Fee = max(-surplus, 0), e.fees
+	e.goods.Add(max(surplus, 0))
+	e.money.Add(outcome.FilledValue - e.fees)
+}
+
+// matchOrder fills taker against the other side and lowers its quantity. It returns false if a rule
+// stopped the matching: the remainder might then cross the book, so it must not rest.
+func (e *execution) matchOrder(taker *orderTerms) (mayRest bool) {
+	b, makerSide := e.book, buy+sell-taker.side
+	makers, limitRank := b.getSide(makerSide), getPriceRank(makerSide, taker.price)
+	for range command.MaxFillCount {
+		if taker.quantity == 0 || makers.bestLevel == noIndex {
+			return true
+		}
+		level := b.levels.at(makers.bestLevel)
+		if getPriceRank(makerSide, level.price) > limitRank {
+			return true
+		}
+		makerIndex := level.orders.first
+		fill := b.getTerms(makerIndex)
+		fill.quantity = min(fill.quantity, taker.quantity)
+		if fill.account == e.actor || fill.price*fill.quantity > math.MaxInt64-e.outcome.FilledValue {
+			return false
+		}
+		e.fillOrder(makerIndex, &fill)
+		taker.quantity -= fill.quantity
+	}
+	return false
+}
+
+// fillOrder trades fill.quantity of the resting order at makerIndex.
+func (e *execution) fillOrder(makerIndex uint32, fill *orderTerms) {
+	b, maker := e.book, e.book.orders.at(makerIndex)
+	value := fill.price * fill.quantity
+	fee := value / command.FeeDivisor
+	if fill.quantity == maker.remainder {
+		b.closeOrder(makerIndex)
+	} else {
+		b.reduceOrder(makerIndex, fill.quantity)
+	}
+	if fill.side == buy {
+		b.addPayable(maker.trader, 0, fill.quantity)
+	} else {
+		b.addPayable(maker.trader, value-fee, 0)
+	}
+	e.outcome.FilledQuantity += fill.quantity
+	e.outcome.FilledValue += value
+	e.fees += fee
+	b.burnedFees.Add(fee)
+	b.recordTrade(e.timestamp, fill.price, fill.quantity)
+	filled := b.addOrderEffect(e.effects, meridianv1.EffectType_EFFECT_TYPE_ORDER_FILLED, fill)
+	filled.Counterparty, filled.Amount = e.actor, fee
+}
+
+func (e *execution) cancelOrders(orderIDs []uint64, all bool) {
+	b := e.book
+	for _, orderID := range orderIDs {
+		e.cancelOrder(b.findOpenOrder(orderID))
+	}
+	if !all || b.findTrader(e.actor) == noIndex {
+		return
+	}
+	// The last cancellation may release the trader, which leaves its list empty and readable.
+	openOrders := &b.traders.at(b.findTrader(e.actor)).openOrders
+	for openOrders.first != noIndex && len(e.outcome.ClosedOrderIDs) < command.MaxFillCount {
+		e.cancelOrder(openOrders.first)
+	}
+}
+
+func (e *execution) cancelOrder(index uint32) {
+	terms := e.withdrawOrder(index)
+	e.returnEscrow(&terms)
+	e.outcome.ClosedOrderIDs = append(e.outcome.ClosedOrderIDs, terms.id)
+}
+
+// withdrawOrder removes an order of the actor from the book, and returns its terms.
+func (e *execution) withdrawOrder(index uint32) orderTerms {
+	terms := e.book.getTerms(index)
+	e.book.deleteOrder(index)
+	e.book.addOrderEffect(e.effects, meridianv1.EffectType_EFFECT_TYPE_ORDER_CANCELLED, &terms)
+	return terms
+}
+
+func (e *execution) returnEscrow(terms *orderTerms) {
+	money, goods := terms.getEscrow()
+	e.money.Add(money)
+	e.goods.Add(goods)
+}
+
+// getEscrow returns what the book holds for an order. One of the two amounts is 0.
+func (t *orderTerms) getEscrow() (money, goods int64) {
+	if t.side == buy {
+		return t.price * t.quantity, 0
+	}
+	return 0, t.quantity
+}
+
+func (e *execution) amendOrder(amendment *command.Order) {
+	b := e.book
+	index := b.findOpenOrder(amendment.OrderID)
+	terms := b.getTerms(index)
+	quantity := min(terms.quantity, amendment.Quantity)
+	if terms.price != amendment.Price {
+		e.withdrawOrder(index)
+		money, goods := terms.getEscrow()
+		terms.price, terms.quantity = amendment.Price, quantity
+		if e.enterOrder(terms, money+goods, false); e.outcome.RestingQuantity == 0 {
+			e.outcome.ClosedOrderIDs = append(e.outcome.ClosedOrderIDs, terms.id)
+		}
+		return
+	}
+	e.outcome.OrderID, e.outcome.RestingQuantity = terms.id, quantity
+	if terms.quantity -= quantity; terms.quantity > 0 {
+		b.reduceOrder(index, terms.quantity)
+		e.returnEscrow(&terms)
+		b.addOrderEffect(e.effects, meridianv1.EffectType_EFFECT_TYPE_ORDER_REDUCED, &terms)
+	}
+}
+
+// deliverProceeds gives the actor what its wallet and one stack can take, and makes the rest payable.
+func (e *execution) deliverProceeds(creditLimit int64) {
+	b, outcome := e.book, e.outcome
+	outcome.MoneyChange += e.money.Take(creditLimit)
+	outcome.QuantityDelivered = e.goods.Take(math.MaxInt64)
+	isDeferred := !e.money.IsZero() || !e.goods.IsZero()
+	for !e.money.IsZero() || !e.goods.IsZero() {
+		deferred := b.addEffect(e.effects, meridianv1.EffectType_EFFECT_TYPE_PAYABLE_DEFERRED, e.actor)
+		deferred.Amount, deferred.Quantity = e.money.Take(math.MaxInt64), e.goods.Take(math.MaxInt64)
+		b.addPayable(b.findOrAddTrader(e.actor), deferred.Amount, deferred.Quantity)
+	}
+	// Closing an order can remove the last index entry that leads the account to an earlier payable.
+	if isDeferred || len(outcome.ClosedOrderIDs) > 0 {
+		outcome.HasPayable = b.addMarkerIfPayable(e.actor)
+	}
+	money, goods := -outcome.MoneyChange-e.fees, outcome.QuantityTaken-outcome.QuantityDelivered
+	if money != 0 || goods != 0 {
+		changed := b.addEffect(e.effects, meridianv1.EffectType_EFFECT_TYPE_ESCROW_CHANGED, 0)
+		changed.Amount, changed.Quantity = money, goods
+	}
+}
+
+func (b *book) addEffect(effects *effect.List, effectType meridianv1.EffectType, account uint64) *meridianv1.Effect {
+	added := effects.Add(effectType, account)
+	added.Commodity = b.commodity
+	return added
+}
+
+func (b *book) addOrderEffect(effects *effect.List, effectType meridianv1.EffectType, terms *orderTerms) *meridianv1.Effect {
+	added := b.addEffect(effects, effectType, terms.account)
+	added.OrderId, added.Side, added.Price, added.Quantity = terms.id, terms.side, terms.price, terms.quantity
+	return added
+}

@@ -1,0 +1,129 @@
+package market
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/base/codec"
+	"github.com/dovetailforge/meridian/internal/ledger/command"
+	"github.com/dovetailforge/meridian/internal/ledger/rows"
+	"github.com/dovetailforge/meridian/internal/ledger/uint128"
+)
+
+// The keys of a book, with big-endian integers, are
+//
+//	rows.ShardSlot, headerTable, commodity
+//	slot, contentsTable, commodity, rowKind, number
+//
+// where number is the sequence number of an order or payable, or the ring index of a candle. The header
+// starts with the format version of all the book's rows. The store provides the checksums.
+//
+// The headers are adjacent, so that Open reads few blocks. Both halves of a split keep all of them, and ignore
+// those of the other's slots.
+const (
+	formatVersion = 1
+	layoutVersion = 2
+
+	headerTable   = rows.FirstMarketTable
+	contentsTable = rows.FirstMarketTable + 1
+
+	tableOffset     = 2
+	commodityOffset = 3
+	kindOffset      = 7
+	numberOffset    = 8
+	rowKeyLength    = 16
+)
+
+type rowKind byte
+
+const (
+	orderRow rowKind = iota + 1
+	payableRow
+	candleRow
+	rowKindLimit
+)
+
+// layoutKey precedes the headers, and holds layoutVersion. Rows without it have the layout of legacy_headers.go.
+var layoutKey = rows.AppendPrefix(nil, rows.ShardSlot, headerTable)
+
+func appendBookKey(key []byte, table rows.Table, commodity uint32) []byte {
+	return binary.BigEndian.AppendUint32(rows.AppendPrefix(key, command.BookSlot(commodity), table), commodity)
+}
+
+func appendHeaderKey(key []byte, commodity uint32) []byte {
+	return binary.BigEndian.AppendUint32(append(key, layoutKey...), commodity)
+}
+
+func appendRowKey(key []byte, commodity uint32, kind rowKind, number uint64) []byte {
+	return binary.BigEndian.AppendUint64(append(appendBookKey(key, contentsTable, commodity), byte(kind)), number)
+}
+
+func appendVarints(buffer []byte, values ...uint64) []byte {
+	for _, value := range values {
+		buffer = codec.AppendUint(buffer, value)
+	}
+	return buffer
+}
+
+func (h *bookHeader) appendHeader(buffer []byte) []byte {
+	buffer = codec.AppendBool(append(buffer, formatVersion), h.isHalted)
+	buffer = appendVarints(buffer, h.lastSequence, uint64(h.openOrderCount), uint64(h.payableCount), uint64(h.nextExpireTime), h.candleCount)
+	return h.burnedFees.Append(buffer)
+}
+
+func decodeHeader(key, value []byte) (bookHeader, error) {
+	reader := codec.NewReader(value)
+	if version := reader.Byte(); version != formatVersion {
+		return bookHeader{}, fmt.Errorf("market row %x has format version %d, expected %d", key, version, formatVersion)
+	}
+	if len(key) != kindOffset {
+		return bookHeader{}, newRowError(key)
+	}
+	header := bookHeader{
+		commodity: binary.BigEndian.Uint32(key[commodityOffset:]), isHalted: reader.Bool(), lastSequence: reader.Uint(),
+		openOrderCount: int(reader.Uint()), payableCount: int(reader.Uint()), nextExpireTime: int64(reader.Uint()),
+		candleCount: reader.Uint(), burnedFees: uint128.ReadTotal(&reader),
+	}
+	return header, checkEndOfRow(key, &reader)
+}
+
+func (t *orderTerms) append(buffer []byte) []byte {
+	return appendVarints(codec.AppendFixed64(buffer, t.id), t.account, uint64(t.side), uint64(t.price), uint64(t.quantity), uint64(t.expireTime))
+}
+
+func readOrderTerms(reader *codec.Reader) orderTerms {
+	return orderTerms{
+		id: reader.Fixed64(), account: reader.Uint(), side: meridianv1.Side(reader.Uint()),
+		price: int64(reader.Uint()), quantity: int64(reader.Uint()), expireTime: int64(reader.Uint()),
+	}
+}
+
+func (p *payable) append(buffer []byte, account uint64) []byte {
+	buffer = p.goods.Append(p.money.Append(codec.AppendUint(buffer, account)))
+	return codec.AppendBool(codec.AppendUint(buffer, uint64(p.markerCount)), p.isSetAside)
+}
+
+func readPayable(reader *codec.Reader) (account uint64, stored payable) {
+	return reader.Uint(), payable{money: uint128.ReadTotal(reader), goods: uint128.ReadTotal(reader), markerCount: uint32(reader.Uint()), isSetAside: reader.Bool()}
+}
+
+func (c *candle) append(buffer []byte) []byte {
+	return appendVarints(buffer, uint64(c.startTime), uint64(c.open), uint64(c.high), uint64(c.low), uint64(c.close), uint64(c.volume))
+}
+
+func readCandle(reader *codec.Reader) candle {
+	return candle{
+		startTime: int64(reader.Uint()), open: int64(reader.Uint()), high: int64(reader.Uint()),
+		low: int64(reader.Uint()), close: int64(reader.Uint()), volume: int64(reader.Uint()),
+	}
+}
+
+func newRowError(key []byte) error { return fmt.Errorf("market row %x: %w", key, codec.ErrMalformed) }
+
+func checkEndOfRow(key []byte, reader *codec.Reader) error {
+	if reader.Err() != nil || reader.Len() != 0 {
+		return newRowError(key)
+	}
+	return nil
+}

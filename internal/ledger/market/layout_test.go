@@ -1,0 +1,107 @@
+package market
+
+import (
+	"encoding/hex"
+	"testing"
+
+	"github.com/dovetailforge/meridian/internal/ledger/command"
+	"github.com/dovetailforge/meridian/internal/ledger/rows"
+)
+
+const storedBookCount = 200
+
+func (f *fixture) placeSellOrder(commodity uint32) {
+	c := newPlacement(seller, sell, 10, int64(commodity))
+	c.Order.Commodity = commodity
+	f.runCommand(c)
+}
+
+// newFixtureWithStoredBooks returns a fixture with storedBookCount books, each in a slot with an account's row.
+func newFixtureWithStoredBooks(t *testing.T) *fixture {
+	f := newFixture(t)
+	for commodity := uint32(1); commodity <= storedBookCount; commodity++ {
+		f.placeSellOrder(commodity)
+		f.rows.Set(appendBookKey(nil, rows.FirstEconomyTable, commodity), nil)
+	}
+	f.restartMarket()
+	return f
+}
+
+func (f *fixture) convertToLegacyLayout() {
+	f.rows.Delete(layoutKey)
+	for commodity := uint32(1); commodity <= storedBookCount; commodity++ {
+		value, _ := f.rows.Get(appendHeaderKey(nil, commodity), nil)
+		f.rows.Delete(appendHeaderKey(nil, commodity))
+		f.rows.Set(appendBookKey(nil, headerTable, commodity), value)
+	}
+	f.rows.Commit()
+}
+
+type countingReader struct {
+	rows.Reader
+	seekCount int
+}
+
+func (r *countingReader) Get(key, buffer []byte) ([]byte, bool) {
+	r.seekCount++
+	return r.Reader.Get(key, buffer)
+}
+
+func (r *countingReader) Scan(lower, upper []byte, visit func(key, value []byte) bool) {
+	r.seekCount++
+	r.Reader.Scan(lower, upper, visit)
+}
+
+func TestOpenSeeksTwice(t *testing.T) {
+	reader := &countingReader{Reader: newFixtureWithStoredBooks(t).rows}
+	requireEqual(t, "book count", openMarket(t, Config{Rows: reader, Slots: allSlots}).books.Len(), storedBookCount)
+	requireEqual(t, "seek count", reader.seekCount, 2)
+}
+
+func TestLayoutVersion2Opens(t *testing.T) {
+	memory := rows.NewMemory()
+	decode := func(text string) []byte {
+		decoded, err := hex.DecodeString(text)
+		requireEqual(t, "decoding error", err, nil)
+		return decoded
+	}
+	for key, value := range map[string]string{
+		"20d72100000022010000000000000001": "010000000000000001020a2200",
+		"ffff20":                           "02",
+		"ffff2000000022":                   "010001010000000000",
+	} {
+		memory.Set(decode(key), decode(value))
+	}
+	memory.Commit()
+	f := newFixture(t)
+	f.placeSellOrder(ore)
+	expected := f.readBook(seller)
+	f.Market = openMarket(t, Config{Rows: memory, Slots: allSlots})
+	requireEqual(t, "book", f.readBook(seller), expected)
+}
+
+func TestFirstCheckpointUpgradesLegacyLayout(t *testing.T) {
+	legacy, current := newFixtureWithStoredBooks(t), newFixtureWithStoredBooks(t)
+	legacy.convertToLegacyLayout()
+	legacy.Market = openMarket(t, legacy.config)
+	for _, f := range []*fixture{legacy, current} {
+		f.placeSellOrder(1)
+		f.placeSellOrder(storedBookCount + 1)
+		f.BeginCheckpoint(f.rows)
+		f.placeSellOrder(1)
+		f.placeSellOrder(2)
+		finishCheckpoint(f.Market, f.rows)
+	}
+	requireEqual(t, "rows of the first checkpoint", dumpRows(legacy.rows), dumpRows(current.rows))
+	requireEqual(t, "changes of the second checkpoint", legacy.takeCheckpoint(), current.takeCheckpoint())
+	requireEqual(t, "rows of the second checkpoint", dumpRows(legacy.rows), dumpRows(current.rows))
+}
+
+func TestUpgradeKeepsBooksOfOtherSlots(t *testing.T) {
+	f := newFixtureWithStoredBooks(t)
+	expected := dumpRows(f.rows)
+	f.convertToLegacyLayout()
+	f.Market = openMarket(t, Config{Rows: f.rows, Slots: command.NewSlotMap(2).Ranges[0].Slots})
+	f.takeCheckpoint()
+	requireEqual(t, "rows", dumpRows(f.rows), expected)
+}

@@ -1,0 +1,202 @@
+// Package market implements the order books of one shard: matching, expiry, and the payables that
+// settlement delivers. It is single-threaded and deterministic, and does no I/O but through package rows.
+package market
+
+import (
+	"container/heap"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/dovetailforge/meridian/internal/base/memory/hashtable"
+	"github.com/dovetailforge/meridian/internal/base/memory/slab"
+	"github.com/dovetailforge/meridian/internal/ledger/command"
+	"github.com/dovetailforge/meridian/internal/ledger/rows"
+)
+
+const (
+	// maxEvictableOrderCount keeps a book resident if loading it would stall the shard for over a few
+	// milliseconds.
+	maxEvictableOrderCount = 8192
+	// trimBookCount is the number of books that one Trim examines.
+	trimBookCount = 16
+)
+
+// Config holds the parameters of Open.
+type Config struct {
+	Rows  rows.Reader
+	Slots command.SlotRange
+	// MemoryLimitBytes is the resident size above which Trim evicts idle books. 0 means no limit.
+	MemoryLimitBytes int64
+}
+
+// Usage is an estimate of the market's memory, and of the size of its next checkpoint.
+type Usage struct {
+	ResidentBytes int64
+	DirtyBytes    int64
+	// BookCount is the number of resident books.
+	BookCount int
+}
+
+// Market holds the books of a range of slots, with the goods and money of their resting orders.
+//
+// A book decides an order last, after the actor's shard has reserved its goods or money, and never
+// waits for another shard. So a fill cannot credit the maker's account. It adds to the maker's payable
+// in the book, and a later settlement transaction moves the payable to the account.
+//
+// Every order that results depend on (time priority, the settlement queues, ties in expiry) is the
+// order of a sequence number that is stored with the record. Lists, heaps and indexes are derived, so a
+// market that is loaded from a checkpoint, in whole or one book at a time, behaves like one that kept
+// running.
+type Market struct {
+	config Config
+	memory *allocator
+	// books has the header of every book. Only those in residentBooks have contents.
+	books         hashtable.Table[hashtable.ID, *book]
+	residentBooks []*book
+	trimCursor    int
+	expiringBooks bookHeap
+	// sequence is the last sequence number: the maximum of the books' lastSequence.
+	sequence uint64
+
+	slotMap *command.SlotMap
+	// queues is indexed by destination shard.
+	queues   []payableQueue
+	setAside payableQueue
+
+	checkpoint    checkpointState
+	residentBytes int64
+	dirtyBytes    int64
+	// uses is the scratch space of Warm.
+	uses []bookUse
+}
+
+// Open loads the market from the last checkpoint. Call SetSlotMap before any settlement method.
+func Open(config Config) (*Market, error) {
+	m := &Market{config: config, memory: slab.NewAllocator[cacheLine](1), checkpoint: checkpointState{generation: 1, durableGeneration: 1}}
+	m.SetSlotMap(command.NewSlotMap(1))
+	headers, isLegacy, err := scanHeaders(config.Rows)
+	if err != nil {
+		return nil, err
+	}
+	if isLegacy {
+		m.checkpoint.hasLegacyLayout, m.checkpoint.legacyHeaders = true, headers
+	}
+	for _, header := range headers {
+		if !config.Slots.Contains(command.BookSlot(header.commodity)) {
+			continue
+		}
+		b := m.addBook(header)
+		m.sequence = max(m.sequence, header.lastSequence)
+		m.scheduleExpiry(b)
+		if !b.isEvictable() {
+			if err := m.loadContents(b); err != nil {
+				return nil, err
+			}
+		}
+	}
+	m.rebuildQueues()
+	return m, nil
+}
+
+func (m *Market) addBook(header bookHeader) *book {
+	b := &book{bookHeader: header, market: m, heapIndex: -1}
+	m.books.Set(hashtable.ID(header.commodity), b)
+	m.residentBytes += bookHeaderBytes
+	return b
+}
+
+// findBook returns the book of commodity with its contents, or nil if it was never changed.
+func (m *Market) findBook(commodity uint32) *book {
+	b := m.books.Get(hashtable.ID(commodity))
+	if b == nil {
+		return nil
+	}
+	if b.bookContents == nil {
+		if err := m.loadContents(b); err != nil {
+			panic(fmt.Sprintf("market: the replica cannot continue: %v", err))
+		}
+	}
+	b.usedGeneration = m.checkpoint.generation
+	return b
+}
+
+func (m *Market) createBook(commodity uint32) *book {
+	b := m.addBook(bookHeader{commodity: commodity})
+	m.addContents(b)
+	return b
+}
+
+// finishChange updates what the market derives from b. It follows each change that beginChange began.
+func (m *Market) finishChange(b *book) {
+	if expireTime := b.expiries.getFirstTime(); expireTime != b.nextExpireTime {
+		b.nextExpireTime = expireTime
+		m.scheduleExpiry(b)
+	}
+	dirtyBytes := int64(1+b.orderRows.countDirtyRows()+b.payableRows.countDirtyRows()) * rowBytes
+	m.dirtyBytes += dirtyBytes - b.dirtyBytes
+	b.dirtyBytes = dirtyBytes
+	m.updateResidentBytes(b)
+}
+
+func (m *Market) updateResidentBytes(b *book) {
+	residentBytes := b.estimateBytes()
+	m.residentBytes += residentBytes - b.residentBytes
+	b.residentBytes = residentBytes
+}
+
+// Usage returns the present estimates, in constant time.
+func (m *Market) Usage() Usage {
+	return Usage{ResidentBytes: m.residentBytes, DirtyBytes: m.dirtyBytes, BookCount: len(m.residentBooks)}
+}
+
+// SetMemoryLimit replaces Config.MemoryLimitBytes.
+func (m *Market) SetMemoryLimit(limitBytes int64) { m.config.MemoryLimitBytes = limitBytes }
+
+// Trim examines a few books and, above the memory limit, evicts those that are small, have no payables
+// and were not used since the last durable checkpoint began.
+func (m *Market) Trim() {
+	for range min(trimBookCount, len(m.residentBooks)) {
+		if m.config.MemoryLimitBytes == 0 || m.residentBytes <= m.config.MemoryLimitBytes {
+			return
+		}
+		m.trimCursor = (m.trimCursor + 1) % len(m.residentBooks)
+		if b := m.residentBooks[m.trimCursor]; b.usedGeneration < m.checkpoint.durableGeneration && b.isEvictable() {
+			last := len(m.residentBooks) - 1
+			m.residentBooks[m.trimCursor] = m.residentBooks[last]
+			m.residentBooks = m.residentBooks[:last]
+			m.dropContents(b)
+		}
+	}
+}
+
+func (m *Market) dropContents(b *book) {
+	if b.bookContents != nil {
+		b.releaseVectors()
+	}
+	m.residentBytes -= b.residentBytes
+	b.bookContents, b.residentBytes = nil, 0
+}
+
+// SetSlots forgets the books outside slots. They must be unchanged since the last checkpoint, and no
+// settlement of them may be in flight.
+func (m *Market) SetSlots(slots command.SlotRange) {
+	m.config.Slots, m.sequence = slots, 0
+	for commodity, b := range maps.Collect(m.books.All()) { // The result does not depend on the iteration order.
+		if slots.Contains(command.BookSlot(b.commodity)) {
+			m.sequence = max(m.sequence, b.lastSequence)
+			continue
+		}
+		if b.changedGeneration >= m.checkpoint.durableGeneration {
+			panic(fmt.Sprintf("market: book %d leaves the shard with changes that are in no durable checkpoint", commodity))
+		}
+		if b.heapIndex >= 0 {
+			heap.Remove(&m.expiringBooks, b.heapIndex)
+		}
+		m.dropContents(b)
+		m.residentBytes -= bookHeaderBytes
+		m.books.Delete(commodity)
+	}
+	m.residentBooks = slices.DeleteFunc(m.residentBooks, func(b *book) bool { return b.bookContents == nil })
+	m.rebuildQueues()
+}

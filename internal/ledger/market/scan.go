@@ -1,0 +1,123 @@
+package market
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math/big"
+
+	"github.com/dovetailforge/meridian/internal/base/codec"
+	"github.com/dovetailforge/meridian/internal/ledger/command"
+	"github.com/dovetailforge/meridian/internal/ledger/rows"
+	"github.com/dovetailforge/meridian/internal/ledger/uint128"
+)
+
+// BookTotals is what one book's rows hold. Money is in command.MarketCurrency, and quantities are
+// units of the item type Commodity.
+type BookTotals struct {
+	Commodity      uint32
+	OpenOrderCount int
+	// EscrowMoney and EscrowQuantity belong to resting orders. They exclude the payables.
+	EscrowMoney, EscrowQuantity   *big.Int
+	PayableMoney, PayableQuantity *big.Int
+	BurnedFees                    *big.Int
+}
+
+// ScanRows sums the stored rows of each book in slots, for an audit. It may run on any goroutine.
+func ScanRows(reader rows.Reader, slots command.SlotRange, visit func(BookTotals)) error {
+	headers, _, err := scanHeaders(reader)
+	if err != nil {
+		return err
+	}
+	for _, header := range headers {
+		if !slots.Contains(command.BookSlot(header.commodity)) {
+			continue
+		}
+		var escrowMoney, escrowGoods uint128.Total
+		payableMoney, payableGoods := new(big.Int), new(big.Int)
+		err := scanContents(reader, &header, contentsVisitor{
+			visitOrder: func(_ uint64, terms orderTerms) {
+				money, goods := terms.getEscrow()
+				escrowMoney.Add(money)
+				escrowGoods.Add(goods)
+			},
+			visitPayable: func(_, _ uint64, stored payable) {
+				payableMoney.Add(payableMoney, stored.money.Big())
+				payableGoods.Add(payableGoods, stored.goods.Big())
+			},
+			visitCandle: func(candle) {},
+		})
+		if err != nil {
+			return err
+		}
+		visit(BookTotals{
+			Commodity: header.commodity, OpenOrderCount: header.openOrderCount, EscrowMoney: escrowMoney.Big(),
+			EscrowQuantity: escrowGoods.Big(), PayableMoney: payableMoney, PayableQuantity: payableGoods,
+			BurnedFees: header.burnedFees.Big(),
+		})
+	}
+	return nil
+}
+
+// scanHeaders returns the headers of all stored books, which may include some of other shards. isLegacy reports that the
+// rows have no layoutKey.
+func scanHeaders(reader rows.Reader) (headers []bookHeader, isLegacy bool, err error) {
+	layout, found := reader.Get(layoutKey, nil)
+	if !found {
+		headers, err = scanLegacyHeaders(reader)
+		return headers, true, err
+	}
+	if len(layout) != 1 || layout[0] != layoutVersion {
+		return nil, false, fmt.Errorf("the market's rows have layout version %x, expected %d", layout, layoutVersion)
+	}
+	reader.Scan(appendHeaderKey(nil, 0), rows.AppendPrefix(nil, rows.ShardSlot, headerTable+1), func(key, value []byte) bool {
+		var header bookHeader
+		header, err = decodeHeader(key, value)
+		headers = append(headers, header)
+		return err == nil
+	})
+	return headers, false, err
+}
+
+// contentsVisitor receives a book's orders and payables in sequence order, and its candles in ring order.
+type contentsVisitor struct {
+	visitOrder   func(sequence uint64, terms orderTerms)
+	visitPayable func(sequence, account uint64, stored payable)
+	visitCandle  func(stored candle)
+}
+
+// scanContents decodes the rows of a book, and checks their numbers against header.
+func scanContents(reader rows.Reader, header *bookHeader, visitor contentsVisitor) (err error) {
+	var openOrderCount, payableCount int
+	var candleCount uint64
+	lower, upper := appendRowKey(nil, header.commodity, orderRow, 0), appendRowKey(nil, header.commodity, rowKindLimit, 0)
+	reader.Scan(lower, upper, func(key, value []byte) bool {
+		if len(key) != rowKeyLength {
+			err = newRowError(key)
+			return false
+		}
+		number, row := binary.BigEndian.Uint64(key[numberOffset:]), codec.NewReader(value)
+		switch rowKind(key[kindOffset]) {
+		case orderRow:
+			terms := readOrderTerms(&row)
+			visitor.visitOrder(number, terms)
+			if terms.quantity != 0 {
+				openOrderCount++
+			}
+		case payableRow:
+			account, stored := readPayable(&row)
+			visitor.visitPayable(number, account, stored)
+			payableCount++
+		default:
+			visitor.visitCandle(readCandle(&row))
+			candleCount++
+		}
+		err = checkEndOfRow(key, &row)
+		return err == nil
+	})
+	expectedCandleCount := min(header.candleCount, command.MaxCandleCount)
+	if err == nil && (openOrderCount != header.openOrderCount || payableCount != header.payableCount || candleCount != expectedCandleCount) {
+		err = fmt.Errorf("book %d has rows for %d open orders, %d payables and %d candles, expected %d, %d and %d: %w", header.commodity,
+			openOrderCount, payableCount, candleCount, header.openOrderCount, header.payableCount, expectedCandleCount, codec.ErrMalformed)
+	}
+	return err
+}

@@ -1,0 +1,156 @@
+package market
+
+import (
+	"github.com/dovetailforge/meridian/internal/base/memory/cpucache"
+	"github.com/dovetailforge/meridian/internal/base/memory/hashtable"
+	"github.com/dovetailforge/meridian/internal/ledger/command"
+)
+
+const (
+	// maxWarmLevelCount is the number of a side's best price levels that are loaded.
+	maxWarmLevelCount = 32
+	// maxWarmWordCount is the size up to which all row bits of a book are loaded.
+	maxWarmWordCount = 8
+)
+
+// bookUse is a command's use of a book for one account.
+type bookUse struct {
+	commodity hashtable.ID
+	account   uint64
+	command   *command.Command
+	book      *book
+	// The command probably uses these records: the order that it cancels or fills, and the level at which it rests.
+	trader, order, level uint32
+}
+
+// Warm starts to load the resident local books of commands into the CPU cache, shortly before they are
+// executed. It changes no result. Each pass follows one pointer for all the books, so that their cache misses overlap.
+func (m *Market) Warm(commands []*command.Command) {
+	m.uses = m.uses[:0]
+	for _, c := range commands {
+		switch {
+		case c.UsesBook() && c.Type == command.TypeRead:
+			m.addUse(c, c.Order.Commodity, c.BookQuery.Account)
+		case c.UsesBook():
+			m.addUse(c, c.Order.Commodity, c.Actor)
+		case c.Type == command.TypeSettlement:
+			for index := range c.Operations {
+				m.addUse(c, c.Operations[index].Asset, c.Operations[index].Account)
+			}
+		}
+	}
+	for index := range m.uses {
+		if b := m.books.Get(m.uses[index].commodity); b != nil {
+			cpucache.Prefetch(b)
+			m.uses[index].book = b
+		}
+	}
+	resident := m.uses[:0]
+	for _, use := range m.uses {
+		if use.book != nil && use.book.bookContents != nil {
+			use.warmContents()
+			resident = append(resident, use)
+		}
+	}
+	for index := range resident {
+		resident[index].warmArrays()
+	}
+	for index := range resident {
+		resident[index].warmRecords()
+	}
+	for index := range resident {
+		resident[index].warmLinkedRecords()
+	}
+}
+
+func (m *Market) addUse(c *command.Command, commodity uint32, account uint64) {
+	if m.config.Slots.Contains(command.BookSlot(commodity)) {
+		m.books.Prefetch(hashtable.ID(commodity))
+		m.uses = append(m.uses, bookUse{commodity: hashtable.ID(commodity), account: account, command: c})
+	}
+}
+
+func (u *bookUse) warmContents() {
+	if u.command.Type == command.TypeRead && u.account == 0 {
+		cpucache.Prefetch(&u.book.bookDepth)
+	} else {
+		cpucache.Prefetch(u.book.bookContents)
+	}
+}
+
+func (u *bookUse) warmArrays() {
+	b, c := u.book, u.command
+	if u.account != 0 {
+		cpucache.Prefetch(b.traderIndexes.getHomeSlot(u.account))
+	}
+	if c.Type == command.TypeRead {
+		b.bids.warmBestEntries(u.getDepth())
+		b.asks.warmBestEntries(u.getDepth())
+		return
+	}
+	if c.Type == command.TypePlaceOrder {
+		b.getSide(c.Order.Side).warmBestEntries(maxWarmLevelCount)
+		b.levels.warmRecord(u.getMakerLevel())
+	}
+	if len(c.IDs) > 0 {
+		cpucache.Prefetch(b.openOrderIndexes.getHomeSlot(c.IDs[0]))
+	}
+	b.orders.warmFreeList()
+	b.traders.warmFreeList()
+	cpucache.PrefetchCapacity(b.orderRows.words.getElements(), maxWarmWordCount)
+	cpucache.PrefetchCapacity(b.payableRows.words.getElements(), maxWarmWordCount)
+}
+
+func (u *bookUse) getDepth() int { return min(int(u.command.BookQuery.Depth), maxWarmLevelCount) }
+
+func (u *bookUse) getMakerLevel() uint32 {
+	return u.book.getSide(buy + sell - u.command.Order.Side).bestLevel
+}
+
+func (u *bookUse) warmRecords() {
+	b, c := u.book, u.command
+	if u.account != 0 {
+		u.trader = b.traderIndexes.findCandidate(u.account)
+		b.traders.warmRecord(u.trader)
+	}
+	switch {
+	case c.Type == command.TypeRead:
+		for _, side := range [...]*levelIndex{&b.bids, &b.asks} {
+			for _, entry := range side.getBestEntries(u.getDepth()) {
+				b.levels.warmRecord(entry.level)
+			}
+		}
+	case len(c.IDs) > 0:
+		u.order = b.openOrderIndexes.findCandidate(c.IDs[0])
+		b.orders.warmRecord(u.order)
+	case c.Type == command.TypePlaceOrder:
+		b.orders.warmNextRecord()
+		b.traders.warmNextRecord()
+		u.level = b.getSide(c.Order.Side).findLevel(getPriceRank(c.Order.Side, c.Order.Price))
+		b.levels.warmRecord(u.level)
+		if best := u.getMakerLevel(); best != noIndex && u.level == noIndex {
+			u.order = b.levels.at(best).orders.first
+			b.orders.warmRecord(u.order)
+		}
+	}
+}
+
+func (u *bookUse) warmLinkedRecords() {
+	b := u.book
+	if u.trader != noIndex {
+		t := b.traders.at(u.trader)
+		b.orders.warmRecord(t.openOrders.last)
+		b.orders.warmRecord(t.closedOrders.first)
+	}
+	if u.level != noIndex {
+		b.orders.warmRecord(b.levels.at(u.level).orders.last)
+	}
+	if u.order != noIndex {
+		o := b.orders.at(u.order)
+		b.levels.warmRecord(o.level)
+		b.traders.warmRecord(o.trader)
+		b.orders.warmRecord(o.links[levelLinks].previous)
+		b.orders.warmRecord(o.links[levelLinks].next)
+		cpucache.Prefetch(b.openOrderIndexes.getHomeSlot(o.id))
+	}
+}

@@ -1,0 +1,216 @@
+package ordering
+
+import (
+	"slices"
+	"sort"
+
+	"github.com/dovetailforge/meridian/internal/base/memory/cpucache"
+	"github.com/dovetailforge/meridian/internal/base/memory/freelist"
+	"github.com/dovetailforge/meridian/internal/base/memory/hashtable"
+	"github.com/dovetailforge/meridian/internal/ledger/command"
+)
+
+// Entry is the queue state of one fragment that has not voted.
+type Entry[Fragment any] struct {
+	Fragment Fragment
+	// Position is this shard's proposal until Sequenced, and then the largest proposal.
+	Position  Position
+	Sequenced bool
+	// Legs are the fragment's accounts on this shard.
+	Legs   []command.Leg
+	queued bool
+}
+
+// Queues holds, for each account, the fragments that have not voted, in position order. Two
+// fragments conflict on an account unless both are deposits.
+type Queues[Fragment any] struct {
+	evaluate func(Fragment) (voted bool)
+	accounts hashtable.Table[hashtable.ID, *accountQueue[Fragment]]
+	// woken lists the accounts whose queues may hold a fragment that can now vote.
+	woken []uint64
+	free  freelist.List[accountQueue[Fragment]]
+}
+
+type accountQueue[Fragment any] struct {
+	elements []element[Fragment]
+	// useCount is the number of elements that are not deposits.
+	useCount int32
+	woken    bool
+	// buffer keeps the elements of a short queue in the same cache line.
+	buffer [1]element[Fragment]
+}
+
+type element[Fragment any] struct {
+	entry *Entry[Fragment]
+	// position repeats that of entry, so that a search of a long queue reads only its elements.
+	position Position
+	deposit  bool
+}
+
+// NewQueues returns empty queues. evaluate is called for a fragment whose turn has come. It either
+// calls Remove and returns true, or returns false to be called again after Wake on one of its accounts.
+func NewQueues[Fragment any](evaluate func(Fragment) (voted bool)) *Queues[Fragment] {
+	return &Queues[Fragment]{evaluate: evaluate}
+}
+
+// Warm starts to load the entry of account in the table of queues into the CPU cache.
+func (q *Queues[Fragment]) Warm(account uint64) { q.accounts.Prefetch(hashtable.ID(account)) }
+
+// WarmEntry starts to load the queues that hold entry. Their accounts should have been passed to Warm.
+func (q *Queues[Fragment]) WarmEntry(entry *Entry[Fragment]) {
+	if entry.queued {
+		for _, leg := range entry.Legs {
+			cpucache.Prefetch(q.findQueue(leg.Account))
+		}
+	}
+}
+
+// Submit evaluates entry at once if its turn has come, and queues it unless it votes. It reports
+// whether entry is queued.
+func (q *Queues[Fragment]) Submit(entry *Entry[Fragment]) (queued bool) {
+	if q.isReady(entry) && q.evaluate(entry.Fragment) {
+		return false
+	}
+	q.Insert(entry)
+	return true
+}
+
+// Insert queues entry without evaluating it.
+func (q *Queues[Fragment]) Insert(entry *Entry[Fragment]) {
+	entry.queued = true
+	for _, leg := range entry.Legs {
+		queue := q.findQueue(leg.Account)
+		if queue == nil {
+			queue = q.allocateQueue()
+			q.accounts.Set(hashtable.ID(leg.Account), queue)
+		}
+		queue.elements = slices.Insert(queue.elements, queue.findIndex(entry.Position), element[Fragment]{entry, entry.Position, leg.Deposit})
+		if !leg.Deposit {
+			queue.useCount++
+		}
+	}
+}
+
+// Remove takes entry out of its queues, if it is queued, and wakes the fragments behind it.
+func (q *Queues[Fragment]) Remove(entry *Entry[Fragment]) {
+	if !entry.queued {
+		return
+	}
+	entry.queued = false
+	for _, leg := range entry.Legs {
+		queue := q.findQueue(leg.Account)
+		if len(queue.elements) > 1 && queue.elements[0].entry == entry {
+			queue.elements[0] = element[Fragment]{}
+			queue.elements = queue.elements[1:]
+		} else {
+			index := queue.findIndex(entry.Position)
+			queue.elements = slices.Delete(queue.elements, index, index+1)
+		}
+		switch {
+		case len(queue.elements) == 0:
+			q.accounts.Delete(hashtable.ID(leg.Account))
+			queue.elements, queue.useCount, queue.woken = queue.buffer[:0], 0, false
+			q.free.Push(queue)
+		case !leg.Deposit:
+			queue.useCount--
+			q.wakeQueue(leg.Account, queue)
+		case !queue.elements[0].deposit:
+			q.wakeQueue(leg.Account, queue)
+		}
+	}
+}
+
+// Sequence gives a queued entry its final timestamp, and evaluates it if its turn has come.
+func (q *Queues[Fragment]) Sequence(entry *Entry[Fragment], timestamp int64) {
+	q.Remove(entry)
+	entry.Position.Timestamp, entry.Sequenced = timestamp, true
+	q.Submit(entry)
+}
+
+// Trim releases part of the memory that was not used since the previous call.
+func (q *Queues[Fragment]) Trim() { q.free.Trim() }
+
+// Wake notes that a reservation on account was released.
+func (q *Queues[Fragment]) Wake(account uint64) {
+	if queue := q.findQueue(account); queue != nil {
+		q.wakeQueue(account, queue)
+	}
+}
+
+// EvaluateWoken evaluates every fragment whose turn may have come, until none can vote.
+func (q *Queues[Fragment]) EvaluateWoken() {
+	for index := 0; index < len(q.woken); index++ {
+		if queue := q.findQueue(q.woken[index]); queue != nil && queue.woken {
+			queue.woken = false
+			q.evaluateQueue(queue)
+		}
+	}
+	q.woken = q.woken[:0]
+}
+
+// evaluateQueue evaluates the leading deposits of queue, or its first element if that is no deposit.
+func (q *Queues[Fragment]) evaluateQueue(queue *accountQueue[Fragment]) {
+	for index := 0; index < len(queue.elements); {
+		next := queue.elements[index]
+		if !next.deposit && index > 0 {
+			return
+		}
+		if q.isReady(next.entry) && q.evaluate(next.entry.Fragment) {
+			continue
+		}
+		if !next.deposit {
+			return
+		}
+		index++
+	}
+}
+
+// isReady reports whether entry is sequenced and no conflicting fragment has an earlier position.
+func (q *Queues[Fragment]) isReady(entry *Entry[Fragment]) bool {
+	if !entry.Sequenced {
+		return false
+	}
+	for _, leg := range entry.Legs {
+		queue := q.findQueue(leg.Account)
+		if queue == nil || leg.Deposit && queue.useCount == 0 {
+			continue
+		}
+		for _, other := range queue.elements {
+			if !other.position.IsBefore(entry.Position) {
+				break
+			}
+			if !leg.Deposit || !other.deposit {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+func (q *Queues[Fragment]) findQueue(account uint64) *accountQueue[Fragment] {
+	return q.accounts.Get(hashtable.ID(account))
+}
+
+func (q *Queues[Fragment]) wakeQueue(account uint64, queue *accountQueue[Fragment]) {
+	if !queue.woken {
+		queue.woken = true
+		q.woken = append(q.woken, account)
+	}
+}
+
+func (q *Queues[Fragment]) allocateQueue() *accountQueue[Fragment] {
+	if queue := q.free.Pop(); queue != nil {
+		if next := q.free.Peek(0); next != nil {
+			cpucache.Prefetch(next)
+		}
+		return queue
+	}
+	queue := &accountQueue[Fragment]{}
+	queue.elements = queue.buffer[:0]
+	return queue
+}
+
+// findIndex returns the index of the first element that is not before position.
+func (q *accountQueue[Fragment]) findIndex(position Position) int {
+	return sort.Search(len(q.elements), func(index int) bool { return !q.elements[index].position.IsBefore(position) })
+}

@@ -1,0 +1,232 @@
+package shard
+
+import (
+	"unsafe"
+
+	"github.com/dovetailforge/meridian/internal/base/codec"
+	"github.com/dovetailforge/meridian/internal/base/memory/cpucache"
+	"github.com/dovetailforge/meridian/internal/base/memory/hashtable"
+	"github.com/dovetailforge/meridian/internal/ledger/channel"
+	"github.com/dovetailforge/meridian/internal/ledger/command"
+)
+
+const (
+	// A window ends after windowInputCount inputs or windowBytes, so that its state fits a core's cache.
+	windowInputCount = 32
+	windowBytes      = 4 << 10
+	// typicalOperationBytes estimates a command's number of operations from its size.
+	typicalOperationBytes = 20
+)
+
+// Lookahead decodes the inputs of a log entry ahead of their execution, and loads the state that they
+// will use into the CPU cache. It changes no result.
+//
+// An input reaches its state through a chain of pointers: a table slot, a fragment, the fragment's
+// lists, another table slot, an account and its items. Almost every link is a cache miss, and executed
+// in order they cannot overlap. Lookahead follows each link for a window of inputs before the next link.
+type Lookahead struct {
+	shard  *Shard
+	inputs []input
+	// The inputs before nextIndex are applied or skipped, and those before windowEnd are warm.
+	nextIndex, windowEnd int
+	// decoded is the fragment of the input that is being applied, until decodeFragment takes it.
+	decoded *fragment
+	// resumed and commands are scratch space: the window's pending fragments, and all its commands.
+	resumed  []*fragment
+	commands []*command.Command
+}
+
+// input is a command of the entry, or a message of one of its packets.
+type input struct {
+	data []byte
+	// fragment holds the decoded command, if the input has one.
+	fragment *fragment
+	// subject is that of a message, and kind is 0 for a command.
+	subject hashtable.ID
+	kind    messageType
+}
+
+// Lookahead returns the shard's Lookahead. The caller may add the inputs of an entry before it applies them.
+func (s *Shard) Lookahead() *Lookahead { return &s.lookahead }
+
+// AddCommand adds an encoded command, which may be malformed.
+func (l *Lookahead) AddCommand(encoded []byte) { l.inputs = append(l.inputs, input{data: encoded}) }
+
+// AddPacket adds the messages of a channel packet, which may be malformed.
+func (l *Lookahead) AddPacket(packet []byte) {
+	l.shard.channels.Warm(packet)
+	channel.VisitMessages(packet, func(message []byte) {
+		reader := codec.NewReader(message)
+		l.inputs = append(l.inputs, input{data: message, kind: messageType(reader.Byte()), subject: hashtable.ID(reader.Uint())})
+	})
+}
+
+// advanceTo moves to the input that starts at data, past any that the shard has skipped as duplicates.
+func (l *Lookahead) advanceTo(data []byte) {
+	for l.discardDecoded(); l.nextIndex < len(l.inputs); l.discardDecoded() {
+		next := &l.inputs[l.nextIndex]
+		isMatch := unsafe.SliceData(next.data) == unsafe.SliceData(data) && len(next.data) == len(data)
+		if isMatch && l.nextIndex >= l.windowEnd {
+			l.warmWindow()
+		}
+		if l.decoded, l.nextIndex = next.fragment, l.nextIndex+1; isMatch {
+			return
+		}
+	}
+}
+
+func (l *Lookahead) discardDecoded() {
+	if l.decoded != nil {
+		l.shard.freeFragment(l.decoded)
+		l.decoded = nil
+	}
+}
+
+// reset forgets the inputs of an entry.
+func (l *Lookahead) reset() {
+	l.discardDecoded()
+	clear(l.inputs)
+	l.inputs, l.nextIndex, l.windowEnd = l.inputs[:0], 0, 0
+}
+
+// decodeFragment returns a new fragment with the command of the input that is being applied.
+func (s *Shard) decodeFragment(encoded []byte) (*fragment, error) {
+	if f := s.lookahead.decoded; f != nil {
+		s.lookahead.decoded = nil
+		return f, nil
+	}
+	f := s.allocateFragment()
+	return f, f.decode(encoded)
+}
+
+// getCommand returns the encoded command of an input that starts a fragment.
+func (i *input) getCommand() []byte {
+	reader := codec.NewReader(i.data)
+	if i.kind != 0 {
+		readMessageHeader(&reader)
+	}
+	switch i.kind {
+	case messagePrepare:
+		readPrepareHeader(&reader)
+	case messageHandoff, messageActionHandoff:
+		readHandoffHeader(i.kind, &reader)
+	}
+	return reader.Rest()
+}
+
+func (l *Lookahead) warmWindow() {
+	s, window := l.shard, l.selectWindow()
+	for index := range window {
+		next := &window[index]
+		if next.kind == 0 || next.kind == messagePrepare || next.kind == messageHandoff || next.kind == messageActionHandoff {
+			next.fragment = s.allocateFragment()
+			cpucache.Prefetch(next.fragment)
+		}
+		if next.kind != 0 {
+			s.fragments.Prefetch(next.subject)
+		}
+	}
+	l.resumed, l.commands = l.resumed[:0], l.commands[:0]
+	for index := range window {
+		next := &window[index]
+		switch f := next.fragment; {
+		case f != nil:
+			f.warmLists(len(next.data) / typicalOperationBytes)
+		case index > 0 && window[index-1].subject == next.subject:
+			// A vote usually follows the proposal of the same transaction.
+		default:
+			if f = s.fragments.Get(next.subject); f != nil {
+				cpucache.Prefetch(f)
+				l.resumed = append(l.resumed, f)
+			}
+		}
+	}
+	for _, f := range l.resumed {
+		if f.warmLists(len(f.command.Operations)); f.plan != nil {
+			cpucache.Prefetch(f.plan)
+		}
+		cpucache.PrefetchSlice(f.command.Kind)
+	}
+	l.decodeCommands(window)
+	for _, f := range l.resumed {
+		if f.plan != nil {
+			f.plan.Warm()
+		}
+		if s.isCoordinator(f) {
+			s.warmRequest(&f.command)
+		}
+		l.addCommand(&f.command)
+	}
+	s.history.WarmTail(len(l.commands))
+	l.WarmCommands(l.commands)
+	for _, f := range l.resumed {
+		s.queues.WarmEntry(&f.entry)
+	}
+}
+
+func (l *Lookahead) selectWindow() []input {
+	maxEnd, sizeBytes := min(len(l.inputs), l.nextIndex+windowInputCount), 0
+	for l.windowEnd = l.nextIndex; l.windowEnd < maxEnd && sizeBytes < windowBytes; l.windowEnd++ {
+		sizeBytes += len(l.inputs[l.windowEnd].data)
+	}
+	return l.inputs[l.nextIndex:l.windowEnd]
+}
+
+func (l *Lookahead) decodeCommands(window []input) {
+	s, transactionCount := l.shard, l.shard.transactionCount
+	for index := range window {
+		next := &window[index]
+		f := next.fragment
+		if f == nil {
+			continue
+		}
+		if f.decode(next.getCommand()) != nil {
+			s.freeFragment(f)
+			next.fragment = nil
+			continue
+		}
+		if c := &f.command; next.kind == 0 && (c.Type.IsAction() || c.Type == command.TypeRead) {
+			s.warmRequest(c)
+			if transactionCount++; len(c.Legs) > 1 || c.UsesBook() {
+				s.fragments.Prefetch(hashtable.ID(s.makeTransactionID(transactionCount)))
+			}
+		}
+		l.addCommand(&f.command)
+	}
+}
+
+func (s *Shard) warmRequest(c *command.Command) {
+	s.attempts.Prefetch(getRequestKey(c))
+	s.history.WarmRequest(c.Actor, c.RequestID)
+}
+
+func (l *Lookahead) addCommand(c *command.Command) {
+	l.commands = append(l.commands, c)
+	for _, leg := range c.Legs {
+		if l.shard.slots.Contains(command.AccountSlot(leg.Account)) {
+			l.shard.queues.Warm(leg.Account)
+		}
+	}
+}
+
+// WarmCommands starts to load the local accounts and books of commands.
+func (l *Lookahead) WarmCommands(commands []*command.Command) {
+	l.shard.market.Warm(commands)
+	l.shard.economy.Warm(commands)
+}
+
+// warmFragments loads what AppendState reads of the pending fragments.
+func (s *Shard) warmFragments() {
+	for _, f := range s.fragments.All() {
+		cpucache.Prefetch(f)
+	}
+	for _, f := range s.fragments.All() {
+		cpucache.PrefetchSlice(f.encoded)
+		if cpucache.PrefetchSlice(f.participants); f.reserved {
+			cpucache.Prefetch(f.plan)
+		}
+	}
+	for f := s.reserved.first; f != nil; f = f.next {
+		f.plan.Warm()
+	}
+}

@@ -1,0 +1,46 @@
+package shard
+
+import (
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/ledger/command"
+)
+
+// The methods in this file change no replicated state. The leader calls them, for linearizable
+// results only after it has confirmed its leadership.
+
+// TryRead answers a read of one account or one book at the shard's clock. It reports false if an
+// undecided transaction holds what c reads: another shard may have acknowledged that one already.
+// The result is valid until the next call.
+func (s *Shard) TryRead(c *command.Command, response *meridianv1.Response) bool {
+	result := &s.scratch.readResult
+	result.Accounts, result.Book = result.Accounts[:0], nil
+	if c.UsesBook() {
+		s.market.Read(c, &s.scratch.instantBookView)
+		result.Book = &s.scratch.instantBookView
+	} else if !s.economy.TryRead(c, result) {
+		return false
+	}
+	response.Timestamp, response.Read = s.clock.Value(), result
+	return true
+}
+
+// HasReservations reports whether an undecided transaction may change account.
+func (s *Shard) HasReservations(account uint64) bool { return s.economy.HasReservations(account) }
+
+// Clock returns a timestamp that no applied transaction exceeds.
+func (s *Shard) Clock() int64 { return s.clock.Value() }
+
+// GetClosedTimestamp returns a timestamp at or below which the shard will apply nothing more. A
+// transaction commits above each of its votes, and no later vote is below the clock.
+func (s *Shard) GetClosedTimestamp() int64 {
+	if oldest := s.reserved.first; oldest != nil {
+		return oldest.voteClock
+	}
+	return s.clock.Value()
+}
+
+// MayBeCold reports whether Prefetch of account is likely to save a read. It is safe on any goroutine.
+func (s *Shard) MayBeCold(account uint64) bool { return s.economy.MayBeCold(account) }
+
+// Prefetch reads account from storage ahead of its use. It is safe on any goroutine.
+func (s *Shard) Prefetch(account uint64) { s.economy.Prefetch(account) }

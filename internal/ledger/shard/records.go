@@ -1,0 +1,85 @@
+package shard
+
+import (
+	"unsafe"
+
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/ledger/command"
+)
+
+// The kinds of the transactions that no command starts.
+const (
+	kindExpiry     = ".expiry"
+	kindRevocation = ".revocation"
+)
+
+// commandKinds holds the kinds of the commands that do not carry their own.
+var commandKinds = [command.TypeQuery + 1]string{
+	command.TypeCheckout: ".checkout", command.TypeExtendLease: ".extend_lease", command.TypeReturn: ".return",
+	command.TypePlaceOrder: ".place_order", command.TypeCancelOrders: ".cancel_orders", command.TypeAmendOrder: ".amend_order",
+	command.TypeImport: ".import", command.TypeFreezeAccount: ".freeze", command.TypeHaltBook: ".halt",
+	command.TypeSettlement: ".settlement", command.TypeOpenSession: ".open_session", command.TypeCloseSession: ".close_session",
+}
+
+// beginRecord returns the header that every shard stores for a transaction, in a record that the
+// next call reuses.
+func (s *Shard) beginRecord(c *command.Command, transactionID uint64, timestamp int64) *meridianv1.TransactionRecord {
+	record := &s.scratch.record
+	*record = meridianv1.TransactionRecord{
+		Timestamp: timestamp, TransactionId: transactionID, Actor: c.Actor, Kind: commandKinds[c.Type], Reason: c.Reason,
+	}
+	if c.Type == command.TypeTransaction {
+		// The bytes of a logged command never change.
+		record.Kind = unsafe.String(unsafe.SliceData(c.Kind), len(c.Kind))
+	}
+	if c.RequestID != (command.RequestID{}) {
+		record.RequestId = c.RequestID[:]
+	}
+	return record
+}
+
+// beginCoordinatorRecord is beginRecord with the fields that only the actor's shard stores.
+func (s *Shard) beginCoordinatorRecord(c *command.Command, transactionID uint64, timestamp int64) *meridianv1.TransactionRecord {
+	record := s.beginRecord(c, transactionID, timestamp)
+	record.Metadata, record.Operator, record.Commodity, record.Fingerprint = c.Metadata, string(c.Operator), c.Order.Commodity, c.Fingerprint
+	if c.Type == command.TypeTransaction {
+		record.RelatedAccounts = c.IDs
+	}
+	if c.Session != (command.Session{}) {
+		s.scratch.session.Location, s.scratch.session.Incarnation = c.Session.Location, c.Session.Incarnation
+		record.Session = &s.scratch.session
+	}
+	accounts, leaseCount := s.scratch.accounts[:0], 0
+	for _, leg := range c.Legs {
+		if leg.Account != c.Actor {
+			accounts = append(accounts, leg.Account)
+		}
+		if leg.Epoch != 0 {
+			if leaseCount == len(s.scratch.leases) {
+				s.scratch.leases = append(s.scratch.leases, &meridianv1.Lease{})
+			}
+			s.scratch.leases[leaseCount].Account, s.scratch.leases[leaseCount].Epoch = leg.Account, leg.Epoch
+			leaseCount++
+		}
+	}
+	s.scratch.accounts = accounts
+	record.OtherAccounts, record.Leases = accounts, s.scratch.leases[:leaseCount]
+	return record
+}
+
+// recordEffects stores the effects in scratch, if there are any, as this shard's part of a transaction.
+func (s *Shard) recordEffects(c *command.Command, transactionID uint64, timestamp int64) {
+	if effects := s.scratch.effects.Effects(); len(effects) > 0 {
+		record := s.beginRecord(c, transactionID, timestamp)
+		record.Effects = effects
+		s.history.Append(record)
+	}
+}
+
+// recordOwnTransaction stores the effects in scratch as a new transaction of the ledger itself.
+func (s *Shard) recordOwnTransaction(kind string) {
+	s.scratch.record = meridianv1.TransactionRecord{
+		Timestamp: s.clock.IssueTimestamp(), TransactionId: s.issueTransactionID(), Kind: kind, Effects: s.scratch.effects.Effects(),
+	}
+	s.history.Append(&s.scratch.record)
+}

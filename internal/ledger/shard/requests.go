@@ -1,0 +1,98 @@
+package shard
+
+import (
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/ledger/command"
+)
+
+// maxJoinerCount bounds the callers of one attempt. An older one is left to its own deadline.
+const maxJoinerCount = 8
+
+// answerDuplicate handles an action whose request ID has a result or a pending attempt, and reports
+// whether it had. The ID is checked before the lease, so a retry under any lease gets the result.
+func (s *Shard) answerDuplicate(c *command.Command, waiter Waiter) bool {
+	if attempt := s.attempts.Get(getRequestKey(c)); attempt != nil {
+		if attempt.command.Fingerprint == c.Fingerprint {
+			s.joinAttempt(attempt, waiter)
+		} else {
+			// The attempt may end with no result, so the conflict is not yet permanent.
+			s.respondWithError(waiter, 0, newUnavailableError("request_id %x has a pending attempt with another body", c.RequestID))
+		}
+		return true
+	}
+	record := s.findStoredResult(c)
+	if record != nil {
+		s.respondWithRecord(waiter, record)
+	}
+	return record != nil
+}
+
+// findStoredResult returns the record of the command's request ID, or nil. If the record is of
+// another body, it returns one that holds only the conflict.
+func (s *Shard) findStoredResult(c *command.Command) *meridianv1.TransactionRecord {
+	return checkFingerprint(c, s.history.FindRequest(c.Actor, c.RequestID))
+}
+
+// MakeStoredResponse returns the response to the action or the ResolveRequest c, whose request ID has record.
+func MakeStoredResponse(c *command.Command, record *meridianv1.TransactionRecord) *meridianv1.Response {
+	if c.Type != command.TypeResolve {
+		record = checkFingerprint(c, record)
+	}
+	return &meridianv1.Response{Timestamp: record.Timestamp, Action: record.Result, Error: record.Error}
+}
+
+func checkFingerprint(c *command.Command, record *meridianv1.TransactionRecord) *meridianv1.TransactionRecord {
+	if record == nil || record.Fingerprint == c.Fingerprint || record.Error.GetCode() == meridianv1.Code_CODE_REQUEST_CLOSED {
+		return record
+	}
+	return &meridianv1.TransactionRecord{Error: newError(meridianv1.Code_CODE_REQUEST_ID_CONFLICT,
+		"request_id %x of actor %d was used with another body", c.RequestID, c.Actor)}
+}
+
+func (s *Shard) joinAttempt(attempt *fragment, waiter Waiter) {
+	if waiter == 0 {
+		return
+	}
+	if refusal := s.findSilentPeer(attempt); refusal != nil {
+		s.respondWithError(waiter, 0, refusal)
+		return
+	}
+	attempt.joiners = appendWaiter(attempt.joiners, waiter)
+}
+
+func appendWaiter(waiters []Waiter, waiter Waiter) []Waiter {
+	if len(waiters) == maxJoinerCount {
+		waiters = waiters[1:]
+	}
+	return append(waiters, waiter)
+}
+
+// resolveRequest responds with the request's result, or else closes its ID. A pending attempt is
+// cancelled, unless another shard has the decision.
+func (s *Shard) resolveRequest(c *command.Command, waiter Waiter) {
+	attempt := s.attempts.Get(getRequestKey(c))
+	if attempt != nil && attempt.handedOff {
+		s.joinAttempt(attempt, waiter)
+		return
+	}
+	if record := s.history.FindRequest(c.Actor, c.RequestID); record != nil {
+		s.respondWithRecord(waiter, record)
+		return
+	}
+	closed := newError(meridianv1.Code_CODE_REQUEST_CLOSED, "request_id %x of actor %d was closed by ResolveRequest", c.RequestID, c.Actor)
+	timestamp := s.clock.Value()
+	if attempt != nil {
+		s.abortTransaction(attempt, timestamp, closed)
+	} else {
+		s.storeRejection(c, s.issueTransactionID(), timestamp, closed)
+	}
+	s.respondWithError(waiter, timestamp, closed)
+}
+
+// storeRejection makes a rejection final, so that a delayed copy of the request cannot commit.
+func (s *Shard) storeRejection(c *command.Command, transactionID uint64, timestamp int64, rejection *meridianv1.Error) {
+	record := s.beginCoordinatorRecord(c, transactionID, timestamp)
+	record.Error = rejection
+	s.history.Append(record)
+	s.counters.RejectedCount++
+}

@@ -1,0 +1,231 @@
+package shard
+
+import (
+	"maps"
+	"slices"
+
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/base/codec"
+	"github.com/dovetailforge/meridian/internal/ledger/command"
+)
+
+// confirmationTimeoutMs is how long an open or a close waits for the shards' confirmations.
+const confirmationTimeoutMs = 1000
+
+// session is the authoritative state of a location's sessions, on the location's shard.
+type session struct {
+	// opened is the latest incarnation. It is live unless revoked has reached it.
+	opened, revoked uint64
+	timeoutMs       uint64
+	// expiryMs and confirmationDeadlineMs are values of Shard.elapsedMs.
+	expiryMs, confirmationDeadlineMs uint64
+	// unconfirmed lists the shards that have not confirmed the present opened and revoked.
+	unconfirmed []command.ShardID
+	waiters     []Waiter
+}
+
+func (state *session) isLive(incarnation uint64) bool {
+	return state != nil && incarnation == state.opened && incarnation > state.revoked
+}
+
+// findSession returns the state of location, or nil if it never had a session. That of a location which
+// checkSessions has forgotten comes from this shard's own fence, and is not in Shard.sessions.
+func (s *Shard) findSession(location uint64) *session {
+	if state := s.sessions[location]; state != nil {
+		return state
+	}
+	if revoked := s.economy.GetRevokedIncarnation(location); revoked != 0 {
+		return &session{opened: revoked, revoked: revoked}
+	}
+	return nil
+}
+
+func newRevokedError(location, incarnation uint64) *meridianv1.Error {
+	refusal := newError(meridianv1.Code_CODE_SESSION_REVOKED, "incarnation %d of location %d is not the live session", incarnation, location)
+	refusal.Account = location
+	return refusal
+}
+
+// openSession starts a location's next incarnation. The history stores it under the request ID, so
+// that a delayed copy cannot replace a later incarnation.
+func (s *Shard) openSession(c *command.Command, waiter Waiter) {
+	location, state := c.Actor, s.findSession(c.Actor)
+	if s.attempts.Get(getRequestKey(c)) != nil {
+		s.respondWithError(waiter, 0, newUnavailableError("request_id %x has a pending attempt with another body", c.RequestID))
+		return
+	}
+	if record := s.findStoredResult(c); record != nil {
+		switch {
+		case record.Error != nil:
+			s.respondWithRecord(waiter, record)
+		case state.isLive(record.Result.Epoch):
+			s.awaitConfirmations(location, state, waiter)
+		default:
+			s.respondWithError(waiter, s.clock.Value(), newRevokedError(location, record.Result.Epoch))
+		}
+		return
+	}
+	if state == nil {
+		state = &session{}
+	}
+	s.sessions[location] = state
+	s.revokeSession(location, state)
+	state.opened++
+	state.timeoutMs, state.expiryMs = c.Number, s.elapsedMs+c.Number
+	s.recordSessionChange(c, state.opened)
+	s.broadcastFence(location, state)
+	s.awaitConfirmations(location, state, waiter)
+}
+
+// recordSessionChange stores the opening or closing of incarnation in the location's history.
+func (s *Shard) recordSessionChange(c *command.Command, incarnation uint64) {
+	record := s.beginCoordinatorRecord(c, s.issueTransactionID(), s.clock.IssueTimestamp())
+	record.Result = s.beginActionResult(record.TransactionId)
+	record.Result.Epoch = incarnation
+	s.history.Append(record)
+}
+
+func (s *Shard) renewSession(c *command.Command, waiter Waiter) {
+	state := s.sessions[c.Actor]
+	if !state.isLive(c.Session.Incarnation) {
+		s.respondWithError(waiter, s.clock.Value(), newRevokedError(c.Actor, c.Session.Incarnation))
+		return
+	}
+	s.observeRenewal(state)
+	state.expiryMs = s.elapsedMs + state.timeoutMs
+	if waiter != 0 {
+		s.respond(waiter, s.describeSession(c.Actor, state.opened, state))
+	}
+}
+
+// closeSession revokes the named incarnation, or the latest if it is 0. Closing twice succeeds.
+func (s *Shard) closeSession(c *command.Command, waiter Waiter) {
+	location, incarnation, state := c.Actor, c.Session.Incarnation, s.findSession(c.Actor)
+	switch {
+	case state == nil || incarnation > state.opened:
+		s.respondWithError(waiter, s.clock.Value(), newRevokedError(location, incarnation))
+		return
+	case incarnation != 0 && incarnation < state.opened:
+		s.respond(waiter, s.describeSession(location, incarnation, state))
+		return
+	case state.isLive(state.opened):
+		if len(c.Operator) > 0 {
+			s.recordSessionChange(c, state.opened)
+		}
+		s.revokeSession(location, state)
+		s.broadcastFence(location, state)
+	}
+	s.awaitConfirmations(location, state, waiter)
+}
+
+// revokeSession ends the latest incarnation. The caller then broadcasts the fence.
+func (s *Shard) revokeSession(location uint64, state *session) {
+	state.revoked = state.opened
+	for _, waiter := range state.waiters {
+		s.respondWithError(waiter, 0, newUnavailableError("the session of location %d changed while it was being confirmed", location))
+	}
+	state.waiters = nil
+}
+
+// broadcastFence tells every shard, this one too, which incarnations of location are opened and revoked.
+func (s *Shard) broadcastFence(location uint64, state *session) {
+	state.unconfirmed, state.confirmationDeadlineMs = nil, s.elapsedMs+confirmationTimeoutMs
+	for _, shardRange := range s.slotMap.Ranges {
+		s.sendFence(shardRange.Shard, location, state)
+	}
+}
+
+func (s *Shard) sendFence(destination command.ShardID, location uint64, state *session) {
+	state.unconfirmed = append(state.unconfirmed, destination)
+	fence := pendingFence{source: s.id, location: location, opened: state.opened, revoked: state.revoked}
+	if destination == s.id {
+		s.handleFence(fence)
+	} else {
+		s.sendFenceMessage(destination, messageFence, fence)
+	}
+}
+
+func (s *Shard) sendFenceMessage(destination command.ShardID, kind messageType, fence pendingFence) {
+	message := s.beginMessage(kind, fence.location, s.clock.Value())
+	s.sendMessage(destination, codec.AppendUint(codec.AppendUint(message, fence.opened), fence.revoked))
+}
+
+func (s *Shard) handleFenceConfirmed(fence pendingFence) {
+	state := s.sessions[fence.location]
+	if state == nil || fence.opened != state.opened || fence.revoked != state.revoked {
+		return
+	}
+	state.unconfirmed = slices.DeleteFunc(state.unconfirmed, func(shard command.ShardID) bool { return shard == fence.source })
+	s.awaitConfirmations(fence.location, state, 0)
+}
+
+// awaitConfirmations adds waiter, unless it is 0, and answers all waiters once every shard that is
+// not silent has confirmed, or the deadline has passed.
+func (s *Shard) awaitConfirmations(location uint64, state *session, waiter Waiter) {
+	if waiter != 0 {
+		state.waiters = appendWaiter(state.waiters, waiter)
+	}
+	isAwaited := func(shard command.ShardID) bool { return s.channels.GetSilenceMs(shard) == 0 }
+	if len(state.waiters) == 0 || s.elapsedMs < state.confirmationDeadlineMs && slices.ContainsFunc(state.unconfirmed, isAwaited) {
+		return
+	}
+	response := s.describeSession(location, state.opened, state)
+	for _, waiter := range state.waiters {
+		s.respond(waiter, response)
+	}
+	state.waiters = nil
+}
+
+func (s *Shard) describeSession(location, incarnation uint64, state *session) *meridianv1.Response {
+	response := s.beginResponse(s.clock.Value())
+	response.Session = &meridianv1.SessionResult{
+		Session: &meridianv1.Session{Location: location, Incarnation: incarnation}, TimeoutMs: uint32(state.timeoutMs),
+	}
+	for _, shard := range state.unconfirmed {
+		response.Session.UnconfirmedShards = append(response.Session.UnconfirmedShards, uint32(shard))
+	}
+	return response
+}
+
+// checkSessions revokes the expired sessions, answers the waiters whose deadline has passed, and forgets the
+// revocations that every shard has confirmed, which have no waiter.
+func (s *Shard) checkSessions() {
+	var locations []uint64
+	for location, state := range s.sessions {
+		if state.opened == state.revoked && len(state.unconfirmed) == 0 {
+			delete(s.sessions, location)
+		} else if len(state.waiters) > 0 || s.hasExpired(state) {
+			locations = append(locations, location)
+		}
+	}
+	slices.Sort(locations)
+	for _, location := range locations {
+		state := s.sessions[location]
+		if s.hasExpired(state) {
+			s.revokeSession(location, state)
+			s.broadcastFence(location, state)
+		}
+		s.awaitConfirmations(location, state, 0)
+	}
+}
+
+// RevokeAllSessions ends every session, in a shard that was restored from a backup. It fences the sessions
+// of other shards' locations too, so that no old lease is usable until their revocations arrive.
+func (s *Shard) RevokeAllSessions() {
+	for _, open := range s.economy.ListOpenSessions() {
+		s.handleFence(pendingFence{source: s.id, location: open.Location, opened: open.Incarnation, revoked: open.Incarnation})
+	}
+	for _, location := range slices.Sorted(maps.Keys(s.sessions)) {
+		if state := s.sessions[location]; state.isLive(state.opened) {
+			s.revokeSession(location, state)
+			s.broadcastFence(location, state)
+		}
+	}
+}
+
+// ApplyElection gives every session a full timeout, because it could not be renewed during the election.
+func (s *Shard) ApplyElection() {
+	for _, state := range s.sessions {
+		state.expiryMs = s.elapsedMs + state.timeoutMs
+	}
+}

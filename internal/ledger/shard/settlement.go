@@ -1,0 +1,54 @@
+package shard
+
+import (
+	"github.com/dovetailforge/meridian/internal/ledger/command"
+	"github.com/dovetailforge/meridian/internal/ledger/economy"
+)
+
+// backlogOperationCount is the size of a settlement from which the next one starts without waiting
+// for a tick. Smaller ones wait, so that the fills of one tick share a transaction.
+const backlogOperationCount = 128
+
+// startSettlements starts a settlement to each shard that is owed payables.
+func (s *Shard) startSettlements() {
+	s.scratch.shards = s.market.AppendDestinations(s.scratch.shards[:0])
+	s.settleAgain = append(s.settleAgain, s.scratch.shards...)
+}
+
+// continueSettlements starts the settlements in settleAgain, which may grow meanwhile.
+func (s *Shard) continueSettlements() {
+	for index := 0; index < len(s.settleAgain); index++ {
+		s.startSettlement(s.settleAgain[index])
+		s.queues.EvaluateWoken()
+	}
+	s.settleAgain = s.settleAgain[:0]
+}
+
+// startSettlement begins the delivery of payables to the accounts of destination. Only one is in
+// flight for each destination, because a second would deliver the same payables again.
+func (s *Shard) startSettlement(destination command.ShardID) {
+	s.awaitsSettlements = s.awaitsSettlements && len(s.settling) > 0
+	if _, inFlight := s.settling[destination]; inFlight || s.awaitsSettlements || !s.market.HasPayables(destination) || s.checkPeer(destination) != nil {
+		return
+	}
+	f := s.allocateFragment()
+	s.market.BuildSettlement(destination, &f.command)
+	f.encoded, f.settlementShard = f.command.Append(nil), destination
+	s.settling[destination] = struct{}{}
+	s.startTransaction(f)
+}
+
+// commitSettlement subtracts from the payables exactly what the accounts accepted.
+func (s *Shard) commitSettlement(f *fragment, votes [][]byte, timestamp int64) {
+	c := &f.command
+	s.scratch.amounts = economy.AcceptedMoney(c, f.plan, votes, s.scratch.amounts[:0])
+	s.market.CommitSettlement(c, s.scratch.amounts, &s.scratch.effects)
+	s.recordBookChange(bookChangeSettle, f.encoded, s.scratch.amounts...)
+	s.release(f)
+	s.economy.Commit(c, f.plan, votes, nil, &s.scratch.effects)
+	s.recordEffects(c, f.id, timestamp)
+	delete(s.settling, f.settlementShard)
+	if len(c.Operations) >= backlogOperationCount {
+		s.settleAgain = append(s.settleAgain, f.settlementShard)
+	}
+}

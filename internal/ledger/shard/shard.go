@@ -1,0 +1,318 @@
+// Package shard is the deterministic state machine of one shard. It composes the economy, the market,
+// the ordering queues and the channels, and does no I/O of its own.
+package shard
+
+import (
+	"fmt"
+
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/base/memory/freelist"
+	"github.com/dovetailforge/meridian/internal/base/memory/hashtable"
+	"github.com/dovetailforge/meridian/internal/base/platform"
+	"github.com/dovetailforge/meridian/internal/ledger/channel"
+	"github.com/dovetailforge/meridian/internal/ledger/command"
+	"github.com/dovetailforge/meridian/internal/ledger/command/effect"
+	"github.com/dovetailforge/meridian/internal/ledger/economy"
+	"github.com/dovetailforge/meridian/internal/ledger/market"
+	"github.com/dovetailforge/meridian/internal/ledger/ordering"
+	"github.com/dovetailforge/meridian/internal/ledger/rows"
+)
+
+const (
+	// EntryVersion is the format version of new log entries. A stored entry is executed by the rules of its own
+	// version, so that a replay repeats the messages and IDs of its first execution.
+	EntryVersion = 2
+	// Before actionHandoffVersion, only orders and payments are handed off, with neither a vote nor a response.
+	actionHandoffVersion = 2
+)
+
+// Waiter identifies, on the leader, a caller that awaits a response. It is 0 on the followers, and
+// never affects the replicated state.
+type Waiter uint64
+
+// History stores this shard's part of each transaction, and the results under their request IDs.
+type History interface {
+	// Append copies record.
+	Append(record *meridianv1.TransactionRecord)
+	// FindRequest returns the record that holds the result of a request, or nil.
+	FindRequest(actor uint64, id command.RequestID) *meridianv1.TransactionRecord
+	// WarmRequest and WarmTail start to load what FindRequest and the next recordCount appends use into the CPU cache.
+	WarmRequest(actor uint64, id command.RequestID)
+	WarmTail(recordCount int)
+	// ResetDelta forgets the recorded appends, and starts or stops recording.
+	ResetDelta(isRecording bool)
+	// Delta returns the recorded appends, and ApplyDelta repeats them on another replica.
+	Delta() []byte
+	ApplyDelta(delta []byte) error
+}
+
+// Observer receives what only the leader acts on. Its methods may call the Shard's read methods.
+type Observer interface {
+	// Respond answers waiter, which is not 0. response is valid only during the call.
+	Respond(waiter Waiter, response *meridianv1.Response)
+	// ExpectOutcome reports that waiter, which is not 0, may get the response of transactionID from VisitResponses.
+	// Respond still follows.
+	ExpectOutcome(waiter Waiter, transactionID uint64)
+	// Redirect tells waiter, which is not 0, that another shard owns the command's slot.
+	Redirect(waiter Waiter)
+	// RetryReads reports that a read of account that had to wait may now succeed.
+	RetryReads(account uint64)
+}
+
+// Config holds a Shard's identity and storage.
+type Config struct {
+	ID command.ShardID
+	// SlotMap is used only if Rows holds no checkpoint.
+	SlotMap          *command.SlotMap
+	Rows             rows.Reader
+	History          History
+	Observer         Observer
+	MemoryLimitBytes int64
+}
+
+// Shard executes a log of inputs: commands, packets from other shards and the leader's clock readings.
+//
+// The shard of a command's actor coordinates it; the shards of its other accounts participate.
+//
+//  1. The coordinator queues its fragment and sends each participant the command. A participant queues
+//     its fragment at a timestamp above the coordinator's and returns that proposal at once.
+//  2. The largest proposal is the position of every fragment. A sole participant knows it already.
+//  3. In its turn each fragment checks its guards, reserves what it needs, and votes.
+//  4. With every vote yes, the coordinator commits at a timestamp above all the votes, or, if the command
+//     uses a book, hands that decision to the book's shard. It then tells the participants.
+//
+// Reservations last until the decision is applied, so commit timestamps are a strict serial order. A
+// command on one shard with nothing queued on its accounts takes all four steps in one call, and one on
+// two shards first tries a shorter protocol (handoff.go).
+// Channels never lose a message, so the protocol has no recovery code: a failed shard is only slow,
+// and timeouts (timeouts.go) keep it from delaying the commands that do not need it.
+type Shard struct {
+	id       command.ShardID
+	slots    command.SlotRange
+	slotMap  *command.SlotMap
+	economy  *economy.Economy
+	market   *market.Market
+	channels *channel.Set
+	queues   *ordering.Queues[*fragment]
+	history  History
+	observer Observer
+
+	entryVersion byte
+	clock        ordering.Clock
+	// elapsedMs is the sum of the logged ticks: the leaders' monotonic time, without the elections.
+	elapsedMs        uint64
+	transactionCount uint64
+
+	// fragments holds the undecided fragments by transaction ID, and attempts those of them that this
+	// shard coordinates by request ID.
+	fragments  hashtable.Table[hashtable.ID, *fragment]
+	attempts   hashtable.Table[requestKey, *fragment]
+	reserved   fragmentList
+	readBudget readBudget
+	// blockedAccounts maps an account to the silent shard that one of its reservations waits for.
+	blockedAccounts map[uint64]command.ShardID
+	// settling holds the destinations with a settlement in flight.
+	settling map[command.ShardID]struct{}
+	// settleAgain lists the destinations whose next settlement starts at the end of the entry.
+	settleAgain []command.ShardID
+	// awaitsSettlements is true while a settlement that was grouped by an older slot map is in flight.
+	awaitsSettlements bool
+	split             *Split
+	sessions          map[uint64]*session
+	sessionGrace      sessionGrace
+	fences            []pendingFence
+
+	// economyWritten is true once the checkpoint in progress holds all of the economy.
+	economyWritten bool
+	counters       Counters
+	delta          deltaRecorder
+	suspended      suspendedState
+	freeFragments  freelist.List[fragment]
+	freePlans      freelist.List[economy.Plan]
+	lookahead      Lookahead
+	scratch        scratch
+}
+
+// Counters count the events since the replica was opened. They are not replicated state.
+type Counters struct {
+	// CommittedCount and RejectedCount count the actions that this shard coordinated.
+	CommittedCount, RejectedCount uint64
+	// CrossShardCount counts the committed actions that involved another shard.
+	CrossShardCount uint64
+	// AbandonedCount counts the attempts that ended with no result.
+	AbandonedCount uint64
+}
+
+// scratch holds the objects that are reused from one input to the next.
+type scratch struct {
+	message         []byte
+	payload         []byte
+	votes           [][]byte
+	amounts         []int64
+	shards          []command.ShardID
+	outcome         command.BookOutcome
+	effects         effect.List
+	record          meridianv1.TransactionRecord
+	session         meridianv1.Session
+	leases          []*meridianv1.Lease
+	accounts        []uint64
+	actionResult    meridianv1.ActionResult
+	orderResult     meridianv1.OrderResult
+	bookView        meridianv1.BookView
+	instantBookView meridianv1.BookView
+	readResult      meridianv1.ReadResult
+	response        meridianv1.Response
+}
+
+// Open returns the shard in the state of the checkpoint in config.Rows, or a new one if there is none.
+func Open(config Config) (*Shard, error) {
+	s := &Shard{
+		id: config.ID, slotMap: config.SlotMap, history: config.History, observer: config.Observer,
+		channels: channel.NewSet(config.ID),
+		settling: map[command.ShardID]struct{}{}, sessions: map[uint64]*session{}, blockedAccounts: map[uint64]command.ShardID{},
+	}
+	s.lookahead.shard = s
+	s.queues = ordering.NewQueues(s.evaluateFragment)
+	encodedFragments, err := s.readState(config.Rows)
+	if err != nil {
+		return nil, fmt.Errorf("shard %d: read the checkpoint: %w", config.ID, err)
+	}
+	if s.slotMap == nil {
+		return nil, fmt.Errorf("shard %d has neither a checkpoint nor a slot map: %w", config.ID, platform.ErrCorrupt)
+	}
+	var found bool
+	if s.slots, found = s.slotMap.FindSlots(s.id); !found {
+		return nil, fmt.Errorf("shard %d is not in version %d of the slot map", s.id, s.slotMap.Version)
+	}
+	s.economy, err = economy.Open(economy.Config{Rows: config.Rows, Slots: s.slots})
+	if err != nil {
+		return nil, fmt.Errorf("shard %d: open the economy: %w", s.id, err)
+	}
+	if s.market, err = market.Open(market.Config{Rows: config.Rows, Slots: s.slots}); err != nil {
+		return nil, fmt.Errorf("shard %d: open the market: %w", s.id, err)
+	}
+	s.SetMemoryLimit(config.MemoryLimitBytes)
+	s.market.SetSlotMap(s.slotMap)
+	if s.split != nil && s.split.Child == s.id {
+		s.becomeChild()
+	}
+	if err := s.restoreFragments(encodedFragments); err != nil {
+		return nil, fmt.Errorf("shard %d: %w", s.id, err)
+	}
+	return s, nil
+}
+
+// BeginEntry starts a log entry that has the format version and carries the leader's wallTime.
+func (s *Shard) BeginEntry(version byte, wallTime int64) {
+	s.entryVersion = version
+	s.clock.SetWallTime(wallTime)
+	s.readBudget.entryBytes = 0
+	s.warmFreePlans()
+	s.expireOrders()
+}
+
+// ApplyCommand executes an encoded command, which must stay unchanged afterwards.
+func (s *Shard) ApplyCommand(encoded []byte, waiter Waiter) {
+	s.lookahead.advanceTo(encoded)
+	s.delta.inputCount++
+	f, err := s.decodeFragment(encoded)
+	switch c := &f.command; {
+	case err != nil:
+		s.respondWithError(waiter, 0, newError(meridianv1.Code_CODE_INVALID_ARGUMENT, "logged command: %v", err))
+	case !s.slots.Contains(c.Slot):
+		if waiter != 0 {
+			s.observer.Redirect(waiter)
+		}
+	case c.Type.IsAction() && s.answerDuplicate(c, waiter):
+	case c.Type.IsAction() || c.Type == command.TypeRead || c.Barrier == command.BarrierAccount:
+		f.waiter = waiter
+		s.startTransaction(f)
+		s.queues.EvaluateWoken()
+		return
+	default:
+		s.applyControlCommand(c, waiter)
+	}
+	s.freeFragment(f)
+	s.queues.EvaluateWoken()
+}
+
+// applyControlCommand executes a command that is not a transaction.
+func (s *Shard) applyControlCommand(c *command.Command, waiter Waiter) {
+	switch c.Type {
+	case command.TypeResolve:
+		s.resolveRequest(c, waiter)
+	case command.TypeOpenSession:
+		s.openSession(c, waiter)
+	case command.TypeRenewSession:
+		s.renewSession(c, waiter)
+	case command.TypeCloseSession:
+		s.closeSession(c, waiter)
+	default:
+		s.respondWithError(waiter, 0, newError(meridianv1.Code_CODE_INVALID_ARGUMENT, "a command of type %d cannot be logged", c.Type))
+	}
+}
+
+// ApplyPacket executes the new messages of a channel packet, which must stay unchanged afterwards.
+func (s *Shard) ApplyPacket(packet []byte) error {
+	err := s.channels.Receive(packet, s.applyMessage)
+	s.queues.EvaluateWoken()
+	return err
+}
+
+// AdvanceClock advances the clock to timestamp and to the entry's wall time.
+func (s *Shard) AdvanceClock(timestamp int64) { s.clock.Observe(max(timestamp, s.clock.WallTime())) }
+
+// EndEntry finishes a log entry.
+func (s *Shard) EndEntry() {
+	s.lookahead.reset()
+	s.continueSettlements()
+	s.completeFences()
+	s.continueSplit()
+	s.economy.Trim()
+	s.market.Trim()
+}
+
+// Channels returns the shard's channels, for the leader's transmitter.
+func (s *Shard) Channels() *channel.Set { return s.channels }
+
+// Slots returns the slots that the shard owns.
+func (s *Shard) Slots() command.SlotRange { return s.slots }
+
+// SlotMap returns the latest slot map that the shard has logged.
+func (s *Shard) SlotMap() *command.SlotMap { return s.slotMap }
+
+// Counters returns the event counts.
+func (s *Shard) Counters() Counters { return s.counters }
+
+// PendingCount returns the number of undecided transactions.
+func (s *Shard) PendingCount() int { return s.fragments.Len() + s.suspended.pendingCount }
+
+// SetMemoryLimit sets the size above which unchanged accounts and books are evicted. The books may
+// take up to half of it, and the accounts get what the books leave.
+func (s *Shard) SetMemoryLimit(limitBytes int64) {
+	s.market.SetMemoryLimit(limitBytes / 2)
+	s.economy.SetMemoryLimit(limitBytes - min(s.market.Usage().ResidentBytes, limitBytes/2))
+}
+
+// GetMemoryUsage returns the size of the resident state, of the part that has changed since the last
+// checkpoint began, and of the part that the checkpoint in progress keeps from being evicted.
+func (s *Shard) GetMemoryUsage() (residentBytes, dirtyBytes, checkpointBytes int64) {
+	accounts, books := s.economy.Usage(), s.market.Usage()
+	return accounts.ResidentBytes + books.ResidentBytes, accounts.DirtyBytes + books.DirtyBytes, accounts.CheckpointBytes
+}
+
+const shardIDBits = 16
+
+// issueTransactionID returns a new ID, whose low bits name this shard as its coordinator.
+func (s *Shard) issueTransactionID() uint64 {
+	s.transactionCount++
+	return s.makeTransactionID(s.transactionCount)
+}
+
+func (s *Shard) makeTransactionID(number uint64) uint64 {
+	return number<<shardIDBits | uint64(s.id)
+}
+
+func getCoordinator(transactionID uint64) command.ShardID {
+	return command.ShardID(transactionID & (1<<shardIDBits - 1))
+}

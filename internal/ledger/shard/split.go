@@ -1,0 +1,137 @@
+package shard
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/dovetailforge/meridian/internal/base/codec"
+	"github.com/dovetailforge/meridian/internal/ledger/command"
+)
+
+// splitTimeoutMs is how long a shard refuses cross-shard transactions while it waits to split.
+const splitTimeoutMs = 300
+
+// Split divides a shard: the parent keeps its lower slots and a new shard, the child, gets the rest.
+//
+// The parent first refuses new cross-shard transactions until none of its own is undecided, which takes
+// a few consensus rounds, so no pending transaction has to move. It then takes the new slot map and sends
+// it to every shard. The child starts from a copy of the parent's state at that log entry, and so has
+// the leases, books, request IDs and history of its slots. A transaction that was routed by the old map
+// is refused and retried.
+type Split struct {
+	SlotMap *command.SlotMap
+	Child   command.ShardID
+	// Metadata is the proposer's own, such as the child's voters.
+	Metadata []byte
+
+	// deadlineMs is the value of Shard.elapsedMs at which a split that is still draining is abandoned.
+	deadlineMs uint64
+	// isTaken is true from the end of the drain until FinishSplit.
+	isTaken bool
+}
+
+// Append appends the encoding of the split, which ApplySplit takes, to buffer.
+func (split *Split) Append(buffer []byte) []byte {
+	buffer = appendUints(split.SlotMap.Append(buffer), uint64(split.Child), split.deadlineMs)
+	return codec.AppendBytes(codec.AppendBool(buffer, split.isTaken), split.Metadata)
+}
+
+func readSplit(reader *codec.Reader) *Split {
+	return &Split{
+		SlotMap: command.ReadSlotMap(reader), Child: command.ShardID(reader.Uint()), deadlineMs: reader.Uint(),
+		isTaken: reader.Bool(), Metadata: reader.Bytes(),
+	}
+}
+
+// ApplySplit starts to drain for an encoded Split. It ignores one that is done, or that does not
+// divide exactly this shard's slots, so the proposer may repeat it until it takes effect.
+func (s *Shard) ApplySplit(encoded []byte) {
+	reader := codec.NewReader(encoded)
+	split := readSplit(&reader)
+	if reader.Err() != nil || s.split != nil || split.SlotMap.Version <= s.slotMap.Version {
+		return
+	}
+	kept, hasParent := split.SlotMap.FindSlots(s.id)
+	moved, hasChild := split.SlotMap.FindSlots(split.Child)
+	if hasParent && hasChild && kept.First == s.slots.First && moved.First == kept.Last+1 && moved.Last == s.slots.Last {
+		split.deadlineMs, split.isTaken = s.elapsedMs+splitTimeoutMs, false
+		s.split = split
+	}
+}
+
+// continueSplit takes the split if the shard has drained.
+func (s *Shard) continueSplit() {
+	switch {
+	case s.split == nil:
+	case s.fragments.Len() == 0 && len(s.fences) == 0:
+		s.split.isTaken = true
+		s.slots, _ = s.split.SlotMap.FindSlots(s.id)
+		for _, shardRange := range s.split.SlotMap.Ranges {
+			if shardRange.Shard != s.id && shardRange.Shard != s.split.Child {
+				s.sendMessage(shardRange.Shard, s.split.SlotMap.Append(s.beginMessage(messageSlotMap, 0, 0)))
+			}
+		}
+		s.adoptSlotMap(s.split.SlotMap)
+	case s.elapsedMs >= s.split.deadlineMs:
+		s.split = nil
+	}
+}
+
+// HasSplit reports whether a split is draining or taken.
+func (s *Shard) HasSplit() bool { return s.split != nil }
+
+// GetTakenSplit returns the split that the last entry took, or nil. The caller must then write a
+// checkpoint, give the child a copy of it and call FinishSplit, before it applies another entry.
+func (s *Shard) GetTakenSplit() *Split {
+	if s.split != nil && s.split.isTaken {
+		return s.split
+	}
+	return nil
+}
+
+// FinishSplit forgets the slots that went to the child.
+func (s *Shard) FinishSplit() {
+	s.split = nil
+	s.economy.SetSlots(s.slots)
+	s.market.SetSlots(s.slots)
+	s.market.SetSlotMap(s.slotMap)
+	s.dropForeignSessions()
+}
+
+// becomeChild turns a copy of the parent's state into the child's initial state.
+func (s *Shard) becomeChild() {
+	s.split = nil
+	s.channels.Reset()
+	s.economy.ResetTotals()
+	s.dropForeignSessions()
+	// Confirmations that were on their way to the parent will not reach the child, so it asks again.
+	for _, location := range slices.Sorted(maps.Keys(s.sessions)) {
+		s.broadcastFence(location, s.sessions[location])
+	}
+}
+
+func (s *Shard) dropForeignSessions() {
+	maps.DeleteFunc(s.sessions, func(location uint64, _ *session) bool { return !s.slots.Contains(command.AccountSlot(location)) })
+}
+
+// adoptSlotMap routes by slotMap from now on, if it is newer than the shard's own.
+func (s *Shard) adoptSlotMap(slotMap *command.SlotMap) {
+	previous := s.slotMap
+	if slotMap.Version <= previous.Version {
+		return
+	}
+	s.slotMap, s.awaitsSettlements = slotMap, len(s.settling) > 0
+	s.market.SetSlotMap(slotMap)
+	// A new shard has missed any fence that its parent got after the split. The parent sent this map
+	// before it confirmed such a fence, so nobody has been told yet that every shard has confirmed.
+	for _, shardRange := range slotMap.Ranges {
+		if _, isKnown := previous.FindSlots(shardRange.Shard); isKnown {
+			continue
+		}
+		for _, location := range slices.Sorted(maps.Keys(s.sessions)) {
+			if s.slots.Contains(command.AccountSlot(location)) {
+				s.sendFence(shardRange.Shard, location, s.sessions[location])
+			}
+		}
+	}
+}

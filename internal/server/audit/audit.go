@@ -1,0 +1,87 @@
+// Package audit checks that the stored rows of all shards conserve money and goods, and that each item
+// has one holder.
+package audit
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/server/audit/tally"
+	"github.com/dovetailforge/meridian/internal/server/query"
+)
+
+// Server implements the Auditor service.
+type Server struct {
+	pb.UnimplementedAuditorServer
+	queries *query.Service
+	// running has room for one element, because each audit reads every row of the cluster.
+	running chan struct{}
+}
+
+// NewServer returns a Server that reaches the shards through queries.
+func NewServer(queries *query.Service) *Server {
+	return &Server{queries: queries, running: make(chan struct{}, 1)}
+}
+
+// Audit waits for this node's earlier audits, and runs one.
+func (s *Server) Audit(ctx context.Context, _ *pb.AuditRequest) (*pb.AuditReport, error) {
+	select {
+	case s.running <- struct{}{}:
+		defer func() { <-s.running }()
+	case <-ctx.Done():
+		return nil, status.FromContextError(ctx.Err()).Err()
+	}
+	cut, err := s.queries.TallyCut(ctx)
+	if err != nil {
+		return nil, status.Errorf(codes.Unavailable, "the audit did not complete: %v", err)
+	}
+	return makeReport(cut), nil
+}
+
+// makeReport runs the checks that span shards.
+func makeReport(cut query.Cut) *pb.AuditReport {
+	total := cut.Tally
+	report := &pb.AuditReport{
+		Timestamp: cut.Timestamp, ShardCount: uint32(cut.ShardCount), ItemCount: uint64(total.HeldIDs.Count),
+		AccountCount: total.AccountCount, WalletCount: total.WalletCount, OpenOrderCount: total.OpenOrderCount,
+	}
+	if total.HeldIDs != total.LiveIDs {
+		total.AddViolation("an item has no holder or several: the accounts hold %d items with ID digest %016x, expected %d with %016x",
+			total.HeldIDs.Count, total.HeldIDs.HashSum, total.LiveIDs.Count, total.LiveIDs.HashSum)
+	}
+	report.Currencies = reportAssets(total, "currency", total.Currencies)
+	report.ItemTypes = reportAssets(total, "item type", total.ItemTypes)
+	report.Passed, report.Violations, report.ViolationCount = total.ViolationCount == 0, total.Violations, total.ViolationCount
+	return report
+}
+
+// reportAssets adds a violation to total for each of assets that is not conserved. It omits those that
+// never existed.
+func reportAssets(total *tally.Tally, description string, assets tally.Assets) (reports []*pb.AssetReport) {
+	for _, id := range slices.Sorted(maps.Keys(assets)) {
+		asset := assets[id]
+		report := &pb.AssetReport{Id: id, Held: asset.Held.String(), Escrow: asset.Escrow.String(), MarketFees: asset.MarketFees.String()}
+		supply := tally.Supply{Burned: asset.MarketFees}
+		for _, reason := range slices.Sorted(maps.Keys(asset.Reasons)) {
+			counter := asset.Reasons[reason]
+			supply.Add(counter)
+			report.Reasons = append(report.Reasons, &pb.ReasonSupply{Reason: reason, Minted: counter.Minted.String(), Burned: counter.Burned.String()})
+		}
+		report.Minted, report.Burned = supply.Minted.String(), supply.Burned.String()
+		accounted := supply.Burned
+		accounted.Add(asset.Held)
+		if accounted.Add(asset.Escrow); accounted != supply.Minted {
+			total.AddViolation("%s %d is not conserved: held %s + escrow %s differs from minted %s - burned %s",
+				description, id, report.Held, report.Escrow, report.Minted, report.Burned)
+		} else if supply == (tally.Supply{}) {
+			continue
+		}
+		reports = append(reports, report)
+	}
+	return reports
+}

@@ -1,0 +1,103 @@
+package auth
+
+import (
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"errors"
+	"fmt"
+	"net"
+
+	"github.com/dovetailforge/meridian/api/wire"
+	"github.com/dovetailforge/meridian/internal/base/platform"
+)
+
+const nodeNameFormat = "node-%d"
+
+// NodeIdentity is a node's certificate. A node issues itself a new one at each start and never stores it.
+type NodeIdentity struct {
+	certificate tls.Certificate
+	roots       *x509.CertPool
+	serverName  string
+}
+
+// IssueNodeIdentity creates the certificate of node. It is also valid for loopback and for hosts (names,
+// IP addresses or host:port pairs), so that curl and browsers accept it.
+func (a *Authority) IssueNodeIdentity(node platform.NodeID, hosts ...string) (*NodeIdentity, error) {
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	if err != nil {
+		return nil, err
+	}
+	identity := &NodeIdentity{roots: x509.NewCertPool(), serverName: wire.FormatServerName(a.ClusterID())}
+	identity.roots.AddCert(a.certificate)
+	template := &x509.Certificate{
+		Subject:   pkix.Name{CommonName: fmt.Sprintf(nodeNameFormat, node)},
+		NotBefore: validFrom, NotAfter: validUntil,
+		KeyUsage:    x509.KeyUsageDigitalSignature,
+		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
+		DNSNames:    []string{identity.serverName, identity.formatNodeName(node), "localhost"},
+		IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1), net.IPv6loopback},
+	}
+	for _, host := range hosts {
+		if hostOnly, _, err := net.SplitHostPort(host); err == nil {
+			host = hostOnly
+		}
+		if address := net.ParseIP(host); address != nil {
+			template.IPAddresses = append(template.IPAddresses, address)
+		} else if host != "" {
+			template.DNSNames = append(template.DNSNames, host)
+		}
+	}
+	encoded, err := x509.CreateCertificate(rand.Reader, template, a.certificate, key.Public(), a.certificateKey)
+	if err != nil {
+		return nil, fmt.Errorf("certificate of node %d for hosts %q: %w", node, hosts, err)
+	}
+	// The chain includes the authority, which a joining node knows only by its fingerprint.
+	identity.certificate = tls.Certificate{Certificate: [][]byte{encoded, a.certificate.Raw}, PrivateKey: key}
+	return identity, nil
+}
+
+func (i *NodeIdentity) formatNodeName(node platform.NodeID) string {
+	return fmt.Sprintf(nodeNameFormat+".%s", node, i.serverName)
+}
+
+// NewGatewayConfig returns the configuration of the client port, where callers present tokens.
+func (i *NodeIdentity) NewGatewayConfig() *tls.Config {
+	return &tls.Config{
+		Certificates: []tls.Certificate{i.certificate}, MinVersion: tls.VersionTLS13,
+		SessionTicketsDisabled: true, DynamicRecordSizingDisabled: true,
+	}
+}
+
+// NewPeerServerConfig returns the configuration of the peer port, which accepts only the cluster's nodes.
+func (i *NodeIdentity) NewPeerServerConfig() *tls.Config {
+	config := i.NewGatewayConfig()
+	config.ClientAuth, config.ClientCAs = tls.RequireAndVerifyClientCert, i.roots
+	return config
+}
+
+// NewPeerClientConfig returns a configuration that accepts only the node peer, or any node if peer is 0.
+func (i *NodeIdentity) NewPeerClientConfig(peer platform.NodeID) *tls.Config {
+	config := i.NewGatewayConfig()
+	config.RootCAs, config.ServerName = i.roots, i.serverName
+	if peer != 0 {
+		config.ServerName = i.formatNodeName(peer)
+	}
+	return config
+}
+
+// GetPeerNodeID returns the node at the other end of a connection whose handshake is complete.
+func GetPeerNodeID(state tls.ConnectionState) (platform.NodeID, error) {
+	if len(state.VerifiedChains) == 0 {
+		return 0, errors.New("the peer presented no verified certificate")
+	}
+	name := state.VerifiedChains[0][0].Subject.CommonName
+	var node platform.NodeID
+	if _, err := fmt.Sscanf(name, nodeNameFormat, &node); err != nil {
+		return 0, fmt.Errorf("peer certificate name %q: %w", name, err)
+	}
+	return node, nil
+}

@@ -1,0 +1,196 @@
+// Package backup copies one consistent cut of a running cluster to a directory, seals a cluster, and
+// gives the replicas of a new cluster the state of a backup. shardserver.Backup describes the cut.
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/grpc"
+
+	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/storage/diskio/pacing"
+	"github.com/dovetailforge/meridian/internal/storage/wal"
+)
+
+const (
+	// DefaultBytesPerSecond is the usual Options.BytesPerSecond.
+	DefaultBytesPerSecond = 64 << 20
+	// stepTimeout bounds each step before the transfer, and each part of a file.
+	stepTimeout = time.Minute
+	// concurrentTransferCount shards are transferred at a time.
+	concurrentTransferCount = 4
+	// slowDiskRateDivisor divides a limited transfer rate while the backup's disk is slow.
+	slowDiskRateDivisor = 2
+	// maxCatchUpTime is how much of a stall a limited transfer makes up for at full speed.
+	maxCatchUpTime = 100 * time.Millisecond
+)
+
+// Options configures Cluster.BackUp.
+type Options struct {
+	// Directory receives the backup. It must be empty or not exist.
+	Directory string
+	// BytesPerSecond limits the transfer, so that it leaves disk and network to the game. 0 means no limit.
+	BytesPerSecond int64
+}
+
+// attempt is one try to cut all shards. Cancelling its context releases them.
+type attempt struct {
+	leaders  []leader
+	streams  []grpc.BidiStreamingClient[pb.BackupRequest, pb.BackupReply]
+	manifest *pb.BackupManifest
+	ctx      context.Context
+	cancel   context.CancelCauseFunc
+}
+
+// BackUp writes a backup of the cluster and returns its manifest.
+func (c *Cluster) BackUp(ctx context.Context, options Options) (*pb.BackupManifest, error) {
+	if entries, _ := os.ReadDir(options.Directory); len(entries) > 0 {
+		return nil, fmt.Errorf("backup directory %s is not empty", options.Directory)
+	}
+	if err := errors.Join(wal.CreateDirectory(vfs.Default, options.Directory), os.Chmod(options.Directory, 0o700)); err != nil {
+		return nil, err
+	}
+	var current *attempt
+	err := retryAttempt(ctx, func() error {
+		attemptContext, cancel := context.WithCancelCause(ctx)
+		current = &attempt{ctx: attemptContext, cancel: cancel}
+		err := current.cutShards(c)
+		if err != nil {
+			cancel(err)
+		}
+		return err
+	})
+	if err != nil {
+		return nil, fmt.Errorf("cut the shards: %w", err)
+	}
+	defer current.cancel(nil)
+	transferCount, files := min(concurrentTransferCount, len(current.streams)), pacing.NewWritebackFS()
+	err = current.runOnShards(transferCount, func(index int) error {
+		return current.transferShard(index, files, options.Directory, options.BytesPerSecond/int64(transferCount))
+	})
+	if err == nil {
+		err = writeManifest(options.Directory, current.manifest)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("the backup in %s is incomplete: %w", options.Directory, err)
+	}
+	return current.manifest, nil
+}
+
+// runOnShards calls run for each shard. The first error cancels the others' streams.
+func (a *attempt) runOnShards(concurrency int, run func(index int) error) error {
+	return runOnAll(a.ctx, len(a.leaders), concurrency, func(_ context.Context, index int) error {
+		if err := run(index); err != nil {
+			a.cancel(fmt.Errorf("shard %d: %w", a.leaders[index].shard, err))
+			return context.Cause(a.ctx)
+		}
+		return nil
+	})
+}
+
+func (a *attempt) cutShards(cluster *Cluster) (err error) {
+	a.manifest = &pb.BackupManifest{FormatVersion: formatVersion}
+	if a.manifest.ClusterId, a.leaders, err = cluster.findLeaders(a.ctx); err != nil {
+		return err
+	}
+	a.streams = make([]grpc.BidiStreamingClient[pb.BackupRequest, pb.BackupReply], len(a.leaders))
+	for index, found := range a.leaders {
+		if a.streams[index], err = found.client.BackUpShard(a.ctx); err != nil {
+			return fmt.Errorf("shard %d: %w", found.shard, err)
+		}
+	}
+	if _, err := a.runStep(pb.BackupStep_BACKUP_STEP_PREPARE); err != nil {
+		return err
+	}
+	a.manifest.CompleteTime = time.Now().UnixNano()
+	cuts, err := a.runStep(pb.BackupStep_BACKUP_STEP_CUT)
+	if err != nil {
+		return err
+	}
+	a.manifest.EndTime = time.Now().UnixNano()
+	if _, err := a.runStep(pb.BackupStep_BACKUP_STEP_RESUME); err != nil {
+		return err
+	}
+	if err := errors.Join(verifyCoverage(cuts), verifyChannels(cuts)); err != nil {
+		return err
+	}
+	for _, cut := range cuts {
+		cut.Channels = nil
+		a.manifest.Shards = append(a.manifest.Shards, &pb.ShardBackup{Cut: cut})
+	}
+	return nil
+}
+
+// runStep has all shards take step at once, and returns the cuts in their replies.
+func (a *attempt) runStep(step pb.BackupStep) ([]*pb.ShardCut, error) {
+	cuts := make([]*pb.ShardCut, len(a.streams))
+	return cuts, a.runOnShards(len(a.streams), func(index int) error {
+		a.sendStep(index, step)
+		reply, err := a.receiveReply(index)
+		cuts[index] = reply.GetCut()
+		return err
+	})
+}
+
+// sendStep leaves a failure to receiveReply, which gets its cause.
+func (a *attempt) sendStep(index int, step pb.BackupStep) {
+	_ = a.streams[index].Send(&pb.BackupRequest{Shard: a.leaders[index].shard, Step: step})
+}
+
+func (a *attempt) receiveReply(index int) (*pb.BackupReply, error) {
+	timer := time.AfterFunc(stepTimeout, func() { a.cancel(fmt.Errorf("shard %d did not reply within %v", a.leaders[index].shard, stepTimeout)) })
+	defer timer.Stop()
+	return a.streams[index].Recv()
+}
+
+// verifyChannels checks that the cuts are consistent: every message that a shard has received is one that
+// its peer has queued, and every message that the peer no longer keeps has been received.
+func verifyChannels(cuts []*pb.ShardCut) error {
+	counts := map[[2]uint32]*pb.ChannelCounts{}
+	for _, cut := range cuts {
+		for _, channel := range cut.Channels {
+			counts[[2]uint32{cut.Shard, channel.Peer}] = channel
+		}
+	}
+	for ends, own := range counts {
+		if peer := counts[[2]uint32{ends[1], ends[0]}]; own.Received > peer.GetQueued() || own.Acknowledged > peer.GetReceived() {
+			return fmt.Errorf("the cuts of shards %d (%v) and %d (%v) are too far apart", ends[0], own, ends[1], peer)
+		}
+	}
+	return nil
+}
+
+func (a *attempt) transferShard(index int, files *pacing.WritebackFS, directory string, bytesPerSecond int64) error {
+	shard := a.manifest.Shards[index]
+	output := fileSetWriter{output: files, directory: getShardDirectory(directory, shard.Cut.Shard)}
+	defer output.abandonFile()
+	a.sendStep(index, pb.BackupStep_BACKUP_STEP_TRANSFER)
+	for nextPartTime := time.Now(); ; {
+		reply, err := a.receiveReply(index)
+		if errors.Is(err, io.EOF) {
+			shard.Files, err = output.finish()
+			return err
+		}
+		if err == nil {
+			err = output.writePart(reply.Path, reply.Data)
+		}
+		if err != nil {
+			return err
+		}
+		if bytesPerSecond <= 0 {
+			continue
+		}
+		interval := time.Duration(len(reply.Data)) * time.Second / time.Duration(bytesPerSecond)
+		if files.IsDiskSlow() {
+			interval *= slowDiskRateDivisor
+		}
+		nextPartTime = nextPartTime.Add(max(interval, time.Since(nextPartTime)-maxCatchUpTime))
+		time.Sleep(time.Until(nextPartTime))
+	}
+}

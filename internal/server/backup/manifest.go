@@ -1,0 +1,98 @@
+package backup
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/protobuf/encoding/protojson"
+
+	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/ledger/command"
+)
+
+const (
+	formatVersion    = 1
+	manifestFileName = "manifest.json"
+)
+
+func getShardDirectory(directory string, shard uint32) string {
+	return filepath.Join(directory, fmt.Sprint("shard-", shard))
+}
+
+func writeManifest(directory string, manifest *pb.BackupManifest) error {
+	encoded, err := protojson.MarshalOptions{UseProtoNames: true, Multiline: true}.Marshal(manifest)
+	if err != nil {
+		return err
+	}
+	output := fileSetWriter{output: vfs.Default, directory: directory}
+	defer output.abandonFile()
+	if err := output.writePart(manifestFileName, encoded); err != nil {
+		return err
+	}
+	return output.finishFile()
+}
+
+// Backup is a complete backup in a directory.
+type Backup struct {
+	// Directory is absolute.
+	Directory string
+	Manifest  *pb.BackupManifest
+	// digest identifies the backup by its manifest's content.
+	digest []byte
+}
+
+// Open reads the manifest of the backup in directory.
+func Open(directory string) (*Backup, error) {
+	directory, err := filepath.Abs(directory)
+	if err != nil {
+		return nil, err
+	}
+	encoded, err := os.ReadFile(filepath.Join(directory, manifestFileName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%s has no %s: it is not a complete backup", directory, manifestFileName)
+	}
+	digest, manifest := sha256.Sum256(encoded), new(pb.BackupManifest)
+	if err == nil {
+		err = protojson.Unmarshal(encoded, manifest)
+	}
+	if err == nil && manifest.FormatVersion != formatVersion {
+		err = fmt.Errorf("format version %d is not supported, expected %d", manifest.FormatVersion, formatVersion)
+	}
+	opened := &Backup{Directory: directory, Manifest: manifest, digest: digest[:]}
+	if err == nil {
+		err = verifyCoverage(opened.listCuts())
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s of %s: %w", manifestFileName, directory, err)
+	}
+	return opened, nil
+}
+
+func (b *Backup) listCuts() (cuts []*pb.ShardCut) {
+	for _, shard := range b.Manifest.Shards {
+		cuts = append(cuts, shard.Cut)
+	}
+	return cuts
+}
+
+// IsSealed reports whether the cluster was sealed when the backup was taken, so that it lacks no action.
+func (b *Backup) IsSealed() bool {
+	return !slices.ContainsFunc(b.listCuts(), func(cut *pb.ShardCut) bool { return !cut.Sealed })
+}
+
+// GetSource returns what the settings of a restored cluster hold of the backup.
+func (b *Backup) GetSource() *pb.RestoreSource {
+	slotMap := new(command.SlotMap)
+	for _, cut := range b.listCuts() {
+		slots := command.SlotRange{First: command.Slot(cut.FirstSlot), Last: command.Slot(cut.LastSlot)}
+		slotMap.Ranges = append(slotMap.Ranges, command.ShardRange{Shard: command.ShardID(cut.Shard), Slots: slots})
+		slotMap.Version = max(slotMap.Version, cut.SlotMapVersion)
+	}
+	return &pb.RestoreSource{Directory: b.Directory, ManifestSha256: b.digest, SlotMap: slotMap.Append(nil)}
+}

@@ -1,0 +1,110 @@
+// Package gateway serves the public API on one TLS port: the framed protocol, gRPC and HTTP/JSON. It
+// authenticates callers, enforces roles, limits and budgets, compiles requests and hands them to the router.
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"log/slog"
+	"net/http"
+	"runtime"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/api/wire"
+	"github.com/dovetailforge/meridian/internal/base/platform"
+	"github.com/dovetailforge/meridian/internal/cluster/routing"
+	"github.com/dovetailforge/meridian/internal/server/auth"
+)
+
+// The ALPN names beside wire.FramedProtocol.
+const (
+	protocolHTTP1 = "http/1.1"
+	protocolHTTP2 = "h2"
+)
+
+// Queries answers the requests that are not commands. Its methods may block.
+type Queries interface {
+	// AppendResponse appends the encoded Response to a ListOrders, GetItem, ListHistory, GetTransaction or GetProvenance.
+	AppendResponse(ctx context.Context, buffer []byte, request *meridianv1.Request, timeout time.Duration) []byte
+	// Feed passes batches to send until the feed ends, ctx ends or send fails.
+	Feed(ctx context.Context, request *meridianv1.FeedRequest, send func(*meridianv1.FeedBatch) error) error
+}
+
+// Options configures a Gateway.
+type Options struct {
+	Cluster  routing.Submitter
+	Runtime  platform.Runtime
+	Queries  Queries
+	Verifier *auth.Verifier
+	TLS      *tls.Config
+	// IsReady, if set, is false while the node cannot reach the cluster. Health checks then fail and new
+	// streams are refused, so that callers choose another node.
+	IsReady func() bool
+	// GetPeerSilence, if set, returns how long ago any other node was heard. It reveals much sooner than
+	// IsReady that the node is cut off, and is used where a false alarm is harmless.
+	GetPeerSilence func() time.Duration
+	// IsCatchingUp, if set, is true while the node applies the entries that it missed. It then answers no pings.
+	IsCatchingUp func() bool
+	Logger       *slog.Logger
+	// Budgets bounds the requests in flight. The zero value means DefaultBudgets.
+	Budgets Budgets
+	// ProcessorCount scales the limits beyond which requests are queued. The default is GOMAXPROCS.
+	ProcessorCount int
+	// MinLinger and MaxLinger bound the estimate by which a response waits for the rest of its batch. The defaults
+	// are 1 ms and 25 ms.
+	MinLinger, MaxLinger time.Duration
+}
+
+// Gateway is a node's client port. Register services and handlers before Serve.
+type Gateway struct {
+	options  Options
+	lifetime context.Context
+	cancel   context.CancelFunc
+
+	grpcServer *grpc.Server
+	// methodRoles holds the role that each gRPC method requires, by full method name.
+	methodRoles map[string]meridianv1.Role
+	httpRoutes  *http.ServeMux
+
+	loops   []*eventLoop
+	queries queryPool
+
+	usage    nodeUsage
+	limiter  *loadLimiter
+	queues   requestQueues
+	quotas   quotaTable
+	counters counters
+	// unaryBytes is the part of the interactive usage that belongs to unary calls.
+	unaryBytes atomic.Int64
+}
+
+// New returns a gateway that serves the Ledger service, health checks and reflection.
+func New(options Options) *Gateway {
+	options.Logger = cmp.Or(options.Logger, slog.Default())
+	options.Budgets = cmp.Or(options.Budgets, DefaultBudgets)
+	options.MinLinger, options.MaxLinger = cmp.Or(options.MinLinger, defaultMinLinger), cmp.Or(options.MaxLinger, defaultMaxLinger)
+	options.TLS = options.TLS.Clone()
+	// curl and browsers offer both HTTP versions and get the first. gRPC clients offer only HTTP/2.
+	options.TLS.NextProtos = []string{wire.FramedProtocol, protocolHTTP1, protocolHTTP2}
+	g := &Gateway{options: options, methodRoles: map[string]meridianv1.Role{}, httpRoutes: http.NewServeMux()}
+	g.lifetime, g.cancel = context.WithCancel(context.Background())
+	g.limiter = newLoadLimiter(options.Budgets.NodeBytes[routing.ClassInteractive], cmp.Or(options.ProcessorCount, runtime.GOMAXPROCS(0)))
+	g.initializeGRPC()
+	g.initializeHTTP()
+	g.startEventLoops()
+	context.AfterFunc(g.lifetime, g.queries.close)
+	return g
+}
+
+func (g *Gateway) isReady() bool { return g.options.IsReady == nil || g.options.IsReady() }
+
+// Close closes the listener and every connection. Calls in flight get no response.
+func (g *Gateway) Close() {
+	g.cancel()
+	g.grpcServer.Stop()
+}

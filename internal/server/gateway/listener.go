@@ -1,0 +1,180 @@
+package gateway
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/api/wire"
+	"github.com/dovetailforge/meridian/internal/base/eventloop"
+	"github.com/dovetailforge/meridian/internal/server/auth"
+)
+
+const (
+	maxConnectionCount = 50_000
+	// handshakeTimeout limits the TLS handshake and the wait for a token or for request headers.
+	handshakeTimeout  = 10 * time.Second
+	httpReadTimeout   = time.Minute
+	httpIdleTimeout   = 2 * time.Minute
+	closeWriteTimeout = time.Second
+	acceptRetryDelay  = 50 * time.Millisecond
+	maxHeaderBytes    = 64 << 10
+)
+
+// Serve accepts TCP connections from listener, which it closes. It returns nil after Close.
+func (g *Gateway) Serve(listener net.Listener) error {
+	ctx, cancel := context.WithCancel(g.lifetime)
+	defer cancel()
+	context.AfterFunc(ctx, func() { _ = listener.Close() })
+	grpcListener, httpListener := newHandoffListener(ctx, listener.Addr()), newHandoffListener(ctx, listener.Addr())
+	httpServer := &http.Server{
+		Handler: g.httpRoutes, ReadHeaderTimeout: handshakeTimeout, IdleTimeout: httpIdleTimeout, MaxHeaderBytes: maxHeaderBytes,
+		BaseContext: func(net.Listener) context.Context { return ctx },
+		ErrorLog:    slog.NewLogLogger(g.options.Logger.Handler(), slog.LevelWarn),
+	}
+	// Both return only when their listener is closed.
+	go func() { _ = g.grpcServer.Serve(grpcListener) }()
+	go func() { _ = httpServer.Serve(httpListener) }()
+	for {
+		socket, err := listener.Accept()
+		switch {
+		case err == nil:
+			if tracked := g.trackConnection(socket); tracked != nil {
+				go g.dispatchConnection(tracked, grpcListener, httpListener)
+			}
+		case g.lifetime.Err() != nil:
+			return nil
+		case errors.Is(err, net.ErrClosed):
+			return err
+		default: // Such as the limit on open files, which passes when connections close.
+			g.options.Logger.Warn("accept failed on the client port", "error", err)
+			time.Sleep(acceptRetryDelay)
+		}
+	}
+}
+
+// trackConnection returns a socket that counts toward maxConnectionCount and is closed with the gateway. It
+// closes socket and returns nil if the gateway has too many.
+func (g *Gateway) trackConnection(socket net.Conn) *eventloop.Socket {
+	stop := context.AfterFunc(g.lifetime, func() { _ = socket.Close() })
+	tracked := eventloop.NewSocket(socket)
+	tracked.OnClose = sync.OnceFunc(func() {
+		stop()
+		g.counters.connectionCount.Add(-1)
+	})
+	if g.counters.connectionCount.Add(1) > maxConnectionCount {
+		_ = tracked.Close()
+		return nil
+	}
+	return tracked
+}
+
+// dispatchConnection completes the TLS handshake and passes the connection to the protocol that it chose.
+func (g *Gateway) dispatchConnection(socket *eventloop.Socket, grpcListener, httpListener *handoffListener) {
+	connection := tls.Server(socket, g.options.TLS)
+	_ = socket.SetDeadline(time.Now().Add(handshakeTimeout))
+	if err := connection.Handshake(); err != nil {
+		if headerError, isHeaderError := errors.AsType[tls.RecordHeaderError](err); isHeaderError && headerError.Conn != nil {
+			_, _ = io.WriteString(socket, "HTTP/1.0 400 Bad Request\r\n\r\nThis port requires TLS: use https.\n")
+		}
+		g.options.Logger.Debug("TLS handshake failed", "remote_address", socket.RemoteAddr(), "error", err)
+		_ = socket.Close()
+		return
+	}
+	switch connection.ConnectionState().NegotiatedProtocol {
+	case wire.FramedProtocol:
+		// A new goroutine does not keep the large stack that the handshake needed.
+		go g.serveFramed(connection, socket)
+	case protocolHTTP2:
+		grpcListener.handOff(connection)
+	default:
+		httpListener.handOff(connection)
+	}
+}
+
+// serveFramed runs the framed protocol, and reports why it ends in a response with tag 0.
+func (g *Gateway) serveFramed(connection *tls.Conn, socket *eventloop.Socket) {
+	defer socket.Close()
+	stream := wire.NewFramedStream(connection, auth.MaxTokenBytes)
+	token, err := stream.Receive()
+	if err != nil {
+		return
+	}
+	_ = socket.SetDeadline(time.Time{})
+	stream.MaxFrameBytes = wire.MaxRequestBatchBytes
+	limitWrites := func() { _ = socket.SetWriteDeadline(time.Now().Add(closeWriteTimeout)) }
+	ctx, release, failure := g.authorizeToken(g.lifetime, string(token), meridianv1.Role_ROLE_READER)
+	if failure == nil {
+		defer release()
+		defer context.AfterFunc(ctx, limitWrites)()
+		failure = describeInterruption(g.serveFramedExchange(ctx, stream, connection, socket))
+	}
+	if failure != nil {
+		limitWrites()
+		_ = stream.Send(wire.AppendElement(nil, encodeFailure(failure), nil))
+	}
+}
+
+// serveFramedExchange greets the caller and serves its batches, on an event loop if possible.
+func (g *Gateway) serveFramedExchange(ctx context.Context, stream *wire.FramedStream, tlsConnection *tls.Conn, socket *eventloop.Socket) error {
+	if !g.isReady() {
+		return errNotReady
+	}
+	if err := stream.Send(nil); err != nil {
+		return err
+	}
+	if loop := g.selectEventLoop(); loop != nil {
+		loop.connectionCount.Add(1)
+		defer loop.connectionCount.Add(-1)
+		if connection, err := loop.Attach(socket, tlsConnection, stream); err == nil {
+			return loop.serveExchange(ctx, connection)
+		}
+	}
+	return g.serveExchange(ctx, stream)
+}
+
+// handoffListener passes connections whose handshake is complete to a server that expects a net.Listener.
+type handoffListener struct {
+	address     net.Addr
+	connections chan net.Conn
+	lifetime    context.Context
+	cancel      context.CancelFunc
+}
+
+func newHandoffListener(ctx context.Context, address net.Addr) *handoffListener {
+	listener := &handoffListener{address: address, connections: make(chan net.Conn)}
+	listener.lifetime, listener.cancel = context.WithCancel(ctx)
+	return listener
+}
+
+func (l *handoffListener) handOff(connection net.Conn) {
+	_ = connection.SetDeadline(time.Time{})
+	select {
+	case l.connections <- connection:
+	case <-l.lifetime.Done():
+		_ = connection.Close()
+	}
+}
+
+func (l *handoffListener) Accept() (net.Conn, error) {
+	select {
+	case connection := <-l.connections:
+		return connection, nil
+	case <-l.lifetime.Done():
+		return nil, net.ErrClosed
+	}
+}
+
+func (l *handoffListener) Addr() net.Addr { return l.address }
+
+func (l *handoffListener) Close() error {
+	l.cancel()
+	return nil
+}

@@ -1,0 +1,61 @@
+package gateway
+
+import (
+	"math/bits"
+	"sync/atomic"
+	"time"
+
+	"github.com/dovetailforge/meridian/internal/cluster/routing"
+)
+
+const (
+	// LatencyBucketCount is the length of Stats.LatencyCounts.
+	LatencyBucketCount = 18
+	firstLatencyBound  = 250 * time.Microsecond
+)
+
+// Stats is a reading of the gateway's counters. The counts are totals since the node started.
+type Stats struct {
+	ConnectionCount int64
+	// RequestCount counts attempts, and OverloadedCount those that a budget or a queue refused.
+	RequestCount, OverloadedCount int64
+	// ResponseBatchCount counts the writes to streams.
+	ResponseBatchCount int64
+	// InFlightBytes is the used part of Budgets.NodeBytes.
+	InFlightBytes [routing.ClassCount]int64
+	// QueuedBytes is the size of the requests that wait in the gateway's queues.
+	QueuedBytes int64
+	// LatencyCounts counts admitted requests by the time from the arrival of their batch to its last
+	// answer. Element i is for latencies below GetLatencyBound(i), and the last also for all above.
+	LatencyCounts [LatencyBucketCount]int64
+}
+
+// GetLatencyBound returns the upper bound of an element of Stats.LatencyCounts.
+func GetLatencyBound(index int) time.Duration { return firstLatencyBound << index }
+
+type counters struct {
+	connectionCount, requestCount, overloadedCount, responseBatchCount, feedCount atomic.Int64
+	latencyCounts                                                                 [LatencyBucketCount]atomic.Int64
+}
+
+func (c *counters) observeLatency(latency time.Duration, requestCount int32) {
+	c.latencyCounts[min(bits.Len64(uint64(latency/firstLatencyBound)), LatencyBucketCount-1)].Add(int64(requestCount))
+}
+
+// Stats returns the current counters. It is safe for concurrent use.
+func (g *Gateway) Stats() Stats {
+	stats := Stats{
+		ConnectionCount: g.counters.connectionCount.Load(), RequestCount: g.counters.requestCount.Load(),
+		OverloadedCount: g.counters.overloadedCount.Load(), ResponseBatchCount: g.counters.responseBatchCount.Load(),
+	}
+	for class := range g.usage {
+		stats.InFlightBytes[class] = g.usage[class].Load()
+	}
+	for kind := range queueKindCount {
+		stats.QueuedBytes += g.queues.queuedBytes[kind].Load()
+	}
+	for index := range stats.LatencyCounts {
+		stats.LatencyCounts[index] = g.counters.latencyCounts[index].Load()
+	}
+	return stats
+}

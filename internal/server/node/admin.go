@@ -1,0 +1,136 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/base/platform"
+	"github.com/dovetailforge/meridian/internal/cluster/topology"
+	"github.com/dovetailforge/meridian/internal/server/auth"
+)
+
+const (
+	// requestTimeout limits one request to the topology group. It covers an election.
+	requestTimeout    = 5 * time.Second
+	splitPollInterval = 10 * time.Millisecond
+)
+
+// adminService implements the Cluster, Admin and Membership services, and auth.Registry.
+type adminService struct {
+	meridianv1.UnimplementedClusterServer
+	meridianv1.UnimplementedAdminServer
+	meridianv1.UnimplementedMembershipServer
+	agent     *topology.Agent
+	authority *auth.Authority
+}
+
+// awaitResult calls start and waits for its callback or for the end of ctx.
+func awaitResult[Result any](ctx context.Context, start func(done func(Result, error))) (Result, error) {
+	var result, zero Result
+	finished := make(chan error, 1)
+	start(func(value Result, err error) {
+		result = value
+		finished <- err
+	})
+	select {
+	case err := <-finished:
+		return result, err
+	case <-ctx.Done():
+		return zero, status.FromContextError(ctx.Err()).Err()
+	}
+}
+
+// sendRequest returns a gRPC status error unless destination, or with 0 the leader, accepts request.
+func (s *adminService) sendRequest(ctx context.Context, destination uint32, request *meridianv1.TopologyRequest) (*meridianv1.TopologyResponse, error) {
+	response, err := awaitResult(ctx, func(done func(*meridianv1.TopologyResponse, error)) {
+		s.agent.SendRequest(platform.NodeID(destination), request, requestTimeout, done)
+	})
+	switch {
+	case errors.Is(err, topology.ErrUnavailable):
+		return nil, status.Error(codes.Unavailable, err.Error())
+	case errors.Is(err, topology.ErrRefused):
+		return nil, status.Error(codes.FailedPrecondition, err.Error())
+	}
+	return response, err
+}
+
+func (s *adminService) GetStatus(ctx context.Context, _ *meridianv1.GetStatusRequest) (*meridianv1.ClusterStatus, error) {
+	return awaitResult(ctx, func(done func(*meridianv1.ClusterStatus, error)) {
+		s.agent.CollectStatus(func(collected *meridianv1.ClusterStatus) {
+			collected.Sealed = slices.ContainsFunc(collected.Nodes, func(node *meridianv1.NodeStatus) bool { return node.Usage.GetSealed() })
+			done(collected, nil)
+		})
+	})
+}
+
+func (s *adminService) SetNodeState(ctx context.Context, request *meridianv1.SetNodeStateRequest) (*meridianv1.SetNodeStateResponse, error) {
+	body := &meridianv1.TopologyRequest_SetNodeState{SetNodeState: &meridianv1.NodeRecord{Id: request.Node, State: request.State}}
+	_, err := s.sendRequest(ctx, 0, &meridianv1.TopologyRequest{Body: body})
+	return &meridianv1.SetNodeStateResponse{}, err
+}
+
+func (s *adminService) ConfirmDisk(ctx context.Context, request *meridianv1.ConfirmDiskRequest) (*meridianv1.ConfirmDiskResponse, error) {
+	if s.agent.State().FindNode(request.Node) == nil {
+		return nil, status.Errorf(codes.FailedPrecondition, "node %d does not exist", request.Node)
+	}
+	_, err := s.sendRequest(ctx, request.Node, &meridianv1.TopologyRequest{Body: &meridianv1.TopologyRequest_ConfirmDisk{ConfirmDisk: true}})
+	return &meridianv1.ConfirmDiskResponse{}, err
+}
+
+func (s *adminService) SplitShard(ctx context.Context, request *meridianv1.SplitShardRequest) (*meridianv1.SplitShardResponse, error) {
+	body := &meridianv1.TopologyRequest_SplitShard{SplitShard: &meridianv1.GroupRecord{Id: request.Shard, LastSlot: request.LastSlot}}
+	response, err := s.sendRequest(ctx, 0, &meridianv1.TopologyRequest{Body: body})
+	if err != nil {
+		return nil, err
+	}
+	for s.agent.State().FindGroup(response.CreatedId) == nil {
+		select {
+		case <-ctx.Done():
+			return nil, status.FromContextError(ctx.Err()).Err()
+		case <-time.After(splitPollInterval):
+		}
+	}
+	return &meridianv1.SplitShardResponse{NewShard: response.CreatedId}, nil
+}
+
+func (s *adminService) CreateJoinToken(ctx context.Context, request *meridianv1.CreateJoinTokenRequest) (*meridianv1.CreateJoinTokenResponse, error) {
+	if request.LifetimeSeconds == 0 {
+		return nil, status.Error(codes.InvalidArgument, "lifetime_seconds is 0, expected at least 1")
+	}
+	token, credential, err := issueJoinToken(s.authority, time.Duration(request.LifetimeSeconds)*time.Second)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.PutCredential(ctx, credential); err != nil {
+		return nil, err
+	}
+	return &meridianv1.CreateJoinTokenResponse{Token: token}, nil
+}
+
+func (s *adminService) Join(ctx context.Context, request *meridianv1.JoinRequest) (*meridianv1.NodeIdentity, error) {
+	body := &meridianv1.TopologyRequest_Join{Join: &meridianv1.NodeRecord{Location: request.Location, JoinKey: request.JoinKey}}
+	response, err := s.sendRequest(ctx, 0, &meridianv1.TopologyRequest{Body: body})
+	if err != nil {
+		return nil, err
+	}
+	authority, err := s.authority.Encode()
+	return &meridianv1.NodeIdentity{Node: response.CreatedId, Authority: authority, Topology: s.agent.State().Topology}, err
+}
+
+func (s *adminService) PutCredential(ctx context.Context, credential *meridianv1.Credential) error {
+	_, err := s.sendRequest(ctx, 0, &meridianv1.TopologyRequest{Body: &meridianv1.TopologyRequest_PutCredential{PutCredential: credential.CloneVT()}})
+	return err
+}
+
+func (s *adminService) ListCredentials(context.Context) (credentials []*meridianv1.Credential, _ error) {
+	for _, record := range s.agent.State().Credentials {
+		credentials = append(credentials, record.Credential)
+	}
+	return credentials, nil
+}

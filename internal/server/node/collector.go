@@ -1,0 +1,60 @@
+package node
+
+import (
+	"os"
+	"runtime/debug"
+	"runtime/metrics"
+	"time"
+
+	"github.com/dovetailforge/meridian/internal/base/memory/hugepage"
+)
+
+const (
+	// maxGCPercent lets a small heap grow well beyond Go's default before a collection.
+	maxGCPercent = 400
+	// minGCPercent applies even if the heap then exceeds its budget. With less the collector would run
+	// continuously: the node would slow down, its queues would grow, and with them the live heap.
+	minGCPercent     = 20
+	heapPollInterval = 100 * time.Millisecond
+)
+
+// getGCPercent returns the growth of a live heap of liveBytes at which the next collection ends.
+func (b memoryBudget) getGCPercent(liveBytes int64) int64 {
+	return min(max((b.heapGoalBytes-liveBytes)*100/max(liveBytes, 1), minGCPercent), maxGCPercent)
+}
+
+// configureCollector keeps the heap goal within the budget for the life of the process, unless the environment
+// variable GOGC is set.
+//
+// It does not use the runtime's memory limit. Near that limit the runtime returns free pages to the kernel in every
+// cycle, and the apply queues then fault them in again.
+func (b memoryBudget) configureCollector() {
+	heap := hugepage.Enable(b.limitBytes)
+	if os.Getenv("GOGC") != "" {
+		return
+	}
+	goals := make(chan int64, 1)
+	go func() {
+		for goalBytes := range goals {
+			heap.Populate(goalBytes)
+		}
+	}()
+	go b.adaptCollector(goals)
+}
+
+// adaptCollector follows the size of the live heap, and offers each heap goal to goals.
+func (b memoryBudget) adaptCollector(goals chan<- int64) {
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	for percent := int64(0); ; time.Sleep(heapPollInterval) {
+		metrics.Read(samples)
+		liveBytes := int64(samples[0].Value.Uint64())
+		// SetGCPercent stops all goroutines.
+		if next := b.getGCPercent(liveBytes); next != percent {
+			percent = next
+			debug.SetGCPercent(int(percent))
+		}
+		if len(goals) == 0 {
+			goals <- liveBytes * (100 + percent) / 100
+		}
+	}
+}

@@ -1,0 +1,108 @@
+package node
+
+import (
+	"cmp"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/netip"
+	"os"
+	"strconv"
+	"time"
+
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/cluster/topology"
+	"github.com/dovetailforge/meridian/internal/storage/archive"
+	"github.com/dovetailforge/meridian/internal/storage/scrub"
+)
+
+// Config configures a node's process.
+type Config struct {
+	DataDirectory string
+	// ListenAddress is the client port. PeerListenAddress defaults to the next port.
+	ListenAddress, PeerListenAddress string
+	// The advertised addresses default to the listeners', with the host name in place of a wildcard.
+	AdvertisedAddress, AdvertisedPeerAddress string
+	// Machine defaults to the host name, and Rack to Machine. They are fixed at the node's first start.
+	Machine, Rack string
+	// Seeds holds client addresses of the cluster. It and ReadJoinToken are used only if the data directory is empty.
+	Seeds         []string
+	ReadJoinToken func() (string, error)
+	// MemoryLimitBytes is the memory that the process aims to stay within.
+	MemoryLimitBytes int64
+	// DeadNodeTimeout is that of topology.Tuning. It applies while this node leads the topology group.
+	DeadNodeTimeout time.Duration
+	Archive         archive.Config
+	Scrub           scrub.Options
+	// ProfileAddress, if not empty, is a loopback address at which pprof is served.
+	ProfileAddress string
+	Logger         *slog.Logger
+}
+
+// resolve validates the configuration, fills in PeerListenAddress, and returns the location that the
+// node declares.
+func (c *Config) resolve() (*meridianv1.NodeLocation, error) {
+	if c.MemoryLimitBytes < MinMemoryLimitBytes {
+		return nil, fmt.Errorf("--memory-limit of %d bytes: expected at least %d MiB", c.MemoryLimitBytes, MinMemoryLimitBytes>>20)
+	}
+	if c.ProfileAddress != "" && !isLoopback(c.ProfileAddress) {
+		return nil, fmt.Errorf("--pprof-listen %q: expected a loopback HOST:PORT, because pprof has no authentication", c.ProfileAddress)
+	}
+	hostName, err := os.Hostname()
+	if err != nil {
+		return nil, err
+	}
+	host, port, err := splitAddress("--listen", c.ListenAddress)
+	if err != nil {
+		return nil, err
+	}
+	c.PeerListenAddress = cmp.Or(c.PeerListenAddress, net.JoinHostPort(host, strconv.Itoa(port+1)))
+	peerHost, peerPort, err := splitAddress("--peer-listen", c.PeerListenAddress)
+	if err != nil {
+		return nil, err
+	}
+	location := &meridianv1.NodeLocation{ClientAddress: cmp.Or(c.AdvertisedAddress, buildAdvertisedAddress(host, port, hostName))}
+	advertisedHost, _, err := splitAddress("--advertise", location.ClientAddress)
+	if err != nil {
+		return nil, err
+	}
+	location.PeerAddress = cmp.Or(c.AdvertisedPeerAddress, buildAdvertisedAddress(peerHost, peerPort, advertisedHost))
+	location.Machine = cmp.Or(c.Machine, hostName)
+	location.Rack = cmp.Or(c.Rack, location.Machine)
+	return location, topology.ValidateLocation(location)
+}
+
+// keepDeclaredLocation gives location the machine and rack that the topology has for the node, if any.
+func (c *Config) keepDeclaredLocation(location, declared *meridianv1.NodeLocation) error {
+	if declared == nil {
+		return nil
+	}
+	if cmp.Or(c.Machine, declared.Machine) != declared.Machine || cmp.Or(c.Rack, declared.Rack) != declared.Rack {
+		return fmt.Errorf("--machine %q --rack %q: this node has declared machine %q and rack %q; to move it, remove it and join again",
+			c.Machine, c.Rack, declared.Machine, declared.Rack)
+	}
+	location.Machine, location.Rack = declared.Machine, declared.Rack
+	return nil
+}
+
+func splitAddress(flagName, address string) (host string, port int, err error) {
+	host, portText, err := net.SplitHostPort(address)
+	parsed, portError := strconv.ParseUint(portText, 10, 16)
+	if err != nil || portError != nil || parsed == 0 {
+		return "", 0, fmt.Errorf("%s %q: expected HOST:PORT with a port from 1 to 65535", flagName, address)
+	}
+	return host, int(parsed), nil
+}
+
+func buildAdvertisedAddress(host string, port int, defaultHost string) string {
+	if address, err := netip.ParseAddr(host); host == "" || err == nil && address.IsUnspecified() {
+		host = defaultHost
+	}
+	return net.JoinHostPort(host, strconv.Itoa(port))
+}
+
+func isLoopback(address string) bool {
+	host, _, _ := net.SplitHostPort(address)
+	parsed, err := netip.ParseAddr(host)
+	return host == "localhost" || err == nil && parsed.IsLoopback()
+}

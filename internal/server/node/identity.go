@@ -1,0 +1,212 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/admin/clusterdir"
+	"github.com/dovetailforge/meridian/internal/cluster/topology"
+	"github.com/dovetailforge/meridian/internal/server/auth"
+)
+
+const (
+	joinAttemptTimeout = 2 * requestTimeout
+	minJoinRetryDelay  = 10 * time.Millisecond
+	maxJoinRetryDelay  = time.Second
+	// joinTimeout lets the nodes of a new cluster be started before its first node.
+	joinTimeout = 5 * time.Minute
+)
+
+// InitOptions describes a new cluster.
+type InitOptions struct {
+	// DataDirectory is that of the first node. It must be empty or not exist.
+	DataDirectory string
+	// ClusterDirectory receives the credentials files and the join token.
+	ClusterDirectory string
+	// Addresses is written to the credentials files.
+	Addresses                           []string
+	NodeCount, ShardCount, ReplicaCount uint32
+	// JoinTokenLifetime is 0 for a token that never expires.
+	JoinTokenLifetime time.Duration
+	// Restore, if it is not nil, is the backup from which the shards start.
+	Restore *meridianv1.RestoreSource
+}
+
+// Init creates a cluster's secrets, its credentials and the data directory of its first node, and returns
+// the cluster's ID. It uses no network. The shards start once NodeCount nodes are running.
+func Init(options InitOptions) (clusterID string, err error) {
+	authority, err := auth.NewAuthority()
+	if err != nil {
+		return "", err
+	}
+	files, credentials, err := issueInitialCredentials(authority, options)
+	if err != nil {
+		return "", err
+	}
+	state, err := topology.NewInitialState(&meridianv1.ClusterSettings{
+		ClusterId: authority.ClusterID(), ReplicaCount: options.ReplicaCount, InitialNodeCount: options.NodeCount, InitialShardCount: options.ShardCount,
+		Restore: options.Restore,
+	}, []*meridianv1.NodeLocation{nil}, credentials)
+	if err != nil {
+		return "", err
+	}
+	if err := prepareInitDirectories(options); err != nil {
+		return "", err
+	}
+	identity := &meridianv1.NodeIdentity{Node: 1, Topology: state.Topology}
+	if identity.Authority, err = authority.Encode(); err != nil {
+		return "", err
+	}
+	return authority.ClusterID(), errors.Join(files(), writeIdentity(options.DataDirectory, identity))
+}
+
+// issueInitialCredentials returns a credential for each role, and a function that writes their files.
+func issueInitialCredentials(authority *auth.Authority, options InitOptions) (writeFiles func() error, credentials []*meridianv1.Credential, err error) {
+	var writes []func() error
+	for _, name := range clusterdir.Roles {
+		credential := &meridianv1.Credential{Name: name, Role: meridianv1.Role(meridianv1.Role_value["ROLE_"+strings.ToUpper(name)])}
+		if credential.Role == meridianv1.Role_ROLE_INSTANCE {
+			credential.Locations = auth.AllLocations()
+		}
+		file, err := authority.IssueCredentials(credential, options.Addresses)
+		if err != nil {
+			return nil, nil, err
+		}
+		credentials = append(credentials, credential)
+		writes = append(writes, func() error { return file.Save(clusterdir.GetCredentialPath(options.ClusterDirectory, name)) })
+	}
+	token, credential, err := issueJoinToken(authority, options.JoinTokenLifetime)
+	return func() error {
+		errs := []error{os.WriteFile(clusterdir.GetJoinTokenPath(options.ClusterDirectory), []byte(token+"\n"), 0o600)}
+		for _, write := range writes {
+			errs = append(errs, write())
+		}
+		return errors.Join(errs...)
+	}, append(credentials, credential), err
+}
+
+// issueJoinToken also returns the token's credential, so that it can be listed and revoked.
+func issueJoinToken(authority *auth.Authority, lifetime time.Duration) (string, *meridianv1.Credential, error) {
+	credential := &meridianv1.Credential{Name: "join", Role: meridianv1.Role_ROLE_JOIN}
+	if lifetime != 0 {
+		credential.ExpireTime = time.Now().Add(lifetime).UnixNano()
+	}
+	token, err := authority.IssueToken(credential)
+	if err == nil {
+		token, err = auth.FormatJoinToken(authority.CertificatePEM(), token)
+	}
+	return token, credential, err
+}
+
+func prepareInitDirectories(options InitOptions) error {
+	operatorPath := clusterdir.GetCredentialPath(options.ClusterDirectory, "operator")
+	if _, err := os.Stat(operatorPath); err == nil {
+		return fmt.Errorf("%s exists: the cluster directory belongs to another cluster", operatorPath)
+	}
+	if entries, _ := os.ReadDir(options.DataDirectory); len(entries) > 0 && (len(entries) > 1 || entries[0].Name() != lockFileName) {
+		return fmt.Errorf("data directory %s is not empty", options.DataDirectory)
+	}
+	return errors.Join(createDirectory(options.ClusterDirectory), createDirectory(options.DataDirectory))
+}
+
+// createDirectory durably creates a directory that only its owner can read, unless it exists.
+func createDirectory(path string) error {
+	path = filepath.Clean(path)
+	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := errors.Join(createDirectory(filepath.Dir(path)), os.MkdirAll(path, 0o700)); err != nil {
+		return err
+	}
+	parent, err := vfs.Default.OpenDir(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	return errors.Join(parent.Sync(), parent.Close())
+}
+
+func writeIdentity(dataDirectory string, identity *meridianv1.NodeIdentity) error {
+	encoded, err := identity.MarshalVT()
+	if err != nil {
+		return err
+	}
+	// The identity holds the cluster's root secret.
+	if err := os.Chmod(dataDirectory, 0o700); err != nil {
+		return err
+	}
+	return topology.WriteFile(vfs.Default, filepath.Join(dataDirectory, clusterdir.IdentityFileName), encoded)
+}
+
+// readIdentity returns nil if the data directory is that of a new node.
+func readIdentity(dataDirectory string) (*meridianv1.NodeIdentity, error) {
+	encoded, err := topology.ReadFile(vfs.Default, filepath.Join(dataDirectory, clusterdir.IdentityFileName))
+	identity := &meridianv1.NodeIdentity{}
+	if err == nil {
+		err = identity.UnmarshalVT(encoded)
+	} else if _, hostError := os.Stat(filepath.Join(dataDirectory, hostDirectoryName)); errors.Is(err, fs.ErrNotExist) && hostError != nil {
+		return nil, nil
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read the node's identity: %w; move %s aside and start the node with --join to rebuild it", err, dataDirectory)
+	}
+	return identity, nil
+}
+
+// joinCluster asks the seeds in turn to admit a node at location, until one does or refuses for good.
+func joinCluster(ctx context.Context, seeds []string, token string, location *meridianv1.NodeLocation, logger *slog.Logger) (*meridianv1.NodeIdentity, error) {
+	ctx, cancel := context.WithTimeout(ctx, joinTimeout)
+	defer cancel()
+	request := &meridianv1.JoinRequest{Location: location, JoinKey: rand.Uint64() | 1}
+	for delay := minJoinRetryDelay; ; delay = min(2*delay, maxJoinRetryDelay) {
+		var lastError error
+		for _, seed := range seeds {
+			identity, err := requestJoin(ctx, seed, token, request)
+			if err == nil {
+				return identity, nil
+			}
+			lastError = fmt.Errorf("join through %s: %s", seed, status.Convert(err).Message())
+			if !isTransient(err) {
+				return nil, lastError
+			}
+		}
+		if delay == maxJoinRetryDelay {
+			logger.Warn("cannot join yet", "error", lastError)
+		}
+		select {
+		case <-ctx.Done():
+			return nil, lastError
+		case <-time.After(delay):
+		}
+	}
+}
+
+// isTransient reports whether a failed join may succeed later. gRPC reports a failed TLS verification
+// as unavailability, with only its text.
+func isTransient(err error) bool {
+	code := status.Code(err)
+	return code == codes.DeadlineExceeded || code == codes.Unavailable && !strings.Contains(err.Error(), auth.ErrOtherCluster.Error())
+}
+
+func requestJoin(ctx context.Context, seed, token string, request *meridianv1.JoinRequest) (*meridianv1.NodeIdentity, error) {
+	connection, err := auth.DialSeed(seed, token)
+	if err != nil {
+		return nil, err
+	}
+	defer connection.Close()
+	ctx, cancel := context.WithTimeout(ctx, joinAttemptTimeout)
+	defer cancel()
+	return meridianv1.NewMembershipClient(connection).Join(ctx, request)
+}

@@ -1,0 +1,122 @@
+package node
+
+import (
+	"net/http"
+	"strconv"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/base/platform"
+	"github.com/dovetailforge/meridian/internal/cluster/replica"
+	"github.com/dovetailforge/meridian/internal/server/gateway"
+	"github.com/dovetailforge/meridian/internal/storage/scrub"
+)
+
+// metricsCollector reads the node's own counters at each scrape, so metrics cost the commit path nothing.
+type metricsCollector struct {
+	nodeID       platform.NodeID
+	core         *Core
+	scrubber     *scrub.Scrubber
+	gateway      *gateway.Gateway
+	measureUsage func(*meridianv1.NodeUsage)
+}
+
+func (c *metricsCollector) newHandler() http.Handler {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(c, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{})
+}
+
+// Describe implements prometheus.Collector. It describes nothing, because the shards come and go.
+func (c *metricsCollector) Describe(chan<- *prometheus.Desc) {}
+
+// Collect implements prometheus.Collector.
+func (c *metricsCollector) Collect(metrics chan<- prometheus.Metric) {
+	host := c.core.Host().Status()
+	c.collectNode(metricWriter{metrics: metrics}, host)
+	for _, group := range host.Groups {
+		writer := metricWriter{metrics, prometheus.Labels{"group": strconv.Itoa(int(group.Group))}}
+		if group.Group == replica.TopologyGroupID {
+			writer.labels["group"] = "topology"
+		}
+		writer.addFlag("group_has_leader", "1 if this replica knows a leader.", group.Leader != 0)
+		writer.addFlag("group_is_leader", "1 if this replica leads.", group.Leader.Node() == c.nodeID)
+		writer.addFlag("group_awaits_probes", "1 while this replica does not vote because its disk may be old.", len(group.AwaitedProbes) > 0)
+		writer.addFlag("group_damaged", "1 while this replica has a damaged file and waits to be rebuilt.", group.IsDamaged)
+		writer.addGauge("group_commit_index", "The index of the last log entry known to be committed.", float64(group.CommitIndex))
+		writer.addGauge("group_applied_index", "The index of the last log entry passed to the state machine.", float64(group.AppliedIndex))
+	}
+	for id, server := range c.core.Servers() {
+		writer, stats := metricWriter{metrics, prometheus.Labels{"shard": strconv.Itoa(int(id))}}, server.Stats()
+		writer.addCounter("shard_actions_committed_total", "Actions committed while this replica led.", stats.LeaderCommittedCount)
+		writer.addCounter("shard_reads_total", "Reads of one account or book served by this replica.", stats.ReadCount)
+		writer.addCounter("shard_actions_rejected_total", "Actions rejected by a guard. Every replica counts them.", stats.RejectedCount)
+		writer.addCounter("shard_attempts_abandoned_total", "Attempts that ended with no result. Every replica counts them.", stats.AbandonedCount)
+		writer.addCounter("shard_entries_total", "Log entries applied.", stats.EntryCount)
+		writer.addCounter("shard_delta_entries_total", "Log entries applied from the leader's deltas instead of being executed.", stats.DeltaEntryCount)
+		writer.addGauge("shard_pending_transactions", "Undecided transactions.", float64(stats.PendingCount))
+		writer.addGauge("shard_resident_bytes", "Memory of the resident accounts and books.", float64(stats.ResidentBytes))
+	}
+}
+
+func (c *metricsCollector) collectNode(writer metricWriter, host replica.Status) {
+	usage, stats := &meridianv1.NodeUsage{}, c.gateway.Stats()
+	c.measureUsage(usage)
+	writer.addGauge("disk_available_bytes", "Free space in the data directory's file system.", float64(usage.DiskAvailableBytes))
+	writer.addFlag("disk_full", "1 while the node accepts no log entries for lack of space.", host.DiskFull)
+	writer.addFlag("sealed", "1 once the cluster is sealed and commits no more actions.", usage.Sealed)
+	writer.addGauge("wal_bytes", "Size of the write-ahead log.", float64(host.LogBytes))
+	writer.addGauge("wal_sync_seconds", "Moving average of the time that a write takes to become durable.", host.SyncLatency.Seconds())
+	writer.addCounter("wal_syncs_total", "Syncs of the write-ahead log.", host.SyncCount)
+	writer.addCounter("elections_total", "Elections won, other than by a transfer of leadership.", host.ElectionCount)
+	writer.addCounter("snapshots_installed_total", "Snapshots received from other replicas.", host.SnapshotsInstalled)
+	writer.addCounter("scrub_read_bytes_total", "Bytes read by the scrub.", c.scrubber.ReadBytes.Load())
+	writer.addCounter("scrub_passes_total", "Completed passes of the scrub over all tables and history files.", c.scrubber.PassCount.Load())
+	writer.addCounter("scrub_damaged_files_total", "Damaged files found by the scrub.", c.scrubber.DamagedFileCount.Load())
+	writer.addGauge("peer_connections", "Open connections to other nodes.", float64(usage.ConnectionCount))
+	writer.addCounter("peer_sent_bytes_total", "Bytes sent to other nodes.", usage.BytesSentTotal)
+	writer.addGauge("client_connections", "Open connections from clients.", float64(stats.ConnectionCount))
+	writer.addCounter("requests_total", "Attempts received from clients.", uint64(stats.RequestCount))
+	writer.addCounter("requests_overloaded_total", "Attempts refused with CODE_OVERLOADED.", uint64(stats.OverloadedCount))
+	writer.addGauge("requests_queued_bytes", "Size of the requests that wait in the gateway for capacity.", float64(stats.QueuedBytes))
+	// The gateway keeps no sum, so each request counts as the upper bound of its bucket.
+	buckets, totalCount, totalSeconds := map[float64]uint64{}, uint64(0), 0.0
+	for index, count := range stats.LatencyCounts {
+		bound := gateway.GetLatencyBound(index).Seconds()
+		totalCount, totalSeconds = totalCount+uint64(count), totalSeconds+float64(count)*bound
+		if index < len(stats.LatencyCounts)-1 {
+			buckets[bound] = totalCount
+		}
+	}
+	description := writer.describe("request_duration_seconds", "Time from the arrival of a request's batch to its last answer.")
+	writer.metrics <- prometheus.MustNewConstHistogram(description, totalCount, totalSeconds, buckets)
+}
+
+// metricWriter sends metrics that share labels.
+type metricWriter struct {
+	metrics chan<- prometheus.Metric
+	labels  prometheus.Labels
+}
+
+func (w metricWriter) describe(name, help string) *prometheus.Desc {
+	return prometheus.NewDesc("meridian_"+name, help, nil, w.labels)
+}
+
+func (w metricWriter) addCounter(name, help string, value uint64) {
+	w.metrics <- prometheus.MustNewConstMetric(w.describe(name, help), prometheus.CounterValue, float64(value))
+}
+
+func (w metricWriter) addGauge(name, help string, value float64) {
+	w.metrics <- prometheus.MustNewConstMetric(w.describe(name, help), prometheus.GaugeValue, value)
+}
+
+func (w metricWriter) addFlag(name, help string, isSet bool) {
+	value := 0.0
+	if isSet {
+		value = 1
+	}
+	w.addGauge(name, help, value)
+}

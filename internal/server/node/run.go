@@ -1,0 +1,275 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/base/platform"
+	"github.com/dovetailforge/meridian/internal/cluster/replica"
+	"github.com/dovetailforge/meridian/internal/cluster/shardserver"
+	"github.com/dovetailforge/meridian/internal/cluster/topology"
+	"github.com/dovetailforge/meridian/internal/cluster/transport"
+	"github.com/dovetailforge/meridian/internal/server/auth"
+	"github.com/dovetailforge/meridian/internal/server/gateway"
+	"github.com/dovetailforge/meridian/internal/storage/archive"
+	"github.com/dovetailforge/meridian/internal/storage/diskio/diskwait"
+	"github.com/dovetailforge/meridian/internal/storage/diskio/pacing"
+	"github.com/dovetailforge/meridian/internal/storage/history"
+	"github.com/dovetailforge/meridian/internal/storage/scrub"
+	"github.com/dovetailforge/meridian/internal/storage/store"
+)
+
+const (
+	lockFileName = "lock"
+	// maintenanceCoreFraction is the share of the cores for merges and compactions that have no backlog.
+	maintenanceCoreFraction = 1.0 / 32
+	// checkpointCoreFraction is the share of the cores for checkpoints for which nothing waits.
+	checkpointCoreFraction   = 1.0 / 20
+	profileReadHeaderTimeout = 10 * time.Second
+)
+
+// process is a running node.
+type process struct {
+	config    Config
+	logger    *slog.Logger
+	identity  *meridianv1.NodeIdentity
+	location  *meridianv1.NodeLocation
+	authority *auth.Authority
+	verifier  *auth.Verifier
+	runtime   *platform.System
+	transport *transport.Transport
+	core      *Core
+	archive   *history.Archive
+	gateway   *gateway.Gateway
+	scrubber  scrub.Scrubber
+	// served is set once core and gateway are.
+	served atomic.Pointer[metricsCollector]
+	// failures receives the error that stops the node.
+	failures            chan error
+	isStopping          atomic.Bool
+	diskSpaceRetryCount atomic.Int64
+}
+
+// Run runs a node until ctx ends, and then closes it. If the node cannot continue, as after a failed
+// fsync, Run returns the cause at once and the process must exit. It also configures Go's collector.
+func Run(ctx context.Context, config Config) error {
+	location, err := config.resolve()
+	if err != nil {
+		return err
+	}
+	if err := createDirectory(config.DataDirectory); err != nil {
+		return err
+	}
+	lock, err := vfs.Default.Lock(filepath.Join(config.DataDirectory, lockFileName))
+	if err != nil {
+		return fmt.Errorf("lock data directory %s, which another node may be using: %w", config.DataDirectory, err)
+	}
+	defer lock.Close()
+	p := &process{config: config, logger: config.Logger, location: location, failures: make(chan error, 1)}
+	if p.archive, err = archive.Start(ctx, config.Archive, config.Logger); err != nil {
+		return err
+	}
+	if err := p.loadIdentity(ctx); err != nil {
+		if ctx.Err() != nil {
+			return nil
+		}
+		return err
+	}
+	if err := platform.RaiseTimerSlack(); err != nil {
+		p.logger.Info("the timer slack stays at its default, which costs CPU", "cause", err)
+	}
+	if err := p.start(); err != nil {
+		return err
+	}
+	go p.scrubber.Run(ctx, config.Scrub, p.listChecks, p.logger)
+	select {
+	case err := <-p.failures:
+		return err
+	case <-ctx.Done():
+		return p.stop()
+	}
+}
+
+func (p *process) loadIdentity(ctx context.Context) (err error) {
+	if p.identity, err = readIdentity(p.config.DataDirectory); err == nil && p.identity == nil {
+		err = p.join(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	if p.authority, err = auth.DecodeAuthority(p.identity.Authority); err != nil {
+		return err
+	}
+	p.logger, p.verifier = p.logger.With("node", p.identity.Node), auth.NewVerifier(p.authority)
+	state := topology.ReadCache(vfs.Default, filepath.Join(p.config.DataDirectory, topologyCacheFileName), topology.State{Topology: p.identity.Topology}, p.logger)
+	return p.config.keepDeclaredLocation(p.location, state.FindNode(p.identity.Node).GetLocation())
+}
+
+func (p *process) join(ctx context.Context) error {
+	seeds := slices.DeleteFunc(slices.Clone(p.config.Seeds), func(seed string) bool { return seed == p.location.ClientAddress })
+	token, err := p.config.ReadJoinToken()
+	if err != nil {
+		return err
+	}
+	if len(seeds) == 0 || token == "" {
+		return fmt.Errorf("data directory %s is empty: give --join and --join-token to join a cluster, or create one with `meridian init`", p.config.DataDirectory)
+	}
+	if isLoopback(p.location.PeerAddress) && !slices.ContainsFunc(seeds, isLoopback) {
+		return fmt.Errorf("the seed %s cannot reach this node at %s: give --listen an address that it can reach", seeds[0], p.location.PeerAddress)
+	}
+	// A node that cannot listen must not be registered. Until it serves, a refusal suits callers better than silence.
+	clientListener, peerListener, err := p.listen()
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(clientListener.Close(), peerListener.Close()); err != nil {
+		return err
+	}
+	if p.identity, err = joinCluster(ctx, seeds, token, p.location, p.logger); err != nil {
+		return err
+	}
+	return writeIdentity(p.config.DataDirectory, p.identity)
+}
+
+func (p *process) listen() (clientListener, peerListener net.Listener, err error) {
+	if clientListener, err = net.Listen("tcp", p.config.ListenAddress); err != nil {
+		return nil, nil, fmt.Errorf("--listen: %w", err)
+	}
+	if peerListener, err = (&net.ListenConfig{KeepAlive: -1}).Listen(context.Background(), "tcp", p.config.PeerListenAddress); err != nil {
+		return nil, nil, errors.Join(fmt.Errorf("--peer-listen: %w", err), clientListener.Close())
+	}
+	return clientListener, peerListener, nil
+}
+
+func (p *process) start() error {
+	nodeID := platform.NodeID(p.identity.Node)
+	certificate, err := p.authority.IssueNodeIdentity(nodeID, p.location.ClientAddress, p.location.PeerAddress)
+	if err != nil {
+		return err
+	}
+	clientListener, peerListener, err := p.listen()
+	if err != nil {
+		return err
+	}
+	if err := p.serveProfiles(); err != nil {
+		return err
+	}
+	p.runtime = platform.NewSystem(p.fail)
+	p.transport = transport.New(transport.Options{
+		NodeID: nodeID, Listener: peerListener, Address: p.location.PeerAddress, ResolveAddress: p.resolvePeerAddress,
+		DialTLS: certificate.NewPeerClientConfig(0), AcceptTLS: certificate.NewPeerServerConfig(), IdentifyPeer: auth.GetPeerNodeID, Logger: p.logger,
+	})
+	if err := p.openCore(); err != nil {
+		return err
+	}
+	p.transport.Start()
+	p.openGateway(certificate.NewGatewayConfig())
+	go func() {
+		if err := p.gateway.Serve(clientListener); err != nil {
+			p.fail(err)
+		}
+	}()
+	p.logger.Info("node started", "cluster", p.authority.ClusterID(), "address", p.location.ClientAddress,
+		"peer_address", p.location.PeerAddress, "machine", p.location.Machine, "rack", p.location.Rack)
+	return nil
+}
+
+func (p *process) openCore() (err error) {
+	budget := newMemoryBudget(p.config.MemoryLimitBytes)
+	budget.configureCollector()
+	maintenance := pacing.NewBudget(p.runtime, float64(runtime.GOMAXPROCS(0))*maintenanceCoreFraction)
+	historyOptions := history.Options{Maintenance: maintenance, Cache: history.NewCache(budget.historyCacheBytes), Archive: p.archive, SegmentBytes: p.config.Archive.SegmentBytes}
+	writeback := pacing.NewWritebackFS()
+	files := pacing.NewDeletionFS(writeback)
+	go files.ReleaseFiles()
+	options := CoreOptions{
+		NodeID: platform.NodeID(p.identity.Node), Location: p.location, Topology: topology.State{Topology: p.identity.Topology},
+		Runtime: p.runtime, Network: p.transport, FS: files, Directory: p.config.DataDirectory, Logger: p.logger,
+		MachineFS:        diskwait.NewFS(files, p.waitForDiskSpace),
+		ResidentBytes:    budget.residentBytes,
+		Shards:           shardserver.Options{Cache: store.NewCache(budget.storeCacheBytes), History: historyOptions},
+		ReplicaTuning:    replica.Tuning{CatchUpCount: (runtime.GOMAXPROCS(0) + 1) / 2},
+		TopologyTuning:   topology.Tuning{DeadNodeTimeout: p.config.DeadNodeTimeout},
+		OnTopologyChange: p.revokeCredentials, MeasureUsage: p.measureUsage,
+	}
+	options.Shards.CheckpointBudget = pacing.NewBudget(p.runtime, float64(runtime.GOMAXPROCS(0))*checkpointCoreFraction)
+	options.Shards.IsBusy = pacing.AreProcessorsBusy
+	maintenance.IsBusy, options.Shards.CheckpointBudget.IsBusy = options.Shards.IsBusy, options.Shards.IsBusy
+	maintenance.IsDiskSlow, options.Shards.CheckpointBudget.IsDiskSlow = writeback.IsDiskSlow, writeback.IsDiskSlow
+	if positions, err := replica.OpenSharedPositionStore(p.config.DataDirectory); err == nil {
+		options.Positions = positions
+		p.logger.Info("keeping the log position in shared memory", "position_file", positions.Path)
+	} else {
+		p.logger.Warn("no shared memory: after each restart the replicas will wait for their peers", "error", err)
+	}
+	p.core, err = OpenCore(options)
+	return err
+}
+
+func (p *process) revokeCredentials(changes *meridianv1.Topology) {
+	for _, record := range changes.Credentials {
+		if record.Credential.GetRevoked() {
+			p.verifier.Revoke(record.Credential.Id)
+		}
+	}
+}
+
+// resolvePeerAddress is not called before the transport starts.
+func (p *process) resolvePeerAddress(node platform.NodeID) string {
+	return p.core.Agent().State().FindNode(uint32(node)).GetLocation().GetPeerAddress()
+}
+
+func (p *process) serveProfiles() error {
+	if p.config.ProfileAddress == "" {
+		return nil
+	}
+	listener, err := net.Listen("tcp", p.config.ProfileAddress)
+	if err != nil {
+		return fmt.Errorf("--pprof-listen: %w", err)
+	}
+	mux := http.NewServeMux()
+	mux.HandleFunc("/debug/pprof/", pprof.Index)
+	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
+	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	go func() {
+		p.fail((&http.Server{Handler: mux, ReadHeaderTimeout: profileReadHeaderTimeout}).Serve(listener))
+	}()
+	return nil
+}
+
+func (p *process) fail(err error) {
+	select {
+	case p.failures <- err:
+	default:
+	}
+}
+
+// stop closes the sockets first, so that the other nodes elect new leaders at once.
+func (p *process) stop() error {
+	p.isStopping.Store(true)
+	p.gateway.Close()
+	p.transport.Close()
+	closed := make(chan struct{})
+	p.core.Close(func() { close(closed) })
+	select {
+	case err := <-p.failures:
+		return err
+	case <-closed:
+	}
+	p.runtime.Stop()
+	p.logger.Info("node stopped")
+	return nil
+}

@@ -1,0 +1,42 @@
+package node
+
+import (
+	"crypto/tls"
+
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/base/platform"
+	"github.com/dovetailforge/meridian/internal/server/audit"
+	"github.com/dovetailforge/meridian/internal/server/auth"
+	"github.com/dovetailforge/meridian/internal/server/backup"
+	"github.com/dovetailforge/meridian/internal/server/console"
+	"github.com/dovetailforge/meridian/internal/server/gateway"
+	"github.com/dovetailforge/meridian/internal/server/query"
+)
+
+// openGateway creates the gateway and registers every service of the client port with its role.
+func (p *process) openGateway(config *tls.Config) {
+	queries := query.NewService(p.core.Router(), p.runtime)
+	p.gateway = gateway.New(gateway.Options{
+		Cluster: p.core.Router(), Runtime: p.runtime, Queries: queries,
+		Verifier: p.verifier, TLS: config, IsReady: p.isReady, GetPeerSilence: p.transport.GetSilence, Logger: p.logger,
+		IsCatchingUp: p.core.Agent().IsCatchingUp,
+	})
+	admin := &adminService{agent: p.core.Agent(), authority: p.authority}
+	operators := p.gateway.Registrar(meridianv1.Role_ROLE_OPERATOR)
+	meridianv1.RegisterClusterServer(p.gateway.Registrar(meridianv1.Role_ROLE_READER), admin)
+	meridianv1.RegisterMembershipServer(p.gateway.Registrar(meridianv1.Role_ROLE_JOIN), admin)
+	meridianv1.RegisterAuditorServer(p.gateway.Registrar(meridianv1.Role_ROLE_READER), audit.NewServer(queries))
+	meridianv1.RegisterAdminServer(operators, admin)
+	meridianv1.RegisterBackupsServer(operators, &backup.Service{ListServers: p.core.Servers})
+	meridianv1.RegisterCredentialsServer(operators, auth.NewService(p.verifier, admin))
+	metrics := &metricsCollector{scrubber: &p.scrubber, nodeID: platform.NodeID(p.identity.Node), core: p.core, gateway: p.gateway, measureUsage: p.measureUsage}
+	p.served.Store(metrics)
+	p.gateway.Handle("GET /metrics", meridianv1.Role_ROLE_READER, metrics.newHandler())
+	// The console's files hold no data. Its pages call the API with the viewer's own token.
+	p.gateway.Handle("GET "+console.Path, gateway.RolePublic, console.NewHandler())
+}
+
+// isReady is false while the node hears from no other node, and once it has been removed.
+func (p *process) isReady() bool {
+	return p.transport.IsConnected() && p.core.Agent().State().FindNode(p.identity.Node).GetState() != meridianv1.NodeState_NODE_STATE_REMOVED
+}

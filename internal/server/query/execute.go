@@ -1,0 +1,178 @@
+// Package query answers the requests that read the history, off the commit path. Execute runs on a
+// shard's leader and reads its log. Service runs on any node and combines the answers of the shards.
+package query
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+
+	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/ledger/command"
+	"github.com/dovetailforge/meridian/internal/ledger/rows"
+	"github.com/dovetailforge/meridian/internal/storage/history"
+)
+
+// maxScanBytes bounds the stored records that one request scans.
+const maxScanBytes = 16 << 20
+
+// maxUntrimmedBytes is the length up to which sending a whole record costs less than trimming it.
+const maxUntrimmedBytes = 256
+
+// Source is the state of a shard at the instant when a query's barrier was met.
+type Source struct {
+	Shard          command.ShardID
+	Slots          command.SlotRange
+	SlotMapVersion uint64
+	// Clock is at least the timestamp of every applied transaction.
+	Clock int64
+	// ClosedTimestamp is such that History has every part up to it.
+	ClosedTimestamp int64
+	// History also has the records from before a split, with effects on slots that are now elsewhere.
+	History *history.View
+	// Rows is set only for command.BarrierCheckpoint. All fields are then as of that checkpoint.
+	Rows rows.Reader
+
+	// buffer holds the entries of a scan or a listing until the reply is encoded.
+	buffer *history.EntryBuffer
+}
+
+var entryBufferPool = sync.Pool{New: func() any { return new(history.EntryBuffer) }}
+
+// Execute runs the payload of a command.TypeQuery command and returns the payload of its reply. It
+// blocks on file I/O.
+func Execute(source Source, payload []byte) []byte {
+	reply := shardReply{slots: source.Slots, clock: source.Clock, closedTimestamp: source.ClosedTimestamp}
+	source.buffer = entryBufferPool.Get().(*history.EntryBuffer)
+	defer entryBufferPool.Put(source.buffer)
+	request, err := decodeShardRequest(payload)
+	if err == nil {
+		err = source.runOperation(&request, &reply)
+	}
+	if err != nil {
+		return fmt.Appendf([]byte{replyFailed}, "shard %d: %v", source.Shard, err)
+	}
+	return reply.encode()
+}
+
+func (s *Source) runOperation(request *shardRequest, reply *shardReply) error {
+	switch request.operation {
+	case operationGetClock:
+		return nil
+	case operationFindRequest:
+		record, err := s.History.FindRequest(request.key, request.requestID)
+		if record != nil {
+			reply.entries = []history.Entry{{Position: history.GetPosition(record), Body: history.AppendBody(nil, record)}}
+		}
+		return err
+	case operationScan:
+		return s.scanEntries(request, reply)
+	case operationFindPart:
+		timestamp := request.before.Timestamp
+		return s.collectEntries(timestamp-1, timestamp, reply, func(entry history.Entry) bool { return entry.Position == request.before })
+	case operationTallyRows:
+		return s.tallyRows(reply)
+	case operationTallyHistory:
+		return s.tallyHistory(request, reply)
+	}
+	return s.listRecords(request, reply)
+}
+
+// limitScan sets reply.through to the end of the closed range of timestamps that request covers.
+func (s *Source) limitScan(request *shardRequest, reply *shardReply) error {
+	after := request.minTimestamp - 1
+	limit, err := s.History.FindScanLimit(after, request.limit)
+	reply.through = max(after, min(limit, request.maxTimestamp, s.ClosedTimestamp))
+	return err
+}
+
+// maxSkippedWindowCount is how many times its limit a scan may read while it skips every record. An
+// import of the whole world would otherwise cost a round trip for each limit's worth.
+const maxSkippedWindowCount = 32
+
+func (s *Source) scanEntries(request *shardRequest, reply *shardReply) error {
+	window := *request
+	for range maxSkippedWindowCount {
+		if err := s.limitScan(&window, reply); err != nil {
+			return err
+		}
+		err := s.collectEntries(window.minTimestamp-1, reply.through, reply, func(entry history.Entry) bool {
+			return request.kind == "" || entry.GetKind() != request.kind
+		})
+		if err != nil || len(reply.entries) > 0 || reply.through >= min(request.maxTimestamp, s.ClosedTimestamp) {
+			return err
+		}
+		window.minTimestamp = reply.through + 1
+	}
+	return nil
+}
+
+// collectEntries puts the selected entries whose timestamps are above after and at most through in
+// reply, in ascending order.
+func (s *Source) collectEntries(after, through int64, reply *shardReply, isSelected func(history.Entry) bool) error {
+	clear(s.buffer.Entries)
+	entries, bodies := s.buffer.Entries[:0], s.buffer.Bodies[:0]
+	err := s.History.Scan(after, through, func(entry history.Entry) error {
+		if isSelected(entry) {
+			bodies = append(bodies, entry.Body...)
+			entry.Body = bodies[len(bodies)-len(entry.Body):]
+			entries = append(entries, entry)
+		}
+		return nil
+	})
+	s.buffer.Entries, s.buffer.Bodies, reply.entries = entries, bodies, entries
+	slices.SortFunc(reply.entries, func(left, right history.Entry) int { return left.Compare(right.Position) })
+	return err
+}
+
+func (s *Source) listRecords(request *shardRequest, reply *shardReply) error {
+	index, accept := s.chooseFilter(request)
+	if accept == nil {
+		return fmt.Errorf("query operation %d is unknown", request.operation)
+	}
+	selection := history.Selection{
+		Index: index, Key: request.key, Before: request.before, MinTimestamp: request.minTimestamp, Limit: request.limit, Buffer: s.buffer,
+		Accept: func(record *pb.TransactionRecord) bool {
+			return (request.kind == "" || record.Kind == request.kind) && accept(record)
+		},
+	}
+	if request.operation == operationListAccount && request.kind == "" {
+		// Every record in the index of an account has something for it.
+		selection.MaxVerbatimBytes = maxUntrimmedBytes
+	}
+	listing, err := s.History.List(selection)
+	if err == nil && request.operation == operationListItem && listing.Next == nil && s.Slots.Contains(command.ItemSlot(request.key)) {
+		// An import precedes all other records of its items.
+		var imports history.Listing
+		selection.Index, selection.Key, selection.Limit, selection.Buffer = history.IndexImport, history.GetImportKey(request.key), 1, nil
+		imports, err = s.History.List(selection)
+		listing.Entries = append(listing.Entries, imports.Entries...)
+	}
+	reply.entries, reply.next = listing.Entries, listing.Next
+	return err
+}
+
+// chooseFilter returns the index of a list operation, and the function that selects and trims its records.
+func (s *Source) chooseFilter(request *shardRequest) (history.Index, func(*pb.TransactionRecord) bool) {
+	key := request.key
+	switch request.operation {
+	case operationListAccount:
+		return history.IndexAccount, func(record *pb.TransactionRecord) bool { return trimToAccount(record, key) }
+	case operationListBook:
+		return history.IndexBook, func(record *pb.TransactionRecord) bool { return trimToBook(record, uint32(key)) }
+	case operationListRelated:
+		return history.IndexRelatedAccount, func(record *pb.TransactionRecord) bool {
+			return request.slots.Contains(command.AccountSlot(record.Actor)) && s.Slots.Contains(command.AccountSlot(record.Actor)) &&
+				trimToAccount(record, record.Actor)
+		}
+	case operationListItem:
+		return history.IndexItem, func(record *pb.TransactionRecord) bool { return trimToItem(record, key) }
+	case operationListPurchases:
+		return history.IndexBook, func(record *pb.TransactionRecord) bool {
+			return trimToPurchases(record, uint32(key), request.filter)
+		}
+	case operationListPlacement:
+		return history.IndexAccount, func(record *pb.TransactionRecord) bool { return record.TransactionId == request.filter }
+	}
+	return 0, nil
+}

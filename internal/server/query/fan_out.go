@@ -1,0 +1,77 @@
+package query
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/dovetailforge/meridian/internal/ledger/command"
+)
+
+const (
+	// maxConcurrentShardCount bounds the calls that one query has in flight.
+	maxConcurrentShardCount = 64
+	// A long query retries a call for retryTimeout, which outlasts an election.
+	retryTimeout  = 30 * time.Second
+	retryInterval = 100 * time.Millisecond
+)
+
+// listShardSlots returns the slots of each shard in the node's slot map, which may be outdated.
+func (s *Service) listShardSlots() []command.SlotRange {
+	var ranges []command.SlotRange
+	for _, shardRange := range s.cluster.GetSlotMap().Ranges {
+		ranges = append(ranges, shardRange.Slots)
+	}
+	return ranges
+}
+
+// queryAllSlots covers every slot once with concurrent calls of query, and returns their results in slot
+// order. query asks the shard of slots.First, and returns that shard's slots. If the shard has split,
+// query is called again for the rest, so the slot map is only a hint.
+func queryAllSlots[T any](ctx context.Context, ranges []command.SlotRange, concurrency int, query func(context.Context, command.SlotRange) (T, command.SlotRange, error)) ([]T, error) {
+	results := make([][]T, len(ranges))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(concurrency)
+	for index, slots := range ranges {
+		group.Go(func() error {
+			for slots.First <= slots.Last {
+				result, owned, err := query(ctx, slots)
+				if err != nil {
+					return err
+				}
+				results[index], slots.First = append(results[index], result), owned.Last+1
+			}
+			return nil
+		})
+	}
+	err := group.Wait()
+	return slices.Concat(results...), err
+}
+
+// queryShardWithRetries is queryShard for a feed or an audit, which goes on across a failover.
+func (s *Service) queryShardWithRetries(ctx context.Context, to target, request shardRequest, callTimeout time.Duration) (*shardReply, error) {
+	var firstFailure time.Time
+	for {
+		callContext, cancel := context.WithTimeout(ctx, callTimeout)
+		reply, err := s.queryShard(callContext, to, request)
+		cancel()
+		if firstFailure.IsZero() {
+			firstFailure = time.Now()
+		}
+		if err == nil || time.Since(firstFailure) > retryTimeout || s.sleep(ctx, retryInterval) != nil {
+			return reply, err
+		}
+	}
+}
+
+// waitFor returns after delay, or with an error when ctx ends.
+func waitFor(ctx context.Context, delay time.Duration) error {
+	select {
+	case <-time.After(delay):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

@@ -1,0 +1,250 @@
+package query
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"slices"
+	"sort"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/cluster/routing"
+	"github.com/dovetailforge/meridian/internal/ledger/command"
+	"github.com/dovetailforge/meridian/internal/storage/history"
+)
+
+const (
+	// feedRoundBytes is about how much of the stored history one round reads from all shards together.
+	feedRoundBytes   = 2 << 20
+	minFeedScanBytes = 16 << 10
+	// maxFeedBatchBytes of stored records fit a core's cache once they are decoded.
+	maxFeedBatchBytes = 32 << 10
+	// feedQueueLength batches wait for the sender, so that the next round overlaps their transmission.
+	feedQueueLength = 2 * feedRoundBytes / maxFeedBatchBytes
+	// feedPollInterval is the pause after a round that reached the closed timestamp.
+	feedPollInterval = 50 * time.Millisecond
+	feedCallTimeout  = 2 * time.Second
+	importKind       = ".import"
+)
+
+// feed merges the shards' histories into the serial order.
+//
+// A cursor has every part of its slots up to a timestamp that its shard has closed. The transactions up to
+// the lowest of those timestamps are therefore whole, and none can appear before them later. A cursor is
+// only a range of slots and a timestamp, so any replica of any shard that owns the slots can continue it.
+type feed struct {
+	service *Service
+	// cursors is in slot order and covers all slots.
+	cursors     []*feedCursor
+	skippedKind string
+	// position is that of the last batch, or of the request.
+	position history.Position
+	// endTimestamp is the last timestamp to send.
+	endTimestamp int64
+	// clock is the highest clock of any shard. The others are advanced to it, so that none holds the feed back.
+	clock       int64
+	batches     chan encodedBatch
+	mergeBuffer []feedPart
+}
+
+type feedCursor struct {
+	slots   command.SlotRange
+	through int64
+	// hasBacklog is true if the shard had closed more than it returned.
+	hasBacklog bool
+	// parts has not been sent, and is in ascending order.
+	parts []feedPart
+}
+
+// Feed calls send with the committed transactions in serial order, until ctx ends, send fails, a shard
+// stays unavailable or the request's end is reached. While the shards answer, it sends a batch at
+// least every few tenths of a second, with or without records. The records are valid only during the call of send.
+func (s *Service) Feed(ctx context.Context, request *pb.FeedRequest, send func(*pb.FeedBatch) error) error {
+	f := &feed{service: s, position: importPosition(request.GetAfter()), endTimestamp: math.MaxInt64, batches: make(chan encodedBatch, feedQueueLength)}
+	if request.GetSkipImports() {
+		f.skippedKind = importKind
+	}
+	for _, slots := range s.listShardSlots() {
+		f.cursors = append(f.cursors, &feedCursor{slots: slots, through: max(f.position.Timestamp, 1) - 1})
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var producer errgroup.Group
+	producer.Go(func() error {
+		defer close(f.batches)
+		return f.produceBatches(ctx, request.GetStopAtPresent())
+	})
+	var decoder history.Decoder
+	for encoded := range f.batches {
+		decoder.Reset()
+		batch, err := encoded.decode(&decoder)
+		if err == nil {
+			err = send(batch)
+		}
+		if err != nil {
+			cancel()
+			_ = producer.Wait()
+			return err
+		}
+	}
+	return producer.Wait()
+}
+
+func (f *feed) produceBatches(ctx context.Context, stopAtPresent bool) (err error) {
+	if stopAtPresent {
+		if f.clock, err = f.service.getHighestClock(ctx); err != nil {
+			return err
+		}
+		f.endTimestamp = f.clock
+	}
+	for {
+		if err := f.advanceCursors(ctx); err != nil {
+			return err
+		}
+		slowest := slices.MinFunc(f.cursors, func(left, right *feedCursor) int { return cmp.Compare(left.through, right.through) })
+		if err := f.queueBatches(ctx, slowest.through); err != nil || slowest.through >= f.endTimestamp {
+			return err
+		}
+		if !slowest.hasBacklog {
+			if err := f.service.sleep(ctx, feedPollInterval); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// getHighestClock returns a timestamp that is not below that of any acknowledged transaction.
+func (s *Service) getHighestClock(ctx context.Context) (int64, error) {
+	clocks, err := queryAllSlots(ctx, s.listShardSlots(), s.concurrency, func(ctx context.Context, slots command.SlotRange) (int64, command.SlotRange, error) {
+		reply, err := s.queryShardWithRetries(ctx, target{slot: slots.First, class: routing.ClassBulk}, shardRequest{operation: operationGetClock}, feedCallTimeout)
+		if err != nil {
+			return 0, slots, err
+		}
+		return reply.clock, reply.slots, nil
+	})
+	return slices.Max(append(clocks, 0)), err
+}
+
+// advanceCursors runs one round: each cursor that has few unsent parts reads more.
+func (f *feed) advanceCursors(ctx context.Context) error {
+	scanBytes := max(minFeedScanBytes, feedRoundBytes/len(f.cursors))
+	remainders, clocks := make([]*feedCursor, len(f.cursors)), make([]int64, len(f.cursors))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(f.service.concurrency)
+	for index, cursor := range f.cursors {
+		if cursor.through < f.endTimestamp && cursor.getUnsentBytes() < scanBytes/2 {
+			group.Go(func() (err error) {
+				remainders[index], clocks[index], err = f.advanceCursor(ctx, cursor, scanBytes)
+				return err
+			})
+		}
+	}
+	err := group.Wait()
+	for index, remainder := range slices.Backward(remainders) {
+		if remainder != nil {
+			f.cursors = slices.Insert(f.cursors, index+1, remainder)
+		}
+	}
+	f.clock = max(f.clock, slices.Max(clocks))
+	return err
+}
+
+func (c *feedCursor) getUnsentBytes() (sizeBytes int) {
+	for _, part := range c.parts {
+		sizeBytes += part.getSizeBytes()
+	}
+	return sizeBytes
+}
+
+// advanceCursor reads the next parts of cursor, and returns the shard's clock. If the shard has split, it
+// also returns a new cursor for the slots that left.
+func (f *feed) advanceCursor(ctx context.Context, cursor *feedCursor, scanBytes int) (remainder *feedCursor, clock int64, err error) {
+	to := target{slot: cursor.slots.First, class: routing.ClassBulk, barrier: command.BarrierAdvance, timestamp: f.clock}
+	if cursor.hasBacklog {
+		to.barrier = command.BarrierNone
+	}
+	request := shardRequest{operation: operationScan, minTimestamp: cursor.through + 1, maxTimestamp: f.endTimestamp, limit: scanBytes, kind: f.skippedKind}
+	reply, err := f.service.queryShardWithRetries(ctx, to, request, feedCallTimeout)
+	if err != nil {
+		return nil, 0, err
+	}
+	if reply.slots.Last < cursor.slots.Last {
+		remainder = &feedCursor{slots: command.SlotRange{First: reply.slots.Last + 1, Last: cursor.slots.Last}, through: cursor.through, hasBacklog: true}
+		cursor.slots.Last = reply.slots.Last
+	}
+	cursor.parts = slices.Grow(cursor.parts, len(reply.entries))
+	for _, entry := range reply.entries {
+		if entry.Compare(f.position) > 0 {
+			cursor.parts = append(cursor.parts, feedPart{entry, cursor.slots})
+		}
+	}
+	cursor.through, cursor.hasBacklog = reply.through, reply.through < reply.closedTimestamp
+	return remainder, reply.clock, nil
+}
+
+// takeParts removes the parts up to the timestamp through from the cursors, and returns them in ascending
+// order. The parts of one transaction are in slot order.
+func (f *feed) takeParts(through int64) []feedPart {
+	lists, totalCount := make([][]feedPart, len(f.cursors)), 0
+	for index, cursor := range f.cursors {
+		count := sort.Search(len(cursor.parts), func(index int) bool { return cursor.parts[index].Timestamp > through })
+		lists[index], totalCount = cursor.parts[:count], totalCount+count
+	}
+	f.mergeBuffer = slices.Grow(f.mergeBuffer[:0], totalCount)[:totalCount]
+	merged := mergeParts(lists, make([]feedPart, totalCount), f.mergeBuffer)
+	clear(f.mergeBuffer)
+	for index, cursor := range f.cursors {
+		cursor.parts = slices.Delete(cursor.parts, 0, len(lists[index]))
+	}
+	return merged
+}
+
+// mergeParts merges one or more ascending lists into the start of output, and returns that. Equal positions keep the
+// order of their lists. output and buffer each have room for all parts.
+func mergeParts(lists [][]feedPart, output, buffer []feedPart) []feedPart {
+	merged := output[:0]
+	if len(lists) == 1 {
+		return append(merged, lists[0]...)
+	}
+	left := mergeParts(lists[:len(lists)/2], buffer, output)
+	right := mergeParts(lists[len(lists)/2:], buffer[len(left):], output)
+	for len(left) > 0 && len(right) > 0 {
+		if left[0].Compare(right[0].Position) <= 0 {
+			merged, left = append(merged, left[0]), left[1:]
+		} else {
+			merged, right = append(merged, right[0]), right[1:]
+		}
+	}
+	return append(append(merged, left...), right...)
+}
+
+// queueBatches queues the transactions up to the timestamp through, in at least one batch.
+func (f *feed) queueBatches(ctx context.Context, through int64) error {
+	parts := f.takeParts(through)
+	var startIndex, sizeBytes int
+	for index, part := range parts {
+		if sizeBytes += part.getSizeBytes(); sizeBytes > maxFeedBatchBytes && index > startIndex && part.Position != f.position {
+			if err := f.queueBatch(ctx, parts[startIndex:index]); err != nil {
+				return err
+			}
+			startIndex, sizeBytes = index, part.getSizeBytes()
+		}
+		f.position = part.Position
+	}
+	if end := (history.Position{Timestamp: through, TransactionID: math.MaxUint64}); end.Compare(f.position) > 0 {
+		f.position = end
+	}
+	return f.queueBatch(ctx, parts[startIndex:])
+}
+
+func (f *feed) queueBatch(ctx context.Context, parts []feedPart) error {
+	select {
+	case f.batches <- encodedBatch{parts, f.position}:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

@@ -1,0 +1,39 @@
+package query
+
+import (
+	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/ledger/command"
+	"github.com/dovetailforge/meridian/internal/storage/history"
+)
+
+// feedPart is one shard's record of a transaction, of which the feed reports what belongs to slots.
+type feedPart struct {
+	history.Entry
+	slots command.SlotRange
+}
+
+func (p feedPart) getSizeBytes() int { return maxEntryHeaderBytes + len(p.Body) }
+
+// encodedBatch is a batch of whole transactions that waits for the sender. A decoded record is about 25 times
+// as large, so only the batch that is being sent is decoded, into reused memory.
+type encodedBatch struct {
+	parts    []feedPart
+	position history.Position
+}
+
+func (b encodedBatch) decode(decoder *history.Decoder) (*pb.FeedBatch, error) {
+	records := make([]*pb.TransactionRecord, 0, len(b.parts))
+	for _, part := range b.parts {
+		record, err := decoder.Decode(part.Entry)
+		switch last := len(records) - 1; {
+		case err != nil:
+			return nil, err
+		case !trimToSlots(record, part.slots):
+		case last >= 0 && history.GetPosition(records[last]) == part.Position:
+			records[last] = joinParts(records[last], record)
+		default:
+			records = append(records, record)
+		}
+	}
+	return &pb.FeedBatch{Records: records, Position: exportPosition(&b.position)}, nil
+}

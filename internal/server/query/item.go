@@ -1,0 +1,90 @@
+package query
+
+import (
+	"context"
+	"fmt"
+
+	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/ledger/command"
+	"github.com/dovetailforge/meridian/internal/storage/history"
+)
+
+// getItem follows an item from the shard that created it. Each shard's newest record of the item names a
+// candidate owner. Only a linearizable read of that account confirms it; if the read misses, the account's
+// shard has a later record. Every step moves forward in the item's history.
+func (s *Service) getItem(ctx context.Context, request *pb.GetItem, response *pb.Response) error {
+	itemID := request.GetItemId()
+	reply, records, err := s.listItemAtOrigin(ctx, itemID, response)
+	for err == nil && len(records) > 0 {
+		owner, isDeleted := findOwner(records[0], itemID)
+		if isDeleted {
+			// A deletion is permanent, so it needs no confirmation.
+			response.Timestamp, response.Item = reply.clock, &pb.ItemLocation{Account: owner}
+			return nil
+		}
+		view, timestamp, readError := s.readAccount(ctx, &pb.AccountQuery{Account: owner, ItemIds: []uint64{itemID}, Status: true})
+		if readError != nil {
+			return readError
+		}
+		if len(view.Items) > 0 {
+			response.Timestamp, response.Item = timestamp, makeItemLocation(view)
+			return nil
+		}
+		reply, records, err = s.queryRecords(ctx, makeAccountTarget(owner), makeItemRequest(itemID, 1))
+	}
+	if err == nil {
+		err = newError(pb.Code_CODE_UNAVAILABLE, "item %d is missing from the history of the shard that it was sent to", itemID)
+	}
+	return err
+}
+
+func makeItemRequest(itemID uint64, limit int) shardRequest {
+	return shardRequest{operation: operationListItem, key: itemID, before: history.MaxPosition, limit: limit}
+}
+
+// listItemAtOrigin returns the newest record of itemID on the shard that created it.
+// With CODE_NOT_FOUND it sets the timestamp of response.
+func (s *Service) listItemAtOrigin(ctx context.Context, itemID uint64, response *pb.Response) (*shardReply, []*pb.TransactionRecord, error) {
+	if itemID == 0 {
+		return nil, nil, newError(pb.Code_CODE_INVALID_ARGUMENT, "item_id is 0")
+	}
+	origin := makeSlotTarget(command.ItemSlot(itemID))
+	reply, records, err := s.queryRecords(ctx, origin, makeItemRequest(itemID, 1))
+	if err != nil || len(records) > 0 {
+		return reply, records, err
+	}
+	// The coordinator may have acknowledged the item before this shard applied the decision.
+	origin.barrier = command.BarrierClosed
+	if reply, records, err = s.queryRecords(ctx, origin, makeItemRequest(itemID, 1)); err == nil && len(records) == 0 {
+		response.Timestamp = reply.closedTimestamp
+		err = requestError{&pb.Error{Code: pb.Code_CODE_NOT_FOUND, ItemId: itemID, Message: fmt.Sprintf("item_id %d was never assigned", itemID)}}
+	}
+	return reply, records, err
+}
+
+// findOwner returns the owner of itemID after record, whose effects are all on that item, or its last
+// owner if record deleted it.
+func findOwner(record *pb.TransactionRecord, itemID uint64) (owner uint64, isDeleted bool) {
+	for _, found := range record.Effects {
+		switch {
+		case found.Type == pb.EffectType_EFFECT_TYPE_ITEMS_IMPORTED:
+			return found.Account, false
+		case found.Type == pb.EffectType_EFFECT_TYPE_ITEM_SENT,
+			found.Type == pb.EffectType_EFFECT_TYPE_ITEM_SPLIT && found.RelatedItemId == itemID:
+			return found.Counterparty, false
+		case found.ItemId != itemID || found.Version == 0:
+			// The first case is the source of a merge.
+			return found.Account, true
+		}
+		owner = found.Account
+	}
+	return owner, false
+}
+
+func makeItemLocation(view *pb.AccountView) *pb.ItemLocation {
+	location := &pb.ItemLocation{Item: view.Items[0], Account: view.Account}
+	if location.Item.CheckedOut {
+		location.Session, location.Epoch = view.Status.GetSession(), view.Status.GetEpoch()
+	}
+	return location
+}

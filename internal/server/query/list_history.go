@@ -1,0 +1,122 @@
+package query
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/ledger/command"
+	"github.com/dovetailforge/meridian/internal/storage/history"
+)
+
+const defaultHistoryPageSize = 50
+
+func (s *Service) listHistory(ctx context.Context, request *pb.ListHistory, response *pb.Response) error {
+	if err := validateListHistory(request); err != nil {
+		return err
+	}
+	list := shardRequest{
+		before: history.MaxPosition, minTimestamp: request.MinTimestamp, kind: request.Kind,
+		limit: int(cmp.Or(request.Limit, defaultHistoryPageSize)),
+	}
+	if request.Before != nil {
+		list.before = importPosition(request.Before)
+	}
+	var to target
+	switch {
+	case request.Account != 0:
+		list.operation, list.key, to = operationListAccount, request.Account, makeAccountTarget(request.Account)
+	case request.Commodity != 0:
+		list.operation, list.key, to = operationListBook, uint64(request.Commodity), makeSlotTarget(command.BookSlot(request.Commodity))
+	default:
+		list.operation, list.key = operationListRelated, request.RelatedAccount
+		return s.listRelated(ctx, list, response)
+	}
+	reply, records, err := s.queryRecords(ctx, to, list)
+	if request.Account != 0 {
+		records = slices.DeleteFunc(records, func(record *pb.TransactionRecord) bool { return !trimToAccount(record, request.Account) })
+	}
+	if err == nil {
+		response.Timestamp, response.History = reply.clock, &pb.HistoryPage{Records: records, Next: exportPosition(reply.next)}
+	}
+	return err
+}
+
+func validateListHistory(request *pb.ListHistory) error {
+	subjects := []uint64{request.GetAccount(), uint64(request.GetCommodity()), request.GetRelatedAccount()}
+	switch {
+	case len(slices.DeleteFunc(subjects, func(subject uint64) bool { return subject == 0 })) != 1:
+		return newError(pb.Code_CODE_INVALID_ARGUMENT, "list_history needs exactly one of account (%d), commodity (%d) and related_account (%d)",
+			request.GetAccount(), request.GetCommodity(), request.GetRelatedAccount())
+	case len(request.Kind) > command.MaxKindBytes:
+		return newError(pb.Code_CODE_LIMIT_EXCEEDED, "kind has %d bytes, the limit is %d", len(request.Kind), command.MaxKindBytes)
+	}
+	return validatePageSize(request.Limit)
+}
+
+func validatePageSize(limit uint32) error {
+	if limit > command.MaxHistoryPageSize {
+		return newError(pb.Code_CODE_LIMIT_EXCEEDED, "limit is %d, the maximum is %d", limit, command.MaxHistoryPageSize)
+	}
+	return nil
+}
+
+// listRelated asks every shard, because a related account is indexed on the shard of each actor.
+func (s *Service) listRelated(ctx context.Context, list shardRequest, response *pb.Response) error {
+	replies, err := queryAllSlots(ctx, s.listShardSlots(), s.concurrency, func(ctx context.Context, slots command.SlotRange) (*shardReply, command.SlotRange, error) {
+		request := list
+		request.slots = slots
+		reply, err := s.queryShard(ctx, makeSlotTarget(slots.First), request)
+		if err != nil {
+			return nil, slots, err
+		}
+		return reply, reply.slots, nil
+	})
+	if err != nil {
+		return err
+	}
+	merged := mergeListings(replies, list.limit)
+	records, err := merged.decodeRecords(nil)
+	response.Timestamp, response.History = merged.clock, &pb.HistoryPage{Records: records, Next: exportPosition(merged.next)}
+	return err
+}
+
+// maxMergedBytes bounds the encoded records of a page that is merged from several shards.
+const maxMergedBytes = 512 << 10
+
+// mergeListings returns the newest limit entries of replies, down to where the first of them is cut short.
+func mergeListings(replies []*shardReply, limit int) *shardReply {
+	merged := &shardReply{clock: replies[0].clock}
+	for _, reply := range replies {
+		merged.entries, merged.clock = append(merged.entries, reply.entries...), min(merged.clock, reply.clock)
+		if reply.next != nil && (merged.next == nil || reply.next.Compare(*merged.next) > 0) {
+			merged.next = reply.next
+		}
+	}
+	slices.SortFunc(merged.entries, func(left, right history.Entry) int { return right.Compare(left.Position) })
+	var sizeBytes int
+	for index, entry := range merged.entries {
+		if merged.next != nil && entry.Compare(*merged.next) < 0 {
+			merged.entries = merged.entries[:index]
+			break
+		}
+		if sizeBytes += len(entry.Body); index+1 == limit || sizeBytes > maxMergedBytes {
+			merged.entries, merged.next = merged.entries[:index+1], &entry.Position
+			break
+		}
+	}
+	return merged
+}
+
+func importPosition(position *pb.Position) history.Position {
+	return history.Position{Timestamp: position.GetTimestamp(), TransactionID: position.GetTransactionId()}
+}
+
+// exportPosition returns nil for nil.
+func exportPosition(position *history.Position) *pb.Position {
+	if position == nil {
+		return nil
+	}
+	return &pb.Position{Timestamp: position.Timestamp, TransactionId: position.TransactionID}
+}

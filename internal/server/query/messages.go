@@ -1,0 +1,162 @@
+package query
+
+import (
+	"errors"
+	"fmt"
+
+	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/base/codec"
+	"github.com/dovetailforge/meridian/internal/ledger/command"
+	"github.com/dovetailforge/meridian/internal/storage/history"
+)
+
+// operation is what a shardRequest asks for.
+type operation uint8
+
+// The operations, with the fields of shardRequest that each uses.
+const (
+	// operationGetClock returns only the shard's slots and clocks.
+	operationGetClock operation = iota + 1
+	// operationFindRequest uses key (the actor) and requestID.
+	operationFindRequest
+	// The list operations use key, before, minTimestamp, limit and kind. The caller of operationListAccount
+	// applies trimToAccount, which the shard omits for short records.
+	operationListAccount
+	operationListBook
+	operationListRelated
+	operationListItem
+	// operationListPurchases lists the fills of the resting buy orders of the account filter in the book key.
+	operationListPurchases
+	// operationListPlacement lists the transaction filter in the history of the account key.
+	operationListPlacement
+	// operationScan returns about limit bytes of the closed entries from minTimestamp to maxTimestamp,
+	// other than those of kind, in ascending order.
+	operationScan
+	// operationFindPart returns the entry at the position before.
+	operationFindPart
+	// operationTallyRows returns the tally of a checkpoint, as of its closed timestamp.
+	operationTallyRows
+	// operationTallyHistory returns the tally of what operationScan would return, for slots.
+	operationTallyHistory
+)
+
+// shardRequest is the payload of a command.TypeQuery command.
+type shardRequest struct {
+	operation    operation
+	slots        command.SlotRange
+	key, filter  uint64
+	before       history.Position
+	minTimestamp int64
+	maxTimestamp int64
+	limit        int
+	kind         string
+	requestID    command.RequestID
+}
+
+func (r *shardRequest) encode() []byte {
+	buffer := appendSlots(append(make([]byte, 0, 96), byte(r.operation)), r.slots)
+	buffer = appendPosition(codec.AppendUint(codec.AppendUint(buffer, r.key), r.filter), r.before)
+	buffer = codec.AppendInt(codec.AppendInt(buffer, r.minTimestamp), r.maxTimestamp)
+	return append(codec.AppendString(codec.AppendUint(buffer, uint64(r.limit)), r.kind), r.requestID[:]...)
+}
+
+func decodeShardRequest(payload []byte) (shardRequest, error) {
+	reader := codec.NewReader(payload)
+	request := shardRequest{
+		operation: operation(reader.Byte()), slots: readSlots(&reader), key: reader.Uint(), filter: reader.Uint(),
+		before: readPosition(&reader), minTimestamp: reader.Int(), maxTimestamp: reader.Int(),
+		limit: int(max(1, min(reader.Uint(), maxScanBytes))), kind: string(reader.Bytes()),
+	}
+	copy(request.requestID[:], reader.Raw(len(request.requestID)))
+	return request, reader.Err()
+}
+
+// shardReply is the result of a shardRequest. Records travel in the history's own encoding, which is
+// about a third of the size of protobuf, and which a scan copies without decoding.
+type shardReply struct {
+	slots                  command.SlotRange
+	clock, closedTimestamp int64
+	// through is the timestamp up to which a scan or a tally is complete.
+	through int64
+	// next continues a list, if it is not nil.
+	next    *history.Position
+	entries []history.Entry
+	tally   []byte
+}
+
+// A reply starts with one of these bytes. replyFailed is followed by the text of the error.
+const (
+	replyFailed = iota
+	replySucceeded
+)
+
+// maxEntryHeaderBytes is the usual bound on an entry's size beyond its body.
+const maxEntryHeaderBytes = 20
+
+func (r *shardReply) encode() []byte {
+	size := 64 + len(r.tally)
+	for _, entry := range r.entries {
+		size += maxEntryHeaderBytes + len(entry.Body)
+	}
+	buffer := appendSlots(append(make([]byte, 0, size), replySucceeded), r.slots)
+	buffer = codec.AppendInt(codec.AppendInt(codec.AppendInt(buffer, r.clock), r.closedTimestamp), r.through)
+	if buffer = codec.AppendBool(buffer, r.next != nil); r.next != nil {
+		buffer = appendPosition(buffer, *r.next)
+	}
+	buffer = codec.AppendUint(codec.AppendBytes(buffer, r.tally), uint64(len(r.entries)))
+	for _, entry := range r.entries {
+		buffer = codec.AppendBytes(appendPosition(buffer, entry.Position), entry.Body)
+	}
+	return buffer
+}
+
+// decodeShardReply returns a reply that aliases payload.
+func decodeShardReply(payload []byte) (*shardReply, error) {
+	reader := codec.NewReader(payload)
+	if reader.Byte() != replySucceeded {
+		return nil, errors.New(string(reader.Rest()))
+	}
+	reply := &shardReply{slots: readSlots(&reader), clock: reader.Int(), closedTimestamp: reader.Int(), through: reader.Int()}
+	if reader.Bool() {
+		reply.next = new(readPosition(&reader))
+	}
+	reply.tally = reader.Bytes()
+	reply.entries = make([]history.Entry, reader.Count())
+	for index := range reply.entries {
+		reply.entries[index] = history.Entry{Position: readPosition(&reader), Body: reader.Bytes()}
+	}
+	if err := reader.Err(); err != nil {
+		return nil, fmt.Errorf("query reply: %w", err)
+	}
+	return reply, nil
+}
+
+// decodeRecords allocates the records from decoder, or from a new one if that is nil.
+func (r *shardReply) decodeRecords(decoder *history.Decoder) (records []*pb.TransactionRecord, err error) {
+	if decoder == nil {
+		decoder = new(history.Decoder)
+	}
+	records = make([]*pb.TransactionRecord, len(r.entries))
+	for index, entry := range r.entries {
+		if records[index], err = decoder.Decode(entry); err != nil {
+			return nil, err
+		}
+	}
+	return records, nil
+}
+
+func appendSlots(buffer []byte, slots command.SlotRange) []byte {
+	return codec.AppendUint(codec.AppendUint(buffer, uint64(slots.First)), uint64(slots.Last))
+}
+
+func readSlots(reader *codec.Reader) command.SlotRange {
+	return command.SlotRange{First: command.Slot(reader.Uint()), Last: command.Slot(reader.Uint())}
+}
+
+func appendPosition(buffer []byte, position history.Position) []byte {
+	return codec.AppendFixed64(codec.AppendFixed64(buffer, uint64(position.Timestamp)), position.TransactionID)
+}
+
+func readPosition(reader *codec.Reader) history.Position {
+	return history.Position{Timestamp: int64(reader.Fixed64()), TransactionID: reader.Fixed64()}
+}

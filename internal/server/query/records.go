@@ -1,0 +1,97 @@
+package query
+
+import (
+	"slices"
+
+	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/ledger/command"
+	"github.com/dovetailforge/meridian/internal/ledger/command/effect"
+)
+
+// The trim functions reduce a record to what concerns one subject, and report whether anything is left.
+
+func keepEffects(record *pb.TransactionRecord, isKept func(*pb.Effect) bool) bool {
+	record.Effects = slices.DeleteFunc(record.Effects, func(candidate *pb.Effect) bool { return !isKept(candidate) })
+	return len(record.Effects) > 0
+}
+
+// clearActorFields removes the fields that only the actor's shard stores, so that a result does not
+// depend on which accounts share a shard.
+func clearActorFields(record *pb.TransactionRecord) {
+	*record = pb.TransactionRecord{
+		Timestamp: record.Timestamp, TransactionId: record.TransactionId, Actor: record.Actor, RequestId: record.RequestId,
+		Kind: record.Kind, Reason: record.Reason, Effects: record.Effects,
+	}
+}
+
+func trimToAccount(record *pb.TransactionRecord, account uint64) bool {
+	if record.Actor != account {
+		clearActorFields(record)
+	}
+	return keepEffects(record, func(found *pb.Effect) bool { return found.Account == account && !effect.IsOnBook(found.Type) }) ||
+		record.Result != nil
+}
+
+func trimToBook(record *pb.TransactionRecord, commodity uint32) bool {
+	clearActorFields(record)
+	return keepEffects(record, func(found *pb.Effect) bool { return found.Commodity == commodity && effect.IsOnBook(found.Type) })
+}
+
+// trimToPurchases keeps the effects that make goods payable to account: the fills of its resting buy
+// orders, and the expiries of its sell orders.
+func trimToPurchases(record *pb.TransactionRecord, commodity uint32, account uint64) bool {
+	return trimToBook(record, commodity) && keepEffects(record, func(found *pb.Effect) bool {
+		return found.Account == account && (found.Type == pb.EffectType_EFFECT_TYPE_ORDER_FILLED && found.Side == pb.Side_SIDE_BUY ||
+			found.Type == pb.EffectType_EFFECT_TYPE_ORDER_EXPIRED && found.Side == pb.Side_SIDE_SELL)
+	})
+}
+
+// trimToItem also drops an import's list of items.
+func trimToItem(record *pb.TransactionRecord, itemID uint64) bool {
+	clearActorFields(record)
+	return keepEffects(record, func(found *pb.Effect) bool {
+		switch found.Type {
+		case pb.EffectType_EFFECT_TYPE_ITEMS_IMPORTED:
+			itemCount := uint64(len(found.Items.GetTypes()))
+			found.Items = nil
+			return itemID-found.ItemId < itemCount
+		case pb.EffectType_EFFECT_TYPE_ITEM_SPLIT, pb.EffectType_EFFECT_TYPE_ITEM_MERGED:
+			return found.ItemId == itemID || found.RelatedItemId == itemID
+		}
+		return found.ItemId == itemID
+	})
+}
+
+// trimToSlots keeps what belongs to slots. After a split, both shards have the earlier records, and
+// each reports its own share of them.
+func trimToSlots(record *pb.TransactionRecord, slots command.SlotRange) bool {
+	if record.Result != nil && !slots.Contains(command.AccountSlot(record.Actor)) {
+		clearActorFields(record)
+	}
+	return keepEffects(record, func(found *pb.Effect) bool { return slots.Contains(getEffectSlot(found)) }) || record.Result != nil
+}
+
+func getEffectSlot(found *pb.Effect) command.Slot {
+	switch {
+	case effect.IsOnBook(found.Type):
+		return command.BookSlot(found.Commodity)
+	case found.Type == pb.EffectType_EFFECT_TYPE_SESSION_REVOKED:
+		return command.Slot(found.FirstSlot)
+	}
+	return command.AccountSlot(found.Account)
+}
+
+// joinParts returns one of two parts of a transaction, with the effects of both and the actor's fields.
+func joinParts(first, second *pb.TransactionRecord) *pb.TransactionRecord {
+	effects := append(first.Effects, second.Effects...) //nolint:gocritic // Either part may receive the effects.
+	if second.Result != nil {
+		first = second
+	}
+	first.Effects = effects
+	return first
+}
+
+// intersectSlots returns the slots in both ranges, which overlap.
+func intersectSlots(left, right command.SlotRange) command.SlotRange {
+	return command.SlotRange{First: max(left.First, right.First), Last: min(left.Last, right.Last)}
+}

@@ -1,0 +1,82 @@
+package query
+
+import (
+	"context"
+	"slices"
+
+	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/ledger/command"
+	"github.com/dovetailforge/meridian/internal/storage/history"
+)
+
+func (s *Service) getTransaction(ctx context.Context, request *pb.GetTransaction, response *pb.Response) (err error) {
+	switch {
+	case request.GetActor() == 0:
+		return newError(pb.Code_CODE_INVALID_ARGUMENT, "get_transaction.actor is 0")
+	case len(request.RequestId) != len(command.RequestID{}):
+		return newError(pb.Code_CODE_INVALID_ARGUMENT, "request_id has %d bytes, expected %d", len(request.RequestId), len(command.RequestID{}))
+	}
+	response.Transaction, response.Timestamp, err = s.findTransaction(ctx, request.Actor, command.RequestID(request.RequestId))
+	return err
+}
+
+// EncodeRequestLookup returns the query, for the shard of actor, of the record that it has of requestID.
+func EncodeRequestLookup(actor uint64, requestID command.RequestID) []byte {
+	request := shardRequest{operation: operationFindRequest, key: actor, requestID: requestID}
+	lookup := command.Command{Type: command.TypeQuery, Slot: command.AccountSlot(actor), Payload: request.encode()}
+	return lookup.Append(nil)
+}
+
+// DecodeRequestLookup returns the record in the reply to that query, or nil if there is none.
+func DecodeRequestLookup(payload []byte) (*pb.TransactionRecord, error) {
+	reply, err := decodeShardReply(payload)
+	if err != nil || len(reply.entries) == 0 {
+		return nil, err
+	}
+	return new(history.Decoder).Decode(reply.entries[0])
+}
+
+// findTransaction returns the whole record of a request, and the clock of the actor's shard.
+func (s *Service) findTransaction(ctx context.Context, actor uint64, requestID command.RequestID) (*pb.TransactionRecord, int64, error) {
+	reply, records, err := s.queryRecords(ctx, makeAccountTarget(actor), shardRequest{operation: operationFindRequest, key: actor, requestID: requestID})
+	if err != nil {
+		return nil, 0, err
+	}
+	if len(records) == 0 {
+		return nil, reply.clock, newError(pb.Code_CODE_NOT_FOUND, "actor %d has no record of request_id %x", actor, requestID)
+	}
+	record := records[0]
+	if record.Error != nil {
+		return record, reply.clock, nil
+	}
+	// A shard applies its whole part at once, so waiting for one of its accounts is enough. A book has
+	// applied its part before the actor's shard does, and goes last so that it never replaces such a wait.
+	var targets []target
+	for _, account := range record.OtherAccounts {
+		targets = append(targets, makeAccountTarget(account))
+	}
+	if record.Commodity != 0 {
+		targets = append(targets, makeSlotTarget(command.BookSlot(record.Commodity)))
+	}
+	trimToSlots(record, reply.slots)
+	return record, reply.clock, s.addParts(ctx, record, reply.slots, targets)
+}
+
+// addParts adds to record, which has the effects on the slots covered, those on the shards of targets.
+func (s *Service) addParts(ctx context.Context, record *pb.TransactionRecord, covered command.SlotRange, targets []target) error {
+	for {
+		if targets = slices.DeleteFunc(targets, func(to target) bool { return covered.Contains(to.slot) }); len(targets) == 0 {
+			return nil
+		}
+		reply, parts, err := s.queryRecords(ctx, targets[0], shardRequest{operation: operationFindPart, before: history.GetPosition(record)})
+		if err != nil {
+			return err
+		}
+		// Ranges only shrink, so one that has a slot outside the earlier ones is disjoint from them.
+		for _, part := range parts {
+			trimToSlots(part, reply.slots)
+			record.Effects = append(record.Effects, part.Effects...)
+		}
+		covered = reply.slots
+	}
+}

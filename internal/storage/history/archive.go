@@ -1,0 +1,298 @@
+package history
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/dovetailforge/meridian/internal/base/platform"
+	"github.com/dovetailforge/meridian/internal/ledger/command"
+	"github.com/dovetailforge/meridian/internal/storage/diskio/pacing"
+)
+
+// ErrArchiveUnavailable is wrapped by the error of a read that needs the archive and cannot get a
+// correct page from it. It is not the fault of the replica, so it does not stop the node.
+var ErrArchiveUnavailable = errors.New("the archive is unavailable")
+
+// maxArchiveReadCount bounds the background workers of a node that a slow archive can occupy.
+const maxArchiveReadCount = 8
+
+// maxRequestLeadMs is how far a recent request ID may be ahead of the clock.
+const maxRequestLeadMs = 100
+
+// ObjectStore holds immutable objects. Its methods block and are safe for concurrent use.
+type ObjectStore interface {
+	// PutObject durably and atomically creates or replaces an object.
+	PutObject(name string, content *io.SectionReader) error
+	// ReadObject copies length bytes of an object, from offset on, to output.
+	ReadObject(name string, offset, length int64, output io.Writer) error
+}
+
+// Archive copies the sealed segments of a node's logs to an object store.
+//
+// An object is named after its segment's number and SHA-256 digest. The replicas of a shard, and both
+// halves of a split, have identical segments, so they share objects without any coordination. A receipt
+// file beside the segment holds the digest once the object has been read back. The indexes stay local.
+type Archive struct {
+	Store ObjectStore
+	// IsRedundant lets a log delete all but its newest LocalSegmentCount sealed segments.
+	IsRedundant       bool
+	LocalSegmentCount uint64
+	// WaitBeforeRetry blocks for a while after a duplicate check has failed with err, which wraps
+	// ErrArchiveUnavailable. It returns false if the node is stopping.
+	WaitBeforeRetry func(err error) bool
+
+	// logs is the set of open logs.
+	logs      sync.Map
+	readCount atomic.Int32
+}
+
+// archiveProgress is how far the segments of a log have been archived.
+type archiveProgress struct {
+	// mutex is held while the counts and the files that they describe change, or are exported.
+	mutex sync.Mutex
+	// The first archivedCount segments have a receipt, and the first droppedCount of those no local file.
+	archivedCount, droppedCount uint64
+}
+
+// IsRecentRequest reports whether requestID is a UUIDv7 from between the sealing of the last segment and
+// about the wall time now. A sealed segment has such an ID only if it was sent before its own time. The
+// method is safe on any goroutine.
+func (l *Log) IsRecentRequest(requestID command.RequestID, now int64) bool {
+	milliseconds, isTimeOrdered := getRequestTime(requestID[:])
+	return isTimeOrdered && l.sealedTimestamp.Load()/nanosecondsPerMillisecond < milliseconds &&
+		milliseconds <= now/nanosecondsPerMillisecond+maxRequestLeadMs
+}
+
+// Advance archives one segment, and deletes one, in each log that has one that is due. It reports whether
+// it did either. It blocks, and is not safe for concurrent use.
+func (a *Archive) Advance() (hasAdvanced bool, err error) {
+	for key := range a.logs.Range {
+		log := key.(*Log)
+		isAdvanced, logError := log.advanceArchive()
+		if errors.Is(logError, platform.ErrCorrupt) {
+			logError = log.reportError(logError)
+		}
+		if !log.isClosed.Load() {
+			hasAdvanced, err = hasAdvanced || isAdvanced, errors.Join(err, logError)
+		}
+	}
+	return hasAdvanced, err
+}
+
+func (l *Log) advanceArchive() (hasAdvanced bool, err error) {
+	progress, sealedCount := &l.archiveProgress, l.confirmedSegmentCount.Load()
+	if number := progress.archivedCount; number < sealedCount {
+		digest, err := l.storeSegment(number)
+		if err == nil {
+			err = l.changeArchiveProgress(&progress.archivedCount, func() error { return l.writeReceipt(number, digest) })
+		}
+		if err != nil {
+			return false, err
+		}
+		hasAdvanced = true
+	}
+	if number := progress.droppedCount; l.archive.IsRedundant && number < progress.archivedCount && sealedCount-number > l.archive.LocalSegmentCount {
+		// The receipt may be old, or from another archive, so the object is verified again.
+		digest, err := l.storeSegment(number)
+		if err == nil {
+			err = l.changeArchiveProgress(&progress.droppedCount, func() error { return l.dropSegment(number, digest) })
+		}
+		return hasAdvanced || err == nil, err
+	}
+	return hasAdvanced, nil
+}
+
+// changeArchiveProgress runs change and increments count, unless the log is closed.
+func (l *Log) changeArchiveProgress(count *uint64, change func() error) error {
+	l.archiveProgress.mutex.Lock()
+	defer l.archiveProgress.mutex.Unlock()
+	if l.isClosed.Load() {
+		return fs.ErrClosed
+	}
+	if err := change(); err != nil {
+		return err
+	}
+	*count++
+	return l.directory.sync()
+}
+
+func makeObjectName(number uint64, digest []byte) string {
+	return makeFileName(number, fmt.Sprintf("-%x%s", digest, segmentSuffix))
+}
+
+// storeSegment returns the digest of a local segment, once it has read back an equal object.
+func (l *Log) storeSegment(number uint64) ([]byte, error) {
+	file, err := l.directory.openFile(makeSegmentName(number))
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	throttle := l.maintenance.NewThrottle(l.getArchiveUrgency)
+	source := throttledReader{file, throttle}
+	digest, err := l.hashSegment(source, number)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", makeSegmentName(number), err)
+	}
+	name, size := makeObjectName(number, digest), int64(l.segments.pagesPerSegment)*pageBytes
+	if l.archive.verifyObject(name, size, digest, throttle) == nil {
+		return digest, nil
+	}
+	if err = l.archive.Store.PutObject(name, io.NewSectionReader(source, 0, size)); err == nil {
+		err = l.archive.verifyObject(name, size, digest, throttle)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("archive object %s: %w", name, err)
+	}
+	return digest, nil
+}
+
+// getArchiveUrgency rises with each two segments that wait for their copy or for their deletion.
+func (l *Log) getArchiveUrgency() int {
+	progress, sealedCount := &l.archiveProgress, l.confirmedSegmentCount.Load()
+	finishedCount := progress.archivedCount
+	if l.archive.IsRedundant {
+		finishedCount = min(finishedCount, progress.droppedCount+l.archive.LocalSegmentCount)
+	}
+	return int(sealedCount-min(finishedCount, sealedCount)) / 2
+}
+
+type throttledReader struct {
+	source   io.ReaderAt
+	throttle *pacing.Throttle
+}
+
+func (r throttledReader) ReadAt(buffer []byte, offset int64) (int, error) {
+	r.throttle.AddBytes(len(buffer))
+	return r.source.ReadAt(buffer, offset)
+}
+
+type throttledWriter struct {
+	output   io.Writer
+	throttle *pacing.Throttle
+}
+
+func (w throttledWriter) Write(data []byte) (int, error) {
+	w.throttle.AddBytes(len(data))
+	return w.output.Write(data)
+}
+
+// hashSegment returns the digest of a segment whose pages all have the right checksum.
+func (l *Log) hashSegment(file io.ReaderAt, number uint64) ([]byte, error) {
+	hash, buffer, pageCount := sha256.New(), make([]byte, ioChunkBytes), l.segments.pagesPerSegment
+	for first := uint64(0); first < pageCount; first += ioChunkBytes / pageBytes {
+		chunk := buffer[:min(ioChunkBytes, (pageCount-first)*pageBytes)]
+		if err := readExactly(file, chunk, int64(first)*pageBytes); err != nil {
+			return nil, err
+		}
+		if err := verifyPages(chunk, number*pageCount+first); err != nil {
+			return nil, err
+		}
+		hash.Write(chunk)
+	}
+	return hash.Sum(nil), nil
+}
+
+func verifyPages(pages []byte, firstPage uint64) error {
+	for index := range len(pages) / pageBytes {
+		if _, err := decodePage(pages[index*pageBytes:][:pageBytes], firstPage+uint64(index)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (a *Archive) verifyObject(name string, size int64, digest []byte, throttle *pacing.Throttle) error {
+	hash := sha256.New()
+	if err := a.Store.ReadObject(name, 0, size, throttledWriter{hash, throttle}); err != nil {
+		return err
+	}
+	if actual := hash.Sum(nil); !bytes.Equal(actual, digest) {
+		return fmt.Errorf("the stored content has digest %x", actual)
+	}
+	return nil
+}
+
+func (l *Log) writeReceipt(number uint64, digest []byte) error {
+	receipt := append(make([]byte, sealBytes), digest...)
+	sealBlock(receipt, number)
+	partialName := makeFileName(number, partialSuffix)
+	if err := l.directory.writeFile(partialName, bytes.NewReader(receipt)); err != nil {
+		return err
+	}
+	return l.directory.fs.Rename(l.directory.getPath(partialName), l.directory.getPath(makeReceiptName(number)))
+}
+
+func (l *Log) readReceipt(number uint64) (digest []byte, err error) {
+	file, err := l.directory.openFile(makeReceiptName(number))
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	receipt := make([]byte, sealBytes+sha256.Size)
+	if err = readExactly(file, receipt, 0); err == nil {
+		err = verifyBlock(receipt, number)
+	}
+	return receipt[sealBytes:], err
+}
+
+// dropSegment deletes the local file of a segment, if its receipt leads to the object with digest.
+func (l *Log) dropSegment(number uint64, digest []byte) error {
+	if recorded, err := l.readReceipt(number); err != nil || !bytes.Equal(recorded, digest) {
+		return errors.Join(fmt.Errorf("%s does not match its segment: %w", makeReceiptName(number), platform.ErrCorrupt), err)
+	}
+	defer l.segments.closeFiles(false)
+	return l.directory.fs.Remove(l.directory.getPath(makeSegmentName(number)))
+}
+
+// openSegmentFile opens the local file of a segment, or else its object.
+func (l *Log) openSegmentFile(number uint64) (segmentFile, error) {
+	file, err := l.directory.openFile(makeSegmentName(number), vfs.RandomReadsOption)
+	if !errors.Is(err, fs.ErrNotExist) {
+		return file, err
+	}
+	digest, receiptError := l.readReceipt(number)
+	switch {
+	case receiptError != nil:
+		return nil, errors.Join(err, receiptError)
+	case l.archive == nil:
+		return nil, fmt.Errorf("%w: the segment is only in the archive, and this node has none configured", ErrArchiveUnavailable)
+	}
+	return archivedSegment{l.archive, makeObjectName(number, digest), number * l.segments.pagesPerSegment}, nil
+}
+
+// archivedSegment is a segmentFile in an object store.
+type archivedSegment struct {
+	archive   *Archive
+	name      string
+	firstPage uint64
+}
+
+// ReadAt reads whole pages. It verifies them, so that a damaged object is not taken for a corrupt
+// replica: all replicas share the object, and rebuilding one would not help.
+func (s archivedSegment) ReadAt(buffer []byte, offset int64) (int, error) {
+	defer s.archive.readCount.Add(-1)
+	if s.archive.readCount.Add(1) > maxArchiveReadCount {
+		return 0, fmt.Errorf("%w: %d reads are in progress", ErrArchiveUnavailable, maxArchiveReadCount)
+	}
+	output := bytes.NewBuffer(make([]byte, 0, len(buffer)+bytes.MinRead))
+	err := s.archive.Store.ReadObject(s.name, offset, int64(len(buffer)), output)
+	if clear(buffer[copy(buffer, output.Bytes()):]); err == nil {
+		err = verifyPages(buffer, s.firstPage+uint64(offset/pageBytes))
+	}
+	if err != nil {
+		return 0, fmt.Errorf("%w: object %s: %s", ErrArchiveUnavailable, s.name, err.Error())
+	}
+	return len(buffer), nil
+}
+
+func (archivedSegment) Close() error { return nil }
+
+func (archivedSegment) Prefetch(_, _ int64) error { return nil }

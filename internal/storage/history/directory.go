@@ -1,0 +1,92 @@
+package history
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/dovetailforge/meridian/internal/base/platform"
+)
+
+const (
+	segmentSuffix = ".segment"
+	runSuffix     = ".run"
+	receiptSuffix = ".receipt"
+	// partialSuffix marks a receipt that is being written.
+	partialSuffix = ".partial"
+)
+
+func makeFileName(number uint64, suffix string) string { return fmt.Sprintf("%010d%s", number, suffix) }
+
+func makeSegmentName(number uint64) string { return makeFileName(number, segmentSuffix) }
+
+func makeRunName(number uint64) string { return makeFileName(number, runSuffix) }
+
+func makeReceiptName(number uint64) string { return makeFileName(number, receiptSuffix) }
+
+// parseFileName returns the arguments of makeFileName, or an empty suffix for any other name.
+func parseFileName(name string) (number uint64, suffix string) {
+	digits, _, _ := strings.Cut(name, ".")
+	number, err := strconv.ParseUint(digits, 10, 64)
+	if err != nil {
+		return 0, ""
+	}
+	return number, name[len(digits):]
+}
+
+// directory is the directory of one log.
+type directory struct {
+	fs   vfs.FS
+	path string
+}
+
+func (d directory) getPath(name string) string { return d.fs.PathJoin(d.path, name) }
+
+// create makes the directory, if it does not exist, and syncs its parent.
+func (d directory) create() error {
+	if err := d.fs.MkdirAll(d.path, 0o755); err != nil {
+		return err
+	}
+	return directory{d.fs, d.fs.PathDir(d.path)}.sync()
+}
+
+func (d directory) sync() error {
+	file, err := d.fs.OpenDir(d.path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
+}
+
+// listNames returns the names of the files in ascending order.
+func (d directory) listNames() ([]string, error) {
+	names, err := d.fs.List(d.path)
+	slices.Sort(names)
+	return names, err
+}
+
+// openFile opens a file that must exist.
+func (d directory) openFile(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := d.fs.Open(d.getPath(name), options...)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%w: %w", err, platform.ErrCorrupt)
+	}
+	return file, err
+}
+
+// writeFile creates a synced file with the content of source.
+func (d directory) writeFile(name string, source io.Reader) error {
+	file, err := d.fs.Create(d.getPath(name), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: writebackBytes})
+	_, err = io.Copy(file, source)
+	return errors.Join(err, file.Sync(), file.Close())
+}

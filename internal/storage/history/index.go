@@ -1,0 +1,107 @@
+package history
+
+import (
+	"encoding/binary"
+
+	"github.com/zeebo/xxh3"
+
+	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/ledger/command"
+	"github.com/dovetailforge/meridian/internal/ledger/command/effect"
+)
+
+// Index selects one of a log's indexes, each of which maps a key to the addresses of records. The
+// values are stored in runs.
+type Index uint8
+
+// The indexes.
+const (
+	// IndexAccount has the committed records with an effect on an account, or with its result as the actor.
+	IndexAccount Index = iota
+	// IndexBook has the records with an effect on the book of a commodity.
+	IndexBook
+	// IndexRelatedAccount has the committed records that list a related account.
+	IndexRelatedAccount
+	// IndexItem has the records, other than imports, that create, change, move or delete an item.
+	IndexItem
+	// IndexImport has the imports that create one or more of the items with the same GetImportKey.
+	IndexImport
+	// indexRequest has the results and rejections, by makeRequestKey.
+	indexRequest
+	// indexLate has the late records, by timestamp.
+	indexLate
+	indexCount
+)
+
+// GetImportKey returns the key of itemID in IndexImport. 64 consecutive IDs share a key.
+func GetImportKey(itemID uint64) uint64 { return itemID >> 6 }
+
+// posting is one entry of an index. Runs order postings by ascending key, then by descending address.
+type posting struct {
+	key     uint64
+	address recordAddress
+}
+
+func (p posting) isBefore(other posting) bool {
+	return p.key < other.key || p.key == other.key && p.address > other.address
+}
+
+const (
+	// A UUIDv7's key is its milliseconds followed by requestHashBits of hash, so that a new one is above
+	// the keys of the runs. Any other ID's key is a hash with unorderedRequestBit set.
+	requestHashBits     = 20
+	unorderedRequestBit = 1 << 63
+)
+
+func makeRequestKey(actor uint64, requestID []byte) uint64 {
+	var input [8 + requestIDBytes]byte
+	binary.LittleEndian.PutUint64(input[:], actor)
+	copy(input[8:], requestID)
+	hash := xxh3.Hash(input[:])
+	if milliseconds, isTimeOrdered := getRequestTime(requestID); isTimeOrdered && milliseconds < unorderedRequestBit>>requestHashBits {
+		return uint64(milliseconds)<<requestHashBits | hash%(1<<requestHashBits)
+	}
+	return unorderedRequestBit | hash
+}
+
+// addRecord adds the postings of a committed record to the exported indexes.
+func (m *memtable) addRecord(record *pb.TransactionRecord, address recordAddress) {
+	if record.Result != nil {
+		m.addPosting(IndexAccount, record.Actor, address)
+	}
+	for _, account := range record.RelatedAccounts {
+		m.addPosting(IndexRelatedAccount, account, address)
+	}
+	for _, added := range record.Effects {
+		m.addEffect(added, address)
+	}
+}
+
+func (m *memtable) addEffect(added *pb.Effect, address recordAddress) {
+	if effect.IsOnBook(added.Type) {
+		m.addPosting(IndexBook, uint64(added.Commodity), address)
+		return
+	}
+	if added.Account != 0 {
+		m.addPosting(IndexAccount, added.Account, address)
+	}
+	switch added.Type {
+	case pb.EffectType_EFFECT_TYPE_ITEMS_IMPORTED:
+		if itemCount := uint64(len(added.Items.GetTypes())); itemCount > 0 {
+			for key := GetImportKey(added.ItemId); key <= GetImportKey(added.ItemId+itemCount-1); key++ {
+				m.addPosting(IndexImport, key, address)
+			}
+		}
+		return
+	case pb.EffectType_EFFECT_TYPE_ITEM_SPLIT, pb.EffectType_EFFECT_TYPE_ITEM_MERGED:
+		m.addPosting(IndexItem, added.RelatedItemId, address)
+	}
+	if added.ItemId != 0 {
+		m.addPosting(IndexItem, added.ItemId, address)
+	}
+}
+
+// isRequest reports whether record holds the result or the rejection of (actor, requestID).
+func isRequest(record *pb.TransactionRecord, actor uint64, requestID command.RequestID) bool {
+	return record.Actor == actor && string(record.RequestId) == string(requestID[:])
+}

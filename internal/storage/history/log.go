@@ -1,0 +1,232 @@
+// Package history stores one shard's part of every transaction, permanently, and indexes it.
+package history
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/klauspost/compress/s2"
+
+	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/base/platform"
+	"github.com/dovetailforge/meridian/internal/ledger/command"
+	"github.com/dovetailforge/meridian/internal/storage/diskio/pacing"
+)
+
+// minCompressedBytes is the least length of a body that is worth a general-purpose compressor. The
+// encoding of a shorter one has already removed what such a compressor would find.
+const minCompressedBytes = 1024
+
+// maxSpareBufferCount is more than the buffers that one delta fills.
+const maxSpareBufferCount = 16
+
+// Log is the history of one replica.
+//
+// Records are encoded one by one and packed into small checksummed pages, which fill segment files. A
+// record's address is known when it is appended, and reading it takes one page. The indexes form a small
+// log-structured merge tree of their own: a memtable for the latest records, then immutable runs that
+// are merged in tiers. Neither a segment nor a posting takes memory once it is in a file.
+//
+// The apply queue only encodes and appends to memory. It queues the file operations as jobs, which run
+// in order in the background. Nothing is durable until Sync, and Open discards what follows its state.
+//
+// Methods run on the apply queue unless their comment says otherwise.
+type Log struct {
+	runtime          platform.Runtime
+	directory        directory
+	cache            *Cache
+	segments         segmentReader
+	memtableCapacity int
+	bufferPageCount  uint64
+	isClosed         atomic.Bool
+	lastRunNumber    atomic.Uint64
+	maintenance      *pacing.Budget
+	// viewCount is the number of open views, which is incremented under mutex. spareBuffers are in none of them.
+	viewCount       atomic.Int32
+	spareBuffers    chan *pageBuffer
+	archive         *Archive
+	archiveProgress archiveProgress
+	// confirmedSegmentCount is the number of sealed segments in the last confirmed state.
+	confirmedSegmentCount atomic.Uint64
+	// sealedTimestamp is at least the timestamp of every record in a sealed segment.
+	sealedTimestamp atomic.Int64
+
+	// The apply queue owns these fields.
+	tail     tail
+	memtable *memtable
+	// freezePostingCount is the size at which memtable is frozen.
+	freezePostingCount int
+	recentRequests     recentRequests
+	// maxLateness is the most by which the timestamp of a late record is below that of an earlier record.
+	maxLateness int64
+	// queuedPageCount is the number of pages that have been given to jobs.
+	queuedPageCount  uint64
+	hasNewJobs       bool
+	body, compressed []byte
+	requestView      View
+	delta            deltaRecorder
+
+	// jobMutex is held while jobs run, and protects these fields.
+	jobMutex sync.Mutex
+	writer   segmentWriter
+	jobError error
+
+	// mutex protects the remaining fields, and is never held during I/O.
+	mutex   sync.Mutex
+	version *version
+	// buffers has the pages that may not be in a file yet. Its elements are never overwritten.
+	buffers []*pageBuffer
+	jobs    []job
+	// hasJobTask is true while a background task is due to run the jobs.
+	hasJobTask bool
+	// sequence is that of the last state, and confirmedSequence that of the last confirmed one.
+	sequence, confirmedSequence uint64
+	// obsoleteRuns have been merged, but a state that may still be opened lists them.
+	obsoleteRuns []*run
+	taskCount    int
+	onClosed     func()
+}
+
+// Append adds a copy of record, whose timestamp is not negative.
+func (l *Log) Append(record *pb.TransactionRecord) {
+	l.body = AppendBody(l.body[:0], record)
+	body, flags := l.body, selectBit(record.Error != nil, rejectionFlag)
+	if len(body) >= minCompressedBytes {
+		if l.compressed = s2.Encode(l.compressed[:cap(l.compressed)], body); len(l.compressed) < len(body)-len(body)/8 {
+			body, flags = l.compressed, flags|compressedFlag
+		}
+	}
+	address, isLate := l.tail.appendFrame(GetPosition(record), flags, body)
+	if isLate = l.indexRecord(record, address, isLate); l.delta.isRecording {
+		l.delta.recordFrame(GetPosition(record), flags, body, l.memtable)
+	}
+	l.finishAppend(record.Timestamp, isLate)
+}
+
+// finishAppend follows the indexing of a record, which has a posting in indexLate if isLate.
+func (l *Log) finishAppend(timestamp int64, isLate bool) {
+	if isLate {
+		l.maxLateness = max(l.maxLateness, l.tail.openPage.maxTimestamp-timestamp)
+	}
+	if l.memtable.postingCount >= l.freezePostingCount {
+		l.freezeMemtable()
+	}
+}
+
+// indexRecord adds the postings of record, and reports whether one of them is in indexLate.
+func (l *Log) indexRecord(record *pb.TransactionRecord, address recordAddress, isLate bool) bool {
+	if record.Result != nil || record.Error != nil {
+		key := makeRequestKey(record.Actor, record.RequestId)
+		l.recentRequests.addKey(key)
+		l.memtable.addPosting(indexRequest, key, address)
+	}
+	if record.Error != nil {
+		return false
+	}
+	if l.memtable.addRecord(record, address); isLate {
+		l.memtable.addPosting(indexLate, uint64(record.Timestamp), address)
+	}
+	return isLate
+}
+
+// FindRequest returns the record with the result or the rejection of (actor, requestID), or nil. If the
+// record is only in the archive, it waits for the archive, since every replica must get the same answer.
+// After an I/O error or corruption it stops the node and panics, because the replica cannot continue.
+func (l *Log) FindRequest(actor uint64, requestID command.RequestID) *pb.TransactionRecord {
+	if l.recentRequests.isNew(makeRequestKey(actor, requestID[:])) {
+		return nil
+	}
+	l.initializeView(&l.requestView)
+	defer l.requestView.Close()
+	record, err := l.requestView.FindRequest(actor, requestID)
+	for errors.Is(err, ErrArchiveUnavailable) && l.archive != nil && l.archive.WaitBeforeRetry(err) {
+		record, err = l.requestView.FindRequest(actor, requestID)
+	}
+	if err != nil {
+		l.runtime.Fatal(err)
+		panic(err)
+	}
+	return record
+}
+
+// replaceBuffer queues the rest of the tail's full buffer and returns the next one.
+func (l *Log) replaceBuffer() *pageBuffer {
+	l.queueCompletePages()
+	if l.tail.pageNumber%l.segments.pagesPerSegment < l.bufferPageCount {
+		l.sealedTimestamp.Store(l.tail.openPage.maxTimestamp)
+	}
+	return l.addBuffer()
+}
+
+func (l *Log) addBuffer() *pageBuffer {
+	var added *pageBuffer
+	select {
+	case added = <-l.spareBuffers:
+		clear(added.data)
+	default:
+		added = &pageBuffer{data: make([]byte, l.bufferPageCount*pageBytes)}
+	}
+	added.firstPage = l.tail.pageNumber
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.buffers = append(l.buffers, added)
+	return added
+}
+
+// queueCompletePages queues a job that writes the complete pages of the tail's buffer.
+func (l *Log) queueCompletePages() {
+	buffer, first, end := l.tail.buffer, l.queuedPageCount, l.tail.pageNumber
+	l.queuedPageCount = end
+	l.queueJob(job{run: func() error {
+		if err := l.writer.writePages(first, buffer.getPages(first, end)); err != nil || end < buffer.getEndPage() {
+			return err
+		}
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		if l.buffers = slices.Clone(l.buffers[1:]); l.viewCount.Load() == 0 && len(l.spareBuffers) < maxSpareBufferCount {
+			l.spareBuffers <- buffer
+		}
+		return nil
+	}})
+}
+
+// freezeMemtable starts a new memtable and queues a job that writes the full one as a run.
+func (l *Log) freezeMemtable() {
+	frozen := l.memtable
+	frozen.endAddress, frozen.maxTimestamp = l.tail.getEndAddress(), l.tail.openPage.maxTimestamp
+	l.freezePostingCount = l.memtableCapacity
+	if l.memtable = l.cache.memtables.take(); l.memtable == nil {
+		l.memtable = newMemtableLike(frozen)
+	}
+	l.updateVersion(func(next *version) { next.memtables = append(next.memtables, l.memtable) })
+	l.queueJob(job{run: func() error { return l.writeMemtable(frozen) }})
+}
+
+func (l *Log) writeMemtable(frozen *memtable) error {
+	writer, err := l.createRun(0, frozen.endAddress, frozen.maxTimestamp)
+	if err != nil {
+		return err
+	}
+	if err := writer.writeMemtable(frozen); err != nil {
+		return errors.Join(err, writer.run.file.Close())
+	}
+	l.updateVersion(func(next *version) { next.runs, next.memtables = append(next.runs, writer.run), next.memtables[1:] })
+	l.startMerges()
+	return nil
+}
+
+// reportError adds the directory to err, if it is not nil, and stops the node. Once the log is closed,
+// its files may be gone, and a late reader's error is not fatal.
+func (l *Log) reportError(err error) error {
+	if err == nil {
+		return nil
+	}
+	err = fmt.Errorf("history %s: %w", l.directory.path, err)
+	if !l.isClosed.Load() && !errors.Is(err, ErrArchiveUnavailable) {
+		l.runtime.Fatal(err)
+	}
+	return err
+}

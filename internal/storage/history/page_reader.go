@@ -1,0 +1,147 @@
+package history
+
+import (
+	"fmt"
+	"sync"
+
+	"github.com/klauspost/compress/s2"
+
+	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/base/platform"
+)
+
+// pageReader reads the pages and records of a view, with reusable scratch memory. What it returns is
+// valid until its next call.
+type pageReader struct {
+	view *View
+	// window holds the last pages that were read from a file, starting at windowPage.
+	window     []byte
+	windowPage uint64
+	// readPageCount is the number of pages in one read of a file.
+	readPageCount      uint64
+	body, decompressed []byte
+	decoder            Decoder
+}
+
+var pageReaderPool = sync.Pool{New: func() any { return new(pageReader) }}
+
+// newPageReader returns a reader that reads readBytes at a time. The caller releases it.
+func (v *View) newPageReader(readBytes int) *pageReader {
+	reader := pageReaderPool.Get().(*pageReader)
+	if cap(reader.window) < readBytes {
+		reader.window = make([]byte, readBytes)
+	}
+	reader.view, reader.window, reader.readPageCount = v, reader.window[:0], uint64(readBytes/pageBytes)
+	return reader
+}
+
+func (r *pageReader) release() {
+	r.view = nil
+	pageReaderPool.Put(r)
+}
+
+func (r *pageReader) readPage(number uint64) (page, error) {
+	view := r.view
+	if number == view.pageCount {
+		return view.openPage, nil
+	}
+	if number > view.pageCount {
+		return page{}, fmt.Errorf("page %d is beyond the last page %d: %w", number, view.pageCount, platform.ErrCorrupt)
+	}
+	filePageCount := view.buffers[0].firstPage
+	if number >= filePageCount {
+		return decodePage(view.buffers[(number-filePageCount)/view.log.bufferPageCount].getPages(number, number+1), number)
+	}
+	if number-r.windowPage >= uint64(len(r.window)/pageBytes) {
+		segments := &view.log.segments
+		pageCount := min(r.readPageCount, filePageCount-number, segments.pagesPerSegment-number%segments.pagesPerSegment)
+		r.window, r.windowPage = r.window[:pageCount*pageBytes], number
+		if err := segments.readPages(r.window, number); err != nil {
+			r.window = r.window[:0]
+			return page{}, err
+		}
+	}
+	return decodePage(r.window[(number-r.windowPage)*pageBytes:][:pageBytes], number)
+}
+
+// prefetchPage starts to read the page with number from the disk, if it is in a file.
+func (r *pageReader) prefetchPage(number uint64) {
+	if number < r.view.buffers[0].firstPage {
+		r.view.log.segments.prefetchPage(number)
+	}
+}
+
+// visitEntries calls visit for the records that start in current, the page with number, and that
+// isSelected accepts.
+func (r *pageReader) visitEntries(number uint64, current page, isSelected func(recordAddress, *frame) bool, visit func(recordAddress, Entry) error) error {
+	frames := current.newFrameIterator()
+	for index := range current.recordCount {
+		if !frames.readNext() {
+			return newMalformedPageError(number)
+		}
+		if address := makeAddress(number, index); isSelected(address, &frames.frame) {
+			entry, err := r.completeEntry(number, &frames.frame)
+			if err == nil {
+				err = visit(address, entry)
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// readEntry returns the record at address, which starts in the page current.
+func (r *pageReader) readEntry(address recordAddress, current page) (Entry, error) {
+	frames := current.newFrameIterator()
+	for index := range address.getRecordIndex() + 1 {
+		if index == current.recordCount || !frames.readNext() {
+			return Entry{}, newMalformedPageError(address.getPageNumber())
+		}
+	}
+	return r.completeEntry(address.getPageNumber(), &frames.frame)
+}
+
+// readEntryAt is readEntry for a page that is not read yet.
+func (r *pageReader) readEntryAt(address recordAddress) (Entry, error) {
+	current, err := r.readPage(address.getPageNumber())
+	if err != nil {
+		return Entry{}, err
+	}
+	return r.readEntry(address, current)
+}
+
+// completeEntry collects and decompresses the body of a frame that starts in the page with number.
+func (r *pageReader) completeEntry(number uint64, stored *frame) (Entry, error) {
+	body := stored.start
+	if len(body) < stored.bodyBytes {
+		r.body = append(r.body[:0], body...)
+		for next := number + 1; len(r.body) < stored.bodyBytes; next++ {
+			continuation, err := r.readPage(next)
+			if err != nil {
+				return Entry{}, err
+			}
+			if continuation.continuationBytes != min(stored.bodyBytes-len(r.body), pagePayloadBytes) {
+				return Entry{}, newMalformedPageError(next)
+			}
+			r.body = append(r.body, continuation.payload[:continuation.continuationBytes]...)
+		}
+		body = r.body
+	}
+	if stored.flags&compressedFlag == 0 {
+		return Entry{stored.Position, body}, nil
+	}
+	length, err := s2.DecodedLen(body)
+	if err == nil && length < maxBodyBytes {
+		if r.decompressed, err = s2.Decode(r.decompressed[:cap(r.decompressed)], body); err == nil {
+			return Entry{stored.Position, r.decompressed}, nil
+		}
+	}
+	return Entry{}, newMalformedPageError(number)
+}
+
+func (r *pageReader) decodeEntry(entry Entry) (*pb.TransactionRecord, error) {
+	r.decoder.Reset()
+	return r.decoder.Decode(entry)
+}

@@ -1,0 +1,137 @@
+package history
+
+import (
+	"math/bits"
+	"slices"
+
+	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/ledger/command"
+)
+
+// View reads the records that a log had when the view was made. It is safe for concurrent use. An I/O
+// error or corruption stops the node, and is also returned.
+type View struct {
+	log     *Log
+	version *version
+	// postings has those of the version's last memtable.
+	postings    postingLists
+	buffers     []*pageBuffer
+	pageCount   uint64
+	openPage    page
+	maxLateness int64
+}
+
+// NewView returns a view of the records appended so far. The caller closes it.
+func (l *Log) NewView() *View {
+	view := new(View)
+	l.initializeView(view)
+	return view
+}
+
+func (l *Log) initializeView(view *View) {
+	view.log, view.postings, view.maxLateness = l, l.memtable.postings, l.maxLateness
+	view.pageCount, view.openPage = l.tail.pageNumber, l.tail.openPage
+	l.mutex.Lock()
+	l.viewCount.Add(1)
+	view.version, view.buffers = l.version.acquire(), l.buffers
+	l.mutex.Unlock()
+}
+
+// Close releases the view. It runs on any goroutine, once.
+func (v *View) Close() {
+	v.log.viewCount.Add(-1)
+	v.log.releaseVersion(v.version)
+}
+
+// FindRequest returns the record with the result or the rejection of (actor, requestID), or nil.
+func (v *View) FindRequest(actor uint64, requestID command.RequestID) (*pb.TransactionRecord, error) {
+	var candidates []recordAddress
+	from := posting{makeRequestKey(actor, requestID[:]), maxAddress}
+	err := v.visitKey(indexRequest, from, new(int64), func(address recordAddress) bool {
+		candidates = append(candidates, address)
+		return true
+	})
+	if err != nil || len(candidates) == 0 {
+		return nil, v.log.reportError(err)
+	}
+	reader := v.newPageReader(pageBytes)
+	defer reader.release()
+	for _, address := range candidates {
+		entry, err := reader.readEntryAt(address)
+		if err != nil {
+			return nil, v.log.reportError(err)
+		}
+		record, err := reader.decodeEntry(entry)
+		if err != nil || isRequest(record, actor, requestID) {
+			return record.CloneVT(), v.log.reportError(err)
+		}
+	}
+	return nil, nil
+}
+
+// getPostings returns the postings that the view has of index in the memtable at position in its version.
+func (v *View) getPostings(position int, index Index) []posting {
+	if position == len(v.version.memtables)-1 {
+		return v.postings[index]
+	}
+	return v.version.memtables[position].postings[index]
+}
+
+// getBucketCount returns the power of two that is about the number of records in a full memtable.
+func (l *Log) getBucketCount() int { return 1 << bits.Len(uint(l.memtableCapacity-1)/4) }
+
+// visitKey calls visit for the addresses up to from.address that index has for from.key, in descending
+// order, until it returns false. It skips the memtables and runs that have no committed record at or
+// after *minTimestamp, which visit may raise.
+func (v *View) visitKey(index Index, from posting, minTimestamp *int64, visit func(recordAddress) bool) error {
+	bucketCount := v.log.getBucketCount()
+	for position, table := range slices.Backward(v.version.memtables) {
+		if position < len(v.version.memtables)-1 && table.maxTimestamp < *minTimestamp {
+			return nil
+		}
+		if !table.chains[index].visitKey(v.getPostings(position, index), from, bucketCount, visit) {
+			return nil
+		}
+	}
+	for position, searched := range slices.Backward(v.version.runs) {
+		if searched.maxTimestamp < *minTimestamp {
+			return nil
+		}
+		if !searched.mayContain(index, from.key, from.key) || position > 0 && v.version.runs[position-1].endAddress > from.address {
+			continue
+		}
+		if isExhausted, err := searched.visitPostings(index, from, from.key, visit); !isExhausted || err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// listLateAddresses returns, in ascending order, the addresses from first on of the late records with
+// timestamps from minTimestamp to maxTimestamp.
+func (v *View) listLateAddresses(first recordAddress, minTimestamp, maxTimestamp int64) ([]recordAddress, error) {
+	var addresses []recordAddress
+	addAddress := func(address recordAddress) bool {
+		if address >= first {
+			addresses = append(addresses, address)
+		}
+		return true
+	}
+	minKey, maxKey := uint64(max(minTimestamp, 0)), uint64(max(maxTimestamp, 0))
+	for position := range v.version.memtables {
+		for _, late := range v.getPostings(position, indexLate) {
+			if minKey <= late.key && late.key <= maxKey {
+				addAddress(late.address)
+			}
+		}
+	}
+	for _, searched := range v.version.runs {
+		if searched.endAddress > first && searched.mayContain(indexLate, minKey, maxKey) {
+			if _, err := searched.visitPostings(indexLate, posting{minKey, maxAddress}, maxKey, addAddress); err != nil {
+				return nil, err
+			}
+		}
+	}
+	slices.Sort(addresses)
+	return addresses, nil
+}

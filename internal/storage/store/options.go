@@ -1,0 +1,103 @@
+package store
+
+import (
+	"fmt"
+	"math"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/dovetailforge/meridian/internal/storage/diskio/pacing"
+)
+
+// The tuning of Pebble. journal/storage.md has the measurements.
+const (
+	// Every checkpoint spans the whole key range and adds one L0 sublevel. Pebble compacts L0 at half
+	// of this threshold, so 8 checkpoints share one rewrite of the level below.
+	l0CompactionThreshold = 16
+	baseLevelBytes        = 256 << 20
+	targetFileBytes       = 16 << 20
+	blockBytes            = 4 << 10
+	indexBlockBytes       = 16 << 10
+	bloomBitsPerKey       = 10
+	// bytesPerSync spreads the write-back of a table, which would otherwise delay the WAL's fsync.
+	bytesPerSync = 1 << 20
+	// The memtable is never written.
+	memtableBytes = 64 << 10
+	maxOpenFiles  = 256
+)
+
+// Options configures Open.
+type Options struct {
+	FS        vfs.FS
+	Directory string
+	// Cache is shared by the stores of a node. With nil, the store has a small cache of its own.
+	Cache *Cache
+	// Maintenance paces the compactions. With nil they run at full speed.
+	Maintenance *pacing.Budget
+	// Fatal receives a failed read or compaction, after which the replica cannot continue. It may be nil.
+	Fatal func(error)
+	// Deterministic turns off Pebble's background work, so that a simulation replays exactly. Tables
+	// are then never compacted, so it suits short simulations only.
+	Deterministic bool
+}
+
+// reportFatal passes the wrapped err to o.Fatal and returns it.
+func (o Options) reportFatal(operation string, err error) error {
+	err = wrapError(operation, o.Directory, err)
+	if o.Fatal != nil {
+		o.Fatal(err)
+	}
+	return err
+}
+
+func makePebbleOptions(options Options) *pebble.Options {
+	result := &pebble.Options{
+		FS:                    options.FS,
+		FormatMajorVersion:    pebble.FormatTableFormatV6,
+		DisableWAL:            true,
+		MemTableSize:          memtableBytes,
+		L0CompactionThreshold: l0CompactionThreshold,
+		L0StopWritesThreshold: math.MaxInt32,
+		LBaseMaxBytes:         baseLevelBytes,
+		BytesPerSync:          bytesPerSync,
+		MaxOpenFiles:          maxOpenFiles,
+		Logger:                quietLogger{options},
+		EventListener: &pebble.EventListener{
+			BackgroundError: func(err error) { _ = options.reportFatal("compact", err) },
+			// The operation that found the corruption also returns it.
+			DataCorruption: func(pebble.DataCorruptionInfo) {},
+		},
+	}
+	result.DisableAutomaticCompactions = options.Deterministic
+	result.DisableTableStats = options.Deterministic
+	if options.Cache != nil {
+		result.Cache = options.Cache.blocks
+	}
+	// The default is a goroutine for each core in each of a node's stores.
+	result.Experimental.FileCacheShards = 2
+	// Read-triggered compactions would undo the batching of checkpoints in L0.
+	result.Experimental.ReadSamplingMultiplier = -1
+	for level := range result.Levels {
+		result.Levels[level] = pebble.LevelOptions{
+			BlockSize:      blockBytes,
+			IndexBlockSize: indexBlockBytes,
+			FilterPolicy:   bloom.FilterPolicy(bloomBitsPerKey),
+		}
+		result.TargetFileSizes[level] = targetFileBytes
+	}
+	result.EnsureDefaults()
+	return result
+}
+
+// quietLogger drops Pebble's messages. Errors arrive as return values and events.
+type quietLogger struct{ options Options }
+
+func (quietLogger) Infof(string, ...any)  {}
+func (quietLogger) Errorf(string, ...any) {}
+
+// Fatalf must not return: Pebble calls it when it cannot tell whether its manifest was written.
+func (l quietLogger) Fatalf(format string, arguments ...any) {
+	panic(l.options.reportFatal("update", fmt.Errorf(format, arguments...)))
+}

@@ -1,0 +1,198 @@
+// Package store keeps the checkpointed rows of one replica in Pebble.
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/dovetailforge/meridian/internal/base/platform"
+	"github.com/dovetailforge/meridian/internal/ledger/command"
+	"github.com/dovetailforge/meridian/internal/ledger/rows"
+	"github.com/dovetailforge/meridian/internal/storage/diskio/pacing"
+)
+
+// stagingFileName is the table that is being written for ingestion. A crash may leave it behind.
+const stagingFileName = "staging"
+
+// Store is a rows.Reader whose only write operation is the atomic ingestion of one sorted table.
+//
+// Nothing passes through Pebble's WAL or memtable. The Raft log already makes the changes since the last
+// checkpoint durable, and a checkpoint is large enough to be a table of its own, so a row costs one
+// sequential write instead of a log append, a skiplist insertion and a flush.
+type Store struct {
+	reader
+	database      *pebble.DB
+	files         *pacedFiles
+	options       Options
+	writerOptions sstable.WriterOptions
+	readerOptions sstable.ReaderOptions
+	// ingestMutex protects the staging file.
+	ingestMutex sync.Mutex
+}
+
+// Open opens the store in options.Directory, or creates an empty one.
+func Open(options Options) (*Store, error) {
+	files, iterators := &pacedFiles{FS: options.FS, budget: options.Maintenance}, new(iteratorPool)
+	pebbleOptions := makePebbleOptions(options)
+	pebbleOptions.FS = files
+	// The event holds a mutex that closing an iterator needs. An idle iterator has no error.
+	pebbleOptions.EventListener.CompactionEnd = func(pebble.CompactionInfo) {
+		files.endTurn()
+		go func() { _ = iterators.invalidate() }()
+	}
+	if options.Cache != nil && options.Maintenance != nil {
+		files.compacting = &options.Cache.compacting
+	}
+	if err := removeOptionsFiles(options); err != nil {
+		return nil, wrapError("open", options.Directory, err)
+	}
+	database, err := pebble.Open(options.Directory, pebbleOptions)
+	if err != nil {
+		return nil, wrapError("open", options.Directory, err)
+	}
+	if err := verifySequenceNumbers(database); err != nil {
+		return nil, wrapError("open", options.Directory, errors.Join(err, database.Close()))
+	}
+	if options.Deterministic {
+		database.TestOnlyWaitForCleaning()
+	}
+	store := &Store{
+		reader:        reader{source: database, options: options, iterators: iterators},
+		files:         files,
+		database:      database,
+		options:       options,
+		writerOptions: pebbleOptions.MakeWriterOptions(0, database.TableFormat()),
+		readerOptions: pebbleOptions.MakeReaderOptions(),
+	}
+	// Rows are varints, which seldom compress. Only a compaction tries, because its output is kept for longer.
+	store.writerOptions.Compression = sstable.NoCompression
+	store.isRecovering.Store(true)
+	if options.Cache != nil {
+		options.Cache.stores.Store(store, nil)
+	}
+	return store, nil
+}
+
+// Commit applies batch atomically and returns when it is durable. The batch is empty afterwards.
+func (s *Store) Commit(batch *Batch) error {
+	defer batch.release()
+	defer s.isRecovering.Store(false)
+	if batch.changeCount == 0 {
+		return nil
+	}
+	return s.ingestTable(batch.writeChanges)
+}
+
+// DeleteSlots durably deletes every row of slots.
+func (s *Store) DeleteSlots(slots command.SlotRange) error {
+	return s.ingestTable(func(writer *sstable.Writer) error {
+		return writer.DeleteRange(rows.AppendPrefix(nil, slots.First, 0), rows.AppendPrefix(nil, slots.Last+1, 0))
+	})
+}
+
+func (s *Store) ingestTable(writeRows func(*sstable.Writer) error) error {
+	s.ingestMutex.Lock()
+	defer s.ingestMutex.Unlock()
+	path := s.options.FS.PathJoin(s.options.Directory, stagingFileName)
+	// Create unlinks an existing file, so a leftover that is still linked to a live table is not overwritten.
+	file, err := s.options.FS.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return wrapError("create table", s.options.Directory, err)
+	}
+	file = vfs.NewSyncingFile(newBufferedFile(file), vfs.SyncingFileOptions{BytesPerSync: bytesPerSync})
+	writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file), s.writerOptions)
+	if err := errors.Join(writeRows(writer), writer.Close()); err != nil {
+		return wrapError("write table", s.options.Directory, err)
+	}
+	err = s.database.Ingest(context.Background(), []string{path})
+	s.files.setBacklog(s.database.Metrics().Levels[0].Sublevels)
+	return wrapError("ingest table", s.options.Directory, errors.Join(err, s.iterators.invalidate()))
+}
+
+// Export creates directory, which must not exist, and fills it with a synced copy of the store that
+// Open accepts. The tables are hard links.
+func (s *Store) Export(directory string) error {
+	return wrapError("export to", directory, s.database.Checkpoint(directory))
+}
+
+// DiskBytes returns the size of the store's files.
+func (s *Store) DiskBytes() int64 { return int64(s.database.Metrics().DiskSpaceUsage()) }
+
+// Close releases the files. All snapshots must be closed, and no call may be in progress.
+func (s *Store) Close() error {
+	if s.options.Cache != nil {
+		if _, isOpen := s.options.Cache.stores.LoadAndDelete(s); !isOpen {
+			return nil
+		}
+	}
+	s.files.urgency.Store(pacing.MaxUrgency)
+	return wrapError("close", s.options.Directory, errors.Join(s.iterators.invalidate(), s.database.Close()))
+}
+
+// Snapshot is a rows.Reader of the store's content at one instant.
+type Snapshot struct {
+	reader
+	snapshot *pebble.Snapshot
+}
+
+// NewSnapshot returns a snapshot that later commits do not change. The caller closes it.
+func (s *Store) NewSnapshot() *Snapshot {
+	snapshot := s.database.NewSnapshot()
+	return &Snapshot{reader: reader{source: snapshot, options: s.options, iterators: new(iteratorPool)}, snapshot: snapshot}
+}
+
+// Close releases the snapshot.
+func (s *Snapshot) Close() error { return errors.Join(s.iterators.invalidate(), s.snapshot.Close()) }
+
+// verifySequenceNumbers detects a damaged manifest. Pebble takes a record with a wrong checksum for a torn
+// tail, and drops it and all later ones. That is harmless if it leaves an earlier checkpoint. But the first
+// record lists tables without the last sequence number, so by itself it hides their rows at first, and
+// later lets them shadow newer ones.
+func verifySequenceNumbers(database *pebble.DB) error {
+	snapshot := database.NewSnapshot()
+	nextNumber := database.Metrics().Snapshots.EarliestSeqNum
+	levels, err := database.SSTables()
+	for _, table := range slices.Concat(levels...) {
+		if table.LargestSeqNum >= nextNumber {
+			err = fmt.Errorf("table %s has sequence number %s, expected less than %s: %w", table.FileNum, table.LargestSeqNum, nextNumber, platform.ErrCorrupt)
+		}
+	}
+	return errors.Join(err, snapshot.Close())
+}
+
+// removeOptionsFiles removes the record of the options that Pebble rewrites at every open. It has no
+// checksum, so Pebble would report damage to it as a permanent mismatch and not as corruption.
+func removeOptionsFiles(options Options) error {
+	names, err := options.FS.List(options.Directory)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	for _, name := range names {
+		if strings.HasPrefix(name, "OPTIONS-") {
+			err = errors.Join(err, options.FS.Remove(options.FS.PathJoin(options.Directory, name)))
+		}
+	}
+	return err
+}
+
+// wrapError returns nil if err is nil. It translates Pebble's corruption errors to platform.ErrCorrupt.
+func wrapError(operation, directory string, err error) error {
+	switch {
+	case err == nil:
+		return nil
+	case pebble.IsCorruptionError(err):
+		return fmt.Errorf("store: %s %s: %w: %w", operation, directory, platform.ErrCorrupt, err)
+	default:
+		return fmt.Errorf("store: %s %s: %w", operation, directory, err)
+	}
+}

@@ -1,0 +1,138 @@
+package wal
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/zeebo/xxh3"
+
+	"github.com/dovetailforge/meridian/internal/base/codec"
+	"github.com/dovetailforge/meridian/internal/base/platform"
+)
+
+// The format file holds the format version, the salt and a checksum of both, 8 bytes each.
+const (
+	formatFileName = "FORMAT"
+	formatVersion  = 1
+)
+
+// recover replays the segments and opens the last one that holds a frame.
+func (l *Log) recover() error {
+	files, directory := l.options.FS, l.options.Directory
+	if err := CreateDirectory(files, directory); err != nil {
+		return err
+	}
+	// A killed process may have left a rename unsynced.
+	if err := SyncDirectory(files, directory); err != nil {
+		return err
+	}
+	var err error
+	if l.segments, err = listSegments(l.options); err != nil {
+		return err
+	}
+	if l.salt, err = l.loadSalt(); err != nil {
+		return err
+	}
+	if l.segments.last == 0 {
+		if err := l.segments.createSegment(); err != nil {
+			return err
+		}
+	}
+	scanner := segmentScanner{salt: l.salt, visit: l.options.Replay, tail: tail{segment: l.segments.first}}
+	var data []byte
+	for number := l.segments.first; number <= l.segments.last; number++ {
+		maxBytes := int64(math.MaxInt64)
+		if number > scanner.tail.segment+minSpareCount {
+			// Whole segments without a frame precede this one, so it is a spare unless it starts with a frame.
+			maxBytes = sectorBytes
+		}
+		if data, err = readFile(files, l.segments.getPath(number), data, maxBytes); err != nil {
+			return err
+		}
+		if err := scanner.scanSegment(number, data); err != nil {
+			return fmt.Errorf("segment %d: %w", number, err)
+		}
+	}
+	if needed := scanner.tail.firstSegment; needed != 0 && needed < l.segments.first {
+		return fmt.Errorf("segment %d is missing: %w", needed, platform.ErrCorrupt)
+	}
+	l.tail = scanner.tail
+	l.tail.firstSegment = l.segments.first
+	if err := l.openSegment(l.tail.segment); err != nil {
+		return err
+	}
+	// A killed process may have left its last frame complete but unsynced.
+	if err := l.file.SyncData(); err != nil {
+		return errors.Join(err, l.file.Close())
+	}
+	return nil
+}
+
+// loadSalt reads the format file, or creates it for a new log.
+func (l *Log) loadSalt() (uint64, error) {
+	path := l.options.FS.PathJoin(l.options.Directory, formatFileName)
+	data, err := readFile(l.options.FS, path, nil, sectorBytes)
+	if errors.Is(err, fs.ErrNotExist) && l.segments.last == 0 {
+		salt := l.options.Runtime.Random()
+		data = codec.AppendFixed64(codec.AppendFixed64(nil, formatVersion), salt)
+		data = codec.AppendFixed64(data, xxh3.Hash(data))
+		return salt, l.segments.createFile(path, func(file vfs.File) error {
+			_, err := file.Write(data)
+			return err
+		})
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return 0, err
+	}
+	if len(data) != 24 || binary.LittleEndian.Uint64(data[16:]) != xxh3.Hash(data[:16]) {
+		return 0, fmt.Errorf("file %s is missing or fails its checksum: %w", formatFileName, platform.ErrCorrupt)
+	}
+	if version := binary.LittleEndian.Uint64(data); version != formatVersion {
+		return 0, fmt.Errorf("unsupported format version %d, expected %d", version, formatVersion)
+	}
+	return binary.LittleEndian.Uint64(data[8:]), nil
+}
+
+// segmentScanner decodes consecutive segments.
+type segmentScanner struct {
+	salt  uint64
+	visit func(record []byte, location Location) error
+	// tail is the end of the last valid frame.
+	tail tail
+}
+
+// scanSegment visits the records of the valid frames at the start of data, and checks that no later frame
+// follows them.
+func (s *segmentScanner) scanSegment(number uint64, data []byte) error {
+	seed, offset := s.salt+number, 0
+	// The oldest segment starts at an unknown sequence number, unless none was ever released.
+	isSequenceKnown := s.tail.sequence > 0 || s.tail.segment == 1
+	for offset < len(data) {
+		header, payload, isValid := decodeFrame(data[offset:], seed)
+		if !isValid || isSequenceKnown && header.sequence != s.tail.sequence+1 {
+			break
+		}
+		if err := visitRecords(payload, number, offset, s.visit); err != nil {
+			if errors.Is(err, codec.ErrMalformed) {
+				err = errors.Join(err, platform.ErrCorrupt)
+			}
+			return fmt.Errorf("frame %d at offset %d: %w", header.sequence, offset, err)
+		}
+		offset += alignToSector(frameHeaderBytes + len(payload))
+		s.tail, isSequenceKnown = tail{number, offset, header.sequence, header.firstSegment}, true
+	}
+	if !isSequenceKnown {
+		return fmt.Errorf("the first frame is invalid: %w", platform.ErrCorrupt)
+	}
+	for ; offset < len(data); offset += sectorBytes {
+		if header, isValid := decodeFrameHeader(data[offset:], seed); isValid && header.sequence > s.tail.sequence+1 {
+			return fmt.Errorf("frame %d is invalid but frame %d follows at offset %d: %w",
+				s.tail.sequence+1, header.sequence, offset, platform.ErrCorrupt)
+		}
+	}
+	return nil
+}

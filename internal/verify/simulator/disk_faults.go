@@ -1,0 +1,127 @@
+package simulator
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/dovetailforge/meridian/internal/verify/simulator/environment"
+)
+
+func (f *faultInjector) slowDownDisk(n *node) {
+	n.Disk().SyncLatency = f.DrawDuration(5*time.Millisecond, drawElement[time.Duration](f.random, 20, 400)*time.Millisecond)
+	f.Schedule(f.drawFaultDuration(), func() { n.Disk().SyncLatency = environment.DefaultSyncLatency })
+}
+
+func (f *faultInjector) fillDisk(n *node) {
+	n.Disk().SetFull(true)
+	f.Schedule(f.drawFaultDuration(), func() { n.Disk().SetFull(false) })
+}
+
+// failSync fails one sync, in half of the cases not of the write-ahead log, whose syncs are most of all.
+// It spares Pebble's directories, because Pebble answers some failed syncs with a panic on its own goroutine.
+func (f *faultInjector) failSync(n *node) {
+	sparesLog := f.DrawChance(0.5)
+	n.hasFailedSync = true
+	n.Disk().FailNextSync(func(path string) bool {
+		return !strings.Contains(path, "/rows") && (!sparesLog || !strings.HasSuffix(path, ".wal"))
+	})
+}
+
+func (f *faultInjector) wipeDisk(n *node) {
+	if f.stopForStateLoss(n) {
+		n.Disk().Wipe()
+	}
+}
+
+// rollBackDisk saves an image of the disk, and some time later restores it or an earlier one.
+func (f *faultInjector) rollBackDisk(n *node) {
+	n.images = append(n.images, n.Disk().SaveImage())
+	f.scheduleDuringFaults(f.drawFaultDuration(), func() {
+		if f.stopForStateLoss(n) {
+			n.Disk().RestoreImage(drawElement(f.random, n.images...))
+		}
+	})
+}
+
+// corruptDisk flips a bit in a random file. The node may not notice until it next reads that file, so
+// it counts as having lost state for the rest of the run.
+func (f *faultInjector) corruptDisk(n *node) {
+	if !f.stopForStateLoss(n) {
+		return
+	}
+	files := listFiles(n.Disk().Files(), dataDirectory)
+	if len(files) == 0 {
+		return
+	}
+	file := drawElement(f.random, files...)
+	offset := int64(f.random.Float64() * f.random.Float64() * float64(file.sizeBytes))
+	f.logger.Warn("flip bit", "node", n.ID(), "path", file.path, "offset", offset)
+	n.hasCorruptFile = true
+	if err := n.Disk().FlipBit(file.path, offset); err != nil {
+		f.fail("corrupt %s on node %d: %v", file.path, n.ID(), err)
+	}
+}
+
+// stopForStateLoss stops n, with or without a reboot, so that its disk can be damaged. It returns false
+// and does nothing if the nodes that have lost state would no longer be a minority of every group.
+func (f *faultInjector) stopForStateLoss(n *node) bool {
+	if !n.hasLostState && 2*(f.countNodesWithLostState()+1) >= f.replicaCount {
+		return false
+	}
+	if f.DrawChance(0.5) {
+		f.cutPower(n)
+	} else {
+		f.killProcess(n)
+	}
+	f.logger.Warn("damage disk", "node", n.ID())
+	f.counts["state loss"]++
+	n.hasLostState, f.lastStateLoss = true, f.Now()
+	return true
+}
+
+func (f *faultInjector) countNodesWithLostState() int {
+	count := 0
+	for _, n := range f.nodes {
+		if n.hasLostState {
+			count++
+		}
+	}
+	return count
+}
+
+// updateStateLoss clears hasLostState once the cluster has replaced what was lost.
+func (f *faultInjector) updateStateLoss() {
+	// A replica's status can describe a time up to a second ago.
+	const statusDelay = 1200 * time.Millisecond
+	if f.Now() > f.lastStateLoss+statusDelay && f.isHealthy() {
+		for _, n := range f.nodes {
+			n.hasLostState = n.hasCorruptFile
+		}
+	}
+}
+
+type storedFile struct {
+	path      string
+	sizeBytes int64
+}
+
+// listFiles returns the files below directory that are not empty, in the order of their paths.
+func listFiles(fs vfs.FS, directory string) []storedFile {
+	names, _ := fs.List(directory) // A missing directory has no files.
+	slices.Sort(names)
+	var files []storedFile
+	for _, name := range names {
+		path := fs.PathJoin(directory, name)
+		switch info, err := fs.Stat(path); {
+		case err != nil:
+		case info.IsDir():
+			files = append(files, listFiles(fs, path)...)
+		case info.Size() > 0:
+			files = append(files, storedFile{path, info.Size()})
+		}
+	}
+	return files
+}

@@ -1,0 +1,237 @@
+package simulator
+
+import (
+	"slices"
+	"time"
+
+	"github.com/dovetailforge/meridian/internal/base/platform"
+	"github.com/dovetailforge/meridian/internal/cluster/replica"
+	"github.com/dovetailforge/meridian/internal/verify/simulator/environment"
+)
+
+// operatorDelay is the interval at which an operator looks at the cluster after the faults.
+const operatorDelay = 10 * time.Second
+
+// fault is one kind of failure. inject applies it to a node, if it concerns one.
+type fault struct {
+	name   string
+	inject func(injector *faultInjector, n *node)
+}
+
+var faults = []fault{
+	{"kill", (*faultInjector).killProcess},
+	{"kill-all", applyToAllNodes((*faultInjector).killProcess)},
+	{"shutdown", (*faultInjector).shutDownProcess},
+	{"power-loss", (*faultInjector).cutPower},
+	{"power-loss-all", applyToAllNodes((*faultInjector).cutPower)},
+	{"power-loss-during-io", (*faultInjector).cutPowerDuringIO},
+	{"pause", (*faultInjector).pauseProcess},
+	{"partition", (*faultInjector).partitionNetwork},
+	{"one-way-partition", (*faultInjector).blockLinks},
+	{"bad-network", (*faultInjector).degradeNetwork},
+	{"clock-jump", (*faultInjector).jumpClock},
+	{"slow-disk", (*faultInjector).slowDownDisk},
+	{"full-disk", (*faultInjector).fillDisk},
+	{"failed-sync", (*faultInjector).failSync},
+	{"wiped-disk", (*faultInjector).wipeDisk},
+	{"old-disk", (*faultInjector).rollBackDisk},
+	{"lost-acknowledgements", (*faultInjector).loseAcknowledgements},
+	{"corrupt-disk", (*faultInjector).corruptDisk},
+	{"interrupted-split", (*faultInjector).interruptSplit},
+	{"old-disk-during-outage", (*faultInjector).rollBackDuringOutage},
+}
+
+// membershipChange is enabled more often than the other faults, because it stands for several operations.
+var membershipChange = fault{"membership-change", func(injector *faultInjector, _ *node) { injector.system.changeMembership() }}
+
+// faultInjector injects faults at random times. Each seed enables its own subset of the faults, at its
+// own rate, because a run with all of them seldom gets far enough for a deep interleaving of a few.
+type faultInjector struct {
+	*simulation
+	enabledFaults []fault
+	meanInterval  time.Duration
+	hasEnded      bool
+	// lastStateLoss is the time of the latest wipe, rollback or corruption.
+	lastStateLoss time.Duration
+}
+
+func newFaultInjector(s *simulation) *faultInjector {
+	injector := &faultInjector{simulation: s, meanInterval: drawElement[time.Duration](s.random, 100, 250, 500, 1000) * time.Millisecond}
+	probability := drawElement(s.random, 0.1, 0.25, 0.6)
+	for len(injector.enabledFaults) == 0 {
+		for _, candidate := range faults {
+			if s.DrawChance(probability) {
+				injector.enabledFaults = append(injector.enabledFaults, candidate)
+			}
+		}
+	}
+	if s.DrawChance(0.5) {
+		injector.enabledFaults = append(injector.enabledFaults, slices.Repeat([]fault{membershipChange}, 1+len(injector.enabledFaults)/2)...)
+	}
+	return injector
+}
+
+// scheduleDuringFaults runs action after delay, unless the faults have ended by then.
+func (f *faultInjector) scheduleDuringFaults(delay time.Duration, action func()) {
+	f.Schedule(delay, func() {
+		if !f.hasEnded {
+			action()
+		}
+	})
+}
+
+func (f *faultInjector) scheduleFault() {
+	f.scheduleDuringFaults(f.DrawDuration(0, 2*f.meanInterval), func() {
+		f.updateStateLoss()
+		chosen, target := drawElement(f.random, f.enabledFaults...), f.drawTarget()
+		f.logger.Warn("inject fault", "fault", chosen.name, "node", target.ID())
+		f.counts["fault "+chosen.name]++
+		chosen.inject(f, target)
+		f.scheduleFault()
+	})
+}
+
+// drawTarget returns a random node, with a bias toward leaders.
+func (f *faultInjector) drawTarget() *node {
+	if leader, exists := f.findLeaders()[drawElement(f.random, f.observer.groupIDs...)]; exists && f.DrawChance(0.4) {
+		return f.getNode(leader.Leader.Node())
+	}
+	return drawElement(f.random, f.nodes...)
+}
+
+// drawFaultDuration returns a duration that is as often below an election timeout as above it.
+func (f *faultInjector) drawFaultDuration() time.Duration {
+	return f.DrawDuration(0, drawElement[time.Duration](f.random, 50, 400, 1500, 3000)*time.Millisecond)
+}
+
+func applyToAllNodes(inject func(*faultInjector, *node)) func(*faultInjector, *node) {
+	return func(f *faultInjector, _ *node) {
+		for _, n := range f.nodes {
+			inject(f, n)
+		}
+	}
+}
+
+func (f *faultInjector) killProcess(n *node) {
+	n.downtime = f.drawFaultDuration()
+	n.Kill()
+}
+
+// shutDownProcess stops a process cleanly. If that hangs, the cluster never becomes healthy.
+func (f *faultInjector) shutDownProcess(n *node) {
+	shutDown, process := n.shutDown, n.Process()
+	if shutDown == nil {
+		return
+	}
+	n.shutDown = nil
+	process.RunInBackground(func() {
+		shutDown(func() {
+			f.Schedule(0, func() {
+				if n.Process() == process {
+					f.killProcess(n)
+				}
+			})
+		})
+	})
+}
+
+func (f *faultInjector) cutPower(n *node) {
+	n.downtime = f.drawFaultDuration()
+	n.PowerOff()
+}
+
+// cutPowerDuringIO hits one node, or several at nearly the same instant.
+func (f *faultInjector) cutPowerDuringIO(target *node) {
+	othersProbability := drawElement(f.random, 0.0, 0.0, 1.0)
+	for _, n := range f.nodes {
+		if n.Process() != nil && (n == target || f.DrawChance(othersProbability)) {
+			n.downtime = f.drawFaultDuration()
+			n.PowerOffDuringIO(1 + f.random.IntN(drawElement(f.random, 4, 60)))
+		}
+	}
+}
+
+func (f *faultInjector) pauseProcess(n *node) {
+	n.Pause()
+	f.Schedule(f.drawFaultDuration(), n.Resume)
+}
+
+func (f *faultInjector) partitionNetwork(target *node) {
+	side := []platform.NodeID{target.ID()}
+	if f.DrawChance(0.3) {
+		side = append(side, drawElement(f.random, f.nodes...).ID())
+	}
+	f.Partition(side...)
+	f.Schedule(f.drawFaultDuration(), f.Heal)
+}
+
+func (f *faultInjector) blockLinks(target *node) {
+	isOutbound, probability := f.DrawChance(0.5), drawElement(f.random, 0.5, 1)
+	for _, n := range f.nodes {
+		switch {
+		case n == target || !f.DrawChance(probability):
+		case isOutbound:
+			f.BlockLink(target.ID(), n.ID())
+		default:
+			f.BlockLink(n.ID(), target.ID())
+		}
+	}
+	f.Schedule(f.drawFaultDuration(), f.Heal)
+}
+
+func (f *faultInjector) degradeNetwork(*node) {
+	f.SetConditions(environment.Conditions{
+		MaxDelay:             drawElement[time.Duration](f.random, 1, 5, 30) * time.Millisecond,
+		LossProbability:      drawElement(f.random, 0, 0.02, 0.2),
+		DuplicateProbability: drawElement(f.random, 0, 0.05, 0.3),
+		LongDelayProbability: drawElement(f.random, 0, 0.01, 0.1),
+		MaxLongDelay:         3 * time.Second,
+	})
+}
+
+func (f *faultInjector) jumpClock(n *node) {
+	limit := drawElement(f.random, 50*time.Millisecond, 5*time.Second, 2*time.Hour)
+	n.JumpClock(f.DrawDuration(-limit, limit))
+}
+
+// endFaults repairs the machines and the network. The cluster then gets no help, except that an operator
+// confirms the intact disks if it lost some disk and stays unavailable.
+func (f *faultInjector) endFaults() {
+	f.logger.Warn("end faults")
+	f.hasEnded = true
+	f.Heal()
+	f.SetConditions(environment.DefaultConditions)
+	for _, n := range f.nodes {
+		n.Disk().SyncLatency = environment.DefaultSyncLatency
+		n.Disk().SetFull(false)
+		n.Disk().FailNextSync(nil)
+		n.Resume()
+		f.startNode(n)
+		n.PowerOffDuringIO(0)
+	}
+	f.Schedule(operatorDelay, f.confirmIntactDisks)
+}
+
+func (f *faultInjector) confirmIntactDisks() {
+	f.Schedule(operatorDelay, f.confirmIntactDisks)
+	if f.countNodesWithLostState() == 0 {
+		return
+	}
+	leaders := f.findLeaders()
+	for _, n := range f.nodes {
+		if !n.hasLostState && hasLeaderlessReplica(n.listReplicas(), leaders) {
+			f.logger.Warn("confirm disk", "node", n.ID())
+			f.counts["operator confirmation"]++
+			n.host.ConfirmDisk()
+		}
+	}
+}
+
+func hasLeaderlessReplica(replicas []replica.GroupStatus, leaders map[replica.GroupID]replica.GroupStatus) bool {
+	for _, status := range replicas {
+		if _, hasLeader := leaders[status.Group]; !hasLeader {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,124 @@
+# Each mutation replaces the one occurrence of `original` in `file` with `mutated`, in a temporary copy.
+- name: acknowledge-before-fsync
+  expected_violation: "another replica applied"
+  target: ledger
+  file: internal/storage/wal/log.go
+  original: "if err := l.file.SyncData(); err != nil {"
+  mutated: "file := l.file; l.writeQueue.PostAfter(20_000_000, func() { if file == l.file { _ = file.SyncData() } }); if err := error(nil); err != nil {"
+- name: skip-fence-on-mint
+  expected_violation: "checker: fencing"
+  target: ledger
+  file: internal/ledger/economy/lease.go
+  original: "if named.Epoch == 0 || !v.economy.isLocal(named.Account) {"
+  mutated: "if named.Epoch == 0 || !v.economy.isLocal(named.Account) || string(c.Kind) == \"loot\" {"
+- name: read-without-read-index
+  expected_violation: "checker: real-time-order"
+  target: ledger
+  file: internal/cluster/shardserver/intake.go
+  original: "in.server.group.ConfirmLeadership(leadership, func(confirmed bool) { in.server.serveReads(leadership, confirmed) })"
+  mutated: "in.server.queue.Post(func() { in.server.serveReads(leadership, true) })"
+- name: wiped-replica-votes
+  expected_violation: "another replica applied"
+  target: replica
+  file: internal/cluster/replica/loop.go
+  original: "case m.kind == messageInvite:"
+  mutated: |-
+    case g == nil && m.kind == messageRaft && m.raft.GetType() == raftpb.MsgPreVote && !h.changingGroups[m.group] && m.raft.GetTerm() > 2:
+      h.createReplica(m.group, descriptor{replica: m.to}, func(*group) {})
+    case m.kind == messageInvite:
+- name: trust-disk-after-reboot
+  expected_violation: "another replica applied"
+  target: replica
+  file: internal/cluster/replica/open.go
+  original: "stored.isSuspect = stored.isSuspect || h.start.previous == Position{}"
+  mutated: ""
+- name: vote-below-floor
+  expected_violation: "another replica applied"
+  target: replica
+  file: internal/cluster/replica/recovery.go
+  original: "getLaterEntry(g.floor, r.highestEntry)"
+  mutated: "entryID{}"
+- name: skip-history-fsync
+  expected_violation: "liveness"
+  target: ledger
+  file: internal/storage/history/segment_writer.go
+  original: "return w.file.SyncData()"
+  mutated: "return nil"
+- name: skip-request-id-check
+  expected_violation: "two results"
+  target: ledger
+  file: internal/ledger/shard/requests.go
+  original: "record := s.findStoredResult(c)"
+  mutated: "var record *meridianv1.TransactionRecord"
+- name: forget-rejection
+  expected_violation: "two results"
+  target: ledger
+  file: internal/ledger/shard/coordinator.go
+  original: "s.storeRejection(&f.command, f.id, timestamp, refusal)"
+  mutated: ""
+- name: deliver-duplicate-message
+  expected_violation: "has digest"
+  target: ledger
+  file: internal/ledger/channel/channel.go
+  original: "if number == p.received+1 {"
+  mutated: "if number == p.received { deliver(p.shard, message) } else if number == p.received+1 {"
+- name: cancel-after-handoff
+  expected_violation: "not conserved"
+  target: ledger
+  file: internal/ledger/shard/requests.go
+  original: "if attempt != nil && attempt.handedOff {"
+  mutated: "if false {"
+- name: settle-twice
+  expected_violation: "settlement"
+  target: ledger
+  file: internal/ledger/shard/settlement.go
+  original: "s.settling[destination] = struct{}{}"
+  mutated: ""
+- name: read-past-reservation
+  expected_violation: "checker: "
+  target: ledger
+  file: internal/ledger/economy/read.go
+  original: "if read.isReadBlocked(operation) {"
+  mutated: "if false {"
+- name: commit-below-votes
+  expected_violation: "checker: "
+  target: ledger
+  file: internal/ledger/shard/messages.go
+  original: "s.clock.Observe(timestamp)"
+  mutated: "if kind != messageVoteYes && kind != messageProposal { s.clock.Observe(timestamp) }"
+- name: revoke-without-draining
+  expected_violation: "checker: "
+  target: ledger
+  file: internal/ledger/economy/fence.go
+  original: "if entry.incarnation <= changed.draining {"
+  mutated: "if entry.incarnation == 0 {"
+- name: checkpoint-omits-session-expiry
+  expected_violation: "has digest"
+  target: ledger
+  file: internal/ledger/shard/checkpoint.go
+  original: "state.timeoutMs, state.expiryMs,"
+  mutated: "state.timeoutMs, 0,"
+- name: delta-omits-fence
+  expected_violation: "stored row"
+  target: ledger
+  file: internal/ledger/economy/delta.go
+  original: "e.setFence(changed.location, changed.opened, changed.draining, changed.revoked)"
+  mutated: ""
+- name: delta-omits-inventory-version
+  expected_violation: "stored row"
+  target: ledger
+  file: internal/ledger/economy/delta.go
+  original: "if changed.readScalars(&fields); fields.Err() != nil {"
+  mutated: "changed.readScalars(&fields); if changed.inventoryVersion = 0; fields.Err() != nil {"
+- name: delta-omits-request-id
+  expected_violation: "has digest"
+  target: ledger
+  file: internal/storage/history/delta.go
+  original: "l.recentRequests.addKey(key)"
+  mutated: "_ = key"
+- name: checkpoint-omits-waiting-entries
+  expected_violation: "has digest"
+  target: ledger
+  file: internal/cluster/shardserver/checkpoint.go
+  original: "s.catchUp()"
+  mutated: "s.resumeShard()"

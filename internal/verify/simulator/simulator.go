@@ -1,0 +1,169 @@
+// Package simulator runs a cluster of production nodes on a simulated network, disk and clock, injects
+// faults, and checks safety and liveness. One seed determines the cluster, the workload and the faults.
+package simulator
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"runtime/debug"
+	"time"
+
+	"github.com/dovetailforge/meridian/internal/base/platform"
+	"github.com/dovetailforge/meridian/internal/verify/simulator/environment"
+)
+
+// Target selects the code under simulation.
+type Target string
+
+// The targets.
+const (
+	// TargetReplica is the replica host and its write-ahead log, under a minimal state machine.
+	TargetReplica Target = "replica"
+	// TargetLedger is the whole core of a node, from the router to the store.
+	TargetLedger Target = "ledger"
+)
+
+const (
+	faultPhaseDuration = 6 * time.Second
+	// livenessTimeout bounds each wait for progress while there are no faults.
+	livenessTimeout = 60 * time.Second
+)
+
+// Options selects one simulation.
+type Options struct {
+	Target Target
+	Seed   uint64
+	// Trace, if not nil, receives the faults and the nodes' logs.
+	Trace io.Writer
+}
+
+// Result describes a simulation, up to its first violation if it has one.
+type Result struct {
+	// Digest is equal for every run of the same Options.
+	Digest        uint64
+	EventCount    uint64
+	SimulatedTime time.Duration
+	// Counts says how often each fault and each kind of outcome occurred.
+	Counts map[string]int
+}
+
+// system is the code under simulation, with its clients.
+type system interface {
+	// startNode starts the system in the node's new process, and sets the node's host.
+	startNode(n *node) error
+	startClients()
+	// changeMembership starts a random change of the replicas' placement or leadership.
+	changeMembership()
+	// isPlacementComplete reports whether no membership change is outstanding.
+	isPlacementComplete() bool
+	// verify runs in the healed cluster. It stops the clients, and checks their results and the final state.
+	verify()
+}
+
+// simulation is one run. It has three phases: the cluster starts, faults hit it while clients use it,
+// and then the faults end and it must recover by itself. Safety is checked in all three.
+type simulation struct {
+	*environment.Environment
+	random *rand.Rand
+	trace  io.Writer
+	logger *slog.Logger
+
+	replicaCount int
+	nodes        []*node
+	system       system
+	observer     *logObserver
+
+	counts    map[string]int
+	violation error
+}
+
+// Run runs one simulation and returns its first violation. A panic of the simulated code is a violation.
+func Run(options Options) (result Result, violation error) {
+	s := &simulation{Environment: environment.New(options.Seed), trace: options.Trace, counts: map[string]int{}}
+	s.random, s.logger, s.observer = s.Random(), s.newLogger(), newLogObserver(s)
+	s.replicaCount = drawElement(s.random, 3, 3, 5)
+	for index := range s.replicaCount + s.random.IntN(3) {
+		s.addNode(platform.NodeID(index + 1))
+	}
+	switch options.Target {
+	case TargetReplica:
+		s.system = newReplicaSystem(s)
+	case TargetLedger:
+		queryContext, stopQueries := context.WithCancel(context.Background())
+		defer stopQueries()
+		if s.system, violation = newLedgerSystem(queryContext, s); violation != nil {
+			return Result{}, violation
+		}
+	default:
+		return Result{}, fmt.Errorf("target %q, expected %q or %q", options.Target, TargetReplica, TargetLedger)
+	}
+	defer func() {
+		if value := recover(); value != nil {
+			s.fail("panic: %v\n%s", value, debug.Stack())
+		}
+		result, violation = Result{s.Digest(), s.EventCount(), s.Now(), s.counts}, s.violation
+		s.releaseNodes()
+	}()
+	s.runPhases()
+	return result, violation
+}
+
+func (s *simulation) runPhases() {
+	for _, n := range s.nodes {
+		s.startNode(n)
+	}
+	if !s.waitUntil("the cluster is healthy after its start", s.isHealthy) {
+		return
+	}
+	s.system.startClients()
+	injector := newFaultInjector(s)
+	injector.scheduleFault()
+	if s.RunUntil(s.hasFailed, faultPhaseDuration) {
+		return
+	}
+	injector.endFaults()
+	if s.waitUntil("the cluster is healthy after the faults", s.isHealthy) {
+		s.system.verify()
+	}
+}
+
+func (s *simulation) hasFailed() bool { return s.violation != nil }
+
+// fail records a violation, which ends the simulation.
+func (s *simulation) fail(format string, arguments ...any) {
+	if s.violation == nil {
+		s.violation = fmt.Errorf("at %v: %s", s.Now(), fmt.Sprintf(format, arguments...))
+	}
+}
+
+// waitUntil polls condition, and reports whether it became true without a violation.
+func (s *simulation) waitUntil(description string, condition func() bool) bool {
+	const pollInterval = 20 * time.Millisecond
+	for deadline := s.Now() + livenessTimeout; !s.hasFailed() && !condition(); s.RunUntil(s.hasFailed, pollInterval) {
+		if s.Now() >= deadline {
+			s.fail("liveness: waited %v until %s\n%s", livenessTimeout, description, s.describeReplicas())
+		}
+	}
+	return !s.hasFailed()
+}
+
+// newLogger returns a logger that writes to the trace, with simulated times.
+func (s *simulation) newLogger() *slog.Logger {
+	if s.trace == nil {
+		return slog.New(slog.DiscardHandler)
+	}
+	replaceTime := func(_ []string, attribute slog.Attr) slog.Attr {
+		if attribute.Key == slog.TimeKey {
+			return slog.String(slog.TimeKey, fmt.Sprintf("%.6f", s.Now().Seconds()))
+		}
+		return attribute
+	}
+	return slog.New(slog.NewTextHandler(s.trace, &slog.HandlerOptions{Level: slog.LevelDebug, ReplaceAttr: replaceTime}))
+}
+
+func drawElement[Element any](random *rand.Rand, elements ...Element) Element {
+	return elements[random.IntN(len(elements))]
+}
