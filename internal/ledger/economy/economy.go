@@ -52,6 +52,9 @@ type Usage struct {
 // Economy is the accounts of one shard. It implements rows.Checkpointer. Only Prefetch and MayBeCold
 // may be called concurrently with other methods.
 type Economy struct {
+	// entryVersion selects the rules of the log entry that is being executed.
+	entryVersion byte
+
 	reader  rows.Reader
 	slots   command.SlotRange
 	tracker *paged.Tracker
@@ -87,6 +90,8 @@ func Open(config Config) (*Economy, error) {
 	pages := paged.NewStore(config.Rows)
 	tracker := pages.Tracker()
 	e := &Economy{
+		entryVersion: command.EntryVersion3,
+
 		reader: config.Rows, slots: config.Slots, tracker: tracker, pages: pages,
 		residency: residency{limitBytes: config.MemoryLimitBytes},
 		accounts:  accountMap{states: *slab.NewAllocator[accountState](1)},
@@ -134,3 +139,6 @@ func (e *Economy) EndCheckpoint() {
 	e.supply.evictBlocks()
 	e.evictFences()
 }
+
+// SetEntryVersion selects the rules of a log entry version for the calls that follow.
+func (e *Economy) SetEntryVersion(version byte) { e.entryVersion = version }

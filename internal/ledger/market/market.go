@@ -49,6 +49,9 @@ type Usage struct {
 // market that is loaded from a checkpoint, in whole or one book at a time, behaves like one that kept
 // running.
 type Market struct {
+	// entryVersion selects the rules of the log entry that is being executed.
+	entryVersion byte
+
 	config Config
 	memory *allocator
 	// books has the header of every book. Only those in residentBooks have contents.
@@ -73,7 +76,7 @@ type Market struct {
 
 // Open loads the market from the last checkpoint. Call SetSlotMap before any settlement method.
 func Open(config Config) (*Market, error) {
-	m := &Market{config: config, memory: slab.NewAllocator[cacheLine](1), checkpoint: checkpointState{generation: 1, durableGeneration: 1}}
+	m := &Market{entryVersion: command.EntryVersion3, config: config, memory: slab.NewAllocator[cacheLine](1), checkpoint: checkpointState{generation: 1, durableGeneration: 1}}
 	m.SetSlotMap(command.NewSlotMap(1))
 	headers, isLegacy, err := scanHeaders(config.Rows)
 	if err != nil {
@@ -200,3 +203,6 @@ func (m *Market) SetSlots(slots command.SlotRange) {
 	m.residentBooks = slices.DeleteFunc(m.residentBooks, func(b *book) bool { return b.bookContents == nil })
 	m.rebuildQueues()
 }
+
+// SetEntryVersion selects the rules of a log entry version for the calls that follow.
+func (m *Market) SetEntryVersion(version byte) { m.entryVersion = version }

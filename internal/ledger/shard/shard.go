@@ -19,9 +19,8 @@ import (
 )
 
 const (
-	// EntryVersion is the format version of new log entries. A stored entry is executed by the rules of its own
-	// version, so that a replay repeats the messages and IDs of its first execution.
-	EntryVersion = 2
+	// EntryVersion is the format version of new log entries.
+	EntryVersion = command.EntryVersion3
 	// Before actionHandoffVersion, only orders and payments are handed off, with neither a vote nor a response.
 	actionHandoffVersion = 2
 )
@@ -205,6 +204,8 @@ func Open(config Config) (*Shard, error) {
 // BeginEntry starts a log entry that has the format version and carries the leader's wallTime.
 func (s *Shard) BeginEntry(version byte, wallTime int64) {
 	s.entryVersion = version
+	s.economy.SetEntryVersion(version)
+	s.market.SetEntryVersion(version)
 	s.clock.SetWallTime(wallTime)
 	s.readBudget.entryBytes = 0
 	s.warmFreePlans()
