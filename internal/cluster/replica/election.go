@@ -162,7 +162,7 @@ func (g *group) admitElectionMessage(m *raftpb.Message) bool {
 		g.election.transferTerm = m.GetTerm() + 1
 		return g.canLead()
 	case raftpb.MsgPreVoteResp:
-		return !g.election.hasYielded || m.GetReject()
+		return m.GetReject() || !g.election.hasYielded && !g.isStalePreVoteGrant(m)
 	case raftpb.MsgVoteResp:
 		// A vote for another log belongs to a campaign in the same term that an old disk has forgotten.
 		return m.GetReject() || m.GetLogTerm() == g.lastEntry.term
@@ -185,6 +185,12 @@ func (g *group) admitElectionMessage(m *raftpb.Message) bool {
 		g.forgetLeader()
 	}
 	return m.GetType() == raftpb.MsgVote || g.rankPreCandidate(ID(m.GetFrom()), m.GetTerm(), candidateLog)
+}
+
+// isStalePreVoteGrant reports whether m grants a pre-vote for another term than the next. The library would count
+// it, although it does not show that its sender has stored the present term.
+func (g *group) isStalePreVoteGrant(m *raftpb.Message) bool {
+	return m.GetType() == raftpb.MsgPreVoteResp && !m.GetReject() && m.GetTerm() != g.raft.BasicStatus().GetTerm()+1
 }
 
 // rankPreCandidate yields to the sender of a pre-vote request or competes with it, and reports whether to answer.

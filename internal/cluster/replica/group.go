@@ -221,16 +221,24 @@ func (g *group) processReady() {
 		if state := ready.HardState; state != nil {
 			g.hardState = hardState{state.GetTerm(), state.GetVote(), state.GetCommit()}
 		}
+		var voteRequests []*raftpb.Message
 		for _, m := range ready.Messages {
-			switch m.GetTo() {
-			case raft.LocalAppendThread:
+			switch {
+			case m.GetTo() == raft.LocalAppendThread:
 				g.storeEntries(m.GetEntries(), m.GetResponses())
-			case raft.LocalApplyThread:
+			case m.GetTo() == raft.LocalApplyThread:
 				g.dispatchEntries(m.GetEntries())
 				g.deliverResponses(m.GetResponses())
+			case m.GetType() == raftpb.MsgVote:
+				voteRequests = append(voteRequests, m)
 			default:
 				g.sendRaftMessage(m)
 			}
+		}
+		// The library would send these before the term is durable, and the other voters can elect a candidate without
+		// its own vote. After a restart in the earlier term, it could then win the same term again.
+		if len(voteRequests) > 0 {
+			g.sendWhenDurable(voteRequests)
 		}
 		if ready.SoftState != nil || g.hardState.term != previous.term || g.hardState.vote != previous.vote {
 			g.updateRole(ready.SoftState, previous)
@@ -285,12 +293,17 @@ func (g *group) write(done func([]wal.Location), records ...wal.Record) {
 	}, records...)
 }
 
+// sendWhenDurable sends messages once the group's earlier writes are durable.
+func (g *group) sendWhenDurable(messages []*raftpb.Message) {
+	g.write(func([]wal.Location) { g.deliverResponses(messages) })
+}
+
 func (g *group) deliverResponses(responses []*raftpb.Message) {
 	for _, m := range responses {
-		if ID(m.GetTo()) == g.replica {
-			g.step(m)
-		} else {
+		if ID(m.GetTo()) != g.replica {
 			g.sendRaftMessage(m)
+		} else if !g.isStalePreVoteGrant(m) {
+			g.step(m)
 		}
 	}
 }
