@@ -19,28 +19,49 @@ const (
 	maxWarmEntryBytes = 32 << 10
 )
 
+// inputType starts each input of an entry. The values are stored in the log, and each has an entry in inputPayloads.
 type inputType byte
 
 const (
 	// inputCommand holds an encoded command.Command.
-	inputCommand inputType = iota + 1
+	inputCommand inputType = 1
 	// inputPacket holds a channel packet.
-	inputPacket
+	inputPacket inputType = 2
 	// inputTick holds the leader's monotonic milliseconds since its previous tick.
-	inputTick
+	inputTick inputType = 3
 	// inputElection starts a period of leadership. Its number is unused.
-	inputElection
+	inputElection inputType = 4
 	// inputAdvanceClock holds a timestamp that a query waits for.
-	inputAdvanceClock
+	inputAdvanceClock inputType = 5
 	// inputSplit holds an encoded shard.Split.
-	inputSplit
+	inputSplit inputType = 6
 	// inputSeal seals the shard. Its number is unused.
-	inputSeal
+	inputSeal inputType = 7
 	// inputCheckpoint makes every replica take a checkpoint soon. Its number is unused.
-	inputCheckpoint
+	inputCheckpoint inputType = 8
 	// inputGraceTick replaces inputTick while renewals of sessions are delayed.
-	inputGraceTick
+	inputGraceTick inputType = 9
 )
+
+// payloadEncoding is the encoding of what follows an inputType. It is 0 for an unknown type.
+type payloadEncoding uint8
+
+const (
+	payloadNumber payloadEncoding = iota + 1
+	payloadBytes
+)
+
+var inputPayloads = [256]payloadEncoding{
+	inputCommand:      payloadBytes,
+	inputPacket:       payloadBytes,
+	inputTick:         payloadNumber,
+	inputElection:     payloadNumber,
+	inputAdvanceClock: payloadNumber,
+	inputSplit:        payloadBytes,
+	inputSeal:         payloadNumber,
+	inputCheckpoint:   payloadNumber,
+	inputGraceTick:    payloadNumber,
+}
 
 func appendEntryHeader(entry []byte, leadership replica.Leadership, wallTime int64) []byte {
 	return codec.AppendFixed64(codec.AppendFixed64(append(entry, shard.EntryVersion), uint64(leadership)), uint64(wallTime))
@@ -133,12 +154,12 @@ func (s *Server) executeEntry(index uint64, data []byte) {
 func (s *Server) announceInputs(reader codec.Reader) {
 	lookahead := s.shard.Lookahead()
 	for reader.Len() > 0 {
-		switch inputType(reader.Byte()) {
-		case inputCommand:
+		switch kind := inputType(reader.Byte()); {
+		case kind == inputCommand:
 			lookahead.AddCommand(reader.Bytes())
-		case inputPacket:
+		case kind == inputPacket:
 			lookahead.AddPacket(reader.Bytes())
-		case inputSplit:
+		case inputPayloads[kind] == payloadBytes:
 			reader.Bytes()
 		default:
 			reader.Uint()

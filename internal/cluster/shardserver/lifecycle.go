@@ -41,15 +41,12 @@ func (s *Server) Seal(checkOnly bool, done func(*meridianv1.SealShardResponse)) 
 // applySealedCommand applies only a command that changes no account. The refusal has a code of an unknown
 // outcome, because the command may repeat one that committed before the sealing.
 func (s *Server) applySealedCommand(encoded []byte, waiter shard.Waiter) {
-	switch command.PeekHeader(encoded).Type {
-	case command.TypeRead, command.TypeQuery, command.TypeResolve:
+	if command.PeekHeader(encoded).Type.IsReadOnly() {
 		s.shard.ApplyCommand(encoded, waiter)
-	default:
-		if waiter != 0 {
-			(*observer)(s).Respond(waiter, &meridianv1.Response{Error: &meridianv1.Error{
-				Code: meridianv1.Code_CODE_UNAVAILABLE, Message: "the cluster is sealed and commits no more actions", RetryAfterMs: sealedRetryMs,
-			}})
-		}
+	} else if waiter != 0 {
+		(*observer)(s).Respond(waiter, &meridianv1.Response{Error: &meridianv1.Error{
+			Code: meridianv1.Code_CODE_UNAVAILABLE, Message: "the cluster is sealed and commits no more actions", RetryAfterMs: sealedRetryMs,
+		}})
 	}
 }
 

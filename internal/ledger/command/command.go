@@ -4,104 +4,6 @@ package command
 
 import meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 
-// Type is the kind of a command. The values are stored in the log.
-type Type uint8
-
-// The command types. Those up to TypeHaltBook are actions, with an Actor and a RequestID.
-const (
-	// TypeTransaction uses Kind, Reason, Metadata, Operations and IDs (the related accounts).
-	TypeTransaction Type = iota + 1
-	// TypeCheckout uses IDs (items), Flag (all items) and Number (the epoch to replace).
-	TypeCheckout
-	// TypeExtendLease uses IDs (items).
-	TypeExtendLease
-	// TypeReturn uses IDs (items) and Flag (release).
-	TypeReturn
-	// TypePlaceOrder uses Order and Flag (immediate or cancel).
-	TypePlaceOrder
-	// TypeCancelOrders uses Order.Commodity, IDs (orders) and Flag (all).
-	TypeCancelOrders
-	// TypeAmendOrder uses Order.
-	TypeAmendOrder
-	// TypeImport uses Operations (OperationMintMoney) and Payload (an encoded meridianv1.ItemColumns).
-	TypeImport
-	// TypeFreezeAccount uses Flag (frozen) and Metadata (the note).
-	TypeFreezeAccount
-	// TypeHaltBook uses Order.Commodity, Flag (halted) and Metadata (the note).
-	TypeHaltBook
-
-	// TypeSettlement is made by a book's shard. It uses Operations (OperationSettle, OperationCloseOrder).
-	TypeSettlement
-	// TypeRead uses Operations (OperationRead*) and, if Order.Commodity is set, BookQuery. Its Actor is
-	// the first account, or 0 if it reads only a book.
-	TypeRead
-	// TypeResolve uses Actor and RequestID.
-	TypeResolve
-	// TypeOpenSession uses Actor (the location), RequestID and Number (the timeout in milliseconds).
-	TypeOpenSession
-	// TypeRenewSession uses Actor (the location) and Session.
-	TypeRenewSession
-	// TypeCloseSession uses Actor (the location) and Session.
-	TypeCloseSession
-	// TypeQuery runs Payload through package query, off the commit path, once Barrier is met.
-	TypeQuery
-)
-
-// IsAction reports whether a command of this type has a request ID and a stored result.
-func (t Type) IsAction() bool { return t <= TypeHaltBook }
-
-// OperationType is the kind of an Operation. The values are stored in the log.
-type OperationType uint8
-
-// The operation types, with the fields that each uses beside Account.
-const (
-	// OperationCheckItem uses Item, and Key (version) and Amount (quantity), each unchecked if 0.
-	// Preconditions come before all other operations.
-	OperationCheckItem OperationType = iota + 1
-	// OperationCheckClaim uses Key and Target (the holder).
-	OperationCheckClaim
-	// OperationMintItem uses Asset, Amount, Attributes, and Container or ContainerOperation.
-	OperationMintItem
-	// OperationBurnItem uses Item and Amount, where 0 means the whole stack.
-	OperationBurnItem
-	// OperationMoveItem uses Item, Target (never 0), and Container or ContainerOperation.
-	OperationMoveItem
-	// OperationSplitItem uses Item, Amount, Target (never 0), and Container or ContainerOperation.
-	OperationSplitItem
-	// OperationMergeItems uses Item (the stack that grows) and Key (the source item).
-	OperationMergeItems
-	// OperationSetAttributes uses Item and Attributes.
-	OperationSetAttributes
-	// OperationMintMoney uses Asset and Amount.
-	OperationMintMoney
-	// OperationBurnMoney uses Asset and Amount.
-	OperationBurnMoney
-	// OperationPay uses Target, Asset and Amount.
-	OperationPay
-	// OperationSetClaim uses Key and Target (the holder, which is not a leg).
-	OperationSetClaim
-
-	// OperationSettle delivers from the book Asset: Amount of money and Key units of goods. The account
-	// accepts as much of the money as fits its wallet.
-	OperationSettle
-	// OperationCloseOrder removes the order Key of the book Asset from the account's order index.
-	// With Key 0, it subtracts Amount from the counter of the marker that leads to a payable.
-	OperationCloseOrder
-
-	// OperationReadWallets reads the wallets.
-	OperationReadWallets
-	// OperationReadInventory reads up to Amount items whose IDs are above Item.
-	OperationReadInventory
-	// OperationReadItem reads Item.
-	OperationReadItem
-	// OperationReadStatus reads the lease and the frozen flag.
-	OperationReadStatus
-	// OperationReadOrders reads up to Amount entries of the order index, after commodity Asset and order Key.
-	OperationReadOrders
-	// OperationReadClaim reads the claim Key.
-	OperationReadClaim
-)
-
 // Operation is one step of a command. Its type says which fields apply.
 type Operation struct {
 	Type OperationType
@@ -146,24 +48,6 @@ type BookQuery struct {
 	Depth       uint32
 	CandleCount uint32
 }
-
-// Barrier is what the leader of a shard waits for before it runs a TypeQuery command. Every barrier
-// includes a confirmation of leadership.
-type Barrier uint8
-
-// The barriers.
-const (
-	// BarrierNone waits for nothing more.
-	BarrierNone Barrier = iota
-	// BarrierAccount waits for an instant at which no undecided transaction holds the account Actor.
-	BarrierAccount
-	// BarrierAdvance advances the shard's clock to the leader's wall time and to the timestamp Number.
-	BarrierAdvance
-	// BarrierClosed is BarrierAdvance, and then waits until the closed timestamp reaches that clock value.
-	BarrierClosed
-	// BarrierCheckpoint takes a checkpoint, and gives the query a snapshot of its rows.
-	BarrierCheckpoint
-)
 
 // Command is a validated request. Its type says which fields apply. A decoded command's byte slices
 // alias the encoding.

@@ -227,10 +227,20 @@ func (c *Command) Decode(encoded []byte) error {
 		c.Operator = reader.Bytes()
 	}
 	c.decodeBody(&reader, mask)
-	if c.Type < TypeTransaction || c.Type > TypeQuery || c.Slot >= SlotCount || reader.Len() != 0 {
+	if !c.Type.IsKnown() || !knownBarriers[c.Barrier] || !c.hasKnownOperations() || c.Slot >= SlotCount || reader.Len() != 0 {
 		reader.Fail()
 	}
 	return reader.Err()
+}
+
+func (c *Command) hasKnownOperations() bool {
+	scope := typeDescriptors[c.Type].operations
+	for index := range c.Operations {
+		if operationDescriptors[c.Operations[index].Type].scopes&scope == 0 {
+			return false
+		}
+	}
+	return true
 }
 
 func (c *Command) decodeBody(reader *codec.Reader, mask uint64) {

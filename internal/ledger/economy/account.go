@@ -17,21 +17,21 @@ const accountOverheadBytes = int64(unsafe.Sizeof(accountState{})) + 64
 
 // The byte that follows an account's row key in the keys of its pages.
 const (
-	itemPageTag = iota + 1
-	indexPageTag
+	itemPageTag  = 1
+	indexPageTag = 2
 )
 
 // The values of Key.High in account.index. Lower values are item IDs, in container links.
 const (
 	// walletKey has the currency in Low and the balance in Amount.
-	walletKey = 1<<63 + iota<<32
+	walletKey = 1 << 63
 	// claimKey has the claim's key in Low and its holder in Version.
-	claimKey
+	claimKey = 1<<63 + 1<<32
 	// displacedKey has an item ID in Low; see account.receiveItem.
-	displacedKey
+	displacedKey = 1<<63 + 2<<32
 	// firstOrderKey plus a commodity has an order ID in Low.
-	firstOrderKey
-	lastOrderKey = firstOrderKey + 1<<32 - 1
+	firstOrderKey = 1<<63 + 3<<32
+	lastOrderKey  = firstOrderKey + 1<<32 - 1
 )
 
 // account refers to a resident account of an Economy.

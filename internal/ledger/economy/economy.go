@@ -19,11 +19,11 @@ import (
 
 // The tables. The first two are in the slots that they describe, the others in rows.ShardSlot.
 const (
-	accountTable = rows.FirstEconomyTable + iota
-	itemCounterTable
-	fenceTable
-	supplyTable
-	digestTable
+	accountTable     = rows.FirstEconomyTable + 0
+	itemCounterTable = rows.FirstEconomyTable + 1
+	fenceTable       = rows.FirstEconomyTable + 2
+	supplyTable      = rows.FirstEconomyTable + 3
+	digestTable      = rows.FirstEconomyTable + 4
 )
 
 // formatVersion is the first byte of every stored value and encoded plan.

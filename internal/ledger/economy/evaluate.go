@@ -227,8 +227,7 @@ func (v *evaluator) evaluateTarget(index int32, operation *command.Operation) *m
 
 // isShipment reports whether operation sends items to another account.
 func isShipment(operation *command.Operation) bool {
-	return (operation.Type == command.OperationMoveItem || operation.Type == command.OperationSplitItem) &&
-		operation.Target != operation.Account
+	return operation.Type.Has(command.SendsItems) && operation.Target != operation.Account
 }
 
 // addStep appends a step and returns it. The result is valid until the next call.

@@ -58,9 +58,9 @@ type walletChange struct {
 type holdMode uint8
 
 const (
-	holdNone holdMode = iota
-	holdShared
-	holdExclusive
+	holdNone      holdMode = 0
+	holdShared    holdMode = 1
+	holdExclusive holdMode = 2
 )
 
 type claimHold struct {

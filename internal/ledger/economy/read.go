@@ -85,7 +85,7 @@ func readAccount(
 		if read.isReadBlocked(operation) {
 			return false, errWait
 		}
-		if readsLease(operation.Type) {
+		if operation.Type.Has(command.ReadsLease) {
 			status := read.getLeaseStatus()
 			if status == sessionDraining {
 				return false, newSessionUnavailableError(read.id, read.session, status)
@@ -95,11 +95,6 @@ func readAccount(
 		read.addToView(operation, dependsOnSession, view)
 	}
 	return dependsOnSession, nil
-}
-
-func readsLease(operationType command.OperationType) bool {
-	return operationType == command.OperationReadInventory || operationType == command.OperationReadItem ||
-		operationType == command.OperationReadStatus
 }
 
 // isReadBlocked reports whether a reserved plan may change what operation reads.

@@ -35,16 +35,12 @@ func getUsedParts(c *command.Command) (parts accountParts) {
 		return parts | partItems | partIndex
 	}
 	for index := range c.Operations {
-		switch operation := &c.Operations[index]; operation.Type {
-		case command.OperationMintMoney, command.OperationBurnMoney, command.OperationPay:
-			if operation.Asset != command.MarketCurrency {
-				parts |= partIndex
-			}
-		case command.OperationCheckClaim, command.OperationSetClaim, command.OperationReadOrders, command.OperationReadClaim:
-			parts |= partIndex
-		case command.OperationReadWallets, command.OperationReadStatus:
-		default:
+		operation := &c.Operations[index]
+		if operation.Type.Has(command.UsesItems) {
 			parts |= partItems | partFence
+		}
+		if operation.Type.Has(command.UsesIndex) || operation.Type.Has(command.UsesWallet) && operation.Asset != command.MarketCurrency {
+			parts |= partIndex
 		}
 	}
 	return parts

@@ -38,10 +38,9 @@ const (
 type rowKind byte
 
 const (
-	orderRow rowKind = iota + 1
-	payableRow
-	candleRow
-	rowKindLimit
+	orderRow   rowKind = 1
+	payableRow rowKind = 2
+	candleRow  rowKind = 3
 )
 
 // layoutKey precedes the headers, and holds layoutVersion. Rows without it have the layout of legacy_headers.go.

@@ -3,6 +3,7 @@ package market
 import (
 	"encoding/binary"
 	"fmt"
+	"math"
 	"math/big"
 
 	"github.com/dovetailforge/meridian/internal/base/codec"
@@ -89,7 +90,7 @@ type contentsVisitor struct {
 func scanContents(reader rows.Reader, header *bookHeader, visitor contentsVisitor) (err error) {
 	var openOrderCount, payableCount int
 	var candleCount uint64
-	lower, upper := appendRowKey(nil, header.commodity, orderRow, 0), appendRowKey(nil, header.commodity, rowKindLimit, 0)
+	lower, upper := appendRowKey(nil, header.commodity, 0, 0), append(appendRowKey(nil, header.commodity, math.MaxUint8, math.MaxUint64), 0)
 	reader.Scan(lower, upper, func(key, value []byte) bool {
 		if len(key) != rowKeyLength {
 			err = newRowError(key)
@@ -107,9 +108,11 @@ func scanContents(reader rows.Reader, header *bookHeader, visitor contentsVisito
 			account, stored := readPayable(&row)
 			visitor.visitPayable(number, account, stored)
 			payableCount++
-		default:
+		case candleRow:
 			visitor.visitCandle(readCandle(&row))
 			candleCount++
+		default:
+			row.Fail()
 		}
 		err = checkEndOfRow(key, &row)
 		return err == nil

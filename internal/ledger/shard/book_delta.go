@@ -13,12 +13,12 @@ type bookChangeType byte
 
 const (
 	// bookChangeExecute holds a command, its transaction ID, its timestamp and its credit limit.
-	bookChangeExecute bookChangeType = iota + 1
+	bookChangeExecute bookChangeType = 1
 	// bookChangeSettle holds a settlement and the money that each of its operations delivered.
-	bookChangeSettle
+	bookChangeSettle bookChangeType = 2
 	// bookChangeExpire holds a wall time.
-	bookChangeExpire
-	bookChangeRetry
+	bookChangeExpire bookChangeType = 3
+	bookChangeRetry  bookChangeType = 4
 )
 
 // bookWindowCount is the number of changes whose books are loaded into the CPU cache together.

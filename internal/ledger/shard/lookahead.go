@@ -118,7 +118,7 @@ func (l *Lookahead) warmWindow() {
 	s, window := l.shard, l.selectWindow()
 	for index := range window {
 		next := &window[index]
-		if next.kind == 0 || next.kind == messagePrepare || next.kind == messageHandoff || next.kind == messageActionHandoff {
+		if next.kind == 0 || messageRoles[next.kind] == startsFragment {
 			next.fragment = s.allocateFragment()
 			cpucache.Prefetch(next.fragment)
 		}

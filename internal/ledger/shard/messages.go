@@ -8,7 +8,8 @@ import (
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 )
 
-// messageType is the first byte of a message between shards. The values are stored in the log.
+// messageType is the first byte of a message between shards. The values are stored in the log, and each
+// has an entry in messageRoles.
 //
 // Every message continues with a subject (a transaction ID, or a location) and a timestamp. The
 // receiver advances its clock to that timestamp before it does anything else.
@@ -17,38 +18,68 @@ type messageType byte
 const (
 	// messagePrepare carries a command to a participant: whether it is the only one, the last slot
 	// that the coordinator believes it owns, and the command.
-	messagePrepare messageType = iota + 1
+	messagePrepare messageType = 1
 	// messageProposal carries a participant's proposal in its timestamp.
-	messageProposal
+	messageProposal messageType = 2
 	// messageSequence carries the largest proposal in its timestamp.
-	messageSequence
+	messageSequence messageType = 3
 	// messageVoteYes carries the participant's plan summary.
-	messageVoteYes
+	messageVoteYes messageType = 4
 	// messageRefusal carries an error from a participant or from a book.
-	messageRefusal
+	messageRefusal messageType = 5
 	// messageCommit carries the commit timestamp, and the items that arrive from other shards.
-	messageCommit
+	messageCommit messageType = 6
 	// messageAbort ends an attempt without effects.
-	messageAbort
+	messageAbort messageType = 7
 	// messageHandoff gives the decision to another shard: a header and the command.
-	messageHandoff
+	messageHandoff messageType = 8
 	// messageOutcome carries that shard's commit timestamp, and its vote, or a book's outcome or view.
-	messageOutcome
+	messageOutcome messageType = 9
 	// messageFence carries a location's highest opened and highest revoked incarnation.
-	messageFence
+	messageFence messageType = 10
 	// messageFenceConfirmed returns those two values once they are in force.
-	messageFenceConfirmed
+	messageFenceConfirmed messageType = 11
 	// messagePing only needs an acknowledgement, so that a silent shard is noticed.
-	messagePing
+	messagePing messageType = 12
 	// messageSlotMap carries the slot map after the sender's split.
-	messageSlotMap
+	messageSlotMap messageType = 13
 	// messageDecline returns the decision of a transaction that cannot commit at once.
-	messageDecline
+	messageDecline messageType = 14
 	// messageActionHandoff is the coordinator's vote, followed by the content of a messageHandoff.
-	messageActionHandoff
+	messageActionHandoff messageType = 15
 	// messageActionOutcome answers that with the caller's response, followed by the content of a messageOutcome.
-	messageActionOutcome
+	messageActionOutcome messageType = 16
 )
+
+// messageRole says what a message does with the fragments of its receiver. It is 0 for an unknown type.
+type messageRole uint8
+
+const (
+	// startsFragment marks a message that carries a command.
+	startsFragment messageRole = iota + 1
+	// continuesFragment marks a message whose subject is the transaction of an earlier fragment.
+	continuesFragment
+	usesNoFragment
+)
+
+var messageRoles = [256]messageRole{
+	messagePrepare:        startsFragment,
+	messageProposal:       continuesFragment,
+	messageSequence:       continuesFragment,
+	messageVoteYes:        continuesFragment,
+	messageRefusal:        continuesFragment,
+	messageCommit:         continuesFragment,
+	messageAbort:          continuesFragment,
+	messageHandoff:        startsFragment,
+	messageOutcome:        continuesFragment,
+	messageFence:          usesNoFragment,
+	messageFenceConfirmed: usesNoFragment,
+	messagePing:           usesNoFragment,
+	messageSlotMap:        usesNoFragment,
+	messageDecline:        continuesFragment,
+	messageActionHandoff:  startsFragment,
+	messageActionOutcome:  continuesFragment,
+}
 
 // beginMessage returns the start of a message, in a buffer that the next call reuses.
 func (s *Shard) beginMessage(kind messageType, subject uint64, timestamp int64) []byte {
@@ -90,8 +121,10 @@ func (s *Shard) applyMessage(source command.ShardID, message []byte) {
 		s.adoptSlotMap(command.ReadSlotMap(&reader))
 	case messagePing:
 	default:
-		// An attempt that has ended has no fragment, and its ID is never used again.
-		if f := s.findFragment(subject); f != nil {
+		if messageRoles[kind] != continuesFragment {
+			reader.Fail()
+		} else if f := s.findFragment(subject); f != nil {
+			// An attempt that has ended has no fragment, and its ID is never used again.
 			s.applyFragmentMessage(f, source, kind, timestamp, &reader)
 		}
 	}

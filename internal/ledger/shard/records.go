@@ -13,20 +13,12 @@ const (
 	kindRevocation = ".revocation"
 )
 
-// commandKinds holds the kinds of the commands that do not carry their own.
-var commandKinds = [command.TypeQuery + 1]string{
-	command.TypeCheckout: ".checkout", command.TypeExtendLease: ".extend_lease", command.TypeReturn: ".return",
-	command.TypePlaceOrder: ".place_order", command.TypeCancelOrders: ".cancel_orders", command.TypeAmendOrder: ".amend_order",
-	command.TypeImport: ".import", command.TypeFreezeAccount: ".freeze", command.TypeHaltBook: ".halt",
-	command.TypeSettlement: ".settlement", command.TypeOpenSession: ".open_session", command.TypeCloseSession: ".close_session",
-}
-
 // beginRecord returns the header that every shard stores for a transaction, in a record that the
 // next call reuses.
 func (s *Shard) beginRecord(c *command.Command, transactionID uint64, timestamp int64) *meridianv1.TransactionRecord {
 	record := &s.scratch.record
 	*record = meridianv1.TransactionRecord{
-		Timestamp: timestamp, TransactionId: transactionID, Actor: c.Actor, Kind: commandKinds[c.Type], Reason: c.Reason,
+		Timestamp: timestamp, TransactionId: transactionID, Actor: c.Actor, Kind: c.Type.RecordKind(), Reason: c.Reason,
 	}
 	if c.Type == command.TypeTransaction {
 		// The bytes of a logged command never change.

@@ -105,9 +105,9 @@ func (t *quotaTable) chargeMints(credential *meridianv1.Credential, compiled *co
 	var money, itemUnits float64
 	for index := range compiled.Operations {
 		switch operation := &compiled.Operations[index]; {
-		case operation.Type == command.OperationMintMoney && credential.MoneyQuota != 0:
+		case operation.Type.Has(command.MintsMoney) && credential.MoneyQuota != 0:
 			money += float64(operation.Amount)
-		case operation.Type == command.OperationMintItem && credential.ItemQuota != 0:
+		case operation.Type.Has(command.MintsItems) && credential.ItemQuota != 0:
 			itemUnits += float64(operation.Amount)
 		}
 	}

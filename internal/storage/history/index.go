@@ -17,20 +17,22 @@ type Index uint8
 // The indexes.
 const (
 	// IndexAccount has the committed records with an effect on an account, or with its result as the actor.
-	IndexAccount Index = iota
+	IndexAccount Index = 0
 	// IndexBook has the records with an effect on the book of a commodity.
-	IndexBook
+	IndexBook Index = 1
 	// IndexRelatedAccount has the committed records that list a related account.
-	IndexRelatedAccount
+	IndexRelatedAccount Index = 2
 	// IndexItem has the records, other than imports, that create, change, move or delete an item.
-	IndexItem
+	IndexItem Index = 3
 	// IndexImport has the imports that create one or more of the items with the same GetImportKey.
-	IndexImport
+	IndexImport Index = 4
 	// indexRequest has the results and rejections, by makeRequestKey.
-	indexRequest
+	indexRequest Index = 5
 	// indexLate has the late records, by timestamp.
-	indexLate
-	indexCount
+	indexLate Index = 6
+
+	// indexCount is the number of trees in a run, which stores them in the order of these values.
+	indexCount Index = 7
 )
 
 // GetImportKey returns the key of itemID in IndexImport. 64 consecutive IDs share a key.

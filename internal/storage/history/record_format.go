@@ -103,11 +103,11 @@ var commonKinds = [...]string{
 
 // The codes of an account: one of two that the record named before, or else the account plus firstAccountCode.
 const (
-	actorCode = iota
-	recentAccountCode
+	actorCode         = 0
+	recentAccountCode = 1
 	// largeAccountCode is followed by the account, whose code would overflow.
-	largeAccountCode
-	firstAccountCode
+	largeAccountCode = 2
+	firstAccountCode = 3
 )
 
 // An item ID is a 16-bit origin followed by a counter. In a transaction or order ID the origin comes last.

@@ -25,8 +25,3 @@ func (l *List) Effects() []*meridianv1.Effect { return l.effects[:l.count] }
 
 // Reset empties the list.
 func (l *List) Reset() { l.count = 0 }
-
-// IsOnBook reports whether an effect of effectType changes a book rather than an account.
-func IsOnBook(effectType meridianv1.EffectType) bool {
-	return effectType >= meridianv1.EffectType_EFFECT_TYPE_ORDER_RESTED
-}

@@ -7,14 +7,14 @@ type changeType byte
 
 const (
 	// changeSelect holds the Prefix of the tree that the next changes apply to.
-	changeSelect changeType = iota + 1
-	changeClearMarks
+	changeSelect     changeType = 1
+	changeClearMarks changeType = 2
 	// changeInsert holds an index in a page, and the new record.
-	changeInsert
+	changeInsert changeType = 3
 	// The other changes hold the index and the key of their record. changeReplace then holds the new record.
-	changeReplace
-	changeDelete
-	changeToggleMark
+	changeReplace    changeType = 4
+	changeDelete     changeType = 5
+	changeToggleMark changeType = 6
 )
 
 // deltaRecorder encodes every change of a Store's trees, so that another replica can repeat them.

@@ -1,0 +1,118 @@
+package command
+
+// OperationType is the kind of an Operation. The values are stored in the log.
+type OperationType uint8
+
+// The operation types, with the fields that each uses beside Account. A new one needs an entry in
+// operationDescriptors, a case in the Compiler, and a case in the evaluator of package economy.
+const (
+	// OperationCheckItem uses Item, and Key (version) and Amount (quantity), each unchecked if 0.
+	// Preconditions come before all other operations.
+	OperationCheckItem OperationType = 1
+	// OperationCheckClaim uses Key and Target (the holder).
+	OperationCheckClaim OperationType = 2
+	// OperationMintItem uses Asset, Amount, Attributes, and Container or ContainerOperation.
+	OperationMintItem OperationType = 3
+	// OperationBurnItem uses Item and Amount, where 0 means the whole stack.
+	OperationBurnItem OperationType = 4
+	// OperationMoveItem uses Item, Target (never 0), and Container or ContainerOperation.
+	OperationMoveItem OperationType = 5
+	// OperationSplitItem uses Item, Amount, Target (never 0), and Container or ContainerOperation.
+	OperationSplitItem OperationType = 6
+	// OperationMergeItems uses Item (the stack that grows) and Key (the source item).
+	OperationMergeItems OperationType = 7
+	// OperationSetAttributes uses Item and Attributes.
+	OperationSetAttributes OperationType = 8
+	// OperationMintMoney uses Asset and Amount.
+	OperationMintMoney OperationType = 9
+	// OperationBurnMoney uses Asset and Amount.
+	OperationBurnMoney OperationType = 10
+	// OperationPay uses Target, Asset and Amount.
+	OperationPay OperationType = 11
+	// OperationSetClaim uses Key and Target (the holder, which is not a leg).
+	OperationSetClaim OperationType = 12
+
+	// OperationSettle delivers from the book Asset: Amount of money and Key units of goods. The account
+	// accepts as much of the money as fits its wallet.
+	OperationSettle OperationType = 13
+	// OperationCloseOrder removes the order Key of the book Asset from the account's order index.
+	// With Key 0, it subtracts Amount from the counter of the marker that leads to a payable.
+	OperationCloseOrder OperationType = 14
+
+	// OperationReadWallets reads the wallets.
+	OperationReadWallets OperationType = 15
+	// OperationReadInventory reads up to Amount items whose IDs are above Item.
+	OperationReadInventory OperationType = 16
+	// OperationReadItem reads Item.
+	OperationReadItem OperationType = 17
+	// OperationReadStatus reads the lease and the frozen flag.
+	OperationReadStatus OperationType = 18
+	// OperationReadOrders reads up to Amount entries of the order index, after commodity Asset and order Key.
+	OperationReadOrders OperationType = 19
+	// OperationReadClaim reads the claim Key.
+	OperationReadClaim OperationType = 20
+)
+
+// operationScopes is a set of the kinds of command that may hold an operation.
+type operationScopes uint8
+
+const (
+	inTransaction operationScopes = 1 << iota
+	inImport
+	inSettlement
+	inRead
+)
+
+// OperationTraits is a set of properties of an operation type.
+type OperationTraits uint8
+
+// The properties of operation types.
+const (
+	// UsesItems marks an operation that reads or changes items.
+	UsesItems OperationTraits = 1 << iota
+	// UsesWallet marks an operation that changes the wallet of the currency Asset.
+	UsesWallet
+	// UsesIndex marks an operation that reads or changes claims or the order index.
+	UsesIndex
+	// SendsItems marks an operation whose items go to the account Target.
+	SendsItems
+	// ReadsLease marks a read whose result depends on whether the account's lease is live.
+	ReadsLease
+	// MintsMoney and MintsItems mark an operation whose Amount counts against a credential's quota.
+	MintsMoney
+	MintsItems
+)
+
+type operationDescriptor struct {
+	// scopes is 0 for an unknown type.
+	scopes operationScopes
+	traits OperationTraits
+}
+
+var operationDescriptors = [256]operationDescriptor{
+	OperationCheckItem:     {inTransaction, UsesItems},
+	OperationCheckClaim:    {inTransaction, UsesIndex},
+	OperationMintItem:      {inTransaction, UsesItems | MintsItems},
+	OperationBurnItem:      {inTransaction, UsesItems},
+	OperationMoveItem:      {inTransaction, UsesItems | SendsItems},
+	OperationSplitItem:     {inTransaction, UsesItems | SendsItems},
+	OperationMergeItems:    {inTransaction, UsesItems},
+	OperationSetAttributes: {inTransaction, UsesItems},
+	OperationMintMoney:     {inTransaction | inImport, UsesWallet | MintsMoney},
+	OperationBurnMoney:     {inTransaction, UsesWallet},
+	OperationPay:           {inTransaction, UsesWallet},
+	OperationSetClaim:      {inTransaction, UsesIndex},
+	OperationSettle:        {inSettlement, UsesItems | UsesIndex},
+	OperationCloseOrder:    {inSettlement, UsesIndex},
+	OperationReadWallets:   {inRead, 0},
+	OperationReadInventory: {inRead, UsesItems | ReadsLease},
+	OperationReadItem:      {inRead, UsesItems | ReadsLease},
+	OperationReadStatus:    {inRead, ReadsLease},
+	OperationReadOrders:    {inRead, UsesIndex},
+	OperationReadClaim:     {inRead, UsesIndex},
+}
+
+// Has reports whether operations of this type have one of traits.
+func (t OperationType) Has(traits OperationTraits) bool {
+	return operationDescriptors[t].traits&traits != 0
+}
