@@ -1889,9 +1889,11 @@ func (x *AmendOrder) GetAdditionalFunds() int64 {
 
 // ImportAccount mints wallets and a contiguous range of items into the actor's account.
 type ImportAccount struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Wallets       []*Wallet              `protobuf:"bytes,1,rep,name=wallets,proto3" json:"wallets,omitempty"`
-	Items         *ItemColumns           `protobuf:"bytes,2,opt,name=items,proto3" json:"items,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Wallets []*Wallet              `protobuf:"bytes,1,rep,name=wallets,proto3" json:"wallets,omitempty"`
+	Items   *ItemColumns           `protobuf:"bytes,2,opt,name=items,proto3" json:"items,omitempty"`
+	// Stored in the history. Like every field of the body, it must be equal in a retry.
+	Metadata      []byte `protobuf:"bytes,3,opt,name=metadata,proto3" json:"metadata,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1936,6 +1938,13 @@ func (x *ImportAccount) GetWallets() []*Wallet {
 func (x *ImportAccount) GetItems() *ItemColumns {
 	if x != nil {
 		return x.Items
+	}
+	return nil
+}
+
+func (x *ImportAccount) GetMetadata() []byte {
+	if x != nil {
+		return x.Metadata
 	}
 	return nil
 }
@@ -2394,10 +2403,11 @@ const file_meridian_v1_action_proto_rawDesc = "" +
 	"\border_id\x18\x02 \x01(\x04R\aorderId\x12\x14\n" +
 	"\x05price\x18\x03 \x01(\x03R\x05price\x12\x1a\n" +
 	"\bquantity\x18\x04 \x01(\x03R\bquantity\x12)\n" +
-	"\x10additional_funds\x18\x05 \x01(\x03R\x0fadditionalFunds\"n\n" +
+	"\x10additional_funds\x18\x05 \x01(\x03R\x0fadditionalFunds\"\x8a\x01\n" +
 	"\rImportAccount\x12-\n" +
 	"\awallets\x18\x01 \x03(\v2\x13.meridian.v1.WalletR\awallets\x12.\n" +
-	"\x05items\x18\x02 \x01(\v2\x18.meridian.v1.ItemColumnsR\x05items\";\n" +
+	"\x05items\x18\x02 \x01(\v2\x18.meridian.v1.ItemColumnsR\x05items\x12\x1a\n" +
+	"\bmetadata\x18\x03 \x01(\fR\bmetadata\";\n" +
 	"\rFreezeAccount\x12\x16\n" +
 	"\x06frozen\x18\x01 \x01(\bR\x06frozen\x12\x12\n" +
 	"\x04note\x18\x02 \x01(\tR\x04note\"T\n" +

@@ -729,6 +729,11 @@ func (m *ImportAccount) CloneVT() *ImportAccount {
 		}
 		r.Wallets = tmpContainer
 	}
+	if rhs := m.Metadata; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Metadata = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2090,6 +2095,9 @@ func (this *ImportAccount) EqualVT(that *ImportAccount) bool {
 		}
 	}
 	if !this.Items.EqualVT(that.Items) {
+		return false
+	}
+	if string(this.Metadata) != string(that.Metadata) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3953,6 +3961,13 @@ func (m *ImportAccount) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Metadata) > 0 {
+		i -= len(m.Metadata)
+		copy(dAtA[i:], m.Metadata)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Metadata)))
+		i--
+		dAtA[i] = 0x1a
+	}
 	if m.Items != nil {
 		size, err := m.Items.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -5010,6 +5025,10 @@ func (m *ImportAccount) SizeVT() (n int) {
 	}
 	if m.Items != nil {
 		l = m.Items.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.Metadata)
+	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -9147,6 +9166,40 @@ func (m *ImportAccount) UnmarshalVT(dAtA []byte) error {
 			}
 			if err := m.Items.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
+			}
+			iNdEx = postIndex
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Metadata", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Metadata = append(m.Metadata[:0], dAtA[iNdEx:postIndex]...)
+			if m.Metadata == nil {
+				m.Metadata = []byte{}
 			}
 			iNdEx = postIndex
 		default:

@@ -100,11 +100,14 @@ type Credential struct {
 	ExpireTime int64 `protobuf:"varint,6,opt,name=expire_time,json=expireTime,proto3" json:"expire_time,omitempty"`
 	// The most money, and the most item units, that the credential may mint in a minute through one
 	// node. 0 means no limit.
-	MoneyQuota    int64 `protobuf:"varint,7,opt,name=money_quota,json=moneyQuota,proto3" json:"money_quota,omitempty"`
-	ItemQuota     int64 `protobuf:"varint,8,opt,name=item_quota,json=itemQuota,proto3" json:"item_quota,omitempty"`
-	Revoked       bool  `protobuf:"varint,9,opt,name=revoked,proto3" json:"revoked,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MoneyQuota int64 `protobuf:"varint,7,opt,name=money_quota,json=moneyQuota,proto3" json:"money_quota,omitempty"`
+	ItemQuota  int64 `protobuf:"varint,8,opt,name=item_quota,json=itemQuota,proto3" json:"item_quota,omitempty"`
+	Revoked    bool  `protobuf:"varint,9,opt,name=revoked,proto3" json:"revoked,omitempty"`
+	// The credential may mint no money, or no items. The matching quota must be 0.
+	ForbidMoneyMints bool `protobuf:"varint,10,opt,name=forbid_money_mints,json=forbidMoneyMints,proto3" json:"forbid_money_mints,omitempty"`
+	ForbidItemMints  bool `protobuf:"varint,11,opt,name=forbid_item_mints,json=forbidItemMints,proto3" json:"forbid_item_mints,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Credential) Reset() {
@@ -196,6 +199,20 @@ func (x *Credential) GetItemQuota() int64 {
 func (x *Credential) GetRevoked() bool {
 	if x != nil {
 		return x.Revoked
+	}
+	return false
+}
+
+func (x *Credential) GetForbidMoneyMints() bool {
+	if x != nil {
+		return x.ForbidMoneyMints
+	}
+	return false
+}
+
+func (x *Credential) GetForbidItemMints() bool {
+	if x != nil {
+		return x.ForbidItemMints
 	}
 	return false
 }
@@ -434,7 +451,7 @@ var File_meridian_v1_credential_proto protoreflect.FileDescriptor
 
 const file_meridian_v1_credential_proto_rawDesc = "" +
 	"\n" +
-	"\x1cmeridian/v1/credential.proto\x12\vmeridian.v1\"\xad\x02\n" +
+	"\x1cmeridian/v1/credential.proto\x12\vmeridian.v1\"\x87\x03\n" +
 	"\n" +
 	"Credential\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
@@ -449,7 +466,10 @@ const file_meridian_v1_credential_proto_rawDesc = "" +
 	"moneyQuota\x12\x1d\n" +
 	"\n" +
 	"item_quota\x18\b \x01(\x03R\titemQuota\x12\x18\n" +
-	"\arevoked\x18\t \x01(\bR\arevoked\"9\n" +
+	"\arevoked\x18\t \x01(\bR\arevoked\x12,\n" +
+	"\x12forbid_money_mints\x18\n" +
+	" \x01(\bR\x10forbidMoneyMints\x12*\n" +
+	"\x11forbid_item_mints\x18\v \x01(\bR\x0fforbidItemMints\"9\n" +
 	"\rLocationRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x04R\x04last\"b\n" +

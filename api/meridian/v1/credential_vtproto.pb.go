@@ -32,6 +32,8 @@ func (m *Credential) CloneVT() *Credential {
 	r.MoneyQuota = m.MoneyQuota
 	r.ItemQuota = m.ItemQuota
 	r.Revoked = m.Revoked
+	r.ForbidMoneyMints = m.ForbidMoneyMints
+	r.ForbidItemMints = m.ForbidItemMints
 	if rhs := m.Locations; rhs != nil {
 		tmpContainer := make([]*LocationRange, len(rhs))
 		for k, v := range rhs {
@@ -189,6 +191,12 @@ func (this *Credential) EqualVT(that *Credential) bool {
 	if this.Revoked != that.Revoked {
 		return false
 	}
+	if this.ForbidMoneyMints != that.ForbidMoneyMints {
+		return false
+	}
+	if this.ForbidItemMints != that.ForbidItemMints {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -340,6 +348,26 @@ func (m *Credential) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ForbidItemMints {
+		i--
+		if m.ForbidItemMints {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
+	}
+	if m.ForbidMoneyMints {
+		i--
+		if m.ForbidMoneyMints {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.Revoked {
 		i--
@@ -649,6 +677,12 @@ func (m *Credential) SizeVT() (n int) {
 	if m.Revoked {
 		n += 2
 	}
+	if m.ForbidMoneyMints {
+		n += 2
+	}
+	if m.ForbidItemMints {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -955,6 +989,46 @@ func (m *Credential) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Revoked = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForbidMoneyMints", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ForbidMoneyMints = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForbidItemMints", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ForbidItemMints = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -483,7 +483,16 @@ func (x *Response) GetTransaction() *TransactionRecord {
 }
 
 // ResolveRequest returns an action's stored response. If there is none, it closes the request ID, so
-// that the action can never commit, and returns CODE_REQUEST_CLOSED.
+// that the action can never commit, and returns CODE_REQUEST_CLOSED. Error.closure names the credential
+// that closed the ID. It needs no session and no lease.
+//
+// The closure of a service or an operator applies to every action with that ID.
+//
+// The closure of an instance has sessions_only, and applies only to actions that set session, and to
+// OpenSession. It does not cancel a pending action without a session: the instance gets that action's
+// response. A later action without a session executes as if the ID were unused, and a later
+// ResolveRequest of a service or an operator closes the ID anew. The result, rejection or closure that
+// they store replaces the instance's closure, for every caller.
 type ResolveRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Actor         uint64                 `protobuf:"varint,1,opt,name=actor,proto3" json:"actor,omitempty"`

@@ -225,8 +225,10 @@ type Error struct {
 	ItemId       uint64 `protobuf:"varint,5,opt,name=item_id,json=itemId,proto3" json:"item_id,omitempty"`
 	Currency     uint32 `protobuf:"varint,6,opt,name=currency,proto3" json:"currency,omitempty"`
 	// CODE_STALE_LEASE and CODE_LEASE_HELD: the account's latest epoch.
-	CurrentEpoch  uint64 `protobuf:"varint,7,opt,name=current_epoch,json=currentEpoch,proto3" json:"current_epoch,omitempty"`
-	OrderId       uint64 `protobuf:"varint,8,opt,name=order_id,json=orderId,proto3" json:"order_id,omitempty"`
+	CurrentEpoch uint64 `protobuf:"varint,7,opt,name=current_epoch,json=currentEpoch,proto3" json:"current_epoch,omitempty"`
+	OrderId      uint64 `protobuf:"varint,8,opt,name=order_id,json=orderId,proto3" json:"order_id,omitempty"`
+	// CODE_REQUEST_CLOSED. Unset if the first release closed the ID, which applies to every action.
+	Closure       *Closure `protobuf:"bytes,9,opt,name=closure,proto3" json:"closure,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -317,6 +319,75 @@ func (x *Error) GetOrderId() uint64 {
 	return 0
 }
 
+func (x *Error) GetClosure() *Closure {
+	if x != nil {
+		return x.Closure
+	}
+	return nil
+}
+
+// Closure describes the ResolveRequest that closed a request ID.
+type Closure struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	CredentialId   uint64                 `protobuf:"varint,1,opt,name=credential_id,json=credentialId,proto3" json:"credential_id,omitempty"`
+	CredentialName string                 `protobuf:"bytes,2,opt,name=credential_name,json=credentialName,proto3" json:"credential_name,omitempty"`
+	// The credential has the instance role, so an action without a session may still commit under the ID.
+	SessionsOnly  bool `protobuf:"varint,3,opt,name=sessions_only,json=sessionsOnly,proto3" json:"sessions_only,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Closure) Reset() {
+	*x = Closure{}
+	mi := &file_meridian_v1_types_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Closure) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Closure) ProtoMessage() {}
+
+func (x *Closure) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_types_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Closure.ProtoReflect.Descriptor instead.
+func (*Closure) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_types_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Closure) GetCredentialId() uint64 {
+	if x != nil {
+		return x.CredentialId
+	}
+	return 0
+}
+
+func (x *Closure) GetCredentialName() string {
+	if x != nil {
+		return x.CredentialName
+	}
+	return ""
+}
+
+func (x *Closure) GetSessionsOnly() bool {
+	if x != nil {
+		return x.SessionsOnly
+	}
+	return false
+}
+
 // Session is one run of a simulation instance. The location is an account.
 type Session struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -328,7 +399,7 @@ type Session struct {
 
 func (x *Session) Reset() {
 	*x = Session{}
-	mi := &file_meridian_v1_types_proto_msgTypes[1]
+	mi := &file_meridian_v1_types_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -340,7 +411,7 @@ func (x *Session) String() string {
 func (*Session) ProtoMessage() {}
 
 func (x *Session) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_types_proto_msgTypes[1]
+	mi := &file_meridian_v1_types_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -353,7 +424,7 @@ func (x *Session) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Session.ProtoReflect.Descriptor instead.
 func (*Session) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_types_proto_rawDescGZIP(), []int{1}
+	return file_meridian_v1_types_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Session) GetLocation() uint64 {
@@ -381,7 +452,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_meridian_v1_types_proto_msgTypes[2]
+	mi := &file_meridian_v1_types_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -393,7 +464,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_types_proto_msgTypes[2]
+	mi := &file_meridian_v1_types_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -406,7 +477,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_types_proto_rawDescGZIP(), []int{2}
+	return file_meridian_v1_types_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Lease) GetAccount() uint64 {
@@ -433,7 +504,7 @@ type Wallet struct {
 
 func (x *Wallet) Reset() {
 	*x = Wallet{}
-	mi := &file_meridian_v1_types_proto_msgTypes[3]
+	mi := &file_meridian_v1_types_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -445,7 +516,7 @@ func (x *Wallet) String() string {
 func (*Wallet) ProtoMessage() {}
 
 func (x *Wallet) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_types_proto_msgTypes[3]
+	mi := &file_meridian_v1_types_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -458,7 +529,7 @@ func (x *Wallet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wallet.ProtoReflect.Descriptor instead.
 func (*Wallet) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_types_proto_rawDescGZIP(), []int{3}
+	return file_meridian_v1_types_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Wallet) GetCurrency() uint32 {
@@ -495,7 +566,7 @@ type Item struct {
 
 func (x *Item) Reset() {
 	*x = Item{}
-	mi := &file_meridian_v1_types_proto_msgTypes[4]
+	mi := &file_meridian_v1_types_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -507,7 +578,7 @@ func (x *Item) String() string {
 func (*Item) ProtoMessage() {}
 
 func (x *Item) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_types_proto_msgTypes[4]
+	mi := &file_meridian_v1_types_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -520,7 +591,7 @@ func (x *Item) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Item.ProtoReflect.Descriptor instead.
 func (*Item) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_types_proto_rawDescGZIP(), []int{4}
+	return file_meridian_v1_types_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Item) GetId() uint64 {
@@ -588,7 +659,7 @@ type ItemColumns struct {
 
 func (x *ItemColumns) Reset() {
 	*x = ItemColumns{}
-	mi := &file_meridian_v1_types_proto_msgTypes[5]
+	mi := &file_meridian_v1_types_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -600,7 +671,7 @@ func (x *ItemColumns) String() string {
 func (*ItemColumns) ProtoMessage() {}
 
 func (x *ItemColumns) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_types_proto_msgTypes[5]
+	mi := &file_meridian_v1_types_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -613,7 +684,7 @@ func (x *ItemColumns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ItemColumns.ProtoReflect.Descriptor instead.
 func (*ItemColumns) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_types_proto_rawDescGZIP(), []int{5}
+	return file_meridian_v1_types_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ItemColumns) GetTypes() []uint32 {
@@ -655,7 +726,7 @@ var File_meridian_v1_types_proto protoreflect.FileDescriptor
 
 const file_meridian_v1_types_proto_rawDesc = "" +
 	"\n" +
-	"\x17meridian/v1/types.proto\x12\vmeridian.v1\"\xfd\x01\n" +
+	"\x17meridian/v1/types.proto\x12\vmeridian.v1\"\xad\x02\n" +
 	"\x05Error\x12%\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x11.meridian.v1.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
@@ -664,7 +735,12 @@ const file_meridian_v1_types_proto_rawDesc = "" +
 	"\aitem_id\x18\x05 \x01(\x04R\x06itemId\x12\x1a\n" +
 	"\bcurrency\x18\x06 \x01(\rR\bcurrency\x12#\n" +
 	"\rcurrent_epoch\x18\a \x01(\x04R\fcurrentEpoch\x12\x19\n" +
-	"\border_id\x18\b \x01(\x04R\aorderId\"G\n" +
+	"\border_id\x18\b \x01(\x04R\aorderId\x12.\n" +
+	"\aclosure\x18\t \x01(\v2\x14.meridian.v1.ClosureR\aclosure\"|\n" +
+	"\aClosure\x12#\n" +
+	"\rcredential_id\x18\x01 \x01(\x04R\fcredentialId\x12'\n" +
+	"\x0fcredential_name\x18\x02 \x01(\tR\x0ecredentialName\x12#\n" +
+	"\rsessions_only\x18\x03 \x01(\bR\fsessionsOnly\"G\n" +
 	"\aSession\x12\x1a\n" +
 	"\blocation\x18\x01 \x01(\x04R\blocation\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\"7\n" +
@@ -744,24 +820,26 @@ func file_meridian_v1_types_proto_rawDescGZIP() []byte {
 }
 
 var file_meridian_v1_types_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_meridian_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_meridian_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_meridian_v1_types_proto_goTypes = []any{
 	(Code)(0),           // 0: meridian.v1.Code
 	(Side)(0),           // 1: meridian.v1.Side
 	(*Error)(nil),       // 2: meridian.v1.Error
-	(*Session)(nil),     // 3: meridian.v1.Session
-	(*Lease)(nil),       // 4: meridian.v1.Lease
-	(*Wallet)(nil),      // 5: meridian.v1.Wallet
-	(*Item)(nil),        // 6: meridian.v1.Item
-	(*ItemColumns)(nil), // 7: meridian.v1.ItemColumns
+	(*Closure)(nil),     // 3: meridian.v1.Closure
+	(*Session)(nil),     // 4: meridian.v1.Session
+	(*Lease)(nil),       // 5: meridian.v1.Lease
+	(*Wallet)(nil),      // 6: meridian.v1.Wallet
+	(*Item)(nil),        // 7: meridian.v1.Item
+	(*ItemColumns)(nil), // 8: meridian.v1.ItemColumns
 }
 var file_meridian_v1_types_proto_depIdxs = []int32{
 	0, // 0: meridian.v1.Error.code:type_name -> meridian.v1.Code
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	3, // 1: meridian.v1.Error.closure:type_name -> meridian.v1.Closure
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_meridian_v1_types_proto_init() }
@@ -775,7 +853,7 @@ func file_meridian_v1_types_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meridian_v1_types_proto_rawDesc), len(file_meridian_v1_types_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
