@@ -1661,7 +1661,10 @@ type PlaceOrder struct {
 	Quantity          int64                  `protobuf:"varint,4,opt,name=quantity,proto3" json:"quantity,omitempty"`
 	ItemId            uint64                 `protobuf:"varint,5,opt,name=item_id,json=itemId,proto3" json:"item_id,omitempty"`
 	ImmediateOrCancel bool                   `protobuf:"varint,6,opt,name=immediate_or_cancel,json=immediateOrCancel,proto3" json:"immediate_or_cancel,omitempty"`
-	// Unix nanoseconds, or 0 for never. An expiry transaction makes the remainder payable soon after.
+	// Unix nanoseconds, or 0 for never. The order has expired at every timestamp from this value on.
+	// An ".expiry" transaction closes it, and makes the remainder payable, before any order, amendment,
+	// cancellation or read of its book that has such a timestamp. An order that has expired at its own
+	// timestamp commits, but neither fills nor rests.
 	ExpireTime    int64 `protobuf:"varint,7,opt,name=expire_time,json=expireTime,proto3" json:"expire_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1950,6 +1953,13 @@ func (x *ImportAccount) GetMetadata() []byte {
 }
 
 // FreezeAccount makes the actor refuse everything but deposits, reads, returns and operators' actions.
+// PlaceOrder and AmendOrder of a frozen actor are rejected even for an operator.
+//
+// After a freeze has committed, ".freeze_cancellation" transactions close the actor's open orders and
+// make their remainders payable. Until one closes it, an order can still fill. The freeze, its retries
+// and its ResolveRequest get a 2xx code until every book has confirmed. So the actor has no open order
+// from the first successful response until an unfreeze, although the response has the timestamp of the
+// commit. An unfreeze gets a 2xx code, and does not commit, until every book has confirmed.
 type FreezeAccount struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Frozen        bool                   `protobuf:"varint,1,opt,name=frozen,proto3" json:"frozen,omitempty"`

@@ -84,7 +84,8 @@ const (
 	// An order left the book, by cancellation or by an amendment of its price: account, order_id, side,
 	// price, quantity (its remainder).
 	EffectType_EFFECT_TYPE_ORDER_CANCELLED EffectType = 52
-	// Like EFFECT_TYPE_ORDER_CANCELLED. The remainder becomes payable.
+	// Like EFFECT_TYPE_ORDER_CANCELLED, but the ledger closed the order and the remainder becomes payable.
+	// In an ".expiry" transaction the order has expired; in a ".freeze_cancellation" its account is frozen.
 	EffectType_EFFECT_TYPE_ORDER_EXPIRED EffectType = 53
 	// An amendment removed quantity from a resting order: account, order_id, side, price.
 	EffectType_EFFECT_TYPE_ORDER_REDUCED EffectType = 54
@@ -213,7 +214,8 @@ type TransactionRecord struct {
 	RequestId []byte `protobuf:"bytes,4,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// A Transaction's kind, or one of the ledger's, which start with a dot: ".checkout", ".extend_lease",
 	// ".return", ".place_order", ".cancel_orders", ".amend_order", ".import", ".freeze", ".halt",
-	// ".settlement", ".expiry", ".revocation" and ".open_session", which has no effects: its actor is the
+	// ".settlement", ".expiry", ".freeze_cancellation",
+	// ".revocation" and ".open_session", which has no effects: its actor is the
 	// location and its result's epoch is the incarnation. An operator's CloseSession is recorded in the same
 	// way, as ".close_session" with no request ID.
 	Kind   string `protobuf:"bytes,5,opt,name=kind,proto3" json:"kind,omitempty"`
