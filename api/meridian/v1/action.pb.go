@@ -275,8 +275,8 @@ func (*Action_HaltBook) isAction_Body() {}
 // Transaction is the general action. Preconditions are checked against the state before it. Item
 // operations then apply in order. An item may be the subject of only one operation, and an item that
 // the transaction creates or brings from another account cannot be named by ID. Each wallet is checked
-// on its net change. Items that enter an account whose lease is named become checked out; a move
-// inside an account does not change that state. A top-level item has depth 1, and the depth limit applies
+// on its net change. Items that enter an account whose lease is named are added to that lease's list; a move
+// inside an account does not change the list. A top-level item has depth 1, and the depth limit applies
 // after each operation. The item limit counts every item that a MoveItem moves, contents included, and
 // every stack split to another account. If several guards fail, any one of them may be reported.
 type Transaction struct {
@@ -1352,13 +1352,16 @@ func (*Precondition_Claim) isPrecondition_Body() {}
 
 // ItemPrecondition requires that account owns the item, with exactly the values that are set.
 type ItemPrecondition struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Account       uint64                 `protobuf:"varint,1,opt,name=account,proto3" json:"account,omitempty"`
-	ItemId        uint64                 `protobuf:"varint,2,opt,name=item_id,json=itemId,proto3" json:"item_id,omitempty"`
-	Version       *uint64                `protobuf:"varint,3,opt,name=version,proto3,oneof" json:"version,omitempty"`
-	Quantity      *int64                 `protobuf:"varint,4,opt,name=quantity,proto3,oneof" json:"quantity,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Account  uint64                 `protobuf:"varint,1,opt,name=account,proto3" json:"account,omitempty"`
+	ItemId   uint64                 `protobuf:"varint,2,opt,name=item_id,json=itemId,proto3" json:"item_id,omitempty"`
+	Version  *uint64                `protobuf:"varint,3,opt,name=version,proto3,oneof" json:"version,omitempty"`
+	Quantity *int64                 `protobuf:"varint,4,opt,name=quantity,proto3,oneof" json:"quantity,omitempty"`
+	// Item.contents_version: the action gets CODE_PRECONDITION_FAILED if anything inside the item has changed
+	// since it was read. It is CODE_INVALID_ARGUMENT if this is 0, or is set without version.
+	ContentsVersion *uint64 `protobuf:"varint,5,opt,name=contents_version,json=contentsVersion,proto3,oneof" json:"contents_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ItemPrecondition) Reset() {
@@ -1415,6 +1418,13 @@ func (x *ItemPrecondition) GetVersion() uint64 {
 func (x *ItemPrecondition) GetQuantity() int64 {
 	if x != nil && x.Quantity != nil {
 		return *x.Quantity
+	}
+	return 0
+}
+
+func (x *ItemPrecondition) GetContentsVersion() uint64 {
+	if x != nil && x.ContentsVersion != nil {
+		return *x.ContentsVersion
 	}
 	return 0
 }
@@ -1483,6 +1493,12 @@ func (x *ClaimPrecondition) GetHolder() uint64 {
 // Checkout gives the session the actor's next lease epoch, and puts the items, with everything that
 // they contain, in escrow under it. Items of earlier epochs are back with their owner. If the account
 // has a live lease, replace_epoch must equal its epoch: that is a handoff. Otherwise it is ignored.
+//
+// A lease has a list of items. Checkout and ExtendLease add the named items and their contents at that
+// time, and Return removes them. An item that an action creates in the account or brings into it is added
+// if the action names the lease. An item is checked out while the live lease lists it or any container
+// above it. So an unlisted item that moves into a checked-out container is checked out, with its contents,
+// until it moves out again or the container is returned. The lease's item limit counts the list.
 type Checkout struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ItemIds       []uint64               `protobuf:"varint,1,rep,packed,name=item_ids,json=itemIds,proto3" json:"item_ids,omitempty"`
@@ -1589,7 +1605,8 @@ func (x *ExtendLease) GetItemIds() []uint64 {
 }
 
 // Return takes items, with everything that they contain, out of the actor's lease. With release, it
-// returns all items and ends the lease.
+// returns all items and ends the lease. A returned item stays checked out while it is inside a
+// checked-out container.
 type Return struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ItemIds       []uint64               `protobuf:"varint,1,rep,packed,name=item_ids,json=itemIds,proto3" json:"item_ids,omitempty"`
@@ -2371,15 +2388,17 @@ const file_meridian_v1_action_proto_rawDesc = "" +
 	"\fPrecondition\x123\n" +
 	"\x04item\x18\x01 \x01(\v2\x1d.meridian.v1.ItemPreconditionH\x00R\x04item\x126\n" +
 	"\x05claim\x18\x02 \x01(\v2\x1e.meridian.v1.ClaimPreconditionH\x00R\x05claimB\x06\n" +
-	"\x04body\"\x9e\x01\n" +
+	"\x04body\"\xe3\x01\n" +
 	"\x10ItemPrecondition\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\x04R\aaccount\x12\x17\n" +
 	"\aitem_id\x18\x02 \x01(\x04R\x06itemId\x12\x1d\n" +
 	"\aversion\x18\x03 \x01(\x04H\x00R\aversion\x88\x01\x01\x12\x1f\n" +
-	"\bquantity\x18\x04 \x01(\x03H\x01R\bquantity\x88\x01\x01B\n" +
+	"\bquantity\x18\x04 \x01(\x03H\x01R\bquantity\x88\x01\x01\x12.\n" +
+	"\x10contents_version\x18\x05 \x01(\x04H\x02R\x0fcontentsVersion\x88\x01\x01B\n" +
 	"\n" +
 	"\b_versionB\v\n" +
-	"\t_quantity\"W\n" +
+	"\t_quantityB\x13\n" +
+	"\x11_contents_version\"W\n" +
 	"\x11ClaimPrecondition\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\x04R\aaccount\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\x04R\x03key\x12\x16\n" +

@@ -553,6 +553,10 @@ func (m *ItemPrecondition) CloneVT() *ItemPrecondition {
 		tmpVal := *rhs
 		r.Quantity = &tmpVal
 	}
+	if rhs := m.ContentsVersion; rhs != nil {
+		tmpVal := *rhs
+		r.ContentsVersion = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1851,6 +1855,9 @@ func (this *ItemPrecondition) EqualVT(that *ItemPrecondition) bool {
 		return false
 	}
 	if p, q := this.Quantity, that.Quantity; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if p, q := this.ContentsVersion, that.ContentsVersion; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3477,6 +3484,11 @@ func (m *ItemPrecondition) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ContentsVersion != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.ContentsVersion))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.Quantity != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Quantity))
 		i--
@@ -4848,6 +4860,9 @@ func (m *ItemPrecondition) SizeVT() (n int) {
 	}
 	if m.Quantity != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.Quantity))
+	}
+	if m.ContentsVersion != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.ContentsVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8002,6 +8017,26 @@ func (m *ItemPrecondition) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Quantity = &v
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ContentsVersion", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ContentsVersion = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

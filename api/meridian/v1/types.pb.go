@@ -558,10 +558,18 @@ type Item struct {
 	// not in the transaction that creates the item.
 	Version    uint64 `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"`
 	Attributes []byte `protobuf:"bytes,6,opt,name=attributes,proto3" json:"attributes,omitempty"`
-	// The item is in escrow under the account's live lease.
-	CheckedOut    bool `protobuf:"varint,7,opt,name=checked_out,json=checkedOut,proto3" json:"checked_out,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The item is in escrow: the account's live lease lists it, or lists a container that it is inside, at
+	// any depth. Checkout says which items a lease lists.
+	CheckedOut bool `protobuf:"varint,7,opt,name=checked_out,json=checkedOut,proto3" json:"checked_out,omitempty"`
+	// 1 after the transaction that creates the item or brings it into its account, whatever it contains,
+	// and for an item that the first release stored. Any other transaction raises it by exactly 1 if it
+	// affects an item that is inside this one, at any depth, before or after that transaction. To affect an
+	// item is to create it, delete it or raise its version, also by a sell order that takes units from it.
+	// A change of the item itself, such as a move inside its account, does not count, nor does a change of
+	// a lease. Since a change of owner raises version, an item never has the same pair of values twice.
+	ContentsVersion uint64 `protobuf:"varint,8,opt,name=contents_version,json=contentsVersion,proto3" json:"contents_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Item) Reset() {
@@ -641,6 +649,13 @@ func (x *Item) GetCheckedOut() bool {
 		return x.CheckedOut
 	}
 	return false
+}
+
+func (x *Item) GetContentsVersion() uint64 {
+	if x != nil {
+		return x.ContentsVersion
+	}
+	return 0
 }
 
 // ItemColumns is a compact list of new items. Item i gets the ID first_item_id + i.
@@ -749,7 +764,7 @@ const file_meridian_v1_types_proto_rawDesc = "" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\">\n" +
 	"\x06Wallet\x12\x1a\n" +
 	"\bcurrency\x18\x01 \x01(\rR\bcurrency\x12\x18\n" +
-	"\abalance\x18\x02 \x01(\x03R\abalance\"\xc4\x01\n" +
+	"\abalance\x18\x02 \x01(\x03R\abalance\"\xef\x01\n" +
 	"\x04Item\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\rR\x04type\x12\x1a\n" +
@@ -760,7 +775,8 @@ const file_meridian_v1_types_proto_rawDesc = "" +
 	"attributes\x18\x06 \x01(\fR\n" +
 	"attributes\x12\x1f\n" +
 	"\vchecked_out\x18\a \x01(\bR\n" +
-	"checkedOut\"\xbd\x01\n" +
+	"checkedOut\x12)\n" +
+	"\x10contents_version\x18\b \x01(\x04R\x0fcontentsVersion\"\xbd\x01\n" +
 	"\vItemColumns\x12\x14\n" +
 	"\x05types\x18\x01 \x03(\rR\x05types\x12\x1e\n" +
 	"\n" +

@@ -128,6 +128,7 @@ func (m *Item) CloneVT() *Item {
 	r.ContainerId = m.ContainerId
 	r.Version = m.Version
 	r.CheckedOut = m.CheckedOut
+	r.ContentsVersion = m.ContentsVersion
 	if rhs := m.Attributes; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -344,6 +345,9 @@ func (this *Item) EqualVT(that *Item) bool {
 		return false
 	}
 	if this.CheckedOut != that.CheckedOut {
+		return false
+	}
+	if this.ContentsVersion != that.ContentsVersion {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -710,6 +714,11 @@ func (m *Item) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ContentsVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ContentsVersion))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.CheckedOut {
 		i--
 		if m.CheckedOut {
@@ -1010,6 +1019,9 @@ func (m *Item) SizeVT() (n int) {
 	}
 	if m.CheckedOut {
 		n += 2
+	}
+	if m.ContentsVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ContentsVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1876,6 +1888,25 @@ func (m *Item) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.CheckedOut = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ContentsVersion", wireType)
+			}
+			m.ContentsVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ContentsVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
