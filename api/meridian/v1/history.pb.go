@@ -236,7 +236,9 @@ type TransactionRecord struct {
 	// Set instead of result in a stored rejection, which only GetTransaction returns.
 	Error *Error `protobuf:"bytes,16,opt,name=error,proto3" json:"error,omitempty"`
 	// A hash of the action's body.
-	Fingerprint   uint64 `protobuf:"fixed64,17,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	Fingerprint uint64 `protobuf:"fixed64,17,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	// Set only by the feed, in the few records at the cut of a restored backup. Copy it to Position.restore_id.
+	RestoreId     uint32 `protobuf:"varint,30,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -386,6 +388,13 @@ func (x *TransactionRecord) GetError() *Error {
 func (x *TransactionRecord) GetFingerprint() uint64 {
 	if x != nil {
 		return x.Fingerprint
+	}
+	return 0
+}
+
+func (x *TransactionRecord) GetRestoreId() uint32 {
+	if x != nil {
+		return x.RestoreId
 	}
 	return 0
 }
@@ -623,6 +632,8 @@ type Position struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Timestamp     int64                  `protobuf:"varint,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	TransactionId uint64                 `protobuf:"varint,2,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
+	// Set by the feed of a restored cluster, at the cut of its backup, where the old cluster had other transactions.
+	RestoreId     uint32 `protobuf:"varint,3,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -667,6 +678,13 @@ func (x *Position) GetTimestamp() int64 {
 func (x *Position) GetTransactionId() uint64 {
 	if x != nil {
 		return x.TransactionId
+	}
+	return 0
+}
+
+func (x *Position) GetRestoreId() uint32 {
+	if x != nil {
+		return x.RestoreId
 	}
 	return 0
 }
@@ -777,7 +795,9 @@ type HistoryPage struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Records []*TransactionRecord   `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
 	// Set if there may be more records, even if this page is short.
-	Next          *Position `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
+	Next *Position `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
+	// In a provenance, set whenever next is: the GetProvenance.cursor of the next page.
+	Cursor        []byte `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -822,6 +842,13 @@ func (x *HistoryPage) GetRecords() []*TransactionRecord {
 func (x *HistoryPage) GetNext() *Position {
 	if x != nil {
 		return x.Next
+	}
+	return nil
+}
+
+func (x *HistoryPage) GetCursor() []byte {
+	if x != nil {
+		return x.Cursor
 	}
 	return nil
 }
@@ -880,12 +907,16 @@ func (x *GetTransaction) GetRequestId() []byte {
 }
 
 // GetProvenance returns the transactions that changed an item and its ancestors, through splits,
-// merges, crafts and market fills, newest first, as a HistoryPage.
+// merges, crafts and market fills, newest first, as a HistoryPage. Each record has only the effects on those items.
 type GetProvenance struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	ItemId uint64                 `protobuf:"varint,1,opt,name=item_id,json=itemId,proto3" json:"item_id,omitempty"`
 	// 0 means 100.
-	Limit         uint32 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	Limit uint32 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	// The previous page's cursor, with the same item_id and omit_ancestors. Empty for the first page.
+	Cursor []byte `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// Only the transactions of the item itself.
+	OmitAncestors bool `protobuf:"varint,4,opt,name=omit_ancestors,json=omitAncestors,proto3" json:"omit_ancestors,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -934,16 +965,33 @@ func (x *GetProvenance) GetLimit() uint32 {
 	return 0
 }
 
+func (x *GetProvenance) GetCursor() []byte {
+	if x != nil {
+		return x.Cursor
+	}
+	return nil
+}
+
+func (x *GetProvenance) GetOmitAncestors() bool {
+	if x != nil {
+		return x.OmitAncestors
+	}
+	return false
+}
+
 type FeedRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The feed starts after this position. Unset means the start of the history.
+	// The feed starts after this position. Unset means the start of the history. A restored cluster refuses
+	// a position that the old cluster reached after the backup's cut, with CODE_INVALID_ARGUMENT.
 	After *Position `protobuf:"bytes,1,opt,name=after,proto3" json:"after,omitempty"`
 	// Ends the stream once it has every transaction that was acknowledged before the call.
 	StopAtPresent bool `protobuf:"varint,2,opt,name=stop_at_present,json=stopAtPresent,proto3" json:"stop_at_present,omitempty"`
 	// Omits the ".import" transactions.
-	SkipImports   bool `protobuf:"varint,3,opt,name=skip_imports,json=skipImports,proto3" json:"skip_imports,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SkipImports bool `protobuf:"varint,3,opt,name=skip_imports,json=skipImports,proto3" json:"skip_imports,omitempty"`
+	// Over gRPC, a record that does not fit a batch of 4 MiB comes in FeedBatch.record_part.
+	AcceptRecordParts bool `protobuf:"varint,4,opt,name=accept_record_parts,json=acceptRecordParts,proto3" json:"accept_record_parts,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *FeedRequest) Reset() {
@@ -997,12 +1045,22 @@ func (x *FeedRequest) GetSkipImports() bool {
 	return false
 }
 
+func (x *FeedRequest) GetAcceptRecordParts() bool {
+	if x != nil {
+		return x.AcceptRecordParts
+	}
+	return false
+}
+
 // FeedBatch holds whole committed transactions in serial order.
 type FeedBatch struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Records []*TransactionRecord   `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
 	// Every transaction up to this position has been sent. Resume from it.
-	Position      *Position `protobuf:"bytes,2,opt,name=position,proto3" json:"position,omitempty"`
+	Position *Position `protobuf:"bytes,2,opt,name=position,proto3" json:"position,omitempty"`
+	// The next bytes of one encoded TransactionRecord, in a batch without records. Only the batch with the
+	// last part has a position.
+	RecordPart    []byte `protobuf:"bytes,3,opt,name=record_part,json=recordPart,proto3" json:"record_part,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1051,11 +1109,18 @@ func (x *FeedBatch) GetPosition() *Position {
 	return nil
 }
 
+func (x *FeedBatch) GetRecordPart() []byte {
+	if x != nil {
+		return x.RecordPart
+	}
+	return nil
+}
+
 var File_meridian_v1_history_proto protoreflect.FileDescriptor
 
 const file_meridian_v1_history_proto_rawDesc = "" +
 	"\n" +
-	"\x19meridian/v1/history.proto\x12\vmeridian.v1\x1a\x18meridian/v1/action.proto\x1a\x17meridian/v1/types.proto\"\xeb\x04\n" +
+	"\x19meridian/v1/history.proto\x12\vmeridian.v1\x1a\x18meridian/v1/action.proto\x1a\x17meridian/v1/types.proto\"\x8a\x05\n" +
 	"\x11TransactionRecord\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x03R\ttimestamp\x12%\n" +
 	"\x0etransaction_id\x18\x02 \x01(\x04R\rtransactionId\x12\x14\n" +
@@ -1075,7 +1140,9 @@ const file_meridian_v1_history_proto_rawDesc = "" +
 	"\tcommodity\x18\x0e \x01(\rR\tcommodity\x121\n" +
 	"\x06result\x18\x0f \x01(\v2\x19.meridian.v1.ActionResultR\x06result\x12(\n" +
 	"\x05error\x18\x10 \x01(\v2\x12.meridian.v1.ErrorR\x05error\x12 \n" +
-	"\vfingerprint\x18\x11 \x01(\x06R\vfingerprint\"\xd8\x05\n" +
+	"\vfingerprint\x18\x11 \x01(\x06R\vfingerprint\x12\x1d\n" +
+	"\n" +
+	"restore_id\x18\x1e \x01(\rR\trestoreId\"\xd8\x05\n" +
 	"\x06Effect\x12+\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x17.meridian.v1.EffectTypeR\x04type\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\x04R\aaccount\x12\"\n" +
@@ -1105,10 +1172,12 @@ const file_meridian_v1_history_proto_rawDesc = "" +
 	"\x05items\x18\x16 \x01(\v2\x18.meridian.v1.ItemColumnsR\x05items\x12\x1d\n" +
 	"\n" +
 	"first_slot\x18\x17 \x01(\rR\tfirstSlot\x12\x1b\n" +
-	"\tlast_slot\x18\x18 \x01(\rR\blastSlot\"O\n" +
+	"\tlast_slot\x18\x18 \x01(\rR\blastSlot\"n\n" +
 	"\bPosition\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x03R\ttimestamp\x12%\n" +
-	"\x0etransaction_id\x18\x02 \x01(\x04R\rtransactionId\"\xec\x01\n" +
+	"\x0etransaction_id\x18\x02 \x01(\x04R\rtransactionId\x12\x1d\n" +
+	"\n" +
+	"restore_id\x18\x03 \x01(\rR\trestoreId\"\xec\x01\n" +
 	"\vListHistory\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\x04R\aaccount\x12\x1c\n" +
 	"\tcommodity\x18\x02 \x01(\rR\tcommodity\x12'\n" +
@@ -1116,24 +1185,30 @@ const file_meridian_v1_history_proto_rawDesc = "" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12-\n" +
 	"\x06before\x18\x05 \x01(\v2\x15.meridian.v1.PositionR\x06before\x12#\n" +
 	"\rmin_timestamp\x18\x06 \x01(\x03R\fminTimestamp\x12\x12\n" +
-	"\x04kind\x18\a \x01(\tR\x04kind\"r\n" +
+	"\x04kind\x18\a \x01(\tR\x04kind\"\x8a\x01\n" +
 	"\vHistoryPage\x128\n" +
 	"\arecords\x18\x01 \x03(\v2\x1e.meridian.v1.TransactionRecordR\arecords\x12)\n" +
-	"\x04next\x18\x02 \x01(\v2\x15.meridian.v1.PositionR\x04next\"E\n" +
+	"\x04next\x18\x02 \x01(\v2\x15.meridian.v1.PositionR\x04next\x12\x16\n" +
+	"\x06cursor\x18\x03 \x01(\fR\x06cursor\"E\n" +
 	"\x0eGetTransaction\x12\x14\n" +
 	"\x05actor\x18\x01 \x01(\x04R\x05actor\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x02 \x01(\fR\trequestId\">\n" +
+	"request_id\x18\x02 \x01(\fR\trequestId\"}\n" +
 	"\rGetProvenance\x12\x17\n" +
 	"\aitem_id\x18\x01 \x01(\x04R\x06itemId\x12\x14\n" +
-	"\x05limit\x18\x02 \x01(\rR\x05limit\"\x85\x01\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x16\n" +
+	"\x06cursor\x18\x03 \x01(\fR\x06cursor\x12%\n" +
+	"\x0eomit_ancestors\x18\x04 \x01(\bR\romitAncestors\"\xb5\x01\n" +
 	"\vFeedRequest\x12+\n" +
 	"\x05after\x18\x01 \x01(\v2\x15.meridian.v1.PositionR\x05after\x12&\n" +
 	"\x0fstop_at_present\x18\x02 \x01(\bR\rstopAtPresent\x12!\n" +
-	"\fskip_imports\x18\x03 \x01(\bR\vskipImports\"x\n" +
+	"\fskip_imports\x18\x03 \x01(\bR\vskipImports\x12.\n" +
+	"\x13accept_record_parts\x18\x04 \x01(\bR\x11acceptRecordParts\"\x99\x01\n" +
 	"\tFeedBatch\x128\n" +
 	"\arecords\x18\x01 \x03(\v2\x1e.meridian.v1.TransactionRecordR\arecords\x121\n" +
-	"\bposition\x18\x02 \x01(\v2\x15.meridian.v1.PositionR\bposition*\xaf\b\n" +
+	"\bposition\x18\x02 \x01(\v2\x15.meridian.v1.PositionR\bposition\x12\x1f\n" +
+	"\vrecord_part\x18\x03 \x01(\fR\n" +
+	"recordPart*\xaf\b\n" +
 	"\n" +
 	"EffectType\x12\x1b\n" +
 	"\x17EFFECT_TYPE_UNSPECIFIED\x10\x00\x12\x1c\n" +

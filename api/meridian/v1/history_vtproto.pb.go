@@ -36,6 +36,7 @@ func (m *TransactionRecord) CloneVT() *TransactionRecord {
 	r.Result = m.Result.CloneVT()
 	r.Error = m.Error.CloneVT()
 	r.Fingerprint = m.Fingerprint
+	r.RestoreId = m.RestoreId
 	if rhs := m.RequestId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -136,6 +137,7 @@ func (m *Position) CloneVT() *Position {
 	r := new(Position)
 	r.Timestamp = m.Timestamp
 	r.TransactionId = m.TransactionId
+	r.RestoreId = m.RestoreId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -183,6 +185,11 @@ func (m *HistoryPage) CloneVT() *HistoryPage {
 		}
 		r.Records = tmpContainer
 	}
+	if rhs := m.Cursor; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Cursor = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -223,6 +230,12 @@ func (m *GetProvenance) CloneVT() *GetProvenance {
 	r := new(GetProvenance)
 	r.ItemId = m.ItemId
 	r.Limit = m.Limit
+	r.OmitAncestors = m.OmitAncestors
+	if rhs := m.Cursor; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Cursor = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -242,6 +255,7 @@ func (m *FeedRequest) CloneVT() *FeedRequest {
 	r.After = m.After.CloneVT()
 	r.StopAtPresent = m.StopAtPresent
 	r.SkipImports = m.SkipImports
+	r.AcceptRecordParts = m.AcceptRecordParts
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -265,6 +279,11 @@ func (m *FeedBatch) CloneVT() *FeedBatch {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Records = tmpContainer
+	}
+	if rhs := m.RecordPart; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.RecordPart = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -372,6 +391,9 @@ func (this *TransactionRecord) EqualVT(that *TransactionRecord) bool {
 		return false
 	}
 	if this.Fingerprint != that.Fingerprint {
+		return false
+	}
+	if this.RestoreId != that.RestoreId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -490,6 +512,9 @@ func (this *Position) EqualVT(that *Position) bool {
 	if this.TransactionId != that.TransactionId {
 		return false
 	}
+	if this.RestoreId != that.RestoreId {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -563,6 +588,9 @@ func (this *HistoryPage) EqualVT(that *HistoryPage) bool {
 	if !this.Next.EqualVT(that.Next) {
 		return false
 	}
+	if string(this.Cursor) != string(that.Cursor) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -607,6 +635,12 @@ func (this *GetProvenance) EqualVT(that *GetProvenance) bool {
 	if this.Limit != that.Limit {
 		return false
 	}
+	if string(this.Cursor) != string(that.Cursor) {
+		return false
+	}
+	if this.OmitAncestors != that.OmitAncestors {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -630,6 +664,9 @@ func (this *FeedRequest) EqualVT(that *FeedRequest) bool {
 		return false
 	}
 	if this.SkipImports != that.SkipImports {
+		return false
+	}
+	if this.AcceptRecordParts != that.AcceptRecordParts {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -666,6 +703,9 @@ func (this *FeedBatch) EqualVT(that *FeedBatch) bool {
 		}
 	}
 	if !this.Position.EqualVT(that.Position) {
+		return false
+	}
+	if string(this.RecordPart) != string(that.RecordPart) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -707,6 +747,13 @@ func (m *TransactionRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RestoreId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RestoreId))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.Fingerprint != 0 {
 		i -= 8
@@ -1096,6 +1143,11 @@ func (m *Position) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RestoreId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RestoreId))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.TransactionId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TransactionId))
 		i--
@@ -1214,6 +1266,13 @@ func (m *HistoryPage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Cursor) > 0 {
+		i -= len(m.Cursor)
+		copy(dAtA[i:], m.Cursor)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Cursor)))
+		i--
+		dAtA[i] = 0x1a
+	}
 	if m.Next != nil {
 		size, err := m.Next.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1314,6 +1373,23 @@ func (m *GetProvenance) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OmitAncestors {
+		i--
+		if m.OmitAncestors {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
+	if len(m.Cursor) > 0 {
+		i -= len(m.Cursor)
+		copy(dAtA[i:], m.Cursor)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Cursor)))
+		i--
+		dAtA[i] = 0x1a
+	}
 	if m.Limit != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Limit))
 		i--
@@ -1356,6 +1432,16 @@ func (m *FeedRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AcceptRecordParts {
+		i--
+		if m.AcceptRecordParts {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.SkipImports {
 		i--
@@ -1419,6 +1505,13 @@ func (m *FeedBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.RecordPart) > 0 {
+		i -= len(m.RecordPart)
+		copy(dAtA[i:], m.RecordPart)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RecordPart)))
+		i--
+		dAtA[i] = 0x1a
 	}
 	if m.Position != nil {
 		size, err := m.Position.MarshalToSizedBufferVT(dAtA[:i])
@@ -1522,6 +1615,9 @@ func (m *TransactionRecord) SizeVT() (n int) {
 	}
 	if m.Fingerprint != 0 {
 		n += 10
+	}
+	if m.RestoreId != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RestoreId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1627,6 +1723,9 @@ func (m *Position) SizeVT() (n int) {
 	if m.TransactionId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TransactionId))
 	}
+	if m.RestoreId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RestoreId))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1680,6 +1779,10 @@ func (m *HistoryPage) SizeVT() (n int) {
 		l = m.Next.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	l = len(m.Cursor)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1713,6 +1816,13 @@ func (m *GetProvenance) SizeVT() (n int) {
 	if m.Limit != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Limit))
 	}
+	l = len(m.Cursor)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.OmitAncestors {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1733,6 +1843,9 @@ func (m *FeedRequest) SizeVT() (n int) {
 	if m.SkipImports {
 		n += 2
 	}
+	if m.AcceptRecordParts {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1751,6 +1864,10 @@ func (m *FeedBatch) SizeVT() (n int) {
 	}
 	if m.Position != nil {
 		l = m.Position.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.RecordPart)
+	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -2351,6 +2468,25 @@ func (m *TransactionRecord) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Fingerprint = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestoreId", wireType)
+			}
+			m.RestoreId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RestoreId |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3037,6 +3173,25 @@ func (m *Position) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestoreId", wireType)
+			}
+			m.RestoreId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RestoreId |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3372,6 +3527,40 @@ func (m *HistoryPage) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Cursor", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Cursor = append(m.Cursor[:0], dAtA[iNdEx:postIndex]...)
+			if m.Cursor == nil {
+				m.Cursor = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3565,6 +3754,60 @@ func (m *GetProvenance) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Cursor", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Cursor = append(m.Cursor[:0], dAtA[iNdEx:postIndex]...)
+			if m.Cursor == nil {
+				m.Cursor = []byte{}
+			}
+			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OmitAncestors", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OmitAncestors = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3692,6 +3935,26 @@ func (m *FeedRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.SkipImports = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptRecordParts", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptRecordParts = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3811,6 +4074,40 @@ func (m *FeedBatch) UnmarshalVT(dAtA []byte) error {
 			}
 			if err := m.Position.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
+			}
+			iNdEx = postIndex
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecordPart", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RecordPart = append(m.RecordPart[:0], dAtA[iNdEx:postIndex]...)
+			if m.RecordPart == nil {
+				m.RecordPart = []byte{}
 			}
 			iNdEx = postIndex
 		default:

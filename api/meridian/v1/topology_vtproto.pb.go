@@ -145,6 +145,7 @@ func (m *RestoreSource) CloneVT() *RestoreSource {
 	}
 	r := new(RestoreSource)
 	r.Directory = m.Directory
+	r.RestoreId = m.RestoreId
 	if rhs := m.ManifestSha256; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -721,6 +722,9 @@ func (this *RestoreSource) EqualVT(that *RestoreSource) bool {
 		return false
 	}
 	if string(this.SlotMap) != string(that.SlotMap) {
+		return false
+	}
+	if this.RestoreId != that.RestoreId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1711,6 +1715,11 @@ func (m *RestoreSource) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RestoreId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RestoreId))
+		i--
+		dAtA[i] = 0x20
 	}
 	if len(m.SlotMap) > 0 {
 		i -= len(m.SlotMap)
@@ -2866,6 +2875,9 @@ func (m *RestoreSource) SizeVT() (n int) {
 	l = len(m.SlotMap)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.RestoreId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RestoreId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4426,6 +4438,25 @@ func (m *RestoreSource) UnmarshalVT(dAtA []byte) error {
 				m.SlotMap = []byte{}
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestoreId", wireType)
+			}
+			m.RestoreId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RestoreId |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
