@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -74,7 +75,8 @@ func (c *Client) Feed(ctx context.Context, request *meridianv1.FeedRequest, cons
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(c.lifetime, cancel)()
-	reader := feedReader{client: c, request: request.CloneVT(), consume: consume}
+	reader := feedReader{client: c, request: cmp.Or(request.CloneVT(), new(meridianv1.FeedRequest)), consume: consume}
+	reader.request.AcceptRecordParts = true
 	var retryDeadline time.Time
 	for attempt := 0; ; attempt++ {
 		err := convertStatus(reader.readFromNode(ctx, c.addresses[attempt%len(c.addresses)]))
@@ -123,7 +125,7 @@ func (r *feedReader) readFromNode(ctx context.Context, address string) error {
 	stream, err := meridianv1.NewLedgerClient(connection).Feed(ctx, r.request)
 	for err == nil {
 		var batch *meridianv1.FeedBatch
-		if batch, err = stream.Recv(); err != nil {
+		if batch, err = receiveWholeBatch(stream, func() { watchdog.Reset(timeout) }); err != nil {
 			break
 		}
 		watchdog.Stop()
@@ -135,4 +137,19 @@ func (r *feedReader) readFromNode(ctx context.Context, address string) error {
 		watchdog.Reset(timeout)
 	}
 	return err
+}
+
+// receiveWholeBatch returns the next batch of whole records. It joins the parts of a large record, and calls
+// reportProgress after each.
+func receiveWholeBatch(stream meridianv1.Ledger_FeedClient, reportProgress func()) (*meridianv1.FeedBatch, error) {
+	for encoded := []byte(nil); ; reportProgress() {
+		batch, err := stream.Recv()
+		if err != nil || len(batch.RecordPart) == 0 {
+			return batch, err
+		}
+		if encoded = append(encoded, batch.RecordPart...); batch.Position != nil {
+			record := new(meridianv1.TransactionRecord)
+			return &meridianv1.FeedBatch{Records: []*meridianv1.TransactionRecord{record}, Position: batch.Position}, record.UnmarshalVT(encoded)
+		}
+	}
 }

@@ -124,7 +124,7 @@ func convertToStatus(failure *meridianv1.Error) error {
 		code = codes.Unauthenticated
 	case meridianv1.Code_CODE_PERMISSION_DENIED:
 		code = codes.PermissionDenied
-	case meridianv1.Code_CODE_INVALID_ARGUMENT:
+	case meridianv1.Code_CODE_INVALID_ARGUMENT, meridianv1.Code_CODE_LIMIT_EXCEEDED:
 		code = codes.InvalidArgument
 	case meridianv1.Code_CODE_OVERLOADED:
 		code = codes.ResourceExhausted
@@ -138,9 +138,13 @@ type ledgerService struct {
 }
 
 func (s ledgerService) Exchange(stream meridianv1.Ledger_ExchangeServer) error {
+	limitBytes, failure := getReceiveLimit(stream.Context())
+	if failure != nil {
+		return convertToStatus(failure)
+	}
 	err := errNotReady
 	if s.gateway.isReady() {
-		err = s.gateway.serveExchange(stream.Context(), wire.NewGRPCStream(stream))
+		err = s.gateway.serveExchange(stream.Context(), limitedStream{wire.NewGRPCStream(stream), limitBytes})
 	}
 	return convertToStatus(describeInterruption(err))
 }
@@ -150,7 +154,11 @@ func (s ledgerService) Call(ctx context.Context, request *meridianv1.Request) (*
 }
 
 func (s ledgerService) Feed(request *meridianv1.FeedRequest, stream meridianv1.Ledger_FeedServer) error {
-	return convertToStatus(s.gateway.serveFeed(stream.Context(), request, stream.Send))
+	limitBytes, failure := getReceiveLimit(stream.Context())
+	if failure == nil {
+		failure = s.gateway.serveFeed(stream.Context(), request, limitedFeed{stream.Send, limitBytes, request.AcceptRecordParts}.sendBatch)
+	}
+	return convertToStatus(failure)
 }
 
 type healthService struct {

@@ -155,8 +155,8 @@ func (g *Gateway) serveFeed(ctx context.Context, request *meridianv1.FeedRequest
 	if ctx.Err() != nil {
 		err = context.Cause(ctx)
 	}
-	if err != nil {
-		return describeInterruption(err)
+	if coded, hasCode := errors.AsType[codedError](err); hasCode {
+		return coded.GetDetails()
 	}
-	return nil
+	return describeInterruption(err)
 }
