@@ -61,6 +61,9 @@ func (m *NodeUsage) CloneVT() *NodeUsage {
 	r.ActionsCommittedTotal = m.ActionsCommittedTotal
 	r.ReadsTotal = m.ReadsTotal
 	r.Sealed = m.Sealed
+	r.ClockOffsetNs = m.ClockOffsetNs
+	r.ClusterTimeUnknown = m.ClusterTimeUnknown
+	r.ArchiveError = m.ArchiveError
 	if rhs := m.LatencyCounts; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -587,6 +590,15 @@ func (this *NodeUsage) EqualVT(that *NodeUsage) bool {
 		}
 	}
 	if this.Sealed != that.Sealed {
+		return false
+	}
+	if this.ClockOffsetNs != that.ClockOffsetNs {
+		return false
+	}
+	if this.ClusterTimeUnknown != that.ClusterTimeUnknown {
+		return false
+	}
+	if this.ArchiveError != that.ArchiveError {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1405,6 +1417,34 @@ func (m *NodeUsage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.ArchiveError) > 0 {
+		i -= len(m.ArchiveError)
+		copy(dAtA[i:], m.ArchiveError)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ArchiveError)))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x82
+	}
+	if m.ClusterTimeUnknown {
+		i--
+		if m.ClusterTimeUnknown {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf8
+	}
+	if m.ClockOffsetNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClockOffsetNs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.Sealed {
 		i--
@@ -2786,6 +2826,16 @@ func (m *NodeUsage) SizeVT() (n int) {
 	if m.Sealed {
 		n += 3
 	}
+	if m.ClockOffsetNs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ClockOffsetNs))
+	}
+	if m.ClusterTimeUnknown {
+		n += 3
+	}
+	l = len(m.ArchiveError)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3865,6 +3915,77 @@ func (m *NodeUsage) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Sealed = bool(v != 0)
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockOffsetNs", wireType)
+			}
+			m.ClockOffsetNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClockOffsetNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClusterTimeUnknown", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ClusterTimeUnknown = bool(v != 0)
+		case 32:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ArchiveError", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ArchiveError = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
