@@ -52,7 +52,7 @@ func (n countingNetwork) Send(destination platform.NodeID, service platform.Serv
 // newTestCluster starts nodeCount nodes, and testGroup on the first voterCount of them. Node 1 leads.
 func newTestCluster(t *testing.T, seed uint64, nodeCount, voterCount int) *testCluster {
 	c := &testCluster{Environment: environment.New(seed), t: t, tuning: Tuning{
-		SegmentBytes: 16 << 10, MaxLogBytes: 256 << 10, EntryCacheBytes: 4 << 10, SnapshotChunkBytes: 4 << 10,
+		SegmentBytes: 64 << 10, MaxLogBytes: 1 << 20, EntryCacheBytes: 4 << 10, SnapshotChunkBytes: 4 << 10,
 	}}
 	for index := range nodeCount {
 		n := &testNode{Node: c.AddNode(platform.NodeID(index + 1)), positions: &MemoryPositionStore{}}

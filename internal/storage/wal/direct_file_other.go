@@ -4,4 +4,4 @@ package wal
 
 import "github.com/cockroachdb/pebble/v2/vfs"
 
-func bypassPageCache(file vfs.File) vfs.File { return file }
+func enableDirectIO(vfs.File) (device BlockDevice, isEnabled bool) { return nil, false }

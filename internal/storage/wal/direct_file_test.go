@@ -11,7 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-func TestDirectWritesKeepThePrecedingSectors(t *testing.T) {
+func TestDirectWritesAreReadBackAtAnyOffset(t *testing.T) {
 	path, source := filepath.Join(t.TempDir(), "segment"), rand.NewChaCha8([32]byte{})
 	random := rand.New(source)
 	var expected []byte
@@ -22,7 +22,7 @@ func TestDirectWritesKeepThePrecedingSectors(t *testing.T) {
 		}
 		file = bypassPageCache(file)
 		for range 10 {
-			frame := make([]byte, (1+random.IntN(20))*sectorBytes)
+			frame := resizeBlocks(nil, 1+random.IntN(3*BlockBytes))
 			_, _ = source.Read(frame)
 			_, writeErr := file.WriteAt(frame, int64(len(expected)))
 			expected = append(expected, frame...)

@@ -8,8 +8,9 @@ import (
 	"github.com/dovetailforge/meridian/internal/base/codec"
 )
 
-// A frame is one group commit. It starts on a sector boundary, so a torn write cannot damage the frame
-// before it. All integers are little-endian.
+// A frame is one group commit. It shares no block with another frame, so no acknowledged byte is written again, and
+// a torn write that garbles whole blocks damages only its own frame. Format version 1 aligned frames to sectors,
+// and a log may still hold such frames. All integers are little-endian.
 //
 //	offset  size  field
 //	0       4     frameMagic
@@ -18,7 +19,7 @@ import (
 //	16      8     first segment that the log needs once this frame is durable
 //	24      8     checksum of the payload
 //	32      8     checksum of bytes 0 to 31, seeded with the log's salt plus the segment number
-//	40            payload: records, each with a 4-byte length; then zeros up to a sector boundary
+//	40            payload: records, each with a 4-byte length; then zeros up to a block boundary
 //
 // The seed invalidates the old frames of a recycled segment, and keeps record data from passing as a frame.
 const (
@@ -35,11 +36,15 @@ type frameHeader struct {
 	payloadChecksum uint64
 }
 
-func alignToSector(length int) int { return (length + sectorBytes - 1) &^ (sectorBytes - 1) }
-
-// encodeFrame overwrites buffer with the frame of records, and returns it.
+// encodeFrame returns the frame of records. It reuses buffer as resizeBlocks does.
 func encodeFrame(buffer []byte, records []Record, sequence, firstSegment, seed uint64) []byte {
-	buffer = append(buffer[:0], make([]byte, frameHeaderBytes)...)
+	length := frameHeaderBytes
+	for _, record := range records {
+		length += recordHeaderBytes + record.length()
+	}
+	blocks := resizeBlocks(buffer, length)
+	clear(blocks[length:])
+	buffer = blocks[:frameHeaderBytes]
 	for _, record := range records {
 		buffer = binary.LittleEndian.AppendUint32(buffer, uint32(record.length()))
 		buffer = append(append(buffer, record.Header...), record.Payload...)
@@ -51,7 +56,7 @@ func encodeFrame(buffer []byte, records []Record, sequence, firstSegment, seed u
 	binary.LittleEndian.PutUint64(buffer[16:], firstSegment)
 	binary.LittleEndian.PutUint64(buffer[24:], xxh3.Hash(payload))
 	binary.LittleEndian.PutUint64(buffer[32:], xxh3.HashSeed(buffer[:32], seed))
-	return append(buffer, make([]byte, alignToSector(len(buffer))-len(buffer))...)
+	return blocks
 }
 
 // decodeFrameHeader returns the header at the start of data, or false if there is no valid one.

@@ -39,7 +39,7 @@ type Options struct {
 	FS        vfs.FS
 	Directory string
 	Runtime   platform.Runtime
-	// SegmentBytes is the size of a new segment file.
+	// SegmentBytes is the size of a new segment file, rounded up to a multiple of BlockBytes.
 	SegmentBytes int64
 	// Replay receives each stored record during Open, in order. record is valid only during the call.
 	// Open fails with the error that Replay returns.
@@ -104,7 +104,7 @@ type batch struct {
 	firstSegment        uint64
 }
 
-// tail is the end of the log.
+// tail is the end of the log. offset is a multiple of BlockBytes.
 type tail struct {
 	segment      uint64
 	offset       int
@@ -118,6 +118,7 @@ func Open(options Options) (*Log, error) {
 	if options.SegmentBytes < sectorBytes || options.SegmentBytes > 1<<30 {
 		return nil, fmt.Errorf("log segment size %d bytes, expected %d to %d", options.SegmentBytes, sectorBytes, 1<<30)
 	}
+	options.SegmentBytes = int64(alignUp(int(options.SegmentBytes), BlockBytes))
 	l := &Log{options: options}
 	l.writeTask, l.completeTask = l.writeFrame, l.completeFrame
 	if err := l.recover(); err != nil {

@@ -9,17 +9,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/zeebo/xxh3"
-
-	"github.com/dovetailforge/meridian/internal/base/codec"
 	"github.com/dovetailforge/meridian/internal/base/platform"
 	"github.com/dovetailforge/meridian/internal/verify/simulator/environment"
 )
 
 const (
 	testDirectory    = "/data/wal"
-	testSegmentBytes = 8 * sectorBytes
+	testSegmentBytes = 8 * BlockBytes
 )
 
 // testLog is a log on a simulated node. records and locations hold what was replayed or acknowledged.
@@ -84,7 +80,7 @@ func (l *testLog) appendTexts(firstSegment uint64, texts ...string) {
 	l.Release(firstSegment, records)
 }
 
-// writeFrames writes count frames of one sector each.
+// writeFrames writes count frames of one block each.
 func (l *testLog) writeFrames(count int) {
 	for range count {
 		l.appendTexts(0, fmt.Sprintf("record %d", len(l.records)))
@@ -143,7 +139,7 @@ func TestReleasedSegmentsAreRecycledWithoutTheirRecords(t *testing.T) {
 	if _, err := l.Read(l.locations[:1]); !errors.Is(err, ErrReleased) {
 		t.Fatalf("Read of a released record returned %v, expected ErrReleased", err)
 	}
-	l.expectRecordsAfterRestart(l.records[2*testSegmentBytes/sectorBytes:])
+	l.expectRecordsAfterRestart(l.records[2*testSegmentBytes/BlockBytes:])
 }
 
 func TestPowerLossKeepsAcknowledgedRecordsAndWholeAppends(t *testing.T) {
@@ -190,7 +186,7 @@ func TestDamageBeforeTheLastFrameIsCorruption(t *testing.T) {
 	for name, damage := range map[string]func(*testLog){
 		"first frame":             func(l *testLog) { l.flipBit(l.locations[0]) },
 		"payload":                 func(l *testLog) { l.flipBit(l.locations[26]) },
-		"header":                  func(l *testLog) { l.flipBit(Location{Segment: 4, offset: sectorBytes + 8}) },
+		"header":                  func(l *testLog) { l.flipBit(Location{Segment: 4, offset: BlockBytes + 8}) },
 		"last frame of a segment": func(l *testLog) { l.flipBit(l.locations[15]) },
 		"missing first segment":   removeSegment(1),
 		"missing middle segment":  removeSegment(2),
@@ -209,16 +205,11 @@ func TestDamageBeforeTheLastFrameIsCorruption(t *testing.T) {
 
 func TestLaterFormatVersionIsRefusedButNotCorrupt(t *testing.T) {
 	l := newTestLog(t, 1)
-	data := codec.AppendFixed64(codec.AppendFixed64(nil, formatVersion+1), l.salt)
-	err := l.segments.createFile(testDirectory+"/"+formatFileName, func(file vfs.File) error {
-		_, err := file.Write(codec.AppendFixed64(data, xxh3.Hash(data)))
-		return err
-	})
-	if err != nil {
+	if err := l.writeFormatFile(formatVersion+1, l.salt); err != nil {
 		t.Fatal(err)
 	}
-	if err := l.open(); err == nil || errors.Is(err, platform.ErrCorrupt) || !strings.Contains(err.Error(), "version 2") {
-		t.Fatalf("Open returned %v, expected an error that names version 2", err)
+	if err := l.open(); err == nil || errors.Is(err, platform.ErrCorrupt) || !strings.Contains(err.Error(), "version 3") {
+		t.Fatalf("Open returned %v, expected an error that names version 3", err)
 	}
 }
 
@@ -247,8 +238,8 @@ func FuzzScanSegment(f *testing.F) {
 		segment = append(segment, encodeFrame(nil, []Record{{Header: []byte{byte(sequence)}}}, sequence+1, 1, salt+1)...)
 	}
 	f.Add(uint16(0), []byte{})
-	f.Add(uint16(sectorBytes+4), []byte{0xff, 0xff, 0xff, 0xff})
-	f.Add(uint16(3*sectorBytes), segment[:sectorBytes])
+	f.Add(uint16(BlockBytes+4), []byte{0xff, 0xff, 0xff, 0xff})
+	f.Add(uint16(3*BlockBytes), segment[:BlockBytes])
 	f.Fuzz(func(t *testing.T, offset uint16, change []byte) {
 		_ = visitRecords(change, 1, 0, func([]byte, Location) error { return nil })
 		data, start := bytes.Clone(segment), int(offset)%len(segment)
@@ -262,35 +253,9 @@ func FuzzScanSegment(f *testing.F) {
 			return nil
 		}}
 		err := scanner.scanSegment(1, data)
-		isLastFrameIntact := start+len(change) <= (frameCount-1)*sectorBytes
+		isLastFrameIntact := start+len(change) <= (frameCount-1)*BlockBytes
 		if err != nil && !errors.Is(err, platform.ErrCorrupt) || err == nil && isLastFrameIntact && recordCount != frameCount {
 			t.Fatalf("scan returned %d of %d records and error %v", recordCount, frameCount, err)
 		}
 	})
-}
-
-// BenchmarkAppend measures one append and its sync, on the real file system, with recycled segments.
-func BenchmarkAppend(b *testing.B) {
-	for _, recordBytes := range []int{1 << 10, 64 << 10, 1 << 20} {
-		b.Run(fmt.Sprintf("%dKiB", recordBytes>>10), func(b *testing.B) {
-			runtime, durable := platform.NewSystem(func(err error) { panic(err) }), make(chan struct{})
-			defer runtime.Stop()
-			log, err := Open(Options{
-				FS: vfs.Default, Directory: b.TempDir(), Runtime: runtime, SegmentBytes: 16 << 20,
-				OnDurable: func(uint64, []Location) { durable <- struct{}{} },
-			})
-			if err != nil {
-				b.Fatal(err)
-			}
-			log.Start()
-			records := []Record{{Payload: make([]byte, recordBytes)}}
-			b.SetBytes(int64(recordBytes))
-			for b.Loop() {
-				log.Release(log.Stats().LastSegment, records)
-				<-durable
-			}
-			log.Close(func() { close(durable) })
-			<-durable
-		})
-	}
 }

@@ -14,10 +14,11 @@ import (
 	"github.com/dovetailforge/meridian/internal/base/platform"
 )
 
-// The format file holds the format version, the salt and a checksum of both, 8 bytes each.
+// The format file holds the format version, the salt and a checksum of both, 8 bytes each. Open raises an older
+// version, whose program would take the padding of a frame for damage.
 const (
 	formatFileName = "FORMAT"
-	formatVersion  = 1
+	formatVersion  = 2
 )
 
 // recover replays the segments and opens the last one that holds a frame.
@@ -78,12 +79,7 @@ func (l *Log) loadSalt() (uint64, error) {
 	data, err := readFile(l.options.FS, path, nil, sectorBytes)
 	if errors.Is(err, fs.ErrNotExist) && l.segments.last == 0 {
 		salt := l.options.Runtime.Random()
-		data = codec.AppendFixed64(codec.AppendFixed64(nil, formatVersion), salt)
-		data = codec.AppendFixed64(data, xxh3.Hash(data))
-		return salt, l.segments.createFile(path, func(file vfs.File) error {
-			_, err := file.Write(data)
-			return err
-		})
+		return salt, l.writeFormatFile(formatVersion, salt)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return 0, err
@@ -91,10 +87,22 @@ func (l *Log) loadSalt() (uint64, error) {
 	if len(data) != 24 || binary.LittleEndian.Uint64(data[16:]) != xxh3.Hash(data[:16]) {
 		return 0, fmt.Errorf("file %s is missing or fails its checksum: %w", formatFileName, platform.ErrCorrupt)
 	}
-	if version := binary.LittleEndian.Uint64(data); version != formatVersion {
-		return 0, fmt.Errorf("unsupported format version %d, expected %d", version, formatVersion)
+	switch version, salt := binary.LittleEndian.Uint64(data), binary.LittleEndian.Uint64(data[8:]); {
+	case version < 1 || version > formatVersion:
+		return 0, fmt.Errorf("unsupported format version %d, expected 1 to %d", version, formatVersion)
+	case version < formatVersion:
+		return salt, l.writeFormatFile(formatVersion, salt)
+	default:
+		return salt, nil
 	}
-	return binary.LittleEndian.Uint64(data[8:]), nil
+}
+
+func (l *Log) writeFormatFile(version, salt uint64) error {
+	data := codec.AppendFixed64(codec.AppendFixed64(nil, version), salt)
+	return l.segments.createFile(l.options.FS.PathJoin(l.options.Directory, formatFileName), func(file vfs.File) error {
+		_, err := file.Write(codec.AppendFixed64(data, xxh3.Hash(data)))
+		return err
+	})
 }
 
 // segmentScanner decodes consecutive segments.
@@ -108,13 +116,18 @@ type segmentScanner struct {
 // scanSegment visits the records of the valid frames at the start of data, and checks that no later frame
 // follows them.
 func (s *segmentScanner) scanSegment(number uint64, data []byte) error {
-	seed, offset := s.salt+number, 0
+	seed, offset, validBytes := s.salt+number, 0, 0
 	// The oldest segment starts at an unknown sequence number, unless none was ever released.
 	isSequenceKnown := s.tail.sequence > 0 || s.tail.segment == 1
 	for offset < len(data) {
 		header, payload, isValid := decodeFrame(data[offset:], seed)
 		if !isValid || isSequenceKnown && header.sequence != s.tail.sequence+1 {
-			break
+			if offset%BlockBytes == 0 {
+				break
+			}
+			// Only a frame of format version 1 starts inside a block. Any other follows at the next boundary.
+			offset = alignUp(offset, BlockBytes)
+			continue
 		}
 		if err := visitRecords(payload, number, offset, s.visit); err != nil {
 			if errors.Is(err, codec.ErrMalformed) {
@@ -122,13 +135,14 @@ func (s *segmentScanner) scanSegment(number uint64, data []byte) error {
 			}
 			return fmt.Errorf("frame %d at offset %d: %w", header.sequence, offset, err)
 		}
-		offset += alignToSector(frameHeaderBytes + len(payload))
-		s.tail, isSequenceKnown = tail{number, offset, header.sequence, header.firstSegment}, true
+		offset += alignUp(frameHeaderBytes+len(payload), sectorBytes)
+		validBytes, isSequenceKnown = offset, true
+		s.tail = tail{number, alignUp(offset, BlockBytes), header.sequence, header.firstSegment}
 	}
 	if !isSequenceKnown {
 		return fmt.Errorf("the first frame is invalid: %w", platform.ErrCorrupt)
 	}
-	for ; offset < len(data); offset += sectorBytes {
+	for offset = validBytes; offset < len(data); offset += sectorBytes {
 		if header, isValid := decodeFrameHeader(data[offset:], seed); isValid && header.sequence > s.tail.sequence+1 {
 			return fmt.Errorf("frame %d is invalid but frame %d follows at offset %d: %w",
 				s.tail.sequence+1, header.sequence, offset, platform.ErrCorrupt)

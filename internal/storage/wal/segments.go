@@ -167,7 +167,7 @@ func (p *segmentPool) retireSegment(isRecycled bool) error {
 func (p *segmentPool) createSegment() error {
 	err := p.createFile(p.getPath(p.last+1), func(file vfs.File) error {
 		file = bypassPageCache(file)
-		zeros := make([]byte, min(zeroFillBytes, p.options.SegmentBytes))
+		zeros := resizeBlocks(nil, int(min(zeroFillBytes, p.options.SegmentBytes)))
 		for remaining := p.options.SegmentBytes; remaining > 0; remaining -= int64(len(zeros)) {
 			if _, err := file.Write(zeros[:min(remaining, int64(len(zeros)))]); err != nil {
 				return err
