@@ -57,6 +57,8 @@ const (
 	ServiceReply
 	// ServiceRelay carries packets, calls and replies between nodes that have no connection.
 	ServiceRelay
+	// ServiceClock carries clock readings.
+	ServiceClock
 )
 
 // Network exchanges frames with the other nodes. A frame may be lost, delayed, duplicated or

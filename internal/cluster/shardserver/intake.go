@@ -210,6 +210,9 @@ func (in *intake) hasCalls(class routing.Class) bool {
 }
 
 func (in *intake) canPropose() bool {
+	if isTimeKnown := in.server.options.IsTimeKnown; isTimeKnown != nil && !isTimeKnown() {
+		return false
+	}
 	if len(in.entries) >= maxEntriesInFlight || len(in.proposed) >= maxPipelinedCallCount {
 		return false
 	}
@@ -222,6 +225,12 @@ func (in *intake) canPropose() bool {
 }
 
 func (in *intake) canConfirm() bool { return !in.isConfirming && len(in.reads) > 0 }
+
+// scheduleRound submits what has waited for Options.IsTimeKnown.
+func (in *intake) scheduleRound() {
+	in.mutex.Lock()
+	in.scheduleAndUnlock()
+}
 
 // scheduleAndUnlock joins the node's next round if there is something to submit, and releases the mutex.
 func (in *intake) scheduleAndUnlock() {

@@ -36,6 +36,8 @@ type Options struct {
 	Packets routing.PacketSender
 	// Followers, if set, takes the leader's deltas. Without it, every replica executes every entry.
 	Followers Followers
+	// IsTimeKnown, if set, reports whether Runtime.WallTime is valid. Until it is, a leader proposes no entry.
+	IsTimeKnown func() bool
 	// IsBusy, if set, reports whether the node has no idle processor. A follower then postpones its deltas.
 	IsBusy func() bool
 	Cache  *store.Cache

@@ -53,6 +53,7 @@ func (s *Server) runTick() {
 	} else if !s.ticks.inFlight {
 		s.ticks.idleTime += tickInterval
 	}
+	s.intake.scheduleRound()
 	s.transmitter.Tick(now)
 	s.retryAllParkedReads()
 	s.failWaitingCalls(now, routing.StatusDeadlineExceeded)

@@ -64,6 +64,7 @@ func (s *adminService) GetStatus(ctx context.Context, _ *meridianv1.GetStatusReq
 	return awaitResult(ctx, func(done func(*meridianv1.ClusterStatus, error)) {
 		s.agent.CollectStatus(func(collected *meridianv1.ClusterStatus) {
 			collected.Sealed = slices.ContainsFunc(collected.Nodes, func(node *meridianv1.NodeStatus) bool { return node.Usage.GetSealed() })
+			collected.Warnings = append(collected.Warnings, listUsageWarnings(collected.Nodes)...)
 			done(collected, nil)
 		})
 	})

@@ -13,6 +13,7 @@ import (
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/base/platform"
+	"github.com/dovetailforge/meridian/internal/cluster/clusterclock"
 	"github.com/dovetailforge/meridian/internal/cluster/relay"
 	"github.com/dovetailforge/meridian/internal/cluster/replica"
 	"github.com/dovetailforge/meridian/internal/cluster/routing"
@@ -70,10 +71,11 @@ type CoreOptions struct {
 }
 
 // Core is the part of a node that runs only on platform.Runtime, platform.Network and vfs.FS, so that
-// the simulator can run it: the replicas with their shard servers, the router and the topology agent.
+// the simulator can run it: the replicas with their shard servers, the router, the topology agent and the clock.
 type Core struct {
 	options   CoreOptions
 	agent     *topology.Agent
+	clock     *clusterclock.Clock
 	relay     *relay.Network
 	router    *routing.Router
 	host      *replica.Host
@@ -89,11 +91,12 @@ func OpenCore(options CoreOptions) (_ *Core, err error) {
 	options.Shards.MemoryPool = shardserver.NewMemoryPool(options.ResidentBytes)
 	options.Shards.QueryLimiter = new(shardserver.QueryLimiter)
 	c := &Core{options: options, machines: map[command.ShardID]*shardMachine{}}
+	c.clock = clusterclock.New(clusterclock.Options{NodeID: options.NodeID, Runtime: options.Runtime, Network: options.Network, Logger: options.Logger})
 	c.agent = topology.NewAgent(topology.Options{
 		NodeID: options.NodeID, Location: options.Location, Runtime: options.Runtime, Network: options.Network, FS: options.FS,
 		CachePath: options.FS.PathJoin(options.Directory, topologyCacheFileName), Initial: options.Topology,
 		EncodeGenesis: encodeGenesis, RequestCheckpoint: c.requestCheckpoint, ProposeSplit: c.proposeSplit, OnChange: c.applyTopology,
-		MeasureUsage: options.MeasureUsage, Logger: options.Logger, Tuning: options.TopologyTuning,
+		MeasureUsage: c.measureUsage, Logger: options.Logger, Tuning: options.TopologyTuning,
 	})
 	state := c.agent.State()
 	c.relay = relay.NewNetwork(options.NodeID, options.Runtime, options.Network)
@@ -119,6 +122,7 @@ func OpenCore(options CoreOptions) (_ *Core, err error) {
 	if err != nil {
 		return nil, err
 	}
+	c.clock.Start()
 	c.agent.Start(c.host)
 	return c, nil
 }
@@ -145,6 +149,7 @@ func (c *Core) Servers() map[command.ShardID]*shardserver.Server {
 
 // Close fails the waiting calls, closes the replicas and calls done.
 func (c *Core) Close(done func()) {
+	c.clock.Close()
 	c.router.Close()
 	c.relay.Close()
 	c.agent.Close(func() { c.host.Close(done) })
@@ -155,6 +160,7 @@ func encodeGenesis(settings *meridianv1.ClusterSettings) []byte {
 }
 
 func (c *Core) applyTopology(state topology.State, changes *meridianv1.Topology) {
+	c.clock.SetMembership(buildClockMembership(state))
 	if len(changes.Nodes) > 0 {
 		members := make([]relay.Member, len(state.Nodes))
 		for index, node := range state.Nodes {
@@ -200,7 +206,8 @@ func (c *Core) openMachine(id replica.GroupID, directory string, genesis []byte,
 		}
 	}
 	options := c.options.Shards
-	options.Runtime, options.FS, options.Logger = c.options.Runtime, c.machineFS, c.options.Logger
+	options.Runtime, options.IsTimeKnown = c.clock, c.clock.IsKnown
+	options.FS, options.Logger = c.machineFS, c.options.Logger
 	options.Packets, options.MemoryLimitBytes, options.OnSplit = c.router, c.getReplicaMemoryLimit, c.createChild
 	if !c.options.FollowersExecute {
 		options.Followers = (*followerLink)(c)

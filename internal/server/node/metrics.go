@@ -3,6 +3,7 @@ package node
 import (
 	"net/http"
 	"strconv"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -17,11 +18,10 @@ import (
 
 // metricsCollector reads the node's own counters at each scrape, so metrics cost the commit path nothing.
 type metricsCollector struct {
-	nodeID       platform.NodeID
-	core         *Core
-	scrubber     *scrub.Scrubber
-	gateway      *gateway.Gateway
-	measureUsage func(*meridianv1.NodeUsage)
+	nodeID   platform.NodeID
+	core     *Core
+	scrubber *scrub.Scrubber
+	gateway  *gateway.Gateway
 }
 
 func (c *metricsCollector) newHandler() http.Handler {
@@ -64,10 +64,12 @@ func (c *metricsCollector) Collect(metrics chan<- prometheus.Metric) {
 
 func (c *metricsCollector) collectNode(writer metricWriter, host replica.Status) {
 	usage, stats := &meridianv1.NodeUsage{}, c.gateway.Stats()
-	c.measureUsage(usage)
+	c.core.measureUsage(usage)
 	writer.addGauge("disk_available_bytes", "Free space in the data directory's file system.", float64(usage.DiskAvailableBytes))
 	writer.addFlag("disk_full", "1 while the node accepts no log entries for lack of space.", host.DiskFull)
 	writer.addFlag("sealed", "1 once the cluster is sealed and commits no more actions.", usage.Sealed)
+	writer.addGauge("clock_offset_seconds", "The system clock minus the cluster's time.", time.Duration(usage.ClockOffsetNs).Seconds())
+	writer.addFlag("cluster_time_unknown", "1 from the start until the node has learned the cluster's time.", usage.ClusterTimeUnknown)
 	writer.addGauge("wal_bytes", "Size of the write-ahead log.", float64(host.LogBytes))
 	writer.addGauge("wal_sync_seconds", "Moving average of the time that a write takes to become durable.", host.SyncLatency.Seconds())
 	writer.addCounter("wal_syncs_total", "Syncs of the write-ahead log.", host.SyncCount)

@@ -1,0 +1,85 @@
+package clusterclock
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/dovetailforge/meridian/internal/base/platform"
+)
+
+// maxMonotonicLag is how far a node's monotonic clock may fall behind a peer's between two frames. More means that
+// it stood still, as it does while a machine is suspended.
+const maxMonotonicLag = 100 * time.Millisecond
+
+// message is a frame of ServiceClock. Its receiver knows that it was written between EchoTime and its arrival, so
+// a delayed or duplicated message gives a wide interval, and never a wrong one.
+type message struct {
+	IsReply     bool
+	Incarnation uint64
+	// MonotonicTime, SystemTime and ClusterTime are the sender's. ClusterTime is 0 if it is unknown.
+	MonotonicTime           time.Duration
+	SystemTime, ClusterTime int64
+	// ConfirmAge is the time since ClusterTime was confirmed by a median.
+	ConfirmAge time.Duration
+	// EchoTime is a lower bound of the monotonic time of the receiver's process EchoIncarnation.
+	EchoIncarnation uint64
+	EchoTime        time.Duration
+}
+
+// sendMessage is called with mutex held.
+func (c *Clock) sendMessage(destination platform.NodeID, isReply bool) {
+	now := c.MonotonicTime()
+	sent := message{
+		IsReply: isReply, Incarnation: c.incarnation, MonotonicTime: now,
+		SystemTime: c.Runtime.WallTime(), ClusterTime: c.WallTime(), ConfirmAge: min(now-c.confirmTime, -distantPast),
+	}
+	if p := c.peers[destination]; p != nil {
+		sent.EchoIncarnation, sent.EchoTime = p.incarnation, now+p.monotonicOffset
+	}
+	// The encoding of a struct of fixed size cannot fail.
+	frame, _ := binary.Append(nil, binary.LittleEndian, sent)
+	c.options.Network.Send(destination, platform.ServiceClock, frame)
+}
+
+func (c *Clock) receiveFrame(source platform.NodeID, frame []byte) {
+	var received message
+	if _, err := binary.Decode(frame, binary.LittleEndian, &received); err != nil {
+		return
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	now, hasEcho := c.MonotonicTime(), received.EchoIncarnation == c.incarnation
+	if hasEcho && received.EchoTime > now+maxMonotonicLag {
+		// All that was measured against the monotonic clock is now too low.
+		clear(c.peers)
+		c.medianTime, c.confirmTime, hasEcho = distantPast, distantPast, false
+	}
+	boundOrigin := func(reading int64) interval {
+		if !hasEcho {
+			return interval{reading - int64(now), unbounded.high}
+		}
+		return interval{reading - int64(now), reading - int64(min(now, received.EchoTime))}
+	}
+	p := c.peers[source]
+	if p == nil {
+		p = &peer{serveTime: distantPast}
+		c.peers[source] = p
+	}
+	p.incarnation, p.monotonicOffset, p.receiveTime = received.Incarnation, received.MonotonicTime-now, now
+	p.systemOrigin = boundOrigin(received.SystemTime)
+	if bounds := boundOrigin(received.ClusterTime); received.ClusterTime != 0 && bounds.isNarrow() {
+		confirmTime := max(distantPast, received.EchoTime-received.ConfirmAge)
+		isServed := received.IsReply && now-confirmTime <= serverTimeout
+		if isServed {
+			p.serveTime = now
+		}
+		// A server that has a recent median ignores the times of its clients, which only repeat its earlier ones.
+		if isServed || !c.IsKnown() || now-c.confirmTime > serverTimeout && confirmTime > c.confirmTime {
+			c.restrictOrigin(bounds)
+			c.confirmTime = max(c.confirmTime, confirmTime)
+		}
+	}
+	if !received.IsReply {
+		c.sendMessage(source, true)
+	}
+}
