@@ -20,6 +20,8 @@ type logObserver struct {
 	groupIDs []replica.GroupID
 	// onNewGroup, if set, receives the node that is the first to open a group.
 	onNewGroup func(*node)
+	// onNewEntry, if set, receives each entry when the first replica applies it.
+	onNewEntry func(id replica.GroupID, index uint64, data []byte)
 	// skipsEntries is true if the logs began before the simulation.
 	skipsEntries bool
 }
@@ -96,13 +98,14 @@ func (m *observedMachine) Apply(index uint64, data []byte) {
 		return
 	}
 	if m.process.IsAlive() && !m.simulation.observer.skipsEntries {
-		m.checkEntry(observedEntry{index, xxh3.Hash(data)})
+		m.checkEntry(index, data)
 	}
 	m.appliedIndex = index
 	m.Machine.Apply(index, data)
 }
 
-func (m *observedMachine) checkEntry(actual observedEntry) {
+func (m *observedMachine) checkEntry(index uint64, data []byte) {
+	actual := observedEntry{index, xxh3.Hash(data)}
 	next, _ := slices.BinarySearchFunc(m.group.entries, m.appliedIndex+1, func(entry observedEntry, index uint64) int {
 		return int(entry.index) - int(index)
 	})
@@ -113,6 +116,9 @@ func (m *observedMachine) checkEntry(actual observedEntry) {
 		m.group.entries = append(m.group.entries, actual)
 		m.simulation.AddToDigest(actual.dataHash)
 		m.simulation.counts["log entry"]++
+		if onNewEntry := m.simulation.observer.onNewEntry; onNewEntry != nil {
+			onNewEntry(m.id, index, data)
+		}
 	case m.group.entries[next] != actual:
 		m.simulation.fail("group %d: node %d applies entry %+v, another replica applied %+v", m.id, m.node, actual, m.group.entries[next])
 	}

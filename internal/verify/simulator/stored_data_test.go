@@ -2,14 +2,8 @@ package simulator
 
 import (
 	"archive/zip"
-	"bytes"
-	"flag"
 	"fmt"
-	"io"
 	"io/fs"
-	"os"
-	"path"
-	"slices"
 	"testing"
 	"time"
 
@@ -18,21 +12,28 @@ import (
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/base/platform"
 	"github.com/dovetailforge/meridian/internal/cluster/replica"
+	"github.com/dovetailforge/meridian/internal/cluster/routing"
 	"github.com/dovetailforge/meridian/internal/cluster/topology"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 	"github.com/dovetailforge/meridian/internal/storage/history"
 	"github.com/dovetailforge/meridian/internal/verify/simulator/environment"
+	"github.com/dovetailforge/meridian/internal/verify/storeddata"
 )
 
 const (
-	// storedDataPath holds the data directory of each node under its ID, and their feed as storedFeedName.
-	storedDataPath   = "testdata/data-version2.zip"
-	storedFeedName   = "feed"
-	storedNodeCount  = 3
-	storedShardCount = 2
+	// storedDataPath holds the data directory of each node under its ID.
+	storedDataPath    = "testdata/data-version2.zip"
+	storedResultsPath = "testdata/results-version2.gob.gz"
+	storedNodeCount   = 3
+	storedShardCount  = 3
 )
 
-var shouldWriteData = flag.Bool("write-data", false, "replace "+storedDataPath+" with data directories written by this build")
+// storedResults is what the cluster of storedDataPath had answered.
+type storedResults struct {
+	// Feed is an encoded FeedBatch. Payments is an encoded RequestBatch, whose last requests were in flight.
+	Feed, Payments []byte
+	Exchanges      []storeddata.Exchange
+}
 
 func requireNoError(t *testing.T, err error) {
 	t.Helper()
@@ -41,14 +42,22 @@ func requireNoError(t *testing.T, err error) {
 	}
 }
 
-// newStoredCluster returns the cluster of the stored data, with empty disks and no process.
-func newStoredCluster(t *testing.T) *ledgerSystem {
-	s := &simulation{Environment: environment.New(1), replicaCount: storedNodeCount, counts: map[string]int{}}
+func newStoredSimulation(t *testing.T, seed uint64) *simulation {
+	s := &simulation{Environment: environment.New(seed), replicaCount: storedNodeCount, counts: map[string]int{}}
 	s.random, s.logger, s.observer = s.Random(), s.newLogger(), newLogObserver(s)
 	t.Cleanup(s.releaseNodes)
-	var locations []*meridianv1.NodeLocation
 	for index := range storedNodeCount {
-		locations = append(locations, newLocation(fmt.Sprint(s.addNode(platform.NodeID(index+1)).ID())))
+		s.addNode(platform.NodeID(index + 1))
+	}
+	return s
+}
+
+// newStoredCluster returns the cluster of the stored data, with empty disks and no process.
+func newStoredCluster(t *testing.T) *ledgerSystem {
+	s := newStoredSimulation(t, 1)
+	var locations []*meridianv1.NodeLocation
+	for _, n := range s.nodes {
+		locations = append(locations, newLocation(fmt.Sprint(n.ID())))
 	}
 	l, err := newLedgerSystem(t.Context(), s)
 	requireNoError(t, err)
@@ -60,7 +69,7 @@ func newStoredCluster(t *testing.T) *ledgerSystem {
 		l.initialTopologies[n.ID()] = initial
 	}
 	s.system, l.initialSlotMap = l, command.NewSlotMap(storedShardCount)
-	l.replicaTuning = replica.Tuning{CheckpointInterval: 4 * time.Second, SegmentBytes: 32 << 10}
+	l.replicaTuning = replica.Tuning{CheckpointInterval: time.Hour, SegmentBytes: 32 << 10}
 	l.historyOptions = history.Options{SegmentBytes: 8 << 10, MemtablePostingCount: 64}
 	l.residentSizes, s.observer.skipsEntries = []int64{64 << 20}, true
 	return l
@@ -74,49 +83,44 @@ func (l *ledgerSystem) startAllNodes(t *testing.T) {
 	requireNoError(t, l.violation)
 }
 
-// writeStoredData stores what a power loss leaves after 8 s of traffic, most of which is in checkpoints.
-func writeStoredData(t *testing.T) {
-	l := newStoredCluster(t)
-	l.startAllNodes(t)
-	l.isVerifying = true
-	l.startClients()
-	l.RunFor(8 * time.Second)
-	l.clients.Stop()
-	l.waitUntil("no request is in flight", l.clients.IsIdle)
-	l.completeScan("the feed reaches the present", l.readFeed)
-	requireNoError(t, l.violation)
+// responseSink passes on the response to a call, or nil if it has none.
+type responseSink func(*meridianv1.Response)
 
-	var output bytes.Buffer
-	archive := zip.NewWriter(&output)
-	feed, err := (&meridianv1.FeedBatch{Records: l.feed.records}).MarshalVT()
-	requireNoError(t, err)
-	addFile(t, archive, storedFeedName, bytes.NewReader(feed))
-	for _, n := range l.nodes {
-		n.PowerOff()
-		addTree(t, archive, fmt.Sprint(n.ID()), n.Disk().Files(), dataDirectory)
+func (s responseSink) DeliverReply(_ uint64, status routing.Status, payload []byte) {
+	response := &meridianv1.Response{}
+	if status != routing.StatusAnswered || response.UnmarshalVT(payload) != nil {
+		response = nil
 	}
-	requireNoError(t, archive.Close())
-	requireNoError(t, os.WriteFile(storedDataPath, output.Bytes(), 0o644))
+	s(response)
 }
 
-func addFile(t *testing.T, archive *zip.Writer, name string, content io.Reader) {
-	entry, err := archive.Create(name)
-	requireNoError(t, err)
-	_, err = io.Copy(entry, content)
-	requireNoError(t, err)
+// startRequest sends request until its outcome is known.
+func (l *ledgerSystem) startRequest(t *testing.T, request *meridianv1.Request, done func(*meridianv1.Response)) {
+	operator := ""
+	if request.GetAction().GetFreezeAccount() != nil {
+		operator = "operator"
+	}
+	compiled, refusal := new(command.Compiler).Compile(request, operator)
+	if refusal != nil {
+		t.Fatalf("request %v: %v", request, refusal)
+	}
+	sink := responseSink(func(response *meridianv1.Response) {
+		if response == nil || response.Error.GetCode()/100 == 2 {
+			l.Schedule(10*time.Millisecond, func() { l.startRequest(t, request, done) })
+		} else {
+			done(response)
+		}
+	})
+	l.sendCall(routing.Call{Slot: compiled.Slot, Class: routing.ClassInteractive, Commodity: compiled.Order.Commodity, Payload: compiled.Append(nil), Sink: sink}, time.Minute)
 }
 
-func addTree(t *testing.T, archive *zip.Writer, name string, files vfs.FS, sourcePath string) {
-	file, err := files.Open(sourcePath)
-	requireNoError(t, err)
-	defer file.Close()
-	children, err := files.List(sourcePath)
-	if err != nil {
-		addFile(t, archive, name, file)
-	}
-	slices.Sort(children)
-	for _, child := range children {
-		addTree(t, archive, path.Join(name, child), files, files.PathJoin(sourcePath, child))
+func (l *ledgerSystem) newExecutor(t *testing.T) storeddata.Executor {
+	return func(request *meridianv1.Request) (response *meridianv1.Response) {
+		l.startRequest(t, request, func(received *meridianv1.Response) { response = received })
+		if !l.RunUntil(func() bool { return response != nil }, livenessTimeout) {
+			t.Fatalf("request %v has no response, violation: %v", request, l.violation)
+		}
+		return response
 	}
 }
 
@@ -145,29 +149,28 @@ func extractTree(archive fs.FS, name string, files vfs.FS) error {
 
 // The stored data has the formats of the log and its entries, the topology, the rows, the segments and the runs.
 // A change that makes this test fail also makes users' data directories unreadable, or replays their logs differently.
-func TestDataOfFormatVersion1IsOpened(t *testing.T) { checkStoredData(t, "testdata/data-version1.zip") }
-
-func TestDataWithEntriesOfVersion2IsOpened(t *testing.T) {
+func TestDataOfFirstReleaseIsOpened(t *testing.T) {
 	if *shouldWriteData {
 		writeStoredData(t)
+		writeStoredLogs(t)
 	}
-	checkStoredData(t, storedDataPath)
-}
-
-func checkStoredData(t *testing.T, archivePath string) {
-	archive, err := zip.OpenReader(archivePath)
+	archive, err := zip.OpenReader(storedDataPath)
 	requireNoError(t, err)
 	defer archive.Close()
-	encodedFeed, err := fs.ReadFile(archive, storedFeedName)
-	requireNoError(t, err)
+	var results storedResults
+	requireNoError(t, storeddata.Load(storedResultsPath, &results))
 	var expected meridianv1.FeedBatch
-	requireNoError(t, expected.UnmarshalVT(encodedFeed))
+	requireNoError(t, expected.UnmarshalVT(results.Feed))
 
 	l := newStoredCluster(t)
 	for _, n := range l.nodes {
 		requireNoError(t, extractTree(archive, fmt.Sprint(n.ID()), n.Disk().Files()))
 	}
+	// The clocks pass the time of the power loss.
+	l.RunFor(time.Duration(expected.Records[len(expected.Records)-1].Timestamp-l.WallTime()) + 10*time.Second)
 	l.startAllNodes(t)
+	requireNoError(t, storeddata.CheckExchanges(l.newExecutor(t), results.Exchanges))
+	l.assertPaymentsCommitOnce(t, results.Payments)
 	l.completeScan("the feed reaches the present", l.readFeed)
 	l.completeScan("an audit completes", l.runAudit)
 	requireNoError(t, l.violation)
@@ -199,5 +202,25 @@ func (l *ledgerSystem) assertRequestIndexed(t *testing.T, record *meridianv1.Tra
 	requireNoError(t, l.violation)
 	if response.Transaction.GetTransactionId() != record.TransactionId {
 		t.Fatalf("request %x has response %v, expected transaction %d", record.RequestId, response, record.TransactionId)
+	}
+}
+
+// assertPaymentsCommitOnce repeats the payments, and compares each wallet with their sum.
+func (l *ledgerSystem) assertPaymentsCommitOnce(t *testing.T, encoded []byte) {
+	var payments meridianv1.RequestBatch
+	requireNoError(t, payments.UnmarshalVT(encoded))
+	execute, balances := l.newExecutor(t), map[uint64]int64{}
+	for _, request := range payments.Requests {
+		if response := execute(request); response.Error != nil {
+			t.Fatalf("payment %v has error %v", request, response.Error)
+		}
+		for _, operation := range request.GetAction().GetTransaction().Operations[1:] {
+			balances[operation.GetPay().ToAccount] += operation.GetPay().Amount
+		}
+	}
+	for account := uint64(firstPaymentAccount + 1); account < firstPaymentAccount+paymentAccountCount; account++ {
+		if wallets := execute(storeddata.NewAccountRead(account)).Read.Accounts[0].Wallets; len(wallets) != 1 || wallets[0].Balance != balances[account] {
+			t.Errorf("account %d has wallets %v, expected a balance of %d", account, wallets, balances[account])
+		}
 	}
 }

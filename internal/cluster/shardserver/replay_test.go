@@ -1,0 +1,201 @@
+package shardserver
+
+import (
+	"bytes"
+	"flag"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/zeebo/xxh3"
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/cluster/replica"
+	"github.com/dovetailforge/meridian/internal/ledger/command"
+	"github.com/dovetailforge/meridian/internal/ledger/shard"
+	"github.com/dovetailforge/meridian/internal/verify/simulator/environment"
+	"github.com/dovetailforge/meridian/internal/verify/storeddata"
+)
+
+const (
+	storedLogsPath         = "../../verify/simulator/testdata/logs-version2.gob.gz"
+	storedObservationsPath = "testdata/replay-version2.gob.gz"
+	// entryCountBetweenReads is the interval at which a replay reads every account and book.
+	entryCountBetweenReads = 64
+)
+
+var shouldWriteReplay = flag.Bool("write-replay", false, "replace "+storedObservationsPath+" with what this build computes")
+
+// observation is one result of a replay. Message is an encoded protobuf message, or empty.
+type observation struct {
+	Description string
+	Message     []byte
+}
+
+// replayer applies the stored logs of one cluster, each to a replica that does not lead.
+type replayer struct {
+	*testCluster
+	run storeddata.Run
+	// restartInterval, if not 0, is the number of entries after which the replica is reopened from a checkpoint.
+	restartInterval int
+	observe         func(description string, message proto.Message)
+}
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func replayRun(t *testing.T, run storeddata.Run, restartInterval int, observe func(string, proto.Message)) {
+	r := &replayer{&testCluster{t: t, environment: environment.New(1)}, run, restartInterval, observe}
+	node := r.environment.AddNode(1)
+	node.OnExit = func(err error) { t.Fatalf("the node stopped: %v", err) }
+	process := node.Start()
+	r.runtime, r.fs = process, process.FS()
+	for _, log := range run.Logs {
+		r.replayLog(log)
+	}
+}
+
+func (r *replayer) openReplica(log storeddata.Log) *testGroup {
+	group := &testGroup{queue: r.runtime.NewQueue("apply")}
+	options := Options{Runtime: r.runtime, FS: r.fs, Deterministic: true, MemoryLimitBytes: func() int64 { return 1 << 24 }}
+	options.OnApplied = func(command.ShardID, uint64, uint64) {}
+	options.OnSplit = func(child Child, done func()) {
+		if _, err := r.fs.Stat(getDirectory(child.Child)); err != nil {
+			requireNoError(r.t, r.fs.Rename(child.Directory, getDirectory(child.Child)))
+		}
+		done()
+	}
+	var err error
+	group.server, _, err = Open(options, replica.GroupID(log.Shard), getDirectory(command.ShardID(log.Shard)), log.Genesis, group)
+	requireNoError(r.t, err)
+	group.server.digester.History = observedHistory{group.server.digester.History, func(record *pb.TransactionRecord) {
+		r.observe(fmt.Sprintf("shard %d in entry %d: history record", log.Shard, group.index), record)
+	}}
+	return group
+}
+
+// observedHistory passes each appended record, rejections included, to onAppend.
+type observedHistory struct {
+	shard.History
+	onAppend func(*pb.TransactionRecord)
+}
+
+func (h observedHistory) Append(record *pb.TransactionRecord) {
+	h.onAppend(record)
+	h.History.Append(record)
+}
+
+func (r *replayer) waitUntil(condition func() bool) {
+	r.t.Helper()
+	if !r.environment.RunUntil(condition, time.Minute) {
+		r.t.Fatal("timeout after a minute of simulated time")
+	}
+}
+
+func (r *replayer) closeReplica(group *testGroup) {
+	r.environment.RunFor(time.Second)
+	group.RequestCheckpoint()
+	r.environment.RunFor(time.Second)
+	isClosed := false
+	group.server.Close(func() { isClosed = true })
+	r.waitUntil(func() bool { return isClosed })
+}
+
+func (r *replayer) replayLog(log storeddata.Log) {
+	group := r.openReplica(log)
+	for number, entry := range log.Entries {
+		if r.restartInterval != 0 && number%r.restartInterval == r.restartInterval-1 {
+			r.closeReplica(group)
+			group = r.openReplica(log)
+		}
+		s, name := group.server, fmt.Sprintf("shard %d after entry %d", log.Shard, entry.Index)
+		if entry.Data[0] != 2 {
+			r.t.Fatalf("%s: the entry has version %d, expected 2", name, entry.Data[0])
+		}
+		group.index = entry.Index
+		s.Apply(entry.Index, entry.Data)
+		r.waitUntil(func() bool { return s.appliedIndex == entry.Index && !s.isSplitting })
+		r.observe(fmt.Sprintf("%s: clock %d, closed timestamp %d, %d pending, hash of the channels and their messages %016x", name,
+			s.shard.Clock(), s.shard.GetClosedTimestamp(), s.shard.PendingCount(), xxh3.Hash(s.shard.Channels().Append(nil))), nil)
+		if number%entryCountBetweenReads == 0 || number == len(log.Entries)-1 {
+			r.observeState(s, name)
+		}
+	}
+	r.closeReplica(group)
+}
+
+func (r *replayer) observeState(s *Server, name string) {
+	for _, account := range r.run.Accounts {
+		reads := []*pb.Request{storeddata.NewAccountRead(account)}
+		for _, commodity := range r.run.Commodities {
+			reads = append(reads, storeddata.NewBookRead(commodity, account))
+		}
+		for _, read := range reads {
+			compiled, refusal := new(command.Compiler).Compile(read, "")
+			if refusal != nil {
+				r.t.Fatal(refusal)
+			}
+			if response := (&pb.Response{}); s.shard.Slots().Contains(compiled.Slot) {
+				isAnswered := s.shard.TryRead(compiled, response)
+				r.observe(fmt.Sprintf("%s: read of account %d, commodity %d, answered %t", name, account, compiled.Order.Commodity, isAnswered), response.Read)
+			}
+		}
+	}
+}
+
+func makeObservation(t *testing.T, description string, message proto.Message) observation {
+	encoded, err := proto.Marshal(message)
+	requireNoError(t, err)
+	return observation{description, encoded}
+}
+
+// The first release wrote the logs and computed the expected values. A change that makes this test fail makes
+// an upgraded replica diverge from what its cluster acknowledged: apply it only to entries of a later version.
+func TestEntriesOfVersion2ReplayExactly(t *testing.T) {
+	var runs []storeddata.Run
+	requireNoError(t, storeddata.Load(storedLogsPath, &runs))
+	observations := make([][]observation, len(runs))
+	if *shouldWriteReplay {
+		for index, run := range runs {
+			replayRun(t, run, 0, func(description string, message proto.Message) {
+				observations[index] = append(observations[index], makeObservation(t, description, message))
+			})
+		}
+		requireNoError(t, storeddata.Save(storedObservationsPath, observations))
+	}
+	requireNoError(t, storeddata.Load(storedObservationsPath, &observations))
+	for index, run := range runs {
+		for _, restartInterval := range []int{0, 97} {
+			t.Run(fmt.Sprintf("run %d, restart interval %d", index, restartInterval), func(t *testing.T) {
+				t.Parallel()
+				checkReplay(t, run, restartInterval, observations[index])
+			})
+		}
+	}
+}
+
+func checkReplay(t *testing.T, run storeddata.Run, restartInterval int, remaining []observation) {
+	replayRun(t, run, restartInterval, func(description string, message proto.Message) {
+		if len(remaining) == 0 {
+			t.Fatalf("%s %v, expected nothing more", description, message)
+		}
+		actual, expected := makeObservation(t, description, message), remaining[0]
+		if remaining = remaining[1:]; actual.Description == expected.Description && bytes.Equal(actual.Message, expected.Message) {
+			return
+		}
+		var expectedMessage proto.Message
+		if message != nil && actual.Description == expected.Description {
+			expectedMessage = message.ProtoReflect().Type().New().Interface()
+			requireNoError(t, proto.Unmarshal(expected.Message, expectedMessage))
+		}
+		t.Fatalf("\nactual:   %s %v\nexpected: %s %v", description, message, expected.Description, expectedMessage)
+	})
+	if len(remaining) > 0 {
+		t.Fatalf("the replay ended before %q", remaining[0].Description)
+	}
+}

@@ -1,0 +1,116 @@
+// Package storeddata holds what the tests of a released version's stored data share: the requests that
+// produce the data, and the files that record what that version computed. See docs/storage.md.
+package storeddata
+
+import (
+	"bytes"
+	"compress/gzip"
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"os"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+)
+
+// Log holds the committed entries of one shard.
+type Log struct {
+	Shard uint32
+	// Genesis is empty for the child of a split.
+	Genesis []byte
+	Entries []Entry
+}
+
+// Entry is one entry of a Log.
+type Entry struct {
+	Index uint64
+	Data  []byte
+}
+
+// Run holds the logs of one cluster, with each parent before its children, and what their records name.
+type Run struct {
+	Logs        []Log
+	Accounts    []uint64
+	Commodities []uint32
+}
+
+// Exchange is an encoded request, and the encoded response that every repeat of it must get.
+type Exchange struct{ Request, Response []byte }
+
+// Save writes value to the file at path.
+func Save(path string, value any) error {
+	var buffer bytes.Buffer
+	writer := gzip.NewWriter(&buffer)
+	if err := errors.Join(gob.NewEncoder(writer).Encode(value), writer.Close()); err != nil {
+		return err
+	}
+	return os.WriteFile(path, buffer.Bytes(), 0o600)
+}
+
+// Load reads into value what Save wrote to path.
+func Load(path string, value any) error {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	reader, err := gzip.NewReader(bytes.NewReader(content))
+	if err != nil {
+		return err
+	}
+	return gob.NewDecoder(reader).Decode(value)
+}
+
+// RecordExchanges executes requests, each of which is a read or has a stored result.
+func RecordExchanges(execute Executor, requests []*pb.Request) (exchanges []Exchange, err error) {
+	for _, request := range requests {
+		encodedRequest, requestError := request.MarshalVT()
+		encodedResponse, responseError := getRepeatablePart(execute(request)).MarshalVT()
+		if err := errors.Join(requestError, responseError); err != nil {
+			return nil, err
+		}
+		exchanges = append(exchanges, Exchange{encodedRequest, encodedResponse})
+	}
+	return exchanges, nil
+}
+
+// CheckExchanges repeats the requests of exchanges, and returns an error for the first response that differs.
+func CheckExchanges(execute Executor, exchanges []Exchange) error {
+	if len(exchanges) == 0 {
+		return errors.New("the fixture has no exchange")
+	}
+	for _, exchange := range exchanges {
+		request, expected := &pb.Request{}, &pb.Response{}
+		if err := errors.Join(request.UnmarshalVT(exchange.Request), expected.UnmarshalVT(exchange.Response)); err != nil {
+			return err
+		}
+		if actual := getRepeatablePart(execute(request)); !proto.Equal(actual, expected) {
+			return fmt.Errorf("request %v has response %v, expected %v", request, actual, expected)
+		}
+	}
+	return nil
+}
+
+// getRepeatablePart omits the tag, the message of an error, and the timestamp of anything but a commit.
+func getRepeatablePart(response *pb.Response) *pb.Response {
+	switch {
+	case response.Error != nil:
+		return &pb.Response{Error: &pb.Error{Code: response.Error.Code}}
+	case response.Action != nil:
+		return &pb.Response{Timestamp: response.Timestamp, Action: response.Action}
+	}
+	return &pb.Response{Read: response.Read}
+}
+
+// NewAccountRead returns a read of all parts of account.
+func NewAccountRead(account uint64) *pb.Request {
+	query := &pb.AccountQuery{Account: account, Wallets: true, ItemLimit: 1000, Status: true, Orders: true, ClaimKeys: []uint64{0, 1, 2, 3}}
+	return &pb.Request{Body: &pb.Request_Read{Read: &pb.Read{Accounts: []*pb.AccountQuery{query}}}}
+}
+
+// NewBookRead returns a read of the levels and candles of a book, and of the orders and the payable of account.
+func NewBookRead(commodity uint32, account uint64) *pb.Request {
+	query := &pb.BookQuery{Commodity: commodity, Account: account, Depth: 100, CandleCount: 240}
+	return &pb.Request{Body: &pb.Request_Read{Read: &pb.Read{Book: query}}}
+}
