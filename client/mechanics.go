@@ -14,7 +14,8 @@ func NewLoot(player Party, stacks ...Stack) *Transaction {
 // Offer is what one party of a trade gives.
 type Offer struct {
 	Party Party
-	// Items are as the other party saw them. The trade is rejected if a Version or Quantity has changed.
+	// Items are as the other party saw them in a read. The trade is rejected if one of them, or anything
+	// inside it, has changed since; see RequireItemAndContents.
 	Items    []*meridianv1.Item
 	Currency uint32
 	Amount   int64
@@ -30,7 +31,7 @@ func NewTrade(first, second Offer) *Transaction {
 
 func (t *Transaction) addOffer(offer Offer, recipient uint64) {
 	for _, item := range offer.Items {
-		t.RequireItem(offer.Party.Account, item).MoveItem(offer.Party.Account, item.Id, Destination{Account: recipient})
+		t.RequireItemAndContents(offer.Party.Account, item).MoveItem(offer.Party.Account, item.Id, Destination{Account: recipient})
 	}
 	if offer.Amount != 0 {
 		t.Pay(offer.Party.Account, recipient, offer.Currency, offer.Amount)

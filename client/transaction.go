@@ -139,6 +139,21 @@ func (t *Transaction) SetClaim(account, key, holder uint64) *Transaction {
 
 // RequireItem requires that account owns item, with its Version and Quantity where they are not 0.
 func (t *Transaction) RequireItem(account uint64, item *meridianv1.Item) *Transaction {
+	t.addItemPrecondition(account, item)
+	return t
+}
+
+// RequireItemAndContents is RequireItem, and also requires that nothing inside item has changed, at any
+// depth, since it was read. It checks the contents only if Version and ContentsVersion are not 0, as in
+// every item that a read returns.
+func (t *Transaction) RequireItemAndContents(account uint64, item *meridianv1.Item) *Transaction {
+	if condition := t.addItemPrecondition(account, item); item.Version != 0 && item.ContentsVersion != 0 {
+		condition.ContentsVersion = new(item.ContentsVersion)
+	}
+	return t
+}
+
+func (t *Transaction) addItemPrecondition(account uint64, item *meridianv1.Item) *meridianv1.ItemPrecondition {
 	condition := &meridianv1.ItemPrecondition{Account: account, ItemId: item.Id}
 	if item.Version != 0 {
 		condition.Version = new(item.Version)
@@ -147,7 +162,7 @@ func (t *Transaction) RequireItem(account uint64, item *meridianv1.Item) *Transa
 		condition.Quantity = new(item.Quantity)
 	}
 	t.body.Preconditions = append(t.body.Preconditions, &meridianv1.Precondition{Body: &meridianv1.Precondition_Item{Item: condition}})
-	return t
+	return condition
 }
 
 // RequireClaim requires that key in account has holder, or no holder if it is 0.

@@ -56,6 +56,8 @@ func TestCompileRejectsInvalidTransactions(t *testing.T) {
 		"operations is empty":                             formatOperations(),
 		"operations[0].body is unset":                     formatOperations(""),
 		"preconditions[0].body is unset":                  formatTransaction("", `preconditions {}`),
+		"item.contents_version is 0":                      formatTransaction("", `preconditions {item {account: 1 item_id: 5 version: 1 contents_version: 0}}`),
+		"item.version is unset":                           formatTransaction("", `preconditions {item {account: 1 item_id: 5 contents_version: 2}}`),
 		"item.version is 0":                               formatTransaction("", `preconditions {item {account: 1 item_id: 5 version: 0}}`),
 		"related_accounts lists 4 twice":                  formatTransaction("", `related_accounts: [4, 2, 4]`, mintText),
 		"related_accounts[1] is 0":                        formatTransaction("", `related_accounts: [4, 0]`, mintText),

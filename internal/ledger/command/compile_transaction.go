@@ -69,6 +69,12 @@ func (c *Compiler) compilePrecondition(precondition *meridianv1.Precondition) {
 		if item.Quantity != nil {
 			c.requirePositive("quantity", operation.Amount)
 		}
+		if operation.Target = item.GetContentsVersion(); item.ContentsVersion != nil {
+			c.requireID("contents_version", operation.Target)
+			if item.Version == nil {
+				c.rejectArgument("version", "is unset, expected the item's version with contents_version %d", operation.Target)
+			}
+		}
 	} else if claim := precondition.GetClaim(); claim != nil {
 		c.addClaimOperation(OperationCheckClaim, "claim", claim.Account, claim.Key, claim.Holder)
 	} else {

@@ -6,8 +6,8 @@ type OperationType uint8
 // The operation types, with the fields that each uses beside Account. A new one needs an entry in
 // operationDescriptors, a case in the Compiler, and a case in the evaluator of package economy.
 const (
-	// OperationCheckItem uses Item, and Key (version) and Amount (quantity), each unchecked if 0.
-	// Preconditions come before all other operations.
+	// OperationCheckItem uses Item, and Key (version), Amount (quantity) and Target (contents version), each
+	// unchecked if 0. Preconditions come before all other operations.
 	OperationCheckItem OperationType = 1
 	// OperationCheckClaim uses Key and Target (the holder).
 	OperationCheckClaim OperationType = 2

@@ -32,6 +32,8 @@ const (
 	// firstOrderKey plus a commodity has an order ID in Low.
 	firstOrderKey = 1<<63 + 3<<32
 	lastOrderKey  = firstOrderKey + 1<<32 - 1
+	// contentsKey has an item ID in Low and its contents version in Version.
+	contentsKey = lastOrderKey + 1
 )
 
 // account refers to a resident account of an Economy.

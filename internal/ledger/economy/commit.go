@@ -69,6 +69,7 @@ func (m *committer) commitActorCommand(actor *leg, outcome *command.BookOutcome)
 // add the effects and the arriving items. So an item that leaves and comes back in one transaction stays.
 func (m *committer) commitOperations(votes *vote) {
 	m.commitWallets()
+	m.commitContentsVersions()
 	for index := range m.plan.items {
 		row := &m.plan.items[index]
 		local := &m.plan.legs[row.leg]

@@ -27,6 +27,8 @@ type evaluator struct {
 	// The indexes of plan.legs, plan.items and walletSums.
 	legIndex, itemIndex, walletIndex listIndex
 	walletSums                       []walletSum
+	// changedContainers is the set of containers whose contents version the command increments.
+	changedContainers listIndex
 	// counters lists the item counters that have tentative IDs.
 	counters []*itemCounter
 	// subtree is the result of collectSubtree, and visitedItemCount the total length of those results.
@@ -66,6 +68,7 @@ func (v *evaluator) begin(c *command.Command, plan *Plan) {
 	v.legIndex.reset()
 	v.itemIndex.reset()
 	v.walletIndex.reset()
+	v.changedContainers.reset()
 	v.walletSums, v.counters, v.visitedItemCount = v.walletSums[:0], v.counters[:0], 0
 	for _, named := range c.Legs {
 		if !v.economy.isLocal(named.Account) {
@@ -170,6 +173,7 @@ func (v *evaluator) evaluateOperations() *meridianv1.Error {
 			return err
 		}
 	}
+	v.dropUnstoredContainers()
 	return v.checkWallets()
 }
 

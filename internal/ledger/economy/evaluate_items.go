@@ -35,6 +35,9 @@ func (v *evaluator) checkItem(legIndex int32, operation *command.Operation) *mer
 		return newItemError(meridianv1.Code_CODE_PRECONDITION_FAILED, operation.Account, row.ID,
 			"has quantity %d, expected %d", row.Quantity, operation.Amount)
 	}
+	if operation.Target != 0 {
+		return v.checkContentsVersion(legIndex, row.ID, operation.Target)
+	}
 	return nil
 }
 

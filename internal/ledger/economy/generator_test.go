@@ -154,6 +154,8 @@ func (g *generator) makeTransaction(actor uint64) *command.Command {
 	var operations []operation
 	if g.isChosen(10) {
 		operations = append(operations, operation{Type: command.OperationCheckItem, Account: actor, Item: g.pickItem(actor), Key: g.Uint64N(3)})
+	} else if g.isChosen(15) {
+		operations = append(operations, operation{Type: command.OperationCheckItem, Account: actor, Item: g.pickItem(actor), Target: 1 + g.Uint64N(2)})
 	} else if g.isChosen(10) {
 		operations = append(operations, operation{Type: command.OperationCheckClaim, Account: actor, Key: g.Uint64N(2), Target: g.Uint64N(2)})
 	}

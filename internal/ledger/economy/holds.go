@@ -46,11 +46,11 @@ type accountHolds struct {
 	marketWallet    walletHolds
 }
 
-// heldRows has the holds on the items, claims and other wallets of all accounts. One table for the
-// shard is used often enough to stay in the CPU cache, which a table for each account is not.
+// heldRows has the holds on the items, claims, contents versions and other wallets of all accounts. One table
+// for the shard is used often enough to stay in the CPU cache, which a table for each account is not.
 type heldRows struct {
-	items, claims hashtable.Table[rowKey, rowHolds]
-	wallets       hashtable.Table[rowKey, walletHolds]
+	items, claims, contents hashtable.Table[rowKey, rowHolds]
+	wallets                 hashtable.Table[rowKey, walletHolds]
 	// unindexedPlans holds, at their numbers minus 1, the reserved plans whose holds are not in items yet.
 	// Most plans are released before anything else looks at their accounts' items, and never enter that table.
 	unindexedPlans []*Plan
@@ -186,6 +186,9 @@ func (e *Economy) addHolds(plan *Plan, sign int32) {
 	}
 	for _, claim := range plan.claims {
 		plan.legs[claim.leg].account.addRowHold(&e.held.claims, claim.key, claim.hold, sign)
+	}
+	for _, held := range plan.contents {
+		plan.legs[held.leg].account.addRowHold(&e.held.contents, held.key, held.hold, sign)
 	}
 	for _, session := range plan.sessions {
 		session.fence.addDependents(session.incarnation, int(sign))

@@ -1,6 +1,9 @@
 package economy
 
-import "github.com/dovetailforge/meridian/internal/ledger/economy/paged"
+import (
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/ledger/economy/paged"
+)
 
 // Item is the state of one item.
 type Item struct {
@@ -40,8 +43,24 @@ func (a account) mustFindItem(itemID uint64) paged.Cursor {
 	return cursor
 }
 
-// isCovered reports whether the item at cursor is under the latest lease, live or not.
+// isCovered reports whether the latest lease, live or not, lists the item at cursor.
 func (a account) isCovered(cursor paged.Cursor) bool { return cursor.IsMarked() != a.coversAll }
+
+// isContainerCheckedOut reports whether the live lease lists containerID, which may be 0, or one of its
+// ancestors. It returns errWait if a reserved plan may move one of them and so change the result.
+func (a account) isContainerCheckedOut(containerID uint64) (bool, *meridianv1.Error) {
+	for containerID != 0 {
+		cursor := a.mustFindItem(containerID)
+		if a.isCovered(cursor) {
+			return true, nil
+		}
+		if a.getItemHolds(containerID).exclusiveCount > 0 {
+			return false, errWait
+		}
+		containerID = cursor.Key().Low
+	}
+	return false, nil
+}
 
 func (a account) setCovered(cursor paged.Cursor, isCovered bool) {
 	if a.isCovered(cursor) == isCovered {
@@ -145,6 +164,7 @@ func (a account) removeItem(cursor paged.Cursor) {
 	}
 	cursor.Delete()
 	a.unlinkItem(key.High, key.Low)
+	a.deleteEntry(makeContentsKey(key.High))
 	a.itemCount--
 }
 

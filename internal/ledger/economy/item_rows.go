@@ -59,9 +59,17 @@ func (v *evaluator) loadItemRow(legIndex int32, itemID uint64) (int32, *meridian
 	if owner.getItemHolds(itemID).exclusiveCount > 0 {
 		return noRow, errWait
 	}
-	isCheckedOut := !local.isLeased && owner.isCovered(cursor) && owner.getLeaseStatus() != sessionRevoked
 	item := readItem(cursor)
 	item.Attributes = v.plan.copyAttributes(item.Attributes)
+	isCheckedOut := false
+	if !local.isLeased && owner.getLeaseStatus() != sessionRevoked {
+		if isCheckedOut = owner.isCovered(cursor); !isCheckedOut && v.economy.entryVersion >= command.EntryVersion3 {
+			var err *meridianv1.Error
+			if isCheckedOut, err = owner.isContainerCheckedOut(item.Container); err != nil {
+				return noRow, err
+			}
+		}
+	}
 	return v.addRow(itemRow{Item: item, storedVersion: item.Version, leg: legIndex, isCheckedOut: isCheckedOut}), nil
 }
 
@@ -92,7 +100,10 @@ func (v *evaluator) loadSubjectRow(legIndex int32, itemID uint64) (int32, *merid
 		return noRow, newItemError(meridianv1.Code_CODE_INVALID_ARGUMENT, v.plan.legs[legIndex].accountID, itemID,
 			"is the subject of two operations")
 	}
-	return index, v.modifyRow(index)
+	if err := v.modifyRow(index); err != nil {
+		return index, err
+	}
+	return index, v.changeContents(legIndex, v.plan.items[index].Container)
 }
 
 // modifyRow holds a row exclusively and gives it its version after the transaction.
@@ -102,7 +113,9 @@ func (v *evaluator) modifyRow(index int32) *meridianv1.Error {
 	if err := v.checkNotCheckedOut(row); err != nil {
 		return err
 	}
-	if local.account.getItemHolds(row.ID).sharedCount > 0 {
+	// The container of a departing item looks empty once that item has come back; see account.receiveItem.
+	// It must not be deleted or sent away before the departure has incremented its contents version.
+	if local.account.getItemHolds(row.ID).sharedCount > 0 || local.account.getContentsHolds(row.ID).exclusiveCount > 0 {
 		return errWait
 	}
 	row.hold, row.Version = holdExclusive, row.storedVersion+1
@@ -138,7 +151,10 @@ func (v *evaluator) holdDestination(legIndex int32, operation *command.Operation
 		}
 		row.hold = max(row.hold, holdShared)
 		if result.depth++; row.Container == 0 {
-			return result, v.checkNotCheckedOut(&v.plan.items[container])
+			if err := v.checkNotCheckedOut(&v.plan.items[container]); err != nil {
+				return result, err
+			}
+			return result, v.changeContents(legIndex, result.containerID)
 		}
 	}
 	return result, err

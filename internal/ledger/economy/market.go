@@ -113,6 +113,7 @@ func (a account) addPayableMarkers(commodity uint32, markerCount int64) {
 }
 
 func (m *committer) takeStackForSale(actor *leg, outcome *command.BookOutcome) {
+	m.commitContentsVersions()
 	row := m.plan.items[0]
 	row.Quantity -= outcome.QuantityTaken
 	taken := Item{ID: row.ID, Type: row.Type, Quantity: outcome.QuantityTaken}

@@ -20,6 +20,8 @@ type Plan struct {
 	items   []itemRow
 	claims  []claimHold
 	steps   []step
+	// contents lists the contents versions that the command checks or increments.
+	contents []contentsHold
 	// sessions lists the sessions whose revocation must wait for the decision.
 	sessions []sessionReference
 	// leaseItemIDs lists the items, contents included, that a lease command adds or returns.
@@ -125,7 +127,7 @@ func growByDoubling[Element any](list []Element) []Element {
 func (p *Plan) reset() {
 	p.legs, p.wallets, p.items, p.claims = p.legs[:0], truncate(p.wallets), truncate(p.items), truncate(p.claims)
 	p.steps, p.sessions, p.leaseItemIDs, p.creditLimit = truncate(p.steps), p.sessions[:0], truncate(p.leaseItemIDs), 0
-	p.attributes, p.columns = truncate(p.attributes), nil
+	p.attributes, p.columns, p.contents = truncate(p.attributes), nil, truncate(p.contents)
 	p.vote.reset()
 }
 

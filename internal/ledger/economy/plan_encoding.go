@@ -57,11 +57,7 @@ func (p *Plan) Append(buffer []byte) []byte {
 		row := &p.items[index]
 		buffer = codec.AppendBool(appendUints(row.appendTo(buffer), row.storedVersion, uint64(row.leg), uint64(row.hold)), row.isGone)
 	}
-	buffer = appendLength(buffer, p.claims)
-	for _, claim := range p.claims {
-		buffer = appendUints(buffer, uint64(claim.leg), uint64(claim.hold), claim.key)
-	}
-	buffer = appendLength(buffer, p.steps)
+	buffer = appendLength(appendHolds(buffer, p.claims), p.steps)
 	for index := range p.steps {
 		planned := &p.steps[index]
 		buffer = appendUints(buffer, uint64(planned.effectType), uint64(planned.leg), uint64(planned.operation), planned.relatedItemID)
@@ -71,7 +67,27 @@ func (p *Plan) Append(buffer []byte) []byte {
 	for _, session := range p.sessions {
 		buffer = appendUints(buffer, session.fence.location, session.incarnation)
 	}
-	return p.AppendVote(appendUints(appendLength(buffer, p.leaseItemIDs), p.leaseItemIDs...))
+	buffer = p.AppendVote(appendUints(appendLength(buffer, p.leaseItemIDs), p.leaseItemIDs...))
+	// The plans of version 2 entries end here.
+	if len(p.contents) > 0 {
+		buffer = appendHolds(buffer, p.contents)
+	}
+	return buffer
+}
+
+func appendHolds(buffer []byte, holds []claimHold) []byte {
+	buffer = appendLength(buffer, holds)
+	for _, held := range holds {
+		buffer = appendUints(buffer, uint64(held.leg), uint64(held.hold), held.key)
+	}
+	return buffer
+}
+
+func (p *Plan) readHolds(reader *codec.Reader, holds []claimHold) []claimHold {
+	for range reader.Count() {
+		holds = append(holds, claimHold{leg: readIndex(reader, len(p.legs)), hold: holdMode(reader.Uint()), key: reader.Uint()})
+	}
+	return holds
 }
 
 // RestorePlan replaces plan with the one of c that Plan.Append wrote. The caller then calls Reserve.
@@ -100,9 +116,7 @@ func (p *Plan) readFrom(reader *codec.Reader, e *Economy, c *command.Command) {
 			hold: holdMode(reader.Uint()), isGone: reader.Bool(),
 		})
 	}
-	for range reader.Count() {
-		p.claims = append(p.claims, claimHold{leg: readIndex(reader, len(p.legs)), hold: holdMode(reader.Uint()), key: reader.Uint()})
-	}
+	p.claims = p.readHolds(reader, p.claims)
 	for range reader.Count() {
 		p.steps = append(p.steps, step{
 			effectType: meridianv1.EffectType(reader.Uint()), leg: readIndex(reader, len(p.legs)),
@@ -120,5 +134,7 @@ func (p *Plan) readFrom(reader *codec.Reader, e *Economy, c *command.Command) {
 	for range reader.Count() {
 		p.leaseItemIDs = append(p.leaseItemIDs, reader.Uint())
 	}
-	p.vote.mergeFrom(reader)
+	if p.vote.mergeFrom(reader); reader.Len() > 0 {
+		p.contents = p.readHolds(reader, p.contents)
+	}
 }

@@ -17,7 +17,7 @@ import (
 func (e *Economy) TryRead(c *command.Command, result *meridianv1.ReadResult) bool {
 	loadCount, loads := e.residency.loadCount, e.delta.loads
 	result.Accounts = result.Accounts[:0]
-	_, err := readAccount(e.getAccount(c.Actor), c.Operations, appendReused(&result.Accounts))
+	_, err := readAccount(e.getAccount(c.Actor), c.Operations, command.EntryVersion3, appendReused(&result.Accounts))
 	// The followers do not need an account that was only read.
 	e.delta.loads = e.delta.loads[:len(loads)]
 	// A leader that only serves reads applies no log entry, after which it would trim.
@@ -31,7 +31,7 @@ func (e *Economy) TryRead(c *command.Command, result *meridianv1.ReadResult) boo
 func (v *evaluator) evaluateRead() *meridianv1.Error {
 	for index := range v.plan.legs {
 		read := v.plan.legs[index].account
-		dependsOnSession, err := readAccount(read, v.command.Operations, &v.view)
+		dependsOnSession, err := readAccount(read, v.command.Operations, v.economy.entryVersion, &v.view)
 		if err != nil {
 			return err
 		}
@@ -73,7 +73,7 @@ func appendReused[Element any](list *[]*Element) *Element {
 // readAccount fills view from those of operations that read the account. It reports whether the view
 // shows a live lease, whose revocation would change it.
 func readAccount(
-	read account, operations []command.Operation, view *meridianv1.AccountView,
+	read account, operations []command.Operation, entryVersion byte, view *meridianv1.AccountView,
 ) (dependsOnSession bool, err *meridianv1.Error) {
 	view.Account, view.HasMoreItems, view.HasMoreOrders, view.ItemCount, view.Version, view.Status = read.id, false, false, 0, 0, nil
 	view.Wallets, view.Items, view.Orders, view.Claims = view.Wallets[:0], view.Items[:0], view.Orders[:0], view.Claims[:0]
@@ -92,7 +92,13 @@ func readAccount(
 			}
 			dependsOnSession = status != sessionRevoked
 		}
+		previousItemCount := len(view.Items)
 		read.addToView(operation, dependsOnSession, view)
+		if items := view.Items[previousItemCount:]; len(items) > 0 && entryVersion >= command.EntryVersion3 {
+			if err := read.addContainerState(items, dependsOnSession); err != nil {
+				return false, err
+			}
+		}
 	}
 	return dependsOnSession, nil
 }
@@ -113,7 +119,8 @@ func (a account) isReadBlocked(operation *command.Operation) bool {
 		return holds.hasAny(holdsItems)
 	case command.OperationReadItem:
 		_, found := a.findItem(operation.Item)
-		return a.getItemHolds(operation.Item).exclusiveCount > 0 || !found && holds.hasAny(holdsIncoming)
+		return a.getItemHolds(operation.Item).exclusiveCount > 0 || a.getContentsHolds(operation.Item).exclusiveCount > 0 ||
+			!found && holds.hasAny(holdsIncoming)
 	case command.OperationReadOrders:
 		return holds.hasAny(holdsOrders)
 	case command.OperationReadClaim:
@@ -189,4 +196,28 @@ func (a account) addItemToView(cursor paged.Cursor, isLeaseLive bool, view *meri
 	record, item := cursor.Record(), appendReused(&view.Items)
 	item.Id, item.ContainerId, item.Type, item.Quantity = record.Key.High, record.Key.Low, record.Type, record.Amount
 	item.Version, item.Attributes, item.CheckedOut = record.Version, record.Attributes, isLeaseLive && a.isCovered(cursor)
+	item.ContentsVersion = 0
+}
+
+// addContainerState sets the fields of items that depend on their contents and their containers. items is in
+// ID order and not empty.
+func (a account) addContainerState(items []*meridianv1.Item, isLeaseLive bool) (err *meridianv1.Error) {
+	if a.setContentsVersions(items); !isLeaseLive {
+		return nil
+	}
+	// Consecutive items often share their container.
+	containerID, isCheckedOut := uint64(0), false
+	for _, item := range items {
+		if item.CheckedOut || item.ContainerId == 0 {
+			continue
+		}
+		if item.ContainerId != containerID {
+			containerID = item.ContainerId
+			if isCheckedOut, err = a.isContainerCheckedOut(containerID); err != nil {
+				return err
+			}
+		}
+		item.CheckedOut = isCheckedOut
+	}
+	return nil
 }

@@ -33,6 +33,8 @@ type referenceItem struct {
 	Item
 	// epoch is that of the lease that covers the item, or 0.
 	epoch uint64
+	// contentsChangeCount is the item's contents version minus 1.
+	contentsChangeCount uint64
 }
 
 type referenceAccount struct {
@@ -89,6 +91,7 @@ func (r *reference) execute(c *command.Command, createdIDs []uint64, outcome *co
 	for id, changed := range r.named {
 		if slices.ContainsFunc(r.effects, func(added *pb.Effect) bool { return added.Account == id && added.ItemId != 0 }) {
 			changed.version++
+			r.countContentsChanges(r.copyAccount(id), changed)
 		}
 		r.accounts[id] = changed
 	}
@@ -100,7 +103,7 @@ func (r *reference) isLive(a *referenceAccount) bool {
 }
 
 func (r *reference) isCheckedOut(a *referenceAccount, item referenceItem) bool {
-	return r.isLive(a) && item.epoch == a.epoch
+	return r.isLive(a) && (item.epoch == a.epoch || item.Container != 0 && r.isCheckedOut(a, a.items[item.Container]))
 }
 
 func (r *reference) checkLegs() {
@@ -171,7 +174,7 @@ func (r *reference) changeItem(a *referenceAccount, item referenceItem) referenc
 }
 
 func (r *reference) addItem(a *referenceAccount, item Item) referenceItem {
-	a.items[item.ID], r.isUnnamed[item.ID] = referenceItem{item, r.getNamedEpoch(a)}, true
+	a.items[item.ID], r.isUnnamed[item.ID] = referenceItem{Item: item, epoch: r.getNamedEpoch(a)}, true
 	require(a.getDepth(item.ID) <= command.MaxContainerDepth, pb.Code_CODE_DEPTH_EXCEEDED)
 	return a.items[item.ID]
 }
@@ -245,6 +248,7 @@ func (r *reference) executeOperation(a *referenceAccount, number uint32, o opera
 	case command.OperationCheckItem:
 		item := r.getItem(a, o.Item)
 		require((o.Key == 0 || o.Key == item.Version) && (o.Amount == 0 || o.Amount == item.Quantity), pb.Code_CODE_PRECONDITION_FAILED)
+		require(o.Target == 0 || o.Target == 1+item.contentsChangeCount, pb.Code_CODE_PRECONDITION_FAILED)
 	case command.OperationCheckClaim:
 		require(a.claims[o.Key] == o.Target, pb.Code_CODE_PRECONDITION_FAILED)
 	case command.OperationSetClaim:
@@ -342,7 +346,7 @@ func (r *reference) executeLeaseCommand(a *referenceAccount) {
 		ids = append(ids, a.listSubtree(r.getItem(a, id).ID)...)
 	}
 	for _, id := range ids {
-		a.items[id] = referenceItem{a.items[id].Item, epoch}
+		a.items[id] = referenceItem{a.items[id].Item, epoch, a.items[id].contentsChangeCount}
 	}
 	added.Epoch = a.epoch
 	r.addEffect(effectType, a, added)
@@ -392,59 +396,20 @@ func (r *reference) importItems(a *referenceAccount) {
 	r.addEffect(pb.EffectType_EFFECT_TYPE_ITEMS_IMPORTED, a, &pb.Effect{ItemId: firstID, Items: columns})
 }
 
-func (r *reference) read(c *command.Command) *pb.ReadResult {
-	result := &pb.ReadResult{}
-	for _, named := range c.Legs {
-		a, view := r.copyAccount(named.Account), &pb.AccountView{Account: named.Account}
-		for _, o := range c.Operations {
-			if o.Account == a.id {
-				r.addToView(a, o, view)
+// countContentsChanges compares the states of an account before and after the command in progress.
+func (r *reference) countContentsChanges(before, after *referenceAccount) {
+	containerIDs := map[uint64]bool{}
+	for _, states := range [][2]*referenceAccount{{before, after}, {after, before}} {
+		for id, item := range states[0].items {
+			for containerID := item.Container; containerID != 0 && item.Version != states[1].items[id].Version; {
+				containerIDs[containerID], containerID = true, states[0].items[containerID].Container
 			}
-		}
-		result.Accounts = append(result.Accounts, view)
-	}
-	return result
-}
-
-func (r *reference) addToView(a *referenceAccount, o operation, view *pb.AccountView) {
-	var itemIDs []uint64
-	switch o.Type {
-	case command.OperationReadWallets:
-		for _, currency := range slices.Sorted(maps.Keys(a.wallets)) {
-			if a.wallets[currency] != 0 {
-				view.Wallets = append(view.Wallets, &pb.Wallet{Currency: currency, Balance: a.wallets[currency]})
-			}
-		}
-	case command.OperationReadInventory:
-		itemIDs = slices.DeleteFunc(slices.Sorted(maps.Keys(a.items)), func(id uint64) bool { return id <= o.Item })
-		view.ItemCount, view.Version, view.HasMoreItems = uint64(len(a.items)), a.version, len(itemIDs) > int(o.Amount)
-		itemIDs = itemIDs[:min(len(itemIDs), int(o.Amount))]
-	case command.OperationReadItem:
-		itemIDs = []uint64{o.Item}
-	case command.OperationReadStatus:
-		if view.Status = (&pb.AccountStatus{Epoch: a.epoch, Frozen: a.isFrozen}); r.isLive(a) {
-			view.Status.Session = &pb.Session{Location: a.session.Location, Incarnation: a.session.Incarnation}
-		}
-	case command.OperationReadOrders:
-		for _, key := range slices.SortedFunc(maps.Keys(a.orders), func(a, b [2]uint64) int { return slices.Compare(a[:], b[:]) }) {
-			if a.orders[key] == 0 || slices.Compare(key[:], []uint64{uint64(o.Asset), o.Key}) <= 0 {
-				continue
-			}
-			if view.HasMoreOrders = len(view.Orders) == int(o.Amount); !view.HasMoreOrders {
-				view.Orders = append(view.Orders, &pb.OrderReference{Commodity: uint32(key[0]), OrderId: key[1]})
-			}
-		}
-	case command.OperationReadClaim:
-		if a.claims[o.Key] != 0 {
-			view.Claims = append(view.Claims, &pb.Claim{Key: o.Key, Holder: a.claims[o.Key]})
 		}
 	}
-	for _, id := range itemIDs {
-		if item, found := a.items[id]; found {
-			view.Items = append(view.Items, &pb.Item{
-				Id: id, Type: item.Type, Quantity: item.Quantity, ContainerId: item.Container, Version: item.Version,
-				Attributes: item.Attributes, CheckedOut: r.isCheckedOut(a, item),
-			})
+	for id := range containerIDs {
+		if container, found := after.items[id]; found && !r.isUnnamed[id] {
+			container.contentsChangeCount++
+			after.items[id] = container
 		}
 	}
 }

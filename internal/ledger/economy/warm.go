@@ -37,7 +37,7 @@ func getUsedParts(c *command.Command) (parts accountParts) {
 	for index := range c.Operations {
 		operation := &c.Operations[index]
 		if operation.Type.Has(command.UsesItems) {
-			parts |= partItems | partFence
+			parts |= partItems | partIndex | partFence
 		}
 		if operation.Type.Has(command.UsesIndex) || operation.Type.Has(command.UsesWallet) && operation.Asset != command.MarketCurrency {
 			parts |= partIndex
@@ -130,6 +130,7 @@ func (p *Plan) Warm() {
 	warmList(p.wallets)
 	warmList(p.items)
 	warmList(p.steps)
+	warmList(p.contents)
 	warmList(p.sessions)
 	warmList(p.attributes)
 	warmList(p.vote.createdIDs)

@@ -132,8 +132,15 @@ func (a *account) isHeldBy(session sessionID, epoch uint64, locations locationTa
 	return session.location != 0 && epoch == a.epoch && session == a.getLiveSession(locations)
 }
 
-func (i *item) isCheckedOut(liveEpoch uint64) bool {
-	return liveEpoch != 0 && i.leaseEpoch == liveEpoch
+// isCheckedOut reports whether the lease of liveEpoch lists held or a container above it.
+func (a *account) isCheckedOut(held *item, liveEpoch uint64) bool {
+	for depth := 0; liveEpoch != 0 && held != nil && depth < maxDepth; depth++ {
+		if held.leaseEpoch == liveEpoch {
+			return true
+		}
+		held = a.items.find(held.container)
+	}
+	return false
 }
 
 func (p *partition) applyAccountEffects(s *step, a *account, effects []*v1.Effect) {

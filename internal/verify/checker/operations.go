@@ -44,6 +44,8 @@ func (e *execution) checkPrecondition(precondition *v1.Precondition) {
 			e.allowFailure(v1.Code_CODE_PRECONDITION_FAILED)
 		case expected.Version != nil && *expected.Version != actual.version, expected.Quantity != nil && *expected.Quantity != actual.quantity:
 			e.fail(v1.Code_CODE_PRECONDITION_FAILED, expected.ItemId)
+		case expected.ContentsVersion != nil:
+			e.allowFailure(v1.Code_CODE_PRECONDITION_FAILED) // The model has no contents versions.
 		}
 	}
 }
@@ -104,7 +106,7 @@ func (e *execution) resolveContainer(operation placement) uint64 {
 func (e *execution) takeSubject(id uint64) (subject item, found bool) {
 	if subject, found = e.items.getForUpdate(id); !found {
 		e.fail(v1.Code_CODE_ITEM_NOT_OWNED, id)
-	} else if e.isService && subject.isCheckedOut(e.liveEpoch) {
+	} else if e.isService && e.account.isCheckedOut(&subject, e.liveEpoch) {
 		e.fail(v1.Code_CODE_ITEM_CHECKED_OUT, id)
 	}
 	return subject, found

@@ -52,11 +52,11 @@ func (a *account) compareWallets(actual []*v1.Wallet) string {
 	return fmt.Sprintf("wallets %v, expected %+v", actual, a.wallets)
 }
 
-func compareItem(expected *item, actual *v1.Item, liveEpoch uint64) string {
+func (a *account) compareItem(expected *item, actual *v1.Item, liveEpoch uint64) string {
 	if expected == nil {
 		return fmt.Sprintf("item {%v} is not in the account", actual)
 	}
-	if actual.CheckedOut == expected.isCheckedOut(liveEpoch) && *expected == (item{
+	if actual.CheckedOut == a.isCheckedOut(expected, liveEpoch) && *expected == (item{
 		id: actual.Id, container: actual.ContainerId, version: actual.Version, attributes: hashAttributes(actual.Attributes),
 		quantity: actual.Quantity, leaseEpoch: expected.leaseEpoch, itemType: actual.Type,
 	}) {
@@ -76,7 +76,7 @@ func (a *account) compareListing(query *v1.AccountQuery, view *v1.AccountView, l
 		if count == len(view.Items) {
 			return fmt.Sprintf("item %+v is missing", *expected)
 		}
-		if difference := compareItem(expected, view.Items[count], liveEpoch); difference != "" {
+		if difference := a.compareItem(expected, view.Items[count], liveEpoch); difference != "" {
 			return difference
 		}
 		count++
@@ -99,7 +99,7 @@ func (a *account) compareNamedItems(itemIDs []uint64, actual []*v1.Item, liveEpo
 		}
 	}
 	for _, shown := range actual {
-		if difference := compareItem(a.items.find(shown.Id), shown, liveEpoch); difference != "" {
+		if difference := a.compareItem(a.items.find(shown.Id), shown, liveEpoch); difference != "" {
 			return difference
 		}
 		delete(missing, shown.Id)
@@ -161,7 +161,7 @@ func (p *partition) checkItemLocation(s *step, a *account) {
 		}
 		return
 	}
-	difference := compareItem(a.getItems().find(itemID), actual.Item, a.getLiveEpoch(p.locations))
+	difference := a.compareItem(a.getItems().find(itemID), actual.Item, a.getLiveEpoch(p.locations))
 	if difference == "" && actual.Item.CheckedOut && (newSessionID(actual.Session) != a.session || actual.Epoch != a.epoch) ||
 		!actual.Item.CheckedOut && actual.Session != nil {
 		difference = fmt.Sprintf("escrow holder {%v} with epoch %d; the lease has session %v and epoch %d", actual.Session, actual.Epoch, a.session, a.epoch)

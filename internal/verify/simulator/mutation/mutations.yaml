@@ -80,6 +80,18 @@
   file: internal/ledger/economy/read.go
   original: "if read.isReadBlocked(operation) {"
   mutated: "if false {"
+- name: contents-version-skips-ancestors
+  expected_violation: "with different contents"
+  target: ledger
+  file: internal/ledger/economy/contents_version.go
+  original: "containerID = owner.mustFindItem(containerID).Key().Low"
+  mutated: "containerID = 0"
+- name: container-does-not-check-out-contents
+  expected_violation: "checker: "
+  target: ledger
+  file: internal/ledger/economy/item_rows.go
+  original: "owner.isContainerCheckedOut(item.Container)"
+  mutated: "owner.isContainerCheckedOut(0)"
 - name: commit-below-votes
   expected_violation: "checker: "
   target: ledger

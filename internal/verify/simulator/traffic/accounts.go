@@ -22,6 +22,8 @@ type account struct {
 	// leases lists every lease that the account has had, oldest first. Only the last can be live.
 	leases      []*lease
 	isLeaseLive bool
+	// seenContents has the checksum of the contents that each state of an item was read with.
+	seenContents map[containerState]uint64
 }
 
 type lease struct {

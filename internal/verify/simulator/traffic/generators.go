@@ -21,6 +21,8 @@ var generators = []generator{
 	{5, (*Clients).sendPayout},
 	{12, (*Clients).sendRandomTransaction},
 	{3, (*Clients).sendKill},
+	{4, (*Clients).raceContentsChange},
+	{3, (*Clients).loadCheckedOutContainer},
 	{14, (*Clients).placeOrder},
 	{5, (*Clients).changeOrder},
 	{7, (*Clients).checkOutAccount},

@@ -23,6 +23,7 @@ func (c *Clients) sendRead(read *meridianv1.Read, retryCount int) {
 		for _, view := range response.GetRead().GetAccounts() {
 			if a := c.findAccount(view.Account, nil); view.Status != nil {
 				a.items, a.orders, a.isLeaseLive = view.Items, slices.Clip(view.Orders), false
+				c.checkContentsVersions(a, view)
 				if view.Status.Session != nil {
 					a.learnLease(view.Status.Session, view.Status.Epoch)
 				}

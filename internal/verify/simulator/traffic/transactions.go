@@ -29,6 +29,9 @@ func (c *Clients) sendTrade(seller *account) {
 	trade := newTransaction("trade", newMove(&meridianv1.MoveItem{Account: seller.id, ItemId: item.Id, ToAccount: buyer.id}))
 	if c.drawChance(0.3) {
 		condition := &meridianv1.ItemPrecondition{Account: seller.id, ItemId: item.Id, Version: &item.Version, Quantity: &item.Quantity}
+		if item.ContentsVersion != 0 && c.drawChance(0.7) {
+			condition.ContentsVersion = &item.ContentsVersion
+		}
 		trade.Preconditions = []*meridianv1.Precondition{{Body: &meridianv1.Precondition_Item{Item: condition}}}
 	}
 	if isSameHolder(seller, buyer) {
