@@ -36,11 +36,13 @@ func newCredentialCreateCommand(flags *connectionFlags) *cobra.Command {
 	locations := set.StringSlice("locations", nil, "an instance's locations: numbers, ranges such as 1000-1999, or all")
 	lifetime := set.Duration("lifetime", 0, "time until the credential expires (default never)")
 	outputPath := set.String("output", "", "credentials file to create (default NAME.json)")
-	set.Int64Var(&credential.MoneyQuota, "money-quota", 0, "most money that it may mint in a minute through each node (default no limit)")
-	set.Int64Var(&credential.ItemQuota, "item-quota", 0, "most item units that it may mint in a minute through each node (default no limit)")
+	set.Int64Var(&credential.MoneyQuota, "money-quota", 0, "most money that it may mint in a minute through each node; 0 forbids minting (default no limit)")
+	set.Int64Var(&credential.ItemQuota, "item-quota", 0, "most item units that it may mint in a minute through each node; 0 forbids minting (default no limit)")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		var roleErr, locationsErr error
 		credential.Name = arguments[0]
+		credential.ForbidMoneyMints = set.Changed("money-quota") && credential.MoneyQuota == 0
+		credential.ForbidItemMints = set.Changed("item-quota") && credential.ItemQuota == 0
 		credential.Role, roleErr = auth.ParseRole(*role)
 		credential.Locations, locationsErr = auth.ParseLocations(*locations)
 		if err := errors.Join(roleErr, locationsErr); err != nil {
@@ -95,15 +97,23 @@ func newCredentialListCommand(flags *connectionFlags) *cobra.Command {
 				return printMessageJSON(command, list)
 			}
 			table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
-			fmt.Fprintln(table, "ID\tNAME\tROLE\tLOCATIONS\tSTATE")
+			fmt.Fprintln(table, "ID\tNAME\tROLE\tLOCATIONS\tSTATE\tMONEY QUOTA\tITEM QUOTA")
 			for _, credential := range list.Credentials {
-				fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%s\n", credential.Id, credential.Name, auth.FormatRole(credential.Role),
-					cmp.Or(auth.FormatLocations(credential.Locations), "-"), formatCredentialState(credential))
+				fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%s\t%s\t%s\n", credential.Id, credential.Name, auth.FormatRole(credential.Role),
+					cmp.Or(auth.FormatLocations(credential.Locations), "-"), formatCredentialState(credential),
+					formatQuota(credential.MoneyQuota, credential.ForbidMoneyMints), formatQuota(credential.ItemQuota, credential.ForbidItemMints))
 			}
 			return table.Flush()
 		})
 	}
 	return command
+}
+
+func formatQuota(quota int64, isForbidden bool) string {
+	if quota == 0 && !isForbidden {
+		return "unlimited"
+	}
+	return strconv.FormatInt(quota, 10)
 }
 
 func formatCredentialState(credential *meridianv1.Credential) string {

@@ -5,10 +5,8 @@ import (
 
 	pb "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
+	"github.com/dovetailforge/meridian/internal/ledger/command"
 )
-
-// haltActor is the account under whose request IDs and history the CLI halts and resumes books.
-const haltActor = 1<<64 - 1
 
 // newSupportCommands returns the commands that stop and resume accounts, books and sessions.
 func newSupportCommands() []*cobra.Command {
@@ -22,7 +20,7 @@ func newSupportCommands() []*cobra.Command {
 	halt := func(halted bool) func(*argumentParser) *pb.Request {
 		return func(p *argumentParser) *pb.Request {
 			body := &pb.Action_HaltBook{HaltBook: &pb.HaltBook{Commodity: p.takeCommodity(), Halted: halted, Note: note}}
-			return client.NewAction(client.Party{Account: haltActor}, &pb.Action{Body: body})
+			return client.NewAction(client.Party{Account: command.ReservedAccount}, &pb.Action{Body: body})
 		}
 	}
 	var commands []*cobra.Command
@@ -32,9 +30,9 @@ func newSupportCommands() []*cobra.Command {
 		{"halt COMMODITY", "Make a book refuse new and amended orders", 1, halt(true)},
 		{"resume COMMODITY", "End the halt of a book", 1, halt(false)},
 	} {
-		command := subcommand.build()
-		command.Flags().StringVar(&note, "note", "", "the reason, which the history keeps with the operator's name")
-		commands = append(commands, command)
+		built := subcommand.build()
+		built.Flags().StringVar(&note, "note", "", "the reason, which the history keeps with the operator's name")
+		commands = append(commands, built)
 	}
 	return append(commands, requestCommand{"revoke-session LOCATION", "Revoke a location's session and all its leases", 1, func(p *argumentParser) *pb.Request {
 		return &pb.Request{Body: &pb.Request_CloseSession{CloseSession: &pb.CloseSession{Session: &pb.Session{Location: p.takeID("LOCATION", 64)}}}}

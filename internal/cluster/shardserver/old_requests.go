@@ -35,7 +35,7 @@ func (s *Server) replaceOldRequests(calls []routing.Call) []routing.Call {
 			continue
 		}
 		if lookup := (&requestLookup{server: s, call: call}); lookup.command.Decode(call.Payload) == nil {
-			payload := query.EncodeRequestLookup(lookup.command.Actor, lookup.command.RequestID)
+			payload := query.EncodeRequestLookup(lookup.command.Actor, lookup.command.RequestID, command.BarrierNone)
 			replaced[index] = routing.Call{Slot: call.Slot, Class: call.Class, Deadline: call.Deadline, Payload: payload, Sink: lookup}
 		}
 	}
@@ -52,12 +52,13 @@ func (l *requestLookup) DeliverReply(_ uint64, status routing.Status, payload []
 	switch record, err := query.DecodeRequestLookup(payload); {
 	case err != nil:
 		response = &meridianv1.Response{Error: &meridianv1.Error{Code: meridianv1.Code_CODE_UNAVAILABLE, Message: err.Error(), RetryAfterMs: archiveRetryMs}}
-	case record == nil || l.command.Type == command.TypeOpenSession:
+	case l.command.Type != command.TypeOpenSession:
 		// The reply to a repeated OpenSession depends on the session's present state.
+		response = shard.MakeStoredResponse(&l.command, record)
+	}
+	if response == nil {
 		l.server.submitCalls([]routing.Call{l.call})
 		return
-	default:
-		response = shard.MakeStoredResponse(&l.command, record)
 	}
 	l.call.Sink.DeliverReply(l.call.Token, routing.StatusAnswered, codec.AppendProto(nil, response))
 }

@@ -19,7 +19,7 @@ const (
 	TypeCancelOrders Type = 6
 	// TypeAmendOrder uses Order.
 	TypeAmendOrder Type = 7
-	// TypeImport uses Operations (OperationMintMoney) and Payload (an encoded meridianv1.ItemColumns).
+	// TypeImport uses Operations (OperationMintMoney), Metadata and Payload (an encoded meridianv1.ItemColumns).
 	TypeImport Type = 8
 	// TypeFreezeAccount uses Flag (frozen) and Metadata (the note).
 	TypeFreezeAccount Type = 9
@@ -31,7 +31,7 @@ const (
 	// TypeRead uses Operations (OperationRead*) and, if Order.Commodity is set, BookQuery. Its Actor is
 	// the first account, or 0 if it reads only a book.
 	TypeRead Type = 12
-	// TypeResolve uses Actor and RequestID.
+	// TypeResolve uses Actor and RequestID, and Number, Payload and Flag as SetResolver sets them.
 	TypeResolve Type = 13
 	// TypeOpenSession uses Actor (the location), RequestID and Number (the timeout in milliseconds).
 	TypeOpenSession Type = 14

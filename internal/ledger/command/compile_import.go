@@ -14,7 +14,8 @@ func (c *Compiler) compileImport(account *meridianv1.ImportAccount) {
 	if !c.requireAtMost("wallets", len(wallets), MaxOperationCount, "elements") {
 		return
 	}
-	c.subjects = c.subjects[:0]
+	c.requireAtMost("metadata", len(account.GetMetadata()), MaxMetadataBytes, "bytes")
+	c.command.Metadata, c.subjects = account.GetMetadata(), c.subjects[:0]
 	for index, wallet := range wallets {
 		c.enterElement("action.import_account.wallets", index)
 		operation := c.addOperation(OperationMintMoney, "", c.command.Actor)

@@ -9,6 +9,9 @@ const (
 	itemCounterBits = 48
 )
 
+// ReservedAccount is the actor of the CLI's halts and ticket registrations. No instance may act as it.
+const ReservedAccount uint64 = 1<<64 - 1
+
 // Slot is the unit of placement, below SlotCount.
 type Slot uint16
 

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"encoding/binary"
+	"slices"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
@@ -96,7 +97,7 @@ func (s *testShard) Append(record *pb.TransactionRecord) {
 }
 
 func (s *testShard) FindRequest(actor uint64, id command.RequestID) *pb.TransactionRecord {
-	for _, record := range s.records {
+	for _, record := range slices.Backward(s.records) {
 		if record.Actor == actor && string(record.RequestId) == string(id[:]) && (record.Result != nil || record.Error != nil) {
 			return record
 		}
@@ -161,7 +162,10 @@ func (c *testCluster) compile(request *pb.Request) *command.Command {
 // submit logs request on its shard and delivers no packet.
 func (c *testCluster) submit(request *pb.Request) Waiter {
 	c.t.Helper()
-	compiled := c.compile(request)
+	return c.submitCommand(c.compile(request))
+}
+
+func (c *testCluster) submitCommand(compiled *command.Command) Waiter {
 	c.waiterCount++
 	s := c.shards[c.slotMap.FindShard(compiled.Slot)]
 	s.applyEntry(func() { s.ApplyCommand(compiled.Append(nil), c.waiterCount) })

@@ -27,22 +27,27 @@ func (s *Shard) answerDuplicate(c *command.Command, waiter Waiter) bool {
 	return record != nil
 }
 
-// findStoredResult returns the record of the command's request ID, or nil. If the record is of
-// another body, it returns one that holds only the conflict.
+// findStoredResult returns the record that answers c, or nil if c must be executed.
 func (s *Shard) findStoredResult(c *command.Command) *meridianv1.TransactionRecord {
-	return checkFingerprint(c, s.history.FindRequest(c.Actor, c.RequestID))
+	return matchRecord(c, s.history.FindRequest(c.Actor, c.RequestID))
 }
 
-// MakeStoredResponse returns the response to the action or the ResolveRequest c, whose request ID has record.
+// MakeStoredResponse returns the response to the action or the ResolveRequest c, given the latest record of
+// its request ID, which may be nil. It returns nil if c must be executed.
 func MakeStoredResponse(c *command.Command, record *meridianv1.TransactionRecord) *meridianv1.Response {
-	if c.Type != command.TypeResolve {
-		record = checkFingerprint(c, record)
+	if record = matchRecord(c, record); record == nil {
+		return nil
 	}
 	return &meridianv1.Response{Timestamp: record.Timestamp, Action: record.Result, Error: record.Error}
 }
 
-func checkFingerprint(c *command.Command, record *meridianv1.TransactionRecord) *meridianv1.TransactionRecord {
-	if record == nil || record.Fingerprint == c.Fingerprint || record.Error.GetCode() == meridianv1.Code_CODE_REQUEST_CLOSED {
+// matchRecord returns record if it answers c, and nil if it does not apply to c. If it is of another
+// body, it returns a record that holds only the conflict.
+func matchRecord(c *command.Command, record *meridianv1.TransactionRecord) *meridianv1.TransactionRecord {
+	if record == nil || c.IsExemptFrom(record.Error.GetClosure()) {
+		return nil
+	}
+	if c.Type == command.TypeResolve || record.Fingerprint == c.Fingerprint || record.Error.GetCode() == meridianv1.Code_CODE_REQUEST_CLOSED {
 		return record
 	}
 	return &meridianv1.TransactionRecord{Error: newError(meridianv1.Code_CODE_REQUEST_ID_CONFLICT,
@@ -68,18 +73,19 @@ func appendWaiter(waiters []Waiter, waiter Waiter) []Waiter {
 }
 
 // resolveRequest responds with the request's result, or else closes its ID. A pending attempt is
-// cancelled, unless another shard has the decision.
+// cancelled, unless another shard has the decision or the closure does not apply to it.
 func (s *Shard) resolveRequest(c *command.Command, waiter Waiter) {
-	attempt := s.attempts.Get(getRequestKey(c))
-	if attempt != nil && attempt.handedOff {
+	attempt, closure := s.attempts.Get(getRequestKey(c)), c.MakeClosure()
+	if attempt != nil && (attempt.handedOff || attempt.command.IsExemptFrom(closure)) {
 		s.joinAttempt(attempt, waiter)
 		return
 	}
-	if record := s.history.FindRequest(c.Actor, c.RequestID); record != nil {
-		s.respondWithRecord(waiter, record)
+	if stored := s.findStoredResult(c); stored != nil {
+		s.respondWithRecord(waiter, stored)
 		return
 	}
 	closed := newError(meridianv1.Code_CODE_REQUEST_CLOSED, "request_id %x of actor %d was closed by ResolveRequest", c.RequestID, c.Actor)
+	closed.Closure = closure
 	timestamp := s.clock.Value()
 	if attempt != nil {
 		s.abortTransaction(attempt, timestamp, closed)

@@ -47,3 +47,48 @@ func TestResolveCancelsPendingAttempt(t *testing.T) {
 	c.requireCode(c.submit(request), pb.Code_CODE_REQUEST_CLOSED)
 	c.requireBalance(payee, 0)
 }
+
+func (c *testCluster) submitResolve(request *pb.Request, role pb.Role) Waiter {
+	compiled := c.compile(newResolve(request))
+	compiled.SetResolver(&pb.Credential{Id: uint64(role), Name: role.String(), Role: role})
+	return c.submitCommand(compiled)
+}
+
+func TestResolveOfInstanceJoinsPendingAttemptWithoutSession(t *testing.T) {
+	c := newOrderedTestCluster(t)
+	payer, payee := c.newAccount(1, 10), c.newAccount(2, 0)
+	request := c.newTransaction(payer, burnMoney(payer, 3), mintMoney(payee, 3))
+	first := c.submit(request)
+	resolve := c.submitResolve(request, pb.Role_ROLE_INSTANCE)
+	c.deliverAmong()
+	if expected := c.requireCode(first, pb.Code_CODE_OK); !c.responses[resolve].EqualVT(expected) {
+		t.Fatalf("response %v, expected %v", c.responses[resolve], expected)
+	}
+	c.requireBalance(payee, 3)
+}
+
+func TestServiceCancelsPendingAttemptAfterClosureOfInstance(t *testing.T) {
+	c := newOrderedTestCluster(t)
+	payer, payee := c.newAccount(1, 10), c.newAccount(2, 0)
+	request := c.newTransaction(payer, burnMoney(payer, 3), mintMoney(payee, 3))
+	c.requireCode(c.submitResolve(request, pb.Role_ROLE_INSTANCE), pb.Code_CODE_REQUEST_CLOSED)
+	first := c.submit(request)
+	c.requireCode(c.submitResolve(request, pb.Role_ROLE_SERVICE), pb.Code_CODE_REQUEST_CLOSED)
+	c.deliverAmong()
+	for _, waiter := range []Waiter{first, c.submit(request), c.submitResolve(request, pb.Role_ROLE_INSTANCE)} {
+		if closure := c.requireCode(waiter, pb.Code_CODE_REQUEST_CLOSED).Error.Closure; closure.GetCredentialName() != "ROLE_SERVICE" {
+			t.Errorf("closure %v, expected that of the service", closure)
+		}
+	}
+	c.requireBalance(payee, 0)
+}
+
+func TestResolveWithoutCredentialStoresNoClosure(t *testing.T) {
+	c := newTestCluster(t)
+	account := c.newAccount(1, 0)
+	request := c.newTransaction(account, mintMoney(account, 3))
+	c.submit(newResolve(request))
+	if closure := c.requireCode(c.submit(request), pb.Code_CODE_REQUEST_CLOSED).Error.Closure; closure != nil {
+		t.Errorf("closure %v, expected none, as in a replay of the first release's entries", closure)
+	}
+}

@@ -67,6 +67,10 @@ func validateCredential(credential *meridianv1.Credential) error {
 		return fmt.Errorf("locations is set for role %s: only the instance role has locations", FormatRole(credential.Role))
 	case credential.MoneyQuota < 0 || credential.ItemQuota < 0:
 		return fmt.Errorf("money_quota %d, item_quota %d: expected 0 or more", credential.MoneyQuota, credential.ItemQuota)
+	case credential.ForbidMoneyMints && credential.MoneyQuota != 0:
+		return fmt.Errorf("money_quota %d: expected 0 with forbid_money_mints", credential.MoneyQuota)
+	case credential.ForbidItemMints && credential.ItemQuota != 0:
+		return fmt.Errorf("item_quota %d: expected 0 with forbid_item_mints", credential.ItemQuota)
 	}
 	for _, locations := range credential.Locations {
 		if locations.GetFirst() == 0 || locations.First > locations.Last {

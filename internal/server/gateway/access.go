@@ -4,6 +4,7 @@ import (
 	"context"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/ledger/command"
 	"github.com/dovetailforge/meridian/internal/server/auth"
 )
 
@@ -47,6 +48,7 @@ func authorizeRequest(credential *meridianv1.Credential, request *meridianv1.Req
 		if credential.Role != meridianv1.Role_ROLE_INSTANCE {
 			return requireRole(credential, meridianv1.Role_ROLE_SERVICE, "resolve_request")
 		}
+		return forbidReservedAccount(credential, "resolve_request.actor", body.ResolveRequest.GetActor())
 	case *meridianv1.Request_OpenSession:
 		return authorizeLocation(credential, "open_session.location", body.OpenSession.GetLocation())
 	case *meridianv1.Request_RenewSession:
@@ -67,7 +69,23 @@ func authorizeAction(credential *meridianv1.Credential, action *meridianv1.Actio
 	if action.GetSession() == nil {
 		return requireRole(credential, meridianv1.Role_ROLE_SERVICE, "an action without a session")
 	}
-	return authorizeLocation(credential, "action.session.location", action.Session.Location)
+	if failure := authorizeLocation(credential, "action.session.location", action.Session.Location); failure != nil {
+		return failure
+	}
+	for _, lease := range action.Leases {
+		if failure := forbidReservedAccount(credential, "action.leases.account", lease.GetAccount()); failure != nil {
+			return failure
+		}
+	}
+	return forbidReservedAccount(credential, "action.actor", action.Actor)
+}
+
+// forbidReservedAccount keeps an instance from using the request IDs or the lease of command.ReservedAccount.
+func forbidReservedAccount(credential *meridianv1.Credential, field string, account uint64) *meridianv1.Error {
+	if account != command.ReservedAccount {
+		return nil
+	}
+	return newFailure(meridianv1.Code_CODE_PERMISSION_DENIED, "%s is %d, a reserved account, and credential %q has the instance role", field, account, credential.Name)
 }
 
 func authorizeLocation(credential *meridianv1.Credential, field string, location uint64) *meridianv1.Error {
@@ -77,5 +95,5 @@ func authorizeLocation(credential *meridianv1.Credential, field string, location
 	if !auth.HasLocation(credential, location) {
 		return newFailure(meridianv1.Code_CODE_PERMISSION_DENIED, "%s is %d, which is not a location of credential %q", field, location, credential.Name)
 	}
-	return nil
+	return forbidReservedAccount(credential, field, location)
 }

@@ -1,13 +1,11 @@
 package gateway
 
 import (
-	"sync"
 	"sync/atomic"
 	"time"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/cluster/routing"
-	"github.com/dovetailforge/meridian/internal/ledger/command"
 )
 
 // The cost of a request in flight is its encoded size plus an estimate of the memory that tracks it.
@@ -82,68 +80,4 @@ func classifyRequest(request *meridianv1.Request, encodedBytes int) (class routi
 		class, overhead, isQuery = routing.ClassBulk, scanOverheadBytes, true
 	}
 	return class, int64(encodedBytes + overhead), isQuery
-}
-
-// quotaTable holds a token bucket for each credential that has a mint quota.
-type quotaTable struct {
-	mutex   sync.Mutex
-	buckets map[uint64]*quotaBucket
-}
-
-// quotaBucket holds the recently minted amounts, which decay by one quota a minute.
-type quotaBucket struct {
-	money, itemUnits float64
-	updateTime       time.Duration
-}
-
-// chargeMints counts what compiled mints against the quotas of credential, unless that exceeds one.
-// Every attempt counts, whatever its result.
-func (t *quotaTable) chargeMints(credential *meridianv1.Credential, compiled *command.Command, now time.Duration) *meridianv1.Error {
-	if credential.MoneyQuota == 0 && credential.ItemQuota == 0 {
-		return nil
-	}
-	var money, itemUnits float64
-	for index := range compiled.Operations {
-		switch operation := &compiled.Operations[index]; {
-		case operation.Type.Has(command.MintsMoney) && credential.MoneyQuota != 0:
-			money += float64(operation.Amount)
-		case operation.Type.Has(command.MintsItems) && credential.ItemQuota != 0:
-			itemUnits += float64(operation.Amount)
-		}
-	}
-	if money == 0 && itemUnits == 0 {
-		return nil
-	}
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	bucket := t.refreshBucket(credential, now)
-	if bucket.money+money > float64(credential.MoneyQuota) {
-		return newQuotaFailure(credential, "money", money, credential.MoneyQuota)
-	}
-	if bucket.itemUnits+itemUnits > float64(credential.ItemQuota) {
-		return newQuotaFailure(credential, "item units", itemUnits, credential.ItemQuota)
-	}
-	bucket.money += money
-	bucket.itemUnits += itemUnits
-	return nil
-}
-
-func (t *quotaTable) refreshBucket(credential *meridianv1.Credential, now time.Duration) *quotaBucket {
-	bucket := t.buckets[credential.Id]
-	if bucket == nil {
-		if t.buckets == nil {
-			t.buckets = map[uint64]*quotaBucket{}
-		}
-		bucket = &quotaBucket{}
-		t.buckets[credential.Id] = bucket
-	}
-	elapsedMinutes := max(0, now-bucket.updateTime).Minutes()
-	bucket.money = max(0, bucket.money-elapsedMinutes*float64(credential.MoneyQuota))
-	bucket.itemUnits = max(0, bucket.itemUnits-elapsedMinutes*float64(credential.ItemQuota))
-	bucket.updateTime = max(bucket.updateTime, now)
-	return bucket
-}
-
-func newQuotaFailure(credential *meridianv1.Credential, unit string, minted float64, quota int64) *meridianv1.Error {
-	return newFailure(meridianv1.Code_CODE_QUOTA_EXCEEDED, "minting %.0f %s exceeds the quota of credential %q, %d a minute", minted, unit, credential.Name, quota)
 }

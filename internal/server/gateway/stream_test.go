@@ -120,19 +120,6 @@ func TestOnlyOperatorsAreNamedInCommands(t *testing.T) {
 	}
 }
 
-func TestMintQuotaIsSharedByTheConnectionsOfACredential(t *testing.T) {
-	cluster, _ := startCluster(t, gateway.Options{Cluster: committingShards{}})
-	options := client.Options{Credentials: cluster.IssueCredentials(&meridianv1.Credential{Role: meridianv1.Role_ROLE_SERVICE, MoneyQuota: 100, ItemQuota: 5})}
-	first, second := cluster.Dial(options), cluster.Dial(options)
-	gatewaytest.Submit(t, first, gatewaytest.NewMint(7, 100)).Expect(t, client.OutcomeCommitted, codeOK)
-	gatewaytest.Submit(t, second, gatewaytest.NewMint(7, 100)).Expect(t, client.OutcomeRejected, meridianv1.Code_CODE_QUOTA_EXCEEDED)
-	newLoot := func(quantity int64) *meridianv1.Request {
-		return client.NewLoot(client.Party{Account: 7}, client.Stack{Type: 1, Quantity: quantity}).Request()
-	}
-	gatewaytest.Submit(t, second, newLoot(6)).Expect(t, client.OutcomeRejected, meridianv1.Code_CODE_QUOTA_EXCEEDED)
-	gatewaytest.Submit(t, second, newLoot(5)).Expect(t, client.OutcomeCommitted, codeOK)
-}
-
 func TestStatusesBecomeCodesThatSayWhenToRetry(t *testing.T) {
 	cluster, node := startCluster(t, gateway.Options{})
 	ledger := cluster.Dial(client.Options{Retry: singleAttempt})

@@ -197,14 +197,19 @@ func (s *submission) addCall(request *meridianv1.Request, call routing.Call) *me
 		operator = credential.Name
 	}
 	compiled, failure := s.compiler.Compile(request, operator)
-	if failure == nil {
-		failure = s.gateway.quotas.chargeMints(credential, compiled, s.arrivalTime)
-	}
 	if failure != nil {
 		return failure
 	}
+	if compiled.Type == command.TypeResolve {
+		compiled.SetResolver(credential)
+	}
 	offset := len(s.payloads)
-	s.payloads = compiled.Append(s.payloads)
+	if failure = s.gateway.quotas.chargeMints(credential, compiled, s.arrivalTime); failure == nil {
+		s.payloads = compiled.Append(s.payloads)
+	} else {
+		lookup, payload := newQuotaLookup(call.Sink, compiled, failure)
+		call.Sink, s.payloads = lookup, append(s.payloads, payload...)
+	}
 	call.Slot, call.Commodity, call.Payload = compiled.Slot, compiled.Order.Commodity, s.payloads[offset:]
 	s.calls = append(s.calls, call)
 	return nil

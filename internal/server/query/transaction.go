@@ -21,9 +21,12 @@ func (s *Service) getTransaction(ctx context.Context, request *pb.GetTransaction
 }
 
 // EncodeRequestLookup returns the query, for the shard of actor, of the record that it has of requestID.
-func EncodeRequestLookup(actor uint64, requestID command.RequestID) []byte {
+func EncodeRequestLookup(actor uint64, requestID command.RequestID, barrier command.Barrier) []byte {
 	request := shardRequest{operation: operationFindRequest, key: actor, requestID: requestID}
-	lookup := command.Command{Type: command.TypeQuery, Slot: command.AccountSlot(actor), Payload: request.encode()}
+	lookup := command.Command{Type: command.TypeQuery, Slot: command.AccountSlot(actor), Barrier: barrier, Payload: request.encode()}
+	if barrier == command.BarrierAccount {
+		lookup.Actor = actor
+	}
 	return lookup.Append(nil)
 }
 

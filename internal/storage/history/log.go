@@ -132,7 +132,7 @@ func (l *Log) indexRecord(record *pb.TransactionRecord, address recordAddress, i
 	return isLate
 }
 
-// FindRequest returns the record with the result or the rejection of (actor, requestID), or nil. If the
+// FindRequest returns the latest record with the result or the rejection of (actor, requestID), or nil. If the
 // record is only in the archive, it waits for the archive, since every replica must get the same answer.
 // After an I/O error or corruption it stops the node and panics, because the replica cannot continue.
 func (l *Log) FindRequest(actor uint64, requestID command.RequestID) *pb.TransactionRecord {

@@ -43,7 +43,7 @@ func (v *View) Close() {
 	v.log.releaseVersion(v.version)
 }
 
-// FindRequest returns the record with the result or the rejection of (actor, requestID), or nil.
+// FindRequest returns the latest record with the result or the rejection of (actor, requestID), or nil.
 func (v *View) FindRequest(actor uint64, requestID command.RequestID) (*pb.TransactionRecord, error) {
 	var candidates []recordAddress
 	from := posting{makeRequestKey(actor, requestID[:]), maxAddress}

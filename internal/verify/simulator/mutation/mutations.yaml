@@ -66,8 +66,8 @@
   expected_violation: "not conserved"
   target: ledger
   file: internal/ledger/shard/requests.go
-  original: "if attempt != nil && attempt.handedOff {"
-  mutated: "if false {"
+  original: "attempt.handedOff || attempt.command.IsExemptFrom(closure)"
+  mutated: "attempt.command.IsExemptFrom(closure)"
 - name: settle-twice
   expected_violation: "settlement"
   target: ledger

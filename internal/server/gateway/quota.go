@@ -1,0 +1,131 @@
+package gateway
+
+import (
+	"sync"
+	"time"
+
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/base/codec"
+	"github.com/dovetailforge/meridian/internal/cluster/routing"
+	"github.com/dovetailforge/meridian/internal/ledger/command"
+	"github.com/dovetailforge/meridian/internal/ledger/shard"
+	"github.com/dovetailforge/meridian/internal/server/query"
+)
+
+// quotaTable holds a token bucket for each credential that has a mint quota.
+type quotaTable struct {
+	mutex   sync.Mutex
+	buckets map[uint64]*quotaBucket
+}
+
+// quotaBucket holds the recently minted amounts, which decay by one quota a minute.
+type quotaBucket struct {
+	money, itemUnits float64
+	updateTime       time.Duration
+}
+
+// sumMints returns the money and the item units that compiled mints.
+func sumMints(compiled *command.Command) (money, itemUnits float64) {
+	for index := range compiled.Operations {
+		if operation := &compiled.Operations[index]; operation.Type == command.OperationMintMoney {
+			money += float64(operation.Amount)
+		} else if operation.Type == command.OperationMintItem {
+			itemUnits += float64(operation.Amount)
+		}
+	}
+	if compiled.Type == command.TypeImport {
+		columns := &meridianv1.ItemColumns{}
+		_ = columns.UnmarshalVT(compiled.Payload) // The compiler has encoded it.
+		for _, quantity := range columns.Quantities {
+			itemUnits += float64(quantity)
+		}
+	}
+	return money, itemUnits
+}
+
+// chargeMints counts what compiled mints against the quotas of credential, unless that exceeds one.
+// Every attempt counts, whatever its result.
+func (t *quotaTable) chargeMints(credential *meridianv1.Credential, compiled *command.Command, now time.Duration) *meridianv1.Error {
+	limitsMoney, limitsItems := credential.MoneyQuota != 0 || credential.ForbidMoneyMints, credential.ItemQuota != 0 || credential.ForbidItemMints
+	if !limitsMoney && !limitsItems {
+		return nil
+	}
+	money, itemUnits := sumMints(compiled)
+	if !limitsMoney {
+		money = 0
+	}
+	if !limitsItems {
+		itemUnits = 0
+	}
+	if money == 0 && itemUnits == 0 {
+		return nil
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	bucket := t.refreshBucket(credential, now)
+	if bucket.money+money > float64(credential.MoneyQuota) {
+		return newQuotaFailure(credential, "money", money, credential.MoneyQuota)
+	}
+	if bucket.itemUnits+itemUnits > float64(credential.ItemQuota) {
+		return newQuotaFailure(credential, "item units", itemUnits, credential.ItemQuota)
+	}
+	bucket.money += money
+	bucket.itemUnits += itemUnits
+	return nil
+}
+
+func (t *quotaTable) refreshBucket(credential *meridianv1.Credential, now time.Duration) *quotaBucket {
+	bucket := t.buckets[credential.Id]
+	if bucket == nil {
+		if t.buckets == nil {
+			t.buckets = map[uint64]*quotaBucket{}
+		}
+		bucket = &quotaBucket{}
+		t.buckets[credential.Id] = bucket
+	}
+	elapsedMinutes := max(0, now-bucket.updateTime).Minutes()
+	bucket.money = max(0, bucket.money-elapsedMinutes*float64(credential.MoneyQuota))
+	bucket.itemUnits = max(0, bucket.itemUnits-elapsedMinutes*float64(credential.ItemQuota))
+	bucket.updateTime = max(bucket.updateTime, now)
+	return bucket
+}
+
+func newQuotaFailure(credential *meridianv1.Credential, unit string, minted float64, quota int64) *meridianv1.Error {
+	return newFailure(meridianv1.Code_CODE_QUOTA_EXCEEDED, "minting %.0f %s exceeds the quota of credential %q, %d a minute", minted, unit, credential.Name, quota)
+}
+
+// quotaLookup is the sink of the query that replaces an action beyond a quota. The action may be a retry,
+// which mints nothing and is due its stored response.
+type quotaLookup struct {
+	sink routing.Sink
+	// action has only the fields that identify the request.
+	action  command.Command
+	failure *meridianv1.Error
+}
+
+// newQuotaLookup returns the sink and the payload of the call that replaces the action compiled.
+func newQuotaLookup(sink routing.Sink, compiled *command.Command, failure *meridianv1.Error) (*quotaLookup, []byte) {
+	lookup := &quotaLookup{sink: sink, failure: failure, action: command.Command{
+		Type: compiled.Type, Actor: compiled.Actor, RequestID: compiled.RequestID, Fingerprint: compiled.Fingerprint, Session: compiled.Session,
+	}}
+	// The barrier waits for an earlier attempt that holds the actor: a handed-off one is answered before it is logged.
+	return lookup, query.EncodeRequestLookup(compiled.Actor, compiled.RequestID, command.BarrierAccount)
+}
+
+// DeliverReply implements routing.Sink.
+func (l *quotaLookup) DeliverReply(token uint64, status routing.Status, payload []byte) {
+	if status != routing.StatusAnswered {
+		l.sink.DeliverReply(token, status, nil)
+		return
+	}
+	record, err := query.DecodeRequestLookup(payload)
+	if err != nil {
+		l.sink.DeliverReply(token, routing.StatusUnavailable, nil)
+		return
+	}
+	response := shard.MakeStoredResponse(&l.action, record)
+	if response == nil {
+		response = &meridianv1.Response{Error: l.failure}
+	}
+	l.sink.DeliverReply(token, routing.StatusAnswered, codec.AppendProto(nil, response))
+}
