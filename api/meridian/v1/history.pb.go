@@ -632,7 +632,7 @@ type Position struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Timestamp     int64                  `protobuf:"varint,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	TransactionId uint64                 `protobuf:"varint,2,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
-	// Set by the feed of a restored cluster, at the cut of its backup, where the old cluster had other transactions.
+	// Set by the feed of a restored cluster. Without it, a position at the cut of the backup counts as the old cluster's.
 	RestoreId     uint32 `protobuf:"varint,3,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -543,7 +543,9 @@ type RestoreSource struct {
 	// The backup's shards, in the internal encoding.
 	SlotMap []byte `protobuf:"bytes,3,opt,name=slot_map,json=slotMap,proto3" json:"slot_map,omitempty"`
 	// Random. It tells the feed positions of this cluster from those of others with the same backup.
-	RestoreId     uint32 `protobuf:"varint,4,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"`
+	RestoreId uint32 `protobuf:"varint,4,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"`
+	// The highest clock of the backup's shards, or its complete_time if that is lower.
+	CutTimestamp  int64 `protobuf:"varint,5,opt,name=cut_timestamp,json=cutTimestamp,proto3" json:"cut_timestamp,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -602,6 +604,13 @@ func (x *RestoreSource) GetSlotMap() []byte {
 func (x *RestoreSource) GetRestoreId() uint32 {
 	if x != nil {
 		return x.RestoreId
+	}
+	return 0
+}
+
+func (x *RestoreSource) GetCutTimestamp() int64 {
+	if x != nil {
+		return x.CutTimestamp
 	}
 	return 0
 }
@@ -1649,13 +1658,14 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"\rreplica_count\x18\x02 \x01(\rR\freplicaCount\x12,\n" +
 	"\x12initial_node_count\x18\x03 \x01(\rR\x10initialNodeCount\x12.\n" +
 	"\x13initial_shard_count\x18\x04 \x01(\rR\x11initialShardCount\x124\n" +
-	"\arestore\x18\x05 \x01(\v2\x1a.meridian.v1.RestoreSourceR\arestore\"\x90\x01\n" +
+	"\arestore\x18\x05 \x01(\v2\x1a.meridian.v1.RestoreSourceR\arestore\"\xb5\x01\n" +
 	"\rRestoreSource\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\tR\tdirectory\x12'\n" +
 	"\x0fmanifest_sha256\x18\x02 \x01(\fR\x0emanifestSha256\x12\x19\n" +
 	"\bslot_map\x18\x03 \x01(\fR\aslotMap\x12\x1d\n" +
 	"\n" +
-	"restore_id\x18\x04 \x01(\rR\trestoreId\"\xb6\x01\n" +
+	"restore_id\x18\x04 \x01(\rR\trestoreId\x12#\n" +
+	"\rcut_timestamp\x18\x05 \x01(\x03R\fcutTimestamp\"\xb6\x01\n" +
 	"\n" +
 	"NodeRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +

@@ -149,6 +149,7 @@ func (m *RestoreSource) CloneVT() *RestoreSource {
 	r := new(RestoreSource)
 	r.Directory = m.Directory
 	r.RestoreId = m.RestoreId
+	r.CutTimestamp = m.CutTimestamp
 	if rhs := m.ManifestSha256; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -737,6 +738,9 @@ func (this *RestoreSource) EqualVT(that *RestoreSource) bool {
 		return false
 	}
 	if this.RestoreId != that.RestoreId {
+		return false
+	}
+	if this.CutTimestamp != that.CutTimestamp {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1755,6 +1759,11 @@ func (m *RestoreSource) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CutTimestamp != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CutTimestamp))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.RestoreId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RestoreId))
@@ -2928,6 +2937,9 @@ func (m *RestoreSource) SizeVT() (n int) {
 	}
 	if m.RestoreId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RestoreId))
+	}
+	if m.CutTimestamp != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CutTimestamp))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4574,6 +4586,25 @@ func (m *RestoreSource) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RestoreId |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CutTimestamp", wireType)
+			}
+			m.CutTimestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CutTimestamp |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -101,7 +101,7 @@ func (f *File) readLastRecord() error {
 		if err := protojson.Unmarshal(line, record); err != nil || record.Timestamp == 0 {
 			return errors.Join(errors.New("the last complete line is not a transaction record"), err)
 		}
-		f.LastPosition = &pb.Position{Timestamp: record.Timestamp, TransactionId: record.TransactionId}
+		f.LastPosition = &pb.Position{Timestamp: record.Timestamp, TransactionId: record.TransactionId, RestoreId: record.RestoreId}
 	}
 	return f.Truncate(size - int64(len(rest)))
 }

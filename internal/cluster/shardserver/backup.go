@@ -56,7 +56,10 @@ func (b *Backup) Prepare(done func(error)) {
 		default:
 			s.backup, b.leadership, b.transmitter, b.holdsCheckpoints = b, s.leadership, s.transmitter, true
 			s.postAfter(maxPreparedTime, b.releaseIfNotCut)
-			s.pollUntil(s.isCheckpointIdle, func() { done(nil) })
+			// After a restore, feed positions are valid up to the lowest clock, and that of an idle shard stands still.
+			clock := s.shard.Clock()
+			s.intake.addControlInput(inputAdvanceClock, uint64(clock+1))
+			s.pollUntil(func() bool { return s.leadership != b.leadership || s.shard.Clock() > clock && s.isCheckpointIdle() }, func() { done(nil) })
 		}
 	})
 }

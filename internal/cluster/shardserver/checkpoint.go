@@ -17,7 +17,7 @@ import (
 
 // manifestFormatVersion is the version of the row at manifestKey. Version 1 has the same fields. Version 2 stops a
 // build that would look for the books' headers in their slots, and find none.
-const manifestFormatVersion = 2
+const manifestFormatVersion = 3
 
 var manifestKey = rows.AppendPrefix(nil, rows.ShardSlot, rows.FirstReplicaTable)
 
@@ -29,12 +29,14 @@ type manifest struct {
 	appliedIndex uint64
 	historyState []byte
 	lifecycle    lifecycle
+	// version is the format of a manifest that was read.
+	version uint64
 }
 
 func (m *manifest) encode() []byte {
 	encoded := codec.AppendUint(codec.AppendUint(codec.AppendUint(nil, manifestFormatVersion), m.appliedIndex), m.host.Index)
 	encoded = codec.AppendBytes(codec.AppendBytes(encoded, m.host.Metadata), m.historyState)
-	return codec.AppendBool(codec.AppendBool(encoded, m.lifecycle.isSealed), m.lifecycle.isRestored)
+	return m.lifecycle.appendTo(encoded)
 }
 
 // readManifest returns the stored manifest, or an empty one for a new replica.
@@ -44,11 +46,12 @@ func readManifest(stored rows.Reader) (manifest, error) {
 		return manifest{}, nil
 	}
 	reader := codec.NewReader(encoded)
-	if version := reader.Uint(); version < 1 || version > manifestFormatVersion {
+	version := reader.Uint()
+	if version < 1 || version > manifestFormatVersion {
 		return manifest{}, fmt.Errorf("manifest format version %d is not a supported version, 1 to %d", version, manifestFormatVersion)
 	}
 	m := manifest{appliedIndex: reader.Uint(), host: replica.Checkpoint{Index: reader.Uint(), Metadata: reader.Bytes()}, historyState: reader.Bytes()}
-	m.lifecycle = lifecycle{isSealed: reader.Bool(), isRestored: reader.Bool()}
+	m.version, m.lifecycle = version, readLifecycle(&reader, version)
 	if err := reader.Err(); err != nil {
 		return manifest{}, fmt.Errorf("manifest: %w: %w", platform.ErrCorrupt, err)
 	}

@@ -117,7 +117,7 @@ func (s *Server) executeEntry(index uint64, data []byte) {
 	s.shard.BeginEntry(version, int64(reader.Fixed64()))
 	if s.lifecycle.isRestored {
 		s.deltaSender.needsExecution = true
-		s.revokeRestoredSessions()
+		s.startRestoredShard(version)
 	}
 	for s.announceInputs(reader); reader.Len() > 0; {
 		kind := inputType(reader.Byte())

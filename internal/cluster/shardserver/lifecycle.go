@@ -3,12 +3,15 @@ package shardserver
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/base/codec"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 	"github.com/dovetailforge/meridian/internal/ledger/shard"
+	"github.com/dovetailforge/meridian/internal/server/query"
 	"github.com/dovetailforge/meridian/internal/storage/store"
 )
 
@@ -16,6 +19,8 @@ const (
 	// restoreDirectoryName is the subdirectory in which a replica prepares its state from a backup.
 	restoreDirectoryName = "restore"
 	sealedRetryMs        = 1000
+	// lineageManifestVersion is the first version of the manifest that has more of lifecycle than its two flags.
+	lineageManifestVersion = 3
 )
 
 // lifecycle is the replicated state that keeps a cluster and its restored copy from both being in use.
@@ -24,6 +29,34 @@ type lifecycle struct {
 	isSealed bool
 	// isRestored is true from a restore until the first entry, which revokes all sessions.
 	isRestored bool
+	// origin is valid while isRestored is true.
+	origin RestoreOrigin
+	// identifierFloor is the argument of shard.Shard.SetIdentifierFloor.
+	identifierFloor uint64
+	lineage         query.Lineage
+}
+
+// RestoreOrigin is what all shards of one restore have in common.
+type RestoreOrigin struct {
+	ID uint32
+	// IdleTimestamp is the time of the backup's cut. It stands for the clock of an idle shard in a backup
+	// from before lineageManifestVersion, which did not advance the clocks.
+	IdleTimestamp int64
+}
+
+func (l *lifecycle) appendTo(buffer []byte) []byte {
+	buffer = codec.AppendBool(codec.AppendBool(buffer, l.isSealed), l.isRestored)
+	buffer = codec.AppendInt(codec.AppendUint(buffer, uint64(l.origin.ID)), l.origin.IdleTimestamp)
+	return l.lineage.Append(codec.AppendUint(buffer, l.identifierFloor))
+}
+
+func readLifecycle(reader *codec.Reader, manifestVersion uint64) lifecycle {
+	l := lifecycle{isSealed: reader.Bool(), isRestored: reader.Bool()}
+	if manifestVersion >= lineageManifestVersion {
+		l.origin = RestoreOrigin{uint32(reader.Uint()), reader.Int()}
+		l.identifierFloor, l.lineage = reader.Uint(), query.ReadLineage(reader)
+	}
+	return l
 }
 
 // Seal logs the sealing of the shard if this replica leads, unless checkOnly is set. It passes done the
@@ -50,17 +83,35 @@ func (s *Server) applySealedCommand(encoded []byte, waiter shard.Waiter) {
 	}
 }
 
-// revokeRestoredSessions starts the first entry of a restored shard.
-func (s *Server) revokeRestoredSessions() {
-	s.lifecycle.isRestored = false
+// startRestoredShard starts the first entry of a restored shard.
+func (s *Server) startRestoredShard(entryVersion byte) {
+	if entryVersion >= command.EntryVersion3 {
+		s.recordRestore()
+	}
+	s.lifecycle.isRestored, s.lifecycle.origin = false, RestoreOrigin{}
 	s.shard.RevokeAllSessions()
 	// Until its first checkpoint, a replica may need the backup again.
 	s.group.RequestCheckpoint()
 }
 
+// recordRestore adds the restore to the lineage, and moves the clock and the counters beyond those of the old cluster.
+func (s *Server) recordRestore() {
+	state := &s.lifecycle
+	restore := query.Restore{ID: max(state.origin.ID, query.MinRestoreID), CutTimestamp: s.shard.GetClosedTimestamp(), LastTimestamp: s.shard.Clock()}
+	if s.shard.PendingCount() == 0 {
+		restore.CutTimestamp = max(restore.CutTimestamp, state.origin.IdleTimestamp)
+	}
+	s.shard.AdvanceClock(restore.CutTimestamp)
+	restore.StartTimestamp = s.shard.Clock()
+	// Running queries hold the previous slice.
+	state.lineage = append(slices.Clip(state.lineage), restore)
+	state.identifierFloor = shard.ComputeIdentifierFloor(state.identifierFloor, s.shard.GetWallTime())
+	s.shard.SetIdentifierFloor(state.identifierFloor)
+}
+
 // Restore gives the replica in directory the state of a backup, at the start of a new log, unless it has
 // state already. copyFiles fills the directory that it is given with the synced files of a Backup.
-func Restore(fs vfs.FS, directory string, copyFiles func(outputDirectory string) error) error {
+func Restore(fs vfs.FS, directory string, origin RestoreOrigin, copyFiles func(outputDirectory string) error) error {
 	if _, err := fs.Stat(fs.PathJoin(directory, storeDirectoryName)); err == nil {
 		return nil
 	}
@@ -72,7 +123,7 @@ func Restore(fs vfs.FS, directory string, copyFiles func(outputDirectory string)
 	if err := errors.Join(copyFiles(staging), fs.MkdirAll(fs.PathJoin(staging, historyDirectoryName), 0o700)); err != nil {
 		return err
 	}
-	if err := resetManifest(fs, fs.PathJoin(staging, storeDirectoryName)); err != nil {
+	if err := resetManifest(fs, fs.PathJoin(staging, storeDirectoryName), origin); err != nil {
 		return fmt.Errorf("prepare the restored rows: %w", err)
 	}
 	parent, err := fs.OpenDir(directory)
@@ -90,14 +141,18 @@ func Restore(fs vfs.FS, directory string, copyFiles func(outputDirectory string)
 }
 
 // resetManifest detaches a checkpoint from the log and the membership of its former group.
-func resetManifest(fs vfs.FS, storeDirectory string) error {
+func resetManifest(fs vfs.FS, storeDirectory string, origin RestoreOrigin) error {
 	rows, err := store.Open(store.Options{FS: fs, Directory: storeDirectory})
 	if err != nil {
 		return err
 	}
 	previous, err := readManifest(rows)
 	if err == nil {
-		restored, batch := manifest{historyState: previous.historyState, lifecycle: lifecycle{isRestored: true}}, store.NewBatch()
+		if previous.version >= lineageManifestVersion {
+			origin.IdleTimestamp = 0
+		}
+		restored, batch := manifest{historyState: previous.historyState, lifecycle: previous.lifecycle}, store.NewBatch()
+		restored.lifecycle.isSealed, restored.lifecycle.isRestored, restored.lifecycle.origin = false, true, origin
 		batch.Set(manifestKey, restored.encode())
 		err = rows.Commit(batch)
 	}

@@ -67,6 +67,7 @@ func (s *Server) captureSource() query.Source {
 	return query.Source{
 		Shard: s.id, Slots: s.shard.Slots(), SlotMapVersion: s.shard.SlotMap().Version,
 		Clock: s.shard.Clock(), ClosedTimestamp: s.shard.GetClosedTimestamp(), History: s.history.NewView(),
+		Lineage: s.lifecycle.lineage, IsRestoring: s.lifecycle.isRestored,
 	}
 }
 

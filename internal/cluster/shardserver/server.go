@@ -170,6 +170,7 @@ func Open(options Options, id replica.GroupID, directory string, genesis []byte,
 		return nil, replica.Checkpoint{}, err
 	}
 	s.appliedIndex, s.lifecycle = s.checkpoints.durable.appliedIndex, s.checkpoints.durable.lifecycle
+	s.shard.SetIdentifierFloor(s.lifecycle.identifierFloor)
 	if s.shard.GetTakenSplit() != nil {
 		s.isSplitting = true
 		s.post(s.handOverSplit)

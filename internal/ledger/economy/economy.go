@@ -54,6 +54,8 @@ type Usage struct {
 type Economy struct {
 	// entryVersion selects the rules of the log entry that is being executed.
 	entryVersion byte
+	// identifierFloor is below every new epoch and the counter of every new item ID.
+	identifierFloor uint64
 
 	reader  rows.Reader
 	slots   command.SlotRange

@@ -246,7 +246,7 @@ func (v *evaluator) proposeItemIDs(legIndex, operation int32, idCount int) uint6
 	if counter.tentativeCount == 0 {
 		v.counters = append(v.counters, counter)
 	}
-	firstID := counter.proposeIDs(idCount)
+	firstID := counter.proposeIDs(idCount, v.economy.identifierFloor)
 	v.plan.vote.createdIDs = append(v.plan.vote.createdIDs, operationValue{operation, firstID})
 	return firstID
 }

@@ -31,14 +31,14 @@ func (c *itemCounter) AppendValue(buffer []byte, _ *paged.Store) []byte {
 func (c *itemCounter) readValue(reader *codec.Reader) { c.assignedCount = reader.Uint() }
 
 // proposeIDs returns the first of idCount consecutive IDs, which confirmIDs makes permanent.
-func (c *itemCounter) proposeIDs(idCount int) uint64 {
-	firstID := command.MakeItemID(c.slot, c.assignedCount+uint64(c.tentativeCount)+1)
+func (c *itemCounter) proposeIDs(idCount int, floor uint64) uint64 {
+	firstID := command.MakeItemID(c.slot, max(c.assignedCount, floor)+uint64(c.tentativeCount)+1)
 	c.tentativeCount += uint32(idCount)
 	return firstID
 }
 
 func (e *Economy) confirmIDs(counter *itemCounter) {
-	e.setItemCounter(counter, counter.assignedCount+uint64(counter.tentativeCount))
+	e.setItemCounter(counter, max(counter.assignedCount, e.identifierFloor)+uint64(counter.tentativeCount))
 }
 
 func (e *Economy) setItemCounter(counter *itemCounter, assignedCount uint64) {
@@ -56,3 +56,6 @@ func (e *Economy) getItemCounter(slot command.Slot) *itemCounter {
 	}
 	return counter
 }
+
+// SetIdentifierFloor makes every new epoch, and the counter of every new item ID, exceed floor.
+func (e *Economy) SetIdentifierFloor(floor uint64) { e.identifierFloor = floor }

@@ -162,7 +162,7 @@ func (m *committer) commitLeaseCommand(actor *leg) {
 	case command.TypeCheckout:
 		effectType = meridianv1.EffectType_EFFECT_TYPE_LEASE_GRANTED
 		leased.replaceLease(c.Session, c.Flag)
-		leased.epoch++
+		leased.epoch = m.economy.getNextEpoch(leased)
 	case command.TypeReturn:
 		effectType = meridianv1.EffectType_EFFECT_TYPE_LEASE_RETURNED
 		if c.Flag {
@@ -177,4 +177,8 @@ func (m *committer) commitLeaseCommand(actor *leg) {
 	if c.Type == command.TypeCheckout {
 		added.Counterparty, added.Key = c.Session.Location, c.Session.Incarnation
 	}
+}
+
+func (e *Economy) getNextEpoch(leased account) uint64 {
+	return max(leased.epoch, e.identifierFloor) + 1
 }

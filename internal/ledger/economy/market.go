@@ -73,7 +73,7 @@ func (e *Economy) ReadDeliveredItemID(encodedVote []byte) uint64 {
 
 func (e *Economy) assignItemID(accountID uint64) uint64 {
 	counter := e.getItemCounter(command.AccountSlot(accountID))
-	itemID := counter.proposeIDs(1)
+	itemID := counter.proposeIDs(1, e.identifierFloor)
 	e.confirmIDs(counter)
 	return itemID
 }

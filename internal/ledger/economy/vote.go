@@ -184,7 +184,7 @@ func (e *Economy) Decide(c *command.Command, plan *Plan, remoteVotes [][]byte, r
 		result.CreatedItemIds = append(result.CreatedItemIds, created.value)
 	}
 	if c.Type == command.TypeCheckout {
-		result.Epoch = e.getAccount(c.Actor).epoch + 1
+		result.Epoch = e.getNextEpoch(e.getAccount(c.Actor))
 	}
 	return nil
 }

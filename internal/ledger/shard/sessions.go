@@ -69,6 +69,8 @@ func (s *Shard) openSession(c *command.Command, waiter Waiter) {
 		state = &session{}
 	}
 	s.sessions[location] = state
+	// This also revokes the incarnations that were opened after the cut of a restored backup.
+	state.opened = max(state.opened, s.identifierFloor)
 	s.revokeSession(location, state)
 	state.opened++
 	state.timeoutMs, state.expiryMs = c.Number, s.elapsedMs+c.Number

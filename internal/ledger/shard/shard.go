@@ -101,6 +101,8 @@ type Shard struct {
 	// elapsedMs is the sum of the logged ticks: the leaders' monotonic time, without the elections.
 	elapsedMs        uint64
 	transactionCount uint64
+	// identifierFloor is 0 unless the shard was restored from a backup.
+	identifierFloor uint64
 
 	// fragments holds the undecided fragments by transaction ID, and attempts those of them that this
 	// shard coordinates by request ID.

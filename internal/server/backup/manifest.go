@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -14,6 +16,7 @@ import (
 
 	pb "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
+	"github.com/dovetailforge/meridian/internal/server/query"
 )
 
 const (
@@ -88,11 +91,14 @@ func (b *Backup) IsSealed() bool {
 
 // GetSource returns what the settings of a restored cluster hold of the backup.
 func (b *Backup) GetSource() *pb.RestoreSource {
-	slotMap := new(command.SlotMap)
+	slotMap, highestClock := new(command.SlotMap), int64(0)
 	for _, cut := range b.listCuts() {
 		slots := command.SlotRange{First: command.Slot(cut.FirstSlot), Last: command.Slot(cut.LastSlot)}
 		slotMap.Ranges = append(slotMap.Ranges, command.ShardRange{Shard: command.ShardID(cut.Shard), Slots: slots})
-		slotMap.Version = max(slotMap.Version, cut.SlotMapVersion)
+		slotMap.Version, highestClock = max(slotMap.Version, cut.SlotMapVersion), max(highestClock, cut.Clock)
 	}
-	return &pb.RestoreSource{Directory: b.Directory, ManifestSha256: b.digest, SlotMap: slotMap.Append(nil)}
+	return &pb.RestoreSource{
+		Directory: b.Directory, ManifestSha256: b.digest, SlotMap: slotMap.Append(nil),
+		RestoreId: query.MinRestoreID + rand.Uint32N(math.MaxUint32-query.MinRestoreID), CutTimestamp: min(highestClock, b.Manifest.CompleteTime),
+	}
 }

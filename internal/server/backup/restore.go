@@ -68,7 +68,8 @@ func readParts(path string, consume func(data []byte) error) error {
 
 // RestoreReplica gives the new replica of shard in directory its state from source, unless it has state.
 func RestoreReplica(source *pb.RestoreSource, shard command.ShardID, directory string) error {
-	err := shardserver.Restore(vfs.Default, directory, func(outputDirectory string) error {
+	origin := shardserver.RestoreOrigin{ID: source.RestoreId, IdleTimestamp: source.CutTimestamp}
+	err := shardserver.Restore(vfs.Default, directory, origin, func(outputDirectory string) error {
 		opened, err := Open(source.Directory)
 		if err != nil {
 			return err

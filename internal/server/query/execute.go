@@ -3,6 +3,7 @@
 package query
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -28,6 +29,9 @@ type Source struct {
 	Clock int64
 	// ClosedTimestamp is such that History has every part up to it.
 	ClosedTimestamp int64
+	Lineage         Lineage
+	// IsRestoring is true until a restored shard has applied its first entry, which completes Lineage.
+	IsRestoring bool
 	// History also has the records from before a split, with effects on slots that are now elsewhere.
 	History *history.View
 	// Rows is set only for command.BarrierCheckpoint. All fields are then as of that checkpoint.
@@ -58,6 +62,9 @@ func Execute(source Source, payload []byte) []byte {
 func (s *Source) runOperation(request *shardRequest, reply *shardReply) error {
 	switch request.operation {
 	case operationGetClock:
+		if reply.lineage = s.Lineage; s.IsRestoring {
+			return errors.New("it has applied no entry since its restore")
+		}
 		return nil
 	case operationFindRequest:
 		record, err := s.History.FindRequest(request.key, request.requestID)

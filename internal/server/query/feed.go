@@ -63,7 +63,17 @@ type feedCursor struct {
 // stays unavailable or the request's end is reached. While the shards answer, it sends a batch at
 // least every few tenths of a second, with or without records. The records are valid only during the call of send.
 func (s *Service) Feed(ctx context.Context, request *pb.FeedRequest, send func(*pb.FeedBatch) error) error {
-	f := &feed{service: s, position: importPosition(request.GetAfter()), endTimestamp: math.MaxInt64, batches: make(chan encodedBatch, feedQueueLength)}
+	clock, lineage, err := s.describeShards(ctx)
+	if err == nil {
+		err = s.validatePosition(ctx, lineage, request.GetAfter())
+	}
+	if err != nil {
+		return err
+	}
+	f := &feed{service: s, position: importPosition(request.GetAfter()), endTimestamp: math.MaxInt64, clock: clock, batches: make(chan encodedBatch, feedQueueLength)}
+	if request.GetStopAtPresent() {
+		f.endTimestamp = clock
+	}
 	if request.GetSkipImports() {
 		f.skippedKind = importKind
 	}
@@ -75,12 +85,12 @@ func (s *Service) Feed(ctx context.Context, request *pb.FeedRequest, send func(*
 	var producer errgroup.Group
 	producer.Go(func() error {
 		defer close(f.batches)
-		return f.produceBatches(ctx, request.GetStopAtPresent())
+		return f.produceBatches(ctx)
 	})
 	var decoder history.Decoder
 	for encoded := range f.batches {
 		decoder.Reset()
-		batch, err := encoded.decode(&decoder)
+		batch, err := encoded.decode(&decoder, lineage)
 		if err == nil {
 			err = send(batch)
 		}
@@ -93,13 +103,7 @@ func (s *Service) Feed(ctx context.Context, request *pb.FeedRequest, send func(*
 	return producer.Wait()
 }
 
-func (f *feed) produceBatches(ctx context.Context, stopAtPresent bool) (err error) {
-	if stopAtPresent {
-		if f.clock, err = f.service.getHighestClock(ctx); err != nil {
-			return err
-		}
-		f.endTimestamp = f.clock
-	}
+func (f *feed) produceBatches(ctx context.Context) error {
 	for {
 		if err := f.advanceCursors(ctx); err != nil {
 			return err
@@ -114,18 +118,6 @@ func (f *feed) produceBatches(ctx context.Context, stopAtPresent bool) (err erro
 			}
 		}
 	}
-}
-
-// getHighestClock returns a timestamp that is not below that of any acknowledged transaction.
-func (s *Service) getHighestClock(ctx context.Context) (int64, error) {
-	clocks, err := queryAllSlots(ctx, s.listShardSlots(), s.concurrency, func(ctx context.Context, slots command.SlotRange) (int64, command.SlotRange, error) {
-		reply, err := s.queryShardWithRetries(ctx, target{slot: slots.First, class: routing.ClassBulk}, shardRequest{operation: operationGetClock}, feedCallTimeout)
-		if err != nil {
-			return 0, slots, err
-		}
-		return reply.clock, reply.slots, nil
-	})
-	return slices.Max(append(clocks, 0)), err
 }
 
 // advanceCursors runs one round: each cursor that has few unsent parts reads more.

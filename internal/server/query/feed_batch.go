@@ -21,7 +21,7 @@ type encodedBatch struct {
 	position history.Position
 }
 
-func (b encodedBatch) decode(decoder *history.Decoder) (*pb.FeedBatch, error) {
+func (b encodedBatch) decode(decoder *history.Decoder, lineage Lineage) (*pb.FeedBatch, error) {
 	records := make([]*pb.TransactionRecord, 0, len(b.parts))
 	for _, part := range b.parts {
 		record, err := decoder.Decode(part.Entry)
@@ -35,5 +35,8 @@ func (b encodedBatch) decode(decoder *history.Decoder) (*pb.FeedBatch, error) {
 			records = append(records, record)
 		}
 	}
-	return &pb.FeedBatch{Records: records, Position: exportPosition(&b.position)}, nil
+	for _, record := range records {
+		record.RestoreId = lineage.getRecordRestoreID(record.Timestamp)
+	}
+	return &pb.FeedBatch{Records: records, Position: lineage.exportFeedPosition(b.position)}, nil
 }

@@ -15,7 +15,7 @@ type operation uint8
 
 // The operations, with the fields of shardRequest that each uses.
 const (
-	// operationGetClock returns only the shard's slots and clocks.
+	// operationGetClock returns only the shard's slots, clocks and lineage.
 	operationGetClock operation = iota + 1
 	// operationFindRequest uses key (the actor) and requestID.
 	operationFindRequest
@@ -82,6 +82,7 @@ type shardReply struct {
 	next    *history.Position
 	entries []history.Entry
 	tally   []byte
+	lineage Lineage
 }
 
 // A reply starts with one of these bytes. replyFailed is followed by the text of the error.
@@ -103,7 +104,7 @@ func (r *shardReply) encode() []byte {
 	if buffer = codec.AppendBool(buffer, r.next != nil); r.next != nil {
 		buffer = appendPosition(buffer, *r.next)
 	}
-	buffer = codec.AppendUint(codec.AppendBytes(buffer, r.tally), uint64(len(r.entries)))
+	buffer = codec.AppendUint(r.lineage.Append(codec.AppendBytes(buffer, r.tally)), uint64(len(r.entries)))
 	for _, entry := range r.entries {
 		buffer = codec.AppendBytes(appendPosition(buffer, entry.Position), entry.Body)
 	}
@@ -120,7 +121,7 @@ func decodeShardReply(payload []byte) (*shardReply, error) {
 	if reader.Bool() {
 		reply.next = new(readPosition(&reader))
 	}
-	reply.tally = reader.Bytes()
+	reply.tally, reply.lineage = reader.Bytes(), ReadLineage(&reader)
 	reply.entries = make([]history.Entry, reader.Count())
 	for index := range reply.entries {
 		reply.entries[index] = history.Entry{Position: readPosition(&reader), Body: reader.Bytes()}

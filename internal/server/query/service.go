@@ -106,6 +106,9 @@ type requestError struct{ details *pb.Error }
 
 func (e requestError) Error() string { return fmt.Sprintf("%v: %s", e.details.Code, e.details.Message) }
 
+// GetDetails gives the gateway the code of a refused feed.
+func (e requestError) GetDetails() *pb.Error { return e.details }
+
 func newError(code pb.Code, format string, arguments ...any) error {
 	return requestError{&pb.Error{Code: code, Message: fmt.Sprintf(format, arguments...)}}
 }

@@ -262,7 +262,7 @@ func (p *partition) applyStatusEffect(s *step, a *account, effect *v1.Effect) {
 		a.isFrozen = effect.Flag
 	case leaseGranted:
 		session := sessionID{effect.Counterparty, effect.Key}
-		if effect.Epoch != a.epoch+1 || p.locations.isRevoked(session, a.id) {
+		if !isSuccessor(a.epoch, effect.Epoch) || p.locations.isRevoked(session, a.id) {
 			p.reportStep(PromiseFencing, s, "lease {%v} does not follow epoch %d, or its session is revoked", effect, a.epoch)
 		}
 		a.epoch, a.session = effect.Epoch, session

@@ -144,11 +144,14 @@ func (e *execution) executeCheckout(checkout *v1.Checkout, session sessionID, lo
 	if e.liveEpoch != 0 && checkout.GetReplaceEpoch() != e.liveEpoch {
 		e.fail(v1.Code_CODE_LEASE_HELD, e.liveEpoch)
 	}
-	if record := e.step.record; record != nil && record.Result.GetEpoch() != a.epoch+1 {
+	epoch := a.epoch + 1
+	if record := e.step.record; record != nil && isSuccessor(a.epoch, record.Result.GetEpoch()) {
+		epoch = record.Result.GetEpoch()
+	} else if record != nil {
 		e.fail(v1.Code_CODE_STALE_LEASE, record.Result.GetEpoch())
 	}
 	e.expect(change{
-		effectType: leaseGranted, epoch: a.epoch + 1, counterparty: session.location, key: session.incarnation,
+		effectType: leaseGranted, epoch: epoch, counterparty: session.location, key: session.incarnation,
 		list: e.requireItems(checkout.GetItemIds()), flag: encodeFlag(checkout.GetAllItems()),
 	})
 }

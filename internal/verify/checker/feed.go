@@ -32,6 +32,8 @@ type historySlice struct {
 	// nextTimestamp. err is errSliceEnded unless the feed failed or reached the present.
 	nextTimestamp int64
 	err           error
+	// restoreID lets a later slice start between the cut of a restored backup and the start of its cluster.
+	restoreID uint32
 }
 
 var errSliceEnded = errors.New("end of the slice")
@@ -44,8 +46,8 @@ type slicePlan struct {
 	feedCount                     int
 }
 
-func getPositionAfter(timestamp int64) *v1.Position {
-	return &v1.Position{Timestamp: timestamp, TransactionId: math.MaxUint64}
+func getPositionAfter(timestamp int64, restoreID uint32) *v1.Position {
+	return &v1.Position{Timestamp: timestamp, TransactionId: math.MaxUint64, RestoreId: restoreID}
 }
 
 // planSlices chooses the time in which the recorded clients committed about sliceActionCount actions.
@@ -67,7 +69,7 @@ func (r *recordSet) planSlices(startTimestamp int64) slicePlan {
 // end, so it reads consecutive slices of time with several feeds at once.
 func streamHistory(ctx context.Context, feed feedFunction, plan slicePlan, consume func([]*v1.TransactionRecord) error) error {
 	if plan.duration == 0 {
-		request := &v1.FeedRequest{After: getPositionAfter(plan.startTimestamp), StopAtPresent: true}
+		request := &v1.FeedRequest{After: getPositionAfter(plan.startTimestamp, 0), StopAtPresent: true}
 		return feed(ctx, request, func(batch *v1.FeedBatch) error { return consume(batch.Records) })
 	}
 	var readers sync.WaitGroup
@@ -75,12 +77,12 @@ func streamHistory(ctx context.Context, feed feedFunction, plan slicePlan, consu
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var pending []*historySlice
-	startSlice := func(startTimestamp, lastTimestamp int64) {
+	startSlice := func(startTimestamp, lastTimestamp int64, restoreID uint32) {
 		slice := &historySlice{lastTimestamp: lastTimestamp, batches: make(chan []*v1.TransactionRecord, maxSliceBatchCount)}
 		pending = append(pending, slice)
-		readers.Go(func() { slice.readFeed(ctx, feed, getPositionAfter(startTimestamp)) })
+		readers.Go(func() { slice.readFeed(ctx, feed, getPositionAfter(startTimestamp, restoreID)) })
 	}
-	startSlice(plan.startTimestamp, plan.startTimestamp) // This one only finds the first transaction.
+	startSlice(plan.startTimestamp, plan.startTimestamp, 0) // This one only finds the first transaction.
 	for {
 		oldest := pending[0]
 		for records := range oldest.batches {
@@ -97,7 +99,7 @@ func streamHistory(ctx context.Context, feed feedFunction, plan slicePlan, consu
 			if end > plan.lastTimestamp {
 				end = never
 			}
-			startSlice(start, end)
+			startSlice(start, end, oldest.restoreID)
 		}
 		pending = pending[1:]
 	}
@@ -106,6 +108,7 @@ func streamHistory(ctx context.Context, feed feedFunction, plan slicePlan, consu
 func (s *historySlice) readFeed(ctx context.Context, feed feedFunction, after *v1.Position) {
 	defer close(s.batches)
 	s.err = feed(ctx, &v1.FeedRequest{After: after, StopAtPresent: true}, func(batch *v1.FeedBatch) error {
+		s.restoreID = batch.GetPosition().GetRestoreId()
 		count := sort.Search(len(batch.Records), func(index int) bool { return batch.Records[index].Timestamp > s.lastTimestamp })
 		if count > 0 {
 			select {

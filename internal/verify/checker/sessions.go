@@ -97,12 +97,20 @@ func (t locationTable) getLocation(id uint64) *location {
 	return t[id]
 }
 
+// minRestoredCounter is below the first epoch or incarnation after any restore, and above any that counting reaches.
+const minRestoredCounter = 1 << 38
+
+// isSuccessor reports whether next may follow the epoch or incarnation previous.
+func isSuccessor(previous, next uint64) bool {
+	return next == previous+1 || next > max(previous, minRestoredCounter)
+}
+
 // applyTransaction applies an ".open_session" or a ".revocation". It returns false if a new incarnation
 // is not the successor of the last one.
 func (t locationTable) applyTransaction(record *v1.TransactionRecord) (isValid bool) {
 	if record.Kind == kindOpenSession {
 		opened := t.getLocation(record.Actor)
-		isValid = record.Result.GetEpoch() == opened.lastIncarnation+1
+		isValid = isSuccessor(opened.lastIncarnation, record.Result.GetEpoch())
 		opened.lastIncarnation = record.Result.GetEpoch()
 		return isValid
 	}

@@ -1,0 +1,167 @@
+package query
+
+import (
+	"context"
+	"math"
+	"slices"
+	"time"
+
+	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/base/codec"
+	"github.com/dovetailforge/meridian/internal/cluster/routing"
+	"github.com/dovetailforge/meridian/internal/ledger/command"
+	"github.com/dovetailforge/meridian/internal/storage/history"
+)
+
+const (
+	// originalRestoreID stands for a cluster that was never restored.
+	originalRestoreID = 1
+	// MinRestoreID is the lowest Restore.ID.
+	MinRestoreID = 2
+)
+
+// Restore is a point at which the history continued from a backup, and so diverged from that of the old cluster.
+type Restore struct {
+	// ID is random, and the same on all shards.
+	ID uint32
+	// CutTimestamp is the timestamp up to which both histories are equal.
+	CutTimestamp int64
+	// LastTimestamp is at least that of every transaction in the backup. After CutTimestamp, the old cluster had others among them.
+	LastTimestamp int64
+	// StartTimestamp is when the restored cluster started.
+	StartTimestamp int64
+}
+
+// Lineage is the restores that a shard's history has gone through, oldest first.
+type Lineage []Restore
+
+// Append appends the encoding of the lineage, which is stored in checkpoints, to buffer.
+func (l Lineage) Append(buffer []byte) []byte {
+	buffer = codec.AppendUint(buffer, uint64(len(l)))
+	for _, restore := range l {
+		buffer = codec.AppendInt(codec.AppendUint(buffer, uint64(restore.ID)), restore.CutTimestamp)
+		buffer = codec.AppendInt(codec.AppendInt(buffer, restore.LastTimestamp), restore.StartTimestamp)
+	}
+	return buffer
+}
+
+// ReadLineage decodes what Append wrote.
+func ReadLineage(reader *codec.Reader) (lineage Lineage) {
+	for range reader.Count() {
+		lineage = append(lineage, Restore{uint32(reader.Uint()), reader.Int(), reader.Int(), reader.Int()})
+	}
+	return lineage
+}
+
+func (l Lineage) findIndex(restoreID uint32) int {
+	return slices.IndexFunc(l, func(restore Restore) bool { return restore.ID == restoreID })
+}
+
+// addShard returns the lineage of the shards of l and another one together.
+func (l Lineage) addShard(other Lineage) Lineage {
+	for _, added := range other {
+		index := l.findIndex(added.ID)
+		if index < 0 {
+			l = append(l, added)
+			continue
+		}
+		known := l[index]
+		l[index] = Restore{added.ID, min(known.CutTimestamp, added.CutTimestamp), max(known.LastTimestamp, added.LastTimestamp), min(known.StartTimestamp, added.StartTimestamp)}
+	}
+	return l
+}
+
+func (l Lineage) getCurrentID() uint32 {
+	if len(l) == 0 {
+		return originalRestoreID
+	}
+	return l[len(l)-1].ID
+}
+
+// getRecordRestoreID returns the restore_id of a record at timestamp: 0, unless an old cluster had the same record
+// after other ones.
+func (l Lineage) getRecordRestoreID(timestamp int64) uint32 {
+	for _, restore := range l {
+		if restore.CutTimestamp < timestamp && timestamp <= restore.LastTimestamp {
+			return l.getCurrentID()
+		}
+	}
+	return 0
+}
+
+// exportFeedPosition returns position with the identity of this cluster. A position that follows all transactions of its
+// timestamp also has it in its transaction ID, which protects a program that stores only that and the timestamp.
+func (l Lineage) exportFeedPosition(position history.Position) *pb.Position {
+	exported := exportPosition(&position)
+	if isEndOfTimestamp(position.TransactionID) {
+		exported.TransactionId = math.MaxUint64 - uint64(l.getCurrentID())
+	}
+	if len(l) > 0 {
+		exported.RestoreId = l.getCurrentID()
+	}
+	return exported
+}
+
+func isEndOfTimestamp(transactionID uint64) bool {
+	return transactionID >= math.MaxUint64-math.MaxUint32
+}
+
+// validatePosition refuses a position before which a consumer may have read other transactions than this cluster has.
+func (s *Service) validatePosition(ctx context.Context, lineage Lineage, position *pb.Position) (err error) {
+	timestamp, transactionID, restoreID := position.GetTimestamp(), position.GetTransactionId(), position.GetRestoreId()
+	if restoreID == 0 && isEndOfTimestamp(transactionID) {
+		restoreID = uint32(math.MaxUint64 - transactionID)
+	}
+	ownIndex := lineage.findIndex(restoreID)
+	laterRestores := lineage[ownIndex+1:]
+	passedCount := slices.IndexFunc(laterRestores, func(restore Restore) bool { return timestamp <= restore.CutTimestamp })
+	if passedCount < 0 {
+		passedCount = len(laterRestores)
+	}
+	if passedCount == 0 {
+		return nil
+	}
+	restore, isValid := laterRestores[passedCount-1], false
+	switch {
+	case ownIndex >= 0 || restoreID == originalRestoreID:
+		// The position is from an ancestor of this cluster, after the cut that ended its share of the history.
+		restore = laterRestores[0]
+	case restoreID != 0 && passedCount == len(laterRestores):
+		// The position is from another restore, after the last cut that it can have in common with this one.
+	case transactionID == 0 || isEndOfTimestamp(transactionID):
+		isValid = timestamp >= restore.StartTimestamp
+	case timestamp > restore.LastTimestamp:
+		isValid, err = s.hasTransaction(ctx, importPosition(position))
+	}
+	if isValid || err != nil {
+		return err
+	}
+	return newError(pb.Code_CODE_INVALID_ARGUMENT, "the feed position with timestamp %d and transaction_id %d is beyond the cut of the backup from "+
+		"which this cluster was restored: discard the transactions with timestamps above %d (%s), and resume from the last one that remains",
+		timestamp, transactionID, restore.CutTimestamp, time.Unix(0, restore.CutTimestamp).UTC().Format(time.RFC3339Nano))
+}
+
+// hasTransaction reports whether any shard has a part at position.
+func (s *Service) hasTransaction(ctx context.Context, position history.Position) (bool, error) {
+	replies, err := s.queryEveryShard(ctx, shardRequest{operation: operationFindPart, before: position})
+	return slices.ContainsFunc(replies, func(reply *shardReply) bool { return len(reply.entries) > 0 }), err
+}
+
+// describeShards returns a timestamp that is not below that of any acknowledged transaction, and the cluster's lineage.
+func (s *Service) describeShards(ctx context.Context) (clock int64, lineage Lineage, err error) {
+	replies, err := s.queryEveryShard(ctx, shardRequest{operation: operationGetClock})
+	for _, reply := range replies {
+		clock, lineage = max(clock, reply.clock), lineage.addShard(reply.lineage)
+	}
+	return clock, lineage, err
+}
+
+func (s *Service) queryEveryShard(ctx context.Context, request shardRequest) ([]*shardReply, error) {
+	return queryAllSlots(ctx, s.listShardSlots(), s.concurrency, func(ctx context.Context, slots command.SlotRange) (*shardReply, command.SlotRange, error) {
+		reply, err := s.queryShardWithRetries(ctx, target{slot: slots.First, class: routing.ClassBulk}, request, feedCallTimeout)
+		if err != nil {
+			return nil, slots, err
+		}
+		return reply, reply.slots, nil
+	})
+}
