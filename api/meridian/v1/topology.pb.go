@@ -181,6 +181,8 @@ type NodeUsage struct {
 	LatencyCounts []uint64 `protobuf:"varint,22,rep,packed,name=latency_counts,json=latencyCounts,proto3" json:"latency_counts,omitempty"`
 	// One of the node's replicas belongs to a sealed shard.
 	Sealed bool `protobuf:"varint,23,opt,name=sealed,proto3" json:"sealed,omitempty"`
+	// The writes to other nodes and to clients, and the batches from clients. Each is at least one network packet.
+	PacketsTotal uint64 `protobuf:"varint,24,opt,name=packets_total,json=packetsTotal,proto3" json:"packets_total,omitempty"`
 	// The node's system clock minus the cluster's time. It is 0 while cluster_time_unknown is set.
 	ClockOffsetNs int64 `protobuf:"varint,30,opt,name=clock_offset_ns,json=clockOffsetNs,proto3" json:"clock_offset_ns,omitempty"`
 	// The node has not learned the cluster's time since it started, so the shards that it leads commit nothing.
@@ -338,6 +340,13 @@ func (x *NodeUsage) GetSealed() bool {
 		return x.Sealed
 	}
 	return false
+}
+
+func (x *NodeUsage) GetPacketsTotal() uint64 {
+	if x != nil {
+		return x.PacketsTotal
+	}
+	return 0
 }
 
 func (x *NodeUsage) GetClockOffsetNs() int64 {
@@ -1619,7 +1628,7 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"\fpeer_address\x18\x01 \x01(\tR\vpeerAddress\x12%\n" +
 	"\x0eclient_address\x18\x02 \x01(\tR\rclientAddress\x12\x18\n" +
 	"\amachine\x18\x03 \x01(\tR\amachine\x12\x12\n" +
-	"\x04rack\x18\x04 \x01(\tR\x04rack\"\xb9\x06\n" +
+	"\x04rack\x18\x04 \x01(\tR\x04rack\"\xde\x06\n" +
 	"\tNodeUsage\x12 \n" +
 	"\fcpu_ns_total\x18\x01 \x01(\x04R\n" +
 	"cpuNsTotal\x12\x1b\n" +
@@ -1640,7 +1649,8 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"\vreads_total\x18\x15 \x01(\x04R\n" +
 	"readsTotal\x12%\n" +
 	"\x0elatency_counts\x18\x16 \x03(\x04R\rlatencyCounts\x12\x16\n" +
-	"\x06sealed\x18\x17 \x01(\bR\x06sealed\x12&\n" +
+	"\x06sealed\x18\x17 \x01(\bR\x06sealed\x12#\n" +
+	"\rpackets_total\x18\x18 \x01(\x04R\fpacketsTotal\x12&\n" +
 	"\x0fclock_offset_ns\x18\x1e \x01(\x03R\rclockOffsetNs\x120\n" +
 	"\x14cluster_time_unknown\x18\x1f \x01(\bR\x12clusterTimeUnknown\x12#\n" +
 	"\rarchive_error\x18  \x01(\tR\farchiveError\"\xcd\x02\n" +

@@ -61,6 +61,7 @@ func (m *NodeUsage) CloneVT() *NodeUsage {
 	r.ActionsCommittedTotal = m.ActionsCommittedTotal
 	r.ReadsTotal = m.ReadsTotal
 	r.Sealed = m.Sealed
+	r.PacketsTotal = m.PacketsTotal
 	r.ClockOffsetNs = m.ClockOffsetNs
 	r.ClusterTimeUnknown = m.ClusterTimeUnknown
 	r.ArchiveError = m.ArchiveError
@@ -591,6 +592,9 @@ func (this *NodeUsage) EqualVT(that *NodeUsage) bool {
 		}
 	}
 	if this.Sealed != that.Sealed {
+		return false
+	}
+	if this.PacketsTotal != that.PacketsTotal {
 		return false
 	}
 	if this.ClockOffsetNs != that.ClockOffsetNs {
@@ -1449,6 +1453,13 @@ func (m *NodeUsage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf0
+	}
+	if m.PacketsTotal != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PacketsTotal))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.Sealed {
 		i--
@@ -2835,6 +2846,9 @@ func (m *NodeUsage) SizeVT() (n int) {
 	if m.Sealed {
 		n += 3
 	}
+	if m.PacketsTotal != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PacketsTotal))
+	}
 	if m.ClockOffsetNs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ClockOffsetNs))
 	}
@@ -3927,6 +3941,25 @@ func (m *NodeUsage) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Sealed = bool(v != 0)
+		case 24:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PacketsTotal", wireType)
+			}
+			m.PacketsTotal = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PacketsTotal |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ClockOffsetNs", wireType)

@@ -57,6 +57,8 @@ type Options struct {
 	EnableProfiling bool
 	// EnableProxies sends all traffic between nodes through TCP proxies, which Node.Isolate needs.
 	EnableProxies bool
+	// RoundTrip, if not 0, is added to every connection to a node, from other nodes and from clients.
+	RoundTrip time.Duration
 }
 
 // Cluster is a set of node processes. Its methods are safe for concurrent use.
@@ -337,8 +339,10 @@ func (c *Cluster) Destroy() error {
 
 func (c *Cluster) closeProxies() {
 	for _, node := range c.Nodes() {
-		if node.proxy != nil {
-			node.proxy.close()
+		for _, proxy := range []*proxy{node.proxy, node.clientProxy} {
+			if proxy != nil {
+				proxy.close()
+			}
 		}
 	}
 }

@@ -35,9 +35,10 @@ type Node struct {
 	DataDirectory  string
 	LogPath        string
 
-	cluster     *Cluster
-	peerAddress string
-	proxy       *proxy
+	cluster *Cluster
+	// listenAddress is ClientAddress, unless clientProxy listens there.
+	listenAddress, peerAddress string
+	proxy, clientProxy         *proxy
 
 	mutex    sync.Mutex
 	process  *process
@@ -72,10 +73,16 @@ func newNode(cluster *Cluster, layout nodeLayout) (node *Node, err error) {
 	node = &Node{
 		Name: layout.Name, Machine: cmp.Or(layout.Machine, layout.Name), Rack: layout.Rack,
 		ClientAddress: layout.ClientAddress, ProfileAddress: layout.ProfileAddress,
-		DataDirectory: directory, LogPath: directory + ".log", cluster: cluster, peerAddress: layout.PeerAddress,
+		DataDirectory: directory, LogPath: directory + ".log", cluster: cluster, listenAddress: layout.ClientAddress, peerAddress: layout.PeerAddress,
 	}
-	if cluster.options.EnableProxies {
-		node.proxy, err = startProxy(layout.ProxyAddress, layout.PeerAddress)
+	delay := cluster.options.RoundTrip / 2
+	if cluster.options.EnableProxies || delay > 0 {
+		node.proxy, err = startProxy(proxyOptions{address: layout.ProxyAddress, target: layout.PeerAddress, delay: delay, isPeerPort: true})
+	}
+	if err == nil && delay > 0 {
+		if node.listenAddress, err = ReserveFreeAddress(); err == nil {
+			node.clientProxy, err = startProxy(proxyOptions{address: layout.ClientAddress, target: node.listenAddress, delay: delay})
+		}
 	}
 	return node, err
 }
@@ -123,7 +130,7 @@ func (o *Options) buildNodeEnvironment() []string {
 func (n *Node) buildArguments() []string {
 	options := &n.cluster.options
 	arguments := []string{
-		"node", "--data-dir", n.DataDirectory, "--listen", n.ClientAddress, "--peer-listen", n.peerAddress,
+		"node", "--data-dir", n.DataDirectory, "--listen", n.listenAddress, "--advertise", n.ClientAddress, "--peer-listen", n.peerAddress,
 		"--machine", n.Machine, "--rack", n.Rack,
 		"--join", strings.Join(n.cluster.Addresses(), ","), "--join-token", clusterdir.GetJoinTokenPath(options.Directory),
 	}

@@ -5,17 +5,33 @@ import (
 	"io"
 	"net"
 	"sync"
+	"time"
 
 	"github.com/dovetailforge/meridian/internal/cluster/transport"
 )
 
-const proxyBufferBytes = 256 << 10
+const (
+	// A stream's buffer starts small, because a proxy may have thousands, and doubles whenever a read fills it.
+	minProxyBufferBytes = 2 << 10
+	maxProxyBufferBytes = 256 << 10
+	// maxDelayedChunkCount bounds the data on its way through one direction of a connection.
+	maxDelayedChunkCount = 256
+)
 
-// proxy forwards the connections that other nodes open to one node. It stalls a connection, without
+// proxyOptions describes a proxy in front of one port of a node.
+type proxyOptions struct {
+	address, target string
+	// delay is added to each direction.
+	delay time.Duration
+	// isPeerPort is set if each connection starts with the preamble that names its dialer.
+	isPeerPort bool
+}
+
+// proxy forwards the connections to one port of a node. It stalls a connection between nodes, without
 // closing it, while either end is blocked. An end is named by the address of its own proxy.
 type proxy struct {
+	proxyOptions
 	listener net.Listener
-	target   string
 
 	mutex   sync.Mutex
 	changed sync.Cond
@@ -23,12 +39,12 @@ type proxy struct {
 	closed  bool
 }
 
-func startProxy(address, target string) (*proxy, error) {
-	listener, err := net.Listen("tcp", address)
+func startProxy(options proxyOptions) (*proxy, error) {
+	listener, err := net.Listen("tcp", options.address)
 	if err != nil {
 		return nil, err
 	}
-	p := &proxy{listener: listener, target: target, blocked: map[string]bool{}}
+	p := &proxy{proxyOptions: options, listener: listener, blocked: map[string]bool{}}
 	p.changed.L = &p.mutex
 	go func() {
 		for {
@@ -45,9 +61,12 @@ func startProxy(address, target string) (*proxy, error) {
 func (p *proxy) forwardConnection(inbound net.Conn) {
 	defer inbound.Close()
 	var consumed bytes.Buffer
-	preamble, err := transport.ReadPreamble(io.TeeReader(inbound, &consumed))
-	if err != nil {
-		return
+	var preamble transport.Preamble
+	if p.isPeerPort {
+		var err error
+		if preamble, err = transport.ReadPreamble(io.TeeReader(inbound, &consumed)); err != nil {
+			return
+		}
 	}
 	p.waitUntilUnblocked(preamble.Address)
 	outbound, err := net.Dial("tcp", p.target)
@@ -61,14 +80,51 @@ func (p *proxy) forwardConnection(inbound net.Conn) {
 // copyStream copies source to destination until either fails, then closes destination.
 func (p *proxy) copyStream(destination net.Conn, source io.Reader, dialerAddress string) {
 	defer destination.Close()
-	buffer := make([]byte, proxyBufferBytes)
-	for {
-		length, readError := source.Read(buffer)
+	write := func(data []byte) error {
 		p.waitUntilUnblocked(dialerAddress)
-		if _, err := destination.Write(buffer[:length]); err != nil || readError != nil {
+		_, err := destination.Write(data)
+		return err
+	}
+	if p.delay > 0 {
+		var flush func()
+		write, flush = delayWrites(write, p.delay)
+		defer flush()
+	}
+	for buffer := make([]byte, minProxyBufferBytes); ; {
+		length, readError := source.Read(buffer)
+		if err := write(buffer[:length]); err != nil || readError != nil {
 			return
 		}
+		if length == len(buffer) && length < maxProxyBufferBytes {
+			buffer = make([]byte, 2*length)
+		}
 	}
+}
+
+// delayWrites returns a function that passes a copy of its data to write after delay, and one that waits for the last.
+func delayWrites(write func([]byte) error, delay time.Duration) (delayedWrite func([]byte) error, flush func()) {
+	type chunk struct {
+		data    []byte
+		dueTime time.Time
+	}
+	chunks, ended := make(chan *chunk, maxDelayedChunkCount), make(chan struct{})
+	go func() {
+		defer close(ended)
+		for next := range chunks {
+			if time.Sleep(time.Until(next.dueTime)); write(next.data) != nil {
+				return
+			}
+		}
+	}()
+	delayedWrite = func(data []byte) error {
+		select {
+		case chunks <- &chunk{bytes.Clone(data), time.Now().Add(delay)}:
+			return nil
+		case <-ended:
+			return net.ErrClosed
+		}
+	}
+	return delayedWrite, func() { close(chunks); <-ended }
 }
 
 func (p *proxy) waitUntilUnblocked(dialerAddress string) {

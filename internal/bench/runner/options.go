@@ -48,6 +48,8 @@ type Options struct {
 	// MachineCount is that of localcluster.Options.
 	MachineCount  int
 	NodeArguments []string
+	// RoundTrip is that of localcluster.Options.
+	RoundTrip time.Duration
 	// OnClusterStart, if set, runs when a local cluster is healthy, with its cluster directory.
 	OnClusterStart func(clusterDirectory string)
 
@@ -109,6 +111,9 @@ func (o *Options) validate() error {
 	}
 	if o.Protocol != "" && o.Protocol != client.ProtocolFramed && o.Protocol != client.ProtocolGRPC {
 		return fmt.Errorf("protocol is %q, expected %q or %q", o.Protocol, client.ProtocolFramed, client.ProtocolGRPC)
+	}
+	if o.RoundTrip < 0 || o.RoundTrip > 0 && o.Remote != nil {
+		return fmt.Errorf("round trip is %v, expected a positive duration and a local cluster", o.RoundTrip)
 	}
 	if remote := o.Remote; remote != nil {
 		if remote.WorkerIndex < 0 || remote.WorkerIndex >= remote.WorkerCount {

@@ -15,15 +15,22 @@ func formatMilliseconds(value float64) string {
 	return fmt.Sprintf("%.1f ms", value)
 }
 
+func formatRoundTrips(count float64) string {
+	if count == 0 {
+		return "-"
+	}
+	return fmt.Sprintf("%.1f", count)
+}
+
 // PrintCalls writes a table of the call types.
 func (r *Report) PrintCalls(output io.Writer) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', tabwriter.AlignRight)
-	fmt.Fprintln(table, "call\toffered\tsucceeded\trejected\tp50\tp99\tworst window p99\t")
+	fmt.Fprintln(table, "call\toffered\tsucceeded\trejected\tp50\tp99\tworst window p99\tround trips\t")
 	for _, rows := range []map[string]CallReport{r.ByAction, r.ByRead} {
 		for _, name := range workload.SortKeys(rows) {
 			row := rows[name]
-			fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%s\t%s\t%s\t\n", name, row.OfferedCount, row.CommittedCount, row.RejectedCount,
-				formatMilliseconds(row.P50Ms), formatMilliseconds(row.P99Ms), formatMilliseconds(row.WorstWindowP99Ms))
+			fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%s\t%s\t%s\t%s\t\n", name, row.OfferedCount, row.CommittedCount, row.RejectedCount,
+				formatMilliseconds(row.P50Ms), formatMilliseconds(row.P99Ms), formatMilliseconds(row.WorstWindowP99Ms), formatRoundTrips(row.P50RoundTrips))
 		}
 	}
 	fmt.Fprintln(table)
@@ -47,6 +54,12 @@ func (r *Report) PrintSummary(output io.Writer) error {
 		formatMilliseconds(r.P99Ms), formatMilliseconds(r.WorstWindowP99Ms), formatMilliseconds(r.ReadP99Ms), r.LongestStallMs, r.ElectionCount)
 	printRow("Cost", "ledger %.1f µs of CPU an action and %.2f GiB of memory; bots %.1f µs an action",
 		r.LedgerCPUUsPerAction, float64(r.LedgerRSSBytes)/(1<<30), r.BotCPUUsPerAction)
+	if r.RoundTripP50Ms == 0 {
+		printRow("Network", "%.2f packets an action, on loopback", r.PacketsPerAction)
+	} else {
+		printRow("Network", "%.2f packets an action; round trip p50 %s, p99 %s",
+			r.PacketsPerAction, formatMilliseconds(r.RoundTripP50Ms), formatMilliseconds(r.RoundTripP99Ms))
+	}
 	if r.HotBookPerSecond != nil {
 		printRow("Hot book", "%.0f sells/s, %.0f%% matched", *r.HotBookPerSecond, 100**r.HotBookMatchedFraction)
 	}

@@ -39,6 +39,10 @@ type Report struct {
 	BotCPUUsPerAction    float64 `json:"bot_cpu_us_per_action"`
 	RecordBytes          int64   `json:"record_bytes"`
 
+	PacketsPerAction float64 `json:"packets_per_action"`
+	RoundTripP50Ms   float64 `json:"round_trip_p50_ms,omitempty"`
+	RoundTripP99Ms   float64 `json:"round_trip_p99_ms,omitempty"`
+
 	CrossShardFraction float64          `json:"cross_shard_fraction"`
 	RejectedCount      int64            `json:"rejected_count"`
 	UnansweredCount    int64            `json:"unanswered_count"`
@@ -77,6 +81,7 @@ type CallReport struct {
 	CommittedCount   int64   `json:"committed_count"`
 	RejectedCount    int64   `json:"rejected_count"`
 	P50Ms            float64 `json:"p50_ms"`
+	P50RoundTrips    float64 `json:"p50_round_trips,omitempty"`
 	P99Ms            float64 `json:"p99_ms"`
 	WorstWindowP99Ms float64 `json:"worst_window_p99_ms"`
 }
@@ -129,7 +134,8 @@ func (r *run) buildReport(total *summary, faults []FaultReport, status *pb.Clust
 		CommittedPerSecond: divide(actions.PunctualCount, w.Duration.Seconds()),
 		ReadsPerSecond:     divide(reads.PunctualCount, w.Duration.Seconds()),
 		P50Ms:              actions.Latency.findQuantile(0.5), P99Ms: actions.Latency.findQuantile(0.99),
-		ReadP99Ms: reads.Latency.findQuantile(0.99), ElectionCount: r.elections.electionCount,
+		ReadP99Ms: reads.Latency.findQuantile(0.99), ElectionCount: r.counters.electionCount,
+		PacketsPerAction: divide(int64(r.counters.packetCount), actions.PunctualCount),
 
 		LedgerCPUUsPerAction: divide(r.ledgerUsage.cpuTime.Microseconds(), actions.PunctualCount),
 		BotCPUUsPerAction:    divide(total.BotCPUTime.Microseconds(), actions.PunctualCount),
@@ -151,6 +157,9 @@ func (r *run) buildReport(total *summary, faults []FaultReport, status *pb.Clust
 	}
 	for index := range total.ReadSeconds {
 		report.Timeline.ReadP99Ms = append(report.Timeline.ReadP99Ms, total.ReadSeconds[index].Latency.findQuantile(0.99))
+	}
+	if r.roundTrips.Count > 0 {
+		report.RoundTripP50Ms, report.RoundTripP99Ms = r.roundTrips.findQuantile(0.5), r.roundTrips.findQuantile(0.99)
 	}
 	report.addCallTypes(total)
 	report.WithinLimits = actions.SucceededCount > 0 && report.WorstWindowP99Ms <= 1000*w.LatencyLimit.Seconds() &&
@@ -188,6 +197,7 @@ func (r *Report) addCallTypes(total *summary) {
 			OfferedCount: calls.Latency.Count, CommittedCount: calls.SucceededCount, RejectedCount: calls.RejectedCount,
 			P50Ms: calls.Latency.findQuantile(0.5), P99Ms: calls.Latency.findQuantile(0.99), WorstWindowP99Ms: total.findWorstP99(isKind),
 		}
+		row.P50RoundTrips = divide(int64(1000*row.P50Ms), 1000*r.RoundTripP50Ms)
 		if kind.IsRead() {
 			r.ByRead[kind.String()] = row
 		} else {

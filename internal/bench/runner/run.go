@@ -42,7 +42,9 @@ type run struct {
 	startTime             time.Time
 	faults                []*injectedFault
 	ledgerUsage, botUsage usageMeter
-	elections             electionMeter
+	counters              counterMeter
+	// roundTrips holds the network's round trips during the run.
+	roundTrips histogram
 	// progress has the Windows of the calls that have ended so far, if isSearchStep.
 	progress summary
 	// rssBytes holds the ledger's memory at each second.
@@ -191,7 +193,8 @@ func (r *run) applyLoad(ctx context.Context) error {
 	group, groupContext := errgroup.WithContext(ctx)
 	group.Go(func() error { return r.monitor(groupContext) })
 	if r.workers.index == 0 {
-		group.Go(func() error { return r.meterElections(groupContext) })
+		group.Go(func() error { return r.meterCounters(groupContext) })
+		group.Go(func() error { return r.meterRoundTrips(groupContext) })
 	}
 	if r.ProfileDirectory != "" && r.target.local != nil {
 		for _, node := range r.target.local.Nodes() {

@@ -50,7 +50,7 @@ func openTarget(ctx context.Context, options *Options, directory string) (*targe
 	t.local, err = localcluster.Start(ctx, localcluster.Options{
 		Binary: options.Binary, Directory: directory, NodeCount: size.Nodes, MachineCount: options.MachineCount, ShardCount: size.Shards,
 		ReplicaCount: options.ReplicaCount, CPUs: options.LedgerCPUs, NodeArguments: append(archiveArguments, options.NodeArguments...),
-		EnableProfiling: options.ProfileDirectory != "", EnableProxies: options.Workload.HasFault(workload.IsolateNodes),
+		RoundTrip: options.RoundTrip, EnableProfiling: options.ProfileDirectory != "", EnableProxies: options.Workload.HasFault(workload.IsolateNodes),
 	})
 	if err != nil {
 		return t, err

@@ -204,6 +204,7 @@ func (c *connection) writeChunks(chunks []*chunk) (err error) {
 	}
 	c.link.transport.framesSent.Add(uint64(frameCount))
 	c.link.transport.bytesSent.Add(uint64(byteCount))
+	c.link.transport.writeCount.Add(1)
 	if err = errors.Join(err, c.buffered.finishBatch()); err == nil {
 		c.pauseWriter(frameCount, byteCount)
 	}

@@ -49,6 +49,8 @@ type Options struct {
 type Stats struct {
 	ConnectionCount                      int
 	FramesSent, BytesSent, FramesDropped uint64
+	// WriteCount counts the system calls that sent the frames.
+	WriteCount uint64
 }
 
 // Transport is a platform.Network.
@@ -70,7 +72,7 @@ type Transport struct {
 	// peers is copied on write, under mutex.
 	peers atomic.Pointer[map[platform.NodeID]*peer]
 
-	framesSent, bytesSent, framesDropped atomic.Uint64
+	framesSent, bytesSent, framesDropped, writeCount atomic.Uint64
 	// connectedPeerCount counts the links of laneMain that have a connection.
 	connectedPeerCount atomic.Int64
 	// hasReceived is set when a frame arrives, and cleared by the monitor, which then resets silentTickCount.
@@ -178,7 +180,7 @@ func (t *Transport) recordFrameTime() {
 func (t *Transport) Stats() Stats {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return Stats{len(t.connections), t.framesSent.Load(), t.bytesSent.Load(), t.framesDropped.Load()}
+	return Stats{len(t.connections), t.framesSent.Load(), t.bytesSent.Load(), t.framesDropped.Load(), t.writeCount.Load()}
 }
 
 func (t *Transport) deliverFrame(source platform.NodeID, service platform.Service, frame []byte) {

@@ -19,8 +19,8 @@ type Stats struct {
 	ConnectionCount int64
 	// RequestCount counts attempts, and OverloadedCount those that a budget or a queue refused.
 	RequestCount, OverloadedCount int64
-	// ResponseBatchCount counts the writes to streams.
-	ResponseBatchCount int64
+	// RequestBatchCount counts the batches that streams sent, and ResponseBatchCount the writes to them.
+	RequestBatchCount, ResponseBatchCount int64
 	// InFlightBytes is the used part of Budgets.NodeBytes.
 	InFlightBytes [routing.ClassCount]int64
 	// QueuedBytes is the size of the requests that wait in the gateway's queues.
@@ -34,8 +34,8 @@ type Stats struct {
 func GetLatencyBound(index int) time.Duration { return firstLatencyBound << index }
 
 type counters struct {
-	connectionCount, requestCount, overloadedCount, responseBatchCount, feedCount atomic.Int64
-	latencyCounts                                                                 [LatencyBucketCount]atomic.Int64
+	connectionCount, requestCount, overloadedCount, requestBatchCount, responseBatchCount, feedCount atomic.Int64
+	latencyCounts                                                                                    [LatencyBucketCount]atomic.Int64
 }
 
 func (c *counters) observeLatency(latency time.Duration, requestCount int32) {
@@ -46,7 +46,8 @@ func (c *counters) observeLatency(latency time.Duration, requestCount int32) {
 func (g *Gateway) Stats() Stats {
 	stats := Stats{
 		ConnectionCount: g.counters.connectionCount.Load(), RequestCount: g.counters.requestCount.Load(),
-		OverloadedCount: g.counters.overloadedCount.Load(), ResponseBatchCount: g.counters.responseBatchCount.Load(),
+		OverloadedCount:   g.counters.overloadedCount.Load(),
+		RequestBatchCount: g.counters.requestBatchCount.Load(), ResponseBatchCount: g.counters.responseBatchCount.Load(),
 	}
 	for class := range g.usage {
 		stats.InFlightBytes[class] = g.usage[class].Load()

@@ -103,6 +103,7 @@ func (s *submission) endBatch() {
 func (s *submission) addBatch(e *exchange, batch []byte, mayBlock bool) error {
 	s.beginBatch(e)
 	defer s.endBatch()
+	s.gateway.counters.requestBatchCount.Add(1)
 	mustQueue := false
 	for index, requests := 0, (wire.Scanner{Remaining: batch}); len(requests.Remaining) > 0; index++ {
 		if len(s.calls) >= submitChunkCount {

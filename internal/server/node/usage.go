@@ -22,7 +22,9 @@ func (p *process) measureUsage(usage *meridianv1.NodeUsage) {
 			usage.ReadsTotal += shardStats.ReadCount
 			usage.Sealed = usage.Sealed || shardStats.IsSealed
 		}
-		for _, count := range served.gateway.Stats().LatencyCounts {
+		clientStats := served.gateway.Stats()
+		usage.PacketsTotal = stats.WriteCount + uint64(clientStats.RequestBatchCount+clientStats.ResponseBatchCount)
+		for _, count := range clientStats.LatencyCounts {
 			usage.LatencyCounts = append(usage.LatencyCounts, uint64(count))
 		}
 	}

@@ -7,7 +7,7 @@ import (
 )
 
 func TestElectionsAreCountedFromFirstReadingAndAcrossRestarts(t *testing.T) {
-	var meter electionMeter
+	var meter counterMeter
 	for _, reading := range []struct {
 		name          string
 		usage         *pb.NodeUsage

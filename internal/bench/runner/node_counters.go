@@ -7,14 +7,14 @@ import (
 	pb "github.com/dovetailforge/meridian/api/meridian/v1"
 )
 
-// electionMeter sums the elections that the nodes have won since its first reading.
-type electionMeter struct {
-	previous      map[uint32]*pb.NodeUsage
-	electionCount uint64
+// counterMeter sums the increases of the nodes' counters since its first reading.
+type counterMeter struct {
+	previous                   map[uint32]*pb.NodeUsage
+	electionCount, packetCount uint64
 }
 
 // addStatus takes a reading. A total that is lower than the previous one is that of a new process.
-func (m *electionMeter) addStatus(status *pb.ClusterStatus) {
+func (m *counterMeter) addStatus(status *pb.ClusterStatus) {
 	isFirst := m.previous == nil
 	if isFirst {
 		m.previous = map[uint32]*pb.NodeUsage{}
@@ -28,14 +28,16 @@ func (m *electionMeter) addStatus(status *pb.ClusterStatus) {
 		case isFirst:
 		case usage.CpuNsTotal < previous.GetCpuNsTotal() || usage.ElectionsTotal < previous.GetElectionsTotal():
 			m.electionCount += usage.ElectionsTotal
+			m.packetCount += usage.PacketsTotal
 		default:
 			m.electionCount += usage.ElectionsTotal - previous.GetElectionsTotal()
+			m.packetCount += usage.PacketsTotal - previous.GetPacketsTotal()
 		}
 	}
 }
 
-// meterElections reads the cluster's status from the start of the load until it covers the end.
-func (r *run) meterElections(ctx context.Context) error {
+// meterCounters reads the cluster's status from the start of the load until it covers the end.
+func (r *run) meterCounters(ctx context.Context) error {
 	endTime := r.Workload.Duration + reportDelay
 	for elapsed := time.Duration(0); elapsed < endTime+remoteUsageInterval; elapsed += remoteUsageInterval {
 		if err := r.sleepUntil(ctx, min(elapsed, endTime)); err != nil {
@@ -43,7 +45,7 @@ func (r *run) meterElections(ctx context.Context) error {
 		}
 		// The counters are totals, so the next reading makes up for one that fails.
 		if status, err := r.target.getStatus(ctx); err == nil {
-			r.elections.addStatus(status)
+			r.counters.addStatus(status)
 		}
 	}
 	return nil
