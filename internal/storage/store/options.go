@@ -45,7 +45,7 @@ type Options struct {
 
 // reportFatal passes the wrapped err to o.Fatal and returns it.
 func (o Options) reportFatal(operation string, err error) error {
-	err = wrapError(operation, o.Directory, err)
+	err = wrapError(operation, o.Directory, o.classifyFileError(err))
 	if o.Fatal != nil {
 		o.Fatal(err)
 	}

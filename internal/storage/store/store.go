@@ -5,9 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
-	"slices"
-	"strings"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -36,11 +33,14 @@ type Store struct {
 	options       Options
 	writerOptions sstable.WriterOptions
 	readerOptions sstable.ReaderOptions
-	// ingestMutex protects the staging file.
-	ingestMutex sync.Mutex
+	// ingestMutex protects the staging file and the sequence numbers of the commit marker and of the last ingestion.
+	ingestMutex     sync.Mutex
+	committedNumber pebble.SeqNum
+	ingestedNumber  *pebble.SeqNum
 }
 
-// Open opens the store in options.Directory, or creates an empty one.
+// Open opens the store in options.Directory, or creates an empty one. The error wraps platform.ErrCorrupt if a
+// file is missing, has a wrong size, or is a damaged manifest.
 func Open(options Options) (*Store, error) {
 	files, iterators := &pacedFiles{FS: options.FS, budget: options.Maintenance}, new(iteratorPool)
 	pebbleOptions := makePebbleOptions(options)
@@ -53,26 +53,31 @@ func Open(options Options) (*Store, error) {
 	if options.Cache != nil && options.Maintenance != nil {
 		files.compacting = &options.Cache.compacting
 	}
-	if err := removeOptionsFiles(options); err != nil {
+	ingestedNumber := new(pebble.SeqNum)
+	pebbleOptions.EventListener.TableIngested = func(info pebble.TableIngestInfo) { *ingestedNumber = info.GlobalSeqNum }
+	committedNumber, err := prepareDirectory(options)
+	if err != nil {
 		return nil, wrapError("open", options.Directory, err)
 	}
 	database, err := pebble.Open(options.Directory, pebbleOptions)
 	if err != nil {
-		return nil, wrapError("open", options.Directory, err)
+		return nil, wrapError("open", options.Directory, classifyOpenError(err))
 	}
-	if err := verifySequenceNumbers(database); err != nil {
+	if err := verifySequenceNumbers(database, committedNumber); err != nil {
 		return nil, wrapError("open", options.Directory, errors.Join(err, database.Close()))
 	}
 	if options.Deterministic {
 		database.TestOnlyWaitForCleaning()
 	}
 	store := &Store{
-		reader:        reader{source: database, options: options, iterators: iterators},
-		files:         files,
-		database:      database,
-		options:       options,
-		writerOptions: pebbleOptions.MakeWriterOptions(0, database.TableFormat()),
-		readerOptions: pebbleOptions.MakeReaderOptions(),
+		reader:          reader{source: database, options: options, iterators: iterators},
+		files:           files,
+		database:        database,
+		options:         options,
+		committedNumber: committedNumber,
+		ingestedNumber:  ingestedNumber,
+		writerOptions:   pebbleOptions.MakeWriterOptions(0, database.TableFormat()),
+		readerOptions:   pebbleOptions.MakeReaderOptions(),
 	}
 	// Rows are varints, which seldom compress. Only a compaction tries, because its output is kept for longer.
 	store.writerOptions.Compression = sstable.NoCompression
@@ -107,22 +112,24 @@ func (s *Store) ingestTable(writeRows func(*sstable.Writer) error) error {
 	// Create unlinks an existing file, so a leftover that is still linked to a live table is not overwritten.
 	file, err := s.options.FS.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
-		return wrapError("create table", s.options.Directory, err)
+		return wrapError("create table", s.options.Directory, s.options.classifyFileError(err))
 	}
 	file = vfs.NewSyncingFile(newBufferedFile(file), vfs.SyncingFileOptions{BytesPerSync: bytesPerSync})
 	writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file), s.writerOptions)
 	if err := errors.Join(writeRows(writer), writer.Close()); err != nil {
 		return wrapError("write table", s.options.Directory, err)
 	}
-	err = s.database.Ingest(context.Background(), []string{path})
+	if err = s.database.Ingest(context.Background(), []string{path}); err == nil {
+		err = s.moveCommitMarker(*s.ingestedNumber)
+	}
 	s.files.setBacklog(s.database.Metrics().Levels[0].Sublevels)
-	return wrapError("ingest table", s.options.Directory, errors.Join(err, s.iterators.invalidate()))
+	return wrapError("ingest table", s.options.Directory, errors.Join(s.options.classifyFileError(err), s.iterators.invalidate()))
 }
 
 // Export creates directory, which must not exist, and fills it with a synced copy of the store that
 // Open accepts. The tables are hard links.
 func (s *Store) Export(directory string) error {
-	return wrapError("export to", directory, s.database.Checkpoint(directory))
+	return wrapError("export to", directory, s.options.classifyFileError(s.database.Checkpoint(directory)))
 }
 
 // DiskBytes returns the size of the store's files.
@@ -154,43 +161,12 @@ func (s *Store) NewSnapshot() *Snapshot {
 // Close releases the snapshot.
 func (s *Snapshot) Close() error { return errors.Join(s.iterators.invalidate(), s.snapshot.Close()) }
 
-// verifySequenceNumbers detects a damaged manifest. Pebble takes a record with a wrong checksum for a torn
-// tail, and drops it and all later ones. That is harmless if it leaves an earlier checkpoint. But the first
-// record lists tables without the last sequence number, so by itself it hides their rows at first, and
-// later lets them shadow newer ones.
-func verifySequenceNumbers(database *pebble.DB) error {
-	snapshot := database.NewSnapshot()
-	nextNumber := database.Metrics().Snapshots.EarliestSeqNum
-	levels, err := database.SSTables()
-	for _, table := range slices.Concat(levels...) {
-		if table.LargestSeqNum >= nextNumber {
-			err = fmt.Errorf("table %s has sequence number %s, expected less than %s: %w", table.FileNum, table.LargestSeqNum, nextNumber, platform.ErrCorrupt)
-		}
-	}
-	return errors.Join(err, snapshot.Close())
-}
-
-// removeOptionsFiles removes the record of the options that Pebble rewrites at every open. It has no
-// checksum, so Pebble would report damage to it as a permanent mismatch and not as corruption.
-func removeOptionsFiles(options Options) error {
-	names, err := options.FS.List(options.Directory)
-	if errors.Is(err, os.ErrNotExist) {
-		return nil
-	}
-	for _, name := range names {
-		if strings.HasPrefix(name, "OPTIONS-") {
-			err = errors.Join(err, options.FS.Remove(options.FS.PathJoin(options.Directory, name)))
-		}
-	}
-	return err
-}
-
 // wrapError returns nil if err is nil. It translates Pebble's corruption errors to platform.ErrCorrupt.
 func wrapError(operation, directory string, err error) error {
 	switch {
 	case err == nil:
 		return nil
-	case pebble.IsCorruptionError(err):
+	case pebble.IsCorruptionError(err) && !errors.Is(err, platform.ErrCorrupt):
 		return fmt.Errorf("store: %s %s: %w: %w", operation, directory, platform.ErrCorrupt, err)
 	default:
 		return fmt.Errorf("store: %s %s: %w", operation, directory, err)
