@@ -43,7 +43,7 @@ func newRootCommand() *cobra.Command {
 		{"Data:", []*cobra.Command{
 			newImportCommand(), newExportCommand(), newAuditCommand(), newBackupCommand(), newSealCommand(), newRestoreCommand(),
 		}},
-		{"Support:", append(newSupportCommands(), newInspectCommand(), newCompensateCommand())},
+		{"Support:", append(newSupportCommands(), newInspectCommand(), newCompensateCommand(), newRegisterTicketsCommand())},
 		{"Benchmarks:", []*cobra.Command{newBenchCommand(), newBotCommand(), newVerifyCommand()}},
 	} {
 		root.AddGroup(&cobra.Group{ID: group.title, Title: group.title})

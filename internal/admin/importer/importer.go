@@ -3,19 +3,16 @@
 // An import keeps no state of its own. The request ID of each action is a function of the import's
 // name, the account and the action's index in it, and the ledger applies an (account, request ID) at
 // most once. So running an interrupted import again resumes it exactly, also from another machine or
-// after lines of the input were corrected, added or reordered.
+// after rejected lines were corrected, or lines were added or reordered.
 package importer
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"sync/atomic"
 	"time"
-
-	"github.com/zeebo/xxh3"
 
 	pb "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
@@ -60,11 +57,12 @@ type pipeline struct {
 	Options
 	ledger *client.Client
 	slots  chan struct{}
-	fail   context.CancelCauseFunc
+	// failure is the first error of an account that was submitted.
+	failure atomic.Pointer[error]
 }
 
-// Run imports every account of source and waits for the acknowledgements. After an error in source,
-// it still completes the accounts before it.
+// Run imports every account of source and waits for the acknowledgements. After an error, it
+// still completes the accounts before the one that failed.
 func Run(ctx context.Context, source Source, options Options) error {
 	options.Client.RequestTimeout, options.Client.FailoverTimeout = requestTimeout, failoverTimeout
 	ledger, err := client.Dial(ctx, options.Client)
@@ -72,17 +70,21 @@ func Run(ctx context.Context, source Source, options Options) error {
 		return err
 	}
 	defer ledger.Close()
-	ctx, fail := context.WithCancelCause(ctx)
-	defer fail(nil)
-	p := &pipeline{Options: options, ledger: ledger, slots: make(chan struct{}, slotCount), fail: fail}
-	for err == nil {
+	p := &pipeline{Options: options, ledger: ledger, slots: make(chan struct{}, slotCount)}
+	for err == nil && p.failure.Load() == nil {
 		var account Account
 		if account, err = source(); err == nil {
 			err = p.submitAccount(ctx, account)
 		}
 	}
-	if waitError := p.acquireSlots(ctx, slotCount); waitError != nil || errors.Is(err, io.EOF) {
+	if waitError := p.acquireSlots(ctx, slotCount); waitError != nil {
 		return waitError
+	}
+	if failure := p.failure.Load(); failure != nil {
+		return *failure
+	}
+	if errors.Is(err, io.EOF) {
+		return nil
 	}
 	return err
 }
@@ -97,44 +99,57 @@ func (p *pipeline) acquireSlots(ctx context.Context, count int) error {
 	return context.Cause(ctx)
 }
 
+// submitAccount starts the import of account. An account of one part is sent without a lookup, which
+// follows only if its first request ID holds something else.
 func (p *pipeline) submitAccount(ctx context.Context, account Account) error {
+	account.Content = account.Content.CloneVT() // The source may reuse it.
 	parts, err := splitContent(account.Content)
 	if err != nil {
 		return account.describeError(err)
+	} else if len(parts) == 0 {
+		return nil
 	}
-	for index, part := range parts {
-		usedSlotCount := 1 + estimateBytes(part.Items)/slotBytes
-		if err := p.acquireSlots(ctx, usedSlotCount); err != nil {
-			return err
+	pending, err := newAccountImport(p.Name, account.ID, parts)
+	if err != nil {
+		return account.describeError(err)
+	}
+	usedSlotCount := min(slotCount, 1+estimateBytes(account.Content.Items)/slotBytes)
+	if err := p.acquireSlots(ctx, usedSlotCount); err != nil {
+		return err
+	}
+	reconcile := func() { p.finishAccount(account, usedSlotCount, pending.sendMissingParts(ctx, p.ledger)) }
+	if len(parts) > 1 {
+		go reconcile()
+		return nil
+	}
+	err = p.ledger.Submit(pending.newRequest(parts[0], pending.makeRequestID(0, 0)), client.HandlerFunc(func(result client.Result) {
+		if result.Code == pb.Code_CODE_REQUEST_ID_CONFLICT || result.Code >= pb.Code_CODE_REQUEST_CLOSED {
+			go reconcile()
+		} else {
+			p.finishAccount(account, usedSlotCount, result.Err())
 		}
-		walletCount, itemCount := len(part.Wallets), len(part.Items.GetTypes())
-		action := &pb.Action{Actor: account.ID, RequestId: makeRequestID(p.Name, account.ID, index), Body: &pb.Action_ImportAccount{ImportAccount: part}}
-		err := p.ledger.Submit(&pb.Request{Body: &pb.Request_Action{Action: action}}, client.HandlerFunc(func(result client.Result) {
-			if result.Outcome != client.OutcomeCommitted {
-				p.fail(account.describeError(p.explainResult(result)))
-				return
-			}
-			if index == 0 {
-				p.Totals.AccountCount.Add(1)
-			}
-			p.Totals.WalletCount.Add(int64(walletCount))
-			p.Totals.ItemCount.Add(int64(itemCount))
-			for range usedSlotCount {
-				<-p.slots
-			}
-		}))
-		if err != nil {
-			p.fail(account.describeError(err))
-		}
+	}))
+	if err != nil {
+		p.finishAccount(account, usedSlotCount, err)
 	}
 	return nil
 }
 
-func (p *pipeline) explainResult(result client.Result) error {
-	if result.Code == pb.Code_CODE_REQUEST_ID_CONFLICT {
-		return fmt.Errorf("already imported with other content under the name %q; use another name to add to it", p.Name)
+func (p *pipeline) finishAccount(account Account, usedSlotCount int, err error) {
+	if err != nil {
+		p.failure.CompareAndSwap(nil, new(account.describeError(err)))
+	} else {
+		p.Totals.addContent(account.Content)
 	}
-	return result.Err()
+	for range usedSlotCount {
+		<-p.slots
+	}
+}
+
+func (t *Totals) addContent(content *pb.ImportAccount) {
+	t.AccountCount.Add(1)
+	t.WalletCount.Add(int64(len(content.Wallets)))
+	t.ItemCount.Add(int64(len(content.Items.GetTypes())))
 }
 
 func (a Account) describeError(err error) error {
@@ -142,14 +157,4 @@ func (a Account) describeError(err error) error {
 		return fmt.Errorf("account %d: %w", a.ID, err)
 	}
 	return fmt.Errorf("line %d: account %d: %w", a.Line, a.ID, err)
-}
-
-// makeRequestID returns a UUIDv7 whose timestamp is the low 40 bits of account, which is before 2005
-// and so far from those of live requests. Input in account order then has ascending IDs, for which
-// the ledger's duplicate check reads no disk. The other bits are a hash of name and partIndex.
-func makeRequestID(name string, account uint64, partIndex int) []byte {
-	id := xxh3.HashString128Seed(name, uint64(partIndex)).Bytes()
-	binary.BigEndian.PutUint64(id[:], account%(1<<40)<<16|0x7000|uint64(id[7]))
-	id[8] = id[8]&0x3f | 0x80
-	return id[:]
 }

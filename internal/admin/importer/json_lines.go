@@ -3,7 +3,6 @@ package importer
 import (
 	"bufio"
 	"bytes"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -13,6 +12,14 @@ import (
 	"strconv"
 	"sync"
 
+	jsonv2 "github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+	json "github.com/go-json-experiment/json/v1"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/types/known/wrapperspb"
+
 	pb "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 )
@@ -21,6 +28,11 @@ const (
 	maxLineBytes = 1 << 30
 	batchBytes   = 4 << 20
 )
+
+// jsonOptions ignores the letter case of keys, and refuses an unknown key and two keys for one field.
+// encoding/json cannot do the last: it merges their values or keeps one.
+var jsonOptions = jsonv2.JoinOptions(json.DefaultOptionsV1(), json.ReportErrorsWithLegacySemantics(false),
+	jsontext.AllowDuplicateNames(false), jsonv2.RejectUnknownMembers(true))
 
 // jsonAccount is one line of input. A json.Number is a number or a string that holds one, and is exact.
 type jsonAccount struct {
@@ -58,6 +70,7 @@ type jsonLinesReader struct {
 // NewJSONLinesSource returns the accounts of input, which has the format of docs/import.md. The
 // source checks everything that does not depend on the ledger's state.
 func NewJSONLinesSource(input io.Reader) Source {
+	input = transform.NewReader(input, unicode.BOMOverride(transform.Nop))
 	reader := &jsonLinesReader{scanner: bufio.NewScanner(input), accountLines: map[uint64]int{}}
 	reader.scanner.Buffer(make([]byte, batchBytes), maxLineBytes)
 	return reader.readAccount
@@ -117,9 +130,9 @@ func Validate(source Source, totals *Totals) error {
 		if err != nil {
 			return account.describeError(err)
 		}
-		totals.AccountCount.Add(int64(min(1, len(parts))))
-		totals.WalletCount.Add(int64(len(account.Content.Wallets)))
-		totals.ItemCount.Add(int64(len(account.Content.Items.GetTypes())))
+		if len(parts) > 0 {
+			totals.addContent(account.Content)
+		}
 	}
 }
 
@@ -128,15 +141,8 @@ func parseAccount(line []byte, account *Account) (err error) {
 		return fmt.Errorf("the text begins with %.12q, expected one whole JSON object on each line", line)
 	}
 	var parsed jsonAccount
-	decoder := json.NewDecoder(bytes.NewReader(line))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(&parsed); errors.Is(err, io.ErrUnexpectedEOF) {
-		return errors.New("the object does not end on this line, expected one whole JSON object on each line")
-	} else if err != nil {
-		return err
-	}
-	if offset := decoder.InputOffset(); offset != int64(len(line)) {
-		return fmt.Errorf("unexpected text after the object, at byte %d", offset+1)
+	if err := jsonv2.Unmarshal(line, &parsed, jsonOptions); err != nil {
+		return explainJSONError(err)
 	}
 	if account.ID, err = parseInteger("account", parsed.Account, 1, math.MaxUint64); err != nil {
 		return err
@@ -151,6 +157,29 @@ func parseAccount(line []byte, account *Account) (err error) {
 		}
 	}
 	return nil
+}
+
+func explainJSONError(err error) error {
+	if semantic, isSemantic := errors.AsType[*jsonv2.SemanticError](err); isSemantic {
+		switch pointer := semantic.JSONPointer; {
+		case errors.Is(err, jsonv2.ErrUnknownName):
+			return fmt.Errorf("unknown field %q at %s", pointer.LastToken(), pointer)
+		case semantic.Err != nil:
+			return fmt.Errorf("the value at %s is invalid: %w", pointer, semantic.Err)
+		default:
+			return fmt.Errorf("the value at %s has the wrong type, %v", pointer, semantic.JSONKind)
+		}
+	}
+	syntactic, isSyntactic := errors.AsType[*jsontext.SyntacticError](err)
+	switch {
+	case errors.Is(err, io.ErrUnexpectedEOF):
+		return errors.New("the object does not end on this line, expected one whole JSON object on each line")
+	case !isSyntactic:
+		return err
+	case errors.Is(err, jsontext.ErrDuplicateName):
+		return fmt.Errorf("the key %q at %s is repeated, expected each key once in any letter case", syntactic.JSONPointer.LastToken(), syntactic.JSONPointer)
+	}
+	return fmt.Errorf("%w, at byte %d; expected one whole JSON object on each line", syntactic.Err, syntactic.ByteOffset+1)
 }
 
 // parseWallets omits wallets whose balance is 0, as the ledger does.
@@ -209,8 +238,14 @@ func appendItem(items *pb.ItemColumns, item jsonItem, containerIndex uint32, dep
 	return nil
 }
 
+// parseInteger accepts what the HTTP API does: also a fraction or an exponent, if the exact value is an integer.
 func parseInteger(field string, text json.Number, lowest, highest uint64) (uint64, error) {
 	value, err := strconv.ParseUint(string(text), 10, 64)
+	if err != nil {
+		var parsed wrapperspb.UInt64Value
+		err = protojson.Unmarshal([]byte(text), &parsed)
+		value = parsed.Value
+	}
 	if err != nil || value < lowest || value > highest {
 		if text == "" {
 			text = "missing"

@@ -35,6 +35,8 @@ func TestEquivalentSpellingsGiveTheSameAccount(t *testing.T) {
 	const items = `"items":[{"type":5,"contents":[{"type":6,"contents":[{"type":7,"quantity":30}]}]},{"type":8,"attributes":"aGk="}]}`
 	for _, text := range []string{
 		`{"account":18446744073709551615,"wallets":[{"currency":1,"balance":9007199254740993}],` + items,
+		`{"account":1.8446744073709551615E19,"wallets":[{"currency":1.0,"balance":9007199254740993.00},{"currency":"2e0","balance":0.0}],` + items,
+		"\xff\xfe" + strings.Join(strings.Split(`{"account":18446744073709551615,"wallets":[{"currency":1,"balance":9007199254740993}],`+items, ""), "\x00") + "\x00",
 		"\ufeff\r\n \r\n" + `{"Account":"18446744073709551615","WALLETS":[{"currency":"1","balance":"9007199254740993"},{"currency":2,"balance":0}],` + items + "\r\n\r\n",
 	} {
 		accounts := readAccounts(t, text)
@@ -48,14 +50,21 @@ func TestErrorsNameTheLineAndTheValue(t *testing.T) {
 	tooDeep := strings.Repeat(`{"type":1,"contents":[`, 8) + `{"type":1}` + strings.Repeat("]}", 8)
 	tooLarge := `{"type":1,"contents":[` + strings.Repeat(`{"type":1},`, 19_999) + `{"type":1}]}`
 	for line, expected := range map[string]string{
-		`{"account":1}`:                        "account 1 is also on line 1",
-		`{"account":0}`:                        "account is 0",
-		`{"wallets":[]}`:                       "account is missing",
-		`{"account":2,"wallet":[]}`:            `unknown field "wallet"`,
-		`{"account":2} {"account":3}`:          "unexpected text after the object",
-		`{"account":2,"items":[`:               "does not end on this line",
-		`[{"account":2}]`:                      "expected one whole JSON object on each line",
-		`{"account":2,"items":[{"type":1.5}]}`: "items[0].type is 1.5",
+		`{"account":1}`: "account 1 is also on line 1",
+		`{"account":2,"items":[{"type":1}],"items":[{"type":2}]}`:                         `key "items" at /items is repeated`,
+		`{"account":2,"wallets":[],"Wallets":[]}`:                                         `key "Wallets" at /Wallets is repeated`,
+		`{"account":2,"items":[{"type":1,"contents":[{"type":1,"TYPE":2}]}]}`:             `key "TYPE" at /items/0/contents/0/TYPE is repeated`,
+		`{"account":2,"wallets":[{"currency":1,"balance":1.5E-1}]}`:                       "balance is 1.5E-1",
+		`{"account":2,"wallets":[{"currency":1,"balance":1E999999999}]}`:                  "balance is 1E999999999",
+		`{"account":2,"wallets":[{"currency":1,"balance":"1,500"}]}`:                      "/wallets/0/balance",
+		`{"account":2,"items":{"type":1}}`:                                                "/items has the wrong type",
+		`{"account":0}`:                                                                   "account is 0",
+		`{"wallets":[]}`:                                                                  "account is missing",
+		`{"account":2,"wallet":[]}`:                                                       `unknown field "wallet"`,
+		`{"account":2} {"account":3}`:                                                     "after top-level value, at byte 15",
+		`{"account":2,"items":[`:                                                          "does not end on this line",
+		`[{"account":2}]`:                                                                 "expected one whole JSON object on each line",
+		`{"account":2,"items":[{"type":1.5}]}`:                                            "items[0].type is 1.5",
 		`{"account":2,"items":[{"type":1,"contents":[{"type":1,"quantity":0}]}]}`:         "items[0].contents[0].quantity is 0",
 		`{"account":2,"wallets":[{"currency":1,"balance":-1}]}`:                           "wallets[0].balance is -1",
 		`{"account":2,"wallets":[{"currency":1,"balance":9223372036854775808}]}`:          "balance is 9223372036854775808",

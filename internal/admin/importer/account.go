@@ -1,0 +1,100 @@
+package importer
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+
+	"github.com/zeebo/xxh3"
+
+	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/client"
+	"github.com/dovetailforge/meridian/internal/admin/idempotency"
+)
+
+// importKind is the kind of an ImportAccount's record.
+const importKind = ".import"
+
+// accountImport is the import of one account, as one action for each part.
+type accountImport struct {
+	name    string
+	account uint64
+	parts   []*pb.ImportAccount
+}
+
+// newAccountImport gives the first part a digest of the others. That part commits first, so the ledger
+// refuses every run with other content, also a concurrent one, before it changes anything.
+func newAccountImport(name string, account uint64, parts []*pb.ImportAccount) (*accountImport, error) {
+	digest := binary.AppendUvarint(nil, uint64(len(parts)))
+	if len(parts) > 1 {
+		hasher := xxh3.New()
+		for _, part := range parts[1:] {
+			encoded, err := part.MarshalVT()
+			if err != nil {
+				return nil, err
+			}
+			_, _ = hasher.Write(encoded) // A hash returns no error.
+		}
+		digest = hasher.Sum(digest)
+	}
+	parts[0].Metadata = digest
+	return &accountImport{name: name, account: account, parts: parts}, nil
+}
+
+// makeRequestID returns a UUIDv7 whose timestamp is the low 40 bits of the account, which is before 2005
+// and so far from those of live requests. Input in account order then has ascending IDs, for which
+// the ledger's duplicate check reads no disk. The other bits are a hash of the name, partIndex and
+// generation. Changing this would let earlier imports apply again.
+func (a *accountImport) makeRequestID(partIndex int, generation uint32) []byte {
+	id := xxh3.HashString128Seed(a.name, uint64(generation)<<32|uint64(partIndex)).Bytes()
+	binary.BigEndian.PutUint64(id[:], a.account%(1<<40)<<16|0x7000|uint64(id[7]))
+	id[8] = id[8]&0x3f | 0x80
+	return id[:]
+}
+
+func (a *accountImport) newRequest(part *pb.ImportAccount, requestID []byte) *pb.Request {
+	action := &pb.Action{Actor: a.account, RequestId: requestID, Body: &pb.Action_ImportAccount{ImportAccount: part}}
+	return &pb.Request{Body: &pb.Request_Action{Action: action}}
+}
+
+// sendMissingParts commits the parts that no earlier run has, in order.
+func (a *accountImport) sendMissingParts(ctx context.Context, ledger *client.Client) error {
+	requests, err := a.findMissingParts(ctx, ledger)
+	for index := 0; index < len(requests) && err == nil; index++ {
+		_, err = ledger.Call(ctx, requests[index])
+	}
+	if client.GetCode(err) == pb.Code_CODE_REQUEST_ID_CONFLICT {
+		return a.newConflictError()
+	}
+	return err
+}
+
+// findMissingParts fails if any committed part differs from a's, or follows its last. It checks them all,
+// because the first release stored no digest and committed parts in any order.
+func (a *accountImport) findMissingParts(ctx context.Context, ledger *client.Client) (requests []*pb.Request, err error) {
+	for index := range len(a.parts) + 1 {
+		makeRequestID := func(generation uint32) []byte { return a.makeRequestID(index, generation) }
+		state, err := idempotency.Key{Actor: a.account, Kind: importKind, MakeRequestID: makeRequestID}.FindState(ctx, ledger)
+		switch {
+		case err != nil:
+			return nil, err
+		case state.Record != nil && (index == len(a.parts) || !a.matchesRecord(a.parts[index], state)):
+			return nil, a.newConflictError()
+		case state.Record == nil && index < len(a.parts):
+			requests = append(requests, a.newRequest(a.parts[index], state.RequestID))
+		}
+	}
+	return requests, nil
+}
+
+func (a *accountImport) matchesRecord(part *pb.ImportAccount, state idempotency.State) bool {
+	if len(state.Record.Metadata) == 0 {
+		part = &pb.ImportAccount{Wallets: part.Wallets, Items: part.Items}
+	}
+	return state.HasBody(a.newRequest(part, state.RequestID))
+}
+
+func (a *accountImport) newConflictError() error {
+	return fmt.Errorf("already imported, wholly or in part, with other content under the name %q; "+
+		"restore the line, and import any additions under another name", a.name)
+}
