@@ -594,7 +594,7 @@ type ClusterStatus struct {
 	ClusterId       string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	TopologyVersion uint64                 `protobuf:"varint,2,opt,name=topology_version,json=topologyVersion,proto3" json:"topology_version,omitempty"`
 	ReplicaCount    uint32                 `protobuf:"varint,3,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
-	// Every shard exists and has a leader.
+	// Every shard exists and has a leader that commits.
 	Available bool `protobuf:"varint,4,opt,name=available,proto3" json:"available,omitempty"`
 	// The least failures_tolerated of any shard.
 	FailuresTolerated int32 `protobuf:"varint,5,opt,name=failures_tolerated,json=failuresTolerated,proto3" json:"failures_tolerated,omitempty"`
@@ -826,7 +826,9 @@ type GroupStatus struct {
 	FailuresTolerated int32            `protobuf:"varint,7,opt,name=failures_tolerated,json=failuresTolerated,proto3" json:"failures_tolerated,omitempty"`
 	Replicas          []*ReplicaStatus `protobuf:"bytes,8,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	// The nodes that should hold the voters, the preferred leader first.
-	Placement     []uint32 `protobuf:"varint,9,rep,packed,name=placement,proto3" json:"placement,omitempty"`
+	Placement []uint32 `protobuf:"varint,9,rep,packed,name=placement,proto3" json:"placement,omitempty"`
+	// The leader has not begun to serve, or has applied no entry for 2 s.
+	Stalled       bool `protobuf:"varint,10,opt,name=stalled,proto3" json:"stalled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -922,6 +924,13 @@ func (x *GroupStatus) GetPlacement() []uint32 {
 		return x.Placement
 	}
 	return nil
+}
+
+func (x *GroupStatus) GetStalled() bool {
+	if x != nil {
+		return x.Stalled
+	}
+	return false
 }
 
 type ReplicaStatus struct {
@@ -1052,7 +1061,7 @@ const file_meridian_v1_cluster_proto_rawDesc = "" +
 	"\x04live\x18\x04 \x01(\bR\x04live\x12#\n" +
 	"\rreplica_count\x18\x05 \x01(\rR\freplicaCount\x12!\n" +
 	"\fleader_count\x18\x06 \x01(\rR\vleaderCount\x12,\n" +
-	"\x05usage\x18\a \x01(\v2\x16.meridian.v1.NodeUsageR\x05usage\"\xad\x02\n" +
+	"\x05usage\x18\a \x01(\v2\x16.meridian.v1.NodeUsageR\x05usage\"\xc7\x02\n" +
 	"\vGroupStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x1d\n" +
 	"\n" +
@@ -1063,7 +1072,9 @@ const file_meridian_v1_cluster_proto_rawDesc = "" +
 	"\fcommit_index\x18\x06 \x01(\x04R\vcommitIndex\x12-\n" +
 	"\x12failures_tolerated\x18\a \x01(\x05R\x11failuresTolerated\x126\n" +
 	"\breplicas\x18\b \x03(\v2\x1a.meridian.v1.ReplicaStatusR\breplicas\x12\x1c\n" +
-	"\tplacement\x18\t \x03(\rR\tplacement\"\xad\x01\n" +
+	"\tplacement\x18\t \x03(\rR\tplacement\x12\x18\n" +
+	"\astalled\x18\n" +
+	" \x01(\bR\astalled\"\xad\x01\n" +
 	"\rReplicaStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x1d\n" +
 	"\n" +

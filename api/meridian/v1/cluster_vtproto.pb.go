@@ -291,6 +291,7 @@ func (m *GroupStatus) CloneVT() *GroupStatus {
 	r.Term = m.Term
 	r.CommitIndex = m.CommitIndex
 	r.FailuresTolerated = m.FailuresTolerated
+	r.Stalled = m.Stalled
 	if rhs := m.Replicas; rhs != nil {
 		tmpContainer := make([]*ReplicaStatus, len(rhs))
 		for k, v := range rhs {
@@ -722,6 +723,9 @@ func (this *GroupStatus) EqualVT(that *GroupStatus) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.Stalled != that.Stalled {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1448,6 +1452,16 @@ func (m *GroupStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Stalled {
+		i--
+		if m.Stalled {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
+	}
 	if len(m.Placement) > 0 {
 		var pksize2 int
 		for _, num := range m.Placement {
@@ -1860,6 +1874,9 @@ func (m *GroupStatus) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.Stalled {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3578,6 +3595,26 @@ func (m *GroupStatus) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Placement", wireType)
 			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stalled", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Stalled = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -188,9 +188,11 @@ type NodeUsage struct {
 	// The node has not learned the cluster's time since it started, so the shards that it leads commit nothing.
 	ClusterTimeUnknown bool `protobuf:"varint,31,opt,name=cluster_time_unknown,json=clusterTimeUnknown,proto3" json:"cluster_time_unknown,omitempty"`
 	// The error of the node's latest attempt to write to the archive, or empty if that succeeded.
-	ArchiveError  string `protobuf:"bytes,32,opt,name=archive_error,json=archiveError,proto3" json:"archive_error,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ArchiveError string `protobuf:"bytes,32,opt,name=archive_error,json=archiveError,proto3" json:"archive_error,omitempty"`
+	// The processes that the node has refused in the last 10 minutes, because another process has their node ID.
+	DuplicateProcesses []*DuplicateProcess `protobuf:"bytes,40,rep,name=duplicate_processes,json=duplicateProcesses,proto3" json:"duplicate_processes,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *NodeUsage) Reset() {
@@ -370,6 +372,66 @@ func (x *NodeUsage) GetArchiveError() string {
 	return ""
 }
 
+func (x *NodeUsage) GetDuplicateProcesses() []*DuplicateProcess {
+	if x != nil {
+		return x.DuplicateProcesses
+	}
+	return nil
+}
+
+// DuplicateProcess is a process that ran from a copy of a node's data directory, or from the original after a copy took over.
+type DuplicateProcess struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Node          uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
+	PeerAddress   string                 `protobuf:"bytes,2,opt,name=peer_address,json=peerAddress,proto3" json:"peer_address,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DuplicateProcess) Reset() {
+	*x = DuplicateProcess{}
+	mi := &file_meridian_v1_topology_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DuplicateProcess) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DuplicateProcess) ProtoMessage() {}
+
+func (x *DuplicateProcess) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_topology_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DuplicateProcess.ProtoReflect.Descriptor instead.
+func (*DuplicateProcess) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *DuplicateProcess) GetNode() uint32 {
+	if x != nil {
+		return x.Node
+	}
+	return 0
+}
+
+func (x *DuplicateProcess) GetPeerAddress() string {
+	if x != nil {
+		return x.PeerAddress
+	}
+	return ""
+}
+
 // Topology is the state of the topology group at version, or, if base_version is not 0, the records
 // that changed after base_version. Records are sorted by ID, and are never deleted.
 type Topology struct {
@@ -388,7 +450,7 @@ type Topology struct {
 
 func (x *Topology) Reset() {
 	*x = Topology{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[2]
+	mi := &file_meridian_v1_topology_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -400,7 +462,7 @@ func (x *Topology) String() string {
 func (*Topology) ProtoMessage() {}
 
 func (x *Topology) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[2]
+	mi := &file_meridian_v1_topology_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -413,7 +475,7 @@ func (x *Topology) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Topology.ProtoReflect.Descriptor instead.
 func (*Topology) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{2}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Topology) GetVersion() uint64 {
@@ -481,7 +543,7 @@ type ClusterSettings struct {
 
 func (x *ClusterSettings) Reset() {
 	*x = ClusterSettings{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[3]
+	mi := &file_meridian_v1_topology_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -493,7 +555,7 @@ func (x *ClusterSettings) String() string {
 func (*ClusterSettings) ProtoMessage() {}
 
 func (x *ClusterSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[3]
+	mi := &file_meridian_v1_topology_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -506,7 +568,7 @@ func (x *ClusterSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterSettings.ProtoReflect.Descriptor instead.
 func (*ClusterSettings) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{3}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ClusterSettings) GetClusterId() string {
@@ -561,7 +623,7 @@ type RestoreSource struct {
 
 func (x *RestoreSource) Reset() {
 	*x = RestoreSource{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[4]
+	mi := &file_meridian_v1_topology_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -573,7 +635,7 @@ func (x *RestoreSource) String() string {
 func (*RestoreSource) ProtoMessage() {}
 
 func (x *RestoreSource) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[4]
+	mi := &file_meridian_v1_topology_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -586,7 +648,7 @@ func (x *RestoreSource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreSource.ProtoReflect.Descriptor instead.
 func (*RestoreSource) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{4}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RestoreSource) GetDirectory() string {
@@ -639,7 +701,7 @@ type NodeRecord struct {
 
 func (x *NodeRecord) Reset() {
 	*x = NodeRecord{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[5]
+	mi := &file_meridian_v1_topology_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -651,7 +713,7 @@ func (x *NodeRecord) String() string {
 func (*NodeRecord) ProtoMessage() {}
 
 func (x *NodeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[5]
+	mi := &file_meridian_v1_topology_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -664,7 +726,7 @@ func (x *NodeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeRecord.ProtoReflect.Descriptor instead.
 func (*NodeRecord) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{5}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *NodeRecord) GetId() uint32 {
@@ -725,7 +787,7 @@ type GroupRecord struct {
 
 func (x *GroupRecord) Reset() {
 	*x = GroupRecord{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[6]
+	mi := &file_meridian_v1_topology_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -737,7 +799,7 @@ func (x *GroupRecord) String() string {
 func (*GroupRecord) ProtoMessage() {}
 
 func (x *GroupRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[6]
+	mi := &file_meridian_v1_topology_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -750,7 +812,7 @@ func (x *GroupRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupRecord.ProtoReflect.Descriptor instead.
 func (*GroupRecord) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{6}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GroupRecord) GetId() uint32 {
@@ -834,7 +896,7 @@ type InitialVoter struct {
 
 func (x *InitialVoter) Reset() {
 	*x = InitialVoter{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[7]
+	mi := &file_meridian_v1_topology_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -846,7 +908,7 @@ func (x *InitialVoter) String() string {
 func (*InitialVoter) ProtoMessage() {}
 
 func (x *InitialVoter) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[7]
+	mi := &file_meridian_v1_topology_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -859,7 +921,7 @@ func (x *InitialVoter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitialVoter.ProtoReflect.Descriptor instead.
 func (*InitialVoter) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{7}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *InitialVoter) GetNode() uint32 {
@@ -886,7 +948,7 @@ type CredentialRecord struct {
 
 func (x *CredentialRecord) Reset() {
 	*x = CredentialRecord{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[8]
+	mi := &file_meridian_v1_topology_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -898,7 +960,7 @@ func (x *CredentialRecord) String() string {
 func (*CredentialRecord) ProtoMessage() {}
 
 func (x *CredentialRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[8]
+	mi := &file_meridian_v1_topology_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -911,7 +973,7 @@ func (x *CredentialRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CredentialRecord.ProtoReflect.Descriptor instead.
 func (*CredentialRecord) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{8}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CredentialRecord) GetVersion() uint64 {
@@ -942,7 +1004,7 @@ type NodeReport struct {
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[9]
+	mi := &file_meridian_v1_topology_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -954,7 +1016,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[9]
+	mi := &file_meridian_v1_topology_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -967,7 +1029,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{9}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *NodeReport) GetIncarnation() uint64 {
@@ -1014,14 +1076,16 @@ type ReplicaReport struct {
 	// The nodes that a suspect replica has not heard from.
 	AwaitedNodes []uint32 `protobuf:"varint,10,rep,packed,name=awaited_nodes,json=awaitedNodes,proto3" json:"awaited_nodes,omitempty"`
 	// A file is damaged, and the replica waits to be rebuilt.
-	Damaged       bool `protobuf:"varint,11,opt,name=damaged,proto3" json:"damaged,omitempty"`
+	Damaged bool `protobuf:"varint,11,opt,name=damaged,proto3" json:"damaged,omitempty"`
+	// The replica leads, but commits nothing.
+	Stalled       bool `protobuf:"varint,12,opt,name=stalled,proto3" json:"stalled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[10]
+	mi := &file_meridian_v1_topology_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1033,7 +1097,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[10]
+	mi := &file_meridian_v1_topology_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1046,7 +1110,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{10}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReplicaReport) GetGroup() uint32 {
@@ -1126,6 +1190,13 @@ func (x *ReplicaReport) GetDamaged() bool {
 	return false
 }
 
+func (x *ReplicaReport) GetStalled() bool {
+	if x != nil {
+		return x.Stalled
+	}
+	return false
+}
+
 type MemberReport struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	ReplicaId uint64                 `protobuf:"varint,1,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
@@ -1140,7 +1211,7 @@ type MemberReport struct {
 
 func (x *MemberReport) Reset() {
 	*x = MemberReport{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[11]
+	mi := &file_meridian_v1_topology_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1152,7 +1223,7 @@ func (x *MemberReport) String() string {
 func (*MemberReport) ProtoMessage() {}
 
 func (x *MemberReport) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[11]
+	mi := &file_meridian_v1_topology_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1165,7 +1236,7 @@ func (x *MemberReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberReport.ProtoReflect.Descriptor instead.
 func (*MemberReport) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{11}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *MemberReport) GetReplicaId() uint64 {
@@ -1222,7 +1293,7 @@ type TopologyMessage struct {
 
 func (x *TopologyMessage) Reset() {
 	*x = TopologyMessage{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[12]
+	mi := &file_meridian_v1_topology_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1234,7 +1305,7 @@ func (x *TopologyMessage) String() string {
 func (*TopologyMessage) ProtoMessage() {}
 
 func (x *TopologyMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[12]
+	mi := &file_meridian_v1_topology_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1247,7 +1318,7 @@ func (x *TopologyMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopologyMessage.ProtoReflect.Descriptor instead.
 func (*TopologyMessage) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{12}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *TopologyMessage) GetVersion() uint64 {
@@ -1312,7 +1383,7 @@ type TopologyRequest struct {
 
 func (x *TopologyRequest) Reset() {
 	*x = TopologyRequest{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[13]
+	mi := &file_meridian_v1_topology_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1324,7 +1395,7 @@ func (x *TopologyRequest) String() string {
 func (*TopologyRequest) ProtoMessage() {}
 
 func (x *TopologyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[13]
+	mi := &file_meridian_v1_topology_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1337,7 +1408,7 @@ func (x *TopologyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopologyRequest.ProtoReflect.Descriptor instead.
 func (*TopologyRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{13}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *TopologyRequest) GetId() uint64 {
@@ -1484,7 +1555,7 @@ type MissedSplit struct {
 
 func (x *MissedSplit) Reset() {
 	*x = MissedSplit{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[14]
+	mi := &file_meridian_v1_topology_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1496,7 +1567,7 @@ func (x *MissedSplit) String() string {
 func (*MissedSplit) ProtoMessage() {}
 
 func (x *MissedSplit) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[14]
+	mi := &file_meridian_v1_topology_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1509,7 +1580,7 @@ func (x *MissedSplit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MissedSplit.ProtoReflect.Descriptor instead.
 func (*MissedSplit) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{14}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *MissedSplit) GetParent() uint32 {
@@ -1556,7 +1627,7 @@ type TopologyResponse struct {
 
 func (x *TopologyResponse) Reset() {
 	*x = TopologyResponse{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[15]
+	mi := &file_meridian_v1_topology_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1568,7 +1639,7 @@ func (x *TopologyResponse) String() string {
 func (*TopologyResponse) ProtoMessage() {}
 
 func (x *TopologyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[15]
+	mi := &file_meridian_v1_topology_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1581,7 +1652,7 @@ func (x *TopologyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopologyResponse.ProtoReflect.Descriptor instead.
 func (*TopologyResponse) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{15}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *TopologyResponse) GetId() uint64 {
@@ -1628,7 +1699,7 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"\fpeer_address\x18\x01 \x01(\tR\vpeerAddress\x12%\n" +
 	"\x0eclient_address\x18\x02 \x01(\tR\rclientAddress\x12\x18\n" +
 	"\amachine\x18\x03 \x01(\tR\amachine\x12\x12\n" +
-	"\x04rack\x18\x04 \x01(\tR\x04rack\"\xde\x06\n" +
+	"\x04rack\x18\x04 \x01(\tR\x04rack\"\xae\a\n" +
 	"\tNodeUsage\x12 \n" +
 	"\fcpu_ns_total\x18\x01 \x01(\x04R\n" +
 	"cpuNsTotal\x12\x1b\n" +
@@ -1653,7 +1724,11 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"\rpackets_total\x18\x18 \x01(\x04R\fpacketsTotal\x12&\n" +
 	"\x0fclock_offset_ns\x18\x1e \x01(\x03R\rclockOffsetNs\x120\n" +
 	"\x14cluster_time_unknown\x18\x1f \x01(\bR\x12clusterTimeUnknown\x12#\n" +
-	"\rarchive_error\x18  \x01(\tR\farchiveError\"\xcd\x02\n" +
+	"\rarchive_error\x18  \x01(\tR\farchiveError\x12N\n" +
+	"\x13duplicate_processes\x18( \x03(\v2\x1d.meridian.v1.DuplicateProcessR\x12duplicateProcesses\"I\n" +
+	"\x10DuplicateProcess\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\rR\x04node\x12!\n" +
+	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\"\xcd\x02\n" +
 	"\bTopology\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12!\n" +
 	"\fbase_version\x18\x02 \x01(\x04R\vbaseVersion\x128\n" +
@@ -1709,7 +1784,7 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x125\n" +
 	"\blocation\x18\x02 \x01(\v2\x19.meridian.v1.NodeLocationR\blocation\x12,\n" +
 	"\x05usage\x18\x03 \x01(\v2\x16.meridian.v1.NodeUsageR\x05usage\x126\n" +
-	"\breplicas\x18\x04 \x03(\v2\x1a.meridian.v1.ReplicaReportR\breplicas\"\xec\x02\n" +
+	"\breplicas\x18\x04 \x03(\v2\x1a.meridian.v1.ReplicaReportR\breplicas\"\x86\x03\n" +
 	"\rReplicaReport\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1d\n" +
 	"\n" +
@@ -1723,7 +1798,8 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"\amembers\x18\t \x03(\v2\x19.meridian.v1.MemberReportR\amembers\x12#\n" +
 	"\rawaited_nodes\x18\n" +
 	" \x03(\rR\fawaitedNodes\x12\x18\n" +
-	"\adamaged\x18\v \x01(\bR\adamaged\"\x9d\x01\n" +
+	"\adamaged\x18\v \x01(\bR\adamaged\x12\x18\n" +
+	"\astalled\x18\f \x01(\bR\astalled\"\x9d\x01\n" +
 	"\fMemberReport\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x18\n" +
@@ -1782,57 +1858,59 @@ func file_meridian_v1_topology_proto_rawDescGZIP() []byte {
 }
 
 var file_meridian_v1_topology_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_meridian_v1_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_meridian_v1_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_meridian_v1_topology_proto_goTypes = []any{
 	(NodeState)(0),           // 0: meridian.v1.NodeState
 	(*NodeLocation)(nil),     // 1: meridian.v1.NodeLocation
 	(*NodeUsage)(nil),        // 2: meridian.v1.NodeUsage
-	(*Topology)(nil),         // 3: meridian.v1.Topology
-	(*ClusterSettings)(nil),  // 4: meridian.v1.ClusterSettings
-	(*RestoreSource)(nil),    // 5: meridian.v1.RestoreSource
-	(*NodeRecord)(nil),       // 6: meridian.v1.NodeRecord
-	(*GroupRecord)(nil),      // 7: meridian.v1.GroupRecord
-	(*InitialVoter)(nil),     // 8: meridian.v1.InitialVoter
-	(*CredentialRecord)(nil), // 9: meridian.v1.CredentialRecord
-	(*NodeReport)(nil),       // 10: meridian.v1.NodeReport
-	(*ReplicaReport)(nil),    // 11: meridian.v1.ReplicaReport
-	(*MemberReport)(nil),     // 12: meridian.v1.MemberReport
-	(*TopologyMessage)(nil),  // 13: meridian.v1.TopologyMessage
-	(*TopologyRequest)(nil),  // 14: meridian.v1.TopologyRequest
-	(*MissedSplit)(nil),      // 15: meridian.v1.MissedSplit
-	(*TopologyResponse)(nil), // 16: meridian.v1.TopologyResponse
-	(*Credential)(nil),       // 17: meridian.v1.Credential
+	(*DuplicateProcess)(nil), // 3: meridian.v1.DuplicateProcess
+	(*Topology)(nil),         // 4: meridian.v1.Topology
+	(*ClusterSettings)(nil),  // 5: meridian.v1.ClusterSettings
+	(*RestoreSource)(nil),    // 6: meridian.v1.RestoreSource
+	(*NodeRecord)(nil),       // 7: meridian.v1.NodeRecord
+	(*GroupRecord)(nil),      // 8: meridian.v1.GroupRecord
+	(*InitialVoter)(nil),     // 9: meridian.v1.InitialVoter
+	(*CredentialRecord)(nil), // 10: meridian.v1.CredentialRecord
+	(*NodeReport)(nil),       // 11: meridian.v1.NodeReport
+	(*ReplicaReport)(nil),    // 12: meridian.v1.ReplicaReport
+	(*MemberReport)(nil),     // 13: meridian.v1.MemberReport
+	(*TopologyMessage)(nil),  // 14: meridian.v1.TopologyMessage
+	(*TopologyRequest)(nil),  // 15: meridian.v1.TopologyRequest
+	(*MissedSplit)(nil),      // 16: meridian.v1.MissedSplit
+	(*TopologyResponse)(nil), // 17: meridian.v1.TopologyResponse
+	(*Credential)(nil),       // 18: meridian.v1.Credential
 }
 var file_meridian_v1_topology_proto_depIdxs = []int32{
-	4,  // 0: meridian.v1.Topology.settings:type_name -> meridian.v1.ClusterSettings
-	6,  // 1: meridian.v1.Topology.nodes:type_name -> meridian.v1.NodeRecord
-	7,  // 2: meridian.v1.Topology.groups:type_name -> meridian.v1.GroupRecord
-	9,  // 3: meridian.v1.Topology.credentials:type_name -> meridian.v1.CredentialRecord
-	5,  // 4: meridian.v1.ClusterSettings.restore:type_name -> meridian.v1.RestoreSource
-	1,  // 5: meridian.v1.NodeRecord.location:type_name -> meridian.v1.NodeLocation
-	0,  // 6: meridian.v1.NodeRecord.state:type_name -> meridian.v1.NodeState
-	8,  // 7: meridian.v1.GroupRecord.initial_voters:type_name -> meridian.v1.InitialVoter
-	7,  // 8: meridian.v1.GroupRecord.child:type_name -> meridian.v1.GroupRecord
-	17, // 9: meridian.v1.CredentialRecord.credential:type_name -> meridian.v1.Credential
-	1,  // 10: meridian.v1.NodeReport.location:type_name -> meridian.v1.NodeLocation
-	2,  // 11: meridian.v1.NodeReport.usage:type_name -> meridian.v1.NodeUsage
-	11, // 12: meridian.v1.NodeReport.replicas:type_name -> meridian.v1.ReplicaReport
-	12, // 13: meridian.v1.ReplicaReport.members:type_name -> meridian.v1.MemberReport
-	3,  // 14: meridian.v1.TopologyMessage.update:type_name -> meridian.v1.Topology
-	10, // 15: meridian.v1.TopologyMessage.report:type_name -> meridian.v1.NodeReport
-	14, // 16: meridian.v1.TopologyMessage.request:type_name -> meridian.v1.TopologyRequest
-	16, // 17: meridian.v1.TopologyMessage.response:type_name -> meridian.v1.TopologyResponse
-	6,  // 18: meridian.v1.TopologyRequest.join:type_name -> meridian.v1.NodeRecord
-	6,  // 19: meridian.v1.TopologyRequest.set_node_state:type_name -> meridian.v1.NodeRecord
-	17, // 20: meridian.v1.TopologyRequest.put_credential:type_name -> meridian.v1.Credential
-	7,  // 21: meridian.v1.TopologyRequest.split_shard:type_name -> meridian.v1.GroupRecord
-	15, // 22: meridian.v1.TopologyRequest.missed_split:type_name -> meridian.v1.MissedSplit
-	10, // 23: meridian.v1.TopologyResponse.report:type_name -> meridian.v1.NodeReport
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	3,  // 0: meridian.v1.NodeUsage.duplicate_processes:type_name -> meridian.v1.DuplicateProcess
+	5,  // 1: meridian.v1.Topology.settings:type_name -> meridian.v1.ClusterSettings
+	7,  // 2: meridian.v1.Topology.nodes:type_name -> meridian.v1.NodeRecord
+	8,  // 3: meridian.v1.Topology.groups:type_name -> meridian.v1.GroupRecord
+	10, // 4: meridian.v1.Topology.credentials:type_name -> meridian.v1.CredentialRecord
+	6,  // 5: meridian.v1.ClusterSettings.restore:type_name -> meridian.v1.RestoreSource
+	1,  // 6: meridian.v1.NodeRecord.location:type_name -> meridian.v1.NodeLocation
+	0,  // 7: meridian.v1.NodeRecord.state:type_name -> meridian.v1.NodeState
+	9,  // 8: meridian.v1.GroupRecord.initial_voters:type_name -> meridian.v1.InitialVoter
+	8,  // 9: meridian.v1.GroupRecord.child:type_name -> meridian.v1.GroupRecord
+	18, // 10: meridian.v1.CredentialRecord.credential:type_name -> meridian.v1.Credential
+	1,  // 11: meridian.v1.NodeReport.location:type_name -> meridian.v1.NodeLocation
+	2,  // 12: meridian.v1.NodeReport.usage:type_name -> meridian.v1.NodeUsage
+	12, // 13: meridian.v1.NodeReport.replicas:type_name -> meridian.v1.ReplicaReport
+	13, // 14: meridian.v1.ReplicaReport.members:type_name -> meridian.v1.MemberReport
+	4,  // 15: meridian.v1.TopologyMessage.update:type_name -> meridian.v1.Topology
+	11, // 16: meridian.v1.TopologyMessage.report:type_name -> meridian.v1.NodeReport
+	15, // 17: meridian.v1.TopologyMessage.request:type_name -> meridian.v1.TopologyRequest
+	17, // 18: meridian.v1.TopologyMessage.response:type_name -> meridian.v1.TopologyResponse
+	7,  // 19: meridian.v1.TopologyRequest.join:type_name -> meridian.v1.NodeRecord
+	7,  // 20: meridian.v1.TopologyRequest.set_node_state:type_name -> meridian.v1.NodeRecord
+	18, // 21: meridian.v1.TopologyRequest.put_credential:type_name -> meridian.v1.Credential
+	8,  // 22: meridian.v1.TopologyRequest.split_shard:type_name -> meridian.v1.GroupRecord
+	16, // 23: meridian.v1.TopologyRequest.missed_split:type_name -> meridian.v1.MissedSplit
+	11, // 24: meridian.v1.TopologyResponse.report:type_name -> meridian.v1.NodeReport
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_meridian_v1_topology_proto_init() }
@@ -1841,7 +1919,7 @@ func file_meridian_v1_topology_proto_init() {
 		return
 	}
 	file_meridian_v1_credential_proto_init()
-	file_meridian_v1_topology_proto_msgTypes[13].OneofWrappers = []any{
+	file_meridian_v1_topology_proto_msgTypes[14].OneofWrappers = []any{
 		(*TopologyRequest_Join)(nil),
 		(*TopologyRequest_SetNodeState)(nil),
 		(*TopologyRequest_PutCredential)(nil),
@@ -1856,7 +1934,7 @@ func file_meridian_v1_topology_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meridian_v1_topology_proto_rawDesc), len(file_meridian_v1_topology_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
