@@ -1,12 +1,14 @@
 package shardserver
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/dovetailforge/meridian/internal/base/codec"
 	"github.com/dovetailforge/meridian/internal/base/memory/cpucache"
 	"github.com/dovetailforge/meridian/internal/cluster/replica"
 	"github.com/dovetailforge/meridian/internal/cluster/routing"
+	"github.com/dovetailforge/meridian/internal/ledger/channel"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 	"github.com/dovetailforge/meridian/internal/ledger/shard"
 )
@@ -125,7 +127,10 @@ func (s *Server) executeEntry(index uint64, data []byte) {
 		if kind == inputCommand && len(waiters) > 0 {
 			waiter, waiters = waiters[0], waiters[1:]
 		}
-		s.applyInput(kind, &reader, waiter)
+		if err := s.applyInput(kind, &reader, waiter); err != nil {
+			s.fail(fmt.Errorf("entry %d: %w", index, err))
+			return
+		}
 	}
 	if err := reader.Err(); err != nil {
 		s.fail(fmt.Errorf("entry %d: %w", index, err))
@@ -167,7 +172,7 @@ func (s *Server) announceInputs(reader codec.Reader) {
 	}
 }
 
-func (s *Server) applyInput(kind inputType, reader *codec.Reader, waiter shard.Waiter) {
+func (s *Server) applyInput(kind inputType, reader *codec.Reader, waiter shard.Waiter) error {
 	switch kind {
 	case inputCommand:
 		if s.lifecycle.isSealed {
@@ -176,7 +181,7 @@ func (s *Server) applyInput(kind inputType, reader *codec.Reader, waiter shard.W
 			s.shard.ApplyCommand(reader.Bytes(), waiter)
 		}
 	case inputPacket:
-		if err := s.shard.ApplyPacket(reader.Bytes()); err != nil && s.options.Logger != nil {
+		if err := s.shard.ApplyPacket(reader.Bytes()); errors.Is(err, channel.ErrUnsentMessage) && s.options.Logger != nil {
 			s.options.Logger.Error("ignoring a channel packet", "shard", s.id, "error", err)
 		}
 	case inputTick:
@@ -200,8 +205,9 @@ func (s *Server) applyInput(kind inputType, reader *codec.Reader, waiter shard.W
 	case inputSplit:
 		s.shard.ApplySplit(reader.Bytes())
 	default:
-		reader.Fail()
+		return fmt.Errorf("unknown input type %d", kind)
 	}
+	return s.shard.Failure()
 }
 
 // prefetchActor starts to load the actor of a command that is likely to be its first in a while, so

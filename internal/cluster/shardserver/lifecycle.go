@@ -74,7 +74,7 @@ func (s *Server) Seal(checkOnly bool, done func(*meridianv1.SealShardResponse)) 
 // applySealedCommand applies only a command that changes no account. The refusal has a code of an unknown
 // outcome, because the command may repeat one that committed before the sealing.
 func (s *Server) applySealedCommand(encoded []byte, waiter shard.Waiter) {
-	if command.PeekHeader(encoded).Type.IsReadOnly() {
+	if commandType := command.PeekHeader(encoded).Type; commandType.IsReadOnly() || !commandType.IsKnown() {
 		s.shard.ApplyCommand(encoded, waiter)
 	} else if waiter != 0 {
 		(*observer)(s).Respond(waiter, &meridianv1.Response{Error: &meridianv1.Error{

@@ -65,6 +65,7 @@ func (s *Server) runReadyQueries() {
 // captureSource returns the shard's present history and clocks. The caller closes its History.
 func (s *Server) captureSource() query.Source {
 	return query.Source{
+		Fail:  s.fail,
 		Shard: s.id, Slots: s.shard.Slots(), SlotMapVersion: s.shard.SlotMap().Version,
 		Clock: s.shard.Clock(), ClosedTimestamp: s.shard.GetClosedTimestamp(), History: s.history.NewView(),
 		Lineage: s.lifecycle.lineage, IsRestoring: s.lifecycle.isRestored,

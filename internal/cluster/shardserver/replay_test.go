@@ -142,7 +142,8 @@ func (r *replayer) observeState(s *Server, name string) {
 			}
 			if response := (&pb.Response{}); s.shard.Slots().Contains(compiled.Slot) {
 				isAnswered := s.shard.TryRead(compiled, response)
-				r.observe(fmt.Sprintf("%s: read of account %d, commodity %d, answered %t", name, account, compiled.Order.Commodity, isAnswered), response.Read)
+				r.observe(fmt.Sprintf("%s: read of account %d, commodity %d, answered %t", name, account, compiled.Order.Commodity, isAnswered),
+					storeddata.OmitLaterFields(response.Read))
 			}
 		}
 	}

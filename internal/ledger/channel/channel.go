@@ -2,6 +2,7 @@
 package channel
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/dovetailforge/meridian/internal/base/codec"
@@ -11,6 +12,9 @@ import (
 
 // SilenceThresholdMs is how long a peer may leave messages unacknowledged before it counts as silent.
 const SilenceThresholdMs = 500
+
+// ErrUnsentMessage reports a well-formed packet from a peer that has received more than this shard has sent.
+var ErrUnsentMessage = errors.New("the packet acknowledges a message that was not sent")
 
 // Set holds one shard's ends of its channels. It is replicated state: every replica queues the same
 // messages, and changes it only while applying the log.
@@ -115,7 +119,7 @@ func (s *Set) Receive(packet []byte, deliver func(source command.ShardID, messag
 	}
 	p := s.ensurePeer(command.ShardID(source))
 	if acknowledged > p.queued {
-		return codec.ErrMalformed
+		return ErrUnsentMessage
 	}
 	s.trimOutbox(p, acknowledged)
 	for ; reader.Len() > 0; number++ {

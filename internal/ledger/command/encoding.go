@@ -2,6 +2,7 @@ package command
 
 import (
 	"encoding/binary"
+	"fmt"
 	"slices"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
@@ -21,6 +22,8 @@ const (
 	hasMetadata
 	hasOperator
 	hasPayload
+	// firstUnknownPart follows the last bit.
+	firstUnknownPart
 )
 
 // Bits of the mask that says which fields of an operation are encoded.
@@ -227,20 +230,43 @@ func (c *Command) Decode(encoded []byte) error {
 		c.Operator = reader.Bytes()
 	}
 	c.decodeBody(&reader, mask)
-	if !c.Type.IsKnown() || !knownBarriers[c.Barrier] || !c.hasKnownOperations() || c.Slot >= SlotCount || reader.Len() != 0 {
+	if err := c.checkKnownValues(mask); err != nil {
+		return err
+	}
+	if c.Slot >= SlotCount || reader.Len() != 0 {
 		reader.Fail()
 	}
 	return reader.Err()
 }
 
-func (c *Command) hasKnownOperations() bool {
-	scope := typeDescriptors[c.Type].operations
+// checkKnownValues returns an error if the command, whose parts are mask, has a value that this version does not define.
+func (c *Command) checkKnownValues(mask uint64) error {
+	switch side := c.Order.Side; {
+	case !c.Type.IsKnown():
+		return newUnknownValueError("command type", uint64(c.Type))
+	case mask >= firstUnknownPart:
+		return newUnknownValueError("mask of parts", mask)
+	case !knownBarriers[c.Barrier]:
+		return newUnknownValueError("barrier", uint64(c.Barrier))
+	case !IsKnownSide(side):
+		return newUnknownValueError("side", uint64(side))
+	}
+	descriptor := &typeDescriptors[c.Type]
 	for index := range c.Operations {
-		if operationDescriptors[c.Operations[index].Type].scopes&scope == 0 {
-			return false
+		if operationType := c.Operations[index].Type; operationDescriptors[operationType].scopes&descriptor.operations == 0 {
+			return newUnknownValueError(descriptor.name+" operation type", uint64(operationType))
 		}
 	}
-	return true
+	return nil
+}
+
+// IsKnownSide reports whether this version defines side. A cancellation and a closed order have none.
+func IsKnownSide(side meridianv1.Side) bool {
+	return side == meridianv1.Side_SIDE_UNSPECIFIED || side == meridianv1.Side_SIDE_BUY || side == meridianv1.Side_SIDE_SELL
+}
+
+func newUnknownValueError(name string, value uint64) error {
+	return fmt.Errorf("unknown %s %d: %w", name, value, codec.ErrMalformed)
 }
 
 func (c *Command) decodeBody(reader *codec.Reader, mask uint64) {

@@ -7,6 +7,7 @@ import (
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/base/codec"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
+	"github.com/dovetailforge/meridian/internal/ledger/command/effect"
 )
 
 func appendUints(buffer []byte, values ...uint64) []byte {
@@ -28,6 +29,23 @@ func readIndex(reader *codec.Reader, length int) int32 {
 		return 0
 	}
 	return int32(index)
+}
+
+func readHoldMode(reader *codec.Reader) holdMode {
+	mode := reader.Uint()
+	if mode != uint64(holdNone) && mode != uint64(holdShared) && mode != uint64(holdExclusive) {
+		reader.Fail()
+	}
+	return holdMode(mode)
+}
+
+// readStepType reads the effect type of a step, which is unspecified in a settlement.
+func readStepType(reader *codec.Reader) meridianv1.EffectType {
+	effectType := meridianv1.EffectType(reader.Uint())
+	if effectType != meridianv1.EffectType_EFFECT_TYPE_UNSPECIFIED && effect.GetSubject(effectType) == effect.SubjectUnknown {
+		reader.Fail()
+	}
+	return effectType
 }
 
 func (i *Item) appendTo(buffer []byte) []byte {
@@ -85,7 +103,7 @@ func appendHolds(buffer []byte, holds []claimHold) []byte {
 
 func (p *Plan) readHolds(reader *codec.Reader, holds []claimHold) []claimHold {
 	for range reader.Count() {
-		holds = append(holds, claimHold{leg: readIndex(reader, len(p.legs)), hold: holdMode(reader.Uint()), key: reader.Uint()})
+		holds = append(holds, claimHold{leg: readIndex(reader, len(p.legs)), hold: readHoldMode(reader), key: reader.Uint()})
 	}
 	return holds
 }
@@ -113,13 +131,13 @@ func (p *Plan) readFrom(reader *codec.Reader, e *Economy, c *command.Command) {
 	for range reader.Count() {
 		p.items = append(p.items, itemRow{
 			Item: decodeItem(reader), storedVersion: reader.Uint(), leg: readIndex(reader, len(p.legs)),
-			hold: holdMode(reader.Uint()), isGone: reader.Bool(),
+			hold: readHoldMode(reader), isGone: reader.Bool(),
 		})
 	}
 	p.claims = p.readHolds(reader, p.claims)
 	for range reader.Count() {
 		p.steps = append(p.steps, step{
-			effectType: meridianv1.EffectType(reader.Uint()), leg: readIndex(reader, len(p.legs)),
+			effectType: readStepType(reader), leg: readIndex(reader, len(p.legs)),
 			operation: readIndex(reader, len(c.Operations)), relatedItemID: reader.Uint(),
 			isForwarded: reader.Bool(), item: decodeItem(reader),
 		})

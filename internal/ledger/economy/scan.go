@@ -63,8 +63,10 @@ func (v *Visitor) visitAccountRow(stored account, keySuffix, value []byte) error
 		err = decodeValue(value, stored.readValue)
 	case keySuffix[accountIDBytes] == itemPageTag:
 		err = stored.getItems().ReadPage(value)
-	default:
+	case keySuffix[accountIDBytes] == indexPageTag:
 		err = stored.getIndex().ReadPage(value)
+	default:
+		err = codec.ErrMalformed
 	}
 	if err != nil {
 		return err

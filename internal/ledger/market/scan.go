@@ -100,6 +100,10 @@ func scanContents(reader rows.Reader, header *bookHeader, visitor contentsVisito
 		switch rowKind(key[kindOffset]) {
 		case orderRow:
 			terms := readOrderTerms(&row)
+			if !command.IsKnownSide(terms.side) {
+				row.Fail()
+				break
+			}
 			visitor.visitOrder(number, terms)
 			if terms.quantity != 0 {
 				openOrderCount++

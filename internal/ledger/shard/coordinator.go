@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"fmt"
 	"slices"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
@@ -107,8 +108,11 @@ func (s *Shard) commitTransaction(f *fragment, timestamp int64, votes [][]byte) 
 	c := &f.command
 	result := s.beginActionResult(f.id)
 	if c.Type.IsAction() {
-		// A shard that has committed already has made the same check.
-		if refusal := s.economy.Decide(c, f.plan, votes, result); refusal != nil {
+		if refusal := s.economy.Decide(c, f.plan, votes, result); refusal != nil && f.decidingShard != 0 {
+			// That shard has made the same check, so an abort would leave half a transaction.
+			s.fail(fmt.Errorf("transaction %d is committed on shard %d, but its coordinator refuses it: %s", f.id, f.decidingShard, refusal.Message))
+			return
+		} else if refusal != nil {
 			s.abortTransaction(f, timestamp, refusal)
 			return
 		}

@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"fmt"
+
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/base/codec"
 	"github.com/dovetailforge/meridian/internal/ledger/channel"
@@ -93,7 +95,7 @@ func (s *Shard) handleHandoff(kind messageType, transactionID uint64, reader *co
 	header := readHandoffHeader(kind, reader)
 	f, err := s.decodeFragment(reader.Rest())
 	if err != nil {
-		reader.Fail()
+		s.fail(fmt.Errorf("command of transaction %d: %w", transactionID, err))
 		return
 	}
 	s.scratch.effects.Reset()
@@ -175,8 +177,10 @@ func (s *Shard) handleOutcome(f *fragment, timestamp int64, reader *codec.Reader
 	case c.Type != command.TypeHaltBook:
 		s.scratch.outcome.Read(reader)
 	}
-	s.scratch.effects.Reset()
-	s.commitTransaction(f, timestamp, votes)
+	if reader.Err() == nil {
+		s.scratch.effects.Reset()
+		s.commitTransaction(f, timestamp, votes)
+	}
 }
 
 // handleDecline replaces the attempt declined with one that is ordered on both shards.

@@ -103,6 +103,9 @@ func readMessageHeader(reader *codec.Reader) (kind messageType, subject uint64, 
 }
 
 func (s *Shard) applyMessage(source command.ShardID, message []byte) {
+	if s.failure != nil {
+		return
+	}
 	s.lookahead.advanceTo(message)
 	s.delta.inputCount++
 	reader := codec.NewReader(message)
@@ -118,18 +121,20 @@ func (s *Shard) applyMessage(source command.ShardID, message []byte) {
 	case messageFenceConfirmed:
 		s.handleFenceConfirmed(pendingFence{source: source, location: subject, opened: reader.Uint(), revoked: reader.Uint()})
 	case messageSlotMap:
-		s.adoptSlotMap(command.ReadSlotMap(&reader))
+		if slotMap := command.ReadSlotMap(&reader); reader.Err() == nil {
+			s.adoptSlotMap(slotMap)
+		}
 	case messagePing:
 	default:
 		if messageRoles[kind] != continuesFragment {
-			reader.Fail()
+			s.fail(fmt.Errorf("unknown message type %d from shard %d", kind, source))
 		} else if f := s.findFragment(subject); f != nil {
 			// An attempt that has ended has no fragment, and its ID is never used again.
 			s.applyFragmentMessage(f, source, kind, timestamp, &reader)
 		}
 	}
 	if err := reader.Err(); err != nil {
-		panic(fmt.Sprintf("shard %d: message of type %d from shard %d: %v", s.id, kind, source, err))
+		s.fail(fmt.Errorf("message of type %d from shard %d: %w", kind, source, err))
 	}
 }
 

@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"fmt"
+
 	"github.com/dovetailforge/meridian/internal/base/codec"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 )
@@ -21,7 +23,7 @@ func (s *Shard) handlePrepare(transactionID uint64, reader *codec.Reader) {
 	}
 	f, err := s.decodeFragment(reader.Rest())
 	if err != nil {
-		reader.Fail()
+		s.fail(fmt.Errorf("command of transaction %d: %w", transactionID, err))
 		return
 	}
 	f.id = transactionID

@@ -3,6 +3,7 @@
 package shard
 
 import (
+	"errors"
 	"fmt"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
@@ -95,6 +96,7 @@ type Shard struct {
 	queues   *ordering.Queues[*fragment]
 	history  History
 	observer Observer
+	failure  error
 
 	entryVersion byte
 	clock        ordering.Clock
@@ -221,7 +223,7 @@ func (s *Shard) ApplyCommand(encoded []byte, waiter Waiter) {
 	f, err := s.decodeFragment(encoded)
 	switch c := &f.command; {
 	case err != nil:
-		s.respondWithError(waiter, 0, newError(meridianv1.Code_CODE_INVALID_ARGUMENT, "logged command: %v", err))
+		s.fail(fmt.Errorf("logged command: %w", err))
 	case !s.slots.Contains(c.Slot):
 		if waiter != 0 {
 			s.observer.Redirect(waiter)
@@ -251,15 +253,32 @@ func (s *Shard) applyControlCommand(c *command.Command, waiter Waiter) {
 	case command.TypeCloseSession:
 		s.closeSession(c, waiter)
 	default:
-		s.respondWithError(waiter, 0, newError(meridianv1.Code_CODE_INVALID_ARGUMENT, "a command of type %d cannot be logged", c.Type))
+		s.fail(fmt.Errorf("a command of type %d cannot be logged", c.Type))
 	}
 }
 
-// ApplyPacket executes the new messages of a channel packet, which must stay unchanged afterwards.
+// ApplyPacket executes the new messages of a channel packet, which must stay unchanged afterwards. It returns
+// channel.ErrUnsentMessage for a packet that it ignores. Any other error is a Failure.
 func (s *Shard) ApplyPacket(packet []byte) error {
 	err := s.channels.Receive(packet, s.applyMessage)
+	if err != nil && !errors.Is(err, channel.ErrUnsentMessage) {
+		s.fail(fmt.Errorf("channel packet of %d bytes: %w", len(packet), err))
+	}
+	if s.failure != nil {
+		return s.failure
+	}
 	s.queues.EvaluateWoken()
 	return err
+}
+
+// Failure returns the error of the first input that the shard could not execute, or nil. The caller checks it
+// after each input. The state is then undefined, and must be neither stored, sent nor used for a response.
+func (s *Shard) Failure() error { return s.failure }
+
+func (s *Shard) fail(err error) {
+	if s.failure == nil {
+		s.failure = err
+	}
 }
 
 // AdvanceClock advances the clock to timestamp and to the entry's wall time.

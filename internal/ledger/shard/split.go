@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 
@@ -48,7 +49,11 @@ func readSplit(reader *codec.Reader) *Split {
 func (s *Shard) ApplySplit(encoded []byte) {
 	reader := codec.NewReader(encoded)
 	split := readSplit(&reader)
-	if reader.Err() != nil || s.split != nil || split.SlotMap.Version <= s.slotMap.Version {
+	if err := reader.Err(); err != nil {
+		s.fail(fmt.Errorf("logged split: %w", err))
+		return
+	}
+	if s.split != nil || split.SlotMap.Version <= s.slotMap.Version {
 		return
 	}
 	kept, hasParent := split.SlotMap.FindSlots(s.id)

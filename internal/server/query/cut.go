@@ -12,6 +12,7 @@ import (
 
 	"github.com/dovetailforge/meridian/internal/cluster/routing"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
+	"github.com/dovetailforge/meridian/internal/ledger/command/effect"
 	"github.com/dovetailforge/meridian/internal/server/audit/tally"
 	"github.com/dovetailforge/meridian/internal/storage/history"
 )
@@ -125,6 +126,9 @@ func (s *Source) tallyRecords(total *tally.Tally, slots command.SlotRange, after
 	err := s.History.Scan(after, through, func(entry history.Entry) error {
 		decoder.Reset()
 		record, err := decoder.Decode(entry)
+		if err == nil {
+			err = effect.CheckTypes(record)
+		}
 		if err == nil && trimToSlots(record, slots) {
 			total.AddRecord(record, direction)
 		}

@@ -10,6 +10,7 @@ import (
 
 	pb "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
+	"github.com/dovetailforge/meridian/internal/ledger/command/effect"
 	"github.com/dovetailforge/meridian/internal/ledger/rows"
 	"github.com/dovetailforge/meridian/internal/storage/history"
 )
@@ -36,6 +37,8 @@ type Source struct {
 	History *history.View
 	// Rows is set only for command.BarrierCheckpoint. All fields are then as of that checkpoint.
 	Rows rows.Reader
+	// Fail stops the node.
+	Fail func(error)
 
 	// buffer holds the entries of a scan or a listing until the reply is encoded.
 	buffer *history.EntryBuffer
@@ -52,6 +55,9 @@ func Execute(source Source, payload []byte) []byte {
 	request, err := decodeShardRequest(payload)
 	if err == nil {
 		err = source.runOperation(&request, &reply)
+	}
+	if errors.Is(err, effect.ErrUnknownType) {
+		source.Fail(err)
 	}
 	if err != nil {
 		return fmt.Appendf([]byte{replyFailed}, "shard %d: %v", source.Shard, err)

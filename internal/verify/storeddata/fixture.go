@@ -100,7 +100,18 @@ func getRepeatablePart(response *pb.Response) *pb.Response {
 	case response.Action != nil:
 		return &pb.Response{Timestamp: response.Timestamp, Action: response.Action}
 	}
-	return &pb.Response{Read: response.Read}
+	return &pb.Response{Read: OmitLaterFields(response.Read)}
+}
+
+// OmitLaterFields returns a copy of result, which may be nil, without the fields that the first release lacks.
+func OmitLaterFields(result *pb.ReadResult) *pb.ReadResult {
+	result = result.CloneVT()
+	for _, view := range result.GetAccounts() {
+		for _, item := range view.Items {
+			item.ContentsVersion = 0
+		}
+	}
+	return result
 }
 
 // NewAccountRead returns a read of all parts of account.

@@ -1,6 +1,14 @@
 package effect
 
-import meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+import (
+	"errors"
+	"fmt"
+
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+)
+
+// ErrUnknownType reports a stored effect that this version does not define.
+var ErrUnknownType = errors.New("unknown effect type")
 
 // Subject is what an effect changes.
 type Subject uint8
@@ -68,3 +76,13 @@ func GetSubject(effectType meridianv1.EffectType) Subject {
 
 // IsOnBook reports whether an effect of effectType changes a book rather than an account.
 func IsOnBook(effectType meridianv1.EffectType) bool { return GetSubject(effectType) == SubjectBook }
+
+// CheckTypes returns ErrUnknownType if this version does not define an effect of record.
+func CheckTypes(record *meridianv1.TransactionRecord) error {
+	for _, stored := range record.Effects {
+		if GetSubject(stored.Type) == SubjectUnknown {
+			return fmt.Errorf("the record of transaction %d has %w %d", record.TransactionId, ErrUnknownType, stored.Type)
+		}
+	}
+	return nil
+}

@@ -17,6 +17,9 @@ const (
 	changeToggleMark changeType = 6
 )
 
+// isTreeChange marks the types that change the selected tree.
+var isTreeChange = [256]bool{changeClearMarks: true, changeInsert: true, changeReplace: true, changeDelete: true, changeToggleMark: true}
+
 // deltaRecorder encodes every change of a Store's trees, so that another replica can repeat them.
 type deltaRecorder struct {
 	isRecording bool

@@ -55,7 +55,7 @@ func (d *DeltaReader) decodeChanges(endOffset int) []change {
 		switch kind := changeType(d.reader.Byte()); {
 		case kind == changeSelect && d.reader.Len() >= len(Prefix{}):
 			d.root = d.findTree(Prefix(d.reader.Raw(len(Prefix{})))).Root
-		case d.root == nil || kind <= changeSelect || kind > changeToggleMark:
+		case d.root == nil || !isTreeChange[kind]:
 			d.reader.Fail()
 		default:
 			changes = changes[:len(changes)+1]
