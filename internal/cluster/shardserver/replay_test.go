@@ -142,8 +142,7 @@ func (r *replayer) observeState(s *Server, name string) {
 			}
 			if response := (&pb.Response{}); s.shard.Slots().Contains(compiled.Slot) {
 				isAnswered := s.shard.TryRead(compiled, response)
-				r.observe(fmt.Sprintf("%s: read of account %d, commodity %d, answered %t", name, account, compiled.Order.Commodity, isAnswered),
-					storeddata.OmitLaterFields(response.Read))
+				r.observe(fmt.Sprintf("%s: read of account %d, commodity %d, answered %t", name, account, compiled.Order.Commodity, isAnswered), response.Read)
 			}
 		}
 	}
@@ -193,6 +192,9 @@ func checkReplay(t *testing.T, run storeddata.Run, restartInterval int, remainin
 		if message != nil && actual.Description == expected.Description {
 			expectedMessage = message.ProtoReflect().Type().New().Interface()
 			requireNoError(t, proto.Unmarshal(expected.Message, expectedMessage))
+			if read, isRead := message.(*pb.ReadResult); isRead && storeddata.MatchesFirstRelease(read, expectedMessage.(*pb.ReadResult)) {
+				return
+			}
 		}
 		t.Fatalf("\nactual:   %s %v\nexpected: %s %v", description, message, expected.Description, expectedMessage)
 	})

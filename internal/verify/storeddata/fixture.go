@@ -85,7 +85,8 @@ func CheckExchanges(execute Executor, exchanges []Exchange) error {
 		if err := errors.Join(request.UnmarshalVT(exchange.Request), expected.UnmarshalVT(exchange.Response)); err != nil {
 			return err
 		}
-		if actual := getRepeatablePart(execute(request)); !proto.Equal(actual, expected) {
+		actual := getRepeatablePart(execute(request))
+		if !proto.Equal(actual, expected) && (expected.Read == nil || !MatchesFirstRelease(actual.Read, expected.Read)) {
 			return fmt.Errorf("request %v has response %v, expected %v", request, actual, expected)
 		}
 	}
@@ -100,18 +101,30 @@ func getRepeatablePart(response *pb.Response) *pb.Response {
 	case response.Action != nil:
 		return &pb.Response{Timestamp: response.Timestamp, Action: response.Action}
 	}
-	return &pb.Response{Read: OmitLaterFields(response.Read)}
+	return &pb.Response{Read: response.Read}
 }
 
-// OmitLaterFields returns a copy of result, which may be nil, without the fields that the first release lacks.
-func OmitLaterFields(result *pb.ReadResult) *pb.ReadResult {
-	result = result.CloneVT()
-	for _, view := range result.GetAccounts() {
+// MatchesFirstRelease reports whether the read actual shows the state that the first release showed as expected.
+// That release had no contents_version, and set checked_out only on the items that a lease lists, not on their contents.
+func MatchesFirstRelease(actual, expected *pb.ReadResult) bool {
+	actual, expected = actual.CloneVT(), expected.CloneVT()
+	for _, view := range actual.GetAccounts() {
 		for _, item := range view.Items {
 			item.ContentsVersion = 0
 		}
 	}
-	return result
+	for _, view := range expected.GetAccounts() {
+		items := map[uint64]*pb.Item{}
+		for _, item := range view.Items {
+			items[item.Id] = item
+		}
+		for _, item := range view.Items {
+			for container := items[item.ContainerId]; container != nil; container = items[container.ContainerId] {
+				item.CheckedOut = item.CheckedOut || container.CheckedOut
+			}
+		}
+	}
+	return proto.Equal(actual, expected)
 }
 
 // NewAccountRead returns a read of all parts of account.
