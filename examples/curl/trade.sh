@@ -28,7 +28,7 @@ JSON
 
 call_ledger <<JSON
 {"action": {"actor": "2002", "transaction": {"kind": "trade",
-  "preconditions": [{"item": {"account": "2001", "item_id": "$item_id", "version": "1"}}],
+  "preconditions": [{"item": {"account": "2001", "item_id": "$item_id", "version": "1", "contents_version": "1"}}],
   "operations": [
     {"move_item": {"account": "2001", "item_id": "$item_id", "to_account": "2002"}},
     {"pay": {"account": "2002", "to_account": "2001", "currency": 1, "amount": "250"}}]}}}

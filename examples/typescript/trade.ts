@@ -96,7 +96,7 @@ const grant = await commitAction(
 const itemId = grant.created_item_ids![0];
 const trade = createAction(buyer, {
   kind: "trade",
-  preconditions: [{ item: { account: seller, item_id: itemId, version: 1 } }],
+  preconditions: [{ item: { account: seller, item_id: itemId, version: 1, contents_version: 1 } }],
   operations: [
     { move_item: { account: seller, item_id: itemId, to_account: buyer } },
     { pay: { account: buyer, to_account: seller, currency: 1, amount: price } },

@@ -152,11 +152,12 @@ func (g *generator) makeRead(actor uint64) *command.Command {
 func (g *generator) makeTransaction(actor uint64) *command.Command {
 	accounts := []uint64{actor, g.pickAccount(), g.pickAccount()}[:1+g.IntN(3)]
 	var operations []operation
-	if g.isChosen(10) {
+	switch {
+	case g.isChosen(10):
 		operations = append(operations, operation{Type: command.OperationCheckItem, Account: actor, Item: g.pickItem(actor), Key: g.Uint64N(3)})
-	} else if g.isChosen(15) {
+	case g.isChosen(15):
 		operations = append(operations, operation{Type: command.OperationCheckItem, Account: actor, Item: g.pickItem(actor), Target: 1 + g.Uint64N(2)})
-	} else if g.isChosen(10) {
+	case g.isChosen(12):
 		operations = append(operations, operation{Type: command.OperationCheckClaim, Account: actor, Key: g.Uint64N(2), Target: g.Uint64N(2)})
 	}
 	var subjects []uint64
