@@ -15,9 +15,11 @@ import (
 	"github.com/dovetailforge/meridian/internal/storage/store"
 )
 
-// manifestFormatVersion is the version of the row at manifestKey. Version 1 has the same fields. Version 2 stops a
-// build that would look for the books' headers in their slots, and find none.
-const manifestFormatVersion = 3
+// The oldest and the newest format version of the row at manifestKey.
+const (
+	minManifestFormatVersion = 2
+	manifestFormatVersion    = 3
+)
 
 var manifestKey = rows.AppendPrefix(nil, rows.ShardSlot, rows.FirstReplicaTable)
 
@@ -47,8 +49,8 @@ func readManifest(stored rows.Reader) (manifest, error) {
 	}
 	reader := codec.NewReader(encoded)
 	version := reader.Uint()
-	if version < 1 || version > manifestFormatVersion {
-		return manifest{}, fmt.Errorf("manifest format version %d is not a supported version, 1 to %d", version, manifestFormatVersion)
+	if version < minManifestFormatVersion || version > manifestFormatVersion {
+		return manifest{}, fmt.Errorf("manifest format version %d is not a supported version, %d to %d", version, minManifestFormatVersion, manifestFormatVersion)
 	}
 	m := manifest{appliedIndex: reader.Uint(), host: replica.Checkpoint{Index: reader.Uint(), Metadata: reader.Bytes()}, historyState: reader.Bytes()}
 	m.version, m.lifecycle = version, readLifecycle(&reader, version)

@@ -99,8 +99,8 @@ func (s *Server) executeEntry(index uint64, data []byte) {
 	startTime := s.options.Runtime.MonotonicTime()
 	reader := codec.NewReader(data)
 	version := reader.Byte()
-	if version == 0 || version > shard.EntryVersion {
-		s.fail(fmt.Errorf("entry %d has format version %d, expected 1 to %d", index, version, shard.EntryVersion))
+	if version < command.EntryVersion2 || version > shard.EntryVersion {
+		s.fail(fmt.Errorf("entry %d has format version %d, expected %d to %d", index, version, command.EntryVersion2, shard.EntryVersion))
 		return
 	}
 	var calls, reads []routing.Call

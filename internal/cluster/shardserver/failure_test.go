@@ -1,6 +1,7 @@
 package shardserver
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -9,6 +10,8 @@ import (
 	"github.com/dovetailforge/meridian/internal/base/platform"
 	"github.com/dovetailforge/meridian/internal/cluster/routing"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
+	"github.com/dovetailforge/meridian/internal/ledger/rows"
+	"github.com/dovetailforge/meridian/internal/ledger/shard"
 )
 
 // fatalRecorder is a Runtime that keeps the error with which the node stops.
@@ -80,5 +83,22 @@ func TestUnknownInputStopsTheNode(t *testing.T) {
 				t.Fatalf("a later command has response %v, expected none", &call.response)
 			}
 		})
+	}
+}
+
+func TestUnsupportedFormatVersionsAreRefused(t *testing.T) {
+	for _, version := range []byte{1, shard.EntryVersion + 1} {
+		server, recorder := newTestCluster(t).recordFatalError()
+		server.Apply(1, append([]byte{version}, make([]byte, entryHeaderBytes-1)...))
+		recorder.requireError(t, fmt.Sprintf("entry 1 has format version %d", version))
+	}
+	for _, version := range []byte{1, manifestFormatVersion + 1} {
+		stored, encoded := rows.NewMemory(), new(manifest).encode()
+		encoded[0] = version
+		stored.Set(manifestKey, encoded)
+		stored.Commit()
+		if _, err := readManifest(stored); err == nil {
+			t.Errorf("a manifest of version %d is accepted", version)
+		}
 	}
 }

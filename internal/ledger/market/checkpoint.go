@@ -24,9 +24,8 @@ type checkpointState struct {
 	changedBooks, unwrittenBooks []*book
 	writer                       rows.Writer
 	key, value                   []byte
-	// hasLegacyLayout is true until the first checkpoint if the rows had no layoutKey. legacyHeaders are theirs.
-	hasLegacyLayout bool
-	legacyHeaders   []bookHeader
+	// hasLayoutRow is false until the first checkpoint of a new shard.
+	hasLayoutRow bool
 }
 
 func (s *checkpointState) writeHeader(header *bookHeader) {
@@ -43,8 +42,9 @@ func (m *Market) BeginCheckpoint(writer rows.Writer) {
 	state.generation++
 	state.writer, m.dirtyBytes = writer, 0
 	state.changedBooks, state.unwrittenBooks = state.unwrittenBooks, state.changedBooks
-	if state.hasLegacyLayout {
-		m.upgradeLayout()
+	if !state.hasLayoutRow {
+		writer.Set(layoutKey, []byte{layoutVersion})
+		state.hasLayoutRow = true
 	}
 }
 

@@ -28,7 +28,6 @@ const (
 	headerTable   = rows.FirstMarketTable
 	contentsTable = rows.FirstMarketTable + 1
 
-	tableOffset     = 2
 	commodityOffset = 3
 	kindOffset      = 7
 	numberOffset    = 8
@@ -43,7 +42,7 @@ const (
 	candleRow  rowKind = 3
 )
 
-// layoutKey precedes the headers, and holds layoutVersion. Rows without it have the layout of legacy_headers.go.
+// layoutKey precedes the headers, and holds layoutVersion. Every checkpoint has it.
 var layoutKey = rows.AppendPrefix(nil, rows.ShardSlot, headerTable)
 
 func appendBookKey(key []byte, table rows.Table, commodity uint32) []byte {

@@ -4,7 +4,6 @@ import (
 	"encoding/hex"
 	"testing"
 
-	"github.com/dovetailforge/meridian/internal/ledger/command"
 	"github.com/dovetailforge/meridian/internal/ledger/rows"
 )
 
@@ -25,16 +24,6 @@ func newFixtureWithStoredBooks(t *testing.T) *fixture {
 	}
 	f.restartMarket()
 	return f
-}
-
-func (f *fixture) convertToLegacyLayout() {
-	f.rows.Delete(layoutKey)
-	for commodity := uint32(1); commodity <= storedBookCount; commodity++ {
-		value, _ := f.rows.Get(appendHeaderKey(nil, commodity), nil)
-		f.rows.Delete(appendHeaderKey(nil, commodity))
-		f.rows.Set(appendBookKey(nil, headerTable, commodity), value)
-	}
-	f.rows.Commit()
 }
 
 type countingReader struct {
@@ -78,30 +67,4 @@ func TestLayoutVersion2Opens(t *testing.T) {
 	expected := f.readBook(seller)
 	f.Market = openMarket(t, Config{Rows: memory, Slots: allSlots})
 	requireEqual(t, "book", f.readBook(seller), expected)
-}
-
-func TestFirstCheckpointUpgradesLegacyLayout(t *testing.T) {
-	legacy, current := newFixtureWithStoredBooks(t), newFixtureWithStoredBooks(t)
-	legacy.convertToLegacyLayout()
-	legacy.Market = openMarket(t, legacy.config)
-	for _, f := range []*fixture{legacy, current} {
-		f.placeSellOrder(1)
-		f.placeSellOrder(storedBookCount + 1)
-		f.BeginCheckpoint(f.rows)
-		f.placeSellOrder(1)
-		f.placeSellOrder(2)
-		finishCheckpoint(f.Market, f.rows)
-	}
-	requireEqual(t, "rows of the first checkpoint", dumpRows(legacy.rows), dumpRows(current.rows))
-	requireEqual(t, "changes of the second checkpoint", legacy.takeCheckpoint(), current.takeCheckpoint())
-	requireEqual(t, "rows of the second checkpoint", dumpRows(legacy.rows), dumpRows(current.rows))
-}
-
-func TestUpgradeKeepsBooksOfOtherSlots(t *testing.T) {
-	f := newFixtureWithStoredBooks(t)
-	expected := dumpRows(f.rows)
-	f.convertToLegacyLayout()
-	f.Market = openMarket(t, Config{Rows: f.rows, Slots: command.NewSlotMap(2).Ranges[0].Slots})
-	f.takeCheckpoint()
-	requireEqual(t, "rows", dumpRows(f.rows), expected)
 }

@@ -78,13 +78,11 @@ type Market struct {
 func Open(config Config) (*Market, error) {
 	m := &Market{entryVersion: command.EntryVersion3, config: config, memory: slab.NewAllocator[cacheLine](1), checkpoint: checkpointState{generation: 1, durableGeneration: 1}}
 	m.SetSlotMap(command.NewSlotMap(1))
-	headers, isLegacy, err := scanHeaders(config.Rows)
+	headers, hasLayoutRow, err := scanHeaders(config.Rows)
 	if err != nil {
 		return nil, err
 	}
-	if isLegacy {
-		m.checkpoint.hasLegacyLayout, m.checkpoint.legacyHeaders = true, headers
-	}
+	m.checkpoint.hasLayoutRow = hasLayoutRow
 	for _, header := range headers {
 		if !config.Slots.Contains(command.BookSlot(header.commodity)) {
 			continue

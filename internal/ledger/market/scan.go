@@ -59,13 +59,12 @@ func ScanRows(reader rows.Reader, slots command.SlotRange, visit func(BookTotals
 	return nil
 }
 
-// scanHeaders returns the headers of all stored books, which may include some of other shards. isLegacy reports that the
-// rows have no layoutKey.
-func scanHeaders(reader rows.Reader) (headers []bookHeader, isLegacy bool, err error) {
+// scanHeaders returns the headers of all stored books, which may include some of other shards. hasLayoutRow is false
+// before the first checkpoint.
+func scanHeaders(reader rows.Reader) (headers []bookHeader, hasLayoutRow bool, err error) {
 	layout, found := reader.Get(layoutKey, nil)
 	if !found {
-		headers, err = scanLegacyHeaders(reader)
-		return headers, true, err
+		return nil, false, nil
 	}
 	if len(layout) != 1 || layout[0] != layoutVersion {
 		return nil, false, fmt.Errorf("the market's rows have layout version %x, expected %d", layout, layoutVersion)
@@ -76,7 +75,7 @@ func scanHeaders(reader rows.Reader) (headers []bookHeader, isLegacy bool, err e
 		headers = append(headers, header)
 		return err == nil
 	})
-	return headers, false, err
+	return headers, true, err
 }
 
 // contentsVisitor receives a book's orders and payables in sequence order, and its candles in ring order.

@@ -18,34 +18,14 @@ import (
 // A handoff has no position, so waiting for a reservation could deadlock. The shard declines instead, and
 // the coordinator starts a new attempt in which that shard is a participant.
 
-// maxHandoffWaitMs is the wait for an acknowledgement from which a shard gets no transaction to decide. It
+// defaultMaxHandoffWaitMs is the wait for an acknowledgement from which a shard gets no transaction to decide. It
 // may have failed, and only an ordered attempt could then be cancelled.
-const maxHandoffWaitMs = 150
+const defaultMaxHandoffWaitMs = 150
 
 // canHandOff reports whether the sole participant of a new transaction should decide it.
 func (s *Shard) canHandOff(f *fragment) bool {
-	if f.command.Type != command.TypeTransaction || len(f.participants) != 1 {
-		return false
-	}
-	if s.entryVersion < actionHandoffVersion {
-		return s.isRemoteCredit(&f.command)
-	}
-	return s.channels.GetWaitedMs(f.participants[0].shard) < maxHandoffWaitMs
-}
-
-// isRemoteCredit reports whether all that c does on other shards is to pay into accounts.
-func (s *Shard) isRemoteCredit(c *command.Command) bool {
-	for _, leg := range c.Legs {
-		if !leg.Deposit && !s.slots.Contains(command.AccountSlot(leg.Account)) {
-			return false
-		}
-	}
-	for index := range c.Operations {
-		if !s.slots.Contains(command.AccountSlot(c.Operations[index].Account)) {
-			return false
-		}
-	}
-	return !economy.NeedsVotes(c)
+	return f.command.Type == command.TypeTransaction && len(f.participants) == 1 &&
+		s.channels.GetWaitedMs(f.participants[0].shard) < s.maxHandoffWaitMs
 }
 
 // handOff gives the decision to f.decidingShard. The coordinator can no longer cancel: that shard may have committed.
@@ -55,13 +35,10 @@ func (s *Shard) handOff(f *fragment) {
 		header = int64(len(c.Legs) - len(f.entry.Legs))
 	}
 	var message []byte
-	if s.entryVersion >= actionHandoffVersion && c.Type.IsAction() {
+	if c.Type.IsAction() {
 		s.economy.AssignDeliveredItemID(c, f.plan)
 		s.scratch.payload = f.plan.AppendVote(s.scratch.payload[:0])
 		message = codec.AppendBytes(s.beginMessage(messageActionHandoff, f.id, s.clock.Value()), s.scratch.payload)
-	} else if refusal := s.economy.Decide(c, f.plan, nil, s.beginActionResult(f.id)); refusal != nil {
-		s.abortTransaction(f, s.clock.Value(), refusal)
-		return
 	} else {
 		message = s.beginMessage(messageHandoff, f.id, s.clock.Value())
 	}
@@ -120,17 +97,13 @@ func (s *Shard) decideOnAccounts(f *fragment, header handoffHeader) {
 		}
 	}
 	switch {
-	case refusal != nil && len(header.vote) > 0:
+	case refusal != nil:
 		s.sendRefusal(f.id, refusal)
 	case verdict != economy.VerdictYes:
 		s.sendMessage(getCoordinator(f.id), s.beginMessage(messageDecline, f.id, s.clock.Value()))
 	default:
 		timestamp := s.clock.IssueTimestamp()
-		message := s.beginOutcome(f, header, timestamp, result)
-		if len(header.vote) > 0 {
-			message = f.plan.AppendVote(message)
-		}
-		s.sendMessage(getCoordinator(f.id), message)
+		s.sendMessage(getCoordinator(f.id), f.plan.AppendVote(s.beginOutcome(f, header, timestamp, result)))
 		s.economy.Commit(c, f.plan, s.scratch.votes, nil, &s.scratch.effects)
 		s.recordEffects(c, f.id, timestamp)
 	}

@@ -10,7 +10,8 @@ import (
 )
 
 func TestRemoteCreditPassesQueuedDebitAndLeavesWalletReadable(t *testing.T) {
-	c := newOrderedTestCluster(t)
+	c := newTestCluster(t)
+	c.shards[2].maxHandoffWaitMs = 0 // The debit is ordered, and the payment is handed off.
 	payer, treasury, payee := c.newAccount(1, 10), c.newAccount(2, 0), c.newAccount(3, 0)
 	debit := c.submit(c.newTransaction(treasury, burnMoney(treasury, 4), mintMoney(payee, 4)))
 	payment := c.submit(c.newTransaction(payer, pay(payer, treasury, 10)))
@@ -144,7 +145,7 @@ func TestTransactionForShardThatStoppedAcknowledgingCanBeCancelled(t *testing.T)
 	c := newTestCluster(t)
 	earlier, payer, payee := c.newAccount(1, 10), c.newAccount(1, 10), c.newAccount(2, 0)
 	c.submit(c.newTransaction(earlier, pay(earlier, payee, 10)))
-	c.tick(1, maxHandoffWaitMs)
+	c.tick(1, defaultMaxHandoffWaitMs)
 	payment := c.submit(c.newTransaction(payer, pay(payer, payee, 10)))
 	c.tick(1, channel.SilenceThresholdMs)
 	c.requireCode(payment, pb.Code_CODE_UNAVAILABLE)
@@ -190,7 +191,7 @@ func TestUnavailableIsNotStoredWhileHandoffsAreSuspended(t *testing.T) {
 	c := newTestCluster(t)
 	earlier, payer, payee := c.newAccount(1, 1), c.newAccount(1, 10), c.newAccount(2, 0)
 	c.submit(c.newTransaction(earlier, pay(earlier, payee, 1)))
-	c.tick(1, maxHandoffWaitMs)
+	c.tick(1, defaultMaxHandoffWaitMs)
 	request := c.newTransaction(payer, burnMoney(payer, 4), mintMoney(payee, 4))
 	first := c.submit(request)
 	c.tick(1, channel.SilenceThresholdMs)

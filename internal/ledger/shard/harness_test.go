@@ -29,6 +29,7 @@ type testCluster struct {
 	lastAccount    uint64
 	wallTime       int64
 	entryVersion   byte
+	isOrdered      bool
 }
 
 type testShard struct {
@@ -55,11 +56,14 @@ func newTestCluster(t *testing.T) *testCluster {
 	return c
 }
 
-// newOrderedTestCluster returns a cluster that hands off only orders and payments. Its other transactions on two
-// shards take the path that follows a declined handoff.
+// newOrderedTestCluster returns a cluster that hands off only to books. Its other transactions on two shards take
+// the path for a slow peer, which also follows a declined handoff.
 func newOrderedTestCluster(t *testing.T) *testCluster {
 	c := newTestCluster(t)
-	c.entryVersion = actionHandoffVersion - 1
+	c.isOrdered = true
+	for _, s := range c.shards {
+		s.maxHandoffWaitMs = 0
+	}
 	return c
 }
 
@@ -73,6 +77,9 @@ func (s *testShard) open(id command.ShardID) {
 	s.Shard, err = Open(Config{ID: id, SlotMap: s.cluster.slotMap, Rows: s.rows, History: s, Observer: s, MemoryLimitBytes: 1 << 24})
 	if err != nil {
 		s.cluster.t.Fatal(err)
+	}
+	if s.cluster.isOrdered {
+		s.maxHandoffWaitMs = 0
 	}
 	s.transmitter = channel.NewTransmitter(s.Channels(), s)
 }

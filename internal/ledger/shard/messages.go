@@ -31,9 +31,9 @@ const (
 	messageCommit messageType = 6
 	// messageAbort ends an attempt without effects.
 	messageAbort messageType = 7
-	// messageHandoff gives the decision to another shard: a header and the command.
+	// messageHandoff gives the decision of a read to the shard of its book: a header and the command.
 	messageHandoff messageType = 8
-	// messageOutcome carries that shard's commit timestamp, and its vote, or a book's outcome or view.
+	// messageOutcome carries that shard's timestamp and the book's view.
 	messageOutcome messageType = 9
 	// messageFence carries a location's highest opened and highest revoked incarnation.
 	messageFence messageType = 10
@@ -47,7 +47,7 @@ const (
 	messageDecline messageType = 14
 	// messageActionHandoff is the coordinator's vote, followed by the content of a messageHandoff.
 	messageActionHandoff messageType = 15
-	// messageActionOutcome answers that with the caller's response, followed by the content of a messageOutcome.
+	// messageActionOutcome answers that with the caller's response, followed by its vote or the book's outcome.
 	messageActionOutcome messageType = 16
 )
 

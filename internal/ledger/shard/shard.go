@@ -19,12 +19,8 @@ import (
 	"github.com/dovetailforge/meridian/internal/ledger/rows"
 )
 
-const (
-	// EntryVersion is the format version of new log entries.
-	EntryVersion = command.EntryVersion3
-	// Before actionHandoffVersion, only orders and payments are handed off, with neither a vote nor a response.
-	actionHandoffVersion = 2
-)
+// EntryVersion is the format version of new log entries.
+const EntryVersion = command.EntryVersion3
 
 // Waiter identifies, on the leader, a caller that awaits a response. It is 0 on the followers, and
 // never affects the replicated state.
@@ -97,6 +93,8 @@ type Shard struct {
 	history  History
 	observer Observer
 	failure  error
+	// maxHandoffWaitMs is 0 in the tests of the ordered protocol.
+	maxHandoffWaitMs uint64
 
 	entryVersion byte
 	clock        ordering.Clock
@@ -171,7 +169,7 @@ type scratch struct {
 func Open(config Config) (*Shard, error) {
 	s := &Shard{
 		id: config.ID, slotMap: config.SlotMap, history: config.History, observer: config.Observer,
-		channels: channel.NewSet(config.ID),
+		channels: channel.NewSet(config.ID), maxHandoffWaitMs: defaultMaxHandoffWaitMs,
 		settling: map[command.ShardID]struct{}{}, sessions: map[uint64]*session{}, blockedAccounts: map[uint64]command.ShardID{},
 	}
 	s.lookahead.shard = s
