@@ -10,7 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/dovetailforge/meridian/internal/admin/clusterdir"
+	"github.com/dovetailforge/meridian/internal/base/clusterdir"
 	"github.com/dovetailforge/meridian/internal/bench/runner"
 	"github.com/dovetailforge/meridian/internal/bench/workload"
 )

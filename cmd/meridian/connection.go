@@ -19,7 +19,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/dovetailforge/meridian/client"
-	"github.com/dovetailforge/meridian/internal/admin/clusterdir"
+	"github.com/dovetailforge/meridian/internal/base/clusterdir"
 )
 
 const connectTimeout = 2 * time.Second

@@ -20,7 +20,7 @@ import (
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
-	"github.com/dovetailforge/meridian/internal/admin/clusterdir"
+	"github.com/dovetailforge/meridian/internal/base/clusterdir"
 )
 
 const (

@@ -14,9 +14,9 @@ import (
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
-	"github.com/dovetailforge/meridian/internal/admin/clusterdir"
 	"github.com/dovetailforge/meridian/internal/admin/localcluster"
 	"github.com/dovetailforge/meridian/internal/admin/localcluster/clustertest"
+	"github.com/dovetailforge/meridian/internal/base/clusterdir"
 )
 
 func (c *testCluster) runCommand(arguments ...string) (string, error) {

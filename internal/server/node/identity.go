@@ -17,7 +17,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
-	"github.com/dovetailforge/meridian/internal/admin/clusterdir"
+	"github.com/dovetailforge/meridian/internal/base/clusterdir"
 	"github.com/dovetailforge/meridian/internal/cluster/topology"
 	"github.com/dovetailforge/meridian/internal/server/auth"
 )
