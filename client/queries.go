@@ -67,6 +67,20 @@ func (c *Client) ListInventory(ctx context.Context, account uint64) iter.Seq2[*m
 	}
 }
 
+// ListProvenance yields the pages of an item's provenance, from request.Cursor to the last. A page may be empty.
+func (c *Client) ListProvenance(ctx context.Context, request *meridianv1.GetProvenance) iter.Seq2[*meridianv1.HistoryPage, error] {
+	return func(yield func(*meridianv1.HistoryPage, error) bool) {
+		for cursor := request.Cursor; ; {
+			query := request.CloneVT()
+			query.Cursor = cursor
+			response, err := c.Call(ctx, &meridianv1.Request{Body: &meridianv1.Request_GetProvenance{GetProvenance: query}})
+			if cursor = response.GetHistory().GetCursor(); !yield(response.GetHistory(), err) || len(cursor) == 0 {
+				return
+			}
+		}
+	}
+}
+
 // Feed passes all transactions after request.After to consume, in serial order. When a node fails it
 // resumes on another, with no gap or repeat. It returns nil at the end of a StopAtPresent feed, and
 // otherwise the error of consume, of ctx or of a refused request. A StopAtPresent feed also fails after

@@ -1,6 +1,8 @@
 package main
 
 import (
+	"cmp"
+	"context"
 	"fmt"
 	"strconv"
 
@@ -18,7 +20,12 @@ type requestCommand struct {
 	newRequest    func(arguments *argumentParser) *pb.Request
 }
 
-func (r requestCommand) build() *cobra.Command {
+// callFunction returns the response to the request of a requestCommand.
+type callFunction func(ledger *client.Client, ctx context.Context, request *pb.Request) (*pb.Response, error)
+
+func (r requestCommand) build() *cobra.Command { return r.buildWithCall((*client.Client).Call) }
+
+func (r requestCommand) buildWithCall(call callFunction) *cobra.Command {
 	command := &cobra.Command{Use: r.use, Short: r.short, Args: cobra.ExactArgs(r.argumentCount)}
 	connection := addConnectionFlags(command)
 	asJSON := command.Flags().Bool("json", false, "print the response as JSON")
@@ -33,7 +40,7 @@ func (r requestCommand) build() *cobra.Command {
 			return err
 		}
 		defer ledger.Close()
-		response, err := ledger.Call(command.Context(), request)
+		response, err := call(ledger, command.Context(), request)
 		if err != nil {
 			return err
 		}
@@ -93,7 +100,7 @@ func newInspectCommand() *cobra.Command {
 		})
 	}}.build()
 	account.Flags().Uint64Var(&afterItemID, "after-item", 0, "list the items whose IDs are above this one")
-	command.AddCommand(account)
+	command.AddCommand(account, newProvenanceCommand(&limit))
 	for _, subcommand := range []requestCommand{
 		{"history ACCOUNT", "Show an account's latest transactions", 1, func(p *argumentParser) *pb.Request {
 			return &pb.Request{Body: &pb.Request_ListHistory{ListHistory: &pb.ListHistory{Account: p.takeAccount(), Limit: limit}}}
@@ -104,9 +111,6 @@ func newInspectCommand() *cobra.Command {
 		{"item ITEM", "Show an item and its owner", 1, func(p *argumentParser) *pb.Request {
 			return &pb.Request{Body: &pb.Request_GetItem{GetItem: &pb.GetItem{ItemId: p.takeID("ITEM", 64)}}}
 		}},
-		{"provenance ITEM", "Show the transactions that made and moved an item", 1, func(p *argumentParser) *pb.Request {
-			return &pb.Request{Body: &pb.Request_GetProvenance{GetProvenance: &pb.GetProvenance{ItemId: p.takeID("ITEM", 64), Limit: limit}}}
-		}},
 		{"request ACCOUNT REQUEST_ID", "Show the result and effects of an actor's request", 2, func(p *argumentParser) *pb.Request {
 			return &pb.Request{Body: &pb.Request_GetTransaction{GetTransaction: &pb.GetTransaction{Actor: p.takeAccount(), RequestId: p.takeRequestID()}}}
 		}},
@@ -116,5 +120,40 @@ func newInspectCommand() *cobra.Command {
 	} {
 		command.AddCommand(subcommand.build())
 	}
+	return command
+}
+
+func newProvenanceCommand(limit *uint32) (command *cobra.Command) {
+	const maxPageSize = 1000
+	var showsAll, omitsAncestors bool
+	command = requestCommand{"provenance ITEM", "Show the transactions that made and moved an item", 1, func(p *argumentParser) *pb.Request {
+		query := &pb.GetProvenance{ItemId: p.takeID("ITEM", 64), Limit: min(cmp.Or(*limit, maxPageSize), maxPageSize), OmitAncestors: omitsAncestors}
+		if showsAll {
+			query.Limit = maxPageSize
+		}
+		return &pb.Request{Body: &pb.Request_GetProvenance{GetProvenance: query}}
+	}}.buildWithCall(func(ledger *client.Client, ctx context.Context, request *pb.Request) (*pb.Response, error) {
+		query, joined := request.GetGetProvenance(), new(pb.HistoryPage)
+		maxCount := int(cmp.Or(*limit, maxPageSize))
+		for {
+			response, err := ledger.Call(ctx, request.CloneVT())
+			if err != nil {
+				return nil, err
+			}
+			page := response.History
+			joined.Records, joined.Next, query.Cursor = append(joined.Records, page.Records...), page.Next, page.Cursor
+			if response.History = joined; len(query.Cursor) == 0 {
+				return response, nil
+			} else if showsAll {
+				continue
+			}
+			if query.Limit = uint32(min(maxCount-len(joined.Records), maxPageSize)); query.Limit == 0 {
+				fmt.Fprintf(command.ErrOrStderr(), "The provenance goes on after these %d transactions; --all shows the rest.\n", maxCount)
+				return response, nil
+			}
+		}
+	})
+	command.Flags().BoolVar(&showsAll, "all", false, "show every transaction, whatever --limit is")
+	command.Flags().BoolVar(&omitsAncestors, "omit-ancestors", false, "show only the transactions of the item itself")
 	return command
 }

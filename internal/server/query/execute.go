@@ -185,7 +185,7 @@ func (s *Source) chooseFilter(request *shardRequest) (history.Index, func(*pb.Tr
 			return trimToPurchases(record, uint32(key), request.filter)
 		}
 	case operationListPlacement:
-		return history.IndexAccount, func(record *pb.TransactionRecord) bool { return record.TransactionId == request.filter }
+		return history.IndexAccount, func(record *pb.TransactionRecord) bool { return trimToPlacement(record, request.filter) }
 	}
 	return 0, nil
 }

@@ -62,23 +62,18 @@ func (s *Service) listItemAtOrigin(ctx context.Context, itemID uint64, response 
 	return reply, records, err
 }
 
-// findOwner returns the owner of itemID after record, whose effects are all on that item, or its last
-// owner if record deleted it.
+// findOwner returns the owner of itemID after record, whose effects are all on that item, or its last owner if record
+// deleted it. An item that enters a container which then moves has several owners in one record.
 func findOwner(record *pb.TransactionRecord, itemID uint64) (owner uint64, isDeleted bool) {
-	for _, found := range record.Effects {
-		switch {
-		case found.Type == pb.EffectType_EFFECT_TYPE_ITEMS_IMPORTED:
-			return found.Account, false
-		case found.Type == pb.EffectType_EFFECT_TYPE_ITEM_SENT,
-			found.Type == pb.EffectType_EFFECT_TYPE_ITEM_SPLIT && found.RelatedItemId == itemID:
-			return found.Counterparty, false
-		case found.ItemId != itemID || found.Version == 0:
-			// The first case is the source of a merge.
-			return found.Account, true
-		}
-		owner = found.Account
+	switch last := record.Effects[len(record.Effects)-1]; {
+	case last.Type == pb.EffectType_EFFECT_TYPE_ITEMS_IMPORTED:
+		return last.Account, false
+	case last.Type == pb.EffectType_EFFECT_TYPE_ITEM_SENT, last.Type == pb.EffectType_EFFECT_TYPE_ITEM_SPLIT && last.RelatedItemId == itemID:
+		return last.Counterparty, false
+	default:
+		// An effect on another item is the merge that deleted this one.
+		return last.Account, last.ItemId != itemID || last.Version == 0
 	}
-	return owner, false
 }
 
 func makeItemLocation(view *pb.AccountView) *pb.ItemLocation {

@@ -27,7 +27,7 @@ const (
 	operationListItem
 	// operationListPurchases lists the fills of the resting buy orders of the account filter in the book key.
 	operationListPurchases
-	// operationListPlacement lists the transaction filter in the history of the account key.
+	// operationListPlacement lists the transaction filter in the history of the account key, with trimToPlacement.
 	operationListPlacement
 	// operationScan returns about limit bytes of the closed entries from minTimestamp to maxTimestamp,
 	// other than those of kind, in ascending order.

@@ -57,6 +57,7 @@ func TestQueriesAgreeWithFeedAfterSplit(t *testing.T) {
 	t.Run("ListHistory", func(t *testing.T) { checkListHistory(t, cluster, records) })
 	t.Run("GetItem", func(t *testing.T) { checkGetItem(t, cluster, records) })
 	t.Run("ListOrders", func(t *testing.T) { checkListOrders(t, cluster) })
+	t.Run("GetProvenance", func(t *testing.T) { checkProvenance(t, cluster, records) })
 	t.Run("GetTransaction", func(t *testing.T) {
 		for _, record := range records {
 			if record.Actor != 0 {

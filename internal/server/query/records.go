@@ -37,18 +37,37 @@ func trimToBook(record *pb.TransactionRecord, commodity uint32) bool {
 	return keepEffects(record, func(found *pb.Effect) bool { return found.Commodity == commodity && effect.IsOnBook(found.Type) })
 }
 
-// trimToPurchases keeps the effects that make goods payable to account: the fills of its resting buy
-// orders, and the expiries of its sell orders.
+// trimToPurchases keeps the effects that make goods payable to account: the fills of its resting buy orders, the
+// expiries of its sell orders, and the sell orders whose goods its own action could not deliver.
 func trimToPurchases(record *pb.TransactionRecord, commodity uint32, account uint64) bool {
-	return trimToBook(record, commodity) && keepEffects(record, func(found *pb.Effect) bool {
-		return found.Account == account && (found.Type == pb.EffectType_EFFECT_TYPE_ORDER_FILLED && found.Side == pb.Side_SIDE_BUY ||
-			found.Type == pb.EffectType_EFFECT_TYPE_ORDER_EXPIRED && found.Side == pb.Side_SIDE_SELL)
+	if !trimToBook(record, commodity) {
+		return false
+	}
+	isDeferred := slices.ContainsFunc(record.Effects, func(found *pb.Effect) bool {
+		return found.Type == pb.EffectType_EFFECT_TYPE_PAYABLE_DEFERRED && found.Account == account && found.Quantity > 0
+	})
+	return keepEffects(record, func(found *pb.Effect) bool {
+		if found.Type == pb.EffectType_EFFECT_TYPE_ORDER_EXPIRED {
+			return found.Account == account && found.Side == pb.Side_SIDE_SELL
+		}
+		return found.Type == pb.EffectType_EFFECT_TYPE_ORDER_FILLED && found.Account == account && found.Side == pb.Side_SIDE_BUY ||
+			isDeferred && isSellOrderRemoval(found)
 	})
 }
 
-// trimToItem also drops an import's list of items.
+// isSellOrderRemoval reports whether found takes goods out of a resting sell order.
+func isSellOrderRemoval(found *pb.Effect) bool {
+	return found.Side == pb.Side_SIDE_SELL && found.Type != pb.EffectType_EFFECT_TYPE_ORDER_RESTED
+}
+
+// trimToPlacement reports whether record is the transaction transactionID, and keeps the stack that it offered for sale.
+func trimToPlacement(record *pb.TransactionRecord, transactionID uint64) bool {
+	keepEffects(record, func(found *pb.Effect) bool { return found.Type == pb.EffectType_EFFECT_TYPE_ITEM_TO_MARKET })
+	return record.TransactionId == transactionID
+}
+
+// trimToItem keeps the actor's fields, and drops an import's list of items.
 func trimToItem(record *pb.TransactionRecord, itemID uint64) bool {
-	clearActorFields(record)
 	return keepEffects(record, func(found *pb.Effect) bool {
 		switch found.Type {
 		case pb.EffectType_EFFECT_TYPE_ITEMS_IMPORTED:

@@ -1,0 +1,202 @@
+package query
+
+import (
+	"math"
+	"slices"
+
+	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/base/codec"
+	"github.com/dovetailforge/meridian/internal/ledger/command"
+	"github.com/dovetailforge/meridian/internal/storage/history"
+)
+
+const (
+	cursorFormatVersion = 1
+	// maxCursorBytes, about 50,000 traces, leaves the cursor room in a request.
+	maxCursorBytes = 3 * command.MaxRequestBytes / 4
+	maxQuantity    = math.MaxInt64
+)
+
+// traceKind says what a trace lists. Clients hold the values in cursors.
+type traceKind uint8
+
+const (
+	// traceItem lists the transactions of the item subject while account had it.
+	traceItem traceKind = 1
+	// tracePlacement finds the transaction subject of account, which placed or amended a sell order.
+	tracePlacement traceKind = 2
+	// tracePurchases lists what made goods of the commodity subject payable to account, up to missingQuantity.
+	tracePurchases traceKind = 3
+)
+
+type traceKey struct {
+	kind             traceKind
+	subject, account uint64
+}
+
+// trace is one sequence of records that a provenance has yet to report or to search.
+type trace struct {
+	traceKey
+	// before is above the position of each remaining record.
+	before          history.Position
+	missingQuantity int64
+	hasEnded        bool
+}
+
+func newItemTrace(itemID, account uint64, before history.Position) *trace {
+	return &trace{traceKey: traceKey{traceItem, itemID, account}, before: before}
+}
+
+func newPlacementTrace(transactionID, account uint64, before history.Position) *trace {
+	return &trace{traceKey: traceKey{tracePlacement, transactionID, account}, before: before}
+}
+
+func compareTraces(left, right *trace) int { return left.before.Compare(right.before) }
+
+// getBoundIncluding returns the lowest position above that of record.
+func getBoundIncluding(record *pb.TransactionRecord) history.Position {
+	return history.Position{Timestamp: record.Timestamp, TransactionID: record.TransactionId + 1}
+}
+
+// makeRequest returns the call that lists the next limit records of the trace.
+func (t *trace) makeRequest(limit int) (target, shardRequest) {
+	switch t.kind {
+	case tracePlacement:
+		return makeAccountTarget(t.account), shardRequest{operation: operationListPlacement, key: t.account, filter: t.subject, before: t.before, limit: 1}
+	case tracePurchases:
+		limit = int(min(int64(limit), t.missingQuantity))
+		return makeSlotTarget(command.BookSlot(uint32(t.subject))), shardRequest{operation: operationListPurchases, key: t.subject, filter: t.account, before: t.before, limit: limit}
+	default:
+		return makeAccountTarget(t.account), shardRequest{operation: operationListItem, key: t.subject, before: t.before, limit: limit}
+	}
+}
+
+// selectEffects returns the effects of record, from a listing of the trace, that belong to the trace. A shard lists an item's
+// effects on all its accounts.
+func (t *trace) selectEffects(record *pb.TransactionRecord) []*pb.Effect {
+	return slices.DeleteFunc(slices.Clone(record.Effects), func(found *pb.Effect) bool {
+		// The effect that creates a new stack stands for the split, which belongs to the old one.
+		return t.kind == traceItem && (found.Account != t.account || found.Type == pb.EffectType_EFFECT_TYPE_ITEM_SPLIT && found.ItemId != t.subject)
+	})
+}
+
+// takeRecord moves the trace past record, and returns the effects to report in the provenance of rootItemID.
+func (t *trace) takeRecord(record *pb.TransactionRecord, rootItemID uint64) []*pb.Effect {
+	effects := t.selectEffects(record)
+	t.before = history.GetPosition(record)
+	switch t.kind {
+	case tracePlacement:
+		t.hasEnded = true
+		return nil
+	case tracePurchases:
+		for _, order := range effects {
+			t.missingQuantity -= min(order.Quantity, t.missingQuantity)
+		}
+		t.hasEnded = t.missingQuantity == 0
+		return effects
+	default:
+		t.hasEnded = slices.Contains(arrivalTypes, effects[0].Type)
+		// The stack into which an ancestor was merged reports that merge.
+		return slices.DeleteFunc(effects, func(found *pb.Effect) bool {
+			return found.Type == pb.EffectType_EFFECT_TYPE_ITEM_MERGED && found.ItemId != t.subject && t.subject != rootItemID
+		})
+	}
+}
+
+// arrivalTypes are the effects by which an item enters an account.
+var arrivalTypes = []pb.EffectType{
+	pb.EffectType_EFFECT_TYPE_ITEM_RECEIVED, pb.EffectType_EFFECT_TYPE_ITEM_MINTED, pb.EffectType_EFFECT_TYPE_ITEM_SPLIT_CREATED,
+	pb.EffectType_EFFECT_TYPE_ITEM_FROM_MARKET, pb.EffectType_EFFECT_TYPE_ITEMS_IMPORTED,
+}
+
+// needsWholeRecord reports whether the ancestors that found, an effect of record, links are in the record's other effects.
+func needsWholeRecord(record *pb.TransactionRecord, found *pb.Effect) bool {
+	return record.Actor != 0 && (found.Type == pb.EffectType_EFFECT_TYPE_ITEM_MINTED || found.Type == pb.EffectType_EFFECT_TYPE_ITEM_FROM_MARKET)
+}
+
+// listAncestors returns the traces of the stacks from which record made the trace's subject. whole is the whole record
+// if needsWholeRecord.
+func (t *trace) listAncestors(record, whole *pb.TransactionRecord) (links []*trace) {
+	position, including := history.GetPosition(record), getBoundIncluding(record)
+	if t.kind == tracePlacement && len(record.Effects) == 0 {
+		// An amendment sold the goods of an earlier placement.
+		return []*trace{newPlacementTrace(record.Result.GetOrder().GetOrderId(), t.account, position)}
+	}
+	for _, found := range t.selectEffects(record) {
+		switch {
+		case t.kind == tracePlacement:
+			links = append(links, newItemTrace(found.ItemId, found.Account, including))
+		case isSellOrderRemoval(found):
+			links = append(links, newPlacementTrace(found.OrderId, found.Account, position))
+		case found.Type == pb.EffectType_EFFECT_TYPE_ORDER_FILLED:
+			links = append(links, newPlacementTrace(record.TransactionId, found.Counterparty, including))
+		case found.Type == pb.EffectType_EFFECT_TYPE_ITEM_SPLIT_CREATED:
+			links = append(links, newItemTrace(found.RelatedItemId, found.Counterparty, including))
+		case found.Type == pb.EffectType_EFFECT_TYPE_ITEM_MERGED && found.ItemId == t.subject:
+			links = append(links, newItemTrace(found.RelatedItemId, found.Account, including))
+		case needsWholeRecord(record, found):
+			links = append(links, listInputs(whole)...)
+		case found.Type == pb.EffectType_EFFECT_TYPE_ITEM_FROM_MARKET:
+			links = append(links, &trace{traceKey: traceKey{tracePurchases, uint64(found.Commodity), found.Account}, before: position, missingQuantity: found.Quantity})
+		}
+	}
+	return links
+}
+
+// listInputs returns the traces of the stacks that whole burned, and of the sell orders that it filled or withdrew.
+func listInputs(whole *pb.TransactionRecord) (links []*trace) {
+	for _, found := range whole.GetEffects() {
+		if found.Type == pb.EffectType_EFFECT_TYPE_ITEM_BURNED {
+			links = append(links, newItemTrace(found.ItemId, found.Account, getBoundIncluding(whole)))
+		} else if isSellOrderRemoval(found) {
+			links = append(links, newPlacementTrace(found.OrderId, found.Account, history.GetPosition(whole)))
+		}
+	}
+	return links
+}
+
+// provenanceCursor is the state of a provenance between two pages.
+type provenanceCursor struct {
+	itemID         uint64
+	omitsAncestors bool
+	// timestamp is that of the first page.
+	timestamp int64
+	// traces is in the order of compareTraces.
+	traces []*trace
+}
+
+func (c *provenanceCursor) encode() ([]byte, error) {
+	buffer := codec.AppendBool(codec.AppendUint([]byte{cursorFormatVersion}, c.itemID), c.omitsAncestors)
+	buffer = codec.AppendUint(codec.AppendInt(buffer, c.timestamp), uint64(len(c.traces)))
+	previous := new(trace)
+	for _, open := range c.traces {
+		buffer = codec.AppendUint(codec.AppendUint(append(buffer, byte(open.kind)), open.subject^previous.subject), open.account^previous.account)
+		buffer = codec.AppendInt(buffer, open.before.Timestamp-previous.before.Timestamp)
+		buffer = codec.AppendInt(codec.AppendUint(buffer, open.before.TransactionID^previous.before.TransactionID), open.missingQuantity)
+		previous = open
+	}
+	if len(buffer) > maxCursorBytes {
+		return nil, newError(pb.Code_CODE_LIMIT_EXCEEDED, "item_id %d has %d unfinished ancestors, whose cursor exceeds the limit of %d bytes: "+
+			"set omit_ancestors, and ask for each ancestor separately", c.itemID, len(c.traces), maxCursorBytes)
+	}
+	return buffer, nil
+}
+
+func decodeProvenanceCursor(request *pb.GetProvenance) (provenanceCursor, error) {
+	reader := codec.NewReader(request.Cursor)
+	isValid := reader.Byte() == cursorFormatVersion
+	cursor := provenanceCursor{itemID: reader.Uint(), omitsAncestors: reader.Bool(), timestamp: reader.Int()}
+	previous := new(trace)
+	for count := reader.Count(); isValid && len(cursor.traces) < count; {
+		open := &trace{traceKey: traceKey{traceKind(reader.Byte()), reader.Uint() ^ previous.subject, reader.Uint() ^ previous.account}}
+		open.before = history.Position{Timestamp: reader.Int() + previous.before.Timestamp, TransactionID: reader.Uint() ^ previous.before.TransactionID}
+		open.missingQuantity = reader.Int()
+		isValid = traceItem <= open.kind && open.kind <= tracePurchases && open.account != 0 && open.missingQuantity >= 0 && compareTraces(previous, open) <= 0
+		cursor.traces, previous = append(cursor.traces, open), open
+	}
+	if !isValid || reader.Err() != nil || reader.Len() > 0 || len(cursor.traces) == 0 || cursor.itemID != request.ItemId || cursor.omitsAncestors != request.OmitAncestors {
+		return cursor, newError(pb.Code_CODE_INVALID_ARGUMENT, "cursor is not from a page of the provenance with item_id %d and omit_ancestors %t",
+			request.ItemId, request.OmitAncestors)
+	}
+	return cursor, nil
+}
