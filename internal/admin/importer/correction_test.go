@@ -4,6 +4,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -119,11 +120,8 @@ func TestOneOfTwoConcurrentImportsWins(t *testing.T) {
 	imports.Wait()
 	if (errs[0] == nil) == (errs[1] == nil) {
 		t.Fatalf("errors %v, expected exactly one", errs)
-	} else if errs[0] == nil {
-		f.expectAccount(7, 5, 1, lastTypes[0])
-	} else {
-		f.expectAccount(7, 5, 1, lastTypes[1])
 	}
+	f.expectAccount(7, 5, 1, lastTypes[slices.Index(errs[:], nil)])
 }
 
 func TestRejectedLineIsImportedAfterCorrection(t *testing.T) {

@@ -63,6 +63,8 @@ type jsonLinesReader struct {
 	scanner    *bufio.Scanner
 	lineNumber int
 	batch      []parsedLine
+	// searchedBytes is the length of the incomplete line that scanLine has seen.
+	searchedBytes int
 	// accountLines maps each account so far to its line.
 	accountLines map[uint64]int
 }
@@ -73,7 +75,18 @@ func NewJSONLinesSource(input io.Reader) Source {
 	input = transform.NewReader(input, unicode.BOMOverride(transform.Nop))
 	reader := &jsonLinesReader{scanner: bufio.NewScanner(input), accountLines: map[uint64]int{}}
 	reader.scanner.Buffer(make([]byte, batchBytes), maxLineBytes)
+	reader.scanner.Split(reader.scanLine)
 	return reader.readAccount
+}
+
+// scanLine is bufio.ScanLines, which alone would search a long line from its start after every read.
+func (r *jsonLinesReader) scanLine(data []byte, atEOF bool) (advance int, line []byte, err error) {
+	if !atEOF && bytes.IndexByte(data[r.searchedBytes:], '\n') < 0 {
+		r.searchedBytes = len(data)
+		return 0, nil, nil
+	}
+	r.searchedBytes = 0
+	return bufio.ScanLines(data, atEOF)
 }
 
 func (r *jsonLinesReader) readAccount() (Account, error) {
@@ -164,6 +177,8 @@ func explainJSONError(err error) error {
 		switch pointer := semantic.JSONPointer; {
 		case errors.Is(err, jsonv2.ErrUnknownName):
 			return fmt.Errorf("unknown field %q at %s", pointer.LastToken(), pointer)
+		case errors.Is(err, strconv.ErrSyntax):
+			return fmt.Errorf("the value at %s is %.64s, expected an integer", pointer, string(semantic.JSONValue))
 		case semantic.Err != nil:
 			return fmt.Errorf("the value at %s is invalid: %w", pointer, semantic.Err)
 		default:

@@ -56,7 +56,7 @@ func TestErrorsNameTheLineAndTheValue(t *testing.T) {
 		`{"account":2,"items":[{"type":1,"contents":[{"type":1,"TYPE":2}]}]}`:             `key "TYPE" at /items/0/contents/0/TYPE is repeated`,
 		`{"account":2,"wallets":[{"currency":1,"balance":1.5E-1}]}`:                       "balance is 1.5E-1",
 		`{"account":2,"wallets":[{"currency":1,"balance":1E999999999}]}`:                  "balance is 1E999999999",
-		`{"account":2,"wallets":[{"currency":1,"balance":"1,500"}]}`:                      "/wallets/0/balance",
+		`{"account":2,"wallets":[{"currency":1,"balance":"1,500"}]}`:                      `/wallets/0/balance is "1,500"`,
 		`{"account":2,"items":{"type":1}}`:                                                "/items has the wrong type",
 		`{"account":0}`:                                                                   "account is 0",
 		`{"wallets":[]}`:                                                                  "account is missing",
