@@ -109,8 +109,9 @@ func (c *Client) getElapsedTime() time.Duration { return time.Since(c.startTime)
 // Submit queues request and never blocks. Unless it returns an error, which means that nothing was
 // sent, handler receives exactly one result. The caller may reuse request at once.
 //
-// If an action's RequestId is empty, Submit appends a new one to it. An action that already has an ID is
-// taken to be a retry of an earlier call, so a stale lease leaves its outcome unknown.
+// Submit writes a new RequestId into an action that has none, or whose actor or body has changed since
+// Submit gave it one. Any other action is taken to be a retry of an earlier call, so a stale lease leaves
+// its outcome unknown. To send the same content as a new action, set RequestId to nil.
 func (c *Client) Submit(request *meridianv1.Request, handler Handler) error {
 	_, err := c.submitCall(request, handler, nil, !c.options.ManualFlush)
 	return err
@@ -120,6 +121,7 @@ func (c *Client) submitCall(request *meridianv1.Request, handler Handler, sessio
 	if handler == nil || request.GetBody() == nil {
 		return 0, errors.New("submit: handler or request body is nil")
 	}
+	clearOutdatedID(request)
 	wallTime := time.Now()
 	now, kind := wallTime.Sub(c.startTime), getCallKind(request)
 	c.mutex.Lock()
@@ -130,12 +132,16 @@ func (c *Client) submitCall(request *meridianv1.Request, handler Handler, sessio
 	if c.isQueueFull(kind) {
 		return 0, ErrQueueFull
 	}
-	if action := request.GetAction(); kind == kindNewAction && action != nil {
-		action.RequestId = appendRequestID(action.RequestId, wallTime.UnixNano())
+	needsID := kind == kindNewAction && request.GetAction() != nil
+	if needsID {
+		assignRequestID(request.GetAction(), wallTime.UnixNano())
 	}
 	added, err := c.encodeCall(request)
 	if err != nil {
 		return 0, err
+	}
+	if needsID {
+		recordFingerprint(request.GetAction(), added.request)
 	}
 	timeout := c.options.RequestTimeout
 	if request.TimeoutMs != 0 {

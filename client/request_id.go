@@ -8,7 +8,9 @@ import (
 
 // NewRequestID returns a new UUIDv7. Use it to store an ID before its action is submitted; Submit
 // assigns one to an action that has none.
-func NewRequestID() []byte { return appendRequestID(make([]byte, 0, 16), time.Now().UnixNano()) }
+func NewRequestID() []byte {
+	return appendRequestID(make([]byte, 0, requestIDBytes), time.Now().UnixNano())
+}
 
 // appendRequestID appends a UUIDv7 (RFC 9562) with 74 random bits from the runtime's ChaCha8 generator.
 func appendRequestID(buffer []byte, unixNanoseconds int64) []byte {

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"fmt"
+	"strings"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/cluster/routing"
@@ -16,7 +17,7 @@ const (
 )
 
 func newFailure(code meridianv1.Code, format string, arguments ...any) *meridianv1.Error {
-	failure := &meridianv1.Error{Code: code, Message: fmt.Sprintf(format, arguments...)}
+	failure := &meridianv1.Error{Code: code, Message: strings.ToValidUTF8(fmt.Sprintf(format, arguments...), "\uFFFD")}
 	switch code {
 	case meridianv1.Code_CODE_OVERLOADED:
 		failure.RetryAfterMs = overloadedRetryMilliseconds

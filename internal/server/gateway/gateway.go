@@ -15,7 +15,6 @@ import (
 	"google.golang.org/grpc"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
-	"github.com/dovetailforge/meridian/api/wire"
 	"github.com/dovetailforge/meridian/internal/base/platform"
 	"github.com/dovetailforge/meridian/internal/cluster/routing"
 	"github.com/dovetailforge/meridian/internal/server/auth"
@@ -88,9 +87,7 @@ func New(options Options) *Gateway {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	options.Budgets = cmp.Or(options.Budgets, DefaultBudgets)
 	options.MinLinger, options.MaxLinger = cmp.Or(options.MinLinger, defaultMinLinger), cmp.Or(options.MaxLinger, defaultMaxLinger)
-	options.TLS = options.TLS.Clone()
-	// curl and browsers offer both HTTP versions and get the first. gRPC clients offer only HTTP/2.
-	options.TLS.NextProtos = []string{wire.FramedProtocol, protocolHTTP1, protocolHTTP2}
+	options.TLS = configureProtocols(options.TLS)
 	g := &Gateway{options: options, methodRoles: map[string]meridianv1.Role{}, httpRoutes: http.NewServeMux()}
 	g.lifetime, g.cancel = context.WithCancel(context.Background())
 	g.limiter = newLoadLimiter(options.Budgets.NodeBytes[routing.ClassInteractive], cmp.Or(options.ProcessorCount, runtime.GOMAXPROCS(0)))

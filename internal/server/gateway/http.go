@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"strconv"
 	"time"
+	"unicode/utf8"
 
 	"github.com/google/uuid"
 	"google.golang.org/grpc"
@@ -159,6 +160,9 @@ func readJSON(writer http.ResponseWriter, request *http.Request, message proto.M
 	_ = controller.SetReadDeadline(time.Time{})
 	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
 		return newFailure(meridianv1.Code_CODE_LIMIT_EXCEEDED, "the body exceeds the limit of %d bytes", maxJSONBodyBytes)
+	}
+	if err == nil && !utf8.Valid(body) {
+		return newFailure(meridianv1.Code_CODE_INVALID_ARGUMENT, "the JSON body is not valid UTF-8")
 	}
 	if body = bytes.TrimSpace(bytes.TrimPrefix(body, []byte("\ufeff"))); err == nil && len(body) > 0 {
 		err = protojson.Unmarshal(body, message)

@@ -34,10 +34,11 @@ func (g *Gateway) Serve(listener net.Listener) error {
 	defer cancel()
 	context.AfterFunc(ctx, func() { _ = listener.Close() })
 	grpcListener, httpListener := newHandoffListener(ctx, listener.Addr()), newHandoffListener(ctx, listener.Addr())
+	errorLog := slog.NewLogLogger(g.options.Logger.Handler(), slog.LevelWarn)
 	httpServer := &http.Server{
-		Handler: g.httpRoutes, ReadHeaderTimeout: handshakeTimeout, IdleTimeout: httpIdleTimeout, MaxHeaderBytes: maxHeaderBytes,
+		Handler: g.newHTTPHandler(ctx, errorLog), ReadHeaderTimeout: handshakeTimeout, IdleTimeout: httpIdleTimeout, MaxHeaderBytes: maxHeaderBytes,
 		BaseContext: func(net.Listener) context.Context { return ctx },
-		ErrorLog:    slog.NewLogLogger(g.options.Logger.Handler(), slog.LevelWarn),
+		ErrorLog:    errorLog,
 	}
 	// Both return only when their listener is closed.
 	go func() { _ = g.grpcServer.Serve(grpcListener) }()
@@ -80,7 +81,8 @@ func (g *Gateway) trackConnection(socket net.Conn) *eventloop.Socket {
 func (g *Gateway) dispatchConnection(socket *eventloop.Socket, grpcListener, httpListener *handoffListener) {
 	connection := tls.Server(socket, g.options.TLS)
 	_ = socket.SetDeadline(time.Now().Add(handshakeTimeout))
-	if err := connection.Handshake(); err != nil {
+	var offersHTTP1 bool
+	if err := connection.HandshakeContext(context.WithValue(context.Background(), offersHTTP1Key{}, &offersHTTP1)); err != nil {
 		if headerError, isHeaderError := errors.AsType[tls.RecordHeaderError](err); isHeaderError && headerError.Conn != nil {
 			_, _ = io.WriteString(socket, "HTTP/1.0 400 Bad Request\r\n\r\nThis port requires TLS: use https.\n")
 		}
@@ -88,11 +90,11 @@ func (g *Gateway) dispatchConnection(socket *eventloop.Socket, grpcListener, htt
 		_ = socket.Close()
 		return
 	}
-	switch connection.ConnectionState().NegotiatedProtocol {
-	case wire.FramedProtocol:
+	switch protocol := connection.ConnectionState().NegotiatedProtocol; {
+	case protocol == wire.FramedProtocol:
 		// A new goroutine does not keep the large stack that the handshake needed.
 		go g.serveFramed(connection, socket)
-	case protocolHTTP2:
+	case protocol == protocolHTTP2 && !offersHTTP1:
 		grpcListener.handOff(connection)
 	default:
 		httpListener.handOff(connection)
