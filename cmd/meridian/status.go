@@ -94,6 +94,9 @@ func formatGroup(group *meridianv1.GroupStatus) string {
 	if group.Leader != 0 {
 		leader = fmt.Sprint(group.Leader)
 	}
+	if group.Stalled {
+		leader += " (stalled)"
+	}
 	if group.FailuresTolerated >= 0 {
 		tolerated = fmt.Sprint(group.FailuresTolerated)
 	}

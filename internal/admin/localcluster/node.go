@@ -228,14 +228,7 @@ func (n *Node) DeletePosition() error {
 	if pid := n.PID(); pid != 0 {
 		return fmt.Errorf("%s is running with PID %d", n.Name, pid)
 	}
-	path, err := replica.SharedPositionPath(n.DataDirectory)
-	if err == nil {
-		err = os.Remove(path)
-	}
-	if errors.Is(err, os.ErrNotExist) {
-		return nil
-	}
-	return err
+	return replica.DeleteSharedPositions(n.DataDirectory)
 }
 
 // Isolate silently stops all traffic between this node and the others. Clients still reach it.

@@ -28,7 +28,7 @@ type testCluster struct {
 type testNode struct {
 	*environment.Node
 	host      *Host
-	positions *MemoryPositionStore
+	positions PositionStore
 	machines  map[GroupID]*listMachine
 	// sentFrameCount and sentBytes count the ServiceRaft frames of all the node's processes.
 	sentFrameCount, sentBytes int

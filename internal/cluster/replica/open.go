@@ -119,9 +119,13 @@ func (h *Host) verifyLog(state *replayState) error {
 			return fmt.Errorf("log has records but no descriptor of group %d: %w", id, platform.ErrCorrupt)
 		}
 	}
+	inheriting, canInherit := h.options.Positions.(inheritingStore)
 	switch {
 	case recorded == Position{}:
 	case found.Incarnation == recorded.Incarnation && found.Sequence >= recorded.Sequence:
+	case canInherit && inheriting.isInherited():
+		// The record may be another node's, so it proves nothing against this disk.
+		h.start.previous = Position{}
 	case state.start.previous == recorded:
 		// The last process accepted the disk and ended before it stored a position, so it acknowledged nothing.
 	case getStartCount(found.Incarnation) > getStartCount(recorded.Incarnation):

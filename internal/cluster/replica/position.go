@@ -23,6 +23,9 @@ type PositionStore interface {
 	Store(position Position)
 }
 
+// inheritingStore is a PositionStore whose first Load may return the position of another node.
+type inheritingStore interface{ isInherited() bool }
+
 // MemoryPositionStore is a PositionStore for simulations and tests. Its zero value has no record.
 type MemoryPositionStore struct {
 	mutex    sync.Mutex

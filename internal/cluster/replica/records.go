@@ -17,19 +17,19 @@ type recordKind byte
 
 const (
 	// recordStart holds a startRecord. Its group ID is 0.
-	recordStart recordKind = iota + 1
+	recordStart recordKind = 1
 	// recordDescriptor holds a descriptor, which replaces the previous one.
-	recordDescriptor
+	recordDescriptor recordKind = 2
 	// recordHardState holds a hardState, which replaces the previous one.
-	recordHardState
+	recordHardState recordKind = 3
 	// recordEntry holds an entry ID, type and data. It replaces the entries from its index on.
-	recordEntry
+	recordEntry recordKind = 4
 	// recordClearLog discards the group's entries.
-	recordClearLog
+	recordClearLog recordKind = 5
 	// recordRemoval ends the group's replica, and says whether its files are set aside or deleted.
-	recordRemoval
+	recordRemoval recordKind = 6
 	// recordFormerReplicas holds the IDs of the group's latest replicas that ended here, and replaces the previous list.
-	recordFormerReplicas
+	recordFormerReplicas recordKind = 7
 )
 
 // startRecord is the first record that a process writes.
@@ -45,11 +45,11 @@ type origin byte
 
 const (
 	// originNone is an empty replica, which has no machine.
-	originNone origin = iota
+	originNone origin = 0
 	// originGenesis is a machine that can still be recreated from the genesis bytes and the log.
-	originGenesis
+	originGenesis origin = 1
 	// originCheckpoint is a machine that exists only in its directory.
-	originCheckpoint
+	originCheckpoint origin = 2
 )
 
 // descriptor is the durable state of a replica, apart from its hard state, entries and machine.
@@ -170,7 +170,11 @@ func (s *replayState) applyRecord(record []byte, location wal.Location) error {
 	case recordStart:
 		s.start = readStart(&reader)
 	case recordDescriptor:
-		s.getReplica(group).descriptor = readDescriptor(&reader)
+		d := readDescriptor(&reader)
+		if d.origin > originCheckpoint {
+			return fmt.Errorf("group %d: unsupported origin %d, expected 0 to %d", group, d.origin, originCheckpoint)
+		}
+		s.getReplica(group).descriptor = d
 		delete(s.removedGroups, group)
 	case recordHardState:
 		s.getReplica(group).hardState = hardState{reader.Uint(), reader.Uint(), reader.Uint()}
@@ -179,6 +183,9 @@ func (s *replayState) applyRecord(record []byte, location wal.Location) error {
 		if entry.GetIndex() == 0 {
 			reader.Fail()
 			break
+		}
+		if entryType := entry.GetType(); entryType != raftpb.EntryNormal && entryType != raftpb.EntryConfChange {
+			return fmt.Errorf("group %d: entry %d has the unsupported type %d, expected %d or %d", group, entry.GetIndex(), entryType, raftpb.EntryNormal, raftpb.EntryConfChange)
 		}
 		s.getReplica(group).log.replayEntry(entry, location)
 	case recordClearLog:

@@ -67,6 +67,8 @@ type GroupStatus struct {
 	IsBelowFloor bool
 	// IsDamaged reports that the replica has a damaged file, and waits until the group can spare it for a rebuild.
 	IsDamaged bool
+	// IsServing reports that the replica leads, and has applied the first entry of its period of leadership.
+	IsServing bool
 }
 
 // MemberStatus describes a member of a group. Only the leader sets the fields after IsLearner.
@@ -136,6 +138,7 @@ func (g *group) getStatus() GroupStatus {
 		status.Members[index] = MemberStatus{Replica: m.id, IsLearner: !g.configuration.hasVoter(m.id)}
 	}
 	if g.isLeader() {
+		status.IsServing = g.leading.leadership != 0 && status.AppliedIndex >= uint64(g.leading.leadership)
 		// The library visits the members by ascending ID too.
 		index := 0
 		g.raft.WithProgress(func(_ uint64, _ raft.ProgressType, progress tracker.Progress) {

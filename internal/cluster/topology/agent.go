@@ -36,6 +36,8 @@ type Agent struct {
 	controller *controller
 	reconciler reconciler
 	requests   []*pendingRequest
+	// progress holds the local leaders. previousProgress is the map of the tick before, for reuse.
+	progress, previousProgress map[replica.GroupID]leaderProgress
 
 	// leader is the node that gets reports and requests, and localLeader the one that this node's
 	// replica of the topology group knows.
@@ -57,6 +59,7 @@ func NewAgent(options Options) *Agent {
 	options.Tuning.applyDefaults()
 	a := &Agent{options: options, queue: options.Runtime.NewQueue("topology"), incarnation: options.Runtime.Random() | 1}
 	a.reconciler = reconciler{agent: a, groups: map[replica.GroupID]*localGroup{}}
+	a.progress, a.previousProgress = map[replica.GroupID]leaderProgress{}, map[replica.GroupID]leaderProgress{}
 	state := ReadCache(options.FS, options.CachePath, options.Initial, options.Logger)
 	a.state.Store(state.Topology)
 	a.cachedVersion = state.Version
@@ -68,6 +71,9 @@ func NewAgent(options Options) *Agent {
 // Start begins to report and to manage the replicas of host.
 func (a *Agent) Start(host Host) {
 	a.queue.Post(func() {
+		if !a.verifyEnums(a.State().Topology) {
+			return
+		}
 		a.host = host
 		a.reconciler.applyChanges(State{&meridianv1.Topology{}}, a.State().Topology)
 		a.runTick()
@@ -100,6 +106,7 @@ func (a *Agent) runTick() {
 	a.tick++
 	tick := a.tick
 	status := a.host.Status()
+	a.recordProgress(status)
 	a.reconciler.runTick(status)
 	if a.unansweredTick != 0 && tick-a.unansweredTick >= getReportTickCount(a.State()) || a.leader == 0 {
 		a.tryNextLeader()
@@ -137,8 +144,11 @@ func (a *Agent) adoptState(next State) {
 	if next.Version <= previous.Version {
 		return
 	}
-	a.state.Store(next.Topology)
 	changes := next.GetChanges(previous.Version)
+	if !a.verifyEnums(changes) {
+		return
+	}
+	a.state.Store(next.Topology)
 	a.options.OnChange(next, changes)
 	if a.host != nil {
 		a.reconciler.applyChanges(previous, changes)
@@ -148,7 +158,7 @@ func (a *Agent) adoptState(next State) {
 // handleCommit takes each State of this node's replica of the topology group.
 func (a *Agent) handleCommit(state State) {
 	a.adoptState(state)
-	if a.controller != nil {
+	if a.controller != nil && a.State().Version >= state.Version {
 		a.controller.handleCommit(state)
 	}
 }

@@ -48,6 +48,8 @@ type Options struct {
 	// OnChange is called with each State after the one that NewAgent reads, and the records that
 	// changed. It runs on the Agent's queue and must not block.
 	OnChange func(state State, changes *meridianv1.Topology)
+	// AreShardsTicking says that the leader of an idle shard logs several entries a second, so one that applies none has stalled.
+	AreShardsTicking bool
 	// MeasureUsage, if set, adds the figures of the process and the network to usage.
 	MeasureUsage func(usage *meridianv1.NodeUsage)
 	Logger       *slog.Logger

@@ -52,8 +52,8 @@ func buildStatus(state State, reports map[uint32]*meridianv1.NodeReport) *meridi
 	for _, record := range state.Shards() {
 		shard := b.buildGroupStatus(record)
 		status.Shards = append(status.Shards, shard)
-		status.Available = status.Available && shard.Leader != 0
-		status.Settled = status.Settled && shard.Leader != 0 && len(record.Placement) > 0 && shard.Leader == record.Placement[0]
+		status.Available = status.Available && shard.Leader != 0 && !shard.Stalled
+		status.Settled = status.Settled && shard.Leader != 0 && !shard.Stalled && len(record.Placement) > 0 && shard.Leader == record.Placement[0]
 		status.FailuresTolerated = min(status.FailuresTolerated, shard.FailuresTolerated)
 	}
 	slices.SortFunc(status.Shards, func(a, b *meridianv1.GroupStatus) int { return cmp.Compare(a.FirstSlot, b.FirstSlot) })
@@ -87,7 +87,7 @@ func (b *statusBuilder) buildGroupStatus(record *meridianv1.GroupRecord) *meridi
 	view := cmp.Or(leader, b.findLatestView(record))
 	status := &meridianv1.GroupStatus{
 		Id: record.Id, FirstSlot: record.FirstSlot, LastSlot: record.LastSlot, Placement: record.Placement,
-		Leader: getReplicaNode(leader.GetReplicaId()), Term: view.GetTerm(), CommitIndex: view.GetCommitIndex(),
+		Leader: getReplicaNode(leader.GetReplicaId()), Term: view.GetTerm(), CommitIndex: view.GetCommitIndex(), Stalled: leader.GetStalled(),
 	}
 	for _, member := range view.GetMembers() {
 		status.Replicas = append(status.Replicas, b.buildReplicaStatus(view, member))
@@ -142,7 +142,10 @@ func (b *statusBuilder) buildReplicaStatus(view *meridianv1.ReplicaReport, membe
 }
 
 func (b *statusBuilder) addWarning(format string, arguments ...any) {
-	b.status.Warnings = append(b.status.Warnings, fmt.Sprintf(format, arguments...))
+	// Several nodes may report the same condition.
+	if warning := fmt.Sprintf(format, arguments...); !slices.Contains(b.status.Warnings, warning) {
+		b.status.Warnings = append(b.status.Warnings, warning)
+	}
 }
 
 func (b *statusBuilder) addWarnings() {
@@ -164,6 +167,8 @@ func (b *statusBuilder) addWarnings() {
 	for _, shard := range b.status.Shards {
 		if shard.Leader == 0 {
 			leaderless = append(leaderless, shard.Id)
+		} else if shard.Stalled {
+			b.addWarning("shard %d commits nothing, although node %d leads it: if this lasts, check the logs and disks of its nodes", shard.Id, shard.Leader)
 		}
 	}
 	if len(leaderless) > 0 {
@@ -171,12 +176,18 @@ func (b *statusBuilder) addWarnings() {
 	}
 	if b.status.TopologyGroup.Leader == 0 {
 		b.addWarning("the topology group has no leader: actions commit, but no node can join and no replica is replaced")
+	} else if group := b.status.TopologyGroup; group.Stalled {
+		b.addWarning("the topology group commits nothing, although node %d leads it: if this lasts, check the logs and disks of its nodes", group.Leader)
 	}
 }
 
 func (b *statusBuilder) addNodeWarnings(node *meridianv1.NodeStatus) {
 	if node.Usage.GetDiskFull() {
 		b.addWarning("the disk of node %d is full: free some space, or drain the node", node.Id)
+	}
+	for _, duplicate := range node.Usage.GetDuplicateProcesses() {
+		b.addWarning("a second process with the identity of node %d was refused, at %s: the node's data directory was copied; "+
+			"keep that process stopped, and give a new node an empty directory", duplicate.Node, duplicate.PeerAddress)
 	}
 	awaited := map[uint32]bool{}
 	for _, replica := range b.reports[node.Id].Replicas {

@@ -49,6 +49,8 @@ type connection struct {
 	buffered *bufferedSocket
 	secured  *tls.Conn
 	reader   frameReader
+	// peerLineage is the lineage of the process at the other end.
+	peerLineage uint64
 
 	wakeup, writerDone chan struct{}
 	// writerIdle is set while the writer has found nothing to write. link.mutex guards it.
@@ -88,6 +90,8 @@ func (c *connection) run() {
 	transport := c.link.transport
 	defer transport.trackConnection(c)()
 	c.link.attach(c)
+	// A later lineage may have been admitted before the connection was tracked.
+	c.closeIfSuperseded()
 	started := transport.startGoroutine(func() {
 		defer close(c.writerDone)
 		if err := c.writeFrames(); err != nil {

@@ -63,10 +63,13 @@ func (t *Transport) acceptConnection(socket net.Conn) (*connection, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := t.exchangeAsAcceptor(connection, id, preamble.Address); err != nil {
+		return nil, err
+	}
 	peer := t.getPeer(id)
 	peer.declaredAddress.Store(&preamble.Address)
 	connection.link = &peer.links[preamble.lane]
-	return connection, connection.writeControl(controlAccept)
+	return connection, nil
 }
 
 // acquireDialSlot waits until fewer than dialSlotCount dials hold a slot.
@@ -100,11 +103,7 @@ func (t *Transport) dialConnection(link *link, address string) (_ *connection, e
 	if id != link.peer.id {
 		return nil, fmt.Errorf("address %s belongs to node %d: %w", address, id, errOtherNode)
 	}
-	service, frame, err := connection.reader.readFrame()
-	if err == nil && (service != serviceControl || frame[0] != controlAccept) {
-		err = fmt.Errorf("%w: first frame has service %d, expected an accept frame", errProtocol, service)
-	}
-	return connection, err
+	return connection, t.exchangeAsDialer(connection, id, address)
 }
 
 // limitHandshake closes socket after DeadTimeout or Close, unless the returned function is called first.

@@ -36,6 +36,10 @@ type Options struct {
 	DialTLS, AcceptTLS *tls.Config
 	// IdentifyPeer returns the node that the verified certificate names, or an error to refuse it.
 	IdentifyPeer func(tls.ConnectionState) (platform.NodeID, error)
+	// Lineages and OnSuperseded are both set, or both nil to admit every process. OnSuperseded receives the peer
+	// that has refused this process.
+	Lineages     Lineages
+	OnSuperseded func(peer platform.NodeID)
 	// ResolveAddress returns a node's address, or "" if it is unknown.
 	ResolveAddress func(platform.NodeID) string
 	// DeadTimeout limits a handshake, and the wait for any byte after sending data. The default is 3 s.

@@ -38,10 +38,12 @@ const (
 const (
 	// controlAcknowledge shows that data has arrived, when there is no other frame to send back.
 	controlAcknowledge byte = iota + 1
-	// controlAccept is the acceptor's first frame. It confirms the dialer's certificate.
+	// controlAccept is each side's first frame. It confirms the other's certificate and lineage.
 	controlAccept
 	// controlClose is the last frame on a connection that is closed because it is idle.
 	controlClose
+	// controlSuperseded takes the place of controlAccept if another process has taken over the receiver's node ID.
+	controlSuperseded
 )
 
 // errProtocol is wrapped by the errors for bytes that no node sends.

@@ -96,7 +96,7 @@ func OpenCore(options CoreOptions) (_ *Core, err error) {
 		NodeID: options.NodeID, Location: options.Location, Runtime: options.Runtime, Network: options.Network, FS: options.FS,
 		CachePath: options.FS.PathJoin(options.Directory, topologyCacheFileName), Initial: options.Topology,
 		EncodeGenesis: encodeGenesis, RequestCheckpoint: c.requestCheckpoint, ProposeSplit: c.proposeSplit, OnChange: c.applyTopology,
-		MeasureUsage: c.measureUsage, Logger: options.Logger, Tuning: options.TopologyTuning,
+		MeasureUsage: c.measureUsage, Logger: options.Logger, Tuning: options.TopologyTuning, AreShardsTicking: true,
 	})
 	state := c.agent.State()
 	c.relay = relay.NewNetwork(options.NodeID, options.Runtime, options.Network)

@@ -18,6 +18,7 @@ import (
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/base/platform"
+	"github.com/dovetailforge/meridian/internal/cluster/lineage"
 	"github.com/dovetailforge/meridian/internal/cluster/replica"
 	"github.com/dovetailforge/meridian/internal/cluster/shardserver"
 	"github.com/dovetailforge/meridian/internal/cluster/topology"
@@ -51,10 +52,15 @@ type process struct {
 	verifier  *auth.Verifier
 	runtime   *platform.System
 	transport *transport.Transport
-	core      *Core
-	archive   *history.Archive
-	gateway   *gateway.Gateway
-	scrubber  scrub.Scrubber
+	lineages  *lineage.Registry
+	// positions is nil on a system without shared memory.
+	positions *replica.SharedPositionStore
+	// declaredPeerAddress is the node's address in the cached topology, or empty.
+	declaredPeerAddress string
+	core                *Core
+	archive             *history.Archive
+	gateway             *gateway.Gateway
+	scrubber            scrub.Scrubber
 	// served is set once core and gateway are.
 	served atomic.Pointer[metricsCollector]
 	// failures receives the error that stops the node.
@@ -91,7 +97,7 @@ func Run(ctx context.Context, config Config) error {
 	if err := platform.RaiseTimerSlack(); err != nil {
 		p.logger.Info("the timer slack stays at its default, which costs CPU", "cause", err)
 	}
-	if err := p.start(); err != nil {
+	if err := p.start(ctx); err != nil {
 		return err
 	}
 	go p.scrubber.Run(ctx, config.Scrub, p.listChecks, p.logger)
@@ -115,7 +121,9 @@ func (p *process) loadIdentity(ctx context.Context) (err error) {
 	}
 	p.logger, p.verifier = p.logger.With("node", p.identity.Node), auth.NewVerifier(p.authority)
 	state := topology.ReadCache(vfs.Default, filepath.Join(p.config.DataDirectory, topologyCacheFileName), topology.State{Topology: p.identity.Topology}, p.logger)
-	return p.config.keepDeclaredLocation(p.location, state.FindNode(p.identity.Node).GetLocation())
+	declared := state.FindNode(p.identity.Node).GetLocation()
+	p.declaredPeerAddress = declared.GetPeerAddress()
+	return p.config.keepDeclaredLocation(p.location, declared)
 }
 
 func (p *process) join(ctx context.Context) error {
@@ -154,10 +162,17 @@ func (p *process) listen() (clientListener, peerListener net.Listener, err error
 	return clientListener, peerListener, nil
 }
 
-func (p *process) start() error {
+func (p *process) start(ctx context.Context) error {
 	nodeID := platform.NodeID(p.identity.Node)
 	certificate, err := p.authority.IssueNodeIdentity(nodeID, p.location.ClientAddress, p.location.PeerAddress)
 	if err != nil {
+		return err
+	}
+	transportOptions := transport.Options{
+		NodeID: nodeID, Address: p.location.PeerAddress, ResolveAddress: p.resolvePeerAddress, OnSuperseded: p.handleSupersession,
+		DialTLS: certificate.NewPeerClientConfig(0), AcceptTLS: certificate.NewPeerServerConfig(), IdentifyPeer: auth.GetPeerNodeID, Logger: p.logger,
+	}
+	if err := p.openLineage(ctx, transportOptions); err != nil {
 		return err
 	}
 	clientListener, peerListener, err := p.listen()
@@ -168,10 +183,8 @@ func (p *process) start() error {
 		return err
 	}
 	p.runtime = platform.NewSystem(p.fail)
-	p.transport = transport.New(transport.Options{
-		NodeID: nodeID, Listener: peerListener, Address: p.location.PeerAddress, ResolveAddress: p.resolvePeerAddress,
-		DialTLS: certificate.NewPeerClientConfig(0), AcceptTLS: certificate.NewPeerServerConfig(), IdentifyPeer: auth.GetPeerNodeID, Logger: p.logger,
-	})
+	transportOptions.Listener, transportOptions.Lineages = peerListener, p.lineages
+	p.transport = transport.New(transportOptions)
 	if err := p.openCore(); err != nil {
 		return err
 	}
@@ -209,11 +222,8 @@ func (p *process) openCore() (err error) {
 	options.Shards.IsBusy = pacing.AreProcessorsBusy
 	maintenance.IsBusy, options.Shards.CheckpointBudget.IsBusy = options.Shards.IsBusy, options.Shards.IsBusy
 	maintenance.IsDiskSlow, options.Shards.CheckpointBudget.IsDiskSlow = writeback.IsDiskSlow, writeback.IsDiskSlow
-	if positions, err := replica.OpenSharedPositionStore(p.config.DataDirectory); err == nil {
-		options.Positions = positions
-		p.logger.Info("keeping the log position in shared memory", "position_file", positions.Path)
-	} else {
-		p.logger.Warn("no shared memory: after each restart the replicas will wait for their peers", "error", err)
+	if p.positions != nil {
+		options.Positions = p.positions
 	}
 	p.core, err = OpenCore(options)
 	return err
@@ -271,5 +281,8 @@ func (p *process) stop() error {
 	}
 	p.runtime.Stop()
 	p.logger.Info("node stopped")
+	if p.positions != nil {
+		return p.positions.Close()
+	}
 	return nil
 }

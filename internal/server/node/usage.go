@@ -12,6 +12,7 @@ import (
 
 // measureUsage leaves at 0 the figures that the operating system does not provide.
 func (p *process) measureUsage(usage *meridianv1.NodeUsage) {
+	usage.DuplicateProcesses = p.lineages.ListDuplicates()
 	stats := p.transport.Stats()
 	usage.ConnectionCount, usage.FramesSentTotal, usage.BytesSentTotal = uint32(stats.ConnectionCount), stats.FramesSent, stats.BytesSent
 	// The core polls only once it runs, but that may be before the gateway exists.

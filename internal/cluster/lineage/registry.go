@@ -1,0 +1,183 @@
+// Package lineage keeps two processes from acting as one node.
+//
+// A lineage is a series of processes of which each began with everything that the one before had synced. A node
+// starts a new one whenever its position file does not vouch for its disk: after a reboot, and in a copy of its
+// directory. Its replicas are then suspect, and recover through their peers. Each peer durably notes the new
+// lineage before it exchanges a frame with it, and refuses the earlier ones for ever. The original of a copy
+// therefore cannot vote or acknowledge beside it, or come back later without what the copy has promised.
+package lineage
+
+import (
+	"cmp"
+	"errors"
+	"io/fs"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/base/codec"
+	"github.com/dovetailforge/meridian/internal/base/platform"
+	"github.com/dovetailforge/meridian/internal/cluster/topology"
+)
+
+const (
+	// maxHistoryLength is the number of lineages that are kept for each node.
+	maxHistoryLength = 64
+	// duplicateRetention is how long a refused process is reported.
+	duplicateRetention = 10 * time.Minute
+	maxDuplicateCount  = 64
+)
+
+type duplicate struct {
+	node    platform.NodeID
+	address string
+}
+
+// Registry is a node's record of its own lineages and of its peers'. It implements transport.Lineages, and is safe
+// for concurrent use.
+type Registry struct {
+	files  vfs.FS
+	path   string
+	node   platform.NodeID
+	logger *slog.Logger
+	// saveMutex is held during a write of the file, and is acquired before mutex.
+	saveMutex sync.Mutex
+
+	mutex sync.Mutex
+	// histories lists the lineages of each node, the current one last. The slices are immutable.
+	histories map[platform.NodeID][]uint64
+	// unsavedNodes holds the nodes whose history differs from the file's.
+	unsavedNodes map[platform.NodeID]bool
+	refusalTimes map[duplicate]time.Time
+}
+
+// Open reads the registry of node from path. If the file is missing or damaged, the registry is empty.
+func Open(files vfs.FS, path string, node platform.NodeID, logger *slog.Logger) (*Registry, error) {
+	r := &Registry{
+		files: files, path: path, node: node, logger: logger,
+		histories: map[platform.NodeID][]uint64{}, unsavedNodes: map[platform.NodeID]bool{}, refusalTimes: map[duplicate]time.Time{},
+	}
+	payload, err := topology.ReadFile(files, path)
+	if errors.Is(err, platform.ErrCorrupt) {
+		logger.Warn("ignoring the recorded lineages", "error", err)
+	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	if err != nil {
+		return r, nil
+	}
+	reader := codec.NewReader(payload)
+	for range reader.Count() {
+		id := platform.NodeID(reader.Uint())
+		for range reader.Count() {
+			r.histories[id] = append(r.histories[id], reader.Uint())
+		}
+	}
+	return r, reader.Err()
+}
+
+// GetHistory implements transport.Lineages.
+func (r *Registry) GetHistory(node platform.NodeID) []uint64 {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.histories[node]
+}
+
+// GetCurrent implements transport.Lineages.
+func (r *Registry) GetCurrent(node platform.NodeID) uint64 {
+	if history := r.GetHistory(node); len(history) > 0 {
+		return history[len(history)-1]
+	}
+	return 0
+}
+
+// StartLineage gives this node a new lineage, and returns it.
+func (r *Registry) StartLineage() uint64 {
+	started := rand.Uint64() | 1
+	r.Admit(r.node, []uint64{started})
+	return started
+}
+
+// Admit implements transport.Lineages.
+func (r *Registry) Admit(node platform.NodeID, history []uint64) bool {
+	current := history[len(history)-1]
+	r.mutex.Lock()
+	if known := r.histories[node]; !slices.Contains(known, current) {
+		merged := slices.DeleteFunc(slices.Clone(history), func(lineage uint64) bool { return slices.Contains(known, lineage) })
+		// The two lists may have forgotten different old lineages. Those that this node has met are kept longest.
+		merged = slices.Concat(merged[:len(merged)-1], known, []uint64{current})
+		r.histories[node], r.unsavedNodes[node] = merged[max(0, len(merged)-maxHistoryLength):], true
+	}
+	isUnsaved := r.unsavedNodes[node]
+	r.mutex.Unlock()
+	if isUnsaved {
+		r.saveHistory(node)
+	}
+	return r.GetCurrent(node) == current
+}
+
+// saveHistory writes the file, unless a concurrent call has saved the history of node. After a failure the
+// node's next connection repeats it: a node with a full disk must still reach its peers.
+func (r *Registry) saveHistory(node platform.NodeID) {
+	r.saveMutex.Lock()
+	defer r.saveMutex.Unlock()
+	r.mutex.Lock()
+	isUnsaved, histories := r.unsavedNodes[node], maps.Clone(r.histories)
+	r.mutex.Unlock()
+	if !isUnsaved {
+		return
+	}
+	payload := codec.AppendUint(nil, uint64(len(histories)))
+	for id, history := range histories {
+		payload = codec.AppendUint(codec.AppendUint(payload, uint64(id)), uint64(len(history)))
+		for _, lineage := range history {
+			payload = codec.AppendUint(payload, lineage)
+		}
+	}
+	if err := topology.WriteFile(r.files, r.path, payload); err != nil {
+		r.logger.Warn("cannot record the lineages", "path", r.path, "error", err)
+		return
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	maps.DeleteFunc(r.unsavedNodes, func(id platform.NodeID, _ bool) bool { return slices.Equal(r.histories[id], histories[id]) })
+}
+
+// ReportDuplicate implements transport.Lineages.
+func (r *Registry) ReportDuplicate(node platform.NodeID, address string) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.deleteOldRefusals()
+	refused := duplicate{node, address}
+	_, isKnown := r.refusalTimes[refused]
+	if !isKnown {
+		r.logger.Error("refused a second process with the identity of a node: its data directory was copied", "duplicate_node", node, "peer_address", address)
+	}
+	if isKnown || len(r.refusalTimes) < maxDuplicateCount {
+		r.refusalTimes[refused] = time.Now()
+	}
+}
+
+func (r *Registry) deleteOldRefusals() {
+	maps.DeleteFunc(r.refusalTimes, func(_ duplicate, refusalTime time.Time) bool { return time.Since(refusalTime) > duplicateRetention })
+}
+
+// ListDuplicates returns the processes that were refused within duplicateRetention.
+func (r *Registry) ListDuplicates() (processes []*meridianv1.DuplicateProcess) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.deleteOldRefusals()
+	for refused := range r.refusalTimes {
+		processes = append(processes, &meridianv1.DuplicateProcess{Node: uint32(refused.node), PeerAddress: refused.address})
+	}
+	slices.SortFunc(processes, func(first, second *meridianv1.DuplicateProcess) int {
+		return cmp.Or(cmp.Compare(first.Node, second.Node), cmp.Compare(first.PeerAddress, second.PeerAddress))
+	})
+	return processes
+}

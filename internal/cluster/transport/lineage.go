@@ -1,0 +1,150 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"time"
+
+	"github.com/dovetailforge/meridian/internal/base/platform"
+)
+
+// After the TLS handshake, each side sends its lineage history: a count byte, then 8 bytes for each lineage. It
+// then answers the other's with controlAccept or controlSuperseded. The acceptor sends both in one write, so
+// the dialer waits for no further round trip.
+
+// probeTimeout limits IsNodeRunning.
+const probeTimeout = time.Second
+
+var errDuplicate = fmt.Errorf("another process has taken over the peer's node ID: %w", errOtherNode)
+
+// Lineages decides which of several processes with one node ID is the node. See package lineage.
+type Lineages interface {
+	// GetHistory returns at most 255 lineages of node, the current one last.
+	GetHistory(node platform.NodeID) []uint64
+	// GetCurrent returns the current lineage of node, or 0.
+	GetCurrent(node platform.NodeID) uint64
+	// Admit reports whether the last lineage of history is current. If that is new, it first durably supersedes the others.
+	Admit(node platform.NodeID, history []uint64) bool
+	// ReportDuplicate records that the process at address was refused.
+	ReportDuplicate(node platform.NodeID, address string)
+}
+
+func (t *Transport) encodeHistory() []byte {
+	var history []uint64
+	if t.options.Lineages != nil {
+		history = t.options.Lineages.GetHistory(t.options.NodeID)
+	}
+	encoded := []byte{byte(len(history))}
+	for _, lineage := range history {
+		encoded = binary.LittleEndian.AppendUint64(encoded, lineage)
+	}
+	return encoded
+}
+
+// admitPeer reads the history of node id, whose process is at address. It returns the control frame that answers
+// it, and errDuplicate if that is a refusal. It closes the connections of the lineages that the peer supersedes.
+func (t *Transport) admitPeer(connection *connection, id platform.NodeID, address string) (answer []byte, err error) {
+	count, err := connection.reader.source.ReadByte()
+	if err != nil {
+		return nil, err
+	}
+	history := make([]uint64, count)
+	if err := binary.Read(connection.reader.source, binary.LittleEndian, history); err != nil {
+		return nil, err
+	}
+	answer = appendFrameHeader(nil, serviceControl, 1)
+	lineages := t.options.Lineages
+	if lineages == nil {
+		return append(answer, controlAccept), nil
+	}
+	if id == t.options.NodeID || count == 0 || !lineages.Admit(id, history) {
+		lineages.ReportDuplicate(id, address)
+		return append(answer, controlSuperseded), errDuplicate
+	}
+	connection.peerLineage = history[count-1]
+	for _, other := range t.listConnections() {
+		if other.link.peer.id == id {
+			other.closeIfSuperseded()
+		}
+	}
+	return append(answer, controlAccept), nil
+}
+
+func (c *connection) closeIfSuperseded() {
+	if lineages := c.link.transport.options.Lineages; lineages != nil && lineages.GetCurrent(c.link.peer.id) != c.peerLineage {
+		c.close(errDuplicate)
+	}
+}
+
+// readAnswer reads what node id answered to this node's history.
+func (t *Transport) readAnswer(connection *connection, id platform.NodeID) error {
+	service, frame, err := connection.reader.readFrame()
+	switch {
+	case err != nil:
+		return err
+	case service == serviceControl && frame[0] == controlAccept:
+		return nil
+	case service == serviceControl && frame[0] == controlSuperseded && t.options.OnSuperseded != nil:
+		t.options.OnSuperseded(id)
+		return errors.New("another process has taken over this node's ID")
+	default:
+		return fmt.Errorf("%w: first frame has service %d, expected an accept frame", errProtocol, service)
+	}
+}
+
+// exchangeAsAcceptor returns nil if this node and node id, which dialled from address, accept each other's lineage.
+func (t *Transport) exchangeAsAcceptor(connection *connection, id platform.NodeID, address string) error {
+	answer, err := t.admitPeer(connection, id, address)
+	if answer == nil {
+		return err
+	}
+	if _, writeError := connection.secured.Write(append(t.encodeHistory(), answer...)); err != nil || writeError != nil {
+		return errors.Join(err, writeError)
+	}
+	return t.readAnswer(connection, id)
+}
+
+// exchangeAsDialer is the other side of exchangeAsAcceptor.
+func (t *Transport) exchangeAsDialer(connection *connection, id platform.NodeID, address string) error {
+	if _, err := connection.secured.Write(t.encodeHistory()); err != nil {
+		return err
+	}
+	answer, err := t.admitPeer(connection, id, address)
+	if answer == nil {
+		return err
+	}
+	if _, writeError := connection.secured.Write(answer); err != nil || writeError != nil {
+		return errors.Join(err, writeError)
+	}
+	return t.readAnswer(connection, id)
+}
+
+// IsNodeRunning reports whether a process with options.NodeID answers at address, and has that process report
+// this one as a duplicate. It must be called before this process listens.
+func IsNodeRunning(ctx context.Context, options Options, address string) bool {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	socket, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	if err != nil {
+		return false
+	}
+	defer socket.Close()
+	defer context.AfterFunc(ctx, func() { socket.Close() })()
+	secured := tls.Client(socket, options.DialTLS)
+	if _, err := socket.Write(Preamble{Address: options.Address}.append(nil)); err != nil || secured.Handshake() != nil {
+		return false
+	}
+	if id, err := options.IdentifyPeer(secured.ConnectionState()); err != nil || id != options.NodeID {
+		return false
+	}
+	if _, err := secured.Write([]byte{0}); err == nil {
+		// The other process closes the connection once it has reported the empty history.
+		_, _ = io.Copy(io.Discard, secured)
+	}
+	return true
+}

@@ -1,0 +1,40 @@
+# One process for each node ID
+
+## Problem
+
+A copy of a data directory has the node's ID, its key and its replica IDs. The copy had no position file, so it recovered as an old disk
+does, and then voted beside the original, which never became suspect. Two processes can cast one replica's vote twice in a term. They
+need not even overlap: an original that restarts after its copy has run has a position file that vouches for a disk which lacks the copy's promises.
+
+The position file was also named after the data path alone, so containers with one `/dev/shm` overwrote each other's.
+
+## Options
+
+| option | why not, or why |
+|---|---|
+| Recognize a copy by its inode or machine ID | A cloned machine has both, and a moved directory is legitimate. |
+| Refuse a second connection while the first is alive | A paused or stopped original looks dead, and returns later. |
+| Register each start in the topology group | After a power loss that group needs the same nodes in order to recover. |
+| Lineages, stored by the peers | Chosen. It needs no majority, and adds nothing after the handshake. |
+
+These were compared by reasoning; only the last was built. The newer lineage wins, because only it is suspect and so safe with an old
+disk. A probe of the declared address comes first, so that a copy does not displace a healthy original.
+
+It costs one synced file when a peer's new lineage is first seen, shared by concurrent handshakes, and up to 1 s at a start after a
+reboot if the declared address drops packets. A failed write of that file is logged and repeated, and does not refuse the peer: a node must restart on a full disk.
+
+The fence is not in the recovery model or the simulator, which have no second process for a node. With five replicas, or after members
+change, a voter may have met neither process. The copy sends the lineages that its directory lists, which covers that voter once it meets the copy.
+
+## The first release's position file
+
+Ignoring it would be safe, but every replica would be suspect after the upgrade, and a cluster with one dead node would wait for an operator.
+It is used only if it names the log's own incarnation, never to set a log aside, and it is deleted so that it cannot vouch for an old image later.
+
+## Stalled leaders
+
+`status` took a leader for availability. The leader of an idle shard logs a tick every 250 ms, so an applied index that stands for 2 s
+covers a hung disk, state machine or host loop alike. The agent measures it from the published status, outside the commit path.
+
+## Confirmation on 6646bba
+

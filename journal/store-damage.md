@@ -1,0 +1,20 @@
+# Damaged files of a store
+
+## Problem
+
+Only an error that Pebble marks as corruption rebuilt a replica, and Pebble marks few. A table that was missing or one byte short stopped
+the node at every start. Without the manifest marker Pebble created an empty store and deleted the tables. A shortened manifest silently undid commits.
+
+On 6646bba, `TestDamageOfAClosedStoreIsReportedOrHarmless` fails in 10 of its 42 cases that apply there, `TestDamageOfAnOpenStoreIsReportedOrHarmless`
+in 8, and `TestManifestOfAnyLengthUndoesNoCommit` fails too.
+
+## Choice
+
+Matching Pebble's messages would break with its next version. Instead, every error of its `Open` is damage unless it is a system error
+other than a missing file, a held lock or a later format version. A rebuild for those would fail again, on every replica of the node.
+
+Pebble cannot tell a shortened manifest from a torn tail. The host's checkpoint index catches most such cases, but not a restored replica
+before its first checkpoint. An empty file, `committed-N`, now names the last commit. It is renamed after the manifest is synced, so it
+needs no sync of its own: whichever name survives a power loss is a lower bound.
+
+A first test truncated a table in place, and two replicas were rebuilt: after a split they share it through a hard link.
