@@ -61,6 +61,9 @@ func (m *committer) commitActorCommand(actor *leg, outcome *command.BookOutcome)
 		actor.account.modify()
 		actor.account.isFrozen = m.command.Flag
 		m.effects.Add(meridianv1.EffectType_EFFECT_TYPE_ACCOUNT_FROZEN, actor.accountID).Flag = m.command.Flag
+	case command.TypeHaltBook:
+	default:
+		panicInvariant("command type %d has no commit", m.command.Type)
 	}
 	return 0
 }
@@ -160,6 +163,9 @@ func (m *committer) commitItemStep(planned *step, local *leg, operation *command
 		supply.addItemID(planned.relatedItemID)
 	case meridianv1.EffectType_EFFECT_TYPE_ITEM_SPLIT_CREATED:
 		added.Counterparty, added.RelatedItemId = operation.Account, operation.Item
+	case meridianv1.EffectType_EFFECT_TYPE_ITEM_MOVED, meridianv1.EffectType_EFFECT_TYPE_ITEM_ATTRIBUTES_SET:
+	default:
+		panicInvariant("effect type %d has no commit", planned.effectType)
 	}
 }
 

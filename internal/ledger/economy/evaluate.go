@@ -115,8 +115,14 @@ func (v *evaluator) checkGuards() *meridianv1.Error {
 		return v.evaluateOperations()
 	case command.TypeSettlement:
 		return v.evaluateSettlement()
+	default:
+		return v.evaluateActorCommand()
 	}
-	// The other commands change only the actor. Their other legs are named leases, which are only fenced.
+}
+
+// evaluateActorCommand evaluates a command that changes only the actor. Its other legs are named leases, which are only fenced.
+func (v *evaluator) evaluateActorCommand() *meridianv1.Error {
+	c := v.command
 	actor := v.findLeg(c.Actor)
 	if actor < 0 {
 		return nil
@@ -130,6 +136,9 @@ func (v *evaluator) checkGuards() *meridianv1.Error {
 		return v.evaluateBookCommand(actor)
 	case command.TypeImport:
 		return v.evaluateImport(actor)
+	case command.TypeHaltBook:
+	default:
+		panicInvariant("command type %d has no evaluation", c.Type)
 	}
 	return nil
 }
@@ -208,6 +217,8 @@ func (v *evaluator) evaluateSource(legIndex, index int32, operation *command.Ope
 	case command.OperationPay:
 		v.addStep(meridianv1.EffectType_EFFECT_TYPE_MONEY_SENT, legIndex, index)
 		v.getWalletSum(legIndex, operation.Asset).debit.Add(operation.Amount)
+	default:
+		panicInvariant("operation type %d has no evaluation", operation.Type)
 	}
 	return nil
 }

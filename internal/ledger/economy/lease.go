@@ -168,6 +168,9 @@ func (m *committer) commitLeaseCommand(actor *leg) {
 		if c.Flag {
 			leased.replaceLease(command.Session{}, false)
 		}
+	case command.TypeExtendLease:
+	default:
+		panicInvariant("command type %d does not change a lease", c.Type)
 	}
 	for _, itemID := range m.plan.leaseItemIDs {
 		leased.setCovered(leased.mustFindItem(itemID), c.Type != command.TypeReturn)

@@ -125,6 +125,9 @@ func (a account) isReadBlocked(operation *command.Operation) bool {
 		return holds.hasAny(holdsOrders)
 	case command.OperationReadClaim:
 		return a.getClaimHolds(operation.Key).exclusiveCount > 0
+	case command.OperationReadStatus:
+	default:
+		panicInvariant("operation type %d is not a read", operation.Type)
 	}
 	return false
 }
@@ -151,6 +154,8 @@ func (a account) addToView(operation *command.Operation, isLeaseLive bool, view 
 			claim := appendReused(&view.Claims)
 			claim.Key, claim.Holder = operation.Key, holder
 		}
+	default:
+		panicInvariant("operation type %d is not a read", operation.Type)
 	}
 }
 

@@ -110,6 +110,8 @@ func (i *input) getCommand() []byte {
 		readPrepareHeader(&reader)
 	case messageHandoff, messageActionHandoff:
 		readHandoffHeader(i.kind, &reader)
+	default:
+		// The input is a command.
 	}
 	return reader.Rest()
 }

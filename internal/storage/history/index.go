@@ -97,6 +97,8 @@ func (m *memtable) addEffect(added *pb.Effect, address recordAddress) {
 		return
 	case pb.EffectType_EFFECT_TYPE_ITEM_SPLIT, pb.EffectType_EFFECT_TYPE_ITEM_MERGED:
 		m.addPosting(IndexItem, added.RelatedItemId, address)
+	default:
+		// The effect names at most one item.
 	}
 	if added.ItemId != 0 {
 		m.addPosting(IndexItem, added.ItemId, address)

@@ -128,6 +128,8 @@ func (s *Store) applyChange(next *change) error {
 		cursor.Delete()
 	case changeToggleMark:
 		cursor.SetMarked(!cursor.IsMarked())
+	default:
+		return fmt.Errorf("tree %x: change of type %d does not apply to a record", tree.prefix, next.kind)
 	}
 	return nil
 }

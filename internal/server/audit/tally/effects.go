@@ -1,6 +1,8 @@
 package tally
 
 import (
+	"fmt"
+
 	pb "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 )
@@ -18,18 +20,32 @@ const (
 func (t *Tally) AddRecord(record *pb.TransactionRecord, direction Direction) {
 	sign := int64(direction)
 	for _, effect := range record.Effects {
-		switch {
-		case effect.Type == pb.EffectType_EFFECT_TYPE_ITEMS_IMPORTED:
+		// There is no default, so that the linter asks for each new type. The caller rejects unknown ones.
+		switch effect.Type {
+		case pb.EffectType_EFFECT_TYPE_ITEMS_IMPORTED:
 			for index, itemType := range effect.Items.GetTypes() {
 				minted := pb.Effect{Type: pb.EffectType_EFFECT_TYPE_ITEM_MINTED, ItemId: effect.ItemId + uint64(index), ItemType: itemType, Quantity: effect.Items.Quantities[index]}
 				t.addItemEffect(&minted, record.Reason, sign)
 			}
-		case effect.ItemType != 0:
+		case pb.EffectType_EFFECT_TYPE_ITEM_MINTED, pb.EffectType_EFFECT_TYPE_ITEM_BURNED, pb.EffectType_EFFECT_TYPE_ITEM_SENT,
+			pb.EffectType_EFFECT_TYPE_ITEM_RECEIVED, pb.EffectType_EFFECT_TYPE_ITEM_SPLIT, pb.EffectType_EFFECT_TYPE_ITEM_SPLIT_CREATED,
+			pb.EffectType_EFFECT_TYPE_ITEM_MERGED, pb.EffectType_EFFECT_TYPE_ITEM_TO_MARKET, pb.EffectType_EFFECT_TYPE_ITEM_FROM_MARKET:
 			t.addItemEffect(effect, record.Reason, sign)
-		case effect.Currency != 0:
+		case pb.EffectType_EFFECT_TYPE_MONEY_MINTED, pb.EffectType_EFFECT_TYPE_MONEY_BURNED, pb.EffectType_EFFECT_TYPE_MONEY_SENT,
+			pb.EffectType_EFFECT_TYPE_MONEY_RECEIVED, pb.EffectType_EFFECT_TYPE_MONEY_TO_MARKET, pb.EffectType_EFFECT_TYPE_MONEY_FROM_MARKET:
 			t.addMoneyEffect(effect, record.Reason, sign)
-		default:
-			t.addBookEffect(effect, sign)
+		case pb.EffectType_EFFECT_TYPE_ORDER_FILLED:
+			t.Currencies.getAsset(command.MarketCurrency).MarketFees.Add(makeInt128(sign * effect.Amount))
+		case pb.EffectType_EFFECT_TYPE_PAYABLE_SETTLED:
+			t.addEscrow(effect.Commodity, makeInt128(-sign*effect.Amount), makeInt128(-sign*effect.Quantity))
+		case pb.EffectType_EFFECT_TYPE_ESCROW_CHANGED:
+			t.addEscrow(effect.Commodity, makeInt128(sign*effect.Amount), makeInt128(sign*effect.Quantity))
+		case pb.EffectType_EFFECT_TYPE_UNSPECIFIED, pb.EffectType_EFFECT_TYPE_ITEM_MOVED, pb.EffectType_EFFECT_TYPE_ITEM_ATTRIBUTES_SET,
+			pb.EffectType_EFFECT_TYPE_CLAIM_SET, pb.EffectType_EFFECT_TYPE_LEASE_GRANTED, pb.EffectType_EFFECT_TYPE_LEASE_EXTENDED,
+			pb.EffectType_EFFECT_TYPE_LEASE_RETURNED, pb.EffectType_EFFECT_TYPE_ACCOUNT_FROZEN, pb.EffectType_EFFECT_TYPE_SESSION_REVOKED,
+			pb.EffectType_EFFECT_TYPE_ORDER_RESTED, pb.EffectType_EFFECT_TYPE_ORDER_CANCELLED, pb.EffectType_EFFECT_TYPE_ORDER_EXPIRED,
+			pb.EffectType_EFFECT_TYPE_ORDER_REDUCED, pb.EffectType_EFFECT_TYPE_PAYABLE_DEFERRED, pb.EffectType_EFFECT_TYPE_BOOK_HALTED:
+			// These change no total.
 		}
 	}
 }
@@ -47,6 +63,8 @@ func (t *Tally) addMoneyEffect(effect *pb.Effect, reason uint32, sign int64) {
 		asset.Held.Add(credit)
 	case pb.EffectType_EFFECT_TYPE_MONEY_SENT, pb.EffectType_EFFECT_TYPE_MONEY_TO_MARKET:
 		asset.Held.Add(debit)
+	default:
+		panic(fmt.Sprintf("tally: effect type %d is not one of money", effect.Type))
 	}
 }
 
@@ -78,6 +96,8 @@ func (t *Tally) addItemEffect(effect *pb.Effect, reason uint32, sign int64) {
 		t.LiveIDs.addID(effect.RelatedItemId, sign)
 	case pb.EffectType_EFFECT_TYPE_ITEM_MERGED:
 		t.addLiveItem(effect.RelatedItemId, -sign)
+	default:
+		panic(fmt.Sprintf("tally: effect type %d is not one of an item", effect.Type))
 	}
 }
 
@@ -85,17 +105,6 @@ func (t *Tally) addItemEffect(effect *pb.Effect, reason uint32, sign int64) {
 func (t *Tally) addLiveItem(itemID uint64, count int64) {
 	t.HeldIDs.addID(itemID, count)
 	t.LiveIDs.addID(itemID, count)
-}
-
-func (t *Tally) addBookEffect(effect *pb.Effect, sign int64) {
-	switch effect.Type {
-	case pb.EffectType_EFFECT_TYPE_ORDER_FILLED:
-		t.Currencies.getAsset(command.MarketCurrency).MarketFees.Add(makeInt128(sign * effect.Amount))
-	case pb.EffectType_EFFECT_TYPE_PAYABLE_SETTLED:
-		t.addEscrow(effect.Commodity, makeInt128(-sign*effect.Amount), makeInt128(-sign*effect.Quantity))
-	case pb.EffectType_EFFECT_TYPE_ESCROW_CHANGED:
-		t.addEscrow(effect.Commodity, makeInt128(sign*effect.Amount), makeInt128(sign*effect.Quantity))
-	}
 }
 
 func (t *Tally) addEscrow(commodity uint32, money, quantity Int128) {
