@@ -7,10 +7,10 @@ import (
 
 	"github.com/dovetailforge/meridian/internal/base/codec"
 	"github.com/dovetailforge/meridian/internal/base/platform"
+	"github.com/dovetailforge/meridian/internal/cluster/query"
 	"github.com/dovetailforge/meridian/internal/cluster/replica"
 	"github.com/dovetailforge/meridian/internal/cluster/routing"
 	"github.com/dovetailforge/meridian/internal/ledger/rows"
-	"github.com/dovetailforge/meridian/internal/server/query"
 	"github.com/dovetailforge/meridian/internal/storage/diskio/pacing"
 	"github.com/dovetailforge/meridian/internal/storage/store"
 )

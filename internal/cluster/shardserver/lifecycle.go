@@ -9,9 +9,9 @@ import (
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/base/codec"
+	"github.com/dovetailforge/meridian/internal/cluster/query"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 	"github.com/dovetailforge/meridian/internal/ledger/shard"
-	"github.com/dovetailforge/meridian/internal/server/query"
 	"github.com/dovetailforge/meridian/internal/storage/store"
 )
 

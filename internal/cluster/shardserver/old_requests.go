@@ -3,10 +3,10 @@ package shardserver
 import (
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/base/codec"
+	"github.com/dovetailforge/meridian/internal/cluster/query"
 	"github.com/dovetailforge/meridian/internal/cluster/routing"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 	"github.com/dovetailforge/meridian/internal/ledger/shard"
-	"github.com/dovetailforge/meridian/internal/server/query"
 )
 
 // archiveRetryMs is the delay after which a caller should retry if the archive is unavailable.

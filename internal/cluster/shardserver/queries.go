@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dovetailforge/meridian/internal/cluster/query"
 	"github.com/dovetailforge/meridian/internal/cluster/routing"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
-	"github.com/dovetailforge/meridian/internal/server/query"
 )
 
 // queryState holds the leader's queries that wait for their barrier.

@@ -11,8 +11,8 @@ import (
 	"google.golang.org/grpc/status"
 
 	pb "github.com/dovetailforge/meridian/api/meridian/v1"
-	"github.com/dovetailforge/meridian/internal/server/audit/tally"
-	"github.com/dovetailforge/meridian/internal/server/query"
+	"github.com/dovetailforge/meridian/internal/cluster/query"
+	"github.com/dovetailforge/meridian/internal/cluster/query/tally"
 )
 
 // Server implements the Auditor service.

@@ -15,8 +15,8 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/cluster/query"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
-	"github.com/dovetailforge/meridian/internal/server/query"
 )
 
 const (

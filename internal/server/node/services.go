@@ -5,12 +5,12 @@ import (
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/base/platform"
+	"github.com/dovetailforge/meridian/internal/cluster/query"
 	"github.com/dovetailforge/meridian/internal/server/audit"
 	"github.com/dovetailforge/meridian/internal/server/auth"
 	"github.com/dovetailforge/meridian/internal/server/backup"
 	"github.com/dovetailforge/meridian/internal/server/console"
 	"github.com/dovetailforge/meridian/internal/server/gateway"
-	"github.com/dovetailforge/meridian/internal/server/query"
 )
 
 // openGateway creates the gateway and registers every service of the client port with its role.

@@ -6,9 +6,9 @@ import (
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/base/platform"
+	"github.com/dovetailforge/meridian/internal/cluster/query"
 	"github.com/dovetailforge/meridian/internal/cluster/routing"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
-	"github.com/dovetailforge/meridian/internal/server/query"
 )
 
 const queryCallTimeout = 1500 * time.Millisecond

@@ -5,9 +5,9 @@ import (
 	"time"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/cluster/query"
 	"github.com/dovetailforge/meridian/internal/cluster/replica"
 	"github.com/dovetailforge/meridian/internal/server/audit"
-	"github.com/dovetailforge/meridian/internal/server/query"
 	"github.com/dovetailforge/meridian/internal/verify/checker"
 )
 

@@ -8,9 +8,9 @@ import (
 
 	pb "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
+	"github.com/dovetailforge/meridian/internal/cluster/query/querytest"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 	"github.com/dovetailforge/meridian/internal/ledger/command/effect"
-	"github.com/dovetailforge/meridian/internal/server/query/querytest"
 )
 
 func runQuery(cluster *querytest.Cluster, body any) *pb.Response {

@@ -7,8 +7,8 @@ import (
 
 	pb "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
+	"github.com/dovetailforge/meridian/internal/cluster/query/querytest"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
-	"github.com/dovetailforge/meridian/internal/server/query/querytest"
 )
 
 func placeBids(cluster *querytest.Cluster, account uint64, commodity uint32, count int) []uint64 {

@@ -10,10 +10,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/dovetailforge/meridian/internal/cluster/query/tally"
 	"github.com/dovetailforge/meridian/internal/cluster/routing"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 	"github.com/dovetailforge/meridian/internal/ledger/command/effect"
-	"github.com/dovetailforge/meridian/internal/server/audit/tally"
 	"github.com/dovetailforge/meridian/internal/storage/history"
 )
 
