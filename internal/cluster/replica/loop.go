@@ -72,6 +72,9 @@ func (h *Host) runPass() {
 	}
 	h.usedInput = in.reset()
 	h.processGroups()
+	if mirror := h.options.LogMirror; mirror != nil {
+		mirror.pending = append(mirror.pending, h.writes.records...)
+	}
 	h.writes.flush(h.log, h.now)
 	h.outbox.flush()
 	h.startFollowerBatches()

@@ -81,6 +81,9 @@ func (h *Host) openLog() (*replayState, error) {
 	}
 	startCount := max(getStartCount(state.start.incarnation), getStartCount(h.start.previous.Incarnation)) + 1
 	h.start.incarnation = startCount<<startCountShift | h.runtime.Random()>>(64-startCountShift) | 1
+	if h.options.LogMirror != nil {
+		h.options.LogMirror.Sequence = h.log.Stats().Sequence
+	}
 	h.log.Start()
 	h.firstSegment = h.log.Stats().FirstSegment
 	return state, nil
@@ -88,7 +91,7 @@ func (h *Host) openLog() (*replayState, error) {
 
 func (h *Host) replayLog() (state *replayState, err error) {
 	state = newReplayState()
-	h.log, err = wal.Open(wal.Options{
+	options := wal.Options{
 		FS:           h.options.FS,
 		Directory:    h.directories.getLogPath(),
 		Runtime:      h.runtime,
@@ -100,7 +103,11 @@ func (h *Host) replayLog() (state *replayState, err error) {
 			}
 			h.inbox.addLocations(locations)
 		},
-	})
+	}
+	if h.options.LogMirror != nil {
+		options = h.options.LogMirror.followLog(options)
+	}
+	h.log, err = wal.Open(options)
 	return state, err
 }
 

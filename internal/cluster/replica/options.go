@@ -44,6 +44,8 @@ type HostOptions struct {
 	// IsWaitingForSpace, if set, reports whether a machine's write waits for disk space. The disk then counts as
 	// full whatever free space it reports, as under a quota. It must not block.
 	IsWaitingForSpace func() bool
+	// LogMirror is nil outside a simulation.
+	LogMirror *LogMirror
 	// Logger may be nil.
 	Logger *slog.Logger
 	Tuning Tuning

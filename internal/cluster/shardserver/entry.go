@@ -158,12 +158,28 @@ func (s *Server) executeEntry(index uint64, data []byte) {
 // announceInputs passes the inputs of reader to the shard's lookahead.
 func (s *Server) announceInputs(reader codec.Reader) {
 	lookahead := s.shard.Lookahead()
+	visitInputs(reader, lookahead.AddCommand, lookahead.AddPacket)
+}
+
+// InspectEntry passes the commands and the channel packets of a shard's log entry to the simulator.
+func InspectEntry(entry []byte, visitCommand, visitPacket func([]byte)) {
+	visitInputs(codec.NewReader(entry[entryHeaderBytes:]), visitCommand, visitPacket)
+}
+
+// PeekWallTime returns the wall time of a shard's log entry.
+func PeekWallTime(entry []byte) int64 {
+	reader := codec.NewReader(entry[1:])
+	reader.Fixed64()
+	return int64(reader.Fixed64())
+}
+
+func visitInputs(reader codec.Reader, visitCommand, visitPacket func([]byte)) {
 	for reader.Len() > 0 {
 		switch kind := inputType(reader.Byte()); {
 		case kind == inputCommand:
-			lookahead.AddCommand(reader.Bytes())
+			visitCommand(reader.Bytes())
 		case kind == inputPacket:
-			lookahead.AddPacket(reader.Bytes())
+			visitPacket(reader.Bytes())
 		case inputPayloads[kind] == payloadBytes:
 			reader.Bytes()
 		default:

@@ -90,6 +90,13 @@ func readPacketHeader(reader *codec.Reader) (source, acknowledged, firstNumber u
 	return reader.Uint(), reader.Uint(), reader.Uint()
 }
 
+// PeekPacketHeader returns the sender of packet, the last message that it acknowledges, and the number of its first message.
+func PeekPacketHeader(packet []byte) (source command.ShardID, acknowledged, firstNumber uint64) {
+	reader := codec.NewReader(packet)
+	sourceID, acknowledged, firstNumber := readPacketHeader(&reader)
+	return command.ShardID(sourceID), acknowledged, firstNumber
+}
+
 // VisitMessages calls visit for each message of packet, duplicates included.
 func VisitMessages(packet []byte, visit func(message []byte)) {
 	reader := codec.NewReader(packet)

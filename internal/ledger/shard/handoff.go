@@ -135,6 +135,16 @@ func VisitResponses(packet []byte, visit func(transactionID uint64, response []b
 	})
 }
 
+// HasHandoff reports whether packet gives the decision of a transaction to its receiver.
+func HasHandoff(packet []byte) (hasHandoff bool) {
+	channel.VisitMessages(packet, func(message []byte) {
+		if len(message) > 0 && (messageType(message[0]) == messageHandoff || messageType(message[0]) == messageActionHandoff) {
+			hasHandoff = true
+		}
+	})
+	return hasHandoff
+}
+
 // handleOutcome finishes a transaction that f.decidingShard has committed.
 func (s *Shard) handleOutcome(f *fragment, timestamp int64, reader *codec.Reader) {
 	votes := s.collectVotes(f)

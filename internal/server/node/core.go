@@ -66,6 +66,8 @@ type CoreOptions struct {
 	// FollowersExecute makes this node's leaders send no deltas. Execution costs a follower over twice as much
 	// (journal/follower-deltas.md), so only the simulator sets it, to compare the replicas after every entry.
 	FollowersExecute bool
+	// LogMirror is that of replica.HostOptions.
+	LogMirror *replica.LogMirror
 	// WrapOpenMachine lets a test observe the machines.
 	WrapOpenMachine func(replica.OpenMachine) replica.OpenMachine
 }
@@ -118,6 +120,7 @@ func OpenCore(options CoreOptions) (_ *Core, err error) {
 		NodeID: options.NodeID, Runtime: options.Runtime, Network: options.Network, FS: options.FS,
 		Directory: options.FS.PathJoin(options.Directory, hostDirectoryName), Positions: options.Positions, IsWaitingForSpace: isWaitingForSpace,
 		OpenMachine: openMachine, OnLeaderChange: c.handleLeaderChange, Logger: options.Logger, Tuning: options.ReplicaTuning,
+		LogMirror: options.LogMirror,
 	})
 	if err != nil {
 		return nil, err

@@ -11,8 +11,7 @@ import (
 // interruptSplit starts a membership change. If that is a split, it strikes the instant when one node has
 // created the new shard: the other nodes stop for longer than the shard waits for them, and disks are lost.
 func (f *faultInjector) interruptSplit(*node) {
-	f.observer.onNewGroup = func(first *node) {
-		f.observer.onNewGroup = nil
+	f.runAfterTrigger(triggerNewGroup, func(first *node) bool {
 		f.scheduleDuringFaults(0, func() {
 			for _, n := range f.nodes {
 				if n != first || f.DrawChance(0.3) {
@@ -26,7 +25,8 @@ func (f *faultInjector) interruptSplit(*node) {
 				drawElement(f.random, f.wipeDisk, f.corruptDisk, f.partitionNetwork, f.slowDownDisk)(target)
 			})
 		}
-	}
+		return true
+	})
 	f.system.changeMembership()
 }
 

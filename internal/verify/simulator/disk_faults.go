@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -13,6 +14,18 @@ import (
 func (f *faultInjector) slowDownDisk(n *node) {
 	n.Disk().SyncLatency = f.DrawDuration(5*time.Millisecond, drawElement[time.Duration](f.random, 20, 400)*time.Millisecond)
 	f.Schedule(f.drawFaultDuration(), func() { n.Disk().SyncLatency = environment.DefaultSyncLatency })
+}
+
+// stallLog blocks the writer of the write-ahead log while the rest of the node goes on. Unlike on a slow disk,
+// nothing becomes durable meanwhile.
+func (f *faultInjector) stallLog(n *node) { n.StallQueues("wal-write", f.drawFaultDuration()) }
+
+// stallQueue blocks one of the other kinds of work that wait for the disk.
+func (f *faultInjector) stallQueue(n *node) {
+	namePrefix := drawElement(f.random, "apply-", fmt.Sprint("apply-", drawElement(f.random, f.observer.groupIDs...)),
+		"wal-segments", "raft-entries", "replica-files", "snapshot-send", "topology", environment.BackgroundQueueName)
+	f.logger.Warn("stall queues", "node", n.ID(), "name_prefix", namePrefix)
+	n.StallQueues(namePrefix, f.drawFaultDuration())
 }
 
 func (f *faultInjector) fillDisk(n *node) {
@@ -78,7 +91,7 @@ func (f *faultInjector) stopForStateLoss(n *node) bool {
 	}
 	f.logger.Warn("damage disk", "node", n.ID())
 	f.counts["state loss"]++
-	n.hasLostState, f.lastStateLoss = true, f.Now()
+	n.hasLostState, n.intactChecker, f.lastStateLoss = true, nil, f.Now()
 	return true
 }
 

@@ -29,8 +29,12 @@ var faults = []fault{
 	{"partition", (*faultInjector).partitionNetwork},
 	{"one-way-partition", (*faultInjector).blockLinks},
 	{"bad-network", (*faultInjector).degradeNetwork},
+	{"repeated-frames", (*faultInjector).repeatFrames},
 	{"clock-jump", (*faultInjector).jumpClock},
+	wrongClock,
 	{"slow-disk", (*faultInjector).slowDownDisk},
+	{"stalled-log", (*faultInjector).stallLog},
+	{"stalled-queue", (*faultInjector).stallQueue},
 	{"full-disk", (*faultInjector).fillDisk},
 	{"failed-sync", (*faultInjector).failSync},
 	{"wiped-disk", (*faultInjector).wipeDisk},
@@ -39,6 +43,11 @@ var faults = []fault{
 	{"corrupt-disk", (*faultInjector).corruptDisk},
 	{"interrupted-split", (*faultInjector).interruptSplit},
 	{"old-disk-during-outage", (*faultInjector).rollBackDuringOutage},
+	{"interrupted-election", (*faultInjector).interruptElection},
+	{"interrupted-handoff", (*faultInjector).interruptHandoff},
+	{"interrupted-snapshot", (*faultInjector).interruptSnapshot},
+	{"interrupted-recovery", (*faultInjector).interruptRecovery},
+	{"interrupted-new-group", (*faultInjector).interruptNewGroup},
 }
 
 // membershipChange is enabled more often than the other faults, because it stands for several operations.
@@ -53,6 +62,8 @@ type faultInjector struct {
 	hasEnded      bool
 	// lastStateLoss is the time of the latest wipe, rollback or corruption.
 	lastStateLoss time.Duration
+	// wrongClockNodes lists the nodes whose clocks have been wrong by years.
+	wrongClockNodes []*node
 }
 
 func newFaultInjector(s *simulation) *faultInjector {
@@ -83,18 +94,29 @@ func (f *faultInjector) scheduleDuringFaults(delay time.Duration, action func())
 func (f *faultInjector) scheduleFault() {
 	f.scheduleDuringFaults(f.DrawDuration(0, 2*f.meanInterval), func() {
 		f.updateStateLoss()
-		chosen, target := drawElement(f.random, f.enabledFaults...), f.drawTarget()
-		f.logger.Warn("inject fault", "fault", chosen.name, "node", target.ID())
-		f.counts["fault "+chosen.name]++
-		chosen.inject(f, target)
+		f.injectFault(drawElement(f.random, f.enabledFaults...), f.drawTarget())
 		f.scheduleFault()
 	})
 }
 
+func (f *faultInjector) injectFault(chosen fault, target *node) {
+	f.logger.Warn("inject fault", "fault", chosen.name, "node", target.ID())
+	f.counts["fault "+chosen.name]++
+	chosen.inject(f, target)
+}
+
+// drawLeader returns the node that leads a random group, or nil if that has no leader.
+func (f *faultInjector) drawLeader() *node {
+	if leader, exists := f.findLeaders()[drawElement(f.random, f.observer.groupIDs...)]; exists {
+		return f.getNode(leader.Leader.Node())
+	}
+	return nil
+}
+
 // drawTarget returns a random node, with a bias toward leaders.
 func (f *faultInjector) drawTarget() *node {
-	if leader, exists := f.findLeaders()[drawElement(f.random, f.observer.groupIDs...)]; exists && f.DrawChance(0.4) {
-		return f.getNode(leader.Leader.Node())
+	if leader := f.drawLeader(); leader != nil && f.DrawChance(0.4) {
+		return leader
 	}
 	return drawElement(f.random, f.nodes...)
 }
@@ -114,6 +136,12 @@ func applyToAllNodes(inject func(*faultInjector, *node)) func(*faultInjector, *n
 
 func (f *faultInjector) killProcess(n *node) {
 	n.downtime = f.drawFaultDuration()
+	n.Kill()
+}
+
+// restartProcess kills a process that its supervisor restarts at once, while its frames and elections are in flight.
+func (f *faultInjector) restartProcess(n *node) {
+	n.downtime = 0
 	n.Kill()
 }
 
@@ -189,16 +217,13 @@ func (f *faultInjector) degradeNetwork(*node) {
 	})
 }
 
-func (f *faultInjector) jumpClock(n *node) {
-	limit := drawElement(f.random, 50*time.Millisecond, 5*time.Second, 2*time.Hour)
-	n.JumpClock(f.DrawDuration(-limit, limit))
-}
+func (f *faultInjector) repeatFrames(n *node) { n.RepeatRecentFrames(f.drawFaultDuration()) }
 
 // endFaults repairs the machines and the network. The cluster then gets no help, except that an operator
 // confirms the intact disks if it lost some disk and stays unavailable.
 func (f *faultInjector) endFaults() {
 	f.logger.Warn("end faults")
-	f.hasEnded = true
+	f.hasEnded, f.observer.triggeredActions = true, nil
 	f.Heal()
 	f.SetConditions(environment.DefaultConditions)
 	for _, n := range f.nodes {

@@ -13,10 +13,12 @@ import (
 	"github.com/dovetailforge/meridian/internal/cluster/shardserver"
 	"github.com/dovetailforge/meridian/internal/cluster/topology"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
+	"github.com/dovetailforge/meridian/internal/ledger/shard"
 	ledgernode "github.com/dovetailforge/meridian/internal/server/node"
 	"github.com/dovetailforge/meridian/internal/storage/history"
 	"github.com/dovetailforge/meridian/internal/storage/store"
 	"github.com/dovetailforge/meridian/internal/storage/wal"
+	"github.com/dovetailforge/meridian/internal/verify/simulator/durability"
 	"github.com/dovetailforge/meridian/internal/verify/simulator/traffic"
 )
 
@@ -109,15 +111,18 @@ func (l *ledgerSystem) startNode(n *node) error {
 		if process.IsAlive() {
 			l.checkStateDigest(n, appliedEntry{shard, index}, digest)
 		}
+		if process.IsAlive() && !l.observer.skipsEntries {
+			l.outputs.CheckExecution(shard, index)
+		}
 	}
 	core, err := ledgernode.OpenCore(ledgernode.CoreOptions{
 		NodeID: n.ID(), Location: initial.FindNode(uint32(n.ID())).Location, Topology: initial,
-		Runtime: process, Network: process, FS: process.FS(), Directory: dataDirectory, Positions: n.getPositionStore(),
+		Runtime: process, Network: l.observeSends(n), FS: process.FS(), Directory: dataDirectory, Positions: n.getPositionStore(),
 		// Each process has its own memory limit, so the replicas of a shard differ in what they evict.
 		ResidentBytes: drawElement(l.random, l.residentSizes...), Shards: shards,
 		Logger: l.logger.With("node", n.ID()), ReplicaTuning: l.replicaTuning, TopologyTuning: l.topologyTuning, MaxDirectCount: l.maxDirectCount,
-		FollowersExecute: drawElement(l.random, false, false, true),
-		WrapOpenMachine:  func(open replica.OpenMachine) replica.OpenMachine { return l.observer.observeMachines(n, open) },
+		FollowersExecute: drawElement(l.random, false, false, true), LogMirror: n.checker.Mirror,
+		WrapOpenMachine: func(open replica.OpenMachine) replica.OpenMachine { return l.observer.observeMachines(n, open) },
 	})
 	if err != nil {
 		return err
@@ -125,6 +130,17 @@ func (l *ledgerSystem) startNode(n *node) error {
 	n.host, n.shutDown, l.gateways[n.ID()] = core.Host(), core.Close, gateway{core, process.NewQueue("gateway")}
 	l.scheduleScrub(n, core)
 	return nil
+}
+
+func (l *ledgerSystem) recordCommittedEntry(n *node, group replica.GroupID, data []byte) {
+	if group == replica.TopologyGroupID {
+		return
+	}
+	shardserver.InspectEntry(data, l.outputs.RecordCommand, func(packet []byte) {
+		if l.outputs.RecordPacket(command.ShardID(group), packet); shard.HasHandoff(packet) {
+			l.observer.reportTrigger(triggerHandoffApplied, n)
+		}
+	})
 }
 
 // checkStateDigest checks that all replicas of a shard, whatever checkpoints, restarts and evictions
@@ -139,7 +155,7 @@ func (l *ledgerSystem) checkStateDigest(n *node, entry appliedEntry, digest uint
 
 func (l *ledgerSystem) startClients() {
 	l.clients = traffic.New(traffic.Options{
-		Environment: l.Environment, Send: l.sendCall, Query: l.startQuery, Fail: l.fail, Logger: l.logger, Counts: l.counts,
+		Environment: l.Environment, Send: l.sendCommand, Query: l.startQuery, Fail: l.fail, Logger: l.logger, Counts: l.counts,
 	})
 	l.clients.Start()
 	if l.DrawChance(0.3) {
@@ -148,6 +164,27 @@ func (l *ledgerSystem) startClients() {
 	if l.DrawChance(0.2) {
 		l.repeatUntilVerification(l.runAudit)
 	}
+}
+
+// sendCommand sends a call of a client, and checks its reply.
+func (l *ledgerSystem) sendCommand(call routing.Call, timeout time.Duration) {
+	if !l.observer.skipsEntries {
+		call.Sink = checkedSink{call.Sink, l.outputs, call.Payload}
+	}
+	l.sendCall(call, timeout)
+}
+
+type checkedSink struct {
+	sink           routing.Sink
+	outputs        *durability.OutputChecker
+	encodedCommand []byte
+}
+
+func (c checkedSink) DeliverReply(token uint64, status routing.Status, payload []byte) {
+	if status == routing.StatusAnswered {
+		c.outputs.CheckReply(c.encodedCommand, payload)
+	}
+	c.sink.DeliverReply(token, status, payload)
 }
 
 // sendCall submits call to the router of a random node, as that node's gateway would.

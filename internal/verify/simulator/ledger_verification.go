@@ -35,6 +35,7 @@ func (l *ledgerSystem) verify() {
 	l.completeScan("an audit completes", l.runAudit)
 	l.completeScan("the feed reaches the present", l.readFeed)
 	if !l.hasFailed() {
+		l.checkTimestamps()
 		l.checkClientRecord()
 		l.compareStoredState()
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/dovetailforge/meridian/internal/base/platform"
 	"github.com/dovetailforge/meridian/internal/cluster/replica"
+	"github.com/dovetailforge/meridian/internal/verify/simulator/durability"
 	"github.com/dovetailforge/meridian/internal/verify/simulator/environment"
 )
 
@@ -17,9 +18,8 @@ type logObserver struct {
 	simulation *simulation
 	groups     map[replica.GroupID]*observedGroup
 	// groupIDs lists the keys of groups in the order of their creation.
-	groupIDs []replica.GroupID
-	// onNewGroup, if set, receives the node that is the first to open a group.
-	onNewGroup func(*node)
+	groupIDs         []replica.GroupID
+	triggeredActions []triggeredAction
 	// onNewEntry, if set, receives each entry when the first replica applies it.
 	onNewEntry func(id replica.GroupID, index uint64, data []byte)
 	// skipsEntries is true if the logs began before the simulation.
@@ -44,22 +44,23 @@ func newLogObserver(s *simulation) *logObserver {
 
 // observeMachines wraps the machines that open returns in the running process of n.
 func (o *logObserver) observeMachines(n *node, open replica.OpenMachine) replica.OpenMachine {
-	process := n.Process()
+	process, checker := n.Process(), n.checker
 	return func(id replica.GroupID, directory string, genesis []byte, group replica.Group) (replica.Machine, replica.Checkpoint, error) {
-		machine, checkpoint, err := open(id, directory, genesis, group)
+		machine, checkpoint, err := open(id, directory, genesis, observedGroupHandle{group, o.simulation, process, id})
 		if err != nil {
 			return nil, checkpoint, err
 		}
 		if o.groups[id] == nil {
 			o.groups[id] = &observedGroup{leaderships: map[replica.Leadership]platform.NodeID{}, handles: map[platform.NodeID]replica.Group{}}
 			o.groupIDs = append(o.groupIDs, id)
-			if o.onNewGroup != nil {
-				o.onNewGroup(n)
-			}
+			o.reportTrigger(triggerNewGroup, n)
+		} else {
+			o.reportTrigger(triggerMachineOpened, n)
 		}
+		checker.RecordOpenedMachine(id, checkpoint.Index)
 		o.groups[id].handles[n.ID()] = group
 		return &observedMachine{
-			Machine: machine, simulation: o.simulation, process: process, node: n.ID(),
+			Machine: machine, simulation: o.simulation, process: process, node: n, checker: checker,
 			id: id, group: o.groups[id], appliedIndex: checkpoint.Index,
 		}, checkpoint, nil
 	}
@@ -83,11 +84,27 @@ func (o *logObserver) saveFinalCheckpoint(id replica.GroupID, n *node) bool {
 	return false
 }
 
+// observedGroupHandle passes the entries that a machine proposes to the system's check.
+type observedGroupHandle struct {
+	replica.Group
+	simulation *simulation
+	process    *environment.Process
+	id         replica.GroupID
+}
+
+func (h observedGroupHandle) Propose(leadership replica.Leadership, data []byte) {
+	if h.process.IsAlive() {
+		h.simulation.system.checkProposal(h.id, data)
+	}
+	h.Group.Propose(leadership, data)
+}
+
 type observedMachine struct {
 	replica.Machine
 	simulation   *simulation
 	process      *environment.Process
-	node         platform.NodeID
+	node         *node
+	checker      *durability.Process
 	id           replica.GroupID
 	group        *observedGroup
 	appliedIndex uint64
@@ -99,6 +116,9 @@ func (m *observedMachine) Apply(index uint64, data []byte) {
 	}
 	if m.process.IsAlive() && !m.simulation.observer.skipsEntries {
 		m.checkEntry(index, data)
+		if m.checker.CheckApply(m.id, index) {
+			m.simulation.system.recordCommittedEntry(m.node, m.id, data)
+		}
 	}
 	m.appliedIndex = index
 	m.Machine.Apply(index, data)
@@ -111,7 +131,7 @@ func (m *observedMachine) checkEntry(index uint64, data []byte) {
 	})
 	switch {
 	case actual.index <= m.appliedIndex:
-		m.simulation.fail("group %d: node %d applies index %d after index %d", m.id, m.node, actual.index, m.appliedIndex)
+		m.simulation.fail("group %d: node %d applies index %d after index %d", m.id, m.node.ID(), actual.index, m.appliedIndex)
 	case next == len(m.group.entries):
 		m.group.entries = append(m.group.entries, actual)
 		m.simulation.AddToDigest(actual.dataHash)
@@ -120,17 +140,25 @@ func (m *observedMachine) checkEntry(index uint64, data []byte) {
 			onNewEntry(m.id, index, data)
 		}
 	case m.group.entries[next] != actual:
-		m.simulation.fail("group %d: node %d applies entry %+v, another replica applied %+v", m.id, m.node, actual, m.group.entries[next])
+		m.simulation.fail("group %d: node %d applies entry %+v, another replica applied %+v", m.id, m.node.ID(), actual, m.group.entries[next])
 	}
 }
 
 func (m *observedMachine) SetLeadership(leadership replica.Leadership) {
-	if leadership != 0 && m.process.IsAlive() {
+	if leadership == 0 && m.process.IsAlive() {
+		m.simulation.observer.reportTrigger(triggerLeadershipEnd, m.node)
+	} else if m.process.IsAlive() {
+		m.simulation.observer.reportTrigger(triggerLeadershipStart, m.node)
 		if other, exists := m.group.leaderships[leadership]; exists {
-			m.simulation.fail("group %d: nodes %d and %d both start leadership %d", m.id, other, m.node, leadership)
+			m.simulation.fail("group %d: nodes %d and %d both start leadership %d", m.id, other, m.node.ID(), leadership)
 		}
-		m.group.leaderships[leadership] = m.node
+		m.group.leaderships[leadership] = m.node.ID()
 		m.simulation.counts["leadership"]++
 	}
 	m.Machine.SetLeadership(leadership)
+}
+
+func (m *observedMachine) SaveCheckpoint(checkpoint replica.Checkpoint, done func(error)) {
+	m.simulation.observer.reportTrigger(triggerCheckpoint, m.node)
+	m.Machine.SaveCheckpoint(checkpoint, done)
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/dovetailforge/meridian/internal/base/platform"
 	"github.com/dovetailforge/meridian/internal/cluster/replica"
+	"github.com/dovetailforge/meridian/internal/verify/simulator/durability"
 	"github.com/dovetailforge/meridian/internal/verify/simulator/environment"
 )
 
@@ -22,6 +23,9 @@ type node struct {
 	host *replica.Host
 	// shutDown closes the running process's replicas as SIGTERM does. It is nil once that has begun.
 	shutDown func(done func())
+	// checker belongs to the latest process, and intactChecker to the latest that opened the log, unless the disk
+	// has been damaged since.
+	checker, intactChecker *durability.Process
 	// release, if set, frees what the ended process holds outside the simulation.
 	release func()
 	// downtime is the delay before the next restart.
@@ -35,10 +39,13 @@ type node struct {
 	// hasCorruptFile is true once a bit was flipped. The node may notice that at any later time.
 	hasCorruptFile bool
 	hasFailedSync  bool
+	// minClockOffset and maxClockOffset bound the errors that the node's clock has had.
+	minClockOffset, maxClockOffset time.Duration
 }
 
 func (s *simulation) addNode(id platform.NodeID) *node {
 	n := &node{Node: s.AddNode(id), positions: &replica.MemoryPositionStore{}}
+	n.Disk().HasDirectIO, n.Disk().HasWriteBack = s.DrawChance(0.75), s.DrawChance(0.75)
 	n.OnExit = func(err error) { s.handleExit(n, err) }
 	s.nodes = append(s.nodes, n)
 	return n
@@ -57,9 +64,19 @@ func (s *simulation) startNode(n *node) {
 	}
 	s.logger.Info("start process", "node", n.ID())
 	process := n.Start()
+	if s.durability == nil {
+		s.durability = durability.NewChecker(s.replicaCount, s.fail)
+		s.outputs = durability.NewOutputChecker(s.durability)
+	}
+	n.checker = s.durability.AddProcess(n.Node, n.listReplicas)
 	if err := s.system.startNode(n); err != nil {
 		process.Fatal(err)
+		return
 	}
+	if n.intactChecker != nil && !n.hasCorruptFile {
+		n.checker.CheckReplay(n.intactChecker)
+	}
+	n.intactChecker = n.checker
 }
 
 func (s *simulation) handleExit(n *node, err error) {

@@ -61,9 +61,9 @@ func (r *replicaSystem) startNode(n *node) error {
 		return machine, checkpoint, err
 	}
 	host, err := replica.OpenHost(replica.HostOptions{
-		NodeID: n.ID(), Runtime: process, Network: process, FS: process.FS(), Directory: dataDirectory,
+		NodeID: n.ID(), Runtime: process, Network: r.observeSends(n), FS: process.FS(), Directory: dataDirectory,
 		OpenMachine: r.observer.observeMachines(n, openMachine), Positions: n.getPositionStore(),
-		Logger: r.logger.With("node", n.ID()), Tuning: r.tuning,
+		Logger: r.logger.With("node", n.ID()), Tuning: r.tuning, LogMirror: n.checker.Mirror,
 	})
 	if err != nil {
 		return err
@@ -89,6 +89,10 @@ func (r *replicaSystem) bootstrapGroup(host *replica.Host, group *counterGroup) 
 		}
 	})
 }
+
+func (r *replicaSystem) checkProposal(replica.GroupID, []byte) {}
+
+func (r *replicaSystem) recordCommittedEntry(*node, replica.GroupID, []byte) {}
 
 func (r *replicaSystem) changeMembership() {
 	group := drawElement(r.random, r.groups...)

@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/dovetailforge/meridian/internal/base/platform"
+	"github.com/dovetailforge/meridian/internal/cluster/replica"
+	"github.com/dovetailforge/meridian/internal/verify/simulator/durability"
 	"github.com/dovetailforge/meridian/internal/verify/simulator/environment"
 )
 
@@ -55,6 +57,10 @@ type system interface {
 	// startNode starts the system in the node's new process, and sets the node's host.
 	startNode(n *node) error
 	startClients()
+	// checkProposal receives each entry that a leader proposes.
+	checkProposal(group replica.GroupID, data []byte)
+	// recordCommittedEntry receives each entry when the first machine, on n, is given it.
+	recordCommittedEntry(n *node, group replica.GroupID, data []byte)
 	// changeMembership starts a random change of the replicas' placement or leadership.
 	changeMembership()
 	// isPlacementComplete reports whether no membership change is outstanding.
@@ -75,6 +81,8 @@ type simulation struct {
 	nodes        []*node
 	system       system
 	observer     *logObserver
+	durability   *durability.Checker
+	outputs      *durability.OutputChecker
 
 	counts    map[string]int
 	violation error
@@ -112,6 +120,10 @@ func Run(options Options) (result Result, violation error) {
 }
 
 func (s *simulation) runPhases() {
+	injector := newFaultInjector(s)
+	if s.DrawChance(0.05) {
+		injector.injectFault(wrongClock, drawElement(s.random, s.nodes...))
+	}
 	for _, n := range s.nodes {
 		s.startNode(n)
 	}
@@ -119,7 +131,6 @@ func (s *simulation) runPhases() {
 		return
 	}
 	s.system.startClients()
-	injector := newFaultInjector(s)
 	injector.scheduleFault()
 	if s.RunUntil(s.hasFailed, faultPhaseDuration) {
 		return

@@ -16,8 +16,14 @@ const DefaultSyncLatency = 500 * time.Microsecond
 type Disk struct {
 	// SyncLatency is the mean duration of a sync.
 	SyncLatency time.Duration
+	// HasDirectIO makes the files that are opened from now on implement wal.BlockDevice.
+	HasDirectIO bool
+	// HasWriteBack makes a power loss keep a random part of the unsynced data. Without it, all of that is lost.
+	HasWriteBack bool
 
-	files *vfs.MemFS
+	environment *Environment
+	files       *vfs.MemFS
+	cache       *pageCache
 	// mount is the view of the latest process, or nil once files has been replaced.
 	mount  *mount
 	isFull atomic.Bool
@@ -28,7 +34,12 @@ type Disk struct {
 // Image is a copy of the durable state of a Disk.
 type Image struct{ files *vfs.MemFS }
 
-func newDisk() *Disk { return &Disk{SyncLatency: DefaultSyncLatency, files: vfs.NewCrashableMem()} }
+func newDisk(environment *Environment) *Disk {
+	return &Disk{SyncLatency: DefaultSyncLatency, environment: environment, files: vfs.NewCrashableMem(), cache: newPageCache()}
+}
+
+// HasUnsyncedFile reports whether a file whose path ends with suffix has been written since its last sync.
+func (d *Disk) HasUnsyncedFile(suffix string) bool { return d.cache.hasDirtyFile(suffix) }
 
 // SetFull makes every write that extends a file fail with ENOSPC, or ends that.
 func (d *Disk) SetFull(isFull bool) { d.isFull.Store(isFull) }
@@ -43,7 +54,7 @@ func (d *Disk) FailNextSync(matches func(path string) bool) {
 	}
 }
 
-// SaveImage returns what a power loss would leave now.
+// SaveImage returns the synced state.
 func (d *Disk) SaveImage() Image { return Image{d.files.CrashClone(vfs.CrashCloneCfg{})} }
 
 // RestoreImage rolls the disk back to image. The node must have no process.
@@ -74,16 +85,27 @@ func (d *Disk) FlipBit(path string, offset int64) error {
 }
 
 func (d *Disk) newMount() *mount {
-	d.mount = &mount{MemFS: d.files, disk: d, lockedPaths: map[string]bool{}}
+	d.mount = &mount{MemFS: d.files, disk: d, cache: d.cache, lockedPaths: map[string]bool{}}
 	return d.mount
 }
 
+func (d *Disk) cloneAfterPowerLoss(seed uint64) *vfs.MemFS {
+	durable := d.files.CrashClone(vfs.CrashCloneCfg{})
+	if d.HasWriteBack {
+		d.cache.writeBack(d.files, durable, seed)
+	}
+	return durable
+}
+
 func (d *Disk) dropUnsyncedWrites() {
-	if d.mount != nil && d.mount.hasLostPower() {
+	switch {
+	case d.mount != nil && d.mount.hasLostPower():
 		d.replaceFiles(d.mount.survivingFiles.Load())
-	} else {
-		d.replaceFiles(d.files.CrashClone(vfs.CrashCloneCfg{}))
+	case d.HasWriteBack:
+		d.replaceFiles(d.cloneAfterPowerLoss(d.environment.random.Uint64()))
+	default:
+		d.replaceFiles(d.cloneAfterPowerLoss(0))
 	}
 }
 
-func (d *Disk) replaceFiles(files *vfs.MemFS) { d.files, d.mount = files, nil }
+func (d *Disk) replaceFiles(files *vfs.MemFS) { d.files, d.cache, d.mount = files, newPageCache(), nil }

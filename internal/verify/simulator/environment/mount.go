@@ -3,10 +3,7 @@ package environment
 import (
 	"errors"
 	"io"
-	"os"
-	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -14,10 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-const (
-	sectorBytes   = 512
-	capacityBytes = 1 << 40
-)
+const capacityBytes = 1 << 40
 
 var errProcessExited = errors.New("the simulated process has exited")
 
@@ -28,13 +22,14 @@ var errProcessExited = errors.New("the simulated process has exited")
 type mount struct {
 	*vfs.MemFS
 	disk       *Disk
+	cache      *pageCache
 	isDetached atomic.Bool
 	syncCount  atomic.Uint64
 
 	// operationsUntilPowerLoss is positive while a power loss is armed.
 	operationsUntilPowerLoss atomic.Int64
-	// durableSectors selects, by bit and modulo 64, the sectors that a torn write makes durable.
-	durableSectors atomic.Uint64
+	// powerLossSeed selects what that power loss leaves of the interrupted write and of the unsynced ones.
+	powerLossSeed atomic.Uint64
 	// survivingFiles is set by the power loss. The process goes on with the old files, which nobody reads again.
 	survivingFiles atomic.Pointer[vfs.MemFS]
 
@@ -46,15 +41,17 @@ func (m *mount) detach() { m.isDetached.Store(true) }
 
 func (m *mount) hasLostPower() bool { return m.survivingFiles.Load() != nil }
 
-func (m *mount) armPowerLoss(operationCount int, durableSectors uint64) {
-	m.durableSectors.Store(durableSectors)
+func (m *mount) armPowerLoss(operationCount int, seed uint64) {
+	m.powerLossSeed.Store(seed)
 	m.operationsUntilPowerLoss.Store(int64(operationCount))
 }
 
 // countOperation reports whether the power fails during the operation that starts now.
 func (m *mount) countOperation() bool { return m.operationsUntilPowerLoss.Add(-1) == 0 }
 
-func (m *mount) cutPower() { m.survivingFiles.Store(m.CrashClone(vfs.CrashCloneCfg{})) }
+func (m *mount) cutPower() {
+	m.survivingFiles.Store(m.disk.cloneAfterPowerLoss(m.powerLossSeed.Load()))
+}
 
 // modify runs an operation that is atomic with respect to a power loss.
 func (m *mount) modify(operation func() error) error {
@@ -75,11 +72,26 @@ func (m *mount) openFile(path string, open func() (vfs.File, error)) (vfs.File, 
 	if err != nil {
 		return nil, err
 	}
-	return &file{File: opened, mount: m, path: path}, nil
+	wrapped := &file{File: opened, mount: m, path: path}
+	if m.disk.HasDirectIO {
+		return directFile{wrapped}, nil
+	}
+	return wrapped, nil
+}
+
+// changeEntries runs an operation that creates, removes or renames paths.
+func (m *mount) changeEntries(operation func() error, paths ...string) error {
+	return m.modify(func() error {
+		m.cache.recordEntryChange(paths...)
+		return operation()
+	})
 }
 
 func (m *mount) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return m.openFile(path, func() (vfs.File, error) { return m.MemFS.Create(path, category) })
+	return m.openFile(path, func() (vfs.File, error) {
+		m.cache.recordEntryChange(path)
+		return m.MemFS.Create(path, category)
+	})
 }
 
 func (m *mount) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
@@ -95,15 +107,18 @@ func (m *mount) OpenDir(path string) (vfs.File, error) {
 }
 
 func (m *mount) ReuseForWrite(oldPath, newPath string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return m.openFile(newPath, func() (vfs.File, error) { return m.MemFS.ReuseForWrite(oldPath, newPath, category) })
+	return m.openFile(newPath, func() (vfs.File, error) {
+		m.cache.recordEntryChange(oldPath, newPath)
+		return m.MemFS.ReuseForWrite(oldPath, newPath, category)
+	})
 }
 
 func (m *mount) Link(oldPath, newPath string) error {
-	return m.modify(func() error { return m.MemFS.Link(oldPath, newPath) })
+	return m.changeEntries(func() error { return m.MemFS.Link(oldPath, newPath) }, newPath)
 }
 
 func (m *mount) Rename(oldPath, newPath string) error {
-	return m.modify(func() error { return m.MemFS.Rename(oldPath, newPath) })
+	return m.changeEntries(func() error { return m.MemFS.Rename(oldPath, newPath) }, oldPath, newPath)
 }
 
 // Remove does not count toward a power loss, because Pebble removes obsolete files on its own goroutine.
@@ -111,11 +126,12 @@ func (m *mount) Remove(path string) error {
 	if m.isDetached.Load() {
 		return nil
 	}
+	m.cache.recordEntryChange(path)
 	return m.MemFS.Remove(path)
 }
 
 func (m *mount) RemoveAll(path string) error {
-	return m.modify(func() error { return m.MemFS.RemoveAll(path) })
+	return m.changeEntries(func() error { return m.MemFS.RemoveAll(path) }, path)
 }
 
 func (m *mount) List(directory string) ([]string, error) {
@@ -155,76 +171,4 @@ func (l fileLock) Close() error {
 	defer l.mount.mutex.Unlock()
 	delete(l.mount.lockedPaths, l.path)
 	return nil
-}
-
-// file is an open file of a mount.
-type file struct {
-	vfs.File
-	mount *mount
-	path  string
-	// offset is the position of the next Read or Write.
-	offset int64
-}
-
-func (f *file) Read(buffer []byte) (int, error) {
-	count, err := f.File.Read(buffer)
-	f.offset += int64(count)
-	return count, err
-}
-
-func (f *file) Write(data []byte) (int, error) {
-	count, err := f.write(data, f.offset, func() (int, error) { return f.File.Write(data) })
-	f.offset += int64(count)
-	return count, err
-}
-
-func (f *file) WriteAt(data []byte, offset int64) (int, error) {
-	return f.write(data, offset, func() (int, error) { return f.File.WriteAt(data, offset) })
-}
-
-func (f *file) Sync() error {
-	return f.mount.modify(func() error {
-		if matches := f.mount.disk.failsSync.Load(); matches != nil && (*matches)(f.path) {
-			f.mount.disk.failsSync.Store(nil)
-			return &os.PathError{Op: "sync", Path: f.path, Err: syscall.EIO}
-		}
-		f.mount.syncCount.Add(1)
-		return f.File.Sync()
-	})
-}
-
-func (f *file) SyncData() error { return f.Sync() }
-
-func (f *file) write(data []byte, offset int64, writeAll func() (int, error)) (int, error) {
-	if f.mount.isDetached.Load() {
-		return len(data), nil
-	}
-	// Pebble answers a failed manifest write with a panic on its own goroutine. That stops a real node,
-	// but here it would stop the whole simulation.
-	if f.mount.disk.isFull.Load() && !strings.HasPrefix(filepath.Base(f.path), "MANIFEST-") {
-		if info, err := f.Stat(); err != nil || offset+int64(len(data)) > info.Size() {
-			return 0, &os.PathError{Op: "write", Path: f.path, Err: syscall.ENOSPC}
-		}
-	}
-	if f.mount.countOperation() {
-		if err := f.tearWrite(data, offset); err != nil {
-			return 0, err
-		}
-		f.mount.cutPower()
-	}
-	return writeAll()
-}
-
-// tearWrite makes the sectors of data that durableSectors selects durable.
-func (f *file) tearWrite(data []byte, offset int64) error {
-	for len(data) > 0 {
-		length := min(len(data), int(sectorBytes-offset%sectorBytes))
-		if f.mount.durableSectors.Load()>>(offset/sectorBytes%64)&1 == 1 {
-			if _, err := f.File.WriteAt(data[:length], offset); err != nil {
-				return err
-			}
-		}
-		data, offset = data[length:], offset+int64(length)
-	}
-	return f.File.Sync()
 }

@@ -22,6 +22,9 @@ type Conditions struct {
 // DefaultConditions is a network that reorders frames but never loses or duplicates one.
 var DefaultConditions = Conditions{MinDelay: 200 * time.Microsecond, MaxDelay: time.Millisecond}
 
+// recentFrameCount is the number of frames that Node.RepeatRecentFrames delivers again.
+const recentFrameCount = 32
+
 type link struct{ source, destination platform.NodeID }
 
 // SetConditions applies conditions to the frames sent from now on.
@@ -109,10 +112,23 @@ func (e *Environment) transmit(target *Node, deliver func(receiver *Process)) {
 		delay += e.DrawDuration(0, e.conditions.MaxLongDelay)
 	}
 	e.Schedule(delay, func() {
-		if receiver := target.process; receiver != nil {
-			receiver.runAction(func() { deliver(receiver) })
-		}
+		target.recentFrames[target.frameCount%recentFrameCount] = deliver
+		target.frameCount++
+		target.receive(deliver)
 	})
+}
+
+func (n *Node) receive(deliver func(receiver *Process)) {
+	if receiver := n.process; receiver != nil {
+		receiver.runAction(func() { deliver(receiver) })
+	}
+}
+
+// RepeatRecentFrames delivers the last frames and hints that reached the node once more, each within maxDelay.
+func (n *Node) RepeatRecentFrames(maxDelay time.Duration) {
+	for _, deliver := range n.recentFrames[:min(n.frameCount, recentFrameCount)] {
+		n.environment.Schedule(n.environment.DrawDuration(0, maxDelay), func() { n.receive(deliver) })
+	}
 }
 
 func (e *Environment) sendDisconnectHints(source platform.NodeID) {

@@ -18,6 +18,9 @@ type Node struct {
 	process     *Process
 	clockOffset time.Duration
 	bootCount   int
+	// recentFrames is a ring of the deliveries of the last frames, of which frameCount have arrived in all.
+	recentFrames [recentFrameCount]func(receiver *Process)
+	frameCount   int
 
 	// OnExit, if set, is called after the node's process has ended for any reason. err is the argument
 	// of Process.Fatal, or nil.
@@ -29,7 +32,7 @@ func (e *Environment) AddNode(id platform.NodeID) *Node {
 	if e.nodes[id] != nil {
 		panic(fmt.Sprintf("node %d already exists", id))
 	}
-	e.nodes[id] = &Node{environment: e, id: id, disk: newDisk()}
+	e.nodes[id] = &Node{environment: e, id: id, disk: newDisk(e)}
 	return e.nodes[id]
 }
 
@@ -69,7 +72,7 @@ func (n *Node) Kill() {
 	}
 }
 
-// PowerOff ends the process, if there is one, and drops all unsynced writes. No other node is told.
+// PowerOff ends the process, if there is one, and drops unsynced writes: see Disk.HasWriteBack. No other node is told.
 func (n *Node) PowerOff() {
 	n.disk.dropUnsyncedWrites()
 	n.bootCount++
@@ -79,7 +82,8 @@ func (n *Node) PowerOff() {
 }
 
 // PowerOffDuringIO cuts the power inside the running process's operationCount-th next write, sync,
-// rename, link or RemoveAll; 0 cancels that. A write is torn: a random subset of its sectors becomes durable. The rest of
+// rename, link or RemoveAll; 0 cancels that. A write is torn: a random subset of its sectors becomes durable,
+// and a direct write can leave random bytes in any of its blocks. The rest of
 // the interrupted task still runs, with Process.IsAlive false and no effect on the disk or the network.
 func (n *Node) PowerOffDuringIO(operationCount int) {
 	n.process.mount.armPowerLoss(operationCount, n.environment.random.Uint64())
@@ -87,6 +91,17 @@ func (n *Node) PowerOffDuringIO(operationCount int) {
 
 // JumpClock adds offset, which may be negative, to the node's wall clock.
 func (n *Node) JumpClock(offset time.Duration) { n.clockOffset += offset }
+
+// ClockOffset returns the difference of the node's wall clock from the true time.
+func (n *Node) ClockOffset() time.Duration { return n.clockOffset }
+
+// StallQueues starts no task for duration on the running process's queues whose names start with namePrefix, as if
+// each were blocked in a system call. The other queues go on. BackgroundQueueName selects RunInBackground.
+func (n *Node) StallQueues(namePrefix string, duration time.Duration) {
+	if n.process != nil {
+		n.process.stalls = append(n.process.stalls, stall{namePrefix, n.environment.now + duration})
+	}
+}
 
 // Pause stops the process, if there is one, as SIGSTOP does. Its timers and frames wait for Resume.
 func (n *Node) Pause() {

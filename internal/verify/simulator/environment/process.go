@@ -1,6 +1,7 @@
 package environment
 
 import (
+	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -16,6 +17,14 @@ const (
 	maxBackgroundDelay    = 2 * time.Millisecond
 )
 
+// BackgroundQueueName stands for the tasks of RunInBackground in Node.StallQueues.
+const BackgroundQueueName = "background"
+
+type stall struct {
+	namePrefix string
+	endTime    time.Duration
+}
+
 // Process is one run of a node's program. It implements platform.Runtime and platform.Network.
 type Process struct {
 	node        *Node
@@ -25,6 +34,7 @@ type Process struct {
 
 	isPaused         bool
 	suspendedActions []func()
+	stalls           []stall
 	hasExited        bool
 	fatalError       error
 
@@ -68,14 +78,23 @@ func (p *Process) Fatal(err error) {
 
 // RunInBackground implements platform.Runtime.
 func (p *Process) RunInBackground(task func()) {
-	p.schedule(p.environment.DrawDuration(0, maxBackgroundDelay+p.node.disk.SyncLatency), task)
+	p.schedule(p.getRemainingStall(BackgroundQueueName)+p.environment.DrawDuration(0, maxBackgroundDelay+p.node.disk.SyncLatency), task)
 }
 
 // NewQueue implements platform.Runtime.
-func (p *Process) NewQueue(string) platform.Queue {
-	created := &queue{process: p}
+func (p *Process) NewQueue(name string) platform.Queue {
+	created := &queue{process: p, name: name}
 	created.runNextAction = created.runNextTask
 	return created
+}
+
+func (p *Process) getRemainingStall(queueName string) (remaining time.Duration) {
+	for _, s := range p.stalls {
+		if s.endTime-p.environment.now > remaining && strings.HasPrefix(queueName, s.namePrefix) {
+			remaining = s.endTime - p.environment.now
+		}
+	}
+	return remaining
 }
 
 func (p *Process) schedule(delay time.Duration, action func()) {
@@ -110,6 +129,7 @@ func (p *Process) exitIfStopped() {
 // charged before the next task of a queue that has synced a file. Its writes wait in memory meanwhile.
 type queue struct {
 	process       *Process
+	name          string
 	tasks         []func()
 	nextIndex     int
 	isScheduled   bool
@@ -151,6 +171,10 @@ func (q *queue) scheduleNextTask() {
 
 func (q *queue) runNextTask() {
 	if q.isClosed {
+		return
+	}
+	if remaining := q.process.getRemainingStall(q.name); remaining > 0 {
+		q.process.schedule(remaining, q.runNextAction)
 		return
 	}
 	task := q.tasks[q.nextIndex]

@@ -1,0 +1,88 @@
+package simulator
+
+import (
+	"slices"
+	"time"
+
+	"github.com/dovetailforge/meridian/internal/cluster/clusterclock"
+	"github.com/dovetailforge/meridian/internal/cluster/replica"
+	"github.com/dovetailforge/meridian/internal/cluster/shardserver"
+)
+
+const (
+	maxJumpOffset  = 2 * time.Hour
+	maxWrongOffset = 20 * 365 * 24 * time.Hour
+	// majorityWrongProbability is the chance that wrongClock may hit a node although a minority is wrong already.
+	majorityWrongProbability = 0.05
+)
+
+// wrongClock can also precede the first start of the cluster.
+var wrongClock = fault{"wrong-clock", (*faultInjector).setWrongClock}
+
+func (n *node) setClockOffset(offset time.Duration) {
+	n.JumpClock(offset - n.ClockOffset())
+	n.minClockOffset, n.maxClockOffset = min(n.minClockOffset, offset), max(n.maxClockOffset, offset)
+}
+
+func (f *faultInjector) jumpClock(n *node) {
+	limit := drawElement(f.random, 50*time.Millisecond, 5*time.Second, maxJumpOffset)
+	n.setClockOffset(n.ClockOffset() + f.DrawDuration(-limit, limit))
+}
+
+// setWrongClock sets a clock years ahead or behind, for a moment or for the rest of the run.
+func (f *faultInjector) setWrongClock(n *node) {
+	if !slices.Contains(f.wrongClockNodes, n) {
+		if len(f.wrongClockNodes) < f.replicaCount/2 || f.DrawChance(majorityWrongProbability) {
+			f.wrongClockNodes = append(f.wrongClockNodes, n)
+		} else {
+			n = drawElement(f.random, f.wrongClockNodes...)
+		}
+	}
+	n.setClockOffset(f.DrawDuration(-maxWrongOffset, maxWrongOffset))
+	f.logger.Warn("set clock", "node", n.ID(), "offset", n.ClockOffset())
+	if f.DrawChance(0.5) {
+		f.Schedule(f.drawFaultDuration(), func() { n.setClockOffset(0) })
+	}
+}
+
+// getPermittedOffsets bounds the distance of the cluster's time from the true time: clusterclock.MaxError around
+// all that the clocks have shown, without the worst minority of the smallest possible cluster.
+func (s *simulation) getPermittedOffsets() (minOffset, maxOffset time.Duration) {
+	var minOffsets, maxOffsets []time.Duration
+	for _, n := range s.nodes {
+		minOffsets, maxOffsets = append(minOffsets, n.minClockOffset), append(maxOffsets, n.maxClockOffset)
+	}
+	slices.Sort(minOffsets)
+	slices.Sort(maxOffsets)
+	minorityCount := s.replicaCount / 2
+	return minOffsets[minorityCount] - clusterclock.MaxError, maxOffsets[len(maxOffsets)-1-minorityCount] + clusterclock.MaxError
+}
+
+// checkProposal checks the wall time that a shard's leader logs.
+func (l *ledgerSystem) checkProposal(group replica.GroupID, data []byte) {
+	if group == replica.TopologyGroupID {
+		return
+	}
+	offset := time.Duration(shardserver.PeekWallTime(data) - l.WallTime())
+	if offset.Abs() <= clusterclock.MaxError {
+		return
+	}
+	if minOffset, maxOffset := l.getPermittedOffsets(); offset < minOffset || offset > maxOffset {
+		l.fail("shard %d logs a wall time that is %v from the true time, expected %v to %v", group, offset, minOffset, maxOffset)
+	}
+}
+
+// checkTimestamps checks that no response has a timestamp in the future, and no record one outside the run.
+func (l *ledgerSystem) checkTimestamps() {
+	minOffset, maxOffset := l.getPermittedOffsets()
+	for _, event := range l.clients.Events() {
+		if timestamp := event.Response.GetTimestamp(); timestamp > event.Time+int64(maxOffset) {
+			l.fail("call %d has a timestamp %v after the true time, expected at most %v", event.CallId, time.Duration(timestamp-event.Time), maxOffset)
+		}
+	}
+	for _, record := range l.feed.records {
+		if offset := time.Duration(record.Timestamp - l.WallTime()); offset < minOffset-l.Now() || offset > maxOffset {
+			l.fail("transaction %d has a timestamp %v from the end of the run, expected %v to %v", record.TransactionId, offset, minOffset-l.Now(), maxOffset)
+		}
+	}
+}

@@ -1,0 +1,69 @@
+package simulator
+
+import (
+	"github.com/dovetailforge/meridian/internal/base/codec"
+	"github.com/dovetailforge/meridian/internal/base/platform"
+	"github.com/dovetailforge/meridian/internal/cluster/replica"
+	"github.com/dovetailforge/meridian/internal/ledger/command"
+	"github.com/dovetailforge/meridian/internal/ledger/shard"
+	"github.com/dovetailforge/meridian/internal/verify/simulator/durability"
+	"github.com/dovetailforge/meridian/internal/verify/simulator/environment"
+)
+
+// messageTriggers has the trigger that sending each type of message is.
+var messageTriggers = map[replica.MessageType]trigger{ //nolint:exhaustive // The other messages are sent all the time.
+	replica.MessagePreVoteRequest: triggerPreVoteRequest,
+	replica.MessageVoteRequest:    triggerVoteRequest,
+	replica.MessageVote:           triggerVote,
+	replica.MessageTransfer:       triggerTransfer,
+	replica.MessageProbeReply:     triggerProbeReply,
+	replica.MessageSnapshotOffer:  triggerSnapshotOffer,
+	replica.MessageSnapshotDone:   triggerSnapshotDone,
+}
+
+// sendObserver is the platform.Network of a process. It checks each frame before the network gets it.
+type sendObserver struct {
+	*environment.Process
+	simulation *simulation
+	node       *node
+	checker    *durability.Process
+	frame      []byte
+}
+
+// observeSends returns the network for the running process of n.
+func (s *simulation) observeSends(n *node) platform.Network {
+	return &sendObserver{Process: n.Process(), simulation: s, node: n, checker: n.checker}
+}
+
+func (o *sendObserver) Send(destination platform.NodeID, service platform.Service, parts ...[]byte) bool {
+	o.frame = o.frame[:0]
+	for _, part := range parts {
+		o.frame = append(o.frame, part...)
+	}
+	switch s := o.simulation; {
+	case !o.IsAlive():
+	case service == platform.ServiceRaft:
+		if err := replica.InspectFrame(o.frame, o.checkMessage); err != nil {
+			s.fail("node %d sends a malformed Raft frame: %v", o.node.ID(), err)
+		}
+	case s.observer.skipsEntries:
+	case service == platform.ServiceDelta:
+		s.outputs.CheckDelta(o.frame)
+	case service == platform.ServiceChannel:
+		reader := codec.NewReader(o.frame)
+		destinationShard, packet := command.ShardID(reader.Uint()), reader.Rest()
+		if s.outputs.CheckPacket(destinationShard, packet); shard.HasHandoff(packet) {
+			s.observer.reportTrigger(triggerHandoffSent, o.node)
+		}
+	}
+	return o.Process.Send(destination, service, o.frame)
+}
+
+func (o *sendObserver) checkMessage(m replica.MessageInfo) {
+	observer := o.simulation.observer
+	if o.checker.CheckMessage(m) {
+		observer.reportTrigger(triggerElection, o.node)
+	} else if sent, exists := messageTriggers[m.Type]; exists {
+		observer.reportTrigger(sent, o.node)
+	}
+}
