@@ -345,6 +345,202 @@ func (x *ReasonSupply) GetBurned() string {
 	return ""
 }
 
+// GetSupplyChangesRequest selects the transactions from start_timestamp to just before end_timestamp, an
+// interval of at most one hour. It may end in the future.
+type GetSupplyChangesRequest struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	StartTimestamp int64                  `protobuf:"varint,1,opt,name=start_timestamp,json=startTimestamp,proto3" json:"start_timestamp,omitempty"`
+	EndTimestamp   int64                  `protobuf:"varint,2,opt,name=end_timestamp,json=endTimestamp,proto3" json:"end_timestamp,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *GetSupplyChangesRequest) Reset() {
+	*x = GetSupplyChangesRequest{}
+	mi := &file_meridian_v1_audit_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetSupplyChangesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetSupplyChangesRequest) ProtoMessage() {}
+
+func (x *GetSupplyChangesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_audit_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetSupplyChangesRequest.ProtoReflect.Descriptor instead.
+func (*GetSupplyChangesRequest) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_audit_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *GetSupplyChangesRequest) GetStartTimestamp() int64 {
+	if x != nil {
+		return x.StartTimestamp
+	}
+	return 0
+}
+
+func (x *GetSupplyChangesRequest) GetEndTimestamp() int64 {
+	if x != nil {
+		return x.EndTimestamp
+	}
+	return 0
+}
+
+type SupplyChanges struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The currencies and then the item types, each by ID, kind and reason.
+	Changes []*SupplyChange `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
+	// changes covers the transactions before this timestamp. If that is below the request's end_timestamp, the
+	// interval has not ended, and changes covers all that were acknowledged before the call.
+	EndTimestamp  int64 `protobuf:"varint,2,opt,name=end_timestamp,json=endTimestamp,proto3" json:"end_timestamp,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SupplyChanges) Reset() {
+	*x = SupplyChanges{}
+	mi := &file_meridian_v1_audit_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SupplyChanges) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SupplyChanges) ProtoMessage() {}
+
+func (x *SupplyChanges) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_audit_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SupplyChanges.ProtoReflect.Descriptor instead.
+func (*SupplyChanges) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_audit_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *SupplyChanges) GetChanges() []*SupplyChange {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+func (x *SupplyChanges) GetEndTimestamp() int64 {
+	if x != nil {
+		return x.EndTimestamp
+	}
+	return 0
+}
+
+// SupplyChange is what the transactions of one kind and reason minted and burned of one currency or item type,
+// as decimal strings. Market fees are burned by the kinds ".place_order" and ".amend_order".
+type SupplyChange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Exactly one of currency and item_type is set.
+	Currency      uint32 `protobuf:"varint,1,opt,name=currency,proto3" json:"currency,omitempty"`
+	ItemType      uint32 `protobuf:"varint,2,opt,name=item_type,json=itemType,proto3" json:"item_type,omitempty"`
+	Kind          string `protobuf:"bytes,3,opt,name=kind,proto3" json:"kind,omitempty"`
+	Reason        uint32 `protobuf:"varint,4,opt,name=reason,proto3" json:"reason,omitempty"`
+	Minted        string `protobuf:"bytes,5,opt,name=minted,proto3" json:"minted,omitempty"`
+	Burned        string `protobuf:"bytes,6,opt,name=burned,proto3" json:"burned,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SupplyChange) Reset() {
+	*x = SupplyChange{}
+	mi := &file_meridian_v1_audit_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SupplyChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SupplyChange) ProtoMessage() {}
+
+func (x *SupplyChange) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_audit_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SupplyChange.ProtoReflect.Descriptor instead.
+func (*SupplyChange) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_audit_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *SupplyChange) GetCurrency() uint32 {
+	if x != nil {
+		return x.Currency
+	}
+	return 0
+}
+
+func (x *SupplyChange) GetItemType() uint32 {
+	if x != nil {
+		return x.ItemType
+	}
+	return 0
+}
+
+func (x *SupplyChange) GetKind() string {
+	if x != nil {
+		return x.Kind
+	}
+	return ""
+}
+
+func (x *SupplyChange) GetReason() uint32 {
+	if x != nil {
+		return x.Reason
+	}
+	return 0
+}
+
+func (x *SupplyChange) GetMinted() string {
+	if x != nil {
+		return x.Minted
+	}
+	return ""
+}
+
+func (x *SupplyChange) GetBurned() string {
+	if x != nil {
+		return x.Burned
+	}
+	return ""
+}
+
 var File_meridian_v1_audit_proto protoreflect.FileDescriptor
 
 const file_meridian_v1_audit_proto_rawDesc = "" +
@@ -383,9 +579,23 @@ const file_meridian_v1_audit_proto_rawDesc = "" +
 	"\fReasonSupply\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\rR\x06reason\x12\x16\n" +
 	"\x06minted\x18\x02 \x01(\tR\x06minted\x12\x16\n" +
-	"\x06burned\x18\x03 \x01(\tR\x06burned2G\n" +
+	"\x06burned\x18\x03 \x01(\tR\x06burned\"g\n" +
+	"\x17GetSupplyChangesRequest\x12'\n" +
+	"\x0fstart_timestamp\x18\x01 \x01(\x03R\x0estartTimestamp\x12#\n" +
+	"\rend_timestamp\x18\x02 \x01(\x03R\fendTimestamp\"i\n" +
+	"\rSupplyChanges\x123\n" +
+	"\achanges\x18\x01 \x03(\v2\x19.meridian.v1.SupplyChangeR\achanges\x12#\n" +
+	"\rend_timestamp\x18\x02 \x01(\x03R\fendTimestamp\"\xa3\x01\n" +
+	"\fSupplyChange\x12\x1a\n" +
+	"\bcurrency\x18\x01 \x01(\rR\bcurrency\x12\x1b\n" +
+	"\titem_type\x18\x02 \x01(\rR\bitemType\x12\x12\n" +
+	"\x04kind\x18\x03 \x01(\tR\x04kind\x12\x16\n" +
+	"\x06reason\x18\x04 \x01(\rR\x06reason\x12\x16\n" +
+	"\x06minted\x18\x05 \x01(\tR\x06minted\x12\x16\n" +
+	"\x06burned\x18\x06 \x01(\tR\x06burned2\x9d\x01\n" +
 	"\aAuditor\x12<\n" +
-	"\x05Audit\x12\x19.meridian.v1.AuditRequest\x1a\x18.meridian.v1.AuditReportB>Z<github.com/dovetailforge/meridian/api/meridian/v1;meridianv1b\x06proto3"
+	"\x05Audit\x12\x19.meridian.v1.AuditRequest\x1a\x18.meridian.v1.AuditReport\x12T\n" +
+	"\x10GetSupplyChanges\x12$.meridian.v1.GetSupplyChangesRequest\x1a\x1a.meridian.v1.SupplyChangesB>Z<github.com/dovetailforge/meridian/api/meridian/v1;meridianv1b\x06proto3"
 
 var (
 	file_meridian_v1_audit_proto_rawDescOnce sync.Once
@@ -399,24 +609,30 @@ func file_meridian_v1_audit_proto_rawDescGZIP() []byte {
 	return file_meridian_v1_audit_proto_rawDescData
 }
 
-var file_meridian_v1_audit_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_meridian_v1_audit_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_meridian_v1_audit_proto_goTypes = []any{
-	(*AuditRequest)(nil), // 0: meridian.v1.AuditRequest
-	(*AuditReport)(nil),  // 1: meridian.v1.AuditReport
-	(*AssetReport)(nil),  // 2: meridian.v1.AssetReport
-	(*ReasonSupply)(nil), // 3: meridian.v1.ReasonSupply
+	(*AuditRequest)(nil),            // 0: meridian.v1.AuditRequest
+	(*AuditReport)(nil),             // 1: meridian.v1.AuditReport
+	(*AssetReport)(nil),             // 2: meridian.v1.AssetReport
+	(*ReasonSupply)(nil),            // 3: meridian.v1.ReasonSupply
+	(*GetSupplyChangesRequest)(nil), // 4: meridian.v1.GetSupplyChangesRequest
+	(*SupplyChanges)(nil),           // 5: meridian.v1.SupplyChanges
+	(*SupplyChange)(nil),            // 6: meridian.v1.SupplyChange
 }
 var file_meridian_v1_audit_proto_depIdxs = []int32{
 	2, // 0: meridian.v1.AuditReport.currencies:type_name -> meridian.v1.AssetReport
 	2, // 1: meridian.v1.AuditReport.item_types:type_name -> meridian.v1.AssetReport
 	3, // 2: meridian.v1.AssetReport.reasons:type_name -> meridian.v1.ReasonSupply
-	0, // 3: meridian.v1.Auditor.Audit:input_type -> meridian.v1.AuditRequest
-	1, // 4: meridian.v1.Auditor.Audit:output_type -> meridian.v1.AuditReport
-	4, // [4:5] is the sub-list for method output_type
-	3, // [3:4] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	6, // 3: meridian.v1.SupplyChanges.changes:type_name -> meridian.v1.SupplyChange
+	0, // 4: meridian.v1.Auditor.Audit:input_type -> meridian.v1.AuditRequest
+	4, // 5: meridian.v1.Auditor.GetSupplyChanges:input_type -> meridian.v1.GetSupplyChangesRequest
+	1, // 6: meridian.v1.Auditor.Audit:output_type -> meridian.v1.AuditReport
+	5, // 7: meridian.v1.Auditor.GetSupplyChanges:output_type -> meridian.v1.SupplyChanges
+	6, // [6:8] is the sub-list for method output_type
+	4, // [4:6] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_meridian_v1_audit_proto_init() }
@@ -430,7 +646,7 @@ func file_meridian_v1_audit_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meridian_v1_audit_proto_rawDesc), len(file_meridian_v1_audit_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,7 +19,8 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Auditor_Audit_FullMethodName = "/meridian.v1.Auditor/Audit"
+	Auditor_Audit_FullMethodName            = "/meridian.v1.Auditor/Audit"
+	Auditor_GetSupplyChanges_FullMethodName = "/meridian.v1.Auditor/GetSupplyChanges"
 )
 
 // AuditorClient is the client API for Auditor service.
@@ -31,6 +32,9 @@ type AuditorClient interface {
 	// Audit scans the rows of all shards at one consistent cut, while writes go on. A failed check is a
 	// report whose passed is false, not an error.
 	Audit(ctx context.Context, in *AuditRequest, opts ...grpc.CallOption) (*AuditReport, error)
+	// GetSupplyChanges sums the mints and burns of an interval from the history. It reads no rows, and its cost
+	// grows with the interval's transactions. A node caches its latest results, so repeat the same intervals.
+	GetSupplyChanges(ctx context.Context, in *GetSupplyChangesRequest, opts ...grpc.CallOption) (*SupplyChanges, error)
 }
 
 type auditorClient struct {
@@ -51,6 +55,16 @@ func (c *auditorClient) Audit(ctx context.Context, in *AuditRequest, opts ...grp
 	return out, nil
 }
 
+func (c *auditorClient) GetSupplyChanges(ctx context.Context, in *GetSupplyChangesRequest, opts ...grpc.CallOption) (*SupplyChanges, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SupplyChanges)
+	err := c.cc.Invoke(ctx, Auditor_GetSupplyChanges_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // AuditorServer is the server API for Auditor service.
 // All implementations must embed UnimplementedAuditorServer
 // for forward compatibility.
@@ -60,6 +74,9 @@ type AuditorServer interface {
 	// Audit scans the rows of all shards at one consistent cut, while writes go on. A failed check is a
 	// report whose passed is false, not an error.
 	Audit(context.Context, *AuditRequest) (*AuditReport, error)
+	// GetSupplyChanges sums the mints and burns of an interval from the history. It reads no rows, and its cost
+	// grows with the interval's transactions. A node caches its latest results, so repeat the same intervals.
+	GetSupplyChanges(context.Context, *GetSupplyChangesRequest) (*SupplyChanges, error)
 	mustEmbedUnimplementedAuditorServer()
 }
 
@@ -72,6 +89,9 @@ type UnimplementedAuditorServer struct{}
 
 func (UnimplementedAuditorServer) Audit(context.Context, *AuditRequest) (*AuditReport, error) {
 	return nil, status.Error(codes.Unimplemented, "method Audit not implemented")
+}
+func (UnimplementedAuditorServer) GetSupplyChanges(context.Context, *GetSupplyChangesRequest) (*SupplyChanges, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetSupplyChanges not implemented")
 }
 func (UnimplementedAuditorServer) mustEmbedUnimplementedAuditorServer() {}
 func (UnimplementedAuditorServer) testEmbeddedByValue()                 {}
@@ -112,6 +132,24 @@ func _Auditor_Audit_Handler(srv interface{}, ctx context.Context, dec func(inter
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Auditor_GetSupplyChanges_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetSupplyChangesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AuditorServer).GetSupplyChanges(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Auditor_GetSupplyChanges_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AuditorServer).GetSupplyChanges(ctx, req.(*GetSupplyChangesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Auditor_ServiceDesc is the grpc.ServiceDesc for Auditor service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -122,6 +160,10 @@ var Auditor_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Audit",
 			Handler:    _Auditor_Audit_Handler,
+		},
+		{
+			MethodName: "GetSupplyChanges",
+			Handler:    _Auditor_GetSupplyChanges_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},
