@@ -38,3 +38,11 @@ covers a hung disk, state machine or host loop alike. The agent measures it from
 
 ## Confirmation on 6646bba
 
+| test or run | result on 6646bba |
+|---|---|
+| `TestCopyOfARunningNodeDoesNotStart` | The copy starts, and runs until the test's timeout. |
+| `TestOriginalIsFencedOnceItsCopyHasTakenOver` | The original never exits, whether it was paused or stopped. |
+| `TestShardWhoseLeaderCommitsNothingIsNotAvailable` | `available: true` while all disks hang. |
+| Three processes with one data path, under `/proc/self/cwd`, stopped cleanly and restarted | Two set their logs aside, and the cluster is unavailable. |
+
+The same three directories, restarted twice with the new binary, set nothing aside. With separate paths, two of three upgraded nodes commit without the third.

@@ -6,7 +6,8 @@ Only an error that Pebble marks as corruption rebuilt a replica, and Pebble mark
 the node at every start. Without the manifest marker Pebble created an empty store and deleted the tables. A shortened manifest silently undid commits.
 
 On 6646bba, `TestDamageOfAClosedStoreIsReportedOrHarmless` fails in 10 of its 42 cases that apply there, `TestDamageOfAnOpenStoreIsReportedOrHarmless`
-in 8, and `TestManifestOfAnyLengthUndoesNoCommit` fails too.
+in 8, and `TestManifestOfAnyLengthUndoesNoCommit` fails too. With real processes, in
+`TestNodeStartsAndRebuildsOnlyTheReplicaWithADamagedFile`, the node exits at the first case.
 
 ## Choice
 

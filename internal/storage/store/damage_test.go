@@ -121,6 +121,24 @@ func TestDamageOfAnOpenStoreIsReportedOrHarmless(t *testing.T) {
 	})
 }
 
+func TestVerifierReportsAMissingTableOnlyWhileItIsLive(t *testing.T) {
+	options := Options{FS: vfs.Default, Directory: t.TempDir(), Deterministic: true}
+	store := createFilledStore(t, options)
+	verifiers, err := store.ListVerifiers()
+	requireNoError(t, err)
+	paths, _ := filepath.Glob(filepath.Join(options.Directory, "*.sst"))
+	for _, path := range paths {
+		requireNoError(t, os.Remove(path))
+	}
+	if err := verifiers[0](options.FS); !errors.Is(err, platform.ErrCorrupt) || errors.Is(err, os.ErrNotExist) {
+		t.Errorf("the verifier of a live table returned %v, expected ErrCorrupt and not ErrNotExist", err)
+	}
+	requireNoError(t, store.Close())
+	if err := verifiers[0](options.FS); !errors.Is(err, os.ErrNotExist) {
+		t.Errorf("the verifier of a closed store returned %v, expected ErrNotExist", err)
+	}
+}
+
 func TestManifestOfAnyLengthUndoesNoCommit(t *testing.T) {
 	for length := 0; ; length++ {
 		files := vfs.NewMem()

@@ -37,6 +37,9 @@ type Store struct {
 	ingestMutex     sync.Mutex
 	committedNumber pebble.SeqNum
 	ingestedNumber  *pebble.SeqNum
+	// closeMutex protects isClosed, for the verifiers, which may outlive the store.
+	closeMutex sync.Mutex
+	isClosed   bool
 }
 
 // Open opens the store in options.Directory, or creates an empty one. The error wraps platform.ErrCorrupt if a
@@ -142,6 +145,9 @@ func (s *Store) Close() error {
 			return nil
 		}
 	}
+	s.closeMutex.Lock()
+	s.isClosed = true
+	s.closeMutex.Unlock()
 	s.files.urgency.Store(pacing.MaxUrgency)
 	return wrapError("close", s.options.Directory, errors.Join(s.iterators.invalidate(), s.database.Close()))
 }

@@ -3,9 +3,11 @@ package store
 import (
 	"context"
 	"errors"
+	"io/fs"
 	"slices"
 	"strings"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -30,9 +32,27 @@ func (s *Store) ListVerifiers() (verifiers []func(vfs.FS) error, err error) {
 	levels, err := s.database.SSTables()
 	for _, table := range slices.Concat(levels...) {
 		path := s.options.FS.PathJoin(s.options.Directory, table.BackingSSTNum.String()+tableSuffix)
-		verifiers = append(verifiers, func(files vfs.FS) error { return wrapError("verify", path, s.verifyTable(files, path)) })
+		verifiers = append(verifiers, func(files vfs.FS) error {
+			err := s.verifyTable(files, path)
+			if errors.Is(err, fs.ErrNotExist) && s.hasLiveTable(table) {
+				// The cause is not wrapped, because fs.ErrNotExist stands for a table that a compaction has deleted.
+				err = markCorrupt(errors.New("the table is missing"))
+			}
+			return wrapError("verify", path, err)
+		})
 	}
 	return verifiers, wrapError("list the tables of", s.options.Directory, err)
+}
+
+// hasLiveTable reports whether the store is open and still uses the file of table.
+func (s *Store) hasLiveTable(table pebble.SSTableInfo) bool {
+	s.closeMutex.Lock()
+	defer s.closeMutex.Unlock()
+	if s.isClosed {
+		return false
+	}
+	levels, _ := s.database.SSTables() // It fails only when it reads table properties.
+	return slices.ContainsFunc(slices.Concat(levels...), func(live pebble.SSTableInfo) bool { return live.BackingSSTNum == table.BackingSSTNum })
 }
 
 func (s *Store) verifyTable(files vfs.FS, path string) error {
