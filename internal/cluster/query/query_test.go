@@ -238,8 +238,12 @@ func TestProvenanceFollowsExpiredSellOrder(t *testing.T) {
 	cluster := querytest.Start(t, 4)
 	mint := newTransaction(1, "mine").MintItem(client.Stack{Type: 1, Quantity: 5}, client.Destination{Account: 1})
 	stack := cluster.Commit(mint.Request()).Action.CreatedItemIds[0]
-	order := &pb.PlaceOrder{Commodity: 1, Side: pb.Side_SIDE_SELL, Price: 10, Quantity: 5, ItemId: stack, ExpireTime: time.Now().UnixNano()}
-	cluster.Commit(client.NewPlaceOrder(client.Party{Account: 1}, order))
+	order := &pb.PlaceOrder{Commodity: 1, Side: pb.Side_SIDE_SELL, Price: 10, Quantity: 5, ItemId: stack}
+	// An order that has expired before it commits does not rest.
+	for lifetime, hasRested := 50*time.Millisecond, false; !hasRested; lifetime *= 2 {
+		order.ExpireTime = time.Now().Add(lifetime).UnixNano()
+		hasRested = cluster.Commit(client.NewPlaceOrder(client.Party{Account: 1}, order)).Action.Order.RestingQuantity > 0
+	}
 	for ctx := cluster.NewContext(); len(cluster.ListItems(1)) == 0 && ctx.Err() == nil; {
 		time.Sleep(time.Millisecond)
 	}

@@ -52,8 +52,8 @@ func (l *requestLookup) DeliverReply(_ uint64, status routing.Status, payload []
 	switch record, err := query.DecodeRequestLookup(payload); {
 	case err != nil:
 		response = &meridianv1.Response{Error: &meridianv1.Error{Code: meridianv1.Code_CODE_UNAVAILABLE, Message: err.Error(), RetryAfterMs: archiveRetryMs}}
-	case l.command.Type != command.TypeOpenSession:
-		// The reply to a repeated OpenSession depends on the session's present state.
+	case l.command.Type != command.TypeOpenSession && !shard.IsFreezeRecord(record):
+		// The reply to a repeated OpenSession or freeze depends on the shard's present state.
 		response = shard.MakeStoredResponse(&l.command, record)
 	}
 	if response == nil {

@@ -125,6 +125,8 @@ func (s *Server) tryDecodedRead(call routing.Call, c *command.Command) bool {
 		return s.tryQuery(call, c)
 	case s.replies.isFull():
 		s.replies.add(call, routing.StatusOverloaded)
+	case c.UsesBook() && s.shard.MustLogRead(c, s.options.Runtime.WallTime()):
+		s.intake.logRead(call)
 	case s.shard.TryRead(c, &s.reads.response):
 		s.replies.addResponse(call, &s.reads.response)
 		s.reads.servedCount++
@@ -132,6 +134,19 @@ func (s *Server) tryDecodedRead(call routing.Call, c *command.Command) bool {
 		return false
 	}
 	return true
+}
+
+// logRead queues an admitted read for the next log entry.
+func (in *intake) logRead(call routing.Call) {
+	in.mutex.Lock()
+	if in.leadership == 0 {
+		in.mutex.Unlock()
+		in.answerCall(call, routing.StatusNotLeader, nil)
+		return
+	}
+	in.queued[call.Class] = append(in.queued[call.Class], call)
+	in.queuedBytes[call.Class] += len(call.Payload)
+	in.scheduleAndUnlock()
 }
 
 func (s *Server) parkRead(account uint64, call routing.Call) {

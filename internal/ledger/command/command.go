@@ -81,6 +81,9 @@ type Command struct {
 // UsesBook reports whether the book Order.Commodity decides the command.
 func (c *Command) UsesBook() bool { return c.Order.Commodity != 0 }
 
+// MayMatch reports whether the command places or amends an order.
+func (c *Command) MayMatch() bool { return c.Type == TypePlaceOrder || c.Type == TypeAmendOrder }
+
 // BookOutcome is what a book's decision of a committed action means for the actor's account.
 type BookOutcome struct {
 	OrderID        uint64

@@ -147,6 +147,9 @@ func (v *evaluator) evaluateActorCommand() *meridianv1.Error {
 func (v *evaluator) checkAccounts() *meridianv1.Error {
 	c := v.command
 	mayUseFrozen := len(c.Operator) > 0 || c.Type == command.TypeReturn || c.Type == command.TypeFreezeAccount
+	if mayUseFrozen && c.MayMatch() && v.economy.entryVersion >= command.EntryVersion3 {
+		mayUseFrozen = false
+	}
 	for index := range v.plan.legs {
 		local := &v.plan.legs[index]
 		if local.account.holds.hasAny(holdsRead | holdsExclusive) {

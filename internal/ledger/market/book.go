@@ -25,6 +25,8 @@ const (
 type bookHeader struct {
 	commodity uint32
 	isHalted  bool
+	// isChecked is true once the book has no order that a freeze under command.EntryVersion2 left open.
+	isChecked bool
 	// lastSequence is the last sequence number that this book used.
 	lastSequence   uint64
 	openOrderCount int
@@ -66,6 +68,8 @@ type bookContents struct {
 	// firstChangedCandle is the number of the first candle that differs from its row.
 	firstChangedCandle     uint64
 	orderRows, payableRows rowTracker
+	// uncheckedAccounts is the cache of VisitUncheckedAccounts.
+	uncheckedAccounts []uint64
 }
 
 // bookDepth is the part of bookContents that a read of the depth uses.

@@ -60,6 +60,7 @@ func TestTrimEvictsOnlyIdleCheckpointedBooks(t *testing.T) {
 func TestSplitDividesBooksBetweenShards(t *testing.T) {
 	const bookCount = 200
 	f := newFixture(t)
+	f.timestamp = 0 // It precedes every expire time.
 	for commodity := uint32(1); commodity <= bookCount; commodity++ {
 		for _, c := range []*command.Command{newPlacement(seller, sell, 10, 2), newPlacement(buyer, buy, 10, 1)} {
 			c.Order.Commodity, c.Order.ExpireTime = commodity, int64(commodity)

@@ -26,7 +26,7 @@ type execution struct {
 // Execute decides a compiled TypePlaceOrder, TypeCancelOrders, TypeAmendOrder or TypeHaltBook command
 // whose account has voted yes. It replaces outcome and adds the book's effects. A placed order's ID is
 // transactionID. Money beyond creditLimit becomes payable. After an error, which is a 4xx rejection,
-// the market is unchanged.
+// the market is unchanged. The caller first closes the book's orders that have expired at timestamp.
 func (m *Market) Execute(
 	c *command.Command, transactionID uint64, timestamp, creditLimit int64, outcome *command.BookOutcome, effects *effect.List,
 ) *meridianv1.Error {
@@ -39,6 +39,9 @@ func (m *Market) Execute(
 		b = m.createBook(c.Order.Commodity)
 	}
 	m.beginChange(b)
+	if b.openOrderCount == 0 && m.entryVersion >= command.EntryVersion3 {
+		b.isChecked = true
+	}
 	e := execution{book: b, actor: c.Actor, timestamp: timestamp, outcome: outcome, effects: effects}
 	switch c.Type {
 	case command.TypePlaceOrder:
@@ -60,7 +63,7 @@ func (m *Market) Execute(
 
 // validateCommand returns the rejection of c, if any. b is nil for a book that does not exist.
 func validateCommand(b *book, c *command.Command) *meridianv1.Error {
-	if b != nil && b.isHalted && (c.Type == command.TypePlaceOrder || c.Type == command.TypeAmendOrder) {
+	if b != nil && b.isHalted && c.MayMatch() {
 		return &meridianv1.Error{Code: meridianv1.Code_CODE_BOOK_HALTED, Message: fmt.Sprintf("the book of commodity %d is halted", b.commodity)}
 	}
 	for _, orderID := range c.IDs {
@@ -103,6 +106,10 @@ func validateAmendment(b *book, c *command.Command) *meridianv1.Error {
 }
 
 func (e *execution) placeOrder(placed *command.Order, orderID uint64, isImmediate bool) {
+	if hasExpired(placed.ExpireTime, e.timestamp) && e.book.market.entryVersion >= command.EntryVersion3 {
+		e.outcome.OrderID = orderID
+		return
+	}
 	terms := orderTerms{id: orderID, account: e.actor, side: placed.Side, price: placed.Price, quantity: placed.Quantity, expireTime: placed.ExpireTime}
 	e.enterOrder(terms, 0, isImmediate)
 }

@@ -4,6 +4,7 @@ import (
 	"container/heap"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/base/memory/hashtable"
 	"github.com/dovetailforge/meridian/internal/ledger/command/effect"
 )
 
@@ -24,18 +25,34 @@ func (m *Market) NextExpireTime() int64 {
 // ExpireOrders closes a bounded number of orders whose expire time is at most now, and makes their
 // remainders payable. It reports whether there was any.
 func (m *Market) ExpireOrders(now int64, effects *effect.List) (expired bool) {
-	isDue := func(expireTime int64) bool { return expireTime != 0 && expireTime <= now }
 	orderCount := 0
-	for bookCount := 0; bookCount < maxExpiredBookCount && orderCount < maxExpiredOrderCount && isDue(m.NextExpireTime()); bookCount++ {
-		b := m.findBook(m.expiringBooks[0].commodity)
-		m.beginChange(b)
-		for ; orderCount < maxExpiredOrderCount && isDue(b.expiries.getFirstTime()); orderCount++ {
-			b.expireOrder(b.expiries.entries.at(0).order, effects)
-		}
-		m.finishChange(b)
+	for bookCount := 0; bookCount < maxExpiredBookCount && orderCount < maxExpiredOrderCount && hasExpired(m.NextExpireTime(), now); bookCount++ {
+		orderCount += m.ExpireBookOrders(m.expiringBooks[0].commodity, now, maxExpiredOrderCount-orderCount, effects)
 	}
 	return orderCount > 0
 }
+
+// ExpireBookOrders is ExpireOrders for at most limit orders of the existing book of commodity. It returns their count.
+func (m *Market) ExpireBookOrders(commodity uint32, now int64, limit int, effects *effect.List) (orderCount int) {
+	b := m.findBook(commodity)
+	m.beginChange(b)
+	for ; orderCount < min(limit, maxExpiredOrderCount) && hasExpired(b.expiries.getFirstTime(), now); orderCount++ {
+		b.expireOrder(b.expiries.entries.at(0).order, effects)
+	}
+	m.finishChange(b)
+	return orderCount
+}
+
+// HasExpiredOrders reports whether the book of commodity has an open order whose expire time is at most now.
+func (m *Market) HasExpiredOrders(commodity uint32, now int64) bool {
+	if !hasExpired(m.NextExpireTime(), now) {
+		return false
+	}
+	b := m.books.Get(hashtable.ID(commodity))
+	return b != nil && hasExpired(b.nextExpireTime, now)
+}
+
+func hasExpired(expireTime, now int64) bool { return expireTime != 0 && expireTime <= now }
 
 func (b *book) expireOrder(index uint32, effects *effect.List) {
 	terms := b.getTerms(index)

@@ -67,7 +67,11 @@ func appendVarints(buffer []byte, values ...uint64) []byte {
 func (h *bookHeader) appendHeader(buffer []byte) []byte {
 	buffer = codec.AppendBool(append(buffer, formatVersion), h.isHalted)
 	buffer = appendVarints(buffer, h.lastSequence, uint64(h.openOrderCount), uint64(h.payableCount), uint64(h.nextExpireTime), h.candleCount)
-	return h.burnedFees.Append(buffer)
+	// A header of the first release ends after the fees.
+	if buffer = h.burnedFees.Append(buffer); h.isChecked {
+		buffer = codec.AppendBool(buffer, true)
+	}
+	return buffer
 }
 
 func decodeHeader(key, value []byte) (bookHeader, error) {
@@ -83,6 +87,7 @@ func decodeHeader(key, value []byte) (bookHeader, error) {
 		openOrderCount: int(reader.Uint()), payableCount: int(reader.Uint()), nextExpireTime: int64(reader.Uint()),
 		candleCount: reader.Uint(), burnedFees: uint128.ReadTotal(&reader),
 	}
+	header.isChecked = reader.Len() > 0 && reader.Bool()
 	return header, checkEndOfRow(key, &reader)
 }
 

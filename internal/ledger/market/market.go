@@ -61,6 +61,9 @@ type Market struct {
 	expiringBooks bookHeap
 	// sequence is the last sequence number: the maximum of the books' lastSequence.
 	sequence uint64
+	// uncheckedBooks is the cache of ListUncheckedBooks.
+	uncheckedBooks          []uint32
+	hasListedUncheckedBooks bool
 
 	slotMap *command.SlotMap
 	// queues is indexed by destination shard.

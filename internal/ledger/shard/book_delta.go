@@ -12,13 +12,19 @@ import (
 type bookChangeType byte
 
 const (
-	// bookChangeExecute holds a command, its transaction ID, its timestamp and its credit limit.
+	// bookChangeExecute holds a command, its entry version, its transaction ID, its timestamp and its credit limit.
 	bookChangeExecute bookChangeType = 1
 	// bookChangeSettle holds a settlement and the money that each of its operations delivered.
 	bookChangeSettle bookChangeType = 2
 	// bookChangeExpire holds a wall time.
 	bookChangeExpire bookChangeType = 3
 	bookChangeRetry  bookChangeType = 4
+	// bookChangeExpireBook holds a commodity, a timestamp and a limit.
+	bookChangeExpireBook bookChangeType = 5
+	// bookChangeClose holds a commodity and an order ID.
+	bookChangeClose bookChangeType = 6
+	// bookChangeCheck holds a commodity.
+	bookChangeCheck bookChangeType = 7
 )
 
 // bookWindowCount is the number of changes whose books are loaded into the CPU cache together.
@@ -70,6 +76,7 @@ func (s *Shard) applyBookChange(change *bookChange) error {
 	s.scratch.effects.Reset()
 	switch change.kind {
 	case bookChangeExecute:
+		s.market.SetEntryVersion(byte(numbers.Uint()))
 		if refusal := s.executeOnBook(change.fragment, numbers.Uint(), int64(numbers.Uint()), int64(numbers.Uint())); refusal != nil {
 			return fmt.Errorf("the book of commodity %d rejects a command that the leader committed: %s", c.Order.Commodity, refusal.Message)
 		}
@@ -81,6 +88,12 @@ func (s *Shard) applyBookChange(change *bookChange) error {
 		s.market.CommitSettlement(c, s.scratch.amounts, &s.scratch.effects)
 	case bookChangeExpire:
 		s.market.ExpireOrders(int64(numbers.Uint()), &s.scratch.effects)
+	case bookChangeExpireBook:
+		s.market.ExpireBookOrders(uint32(numbers.Uint()), int64(numbers.Uint()), int(numbers.Uint()), &s.scratch.effects)
+	case bookChangeClose:
+		s.market.CloseOrder(uint32(numbers.Uint()), numbers.Uint(), &s.scratch.effects)
+	case bookChangeCheck:
+		s.market.MarkChecked(uint32(numbers.Uint()))
 	case bookChangeRetry:
 		s.market.RetryPayables()
 	default:

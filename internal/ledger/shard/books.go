@@ -6,6 +6,20 @@ import (
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 )
 
+// decideLocally runs the command of f on a local book, at a new timestamp. The effects in scratch must be empty.
+func (s *Shard) decideLocally(f *fragment, creditLimit int64) (timestamp int64, refusal *meridianv1.Error) {
+	c := &f.command
+	if s.entryVersion < command.EntryVersion3 || c.Type == command.TypeHaltBook {
+		timestamp = s.clock.IssueTimestamp()
+	} else if timestamp, refusal = s.issueUnexpiredTimestamp(c.Order.Commodity); refusal == nil && c.MayMatch() {
+		refusal = s.requireCheckedBook(c.Order.Commodity)
+	}
+	if refusal != nil {
+		return timestamp, refusal
+	}
+	return timestamp, s.executeOnBook(f, f.id, timestamp, creditLimit)
+}
+
 // executeOnBook runs a command on a local book, and leaves its view, or its outcome and effects, in scratch.
 func (s *Shard) executeOnBook(f *fragment, transactionID uint64, timestamp, creditLimit int64) *meridianv1.Error {
 	c := &f.command
@@ -15,7 +29,7 @@ func (s *Shard) executeOnBook(f *fragment, transactionID uint64, timestamp, cred
 	}
 	refusal := s.market.Execute(c, transactionID, timestamp, creditLimit, &s.scratch.outcome, &s.scratch.effects)
 	if refusal == nil {
-		s.recordBookChange(bookChangeExecute, f.encoded, int64(transactionID), timestamp, creditLimit)
+		s.recordBookChange(bookChangeExecute, f.encoded, int64(s.entryVersion), int64(transactionID), timestamp, creditLimit)
 	}
 	return refusal
 }
@@ -27,8 +41,8 @@ func (s *Shard) decideOnBook(f *fragment, header handoffHeader) {
 		s.sendRefusal(f.id, refusal)
 		return
 	}
-	timestamp := s.clock.IssueTimestamp()
-	if refusal := s.executeOnBook(f, f.id, timestamp, header.number); refusal != nil {
+	timestamp, refusal := s.decideLocally(f, header.number)
+	if refusal != nil {
 		s.sendRefusal(f.id, refusal)
 		return
 	}
@@ -69,16 +83,4 @@ func (s *Shard) describeOutcome(c *command.Command, outcome *command.BookOutcome
 		s.scratch.orderResult.CancelledOrderCount = uint32(len(outcome.ClosedOrderIDs))
 	}
 	return &s.scratch.orderResult
-}
-
-// expireOrders removes a bounded number of the orders that the entry's wall time has passed.
-func (s *Shard) expireOrders() {
-	if next := s.market.NextExpireTime(); next == 0 || next > s.clock.WallTime() {
-		return
-	}
-	s.scratch.effects.Reset()
-	s.recordBookChange(bookChangeExpire, nil, s.clock.WallTime())
-	if s.market.ExpireOrders(s.clock.WallTime(), &s.scratch.effects) {
-		s.recordOwnTransaction(kindExpiry)
-	}
 }

@@ -13,8 +13,9 @@ type testMarket struct {
 	seller, bidder, stack uint64
 }
 
-func newTestMarket(t *testing.T) testMarket {
-	c := newTestCluster(t)
+func newTestMarket(t *testing.T) testMarket { return addTestMarket(newTestCluster(t)) }
+
+func addTestMarket(c *testCluster) testMarket {
 	m := testMarket{testCluster: c, commodity: c.findCommodity(3), seller: c.newAccount(1, 0), bidder: c.newAccount(2, 1000)}
 	m.stack = c.mintItem(m.seller, m.commodity, 10)
 	c.execute(c.newOrder(m.bidder, &pb.PlaceOrder{Commodity: m.commodity, Side: pb.Side_SIDE_BUY, Price: 100, Quantity: 10}))

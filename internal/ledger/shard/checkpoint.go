@@ -81,6 +81,10 @@ func (s *Shard) AppendState(buffer []byte) []byte {
 	for _, id := range s.listFragmentIDs(func(f *fragment) bool { return !f.reserved }) {
 		buffer = s.appendFragment(buffer, s.findFragment(id))
 	}
+	// The state of the first release ends here.
+	if len(s.freezeJobs.byKey) > 0 {
+		buffer = s.freezeJobs.append(buffer)
+	}
 	return buffer
 }
 
@@ -129,6 +133,9 @@ func (s *Shard) decodeState(encoded []byte) (encodedFragments [][]byte, err erro
 	}
 	for range reader.Count() {
 		encodedFragments = append(encodedFragments, reader.Bytes())
+	}
+	if reader.Len() > 0 {
+		s.freezeJobs.read(&reader)
 	}
 	return encodedFragments, reader.Err()
 }

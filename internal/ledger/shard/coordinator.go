@@ -89,8 +89,8 @@ func (s *Shard) decideTransaction(f *fragment) {
 	s.scratch.effects.Reset()
 	switch {
 	case f.decidingShard == s.id:
-		timestamp := s.clock.IssueTimestamp()
-		if refusal := s.executeOnBook(f, f.id, timestamp, f.plan.CreditLimit()); refusal != nil {
+		timestamp, refusal := s.decideLocally(f, f.plan.CreditLimit())
+		if refusal != nil {
 			s.abortTransaction(f, timestamp, refusal)
 			return
 		}
@@ -151,6 +151,9 @@ func (s *Shard) commitAction(f *fragment, votes [][]byte, timestamp int64, resul
 	record := s.beginCoordinatorRecord(c, f.id, timestamp)
 	record.Result, record.Effects = result, s.scratch.effects.Effects()
 	s.history.Append(record)
+	if c.Type == command.TypeFreezeAccount || len(c.Operator) > 0 {
+		s.cancelFrozenOrders(f, timestamp)
+	}
 	s.counters.CommittedCount++
 	if len(f.participants) > 0 || f.handedOff {
 		s.counters.CrossShardCount++

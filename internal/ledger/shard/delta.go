@@ -99,7 +99,7 @@ func (s *Shard) discardProtocolState() {
 	clear(s.sessions)
 	clear(s.settling)
 	clear(s.blockedAccounts)
-	s.fences, s.split = nil, nil
+	s.fences, s.split, s.freezeJobs = nil, nil, freezeJobs{}
 }
 
 // Resume makes the shard able to execute entries and to begin a checkpoint, if ApplyDelta was called last.

@@ -49,6 +49,10 @@ const (
 	messageActionHandoff messageType = 15
 	// messageActionOutcome answers that with the caller's response, followed by its vote or the book's outcome.
 	messageActionOutcome messageType = 16
+	// messageFreezeRequest carries the key and the items of a freezeJob. Its subject is the round.
+	messageFreezeRequest messageType = 17
+	// messageFreezeReply answers that with the key, and whether every item is confirmed.
+	messageFreezeReply messageType = 18
 )
 
 // messageRole says what a message does with the fragments of its receiver. It is 0 for an unknown type.
@@ -79,6 +83,8 @@ var messageRoles = [256]messageRole{
 	messageDecline:        continuesFragment,
 	messageActionHandoff:  startsFragment,
 	messageActionOutcome:  continuesFragment,
+	messageFreezeRequest:  usesNoFragment,
+	messageFreezeReply:    usesNoFragment,
 }
 
 // beginMessage returns the start of a message, in a buffer that the next call reuses.
@@ -120,6 +126,10 @@ func (s *Shard) applyMessage(source command.ShardID, message []byte) {
 		s.handleFence(pendingFence{source: source, location: subject, opened: reader.Uint(), revoked: reader.Uint()})
 	case messageFenceConfirmed:
 		s.handleFenceConfirmed(pendingFence{source: source, location: subject, opened: reader.Uint(), revoked: reader.Uint()})
+	case messageFreezeRequest:
+		s.handleFreezeRequest(source, subject, &reader)
+	case messageFreezeReply:
+		s.handleFreezeReply(source, subject, &reader)
 	case messageSlotMap:
 		if slotMap := command.ReadSlotMap(&reader); reader.Err() == nil {
 			s.adoptSlotMap(slotMap)

@@ -10,7 +10,7 @@ import (
 
 // TryRead answers a read of one account or one book at the shard's clock. It reports false if an
 // undecided transaction holds what c reads: another shard may have acknowledged that one already.
-// The result is valid until the next call.
+// A read that MustLogRead must not be passed. The result is valid until the next call.
 func (s *Shard) TryRead(c *command.Command, response *meridianv1.Response) bool {
 	result := &s.scratch.readResult
 	result.Accounts, result.Book = result.Accounts[:0], nil

@@ -9,8 +9,9 @@ import (
 
 // The kinds of the transactions that no command starts.
 const (
-	kindExpiry     = ".expiry"
-	kindRevocation = ".revocation"
+	kindExpiry             = ".expiry"
+	kindFreezeCancellation = ".freeze_cancellation"
+	kindRevocation         = ".revocation"
 )
 
 // beginRecord returns the header that every shard stores for a transaction, in a record that the

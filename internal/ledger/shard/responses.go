@@ -64,6 +64,9 @@ func (s *Shard) respondWithError(waiter Waiter, timestamp int64, refusal *meridi
 }
 
 func (s *Shard) respondWithRecord(waiter Waiter, record *meridianv1.TransactionRecord) {
+	if s.holdStoredResponse(waiter, record) {
+		return
+	}
 	response := s.beginResponse(record.Timestamp)
 	response.Action, response.Error = record.Result, record.Error
 	s.respond(waiter, response)

@@ -122,6 +122,9 @@ type Shard struct {
 	sessions          map[uint64]*session
 	sessionGrace      sessionGrace
 	fences            []pendingFence
+	freezeJobs        freezeJobs
+	// entryExpiryCount counts the expired orders that the commands of the present entry have closed.
+	entryExpiryCount int
 
 	// economyWritten is true once the checkpoint in progress holds all of the economy.
 	economyWritten bool
@@ -285,6 +288,7 @@ func (s *Shard) AdvanceClock(timestamp int64) { s.clock.Observe(max(timestamp, s
 // EndEntry finishes a log entry.
 func (s *Shard) EndEntry() {
 	s.lookahead.reset()
+	s.continueFreezeJobs()
 	s.continueSettlements()
 	s.completeFences()
 	s.continueSplit()

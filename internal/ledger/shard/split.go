@@ -100,6 +100,7 @@ func (s *Shard) FinishSplit() {
 	s.economy.SetSlots(s.slots)
 	s.market.SetSlots(s.slots)
 	s.market.SetSlotMap(s.slotMap)
+	s.freezeJobs.dropForeignJobs(s.slots)
 	s.dropForeignSessions()
 }
 
@@ -108,6 +109,8 @@ func (s *Shard) becomeChild() {
 	s.split = nil
 	s.channels.Reset()
 	s.economy.ResetTotals()
+	s.freezeJobs.dropForeignJobs(s.slots)
+	s.freezeJobs.abandonRounds()
 	s.dropForeignSessions()
 	// Confirmations that were on their way to the parent will not reach the child, so it asks again.
 	for _, location := range slices.Sorted(maps.Keys(s.sessions)) {

@@ -40,6 +40,7 @@ func (s *Shard) ApplyTick(elapsedMs uint64) {
 	}
 	s.queues.EvaluateWoken()
 	s.checkSessions()
+	s.checkFreezeJobs()
 	s.startSettlements()
 	s.trimFreeLists()
 }
@@ -47,7 +48,8 @@ func (s *Shard) ApplyTick(elapsedMs uint64) {
 // IsBusy reports whether the shard waits for something, so that it needs frequent ticks.
 func (s *Shard) IsBusy() bool {
 	s.scratch.shards = s.market.AppendDestinations(s.scratch.shards[:0])
-	return s.fragments.Len() > 0 || s.split != nil || len(s.scratch.shards) > 0 || s.channels.HasUnacknowledged()
+	return s.fragments.Len() > 0 || s.split != nil || len(s.scratch.shards) > 0 || s.channels.HasUnacknowledged() ||
+		len(s.freezeJobs.byKey) > 0
 }
 
 // checkOldFragment cancels f if it may and should, and otherwise pings the shards that it waits for.
@@ -67,11 +69,16 @@ func (s *Shard) checkOldFragment(f *fragment) {
 		}
 	}
 	s.findInPeers(f, func(shard command.ShardID) *meridianv1.Error {
-		if s.channels.GetOutboxBytes(shard) == 0 {
-			s.sendMessage(shard, s.beginMessage(messagePing, 0, 0))
-		}
+		s.pingShard(shard)
 		return nil
 	})
+}
+
+// pingShard gives shard something to acknowledge, unless it has, so that its silence is noticed.
+func (s *Shard) pingShard(shard command.ShardID) {
+	if s.channels.GetOutboxBytes(shard) == 0 {
+		s.sendMessage(shard, s.beginMessage(messagePing, 0, 0))
+	}
 }
 
 // findInPeers calls check for each other shard that f needs, and returns its first error.

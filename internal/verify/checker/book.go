@@ -220,7 +220,7 @@ func (p *partition) applyOrderReduction(s *step, b *book, effect *v1.Effect) {
 		b.addToCandle(s.timestamp, effect.Price, effect.Quantity)
 	case orderExpired:
 		money, goods = getEscrow(effect.Side, effect.Price, effect.Quantity)
-		if reduced.expireTime == 0 || reduced.expireTime > s.timestamp {
+		if s.record.Kind != kindFreezeCancellation && (reduced.expireTime == 0 || reduced.expireTime > s.timestamp) {
 			p.reportStep(PromiseMatching, s, "order %d expired, but its expire time is %d", reduced.id, reduced.expireTime)
 		}
 	}

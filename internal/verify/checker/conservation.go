@@ -113,7 +113,9 @@ func (p *preparer) checkEffectTypes(s *step) {
 		case payableSettled, moneyFromMarket, itemFromMarket:
 			expectedKind = kindSettlement
 		case orderExpired:
-			expectedKind = kindExpiry
+			if expectedKind = kindExpiry; s.record.Kind == kindFreezeCancellation {
+				continue
+			}
 		case sessionRevoked:
 			expectedKind = kindRevocation
 		}

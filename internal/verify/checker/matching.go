@@ -86,6 +86,9 @@ func describeOrder(effectType v1.EffectType, b *book, o *order, quantity int64) 
 // matchOrder fills taker against the other side, by price and then time.
 func (e *execution) matchOrder(b *book, taker order, mayRest bool) {
 	makerSide := sideBuy + sideSell - taker.side
+	if taker.expireTime != 0 && taker.expireTime <= e.step.timestamp {
+		taker.remainder = 0
+	}
 	var fillCount int
 	b.getLevels(makerSide).Scan(func(rank int64, queue *level) bool {
 		if rank > getRank(makerSide, taker.price) {

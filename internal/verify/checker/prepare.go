@@ -108,7 +108,7 @@ func (p *preparer) prepareTransaction(s *step, b *batch) {
 			b.tasks[index] = append(b.tasks[index], task{step: s, kind: subjectSessions, subject: uint64(index)})
 		}
 		p.checkEffectTypes(s)
-	case kindSettlement, kindExpiry, kindCloseSession:
+	case kindSettlement, kindExpiry, kindFreezeCancellation, kindCloseSession:
 		p.checkEffectTypes(s)
 	default:
 		p.matchRequest(s)

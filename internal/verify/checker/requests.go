@@ -222,13 +222,14 @@ func (v *verification) compareDescription(s *step) {
 
 // The kinds of the ledger's own transactions that the checker treats specially.
 const (
-	kindImport       = ".import"
-	kindPlaceOrder   = ".place_order"
-	kindSettlement   = ".settlement"
-	kindExpiry       = ".expiry"
-	kindRevocation   = ".revocation"
-	kindOpenSession  = ".open_session"
-	kindCloseSession = ".close_session"
+	kindImport             = ".import"
+	kindPlaceOrder         = ".place_order"
+	kindSettlement         = ".settlement"
+	kindExpiry             = ".expiry"
+	kindFreezeCancellation = ".freeze_cancellation"
+	kindRevocation         = ".revocation"
+	kindOpenSession        = ".open_session"
+	kindCloseSession       = ".close_session"
 )
 
 func getKind(action *v1.Action) string {

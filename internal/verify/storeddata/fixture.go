@@ -76,16 +76,29 @@ func RecordExchanges(execute Executor, requests []*pb.Request) (exchanges []Exch
 }
 
 // CheckExchanges repeats the requests of exchanges, and returns an error for the first response that differs.
+// It expects the open orders of frozen accounts to be cancelled.
 func CheckExchanges(execute Executor, exchanges []Exchange) error {
 	if len(exchanges) == 0 {
 		return errors.New("the fixture has no exchange")
 	}
+	var requests []*pb.Request
+	var responses []*pb.Response
 	for _, exchange := range exchanges {
 		request, expected := &pb.Request{}, &pb.Response{}
 		if err := errors.Join(request.UnmarshalVT(exchange.Request), expected.UnmarshalVT(exchange.Response)); err != nil {
 			return err
 		}
-		actual := getRepeatablePart(execute(request))
+		requests, responses = append(requests, request), append(responses, expected)
+	}
+	cancelled := findFrozenOrders(requests, responses)
+	if err := cancelled.waitForSettlement(execute); err != nil {
+		return err
+	}
+	for index, request := range requests {
+		actual, expected := getRepeatablePart(execute(request)), responses[index]
+		if expected.Read != nil {
+			expected.Read = cancelled.cancelInRead(request.GetRead(), expected.Read, actual.Read)
+		}
 		if !proto.Equal(actual, expected) && (expected.Read == nil || !MatchesFirstRelease(actual.Read, expected.Read)) {
 			return fmt.Errorf("request %v has response %v, expected %v", request, actual, expected)
 		}

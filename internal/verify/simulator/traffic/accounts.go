@@ -93,6 +93,8 @@ func (c *Clients) learnFromResult(a *action) {
 	case result == nil:
 	case a.body.GetCheckout() != nil:
 		a.actor.learnLease(a.body.Session, result.Epoch)
+	case a.body.GetFreezeAccount().GetFrozen():
+		c.tradeWithFrozenAccount(a.actor)
 	case a.body.GetReturn().GetRelease():
 		a.actor.isLeaseLive = false
 	case a.body.GetPlaceOrder() != nil && result.Order.GetRestingQuantity() > 0:

@@ -29,6 +29,8 @@ var generators = []generator{
 	{4, (*Clients).changeLease},
 	{1, (*Clients).replaceSession},
 	{1, (*Clients).sendOperatorAction},
+	{1, (*Clients).freezeTrader},
+	{2, (*Clients).placeCrossingOrders},
 	{5, (*Clients).refreshAccount},
 	{5, (*Clients).readPart},
 	{3, (*Clients).readBook},
@@ -39,8 +41,10 @@ var generators = []generator{
 
 func (c *Clients) drawCommodity() uint32 { return 1 + c.random.Uint32N(commodityCount) }
 
+const minPrice = 20
+
 // drawPrice returns one of few prices, so that orders cross and share levels. Their fills pay fees.
-func (c *Clients) drawPrice() int64 { return 20 + c.random.Int64N(6) }
+func (c *Clients) drawPrice() int64 { return minPrice + c.random.Int64N(6) }
 
 func (c *Clients) placeOrder(a *account) {
 	order := &meridianv1.PlaceOrder{
@@ -48,14 +52,13 @@ func (c *Clients) placeOrder(a *account) {
 		ImmediateOrCancel: c.drawChance(0.15),
 	}
 	if c.drawChance(0.5) {
-		isForSale := func(item *meridianv1.Item) bool { return item.Type == order.Commodity && len(item.Attributes) == 0 }
-		order.Side, order.ItemId = meridianv1.Side_SIDE_SELL, c.drawItem(a, isForSale).Id
+		order.Side, order.ItemId = meridianv1.Side_SIDE_SELL, c.drawStackForSale(a, order.Commodity)
 	}
 	if c.hasHugeAmounts && c.drawChance(0.2) {
 		order.Price, order.Quantity = 1<<(50+c.random.IntN(12)), 1+c.random.Int64N(2)
 	}
-	if !order.ImmediateOrCancel && c.drawChance(0.2) {
-		order.ExpireTime = c.Environment.WallTime() + int64(c.Environment.DrawDuration(0, time.Second))
+	if c.drawChance(0.3) {
+		order.ExpireTime = c.drawExpireTime()
 	}
 	c.sendAction(a, &meridianv1.Action{Body: &meridianv1.Action_PlaceOrder{PlaceOrder: order}})
 }
@@ -80,11 +83,11 @@ func (c *Clients) changeOrder(a *account) {
 func (c *Clients) sendOperatorAction(a *account) {
 	commodity, isFreeze := c.drawCommodity(), c.drawChance(0.5)
 	setFlag := func(flag bool) {
-		body := &meridianv1.Action{Body: &meridianv1.Action_HaltBook{HaltBook: &meridianv1.HaltBook{Commodity: commodity, Halted: flag, Note: "simulated"}}}
 		if isFreeze {
-			body.Body = &meridianv1.Action_FreezeAccount{FreezeAccount: &meridianv1.FreezeAccount{Frozen: flag, Note: "simulated"}}
+			c.setFrozen(a, flag)
+			return
 		}
-		c.startAction(a, body, 3)
+		c.startAction(a, &meridianv1.Action{Body: &meridianv1.Action_HaltBook{HaltBook: &meridianv1.HaltBook{Commodity: commodity, Halted: flag, Note: "simulated"}}}, 3)
 	}
 	setFlag(true)
 	c.runAfter(c.Environment.DrawDuration(0, 300*time.Millisecond), func() { setFlag(false) })

@@ -1,0 +1,25 @@
+package shardserver
+
+import (
+	"testing"
+	"time"
+
+	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+)
+
+func TestReadOfAnIdleBookOmitsAnOrderThatHasJustExpired(t *testing.T) {
+	const lifetime = 20 * time.Millisecond
+	c := newTestCluster(t)
+	account := c.newAccount(c.slotMap.Ranges[0].Slots)
+	c.execute(c.newMint(account, account))
+	bid := &pb.PlaceOrder{Commodity: 1, Side: pb.Side_SIDE_BUY, Price: 1, Quantity: 1, ExpireTime: c.runtime.WallTime() + int64(lifetime)}
+	c.execute(c.newAction(account, &pb.Action{Body: &pb.Action_PlaceOrder{PlaceOrder: bid}}))
+	read := &pb.Request{Body: &pb.Request_Read{Read: &pb.Read{Book: &pb.BookQuery{Commodity: 1, Account: account, Depth: 1}}}}
+	if book := c.execute(read).Read.Book; len(book.Bids) != 1 || len(book.Orders) != 1 {
+		t.Fatalf("book %v before the expire time, expected the bid", book)
+	}
+	c.environment.RunFor(lifetime)
+	if book := c.execute(read).Read.Book; len(book.Bids) != 0 || len(book.Orders) != 0 || book.PayableMoney != 1 {
+		t.Fatalf("book %v after the expire time, expected only a payable of 1", book)
+	}
+}

@@ -1,0 +1,149 @@
+package shard
+
+import (
+	"slices"
+
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/ledger/command"
+)
+
+// A freeze waits for the account's undecided orders and admits no new one, so at its commit the account's order index
+// lists every open order. A jobCancelOrders has the books close them. While it runs, the freeze is not reported as
+// successful, and the account cannot be unfrozen.
+//
+// Under command.EntryVersion2 a freeze left the orders open, and no shard has a list of its frozen accounts. So a book
+// with orders of that version matches nothing until a jobCheckBook has found none of their accounts frozen.
+
+// maxBookCheckCount is the number of books that are checked at a time without a command that waits for them.
+const maxBookCheckCount = 16
+
+// heldResponse is the successful response to a freeze whose jobCancelOrders is running.
+type heldResponse struct {
+	waiter        Waiter
+	timestamp     int64
+	transactionID uint64
+	// deadlineMs is the value of Shard.elapsedMs at which waiter gets a retryable error instead.
+	deadlineMs uint64
+}
+
+func getCancellationKey(account uint64) freezeJobKey { return freezeJobKey{jobCancelOrders, account} }
+
+func newUnconfirmedFreezeError(account uint64) *meridianv1.Error {
+	refusal := newUnavailableError("account %d is frozen, but not every book has confirmed the cancellation of its orders", account)
+	refusal.Account = account
+	return refusal
+}
+
+// IsFreezeRecord reports whether record is of a committed freeze, whose response depends on the shard's present state.
+func IsFreezeRecord(record *meridianv1.TransactionRecord) bool {
+	return slices.ContainsFunc(record.GetEffects(), func(effect *meridianv1.Effect) bool {
+		return effect.Type == meridianv1.EffectType_EFFECT_TYPE_ACCOUNT_FROZEN && effect.Flag
+	})
+}
+
+// blocksUnfreeze reports whether the TypeFreezeAccount command c is an unfreeze that must not commit yet.
+func (s *Shard) blocksUnfreeze(c *command.Command) bool {
+	return !c.Flag && s.freezeJobs.byKey[getCancellationKey(c.Actor)] != nil
+}
+
+// cancelFrozenOrders follows the commit of a freeze or of an operator's action. For a freeze, it takes over the callers of f.
+func (s *Shard) cancelFrozenOrders(f *fragment, timestamp int64) {
+	switch c := &f.command; {
+	case s.entryVersion < command.EntryVersion3:
+	case c.Type == command.TypeFreezeAccount && c.Flag:
+		job := s.freezeJobs.startJob(getCancellationKey(c.Actor))
+		for _, waiter := range append(f.joiners, f.waiter) {
+			s.holdResponse(job, waiter, timestamp, f.id)
+		}
+		f.waiter, f.joiners = 0, nil
+	case c.Type == command.TypePlaceOrder && s.economy.IsFrozen(c.Actor):
+		// The order was handed off under command.EntryVersion2, and a running pass may have missed it.
+		s.freezeJobs.startJob(getCancellationKey(c.Actor)).isIncomplete = true
+	}
+}
+
+// holdStoredResponse reports whether record is of a freeze that is not confirmed, and then answers waiter later.
+func (s *Shard) holdStoredResponse(waiter Waiter, record *meridianv1.TransactionRecord) bool {
+	job := s.freezeJobs.byKey[getCancellationKey(record.Actor)]
+	if job == nil || !IsFreezeRecord(record) {
+		return false
+	}
+	s.holdResponse(job, waiter, record.Timestamp, record.TransactionId)
+	return true
+}
+
+func (s *Shard) holdResponse(job *freezeJob, waiter Waiter, timestamp int64, transactionID uint64) {
+	if waiter != 0 {
+		job.responses = append(job.responses, heldResponse{waiter, timestamp, transactionID, s.elapsedMs + confirmationTimeoutMs})
+	}
+}
+
+func (s *Shard) refuseOverdueResponses(key freezeJobKey, job *freezeJob) {
+	for ; len(job.responses) > 0 && job.responses[0].deadlineMs <= s.elapsedMs; job.responses = job.responses[1:] {
+		s.respondWithError(job.responses[0].waiter, 0, newUnconfirmedFreezeError(key.subject))
+	}
+}
+
+// requireCheckedBook returns an error, and starts the check, if the local book of commodity must not match yet.
+func (s *Shard) requireCheckedBook(commodity uint32) *meridianv1.Error {
+	if !s.market.IsUnchecked(commodity) {
+		return nil
+	}
+	s.freezeJobs.startJob(freezeJobKey{jobCheckBook, uint64(commodity)})
+	return newUnavailableError("the book of commodity %d is checking its orders for frozen accounts, once after an upgrade", commodity)
+}
+
+func (s *Shard) startBookChecks() {
+	if s.entryVersion < command.EntryVersion3 {
+		return
+	}
+	for _, commodity := range s.market.ListUncheckedBooks(maxBookCheckCount) {
+		s.freezeJobs.startJob(freezeJobKey{jobCheckBook, uint64(commodity)})
+	}
+}
+
+// visitFreezeItems calls visit for the items of a job that follow cursor, in order, until it returns false.
+func (s *Shard) visitFreezeItems(key freezeJobKey, cursor freezeItem, visit func(freezeItem) bool) {
+	switch commodity := uint32(key.subject); {
+	case key.kind == jobCancelOrders:
+		s.economy.VisitOrders(key.subject, cursor.commodity, cursor.id, func(commodity uint32, orderID uint64) bool {
+			return visit(freezeItem{commodity, orderID})
+		})
+	case s.market.IsUnchecked(commodity):
+		s.market.VisitUncheckedAccounts(commodity, cursor.id, func(account uint64) bool { return visit(freezeItem{id: account}) })
+	}
+}
+
+// executeFreezeRequest does this shard's part of a round, and reports whether it confirms every item.
+func (s *Shard) executeFreezeRequest(kind freezeJobType, items []freezeItem) (isConfirmed bool) {
+	isConfirmed = true
+	s.scratch.effects.Reset()
+	for _, item := range items {
+		switch {
+		case !s.slots.Contains(item.getSlot()):
+			isConfirmed = false
+		case kind == jobCancelOrders:
+			s.market.CloseOrder(item.commodity, item.id, &s.scratch.effects)
+			s.recordBookChange(bookChangeClose, nil, int64(item.commodity), int64(item.id))
+		case s.economy.IsFrozen(item.id):
+			s.freezeJobs.startJob(getCancellationKey(item.id))
+			isConfirmed = false
+		}
+	}
+	if len(s.scratch.effects.Effects()) > 0 {
+		s.recordOwnTransaction(kindFreezeCancellation)
+	}
+	return isConfirmed
+}
+
+func (s *Shard) completeFreezeJob(key freezeJobKey, job *freezeJob) {
+	if key.kind == jobCheckBook {
+		s.market.MarkChecked(uint32(key.subject))
+		s.recordBookChange(bookChangeCheck, nil, int64(key.subject))
+	}
+	for _, held := range job.responses {
+		response := s.beginResponse(held.timestamp)
+		response.Action = s.beginActionResult(held.transactionID)
+		s.respond(held.waiter, response)
+	}
+}

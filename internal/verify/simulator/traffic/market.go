@@ -1,0 +1,73 @@
+package traffic
+
+import (
+	"time"
+
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+)
+
+// drawExpireTime returns a time up to a second ahead. It is often within the latency of an order, or already past.
+func (c *Clients) drawExpireTime() int64 {
+	if c.drawChance(0.4) {
+		return c.Environment.WallTime() + int64(c.Environment.DrawDuration(0, 30*time.Millisecond)-5*time.Millisecond)
+	}
+	return c.Environment.WallTime() + int64(c.Environment.DrawDuration(0, time.Second))
+}
+
+// placeCrossingOrders has a bid for commodity meet an ask, around the expire time of the first.
+func (c *Clients) placeCrossingOrders(a *account) {
+	lifetime, commodity := c.Environment.DrawDuration(10*time.Millisecond, 100*time.Millisecond), c.drawCommodity()
+	c.placeBid(a, commodity, c.Environment.WallTime()+int64(lifetime))
+	c.runAfter(lifetime-c.Environment.DrawDuration(0, 10*time.Millisecond), func() {
+		c.placeAsk(c.drawOtherAccount(a), commodity)
+		c.readBook(a)
+	})
+}
+
+// placeBid bids the lowest price, which usually rests.
+func (c *Clients) placeBid(a *account, commodity uint32, expireTime int64) {
+	order := &meridianv1.PlaceOrder{Commodity: commodity, Side: meridianv1.Side_SIDE_BUY, Price: minPrice, Quantity: 2, ExpireTime: expireTime}
+	c.sendAction(a, &meridianv1.Action{Body: &meridianv1.Action_PlaceOrder{PlaceOrder: order}})
+}
+
+// placeAsk sells into the best bids, whatever their price.
+func (c *Clients) placeAsk(a *account, commodity uint32) {
+	order := &meridianv1.PlaceOrder{
+		Commodity: commodity, Side: meridianv1.Side_SIDE_SELL, Price: minPrice, Quantity: 5, ItemId: c.drawStackForSale(a, commodity), ImmediateOrCancel: true,
+	}
+	c.sendAction(a, &meridianv1.Action{Body: &meridianv1.Action_PlaceOrder{PlaceOrder: order}})
+}
+
+func (c *Clients) drawStackForSale(a *account, commodity uint32) uint64 {
+	return c.drawItem(a, func(item *meridianv1.Item) bool { return item.Type == commodity && len(item.Attributes) == 0 }).Id
+}
+
+// freezeTrader freezes a while its orders rest or are in flight. It unfreezes it, at once in half of the cases, and
+// then has it place another order.
+func (c *Clients) freezeTrader(a *account) {
+	for commodity := range uint32(commodityCount) {
+		c.placeBid(a, commodity+1, 0)
+	}
+	freezeDelay, maxDuration := c.Environment.DrawDuration(0, 30*time.Millisecond), 300*time.Millisecond
+	if c.drawChance(0.5) {
+		maxDuration = 10 * time.Millisecond
+	}
+	c.runAfter(freezeDelay, func() { c.setFrozen(a, true) })
+	c.runAfter(freezeDelay+c.Environment.DrawDuration(0, maxDuration), func() {
+		c.setFrozen(a, false)
+		c.placeBid(a, c.drawCommodity(), 0)
+	})
+}
+
+func (c *Clients) setFrozen(a *account, isFrozen bool) {
+	const retryCount = 10
+	c.startAction(a, &meridianv1.Action{Body: &meridianv1.Action_FreezeAccount{FreezeAccount: &meridianv1.FreezeAccount{Frozen: isFrozen, Note: "simulated"}}}, retryCount)
+}
+
+// tradeWithFrozenAccount follows a successful freeze of a with what would meet an order that it left open.
+func (c *Clients) tradeWithFrozenAccount(a *account) {
+	if !c.isStopped {
+		c.placeAsk(c.drawOtherAccount(a), c.drawCommodity())
+		c.readBook(a)
+	}
+}
