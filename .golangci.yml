@@ -19,7 +19,7 @@ linters:
       # A switch on a stored enum names every value, or says in a default what the others mean.
       default-signifies-exhaustive: true
       # These enums are of messages between nodes, and are not stored.
-      ignore-enum-types: 'raftpb\.MessageType$|replica\.messageKind$'
+      ignore-types: 'raftpb\.MessageType$|replica\.messageKind$'
     depguard:
       # The layers, from the bottom: base, ledger, storage, cluster, server, admin, verify, bench.
       rules:
