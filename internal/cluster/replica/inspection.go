@@ -40,13 +40,13 @@ const (
 )
 
 var (
-	inspectedRaftTypes = map[raftpb.MessageType]MessageType{ //nolint:exhaustive // The others promise nothing.
+	inspectedRaftTypes = map[raftpb.MessageType]MessageType{ // The others promise nothing.
 		raftpb.MsgPreVote: MessagePreVoteRequest, raftpb.MsgPreVoteResp: MessagePreVoteGrant,
 		raftpb.MsgVote: MessageVoteRequest, raftpb.MsgVoteResp: MessageVote,
 		raftpb.MsgApp: MessageAppend, raftpb.MsgAppResp: MessageAcknowledgement,
 		raftpb.MsgHeartbeat: MessageHeartbeat, raftpb.MsgTimeoutNow: MessageTransfer,
 	}
-	inspectedKinds = map[messageKind]MessageType{ //nolint:exhaustive // The others promise nothing.
+	inspectedKinds = map[messageKind]MessageType{ // The others promise nothing.
 		messageConfirm: MessageConfirmation, messageResign: MessageResignation,
 		messageProbe: MessageProbe, messageProbeReply: MessageProbeReply, messageInviteReply: MessageInviteReply,
 		messageSnapshotOffer: MessageSnapshotOffer, messageSnapshotDone: MessageSnapshotDone,

@@ -55,7 +55,7 @@ const (
 
 type typeDescriptor struct {
 	traits typeTraits
-	// operations is the scope that each of the command's operations must have, or 0 if it has none.
+	// operations is the one scope that each of the command's operations must have, or 0 if it has none.
 	operations operationScopes
 	// name is empty for an unknown type.
 	name string

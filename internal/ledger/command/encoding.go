@@ -229,35 +229,29 @@ func (c *Command) Decode(encoded []byte) error {
 	if mask&hasOperator != 0 {
 		c.Operator = reader.Bytes()
 	}
-	c.decodeBody(&reader, mask)
-	if err := c.checkKnownValues(mask); err != nil {
-		return err
-	}
-	if c.Slot >= SlotCount || reader.Len() != 0 {
-		reader.Fail()
-	}
-	return reader.Err()
-}
-
-// checkKnownValues returns an error if the command, whose parts are mask, has a value that this version does not define.
-func (c *Command) checkKnownValues(mask uint64) error {
-	switch side := c.Order.Side; {
+	scopes, descriptor := c.decodeBody(&reader, mask), &typeDescriptors[c.Type]
+	switch {
 	case !c.Type.IsKnown():
 		return newUnknownValueError("command type", uint64(c.Type))
 	case mask >= firstUnknownPart:
 		return newUnknownValueError("mask of parts", mask)
 	case !knownBarriers[c.Barrier]:
 		return newUnknownValueError("barrier", uint64(c.Barrier))
-	case !IsKnownSide(side):
-		return newUnknownValueError("side", uint64(side))
+	case !IsKnownSide(c.Order.Side):
+		return newUnknownValueError("side", uint64(c.Order.Side))
+	case len(c.Operations) > 0 && scopes&descriptor.operations == 0:
+		return c.newUnknownOperationError(descriptor)
+	case c.Slot >= SlotCount || reader.Len() != 0:
+		reader.Fail()
 	}
-	descriptor := &typeDescriptors[c.Type]
-	for index := range c.Operations {
-		if operationType := c.Operations[index].Type; operationDescriptors[operationType].scopes&descriptor.operations == 0 {
-			return newUnknownValueError(descriptor.name+" operation type", uint64(operationType))
-		}
-	}
-	return nil
+	return reader.Err()
+}
+
+func (c *Command) newUnknownOperationError(descriptor *typeDescriptor) error {
+	index := slices.IndexFunc(c.Operations, func(operation Operation) bool {
+		return operationDescriptors[operation.Type].scopes&descriptor.operations == 0
+	})
+	return newUnknownValueError(descriptor.name+" operation type", uint64(c.Operations[index].Type))
 }
 
 // IsKnownSide reports whether this version defines side. A cancellation and a closed order have none.
@@ -269,7 +263,8 @@ func newUnknownValueError(name string, value uint64) error {
 	return fmt.Errorf("unknown %s %d: %w", name, value, codec.ErrMalformed)
 }
 
-func (c *Command) decodeBody(reader *codec.Reader, mask uint64) {
+// decodeBody returns the scopes that all the operations have.
+func (c *Command) decodeBody(reader *codec.Reader, mask uint64) operationScopes {
 	if mask&hasKind != 0 {
 		c.Kind, c.Reason = reader.Bytes(), uint32(reader.Uint())
 	}
@@ -301,11 +296,13 @@ func (c *Command) decodeBody(reader *codec.Reader, mask uint64) {
 	}
 	operationCount := reader.Count()
 	c.Operations = slices.Grow(c.Operations, operationCount)[:operationCount]
-	previousAccount := c.Actor
+	previousAccount, scopes := c.Actor, ^operationScopes(0)
 	for index := range c.Operations {
-		c.Operations[index].decode(reader, previousAccount)
-		previousAccount = c.Operations[index].Account
+		operation := &c.Operations[index]
+		operation.decode(reader, previousAccount)
+		previousAccount, scopes = operation.Account, scopes&operationDescriptors[operation.Type].scopes
 	}
+	return scopes
 }
 
 func (o *Operation) decode(reader *codec.Reader, previousAccount uint64) {
