@@ -38,10 +38,11 @@ naming its value. The tests of the audit and of a refusal after a handoff use ne
 
 ## The first release's data
 
-The fixtures were written in a checkout of 6646bba, with the test files and the `onNewEntry` hook of 7d8d89e, and import paths without the groups.
-The replay has 13,724 entries and 7,605 records from 13 clusters, and covers about 85% of the statements of `shard`, `economy` and `market`.
+The fixtures were written in a checkout of 6646bba, with the test files and the `onNewEntry` hook of 7d8d89e, `TradeAsOperator`, and import paths without the groups.
+The replay has about 13,700 entries and 7,600 records from 13 clusters, and covers about 85% of the statements of `shard`, `economy` and `market`.
 Comparing rows or the protocol state byte for byte would forbid every new format, so it compares records, channel contents, clocks and reads.
-Each of the economy's three conditions on the entry version, changed to apply to version 2, makes it fail.
+Each of the ledger's nine conditions on the entry version, changed to apply to version 2, fails a test: eight the replay, and one, which only
+shows after the upgrade, the data directories. At first no logged operator traded for a frozen account, so one condition went unguarded.
 Reads differ in two intended ways, which `MatchesFirstRelease` states.
 
 The released binary also ran `dev` with a million items. After a clean stop (22,643 transactions) and after SIGKILL under load (28,336 exported

@@ -26,6 +26,8 @@ const (
 	storedResultsPath = "testdata/results-version2.gob.gz"
 	storedNodeCount   = 3
 	storedShardCount  = 3
+	// operatorTag marks a request that startRequest sends with an operator's credential.
+	operatorTag = 1
 )
 
 // storedResults is what the cluster of storedDataPath had answered.
@@ -97,7 +99,7 @@ func (s responseSink) DeliverReply(_ uint64, status routing.Status, payload []by
 // startRequest sends request until its outcome is known.
 func (l *ledgerSystem) startRequest(t *testing.T, request *meridianv1.Request, done func(*meridianv1.Response)) {
 	operator := ""
-	if request.GetAction().GetFreezeAccount() != nil {
+	if request.GetAction().GetFreezeAccount() != nil || request.Tag == operatorTag {
 		operator = "operator"
 	}
 	compiled, refusal := new(command.Compiler).Compile(request, operator)

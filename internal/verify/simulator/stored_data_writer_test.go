@@ -129,7 +129,12 @@ func writeStoredLogs(t *testing.T) {
 	l := newStoredCluster(t)
 	runs := []storeddata.Run{l.recordRun(t, func() {
 		l.startAllNodes(t)
-		l.runScenario(t, 2000).BuyExpiredOrders(func(requests []*meridianv1.Request) {
+		scenario := l.runScenario(t, 2000)
+		scenario.TradeAsOperator(func(request *meridianv1.Request) *meridianv1.Response {
+			request.Tag = operatorTag
+			return l.newExecutor(t)(request)
+		})
+		scenario.BuyExpiredOrders(func(requests []*meridianv1.Request) {
 			remainingCount := len(requests)
 			for _, request := range requests {
 				l.startRequest(t, request, func(*meridianv1.Response) { remainingCount-- })

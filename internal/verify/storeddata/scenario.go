@@ -122,6 +122,18 @@ func (s *Scenario) tradeWithFrozenAccount(commodity uint32, maker, taker uint64)
 	s.commitTransaction(nil, newTransaction(maker).Pay(maker, taker, currency, 1))
 }
 
+// TradeAsOperator places and amends an order of a frozen account through execute, which has an operator's
+// credential. It follows RunServiceActions.
+func (s *Scenario) TradeAsOperator(execute Executor) {
+	defer func(previous Executor) { s.Execute = previous }(s.Execute)
+	s.Execute = execute
+	commodity := uint32(s.Base)
+	bid := s.placeOrder(s.Base, &pb.PlaceOrder{Commodity: commodity, Side: pb.Side_SIDE_BUY, Price: 800, Quantity: 2})
+	s.sendAction(nil, client.NewAmendOrder(client.Party{Account: s.Base}, &pb.AmendOrder{
+		Commodity: commodity, OrderId: bid.Action.Order.OrderId, Price: 700, Quantity: 2,
+	}))
+}
+
 // BuyExpiredOrders rests many asks with one expire time, and buys from that time on.
 func (s *Scenario) BuyExpiredOrders(executeAll func([]*pb.Request)) {
 	commodity, maker, taker := uint32(s.Base+commodityCount), s.Base+accountCount, s.Base+accountCount+1
