@@ -11,7 +11,7 @@ import (
 )
 
 // messageTriggers has the trigger that sending each type of message is.
-var messageTriggers = map[replica.MessageType]trigger{ //nolint:exhaustive // The other messages are sent all the time.
+var messageTriggers = map[replica.MessageType]trigger{ // The other messages are sent all the time.
 	replica.MessagePreVoteRequest: triggerPreVoteRequest,
 	replica.MessageVoteRequest:    triggerVoteRequest,
 	replica.MessageVote:           triggerVote,
