@@ -218,7 +218,7 @@ func (c *Client) PendingCount() int {
 }
 
 // Call is a blocking Submit. Unless the call committed, the error is an *Error, or one of Submit's.
-// If ctx ends first, the outcome is unknown.
+// If ctx ends first, the outcome is unknown. The action keeps its RequestId, even if it is changed afterwards.
 func (c *Client) Call(ctx context.Context, request *meridianv1.Request) (*meridianv1.Response, error) {
 	return c.awaitCall(ctx, request, nil)
 }
@@ -228,6 +228,10 @@ func (c *Client) awaitCall(ctx context.Context, request *meridianv1.Request, ses
 	tag, err := c.submitCall(request, HandlerFunc(func(result Result) { results <- result.Clone() }), session, true)
 	if err != nil {
 		return nil, err
+	}
+	if action := request.GetAction(); action != nil {
+		// Without its spare capacity, the ID counts as chosen by the caller.
+		action.RequestId = slices.Clip(action.RequestId)
 	}
 	stop := context.AfterFunc(ctx, func() {
 		c.failCalls(meridianv1.Code_CODE_DEADLINE_EXCEEDED, context.Cause(ctx).Error(), func(pending *call) bool { return pending.tag == tag })

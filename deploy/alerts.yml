@@ -2,6 +2,17 @@
 groups:
   - name: meridian
     rules:
+      # A node that is down has no metrics, so the next two rules look for missing ones.
+      - alert: MeridianClusterDown
+        expr: absent(meridian_groups)
+        for: 15s
+        labels: {severity: page}
+        annotations: {summary: "No node answers, so the ledger commits nothing."}
+      - alert: MeridianShardHasNoReplica
+        expr: max(meridian_groups) - (count(count by (group) (meridian_group_is_leader)) or vector(0)) > 0
+        for: 15s
+        labels: {severity: page}
+        annotations: {summary: "{{ $value }} groups have no running replica and commit nothing."}
       - alert: MeridianShardHasNoLeader
         expr: max by (group) (meridian_group_is_leader) == 0
         for: 15s
@@ -21,6 +32,21 @@ groups:
         expr: increase(meridian_scrub_damaged_files_total[1d]) > 0 or meridian_group_damaged == 1
         labels: {severity: ticket}
         annotations: {summary: "The disk of {{ $labels.instance }} has damaged a file."}
+      - alert: MeridianClockOffset
+        expr: abs(meridian_clock_offset_seconds) > 0.5
+        for: 1m
+        labels: {severity: ticket}
+        annotations: {summary: "The clock of {{ $labels.instance }} is {{ $value | humanizeDuration }} from the cluster's time."}
+      - alert: MeridianClusterTimeUnknown
+        expr: meridian_cluster_time_unknown == 1
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "Node {{ $labels.instance }} does not know the cluster's time, so the shards that it leads commit nothing."}
+      - alert: MeridianArchiveFailing
+        expr: meridian_archive_failing == 1 or increase(meridian_archive_failures_total[5m]) > 10
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "Node {{ $labels.instance }} cannot write or read the archive."}
       - alert: MeridianDiskFillsWithinADay
         expr: predict_linear(meridian_disk_available_bytes[1h], 86400) < 0 or meridian_disk_full == 1
         for: 5m

@@ -2,6 +2,7 @@ package main
 
 import (
 	"io"
+	"runtime"
 	"strings"
 	"testing"
 )
@@ -14,5 +15,15 @@ func TestUnknownSubcommandIsAnError(t *testing.T) {
 		if err := root.ExecuteContext(t.Context()); err == nil || !strings.Contains(err.Error(), `unknown command "wallet"`) {
 			t.Errorf("%s: error %v, expected an unknown command", line, err)
 		}
+	}
+}
+
+func TestVersionFlagDescribesTheBuild(t *testing.T) {
+	var output strings.Builder
+	root := newRootCommand()
+	root.SetOut(&output)
+	root.SetArgs([]string{"--version"})
+	if err := root.ExecuteContext(t.Context()); err != nil || !strings.HasPrefix(output.String(), "meridian version ") || !strings.Contains(output.String(), runtime.Version()) {
+		t.Errorf("output %q, error %v, expected the versions of meridian and Go", output.String(), err)
 	}
 }

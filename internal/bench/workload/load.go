@@ -42,7 +42,10 @@ func Load(nameOrPath string) (*Workload, error) {
 	}
 	workload := &Workload{Name: nameOrPath}
 	if err = workload.decode(content); err == nil {
-		err = workload.Prepare()
+		if err = workload.Prepare(); err != nil && workload.Extends == "" {
+			firstError, _, _ := strings.Cut(err.Error(), "\n")
+			err = fmt.Errorf("without extends it must set every field, but %s: add `extends: peak` to inherit the missing ones", firstError)
+		}
 	}
 	if err != nil {
 		return nil, fmt.Errorf("workload %s: %w", nameOrPath, err)

@@ -27,6 +27,10 @@ func (v *validator) check(condition bool, format string, arguments ...any) {
 }
 
 func checkRange[Number ~int | ~int64 | ~uint32 | ~float64](v *validator, path string, value, lowest, highest Number) {
+	if highest < lowest {
+		v.check(false, "%s has no valid value: it must be at least %v, but other fields limit it to %v", path, lowest, highest)
+		return
+	}
 	v.check(lowest <= value && value <= highest, "%s is %v, expected %v to %v", path, value, lowest, highest)
 }
 

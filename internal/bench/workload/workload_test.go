@@ -160,3 +160,12 @@ func TestGeneratedAccountsAreDeterministicAndMatchTheParameters(t *testing.T) {
 		t.Errorf("%g of %g items are in nested containers, expected at least a fifth", nestedCount, itemCount)
 	}
 }
+
+func TestIncompleteWorkloadWithoutExtendsNamesTheCause(t *testing.T) {
+	if _, err := loadText(t, "rate: 100\n"); err == nil || !strings.Contains(err.Error(), "extends: peak") || strings.Contains(err.Error(), "to -1") {
+		t.Errorf("error %v, expected advice to extend peak", err)
+	}
+	if _, err := loadText(t, "extends: peak\nworld: {price: 0}\n"); err == nil || strings.Contains(err.Error(), "1 to -1") {
+		t.Errorf("error %v, expected one without an empty range", err)
+	}
+}

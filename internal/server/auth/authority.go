@@ -28,8 +28,11 @@ var (
 
 // Authority is the cluster's root secret: the key of its certificate authority and the key that signs
 // its tokens. Every node holds it, because a node is trusted with the whole ledger anyway. Any node can
-// therefore admit another and verify a token, also while the topology group is down. It is immutable.
+// therefore admit another and verify a token, also while the topology group is down. It is immutable once it is in use.
 type Authority struct {
+	// GetTime returns the time by which credentials are issued and expire. The default is time.Now.
+	GetTime func() time.Time
+
 	certificate    *x509.Certificate
 	certificateKey *ecdsa.PrivateKey
 	tokenKey       []byte
@@ -63,7 +66,7 @@ func NewAuthority() (*Authority, error) {
 		return nil, err
 	}
 	certificate, err := x509.ParseCertificate(encoded)
-	return &Authority{certificate: certificate, certificateKey: key, tokenKey: generateRandomBytes(32)}, err
+	return &Authority{GetTime: time.Now, certificate: certificate, certificateKey: key, tokenKey: generateRandomBytes(32)}, err
 }
 
 func generateRandomBytes(byteCount int) []byte {
@@ -108,5 +111,5 @@ func DecodeAuthority(encoded []byte) (*Authority, error) {
 	if err := errors.Join(certificateErr, keyErr); err != nil {
 		return nil, fmt.Errorf("authority: %w: %w", platform.ErrCorrupt, err)
 	}
-	return &Authority{certificate: certificate, certificateKey: key, tokenKey: stored.TokenKey}, nil
+	return &Authority{GetTime: time.Now, certificate: certificate, certificateKey: key, tokenKey: stored.TokenKey}, nil
 }

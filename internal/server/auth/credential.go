@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"regexp"
 	"strings"
-	"time"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
@@ -86,7 +85,7 @@ func (a *Authority) IssueToken(credential *meridianv1.Credential) (string, error
 		return "", err
 	}
 	credential.Id = max(1, binary.LittleEndian.Uint64(generateRandomBytes(8))>>(64-credentialIDBits))
-	credential.CreateTime, credential.Revoked = time.Now().UnixNano(), false
+	credential.CreateTime, credential.Revoked = a.GetTime().UnixNano(), false
 	claims, err := credential.MarshalVT()
 	if err != nil {
 		return "", err

@@ -26,7 +26,7 @@ const JoinTokenPrefix = "mj1."
 func (a *Authority) IssueJoinToken(lifetime time.Duration) (string, error) {
 	credential := &meridianv1.Credential{Name: "join", Role: meridianv1.Role_ROLE_JOIN}
 	if lifetime != 0 {
-		credential.ExpireTime = time.Now().Add(lifetime).UnixNano()
+		credential.ExpireTime = a.GetTime().Add(lifetime).UnixNano()
 	}
 	token, err := a.IssueToken(credential)
 	if err != nil {
@@ -71,6 +71,6 @@ func verifyPinnedChain(chain []*x509.Certificate, fingerprint string) error {
 	}
 	roots := x509.NewCertPool()
 	roots.AddCert(chain[1])
-	_, err := chain[0].Verify(x509.VerifyOptions{Roots: roots})
+	_, err := chain[0].Verify(x509.VerifyOptions{Roots: roots, CurrentTime: validFrom})
 	return err
 }

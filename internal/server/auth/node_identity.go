@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"time"
 
 	"github.com/dovetailforge/meridian/api/wire"
 	"github.com/dovetailforge/meridian/internal/base/platform"
@@ -69,6 +70,8 @@ func (i *NodeIdentity) NewGatewayConfig() *tls.Config {
 	return &tls.Config{
 		Certificates: []tls.Certificate{i.certificate}, MinVersion: tls.VersionTLS13,
 		SessionTicketsDisabled: true, DynamicRecordSizingDisabled: true,
+		// A node whose clock was reset to 1970 must still reach its peers.
+		Time: func() time.Time { return validFrom },
 	}
 }
 

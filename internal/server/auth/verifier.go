@@ -67,7 +67,7 @@ func (v *Verifier) Authenticate(parent context.Context, token string) (ctx conte
 	if credential.ExpireTime != 0 {
 		expireTime := time.Unix(0, credential.ExpireTime)
 		cause := newInvalidCredentialError(credential, "expired at "+expireTime.UTC().Format(time.RFC3339))
-		ctx, stopExpiry = context.WithDeadlineCause(ctx, expireTime, cause)
+		ctx, stopExpiry = context.WithTimeoutCause(ctx, expireTime.Sub(v.authority.GetTime()), cause)
 	}
 	active := &grant{credential: credential, cancel: cancel}
 	release = func() {

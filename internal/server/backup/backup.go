@@ -7,15 +7,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/grpc"
 
 	pb "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/storage/diskio/pacing"
-	"github.com/dovetailforge/meridian/internal/storage/wal"
 )
 
 const (
@@ -50,14 +47,12 @@ type attempt struct {
 
 // BackUp writes a backup of the cluster and returns its manifest.
 func (c *Cluster) BackUp(ctx context.Context, options Options) (*pb.BackupManifest, error) {
-	if entries, _ := os.ReadDir(options.Directory); len(entries) > 0 {
-		return nil, fmt.Errorf("backup directory %s is not empty", options.Directory)
-	}
-	if err := errors.Join(wal.CreateDirectory(vfs.Default, options.Directory), os.Chmod(options.Directory, 0o700)); err != nil {
+	isShared, err := prepareOutputDirectory(options.Directory)
+	if err != nil {
 		return nil, err
 	}
 	var current *attempt
-	err := retryAttempt(ctx, func() error {
+	err = retryAttempt(ctx, func() error {
 		attemptContext, cancel := context.WithCancelCause(ctx)
 		current = &attempt{ctx: attemptContext, cancel: cancel}
 		err := current.cutShards(c)
@@ -80,7 +75,10 @@ func (c *Cluster) BackUp(ctx context.Context, options Options) (*pb.BackupManife
 	if err != nil {
 		return nil, fmt.Errorf("the backup in %s is incomplete: %w", options.Directory, err)
 	}
-	return current.manifest, nil
+	if isShared {
+		err = shareWithGroup(options.Directory)
+	}
+	return current.manifest, err
 }
 
 // runOnShards calls run for each shard. The first error cancels the others' streams.

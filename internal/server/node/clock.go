@@ -1,7 +1,9 @@
 package node
 
 import (
+	"cmp"
 	"sync"
+	"time"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/base/platform"
@@ -10,8 +12,10 @@ import (
 	"github.com/dovetailforge/meridian/internal/cluster/topology"
 )
 
-// Clock returns the cluster's time.
-func (c *Core) Clock() *clusterclock.Clock { return c.clock }
+// getTime returns the cluster's time, or the system's while that is unknown.
+func (c *Core) getTime() time.Time {
+	return time.Unix(0, cmp.Or(c.clock.WallTime(), c.options.Runtime.WallTime()))
+}
 
 // measureUsage adds the clock's figures to those of CoreOptions.MeasureUsage.
 func (c *Core) measureUsage(usage *meridianv1.NodeUsage) {

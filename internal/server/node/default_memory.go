@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"runtime"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
@@ -15,17 +16,21 @@ const (
 
 // FindDefaultMemoryLimit returns the default of Config.MemoryLimitBytes for this process.
 func FindDefaultMemoryLimit() uint64 {
-	// A machine whose memory is unknown counts as small.
 	memoryBytes, _ := memlimit.FromSystem()
 	if limitBytes, err := memlimit.FromCgroup(); err == nil {
-		memoryBytes = min(memoryBytes, limitBytes)
+		memoryBytes = min(cmp.Or(memoryBytes, limitBytes), limitBytes)
 	}
 	return computeDefaultMemoryLimit(runtime.GOMAXPROCS(0), memoryBytes)
 }
 
+// computeDefaultMemoryLimit leaves half of memoryBytes, which is 0 if unknown, to the page cache and to peaks above the limit.
 func computeDefaultMemoryLimit(processorCount int, memoryBytes uint64) uint64 {
-	if processorCount >= largeProcessorCount && memoryBytes >= largeMemoryBytes {
+	switch {
+	case memoryBytes == 0:
+		return DefaultMemoryLimitBytes
+	case processorCount >= largeProcessorCount && memoryBytes >= largeMemoryBytes:
 		return 2 * DefaultMemoryLimitBytes
+	default:
+		return max(MinMemoryLimitBytes, min(DefaultMemoryLimitBytes, memoryBytes/2))
 	}
-	return DefaultMemoryLimitBytes
 }

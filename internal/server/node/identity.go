@@ -20,6 +20,7 @@ import (
 	"github.com/dovetailforge/meridian/internal/base/clusterdir"
 	"github.com/dovetailforge/meridian/internal/cluster/topology"
 	"github.com/dovetailforge/meridian/internal/server/auth"
+	"github.com/dovetailforge/meridian/internal/storage/diskio/directories"
 )
 
 const (
@@ -102,7 +103,7 @@ func issueInitialCredentials(authority *auth.Authority, options InitOptions) (wr
 func issueJoinToken(authority *auth.Authority, lifetime time.Duration) (string, *meridianv1.Credential, error) {
 	credential := &meridianv1.Credential{Name: "join", Role: meridianv1.Role_ROLE_JOIN}
 	if lifetime != 0 {
-		credential.ExpireTime = time.Now().Add(lifetime).UnixNano()
+		credential.ExpireTime = authority.GetTime().Add(lifetime).UnixNano()
 	}
 	token, err := authority.IssueToken(credential)
 	if err == nil {
@@ -116,8 +117,8 @@ func prepareInitDirectories(options InitOptions) error {
 	if _, err := os.Stat(operatorPath); err == nil {
 		return fmt.Errorf("%s exists: the cluster directory belongs to another cluster", operatorPath)
 	}
-	if entries, _ := os.ReadDir(options.DataDirectory); len(entries) > 0 && (len(entries) > 1 || entries[0].Name() != lockFileName) {
-		return fmt.Errorf("data directory %s is not empty", options.DataDirectory)
+	if err := directories.RequireEmpty(options.DataDirectory, lockFileName); err != nil {
+		return fmt.Errorf("data directory: %w", err)
 	}
 	return errors.Join(createDirectory(options.ClusterDirectory), createDirectory(options.DataDirectory))
 }

@@ -1,7 +1,7 @@
 package node
 
 const (
-	// DefaultMemoryLimitBytes is the default of Config.MemoryLimitBytes, except on a large machine.
+	// DefaultMemoryLimitBytes is the default of Config.MemoryLimitBytes, except on a large or a small machine.
 	DefaultMemoryLimitBytes = 4 << 30
 	// MinMemoryLimitBytes is the least Config.MemoryLimitBytes.
 	MinMemoryLimitBytes = 128 << 20

@@ -23,3 +23,11 @@ func TestOnlyLargeMachinesDoubleTheDefaultMemoryLimit(t *testing.T) {
 		}
 	}
 }
+
+func TestDefaultMemoryLimitFitsInASmallCgroup(t *testing.T) {
+	for memoryBytes, expected := range map[uint64]uint64{8 << 30: 4 << 30, 2 << 30: 1 << 30, 200 << 20: MinMemoryLimitBytes} {
+		if limitBytes := computeDefaultMemoryLimit(32, memoryBytes); limitBytes != expected {
+			t.Errorf("limit of %d bytes in %d, expected %d", limitBytes, memoryBytes, expected)
+		}
+	}
+}

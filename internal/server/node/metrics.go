@@ -13,6 +13,7 @@ import (
 	"github.com/dovetailforge/meridian/internal/base/platform"
 	"github.com/dovetailforge/meridian/internal/cluster/replica"
 	"github.com/dovetailforge/meridian/internal/server/gateway"
+	"github.com/dovetailforge/meridian/internal/storage/archive"
 	"github.com/dovetailforge/meridian/internal/storage/scrub"
 )
 
@@ -21,6 +22,7 @@ type metricsCollector struct {
 	nodeID   platform.NodeID
 	core     *Core
 	scrubber *scrub.Scrubber
+	archiver *archive.Archiver
 	gateway  *gateway.Gateway
 }
 
@@ -70,6 +72,9 @@ func (c *metricsCollector) collectNode(writer metricWriter, host replica.Status)
 	writer.addFlag("sealed", "1 once the cluster is sealed and commits no more actions.", usage.Sealed)
 	writer.addGauge("clock_offset_seconds", "The system clock minus the cluster's time.", time.Duration(usage.ClockOffsetNs).Seconds())
 	writer.addFlag("cluster_time_unknown", "1 from the start until the node has learned the cluster's time.", usage.ClusterTimeUnknown)
+	writer.addGauge("groups", "The cluster's shards and its topology group.", float64(len(c.core.Agent().State().Groups)))
+	writer.addFlag("archive_failing", "1 if the latest attempt to archive the history failed.", usage.ArchiveError != "")
+	writer.addCounter("archive_failures_total", "Failed attempts to archive, and failed reads of the archive for which a shard waited.", c.archiver.FailureCount.Load())
 	writer.addGauge("wal_bytes", "Size of the write-ahead log.", float64(host.LogBytes))
 	writer.addGauge("wal_sync_seconds", "Moving average of the time that a write takes to become durable.", host.SyncLatency.Seconds())
 	writer.addCounter("wal_syncs_total", "Syncs of the write-ahead log.", host.SyncCount)

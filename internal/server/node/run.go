@@ -58,7 +58,7 @@ type process struct {
 	// declaredPeerAddress is the node's address in the cached topology, or empty.
 	declaredPeerAddress string
 	core                *Core
-	archive             *history.Archive
+	archiver            *archive.Archiver
 	gateway             *gateway.Gateway
 	scrubber            scrub.Scrubber
 	// served is set once core and gateway are.
@@ -85,7 +85,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	defer lock.Close()
 	p := &process{config: config, logger: config.Logger, location: location, failures: make(chan error, 1)}
-	if p.archive, err = archive.Start(ctx, config.Archive, config.Logger); err != nil {
+	if p.archiver, err = archive.Start(ctx, config.Archive, config.Logger); err != nil {
 		return err
 	}
 	if err := p.loadIdentity(ctx); err != nil {
@@ -188,6 +188,7 @@ func (p *process) start(ctx context.Context) error {
 	if err := p.openCore(); err != nil {
 		return err
 	}
+	p.authority.GetTime = p.core.getTime
 	p.transport.Start()
 	p.openGateway(certificate.NewGatewayConfig())
 	go func() {
@@ -204,7 +205,7 @@ func (p *process) openCore() (err error) {
 	budget := newMemoryBudget(p.config.MemoryLimitBytes)
 	budget.configureCollector()
 	maintenance := pacing.NewBudget(p.runtime, float64(runtime.GOMAXPROCS(0))*maintenanceCoreFraction)
-	historyOptions := history.Options{Maintenance: maintenance, Cache: history.NewCache(budget.historyCacheBytes), Archive: p.archive, SegmentBytes: p.config.Archive.SegmentBytes}
+	historyOptions := history.Options{Maintenance: maintenance, Cache: history.NewCache(budget.historyCacheBytes), Archive: p.archiver.Archive, SegmentBytes: p.config.Archive.SegmentBytes}
 	writeback := pacing.NewWritebackFS()
 	files := pacing.NewDeletionFS(writeback)
 	go files.ReleaseFiles()

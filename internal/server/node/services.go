@@ -29,7 +29,7 @@ func (p *process) openGateway(config *tls.Config) {
 	meridianv1.RegisterAdminServer(operators, admin)
 	meridianv1.RegisterBackupsServer(operators, &backup.Service{ListServers: p.core.Servers})
 	meridianv1.RegisterCredentialsServer(operators, auth.NewService(p.verifier, admin))
-	metrics := &metricsCollector{scrubber: &p.scrubber, nodeID: platform.NodeID(p.identity.Node), core: p.core, gateway: p.gateway}
+	metrics := &metricsCollector{scrubber: &p.scrubber, archiver: p.archiver, nodeID: platform.NodeID(p.identity.Node), core: p.core, gateway: p.gateway}
 	p.served.Store(metrics)
 	p.gateway.Handle("GET /metrics", meridianv1.Role_ROLE_READER, metrics.newHandler())
 	// The console's files hold no data. Its pages call the API with the viewer's own token.

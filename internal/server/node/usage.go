@@ -15,6 +15,7 @@ func (p *process) measureUsage(usage *meridianv1.NodeUsage) {
 	usage.DuplicateProcesses = p.lineages.ListDuplicates()
 	stats := p.transport.Stats()
 	usage.ConnectionCount, usage.FramesSentTotal, usage.BytesSentTotal = uint32(stats.ConnectionCount), stats.FramesSent, stats.BytesSent
+	usage.ArchiveError = p.archiver.GetLastError()
 	// The core polls only once it runs, but that may be before the gateway exists.
 	if served := p.served.Load(); served != nil {
 		for _, server := range served.core.Servers() {

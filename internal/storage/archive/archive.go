@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/dovetailforge/meridian/internal/storage/history"
@@ -43,42 +44,63 @@ func OpenStore(ctx context.Context, location string) (history.ObjectStore, error
 	return openDirectory(location)
 }
 
-// Start returns the archive for a node's history.Options, and advances it until ctx ends. It returns nil
-// if config has no location.
-func Start(ctx context.Context, config Config, logger *slog.Logger) (*history.Archive, error) {
+// Archiver advances a node's archive and records its failures. It is safe for concurrent use.
+type Archiver struct {
+	// Archive is for history.Options. It is nil if nothing is archived.
+	Archive *history.Archive
+	// FailureCount counts the failed attempts to archive, and the failed reads for which a shard waited.
+	FailureCount atomic.Uint64
+	lastError    atomic.Value
+}
+
+// GetLastError returns the error of the latest attempt to archive, or "" if that succeeded.
+func (a *Archiver) GetLastError() string {
+	message, _ := a.lastError.Load().(string)
+	return message
+}
+
+// Start returns an Archiver that runs until ctx ends.
+func Start(ctx context.Context, config Config, logger *slog.Logger) (*Archiver, error) {
+	archiver := &Archiver{}
 	if config.Location == "" {
 		if config.IsRedundant {
 			return nil, errors.New("--archive-redundant needs --archive")
 		}
-		return nil, nil
+		return archiver, nil
 	}
 	store, err := OpenStore(ctx, config.Location)
 	if err != nil {
 		return nil, fmt.Errorf("--archive: %w", err)
 	}
-	archive := &history.Archive{
+	archiver.Archive = &history.Archive{
 		Store: store, IsRedundant: config.IsRedundant,
 		LocalSegmentCount: uint64(max(minLocalSegmentCount, config.LocalBytes/cmp.Or(config.SegmentBytes, history.DefaultSegmentBytes))),
 		WaitBeforeRetry: func(err error) bool {
+			archiver.FailureCount.Add(1)
 			logger.Error("a shard waits for the archive to check a repeated request ID", "error", err)
 			return waitFor(ctx, pollInterval)
 		},
 	}
-	go advanceArchive(ctx, archive, logger)
-	return archive, nil
+	go archiver.advanceArchive(ctx, logger)
+	return archiver, nil
 }
 
-func advanceArchive(ctx context.Context, archive *history.Archive, logger *slog.Logger) {
+func (a *Archiver) advanceArchive(ctx context.Context, logger *slog.Logger) {
 	for delay := pollInterval; waitFor(ctx, delay); {
-		switch hasAdvanced, err := archive.Advance(); {
+		message := ""
+		switch hasAdvanced, err := a.Archive.Advance(); {
 		case err != nil && ctx.Err() == nil:
 			logger.Warn("archiving the history failed", "error", err, "retry_after", failureInterval)
+			a.FailureCount.Add(1)
+			// The error has a line for each shard, and they usually share the cause.
+			message, _, _ = strings.Cut(strings.ToValidUTF8(err.Error(), "\uFFFD"), "\n")
 			delay = failureInterval
 		case hasAdvanced:
 			delay = 0
 		default:
 			delay = pollInterval
 		}
+		a.lastError.Store(message)
 	}
 }
 

@@ -2,6 +2,8 @@ package archive
 
 import (
 	"context"
+	"crypto/md5"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"io"
@@ -54,11 +56,17 @@ func (b *bucketStore) newTransferContext(sizeBytes int64) (context.Context, cont
 	return context.WithTimeout(b.ctx, requestTimeout+time.Duration(sizeBytes/minBytesPerSecond)*time.Second)
 }
 
-// PutObject implements history.ObjectStore.
+// PutObject implements history.ObjectStore. It sends Content-MD5, the checksum that every S3-compatible store
+// verifies, and that a bucket with Object Lock requires.
 func (b *bucketStore) PutObject(name string, content *io.SectionReader) error {
+	digest := md5.New()
+	if _, err := io.Copy(digest, io.NewSectionReader(content, 0, content.Size())); err != nil {
+		return err
+	}
+	checksum := base64.StdEncoding.EncodeToString(digest.Sum(nil))
 	ctx, cancel := b.newTransferContext(content.Size())
 	defer cancel()
-	_, err := b.client.PutObject(ctx, b.bucket, path.Join(b.prefix, name), content, content.Size(), "", "", minio.PutObjectOptions{})
+	_, err := b.client.PutObject(ctx, b.bucket, path.Join(b.prefix, name), content, content.Size(), checksum, "", minio.PutObjectOptions{})
 	return err
 }
 

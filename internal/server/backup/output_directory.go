@@ -1,0 +1,45 @@
+package backup
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/dovetailforge/meridian/internal/storage/diskio/directories"
+	"github.com/dovetailforge/meridian/internal/storage/wal"
+)
+
+// prepareOutputDirectory creates or checks the empty directory of a backup, and closes it to other users. isShared
+// is true if it has the setgid bit, its own or its parent's, with which the operator has chosen a group for the backup.
+func prepareOutputDirectory(path string) (isShared bool, err error) {
+	if err := directories.RequireEmpty(path); err != nil {
+		return false, fmt.Errorf("backup directory: %w", err)
+	}
+	if err := wal.CreateDirectory(vfs.Default, path); err != nil {
+		return false, err
+	}
+	info, err := os.Stat(path)
+	if err != nil {
+		return false, err
+	}
+	setgidBit := info.Mode() & fs.ModeSetgid
+	return setgidBit != 0, os.Chmod(path, 0o700|setgidBit)
+}
+
+// shareWithGroup lets the group read the backup in directory, as the nodes' user must for a restore.
+func shareWithGroup(directory string) error {
+	return fs.WalkDir(os.DirFS(directory), ".", func(name string, entry fs.DirEntry, err error) error {
+		switch path := filepath.Join(directory, name); {
+		case name == directories.LostAndFoundName:
+			return fs.SkipDir
+		case err == nil && entry.IsDir():
+			return os.Chmod(path, 0o750|fs.ModeSetgid)
+		default:
+			return errors.Join(err, os.Chmod(path, 0o640))
+		}
+	})
+}

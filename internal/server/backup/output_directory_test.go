@@ -1,0 +1,46 @@
+package backup_test
+
+import (
+	"io/fs"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/dovetailforge/meridian/internal/admin/localcluster"
+)
+
+// createVolumeRoot returns a directory with mode that holds only lost+found, as a new ext4 volume does.
+func createVolumeRoot(t *testing.T, mode fs.FileMode) string {
+	directory := t.TempDir()
+	requireNoError(t, os.Mkdir(filepath.Join(directory, "lost+found"), 0))
+	requireNoError(t, os.Chmod(directory, mode))
+	return directory
+}
+
+func TestCommandsAcceptANewVolume(t *testing.T) {
+	c := startCluster(t, localcluster.Options{ShardCount: 1, Directory: createVolumeRoot(t, 0o755)})
+	backupDirectory := createVolumeRoot(t, 0o755)
+	c.run("backup", backupDirectory)
+	if info, err := os.Stat(backupDirectory); err != nil || info.Mode().Perm() != 0o700 {
+		t.Errorf("backup directory %v, error %v, expected mode 0700", info, err)
+	}
+	for _, arguments := range [][]string{{"init"}, {"restore", backupDirectory, "--old-cluster-dead"}} {
+		arguments = append(arguments, "--cluster-dir", createVolumeRoot(t, 0o755), "--data-dir", createVolumeRoot(t, 0o755))
+		if output, err := runCommand(t, arguments...); err != nil {
+			t.Errorf("%v: error %v, output %q", arguments, err, output)
+		}
+	}
+}
+
+func TestBackupInSetgidDirectoryIsReadableByItsGroupOnly(t *testing.T) {
+	c := startCluster(t, localcluster.Options{ShardCount: 1})
+	directory := filepath.Join(createVolumeRoot(t, 0o750|fs.ModeSetgid), "backup")
+	c.run("backup", directory)
+	requireNoError(t, filepath.Walk(directory, func(path string, info fs.FileInfo, err error) error {
+		requireNoError(t, err)
+		if expected := map[bool]fs.FileMode{true: 0o750, false: 0o640}[info.IsDir()]; info.Mode().Perm() != expected {
+			t.Errorf("%s has mode %v, expected %v", path, info.Mode().Perm(), expected)
+		}
+		return nil
+	}))
+}
