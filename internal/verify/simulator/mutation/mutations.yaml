@@ -134,3 +134,27 @@
   file: internal/cluster/shardserver/checkpoint.go
   original: "s.catchUp()"
   mutated: "s.resumeShard()"
+- name: book-keeps-expired-orders
+  expected_violation: "shows the expired order"
+  target: ledger
+  file: internal/ledger/shard/expiry.go
+  original: "if !s.market.HasExpiredOrders(commodity, timestamp) {"
+  mutated: "if timestamp > 0 {"
+- name: expired-taker-fills
+  expected_violation: "checker: "
+  target: ledger
+  file: internal/ledger/market/execute.go
+  original: "if hasExpired(placed.ExpireTime, e.timestamp) && "
+  mutated: "if false && "
+- name: freeze-succeeds-unconfirmed
+  expected_violation: "after its freeze succeeded"
+  target: ledger
+  file: internal/ledger/shard/freeze_jobs.go
+  original: "case len(job.unconfirmed) > 0 || job.isIncomplete:"
+  mutated: "case job.isIncomplete:"
+- name: freeze-retry-succeeds-unconfirmed
+  expected_violation: "after its freeze succeeded"
+  target: ledger
+  file: internal/ledger/shard/freezes.go
+  original: "if job == nil || !IsFreezeRecord(record) {"
+  mutated: "if job == nil || IsFreezeRecord(record) {"

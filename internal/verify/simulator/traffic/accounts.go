@@ -94,7 +94,7 @@ func (c *Clients) learnFromResult(a *action) {
 	case a.body.GetCheckout() != nil:
 		a.actor.learnLease(a.body.Session, result.Epoch)
 	case a.body.GetFreezeAccount().GetFrozen():
-		c.tradeWithFrozenAccount(a.actor)
+		c.tradeWithFrozenAccount(a)
 	case a.body.GetReturn().GetRelease():
 		a.actor.isLeaseLive = false
 	case a.body.GetPlaceOrder() != nil && result.Order.GetRestingQuantity() > 0:

@@ -1,6 +1,7 @@
 package traffic
 
 import (
+	"slices"
 	"time"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
@@ -20,7 +21,8 @@ func (c *Clients) placeCrossingOrders(a *account) {
 	c.placeBid(a, commodity, c.Environment.WallTime()+int64(lifetime))
 	c.runAfter(lifetime-c.Environment.DrawDuration(0, 10*time.Millisecond), func() {
 		c.placeAsk(c.drawOtherAccount(a), commodity)
-		c.readBook(a)
+		// The timestamp of another shard can be past the expire time before the wall time of the book's shard is.
+		c.sendRead(&meridianv1.Read{Accounts: []*meridianv1.AccountQuery{newFullQuery(c.drawAccount())}, Book: newBookQuery(commodity, a)}, 0)
 	})
 }
 
@@ -64,10 +66,33 @@ func (c *Clients) setFrozen(a *account, isFrozen bool) {
 	c.startAction(a, &meridianv1.Action{Body: &meridianv1.Action_FreezeAccount{FreezeAccount: &meridianv1.FreezeAccount{Frozen: isFrozen, Note: "simulated"}}}, retryCount)
 }
 
-// tradeWithFrozenAccount follows a successful freeze of a with what would meet an order that it left open.
-func (c *Clients) tradeWithFrozenAccount(a *account) {
-	if !c.isStopped {
-		c.placeAsk(c.drawOtherAccount(a), c.drawCommodity())
-		c.readBook(a)
+// tradeWithFrozenAccount follows the success of freeze with what would meet an order that it left open.
+func (c *Clients) tradeWithFrozenAccount(freeze *action) {
+	if c.isStopped {
+		return
+	}
+	c.placeAsk(c.drawOtherAccount(freeze.actor), c.drawCommodity())
+	read := &meridianv1.Read{Book: newBookQuery(c.drawCommodity(), freeze.actor)}
+	c.sendOnce(&meridianv1.Request{Body: &meridianv1.Request_Read{Read: read}}, func(response *meridianv1.Response) {
+		if orders := response.GetRead().GetBook().GetOrders(); len(orders) > 0 && !c.mayBeUndone(freeze) {
+			c.Fail("account %d has the open orders %v after its freeze succeeded", freeze.actor.id, orders)
+		}
+	})
+}
+
+// mayBeUndone reports whether an unfreeze that was sent so far may follow the committed freeze.
+func (c *Clients) mayBeUndone(freeze *action) bool {
+	return slices.ContainsFunc(c.actions, func(other *action) bool {
+		body := other.body.GetFreezeAccount()
+		return other.actor == freeze.actor && body != nil && !body.Frozen && (other.result == nil || other.result.Timestamp > freeze.result.Timestamp)
+	})
+}
+
+// checkExpireTimes checks that a read shows no order that has expired at its timestamp.
+func (c *Clients) checkExpireTimes(response *meridianv1.Response) {
+	for _, order := range response.GetRead().GetBook().GetOrders() {
+		if order.ExpireTime != 0 && order.ExpireTime <= response.Timestamp {
+			c.Fail("a read at timestamp %d shows the expired order {%v}", response.Timestamp, order)
+		}
 	}
 }

@@ -20,6 +20,7 @@ func newBookQuery(commodity uint32, a *account) *meridianv1.BookQuery {
 // sendRead sends read, and learns from the views of its full queries.
 func (c *Clients) sendRead(read *meridianv1.Read, retryCount int) {
 	c.sendWithRetries(&meridianv1.Request{Body: &meridianv1.Request_Read{Read: read}}, retryCount, func(response *meridianv1.Response) {
+		c.checkExpireTimes(response)
 		for _, view := range response.GetRead().GetAccounts() {
 			if a := c.findAccount(view.Account, nil); view.Status != nil {
 				a.items, a.orders, a.isLeaseLive = view.Items, slices.Clip(view.Orders), false
