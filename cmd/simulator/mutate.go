@@ -80,7 +80,7 @@ func runMutation(ctx context.Context, planted mutation.Mutation, options batch.O
 	if options.Executable, err = planted.BuildSimulator(ctx, moduleDirectory, outputDirectory); err != nil {
 		return false, err
 	}
-	options.Target = planted.Target
+	options.Target, options.AwaitedViolation = planted.Target, planted.ExpectedViolation
 	summary, err := batch.Run(ctx, options, func(failure batch.Outcome) bool {
 		if !isCaught && strings.Contains(failure.GetHeadline(), planted.ExpectedViolation) {
 			isCaught = true

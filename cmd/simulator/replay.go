@@ -33,6 +33,7 @@ func newReplayCommand() *cobra.Command {
 		},
 	}
 	addTargetFlag(command, &options.Target)
+	addAwaitedViolationFlag(command, &options.AwaitedViolation)
 	command.Flags().Uint64Var(&options.Seed, "seed", 0, "seed to run")
 	command.Flags().BoolVar(&isTraced, "trace", false, "print the faults, the requests and the nodes' logs")
 	return command
@@ -40,6 +41,10 @@ func newReplayCommand() *cobra.Command {
 
 func addTargetFlag(command *cobra.Command, target *simulator.Target) {
 	command.Flags().StringVar((*string)(target), "target", string(simulator.TargetLedger), "code to simulate: ledger or replica")
+}
+
+func addAwaitedViolationFlag(command *cobra.Command, text *string) {
+	command.Flags().StringVar(text, "awaited-violation", "", "continue after each violation of durability that does not contain this text")
 }
 
 func printCounts(output io.Writer, counts map[string]int) {

@@ -52,6 +52,7 @@ func newWorkerCommand() *cobra.Command {
 		Hidden: true,
 		RunE:   func(command *cobra.Command, _ []string) error { return batch.RunWorker(seeds, command.OutOrStdout()) },
 	}
+	addAwaitedViolationFlag(command, &seeds.AwaitedViolation)
 	addRangeFlags(command, &seeds)
 	return command
 }

@@ -11,6 +11,9 @@ import (
 	"github.com/dovetailforge/meridian/internal/verify/simulator/environment"
 )
 
+// logQueueName names the queue that writes the write-ahead log.
+const logQueueName = "wal-write"
+
 func (f *faultInjector) slowDownDisk(n *node) {
 	n.Disk().SyncLatency = f.DrawDuration(5*time.Millisecond, drawElement[time.Duration](f.random, 20, 400)*time.Millisecond)
 	f.Schedule(f.drawFaultDuration(), func() { n.Disk().SyncLatency = environment.DefaultSyncLatency })
@@ -18,7 +21,7 @@ func (f *faultInjector) slowDownDisk(n *node) {
 
 // stallLog blocks the writer of the write-ahead log while the rest of the node goes on. Unlike on a slow disk,
 // nothing becomes durable meanwhile.
-func (f *faultInjector) stallLog(n *node) { n.StallQueues("wal-write", f.drawFaultDuration()) }
+func (f *faultInjector) stallLog(n *node) { n.StallQueues(logQueueName, f.drawFaultDuration()) }
 
 // stallQueue blocks one of the other kinds of work that wait for the disk.
 func (f *faultInjector) stallQueue(n *node) {

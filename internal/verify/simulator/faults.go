@@ -34,6 +34,7 @@ var faults = []fault{
 	wrongClock,
 	{"slow-disk", (*faultInjector).slowDownDisk},
 	{"stalled-log", (*faultInjector).stallLog},
+	{"crash-during-stall", (*faultInjector).crashDuringStall},
 	{"stalled-queue", (*faultInjector).stallQueue},
 	{"full-disk", (*faultInjector).fillDisk},
 	{"failed-sync", (*faultInjector).failSync},

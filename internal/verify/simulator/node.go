@@ -65,7 +65,7 @@ func (s *simulation) startNode(n *node) {
 	s.logger.Info("start process", "node", n.ID())
 	process := n.Start()
 	if s.durability == nil {
-		s.durability = durability.NewChecker(s.replicaCount, s.fail)
+		s.durability = durability.NewChecker(s.replicaCount, s.failDurability)
 		s.outputs = durability.NewOutputChecker(s.durability)
 	}
 	n.checker = s.durability.AddProcess(n.Node, n.listReplicas)

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"runtime/debug"
+	"strings"
 	"time"
 
 	"github.com/dovetailforge/meridian/internal/base/platform"
@@ -38,6 +39,9 @@ const (
 type Options struct {
 	Target Target
 	Seed   uint64
+	// AwaitedViolation, if set, lets the run continue after a violation of durability that does not contain this
+	// text. That shows what a planted bug leads to, and that the later checks work too.
+	AwaitedViolation string
 	// Trace, if not nil, receives the faults and the nodes' logs.
 	Trace io.Writer
 }
@@ -84,13 +88,14 @@ type simulation struct {
 	durability   *durability.Checker
 	outputs      *durability.OutputChecker
 
-	counts    map[string]int
-	violation error
+	counts           map[string]int
+	violation        error
+	awaitedViolation string
 }
 
 // Run runs one simulation and returns its first violation. A panic of the simulated code is a violation.
 func Run(options Options) (result Result, violation error) {
-	s := &simulation{Environment: environment.New(options.Seed), trace: options.Trace, counts: map[string]int{}}
+	s := &simulation{Environment: environment.New(options.Seed), trace: options.Trace, counts: map[string]int{}, awaitedViolation: options.AwaitedViolation}
 	s.random, s.logger, s.observer = s.Random(), s.newLogger(), newLogObserver(s)
 	s.replicaCount = drawElement(s.random, 3, 3, 5)
 	for index := range s.replicaCount + s.random.IntN(3) {
@@ -147,6 +152,14 @@ func (s *simulation) hasFailed() bool { return s.violation != nil }
 func (s *simulation) fail(format string, arguments ...any) {
 	if s.violation == nil {
 		s.violation = fmt.Errorf("at %v: %s", s.Now(), fmt.Sprintf(format, arguments...))
+	}
+}
+
+func (s *simulation) failDurability(format string, arguments ...any) {
+	if violation := fmt.Sprintf(format, arguments...); strings.Contains(violation, s.awaitedViolation) {
+		s.fail("%s", violation)
+	} else {
+		s.logger.Error("ignored a violation", "violation", violation)
 	}
 }
 

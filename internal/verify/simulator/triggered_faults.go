@@ -50,7 +50,8 @@ func (f *faultInjector) runAfterTrigger(awaited trigger, run func(*node) (isDone
 // immediateFaults take effect inside the task that reports the trigger, so before its writes and frames.
 var immediateFaults = []fault{
 	{"stalled-log", (*faultInjector).stallLog},
-	{"stalled-log", (*faultInjector).stallLog},
+	{"crash-during-stall", (*faultInjector).crashDuringStall},
+	{"crash-during-stall", (*faultInjector).crashDuringStall},
 	{"stalled-queue", (*faultInjector).stallQueue},
 	{"power-loss-during-io", (*faultInjector).cutPowerDuringIO},
 	{"one-way-partition", (*faultInjector).blockLinks},
@@ -62,7 +63,7 @@ var immediateFaults = []fault{
 var delayedFaults = []fault{
 	{"kill", (*faultInjector).killProcess},
 	{"quick-restart", (*faultInjector).restartProcess},
-	{"quick-restart", (*faultInjector).restartProcess},
+	{"kill-all", applyToAllNodes((*faultInjector).killProcess)},
 	{"power-loss", (*faultInjector).cutPower},
 	{"pause", (*faultInjector).pauseProcess},
 	{"old-disk", (*faultInjector).rollBackDisk},
@@ -102,6 +103,39 @@ func (f *faultInjector) injectTriggeredFault(n *node) {
 	}
 	delay := f.DrawDuration(0, drawElement[time.Duration](f.random, 0, 1, 5, 50)*time.Millisecond)
 	f.scheduleDuringFaults(delay, func() { f.injectFault(drawElement(f.random, delayedFaults...), n) })
+}
+
+// progressTriggers are those that a node could report, wrongly, while its log is stalled.
+var progressTriggers = []trigger{
+	triggerVoteRequest, triggerVote, triggerElection, triggerLeadershipStart, triggerProbeReply, triggerHandoffSent, triggerSnapshotDone,
+}
+
+// crashDuringStall stalls the log of n, and ends its process, or all processes, when n next makes progress or just
+// before the stall ends. The node then forgets whatever it did without waiting for its writes.
+func (f *faultInjector) crashDuringStall(n *node) {
+	process, duration, isPending := n.Process(), f.drawFaultDuration(), true
+	n.StallQueues(logQueueName, duration)
+	crash := func() {
+		if isPending && n.Process() == process {
+			isPending = false
+			drawElement(f.random, (*faultInjector).restartProcess, (*faultInjector).cutPower, applyToAllNodes((*faultInjector).killProcess))(f, n)
+		}
+	}
+	for _, awaited := range progressTriggers {
+		if f.DrawChance(0.5) {
+			continue
+		}
+		f.runAfterTrigger(awaited, func(reporter *node) bool {
+			if reporter == n {
+				f.scheduleDuringFaults(f.DrawDuration(0, drawElement(f.random, 0, 2*time.Millisecond)), crash)
+			}
+			return reporter == n || !isPending
+		})
+	}
+	f.scheduleDuringFaults(duration, func() {
+		crash()
+		isPending = false
+	})
 }
 
 // interruptElection deposes the leaders on n, and injects faults at the steps of the elections that follow.

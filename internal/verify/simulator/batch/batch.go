@@ -33,6 +33,8 @@ type Range struct {
 	FirstSeed, SeedCount uint64
 	// CheckReplay runs each seed twice. Different digests are a violation.
 	CheckReplay bool
+	// AwaitedViolation is that of simulator.Options.
+	AwaitedViolation string
 }
 
 // Options configures Run.
@@ -68,7 +70,7 @@ type Summary struct {
 func RunWorker(seeds Range, output io.Writer) error {
 	for seed := seeds.FirstSeed; seed < seeds.FirstSeed+seeds.SeedCount; seed++ {
 		watchdog := time.AfterFunc(seedTimeout, func() { panic(fmt.Sprintf("seed %d still runs after %v", seed, seedTimeout)) })
-		outcome := runSeed(simulator.Options{Target: seeds.Target, Seed: seed}, seeds.CheckReplay)
+		outcome := runSeed(simulator.Options{Target: seeds.Target, Seed: seed, AwaitedViolation: seeds.AwaitedViolation}, seeds.CheckReplay)
 		watchdog.Stop()
 		if err := json.NewEncoder(output).Encode(outcome); err != nil {
 			return err
@@ -138,7 +140,8 @@ func (r *runner) claimSeeds() Range {
 // runProcess runs one worker process, and removes the seeds that it completed or crashed in from seeds.
 func (r *runner) runProcess(ctx context.Context, seeds *Range) error {
 	worker := exec.CommandContext(ctx, r.options.Executable, WorkerCommand, "--target", string(seeds.Target),
-		"--first-seed", fmt.Sprint(seeds.FirstSeed), "--seed-count", fmt.Sprint(seeds.SeedCount), fmt.Sprint("--check-replay=", seeds.CheckReplay))
+		"--first-seed", fmt.Sprint(seeds.FirstSeed), "--seed-count", fmt.Sprint(seeds.SeedCount), fmt.Sprint("--check-replay=", seeds.CheckReplay),
+		"--awaited-violation="+seeds.AwaitedViolation)
 	var errorOutput bytes.Buffer
 	worker.Env, worker.Stderr = append(os.Environ(), "GOMAXPROCS=1", "GOGC=400"), &errorOutput
 	output, err := worker.StdoutPipe()

@@ -158,3 +158,72 @@
   file: internal/ledger/shard/freezes.go
   original: "if job == nil || !IsFreezeRecord(record) {"
   mutated: "if job == nil || IsFreezeRecord(record) {"
+- &request-votes-before-fsync
+  name: request-votes-before-fsync
+  expected_violation: "vote request sent before the term is durable"
+  target: ledger
+  file: internal/cluster/replica/group.go
+  original: "g.sendWhenDurable(voteRequests)"
+  mutated: "g.deliverResponses(voteRequests)"
+- <<: *request-votes-before-fsync
+  name: lead-one-term-twice
+  expected_violation: "two leaderships"
+  target: replica
+- name: count-stale-pre-vote
+  expected_violation: "the previous term is durable on"
+  target: replica
+  file: internal/cluster/replica/election.go
+  original: "m.GetTerm() != g.raft.BasicStatus().GetTerm()+1"
+  mutated: "false"
+- name: vote-before-fsync
+  expected_violation: ": vote sent before"
+  target: replica
+  file: internal/cluster/replica/group.go
+  original: &store-entries "g.storeEntries(m.GetEntries(), m.GetResponses())"
+  mutated: "if len(m.GetEntries()) == 0 { g.storeEntries(nil, nil); g.deliverResponses(m.GetResponses()) } else { g.storeEntries(m.GetEntries(), m.GetResponses()) }"
+- name: acknowledge-append-before-write
+  expected_violation: "acknowledgement sent before the log is durable"
+  target: replica
+  file: internal/cluster/replica/group.go
+  original: *store-entries
+  mutated: |-
+    for _, response := range m.GetResponses() {
+      if response.GetType() == raftpb.MsgAppResp && ID(response.GetTo()) != g.replica { g.sendRaftMessage(response) }
+    }
+    g.storeEntries(m.GetEntries(), m.GetResponses())
+- name: answer-probe-before-fsync
+  expected_violation: "probe reply sent before"
+  target: replica
+  file: internal/cluster/replica/recovery.go
+  original: "g.write(func([]wal.Location) { g.sendMessage(reply) }, records...)"
+  mutated: "g.write(func([]wal.Location) {}, records...); g.sendMessage(reply)"
+- name: acknowledge-unlogged-message
+  expected_violation: "has committed them up to"
+  target: ledger
+  file: internal/ledger/channel/transmitter.go
+  original: "codec.AppendUint(t.packet, p.received)"
+  mutated: "codec.AppendUint(t.packet, p.received+uint64(min(1, len(messages))))"
+- name: rewrite-acknowledged-block
+  expected_violation: "has lost synced log frames"
+  target: replica
+  file: internal/storage/wal/log.go
+  original: "if _, err := l.file.WriteAt(l.frame, int64(l.tail.offset)); IsDiskFull(err) {"
+  mutated: |-
+    l.frame = l.frame[:alignUp(frameHeaderBytes+merged.length, sectorBytes)]
+    prefixBytes := l.tail.offset % BlockBytes
+    blocks := make([]byte, alignUp(prefixBytes+len(l.frame), BlockBytes))
+    _, _ = l.file.ReadAt(blocks[:prefixBytes], int64(l.tail.offset-prefixBytes))
+    copy(blocks[prefixBytes:], l.frame)
+    if _, err := l.file.WriteAt(blocks, int64(l.tail.offset-prefixBytes)); IsDiskFull(err) {
+- name: direct-write-without-sync
+  expected_violation: "a segment is not synced"
+  target: replica
+  file: internal/storage/wal/direct_file.go
+  original: "return f.writeBlocks(blocks, offset, true)"
+  mutated: "return f.writeBlocks(blocks, offset, false)"
+- name: log-the-system-clock
+  expected_violation: "logs a wall time"
+  target: ledger
+  file: internal/server/node/core.go
+  original: "options.Runtime, options.IsTimeKnown = c.clock, c.clock.IsKnown"
+  mutated: "options.Runtime = c.options.Runtime"
