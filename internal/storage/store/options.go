@@ -72,6 +72,10 @@ func makePebbleOptions(options Options) *pebble.Options {
 	}
 	result.DisableAutomaticCompactions = options.Deterministic
 	result.DisableTableStats = options.Deterministic
+	if options.Deterministic {
+		// The default scheduler's goroutine outlives a failed Open, and would keep a whole simulation in memory.
+		result.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
+	}
 	if options.Cache != nil {
 		result.Cache = options.Cache.blocks
 	}

@@ -45,6 +45,7 @@ var faults = []fault{
 	{"interrupted-split", (*faultInjector).interruptSplit},
 	{"old-disk-during-outage", (*faultInjector).rollBackDuringOutage},
 	{"interrupted-election", (*faultInjector).interruptElection},
+	{"stalled-election", (*faultInjector).stallElection},
 	{"interrupted-handoff", (*faultInjector).interruptHandoff},
 	{"interrupted-snapshot", (*faultInjector).interruptSnapshot},
 	{"interrupted-recovery", (*faultInjector).interruptRecovery},

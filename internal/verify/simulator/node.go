@@ -110,7 +110,7 @@ func (s *simulation) releaseNodes() {
 
 // drawTuning returns sizes small enough that a run rotates log segments and sends snapshots.
 func (s *simulation) drawTuning() replica.Tuning {
-	segmentBytes := drawElement[int64](s.random, 16<<10, 64<<10)
+	segmentBytes := drawElement[int64](s.random, 32<<10, 128<<10)
 	return replica.Tuning{
 		CheckpointInterval: drawElement(s.random, 500*time.Millisecond, 2*time.Second, 30*time.Second),
 		CheckpointLogBytes: drawElement[int64](s.random, 8<<10, 1<<20),

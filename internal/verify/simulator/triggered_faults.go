@@ -107,7 +107,7 @@ func (f *faultInjector) injectTriggeredFault(n *node) {
 
 // progressTriggers are those that a node could report, wrongly, while its log is stalled.
 var progressTriggers = []trigger{
-	triggerVoteRequest, triggerVote, triggerElection, triggerLeadershipStart, triggerProbeReply, triggerHandoffSent, triggerSnapshotDone,
+	triggerVote, triggerElection, triggerLeadershipStart, triggerProbeReply, triggerHandoffSent, triggerSnapshotDone,
 }
 
 // crashDuringStall stalls the log of n, and ends its process, or all processes, when n next makes progress or just
@@ -122,7 +122,7 @@ func (f *faultInjector) crashDuringStall(n *node) {
 		}
 	}
 	for _, awaited := range progressTriggers {
-		if f.DrawChance(0.5) {
+		if f.DrawChance(0.25) {
 			continue
 		}
 		f.runAfterTrigger(awaited, func(reporter *node) bool {
@@ -138,13 +138,28 @@ func (f *faultInjector) crashDuringStall(n *node) {
 	})
 }
 
-// interruptElection deposes the leaders on n, and injects faults at the steps of the elections that follow.
+var electionTriggers = []trigger{
+	triggerLeadershipEnd, triggerTransfer, triggerPreVoteRequest, triggerVoteRequest, triggerVote, triggerElection, triggerLeadershipStart,
+}
+
+// interruptElection deposes a leader, and injects faults at the steps of the elections that follow.
 func (f *faultInjector) interruptElection(n *node) {
-	f.injectAtTriggers(triggerLeadershipEnd, triggerTransfer, triggerPreVoteRequest, triggerVoteRequest, triggerVote, triggerElection, triggerLeadershipStart)
-	if leader := f.drawLeader(); leader != nil {
-		n = leader
-	}
-	drawElement(f.random, f.killProcess, f.shutDownProcess, f.partitionNetwork, f.stallLog, f.fillDisk)(n)
+	f.injectAtTriggers(electionTriggers...)
+	f.deposeLeader(n)
+}
+
+// stallElection deposes a leader, and stalls the log of the first node that reaches one step of the next election.
+func (f *faultInjector) stallElection(n *node) {
+	f.runAfterTrigger(drawElement(f.random, triggerPreVoteRequest, triggerVoteRequest, triggerVote, triggerElection), func(first *node) bool {
+		f.crashDuringStall(first)
+		return true
+	})
+	f.deposeLeader(n)
+}
+
+// deposeLeader causes an election or a transfer in a random group. If that has no leader, it hits n.
+func (f *faultInjector) deposeLeader(n *node) {
+	drawElement(f.random, f.restartProcess, f.shutDownProcess, f.partitionNetwork, f.stallLog, f.fillDisk)(cmp.Or(f.drawLeader(), n))
 }
 
 // interruptHandoff injects faults while one shard gives the decision of a transaction to another.

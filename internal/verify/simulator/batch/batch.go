@@ -22,7 +22,7 @@ const (
 	// WorkerCommand is the subcommand of Options.Executable that calls RunWorker.
 	WorkerCommand = "worker"
 
-	maxSeedsPerWorker = 50
+	maxSeedsPerWorker = 200
 	// seedTimeout is the real time after which a seed counts as hung.
 	seedTimeout = 2 * time.Minute
 )
@@ -143,7 +143,8 @@ func (r *runner) runProcess(ctx context.Context, seeds *Range) error {
 		"--first-seed", fmt.Sprint(seeds.FirstSeed), "--seed-count", fmt.Sprint(seeds.SeedCount), fmt.Sprint("--check-replay=", seeds.CheckReplay),
 		"--awaited-violation="+seeds.AwaitedViolation)
 	var errorOutput bytes.Buffer
-	worker.Env, worker.Stderr = append(os.Environ(), "GOMAXPROCS=1", "GOGC=400"), &errorOutput
+	// The heap shrinks after each seed. Pages that the kernel took back at once would cost a fault in the next.
+	worker.Env, worker.Stderr = append(os.Environ(), "GOMAXPROCS=1", "GOGC=400", "GODEBUG=madvdontneed=0"), &errorOutput
 	output, err := worker.StdoutPipe()
 	if err == nil {
 		err = worker.Start()

@@ -142,7 +142,14 @@ func (f directFile) WriteBlocks(blocks []byte, offset int64, isSynchronous bool)
 	if len(blocks) > blockBytes && f.mount.disk.environment.DrawChance(shortWriteProbability) {
 		blocks = blocks[:blockBytes]
 	}
-	count, err := f.write(blocks, offset, damageSomeBlocks, func() (int, error) { return f.File.WriteAt(blocks, offset) })
+	count, err := f.write(blocks, offset, damageSomeBlocks, func() (int, error) {
+		if offset != f.offset {
+			return f.File.WriteAt(blocks, offset)
+		}
+		// vfs.MemFS extends a file one byte at a time in WriteAt, but not in Write.
+		f.offset += int64(len(blocks))
+		return f.File.Write(blocks)
+	})
 	if err == nil && isSynchronous {
 		err = f.Sync()
 	}
