@@ -1,6 +1,6 @@
 # The four actions of the PostgreSQL comparison, with its sizes and population, and no reads.
 # Two thirds of the orders match at once. The others rest, and replace the demand that those consume.
-extends: peak
+extends: peak-uniform
 world:
   stored_items: 0
   stored_wallets: 0

@@ -1,6 +1,7 @@
 # The game's evening peak. Every other workload extends this one.
 rate: 60000
 duration: 120s
+arrivals: poisson
 window: 10s
 latency_limit: 50ms
 rejection_limit: 0.02
@@ -55,6 +56,7 @@ streams:
       trade_parties: 1
 
 actions:
+  preconditions: true
   amount: {min: 100, max: 100000} # bounties, fees, transfers and the prices of trades
   loot: {item_count: {min: 1, max: 5}, bounty_fraction: 0.25, tax_fraction: 0.1}
   trade: {item_count: {min: 1, max: 10}}

@@ -146,6 +146,11 @@ func (a *arrival) sendInventoryRead(afterItemID uint64) {
 	a.host.builder.beginRead()
 	query := a.host.builder.addAccountQuery(a.player.account)
 	query.Wallets, query.ItemLimit, query.AfterItemId = true, inventoryPageSize, afterItemID
+	if a.roster == nil {
+		for index := range a.host.claimHolders {
+			query.ClaimKeys = append(query.ClaimKeys, uint64(index+1))
+		}
+	}
 	a.submit(a.host.newCall(kind, a.player.account))
 }
 
@@ -210,6 +215,9 @@ func (a *arrival) loadInventory(view *pb.AccountView) (itemCount int) {
 			loaded.funds = wallet.Balance
 		}
 	}
+	for _, claim := range view.Claims {
+		a.host.claimHolders[claim.Key-1] = uint32(claim.Holder)
+	}
 	if loaded.stacks == nil {
 		loaded.stacks = make([]stack, 0, len(view.Items)+16)
 	}
@@ -218,7 +226,7 @@ func (a *arrival) loadInventory(view *pb.AccountView) (itemCount int) {
 			continue
 		}
 		itemCount++
-		found := stack{item.Id, item.Quantity, item.Type, len(item.Attributes) > 0}
+		found := newStack(item)
 		switch {
 		case item.Type == workload.ContainerType:
 			loaded.containers = append(loaded.containers, item.Id)

@@ -22,6 +22,8 @@ type call struct {
 	// wreckID is the wreck that a take leaves with the stacks in remaining.
 	wreckID   uint64
 	remaining []stack
+	// claimIndex and claimHolder are the element of host.claimHolders that a claim sets, and its value.
+	claimIndex, claimHolder uint32
 	// isCancellable is set for an order that its owner may cancel later.
 	isCancellable bool
 	// arrival is set for the calls that bring a player online.
@@ -151,10 +153,18 @@ func (c *call) finish(outcome Outcome, failure *pb.Error, response *pb.Response)
 
 func (c *call) applyResult(result *pb.ActionResult) {
 	h := c.host
-	switch c.Kind {
-	case workload.PlaceOrder, workload.CancelOrder, workload.Sell, workload.Buy:
+	if c.Commodity != 0 {
 		c.applyOrderResult(result)
 		return
+	}
+	for index := range c.gained {
+		c.gained[index].incrementVersion()
+	}
+	switch c.Kind {
+	case workload.Claim:
+		if h.claimHolders != nil {
+			h.claimHolders[c.claimIndex] = c.claimHolder
+		}
 	case workload.Kill:
 		h.wrecks = append(h.wrecks, wreck{result.CreatedItemIds[0], append([]stack(nil), c.gained...)})
 		return
@@ -170,7 +180,7 @@ func (c *call) applyResult(result *pb.ActionResult) {
 	createdIDs := result.GetCreatedItemIds()
 	for _, gained := range c.gained {
 		if gained.id == 0 {
-			gained.id, createdIDs = createdIDs[0], createdIDs[1:]
+			gained.id, gained.version, createdIDs = createdIDs[0], 1, createdIDs[1:]
 		}
 		c.receiver.stacks = append(c.receiver.stacks, gained)
 	}

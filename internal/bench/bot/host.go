@@ -30,7 +30,9 @@ type host struct {
 	wrecks        []wreck
 	// emptyWreckIDs holds wrecks without items, which the next take burns.
 	emptyWreckIDs []uint64
-	players       roster
+	// claimHolders has the holder of each of the location's keys, at the key minus 1, if actions have preconditions.
+	claimHolders []uint32
+	players      roster
 	// population counts the players, including those whose login or jump is in flight.
 	population, seatCount int
 	// itemSurplus is the number of stacks created minus deleted. Consumption keeps it near 0.
@@ -65,9 +67,21 @@ type hostStream struct {
 func (h *host) addStreams(group string, members *roster, share float64) {
 	for _, source := range h.allStreams {
 		if source.Actors == group {
-			h.streams = append(h.streams, &hostStream{source, members, share, h.random.Float64(), h.random.Float64()})
+			added := &hostStream{source, members, share, h.random.Float64(), h.random.Float64()}
+			if h.isPoisson {
+				added.dueActions = 1 - h.drawArrivalGap()
+			}
+			h.streams = append(h.streams, added)
 		}
 	}
+}
+
+// drawArrivalGap returns the time from one action of a stream to its next, in units of the mean.
+func (h *host) drawArrivalGap() float64 {
+	if h.isPoisson {
+		return h.random.ExpFloat64()
+	}
+	return 1
 }
 
 // runTick submits every call that is due. The load is open loop: it does not depend on any reply.
@@ -84,7 +98,7 @@ func (h *host) runTick() {
 	h.players.warmDrawnPlayers()
 	for _, source := range h.streams {
 		source.dueActions += source.ComputeRate(h.world.Rate, elapsed) * source.share * h.interval.Seconds()
-		for ; source.dueActions >= 1; source.dueActions-- {
+		for ; source.dueActions >= 1; source.dueActions -= h.drawArrivalGap() {
 			h.sendAction(source, workload.Kind(source.actions.Draw(h.random)))
 			for source.dueReads += source.ReadsPerAction; source.dueReads >= 1; source.dueReads-- {
 				h.sendRead(source, workload.Kind(source.reads.Draw(h.random)))
@@ -151,7 +165,7 @@ func (h *host) tryAction(source *hostStream, kind workload.Kind, actor *player) 
 	case workload.Sell:
 		return h.trySell(source.hotCommodity, actor)
 	case workload.Claim:
-		h.sendClaim(actor)
+		return h.tryClaim(actor)
 	case workload.Withdraw:
 		h.sendWithdrawal(source.hotAccount, actor)
 	default:

@@ -124,6 +124,9 @@ func (c *call) applyOrderResult(result *pb.ActionResult) {
 		return
 	}
 	for _, offered := range c.gained {
+		if outcome.GetQuantityTaken() > 0 {
+			offered.incrementVersion()
+		}
 		if offered.quantity -= outcome.GetQuantityTaken(); offered.quantity > 0 {
 			actor.stacks = append(actor.stacks, offered)
 		} else {
@@ -134,7 +137,7 @@ func (c *call) applyOrderResult(result *pb.ActionResult) {
 		}
 	}
 	if quantity := outcome.GetQuantityDelivered(); quantity > 0 {
-		actor.stacks = append(actor.stacks, stack{id: result.CreatedItemIds[0], quantity: quantity, itemType: c.Commodity})
+		actor.stacks = append(actor.stacks, stack{id: result.CreatedItemIds[0], quantity: quantity, itemType: c.Commodity, version: 1})
 		h.itemSurplus++
 	}
 	if c.isCancellable && outcome.GetRestingQuantity() > 0 {

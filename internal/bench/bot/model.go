@@ -1,8 +1,10 @@
 package bot
 
 import (
+	"math"
 	"math/rand/v2"
 
+	pb "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/base/memory/cpucache"
 	"github.com/dovetailforge/meridian/internal/bench/workload"
 )
@@ -13,6 +15,24 @@ type stack struct {
 	quantity      int64
 	itemType      uint32
 	hasAttributes bool
+	// version is 0 once it has overflowed. It is narrow so that a stack takes 24 bytes.
+	version uint16
+}
+
+// newStack returns the model of an item that a read returned.
+func newStack(item *pb.Item) stack {
+	found := stack{id: item.Id, quantity: item.Quantity, itemType: item.Type, hasAttributes: len(item.Attributes) > 0}
+	if item.Version <= math.MaxUint16 {
+		found.version = uint16(item.Version)
+	}
+	return found
+}
+
+// incrementVersion records that a transaction has changed the stack.
+func (s *stack) incrementVersion() {
+	if s.version != 0 {
+		s.version++
+	}
 }
 
 // order is an open order.

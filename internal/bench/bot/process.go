@@ -39,6 +39,7 @@ type process struct {
 	spec            Spec
 	world           *workload.World
 	allStreams      []*stream
+	isPoisson       bool
 	record, samples *MappedFile
 	recorder        *client.Recorder
 	// eventLoop is nil on a system without one.

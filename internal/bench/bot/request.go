@@ -14,7 +14,9 @@ type requestBuilder struct {
 	leases      [2]pb.Lease
 	// operations holds a preallocated message of each type for each operation index.
 	operations []*operationMessages
-	attributes []byte
+	// preconditions does the same for each precondition index.
+	preconditions []*preconditionMessages
+	attributes    []byte
 
 	checkout     pb.Checkout
 	placeOrder   pb.PlaceOrder
@@ -48,6 +50,14 @@ type operationMessages struct {
 	setClaim  pb.Operation_SetClaim
 }
 
+type preconditionMessages struct {
+	precondition             pb.Precondition
+	item                     pb.Precondition_Item
+	claim                    pb.Precondition_Claim
+	version, contentsVersion uint64
+	quantity                 int64
+}
+
 func newRequestBuilder() *requestBuilder {
 	b := &requestBuilder{}
 	b.actionBody.Action, b.readBody.Read = &b.action, &b.read
@@ -79,7 +89,7 @@ func (b *requestBuilder) beginTransaction(kind workload.Kind) {
 	b.action.Body = &b.transactionBody
 	transaction := &b.transaction
 	transaction.Kind, transaction.Reason = kind.String(), uint32(kind)
-	transaction.Operations, transaction.Preconditions = transaction.Operations[:0], nil
+	transaction.Operations, transaction.Preconditions = transaction.Operations[:0], transaction.Preconditions[:0]
 	transaction.RelatedAccounts, b.attributes = transaction.RelatedAccounts[:0], b.attributes[:0]
 }
 
@@ -101,6 +111,39 @@ func (b *requestBuilder) addOperation() *operationMessages {
 	messages := b.operations[index]
 	b.transaction.Operations = append(b.transaction.Operations, &messages.operation)
 	return messages
+}
+
+func (b *requestBuilder) addPrecondition() *preconditionMessages {
+	index := len(b.transaction.Preconditions)
+	if index == len(b.preconditions) {
+		b.preconditions = append(b.preconditions, &preconditionMessages{
+			item: pb.Precondition_Item{Item: &pb.ItemPrecondition{}}, claim: pb.Precondition_Claim{Claim: &pb.ClaimPrecondition{}},
+		})
+	}
+	messages := b.preconditions[index]
+	b.transaction.Preconditions = append(b.transaction.Preconditions, &messages.precondition)
+	return messages
+}
+
+// requireStack adds the precondition of client.Transaction.RequireItemAndContents. The contents version
+// of an item that has never contained another is 1.
+func (b *requestBuilder) requireStack(account uint64, item stack) {
+	messages := b.addPrecondition()
+	messages.precondition.Body = &messages.item
+	messages.version, messages.contentsVersion, messages.quantity = uint64(item.version), 1, item.quantity
+	condition := messages.item.Item
+	condition.Account, condition.ItemId, condition.Quantity = account, item.id, &messages.quantity
+	condition.Version, condition.ContentsVersion = &messages.version, &messages.contentsVersion
+	if item.version == 0 {
+		condition.Version, condition.ContentsVersion = nil, nil
+	}
+}
+
+func (b *requestBuilder) requireClaim(account, key, holder uint64) {
+	messages := b.addPrecondition()
+	messages.precondition.Body = &messages.claim
+	condition := messages.claim.Claim
+	condition.Account, condition.Key, condition.Holder = account, key, holder
 }
 
 func (b *requestBuilder) mintItem(account uint64, item stack, attributes []byte, containerID uint64) {
@@ -199,6 +242,7 @@ func (b *requestBuilder) beginRead() {
 func (b *requestBuilder) addAccountQuery(account uint64) *pb.AccountQuery {
 	query := &b.accounts[len(b.read.Accounts)]
 	query.Account, query.Wallets, query.ItemLimit, query.AfterItemId, query.ItemIds = account, false, 0, 0, query.ItemIds[:0]
+	query.ClaimKeys = query.ClaimKeys[:0]
 	b.read.Accounts = append(b.read.Accounts, query)
 	return query
 }

@@ -26,7 +26,8 @@ const (
 func newProcess(spec Spec) *process {
 	p := &process{
 		spec: spec, world: workload.NewWorld(spec.Workload), clockOrigin: time.Now(),
-		random: rand.New(rand.NewPCG(spec.Seed, 0)), builder: newRequestBuilder(),
+		isPoisson: spec.Workload.Arrivals == workload.PoissonArrivals,
+		random:    rand.New(rand.NewPCG(spec.Seed, 0)), builder: newRequestBuilder(),
 		actionResponse: &pb.Response{Action: &pb.ActionResult{Order: &pb.OrderResult{}}},
 		onlineAccounts: map[uint64]struct{}{}, errorCounts: map[errorKey]int64{},
 	}
@@ -76,6 +77,9 @@ func (p *process) newInstance(locationIndex int) *host {
 		h.players.seats = workload.NewWeightedSampler(location.SeatWeights)
 		h.addStreams("", &h.players, location.Weight)
 		h.addStartupArrival(&h.location, nil).wreckIndexes = map[uint64]int{}
+		if p.world.Actions.Preconditions {
+			h.claimHolders = make([]uint32, p.world.Actions.Claim.KeysPerLocation)
+		}
 		accounts := location.ListInitialPlayers()
 		if p.spec.Replacement != nil {
 			accounts = p.spec.Replacement.Players[locationIndex]

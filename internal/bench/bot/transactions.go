@@ -1,6 +1,7 @@
 package bot
 
 import (
+	"math"
 	"slices"
 
 	"github.com/dovetailforge/meridian/internal/bench/workload"
@@ -55,6 +56,9 @@ func (h *host) tryTrade(seller, buyer *player) bool {
 	containerID := buyer.drawContainer(h.random)
 	for range count {
 		sold := seller.takeStack(h.random)
+		if h.world.Actions.Preconditions {
+			h.builder.requireStack(seller.account, sold)
+		}
 		h.builder.moveItem(seller.account, sold.id, buyer.account, containerID)
 		c.gained = append(c.gained, sold)
 	}
@@ -264,10 +268,22 @@ func (h *host) sendWithdrawal(hotAccount uint64, payee *player) {
 	c.submit()
 }
 
-// sendClaim records a corporation as the holder of one of the location's keys.
-func (h *host) sendClaim(actor *player) {
+// unknownHolder stands in host.claimHolders for a key with a claim in flight, or one that did not succeed.
+const unknownHolder = math.MaxUint32
+
+// tryClaim records a corporation as the holder of one of the location's keys.
+func (h *host) tryClaim(actor *player) bool {
+	index := h.random.Uint64N(uint64(h.world.Actions.Claim.KeysPerLocation))
+	if h.claimHolders != nil && h.claimHolders[index] == unknownHolder {
+		return false
+	}
 	c := h.beginTransaction(workload.Claim, actor, &h.location)
-	key := 1 + h.random.Uint64N(uint64(h.world.Actions.Claim.KeysPerLocation))
-	h.builder.setClaim(h.location.account, key, h.world.DrawCorporation(h.random))
+	c.claimIndex, c.claimHolder = uint32(index), uint32(h.world.DrawCorporation(h.random))
+	if h.claimHolders != nil {
+		h.builder.requireClaim(h.location.account, index+1, uint64(h.claimHolders[index]))
+		h.claimHolders[index] = unknownHolder
+	}
+	h.builder.setClaim(h.location.account, index+1, uint64(c.claimHolder))
 	c.submit()
+	return true
 }

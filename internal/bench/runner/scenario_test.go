@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"os"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -52,6 +53,11 @@ func assertPeakMix(t *testing.T, report *Report) {
 	}
 	if float64(report.RejectedCount) > 0.02*offeredCount {
 		t.Errorf("%d of %g actions were rejected, expected under 2%%: %v", report.RejectedCount, offeredCount, report.ErrorCounts)
+	}
+	for name, count := range report.ErrorCounts {
+		if strings.HasSuffix(name, "PRECONDITION_FAILED") {
+			t.Errorf("%d times %s, expected the bots' versions and holders to equal the ledger's", count, name)
+		}
 	}
 }
 
@@ -147,7 +153,7 @@ func TestWorkersShareOneRun(t *testing.T) {
 	reports, errs := make([]*Report, workerCount), make([]error, workerCount)
 	var running sync.WaitGroup
 	for index := range workerCount {
-		options := newSmallOptions(t, "peak", 2*time.Second)
+		options := newSmallOptions(t, "peak-uniform", 2*time.Second)
 		options.Remote = &Remote{
 			ClusterDirectory: cluster.Directory(), Addresses: cluster.Addresses(),
 			WorkerIndex: index, WorkerCount: workerCount, CoordinatorAddress: coordinatorAddress,

@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -49,6 +50,7 @@ func (w *Workload) Prepare() error {
 	v := &validator{}
 	checkRange(v, "rate", w.Rate, 0, 1e8)
 	checkRange(v, "duration", w.Duration, time.Second, 24*time.Hour)
+	v.checkChoice("arrivals", cmp.Or(w.Arrivals, UniformArrivals), []string{PoissonArrivals, UniformArrivals})
 	checkRange(v, "window", w.Window, time.Second, 24*time.Hour)
 	checkRange(v, "latency_limit", w.LatencyLimit, time.Millisecond, time.Hour)
 	checkRange(v, "rejection_limit", w.RejectionLimit, 0, 1)

@@ -16,6 +16,8 @@ type Workload struct {
 	// Rate is the base rate in actions per second, of which each stream can take a share.
 	Rate     float64       `yaml:"rate"`
 	Duration time.Duration `yaml:"duration"`
+	// Arrivals is PoissonArrivals or UniformArrivals. Empty means the latter.
+	Arrivals string `yaml:"arrivals"`
 	// LatencyLimit applies to the p99 of each action type, and of reads, in each Window.
 	Window         time.Duration `yaml:"window"`
 	LatencyLimit   time.Duration `yaml:"latency_limit"`
@@ -31,6 +33,12 @@ type Workload struct {
 	Retry       Retry                 `yaml:"retry"`
 	Faults      []Fault               `yaml:"faults"`
 }
+
+// The values of Workload.Arrivals.
+const (
+	PoissonArrivals = "poisson"
+	UniformArrivals = "uniform"
+)
 
 // Cluster is the size of the local cluster that the benchmark starts.
 type Cluster struct {
@@ -108,6 +116,9 @@ type Phase struct {
 
 // ActionParameters holds the sizes of each action type.
 type ActionParameters struct {
+	// Preconditions makes trades and claims carry the preconditions of client.NewTrade and client.NewClaim.
+	Preconditions bool `yaml:"preconditions"`
+
 	Amount Distribution `yaml:"amount"`
 	Loot   struct {
 		ItemCount      Distribution `yaml:"item_count"`
