@@ -31,6 +31,21 @@ change, a voter may have met neither process. The copy sends the lineages that i
 Ignoring it would be safe, but every replica would be suspect after the upgrade, and a cluster with one dead node would wait for an operator.
 It is used only if it names the log's own incarnation, never to set a log aside, and it is deleted so that it cannot vouch for an old image later.
 
+## The lock of the position file
+
+A node that was restarted after SIGKILL and `wait` once found its own position file locked. `flock` belongs to an open file description, and the
+mapping referred to the same one. A process that reads `/proc/PID`, as `ps` does, keeps the address space, and so the lock, after the owner is reaped.
+A small program that locks, maps and is killed showed it:
+
+| mapped descriptor | reader of `/proc/PID/smaps` | lock still held after `wait` |
+|---|---|---|
+| the locked one | no | 0 of 40 |
+| the locked one | yes | 26 of 40 |
+| a second one | yes | 0 of 40 |
+
+The mapping now has its own descriptor. A supervisor may also restart a node without waiting for the exit, so a node waits up to 10 s for this
+lock and for that of its directory.
+
 ## Stalled leaders
 
 `status` took a leader for availability. The leader of an idle shard logs a tick every 250 ms, so an applied index that stands for 2 s

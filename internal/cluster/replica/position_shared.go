@@ -82,7 +82,7 @@ func OpenSharedPositionStore(dataDirectory, clusterID string, node platform.Node
 	if errors.Is(err, unix.EWOULDBLOCK) {
 		return nil, errors.Join(fmt.Errorf("%w %s", ErrPositionInUse, s.Path), s.lockedFile.Close())
 	} else if err == nil {
-		s.memory, err = mapPositionFile(s.lockedFile)
+		s.memory, err = mapPositionFile(s.Path)
 	}
 	if err != nil {
 		// A record that this process cannot update must not be trusted by the next one.
@@ -120,7 +120,14 @@ func verifyOwner(file *os.File) error {
 	return nil
 }
 
-func mapPositionFile(file *os.File) ([]byte, error) {
+// mapPositionFile opens path again. A mapping keeps its open file description, and any flock on that, until the
+// address space is freed, which is after the process has been reaped if another one is reading its /proc files.
+func mapPositionFile(path string) ([]byte, error) {
+	file, err := os.OpenFile(path, os.O_RDWR|unix.O_NOFOLLOW, 0)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
 	info, err := file.Stat()
 	if err == nil && info.Size() != positionFileBytes {
 		// A write allocates the page, so a store to the mapping cannot fault on a full file system.

@@ -96,3 +96,16 @@ func TestSharedPositionSurvivesAnInterruptedStore(t *testing.T) {
 	store.memory[store.storeCount%2*positionSlotBytes+24]++
 	reopen(Position{Incarnation: 7, Sequence: 101})
 }
+
+// The kernel closes the descriptors of a killed process, but its mappings remain while another process reads its /proc files.
+func TestMappingOfAnExitedProcessDoesNotHoldTheLock(t *testing.T) {
+	directory := createPositionDirectory(t)
+	exited, expected := openPositions(t, directory, "a", 1), Position{Incarnation: 7, Sequence: 100}
+	exited.Store(expected)
+	if err := exited.lockedFile.Close(); err != nil {
+		t.Fatal(err)
+	}
+	if position := openPositions(t, directory, "a", 1).Load(); position != expected {
+		t.Fatalf("loaded %+v, expected %+v", position, expected)
+	}
+}

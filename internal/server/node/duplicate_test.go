@@ -5,13 +5,17 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/admin/localcluster"
 	"github.com/dovetailforge/meridian/internal/admin/localcluster/clustertest"
+	"github.com/dovetailforge/meridian/internal/cluster/replica"
 )
 
 // copyNode copies the directory of original. It returns the arguments that run the copy, and its peer address.
@@ -98,4 +102,24 @@ func TestOriginalIsFencedOnceItsCopyHasTakenOver(t *testing.T) {
 			c.checkBalances()
 		})
 	}
+}
+
+func TestNodeStartsOnceAnotherProcessReleasesItsLocks(t *testing.T) {
+	const holdDuration = time.Second
+	c := startCluster(t, localcluster.Options{})
+	restarted := c.Nodes()[0]
+	credentials, err := c.LoadCredentials("reader")
+	c.check(err)
+	c.check(restarted.Kill())
+	directoryLock, err := vfs.Default.Lock(filepath.Join(restarted.DataDirectory, "lock"))
+	c.check(err)
+	positions, err := replica.OpenSharedPositionStore(restarted.DataDirectory, credentials.ClusterID, 1)
+	c.check(err)
+	c.check(restarted.Restart())
+	for _, release := range []func() error{directoryLock.Close, positions.Close} {
+		time.Sleep(holdDuration)
+		c.check(c.CheckProcesses())
+		c.check(release())
+	}
+	c.waitUntilHealthy()
 }

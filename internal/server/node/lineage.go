@@ -24,7 +24,10 @@ func (p *process) openLineage(ctx context.Context, options transport.Options) (e
 		return err
 	}
 	var positionError error
-	if p.positions, positionError = replica.OpenSharedPositionStore(directory, p.authority.ClusterID(), options.NodeID); positionError == nil {
+	p.positions, positionError = acquireLock(ctx, func() (*replica.SharedPositionStore, error) {
+		return replica.OpenSharedPositionStore(directory, p.authority.ClusterID(), options.NodeID)
+	})
+	if positionError == nil {
 		p.logger.Info("keeping the log position in shared memory", "position_file", p.positions.Path)
 		if recorded := p.positions.GetLineage(); recorded != 0 && recorded == p.lineages.GetCurrent(options.NodeID) {
 			if p.positions.IsSuperseded() {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
 	"net/http"
@@ -79,7 +80,7 @@ func Run(ctx context.Context, config Config) error {
 	if err := createDirectory(config.DataDirectory); err != nil {
 		return err
 	}
-	lock, err := vfs.Default.Lock(filepath.Join(config.DataDirectory, lockFileName))
+	lock, err := acquireLock(ctx, func() (io.Closer, error) { return vfs.Default.Lock(filepath.Join(config.DataDirectory, lockFileName)) })
 	if err != nil {
 		return fmt.Errorf("lock data directory %s, which another node may be using: %w", config.DataDirectory, err)
 	}
