@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	pb "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/cluster/query/tally"
 	"github.com/dovetailforge/meridian/internal/cluster/routing"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
@@ -46,16 +47,17 @@ type cutBuilder struct {
 // highest of the checkpoints' clocks.
 func (s *Service) TallyCut(ctx context.Context) (Cut, error) {
 	builder := cutBuilder{service: s, cut: Cut{Tally: tally.New()}}
-	// A scan keeps a core busy, so only a few shards scan at a time.
 	ranges := s.listShardSlots()
-	snapshots, err := queryAllSlots(ctx, ranges, min(s.concurrency, max(minConcurrentScanCount, len(ranges)/scanWaveCount)), builder.addSnapshot)
+	snapshots, err := queryAllSlots(ctx, ranges, s.getScanConcurrency(len(ranges)), builder.addSnapshot)
 	if err != nil {
 		return Cut{}, err
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(s.concurrency)
 	for _, snapshot := range snapshots {
-		group.Go(func() error { return builder.rollForward(ctx, snapshot.slots, snapshot.through) })
+		group.Go(func() error {
+			return s.tallyInterval(ctx, operationTallyHistory, snapshot.slots, snapshot.through, builder.cut.Timestamp, builder.addEncoded)
+		})
 	}
 	err = group.Wait()
 	builder.cut.ShardCount = len(snapshots)
@@ -77,21 +79,30 @@ func (b *cutBuilder) addSnapshot(ctx context.Context, slots command.SlotRange) (
 	return &shardReply{slots: reply.slots, through: reply.through}, reply.slots, b.cut.Tally.AddEncoded(reply.tally)
 }
 
-// rollForward adds the effects on slots that are later than the timestamp after, up to that of the cut.
-func (b *cutBuilder) rollForward(ctx context.Context, slots command.SlotRange, after int64) error {
-	for end := b.cut.Timestamp; after < end; {
+func (b *cutBuilder) addEncoded(encoded []byte) error {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.cut.Tally.AddEncoded(encoded)
+}
+
+// getScanConcurrency returns how many of shardCount shards scan at a time: only a few, because a scan keeps a core busy.
+func (s *Service) getScanConcurrency(shardCount int) int {
+	return min(s.concurrency, max(minConcurrentScanCount, shardCount/scanWaveCount))
+}
+
+// tallyInterval runs tallyOperation on the effects on slots whose timestamps are above after and at most end, and
+// passes each partial result to addEncoded.
+func (s *Service) tallyInterval(ctx context.Context, tallyOperation operation, slots command.SlotRange, after, end int64, addEncoded func([]byte) error) error {
+	for after < end {
 		to := target{slot: slots.First, class: routing.ClassBulk, barrier: command.BarrierClosed, timestamp: end}
-		request := shardRequest{operation: operationTallyHistory, slots: slots, minTimestamp: after + 1, maxTimestamp: end, limit: maxScanBytes}
-		reply, err := b.service.queryShardWithRetries(ctx, to, request, defaultCallTimeout)
+		request := shardRequest{operation: tallyOperation, slots: slots, minTimestamp: after + 1, maxTimestamp: end, limit: maxScanBytes}
+		reply, err := s.queryShardWithRetries(ctx, to, request, defaultCallTimeout)
 		if err != nil {
 			return err
 		}
-		b.mutex.Lock()
-		err = b.cut.Tally.AddEncoded(reply.tally)
-		b.mutex.Unlock()
-		if err == nil && reply.slots.Last < slots.Last {
-			// The shard has split since its snapshot.
-			err = b.rollForward(ctx, command.SlotRange{First: reply.slots.Last + 1, Last: slots.Last}, after)
+		if err = addEncoded(reply.tally); err == nil && reply.slots.Last < slots.Last {
+			// The shard has split since the caller learned its slots.
+			err = s.tallyInterval(ctx, tallyOperation, command.SlotRange{First: reply.slots.Last + 1, Last: slots.Last}, after, end, addEncoded)
 			slots.Last = reply.slots.Last
 		}
 		if err != nil {
@@ -122,20 +133,25 @@ func (s *Source) tallyHistory(request *shardRequest, reply *shardReply) error {
 // tallyRecords adds the effects on slots with timestamps above after and at most through to total, and
 // puts total in reply.
 func (s *Source) tallyRecords(total *tally.Tally, slots command.SlotRange, after, through int64, direction tally.Direction, reply *shardReply) error {
+	err := s.visitRecords(slots, after, through, func(record *pb.TransactionRecord) { total.AddRecord(record, direction) })
+	if err == nil {
+		reply.tally, err = total.Encode()
+	}
+	return err
+}
+
+// visitRecords calls visit with the effects on slots of each record whose timestamp is above after and at most through.
+func (s *Source) visitRecords(slots command.SlotRange, after, through int64, visit func(*pb.TransactionRecord)) error {
 	var decoder history.Decoder
-	err := s.History.Scan(after, through, func(entry history.Entry) error {
+	return s.History.Scan(after, through, func(entry history.Entry) error {
 		decoder.Reset()
 		record, err := decoder.Decode(entry)
 		if err == nil {
 			err = effect.CheckTypes(record)
 		}
 		if err == nil && trimToSlots(record, slots) {
-			total.AddRecord(record, direction)
+			visit(record)
 		}
 		return err
 	})
-	if err == nil {
-		reply.tally, err = total.Encode()
-	}
-	return err
 }

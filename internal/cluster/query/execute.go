@@ -87,6 +87,8 @@ func (s *Source) runOperation(request *shardRequest, reply *shardReply) error {
 		return s.tallyRows(reply)
 	case operationTallyHistory:
 		return s.tallyHistory(request, reply)
+	case operationTallySupply:
+		return s.tallySupply(request, reply)
 	}
 	return s.listRecords(request, reply)
 }

@@ -38,6 +38,8 @@ const (
 	operationTallyRows
 	// operationTallyHistory returns the tally of what operationScan would return, for slots.
 	operationTallyHistory
+	// operationTallySupply is operationTallyHistory with tally.SupplyChanges as its result.
+	operationTallySupply
 )
 
 // shardRequest is the payload of a command.TypeQuery command.

@@ -1,5 +1,5 @@
 // Package audit checks that the stored rows of all shards conserve money and goods, and that each item
-// has one holder.
+// has one holder. It also reports the changes of the supply over time.
 package audit
 
 import (
@@ -21,11 +21,12 @@ type Server struct {
 	queries *query.Service
 	// running has room for one element, because each audit reads every row of the cluster.
 	running chan struct{}
+	supply  *supplyReader
 }
 
 // NewServer returns a Server that reaches the shards through queries.
 func NewServer(queries *query.Service) *Server {
-	return &Server{queries: queries, running: make(chan struct{}, 1)}
+	return &Server{queries: queries, running: make(chan struct{}, 1), supply: newSupplyReader(queries)}
 }
 
 // Audit waits for this node's earlier audits, and runs one.

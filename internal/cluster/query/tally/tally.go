@@ -94,17 +94,26 @@ func (t *Tally) AddViolation(format string, arguments ...any) {
 }
 
 // Encode returns the tally in the form that AddEncoded takes.
-func (t *Tally) Encode() ([]byte, error) {
+func (t *Tally) Encode() ([]byte, error) { return encodeTotals(t) }
+
+func encodeTotals(totals any) ([]byte, error) {
 	var buffer bytes.Buffer
-	err := gob.NewEncoder(&buffer).Encode(t)
+	err := gob.NewEncoder(&buffer).Encode(totals)
 	return buffer.Bytes(), err
+}
+
+func decodeTotals[Totals any](encoded []byte) (totals Totals, err error) {
+	if err = gob.NewDecoder(bytes.NewReader(encoded)).Decode(&totals); err != nil {
+		err = fmt.Errorf("decoding a tally: %w", err)
+	}
+	return totals, err
 }
 
 // AddEncoded adds the tally that Encode returned to t.
 func (t *Tally) AddEncoded(encoded []byte) error {
-	var other Tally
-	if err := gob.NewDecoder(bytes.NewReader(encoded)).Decode(&other); err != nil {
-		return fmt.Errorf("decoding a tally: %w", err)
+	other, err := decodeTotals[Tally](encoded)
+	if err != nil {
+		return err
 	}
 	t.Currencies.add(other.Currencies)
 	t.ItemTypes.add(other.ItemTypes)
