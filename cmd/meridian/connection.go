@@ -73,35 +73,43 @@ func (f *connectionFlags) dialLedger(ctx context.Context) (*client.Client, error
 	return client.Dial(ctx, client.Options{Credentials: credentials})
 }
 
-// dialGRPC returns a connection, which the caller closes, to the first node that is healthy, or else to
-// the first that answers at all.
+// dialGRPC returns a connection, which the caller closes, to the node that findLiveAddress chooses.
 func (f *connectionFlags) dialGRPC(ctx context.Context) (*grpc.ClientConn, error) {
 	credentials, err := f.loadCredentials()
 	if err != nil {
 		return nil, err
 	}
+	address, err := findLiveAddress(ctx, credentials)
+	if err != nil {
+		return nil, err
+	}
+	return credentials.DialGRPC(address)
+}
+
+// findLiveAddress returns the address of the first node that is healthy, or else of the first that answers at all.
+func findLiveAddress(ctx context.Context, credentials *client.Credentials) (string, error) {
 	var fallbackAddress string
 	var lastError error
 	for _, address := range credentials.Addresses {
 		connection, err := credentials.DialGRPC(address)
 		if err != nil {
-			return nil, err
+			return "", err
 		}
 		checkContext, cancel := context.WithTimeout(ctx, connectTimeout)
 		health, err := grpc_health_v1.NewHealthClient(connection).Check(checkContext, &grpc_health_v1.HealthCheckRequest{})
 		cancel()
-		if health.GetStatus() == grpc_health_v1.HealthCheckResponse_SERVING {
-			return connection, nil
-		}
 		connection.Close()
+		if health.GetStatus() == grpc_health_v1.HealthCheckResponse_SERVING {
+			return address, nil
+		}
 		if lastError = err; err == nil {
 			fallbackAddress = cmp.Or(fallbackAddress, address)
 		}
 	}
 	if fallbackAddress == "" {
-		return nil, fmt.Errorf("no node answers at %s: %s", strings.Join(credentials.Addresses, ", "), status.Convert(lastError).Message())
+		return "", fmt.Errorf("no node answers at %s: %s", strings.Join(credentials.Addresses, ", "), status.Convert(lastError).Message())
 	}
-	return credentials.DialGRPC(fallbackAddress)
+	return fallbackAddress, nil
 }
 
 // callGRPC runs call on a new connection, and returns its error without gRPC's prefix.

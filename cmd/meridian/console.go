@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"io"
 
@@ -14,12 +15,12 @@ func newConsoleCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "console",
 		Short: "Print a link to the web console",
-		Long:  "Print a link to the web console. The link holds the credential's token, by default the reader's.",
+		Long:  "Print a link to the web console on a node that answers. The link holds the credential's token, by default the reader's.",
 		Args:  cobra.NoArgs,
 	}
 	connection := addConnectionFlags(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		link, err := getConsoleLink(*connection)
+		link, err := getConsoleLink(command.Context(), *connection, command.ErrOrStderr())
 		if err == nil {
 			fmt.Fprintln(command.OutOrStdout(), link)
 		}
@@ -29,8 +30,8 @@ func newConsoleCommand() *cobra.Command {
 }
 
 // printConsoleLink prints the console's link for the local cluster in clusterDirectory.
-func printConsoleLink(output io.Writer, clusterDirectory string) {
-	link, err := getConsoleLink(connectionFlags{clusterDirectory: clusterDirectory})
+func printConsoleLink(ctx context.Context, output io.Writer, clusterDirectory string) {
+	link, err := getConsoleLink(ctx, connectionFlags{clusterDirectory: clusterDirectory}, output)
 	if err != nil {
 		link = "no link: " + err.Error()
 	}
@@ -38,7 +39,8 @@ func printConsoleLink(output io.Writer, clusterDirectory string) {
 }
 
 // getConsoleLink never uses the operator's token unless the flag names it, because browsers keep links.
-func getConsoleLink(connection connectionFlags) (string, error) {
+// If no node answers, it writes that to warningOutput and links to the first address.
+func getConsoleLink(ctx context.Context, connection connectionFlags, warningOutput io.Writer) (string, error) {
 	if connection.credentialsPath == "" {
 		connection.credentialsPath = clusterdir.GetCredentialPath(connection.clusterDirectory, "reader")
 	}
@@ -46,5 +48,10 @@ func getConsoleLink(connection connectionFlags) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	return console.FormatLink(credentials.Addresses[0], credentials.Token), nil
+	address, err := findLiveAddress(ctx, credentials)
+	if err != nil {
+		fmt.Fprintln(warningOutput, "warning:", err)
+		address = credentials.Addresses[0]
+	}
+	return console.FormatLink(address, credentials.ClusterID, credentials.Token), nil
 }

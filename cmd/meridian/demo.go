@@ -23,7 +23,7 @@ func newDemoCommand() *cobra.Command {
 			output := command.OutOrStdout()
 			report, err := runner.Run(command.Context(), runner.Options{
 				Workload: demo, Seed: uint64(rand.Uint32()), Log: output,
-				OnClusterStart: func(directory string) { printConsoleLink(output, directory) },
+				OnClusterStart: func(directory string) { printConsoleLink(command.Context(), output, directory) },
 			})
 			if err != nil {
 				return err

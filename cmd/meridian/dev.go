@@ -35,7 +35,7 @@ func newDevCommand() *cobra.Command {
 			}
 			fmt.Fprintf(command.OutOrStdout(), "The cluster is ready at %s.\nCredentials, data and logs are in %s.\nTry `meridian status` in another terminal. Stop with Ctrl-C.\n",
 				strings.Join(cluster.Addresses(), ", "), cluster.Directory())
-			printConsoleLink(command.OutOrStdout(), cluster.Directory())
+			printConsoleLink(command.Context(), command.OutOrStdout(), cluster.Directory())
 			return errors.Join(watchCluster(command, cluster), cluster.Stop())
 		},
 	}

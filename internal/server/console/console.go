@@ -4,6 +4,7 @@ package console
 
 import (
 	"embed"
+	"encoding/json"
 	"net/http"
 	"net/url"
 	"path"
@@ -12,20 +13,40 @@ import (
 // Path is the prefix of the console's files on a node's client port.
 const Path = "/console/"
 
+// contentSecurityPolicy runs only the console's own scripts and parses no string as HTML. The scripts may connect
+// to other hosts because a page moves on to another node, whose address only a reader may learn.
+const contentSecurityPolicy = "default-src 'self'; connect-src https:; img-src data:; require-trusted-types-for 'script'; " +
+	"base-uri 'none'; form-action 'none'; frame-ancestors 'none'"
+
 //go:embed static
 var files embed.FS
 
-// NewHandler returns the handler of the files under Path.
-func NewHandler() http.Handler {
+// NodeInfo is the body of Path + "node". A page reads it, without a token, before it sends its token to an
+// address, and every second afterwards. The node's certificate and its health check disclose the same facts.
+type NodeInfo struct {
+	ClusterID string `json:"cluster_id"`
+	NodeID    uint32 `json:"node_id"`
+	// IsReady is false while the node cannot reach the cluster.
+	IsReady bool `json:"ready"`
+}
+
+// NewHandler returns the handler of the paths under Path.
+func NewHandler(getNodeInfo func() NodeInfo) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		writer.Header().Set("Content-Security-Policy", "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'")
+		writer.Header().Set("Content-Security-Policy", contentSecurityPolicy)
 		writer.Header().Set("Referrer-Policy", "no-referrer")
-		http.ServeFileFS(writer, request, files, path.Join("static", request.URL.Path[len(Path):]))
+		if name := request.URL.Path[len(Path):]; name != "node" {
+			http.ServeFileFS(writer, request, files, path.Join("static", name))
+			return
+		}
+		writer.Header().Set("Content-Type", "application/json")
+		writer.Header().Set("Cache-Control", "no-store")
+		_ = json.NewEncoder(writer).Encode(getNodeInfo()) // It fails only if the caller has gone.
 	})
 }
 
 // FormatLink returns the console's URL on the node at address. The token is in the fragment, which a
-// browser does not send.
-func FormatLink(address, token string) string {
-	return "https://" + address + Path + "#token=" + url.QueryEscape(token)
+// browser does not send. The page passes it only to nodes of the cluster clusterID.
+func FormatLink(address, clusterID, token string) string {
+	return "https://" + address + Path + "#token=" + url.QueryEscape(token) + "&cluster=" + url.QueryEscape(clusterID)
 }

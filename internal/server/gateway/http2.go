@@ -45,11 +45,12 @@ func (g *Gateway) newHTTPHandler(ctx context.Context, errorLog *log.Logger) http
 	proxy := &httputil.ReverseProxy{Transport: transport, ErrorLog: errorLog, Rewrite: func(request *httputil.ProxyRequest) {
 		request.Out.URL.Scheme, request.Out.URL.Host = "http", "grpc.invalid"
 	}}
+	routes := allowCrossOrigin(g.httpRoutes)
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if request.ProtoMajor == 2 && strings.HasPrefix(request.Header.Get("Content-Type"), "application/grpc") {
 			proxy.ServeHTTP(&grpcResponseWriter{ResponseWriter: writer}, request)
 		} else {
-			g.httpRoutes.ServeHTTP(writer, request)
+			routes.ServeHTTP(writer, request)
 		}
 	})
 }

@@ -33,7 +33,9 @@ func (p *process) openGateway(config *tls.Config) {
 	p.served.Store(metrics)
 	p.gateway.Handle("GET /metrics", meridianv1.Role_ROLE_READER, metrics.newHandler())
 	// The console's files hold no data. Its pages call the API with the viewer's own token.
-	p.gateway.Handle("GET "+console.Path, gateway.RolePublic, console.NewHandler())
+	p.gateway.Handle("GET "+console.Path, gateway.RolePublic, console.NewHandler(func() console.NodeInfo {
+		return console.NodeInfo{ClusterID: p.authority.ClusterID(), NodeID: p.identity.Node, IsReady: p.isReady()}
+	}))
 }
 
 // isReady is false while the node hears from no other node, and once it has been removed.

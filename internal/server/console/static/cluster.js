@@ -1,6 +1,9 @@
-import { postJSON } from "./api.js";
-import { createChart, formatClock, formatCompact } from "./chart.js";
-import { createElement, createFigure, createRow, createSection, createTable, formatEnum, formatInteger } from "./elements.js";
+// The cluster view.
+import { getStatus } from "./api.js";
+import { createChart } from "./chart.js";
+import { createElement, createFigure, createRow, createSection } from "./elements.js";
+import { formatClock, formatEnum, formatInteger } from "./format.js";
+import { createTable } from "./tables.js";
 
 /** @typedef {import("./api.js").Message} Message */
 
@@ -53,9 +56,9 @@ function addSample(nodes) {
   previous = { time, nodes };
 }
 
-/** @param {string} className @param {"actionRate" | "readRate" | "p50" | "p99"} field @returns {import("./chart.js").Series} */
-function getSeries(className, field) {
-  return { className, points: samples.map((sample) => [sample.time, sample[field]]) };
+/** @param {string} label @param {string} className @param {"actionRate" | "readRate" | "p50" | "p99"} field @returns {import("./chart.js").Line} */
+function getLine(label, className, field) {
+  return { label, className, points: samples.map((sample) => [sample.time, sample[field]]) };
 }
 
 /** @param {Message} replica */
@@ -65,33 +68,35 @@ function describeReplica(replica) {
 }
 
 export async function renderCluster() {
-  const status = await postJSON("/meridian.v1.Cluster/GetStatus", {});
+  const status = await getStatus();
   const /** @type {Message[]} */ nodes = status.nodes ?? [], /** @type {Message[]} */ shards = status.shards ?? [];
   addSample(nodes);
   const latest = samples.at(-1), tolerated = status.failures_tolerated ?? 0;
+  const members = nodes.filter((node) => node.state !== "NODE_STATE_REMOVED"), liveCount = members.filter((node) => node.live).length;
   const availability = status.available ? "Available" : "Unavailable";
   return [
     createRow(
       createFigure("Cluster", status.sealed ? "Sealed" : availability, status.available && !status.sealed ? "good" : "bad"),
+      createFigure("Live nodes", `${liveCount} of ${members.length}`, liveCount === members.length ? "good" : "bad"),
       createFigure("Failures tolerated", String(Math.max(0, tolerated)), tolerated > 0 ? "good" : "bad"),
       createFigure("Actions per second", latest ? formatInteger(Math.round(latest.actionRate)) : "…"),
       createFigure("p99 at the gateways", latest ? `${latest.p99.toFixed(1)} ms` : "…"),
     ),
-    ...(status.warnings ?? []).map((/** @type {string} */ warning) => createSection("Warning", warning)),
+    createElement("div", { class: "content" }, ...(status.warnings ?? []).map((/** @type {string} */ warning) => createSection("Warning", warning))),
     createRow(
-      createChart("Actions (blue) and reads (green) per second", [getSeries("good", "readRate"), getSeries("accent", "actionRate")], formatClock),
-      createChart("Latency in ms: p50 (blue) and p99 (red)", [getSeries("accent", "p50"), getSeries("bad", "p99")], formatClock),
+      createChart("Requests per second", { lines: [getLine("reads", "good", "readRate"), getLine("actions", "accent", "actionRate")], formatX: formatClock }),
+      createChart("Latency in ms", { lines: [getLine("p50", "accent", "p50"), getLine("p99", "bad", "p99")], formatX: formatClock }),
     ),
     createRow(
       createTable("Nodes", ["ID", "Address", "Rack", "State", "Leads", "Memory"], nodes.map((node) => [
         String(node.id), node.location?.client_address ?? "", node.location?.rack ?? "",
-        createElement("span", { class: node.live ? "good" : "bad" }, node.live ? formatEnum(node.state, "NODE_STATE_") : "down"),
-        `${node.leader_count ?? 0} of ${node.replica_count ?? 0}`, node.usage ? `${formatCompact(Math.round(node.usage.rss_bytes / 2 ** 20))} MiB` : "",
+        createElement("span", { class: node.live ? "good" : "bad" }, node.live || !members.includes(node) ? formatEnum(node.state, "NODE_STATE_") : "down"),
+        `${node.leader_count ?? 0} of ${node.replica_count ?? 0}`, node.usage ? `${formatInteger(Math.round(node.usage.rss_bytes / 2 ** 20))} MiB` : "",
       ])),
       createTable("Shards", ["ID", "Slots", "Leader", "Replicas", "Lag", "Tolerates"], shards.map((shard) => {
         const /** @type {Message[]} */ replicas = shard.replicas ?? [];
         return [
-          String(shard.id), `${shard.first_slot ?? 0}–${shard.last_slot ?? 0}`, String(shard.leader ?? "none"),
+          String(shard.id), `${shard.first_slot ?? 0}–${shard.last_slot ?? 0}`, `${shard.leader ?? "none"}${shard.stalled ? " (stalled)" : ""}`,
           createElement("span", {}, ...replicas.map(describeReplica)),
           String(Math.max(0, ...replicas.map((replica) => Number(replica.lag_entries ?? 0)))), String(shard.failures_tolerated ?? 0),
         ];

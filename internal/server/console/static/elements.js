@@ -2,19 +2,50 @@
 
 /** @typedef {Node | string} Content */
 
+const graphicTags = ["svg", "g", "line", "polyline", "rect", "circle", "text", "title"];
+
 /**
  * @param {string} tag
- * @param {Record<string, string>} attributes
+ * @param {Record<string, string | number>} attributes
  * @param {Content[]} children
  */
 export function createElement(tag, attributes = {}, ...children) {
-  const isGraphic = ["svg", "line", "polyline", "circle", "text"].includes(tag);
-  const element = isGraphic ? document.createElementNS("http://www.w3.org/2000/svg", tag) : document.createElement(tag);
+  const element = graphicTags.includes(tag) ? document.createElementNS("http://www.w3.org/2000/svg", tag) : document.createElement(tag);
   for (const [name, value] of Object.entries(attributes)) {
-    element.setAttribute(name, value);
+    element.setAttribute(name, String(value));
   }
   element.append(...children);
   return element;
+}
+
+/**
+ * Makes the children of parent equal to children, and keeps every node that can stay, with its scroll position,
+ * selection and focus. A kept node also keeps its listeners.
+ * @param {Element} parent @param {Node[]} children
+ */
+export function patchChildren(parent, children) {
+  const existing = [...parent.childNodes];
+  existing.slice(children.length).forEach((node) => node.remove());
+  for (const [index, child] of children.entries()) {
+    const node = existing[index];
+    if (!node) {
+      parent.append(child);
+    } else if (node.nodeName !== child.nodeName) {
+      node.replaceWith(child);
+    } else if (node instanceof Element && child instanceof Element) {
+      for (const name of new Set([...node.getAttributeNames(), ...child.getAttributeNames()])) {
+        const value = child.getAttribute(name);
+        if (value === null) {
+          node.removeAttribute(name);
+        } else if (value !== node.getAttribute(name)) {
+          node.setAttribute(name, value);
+        }
+      }
+      patchChildren(node, [...child.childNodes]);
+    } else if (node.nodeValue !== child.nodeValue) {
+      node.nodeValue = child.nodeValue;
+    }
+  }
 }
 
 /** @param {string} title @param {Content[]} children */
@@ -32,11 +63,27 @@ export function createFigure(title, value, className = "") {
   return createSection(title, createElement("div", { class: `figure ${className}` }, value));
 }
 
-/** @param {string} title @param {string[]} headings @param {Content[][]} rows */
-export function createTable(title, headings, rows) {
-  const head = createElement("tr", {}, ...headings.map((heading) => createElement("th", {}, heading)));
-  const body = rows.map((cells) => createElement("tr", {}, ...cells.map((cell) => createElement("td", {}, cell))));
-  return createSection(title, rows.length > 0 ? createElement("table", {}, head, ...body) : "None");
+/** @param {Content[]} children */
+export function createNote(...children) {
+  return createElement("p", { class: "muted" }, ...children);
+}
+
+/** @param {string} explanation */
+export function createNoRecord(explanation) {
+  return createElement("section", {}, createElement("div", { class: "figure" }, "No record"), createNote(explanation));
+}
+
+/** @param {string} label @param {() => void} onClick */
+export function createButton(label, onClick) {
+  const button = createElement("button", { type: "button" }, label);
+  button.addEventListener("click", onClick);
+  return button;
+}
+
+/** Returns the fragment of a view. @param {string} path @param {Record<string, string>} options Empty values are omitted. */
+export function formatFragment(path, options = {}) {
+  const query = new URLSearchParams(Object.entries(options).filter(([, value]) => value !== "")).toString();
+  return `#${path}${query && "?"}${query}`;
 }
 
 /** @param {string} view @param {string | number | undefined} id */
@@ -44,28 +91,27 @@ export function createLink(view, id) {
   return id ? createElement("a", { href: `#${view}/${id}` }, String(id)) : "";
 }
 
-/** @param {string} label @param {string} value @param {(value: string) => void} onSubmit */
-export function createForm(label, value, onSubmit) {
-  const input = /** @type {HTMLInputElement} */ (createElement("input", { placeholder: label, "aria-label": label, value }));
-  const form = createElement("form", {}, input, createElement("button", {}, "Open"));
+/** Shows the view at fragment with new data, also if it is the present one. @param {string} fragment */
+export function openView(fragment) {
+  if (fragment !== location.hash) {
+    history.pushState(null, "", fragment);
+  }
+  dispatchEvent(new Event("hashchange"));
+}
+
+/**
+ * @param {Record<string, string>} labels The label of each field, by name.
+ * @param {Record<string, string>} values
+ * @param {string} buttonLabel
+ * @param {(values: Record<string, string>) => void} onSubmit
+ */
+export function createForm(labels, values, buttonLabel, onSubmit) {
+  const inputs = Object.entries(labels).map(([name, label]) => /** @type {HTMLInputElement} */ (
+    createElement("input", { name, placeholder: label, title: label, "aria-label": label, value: values[name] ?? "", autocomplete: "off", autocapitalize: "off" })));
+  const form = createElement("form", {}, ...inputs, createElement("button", {}, buttonLabel));
   form.addEventListener("submit", (event) => {
     event.preventDefault();
-    onSubmit(input.value.trim());
+    onSubmit(Object.fromEntries(inputs.map((input) => [input.name, input.value.trim()])));
   });
   return form;
-}
-
-/** Formats an integer of any size exactly. @param {string | number | bigint} value */
-export function formatInteger(value = 0) {
-  return BigInt(value).toLocaleString("en-US");
-}
-
-/** @param {string} unixNanoseconds */
-export function formatTime(unixNanoseconds) {
-  return new Date(Number(BigInt(unixNanoseconds) / 1000000n)).toISOString().replace("T", " ").replace("Z", " UTC");
-}
-
-/** @param {string} name @param {string} prefix */
-export function formatEnum(name = "", prefix) {
-  return name.replace(prefix, "").replaceAll("_", " ").toLowerCase();
 }

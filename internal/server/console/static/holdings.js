@@ -1,83 +1,117 @@
 // The account and item views.
-import { callLedger } from "./api.js";
-import { createElement, createFigure, createLink, createRow, createTable, formatEnum, formatInteger, formatTime } from "./elements.js";
+import { callLedger, findInLedger } from "./api.js";
+import { describeEffect } from "./effects.js";
+import { createElement, createFigure, createForm, createLink, createNoRecord, createRow, createSection, formatFragment, openView } from "./elements.js";
+import { convertToTimestamp, formatBytes, formatEnum, formatInteger, formatTime, parseID, parseTime } from "./format.js";
+import { createRecordTable, createTransactionLink } from "./records.js";
+import { createPagedTable, createTable, splitIntoPages } from "./tables.js";
 
 /** @typedef {import("./api.js").Message} Message */
 
-const pageSize = 50;
-const maxEffectCount = 12;
-
-/** @param {Message} effect */
-function describeEffect(effect) {
-  /** @type {(Node | string)[]} */
-  const parts = [formatEnum(effect.type, "EFFECT_TYPE_")];
-  for (const field of ["quantity", "amount", "price", "currency", "epoch"].filter((name) => effect[name])) {
-    parts.push(`, ${field} ${formatInteger(effect[field])}`);
-  }
-  for (const [field, view] of [["item_id", "item"], ["related_item_id", "item"], ["account", "account"], ["counterparty", "account"], ["commodity", "book"]]) {
-    if (effect[field]) {
-      parts.push(`, ${formatEnum(field, "_id")} `, createLink(view, effect[field]));
-    }
-  }
-  return createElement("div", {}, ...parts);
-}
-
-/** @param {string} title @param {Message[]} records */
-function createTimeline(title, records = []) {
-  return createTable(title, ["Time", "Kind", "Actor", "Effects"], records.map((record) => {
-    const /** @type {Message[]} */ effects = record.effects ?? [];
-    const omitted = effects.length > maxEffectCount ? `and ${effects.length - maxEffectCount} more` : "";
-    return [
-      formatTime(record.timestamp), record.operator ? `${record.kind} by ${record.operator}` : record.kind, createLink("account", record.actor),
-      createElement("div", {}, ...effects.slice(0, maxEffectCount).map(describeEffect), omitted),
-    ];
-  }));
-}
+const firstItemCount = 15, itemPageSize = 200;
 
 /** @param {Message | undefined} session @param {string | undefined} epoch */
 function describeLease(session, epoch) {
-  return session ? `Epoch ${epoch} at location ${session.location}` : "None";
+  return session ? createElement("span", {}, `Epoch ${epoch} at `, createLink("account", session.location)) : "None";
 }
 
-/** @param {string} account @param {string} afterItemID */
-export async function renderAccount(account, afterItemID = "0") {
-  const query = { account, wallets: true, status: true, orders: true, item_limit: pageSize, after_item_id: afterItemID };
-  const [{ read }, { history }] = await Promise.all([
-    callLedger({ read: { accounts: [query] } }), callLedger({ list_history: { account, limit: pageSize } }),
+/** @param {string} account */
+function createItemTable(account) {
+  let query = { item_limit: firstItemCount, after_item_id: "0" };
+  return createPagedTable("Inventory", ["ID", "Type", "Quantity", "Container", "Attributes", "Escrow"], async () => {
+    const [view] = (await callLedger({ read: { accounts: [{ account, ...query }] } })).read.accounts, /** @type {Message[]} */ items = view.items ?? [];
+    query = { item_limit: itemPageSize, after_item_id: items.at(-1)?.id };
+    const rows = items.map((item) => [
+      createLink("item", item.id), String(item.type), formatInteger(item.quantity), createLink("item", item.container_id),
+      item.attributes ? createElement("div", { class: "detail" }, formatBytes(item.attributes)) : "", item.checked_out ? "checked out" : "",
+    ]);
+    return { rows, hasMore: Boolean(view.has_more_items), note: `The account has ${formatInteger(view.item_count)}.` };
+  });
+}
+
+/** @param {Message} book A BookView. */
+function listOrderRows({ commodity, orders = [], payable_money: money, payable_quantity: quantity }) {
+  const rows = orders.map((/** @type {Message} */ order) => [
+    createLink("book", commodity), formatEnum(order.side, "SIDE_"), formatInteger(order.price), formatInteger(order.remaining_quantity),
+    order.expire_time ? formatTime(order.expire_time) : "", order.id,
   ]);
-  const view = read.accounts[0], /** @type {Message[]} */ items = view.items ?? [];
-  const itemTable = createTable("Items", ["ID", "Type", "Quantity", "Container", "Version", "Escrow"], items.map((item) => [
-    createLink("item", item.id), String(item.type), formatInteger(item.quantity), createLink("item", item.container_id), item.version,
-    item.checked_out ? "checked out" : "",
-  ]));
-  if (view.has_more_items) {
-    itemTable.append(createElement("a", { href: `#account/${account}/${items[items.length - 1].id}` }, "Next page"));
+  return money || quantity ? [...rows, [createLink("book", commodity), `awaits ${formatInteger(money)} money`, "", formatInteger(quantity), "", ""]] : rows;
+}
+
+/** @param {string} account */
+function createOrderTable(account) {
+  /** @type {Message | undefined} */
+  let after;
+  let takeRows = splitIntoPages([]), hasLoadedRows = false;
+  return createPagedTable("Open orders", ["Book", "Side", "Price", "Remaining", "Expires (UTC)", "Order"], async () => {
+    if (!hasLoadedRows) {
+      const { orders = {} } = await callLedger({ list_orders: { account, after } });
+      [after, takeRows] = [orders.next, splitIntoPages((orders.books ?? []).flatMap((/** @type {Message} */ { book }) => listOrderRows(book)))];
+    }
+    const { rows, hasMore } = await takeRows();
+    hasLoadedRows = hasMore;
+    return { rows, hasMore: hasMore || Boolean(after) };
+  });
+}
+
+/** @param {string} account @param {Record<string, string>} filter */
+function createHistoryTable(account, filter) {
+  const itemType = filter.type ? Number(parseID("Item type", filter.type, 32)) : 0;
+  const query = { account, kind: filter.kind, before: filter.before ? { timestamp: convertToTimestamp(parseTime("Time", filter.before)) } : undefined };
+  const table = createRecordTable("History, newest first", "list_history", query, itemType ? (effect) => effect.item_type === itemType : undefined);
+  const labels = { type: "Item type", kind: "Kind, such as kill or .place_order", before: "Before (UTC): 2027-01-31 18:30" };
+  table.section.firstElementChild?.after(createForm(labels, filter, "Filter", (values) => openView(formatFragment(`account/${account}`, values))));
+  return table;
+}
+
+/** With a filter in options, the history comes before the holdings. @param {string[]} parameters @param {Record<string, string>} options */
+export async function renderAccount([id], options) {
+  const account = parseID("Account", id), hasFilter = Object.keys(options).length > 0;
+  const items = createItemTable(account), orders = createOrderTable(account), history = createHistoryTable(account, options);
+  const related = createRecordTable("Transactions that only name it, such as its kills as an attacker", "list_history", { related_account: account });
+  const [{ read }, { history: latest }] = await Promise.all([
+    callLedger({ read: { accounts: [{ account, wallets: true, status: true, item_limit: 1 }] } }), callLedger({ list_history: { account, limit: 1 } }),
+    items.appendPage(), orders.appendPage(), history.appendPage(),
+  ]);
+  if (!latest?.records && !latest?.next) {
+    return [createNoRecord(`No transaction has changed account ${account}.`), related.section];
   }
+  const { status = {}, wallets = [], item_count: itemCount } = read.accounts[0];
+  const holdings = [items.section, createRow(
+    createTable("Wallets", ["Currency", "Balance"], wallets.map((/** @type {Message} */ wallet) => [String(wallet.currency), formatInteger(wallet.balance)])), orders.section,
+  )];
   return [
     createRow(
-      createFigure("State", view.status?.frozen ? "Frozen" : "Active", view.status?.frozen ? "bad" : "good"),
-      createFigure("Lease", describeLease(view.status?.session, view.status?.epoch)), createFigure("Items", formatInteger(view.item_count)),
+      createFigure(`Account ${account}`, status.frozen ? "Frozen" : "Active", status.frozen ? "bad" : "good"),
+      createFigure("Lease", describeLease(status.session, status.epoch)), createFigure("Items", formatInteger(itemCount)),
     ),
-    createRow(
-      createTable("Wallets", ["Currency", "Balance"], (view.wallets ?? []).map((/** @type {Message} */ wallet) => [String(wallet.currency), formatInteger(wallet.balance)])),
-      createTable("Orders", ["Book", "Order"], (view.orders ?? []).map((/** @type {Message} */ order) => [createLink("book", order.commodity), order.order_id ?? "payable"])),
-    ),
-    createTimeline("Latest transactions", history?.records), itemTable,
+    ...(hasFilter ? [history.section, ...holdings] : [...holdings, history.section]), related.section,
   ];
 }
 
-/** @param {string} itemID */
-export async function renderItem(itemID) {
-  const [{ item: location }, { history }] = await Promise.all([
-    callLedger({ get_item: { item_id: itemID } }), callLedger({ get_provenance: { item_id: itemID } }),
-  ]);
-  const { item } = location;
+/** @param {Message} record The item's last transaction. */
+function describeDeletion(record) {
+  return createSection("How it ended",
+    createElement("div", {}, `${formatTime(record.timestamp)} UTC, `, createTransactionLink(record), ", actor ", createLink("account", record.actor) || "the ledger"),
+    ...record.effects.map(describeEffect));
+}
+
+/** @param {string[]} parameters */
+export async function renderItem([id]) {
+  const itemID = parseID("Item", id), response = await findInLedger({ get_item: { item_id: itemID } });
+  if (!response) {
+    return [createNoRecord(`No item has ever had the ID ${itemID}.`)];
+  }
+  const { item, account, session, epoch } = response.item, ownQuery = { item_id: itemID, omit_ancestors: true };
+  const history = createRecordTable("History of this item, newest first", "get_provenance", ownQuery);
+  const provenance = createRecordTable("Provenance: also the stacks that it was split, merged, crafted or bought from", "get_provenance", { item_id: itemID });
+  const [latest] = await Promise.all([item ? undefined : callLedger({ get_provenance: { ...ownQuery, limit: 1 } }), history.appendPage()]);
+  const figures = item ? [
+    createFigure("Stack", `${formatInteger(item.quantity)} of type ${item.type}`), createFigure("Owner", createLink("account", account)),
+    createFigure("Container", createLink("item", item.container_id) || "None"), createFigure("Checked out", describeLease(session, epoch)),
+  ] : [createFigure("Stack", "No longer exists", "bad"), createFigure("Last owner", createLink("account", account))];
   return [
-    createRow(
-      createFigure(item ? "Owner" : "Last owner", createLink("account", location.account)),
-      createFigure("Stack", item ? `${formatInteger(item.quantity)} of type ${item.type}` : "No longer exists"),
-      createFigure("Escrow", describeLease(location.session, location.epoch)),
-    ),
-    createTimeline("Provenance, newest first", history?.records),
+    createRow(...figures), ...(item?.attributes ? [createSection("Attributes", createElement("div", { class: "detail" }, formatBytes(item.attributes)))] : []),
+    ...(latest?.history?.records ?? []).map(describeDeletion), history.section, provenance.section,
   ];
 }

@@ -1,0 +1,80 @@
+// The view of a book.
+import { callLedger } from "./api.js";
+import { createChart } from "./chart.js";
+import { createFigure, createNoRecord, createNote, createRow } from "./elements.js";
+import { formatInteger, formatMinute, parseID } from "./format.js";
+import { createRecordTable } from "./records.js";
+import { createTable } from "./tables.js";
+
+/** @typedef {import("./api.js").Message} Message */
+
+// Both are the most that a read returns.
+const maxDepth = 100, maxCandleCount = 240;
+const minuteMs = 60000, minChartMinuteCount = 15;
+
+/** @param {string} label @param {string} className @param {Message[]} levels @returns {import("./chart.js").Line} */
+function accumulateDepth(label, className, levels) {
+  let total = 0;
+  /** @type {[number, number][]} */
+  const points = [];
+  for (const { price, quantity } of levels) {
+    points.push([Number(price), total], [Number(price), (total += Number(quantity))]);
+  }
+  return { label, className, points };
+}
+
+/** @param {string} title @param {Message[]} levels */
+function createLevelTable(title, levels) {
+  return createTable(title, ["Price", "Quantity", "Orders"], levels.map((level) => [level.price, level.quantity, level.order_count].map((value) => formatInteger(value))),
+    createNote(levels.length === maxDepth ? `Only the best ${maxDepth} levels are read. The book may have more.` : levels.length > 0 ? `All ${levels.length} levels.` : ""));
+}
+
+/** @param {Message} candle */
+function getStartMs(candle) {
+  return Number(BigInt(candle.start_time) / 1000000n);
+}
+
+const candleFields = ["open", "high", "low", "close", "volume"];
+
+/** @param {Message[]} candles */
+function createCandleCharts(candles) {
+  const bars = candles.map((candle) => ({
+    x: getStartMs(candle), from: Number(candle.open), to: Number(candle.close), low: Number(candle.low), high: Number(candle.high), volume: Number(candle.volume),
+    className: BigInt(candle.close) < BigInt(candle.open) ? "bad" : "good",
+    tooltip: `${formatMinute(getStartMs(candle))}: ${candleFields.map((field) => `${field} ${formatInteger(candle[field])}`).join(", ")}`,
+  }));
+  const axis = { barWidth: minuteMs, formatX: formatMinute, xValues: bars.slice(-1).map(({ x }) => x - (minChartMinuteCount - 1) * minuteMs) };
+  return createRow(
+    createChart("Price by minute (UTC)", { ...axis, bars, omitsZero: true }),
+    createChart("Volume by minute", { ...axis, bars: bars.map(({ x, volume, tooltip }) => ({ x, from: 0, to: volume, tooltip, className: "accent" })) }),
+  );
+}
+
+/** @param {string[]} parameters */
+export async function renderBook([id]) {
+  const commodity = parseID("Commodity", id, 32);
+  /** @type {{bids?: Message[], asks?: Message[], candles?: Message[], halted?: boolean}} */
+  const { bids = [], asks = [], candles = [], halted } = (await callLedger({ read: { book: { commodity, depth: maxDepth, candle_count: maxCandleCount } } })).read.book;
+  if (bids.length + asks.length + candles.length === 0 && !halted && !(await callLedger({ list_history: { commodity, limit: 1 } })).history?.records) {
+    return [createNoRecord(`Book ${commodity} has never had an order.`)];
+  }
+  const formatPrice = (/** @type {string | undefined} */ price) => (price ? formatInteger(price) : "None");
+  return [
+    createRow(
+      createFigure(`Book ${commodity}`, halted ? "Halted" : "Trading", halted ? "bad" : "good"), createFigure("Best bid", formatPrice(bids[0]?.price)),
+      createFigure("Best ask", formatPrice(asks[0]?.price)), createFigure("Last price", formatPrice(candles.at(-1)?.close)),
+    ),
+    createCandleCharts(candles),
+    createRow(
+      createChart("Depth by price", { lines: [accumulateDepth("bids", "good", bids), accumulateDepth("asks", "bad", asks)], formatX: formatInteger }),
+      createTable(`The last ${maxCandleCount} minutes with a trade`, ["Minute (UTC)", "Open", "High", "Low", "Close", "Volume"],
+        candles.toReversed().map((candle) => [formatMinute(getStartMs(candle)), ...candleFields.map((field) => formatInteger(candle[field]))])),
+    ),
+    createRow(createLevelTable("Bids", bids), createLevelTable("Asks", asks)),
+  ];
+}
+
+/** @param {string[]} parameters */
+export async function renderBookHistory([id]) {
+  return [createRecordTable("History of the book, newest first", "list_history", { commodity: parseID("Commodity", id, 32) }).section];
+}

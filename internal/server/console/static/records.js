@@ -1,0 +1,101 @@
+// Lists of transactions, and the view of one.
+import { callLedger, findInLedger } from "./api.js";
+import { createExpandableList, describeEffect, listEffects } from "./effects.js";
+import { createElement, createFigure, createLink, createNoRecord, createRow, createSection } from "./elements.js";
+import { formatBytes, formatEnum, formatKind, formatRequestID, formatTime, parseID, parseRequestID } from "./format.js";
+import { createPagedTable, createTable } from "./tables.js";
+
+/** @typedef {import("./api.js").Message} Message */
+/** @typedef {import("./elements.js").Content} Content */
+
+const pageSize = 50;
+/** A search examines at most searchPageSize * maxRequestCount records for each press of the button. */
+const searchPageSize = 500, maxRequestCount = 20;
+const transactionEffectCount = 200;
+
+/** A history page has the effects of one account or book. These kinds have their order or their note in another's part. */
+const splitKinds = [".place_order", ".amend_order", ".cancel_orders", ".halt"];
+
+/** @param {Message} record @returns {string[]} */
+function listDetails(record) {
+  const metadataLabel = { compensation: "ticket", ticket: "ticket", ".freeze": "note", ".halt": "note" }[String(record.kind)];
+  return [
+    record.operator && `by ${record.operator}`, record.reason && `reason ${record.reason}`,
+    record.metadata && record.kind !== ".import" && `${typeof metadataLabel === "string" ? metadataLabel : "metadata"} ${formatBytes(record.metadata)}`,
+  ].filter(Boolean);
+}
+
+/** Returns the kind, as a link to the whole transaction if that has a request ID. @param {Message} record */
+export function createTransactionLink(record) {
+  const kind = formatKind(record.kind);
+  return record.request_id ? createElement("a", { href: `#transaction/${record.actor}/${formatRequestID(record.request_id)}` }, kind) : kind;
+}
+
+/** @param {Message} record @param {Message[]} effects @returns {Content[]} */
+function createRecordRow(record, effects) {
+  return [
+    createElement("time", {}, formatTime(record.timestamp)),
+    createElement("div", {}, createTransactionLink(record), ...listDetails(record).map((detail) => createElement("div", { class: "detail" }, detail))),
+    createLink("account", record.actor), effects.length > 0 ? createExpandableList("div", effects, describeEffect) : "",
+  ];
+}
+
+/** Adds the orders and the note that a history page lacks, but not the bookkeeping of the escrow. @param {Message} record */
+async function completeRecord(record) {
+  if (!splitKinds.includes(record.kind)) {
+    return record;
+  }
+  const { transaction } = await callLedger({ get_transaction: { actor: record.actor, request_id: record.request_id } });
+  return { ...transaction, effects: transaction.effects?.filter((/** @type {Message} */ effect) => effect.type !== "EFFECT_TYPE_ESCROW_CHANGED") };
+}
+
+/**
+ * Pages through a list_history or get_provenance request.
+ * @param {string} title @param {"list_history" | "get_provenance"} method @param {Message} query
+ * @param {(effect: Message) => boolean} [isSelected] If set, only these effects and their records are shown.
+ */
+export function createRecordTable(title, method, query, isSelected) {
+  let position = {};
+  return createPagedTable(title, ["Time (UTC)", "Transaction", "Actor", "Effects"], async () => {
+    for (let requestCount = 1; ; requestCount++) {
+      const { history: page = {} } = await callLedger({ [method]: { ...query, ...position, limit: isSelected ? searchPageSize : pageSize } });
+      const /** @type {Message[]} */ records = page.records ?? [];
+      const rows = isSelected
+        ? records.flatMap((record) => [listEffects(record).filter(isSelected)].filter((effects) => effects.length > 0).map((effects) => createRecordRow(record, effects)))
+        : (method === "list_history" ? await Promise.all(records.map(completeRecord)) : records).map((record) => createRecordRow(record, listEffects(record)));
+      position = method === "list_history" ? { before: page.next } : { cursor: page.cursor };
+      if (rows.length > 0 || !page.next || requestCount === maxRequestCount) {
+        return { rows, hasMore: Boolean(page.next), note: page.next && `Transactions before ${formatTime(page.next.timestamp ?? "0")} are not read yet.` };
+      }
+    }
+  });
+}
+
+/** @param {string[]} accounts */
+function createAccountList(accounts = []) {
+  return accounts.length > 0 ? createExpandableList("div", accounts, (account) => createElement("span", {}, createLink("account", account), " ")) : "";
+}
+
+/** @param {string[]} parameters The actor and the request ID. */
+export async function renderTransaction([actor = "", requestID]) {
+  const response = await findInLedger({ get_transaction: { actor: parseID("Actor", actor), request_id: parseRequestID(requestID) } });
+  if (!response) {
+    return [createNoRecord(`Account ${actor} has no request ${requestID}.`)];
+  }
+  const record = response.transaction, effects = listEffects(record);
+  /** @type {Content[][]} */
+  const fields = [
+    ["Time (UTC)", formatTime(record.timestamp)], ["Transaction ID", record.transaction_id], ["Request ID", requestID],
+    ["Rejection", record.error && `${formatEnum(record.error.code, "CODE_")}: ${record.error.message ?? ""}`], ["Details", listDetails(record).join(", ")],
+    ["Session", record.session && `location ${record.session.location}, incarnation ${record.session.incarnation}`],
+    ["Other accounts", createAccountList(record.other_accounts)], ["Related accounts", createAccountList(record.related_accounts)],
+  ];
+  return [
+    createRow(
+      createFigure("Transaction", formatKind(record.kind ?? "")), createFigure("Actor", createLink("account", record.actor)),
+      createFigure("Result", record.error ? "Rejected" : "Committed", record.error ? "bad" : "good"),
+    ),
+    createTable("Record", ["Field", "Value"], fields.filter(([, value]) => value)),
+    createSection(`Effects (${effects.length})`, createExpandableList("div", effects, describeEffect, transactionEffectCount)),
+  ];
+}

@@ -1,0 +1,153 @@
+// The view of faucets and sinks. It reads the history of the chosen range, and runs an audit only on request.
+import { postJSON } from "./api.js";
+import { createChart } from "./chart.js";
+import { createButton, createElement, createFigure, createForm, createNote, createRow, createSection, formatFragment, openView, patchChildren } from "./elements.js";
+import { convertToTimestamp, formatError, formatInteger, formatKind, formatMinute, formatTime, parseID, parseTime } from "./format.js";
+import { createLongTable, createTable } from "./tables.js";
+
+/** @typedef {import("./api.js").Message} Message */
+/** @typedef {{startMs: number, currency: number, itemType: number, kind: string, reason: number, minted: bigint, burned: bigint}} Change */
+/** @typedef {{startTimes: number[], stepMs: number, options: Record<string, string>}} Selection */
+
+const minuteMs = 60000, colorCount = 8, importKind = ".import", feeKinds = [".place_order", ".amend_order"];
+
+/** Intervals start at multiples of stepMs, so every viewer asks for those that the node has cached. @type {Record<string, {label: string, stepMs: number, count: number}>} */
+const ranges = {
+  "15m": { label: "15 minutes", stepMs: minuteMs, count: 15 },
+  "2h": { label: "2 hours", stepMs: 5 * minuteMs, count: 24 },
+  "24h": { label: "24 hours", stepMs: 60 * minuteMs, count: 24 },
+};
+
+/** @param {number} startMs @param {number} stepMs @returns {Promise<Change[]>} */
+async function getChanges(startMs, stepMs) {
+  const request = { start_timestamp: convertToTimestamp(startMs), end_timestamp: convertToTimestamp(startMs + stepMs) };
+  const { changes = [] } = await postJSON("/meridian.v1.Auditor/GetSupplyChanges", request);
+  return changes.map((/** @type {Message} */ { currency = 0, item_type: itemType = 0, kind, reason = 0, minted, burned }) => (
+    { startMs, currency, itemType, kind, reason, minted: BigInt(minted), burned: BigInt(burned) }));
+}
+
+/** Adds up the changes with equal keys. The other fields of a sum are those of its first change. @param {Change[]} changes @param {(change: Change) => unknown} getKey */
+function sumChanges(changes, getKey) {
+  return [...Map.groupBy(changes, getKey).values()].map((group) => (
+    { ...group[0], minted: group.reduce((sum, { minted }) => sum + minted, 0n), burned: group.reduce((sum, { burned }) => sum + burned, 0n) }));
+}
+
+/** @param {string} kind */
+function describeKind(kind) {
+  return feeKinds.includes(kind) ? `market fees (${formatKind(kind)})` : formatKind(kind);
+}
+
+const amountHeadings = ["Faucet (minted)", "Sink (burned)", "Net"];
+
+/** @param {{minted?: string | bigint, burned?: string | bigint}} supply */
+function formatAmounts({ minted = 0n, burned = 0n }) {
+  return [minted, burned, BigInt(minted) - BigInt(burned)].map((value) => formatInteger(value));
+}
+
+/** @param {string} label @param {Record<string, string>} options */
+function createSupplyLink(label, options) {
+  return createElement("a", { href: formatFragment("supply", options) }, label);
+}
+
+/** Stacks each kind's mints above the axis and its burns below. @param {string} title @param {Change[]} changes @param {Selection} selection */
+function createSupplyChart(title, changes, { startTimes, stepMs, options }) {
+  // An import would flatten every other bar.
+  const plotted = changes.filter(({ kind }) => kind !== importKind || options.kind === importKind);
+  const kinds = [...new Set(plotted.map(({ kind }) => kind))].sort(), getClassName = (/** @type {string} */ kind) => `color${kinds.indexOf(kind) % colorCount}`;
+  const /** @type {Map<string, number>} */ heights = new Map();
+  const bars = sumChanges(plotted, ({ startMs, kind }) => `${startMs} ${kind}`).sort((left, right) => left.kind.localeCompare(right.kind))
+    .flatMap(({ startMs, kind, minted, burned }) => [minted, -burned].filter((amount) => amount !== 0n).map((amount) => {
+      const stack = `${startMs} ${amount > 0n}`, from = heights.get(stack) ?? 0, to = from + Number(amount);
+      heights.set(stack, to);
+      return { x: startMs, from, to, className: getClassName(kind), tooltip: `${formatMinute(startMs)}, ${describeKind(kind)}: ${formatInteger(amount)}` };
+    }));
+  const legend = kinds.map((kind) => ({ label: describeKind(kind), className: getClassName(kind) }));
+  return createChart(`${title} in each ${stepMs === minuteMs ? "minute" : `${stepMs / minuteMs} minutes`}${plotted.length < changes.length ? ", without imports" : ""}`,
+    { bars, legend, barWidth: stepMs, xValues: startTimes, formatX: formatMinute });
+}
+
+/** @param {string} title @param {Change[]} changes @param {Selection} selection */
+function createAssetRow(title, changes, selection) {
+  const rows = sumChanges(changes, ({ kind, reason }) => `${kind} ${reason}`).sort((left, right) => left.kind.localeCompare(right.kind) || left.reason - right.reason)
+    .map((sum) => [createSupplyLink(describeKind(sum.kind), { ...selection.options, kind: sum.kind, reason: String(sum.reason) }), String(sum.reason), ...formatAmounts(sum)]);
+  return createRow(
+    createSupplyChart(title, changes, selection),
+    createTable(`${title} by kind and reason`, ["Kind", "Reason", ...amountHeadings], [...rows, ...sumChanges(changes, () => 0).map((sum) => ["total", "", ...formatAmounts(sum)])]),
+  );
+}
+
+/** Reads the intervals, the newest first, and shows each as it arrives. @param {Element} content @param {Selection} selection @param {(change: Change) => boolean} isSelected */
+async function showChanges(content, selection, isSelected) {
+  const { startTimes, stepMs, options } = selection;
+  /** The sums by interval lack the item type, and those by item type the interval, which keeps both lists short. */
+  let byInterval = /** @type {Change[]} */ ([]), byItemType = /** @type {Change[]} */ ([]);
+  for (const [index, startMs] of startTimes.entries()) {
+    const changes = (await getChanges(startMs, stepMs)).filter(isSelected);
+    byInterval = byInterval.concat(sumChanges(changes, ({ currency, kind, reason }) => `${currency} ${kind} ${reason}`));
+    byItemType = sumChanges(byItemType.concat(changes.filter(({ itemType }) => itemType)), ({ itemType }) => itemType);
+    const assets = [...Map.groupBy(byInterval, ({ currency }) => currency || Infinity)].sort(([left], [right]) => left - right);
+    const progress = index + 1 < startTimes.length ? `Incomplete: ${index + 1} of ${startTimes.length} intervals are read.` : assets.length > 0 ? "" : "Nothing was minted or burned.";
+    patchChildren(content, [
+      createNote(`From ${formatMinute(startMs)} to ${formatMinute(startTimes[0] + stepMs)} UTC. ${progress}`),
+      ...assets.map(([currency, group]) => createAssetRow(currency < Infinity ? `Currency ${currency}` : `Units of ${options.type ? `type ${options.type}` : "all item types"}`, group, selection)),
+    ]);
+  }
+  content.append(await createLongTable("Item types", ["Type", ...amountHeadings], byItemType.sort((left, right) => left.itemType - right.itemType)
+    .map((sum) => [createSupplyLink(String(sum.itemType), { ...options, type: String(sum.itemType) }), ...formatAmounts(sum)])));
+}
+
+/** @param {Message} currency */
+function createCurrencyTable(currency) {
+  /** @type {Message[]} */
+  const reasons = [...(currency.reasons ?? []), { reason: "market fees", burned: currency.market_fees }, { ...currency, reason: "total" }];
+  return createTable(`Currency ${currency.id}: ${formatInteger(currency.held)} in wallets, ${formatInteger(currency.escrow)} in escrow`,
+    ["Reason", ...amountHeadings], reasons.map((supply) => [String(supply.reason ?? 0), ...formatAmounts(supply)]));
+}
+
+async function renderAudit() {
+  const report = await postJSON("/meridian.v1.Auditor/Audit", {});
+  return [
+    createRow(
+      createFigure(`Audit at ${formatTime(report.timestamp)} UTC`, report.passed ? "Passed" : "Failed", report.passed ? "good" : "bad"),
+      createFigure("Accounts", formatInteger(report.account_count)), createFigure("Items", formatInteger(report.item_count)),
+    ),
+    ...(report.violations ?? []).map((/** @type {string} */ violation) => createElement("p", { class: "bad" }, violation)),
+    ...(report.currencies ?? []).map(createCurrencyTable),
+    await createLongTable("Item types since the start", ["Type", "Minted", "Burned", "Held", "In escrow"], (report.item_types ?? []).map((/** @type {Message} */ asset) => [
+      String(asset.id), ...[asset.minted, asset.burned, asset.held, asset.escrow].map((value) => formatInteger(value)),
+    ])),
+  ];
+}
+
+function createAuditPrompt() {
+  const note = createNote("An audit reads every row of every shard.");
+  const button = createButton("Run an audit", () => {
+    button.toggleAttribute("disabled", true);
+    renderAudit().then((nodes) => section.replaceWith(...nodes), (error) => (note.textContent = formatError(error))).finally(() => button.toggleAttribute("disabled", false));
+  });
+  const section = createSection("Totals since the start", createElement("footer", {}, button, note));
+  return section;
+}
+
+/** @param {string[]} _ @param {Record<string, string>} options */
+export async function renderSupply(_, options) {
+  const rangeName = Object.hasOwn(ranges, options.range) ? options.range : "15m", { stepMs, count } = ranges[rangeName];
+  const lastStartMs = Math.floor((options.before ? parseTime("Time", options.before) - 1 : Date.now()) / stepMs) * stepMs;
+  const itemType = options.type ? Number(parseID("Item type", options.type, 32)) : 0;
+  const reason = options.reason && options.reason !== "0" ? Number(parseID("Reason", options.reason, 32)) : 0;
+  const isSelected = (/** @type {Change} */ change) => (
+    (!itemType || change.itemType === itemType) && (!options.kind || change.kind === options.kind) && (!options.reason || change.reason === reason));
+  const content = createElement("div", { class: "content" }, createNote("Reading the history…"));
+  showChanges(content, { startTimes: Array.from({ length: count }, (_, index) => lastStartMs - index * stepMs), stepMs, options }, isSelected)
+    .catch((error) => content.prepend(createElement("p", { class: "bad" }, formatError(error))));
+  const rangeLinks = Object.entries(ranges).map(([name, { label }]) => {
+    const link = createSupplyLink(label, { ...options, range: name });
+    link.toggleAttribute("aria-current", name === rangeName);
+    return link;
+  });
+  const labels = { type: "Item type", kind: "Kind", reason: "Reason", before: "Before (UTC): 2027-01-31 18:30" };
+  return [
+    createElement("nav", {}, ...rangeLinks), createForm(labels, options, "Filter", (values) => openView(formatFragment("supply", { ...values, range: rangeName }))),
+    content, createAuditPrompt(),
+  ];
+}
