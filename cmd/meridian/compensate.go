@@ -52,7 +52,7 @@ func (c *compensation) newRequest(account uint64) (*pb.Request, error) {
 }
 
 // checkTicket sets the ID of request, and refuses a ticket that belongs to another account or was applied with
-// other amounts. Unless this is a dry run, it binds a new ticket to the account.
+// other amounts. Unless this is a dry run, it binds a new ticket to the account, or records the declaration for a further one.
 func (c *compensation) checkTicket(command *cobra.Command, ledger *client.Client, request *pb.Request) error {
 	ctx, ticket, account := command.Context(), c.getTicketID(), request.GetAction().Actor
 	state, err := idempotency.Key{Actor: account, Kind: kindCompensation, MakeRequestID: ticket.makeRequestID}.FindState(ctx, ledger)
@@ -80,7 +80,10 @@ func (c *compensation) checkTicket(command *cobra.Command, ledger *client.Client
 		return fmt.Errorf("ticket %q belongs to account %d; give --multiple-accounts if it is also for account %d", c.ticket, firstAccount, account)
 	}
 	fmt.Fprintf(command.ErrOrStderr(), "Ticket %q was first used for account %d.\n", c.ticket, firstAccount)
-	return nil
+	if !c.isDryRun {
+		_, err = ledger.Call(ctx, ticket.newDeclaration(kindTicketExtension, account))
+	}
+	return err
 }
 
 func parseAssetAmount(flag, format, text string) (asset uint32, amount int64, err error) {

@@ -13,10 +13,11 @@ import (
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 )
 
-// The kinds of the two transactions of a ticket.
+// The kinds of the transactions of a ticket.
 const (
-	kindTicket       = "ticket"
-	kindCompensation = "compensation"
+	kindTicket          = "ticket"
+	kindTicketExtension = "ticket_extension"
+	kindCompensation    = "compensation"
 )
 
 // ticketNamespace derives request IDs from tickets. Changing it would let every earlier ticket apply again.
@@ -43,15 +44,20 @@ func (t ticketID) findRegistration(ctx context.Context, ledger *client.Client) (
 	return state, 0, err
 }
 
+// newDeclaration returns a transaction without effects which records that the ticket is for account.
+func (t ticketID) newDeclaration(kind string, account uint64) *pb.Request {
+	// A transaction needs an operation or a precondition. This claim is never set.
+	return client.NewTransaction(client.Party{Account: command.ReservedAccount}, kind).SetMetadata([]byte(t)).
+		AddRelatedAccounts(account).RequireClaim(command.ReservedAccount, command.ReservedAccount, 0).Request()
+}
+
 // registerAccount binds the ticket to account unless it is bound already, and returns the ticket's first account.
 func (t ticketID) registerAccount(ctx context.Context, ledger *client.Client, account uint64) (uint64, error) {
 	state, firstAccount, err := t.findRegistration(ctx, ledger)
 	if err != nil || firstAccount != 0 {
 		return firstAccount, err
 	}
-	// A transaction needs an operation or a precondition. This claim is never set.
-	request := client.NewTransaction(client.Party{Account: command.ReservedAccount}, kindTicket).SetMetadata([]byte(t)).
-		AddRelatedAccounts(account).RequireClaim(command.ReservedAccount, command.ReservedAccount, 0).Request()
+	request := t.newDeclaration(kindTicket, account)
 	request.GetAction().RequestId = state.RequestID
 	if _, err = ledger.Call(ctx, request); err == nil {
 		return account, nil
