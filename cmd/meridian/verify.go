@@ -24,6 +24,8 @@ func newVerifyCommand() *cobra.Command {
 	}
 	connection := addConnectionFlags(command)
 	command.Flags().DurationVar(&options.ClockError, "clock-error", 0, "largest difference between the clocks of the recording machines")
+	command.Flags().DurationVar(&options.NodeClockError, "node-clock-error", 0, "largest difference between those clocks and the clocks of a majority of the nodes")
+	command.Flags().BoolVar(&options.NeverUpgraded, "never-upgraded", false, "the first release never ran this cluster, so its rules excuse no transaction")
 	command.Flags().BoolVar(&options.CompleteRecords, "complete", false, "the records hold every action but imports, so any other transaction is a violation")
 	command.Flags().BoolVar(&isJSON, "json", false, "print the report as JSON")
 	command.RunE = func(command *cobra.Command, paths []string) (err error) {
@@ -86,6 +88,9 @@ func printVerification(output io.Writer, report *checker.Report) {
 	}
 	fmt.Fprintf(output, "transactions      %d (%d compared with their request, %d in no record)\n",
 		report.TransactionCount, report.ExecutedCount, report.UnrecordedCount)
+	if report.BeforeUpgradeCount > 0 {
+		fmt.Fprintf(output, "before upgrade    %d (the first release's rules also pass; see --never-upgraded)\n", report.BeforeUpgradeCount)
+	}
 	fmt.Fprintf(output, "reads             %d\nrejections        %d\n", report.ReadCount, report.RejectionCount)
 	fmt.Fprintf(output, "unknown outcomes  %d (%d committed)\n", report.UnknownCount, report.UnknownCommittedCount)
 	fmt.Fprintf(output, "violations        %d\n", report.ViolationCount)

@@ -50,8 +50,11 @@ type account struct {
 	version       uint64
 	epoch         uint64
 	// session is the last holder of the lease, or zero after a release.
-	session    sessionID
-	isFrozen   bool
+	session sessionID
+	// freeze is nil unless the account is frozen.
+	freeze *freeze
+	// lastTaker is the latest call, in real time, that filled an order of the account.
+	lastTaker  *call
 	claims     map[uint64]uint64
 	orders     map[uint64]orderReference
 	openCount  int
@@ -132,10 +135,13 @@ func (a *account) isHeldBy(session sessionID, epoch uint64, locations locationTa
 	return session.location != 0 && epoch == a.epoch && session == a.getLiveSession(locations)
 }
 
-// isCheckedOut reports whether the lease of liveEpoch lists held or a container above it.
+func (i *item) isListed(liveEpoch uint64) bool { return liveEpoch != 0 && i.leaseEpoch == liveEpoch }
+
+// isCheckedOut reports whether the lease of liveEpoch lists held or a container above it. The first
+// release ignored the containers.
 func (a *account) isCheckedOut(held *item, liveEpoch uint64) bool {
 	for depth := 0; liveEpoch != 0 && held != nil && depth < maxDepth; depth++ {
-		if held.leaseEpoch == liveEpoch {
+		if held.isListed(liveEpoch) {
 			return true
 		}
 		held = a.items.find(held.container)
@@ -145,6 +151,7 @@ func (a *account) isCheckedOut(held *item, liveEpoch uint64) bool {
 
 func (p *partition) applyAccountEffects(s *step, a *account, effects []*v1.Effect) {
 	p.walletChanges, p.removedItems = p.walletChanges[:0], p.removedItems[:0]
+	p.containers, p.arrivedItems = a.appendContainers(p.containers[:0], effects), p.arrivedItems[:0]
 	var hasItemEffect bool
 	for _, effect := range effects {
 		switch {
@@ -160,14 +167,17 @@ func (p *partition) applyAccountEffects(s *step, a *account, effects []*v1.Effec
 			a.packedImports = append(a.packedImports, packedImport{effect.ItemId, encoded})
 		case isOrderEffect(effect):
 			a.applyOrderEffect(s, effect)
+			p.checkFrozenOrderEffect(s, a, effect)
 		default:
 			p.applyStatusEffect(s, a, effect)
 		}
 	}
 	if hasItemEffect {
 		a.version++
+		p.raiseContentsVersions(s, a, effects)
 	}
 	for _, id := range p.removedItems {
+		delete(p.contentsNotes, id)
 		if contents := a.items.getContents(id); len(contents) > 0 && a.items.find(id) == nil {
 			p.reportStep(PromiseSingleOwnership, s, "container %d left account %d without its contents %v", id, a.id, contents)
 		}
@@ -192,6 +202,7 @@ func (p *partition) applyItemEffect(s *step, a *account, effect *v1.Effect) {
 			p.reportStep(PromiseSingleOwnership, s, "account %d already owns the item of {%v}", a.id, effect)
 			return
 		}
+		p.arrivedItems = append(p.arrivedItems, effect.ItemId)
 		leaseEpoch, _ := findLease(s.record.Leases, a.id)
 		items.insert(item{
 			id: effect.ItemId, container: effect.ContainerId, version: effect.Version, quantity: effect.Quantity,
@@ -259,10 +270,14 @@ func (p *partition) applyStatusEffect(s *step, a *account, effect *v1.Effect) {
 		}
 		a.claims[effect.Key] = effect.Counterparty
 	case accountFrozen:
-		a.isFrozen = effect.Flag
+		if effect.Flag {
+			p.applyFreeze(s, a)
+		} else {
+			p.applyUnfreeze(s, a)
+		}
 	case leaseGranted:
 		session := sessionID{effect.Counterparty, effect.Key}
-		if !isSuccessor(a.epoch, effect.Epoch) || p.locations.isRevoked(session, a.id) {
+		if !isSuccessor(a.epoch, effect.Epoch, s.timestamp) || p.locations.isRevoked(session, a.id) {
 			p.reportStep(PromiseFencing, s, "lease {%v} does not follow epoch %d, or its session is revoked", effect, a.epoch)
 		}
 		a.epoch, a.session = effect.Epoch, session

@@ -44,7 +44,9 @@ type candle struct {
 type book struct {
 	commodity uint32
 	// bids and asks are keyed by getRank.
-	bids, asks   btree.Map[int64, *level]
+	bids, asks btree.Map[int64, *level]
+	// expiryCounts holds the number of open orders with each expire time but 0.
+	expiryCounts btree.Map[int64, int]
 	positions    map[uint64]*position
 	lastSequence uint64
 	candles      []candle
@@ -133,6 +135,7 @@ func (b *book) addOrder(effect *v1.Effect) {
 	}
 	queue.last, queue.quantity = added, queue.quantity.add(added.remainder)
 	queue.orderCount++
+	b.countExpiry(added.expireTime, 1)
 	held := b.getPosition(added.account)
 	if held.orders == nil {
 		held.orders = map[uint64]*order{}
@@ -161,6 +164,27 @@ func (b *book) reduceOrder(reduced *order, quantity int64) {
 		b.getLevels(reduced.side).Delete(getRank(reduced.side, reduced.price))
 	}
 	delete(b.positions[reduced.account].orders, reduced.id)
+	b.countExpiry(reduced.expireTime, -1)
+}
+
+func (b *book) countExpiry(expireTime int64, change int) {
+	if expireTime == 0 {
+		return
+	}
+	if count, _ := b.expiryCounts.Get(expireTime); count+change == 0 {
+		b.expiryCounts.Delete(expireTime)
+	} else {
+		b.expiryCounts.Set(expireTime, count+change)
+	}
+}
+
+func hasExpired(expireTime, timestamp int64) bool { return expireTime != 0 && expireTime <= timestamp }
+
+// checkExpiries precedes an order, an amendment, a cancellation or a read, none of which may meet an expired order.
+func (p *partition) checkExpiries(s *step, b *book) {
+	if expireTime, count, _ := b.expiryCounts.Min(); s.isAfterUpgrade && hasExpired(expireTime, s.timestamp) {
+		p.reportStep(PromiseMatching, s, "book %d has %d open orders that expired %v earlier", b.commodity, count, time.Duration(s.timestamp-expireTime))
+	}
 }
 
 // addPayable reports whether the payable of account is still not negative.
@@ -197,6 +221,9 @@ func (p *partition) applyBookEffects(s *step, b *book, effects []*v1.Effect) {
 			if b.findOrder(effect.Account, effect.OrderId) != nil {
 				p.reportStep(PromiseMatching, s, "the order of {%v} is already open", effect)
 			} else {
+				if s.isAfterUpgrade && hasExpired(effect.ExpireTime, s.timestamp) {
+					p.reportStep(PromiseMatching, s, "the order of {%v} comes to rest after its expire time", effect)
+				}
 				b.addOrder(effect)
 			}
 		case orderFilled, orderCancelled, orderExpired, orderReduced:
@@ -220,7 +247,7 @@ func (p *partition) applyOrderReduction(s *step, b *book, effect *v1.Effect) {
 		b.addToCandle(s.timestamp, effect.Price, effect.Quantity)
 	case orderExpired:
 		money, goods = getEscrow(effect.Side, effect.Price, effect.Quantity)
-		if s.record.Kind != kindFreezeCancellation && (reduced.expireTime == 0 || reduced.expireTime > s.timestamp) {
+		if s.record.Kind != kindFreezeCancellation && !hasExpired(reduced.expireTime, s.timestamp) {
 			p.reportStep(PromiseMatching, s, "order %d expired, but its expire time is %d", reduced.id, reduced.expireTime)
 		}
 	}

@@ -30,6 +30,14 @@ type Options struct {
 	RecordPaths []string
 	// ClockError bounds the difference between the clocks of any two recording machines.
 	ClockError time.Duration
+	// NodeClockError bounds the difference between those clocks and the clocks of a majority of the nodes.
+	NodeClockError time.Duration
+	// NeverUpgraded states that the first release never ran the cluster. Otherwise a step before the first
+	// read with a contents version may also follow that release's rules.
+	NeverUpgraded bool
+	// FindCredential, if set, returns the name and the role with which a call was sent, or nil. Records hold
+	// neither, and without them a closure's credential is compared only with that of other closures.
+	FindCredential func(recordPath string, callID uint64) *v1.Credential
 	// CompleteRecords states that the records hold every action ever sent to the cluster, imports aside.
 	// Any other transaction is then a violation.
 	CompleteRecords bool
@@ -59,6 +67,7 @@ func Verify(ctx context.Context, options Options) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
+	run.getPresentTime = func() int64 { return time.Now().UnixNano() }
 	var prefix historyPrefix
 	if run.skipsOtherAccounts = len(run.records.calls) > 0; run.skipsOtherAccounts {
 		run.startPhase(fmt.Sprintf("Reading the imports of %d accounts", len(run.records.mentions.accounts)))
@@ -103,6 +112,15 @@ type verification struct {
 	*reporter
 	clockError      int64
 	completeRecords bool
+	// timestampError is how far a timestamp may be from a recorded time.
+	timestampError uint64
+	// getPresentTime returns a time by which the history that has been read had happened, or never.
+	getPresentTime func() int64
+	neverUpgraded  bool
+	upgrade        upgradeBoundary
+	findCredential func(recordPath string, callID uint64) *v1.Credential
+	// closures holds, for each credential ID, the first *v1.Closure that named it.
+	closures sync.Map
 	// skipsOtherAccounts is set if only the accounts that the records mention are replayed.
 	skipsOtherAccounts bool
 	parallelism        int
@@ -113,13 +131,17 @@ type verification struct {
 }
 
 func newVerification(options Options, files []recordFile) (*verification, error) {
-	if options.ClockError < 0 {
-		return nil, fmt.Errorf("clock error %v is negative", options.ClockError)
+	if options.ClockError < 0 || options.NodeClockError < 0 {
+		return nil, fmt.Errorf("clock error %v or node clock error %v is negative", options.ClockError, options.NodeClockError)
 	}
 	run := &verification{
 		reporter:        &reporter{},
 		clockError:      int64(options.ClockError),
 		completeRecords: options.CompleteRecords,
+		timestampError:  uint64(int128{}.add(int64(clusterTimeError)).add(int64(options.ClockError)).add(int64(options.NodeClockError)).saturate()),
+		getPresentTime:  func() int64 { return never },
+		neverUpgraded:   options.NeverUpgraded,
+		findCredential:  options.FindCredential,
 		parallelism:     options.Parallelism,
 		startPhase:      options.OnPhase,
 	}
@@ -138,6 +160,9 @@ func (v *verification) checkHistory(history historySource) (*Report, error) {
 	v.startPhase(fmt.Sprintf("Ordering %d calls", len(v.records.calls)))
 	v.requests = newRequestTable(v.records)
 	v.sessions = v.indexSessions()
+	if !v.neverUpgraded {
+		v.upgrade = v.findUpgradeBoundary()
+	}
 	for _, windows := range v.records.mentions.histories {
 		windows.prepareSearch()
 	}
@@ -155,7 +180,7 @@ func (v *verification) checkHistory(history historySource) (*Report, error) {
 
 // precedes reports whether returnTime is certainly before invokeTime, whichever clocks they come from.
 func (v *verification) precedes(returnTime, invokeTime int64) bool {
-	return returnTime < invokeTime && returnTime+v.clockError < invokeTime
+	return returnTime < invokeTime && uint64(invokeTime-returnTime) > uint64(v.clockError)
 }
 
 // runTasks calls task for each index below taskCount, on up to workerCount goroutines.

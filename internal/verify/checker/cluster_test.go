@@ -1,7 +1,6 @@
 package checker_test
 
 import (
-	"bytes"
 	"errors"
 	"flag"
 	"fmt"
@@ -11,8 +10,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strconv"
-	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -30,6 +27,8 @@ var (
 
 	trafficClusterDirectory = flag.String("traffic-cluster-dir", "", "credentials of a new, running cluster that receives the random traffic")
 	trafficDuration         = flag.Duration("traffic-duration", time.Minute, "duration of the random traffic with -traffic-cluster-dir")
+	trafficNodeClockError   = flag.Duration("traffic-node-clock-error", 0, "largest difference between this clock and those of a majority of the nodes")
+	trafficReleasedBinary   = flag.String("traffic-released-binary", "", "executable of the first release, from which the random traffic is upgraded")
 )
 
 func TestMain(m *testing.M) { clustertest.Main(m) }
@@ -69,25 +68,12 @@ func dialCluster(t *testing.T, clusterDirectory, role string, options client.Opt
 
 func (c *recordedCluster) verify(t *testing.T) *checker.Report {
 	t.Helper()
-	return verifyRecord(t, c.Directory(), c.recordPath)
-}
-
-func verifyRecord(t *testing.T, clusterDirectory, recordPath string) *checker.Report {
-	t.Helper()
 	report, err := checker.Verify(t.Context(), checker.Options{
-		Client: dialCluster(t, clusterDirectory, "reader", client.Options{}), RecordPaths: []string{recordPath}, CompleteRecords: true,
+		Client: c.dial(t, "reader", client.Options{}), RecordPaths: []string{c.recordPath}, CompleteRecords: true, NeverUpgraded: true,
 	})
 	requireNoError(t, err)
 	requireNoViolation(t, report)
 	return report
-}
-
-func (c *recordedCluster) compressRecord(t *testing.T) {
-	t.Helper()
-	var compressed bytes.Buffer
-	requireNoError(t, checker.CompressRecord(&compressed, c.recordPath))
-	c.recordPath += ".zst"
-	requireNoError(t, os.WriteFile(c.recordPath, compressed.Bytes(), 0o600))
 }
 
 func requireNoError(t *testing.T, err error) {
@@ -141,50 +127,18 @@ func TestRecordOfOneClientAmongOthersIsChecked(t *testing.T) {
 	}
 }
 
-const callerCount = 24
-
-func startRandomCallers(t *testing.T, clusterDirectory string, recorder *client.Recorder) (world *randomWorld, stopCallers func()) {
-	t.Helper()
-	world = newRandomWorld()
-	var isStopped atomic.Bool
-	var callers sync.WaitGroup
-	for index := range callerCount {
-		options := client.Options{Recorder: recorder, RequestTimeout: 2 * time.Second}
-		if index%3 == 0 {
-			options.Retry.MaxAttemptCount = 1 // These callers leave outcomes unknown.
-		}
-		caller := &randomCaller{
-			world: world, random: rand.New(rand.NewPCG(*trafficSeed, uint64(index))),
-			instance: dialCluster(t, clusterDirectory, "instance", options), service: dialCluster(t, clusterDirectory, "service", options),
-			operator: dialCluster(t, clusterDirectory, "operator", options),
-		}
-		callers.Go(func() {
-			for !isStopped.Load() {
-				caller.sendRandomCall(t.Context())
-			}
-		})
-	}
-	return world, func() {
-		isStopped.Store(true)
-		callers.Wait()
-	}
-}
-
-// The caller injects the faults, and must end them within -traffic-duration. The record stays in
+// The caller injects the faults, and must end them within -traffic-duration. The records stay in
 // -traffic-cluster-dir for `meridian verify`.
 func TestRandomTrafficOnRunningClusterKeepsEveryPromise(t *testing.T) {
 	if *trafficClusterDirectory == "" {
 		t.Skip("-traffic-cluster-dir is not set")
 	}
-	file, err := os.OpenFile(filepath.Join(*trafficClusterDirectory, "traffic.record"), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	requireNoError(t, err)
-	t.Cleanup(func() { file.Close() })
-	world, stopCallers := startRandomCallers(t, *trafficClusterDirectory, client.NewRecorder(file))
-	defer stopCallers()
+	traffic := startTraffic(t, *trafficClusterDirectory, *trafficClusterDirectory, clustertest.GetBinary(t))
+	defer traffic.stopCallers()
 	time.Sleep(*trafficDuration)
-	world.waitForAnswers(t, 3000)
-	stopCallers()
-	t.Logf("%+v; codes %v", *verifyRecord(t, *trafficClusterDirectory, file.Name()), world.codeCounts)
+	traffic.world.waitForAnswers(t, 3000)
+	traffic.finish(t)
+	requireNoViolation(t, traffic.verify(t, true))
 }
 
 // The bots of the benchmark avoid conflicts. This traffic seeks them, so it tests the ledger's guards
@@ -193,8 +147,9 @@ func TestContendedRandomTrafficKeepsEveryPromiseUnderFaults(t *testing.T) {
 	cluster := startRecordedCluster(t, localcluster.Options{
 		ReplicaCount: *trafficReplicas, ShardCount: 4, EnableProxies: true, NodeArguments: []string{"--history-segment-size=1MiB"},
 	})
-	world, stopCallers := startRandomCallers(t, cluster.Directory(), cluster.recorder)
-	defer stopCallers()
+	traffic := startTraffic(t, cluster.Directory(), t.TempDir(), clustertest.GetBinary(t))
+	defer traffic.stopCallers()
+	world := traffic.world
 
 	random := rand.New(rand.NewPCG(*trafficSeed, callerCount))
 	for round := range *trafficRounds {
@@ -202,24 +157,66 @@ func TestContendedRandomTrafficKeepsEveryPromiseUnderFaults(t *testing.T) {
 		injectFault(t, cluster, cluster.Nodes()[random.IntN(len(cluster.Nodes()))], round, func() { world.waitForAnswers(t, 2000) })
 	}
 	world.waitForAnswers(t, 3000)
-	stopCallers()
+	traffic.finish(t)
 	requireNoError(t, cluster.CheckProcesses())
 
-	report := cluster.verify(t)
-	cluster.compressRecord(t)
-	if compressed := cluster.verify(t); compressed.ExecutedCount != report.ExecutedCount || compressed.RejectionCount != report.RejectionCount {
+	report := traffic.verify(t, true)
+	requireNoViolation(t, report)
+	traffic.compressRecords(t)
+	compressed := traffic.verify(t, true)
+	requireNoViolation(t, compressed)
+	if compressed.ExecutedCount != report.ExecutedCount || compressed.RejectionCount != report.RejectionCount {
 		t.Errorf("report of the compressed record %+v, expected %+v", *compressed, *report)
 	}
-	t.Logf("%+v; codes %v", *report, world.codeCounts)
 	if report.ExecutedCount == 0 || report.ReadCount == 0 || report.RejectionCount == 0 {
 		t.Errorf("report %+v, expected transactions, reads and rejections", *report)
 	}
 	for _, code := range []v1.Code{
 		v1.Code_CODE_STALE_LEASE, v1.Code_CODE_INSUFFICIENT_FUNDS, v1.Code_CODE_INSUFFICIENT_QUANTITY,
 		v1.Code_CODE_ITEM_NOT_OWNED, v1.Code_CODE_LEASE_HELD, v1.Code_CODE_ORDER_NOT_FOUND,
+		v1.Code_CODE_REQUEST_CLOSED, v1.Code_CODE_ITEM_CHECKED_OUT, v1.Code_CODE_PRECONDITION_FAILED, v1.Code_CODE_ACCOUNT_FROZEN,
 	} {
 		if world.codeCounts[code] == 0 {
 			t.Errorf("the traffic caused no %v", code)
+		}
+	}
+	for _, kind := range []string{".expiry", ".freeze_cancellation", "ticket", "compensation"} {
+		if traffic.kindCounts[kind] == 0 {
+			t.Errorf("the history has no transaction of kind %q", kind)
+		}
+	}
+}
+
+// The first release breaks the promises that were added after it. Its part of a history must pass all the same.
+func TestRandomTrafficAcrossUpgradeKeepsEveryPromise(t *testing.T) {
+	if *trafficReleasedBinary == "" {
+		t.Skip("-traffic-released-binary is not set")
+	}
+	options := localcluster.Options{Binary: *trafficReleasedBinary, Directory: t.TempDir(), ShardCount: 4}
+	released, err := localcluster.Start(t.Context(), options)
+	requireNoError(t, err)
+	t.Cleanup(func() { requireNoError(t, released.Stop()) })
+	traffic := startTraffic(t, options.Directory, t.TempDir(), options.Binary)
+	defer traffic.stopCallers()
+	traffic.world.waitForAnswers(t, 30_000)
+	traffic.setBinary(clustertest.GetBinary(t), func() {
+		requireNoError(t, released.Stop())
+		clustertest.Start(t, options)
+	})
+	traffic.world.waitForAnswers(t, 30_000)
+	traffic.finish(t)
+
+	report := traffic.verify(t, false)
+	requireNoViolation(t, report)
+	if report.BeforeUpgradeCount == 0 || report.BeforeUpgradeCount > report.TransactionCount*3/4 {
+		t.Errorf("%d of %d transactions are before the upgrade, expected about half", report.BeforeUpgradeCount, report.TransactionCount)
+	}
+	strict := traffic.verify(t, true)
+	for _, promise := range []checker.Promise{
+		checker.PromiseFreeze, checker.PromiseMatching, checker.PromiseSerialOrder, checker.PromiseFencing, checker.PromiseClosure, checker.PromiseTickets,
+	} {
+		if strict.CountsByPromise[promise] == 0 {
+			t.Errorf("with NeverUpgraded, the first release's transactions cause no violation of %s", promise)
 		}
 	}
 }

@@ -3,6 +3,7 @@ package checker_test
 import (
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -16,8 +17,12 @@ type corruption struct {
 	// expected is the promise that must be reported, or "" if the changed scenario is still valid.
 	expected checker.Promise
 	// isOnlyPromise requires that no other promise is reported.
-	isOnlyPromise bool
-	clockError    time.Duration
+	isOnlyPromise              bool
+	clockError, nodeClockError time.Duration
+	// mayBeUpgraded clears Options.NeverUpgraded.
+	mayBeUpgraded bool
+	// evidence, if set, must be in the evidence of a violation of expected.
+	evidence string
 }
 
 var durabilityCorruptions = []corruption{
@@ -44,6 +49,7 @@ var durabilityCorruptions = []corruption{
 	}},
 	{name: "a closed request ID commits", expected: checker.PromiseAtMostOnce, isOnlyPromise: true, apply: func(s *scenario) {
 		s.setCode("payment retry", v1.Code_CODE_REQUEST_CLOSED)
+		s.getResponse("payment retry").Error.Closure = s.getClosure("closure of service")
 	}},
 	{name: "two bodies are acknowledged under one request ID", expected: checker.PromiseAtMostOnce, apply: func(s *scenario) {
 		s.getAction("payment retry").GetTransaction().Operations[0].GetPay().Amount++
@@ -183,19 +189,26 @@ func TestCheckerCatchesEachCorruption(t *testing.T) {
 	recorded := recordScenario(t)
 	for _, testCase := range slices.Concat(
 		durabilityCorruptions, economyCorruptions, realTimeCorruptions, fencingCorruptions, marketAndHistoryCorruptions, validChanges,
+		timestampCorruptions, expiryCorruptions, freezeCorruptions, containerCorruptions, closureCorruptions, ticketCorruptions,
+		counterCorruptions, listUpgradeCases(),
 	) {
 		t.Run(testCase.name, func(t *testing.T) {
 			changed := recorded.clone()
 			testCase.apply(changed)
 			for _, parallelism := range []int{1, 5} {
-				report, err := checker.VerifyEvents(changed.events, changed.history,
-					checker.Options{CompleteRecords: true, ClockError: testCase.clockError, Parallelism: parallelism})
+				report, err := checker.VerifyEvents(changed.events, changed.history, checker.Options{
+					CompleteRecords: true, ClockError: testCase.clockError, NodeClockError: testCase.nodeClockError,
+					NeverUpgraded: !testCase.mayBeUpgraded, FindCredential: changed.findCredential, Parallelism: parallelism,
+				})
 				requireNoError(t, err)
 				promises := slices.Sorted(maps.Keys(report.CountsByPromise))
+				hasEvidence := slices.ContainsFunc(report.Violations, func(violation checker.Violation) bool {
+					return violation.Promise == testCase.expected && strings.Contains(violation.Evidence, testCase.evidence)
+				})
 				if testCase.expected == "" {
 					requireNoViolation(t, report)
-				} else if !slices.Contains(promises, testCase.expected) || testCase.isOnlyPromise && len(promises) > 1 {
-					t.Fatalf("parallelism %d: promises %v, expected %s; violations %v", parallelism, promises, testCase.expected, report.Violations)
+				} else if !hasEvidence || testCase.isOnlyPromise && len(promises) > 1 {
+					t.Fatalf("parallelism %d: promises %v, expected %s with %q; violations %v", parallelism, promises, testCase.expected, testCase.evidence, report.Violations)
 				}
 			}
 		})

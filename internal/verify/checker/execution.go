@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"hash/maphash"
 	"slices"
 
 	v1 "github.com/dovetailforge/meridian/api/meridian/v1"
@@ -34,6 +35,9 @@ type execution struct {
 	isUsed bool
 	// createdIDs holds the ID that each operation creates, or 0.
 	createdIDs []uint64
+	// contentsNotes is the partition's. guardedItems lists the items whose contents version a commit required.
+	contentsNotes contentsNotes
+	guardedItems  []uint64
 }
 
 func (e *execution) reset(s *step) {
@@ -76,6 +80,7 @@ func (e *execution) executeOnAccount(s *step, a *account, locations locationTabl
 	e.account, e.walletChanges, e.isUsed = a, e.walletChanges[:0], false
 	e.isService, e.liveEpoch = session.location == 0, a.getLiveEpoch(locations)
 	e.items.reset(a)
+	e.guardedItems = e.guardedItems[:0]
 
 	if transaction := s.action.GetTransaction(); transaction != nil {
 		e.executeTransaction(transaction)
@@ -90,9 +95,10 @@ func (e *execution) executeOnAccount(s *step, a *account, locations locationTabl
 	if !isNamed && !e.isService && s.action.GetCheckout() == nil && (e.isUsed || a.id == s.action.Actor) {
 		e.fail(v1.Code_CODE_PERMISSION_DENIED, a.id)
 	}
-	if a.isFrozen {
+	if a.freeze != nil {
 		e.allowFailure(v1.Code_CODE_ACCOUNT_FROZEN)
-		if e.isUsed && s.record != nil && s.record.Operator == "" {
+		isOrder := s.action.GetPlaceOrder() != nil || s.action.GetAmendOrder() != nil
+		if e.isUsed && s.record != nil && (s.record.Operator == "" || isOrder && s.isAfterUpgrade) {
 			e.fail(v1.Code_CODE_ACCOUNT_FROZEN, a.id)
 		}
 	}
@@ -145,7 +151,7 @@ func (e *execution) executeCheckout(checkout *v1.Checkout, session sessionID, lo
 		e.fail(v1.Code_CODE_LEASE_HELD, e.liveEpoch)
 	}
 	epoch := a.epoch + 1
-	if record := e.step.record; record != nil && isSuccessor(a.epoch, record.Result.GetEpoch()) {
+	if record := e.step.record; record != nil && isSuccessor(a.epoch, record.Result.GetEpoch(), record.Timestamp) {
 		epoch = record.Result.GetEpoch()
 	} else if record != nil {
 		e.fail(v1.Code_CODE_STALE_LEASE, record.Result.GetEpoch())
@@ -213,11 +219,14 @@ func (e *execution) executeSale(place *v1.PlaceOrder, order *v1.OrderResult) {
 	}
 }
 
+// firstPlaceholderID is random, because a request may name any fixed value.
+var firstPlaceholderID = maphash.String(digestSeed, "placeholder")>>2 | 1<<63
+
 // getCreatedID returns the ID that the ledger assigned to a new item. For a rejected request it returns
-// a placeholder that no item has.
+// a placeholder that no item has and no request names.
 func getCreatedID(result *v1.ActionResult, index int) uint64 {
 	if ids := result.GetCreatedItemIds(); index < len(ids) {
 		return ids[index]
 	}
-	return ^uint64(index)
+	return firstPlaceholderID + uint64(index)
 }

@@ -22,6 +22,8 @@ type item struct {
 	// leaseEpoch is the epoch under which the item was checked out, or 0.
 	leaseEpoch uint64
 	itemType   uint32
+	// contentsChangeCount is the contents version minus 1. It takes what would be padding.
+	contentsChangeCount uint32
 }
 
 // inventory holds the items of an account in ID order, in pages, none of which is empty.

@@ -2,6 +2,7 @@ package checker
 
 import (
 	"math"
+	"slices"
 
 	v1 "github.com/dovetailforge/meridian/api/meridian/v1"
 )
@@ -83,10 +84,15 @@ func describeOrder(effectType v1.EffectType, b *book, o *order, quantity int64) 
 	return change{effectType: effectType, commodity: b.commodity, account: o.account, order: o.id, side: o.side, price: o.price, quantity: quantity}
 }
 
+// hasFillOrRest reports whether record matched its order, as the first release did even if that had expired.
+func hasFillOrRest(record *v1.TransactionRecord) bool {
+	return slices.ContainsFunc(record.GetEffects(), func(effect *v1.Effect) bool { return effect.Type == orderFilled || effect.Type == orderRested })
+}
+
 // matchOrder fills taker against the other side, by price and then time.
 func (e *execution) matchOrder(b *book, taker order, mayRest bool) {
 	makerSide := sideBuy + sideSell - taker.side
-	if taker.expireTime != 0 && taker.expireTime <= e.step.timestamp {
+	if hasExpired(taker.expireTime, e.step.timestamp) && (e.step.isAfterUpgrade || !hasFillOrRest(e.step.record)) {
 		taker.remainder = 0
 	}
 	var fillCount int

@@ -45,7 +45,7 @@ func (e *execution) checkPrecondition(precondition *v1.Precondition) {
 		case expected.Version != nil && *expected.Version != actual.version, expected.Quantity != nil && *expected.Quantity != actual.quantity:
 			e.fail(v1.Code_CODE_PRECONDITION_FAILED, expected.ItemId)
 		case expected.ContentsVersion != nil:
-			e.allowFailure(v1.Code_CODE_PRECONDITION_FAILED) // The model has no contents versions.
+			e.checkContentsVersion(&actual, *expected.ContentsVersion)
 		}
 	}
 }
@@ -107,7 +107,10 @@ func (e *execution) takeSubject(id uint64) (subject item, found bool) {
 	if subject, found = e.items.getForUpdate(id); !found {
 		e.fail(v1.Code_CODE_ITEM_NOT_OWNED, id)
 	} else if e.isService && e.account.isCheckedOut(&subject, e.liveEpoch) {
-		e.fail(v1.Code_CODE_ITEM_CHECKED_OUT, id)
+		if e.step.isAfterUpgrade || subject.isListed(e.liveEpoch) {
+			e.fail(v1.Code_CODE_ITEM_CHECKED_OUT, id)
+		}
+		e.allowFailure(v1.Code_CODE_ITEM_CHECKED_OUT)
 	}
 	return subject, found
 }

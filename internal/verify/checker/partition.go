@@ -17,23 +17,28 @@ type partition struct {
 	locations locationTable
 	histories map[historySubject][]historyEntry
 	// lastOwners holds, for the deleted subjects of GetItem calls, the account that deleted them.
-	lastOwners map[uint64]uint64
+	lastOwners    map[uint64]uint64
+	contentsNotes contentsNotes
+	frozenOrders  []*frozenOrder
 
 	// These are reused from task to task.
-	execution     execution
-	actualChanges []change
-	removedItems  []uint64
-	walletChanges walletChanges
+	execution                              execution
+	actualChanges                          []change
+	removedItems, arrivedItems, containers []uint64
+	walletChanges                          walletChanges
 }
 
 func newPartition(v *verification) *partition {
+	notes := contentsNotes{}
 	return &partition{
-		verification: v,
-		accounts:     map[uint64]*account{},
-		books:        map[uint32]*book{},
-		locations:    locationTable{},
-		histories:    map[historySubject][]historyEntry{},
-		lastOwners:   map[uint64]uint64{},
+		verification:  v,
+		accounts:      map[uint64]*account{},
+		books:         map[uint32]*book{},
+		locations:     locationTable{},
+		histories:     map[historySubject][]historyEntry{},
+		lastOwners:    map[uint64]uint64{},
+		contentsNotes: notes,
+		execution:     execution{contentsNotes: notes},
 	}
 }
 
@@ -62,6 +67,10 @@ func (p *partition) replayTransaction(t *task) {
 	switch t.kind {
 	case subjectBook:
 		b := p.getBook(t.subject)
+		switch s.record.Kind {
+		case kindPlaceOrder, kindAmendOrder, kindCancelOrders:
+			p.checkExpiries(s, b)
+		}
 		if s.action != nil {
 			p.execution.executeOnBook(s, b)
 			p.compareExecution(t, PromiseMatching)
@@ -74,6 +83,7 @@ func (p *partition) replayTransaction(t *task) {
 		if s.action != nil {
 			p.execution.executeOnAccount(s, a, p.locations)
 			p.compareExecution(t, PromiseSerialOrder)
+			p.noteGuards(s)
 		}
 		p.applyAccountEffects(s, a, t.effects)
 	}
@@ -116,6 +126,8 @@ func getGuardPromise(code v1.Code) Promise {
 		return PromiseFencing
 	case v1.Code_CODE_ITEM_NOT_OWNED:
 		return PromiseSingleOwnership
+	case v1.Code_CODE_ACCOUNT_FROZEN:
+		return PromiseFreeze
 	}
 	return PromiseSerialOrder
 }

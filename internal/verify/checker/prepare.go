@@ -42,6 +42,8 @@ type preparer struct {
 	itemIDs, transactionIDs identifierSet
 	// creationTimes holds, for the subjects of GetItem calls, when their creation was acknowledged.
 	creationTimes map[uint64]int64
+	// ticketSteps holds copies, which do not keep their batches in memory.
+	ticketSteps []*step
 }
 
 func newPreparer(v *verification) *preparer {
@@ -60,13 +62,16 @@ func (p *preparer) prepareBatch(b *batch) {
 	}
 	b.accesses = make([]access, 0, b.effectCount+2*len(b.steps))
 	p.effectBuffer = make([]*v1.Effect, 0, 3*b.effectCount/2)
-	var readCount, rejectionCount int64
+	var readCount, rejectionCount, beforeUpgradeCount int64
 	for index := range b.steps {
 		s := &b.steps[index]
 		p.routes = p.routes[:0]
 		switch {
 		case s.record != nil:
 			p.prepareTransaction(s, b)
+			if !s.isAfterUpgrade && s.record.Kind != kindImport {
+				beforeUpgradeCount++
+			}
 		case s.call.kind == callAction:
 			rejectionCount++
 			p.prepareRejection(s)
@@ -78,6 +83,7 @@ func (p *preparer) prepareBatch(b *batch) {
 		b.accesses = appendAccesses(b.accesses, s, int32(index))
 	}
 	p.readCount.Add(readCount)
+	p.beforeUpgradeCount.Add(beforeUpgradeCount)
 	p.rejectionCount.Add(rejectionCount)
 }
 
@@ -112,6 +118,12 @@ func (p *preparer) prepareTransaction(s *step, b *batch) {
 		p.checkEffectTypes(s)
 	default:
 		p.matchRequest(s)
+	}
+	s.isAfterUpgrade = p.isAfterUpgrade(s.timestamp, s.invokeTime)
+	p.checkTransactionTimestamp(s, b.readTime)
+	p.checkReservedAccount(s)
+	if isTicketTransaction(record) {
+		p.ticketSteps = append(p.ticketSteps, &step{timestamp: s.timestamp, record: record.CloneVT(), call: s.call, isAfterUpgrade: s.isAfterUpgrade})
 	}
 	p.collectCreatedItems(s)
 	if session := newSessionID(record.Session); session.location != 0 && s.call != nil {
@@ -177,12 +189,13 @@ func (p *preparer) prepareRejection(s *step) {
 	p.decodeCall(s)
 	// A retry returns the stored rejection of an earlier call, or joins its pending attempt.
 	s.invokeTime = p.requests.findEarliestAction(p.requests.findFirstIndex(s.call.key)).invokeTime
-	s.action = s.request.GetAction()
+	s.action, s.isAfterUpgrade = s.request.GetAction(), p.isAfterUpgrade(s.timestamp, s.invokeTime)
 	p.routeAction(s.action)
 }
 
 func (p *preparer) prepareRead(s *step) {
 	p.decodeCall(s)
+	s.isAfterUpgrade = p.isAfterUpgrade(s.timestamp, s.invokeTime)
 	switch s.call.kind {
 	case callGetItem:
 		if s.response.GetItem().GetAccount() == 0 {

@@ -100,8 +100,15 @@ type randomCaller struct {
 }
 
 func (c *randomCaller) sendRandomCall(ctx context.Context) {
+	if c.random.IntN(100) == 0 {
+		drawElement(c, callSequences, nil)(c, ctx)
+		return
+	}
 	c.world.mutex.Lock()
 	request := c.buildRequest()
+	if c.isDrawn(5) {
+		request = c.setExtremeValues(request)
+	}
 	action := request.GetAction()
 	if action != nil {
 		c.world.actions = appendRecent(c.world.actions, proto.CloneOf(action))
@@ -109,16 +116,31 @@ func (c *randomCaller) sendRandomCall(ctx context.Context) {
 	c.world.mutex.Unlock()
 	sender := c.service
 	switch {
-	case action.GetFreezeAccount() != nil, action.GetHaltBook() != nil, action.GetImportAccount() != nil, request.GetResolveRequest() != nil:
+	case action.GetFreezeAccount() != nil, action.GetHaltBook() != nil, action.GetImportAccount() != nil:
 		sender = c.operator
+	case request.GetResolveRequest() != nil:
+		sender = c.drawSender()
 	case action.GetSession() != nil, request.GetOpenSession() != nil, request.GetCloseSession() != nil, request.GetRenewSession() != nil:
 		sender = c.instance
 	}
+	c.sendCall(ctx, sender, request)
+}
+
+func (c *randomCaller) drawSender() *client.Client {
+	return drawElement(c, []*client.Client{c.instance, c.service, c.operator}, nil)
+}
+
+// sendCall returns nil unless the call succeeded.
+func (c *randomCaller) sendCall(ctx context.Context, sender *client.Client, request *v1.Request) *v1.Response {
 	response, err := sender.Call(ctx, request)
 	c.world.learn(request, response, client.GetCode(err))
 	if client.GetCode(err)/100 == 2 {
 		time.Sleep(5 * time.Millisecond)
 	}
+	if err != nil {
+		return nil
+	}
+	return response
 }
 
 func (c *randomCaller) isDrawn(percent int) bool { return c.random.IntN(100) < percent }
@@ -324,6 +346,9 @@ func (c *randomCaller) buildTransaction(action *v1.Action) *v1.Transaction {
 	switch known := c.drawItem(account); c.random.IntN(16) {
 	case 0:
 		expected := &v1.ItemPrecondition{Account: account, ItemId: known.Id, Version: &known.Version, Quantity: &known.Quantity}
+		if c.isDrawn(50) {
+			expected.ContentsVersion = proto.Uint64(max(known.ContentsVersion, 1))
+		}
 		transaction.Preconditions = []*v1.Precondition{{Body: &v1.Precondition_Item{Item: expected}}}
 	case 1:
 		expected := &v1.ClaimPrecondition{Account: account, Key: 1, Holder: c.random.Uint64N(2)}

@@ -30,9 +30,9 @@ func (p *partition) checkAccountRead(s *step, a *account) {
 		report(PromiseSerialOrder, a.compareWallets(view.Wallets))
 	}
 	if query.ItemLimit > 0 {
-		report(PromiseSerialOrder, a.compareListing(query, view, a.getLiveEpoch(p.locations)))
+		report(PromiseSerialOrder, p.newItemComparison(s, a).compareListing(query, view))
 	} else if len(query.ItemIds) > 0 {
-		report(PromiseSerialOrder, a.compareNamedItems(query.ItemIds, view.Items, a.getLiveEpoch(p.locations)))
+		report(PromiseSerialOrder, p.newItemComparison(s, a).compareNamedItems(query.ItemIds, view.Items))
 	}
 	if query.Status {
 		report(PromiseFencing, p.compareStatus(s, a, view.Status))
@@ -52,21 +52,42 @@ func (a *account) compareWallets(actual []*v1.Wallet) string {
 	return fmt.Sprintf("wallets %v, expected %+v", actual, a.wallets)
 }
 
-func (a *account) compareItem(expected *item, actual *v1.Item, liveEpoch uint64) string {
+// itemComparison compares the items in one response with those of an account.
+type itemComparison struct {
+	*account
+	notes          contentsNotes
+	liveEpoch      uint64
+	isAfterUpgrade bool
+}
+
+func (p *partition) newItemComparison(s *step, a *account) itemComparison {
+	return itemComparison{a, p.contentsNotes, a.getLiveEpoch(p.locations), s.isAfterUpgrade}
+}
+
+func (c itemComparison) compareItem(expected *item, actual *v1.Item) string {
 	if expected == nil {
 		return fmt.Sprintf("item {%v} is not in the account", actual)
 	}
-	if actual.CheckedOut == a.isCheckedOut(expected, liveEpoch) && *expected == (item{
+	// A response without a contents version is the first release's.
+	isCheckedOut := expected.isListed(c.liveEpoch)
+	if actual.ContentsVersion != 0 || c.isAfterUpgrade {
+		if !c.notes.observeVersion(expected, actual.ContentsVersion) {
+			minVersion, maxVersion := c.notes.getRange(expected)
+			return fmt.Sprintf("item {%v}, expected a contents version from %d to %d", actual, minVersion, maxVersion)
+		}
+		isCheckedOut = c.isCheckedOut(expected, c.liveEpoch)
+	}
+	if actual.CheckedOut == isCheckedOut && *expected == (item{
 		id: actual.Id, container: actual.ContainerId, version: actual.Version, attributes: hashAttributes(actual.Attributes),
-		quantity: actual.Quantity, leaseEpoch: expected.leaseEpoch, itemType: actual.Type,
+		quantity: actual.Quantity, leaseEpoch: expected.leaseEpoch, itemType: actual.Type, contentsChangeCount: expected.contentsChangeCount,
 	}) {
 		return ""
 	}
-	return fmt.Sprintf("item {%v}, expected %+v with live epoch %d", actual, *expected, liveEpoch)
+	return fmt.Sprintf("item {%v}, expected %+v and checked_out %t", actual, *expected, isCheckedOut)
 }
 
-func (a *account) compareListing(query *v1.AccountQuery, view *v1.AccountView, liveEpoch uint64) string {
-	items := a.getItems()
+func (c itemComparison) compareListing(query *v1.AccountQuery, view *v1.AccountView) string {
+	items := c.getItems()
 	var count int
 	var hasMore bool
 	for expected := range items.iterateAfter(query.AfterItemId) {
@@ -76,7 +97,7 @@ func (a *account) compareListing(query *v1.AccountQuery, view *v1.AccountView, l
 		if count == len(view.Items) {
 			return fmt.Sprintf("item %+v is missing", *expected)
 		}
-		if difference := a.compareItem(expected, view.Items[count], liveEpoch); difference != "" {
+		if difference := c.compareItem(expected, view.Items[count]); difference != "" {
 			return difference
 		}
 		count++
@@ -84,22 +105,22 @@ func (a *account) compareListing(query *v1.AccountQuery, view *v1.AccountView, l
 	if count < len(view.Items) {
 		return fmt.Sprintf("item {%v} is unexpected", view.Items[count])
 	}
-	if view.HasMoreItems != hasMore || view.ItemCount != uint64(items.count) || view.Version != a.version {
+	if view.HasMoreItems != hasMore || view.ItemCount != uint64(items.count) || view.Version != c.version {
 		return fmt.Sprintf("has_more_items %t, item_count %d and version %d, expected %t, %d and %d",
-			view.HasMoreItems, view.ItemCount, view.Version, hasMore, items.count, a.version)
+			view.HasMoreItems, view.ItemCount, view.Version, hasMore, items.count, c.version)
 	}
 	return ""
 }
 
-func (a *account) compareNamedItems(itemIDs []uint64, actual []*v1.Item, liveEpoch uint64) string {
+func (c itemComparison) compareNamedItems(itemIDs []uint64, actual []*v1.Item) string {
 	missing := set[uint64]{}
 	for _, id := range itemIDs {
-		if a.getItems().find(id) != nil {
+		if c.getItems().find(id) != nil {
 			missing.add(id)
 		}
 	}
 	for _, shown := range actual {
-		if difference := a.compareItem(a.items.find(shown.Id), shown, liveEpoch); difference != "" {
+		if difference := c.compareItem(c.items.find(shown.Id), shown); difference != "" {
 			return difference
 		}
 		delete(missing, shown.Id)
@@ -112,8 +133,8 @@ func (a *account) compareNamedItems(itemIDs []uint64, actual []*v1.Item, liveEpo
 
 func (p *partition) compareStatus(s *step, a *account, actual *v1.AccountStatus) string {
 	session := a.getLiveSession(p.locations)
-	if actual.GetEpoch() != a.epoch || newSessionID(actual.GetSession()) != session || actual.GetFrozen() != a.isFrozen {
-		return fmt.Sprintf("status {%v}, expected epoch %d, session %v and frozen %t", actual, a.epoch, session, a.isFrozen)
+	if actual.GetEpoch() != a.epoch || newSessionID(actual.GetSession()) != session || actual.GetFrozen() != (a.freeze != nil) {
+		return fmt.Sprintf("status {%v}, expected epoch %d, session %v and frozen %t", actual, a.epoch, session, a.freeze != nil)
 	}
 	if revocation := p.findEarlierRevocation(session, s.invokeTime); revocation != nil {
 		return fmt.Sprintf("session %v still holds the lease after %v", session, p.describeCall(revocation))
@@ -161,7 +182,7 @@ func (p *partition) checkItemLocation(s *step, a *account) {
 		}
 		return
 	}
-	difference := a.compareItem(a.getItems().find(itemID), actual.Item, a.getLiveEpoch(p.locations))
+	difference := p.newItemComparison(s, a).compareItem(a.getItems().find(itemID), actual.Item)
 	if difference == "" && actual.Item.CheckedOut && (newSessionID(actual.Session) != a.session || actual.Epoch != a.epoch) ||
 		!actual.Item.CheckedOut && actual.Session != nil {
 		difference = fmt.Sprintf("escrow holder {%v} with epoch %d; the lease has session %v and epoch %d", actual.Session, actual.Epoch, a.session, a.epoch)
@@ -172,6 +193,7 @@ func (p *partition) checkItemLocation(s *step, a *account) {
 }
 
 func (p *partition) checkBookRead(s *step, b *book) {
+	p.checkExpiries(s, b)
 	query, view := s.request.GetRead().GetBook(), s.response.GetRead().GetBook()
 	isPartial := view.GetHasMoreOrders() || len(query.GetOrderIds()) > 0
 	if s.call.kind == callListOrders {

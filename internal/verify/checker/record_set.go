@@ -38,6 +38,8 @@ type call struct {
 	nextIndex int32
 	code      uint16
 	kind      callKind
+	// isProvisional is set if the response holds an instance's closure, which another outcome may replace.
+	isProvisional bool
 }
 
 func (c *call) succeeded() bool { return c.code == 0 }
@@ -165,6 +167,7 @@ func (r *recordSet) classifyCall(c *call, found *mentions) error {
 	case *v1.Request_RenewSession:
 		c.kind = callRenewal
 	}
+	c.isProvisional = (c.isClosed() || c.kind == callGetTransaction) && r.getClosure(c).GetSessionsOnly()
 	return nil
 }
 

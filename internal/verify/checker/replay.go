@@ -30,6 +30,8 @@ type step struct {
 
 	// The remaining fields are set by a preparer.
 	invokeTime, returnTime int64
+	// isAfterUpgrade is false if the first release may have executed the step.
+	isAfterUpgrade bool
 	// action is the request of a transaction or rejection, if it is known.
 	action   *v1.Action
 	request  *v1.Request
@@ -59,6 +61,8 @@ func (v *verification) reportStep(promise Promise, s *step, format string, argum
 type batch struct {
 	steps       []step
 	effectCount int
+	// readTime is a real time by which the transactions had happened, or never.
+	readTime int64
 	// tasks and accesses may be read once isPrepared is closed. tasks has one list for each partition.
 	isPrepared chan struct{}
 	tasks      [][]task
@@ -166,10 +170,13 @@ func mergeObservations(left, right []observation) []observation {
 	return append(append(merged, left...), right...)
 }
 
+func compareRecords(left, right *v1.TransactionRecord) int {
+	return cmp.Or(cmp.Compare(left.Timestamp, right.Timestamp), cmp.Compare(left.TransactionId, right.TransactionId))
+}
+
 func (r *replay) addTransactions(records []*v1.TransactionRecord) error {
 	for _, record := range records {
-		if last := r.last; last != nil &&
-			cmp.Or(cmp.Compare(last.Timestamp, record.Timestamp), cmp.Compare(last.TransactionId, record.TransactionId)) >= 0 {
+		if last := r.last; last != nil && compareRecords(last, record) >= 0 {
 			r.reportViolation(PromiseSerialOrder, record.Timestamp, "the history has transaction %d after transaction %d of timestamp %d",
 				record.TransactionId, last.TransactionId, last.Timestamp)
 		}
@@ -203,6 +210,7 @@ func (r *replay) addStep(timestamp int64) *step {
 }
 
 func (r *replay) submitBatch() {
+	r.current.readTime = r.getPresentTime()
 	for _, queue := range r.queues {
 		queue <- r.current
 	}
@@ -241,6 +249,8 @@ func mixBits(value uint64) uint64 {
 // checkCalls makes the checks that need the whole history.
 func (v *verification) checkCalls(r *replay) {
 	v.checkIdentifiers(r.preparers)
+	r.checkFrozenOrders()
+	r.checkTickets()
 	runTasks(v.parallelism, len(v.requests.partitions), func(_, index int) {
 		for _, firstIndex := range v.requests.partitions[index].firstIndexes {
 			if firstIndex >= 0 {
@@ -256,7 +266,9 @@ func (v *verification) checkCalls(r *replay) {
 	}
 	runRanges(v.parallelism, 0, len(v.records.calls), func(_, start, end int) {
 		for index := start; index < end; index++ {
-			switch c := &v.records.calls[index]; {
+			c := &v.records.calls[index]
+			v.checkResponseTimestamp(c)
+			switch {
 			case c.kind == callGetItem && v1.Code(c.code) == v1.Code_CODE_NOT_FOUND:
 				if returnTime, found := creationTimes[v.records.getRequest(c).GetGetItem().GetItemId()]; found && v.precedes(returnTime, c.invokeTime) {
 					v.reportCall(PromiseSingleOwnership, c, "an item whose creation was acknowledged at %d was not found", returnTime)

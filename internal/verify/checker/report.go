@@ -23,6 +23,10 @@ const (
 	PromiseFencing         Promise = "fencing"
 	PromiseMatching        Promise = "matching"
 	PromiseHistory         Promise = "history"
+	PromiseTimestamps      Promise = "timestamps"
+	PromiseFreeze          Promise = "freeze"
+	PromiseClosure         Promise = "closure"
+	PromiseTickets         Promise = "tickets"
 )
 
 const (
@@ -53,8 +57,11 @@ type Report struct {
 	ExecutedCount int `json:"executed_count"`
 	// UnrecordedCount is the number of actions in the history, imports aside, that no record holds.
 	UnrecordedCount int `json:"unrecorded_count"`
-	ReadCount       int `json:"read_count"`
-	RejectionCount  int `json:"rejection_count"`
+	// BeforeUpgradeCount is the number of transactions, imports aside, that the first release may have executed.
+	// They pass by the rules of either release.
+	BeforeUpgradeCount int `json:"before_upgrade_count"`
+	ReadCount          int `json:"read_count"`
+	RejectionCount     int `json:"rejection_count"`
 	// UnknownCount is the number of requests whose outcome no client learned, and UnknownCommittedCount
 	// the number of those that are in the history.
 	UnknownCount          int `json:"unknown_count"`
@@ -70,7 +77,7 @@ type Report struct {
 // reporter collects counts and violations from any goroutine.
 type reporter struct {
 	transactionCount, executedCount, unrecordedCount atomic.Int64
-	readCount, rejectionCount                        atomic.Int64
+	readCount, rejectionCount, beforeUpgradeCount    atomic.Int64
 	unknownCount, unknownCommittedCount              atomic.Int64
 
 	mutex      sync.Mutex
@@ -107,6 +114,7 @@ func (r *reporter) buildReport() *Report {
 		TransactionCount:      int(r.transactionCount.Load()),
 		ExecutedCount:         int(r.executedCount.Load()),
 		UnrecordedCount:       int(r.unrecordedCount.Load()),
+		BeforeUpgradeCount:    int(r.beforeUpgradeCount.Load()),
 		ReadCount:             int(r.readCount.Load()),
 		RejectionCount:        int(r.rejectionCount.Load()),
 		UnknownCount:          int(r.unknownCount.Load()),

@@ -108,6 +108,14 @@ func (t *requestTable) findEarliestAction(firstIndex int32) *call {
 	return earliest
 }
 
+func (t *requestTable) findEarliestInvokeTime(firstIndex int32) int64 {
+	earliest := never
+	for c := range t.iterateChain(firstIndex) {
+		earliest = min(earliest, c.invokeTime)
+	}
+	return earliest
+}
+
 // matchRequest compares the transaction of s with every call that names its request ID, and sets the
 // action and the real-time interval of s.
 func (v *verification) matchRequest(s *step) {
@@ -118,7 +126,7 @@ func (v *verification) matchRequest(s *step) {
 		v.reportStep(PromiseAtMostOnce, s, "the history holds its request ID twice")
 	}
 	for c := range v.requests.iterateChain(firstIndex) {
-		if c.succeeded() {
+		if c.succeeded() && !c.isProvisional {
 			s.returnTime = min(s.returnTime, c.returnTime)
 			v.compareAcknowledgement(s, c)
 		}
@@ -126,7 +134,11 @@ func (v *verification) matchRequest(s *step) {
 	for c := range v.requests.iterateChain(firstIndex) {
 		isLate := v.precedes(s.returnTime, c.invokeTime)
 		switch {
-		case c.isRejected():
+		case c.isProvisional && record.Session == nil:
+			if isLate {
+				v.reportCall(PromiseDurability, c, "a call after the acknowledgement of %v got an instance's closure", s)
+			}
+		case c.isRejected() || c.isProvisional:
 			v.reportCall(PromiseAtMostOnce, c, "%v committed, but its request ID was rejected", s)
 		case isLate && (c.isFenced() || v1.Code(c.code) == v1.Code_CODE_NOT_FOUND):
 			v.reportCall(PromiseDurability, c, "a call after the acknowledgement of %v did not find its result", s)
@@ -224,6 +236,8 @@ func (v *verification) compareDescription(s *step) {
 const (
 	kindImport             = ".import"
 	kindPlaceOrder         = ".place_order"
+	kindCancelOrders       = ".cancel_orders"
+	kindAmendOrder         = ".amend_order"
 	kindSettlement         = ".settlement"
 	kindExpiry             = ".expiry"
 	kindFreezeCancellation = ".freeze_cancellation"
@@ -243,9 +257,9 @@ func getKind(action *v1.Action) string {
 	case *v1.Action_PlaceOrder:
 		return kindPlaceOrder
 	case *v1.Action_CancelOrders:
-		return ".cancel_orders"
+		return kindCancelOrders
 	case *v1.Action_AmendOrder:
-		return ".amend_order"
+		return kindAmendOrder
 	case *v1.Action_ImportAccount:
 		return kindImport
 	case *v1.Action_FreezeAccount:
@@ -284,22 +298,35 @@ func findLease(leases []*v1.Lease, account uint64) (epoch uint64, isNamed bool) 
 // checkOutcomes runs after the replay, once for each request ID.
 func (v *verification) checkOutcomes(firstIndex int32) {
 	isCommitted := v.requests.isCommitted[firstIndex].Load()
-	var rejection *call
+	// An instance's closure and the rejection that replaces it are compared separately.
+	var rejection, provisional *call
 	var isSent, isKnown, hasUnknownCall bool
 	for c := range v.requests.iterateChain(firstIndex) {
 		isSent = isSent || c.kind == callAction
-		isKnown = isKnown || c.succeeded() || c.isRejected()
+		isKnown = isKnown || !c.isProvisional && c.succeeded() || c.isRejected()
 		hasUnknownCall = hasUnknownCall || c.kind == callAction && c.isUnknown()
+		if c.isClosed() {
+			v.checkClosure(c, firstIndex)
+		}
+		earlier := rejection
+		if c.isProvisional {
+			earlier = provisional
+		}
 		switch {
 		case c.succeeded() && !isCommitted:
 			if c.kind != callGetTransaction || v.records.getResponse(c).GetTransaction().GetError() == nil {
 				v.reportCall(PromiseDurability, c, "the history lacks an acknowledged action")
 			}
-		case c.isRejected() && rejection != nil && (c.code != rejection.code || c.timestamp != rejection.timestamp):
-			v.reportCall(PromiseAtMostOnce, c, "one request ID has two rejections: %v, and", v.describeCall(rejection))
-		case c.isRejected():
-			rejection = c
+		case c.isRejected() && earlier != nil && (c.code != earlier.code || c.timestamp != earlier.timestamp):
+			v.reportCall(PromiseAtMostOnce, c, "one request ID has two rejections: %v, and", v.describeCall(earlier))
+		case c.isRejected() && !c.isProvisional:
+			rejection = selectFirstReturn(rejection, c)
+		case c.isRejected() && (provisional == nil || provisional.invokeTime < c.invokeTime):
+			provisional = c
 		}
+	}
+	if provisional != nil && rejection != nil {
+		v.checkReplacement(provisional, rejection, firstIndex)
 	}
 	if isSent && hasUnknownCall && !isKnown {
 		v.unknownCount.Add(1)

@@ -1,6 +1,7 @@
 package checker_test
 
 import (
+	"maps"
 	"os"
 	"slices"
 	"testing"
@@ -22,7 +23,9 @@ const (
 
 // scenario is a valid record and history, of named calls that were sent one at a time.
 type scenario struct {
-	names   []string
+	names []string
+	// roles holds the role of each call that an operator did not send.
+	roles   map[string]string
 	events  []*v1.ClientEvent
 	history []*v1.TransactionRecord
 }
@@ -32,6 +35,9 @@ type scenarioRun struct {
 	t      *testing.T
 	ledger *client.Client
 	names  []string
+	// otherLedgers and roles serve sendAs.
+	otherLedgers map[string]*client.Client
+	roles        map[string]string
 }
 
 func (r *scenarioRun) send(name string, expectedCode v1.Code, request *v1.Request) *v1.Response {
@@ -42,6 +48,15 @@ func (r *scenarioRun) send(name string, expectedCode v1.Code, request *v1.Reques
 		r.t.Fatalf("call %q: code %v (%v), expected %v", name, code, err, expectedCode)
 	}
 	return response
+}
+
+// sendAs is send with the credential of role.
+func (r *scenarioRun) sendAs(role, name string, expectedCode v1.Code, request *v1.Request) {
+	r.t.Helper()
+	operator := r.ledger
+	r.ledger, r.roles[name] = r.otherLedgers[role], role
+	r.send(name, expectedCode, request)
+	r.ledger = operator
 }
 
 func (r *scenarioRun) commit(name string, request *v1.Request) *v1.ActionResult {
@@ -134,13 +149,23 @@ func (r *scenarioRun) sendLeases() {
 func recordScenario(t *testing.T) *scenario {
 	t.Helper()
 	cluster := startRecordedCluster(t, localcluster.Options{})
-	run := &scenarioRun{t: t, ledger: cluster.dial(t, "operator", client.Options{Recorder: cluster.recorder})}
+	options := client.Options{Recorder: cluster.recorder}
+	run := &scenarioRun{
+		t: t, ledger: cluster.dial(t, "operator", options), roles: map[string]string{},
+		otherLedgers: map[string]*client.Client{"instance": cluster.dial(t, "instance", options), "service": cluster.dial(t, "service", options)},
+	}
 	run.sendTransfers()
 	run.sendOrders()
+	run.sendExpiry()
+	run.sendFreeze()
+	run.sendContainers()
+	run.sendClosures()
+	run.sendTickets()
+	run.sendExtremeValues()
 	run.sendLeases()
 	cluster.verify(t)
 
-	recorded := &scenario{names: run.names}
+	recorded := &scenario{names: run.names, roles: run.roles}
 	for deadline := time.Now().Add(time.Minute); recorded.findKind(".settlement") == nil; time.Sleep(10 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			t.Fatal("the history has no settlement")
@@ -171,7 +196,7 @@ func cloneMessages[Message proto.Message](messages []Message) (clones []Message)
 }
 
 func (s *scenario) clone() *scenario {
-	return &scenario{s.names, cloneMessages(s.events), cloneMessages(s.history)}
+	return &scenario{s.names, maps.Clone(s.roles), cloneMessages(s.events), cloneMessages(s.history)}
 }
 
 // getEvents returns the request event and the response event of a call.
@@ -202,8 +227,10 @@ func (s *scenario) findKind(kind string) *v1.TransactionRecord {
 }
 
 func (s *scenario) getRecord(name string) *v1.TransactionRecord {
-	requestID := s.getAction(name).RequestId
-	return s.findRecord(func(record *v1.TransactionRecord) bool { return slices.Equal(record.RequestId, requestID) })
+	action := s.getAction(name)
+	return s.findRecord(func(record *v1.TransactionRecord) bool {
+		return record.Actor == action.Actor && slices.Equal(record.RequestId, action.RequestId)
+	})
 }
 
 func (s *scenario) getEffect(name string, effectType v1.EffectType) *v1.Effect {
@@ -218,7 +245,10 @@ func (s *scenario) deleteRecords(matches func(*v1.TransactionRecord) bool) {
 // appendCopy adds a copy of record to the end of the history, with a new transaction ID.
 func (s *scenario) appendCopy(record *v1.TransactionRecord) *v1.TransactionRecord {
 	added := proto.CloneOf(record)
-	added.Timestamp, added.TransactionId = s.history[len(s.history)-1].Timestamp+int64(time.Hour), 1<<63
+	added.Timestamp, added.TransactionId = s.history[len(s.history)-1].Timestamp+1, 1<<63+uint64(len(s.history))
+	for _, event := range s.events {
+		added.Timestamp = max(added.Timestamp, event.Response.GetTimestamp()+1)
+	}
 	if added.Result != nil {
 		added.Result.TransactionId = added.TransactionId
 	}
@@ -234,6 +264,7 @@ func (s *scenario) commitLoot(name string) {
 	record.Effects[0].ItemId, record.Result.CreatedItemIds[0] = itemID, itemID
 	_, event := s.getEvents(name)
 	event.Response = &v1.Response{Timestamp: record.Timestamp, Action: record.Result}
+	event.Time = max(event.Time, record.Timestamp)
 }
 
 // delayCall changes only the real time of the call name, to just after the call previous.

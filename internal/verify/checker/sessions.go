@@ -1,6 +1,8 @@
 package checker
 
 import (
+	"time"
+
 	v1 "github.com/dovetailforge/meridian/api/meridian/v1"
 )
 
@@ -97,12 +99,20 @@ func (t locationTable) getLocation(id uint64) *location {
 	return t[id]
 }
 
-// minRestoredCounter is below the first epoch or incarnation after any restore, and above any that counting reaches.
-const minRestoredCounter = 1 << 38
+// A restore raises every counter to the seconds since 2025 times restoreCounterScale.
+const (
+	restoreEpochSeconds = 1_735_689_600
+	restoreCounterScale = 1 << 18
+	// minRestoreSeconds is a year, and precedes the first release that raised counters.
+	minRestoreSeconds = 365 * 24 * 3600
+)
 
-// isSuccessor reports whether next may follow the epoch or incarnation previous.
-func isSuccessor(previous, next uint64) bool {
-	return next == previous+1 || next > max(previous, minRestoredCounter)
+// isSuccessor reports whether next may follow the epoch or incarnation previous in a transaction with this
+// timestamp: by counting, or as the first value after a restore that has happened by then.
+func isSuccessor(previous, next uint64, timestamp int64) bool {
+	restoreSeconds := int64(next / restoreCounterScale)
+	return next == previous+1 || next > previous && next%restoreCounterScale == 1 &&
+		restoreSeconds >= minRestoreSeconds && restoreEpochSeconds+restoreSeconds <= timestamp/int64(time.Second)
 }
 
 // applyTransaction applies an ".open_session" or a ".revocation". It returns false if a new incarnation
@@ -110,7 +120,7 @@ func isSuccessor(previous, next uint64) bool {
 func (t locationTable) applyTransaction(record *v1.TransactionRecord) (isValid bool) {
 	if record.Kind == kindOpenSession {
 		opened := t.getLocation(record.Actor)
-		isValid = isSuccessor(opened.lastIncarnation, record.Result.GetEpoch())
+		isValid = isSuccessor(opened.lastIncarnation, record.Result.GetEpoch(), record.Timestamp)
 		opened.lastIncarnation = record.Result.GetEpoch()
 		return isValid
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/cluster/clusterclock"
 	"github.com/dovetailforge/meridian/internal/cluster/query"
 	"github.com/dovetailforge/meridian/internal/cluster/replica"
 	"github.com/dovetailforge/meridian/internal/server/audit"
@@ -122,7 +123,10 @@ func (l *ledgerSystem) readFeed(done func(error)) {
 }
 
 func (l *ledgerSystem) checkClientRecord() {
-	report, err := checker.VerifyEvents(l.clients.Events(), l.feed.records, checker.Options{CompleteRecords: true, Parallelism: 1})
+	minOffset, maxOffset := l.getPermittedOffsets()
+	report, err := checker.VerifyEvents(l.clients.Events(), l.feed.records, checker.Options{
+		CompleteRecords: true, NeverUpgraded: true, NodeClockError: max(-minOffset, maxOffset) - clusterclock.MaxError, Parallelism: 1,
+	})
 	switch {
 	case err != nil:
 		l.fail("checker: %v", err)

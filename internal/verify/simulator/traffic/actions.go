@@ -1,6 +1,9 @@
 package traffic
 
 import (
+	"bytes"
+	"slices"
+
 	"time"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
@@ -75,6 +78,14 @@ func (c *Clients) resolveAction(resolved *action, retryCount int) {
 	resolve := &meridianv1.ResolveRequest{Actor: resolved.actor.id, RequestId: resolved.body.RequestId}
 	request := &meridianv1.Request{Body: &meridianv1.Request_ResolveRequest{ResolveRequest: resolve}}
 	c.sendWithRetries(request, retryCount, func(response *meridianv1.Response) { c.recordResult(resolved, response) })
+}
+
+// getResolver returns the credential of whoever sent the action, so that its closure is final.
+func (c *Clients) getResolver(resolve *meridianv1.ResolveRequest) *meridianv1.Credential {
+	if slices.ContainsFunc(c.actions, func(a *action) bool { return a.body.Session == nil && bytes.Equal(a.body.RequestId, resolve.RequestId) }) {
+		return &meridianv1.Credential{Id: 1, Name: "service", Role: meridianv1.Role_ROLE_SERVICE}
+	}
+	return &meridianv1.Credential{Id: 2, Name: "instance", Role: meridianv1.Role_ROLE_INSTANCE}
 }
 
 // recordResult checks that a request ID never has two results, and learns from the first.

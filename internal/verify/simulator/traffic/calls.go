@@ -60,6 +60,9 @@ func (c *Clients) sendOnce(request *meridianv1.Request, done func(*meridianv1.Re
 			done(&meridianv1.Response{Error: refusal})
 			return
 		}
+		if resolve := request.GetResolveRequest(); resolve != nil {
+			compiled.SetResolver(c.getResolver(resolve))
+		}
 		call = routing.Call{Slot: compiled.Slot, Class: getAdmissionClass(request), Commodity: compiled.Order.Commodity, Payload: compiled.Append(nil), Sink: a}
 	}
 	c.pendingCount++
