@@ -438,6 +438,87 @@ func (x *CreateJoinTokenResponse) GetToken() string {
 	return ""
 }
 
+type RecordBackupRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The time since the backup's cut. It is an age so that the caller's clock does not matter.
+	AgeMs         uint64 `protobuf:"varint,1,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordBackupRequest) Reset() {
+	*x = RecordBackupRequest{}
+	mi := &file_meridian_v1_cluster_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordBackupRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordBackupRequest) ProtoMessage() {}
+
+func (x *RecordBackupRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_cluster_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordBackupRequest.ProtoReflect.Descriptor instead.
+func (*RecordBackupRequest) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *RecordBackupRequest) GetAgeMs() uint64 {
+	if x != nil {
+		return x.AgeMs
+	}
+	return 0
+}
+
+type RecordBackupResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordBackupResponse) Reset() {
+	*x = RecordBackupResponse{}
+	mi := &file_meridian_v1_cluster_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordBackupResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordBackupResponse) ProtoMessage() {}
+
+func (x *RecordBackupResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_cluster_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordBackupResponse.ProtoReflect.Descriptor instead.
+func (*RecordBackupResponse) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{9}
+}
+
 type JoinRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Location *NodeLocation          `protobuf:"bytes,1,opt,name=location,proto3" json:"location,omitempty"`
@@ -449,7 +530,7 @@ type JoinRequest struct {
 
 func (x *JoinRequest) Reset() {
 	*x = JoinRequest{}
-	mi := &file_meridian_v1_cluster_proto_msgTypes[8]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -461,7 +542,7 @@ func (x *JoinRequest) String() string {
 func (*JoinRequest) ProtoMessage() {}
 
 func (x *JoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_cluster_proto_msgTypes[8]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -474,7 +555,7 @@ func (x *JoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRequest.ProtoReflect.Descriptor instead.
 func (*JoinRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{8}
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *JoinRequest) GetLocation() *NodeLocation {
@@ -504,7 +585,7 @@ type NodeIdentity struct {
 
 func (x *NodeIdentity) Reset() {
 	*x = NodeIdentity{}
-	mi := &file_meridian_v1_cluster_proto_msgTypes[9]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -516,7 +597,7 @@ func (x *NodeIdentity) String() string {
 func (*NodeIdentity) ProtoMessage() {}
 
 func (x *NodeIdentity) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_cluster_proto_msgTypes[9]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -529,7 +610,7 @@ func (x *NodeIdentity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeIdentity.ProtoReflect.Descriptor instead.
 func (*NodeIdentity) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{9}
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *NodeIdentity) GetNode() uint32 {
@@ -561,7 +642,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_meridian_v1_cluster_proto_msgTypes[10]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -573,7 +654,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_cluster_proto_msgTypes[10]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -586,7 +667,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{10}
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 type ClusterStatus struct {
@@ -614,7 +695,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_meridian_v1_cluster_proto_msgTypes[11]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -626,7 +707,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_cluster_proto_msgTypes[11]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -639,7 +720,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{11}
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ClusterStatus) GetClusterId() string {
@@ -735,7 +816,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_meridian_v1_cluster_proto_msgTypes[12]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -747,7 +828,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_cluster_proto_msgTypes[12]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -760,7 +841,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{12}
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *NodeStatus) GetId() uint32 {
@@ -835,7 +916,7 @@ type GroupStatus struct {
 
 func (x *GroupStatus) Reset() {
 	*x = GroupStatus{}
-	mi := &file_meridian_v1_cluster_proto_msgTypes[13]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -847,7 +928,7 @@ func (x *GroupStatus) String() string {
 func (*GroupStatus) ProtoMessage() {}
 
 func (x *GroupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_cluster_proto_msgTypes[13]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -860,7 +941,7 @@ func (x *GroupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupStatus.ProtoReflect.Descriptor instead.
 func (*GroupStatus) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{13}
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GroupStatus) GetId() uint32 {
@@ -947,7 +1028,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_meridian_v1_cluster_proto_msgTypes[14]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -959,7 +1040,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_cluster_proto_msgTypes[14]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -972,7 +1053,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{14}
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReplicaStatus) GetNode() uint32 {
@@ -1030,7 +1111,10 @@ const file_meridian_v1_cluster_proto_rawDesc = "" +
 	"\x16CreateJoinTokenRequest\x12)\n" +
 	"\x10lifetime_seconds\x18\x01 \x01(\rR\x0flifetimeSeconds\"/\n" +
 	"\x17CreateJoinTokenResponse\x12\x14\n" +
-	"\x05token\x18\x01 \x01(\tR\x05token\"_\n" +
+	"\x05token\x18\x01 \x01(\tR\x05token\",\n" +
+	"\x13RecordBackupRequest\x12\x15\n" +
+	"\x06age_ms\x18\x01 \x01(\x04R\x05ageMs\"\x16\n" +
+	"\x14RecordBackupResponse\"_\n" +
 	"\vJoinRequest\x125\n" +
 	"\blocation\x18\x01 \x01(\v2\x19.meridian.v1.NodeLocationR\blocation\x12\x19\n" +
 	"\bjoin_key\x18\x02 \x01(\x06R\ajoinKey\"s\n" +
@@ -1091,13 +1175,14 @@ const file_meridian_v1_cluster_proto_rawDesc = "" +
 	"\x16REPLICA_HEALTH_SUSPECT\x10\x04\x12\x17\n" +
 	"\x13REPLICA_HEALTH_LOST\x10\x052Q\n" +
 	"\aCluster\x12F\n" +
-	"\tGetStatus\x12\x1d.meridian.v1.GetStatusRequest\x1a\x1a.meridian.v1.ClusterStatus2\xdb\x02\n" +
+	"\tGetStatus\x12\x1d.meridian.v1.GetStatusRequest\x1a\x1a.meridian.v1.ClusterStatus2\xb0\x03\n" +
 	"\x05Admin\x12S\n" +
 	"\fSetNodeState\x12 .meridian.v1.SetNodeStateRequest\x1a!.meridian.v1.SetNodeStateResponse\x12P\n" +
 	"\vConfirmDisk\x12\x1f.meridian.v1.ConfirmDiskRequest\x1a .meridian.v1.ConfirmDiskResponse\x12M\n" +
 	"\n" +
 	"SplitShard\x12\x1e.meridian.v1.SplitShardRequest\x1a\x1f.meridian.v1.SplitShardResponse\x12\\\n" +
-	"\x0fCreateJoinToken\x12#.meridian.v1.CreateJoinTokenRequest\x1a$.meridian.v1.CreateJoinTokenResponse2I\n" +
+	"\x0fCreateJoinToken\x12#.meridian.v1.CreateJoinTokenRequest\x1a$.meridian.v1.CreateJoinTokenResponse\x12S\n" +
+	"\fRecordBackup\x12 .meridian.v1.RecordBackupRequest\x1a!.meridian.v1.RecordBackupResponse2I\n" +
 	"\n" +
 	"Membership\x12;\n" +
 	"\x04Join\x12\x18.meridian.v1.JoinRequest\x1a\x19.meridian.v1.NodeIdentityB>Z<github.com/dovetailforge/meridian/api/meridian/v1;meridianv1b\x06proto3"
@@ -1115,7 +1200,7 @@ func file_meridian_v1_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_meridian_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_meridian_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_meridian_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_meridian_v1_cluster_proto_goTypes = []any{
 	(ReplicaHealth)(0),              // 0: meridian.v1.ReplicaHealth
 	(*SetNodeStateRequest)(nil),     // 1: meridian.v1.SetNodeStateRequest
@@ -1126,44 +1211,48 @@ var file_meridian_v1_cluster_proto_goTypes = []any{
 	(*SplitShardResponse)(nil),      // 6: meridian.v1.SplitShardResponse
 	(*CreateJoinTokenRequest)(nil),  // 7: meridian.v1.CreateJoinTokenRequest
 	(*CreateJoinTokenResponse)(nil), // 8: meridian.v1.CreateJoinTokenResponse
-	(*JoinRequest)(nil),             // 9: meridian.v1.JoinRequest
-	(*NodeIdentity)(nil),            // 10: meridian.v1.NodeIdentity
-	(*GetStatusRequest)(nil),        // 11: meridian.v1.GetStatusRequest
-	(*ClusterStatus)(nil),           // 12: meridian.v1.ClusterStatus
-	(*NodeStatus)(nil),              // 13: meridian.v1.NodeStatus
-	(*GroupStatus)(nil),             // 14: meridian.v1.GroupStatus
-	(*ReplicaStatus)(nil),           // 15: meridian.v1.ReplicaStatus
-	(NodeState)(0),                  // 16: meridian.v1.NodeState
-	(*NodeLocation)(nil),            // 17: meridian.v1.NodeLocation
-	(*Topology)(nil),                // 18: meridian.v1.Topology
-	(*NodeUsage)(nil),               // 19: meridian.v1.NodeUsage
+	(*RecordBackupRequest)(nil),     // 9: meridian.v1.RecordBackupRequest
+	(*RecordBackupResponse)(nil),    // 10: meridian.v1.RecordBackupResponse
+	(*JoinRequest)(nil),             // 11: meridian.v1.JoinRequest
+	(*NodeIdentity)(nil),            // 12: meridian.v1.NodeIdentity
+	(*GetStatusRequest)(nil),        // 13: meridian.v1.GetStatusRequest
+	(*ClusterStatus)(nil),           // 14: meridian.v1.ClusterStatus
+	(*NodeStatus)(nil),              // 15: meridian.v1.NodeStatus
+	(*GroupStatus)(nil),             // 16: meridian.v1.GroupStatus
+	(*ReplicaStatus)(nil),           // 17: meridian.v1.ReplicaStatus
+	(NodeState)(0),                  // 18: meridian.v1.NodeState
+	(*NodeLocation)(nil),            // 19: meridian.v1.NodeLocation
+	(*Topology)(nil),                // 20: meridian.v1.Topology
+	(*NodeUsage)(nil),               // 21: meridian.v1.NodeUsage
 }
 var file_meridian_v1_cluster_proto_depIdxs = []int32{
-	16, // 0: meridian.v1.SetNodeStateRequest.state:type_name -> meridian.v1.NodeState
-	17, // 1: meridian.v1.JoinRequest.location:type_name -> meridian.v1.NodeLocation
-	18, // 2: meridian.v1.NodeIdentity.topology:type_name -> meridian.v1.Topology
-	13, // 3: meridian.v1.ClusterStatus.nodes:type_name -> meridian.v1.NodeStatus
-	14, // 4: meridian.v1.ClusterStatus.shards:type_name -> meridian.v1.GroupStatus
-	14, // 5: meridian.v1.ClusterStatus.topology_group:type_name -> meridian.v1.GroupStatus
-	17, // 6: meridian.v1.NodeStatus.location:type_name -> meridian.v1.NodeLocation
-	16, // 7: meridian.v1.NodeStatus.state:type_name -> meridian.v1.NodeState
-	19, // 8: meridian.v1.NodeStatus.usage:type_name -> meridian.v1.NodeUsage
-	15, // 9: meridian.v1.GroupStatus.replicas:type_name -> meridian.v1.ReplicaStatus
+	18, // 0: meridian.v1.SetNodeStateRequest.state:type_name -> meridian.v1.NodeState
+	19, // 1: meridian.v1.JoinRequest.location:type_name -> meridian.v1.NodeLocation
+	20, // 2: meridian.v1.NodeIdentity.topology:type_name -> meridian.v1.Topology
+	15, // 3: meridian.v1.ClusterStatus.nodes:type_name -> meridian.v1.NodeStatus
+	16, // 4: meridian.v1.ClusterStatus.shards:type_name -> meridian.v1.GroupStatus
+	16, // 5: meridian.v1.ClusterStatus.topology_group:type_name -> meridian.v1.GroupStatus
+	19, // 6: meridian.v1.NodeStatus.location:type_name -> meridian.v1.NodeLocation
+	18, // 7: meridian.v1.NodeStatus.state:type_name -> meridian.v1.NodeState
+	21, // 8: meridian.v1.NodeStatus.usage:type_name -> meridian.v1.NodeUsage
+	17, // 9: meridian.v1.GroupStatus.replicas:type_name -> meridian.v1.ReplicaStatus
 	0,  // 10: meridian.v1.ReplicaStatus.health:type_name -> meridian.v1.ReplicaHealth
-	11, // 11: meridian.v1.Cluster.GetStatus:input_type -> meridian.v1.GetStatusRequest
+	13, // 11: meridian.v1.Cluster.GetStatus:input_type -> meridian.v1.GetStatusRequest
 	1,  // 12: meridian.v1.Admin.SetNodeState:input_type -> meridian.v1.SetNodeStateRequest
 	3,  // 13: meridian.v1.Admin.ConfirmDisk:input_type -> meridian.v1.ConfirmDiskRequest
 	5,  // 14: meridian.v1.Admin.SplitShard:input_type -> meridian.v1.SplitShardRequest
 	7,  // 15: meridian.v1.Admin.CreateJoinToken:input_type -> meridian.v1.CreateJoinTokenRequest
-	9,  // 16: meridian.v1.Membership.Join:input_type -> meridian.v1.JoinRequest
-	12, // 17: meridian.v1.Cluster.GetStatus:output_type -> meridian.v1.ClusterStatus
-	2,  // 18: meridian.v1.Admin.SetNodeState:output_type -> meridian.v1.SetNodeStateResponse
-	4,  // 19: meridian.v1.Admin.ConfirmDisk:output_type -> meridian.v1.ConfirmDiskResponse
-	6,  // 20: meridian.v1.Admin.SplitShard:output_type -> meridian.v1.SplitShardResponse
-	8,  // 21: meridian.v1.Admin.CreateJoinToken:output_type -> meridian.v1.CreateJoinTokenResponse
-	10, // 22: meridian.v1.Membership.Join:output_type -> meridian.v1.NodeIdentity
-	17, // [17:23] is the sub-list for method output_type
-	11, // [11:17] is the sub-list for method input_type
+	9,  // 16: meridian.v1.Admin.RecordBackup:input_type -> meridian.v1.RecordBackupRequest
+	11, // 17: meridian.v1.Membership.Join:input_type -> meridian.v1.JoinRequest
+	14, // 18: meridian.v1.Cluster.GetStatus:output_type -> meridian.v1.ClusterStatus
+	2,  // 19: meridian.v1.Admin.SetNodeState:output_type -> meridian.v1.SetNodeStateResponse
+	4,  // 20: meridian.v1.Admin.ConfirmDisk:output_type -> meridian.v1.ConfirmDiskResponse
+	6,  // 21: meridian.v1.Admin.SplitShard:output_type -> meridian.v1.SplitShardResponse
+	8,  // 22: meridian.v1.Admin.CreateJoinToken:output_type -> meridian.v1.CreateJoinTokenResponse
+	10, // 23: meridian.v1.Admin.RecordBackup:output_type -> meridian.v1.RecordBackupResponse
+	12, // 24: meridian.v1.Membership.Join:output_type -> meridian.v1.NodeIdentity
+	18, // [18:25] is the sub-list for method output_type
+	11, // [11:18] is the sub-list for method input_type
 	11, // [11:11] is the sub-list for extension type_name
 	11, // [11:11] is the sub-list for extension extendee
 	0,  // [0:11] is the sub-list for field type_name
@@ -1181,7 +1270,7 @@ func file_meridian_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meridian_v1_cluster_proto_rawDesc), len(file_meridian_v1_cluster_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   15,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

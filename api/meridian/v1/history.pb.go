@@ -990,8 +990,12 @@ type FeedRequest struct {
 	SkipImports bool `protobuf:"varint,3,opt,name=skip_imports,json=skipImports,proto3" json:"skip_imports,omitempty"`
 	// Over gRPC, a record that does not fit a batch of 4 MiB comes in FeedBatch.record_part.
 	AcceptRecordParts bool `protobuf:"varint,4,opt,name=accept_record_parts,json=acceptRecordParts,proto3" json:"accept_record_parts,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Omits the transactions before this timestamp. Unlike a position, it is valid on any cluster.
+	StartTimestamp int64 `protobuf:"varint,10,opt,name=start_timestamp,json=startTimestamp,proto3" json:"start_timestamp,omitempty"`
+	// If not 0, ends the stream once it has every transaction before this timestamp, and omits the later ones.
+	EndTimestamp  int64 `protobuf:"varint,11,opt,name=end_timestamp,json=endTimestamp,proto3" json:"end_timestamp,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FeedRequest) Reset() {
@@ -1050,6 +1054,20 @@ func (x *FeedRequest) GetAcceptRecordParts() bool {
 		return x.AcceptRecordParts
 	}
 	return false
+}
+
+func (x *FeedRequest) GetStartTimestamp() int64 {
+	if x != nil {
+		return x.StartTimestamp
+	}
+	return 0
+}
+
+func (x *FeedRequest) GetEndTimestamp() int64 {
+	if x != nil {
+		return x.EndTimestamp
+	}
+	return 0
 }
 
 // FeedBatch holds whole committed transactions in serial order.
@@ -1198,12 +1216,15 @@ const file_meridian_v1_history_proto_rawDesc = "" +
 	"\aitem_id\x18\x01 \x01(\x04R\x06itemId\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x16\n" +
 	"\x06cursor\x18\x03 \x01(\fR\x06cursor\x12%\n" +
-	"\x0eomit_ancestors\x18\x04 \x01(\bR\romitAncestors\"\xb5\x01\n" +
+	"\x0eomit_ancestors\x18\x04 \x01(\bR\romitAncestors\"\x83\x02\n" +
 	"\vFeedRequest\x12+\n" +
 	"\x05after\x18\x01 \x01(\v2\x15.meridian.v1.PositionR\x05after\x12&\n" +
 	"\x0fstop_at_present\x18\x02 \x01(\bR\rstopAtPresent\x12!\n" +
 	"\fskip_imports\x18\x03 \x01(\bR\vskipImports\x12.\n" +
-	"\x13accept_record_parts\x18\x04 \x01(\bR\x11acceptRecordParts\"\x99\x01\n" +
+	"\x13accept_record_parts\x18\x04 \x01(\bR\x11acceptRecordParts\x12'\n" +
+	"\x0fstart_timestamp\x18\n" +
+	" \x01(\x03R\x0estartTimestamp\x12#\n" +
+	"\rend_timestamp\x18\v \x01(\x03R\fendTimestamp\"\x99\x01\n" +
 	"\tFeedBatch\x128\n" +
 	"\arecords\x18\x01 \x03(\v2\x1e.meridian.v1.TransactionRecordR\arecords\x121\n" +
 	"\bposition\x18\x02 \x01(\v2\x15.meridian.v1.PositionR\bposition\x12\x1f\n" +

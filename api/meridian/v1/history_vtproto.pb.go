@@ -256,6 +256,8 @@ func (m *FeedRequest) CloneVT() *FeedRequest {
 	r.StopAtPresent = m.StopAtPresent
 	r.SkipImports = m.SkipImports
 	r.AcceptRecordParts = m.AcceptRecordParts
+	r.StartTimestamp = m.StartTimestamp
+	r.EndTimestamp = m.EndTimestamp
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -667,6 +669,12 @@ func (this *FeedRequest) EqualVT(that *FeedRequest) bool {
 		return false
 	}
 	if this.AcceptRecordParts != that.AcceptRecordParts {
+		return false
+	}
+	if this.StartTimestamp != that.StartTimestamp {
+		return false
+	}
+	if this.EndTimestamp != that.EndTimestamp {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1433,6 +1441,16 @@ func (m *FeedRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.EndTimestamp != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EndTimestamp))
+		i--
+		dAtA[i] = 0x58
+	}
+	if m.StartTimestamp != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StartTimestamp))
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.AcceptRecordParts {
 		i--
 		if m.AcceptRecordParts {
@@ -1845,6 +1863,12 @@ func (m *FeedRequest) SizeVT() (n int) {
 	}
 	if m.AcceptRecordParts {
 		n += 2
+	}
+	if m.StartTimestamp != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StartTimestamp))
+	}
+	if m.EndTimestamp != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.EndTimestamp))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3955,6 +3979,44 @@ func (m *FeedRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AcceptRecordParts = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartTimestamp", wireType)
+			}
+			m.StartTimestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StartTimestamp |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EndTimestamp", wireType)
+			}
+			m.EndTimestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EndTimestamp |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -442,10 +442,12 @@ type Topology struct {
 	SlotMapVersion uint64                 `protobuf:"varint,4,opt,name=slot_map_version,json=slotMapVersion,proto3" json:"slot_map_version,omitempty"`
 	Nodes          []*NodeRecord          `protobuf:"bytes,5,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	// The shards, then the topology group.
-	Groups        []*GroupRecord      `protobuf:"bytes,6,rep,name=groups,proto3" json:"groups,omitempty"`
-	Credentials   []*CredentialRecord `protobuf:"bytes,7,rep,name=credentials,proto3" json:"credentials,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Groups      []*GroupRecord      `protobuf:"bytes,6,rep,name=groups,proto3" json:"groups,omitempty"`
+	Credentials []*CredentialRecord `protobuf:"bytes,7,rep,name=credentials,proto3" json:"credentials,omitempty"`
+	// The cluster's time up to which its newest backup is complete, in Unix nanoseconds, or 0.
+	LastBackupTime int64 `protobuf:"varint,15,opt,name=last_backup_time,json=lastBackupTime,proto3" json:"last_backup_time,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Topology) Reset() {
@@ -525,6 +527,13 @@ func (x *Topology) GetCredentials() []*CredentialRecord {
 		return x.Credentials
 	}
 	return nil
+}
+
+func (x *Topology) GetLastBackupTime() int64 {
+	if x != nil {
+		return x.LastBackupTime
+	}
+	return 0
 }
 
 // ClusterSettings is fixed when the cluster is created.
@@ -1376,6 +1385,7 @@ type TopologyRequest struct {
 	//	*TopologyRequest_ConfirmDisk
 	//	*TopologyRequest_SplitShard
 	//	*TopologyRequest_MissedSplit
+	//	*TopologyRequest_RecordBackup
 	Body          isTopologyRequest_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1488,6 +1498,15 @@ func (x *TopologyRequest) GetMissedSplit() *MissedSplit {
 	return nil
 }
 
+func (x *TopologyRequest) GetRecordBackup() int64 {
+	if x != nil {
+		if x, ok := x.Body.(*TopologyRequest_RecordBackup); ok {
+			return x.RecordBackup
+		}
+	}
+	return 0
+}
+
 type isTopologyRequest_Body interface {
 	isTopologyRequest_Body()
 }
@@ -1527,6 +1546,11 @@ type TopologyRequest_MissedSplit struct {
 	MissedSplit *MissedSplit `protobuf:"bytes,8,opt,name=missed_split,json=missedSplit,proto3,oneof"`
 }
 
+type TopologyRequest_RecordBackup struct {
+	// For the leader: raises last_backup_time to this value.
+	RecordBackup int64 `protobuf:"varint,15,opt,name=record_backup,json=recordBackup,proto3,oneof"`
+}
+
 func (*TopologyRequest_Join) isTopologyRequest_Body() {}
 
 func (*TopologyRequest_SetNodeState) isTopologyRequest_Body() {}
@@ -1540,6 +1564,8 @@ func (*TopologyRequest_ConfirmDisk) isTopologyRequest_Body() {}
 func (*TopologyRequest_SplitShard) isTopologyRequest_Body() {}
 
 func (*TopologyRequest_MissedSplit) isTopologyRequest_Body() {}
+
+func (*TopologyRequest_RecordBackup) isTopologyRequest_Body() {}
 
 // MissedSplit asks a node to create, without data, the replica of a child that it should have.
 type MissedSplit struct {
@@ -1728,7 +1754,7 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"\x13duplicate_processes\x18( \x03(\v2\x1d.meridian.v1.DuplicateProcessR\x12duplicateProcesses\"I\n" +
 	"\x10DuplicateProcess\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12!\n" +
-	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\"\xcd\x02\n" +
+	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\"\xf7\x02\n" +
 	"\bTopology\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12!\n" +
 	"\fbase_version\x18\x02 \x01(\x04R\vbaseVersion\x128\n" +
@@ -1736,7 +1762,8 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"\x10slot_map_version\x18\x04 \x01(\x04R\x0eslotMapVersion\x12-\n" +
 	"\x05nodes\x18\x05 \x03(\v2\x17.meridian.v1.NodeRecordR\x05nodes\x120\n" +
 	"\x06groups\x18\x06 \x03(\v2\x18.meridian.v1.GroupRecordR\x06groups\x12?\n" +
-	"\vcredentials\x18\a \x03(\v2\x1d.meridian.v1.CredentialRecordR\vcredentials\"\xe9\x01\n" +
+	"\vcredentials\x18\a \x03(\v2\x1d.meridian.v1.CredentialRecordR\vcredentials\x12(\n" +
+	"\x10last_backup_time\x18\x0f \x01(\x03R\x0elastBackupTime\"\xe9\x01\n" +
 	"\x0fClusterSettings\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12#\n" +
@@ -1814,7 +1841,7 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"\x06leader\x18\x03 \x01(\rR\x06leader\x12/\n" +
 	"\x06report\x18\x04 \x01(\v2\x17.meridian.v1.NodeReportR\x06report\x126\n" +
 	"\arequest\x18\x05 \x01(\v2\x1c.meridian.v1.TopologyRequestR\arequest\x129\n" +
-	"\bresponse\x18\x06 \x01(\v2\x1d.meridian.v1.TopologyResponseR\bresponse\"\x92\x03\n" +
+	"\bresponse\x18\x06 \x01(\v2\x1d.meridian.v1.TopologyResponseR\bresponse\"\xb9\x03\n" +
 	"\x0fTopologyRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12-\n" +
 	"\x04join\x18\x02 \x01(\v2\x17.meridian.v1.NodeRecordH\x00R\x04join\x12?\n" +
@@ -1824,7 +1851,8 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"\fconfirm_disk\x18\x06 \x01(\bH\x00R\vconfirmDisk\x12;\n" +
 	"\vsplit_shard\x18\a \x01(\v2\x18.meridian.v1.GroupRecordH\x00R\n" +
 	"splitShard\x12=\n" +
-	"\fmissed_split\x18\b \x01(\v2\x18.meridian.v1.MissedSplitH\x00R\vmissedSplitB\x06\n" +
+	"\fmissed_split\x18\b \x01(\v2\x18.meridian.v1.MissedSplitH\x00R\vmissedSplit\x12%\n" +
+	"\rrecord_backup\x18\x0f \x01(\x03H\x00R\frecordBackupB\x06\n" +
 	"\x04body\"i\n" +
 	"\vMissedSplit\x12\x16\n" +
 	"\x06parent\x18\x01 \x01(\rR\x06parent\x12\x14\n" +
@@ -1927,6 +1955,7 @@ func file_meridian_v1_topology_proto_init() {
 		(*TopologyRequest_ConfirmDisk)(nil),
 		(*TopologyRequest_SplitShard)(nil),
 		(*TopologyRequest_MissedSplit)(nil),
+		(*TopologyRequest_RecordBackup)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

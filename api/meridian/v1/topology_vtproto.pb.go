@@ -115,6 +115,7 @@ func (m *Topology) CloneVT() *Topology {
 	r.BaseVersion = m.BaseVersion
 	r.Settings = m.Settings.CloneVT()
 	r.SlotMapVersion = m.SlotMapVersion
+	r.LastBackupTime = m.LastBackupTime
 	if rhs := m.Nodes; rhs != nil {
 		tmpContainer := make([]*NodeRecord, len(rhs))
 		for k, v := range rhs {
@@ -484,6 +485,15 @@ func (m *TopologyRequest_MissedSplit) CloneVT() isTopologyRequest_Body {
 	return r
 }
 
+func (m *TopologyRequest_RecordBackup) CloneVT() isTopologyRequest_Body {
+	if m == nil {
+		return (*TopologyRequest_RecordBackup)(nil)
+	}
+	r := new(TopologyRequest_RecordBackup)
+	r.RecordBackup = m.RecordBackup
+	return r
+}
+
 func (m *MissedSplit) CloneVT() *MissedSplit {
 	if m == nil {
 		return (*MissedSplit)(nil)
@@ -749,6 +759,9 @@ func (this *Topology) EqualVT(that *Topology) bool {
 				return false
 			}
 		}
+	}
+	if this.LastBackupTime != that.LastBackupTime {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1338,6 +1351,23 @@ func (this *TopologyRequest_MissedSplit) EqualVT(thatIface isTopologyRequest_Bod
 	return true
 }
 
+func (this *TopologyRequest_RecordBackup) EqualVT(thatIface isTopologyRequest_Body) bool {
+	that, ok := thatIface.(*TopologyRequest_RecordBackup)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if this.RecordBackup != that.RecordBackup {
+		return false
+	}
+	return true
+}
+
 func (this *MissedSplit) EqualVT(that *MissedSplit) bool {
 	if this == that {
 		return true
@@ -1738,6 +1768,11 @@ func (m *Topology) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LastBackupTime != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastBackupTime))
+		i--
+		dAtA[i] = 0x78
 	}
 	if len(m.Credentials) > 0 {
 		for iNdEx := len(m.Credentials) - 1; iNdEx >= 0; iNdEx-- {
@@ -2757,6 +2792,18 @@ func (m *TopologyRequest_MissedSplit) MarshalToSizedBufferVT(dAtA []byte) (int, 
 	}
 	return len(dAtA) - i, nil
 }
+func (m *TopologyRequest_RecordBackup) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *TopologyRequest_RecordBackup) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecordBackup))
+	i--
+	dAtA[i] = 0x78
+	return len(dAtA) - i, nil
+}
 func (m *MissedSplit) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -3059,6 +3106,9 @@ func (m *Topology) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.LastBackupTime != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastBackupTime))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3459,6 +3509,15 @@ func (m *TopologyRequest_MissedSplit) SizeVT() (n int) {
 		l = m.MissedSplit.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	return n
+}
+func (m *TopologyRequest_RecordBackup) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 1 + protohelpers.SizeOfVarint(uint64(m.RecordBackup))
 	return n
 }
 func (m *MissedSplit) SizeVT() (n int) {
@@ -4576,6 +4635,25 @@ func (m *Topology) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastBackupTime", wireType)
+			}
+			m.LastBackupTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastBackupTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6881,6 +6959,26 @@ func (m *TopologyRequest) UnmarshalVT(dAtA []byte) error {
 				m.Body = &TopologyRequest_MissedSplit{MissedSplit: v}
 			}
 			iNdEx = postIndex
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecordBackup", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Body = &TopologyRequest_RecordBackup{RecordBackup: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
