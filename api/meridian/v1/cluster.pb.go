@@ -26,7 +26,7 @@ type ReplicaHealth int32
 const (
 	ReplicaHealth_REPLICA_HEALTH_UNSPECIFIED ReplicaHealth = 0
 	ReplicaHealth_REPLICA_HEALTH_OK          ReplicaHealth = 1
-	// The replica is receiving a snapshot or old log entries.
+	// The replica is opening its files, or is receiving a snapshot or old log entries.
 	ReplicaHealth_REPLICA_HEALTH_CATCHING_UP ReplicaHealth = 2
 	// The replica's node does not answer.
 	ReplicaHealth_REPLICA_HEALTH_UNREACHABLE ReplicaHealth = 3

@@ -1087,7 +1087,9 @@ type ReplicaReport struct {
 	// A file is damaged, and the replica waits to be rebuilt.
 	Damaged bool `protobuf:"varint,11,opt,name=damaged,proto3" json:"damaged,omitempty"`
 	// The replica leads, but commits nothing.
-	Stalled       bool `protobuf:"varint,12,opt,name=stalled,proto3" json:"stalled,omitempty"`
+	Stalled bool `protobuf:"varint,12,opt,name=stalled,proto3" json:"stalled,omitempty"`
+	// The replica has not opened its files since its node started, or has none yet.
+	Opening       bool `protobuf:"varint,13,opt,name=opening,proto3" json:"opening,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1202,6 +1204,13 @@ func (x *ReplicaReport) GetDamaged() bool {
 func (x *ReplicaReport) GetStalled() bool {
 	if x != nil {
 		return x.Stalled
+	}
+	return false
+}
+
+func (x *ReplicaReport) GetOpening() bool {
+	if x != nil {
+		return x.Opening
 	}
 	return false
 }
@@ -1811,7 +1820,7 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x125\n" +
 	"\blocation\x18\x02 \x01(\v2\x19.meridian.v1.NodeLocationR\blocation\x12,\n" +
 	"\x05usage\x18\x03 \x01(\v2\x16.meridian.v1.NodeUsageR\x05usage\x126\n" +
-	"\breplicas\x18\x04 \x03(\v2\x1a.meridian.v1.ReplicaReportR\breplicas\"\x86\x03\n" +
+	"\breplicas\x18\x04 \x03(\v2\x1a.meridian.v1.ReplicaReportR\breplicas\"\xa0\x03\n" +
 	"\rReplicaReport\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1d\n" +
 	"\n" +
@@ -1826,7 +1835,8 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"\rawaited_nodes\x18\n" +
 	" \x03(\rR\fawaitedNodes\x12\x18\n" +
 	"\adamaged\x18\v \x01(\bR\adamaged\x12\x18\n" +
-	"\astalled\x18\f \x01(\bR\astalled\"\x9d\x01\n" +
+	"\astalled\x18\f \x01(\bR\astalled\x12\x18\n" +
+	"\aopening\x18\r \x01(\bR\aopening\"\x9d\x01\n" +
 	"\fMemberReport\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x18\n" +

@@ -336,6 +336,7 @@ func (m *ReplicaReport) CloneVT() *ReplicaReport {
 	r.ConfigurationIndex = m.ConfigurationIndex
 	r.Damaged = m.Damaged
 	r.Stalled = m.Stalled
+	r.Opening = m.Opening
 	if rhs := m.Members; rhs != nil {
 		tmpContainer := make([]*MemberReport, len(rhs))
 		for k, v := range rhs {
@@ -1084,6 +1085,9 @@ func (this *ReplicaReport) EqualVT(that *ReplicaReport) bool {
 		return false
 	}
 	if this.Stalled != that.Stalled {
+		return false
+	}
+	if this.Opening != that.Opening {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2349,6 +2353,16 @@ func (m *ReplicaReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Opening {
+		i--
+		if m.Opening {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x68
+	}
 	if m.Stalled {
 		i--
 		if m.Stalled {
@@ -3354,6 +3368,9 @@ func (m *ReplicaReport) SizeVT() (n int) {
 		n += 2
 	}
 	if m.Stalled {
+		n += 2
+	}
+	if m.Opening {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -6269,6 +6286,26 @@ func (m *ReplicaReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Stalled = bool(v != 0)
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Opening", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Opening = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

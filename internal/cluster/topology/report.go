@@ -36,6 +36,7 @@ func (a *Agent) buildReplicaReport(group replica.GroupStatus, isPoll bool) *meri
 		Group: uint32(group.Group), ReplicaId: uint64(group.Replica), Term: group.Term,
 		Leader: group.State == replica.StateLeader, Current: a.reconciler.isCurrent(group.Group) && !a.IsCatchingUp(),
 		Suspect: group.State == replica.StateSuspect || group.IsBelowFloor && group.Leader == 0,
+		Opening: group.State == replica.StateOpening || group.State == replica.StateEmpty,
 		Damaged: group.IsDamaged, Stalled: a.isStalled(group), CommitIndex: group.CommitIndex, ConfigurationIndex: group.ConfigurationIndex,
 	}
 	for _, awaited := range group.AwaitedProbes {

@@ -135,7 +135,7 @@ func (b *statusBuilder) buildReplicaStatus(view *meridianv1.ReplicaReport, membe
 		status.Health = meridianv1.ReplicaHealth_REPLICA_HEALTH_LOST
 	case own.Suspect:
 		status.Health = meridianv1.ReplicaHealth_REPLICA_HEALTH_SUSPECT
-	case member.Learner || isFollower && !member.CaughtUp:
+	case own.Opening || member.Learner || isFollower && !member.CaughtUp:
 		status.Health = meridianv1.ReplicaHealth_REPLICA_HEALTH_CATCHING_UP
 	}
 	return status
