@@ -66,12 +66,14 @@ actions:
     item_count: {median: 9, p99: 57, min: 1, max: 400}
     drop_fraction: 0.45
     attacker_count: {median: 3, p99: 60, min: 1, max: 1000}
-  take_from_wreck: {max_item_count: 5}
+  take_from_wreck: {max_item_count: 5, race_fraction: 0}
+  jump: {race_fraction: 0}
+  drain: {balance_fraction: 0.9}
   claim: {keys_per_location: 64}
   place_order: {crossing_fraction: 0.333333, quantity: {min: 1, max: 100}, price_levels: 20, initial_count: 1}
   sell: {crossing_fraction: 0.75, quantity: {min: 1, max: 10}}
   buy: {quantity: {min: 10, max: 90}}
 
-reads: {book_depth: 10, inventory_page_size: 50, history_page_size: 20}
+reads: {book_depth: 10, inventory_page_size: 50, history_page_size: 20, next_page_size: 1000}
 
 retry: {timeout: 60s, min_backoff: 5ms, max_backoff: 500ms}

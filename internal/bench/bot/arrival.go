@@ -113,9 +113,18 @@ func (h *host) tryJump() bool {
 		return false
 	}
 	origin.removePlayer(jumper)
+	h.beginJump(jumper)
+	if h.drawRace(h.world.Actions.Jump.RaceFraction) {
+		rival := h.drawInstance()
+		rival.beginJump(jumper)
+		h.rivals = append(h.rivals, rival)
+	}
+	return true
+}
+
+func (h *host) beginJump(jumper *player) {
 	h.population++
 	(&arrival{host: h, player: jumper, roster: &h.players, kind: workload.Jump}).begin(jumper.epoch)
-	return true
 }
 
 func (a *arrival) begin(replaceEpoch uint64) {
@@ -210,11 +219,7 @@ func (a *arrival) advance(c *call, failure *pb.Error, response *pb.Response) {
 // loadInventory adds a page of the account to the model and returns its number of checked-out items.
 func (a *arrival) loadInventory(view *pb.AccountView) (itemCount int) {
 	loaded := a.player
-	for _, wallet := range view.Wallets {
-		if wallet.Currency == workload.Currency {
-			loaded.funds = wallet.Balance
-		}
-	}
+	loaded.funds = findBalance(view)
 	for _, claim := range view.Claims {
 		a.host.claimHolders[claim.Key-1] = uint32(claim.Holder)
 	}

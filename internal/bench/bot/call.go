@@ -19,13 +19,15 @@ type call struct {
 	// gained holds the stacks that receiver has if the action commits. Those with the ID 0 are new.
 	gained   []stack
 	receiver *player
-	// wreckID is the wreck that a take leaves with the stacks in remaining.
-	wreckID   uint64
-	remaining []stack
+	// containerID is the container that moves, or the wreck that a take leaves with the stacks in remaining.
+	containerID uint64
+	remaining   []stack
 	// claimIndex and claimHolder are the element of host.claimHolders that a claim sets, and its value.
 	claimIndex, claimHolder uint32
 	// isCancellable is set for an order that its owner may cancel later.
 	isCancellable bool
+	// order is the one that the call places or amends. The ID of a new one is 0.
+	order order
 	// arrival is set for the calls that bring a player online.
 	arrival *arrival
 }
@@ -110,7 +112,7 @@ func (c *call) HandleResult(result client.Result) {
 // decodeResponse returns a successful response, or nil for a read of the mix, whose content only the
 // checker needs. The response to an action is valid until the next call, and costs no allocation.
 func (c *call) decodeResponse(result client.Result) *pb.Response {
-	if c.arrival != nil {
+	if c.arrival != nil || c.Kind == workload.ReadNextPage || c.Kind == workload.ReadDrainBalance {
 		return result.Response()
 	} else if c.Kind.IsRead() {
 		return nil
@@ -146,6 +148,8 @@ func (c *call) finish(outcome Outcome, failure *pb.Error, response *pb.Response)
 		c.arrival.advance(c, failure, response)
 	case outcome == Succeeded && c.Kind.IsAction():
 		c.applyResult(response.GetAction())
+	case outcome == Succeeded && response != nil:
+		c.applyView(response.Read.Accounts[0])
 	}
 	h.writeSample(&c.Sample)
 	h.freeCalls = append(h.freeCalls, c)
@@ -168,13 +172,15 @@ func (c *call) applyResult(result *pb.ActionResult) {
 	case workload.Kill:
 		h.wrecks = append(h.wrecks, wreck{result.CreatedItemIds[0], append([]stack(nil), c.gained...)})
 		return
+	case workload.MoveContainer:
+		c.receiver.containers = append(c.receiver.containers, c.containerID)
 	case workload.Logout:
 		delete(h.onlineAccounts, c.Actor)
 	case workload.Trade:
 		h.lastMovedItemID = c.gained[0].id
 	case workload.TakeFromWreck:
 		if len(c.remaining) > 0 {
-			h.wrecks = append(h.wrecks, wreck{c.wreckID, c.remaining})
+			h.wrecks = append(h.wrecks, wreck{c.containerID, c.remaining})
 		}
 	}
 	createdIDs := result.GetCreatedItemIds()

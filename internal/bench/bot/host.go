@@ -164,10 +164,18 @@ func (h *host) tryAction(source *hostStream, kind workload.Kind, actor *player) 
 		return h.tryBuy(source.hotCommodity, actor)
 	case workload.Sell:
 		return h.trySell(source.hotCommodity, actor)
+	case workload.PayTwo:
+		return h.tryPayTwo(source, actor)
+	case workload.MoveContainer:
+		return h.tryMoveContainer(actor, source.roster.draw(h.random))
+	case workload.AmendOrder:
+		return h.tryAmendOrder(actor)
+	case workload.Drain:
+		h.sendDrainRead(source.hotAccount, actor)
 	case workload.Claim:
 		return h.tryClaim(actor)
 	case workload.Withdraw:
-		h.sendWithdrawal(source.hotAccount, actor)
+		h.sendWithdrawal(kind, source.hotAccount, actor.account, h.drawAmount())
 	default:
 		h.sendLoot(actor)
 	}
@@ -175,6 +183,9 @@ func (h *host) tryAction(source *hostStream, kind workload.Kind, actor *player) 
 }
 
 func (h *host) drawChance(probability float64) bool { return h.random.Float64() < probability }
+
+// drawRace reports whether a rival sends the same action. With fraction 0 it uses no random number.
+func (h *host) drawRace(fraction float64) bool { return fraction > 0 && h.drawChance(fraction) }
 
 func (h *host) drawCount(distribution *workload.Distribution) int {
 	return int(distribution.Draw(h.random))

@@ -1,6 +1,8 @@
 package bot
 
 import (
+	"cmp"
+
 	pb "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/bench/workload"
 )
@@ -59,7 +61,7 @@ func (h *host) buildOrder(kind workload.Kind, actor *player, isCrossing bool) *c
 		return nil
 	}
 	c := h.beginAction(kind, actor)
-	c.Commodity, c.isCancellable = goods.itemType, isFar
+	c.Commodity, c.isCancellable, c.order = goods.itemType, isFar, order{commodity: goods.itemType, isSell: isSell}
 	if isSell {
 		c.gained = append(c.gained, removeAt(&actor.stacks, stackIndex))
 	}
@@ -75,6 +77,27 @@ func (h *host) tryCancelOrder(actor *player) bool {
 	c := h.beginAction(workload.CancelOrder, actor)
 	c.Commodity = open.commodity
 	h.builder.setCancellation(open)
+	c.submit()
+	return true
+}
+
+// tryAmendOrder gives the latest cancellable order another such price, and may lower its quantity.
+func (h *host) tryAmendOrder(actor *player) bool {
+	if len(actor.orders) == 0 {
+		return false
+	}
+	open := actor.orders[len(actor.orders)-1]
+	price, isFar := h.drawPrice(open.commodity, open.isSell, false)
+	quantity, additionalFunds := h.world.Actions.PlaceOrder.Quantity.Draw(h.random), int64(0)
+	if !open.isSell {
+		additionalFunds = quantity * int64(h.world.Actions.PlaceOrder.PriceLevels)
+	}
+	if !isFar || !actor.spend(additionalFunds) {
+		return false
+	}
+	c := h.beginAction(workload.AmendOrder, actor)
+	c.Commodity, c.isCancellable, c.order = open.commodity, true, removeAt(&actor.orders, len(actor.orders)-1)
+	h.builder.setAmendment(open, price, quantity, additionalFunds)
 	c.submit()
 	return true
 }
@@ -141,6 +164,7 @@ func (c *call) applyOrderResult(result *pb.ActionResult) {
 		h.itemSurplus++
 	}
 	if c.isCancellable && outcome.GetRestingQuantity() > 0 {
-		actor.orders = append(actor.orders, order{outcome.OrderId, c.Commodity})
+		c.order.id = cmp.Or(c.order.id, outcome.OrderId)
+		actor.orders = append(actor.orders, c.order)
 	}
 }

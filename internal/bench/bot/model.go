@@ -39,6 +39,7 @@ func (s *stack) incrementVersion() {
 type order struct {
 	id        uint64
 	commodity uint32
+	isSell    bool
 }
 
 // player is an instance's model of one account. An action removes the stacks and orders that it
@@ -52,6 +53,8 @@ type player struct {
 	stacks     []stack
 	containers []uint64
 	orders     []order
+	// pageCursor is the last item of the latest workload.ReadNextPage.
+	pageCursor uint64
 	// pendingCount is the number of actions in flight that name the lease.
 	pendingCount int32
 	// seat is the index in roster.players. roster is nil while the player cannot act.

@@ -53,6 +53,9 @@ type process struct {
 	instances       []*host
 	instanceSampler *workload.WeightedSampler
 
+	// rivals holds the other hosts that have submitted a call in the present tick. It belongs to the wheel.
+	rivals []*host
+
 	mutex          sync.Mutex
 	random         *rand.Rand
 	builder        *requestBuilder
@@ -149,7 +152,7 @@ func (p *process) run(ctx context.Context, output *json.Encoder, reserveMemory f
 
 func (p *process) isFinished() bool {
 	return p.tickTime >= p.startTime+int64(p.world.Duration) && p.activeArrivalCount == 0 &&
-		!slices.ContainsFunc(p.hosts, func(h *host) bool { return h.pendingCount > 0 })
+		!slices.ContainsFunc(p.hosts, func(h *host) bool { return h.pendingCount+len(h.deferred) > 0 })
 }
 
 func (p *process) getStatus() Status {
@@ -242,6 +245,9 @@ func (p *process) turnWheel(ctx context.Context) {
 			h.runTick()
 			p.mutex.Unlock()
 			h.client.Flush()
+			for len(p.rivals) > 0 {
+				removeAt(&p.rivals, 0).client.Flush()
+			}
 			next := (index + int(h.interval/wheelResolution)) % slotCount
 			slots[next] = append(slots[next], h)
 		}

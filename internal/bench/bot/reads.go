@@ -3,6 +3,7 @@ package bot
 import (
 	"cmp"
 
+	pb "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/bench/workload"
 )
 
@@ -29,6 +30,9 @@ func (h *host) sendRead(source *hostStream, kind workload.Kind) {
 		builder.setBookQuery(c.Commodity, parameters.BookDepth)
 	case workload.ReadInventoryPage:
 		builder.addAccountQuery(c.Actor).ItemLimit = parameters.InventoryPageSize
+	case workload.ReadNextPage:
+		query := builder.addAccountQuery(c.Actor)
+		c.receiver, query.ItemLimit, query.AfterItemId = subject, parameters.NextPageSize, subject.pageCursor
 	case workload.ReadOpenOrders:
 		builder.setOrderQuery(c.Actor)
 	case workload.ReadHistoryPage:
@@ -55,4 +59,36 @@ func (h *host) sendDueTradeRead(seller, buyer *player, itemID uint64) {
 		query.Wallets, query.ItemIds = true, append(query.ItemIds, itemID)
 	}
 	c.submit()
+}
+
+// sendDrainRead reads the hot wallet. Its result starts the withdrawal to payee.
+func (h *host) sendDrainRead(hotAccount uint64, payee *player) {
+	c := h.newCall(workload.ReadDrainBalance, hotAccount)
+	c.receiver = payee
+	h.builder.beginRead()
+	h.builder.addAccountQuery(hotAccount).Wallets = true
+	c.submit()
+}
+
+// applyView acts on the result of a ReadNextPage or a ReadDrainBalance.
+func (c *call) applyView(view *pb.AccountView) {
+	if c.Kind == workload.ReadNextPage {
+		if c.receiver.pageCursor = 0; view.HasMoreItems {
+			c.receiver.pageCursor = view.Items[len(view.Items)-1].Id
+		}
+		return
+	}
+	h, hotAccount, payee := c.host, c.Actor, c.receiver.account
+	amount := max(1, int64(float64(findBalance(view))*h.world.Actions.Drain.BalanceFraction))
+	h.deferred = append(h.deferred, func() { h.sendWithdrawal(workload.Drain, hotAccount, payee, amount) })
+}
+
+// findBalance returns the balance of view in the currency of all actions.
+func findBalance(view *pb.AccountView) int64 {
+	for _, wallet := range view.Wallets {
+		if wallet.Currency == workload.Currency {
+			return wallet.Balance
+		}
+	}
+	return 0
 }

@@ -35,6 +35,7 @@ type requestBuilder struct {
 	releaseBody     pb.Action_Return
 	placeOrderBody  pb.Action_PlaceOrder
 	cancelBody      pb.Action_CancelOrders
+	amendBody       pb.Action_AmendOrder
 }
 
 type operationMessages struct {
@@ -63,7 +64,7 @@ func newRequestBuilder() *requestBuilder {
 	b.actionBody.Action, b.readBody.Read = &b.action, &b.read
 	b.transactionBody.Transaction, b.checkoutBody.Checkout = &b.transaction, &b.checkout
 	b.placeOrderBody.PlaceOrder, b.cancelBody.CancelOrders = &b.placeOrder, &b.cancelOrders
-	b.releaseBody.Return = &pb.Return{Release: true}
+	b.releaseBody.Return, b.amendBody.AmendOrder = &pb.Return{Release: true}, &pb.AmendOrder{}
 	b.ordersBody.ListOrders, b.historyBody.ListHistory, b.itemBody.GetItem = &pb.ListOrders{}, &pb.ListHistory{}, &pb.GetItem{}
 	return b
 }
@@ -231,6 +232,13 @@ func (b *requestBuilder) setOrder(commodity uint32, price, quantity int64, itemI
 func (b *requestBuilder) setCancellation(open order) {
 	b.action.Body = &b.cancelBody
 	b.cancelOrders.Commodity, b.cancelOrders.OrderIds = open.commodity, append(b.cancelOrders.OrderIds[:0], open.id)
+}
+
+func (b *requestBuilder) setAmendment(open order, price, quantity, additionalFunds int64) {
+	b.action.Body = &b.amendBody
+	amendment := b.amendBody.AmendOrder
+	amendment.Commodity, amendment.OrderId = open.commodity, open.id
+	amendment.Price, amendment.Quantity, amendment.AdditionalFunds = price, quantity, additionalFunds
 }
 
 func (b *requestBuilder) beginRead() {

@@ -156,24 +156,32 @@ func (h *host) tryTakeFromWreck(actor *player) bool {
 		h.emptyWreckIDs = append(h.emptyWreckIDs, source.id)
 		return false
 	}
-	c := h.beginTransaction(workload.TakeFromWreck, actor, &h.location)
 	count = min(count, len(source.stacks))
+	if count == len(source.stacks) {
+		h.emptyWreckIDs = append(h.emptyWreckIDs, source.id)
+	}
+	h.sendTake(actor, source, count)
+	if h.drawRace(h.world.Actions.TakeFromWreck.RaceFraction) {
+		h.sendTake(h.players.draw(h.random), source, count)
+	}
+	h.itemSurplus -= len(h.emptyWreckIDs)
+	h.emptyWreckIDs = h.emptyWreckIDs[:0]
+	return true
+}
+
+// sendTake moves the first count stacks of source to actor, and burns the empty wrecks.
+func (h *host) sendTake(actor *player, source wreck, count int) {
+	c := h.beginTransaction(workload.TakeFromWreck, actor, &h.location)
 	c.gained = append(c.gained, source.stacks[:count]...)
-	c.wreckID, c.remaining = source.id, source.stacks[count:]
+	c.containerID, c.remaining = source.id, source.stacks[count:]
 	containerID := actor.drawContainer(h.random)
 	for _, taken := range c.gained {
 		h.builder.moveItem(h.location.account, taken.id, actor.account, containerID)
 	}
-	if len(c.remaining) == 0 {
-		h.emptyWreckIDs = append(h.emptyWreckIDs, source.id)
-	}
 	for _, wreckID := range h.emptyWreckIDs {
 		h.builder.burnItem(h.location.account, wreckID, 0)
-		h.itemSurplus--
 	}
-	h.emptyWreckIDs = h.emptyWreckIDs[:0]
 	c.submit()
-	return true
 }
 
 // tryRestack splits, merges or moves a stack, each with the same probability.
@@ -240,15 +248,21 @@ func (h *host) tryMerge(actor *player) bool {
 	return false
 }
 
+// drawPayee returns another actor of the stream, or 0.
+func (h *host) drawPayee(source *hostStream) uint64 {
+	if source.memberCount > 0 {
+		return source.firstMember + h.random.Uint64N(uint64(source.memberCount))
+	} else if others := &h.drawInstance().players; len(others.players) > 0 {
+		return others.draw(h.random).account
+	}
+	return 0
+}
+
 // tryTransfer pays the stream's hot wallet, or else another actor of the stream.
 func (h *host) tryTransfer(source *hostStream, payer *player) bool {
 	payee := source.hotAccount
-	if payee == 0 && source.memberCount > 0 {
-		payee = source.firstMember + h.random.Uint64N(uint64(source.memberCount))
-	} else if payee == 0 {
-		if others := &h.drawInstance().players; len(others.players) > 0 {
-			payee = others.draw(h.random).account
-		}
+	if payee == 0 {
+		payee = h.drawPayee(source)
 	}
 	amount := h.drawAmount()
 	if payee == 0 || payee == payer.account || !payer.spend(amount) {
@@ -261,11 +275,37 @@ func (h *host) tryTransfer(source *hostStream, payer *player) bool {
 	return true
 }
 
-func (h *host) sendWithdrawal(hotAccount uint64, payee *player) {
-	c := h.beginTransaction(workload.Withdraw, &player{account: hotAccount}, nil)
-	c.OtherAccount = payee.account
-	h.builder.pay(hotAccount, payee.account, h.drawAmount())
+// tryPayTwo pays the stream's hot wallet and another actor of the stream in one transaction.
+func (h *host) tryPayTwo(source *hostStream, payer *player) bool {
+	payee, amount := h.drawPayee(source), h.drawAmount()
+	if payee == 0 || payee == payer.account || !payer.spend(2*amount) {
+		return false
+	}
+	c := h.beginTransaction(workload.PayTwo, payer, nil)
+	c.OtherAccount = source.hotAccount
+	h.builder.pay(payer.account, payee, amount)
+	h.builder.pay(payer.account, source.hotAccount, amount)
 	c.submit()
+	return true
+}
+
+func (h *host) sendWithdrawal(kind workload.Kind, hotAccount, payee uint64, amount int64) {
+	c := h.beginTransaction(kind, &player{account: hotAccount}, nil)
+	c.OtherAccount = payee
+	h.builder.pay(hotAccount, payee, amount)
+	c.submit()
+}
+
+// tryMoveContainer gives a container with its contents to another member of an actor group.
+func (h *host) tryMoveContainer(sender, receiver *player) bool {
+	if sender == receiver || len(sender.containers) == 0 {
+		return false
+	}
+	c := h.beginTransaction(workload.MoveContainer, sender, receiver)
+	c.receiver, c.containerID = receiver, removeAt(&sender.containers, h.random.IntN(len(sender.containers)))
+	h.builder.moveItem(sender.account, c.containerID, receiver.account, 0)
+	c.submit()
+	return true
 }
 
 // unknownHolder stands in host.claimHolders for a key with a claim in flight, or one that did not succeed.

@@ -61,6 +61,17 @@ func assertPeakMix(t *testing.T, report *Report) {
 	}
 }
 
+func assertCallsCompeted(t *testing.T, report *Report) {
+	for _, kind := range []workload.Kind{workload.Drain, workload.PayTwo, workload.AmendOrder} {
+		if report.ByAction[kind.String()].OfferedCount == 0 {
+			t.Errorf("no %v was offered", kind)
+		}
+	}
+	if counts := report.ErrorCounts; counts["jump CODE_LEASE_HELD"]+counts["take_from_wreck CODE_ITEM_NOT_OWNED"] == 0 {
+		t.Errorf("errors %v, expected some of rivals that lost a race", counts)
+	}
+}
+
 func assertPlayersReclaimed(t *testing.T, report *Report) {
 	for _, fault := range report.Faults {
 		if fault.Nodes == nil && (fault.PlayerCount == 0 || fault.ReclaimedPlayerCount != fault.PlayerCount) {
@@ -101,6 +112,7 @@ func TestScenarios(t *testing.T) {
 		{"market-crash", 3 * time.Second, assertSellsSettled},
 		{"hot-book", 2 * time.Second, assertSellsSettled},
 		{"hot-wallet", 2 * time.Second, nil},
+		{"contended", 6 * time.Second, assertCallsCompeted},
 		{"transfers", 2 * time.Second, nil},
 		{"overload", 3 * time.Second, nil},
 		{"frozen-instance", 10 * time.Second, assertStaleActionsFenced},

@@ -48,6 +48,7 @@ func (w *World) ListSegments() []Segment {
 			if group.Stock != "" {
 				generator.addItem(w.HotKeys[group.Stock].Commodity, StockQuantity, 0)
 			}
+			generator.addGroupItems(group)
 		}})
 	}
 	return segments
@@ -103,6 +104,20 @@ func (g *Generator) fillPlayer(account uint64) {
 			g.addStack(g.containers[depth])
 		}
 		g.addAttributes()
+	}
+}
+
+func (g *Generator) addGroupItems(group ActorGroup) {
+	partCount := max(1, group.ContainerCount)
+	for part := range partCount {
+		var containerIndex uint32
+		if group.ContainerCount > 0 {
+			containerIndex = g.addItem(ContainerType, 1, 0)
+		}
+		for range (group.ItemCount + part) / partCount {
+			g.addStack(containerIndex)
+			g.addAttributes()
+		}
 	}
 }
 

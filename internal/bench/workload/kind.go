@@ -20,6 +20,10 @@ const (
 	Sell
 	Buy
 	Withdraw
+	Drain
+	PayTwo
+	MoveContainer
+	AmendOrder
 	// LoginOrLogout appears in a mix. Each call is then a Login or a Logout.
 	LoginOrLogout
 	Login
@@ -30,10 +34,13 @@ const (
 	ReadInventoryPage
 	ReadOpenOrders
 	ReadHistoryPage
+	ReadNextPage
 	ReadItem
 	ReadTradeParties
 	// ReadLoginInventory follows every login, in addition to the read mix.
 	ReadLoginInventory
+	// ReadDrainBalance precedes every Drain.
+	ReadDrainBalance
 
 	// SetupCheckout and SetupCall precede the run.
 	SetupCheckout
@@ -50,10 +57,12 @@ var kindNames = [KindCount]string{
 	Loot: "loot", PlaceOrder: "place_order", CancelOrder: "cancel_order", Trade: "trade", Craft: "craft",
 	Consume: "consume", Kill: "kill", Restack: "restack", Transfer: "transfer", TakeFromWreck: "take_from_wreck",
 	Jump: "jump", Claim: "claim", Sell: "sell", Buy: "buy", Withdraw: "withdraw",
+	Drain: "drain", PayTwo: "pay_two", MoveContainer: "move_container", AmendOrder: "amend_order",
 	LoginOrLogout: "login_or_logout", Login: "login", Logout: "logout",
 	ReadWallet: "wallet", ReadBookDepth: "book_depth", ReadInventoryPage: "inventory_page",
 	ReadOpenOrders: "open_orders", ReadHistoryPage: "history_page", ReadItem: "get_item",
 	ReadTradeParties: "trade_parties", ReadLoginInventory: "login_inventory",
+	ReadNextPage: "next_page", ReadDrainBalance: "drain_balance",
 	SetupCheckout: "setup_checkout", SetupCall: "setup_call",
 	ReclaimCheckout: "reclaim_checkout", ReclaimInventory: "reclaim_inventory",
 }
@@ -70,7 +79,7 @@ func (k Kind) String() string { return kindNames[k] }
 func (k Kind) IsAction() bool { return Loot <= k && k <= Logout }
 
 // IsRead reports whether calls of this kind count as reads.
-func (k Kind) IsRead() bool { return ReadWallet <= k && k <= ReadLoginInventory }
+func (k Kind) IsRead() bool { return ReadWallet <= k && k <= ReadDrainBalance }
 
 // NewMixSampler returns a sampler of Kind values with the weights of mix.
 func NewMixSampler(mix map[string]float64) *WeightedSampler {

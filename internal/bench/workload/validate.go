@@ -16,6 +16,7 @@ const (
 	maxAmount         = 1 << 40
 	maxQuantity       = 1 << 20
 	maxGroupCount     = 8
+	maxGroupItemCount = 1_000_000
 )
 
 // validator collects every error of a workload, each with the path of its field.
@@ -124,6 +125,9 @@ func (v *validator) checkActions(actions *ActionParameters, minPrice int64) {
 	checkRange(v, "actions.consume.max_item_count", actions.Consume.MaxItemCount, 1, maxOperationCount)
 	checkRange(v, "actions.kill.drop_fraction", actions.Kill.DropFraction, 0, 1)
 	checkRange(v, "actions.take_from_wreck.max_item_count", actions.TakeFromWreck.MaxItemCount, 1, maxOperationCount)
+	checkRange(v, "actions.take_from_wreck.race_fraction", actions.TakeFromWreck.RaceFraction, 0, 1)
+	checkRange(v, "actions.jump.race_fraction", actions.Jump.RaceFraction, 0, 1)
+	checkRange(v, "actions.drain.balance_fraction", actions.Drain.BalanceFraction, 0, 1)
 	checkRange(v, "actions.claim.keys_per_location", actions.Claim.KeysPerLocation, 1, 256)
 	checkRange(v, "actions.place_order.crossing_fraction", actions.PlaceOrder.CrossingFraction, 0, 1)
 	checkRange(v, "actions.place_order.price_levels", int64(actions.PlaceOrder.PriceLevels), 1, minPrice-1)
@@ -134,6 +138,8 @@ func (v *validator) checkActions(actions *ActionParameters, minPrice int64) {
 func (v *validator) checkGroup(w *Workload, path string, group ActorGroup) {
 	checkRange(v, path+".count", group.Count, 2, maxGroupSize)
 	checkRange(v, path+".service_clients", group.ServiceClients, 0, group.Count)
+	checkRange(v, path+".item_count", group.ItemCount, 0, maxGroupItemCount)
+	checkRange(v, path+".container_count", group.ContainerCount, 0, maxGroupItemCount)
 	if group.ServiceClients > 0 {
 		checkRange(v, path+".tick", group.Tick, time.Millisecond, 10*time.Second)
 		v.check(group.Stock == "" && group.InitialBid == "", "%s has service_clients, which excludes stock and initial_bid", path)
@@ -164,8 +170,8 @@ func (v *validator) checkStream(w *Workload, path string, stream *Stream) {
 		v.check(w.World.OnlinePlayers > 0, "%s needs actors, because world.online_players is 0", path)
 	} else {
 		v.checkChoice(path+".actors", stream.Actors, SortKeys(w.ActorGroups))
-		allowedActions = []string{Transfer.String(), Sell.String(), Buy.String(), Withdraw.String()}
-		allowedReads = kindNames[ReadWallet : ReadHistoryPage+1]
+		allowedActions = []string{Transfer.String(), Sell.String(), Buy.String(), Withdraw.String(), Drain.String(), PayTwo.String(), MoveContainer.String()}
+		allowedReads = kindNames[ReadWallet : ReadNextPage+1]
 	}
 	v.checkMix(path+".mix", stream.Mix, allowedActions)
 	if stream.ReadsPerAction > 0 {
@@ -175,8 +181,16 @@ func (v *validator) checkStream(w *Workload, path string, stream *Stream) {
 	v.check(stream.Mix[Buy.String()] == 0 || key.Commodity != 0, "%s has buy, which needs a hot_key with a commodity", path)
 	v.check(stream.Mix[Sell.String()] == 0 || (group.Stock != "" && group.Stock == stream.HotKey),
 		"%s has sell, which needs actors whose stock is its hot_key", path)
-	v.check(stream.Mix[Withdraw.String()] == 0 || (key.Corporation != 0 && group.ServiceClients > 0),
-		"%s has withdraw, which needs a hot_key with a corporation and actors with service_clients", path)
+	for _, kind := range []Kind{Withdraw, Drain} {
+		v.check(stream.Mix[kind.String()] == 0 || (key.Corporation != 0 && group.ServiceClients > 0),
+			"%s has %v, which needs a hot_key with a corporation and actors with service_clients", path, kind)
+	}
+	v.check(stream.Mix[PayTwo.String()] == 0 || key.Corporation != 0, "%s has pay_two, which needs a hot_key with a corporation", path)
+	v.check(stream.Mix[MoveContainer.String()] == 0 || (group.ContainerCount > 0 && group.ServiceClients == 0),
+		"%s has move_container, which needs actors with a container_count and without service_clients", path)
+	if stream.ReadMix[ReadNextPage.String()] > 0 {
+		checkRange(v, "reads.next_page_size", w.Reads.NextPageSize, 1, 1000)
+	}
 }
 
 func (v *validator) checkMix(path string, mix map[string]float64, allowedNames []string) {

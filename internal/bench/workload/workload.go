@@ -90,6 +90,9 @@ type ActorGroup struct {
 	Stock string `yaml:"stock"`
 	// InitialBid names a hot commodity for which each account places one bid before the run.
 	InitialBid string `yaml:"initial_bid"`
+	// ItemCount is the number of stacks of each account. They are spread over ContainerCount containers, if that is not 0.
+	ItemCount      int `yaml:"item_count"`
+	ContainerCount int `yaml:"container_count"`
 }
 
 // Stream is one source of actions and reads.
@@ -141,8 +144,15 @@ type ActionParameters struct {
 		AttackerCount Distribution `yaml:"attacker_count"`
 	} `yaml:"kill"`
 	TakeFromWreck struct {
-		MaxItemCount int `yaml:"max_item_count"`
+		MaxItemCount int     `yaml:"max_item_count"`
+		RaceFraction float64 `yaml:"race_fraction"`
 	} `yaml:"take_from_wreck"`
+	Jump struct {
+		RaceFraction float64 `yaml:"race_fraction"`
+	} `yaml:"jump"`
+	Drain struct {
+		BalanceFraction float64 `yaml:"balance_fraction"`
+	} `yaml:"drain"`
 	Claim struct {
 		KeysPerLocation int `yaml:"keys_per_location"`
 	} `yaml:"claim"`
@@ -166,6 +176,7 @@ type ReadParameters struct {
 	BookDepth         uint32 `yaml:"book_depth"`
 	InventoryPageSize uint32 `yaml:"inventory_page_size"`
 	HistoryPageSize   uint32 `yaml:"history_page_size"`
+	NextPageSize      uint32 `yaml:"next_page_size"`
 }
 
 // Retry is the bots' retry behavior. A call that has no final reply within Timeout is unanswered.

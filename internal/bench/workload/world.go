@@ -177,6 +177,7 @@ func (w *World) CountItems() int64 {
 		itemCount += int64(w.Locations[index].CountWrecks() * (1 + WreckItemCount))
 	}
 	for _, group := range w.ActorGroups {
+		itemCount += int64(group.Count) * int64(group.ItemCount+group.ContainerCount)
 		if group.Stock != "" {
 			itemCount += int64(group.Count)
 		}
