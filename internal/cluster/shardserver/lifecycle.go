@@ -9,6 +9,7 @@ import (
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/base/codec"
+	"github.com/dovetailforge/meridian/internal/base/platform"
 	"github.com/dovetailforge/meridian/internal/cluster/query"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 	"github.com/dovetailforge/meridian/internal/ledger/shard"
@@ -110,17 +111,25 @@ func (s *Server) recordRestore() {
 }
 
 // Restore gives the replica in directory the state of a backup, at the start of a new log, unless it has
-// state already. copyFiles fills the directory that it is given with the synced files of a Backup.
+// rows already. copyFiles fills the directory that it is given with the synced files of a Backup. If the replica has
+// lost the rows of an earlier restore and copyFiles fails, the error wraps platform.ErrCorrupt.
 func Restore(fs vfs.FS, directory string, origin RestoreOrigin, copyFiles func(outputDirectory string) error) error {
-	if _, err := fs.Stat(fs.PathJoin(directory, storeDirectoryName)); err == nil {
-		return nil
+	storeDirectory, historyDirectory := fs.PathJoin(directory, storeDirectoryName), fs.PathJoin(directory, historyDirectoryName)
+	if hasRows, err := store.HasRows(fs, storeDirectory); hasRows || err != nil {
+		return err
 	}
 	staging := fs.PathJoin(directory, restoreDirectoryName)
-	if err := errors.Join(fs.RemoveAll(staging), fs.RemoveAll(fs.PathJoin(directory, historyDirectoryName))); err != nil {
+	if err := fs.RemoveAll(staging); err != nil {
+		return err
+	}
+	if err := copyFiles(staging); err != nil {
+		if _, historyError := fs.Stat(historyDirectory); historyError == nil {
+			return fmt.Errorf("the restored rows in %s are missing: %w: %w", storeDirectory, platform.ErrCorrupt, err)
+		}
 		return err
 	}
 	// The history of a shard without records has no file, and so no directory in the backup.
-	if err := errors.Join(copyFiles(staging), fs.MkdirAll(fs.PathJoin(staging, historyDirectoryName), 0o700)); err != nil {
+	if err := errors.Join(fs.MkdirAll(fs.PathJoin(staging, historyDirectoryName), 0o700), fs.RemoveAll(storeDirectory), fs.RemoveAll(historyDirectory)); err != nil {
 		return err
 	}
 	if err := resetManifest(fs, fs.PathJoin(staging, storeDirectoryName), origin); err != nil {

@@ -104,13 +104,24 @@ func verifyPebbleMarkers(options Options, names []string) error {
 	if version, _ := strconv.Atoi(versionText); version > int(pebble.FormatNewest) {
 		return fmt.Errorf("unsupported format version %d, expected at most %d", version, pebble.FormatNewest)
 	}
-	hasRows := slices.ContainsFunc(names, func(name string) bool {
-		return strings.HasSuffix(name, tableSuffix) || strings.HasPrefix(name, commitMarkerPrefix)
-	})
-	if manifestName == "" && hasRows {
+	if manifestName == "" && slices.ContainsFunc(names, isCommitFile) {
 		return markCorrupt(errors.New("the manifest marker is missing"))
 	}
 	return nil
+}
+
+// isCommitFile reports whether only a store that has had a commit can have a file with name.
+func isCommitFile(name string) bool {
+	return strings.HasSuffix(name, tableSuffix) || strings.HasPrefix(name, commitMarkerPrefix)
+}
+
+// HasRows reports whether directory holds a store that has had a commit. Open takes any other for a new store.
+func HasRows(files vfs.FS, directory string) (bool, error) {
+	names, err := files.List(directory)
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return slices.ContainsFunc(names, isCommitFile), err
 }
 
 // verifySequenceNumbers detects a damaged manifest. Pebble takes a record with a wrong checksum for a torn
