@@ -1,13 +1,23 @@
 package replica
 
 import (
+	"cmp"
 	"time"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 )
 
-// applyStallTimeout is how long a leader's machine may apply nothing while a follower's is ahead.
-const applyStallTimeout = 3 * time.Second
+const (
+	// applyStallTimeout is how long a leader's machine may apply nothing while a follower's is ahead.
+	applyStallTimeout = 3 * time.Second
+	// A leader's disk is slow once, for slowDiskTimeout in all, entries that its followers have committed have waited
+	// for a write older than slowWriteAge. That total decays at 1/slowDiskDecayDivisor of the rate at which it grows.
+	slowWriteAge         = 50 * time.Millisecond
+	slowDiskTimeout      = 400 * time.Millisecond
+	slowDiskDecayDivisor = 4
+)
 
 // leaderState is the state of a replica that leads.
 //
@@ -29,6 +39,8 @@ type leaderState struct {
 	// stallAge is how long the machine has stayed at stalledIndex while a follower was ahead.
 	stalledIndex uint64
 	stallAge     time.Duration
+	// slowDiskAge is the total that slowDiskTimeout limits.
+	slowDiskAge time.Duration
 	// releasedMember is the last damaged member that was allowed to give up its ID.
 	releasedMember ID
 }
@@ -102,6 +114,7 @@ func (g *group) tickLeader(elapsed time.Duration) {
 	g.resendConfirmation()
 	if l := &g.leading; !l.isTransferring {
 		g.transferIfStalled(elapsed)
+		g.transferIfDiskIsSlow(elapsed)
 	} else if l.transferAge += elapsed; l.transferAge > tuning.MinElectionTimeout {
 		g.abortTransfer()
 	}
@@ -140,6 +153,31 @@ func (g *group) transferIfStalled(elapsed time.Duration) {
 	if l.stallAge >= applyStallTimeout || min(l.stallAge, syncAge) >= g.host.tuning.MinElectionTimeout {
 		g.logger.Warn("leader has stalled", "applied_index", appliedIndex, "oldest_write_age", syncAge)
 		g.startTransfer(target.id)
+	}
+}
+
+// transferIfDiskIsSlow gives up the leadership if the followers keep committing long before the local disk has
+// the entries. The leader applies only those that it has, so every call would wait for its disk.
+func (g *group) transferIfDiskIsSlow(elapsed time.Duration) {
+	l := &g.leading
+	if g.hardState.commit <= g.log.getLastIndex() || g.host.writes.getOldestAge(g.host.now) < slowWriteAge {
+		l.slowDiskAge = max(0, l.slowDiskAge-elapsed/slowDiskDecayDivisor)
+		return
+	}
+	if l.slowDiskAge += elapsed; l.slowDiskAge < slowDiskTimeout || l.isTransferring {
+		return
+	}
+	var target ID
+	g.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		m := g.getMember(ID(id))
+		if m != nil && m.isCaughtUp() && !m.isDamaged && !progress.IsLearner && progress.Match >= g.hardState.commit && g.getRank(m.id) >= g.getRank(cmp.Or(target, m.id)) {
+			target = m.id
+		}
+	})
+	if target != 0 {
+		g.logger.Warn("leader's disk is slow", "sync_latency", g.host.writes.averageLatency)
+		l.slowDiskAge = 0
+		g.startTransfer(target)
 	}
 }
 
