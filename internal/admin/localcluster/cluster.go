@@ -55,8 +55,10 @@ type Options struct {
 	NodeEnvironment []string
 	// EnableProfiling starts a pprof listener on each node's ProfileAddress.
 	EnableProfiling bool
-	// EnableProxies sends all traffic between nodes through TCP proxies, which Node.Isolate needs.
+	// EnableProxies sends all traffic between nodes through TCP proxies, which Node.Isolate and SetPacketLoss need.
 	EnableProxies bool
+	// EnableSlowDisks passes every sync of the nodes through this process, which Node.SetSyncDelay needs. It needs Linux.
+	EnableSlowDisks bool
 	// RoundTrip, if not 0, is added to every connection to a node, from other nodes and from clients.
 	RoundTrip time.Duration
 }
@@ -65,6 +67,7 @@ type Options struct {
 type Cluster struct {
 	options     Options
 	releaseLock func() error
+	links       linkTable
 
 	mutex  sync.Mutex
 	layout layout

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -39,6 +40,7 @@ type Node struct {
 	// listenAddress is ClientAddress, unless clientProxy listens there.
 	listenAddress, peerAddress string
 	proxy, clientProxy         *proxy
+	syncDelay                  atomic.Int64
 
 	mutex    sync.Mutex
 	process  *process
@@ -77,7 +79,7 @@ func newNode(cluster *Cluster, layout nodeLayout) (node *Node, err error) {
 	}
 	delay := cluster.options.RoundTrip / 2
 	if cluster.options.EnableProxies || delay > 0 {
-		node.proxy, err = startProxy(proxyOptions{address: layout.ProxyAddress, target: layout.PeerAddress, delay: delay, isPeerPort: true})
+		node.proxy, err = startProxy(proxyOptions{address: layout.ProxyAddress, target: layout.PeerAddress, delay: delay, links: &cluster.links})
 	}
 	if err == nil && delay > 0 {
 		if node.listenAddress, err = ReserveFreeAddress(); err == nil {
@@ -103,7 +105,11 @@ func (n *Node) Restart() error {
 	command.Stdout, command.Stderr = log, log
 	command.Env = n.cluster.options.buildNodeEnvironment()
 	started := &process{exited: make(chan struct{})}
-	err = StartProcess(command, n.cluster.options.CPUs, func(exitError error) {
+	var getSyncDelay func() time.Duration
+	if n.cluster.options.EnableSlowDisks {
+		getSyncDelay = func() time.Duration { return time.Duration(n.syncDelay.Load()) }
+	}
+	err = startProcess(command, n.cluster.options.CPUs, getSyncDelay, func(exitError error) {
 		started.exitError = exitError
 		close(started.exited)
 	})
@@ -135,7 +141,7 @@ func (n *Node) buildArguments() []string {
 		"--join", strings.Join(n.cluster.Addresses(), ","), "--join-token", clusterdir.GetJoinTokenPath(options.Directory),
 	}
 	if n.proxy != nil {
-		arguments = append(arguments, "--peer-advertise", n.proxy.listener.Addr().String())
+		arguments = append(arguments, "--peer-advertise", n.proxy.getAddress())
 	}
 	if options.EnableProfiling {
 		arguments = append(arguments, "--pprof-listen", n.ProfileAddress)
@@ -239,15 +245,22 @@ func (n *Node) Isolate() error { return n.setIsolated(true) }
 func (n *Node) Reconnect() error { return n.setIsolated(false) }
 
 func (n *Node) setIsolated(isolated bool) error {
-	if n.proxy == nil {
-		return fmt.Errorf("cannot isolate %s: Options.EnableProxies is false", n.Name)
+	self, all, lossFraction := []*Node{n}, n.cluster.Nodes(), 0.0
+	if isolated {
+		lossFraction = 1
 	}
 	n.mutex.Lock()
 	n.isolated = isolated
 	n.mutex.Unlock()
-	for _, node := range n.cluster.Nodes() {
-		node.proxy.setBlocked(n.proxy.listener.Addr().String(), isolated)
+	return cmp.Or(n.cluster.SetPacketLoss(self, all, lossFraction), n.cluster.SetPacketLoss(all, self, lossFraction))
+}
+
+// SetSyncDelay adds delay to each system call by which the node makes data durable. It needs Options.EnableSlowDisks.
+func (n *Node) SetSyncDelay(delay time.Duration) error {
+	if !n.cluster.options.EnableSlowDisks {
+		return fmt.Errorf("cannot delay the syncs of %s: Options.EnableSlowDisks is false", n.Name)
 	}
+	n.syncDelay.Store(int64(delay))
 	return nil
 }
 

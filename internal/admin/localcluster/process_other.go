@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"runtime"
 	"syscall"
+	"time"
 )
 
 func configureProcess(command *exec.Cmd, cpus []int) error {
@@ -15,4 +16,8 @@ func configureProcess(command *exec.Cmd, cpus []int) error {
 	}
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	return nil
+}
+
+func interceptSyncs(func() time.Duration) error {
+	return fmt.Errorf("a slow disk needs Linux, not %s", runtime.GOOS)
 }

@@ -23,20 +23,16 @@ type proxyOptions struct {
 	address, target string
 	// delay is added to each direction.
 	delay time.Duration
-	// isPeerPort is set if each connection starts with the preamble that names its dialer.
-	isPeerPort bool
+	// links is set on a peer port, where each connection starts with the preamble that names its dialer.
+	links *linkTable
 }
 
-// proxy forwards the connections to one port of a node. It stalls a connection between nodes, without
-// closing it, while either end is blocked. An end is named by the address of its own proxy.
+// proxy forwards the connections to one port of a node.
 type proxy struct {
 	proxyOptions
 	listener net.Listener
-
-	mutex   sync.Mutex
-	changed sync.Cond
-	blocked map[string]bool
-	closed  bool
+	closed   chan struct{}
+	close    func()
 }
 
 func startProxy(options proxyOptions) (*proxy, error) {
@@ -44,8 +40,11 @@ func startProxy(options proxyOptions) (*proxy, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := &proxy{proxyOptions: options, listener: listener, blocked: map[string]bool{}}
-	p.changed.L = &p.mutex
+	p := &proxy{proxyOptions: options, listener: listener, closed: make(chan struct{})}
+	p.close = sync.OnceFunc(func() {
+		close(p.closed)
+		listener.Close()
+	})
 	go func() {
 		for {
 			inbound, err := listener.Accept()
@@ -58,30 +57,35 @@ func startProxy(options proxyOptions) (*proxy, error) {
 	return p, nil
 }
 
+func (p *proxy) getAddress() string { return p.listener.Addr().String() }
+
 func (p *proxy) forwardConnection(inbound net.Conn) {
 	defer inbound.Close()
 	var consumed bytes.Buffer
-	var preamble transport.Preamble
-	if p.isPeerPort {
-		var err error
-		if preamble, err = transport.ReadPreamble(io.TeeReader(inbound, &consumed)); err != nil {
+	forward := lossyStream{links: &linkTable{}, closed: p.closed}
+	if p.links != nil {
+		preamble, err := transport.ReadPreamble(io.TeeReader(inbound, &consumed))
+		if err != nil {
 			return
 		}
+		forward.links, forward.direction = p.links, direction{preamble.Address, p.getAddress()}
 	}
-	p.waitUntilUnblocked(preamble.Address)
+	forward.waitForHandshake()
 	outbound, err := net.Dial("tcp", p.target)
 	if err != nil {
 		return
 	}
-	go p.copyStream(inbound, outbound, preamble.Address)
-	p.copyStream(outbound, io.MultiReader(&consumed, inbound), preamble.Address)
+	backward := forward
+	backward.direction = forward.direction.reverse()
+	go p.copyStream(inbound, outbound, &backward)
+	p.copyStream(outbound, io.MultiReader(&consumed, inbound), &forward)
 }
 
 // copyStream copies source to destination until either fails, then closes destination.
-func (p *proxy) copyStream(destination net.Conn, source io.Reader, dialerAddress string) {
+func (p *proxy) copyStream(destination net.Conn, source io.Reader, stream *lossyStream) {
 	defer destination.Close()
 	write := func(data []byte) error {
-		p.waitUntilUnblocked(dialerAddress)
+		stream.waitForDelivery(len(data))
 		_, err := destination.Write(data)
 		return err
 	}
@@ -125,31 +129,4 @@ func delayWrites(write func([]byte) error, delay time.Duration) (delayedWrite fu
 		}
 	}
 	return delayedWrite, func() { close(chunks); <-ended }
-}
-
-func (p *proxy) waitUntilUnblocked(dialerAddress string) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	for !p.closed && len(p.blocked) > 0 && (p.blocked[dialerAddress] || p.blocked[p.listener.Addr().String()]) {
-		p.changed.Wait()
-	}
-}
-
-func (p *proxy) setBlocked(address string, blocked bool) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if blocked {
-		p.blocked[address] = true
-	} else {
-		delete(p.blocked, address)
-	}
-	p.changed.Broadcast()
-}
-
-func (p *proxy) close() {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.closed = true
-	p.changed.Broadcast()
-	p.listener.Close()
 }

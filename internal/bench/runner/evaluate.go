@@ -91,7 +91,9 @@ func (r *run) analyzeFaults(analysis *analyzer) ([]FaultReport, error) {
 			LeaderlessSeconds: listOutageSeconds(fault.leaderlessShards), NoQuorumSeconds: listOutageSeconds(fault.minorityShards),
 		}
 		if !fault.returnTime.IsZero() {
-			meter := recoveryMeter{analysis: analysis, electedTime: fault.injectedTime.UnixNano(), returnTime: fault.returnTime.UnixNano()}
+			meter := recoveryMeter{
+				analysis: analysis, beginTime: fault.beginTime.UnixNano(), electedTime: fault.injectedTime.UnixNano(), returnTime: fault.returnTime.UnixNano(),
+			}
 			for _, shard := range fault.leaderlessShards {
 				if !slices.Contains(fault.minorityShards, shard) {
 					meter.electedTime = max(meter.electedTime, outages[shard].endTime)

@@ -33,16 +33,38 @@ type injectedFault struct {
 	restartTime   time.Time
 }
 
-// nodeOperation is how a type of fault begins and ends on one node.
+// nodeOperation is how a type of fault begins and ends.
 type nodeOperation struct {
-	begin, end             func(*localcluster.Node) error
+	begin, end             func() error
 	beginReport, endReport string
+	// keepsNodes is set if the nodes can go on leading and voting.
+	keepsNodes bool
 }
 
-var nodeOperations = map[string]nodeOperation{
-	workload.KillNodes:    {(*localcluster.Node).Kill, (*localcluster.Node).Restart, "Killed (SIGKILL)", "Restarted"},
-	workload.PauseNodes:   {(*localcluster.Node).Pause, (*localcluster.Node).Resume, "Paused (SIGSTOP)", "Resumed"},
-	workload.IsolateNodes: {(*localcluster.Node).Isolate, (*localcluster.Node).Reconnect, "Cut off", "Reconnected"},
+func newNodeOperation(cluster *localcluster.Cluster, fault workload.Fault, nodes []*localcluster.Node) nodeOperation {
+	type node = localcluster.Node
+	others := slices.DeleteFunc(cluster.Nodes(), func(other *node) bool { return slices.Contains(nodes, other) })
+	apply := func(operation func(*node) error) func() error {
+		return func() error { return applyToNodes(nodes, operation) }
+	}
+	setLoss := func(sources, destinations []*node, lossFraction float64) func() error {
+		return func() error { return cluster.SetPacketLoss(sources, destinations, lossFraction) }
+	}
+	setSyncDelay := func(delay time.Duration) func() error {
+		return apply(func(n *node) error { return n.SetSyncDelay(delay) })
+	}
+	return map[string]nodeOperation{
+		workload.KillNodes:    {apply((*node).Kill), apply((*node).Restart), "Killed (SIGKILL)", "Restarted", false},
+		workload.PauseNodes:   {apply((*node).Pause), apply((*node).Resume), "Paused (SIGSTOP)", "Resumed", false},
+		workload.IsolateNodes: {apply((*node).Isolate), apply((*node).Reconnect), "Cut off", "Reconnected", false},
+		workload.CutOutbound:  {setLoss(nodes, others, 1), setLoss(nodes, others, 0), "Cut the packets from", "Reconnected", false},
+		workload.CutInbound:   {setLoss(others, nodes, 1), setLoss(others, nodes, 0), "Cut the packets to", "Reconnected", false},
+		workload.LosePackets: {
+			setLoss(nodes, nodes, fault.LossFraction), setLoss(nodes, nodes, 0),
+			fmt.Sprintf("Losing %g%% of the packets between", 100*fault.LossFraction), "Repaired the links between", true,
+		},
+		workload.SlowDisk: {setSyncDelay(fault.SyncDelay), setSyncDelay(0), fmt.Sprintf("Adding %v to each sync of", fault.SyncDelay), "Repaired the disk of", true},
+	}[fault.Type]
 }
 
 func (r *run) sleepUntil(ctx context.Context, elapsed time.Duration) error {
@@ -67,6 +89,10 @@ func (r *run) injectNodeFault(ctx context.Context, fault *injectedFault) error {
 		node := r.target.local.FindNode(status, id)
 		nodes, fault.nodeNames = append(nodes, node), append(fault.nodeNames, node.Name)
 	}
+	operation, names := newNodeOperation(r.target.local, fault.Fault, nodes), strings.Join(fault.nodeNames, ", ")
+	if operation.keepsNodes {
+		nodeIDs = nil
+	}
 	for _, shard := range status.Shards {
 		if losesMajority(shard, nodeIDs) {
 			fault.minorityShards = append(fault.minorityShards, shard)
@@ -78,9 +104,8 @@ func (r *run) injectNodeFault(ctx context.Context, fault *injectedFault) error {
 	if err := r.sleepUntil(ctx, fault.At); err != nil {
 		return err
 	}
-	operation, names := nodeOperations[fault.Type], strings.Join(fault.nodeNames, ", ")
 	fault.beginTime = time.Now()
-	if err := applyToNodes(nodes, operation.begin); err != nil {
+	if err := operation.begin(); err != nil {
 		return err
 	}
 	fault.injectedTime = time.Now()
@@ -91,7 +116,7 @@ func (r *run) injectNodeFault(ctx context.Context, fault *injectedFault) error {
 	}
 	r.logf("%s %s", operation.endReport, names)
 	fault.returnTime = time.Now()
-	return applyToNodes(nodes, operation.end)
+	return operation.end()
 }
 
 // applyToNodes runs operation on all nodes at once.
@@ -137,7 +162,19 @@ func chooseNodes(status *pb.ClusterStatus, target string) (nodeIDs []uint32, err
 	for _, shard := range status.Shards {
 		leaderCounts[shard.Leader]++
 	}
-	busiest := slices.MaxFunc(status.Nodes, func(a, b *pb.NodeStatus) int { return leaderCounts[a.Id] - leaderCounts[b.Id] })
+	compareLeaderCounts := func(a, b *pb.NodeStatus) int { return leaderCounts[a.Id] - leaderCounts[b.Id] }
+	busiest := slices.MaxFunc(status.Nodes, compareLeaderCounts)
+	if target == workload.TargetLeaderPair {
+		followers := slices.DeleteFunc(slices.Clone(status.Nodes), func(node *pb.NodeStatus) bool {
+			return node == busiest || !slices.ContainsFunc(status.Shards, func(shard *pb.GroupStatus) bool {
+				return shard.Leader == busiest.Id && slices.Contains(listVoters(shard), node.Id)
+			})
+		})
+		if len(followers) == 0 {
+			return nil, fmt.Errorf("target %s needs a follower of node %d, which has none", target, busiest.Id)
+		}
+		return []uint32{busiest.Id, slices.MaxFunc(followers, compareLeaderCounts).Id}, nil
+	}
 	for _, node := range status.Nodes {
 		isInRack := node.Location.GetRack() == busiest.Location.GetRack()
 		if node == busiest || target == workload.TargetAll || (target == workload.TargetRack && isInRack) {

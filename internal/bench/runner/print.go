@@ -77,8 +77,13 @@ func (r *Report) PrintSummary(output io.Writer) error {
 	}
 	for _, fault := range r.Faults {
 		if fault.Nodes != nil {
-			printRow("Fault", "%s %v at %.0f s: its shards committed again after %v s", fault.Type, fault.Nodes, fault.AtSeconds, fault.LeaderlessSeconds)
+			outages := "no shard lost its leader"
+			if len(fault.LeaderlessSeconds) > 0 {
+				outages = fmt.Sprintf("its shards committed again after %v s", fault.LeaderlessSeconds)
+			}
+			printRow("Fault", "%s %v at %.0f s: %s", fault.Type, fault.Nodes, fault.AtSeconds, outages)
 			if fault.RecoveryReport != nil {
+				printRow("Longest wait", "%.3f s, of any call during the fault", fault.LongestWaitSeconds)
 				printRow("Recovery", "%s", fault.formatRecovery())
 			}
 		} else {

@@ -12,6 +12,8 @@ const normalSecondCount = 3
 
 // RecoveryReport describes the service while the nodes of a fault were down, and after their return.
 type RecoveryReport struct {
+	// LongestWaitSeconds is the latency of the slowest action or read that was in progress during the fault.
+	LongestWaitSeconds      float64 `json:"longest_wait_seconds"`
 	OutageP99Ms             float64 `json:"outage_p99_ms"`
 	OutageCommittedFraction float64 `json:"outage_committed_fraction"`
 	ReturnAtSeconds         float64 `json:"return_at_seconds"`
@@ -26,14 +28,17 @@ type RecoveryReport struct {
 type recoveryMeter struct {
 	analysis *analyzer
 	// electedTime is when every shard that kept its majority had a leader. At returnTime the restart began.
-	electedTime, returnTime int64
-	background              tally
-	backlogTime             time.Duration
+	beginTime, electedTime, returnTime int64
+	background                         tally
+	backlogTime, longestWait           time.Duration
 }
 
 func (m *recoveryMeter) addSample(sample *bot.Sample) {
 	if sample.IntendedTime >= m.returnTime || !sample.Kind.IsAction() && !sample.Kind.IsRead() {
 		return
+	}
+	if sample.EndTime() >= m.beginTime {
+		m.longestWait = max(m.longestWait, sample.Latency)
 	}
 	m.backlogTime = max(m.backlogTime, time.Duration(sample.EndTime()-m.returnTime))
 	if sample.Kind.IsAction() && sample.IntendedTime >= m.electedTime && m.analysis.isBackground(sample, m.analysis.findShards(sample)) {
@@ -43,6 +48,7 @@ func (m *recoveryMeter) addSample(sample *bot.Sample) {
 
 func (m *recoveryMeter) buildReport() *RecoveryReport {
 	return &RecoveryReport{
+		LongestWaitSeconds:      divide(int64(m.longestWait), int64(time.Second)),
 		OutageP99Ms:             m.background.Latency.findQuantile(0.99),
 		OutageCommittedFraction: divide(m.background.PunctualCount, m.background.Latency.Count-m.background.RejectedCount),
 		ReturnAtSeconds:         divide(m.returnTime-m.analysis.startTime, int64(time.Second)),

@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"os"
+	"runtime"
 	"strings"
 	"sync"
 	"testing"
@@ -101,6 +102,17 @@ func assertSomeShardsLostQuorum(t *testing.T, report *Report) {
 	}
 }
 
+func assertWaitsReported(t *testing.T, report *Report) {
+	for _, fault := range report.Faults {
+		if fault.LongestWaitSeconds == 0 || len(fault.NoQuorumSeconds) > 0 {
+			t.Errorf("%s: longest wait %g s and %d shards without a majority, expected a wait and none", fault.Type, fault.LongestWaitSeconds, len(fault.NoQuorumSeconds))
+		}
+	}
+	if slowDisk := report.Faults[len(report.Faults)-1]; slowDisk.LongestWaitSeconds < 0.2 {
+		t.Errorf("longest wait %g s during %s, expected at least one delayed sync of 0.2 s", slowDisk.LongestWaitSeconds, slowDisk.Type)
+	}
+}
+
 // TestScenarios checks correctness only. It asserts nothing about speed.
 func TestScenarios(t *testing.T) {
 	for _, scenario := range []struct {
@@ -118,12 +130,16 @@ func TestScenarios(t *testing.T) {
 		{"frozen-instance", 10 * time.Second, assertStaleActionsFenced},
 		{"rack-loss", 6 * time.Second, assertPlayersReclaimed},
 		{"machine-loss", 15 * time.Second, nil},
+		{"gray-failures", 20 * time.Second, assertWaitsReported},
 		{"quorum-loss", 8 * time.Second, assertSomeShardsLostQuorum},
 		{"cluster-restart", 5 * time.Second, nil},
 	} {
 		t.Run(scenario.name, func(t *testing.T) {
 			t.Parallel()
 			options := newSmallOptions(t, scenario.name, scenario.duration)
+			if runtime.GOOS != "linux" && options.Workload.HasFault(workload.SlowDisk) {
+				t.Skip("a slow disk needs Linux")
+			}
 			report, err := Run(t.Context(), options)
 			if err != nil {
 				t.Fatalf("seed %d: %v", options.Seed, err)

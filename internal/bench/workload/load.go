@@ -166,7 +166,7 @@ func (w *Workload) SetDuration(duration time.Duration) {
 	}
 }
 
-// HasFault reports whether the schedule has a fault of faultType.
-func (w *Workload) HasFault(faultType string) bool {
-	return slices.ContainsFunc(w.Faults, func(fault Fault) bool { return fault.Type == faultType })
+// HasFault reports whether the schedule has a fault of one of faultTypes.
+func (w *Workload) HasFault(faultTypes ...string) bool {
+	return slices.ContainsFunc(w.Faults, func(fault Fault) bool { return slices.Contains(faultTypes, fault.Type) })
 }

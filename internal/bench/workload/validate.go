@@ -204,19 +204,24 @@ func (v *validator) checkMix(path string, mix map[string]float64, allowedNames [
 }
 
 func (v *validator) checkFault(w *Workload, path string, fault Fault) {
-	v.checkChoice(path+".type", fault.Type,
-		[]string{KillNodes, PauseNodes, IsolateNodes, KillInstances, FreezeInstance, TakeOverPlayers})
+	v.checkChoice(path+".type", fault.Type, slices.Concat(nodeFaultTypes, instanceFaultTypes))
 	checkRange(v, path+".at", fault.At, 0, w.Duration)
 	checkRange(v, path+".duration", fault.Duration, 0, w.Duration-fault.At)
 	switch fault.Type {
-	case KillNodes, PauseNodes, IsolateNodes:
-		v.checkChoice(path+".target", fault.Target, []string{TargetMostLeaders, TargetRack, TargetShardMajority, TargetAll})
-		return
+	case LosePackets:
+		checkRange(v, path+".loss_fraction", fault.LossFraction, 0.001, 1)
+		v.check(fault.Target != TargetMostLeaders, "%s.target is %s, expected a target of several nodes", path, fault.Target)
+	case SlowDisk:
+		checkRange(v, path+".sync_delay", fault.SyncDelay, time.Microsecond, time.Minute)
 	case KillInstances:
 		checkRange(v, path+".instance_count", fault.InstanceCount, 1, w.World.Instances/2)
 		checkRange(v, path+".elsewhere_fraction", fault.ElsewhereFraction, 0, 1)
 	case FreezeInstance, TakeOverPlayers:
 		checkRange(v, path+".item_count", fault.ItemCount, 1, math.MaxInt32)
 	}
-	v.check(w.World.OnlinePlayers > 0, "%s needs online players, but world.online_players is 0", path)
+	if fault.IsNodeFault() {
+		v.checkChoice(path+".target", fault.Target, []string{TargetMostLeaders, TargetLeaderPair, TargetRack, TargetShardMajority, TargetAll})
+	} else {
+		v.check(w.World.OnlinePlayers > 0, "%s needs online players, but world.online_players is 0", path)
+	}
 }

@@ -191,14 +191,25 @@ const (
 	KillNodes       = "kill_nodes"
 	PauseNodes      = "pause_nodes"
 	IsolateNodes    = "isolate_nodes"
+	CutOutbound     = "cut_outbound"
+	CutInbound      = "cut_inbound"
+	LosePackets     = "lose_packets"
+	SlowDisk        = "slow_disk"
 	KillInstances   = "kill_instances"
 	FreezeInstance  = "freeze_instance"
 	TakeOverPlayers = "take_over_players"
 )
 
+// The types of the faults that act on ledger nodes and on bot processes.
+var (
+	nodeFaultTypes     = []string{KillNodes, PauseNodes, IsolateNodes, CutOutbound, CutInbound, LosePackets, SlowDisk}
+	instanceFaultTypes = []string{KillInstances, FreezeInstance, TakeOverPlayers}
+)
+
 // The values of Fault.Target.
 const (
 	TargetMostLeaders   = "most_leaders"
+	TargetLeaderPair    = "leader_pair"
 	TargetRack          = "rack"
 	TargetShardMajority = "shard_majority"
 	TargetAll           = "all"
@@ -211,6 +222,10 @@ type Fault struct {
 	Duration time.Duration `yaml:"duration"`
 	// Target selects the nodes of a node fault.
 	Target string `yaml:"target"`
+	// LossFraction is the share of the packets between the nodes of a LosePackets fault that is lost.
+	LossFraction float64 `yaml:"loss_fraction"`
+	// SyncDelay is what a SlowDisk fault adds to each sync.
+	SyncDelay time.Duration `yaml:"sync_delay"`
 	// InstanceCount and ElsewhereFraction apply to KillInstances.
 	InstanceCount     int     `yaml:"instance_count"`
 	ElsewhereFraction float64 `yaml:"elsewhere_fraction"`
@@ -220,9 +235,7 @@ type Fault struct {
 }
 
 // IsNodeFault reports whether the fault acts on ledger nodes rather than on bot processes.
-func (f Fault) IsNodeFault() bool {
-	return f.Type == KillNodes || f.Type == PauseNodes || f.Type == IsolateNodes
-}
+func (f Fault) IsNodeFault() bool { return slices.Contains(nodeFaultTypes, f.Type) }
 
 // ComputeRate returns the stream's actions per second at elapsed after the start.
 func (s *Stream) ComputeRate(baseRate float64, elapsed time.Duration) float64 {
