@@ -59,6 +59,10 @@ const (
 	ServiceRelay
 	// ServiceClock carries clock readings.
 	ServiceClock
+	// ServiceStamp carries the measurements of a link. A frame may wait until one of another service is sent to the same node.
+	ServiceStamp
+	// ServiceDetour carries probes, and the frames of nodes whose link has failed.
+	ServiceDetour
 )
 
 // Network exchanges frames with the other nodes. A frame may be lost, delayed, duplicated or

@@ -52,9 +52,9 @@ func (l *link) enqueue(service platform.Service, parts [][]byte) bool {
 		}
 	}
 	queued := l.queues[service].push(service, parts)
-	if queued && l.connection != nil {
+	if queued && l.connection != nil && service != platform.ServiceStamp {
 		l.connection.wakeWriter()
-		if service == platform.ServiceRaft {
+		if service == platform.ServiceRaft || service == platform.ServiceDetour {
 			l.connection.endPause()
 		}
 	}

@@ -10,7 +10,7 @@ import (
 const chunkBytes = 32 << 10
 
 var servicesByPriority = []platform.Service{
-	platform.ServiceRaft, platform.ServiceClock, platform.ServiceTopology, platform.ServiceChannel, platform.ServiceReply,
+	platform.ServiceStamp, platform.ServiceRaft, platform.ServiceDetour, platform.ServiceClock, platform.ServiceTopology, platform.ServiceChannel, platform.ServiceReply,
 	platform.ServiceRelay, platform.ServiceCall, platform.ServiceDelta, platform.ServiceSnapshot,
 }
 
@@ -18,6 +18,8 @@ var servicesByPriority = []platform.Service{
 // write takes. The second bounds how long a service delays the others, and guarantees it a share.
 var serviceLimits = [serviceCount]struct{ queueBytes, writeBytes int }{
 	platform.ServiceRaft:     {32 << 20, 1 << 20},
+	platform.ServiceStamp:    {4 << 20, 128 << 10},
+	platform.ServiceDetour:   {32 << 20, 1 << 20},
 	platform.ServiceClock:    {4 << 20, 128 << 10},
 	platform.ServiceTopology: {4 << 20, 128 << 10},
 	platform.ServiceChannel:  {16 << 20, 256 << 10},

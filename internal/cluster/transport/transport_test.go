@@ -378,3 +378,24 @@ func measureMemory() int64 {
 	runtime.ReadMemStats(&stats)
 	return int64(stats.HeapAlloc + stats.StackInuse)
 }
+
+func TestStampsShareTheWriteOfTheNextFrame(t *testing.T) {
+	network := newTestNetwork(t)
+	sender, receiver := network.startNode(1), network.startNode(2)
+	sender.Send(2, platform.ServiceRaft, nil)
+	receive(t, receiver.frames)
+	link := &sender.getPeer(2).links[laneMain]
+	isWriterIdle := func() bool {
+		link.mutex.Lock()
+		defer link.mutex.Unlock()
+		return link.connection.writerIdle
+	}
+	waitUntil(t, "the writer is idle", isWriterIdle)
+	if sender.Send(2, platform.ServiceStamp, nil); !isWriterIdle() {
+		t.Fatal("a stamp has woken the writer")
+	}
+	sender.Send(2, platform.ServiceCall, nil)
+	if first, second := receive(t, receiver.frames), receive(t, receiver.frames); first.service != platform.ServiceStamp || second.service != platform.ServiceCall {
+		t.Fatalf("services %d and %d, expected the stamp and the call", first.service, second.service)
+	}
+}

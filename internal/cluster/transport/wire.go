@@ -24,7 +24,7 @@ const (
 	// MaxFrameBytes is the largest payload that Send accepts.
 	MaxFrameBytes = 64 << 20
 
-	serviceCount = int(platform.ServiceClock) + 1
+	serviceCount = int(platform.ServiceDetour) + 1
 	// serviceControl frames hold one of the control bytes.
 	serviceControl platform.Service = 0
 

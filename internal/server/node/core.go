@@ -14,6 +14,7 @@ import (
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/base/platform"
 	"github.com/dovetailforge/meridian/internal/cluster/clusterclock"
+	"github.com/dovetailforge/meridian/internal/cluster/detour"
 	"github.com/dovetailforge/meridian/internal/cluster/relay"
 	"github.com/dovetailforge/meridian/internal/cluster/replica"
 	"github.com/dovetailforge/meridian/internal/cluster/routing"
@@ -68,6 +69,8 @@ type CoreOptions struct {
 	FollowersExecute bool
 	// LogMirror is that of replica.HostOptions.
 	LogMirror *replica.LogMirror
+	// WrapNetwork lets a test observe the frames before they take a detour.
+	WrapNetwork func(platform.Network) platform.Network
 	// WrapOpenMachine lets a test observe the machines.
 	WrapOpenMachine func(replica.OpenMachine) replica.OpenMachine
 }
@@ -78,6 +81,7 @@ type Core struct {
 	options   CoreOptions
 	agent     *topology.Agent
 	clock     *clusterclock.Clock
+	detours   *detour.Network
 	relay     *relay.Network
 	router    *routing.Router
 	host      *replica.Host
@@ -92,7 +96,11 @@ func OpenCore(options CoreOptions) (_ *Core, err error) {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	options.Shards.MemoryPool = shardserver.NewMemoryPool(options.ResidentBytes)
 	options.Shards.QueryLimiter = new(shardserver.QueryLimiter)
-	c := &Core{options: options, machines: map[command.ShardID]*shardMachine{}}
+	detours := detour.NewNetwork(options.NodeID, options.Runtime, options.Network, options.Logger)
+	if options.Network = detours; options.WrapNetwork != nil {
+		options.Network = options.WrapNetwork(detours)
+	}
+	c := &Core{options: options, detours: detours, machines: map[command.ShardID]*shardMachine{}}
 	c.clock = clusterclock.New(clusterclock.Options{NodeID: options.NodeID, Runtime: options.Runtime, Network: options.Network, Logger: options.Logger})
 	c.agent = topology.NewAgent(topology.Options{
 		NodeID: options.NodeID, Location: options.Location, Runtime: options.Runtime, Network: options.Network, FS: options.FS,
@@ -155,6 +163,7 @@ func (c *Core) Close(done func()) {
 	c.clock.Close()
 	c.router.Close()
 	c.relay.Close()
+	c.detours.Close()
 	c.agent.Close(func() { c.host.Close(done) })
 }
 
@@ -172,6 +181,7 @@ func (c *Core) applyTopology(state topology.State, changes *meridianv1.Topology)
 				IsRemoved: node.State == meridianv1.NodeState_NODE_STATE_REMOVED,
 			}
 		}
+		c.detours.SetMembers(listMemberIDs(state))
 		c.relay.SetLayout(relay.NewLayout(members, cmp.Or(c.options.MaxDirectCount, relay.DefaultMaxDirectCount)))
 	}
 	for _, group := range changes.Groups {

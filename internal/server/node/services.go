@@ -38,7 +38,8 @@ func (p *process) openGateway(config *tls.Config) {
 	}))
 }
 
-// isReady is false while the node hears from no other node, and once it has been removed.
+// isReady is false while the node is isolated or hears from no other node, and once it has been removed.
 func (p *process) isReady() bool {
-	return p.transport.IsConnected() && p.core.Agent().State().FindNode(p.identity.Node).GetState() != meridianv1.NodeState_NODE_STATE_REMOVED
+	return p.transport.IsConnected() && !p.core.IsIsolated() &&
+		p.core.Agent().State().FindNode(p.identity.Node).GetState() != meridianv1.NodeState_NODE_STATE_REMOVED
 }

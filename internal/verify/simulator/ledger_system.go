@@ -117,11 +117,12 @@ func (l *ledgerSystem) startNode(n *node) error {
 	}
 	core, err := ledgernode.OpenCore(ledgernode.CoreOptions{
 		NodeID: n.ID(), Location: initial.FindNode(uint32(n.ID())).Location, Topology: initial,
-		Runtime: process, Network: l.observeSends(n), FS: process.FS(), Directory: dataDirectory, Positions: n.getPositionStore(),
+		Runtime: process, Network: process, FS: process.FS(), Directory: dataDirectory, Positions: n.getPositionStore(),
 		// Each process has its own memory limit, so the replicas of a shard differ in what they evict.
 		ResidentBytes: drawElement(l.random, l.residentSizes...), Shards: shards,
 		Logger: l.logger.With("node", n.ID()), ReplicaTuning: l.replicaTuning, TopologyTuning: l.topologyTuning, MaxDirectCount: l.maxDirectCount,
 		FollowersExecute: drawElement(l.random, false, false, true), LogMirror: n.checker.Mirror,
+		WrapNetwork:     func(network platform.Network) platform.Network { return l.observeSends(n, network) },
 		WrapOpenMachine: func(open replica.OpenMachine) replica.OpenMachine { return l.observer.observeMachines(n, open) },
 	})
 	if err != nil {

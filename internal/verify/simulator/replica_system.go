@@ -61,7 +61,7 @@ func (r *replicaSystem) startNode(n *node) error {
 		return machine, checkpoint, err
 	}
 	host, err := replica.OpenHost(replica.HostOptions{
-		NodeID: n.ID(), Runtime: process, Network: r.observeSends(n), FS: process.FS(), Directory: dataDirectory,
+		NodeID: n.ID(), Runtime: process, Network: r.observeSends(n, n.Process()), FS: process.FS(), Directory: dataDirectory,
 		OpenMachine: r.observer.observeMachines(n, openMachine), Positions: n.getPositionStore(),
 		Logger: r.logger.With("node", n.ID()), Tuning: r.tuning, LogMirror: n.checker.Mirror,
 	})

@@ -23,16 +23,17 @@ var messageTriggers = map[replica.MessageType]trigger{ // The other messages are
 
 // sendObserver is the platform.Network of a process. It checks each frame before the network gets it.
 type sendObserver struct {
-	*environment.Process
+	platform.Network
+	process    *environment.Process
 	simulation *simulation
 	node       *node
 	checker    *durability.Process
 	frame      []byte
 }
 
-// observeSends returns the network for the running process of n.
-func (s *simulation) observeSends(n *node) platform.Network {
-	return &sendObserver{Process: n.Process(), simulation: s, node: n, checker: n.checker}
+// observeSends wraps a network of the running process of n.
+func (s *simulation) observeSends(n *node, network platform.Network) platform.Network {
+	return &sendObserver{Network: network, process: n.Process(), simulation: s, node: n, checker: n.checker}
 }
 
 func (o *sendObserver) Send(destination platform.NodeID, service platform.Service, parts ...[]byte) bool {
@@ -41,7 +42,7 @@ func (o *sendObserver) Send(destination platform.NodeID, service platform.Servic
 		o.frame = append(o.frame, part...)
 	}
 	switch s := o.simulation; {
-	case !o.IsAlive():
+	case !o.process.IsAlive():
 	case service == platform.ServiceRaft:
 		if err := replica.InspectFrame(o.frame, o.checkMessage); err != nil {
 			s.fail("node %d sends a malformed Raft frame: %v", o.node.ID(), err)
@@ -56,7 +57,7 @@ func (o *sendObserver) Send(destination platform.NodeID, service platform.Servic
 			s.observer.reportTrigger(triggerHandoffSent, o.node)
 		}
 	}
-	return o.Process.Send(destination, service, o.frame)
+	return o.Network.Send(destination, service, o.frame)
 }
 
 func (o *sendObserver) checkMessage(m replica.MessageInfo) {

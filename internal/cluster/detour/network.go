@@ -1,0 +1,272 @@
+// Package detour sends a node's frames through a third node while its link to their destination is cut or slow.
+package detour
+
+import (
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/dovetailforge/meridian/internal/base/codec"
+	"github.com/dovetailforge/meridian/internal/base/platform"
+)
+
+// neighborCount is the number of nodes that SetMembers adds to the candidates for a relay.
+const neighborCount = 8
+
+// Network is a platform.Network that measures the round trip of each link in use, and replaces a link that fails or
+// stalls, in either direction, by a detour in both.
+//
+// A healthy link costs no packet and no timer. Its frames are accompanied by stamps, which the other end echoes beside
+// frames of its own, and Send itself notices an overdue echo. Only then does the Network probe: first the link, then
+// paths through other nodes. It takes a detour only if that answers while the link does not, so a node that is paused,
+// overloaded or dead causes none. Frames that were lost before the change are reported as a connection loss at both ends.
+//
+// A relay keeps no state and acknowledges nothing. It states a frame's source, which adds no trust: every node holds
+// the key that certifies nodes. journal/gray-failures.md has the alternatives.
+type Network struct {
+	underlying platform.Network
+	self       platform.NodeID
+	runtime    platform.Runtime
+	logger     *slog.Logger
+	// timeOffset keeps the times of this process apart from 0, and from those of the node's other processes.
+	timeOffset time.Duration
+
+	handlers     map[platform.Service]func(platform.NodeID, []byte)
+	lossHandlers []func(platform.NodeID)
+	// peers is copied on write, under mutex.
+	peers        atomic.Pointer[peerTable]
+	isInMinority atomic.Bool
+
+	mutex     sync.Mutex
+	queue     platform.Queue
+	isTicking bool
+}
+
+// peerTable is immutable.
+type peerTable struct {
+	byID    map[platform.NodeID]*peer
+	ordered []*peer
+}
+
+// NewNetwork returns the Network of the node self. underlying must not have started.
+func NewNetwork(self platform.NodeID, runtime platform.Runtime, underlying platform.Network, logger *slog.Logger) *Network {
+	n := &Network{
+		underlying: underlying, self: self, runtime: runtime, logger: logger, timeOffset: time.Duration(runtime.Random()>>2) + time.Hour,
+		handlers: map[platform.Service]func(platform.NodeID, []byte){}, queue: runtime.NewQueue("detour"),
+	}
+	n.peers.Store(&peerTable{byID: map[platform.NodeID]*peer{}})
+	underlying.Handle(platform.ServiceStamp, n.receiveFrame)
+	underlying.Handle(platform.ServiceDetour, n.receiveFrame)
+	underlying.HandleConnectionLoss(n.handleConnectionLoss)
+	underlying.HandleDisconnect(func(node platform.NodeID) { n.getPeer(node).recordExit() })
+	return n
+}
+
+// SetMembers gives a node that exchanges frames with few others enough candidates for a relay. members is sorted.
+func (n *Network) SetMembers(members []platform.NodeID) {
+	index, _ := slices.BinarySearch(members, n.self)
+	for offset := range min(neighborCount+1, len(members)) {
+		if member := members[(index+offset)%len(members)]; member != n.self {
+			n.getPeer(member)
+		}
+	}
+}
+
+// Close stops the timer.
+func (n *Network) Close() { n.queue.Close() }
+
+// Handle implements platform.Network.
+func (n *Network) Handle(service platform.Service, handler func(platform.NodeID, []byte)) {
+	n.underlying.Handle(service, handler)
+	n.handlers[service] = handler
+}
+
+// HandleDisconnect implements platform.Network.
+func (n *Network) HandleDisconnect(handler func(platform.NodeID)) {
+	n.underlying.HandleDisconnect(handler)
+}
+
+// HandleConnectionLoss implements platform.Network.
+func (n *Network) HandleConnectionLoss(handler func(platform.NodeID)) {
+	n.lossHandlers = append(n.lossHandlers, handler)
+}
+
+// Send implements platform.Network. A delta takes no detour: executing its entries costs less than relaying it.
+func (n *Network) Send(destination platform.NodeID, service platform.Service, parts ...[]byte) bool {
+	if destination == n.self {
+		return n.underlying.Send(destination, service, parts...)
+	}
+	p := n.getPeer(destination)
+	// Snapshots and deltas have a connection of their own, on which a stamp would not travel.
+	if service != platform.ServiceSnapshot && service != platform.ServiceDelta {
+		if now := n.getTime(); int64(now) >= p.nextStampTime.Load() {
+			p.recordUse(now)
+		}
+	}
+	relay := p.getRelay()
+	if relay == 0 {
+		return n.underlying.Send(destination, service, parts...)
+	}
+	return service != platform.ServiceDelta && p.sendData(relay, service, parts)
+}
+
+// IsInMinority reports whether the nodes that no path reaches outnumber this one and those for which IsReachable is true.
+func (n *Network) IsInMinority() bool { return n.isInMinority.Load() }
+
+// IsReachable reports whether node is this one, or has recently answered on some path.
+func (n *Network) IsReachable(node platform.NodeID) bool {
+	p := n.peers.Load().byID[node]
+	return node == n.self || p != nil && p.getReachability(n.getTime()) == reachable
+}
+
+// CountDetours returns the number of nodes that this one reaches through a relay.
+func (n *Network) CountDetours() (count int) {
+	for _, p := range n.peers.Load().ordered {
+		if p.getRelay() != 0 {
+			count++
+		}
+	}
+	return count
+}
+
+func (n *Network) getTime() time.Duration { return n.runtime.MonotonicTime() + n.timeOffset }
+
+func (n *Network) getPeer(id platform.NodeID) *peer {
+	if found := n.peers.Load().byID[id]; found != nil {
+		return found
+	}
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	table := n.peers.Load()
+	if table.byID[id] == nil {
+		created := &peer{network: n, id: id}
+		table = &peerTable{maps.Clone(table.byID), append(slices.Clip(table.ordered), created)}
+		table.byID[id] = created
+		n.peers.Store(table)
+	}
+	return table.byID[id]
+}
+
+// receiveFrame ignores a malformed frame.
+func (n *Network) receiveFrame(neighbor platform.NodeID, frame []byte) {
+	reader := codec.NewReader(frame)
+	kind := frameKind(reader.Byte())
+	if kind == kindStamp || kind == kindDirectProbe {
+		if stamp, echo := readTime(&reader), readTime(&reader); reader.Err() == nil {
+			n.getPeer(neighbor).receiveStamp(stamp, echo, kind == kindDirectProbe)
+		}
+		return
+	}
+	switch header := readEnvelope(kind, &reader); {
+	case reader.Err() != nil:
+	case header.destination != n.self:
+		n.forwardFrame(neighbor, header, reader.Rest())
+	case kind == kindData:
+		if handler := n.handlers[platform.Service(reader.Byte())]; handler != nil {
+			handler(header.source, reader.Rest())
+		}
+	default:
+		n.receiveProbe(neighbor, header, &reader)
+	}
+}
+
+// forwardFrame serves only the nodes that are peers already, and does not count as a use of the link. Otherwise the
+// probes for a dead node would make every relay of a large cluster dial it, and probe it through further relays.
+func (n *Network) forwardFrame(previous platform.NodeID, header envelope, body []byte) {
+	destination := n.peers.Load().byID[header.destination]
+	if destination == nil || header.remainingRelayCount == 0 {
+		return
+	}
+	header.remainingRelayCount--
+	next := destination.getRelay()
+	if next == 0 || next == previous || next == header.source {
+		next = header.destination
+	}
+	n.underlying.Send(next, platform.ServiceDetour, header.append(nil), body)
+}
+
+func (n *Network) receiveProbe(neighbor platform.NodeID, header envelope, reader *codec.Reader) {
+	switch received, source := readProbe(reader), n.getPeer(header.source); {
+	case reader.Err() != nil:
+	case header.kind == kindProbeReply:
+		source.receiveProbeReply(received)
+	case header.kind == kindProbe:
+		n.sendProbe(kindProbeReply, neighbor, header.source, received)
+		if source.followDetour(neighbor, received.lossTime) {
+			n.reportLoss(header.source)
+		}
+	}
+}
+
+func (n *Network) sendProbe(kind frameKind, relay, destination platform.NodeID, sent probe) {
+	n.underlying.Send(relay, platform.ServiceDetour, sent.append(envelope{kind, maxRelayCount, n.self, destination}.append(nil)))
+}
+
+// handleConnectionLoss passes the hint on for the nodes whose frames used the connection to node.
+func (n *Network) handleConnectionLoss(node platform.NodeID) {
+	if n.getPeer(node).getRelay() == 0 {
+		n.reportLoss(node)
+	}
+	for _, p := range n.peers.Load().ordered {
+		if p.getRelay() == node {
+			p.recordLoss()
+			n.reportLoss(p.id)
+		}
+	}
+}
+
+func (n *Network) reportLoss(node platform.NodeID) {
+	for _, handler := range n.lossHandlers {
+		handler(node)
+	}
+}
+
+// startTimer runs a tick after delay, unless one is scheduled.
+func (n *Network) startTimer(delay time.Duration) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if !n.isTicking {
+		n.isTicking = true
+		n.queue.PostAfter(delay, n.runTick)
+	}
+}
+
+// runTick advances the monitored peers. The timer stops when there are none.
+func (n *Network) runTick() {
+	n.mutex.Lock()
+	n.isTicking = false
+	n.mutex.Unlock()
+	now := n.getTime()
+	var counts [reachabilityCount]int
+	for _, p := range n.peers.Load().ordered {
+		result := p.runTick(now)
+		if result.hasLostFrames {
+			n.reportLoss(p.id)
+		}
+		if result.needsRelay {
+			n.searchRelays(p, now)
+		}
+		if result.isMonitored {
+			n.startTimer(tickInterval)
+		}
+		counts[p.getReachability(now)]++
+	}
+	n.isInMinority.Store(counts[unreachable] > counts[reachable]+1)
+}
+
+// searchRelays probes destination through the next few candidates.
+func (n *Network) searchRelays(destination *peer, now time.Duration) {
+	peers, probeCount := n.peers.Load().ordered, 0
+	for range peers {
+		destination.relayCursor++
+		if candidate := peers[destination.relayCursor%len(peers)]; candidate != destination && candidate.offerAsRelay(now) {
+			n.sendProbe(kindProbe, candidate.id, destination.id, probe{relay: candidate.id, sendTime: now})
+			if probeCount++; probeCount == relayProbeCount {
+				return
+			}
+		}
+	}
+}

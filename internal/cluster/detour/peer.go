@@ -1,0 +1,155 @@
+package detour
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/dovetailforge/meridian/internal/base/platform"
+)
+
+const (
+	// stampInterval is the least time between two stamps that accompany other frames.
+	stampInterval = 20 * time.Millisecond
+	// echoTimeout, plus twice the link's shortest round trip, is how late an echo may be before the link is probed.
+	echoTimeout = 110 * time.Millisecond
+	// reachableTime is how long a node counts as reachable after it last answered.
+	reachableTime = time.Second
+)
+
+type reachability uint8
+
+const (
+	unknown reachability = iota
+	reachable
+	unreachable
+	reachabilityCount
+)
+
+// peer is the state of the direct link to another node. All times are those of Network.getTime.
+type peer struct {
+	network *Network
+	id      platform.NodeID
+	// relay is the platform.NodeID through which frames go, or 0. It and nextStampTime are written under mutex.
+	relay         atomic.Uint32
+	nextStampTime atomic.Int64
+	// relayCursor belongs to the Network's queue.
+	relayCursor int
+
+	mutex sync.Mutex
+	// useTime is when a frame was last sent to the node, within stampInterval.
+	useTime time.Duration
+	// receivedStamp is the node's last stamp, and echoedTime the latest stamp of this node that it has echoed.
+	receivedStamp, echoedTime time.Duration
+	minRoundTrip              time.Duration
+	// unansweredCount counts the stamps since the last awaited echo. Only the second has a timeout, which runs
+	// from awaitedTime: the first may have accompanied the last frame of an exchange, which nothing answers.
+	unansweredCount             int
+	firstStampTime, awaitedTime time.Duration
+	// hasExited is set from the hint that the node's process has ended until its next stamp.
+	hasExited bool
+	monitor
+
+	header []byte
+	parts  [][]byte
+}
+
+func (p *peer) getRelay() platform.NodeID { return platform.NodeID(p.relay.Load()) }
+
+// recordUse sends the stamp that accompanies a frame, and starts to monitor the link if an echo is overdue.
+func (p *peer) recordUse(now time.Duration) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.useTime = now
+	p.nextStampTime.Store(int64(now + stampInterval))
+	if p.getRelay() != 0 {
+		return
+	}
+	p.sendStamp(platform.ServiceStamp, kindStamp, now)
+	p.awaitEcho(now)
+}
+
+func (p *peer) awaitEcho(now time.Duration) {
+	if p.unansweredCount++; p.unansweredCount <= 2 {
+		p.firstStampTime, p.awaitedTime = p.awaitedTime, now
+	} else if !p.isMonitored && now-p.awaitedTime >= echoTimeout+2*p.minRoundTrip {
+		p.isMonitored, p.search = true, search{}
+		p.network.startTimer(0)
+	}
+}
+
+func (p *peer) sendStamp(service platform.Service, kind frameKind, now time.Duration) {
+	p.header = appendTime(appendTime(append(p.header[:0], byte(kind)), now), p.receivedStamp)
+	p.sendParts(p.id, service, nil)
+}
+
+// sendParts sends header and parts as one frame.
+func (p *peer) sendParts(next platform.NodeID, service platform.Service, parts [][]byte) bool {
+	p.parts = append(append(p.parts[:0], p.header), parts...)
+	defer clear(p.parts)
+	return p.network.underlying.Send(next, service, p.parts...)
+}
+
+func (p *peer) sendData(relay platform.NodeID, service platform.Service, parts [][]byte) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.header = append(envelope{kindData, maxRelayCount, p.network.self, p.id}.append(p.header[:0]), byte(service))
+	return p.sendParts(relay, platform.ServiceDetour, parts)
+}
+
+func (p *peer) receiveStamp(stamp, echo time.Duration, needsReply bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	now := p.network.getTime()
+	p.receivedStamp, p.hasExited = stamp, false
+	if needsReply {
+		p.sendStamp(platform.ServiceDetour, kindStamp, now)
+	}
+	// An echo outside these bounds is a repeated one, or is meant for another process.
+	if echo <= max(p.echoedTime, p.network.timeOffset-1) || echo > now {
+		return
+	}
+	if p.echoedTime == 0 || now-echo < p.minRoundTrip {
+		p.minRoundTrip = min(now-echo, maxRoundTrip)
+	}
+	if p.echoedTime = echo; echo >= p.awaitedTime {
+		p.unansweredCount = 0
+		p.isMonitored = p.getRelay() != 0
+	} else if p.unansweredCount == 2 && echo >= p.firstStampTime {
+		p.unansweredCount = 1
+	}
+}
+
+func (p *peer) recordExit() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.hasExited = true
+}
+
+// offerAsRelay reports whether the link seems healthy. If so it probes the link, so that the node counts as reachable or not.
+func (p *peer) offerAsRelay(now time.Duration) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.isMonitored || p.hasExited {
+		return false
+	}
+	if now-p.useTime >= stampInterval {
+		p.useTime = now
+		p.sendStamp(platform.ServiceDetour, kindDirectProbe, now)
+		p.awaitEcho(now)
+	}
+	return true
+}
+
+func (p *peer) getReachability(now time.Duration) reachability {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	switch {
+	case p.isMonitored && p.search.tickCount > unreachableTickCount && p.search.relay == 0:
+		return unreachable
+	case now-max(p.echoedTime, p.detourAnswerTime) < reachableTime:
+		return reachable
+	default:
+		return unknown
+	}
+}
