@@ -83,6 +83,111 @@ func (ReplicaHealth) EnumDescriptor() ([]byte, []int) {
 	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{0}
 }
 
+type PeerAddresses struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Addresses     []*PeerAddress         `protobuf:"bytes,1,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PeerAddresses) Reset() {
+	*x = PeerAddresses{}
+	mi := &file_meridian_v1_cluster_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PeerAddresses) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PeerAddresses) ProtoMessage() {}
+
+func (x *PeerAddresses) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_cluster_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PeerAddresses.ProtoReflect.Descriptor instead.
+func (*PeerAddresses) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *PeerAddresses) GetAddresses() []*PeerAddress {
+	if x != nil {
+		return x.Addresses
+	}
+	return nil
+}
+
+type PeerAddress struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Node    uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
+	Address string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	// The time since the node itself stated the address.
+	AgeMs         uint64 `protobuf:"varint,3,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PeerAddress) Reset() {
+	*x = PeerAddress{}
+	mi := &file_meridian_v1_cluster_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PeerAddress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PeerAddress) ProtoMessage() {}
+
+func (x *PeerAddress) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_cluster_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PeerAddress.ProtoReflect.Descriptor instead.
+func (*PeerAddress) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *PeerAddress) GetNode() uint32 {
+	if x != nil {
+		return x.Node
+	}
+	return 0
+}
+
+func (x *PeerAddress) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *PeerAddress) GetAgeMs() uint64 {
+	if x != nil {
+		return x.AgeMs
+	}
+	return 0
+}
+
 type SetNodeStateRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Node  uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -94,7 +199,7 @@ type SetNodeStateRequest struct {
 
 func (x *SetNodeStateRequest) Reset() {
 	*x = SetNodeStateRequest{}
-	mi := &file_meridian_v1_cluster_proto_msgTypes[0]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -106,7 +211,7 @@ func (x *SetNodeStateRequest) String() string {
 func (*SetNodeStateRequest) ProtoMessage() {}
 
 func (x *SetNodeStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_cluster_proto_msgTypes[0]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -119,7 +224,7 @@ func (x *SetNodeStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNodeStateRequest.ProtoReflect.Descriptor instead.
 func (*SetNodeStateRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{0}
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *SetNodeStateRequest) GetNode() uint32 {
@@ -144,7 +249,7 @@ type SetNodeStateResponse struct {
 
 func (x *SetNodeStateResponse) Reset() {
 	*x = SetNodeStateResponse{}
-	mi := &file_meridian_v1_cluster_proto_msgTypes[1]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -156,7 +261,7 @@ func (x *SetNodeStateResponse) String() string {
 func (*SetNodeStateResponse) ProtoMessage() {}
 
 func (x *SetNodeStateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_cluster_proto_msgTypes[1]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -169,7 +274,7 @@ func (x *SetNodeStateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNodeStateResponse.ProtoReflect.Descriptor instead.
 func (*SetNodeStateResponse) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{1}
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{3}
 }
 
 type ConfirmDiskRequest struct {
@@ -181,7 +286,7 @@ type ConfirmDiskRequest struct {
 
 func (x *ConfirmDiskRequest) Reset() {
 	*x = ConfirmDiskRequest{}
-	mi := &file_meridian_v1_cluster_proto_msgTypes[2]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -193,7 +298,7 @@ func (x *ConfirmDiskRequest) String() string {
 func (*ConfirmDiskRequest) ProtoMessage() {}
 
 func (x *ConfirmDiskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_cluster_proto_msgTypes[2]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -206,7 +311,7 @@ func (x *ConfirmDiskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmDiskRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmDiskRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{2}
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ConfirmDiskRequest) GetNode() uint32 {
@@ -224,7 +329,7 @@ type ConfirmDiskResponse struct {
 
 func (x *ConfirmDiskResponse) Reset() {
 	*x = ConfirmDiskResponse{}
-	mi := &file_meridian_v1_cluster_proto_msgTypes[3]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -236,7 +341,7 @@ func (x *ConfirmDiskResponse) String() string {
 func (*ConfirmDiskResponse) ProtoMessage() {}
 
 func (x *ConfirmDiskResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_cluster_proto_msgTypes[3]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -249,7 +354,7 @@ func (x *ConfirmDiskResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmDiskResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmDiskResponse) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{3}
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{5}
 }
 
 type SplitShardRequest struct {
@@ -263,7 +368,7 @@ type SplitShardRequest struct {
 
 func (x *SplitShardRequest) Reset() {
 	*x = SplitShardRequest{}
-	mi := &file_meridian_v1_cluster_proto_msgTypes[4]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -275,7 +380,7 @@ func (x *SplitShardRequest) String() string {
 func (*SplitShardRequest) ProtoMessage() {}
 
 func (x *SplitShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_cluster_proto_msgTypes[4]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -288,7 +393,7 @@ func (x *SplitShardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitShardRequest.ProtoReflect.Descriptor instead.
 func (*SplitShardRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{4}
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SplitShardRequest) GetShard() uint32 {
@@ -314,7 +419,7 @@ type SplitShardResponse struct {
 
 func (x *SplitShardResponse) Reset() {
 	*x = SplitShardResponse{}
-	mi := &file_meridian_v1_cluster_proto_msgTypes[5]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -326,7 +431,7 @@ func (x *SplitShardResponse) String() string {
 func (*SplitShardResponse) ProtoMessage() {}
 
 func (x *SplitShardResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_cluster_proto_msgTypes[5]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -339,7 +444,7 @@ func (x *SplitShardResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitShardResponse.ProtoReflect.Descriptor instead.
 func (*SplitShardResponse) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{5}
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SplitShardResponse) GetNewShard() uint32 {
@@ -359,7 +464,7 @@ type CreateJoinTokenRequest struct {
 
 func (x *CreateJoinTokenRequest) Reset() {
 	*x = CreateJoinTokenRequest{}
-	mi := &file_meridian_v1_cluster_proto_msgTypes[6]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -371,7 +476,7 @@ func (x *CreateJoinTokenRequest) String() string {
 func (*CreateJoinTokenRequest) ProtoMessage() {}
 
 func (x *CreateJoinTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_cluster_proto_msgTypes[6]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -384,7 +489,7 @@ func (x *CreateJoinTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateJoinTokenRequest.ProtoReflect.Descriptor instead.
 func (*CreateJoinTokenRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{6}
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CreateJoinTokenRequest) GetLifetimeSeconds() uint32 {
@@ -403,7 +508,7 @@ type CreateJoinTokenResponse struct {
 
 func (x *CreateJoinTokenResponse) Reset() {
 	*x = CreateJoinTokenResponse{}
-	mi := &file_meridian_v1_cluster_proto_msgTypes[7]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -415,7 +520,7 @@ func (x *CreateJoinTokenResponse) String() string {
 func (*CreateJoinTokenResponse) ProtoMessage() {}
 
 func (x *CreateJoinTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_cluster_proto_msgTypes[7]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -428,7 +533,7 @@ func (x *CreateJoinTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateJoinTokenResponse.ProtoReflect.Descriptor instead.
 func (*CreateJoinTokenResponse) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{7}
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CreateJoinTokenResponse) GetToken() string {
@@ -448,7 +553,7 @@ type RecordBackupRequest struct {
 
 func (x *RecordBackupRequest) Reset() {
 	*x = RecordBackupRequest{}
-	mi := &file_meridian_v1_cluster_proto_msgTypes[8]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -460,7 +565,7 @@ func (x *RecordBackupRequest) String() string {
 func (*RecordBackupRequest) ProtoMessage() {}
 
 func (x *RecordBackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_cluster_proto_msgTypes[8]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -473,7 +578,7 @@ func (x *RecordBackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordBackupRequest.ProtoReflect.Descriptor instead.
 func (*RecordBackupRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{8}
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RecordBackupRequest) GetAgeMs() uint64 {
@@ -491,7 +596,7 @@ type RecordBackupResponse struct {
 
 func (x *RecordBackupResponse) Reset() {
 	*x = RecordBackupResponse{}
-	mi := &file_meridian_v1_cluster_proto_msgTypes[9]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -503,7 +608,7 @@ func (x *RecordBackupResponse) String() string {
 func (*RecordBackupResponse) ProtoMessage() {}
 
 func (x *RecordBackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_cluster_proto_msgTypes[9]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -516,7 +621,7 @@ func (x *RecordBackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordBackupResponse.ProtoReflect.Descriptor instead.
 func (*RecordBackupResponse) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{9}
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 type JoinRequest struct {
@@ -530,7 +635,7 @@ type JoinRequest struct {
 
 func (x *JoinRequest) Reset() {
 	*x = JoinRequest{}
-	mi := &file_meridian_v1_cluster_proto_msgTypes[10]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -542,7 +647,7 @@ func (x *JoinRequest) String() string {
 func (*JoinRequest) ProtoMessage() {}
 
 func (x *JoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_cluster_proto_msgTypes[10]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -555,7 +660,7 @@ func (x *JoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRequest.ProtoReflect.Descriptor instead.
 func (*JoinRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{10}
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *JoinRequest) GetLocation() *NodeLocation {
@@ -585,7 +690,7 @@ type NodeIdentity struct {
 
 func (x *NodeIdentity) Reset() {
 	*x = NodeIdentity{}
-	mi := &file_meridian_v1_cluster_proto_msgTypes[11]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -597,7 +702,7 @@ func (x *NodeIdentity) String() string {
 func (*NodeIdentity) ProtoMessage() {}
 
 func (x *NodeIdentity) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_cluster_proto_msgTypes[11]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -610,7 +715,7 @@ func (x *NodeIdentity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeIdentity.ProtoReflect.Descriptor instead.
 func (*NodeIdentity) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{11}
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *NodeIdentity) GetNode() uint32 {
@@ -642,7 +747,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_meridian_v1_cluster_proto_msgTypes[12]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -654,7 +759,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_cluster_proto_msgTypes[12]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -667,7 +772,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{12}
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 type ClusterStatus struct {
@@ -695,7 +800,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_meridian_v1_cluster_proto_msgTypes[13]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -707,7 +812,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_cluster_proto_msgTypes[13]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -720,7 +825,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{13}
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ClusterStatus) GetClusterId() string {
@@ -816,7 +921,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_meridian_v1_cluster_proto_msgTypes[14]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -828,7 +933,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_cluster_proto_msgTypes[14]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -841,7 +946,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{14}
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *NodeStatus) GetId() uint32 {
@@ -916,7 +1021,7 @@ type GroupStatus struct {
 
 func (x *GroupStatus) Reset() {
 	*x = GroupStatus{}
-	mi := &file_meridian_v1_cluster_proto_msgTypes[15]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -928,7 +1033,7 @@ func (x *GroupStatus) String() string {
 func (*GroupStatus) ProtoMessage() {}
 
 func (x *GroupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_cluster_proto_msgTypes[15]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -941,7 +1046,7 @@ func (x *GroupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupStatus.ProtoReflect.Descriptor instead.
 func (*GroupStatus) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{15}
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GroupStatus) GetId() uint32 {
@@ -1028,7 +1133,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_meridian_v1_cluster_proto_msgTypes[16]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1040,7 +1145,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_cluster_proto_msgTypes[16]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1053,7 +1158,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{16}
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReplicaStatus) GetNode() uint32 {
@@ -1095,7 +1200,13 @@ var File_meridian_v1_cluster_proto protoreflect.FileDescriptor
 
 const file_meridian_v1_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\x19meridian/v1/cluster.proto\x12\vmeridian.v1\x1a\x1ameridian/v1/topology.proto\"W\n" +
+	"\x19meridian/v1/cluster.proto\x12\vmeridian.v1\x1a\x1ameridian/v1/topology.proto\"G\n" +
+	"\rPeerAddresses\x126\n" +
+	"\taddresses\x18\x01 \x03(\v2\x18.meridian.v1.PeerAddressR\taddresses\"R\n" +
+	"\vPeerAddress\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\rR\x04node\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x15\n" +
+	"\x06age_ms\x18\x03 \x01(\x04R\x05ageMs\"W\n" +
 	"\x13SetNodeStateRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12,\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x16.meridian.v1.NodeStateR\x05state\"\x16\n" +
@@ -1182,10 +1293,11 @@ const file_meridian_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"SplitShard\x12\x1e.meridian.v1.SplitShardRequest\x1a\x1f.meridian.v1.SplitShardResponse\x12\\\n" +
 	"\x0fCreateJoinToken\x12#.meridian.v1.CreateJoinTokenRequest\x1a$.meridian.v1.CreateJoinTokenResponse\x12S\n" +
-	"\fRecordBackup\x12 .meridian.v1.RecordBackupRequest\x1a!.meridian.v1.RecordBackupResponse2I\n" +
+	"\fRecordBackup\x12 .meridian.v1.RecordBackupRequest\x1a!.meridian.v1.RecordBackupResponse2\x9a\x01\n" +
 	"\n" +
 	"Membership\x12;\n" +
-	"\x04Join\x12\x18.meridian.v1.JoinRequest\x1a\x19.meridian.v1.NodeIdentityB>Z<github.com/dovetailforge/meridian/api/meridian/v1;meridianv1b\x06proto3"
+	"\x04Join\x12\x18.meridian.v1.JoinRequest\x1a\x19.meridian.v1.NodeIdentity\x12O\n" +
+	"\x15ExchangePeerAddresses\x12\x1a.meridian.v1.PeerAddresses\x1a\x1a.meridian.v1.PeerAddressesB>Z<github.com/dovetailforge/meridian/api/meridian/v1;meridianv1b\x06proto3"
 
 var (
 	file_meridian_v1_cluster_proto_rawDescOnce sync.Once
@@ -1200,62 +1312,67 @@ func file_meridian_v1_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_meridian_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_meridian_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_meridian_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_meridian_v1_cluster_proto_goTypes = []any{
 	(ReplicaHealth)(0),              // 0: meridian.v1.ReplicaHealth
-	(*SetNodeStateRequest)(nil),     // 1: meridian.v1.SetNodeStateRequest
-	(*SetNodeStateResponse)(nil),    // 2: meridian.v1.SetNodeStateResponse
-	(*ConfirmDiskRequest)(nil),      // 3: meridian.v1.ConfirmDiskRequest
-	(*ConfirmDiskResponse)(nil),     // 4: meridian.v1.ConfirmDiskResponse
-	(*SplitShardRequest)(nil),       // 5: meridian.v1.SplitShardRequest
-	(*SplitShardResponse)(nil),      // 6: meridian.v1.SplitShardResponse
-	(*CreateJoinTokenRequest)(nil),  // 7: meridian.v1.CreateJoinTokenRequest
-	(*CreateJoinTokenResponse)(nil), // 8: meridian.v1.CreateJoinTokenResponse
-	(*RecordBackupRequest)(nil),     // 9: meridian.v1.RecordBackupRequest
-	(*RecordBackupResponse)(nil),    // 10: meridian.v1.RecordBackupResponse
-	(*JoinRequest)(nil),             // 11: meridian.v1.JoinRequest
-	(*NodeIdentity)(nil),            // 12: meridian.v1.NodeIdentity
-	(*GetStatusRequest)(nil),        // 13: meridian.v1.GetStatusRequest
-	(*ClusterStatus)(nil),           // 14: meridian.v1.ClusterStatus
-	(*NodeStatus)(nil),              // 15: meridian.v1.NodeStatus
-	(*GroupStatus)(nil),             // 16: meridian.v1.GroupStatus
-	(*ReplicaStatus)(nil),           // 17: meridian.v1.ReplicaStatus
-	(NodeState)(0),                  // 18: meridian.v1.NodeState
-	(*NodeLocation)(nil),            // 19: meridian.v1.NodeLocation
-	(*Topology)(nil),                // 20: meridian.v1.Topology
-	(*NodeUsage)(nil),               // 21: meridian.v1.NodeUsage
+	(*PeerAddresses)(nil),           // 1: meridian.v1.PeerAddresses
+	(*PeerAddress)(nil),             // 2: meridian.v1.PeerAddress
+	(*SetNodeStateRequest)(nil),     // 3: meridian.v1.SetNodeStateRequest
+	(*SetNodeStateResponse)(nil),    // 4: meridian.v1.SetNodeStateResponse
+	(*ConfirmDiskRequest)(nil),      // 5: meridian.v1.ConfirmDiskRequest
+	(*ConfirmDiskResponse)(nil),     // 6: meridian.v1.ConfirmDiskResponse
+	(*SplitShardRequest)(nil),       // 7: meridian.v1.SplitShardRequest
+	(*SplitShardResponse)(nil),      // 8: meridian.v1.SplitShardResponse
+	(*CreateJoinTokenRequest)(nil),  // 9: meridian.v1.CreateJoinTokenRequest
+	(*CreateJoinTokenResponse)(nil), // 10: meridian.v1.CreateJoinTokenResponse
+	(*RecordBackupRequest)(nil),     // 11: meridian.v1.RecordBackupRequest
+	(*RecordBackupResponse)(nil),    // 12: meridian.v1.RecordBackupResponse
+	(*JoinRequest)(nil),             // 13: meridian.v1.JoinRequest
+	(*NodeIdentity)(nil),            // 14: meridian.v1.NodeIdentity
+	(*GetStatusRequest)(nil),        // 15: meridian.v1.GetStatusRequest
+	(*ClusterStatus)(nil),           // 16: meridian.v1.ClusterStatus
+	(*NodeStatus)(nil),              // 17: meridian.v1.NodeStatus
+	(*GroupStatus)(nil),             // 18: meridian.v1.GroupStatus
+	(*ReplicaStatus)(nil),           // 19: meridian.v1.ReplicaStatus
+	(NodeState)(0),                  // 20: meridian.v1.NodeState
+	(*NodeLocation)(nil),            // 21: meridian.v1.NodeLocation
+	(*Topology)(nil),                // 22: meridian.v1.Topology
+	(*NodeUsage)(nil),               // 23: meridian.v1.NodeUsage
 }
 var file_meridian_v1_cluster_proto_depIdxs = []int32{
-	18, // 0: meridian.v1.SetNodeStateRequest.state:type_name -> meridian.v1.NodeState
-	19, // 1: meridian.v1.JoinRequest.location:type_name -> meridian.v1.NodeLocation
-	20, // 2: meridian.v1.NodeIdentity.topology:type_name -> meridian.v1.Topology
-	15, // 3: meridian.v1.ClusterStatus.nodes:type_name -> meridian.v1.NodeStatus
-	16, // 4: meridian.v1.ClusterStatus.shards:type_name -> meridian.v1.GroupStatus
-	16, // 5: meridian.v1.ClusterStatus.topology_group:type_name -> meridian.v1.GroupStatus
-	19, // 6: meridian.v1.NodeStatus.location:type_name -> meridian.v1.NodeLocation
-	18, // 7: meridian.v1.NodeStatus.state:type_name -> meridian.v1.NodeState
-	21, // 8: meridian.v1.NodeStatus.usage:type_name -> meridian.v1.NodeUsage
-	17, // 9: meridian.v1.GroupStatus.replicas:type_name -> meridian.v1.ReplicaStatus
-	0,  // 10: meridian.v1.ReplicaStatus.health:type_name -> meridian.v1.ReplicaHealth
-	13, // 11: meridian.v1.Cluster.GetStatus:input_type -> meridian.v1.GetStatusRequest
-	1,  // 12: meridian.v1.Admin.SetNodeState:input_type -> meridian.v1.SetNodeStateRequest
-	3,  // 13: meridian.v1.Admin.ConfirmDisk:input_type -> meridian.v1.ConfirmDiskRequest
-	5,  // 14: meridian.v1.Admin.SplitShard:input_type -> meridian.v1.SplitShardRequest
-	7,  // 15: meridian.v1.Admin.CreateJoinToken:input_type -> meridian.v1.CreateJoinTokenRequest
-	9,  // 16: meridian.v1.Admin.RecordBackup:input_type -> meridian.v1.RecordBackupRequest
-	11, // 17: meridian.v1.Membership.Join:input_type -> meridian.v1.JoinRequest
-	14, // 18: meridian.v1.Cluster.GetStatus:output_type -> meridian.v1.ClusterStatus
-	2,  // 19: meridian.v1.Admin.SetNodeState:output_type -> meridian.v1.SetNodeStateResponse
-	4,  // 20: meridian.v1.Admin.ConfirmDisk:output_type -> meridian.v1.ConfirmDiskResponse
-	6,  // 21: meridian.v1.Admin.SplitShard:output_type -> meridian.v1.SplitShardResponse
-	8,  // 22: meridian.v1.Admin.CreateJoinToken:output_type -> meridian.v1.CreateJoinTokenResponse
-	10, // 23: meridian.v1.Admin.RecordBackup:output_type -> meridian.v1.RecordBackupResponse
-	12, // 24: meridian.v1.Membership.Join:output_type -> meridian.v1.NodeIdentity
-	18, // [18:25] is the sub-list for method output_type
-	11, // [11:18] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	2,  // 0: meridian.v1.PeerAddresses.addresses:type_name -> meridian.v1.PeerAddress
+	20, // 1: meridian.v1.SetNodeStateRequest.state:type_name -> meridian.v1.NodeState
+	21, // 2: meridian.v1.JoinRequest.location:type_name -> meridian.v1.NodeLocation
+	22, // 3: meridian.v1.NodeIdentity.topology:type_name -> meridian.v1.Topology
+	17, // 4: meridian.v1.ClusterStatus.nodes:type_name -> meridian.v1.NodeStatus
+	18, // 5: meridian.v1.ClusterStatus.shards:type_name -> meridian.v1.GroupStatus
+	18, // 6: meridian.v1.ClusterStatus.topology_group:type_name -> meridian.v1.GroupStatus
+	21, // 7: meridian.v1.NodeStatus.location:type_name -> meridian.v1.NodeLocation
+	20, // 8: meridian.v1.NodeStatus.state:type_name -> meridian.v1.NodeState
+	23, // 9: meridian.v1.NodeStatus.usage:type_name -> meridian.v1.NodeUsage
+	19, // 10: meridian.v1.GroupStatus.replicas:type_name -> meridian.v1.ReplicaStatus
+	0,  // 11: meridian.v1.ReplicaStatus.health:type_name -> meridian.v1.ReplicaHealth
+	15, // 12: meridian.v1.Cluster.GetStatus:input_type -> meridian.v1.GetStatusRequest
+	3,  // 13: meridian.v1.Admin.SetNodeState:input_type -> meridian.v1.SetNodeStateRequest
+	5,  // 14: meridian.v1.Admin.ConfirmDisk:input_type -> meridian.v1.ConfirmDiskRequest
+	7,  // 15: meridian.v1.Admin.SplitShard:input_type -> meridian.v1.SplitShardRequest
+	9,  // 16: meridian.v1.Admin.CreateJoinToken:input_type -> meridian.v1.CreateJoinTokenRequest
+	11, // 17: meridian.v1.Admin.RecordBackup:input_type -> meridian.v1.RecordBackupRequest
+	13, // 18: meridian.v1.Membership.Join:input_type -> meridian.v1.JoinRequest
+	1,  // 19: meridian.v1.Membership.ExchangePeerAddresses:input_type -> meridian.v1.PeerAddresses
+	16, // 20: meridian.v1.Cluster.GetStatus:output_type -> meridian.v1.ClusterStatus
+	4,  // 21: meridian.v1.Admin.SetNodeState:output_type -> meridian.v1.SetNodeStateResponse
+	6,  // 22: meridian.v1.Admin.ConfirmDisk:output_type -> meridian.v1.ConfirmDiskResponse
+	8,  // 23: meridian.v1.Admin.SplitShard:output_type -> meridian.v1.SplitShardResponse
+	10, // 24: meridian.v1.Admin.CreateJoinToken:output_type -> meridian.v1.CreateJoinTokenResponse
+	12, // 25: meridian.v1.Admin.RecordBackup:output_type -> meridian.v1.RecordBackupResponse
+	14, // 26: meridian.v1.Membership.Join:output_type -> meridian.v1.NodeIdentity
+	1,  // 27: meridian.v1.Membership.ExchangePeerAddresses:output_type -> meridian.v1.PeerAddresses
+	20, // [20:28] is the sub-list for method output_type
+	12, // [12:20] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_meridian_v1_cluster_proto_init() }
@@ -1270,7 +1387,7 @@ func file_meridian_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meridian_v1_cluster_proto_rawDesc), len(file_meridian_v1_cluster_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   17,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

@@ -399,7 +399,8 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 }
 
 const (
-	Membership_Join_FullMethodName = "/meridian.v1.Membership/Join"
+	Membership_Join_FullMethodName                  = "/meridian.v1.Membership/Join"
+	Membership_ExchangePeerAddresses_FullMethodName = "/meridian.v1.Membership/ExchangePeerAddresses"
 )
 
 // MembershipClient is the client API for Membership service.
@@ -409,6 +410,8 @@ const (
 // Membership admits new nodes. It requires a join token.
 type MembershipClient interface {
 	Join(ctx context.Context, in *JoinRequest, opts ...grpc.CallOption) (*NodeIdentity, error)
+	// Lets nodes that have restarted at new addresses find each other. It needs no majority.
+	ExchangePeerAddresses(ctx context.Context, in *PeerAddresses, opts ...grpc.CallOption) (*PeerAddresses, error)
 }
 
 type membershipClient struct {
@@ -429,6 +432,16 @@ func (c *membershipClient) Join(ctx context.Context, in *JoinRequest, opts ...gr
 	return out, nil
 }
 
+func (c *membershipClient) ExchangePeerAddresses(ctx context.Context, in *PeerAddresses, opts ...grpc.CallOption) (*PeerAddresses, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(PeerAddresses)
+	err := c.cc.Invoke(ctx, Membership_ExchangePeerAddresses_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // MembershipServer is the server API for Membership service.
 // All implementations must embed UnimplementedMembershipServer
 // for forward compatibility.
@@ -436,6 +449,8 @@ func (c *membershipClient) Join(ctx context.Context, in *JoinRequest, opts ...gr
 // Membership admits new nodes. It requires a join token.
 type MembershipServer interface {
 	Join(context.Context, *JoinRequest) (*NodeIdentity, error)
+	// Lets nodes that have restarted at new addresses find each other. It needs no majority.
+	ExchangePeerAddresses(context.Context, *PeerAddresses) (*PeerAddresses, error)
 	mustEmbedUnimplementedMembershipServer()
 }
 
@@ -448,6 +463,9 @@ type UnimplementedMembershipServer struct{}
 
 func (UnimplementedMembershipServer) Join(context.Context, *JoinRequest) (*NodeIdentity, error) {
 	return nil, status.Error(codes.Unimplemented, "method Join not implemented")
+}
+func (UnimplementedMembershipServer) ExchangePeerAddresses(context.Context, *PeerAddresses) (*PeerAddresses, error) {
+	return nil, status.Error(codes.Unimplemented, "method ExchangePeerAddresses not implemented")
 }
 func (UnimplementedMembershipServer) mustEmbedUnimplementedMembershipServer() {}
 func (UnimplementedMembershipServer) testEmbeddedByValue()                    {}
@@ -488,6 +506,24 @@ func _Membership_Join_Handler(srv interface{}, ctx context.Context, dec func(int
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Membership_ExchangePeerAddresses_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(PeerAddresses)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(MembershipServer).ExchangePeerAddresses(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Membership_ExchangePeerAddresses_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(MembershipServer).ExchangePeerAddresses(ctx, req.(*PeerAddresses))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Membership_ServiceDesc is the grpc.ServiceDesc for Membership service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -498,6 +534,10 @@ var Membership_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Join",
 			Handler:    _Membership_Join_Handler,
+		},
+		{
+			MethodName: "ExchangePeerAddresses",
+			Handler:    _Membership_ExchangePeerAddresses_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},
