@@ -122,3 +122,17 @@ The aimed faults found two more bugs, both older than they are.
 | 6634 of a variant at 1cb3d53 in which three quarters of the faults interrupt a split | A transaction minted 33 and paid 33, so it held no wallet of the payer. The payee's shard committed it and showed it. A later read of the payer did not wait, and got an earlier timestamp. Its balance was right, but the checker found the cycle. | Hold the wallet whatever the net change. Three payouts in ten now pay out exactly what they mint, in their first payment. |
 
 Each seed passes on its commit with only its fix applied. Two runs of that variant were stopped after 7 minutes each, with no other failure.
+
+## Runs before the checks of durability
+
+| target | seeds | commit | failures |
+|---|---|---|---|
+| `ledger` | 1,000,001 to 1,020,000 | 5,000 each on `80bba05`, `6985d7c`, `f052255` and `b8e682b` | 0 |
+| `ledger` | 1,020,001 to 1,070,000 | 10,000 each on `6851f05`, `2b9856f`, `937a1d5`, `76adb29` and `6fc1fd9` | 1 of liveness: seed 1040485, fixed by `1cb3d53` |
+| `ledger` | 1,070,001 to 1,087,500 | 5,000 on `fb9174a`, then 12,500 on `7749ceb` | 0 |
+| `ledger` | 1,087,501 to 1,100,000 | `827b6c8` | 0 |
+| `ledger` | 2,000,001 to 2,008,000 | `a0c1ff7`, with the two-round commit | 0 |
+| `ledger` | 900,001 to 905,000 | `8d77c3e` | 0 |
+| `replica` | 1,000,001 to 1,040,000 | `b8e682b` | 0 |
+
+On a busy AMD EPYC guest, a `ledger` seed covered 11 simulated seconds and 64,000 events in 0.55 s of CPU, and a `replica` seed took 0.05 s.

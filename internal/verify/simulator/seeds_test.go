@@ -12,10 +12,13 @@ var quickSeedCounts = map[Target]uint64{TargetReplica: 100, TargetLedger: 30}
 
 // requiredCounts names what the quick seeds must reach, so that they cannot pass by doing nothing.
 var requiredCounts = map[Target][]string{
-	TargetReplica: {"write", "read", "state loss", "fault power-loss-during-io", "fault membership-change"},
+	TargetReplica: {
+		"write", "read", "state loss", "fault power-loss-during-io", "fault membership-change", "fault stalled-log", "fault stalled-election",
+		"trigger vote request", "trigger election", "trigger probe reply", "trigger checkpoint",
+	},
 	TargetLedger: {
 		"ok transaction", "ok place_order", "ok checkout", "ok audit", "checked transaction", "checked read", "checked rejection",
-		"error 300 CODE_STALE_LEASE", "state loss", "shard split", "compared row",
+		"error 300 CODE_STALE_LEASE", "state loss", "shard split", "compared row", "fault wrong-clock", "trigger handoff sent",
 	},
 }
 

@@ -148,3 +148,100 @@ func TestRestoreImageRollsBack(t *testing.T) {
 		t.Fatalf("content %q, expected that of the image", content)
 	}
 }
+
+func TestStallDelaysOnlyTheNamedQueues(t *testing.T) {
+	environment := New(1)
+	node := environment.AddNode(1)
+	process, order := node.Start(), []string{}
+	for _, name := range []string{"apply-1", "raft"} {
+		process.NewQueue(name).Post(func() { order = append(order, name) })
+	}
+	node.StallQueues("apply-", 2*time.Second)
+	if environment.RunFor(time.Second); !slices.Equal(order, []string{"raft"}) {
+		t.Fatalf("tasks of %v ran during the stall, expected only that of raft", order)
+	}
+	if environment.RunFor(2 * time.Second); !slices.Equal(order, []string{"raft", "apply-1"}) {
+		t.Fatalf("tasks of %v ran, expected those of both queues", order)
+	}
+}
+
+func TestRecentFramesAreRepeated(t *testing.T) {
+	environment := New(1)
+	sender, receiver, frameCount := environment.AddNode(1).Start(), environment.AddNode(2), 0
+	receiver.Start().Handle(platform.ServiceRaft, func(platform.NodeID, []byte) { frameCount++ })
+	for range 2 * recentFrameCount {
+		sender.Send(2, platform.ServiceRaft, []byte("frame"))
+	}
+	environment.RunFor(time.Second)
+	receiver.RepeatRecentFrames(time.Second)
+	if environment.RunFor(2 * time.Second); frameCount != 3*recentFrameCount {
+		t.Fatalf("%d frames arrived, expected %d", frameCount, 3*recentFrameCount)
+	}
+}
+
+func TestTornDirectWriteDamagesOnlyItsBlocks(t *testing.T) {
+	content, damagedCount := bytes.Repeat([]byte{1}, 3*blockBytes), 0
+	for seed := range uint64(20) {
+		node := New(seed).AddNode(1)
+		node.Disk().HasDirectIO = true
+		device := createDurableFile(t, node.Start().FS(), content).(directFile)
+		if _, err := device.WriteBlocks(content[:blockBytes], sectorBytes, true); !errors.Is(err, syscall.EINVAL) {
+			t.Fatalf("an unaligned write returned %v, expected EINVAL", err)
+		}
+		node.PowerOffDuringIO(1)
+		_, err := device.WriteBlocks(content[:blockBytes], blockBytes, true)
+		requireNoError(t, err)
+		node.PowerOff()
+		actual := []byte(readFile(t, node))
+		if !bytes.Equal(actual, content) {
+			damagedCount++
+		}
+		if copy(actual[blockBytes:], content[:blockBytes]); !bytes.Equal(actual, content) {
+			t.Fatalf("seed %d: a block outside the write has changed", seed)
+		}
+	}
+	if damagedCount == 0 {
+		t.Fatal("no torn write damaged the bytes that it rewrote")
+	}
+}
+
+func TestWriteBackKeepsPartOfTheUnsyncedData(t *testing.T) {
+	const synced, unsyncedBytes = "synced", 8 * blockBytes
+	partialCount := 0
+	for seed := range uint64(20) {
+		node := New(seed).AddNode(1)
+		node.Disk().HasWriteBack = true
+		_, err := createDurableFile(t, node.Start().FS(), []byte(synced)).Write(bytes.Repeat([]byte{1}, unsyncedBytes))
+		requireNoError(t, err)
+		if !node.Disk().HasUnsyncedFile("file") {
+			t.Fatal("HasUnsyncedFile is false after a write")
+		}
+		node.PowerOff()
+		content := []byte(readFile(t, node))
+		if !bytes.HasPrefix(content, []byte(synced)) {
+			t.Fatalf("seed %d: the synced bytes are lost", seed)
+		}
+		if keptBytes := bytes.Count(content, []byte{1}); keptBytes > 0 && keptBytes < unsyncedBytes {
+			partialCount++
+		}
+	}
+	if partialCount == 0 {
+		t.Fatal("no power loss kept a part of the unsynced data")
+	}
+}
+
+func TestWriteBackSparesAFileWhoseReplacementIsNotDurable(t *testing.T) {
+	for seed := range uint64(20) {
+		node := New(seed).AddNode(1)
+		node.Disk().HasWriteBack = true
+		fs := node.Start().FS()
+		createDurableFile(t, fs, []byte("old"))
+		replacement, err := fs.Create("/file", vfs.WriteCategoryUnspecified)
+		requireNoError(t, err)
+		_, err = replacement.Write([]byte("new"))
+		requireNoError(t, err)
+		if node.PowerOff(); readFile(t, node) != "old" {
+			t.Fatalf("seed %d: content %q, expected that of the durable file", seed, readFile(t, node))
+		}
+	}
+}
