@@ -30,7 +30,8 @@ func isLeaderMessage(messageType replica.MessageType) bool {
 func (p *Process) recordLeaderMessage(group *groupRecord, m replica.MessageInfo) (isElected bool) {
 	if m.Type == replica.MessageAppend {
 		group.appendedTerms[replica.EntryID{Term: m.Term, Index: m.Entry.Index}] = m.Entry.Term
-	} else if m.Type == replica.MessageSnapshotOffer {
+	}
+	if m.Type == replica.MessageSnapshotOffer {
 		group.offeredEntries[m.TransferID] = m.Entry
 	}
 	first, exists := group.leaders[m.Term]
