@@ -136,3 +136,77 @@ Each seed passes on its commit with only its fix applied. Two runs of that varia
 | `replica` | 1,000,001 to 1,040,000 | `b8e682b` | 0 |
 
 On a busy AMD EPYC guest, a `ledger` seed covered 11 simulated seconds and 64,000 events in 0.55 s of CPU, and a `replica` seed took 0.05 s.
+
+## Why 100,000 seeds missed a term with two leaderships
+
+A candidate requested votes before its term was durable ([vote-requests.md](vote-requests.md)). To lose data by that, it must win without its own write, crash before
+that write, return trusted, win the same term again, and then lose to the replica that holds its first entry. The simulator saw only the last step.
+
+To count the steps, the bug was planted again under the new checks, with counters, and with the earlier list of faults or the new one.
+
+| step | earlier faults, 500 `ledger` seeds | earlier faults, 2,000 `replica` seeds | new faults, 2,000 `replica` seeds |
+|---|---|---|---|
+| vote requests | 22,577 | 42,674 | 43,825 |
+| those sent before the term was durable | all | all | all |
+| elections | 8,138 | 15,070 | 14,879 |
+| those won before the term was durable | 116 | 193 | 318 |
+| the winner restarted without that term | 0 | 0 | 103 |
+| and was trusted | 0 | 0 | 71 |
+| a term had two leaderships | 0 | 0 | 5 |
+
+So the bug ran in every election of every seed, and there were three gaps.
+
+1. **No check looked at a message.** The checks compared applied entries. "Each period of leadership is unique" compared the indexes of committed entries, and a leader
+   whose log is stalled applies nothing, so its first leadership was never reported.
+2. **No write stayed volatile for long.** A slow disk made a write durable at once, and delayed only the queue's next task. A term was volatile only while it waited behind an earlier
+   write, and a replica does not campaign if its own group's write is 25 ms late.
+3. **Faults came at random times**, 0.1 to 1 s apart. None of 309 such wins met a crash in time, and two more coincidences were needed after that.
+
+### What was added
+
+| design | reason |
+|---|---|
+| A check of each message against a mirror of the sender's durable log records | A missing wait fails at the first send: the planted bug fails every seed, at its first election. |
+| The mirror follows the log's reports, and two checks tie those to the disk: no segment is unsynced at a report, and a restart replays every reported frame | Replaying a clone of the disk at each send would copy all files thousands of times in a seed. Decoding the segments in the simulator would repeat the frame format. |
+| Stalls of named queues | A task takes no simulated time, so a blocked system call is a task that does not start. |
+| Triggers | A fault follows a protocol's step instead of a timer. |
+| Direct I/O with damaged blocks, and write-back | The simulator's files had no descriptor, so the direct writer had never run in it, and a torn write could not damage a byte that it did not change. |
+| Clocks that are wrong by years, and a bound on each logged wall time | Clocks already jumped by hours, but nothing compared a timestamp with the true time. |
+
+Stalls and triggers alone did not reach a second leadership:
+
+| faults | `replica` seeds with two leaderships |
+|---|---|
+| stalls, and independent random faults at the triggers | 0 of 5,000 |
+| also a crash that ends a stall at the node's next progress | 0 of 4,500. In 1,500 of them, 7 winners returned trusted without the term |
+| also a stall at a random step of a forced election | 5 of 2,000 |
+
+The check of messages needs none of these. They are for the bugs that no check of one message foresees.
+
+The first version of that check had three false alarms in 1,200 seeds. One sync can make both the reported state and its replacement durable: a higher floor, or the entries of the term's leader
+over the reported end of the log. The check now accepts a floor that has been durable, and a log that ends in a later term.
+
+An early check hides the later ones from a planted bug, so `mutate` lets a run continue until the violation that the bug names.
+
+### Results
+
+The new faults and checks found no further bug.
+
+| run | seeds | failures |
+|---|---|---|
+| `ledger` | 3,000,001 to 3,002,500, and 3,200,001 to 3,200,300 | 0 |
+| `ledger`, each seed twice to compare the digests | 3,100,001 to 3,100,250 | 0 |
+| a variant with only the new faults and membership changes, 0.1 or 0.25 s apart | 800 `ledger` and 1,500 `replica` | 0 |
+
+All 37 planted bugs were caught. The slowest were `book-keeps-expired-orders` after 951 seeds, `freeze-retry-succeeds-unconfirmed` after 509 and `lead-one-term-twice` after 361.
+`count-stale-pre-vote` took 148, `rewrite-acknowledged-block` 61 and `log-the-system-clock` 1.
+
+### Cost
+
+Side by side on a machine with a load of 55 on 32 cores, 300 `ledger` seeds took 0.38 s each before these changes and 0.46 s after, with 12% more events and the
+other changes of that time. 14% is system time. Decoding each sent frame is 4% of a profile. The machine was too noisy to time the savings one by one:
+
+- A 256 KiB write buffer for each table was 35% of all allocated bytes. It now comes from a pool.
+- Pebble's scheduler goroutine outlives a failed `Open`, and kept that seed's whole simulation alive: a worker's live heap reached 384 MB within 20 seeds. It is now 2 MB between seeds.
+- With 4 KiB frames, a 16 KiB segment held four syncs. The simulated segments are twice as large now.
+- Workers keep their freed pages (`madvdontneed=0`). A fixed memory limit of 256 MiB halved the system time, but cost more than that in collections.

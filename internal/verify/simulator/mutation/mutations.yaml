@@ -181,7 +181,8 @@
   file: internal/cluster/replica/group.go
   original: &store-entries "g.storeEntries(m.GetEntries(), m.GetResponses())"
   mutated: "if len(m.GetEntries()) == 0 { g.storeEntries(nil, nil); g.deliverResponses(m.GetResponses()) } else { g.storeEntries(m.GetEntries(), m.GetResponses()) }"
-- name: acknowledge-append-before-write
+- &acknowledge-append-before-write
+  name: acknowledge-append-before-write
   expected_violation: "acknowledgement sent before the log is durable"
   target: replica
   file: internal/cluster/replica/group.go
@@ -191,6 +192,9 @@
       if response.GetType() == raftpb.MsgAppResp && ID(response.GetTo()) != g.replica { g.sendRaftMessage(response) }
     }
     g.storeEntries(m.GetEntries(), m.GetResponses())
+- <<: *acknowledge-append-before-write
+  name: commit-without-durable-quorum
+  expected_violation: "which is durable on"
 - name: answer-probe-before-fsync
   expected_violation: "probe reply sent before"
   target: replica
