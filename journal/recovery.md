@@ -125,7 +125,7 @@ the group instead of losing the entry.
 
 ## Results
 
-Before the rules for a silent voter ([docs/simulator.md](../docs/simulator.md#recovery-model) has the run with them):
+Before the rules for a silent voter (with them, the command in [docs/simulator.md](../docs/simulator.md#recovery-model) passes):
 
 | replicas | schedules | steps | elections | commits | configuration changes | rollbacks | recoveries | violations | left to an operator |
 |---|---|---|---|---|---|---|---|---|---|

@@ -20,6 +20,7 @@ func TestMain(m *testing.M) {
 	flags := flag.NewFlagSet(WorkerCommand, flag.ExitOnError)
 	flags.String("target", "", "")
 	flags.Bool("check-replay", false, "")
+	flags.String("awaited-violation", "", "")
 	firstSeed, seedCount := flags.Uint64("first-seed", 0, ""), flags.Uint64("seed-count", 0, "")
 	_ = flags.Parse(os.Args[2:])
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
