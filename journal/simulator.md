@@ -190,13 +190,16 @@ An early check hides the later ones from a planted bug, so `mutate` lets a run c
 
 ### Results
 
-The new faults and checks found no further bug.
-
 | run | seeds | failures |
 |---|---|---|
 | `ledger` | 3,000,001 to 3,002,500, and 3,200,001 to 3,200,300 | 0 |
 | `ledger`, each seed twice to compare the digests | 3,100,001 to 3,100,250 | 0 |
+| `ledger` | 3,300,001 to 3,300,800 | 1: seed 3300769 at ab607c5 |
 | a variant with only the new faults and membership changes, 0.1 or 0.25 s apart | 800 `ledger` and 1,500 `replica` | 0 |
+
+Seed 3300769 lost a committed entry, by the fix of bug 12. A voter of a new shard was moved away and deleted itself. A suspect replica that still had the first configuration asked
+that node to create the "missed" voter, and it did, under the same ID and empty. Being suspect was meant to make that safe. But the operator then confirmed the node's disk, which was intact, and
+the empty replica helped two lagging ones to a majority. A node now refuses an ID that has ended on it. `TestRemovedVoterIsNotCreatedAgainAsAMissedVoter` fails on 6646bba, and the seed passes with only the fix.
 
 All 37 planted bugs were caught. The slowest were `book-keeps-expired-orders` after 951 seeds, `freeze-retry-succeeds-unconfirmed` after 509 and `lead-one-term-twice` after 361.
 `count-stale-pre-vote` took 148, `rewrite-acknowledged-block` 61 and `log-the-system-clock` 1.

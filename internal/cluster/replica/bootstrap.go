@@ -18,9 +18,9 @@ import (
 func (h *Host) bootstrapReplica(options BootstrapOptions, done func(error)) {
 	id, existing := options.Group, h.groupsByID[options.Group]
 	isSetAside, wasRemoved := h.removedGroups[id]
-	// A split's missed voter may follow an invited replica that never got data. It is suspect, so it is
-	// safe even if it did exist: it then learns of its removal from the replies to its probes.
-	isMissedVoter := options.Parent != nil && options.Suspect && options.Directory == "" && !isSetAside
+	// A split's missed voter may follow an invited replica that never got data, but never itself. Being suspect would
+	// not make that safe: an operator may confirm this intact disk, and the empty replica would then vote.
+	isMissedVoter := options.Parent != nil && options.Suspect && options.Directory == "" && !isSetAside && !h.mayHaveHeldReplica(id, options.Voters)
 	fillsExisting := existing != nil && options.Directory != "" && existing.origin == originNone && existing.initial.index == options.Index
 	if wasRemoved && !isMissedVoter || existing != nil && !fillsExisting || h.changingGroups[id] {
 		done(fmt.Errorf("bootstrap group %d: %w", id, ErrGroupExists))
@@ -61,6 +61,12 @@ func (h *Host) bootstrapReplica(options BootstrapOptions, done func(error)) {
 			h.postRequest(func() { finish(err) })
 		})
 	}, encodeStart(h.start))
+}
+
+// mayHaveHeldReplica reports whether one of replicas may have ended on this node. A full list may have dropped it.
+func (h *Host) mayHaveHeldReplica(group GroupID, replicas []ID) bool {
+	former := h.formerReplicas[group]
+	return len(former) == maxFormerReplicaCount || slices.ContainsFunc(replicas, func(id ID) bool { return slices.Contains(former, id) })
 }
 
 func (h *Host) newInitialDescriptor(options BootstrapOptions) (descriptor, error) {

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/dovetailforge/meridian/internal/base/platform"
 )
 
 const childGroup, splitIndex = testGroup + 1, 4
@@ -108,4 +110,27 @@ func TestMissedVoterIsCreatedAfterItsParentMovedAwayAndBack(t *testing.T) {
 	c.createEmptyChild(missed, true)
 	missed.host.ConfirmDisk()
 	c.waitForChildValues(c.nodes[:3]...)
+}
+
+// An empty replica under that ID would deny the entries that the removed one acknowledged, as soon as an operator
+// confirmed the node's intact disk.
+func TestRemovedVoterIsNotCreatedAgainAsAMissedVoter(t *testing.T) {
+	c := newTestCluster(t, 1, 4, 3)
+	removed := c.nodes[2]
+	for _, n := range c.nodes[:3] {
+		c.applySplit(n)
+	}
+	c.waitForChildValues(c.nodes[:3]...)
+	for _, n := range c.nodes {
+		n.host.SetPlacement(childGroup, []platform.NodeID{1, 2, 4})
+	}
+	c.waitUntil("node 3 deletes its replica of the child", func() bool { return len(removed.host.Status().Groups) == 1 })
+	c.RunFor(time.Second)
+	removed.Kill()
+	c.startNodes(removed)
+	options := newChildOptions()
+	options.Suspect = true
+	if err := c.bootstrapReplica(removed, options); !errors.Is(err, ErrGroupExists) {
+		t.Fatalf("Bootstrap of a removed voter returned %v, expected ErrGroupExists", err)
+	}
 }
