@@ -277,7 +277,7 @@ func (p *partition) applyStatusEffect(s *step, a *account, effect *v1.Effect) {
 		}
 	case leaseGranted:
 		session := sessionID{effect.Counterparty, effect.Key}
-		if !isSuccessor(a.epoch, effect.Epoch, s.timestamp) || p.locations.isRevoked(session, a.id) {
+		if !isSuccessor(a.epoch, effect.Epoch, s.record) || p.locations.isRevoked(session, a.id) {
 			p.reportStep(PromiseFencing, s, "lease {%v} does not follow epoch %d, or its session is revoked", effect, a.epoch)
 		}
 		a.epoch, a.session = effect.Epoch, session

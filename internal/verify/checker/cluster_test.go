@@ -127,6 +127,25 @@ func TestRecordOfOneClientAmongOthersIsChecked(t *testing.T) {
 	}
 }
 
+func TestCountersThatRestoreRaisedAreNoViolation(t *testing.T) {
+	cluster := startRecordedCluster(t, localcluster.Options{})
+	checkOutAccount := func() (incarnation, epoch uint64) {
+		run := &scenarioRun{t: t, ledger: cluster.dial(t, "instance", client.Options{Recorder: cluster.recorder})}
+		session := run.openSession("open")
+		return session.Incarnation, run.commit("checkout", setSession(session, client.NewCheckout(player, &v1.Checkout{}))).Epoch
+	}
+	checkOutAccount()
+	backupDirectory := filepath.Join(t.TempDir(), "backup")
+	requireNoError(t, cluster.runCommand(t, "backup", backupDirectory))
+	requireNoError(t, cluster.Stop())
+	cluster.Cluster = clustertest.Start(t, localcluster.Options{RestoreArguments: []string{backupDirectory, "--old-cluster-dead"}})
+	if incarnation, epoch := checkOutAccount(); incarnation <= 2 || epoch <= 2 {
+		t.Fatalf("incarnation %d and epoch %d after the restore, expected both to jump", incarnation, epoch)
+	}
+	checkOutAccount()
+	cluster.verify(t)
+}
+
 // The caller injects the faults, and must end them within -traffic-duration. The records stay in
 // -traffic-cluster-dir for `meridian verify`.
 func TestRandomTrafficOnRunningClusterKeepsEveryPromise(t *testing.T) {
@@ -226,9 +245,13 @@ func (c *recordedCluster) splitShard(t *testing.T) error {
 	if err != nil {
 		return err
 	}
-	command := exec.CommandContext(t.Context(), clustertest.GetBinary(t), "split", "--cluster-dir", c.Directory(), "--to", strconv.Itoa(len(status.Shards)+1))
+	return c.runCommand(t, "split", "--to", strconv.Itoa(len(status.Shards)+1))
+}
+
+func (c *recordedCluster) runCommand(t *testing.T, arguments ...string) error {
+	command := exec.CommandContext(t.Context(), clustertest.GetBinary(t), append(arguments, "--cluster-dir", c.Directory())...)
 	if output, err := command.CombinedOutput(); err != nil {
-		return fmt.Errorf("meridian split: %w: %s", err, output)
+		return fmt.Errorf("meridian %v: %w: %s", arguments, err, output)
 	}
 	return nil
 }

@@ -215,26 +215,24 @@ var ticketCorruptions = []corruption{
 }
 
 // setLastIncarnation changes the incarnation that the call "reopen" got.
-func (s *scenario) setLastIncarnation(incarnation uint64) {
-	s.getResponse("reopen").Session.Session.Incarnation = incarnation
-	s.findRecord(func(record *v1.TransactionRecord) bool {
+func (s *scenario) setLastIncarnation(incarnation uint64, isRestored bool) {
+	record := s.findRecord(func(record *v1.TransactionRecord) bool {
 		return record.Kind == ".open_session" && record.Result.Epoch == 2
-	}).Result.Epoch = incarnation
-}
-
-// getRestoredCounter returns the first value of a counter after a restore at the start of the scenario, plus offset.
-func (s *scenario) getRestoredCounter(offset time.Duration) uint64 {
-	return uint64(time.Unix(0, s.history[0].Timestamp).Add(offset).Sub(time.Date(2025, 1, 1, 0, 0, 0, 0, time.UTC))/time.Second)<<18 + 1
+	})
+	s.getResponse("reopen").Session.Session.Incarnation, record.Result.Epoch = incarnation, incarnation
+	if isRestored {
+		record.TransactionId += 1 << 60
+	}
 }
 
 var counterCorruptions = []corruption{
-	{name: "an incarnation jumps to a large value", expected: checker.PromiseFencing, isOnlyPromise: true, apply: func(s *scenario) {
-		s.setLastIncarnation(s.getRestoredCounter(0) + 7)
+	{name: "an incarnation jumps without a restore", expected: checker.PromiseFencing, isOnlyPromise: true, apply: func(s *scenario) {
+		s.setLastIncarnation(1<<44, false)
 	}},
-	{name: "an incarnation jumps to that of a future restore", expected: checker.PromiseFencing, isOnlyPromise: true, apply: func(s *scenario) {
-		s.setLastIncarnation(s.getRestoredCounter(time.Hour))
+	{name: "an incarnation is skipped after a restore", expected: checker.PromiseFencing, isOnlyPromise: true, apply: func(s *scenario) {
+		s.setLastIncarnation(3, true)
 	}},
-	{name: "an incarnation is the first after a restore", apply: func(s *scenario) { s.setLastIncarnation(s.getRestoredCounter(0)) }},
+	{name: "an incarnation is the first after a restore", apply: func(s *scenario) { s.setLastIncarnation(1<<44, true) }},
 }
 
 // upgradeAfter makes the responses up to the call name look like the first release's.

@@ -151,7 +151,7 @@ func (e *execution) executeCheckout(checkout *v1.Checkout, session sessionID, lo
 		e.fail(v1.Code_CODE_LEASE_HELD, e.liveEpoch)
 	}
 	epoch := a.epoch + 1
-	if record := e.step.record; record != nil && isSuccessor(a.epoch, record.Result.GetEpoch(), record.Timestamp) {
+	if record := e.step.record; record != nil && isSuccessor(a.epoch, record.Result.GetEpoch(), record) {
 		epoch = record.Result.GetEpoch()
 	} else if record != nil {
 		e.fail(v1.Code_CODE_STALE_LEASE, record.Result.GetEpoch())

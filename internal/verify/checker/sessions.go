@@ -1,8 +1,6 @@
 package checker
 
 import (
-	"time"
-
 	v1 "github.com/dovetailforge/meridian/api/meridian/v1"
 )
 
@@ -99,20 +97,12 @@ func (t locationTable) getLocation(id uint64) *location {
 	return t[id]
 }
 
-// A restore raises every counter to the seconds since 2025 times restoreCounterScale.
-const (
-	restoreEpochSeconds = 1_735_689_600
-	restoreCounterScale = 1 << 18
-	// minRestoreSeconds is a year, and precedes the first release that raised counters.
-	minRestoreSeconds = 365 * 24 * 3600
-)
+// A restore raises every counter by at least a second's worth, and the transaction IDs above minRestoredTransactionID.
+const minRestoreIncrease, minRestoredTransactionID = 1 << 18, 1 << 53
 
-// isSuccessor reports whether next may follow the epoch or incarnation previous in a transaction with this
-// timestamp: by counting, or as the first value after a restore that has happened by then.
-func isSuccessor(previous, next uint64, timestamp int64) bool {
-	restoreSeconds := int64(next / restoreCounterScale)
-	return next == previous+1 || next > previous && next%restoreCounterScale == 1 &&
-		restoreSeconds >= minRestoreSeconds && restoreEpochSeconds+restoreSeconds <= timestamp/int64(time.Second)
+// isSuccessor reports whether record may assign the epoch or incarnation next after previous.
+func isSuccessor(previous, next uint64, record *v1.TransactionRecord) bool {
+	return next == previous+1 || record.TransactionId > minRestoredTransactionID && next > previous && next-previous >= minRestoreIncrease
 }
 
 // applyTransaction applies an ".open_session" or a ".revocation". It returns false if a new incarnation
@@ -120,7 +110,7 @@ func isSuccessor(previous, next uint64, timestamp int64) bool {
 func (t locationTable) applyTransaction(record *v1.TransactionRecord) (isValid bool) {
 	if record.Kind == kindOpenSession {
 		opened := t.getLocation(record.Actor)
-		isValid = isSuccessor(opened.lastIncarnation, record.Result.GetEpoch(), record.Timestamp)
+		isValid = isSuccessor(opened.lastIncarnation, record.Result.GetEpoch(), record)
 		opened.lastIncarnation = record.Result.GetEpoch()
 		return isValid
 	}
