@@ -3,7 +3,8 @@
 // Each shard of a transaction proposes a timestamp from its own clock, and the largest proposal is
 // the transaction's position on all of them. A shard evaluates a fragment once its position is final
 // and no conflicting fragment that has not voted has, or could still get, an earlier one. A fragment
-// thus waits only for fragments before it in one total order, and no cycle of waits can form.
+// thus waits only for fragments before it in one total order, and no cycle of waits can form. A fragment
+// that will wait for nothing more once it has voted cannot be part of a cycle, and may vote ahead of its turn.
 package ordering
 
 // Clock is a shard's hybrid logical clock. It never decreases, and depends only on the log.

@@ -19,7 +19,15 @@ type Entry[Fragment any] struct {
 	// Legs are the fragment's accounts on this shard.
 	Legs   []command.Leg
 	queued bool
+	// hasWaited and mayOvertake are set by MarkWaiting.
+	hasWaited, mayOvertake bool
 }
+
+// HasWaited reports whether MarkWaiting was called since Reset.
+func (e *Entry[Fragment]) HasWaited() bool { return e.hasWaited }
+
+// Reset prepares an entry that is not queued for another fragment.
+func (e *Entry[Fragment]) Reset() { e.hasWaited, e.mayOvertake = false, false }
 
 // Queues holds, for each account, the fragments that have not voted, in position order. Two
 // fragments conflict on an account unless both are deposits.
@@ -28,14 +36,18 @@ type Queues[Fragment any] struct {
 	accounts hashtable.Table[hashtable.ID, *accountQueue[Fragment]]
 	// woken lists the accounts whose queues may hold a fragment that can now vote.
 	woken []uint64
-	free  freelist.List[accountQueue[Fragment]]
+	// overtaking is the scratch space of evaluateOvertaking.
+	overtaking []*Entry[Fragment]
+	free       freelist.List[accountQueue[Fragment]]
 }
 
 type accountQueue[Fragment any] struct {
 	elements []element[Fragment]
 	// useCount is the number of elements that are not deposits.
 	useCount int32
-	woken    bool
+	// waiterCount is the number of elements whose entries have waited.
+	waiterCount int32
+	woken       bool
 	// buffer keeps the elements of a short queue in the same cache line.
 	buffer [1]element[Fragment]
 }
@@ -88,7 +100,31 @@ func (q *Queues[Fragment]) Insert(entry *Entry[Fragment]) {
 		if !leg.Deposit {
 			queue.useCount++
 		}
+		if entry.hasWaited {
+			queue.waiterCount++
+		}
 	}
+}
+
+// MarkWaiting records that entry, which need not be queued yet, had to wait for a reservation. With mayOvertake, it is
+// also evaluated ahead of its turn whenever another such entry at the head of one of its queues has voted.
+func (q *Queues[Fragment]) MarkWaiting(entry *Entry[Fragment], mayOvertake bool) {
+	if entry.queued && !entry.hasWaited {
+		for _, leg := range entry.Legs {
+			q.findQueue(leg.Account).waiterCount++
+		}
+	}
+	entry.hasWaited, entry.mayOvertake = true, mayOvertake
+}
+
+// HasWaiter reports whether an entry that has waited is queued on an account of entry.
+func (q *Queues[Fragment]) HasWaiter(entry *Entry[Fragment]) bool {
+	for _, leg := range entry.Legs {
+		if queue := q.findQueue(leg.Account); queue != nil && queue.waiterCount > 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // Remove takes entry out of its queues, if it is queued, and wakes the fragments behind it.
@@ -105,6 +141,9 @@ func (q *Queues[Fragment]) Remove(entry *Entry[Fragment]) {
 		} else {
 			index := queue.findIndex(entry.Position)
 			queue.elements = slices.Delete(queue.elements, index, index+1)
+		}
+		if entry.hasWaited {
+			queue.waiterCount--
 		}
 		switch {
 		case len(queue.elements) == 0:
@@ -142,20 +181,26 @@ func (q *Queues[Fragment]) EvaluateWoken() {
 	for index := 0; index < len(q.woken); index++ {
 		if queue := q.findQueue(q.woken[index]); queue != nil && queue.woken {
 			queue.woken = false
-			q.evaluateQueue(queue)
+			q.evaluateQueue(q.woken[index], queue)
 		}
 	}
 	q.woken = q.woken[:0]
 }
 
 // evaluateQueue evaluates the leading deposits of queue, or its first element if that is no deposit.
-func (q *Queues[Fragment]) evaluateQueue(queue *accountQueue[Fragment]) {
+func (q *Queues[Fragment]) evaluateQueue(account uint64, queue *accountQueue[Fragment]) {
 	for index := 0; index < len(queue.elements); {
 		next := queue.elements[index]
 		if !next.deposit && index > 0 {
 			return
 		}
+		endsWait := !next.deposit && next.entry.hasWaited
 		if q.isReady(next.entry) && q.evaluate(next.entry.Fragment) {
+			if endsWait {
+				// The removal has woken the queue again.
+				q.evaluateOvertaking(account)
+				return
+			}
 			continue
 		}
 		if !next.deposit {
@@ -163,6 +208,27 @@ func (q *Queues[Fragment]) evaluateQueue(queue *accountQueue[Fragment]) {
 		}
 		index++
 	}
+}
+
+// evaluateOvertaking evaluates the entries of account that may overtake. The reservations that the head of its queue waited
+// for have ended, and the entries behind it have made no new ones yet, so all waiters share that one wait.
+func (q *Queues[Fragment]) evaluateOvertaking(account uint64) {
+	queue := q.findQueue(account)
+	if queue == nil || queue.waiterCount == 0 {
+		return
+	}
+	for _, next := range queue.elements {
+		if next.entry.mayOvertake {
+			q.overtaking = append(q.overtaking, next.entry)
+		}
+	}
+	for _, entry := range q.overtaking {
+		if entry.queued && entry.mayOvertake {
+			q.evaluate(entry.Fragment)
+		}
+	}
+	clear(q.overtaking)
+	q.overtaking = q.overtaking[:0]
 }
 
 // isReady reports whether entry is sequenced and no conflicting fragment has an earlier position.

@@ -150,6 +150,8 @@ func (s *Shard) appendFragment(buffer []byte, f *fragment) []byte {
 	}
 	if f.reserved {
 		encoded = f.plan.Append(encoded)
+	} else if f.entry.HasWaited() {
+		encoded = codec.AppendBool(encoded, true)
 	}
 	s.scratch.payload = encoded
 	return codec.AppendBytes(buffer, encoded)
@@ -188,6 +190,9 @@ func (s *Shard) restoreFragment(encoded []byte) error {
 		s.settling[f.settlementShard] = struct{}{}
 	}
 	if !reserved {
+		if reader.Len() > 0 && reader.Bool() {
+			s.queues.MarkWaiting(&f.entry, s.endsWhenItVotes(f))
+		}
 		s.queues.Insert(&f.entry)
 		return nil
 	}

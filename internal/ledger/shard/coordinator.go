@@ -25,10 +25,16 @@ func (s *Shard) startAttempt(f *fragment) {
 		s.abortTransaction(f, 0, refusal)
 		return
 	}
+	kind := messagePrepare
+	if f.isDecidedOnAccounts() && len(f.participants) > 0 {
+		kind = messagePrepareDecision
+	} else if f.isDecidedOnAccounts() && s.hasContentionRules() && s.tryVoteFirst(f) {
+		return
+	}
 	s.proposePosition(f, len(f.participants) == 0)
 	for _, p := range f.participants {
 		slots, _ := s.slotMap.FindSlots(p.shard)
-		message := codec.AppendBool(s.beginMessage(messagePrepare, f.id, f.entry.Position.Timestamp), len(f.participants) == 1)
+		message := codec.AppendBool(s.beginMessage(kind, f.id, f.entry.Position.Timestamp), len(f.participants) == 1)
 		s.sendMessage(p.shard, append(codec.AppendUint(message, uint64(slots.Last)), f.encoded...))
 	}
 	s.queueFragment(f)
@@ -65,6 +71,9 @@ func (s *Shard) handleProposal(f *fragment, proposal int64) {
 			s.sendMessage(p.shard, s.beginMessage(messageSequence, f.id, f.maxProposal))
 		}
 	}
+	if f.isDecidedOnAccounts() {
+		f.voteCount++ // That shard decides instead of voting.
+	}
 	s.queues.Sequence(&f.entry, f.maxProposal)
 }
 
@@ -72,6 +81,8 @@ func (s *Shard) handleVoteYes(f *fragment, source command.ShardID, vote []byte) 
 	f.participants[f.findParticipant(source)].vote = vote
 	if f.voteCount++; f.voteCount == len(f.participants) && f.reserved {
 		s.decideTransaction(f)
+	} else if !f.reserved && s.mayOvertake(f) {
+		s.evaluateFragment(f)
 	}
 }
 
@@ -95,6 +106,8 @@ func (s *Shard) decideTransaction(f *fragment) {
 			return
 		}
 		s.commitTransaction(f, timestamp, s.collectVotes(f))
+	case f.isDecidedOnAccounts() && len(f.participants) > 0:
+		s.handOffToQueuedDecision(f)
 	case f.decidingShard != 0:
 		s.handOff(f)
 	default:

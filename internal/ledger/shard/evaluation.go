@@ -9,10 +9,14 @@ import (
 // evaluateFragment checks the guards of a fragment whose turn has come, and votes unless the answer
 // depends on how an earlier voter ends.
 func (s *Shard) evaluateFragment(f *fragment) (voted bool) {
+	if s.isQueuedDecision(f) && f.voteCount == 0 {
+		return false
+	}
 	s.attachPlan(f)
 	verdict, refusal := s.checkGuards(f)
 	if verdict == economy.VerdictWait {
 		if refusal = s.findSilentHolder(f); refusal == nil {
+			s.markWaiting(f)
 			return false
 		}
 	}
@@ -23,6 +27,10 @@ func (s *Shard) evaluateFragment(f *fragment) (voted bool) {
 	case f.isBarrier():
 		s.observer.RetryReads(f.command.Actor)
 		s.respond(f.waiter, s.beginResponse(s.clock.Value()))
+		s.freeFragment(f)
+	case s.isQueuedDecision(f):
+		s.scratch.effects.Reset()
+		s.finishHandoff(f, handoffHeader{vote: f.participants[0].vote}, verdict, nil)
 		s.freeFragment(f)
 	case !s.isCoordinator(f):
 		s.reserve(f)

@@ -28,7 +28,8 @@ type fragment struct {
 	voteClock      int64
 	previous, next *fragment
 
-	// The remaining fields are used by the coordinator only.
+	// The remaining fields are used by the coordinator only, except that a queued decision awaits
+	// the coordinator's vote as that of its sole participant.
 	participants []participant
 	// proposalCount and voteCount count the participants' proposals and yes votes.
 	proposalCount, voteCount int
@@ -130,6 +131,7 @@ func (s *Shard) freeFragment(f *fragment) {
 	}
 	clear(f.participants)
 	f.command.Reset()
+	f.entry.Reset()
 	f.encoded, f.plan, f.participants, f.joiners = nil, nil, f.participants[:0], nil
 	f.tracked, f.handedOff, f.waiter = false, false, 0
 	f.proposalCount, f.voteCount, f.decidingShard, f.settlementShard = 0, 0, 0, 0
@@ -188,7 +190,12 @@ func (s *Shard) proposePosition(f *fragment, sequenced bool) {
 
 // queueFragment evaluates a new fragment if it can, and otherwise leaves it to wait for its turn.
 func (s *Shard) queueFragment(f *fragment) {
-	if s.queues.Submit(&f.entry) {
+	if !s.mayOvertake(f) {
+		if s.queues.Submit(&f.entry) {
+			s.trackFragment(f)
+		}
+	} else if !s.evaluateFragment(f) {
+		s.queues.Insert(&f.entry)
 		s.trackFragment(f)
 	}
 }

@@ -16,7 +16,7 @@ import (
 // while the coordinator still logs it. Until then the coordinator's reservations hold back reads, as a participant's do.
 //
 // A handoff has no position, so waiting for a reservation could deadlock. The shard declines instead, and
-// the coordinator starts a new attempt in which that shard is a participant.
+// the coordinator starts a new attempt that is ordered on both (contention.go).
 
 // defaultMaxHandoffWaitMs is the wait for an acknowledgement from which a shard gets no transaction to decide. It
 // may have failed, and only an ordered attempt could then be cancelled.
@@ -42,13 +42,17 @@ func (s *Shard) handOff(f *fragment) {
 	} else {
 		message = s.beginMessage(messageHandoff, f.id, s.clock.Value())
 	}
+	s.sendHandoff(f, append(codec.AppendInt(message, header), f.encoded...))
+}
+
+func (s *Shard) sendHandoff(f *fragment, message []byte) {
 	if f.handedOff = true; !f.reserved {
 		s.reserve(f)
 	}
 	if f.waiter != 0 {
 		s.observer.ExpectOutcome(f.waiter, f.id)
 	}
-	s.sendMessage(f.decidingShard, append(codec.AppendInt(message, header), f.encoded...))
+	s.sendMessage(f.decidingShard, message)
 }
 
 // handoffHeader is what precedes the command in a messageHandoff or a messageActionHandoff.
@@ -87,14 +91,21 @@ func (s *Shard) handleHandoff(kind messageType, transactionID uint64, reader *co
 func (s *Shard) decideOnAccounts(f *fragment, header handoffHeader) {
 	s.selectLocalLegs(f)
 	s.attachPlan(f)
-	s.scratch.votes = append(s.scratch.votes[:0], header.vote)
-	c, result, verdict := &f.command, s.beginActionResult(f.id), economy.VerdictWait
+	verdict := economy.VerdictWait
 	var refusal *meridianv1.Error
 	// Fewer accounts are local after a split.
 	if int64(len(f.entry.Legs)) == header.number {
-		if verdict, refusal = s.economy.Evaluate(c, f.plan); verdict == economy.VerdictYes {
-			refusal = s.economy.Decide(c, f.plan, s.scratch.votes, result)
-		}
+		verdict, refusal = s.checkGuards(f)
+	}
+	s.finishHandoff(f, header, verdict, refusal)
+}
+
+// finishHandoff acts on the evaluation of a fragment that this shard decides for its coordinator.
+func (s *Shard) finishHandoff(f *fragment, header handoffHeader, verdict economy.Verdict, refusal *meridianv1.Error) {
+	s.scratch.votes = append(s.scratch.votes[:0], header.vote)
+	c, result := &f.command, s.beginActionResult(f.id)
+	if verdict == economy.VerdictYes {
+		refusal = s.economy.Decide(c, f.plan, s.scratch.votes, result)
 	}
 	switch {
 	case refusal != nil:
@@ -172,7 +183,13 @@ func (s *Shard) handleDecline(declined *fragment) {
 	s.release(declined)
 	_ = f.decode(declined.encoded) // These bytes have been decoded before.
 	f.waiter, f.joiners = declined.waiter, declined.joiners
+	if s.hasContentionRules() {
+		f.decidingShard = declined.decidingShard
+	}
 	s.discardFragment(declined)
-	s.routeTransaction(f)
+	// After a split, the other accounts may be on other shards.
+	if s.routeTransaction(f); len(f.participants) != 1 || f.participants[0].shard != f.decidingShard {
+		f.decidingShard = 0
+	}
 	s.startAttempt(f)
 }

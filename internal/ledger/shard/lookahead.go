@@ -106,7 +106,7 @@ func (i *input) getCommand() []byte {
 		readMessageHeader(&reader)
 	}
 	switch i.kind {
-	case messagePrepare:
+	case messagePrepare, messagePrepareDecision:
 		readPrepareHeader(&reader)
 	case messageHandoff, messageActionHandoff:
 		readHandoffHeader(i.kind, &reader)

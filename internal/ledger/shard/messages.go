@@ -53,6 +53,8 @@ const (
 	messageFreezeRequest messageType = 17
 	// messageFreezeReply answers that with the key, and whether every item is confirmed.
 	messageFreezeReply messageType = 18
+	// messagePrepareDecision is a messagePrepare whose receiver does not vote, but decides after the coordinator's messageVoteYes.
+	messagePrepareDecision messageType = 19
 )
 
 // messageRole says what a message does with the fragments of its receiver. It is 0 for an unknown type.
@@ -67,24 +69,25 @@ const (
 )
 
 var messageRoles = [256]messageRole{
-	messagePrepare:        startsFragment,
-	messageProposal:       continuesFragment,
-	messageSequence:       continuesFragment,
-	messageVoteYes:        continuesFragment,
-	messageRefusal:        continuesFragment,
-	messageCommit:         continuesFragment,
-	messageAbort:          continuesFragment,
-	messageHandoff:        startsFragment,
-	messageOutcome:        continuesFragment,
-	messageFence:          usesNoFragment,
-	messageFenceConfirmed: usesNoFragment,
-	messagePing:           usesNoFragment,
-	messageSlotMap:        usesNoFragment,
-	messageDecline:        continuesFragment,
-	messageActionHandoff:  startsFragment,
-	messageActionOutcome:  continuesFragment,
-	messageFreezeRequest:  usesNoFragment,
-	messageFreezeReply:    usesNoFragment,
+	messagePrepare:         startsFragment,
+	messageProposal:        continuesFragment,
+	messageSequence:        continuesFragment,
+	messageVoteYes:         continuesFragment,
+	messageRefusal:         continuesFragment,
+	messageCommit:          continuesFragment,
+	messageAbort:           continuesFragment,
+	messageHandoff:         startsFragment,
+	messageOutcome:         continuesFragment,
+	messageFence:           usesNoFragment,
+	messageFenceConfirmed:  usesNoFragment,
+	messagePing:            usesNoFragment,
+	messageSlotMap:         usesNoFragment,
+	messageDecline:         continuesFragment,
+	messageActionHandoff:   startsFragment,
+	messageActionOutcome:   continuesFragment,
+	messageFreezeRequest:   usesNoFragment,
+	messageFreezeReply:     usesNoFragment,
+	messagePrepareDecision: startsFragment,
 }
 
 // beginMessage returns the start of a message, in a buffer that the next call reuses.
@@ -118,8 +121,8 @@ func (s *Shard) applyMessage(source command.ShardID, message []byte) {
 	kind, subject, timestamp := readMessageHeader(&reader)
 	s.clock.Observe(timestamp)
 	switch kind {
-	case messagePrepare:
-		s.handlePrepare(subject, &reader)
+	case messagePrepare, messagePrepareDecision:
+		s.handlePrepare(kind, subject, &reader)
 	case messageHandoff, messageActionHandoff:
 		s.handleHandoff(kind, subject, &reader)
 	case messageFence:

@@ -15,7 +15,7 @@ func readPrepareHeader(reader *codec.Reader) (isSole bool, lastSlot command.Slot
 // handlePrepare queues this shard's fragment of another shard's transaction. The proposal is sent
 // before the vote and without waiting for it: until the coordinator has it, its own fragment blocks
 // others, which this fragment may be waiting for.
-func (s *Shard) handlePrepare(transactionID uint64, reader *codec.Reader) {
+func (s *Shard) handlePrepare(kind messageType, transactionID uint64, reader *codec.Reader) {
 	isSole, lastSlot := readPrepareHeader(reader)
 	if lastSlot != s.slots.Last || s.split != nil {
 		s.sendRefusal(transactionID, newUnavailableError("shard %d is splitting, or was split after the transaction was routed", s.id))
@@ -26,7 +26,9 @@ func (s *Shard) handlePrepare(transactionID uint64, reader *codec.Reader) {
 		s.fail(fmt.Errorf("command of transaction %d: %w", transactionID, err))
 		return
 	}
-	f.id = transactionID
+	if f.id = transactionID; kind == messagePrepareDecision {
+		f.participants = append(f.participants, participant{shard: getCoordinator(f.id)})
+	}
 	s.selectLocalLegs(f)
 	s.proposePosition(f, isSole)
 	s.sendMessage(getCoordinator(f.id), s.beginMessage(messageProposal, f.id, f.entry.Position.Timestamp))

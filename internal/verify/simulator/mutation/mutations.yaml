@@ -50,6 +50,18 @@
   file: internal/ledger/shard/requests.go
   original: "record := s.findStoredResult(c)"
   mutated: "var record *meridianv1.TransactionRecord"
+- name: checkpoint-omits-wait-mark
+  expected_violation: "has digest"
+  target: ledger
+  file: internal/ledger/shard/checkpoint.go
+  original: "if reader.Len() > 0 && reader.Bool() {"
+  mutated: "if false {"
+- name: coordinator-cancels-queued-decision
+  expected_violation: "conserv"
+  target: ledger
+  file: internal/ledger/shard/contention.go
+  original: "f.participants, f.voteCount = f.participants[:0], 0"
+  mutated: "f.participants, f.voteCount = f.participants[:0], 0; defer s.abortTransaction(f, 0, newUnavailableError(\"cancelled\"))"
 - name: forget-rejection
   expected_violation: "two results"
   target: ledger

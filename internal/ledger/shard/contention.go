@@ -1,0 +1,57 @@
+package shard
+
+import "github.com/dovetailforge/meridian/internal/ledger/command"
+
+// A wait for a reservation lasts about two consensus rounds. If the waiter then made a reservation that the next
+// fragment had to wait for, an account would serve one fragment in two rounds, and a longer queue would only grow.
+// Three rules keep the waits from adding up (journal/contention.md):
+//
+//   - A transaction is handed off only if it can vote at once, and nothing waits on its local accounts. Otherwise its
+//     coordinator votes last, and so decides without reserving.
+//   - After a decline, the declining shard votes last. It queues the decision at the transaction's position, and takes it once
+//     the coordinator's vote has come. Until then either shard may cancel, and afterwards only the deciding one.
+//   - A fragment that ends when it votes needs no turn. It is evaluated as soon as it exists or has all the other votes, and
+//     again together with each waiter ahead of it. Its position only keeps later reservations from starving it.
+
+func (s *Shard) hasContentionRules() bool { return s.entryVersion >= command.EntryVersion3 }
+
+// endsWhenItVotes reports whether f is a barrier or a transaction that needs only this shard's vote.
+func (s *Shard) endsWhenItVotes(f *fragment) bool {
+	return f.isBarrier() ||
+		f.command.Type == command.TypeTransaction && (s.isCoordinator(f) || s.isQueuedDecision(f)) &&
+			f.decidingShard == 0 && f.voteCount == len(f.participants)
+}
+
+func (s *Shard) mayOvertake(f *fragment) bool { return s.hasContentionRules() && s.endsWhenItVotes(f) }
+
+// markWaiting records that f has met a reservation.
+func (s *Shard) markWaiting(f *fragment) {
+	if s.hasContentionRules() {
+		s.queues.MarkWaiting(&f.entry, s.endsWhenItVotes(f))
+	}
+}
+
+// tryVoteFirst reports whether the new attempt f, which is to be handed off to the shard of its other accounts, has
+// voted. If not, it has made that shard a participant.
+func (s *Shard) tryVoteFirst(f *fragment) bool {
+	if s.proposePosition(f, true); !s.queues.HasWaiter(&f.entry) && s.evaluateFragment(f) {
+		return true
+	}
+	f.participants, f.decidingShard = append(f.participants, participant{shard: f.decidingShard}), 0
+	return false
+}
+
+// isDecidedOnAccounts reports whether the coordinator's fragment f leaves the decision to the shard of its other accounts.
+func (f *fragment) isDecidedOnAccounts() bool { return f.decidingShard != 0 && !f.command.UsesBook() }
+
+// isQueuedDecision reports whether f came in a messagePrepareDecision.
+func (s *Shard) isQueuedDecision(f *fragment) bool {
+	return len(f.participants) > 0 && !s.isCoordinator(f)
+}
+
+// handOffToQueuedDecision sends the coordinator's vote. It is no messageActionHandoff, because it must have no effect if the other
+// shard has refused meanwhile.
+func (s *Shard) handOffToQueuedDecision(f *fragment) {
+	f.participants, f.voteCount = f.participants[:0], 0
+	s.sendHandoff(f, f.plan.AppendVote(s.beginMessage(messageVoteYes, f.id, s.clock.Value())))
+}

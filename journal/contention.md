@@ -1,0 +1,46 @@
+# A busy wallet that is nearly empty
+
+## Problem
+
+With 14,400 payments/s into one wallet and 400 debits/s of most of its balance, the debits' p99 was 150 ms on 24 cores and 24 s on 7, with cores idle.
+
+A debit that the balance covers only if pending transactions end in a certain way waits for them, about two consensus rounds. It then
+reserved its amount for two more rounds, which made the next debit uncertain. Handed-off payments refilled the wallet meanwhile, so the queue's debits were
+granted one by one instead of being rejected. The account served one debit in two rounds: below 500/s as soon as a round takes over 1 ms.
+Each barrier of a read, and each three-party payment, waited in the same queue.
+
+## Options
+
+| Option | |
+|---|---|
+| Reject an uncertain debit at once | Wrong: a pending credit may have been acknowledged by its coordinator already. |
+| Order the rejection before the credits that voted after the debit arrived | Not built. It needs balances at past timestamps. |
+| Let deposits vote before they are sequenced | Not built. It deadlocks when two contended wallets pay each other. |
+| Take the ordered protocol whenever the account has a queue | Not built. Each ordered transaction is itself queued for two rounds, so a busy actor would never return to handoffs. |
+| **The contended account votes last, and fragments that end when they vote overtake** | Chosen. `shard/contention.go` has the rules. |
+
+## Measured
+
+`TestWaitsOnDrainedWalletDoNotAccumulate` runs 150 rounds in lockstep, each with 100 payments and 5 debits. The table has the most rounds that a debit took.
+Under the former rules, which entries of version 2 keep, the number grows with the length of the run, and the test fails.
+
+| the debit's actor | three-party payments | former rules | the coordinator votes last; overtaking | also: the declining shard votes last |
+|---|---|---|---|---|
+| the wallet | none | 89 | 4 | 4 |
+| | 10% | 97 | 5 | 5 |
+| | all | 114 | 8 | 8 |
+| the payee | none | 3 | 3 | 3 |
+| | 10% | 47 | 35 | 7 |
+| | all | 80 | 75 | 8 |
+
+Barriers went from up to 84 rounds to 6, and three-party payments from 115 to 9; they take 5 without contention.
+
+`contended` with the wallet's streams at full rate and the rest at a tenth, on 8 cores of a machine with a load average of 80 on 32 cores, alternating, 8 s each:
+the debits' p50 and p99 were 284 and 1,114 ms, then 17 and 49 ms with the former rules, and 20 and 230 ms, then 24 and 52 ms with the new ones. The other types varied as much, so
+these runs show only that debits no longer fall behind them. The CPU for an action was 125 and 143 µs against 142 and 140.
+
+## What it costs
+
+- A declined handoff takes six rounds instead of five.
+- Transactions of one actor that are in flight together change their order more often. None was ever promised.
+- A transaction on three or more shards that debits a contended wallet other than its actor's still reserves it.
