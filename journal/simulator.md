@@ -195,6 +195,7 @@ An early check hides the later ones from a planted bug, so `mutate` lets a run c
 | `ledger` | 3,000,001 to 3,002,500, and 3,200,001 to 3,200,300 | 0 |
 | `ledger`, each seed twice to compare the digests | 3,100,001 to 3,100,250 | 0 |
 | `ledger` | 3,300,001 to 3,300,800 | 1: seed 3300769 at ab607c5 |
+| `ledger`, with its fix | 3,400,001 to 3,401,000 | 0 |
 | a variant with only the new faults and membership changes, 0.1 or 0.25 s apart | 800 `ledger` and 1,500 `replica` | 0 |
 
 Seed 3300769 lost a committed entry, by the fix of bug 12. A voter of a new shard was moved away and deleted itself. A suspect replica that still had the first configuration asked
@@ -207,7 +208,7 @@ All 37 planted bugs were caught. The slowest were `book-keeps-expired-orders` af
 ### Cost
 
 Side by side on a machine with a load of 55 on 32 cores, 300 `ledger` seeds took 0.38 s each before these changes and 0.46 s after, with 12% more events and the
-other changes of that time. 14% is system time. Decoding each sent frame is 4% of a profile. The machine was too noisy to time the savings one by one:
+other changes of that time. Later, at a load above 100 and with 23% more events, 200 seeds took 0.67 s and 0.84 s. 14% is system time. Decoding each sent frame is 4% of a profile. The machine was too noisy to time the savings one by one:
 
 - A 256 KiB write buffer for each table was 35% of all allocated bytes. It now comes from a pool.
 - Pebble's scheduler goroutine outlives a failed `Open`, and kept that seed's whole simulation alive: a worker's live heap reached 384 MB within 20 seeds. It is now 2 MB between seeds.
