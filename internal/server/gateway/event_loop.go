@@ -61,7 +61,9 @@ var errExchangeFinished = errors.New("the caller has ended the stream and has ev
 // serveExchange is Gateway.serveExchange for a connection of the loop.
 func (l *eventLoop) serveExchange(ctx context.Context, connection *eventloop.Connection) error {
 	ctx, cancel := context.WithCancelCause(ctx)
-	connection.Start(&loopStream{loop: l, connection: connection, exchange: l.submission.gateway.makeExchange(ctx, connection, true), cancel: cancel})
+	stream := &loopStream{loop: l, connection: connection, cancel: cancel}
+	l.submission.gateway.initializeExchange(ctx, &stream.exchange, connection)
+	connection.Start(stream)
 	<-ctx.Done()
 	if err := context.Cause(ctx); !errors.Is(err, errExchangeFinished) {
 		return err

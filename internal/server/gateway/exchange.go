@@ -10,23 +10,19 @@ import (
 	"github.com/dovetailforge/meridian/api/wire"
 	"github.com/dovetailforge/meridian/internal/base/memory/cpucache"
 	"github.com/dovetailforge/meridian/internal/cluster/routing"
+	"github.com/dovetailforge/meridian/internal/server/admission"
 	"github.com/dovetailforge/meridian/internal/server/auth"
 )
 
 const (
 	// flushOutputBytes of responses are written without waiting for more.
-	flushOutputBytes = 32 << 10
+	flushOutputBytes = admission.SmallOutputBytes
 	// With pauseOutputBytes of unwritten responses, the exchange stops reading requests.
-	pauseOutputBytes = 1 << 20
-	// With maxOutputBytes, it replaces further answers by a short CODE_OVERLOADED.
-	maxOutputBytes     = 64 << 20
+	pauseOutputBytes   = 1 << 20
 	maxWarmOutputBytes = 512
 
 	// deferredLinger is how long the answer to a deferred request waits to share the write of the next game tick.
 	deferredLinger = 60 * time.Millisecond
-	// saturatedLinger is how long an answer waits for the rest of its batch on a saturated node. The answers of a batch
-	// are then far apart, and writing them as they come would triple the writes just when CPU is short.
-	saturatedLinger = 40 * time.Millisecond
 	// A batch that has been queued for overloadAge shows that the cluster is short of CPU. Its answers wait for
 	// 1/queuedLingerDivisor of its queue delay, up to maxQueuedLinger, so the longer the queue, the fewer the writes.
 	queuedLingerDivisor = 3
@@ -44,22 +40,20 @@ type exchange struct {
 	gateway    *Gateway
 	ctx        context.Context
 	credential *meridianv1.Credential
-	// isStream is false for a unary call, which has no guaranteed share: its caller could claim it many times.
-	isStream bool
-	writer   writeScheduler
+	writer     writeScheduler
 	// drained is signalled when the writer has taken output.
 	drained       chan struct{}
 	isPingPending atomic.Bool
-	// queuedBytes is the exchange's part of the requestQueues, and is under their mutex.
-	queuedBytes [queueKindCount]int64
 
 	mutex    sync.Mutex
 	requests slab[pendingRequest]
 	batches  slab[pendingBatch]
-	usage    [routing.ClassCount]int64
-	// The node's counters lack usageChange and load until publishLoad, because every core writes to them.
-	usageChange [routing.ClassCount]int64
-	load        loadSample
+	// queuedCount is the number of requests in the queue of admission.
+	queuedCount int
+	// takenBytes is the length of the last result of takeOutput, which the writer may still hold.
+	takenBytes int
+	// isOutputCharged is set once the output has been large, and isOutputDiscarded when ctx has ended after that.
+	isOutputCharged, isOutputDiscarded bool
 	// spareOutput is the result of the last takeOutput.
 	output, spareOutput []byte
 	lingerPolicy        lingerPolicy
@@ -67,6 +61,7 @@ type exchange struct {
 	hasDelayedOutput    bool
 	isFlushDue          bool
 	isInputEnded        bool
+	admission           admission.Connection
 }
 
 // writeScheduler makes the writer of an exchange call takeOutput.
@@ -77,11 +72,8 @@ type writeScheduler interface {
 
 type pendingRequest struct {
 	tag        uint64
-	cost       int64
+	ticket     admission.Ticket
 	batchIndex uint32
-	class      routing.Class
-	isAction   bool
-	bookIndex  uint16
 }
 
 type pendingBatch struct {
@@ -96,11 +88,11 @@ type pendingBatch struct {
 	hasQueuedRequests bool
 }
 
-func (g *Gateway) makeExchange(ctx context.Context, writer writeScheduler, isStream bool) exchange {
-	return exchange{
-		gateway: g, ctx: ctx, credential: auth.GetCredential(ctx), isStream: isStream, writer: writer, drained: make(chan struct{}, 1),
-		lingerPolicy: newLingerPolicy(g.options.MinLinger, g.options.MaxLinger),
-	}
+// initializeExchange prepares a zero exchange, whose ctx must end.
+func (g *Gateway) initializeExchange(ctx context.Context, e *exchange, writer writeScheduler) {
+	e.gateway, e.ctx, e.credential, e.writer, e.drained = g, ctx, auth.GetCredential(ctx), writer, make(chan struct{}, 1)
+	e.lingerPolicy = newLingerPolicy(g.options.MinLinger, g.options.MaxLinger)
+	g.admission.InitializeConnection(&e.admission, e.credential.GetId(), e)
 }
 
 func notifyChannel(channel chan struct{}) {
@@ -110,32 +102,15 @@ func notifyChannel(channel chan struct{}) {
 	}
 }
 
-func (e *exchange) openBatch(now time.Duration, isDeferred bool) (batchIndex uint32) {
+// openBatch begins the submission of a batch, in which dequeuedCount requests leave the queue.
+func (e *exchange) openBatch(batch pendingBatch, dequeuedCount int) (batchIndex uint32) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	cpucache.Prefetch(e.credential)
 	e.requests.prefetchNextElement()
-	return e.batches.addElement(pendingBatch{arrivalTime: now, referenceCount: 1, isDeferred: isDeferred})
-}
-
-// startQueuedBatch records that a batch leaves its queue.
-func (e *exchange) startQueuedBatch(batchIndex uint32, queueDelay time.Duration) {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	e.batches.elements[batchIndex].value.queueDelay = queueDelay
-}
-
-// publishUsage lets the first part of a large batch count against the node's limits.
-func (e *exchange) publishUsage() {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	e.publishLoad()
-}
-
-func (e *exchange) getUsage(class routing.Class) int64 {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	return e.usage[class]
+	e.queuedCount -= dequeuedCount
+	batch.referenceCount = 1
+	return e.batches.addElement(batch)
 }
 
 // closeBatch ends the submission of a batch.
@@ -144,34 +119,35 @@ func (e *exchange) closeBatch(batchIndex uint32, hasQueuedRequests bool) {
 	defer e.mutex.Unlock()
 	e.batches.elements[batchIndex].value.hasQueuedRequests = hasQueuedRequests
 	e.releaseBatch(batchIndex)
-	e.publishLoad()
+	e.admission.Publish()
 }
 
-// admitRequest charges request to the budgets and returns its token, or else the response that refuses it.
-func (e *exchange) admitRequest(request pendingRequest) (token uint64, refusal []byte) {
-	g := e.gateway
-	nodeUsage, nodeLimit := &g.usage[request.class], g.getNodeLimit(request.class, e.isStream)
+// admitRequest decides on a request of a batch that arrives now, and returns its token if it starts.
+func (e *exchange) admitRequest(tag uint64, batchIndex uint32, request *admission.Request, encoded []byte) (token uint64, decision admission.Decision) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	switch used := e.usage[request.class]; {
-	case used >= g.options.Budgets.ConnectionBytes[request.class]:
-		return 0, connectionBudgetResponse
-	case nodeUsage.Load()+e.usageChange[request.class] >= nodeLimit && (!e.isStream || used > g.getGuaranteedShare(nodeLimit)):
-		return 0, nodeBudgetResponse
+	ticket, decision := e.admission.AdmitRequest(request, encoded, e.batches.elements[batchIndex].value.arrivalTime)
+	if decision == admission.DecisionStart {
+		return e.addPendingRequest(pendingRequest{tag, ticket, batchIndex}), decision
 	}
-	e.usage[request.class] += request.cost
-	e.usageChange[request.class] += request.cost
+	if decision == admission.DecisionQueue {
+		e.queuedCount++
+	}
+	return 0, decision
+}
+
+// startQueuedRequest returns the token of a request that has left the queue.
+func (e *exchange) startQueuedRequest(request pendingRequest) (token uint64) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.addPendingRequest(request)
+}
+
+func (e *exchange) addPendingRequest(request pendingRequest) (token uint64) {
 	batch := &e.batches.elements[request.batchIndex].value
 	batch.referenceCount++
 	batch.requestCount++
-	if batch.isDeferred {
-		g.limiter.deferred.inFlightCount.Add(1)
-	}
-	g.limiter.books.addOrders(request.bookIndex, 1)
-	if !e.isStream && request.class == routing.ClassInteractive {
-		g.unaryBytes.Add(request.cost)
-	}
-	return uint64(e.requests.addElement(request)), nil
+	return uint64(e.requests.addElement(request))
 }
 
 // refuseRequest answers a request that was not admitted.
@@ -192,61 +168,49 @@ func (e *exchange) DeliverReply(token uint64, status routing.Status, payload []b
 	if status == routing.StatusOverloaded {
 		e.gateway.counters.overloadedCount.Add(1)
 	}
+	e.finishRequest(token, payload, status == routing.StatusAnswered)
+}
+
+// finishRequest answers a request that has started. isAnswered means that response comes from the cluster.
+func (e *exchange) finishRequest(token uint64, response []byte, isAnswered bool) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	cpucache.Prefetch(&e.batches.elements[0])
-	cpucache.PrefetchCapacity(e.output[len(e.output):], min(len(payload), maxWarmOutputBytes)+1)
+	cpucache.PrefetchCapacity(e.output[len(e.output):], min(len(response), maxWarmOutputBytes)+1)
 	request := e.requests.elements[token].value
 	e.requests.freeIndex(uint32(token))
-	e.usage[request.class] -= request.cost
-	e.usageChange[request.class] -= request.cost
-	e.reportLoad(request, status)
-	if len(e.output) >= maxOutputBytes {
-		payload = unreadOutputResponse
+	if batch := &e.batches.elements[request.batchIndex].value; !isAnswered {
+		e.admission.CancelRequest(&request.ticket)
+	} else if !e.admission.FinishRequest(&request.ticket, batch.arrivalTime+batch.queueDelay, len(response)) {
+		e.gateway.counters.overloadedCount.Add(1)
+		response = unreadOutputResponse
 	}
-	e.appendResponse(request.tag, payload)
+	e.appendResponse(request.tag, response)
 	e.releaseBatch(request.batchIndex)
 }
 
-func (e *exchange) reportLoad(request pendingRequest, status routing.Status) {
-	batch, limiter := &e.batches.elements[request.batchIndex].value, &e.gateway.limiter.deferred
-	if batch.isDeferred {
-		limiter.inFlightCount.Add(-1)
-	}
-	e.gateway.limiter.books.addOrders(request.bookIndex, -1)
-	if request.class != routing.ClassInteractive {
+func (e *exchange) appendResponse(tag uint64, response []byte) {
+	if e.isOutputDiscarded {
 		return
 	}
-	if !e.isStream {
-		e.gateway.unaryBytes.Add(-request.cost)
-	}
-	if status == routing.StatusAnswered {
-		e.load.answeredBytes += request.cost
-	}
-	if request.isAction && status != routing.StatusOverloaded && !batch.isDeferred {
-		e.load.observeAction(e.gateway.options.Runtime.MonotonicTime()-batch.arrivalTime, batch.queueDelay, time.Duration(limiter.lateLatency.Load()))
-	}
-}
-
-// publishLoad runs when a batch has been submitted or answered, and at each write.
-func (e *exchange) publishLoad() {
-	for class, change := range e.usageChange {
-		if change != 0 {
-			e.gateway.usage[class].Add(change)
-		}
-	}
-	if e.load != (loadSample{}) {
-		e.gateway.limiter.addSample(e.load)
-	}
-	e.usageChange, e.load = [routing.ClassCount]int64{}, loadSample{}
-}
-
-func (e *exchange) appendResponse(tag uint64, response []byte) {
 	var storage [11]byte
 	e.output = wire.AppendElement(e.output, response, wire.AppendVarintField(storage[:0], tagField, tag))
-	if len(e.output) >= flushOutputBytes {
-		e.requestFlush()
+	if len(e.output) < flushOutputBytes {
+		return
 	}
+	e.requestFlush()
+	e.admission.SetOutput(len(e.output) + e.takenBytes)
+	if !e.isOutputCharged {
+		e.isOutputCharged = true
+		context.AfterFunc(e.ctx, e.discardOutput)
+	}
+}
+
+func (e *exchange) discardOutput() {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.isOutputDiscarded, e.output, e.takenBytes = true, nil, 0
+	e.admission.SetOutput(0)
 }
 
 // releaseBatch drops one reference to a batch, and decides when the output is written.
@@ -272,15 +236,8 @@ func (e *exchange) releaseBatch(batchIndex uint32) {
 		e.requestFlush()
 	} else if len(e.output) > 0 && !e.isLingering && !e.isFlushDue {
 		e.isLingering = true
-		e.writer.ScheduleWrite(e.computeLinger(batch))
+		e.writer.ScheduleWrite(e.lingerPolicy.computeDelay(e.gateway.options.Runtime.MonotonicTime() - batch.arrivalTime))
 	}
-}
-
-func (e *exchange) computeLinger(batch *pendingBatch) time.Duration {
-	if e.gateway.limiter.isSaturated.Load() {
-		return saturatedLinger
-	}
-	return e.lingerPolicy.computeDelay(e.gateway.options.Runtime.MonotonicTime() - batch.arrivalTime)
 }
 
 func (e *exchange) freeBatch(batchIndex uint32) {
@@ -288,7 +245,7 @@ func (e *exchange) freeBatch(batchIndex uint32) {
 		e.gateway.counters.observeLatency(e.gateway.options.Runtime.MonotonicTime()-batch.arrivalTime, batch.requestCount)
 	}
 	e.batches.freeIndex(batchIndex)
-	e.publishLoad()
+	e.admission.Publish()
 }
 
 // releaseDelayedBatch is releaseBatch for a batch whose completion is not worth a write before linger has passed.
@@ -313,19 +270,22 @@ func (e *exchange) requestFlush() {
 func (e *exchange) takeOutput() (output []byte, isFinished bool) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	e.publishLoad()
+	e.admission.Publish()
 	output, e.isLingering, e.hasDelayedOutput, e.isFlushDue = e.output, false, false, false
 	e.output, e.spareOutput = e.spareOutput, wire.ResetBuffer(output)
-	if len(output) >= pauseOutputBytes {
+	e.takenBytes = len(output)
+	e.admission.SetOutput(len(output))
+	if len(output) >= flushOutputBytes {
 		notifyChannel(e.drained)
+		e.writer.ScheduleWrite(0) // The next call shows that the writer has sent this output.
 	}
-	return output, e.isInputEnded && e.batches.isEmpty()
+	return output, e.isInputEnded && e.batches.isEmpty() && e.queuedCount == 0
 }
 
 func (e *exchange) isOutputFull() bool {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	return len(e.output) >= pauseOutputBytes
+	return len(e.output) >= pauseOutputBytes || len(e.output) >= flushOutputBytes && e.admission.IsOutputOverBudget()
 }
 
 // waitForWriter blocks while the caller is not reading its responses, until the stream ends.

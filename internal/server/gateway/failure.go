@@ -45,15 +45,14 @@ func encodeQueueFailure(message string) []byte {
 
 // Refusals come in floods, so their responses are encoded once.
 var (
-	connectionBudgetResponse = encodeFailure(newFailure(meridianv1.Code_CODE_OVERLOADED, "the connection has too many requests of this class in flight"))
-	nodeBudgetResponse       = encodeFailure(newFailure(meridianv1.Code_CODE_OVERLOADED, "the node has too many requests of this class in flight"))
-	fullQueueResponse        = encodeQueueFailure("the node's queue is full")
-	queueDelayResponse       = encodeQueueFailure("the request waited too long in the node's queue")
-	unreadOutputResponse     = encodeFailure(newFailure(meridianv1.Code_CODE_OVERLOADED, "the connection has too many unread responses"))
-	overloadedResponse       = encodeFailure(newFailure(meridianv1.Code_CODE_OVERLOADED, "the shard's queue is full"))
-	noQuorumResponse         = encodeFailure(newFailure(meridianv1.Code_CODE_NO_QUORUM, "the shard has no reachable majority"))
-	deadlineResponse         = encodeFailure(newFailure(meridianv1.Code_CODE_DEADLINE_EXCEEDED, "timeout_ms passed before the shard answered"))
-	unavailableResponse      = encodeFailure(newFailure(meridianv1.Code_CODE_UNAVAILABLE, "the shard's leader changed or did not answer"))
+	budgetResponse       = encodeFailure(newFailure(meridianv1.Code_CODE_OVERLOADED, "the connection, its credential or the node has too many requests of this class in flight"))
+	fullQueueResponse    = encodeQueueFailure("the node's queue is full")
+	queueDelayResponse   = encodeQueueFailure("the request waited too long in the node's queue")
+	unreadOutputResponse = encodeFailure(newFailure(meridianv1.Code_CODE_OVERLOADED, "the connection, its credential or the node has too many unread responses"))
+	overloadedResponse   = encodeFailure(newFailure(meridianv1.Code_CODE_OVERLOADED, "the shard's queue is full"))
+	noQuorumResponse     = encodeFailure(newFailure(meridianv1.Code_CODE_NO_QUORUM, "the shard has no reachable majority"))
+	deadlineResponse     = encodeFailure(newFailure(meridianv1.Code_CODE_DEADLINE_EXCEEDED, "timeout_ms passed before the shard answered"))
+	unavailableResponse  = encodeFailure(newFailure(meridianv1.Code_CODE_UNAVAILABLE, "the shard's leader changed or did not answer"))
 )
 
 // getStatusResponse returns the encoded response for a reply that carries no answer.

@@ -7,9 +7,9 @@ import (
 	"context"
 	"crypto/tls"
 	"log/slog"
+	"math/rand/v2"
 	"net/http"
 	"runtime"
-	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -17,6 +17,7 @@ import (
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/base/platform"
 	"github.com/dovetailforge/meridian/internal/cluster/routing"
+	"github.com/dovetailforge/meridian/internal/server/admission"
 	"github.com/dovetailforge/meridian/internal/server/auth"
 )
 
@@ -50,9 +51,9 @@ type Options struct {
 	// IsCatchingUp, if set, is true while the node applies the entries that it missed. It then answers no pings.
 	IsCatchingUp func() bool
 	Logger       *slog.Logger
-	// Budgets bounds the requests in flight. The zero value means DefaultBudgets.
-	Budgets Budgets
-	// ProcessorCount scales the limits beyond which requests are queued. The default is GOMAXPROCS.
+	// Budgets bounds the memory of requests and responses. The zero value means admission.DefaultBudgets.
+	Budgets admission.Budgets
+	// ProcessorCount scales the minimum of the limit on requests in flight. The default is GOMAXPROCS.
 	ProcessorCount int
 	// MinLinger and MaxLinger bound the estimate by which a response waits for the rest of its batch. The defaults
 	// are 1 ms and 25 ms.
@@ -73,24 +74,26 @@ type Gateway struct {
 	loops   []*eventLoop
 	queries queryPool
 
-	usage    nodeUsage
-	limiter  *loadLimiter
-	queues   requestQueues
-	quotas   quotaTable
-	counters counters
-	// unaryBytes is the part of the interactive usage that belongs to unary calls.
-	unaryBytes atomic.Int64
+	admission *admission.Controller
+	releaser  releaser
+	feeds     admission.FeedTable
+	quotas    quotaTable
+	counters  counters
 }
 
 // New returns a gateway that serves the Ledger service, health checks and reflection.
 func New(options Options) *Gateway {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
-	options.Budgets = cmp.Or(options.Budgets, DefaultBudgets)
 	options.MinLinger, options.MaxLinger = cmp.Or(options.MinLinger, defaultMinLinger), cmp.Or(options.MaxLinger, defaultMaxLinger)
 	options.TLS = configureProtocols(options.TLS)
 	g := &Gateway{options: options, methodRoles: map[string]meridianv1.Role{}, httpRoutes: http.NewServeMux()}
 	g.lifetime, g.cancel = context.WithCancel(context.Background())
-	g.limiter = newLoadLimiter(options.Budgets.NodeBytes[routing.ClassInteractive], cmp.Or(options.ProcessorCount, runtime.GOMAXPROCS(0)))
+	g.admission = admission.NewController(admission.Options{
+		GetTime: options.Runtime.MonotonicTime, ProcessorCount: cmp.Or(options.ProcessorCount, runtime.GOMAXPROCS(0)),
+		Budgets: options.Budgets, Seed: rand.Uint64(),
+	})
+	g.releaser.wakeup = make(chan struct{}, 1)
+	go g.runReleaser()
 	g.initializeGRPC()
 	g.initializeHTTP()
 	g.startEventLoops()

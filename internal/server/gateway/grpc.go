@@ -156,7 +156,7 @@ func (s ledgerService) Call(ctx context.Context, request *meridianv1.Request) (*
 func (s ledgerService) Feed(request *meridianv1.FeedRequest, stream meridianv1.Ledger_FeedServer) error {
 	limitBytes, failure := getReceiveLimit(stream.Context())
 	if failure == nil {
-		failure = s.gateway.serveFeed(stream.Context(), request, limitedFeed{stream.Send, limitBytes, request.AcceptRecordParts}.sendBatch)
+		failure = s.gateway.serveFeed(stream.Context(), request, limitedFeed{stream.Send, limitBytes, request.AcceptRecordParts}.sendBatch, nil)
 	}
 	return convertToStatus(failure)
 }

@@ -104,10 +104,11 @@ func (g *Gateway) handleFeed(writer http.ResponseWriter, httpRequest *http.Reque
 	failure := readJSON(writer, httpRequest, request)
 	if failure == nil {
 		writer.Header().Set("Content-Type", "application/x-ndjson")
+		controller := http.NewResponseController(writer)
 		failure = g.serveFeed(httpRequest.Context(), request, func(batch *meridianv1.FeedBatch) error {
 			hasOutput = true
-			return errors.Join(writeJSONLine(writer, batch), http.NewResponseController(writer).Flush())
-		})
+			return errors.Join(writeJSONLine(writer, batch), controller.Flush())
+		}, func() { _ = controller.SetWriteDeadline(time.Now().Add(closeWriteTimeout)) })
 	}
 	if failure != nil && hasOutput {
 		_ = writeJSONLine(writer, &meridianv1.Response{Error: failure})

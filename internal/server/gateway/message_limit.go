@@ -73,13 +73,8 @@ func (s limitedStream) Send(batch []byte) error {
 // encodeOversizeFailure returns the batch that replaces response. Only reads and queries have such large responses,
 // so the code's promise that nothing was stored holds.
 func (s limitedStream) encodeOversizeFailure(response []byte, sizeBytes int) []byte {
-	replacement := &meridianv1.Response{Error: newFailure(meridianv1.Code_CODE_LIMIT_EXCEEDED,
+	replacement := &meridianv1.Response{Tag: peekTag(response), Error: newFailure(meridianv1.Code_CODE_LIMIT_EXCEEDED,
 		"the response has %d bytes, above the receive limit of %d: request less, or %s", sizeBytes, s.limitBytes, receiveLimitAdvice)}
-	for scanner := (wire.Scanner{Remaining: response}); scanner.Scan(); {
-		if scanner.Number == tagField {
-			replacement.Tag = scanner.Value
-		}
-	}
 	return wire.AppendElement(nil, encodeResponse(replacement), nil)
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/dovetailforge/meridian/internal/base/platform"
 	"github.com/dovetailforge/meridian/internal/cluster/routing"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
+	"github.com/dovetailforge/meridian/internal/server/admission"
 	"github.com/dovetailforge/meridian/internal/server/gateway"
 	"github.com/dovetailforge/meridian/internal/server/gateway/gatewaytest"
 )
@@ -28,7 +29,7 @@ func newDeferredBatch(firstTag, requestCount uint64, timeoutMs uint32) *meridian
 
 func TestNewRequestOvertakesDeferredRequestsAndAllAreAnswered(t *testing.T) {
 	const deferredCount, newAccount = 4000, 8
-	cluster, node := startCluster(t, gateway.Options{})
+	cluster, node := startCluster(t, gateway.Options{ProcessorCount: 1})
 	stream := openExchange(t, cluster)
 	newRequest := newWalletRead(deferredCount + 1)
 	newRequest.GetRead().Accounts[0].Account = newAccount
@@ -51,10 +52,10 @@ func TestNewRequestOvertakesDeferredRequestsAndAllAreAnswered(t *testing.T) {
 }
 
 func TestDeferredRequestExpiresInTheQueue(t *testing.T) {
-	cluster, _ := startCluster(t, gateway.Options{Cluster: committingShards{}})
+	cluster, _ := startCluster(t, gateway.Options{Cluster: silentShards{}, ProcessorCount: 1})
 	stream, _ := openFramedStream(t, cluster)
-	responses := exchangeFrames(t, stream, mustSucceed(newDeferredBatch(1, 1, 1).MarshalVT()))
-	if len(responses) != 1 || responses[0].Error.GetCode() != meridianv1.Code_CODE_DEADLINE_EXCEEDED {
+	responses := exchangeFrames(t, stream, mustSucceed(newDeferredBatch(1, burstRequestCount, 1).MarshalVT()))
+	if len(responses) == 0 || responses[0].Error.GetCode() != meridianv1.Code_CODE_DEADLINE_EXCEEDED {
 		t.Errorf("responses %v, expected CODE_DEADLINE_EXCEEDED", responses)
 	}
 }
@@ -78,7 +79,7 @@ type silentShards struct{}
 
 func (silentShards) Submit([]routing.Call) {}
 
-// burstRequestCount is about twice the concurrency limit of one processor.
+// burstRequestCount is several times the minimum limit of one processor.
 const burstRequestCount = 8000
 
 func sendBurst(t *testing.T, stream meridianv1.Ledger_ExchangeClient, newRequest func(tag uint64) *meridianv1.Request, last *meridianv1.Request) {
@@ -92,8 +93,10 @@ func sendBurst(t *testing.T, stream meridianv1.Ledger_ExchangeClient, newRequest
 	}
 }
 
-func newBuyOrder(tag uint64) *meridianv1.Request {
-	order := &meridianv1.PlaceOrder{Commodity: 34, Side: meridianv1.Side_SIDE_BUY, Price: 1, Quantity: 1}
+func newBuyOrder(tag uint64) *meridianv1.Request { return newOrderForBook(tag, 34) }
+
+func newOrderForBook(tag uint64, commodity uint32) *meridianv1.Request {
+	order := &meridianv1.PlaceOrder{Commodity: commodity, Side: meridianv1.Side_SIDE_BUY, Price: 1, Quantity: 1}
 	action := &meridianv1.Action{Actor: 7, RequestId: []byte("0123456789abcdef"), Body: &meridianv1.Action_PlaceOrder{PlaceOrder: order}}
 	return &meridianv1.Request{Tag: tag, Body: &meridianv1.Request_Action{Action: action}}
 }
@@ -108,6 +111,7 @@ func TestBurstIsQueuedAndDoesNotDelayOtherWork(t *testing.T) {
 	}{
 		{name: "renewal after reads", newRequest: newWalletRead, other: newRenewal(1)},
 		{name: "checkout after reads", newRequest: newWalletRead, other: checkout},
+		{name: "order of an idle book after orders of one book", newRequest: newBuyOrder, other: newOrderForBook(0, 34+1021)},
 		{name: "read after orders of one book", newRequest: newBuyOrder, other: newWalletRead(0)},
 	} {
 		t.Run(test.name, func(t *testing.T) {
@@ -160,13 +164,13 @@ func TestQueueOfStalledClusterRefusesItsOldestRequests(t *testing.T) {
 	for node.ReceiveCall().Class != routing.ClassSession {
 		queuedCount--
 	}
-	queuedBytes := node.Gateway.Stats().QueuedBytes
+	queuedBytes := node.Gateway.Stats().Admission.UsedBytes[admission.PoolQueued]
 	clock.time.Store(int64(3 * time.Second))
 	if counts := countCodes(stream, queuedCount); queuedCount == 0 || counts[meridianv1.Code_CODE_OVERLOADED] != queuedCount {
 		t.Errorf("response counts %v, expected CODE_OVERLOADED for %d queued requests", counts, queuedCount)
 	}
-	if finalBytes := node.Gateway.Stats().QueuedBytes; queuedBytes == 0 || finalBytes != 0 {
-		t.Errorf("QueuedBytes went from %d to %d, expected from above 0 to 0", queuedBytes, finalBytes)
+	if finalBytes := node.Gateway.Stats().Admission.UsedBytes[admission.PoolQueued]; queuedBytes == 0 || finalBytes != 0 {
+		t.Errorf("PoolQueued went from %d to %d, expected from above 0 to 0", queuedBytes, finalBytes)
 	}
 }
 

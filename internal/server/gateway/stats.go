@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/dovetailforge/meridian/internal/cluster/routing"
+	"github.com/dovetailforge/meridian/internal/server/admission"
 )
 
 const (
@@ -21,10 +21,7 @@ type Stats struct {
 	RequestCount, OverloadedCount int64
 	// RequestBatchCount counts the batches that streams sent, and ResponseBatchCount the writes to them.
 	RequestBatchCount, ResponseBatchCount int64
-	// InFlightBytes is the used part of Budgets.NodeBytes.
-	InFlightBytes [routing.ClassCount]int64
-	// QueuedBytes is the size of the requests that wait in the gateway's queues.
-	QueuedBytes int64
+	Admission                             admission.Stats
 	// LatencyCounts counts admitted requests by the time from the arrival of their batch to its last
 	// answer. Element i is for latencies below GetLatencyBound(i), and the last also for all above.
 	LatencyCounts [LatencyBucketCount]int64
@@ -34,8 +31,8 @@ type Stats struct {
 func GetLatencyBound(index int) time.Duration { return firstLatencyBound << index }
 
 type counters struct {
-	connectionCount, requestCount, overloadedCount, requestBatchCount, responseBatchCount, feedCount atomic.Int64
-	latencyCounts                                                                                    [LatencyBucketCount]atomic.Int64
+	connectionCount, requestCount, overloadedCount, requestBatchCount, responseBatchCount atomic.Int64
+	latencyCounts                                                                         [LatencyBucketCount]atomic.Int64
 }
 
 func (c *counters) observeLatency(latency time.Duration, requestCount int32) {
@@ -48,12 +45,7 @@ func (g *Gateway) Stats() Stats {
 		ConnectionCount: g.counters.connectionCount.Load(), RequestCount: g.counters.requestCount.Load(),
 		OverloadedCount:   g.counters.overloadedCount.Load(),
 		RequestBatchCount: g.counters.requestBatchCount.Load(), ResponseBatchCount: g.counters.responseBatchCount.Load(),
-	}
-	for class := range g.usage {
-		stats.InFlightBytes[class] = g.usage[class].Load()
-	}
-	for kind := range queueKindCount {
-		stats.QueuedBytes += g.queues.queuedBytes[kind].Load()
+		Admission: g.admission.GetStats(),
 	}
 	for index := range stats.LatencyCounts {
 		stats.LatencyCounts[index] = g.counters.latencyCounts[index].Load()

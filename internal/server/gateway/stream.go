@@ -18,7 +18,8 @@ func (g *Gateway) serveExchange(ctx context.Context, stream wire.Stream) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	signal := newWriteSignal()
-	e := g.makeExchange(ctx, signal, true)
+	e := &exchange{}
+	g.initializeExchange(ctx, e, signal)
 	context.AfterFunc(ctx, func() { signal.ScheduleWrite(0) })
 	go func() {
 		if err := e.readBatches(stream); errors.Is(err, io.EOF) {
@@ -123,7 +124,8 @@ func (e *exchange) writeBatches(stream wire.Stream, wakeup <-chan struct{}) erro
 // executeRequest runs one unary call through the same checks and budgets as a stream.
 func (g *Gateway) executeRequest(ctx context.Context, request *meridianv1.Request) *meridianv1.Response {
 	signal := newWriteSignal()
-	e := g.makeExchange(ctx, signal, false)
+	e := &exchange{}
+	g.initializeExchange(ctx, e, signal)
 	e.submitRequest(request)
 	for {
 		select {
@@ -141,22 +143,4 @@ func (g *Gateway) executeRequest(ctx context.Context, request *meridianv1.Reques
 			return batch.Responses[0]
 		}
 	}
-}
-
-// maxFeedCount limits the feeds of one node, each of which scans every shard.
-const maxFeedCount = 32
-
-func (g *Gateway) serveFeed(ctx context.Context, request *meridianv1.FeedRequest, send func(*meridianv1.FeedBatch) error) *meridianv1.Error {
-	defer g.counters.feedCount.Add(-1)
-	if g.counters.feedCount.Add(1) > maxFeedCount {
-		return newFailure(meridianv1.Code_CODE_OVERLOADED, "the node already serves %d feeds", maxFeedCount)
-	}
-	err := g.options.Queries.Feed(ctx, request, send)
-	if ctx.Err() != nil {
-		err = context.Cause(ctx)
-	}
-	if coded, hasCode := errors.AsType[codedError](err); hasCode {
-		return coded.GetDetails()
-	}
-	return describeInterruption(err)
 }

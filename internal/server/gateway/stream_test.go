@@ -14,6 +14,7 @@ import (
 	"github.com/dovetailforge/meridian/api/wire"
 	"github.com/dovetailforge/meridian/client"
 	"github.com/dovetailforge/meridian/internal/cluster/routing"
+	"github.com/dovetailforge/meridian/internal/server/admission"
 	"github.com/dovetailforge/meridian/internal/server/gateway"
 	"github.com/dovetailforge/meridian/internal/server/gateway/gatewaytest"
 )
@@ -136,8 +137,8 @@ func TestStatusesBecomeCodesThatSayWhenToRetry(t *testing.T) {
 }
 
 func TestBudgetsIsolateClassesAndConnections(t *testing.T) {
-	budgets := gateway.DefaultBudgets
-	budgets.NodeBytes[routing.ClassInteractive], budgets.ConnectionBytes[routing.ClassCheckout] = 1, 1
+	budgets := admission.DefaultBudgets
+	budgets[admission.PoolCheckout] = 2400
 	cluster, node := startCluster(t, gateway.Options{Budgets: budgets})
 	busy, other := cluster.Dial(client.Options{Retry: singleAttempt}), cluster.Dial(client.Options{Retry: singleAttempt})
 	var admitted []*gatewaytest.Call
@@ -151,16 +152,14 @@ func TestBudgetsIsolateClassesAndConnections(t *testing.T) {
 	checkout.GetAction().Session = &meridianv1.Session{Location: 1, Incarnation: 1}
 	expectAdmission(busy, newWalletRead(0), routing.ClassInteractive)
 	expectAdmission(busy, checkout, routing.ClassCheckout)
-	for _, request := range []*meridianv1.Request{newWalletRead(0), checkout} {
-		gatewaytest.Submit(t, busy, request).Expect(t, client.OutcomeUnknown, meridianv1.Code_CODE_OVERLOADED)
-	}
+	gatewaytest.Submit(t, busy, checkout).Expect(t, client.OutcomeUnknown, meridianv1.Code_CODE_OVERLOADED)
 	expectAdmission(busy, newRenewal(1), routing.ClassSession)
-	expectAdmission(other, newWalletRead(0), routing.ClassInteractive)
+	expectAdmission(other, checkout, routing.ClassCheckout)
 	for _, call := range admitted {
 		call.Answer(&meridianv1.Response{})
 	}
-	if stats := node.Gateway.Stats(); stats.InFlightBytes != [routing.ClassCount]int64{} || stats.OverloadedCount != 2 {
-		t.Errorf("stats %+v, expected nothing in flight and 2 refusals", stats)
+	if stats := node.Gateway.Stats(); stats.Admission.UsedBytes != [admission.PoolCount]int64{} || stats.OverloadedCount != 1 {
+		t.Errorf("stats %+v, expected nothing in flight and 1 refusal", stats)
 	}
 }
 
@@ -331,7 +330,7 @@ func TestEachOfManyConnectionsGetsItsOwnAnswers(t *testing.T) {
 		})
 	}
 	callers.Wait()
-	if stats := node.Gateway.Stats(); stats.InFlightBytes != [routing.ClassCount]int64{} {
-		t.Errorf("%v bytes in flight, expected none", stats.InFlightBytes)
+	if stats := node.Gateway.Stats(); stats.Admission.UsedBytes != [admission.PoolCount]int64{} {
+		t.Errorf("%v bytes in flight, expected none", stats.Admission.UsedBytes)
 	}
 }

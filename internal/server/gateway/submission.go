@@ -13,6 +13,7 @@ import (
 	"github.com/dovetailforge/meridian/api/wire"
 	"github.com/dovetailforge/meridian/internal/cluster/routing"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
+	"github.com/dovetailforge/meridian/internal/server/admission"
 )
 
 const (
@@ -30,22 +31,19 @@ type submission struct {
 	decoder  requestDecoder
 	compiler command.Compiler
 	// payloads holds the encoded commands of calls, whose Payload fields have only their length so far.
-	payloads  []byte
-	calls     []routing.Call
-	collected [queueKindCount]collectedRequests
+	payloads []byte
+	calls    []routing.Call
+	// dequeued is the scratch space of releaseRequests.
+	dequeued []admission.QueuedRequest
 }
 
 // currentBatch describes the batch that a submission is reading.
 type currentBatch struct {
-	exchange    *exchange
-	batchIndex  uint32
-	arrivalTime time.Duration
-	// queueDelay is how long the batch has waited in the gateway.
-	queueDelay                    time.Duration
+	exchange                      *exchange
+	batchIndex                    uint32
+	arrivalTime                   time.Duration
 	requestCount, overloadedCount int64
-	// mayQueueOrders is false for a batch that comes from queueBook or queueDeferred.
-	mayQueueOrders    bool
-	hasQueuedRequests bool
+	hasQueuedRequests             bool
 }
 
 var submissionPool = sync.Pool{New: func() any { return &submission{} }}
@@ -68,7 +66,8 @@ func (e *exchange) submitRequest(request *meridianv1.Request) {
 	s := e.gateway.getSubmission()
 	defer s.finish()
 	s.beginBatch(e)
-	s.addRequest(request, request.SizeVT())
+	encoded, _ := request.MarshalVT() // MarshalVT has no failure path for these messages.
+	s.addRequest(encoded, false)
 	s.endBatch()
 }
 
@@ -80,16 +79,14 @@ func (e *exchange) submitBatch(batch []byte) error {
 }
 
 func (s *submission) beginBatch(e *exchange) {
-	s.currentBatch = currentBatch{exchange: e, arrivalTime: s.gateway.options.Runtime.MonotonicTime(), mayQueueOrders: true}
-	s.gateway.updateLimits(s.arrivalTime)
-	s.batchIndex = e.openBatch(s.arrivalTime, false)
+	s.currentBatch = currentBatch{exchange: e, arrivalTime: s.gateway.options.Runtime.MonotonicTime()}
+	s.gateway.admission.UpdateLimit(s.arrivalTime)
+	s.batchIndex = e.openBatch(pendingBatch{arrivalTime: s.arrivalTime}, 0)
 }
 
 func (s *submission) endBatch() {
-	for kind := range queueKindCount {
-		if s.collected[kind].count > 0 {
-			s.queueCollectedRequests(kind)
-		}
+	if s.hasQueuedRequests {
+		notifyChannel(s.gateway.releaser.wakeup)
 	}
 	if s.overloadedCount > 0 {
 		s.gateway.counters.overloadedCount.Add(s.overloadedCount)
@@ -104,7 +101,6 @@ func (s *submission) addBatch(e *exchange, batch []byte, mayBlock bool) error {
 	s.beginBatch(e)
 	defer s.endBatch()
 	s.gateway.counters.requestBatchCount.Add(1)
-	mustQueue := false
 	for index, requests := 0, (wire.Scanner{Remaining: batch}); len(requests.Remaining) > 0; index++ {
 		if len(s.calls) >= submitChunkCount {
 			s.submitCalls()
@@ -117,77 +113,62 @@ func (s *submission) addBatch(e *exchange, batch []byte, mayBlock bool) error {
 			if err := e.ctx.Err(); err != nil {
 				return err
 			}
-			if index > 0 {
-				e.publishUsage()
-			}
-			mustQueue = e.mustQueue(requests.Remaining)
 		}
 		if !requests.Scan() || requests.Number > wire.DeferredRequestsField || requests.Type != protowire.BytesType {
 			return fmt.Errorf("request batch, element %d: %w", index, wire.ErrMalformed)
 		}
-		switch {
-		case requests.Number == wire.DeferredRequestsField:
-			s.collectRequest(queueDeferred, requests.Bytes)
-		case mustQueue && isInteractive(requests.Bytes):
-			s.collectRequest(queueAdmission, requests.Bytes)
-		default:
-			s.addEncodedRequest(requests.Bytes)
-		}
+		s.addRequest(requests.Bytes, requests.Number == wire.DeferredRequestsField)
 	}
 	return nil
-}
-
-func (s *submission) addEncodedRequest(encoded []byte) {
-	if len(encoded) > wire.MaxRequestBytes {
-		s.addRequest(&meridianv1.Request{Tag: peekHeader(encoded).tag}, len(encoded))
-		return
-	}
-	request, err := s.decoder.decodeRequest(encoded)
-	if err != nil {
-		s.requestCount++
-		s.exchange.refuseRequest(peekHeader(encoded).tag, encodeFailure(newFailure(meridianv1.Code_CODE_INVALID_ARGUMENT, "decode request: %v", err)))
-		return
-	}
-	if bookIndex := getBookIndex(request); s.mayQueueOrders && !s.gateway.limiter.books.hasCapacity(bookIndex) {
-		s.collected[queueBook].bookIndex = bookIndex
-		s.collectRequest(queueBook, encoded)
-		return
-	}
-	s.addRequest(request, len(encoded))
 }
 
 func getTimeout(timeoutMs uint32) time.Duration {
 	return min(cmp.Or(time.Duration(timeoutMs)*time.Millisecond, defaultRequestTimeout), maxRequestTimeout)
 }
 
-// addRequest checks request in the documented order of precedence, and answers it or adds its call.
-func (s *submission) addRequest(request *meridianv1.Request, encodedBytes int) {
+// decodeRequest returns the request in encoded, or else why the exchange may not send it.
+func (s *submission) decodeRequest(encoded []byte) (*meridianv1.Request, *meridianv1.Error) {
+	if len(encoded) > wire.MaxRequestBytes {
+		return nil, newFailure(meridianv1.Code_CODE_LIMIT_EXCEEDED, "the request has %d bytes, limit %d", len(encoded), wire.MaxRequestBytes)
+	}
+	request, err := s.decoder.decodeRequest(encoded)
+	if err != nil {
+		return nil, newFailure(meridianv1.Code_CODE_INVALID_ARGUMENT, "decode request: %v", err)
+	}
+	return request, authorizeRequest(s.exchange.credential, request)
+}
+
+// addRequest checks a request in the documented order of precedence, and answers, queues or starts it.
+func (s *submission) addRequest(encoded []byte, isDeferred bool) {
 	e := s.exchange
 	s.requestCount++
-	failure := authorizeRequest(e.credential, request)
-	if encodedBytes > wire.MaxRequestBytes {
-		failure = newFailure(meridianv1.Code_CODE_LIMIT_EXCEEDED, "the request has %d bytes, limit %d", encodedBytes, wire.MaxRequestBytes)
-	}
+	request, failure := s.decodeRequest(encoded)
 	if failure != nil {
-		e.refuseRequest(request.Tag, encodeFailure(failure))
+		e.refuseRequest(peekTag(encoded), encodeFailure(failure))
 		return
 	}
-	class, cost, isQuery := classifyRequest(request, encodedBytes)
-	token, refusal := e.admitRequest(pendingRequest{
-		tag: request.Tag, cost: cost, batchIndex: s.batchIndex, class: class, isAction: request.GetAction() != nil, bookIndex: getBookIndex(request),
-	})
-	if refusal != nil {
+	description := describeRequest(request, len(encoded), isDeferred)
+	switch token, decision := e.admitRequest(request.Tag, s.batchIndex, &description, encoded); decision {
+	case admission.DecisionStart:
+		s.startRequest(request, &description, token, s.arrivalTime)
+	case admission.DecisionQueue:
+		s.hasQueuedRequests = true
+	case admission.DecisionRefuseBudget:
 		s.overloadedCount++
-		e.refuseRequest(request.Tag, refusal)
-		return
+		e.refuseRequest(request.Tag, budgetResponse)
+	case admission.DecisionRefuseQueue:
+		s.overloadedCount++
+		e.refuseRequest(request.Tag, fullQueueResponse)
 	}
-	timeout := getTimeout(request.TimeoutMs)
-	if timeout <= s.queueDelay {
-		e.DeliverReply(token, routing.StatusDeadlineExceeded, nil)
-	} else if isQuery {
-		e.gateway.queries.startQuery(queryTask{e, token, request, timeout - s.queueDelay})
-	} else if failure = s.addCall(request, routing.Call{Class: class, Deadline: s.arrivalTime + timeout, Sink: e, Token: token}); failure != nil {
-		e.DeliverReply(token, routing.StatusAnswered, encodeFailure(failure))
+}
+
+// startRequest starts the query or adds the call of an admitted request.
+func (s *submission) startRequest(request *meridianv1.Request, description *admission.Request, token uint64, now time.Duration) {
+	e, deadline := s.exchange, s.arrivalTime+description.Timeout
+	if isQuery(request) {
+		e.gateway.queries.startQuery(queryTask{e, token, request, deadline - now})
+	} else if failure := s.addCall(request, routing.Call{Class: description.Class, Deadline: deadline, Sink: e, Token: token}); failure != nil {
+		e.finishRequest(token, encodeFailure(failure), false)
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/base/platform"
 	"github.com/dovetailforge/meridian/internal/cluster/replica"
+	"github.com/dovetailforge/meridian/internal/server/admission"
 	"github.com/dovetailforge/meridian/internal/server/gateway"
 	"github.com/dovetailforge/meridian/internal/storage/archive"
 	"github.com/dovetailforge/meridian/internal/storage/scrub"
@@ -90,7 +91,12 @@ func (c *metricsCollector) collectNode(writer metricWriter, host replica.Status)
 	writer.addGauge("client_connections", "Open connections from clients.", float64(stats.ConnectionCount))
 	writer.addCounter("requests_total", "Attempts received from clients.", uint64(stats.RequestCount))
 	writer.addCounter("requests_overloaded_total", "Attempts refused with CODE_OVERLOADED.", uint64(stats.OverloadedCount))
-	writer.addGauge("requests_queued_bytes", "Size of the requests that wait in the gateway for capacity.", float64(stats.QueuedBytes))
+	writer.addGauge("requests_queued_bytes", "Size of the requests that wait in the gateway for capacity.",
+		float64(stats.Admission.UsedBytes[admission.PoolQueued]+stats.Admission.UsedBytes[admission.PoolDeferred]))
+	writer.addGauge("requests_in_flight_bytes", "Cost of the interactive requests in flight.", float64(stats.Admission.UsedBytes[admission.PoolInteractive]))
+	writer.addGauge("requests_limit_bytes", "Cost in flight beyond which requests are queued.", float64(stats.Admission.LimitBytes))
+	writer.addGauge("requests_base_latency_seconds", "Measured latency of an action that meets no queue.", stats.Admission.BaseLatency.Seconds())
+	writer.addGauge("responses_held_bytes", "Size of the responses that are expected, or that clients have not read.", float64(stats.Admission.UsedBytes[admission.PoolResponses]))
 	// The gateway keeps no sum, so each request counts as the upper bound of its bucket.
 	buckets, totalCount, totalSeconds := map[float64]uint64{}, uint64(0), 0.0
 	for index, count := range stats.LatencyCounts {

@@ -1,0 +1,166 @@
+package admission
+
+import (
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// priority selects the queueing delay up to which requests start.
+type priority uint8
+
+const (
+	priorityOrdinary priority = iota
+	priorityDeferred
+	priorityCount
+)
+
+const (
+	// The queueing delay that ordinary requests may cause is the base latency plus minQueueDelay. A cluster reaches its
+	// full throughput only with about that much work to batch, however fast its network is.
+	minQueueDelay = 60 * time.Millisecond
+	// minLimitBytesPerProcessor is the cost of about 750 requests.
+	minLimitBytesPerProcessor = 512 << 10
+	// Deferred requests have 1/deferredDivisor of that delay and of that minimum.
+	deferredDivisor = 4
+	// A window adds 1/increaseDivisor of the minimum to a limit, so that nodes that share a cluster converge to equal shares.
+	increaseDivisor = 32
+	// One without a latency sample adds 1/probeDivisor. If all requests wait for one shard, only further ones can show that.
+	probeDivisor = 8
+	// minGain is the part of its error that a limit corrects near the target. The latency lags by a window, so more oscillates.
+	minGain = 0.25
+	// The base latency is the lower quartile of the last baseWindowCount windows whose latency the limit did not set.
+	// A node that starts under load has none of those, so its first initialWindowCount windows all count.
+	baseWindowCount, initialWindowCount = 64, 16
+)
+
+// limiter bounds the cost of the requests in flight.
+//
+// Beyond what keeps the cluster busy, more requests in flight only lengthen every consensus round, until transactions
+// time out and throughput falls. By Little's law, a change of the cost in flight by rate*d changes the latency of a
+// saturated cluster by d. So after each window the limit is the cost in flight plus rate*(target-latency). Requests
+// that wait for a stalled shard are part of the first term, and leave the room for others unchanged.
+type limiter struct {
+	limitBytes [priorityCount]atomic.Int64
+	// windowEndTime is a time of Options.GetTime.
+	windowEndTime, baseLatency atomic.Int64
+	// isBinding is set once the limit has determined the load of a priority in this window.
+	isBinding     [priorityCount]atomic.Bool
+	minLimitBytes [priorityCount]int64
+	_             [64]byte // Every request reads the fields above, and every batch writes those below.
+
+	startedBytes, sampleCount, latencySum atomic.Int64
+
+	mutex           sync.Mutex
+	windowStartTime time.Duration
+	// baseSamples holds the mean latencies of windows, the oldest first.
+	baseSamples []time.Duration
+	_           [64]byte
+}
+
+// measurement is a connection's part of the current window.
+type measurement struct{ startedBytes, sampleCount, latencySum int64 }
+
+func (l *limiter) initialize(processorCount int, now time.Duration) {
+	minBytes := minLimitBytesPerProcessor * int64(processorCount)
+	l.minLimitBytes = [priorityCount]int64{priorityOrdinary: minBytes, priorityDeferred: minBytes / deferredDivisor}
+	for priority := range priorityCount {
+		l.limitBytes[priority].Store(l.minLimitBytes[priority])
+	}
+	l.startWindow(now)
+}
+
+// startWindow makes a window as long as the target latency, so that it sees the effect of the last change.
+func (l *limiter) startWindow(now time.Duration) {
+	l.windowStartTime = now
+	l.windowEndTime.Store(int64(now + l.getTargetLatency(priorityOrdinary)))
+}
+
+func (l *limiter) getLimit(priority priority) int64 { return l.limitBytes[priority].Load() }
+
+func (l *limiter) getTargetLatency(priority priority) time.Duration {
+	baseLatency := time.Duration(l.baseLatency.Load())
+	queueDelay := baseLatency + minQueueDelay
+	if priority == priorityDeferred {
+		queueDelay /= deferredDivisor
+	}
+	return baseLatency + queueDelay
+}
+
+// addSample caps latency, so that a slow minority, such as the calls of one shard, cannot bring the mean to the target.
+func (l *limiter) addSample(to *measurement, latency time.Duration) {
+	to.sampleCount++
+	to.latencySum += int64(min(latency, 2*l.getTargetLatency(priorityOrdinary)))
+}
+
+func (l *limiter) addMeasurement(added measurement) {
+	if added.startedBytes != 0 {
+		l.startedBytes.Add(added.startedBytes)
+	}
+	if added.sampleCount != 0 {
+		l.latencySum.Add(added.latencySum)
+		l.sampleCount.Add(added.sampleCount)
+	}
+}
+
+func (l *limiter) markBinding(priority priority) {
+	if !l.isBinding[priority].Load() {
+		l.isBinding[priority].Store(true)
+	}
+}
+
+func (l *limiter) closeWindow(now time.Duration, inFlightBytes int64) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if now < time.Duration(l.windowEndTime.Load()) {
+		return
+	}
+	bytesPerSecond := float64(l.startedBytes.Swap(0)) / (now - l.windowStartTime).Seconds()
+	sampleCount := l.sampleCount.Swap(0)
+	latency := time.Duration(l.latencySum.Swap(0) / max(1, sampleCount))
+	if sampleCount > 0 {
+		l.updateBaseLatency(latency)
+	}
+	for priority := range priorityCount {
+		changeBytes := l.minLimitBytes[priority] / probeDivisor
+		if sampleCount > 0 {
+			changeBytes = l.computeChange(priority, bytesPerSecond, latency)
+		}
+		l.limitBytes[priority].Store(max(l.minLimitBytes[priority], min(inFlightBytes, l.getLimit(priority))+changeBytes))
+		l.isBinding[priority].Store(false)
+	}
+	l.startWindow(now)
+}
+
+func (l *limiter) computeChange(priority priority, bytesPerSecond float64, latency time.Duration) (changeBytes int64) {
+	target := l.getTargetLatency(priority)
+	errorSeconds, queueDelay := (target - latency).Seconds(), target-time.Duration(l.baseLatency.Load())
+	gain := min(max(math.Abs(errorSeconds)/queueDelay.Seconds(), minGain), 1)
+	return int64(gain*bytesPerSecond*errorSeconds) + l.minLimitBytes[priority]/increaseDivisor
+}
+
+// updateBaseLatency takes the mean latency of a window. It ignores one that a limit has set, or the target would rise forever.
+func (l *limiter) updateBaseLatency(latency time.Duration) {
+	isAtMinimum := func(priority priority) bool { return l.getLimit(priority) == l.minLimitBytes[priority] }
+	switch {
+	case len(l.baseSamples) < initialWindowCount:
+	case l.isBinding[priorityOrdinary].Load():
+		if !isAtMinimum(priorityOrdinary) || latency < l.getTargetLatency(priorityOrdinary) {
+			return
+		}
+		// The network has become slower, or the cluster is very slow, or other nodes have a higher target. A target of a quarter
+		// above the latency frees the limit in the first case, and costs little in the others.
+		latency = (latency*5/4 - minQueueDelay) / 2
+	case l.isBinding[priorityDeferred].Load() && !isAtMinimum(priorityDeferred):
+		return
+	}
+	if l.baseSamples = append(l.baseSamples, latency); len(l.baseSamples) > baseWindowCount {
+		l.baseSamples = slices.Delete(l.baseSamples, 0, 1)
+	}
+	var storage [baseWindowCount]time.Duration
+	sorted := append(storage[:0], l.baseSamples...)
+	slices.Sort(sorted)
+	l.baseLatency.Store(int64(sorted[len(sorted)/4]))
+}

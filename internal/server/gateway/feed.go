@@ -1,0 +1,49 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/server/admission"
+	"github.com/dovetailforge/meridian/internal/server/auth"
+)
+
+var errFeedReplaced = refusalError{newFailure(meridianv1.Code_CODE_OVERLOADED,
+	"the node serves %d feeds, and gave this one to another caller: it was not read, or its credential had the most", admission.MaxFeedCount)}
+
+// serveFeed returns once the feed has ended, even if its caller has stopped reading. interruptSend must make a blocked
+// send fail. If it is nil, the return of the caller of serveFeed must do that.
+func (g *Gateway) serveFeed(ctx context.Context, request *meridianv1.FeedRequest, send func(*meridianv1.FeedBatch) error, interruptSend func()) *meridianv1.Error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	feed := &admission.Feed{CredentialID: auth.GetCredential(ctx).GetId(), Cancel: func() { cancel(errFeedReplaced) }}
+	if !g.feeds.AddFeed(feed, g.options.Runtime.MonotonicTime()) {
+		return newFailure(meridianv1.Code_CODE_OVERLOADED, "the node already serves %d feeds, and the credential has its share", admission.MaxFeedCount)
+	}
+	defer g.feeds.RemoveFeed(feed)
+	result := make(chan error, 1)
+	go func() {
+		result <- g.options.Queries.Feed(ctx, request, func(batch *meridianv1.FeedBatch) error {
+			feed.BeginSend(g.options.Runtime.MonotonicTime())
+			defer feed.EndSend()
+			return send(batch)
+		})
+	}()
+	var err error
+	select {
+	case err = <-result:
+	case <-ctx.Done():
+		if interruptSend != nil {
+			interruptSend()
+			<-result
+		}
+	}
+	if ctx.Err() != nil {
+		err = context.Cause(ctx)
+	}
+	if coded, hasCode := errors.AsType[codedError](err); hasCode {
+		return coded.GetDetails()
+	}
+	return describeInterruption(err)
+}
