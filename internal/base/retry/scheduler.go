@@ -1,0 +1,163 @@
+// Package retry decides when the SDK sends a call again. It has no clock, goroutine or lock, so it runs in the simulator.
+package retry
+
+import (
+	"container/heap"
+	"math"
+	"time"
+
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+)
+
+const (
+	// Never is later than any time.
+	Never = time.Duration(math.MaxInt64)
+	// batchDelay is how long after a batch a retry that needs a token waits to join the next one. A message
+	// costs a node ten times as much as a refused request in it, and a game server sends one in each tick.
+	batchDelay        = 75 * time.Millisecond
+	maxSessionBackoff = 200 * time.Millisecond
+)
+
+// Call describes a call that has no result yet.
+type Call struct {
+	Tag                  uint64
+	AttemptCount         int
+	LastCode             meridianv1.Code
+	IsSession            bool
+	SubmitTime, Deadline time.Duration
+	Backlog              *BacklogState
+}
+
+// isRetryFree exempts session calls, and the first retries after a change of leader, from the budget.
+func (c *Call) isRetryFree() bool {
+	return c.IsSession || c.AttemptCount <= 2 && c.LastCode == meridianv1.Code_CODE_UNAVAILABLE
+}
+
+// CallTable is a Scheduler's access to the calls of its client.
+type CallTable interface {
+	// FindWaitingCall returns the state of the call with tag if that awaits a retry after attemptCount attempts, or nil.
+	FindWaitingCall(tag uint64, attemptCount int) *BacklogState
+	// QueueRetry ends the wait of the call with tag, and adds it to the next batch.
+	QueueRetry(tag uint64)
+}
+
+// Options configures a Scheduler.
+type Options struct {
+	Calls                  CallTable
+	MinBackoff, MaxBackoff time.Duration
+	// MaxPendingCount is the most calls that the client holds.
+	MaxPendingCount int
+	// DrawDuration returns a random duration from 0 to below limit.
+	DrawDuration func(limit time.Duration) time.Duration
+}
+
+// Scheduler holds the calls of one client that await a retry. It is not safe for concurrent use.
+type Scheduler struct {
+	options Options
+	budget  budget
+	// Calls in budgetedRetries need a token from budget.
+	freeRetries, budgetedRetries entryHeap
+	backlog                      backlog
+	lastBatchTime                time.Duration
+}
+
+// MakeScheduler returns an empty Scheduler.
+func MakeScheduler(options Options) Scheduler {
+	initial := budget{tokens: initialTokens, capacity: max(initialTokens, float64(options.MaxPendingCount))}
+	return Scheduler{options: options, budget: initial, backlog: backlog{budget: initial}}
+}
+
+// ComputeBackoff returns the delay after attemptCount failed attempts, before jitter.
+func ComputeBackoff(minBackoff, maxBackoff time.Duration, attemptCount int) time.Duration {
+	return min(maxBackoff, minBackoff<<min(attemptCount-1, 16))
+}
+
+// ScheduleRetry takes a call whose attempt got a 2xx code, and returns the time at which to call QueueDueRetries.
+func (s *Scheduler) ScheduleRetry(refused Call, now, retryAfter time.Duration) (retryTime time.Duration) {
+	backoff := ComputeBackoff(s.options.MinBackoff, s.options.MaxBackoff, refused.AttemptCount)
+	if refused.IsSession {
+		backoff = min(backoff, maxSessionBackoff)
+	}
+	delay := max(backoff, retryAfter)
+	retryTime = now + delay + s.options.DrawDuration(delay/2+1)
+	switch added := (entry{time: retryTime, tag: refused.Tag, attemptCount: refused.AttemptCount}); {
+	case s.AddToBacklog(refused, now, retryTime):
+	case refused.isRetryFree():
+		heap.Push(&s.freeRetries, added)
+	default:
+		heap.Push(&s.budgetedRetries, added)
+	}
+	return retryTime
+}
+
+// AddAnswer counts a response without a 2xx code.
+func (s *Scheduler) AddAnswer(isRetry bool) {
+	s.budget.addAnswer(isRetry)
+	s.backlog.budget.addAnswer(isRetry)
+}
+
+// QueueDueRetries queues the retries that should not wait for a batch, and returns the time at which to call it again.
+func (s *Scheduler) QueueDueRetries(now time.Duration) (nextTime time.Duration) {
+	nextTime = s.queueRetries(&s.freeRetries, now, nil)
+	if batchTime := s.lastBatchTime + batchDelay; now >= batchTime {
+		return min(nextTime, s.queueLimitedRetries(now))
+	} else if len(s.budgetedRetries) > 0 {
+		return min(nextTime, batchTime)
+	}
+	return nextTime
+}
+
+// QueueRetriesForBatch queues the due retries, for a batch that is about to be sent.
+func (s *Scheduler) QueueRetriesForBatch(now time.Duration) {
+	s.lastBatchTime = now
+	s.queueLimitedRetries(now)
+}
+
+func (s *Scheduler) queueLimitedRetries(now time.Duration) (nextTime time.Duration) {
+	return min(s.queueRetries(&s.budgetedRetries, now, &s.budget), s.queueRetries(&s.backlog.retries, now, &s.backlog))
+}
+
+// limiter limits the rate of the retries in one heap.
+type limiter interface {
+	// admitRetry reports whether a retry may be sent, and counts it if so.
+	admitRetry(now time.Duration, retried *BacklogState) bool
+}
+
+// queueRetries queues the due calls of retries that rateLimiter, unless it is nil, admits.
+func (s *Scheduler) queueRetries(retries *entryHeap, now time.Duration, rateLimiter limiter) (nextTime time.Duration) {
+	for ; len(*retries) > 0; heap.Pop(retries) {
+		first := (*retries)[0]
+		state := s.options.Calls.FindWaitingCall(first.tag, first.attemptCount)
+		switch {
+		case state == nil:
+		case now < first.time:
+			return first.time
+		case rateLimiter != nil && !rateLimiter.admitRetry(now, state):
+			return now + tokenPollInterval
+		default:
+			s.options.Calls.QueueRetry(first.tag)
+		}
+	}
+	return Never
+}
+
+// entry schedules the call with tag. It is obsolete once that call has left the wait after attemptCount attempts.
+type entry struct {
+	time         time.Duration
+	tag          uint64
+	attemptCount int
+}
+
+// entryHeap is a heap.Interface with the earliest entry first.
+type entryHeap []entry
+
+func (h entryHeap) Len() int                  { return len(h) }
+func (h entryHeap) Less(left, right int) bool { return h[left].time < h[right].time }
+func (h entryHeap) Swap(left, right int)      { h[left], h[right] = h[right], h[left] }
+func (h *entryHeap) Push(added any)           { *h = append(*h, added.(entry)) }
+
+// Pop returns nil, because the caller has read the entry already.
+func (h *entryHeap) Pop() any {
+	*h = (*h)[:len(*h)-1]
+	return nil
+}
