@@ -13,6 +13,8 @@ import (
 const (
 	// normalRate gives each processor the share that it has of 50,000 actions/s and as many reads on a node of 8 cores.
 	normalRate = gatewayCount * 12_500
+	// saturatedRate is the capacity in an overload. A lower one would keep the limit at its minimum.
+	saturatedRate = 1.5 * normalRate
 	// The base latencies of loopback, of separate machines and of a round trip of 40 ms.
 	loopbackLatency, machineLatency, distantLatency = 5 * time.Millisecond, 30 * time.Millisecond, 200 * time.Millisecond
 	// linkBytesPerSecond is 100 Mbit/s.
@@ -106,7 +108,7 @@ func TestLimitFollowsALongerBaseLatency(t *testing.T) {
 
 func TestThreeTimesTheCapacity(t *testing.T) {
 	runAtEachLatency(t, func(t *testing.T, baseLatency time.Duration) {
-		const capacity, duration = 1.5 * normalRate, 30 * time.Second
+		const capacity, duration = saturatedRate, 30 * time.Second
 		s := NewSimulation(4, capacity, baseLatency)
 		players := addPlayers(s, capacity/2)
 		players.Timeout = time.Second + 4*baseLatency
@@ -140,11 +142,11 @@ func TestFastReadsDoNotHideASaturatedLog(t *testing.T) {
 
 func TestReadsAloneMoveTheLimit(t *testing.T) {
 	t.Parallel()
-	s := NewSimulation(6, normalRate, loopbackLatency)
-	readers := addPlayers(s, normalRate/2)
+	s := NewSimulation(6, saturatedRate, loopbackLatency)
+	readers := addPlayers(s, saturatedRate/2)
 	readers.MaxResponseBytes = admission.SmallOutputBytes
 	s.RunFor(2 * time.Second)
-	readers.Rate = 2 * normalRate
+	readers.Rate = 2 * saturatedRate
 	s.RunFor(3 * time.Second)
 	measureFor(s, 3*time.Second)
 	expectAtMost(t, "the p90 of the wait in the cluster", s.Cluster.QueueDelays.GetPercentile(90), getMaxQueueDelay(loopbackLatency))
