@@ -82,8 +82,8 @@ func (c *Client) ListProvenance(ctx context.Context, request *meridianv1.GetProv
 }
 
 // Feed passes all transactions after request.After to consume, in serial order. When a node fails it
-// resumes on another, with no gap or repeat. It returns nil at the end of a StopAtPresent feed, and
-// otherwise the error of consume, of ctx or of a refused request. A StopAtPresent feed also fails after
+// resumes on another, with no gap or repeat. It returns nil at the end that StopAtPresent or EndTimestamp sets,
+// and otherwise the error of consume, of ctx or of a refused request. A StopAtPresent feed also fails after
 // two minutes of retries without a batch.
 func (c *Client) Feed(ctx context.Context, request *meridianv1.FeedRequest, consume func(*meridianv1.FeedBatch) error) error {
 	ctx, cancel := context.WithCancel(ctx)

@@ -18,6 +18,7 @@ func newExportCommand() *cobra.Command {
 		Use:   "export",
 		Short: "Write the history as JSON Lines, in commit order",
 		Example: "  meridian export | jq 'select(.kind == \"kill\")'\n" +
+			"  meridian export --since \"2027-01-31 18:00\" --until \"2027-01-31 18:30\"\n" +
 			"  meridian export --output history.jsonl --resume --follow",
 		Args: cobra.NoArgs,
 	}
@@ -26,9 +27,14 @@ func newExportCommand() *cobra.Command {
 	command.Flags().BoolVar(&resume, "resume", false, "if the output file exists, continue after its last complete line")
 	command.Flags().BoolVar(&follow, "follow", false, "go on with new transactions until interrupted")
 	command.Flags().BoolVar(&request.SkipImports, "skip-imports", false, "omit the transactions of imports")
+	command.Flags().Var(timeFlag{&request.StartTimestamp}, "since", "omit the transactions before this time, "+timeFlagUsage)
+	command.Flags().Var(timeFlag{&request.EndTimestamp}, "until", "omit the transactions from this time on; with --follow, end when it has passed")
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
 		if resume && outputPath == "" {
 			return errors.New("--resume needs --output")
+		}
+		if request.EndTimestamp != 0 && request.EndTimestamp <= request.StartTimestamp {
+			return fmt.Errorf("--until is %v, expected a time after --since %v", timeFlag{&request.EndTimestamp}, timeFlag{&request.StartTimestamp})
 		}
 		ledger, err := connection.dialLedger(command.Context())
 		if err != nil {

@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"encoding/base64"
 	"fmt"
 	"strconv"
 
@@ -76,9 +77,13 @@ func (p *argumentParser) takeCommodity() uint32 { return uint32(p.takeID("COMMOD
 
 func (p *argumentParser) takeRequestID() []byte {
 	text := p.takeText()
+	// JSON, as in an export, has bytes in base64.
+	if id, err := base64.StdEncoding.DecodeString(text); err == nil && len(id) == len(uuid.UUID{}) {
+		return id
+	}
 	id, err := uuid.Parse(text)
 	if p.err == nil && err != nil {
-		p.err = fmt.Errorf("REQUEST_ID is %q, expected a UUID or 32 hexadecimal digits", text)
+		p.err = fmt.Errorf("REQUEST_ID is %q, expected a UUID, 32 hexadecimal digits or 16 bytes in base64", text)
 	}
 	return id[:]
 }

@@ -74,6 +74,12 @@ func (s *Service) Feed(ctx context.Context, request *pb.FeedRequest, send func(*
 	if request.GetStopAtPresent() {
 		f.endTimestamp = clock
 	}
+	if start := (history.Position{Timestamp: request.GetStartTimestamp()}); start.Compare(f.position) > 0 {
+		f.position = start
+	}
+	if end := request.GetEndTimestamp(); end != 0 {
+		f.endTimestamp = min(f.endTimestamp, max(end, 1)-1)
+	}
 	if request.GetSkipImports() {
 		f.skippedKind = importKind
 	}

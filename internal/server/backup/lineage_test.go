@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -144,6 +145,12 @@ func TestFeedRefusesPositionsBeyondRestoredCut(t *testing.T) {
 	first.run("export", "--resume", "--output", keptExport)
 	if content, err := os.ReadFile(keptExport); err != nil || strings.Count(string(content), "\n") != 3 {
 		t.Errorf("the resumed export is %s with error %v, expected 3 records", content, err)
+	}
+	// Unlike a position, a start time may lie between the cut and the restore.
+	sinceExport := filepath.Join(t.TempDir(), "since.jsonl")
+	first.run("export", "--output", sinceExport, "--since", strconv.FormatInt(lost[0].Timestamp, 10))
+	if content, err := os.ReadFile(sinceExport); err != nil || strings.Count(string(content), "\n") != 1 {
+		t.Errorf("the export since the lost transaction is %s with error %v, expected 1 record", content, err)
 	}
 	secondBackup := first.takeBackup()
 	lostAfterFirst := first.commitAndListPositions()
