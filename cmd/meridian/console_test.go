@@ -140,7 +140,7 @@ func (f *consoleFixture) checkSupply(t *testing.T) {
 	}
 	delete(itemTypes, 0)
 	tab := f.openView(t, "supply?range=2h")
-	tab.waitForText(fmt.Sprintf(`import 0 .*market fees \(place order\) 0 0 %s .*loot \d+ %s .*All %d shown`, humanize.Comma(feeAmount), humanize.Comma(lootAmount), len(itemTypes)))
+	tab.waitForText(fmt.Sprintf(`import 0 .*fees \(place order\) 0 0 %s .*loot \d+ %s .*All %d shown`, humanize.Comma(feeAmount), humanize.Comma(lootAmount), len(itemTypes)))
 	const auditCount = "performance.getEntriesByType('resource').filter(({name}) => name.endsWith('/Audit')).length"
 	tab.waitUntil(auditCount, "^0$")
 	tab.saveScreenshot("supply")

@@ -7,7 +7,8 @@ import { createLongTable, createTable } from "./tables.js";
 
 /** @typedef {import("./api.js").Message} Message */
 /** @typedef {{startMs: number, currency: number, itemType: number, kind: string, reason: number, minted: bigint, burned: bigint}} Change */
-/** @typedef {{startTimes: number[], stepMs: number, options: Record<string, string>}} Selection */
+/** @typedef {{startTimes: number[], stepMs: number, options: Record<string, string>, kinds: string[]}} Selection
+ *   kinds lists the plotted kinds, whose indexes are their colors in every chart. */
 
 const minuteMs = 60000, colorCount = 8, importKind = ".import", feeKinds = [".place_order", ".amend_order"];
 
@@ -34,7 +35,7 @@ function sumChanges(changes, getKey) {
 
 /** @param {string} kind */
 function describeKind(kind) {
-  return feeKinds.includes(kind) ? `market fees (${formatKind(kind)})` : formatKind(kind);
+  return feeKinds.includes(kind) ? `fees (${formatKind(kind)})` : formatKind(kind);
 }
 
 const amountHeadings = ["Faucet (minted)", "Sink (burned)", "Net"];
@@ -50,10 +51,12 @@ function createSupplyLink(label, options) {
 }
 
 /** Stacks each kind's mints above the axis and its burns below. @param {string} title @param {Change[]} changes @param {Selection} selection */
-function createSupplyChart(title, changes, { startTimes, stepMs, options }) {
+function createSupplyChart(title, changes, { startTimes, stepMs, options, kinds }) {
   // An import would flatten every other bar.
   const plotted = changes.filter(({ kind }) => kind !== importKind || options.kind === importKind);
-  const kinds = [...new Set(plotted.map(({ kind }) => kind))].sort(), getClassName = (/** @type {string} */ kind) => `color${kinds.indexOf(kind) % colorCount}`;
+  const plottedKinds = [...new Set(plotted.map(({ kind }) => kind))].sort();
+  kinds.push(...plottedKinds.filter((kind) => !kinds.includes(kind)));
+  const getClassName = (/** @type {string} */ kind) => `color${kinds.indexOf(kind) % colorCount}`;
   const /** @type {Map<string, number>} */ heights = new Map();
   const bars = sumChanges(plotted, ({ startMs, kind }) => `${startMs} ${kind}`).sort((left, right) => left.kind.localeCompare(right.kind))
     .flatMap(({ startMs, kind, minted, burned }) => [minted, -burned].filter((amount) => amount !== 0n).map((amount) => {
@@ -61,7 +64,7 @@ function createSupplyChart(title, changes, { startTimes, stepMs, options }) {
       heights.set(stack, to);
       return { x: startMs, from, to, className: getClassName(kind), tooltip: `${formatMinute(startMs)}, ${describeKind(kind)}: ${formatInteger(amount)}` };
     }));
-  const legend = kinds.map((kind) => ({ label: describeKind(kind), className: getClassName(kind) }));
+  const legend = plottedKinds.map((kind) => ({ label: describeKind(kind), className: getClassName(kind) }));
   return createChart(`${title} in each ${stepMs === minuteMs ? "minute" : `${stepMs / minuteMs} minutes`}${plotted.length < changes.length ? ", without imports" : ""}`,
     { bars, legend, barWidth: stepMs, xValues: startTimes, formatX: formatMinute });
 }
@@ -138,7 +141,7 @@ export async function renderSupply(_, options) {
   const isSelected = (/** @type {Change} */ change) => (
     (!itemType || change.itemType === itemType) && (!options.kind || change.kind === options.kind) && (!options.reason || change.reason === reason));
   const content = createElement("div", { class: "content" }, createNote("Reading the history…"));
-  showChanges(content, { startTimes: Array.from({ length: count }, (_, index) => lastStartMs - index * stepMs), stepMs, options }, isSelected)
+  showChanges(content, { startTimes: Array.from({ length: count }, (_, index) => lastStartMs - index * stepMs), stepMs, options, kinds: [] }, isSelected)
     .catch((error) => content.prepend(createElement("p", { class: "bad" }, formatError(error))));
   const rangeLinks = Object.entries(ranges).map(([name, { label }]) => {
     const link = createSupplyLink(label, { ...options, range: name });
