@@ -47,6 +47,21 @@ groups:
         for: 5m
         labels: {severity: ticket}
         annotations: {summary: "Node {{ $labels.instance }} cannot write or read the archive."}
+      - alert: MeridianSessionsExpiring
+        expr: sum(increase(meridian_shard_sessions_expired_total[5m])) > clamp_min(0.05 * sum(max by (shard) (max_over_time(meridian_shard_sessions[5m]))), 3)
+        labels: {severity: page}
+        annotations: {summary: "Over 5% of the sessions expired within 5 minutes, so their instances lost their leases."}
+      - alert: MeridianSettlementLag
+        expr: max by (shard) (meridian_shard_settlement_lag_seconds) > 5
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "The books of shard {{ $labels.shard }} have owed their makers proceeds for {{ $value | humanizeDuration }}."}
+      # 26 hours suits a daily backup.
+      - alert: MeridianBackupOld
+        expr: time() - max(meridian_last_backup_timestamp_seconds) > 26 * 3600
+        for: 1h
+        labels: {severity: ticket}
+        annotations: {summary: "The cluster has no backup from the last 26 hours."}
       - alert: MeridianDiskFillsWithinADay
         expr: predict_linear(meridian_disk_available_bytes[1h], 86400) < 0 or meridian_disk_full == 1
         for: 5m

@@ -20,6 +20,7 @@ tests:
       - {series: 'meridian_requests_total{instance="a"}', values: 0+1000x80}
       - {series: 'meridian_requests_overloaded_total{instance="a"}', values: 0+1x80}
       - {series: 'meridian_elections_total{instance="a"}', values: 1x80}
+      - {series: 'meridian_shard_settlement_lag_seconds{instance="a", shard="1"}', values: 0.25x10 8 23 0x68}
     promql_expr_test:
       - {expr: 'max_over_time(ALERTS{alertstate="firing"}[20m])', eval_time: 20m, exp_samples: []}
 
@@ -88,3 +89,40 @@ tests:
           - {labels: '{alertname="MeridianHighLatency", severity="ticket"}', value: 1}
           - {labels: '{alertname="MeridianOverloaded", severity="page"}', value: 1}
           - {labels: '{alertname="MeridianFrequentElections", severity="ticket"}', value: 1}
+
+  - name: many expired sessions page, and a few crashed instances do not
+    interval: 15s
+    input_series:
+      - {series: 'meridian_groups{instance="a"}', values: 0x200}
+      - {series: 'meridian_shard_sessions{instance="a", shard="1"}', values: 10x40 1000x160}
+      - {series: 'meridian_shard_sessions{instance="b", shard="1"}', values: 0x200}
+      - {series: 'meridian_shard_sessions_expired_total{instance="a", shard="1"}', values: 0x9 2x69 32x39 103x80}
+    promql_expr_test:
+      - {expr: 'max_over_time(ALERTS[29m])', eval_time: 29m, exp_samples: []}
+      - expr: *firing
+        eval_time: 31m
+        exp_samples: [{labels: '{alertname="MeridianSessionsExpiring", severity="page"}', value: 1}]
+      - {expr: *firing, eval_time: 40m, exp_samples: []}
+
+  - name: a stalled settlement pages
+    interval: 15s
+    input_series:
+      - {series: 'meridian_groups{instance="a"}', values: 0x20}
+      - {series: 'meridian_shard_settlement_lag_seconds{instance="a", shard="1"}', values: 0+15x20}
+      - {series: 'meridian_shard_settlement_lag_seconds{instance="b", shard="1"}', values: 0x20}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 2m
+        exp_samples: [{labels: '{alertname="MeridianSettlementLag", severity="page"}', value: 1}]
+
+  # The test's time starts at 0, which also stands for a cluster without a backup. Node b has an outdated topology.
+  - name: a missing or old backup makes a ticket
+    interval: 4m
+    input_series:
+      - {series: 'meridian_groups{instance="a"}', values: 0x900}
+      - {series: 'meridian_last_backup_timestamp_seconds{instance="a"}', values: 0x434 104400x465}
+      - {series: 'meridian_last_backup_timestamp_seconds{instance="b"}', values: 0x900}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 28h, exp_samples: &backup [{labels: '{alertname="MeridianBackupOld", severity="ticket"}', value: 1}]}
+      - {expr: *firing, eval_time: 54h, exp_samples: []}
+      - {expr: *firing, eval_time: 57h, exp_samples: *backup}

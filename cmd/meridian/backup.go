@@ -1,12 +1,14 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
+	"google.golang.org/grpc"
 
 	pb "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/server/backup"
@@ -38,6 +40,9 @@ func newBackupCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if err := recordBackup(command.Context(), connection, time.Unix(0, manifest.CompleteTime)); err != nil {
+			fmt.Fprintln(command.ErrOrStderr(), "warning: the backup is whole, but the cluster's metrics do not show it:", err)
+		}
 		if asJSON {
 			return printMessageJSON(command, manifest)
 		}
@@ -46,6 +51,14 @@ func newBackupCommand() *cobra.Command {
 		return nil
 	}
 	return command
+}
+
+// recordBackup tells the cluster that a backup has every action up to completeTime, on this machine's clock.
+func recordBackup(ctx context.Context, connection *connectionFlags, completeTime time.Time) error {
+	return connection.callGRPC(ctx, func(node *grpc.ClientConn) error {
+		_, err := pb.NewAdminClient(node).RecordBackup(ctx, &pb.RecordBackupRequest{AgeMs: uint64(max(0, time.Since(completeTime).Milliseconds()))})
+		return err
+	})
 }
 
 func describeBackup(manifest *pb.BackupManifest) string {

@@ -20,15 +20,6 @@ import (
 
 const isStaleScript = "document.querySelector('main').classList.contains('stale')"
 
-func applyToNodes(t *testing.T, apply func(*localcluster.Node) error, nodes ...*localcluster.Node) {
-	t.Helper()
-	for _, node := range nodes {
-		if err := apply(node); err != nil {
-			t.Fatal(err)
-		}
-	}
-}
-
 // startImpostor serves the node information of another cluster at address, and counts its probes and the requests with a token.
 func startImpostor(t *testing.T, address string) (probeCount, tokenCount *atomic.Int64) {
 	probeCount, tokenCount = new(atomic.Int64), new(atomic.Int64)

@@ -66,6 +66,7 @@ type Options struct {
 // Stats describes a replica. The counts start when it is opened.
 type Stats struct {
 	shard.Counters
+	LeaderStats
 	Slots          command.SlotRange
 	SlotMapVersion uint64
 	// IsSealed is true once the shard refuses all actions and sessions.
@@ -110,6 +111,7 @@ type Server struct {
 	queries         queryState
 	checkpoints     checkpointState
 	ticks           tickState
+	monitor         leaderMonitor
 	deltaSender     deltaSender
 	follower        follower
 	deltaEntryCount uint64
@@ -284,7 +286,7 @@ func (s *Server) publishStats(entryCount uint64) {
 		leaderCommittedCount += s.shard.Counters().CommittedCount - s.stats.CommittedCount
 	}
 	s.stats = Stats{
-		LeaderCommittedCount: leaderCommittedCount, IsSealed: s.lifecycle.isSealed,
+		LeaderCommittedCount: leaderCommittedCount, IsSealed: s.lifecycle.isSealed, LeaderStats: s.monitor.getStats(s.leadership != 0),
 		Counters: s.shard.Counters(), Slots: s.shard.Slots(), SlotMapVersion: s.shard.SlotMap().Version,
 		ReadCount: s.reads.servedCount, EntryCount: s.stats.EntryCount + entryCount, DeltaEntryCount: s.deltaEntryCount,
 		PendingCount: s.shard.PendingCount(), PeerCount: s.shard.Channels().PeerCount(), ResidentBytes: residentBytes, DirtyBytes: dirtyBytes,
@@ -317,6 +319,8 @@ func (s *Server) SetLeadership(leadership replica.Leadership) {
 		s.intake.addControlInput(inputElection, 0)
 		s.startTicks()
 		s.transmitter.Flush()
+	} else if !s.isStopped() {
+		s.publishStats(0)
 	}
 }
 

@@ -29,6 +29,7 @@ type tickState struct {
 // startTicks runs the timer of the present period of leadership.
 func (s *Server) startTicks() {
 	s.ticks = tickState{lastTime: s.options.Runtime.MonotonicTime()}
+	s.monitor.startLeadership(s.shard)
 	leadership := s.leadership
 	var onTimer func()
 	onTimer = func() {
@@ -59,4 +60,5 @@ func (s *Server) runTick() {
 	s.failWaitingCalls(now, routing.StatusDeadlineExceeded)
 	s.replies.deliver(s.intake)
 	s.sendDeltaIfDue(now)
+	s.monitor.takeSampleIfDue(s.shard, now)
 }

@@ -45,6 +45,11 @@ func (p *planner) applyRequest(request *meridianv1.TopologyRequest) (createdID u
 		return 0, p.setNodeState(body.SetNodeState.GetId(), body.SetNodeState.GetState())
 	case *meridianv1.TopologyRequest_PutCredential:
 		return 0, p.storeCredential(body.PutCredential)
+	case *meridianv1.TopologyRequest_RecordBackup:
+		if body.RecordBackup > p.LastBackupTime {
+			p.LastBackupTime, p.changed = body.RecordBackup, true
+		}
+		return 0, nil
 	case *meridianv1.TopologyRequest_SplitShard:
 		return p.startSplit(body.SplitShard.GetId(), body.SplitShard.GetLastSlot())
 	default:

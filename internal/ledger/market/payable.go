@@ -2,6 +2,7 @@ package market
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/dovetailforge/meridian/internal/ledger/command"
@@ -149,6 +150,18 @@ func (m *Market) AppendDestinations(list []command.ShardID) []command.ShardID {
 		}
 	}
 	return list
+}
+
+// GetPayableSequences returns the sequence number of the oldest payable that is not set aside, or math.MaxUint64 if
+// there is none, and the last sequence number that was assigned.
+func (m *Market) GetPayableSequences() (oldest, last uint64) {
+	oldest = math.MaxUint64
+	for index := range m.queues {
+		if entries := m.queues[index].getEntries(); len(entries) > 0 {
+			oldest = min(oldest, entries[0].sequence)
+		}
+	}
+	return oldest, m.sequence
 }
 
 // RetryPayables returns the longest set-aside payables to the queues of their destinations.

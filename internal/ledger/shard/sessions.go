@@ -204,6 +204,7 @@ func (s *Shard) checkSessions() {
 	for _, location := range locations {
 		state := s.sessions[location]
 		if s.hasExpired(state) {
+			s.expiredSessionCount++
 			s.revokeSession(location, state)
 			s.broadcastFence(location, state)
 		}

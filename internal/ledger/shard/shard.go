@@ -112,6 +112,8 @@ type Shard struct {
 	readBudget readBudget
 	// blockedAccounts maps an account to the silent shard that one of its reservations waits for.
 	blockedAccounts map[uint64]command.ShardID
+	// expiredSessionCount is for metrics, and is not replicated state.
+	expiredSessionCount uint64
 	// settling holds the destinations with a settlement in flight.
 	settling map[command.ShardID]struct{}
 	// settleAgain lists the destinations whose next settlement starts at the end of the entry.

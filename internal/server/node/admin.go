@@ -28,6 +28,8 @@ type adminService struct {
 	meridianv1.UnimplementedMembershipServer
 	agent     *topology.Agent
 	authority *auth.Authority
+	// getTime returns the cluster's time.
+	getTime func() time.Time
 }
 
 // awaitResult calls start and waits for its callback or for the end of ctx.
@@ -112,6 +114,16 @@ func (s *adminService) CreateJoinToken(ctx context.Context, request *meridianv1.
 		return nil, err
 	}
 	return &meridianv1.CreateJoinTokenResponse{Token: token}, nil
+}
+
+func (s *adminService) RecordBackup(ctx context.Context, request *meridianv1.RecordBackupRequest) (*meridianv1.RecordBackupResponse, error) {
+	nowMs := s.getTime().UnixMilli()
+	if request.AgeMs >= uint64(nowMs) {
+		return nil, status.Errorf(codes.InvalidArgument, "age_ms is %d, which is before 1970", request.AgeMs)
+	}
+	body := &meridianv1.TopologyRequest_RecordBackup{RecordBackup: time.UnixMilli(nowMs - int64(request.AgeMs)).UnixNano()}
+	_, err := s.sendRequest(ctx, 0, &meridianv1.TopologyRequest{Body: body})
+	return &meridianv1.RecordBackupResponse{}, err
 }
 
 func (s *adminService) Join(ctx context.Context, request *meridianv1.JoinRequest) (*meridianv1.NodeIdentity, error) {

@@ -61,6 +61,9 @@ func (c *metricsCollector) Collect(metrics chan<- prometheus.Metric) {
 		writer.addCounter("shard_entries_total", "Log entries applied.", stats.EntryCount)
 		writer.addCounter("shard_delta_entries_total", "Log entries applied from the leader's deltas instead of being executed.", stats.DeltaEntryCount)
 		writer.addGauge("shard_pending_transactions", "Undecided transactions.", float64(stats.PendingCount))
+		writer.addGauge("shard_sessions", "Sessions that are live or whose end is not confirmed by every shard. 0 on a follower.", float64(stats.SessionCount))
+		writer.addCounter("shard_sessions_expired_total", "Sessions that expired for lack of renewals while this replica led.", stats.ExpiredSessionCount)
+		writer.addGauge("shard_settlement_lag_seconds", "How long the oldest proceeds of a fill have awaited delivery under this leader. 0 on a follower.", stats.SettlementLag.Seconds())
 		writer.addGauge("shard_resident_bytes", "Memory of the resident accounts and books.", float64(stats.ResidentBytes))
 	}
 }
@@ -76,6 +79,7 @@ func (c *metricsCollector) collectNode(writer metricWriter, host replica.Status)
 	writer.addGauge("groups", "The cluster's shards and its topology group.", float64(len(c.core.Agent().State().Groups)))
 	writer.addFlag("archive_failing", "1 if the latest attempt to archive the history failed.", usage.ArchiveError != "")
 	writer.addCounter("archive_failures_total", "Failed attempts to archive, and failed reads of the archive for which a shard waited.", c.archiver.FailureCount.Load())
+	writer.addGauge("last_backup_timestamp_seconds", "Unix time of the cut of the newest whole backup, or 0 if there is none.", time.Duration(c.core.Agent().State().LastBackupTime).Seconds())
 	writer.addGauge("wal_bytes", "Size of the write-ahead log.", float64(host.LogBytes))
 	writer.addGauge("wal_sync_seconds", "Moving average of the time that a write takes to become durable.", host.SyncLatency.Seconds())
 	writer.addCounter("wal_syncs_total", "Syncs of the write-ahead log.", host.SyncCount)
