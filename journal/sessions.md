@@ -73,3 +73,19 @@ network healed. Little committed in the first 3 s, in which the bots' cores were
 ## Not done
 
 The runs on separate machines were not repeated. Packet loss on client connections and one-way cuts were not reproduced with real processes.
+
+## Many sessions
+
+With 900,000 live sessions, opens fell from 50,000/s to 480/s, an idle cluster's p50 was 267 ms, and a restart did not end. Each tick scanned all sessions
+twice, each delta sorted and encoded them, and a replay repeated the scan for every logged tick. Every shard also loaded, and scanned after each checkpoint, a fence for each.
+
+Sessions are now in a heap by the time at which they next need attention, a delta has only the changed ones, and a shard keeps about 32,000 fences in memory.
+A lazy heap that a renewal leaves alone was not built: the count of overdue sessions would need a scan. An election and a checkpoint still visit all of a shard's own sessions.
+`TestDeltaHoldsOnlyChangedSessions` cannot pass with the former format, which took over 7 bytes for each session.
+
+`BenchmarkSessions` in `internal/bench/pathcost`, six shards, one run each on a machine with a load average of 50 to 80 on 32 cores:
+
+| sessions | | opening all | bystanders' p99 while idle | restart of a node |
+|---|---|---|---|---|
+| 200,000 | before | 9.5 s | 46 ms | 1.8 s |
+| | after | 5.5 s | 24 ms | 1.9 s |

@@ -3,6 +3,7 @@ package economy
 import (
 	"cmp"
 	"encoding/binary"
+	"errors"
 	"maps"
 	"slices"
 
@@ -13,6 +14,12 @@ import (
 	"github.com/dovetailforge/meridian/internal/ledger/economy/writeback"
 	"github.com/dovetailforge/meridian/internal/ledger/rows"
 )
+
+// maxResidentFenceCount is the number of fences above which those of open sessions are also evicted, and not preloaded.
+const maxResidentFenceCount = 1 << 15
+
+// errEnoughFences ends the scan of loadFences.
+var errEnoughFences = errors.New("maxResidentFenceCount fences are loaded")
 
 // sessionStatus is what this shard knows of a session.
 type sessionStatus uint8
@@ -80,15 +87,28 @@ func (f *fence) addDependents(incarnation uint64, planCount int) {
 	}
 }
 
-func (e *Economy) loadFences() error {
+// scanOpenFences calls visit for each stored fence that is not closed.
+func (e *Economy) scanOpenFences(visit func(*fence) error) error {
 	return scanTable(e.reader, rows.ShardSlot, fenceTable, func(_, value []byte) error {
 		loaded := new(fence)
-		err := decodeValue(value, loaded.readValue)
-		if !loaded.isClosed() {
-			e.fences.Set(hashtable.ID(loaded.location), loaded)
+		if err := decodeValue(value, loaded.readValue); err != nil || loaded.isClosed() {
+			return err
 		}
-		return err
+		return visit(loaded)
 	})
+}
+
+func (e *Economy) loadFences() error {
+	err := e.scanOpenFences(func(loaded *fence) error {
+		if e.fences.Set(hashtable.ID(loaded.location), loaded); e.fences.Len() == maxResidentFenceCount {
+			return errEnoughFences
+		}
+		return nil
+	})
+	if errors.Is(err, errEnoughFences) {
+		return nil
+	}
+	return err
 }
 
 // getStatus returns the status of the session. The fence may be nil.
@@ -119,12 +139,14 @@ func (e *Economy) findFence(location uint64) *fence {
 	return loaded
 }
 
-// isClosed reports whether all sessions of the location are revoked. Only then may the fence be evicted:
-// no plan depends on it, and ListOpenSessions omits it.
+// isClosed reports whether all sessions of the location are revoked.
 func (f *fence) isClosed() bool { return f.revoked >= max(f.opened, f.draining) }
 
 func (e *Economy) evictFences() {
-	e.fences.DeleteFunc(func(resident *fence) bool { return resident.isClosed() && e.tracker.IsClean(&resident.state) })
+	isOverLimit := e.fences.Len() > maxResidentFenceCount
+	e.fences.DeleteFunc(func(resident *fence) bool {
+		return (resident.isClosed() || isOverLimit && len(resident.dependents) == 0) && e.tracker.IsClean(&resident.state)
+	})
 }
 
 func (e *Economy) findSession(session command.Session) sessionReference {
@@ -164,8 +186,16 @@ func (e *Economy) setFence(location, opened, draining, revoked uint64) {
 // ListOpenSessions returns, in location order, the latest session of each location unless it is draining
 // or revoked.
 func (e *Economy) ListOpenSessions() (sessions []command.Session) {
-	for _, location := range slices.Sorted(maps.Keys(maps.Collect(e.fences.All()))) {
-		if known := e.fences.Get(location); known.opened > known.draining {
+	fences := map[hashtable.ID]*fence{}
+	if err := e.scanOpenFences(func(stored *fence) error {
+		fences[hashtable.ID(stored.location)] = stored
+		return nil
+	}); err != nil {
+		panicCorrupt(err)
+	}
+	maps.Insert(fences, e.fences.All())
+	for _, location := range slices.Sorted(maps.Keys(fences)) {
+		if known := fences[location]; known.opened > known.draining {
 			sessions = append(sessions, command.Session{Location: known.location, Incarnation: known.opened})
 		}
 	}

@@ -51,20 +51,16 @@ func appendUints(buffer []byte, values ...uint64) []byte {
 
 // AppendState appends everything but the accounts and books. Replicas at one log index append equal bytes.
 func (s *Shard) AppendState(buffer []byte) []byte {
+	return s.appendState(buffer, s.sessions.listLocations())
+}
+
+func (s *Shard) appendState(buffer []byte, sessionLocations []uint64) []byte {
 	buffer = appendUints(buffer, stateFormatVersion, uint64(s.clock.Value()), s.elapsedMs, s.transactionCount)
 	buffer = s.channels.Append(s.slotMap.Append(buffer))
 	if buffer = codec.AppendBool(codec.AppendBool(buffer, s.awaitsSettlements), s.split != nil); s.split != nil {
 		buffer = s.split.Append(buffer)
 	}
-	buffer = codec.AppendUint(buffer, uint64(len(s.sessions)))
-	for _, location := range slices.Sorted(maps.Keys(s.sessions)) {
-		state := s.sessions[location]
-		buffer = appendUints(buffer, location, state.opened, state.revoked, state.timeoutMs, state.expiryMs,
-			state.confirmationDeadlineMs, uint64(len(state.unconfirmed)))
-		for _, shard := range state.unconfirmed {
-			buffer = codec.AppendUint(buffer, uint64(shard))
-		}
-	}
+	buffer = s.sessions.append(buffer, sessionLocations)
 	buffer = codec.AppendUint(buffer, uint64(len(s.blockedAccounts)))
 	for _, account := range slices.Sorted(maps.Keys(s.blockedAccounts)) {
 		buffer = appendUints(buffer, account, uint64(s.blockedAccounts[account]))
@@ -113,17 +109,7 @@ func (s *Shard) decodeState(encoded []byte) (encodedFragments [][]byte, err erro
 	if s.awaitsSettlements = reader.Bool(); reader.Bool() {
 		s.split = readSplit(&reader)
 	}
-	for range reader.Count() {
-		location := reader.Uint()
-		state := &session{
-			opened: reader.Uint(), revoked: reader.Uint(), timeoutMs: reader.Uint(),
-			expiryMs: reader.Uint(), confirmationDeadlineMs: reader.Uint(),
-		}
-		for range reader.Count() {
-			state.unconfirmed = append(state.unconfirmed, command.ShardID(reader.Uint()))
-		}
-		s.sessions[location] = state
-	}
+	s.sessions.read(&reader, s.elapsedMs)
 	for range reader.Count() {
 		account := reader.Uint()
 		s.blockedAccounts[account] = command.ShardID(reader.Uint())

@@ -3,6 +3,8 @@ package shard
 import (
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/dovetailforge/meridian/internal/base/codec"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
@@ -10,7 +12,7 @@ import (
 
 const (
 	// deltaFormatVersion is the first byte of a delta. A replica of another version executes the entries instead.
-	deltaFormatVersion = 2
+	deltaFormatVersion = 3
 	// maxDeltaOutboxBytes is the size of the unacknowledged messages above which no delta is made.
 	maxDeltaOutboxBytes = 2 << 20
 )
@@ -22,7 +24,7 @@ var ErrDeltaVersion = errors.New("unsupported format version of a delta")
 //
 // A delta takes a replica from the state before those entries to the state after them, at under half the
 // cost of executing them (journal/follower-deltas.md). It has the changes of the accounts' rows, the encoded
-// history records, the decisions on books, and, in place of the messages, votes and reservations that
+// history records, the decisions on books, the changed sessions, and, in place of the messages, votes and reservations that
 // came and went, the protocol state at its end, in the form that a checkpoint stores.
 type deltaRecorder struct {
 	isRecording bool
@@ -37,6 +39,7 @@ type deltaRecorder struct {
 // ResetDelta forgets the recorded changes, and starts or stops recording.
 func (s *Shard) ResetDelta(isRecording bool) {
 	s.delta = deltaRecorder{isRecording: isRecording, slotMap: s.slotMap, counters: s.counters, books: s.delta.books[:0]}
+	s.sessions.resetChanges(isRecording)
 	s.economy.ResetDelta(isRecording)
 	s.history.ResetDelta(isRecording)
 }
@@ -57,7 +60,8 @@ func (s *Shard) AppendDelta(buffer []byte) []byte {
 	buffer = appendUints(append(buffer, deltaFormatVersion), uint64(s.fragments.Len()), now.CommittedCount-start.CommittedCount,
 		now.RejectedCount-start.RejectedCount, now.CrossShardCount-start.CrossShardCount, now.AbandonedCount-start.AbandonedCount)
 	buffer = codec.AppendBytes(codec.AppendBytes(buffer, s.history.Delta()), s.delta.books)
-	return s.AppendState(codec.AppendSection(buffer, s.economy.AppendDelta))
+	buffer = s.sessions.append(codec.AppendSection(buffer, s.economy.AppendDelta), slices.Sorted(maps.Keys(s.sessions.changed)))
+	return s.appendState(buffer, nil)
 }
 
 // ApplyDelta takes the place of the entries of delta, which must start at the present state, and is not
@@ -73,12 +77,13 @@ func (s *Shard) ApplyDelta(delta []byte) error {
 	for _, count := range [...]*uint64{&s.counters.CommittedCount, &s.counters.RejectedCount, &s.counters.CrossShardCount, &s.counters.AbandonedCount} {
 		*count += reader.Uint()
 	}
-	err := errors.Join(s.history.ApplyDelta(reader.Bytes()), s.applyBookDelta(reader.Bytes()), s.economy.ApplyDelta(reader.Section()), reader.Err())
+	err := errors.Join(s.history.ApplyDelta(reader.Bytes()), s.applyBookDelta(reader.Bytes()), s.economy.ApplyDelta(reader.Section()))
+	s.sessions.read(&reader, s.elapsedMs)
 	s.suspended.state = append(s.suspended.state[:0], reader.Rest()...)
 	s.economy.Trim()
 	s.market.Trim()
 	s.trimFreeLists()
-	return err
+	return errors.Join(err, reader.Err())
 }
 
 // suspendedState is the protocol state of the last delta. It is decoded only if the next entry is executed.
@@ -87,7 +92,7 @@ type suspendedState struct {
 	pendingCount int
 }
 
-// discardProtocolState forgets what decodeState and restoreFragments add to, and releases all reservations.
+// discardProtocolState forgets what decodeState and restoreFragments add to, except the sessions, and releases all reservations.
 func (s *Shard) discardProtocolState() {
 	for _, id := range s.listFragmentIDs(func(*fragment) bool { return true }) {
 		f := s.findFragment(id)
@@ -96,7 +101,6 @@ func (s *Shard) discardProtocolState() {
 		s.freeFragment(f)
 	}
 	s.queues.EvaluateWoken()
-	clear(s.sessions)
 	clear(s.settling)
 	clear(s.blockedAccounts)
 	s.fences, s.split, s.freezeJobs = nil, nil, freezeJobs{}

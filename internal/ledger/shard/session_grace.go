@@ -23,26 +23,25 @@ type sessionGrace struct {
 	isApplying bool
 }
 
-// isOverdue reports whether half of the timeout of state has passed, in which an instance renews twice.
-func (s *Shard) isOverdue(state *session) bool { return s.elapsedMs+state.timeoutMs/2 > state.expiryMs }
+func (state *session) isOverdue(elapsedMs uint64) bool {
+	return elapsedMs+state.timeoutMs/2 > state.expiryMs
+}
+
+func (state *session) getGraceEndMs() uint64 {
+	return state.expiryMs + min(maxGraceFactor*state.timeoutMs, maxGraceMs)
+}
 
 // observeRenewal precedes the renewal of state.
 func (s *Shard) observeRenewal(state *session) {
-	if s.isOverdue(state) {
+	if state.isOverdue(s.elapsedMs) {
 		s.sessionGrace.endMs = s.elapsedMs + lateRenewalGraceMs
 	}
 }
 
 // AreRenewalsDelayed reports whether the leader's next tick should be one for ApplyGraceTick.
 func (s *Shard) AreRenewalsDelayed() bool {
-	liveCount, overdueCount := 0, 0
-	for _, state := range s.sessions {
-		if state.isLive(state.opened) {
-			if liveCount++; s.isOverdue(state) {
-				overdueCount++
-			}
-		}
-	}
+	overdueCount := s.sessions.counts[sessionOverdue]
+	liveCount := s.sessions.counts[sessionRenewed] + overdueCount
 	return s.elapsedMs < s.sessionGrace.endMs || overdueCount >= minOverdueSessionCount && overdueCount*overdueSessionDivisor > liveCount
 }
 
@@ -56,7 +55,7 @@ func (s *Shard) ApplyGraceTick(elapsedMs uint64) {
 func (s *Shard) hasExpired(state *session) bool {
 	expiryMs := state.expiryMs
 	if s.sessionGrace.isApplying {
-		expiryMs += min(maxGraceFactor*state.timeoutMs, maxGraceMs)
+		expiryMs = state.getGraceEndMs()
 	}
 	return state.isLive(state.opened) && s.elapsedMs >= expiryMs
 }

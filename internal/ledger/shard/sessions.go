@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"maps"
 	"slices"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
@@ -14,6 +13,7 @@ const confirmationTimeoutMs = 1000
 
 // session is the authoritative state of a location's sessions, on the location's shard.
 type session struct {
+	location uint64
 	// opened is the latest incarnation. It is live unless revoked has reached it.
 	opened, revoked uint64
 	timeoutMs       uint64
@@ -22,6 +22,16 @@ type session struct {
 	// unconfirmed lists the shards that have not confirmed the present opened and revoked.
 	unconfirmed []command.ShardID
 	waiters     []Waiter
+
+	// The remaining fields belong to the sessionTable.
+	phase     sessionPhase
+	dueMs     uint64
+	heapIndex int
+}
+
+// isForgettable reports whether every shard has confirmed the revocation of the latest incarnation.
+func (state *session) isForgettable() bool {
+	return state.opened == state.revoked && len(state.unconfirmed) == 0
 }
 
 func (state *session) isLive(incarnation uint64) bool {
@@ -31,7 +41,7 @@ func (state *session) isLive(incarnation uint64) bool {
 // findSession returns the state of location, or nil if it never had a session. That of a location which
 // checkSessions has forgotten comes from this shard's own fence, and is not in Shard.sessions.
 func (s *Shard) findSession(location uint64) *session {
-	if state := s.sessions[location]; state != nil {
+	if state := s.sessions.byLocation[location]; state != nil {
 		return state
 	}
 	if revoked := s.economy.GetRevokedIncarnation(location); revoked != 0 {
@@ -65,10 +75,10 @@ func (s *Shard) openSession(c *command.Command, waiter Waiter) {
 		}
 		return
 	}
-	if state == nil {
-		state = &session{}
+	previous := state
+	if state = s.sessions.getOrAdd(location); previous != nil {
+		state.opened = previous.opened
 	}
-	s.sessions[location] = state
 	// This also revokes the incarnations that were opened after the cut of a restored backup.
 	state.opened = max(state.opened, s.identifierFloor)
 	s.revokeSession(location, state)
@@ -88,16 +98,21 @@ func (s *Shard) recordSessionChange(c *command.Command, incarnation uint64) {
 }
 
 func (s *Shard) renewSession(c *command.Command, waiter Waiter) {
-	state := s.sessions[c.Actor]
+	state := s.sessions.byLocation[c.Actor]
 	if !state.isLive(c.Session.Incarnation) {
 		s.respondWithError(waiter, s.clock.Value(), newRevokedError(c.Actor, c.Session.Incarnation))
 		return
 	}
 	s.observeRenewal(state)
-	state.expiryMs = s.elapsedMs + state.timeoutMs
+	s.extendSession(state)
 	if waiter != 0 {
 		s.respond(waiter, s.describeSession(c.Actor, state.opened, state))
 	}
+}
+
+func (s *Shard) extendSession(state *session) {
+	state.expiryMs = s.elapsedMs + state.timeoutMs
+	s.sessions.update(state, s.elapsedMs)
 }
 
 // closeSession revokes the named incarnation, or the latest if it is 0. Closing twice succeeds.
@@ -139,6 +154,7 @@ func (s *Shard) broadcastFence(location uint64, state *session) {
 
 func (s *Shard) sendFence(destination command.ShardID, location uint64, state *session) {
 	state.unconfirmed = append(state.unconfirmed, destination)
+	s.sessions.update(state, s.elapsedMs)
 	fence := pendingFence{source: s.id, location: location, opened: state.opened, revoked: state.revoked}
 	if destination == s.id {
 		s.handleFence(fence)
@@ -153,11 +169,12 @@ func (s *Shard) sendFenceMessage(destination command.ShardID, kind messageType, 
 }
 
 func (s *Shard) handleFenceConfirmed(fence pendingFence) {
-	state := s.sessions[fence.location]
+	state := s.sessions.byLocation[fence.location]
 	if state == nil || fence.opened != state.opened || fence.revoked != state.revoked {
 		return
 	}
 	state.unconfirmed = slices.DeleteFunc(state.unconfirmed, func(shard command.ShardID) bool { return shard == fence.source })
+	s.sessions.update(state, s.elapsedMs)
 	s.awaitConfirmations(fence.location, state, 0)
 }
 
@@ -168,7 +185,11 @@ func (s *Shard) awaitConfirmations(location uint64, state *session, waiter Waite
 		state.waiters = appendWaiter(state.waiters, waiter)
 	}
 	isAwaited := func(shard command.ShardID) bool { return s.channels.GetSilenceMs(shard) == 0 }
-	if len(state.waiters) == 0 || s.elapsedMs < state.confirmationDeadlineMs && slices.ContainsFunc(state.unconfirmed, isAwaited) {
+	if len(state.waiters) == 0 {
+		return
+	}
+	if s.elapsedMs < state.confirmationDeadlineMs && slices.ContainsFunc(state.unconfirmed, isAwaited) {
+		s.sessions.awaited[location] = struct{}{}
 		return
 	}
 	response := s.describeSession(location, state.opened, state)
@@ -192,21 +213,18 @@ func (s *Shard) describeSession(location, incarnation uint64, state *session) *m
 // checkSessions revokes the expired sessions, answers the waiters whose deadline has passed, and forgets the
 // revocations that every shard has confirmed, which have no waiter.
 func (s *Shard) checkSessions() {
-	var locations []uint64
-	for location, state := range s.sessions {
-		if state.opened == state.revoked && len(state.unconfirmed) == 0 {
-			delete(s.sessions, location)
-		} else if len(state.waiters) > 0 || s.hasExpired(state) {
-			locations = append(locations, location)
+	for _, location := range s.sessions.takeDue(s.elapsedMs, s.sessionGrace.isApplying) {
+		state := s.sessions.byLocation[location]
+		if state == nil || state.isForgettable() {
+			s.sessions.remove(location)
+			continue
 		}
-	}
-	slices.Sort(locations)
-	for _, location := range locations {
-		state := s.sessions[location]
-		if s.hasExpired(state) {
+		if s.sessions.schedule(state, s.elapsedMs); s.hasExpired(state) {
 			s.expiredSessionCount++
 			s.revokeSession(location, state)
 			s.broadcastFence(location, state)
+		} else if state.phase == sessionOverdue && s.elapsedMs >= state.expiryMs {
+			s.sessions.postpone(state)
 		}
 		s.awaitConfirmations(location, state, 0)
 	}
@@ -218,8 +236,8 @@ func (s *Shard) RevokeAllSessions() {
 	for _, open := range s.economy.ListOpenSessions() {
 		s.handleFence(pendingFence{source: s.id, location: open.Location, opened: open.Incarnation, revoked: open.Incarnation})
 	}
-	for _, location := range slices.Sorted(maps.Keys(s.sessions)) {
-		if state := s.sessions[location]; state.isLive(state.opened) {
+	for _, location := range s.sessions.listLocations() {
+		if state := s.sessions.byLocation[location]; state.isLive(state.opened) {
 			s.revokeSession(location, state)
 			s.broadcastFence(location, state)
 		}
@@ -228,7 +246,7 @@ func (s *Shard) RevokeAllSessions() {
 
 // ApplyElection gives every session a full timeout, because it could not be renewed during the election.
 func (s *Shard) ApplyElection() {
-	for _, state := range s.sessions {
-		state.expiryMs = s.elapsedMs + state.timeoutMs
+	for _, state := range s.sessions.byLocation {
+		s.extendSession(state)
 	}
 }

@@ -129,8 +129,8 @@ func TestClosedLocationLeavesMemoryAndKeepsItsIncarnation(t *testing.T) {
 	i.execute(closeSession)
 	i.tick(3, 1)
 	for id, s := range i.shards {
-		if s.saveCheckpoint(); len(s.sessions)+s.economy.Usage().LocationCount != 0 {
-			t.Fatalf("shard %d has %d sessions and %d fences in memory, expected none", id, len(s.sessions), s.economy.Usage().LocationCount)
+		if s.saveCheckpoint(); len(s.sessions.byLocation)+s.economy.Usage().LocationCount != 0 {
+			t.Fatalf("shard %d has %d sessions and %d fences in memory, expected none", id, len(s.sessions.byLocation), s.economy.Usage().LocationCount)
 		}
 	}
 	i.requireCode(i.submit(i.newLoot()), pb.Code_CODE_STALE_LEASE)

@@ -121,7 +121,7 @@ type Shard struct {
 	// awaitsSettlements is true while a settlement that was grouped by an older slot map is in flight.
 	awaitsSettlements bool
 	split             *Split
-	sessions          map[uint64]*session
+	sessions          sessionTable
 	sessionGrace      sessionGrace
 	fences            []pendingFence
 	freezeJobs        freezeJobs
@@ -175,7 +175,7 @@ func Open(config Config) (*Shard, error) {
 	s := &Shard{
 		id: config.ID, slotMap: config.SlotMap, history: config.History, observer: config.Observer,
 		channels: channel.NewSet(config.ID), maxHandoffWaitMs: defaultMaxHandoffWaitMs,
-		settling: map[command.ShardID]struct{}{}, sessions: map[uint64]*session{}, blockedAccounts: map[uint64]command.ShardID{},
+		settling: map[command.ShardID]struct{}{}, sessions: newSessionTable(), blockedAccounts: map[uint64]command.ShardID{},
 	}
 	s.lookahead.shard = s
 	s.queues = ordering.NewQueues(s.evaluateFragment)

@@ -2,8 +2,6 @@ package shard
 
 import (
 	"fmt"
-	"maps"
-	"slices"
 
 	"github.com/dovetailforge/meridian/internal/base/codec"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
@@ -113,13 +111,17 @@ func (s *Shard) becomeChild() {
 	s.freezeJobs.abandonRounds()
 	s.dropForeignSessions()
 	// Confirmations that were on their way to the parent will not reach the child, so it asks again.
-	for _, location := range slices.Sorted(maps.Keys(s.sessions)) {
-		s.broadcastFence(location, s.sessions[location])
+	for _, location := range s.sessions.listLocations() {
+		s.broadcastFence(location, s.sessions.byLocation[location])
 	}
 }
 
 func (s *Shard) dropForeignSessions() {
-	maps.DeleteFunc(s.sessions, func(location uint64, _ *session) bool { return !s.slots.Contains(command.AccountSlot(location)) })
+	for location := range s.sessions.byLocation {
+		if !s.slots.Contains(command.AccountSlot(location)) {
+			s.sessions.remove(location)
+		}
+	}
 }
 
 // adoptSlotMap routes by slotMap from now on, if it is newer than the shard's own.
@@ -136,9 +138,9 @@ func (s *Shard) adoptSlotMap(slotMap *command.SlotMap) {
 		if _, isKnown := previous.FindSlots(shardRange.Shard); isKnown {
 			continue
 		}
-		for _, location := range slices.Sorted(maps.Keys(s.sessions)) {
+		for _, location := range s.sessions.listLocations() {
 			if s.slots.Contains(command.AccountSlot(location)) {
-				s.sendFence(shardRange.Shard, location, s.sessions[location])
+				s.sendFence(shardRange.Shard, location, s.sessions.byLocation[location])
 			}
 		}
 	}

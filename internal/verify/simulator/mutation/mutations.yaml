@@ -119,9 +119,9 @@
 - name: checkpoint-omits-session-expiry
   expected_violation: "has digest"
   target: ledger
-  file: internal/ledger/shard/checkpoint.go
-  original: "state.timeoutMs, state.expiryMs,"
-  mutated: "state.timeoutMs, 0,"
+  file: internal/ledger/shard/session_table.go
+  original: "location, state.opened, state.revoked, state.timeoutMs, state.expiryMs,"
+  mutated: "location, state.opened, state.revoked, state.timeoutMs, 0,"
 - name: delta-omits-fence
   expected_violation: "stored row"
   target: ledger

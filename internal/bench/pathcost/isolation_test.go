@@ -1,0 +1,155 @@
+package pathcost
+
+import (
+	"crypto/rand"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/client"
+	"github.com/dovetailforge/meridian/internal/ledger/command"
+)
+
+// repeatConcurrently calls task count times, from workerCount goroutines.
+func repeatConcurrently(b *testing.B, workerCount, count int, task func(index int) error) {
+	var group errgroup.Group
+	group.SetLimit(workerCount)
+	for index := range count {
+		group.Go(func() error { return task(index) })
+	}
+	requireNoError(b, group.Wait())
+}
+
+func (f *fixture) repeatRequest(b *testing.B, workerCount, count int, request *pb.Request) sample {
+	return sample{run: func() {
+		repeatConcurrently(b, workerCount, count, func(int) error {
+			_, err := f.operator.Call(b.Context(), request.CloneVT())
+			return err
+		})
+	}}
+}
+
+// makeHeavyContent is makeContent with the longest attributes, which are incompressible.
+func makeHeavyContent(itemCount int, isNested bool) *pb.ImportAccount {
+	content := makeContent(itemCount, isNested)
+	content.Items.Attributes = make([]byte, itemCount*command.MaxAttributeBytes)
+	rand.Read(content.Items.Attributes)
+	for index := range itemCount {
+		content.Items.AttributeLengths[index] = command.MaxAttributeBytes
+	}
+	return content
+}
+
+// measureLogBytes returns the size of the nodes' write-ahead logs.
+func (f *fixture) measureLogBytes() (sizeBytes int64) {
+	_ = filepath.WalkDir(f.cluster.Directory(), func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && strings.Contains(path, "/wal/") {
+			if info, err := entry.Info(); err == nil {
+				sizeBytes += info.Size()
+			}
+		}
+		return nil // A node may delete a file meanwhile.
+	})
+	return sizeBytes
+}
+
+// BenchmarkSessions opens sessions that outlive it, and then times an idle second and a restart.
+func BenchmarkSessions(b *testing.B) {
+	for _, sessionCount := range []int{200_000, 900_000} {
+		b.Run(fmt.Sprint(sessionCount), func(b *testing.B) {
+			f := startFixture(b)
+			first := f.allocateAccounts(sessionCount)
+			opened := f.takeSample(b, sample{run: func() {
+				repeatConcurrently(b, setupConcurrency, sessionCount, func(index int) error {
+					open := &pb.OpenSession{Location: first + uint64(index), RequestId: client.NewRequestID(), TimeoutMs: 600_000}
+					_, err := f.instance.Call(b.Context(), &pb.Request{Body: &pb.Request_OpenSession{OpenSession: open}})
+					return err
+				})
+			}})
+			b.Run("open", func(b *testing.B) { reportSamples(b, opened) })
+			b.Run("idle", func(b *testing.B) {
+				f.measurePath(b, func() sample { return sample{run: func() { time.Sleep(time.Second) }} })
+			})
+			b.Run("restart", func(b *testing.B) { f.measurePath(b, func() sample { return f.prepareRestart(b) }) })
+		})
+	}
+}
+
+// BenchmarkLargeResults repeats requests whose results or records have about 20 MB.
+func BenchmarkLargeResults(b *testing.B) {
+	const accountCount = command.MaxTransactionItemCount / command.MaxInventoryPageSize
+	f := startFixture(b)
+	first := f.importAccounts(b, accountCount, makeHeavyContent(command.MaxInventoryPageSize, false))
+	var queries []*pb.AccountQuery
+	for index := range uint64(accountCount) {
+		queries = append(queries, &pb.AccountQuery{Account: first + index, ItemLimit: command.MaxInventoryPageSize})
+	}
+	b.Run("read", func(b *testing.B) {
+		startBytes := f.measureLogBytes()
+		f.measurePath(b, func() sample { return f.repeatRequest(b, 1, 10, client.NewRead(nil, queries...)) })
+		b.ReportMetric(float64(f.measureLogBytes()-startBytes)/1e6, "log-MB")
+	})
+	b.Run("pages", func(b *testing.B) {
+		f.measurePath(b, func() sample {
+			return sample{run: func() {
+				repeatConcurrently(b, 100, 400, func(index int) error {
+					_, err := f.operator.Call(b.Context(), client.NewRead(nil, queries[index%accountCount]))
+					return err
+				})
+			}}
+		})
+	})
+	owner := f.importAccounts(b, 1, makeHeavyContent(command.MaxTransactionItemCount, true))
+	other := f.allocateAccounts(1)
+	for findShard(command.AccountSlot(other)) == findShard(command.AccountSlot(owner)) {
+		other = f.allocateAccounts(1)
+	}
+	containerID := f.newCallFunc(b, "sdk")(client.NewRead(nil, &pb.AccountQuery{Account: owner, ItemLimit: 1})).Read.Accounts[0].Items[0].Id
+	b.Run("move", func(b *testing.B) {
+		f.measurePath(b, func() sample {
+			move := client.NewTransaction(client.Party{Account: owner}, "move").MoveItem(owner, containerID, client.Destination{Account: other})
+			owner, other = other, owner
+			return f.repeatRequest(b, 1, 1, move.Request())
+		})
+	})
+	b.Run("history", func(b *testing.B) {
+		list := &pb.Request{Body: &pb.Request_ListHistory{ListHistory: &pb.ListHistory{Account: owner}}}
+		f.measurePath(b, func() sample { return f.repeatRequest(b, 8, 24, list) })
+	})
+}
+
+// BenchmarkLargeAccount looks up items of an account that was imported with a million, and moves them out meanwhile.
+func BenchmarkLargeAccount(b *testing.B) {
+	const itemCount, callCount = 1_000_000, 2000
+	f := startFixture(b)
+	owner, member := f.importAccounts(b, 1, makeContent(itemCount, false)), f.allocateAccounts(1)
+	itemIDs := listItemIDs(b, f.newCallFunc(b, "sdk"), owner, itemCount)
+	takenCount := 0
+	for _, path := range []string{"get_item", "withdraw"} {
+		b.Run(path, func(b *testing.B) {
+			f.measurePath(b, func() sample {
+				offset := takenCount
+				takenCount += callCount
+				return sample{run: func() {
+					repeatConcurrently(b, 32, callCount, func(index int) error {
+						itemID := itemIDs[(offset+index)*7919%itemCount]
+						request := &pb.Request{Body: &pb.Request_GetItem{GetItem: &pb.GetItem{ItemId: itemID}}}
+						if path == "withdraw" && index%3 == 0 {
+							request = client.NewTransaction(client.Party{Account: owner}, "withdraw").MoveItem(owner, itemID, client.Destination{Account: member}).Request()
+						} else if path == "withdraw" && index%3 == 1 {
+							request = client.NewRead(nil, &pb.AccountQuery{Account: owner, AfterItemId: itemID, ItemLimit: 100})
+						}
+						_, err := f.operator.Call(b.Context(), request)
+						return err
+					})
+				}}
+			})
+		})
+	}
+}

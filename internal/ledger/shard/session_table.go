@@ -1,0 +1,174 @@
+package shard
+
+import (
+	"container/heap"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/dovetailforge/meridian/internal/base/codec"
+	"github.com/dovetailforge/meridian/internal/ledger/command"
+)
+
+// sessionTable holds the sessions of a shard's locations. Its indexes, which are not replicated state, let a tick
+// visit only the sessions that are due, and a delta hold only those that have changed.
+type sessionTable struct {
+	byLocation map[uint64]*session
+	byDueTime  sessionHeap
+	// postponed has the locations of the sessions that would have expired without their grace period.
+	postponed map[uint64]struct{}
+	// awaited has the locations of the sessions that may have waiters.
+	awaited map[uint64]struct{}
+	// changed has the locations for the next delta. It is nil unless one is being recorded.
+	changed map[uint64]struct{}
+	// counts has the number of sessions in each sessionPhase.
+	counts [sessionPhaseCount]int
+}
+
+type sessionPhase uint8
+
+const (
+	sessionEnded sessionPhase = iota
+	sessionRenewed
+	// sessionOverdue means that half of the timeout has passed, in which an instance renews twice.
+	sessionOverdue
+	sessionPhaseCount
+)
+
+// sessionHeap is a heap.Interface that is ordered by session.dueMs.
+type sessionHeap []*session
+
+func (h sessionHeap) Len() int                    { return len(h) }
+func (h sessionHeap) Less(first, second int) bool { return h[first].dueMs < h[second].dueMs }
+
+func (h sessionHeap) Swap(first, second int) {
+	h[first], h[second] = h[second], h[first]
+	h[first].heapIndex, h[second].heapIndex = first, second
+}
+
+func (h *sessionHeap) Push(state any) { *h = append(*h, state.(*session)) }
+
+func (h *sessionHeap) Pop() any {
+	*h = slices.Delete(*h, len(*h)-1, len(*h))
+	return nil
+}
+
+func newSessionTable() sessionTable {
+	return sessionTable{byLocation: map[uint64]*session{}, postponed: map[uint64]struct{}{}, awaited: map[uint64]struct{}{}}
+}
+
+func (t *sessionTable) listLocations() []uint64 { return slices.Sorted(maps.Keys(t.byLocation)) }
+
+// getOrAdd returns the state of location. The caller passes it to update.
+func (t *sessionTable) getOrAdd(location uint64) *session {
+	state := t.byLocation[location]
+	if state == nil {
+		state = &session{location: location, dueMs: math.MaxUint64, heapIndex: len(t.byDueTime)}
+		t.byLocation[location] = state
+		t.counts[state.phase]++
+		heap.Push(&t.byDueTime, state)
+	}
+	return state
+}
+
+func (t *sessionTable) remove(location uint64) {
+	if state := t.byLocation[location]; state != nil {
+		heap.Remove(&t.byDueTime, state.heapIndex)
+		t.counts[state.phase]--
+		delete(t.byLocation, location)
+		t.recordChange(location)
+	}
+}
+
+func (t *sessionTable) recordChange(location uint64) {
+	if t.changed != nil {
+		t.changed[location] = struct{}{}
+	}
+}
+
+// update follows each change of the replicated fields of state.
+func (t *sessionTable) update(state *session, elapsedMs uint64) {
+	t.recordChange(state.location)
+	t.schedule(state, elapsedMs)
+}
+
+// schedule sets the phase of state, and the time at which a tick must next examine it.
+func (t *sessionTable) schedule(state *session, elapsedMs uint64) {
+	t.counts[state.phase]--
+	switch {
+	case state.isForgettable():
+		state.phase, state.dueMs = sessionEnded, 0
+	case !state.isLive(state.opened):
+		state.phase, state.dueMs = sessionEnded, math.MaxUint64
+	case state.isOverdue(elapsedMs):
+		state.phase, state.dueMs = sessionOverdue, state.expiryMs
+	default:
+		state.phase, state.dueMs = sessionRenewed, min(state.expiryMs, state.expiryMs-state.timeoutMs/2+1)
+	}
+	t.counts[state.phase]++
+	heap.Fix(&t.byDueTime, state.heapIndex)
+}
+
+// postpone follows schedule if state has outlived its timeout in a grace tick.
+func (t *sessionTable) postpone(state *session) {
+	t.postponed[state.location], state.dueMs = struct{}{}, state.getGraceEndMs()
+	heap.Fix(&t.byDueTime, state.heapIndex)
+}
+
+// takeDue returns, ascending, the locations that a tick must examine. The caller schedules or removes each.
+func (t *sessionTable) takeDue(elapsedMs uint64, isGraceTick bool) []uint64 {
+	locations := slices.Collect(maps.Keys(t.awaited))
+	if len(t.awaited) > 0 {
+		t.awaited = map[uint64]struct{}{} // A cleared map would keep its size, which an iteration costs.
+	}
+	if !isGraceTick && len(t.postponed) > 0 {
+		locations, t.postponed = slices.AppendSeq(locations, maps.Keys(t.postponed)), map[uint64]struct{}{}
+	}
+	for len(t.byDueTime) > 0 && t.byDueTime[0].dueMs <= elapsedMs {
+		locations, t.byDueTime[0].dueMs = append(locations, t.byDueTime[0].location), math.MaxUint64
+		heap.Fix(&t.byDueTime, 0)
+	}
+	slices.Sort(locations)
+	return slices.Compact(locations)
+}
+
+// resetChanges forgets the changes, and starts or stops recording them.
+func (t *sessionTable) resetChanges(isRecording bool) {
+	if !isRecording {
+		t.changed = nil
+	} else if t.changed == nil || len(t.changed) > 0 {
+		t.changed = map[uint64]struct{}{}
+	}
+}
+
+// append appends the sessions of locations. One that the table does not have is encoded with the incarnation 0.
+func (t *sessionTable) append(buffer []byte, locations []uint64) []byte {
+	buffer = codec.AppendUint(buffer, uint64(len(locations)))
+	for _, location := range locations {
+		state := t.byLocation[location]
+		if state == nil {
+			state = &session{}
+		}
+		buffer = appendUints(buffer, location, state.opened, state.revoked, state.timeoutMs, state.expiryMs,
+			state.confirmationDeadlineMs, uint64(len(state.unconfirmed)))
+		for _, shard := range state.unconfirmed {
+			buffer = codec.AppendUint(buffer, uint64(shard))
+		}
+	}
+	return buffer
+}
+
+// read applies what append wrote. An elapsedMs that is too low only makes the next tick examine more sessions.
+func (t *sessionTable) read(reader *codec.Reader, elapsedMs uint64) {
+	for range reader.Count() {
+		state := t.getOrAdd(reader.Uint())
+		state.opened, state.revoked, state.timeoutMs, state.expiryMs = reader.Uint(), reader.Uint(), reader.Uint(), reader.Uint()
+		state.confirmationDeadlineMs, state.unconfirmed = reader.Uint(), nil
+		for range reader.Count() {
+			state.unconfirmed = append(state.unconfirmed, command.ShardID(reader.Uint()))
+		}
+		if t.schedule(state, elapsedMs); state.opened == 0 {
+			t.remove(state.location)
+		}
+	}
+}

@@ -1,0 +1,85 @@
+package shard
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+)
+
+func (c *testCluster) openSessions(count int, timeoutMs func() uint32) (sessions []*pb.Session) {
+	for range count {
+		request := c.newOpenSession(c.newAccount(1, 0))
+		request.GetOpenSession().TimeoutMs, c.shards[1].records = timeoutMs(), nil
+		sessions = append(sessions, c.execute(request).Session.Session)
+	}
+	return sessions
+}
+
+func newRenewal(session *pb.Session) *pb.Request {
+	return &pb.Request{Body: &pb.Request_RenewSession{RenewSession: &pb.RenewSession{Session: session}}}
+}
+
+func TestDeltaHoldsOnlyChangedSessions(t *testing.T) {
+	c := newTestCluster(t)
+	sessions := c.openSessions(1000, func() uint32 { return 0 })
+	c.shards[1].Shard.ResetDelta(true)
+	c.execute(newRenewal(sessions[0]))
+	c.tick(1, 50)
+	if size := len(c.shards[1].AppendDelta(nil)); size == 0 || size > len(sessions) {
+		t.Fatalf("a delta of %d bytes for one renewal, expected under a byte for each of the %d sessions", size, len(sessions))
+	}
+}
+
+func TestTickFindsWhatAScanOfAllSessionsFinds(t *testing.T) {
+	c, random := newTestCluster(t), rand.New(rand.NewPCG(1, 2))
+	sessions, s := c.openSessions(200, func() uint32 { return 1000 + random.Uint32N(4000) }), c.shards[1]
+	for step := range 400 {
+		for range 10 - step/40 {
+			c.submit(newRenewal(sessions[random.IntN(len(sessions))]))
+		}
+		if step%70 == 0 {
+			s.restart()
+		}
+		liveBefore := map[*session]bool{}
+		for _, state := range s.sessions.byLocation {
+			liveBefore[state] = state.isLive(state.opened)
+		}
+		isGraceTick := step%130 < 120
+		s.applyEntry(func() { map[bool]func(uint64){true: s.ApplyGraceTick, false: s.ApplyTick}[isGraceTick](100) })
+		c.deliverAmong()
+		var expectedCounts [sessionPhaseCount]int
+		for _, state := range s.sessions.byLocation {
+			endMs := map[bool]uint64{true: state.getGraceEndMs(), false: state.expiryMs}[isGraceTick]
+			switch isLive := state.isLive(state.opened); {
+			case isLive != (liveBefore[state] && s.elapsedMs < endMs):
+				t.Fatalf("at %d ms, a session that ends at %d ms has isLive %t", s.elapsedMs, endMs, isLive)
+			case !isLive:
+				expectedCounts[sessionEnded]++
+			case state.isOverdue(s.elapsedMs):
+				expectedCounts[sessionOverdue]++
+			default:
+				expectedCounts[sessionRenewed]++
+			}
+		}
+		if s.sessions.counts != expectedCounts {
+			t.Fatalf("counts %v at %d ms, expected %v", s.sessions.counts, s.elapsedMs, expectedCounts)
+		}
+	}
+}
+
+func TestSessionsWhoseFencesAreNotResidentStayOpenUntilRevoked(t *testing.T) {
+	const locationCount = 40_000
+	c := newTestCluster(t)
+	s := c.shards[2]
+	for location := range uint64(locationCount) {
+		s.economy.FenceSessions(location+1, 1, 0)
+	}
+	for _, step := range []func(){s.saveCheckpoint, s.restart} {
+		step()
+		if residentCount, openCount := s.economy.Usage().LocationCount, len(s.economy.ListOpenSessions()); residentCount == locationCount || openCount != locationCount {
+			t.Fatalf("%d resident and %d open sessions, expected fewer than %d and all", residentCount, openCount, locationCount)
+		}
+	}
+	c.execute(c.newCheckout(c.newAccount(2, 0), &pb.Session{Location: locationCount, Incarnation: 1}, 0))
+}
