@@ -61,7 +61,8 @@ func (r *Router) sendHint(node platform.NodeID, shard uint64) {
 
 // handleCallFrame ignores a malformed frame.
 func (r *Router) handleCallFrame(source platform.NodeID, frame []byte) {
-	peer := r.recordFrame(source)
+	peer := r.getPeer(source)
+	r.storeTick(&peer.askedTick)
 	reader := codec.NewReader(frame)
 	switch reader.Byte() {
 	case frameCalls:
@@ -69,6 +70,7 @@ func (r *Router) handleCallFrame(source platform.NodeID, frame []byte) {
 	case frameProbe:
 		r.sendHint(source, reader.Uint())
 	case frameHint:
+		r.storeTick(&peer.heardTick)
 		route, hint := r.findRoute(reader.Uint()), leaderHint{platform.NodeID(reader.Uint()), reader.Uint()}
 		if reader.Err() == nil && route != nil {
 			route.receiveHint(source, hint)

@@ -61,9 +61,10 @@ type routeTable struct {
 
 // peer is what the Router knows of another node.
 type peer struct {
-	// heardTick is the tick in which the node's last frame arrived.
-	heardTick atomic.Int64
-	sink      atomic.Pointer[remoteSink]
+	// heardTick is the tick in which the node's last reply, hint or packet arrived, and askedTick that of its last call or
+	// probe. Those do not show that it hears this node: one behind a one-way cut keeps sending them.
+	heardTick, askedTick atomic.Int64
+	sink                 atomic.Pointer[remoteSink]
 }
 
 // NewRouter returns a Router for the shards of slotMap. It holds calls until SetPlacement names their nodes.
@@ -144,7 +145,7 @@ func (r *Router) SetLocalLeader(shard command.ShardID, leader platform.NodeID, t
 func (r *Router) AnnounceLeader(shard command.ShardID) {
 	r.sendProbe(r.getOrCreateRoute(shard), r.options.NodeID)
 	for _, node := range slices.Sorted(maps.Keys(*r.peers.Load())) {
-		if r.wasHeardRecently(node) {
+		if r.wasHeardRecently(node) || r.isRecent(r.getPeer(node).askedTick.Load()) {
 			r.sendHint(node, uint64(shard))
 		}
 	}
@@ -215,15 +216,22 @@ func (r *Router) getPeer(node platform.NodeID) *peer {
 // recordFrame notes that source is alive.
 func (r *Router) recordFrame(source platform.NodeID) *peer {
 	peer := r.getPeer(source)
-	if tick := r.tick.Load(); peer.heardTick.Load() != tick {
-		peer.heardTick.Store(tick)
-	}
+	r.storeTick(&peer.heardTick)
 	return peer
 }
 
+func (r *Router) storeTick(stored *atomic.Int64) {
+	if tick := r.tick.Load(); stored.Load() != tick {
+		stored.Store(tick)
+	}
+}
+
+func (r *Router) isRecent(tick int64) bool {
+	return tick != 0 && r.tick.Load()-tick < probeLeaderTickCount
+}
+
 func (r *Router) wasHeardRecently(node platform.NodeID) bool {
-	heardTick := r.getPeer(node).heardTick.Load()
-	return heardTick != 0 && r.tick.Load()-heardTick < probeLeaderTickCount
+	return r.isRecent(r.getPeer(node).heardTick.Load())
 }
 
 func (r *Router) handleDisconnect(node platform.NodeID) {

@@ -172,6 +172,22 @@ func TestPausedLeaderIsAbandonedOnceItIsReplaced(t *testing.T) {
 	c.RunFor(time.Second)
 }
 
+func TestFormerLeaderThatOnlySendsIsAbandoned(t *testing.T) {
+	c := newTestCluster(t, 1)
+	c.expectAnswer(c.submit(gatewayID, routing.Call{}), 1, 10*time.Millisecond)
+	c.BlockLink(gatewayID, 1)
+	c.electLeader(2, 1)
+	// Node 1 keeps probing the gateway, in a search for another shard's leader.
+	c.routers[1].SetPlacement(2, []platform.NodeID{3, gatewayID})
+	sent := c.submit(gatewayID, routing.Call{})
+	for range 25 {
+		c.routers[1].SendPacket(2, nil)
+		c.RunFor(20 * time.Millisecond)
+	}
+	c.expectReply(sent, reply{status: routing.StatusUnavailable}, 0)
+	c.expectAnswer(c.submit(gatewayID, routing.Call{}), 2, 10*time.Millisecond)
+}
+
 func TestShardWithoutMajorityRefusesAtOnceUntilItReturns(t *testing.T) {
 	c := newTestCluster(t, 1)
 	c.electLeader(0)
