@@ -190,7 +190,10 @@ func (c checkedSink) DeliverReply(token uint64, status routing.Status, payload [
 
 // sendCall submits call to the router of a random node, as that node's gateway would.
 func (l *ledgerSystem) sendCall(call routing.Call, timeout time.Duration) {
-	n := drawElement(l.random, l.nodes...)
+	l.sendCallThrough(drawElement(l.random, l.nodes...), call, timeout)
+}
+
+func (l *ledgerSystem) sendCallThrough(n *node, call routing.Call, timeout time.Duration) {
 	if n.host == nil {
 		call.Sink.DeliverReply(call.Token, routing.StatusUnavailable, nil)
 		return

@@ -15,6 +15,9 @@ import (
 // verify resolves every unknown outcome, reads the whole state, audits the stored rows and checks the
 // client record against the history.
 func (l *ledgerSystem) verify() {
+	if l.DrawChance(lastingCutProbability) {
+		l.runLastingCut()
+	}
 	l.isVerifying = true
 	l.clients.Stop()
 	l.waitUntil("no request is in flight", l.clients.IsIdle)

@@ -18,7 +18,7 @@ var requiredCounts = map[Target][]string{
 	},
 	TargetLedger: {
 		"ok transaction", "ok place_order", "ok checkout", "ok audit", "checked transaction", "checked read", "checked rejection",
-		"error 300 CODE_STALE_LEASE", "state loss", "shard split", "compared row", "fault wrong-clock", "trigger handoff sent",
+		"error 300 CODE_STALE_LEASE", "state loss", "shard split", "probe during a lasting cut", "compared row", "fault wrong-clock", "trigger handoff sent",
 	},
 }
 

@@ -35,6 +35,8 @@ type attempt struct {
 	done        func(*meridianv1.Response)
 	hasReply    bool
 	hasResponse bool
+	// isReliable keeps the client from losing the reply.
+	isReliable bool
 }
 
 // sendWithRetries repeats request while its outcome is unknown, at most retryCount times.
@@ -51,6 +53,11 @@ func (c *Clients) sendWithRetries(request *meridianv1.Request, retryCount int, d
 // sendOnce sends and records request, and calls done exactly once. A request that does not compile is
 // not recorded: the generators do not avoid every argument that a gateway refuses.
 func (c *Clients) sendOnce(request *meridianv1.Request, done func(*meridianv1.Response)) {
+	c.sendThrough(c.Send, request, done)
+}
+
+// sendThrough is sendOnce with another function than Options.Send.
+func (c *Clients) sendThrough(send func(routing.Call, time.Duration), request *meridianv1.Request, done func(*meridianv1.Response)) *attempt {
 	a := &attempt{clients: c, callID: uint64(len(c.events) + 1), name: getRequestName(request), done: done}
 	var call routing.Call
 	if !isQuery(request) {
@@ -58,7 +65,7 @@ func (c *Clients) sendOnce(request *meridianv1.Request, done func(*meridianv1.Re
 		if refusal != nil {
 			c.Counts["request that does not compile"]++
 			done(&meridianv1.Response{Error: refusal})
-			return
+			return a
 		}
 		if resolve := request.GetResolveRequest(); resolve != nil {
 			compiled.SetResolver(c.getResolver(resolve))
@@ -71,9 +78,10 @@ func (c *Clients) sendOnce(request *meridianv1.Request, done func(*meridianv1.Re
 	if isQuery(request) {
 		c.Query(request, a.finish)
 	} else {
-		c.Send(call, callTimeout)
+		send(call, callTimeout)
 	}
 	c.Environment.Schedule(callTimeout+replyGracePeriod, func() { a.finish(newUnknownResponse()) })
+	return a
 }
 
 func newUnknownResponse() *meridianv1.Response {
@@ -94,7 +102,7 @@ func (a *attempt) DeliverReply(_ uint64, status routing.Status, payload []byte) 
 		}
 	}
 	// A lost reply leaves the client to retry an action that has committed.
-	if c.isStopped || !c.drawChance(0.02) {
+	if c.isStopped || a.isReliable || !c.drawChance(0.02) {
 		c.Environment.Schedule(time.Microsecond, func() { a.finish(response) })
 	}
 }
