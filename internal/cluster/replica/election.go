@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"math"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -28,21 +29,25 @@ const (
 	// gapDecayTime is the time constant with which a long gap is forgotten.
 	gapDecayTime = time.Minute
 	// gapMultiplier is the ratio of the election timeout to the longest recent gap.
-	gapMultiplier = 3
+	gapMultiplier = 2
+	// startupTime is how long the election timeout of a new process takes to fall from its maximum to its minimum.
+	startupTime = 20 * time.Second
 )
 
 // electionTiming derives a node's election timeout from the delays that it has seen without a failure.
 type electionTiming struct {
 	minTimeout, maxTimeout time.Duration
 	longestGap             time.Duration
+	// startupTimeout stands in for the gaps that a new process has not seen yet.
+	startupTimeout time.Duration
 }
 
 func newElectionTiming(tuning Tuning) electionTiming {
-	return electionTiming{tuning.MinElectionTimeout, tuning.MaxElectionTimeout, tuning.MaxElectionTimeout / gapMultiplier}
+	return electionTiming{minTimeout: tuning.MinElectionTimeout, maxTimeout: tuning.MaxElectionTimeout, startupTimeout: tuning.MaxElectionTimeout}
 }
 
 func (t *electionTiming) getTimeout() time.Duration {
-	return max(t.minTimeout, gapMultiplier*t.longestGap)
+	return max(t.minTimeout, t.startupTimeout, gapMultiplier*t.longestGap)
 }
 
 // observeGap ignores a gap above maxTimeout, which is a failure and not load.
@@ -55,6 +60,7 @@ func (t *electionTiming) observeGap(gap time.Duration) {
 // observeTick counts a late timer as a gap too: the load that delayed this process may delay a leader.
 func (t *electionTiming) observeTick(interval time.Duration) {
 	t.longestGap -= time.Duration(float64(t.longestGap) * float64(min(interval, gapDecayTime)) / float64(gapDecayTime))
+	t.startupTimeout = max(0, t.startupTimeout-time.Duration(float64(t.maxTimeout-t.minTimeout)*float64(interval)/float64(startupTime)))
 	t.observeGap(interval)
 }
 
@@ -102,10 +108,19 @@ func (g *group) tickFollower(elapsed time.Duration) {
 	if g.hasLossHint() {
 		timeout = 3 * g.host.tuning.HeartbeatInterval
 	}
-	if !e.isLeaderLost && e.silence >= timeout {
+	if !e.isLeaderLost && (e.silence >= timeout || g.isPreferredAfterStart()) {
 		g.forgetLeader()
 	}
 	g.campaignIfDue()
+}
+
+// hasKnownNoLeader reports whether the replica has neither heard from a leader nor led since it was opened.
+func (g *group) hasKnownNoLeader() bool { return g.election.leaderTerm == 0 && g.leader == 0 }
+
+// isPreferredAfterStart reports whether the replica should lead, and may be starting with all the others. If it
+// campaigns first, the group saves an election timeout and a transfer, and the nodes replay equal shares of the logs.
+func (g *group) isPreferredAfterStart() bool {
+	return g.hasKnownNoLeader() && g.isPreferredLeader(g.replica)
 }
 
 func (g *group) handleDisconnect(node platform.NodeID) {
@@ -181,7 +196,7 @@ func (g *group) admitElectionMessage(m *raftpb.Message) bool {
 	if g.isLeader() {
 		return true
 	}
-	if g.election.silence >= g.host.tuning.MinElectionTimeout/2 || g.hasLossHint() {
+	if g.election.silence >= g.host.tuning.MinElectionTimeout/2 || g.hasLossHint() || g.hasKnownNoLeader() {
 		g.forgetLeader()
 	}
 	return m.GetType() == raftpb.MsgVote || g.rankPreCandidate(ID(m.GetFrom()), m.GetTerm(), candidateLog)
@@ -211,8 +226,15 @@ func (g *group) rankPreCandidate(candidate ID, term uint64, candidateLog entryID
 	return true
 }
 
-// getRank orders the replicas differently in each group, which spreads a failed node's leaderships.
+func (g *group) isPreferredLeader(id ID) bool {
+	return g.host.placements[g.id].preferredLeader == id.Node()
+}
+
+// getRank puts the preferred leader first, and orders the others differently in each group, which spreads a failed node's leaderships.
 func (g *group) getRank(id ID) uint64 {
+	if g.isPreferredLeader(id) {
+		return math.MaxUint64
+	}
 	return xxh3.HashSeed(codec.AppendFixed64(nil, uint64(id)), uint64(g.id))
 }
 
@@ -225,7 +247,7 @@ func (g *group) updateElectionState(wasLeader bool, previous hardState) {
 		if !wasLeader && g.hardState.term != e.transferTerm {
 			g.host.counters.ElectionCount++
 		}
-		*e = electionState{}
+		*e = electionState{leaderTerm: g.hardState.term}
 	case g.leader != 0:
 	case hasVoted:
 		// An election needs a sync on each voter, however slow the disks are, so the delay grows.

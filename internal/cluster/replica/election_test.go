@@ -3,6 +3,9 @@ package replica
 import (
 	"testing"
 	"time"
+
+	"github.com/dovetailforge/meridian/internal/base/platform"
+	"github.com/dovetailforge/meridian/internal/verify/simulator/environment"
 )
 
 // TestFailoverTime measures in simulated time, from the fault until another replica accepts proposals.
@@ -83,6 +86,64 @@ func TestDelaysAndIsolatedFollowersCauseNoElection(t *testing.T) {
 				t.Fatalf("term %d, expected %d", term, expectedTerm)
 			}
 		})
+	}
+}
+
+func TestRarePausesOnASlowNetworkCauseNoElection(t *testing.T) {
+	c := newTestCluster(t, 1, 3, 3)
+	// 2% of the frames take up to 45 ms longer, so the round trip's p99 is above 25 ms.
+	c.SetConditions(environment.Conditions{MinDelay: time.Millisecond, MaxDelay: 5 * time.Millisecond, LongDelayProbability: 0.02, MaxLongDelay: 45 * time.Millisecond})
+	expectedTerm := c.nodes[0].getStatus().Term
+	for range 60 {
+		c.RunFor(gapDecayTime + c.DrawDuration(0, gapDecayTime))
+		c.nodes[0].Pause()
+		c.RunFor(220 * time.Millisecond)
+		c.nodes[0].Resume()
+	}
+	if term := c.nodes[0].getStatus().Term; term != expectedTerm {
+		t.Fatalf("term %d, expected %d", term, expectedTerm)
+	}
+}
+
+func TestShortPausesDoNotDelayAFailover(t *testing.T) {
+	c := newTestCluster(t, 1, 3, 3)
+	for range 20 {
+		c.nodes[0].Pause()
+		c.RunFor(110 * time.Millisecond)
+		c.nodes[0].Resume()
+		c.RunFor(time.Second)
+	}
+	c.nodes[0].Pause()
+	if stall := c.waitUntil("another replica leads", func() bool { return findLeader(c.nodes[1:]) != nil }); stall > 325*time.Millisecond {
+		t.Fatalf("stall of %v, expected at most 325ms", stall)
+	}
+}
+
+func TestPreferredReplicaLeadsAtOnceAfterARestartOfAllNodes(t *testing.T) {
+	for _, isPowerLost := range []bool{false, true} {
+		for _, isBehind := range []bool{false, true} {
+			c := newTestCluster(t, 1, 3, 3)
+			if isBehind {
+				c.Partition(2)
+				c.writeValues(1)
+			}
+			for _, n := range c.nodes {
+				if n.Kill(); isPowerLost {
+					c.cutPower(n)
+				}
+			}
+			c.RunFor(time.Second)
+			c.Heal()
+			c.startNodes(c.nodes...)
+			for _, n := range c.nodes {
+				n.host.SetPlacement(testGroup, []platform.NodeID{2, 1, 3})
+			}
+			stall := c.waitUntil("a replica leads", func() bool { return findLeader(c.nodes) != nil })
+			if leader := findLeader(c.nodes).ID(); stall > 250*time.Millisecond || (leader == 2) == isBehind {
+				t.Errorf("power lost %v, node 2 behind %v: node %d leads after %v, expected node 2 unless it is behind, within 250ms", isPowerLost, isBehind, leader, stall)
+			}
+			c.writeValues(1)
+		}
 	}
 }
 

@@ -67,7 +67,7 @@ type Host struct {
 	setAsideGroups map[GroupID]bool
 	// changingGroups holds the groups whose replica is being created or closed, outside of groups.
 	changingGroups map[GroupID]bool
-	placements     map[GroupID][]platform.NodeID
+	placements     map[GroupID]placement
 	outbox         outbox
 	writes         writeQueue
 	// firstSegment is the oldest segment of the log that has not been released.
@@ -92,12 +92,15 @@ func (h *Host) Bootstrap(options BootstrapOptions, done func(error)) {
 	h.postRequest(func() { h.bootstrapReplica(options, done) })
 }
 
-// SetPlacement names the nodes that should hold the voters of group. While the local replica leads, it
-// creates learners on the missing nodes, promotes them once they have caught up, and then removes the
+// SetPlacement names the nodes that should hold the voters of group, its preferred leader first. While the local replica
+// leads, it creates learners on the missing nodes, promotes them once they have caught up, and then removes the
 // other members, which delete themselves. Without a placement it only replaces lost replicas on their nodes.
 func (h *Host) SetPlacement(group GroupID, nodes []platform.NodeID) {
-	nodes = slices.Compact(slices.Sorted(slices.Values(nodes)))
-	h.postRequest(func() { h.placements[group] = nodes })
+	placed := placement{nodes: slices.Compact(slices.Sorted(slices.Values(nodes)))}
+	if len(nodes) > 0 {
+		placed.preferredLeader = nodes[0]
+	}
+	h.postRequest(func() { h.placements[group] = placed })
 }
 
 // TransferLeadership moves the leadership of group to node, if the local replica leads and node has a

@@ -83,9 +83,16 @@ func (g *group) proposeChange(changeType raftpb.ConfChangeType, id ID) {
 	g.processReady()
 }
 
+// placement is the argument of Host.SetPlacement.
+type placement struct {
+	// nodes is sorted.
+	nodes           []platform.NodeID
+	preferredLeader platform.NodeID
+}
+
 // getPlacement returns the nodes that should hold voters: by default, those that hold members.
 func (g *group) getPlacement() []platform.NodeID {
-	nodes := g.host.placements[g.id]
+	nodes := g.host.placements[g.id].nodes
 	if len(nodes) > 0 {
 		return nodes
 	}

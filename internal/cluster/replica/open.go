@@ -29,7 +29,7 @@ func OpenHost(options HostOptions) (*Host, error) {
 		groupsByID:     map[GroupID]*group{},
 		setAsideGroups: map[GroupID]bool{},
 		changingGroups: map[GroupID]bool{},
-		placements:     map[GroupID][]platform.NodeID{},
+		placements:     map[GroupID]placement{},
 		outbox:         outbox{network: options.Network},
 		start:          startRecord{node: options.NodeID},
 	}

@@ -56,7 +56,7 @@ type Tuning struct {
 	// HeartbeatInterval is the period of the host's ticks. The default is 25 ms.
 	HeartbeatInterval time.Duration
 	// MinElectionTimeout and MaxElectionTimeout bound the election timeout, which follows the longest
-	// recent gap between the leader's messages. The defaults are 250 ms and 750 ms.
+	// recent gap between the leader's messages. The defaults are 275 ms and 750 ms.
 	MinElectionTimeout, MaxElectionTimeout time.Duration
 	// CheckpointInterval is the mean time between the checkpoints of a group that applies entries. The
 	// default is 30 s.
@@ -85,7 +85,7 @@ type Tuning struct {
 
 func (t Tuning) withDefaults() Tuning {
 	t.HeartbeatInterval = cmp.Or(t.HeartbeatInterval, 25*time.Millisecond)
-	t.MinElectionTimeout = cmp.Or(t.MinElectionTimeout, 250*time.Millisecond)
+	t.MinElectionTimeout = cmp.Or(t.MinElectionTimeout, 275*time.Millisecond)
 	t.MaxElectionTimeout = max(cmp.Or(t.MaxElectionTimeout, 750*time.Millisecond), t.MinElectionTimeout)
 	t.CheckpointInterval = cmp.Or(t.CheckpointInterval, 30*time.Second)
 	t.CheckpointLogBytes = cmp.Or(t.CheckpointLogBytes, 128<<20)

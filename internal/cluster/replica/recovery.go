@@ -118,6 +118,8 @@ func (g *group) endSuspicion() {
 	g.host.isStatusStale = true
 	g.write(func([]wal.Location) {
 		if g.raft != nil {
+			// The fence has deposed any leader, and the preferred one may be below its floor.
+			g.election.silence, g.election.lossHintExpiry = 0, g.host.now+g.host.tuning.MinElectionTimeout
 			g.campaignIfPreferred()
 		}
 	}, encodeDescriptor(g.id, g.descriptor))
