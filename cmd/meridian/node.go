@@ -25,7 +25,7 @@ func newNodeCommand() *cobra.Command {
 		Use:   "node",
 		Short: "Run a node, or drain, remove or repair one",
 		Long: "Run a node until SIGINT or SIGTERM. With an empty data directory it joins the cluster at --join.\n" +
-			"Later starts need neither --join nor the token.",
+			"Later starts need no token, and --join only to find nodes that have restarted at new addresses too.",
 		Example: "  meridian node --data-dir /var/lib/meridian --listen :7400 --rack b --join ledger1:7400 --join-token join-token",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {

@@ -28,6 +28,7 @@ type Agent struct {
 
 	state            atomic.Pointer[meridianv1.Topology]
 	queuedFrameCount atomic.Int64
+	hasReachedLeader atomic.Bool
 
 	// The remaining fields belong to queue.
 	host Host
@@ -92,6 +93,9 @@ func (a *Agent) Close(done func()) {
 
 // State returns the latest State that this node knows.
 func (a *Agent) State() State { return State{a.state.Load()} }
+
+// HasReachedLeader reports whether a leader of the topology group has answered since the Agent started.
+func (a *Agent) HasReachedLeader() bool { return a.hasReachedLeader.Load() }
 
 // SetLocalLeader reports the leader that this node's replica of the topology group knows, or 0.
 func (a *Agent) SetLocalLeader(leader platform.NodeID) {
@@ -263,6 +267,7 @@ func (a *Agent) handleMessage(source platform.NodeID, message *meridianv1.Topolo
 		a.handleResponse(message.Response)
 	case message.Leader == uint32(source) && source == a.leader:
 		a.unansweredTick, a.attemptCount = 0, 0
+		a.hasReachedLeader.Store(true)
 	case message.Leader != 0 && source == a.leader:
 		a.followLeader(platform.NodeID(message.Leader))
 	}

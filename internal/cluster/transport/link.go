@@ -38,6 +38,8 @@ type link struct {
 	// are dropped, and a Send after redialTime starts another dial.
 	failureCount int
 	redialTime   time.Time
+	// failedAddress is that of the last of those dials.
+	failedAddress string
 	// exitReported is set once the disconnect handlers have run for the present series of failures.
 	exitReported bool
 }
@@ -78,7 +80,7 @@ func (l *link) takeChunks(connection *connection, chunks []*chunk) []*chunk {
 func (l *link) attach(connection *connection) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.failureCount, l.redialTime, l.exitReported = 0, time.Time{}, false
+	l.failureCount, l.redialTime, l.failedAddress, l.exitReported = 0, time.Time{}, "", false
 	if l.connection == nil {
 		l.connection = connection
 		l.countPeer(1)
@@ -153,23 +155,29 @@ func (l *link) hasFrames() bool {
 
 func (l *link) openConnection() (*connection, error) {
 	l.mutex.Lock()
-	isConnected, failureCount := l.connection != nil, l.failureCount
+	isConnected, failedAddress := l.connection != nil, l.failedAddress
 	l.mutex.Unlock()
 	if isConnected {
 		return nil, errPeerDialled
 	}
-	address := l.chooseAddress(failureCount)
+	address := l.chooseAddress(failedAddress)
 	if address == "" {
 		return nil, errUnknownAddress
 	}
-	return l.transport.dialConnection(l, address)
+	connection, err := l.transport.dialConnection(l, address)
+	if err != nil {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		l.failedAddress = address
+	}
+	return connection, err
 }
 
 // chooseAddress prefers the address that the peer declared. After failures it alternates with the
 // topology's, since either may be out of date.
-func (l *link) chooseAddress(failureCount int) string {
+func (l *link) chooseAddress(failedAddress string) string {
 	resolved := l.transport.options.ResolveAddress(l.peer.id)
-	if declared := l.peer.declaredAddress.Load(); declared != nil && (resolved == "" || failureCount%2 == 0) {
+	if declared := l.peer.declaredAddress.Load(); declared != nil && (resolved == "" || *declared != failedAddress) {
 		return *declared
 	}
 	return resolved

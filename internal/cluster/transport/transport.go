@@ -100,7 +100,7 @@ type Transport struct {
 type peer struct {
 	id    platform.NodeID
 	links [laneCount]link
-	// declaredAddress is from the peer's latest preamble. It lets this node answer a peer that the
+	// declaredAddress is from the peer's latest preamble, or from SuggestAddress. It lets this node reach a peer that the
 	// topology does not list yet, or lists with its previous address.
 	declaredAddress atomic.Pointer[string]
 }
@@ -162,6 +162,11 @@ func (t *Transport) Send(destination platform.NodeID, service platform.Service, 
 		t.framesDropped.Add(1)
 	}
 	return queued
+}
+
+// SuggestAddress makes the next dial of node try address, which ResolveAddress may not know yet.
+func (t *Transport) SuggestAddress(node platform.NodeID, address string) {
+	t.getPeer(node).declaredAddress.Store(&address)
 }
 
 // IsConnected reports whether any node has been heard from within about DeadTimeout.

@@ -29,7 +29,8 @@ type adminService struct {
 	agent     *topology.Agent
 	authority *auth.Authority
 	// getTime returns the cluster's time.
-	getTime func() time.Time
+	getTime   func() time.Time
+	addresses *addressBook
 }
 
 // awaitResult calls start and waits for its callback or for the end of ctx.

@@ -25,7 +25,8 @@ type Config struct {
 	AdvertisedAddress, AdvertisedPeerAddress string
 	// Machine defaults to the host name, and Rack to Machine. They are fixed at the node's first start.
 	Machine, Rack string
-	// Seeds holds client addresses of the cluster. It and ReadJoinToken are used only if the data directory is empty.
+	// Seeds holds client addresses of the cluster. The node joins there if the data directory is empty, which
+	// needs ReadJoinToken. Otherwise it asks them for its peers' addresses if it finds no topology leader.
 	Seeds         []string
 	ReadJoinToken func() (string, error)
 	// MemoryLimitBytes is the memory that the process aims to stay within.

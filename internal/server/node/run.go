@@ -54,6 +54,7 @@ type process struct {
 	runtime   *platform.System
 	transport *transport.Transport
 	lineages  *lineage.Registry
+	addresses *addressBook
 	// positions is nil on a system without shared memory.
 	positions *replica.SharedPositionStore
 	// declaredPeerAddress is the node's address in the cached topology, or empty.
@@ -128,7 +129,7 @@ func (p *process) loadIdentity(ctx context.Context) (err error) {
 }
 
 func (p *process) join(ctx context.Context) error {
-	seeds := slices.DeleteFunc(slices.Clone(p.config.Seeds), func(seed string) bool { return seed == p.location.ClientAddress })
+	seeds := p.listSeeds()
 	token, err := p.config.ReadJoinToken()
 	if err != nil {
 		return err
@@ -190,7 +191,12 @@ func (p *process) start(ctx context.Context) error {
 		return err
 	}
 	p.authority.GetTime = p.core.getTime
+	p.addresses = &addressBook{
+		self: &meridianv1.PeerAddress{Node: p.identity.Node, Address: p.location.PeerAddress}, agent: p.core.Agent(),
+		suggestAddress: p.transport.SuggestAddress, entries: map[uint32]addressEntry{},
+	}
 	p.transport.Start()
+	go p.findPeers(ctx)
 	p.openGateway(certificate.NewGatewayConfig())
 	go func() {
 		if err := p.gateway.Serve(clientListener); err != nil {

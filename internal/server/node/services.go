@@ -21,7 +21,7 @@ func (p *process) openGateway(config *tls.Config) {
 		Verifier: p.verifier, TLS: config, IsReady: p.isReady, GetPeerSilence: p.transport.GetSilence, Logger: p.logger,
 		IsCatchingUp: p.core.Agent().IsCatchingUp,
 	})
-	admin := &adminService{agent: p.core.Agent(), authority: p.authority, getTime: p.core.getTime}
+	admin := &adminService{agent: p.core.Agent(), authority: p.authority, getTime: p.core.getTime, addresses: p.addresses}
 	operators := p.gateway.Registrar(meridianv1.Role_ROLE_OPERATOR)
 	meridianv1.RegisterClusterServer(p.gateway.Registrar(meridianv1.Role_ROLE_READER), admin)
 	meridianv1.RegisterMembershipServer(p.gateway.Registrar(meridianv1.Role_ROLE_JOIN), admin)
