@@ -82,6 +82,9 @@ func OpenSharedPositionStore(dataDirectory, clusterID string, node platform.Node
 	if errors.Is(err, unix.EWOULDBLOCK) {
 		return nil, errors.Join(fmt.Errorf("%w %s", ErrPositionInUse, s.Path), s.lockedFile.Close())
 	} else if err == nil {
+		err = verifyInMemory(s.lockedFile)
+	}
+	if err == nil {
 		s.memory, err = mapPositionFile(s.Path)
 	}
 	if err != nil {
@@ -116,6 +119,19 @@ func verifyOwner(file *os.File) error {
 	}
 	if int(stat.Uid) != os.Getuid() {
 		return fmt.Errorf("owner is user %d, expected %d", stat.Uid, os.Getuid())
+	}
+	return nil
+}
+
+// verifyInMemory refuses a file on a volume that is mounted at /dev/shm, which a snapshot could roll back with the data.
+func verifyInMemory(file *os.File) error {
+	const tmpfsType = 0x01021994
+	var stat unix.Statfs_t
+	if err := unix.Fstatfs(int(file.Fd()), &stat); err != nil {
+		return err
+	}
+	if stat.Type != tmpfsType {
+		return fmt.Errorf("file system has type %#x, expected tmpfs", stat.Type)
 	}
 	return nil
 }

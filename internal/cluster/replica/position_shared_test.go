@@ -109,3 +109,16 @@ func TestMappingOfAnExitedProcessDoesNotHoldTheLock(t *testing.T) {
 		t.Fatalf("loaded %+v, expected %+v", position, expected)
 	}
 }
+
+func TestPositionFileMustBeInMemory(t *testing.T) {
+	for directory, isExpected := range map[string]bool{sharedMemoryDirectory: true, "/proc": false} {
+		file, err := os.Open(directory)
+		if err != nil {
+			t.Skip(err)
+		}
+		defer file.Close()
+		if err := verifyInMemory(file); (err == nil) != isExpected {
+			t.Errorf("%s: error %v, expected acceptance %v", directory, err, isExpected)
+		}
+	}
+}
