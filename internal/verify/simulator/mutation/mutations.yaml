@@ -243,3 +243,15 @@
   file: internal/server/node/core.go
   original: "options.Runtime, options.IsTimeKnown = c.clock, c.clock.IsKnown"
   mutated: "options.Runtime = c.options.Runtime"
+- name: take-no-detour
+  expected_violation: "cut of a link"
+  target: ledger
+  file: internal/cluster/detour/network.go
+  original: "if result.needsRelay {"
+  mutated: "if false {"
+- name: calls-show-that-a-leader-hears
+  expected_violation: "during the inbound cut of a node"
+  target: ledger
+  file: internal/cluster/routing/frames.go
+  original: "r.storeTick(&peer.askedTick)"
+  mutated: "r.storeTick(&peer.heardTick)"
