@@ -63,6 +63,8 @@ const (
 	ServiceStamp
 	// ServiceDetour carries probes, and the frames of nodes whose link has failed.
 	ServiceDetour
+	// ServiceLargeReply is ServiceReply on connections of its own, for the replies that would delay others.
+	ServiceLargeReply
 )
 
 // Network exchanges frames with the other nodes. A frame may be lost, delayed, duplicated or

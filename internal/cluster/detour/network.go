@@ -100,8 +100,8 @@ func (n *Network) Send(destination platform.NodeID, service platform.Service, pa
 		return n.underlying.Send(destination, service, parts...)
 	}
 	p := n.getPeer(destination)
-	// Snapshots and deltas have a connection of their own, on which a stamp would not travel.
-	if service != platform.ServiceSnapshot && service != platform.ServiceDelta {
+	// Snapshots, deltas and large replies have connections of their own, on which a stamp would not travel.
+	if service != platform.ServiceSnapshot && service != platform.ServiceDelta && service != platform.ServiceLargeReply {
 		if now := n.getTime(); int64(now) >= p.nextStampTime.Load() {
 			p.recordUse(now)
 		}

@@ -37,7 +37,7 @@ const (
 	StatusNotLeader
 	// StatusWrongShard means that the shard no longer owns the slot. A Router handles it in the same way.
 	StatusWrongShard
-	// StatusOverloaded means that a queue was full and the command was not logged.
+	// StatusOverloaded means that a queue was full and the command was not logged, or changes nothing.
 	StatusOverloaded
 	// StatusNoQuorum means that the shard has had no reachable leader for longer than an election takes.
 	StatusNoQuorum

@@ -82,7 +82,7 @@ func (r *Router) receiveCalls(source platform.NodeID, peer *peer, reader *codec.
 	incarnation, route := reader.Fixed64(), r.findRoute(reader.Uint())
 	sink := peer.sink.Load()
 	if sink == nil || sink.incarnation != incarnation {
-		sink = &remoteSink{network: r.options.Network, node: source, incarnation: incarnation}
+		sink = &remoteSink{router: r, node: source, incarnation: incarnation}
 		peer.sink.Store(sink)
 	}
 	scratch := getScratch()

@@ -13,13 +13,18 @@ import (
 type directNetwork struct {
 	id       platform.NodeID
 	peer     *directNetwork
-	handlers [platform.ServiceRelay + 1]func(platform.NodeID, []byte)
+	handlers [platform.ServiceLargeReply + 1]func(platform.NodeID, []byte)
 	// frames holds a reused buffer for each level of nested Send calls.
 	frames [][]byte
 	depth  int
+	// fullService is the service whose frames Send refuses, or 0.
+	fullService platform.Service
 }
 
 func (n *directNetwork) Send(_ platform.NodeID, service platform.Service, parts ...[]byte) bool {
+	if service == n.fullService {
+		return false
+	}
 	if n.depth == len(n.frames) {
 		n.frames = append(n.frames, nil)
 	}

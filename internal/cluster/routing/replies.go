@@ -11,6 +11,8 @@ const (
 	// A ServiceReply frame has the caller's incarnation, then for each reply its token, status and payload. It takes no
 	// further reply at replyFrameBytes, so that the transport can usually pass it on without a copy.
 	replyFrameBytes = 8 << 10
+	// A payload of largeReplyBytes or more has a ServiceLargeReply frame to itself. Only reads and queries have such results.
+	largeReplyBytes = 64 << 10
 	// openFrameCount is the number of nodes for which a batch of replies builds frames at once.
 	openFrameCount = 16
 	// replyWindowCount is the number of replies whose cache misses overlap.
@@ -31,9 +33,9 @@ type WarmSink interface {
 	WarmReply()
 }
 
-// remoteSink returns replies to one process of another node. If a frame is dropped, that node's Router answers its calls.
+// remoteSink returns replies to one process of another node. If a frame is lost with its connection, that node's Router answers its calls.
 type remoteSink struct {
-	network     platform.Network
+	router      *Router
 	node        platform.NodeID
 	incarnation uint64
 }
@@ -75,12 +77,19 @@ type replyFrame struct {
 }
 
 func (b *replyBatch) addRemoteReply(sink *remoteSink, reply *Reply) {
+	if len(reply.Payload) >= largeReplyBytes {
+		header := appendReplyHeader(codec.AppendFixed64(nil, sink.incarnation), reply.Token, reply.Status, len(reply.Payload))
+		if !sink.router.options.Network.Send(sink.node, platform.ServiceLargeReply, header, reply.Payload) {
+			sink.reportDroppedFrame(header, StatusOverloaded, platform.ServiceReply)
+		}
+		return
+	}
 	frame := &b.frames[sink.node%openFrameCount]
 	if frame.sink != sink {
 		frame.send()
 		frame.sink, frame.parts[0] = sink, codec.AppendFixed64(frame.parts[0][:0], sink.incarnation)
 	}
-	encoded := codec.AppendUint(append(codec.AppendFixed64(frame.parts[0], reply.Token), byte(reply.Status)), uint64(len(reply.Payload)))
+	encoded := appendReplyHeader(frame.parts[0], reply.Token, reply.Status, len(reply.Payload))
 	if len(encoded)+len(reply.Payload) < replyFrameBytes {
 		frame.parts[0] = append(encoded, reply.Payload...)
 		return
@@ -89,12 +98,37 @@ func (b *replyBatch) addRemoteReply(sink *remoteSink, reply *Reply) {
 	frame.send()
 }
 
-func (f *replyFrame) send() {
-	if f.sink != nil {
-		f.sink.network.Send(f.sink.node, platform.ServiceReply, f.parts[:]...)
-		f.sink, f.parts[1] = nil, nil
-	}
+func appendReplyHeader(frame []byte, token uint64, status Status, payloadBytes int) []byte {
+	return codec.AppendUint(append(codec.AppendFixed64(frame, token), byte(status)), uint64(payloadBytes))
 }
+
+func (f *replyFrame) send() {
+	if f.sink == nil {
+		return
+	}
+	if !f.sink.router.options.Network.Send(f.sink.node, platform.ServiceReply, f.parts[:]...) {
+		f.sink.reportDroppedFrame(f.parts[0], StatusUnavailable, platform.ServiceLargeReply)
+	}
+	f.sink, f.parts[1] = nil, nil
+}
+
+// reportDroppedFrame answers the calls of a frame that its queue refused with status, through the queue of service, so that
+// they do not wait for their deadlines. The last payload of dropped may be missing.
+func (s *remoteSink) reportDroppedFrame(dropped []byte, status Status, service platform.Service) {
+	reader := codec.NewReader(dropped)
+	frame := codec.AppendFixed64(nil, reader.Fixed64())
+	for reader.Len() > 0 {
+		frame = appendReplyHeader(frame, reader.Fixed64(), status, 0)
+		reader.Byte()
+		payloadBytes := int(reader.Uint())
+		reader.Raw(min(payloadBytes, reader.Len()))
+		s.router.droppedReplyCount.Add(1)
+	}
+	s.router.options.Network.Send(s.node, service, frame)
+}
+
+// CountDroppedReplies returns the number of replies to other nodes that the network has refused.
+func (r *Router) CountDroppedReplies() uint64 { return r.droppedReplyCount.Load() }
 
 func (b *replyBatch) addLocalReply(sink *route, reply *Reply) {
 	if reply.Status != StatusAnswered {

@@ -18,7 +18,7 @@ const defaultTickInterval = 20 * time.Millisecond
 type Options struct {
 	NodeID  platform.NodeID
 	Runtime platform.Runtime
-	// Network must not have started: NewRouter sets the handlers of ServiceCall, ServiceReply and ServiceChannel.
+	// Network must not have started: NewRouter sets the handlers of calls, replies and channel packets.
 	Network platform.Network
 	// TickInterval is the unit of all of the Router's timeouts. The default is 20 ms.
 	TickInterval time.Duration
@@ -42,6 +42,8 @@ type Router struct {
 	// tick counts the timer's periods from 1. Timeouts count ticks, so a pause of this process is not
 	// mistaken for the silence of another.
 	tick atomic.Int64
+
+	droppedReplyCount atomic.Uint64
 
 	// table and peers are copied on write, under mutex.
 	table atomic.Pointer[routeTable]
@@ -77,6 +79,7 @@ func NewRouter(options Options, slotMap *command.SlotMap) *Router {
 	r.SetSlotMap(slotMap)
 	options.Network.Handle(platform.ServiceCall, r.handleCallFrame)
 	options.Network.Handle(platform.ServiceReply, r.handleReplyFrame)
+	options.Network.Handle(platform.ServiceLargeReply, r.handleReplyFrame)
 	options.Network.Handle(platform.ServiceChannel, r.handlePacketFrame)
 	options.Network.HandleDisconnect(r.handleDisconnect)
 	options.Network.HandleConnectionLoss(r.handleConnectionLoss)

@@ -103,7 +103,7 @@ func (c *connection) run() {
 	} else {
 		c.close(net.ErrClosed)
 	}
-	if c.hasFailed && c.link.lane == laneMain && transport.ctx.Err() == nil {
+	if c.hasFailed && c.link.lane != laneSnapshot && transport.ctx.Err() == nil {
 		for _, handler := range transport.lossHandlers {
 			handler(c.link.peer.id)
 		}

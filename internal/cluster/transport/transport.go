@@ -60,7 +60,8 @@ type Stats struct {
 // Transport is a platform.Network.
 //
 // Two nodes have no connection until one sends to the other. Both then use that connection, and close
-// it when it has been idle; nothing is sent on an idle connection. Snapshots and deltas have a second one.
+// it when it has been idle; nothing is sent on an idle connection. Snapshots and deltas have a second one,
+// and large replies a third.
 //
 // Send copies a frame into a bounded queue for its service. The connection's writer takes all that has
 // accumulated, Raft first, and passes it to the kernel in one call, so batches grow with the load. No
@@ -156,6 +157,8 @@ func (t *Transport) Send(destination platform.NodeID, service platform.Service, 
 	selected := laneMain
 	if service == platform.ServiceSnapshot || service == platform.ServiceDelta {
 		selected = laneSnapshot
+	} else if service == platform.ServiceLargeReply {
+		selected = laneLargeReply
 	}
 	queued := t.getPeer(destination).links[selected].enqueue(service, parts)
 	if !queued {

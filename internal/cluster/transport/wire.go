@@ -24,7 +24,7 @@ const (
 	// MaxFrameBytes is the largest payload that Send accepts.
 	MaxFrameBytes = 64 << 20
 
-	serviceCount = int(platform.ServiceDetour) + 1
+	serviceCount = int(platform.ServiceLargeReply) + 1
 	// serviceControl frames hold one of the control bytes.
 	serviceControl platform.Service = 0
 
@@ -55,6 +55,7 @@ type lane uint8
 const (
 	laneMain lane = iota
 	laneSnapshot
+	laneLargeReply
 	laneCount
 )
 
