@@ -146,7 +146,7 @@ func (s *Server) executeEntry(index uint64, data []byte) {
 		s.replies.deliver(s.intake)
 	}
 	s.history.Flush()
-	s.intake.pacer.observeEntry(len(data), s.options.Runtime.MonotonicTime()-startTime)
+	s.intake.sizer.observeEntry(len(data), s.options.Runtime.MonotonicTime()-startTime)
 	s.sendDeltaIfFull()
 	s.publishStats(1)
 	s.limitMemory()

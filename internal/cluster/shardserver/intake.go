@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/dovetailforge/meridian/internal/base/codec"
+	"github.com/dovetailforge/meridian/internal/base/memory/hashtable"
 	"github.com/dovetailforge/meridian/internal/cluster/replica"
 	"github.com/dovetailforge/meridian/internal/cluster/routing"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
@@ -16,7 +17,7 @@ import (
 type classLimit struct {
 	// outstandingCount is the most calls that are admitted and unanswered.
 	outstandingCount int
-	// entryCount and entryBytes bound the class's share of a log entry, which the pacer chooses.
+	// entryCount and entryBytes bound the class's share of a log entry, which entrySizer chooses.
 	entryCount, entryBytes int
 }
 
@@ -28,9 +29,7 @@ var classLimits = [routing.ClassCount]classLimit{
 }
 
 const (
-	// bookBudgetCount is the number of budgets among which books are spread by commodity.
-	bookBudgetCount = 1024
-	// maxBookCallCount is the most outstanding calls of one such budget.
+	// maxBookCallCount is the most outstanding calls of one book, which all gateways together could otherwise exceed.
 	maxBookCallCount = 4096
 	// maxQueuedPacketBytes bounds the packets that wait for an entry. The sender retransmits the excess.
 	maxQueuedPacketBytes = 32 << 20
@@ -51,7 +50,7 @@ const (
 type intake struct {
 	server       *Server
 	refusedCount atomic.Uint64
-	pacer        pacer
+	sizer        entrySizer
 	// holdsBulk keeps bulk calls out of the log while unwritten changes exceed the memory limit.
 	holdsBulk atomic.Bool
 
@@ -75,8 +74,8 @@ type intake struct {
 	reads, confirming []routing.Call
 	isConfirming      bool
 	outstanding       [routing.ClassCount]int
-	bookOutstanding   [bookBudgetCount]int32
-	bulkPacer         bulkPacer
+	bookOutstanding   hashtable.Table[hashtable.ID, int32]
+	bulkThrottle      bulkThrottle
 }
 
 type proposedEntry struct {
@@ -116,19 +115,16 @@ func (s *Server) submitCalls(calls []routing.Call) {
 }
 
 func (in *intake) admitCall(call routing.Call, now time.Duration) bool {
-	bookCount := &in.bookOutstanding[call.Commodity%bookBudgetCount]
 	if in.outstanding[call.Class] >= classLimits[call.Class].outstandingCount || in.queuedBytes[call.Class] >= maxQueuedCallBytes ||
-		call.Commodity != 0 && *bookCount >= maxBookCallCount {
+		call.Commodity != 0 && in.bookOutstanding.Get(hashtable.ID(call.Commodity)) >= maxBookCallCount {
 		return false
 	}
 	header := command.PeekHeader(call.Payload)
-	if !header.IsUnlogged() && !in.pacer.admitCall(call.Class, in.queuedBytes[call.Class], now) {
+	if !header.IsUnlogged() && !in.sizer.admitCall(call.Class, in.queuedBytes[call.Class], now) {
 		return false
 	}
 	in.outstanding[call.Class]++
-	if call.Commodity != 0 {
-		*bookCount++
-	}
+	in.addBookCalls(call.Commodity, 1)
 	if _, isBarrier := call.Sink.(*barrierSink); header.IsUnlogged() && !isBarrier {
 		in.reads = append(in.reads, call)
 		return true
@@ -142,8 +138,17 @@ func (in *intake) admitCall(call routing.Call, now time.Duration) bool {
 // releaseCall returns an answered call's place in its budgets. The caller holds the mutex.
 func (in *intake) releaseCall(call *routing.Call) {
 	in.outstanding[call.Class]--
-	if call.Commodity != 0 {
-		in.bookOutstanding[call.Commodity%bookBudgetCount]--
+	in.addBookCalls(call.Commodity, -1)
+}
+
+func (in *intake) addBookCalls(commodity uint32, change int32) {
+	if commodity == 0 {
+		return
+	}
+	if count := in.bookOutstanding.Get(hashtable.ID(commodity)) + change; count != 0 {
+		in.bookOutstanding.Set(hashtable.ID(commodity), count)
+	} else {
+		in.bookOutstanding.Delete(hashtable.ID(commodity))
 	}
 }
 
@@ -206,7 +211,7 @@ func (in *intake) takeCommittedCalls(data []byte) (calls, reads []routing.Call) 
 }
 
 func (in *intake) hasCalls(class routing.Class) bool {
-	return len(in.queued[class]) > 0 && (class != routing.ClassBulk || !in.holdsBulk.Load() && !in.bulkPacer.isPaused)
+	return len(in.queued[class]) > 0 && (class != routing.ClassBulk || !in.holdsBulk.Load() && !in.bulkThrottle.isPaused)
 }
 
 func (in *intake) canPropose() bool {
@@ -266,7 +271,7 @@ func (in *intake) proposeEntry() (expired []routing.Call) {
 	for ; packetCount < len(in.packets) && size < entryPacketBytes; packetCount++ {
 		size += len(in.packets[packetCount])
 	}
-	in.packetBytes, in.pacer.packetBytes = in.packetBytes-size, size
+	in.packetBytes, in.sizer.packetBytes = in.packetBytes-size, size
 	for class := range routing.ClassCount {
 		if in.hasCalls(class) {
 			size += in.selectCalls(class, &expired)
@@ -293,7 +298,7 @@ func (in *intake) proposeEntry() (expired []routing.Call) {
 	in.entries = append(in.entries, proposedEntry{entry, len(calls), len(in.reads)})
 	in.proposedReads = append(in.proposedReads, in.reads...)
 	in.reads = slices.Delete(in.reads, 0, len(in.reads))
-	in.bulkPacer.noteEntry(calls, in.server.options.Runtime.MonotonicTime())
+	in.bulkThrottle.noteEntry(calls, in.server.options.Runtime.MonotonicTime())
 	in.server.group.Propose(in.leadership, entry)
 	return expired
 }
@@ -301,7 +306,7 @@ func (in *intake) proposeEntry() (expired []routing.Call) {
 // selectCalls moves the share of class from queued to proposed or expired, and returns its size.
 func (in *intake) selectCalls(class routing.Class, expired *[]routing.Call) (size int) {
 	queued, limit, now := in.queued[class], classLimits[class], in.server.options.Runtime.MonotonicTime()
-	count, shareBytes := 0, in.pacer.getShareBytes(class)
+	count, shareBytes := 0, in.sizer.getShareBytes(class)
 	for ; count < min(len(queued), limit.entryCount) && size < shareBytes; count++ {
 		size += len(queued[count].Payload)
 		if queued[count].Deadline < now {
@@ -345,6 +350,6 @@ func (in *intake) setLeadership(leadership replica.Leadership) (unlogged, propos
 	in.proposedReads, in.spareBuffers = nil, nil
 	clear(in.queued[:])
 	clear(in.queuedBytes[:])
-	in.bulkPacer = bulkPacer{}
+	in.bulkThrottle = bulkThrottle{}
 	return unlogged, proposed
 }

@@ -14,23 +14,23 @@ const (
 	maxBulkPause    = 250 * time.Millisecond
 )
 
-// bulkPacer keeps an import from saturating the processors of a cluster that serves players. A share of
+// bulkThrottle keeps an import from saturating the processors of a cluster that serves players. A share of
 // each entry does not do that, because entries then follow each other without a gap on every replica.
 //
 // While a shard has players, one entry with bulk calls is in flight at a time, and a pause in proportion to
-// its execution time follows it. That time grows when processors are short, so the pace adapts.
+// its execution time follows it. That time grows when processors are short, so the rate adapts.
 // journal/other-paths.md has the measurements. The intake's mutex protects the fields.
-type bulkPacer struct {
+type bulkThrottle struct {
 	activeUntil time.Duration
 	isPaused    bool
 }
 
 // noteEntry takes the calls of a new entry, which are in the order of their classes.
-func (p *bulkPacer) noteEntry(calls []routing.Call, now time.Duration) {
+func (t *bulkThrottle) noteEntry(calls []routing.Call, now time.Duration) {
 	if len(calls) > 0 && calls[0].Class != routing.ClassBulk {
-		p.activeUntil = now + playerActivityTime
+		t.activeUntil = now + playerActivityTime
 	}
-	p.isPaused = p.isPaused || hasBulkCall(calls) && now < p.activeUntil
+	t.isPaused = t.isPaused || hasBulkCall(calls) && now < t.activeUntil
 }
 
 func hasBulkCall(calls []routing.Call) bool {
@@ -41,7 +41,7 @@ func hasBulkCall(calls []routing.Call) bool {
 func (s *Server) scheduleBulkWork(startTime time.Duration) {
 	s.postAfter(min(maxBulkPause, bulkPauseFactor*(s.options.Runtime.MonotonicTime()-startTime)), func() {
 		s.intake.mutex.Lock()
-		s.intake.bulkPacer.isPaused = false
+		s.intake.bulkThrottle.isPaused = false
 		s.intake.scheduleAndUnlock()
 	})
 }

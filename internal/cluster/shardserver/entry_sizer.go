@@ -25,14 +25,14 @@ const (
 	maxBacklogEntryCount = 4
 )
 
-// pacer keeps an overloaded shard's rounds short and its queues small (journal/overload.md).
+// entrySizer keeps an overloaded shard's rounds short and its queues small (journal/overload.md).
 //
 // A transaction across shards needs three or more rounds. If a backlog of new calls made each round long,
 // transactions would reach their timeouts, be cancelled and be sent again, and the shard would stay
 // busy while it commits almost nothing. So the leader measures how many bytes of log it applies in
 // targetApplyTime, gives new calls only what the packets of started transactions leave of that, and
 // refuses what would wait for long. A burst that drains within maxBacklogTime is never refused.
-type pacer struct {
+type entrySizer struct {
 	// entryBytes is the size of an entry that takes targetApplyTime.
 	entryBytes atomic.Int64
 	// appliedBytes and applyTime are decaying sums. They belong to the apply queue.
@@ -46,19 +46,19 @@ type pacer struct {
 }
 
 // observeEntry takes the elapsed time of an entry, which includes any wait for a CPU or for the disk.
-func (p *pacer) observeEntry(size int, elapsed time.Duration) {
+func (e *entrySizer) observeEntry(size int, elapsed time.Duration) {
 	// One pause, such as a collection's, must not shrink the next twenty entries.
-	p.applyTime = costDecay*p.applyTime + float64(min(elapsed, 4*targetApplyTime))
-	p.appliedBytes = costDecay*p.appliedBytes + float64(size)
-	p.entryBytes.Store(int64(min(p.appliedBytes*float64(targetApplyTime)/max(1, p.applyTime), math.MaxInt32)))
+	e.applyTime = costDecay*e.applyTime + float64(min(elapsed, 4*targetApplyTime))
+	e.appliedBytes = costDecay*e.appliedBytes + float64(size)
+	e.entryBytes.Store(int64(min(e.appliedBytes*float64(targetApplyTime)/max(1, e.applyTime), math.MaxInt32)))
 }
 
 // getShareBytes returns the size at which an entry takes no further call of class.
-func (p *pacer) getShareBytes(class routing.Class) int {
-	entryBytes, shareBytes := max(minEntryBytes, int(p.entryBytes.Load())), classLimits[class].entryBytes
+func (e *entrySizer) getShareBytes(class routing.Class) int {
+	entryBytes, shareBytes := max(minEntryBytes, int(e.entryBytes.Load())), classLimits[class].entryBytes
 	switch class {
 	case routing.ClassInteractive:
-		return min(shareBytes, max(entryBytes-p.packetBytes, entryBytes/callShareDivisor))
+		return min(shareBytes, max(entryBytes-e.packetBytes, entryBytes/callShareDivisor))
 	case routing.ClassCheckout:
 		return min(shareBytes, entryBytes/checkoutShareDivisor)
 	default:
@@ -68,10 +68,10 @@ func (p *pacer) getShareBytes(class routing.Class) int {
 
 // admitCall reports whether a call may join a queue of class that holds queuedBytes. Sessions and bulk
 // work have only their fixed limits: the first must not be refused, and the second can wait.
-func (p *pacer) admitCall(class routing.Class, queuedBytes int, now time.Duration) bool {
+func (e *entrySizer) admitCall(class routing.Class, queuedBytes int, now time.Duration) bool {
 	if queuedBytes == 0 {
-		p.backlogStart[class] = now
+		e.backlogStart[class] = now
 	}
 	return class == routing.ClassSession || class == routing.ClassBulk ||
-		now-p.backlogStart[class] < maxBacklogTime || queuedBytes <= maxBacklogEntryCount*p.getShareBytes(class)
+		now-e.backlogStart[class] < maxBacklogTime || queuedBytes <= maxBacklogEntryCount*e.getShareBytes(class)
 }

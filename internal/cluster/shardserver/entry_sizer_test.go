@@ -5,11 +5,12 @@ import (
 	"time"
 
 	"github.com/dovetailforge/meridian/internal/cluster/routing"
+	"github.com/dovetailforge/meridian/internal/ledger/command"
 )
 
-func TestPacerSizesSharesByApplyTime(t *testing.T) {
+func TestEntrySizerSizesSharesByApplyTime(t *testing.T) {
 	const entryBytes = 90_000
-	var p pacer
+	var p entrySizer
 	for range 100 {
 		p.observeEntry(entryBytes/3, targetApplyTime/3)
 	}
@@ -30,9 +31,9 @@ func TestPacerSizesSharesByApplyTime(t *testing.T) {
 	assertShare(routing.ClassInteractive, entryBytes/3, entryBytes)
 }
 
-func TestPacerRefusesOnlyAStandingQueue(t *testing.T) {
+func TestEntrySizerRefusesOnlyAStandingQueue(t *testing.T) {
 	const longQueueBytes = maxBacklogEntryCount*minEntryBytes + 1
-	var p pacer
+	var p entrySizer
 	for _, step := range []struct {
 		name        string
 		class       routing.Class
@@ -51,5 +52,25 @@ func TestPacerRefusesOnlyAStandingQueue(t *testing.T) {
 		if actual := p.admitCall(step.class, step.queuedBytes, step.now); actual != step.expected {
 			t.Errorf("%s: admitted is %t, expected %t", step.name, actual, step.expected)
 		}
+	}
+}
+
+func TestSaturatedBookLeavesRoomForEveryOtherBook(t *testing.T) {
+	const saturatedBook = 34
+	in := newTestCluster(t).groups[1].server.intake
+	read := (&command.Command{Type: command.TypeRead}).Append(nil)
+	admitCall := func(commodity uint32) bool {
+		return in.admitCall(routing.Call{Class: routing.ClassInteractive, Commodity: commodity, Payload: read}, 0)
+	}
+	for range maxBookCallCount {
+		admitCall(saturatedBook)
+	}
+	for commodity := uint32(1); commodity < 3000; commodity++ {
+		if isAdmitted := admitCall(commodity); isAdmitted != (commodity != saturatedBook) {
+			t.Errorf("book %d: admitted is %t, expected false only for book %d", commodity, isAdmitted, saturatedBook)
+		}
+	}
+	if in.releaseCall(&routing.Call{Class: routing.ClassInteractive, Commodity: saturatedBook}); !admitCall(saturatedBook) {
+		t.Error("the saturated book was refused after an answer")
 	}
 }
