@@ -1,7 +1,6 @@
 package admission
 
 import (
-	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -18,18 +17,19 @@ const (
 )
 
 const (
-	// The queueing delay that ordinary requests may cause is the base latency plus minQueueDelay. A cluster reaches its
-	// full throughput only with about that much work to batch, however fast its network is.
-	minQueueDelay = 60 * time.Millisecond
+	// The queueing delay that ordinary requests may cause is the larger of minQueueDelay and the base latency. A cluster
+	// reaches its full throughput only with about that much work to batch, however fast its network is.
+	minQueueDelay = 80 * time.Millisecond
 	// minLimitBytesPerProcessor is the cost of about 750 requests.
 	minLimitBytesPerProcessor = 512 << 10
 	// Deferred requests have 1/deferredDivisor of that delay and of that minimum.
-	deferredDivisor = 4
+	deferredDivisor = 5
 	// A window adds 1/increaseDivisor of the minimum to a limit, so that nodes that share a cluster converge to equal shares.
 	increaseDivisor = 32
 	// One without a latency sample adds 1/probeDivisor. If all requests wait for one shard, only further ones can show that.
 	probeDivisor = 8
-	// minGain is the part of its error that a limit corrects near the target. The latency lags by a window, so more oscillates.
+	// minGain is the part of its error that a limit corrects near and above the target. The latency lags by a window, so
+	// more would oscillate, and one stall would take the limit to its minimum.
 	minGain = 0.25
 	// The base latency is the lower quartile of the last baseWindowCount windows whose latency the limit did not set.
 	// A node that starts under load has none of those, so its first initialWindowCount windows all count.
@@ -40,8 +40,8 @@ const (
 //
 // Beyond what keeps the cluster busy, more requests in flight only lengthen every consensus round, until transactions
 // time out and throughput falls. By Little's law, a change of the cost in flight by rate*d changes the latency of a
-// saturated cluster by d. So after each window the limit is the cost in flight plus rate*(target-latency). Requests
-// that wait for a stalled shard are part of the first term, and leave the room for others unchanged.
+// saturated cluster by d. So after each window the limit is the cost in flight plus gain*rate*(target-latency).
+// Requests that wait for a stalled shard are part of the first term, and leave the room for others unchanged.
 type limiter struct {
 	limitBytes [priorityCount]atomic.Int64
 	// windowEndTime is a time of Options.GetTime.
@@ -51,7 +51,7 @@ type limiter struct {
 	minLimitBytes [priorityCount]int64
 	_             [64]byte // Every request reads the fields above, and every batch writes those below.
 
-	startedBytes, sampleCount, latencySum atomic.Int64
+	startedBytes, sampleCount, latencySum, excessSum atomic.Int64
 
 	mutex           sync.Mutex
 	windowStartTime time.Duration
@@ -61,7 +61,11 @@ type limiter struct {
 }
 
 // measurement is a connection's part of the current window.
-type measurement struct{ startedBytes, sampleCount, latencySum int64 }
+type measurement struct {
+	startedBytes, sampleCount int64
+	// latencySum adds up the capped latencies, and excessSum what exceeded the cap.
+	latencySum, excessSum int64
+}
 
 func (l *limiter) initialize(processorCount int, now time.Duration) {
 	minBytes := minLimitBytesPerProcessor * int64(processorCount)
@@ -82,7 +86,7 @@ func (l *limiter) getLimit(priority priority) int64 { return l.limitBytes[priori
 
 func (l *limiter) getTargetLatency(priority priority) time.Duration {
 	baseLatency := time.Duration(l.baseLatency.Load())
-	queueDelay := baseLatency + minQueueDelay
+	queueDelay := max(baseLatency, minQueueDelay)
 	if priority == priorityDeferred {
 		queueDelay /= deferredDivisor
 	}
@@ -91,8 +95,10 @@ func (l *limiter) getTargetLatency(priority priority) time.Duration {
 
 // addSample caps latency, so that a slow minority, such as the calls of one shard, cannot bring the mean to the target.
 func (l *limiter) addSample(to *measurement, latency time.Duration) {
+	capped := min(latency, 2*l.getTargetLatency(priorityOrdinary))
 	to.sampleCount++
-	to.latencySum += int64(min(latency, 2*l.getTargetLatency(priorityOrdinary)))
+	to.latencySum += int64(capped)
+	to.excessSum += int64(latency - capped)
 }
 
 func (l *limiter) addMeasurement(added measurement) {
@@ -102,6 +108,9 @@ func (l *limiter) addMeasurement(added measurement) {
 	if added.sampleCount != 0 {
 		l.latencySum.Add(added.latencySum)
 		l.sampleCount.Add(added.sampleCount)
+	}
+	if added.excessSum != 0 {
+		l.excessSum.Add(added.excessSum)
 	}
 }
 
@@ -121,7 +130,7 @@ func (l *limiter) closeWindow(now time.Duration, inFlightBytes int64) {
 	sampleCount := l.sampleCount.Swap(0)
 	latency := time.Duration(l.latencySum.Swap(0) / max(1, sampleCount))
 	if sampleCount > 0 {
-		l.updateBaseLatency(latency)
+		l.updateBaseLatency(latency, time.Duration(l.excessSum.Swap(0)/sampleCount))
 	}
 	for priority := range priorityCount {
 		changeBytes := l.minLimitBytes[priority] / probeDivisor
@@ -137,12 +146,13 @@ func (l *limiter) closeWindow(now time.Duration, inFlightBytes int64) {
 func (l *limiter) computeChange(priority priority, bytesPerSecond float64, latency time.Duration) (changeBytes int64) {
 	target := l.getTargetLatency(priority)
 	errorSeconds, queueDelay := (target - latency).Seconds(), target-time.Duration(l.baseLatency.Load())
-	gain := min(max(math.Abs(errorSeconds)/queueDelay.Seconds(), minGain), 1)
+	gain := min(max(errorSeconds/queueDelay.Seconds(), minGain), 1)
 	return int64(gain*bytesPerSecond*errorSeconds) + l.minLimitBytes[priority]/increaseDivisor
 }
 
-// updateBaseLatency takes the mean latency of a window. It ignores one that a limit has set, or the target would rise forever.
-func (l *limiter) updateBaseLatency(latency time.Duration) {
+// updateBaseLatency takes the means of a window's capped latencies and of their excess. It ignores a latency that a limit
+// has set, or the target would rise forever.
+func (l *limiter) updateBaseLatency(latency, excess time.Duration) {
 	isAtMinimum := func(priority priority) bool { return l.getLimit(priority) == l.minLimitBytes[priority] }
 	switch {
 	case len(l.baseSamples) < initialWindowCount:
@@ -152,7 +162,8 @@ func (l *limiter) updateBaseLatency(latency time.Duration) {
 		}
 		// The network has become slower, or the cluster is very slow, or other nodes have a higher target. A target of a quarter
 		// above the latency frees the limit in the first case, and costs little in the others.
-		latency = (latency*5/4 - minQueueDelay) / 2
+		target := (latency + excess) * 5 / 4
+		latency = min(target-minQueueDelay, target/2)
 	case l.isBinding[priorityDeferred].Load() && !isAtMinimum(priorityDeferred):
 		return
 	}

@@ -49,9 +49,9 @@ func (m Mutation) Apply(source string) (string, error) {
 	return strings.Replace(source, m.Original, m.Mutated, 1), nil
 }
 
-// BuildSimulator builds the simulator command of the module at moduleDirectory with the bug, and returns
-// the path of the executable. It writes only to outputDirectory and the build cache.
-func (m Mutation) BuildSimulator(ctx context.Context, moduleDirectory, outputDirectory string) (string, error) {
+// WriteOverlay writes to outputDirectory the argument of the go command's -overlay flag that plants the bug in the
+// module at moduleDirectory, and returns its path.
+func (m Mutation) WriteOverlay(moduleDirectory, outputDirectory string) (string, error) {
 	sourcePath := filepath.Join(moduleDirectory, m.File)
 	source, err := os.ReadFile(sourcePath)
 	if err != nil {
@@ -63,7 +63,14 @@ func (m Mutation) BuildSimulator(ctx context.Context, moduleDirectory, outputDir
 	}
 	mutatedPath, overlayPath := filepath.Join(outputDirectory, "mutated.go"), filepath.Join(outputDirectory, "overlay.json")
 	overlay, err := json.Marshal(map[string]any{"Replace": map[string]string{sourcePath: mutatedPath}})
-	if err := errors.Join(err, os.WriteFile(mutatedPath, []byte(mutated), 0o600), os.WriteFile(overlayPath, overlay, 0o600)); err != nil {
+	return overlayPath, errors.Join(err, os.WriteFile(mutatedPath, []byte(mutated), 0o600), os.WriteFile(overlayPath, overlay, 0o600))
+}
+
+// BuildSimulator builds the simulator command of the module at moduleDirectory with the bug, and returns
+// the path of the executable. It writes only to outputDirectory and the build cache.
+func (m Mutation) BuildSimulator(ctx context.Context, moduleDirectory, outputDirectory string) (string, error) {
+	overlayPath, err := m.WriteOverlay(moduleDirectory, outputDirectory)
+	if err != nil {
 		return "", err
 	}
 	executable := filepath.Join(outputDirectory, "simulator")

@@ -24,6 +24,8 @@ const (
 type Group struct {
 	CredentialID uint64
 	ClientCount  int
+	// HasOneGateway connects all clients to one gateway, and those of the next such group to another.
+	HasOneGateway bool
 	// Rate is the new calls a second of all clients together. They are actions and reads in equal parts.
 	Rate float64
 	// Class is that of all calls. The zero value is routing.ClassSession.
@@ -36,6 +38,8 @@ type Group struct {
 	MaxResponseBytes, ResponseBytes int
 	// BytesPerSecond is the bandwidth of each client's link in each direction, or 0 for no limit.
 	BytesPerSecond float64
+	// ExtraLatency adds to the cluster's base latency.
+	ExtraLatency time.Duration
 
 	// Results holds what has happened since a test last reset it.
 	Results Results
@@ -52,9 +56,13 @@ type Results struct {
 	FirstAttemptLatencies, QueueDelays Latencies
 }
 
-// AddGroup connects the clients of group, in turn to each gateway, and returns group.
+// AddGroup connects the clients of group, and returns group.
 func (s *Simulation) AddGroup(group *Group) *Group {
+	s.groupCount++
 	for index := range group.ClientCount {
+		if group.HasOneGateway {
+			index = s.groupCount
+		}
 		node := s.gateways[index%gatewayCount]
 		added := &client{simulation: s, group: group, waitingCalls: map[uint64]*call{}}
 		added.stream = &stream{gateway: node, client: added, queuedCalls: map[uint64]*call{}}

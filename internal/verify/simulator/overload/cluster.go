@@ -51,10 +51,15 @@ type Cluster struct {
 	processor, hotKeyServer server
 }
 
+// Pause keeps the processor from serving anything for duration.
+func (c *Cluster) Pause(duration time.Duration) {
+	c.processor.addWork(c.environment.Now(), duration.Seconds(), 1)
+}
+
 // serveCall calls reply once, no later than deadline.
-func (c *Cluster) serveCall(served *call, deadline time.Duration, reply func(meridianv1.Code)) {
+func (c *Cluster) serveCall(served *call, extraLatency, deadline time.Duration, reply func(meridianv1.Code)) {
 	now, code := c.environment.Now(), meridianv1.Code_CODE_OK
-	delay := time.Duration(float64(c.BaseLatency) * math.Exp(latencyDeviation*c.environment.Random().NormFloat64()))
+	delay := extraLatency + time.Duration(float64(c.BaseLatency)*math.Exp(latencyDeviation*c.environment.Random().NormFloat64()))
 	switch fault := c.Faults[served.Key%ShardCount]; {
 	case served.Class == routing.ClassSession:
 	case fault == FaultStall:

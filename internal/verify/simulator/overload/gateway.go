@@ -91,7 +91,7 @@ func (g *gateway) releaseRequests() {
 func (s *stream) startCall(started *call, ticket admission.Ticket, deadline time.Duration) {
 	startTime := s.gateway.simulation.Now()
 	s.client.group.Results.StartedCount++
-	s.gateway.simulation.Cluster.serveCall(started, deadline, func(code meridianv1.Code) {
+	s.gateway.simulation.Cluster.serveCall(started, s.client.group.ExtraLatency, deadline, func(code meridianv1.Code) {
 		if code != meridianv1.Code_CODE_OK {
 			s.connection.CancelRequest(&ticket)
 		} else if !s.connection.FinishRequest(&ticket, startTime, started.responseBytes) {

@@ -71,7 +71,7 @@ func expectUndelayed(t *testing.T, s *Simulation, group *Group, duration time.Du
 
 // getMaxQueueDelay is a fifth above the queueing delay that docs/limits.md states.
 func getMaxQueueDelay(baseLatency time.Duration) time.Duration {
-	return (baseLatency + 60*time.Millisecond) * 6 / 5
+	return max(baseLatency, 80*time.Millisecond) * 6 / 5
 }
 
 func TestLimitDoesNotBindBelowCapacity(t *testing.T) {
@@ -126,6 +126,34 @@ func TestThreeTimesTheCapacity(t *testing.T) {
 		s.RunFor(3 * time.Second)
 		expectUndelayed(t, s, players, 2*time.Second)
 	})
+}
+
+func TestStallIsNoOverload(t *testing.T) {
+	runAtEachLatency(t, func(t *testing.T, baseLatency time.Duration) {
+		const stallDuration = 400 * time.Millisecond
+		s := NewSimulation(12, 2*normalRate, baseLatency)
+		players := addPlayers(s, normalRate)
+		s.RunFor(5 * time.Second)
+		s.Cluster.Pause(stallDuration)
+		s.RunFor(2*stallDuration + 3*baseLatency + 100*time.Millisecond)
+		expectUndelayed(t, s, players, 2*time.Second)
+	})
+}
+
+func TestGatewaysWithUnequalLatenciesShareTheCluster(t *testing.T) {
+	t.Parallel()
+	const duration = 10 * time.Second
+	s := NewSimulation(13, 2*normalRate, machineLatency)
+	near := s.AddGroup(&Group{CredentialID: 1, ClientCount: 200, HasOneGateway: true, Class: routing.ClassInteractive, Rate: normalRate / 2, Timeout: time.Second})
+	far := s.AddGroup(&Group{CredentialID: 1, ClientCount: 200, HasOneGateway: true, Class: routing.ClassInteractive, Rate: normalRate / 2, Timeout: time.Second})
+	far.ExtraLatency = 10 * time.Millisecond
+	s.RunFor(5 * time.Second)
+	near.Rate, far.Rate = 2*normalRate, 2*normalRate
+	s.RunFor(3 * duration)
+	measureFor(s, duration, near, far)
+	expectRate(t, near, duration, 0.7*normalRate)
+	expectRate(t, far, duration, 0.7*normalRate)
+	expectAtMost(t, "the p90 of the wait in the cluster", s.Cluster.QueueDelays.GetPercentile(90), getMaxQueueDelay(machineLatency))
 }
 
 func TestFastReadsDoNotHideASaturatedLog(t *testing.T) {

@@ -17,8 +17,9 @@ const gatewayCount = 2
 // Simulation is one run. Tests change the exported fields of Cluster and of each Group while it runs.
 type Simulation struct {
 	*environment.Environment
-	Cluster  Cluster
-	gateways [gatewayCount]*gateway
+	Cluster    Cluster
+	gateways   [gatewayCount]*gateway
+	groupCount int
 }
 
 // NewSimulation returns an idle cluster that serves capacity requests a second.
