@@ -39,6 +39,7 @@ type testGroup struct {
 	index       uint64
 	isSaving    bool
 	hasMajority bool
+	loggedBytes int
 }
 
 func (g *testGroup) ApplyQueue() platform.Queue   { return g.queue }
@@ -49,7 +50,7 @@ func (g *testGroup) ReportLatentDamage(err error) { panic(err) }
 func (g *testGroup) Propose(_ replica.Leadership, data []byte) {
 	if g.hasMajority {
 		g.queue.PostAfter(commitDelay, func() {
-			g.index++
+			g.index, g.loggedBytes = g.index+1, g.loggedBytes+len(data)
 			if g.server.Apply(g.index, data); g.follower != nil {
 				g.follower.Apply(g.index, data)
 			}
@@ -84,7 +85,7 @@ func getDirectory(id command.ShardID) string { return fmt.Sprintf("shard-%d", id
 
 func (c *testCluster) openShard(id command.ShardID, genesis []byte, index uint64) {
 	group := &testGroup{queue: c.runtime.NewQueue("apply"), index: index, hasMajority: true}
-	options := Options{Runtime: c.runtime, FS: c.fs, Packets: c, Deterministic: true, MemoryLimitBytes: func() int64 { return 1 << 24 }, OnSplit: c.startChild}
+	options := Options{Runtime: c.runtime, FS: c.fs, Packets: c, Cluster: c, Deterministic: true, MemoryLimitBytes: func() int64 { return 1 << 24 }, OnSplit: c.startChild}
 	var err error
 	if group.server, _, err = Open(options, replica.GroupID(id), getDirectory(id), genesis, group); err != nil {
 		c.t.Fatal(err)
@@ -107,6 +108,12 @@ func (c *testCluster) GetLeader(command.ShardID) platform.NodeID { return 1 }
 func (c *testCluster) SendPacket(destination command.ShardID, packet []byte) {
 	if group := c.groups[destination]; group != nil {
 		group.server.ReceivePacket(bytes.Clone(packet))
+	}
+}
+
+func (c *testCluster) Submit(calls []routing.Call) {
+	for _, call := range calls {
+		c.groups[c.slotMap.FindShard(call.Slot)].server.Submit([]routing.Call{call})
 	}
 }
 

@@ -29,6 +29,7 @@ const readWindowCount = 24
 // account's queue for two rounds, during which further reads are parked, so several would keep replacing each other.
 type readState struct {
 	parked     map[uint64]*parkedReads
+	kept       keptViews
 	spareCalls []routing.Call
 	command    command.Command
 	// window holds the commands of the reads that are served together.

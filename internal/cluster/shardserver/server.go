@@ -41,6 +41,10 @@ type Options struct {
 	// IsBusy, if set, reports whether the node has no idle processor. A follower then postpones its deltas.
 	IsBusy func() bool
 	Cache  *store.Cache
+	// Cluster reaches the leaders of all shards, from which a read fetches its large views.
+	Cluster routing.Submitter
+	// MaxLoggedViewBytes is shard.Config.MaxLoggedViewBytes, for the simulator.
+	MaxLoggedViewBytes int
 	// Deterministic is store.Options.Deterministic, for the simulator.
 	Deterministic bool
 	// MemoryLimitBytes returns one replica's share of the memory for resident accounts and books.
@@ -204,6 +208,7 @@ func (s *Server) openStorage(genesis []byte, fail func(error)) (err error) {
 		return err
 	}
 	config := shard.Config{ID: s.id, Rows: s.store, History: s.history, Observer: (*observer)(s), MemoryLimitBytes: s.memoryLimitBytes}
+	config.MaxLoggedViewBytes = s.options.MaxLoggedViewBytes
 	if s.options.OnApplied != nil {
 		s.digester = &digester{History: s.history}
 		config.History = s.digester
@@ -335,6 +340,7 @@ func (s *Server) failWaitingCalls(now time.Duration, status routing.Status) {
 	s.waiters.removeExpired(now, func(call routing.Call) { s.replies.add(call, status) })
 	s.failParkedReads(now, status)
 	s.failQueries(now, status)
+	s.reads.kept.dropExpired(now)
 }
 
 // Close implements replica.Machine.

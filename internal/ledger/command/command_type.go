@@ -111,8 +111,10 @@ const (
 	BarrierClosed Barrier = 3
 	// BarrierCheckpoint takes a checkpoint, and gives the query a snapshot of its rows.
 	BarrierCheckpoint Barrier = 4
+	// BarrierKeptView waits for nothing more. The result is the view of Actor that the read Number withheld from the log.
+	BarrierKeptView Barrier = 5
 )
 
 var knownBarriers = [256]bool{
-	BarrierNone: true, BarrierAccount: true, BarrierAdvance: true, BarrierClosed: true, BarrierCheckpoint: true,
+	BarrierNone: true, BarrierAccount: true, BarrierAdvance: true, BarrierClosed: true, BarrierCheckpoint: true, BarrierKeptView: true,
 }

@@ -48,6 +48,7 @@ func (v *evaluator) evaluateRead() *meridianv1.Error {
 }
 
 // CollectViews sets result.Accounts to the views of the read c, in request order, once every vote is yes.
+// A view that TakeViews has removed is nil.
 func (e *Economy) CollectViews(c *command.Command, plan *Plan, remoteVotes [][]byte, result *meridianv1.ReadResult) {
 	result.Accounts, e.decidedPlan = make([]*meridianv1.AccountView, len(c.Legs)), nil
 	for _, encoded := range e.mergedVotes.merge(&plan.vote, remoteVotes).views {

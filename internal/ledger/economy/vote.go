@@ -73,6 +73,14 @@ func (p *Plan) GetViewBytes() (viewBytes int) {
 	return viewBytes
 }
 
+// TakeViews passes each encoded account view in the vote of a read to visit, and removes it from the vote.
+func (p *Plan) TakeViews(visit func(account uint64, view []byte)) {
+	for index, view := range p.vote.views {
+		visit(p.legs[index].accountID, view)
+	}
+	p.vote.views = truncate(p.vote.views)
+}
+
 func (v *vote) appendTo(buffer []byte) []byte {
 	for _, list := range [...][]operationValue{v.createdIDs, v.placements, v.acceptedMoney} {
 		buffer = appendLength(buffer, list)

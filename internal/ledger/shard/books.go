@@ -2,7 +2,6 @@ package shard
 
 import (
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
-	"github.com/dovetailforge/meridian/internal/base/codec"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 )
 
@@ -55,7 +54,7 @@ func (s *Shard) decideOnBook(f *fragment, header handoffHeader) {
 	}
 	message := s.beginOutcome(f, header, timestamp, result)
 	if c.Type == command.TypeRead {
-		message = codec.AppendProto(message, &s.scratch.bookView)
+		message = s.appendBookView(message, f)
 	} else if c.Type != command.TypeHaltBook {
 		message = s.scratch.outcome.Append(message)
 	}

@@ -15,10 +15,15 @@ import "github.com/dovetailforge/meridian/internal/ledger/command"
 
 func (s *Shard) hasContentionRules() bool { return s.entryVersion >= command.EntryVersion3 }
 
-// endsWhenItVotes reports whether f is a barrier or a transaction that needs only this shard's vote.
+// mayEndOnAccounts reports whether any shard of the accounts of c can decide it.
+func mayEndOnAccounts(c *command.Command) bool {
+	return c.Type == command.TypeTransaction || c.Type == command.TypeRead && !c.UsesBook()
+}
+
+// endsWhenItVotes reports whether f is a barrier or a transaction or read that needs only this shard's vote.
 func (s *Shard) endsWhenItVotes(f *fragment) bool {
 	return f.isBarrier() ||
-		f.command.Type == command.TypeTransaction && (s.isCoordinator(f) || s.isQueuedDecision(f)) &&
+		mayEndOnAccounts(&f.command) && (s.isCoordinator(f) || s.isQueuedDecision(f)) &&
 			f.decidingShard == 0 && f.voteCount == len(f.participants)
 }
 

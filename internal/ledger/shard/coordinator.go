@@ -134,12 +134,10 @@ func (s *Shard) commitTransaction(f *fragment, timestamp int64, votes [][]byte) 
 	response := s.beginResponse(timestamp)
 	switch c.Type {
 	case command.TypeRead:
-		response.Read = &meridianv1.ReadResult{}
-		s.economy.CollectViews(c, f.plan, votes, response.Read)
-		if c.UsesBook() {
-			response.Read.Book = &s.scratch.bookView
-		}
+		s.respondToRead(f, votes, response)
 		s.release(f)
+		s.discardFragment(f)
+		return
 	case command.TypeSettlement:
 		s.commitSettlement(f, votes, timestamp)
 	default:

@@ -24,7 +24,7 @@ const defaultMaxHandoffWaitMs = 150
 
 // canHandOff reports whether the sole participant of a new transaction should decide it.
 func (s *Shard) canHandOff(f *fragment) bool {
-	return f.command.Type == command.TypeTransaction && len(f.participants) == 1 &&
+	return len(f.participants) == 1 && mayEndOnAccounts(&f.command) && (f.command.Type != command.TypeRead || s.hasContentionRules()) &&
 		s.channels.GetWaitedMs(f.participants[0].shard) < s.maxHandoffWaitMs
 }
 
@@ -35,7 +35,7 @@ func (s *Shard) handOff(f *fragment) {
 		header = int64(len(c.Legs) - len(f.entry.Legs))
 	}
 	var message []byte
-	if c.Type.IsAction() {
+	if c.Type.IsAction() || !c.UsesBook() {
 		s.economy.AssignDeliveredItemID(c, f.plan)
 		s.scratch.payload = f.plan.AppendVote(s.scratch.payload[:0])
 		message = codec.AppendBytes(s.beginMessage(messageActionHandoff, f.id, s.clock.Value()), s.scratch.payload)
@@ -104,7 +104,10 @@ func (s *Shard) decideOnAccounts(f *fragment, header handoffHeader) {
 func (s *Shard) finishHandoff(f *fragment, header handoffHeader, verdict economy.Verdict, refusal *meridianv1.Error) {
 	s.scratch.votes = append(s.scratch.votes[:0], header.vote)
 	c, result := &f.command, s.beginActionResult(f.id)
-	if verdict == economy.VerdictYes {
+	if verdict == economy.VerdictYes && c.Type == command.TypeRead {
+		s.sendReadOutcome(f)
+		return
+	} else if verdict == economy.VerdictYes {
 		refusal = s.economy.Decide(c, f.plan, s.scratch.votes, result)
 	}
 	switch {
@@ -127,11 +130,15 @@ func (s *Shard) beginOutcome(f *fragment, header handoffHeader, timestamp int64,
 	}
 	response := s.beginResponse(timestamp)
 	response.Action = result
-	s.scratch.payload = codec.AppendProto(s.scratch.payload[:0], response)
-	return codec.AppendBytes(s.beginMessage(messageActionOutcome, f.id, timestamp), s.scratch.payload)
+	return s.beginResponseMessage(f.id, response)
 }
 
-// VisitResponses calls visit with the encoded meridianv1.Response of each handed-off action whose commit packet
+func (s *Shard) beginResponseMessage(transactionID uint64, response *meridianv1.Response) []byte {
+	s.scratch.payload = codec.AppendProto(s.scratch.payload[:0], response)
+	return codec.AppendBytes(s.beginMessage(messageActionOutcome, transactionID, response.Timestamp), s.scratch.payload)
+}
+
+// VisitResponses calls visit with the encoded meridianv1.Response of each handed-off action or read whose commit packet
 // reports. That commit is durable, even if the packet is a duplicate or is never logged.
 func VisitResponses(packet []byte, visit func(transactionID uint64, response []byte)) {
 	channel.VisitMessages(packet, func(message []byte) {
@@ -160,7 +167,7 @@ func HasHandoff(packet []byte) (hasHandoff bool) {
 func (s *Shard) handleOutcome(f *fragment, timestamp int64, reader *codec.Reader) {
 	votes := s.collectVotes(f)
 	switch c := &f.command; {
-	case c.Type == command.TypeRead:
+	case c.Type == command.TypeRead && c.UsesBook():
 		s.scratch.bookView.Reset()
 		if s.scratch.bookView.UnmarshalVT(reader.Rest()) != nil {
 			reader.Fail()

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"encoding/binary"
+	"errors"
 	"slices"
 	"testing"
 
@@ -24,6 +25,7 @@ type testCluster struct {
 	// earlyResponses holds the responses that deciding shards have sent, for the waiters in handedOff.
 	earlyResponses map[Waiter]*pb.Response
 	handedOff      map[uint64]Waiter
+	keptViews      map[ViewKey][]byte
 	waiterCount    Waiter
 	requestCount   uint64
 	lastAccount    uint64
@@ -47,7 +49,7 @@ func newTestCluster(t *testing.T) *testCluster {
 	c := &testCluster{
 		t: t, slotMap: command.NewSlotMap(len(testShardIDs)), shards: map[command.ShardID]*testShard{},
 		packets: map[[2]command.ShardID][][]byte{}, responses: map[Waiter]*pb.Response{}, wallTime: 1e15, entryVersion: EntryVersion,
-		earlyResponses: map[Waiter]*pb.Response{}, handedOff: map[uint64]Waiter{},
+		earlyResponses: map[Waiter]*pb.Response{}, handedOff: map[uint64]Waiter{}, keptViews: map[ViewKey][]byte{},
 	}
 	for _, id := range testShardIDs {
 		c.shards[id] = &testShard{cluster: c, rows: rows.NewMemory()}
@@ -135,6 +137,26 @@ func (s *testShard) ExpectOutcome(waiter Waiter, transactionID uint64) {
 func (s *testShard) Redirect(waiter Waiter)                    { s.cluster.t.Fatalf("waiter %d was redirected", waiter) }
 func (s *testShard) RetryReads(uint64)                         {}
 func (s *testShard) GetLeader(command.ShardID) platform.NodeID { return 1 }
+
+func (s *testShard) KeepView(key ViewKey, view []byte) { s.cluster.keptViews[key] = view }
+
+func (s *testShard) CompleteRead(waiter Waiter, transactionID uint64, c *command.Command, response *pb.Response) {
+	var err error
+	for index, view := range response.Read.Accounts {
+		if view == nil {
+			response.Read.Accounts[index] = &pb.AccountView{}
+			err = errors.Join(err, response.Read.Accounts[index].UnmarshalVT(s.cluster.keptViews[ViewKey{transactionID, c.Legs[index].Account}]))
+		}
+	}
+	if c.UsesBook() && response.Read.Book == nil {
+		response.Read.Book = &pb.BookView{}
+		err = errors.Join(err, response.Read.Book.UnmarshalVT(s.cluster.keptViews[ViewKey{TransactionID: transactionID}]))
+	}
+	if err != nil {
+		s.cluster.t.Fatal(err)
+	}
+	s.Respond(waiter, response)
+}
 
 func (s *testShard) SendPacket(destination command.ShardID, packet []byte) {
 	VisitResponses(packet, func(transactionID uint64, encoded []byte) {

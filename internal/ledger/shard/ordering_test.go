@@ -98,12 +98,19 @@ func checkItemThatReturnsBeforeItsDepartureIsAppliedSurvives(t *testing.T, newCl
 	}
 }
 
-func TestReadHoldBlocksDeposits(t *testing.T) {
-	c := newTestCluster(t)
-	first, second, payer := c.newAccount(1, 0), c.newAccount(2, 0), c.newAccount(2, 5)
+func TestReadHoldBlocksDeposits(t *testing.T) { runOnBothProtocols(t, testReadHoldBlocksDeposits) }
+
+func testReadHoldBlocksDeposits(t *testing.T, newCluster func(*testing.T) *testCluster) {
+	c := newCluster(t)
+	first, second := c.newAccount(1, 0), c.newAccount(2, 0)
+	// The shard that votes first holds its account.
+	held, payer := first, c.newAccount(1, 5)
+	if c.isOrdered {
+		held, payer = second, c.newAccount(2, 5)
+	}
 	read := c.submit(newRead(first, second))
 	c.deliver(1, 2)
-	deposit := c.submit(c.newTransaction(payer, pay(payer, second, 5)))
+	deposit := c.submit(c.newTransaction(payer, pay(payer, held, 5)))
 	c.requirePending(deposit)
 	c.deliverAmong()
 	if readAt, depositAt := c.requireCode(read, pb.Code_CODE_OK).Timestamp, c.requireCode(deposit, pb.Code_CODE_OK).Timestamp; depositAt <= readAt {

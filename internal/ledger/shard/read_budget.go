@@ -34,5 +34,8 @@ func (s *Shard) evaluateRead(f *fragment) (economy.Verdict, *meridianv1.Error) {
 		return economy.VerdictNo, newError(meridianv1.Code_CODE_CAPACITY_EXCEEDED,
 			"the read's accounts on shard %d have %d bytes, the limit is %d", s.id, viewBytes, maxViewBytes)
 	}
+	if verdict == economy.VerdictYes {
+		s.withholdAccountViews(f)
+	}
 	return verdict, refusal
 }

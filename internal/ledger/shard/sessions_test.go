@@ -55,9 +55,11 @@ func TestRevocationDrainsVotedFragments(t *testing.T) {
 			return i.submit(withLease(i.newOrder(i.player, order), i.session, 1))
 		},
 		"read": func(i testInstance) Waiter {
+			i.shards[2].maxHandoffWaitMs = 0
 			defer i.deliver(2, 1)
 			return i.submit(newRead(i.other, i.player))
 		},
+		"handed-off read": func(i testInstance) Waiter { return i.submit(newRead(i.player, i.other)) },
 	}
 	for name, startHolder := range holders {
 		t.Run(name, func(t *testing.T) {

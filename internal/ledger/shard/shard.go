@@ -3,6 +3,7 @@
 package shard
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -49,6 +50,10 @@ type Observer interface {
 	// ExpectOutcome reports that waiter, which is not 0, may get the response of transactionID from VisitResponses.
 	// Respond still follows.
 	ExpectOutcome(waiter Waiter, transactionID uint64)
+	// KeepView receives an encoded meridianv1.AccountView or BookView that is withheld from the log. It may keep view.
+	KeepView(key ViewKey, view []byte)
+	// CompleteRead is Respond for the read c, whose result has nil in place of each withheld view.
+	CompleteRead(waiter Waiter, transactionID uint64, c *command.Command, response *meridianv1.Response)
 	// Redirect tells waiter, which is not 0, that another shard owns the command's slot.
 	Redirect(waiter Waiter)
 	// RetryReads reports that a read of account that had to wait may now succeed.
@@ -64,6 +69,8 @@ type Config struct {
 	History          History
 	Observer         Observer
 	MemoryLimitBytes int64
+	// MaxLoggedViewBytes replaces defaultMaxLoggedViewBytes in tests, unless it is 0. It must be equal on all replicas.
+	MaxLoggedViewBytes int
 }
 
 // Shard executes a log of inputs: commands, packets from other shards and the leader's clock readings.
@@ -94,7 +101,8 @@ type Shard struct {
 	observer Observer
 	failure  error
 	// maxHandoffWaitMs is 0 in the tests of the ordered protocol.
-	maxHandoffWaitMs uint64
+	maxHandoffWaitMs   uint64
+	maxLoggedViewBytes int
 
 	entryVersion byte
 	clock        ordering.Clock
@@ -175,7 +183,8 @@ func Open(config Config) (*Shard, error) {
 	s := &Shard{
 		id: config.ID, slotMap: config.SlotMap, history: config.History, observer: config.Observer,
 		channels: channel.NewSet(config.ID), maxHandoffWaitMs: defaultMaxHandoffWaitMs,
-		settling: map[command.ShardID]struct{}{}, sessions: newSessionTable(), blockedAccounts: map[uint64]command.ShardID{},
+		maxLoggedViewBytes: cmp.Or(config.MaxLoggedViewBytes, defaultMaxLoggedViewBytes),
+		settling:           map[command.ShardID]struct{}{}, sessions: newSessionTable(), blockedAccounts: map[uint64]command.ShardID{},
 	}
 	s.lookahead.shard = s
 	s.queues = ordering.NewQueues(s.evaluateFragment)

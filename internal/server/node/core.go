@@ -220,7 +220,7 @@ func (c *Core) openMachine(id replica.GroupID, directory string, genesis []byte,
 	}
 	options := c.options.Shards
 	options.Runtime, options.IsTimeKnown = c.clock, c.clock.IsKnown
-	options.FS, options.Logger = c.machineFS, c.options.Logger
+	options.FS, options.Logger, options.Cluster = c.machineFS, c.options.Logger, c.router
 	options.Packets, options.MemoryLimitBytes, options.OnSplit = c.router, c.getReplicaMemoryLimit, c.createChild
 	if !c.options.FollowersExecute {
 		options.Followers = (*followerLink)(c)

@@ -62,6 +62,18 @@
   file: internal/ledger/shard/contention.go
   original: "f.participants, f.voteCount = f.participants[:0], 0"
   mutated: "f.participants, f.voteCount = f.participants[:0], 0; defer s.abortTransaction(f, 0, newUnavailableError(\"cancelled\"))"
+- name: handed-off-read-holds-nothing
+  expected_violation: "order"
+  target: ledger
+  file: internal/ledger/economy/evaluate.go
+  original: "if local.account.holds.hasAny(holdsRead | holdsExclusive) {"
+  mutated: "if local.account.holds.hasAny(holdsExclusive) {"
+- name: kept-view-of-another-read
+  expected_violation: "checker"
+  target: ledger
+  file: internal/cluster/shardserver/kept_views.go
+  original: "view, found := kept.byKey[key]"
+  mutated: "view, found := kept.byKey[key]; for other, kept := range kept.byKey { if other.Account == key.Account && kept.deadline < view.deadline { view = kept } }"
 - name: forget-rejection
   expected_violation: "two results"
   target: ledger

@@ -1,0 +1,56 @@
+package shardserver
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/cluster/routing"
+	"github.com/dovetailforge/meridian/internal/ledger/command"
+)
+
+const heavyItemCount = 100
+
+// newHeavyRead returns a read of two accounts on each shard, whose items have the index of their account in every attribute byte.
+func (c *testCluster) newHeavyRead() *pb.Request {
+	read := &pb.Read{}
+	for index := range 4 {
+		account, transaction := c.newAccount(c.slotMap.Ranges[index%2].Slots), &pb.Transaction{Kind: "test"}
+		for range heavyItemCount {
+			mint := &pb.MintItem{Account: account, Type: 1, Quantity: 1, Attributes: bytes.Repeat([]byte{byte(index)}, command.MaxAttributeBytes)}
+			transaction.Operations = append(transaction.Operations, &pb.Operation{Body: &pb.Operation_MintItem{MintItem: mint}})
+		}
+		c.execute(c.newAction(account, &pb.Action{Body: &pb.Action_Transaction{Transaction: transaction}}))
+		read.Accounts = append(read.Accounts, &pb.AccountQuery{Account: account, ItemLimit: heavyItemCount})
+	}
+	return &pb.Request{Body: &pb.Request_Read{Read: read}}
+}
+
+func TestLargeViewsOfAReadAreNotLogged(t *testing.T) {
+	c := newTestCluster(t)
+	request := c.newHeavyRead()
+	c.groups[1].loggedBytes, c.groups[2].loggedBytes = 0, 0
+	for index, view := range c.execute(request).Read.Accounts {
+		if len(view.Items) != heavyItemCount || view.Items[heavyItemCount-1].Attributes[0] != byte(index) {
+			t.Fatalf("view %d has %d items, expected the %d of its account", index, len(view.Items), heavyItemCount)
+		}
+	}
+	for id, group := range c.groups {
+		if keptBytes := group.server.reads.kept.sizeBytes; group.loggedBytes > command.MaxAttributeBytes || keptBytes != 0 {
+			t.Errorf("shard %d logged %d bytes and keeps %d, expected less than one item and nothing", id, group.loggedBytes, keptBytes)
+		}
+	}
+}
+
+func TestReadWhoseViewsWereLostWithTheirLeaderIsRetryable(t *testing.T) {
+	c := newTestCluster(t)
+	request := c.newHeavyRead()
+	call, other := c.start(request), c.groups[2].server
+	c.environment.RunUntil(func() bool { return other.reads.kept.sizeBytes > 0 }, time.Second)
+	other.SetLeadership(2)
+	if status := c.waitForReply(call, time.Second).status; status != routing.StatusOverloaded {
+		t.Fatalf("status %d, expected StatusOverloaded", status)
+	}
+	c.execute(request)
+}
