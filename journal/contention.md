@@ -44,3 +44,12 @@ these runs show only that debits no longer fall behind them. The CPU for an acti
 - A declined handoff takes six rounds instead of five.
 - Transactions of one actor that are in flight together change their order more often. None was ever promised.
 - A transaction on three or more shards that debits a contended wallet other than its actor's still reserves it.
+
+## Splits
+
+A split under contention with link delays of up to 40 ms took 32 to 225 s. The shard gave up its drain after 300 ms, which is five rounds at that delay, and
+the attempts backed off to 16 s apart. It now gives up only if a reservation waits for a silent shard, or after 2.3 s, by when every attempt was decided or cancelled.
+Cancelling the pending attempts at the start was not built: their retries would be refused until the split anyway.
+
+Twelve splits in a row during `contended --scale 0.02 --round-trip 40ms`, both runs at once on a loaded machine, with the checker passing:
+1.1 to 4.2 s each with the rules for contention alone, and 1.0 to 1.6 s with the new drain too.

@@ -89,3 +89,5 @@ A lazy heap that a renewal leaves alone was not built: the count of overdue sess
 |---|---|---|---|---|
 | 200,000 | before | 9.5 s | 46 ms | 1.8 s |
 | | after | 5.5 s | 24 ms | 1.9 s |
+| 900,000 | before | 79 s | 75 ms | 10.3 s |
+| | after | 17 s | 10 ms | 3.7 s |

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -36,8 +37,8 @@ func (f *fixture) repeatRequest(b *testing.B, workerCount, count int, request *p
 }
 
 // makeHeavyContent is makeContent with the longest attributes, which are incompressible.
-func makeHeavyContent(itemCount int, isNested bool) *pb.ImportAccount {
-	content := makeContent(itemCount, isNested)
+func makeHeavyContent(itemCount int) *pb.ImportAccount {
+	content := makeContent(itemCount, false)
 	content.Items.Attributes = make([]byte, itemCount*command.MaxAttributeBytes)
 	rand.Read(content.Items.Attributes)
 	for index := range itemCount {
@@ -85,7 +86,7 @@ func BenchmarkSessions(b *testing.B) {
 func BenchmarkLargeResults(b *testing.B) {
 	const accountCount = command.MaxTransactionItemCount / command.MaxInventoryPageSize
 	f := startFixture(b)
-	first := f.importAccounts(b, accountCount, makeHeavyContent(command.MaxInventoryPageSize, false))
+	first := f.importAccounts(b, accountCount, makeHeavyContent(command.MaxInventoryPageSize))
 	var queries []*pb.AccountQuery
 	for index := range uint64(accountCount) {
 		queries = append(queries, &pb.AccountQuery{Account: first + index, ItemLimit: command.MaxInventoryPageSize})
@@ -105,12 +106,21 @@ func BenchmarkLargeResults(b *testing.B) {
 			}}
 		})
 	})
-	owner := f.importAccounts(b, 1, makeHeavyContent(command.MaxTransactionItemCount, true))
+	owner := f.importAccounts(b, 1, makeHeavyContent(command.MaxTransactionItemCount))
 	other := f.allocateAccounts(1)
 	for findShard(command.AccountSlot(other)) == findShard(command.AccountSlot(owner)) {
 		other = f.allocateAccounts(1)
 	}
-	containerID := f.newCallFunc(b, "sdk")(client.NewRead(nil, &pb.AccountQuery{Account: owner, ItemLimit: 1})).Read.Accounts[0].Items[0].Id
+	call := f.newCallFunc(b, "sdk")
+	itemIDs := listItemIDs(b, call, owner, command.MaxTransactionItemCount)
+	containerID := call(client.NewLoot(client.Party{Account: owner}, client.Stack{Type: 1, Quantity: 1}).Request()).Action.CreatedItemIds[0]
+	for batch := range slices.Chunk(itemIDs[1:], command.MaxOperationCount) {
+		packing := client.NewTransaction(client.Party{Account: owner}, "pack")
+		for _, itemID := range batch {
+			packing.MoveItem(owner, itemID, client.Destination{Account: owner, ContainerID: containerID})
+		}
+		call(packing.Request())
+	}
 	b.Run("move", func(b *testing.B) {
 		f.measurePath(b, func() sample {
 			move := client.NewTransaction(client.Party{Account: owner}, "move").MoveItem(owner, containerID, client.Destination{Account: other})

@@ -22,13 +22,13 @@ type Child struct {
 }
 
 // ProposeSplit starts split if this replica leads. It is safe on any goroutine. The split is abandoned if
-// the shard cannot drain quickly, so the caller repeats it until Stats shows the new slots.
+// the shard cannot drain, so the caller repeats it until Stats shows the new slots.
 //
 // The shard pauses for the split's own checkpoint, so every replica first takes an ordinary one, which
 // leaves that one little to write.
 func (s *Server) ProposeSplit(split shard.Split) {
 	s.post(func() {
-		if s.leadership != 0 && s.splitInput == nil && split.SlotMap.Version > s.shard.SlotMap().Version {
+		if s.leadership != 0 && s.splitInput == nil && !s.shard.HasSplit() && split.SlotMap.Version > s.shard.SlotMap().Version {
 			s.splitInput = appendInput(nil, inputSplit, split.Append(nil))
 			s.intake.addControlInput(inputCheckpoint, 0)
 		}

@@ -7,7 +7,7 @@ import (
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 )
 
-// splitTimeoutMs is how long a shard refuses cross-shard transactions while it waits to split.
+// splitTimeoutMs is how long a shard that waits for a silent one refuses cross-shard transactions in order to split.
 const splitTimeoutMs = 300
 
 // Split divides a shard: the parent keeps its lower slots and a new shard, the child, gets the rest.
@@ -23,7 +23,7 @@ type Split struct {
 	// Metadata is the proposer's own, such as the child's voters.
 	Metadata []byte
 
-	// deadlineMs is the value of Shard.elapsedMs at which a split that is still draining is abandoned.
+	// deadlineMs is the value of Shard.elapsedMs from which a split that is still draining may be abandoned.
 	deadlineMs uint64
 	// isTaken is true from the end of the drain until FinishSplit.
 	isTaken bool
@@ -75,9 +75,15 @@ func (s *Shard) continueSplit() {
 			}
 		}
 		s.adoptSlotMap(s.split.SlotMap)
-	case s.elapsedMs >= s.split.deadlineMs:
+	case s.elapsedMs >= s.split.deadlineMs && !s.canStillDrain():
 		s.split = nil
 	}
+}
+
+// canStillDrain reports whether a split that is past its deadline should go on. A drain takes a number of consensus rounds, whose
+// length the shard does not know. But unless a shard is silent, each attempt is decided or cancelled within attemptTimeoutMs.
+func (s *Shard) canStillDrain() bool {
+	return s.entryVersion >= command.EntryVersion3 && len(s.blockedAccounts) == 0 && s.elapsedMs < s.split.deadlineMs+attemptTimeoutMs
 }
 
 // HasSplit reports whether a split is draining or taken.
