@@ -69,11 +69,15 @@ func NewCraft(player Party, craft Craft) *Transaction {
 }
 
 // Kill describes the destruction of a ship. Each item in the hull must be dropped or destroyed, itself
-// or as the content of a dropped container.
+// or as the content of a dropped container, unless DestroysRemainder is set.
 type Kill struct {
 	HullID uint64
 	// DroppedItemIDs move, with their contents, into a new item of WreckType that Location owns.
 	DroppedItemIDs []uint64
+	// DroppedUnits are split off their stacks into the wreck. The rest of each stack is still in the hull.
+	DroppedUnits []Ingredient
+	// DestroysRemainder burns whatever is left in the hull.
+	DestroysRemainder bool
 	// DestroyedItemIDs are burned in order, so a container comes after its contents.
 	DestroyedItemIDs []uint64
 	Location         uint64
@@ -81,16 +85,22 @@ type Kill struct {
 	Attackers        []uint64
 }
 
-// NewKill destroys the ship of victim. The wreck is the result's only created item.
+// NewKill destroys the ship of victim. The wreck is the result's first created item.
 func NewKill(victim Party, kill Kill) *Transaction {
 	transaction := NewTransaction(victim, "kill").AddRelatedAccounts(kill.Attackers...)
 	transaction.MintItem(Stack{Type: kill.WreckType, Quantity: 1}, Destination{Account: kill.Location})
 	wreck := Destination{Account: kill.Location, ContainerOperation: transaction.OperationCount()}
+	for _, units := range kill.DroppedUnits {
+		transaction.SplitItem(victim.Account, units.ItemID, units.Quantity, wreck)
+	}
 	for _, itemID := range kill.DroppedItemIDs {
 		transaction.MoveItem(victim.Account, itemID, wreck)
 	}
 	for _, itemID := range kill.DestroyedItemIDs {
 		transaction.BurnStack(victim.Account, itemID)
+	}
+	if kill.DestroysRemainder {
+		return transaction.BurnWithContents(victim.Account, kill.HullID)
 	}
 	return transaction.BurnStack(victim.Account, kill.HullID)
 }

@@ -53,13 +53,27 @@ func (c *Client) GetBalance(ctx context.Context, account uint64, currency uint32
 // ListInventory yields the account's items in ID order, a page at a time. No item is repeated. If all
 // pages have the same Version, they show the account at one instant.
 func (c *Client) ListInventory(ctx context.Context, account uint64) iter.Seq2[*meridianv1.AccountView, error] {
+	return c.ListItems(ctx, account, ItemFilter{})
+}
+
+// ItemFilter selects items. Its zero value selects all.
+type ItemFilter struct {
+	// ContainerID, if set, selects the items directly in that container, or with 0 those at the top level.
+	ContainerID *uint64
+	// Type, unless it is 0, selects the items of that type.
+	Type uint32
+}
+
+// ListItems is ListInventory for the items that filter selects. A page may be empty.
+func (c *Client) ListItems(ctx context.Context, account uint64, filter ItemFilter) iter.Seq2[*meridianv1.AccountView, error] {
 	return func(yield func(*meridianv1.AccountView, error) bool) {
-		query := &meridianv1.AccountQuery{Account: account, ItemLimit: inventoryPageSize}
+		query := &meridianv1.AccountQuery{Account: account, ItemLimit: inventoryPageSize, ContainerId: filter.ContainerID, ItemType: filter.Type}
 		for {
 			page, err := c.ReadAccount(ctx, query)
 			if len(page.GetItems()) > 0 {
 				query.AfterItemId = page.Items[len(page.Items)-1].Id
 			}
+			query.AfterItemId = max(query.AfterItemId, page.GetNextAfterItemId())
 			if !yield(page, err) || !page.GetHasMoreItems() {
 				return
 			}

@@ -1,8 +1,17 @@
 package client
 
-import meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+import (
+	"slices"
+	"time"
+
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+)
+
+// referencePrefix is the upper half of each result of ReferToCreatedItem, and of no item ID.
+const referencePrefix = 0xC000_0000
 
 // Transaction builds a general transaction. Its methods return the receiver, so calls can be chained.
+// Operations apply in the order of the calls. Change an item before you move it to another account.
 type Transaction struct {
 	request *meridianv1.Request
 	body    *meridianv1.Transaction
@@ -11,7 +20,7 @@ type Transaction struct {
 // Destination is where an item goes. With only Account set, it is the top level of that account.
 type Destination struct {
 	Account uint64
-	// ContainerID is an existing item of Account.
+	// ContainerID is an existing item of Account, or a result of ReferToCreatedItem.
 	ContainerID uint64
 	// ContainerOperation is the 1-based index of the MintItem that creates the container.
 	ContainerOperation uint32
@@ -35,6 +44,42 @@ func (t *Transaction) Request() *meridianv1.Request { return t.request }
 
 // OperationCount returns the number of operations, which is the 1-based index of the latest one.
 func (t *Transaction) OperationCount() uint32 { return uint32(len(t.body.Operations)) }
+
+// ReferToCreatedItem returns a value that stands for the item that the latest operation creates: a MintItem, or
+// a SplitItem inside one account. The later operations of this transaction accept it as an item ID.
+func (t *Transaction) ReferToCreatedItem() uint64 {
+	return referencePrefix<<32 | uint64(t.OperationCount())
+}
+
+// parseItemName returns the fields by which an operation names an item ID or a result of ReferToCreatedItem.
+func parseItemName(name uint64) (itemID uint64, operation uint32) {
+	if name>>32 == referencePrefix {
+		return 0, uint32(name)
+	}
+	return name, 0
+}
+
+func (d Destination) getContainer() (containerID uint64, operation uint32) {
+	if d.ContainerOperation != 0 {
+		return d.ContainerID, d.ContainerOperation
+	}
+	return parseItemName(d.ContainerID)
+}
+
+// DrawOn lets an instance's transaction use the shared account without its lease, if SetDrawLocations has allowed
+// the session's location to. It has no effect for a service.
+func (t *Transaction) DrawOn(account uint64) *Transaction {
+	if !slices.Contains(t.body.SharedAccounts, account) {
+		t.body.SharedAccounts = append(t.body.SharedAccounts, account)
+	}
+	return t
+}
+
+// SetDrawLocations replaces the locations whose instances may draw on account. Only a service or an operator may send it.
+func (t *Transaction) SetDrawLocations(account uint64, locations ...*meridianv1.LocationRange) *Transaction {
+	set := &meridianv1.SetDrawLocations{Account: account, Locations: locations}
+	return t.addOperation(&meridianv1.Operation{Body: &meridianv1.Operation_SetDrawLocations{SetDrawLocations: set}})
+}
 
 // AddParty names the lease of party, if it has one.
 func (t *Transaction) AddParty(party Party) *Transaction {
@@ -65,54 +110,6 @@ func (t *Transaction) addOperation(operation *meridianv1.Operation) *Transaction
 	return t
 }
 
-// MintItem creates stack at destination.
-func (t *Transaction) MintItem(stack Stack, destination Destination) *Transaction {
-	return t.addOperation(&meridianv1.Operation{Body: &meridianv1.Operation_MintItem{MintItem: &meridianv1.MintItem{
-		Account: destination.Account, Type: stack.Type, Quantity: stack.Quantity, Attributes: stack.Attributes,
-		ContainerId: destination.ContainerID, ContainerOperation: destination.ContainerOperation,
-	}}})
-}
-
-// BurnItem destroys quantity units of a stack.
-func (t *Transaction) BurnItem(account, itemID uint64, quantity int64) *Transaction {
-	burn := &meridianv1.BurnItem{Account: account, ItemId: itemID, Quantity: quantity}
-	return t.addOperation(&meridianv1.Operation{Body: &meridianv1.Operation_BurnItem{BurnItem: burn}})
-}
-
-// BurnStack destroys a whole stack, which must contain nothing by then.
-func (t *Transaction) BurnStack(account, itemID uint64) *Transaction {
-	burn := &meridianv1.BurnItem{Account: account, ItemId: itemID, All: true}
-	return t.addOperation(&meridianv1.Operation{Body: &meridianv1.Operation_BurnItem{BurnItem: burn}})
-}
-
-// MoveItem moves an item, with everything that it contains, to destination.
-func (t *Transaction) MoveItem(account, itemID uint64, destination Destination) *Transaction {
-	return t.addOperation(&meridianv1.Operation{Body: &meridianv1.Operation_MoveItem{MoveItem: &meridianv1.MoveItem{
-		Account: account, ItemId: itemID, ToAccount: destination.Account,
-		ContainerId: destination.ContainerID, ContainerOperation: destination.ContainerOperation,
-	}}})
-}
-
-// SplitItem moves quantity units of a stack to a new stack at destination.
-func (t *Transaction) SplitItem(account, itemID uint64, quantity int64, destination Destination) *Transaction {
-	return t.addOperation(&meridianv1.Operation{Body: &meridianv1.Operation_SplitItem{SplitItem: &meridianv1.SplitItem{
-		Account: account, ItemId: itemID, Quantity: quantity, ToAccount: destination.Account,
-		ContainerId: destination.ContainerID, ContainerOperation: destination.ContainerOperation,
-	}}})
-}
-
-// MergeItems adds the stack sourceItemID to itemID and deletes it.
-func (t *Transaction) MergeItems(account, itemID, sourceItemID uint64) *Transaction {
-	merge := &meridianv1.MergeItems{Account: account, ItemId: itemID, SourceItemId: sourceItemID}
-	return t.addOperation(&meridianv1.Operation{Body: &meridianv1.Operation_MergeItems{MergeItems: merge}})
-}
-
-// SetAttributes replaces the attributes of an item.
-func (t *Transaction) SetAttributes(account, itemID uint64, attributes []byte) *Transaction {
-	update := &meridianv1.SetAttributes{Account: account, ItemId: itemID, Attributes: attributes}
-	return t.addOperation(&meridianv1.Operation{Body: &meridianv1.Operation_SetAttributes{SetAttributes: update}})
-}
-
 // MintMoney creates amount in a wallet.
 func (t *Transaction) MintMoney(account uint64, currency uint32, amount int64) *Transaction {
 	mint := &meridianv1.MintMoney{Account: account, Currency: currency, Amount: amount}
@@ -122,6 +119,12 @@ func (t *Transaction) MintMoney(account uint64, currency uint32, amount int64) *
 // BurnMoney destroys amount from a wallet.
 func (t *Transaction) BurnMoney(account uint64, currency uint32, amount int64) *Transaction {
 	burn := &meridianv1.BurnMoney{Account: account, Currency: currency, Amount: amount}
+	return t.addOperation(&meridianv1.Operation{Body: &meridianv1.Operation_BurnMoney{BurnMoney: burn}})
+}
+
+// BurnMoneyUpTo destroys as much of maxAmount as the wallet has. The result's BurnedAmounts says how much that was.
+func (t *Transaction) BurnMoneyUpTo(account uint64, currency uint32, maxAmount int64) *Transaction {
+	burn := &meridianv1.BurnMoney{Account: account, Currency: currency, Amount: maxAmount, UpTo: true}
 	return t.addOperation(&meridianv1.Operation{Body: &meridianv1.Operation_BurnMoney{BurnMoney: burn}})
 }
 
@@ -170,4 +173,23 @@ func (t *Transaction) RequireClaim(account, key, holder uint64) *Transaction {
 	condition := &meridianv1.ClaimPrecondition{Account: account, Key: key, Holder: holder}
 	t.body.Preconditions = append(t.body.Preconditions, &meridianv1.Precondition{Body: &meridianv1.Precondition_Claim{Claim: condition}})
 	return t
+}
+
+// RequireTime requires that the transaction commits at or after start, and before end, by the cluster's time.
+// A zero time is no bound.
+func (t *Transaction) RequireTime(start, end time.Time) *Transaction {
+	if start.IsZero() && end.IsZero() {
+		return t
+	}
+	condition := &meridianv1.TimePrecondition{StartTime: encodeTimeBound(start), EndTime: encodeTimeBound(end)}
+	t.body.Preconditions = append(t.body.Preconditions, &meridianv1.Precondition{Body: &meridianv1.Precondition_Time{Time: condition}})
+	return t
+}
+
+// encodeTimeBound returns 0 for the zero time. Sub saturates where UnixNano would overflow, from the year 2262.
+func encodeTimeBound(bound time.Time) int64 {
+	if bound.IsZero() {
+		return 0
+	}
+	return max(1, int64(bound.Sub(time.Unix(0, 0))))
 }

@@ -25,7 +25,8 @@ const (
 // the same body returns the original result, whatever its session and leases.
 //
 // An instance sets session and names the actor's lease, except in a Checkout. It may take from,
-// change or set preconditions on only the accounts whose leases it names. To any other account it may
+// change or set preconditions on only the accounts whose leases it names, and those of
+// Transaction.shared_accounts. To any other account it may
 // give money, and items at the top level or in a container minted by the same transaction. Every named
 // lease is fenced. A service sets no session and no lease, and cannot change checked-out items or put
 // items into them.
@@ -272,13 +273,19 @@ func (*Action_FreezeAccount) isAction_Body() {}
 
 func (*Action_HaltBook) isAction_Body() {}
 
-// Transaction is the general action. Preconditions are checked against the state before it. Item
-// operations then apply in order. An item may be the subject of only one operation, and an item that
-// the transaction creates or brings from another account cannot be named by ID. Each wallet is checked
-// on its net change. Items that enter an account whose lease is named are added to that lease's list; a move
+// Transaction is the general action. Preconditions are checked against the state before it. Operations
+// then apply in order, each to the result of the earlier ones, and any number of them may name one item.
+//
+// An operation names an item by its ID, or by the 1-based index of the earlier MintItem or SplitItem that
+// creates it in the same account: exactly one of item_id and item_operation is set, and likewise for a
+// merge's source. An item can no longer be named once it is deleted or has left its account, not even in
+// its new account: change an item first, and then send it. That is CODE_INVALID_ARGUMENT for the subject of
+// an earlier MoveItem to another account, and otherwise CODE_ITEM_NOT_OWNED.
+//
+// Each wallet is checked on its net change. Items that enter an account whose lease is named are added to that lease's list; a move
 // inside an account does not change the list. A top-level item has depth 1, and the depth limit applies
-// after each operation. The item limit counts every item that a MoveItem moves, contents included, and
-// every stack split to another account. If several guards fail, any one of them may be reported.
+// after each operation. The item limit counts every item that a MoveItem moves, contents included, every item
+// that a BurnItem with_contents destroys, and every stack split to another account. If several guards fail, any one of them may be reported.
 type Transaction struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// "loot", "trade", "craft", "kill", "claim" or the game's own: 1 to 32 of [a-z0-9_-].
@@ -290,8 +297,16 @@ type Transaction struct {
 	Preconditions []*Precondition `protobuf:"bytes,5,rep,name=preconditions,proto3" json:"preconditions,omitempty"`
 	// Accounts that are indexed in the history but not changed, such as the attackers of a kill.
 	RelatedAccounts []uint64 `protobuf:"varint,6,rep,packed,name=related_accounts,json=relatedAccounts,proto3" json:"related_accounts,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The accounts that an instance may draw on: use without their leases, as a service does. So a draw cannot
+	// change checked-out items or put items into them, and adds nothing to a lease's list. The actor's lease
+	// must still be named, which fences the draw by the instance's session.
+	//
+	// A draw gets CODE_DRAW_NOT_ALLOWED unless the account's draw locations include the session's location;
+	// see SetDrawLocations. An element has no effect if the action has no session, names that account's lease,
+	// or only deposits into it.
+	SharedAccounts []uint64 `protobuf:"varint,7,rep,packed,name=shared_accounts,json=sharedAccounts,proto3" json:"shared_accounts,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Transaction) Reset() {
@@ -366,6 +381,13 @@ func (x *Transaction) GetRelatedAccounts() []uint64 {
 	return nil
 }
 
+func (x *Transaction) GetSharedAccounts() []uint64 {
+	if x != nil {
+		return x.SharedAccounts
+	}
+	return nil
+}
+
 type Operation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Body:
@@ -380,6 +402,7 @@ type Operation struct {
 	//	*Operation_BurnMoney
 	//	*Operation_Pay
 	//	*Operation_SetClaim
+	//	*Operation_SetDrawLocations
 	Body          isOperation_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -512,6 +535,15 @@ func (x *Operation) GetSetClaim() *SetClaim {
 	return nil
 }
 
+func (x *Operation) GetSetDrawLocations() *SetDrawLocations {
+	if x != nil {
+		if x, ok := x.Body.(*Operation_SetDrawLocations); ok {
+			return x.SetDrawLocations
+		}
+	}
+	return nil
+}
+
 type isOperation_Body interface {
 	isOperation_Body()
 }
@@ -556,6 +588,10 @@ type Operation_SetClaim struct {
 	SetClaim *SetClaim `protobuf:"bytes,10,opt,name=set_claim,json=setClaim,proto3,oneof"`
 }
 
+type Operation_SetDrawLocations struct {
+	SetDrawLocations *SetDrawLocations `protobuf:"bytes,11,opt,name=set_draw_locations,json=setDrawLocations,proto3,oneof"`
+}
+
 func (*Operation_MintItem) isOperation_Body() {}
 
 func (*Operation_BurnItem) isOperation_Body() {}
@@ -576,9 +612,13 @@ func (*Operation_Pay) isOperation_Body() {}
 
 func (*Operation_SetClaim) isOperation_Body() {}
 
+func (*Operation_SetDrawLocations) isOperation_Body() {}
+
 // In MintItem, MoveItem and SplitItem, the destination container is container_id, or the item that
-// the earlier MintItem at the 1-based index container_operation creates in the same account. With
-// neither, it is the top level.
+// the earlier operation at the 1-based index container_operation creates in the same account: a MintItem,
+// or a SplitItem inside that account. With neither, it is the top level.
+//
+// To mint into an existing stack, follow the MintItem with a MergeItems whose source_operation names it.
 type MintItem struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
 	Account            uint64                 `protobuf:"varint,1,opt,name=account,proto3" json:"account,omitempty"`
@@ -664,13 +704,17 @@ func (x *MintItem) GetContainerOperation() uint32 {
 }
 
 // BurnItem destroys quantity units, or the whole stack with all. A stack that reaches 0 is deleted,
-// and must contain nothing by then.
+// and must contain nothing by then, unless with_contents is set.
 type BurnItem struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Account       uint64                 `protobuf:"varint,1,opt,name=account,proto3" json:"account,omitempty"`
 	ItemId        uint64                 `protobuf:"varint,2,opt,name=item_id,json=itemId,proto3" json:"item_id,omitempty"`
 	Quantity      int64                  `protobuf:"varint,3,opt,name=quantity,proto3" json:"quantity,omitempty"`
 	All           bool                   `protobuf:"varint,4,opt,name=all,proto3" json:"all,omitempty"`
+	ItemOperation uint32                 `protobuf:"varint,5,opt,name=item_operation,json=itemOperation,proto3" json:"item_operation,omitempty"`
+	// Needs all. Also destroys everything inside the item, at any depth, each item with its own effect,
+	// before its container's. It is CODE_CONTAINER_NOT_EMPTY if this transaction has brought any of that from another account.
+	WithContents  bool `protobuf:"varint,6,opt,name=with_contents,json=withContents,proto3" json:"with_contents,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -733,6 +777,20 @@ func (x *BurnItem) GetAll() bool {
 	return false
 }
 
+func (x *BurnItem) GetItemOperation() uint32 {
+	if x != nil {
+		return x.ItemOperation
+	}
+	return 0
+}
+
+func (x *BurnItem) GetWithContents() bool {
+	if x != nil {
+		return x.WithContents
+	}
+	return false
+}
+
 // MoveItem moves an item with everything that it contains. to_account 0 means account.
 type MoveItem struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
@@ -741,6 +799,7 @@ type MoveItem struct {
 	ToAccount          uint64                 `protobuf:"varint,3,opt,name=to_account,json=toAccount,proto3" json:"to_account,omitempty"`
 	ContainerId        uint64                 `protobuf:"varint,4,opt,name=container_id,json=containerId,proto3" json:"container_id,omitempty"`
 	ContainerOperation uint32                 `protobuf:"varint,5,opt,name=container_operation,json=containerOperation,proto3" json:"container_operation,omitempty"`
+	ItemOperation      uint32                 `protobuf:"varint,6,opt,name=item_operation,json=itemOperation,proto3" json:"item_operation,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -810,6 +869,13 @@ func (x *MoveItem) GetContainerOperation() uint32 {
 	return 0
 }
 
+func (x *MoveItem) GetItemOperation() uint32 {
+	if x != nil {
+		return x.ItemOperation
+	}
+	return 0
+}
+
 // SplitItem makes a new stack of quantity units, fewer than the stack has, with the same type and
 // attributes. to_account 0 means account.
 type SplitItem struct {
@@ -820,6 +886,7 @@ type SplitItem struct {
 	ToAccount          uint64                 `protobuf:"varint,4,opt,name=to_account,json=toAccount,proto3" json:"to_account,omitempty"`
 	ContainerId        uint64                 `protobuf:"varint,5,opt,name=container_id,json=containerId,proto3" json:"container_id,omitempty"`
 	ContainerOperation uint32                 `protobuf:"varint,6,opt,name=container_operation,json=containerOperation,proto3" json:"container_operation,omitempty"`
+	ItemOperation      uint32                 `protobuf:"varint,7,opt,name=item_operation,json=itemOperation,proto3" json:"item_operation,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -896,15 +963,23 @@ func (x *SplitItem) GetContainerOperation() uint32 {
 	return 0
 }
 
+func (x *SplitItem) GetItemOperation() uint32 {
+	if x != nil {
+		return x.ItemOperation
+	}
+	return 0
+}
+
 // MergeItems adds the stack source_item_id, which must contain nothing, to item_id and deletes it.
-// Both are subjects of the operation.
 type MergeItems struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Account       uint64                 `protobuf:"varint,1,opt,name=account,proto3" json:"account,omitempty"`
-	ItemId        uint64                 `protobuf:"varint,2,opt,name=item_id,json=itemId,proto3" json:"item_id,omitempty"`
-	SourceItemId  uint64                 `protobuf:"varint,3,opt,name=source_item_id,json=sourceItemId,proto3" json:"source_item_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Account         uint64                 `protobuf:"varint,1,opt,name=account,proto3" json:"account,omitempty"`
+	ItemId          uint64                 `protobuf:"varint,2,opt,name=item_id,json=itemId,proto3" json:"item_id,omitempty"`
+	SourceItemId    uint64                 `protobuf:"varint,3,opt,name=source_item_id,json=sourceItemId,proto3" json:"source_item_id,omitempty"`
+	ItemOperation   uint32                 `protobuf:"varint,4,opt,name=item_operation,json=itemOperation,proto3" json:"item_operation,omitempty"`
+	SourceOperation uint32                 `protobuf:"varint,5,opt,name=source_operation,json=sourceOperation,proto3" json:"source_operation,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *MergeItems) Reset() {
@@ -958,11 +1033,26 @@ func (x *MergeItems) GetSourceItemId() uint64 {
 	return 0
 }
 
+func (x *MergeItems) GetItemOperation() uint32 {
+	if x != nil {
+		return x.ItemOperation
+	}
+	return 0
+}
+
+func (x *MergeItems) GetSourceOperation() uint32 {
+	if x != nil {
+		return x.SourceOperation
+	}
+	return 0
+}
+
 type SetAttributes struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Account       uint64                 `protobuf:"varint,1,opt,name=account,proto3" json:"account,omitempty"`
 	ItemId        uint64                 `protobuf:"varint,2,opt,name=item_id,json=itemId,proto3" json:"item_id,omitempty"`
 	Attributes    []byte                 `protobuf:"bytes,3,opt,name=attributes,proto3" json:"attributes,omitempty"`
+	ItemOperation uint32                 `protobuf:"varint,4,opt,name=item_operation,json=itemOperation,proto3" json:"item_operation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1016,6 +1106,13 @@ func (x *SetAttributes) GetAttributes() []byte {
 		return x.Attributes
 	}
 	return nil
+}
+
+func (x *SetAttributes) GetItemOperation() uint32 {
+	if x != nil {
+		return x.ItemOperation
+	}
+	return 0
 }
 
 type MintMoney struct {
@@ -1079,10 +1176,13 @@ func (x *MintMoney) GetAmount() int64 {
 }
 
 type BurnMoney struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Account       uint64                 `protobuf:"varint,1,opt,name=account,proto3" json:"account,omitempty"`
-	Currency      uint32                 `protobuf:"varint,2,opt,name=currency,proto3" json:"currency,omitempty"`
-	Amount        int64                  `protobuf:"varint,3,opt,name=amount,proto3" json:"amount,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Account  uint64                 `protobuf:"varint,1,opt,name=account,proto3" json:"account,omitempty"`
+	Currency uint32                 `protobuf:"varint,2,opt,name=currency,proto3" json:"currency,omitempty"`
+	Amount   int64                  `protobuf:"varint,3,opt,name=amount,proto3" json:"amount,omitempty"`
+	// Burns the lesser of amount and the balance after the earlier operations, as for a chargeback. If that
+	// balance is not positive, it burns nothing and has no effect. ActionResult.burned_amounts has the result.
+	UpTo          bool `protobuf:"varint,4,opt,name=up_to,json=upTo,proto3" json:"up_to,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1136,6 +1236,13 @@ func (x *BurnMoney) GetAmount() int64 {
 		return x.Amount
 	}
 	return 0
+}
+
+func (x *BurnMoney) GetUpTo() bool {
+	if x != nil {
+		return x.UpTo
+	}
+	return false
 }
 
 // Pay moves money to another account.
@@ -1268,12 +1375,69 @@ func (x *SetClaim) GetHolder() uint64 {
 	return 0
 }
 
+// SetDrawLocations replaces the locations whose instances may draw on account; see Transaction.shared_accounts.
+// It thereby authorizes the credentials of those locations. An account starts with none. Only an action
+// without a session may contain it.
+type SetDrawLocations struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Account uint64                 `protobuf:"varint,1,opt,name=account,proto3" json:"account,omitempty"`
+	// At most 64. An empty list ends all draws.
+	Locations     []*LocationRange `protobuf:"bytes,2,rep,name=locations,proto3" json:"locations,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetDrawLocations) Reset() {
+	*x = SetDrawLocations{}
+	mi := &file_meridian_v1_action_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetDrawLocations) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetDrawLocations) ProtoMessage() {}
+
+func (x *SetDrawLocations) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_action_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetDrawLocations.ProtoReflect.Descriptor instead.
+func (*SetDrawLocations) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_action_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *SetDrawLocations) GetAccount() uint64 {
+	if x != nil {
+		return x.Account
+	}
+	return 0
+}
+
+func (x *SetDrawLocations) GetLocations() []*LocationRange {
+	if x != nil {
+		return x.Locations
+	}
+	return nil
+}
+
 type Precondition struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Body:
 	//
 	//	*Precondition_Item
 	//	*Precondition_Claim
+	//	*Precondition_Time
 	Body          isPrecondition_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1281,7 +1445,7 @@ type Precondition struct {
 
 func (x *Precondition) Reset() {
 	*x = Precondition{}
-	mi := &file_meridian_v1_action_proto_msgTypes[13]
+	mi := &file_meridian_v1_action_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1293,7 +1457,7 @@ func (x *Precondition) String() string {
 func (*Precondition) ProtoMessage() {}
 
 func (x *Precondition) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_action_proto_msgTypes[13]
+	mi := &file_meridian_v1_action_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1306,7 +1470,7 @@ func (x *Precondition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Precondition.ProtoReflect.Descriptor instead.
 func (*Precondition) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_action_proto_rawDescGZIP(), []int{13}
+	return file_meridian_v1_action_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Precondition) GetBody() isPrecondition_Body {
@@ -1334,6 +1498,15 @@ func (x *Precondition) GetClaim() *ClaimPrecondition {
 	return nil
 }
 
+func (x *Precondition) GetTime() *TimePrecondition {
+	if x != nil {
+		if x, ok := x.Body.(*Precondition_Time); ok {
+			return x.Time
+		}
+	}
+	return nil
+}
+
 type isPrecondition_Body interface {
 	isPrecondition_Body()
 }
@@ -1346,9 +1519,15 @@ type Precondition_Claim struct {
 	Claim *ClaimPrecondition `protobuf:"bytes,2,opt,name=claim,proto3,oneof"`
 }
 
+type Precondition_Time struct {
+	Time *TimePrecondition `protobuf:"bytes,3,opt,name=time,proto3,oneof"`
+}
+
 func (*Precondition_Item) isPrecondition_Body() {}
 
 func (*Precondition_Claim) isPrecondition_Body() {}
+
+func (*Precondition_Time) isPrecondition_Body() {}
 
 // ItemPrecondition requires that account owns the item, with exactly the values that are set.
 type ItemPrecondition struct {
@@ -1366,7 +1545,7 @@ type ItemPrecondition struct {
 
 func (x *ItemPrecondition) Reset() {
 	*x = ItemPrecondition{}
-	mi := &file_meridian_v1_action_proto_msgTypes[14]
+	mi := &file_meridian_v1_action_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1378,7 +1557,7 @@ func (x *ItemPrecondition) String() string {
 func (*ItemPrecondition) ProtoMessage() {}
 
 func (x *ItemPrecondition) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_action_proto_msgTypes[14]
+	mi := &file_meridian_v1_action_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1391,7 +1570,7 @@ func (x *ItemPrecondition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ItemPrecondition.ProtoReflect.Descriptor instead.
 func (*ItemPrecondition) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_action_proto_rawDescGZIP(), []int{14}
+	return file_meridian_v1_action_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ItemPrecondition) GetAccount() uint64 {
@@ -1441,7 +1620,7 @@ type ClaimPrecondition struct {
 
 func (x *ClaimPrecondition) Reset() {
 	*x = ClaimPrecondition{}
-	mi := &file_meridian_v1_action_proto_msgTypes[15]
+	mi := &file_meridian_v1_action_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1453,7 +1632,7 @@ func (x *ClaimPrecondition) String() string {
 func (*ClaimPrecondition) ProtoMessage() {}
 
 func (x *ClaimPrecondition) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_action_proto_msgTypes[15]
+	mi := &file_meridian_v1_action_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1466,7 +1645,7 @@ func (x *ClaimPrecondition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimPrecondition.ProtoReflect.Descriptor instead.
 func (*ClaimPrecondition) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_action_proto_rawDescGZIP(), []int{15}
+	return file_meridian_v1_action_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ClaimPrecondition) GetAccount() uint64 {
@@ -1486,6 +1665,62 @@ func (x *ClaimPrecondition) GetKey() uint64 {
 func (x *ClaimPrecondition) GetHolder() uint64 {
 	if x != nil {
 		return x.Holder
+	}
+	return 0
+}
+
+// TimePrecondition requires that the commit timestamp is at least start_time and below end_time. Otherwise the
+// action gets CODE_PRECONDITION_FAILED, with a timestamp outside that interval. Like every rejection that is final:
+// a later try needs a new request ID.
+type TimePrecondition struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Unix nanoseconds, or 0 for no bound. At least one is set, and end_time is above start_time if it is set.
+	StartTime     int64 `protobuf:"varint,1,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
+	EndTime       int64 `protobuf:"varint,2,opt,name=end_time,json=endTime,proto3" json:"end_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TimePrecondition) Reset() {
+	*x = TimePrecondition{}
+	mi := &file_meridian_v1_action_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TimePrecondition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TimePrecondition) ProtoMessage() {}
+
+func (x *TimePrecondition) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_action_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TimePrecondition.ProtoReflect.Descriptor instead.
+func (*TimePrecondition) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_action_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *TimePrecondition) GetStartTime() int64 {
+	if x != nil {
+		return x.StartTime
+	}
+	return 0
+}
+
+func (x *TimePrecondition) GetEndTime() int64 {
+	if x != nil {
+		return x.EndTime
 	}
 	return 0
 }
@@ -1510,7 +1745,7 @@ type Checkout struct {
 
 func (x *Checkout) Reset() {
 	*x = Checkout{}
-	mi := &file_meridian_v1_action_proto_msgTypes[16]
+	mi := &file_meridian_v1_action_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1522,7 +1757,7 @@ func (x *Checkout) String() string {
 func (*Checkout) ProtoMessage() {}
 
 func (x *Checkout) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_action_proto_msgTypes[16]
+	mi := &file_meridian_v1_action_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1535,7 +1770,7 @@ func (x *Checkout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkout.ProtoReflect.Descriptor instead.
 func (*Checkout) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_action_proto_rawDescGZIP(), []int{16}
+	return file_meridian_v1_action_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Checkout) GetItemIds() []uint64 {
@@ -1569,7 +1804,7 @@ type ExtendLease struct {
 
 func (x *ExtendLease) Reset() {
 	*x = ExtendLease{}
-	mi := &file_meridian_v1_action_proto_msgTypes[17]
+	mi := &file_meridian_v1_action_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1581,7 +1816,7 @@ func (x *ExtendLease) String() string {
 func (*ExtendLease) ProtoMessage() {}
 
 func (x *ExtendLease) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_action_proto_msgTypes[17]
+	mi := &file_meridian_v1_action_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1594,7 +1829,7 @@ func (x *ExtendLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtendLease.ProtoReflect.Descriptor instead.
 func (*ExtendLease) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_action_proto_rawDescGZIP(), []int{17}
+	return file_meridian_v1_action_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ExtendLease) GetItemIds() []uint64 {
@@ -1617,7 +1852,7 @@ type Return struct {
 
 func (x *Return) Reset() {
 	*x = Return{}
-	mi := &file_meridian_v1_action_proto_msgTypes[18]
+	mi := &file_meridian_v1_action_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1629,7 +1864,7 @@ func (x *Return) String() string {
 func (*Return) ProtoMessage() {}
 
 func (x *Return) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_action_proto_msgTypes[18]
+	mi := &file_meridian_v1_action_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1642,7 +1877,7 @@ func (x *Return) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Return.ProtoReflect.Descriptor instead.
 func (*Return) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_action_proto_rawDescGZIP(), []int{18}
+	return file_meridian_v1_action_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Return) GetItemIds() []uint64 {
@@ -1689,7 +1924,7 @@ type PlaceOrder struct {
 
 func (x *PlaceOrder) Reset() {
 	*x = PlaceOrder{}
-	mi := &file_meridian_v1_action_proto_msgTypes[19]
+	mi := &file_meridian_v1_action_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1701,7 +1936,7 @@ func (x *PlaceOrder) String() string {
 func (*PlaceOrder) ProtoMessage() {}
 
 func (x *PlaceOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_action_proto_msgTypes[19]
+	mi := &file_meridian_v1_action_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1714,7 +1949,7 @@ func (x *PlaceOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlaceOrder.ProtoReflect.Descriptor instead.
 func (*PlaceOrder) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_action_proto_rawDescGZIP(), []int{19}
+	return file_meridian_v1_action_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *PlaceOrder) GetCommodity() uint32 {
@@ -1779,7 +2014,7 @@ type CancelOrders struct {
 
 func (x *CancelOrders) Reset() {
 	*x = CancelOrders{}
-	mi := &file_meridian_v1_action_proto_msgTypes[20]
+	mi := &file_meridian_v1_action_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1791,7 +2026,7 @@ func (x *CancelOrders) String() string {
 func (*CancelOrders) ProtoMessage() {}
 
 func (x *CancelOrders) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_action_proto_msgTypes[20]
+	mi := &file_meridian_v1_action_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1804,7 +2039,7 @@ func (x *CancelOrders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelOrders.ProtoReflect.Descriptor instead.
 func (*CancelOrders) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_action_proto_rawDescGZIP(), []int{20}
+	return file_meridian_v1_action_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CancelOrders) GetCommodity() uint32 {
@@ -1844,7 +2079,7 @@ type AmendOrder struct {
 
 func (x *AmendOrder) Reset() {
 	*x = AmendOrder{}
-	mi := &file_meridian_v1_action_proto_msgTypes[21]
+	mi := &file_meridian_v1_action_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1856,7 +2091,7 @@ func (x *AmendOrder) String() string {
 func (*AmendOrder) ProtoMessage() {}
 
 func (x *AmendOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_action_proto_msgTypes[21]
+	mi := &file_meridian_v1_action_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1869,7 +2104,7 @@ func (x *AmendOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AmendOrder.ProtoReflect.Descriptor instead.
 func (*AmendOrder) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_action_proto_rawDescGZIP(), []int{21}
+	return file_meridian_v1_action_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *AmendOrder) GetCommodity() uint32 {
@@ -1920,7 +2155,7 @@ type ImportAccount struct {
 
 func (x *ImportAccount) Reset() {
 	*x = ImportAccount{}
-	mi := &file_meridian_v1_action_proto_msgTypes[22]
+	mi := &file_meridian_v1_action_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1932,7 +2167,7 @@ func (x *ImportAccount) String() string {
 func (*ImportAccount) ProtoMessage() {}
 
 func (x *ImportAccount) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_action_proto_msgTypes[22]
+	mi := &file_meridian_v1_action_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1945,7 +2180,7 @@ func (x *ImportAccount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportAccount.ProtoReflect.Descriptor instead.
 func (*ImportAccount) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_action_proto_rawDescGZIP(), []int{22}
+	return file_meridian_v1_action_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ImportAccount) GetWallets() []*Wallet {
@@ -1987,7 +2222,7 @@ type FreezeAccount struct {
 
 func (x *FreezeAccount) Reset() {
 	*x = FreezeAccount{}
-	mi := &file_meridian_v1_action_proto_msgTypes[23]
+	mi := &file_meridian_v1_action_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1999,7 +2234,7 @@ func (x *FreezeAccount) String() string {
 func (*FreezeAccount) ProtoMessage() {}
 
 func (x *FreezeAccount) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_action_proto_msgTypes[23]
+	mi := &file_meridian_v1_action_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2012,7 +2247,7 @@ func (x *FreezeAccount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FreezeAccount.ProtoReflect.Descriptor instead.
 func (*FreezeAccount) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_action_proto_rawDescGZIP(), []int{23}
+	return file_meridian_v1_action_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *FreezeAccount) GetFrozen() bool {
@@ -2041,7 +2276,7 @@ type HaltBook struct {
 
 func (x *HaltBook) Reset() {
 	*x = HaltBook{}
-	mi := &file_meridian_v1_action_proto_msgTypes[24]
+	mi := &file_meridian_v1_action_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2053,7 +2288,7 @@ func (x *HaltBook) String() string {
 func (*HaltBook) ProtoMessage() {}
 
 func (x *HaltBook) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_action_proto_msgTypes[24]
+	mi := &file_meridian_v1_action_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2066,7 +2301,7 @@ func (x *HaltBook) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HaltBook.ProtoReflect.Descriptor instead.
 func (*HaltBook) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_action_proto_rawDescGZIP(), []int{24}
+	return file_meridian_v1_action_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *HaltBook) GetCommodity() uint32 {
@@ -2098,15 +2333,17 @@ type ActionResult struct {
 	// or the first ID of an import.
 	CreatedItemIds []uint64 `protobuf:"varint,2,rep,packed,name=created_item_ids,json=createdItemIds,proto3" json:"created_item_ids,omitempty"`
 	// Checkout: the new epoch.
-	Epoch         uint64       `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Order         *OrderResult `protobuf:"bytes,4,opt,name=order,proto3" json:"order,omitempty"`
+	Epoch uint64       `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Order *OrderResult `protobuf:"bytes,4,opt,name=order,proto3" json:"order,omitempty"`
+	// The amount of each BurnMoney with up_to, in operation order.
+	BurnedAmounts []int64 `protobuf:"varint,5,rep,packed,name=burned_amounts,json=burnedAmounts,proto3" json:"burned_amounts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ActionResult) Reset() {
 	*x = ActionResult{}
-	mi := &file_meridian_v1_action_proto_msgTypes[25]
+	mi := &file_meridian_v1_action_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2118,7 +2355,7 @@ func (x *ActionResult) String() string {
 func (*ActionResult) ProtoMessage() {}
 
 func (x *ActionResult) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_action_proto_msgTypes[25]
+	mi := &file_meridian_v1_action_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2131,7 +2368,7 @@ func (x *ActionResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActionResult.ProtoReflect.Descriptor instead.
 func (*ActionResult) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_action_proto_rawDescGZIP(), []int{25}
+	return file_meridian_v1_action_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ActionResult) GetTransactionId() uint64 {
@@ -2162,6 +2399,13 @@ func (x *ActionResult) GetOrder() *OrderResult {
 	return nil
 }
 
+func (x *ActionResult) GetBurnedAmounts() []int64 {
+	if x != nil {
+		return x.BurnedAmounts
+	}
+	return nil
+}
+
 type OrderResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// PlaceOrder: equal to the transaction ID.
@@ -2185,7 +2429,7 @@ type OrderResult struct {
 
 func (x *OrderResult) Reset() {
 	*x = OrderResult{}
-	mi := &file_meridian_v1_action_proto_msgTypes[26]
+	mi := &file_meridian_v1_action_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2197,7 +2441,7 @@ func (x *OrderResult) String() string {
 func (*OrderResult) ProtoMessage() {}
 
 func (x *OrderResult) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_action_proto_msgTypes[26]
+	mi := &file_meridian_v1_action_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2210,7 +2454,7 @@ func (x *OrderResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderResult.ProtoReflect.Descriptor instead.
 func (*OrderResult) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_action_proto_rawDescGZIP(), []int{26}
+	return file_meridian_v1_action_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *OrderResult) GetOrderId() uint64 {
@@ -2280,7 +2524,7 @@ var File_meridian_v1_action_proto protoreflect.FileDescriptor
 
 const file_meridian_v1_action_proto_rawDesc = "" +
 	"\n" +
-	"\x18meridian/v1/action.proto\x12\vmeridian.v1\x1a\x17meridian/v1/types.proto\"\xfc\x05\n" +
+	"\x18meridian/v1/action.proto\x12\vmeridian.v1\x1a\x1cmeridian/v1/credential.proto\x1a\x17meridian/v1/types.proto\"\xfc\x05\n" +
 	"\x06Action\x12\x14\n" +
 	"\x05actor\x18\x01 \x01(\x04R\x05actor\x12\x1d\n" +
 	"\n" +
@@ -2300,7 +2544,7 @@ const file_meridian_v1_action_proto_rawDesc = "" +
 	"\x0eimport_account\x18\f \x01(\v2\x1a.meridian.v1.ImportAccountH\x00R\rimportAccount\x12C\n" +
 	"\x0efreeze_account\x18\r \x01(\v2\x1a.meridian.v1.FreezeAccountH\x00R\rfreezeAccount\x124\n" +
 	"\thalt_book\x18\x0e \x01(\v2\x15.meridian.v1.HaltBookH\x00R\bhaltBookB\x06\n" +
-	"\x04body\"\xf9\x01\n" +
+	"\x04body\"\xa2\x02\n" +
 	"\vTransaction\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\rR\x06reason\x12\x1a\n" +
@@ -2309,7 +2553,8 @@ const file_meridian_v1_action_proto_rawDesc = "" +
 	"operations\x18\x04 \x03(\v2\x16.meridian.v1.OperationR\n" +
 	"operations\x12?\n" +
 	"\rpreconditions\x18\x05 \x03(\v2\x19.meridian.v1.PreconditionR\rpreconditions\x12)\n" +
-	"\x10related_accounts\x18\x06 \x03(\x04R\x0frelatedAccounts\"\xbd\x04\n" +
+	"\x10related_accounts\x18\x06 \x03(\x04R\x0frelatedAccounts\x12'\n" +
+	"\x0fshared_accounts\x18\a \x03(\x04R\x0esharedAccounts\"\x8c\x05\n" +
 	"\tOperation\x124\n" +
 	"\tmint_item\x18\x01 \x01(\v2\x15.meridian.v1.MintItemH\x00R\bmintItem\x124\n" +
 	"\tburn_item\x18\x02 \x01(\v2\x15.meridian.v1.BurnItemH\x00R\bburnItem\x124\n" +
@@ -2325,7 +2570,8 @@ const file_meridian_v1_action_proto_rawDesc = "" +
 	"burn_money\x18\b \x01(\v2\x16.meridian.v1.BurnMoneyH\x00R\tburnMoney\x12$\n" +
 	"\x03pay\x18\t \x01(\v2\x10.meridian.v1.PayH\x00R\x03pay\x124\n" +
 	"\tset_claim\x18\n" +
-	" \x01(\v2\x15.meridian.v1.SetClaimH\x00R\bsetClaimB\x06\n" +
+	" \x01(\v2\x15.meridian.v1.SetClaimH\x00R\bsetClaim\x12M\n" +
+	"\x12set_draw_locations\x18\v \x01(\v2\x1d.meridian.v1.SetDrawLocationsH\x00R\x10setDrawLocationsB\x06\n" +
 	"\x04body\"\xc8\x01\n" +
 	"\bMintItem\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\x04R\aaccount\x12\x12\n" +
@@ -2335,19 +2581,22 @@ const file_meridian_v1_action_proto_rawDesc = "" +
 	"attributes\x18\x04 \x01(\fR\n" +
 	"attributes\x12!\n" +
 	"\fcontainer_id\x18\x05 \x01(\x04R\vcontainerId\x12/\n" +
-	"\x13container_operation\x18\x06 \x01(\rR\x12containerOperation\"k\n" +
+	"\x13container_operation\x18\x06 \x01(\rR\x12containerOperation\"\xb7\x01\n" +
 	"\bBurnItem\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\x04R\aaccount\x12\x17\n" +
 	"\aitem_id\x18\x02 \x01(\x04R\x06itemId\x12\x1a\n" +
 	"\bquantity\x18\x03 \x01(\x03R\bquantity\x12\x10\n" +
-	"\x03all\x18\x04 \x01(\bR\x03all\"\xb0\x01\n" +
+	"\x03all\x18\x04 \x01(\bR\x03all\x12%\n" +
+	"\x0eitem_operation\x18\x05 \x01(\rR\ritemOperation\x12#\n" +
+	"\rwith_contents\x18\x06 \x01(\bR\fwithContents\"\xd7\x01\n" +
 	"\bMoveItem\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\x04R\aaccount\x12\x17\n" +
 	"\aitem_id\x18\x02 \x01(\x04R\x06itemId\x12\x1d\n" +
 	"\n" +
 	"to_account\x18\x03 \x01(\x04R\ttoAccount\x12!\n" +
 	"\fcontainer_id\x18\x04 \x01(\x04R\vcontainerId\x12/\n" +
-	"\x13container_operation\x18\x05 \x01(\rR\x12containerOperation\"\xcd\x01\n" +
+	"\x13container_operation\x18\x05 \x01(\rR\x12containerOperation\x12%\n" +
+	"\x0eitem_operation\x18\x06 \x01(\rR\ritemOperation\"\xf4\x01\n" +
 	"\tSplitItem\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\x04R\aaccount\x12\x17\n" +
 	"\aitem_id\x18\x02 \x01(\x04R\x06itemId\x12\x1a\n" +
@@ -2355,26 +2604,31 @@ const file_meridian_v1_action_proto_rawDesc = "" +
 	"\n" +
 	"to_account\x18\x04 \x01(\x04R\ttoAccount\x12!\n" +
 	"\fcontainer_id\x18\x05 \x01(\x04R\vcontainerId\x12/\n" +
-	"\x13container_operation\x18\x06 \x01(\rR\x12containerOperation\"e\n" +
+	"\x13container_operation\x18\x06 \x01(\rR\x12containerOperation\x12%\n" +
+	"\x0eitem_operation\x18\a \x01(\rR\ritemOperation\"\xb7\x01\n" +
 	"\n" +
 	"MergeItems\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\x04R\aaccount\x12\x17\n" +
 	"\aitem_id\x18\x02 \x01(\x04R\x06itemId\x12$\n" +
-	"\x0esource_item_id\x18\x03 \x01(\x04R\fsourceItemId\"b\n" +
+	"\x0esource_item_id\x18\x03 \x01(\x04R\fsourceItemId\x12%\n" +
+	"\x0eitem_operation\x18\x04 \x01(\rR\ritemOperation\x12)\n" +
+	"\x10source_operation\x18\x05 \x01(\rR\x0fsourceOperation\"\x89\x01\n" +
 	"\rSetAttributes\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\x04R\aaccount\x12\x17\n" +
 	"\aitem_id\x18\x02 \x01(\x04R\x06itemId\x12\x1e\n" +
 	"\n" +
 	"attributes\x18\x03 \x01(\fR\n" +
-	"attributes\"Y\n" +
+	"attributes\x12%\n" +
+	"\x0eitem_operation\x18\x04 \x01(\rR\ritemOperation\"Y\n" +
 	"\tMintMoney\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\x04R\aaccount\x12\x1a\n" +
 	"\bcurrency\x18\x02 \x01(\rR\bcurrency\x12\x16\n" +
-	"\x06amount\x18\x03 \x01(\x03R\x06amount\"Y\n" +
+	"\x06amount\x18\x03 \x01(\x03R\x06amount\"n\n" +
 	"\tBurnMoney\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\x04R\aaccount\x12\x1a\n" +
 	"\bcurrency\x18\x02 \x01(\rR\bcurrency\x12\x16\n" +
-	"\x06amount\x18\x03 \x01(\x03R\x06amount\"r\n" +
+	"\x06amount\x18\x03 \x01(\x03R\x06amount\x12\x13\n" +
+	"\x05up_to\x18\x04 \x01(\bR\x04upTo\"r\n" +
 	"\x03Pay\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\x04R\aaccount\x12\x1d\n" +
 	"\n" +
@@ -2384,10 +2638,14 @@ const file_meridian_v1_action_proto_rawDesc = "" +
 	"\bSetClaim\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\x04R\aaccount\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\x04R\x03key\x12\x16\n" +
-	"\x06holder\x18\x03 \x01(\x04R\x06holder\"\x83\x01\n" +
+	"\x06holder\x18\x03 \x01(\x04R\x06holder\"f\n" +
+	"\x10SetDrawLocations\x12\x18\n" +
+	"\aaccount\x18\x01 \x01(\x04R\aaccount\x128\n" +
+	"\tlocations\x18\x02 \x03(\v2\x1a.meridian.v1.LocationRangeR\tlocations\"\xb8\x01\n" +
 	"\fPrecondition\x123\n" +
 	"\x04item\x18\x01 \x01(\v2\x1d.meridian.v1.ItemPreconditionH\x00R\x04item\x126\n" +
-	"\x05claim\x18\x02 \x01(\v2\x1e.meridian.v1.ClaimPreconditionH\x00R\x05claimB\x06\n" +
+	"\x05claim\x18\x02 \x01(\v2\x1e.meridian.v1.ClaimPreconditionH\x00R\x05claim\x123\n" +
+	"\x04time\x18\x03 \x01(\v2\x1d.meridian.v1.TimePreconditionH\x00R\x04timeB\x06\n" +
 	"\x04body\"\xe3\x01\n" +
 	"\x10ItemPrecondition\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\x04R\aaccount\x12\x17\n" +
@@ -2402,7 +2660,11 @@ const file_meridian_v1_action_proto_rawDesc = "" +
 	"\x11ClaimPrecondition\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\x04R\aaccount\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\x04R\x03key\x12\x16\n" +
-	"\x06holder\x18\x03 \x01(\x04R\x06holder\"g\n" +
+	"\x06holder\x18\x03 \x01(\x04R\x06holder\"L\n" +
+	"\x10TimePrecondition\x12\x1d\n" +
+	"\n" +
+	"start_time\x18\x01 \x01(\x03R\tstartTime\x12\x19\n" +
+	"\bend_time\x18\x02 \x01(\x03R\aendTime\"g\n" +
 	"\bCheckout\x12\x19\n" +
 	"\bitem_ids\x18\x01 \x03(\x04R\aitemIds\x12\x1b\n" +
 	"\tall_items\x18\x02 \x01(\bR\ballItems\x12#\n" +
@@ -2443,12 +2705,13 @@ const file_meridian_v1_action_proto_rawDesc = "" +
 	"\bHaltBook\x12\x1c\n" +
 	"\tcommodity\x18\x01 \x01(\rR\tcommodity\x12\x16\n" +
 	"\x06halted\x18\x02 \x01(\bR\x06halted\x12\x12\n" +
-	"\x04note\x18\x03 \x01(\tR\x04note\"\xa5\x01\n" +
+	"\x04note\x18\x03 \x01(\tR\x04note\"\xcc\x01\n" +
 	"\fActionResult\x12%\n" +
 	"\x0etransaction_id\x18\x01 \x01(\x04R\rtransactionId\x12(\n" +
 	"\x10created_item_ids\x18\x02 \x03(\x04R\x0ecreatedItemIds\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12.\n" +
-	"\x05order\x18\x04 \x01(\v2\x18.meridian.v1.OrderResultR\x05order\"\xde\x02\n" +
+	"\x05order\x18\x04 \x01(\v2\x18.meridian.v1.OrderResultR\x05order\x12%\n" +
+	"\x0eburned_amounts\x18\x05 \x03(\x03R\rburnedAmounts\"\xde\x02\n" +
 	"\vOrderResult\x12\x19\n" +
 	"\border_id\x18\x01 \x01(\x04R\aorderId\x12'\n" +
 	"\x0ffilled_quantity\x18\x02 \x01(\x03R\x0efilledQuantity\x12!\n" +
@@ -2472,7 +2735,7 @@ func file_meridian_v1_action_proto_rawDescGZIP() []byte {
 	return file_meridian_v1_action_proto_rawDescData
 }
 
-var file_meridian_v1_action_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_meridian_v1_action_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_meridian_v1_action_proto_goTypes = []any{
 	(*Action)(nil),            // 0: meridian.v1.Action
 	(*Transaction)(nil),       // 1: meridian.v1.Transaction
@@ -2487,41 +2750,44 @@ var file_meridian_v1_action_proto_goTypes = []any{
 	(*BurnMoney)(nil),         // 10: meridian.v1.BurnMoney
 	(*Pay)(nil),               // 11: meridian.v1.Pay
 	(*SetClaim)(nil),          // 12: meridian.v1.SetClaim
-	(*Precondition)(nil),      // 13: meridian.v1.Precondition
-	(*ItemPrecondition)(nil),  // 14: meridian.v1.ItemPrecondition
-	(*ClaimPrecondition)(nil), // 15: meridian.v1.ClaimPrecondition
-	(*Checkout)(nil),          // 16: meridian.v1.Checkout
-	(*ExtendLease)(nil),       // 17: meridian.v1.ExtendLease
-	(*Return)(nil),            // 18: meridian.v1.Return
-	(*PlaceOrder)(nil),        // 19: meridian.v1.PlaceOrder
-	(*CancelOrders)(nil),      // 20: meridian.v1.CancelOrders
-	(*AmendOrder)(nil),        // 21: meridian.v1.AmendOrder
-	(*ImportAccount)(nil),     // 22: meridian.v1.ImportAccount
-	(*FreezeAccount)(nil),     // 23: meridian.v1.FreezeAccount
-	(*HaltBook)(nil),          // 24: meridian.v1.HaltBook
-	(*ActionResult)(nil),      // 25: meridian.v1.ActionResult
-	(*OrderResult)(nil),       // 26: meridian.v1.OrderResult
-	(*Session)(nil),           // 27: meridian.v1.Session
-	(*Lease)(nil),             // 28: meridian.v1.Lease
-	(Side)(0),                 // 29: meridian.v1.Side
-	(*Wallet)(nil),            // 30: meridian.v1.Wallet
-	(*ItemColumns)(nil),       // 31: meridian.v1.ItemColumns
+	(*SetDrawLocations)(nil),  // 13: meridian.v1.SetDrawLocations
+	(*Precondition)(nil),      // 14: meridian.v1.Precondition
+	(*ItemPrecondition)(nil),  // 15: meridian.v1.ItemPrecondition
+	(*ClaimPrecondition)(nil), // 16: meridian.v1.ClaimPrecondition
+	(*TimePrecondition)(nil),  // 17: meridian.v1.TimePrecondition
+	(*Checkout)(nil),          // 18: meridian.v1.Checkout
+	(*ExtendLease)(nil),       // 19: meridian.v1.ExtendLease
+	(*Return)(nil),            // 20: meridian.v1.Return
+	(*PlaceOrder)(nil),        // 21: meridian.v1.PlaceOrder
+	(*CancelOrders)(nil),      // 22: meridian.v1.CancelOrders
+	(*AmendOrder)(nil),        // 23: meridian.v1.AmendOrder
+	(*ImportAccount)(nil),     // 24: meridian.v1.ImportAccount
+	(*FreezeAccount)(nil),     // 25: meridian.v1.FreezeAccount
+	(*HaltBook)(nil),          // 26: meridian.v1.HaltBook
+	(*ActionResult)(nil),      // 27: meridian.v1.ActionResult
+	(*OrderResult)(nil),       // 28: meridian.v1.OrderResult
+	(*Session)(nil),           // 29: meridian.v1.Session
+	(*Lease)(nil),             // 30: meridian.v1.Lease
+	(*LocationRange)(nil),     // 31: meridian.v1.LocationRange
+	(Side)(0),                 // 32: meridian.v1.Side
+	(*Wallet)(nil),            // 33: meridian.v1.Wallet
+	(*ItemColumns)(nil),       // 34: meridian.v1.ItemColumns
 }
 var file_meridian_v1_action_proto_depIdxs = []int32{
-	27, // 0: meridian.v1.Action.session:type_name -> meridian.v1.Session
-	28, // 1: meridian.v1.Action.leases:type_name -> meridian.v1.Lease
+	29, // 0: meridian.v1.Action.session:type_name -> meridian.v1.Session
+	30, // 1: meridian.v1.Action.leases:type_name -> meridian.v1.Lease
 	1,  // 2: meridian.v1.Action.transaction:type_name -> meridian.v1.Transaction
-	16, // 3: meridian.v1.Action.checkout:type_name -> meridian.v1.Checkout
-	17, // 4: meridian.v1.Action.extend_lease:type_name -> meridian.v1.ExtendLease
-	18, // 5: meridian.v1.Action.return:type_name -> meridian.v1.Return
-	19, // 6: meridian.v1.Action.place_order:type_name -> meridian.v1.PlaceOrder
-	20, // 7: meridian.v1.Action.cancel_orders:type_name -> meridian.v1.CancelOrders
-	21, // 8: meridian.v1.Action.amend_order:type_name -> meridian.v1.AmendOrder
-	22, // 9: meridian.v1.Action.import_account:type_name -> meridian.v1.ImportAccount
-	23, // 10: meridian.v1.Action.freeze_account:type_name -> meridian.v1.FreezeAccount
-	24, // 11: meridian.v1.Action.halt_book:type_name -> meridian.v1.HaltBook
+	18, // 3: meridian.v1.Action.checkout:type_name -> meridian.v1.Checkout
+	19, // 4: meridian.v1.Action.extend_lease:type_name -> meridian.v1.ExtendLease
+	20, // 5: meridian.v1.Action.return:type_name -> meridian.v1.Return
+	21, // 6: meridian.v1.Action.place_order:type_name -> meridian.v1.PlaceOrder
+	22, // 7: meridian.v1.Action.cancel_orders:type_name -> meridian.v1.CancelOrders
+	23, // 8: meridian.v1.Action.amend_order:type_name -> meridian.v1.AmendOrder
+	24, // 9: meridian.v1.Action.import_account:type_name -> meridian.v1.ImportAccount
+	25, // 10: meridian.v1.Action.freeze_account:type_name -> meridian.v1.FreezeAccount
+	26, // 11: meridian.v1.Action.halt_book:type_name -> meridian.v1.HaltBook
 	2,  // 12: meridian.v1.Transaction.operations:type_name -> meridian.v1.Operation
-	13, // 13: meridian.v1.Transaction.preconditions:type_name -> meridian.v1.Precondition
+	14, // 13: meridian.v1.Transaction.preconditions:type_name -> meridian.v1.Precondition
 	3,  // 14: meridian.v1.Operation.mint_item:type_name -> meridian.v1.MintItem
 	4,  // 15: meridian.v1.Operation.burn_item:type_name -> meridian.v1.BurnItem
 	5,  // 16: meridian.v1.Operation.move_item:type_name -> meridian.v1.MoveItem
@@ -2532,17 +2798,20 @@ var file_meridian_v1_action_proto_depIdxs = []int32{
 	10, // 21: meridian.v1.Operation.burn_money:type_name -> meridian.v1.BurnMoney
 	11, // 22: meridian.v1.Operation.pay:type_name -> meridian.v1.Pay
 	12, // 23: meridian.v1.Operation.set_claim:type_name -> meridian.v1.SetClaim
-	14, // 24: meridian.v1.Precondition.item:type_name -> meridian.v1.ItemPrecondition
-	15, // 25: meridian.v1.Precondition.claim:type_name -> meridian.v1.ClaimPrecondition
-	29, // 26: meridian.v1.PlaceOrder.side:type_name -> meridian.v1.Side
-	30, // 27: meridian.v1.ImportAccount.wallets:type_name -> meridian.v1.Wallet
-	31, // 28: meridian.v1.ImportAccount.items:type_name -> meridian.v1.ItemColumns
-	26, // 29: meridian.v1.ActionResult.order:type_name -> meridian.v1.OrderResult
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	13, // 24: meridian.v1.Operation.set_draw_locations:type_name -> meridian.v1.SetDrawLocations
+	31, // 25: meridian.v1.SetDrawLocations.locations:type_name -> meridian.v1.LocationRange
+	15, // 26: meridian.v1.Precondition.item:type_name -> meridian.v1.ItemPrecondition
+	16, // 27: meridian.v1.Precondition.claim:type_name -> meridian.v1.ClaimPrecondition
+	17, // 28: meridian.v1.Precondition.time:type_name -> meridian.v1.TimePrecondition
+	32, // 29: meridian.v1.PlaceOrder.side:type_name -> meridian.v1.Side
+	33, // 30: meridian.v1.ImportAccount.wallets:type_name -> meridian.v1.Wallet
+	34, // 31: meridian.v1.ImportAccount.items:type_name -> meridian.v1.ItemColumns
+	28, // 32: meridian.v1.ActionResult.order:type_name -> meridian.v1.OrderResult
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_meridian_v1_action_proto_init() }
@@ -2550,6 +2819,7 @@ func file_meridian_v1_action_proto_init() {
 	if File_meridian_v1_action_proto != nil {
 		return
 	}
+	file_meridian_v1_credential_proto_init()
 	file_meridian_v1_types_proto_init()
 	file_meridian_v1_action_proto_msgTypes[0].OneofWrappers = []any{
 		(*Action_Transaction)(nil),
@@ -2574,19 +2844,21 @@ func file_meridian_v1_action_proto_init() {
 		(*Operation_BurnMoney)(nil),
 		(*Operation_Pay)(nil),
 		(*Operation_SetClaim)(nil),
+		(*Operation_SetDrawLocations)(nil),
 	}
-	file_meridian_v1_action_proto_msgTypes[13].OneofWrappers = []any{
+	file_meridian_v1_action_proto_msgTypes[14].OneofWrappers = []any{
 		(*Precondition_Item)(nil),
 		(*Precondition_Claim)(nil),
+		(*Precondition_Time)(nil),
 	}
-	file_meridian_v1_action_proto_msgTypes[14].OneofWrappers = []any{}
+	file_meridian_v1_action_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meridian_v1_action_proto_rawDesc), len(file_meridian_v1_action_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   27,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

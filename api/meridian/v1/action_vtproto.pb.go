@@ -173,6 +173,11 @@ func (m *Transaction) CloneVT() *Transaction {
 		copy(tmpContainer, rhs)
 		r.RelatedAccounts = tmpContainer
 	}
+	if rhs := m.SharedAccounts; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.SharedAccounts = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -293,6 +298,15 @@ func (m *Operation_SetClaim) CloneVT() isOperation_Body {
 	return r
 }
 
+func (m *Operation_SetDrawLocations) CloneVT() isOperation_Body {
+	if m == nil {
+		return (*Operation_SetDrawLocations)(nil)
+	}
+	r := new(Operation_SetDrawLocations)
+	r.SetDrawLocations = m.SetDrawLocations.CloneVT()
+	return r
+}
+
 func (m *MintItem) CloneVT() *MintItem {
 	if m == nil {
 		return (*MintItem)(nil)
@@ -328,6 +342,8 @@ func (m *BurnItem) CloneVT() *BurnItem {
 	r.ItemId = m.ItemId
 	r.Quantity = m.Quantity
 	r.All = m.All
+	r.ItemOperation = m.ItemOperation
+	r.WithContents = m.WithContents
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -349,6 +365,7 @@ func (m *MoveItem) CloneVT() *MoveItem {
 	r.ToAccount = m.ToAccount
 	r.ContainerId = m.ContainerId
 	r.ContainerOperation = m.ContainerOperation
+	r.ItemOperation = m.ItemOperation
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -371,6 +388,7 @@ func (m *SplitItem) CloneVT() *SplitItem {
 	r.ToAccount = m.ToAccount
 	r.ContainerId = m.ContainerId
 	r.ContainerOperation = m.ContainerOperation
+	r.ItemOperation = m.ItemOperation
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -390,6 +408,8 @@ func (m *MergeItems) CloneVT() *MergeItems {
 	r.Account = m.Account
 	r.ItemId = m.ItemId
 	r.SourceItemId = m.SourceItemId
+	r.ItemOperation = m.ItemOperation
+	r.SourceOperation = m.SourceOperation
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -408,6 +428,7 @@ func (m *SetAttributes) CloneVT() *SetAttributes {
 	r := new(SetAttributes)
 	r.Account = m.Account
 	r.ItemId = m.ItemId
+	r.ItemOperation = m.ItemOperation
 	if rhs := m.Attributes; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -451,6 +472,7 @@ func (m *BurnMoney) CloneVT() *BurnMoney {
 	r.Account = m.Account
 	r.Currency = m.Currency
 	r.Amount = m.Amount
+	r.UpTo = m.UpTo
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -501,6 +523,30 @@ func (m *SetClaim) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
+func (m *SetDrawLocations) CloneVT() *SetDrawLocations {
+	if m == nil {
+		return (*SetDrawLocations)(nil)
+	}
+	r := new(SetDrawLocations)
+	r.Account = m.Account
+	if rhs := m.Locations; rhs != nil {
+		tmpContainer := make([]*LocationRange, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Locations = tmpContainer
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *SetDrawLocations) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
 func (m *Precondition) CloneVT() *Precondition {
 	if m == nil {
 		return (*Precondition)(nil)
@@ -535,6 +581,15 @@ func (m *Precondition_Claim) CloneVT() isPrecondition_Body {
 	}
 	r := new(Precondition_Claim)
 	r.Claim = m.Claim.CloneVT()
+	return r
+}
+
+func (m *Precondition_Time) CloneVT() isPrecondition_Body {
+	if m == nil {
+		return (*Precondition_Time)(nil)
+	}
+	r := new(Precondition_Time)
+	r.Time = m.Time.CloneVT()
 	return r
 }
 
@@ -584,6 +639,24 @@ func (m *ClaimPrecondition) CloneVT() *ClaimPrecondition {
 }
 
 func (m *ClaimPrecondition) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *TimePrecondition) CloneVT() *TimePrecondition {
+	if m == nil {
+		return (*TimePrecondition)(nil)
+	}
+	r := new(TimePrecondition)
+	r.StartTime = m.StartTime
+	r.EndTime = m.EndTime
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *TimePrecondition) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -798,6 +871,11 @@ func (m *ActionResult) CloneVT() *ActionResult {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
 		r.CreatedItemIds = tmpContainer
+	}
+	if rhs := m.BurnedAmounts; rhs != nil {
+		tmpContainer := make([]int64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.BurnedAmounts = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1195,6 +1273,15 @@ func (this *Transaction) EqualVT(that *Transaction) bool {
 			return false
 		}
 	}
+	if len(this.SharedAccounts) != len(that.SharedAccounts) {
+		return false
+	}
+	for i, vx := range this.SharedAccounts {
+		vy := that.SharedAccounts[i]
+		if vx != vy {
+			return false
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1481,6 +1568,31 @@ func (this *Operation_SetClaim) EqualVT(thatIface isOperation_Body) bool {
 	return true
 }
 
+func (this *Operation_SetDrawLocations) EqualVT(thatIface isOperation_Body) bool {
+	that, ok := thatIface.(*Operation_SetDrawLocations)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.SetDrawLocations, that.SetDrawLocations; p != q {
+		if p == nil {
+			p = &SetDrawLocations{}
+		}
+		if q == nil {
+			q = &SetDrawLocations{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *MintItem) EqualVT(that *MintItem) bool {
 	if this == that {
 		return true
@@ -1533,6 +1645,12 @@ func (this *BurnItem) EqualVT(that *BurnItem) bool {
 	if this.All != that.All {
 		return false
 	}
+	if this.ItemOperation != that.ItemOperation {
+		return false
+	}
+	if this.WithContents != that.WithContents {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1562,6 +1680,9 @@ func (this *MoveItem) EqualVT(that *MoveItem) bool {
 		return false
 	}
 	if this.ContainerOperation != that.ContainerOperation {
+		return false
+	}
+	if this.ItemOperation != that.ItemOperation {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1598,6 +1719,9 @@ func (this *SplitItem) EqualVT(that *SplitItem) bool {
 	if this.ContainerOperation != that.ContainerOperation {
 		return false
 	}
+	if this.ItemOperation != that.ItemOperation {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1623,6 +1747,12 @@ func (this *MergeItems) EqualVT(that *MergeItems) bool {
 	if this.SourceItemId != that.SourceItemId {
 		return false
 	}
+	if this.ItemOperation != that.ItemOperation {
+		return false
+	}
+	if this.SourceOperation != that.SourceOperation {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1646,6 +1776,9 @@ func (this *SetAttributes) EqualVT(that *SetAttributes) bool {
 		return false
 	}
 	if string(this.Attributes) != string(that.Attributes) {
+		return false
+	}
+	if this.ItemOperation != that.ItemOperation {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1696,6 +1829,9 @@ func (this *BurnMoney) EqualVT(that *BurnMoney) bool {
 		return false
 	}
 	if this.Amount != that.Amount {
+		return false
+	}
+	if this.UpTo != that.UpTo {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1756,6 +1892,42 @@ func (this *SetClaim) EqualVT(that *SetClaim) bool {
 
 func (this *SetClaim) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*SetClaim)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *SetDrawLocations) EqualVT(that *SetDrawLocations) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Account != that.Account {
+		return false
+	}
+	if len(this.Locations) != len(that.Locations) {
+		return false
+	}
+	for i, vx := range this.Locations {
+		vy := that.Locations[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &LocationRange{}
+			}
+			if q == nil {
+				q = &LocationRange{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *SetDrawLocations) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*SetDrawLocations)
 	if !ok {
 		return false
 	}
@@ -1839,6 +2011,31 @@ func (this *Precondition_Claim) EqualVT(thatIface isPrecondition_Body) bool {
 	return true
 }
 
+func (this *Precondition_Time) EqualVT(thatIface isPrecondition_Body) bool {
+	that, ok := thatIface.(*Precondition_Time)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.Time, that.Time; p != q {
+		if p == nil {
+			p = &TimePrecondition{}
+		}
+		if q == nil {
+			q = &TimePrecondition{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *ItemPrecondition) EqualVT(that *ItemPrecondition) bool {
 	if this == that {
 		return true
@@ -1890,6 +2087,28 @@ func (this *ClaimPrecondition) EqualVT(that *ClaimPrecondition) bool {
 
 func (this *ClaimPrecondition) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*ClaimPrecondition)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *TimePrecondition) EqualVT(that *TimePrecondition) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.StartTime != that.StartTime {
+		return false
+	}
+	if this.EndTime != that.EndTime {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *TimePrecondition) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*TimePrecondition)
 	if !ok {
 		return false
 	}
@@ -2187,6 +2406,15 @@ func (this *ActionResult) EqualVT(that *ActionResult) bool {
 	}
 	if !this.Order.EqualVT(that.Order) {
 		return false
+	}
+	if len(this.BurnedAmounts) != len(that.BurnedAmounts) {
+		return false
+	}
+	for i, vx := range this.BurnedAmounts {
+		vy := that.BurnedAmounts[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2537,14 +2765,14 @@ func (m *Transaction) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.RelatedAccounts) > 0 {
+	if len(m.SharedAccounts) > 0 {
 		var pksize2 int
-		for _, num := range m.RelatedAccounts {
+		for _, num := range m.SharedAccounts {
 			pksize2 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize2
 		j1 := i
-		for _, num := range m.RelatedAccounts {
+		for _, num := range m.SharedAccounts {
 			for num >= 1<<7 {
 				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
@@ -2554,6 +2782,26 @@ func (m *Transaction) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			j1++
 		}
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x3a
+	}
+	if len(m.RelatedAccounts) > 0 {
+		var pksize4 int
+		for _, num := range m.RelatedAccounts {
+			pksize4 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize4
+		j3 := i
+		for _, num := range m.RelatedAccounts {
+			for num >= 1<<7 {
+				dAtA[j3] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j3++
+			}
+			dAtA[j3] = uint8(num)
+			j3++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize4))
 		i--
 		dAtA[i] = 0x32
 	}
@@ -2835,6 +3083,25 @@ func (m *Operation_SetClaim) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Operation_SetDrawLocations) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Operation_SetDrawLocations) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.SetDrawLocations != nil {
+		size, err := m.SetDrawLocations.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x5a
+	}
+	return len(dAtA) - i, nil
+}
 func (m *MintItem) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -2930,6 +3197,21 @@ func (m *BurnItem) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WithContents {
+		i--
+		if m.WithContents {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.ItemOperation != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ItemOperation))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.All {
 		i--
 		if m.All {
@@ -2988,6 +3270,11 @@ func (m *MoveItem) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ItemOperation != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ItemOperation))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.ContainerOperation != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ContainerOperation))
 		i--
@@ -3045,6 +3332,11 @@ func (m *SplitItem) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ItemOperation != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ItemOperation))
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.ContainerOperation != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ContainerOperation))
@@ -3109,6 +3401,16 @@ func (m *MergeItems) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SourceOperation != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SourceOperation))
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.ItemOperation != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ItemOperation))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.SourceItemId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SourceItemId))
 		i--
@@ -3156,6 +3458,11 @@ func (m *SetAttributes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ItemOperation != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ItemOperation))
+		i--
+		dAtA[i] = 0x20
 	}
 	if len(m.Attributes) > 0 {
 		i -= len(m.Attributes)
@@ -3254,6 +3561,16 @@ func (m *BurnMoney) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UpTo {
+		i--
+		if m.UpTo {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.Amount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Amount))
@@ -3374,6 +3691,56 @@ func (m *SetClaim) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+func (m *SetDrawLocations) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *SetDrawLocations) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *SetDrawLocations) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Locations) > 0 {
+		for iNdEx := len(m.Locations) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Locations[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x12
+		}
+	}
+	if m.Account != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Account))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *Precondition) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -3451,6 +3818,25 @@ func (m *Precondition_Claim) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x12
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Precondition_Time) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Precondition_Time) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.Time != nil {
+		size, err := m.Time.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1a
 	}
 	return len(dAtA) - i, nil
 }
@@ -3554,6 +3940,49 @@ func (m *ClaimPrecondition) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if m.Account != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Account))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *TimePrecondition) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *TimePrecondition) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *TimePrecondition) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.EndTime != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EndTime))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.StartTime != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StartTime))
 		i--
 		dAtA[i] = 0x8
 	}
@@ -4140,6 +4569,27 @@ func (m *ActionResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.BurnedAmounts) > 0 {
+		var pksize2 int
+		for _, num := range m.BurnedAmounts {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num1 := range m.BurnedAmounts {
+			num := uint64(num1)
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x2a
+	}
 	if m.Order != nil {
 		size, err := m.Order.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -4156,22 +4606,22 @@ func (m *ActionResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x18
 	}
 	if len(m.CreatedItemIds) > 0 {
-		var pksize2 int
+		var pksize4 int
 		for _, num := range m.CreatedItemIds {
-			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+			pksize4 += protohelpers.SizeOfVarint(uint64(num))
 		}
-		i -= pksize2
-		j1 := i
+		i -= pksize4
+		j3 := i
 		for _, num := range m.CreatedItemIds {
 			for num >= 1<<7 {
-				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				dAtA[j3] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
-				j1++
+				j3++
 			}
-			dAtA[j1] = uint8(num)
-			j1++
+			dAtA[j3] = uint8(num)
+			j3++
 		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize4))
 		i--
 		dAtA[i] = 0x12
 	}
@@ -4447,6 +4897,13 @@ func (m *Transaction) SizeVT() (n int) {
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
+	if len(m.SharedAccounts) > 0 {
+		l = 0
+		for _, e := range m.SharedAccounts {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4584,6 +5041,18 @@ func (m *Operation_SetClaim) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Operation_SetDrawLocations) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.SetDrawLocations != nil {
+		l = m.SetDrawLocations.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
 func (m *MintItem) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -4631,6 +5100,12 @@ func (m *BurnItem) SizeVT() (n int) {
 	if m.All {
 		n += 2
 	}
+	if m.ItemOperation != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ItemOperation))
+	}
+	if m.WithContents {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4655,6 +5130,9 @@ func (m *MoveItem) SizeVT() (n int) {
 	}
 	if m.ContainerOperation != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ContainerOperation))
+	}
+	if m.ItemOperation != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ItemOperation))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4684,6 +5162,9 @@ func (m *SplitItem) SizeVT() (n int) {
 	if m.ContainerOperation != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ContainerOperation))
 	}
+	if m.ItemOperation != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ItemOperation))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4702,6 +5183,12 @@ func (m *MergeItems) SizeVT() (n int) {
 	}
 	if m.SourceItemId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SourceItemId))
+	}
+	if m.ItemOperation != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ItemOperation))
+	}
+	if m.SourceOperation != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SourceOperation))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4722,6 +5209,9 @@ func (m *SetAttributes) SizeVT() (n int) {
 	l = len(m.Attributes)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ItemOperation != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ItemOperation))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4760,6 +5250,9 @@ func (m *BurnMoney) SizeVT() (n int) {
 	}
 	if m.Amount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Amount))
+	}
+	if m.UpTo {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4806,6 +5299,25 @@ func (m *SetClaim) SizeVT() (n int) {
 	return n
 }
 
+func (m *SetDrawLocations) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Account != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Account))
+	}
+	if len(m.Locations) > 0 {
+		for _, e := range m.Locations {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
 func (m *Precondition) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -4839,6 +5351,18 @@ func (m *Precondition_Claim) SizeVT() (n int) {
 	_ = l
 	if m.Claim != nil {
 		l = m.Claim.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Precondition_Time) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Time != nil {
+		l = m.Time.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
@@ -4882,6 +5406,22 @@ func (m *ClaimPrecondition) SizeVT() (n int) {
 	}
 	if m.Holder != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Holder))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *TimePrecondition) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.StartTime != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StartTime))
+	}
+	if m.EndTime != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.EndTime))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5109,6 +5649,13 @@ func (m *ActionResult) SizeVT() (n int) {
 	if m.Order != nil {
 		l = m.Order.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.BurnedAmounts) > 0 {
+		l = 0
+		for _, e := range m.BurnedAmounts {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5993,6 +6540,82 @@ func (m *Transaction) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field RelatedAccounts", wireType)
 			}
+		case 7:
+			if wireType == 0 {
+				var v uint64
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint64(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.SharedAccounts = append(m.SharedAccounts, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.SharedAccounts) == 0 {
+					m.SharedAccounts = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint64(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.SharedAccounts = append(m.SharedAccounts, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field SharedAccounts", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6454,6 +7077,47 @@ func (m *Operation) UnmarshalVT(dAtA []byte) error {
 				m.Body = &Operation_SetClaim{SetClaim: v}
 			}
 			iNdEx = postIndex
+		case 11:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SetDrawLocations", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Body.(*Operation_SetDrawLocations); ok {
+				if err := oneof.SetDrawLocations.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &SetDrawLocations{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Body = &Operation_SetDrawLocations{SetDrawLocations: v}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6762,6 +7426,45 @@ func (m *BurnItem) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.All = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ItemOperation", wireType)
+			}
+			m.ItemOperation = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ItemOperation |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WithContents", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WithContents = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6904,6 +7607,25 @@ func (m *MoveItem) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ContainerOperation |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ItemOperation", wireType)
+			}
+			m.ItemOperation = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ItemOperation |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7073,6 +7795,25 @@ func (m *SplitItem) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ItemOperation", wireType)
+			}
+			m.ItemOperation = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ItemOperation |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7177,6 +7918,44 @@ func (m *MergeItems) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SourceItemId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ItemOperation", wireType)
+			}
+			m.ItemOperation = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ItemOperation |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SourceOperation", wireType)
+			}
+			m.SourceOperation = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SourceOperation |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7304,6 +8083,25 @@ func (m *SetAttributes) UnmarshalVT(dAtA []byte) error {
 				m.Attributes = []byte{}
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ItemOperation", wireType)
+			}
+			m.ItemOperation = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ItemOperation |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7520,6 +8318,26 @@ func (m *BurnMoney) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UpTo", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.UpTo = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7777,6 +8595,110 @@ func (m *SetClaim) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
+func (m *SetDrawLocations) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: SetDrawLocations: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: SetDrawLocations: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Account", wireType)
+			}
+			m.Account = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Account |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Locations", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Locations = append(m.Locations, &LocationRange{})
+			if err := m.Locations[len(m.Locations)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
 func (m *Precondition) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
@@ -7886,6 +8808,47 @@ func (m *Precondition) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Body = &Precondition_Claim{Claim: v}
+			}
+			iNdEx = postIndex
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Time", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Body.(*Precondition_Time); ok {
+				if err := oneof.Time.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &TimePrecondition{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Body = &Precondition_Time{Time: v}
 			}
 			iNdEx = postIndex
 		default:
@@ -8141,6 +9104,95 @@ func (m *ClaimPrecondition) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Holder |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *TimePrecondition) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: TimePrecondition: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: TimePrecondition: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartTime", wireType)
+			}
+			m.StartTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StartTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EndTime", wireType)
+			}
+			m.EndTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EndTime |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -9663,6 +10715,82 @@ func (m *ActionResult) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType == 0 {
+				var v int64
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= int64(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.BurnedAmounts = append(m.BurnedAmounts, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.BurnedAmounts) == 0 {
+					m.BurnedAmounts = make([]int64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v int64
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= int64(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.BurnedAmounts = append(m.BurnedAmounts, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field BurnedAmounts", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

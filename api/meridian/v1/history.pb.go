@@ -22,7 +22,7 @@ const (
 )
 
 // EffectType lists, for each type, the Effect fields that it sets. Item effects (1x) all set account,
-// item_id and item_type, and set version to the item's version afterwards, or to 0 if it was deleted.
+// item_id and item_type, and set version to the item's version after the transaction, or to 0 if this effect deletes it.
 type EffectType int32
 
 const (
@@ -75,6 +75,8 @@ const (
 	// accounts whose slots are from first_slot to last_slot inclusive. Each shard records its own.
 	// An account's slot is (account * 0x9E3779B97F4A7C15 mod 2^64) >> 50.
 	EffectType_EFFECT_TYPE_SESSION_REVOKED EffectType = 36
+	// account, locations.
+	EffectType_EFFECT_TYPE_DRAW_LOCATIONS_SET EffectType = 37
 	// Book effects (5x) all set commodity.
 	// An order now rests behind the others at its price: account, order_id, side, price, quantity, expire_time.
 	EffectType_EFFECT_TYPE_ORDER_RESTED EffectType = 50
@@ -127,6 +129,7 @@ var (
 		34: "EFFECT_TYPE_LEASE_RETURNED",
 		35: "EFFECT_TYPE_ACCOUNT_FROZEN",
 		36: "EFFECT_TYPE_SESSION_REVOKED",
+		37: "EFFECT_TYPE_DRAW_LOCATIONS_SET",
 		50: "EFFECT_TYPE_ORDER_RESTED",
 		51: "EFFECT_TYPE_ORDER_FILLED",
 		52: "EFFECT_TYPE_ORDER_CANCELLED",
@@ -163,6 +166,7 @@ var (
 		"EFFECT_TYPE_LEASE_RETURNED":      34,
 		"EFFECT_TYPE_ACCOUNT_FROZEN":      35,
 		"EFFECT_TYPE_SESSION_REVOKED":     36,
+		"EFFECT_TYPE_DRAW_LOCATIONS_SET":  37,
 		"EFFECT_TYPE_ORDER_RESTED":        50,
 		"EFFECT_TYPE_ORDER_FILLED":        51,
 		"EFFECT_TYPE_ORDER_CANCELLED":     52,
@@ -425,6 +429,7 @@ type Effect struct {
 	Items         *ItemColumns           `protobuf:"bytes,22,opt,name=items,proto3" json:"items,omitempty"`
 	FirstSlot     uint32                 `protobuf:"varint,23,opt,name=first_slot,json=firstSlot,proto3" json:"first_slot,omitempty"`
 	LastSlot      uint32                 `protobuf:"varint,24,opt,name=last_slot,json=lastSlot,proto3" json:"last_slot,omitempty"`
+	Locations     []*LocationRange       `protobuf:"bytes,25,rep,name=locations,proto3" json:"locations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -625,6 +630,13 @@ func (x *Effect) GetLastSlot() uint32 {
 		return x.LastSlot
 	}
 	return 0
+}
+
+func (x *Effect) GetLocations() []*LocationRange {
+	if x != nil {
+		return x.Locations
+	}
+	return nil
 }
 
 // Position is a point in the serial order.
@@ -1138,7 +1150,7 @@ var File_meridian_v1_history_proto protoreflect.FileDescriptor
 
 const file_meridian_v1_history_proto_rawDesc = "" +
 	"\n" +
-	"\x19meridian/v1/history.proto\x12\vmeridian.v1\x1a\x18meridian/v1/action.proto\x1a\x17meridian/v1/types.proto\"\x8a\x05\n" +
+	"\x19meridian/v1/history.proto\x12\vmeridian.v1\x1a\x18meridian/v1/action.proto\x1a\x1cmeridian/v1/credential.proto\x1a\x17meridian/v1/types.proto\"\x8a\x05\n" +
 	"\x11TransactionRecord\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x03R\ttimestamp\x12%\n" +
 	"\x0etransaction_id\x18\x02 \x01(\x04R\rtransactionId\x12\x14\n" +
@@ -1160,7 +1172,7 @@ const file_meridian_v1_history_proto_rawDesc = "" +
 	"\x05error\x18\x10 \x01(\v2\x12.meridian.v1.ErrorR\x05error\x12 \n" +
 	"\vfingerprint\x18\x11 \x01(\x06R\vfingerprint\x12\x1d\n" +
 	"\n" +
-	"restore_id\x18\x1e \x01(\rR\trestoreId\"\xd8\x05\n" +
+	"restore_id\x18\x1e \x01(\rR\trestoreId\"\x92\x06\n" +
 	"\x06Effect\x12+\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x17.meridian.v1.EffectTypeR\x04type\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\x04R\aaccount\x12\"\n" +
@@ -1190,7 +1202,8 @@ const file_meridian_v1_history_proto_rawDesc = "" +
 	"\x05items\x18\x16 \x01(\v2\x18.meridian.v1.ItemColumnsR\x05items\x12\x1d\n" +
 	"\n" +
 	"first_slot\x18\x17 \x01(\rR\tfirstSlot\x12\x1b\n" +
-	"\tlast_slot\x18\x18 \x01(\rR\blastSlot\"n\n" +
+	"\tlast_slot\x18\x18 \x01(\rR\blastSlot\x128\n" +
+	"\tlocations\x18\x19 \x03(\v2\x1a.meridian.v1.LocationRangeR\tlocations\"n\n" +
 	"\bPosition\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x03R\ttimestamp\x12%\n" +
 	"\x0etransaction_id\x18\x02 \x01(\x04R\rtransactionId\x12\x1d\n" +
@@ -1229,7 +1242,7 @@ const file_meridian_v1_history_proto_rawDesc = "" +
 	"\arecords\x18\x01 \x03(\v2\x1e.meridian.v1.TransactionRecordR\arecords\x121\n" +
 	"\bposition\x18\x02 \x01(\v2\x15.meridian.v1.PositionR\bposition\x12\x1f\n" +
 	"\vrecord_part\x18\x03 \x01(\fR\n" +
-	"recordPart*\xaf\b\n" +
+	"recordPart*\xd3\b\n" +
 	"\n" +
 	"EffectType\x12\x1b\n" +
 	"\x17EFFECT_TYPE_UNSPECIFIED\x10\x00\x12\x1c\n" +
@@ -1257,7 +1270,8 @@ const file_meridian_v1_history_proto_rawDesc = "" +
 	"\x1aEFFECT_TYPE_LEASE_EXTENDED\x10!\x12\x1e\n" +
 	"\x1aEFFECT_TYPE_LEASE_RETURNED\x10\"\x12\x1e\n" +
 	"\x1aEFFECT_TYPE_ACCOUNT_FROZEN\x10#\x12\x1f\n" +
-	"\x1bEFFECT_TYPE_SESSION_REVOKED\x10$\x12\x1c\n" +
+	"\x1bEFFECT_TYPE_SESSION_REVOKED\x10$\x12\"\n" +
+	"\x1eEFFECT_TYPE_DRAW_LOCATIONS_SET\x10%\x12\x1c\n" +
 	"\x18EFFECT_TYPE_ORDER_RESTED\x102\x12\x1c\n" +
 	"\x18EFFECT_TYPE_ORDER_FILLED\x103\x12\x1f\n" +
 	"\x1bEFFECT_TYPE_ORDER_CANCELLED\x104\x12\x1d\n" +
@@ -1299,6 +1313,7 @@ var file_meridian_v1_history_proto_goTypes = []any{
 	(*Error)(nil),             // 13: meridian.v1.Error
 	(Side)(0),                 // 14: meridian.v1.Side
 	(*ItemColumns)(nil),       // 15: meridian.v1.ItemColumns
+	(*LocationRange)(nil),     // 16: meridian.v1.LocationRange
 }
 var file_meridian_v1_history_proto_depIdxs = []int32{
 	2,  // 0: meridian.v1.TransactionRecord.effects:type_name -> meridian.v1.Effect
@@ -1309,17 +1324,18 @@ var file_meridian_v1_history_proto_depIdxs = []int32{
 	0,  // 5: meridian.v1.Effect.type:type_name -> meridian.v1.EffectType
 	14, // 6: meridian.v1.Effect.side:type_name -> meridian.v1.Side
 	15, // 7: meridian.v1.Effect.items:type_name -> meridian.v1.ItemColumns
-	3,  // 8: meridian.v1.ListHistory.before:type_name -> meridian.v1.Position
-	1,  // 9: meridian.v1.HistoryPage.records:type_name -> meridian.v1.TransactionRecord
-	3,  // 10: meridian.v1.HistoryPage.next:type_name -> meridian.v1.Position
-	3,  // 11: meridian.v1.FeedRequest.after:type_name -> meridian.v1.Position
-	1,  // 12: meridian.v1.FeedBatch.records:type_name -> meridian.v1.TransactionRecord
-	3,  // 13: meridian.v1.FeedBatch.position:type_name -> meridian.v1.Position
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	16, // 8: meridian.v1.Effect.locations:type_name -> meridian.v1.LocationRange
+	3,  // 9: meridian.v1.ListHistory.before:type_name -> meridian.v1.Position
+	1,  // 10: meridian.v1.HistoryPage.records:type_name -> meridian.v1.TransactionRecord
+	3,  // 11: meridian.v1.HistoryPage.next:type_name -> meridian.v1.Position
+	3,  // 12: meridian.v1.FeedRequest.after:type_name -> meridian.v1.Position
+	1,  // 13: meridian.v1.FeedBatch.records:type_name -> meridian.v1.TransactionRecord
+	3,  // 14: meridian.v1.FeedBatch.position:type_name -> meridian.v1.Position
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_meridian_v1_history_proto_init() }
@@ -1328,6 +1344,7 @@ func file_meridian_v1_history_proto_init() {
 		return
 	}
 	file_meridian_v1_action_proto_init()
+	file_meridian_v1_credential_proto_init()
 	file_meridian_v1_types_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

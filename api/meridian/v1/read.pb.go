@@ -83,12 +83,18 @@ type AccountQuery struct {
 	AfterItemId uint64 `protobuf:"varint,4,opt,name=after_item_id,json=afterItemId,proto3" json:"after_item_id,omitempty"`
 	// Returns those of these items that the account owns. Excludes item_limit.
 	ItemIds []uint64 `protobuf:"varint,5,rep,packed,name=item_ids,json=itemIds,proto3" json:"item_ids,omitempty"`
-	// Returns the lease and the frozen flag.
+	// Returns the lease, the frozen flag and the draw locations.
 	Status bool `protobuf:"varint,6,opt,name=status,proto3" json:"status,omitempty"`
 	// Lists the order index after after_order. The accounts of one read share 20,000 entries equally.
-	Orders        bool            `protobuf:"varint,7,opt,name=orders,proto3" json:"orders,omitempty"`
-	ClaimKeys     []uint64        `protobuf:"varint,8,rep,packed,name=claim_keys,json=claimKeys,proto3" json:"claim_keys,omitempty"`
-	AfterOrder    *OrderReference `protobuf:"bytes,9,opt,name=after_order,json=afterOrder,proto3" json:"after_order,omitempty"`
+	Orders     bool            `protobuf:"varint,7,opt,name=orders,proto3" json:"orders,omitempty"`
+	ClaimKeys  []uint64        `protobuf:"varint,8,rep,packed,name=claim_keys,json=claimKeys,proto3" json:"claim_keys,omitempty"`
+	AfterOrder *OrderReference `protobuf:"bytes,9,opt,name=after_order,json=afterOrder,proto3" json:"after_order,omitempty"`
+	// These filter the list of item_limit: only the items directly in container_id, where 0 is the top level,
+	// and only those of item_type, unless that is 0. A container that the account lacks has no items.
+	// A filtered page examines a bounded number of items, so it may be short or empty although
+	// has_more_items is set, and the following page may be empty. Continue from AccountView.next_after_item_id.
+	ContainerId   *uint64 `protobuf:"varint,10,opt,name=container_id,json=containerId,proto3,oneof" json:"container_id,omitempty"`
+	ItemType      uint32  `protobuf:"varint,11,opt,name=item_type,json=itemType,proto3" json:"item_type,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -184,6 +190,20 @@ func (x *AccountQuery) GetAfterOrder() *OrderReference {
 		return x.AfterOrder
 	}
 	return nil
+}
+
+func (x *AccountQuery) GetContainerId() uint64 {
+	if x != nil && x.ContainerId != nil {
+		return *x.ContainerId
+	}
+	return 0
+}
+
+func (x *AccountQuery) GetItemType() uint32 {
+	if x != nil {
+		return x.ItemType
+	}
+	return 0
 }
 
 type BookQuery struct {
@@ -336,8 +356,11 @@ type AccountView struct {
 	// The requested claims that have a holder.
 	Claims        []*Claim `protobuf:"bytes,9,rep,name=claims,proto3" json:"claims,omitempty"`
 	HasMoreOrders bool     `protobuf:"varint,10,opt,name=has_more_orders,json=hasMoreOrders,proto3" json:"has_more_orders,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Set with has_more_items in a filtered page, which has every matching item up to this ID. It is above the
+	// query's after_item_id, and is that of the next page. item_count and version ignore the filters.
+	NextAfterItemId uint64 `protobuf:"varint,11,opt,name=next_after_item_id,json=nextAfterItemId,proto3" json:"next_after_item_id,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *AccountView) Reset() {
@@ -440,13 +463,22 @@ func (x *AccountView) GetHasMoreOrders() bool {
 	return false
 }
 
+func (x *AccountView) GetNextAfterItemId() uint64 {
+	if x != nil {
+		return x.NextAfterItemId
+	}
+	return 0
+}
+
 type AccountStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The latest epoch, or 0 if the account was never checked out.
 	Epoch uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The holder of the live lease, if there is one.
-	Session       *Session `protobuf:"bytes,2,opt,name=session,proto3" json:"session,omitempty"`
-	Frozen        bool     `protobuf:"varint,3,opt,name=frozen,proto3" json:"frozen,omitempty"`
+	Session *Session `protobuf:"bytes,2,opt,name=session,proto3" json:"session,omitempty"`
+	Frozen  bool     `protobuf:"varint,3,opt,name=frozen,proto3" json:"frozen,omitempty"`
+	// As the latest SetDrawLocations gave them.
+	DrawLocations []*LocationRange `protobuf:"bytes,4,rep,name=draw_locations,json=drawLocations,proto3" json:"draw_locations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -500,6 +532,13 @@ func (x *AccountStatus) GetFrozen() bool {
 		return x.Frozen
 	}
 	return false
+}
+
+func (x *AccountStatus) GetDrawLocations() []*LocationRange {
+	if x != nil {
+		return x.DrawLocations
+	}
+	return nil
 }
 
 type OrderReference struct {
@@ -1219,10 +1258,10 @@ var File_meridian_v1_read_proto protoreflect.FileDescriptor
 
 const file_meridian_v1_read_proto_rawDesc = "" +
 	"\n" +
-	"\x16meridian/v1/read.proto\x12\vmeridian.v1\x1a\x17meridian/v1/types.proto\"i\n" +
+	"\x16meridian/v1/read.proto\x12\vmeridian.v1\x1a\x1cmeridian/v1/credential.proto\x1a\x17meridian/v1/types.proto\"i\n" +
 	"\x04Read\x125\n" +
 	"\baccounts\x18\x01 \x03(\v2\x19.meridian.v1.AccountQueryR\baccounts\x12*\n" +
-	"\x04book\x18\x02 \x01(\v2\x16.meridian.v1.BookQueryR\x04book\"\xad\x02\n" +
+	"\x04book\x18\x02 \x01(\v2\x16.meridian.v1.BookQueryR\x04book\"\x83\x03\n" +
 	"\fAccountQuery\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\x04R\aaccount\x12\x18\n" +
 	"\awallets\x18\x02 \x01(\bR\awallets\x12\x1d\n" +
@@ -1235,7 +1274,11 @@ const file_meridian_v1_read_proto_rawDesc = "" +
 	"\n" +
 	"claim_keys\x18\b \x03(\x04R\tclaimKeys\x12<\n" +
 	"\vafter_order\x18\t \x01(\v2\x1b.meridian.v1.OrderReferenceR\n" +
-	"afterOrder\"\x99\x01\n" +
+	"afterOrder\x12&\n" +
+	"\fcontainer_id\x18\n" +
+	" \x01(\x04H\x00R\vcontainerId\x88\x01\x01\x12\x1b\n" +
+	"\titem_type\x18\v \x01(\rR\bitemTypeB\x0f\n" +
+	"\r_container_id\"\x99\x01\n" +
 	"\tBookQuery\x12\x1c\n" +
 	"\tcommodity\x18\x01 \x01(\rR\tcommodity\x12\x14\n" +
 	"\x05depth\x18\x02 \x01(\rR\x05depth\x12\x18\n" +
@@ -1245,7 +1288,7 @@ const file_meridian_v1_read_proto_rawDesc = "" +
 	"\n" +
 	"ReadResult\x124\n" +
 	"\baccounts\x18\x01 \x03(\v2\x18.meridian.v1.AccountViewR\baccounts\x12)\n" +
-	"\x04book\x18\x02 \x01(\v2\x15.meridian.v1.BookViewR\x04book\"\x9b\x03\n" +
+	"\x04book\x18\x02 \x01(\v2\x15.meridian.v1.BookViewR\x04book\"\xc8\x03\n" +
 	"\vAccountView\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\x04R\aaccount\x12-\n" +
 	"\awallets\x18\x02 \x03(\v2\x13.meridian.v1.WalletR\awallets\x12'\n" +
@@ -1258,11 +1301,13 @@ const file_meridian_v1_read_proto_rawDesc = "" +
 	"\x06orders\x18\b \x03(\v2\x1b.meridian.v1.OrderReferenceR\x06orders\x12*\n" +
 	"\x06claims\x18\t \x03(\v2\x12.meridian.v1.ClaimR\x06claims\x12&\n" +
 	"\x0fhas_more_orders\x18\n" +
-	" \x01(\bR\rhasMoreOrders\"m\n" +
+	" \x01(\bR\rhasMoreOrders\x12+\n" +
+	"\x12next_after_item_id\x18\v \x01(\x04R\x0fnextAfterItemId\"\xb0\x01\n" +
 	"\rAccountStatus\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12.\n" +
 	"\asession\x18\x02 \x01(\v2\x14.meridian.v1.SessionR\asession\x12\x16\n" +
-	"\x06frozen\x18\x03 \x01(\bR\x06frozen\"I\n" +
+	"\x06frozen\x18\x03 \x01(\bR\x06frozen\x12A\n" +
+	"\x0edraw_locations\x18\x04 \x03(\v2\x1a.meridian.v1.LocationRangeR\rdrawLocations\"I\n" +
 	"\x0eOrderReference\x12\x1c\n" +
 	"\tcommodity\x18\x01 \x01(\rR\tcommodity\x12\x19\n" +
 	"\border_id\x18\x02 \x01(\x04R\aorderId\"1\n" +
@@ -1353,7 +1398,8 @@ var file_meridian_v1_read_proto_goTypes = []any{
 	(*Wallet)(nil),         // 17: meridian.v1.Wallet
 	(*Item)(nil),           // 18: meridian.v1.Item
 	(*Session)(nil),        // 19: meridian.v1.Session
-	(Side)(0),              // 20: meridian.v1.Side
+	(*LocationRange)(nil),  // 20: meridian.v1.LocationRange
+	(Side)(0),              // 21: meridian.v1.Side
 }
 var file_meridian_v1_read_proto_depIdxs = []int32{
 	1,  // 0: meridian.v1.Read.accounts:type_name -> meridian.v1.AccountQuery
@@ -1367,22 +1413,23 @@ var file_meridian_v1_read_proto_depIdxs = []int32{
 	6,  // 8: meridian.v1.AccountView.orders:type_name -> meridian.v1.OrderReference
 	7,  // 9: meridian.v1.AccountView.claims:type_name -> meridian.v1.Claim
 	19, // 10: meridian.v1.AccountStatus.session:type_name -> meridian.v1.Session
-	9,  // 11: meridian.v1.BookView.bids:type_name -> meridian.v1.PriceLevel
-	9,  // 12: meridian.v1.BookView.asks:type_name -> meridian.v1.PriceLevel
-	10, // 13: meridian.v1.BookView.orders:type_name -> meridian.v1.Order
-	11, // 14: meridian.v1.BookView.candles:type_name -> meridian.v1.Candle
-	20, // 15: meridian.v1.Order.side:type_name -> meridian.v1.Side
-	6,  // 16: meridian.v1.ListOrders.after:type_name -> meridian.v1.OrderReference
-	14, // 17: meridian.v1.OrderList.books:type_name -> meridian.v1.BookOrders
-	6,  // 18: meridian.v1.OrderList.next:type_name -> meridian.v1.OrderReference
-	8,  // 19: meridian.v1.BookOrders.book:type_name -> meridian.v1.BookView
-	18, // 20: meridian.v1.ItemLocation.item:type_name -> meridian.v1.Item
-	19, // 21: meridian.v1.ItemLocation.session:type_name -> meridian.v1.Session
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	20, // 11: meridian.v1.AccountStatus.draw_locations:type_name -> meridian.v1.LocationRange
+	9,  // 12: meridian.v1.BookView.bids:type_name -> meridian.v1.PriceLevel
+	9,  // 13: meridian.v1.BookView.asks:type_name -> meridian.v1.PriceLevel
+	10, // 14: meridian.v1.BookView.orders:type_name -> meridian.v1.Order
+	11, // 15: meridian.v1.BookView.candles:type_name -> meridian.v1.Candle
+	21, // 16: meridian.v1.Order.side:type_name -> meridian.v1.Side
+	6,  // 17: meridian.v1.ListOrders.after:type_name -> meridian.v1.OrderReference
+	14, // 18: meridian.v1.OrderList.books:type_name -> meridian.v1.BookOrders
+	6,  // 19: meridian.v1.OrderList.next:type_name -> meridian.v1.OrderReference
+	8,  // 20: meridian.v1.BookOrders.book:type_name -> meridian.v1.BookView
+	18, // 21: meridian.v1.ItemLocation.item:type_name -> meridian.v1.Item
+	19, // 22: meridian.v1.ItemLocation.session:type_name -> meridian.v1.Session
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_meridian_v1_read_proto_init() }
@@ -1390,7 +1437,9 @@ func file_meridian_v1_read_proto_init() {
 	if File_meridian_v1_read_proto != nil {
 		return
 	}
+	file_meridian_v1_credential_proto_init()
 	file_meridian_v1_types_proto_init()
+	file_meridian_v1_read_proto_msgTypes[1].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

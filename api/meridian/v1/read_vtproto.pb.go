@@ -55,6 +55,7 @@ func (m *AccountQuery) CloneVT() *AccountQuery {
 	r.Status = m.Status
 	r.Orders = m.Orders
 	r.AfterOrder = m.AfterOrder.CloneVT()
+	r.ItemType = m.ItemType
 	if rhs := m.ItemIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -64,6 +65,10 @@ func (m *AccountQuery) CloneVT() *AccountQuery {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
 		r.ClaimKeys = tmpContainer
+	}
+	if rhs := m.ContainerId; rhs != nil {
+		tmpVal := *rhs
+		r.ContainerId = &tmpVal
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -136,6 +141,7 @@ func (m *AccountView) CloneVT() *AccountView {
 	r.Version = m.Version
 	r.Status = m.Status.CloneVT()
 	r.HasMoreOrders = m.HasMoreOrders
+	r.NextAfterItemId = m.NextAfterItemId
 	if rhs := m.Wallets; rhs != nil {
 		tmpContainer := make([]*Wallet, len(rhs))
 		for k, v := range rhs {
@@ -183,6 +189,13 @@ func (m *AccountStatus) CloneVT() *AccountStatus {
 	r.Epoch = m.Epoch
 	r.Session = m.Session.CloneVT()
 	r.Frozen = m.Frozen
+	if rhs := m.DrawLocations; rhs != nil {
+		tmpContainer := make([]*LocationRange, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.DrawLocations = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -519,6 +532,12 @@ func (this *AccountQuery) EqualVT(that *AccountQuery) bool {
 	if !this.AfterOrder.EqualVT(that.AfterOrder) {
 		return false
 	}
+	if p, q := this.ContainerId, that.ContainerId; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if this.ItemType != that.ItemType {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -694,6 +713,9 @@ func (this *AccountView) EqualVT(that *AccountView) bool {
 	if this.HasMoreOrders != that.HasMoreOrders {
 		return false
 	}
+	if this.NextAfterItemId != that.NextAfterItemId {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -718,6 +740,23 @@ func (this *AccountStatus) EqualVT(that *AccountStatus) bool {
 	}
 	if this.Frozen != that.Frozen {
 		return false
+	}
+	if len(this.DrawLocations) != len(that.DrawLocations) {
+		return false
+	}
+	for i, vx := range this.DrawLocations {
+		vy := that.DrawLocations[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &LocationRange{}
+			}
+			if q == nil {
+				q = &LocationRange{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1174,6 +1213,16 @@ func (m *AccountQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ItemType != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ItemType))
+		i--
+		dAtA[i] = 0x58
+	}
+	if m.ContainerId != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.ContainerId))
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.AfterOrder != nil {
 		size, err := m.AfterOrder.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1430,6 +1479,11 @@ func (m *AccountView) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NextAfterItemId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextAfterItemId))
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.HasMoreOrders {
 		i--
 		if m.HasMoreOrders {
@@ -1555,6 +1609,18 @@ func (m *AccountStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.DrawLocations) > 0 {
+		for iNdEx := len(m.DrawLocations) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.DrawLocations[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x22
+		}
 	}
 	if m.Frozen {
 		i--
@@ -2269,6 +2335,12 @@ func (m *AccountQuery) SizeVT() (n int) {
 		l = m.AfterOrder.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.ContainerId != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.ContainerId))
+	}
+	if m.ItemType != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ItemType))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2371,6 +2443,9 @@ func (m *AccountView) SizeVT() (n int) {
 	if m.HasMoreOrders {
 		n += 2
 	}
+	if m.NextAfterItemId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.NextAfterItemId))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2390,6 +2465,12 @@ func (m *AccountStatus) SizeVT() (n int) {
 	}
 	if m.Frozen {
 		n += 2
+	}
+	if len(m.DrawLocations) > 0 {
+		for _, e := range m.DrawLocations {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3094,6 +3175,45 @@ func (m *AccountQuery) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ContainerId", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ContainerId = &v
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ItemType", wireType)
+			}
+			m.ItemType = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ItemType |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3738,6 +3858,25 @@ func (m *AccountView) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasMoreOrders = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NextAfterItemId", wireType)
+			}
+			m.NextAfterItemId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NextAfterItemId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3864,6 +4003,40 @@ func (m *AccountStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Frozen = bool(v != 0)
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DrawLocations", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DrawLocations = append(m.DrawLocations, &LocationRange{})
+			if err := m.DrawLocations[len(m.DrawLocations)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -67,6 +67,8 @@ const (
 	Code_CODE_BOOK_HALTED     Code = 414
 	// A limit that depends on stored state, such as the items per transaction or per lease.
 	Code_CODE_CAPACITY_EXCEEDED Code = 415
+	// The draw locations of a shared account do not include the session's location.
+	Code_CODE_DRAW_NOT_ALLOWED Code = 416
 )
 
 // Enum value maps for Code.
@@ -102,6 +104,7 @@ var (
 		413: "CODE_ACCOUNT_FROZEN",
 		414: "CODE_BOOK_HALTED",
 		415: "CODE_CAPACITY_EXCEEDED",
+		416: "CODE_DRAW_NOT_ALLOWED",
 	}
 	Code_value = map[string]int32{
 		"CODE_OK":                    0,
@@ -134,6 +137,7 @@ var (
 		"CODE_ACCOUNT_FROZEN":        413,
 		"CODE_BOOK_HALTED":           414,
 		"CODE_CAPACITY_EXCEEDED":     415,
+		"CODE_DRAW_NOT_ALLOWED":      416,
 	}
 )
 
@@ -563,7 +567,7 @@ type Item struct {
 	CheckedOut bool `protobuf:"varint,7,opt,name=checked_out,json=checkedOut,proto3" json:"checked_out,omitempty"`
 	// 1 after the transaction that creates the item or brings it into its account, whatever it contains,
 	// and for an item that the first release stored. Any other transaction raises it by exactly 1 if it
-	// affects an item that is inside this one, at any depth, before or after that transaction. To affect an
+	// affects an item that is inside this one, at any depth, before, during or after that transaction. To affect an
 	// item is to create it, delete it or raise its version, also by a sell order that takes units from it.
 	// A change of the item itself, such as a move inside its account, does not count, nor does a change of
 	// a lease. Since a change of owner raises version, an item never has the same pair of values twice.
@@ -786,7 +790,7 @@ const file_meridian_v1_types_proto_rawDesc = "" +
 	"\x11attribute_lengths\x18\x04 \x03(\rR\x10attributeLengths\x12\x1e\n" +
 	"\n" +
 	"attributes\x18\x05 \x01(\fR\n" +
-	"attributes*\x87\x06\n" +
+	"attributes*\xa3\x06\n" +
 	"\x04Code\x12\v\n" +
 	"\aCODE_OK\x10\x00\x12\x19\n" +
 	"\x15CODE_INVALID_ARGUMENT\x10d\x12\x17\n" +
@@ -817,7 +821,8 @@ const file_meridian_v1_types_proto_rawDesc = "" +
 	"\x14CODE_ORDER_NOT_FOUND\x10\x9c\x03\x12\x18\n" +
 	"\x13CODE_ACCOUNT_FROZEN\x10\x9d\x03\x12\x15\n" +
 	"\x10CODE_BOOK_HALTED\x10\x9e\x03\x12\x1b\n" +
-	"\x16CODE_CAPACITY_EXCEEDED\x10\x9f\x03*9\n" +
+	"\x16CODE_CAPACITY_EXCEEDED\x10\x9f\x03\x12\x1a\n" +
+	"\x15CODE_DRAW_NOT_ALLOWED\x10\xa0\x03*9\n" +
 	"\x04Side\x12\x14\n" +
 	"\x10SIDE_UNSPECIFIED\x10\x00\x12\f\n" +
 	"\bSIDE_BUY\x10\x01\x12\r\n" +

@@ -9,21 +9,24 @@ type Operation struct {
 	Type OperationType
 	// Asset is an item type, a currency or a commodity.
 	Asset uint32
-	// ContainerOperation is the 1-based index in Command.Operations of the mint that creates the container.
+	// ContainerOperation is the 1-based index in Command.Operations of the operation that creates the container.
 	ContainerOperation uint32
-	Account            uint64
-	Target             uint64
-	Item               uint64
-	Container          uint64
-	Amount             int64
-	Key                uint64
-	Attributes         []byte
+	// ItemOperation and SourceOperation are such indexes for Item and for the source of a merge, whose IDs are then 0.
+	ItemOperation, SourceOperation uint16
+	Account                        uint64
+	Target                         uint64
+	Item                           uint64
+	Container                      uint64
+	Amount                         int64
+	Key                            uint64
+	Attributes                     []byte
 }
 
 // Leg is one account of a command's footprint.
 type Leg struct {
 	Account uint64
-	// Epoch is the lease that the command names for the account, or 0.
+	// Epoch is the lease that the command names for the account, or 0. In a transaction with a session, a leg
+	// that has neither Epoch nor Deposit is a draw.
 	Epoch uint64
 	// Deposit is true if the command only credits the account or gives it top-level items or containers
 	// minted by the command, and names no lease of it. Two deposits never conflict.
@@ -70,6 +73,7 @@ type Command struct {
 	IDs        []uint64
 	Order      Order
 	BookQuery  BookQuery
+	TimeWindow TimeWindow
 	Kind       []byte
 	Metadata   []byte
 	// Operator is the name of the credential if it has the operator role. Such a command may change a

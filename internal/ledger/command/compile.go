@@ -1,6 +1,9 @@
 package command
 
 import (
+	"encoding/binary"
+	"slices"
+
 	"github.com/zeebo/xxh3"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
@@ -16,8 +19,10 @@ const DefaultSessionTimeoutMilliseconds = 10_000
 type Compiler struct {
 	validator
 	command Command
-	// subjects holds the items that the operations of the current transaction change.
-	subjects []uint64
+	// shipments holds the indexes in command.Operations of the moves to another account so far.
+	shipments []int
+	// sharedAccounts holds the accounts that the current transaction may draw on.
+	sharedAccounts []uint64
 	// itemDepths holds the container depth of each item of the current import.
 	itemDepths                    []int
 	kind, operator, note, payload []byte
@@ -30,7 +35,7 @@ type Compiler struct {
 // request and is valid until the next call.
 func (c *Compiler) Compile(request *meridianv1.Request, operator string) (*Command, *meridianv1.Error) {
 	c.command.Reset()
-	c.failure, c.scope = nil, fieldScope{}
+	c.failure, c.scope, c.sharedAccounts = nil, fieldScope{}, nil
 	switch body := request.GetBody().(type) {
 	case *meridianv1.Request_Action:
 		c.compileAction(body.Action)
@@ -59,6 +64,10 @@ func (c *Compiler) Compile(request *meridianv1.Request, operator string) (*Comma
 	}
 	if c.command.Type.IsAction() {
 		c.body = c.command.AppendBody(c.body[:0])
+		// The legs say which accounts are drawn on, but a retry with another list has another body.
+		for _, account := range c.sharedAccounts {
+			c.body = binary.LittleEndian.AppendUint64(c.body, account)
+		}
 		c.command.Fingerprint = xxh3.Hash(c.body)
 	}
 	return &c.command, nil
@@ -127,14 +136,15 @@ func (c *Compiler) addLeg(field string, account uint64) *Leg {
 	return &c.command.Legs[len(c.command.Legs)-1]
 }
 
-// useAccount adds account as a leg that is more than a deposit. An instance needs its lease for that.
+// useAccount adds account as a leg that is more than a deposit. An instance needs its lease for that,
+// unless it draws on the account.
 func (c *Compiler) useAccount(field string, account uint64) {
 	leg := c.addLeg(field, account)
 	if leg == nil {
 		return
 	}
 	leg.Deposit = false
-	if c.hasSession() && leg.Epoch == 0 {
+	if c.hasSession() && leg.Epoch == 0 && !slices.Contains(c.sharedAccounts, account) {
 		c.reject(meridianv1.Code_CODE_PERMISSION_DENIED, field, "needs the lease of account %d, which action.leases does not name", account)
 		c.failure.Account = account
 	}

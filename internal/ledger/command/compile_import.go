@@ -15,17 +15,17 @@ func (c *Compiler) compileImport(account *meridianv1.ImportAccount) {
 		return
 	}
 	c.requireAtMost("metadata", len(account.GetMetadata()), MaxMetadataBytes, "bytes")
-	c.command.Metadata, c.subjects = account.GetMetadata(), c.subjects[:0]
+	c.command.Metadata, c.sorted = account.GetMetadata(), c.sorted[:0]
 	for index, wallet := range wallets {
 		c.enterElement("action.import_account.wallets", index)
 		operation := c.addOperation(OperationMintMoney, "", c.command.Actor)
 		operation.Asset, operation.Amount = wallet.GetCurrency(), wallet.GetBalance()
 		c.requireID("currency", uint64(operation.Asset))
 		c.requirePositive("balance", operation.Amount)
-		c.subjects = append(c.subjects, uint64(operation.Asset))
+		c.sorted = append(c.sorted, uint64(operation.Asset))
 	}
 	c.enterMessage("action.import_account")
-	if currency, found := findDuplicate(c.subjects); found {
+	if currency, found := findDuplicate(c.sorted); found {
 		c.rejectArgument("wallets", "lists currency %d twice", currency)
 	}
 	if items != nil {

@@ -74,6 +74,9 @@ func (c *Compiler) compileItemQuery(query *meridianv1.AccountQuery) {
 	case query.ItemLimit != 0:
 		operation := c.addOperation(OperationReadInventory, "", query.Account)
 		operation.Amount, operation.Item = int64(query.ItemLimit), query.AfterItemId
+		operation.Asset, operation.Container, operation.Key = query.ItemType, query.GetContainerId(), selectBit(query.ContainerId != nil, 1)
+	case query.ContainerId != nil || query.ItemType != 0:
+		c.rejectArgument("item_limit", "is 0, expected a positive value with container_id or item_type")
 	case query.AfterItemId != 0:
 		c.rejectArgument("after_item_id", "is %d, but item_limit is 0", query.AfterItemId)
 	}

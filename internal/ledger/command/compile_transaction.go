@@ -10,6 +10,9 @@ func (c *Compiler) compileTransaction(transaction *meridianv1.Transaction) {
 	c.requireAtMost("preconditions", len(preconditions), MaxPreconditionCount, "elements")
 	c.requireAtMost("operations", len(operations), MaxOperationCount, "elements")
 	c.requireDistinctIDs("related_accounts", transaction.GetRelatedAccounts(), MaxRelatedAccountCount)
+	if c.sharedAccounts = transaction.GetSharedAccounts(); len(c.sharedAccounts) > 0 {
+		c.requireDistinctIDs("shared_accounts", c.sharedAccounts, MaxAccountCount)
+	}
 	if len(operations)+len(preconditions) == 0 {
 		c.rejectArgument("operations", "is empty, expected at least one operation or precondition")
 	}
@@ -19,7 +22,7 @@ func (c *Compiler) compileTransaction(transaction *meridianv1.Transaction) {
 	c.command.Reason, c.command.Metadata = transaction.GetReason(), transaction.GetMetadata()
 	c.command.IDs = append(c.command.IDs, transaction.GetRelatedAccounts()...)
 	c.command.Legs[0].Deposit = c.command.Legs[0].Epoch == 0
-	c.subjects = c.subjects[:0]
+	c.shipments = c.shipments[:0]
 	for index, precondition := range preconditions {
 		c.enterElement("action.transaction.preconditions", index)
 		c.compilePrecondition(precondition)
@@ -27,11 +30,6 @@ func (c *Compiler) compileTransaction(transaction *meridianv1.Transaction) {
 	for index, operation := range operations {
 		c.enterElement("action.transaction.operations", index)
 		c.compileOperation(operation)
-	}
-	if itemID, found := findDuplicate(c.subjects); found && c.failure == nil {
-		c.enterMessage("action.transaction")
-		c.rejectArgument("operations", "has item %d as a subject twice", itemID)
-		c.failure.ItemId = itemID
 	}
 }
 
@@ -77,6 +75,8 @@ func (c *Compiler) compilePrecondition(precondition *meridianv1.Precondition) {
 		}
 	} else if claim := precondition.GetClaim(); claim != nil {
 		c.addClaimOperation(OperationCheckClaim, "claim", claim.Account, claim.Key, claim.Holder)
+	} else if window := precondition.GetTime(); window != nil {
+		c.compileTimePrecondition(window)
 	} else {
 		c.rejectArgument("body", "is unset")
 	}
@@ -102,11 +102,16 @@ func (c *Compiler) compileOperation(operation *meridianv1.Operation) {
 	case *meridianv1.Operation_MintMoney:
 		c.addLeg("account", c.addMoneyOperation(OperationMintMoney, "mint_money", body.MintMoney).Account)
 	case *meridianv1.Operation_BurnMoney:
-		c.useAccount("account", c.addMoneyOperation(OperationBurnMoney, "burn_money", body.BurnMoney).Account)
+		burn := c.addMoneyOperation(OperationBurnMoney, "burn_money", body.BurnMoney)
+		if c.useAccount("account", burn.Account); body.BurnMoney.GetUpTo() {
+			burn.Type = OperationBurnMoneyUpTo
+		}
 	case *meridianv1.Operation_Pay:
 		c.compilePay(body.Pay)
 	case *meridianv1.Operation_SetClaim:
 		c.addClaimOperation(OperationSetClaim, "set_claim", body.SetClaim.GetAccount(), body.SetClaim.GetKey(), body.SetClaim.GetHolder())
+	case *meridianv1.Operation_SetDrawLocations:
+		c.compileSetDrawLocations(body.SetDrawLocations)
 	default:
 		c.rejectArgument("body", "is unset")
 	}
@@ -117,6 +122,7 @@ type (
 	itemFields interface {
 		GetAccount() uint64
 		GetItemId() uint64
+		GetItemOperation() uint32
 	}
 	moneyFields interface {
 		GetAccount() uint64
@@ -135,10 +141,9 @@ type (
 
 func (c *Compiler) addItemOperation(operationType OperationType, member string, fields itemFields) *Operation {
 	operation := c.addOperation(operationType, member, fields.GetAccount())
-	operation.Item = fields.GetItemId()
 	c.useAccount("account", operation.Account)
-	c.requireID("item_id", operation.Item)
-	c.subjects = append(c.subjects, operation.Item)
+	operation.Item = fields.GetItemId()
+	operation.ItemOperation = c.compileSubject("item_id", "item_operation", operation.Account, operation.Item, fields.GetItemOperation())
 	return operation
 }
 
@@ -174,24 +179,32 @@ func (c *Compiler) compileBurnItem(burn *meridianv1.BurnItem) {
 	} else if operation.Amount != 0 {
 		c.rejectArgument("quantity", "is %d, expected 0 with all", operation.Amount)
 	}
+	if burn.GetWithContents() {
+		if operation.Type = OperationBurnSubtree; !burn.GetAll() {
+			c.rejectArgument("all", "is false, expected true with with_contents")
+		}
+	}
 }
 
 func (c *Compiler) compileMoveItem(move *meridianv1.MoveItem) {
 	operation := c.addItemOperation(OperationMoveItem, "move_item", move)
-	if move.GetContainerId() == operation.Item {
+	if move.GetContainerId() == operation.Item && operation.Item != 0 {
 		c.rejectArgument("container_id", "is %d, the moved item itself", operation.Item)
 	}
-	c.setDestination(operation, move)
+	if c.setDestination(operation, move); operation.Target != operation.Account {
+		c.shipments = append(c.shipments, len(c.command.Operations)-1)
+	}
 }
 
 func (c *Compiler) compileMergeItems(merge *meridianv1.MergeItems) {
 	operation := c.addItemOperation(OperationMergeItems, "merge_items", merge)
 	operation.Key = merge.GetSourceItemId()
-	c.requireID("source_item_id", operation.Key)
-	if operation.Key == operation.Item {
+	operation.SourceOperation = c.compileSubject("source_item_id", "source_operation", operation.Account, operation.Key, merge.GetSourceOperation())
+	if operation.Key != 0 && operation.Key == operation.Item {
 		c.rejectArgument("source_item_id", "is %d, the same stack as item_id", operation.Key)
+	} else if operation.Key == 0 && operation.SourceOperation == operation.ItemOperation {
+		c.rejectArgument("source_operation", "is %d, the same stack as item_operation", merge.GetSourceOperation())
 	}
-	c.subjects = append(c.subjects, operation.Key)
 }
 
 func (c *Compiler) compilePay(pay *meridianv1.Pay) {
@@ -215,26 +228,4 @@ func (c *Compiler) setDestination(operation *Operation, fields destinationFields
 	}
 	c.addLeg("to_account", operation.Target)
 	c.setContainer(operation, operation.Target, fields)
-}
-
-// setContainer sets the container, in account, of the operation that was added last.
-func (c *Compiler) setContainer(operation *Operation, account uint64, fields containerFields) {
-	containerID, mintNumber := fields.GetContainerId(), int(fields.GetContainerOperation())
-	switch {
-	case c.failure != nil:
-	case containerID != 0 && mintNumber != 0:
-		c.rejectArgument("container_operation", "is %d, expected 0 with container_id %d", mintNumber, containerID)
-	case containerID != 0:
-		operation.Container = containerID
-		c.useAccount("container_id", account)
-	case mintNumber > c.scope.index:
-		c.rejectArgument("container_operation", "is %d, expected the 1-based index of one of the %d earlier operations", mintNumber, c.scope.index)
-	case mintNumber != 0:
-		// The request counts only operations. Command.Operations starts with the preconditions.
-		preconditionCount := len(c.command.Operations) - 1 - c.scope.index
-		operation.ContainerOperation = uint32(preconditionCount + mintNumber)
-		if mint := &c.command.Operations[operation.ContainerOperation-1]; mint.Type != OperationMintItem || mint.Account != account {
-			c.rejectArgument("container_operation", "is %d, which is not a mint_item in account %d", mintNumber, account)
-		}
-	}
 }

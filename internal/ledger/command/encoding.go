@@ -22,11 +22,13 @@ const (
 	hasMetadata
 	hasOperator
 	hasPayload
+	hasTimeWindow
 	// firstUnknownPart follows the last bit.
 	firstUnknownPart
 )
 
-// Bits of the mask that says which fields of an operation are encoded.
+// Bits of the mask that says which fields of an operation are encoded. An encoded Item of 0 is followed by
+// ItemOperation, and an encoded Key of 0 by SourceOperation.
 const (
 	hasAccount = 1 << iota // The account differs from that of the previous operation.
 	hasAsset
@@ -102,7 +104,7 @@ func (c *Command) Append(buffer []byte) []byte {
 		selectBit(c.UsesBook(), hasOrder) | selectBit(len(c.IDs) > 0, hasIDs) |
 		selectBit(c.Number != 0 || c.Barrier != 0, hasNumber) | selectBit(c.BookQuery != BookQuery{}, hasBookQuery) |
 		selectBit(len(c.Metadata) > 0, hasMetadata) | selectBit(len(c.Operator) > 0, hasOperator) |
-		selectBit(len(c.Payload) > 0, hasPayload)
+		selectBit(len(c.Payload) > 0, hasPayload) | selectBit(c.TimeWindow != TimeWindow{}, hasTimeWindow)
 	buffer = binary.LittleEndian.AppendUint16(append(buffer, byte(c.Type)), uint16(c.Slot))
 	buffer = codec.AppendUint(codec.AppendUint(buffer, mask), c.Actor)
 	if mask&hasRequestID != 0 {
@@ -165,14 +167,18 @@ func (c *Command) appendBody(buffer []byte, mask uint64) []byte {
 		buffer = c.Operations[index].append(buffer, previousAccount)
 		previousAccount = c.Operations[index].Account
 	}
+	// This ignores mask, so that the fingerprint of a command without a window equals that of the first release.
+	if c.TimeWindow != (TimeWindow{}) {
+		buffer = codec.AppendInt(codec.AppendInt(buffer, c.TimeWindow.Start), c.TimeWindow.End)
+	}
 	return buffer
 }
 
 func (o *Operation) append(buffer []byte, previousAccount uint64) []byte {
 	mask := selectBit(o.Account != previousAccount, hasAccount) | selectBit(o.Asset != 0, hasAsset) |
-		selectBit(o.Target != 0, hasTarget) | selectBit(o.Item != 0, hasItem) |
+		selectBit(o.Target != 0, hasTarget) | selectBit(o.Item|uint64(o.ItemOperation) != 0, hasItem) |
 		selectBit(o.Container != 0 || o.ContainerOperation != 0, hasContainer) | selectBit(o.Amount != 0, hasAmount) |
-		selectBit(o.Key != 0, hasKey) | selectBit(len(o.Attributes) > 0, hasAttributes)
+		selectBit(o.Key|uint64(o.SourceOperation) != 0, hasKey) | selectBit(len(o.Attributes) > 0, hasAttributes)
 	buffer = append(buffer, byte(o.Type), byte(mask))
 	if mask&hasAccount != 0 {
 		buffer = codec.AppendUint(buffer, o.Account)
@@ -184,7 +190,9 @@ func (o *Operation) append(buffer []byte, previousAccount uint64) []byte {
 		buffer = codec.AppendUint(buffer, o.Target)
 	}
 	if mask&hasItem != 0 {
-		buffer = codec.AppendFixed64(buffer, o.Item)
+		if buffer = codec.AppendFixed64(buffer, o.Item); o.Item == 0 {
+			buffer = codec.AppendUint(buffer, uint64(o.ItemOperation))
+		}
 	}
 	if mask&hasContainer != 0 {
 		buffer = codec.AppendUint(codec.AppendFixed64(buffer, o.Container), uint64(o.ContainerOperation))
@@ -193,7 +201,9 @@ func (o *Operation) append(buffer []byte, previousAccount uint64) []byte {
 		buffer = codec.AppendUint(buffer, uint64(o.Amount))
 	}
 	if mask&hasKey != 0 {
-		buffer = codec.AppendUint(buffer, o.Key)
+		if buffer = codec.AppendUint(buffer, o.Key); o.Key == 0 {
+			buffer = codec.AppendUint(buffer, uint64(o.SourceOperation))
+		}
 	}
 	if mask&hasAttributes != 0 {
 		buffer = codec.AppendBytes(buffer, o.Attributes)
@@ -302,6 +312,9 @@ func (c *Command) decodeBody(reader *codec.Reader, mask uint64) operationScopes 
 		operation.decode(reader, previousAccount)
 		previousAccount, scopes = operation.Account, scopes&operationDescriptors[operation.Type].scopes
 	}
+	if mask&hasTimeWindow != 0 {
+		c.TimeWindow = TimeWindow{reader.Int(), reader.Int()}
+	}
 	return scopes
 }
 
@@ -318,7 +331,9 @@ func (o *Operation) decode(reader *codec.Reader, previousAccount uint64) {
 		o.Target = reader.Uint()
 	}
 	if mask&hasItem != 0 {
-		o.Item = reader.Fixed64()
+		if o.Item = reader.Fixed64(); o.Item == 0 {
+			o.ItemOperation = uint16(reader.Uint())
+		}
 	}
 	if mask&hasContainer != 0 {
 		o.Container, o.ContainerOperation = reader.Fixed64(), uint32(reader.Uint())
@@ -327,7 +342,9 @@ func (o *Operation) decode(reader *codec.Reader, previousAccount uint64) {
 		o.Amount = int64(reader.Uint())
 	}
 	if mask&hasKey != 0 {
-		o.Key = reader.Uint()
+		if o.Key = reader.Uint(); o.Key == 0 {
+			o.SourceOperation = uint16(reader.Uint())
+		}
 	}
 	if mask&hasAttributes != 0 {
 		o.Attributes = reader.Bytes()

@@ -25,6 +25,9 @@ func TestEncodingRoundTripsAndDetectsTruncation(t *testing.T) {
 		{Type: TypeSettlement, Legs: []Leg{{Account: math.MaxUint64, Deposit: true}}, Operations: []Operation{
 			{Type: OperationSettle, Account: math.MaxUint64, Asset: math.MaxUint32, Amount: math.MaxInt64, Key: math.MaxInt64},
 		}},
+		{Type: TypeTransaction, TimeWindow: TimeWindow{Start: 1, End: math.MaxInt64}, Operations: []Operation{
+			{Type: OperationMergeItems, ItemOperation: 1, SourceOperation: MaxPreconditionCount + MaxOperationCount},
+		}},
 		{Type: TypeReturn, IDs: []uint64{math.MaxUint64, 1, 1 << 63}},
 	}
 	for _, testCase := range validRequests {

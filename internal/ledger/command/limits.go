@@ -8,6 +8,7 @@ const (
 	MaxTransactionItemCount = 20_000
 	MaxLeaseItemCount       = 100_000
 	MaxRelatedAccountCount  = 10_000
+	MaxDrawRangeCount       = 64
 	MaxContainerDepth       = 8
 	MaxAttributeBytes       = 1024
 	MaxMetadataBytes        = 4096

@@ -4,7 +4,8 @@ package command
 type OperationType uint8
 
 // The operation types, with the fields that each uses beside Account. A new one needs an entry in
-// operationDescriptors, a case in the Compiler, and a case in the evaluator of package economy.
+// operationDescriptors, a case in the Compiler, and a case in the evaluator of package economy. An operation
+// that changes an item may have ItemOperation instead of Item.
 const (
 	// OperationCheckItem uses Item, and Key (version), Amount (quantity) and Target (contents version), each
 	// unchecked if 0. Preconditions come before all other operations.
@@ -19,7 +20,7 @@ const (
 	OperationMoveItem OperationType = 5
 	// OperationSplitItem uses Item, Amount, Target (never 0), and Container or ContainerOperation.
 	OperationSplitItem OperationType = 6
-	// OperationMergeItems uses Item (the stack that grows) and Key (the source item).
+	// OperationMergeItems uses Item (the stack that grows) and Key (the source item) or SourceOperation.
 	OperationMergeItems OperationType = 7
 	// OperationSetAttributes uses Item and Attributes.
 	OperationSetAttributes OperationType = 8
@@ -41,16 +42,24 @@ const (
 
 	// OperationReadWallets reads the wallets.
 	OperationReadWallets OperationType = 15
-	// OperationReadInventory reads up to Amount items whose IDs are above Item.
+	// OperationReadInventory reads up to Amount items whose IDs are above Item: only those of the type Asset
+	// unless that is 0, and only those directly in Container if Key is not 0.
 	OperationReadInventory OperationType = 16
 	// OperationReadItem reads Item.
 	OperationReadItem OperationType = 17
-	// OperationReadStatus reads the lease and the frozen flag.
+	// OperationReadStatus reads the lease, the frozen flag and the draw locations.
 	OperationReadStatus OperationType = 18
 	// OperationReadOrders reads up to Amount entries of the order index, after commodity Asset and order Key.
 	OperationReadOrders OperationType = 19
 	// OperationReadClaim reads the claim Key.
 	OperationReadClaim OperationType = 20
+
+	// OperationBurnSubtree uses Item, which it destroys with its contents.
+	OperationBurnSubtree OperationType = 21
+	// OperationBurnMoneyUpTo uses Asset and Amount, the most that it burns.
+	OperationBurnMoneyUpTo OperationType = 22
+	// OperationSetDrawLocations uses Attributes, which holds DrawLocations.
+	OperationSetDrawLocations OperationType = 23
 )
 
 // operationScopes is a set of the kinds of command that may hold an operation.
@@ -110,6 +119,10 @@ var operationDescriptors = [256]operationDescriptor{
 	OperationReadStatus:    {inRead, ReadsLease},
 	OperationReadOrders:    {inRead, UsesIndex},
 	OperationReadClaim:     {inRead, UsesIndex},
+
+	OperationBurnSubtree:      {inTransaction, UsesItems},
+	OperationBurnMoneyUpTo:    {inTransaction, UsesWallet},
+	OperationSetDrawLocations: {inTransaction, UsesIndex},
 }
 
 // Has reports whether operations of this type have one of traits.

@@ -34,6 +34,8 @@ const (
 	lastOrderKey  = firstOrderKey + 1<<32 - 1
 	// contentsKey has an item ID in Low and its contents version in Version.
 	contentsKey = lastOrderKey + 1
+	// drawLocationsKey has command.DrawLocations in Attributes.
+	drawLocationsKey = contentsKey + 1
 )
 
 // account refers to a resident account of an Economy.

@@ -1,6 +1,8 @@
 package economy
 
 import (
+	"cmp"
+
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 	"github.com/dovetailforge/meridian/internal/ledger/command/effect"
@@ -107,8 +109,9 @@ func (m *committer) commitStep(planned *step, votes *vote) {
 		m.addMoneyEffect(planned.effectType, local, operation.Asset, operation.Amount)
 		supply.addChange(supplyChange{asset: operation.Asset, reason: reason, amount: operation.Amount, isMoney: true})
 	case meridianv1.EffectType_EFFECT_TYPE_MONEY_BURNED:
-		m.addMoneyEffect(planned.effectType, local, operation.Asset, operation.Amount)
-		supply.addChange(supplyChange{asset: operation.Asset, reason: reason, amount: operation.Amount, isMoney: true, isBurned: true})
+		amount := cmp.Or(planned.item.Quantity, operation.Amount)
+		m.addMoneyEffect(planned.effectType, local, operation.Asset, amount)
+		supply.addChange(supplyChange{asset: operation.Asset, reason: reason, amount: amount, isMoney: true, isBurned: true})
 	case meridianv1.EffectType_EFFECT_TYPE_MONEY_SENT:
 		m.addMoneyEffect(planned.effectType, local, operation.Asset, operation.Amount).Counterparty = operation.Target
 	case meridianv1.EffectType_EFFECT_TYPE_MONEY_RECEIVED:
@@ -117,6 +120,8 @@ func (m *committer) commitStep(planned *step, votes *vote) {
 		local.account.setClaimHolder(operation.Key, operation.Target)
 		added := m.effects.Add(planned.effectType, local.accountID)
 		added.Key, added.Counterparty = operation.Key, operation.Target
+	case meridianv1.EffectType_EFFECT_TYPE_DRAW_LOCATIONS_SET:
+		m.commitDrawLocations(local.account, operation.Attributes)
 	case meridianv1.EffectType_EFFECT_TYPE_ITEM_SENT:
 		votes.visitShipment(planned.operation, 0, 0, func(item Item, _ int) {
 			item.Container, item.Attributes = 0, nil
@@ -137,7 +142,7 @@ func (m *committer) commitArrival(planned *step, local *leg, operation *command.
 		added := m.addItemEffect(planned.effectType, local, &item)
 		added.Counterparty = operation.Account
 		if operation.Type == command.OperationSplitItem {
-			added.Type, added.RelatedItemId = meridianv1.EffectType_EFFECT_TYPE_ITEM_SPLIT_CREATED, operation.Item
+			added.Type, added.RelatedItemId = meridianv1.EffectType_EFFECT_TYPE_ITEM_SPLIT_CREATED, votes.getSubjectID(operation)
 		}
 	})
 }
@@ -162,7 +167,7 @@ func (m *committer) commitItemStep(planned *step, local *leg, operation *command
 		added.Counterparty = operation.Target
 		supply.addItemID(planned.relatedItemID)
 	case meridianv1.EffectType_EFFECT_TYPE_ITEM_SPLIT_CREATED:
-		added.Counterparty, added.RelatedItemId = operation.Account, operation.Item
+		added.Counterparty, added.RelatedItemId = operation.Account, m.plan.vote.getSubjectID(operation)
 	case meridianv1.EffectType_EFFECT_TYPE_ITEM_MOVED, meridianv1.EffectType_EFFECT_TYPE_ITEM_ATTRIBUTES_SET:
 	default:
 		panicInvariant("effect type %d has no commit", planned.effectType)

@@ -44,14 +44,20 @@ func (a account) setContentsVersions(items []*meridianv1.Item) {
 	for _, item := range items {
 		item.ContentsVersion = firstContentsVersion
 	}
-	a.getIndex().Ascend(makeContentsKey(items[0].Id), makeContentsKey(items[len(items)-1].Id), func(cursor paged.Cursor) bool {
-		entry := cursor.Record()
-		for items[0].Id < entry.Key.Low {
-			items = items[1:]
-		}
-		items[0].ContentsVersion = entry.Version
-		return true
-	})
+	// A filtered page omits containers. At the entry of one, the search starts again from the next item.
+	for hasSkipped := true; hasSkipped; {
+		hasSkipped = false
+		a.getIndex().Ascend(makeContentsKey(items[0].Id), makeContentsKey(items[len(items)-1].Id), func(cursor paged.Cursor) bool {
+			entry := cursor.Record()
+			for items[0].Id < entry.Key.Low {
+				items = items[1:]
+			}
+			if hasSkipped = items[0].Id != entry.Key.Low; !hasSkipped {
+				items[0].ContentsVersion = entry.Version
+			}
+			return !hasSkipped
+		})
+	}
 }
 
 func (a account) getContentsHolds(containerID uint64) rowHolds {

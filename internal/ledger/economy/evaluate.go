@@ -143,7 +143,7 @@ func (v *evaluator) evaluateActorCommand() *meridianv1.Error {
 	return nil
 }
 
-// checkAccounts checks what applies to every write: holds on whole accounts, and the frozen flag.
+// checkAccounts checks what applies to every write: holds on whole accounts, the frozen flag and the draw locations.
 func (v *evaluator) checkAccounts() *meridianv1.Error {
 	c := v.command
 	mayUseFrozen := len(c.Operator) > 0 || c.Type == command.TypeReturn || c.Type == command.TypeFreezeAccount
@@ -158,11 +158,16 @@ func (v *evaluator) checkAccounts() *meridianv1.Error {
 		if local.account.isFrozen && local.holds&holdsUse != 0 && !mayUseFrozen {
 			return newAccountError(meridianv1.Code_CODE_ACCOUNT_FROZEN, local.accountID, "the account is frozen")
 		}
+		if !local.isLeased && local.holds&holdsUse != 0 && c.Session.Location != 0 && c.Type == command.TypeTransaction {
+			if err := v.checkDraw(local); err != nil {
+				return err
+			}
+		}
 	}
 	return nil
 }
 
-// holdAccountExclusively prepares a change of the lease or the frozen flag. It waits for the plans that
+// holdAccountExclusively prepares a change of the lease, the frozen flag or the draw locations. It waits for the plans that
 // were checked against them, which are all but the deposits.
 func (v *evaluator) holdAccountExclusively(legIndex int32) *meridianv1.Error {
 	local := &v.plan.legs[legIndex]
@@ -200,6 +205,13 @@ func (v *evaluator) evaluateSource(legIndex, index int32, operation *command.Ope
 		return v.mintItem(legIndex, index, operation)
 	case command.OperationBurnItem:
 		return v.burnItem(legIndex, index, operation)
+	case command.OperationBurnSubtree:
+		return v.burnSubtree(legIndex, index, operation)
+	case command.OperationBurnMoneyUpTo:
+		return v.burnMoneyUpTo(legIndex, index, operation)
+	case command.OperationSetDrawLocations:
+		v.addStep(meridianv1.EffectType_EFFECT_TYPE_DRAW_LOCATIONS_SET, legIndex, index)
+		return v.holdAccountExclusively(legIndex)
 	case command.OperationMoveItem:
 		return v.moveItem(legIndex, index, operation)
 	case command.OperationSplitItem:

@@ -58,7 +58,7 @@ func newQuantityError(accountID uint64, row *itemRow, neededQuantity uint64) *me
 }
 
 func (v *evaluator) burnItem(legIndex, operationIndex int32, operation *command.Operation) *meridianv1.Error {
-	index, err := v.loadSubjectRow(legIndex, operation.Item)
+	index, err := v.loadSubjectRow(legIndex, operation.Item, operation.ItemOperation)
 	if err != nil {
 		return err
 	}
@@ -76,8 +76,33 @@ func (v *evaluator) burnItem(legIndex, operationIndex int32, operation *command.
 	return err
 }
 
+// burnSubtree destroys an item and its contents, each item before its container.
+func (v *evaluator) burnSubtree(legIndex, operationIndex int32, operation *command.Operation) *meridianv1.Error {
+	root, err := v.loadSubjectRow(legIndex, operation.Item, operation.ItemOperation)
+	if err != nil {
+		return err
+	}
+	if err := v.collectSubtree(root); err != nil {
+		return err
+	}
+	for _, node := range slices.Backward(v.subtree) {
+		row := &v.plan.items[node.row]
+		if row.ID&placeholderBit != 0 {
+			return newItemError(meridianv1.Code_CODE_CONTAINER_NOT_EMPTY, operation.Account, v.plan.items[root].ID,
+				"contains an item that this transaction brings from another account")
+		}
+		if err := v.modifyRow(node.row); err != nil {
+			return err
+		}
+		row.isGone = true
+		v.addItemStep(meridianv1.EffectType_EFFECT_TYPE_ITEM_BURNED, operationIndex, node.row, row.Quantity)
+	}
+	v.plan.vote.movedItemCount += len(v.subtree)
+	return nil
+}
+
 func (v *evaluator) setAttributes(legIndex, operationIndex int32, operation *command.Operation) *meridianv1.Error {
-	index, err := v.loadSubjectRow(legIndex, operation.Item)
+	index, err := v.loadSubjectRow(legIndex, operation.Item, operation.ItemOperation)
 	if err != nil {
 		return err
 	}
@@ -87,11 +112,11 @@ func (v *evaluator) setAttributes(legIndex, operationIndex int32, operation *com
 }
 
 func (v *evaluator) mergeItems(legIndex, operationIndex int32, operation *command.Operation) *meridianv1.Error {
-	index, err := v.loadSubjectRow(legIndex, operation.Item)
+	index, err := v.loadSubjectRow(legIndex, operation.Item, operation.ItemOperation)
 	if err != nil {
 		return err
 	}
-	sourceIndex, err := v.loadSubjectRow(legIndex, operation.Key)
+	sourceIndex, err := v.loadSubjectRow(legIndex, operation.Key, operation.SourceOperation)
 	if err != nil {
 		return err
 	}
@@ -113,7 +138,7 @@ func (v *evaluator) mergeItems(legIndex, operationIndex int32, operation *comman
 }
 
 func (v *evaluator) splitItem(legIndex, operationIndex int32, operation *command.Operation) *meridianv1.Error {
-	index, err := v.loadSubjectRow(legIndex, operation.Item)
+	index, err := v.loadSubjectRow(legIndex, operation.Item, operation.ItemOperation)
 	if err != nil {
 		return err
 	}
@@ -145,7 +170,7 @@ func (v *evaluator) addShipment(operationIndex int32, itemCount int) {
 }
 
 func (v *evaluator) moveItem(legIndex, operationIndex int32, operation *command.Operation) *meridianv1.Error {
-	index, err := v.loadSubjectRow(legIndex, operation.Item)
+	index, err := v.loadSubjectRow(legIndex, operation.Item, operation.ItemOperation)
 	if err != nil {
 		return err
 	}
@@ -163,7 +188,7 @@ func (v *evaluator) moveItem(legIndex, operationIndex int32, operation *command.
 	for _, node := range v.subtree {
 		depth := target.depth + node.depth
 		if depth > command.MaxContainerDepth {
-			return newDepthError(operation.Account, operation.Item, depth)
+			return newDepthError(operation.Account, v.plan.items[index].ID, depth)
 		}
 		// The hold keeps the item count, which Decide checks, exact.
 		row := &v.plan.items[node.row]

@@ -1,6 +1,8 @@
 package economy
 
 import (
+	"cmp"
+	"encoding/binary"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -79,6 +81,10 @@ func (g *generator) makeCommand() *command.Command {
 	case len(g.reversals) > 0:
 		c = newTransaction(g.reversals[g.IntN(len(g.reversals))])
 		g.reversals = nil
+	case choice < 1:
+		location := binary.LittleEndian.AppendUint64(nil, 1+g.Uint64N(generatedLocationCount))
+		locations := slices.Concat(location, binary.LittleEndian.AppendUint64(nil, generatedLocationCount))
+		return newTransaction(operation{Type: command.OperationSetDrawLocations, Account: actor, Attributes: locations[:len(locations)*min(1, g.IntN(6))]})
 	case choice < 66:
 		c = g.makeTransaction(actor)
 	case choice < 78:
@@ -145,6 +151,10 @@ func (g *generator) makeRead(actor uint64) *command.Command {
 		operations = append(operations, operation{
 			Type: operationType, Account: account, Item: g.pickItem(account), Amount: 1 + g.Int64N(300), Key: g.Uint64N(2),
 		})
+		if last := &operations[len(operations)-1]; operationType == command.OperationReadInventory && last.Key != 0 {
+			// The limit keeps the page within the items that it may examine.
+			last.Item, last.Amount, last.Container = last.Item*g.Uint64N(2), 250+g.Int64N(9), g.pickItem(account)*g.Uint64N(2)
+		}
 	}
 	return newRead(operations...)
 }
@@ -160,16 +170,14 @@ func (g *generator) makeTransaction(actor uint64) *command.Command {
 	case g.isChosen(12):
 		operations = append(operations, operation{Type: command.OperationCheckClaim, Account: actor, Key: g.Uint64N(2), Target: g.Uint64N(2)})
 	}
-	var subjects []uint64
 	for range 1 + g.IntN(2)*g.IntN(4) {
 		added := g.makeOperation(accounts[g.IntN(len(accounts))], accounts[g.IntN(len(accounts))], operations)
-		if added.Item != 0 {
-			if slices.Contains(subjects, added.Item) || slices.Contains(subjects, added.Key) || added.Item == added.Key {
-				continue
-			}
-			subjects = append(subjects, added.Item, max(added.Key, 1))
+		if added.Item != 0 && len(operations) > 0 && g.isChosen(50) {
+			nameEarlierItem(&added, operations, g.IntN(len(operations)))
 		}
-		operations = append(operations, added)
+		if added.Type != command.OperationMergeItems || added.Item != added.Key {
+			operations = append(operations, added)
+		}
 	}
 	if len(operations) == 0 {
 		operations = append(operations, makeMintMoney(actor, 20))
@@ -177,6 +185,23 @@ func (g *generator) makeTransaction(actor uint64) *command.Command {
 	c := newTransaction(operations...)
 	c.Reason = g.Uint32N(2)
 	return c
+}
+
+// nameEarlierItem makes added use the item that earlier[index] creates or names, if it has one.
+func nameEarlierItem(added *operation, earlier []operation, index int) {
+	switch named := &earlier[index]; {
+	case named.Account != added.Account:
+	case !createsItemIn(named, added.Account):
+		added.Item = cmp.Or(named.Item, added.Item)
+	case added.Type == command.OperationMergeItems:
+		added.Key, added.SourceOperation = 0, uint16(index+1)
+	default:
+		added.Item, added.ItemOperation = 0, uint16(index+1)
+	}
+}
+
+func createsItemIn(o *operation, account uint64) bool {
+	return o.Account == account && (o.Type == command.OperationMintItem || o.Type == command.OperationSplitItem && o.Target == account)
 }
 
 func (g *generator) makeOperation(account, target uint64, earlier []operation) operation {
@@ -194,6 +219,8 @@ func (g *generator) makeOperation(account, target uint64, earlier []operation) o
 		made = makeMove(account, itemID, target, 0)
 	case choice < 57:
 		made = makeSplit(account, itemID, 1+g.Int64N(4), target)
+	case choice < 59:
+		return operation{Type: command.OperationBurnSubtree, Account: account, Item: itemID}
 	case choice < 69:
 		return makeBurn(account, itemID, g.Int64N(2)*g.Int64N(12))
 	case choice < 73:
@@ -205,7 +232,7 @@ func (g *generator) makeOperation(account, target uint64, earlier []operation) o
 	default:
 		return g.makeMoneyOperation(account, target)
 	}
-	mint := slices.IndexFunc(earlier, func(o operation) bool { return o.Type == command.OperationMintItem && o.Account == target })
+	mint := slices.IndexFunc(earlier, func(o operation) bool { return createsItemIn(&o, target) })
 	if mint >= 0 && g.isChosen(50) {
 		made.ContainerOperation = uint32(mint + 1)
 	} else if g.isChosen(55) {
@@ -219,6 +246,9 @@ func (g *generator) makeMoneyOperation(account, target uint64) operation {
 	made := operation{Type: command.OperationMintMoney + command.OperationType(g.IntN(3)), Account: account, Asset: 1, Amount: 1 + g.Int64N(60)}
 	if g.isChosen(40) {
 		made.Asset, made.Amount = 2, (1+g.Int64N(3))<<61
+	}
+	if made.Type == command.OperationBurnMoney && g.isChosen(30) {
+		made.Type = command.OperationBurnMoneyUpTo
 	}
 	if made.Type == command.OperationPay {
 		if made.Target = target; target == account {

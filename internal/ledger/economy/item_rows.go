@@ -1,9 +1,6 @@
 package economy
 
 import (
-	"cmp"
-	"slices"
-
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 )
@@ -90,15 +87,27 @@ func (v *evaluator) loadNamedRow(legIndex int32, itemID uint64) (int32, *meridia
 	return index, err
 }
 
-// loadSubjectRow returns the row of an item that the command names by ID and changes.
-func (v *evaluator) loadSubjectRow(legIndex int32, itemID uint64) (int32, *meridianv1.Error) {
-	index, err := v.loadNamedRow(legIndex, itemID)
+// findNamedRow returns the row of itemID, or of the item that the operation at the 1-based index creator has created.
+func (v *evaluator) findNamedRow(legIndex int32, itemID uint64, creator uint32) (int32, *meridianv1.Error) {
+	if creator == 0 {
+		return v.loadNamedRow(legIndex, itemID)
+	}
+	if index := v.findRow(legIndex, v.plan.vote.getItemID(0, creator)); index >= 0 && !v.plan.items[index].isGone {
+		return index, nil
+	}
+	if v.economy.entryVersion < command.EntryVersion3 {
+		return noRow, newAccountError(meridianv1.Code_CODE_ITEM_NOT_OWNED, v.plan.legs[legIndex].accountID,
+			"the container of container_operation is not in the account")
+	}
+	return noRow, newAccountError(meridianv1.Code_CODE_ITEM_NOT_OWNED, v.plan.legs[legIndex].accountID,
+		"an item that the transaction creates is named after it was deleted or has left the account")
+}
+
+// loadSubjectRow returns the row of an item that the command names and changes.
+func (v *evaluator) loadSubjectRow(legIndex int32, itemID uint64, creator uint16) (int32, *meridianv1.Error) {
+	index, err := v.findNamedRow(legIndex, itemID, uint32(creator))
 	if err != nil {
 		return noRow, err
-	}
-	if v.plan.items[index].hold == holdExclusive {
-		return noRow, newItemError(meridianv1.Code_CODE_INVALID_ARGUMENT, v.plan.legs[legIndex].accountID, itemID,
-			"is the subject of two operations")
 	}
 	if err := v.modifyRow(index); err != nil {
 		return index, err
@@ -138,7 +147,7 @@ func (v *evaluator) holdDestination(legIndex int32, operation *command.Operation
 	if operation.Container == 0 && operation.ContainerOperation == 0 {
 		return destination{row: noRow, depth: 1}, nil
 	}
-	container, err := v.loadContainerRow(legIndex, operation)
+	container, err := v.findNamedRow(legIndex, operation.Container, operation.ContainerOperation)
 	if err != nil {
 		return destination{}, err
 	}
@@ -160,26 +169,22 @@ func (v *evaluator) holdDestination(legIndex int32, operation *command.Operation
 	return result, err
 }
 
-func (v *evaluator) loadContainerRow(legIndex int32, operation *command.Operation) (int32, *meridianv1.Error) {
-	if operation.ContainerOperation == 0 {
-		return v.loadNamedRow(legIndex, operation.Container)
+// unlinkPlacedRow takes a row out of the list of the container into which an earlier operation put it.
+func (v *evaluator) unlinkPlacedRow(index int32) {
+	row := &v.plan.items[index]
+	link := &v.plan.items[v.findRow(row.leg, row.Container)].firstPlaced
+	for *link != index+1 {
+		link = &v.plan.items[*link-1].nextPlaced
 	}
-	createdIDs := v.plan.vote.createdIDs
-	position, found := slices.BinarySearchFunc(createdIDs, int32(operation.ContainerOperation-1), func(created operationValue, index int32) int {
-		return cmp.Compare(created.operation, index)
-	})
-	if found {
-		if index := v.findRow(legIndex, createdIDs[position].value); index >= 0 && !v.plan.items[index].isGone {
-			return index, nil
-		}
-	}
-	return noRow, newAccountError(meridianv1.Code_CODE_ITEM_NOT_OWNED, v.plan.legs[legIndex].accountID,
-		"the container of container_operation is not in the account")
+	*link = row.nextPlaced
 }
 
-// placeRow puts a row that has not been placed yet into target.
+// placeRow puts a row into target.
 func (v *evaluator) placeRow(index int32, target destination) {
 	row := &v.plan.items[index]
+	if row.isPlaced && row.Container != 0 {
+		v.unlinkPlacedRow(index)
+	}
 	row.Container, row.isPlaced = target.containerID, true
 	if target.row != noRow {
 		container := &v.plan.items[target.row]

@@ -42,7 +42,7 @@ func (v *evaluator) evaluateBookCommand(legIndex int32) *meridianv1.Error {
 // holdStackForSale makes the stack of a sell order the plan's only item row.
 func (v *evaluator) holdStackForSale(legIndex int32) *meridianv1.Error {
 	c := v.command
-	index, err := v.loadSubjectRow(legIndex, c.Order.Item)
+	index, err := v.loadSubjectRow(legIndex, c.Order.Item, 0)
 	if err != nil {
 		return err
 	}

@@ -99,7 +99,7 @@ type step struct {
 	operation int32
 	// isForwarded is true if an arriving shipment leaves again, in a container that a later operation sends.
 	isForwarded bool
-	// item holds the item fields of the effect.
+	// item holds the item fields of the effect. Its Quantity is also the amount of an OperationBurnMoneyUpTo.
 	item          Item
 	relatedItemID uint64
 }

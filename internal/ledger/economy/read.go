@@ -78,6 +78,7 @@ func readAccount(
 ) (dependsOnSession bool, err *meridianv1.Error) {
 	view.Account, view.HasMoreItems, view.HasMoreOrders, view.ItemCount, view.Version, view.Status = read.id, false, false, 0, 0, nil
 	view.Wallets, view.Items, view.Orders, view.Claims = view.Wallets[:0], view.Items[:0], view.Orders[:0], view.Claims[:0]
+	view.NextAfterItemId = 0
 	for index := range operations {
 		operation := &operations[index]
 		if operation.Account != read.id {
@@ -138,13 +139,17 @@ func (a account) addToView(operation *command.Operation, isLeaseLive bool, view 
 	case command.OperationReadWallets:
 		a.addWalletsToView(view)
 	case command.OperationReadInventory:
-		a.addInventoryToView(operation.Item, int(operation.Amount), isLeaseLive, view)
+		if operation.Asset != 0 || operation.Key != 0 {
+			a.addMatchingItemsToView(operation, isLeaseLive, view)
+		} else {
+			a.addInventoryToView(operation.Item, int(operation.Amount), isLeaseLive, view)
+		}
 	case command.OperationReadItem:
 		if cursor, found := a.findItem(operation.Item); found {
 			a.addItemToView(cursor, isLeaseLive, view)
 		}
 	case command.OperationReadStatus:
-		view.Status = &meridianv1.AccountStatus{Epoch: a.epoch, Frozen: a.isFrozen}
+		view.Status = &meridianv1.AccountStatus{Epoch: a.epoch, Frozen: a.isFrozen, DrawLocations: a.getDrawLocations().ListRanges()}
 		if isLeaseLive {
 			view.Status.Session = &meridianv1.Session{Location: a.session.Location, Incarnation: a.session.Incarnation}
 		}

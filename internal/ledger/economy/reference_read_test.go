@@ -32,13 +32,18 @@ func (r *reference) addToView(a *referenceAccount, o operation, view *pb.Account
 			}
 		}
 	case command.OperationReadInventory:
-		itemIDs = slices.DeleteFunc(slices.Sorted(maps.Keys(a.items)), func(id uint64) bool { return id <= o.Item })
+		itemIDs = slices.DeleteFunc(slices.Sorted(maps.Keys(a.items)), func(id uint64) bool {
+			return id <= o.Item || o.Asset != 0 && a.items[id].Type != o.Asset || o.Key != 0 && a.items[id].Container != o.Container
+		})
 		view.ItemCount, view.Version, view.HasMoreItems = uint64(len(a.items)), a.version, len(itemIDs) > int(o.Amount)
+		if view.HasMoreItems && (o.Asset != 0 || o.Key != 0) {
+			view.NextAfterItemId = itemIDs[o.Amount] - 1
+		}
 		itemIDs = itemIDs[:min(len(itemIDs), int(o.Amount))]
 	case command.OperationReadItem:
 		itemIDs = []uint64{o.Item}
 	case command.OperationReadStatus:
-		if view.Status = (&pb.AccountStatus{Epoch: a.epoch, Frozen: a.isFrozen}); r.isLive(a) {
+		if view.Status = (&pb.AccountStatus{Epoch: a.epoch, Frozen: a.isFrozen, DrawLocations: a.drawLocations}); r.isLive(a) {
 			view.Status.Session = &pb.Session{Location: a.session.Location, Incarnation: a.session.Incarnation}
 		}
 	case command.OperationReadOrders:

@@ -27,6 +27,10 @@ type reference struct {
 	isUnnamed  map[uint64]bool
 	netChanges map[[2]uint64]*big.Int
 	effects    []*pb.Effect
+	// isShipped marks the items that have changed accounts, and changedContainers has the key (account, container).
+	isShipped         map[uint64]bool
+	changedContainers map[[2]uint64]bool
+	burnedAmounts     []int64
 }
 
 type referenceItem struct {
@@ -45,6 +49,7 @@ type referenceAccount struct {
 	items              map[uint64]referenceItem
 	claims             map[uint64]uint64
 	orders             map[[2]uint64]int64
+	drawLocations      []*pb.LocationRange
 }
 
 // rejection is the panic with which the reference abandons a command.
@@ -73,6 +78,7 @@ func (r *reference) execute(c *command.Command, createdIDs []uint64, outcome *co
 	*r = reference{
 		accounts: r.accounts, isRevoked: r.isRevoked, command: c, createdIDs: createdIDs, named: map[uint64]*referenceAccount{},
 		mintedIDs: map[uint32]uint64{}, isChanged: map[uint64]bool{}, isUnnamed: map[uint64]bool{}, netChanges: map[[2]uint64]*big.Int{},
+		isShipped: map[uint64]bool{}, changedContainers: map[[2]uint64]bool{},
 	}
 	defer func() {
 		if recovered := recover(); recovered != nil {
@@ -116,6 +122,10 @@ func (r *reference) checkLegs() {
 	}
 	for _, named := range c.Legs {
 		require(!r.named[named.Account].isFrozen || named.Deposit || c.Type == command.TypeReturn || len(c.Operator) > 0, pb.Code_CODE_ACCOUNT_FROZEN)
+		isDraw := c.Type == command.TypeTransaction && c.Session.Location != 0 && named.Epoch == 0 && !named.Deposit
+		require(!isDraw || slices.ContainsFunc(r.named[named.Account].drawLocations, func(locations *pb.LocationRange) bool {
+			return locations.First <= c.Session.Location && c.Session.Location <= locations.Last
+		}), pb.Code_CODE_DRAW_NOT_ALLOWED)
 	}
 }
 
@@ -157,6 +167,15 @@ func (r *reference) takeCreatedID() uint64 {
 func (r *reference) getItem(a *referenceAccount, id uint64) referenceItem {
 	item, found := a.items[id]
 	require(found && !r.isUnnamed[id], pb.Code_CODE_ITEM_NOT_OWNED)
+	return item
+}
+
+func (r *reference) getNamedItem(a *referenceAccount, id uint64, creator uint32) referenceItem {
+	if creator == 0 {
+		return r.getItem(a, id)
+	}
+	item, found := a.items[r.mintedIDs[creator]]
+	require(found && !r.isShipped[item.ID], pb.Code_CODE_ITEM_NOT_OWNED)
 	return item
 }
 
@@ -211,12 +230,8 @@ func (a *referenceAccount) removeUnits(item referenceItem, quantity int64) refer
 }
 
 func (r *reference) getDestination(a *referenceAccount, o operation, movedIDs []uint64) uint64 {
-	if o.ContainerOperation != 0 {
-		_, found := a.items[r.mintedIDs[o.ContainerOperation]]
-		require(found, pb.Code_CODE_ITEM_NOT_OWNED)
-		o.Container = r.mintedIDs[o.ContainerOperation]
-	} else if o.Container != 0 {
-		r.getItem(a, o.Container)
+	if o.ContainerOperation != 0 || o.Container != 0 {
+		o.Container = r.getNamedItem(a, o.Container, o.ContainerOperation).ID
 	}
 	require(!slices.Contains(movedIDs, o.Container), pb.Code_CODE_CONTAINER_CYCLE)
 	if o.Container != 0 {
@@ -239,6 +254,9 @@ func (r *reference) executeBody(actor *referenceAccount, outcome *command.BookOu
 	default:
 		for index, o := range c.Operations {
 			r.executeOperation(r.named[o.Account], uint32(index+1), o)
+			if o.Container != 0 || o.ContainerOperation != 0 {
+				r.noteContainers(r.named[cmp.Or(o.Target, o.Account)])
+			}
 		}
 	}
 }
@@ -258,6 +276,14 @@ func (r *reference) executeOperation(a *referenceAccount, number uint32, o opera
 		r.addMoney(pb.EffectType_EFFECT_TYPE_MONEY_MINTED, a, o.Amount, &pb.Effect{Currency: o.Asset})
 	case command.OperationBurnMoney:
 		r.addMoney(pb.EffectType_EFFECT_TYPE_MONEY_BURNED, a, -o.Amount, &pb.Effect{Currency: o.Asset})
+	case command.OperationBurnMoneyUpTo:
+		balance := new(big.Int).Add(cmp.Or(r.netChanges[[2]uint64{a.id, uint64(o.Asset)}], new(big.Int)), big.NewInt(a.wallets[o.Asset]))
+		amount := slices.MaxFunc([]*big.Int{new(big.Int), slices.MinFunc([]*big.Int{balance, big.NewInt(o.Amount)}, (*big.Int).Cmp)}, (*big.Int).Cmp).Int64()
+		r.addMoney(pb.EffectType_EFFECT_TYPE_MONEY_BURNED, a, -amount, &pb.Effect{Currency: o.Asset})
+		r.burnedAmounts = append(r.burnedAmounts, amount)
+	case command.OperationSetDrawLocations:
+		a.drawLocations = command.DrawLocations(o.Attributes).ListRanges()
+		r.addEffect(pb.EffectType_EFFECT_TYPE_DRAW_LOCATIONS_SET, a, &pb.Effect{Locations: a.drawLocations})
 	case command.OperationPay:
 		r.addMoney(pb.EffectType_EFFECT_TYPE_MONEY_SENT, a, -o.Amount, &pb.Effect{Currency: o.Asset, Counterparty: o.Target})
 		r.addMoney(pb.EffectType_EFFECT_TYPE_MONEY_RECEIVED, r.named[o.Target], o.Amount, &pb.Effect{Currency: o.Asset, Counterparty: a.id})
@@ -270,12 +296,18 @@ func (r *reference) executeOperation(a *referenceAccount, number uint32, o opera
 		item := r.addItem(a, Item{r.mintedIDs[number], r.getDestination(a, o, nil), 1, o.Amount, o.Asset, o.Attributes})
 		r.addItemEffect(pb.EffectType_EFFECT_TYPE_ITEM_MINTED, a, item, &pb.Effect{Quantity: o.Amount, ContainerId: item.Container, Attributes: o.Attributes})
 	default:
-		r.executeItemOperation(a, r.changeItem(a, r.getItem(a, o.Item)), o)
+		r.executeItemOperation(a, r.changeItem(a, r.getNamedItem(a, o.Item, uint32(o.ItemOperation))), number, o)
 	}
 }
 
-func (r *reference) executeItemOperation(a *referenceAccount, item referenceItem, o operation) {
+func (r *reference) executeItemOperation(a *referenceAccount, item referenceItem, number uint32, o operation) {
 	switch o.Type {
+	case command.OperationBurnSubtree:
+		for _, id := range slices.Backward(a.listSubtree(item.ID)) {
+			require(!r.isShipped[id], pb.Code_CODE_CONTAINER_NOT_EMPTY)
+			burned := r.changeItem(a, a.items[id])
+			r.addItemEffect(pb.EffectType_EFFECT_TYPE_ITEM_BURNED, a, a.removeUnits(burned, burned.Quantity), &pb.Effect{Quantity: burned.Quantity})
+		}
 	case command.OperationBurnItem:
 		quantity := cmp.Or(o.Amount, item.Quantity)
 		r.addItemEffect(pb.EffectType_EFFECT_TYPE_ITEM_BURNED, a, a.removeUnits(item, quantity), &pb.Effect{Quantity: quantity})
@@ -284,7 +316,7 @@ func (r *reference) executeItemOperation(a *referenceAccount, item referenceItem
 		a.items[item.ID] = item
 		r.addItemEffect(pb.EffectType_EFFECT_TYPE_ITEM_ATTRIBUTES_SET, a, item, &pb.Effect{Attributes: o.Attributes})
 	case command.OperationMergeItems:
-		source := r.changeItem(a, r.getItem(a, o.Key))
+		source := r.changeItem(a, r.getNamedItem(a, o.Key, uint32(o.SourceOperation)))
 		require(source.Type == item.Type && bytes.Equal(source.Attributes, item.Attributes), pb.Code_CODE_ITEM_MISMATCH)
 		a.removeUnits(source, source.Quantity)
 		require(source.Quantity <= math.MaxInt64-item.Quantity, pb.Code_CODE_OVERFLOW)
@@ -295,6 +327,7 @@ func (r *reference) executeItemOperation(a *referenceAccount, item referenceItem
 		require(o.Amount < item.Quantity, pb.Code_CODE_INSUFFICIENT_QUANTITY)
 		target := r.named[o.Target]
 		stack := r.addItem(target, Item{r.takeCreatedID(), r.getDestination(target, o, nil), 1, o.Amount, item.Type, item.Attributes})
+		r.mintedIDs[number], r.isShipped[stack.ID] = stack.ID, target != a
 		r.addItemEffect(pb.EffectType_EFFECT_TYPE_ITEM_SPLIT, a, a.removeUnits(item, o.Amount),
 			&pb.Effect{Quantity: o.Amount, RelatedItemId: stack.ID, Counterparty: target.id})
 		r.addItemEffect(pb.EffectType_EFFECT_TYPE_ITEM_SPLIT_CREATED, target, stack,
@@ -318,98 +351,30 @@ func (r *reference) moveItem(a, target *referenceAccount, root referenceItem, o 
 	for _, id := range ids {
 		item := r.addItem(target, r.changeItem(a, a.items[id]).Item)
 		delete(a.items, id)
+		r.isShipped[id] = true
 		r.addItemEffect(pb.EffectType_EFFECT_TYPE_ITEM_SENT, a, item, &pb.Effect{Quantity: item.Quantity, Counterparty: target.id})
 		r.addItemEffect(pb.EffectType_EFFECT_TYPE_ITEM_RECEIVED, target, item,
 			&pb.Effect{Quantity: item.Quantity, Counterparty: a.id, ContainerId: item.Container, Attributes: item.Attributes})
 	}
 }
 
-func (r *reference) executeLeaseCommand(a *referenceAccount) {
-	c := r.command
-	added, effectType, epoch := &pb.Effect{ItemIds: c.IDs, Flag: c.Flag}, pb.EffectType_EFFECT_TYPE_LEASE_EXTENDED, a.epoch
-	var ids []uint64
-	switch c.Type {
-	case command.TypeCheckout:
-		require(!r.isLive(a) || c.Number == a.epoch, pb.Code_CODE_LEASE_HELD)
-		a.epoch, a.session = a.epoch+1, c.Session
-		effectType, epoch = pb.EffectType_EFFECT_TYPE_LEASE_GRANTED, a.epoch
-		added.Counterparty, added.Key = c.Session.Location, c.Session.Incarnation
-		if c.Flag {
-			ids = slices.Collect(maps.Keys(a.items))
+// noteContainers records the containers above the affected items of a, in its present state.
+func (r *reference) noteContainers(a *referenceAccount) {
+	for _, item := range a.items {
+		for id := item.Container; id != 0 && r.isChanged[item.ID]; id = a.items[id].Container {
+			r.changedContainers[[2]uint64{a.id, id}] = true
 		}
-	case command.TypeReturn:
-		if effectType, epoch = pb.EffectType_EFFECT_TYPE_LEASE_RETURNED, 0; c.Flag {
-			a.session = command.Session{}
-		}
-	}
-	for _, id := range c.IDs {
-		ids = append(ids, a.listSubtree(r.getItem(a, id).ID)...)
-	}
-	for _, id := range ids {
-		a.items[id] = referenceItem{a.items[id].Item, epoch, a.items[id].contentsChangeCount}
-	}
-	added.Epoch = a.epoch
-	r.addEffect(effectType, a, added)
-}
-
-func (r *reference) placeOrder(a *referenceAccount, order command.Order, outcome *command.BookOutcome) {
-	if order.Side == pb.Side_SIDE_BUY {
-		require(a.wallets[command.MarketCurrency] >= order.Price*order.Quantity, pb.Code_CODE_INSUFFICIENT_FUNDS)
-	} else {
-		stack := r.changeItem(a, r.getItem(a, order.Item))
-		require(stack.Type == order.Commodity && len(stack.Attributes) == 0, pb.Code_CODE_ITEM_MISMATCH)
-		require(stack.Quantity >= order.Quantity, pb.Code_CODE_INSUFFICIENT_QUANTITY)
-		require(len(a.listSubtree(stack.ID)) == 1, pb.Code_CODE_CONTAINER_NOT_EMPTY)
-		if outcome.QuantityTaken > 0 {
-			r.addItemEffect(pb.EffectType_EFFECT_TYPE_ITEM_TO_MARKET, a, a.removeUnits(stack, outcome.QuantityTaken),
-				&pb.Effect{Quantity: outcome.QuantityTaken, OrderId: outcome.OrderID, Commodity: order.Commodity})
-		}
-	}
-	r.receiveFromMarket(a, order.Commodity, outcome.MoneyChange, outcome.QuantityDelivered)
-	a.orders[[2]uint64{uint64(order.Commodity), outcome.OrderID}] = outcome.RestingQuantity
-}
-
-func (r *reference) receiveFromMarket(a *referenceAccount, commodity uint32, money, quantity int64) {
-	effectType := pb.EffectType_EFFECT_TYPE_MONEY_FROM_MARKET
-	if money < 0 {
-		effectType = pb.EffectType_EFFECT_TYPE_MONEY_TO_MARKET
-	}
-	r.addMoney(effectType, a, money, &pb.Effect{Currency: command.MarketCurrency, Commodity: commodity})
-	if quantity > 0 {
-		stack := r.addItem(a, Item{ID: r.takeCreatedID(), Version: 1, Quantity: quantity, Type: commodity})
-		r.addItemEffect(pb.EffectType_EFFECT_TYPE_ITEM_FROM_MARKET, a, stack, &pb.Effect{Quantity: quantity, Commodity: commodity})
 	}
 }
 
-func (r *reference) importItems(a *referenceAccount) {
-	columns, firstID := new(pb.ItemColumns), r.takeCreatedID()
-	if err := columns.UnmarshalVT(r.command.Payload); err != nil {
-		panic(err)
-	}
-	for index, containerIndex := range columns.ContainerIndexes {
-		item := Item{ID: firstID + uint64(index), Version: 1, Quantity: columns.Quantities[index], Type: columns.Types[index]}
-		if containerIndex != 0 {
-			item.Container = firstID + uint64(containerIndex) - 1
-		}
-		r.addItem(a, item)
-	}
-	r.addEffect(pb.EffectType_EFFECT_TYPE_ITEMS_IMPORTED, a, &pb.Effect{ItemId: firstID, Items: columns})
-}
-
-// countContentsChanges compares the states of an account before and after the command in progress.
+// countContentsChanges ends the command in progress, given the states of an account before and after it.
 func (r *reference) countContentsChanges(before, after *referenceAccount) {
-	containerIDs := map[uint64]bool{}
-	for _, states := range [][2]*referenceAccount{{before, after}, {after, before}} {
-		for id, item := range states[0].items {
-			for containerID := item.Container; containerID != 0 && item.Version != states[1].items[id].Version; {
-				containerIDs[containerID], containerID = true, states[0].items[containerID].Container
-			}
-		}
-	}
-	for id := range containerIDs {
-		if container, found := after.items[id]; found && !r.isUnnamed[id] {
+	r.noteContainers(before)
+	r.noteContainers(after)
+	for key := range r.changedContainers {
+		if container, found := after.items[key[1]]; found && key[0] == after.id && !r.isUnnamed[key[1]] {
 			container.contentsChangeCount++
-			after.items[id] = container
+			after.items[key[1]] = container
 		}
 	}
 }

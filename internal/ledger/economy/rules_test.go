@@ -28,7 +28,7 @@ func TestContainerRules(t *testing.T) {
 		"burn what was sent":             {[]operation{makeMove(alice, root, bob, 0), makeBurn(alice, leaf, 1)}, pb.Code_CODE_ITEM_NOT_OWNED},
 		"burn what was received":         {[]operation{makeMove(alice, root, bob, 0), makeBurn(bob, leaf, 1)}, pb.Code_CODE_ITEM_NOT_OWNED},
 		"mint into a burned item":        {[]operation{makeBurn(alice, leaf, 0), makeMint(alice, 1, leaf)}, pb.Code_CODE_ITEM_NOT_OWNED},
-		"burn 6 and 6 of 10":             {[]operation{makeBurn(alice, leaf, 6), makeBurn(alice, leaf, 6)}, pb.Code_CODE_INVALID_ARGUMENT},
+		"burn 6 and 6 of 10":             {[]operation{makeBurn(alice, leaf, 6), makeBurn(alice, leaf, 6)}, pb.Code_CODE_INSUFFICIENT_QUANTITY},
 		"split off the whole stack":      {[]operation{makeSplit(alice, leaf, 10, bob)}, pb.Code_CODE_INSUFFICIENT_QUANTITY},
 		"name an ID that has bit 63 set": {[]operation{makeMove(alice, leaf, bob, 0), makeBurn(bob, placeholderBit, 0)}, pb.Code_CODE_ITEM_NOT_OWNED},
 	} {

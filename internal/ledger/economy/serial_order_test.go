@@ -242,6 +242,9 @@ func (s *schedule) checkEntry(serial *reference, a *attempt) {
 	if actual, expected := sortEffects(a.effects), sortEffects(effects); !actual.EqualVT(expected) {
 		s.t.Fatalf("%+v had the effects\n%v\nexpected\n%v", a.command, actual, expected)
 	}
+	if code == pb.Code_CODE_OK && a.command.Type == command.TypeTransaction && !slices.Equal(a.result.BurnedAmounts, serial.burnedAmounts) {
+		s.t.Fatalf("%+v burned %v, expected %v", a.command, a.result.BurnedAmounts, serial.burnedAmounts)
+	}
 	s.counts[a.code.String()]++
 }
 
@@ -302,6 +305,7 @@ func TestResultsMatchSerialReplay(t *testing.T) {
 		"wait", "item back before its departure", "forwarded shipment", "CODE_OK", "CODE_STALE_LEASE", "CODE_INSUFFICIENT_FUNDS",
 		"CODE_INSUFFICIENT_QUANTITY", "CODE_ITEM_NOT_OWNED", "CODE_ITEM_CHECKED_OUT", "CODE_LEASE_HELD", "CODE_PRECONDITION_FAILED",
 		"CODE_OVERFLOW", "CODE_CONTAINER_CYCLE", "CODE_CONTAINER_NOT_EMPTY", "CODE_DEPTH_EXCEEDED", "CODE_ITEM_MISMATCH", "CODE_ACCOUNT_FROZEN",
+		"CODE_DRAW_NOT_ALLOWED",
 	} {
 		if counts[name] == 0 {
 			t.Errorf("no schedule reached the case %q", name)

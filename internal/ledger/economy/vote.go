@@ -29,9 +29,9 @@ type vote struct {
 	cargo     []cargoItem
 	// placements holds each depth at which the first item of an operation's shipment comes to lie.
 	placements []operationValue
-	// movedItemCount counts the items that moved inside an account, contents included.
+	// movedItemCount counts the items that moved inside an account or were burned with their contents, contents included.
 	movedItemCount int
-	// acceptedMoney holds the money that each operation of a settlement delivers.
+	// acceptedMoney holds the money that each operation of a settlement delivers, or that each OperationBurnMoneyUpTo burns.
 	acceptedMoney []operationValue
 	// views holds an encoded meridianv1.AccountView for each leg of a read.
 	views [][]byte
@@ -40,6 +40,26 @@ type vote struct {
 type operationValue struct {
 	operation int32
 	value     uint64
+}
+
+func compareOperations(first, second operationValue) int {
+	return cmp.Compare(first.operation, second.operation)
+}
+
+// getItemID returns itemID, or the ID that the operation at the 1-based index creator creates, or 0 if the vote lacks that.
+func (v *vote) getItemID(itemID uint64, creator uint32) uint64 {
+	if creator == 0 {
+		return itemID
+	}
+	if index, found := slices.BinarySearchFunc(v.createdIDs, operationValue{operation: int32(creator - 1)}, compareOperations); found {
+		return v.createdIDs[index].value
+	}
+	return 0
+}
+
+// getSubjectID returns the ID of the item that operation changes.
+func (v *vote) getSubjectID(operation *command.Operation) uint64 {
+	return v.getItemID(operation.Item, uint32(operation.ItemOperation))
 }
 
 // shipment is the items that one operation sends: vote.cargo[start:end], each after its container.
@@ -124,7 +144,7 @@ func (v *vote) mergeFrom(reader *codec.Reader) {
 	}
 }
 
-// merge returns the union of local and remoteVotes, with createdIDs and shipments in operation order.
+// merge returns the union of local and remoteVotes, with createdIDs, acceptedMoney and shipments in operation order.
 // It uses v as scratch space.
 func (v *vote) merge(local *vote, remoteVotes [][]byte) *vote {
 	if len(remoteVotes) == 0 || len(remoteVotes) == 1 && string(remoteVotes[0]) == emptyVote {
@@ -144,7 +164,8 @@ func (v *vote) merge(local *vote, remoteVotes [][]byte) *vote {
 			panicInvariant("vote of %d bytes: %v", len(encoded), reader.Err())
 		}
 	}
-	slices.SortFunc(v.createdIDs, func(a, b operationValue) int { return cmp.Compare(a.operation, b.operation) })
+	slices.SortFunc(v.createdIDs, compareOperations)
+	slices.SortFunc(v.acceptedMoney, compareOperations)
 	slices.SortFunc(v.shipments, func(a, b shipment) int { return cmp.Compare(a.operation, b.operation) })
 	return v
 }
@@ -179,15 +200,18 @@ func NeedsVotes(c *command.Command) bool {
 }
 
 // Decide runs on the coordinator once every vote is yes, even if there is only its own. It checks the
-// limits that depend on both ends of a move, and sets result.CreatedItemIds and result.Epoch. It changes
-// no state.
+// limits that depend on both ends of a move, and sets result.CreatedItemIds, result.BurnedAmounts and
+// result.Epoch. It changes no state.
 func (e *Economy) Decide(c *command.Command, plan *Plan, remoteVotes [][]byte, result *meridianv1.ActionResult) *meridianv1.Error {
 	votes := e.mergedVotes.merge(&plan.vote, remoteVotes)
 	e.decidedVotes, e.decidedPlan = votes, plan
 	if err := votes.checkPlacements(c); err != nil {
 		return err
 	}
-	result.CreatedItemIds, result.Epoch = result.CreatedItemIds[:0], 0
+	result.CreatedItemIds, result.BurnedAmounts, result.Epoch = result.CreatedItemIds[:0], nil, 0
+	for _, burned := range votes.acceptedMoney {
+		result.BurnedAmounts = append(result.BurnedAmounts, int64(burned.value))
+	}
 	for _, created := range votes.createdIDs {
 		result.CreatedItemIds = append(result.CreatedItemIds, created.value)
 	}
@@ -209,6 +233,10 @@ func (e *Economy) AppendArrivals(buffer []byte, c *command.Command, slots comman
 				arrivals.cargo = append(arrivals.cargo, cargoItem{item, depth})
 			})
 			arrivals.shipments = append(arrivals.shipments, shipment{sent.operation, start, len(arrivals.cargo)})
+			if operation.ItemOperation != 0 {
+				// The effect of a split names the stack that it came from.
+				arrivals.createdIDs = append(arrivals.createdIDs, operationValue{int32(operation.ItemOperation - 1), e.decidedVotes.getSubjectID(operation)})
+			}
 		}
 	}
 	defer arrivals.reset()
@@ -218,7 +246,7 @@ func (e *Economy) AppendArrivals(buffer []byte, c *command.Command, slots comman
 func (v *vote) checkPlacements(c *command.Command) *meridianv1.Error {
 	itemCount := v.movedItemCount
 	// The votes arrive in any order. An error names the first operation that exceeds the depth.
-	slices.SortFunc(v.placements, func(first, second operationValue) int { return cmp.Compare(first.operation, second.operation) })
+	slices.SortFunc(v.placements, compareOperations)
 	for _, placement := range v.placements {
 		if itemCount > command.MaxTransactionItemCount {
 			break
@@ -229,7 +257,7 @@ func (v *vote) checkPlacements(c *command.Command) *meridianv1.Error {
 			maxDepth = max(maxDepth, depth)
 		})
 		if operation := &c.Operations[placement.operation]; maxDepth > command.MaxContainerDepth {
-			return newDepthError(operation.Target, operation.Item, maxDepth)
+			return newDepthError(operation.Target, v.getSubjectID(operation), maxDepth)
 		}
 	}
 	if itemCount > command.MaxTransactionItemCount {

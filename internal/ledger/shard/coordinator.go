@@ -121,7 +121,11 @@ func (s *Shard) commitTransaction(f *fragment, timestamp int64, votes [][]byte) 
 	c := &f.command
 	result := s.beginActionResult(f.id)
 	if c.Type.IsAction() {
-		if refusal := s.economy.Decide(c, f.plan, votes, result); refusal != nil && f.decidingShard != 0 {
+		refusal := s.economy.Decide(c, f.plan, votes, result)
+		if !c.TimeWindow.Contains(timestamp) {
+			refusal = c.TimeWindow.NewRejection(timestamp)
+		}
+		if refusal != nil && f.decidingShard != 0 {
 			// That shard has made the same check, so an abort would leave half a transaction.
 			s.fail(fmt.Errorf("transaction %d is committed on shard %d, but its coordinator refuses it: %s", f.id, f.decidingShard, refusal.Message))
 			return

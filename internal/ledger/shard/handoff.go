@@ -117,6 +117,10 @@ func (s *Shard) finishHandoff(f *fragment, header handoffHeader, verdict economy
 		s.sendMessage(getCoordinator(f.id), s.beginMessage(messageDecline, f.id, s.clock.Value()))
 	default:
 		timestamp := s.clock.IssueTimestamp()
+		if !c.TimeWindow.Contains(timestamp) {
+			s.sendRefusal(f.id, c.TimeWindow.NewRejection(timestamp))
+			return
+		}
 		s.sendMessage(getCoordinator(f.id), f.plan.AppendVote(s.beginOutcome(f, header, timestamp, result)))
 		s.economy.Commit(c, f.plan, s.scratch.votes, nil, &s.scratch.effects)
 		s.recordEffects(c, f.id, timestamp)

@@ -65,6 +65,7 @@ func TestEveryFieldSurvivesEncoding(t *testing.T) {
 	for range 5000 {
 		record := new(pb.TransactionRecord)
 		fillMessage(random, record.ProtoReflect())
+		record.RestoreId = 0 // The feed sets it in the records that it sends. It is never stored.
 		assertRoundTrip(t, &decoder, record)
 	}
 }

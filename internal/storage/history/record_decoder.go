@@ -161,6 +161,11 @@ func (d *Decoder) readResult(mask uint64) *pb.ActionResult {
 		}
 		result.Order = order
 	}
+	if mask&hasBurnedAmounts != 0 {
+		for range d.reader.Count() {
+			result.BurnedAmounts = append(result.BurnedAmounts, d.reader.Int())
+		}
+	}
 	return result
 }
 
@@ -250,6 +255,11 @@ func (d *Decoder) readUncommonFields(effect *pb.Effect, mask uint64) {
 	}
 	if mask&fieldSlots != 0 {
 		effect.FirstSlot, effect.LastSlot = uint32(d.reader.Uint()), uint32(d.reader.Uint())
+	}
+	if mask&fieldLocations != 0 {
+		for range d.reader.Count() {
+			effect.Locations = append(effect.Locations, &pb.LocationRange{First: d.reader.Uint(), Last: d.reader.Uint()})
+		}
 	}
 }
 

@@ -54,6 +54,7 @@ func getRecordMask(record *pb.TransactionRecord) uint64 {
 		mask |= hasResult |
 			selectBit(result.TransactionId != record.TransactionId, hasResultTransactionID) |
 			selectBit(len(result.CreatedItemIds) > 0, hasCreatedItems) |
+			selectBit(len(result.BurnedAmounts) > 0, hasBurnedAmounts) |
 			selectBit(result.Epoch != 0, hasResultEpoch) |
 			selectBit(result.Order != nil, hasOrderResult)
 	}
@@ -133,6 +134,12 @@ func (c *recordContext) appendResult(buffer []byte, result *pb.ActionResult, mas
 			buffer = codec.AppendInt(buffer, *value)
 		}
 	}
+	if mask&hasBurnedAmounts != 0 {
+		buffer = codec.AppendUint(buffer, uint64(len(result.BurnedAmounts)))
+		for _, amount := range result.BurnedAmounts {
+			buffer = codec.AppendInt(buffer, amount)
+		}
+	}
 	return buffer
 }
 
@@ -163,6 +170,7 @@ func getEffectMask(effect *pb.Effect) uint64 {
 		selectBit(effect.Key != 0, fieldKey) |
 		selectBit(effect.Epoch != 0, fieldEpoch) |
 		selectBit(effect.Items != nil, fieldItems) |
+		selectBit(len(effect.Locations) > 0, fieldLocations) |
 		selectBit(effect.FirstSlot|effect.LastSlot != 0, fieldSlots)
 }
 
@@ -190,7 +198,7 @@ func (c *recordContext) appendEffect(buffer []byte, effect *pb.Effect) []byte {
 
 // uncommonFields are those that most item and money effects lack.
 const uncommonFields = fieldItemIDs | fieldExpireTime | fieldRelatedItemID | fieldCommodity | fieldOrderID |
-	fieldPrice | fieldSide | fieldKey | fieldEpoch | fieldItems | fieldSlots
+	fieldPrice | fieldSide | fieldKey | fieldEpoch | fieldItems | fieldSlots | fieldLocations
 
 func (c *recordContext) appendCommonFields(buffer []byte, effect *pb.Effect, mask uint64) []byte {
 	if mask&fieldItemID != 0 {
@@ -258,6 +266,12 @@ func (c *recordContext) appendUncommonFields(buffer []byte, effect *pb.Effect, m
 	}
 	if mask&fieldSlots != 0 {
 		buffer = codec.AppendUint(codec.AppendUint(buffer, uint64(effect.FirstSlot)), uint64(effect.LastSlot))
+	}
+	if mask&fieldLocations != 0 {
+		buffer = codec.AppendUint(buffer, uint64(len(effect.Locations)))
+		for _, locations := range effect.Locations {
+			buffer = codec.AppendUint(codec.AppendUint(buffer, locations.First), locations.Last)
+		}
 	}
 	return buffer
 }

@@ -31,6 +31,7 @@ const (
 	hasOperator
 	hasError
 	hasResultTransactionID
+	hasBurnedAmounts
 )
 
 // The bits of an effect's field mask, in the order of the fields.
@@ -56,6 +57,7 @@ const (
 	fieldEpoch
 	fieldItems
 	fieldSlots
+	fieldLocations
 )
 
 // An effect starts with one byte: its type and two flags.

@@ -55,14 +55,15 @@ func testSelfDealing(s *scenario) {
 func testItemUsedTwice(s *scenario) {
 	player, first, second := s.createAccount(10), s.createAccount(0), s.createAccount(0)
 	account, itemID, otherID := player.Account, s.mintItem(player, 10, 0), s.mintItem(player, 1, 0)
-	for _, transaction := range []*client.Transaction{
-		newTransaction(player).MoveItem(account, itemID, getTopLevel(first)).MoveItem(account, itemID, getTopLevel(second)),
-		newTransaction(player).MoveItem(account, itemID, getTopLevel(first)).BurnStack(account, itemID),
-		newTransaction(player).MergeItems(account, otherID, itemID).MoveItem(account, itemID, getTopLevel(first)),
-		newTransaction(player).SplitItem(account, itemID, 6, getTopLevel(first)).SplitItem(account, itemID, 6, getTopLevel(second)),
-		newTransaction(player).BurnItem(account, itemID, 6).BurnItem(account, itemID, 6),
+	const codeTooFewUnits = meridianv1.Code_CODE_INSUFFICIENT_QUANTITY
+	for transaction, expectedCode := range map[*client.Transaction]meridianv1.Code{
+		newTransaction(player).MoveItem(account, itemID, getTopLevel(first)).MoveItem(account, itemID, getTopLevel(second)):         codeInvalid,
+		newTransaction(player).MoveItem(account, itemID, getTopLevel(first)).BurnStack(account, itemID):                             codeInvalid,
+		newTransaction(player).MergeItems(account, otherID, itemID).MoveItem(account, itemID, getTopLevel(first)):                   meridianv1.Code_CODE_ITEM_NOT_OWNED,
+		newTransaction(player).SplitItem(account, itemID, 6, getTopLevel(first)).SplitItem(account, itemID, 6, getTopLevel(second)): codeTooFewUnits,
+		newTransaction(player).BurnItem(account, itemID, 6).BurnItem(account, itemID, 6):                                            codeTooFewUnits,
 	} {
-		s.expectCode(s.service, transaction.Request(), codeInvalid)
+		s.expectCode(s.service, transaction.Request(), expectedCode)
 	}
 	payments := newTransaction(player).Pay(account, first.Account, currency, 6).Pay(account, second.Account, currency, 6)
 	s.expectCode(s.service, payments.Request(), meridianv1.Code_CODE_INSUFFICIENT_FUNDS)

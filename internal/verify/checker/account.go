@@ -54,11 +54,12 @@ type account struct {
 	// freeze is nil unless the account is frozen.
 	freeze *freeze
 	// lastTaker is the latest call, in real time, that filled an order of the account.
-	lastTaker  *call
-	claims     map[uint64]uint64
-	orders     map[uint64]orderReference
-	openCount  int
-	shortfalls []shortfall
+	lastTaker     *call
+	claims        map[uint64]uint64
+	drawLocations []*v1.LocationRange
+	orders        map[uint64]orderReference
+	openCount     int
+	shortfalls    []shortfall
 }
 
 type packedImport struct {
@@ -153,14 +154,17 @@ func (p *partition) applyAccountEffects(s *step, a *account, effects []*v1.Effec
 	p.walletChanges, p.removedItems = p.walletChanges[:0], p.removedItems[:0]
 	p.containers, p.arrivedItems = a.appendContainers(p.containers[:0], effects), p.arrivedItems[:0]
 	var hasItemEffect bool
-	for _, effect := range effects {
+	for index, effect := range effects {
 		switch {
 		case effect.Account != a.id:
 		case isMoneyEffect(effect):
 			p.walletChanges.add(effect.Currency, getMoneyChange(effect))
 		case isItemEffect(effect):
 			hasItemEffect = true
-			p.applyItemEffect(s, a, effect)
+			// The item may leave this container again before the transaction ends.
+			if p.applyItemEffect(s, a, effect); effect.ContainerId != 0 {
+				p.containers = a.appendContainers(p.containers, effects[index:index+1])
+			}
 		case effect.Type == itemsImported:
 			hasItemEffect = hasItemEffect || len(effect.Items.GetTypes()) > 0
 			encoded, _ := effect.Items.MarshalVT() // A message without strings always encodes.
@@ -269,6 +273,8 @@ func (p *partition) applyStatusEffect(s *step, a *account, effect *v1.Effect) {
 			a.claims = map[uint64]uint64{}
 		}
 		a.claims[effect.Key] = effect.Counterparty
+	case drawLocationsSet:
+		a.setDrawLocations(effect.Locations)
 	case accountFrozen:
 		if effect.Flag {
 			p.applyFreeze(s, a)

@@ -35,6 +35,7 @@ const (
 	leaseExtended     = v1.EffectType_EFFECT_TYPE_LEASE_EXTENDED
 	leaseReturned     = v1.EffectType_EFFECT_TYPE_LEASE_RETURNED
 	accountFrozen     = v1.EffectType_EFFECT_TYPE_ACCOUNT_FROZEN
+	drawLocationsSet  = v1.EffectType_EFFECT_TYPE_DRAW_LOCATIONS_SET
 	sessionRevoked    = v1.EffectType_EFFECT_TYPE_SESSION_REVOKED
 	orderRested       = v1.EffectType_EFFECT_TYPE_ORDER_RESTED
 	orderFilled       = v1.EffectType_EFFECT_TYPE_ORDER_FILLED
@@ -101,6 +102,7 @@ func newChange(effect *v1.Effect) change {
 	if effect.Items != nil {
 		result.list = hashColumns(effect.Items)
 	}
+	result.list += hashLocations(effect.Locations)
 	return result
 }
 

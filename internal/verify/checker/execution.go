@@ -28,13 +28,16 @@ type execution struct {
 	account       *account
 	walletChanges walletChanges
 	items         overlay
-	// isService is set if the request has no session. liveEpoch is that of the account's lease, or 0.
-	isService bool
+	// isService is set if the request has no session, and hasLease if it names the account's lease.
+	isService, hasLease bool
+	// liveEpoch is that of the account's lease, or 0.
 	liveEpoch uint64
 	// isUsed is set once the request does more to the account than deposit.
 	isUsed bool
 	// createdIDs holds the ID that each operation creates, or 0.
 	createdIDs []uint64
+	// shippedIDs holds the items that the operations so far have sent from the account or brought into it.
+	shippedIDs set[uint64]
 	// contentsNotes is the partition's. guardedItems lists the items whose contents version a commit required.
 	contentsNotes contentsNotes
 	guardedItems  []uint64
@@ -79,6 +82,8 @@ func (e *execution) executeOnAccount(s *step, a *account, locations locationTabl
 	}
 	e.account, e.walletChanges, e.isUsed = a, e.walletChanges[:0], false
 	e.isService, e.liveEpoch = session.location == 0, a.getLiveEpoch(locations)
+	epoch, isNamed := findLease(leases, a.id)
+	e.hasLease, e.shippedIDs = isNamed, nil
 	e.items.reset(a)
 	e.guardedItems = e.guardedItems[:0]
 
@@ -88,12 +93,11 @@ func (e *execution) executeOnAccount(s *step, a *account, locations locationTabl
 		e.executeActorAction(session, locations)
 	}
 
-	epoch, isNamed := findLease(leases, a.id)
 	if isNamed && !a.isHeldBy(session, epoch, locations) {
 		e.allowFailure(v1.Code_CODE_STALE_LEASE) // checkFence reports a commit.
 	}
 	if !isNamed && !e.isService && s.action.GetCheckout() == nil && (e.isUsed || a.id == s.action.Actor) {
-		e.fail(v1.Code_CODE_PERMISSION_DENIED, a.id)
+		e.checkUseWithoutLease(session)
 	}
 	if a.freeze != nil {
 		e.allowFailure(v1.Code_CODE_ACCOUNT_FROZEN)

@@ -12,7 +12,7 @@ func (e *execution) executeTransaction(transaction *v1.Transaction) {
 		e.checkPrecondition(precondition)
 	}
 	e.createdIDs = e.createdIDs[:0]
-	var createdCount int
+	var createdCount, burnCount int
 	for _, operation := range transaction.Operations {
 		var createdID uint64
 		if operation.GetMintItem() != nil || operation.GetSplitItem() != nil {
@@ -20,6 +20,13 @@ func (e *execution) executeTransaction(transaction *v1.Transaction) {
 			createdCount++
 		}
 		e.createdIDs = append(e.createdIDs, createdID)
+		if burn := operation.GetBurnMoney(); burn.GetUpTo() {
+			if burn.Account == e.account.id {
+				e.executeBurnUpTo(burn, burnCount)
+			}
+			burnCount++
+			continue
+		}
 		switch source, destination := getOperationAccounts(operation); e.account.id {
 		case source:
 			e.executeOperation(operation, destination, createdID)
@@ -30,6 +37,11 @@ func (e *execution) executeTransaction(transaction *v1.Transaction) {
 }
 
 func (e *execution) checkPrecondition(precondition *v1.Precondition) {
+	if window := precondition.GetTime(); window != nil && e.account.id == e.step.action.Actor {
+		if timestamp := e.step.timestamp; timestamp < window.StartTime || window.EndTime != 0 && timestamp >= window.EndTime {
+			e.fail(v1.Code_CODE_PRECONDITION_FAILED, uint64(timestamp))
+		}
+	}
 	if claim := precondition.GetClaim(); claim.GetAccount() == e.account.id {
 		e.isUsed = true
 		if e.account.claims[claim.Key] != claim.Holder {
@@ -71,6 +83,11 @@ func (e *execution) executeOperation(operation *v1.Operation, destination, creat
 		e.expectMoney(moneySent, destination, body.Pay.Currency, body.Pay.Amount)
 	case *v1.Operation_SetClaim:
 		e.expect(change{effectType: claimSet, key: body.SetClaim.Key, counterparty: body.SetClaim.Holder})
+	case *v1.Operation_SetDrawLocations:
+		if !e.isService {
+			e.fail(v1.Code_CODE_PERMISSION_DENIED, e.account.id)
+		}
+		e.expect(change{effectType: drawLocationsSet, list: hashLocations(body.SetDrawLocations.Locations)})
 	case *v1.Operation_BurnItem:
 		e.executeBurn(body.BurnItem)
 	case *v1.Operation_MoveItem:
@@ -80,7 +97,7 @@ func (e *execution) executeOperation(operation *v1.Operation, destination, creat
 	case *v1.Operation_MergeItems:
 		e.executeMerge(body.MergeItems)
 	case *v1.Operation_SetAttributes:
-		if subject, found := e.takeSubject(body.SetAttributes.ItemId); found {
+		if subject, found := e.takeNamedSubject(body.SetAttributes); found {
 			subject.attributes = hashAttributes(body.SetAttributes.Attributes)
 			e.items.put(subject)
 			e.expectItem(subject, change{effectType: itemAttributesSet, attributes: subject.attributes})
@@ -96,17 +113,14 @@ type placement interface {
 }
 
 func (e *execution) resolveContainer(operation placement) uint64 {
-	if index := int(operation.GetContainerOperation()); index >= 1 && index <= len(e.createdIDs) {
-		return e.createdIDs[index-1]
-	}
-	return operation.GetContainerId()
+	return e.resolveID(operation.GetContainerId(), operation.GetContainerOperation())
 }
 
 // takeSubject returns an item that the operation changes, with its next version.
 func (e *execution) takeSubject(id uint64) (subject item, found bool) {
 	if subject, found = e.items.getForUpdate(id); !found {
 		e.fail(v1.Code_CODE_ITEM_NOT_OWNED, id)
-	} else if e.isService && e.account.isCheckedOut(&subject, e.liveEpoch) {
+	} else if !e.hasLease && e.account.isCheckedOut(&subject, e.liveEpoch) {
 		if e.step.isAfterUpgrade || subject.isListed(e.liveEpoch) {
 			e.fail(v1.Code_CODE_ITEM_CHECKED_OUT, id)
 		}
@@ -119,9 +133,7 @@ func (e *execution) takeSubject(id uint64) (subject item, found bool) {
 func (e *execution) placeItem(placed item, operation placement) {
 	if placed.container != 0 {
 		e.isUsed = e.isUsed || operation.GetContainerId() != 0
-		// An ID cannot name an item that an earlier operation created or brought from another account.
-		if id := operation.GetContainerId(); id != 0 && e.account.getItems().find(id) == nil {
-			e.fail(v1.Code_CODE_ITEM_NOT_OWNED, id)
+		if !e.checkNameable(placed.container, operation.GetContainerOperation()) {
 			return
 		}
 		if _, found := e.takeSubject(placed.container); !found {
@@ -166,9 +178,12 @@ func (e *execution) deleteStack(id uint64) {
 }
 
 func (e *execution) executeBurn(burn *v1.BurnItem) {
-	subject, found := e.takeSubject(burn.ItemId)
+	subject, found := e.takeNamedSubject(burn)
 	if !found {
 		return
+	}
+	if burn.WithContents {
+		e.burnContents(subject.id, 1)
 	}
 	quantity := burn.Quantity
 	if burn.All {
@@ -188,8 +203,10 @@ func (e *execution) executeBurn(burn *v1.BurnItem) {
 
 func (e *execution) executeMove(move *v1.MoveItem, destination uint64) {
 	if destination != e.account.id {
-		e.sendItem(move.ItemId, destination, e.resolveContainer(move), 1)
-	} else if subject, found := e.takeSubject(move.ItemId); found {
+		if id := e.resolveID(move.ItemId, move.ItemOperation); e.checkNameable(id, move.ItemOperation) {
+			e.sendItem(id, destination, e.resolveContainer(move), 1)
+		}
+	} else if subject, found := e.takeNamedSubject(move); found {
 		subject.container = e.resolveContainer(move)
 		e.placeItem(subject, move)
 		e.expectItem(subject, change{effectType: itemMoved, container: subject.container})
@@ -203,6 +220,7 @@ func (e *execution) sendItem(id, destination, container uint64, depth int) {
 		return
 	}
 	subject.container = container
+	e.markShipped(id)
 	e.expectItem(subject, change{effectType: itemSent, quantity: subject.quantity, counterparty: destination})
 	e.expectArrival(itemReceived, subject, destination, 0)
 	for _, content := range e.items.listContents(id) {
@@ -212,7 +230,7 @@ func (e *execution) sendItem(id, destination, container uint64, depth int) {
 }
 
 func (e *execution) executeSplit(split *v1.SplitItem, destination, createdID uint64) {
-	subject, found := e.takeSubject(split.ItemId)
+	subject, found := e.takeNamedSubject(split)
 	if !found {
 		return
 	}
@@ -233,8 +251,8 @@ func (e *execution) executeSplit(split *v1.SplitItem, destination, createdID uin
 }
 
 func (e *execution) executeMerge(merge *v1.MergeItems) {
-	subject, hasSubject := e.takeSubject(merge.ItemId)
-	source, hasSource := e.takeSubject(merge.SourceItemId)
+	subject, hasSubject := e.takeNamedSubject(merge)
+	source, hasSource := e.takeNamedSubject(mergeSource{merge})
 	if !hasSubject || !hasSource {
 		return
 	}
@@ -259,7 +277,7 @@ func (e *execution) executeArrival(operation *v1.Operation, source, createdID ui
 		e.expectMoney(moneyReceived, source, body.Pay.Currency, body.Pay.Amount)
 		return
 	case *v1.Operation_MoveItem:
-		target, createdID = body.MoveItem, body.MoveItem.ItemId
+		target, createdID = body.MoveItem, e.resolveID(body.MoveItem.ItemId, body.MoveItem.ItemOperation)
 	case *v1.Operation_SplitItem:
 		target = body.SplitItem
 	}
@@ -268,6 +286,7 @@ func (e *execution) executeArrival(operation *v1.Operation, source, createdID ui
 		return
 	}
 	e.placeItem(item{id: createdID, container: container, quantity: 1}, target)
+	e.markShipped(createdID)
 	if e.step.record == nil {
 		e.allowFailure(v1.Code_CODE_DEPTH_EXCEEDED) // The height of what arrives is not known here.
 		return
@@ -284,6 +303,7 @@ func (e *execution) executeArrival(operation *v1.Operation, source, createdID ui
 			}
 		}
 		if hasStarted = hasStarted || effect.ItemId == createdID; hasStarted {
+			e.markShipped(effect.ItemId)
 			e.items.put(item{
 				id: effect.ItemId, container: effect.ContainerId, version: effect.Version,
 				attributes: hashAttributes(effect.Attributes), quantity: effect.Quantity, itemType: effect.ItemType,

@@ -122,7 +122,7 @@ func (p *partition) compareExecution(t *task, promise Promise) {
 func getGuardPromise(code v1.Code) Promise {
 	switch code {
 	case v1.Code_CODE_STALE_LEASE, v1.Code_CODE_SESSION_REVOKED, v1.Code_CODE_LEASE_HELD,
-		v1.Code_CODE_ITEM_CHECKED_OUT, v1.Code_CODE_PERMISSION_DENIED:
+		v1.Code_CODE_ITEM_CHECKED_OUT, v1.Code_CODE_PERMISSION_DENIED, v1.Code_CODE_DRAW_NOT_ALLOWED:
 		return PromiseFencing
 	case v1.Code_CODE_ITEM_NOT_OWNED:
 		return PromiseSingleOwnership

@@ -90,7 +90,18 @@ func (c itemComparison) compareListing(query *v1.AccountQuery, view *v1.AccountV
 	items := c.getItems()
 	var count int
 	var hasMore bool
+	isFiltered := query.ContainerId != nil || query.ItemType != 0
+	isPartial := isFiltered && view.HasMoreItems
+	if isPartial && view.NextAfterItemId <= query.AfterItemId || !isPartial && view.NextAfterItemId != 0 {
+		return fmt.Sprintf("next_after_item_id %d with has_more_items %t, after item %d", view.NextAfterItemId, view.HasMoreItems, query.AfterItemId)
+	}
 	for expected := range items.iterateAfter(query.AfterItemId) {
+		if isPartial && expected.id > view.NextAfterItemId {
+			break
+		}
+		if query.ContainerId != nil && expected.container != *query.ContainerId || query.ItemType != 0 && expected.itemType != query.ItemType {
+			continue
+		}
 		if hasMore = count == int(query.ItemLimit); hasMore {
 			break
 		}
@@ -105,7 +116,10 @@ func (c itemComparison) compareListing(query *v1.AccountQuery, view *v1.AccountV
 	if count < len(view.Items) {
 		return fmt.Sprintf("item {%v} is unexpected", view.Items[count])
 	}
-	if view.HasMoreItems != hasMore || view.ItemCount != uint64(items.count) || view.Version != c.version {
+	if isFiltered && hasMore {
+		return fmt.Sprintf("the page omits a matching item beyond its first %d, up to next_after_item_id %d", count, view.NextAfterItemId)
+	}
+	if view.HasMoreItems != (hasMore || isPartial) || view.ItemCount != uint64(items.count) || view.Version != c.version {
 		return fmt.Sprintf("has_more_items %t, item_count %d and version %d, expected %t, %d and %d",
 			view.HasMoreItems, view.ItemCount, view.Version, hasMore, items.count, c.version)
 	}
@@ -135,6 +149,9 @@ func (p *partition) compareStatus(s *step, a *account, actual *v1.AccountStatus)
 	session := a.getLiveSession(p.locations)
 	if actual.GetEpoch() != a.epoch || newSessionID(actual.GetSession()) != session || actual.GetFrozen() != (a.freeze != nil) {
 		return fmt.Sprintf("status {%v}, expected epoch %d, session %v and frozen %t", actual, a.epoch, session, a.freeze != nil)
+	}
+	if hashLocations(actual.GetDrawLocations()) != hashLocations(a.drawLocations) {
+		return fmt.Sprintf("status {%v}, expected draw locations %v", actual, a.drawLocations)
 	}
 	if revocation := p.findEarlierRevocation(session, s.invokeTime); revocation != nil {
 		return fmt.Sprintf("session %v still holds the lease after %v", session, p.describeCall(revocation))

@@ -265,6 +265,8 @@ func getOperationAccounts(operation *v1.Operation) (source, destination uint64) 
 		source, destination = body.Pay.GetAccount(), body.Pay.GetToAccount()
 	case *v1.Operation_SetClaim:
 		source = body.SetClaim.GetAccount()
+	case *v1.Operation_SetDrawLocations:
+		source = body.SetDrawLocations.GetAccount()
 	}
 	if destination == 0 {
 		destination = source

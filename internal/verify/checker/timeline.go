@@ -185,11 +185,20 @@ func (l *accessList) addTransaction(s *step) {
 	for _, precondition := range s.action.GetTransaction().GetPreconditions() {
 		if claim := precondition.GetClaim(); claim != nil {
 			l.add(modeRead, resourceClaim, claim.Account, claim.Key)
-		} else {
-			l.add(modeRead, resourceItem, precondition.GetItem().GetAccount(), precondition.GetItem().GetItemId())
+		} else if expected := precondition.GetItem(); expected != nil {
+			l.add(modeRead, resourceItem, expected.Account, expected.ItemId)
+		}
+	}
+	for _, operation := range s.action.GetTransaction().GetOperations() {
+		if burn := operation.GetBurnMoney(); burn.GetUpTo() {
+			l.add(modeRead, resourceWallets, burn.Account, 0)
 		}
 	}
 	for _, effect := range s.record.Effects {
+		// Whoever takes from an account under a session depends on its lease or its draw locations.
+		if s.record.Session != nil && (effect.Type == moneySent || effect.Type == moneyBurned || effect.Type == itemSent) {
+			l.add(modeRead, resourceStatus, effect.Account, 0)
+		}
 		switch {
 		case isMoneyEffect(effect):
 			l.add(modeAdd, resourceWallets, effect.Account, 0)
@@ -203,7 +212,7 @@ func (l *accessList) addTransaction(s *step) {
 			l.add(modeAdd, resourceListing, effect.Account, 0)
 		case effect.Type == claimSet:
 			l.add(modeWrite, resourceClaim, effect.Account, effect.Key)
-		case effect.Type == leaseGranted, effect.Type == accountFrozen, effect.Type == leaseReturned && effect.Flag:
+		case effect.Type == leaseGranted, effect.Type == accountFrozen, effect.Type == drawLocationsSet, effect.Type == leaseReturned && effect.Flag:
 			l.add(modeWrite, resourceStatus, effect.Account, 0)
 		case isBookEffect(effect):
 			l.add(modeWrite, resourceBook, uint64(effect.Commodity), 0)
@@ -217,7 +226,7 @@ func (l *accessList) addTransaction(s *step) {
 // addRejection adds what the error names. A lack of funds depends on amounts: see shortfall.
 func (l *accessList) addRejection(s *step) {
 	switch failure := s.response.GetError(); failure.GetCode() {
-	case v1.Code_CODE_STALE_LEASE, v1.Code_CODE_LEASE_HELD, v1.Code_CODE_ACCOUNT_FROZEN:
+	case v1.Code_CODE_STALE_LEASE, v1.Code_CODE_LEASE_HELD, v1.Code_CODE_ACCOUNT_FROZEN, v1.Code_CODE_DRAW_NOT_ALLOWED:
 		l.add(modeRead, resourceStatus, failure.Account, 0)
 	case v1.Code_CODE_ORDER_NOT_FOUND, v1.Code_CODE_BOOK_HALTED:
 		l.add(modeRead, resourceBook, uint64(getCommodity(s.action)), 0)

@@ -44,7 +44,8 @@ func (t *Tally) AddRecord(record *pb.TransactionRecord, direction Direction) {
 			pb.EffectType_EFFECT_TYPE_CLAIM_SET, pb.EffectType_EFFECT_TYPE_LEASE_GRANTED, pb.EffectType_EFFECT_TYPE_LEASE_EXTENDED,
 			pb.EffectType_EFFECT_TYPE_LEASE_RETURNED, pb.EffectType_EFFECT_TYPE_ACCOUNT_FROZEN, pb.EffectType_EFFECT_TYPE_SESSION_REVOKED,
 			pb.EffectType_EFFECT_TYPE_ORDER_RESTED, pb.EffectType_EFFECT_TYPE_ORDER_CANCELLED, pb.EffectType_EFFECT_TYPE_ORDER_EXPIRED,
-			pb.EffectType_EFFECT_TYPE_ORDER_REDUCED, pb.EffectType_EFFECT_TYPE_PAYABLE_DEFERRED, pb.EffectType_EFFECT_TYPE_BOOK_HALTED:
+			pb.EffectType_EFFECT_TYPE_ORDER_REDUCED, pb.EffectType_EFFECT_TYPE_PAYABLE_DEFERRED, pb.EffectType_EFFECT_TYPE_BOOK_HALTED,
+			pb.EffectType_EFFECT_TYPE_DRAW_LOCATIONS_SET:
 			// These change no total.
 		}
 	}

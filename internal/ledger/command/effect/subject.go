@@ -54,6 +54,7 @@ var subjects = [...]Subject{
 	meridianv1.EffectType_EFFECT_TYPE_LEASE_EXTENDED:      SubjectAccount,
 	meridianv1.EffectType_EFFECT_TYPE_LEASE_RETURNED:      SubjectAccount,
 	meridianv1.EffectType_EFFECT_TYPE_ACCOUNT_FROZEN:      SubjectAccount,
+	meridianv1.EffectType_EFFECT_TYPE_DRAW_LOCATIONS_SET:  SubjectAccount,
 	meridianv1.EffectType_EFFECT_TYPE_SESSION_REVOKED:     SubjectSession,
 	meridianv1.EffectType_EFFECT_TYPE_ORDER_RESTED:        SubjectBook,
 	meridianv1.EffectType_EFFECT_TYPE_ORDER_FILLED:        SubjectBook,

@@ -37,6 +37,7 @@ const templates = {
   LEASE_EXTENDED: "lease {epoch} of {account} extended[ to items {item_ids}]",
   LEASE_RETURNED: ["{account} returned[ items {item_ids}] from lease {epoch}", "lease {epoch} of {account} released"],
   ACCOUNT_FROZEN: ["account {account} unfrozen", "account {account} frozen"],
+  DRAW_LOCATIONS_SET: "{drawers} may now draw on {account}",
   SESSION_REVOKED: "the sessions of location {counterparty} up to incarnation {key} lost their leases",
   ORDER_RESTED: `${order} rests: {quantity} at {price}[, until {expire_time}]`,
   ORDER_FILLED: "{counterparty} {takerVerb} {quantity} at {price} against " + order + "[, fee {amount}]",
@@ -61,6 +62,7 @@ function formatField(effect, field) {
     case "expire_time": return [formatTime(value)];
     case "side": return [formatEnum(value, "SIDE_")];
     case "item_ids": return [createExpandableList("span", value, (id) => createElement("span", {}, createLink("item", id), " "))];
+    case "drawers": return [effect.locations ? `locations ${effect.locations.map((/** @type {Message} */ range) => `${range.first} to ${range.last}`).join(", ")}` : "no location"];
     case "takerVerb": return [effect.side === "SIDE_BUY" ? "sold" : "bought"];
     case "deletion": return [effect.version ? "" : ", which deleted the stack"];
     case "container": return effect.container_id ? ["container ", createLink("item", effect.container_id)] : ["the top level"];

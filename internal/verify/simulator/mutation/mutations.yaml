@@ -267,3 +267,57 @@
   file: internal/cluster/routing/frames.go
   original: "r.storeTick(&peer.askedTick)"
   mutated: "r.storeTick(&peer.heardTick)"
+- name: version-grows-with-each-operation
+  expected_violation: "checker: serial-order"
+  target: ledger
+  file: internal/ledger/economy/item_rows.go
+  original: "holdExclusive, row.storedVersion+1"
+  mutated: "holdExclusive, row.Version+1"
+- name: split-of-created-item-lacks-its-source
+  expected_violation: "checker: "
+  target: ledger
+  file: internal/ledger/economy/vote.go
+  original: "if operation.ItemOperation != 0 {"
+  mutated: "if false {"
+- name: burn-takes-checked-out-contents
+  expected_violation: "checker: fencing"
+  target: ledger
+  file: internal/ledger/economy/evaluate_items.go
+  original: "if err := v.modifyRow(node.row); err != nil {\n\t\t\treturn err\n\t\t}\n\t\trow.isGone = true"
+  mutated: "row.isCheckedOut = false\n\t\tif err := v.modifyRow(node.row); err != nil {\n\t\t\treturn err\n\t\t}\n\t\trow.isGone = true"
+- name: chargeback-lets-deposits-pass
+  expected_violation: "checker: "
+  target: ledger
+  file: internal/ledger/economy/burn_up_to.go
+  original: "local.holds |= holdsExclusive"
+  mutated: ""
+- name: commit-after-end-time
+  expected_violation: "checker: serial-order"
+  target: ledger
+  file: internal/ledger/command/time_window.go
+  original: "timestamp < w.End)"
+  mutated: "timestamp < w.End+2_000_000)"
+- name: filtered-page-skips-an-item
+  expected_violation: "checker: serial-order"
+  target: ledger
+  file: internal/ledger/economy/read_filter.go
+  original: "true, record.Key.High-1"
+  mutated: "true, record.Key.High"
+- name: draw-ignores-location
+  expected_violation: "checker: fencing"
+  target: ledger
+  file: internal/ledger/command/draw_locations.go
+  original: "first <= location && location <= last"
+  mutated: "first <= location || location <= last"
+- name: revocation-passes-pending-draw
+  expected_violation: "checker: "
+  target: ledger
+  file: internal/ledger/economy/evaluate.go
+  original: "index)\n\t\treturn v.holdAccountExclusively(legIndex)"
+  mutated: "index)\n\t\tv.plan.legs[legIndex].holds |= holdsExclusive"
+- name: draw-takes-checked-out-item
+  expected_violation: "checker: fencing"
+  target: ledger
+  file: internal/ledger/economy/item_rows.go
+  original: "if !local.isLeased && owner.getLeaseStatus()"
+  mutated: "if v.command.Session.Location == 0 && owner.getLeaseStatus()"

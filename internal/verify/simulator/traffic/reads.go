@@ -40,9 +40,14 @@ func (c *Clients) refreshAccount(a *account) {
 // readPart reads only wallets, some items or a page, which fewer reservations delay than a full query.
 func (c *Clients) readPart(a *account) {
 	query := &meridianv1.AccountQuery{Account: a.id}
-	switch c.random.IntN(3) {
+	switch c.random.IntN(4) {
 	case 0:
 		query.Wallets = true
+	case 2:
+		item := c.drawItem(a, nil)
+		if query.ItemLimit, query.ItemType = 1+c.random.Uint32N(4), item.Type*c.random.Uint32N(2); query.ItemType == 0 || c.drawChance(0.5) {
+			query.ContainerId = &item.ContainerId
+		}
 	case 1:
 		query.ItemIds = c.drawItemIDs(a)
 	default:
