@@ -10,15 +10,21 @@ import (
 
 func TestMain(m *testing.M) { clustertest.Main(m) }
 
-func TestInstanceMinesAndSellsOnEachRun(t *testing.T) {
+func TestGameRunsEachJobOnEachRun(t *testing.T) {
 	cluster := clustertest.Start(t, localcluster.Options{})
-	for range 2 {
+	for _, servicePath := range []string{"", cluster.CredentialPath("service"), cluster.CredentialPath("service")} {
 		var output strings.Builder
-		if err := runInstance(t.Context(), cluster.CredentialPath("instance"), &output); err != nil {
+		if err := runGame(t.Context(), cluster.CredentialPath("instance"), servicePath, &output); err != nil {
 			t.Fatal(err)
 		}
-		if strings.Count(output.String(), "mined item") != miningTickCount || strings.Count(output.String(), "sold item") != 1 {
-			t.Fatalf("output %q, expected %d mined items and 1 sale", output.String(), miningTickCount)
+		serviceJobCount := min(len(servicePath), 1)
+		for text, expectedCount := range map[string]int{
+			"mined item": miningCycleCount, "sold item": 1, "destroyed ship": 1, "repaired ship": serviceJobCount, "accepted exchange": serviceJobCount,
+			"delivered the package": serviceJobCount, "built a ship": serviceJobCount, "charged back": serviceJobCount,
+		} {
+			if count := strings.Count(output.String(), text); count != expectedCount {
+				t.Errorf("output %q has %q %d times, expected %d", output.String(), text, count, expectedCount)
+			}
 		}
 	}
 }

@@ -1,0 +1,73 @@
+package contract
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"time"
+
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/client"
+)
+
+// Exchange is the terms of an item exchange: the issuer's goods and Reward, for Price and the Requested stacks.
+type Exchange struct {
+	// Issuer is set by NewExchangeOffer.
+	Issuer        uint64
+	Currency      uint32
+	Price, Reward int64
+	Requested     []client.Stack `json:",omitempty"`
+	// ExpireTime ends the offer, unless it is zero.
+	ExpireTime time.Time `json:",omitzero"`
+}
+
+func (Exchange) getKind() string { return "exchange" }
+
+// NewExchangeOffer puts goods, as the issuer read them, and the reward in escrow.
+func NewExchangeOffer(issuer client.Party, escrow Escrow, terms Exchange, goods ...*meridianv1.Item) (*client.Transaction, error) {
+	terms.Issuer = issuer.Account
+	offer := client.NewTransaction(issuer, "exchange_offer")
+	_, err := addContract(offer, escrow, terms, issuer.Account, goods)
+	if err = errors.Join(err, requireNonNegative("Price", terms.Price, terms.Currency), requireStacks("Requested", terms.Requested)); err != nil {
+		return nil, err
+	}
+	return addPayments(offer, issuer.Account, escrow.Account, terms.Currency, terms.Reward), nil
+}
+
+// NewExchangeAcceptance completes the exchange before it expires. stacks has, for each requested stack, a different
+// one of the acceptor's, as it was read, with that type, those attributes and at least that quantity.
+func NewExchangeAcceptance(acceptor client.Party, open *Contract[Exchange], stacks ...*meridianv1.Item) (*client.Transaction, error) {
+	terms, issuer := &open.Terms, client.Destination{Account: open.Terms.Issuer}
+	if len(stacks) != len(terms.Requested) {
+		return nil, fmt.Errorf("stacks has %d elements, but contract %d requests %d", len(stacks), open.Item.Id, len(terms.Requested))
+	}
+	acceptance := open.beginStep(acceptor, "acceptance").RequireTime(time.Time{}, terms.ExpireTime)
+	for index, requested := range terms.Requested {
+		stack := stacks[index]
+		if stack.Type != requested.Type || stack.Quantity < requested.Quantity || !bytes.Equal(stack.Attributes, requested.Attributes) {
+			return nil, fmt.Errorf("stacks[%d] has %d units of type %d with attributes %q, but contract %d requests %d of type %d with %q",
+				index, stack.Quantity, stack.Type, stack.Attributes, open.Item.Id, requested.Quantity, requested.Type, requested.Attributes)
+		}
+		if acceptance.RequireItemAndContents(acceptor.Account, stack); stack.Quantity == requested.Quantity {
+			acceptance.MoveItem(acceptor.Account, stack.Id, issuer)
+		} else {
+			acceptance.SplitItem(acceptor.Account, stack.Id, requested.Quantity, issuer)
+		}
+	}
+	addPayments(acceptance, acceptor.Account, terms.Issuer, terms.Currency, terms.Price)
+	addPayments(acceptance, open.Escrow.Account, acceptor.Account, terms.Currency, terms.Reward)
+	return open.endContract(acceptance, acceptor.Account), nil
+}
+
+// NewExchangeCancellation returns the goods and the reward to the issuer. Another actor, such as a service that
+// removes old contracts, can cancel only an exchange that has expired.
+func NewExchangeCancellation(actor client.Party, open *Contract[Exchange]) (*client.Transaction, error) {
+	terms, cancellation := &open.Terms, open.beginStep(actor, "cancellation")
+	if actor.Account != terms.Issuer {
+		if terms.ExpireTime.IsZero() {
+			return nil, fmt.Errorf("actor is %d, but contract %d never expires and has issuer %d", actor.Account, open.Item.Id, terms.Issuer)
+		}
+		cancellation.RequireTime(terms.ExpireTime, time.Time{})
+	}
+	return open.endContract(addPayments(cancellation, open.Escrow.Account, terms.Issuer, terms.Currency, terms.Reward), terms.Issuer), nil
+}
