@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"strconv"
+	"strings"
 	"text/tabwriter"
 	"time"
 
@@ -29,11 +30,15 @@ func newCredentialCommand() *cobra.Command {
 func newCredentialCreateCommand(flags *connectionFlags) *cobra.Command {
 	command := &cobra.Command{
 		Use: "create NAME", Short: "Create a credential and write its file", Args: cobra.ExactArgs(1),
-		Example: "  meridian credential create zone-north --role instance --locations 1000-1999",
+		Example: "  meridian credential create zone-north --role instance --locations 1000-1999 --accounts 1000-1999,1000000-1999999 --mint-currencies 1",
 	}
 	credential, set := &meridianv1.Credential{}, command.Flags()
 	role := set.String("role", "", "reader, instance, service or operator")
 	locations := set.StringSlice("locations", nil, "an instance's locations: numbers, ranges such as 1000-1999, or all")
+	scope := &meridianv1.CredentialScope{}
+	set.Var(rangesFlag{&scope.Accounts}, "accounts", "the accounts that it may act as, take from or mint into: numbers and ranges (default all)")
+	set.Var(rangesFlag{&scope.MintCurrencies}, "mint-currencies", "the currencies that it may mint: numbers and ranges (default all)")
+	set.Var(rangesFlag{&scope.MintItemTypes}, "mint-item-types", "the item types that it may mint: numbers and ranges (default all)")
 	lifetime := set.Duration("lifetime", 0, "time until the credential expires (default never)")
 	outputPath := set.String("output", "", "credentials file to create (default NAME.json)")
 	set.Int64Var(&credential.MoneyQuota, "money-quota", 0, "most money that it may mint in a minute through each node; 0 forbids minting (default no limit)")
@@ -43,6 +48,9 @@ func newCredentialCreateCommand(flags *connectionFlags) *cobra.Command {
 		credential.Name = arguments[0]
 		credential.ForbidMoneyMints = set.Changed("money-quota") && credential.MoneyQuota == 0
 		credential.ForbidItemMints = set.Changed("item-quota") && credential.ItemQuota == 0
+		if scope.SizeVT() > 0 {
+			credential.Scope = scope
+		}
 		credential.Role, roleErr = auth.ParseRole(*role)
 		credential.Locations, locationsErr = auth.ParseLocations(*locations)
 		if err := errors.Join(roleErr, locationsErr); err != nil {
@@ -56,6 +64,19 @@ func newCredentialCreateCommand(flags *connectionFlags) *cobra.Command {
 		return createCredential(command, flags, credential, cmp.Or(*outputPath, credential.Name+".json"))
 	}
 	return command
+}
+
+// rangesFlag is a repeatable flag with a list of ranges. It refuses an empty value, such as an unset shell
+// variable, which would otherwise mean no limit.
+type rangesFlag struct{ ranges *[]*meridianv1.IdRange }
+
+func (f rangesFlag) String() string { return auth.FormatRanges(*f.ranges) }
+func (f rangesFlag) Type() string   { return "ranges" }
+
+func (f rangesFlag) Set(text string) error {
+	parsed, err := auth.ParseRanges(strings.Split(text, ","))
+	*f.ranges = append(*f.ranges, parsed...)
+	return err
 }
 
 func createCredential(command *cobra.Command, flags *connectionFlags, credential *meridianv1.Credential, path string) error {
@@ -97,16 +118,30 @@ func newCredentialListCommand(flags *connectionFlags) *cobra.Command {
 				return printMessageJSON(command, list)
 			}
 			table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
-			fmt.Fprintln(table, "ID\tNAME\tROLE\tLOCATIONS\tSTATE\tMONEY QUOTA\tITEM QUOTA")
+			fmt.Fprintln(table, "ID\tNAME\tROLE\tLOCATIONS\tSTATE\tMONEY QUOTA\tITEM QUOTA\tSCOPE")
 			for _, credential := range list.Credentials {
-				fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%s\t%s\t%s\n", credential.Id, credential.Name, auth.FormatRole(credential.Role),
-					cmp.Or(auth.FormatLocations(credential.Locations), "-"), formatCredentialState(credential),
-					formatQuota(credential.MoneyQuota, credential.ForbidMoneyMints), formatQuota(credential.ItemQuota, credential.ForbidItemMints))
+				fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n", credential.Id, credential.Name, auth.FormatRole(credential.Role),
+					cmp.Or(auth.FormatRanges(credential.Locations), "-"), formatCredentialState(credential),
+					formatQuota(credential.MoneyQuota, credential.ForbidMoneyMints), formatQuota(credential.ItemQuota, credential.ForbidItemMints),
+					formatScope(credential.Scope))
 			}
 			return table.Flush()
 		})
 	}
 	return command
+}
+
+func formatScope(scope *meridianv1.CredentialScope) string {
+	var limits []string
+	addLimit := func(flag string, ranges []*meridianv1.IdRange) {
+		if len(ranges) > 0 {
+			limits = append(limits, flag+"="+auth.FormatRanges(ranges))
+		}
+	}
+	addLimit("accounts", scope.GetAccounts())
+	addLimit("mint-currencies", scope.GetMintCurrencies())
+	addLimit("mint-item-types", scope.GetMintItemTypes())
+	return cmp.Or(strings.Join(limits, " "), "-")
 }
 
 func formatQuota(quota int64, isForbidden bool) string {

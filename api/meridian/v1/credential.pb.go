@@ -106,8 +106,10 @@ type Credential struct {
 	// The credential may mint no money, or no items. The matching quota must be 0.
 	ForbidMoneyMints bool `protobuf:"varint,10,opt,name=forbid_money_mints,json=forbidMoneyMints,proto3" json:"forbid_money_mints,omitempty"`
 	ForbidItemMints  bool `protobuf:"varint,11,opt,name=forbid_item_mints,json=forbidItemMints,proto3" json:"forbid_item_mints,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Narrows the rights of an instance or a service. Unset means all rights of the role.
+	Scope         *CredentialScope `protobuf:"bytes,12,opt,name=scope,proto3" json:"scope,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Credential) Reset() {
@@ -217,6 +219,131 @@ func (x *Credential) GetForbidItemMints() bool {
 	return false
 }
 
+func (x *Credential) GetScope() *CredentialScope {
+	if x != nil {
+		return x.Scope
+	}
+	return nil
+}
+
+// CredentialScope limits what a credential may change. It does not limit reads. Each list has at most 64
+// ranges, and an empty list sets no limit. A request outside the scope gets CODE_PERMISSION_DENIED.
+type CredentialScope struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The accounts that it may name as an actor or in a lease, and take from, mint into, change or set
+	// preconditions on. To any other account it may only pay money and send items.
+	Accounts []*IdRange `protobuf:"bytes,1,rep,name=accounts,proto3" json:"accounts,omitempty"`
+	// The currencies and the item types that it may mint.
+	MintCurrencies []*IdRange `protobuf:"bytes,2,rep,name=mint_currencies,json=mintCurrencies,proto3" json:"mint_currencies,omitempty"`
+	MintItemTypes  []*IdRange `protobuf:"bytes,3,rep,name=mint_item_types,json=mintItemTypes,proto3" json:"mint_item_types,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *CredentialScope) Reset() {
+	*x = CredentialScope{}
+	mi := &file_meridian_v1_credential_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CredentialScope) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CredentialScope) ProtoMessage() {}
+
+func (x *CredentialScope) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_credential_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CredentialScope.ProtoReflect.Descriptor instead.
+func (*CredentialScope) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_credential_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *CredentialScope) GetAccounts() []*IdRange {
+	if x != nil {
+		return x.Accounts
+	}
+	return nil
+}
+
+func (x *CredentialScope) GetMintCurrencies() []*IdRange {
+	if x != nil {
+		return x.MintCurrencies
+	}
+	return nil
+}
+
+func (x *CredentialScope) GetMintItemTypes() []*IdRange {
+	if x != nil {
+		return x.MintItemTypes
+	}
+	return nil
+}
+
+// IdRange is the IDs from first to last inclusive.
+type IdRange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	First         uint64                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
+	Last          uint64                 `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IdRange) Reset() {
+	*x = IdRange{}
+	mi := &file_meridian_v1_credential_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IdRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IdRange) ProtoMessage() {}
+
+func (x *IdRange) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_credential_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IdRange.ProtoReflect.Descriptor instead.
+func (*IdRange) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_credential_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *IdRange) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *IdRange) GetLast() uint64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
 // LocationRange is the locations from first to last inclusive.
 type LocationRange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -228,7 +355,7 @@ type LocationRange struct {
 
 func (x *LocationRange) Reset() {
 	*x = LocationRange{}
-	mi := &file_meridian_v1_credential_proto_msgTypes[1]
+	mi := &file_meridian_v1_credential_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -240,7 +367,7 @@ func (x *LocationRange) String() string {
 func (*LocationRange) ProtoMessage() {}
 
 func (x *LocationRange) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_credential_proto_msgTypes[1]
+	mi := &file_meridian_v1_credential_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -253,7 +380,7 @@ func (x *LocationRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocationRange.ProtoReflect.Descriptor instead.
 func (*LocationRange) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_credential_proto_rawDescGZIP(), []int{1}
+	return file_meridian_v1_credential_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *LocationRange) GetFirst() uint64 {
@@ -281,7 +408,7 @@ type CreatedCredential struct {
 
 func (x *CreatedCredential) Reset() {
 	*x = CreatedCredential{}
-	mi := &file_meridian_v1_credential_proto_msgTypes[2]
+	mi := &file_meridian_v1_credential_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -293,7 +420,7 @@ func (x *CreatedCredential) String() string {
 func (*CreatedCredential) ProtoMessage() {}
 
 func (x *CreatedCredential) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_credential_proto_msgTypes[2]
+	mi := &file_meridian_v1_credential_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -306,7 +433,7 @@ func (x *CreatedCredential) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreatedCredential.ProtoReflect.Descriptor instead.
 func (*CreatedCredential) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_credential_proto_rawDescGZIP(), []int{2}
+	return file_meridian_v1_credential_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *CreatedCredential) GetCredential() *Credential {
@@ -332,7 +459,7 @@ type RevokeCredentialRequest struct {
 
 func (x *RevokeCredentialRequest) Reset() {
 	*x = RevokeCredentialRequest{}
-	mi := &file_meridian_v1_credential_proto_msgTypes[3]
+	mi := &file_meridian_v1_credential_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -344,7 +471,7 @@ func (x *RevokeCredentialRequest) String() string {
 func (*RevokeCredentialRequest) ProtoMessage() {}
 
 func (x *RevokeCredentialRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_credential_proto_msgTypes[3]
+	mi := &file_meridian_v1_credential_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -357,7 +484,7 @@ func (x *RevokeCredentialRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeCredentialRequest.ProtoReflect.Descriptor instead.
 func (*RevokeCredentialRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_credential_proto_rawDescGZIP(), []int{3}
+	return file_meridian_v1_credential_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RevokeCredentialRequest) GetId() uint64 {
@@ -375,7 +502,7 @@ type ListCredentialsRequest struct {
 
 func (x *ListCredentialsRequest) Reset() {
 	*x = ListCredentialsRequest{}
-	mi := &file_meridian_v1_credential_proto_msgTypes[4]
+	mi := &file_meridian_v1_credential_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -387,7 +514,7 @@ func (x *ListCredentialsRequest) String() string {
 func (*ListCredentialsRequest) ProtoMessage() {}
 
 func (x *ListCredentialsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_credential_proto_msgTypes[4]
+	mi := &file_meridian_v1_credential_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -400,7 +527,7 @@ func (x *ListCredentialsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCredentialsRequest.ProtoReflect.Descriptor instead.
 func (*ListCredentialsRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_credential_proto_rawDescGZIP(), []int{4}
+	return file_meridian_v1_credential_proto_rawDescGZIP(), []int{6}
 }
 
 type CredentialList struct {
@@ -412,7 +539,7 @@ type CredentialList struct {
 
 func (x *CredentialList) Reset() {
 	*x = CredentialList{}
-	mi := &file_meridian_v1_credential_proto_msgTypes[5]
+	mi := &file_meridian_v1_credential_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -424,7 +551,7 @@ func (x *CredentialList) String() string {
 func (*CredentialList) ProtoMessage() {}
 
 func (x *CredentialList) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_credential_proto_msgTypes[5]
+	mi := &file_meridian_v1_credential_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -437,7 +564,7 @@ func (x *CredentialList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CredentialList.ProtoReflect.Descriptor instead.
 func (*CredentialList) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_credential_proto_rawDescGZIP(), []int{5}
+	return file_meridian_v1_credential_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CredentialList) GetCredentials() []*Credential {
@@ -451,7 +578,7 @@ var File_meridian_v1_credential_proto protoreflect.FileDescriptor
 
 const file_meridian_v1_credential_proto_rawDesc = "" +
 	"\n" +
-	"\x1cmeridian/v1/credential.proto\x12\vmeridian.v1\"\x87\x03\n" +
+	"\x1cmeridian/v1/credential.proto\x12\vmeridian.v1\"\xbb\x03\n" +
 	"\n" +
 	"Credential\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
@@ -469,7 +596,15 @@ const file_meridian_v1_credential_proto_rawDesc = "" +
 	"\arevoked\x18\t \x01(\bR\arevoked\x12,\n" +
 	"\x12forbid_money_mints\x18\n" +
 	" \x01(\bR\x10forbidMoneyMints\x12*\n" +
-	"\x11forbid_item_mints\x18\v \x01(\bR\x0fforbidItemMints\"9\n" +
+	"\x11forbid_item_mints\x18\v \x01(\bR\x0fforbidItemMints\x122\n" +
+	"\x05scope\x18\f \x01(\v2\x1c.meridian.v1.CredentialScopeR\x05scope\"\xc0\x01\n" +
+	"\x0fCredentialScope\x120\n" +
+	"\baccounts\x18\x01 \x03(\v2\x14.meridian.v1.IdRangeR\baccounts\x12=\n" +
+	"\x0fmint_currencies\x18\x02 \x03(\v2\x14.meridian.v1.IdRangeR\x0emintCurrencies\x12<\n" +
+	"\x0fmint_item_types\x18\x03 \x03(\v2\x14.meridian.v1.IdRangeR\rmintItemTypes\"3\n" +
+	"\aIdRange\x12\x14\n" +
+	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
+	"\x04last\x18\x02 \x01(\x04R\x04last\"9\n" +
 	"\rLocationRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x04R\x04last\"b\n" +
@@ -508,32 +643,38 @@ func file_meridian_v1_credential_proto_rawDescGZIP() []byte {
 }
 
 var file_meridian_v1_credential_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_meridian_v1_credential_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_meridian_v1_credential_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_meridian_v1_credential_proto_goTypes = []any{
 	(Role)(0),                       // 0: meridian.v1.Role
 	(*Credential)(nil),              // 1: meridian.v1.Credential
-	(*LocationRange)(nil),           // 2: meridian.v1.LocationRange
-	(*CreatedCredential)(nil),       // 3: meridian.v1.CreatedCredential
-	(*RevokeCredentialRequest)(nil), // 4: meridian.v1.RevokeCredentialRequest
-	(*ListCredentialsRequest)(nil),  // 5: meridian.v1.ListCredentialsRequest
-	(*CredentialList)(nil),          // 6: meridian.v1.CredentialList
+	(*CredentialScope)(nil),         // 2: meridian.v1.CredentialScope
+	(*IdRange)(nil),                 // 3: meridian.v1.IdRange
+	(*LocationRange)(nil),           // 4: meridian.v1.LocationRange
+	(*CreatedCredential)(nil),       // 5: meridian.v1.CreatedCredential
+	(*RevokeCredentialRequest)(nil), // 6: meridian.v1.RevokeCredentialRequest
+	(*ListCredentialsRequest)(nil),  // 7: meridian.v1.ListCredentialsRequest
+	(*CredentialList)(nil),          // 8: meridian.v1.CredentialList
 }
 var file_meridian_v1_credential_proto_depIdxs = []int32{
-	0, // 0: meridian.v1.Credential.role:type_name -> meridian.v1.Role
-	2, // 1: meridian.v1.Credential.locations:type_name -> meridian.v1.LocationRange
-	1, // 2: meridian.v1.CreatedCredential.credential:type_name -> meridian.v1.Credential
-	1, // 3: meridian.v1.CredentialList.credentials:type_name -> meridian.v1.Credential
-	1, // 4: meridian.v1.Credentials.CreateCredential:input_type -> meridian.v1.Credential
-	4, // 5: meridian.v1.Credentials.RevokeCredential:input_type -> meridian.v1.RevokeCredentialRequest
-	5, // 6: meridian.v1.Credentials.ListCredentials:input_type -> meridian.v1.ListCredentialsRequest
-	3, // 7: meridian.v1.Credentials.CreateCredential:output_type -> meridian.v1.CreatedCredential
-	1, // 8: meridian.v1.Credentials.RevokeCredential:output_type -> meridian.v1.Credential
-	6, // 9: meridian.v1.Credentials.ListCredentials:output_type -> meridian.v1.CredentialList
-	7, // [7:10] is the sub-list for method output_type
-	4, // [4:7] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	0,  // 0: meridian.v1.Credential.role:type_name -> meridian.v1.Role
+	4,  // 1: meridian.v1.Credential.locations:type_name -> meridian.v1.LocationRange
+	2,  // 2: meridian.v1.Credential.scope:type_name -> meridian.v1.CredentialScope
+	3,  // 3: meridian.v1.CredentialScope.accounts:type_name -> meridian.v1.IdRange
+	3,  // 4: meridian.v1.CredentialScope.mint_currencies:type_name -> meridian.v1.IdRange
+	3,  // 5: meridian.v1.CredentialScope.mint_item_types:type_name -> meridian.v1.IdRange
+	1,  // 6: meridian.v1.CreatedCredential.credential:type_name -> meridian.v1.Credential
+	1,  // 7: meridian.v1.CredentialList.credentials:type_name -> meridian.v1.Credential
+	1,  // 8: meridian.v1.Credentials.CreateCredential:input_type -> meridian.v1.Credential
+	6,  // 9: meridian.v1.Credentials.RevokeCredential:input_type -> meridian.v1.RevokeCredentialRequest
+	7,  // 10: meridian.v1.Credentials.ListCredentials:input_type -> meridian.v1.ListCredentialsRequest
+	5,  // 11: meridian.v1.Credentials.CreateCredential:output_type -> meridian.v1.CreatedCredential
+	1,  // 12: meridian.v1.Credentials.RevokeCredential:output_type -> meridian.v1.Credential
+	8,  // 13: meridian.v1.Credentials.ListCredentials:output_type -> meridian.v1.CredentialList
+	11, // [11:14] is the sub-list for method output_type
+	8,  // [8:11] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_meridian_v1_credential_proto_init() }
@@ -547,7 +688,7 @@ func file_meridian_v1_credential_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meridian_v1_credential_proto_rawDesc), len(file_meridian_v1_credential_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   6,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

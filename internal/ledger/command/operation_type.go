@@ -87,7 +87,7 @@ const (
 	SendsItems
 	// ReadsLease marks a read whose result depends on whether the account's lease is live.
 	ReadsLease
-	// MintsMoney and MintsItems mark an operation whose Amount counts against a credential's quota.
+	// MintsMoney and MintsItems mark an operation that creates Amount of Asset. A credential's quota and scope limit it.
 	MintsMoney
 	MintsItems
 )

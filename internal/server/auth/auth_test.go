@@ -122,7 +122,7 @@ func TestPeersAuthenticateEachOther(t *testing.T) {
 }
 
 func TestLocationsRoundTripThroughText(t *testing.T) {
-	if text := FormatLocations(mustSucceed(ParseLocations([]string{"7", " 10 - 19", "ALL"}))); text != "7,10-19,all" {
+	if text := FormatRanges(mustSucceed(ParseLocations([]string{"7", " 10 - 19", "ALL"}))); text != "7,10-19,all" {
 		t.Errorf("locations %q, expected 7,10-19,all", text)
 	}
 	for _, element := range []string{"", "-1", "1-", "1-2-3", "north"} {

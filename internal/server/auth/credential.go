@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"regexp"
 	"strings"
 
@@ -15,12 +16,11 @@ import (
 )
 
 const (
-	tokenPrefix           = "mt1."
-	maxLocationRangeCount = 64
+	tokenPrefix = "mt1."
 	// credentialIDBits keeps an ID exact as a JSON number.
 	credentialIDBits = 53
 	// MaxTokenBytes is above the length of every token that IssueToken returns.
-	MaxTokenBytes = 4096
+	MaxTokenBytes = 8192
 )
 
 // ErrUnauthenticated is wrapped by every error that refuses a token.
@@ -60,8 +60,8 @@ func validateCredential(credential *meridianv1.Credential) error {
 		return fmt.Errorf("name %q: expected 1 to 64 of [A-Za-z0-9_.@-]", credential.Name)
 	case !isKnownRole || credential.Role == meridianv1.Role_ROLE_UNSPECIFIED:
 		return fmt.Errorf("role %s: expected reader, instance, service, operator or join", FormatRole(credential.Role))
-	case credential.Role == meridianv1.Role_ROLE_INSTANCE && (rangeCount == 0 || rangeCount > maxLocationRangeCount):
-		return fmt.Errorf("locations has %d ranges: the instance role needs 1 to %d", rangeCount, maxLocationRangeCount)
+	case credential.Role == meridianv1.Role_ROLE_INSTANCE && (rangeCount == 0 || rangeCount > maxRangeCount):
+		return fmt.Errorf("locations has %d ranges: the instance role needs 1 to %d", rangeCount, maxRangeCount)
 	case credential.Role != meridianv1.Role_ROLE_INSTANCE && rangeCount > 0:
 		return fmt.Errorf("locations is set for role %s: only the instance role has locations", FormatRole(credential.Role))
 	case credential.MoneyQuota < 0 || credential.ItemQuota < 0:
@@ -71,12 +71,24 @@ func validateCredential(credential *meridianv1.Credential) error {
 	case credential.ForbidItemMints && credential.ItemQuota != 0:
 		return fmt.Errorf("item_quota %d: expected 0 with forbid_item_mints", credential.ItemQuota)
 	}
-	for _, locations := range credential.Locations {
-		if locations.GetFirst() == 0 || locations.First > locations.Last {
-			return fmt.Errorf("location range %d-%d: expected 1 <= first <= last", locations.GetFirst(), locations.GetLast())
-		}
+	return errors.Join(validateRanges("location", credential.Locations, math.MaxUint64), validateScope(credential))
+}
+
+func validateScope(credential *meridianv1.Credential) error {
+	switch scope := credential.Scope; {
+	case scope.SizeVT() == 0:
+		return nil
+	case credential.Role != meridianv1.Role_ROLE_INSTANCE && credential.Role != meridianv1.Role_ROLE_SERVICE:
+		return fmt.Errorf("scope is set for role %s: only the instance and service roles have a scope", FormatRole(credential.Role))
+	case credential.ForbidMoneyMints && len(scope.MintCurrencies) > 0:
+		return fmt.Errorf("scope.mint_currencies is %s: expected none with forbid_money_mints", FormatRanges(scope.MintCurrencies))
+	case credential.ForbidItemMints && len(scope.MintItemTypes) > 0:
+		return fmt.Errorf("scope.mint_item_types is %s: expected none with forbid_item_mints", FormatRanges(scope.MintItemTypes))
+	default:
+		return errors.Join(validateRanges("scope.accounts", scope.Accounts, math.MaxUint64),
+			validateRanges("scope.mint_currencies", scope.MintCurrencies, math.MaxUint32),
+			validateRanges("scope.mint_item_types", scope.MintItemTypes, math.MaxUint32))
 	}
-	return nil
 }
 
 // IssueToken validates credential, assigns its Id and CreateTime, and returns its signed token.

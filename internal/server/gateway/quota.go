@@ -27,9 +27,9 @@ type quotaBucket struct {
 // sumMints returns the money and the item units that compiled mints.
 func sumMints(compiled *command.Command) (money, itemUnits float64) {
 	for index := range compiled.Operations {
-		if operation := &compiled.Operations[index]; operation.Type == command.OperationMintMoney {
+		if operation := &compiled.Operations[index]; operation.Type.Has(command.MintsMoney) {
 			money += float64(operation.Amount)
-		} else if operation.Type == command.OperationMintItem {
+		} else if operation.Type.Has(command.MintsItems) {
 			itemUnits += float64(operation.Amount)
 		}
 	}

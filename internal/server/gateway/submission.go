@@ -182,6 +182,11 @@ func (s *submission) addCall(request *meridianv1.Request, call routing.Call) *me
 	if failure != nil {
 		return failure
 	}
+	if credential.Scope != nil {
+		if failure = authorizeScope(credential, compiled); failure != nil {
+			return failure
+		}
+	}
 	if compiled.Type == command.TypeResolve {
 		compiled.SetResolver(credential)
 	}
