@@ -37,6 +37,8 @@ type Source struct {
 	History *history.View
 	// Rows is set only for command.BarrierCheckpoint. All fields are then as of that checkpoint.
 	Rows rows.Reader
+	// Imports belongs to History's log.
+	Imports *ImportCache
 	// Fail stops the node.
 	Fail func(error)
 
@@ -47,14 +49,21 @@ type Source struct {
 var entryBufferPool = sync.Pool{New: func() any { return new(history.EntryBuffer) }}
 
 // Execute runs the payload of a command.TypeQuery command and returns the payload of its reply. It
-// blocks on file I/O.
+// blocks on file I/O. It returns nil if it needs a record above source.History.MaxRecordBytes.
 func Execute(source Source, payload []byte) []byte {
 	reply := shardReply{slots: source.Slots, clock: source.Clock, closedTimestamp: source.ClosedTimestamp}
 	source.buffer = entryBufferPool.Get().(*history.EntryBuffer)
-	defer entryBufferPool.Put(source.buffer)
+	defer func() {
+		if cap(source.buffer.Bodies) <= history.MaxPooledBytes {
+			entryBufferPool.Put(source.buffer)
+		}
+	}()
 	request, err := decodeShardRequest(payload)
 	if err == nil {
 		err = source.runOperation(&request, &reply)
+	}
+	if errors.Is(err, history.ErrLargeRecord) {
+		return nil
 	}
 	if errors.Is(err, effect.ErrUnknownType) {
 		source.Fail(err)
@@ -158,10 +167,12 @@ func (s *Source) listRecords(request *shardRequest, reply *shardReply) error {
 	listing, err := s.History.List(selection)
 	if err == nil && request.operation == operationListItem && listing.Next == nil && s.Slots.Contains(command.ItemSlot(request.key)) {
 		// An import precedes all other records of its items.
-		var imports history.Listing
-		selection.Index, selection.Key, selection.Limit, selection.Buffer = history.IndexImport, history.GetImportKey(request.key), 1, nil
-		imports, err = s.History.List(selection)
-		listing.Entries = append(listing.Entries, imports.Entries...)
+		var found history.Entry
+		found, err = s.findImport(request.key)
+		if found.Body != nil && found.Compare(request.before) < 0 && found.Timestamp >= request.minTimestamp &&
+			(request.kind == "" || found.GetKind() == request.kind) {
+			listing.Entries = append(listing.Entries, found)
+		}
 	}
 	reply.entries, reply.next = listing.Entries, listing.Next
 	return err

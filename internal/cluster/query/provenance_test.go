@@ -244,3 +244,44 @@ func BenchmarkProvenancePage(b *testing.B) {
 		})
 	}
 }
+
+func TestItemsOfAdjacentLargeImportsHaveTheirOwnImport(t *testing.T) {
+	const itemCount = 1000
+	cluster := querytest.Start(t, 2)
+	items := &pb.ItemColumns{Types: slices.Repeat([]uint32{1}, itemCount), Quantities: slices.Repeat([]int64{1}, itemCount)}
+	var imports []*pb.ActionResult
+	for range 3 {
+		body := &pb.Action_ImportAccount{ImportAccount: &pb.ImportAccount{Items: items}}
+		imports = append(imports, cluster.Commit(client.NewAction(client.Party{Account: 1}, &pb.Action{Body: body})).Action)
+	}
+	for _, index := range []int{1, 0, 2, 1} {
+		for _, offset := range []uint64{0, itemCount - 1} {
+			itemID := imports[index].CreatedItemIds[0] + offset
+			records := runQuery(cluster, &pb.GetProvenance{ItemId: itemID}).History.GetRecords()
+			if len(records) != 1 || records[0].TransactionId != imports[index].TransactionId {
+				t.Fatalf("item %d has the records %v, expected import %d", itemID, records, imports[index].TransactionId)
+			}
+		}
+	}
+	if response := runQuery(cluster, &pb.GetItem{ItemId: imports[2].CreatedItemIds[0] + itemCount}); response.Error.GetCode() != pb.Code_CODE_NOT_FOUND {
+		t.Fatalf("response %v for the ID after the last import, expected CODE_NOT_FOUND", response)
+	}
+}
+
+func TestHistoryHasARecordThatOnlyALargeQueryMayRead(t *testing.T) {
+	cluster, mint := querytest.Start(t, 2), newTransaction(1, "mine")
+	for range command.MaxOperationCount {
+		mint.MintItem(client.Stack{Type: 1, Quantity: 1, Attributes: make([]byte, command.MaxAttributeBytes)}, client.Destination{Account: 1})
+	}
+	cluster.Commit(mint.SetMetadata(make([]byte, command.MaxMetadataBytes)).AddRelatedAccounts(listSparseAccounts(command.MaxRelatedAccountCount)...).Request())
+	if records := runQuery(cluster, &pb.ListHistory{Account: 1}).History.GetRecords(); len(records) != 1 || len(records[0].Effects) != command.MaxOperationCount {
+		t.Fatalf("%d records, expected one with %d effects", len(records), command.MaxOperationCount)
+	}
+}
+
+func listSparseAccounts(count int) (accounts []uint64) {
+	for index := range uint64(count) {
+		accounts = append(accounts, (index+1)<<40)
+	}
+	return accounts
+}

@@ -16,6 +16,7 @@ type queryState struct {
 	advanceTo int64
 	// awaitingCheckpoint holds the queries for the next checkpoint that begins.
 	awaitingCheckpoint []routing.Call
+	imports            query.ImportCache
 }
 
 // timedQuery waits until the clock, or the closed timestamp if needsClosed, reaches timestamp.
@@ -67,33 +68,66 @@ func (s *Server) runReadyQueries() {
 // captureSource returns the shard's present history and clocks. The caller closes its History.
 func (s *Server) captureSource() query.Source {
 	return query.Source{
-		Fail:  s.fail,
+		Fail: s.fail, Imports: &s.queries.imports,
 		Shard: s.id, Slots: s.shard.Slots(), SlotMapVersion: s.shard.SlotMap().Version,
 		Clock: s.shard.Clock(), ClosedTimestamp: s.shard.GetClosedTimestamp(), History: s.history.NewView(),
 		Lineage: s.lifecycle.lineage, IsRestoring: s.lifecycle.isRestored,
 	}
 }
 
-// runQueries answers calls from source in the background, and then closes source.
+// runQueries answers calls from source in the background, and then closes source. Only a source with rows has several calls.
 func (s *Server) runQueries(source query.Source, calls ...routing.Call) {
+	limiter, runtime := s.options.QueryLimiter, s.options.Runtime
+	if limiter != nil && source.Rows == nil && calls[0].Class != routing.ClassBulk {
+		source.History.MaxRecordBytes = largeRecordBytes
+	}
 	s.backgroundCount.Add(1)
-	s.options.QueryLimiter.startQuery(s.options.Runtime, func() {
-		defer s.backgroundCount.Add(-1)
+	limiter.startQuery(runtime, func() {
+		needsLargeRecord := false
+		defer func() {
+			if !needsLargeRecord {
+				s.closeSource(source)
+			}
+		}()
 		defer s.recoverFailedRead()
-		defer source.History.Close()
-		if snapshot, isSnapshot := source.Rows.(interface{ Close() error }); isSnapshot {
-			defer snapshot.Close()
-		}
 		for _, call := range calls {
-			s.runQuery(source, call)
+			if _, needsLargeRecord = s.runQuery(source, call); needsLargeRecord {
+				limiter.startLargeQuery(runtime, func() int { return s.runLargeQuery(source, call) })
+			}
 		}
 	})
 }
 
-func (s *Server) runQuery(source query.Source, call routing.Call) {
+func (s *Server) closeSource(source query.Source) {
+	if snapshot, isSnapshot := source.Rows.(interface{ Close() error }); isSnapshot {
+		_ = snapshot.Close() // It was only read.
+	}
+	source.History.Close()
+	s.backgroundCount.Add(-1)
+}
+
+// runLargeQuery answers call without a limit on its records, closes source, and returns the size of the result.
+func (s *Server) runLargeQuery(source query.Source, call routing.Call) (resultBytes int) {
+	defer s.closeSource(source)
+	defer s.recoverFailedRead()
+	if s.options.Runtime.MonotonicTime() >= call.Deadline {
+		s.intake.answerCall(call, routing.StatusDeadlineExceeded, nil)
+		return 0
+	}
+	source.History.MaxRecordBytes = 0
+	resultBytes, _ = s.runQuery(source, call)
+	return resultBytes
+}
+
+// runQuery answers call, unless it needs a record above source.History.MaxRecordBytes.
+func (s *Server) runQuery(source query.Source, call routing.Call) (resultBytes int, needsLargeRecord bool) {
 	status := routing.StatusUnavailable
 	var result []byte
-	defer func() { s.intake.answerCall(call, status, result) }()
+	defer func() {
+		if !needsLargeRecord {
+			s.intake.answerCall(call, status, result)
+		}
+	}()
 	var c command.Command
 	switch {
 	case c.Decode(call.Payload) != nil:
@@ -101,8 +135,9 @@ func (s *Server) runQuery(source query.Source, call routing.Call) {
 		status = routing.StatusWrongShard
 	default:
 		result = query.Execute(source, c.Payload)
-		status = routing.StatusAnswered
+		status, needsLargeRecord = routing.StatusAnswered, result == nil
 	}
+	return len(result), needsLargeRecord
 }
 
 func (s *Server) failQueries(now time.Duration, status routing.Status) {

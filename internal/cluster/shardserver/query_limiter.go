@@ -2,12 +2,20 @@ package shardserver
 
 import (
 	"sync"
+	"time"
 
 	"github.com/dovetailforge/meridian/internal/base/platform"
 )
 
 // maxRunningQueryCount is below the number of background workers of any runtime.
 const maxRunningQueryCount = 12
+
+// A record can have over 20 MB, and each stage of its way to a client copies it. A node therefore runs the queries that need
+// a record above largeRecordBytes one at a time, and after each waits as long as it ran, plus largeResultByteTime for each byte of its result.
+const (
+	largeRecordBytes    = 1 << 20
+	largeResultByteTime = 8 * time.Nanosecond
+)
 
 // QueryLimiter keeps a node's queries from occupying all its background workers. Queries of a history that is
 // not in the page cache wait for the disk, and checkpoints and logins must not queue behind them. The zero value
@@ -16,6 +24,9 @@ type QueryLimiter struct {
 	mutex        sync.Mutex
 	runningCount int
 	waiting      []func()
+	// largeQueries return the sizes of their results. The first is running or has just run, on largeQueue.
+	largeQueries []func() int
+	largeQueue   platform.Queue
 }
 
 // startQuery runs query on a background worker of runtime, in the order of the calls. A nil limiter has no limit.
@@ -50,4 +61,30 @@ func (l *QueryLimiter) takeNextQuery() (query func()) {
 	query, l.waiting[0] = l.waiting[0], nil
 	l.waiting = l.waiting[1:]
 	return query
+}
+
+// startLargeQuery runs query after the earlier large queries and their pauses.
+func (l *QueryLimiter) startLargeQuery(runtime platform.Runtime, query func() (resultBytes int)) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.largeQueue == nil {
+		l.largeQueue = runtime.NewQueue("large queries")
+	}
+	if l.largeQueries = append(l.largeQueries, query); len(l.largeQueries) == 1 {
+		l.largeQueue.Post(func() { l.runLargeQuery(runtime, query) })
+	}
+}
+
+func (l *QueryLimiter) runLargeQuery(runtime platform.Runtime, query func() int) {
+	startTime := runtime.MonotonicTime()
+	pause := time.Duration(query()) * largeResultByteTime
+	l.largeQueue.PostAfter(pause+runtime.MonotonicTime()-startTime, func() {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		l.largeQueries[0] = nil
+		if l.largeQueries = l.largeQueries[1:]; len(l.largeQueries) > 0 {
+			next := l.largeQueries[0]
+			l.largeQueue.Post(func() { l.runLargeQuery(runtime, next) })
+		}
+	})
 }

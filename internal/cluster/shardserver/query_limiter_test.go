@@ -4,6 +4,7 @@ import (
 	"sync"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/dovetailforge/meridian/internal/base/platform"
 )
@@ -28,5 +29,26 @@ func TestBlockedQueriesLeaveBackgroundWorkers(t *testing.T) {
 		}
 		close(diskReady)
 		queries.Wait()
+	})
+}
+
+func TestLargeQueriesArePacedByTheirResults(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const resultBytes = 20 << 20
+		system := platform.NewSystem(func(err error) { t.Error(err) })
+		defer system.Stop()
+		var limiter QueryLimiter
+		startTime, delays := time.Now(), make(chan time.Duration, 3)
+		for range cap(delays) {
+			limiter.startLargeQuery(system, func() int {
+				delays <- time.Since(startTime)
+				return resultBytes
+			})
+		}
+		for index := range cap(delays) {
+			if delay, expected := <-delays, time.Duration(index)*resultBytes*largeResultByteTime; delay != expected {
+				t.Errorf("query %d started after %v of simulated time, expected %v", index, delay, expected)
+			}
+		}
 	})
 }

@@ -225,7 +225,7 @@ func (l *Log) reportError(err error) error {
 		return nil
 	}
 	err = fmt.Errorf("history %s: %w", l.directory.path, err)
-	if !l.isClosed.Load() && !errors.Is(err, ErrArchiveUnavailable) {
+	if !l.isClosed.Load() && !errors.Is(err, ErrArchiveUnavailable) && !errors.Is(err, ErrLargeRecord) {
 		l.runtime.Fatal(err)
 	}
 	return err

@@ -23,6 +23,9 @@ type pageReader struct {
 	decoder            Decoder
 }
 
+// MaxPooledBytes is the size of scratch memory above which a reader of records drops it instead of reusing it.
+const MaxPooledBytes = 8 << 20
+
 var pageReaderPool = sync.Pool{New: func() any { return new(pageReader) }}
 
 // newPageReader returns a reader that reads readBytes at a time. The caller releases it.
@@ -36,8 +39,9 @@ func (v *View) newPageReader(readBytes int) *pageReader {
 }
 
 func (r *pageReader) release() {
-	r.view = nil
-	pageReaderPool.Put(r)
+	if r.view = nil; cap(r.body)+cap(r.decompressed) <= MaxPooledBytes {
+		pageReaderPool.Put(r)
+	}
 }
 
 func (r *pageReader) readPage(number uint64) (page, error) {
@@ -114,6 +118,9 @@ func (r *pageReader) readEntryAt(address recordAddress) (Entry, error) {
 
 // completeEntry collects and decompresses the body of a frame that starts in the page with number.
 func (r *pageReader) completeEntry(number uint64, stored *frame) (Entry, error) {
+	if r.view.isAboveLimit(stored.bodyBytes) {
+		return Entry{}, ErrLargeRecord
+	}
 	body := stored.start
 	if len(body) < stored.bodyBytes {
 		r.body = append(r.body[:0], body...)
@@ -134,11 +141,18 @@ func (r *pageReader) completeEntry(number uint64, stored *frame) (Entry, error) 
 	}
 	length, err := s2.DecodedLen(body)
 	if err == nil && length < maxBodyBytes {
+		if r.view.isAboveLimit(length) {
+			return Entry{}, ErrLargeRecord
+		}
 		if r.decompressed, err = s2.Decode(r.decompressed[:cap(r.decompressed)], body); err == nil {
 			return Entry{stored.Position, r.decompressed}, nil
 		}
 	}
 	return Entry{}, newMalformedPageError(number)
+}
+
+func (v *View) isAboveLimit(bodyBytes int) bool {
+	return v.MaxRecordBytes != 0 && bodyBytes > v.MaxRecordBytes
 }
 
 func (r *pageReader) decodeEntry(entry Entry) (*pb.TransactionRecord, error) {

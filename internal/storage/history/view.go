@@ -1,6 +1,7 @@
 package history
 
 import (
+	"errors"
 	"math/bits"
 	"slices"
 
@@ -19,7 +20,12 @@ type View struct {
 	pageCount   uint64
 	openPage    page
 	maxLateness int64
+	// MaxRecordBytes, if it is not 0, is the size of a body above which a read returns ErrLargeRecord.
+	MaxRecordBytes int
 }
+
+// ErrLargeRecord reports a record above View.MaxRecordBytes. It does not stop the node.
+var ErrLargeRecord = errors.New("a record is larger than MaxRecordBytes")
 
 // NewView returns a view of the records appended so far. The caller closes it.
 func (l *Log) NewView() *View {

@@ -56,6 +56,7 @@ func Start(t testing.TB, shardCount int) *Cluster {
 	c.options = shardserver.Options{
 		Runtime: c.system, FS: c.FS, Packets: c, Cluster: c, Cache: store.NewCache(1 << 20), MemoryLimitBytes: func() int64 { return 64 << 20 },
 		History: history.Options{SegmentBytes: 16 << 10, MemtablePostingCount: 200}, OnSplit: c.startChild,
+		QueryLimiter: new(shardserver.QueryLimiter),
 	}
 	c.openShards()
 	t.Cleanup(func() {
