@@ -1,6 +1,7 @@
 package runner
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -53,12 +54,13 @@ func newNodeOperation(cluster *localcluster.Cluster, fault workload.Fault, nodes
 	setSyncDelay := func(delay time.Duration) func() error {
 		return apply(func(n *node) error { return n.SetSyncDelay(delay) })
 	}
+	cutFraction := cmp.Or(fault.LossFraction, 1)
 	return map[string]nodeOperation{
 		workload.KillNodes:    {apply((*node).Kill), apply((*node).Restart), "Killed (SIGKILL)", "Restarted", false},
 		workload.PauseNodes:   {apply((*node).Pause), apply((*node).Resume), "Paused (SIGSTOP)", "Resumed", false},
 		workload.IsolateNodes: {apply((*node).Isolate), apply((*node).Reconnect), "Cut off", "Reconnected", false},
-		workload.CutOutbound:  {setLoss(nodes, others, 1), setLoss(nodes, others, 0), "Cut the packets from", "Reconnected", false},
-		workload.CutInbound:   {setLoss(others, nodes, 1), setLoss(others, nodes, 0), "Cut the packets to", "Reconnected", false},
+		workload.CutOutbound:  {setLoss(nodes, others, cutFraction), setLoss(nodes, others, 0), "Cut the packets from", "Reconnected", false},
+		workload.CutInbound:   {setLoss(others, nodes, cutFraction), setLoss(others, nodes, 0), "Cut the packets to", "Reconnected", false},
 		workload.LosePackets: {
 			setLoss(nodes, nodes, fault.LossFraction), setLoss(nodes, nodes, 0),
 			fmt.Sprintf("Losing %g%% of the packets between", 100*fault.LossFraction), "Repaired the links between", true,

@@ -208,6 +208,8 @@ func (v *validator) checkFault(w *Workload, path string, fault Fault) {
 	checkRange(v, path+".at", fault.At, 0, w.Duration)
 	checkRange(v, path+".duration", fault.Duration, 0, w.Duration-fault.At)
 	switch fault.Type {
+	case CutOutbound, CutInbound:
+		checkRange(v, path+".loss_fraction", fault.LossFraction, 0, 1)
 	case LosePackets:
 		checkRange(v, path+".loss_fraction", fault.LossFraction, 0.001, 1)
 		v.check(fault.Target != TargetMostLeaders, "%s.target is %s, expected a target of several nodes", path, fault.Target)

@@ -222,7 +222,7 @@ type Fault struct {
 	Duration time.Duration `yaml:"duration"`
 	// Target selects the nodes of a node fault.
 	Target string `yaml:"target"`
-	// LossFraction is the share of the packets between the nodes of a LosePackets fault that is lost.
+	// LossFraction is the share of its packets that a LosePackets fault loses, or a cut, where 0 means all.
 	LossFraction float64 `yaml:"loss_fraction"`
 	// SyncDelay is what a SlowDisk fault adds to each sync.
 	SyncDelay time.Duration `yaml:"sync_delay"`
