@@ -61,12 +61,21 @@ func (c *Client) observeCode(now time.Duration, code meridianv1.Code) {
 func (c *Client) recordProgress(now time.Duration) {
 	c.livenessTime, c.unreachableTime, c.hasPinged = now, 0, false
 	c.clearSuspicion()
+	c.resetTimeoutsIfStable(now)
 }
 
 func (c *Client) recordLiveness(now time.Duration) {
 	c.livenessTime, c.hasPinged = now, false
+	c.resetTimeoutsIfStable(now)
 	if c.suspicion == suspicionSilent {
 		c.clearSuspicion()
+	}
+}
+
+// resetTimeoutsIfStable ends the doubling of the timeouts once the node has been neither suspect nor slow for a while.
+func (c *Client) resetTimeoutsIfStable(now time.Duration) {
+	if c.recentSuspicionCount > 0 && now-max(c.suspicionTime, c.slowTime) > unreachableFactor*(c.silenceTimeout<<c.recentSuspicionCount)+suspicionResetDelay {
+		c.recentSuspicionCount = 0
 	}
 }
 
@@ -96,9 +105,6 @@ func (c *Client) checkLink(now, timerDelay time.Duration) time.Duration {
 	timeout := c.silenceTimeout << c.recentSuspicionCount
 	if now-c.livenessTime >= c.silenceTimeout {
 		c.slowTime = now
-	}
-	if now-max(c.suspicionTime, c.slowTime) > unreachableFactor*timeout+suspicionResetDelay {
-		c.recentSuspicionCount, timeout = 0, c.silenceTimeout
 	}
 	switch silence := now - c.livenessTime; {
 	case c.unreachableTime != 0 && now-max(c.unreachableTime, c.suspicionTime) >= unreachableFactor*timeout && len(c.addresses) > 1:
