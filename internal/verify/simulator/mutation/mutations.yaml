@@ -321,3 +321,15 @@
   file: internal/ledger/economy/item_rows.go
   original: "if !local.isLeased && owner.getLeaseStatus()"
   mutated: "if v.command.Session.Location == 0 && owner.getLeaseStatus()"
+- name: supply-counts-the-chargeback-limit
+  expected_violation: "audit"
+  target: ledger
+  file: internal/ledger/economy/commit.go
+  original: "reason: reason, amount: amount, isMoney: true, isBurned: true"
+  mutated: "reason: reason, amount: operation.Amount, isMoney: true, isBurned: true"
+- name: burn-keeps-the-rows-of-contents
+  expected_violation: "audit"
+  target: ledger
+  file: internal/ledger/economy/evaluate_items.go
+  original: "node.row, row.Quantity)"
+  mutated: "node.row, row.Quantity); row.isGone = false"
