@@ -3,10 +3,7 @@ package pathcost
 import (
 	"crypto/rand"
 	"fmt"
-	"io/fs"
-	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -47,17 +44,28 @@ func makeHeavyContent(itemCount int) *pb.ImportAccount {
 	return content
 }
 
-// measureLogBytes returns the size of the nodes' write-ahead logs.
-func (f *fixture) measureLogBytes() (sizeBytes int64) {
-	_ = filepath.WalkDir(f.cluster.Directory(), func(path string, entry fs.DirEntry, err error) error {
-		if err == nil && strings.Contains(path, "/wal/") {
-			if info, err := entry.Info(); err == nil {
-				sizeBytes += info.Size()
-			}
-		}
-		return nil // A node may delete a file meanwhile.
-	})
-	return sizeBytes
+// measureUsage returns the nodes' total CPU time and traffic, and the largest resident memory of one.
+func (f *fixture) measureUsage(b *testing.B) (cpuSeconds, sentMegabytes, maxRSSMegabytes float64) {
+	status, err := f.cluster.GetStatus(b.Context())
+	requireNoError(b, err)
+	for _, node := range status.Nodes {
+		cpuSeconds, sentMegabytes = cpuSeconds+float64(node.Usage.GetCpuNsTotal())/1e9, sentMegabytes+float64(node.Usage.GetBytesSentTotal())/1e6
+		maxRSSMegabytes = max(maxRSSMegabytes, float64(node.Usage.GetRssBytes())/1e6)
+	}
+	return cpuSeconds, sentMegabytes, maxRSSMegabytes
+}
+
+// measurePathAndUsage is measurePath that also reports what the nodes used for each sample, with the bystanders.
+func (f *fixture) measurePathAndUsage(b *testing.B, prepare func() sample) {
+	const reportDelay = 1500 * time.Millisecond // The nodes report their usage periodically.
+	time.Sleep(reportDelay)
+	startSeconds, startMegabytes, _ := f.measureUsage(b)
+	f.measurePath(b, prepare)
+	time.Sleep(reportDelay)
+	cpuSeconds, sentMegabytes, rssMegabytes := f.measureUsage(b)
+	b.ReportMetric((cpuSeconds-startSeconds)/float64(b.N), "cpu-s")
+	b.ReportMetric((sentMegabytes-startMegabytes)/float64(b.N), "sent-MB")
+	b.ReportMetric(rssMegabytes, "node-rss-MB")
 }
 
 // BenchmarkSessions opens sessions that outlive it, and then times an idle second and a restart.
@@ -92,12 +100,10 @@ func BenchmarkLargeResults(b *testing.B) {
 		queries = append(queries, &pb.AccountQuery{Account: first + index, ItemLimit: command.MaxInventoryPageSize})
 	}
 	b.Run("read", func(b *testing.B) {
-		startBytes := f.measureLogBytes()
-		f.measurePath(b, func() sample { return f.repeatRequest(b, 1, 10, client.NewRead(nil, queries...)) })
-		b.ReportMetric(float64(f.measureLogBytes()-startBytes)/1e6, "log-MB")
+		f.measurePathAndUsage(b, func() sample { return f.repeatRequest(b, 1, 10, client.NewRead(nil, queries...)) })
 	})
 	b.Run("pages", func(b *testing.B) {
-		f.measurePath(b, func() sample {
+		f.measurePathAndUsage(b, func() sample {
 			return sample{run: func() {
 				repeatConcurrently(b, 100, 400, func(index int) error {
 					_, err := f.operator.Call(b.Context(), client.NewRead(nil, queries[index%accountCount]))
@@ -122,7 +128,7 @@ func BenchmarkLargeResults(b *testing.B) {
 		call(packing.Request())
 	}
 	b.Run("move", func(b *testing.B) {
-		f.measurePath(b, func() sample {
+		f.measurePathAndUsage(b, func() sample {
 			move := client.NewTransaction(client.Party{Account: owner}, "move").MoveItem(owner, containerID, client.Destination{Account: other})
 			owner, other = other, owner
 			return f.repeatRequest(b, 1, 1, move.Request())
@@ -130,7 +136,7 @@ func BenchmarkLargeResults(b *testing.B) {
 	})
 	b.Run("history", func(b *testing.B) {
 		list := &pb.Request{Body: &pb.Request_ListHistory{ListHistory: &pb.ListHistory{Account: owner}}}
-		f.measurePath(b, func() sample { return f.repeatRequest(b, 8, 24, list) })
+		f.measurePathAndUsage(b, func() sample { return f.repeatRequest(b, 8, 24, list) })
 	})
 }
 
@@ -143,7 +149,7 @@ func BenchmarkLargeAccount(b *testing.B) {
 	takenCount := 0
 	for _, path := range []string{"get_item", "withdraw"} {
 		b.Run(path, func(b *testing.B) {
-			f.measurePath(b, func() sample {
+			f.measurePathAndUsage(b, func() sample {
 				offset := takenCount
 				takenCount += callCount
 				return sample{run: func() {

@@ -43,8 +43,8 @@ type Options struct {
 	Cache  *store.Cache
 	// Cluster reaches the leaders of all shards, from which a read fetches its large views.
 	Cluster routing.Submitter
-	// MaxLoggedViewBytes is shard.Config.MaxLoggedViewBytes, for the simulator.
-	MaxLoggedViewBytes int
+	// Limits is for the simulator.
+	Limits shard.Limits
 	// Deterministic is store.Options.Deterministic, for the simulator.
 	Deterministic bool
 	// MemoryLimitBytes returns one replica's share of the memory for resident accounts and books.
@@ -208,7 +208,7 @@ func (s *Server) openStorage(genesis []byte, fail func(error)) (err error) {
 		return err
 	}
 	config := shard.Config{ID: s.id, Rows: s.store, History: s.history, Observer: (*observer)(s), MemoryLimitBytes: s.memoryLimitBytes}
-	config.MaxLoggedViewBytes = s.options.MaxLoggedViewBytes
+	config.Limits = s.options.Limits
 	if s.options.OnApplied != nil {
 		s.digester = &digester{History: s.history}
 		config.History = s.digester

@@ -78,8 +78,11 @@ func (s *Shard) appendState(buffer []byte, sessionLocations []uint64) []byte {
 		buffer = s.appendFragment(buffer, s.findFragment(id))
 	}
 	// The state of the first release ends here.
-	if len(s.freezeJobs.byKey) > 0 {
+	if len(s.freezeJobs.byKey)+len(s.partialMessages) > 0 {
 		buffer = s.freezeJobs.append(buffer)
+	}
+	if len(s.partialMessages) > 0 {
+		buffer = s.partialMessages.append(buffer)
 	}
 	return buffer
 }
@@ -122,6 +125,9 @@ func (s *Shard) decodeState(encoded []byte) (encodedFragments [][]byte, err erro
 	}
 	if reader.Len() > 0 {
 		s.freezeJobs.read(&reader)
+	}
+	if reader.Len() > 0 {
+		s.partialMessages.read(&reader)
 	}
 	return encodedFragments, reader.Err()
 }

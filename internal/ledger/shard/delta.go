@@ -52,7 +52,7 @@ func (s *Shard) GetDeltaBytes() int {
 // AppendDelta appends the delta of the entries since ResetDelta. It appends nothing if they involve a split,
 // or if the protocol state is so large that executing them is cheaper.
 func (s *Shard) AppendDelta(buffer []byte) []byte {
-	if s.slotMap != s.delta.slotMap || s.split != nil || s.fragments.Len() > s.delta.inputCount ||
+	if s.slotMap != s.delta.slotMap || s.split != nil || len(s.partialMessages) > 0 || s.fragments.Len() > s.delta.inputCount ||
 		s.channels.GetTotalOutboxBytes()+s.readBudget.heldBytes > maxDeltaOutboxBytes {
 		return buffer
 	}
@@ -102,6 +102,7 @@ func (s *Shard) discardProtocolState() {
 	}
 	s.queues.EvaluateWoken()
 	clear(s.settling)
+	clear(s.partialMessages)
 	clear(s.blockedAccounts)
 	s.fences, s.split, s.freezeJobs = nil, nil, freezeJobs{}
 }

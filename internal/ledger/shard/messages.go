@@ -55,6 +55,8 @@ const (
 	messageFreezeReply messageType = 18
 	// messagePrepareDecision is a messagePrepare whose receiver does not vote, but decides after the coordinator's messageVoteYes.
 	messagePrepareDecision messageType = 19
+	// messagePart carries the next bytes of a long message, whose length is its subject.
+	messagePart messageType = 20
 )
 
 // messageRole says what a message does with the fragments of its receiver. It is 0 for an unknown type.
@@ -88,6 +90,7 @@ var messageRoles = [256]messageRole{
 	messageFreezeRequest:   usesNoFragment,
 	messageFreezeReply:     usesNoFragment,
 	messagePrepareDecision: startsFragment,
+	messagePart:            usesNoFragment,
 }
 
 // beginMessage returns the start of a message, in a buffer that the next call reuses.
@@ -97,6 +100,10 @@ func (s *Shard) beginMessage(kind messageType, subject uint64, timestamp int64) 
 
 // sendMessage sends a message that beginMessage started.
 func (s *Shard) sendMessage(destination command.ShardID, message []byte) {
+	if len(message) > s.limits.MaxMessageBytes && s.entryVersion >= command.EntryVersion3 {
+		s.sendParts(destination, message)
+		return
+	}
 	s.scratch.message = message
 	s.channels.Send(destination, message)
 }
@@ -117,6 +124,10 @@ func (s *Shard) applyMessage(source command.ShardID, message []byte) {
 	}
 	s.lookahead.advanceTo(message)
 	s.delta.inputCount++
+	s.executeMessage(source, message)
+}
+
+func (s *Shard) executeMessage(source command.ShardID, message []byte) {
 	reader := codec.NewReader(message)
 	kind, subject, timestamp := readMessageHeader(&reader)
 	s.clock.Observe(timestamp)
@@ -137,6 +148,8 @@ func (s *Shard) applyMessage(source command.ShardID, message []byte) {
 		if slotMap := command.ReadSlotMap(&reader); reader.Err() == nil {
 			s.adoptSlotMap(slotMap)
 		}
+	case messagePart:
+		s.handlePart(source, int(subject), reader.Rest())
 	case messagePing:
 	default:
 		if messageRoles[kind] != continuesFragment {

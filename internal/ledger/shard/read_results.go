@@ -23,7 +23,7 @@ type ViewKey struct {
 }
 
 func (s *Shard) mustWithhold(viewBytes int) bool {
-	return viewBytes > s.maxLoggedViewBytes && s.entryVersion >= command.EntryVersion3
+	return viewBytes > s.limits.MaxLoggedViewBytes && s.entryVersion >= command.EntryVersion3
 }
 
 // withholdAccountViews follows a yes verdict on the read f.

@@ -69,9 +69,11 @@ type Config struct {
 	History          History
 	Observer         Observer
 	MemoryLimitBytes int64
-	// MaxLoggedViewBytes replaces defaultMaxLoggedViewBytes in tests, unless it is 0. It must be equal on all replicas.
-	MaxLoggedViewBytes int
+	Limits           Limits
 }
+
+// Limits lets tests lower the sizes at which a shard changes its protocol. 0 selects the default. They must be equal on all replicas.
+type Limits struct{ MaxLoggedViewBytes, MaxMessageBytes int }
 
 // Shard executes a log of inputs: commands, packets from other shards and the leader's clock readings.
 //
@@ -101,8 +103,8 @@ type Shard struct {
 	observer Observer
 	failure  error
 	// maxHandoffWaitMs is 0 in the tests of the ordered protocol.
-	maxHandoffWaitMs   uint64
-	maxLoggedViewBytes int
+	maxHandoffWaitMs uint64
+	limits           Limits
 
 	entryVersion byte
 	clock        ordering.Clock
@@ -133,6 +135,7 @@ type Shard struct {
 	sessionGrace      sessionGrace
 	fences            []pendingFence
 	freezeJobs        freezeJobs
+	partialMessages   partialMessages
 	// entryExpiryCount counts the expired orders that the commands of the present entry have closed.
 	entryExpiryCount int
 
@@ -183,8 +186,9 @@ func Open(config Config) (*Shard, error) {
 	s := &Shard{
 		id: config.ID, slotMap: config.SlotMap, history: config.History, observer: config.Observer,
 		channels: channel.NewSet(config.ID), maxHandoffWaitMs: defaultMaxHandoffWaitMs,
-		maxLoggedViewBytes: cmp.Or(config.MaxLoggedViewBytes, defaultMaxLoggedViewBytes),
-		settling:           map[command.ShardID]struct{}{}, sessions: newSessionTable(), blockedAccounts: map[uint64]command.ShardID{},
+		limits:          Limits{cmp.Or(config.Limits.MaxLoggedViewBytes, defaultMaxLoggedViewBytes), cmp.Or(config.Limits.MaxMessageBytes, defaultMaxMessageBytes)},
+		partialMessages: partialMessages{},
+		settling:        map[command.ShardID]struct{}{}, sessions: newSessionTable(), blockedAccounts: map[uint64]command.ShardID{},
 	}
 	s.lookahead.shard = s
 	s.queues = ordering.NewQueues(s.evaluateFragment)

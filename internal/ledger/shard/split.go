@@ -112,6 +112,7 @@ func (s *Shard) FinishSplit() {
 func (s *Shard) becomeChild() {
 	s.split = nil
 	s.channels.Reset()
+	clear(s.partialMessages)
 	s.economy.ResetTotals()
 	s.freezeJobs.dropForeignJobs(s.slots)
 	s.freezeJobs.abandonRounds()

@@ -104,7 +104,8 @@ func (l *ledgerSystem) startNode(n *node) error {
 	if err := wal.SyncDirectory(process.FS(), "/"); err != nil {
 		return err
 	}
-	shards := shardserver.Options{Cache: cache, Deterministic: true, History: l.historyOptions, MaxLoggedViewBytes: 64}
+	shards := shardserver.Options{Cache: cache, Deterministic: true, History: l.historyOptions}
+	shards.Limits.MaxLoggedViewBytes, shards.Limits.MaxMessageBytes = 64, 160
 	shards.History.Cache = history.NewCache(drawElement[int64](l.random, 16<<10, cacheBytes))
 	shards.IsBusy = func() bool { return process.Random()%4 > 0 }
 	shards.OnApplied = func(shard command.ShardID, index, digest uint64) {
