@@ -125,6 +125,7 @@ func TestUnreadResponsesAreBoundedAndFreedWithTheirConnections(t *testing.T) {
 			if name == "expected size" && stats.OverloadedCount > 0 {
 				t.Errorf("%d responses were discarded, expected their reads to wait", stats.OverloadedCount)
 			}
+			// The other client is still connected, and has read its response.
 			_ = connection.Close()
 			waitUntil(t, "all memory is free", func() bool { return node.Gateway.Stats().Admission.UsedBytes == [admission.PoolCount]int64{} })
 		})

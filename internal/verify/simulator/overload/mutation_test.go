@@ -1,0 +1,49 @@
+package overload
+
+import (
+	"flag"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"go.yaml.in/yaml/v3"
+
+	"github.com/dovetailforge/meridian/internal/verify/simulator/mutation"
+)
+
+var runsMutations = flag.Bool("mutate", false, "build with each rule of testdata/mutations.yaml disabled, and expect its test to fail")
+
+// Without -mutate, it checks only that each mutation still matches its file.
+func TestDisabledRuleFailsItsTest(t *testing.T) {
+	var rules []struct {
+		mutation.Mutation `yaml:",inline"`
+		Test              string
+	}
+	moduleDirectory, err := filepath.Abs("../../../..")
+	if err != nil {
+		t.Fatal(err)
+	}
+	if encoded, err := os.ReadFile("testdata/mutations.yaml"); err != nil || yaml.Unmarshal(encoded, &rules) != nil || len(rules) == 0 {
+		t.Fatalf("%d rules in testdata/mutations.yaml, error %v", len(rules), err)
+	}
+	for _, rule := range rules {
+		t.Run(rule.Name, func(t *testing.T) {
+			t.Parallel()
+			overlayPath, err := rule.WriteOverlay(moduleDirectory, t.TempDir())
+			if err != nil {
+				t.Fatal(err)
+			}
+			if !*runsMutations {
+				return
+			}
+			command := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", overlayPath, "-run", "^"+rule.Test+"$",
+				"./internal/server/admission", "./internal/server/gateway", "./internal/verify/simulator/overload")
+			command.Dir = moduleDirectory
+			if output, _ := command.CombinedOutput(); !strings.Contains(string(output), "--- FAIL: "+rule.Test) {
+				t.Errorf("%s did not fail:\n%s", rule.Test, output)
+			}
+		})
+	}
+}
