@@ -68,7 +68,9 @@ func TestBudgetLeavesRoomForWhoeverHoldsLess(t *testing.T) {
 	for _, class := range []routing.Class{routing.ClassSession, routing.ClassCheckout, routing.ClassBulk} {
 		node, request := newTestNode(t, Budgets{}), &Request{CostBytes: 64 << 10, Class: class}
 		budgetBytes := DefaultBudgets[class]
-		if _, decision := node.startAll(node.connect(1), request); decision != DecisionRefuseBudget || node.GetStats().UsedBytes[class] > budgetBytes/3 {
+		connection := node.connect(1)
+		node.startAll(connection, request)
+		if _, decision := node.startAll(connection, request); decision != DecisionRefuseBudget || node.GetStats().UsedBytes[class] > budgetBytes/3 {
 			t.Errorf("class %d: decision %d with %+v, expected a refusal at a third of %d", class, decision, node.GetStats(), budgetBytes)
 		}
 		node.expectDecision(node.connect(1), request, DecisionStart)
@@ -84,18 +86,22 @@ func TestBudgetLeavesRoomForWhoeverHoldsLess(t *testing.T) {
 
 func TestLargeResponseDoesNotTakeTheLastMemory(t *testing.T) {
 	node, large, small := newTestNode(t, Budgets{}), newRequest(0), newRequest(0)
-	large.MaxResponseBytes, small.MaxResponseBytes = 4<<20, SmallOutputBytes
+	large.MaxResponseBytes, small.MaxResponseBytes = 1<<20, SmallOutputBytes
 	node.connect(1).SetOutput(int(DefaultBudgets[PoolResponses]) - 5<<20)
 	connection := node.connect(2)
 	node.expectDecision(connection, large, DecisionQueue)
 	node.expectDecision(connection, small, DecisionStart)
 }
 
-func TestLargeResponsesCountTowardTheLimit(t *testing.T) {
-	node, request := newTestNode(t, Budgets{}), newRequest(0)
-	request.MaxResponseBytes = 1 << 20
-	if tickets, _ := node.startAll(node.connect(1), request); len(tickets) > 10 {
-		t.Errorf("%d reads of 1 MiB started on one processor, expected at most 10", len(tickets))
+func TestLargeResponsesLimitTheReadsInFlight(t *testing.T) {
+	for responseBytes, maxCount := range map[int32]int{1 << 20: 5, 20 << 20: 1} {
+		node, request := newTestNode(t, Budgets{}), newRequest(0)
+		request.MaxResponseBytes = responseBytes
+		if tickets, _ := node.startAll(node.connect(1), request); len(tickets) == 0 || len(tickets) > maxCount {
+			t.Errorf("%d reads of %d bytes started on one processor, expected 1 to %d", len(tickets), responseBytes, maxCount)
+		}
+		request.MaxResponseBytes = SmallOutputBytes
+		node.expectDecision(node.connect(2), request, DecisionStart)
 	}
 }
 
@@ -109,8 +115,8 @@ func TestResponseKindsHaveSeparateEstimates(t *testing.T) {
 		t.Errorf("%d bytes reserved after a response of 100, expected about as many", ticket.reservedBytes)
 	}
 	request.ResponseKind = ResponseItems
-	if ticket = node.expectDecision(connection, request, DecisionStart); ticket.reservedBytes != request.MaxResponseBytes {
-		t.Errorf("%d bytes reserved for the first response of a kind, expected %d", ticket.reservedBytes, request.MaxResponseBytes)
+	if ticket = node.expectDecision(connection, request, DecisionStart); ticket.reservedBytes < request.MaxResponseBytes {
+		t.Errorf("%d bytes reserved for the first response of a kind, expected at least %d", ticket.reservedBytes, request.MaxResponseBytes)
 	}
 }
 

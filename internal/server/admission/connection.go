@@ -13,8 +13,9 @@ const (
 	reserveDivisor, scopeCount = 8, 3
 	// Every action is a latency sample, and one in readsPerSample reads. Reads stay fast when only the log is saturated.
 	readsPerSample = 8
-	// responseCostDivisor converts the bytes of a response to the cost of requests that need as much processor time.
-	responseCostDivisor = 16
+	// A large response is copied on its way from the shard, so it reserves responseCopyCount times its size, up to a
+	// quarter of the budget. That also bounds how long one caller's reads occupy a shard.
+	responseCopyCount = 4
 	// SmallOutputBytes of responses are part of a connection's fixed memory, and are not charged.
 	SmallOutputBytes = 32 << 10
 )
@@ -49,14 +50,15 @@ func (c *Controller) InitializeConnection(connection *Connection, credentialID u
 // AdmitRequest decides on a request that arrives at now. It copies encoded if it queues the request.
 func (c *Connection) AdmitRequest(request *Request, encoded []byte, now time.Duration) (Ticket, Decision) {
 	ticket := c.makeTicket(request)
-	if ticket.pool != PoolInteractive {
+	switch {
+	case ticket.pool != PoolInteractive:
 		if !c.hasMemory(ticket.pool, c.unpublished[ticket.pool], int64(ticket.costBytes)) {
 			return Ticket{}, DecisionRefuseBudget
 		}
-	} else if request.IsDeferred || c.queuedCount.Load() > 0 || !c.isFarBelowLimit() || !c.hasMemoryFor(&ticket, &c.unpublished) {
+	case request.IsDeferred || c.queuedCount.Load() > 0 || !c.isFarBelowLimit() || !c.hasMemoryFor(&ticket, &c.unpublished):
 		c.Publish()
 		return c.admitContendedRequest(request, ticket, encoded, now)
-	} else {
+	default:
 		c.measurement.startedBytes += int64(ticket.costBytes)
 	}
 	c.unpublished[ticket.pool] += int64(ticket.costBytes)
@@ -70,9 +72,14 @@ func (c *Connection) isFarBelowLimit() bool {
 }
 
 func (c *Connection) makeTicket(request *Request) Ticket {
-	reservedBytes := c.credential.responseRatios[request.ResponseKind].estimateResponse(request.MaxResponseBytes)
+	expectedBytes := c.credential.responseRatios[request.ResponseKind].estimateResponse(request.MaxResponseBytes)
+	reservedBytes := expectedBytes
+	if expectedBytes > SmallOutputBytes {
+		copiedBytes := SmallOutputBytes + responseCopyCount*int64(expectedBytes-SmallOutputBytes)
+		reservedBytes = max(expectedBytes, int32(min(copiedBytes, c.controller.options.Budgets[PoolResponses]/4)))
+	}
 	return Ticket{
-		costBytes: request.CostBytes + reservedBytes/responseCostDivisor, reservedBytes: reservedBytes, maxResponseBytes: request.MaxResponseBytes,
+		costBytes: request.CostBytes, reservedBytes: reservedBytes, maxResponseBytes: request.MaxResponseBytes,
 		pool: request.getPool(), responseKind: request.ResponseKind, isMeasured: request.Class == routing.ClassInteractive, isAction: request.IsAction,
 	}
 }
@@ -135,8 +142,7 @@ func (c *Connection) FinishRequest(ticket *Ticket, startTime time.Duration, resp
 	if ticket.maxResponseBytes != 0 {
 		c.credential.responseRatios[ticket.responseKind].observeResponse(responseBytes, ticket.maxResponseBytes)
 	}
-	// A refusal would be as large as a response within the ticket's cost. One that is up to twice its estimate is expected.
-	return responseBytes <= int(ticket.costBytes)+2*int(ticket.reservedBytes) || c.outputBytes == 0 && responseBytes < SmallOutputBytes ||
+	return responseBytes <= int(ticket.costBytes+ticket.reservedBytes) || c.outputBytes == 0 && responseBytes < SmallOutputBytes ||
 		c.hasMemory(PoolResponses, c.unpublished[PoolResponses], int64(responseBytes))
 }
 

@@ -208,13 +208,14 @@ func (c *Controller) serveLane(served *lane, due []QueuedRequest, now time.Durat
 func (c *Controller) startQueuedRequest(request *QueuedRequest, slackBytes int64) (obstacle uint32) {
 	connection := request.Connection
 	request.Ticket = connection.makeTicket(&request.Request)
-	if !request.IsDeferred {
+	switch {
+	case !request.IsDeferred:
 		request.Ticket.keyHash = c.hashKey(request.Key)
 		obstacle = connection.findObstacle(&request.Ticket, slackBytes)
-	} else if c.usage[PoolInteractive].Load()-slackBytes >= c.limiter.getLimit(priorityDeferred) ||
-		!connection.hasMemoryFor(&request.Ticket, &[PoolResponses + 1]int64{}) {
+	case c.usage[PoolInteractive].Load()-slackBytes >= c.limiter.getLimit(priorityDeferred),
+		!connection.hasMemoryFor(&request.Ticket, &[PoolResponses + 1]int64{}):
 		obstacle = deferredLane
-	} else {
+	default:
 		c.limiter.markBinding(priorityDeferred)
 	}
 	if obstacle == noLane {

@@ -36,7 +36,7 @@ func (g *Gateway) serveFeed(ctx context.Context, request *meridianv1.FeedRequest
 	case <-ctx.Done():
 		if interruptSend != nil {
 			interruptSend()
-			<-result
+			err = <-result
 		}
 	}
 	if ctx.Err() != nil {

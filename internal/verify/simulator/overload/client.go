@@ -160,11 +160,13 @@ func (c *client) receiveResponse(answered *call, code meridianv1.Code) {
 		return
 	}
 	var retryAfter time.Duration
-	if code == meridianv1.Code_CODE_OVERLOADED {
+	switch code {
+	case meridianv1.Code_CODE_OVERLOADED:
 		retryAfter = refusalRetryDelay
 		results.RefusedCount++
-	} else if code == meridianv1.Code_CODE_NO_QUORUM {
+	case meridianv1.Code_CODE_NO_QUORUM:
 		retryAfter = noQuorumRetryDelay
+	default:
 	}
 	c.retries.EndAttempt(&answered.backlog)
 	c.waitingCalls[answered.tag] = answered

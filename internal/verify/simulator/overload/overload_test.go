@@ -95,6 +95,14 @@ func TestLoadThatStartsAtOnceIsNotDelayed(t *testing.T) {
 	expectUndelayed(t, s, players, time.Second)
 }
 
+func TestNodeThatStartsUnderLoadFindsItsLimit(t *testing.T) {
+	t.Parallel()
+	s := NewSimulation(14, 2*normalRate, distantLatency)
+	players := addPlayers(s, normalRate)
+	s.RunFor(4 * time.Second)
+	expectUndelayed(t, s, players, 2*time.Second)
+}
+
 func TestLimitFollowsALongerBaseLatency(t *testing.T) {
 	t.Parallel()
 	s := NewSimulation(3, 2*normalRate, loopbackLatency)
@@ -148,7 +156,8 @@ func TestGatewaysWithUnequalLatenciesShareTheCluster(t *testing.T) {
 	far := s.AddGroup(&Group{CredentialID: 1, ClientCount: 200, HasOneGateway: true, Class: routing.ClassInteractive, Rate: normalRate / 2, Timeout: time.Second})
 	far.ExtraLatency = 10 * time.Millisecond
 	s.RunFor(5 * time.Second)
-	near.Rate, far.Rate = 2*normalRate, 2*normalRate
+	// The base latency of one gateway is now 2 ms too high.
+	near.Rate, far.Rate, far.ExtraLatency = 2*normalRate, 2*normalRate, 8*time.Millisecond
 	s.RunFor(3 * duration)
 	measureFor(s, duration, near, far)
 	expectRate(t, near, duration, 0.7*normalRate)
@@ -226,7 +235,7 @@ func TestCallsStartAfterAStalledShardHasFilledTheLimit(t *testing.T) {
 
 func TestBacklogDrainsAtTheSpareCapacity(t *testing.T) {
 	runAtEachLatency(t, func(t *testing.T, baseLatency time.Duration) {
-		const capacity, rate, outageDuration = 2 * normalRate, normalRate / 2, 15 * time.Second
+		const capacity, rate, outageDuration = saturatedRate, normalRate * 3 / 4, 15 * time.Second
 		s := NewSimulation(9, capacity, baseLatency)
 		players := addPlayers(s, rate)
 		players.Timeout = time.Minute

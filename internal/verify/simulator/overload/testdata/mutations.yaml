@@ -22,15 +22,15 @@
 - name: base-ignores-limited-windows
   test: TestThreeTimesTheCapacity
   file: internal/server/admission/limit.go
-  original: "case len(l.baseSamples) < initialWindowCount:"
-  mutated: "case true:"
+  original: "case l.isBinding[priorityOrdinary].Load():"
+  mutated: "case false:"
 - name: base-ignores-deferred-windows
   test: TestBacklogDrainsAtTheSpareCapacity
   file: internal/server/admission/queue.go
   original: "c.limiter.markBinding(priorityDeferred)"
   mutated: "_ = c"
 - name: initial-windows
-  test: TestLimitDoesNotBindBelowCapacity
+  test: TestFaultyShardsDoNotDelayCallsToOthers
   file: internal/server/admission/limit.go
   original: "case len(l.baseSamples) < initialWindowCount:"
   mutated: "case false:"
@@ -55,7 +55,7 @@
   original: "min(inFlightBytes, l.getLimit(priority))"
   mutated: "l.getLimit(priority)"
 - name: low-gain-near-target
-  test: TestStallIsNoOverload
+  test: TestThreeTimesTheCapacity
   file: internal/server/admission/limit.go
   original: "minGain = 0.25"
   mutated: "minGain = 1"
@@ -149,11 +149,16 @@
   file: internal/server/admission/connection.go
   original: "responseRatios[request.ResponseKind]"
   mutated: "responseRatios[ResponseOrders]"
-- name: response-cost
-  test: TestLargeResponsesCountTowardTheLimit
+- name: response-copies
+  test: TestLargeResponsesLimitTheReadsInFlight
   file: internal/server/admission/connection.go
-  original: " + reservedBytes/responseCostDivisor"
-  mutated: ""
+  original: "responseCopyCount = 4"
+  mutated: "responseCopyCount = 1"
+- name: largest-reservation
+  test: TestLargeResponsesLimitTheReadsInFlight
+  file: internal/server/admission/connection.go
+  original: "c.controller.options.Budgets[PoolResponses]/4"
+  mutated: "1<<30"
 - name: response-replacement
   test: TestUnreadResponsesAreBoundedAndFreedWithTheirConnections
   file: internal/server/gateway/exchange.go
