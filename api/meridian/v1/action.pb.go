@@ -49,6 +49,7 @@ type Action struct {
 	//	*Action_ImportAccount
 	//	*Action_FreezeAccount
 	//	*Action_HaltBook
+	//	*Action_SetBookFees
 	Body          isAction_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -209,6 +210,15 @@ func (x *Action) GetHaltBook() *HaltBook {
 	return nil
 }
 
+func (x *Action) GetSetBookFees() *SetBookFees {
+	if x != nil {
+		if x, ok := x.Body.(*Action_SetBookFees); ok {
+			return x.SetBookFees
+		}
+	}
+	return nil
+}
+
 type isAction_Body interface {
 	isAction_Body()
 }
@@ -253,6 +263,10 @@ type Action_HaltBook struct {
 	HaltBook *HaltBook `protobuf:"bytes,14,opt,name=halt_book,json=haltBook,proto3,oneof"`
 }
 
+type Action_SetBookFees struct {
+	SetBookFees *SetBookFees `protobuf:"bytes,20,opt,name=set_book_fees,json=setBookFees,proto3,oneof"`
+}
+
 func (*Action_Transaction) isAction_Body() {}
 
 func (*Action_Checkout) isAction_Body() {}
@@ -272,6 +286,8 @@ func (*Action_ImportAccount) isAction_Body() {}
 func (*Action_FreezeAccount) isAction_Body() {}
 
 func (*Action_HaltBook) isAction_Body() {}
+
+func (*Action_SetBookFees) isAction_Body() {}
 
 // Transaction is the general action. Preconditions are checked against the state before it. Operations
 // then apply in order, each to the result of the earlier ones, and any number of them may name one item.
@@ -1898,7 +1914,7 @@ func (x *Return) GetRelease() bool {
 //
 // A buy needs price * quantity in the wallet. A sell draws from the stack item_id, which must have the
 // commodity's type, no attributes and no contents. Matching is by price, then time, at the resting
-// price. The seller of each fill pays a fee of 1% of its value, rounded down, which is burned.
+// price. The seller of each fill pays the book's sale fee; see BookFees.
 // Matching stops and the remainder is cancelled at the actor's own resting order, after 20,000 fills,
 // or before the total value would exceed 2^63 - 1.
 //
@@ -1917,7 +1933,13 @@ type PlaceOrder struct {
 	// An ".expiry" transaction closes it, and makes the remainder payable, before any order, amendment,
 	// cancellation or read of its book that has such a timestamp. An order that has expired at its own
 	// timestamp commits, but neither fills nor rests.
-	ExpireTime    int64 `protobuf:"varint,7,opt,name=expire_time,json=expireTime,proto3" json:"expire_time,omitempty"`
+	ExpireTime int64 `protobuf:"varint,7,opt,name=expire_time,json=expireTime,proto3" json:"expire_time,omitempty"`
+	// Unless the whole quantity fills at once, the action is rejected with CODE_ORDER_NOT_FILLED. That includes
+	// an order that has expired, and one whose matching would stop early. immediate_or_cancel then has no effect.
+	FillOrKill bool `protobuf:"varint,8,opt,name=fill_or_kill,json=fillOrKill,proto3" json:"fill_or_kill,omitempty"`
+	// The most that the actor pays as a broker fee. The wallet must hold it, in a buy on top of price * quantity.
+	// If the fee is higher, the action is rejected with CODE_INSUFFICIENT_FUNDS. Only the fee is drawn.
+	MaxBrokerFee  int64 `protobuf:"varint,9,opt,name=max_broker_fee,json=maxBrokerFee,proto3" json:"max_broker_fee,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2001,6 +2023,20 @@ func (x *PlaceOrder) GetExpireTime() int64 {
 	return 0
 }
 
+func (x *PlaceOrder) GetFillOrKill() bool {
+	if x != nil {
+		return x.FillOrKill
+	}
+	return false
+}
+
+func (x *PlaceOrder) GetMaxBrokerFee() int64 {
+	if x != nil {
+		return x.MaxBrokerFee
+	}
+	return 0
+}
+
 // CancelOrders cancels the actor's open orders in one book and returns their unfilled remainders.
 // It is rejected if a listed order is not open. With all, it cancels the oldest 20,000.
 type CancelOrders struct {
@@ -2073,8 +2109,10 @@ type AmendOrder struct {
 	Quantity  int64                  `protobuf:"varint,4,opt,name=quantity,proto3" json:"quantity,omitempty"`
 	// The most that a buy at a higher price may draw from the wallet, which must hold this amount.
 	AdditionalFunds int64 `protobuf:"varint,5,opt,name=additional_funds,json=additionalFunds,proto3" json:"additional_funds,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// As in PlaceOrder. The wallet must hold it on top of additional_funds.
+	MaxBrokerFee  int64 `protobuf:"varint,6,opt,name=max_broker_fee,json=maxBrokerFee,proto3" json:"max_broker_fee,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AmendOrder) Reset() {
@@ -2138,6 +2176,13 @@ func (x *AmendOrder) GetQuantity() int64 {
 func (x *AmendOrder) GetAdditionalFunds() int64 {
 	if x != nil {
 		return x.AdditionalFunds
+	}
+	return 0
+}
+
+func (x *AmendOrder) GetMaxBrokerFee() int64 {
+	if x != nil {
+		return x.MaxBrokerFee
 	}
 	return 0
 }
@@ -2325,6 +2370,68 @@ func (x *HaltBook) GetNote() string {
 	return ""
 }
 
+// SetBookFees replaces the fees of a book, also for the later fills of its resting orders. Only an operator may send it.
+type SetBookFees struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Commodity uint32                 `protobuf:"varint,1,opt,name=commodity,proto3" json:"commodity,omitempty"`
+	// Unset restores the default.
+	Fees          *BookFees `protobuf:"bytes,2,opt,name=fees,proto3" json:"fees,omitempty"`
+	Note          string    `protobuf:"bytes,3,opt,name=note,proto3" json:"note,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetBookFees) Reset() {
+	*x = SetBookFees{}
+	mi := &file_meridian_v1_action_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetBookFees) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetBookFees) ProtoMessage() {}
+
+func (x *SetBookFees) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_action_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetBookFees.ProtoReflect.Descriptor instead.
+func (*SetBookFees) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_action_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *SetBookFees) GetCommodity() uint32 {
+	if x != nil {
+		return x.Commodity
+	}
+	return 0
+}
+
+func (x *SetBookFees) GetFees() *BookFees {
+	if x != nil {
+		return x.Fees
+	}
+	return nil
+}
+
+func (x *SetBookFees) GetNote() string {
+	if x != nil {
+		return x.Note
+	}
+	return ""
+}
+
 // ActionResult is the result of a committed action.
 type ActionResult struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2343,7 +2450,7 @@ type ActionResult struct {
 
 func (x *ActionResult) Reset() {
 	*x = ActionResult{}
-	mi := &file_meridian_v1_action_proto_msgTypes[27]
+	mi := &file_meridian_v1_action_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2355,7 +2462,7 @@ func (x *ActionResult) String() string {
 func (*ActionResult) ProtoMessage() {}
 
 func (x *ActionResult) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_action_proto_msgTypes[27]
+	mi := &file_meridian_v1_action_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2368,7 +2475,7 @@ func (x *ActionResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActionResult.ProtoReflect.Descriptor instead.
 func (*ActionResult) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_action_proto_rawDescGZIP(), []int{27}
+	return file_meridian_v1_action_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ActionResult) GetTransactionId() uint64 {
@@ -2413,7 +2520,7 @@ type OrderResult struct {
 	FilledQuantity int64  `protobuf:"varint,2,opt,name=filled_quantity,json=filledQuantity,proto3" json:"filled_quantity,omitempty"`
 	// The sum of price * quantity over the fills, before fees.
 	FilledValue int64 `protobuf:"varint,3,opt,name=filled_value,json=filledValue,proto3" json:"filled_value,omitempty"`
-	// The fees that the actor paid.
+	// The fees that the actor paid: the sale fees of its own order, and the broker fee.
 	Fee             int64 `protobuf:"varint,4,opt,name=fee,proto3" json:"fee,omitempty"`
 	RestingQuantity int64 `protobuf:"varint,5,opt,name=resting_quantity,json=restingQuantity,proto3" json:"resting_quantity,omitempty"`
 	// The net change of the actor's wallet.
@@ -2429,7 +2536,7 @@ type OrderResult struct {
 
 func (x *OrderResult) Reset() {
 	*x = OrderResult{}
-	mi := &file_meridian_v1_action_proto_msgTypes[28]
+	mi := &file_meridian_v1_action_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2441,7 +2548,7 @@ func (x *OrderResult) String() string {
 func (*OrderResult) ProtoMessage() {}
 
 func (x *OrderResult) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_action_proto_msgTypes[28]
+	mi := &file_meridian_v1_action_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2454,7 +2561,7 @@ func (x *OrderResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderResult.ProtoReflect.Descriptor instead.
 func (*OrderResult) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_action_proto_rawDescGZIP(), []int{28}
+	return file_meridian_v1_action_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *OrderResult) GetOrderId() uint64 {
@@ -2524,7 +2631,7 @@ var File_meridian_v1_action_proto protoreflect.FileDescriptor
 
 const file_meridian_v1_action_proto_rawDesc = "" +
 	"\n" +
-	"\x18meridian/v1/action.proto\x12\vmeridian.v1\x1a\x1cmeridian/v1/credential.proto\x1a\x17meridian/v1/types.proto\"\xfc\x05\n" +
+	"\x18meridian/v1/action.proto\x12\vmeridian.v1\x1a\x1cmeridian/v1/credential.proto\x1a\x17meridian/v1/types.proto\"\xbc\x06\n" +
 	"\x06Action\x12\x14\n" +
 	"\x05actor\x18\x01 \x01(\x04R\x05actor\x12\x1d\n" +
 	"\n" +
@@ -2543,7 +2650,8 @@ const file_meridian_v1_action_proto_rawDesc = "" +
 	"amendOrder\x12C\n" +
 	"\x0eimport_account\x18\f \x01(\v2\x1a.meridian.v1.ImportAccountH\x00R\rimportAccount\x12C\n" +
 	"\x0efreeze_account\x18\r \x01(\v2\x1a.meridian.v1.FreezeAccountH\x00R\rfreezeAccount\x124\n" +
-	"\thalt_book\x18\x0e \x01(\v2\x15.meridian.v1.HaltBookH\x00R\bhaltBookB\x06\n" +
+	"\thalt_book\x18\x0e \x01(\v2\x15.meridian.v1.HaltBookH\x00R\bhaltBook\x12>\n" +
+	"\rset_book_fees\x18\x14 \x01(\v2\x18.meridian.v1.SetBookFeesH\x00R\vsetBookFeesB\x06\n" +
 	"\x04body\"\xa2\x02\n" +
 	"\vTransaction\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x16\n" +
@@ -2673,7 +2781,7 @@ const file_meridian_v1_action_proto_rawDesc = "" +
 	"\bitem_ids\x18\x01 \x03(\x04R\aitemIds\"=\n" +
 	"\x06Return\x12\x19\n" +
 	"\bitem_ids\x18\x01 \x03(\x04R\aitemIds\x12\x18\n" +
-	"\arelease\x18\x02 \x01(\bR\arelease\"\xed\x01\n" +
+	"\arelease\x18\x02 \x01(\bR\arelease\"\xb5\x02\n" +
 	"\n" +
 	"PlaceOrder\x12\x1c\n" +
 	"\tcommodity\x18\x01 \x01(\rR\tcommodity\x12%\n" +
@@ -2683,18 +2791,22 @@ const file_meridian_v1_action_proto_rawDesc = "" +
 	"\aitem_id\x18\x05 \x01(\x04R\x06itemId\x12.\n" +
 	"\x13immediate_or_cancel\x18\x06 \x01(\bR\x11immediateOrCancel\x12\x1f\n" +
 	"\vexpire_time\x18\a \x01(\x03R\n" +
-	"expireTime\"[\n" +
+	"expireTime\x12 \n" +
+	"\ffill_or_kill\x18\b \x01(\bR\n" +
+	"fillOrKill\x12$\n" +
+	"\x0emax_broker_fee\x18\t \x01(\x03R\fmaxBrokerFee\"[\n" +
 	"\fCancelOrders\x12\x1c\n" +
 	"\tcommodity\x18\x01 \x01(\rR\tcommodity\x12\x1b\n" +
 	"\torder_ids\x18\x02 \x03(\x04R\borderIds\x12\x10\n" +
-	"\x03all\x18\x03 \x01(\bR\x03all\"\xa2\x01\n" +
+	"\x03all\x18\x03 \x01(\bR\x03all\"\xc8\x01\n" +
 	"\n" +
 	"AmendOrder\x12\x1c\n" +
 	"\tcommodity\x18\x01 \x01(\rR\tcommodity\x12\x19\n" +
 	"\border_id\x18\x02 \x01(\x04R\aorderId\x12\x14\n" +
 	"\x05price\x18\x03 \x01(\x03R\x05price\x12\x1a\n" +
 	"\bquantity\x18\x04 \x01(\x03R\bquantity\x12)\n" +
-	"\x10additional_funds\x18\x05 \x01(\x03R\x0fadditionalFunds\"\x8a\x01\n" +
+	"\x10additional_funds\x18\x05 \x01(\x03R\x0fadditionalFunds\x12$\n" +
+	"\x0emax_broker_fee\x18\x06 \x01(\x03R\fmaxBrokerFee\"\x8a\x01\n" +
 	"\rImportAccount\x12-\n" +
 	"\awallets\x18\x01 \x03(\v2\x13.meridian.v1.WalletR\awallets\x12.\n" +
 	"\x05items\x18\x02 \x01(\v2\x18.meridian.v1.ItemColumnsR\x05items\x12\x1a\n" +
@@ -2705,6 +2817,10 @@ const file_meridian_v1_action_proto_rawDesc = "" +
 	"\bHaltBook\x12\x1c\n" +
 	"\tcommodity\x18\x01 \x01(\rR\tcommodity\x12\x16\n" +
 	"\x06halted\x18\x02 \x01(\bR\x06halted\x12\x12\n" +
+	"\x04note\x18\x03 \x01(\tR\x04note\"j\n" +
+	"\vSetBookFees\x12\x1c\n" +
+	"\tcommodity\x18\x01 \x01(\rR\tcommodity\x12)\n" +
+	"\x04fees\x18\x02 \x01(\v2\x15.meridian.v1.BookFeesR\x04fees\x12\x12\n" +
 	"\x04note\x18\x03 \x01(\tR\x04note\"\xcc\x01\n" +
 	"\fActionResult\x12%\n" +
 	"\x0etransaction_id\x18\x01 \x01(\x04R\rtransactionId\x12(\n" +
@@ -2735,7 +2851,7 @@ func file_meridian_v1_action_proto_rawDescGZIP() []byte {
 	return file_meridian_v1_action_proto_rawDescData
 }
 
-var file_meridian_v1_action_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_meridian_v1_action_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_meridian_v1_action_proto_goTypes = []any{
 	(*Action)(nil),            // 0: meridian.v1.Action
 	(*Transaction)(nil),       // 1: meridian.v1.Transaction
@@ -2764,18 +2880,20 @@ var file_meridian_v1_action_proto_goTypes = []any{
 	(*ImportAccount)(nil),     // 24: meridian.v1.ImportAccount
 	(*FreezeAccount)(nil),     // 25: meridian.v1.FreezeAccount
 	(*HaltBook)(nil),          // 26: meridian.v1.HaltBook
-	(*ActionResult)(nil),      // 27: meridian.v1.ActionResult
-	(*OrderResult)(nil),       // 28: meridian.v1.OrderResult
-	(*Session)(nil),           // 29: meridian.v1.Session
-	(*Lease)(nil),             // 30: meridian.v1.Lease
-	(*LocationRange)(nil),     // 31: meridian.v1.LocationRange
-	(Side)(0),                 // 32: meridian.v1.Side
-	(*Wallet)(nil),            // 33: meridian.v1.Wallet
-	(*ItemColumns)(nil),       // 34: meridian.v1.ItemColumns
+	(*SetBookFees)(nil),       // 27: meridian.v1.SetBookFees
+	(*ActionResult)(nil),      // 28: meridian.v1.ActionResult
+	(*OrderResult)(nil),       // 29: meridian.v1.OrderResult
+	(*Session)(nil),           // 30: meridian.v1.Session
+	(*Lease)(nil),             // 31: meridian.v1.Lease
+	(*LocationRange)(nil),     // 32: meridian.v1.LocationRange
+	(Side)(0),                 // 33: meridian.v1.Side
+	(*Wallet)(nil),            // 34: meridian.v1.Wallet
+	(*ItemColumns)(nil),       // 35: meridian.v1.ItemColumns
+	(*BookFees)(nil),          // 36: meridian.v1.BookFees
 }
 var file_meridian_v1_action_proto_depIdxs = []int32{
-	29, // 0: meridian.v1.Action.session:type_name -> meridian.v1.Session
-	30, // 1: meridian.v1.Action.leases:type_name -> meridian.v1.Lease
+	30, // 0: meridian.v1.Action.session:type_name -> meridian.v1.Session
+	31, // 1: meridian.v1.Action.leases:type_name -> meridian.v1.Lease
 	1,  // 2: meridian.v1.Action.transaction:type_name -> meridian.v1.Transaction
 	18, // 3: meridian.v1.Action.checkout:type_name -> meridian.v1.Checkout
 	19, // 4: meridian.v1.Action.extend_lease:type_name -> meridian.v1.ExtendLease
@@ -2786,32 +2904,34 @@ var file_meridian_v1_action_proto_depIdxs = []int32{
 	24, // 9: meridian.v1.Action.import_account:type_name -> meridian.v1.ImportAccount
 	25, // 10: meridian.v1.Action.freeze_account:type_name -> meridian.v1.FreezeAccount
 	26, // 11: meridian.v1.Action.halt_book:type_name -> meridian.v1.HaltBook
-	2,  // 12: meridian.v1.Transaction.operations:type_name -> meridian.v1.Operation
-	14, // 13: meridian.v1.Transaction.preconditions:type_name -> meridian.v1.Precondition
-	3,  // 14: meridian.v1.Operation.mint_item:type_name -> meridian.v1.MintItem
-	4,  // 15: meridian.v1.Operation.burn_item:type_name -> meridian.v1.BurnItem
-	5,  // 16: meridian.v1.Operation.move_item:type_name -> meridian.v1.MoveItem
-	6,  // 17: meridian.v1.Operation.split_item:type_name -> meridian.v1.SplitItem
-	7,  // 18: meridian.v1.Operation.merge_items:type_name -> meridian.v1.MergeItems
-	8,  // 19: meridian.v1.Operation.set_attributes:type_name -> meridian.v1.SetAttributes
-	9,  // 20: meridian.v1.Operation.mint_money:type_name -> meridian.v1.MintMoney
-	10, // 21: meridian.v1.Operation.burn_money:type_name -> meridian.v1.BurnMoney
-	11, // 22: meridian.v1.Operation.pay:type_name -> meridian.v1.Pay
-	12, // 23: meridian.v1.Operation.set_claim:type_name -> meridian.v1.SetClaim
-	13, // 24: meridian.v1.Operation.set_draw_locations:type_name -> meridian.v1.SetDrawLocations
-	31, // 25: meridian.v1.SetDrawLocations.locations:type_name -> meridian.v1.LocationRange
-	15, // 26: meridian.v1.Precondition.item:type_name -> meridian.v1.ItemPrecondition
-	16, // 27: meridian.v1.Precondition.claim:type_name -> meridian.v1.ClaimPrecondition
-	17, // 28: meridian.v1.Precondition.time:type_name -> meridian.v1.TimePrecondition
-	32, // 29: meridian.v1.PlaceOrder.side:type_name -> meridian.v1.Side
-	33, // 30: meridian.v1.ImportAccount.wallets:type_name -> meridian.v1.Wallet
-	34, // 31: meridian.v1.ImportAccount.items:type_name -> meridian.v1.ItemColumns
-	28, // 32: meridian.v1.ActionResult.order:type_name -> meridian.v1.OrderResult
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	27, // 12: meridian.v1.Action.set_book_fees:type_name -> meridian.v1.SetBookFees
+	2,  // 13: meridian.v1.Transaction.operations:type_name -> meridian.v1.Operation
+	14, // 14: meridian.v1.Transaction.preconditions:type_name -> meridian.v1.Precondition
+	3,  // 15: meridian.v1.Operation.mint_item:type_name -> meridian.v1.MintItem
+	4,  // 16: meridian.v1.Operation.burn_item:type_name -> meridian.v1.BurnItem
+	5,  // 17: meridian.v1.Operation.move_item:type_name -> meridian.v1.MoveItem
+	6,  // 18: meridian.v1.Operation.split_item:type_name -> meridian.v1.SplitItem
+	7,  // 19: meridian.v1.Operation.merge_items:type_name -> meridian.v1.MergeItems
+	8,  // 20: meridian.v1.Operation.set_attributes:type_name -> meridian.v1.SetAttributes
+	9,  // 21: meridian.v1.Operation.mint_money:type_name -> meridian.v1.MintMoney
+	10, // 22: meridian.v1.Operation.burn_money:type_name -> meridian.v1.BurnMoney
+	11, // 23: meridian.v1.Operation.pay:type_name -> meridian.v1.Pay
+	12, // 24: meridian.v1.Operation.set_claim:type_name -> meridian.v1.SetClaim
+	13, // 25: meridian.v1.Operation.set_draw_locations:type_name -> meridian.v1.SetDrawLocations
+	32, // 26: meridian.v1.SetDrawLocations.locations:type_name -> meridian.v1.LocationRange
+	15, // 27: meridian.v1.Precondition.item:type_name -> meridian.v1.ItemPrecondition
+	16, // 28: meridian.v1.Precondition.claim:type_name -> meridian.v1.ClaimPrecondition
+	17, // 29: meridian.v1.Precondition.time:type_name -> meridian.v1.TimePrecondition
+	33, // 30: meridian.v1.PlaceOrder.side:type_name -> meridian.v1.Side
+	34, // 31: meridian.v1.ImportAccount.wallets:type_name -> meridian.v1.Wallet
+	35, // 32: meridian.v1.ImportAccount.items:type_name -> meridian.v1.ItemColumns
+	36, // 33: meridian.v1.SetBookFees.fees:type_name -> meridian.v1.BookFees
+	29, // 34: meridian.v1.ActionResult.order:type_name -> meridian.v1.OrderResult
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_meridian_v1_action_proto_init() }
@@ -2832,6 +2952,7 @@ func file_meridian_v1_action_proto_init() {
 		(*Action_ImportAccount)(nil),
 		(*Action_FreezeAccount)(nil),
 		(*Action_HaltBook)(nil),
+		(*Action_SetBookFees)(nil),
 	}
 	file_meridian_v1_action_proto_msgTypes[2].OneofWrappers = []any{
 		(*Operation_MintItem)(nil),
@@ -2858,7 +2979,7 @@ func file_meridian_v1_action_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meridian_v1_action_proto_rawDesc), len(file_meridian_v1_action_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   29,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

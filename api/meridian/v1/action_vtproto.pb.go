@@ -142,6 +142,15 @@ func (m *Action_HaltBook) CloneVT() isAction_Body {
 	return r
 }
 
+func (m *Action_SetBookFees) CloneVT() isAction_Body {
+	if m == nil {
+		return (*Action_SetBookFees)(nil)
+	}
+	r := new(Action_SetBookFees)
+	r.SetBookFees = m.SetBookFees.CloneVT()
+	return r
+}
+
 func (m *Transaction) CloneVT() *Transaction {
 	if m == nil {
 		return (*Transaction)(nil)
@@ -738,6 +747,8 @@ func (m *PlaceOrder) CloneVT() *PlaceOrder {
 	r.ItemId = m.ItemId
 	r.ImmediateOrCancel = m.ImmediateOrCancel
 	r.ExpireTime = m.ExpireTime
+	r.FillOrKill = m.FillOrKill
+	r.MaxBrokerFee = m.MaxBrokerFee
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -782,6 +793,7 @@ func (m *AmendOrder) CloneVT() *AmendOrder {
 	r.Price = m.Price
 	r.Quantity = m.Quantity
 	r.AdditionalFunds = m.AdditionalFunds
+	r.MaxBrokerFee = m.MaxBrokerFee
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -856,6 +868,25 @@ func (m *HaltBook) CloneVT() *HaltBook {
 }
 
 func (m *HaltBook) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *SetBookFees) CloneVT() *SetBookFees {
+	if m == nil {
+		return (*SetBookFees)(nil)
+	}
+	r := new(SetBookFees)
+	r.Commodity = m.Commodity
+	r.Fees = m.Fees.CloneVT()
+	r.Note = m.Note
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *SetBookFees) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -1207,6 +1238,31 @@ func (this *Action_HaltBook) EqualVT(thatIface isAction_Body) bool {
 		}
 		if q == nil {
 			q = &HaltBook{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *Action_SetBookFees) EqualVT(thatIface isAction_Body) bool {
+	that, ok := thatIface.(*Action_SetBookFees)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.SetBookFees, that.SetBookFees; p != q {
+		if p == nil {
+			p = &SetBookFees{}
+		}
+		if q == nil {
+			q = &SetBookFees{}
 		}
 		if !p.EqualVT(q) {
 			return false
@@ -2225,6 +2281,12 @@ func (this *PlaceOrder) EqualVT(that *PlaceOrder) bool {
 	if this.ExpireTime != that.ExpireTime {
 		return false
 	}
+	if this.FillOrKill != that.FillOrKill {
+		return false
+	}
+	if this.MaxBrokerFee != that.MaxBrokerFee {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2285,6 +2347,9 @@ func (this *AmendOrder) EqualVT(that *AmendOrder) bool {
 		return false
 	}
 	if this.AdditionalFunds != that.AdditionalFunds {
+		return false
+	}
+	if this.MaxBrokerFee != that.MaxBrokerFee {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2378,6 +2443,31 @@ func (this *HaltBook) EqualVT(that *HaltBook) bool {
 
 func (this *HaltBook) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*HaltBook)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *SetBookFees) EqualVT(that *SetBookFees) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Commodity != that.Commodity {
+		return false
+	}
+	if !this.Fees.EqualVT(that.Fees) {
+		return false
+	}
+	if this.Note != that.Note {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *SetBookFees) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*SetBookFees)
 	if !ok {
 		return false
 	}
@@ -2732,6 +2822,27 @@ func (m *Action_HaltBook) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x72
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Action_SetBookFees) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Action_SetBookFees) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.SetBookFees != nil {
+		size, err := m.SetBookFees.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa2
 	}
 	return len(dAtA) - i, nil
 }
@@ -4203,6 +4314,21 @@ func (m *PlaceOrder) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MaxBrokerFee != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxBrokerFee))
+		i--
+		dAtA[i] = 0x48
+	}
+	if m.FillOrKill {
+		i--
+		if m.FillOrKill {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.ExpireTime != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpireTime))
 		i--
@@ -4343,6 +4469,11 @@ func (m *AmendOrder) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MaxBrokerFee != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxBrokerFee))
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.AdditionalFunds != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AdditionalFunds))
@@ -4530,6 +4661,61 @@ func (m *HaltBook) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i--
 		dAtA[i] = 0x10
+	}
+	if m.Commodity != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Commodity))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *SetBookFees) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *SetBookFees) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *SetBookFees) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Note) > 0 {
+		i -= len(m.Note)
+		copy(dAtA[i:], m.Note)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Note)))
+		i--
+		dAtA[i] = 0x1a
+	}
+	if m.Fees != nil {
+		size, err := m.Fees.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x12
 	}
 	if m.Commodity != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Commodity))
@@ -4858,6 +5044,18 @@ func (m *Action_HaltBook) SizeVT() (n int) {
 	if m.HaltBook != nil {
 		l = m.HaltBook.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Action_SetBookFees) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.SetBookFees != nil {
+		l = m.SetBookFees.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
 }
@@ -5514,6 +5712,12 @@ func (m *PlaceOrder) SizeVT() (n int) {
 	if m.ExpireTime != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExpireTime))
 	}
+	if m.FillOrKill {
+		n += 2
+	}
+	if m.MaxBrokerFee != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxBrokerFee))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5561,6 +5765,9 @@ func (m *AmendOrder) SizeVT() (n int) {
 	}
 	if m.AdditionalFunds != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AdditionalFunds))
+	}
+	if m.MaxBrokerFee != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxBrokerFee))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5618,6 +5825,27 @@ func (m *HaltBook) SizeVT() (n int) {
 	}
 	if m.Halted {
 		n += 2
+	}
+	l = len(m.Note)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *SetBookFees) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Commodity != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Commodity))
+	}
+	if m.Fees != nil {
+		l = m.Fees.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	l = len(m.Note)
 	if l > 0 {
@@ -6258,6 +6486,47 @@ func (m *Action) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Body = &Action_HaltBook{HaltBook: v}
+			}
+			iNdEx = postIndex
+		case 20:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SetBookFees", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Body.(*Action_SetBookFees); ok {
+				if err := oneof.SetBookFees.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &SetBookFees{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Body = &Action_SetBookFees{SetBookFees: v}
 			}
 			iNdEx = postIndex
 		default:
@@ -9822,6 +10091,45 @@ func (m *PlaceOrder) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FillOrKill", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FillOrKill = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxBrokerFee", wireType)
+			}
+			m.MaxBrokerFee = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxBrokerFee |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10130,6 +10438,25 @@ func (m *AmendOrder) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.AdditionalFunds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxBrokerFee", wireType)
+			}
+			m.MaxBrokerFee = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxBrokerFee |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -10482,6 +10809,144 @@ func (m *HaltBook) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Halted = bool(v != 0)
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Note", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Note = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *SetBookFees) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: SetBookFees: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: SetBookFees: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Commodity", wireType)
+			}
+			m.Commodity = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Commodity |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Fees", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Fees == nil {
+				m.Fees = &BookFees{}
+			}
+			if err := m.Fees.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 3:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Note", wireType)

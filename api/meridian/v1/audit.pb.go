@@ -198,7 +198,8 @@ type AssetReport struct {
 	Escrow string `protobuf:"bytes,3,opt,name=escrow,proto3" json:"escrow,omitempty"`
 	Minted string `protobuf:"bytes,4,opt,name=minted,proto3" json:"minted,omitempty"`
 	// Includes market_fees.
-	Burned     string `protobuf:"bytes,5,opt,name=burned,proto3" json:"burned,omitempty"`
+	Burned string `protobuf:"bytes,5,opt,name=burned,proto3" json:"burned,omitempty"`
+	// The sale and broker fees that were burned.
 	MarketFees string `protobuf:"bytes,6,opt,name=market_fees,json=marketFees,proto3" json:"market_fees,omitempty"`
 	// In reason order, without market_fees. Imports have reason 0.
 	Reasons       []*ReasonSupply `protobuf:"bytes,7,rep,name=reasons,proto3" json:"reasons,omitempty"`

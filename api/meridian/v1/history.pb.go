@@ -81,7 +81,8 @@ const (
 	// An order now rests behind the others at its price: account, order_id, side, price, quantity, expire_time.
 	EffectType_EFFECT_TYPE_ORDER_RESTED EffectType = 50
 	// The resting order order_id of account, on side, traded quantity at price with the taker counterparty.
-	// amount is the seller's fee, which is burned. The maker's proceeds become payable.
+	// amount is the seller's fee, which becomes payable to the account key, or is burned if key is 0. The maker's
+	// proceeds become payable.
 	EffectType_EFFECT_TYPE_ORDER_FILLED EffectType = 51
 	// An order left the book, by cancellation or by an amendment of its price: account, order_id, side,
 	// price, quantity (its remainder).
@@ -95,10 +96,14 @@ const (
 	EffectType_EFFECT_TYPE_PAYABLE_DEFERRED EffectType = 55
 	// A settlement took amount and quantity from the payable of account.
 	EffectType_EFFECT_TYPE_PAYABLE_SETTLED EffectType = 56
-	// An action's signed net change of the book's escrow, payables included, after fees: amount, quantity.
+	// An action's signed net change of the book's escrow, payables included, after burned fees: amount, quantity.
 	EffectType_EFFECT_TYPE_ESCROW_CHANGED EffectType = 57
 	// flag (halted).
 	EffectType_EFFECT_TYPE_BOOK_HALTED EffectType = 58
+	// account paid a positive amount for the order order_id. It becomes payable to the account key, or is burned if key is 0.
+	EffectType_EFFECT_TYPE_BROKER_FEE_PAID EffectType = 59
+	// flag (the book has a BookFees), amount (its sale_rate_ppm), quantity (its broker_rate_ppm), key (its recipient).
+	EffectType_EFFECT_TYPE_BOOK_FEES_SET EffectType = 60
 )
 
 // Enum value maps for EffectType.
@@ -139,6 +144,8 @@ var (
 		56: "EFFECT_TYPE_PAYABLE_SETTLED",
 		57: "EFFECT_TYPE_ESCROW_CHANGED",
 		58: "EFFECT_TYPE_BOOK_HALTED",
+		59: "EFFECT_TYPE_BROKER_FEE_PAID",
+		60: "EFFECT_TYPE_BOOK_FEES_SET",
 	}
 	EffectType_value = map[string]int32{
 		"EFFECT_TYPE_UNSPECIFIED":         0,
@@ -176,6 +183,8 @@ var (
 		"EFFECT_TYPE_PAYABLE_SETTLED":     56,
 		"EFFECT_TYPE_ESCROW_CHANGED":      57,
 		"EFFECT_TYPE_BOOK_HALTED":         58,
+		"EFFECT_TYPE_BROKER_FEE_PAID":     59,
+		"EFFECT_TYPE_BOOK_FEES_SET":       60,
 	}
 )
 
@@ -218,7 +227,7 @@ type TransactionRecord struct {
 	RequestId []byte `protobuf:"bytes,4,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// A Transaction's kind, or one of the ledger's, which start with a dot: ".checkout", ".extend_lease",
 	// ".return", ".place_order", ".cancel_orders", ".amend_order", ".import", ".freeze", ".halt",
-	// ".settlement", ".expiry", ".freeze_cancellation",
+	// ".set_book_fees", ".settlement", ".expiry", ".freeze_cancellation",
 	// ".revocation" and ".open_session", which has no effects: its actor is the
 	// location and its result's epoch is the incarnation. An operator's CloseSession is recorded in the same
 	// way, as ".close_session" with no request ID.
@@ -1242,7 +1251,7 @@ const file_meridian_v1_history_proto_rawDesc = "" +
 	"\arecords\x18\x01 \x03(\v2\x1e.meridian.v1.TransactionRecordR\arecords\x121\n" +
 	"\bposition\x18\x02 \x01(\v2\x15.meridian.v1.PositionR\bposition\x12\x1f\n" +
 	"\vrecord_part\x18\x03 \x01(\fR\n" +
-	"recordPart*\xd3\b\n" +
+	"recordPart*\x93\t\n" +
 	"\n" +
 	"EffectType\x12\x1b\n" +
 	"\x17EFFECT_TYPE_UNSPECIFIED\x10\x00\x12\x1c\n" +
@@ -1280,7 +1289,9 @@ const file_meridian_v1_history_proto_rawDesc = "" +
 	"\x1cEFFECT_TYPE_PAYABLE_DEFERRED\x107\x12\x1f\n" +
 	"\x1bEFFECT_TYPE_PAYABLE_SETTLED\x108\x12\x1e\n" +
 	"\x1aEFFECT_TYPE_ESCROW_CHANGED\x109\x12\x1b\n" +
-	"\x17EFFECT_TYPE_BOOK_HALTED\x10:B>Z<github.com/dovetailforge/meridian/api/meridian/v1;meridianv1b\x06proto3"
+	"\x17EFFECT_TYPE_BOOK_HALTED\x10:\x12\x1f\n" +
+	"\x1bEFFECT_TYPE_BROKER_FEE_PAID\x10;\x12\x1d\n" +
+	"\x19EFFECT_TYPE_BOOK_FEES_SET\x10<B>Z<github.com/dovetailforge/meridian/api/meridian/v1;meridianv1b\x06proto3"
 
 var (
 	file_meridian_v1_history_proto_rawDescOnce sync.Once

@@ -660,6 +660,8 @@ type BookView struct {
 	Candles       []*Candle `protobuf:"bytes,7,rep,name=candles,proto3" json:"candles,omitempty"`
 	Halted        bool      `protobuf:"varint,8,opt,name=halted,proto3" json:"halted,omitempty"`
 	HasMoreOrders bool      `protobuf:"varint,9,opt,name=has_more_orders,json=hasMoreOrders,proto3" json:"has_more_orders,omitempty"`
+	// Unset if the book has the default fees.
+	Fees          *BookFees `protobuf:"bytes,10,opt,name=fees,proto3" json:"fees,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -755,6 +757,13 @@ func (x *BookView) GetHasMoreOrders() bool {
 		return x.HasMoreOrders
 	}
 	return false
+}
+
+func (x *BookView) GetFees() *BookFees {
+	if x != nil {
+		return x.Fees
+	}
+	return nil
 }
 
 type PriceLevel struct {
@@ -1313,7 +1322,7 @@ const file_meridian_v1_read_proto_rawDesc = "" +
 	"\border_id\x18\x02 \x01(\x04R\aorderId\"1\n" +
 	"\x05Claim\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x16\n" +
-	"\x06holder\x18\x02 \x01(\x04R\x06holder\"\xed\x02\n" +
+	"\x06holder\x18\x02 \x01(\x04R\x06holder\"\x98\x03\n" +
 	"\bBookView\x12\x1c\n" +
 	"\tcommodity\x18\x01 \x01(\rR\tcommodity\x12+\n" +
 	"\x04bids\x18\x02 \x03(\v2\x17.meridian.v1.PriceLevelR\x04bids\x12+\n" +
@@ -1323,7 +1332,9 @@ const file_meridian_v1_read_proto_rawDesc = "" +
 	"\x10payable_quantity\x18\x06 \x01(\x03R\x0fpayableQuantity\x12-\n" +
 	"\acandles\x18\a \x03(\v2\x13.meridian.v1.CandleR\acandles\x12\x16\n" +
 	"\x06halted\x18\b \x01(\bR\x06halted\x12&\n" +
-	"\x0fhas_more_orders\x18\t \x01(\bR\rhasMoreOrders\"_\n" +
+	"\x0fhas_more_orders\x18\t \x01(\bR\rhasMoreOrders\x12)\n" +
+	"\x04fees\x18\n" +
+	" \x01(\v2\x15.meridian.v1.BookFeesR\x04fees\"_\n" +
 	"\n" +
 	"PriceLevel\x12\x14\n" +
 	"\x05price\x18\x01 \x01(\x03R\x05price\x12\x1a\n" +
@@ -1399,7 +1410,8 @@ var file_meridian_v1_read_proto_goTypes = []any{
 	(*Item)(nil),           // 18: meridian.v1.Item
 	(*Session)(nil),        // 19: meridian.v1.Session
 	(*LocationRange)(nil),  // 20: meridian.v1.LocationRange
-	(Side)(0),              // 21: meridian.v1.Side
+	(*BookFees)(nil),       // 21: meridian.v1.BookFees
+	(Side)(0),              // 22: meridian.v1.Side
 }
 var file_meridian_v1_read_proto_depIdxs = []int32{
 	1,  // 0: meridian.v1.Read.accounts:type_name -> meridian.v1.AccountQuery
@@ -1418,18 +1430,19 @@ var file_meridian_v1_read_proto_depIdxs = []int32{
 	9,  // 13: meridian.v1.BookView.asks:type_name -> meridian.v1.PriceLevel
 	10, // 14: meridian.v1.BookView.orders:type_name -> meridian.v1.Order
 	11, // 15: meridian.v1.BookView.candles:type_name -> meridian.v1.Candle
-	21, // 16: meridian.v1.Order.side:type_name -> meridian.v1.Side
-	6,  // 17: meridian.v1.ListOrders.after:type_name -> meridian.v1.OrderReference
-	14, // 18: meridian.v1.OrderList.books:type_name -> meridian.v1.BookOrders
-	6,  // 19: meridian.v1.OrderList.next:type_name -> meridian.v1.OrderReference
-	8,  // 20: meridian.v1.BookOrders.book:type_name -> meridian.v1.BookView
-	18, // 21: meridian.v1.ItemLocation.item:type_name -> meridian.v1.Item
-	19, // 22: meridian.v1.ItemLocation.session:type_name -> meridian.v1.Session
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	21, // 16: meridian.v1.BookView.fees:type_name -> meridian.v1.BookFees
+	22, // 17: meridian.v1.Order.side:type_name -> meridian.v1.Side
+	6,  // 18: meridian.v1.ListOrders.after:type_name -> meridian.v1.OrderReference
+	14, // 19: meridian.v1.OrderList.books:type_name -> meridian.v1.BookOrders
+	6,  // 20: meridian.v1.OrderList.next:type_name -> meridian.v1.OrderReference
+	8,  // 21: meridian.v1.BookOrders.book:type_name -> meridian.v1.BookView
+	18, // 22: meridian.v1.ItemLocation.item:type_name -> meridian.v1.Item
+	19, // 23: meridian.v1.ItemLocation.session:type_name -> meridian.v1.Session
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_meridian_v1_read_proto_init() }

@@ -253,6 +253,7 @@ func (m *BookView) CloneVT() *BookView {
 	r.PayableQuantity = m.PayableQuantity
 	r.Halted = m.Halted
 	r.HasMoreOrders = m.HasMoreOrders
+	r.Fees = m.Fees.CloneVT()
 	if rhs := m.Bids; rhs != nil {
 		tmpContainer := make([]*PriceLevel, len(rhs))
 		for k, v := range rhs {
@@ -899,6 +900,9 @@ func (this *BookView) EqualVT(that *BookView) bool {
 		return false
 	}
 	if this.HasMoreOrders != that.HasMoreOrders {
+		return false
+	}
+	if !this.Fees.EqualVT(that.Fees) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1766,6 +1770,16 @@ func (m *BookView) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Fees != nil {
+		size, err := m.Fees.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x52
+	}
 	if m.HasMoreOrders {
 		i--
 		if m.HasMoreOrders {
@@ -2552,6 +2566,10 @@ func (m *BookView) SizeVT() (n int) {
 	}
 	if m.HasMoreOrders {
 		n += 2
+	}
+	if m.Fees != nil {
+		l = m.Fees.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4499,6 +4517,42 @@ func (m *BookView) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasMoreOrders = bool(v != 0)
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Fees", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Fees == nil {
+				m.Fees = &BookFees{}
+			}
+			if err := m.Fees.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -69,6 +69,8 @@ const (
 	Code_CODE_CAPACITY_EXCEEDED Code = 415
 	// The draw locations of a shared account do not include the session's location.
 	Code_CODE_DRAW_NOT_ALLOWED Code = 416
+	// A fill_or_kill order cannot fill its whole quantity at once.
+	Code_CODE_ORDER_NOT_FILLED Code = 420
 )
 
 // Enum value maps for Code.
@@ -105,6 +107,7 @@ var (
 		414: "CODE_BOOK_HALTED",
 		415: "CODE_CAPACITY_EXCEEDED",
 		416: "CODE_DRAW_NOT_ALLOWED",
+		420: "CODE_ORDER_NOT_FILLED",
 	}
 	Code_value = map[string]int32{
 		"CODE_OK":                    0,
@@ -138,6 +141,7 @@ var (
 		"CODE_BOOK_HALTED":           414,
 		"CODE_CAPACITY_EXCEEDED":     415,
 		"CODE_DRAW_NOT_ALLOWED":      416,
+		"CODE_ORDER_NOT_FILLED":      420,
 	}
 )
 
@@ -741,6 +745,74 @@ func (x *ItemColumns) GetAttributes() []byte {
 	return nil
 }
 
+// BookFees is the fee schedule of a book. A book without one has the default: the seller of each fill pays 1% of
+// its value, rounded down, which is burned, and there is no broker fee. Rates are in millionths, at most 250,000.
+type BookFees struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The seller's fee, taken from the proceeds. It is rounded up once for each sell order, not for each fill: a fill
+	// pays what brings the order's sale fees to the sum of value * rate over its fills so far, rounded up. The sums
+	// omit the fills under the default, and continue across amendments and changes of the schedule.
+	SaleRatePpm uint32 `protobuf:"varint,1,opt,name=sale_rate_ppm,json=saleRatePpm,proto3" json:"sale_rate_ppm,omitempty"`
+	// The fee for coming to rest, on either side: this rate of price * the resting quantity, rounded up. An amendment of
+	// the price pays it on the amount by which that product grows. It is drawn from the wallet, and never refunded.
+	BrokerRatePpm uint32 `protobuf:"varint,2,opt,name=broker_rate_ppm,json=brokerRatePpm,proto3" json:"broker_rate_ppm,omitempty"`
+	// The account to which both fees become payable, or 0 to burn them. Its ListOrders may omit that payable.
+	Recipient     uint64 `protobuf:"varint,3,opt,name=recipient,proto3" json:"recipient,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BookFees) Reset() {
+	*x = BookFees{}
+	mi := &file_meridian_v1_types_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BookFees) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BookFees) ProtoMessage() {}
+
+func (x *BookFees) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_types_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BookFees.ProtoReflect.Descriptor instead.
+func (*BookFees) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_types_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *BookFees) GetSaleRatePpm() uint32 {
+	if x != nil {
+		return x.SaleRatePpm
+	}
+	return 0
+}
+
+func (x *BookFees) GetBrokerRatePpm() uint32 {
+	if x != nil {
+		return x.BrokerRatePpm
+	}
+	return 0
+}
+
+func (x *BookFees) GetRecipient() uint64 {
+	if x != nil {
+		return x.Recipient
+	}
+	return 0
+}
+
 var File_meridian_v1_types_proto protoreflect.FileDescriptor
 
 const file_meridian_v1_types_proto_rawDesc = "" +
@@ -790,7 +862,11 @@ const file_meridian_v1_types_proto_rawDesc = "" +
 	"\x11attribute_lengths\x18\x04 \x03(\rR\x10attributeLengths\x12\x1e\n" +
 	"\n" +
 	"attributes\x18\x05 \x01(\fR\n" +
-	"attributes*\xa3\x06\n" +
+	"attributes\"t\n" +
+	"\bBookFees\x12\"\n" +
+	"\rsale_rate_ppm\x18\x01 \x01(\rR\vsaleRatePpm\x12&\n" +
+	"\x0fbroker_rate_ppm\x18\x02 \x01(\rR\rbrokerRatePpm\x12\x1c\n" +
+	"\trecipient\x18\x03 \x01(\x04R\trecipient*\xbf\x06\n" +
 	"\x04Code\x12\v\n" +
 	"\aCODE_OK\x10\x00\x12\x19\n" +
 	"\x15CODE_INVALID_ARGUMENT\x10d\x12\x17\n" +
@@ -822,7 +898,8 @@ const file_meridian_v1_types_proto_rawDesc = "" +
 	"\x13CODE_ACCOUNT_FROZEN\x10\x9d\x03\x12\x15\n" +
 	"\x10CODE_BOOK_HALTED\x10\x9e\x03\x12\x1b\n" +
 	"\x16CODE_CAPACITY_EXCEEDED\x10\x9f\x03\x12\x1a\n" +
-	"\x15CODE_DRAW_NOT_ALLOWED\x10\xa0\x03*9\n" +
+	"\x15CODE_DRAW_NOT_ALLOWED\x10\xa0\x03\x12\x1a\n" +
+	"\x15CODE_ORDER_NOT_FILLED\x10\xa4\x03*9\n" +
 	"\x04Side\x12\x14\n" +
 	"\x10SIDE_UNSPECIFIED\x10\x00\x12\f\n" +
 	"\bSIDE_BUY\x10\x01\x12\r\n" +
@@ -841,7 +918,7 @@ func file_meridian_v1_types_proto_rawDescGZIP() []byte {
 }
 
 var file_meridian_v1_types_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_meridian_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_meridian_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_meridian_v1_types_proto_goTypes = []any{
 	(Code)(0),           // 0: meridian.v1.Code
 	(Side)(0),           // 1: meridian.v1.Side
@@ -852,6 +929,7 @@ var file_meridian_v1_types_proto_goTypes = []any{
 	(*Wallet)(nil),      // 6: meridian.v1.Wallet
 	(*Item)(nil),        // 7: meridian.v1.Item
 	(*ItemColumns)(nil), // 8: meridian.v1.ItemColumns
+	(*BookFees)(nil),    // 9: meridian.v1.BookFees
 }
 var file_meridian_v1_types_proto_depIdxs = []int32{
 	0, // 0: meridian.v1.Error.code:type_name -> meridian.v1.Code
@@ -874,7 +952,7 @@ func file_meridian_v1_types_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meridian_v1_types_proto_rawDesc), len(file_meridian_v1_types_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -186,6 +186,25 @@ func (m *ItemColumns) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
+func (m *BookFees) CloneVT() *BookFees {
+	if m == nil {
+		return (*BookFees)(nil)
+	}
+	r := new(BookFees)
+	r.SaleRatePpm = m.SaleRatePpm
+	r.BrokerRatePpm = m.BrokerRatePpm
+	r.Recipient = m.Recipient
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *BookFees) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
 func (this *Error) EqualVT(that *Error) bool {
 	if this == that {
 		return true
@@ -410,6 +429,31 @@ func (this *ItemColumns) EqualVT(that *ItemColumns) bool {
 
 func (this *ItemColumns) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*ItemColumns)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *BookFees) EqualVT(that *BookFees) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.SaleRatePpm != that.SaleRatePpm {
+		return false
+	}
+	if this.BrokerRatePpm != that.BrokerRatePpm {
+		return false
+	}
+	if this.Recipient != that.Recipient {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *BookFees) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*BookFees)
 	if !ok {
 		return false
 	}
@@ -885,6 +929,54 @@ func (m *ItemColumns) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+func (m *BookFees) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *BookFees) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *BookFees) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Recipient != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Recipient))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.BrokerRatePpm != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BrokerRatePpm))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.SaleRatePpm != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SaleRatePpm))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *Error) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -1064,6 +1156,25 @@ func (m *ItemColumns) SizeVT() (n int) {
 	l = len(m.Attributes)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *BookFees) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.SaleRatePpm != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SaleRatePpm))
+	}
+	if m.BrokerRatePpm != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BrokerRatePpm))
+	}
+	if m.Recipient != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Recipient))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2296,6 +2407,114 @@ func (m *ItemColumns) UnmarshalVT(dAtA []byte) error {
 				m.Attributes = []byte{}
 			}
 			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *BookFees) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: BookFees: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: BookFees: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SaleRatePpm", wireType)
+			}
+			m.SaleRatePpm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SaleRatePpm |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BrokerRatePpm", wireType)
+			}
+			m.BrokerRatePpm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BrokerRatePpm |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Recipient", wireType)
+			}
+			m.Recipient = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Recipient |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
