@@ -62,6 +62,11 @@ func NewAmendOrder(actor Party, amendment *meridianv1.AmendOrder) *meridianv1.Re
 	return NewAction(actor, &meridianv1.Action{Body: &meridianv1.Action_AmendOrder{AmendOrder: amendment}})
 }
 
+// NewSetBookFees returns an operator's request that replaces the fees of a book. The history records it under actor.
+func NewSetBookFees(actor uint64, setting *meridianv1.SetBookFees) *meridianv1.Request {
+	return NewAction(Party{Account: actor}, &meridianv1.Action{Body: &meridianv1.Action_SetBookFees{SetBookFees: setting}})
+}
+
 // NewRead returns a request that reads book, which may be nil, and accounts at one instant.
 func NewRead(book *meridianv1.BookQuery, accounts ...*meridianv1.AccountQuery) *meridianv1.Request {
 	return &meridianv1.Request{Body: &meridianv1.Request_Read{Read: &meridianv1.Read{Accounts: accounts, Book: book}}}

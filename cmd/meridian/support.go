@@ -28,7 +28,7 @@ func newSupportCommands() []*cobra.Command {
 			return client.NewAction(client.Party{Account: command.ReservedAccount}, &pb.Action{Body: body})
 		}
 	}
-	var commands []*cobra.Command
+	commands := []*cobra.Command{newSetFeesCommand()}
 	for _, subcommand := range []requestCommand{
 		{"freeze ACCOUNT", "Cancel an account's orders, and make it refuse everything but deposits and operators' actions", 1, freeze(true)},
 		{"unfreeze ACCOUNT", "End the freeze of an account", 1, freeze(false)},

@@ -45,6 +45,12 @@ type Order struct {
 	AdditionalFunds int64
 }
 
+// OrderOptions holds the parameters that most orders leave unset.
+type OrderOptions struct {
+	MaxBrokerFee int64
+	IsFillOrKill bool
+}
+
 // BookQuery holds the parameters of a read of the book Order.Commodity.
 type BookQuery struct {
 	Account     uint64
@@ -68,14 +74,15 @@ type Command struct {
 	Session     Session
 	Number      uint64
 	// Legs lists each account of the footprint once. The actor, if there is one, is first.
-	Legs       []Leg
-	Operations []Operation
-	IDs        []uint64
-	Order      Order
-	BookQuery  BookQuery
-	TimeWindow TimeWindow
-	Kind       []byte
-	Metadata   []byte
+	Legs         []Leg
+	Operations   []Operation
+	IDs          []uint64
+	Order        Order
+	OrderOptions OrderOptions
+	BookQuery    BookQuery
+	TimeWindow   TimeWindow
+	Kind         []byte
+	Metadata     []byte
 	// Operator is the name of the credential if it has the operator role. Such a command may change a
 	// frozen account.
 	Operator []byte
@@ -84,6 +91,9 @@ type Command struct {
 
 // UsesBook reports whether the book Order.Commodity decides the command.
 func (c *Command) UsesBook() bool { return c.Order.Commodity != 0 }
+
+// ConfiguresBook reports whether the command changes only the settings of a book, and so has no BookOutcome.
+func (c *Command) ConfiguresBook() bool { return c.Type == TypeHaltBook || c.Type == TypeSetBookFees }
 
 // MayMatch reports whether the command places or amends an order.
 func (c *Command) MayMatch() bool { return c.Type == TypePlaceOrder || c.Type == TypeAmendOrder }

@@ -13,11 +13,11 @@ const (
 	TypeExtendLease Type = 3
 	// TypeReturn uses IDs (items) and Flag (release).
 	TypeReturn Type = 4
-	// TypePlaceOrder uses Order and Flag (immediate or cancel).
+	// TypePlaceOrder uses Order, OrderOptions and Flag (immediate or cancel).
 	TypePlaceOrder Type = 5
 	// TypeCancelOrders uses Order.Commodity, IDs (orders) and Flag (all).
 	TypeCancelOrders Type = 6
-	// TypeAmendOrder uses Order.
+	// TypeAmendOrder uses Order and OrderOptions.
 	TypeAmendOrder Type = 7
 	// TypeImport uses Operations (OperationMintMoney), Metadata and Payload (an encoded meridianv1.ItemColumns).
 	TypeImport Type = 8
@@ -25,6 +25,8 @@ const (
 	TypeFreezeAccount Type = 9
 	// TypeHaltBook uses Order.Commodity, Flag (halted) and Metadata (the note).
 	TypeHaltBook Type = 10
+	// TypeSetBookFees uses Order.Commodity, Flag (not the default), Payload (an encoded meridianv1.BookFees) and Metadata (the note).
+	TypeSetBookFees Type = 20
 
 	// TypeSettlement is made by a book's shard. It uses Operations (OperationSettle, OperationCloseOrder).
 	TypeSettlement Type = 11
@@ -74,6 +76,7 @@ var typeDescriptors = [256]typeDescriptor{
 	TypeImport:        {name: "import_account", traits: traitAction, recordKind: ".import", operations: inImport},
 	TypeFreezeAccount: {name: "freeze_account", traits: traitAction, recordKind: ".freeze"},
 	TypeHaltBook:      {name: "halt_book", traits: traitAction, recordKind: ".halt"},
+	TypeSetBookFees:   {name: "set_book_fees", traits: traitAction, recordKind: ".set_book_fees"},
 	TypeSettlement:    {name: "settlement", recordKind: ".settlement", operations: inSettlement},
 	TypeRead:          {name: "read", traits: traitReadOnly, operations: inRead},
 	TypeResolve:       {name: "resolve", traits: traitReadOnly},

@@ -4,6 +4,7 @@ import (
 	"math"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/base/codec"
 )
 
 func (c *Compiler) compileAction(action *meridianv1.Action) {
@@ -40,6 +41,8 @@ func (c *Compiler) compileAction(action *meridianv1.Action) {
 	case *meridianv1.Action_HaltBook:
 		c.beginBookAction(TypeHaltBook, "action.halt_book", body.HaltBook.GetCommodity())
 		c.compileSwitch(body.HaltBook.GetHalted(), body.HaltBook.GetNote())
+	case *meridianv1.Action_SetBookFees:
+		c.compileSetBookFees(body.SetBookFees)
 	default:
 		c.rejectArgument("body", "is unset")
 	}
@@ -105,7 +108,7 @@ func (c *Compiler) setSelection(field string, ids []uint64, limit int, allField 
 	}
 }
 
-// compileSwitch compiles the flag and the note of FreezeAccount and HaltBook.
+// compileSwitch compiles the flag and the note of an operator's action.
 func (c *Compiler) compileSwitch(enabled bool, note string) {
 	c.forbidSession()
 	if c.requireAtMost("note", len(note), MaxMetadataBytes, "bytes") {
@@ -141,6 +144,8 @@ func (c *Compiler) compilePlaceOrder(place *meridianv1.PlaceOrder) {
 	order := &c.command.Order
 	order.Side, order.Item, order.ExpireTime = place.GetSide(), place.GetItemId(), place.GetExpireTime()
 	c.command.Flag = place.GetImmediateOrCancel()
+	c.command.OrderOptions = OrderOptions{MaxBrokerFee: place.GetMaxBrokerFee(), IsFillOrKill: place.GetFillOrKill()}
+	c.requireNonNegative("max_broker_fee", place.GetMaxBrokerFee())
 	c.requireNonNegative("expire_time", order.ExpireTime)
 	switch order.Side {
 	case meridianv1.Side_SIDE_SELL:
@@ -160,4 +165,19 @@ func (c *Compiler) compileAmendOrder(amend *meridianv1.AmendOrder) {
 	c.setOrderSize(amend.GetPrice(), amend.GetQuantity())
 	c.requireNonNegative("additional_funds", amend.GetAdditionalFunds())
 	c.command.Order.OrderID, c.command.Order.AdditionalFunds = amend.GetOrderId(), amend.GetAdditionalFunds()
+	c.requireNonNegative("max_broker_fee", amend.GetMaxBrokerFee())
+	c.command.OrderOptions.MaxBrokerFee = amend.GetMaxBrokerFee()
+}
+
+func (c *Compiler) compileSetBookFees(setting *meridianv1.SetBookFees) {
+	c.beginBookAction(TypeSetBookFees, "action.set_book_fees", setting.GetCommodity())
+	fees := setting.GetFees()
+	c.compileSwitch(fees != nil, setting.GetNote())
+	c.requireAtMost("fees.sale_rate_ppm", int(fees.GetSaleRatePpm()), MaxFeeRatePPM, "millionths")
+	c.requireAtMost("fees.broker_rate_ppm", int(fees.GetBrokerRatePpm()), MaxFeeRatePPM, "millionths")
+	// The copy drops unknown fields.
+	c.payload = codec.AppendProto(c.payload[:0], &meridianv1.BookFees{
+		SaleRatePpm: fees.GetSaleRatePpm(), BrokerRatePpm: fees.GetBrokerRatePpm(), Recipient: fees.GetRecipient(),
+	})
+	c.command.Payload = c.payload
 }

@@ -23,6 +23,7 @@ const (
 	hasOperator
 	hasPayload
 	hasTimeWindow
+	hasOrderOptions
 	// firstUnknownPart follows the last bit.
 	firstUnknownPart
 )
@@ -101,7 +102,7 @@ func (h Header) IsUnlogged() bool {
 func (c *Command) Append(buffer []byte) []byte {
 	mask := selectBit(c.Flag, hasFlag) | selectBit(c.RequestID != RequestID{}, hasRequestID) |
 		selectBit(c.Session != Session{}, hasSession) | selectBit(len(c.Kind) > 0, hasKind) |
-		selectBit(c.UsesBook(), hasOrder) | selectBit(len(c.IDs) > 0, hasIDs) |
+		selectBit(c.UsesBook(), hasOrder) | selectBit(c.OrderOptions != OrderOptions{}, hasOrderOptions) | selectBit(len(c.IDs) > 0, hasIDs) |
 		selectBit(c.Number != 0 || c.Barrier != 0, hasNumber) | selectBit(c.BookQuery != BookQuery{}, hasBookQuery) |
 		selectBit(len(c.Metadata) > 0, hasMetadata) | selectBit(len(c.Operator) > 0, hasOperator) |
 		selectBit(len(c.Payload) > 0, hasPayload) | selectBit(c.TimeWindow != TimeWindow{}, hasTimeWindow)
@@ -140,6 +141,10 @@ func (c *Command) appendBody(buffer []byte, mask uint64) []byte {
 		} {
 			buffer = codec.AppendUint(buffer, value)
 		}
+	}
+	// Unset options are also absent from the fingerprint, which must equal that of the first release.
+	if options := &c.OrderOptions; *options != (OrderOptions{}) {
+		buffer = codec.AppendBool(codec.AppendUint(buffer, uint64(options.MaxBrokerFee)), options.IsFillOrKill)
 	}
 	if mask&hasIDs != 0 {
 		buffer = codec.AppendUint(buffer, uint64(len(c.IDs)))
@@ -284,6 +289,9 @@ func (c *Command) decodeBody(reader *codec.Reader, mask uint64) operationScopes 
 			Quantity: int64(reader.Uint()), Item: reader.Uint(), OrderID: reader.Uint(),
 			ExpireTime: int64(reader.Uint()), AdditionalFunds: int64(reader.Uint()),
 		}
+	}
+	if mask&hasOrderOptions != 0 {
+		c.OrderOptions = OrderOptions{MaxBrokerFee: int64(reader.Uint()), IsFillOrKill: reader.Bool()}
 	}
 	if mask&hasIDs != 0 {
 		var id uint64

@@ -26,8 +26,10 @@ const (
 const (
 	// MarketCurrency is the currency of all prices.
 	MarketCurrency = 1
-	// FeeDivisor divides a fill's value to give the seller's fee, rounded down.
+	// FeeDivisor divides a fill's value to give the seller's default fee, rounded down.
 	FeeDivisor = 100
+	// MaxFeeRatePPM bounds each rate of a meridianv1.BookFees, so that the fees of one action fit an int64.
+	MaxFeeRatePPM = 250_000
 	// MaxDirectProceeds is the most money that an order's own action pays into the actor's wallet.
 	MaxDirectProceeds = 1 << 52
 	// MaxBalanceForDirectProceeds is the highest balance into which an order's own action pays.

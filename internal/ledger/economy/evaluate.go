@@ -136,7 +136,7 @@ func (v *evaluator) evaluateActorCommand() *meridianv1.Error {
 		return v.evaluateBookCommand(actor)
 	case command.TypeImport:
 		return v.evaluateImport(actor)
-	case command.TypeHaltBook:
+	case command.TypeHaltBook, command.TypeSetBookFees:
 	default:
 		panicInvariant("command type %d has no evaluation", c.Type)
 	}

@@ -26,6 +26,7 @@ func (v *evaluator) evaluateBookCommand(legIndex int32) *meridianv1.Error {
 			return err
 		}
 	}
+	debit.Add(c.OrderOptions.MaxBrokerFee)
 	if err := local.account.checkDebit(command.MarketCurrency, debit); err != nil {
 		return err
 	}
@@ -60,7 +61,7 @@ func (v *evaluator) holdStackForSale(legIndex int32) *meridianv1.Error {
 // AssignDeliveredItemID puts into the vote of plan the ID of the stack that a book may deliver for c, so that
 // the book's shard can name it. It does nothing for other commands.
 func (e *Economy) AssignDeliveredItemID(c *command.Command, plan *Plan) {
-	if c.UsesBook() && c.Type != command.TypeHaltBook {
+	if c.UsesBook() && !c.ConfiguresBook() {
 		plan.vote.createdIDs = append(plan.vote.createdIDs, operationValue{value: e.assignItemID(c.Actor)})
 	}
 }

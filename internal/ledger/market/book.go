@@ -36,6 +36,8 @@ type bookHeader struct {
 	// candleCount counts the book's candles since its creation.
 	candleCount uint64
 	burnedFees  uint128.Total
+	// fees is nil for the default. The message is never modified.
+	fees *meridianv1.BookFees
 }
 
 // book is the order book of one commodity.
@@ -44,10 +46,10 @@ type book struct {
 	// bookContents is nil while the book is evicted.
 	*bookContents
 	market *Market
-	// heapIndex is the index in Market.expiringBooks, or -1.
-	heapIndex int
 	// The checkpoint generations of the last change and the last use.
 	changedGeneration, usedGeneration uint64
+	// heapIndex is the index in Market.expiringBooks, or -1. Its width keeps a book within two cache lines.
+	heapIndex int32
 	// hasUncapturedChanges is true from a change until a checkpoint captures it.
 	hasUncapturedChanges      bool
 	residentBytes, dirtyBytes int64
@@ -97,12 +99,15 @@ type order struct {
 	trader      uint32
 	links       [2]orderLink
 	expiryIndex uint32
+	// prepaidFee is what rounding up has added to the sale fees so far, in millionths of a unit.
+	prepaidFee uint32
 }
 
 // orderTerms is an order without references. Only id and account are set for a closed order.
 type orderTerms struct {
 	id, account                 uint64
 	side                        meridianv1.Side
+	prepaidFee                  uint32
 	price, quantity, expireTime int64
 }
 
@@ -171,6 +176,7 @@ func (b *book) getTerms(index uint32) orderTerms {
 	if o.level != noIndex {
 		level := b.levels.at(o.level)
 		terms.side, terms.price, terms.quantity, terms.expireTime = level.side, level.price, o.remainder, o.expireTime
+		terms.prepaidFee = o.prepaidFee
 	}
 	return terms
 }
@@ -223,7 +229,7 @@ func (b *book) findOrAddLevel(side meridianv1.Side, price int64) uint32 {
 func (b *book) insertOrder(terms *orderTerms, sequence uint64) uint32 {
 	traderIndex, index := b.findOrAddTrader(terms.account), b.orders.allocate(b.market.memory)
 	o, t := b.orders.at(index), b.traders.at(traderIndex)
-	*o = order{id: terms.id, sequence: sequence, remainder: terms.quantity, expireTime: terms.expireTime, trader: traderIndex}
+	*o = order{id: terms.id, sequence: sequence, remainder: terms.quantity, expireTime: terms.expireTime, trader: traderIndex, prepaidFee: terms.prepaidFee}
 	if terms.quantity == 0 {
 		b.appendToList(&t.closedOrders, traderLinks, index)
 		return index

@@ -19,12 +19,12 @@ type execution struct {
 	effects   *effect.List
 	// money and goods are what the book owes the actor for this action.
 	money, goods uint128.Total
-	// fees is the sum of all fees, whoever paid them.
-	fees int64
+	// saleFees is the sum of the fees of the fills, whoever paid them. brokerFee is drawn from the actor's wallet.
+	saleFees, brokerFee int64
 }
 
-// Execute decides a compiled TypePlaceOrder, TypeCancelOrders, TypeAmendOrder or TypeHaltBook command
-// whose account has voted yes. It replaces outcome and adds the book's effects. A placed order's ID is
+// Execute decides a compiled TypePlaceOrder, TypeCancelOrders, TypeAmendOrder, TypeHaltBook or TypeSetBookFees
+// command whose account has voted yes. It replaces outcome and adds the book's effects. A placed order's ID is
 // transactionID. Money beyond creditLimit becomes payable. After an error, which is a 4xx rejection,
 // the market is unchanged. The caller first closes the book's orders that have expired at timestamp.
 func (m *Market) Execute(
@@ -32,7 +32,7 @@ func (m *Market) Execute(
 ) *meridianv1.Error {
 	*outcome = command.BookOutcome{ClosedOrderIDs: outcome.ClosedOrderIDs[:0]}
 	b := m.findBook(c.Order.Commodity)
-	if rejection := validateCommand(b, c); rejection != nil {
+	if rejection := validateCommand(b, c, timestamp); rejection != nil {
 		return rejection
 	}
 	if b == nil {
@@ -53,6 +53,8 @@ func (m *Market) Execute(
 	case command.TypeHaltBook:
 		b.isHalted = c.Flag
 		b.addEffect(effects, meridianv1.EffectType_EFFECT_TYPE_BOOK_HALTED, 0).Flag = c.Flag
+	case command.TypeSetBookFees:
+		e.setFees(c)
 	default:
 		panic(fmt.Sprintf("market: command type %d is not an action on a book", c.Type))
 	}
@@ -62,7 +64,7 @@ func (m *Market) Execute(
 }
 
 // validateCommand returns the rejection of c, if any. b is nil for a book that does not exist.
-func validateCommand(b *book, c *command.Command) *meridianv1.Error {
+func validateCommand(b *book, c *command.Command, timestamp int64) *meridianv1.Error {
 	if b != nil && b.isHalted && c.MayMatch() {
 		return &meridianv1.Error{Code: meridianv1.Code_CODE_BOOK_HALTED, Message: fmt.Sprintf("the book of commodity %d is halted", b.commodity)}
 	}
@@ -74,7 +76,29 @@ func validateCommand(b *book, c *command.Command) *meridianv1.Error {
 	if c.Type == command.TypeAmendOrder {
 		return validateAmendment(b, c)
 	}
+	if c.Type == command.TypePlaceOrder && (c.OrderOptions.IsFillOrKill || b.hasBrokerFee()) {
+		return validatePlacement(b, c, timestamp)
+	}
 	return nil
+}
+
+// validatePlacement checks the guards of a new order that depend on the result of its matching.
+func validatePlacement(b *book, c *command.Command, timestamp int64) *meridianv1.Error {
+	placed := &c.Order
+	remainder, mayRest := placed.Quantity, false
+	if b != nil && !hasExpired(placed.ExpireTime, timestamp) {
+		remainder, mayRest = b.previewMatch(orderTerms{account: c.Actor, side: placed.Side, price: placed.Price, quantity: placed.Quantity})
+	}
+	if c.OrderOptions.IsFillOrKill && remainder > 0 {
+		return &meridianv1.Error{
+			Code: meridianv1.Code_CODE_ORDER_NOT_FILLED, Account: c.Actor,
+			Message: fmt.Sprintf("fill_or_kill is set, but only %d of quantity %d can fill at price %d", placed.Quantity-remainder, placed.Quantity, placed.Price),
+		}
+	}
+	if !mayRest || c.Flag {
+		return nil
+	}
+	return b.validateBrokerFee(c, placed.Price*remainder)
 }
 
 func validateOwnership(b *book, c *command.Command, orderID uint64) *meridianv1.Error {
@@ -95,14 +119,21 @@ func validateAmendment(b *book, c *command.Command) *meridianv1.Error {
 		return rejection
 	}
 	terms := b.getTerms(b.findOpenOrder(amendment.OrderID))
-	shortfall := amendment.Price*min(amendment.Quantity, terms.quantity) - terms.price*terms.quantity
-	if terms.side == sell || shortfall <= amendment.AdditionalFunds {
-		return nil
+	previousValue := terms.price * terms.quantity
+	terms.price, terms.quantity = amendment.Price, min(amendment.Quantity, terms.quantity)
+	growth := terms.price*terms.quantity - previousValue
+	if terms.side == buy && growth > amendment.AdditionalFunds {
+		return &meridianv1.Error{
+			Code: meridianv1.Code_CODE_INSUFFICIENT_FUNDS, Account: c.Actor, OrderId: terms.id, Currency: command.MarketCurrency,
+			Message: fmt.Sprintf("order %d at price %d needs %d more in escrow, but additional_funds is %d", terms.id, amendment.Price, growth, amendment.AdditionalFunds),
+		}
 	}
-	return &meridianv1.Error{
-		Code: meridianv1.Code_CODE_INSUFFICIENT_FUNDS, Account: c.Actor, OrderId: terms.id, Currency: command.MarketCurrency,
-		Message: fmt.Sprintf("order %d at price %d needs %d more in escrow, but additional_funds is %d", terms.id, amendment.Price, shortfall, amendment.AdditionalFunds),
+	if growth > 0 && b.hasBrokerFee() {
+		if remainder, mayRest := b.previewMatch(terms); mayRest {
+			return b.validateBrokerFee(c, terms.price*remainder-previousValue)
+		}
 	}
+	return nil
 }
 
 func (e *execution) placeOrder(placed *command.Order, orderID uint64, isImmediate bool) {
@@ -112,6 +143,7 @@ func (e *execution) placeOrder(placed *command.Order, orderID uint64, isImmediat
 	}
 	terms := orderTerms{id: orderID, account: e.actor, side: placed.Side, price: placed.Price, quantity: placed.Quantity, expireTime: placed.ExpireTime}
 	e.enterOrder(terms, 0, isImmediate)
+	e.chargeBrokerFee(terms.price * e.outcome.RestingQuantity)
 }
 
 // enterOrder matches an order and rests its remainder. escrow is what the book already holds for it:
@@ -133,58 +165,9 @@ func (e *execution) enterOrder(terms orderTerms, escrow int64, isImmediate bool)
 		return
 	}
 	surplus := escrow - outcome.FilledQuantity - outcome.RestingQuantity
-	outcome.QuantityTaken, outcome.Fee = max(-surplus, 0), e.fees
+	outcome.QuantityTaken, outcome.Fee = max(-surplus, 0), e.saleFees
 	e.goods.Add(max(surplus, 0))
-	e.money.Add(outcome.FilledValue - e.fees)
-}
-
-// matchOrder fills taker against the other side and lowers its quantity. It returns false if a rule
-// stopped the matching: the remainder might then cross the book, so it must not rest.
-func (e *execution) matchOrder(taker *orderTerms) (mayRest bool) {
-	b, makerSide := e.book, buy+sell-taker.side
-	makers, limitRank := b.getSide(makerSide), getPriceRank(makerSide, taker.price)
-	for range command.MaxFillCount {
-		if taker.quantity == 0 || makers.bestLevel == noIndex {
-			return true
-		}
-		level := b.levels.at(makers.bestLevel)
-		if getPriceRank(makerSide, level.price) > limitRank {
-			return true
-		}
-		makerIndex := level.orders.first
-		fill := b.getTerms(makerIndex)
-		fill.quantity = min(fill.quantity, taker.quantity)
-		if fill.account == e.actor || fill.price*fill.quantity > math.MaxInt64-e.outcome.FilledValue {
-			return false
-		}
-		e.fillOrder(makerIndex, &fill)
-		taker.quantity -= fill.quantity
-	}
-	return false
-}
-
-// fillOrder trades fill.quantity of the resting order at makerIndex.
-func (e *execution) fillOrder(makerIndex uint32, fill *orderTerms) {
-	b, maker := e.book, e.book.orders.at(makerIndex)
-	value := fill.price * fill.quantity
-	fee := value / command.FeeDivisor
-	if fill.quantity == maker.remainder {
-		b.closeOrder(makerIndex)
-	} else {
-		b.reduceOrder(makerIndex, fill.quantity)
-	}
-	if fill.side == buy {
-		b.addPayable(maker.trader, 0, fill.quantity)
-	} else {
-		b.addPayable(maker.trader, value-fee, 0)
-	}
-	e.outcome.FilledQuantity += fill.quantity
-	e.outcome.FilledValue += value
-	e.fees += fee
-	b.burnedFees.Add(fee)
-	b.recordTrade(e.timestamp, fill.price, fill.quantity)
-	filled := b.addOrderEffect(e.effects, meridianv1.EffectType_EFFECT_TYPE_ORDER_FILLED, fill)
-	filled.Counterparty, filled.Amount = e.actor, fee
+	e.money.Add(outcome.FilledValue - e.saleFees)
 }
 
 func (e *execution) cancelOrders(orderIDs []uint64, all bool) {
@@ -238,10 +221,12 @@ func (e *execution) amendOrder(amendment *command.Order) {
 	if terms.price != amendment.Price {
 		e.withdrawOrder(index)
 		money, goods := terms.getEscrow()
+		previousValue := terms.price * terms.quantity
 		terms.price, terms.quantity = amendment.Price, quantity
 		if e.enterOrder(terms, money+goods, false); e.outcome.RestingQuantity == 0 {
 			e.outcome.ClosedOrderIDs = append(e.outcome.ClosedOrderIDs, terms.id)
 		}
+		e.chargeBrokerFee(terms.price*e.outcome.RestingQuantity - previousValue)
 		return
 	}
 	e.outcome.OrderID, e.outcome.RestingQuantity = terms.id, quantity
@@ -252,10 +237,12 @@ func (e *execution) amendOrder(amendment *command.Order) {
 	}
 }
 
-// deliverProceeds gives the actor what its wallet and one stack can take, and makes the rest payable.
+// deliverProceeds collects the fees, gives the actor what its wallet and one stack can take, and makes the rest payable.
 func (e *execution) deliverProceeds(creditLimit int64) {
 	b, outcome := e.book, e.outcome
-	outcome.MoneyChange += e.money.Take(creditLimit)
+	burnedFees := e.collectFees()
+	outcome.MoneyChange += e.money.Take(creditLimit) - e.brokerFee
+	outcome.Fee += e.brokerFee
 	outcome.QuantityDelivered = e.goods.Take(math.MaxInt64)
 	isDeferred := !e.money.IsZero() || !e.goods.IsZero()
 	for !e.money.IsZero() || !e.goods.IsZero() {
@@ -267,7 +254,7 @@ func (e *execution) deliverProceeds(creditLimit int64) {
 	if isDeferred || len(outcome.ClosedOrderIDs) > 0 {
 		outcome.HasPayable = b.addMarkerIfPayable(e.actor)
 	}
-	money, goods := -outcome.MoneyChange-e.fees, outcome.QuantityTaken-outcome.QuantityDelivered
+	money, goods := -outcome.MoneyChange-burnedFees, outcome.QuantityTaken-outcome.QuantityDelivered
 	if money != 0 || goods != 0 {
 		changed := b.addEffect(e.effects, meridianv1.EffectType_EFFECT_TYPE_ESCROW_CHANGED, 0)
 		changed.Amount, changed.Quantity = money, goods

@@ -68,9 +68,9 @@ func (m *Market) scheduleExpiry(b *book) {
 	case b.heapIndex < 0 && b.nextExpireTime != 0:
 		heap.Push(&m.expiringBooks, b)
 	case b.heapIndex >= 0 && b.nextExpireTime == 0:
-		heap.Remove(&m.expiringBooks, b.heapIndex)
+		heap.Remove(&m.expiringBooks, int(b.heapIndex))
 	case b.heapIndex >= 0:
-		heap.Fix(&m.expiringBooks, b.heapIndex)
+		heap.Fix(&m.expiringBooks, int(b.heapIndex))
 	}
 }
 
@@ -85,12 +85,12 @@ func (h bookHeap) Less(i, j int) bool {
 
 func (h bookHeap) Swap(i, j int) {
 	h[i], h[j] = h[j], h[i]
-	h[i].heapIndex, h[j].heapIndex = i, j
+	h[i].heapIndex, h[j].heapIndex = int32(i), int32(j)
 }
 
 func (h *bookHeap) Push(element any) {
 	b := element.(*book)
-	b.heapIndex = len(*h)
+	b.heapIndex = int32(len(*h))
 	*h = append(*h, b)
 }
 

@@ -67,9 +67,12 @@ func appendVarints(buffer []byte, values ...uint64) []byte {
 func (h *bookHeader) appendHeader(buffer []byte) []byte {
 	buffer = codec.AppendBool(append(buffer, formatVersion), h.isHalted)
 	buffer = appendVarints(buffer, h.lastSequence, uint64(h.openOrderCount), uint64(h.payableCount), uint64(h.nextExpireTime), h.candleCount)
-	// A header of the first release ends after the fees.
-	if buffer = h.burnedFees.Append(buffer); h.isChecked {
-		buffer = codec.AppendBool(buffer, true)
+	// A header of the first release ends after burnedFees.
+	if buffer = h.burnedFees.Append(buffer); h.isChecked || h.fees != nil {
+		buffer = codec.AppendBool(buffer, h.isChecked)
+	}
+	if h.fees != nil {
+		buffer = appendVarints(buffer, uint64(h.fees.SaleRatePpm), uint64(h.fees.BrokerRatePpm), h.fees.Recipient)
 	}
 	return buffer
 }
@@ -88,18 +91,29 @@ func decodeHeader(key, value []byte) (bookHeader, error) {
 		candleCount: reader.Uint(), burnedFees: uint128.ReadTotal(&reader),
 	}
 	header.isChecked = reader.Len() > 0 && reader.Bool()
+	if reader.Len() > 0 {
+		header.fees = &meridianv1.BookFees{SaleRatePpm: uint32(reader.Uint()), BrokerRatePpm: uint32(reader.Uint()), Recipient: reader.Uint()}
+	}
 	return header, checkEndOfRow(key, &reader)
 }
 
 func (t *orderTerms) append(buffer []byte) []byte {
-	return appendVarints(codec.AppendFixed64(buffer, t.id), t.account, uint64(t.side), uint64(t.price), uint64(t.quantity), uint64(t.expireTime))
+	buffer = appendVarints(codec.AppendFixed64(buffer, t.id), t.account, uint64(t.side), uint64(t.price), uint64(t.quantity), uint64(t.expireTime))
+	if t.prepaidFee != 0 {
+		buffer = codec.AppendUint(buffer, uint64(t.prepaidFee))
+	}
+	return buffer
 }
 
 func readOrderTerms(reader *codec.Reader) orderTerms {
-	return orderTerms{
+	terms := orderTerms{
 		id: reader.Fixed64(), account: reader.Uint(), side: meridianv1.Side(reader.Uint()),
 		price: int64(reader.Uint()), quantity: int64(reader.Uint()), expireTime: int64(reader.Uint()),
 	}
+	if reader.Len() > 0 {
+		terms.prepaidFee = uint32(reader.Uint())
+	}
+	return terms
 }
 
 func (p *payable) append(buffer []byte, account uint64) []byte {

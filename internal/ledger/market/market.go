@@ -195,7 +195,7 @@ func (m *Market) SetSlots(slots command.SlotRange) {
 			panic(fmt.Sprintf("market: book %d leaves the shard with changes that are in no durable checkpoint", commodity))
 		}
 		if b.heapIndex >= 0 {
-			heap.Remove(&m.expiringBooks, b.heapIndex)
+			heap.Remove(&m.expiringBooks, int(b.heapIndex))
 		}
 		m.dropContents(b)
 		m.residentBytes -= bookHeaderBytes

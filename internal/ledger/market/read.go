@@ -18,7 +18,7 @@ func (m *Market) Read(c *command.Command, view *meridianv1.BookView) {
 	if b == nil {
 		return
 	}
-	view.Halted = b.isHalted
+	view.Halted, view.Fees = b.isHalted, b.fees
 	view.Bids = b.appendDepth(view.Bids, &b.bids, int(c.BookQuery.Depth))
 	view.Asks = b.appendDepth(view.Asks, &b.asks, int(c.BookQuery.Depth))
 	if traderIndex := b.findTrader(c.BookQuery.Account); traderIndex != noIndex {

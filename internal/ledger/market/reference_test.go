@@ -139,7 +139,7 @@ func (r *referenceBook) executeCommand(c *command.Command, transactionID uint64,
 		r.amendOrder(c, &result)
 	default:
 		placed := c.Order
-		r.placeOrder(orderTerms{transactionID, c.Actor, placed.Side, placed.Price, placed.Quantity, placed.ExpireTime}, c.Flag, &result)
+		r.placeOrder(orderTerms{id: transactionID, account: c.Actor, side: placed.Side, price: placed.Price, quantity: placed.Quantity, expireTime: placed.ExpireTime}, c.Flag, &result)
 	}
 	if result.money > creditLimit {
 		r.payableMoney[c.Actor] += result.money - creditLimit

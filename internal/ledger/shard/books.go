@@ -8,7 +8,7 @@ import (
 // decideLocally runs the command of f on a local book, at a new timestamp. The effects in scratch must be empty.
 func (s *Shard) decideLocally(f *fragment, creditLimit int64) (timestamp int64, refusal *meridianv1.Error) {
 	c := &f.command
-	if s.entryVersion < command.EntryVersion3 || c.Type == command.TypeHaltBook {
+	if s.entryVersion < command.EntryVersion3 || c.ConfiguresBook() {
 		timestamp = s.clock.IssueTimestamp()
 	} else if timestamp, refusal = s.issueUnexpiredTimestamp(c.Order.Commodity); refusal == nil && c.MayMatch() {
 		refusal = s.requireCheckedBook(c.Order.Commodity)
@@ -47,7 +47,7 @@ func (s *Shard) decideOnBook(f *fragment, header handoffHeader) {
 	}
 	s.recordEffects(c, f.id, timestamp)
 	result := s.beginActionResult(f.id)
-	if len(header.vote) > 0 && c.Type != command.TypeHaltBook {
+	if len(header.vote) > 0 && !c.ConfiguresBook() {
 		if result.Order = s.describeOutcome(c, &s.scratch.outcome); result.Order.QuantityDelivered > 0 {
 			result.CreatedItemIds = append(result.CreatedItemIds, s.economy.ReadDeliveredItemID(header.vote))
 		}
@@ -55,7 +55,7 @@ func (s *Shard) decideOnBook(f *fragment, header handoffHeader) {
 	message := s.beginOutcome(f, header, timestamp, result)
 	if c.Type == command.TypeRead {
 		message = s.appendBookView(message, f)
-	} else if c.Type != command.TypeHaltBook {
+	} else if !c.ConfiguresBook() {
 		message = s.scratch.outcome.Append(message)
 	}
 	s.sendMessage(getCoordinator(f.id), message)

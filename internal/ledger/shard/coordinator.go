@@ -155,7 +155,7 @@ func (s *Shard) commitTransaction(f *fragment, timestamp int64, votes [][]byte) 
 func (s *Shard) commitAction(f *fragment, votes [][]byte, timestamp int64, result *meridianv1.ActionResult) {
 	c := &f.command
 	var outcome *command.BookOutcome
-	if c.UsesBook() && c.Type != command.TypeHaltBook {
+	if c.UsesBook() && !c.ConfiguresBook() {
 		outcome = &s.scratch.outcome
 		result.Order, result.CreatedItemIds = s.describeOutcome(c, outcome), result.CreatedItemIds[:0]
 	}

@@ -179,7 +179,7 @@ func (s *Shard) handleOutcome(f *fragment, timestamp int64, reader *codec.Reader
 	case !c.UsesBook():
 		votes = append(votes, reader.Rest())
 		s.scratch.votes = votes
-	case c.Type != command.TypeHaltBook:
+	case !c.ConfiguresBook():
 		s.scratch.outcome.Read(reader)
 	}
 	if reader.Err() == nil {

@@ -63,6 +63,8 @@ func authorizeRequest(credential *meridianv1.Credential, request *meridianv1.Req
 // named lease belongs to that session, so an instance cannot use the lease of another.
 func authorizeAction(credential *meridianv1.Credential, action *meridianv1.Action) *meridianv1.Error {
 	switch action.GetBody().(type) {
+	case *meridianv1.Action_SetBookFees:
+		return requireRole(credential, meridianv1.Role_ROLE_OPERATOR, "a change of a book's fees")
 	case *meridianv1.Action_ImportAccount, *meridianv1.Action_FreezeAccount, *meridianv1.Action_HaltBook:
 		return requireRole(credential, meridianv1.Role_ROLE_OPERATOR, "an import, a freeze or a halt")
 	}

@@ -93,6 +93,7 @@ func TestRolesLimitRequests(t *testing.T) {
 		{&meridianv1.Request{Body: &meridianv1.Request_CloseSession{CloseSession: &meridianv1.CloseSession{Session: &meridianv1.Session{Location: 20, Incarnation: 1}}}}, "operator"},
 		{newAction(&meridianv1.Action{Body: &meridianv1.Action_ImportAccount{ImportAccount: imported}}), "operator"},
 		{newAction(&meridianv1.Action{Body: &meridianv1.Action_FreezeAccount{FreezeAccount: &meridianv1.FreezeAccount{Frozen: true}}}), "operator"},
+		{newAction(&meridianv1.Action{Body: &meridianv1.Action_SetBookFees{SetBookFees: &meridianv1.SetBookFees{Commodity: 1}}}), "operator"},
 		{newAction(&meridianv1.Action{Body: &meridianv1.Action_HaltBook{HaltBook: &meridianv1.HaltBook{Commodity: 1}}}), "operator"},
 	} {
 		for role, caller := range callers {

@@ -35,6 +35,8 @@ func TestKnownDuplicationsOnHealthyCluster(t *testing.T) {
 		{"fill_overflows_wallet", testFillOverflowsWallet},
 		{"cancel_races_with_fill", testCancelRacesWithFill},
 		{"execution_at_resting_price", testExecutionAtRestingPrice},
+		{"fill_or_kill", testFillOrKill},
+		{"book_fees", testBookFees},
 		{"large_balance_through_json", testLargeBalanceThroughJSON},
 		{"dropped_replies", testDroppedReplies},
 		{"equal_timestamps", testEqualTimestamps},

@@ -31,8 +31,12 @@ func (s surplus) subtractSupply(records []*meridianv1.TransactionRecord) {
 			switch effect.Type {
 			case meridianv1.EffectType_EFFECT_TYPE_MONEY_MINTED:
 				s.addProduct(moneyAsset, effect.Amount, -1)
-			case meridianv1.EffectType_EFFECT_TYPE_MONEY_BURNED, meridianv1.EffectType_EFFECT_TYPE_ORDER_FILLED:
+			case meridianv1.EffectType_EFFECT_TYPE_MONEY_BURNED:
 				s.addProduct(moneyAsset, effect.Amount, 1)
+			case meridianv1.EffectType_EFFECT_TYPE_ORDER_FILLED, meridianv1.EffectType_EFFECT_TYPE_BROKER_FEE_PAID:
+				if effect.Key == 0 {
+					s.addProduct(moneyAsset, effect.Amount, 1)
+				}
 			case meridianv1.EffectType_EFFECT_TYPE_ITEM_MINTED:
 				s.addProduct(effect.ItemType, effect.Quantity, -1)
 			case meridianv1.EffectType_EFFECT_TYPE_ITEM_BURNED:

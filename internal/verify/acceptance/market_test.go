@@ -72,3 +72,39 @@ func testExecutionAtRestingPrice(s *scenario) {
 	s.expectHoldings(buyer, 10, 10)
 	s.waitForHoldings(seller, 90, 0)
 }
+
+func testFillOrKill(s *scenario) {
+	seller, buyer := s.createAccount(0), s.createAccount(100)
+	newFillOrKill := func(quantity int64) *meridianv1.Request {
+		request := s.newBid(buyer, 10, quantity)
+		request.GetAction().GetPlaceOrder().FillOrKill = true
+		return request
+	}
+	s.commit(s.service, s.newAsk(seller, 10, 5))
+	s.expectCode(s.service, newFillOrKill(6), meridianv1.Code_CODE_ORDER_NOT_FILLED)
+	s.expectHoldings(buyer, 100, 0)
+	s.commit(s.service, newFillOrKill(5))
+	s.expectHoldings(buyer, 50, 5)
+	s.waitForHoldings(seller, 50, 0)
+}
+
+func testBookFees(s *scenario) {
+	seller, buyer, treasury := s.createAccount(25), s.createAccount(990), s.createAccount(0)
+	fees := &meridianv1.BookFees{SaleRatePpm: 10_000, BrokerRatePpm: 20_000, Recipient: treasury.Account}
+	s.commit(s.dialLedger("operator", client.Options{}), client.NewSetBookFees(treasury.Account, &meridianv1.SetBookFees{Commodity: s.commodity, Fees: fees}))
+	itemID := s.mintItem(seller, 10, 0)
+	newAsk := func(maxBrokerFee int64) *meridianv1.Request {
+		return client.NewPlaceOrder(seller, &meridianv1.PlaceOrder{
+			Commodity: s.commodity, Side: meridianv1.Side_SIDE_SELL, Price: 99, Quantity: 10, ItemId: itemID, MaxBrokerFee: maxBrokerFee,
+		})
+	}
+	s.expectCode(s.service, newAsk(19), meridianv1.Code_CODE_INSUFFICIENT_FUNDS) // The fee is 20.
+	s.expectCode(s.service, newAsk(26), meridianv1.Code_CODE_INSUFFICIENT_FUNDS) // The wallet holds 25.
+	s.commit(s.service, newAsk(25))
+	s.expectHoldings(seller, 5, 0)
+	for range 10 {
+		s.commit(s.service, s.newBid(buyer, 99, 1))
+	}
+	s.waitForHoldings(seller, 5+980, 0)
+	s.waitForHoldings(treasury, 20+10, 0)
+}

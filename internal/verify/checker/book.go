@@ -3,6 +3,7 @@ package checker
 import (
 	"cmp"
 	"maps"
+	"math/big"
 	"slices"
 	"time"
 
@@ -16,6 +17,8 @@ type order struct {
 	id, account                  uint64
 	side                         v1.Side
 	price, remainder, expireTime int64
+	// exactFees is the sum of value * sale rate over the fills, in millionths, or nil for 0. It is replaced, never modified.
+	exactFees *big.Int
 	// sequence counts the orders that have come to rest in the book.
 	sequence       uint64
 	level          *level
@@ -51,6 +54,8 @@ type book struct {
 	lastSequence uint64
 	candles      []candle
 	isHalted     bool
+	// fees is nil for the default.
+	fees *v1.BookFees
 }
 
 func (p *partition) getBook(commodity uint64) *book {
@@ -116,7 +121,7 @@ func (b *book) listOrders(account uint64, getKey func(*order) uint64) []*order {
 	return slices.SortedFunc(maps.Values(held.orders), func(left, right *order) int { return cmp.Compare(getKey(left), getKey(right)) })
 }
 
-func (b *book) addOrder(effect *v1.Effect) {
+func (b *book) addOrder(effect *v1.Effect, exactFees *big.Int) {
 	levels, rank := b.getLevels(effect.Side), getRank(effect.Side, effect.Price)
 	queue, found := levels.Get(rank)
 	if !found {
@@ -126,7 +131,7 @@ func (b *book) addOrder(effect *v1.Effect) {
 	b.lastSequence++
 	added := &order{
 		id: effect.OrderId, account: effect.Account, side: effect.Side, price: effect.Price, remainder: effect.Quantity,
-		expireTime: effect.ExpireTime, sequence: b.lastSequence, level: queue, previous: queue.last,
+		expireTime: effect.ExpireTime, sequence: b.lastSequence, level: queue, previous: queue.last, exactFees: exactFees,
 	}
 	if queue.last == nil {
 		queue.first = added
@@ -207,8 +212,16 @@ func (b *book) addToCandle(timestamp, price, quantity int64) {
 }
 
 func (p *partition) applyBookEffects(s *step, b *book, effects []*v1.Effect) {
+	// takerFees becomes the exactFees of the order that comes to rest. An amendment first cancels that order.
+	var takerFees *big.Int
 	for _, effect := range effects {
 		switch effect.Type {
+		case bookFeesSet:
+			if b.fees = nil; effect.Flag {
+				b.fees = &v1.BookFees{SaleRatePpm: uint32(effect.Amount), BrokerRatePpm: uint32(effect.Quantity), Recipient: effect.Key}
+			}
+		case brokerFeePaid:
+			b.creditFee(effect)
 		case bookHalted:
 			b.isHalted = effect.Flag
 		case payableDeferred:
@@ -224,9 +237,10 @@ func (p *partition) applyBookEffects(s *step, b *book, effects []*v1.Effect) {
 				if s.isAfterUpgrade && hasExpired(effect.ExpireTime, s.timestamp) {
 					p.reportStep(PromiseMatching, s, "the order of {%v} comes to rest after its expire time", effect)
 				}
-				b.addOrder(effect)
+				b.addOrder(effect, takerFees)
 			}
 		case orderFilled, orderCancelled, orderExpired, orderReduced:
+			takerFees = b.trackSaleFees(effect, takerFees)
 			p.applyOrderReduction(s, b, effect)
 		}
 	}
@@ -245,6 +259,7 @@ func (p *partition) applyOrderReduction(s *step, b *book, effect *v1.Effect) {
 	case orderFilled:
 		money, goods = getMakerProceeds(effect)
 		b.addToCandle(s.timestamp, effect.Price, effect.Quantity)
+		b.creditFee(effect)
 	case orderExpired:
 		money, goods = getEscrow(effect.Side, effect.Price, effect.Quantity)
 		if s.record.Kind != kindFreezeCancellation && !hasExpired(reduced.expireTime, s.timestamp) {

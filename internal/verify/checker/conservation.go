@@ -81,7 +81,7 @@ func (f *flowSums) addAccountEffect(effect *v1.Effect, isSettlement bool) {
 	}
 }
 
-// addBookEffect adds the growth of the book's escrow, payables included, and the burned fee.
+// addBookEffect adds the growth of the book's escrow, payables included, and the burned fees.
 func (f *flowSums) addBookEffect(effect *v1.Effect) {
 	var money, goods int64
 	orderMoney, orderGoods := getEscrow(effect.Side, effect.Price, effect.Quantity)
@@ -94,7 +94,7 @@ func (f *flowSums) addBookEffect(effect *v1.Effect) {
 	case orderFilled:
 		proceedsMoney, proceedsGoods := getMakerProceeds(effect)
 		money, goods = proceedsMoney-orderMoney+effect.Amount, proceedsGoods-orderGoods
-	case payableDeferred:
+	case payableDeferred, brokerFeePaid:
 		money, goods = effect.Amount, effect.Quantity
 	case payableSettled:
 		money, goods = -effect.Amount, -effect.Quantity

@@ -46,6 +46,8 @@ const (
 	payableSettled    = v1.EffectType_EFFECT_TYPE_PAYABLE_SETTLED
 	escrowChanged     = v1.EffectType_EFFECT_TYPE_ESCROW_CHANGED
 	bookHalted        = v1.EffectType_EFFECT_TYPE_BOOK_HALTED
+	brokerFeePaid     = v1.EffectType_EFFECT_TYPE_BROKER_FEE_PAID
+	bookFeesSet       = v1.EffectType_EFFECT_TYPE_BOOK_FEES_SET
 
 	sideBuy  = v1.Side_SIDE_BUY
 	sideSell = v1.Side_SIDE_SELL

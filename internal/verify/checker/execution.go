@@ -189,6 +189,7 @@ func (e *execution) executeMarketAction(result *v1.ActionResult) {
 	default:
 		e.walletChanges.add(marketCurrency, -action.GetAmendOrder().GetAdditionalFunds())
 	}
+	e.walletChanges.add(marketCurrency, -getMaxBrokerFee(action))
 	e.expect(change{effectType: moneyFromMarket, currency: marketCurrency, commodity: commodity, amount: order.GetMoneyChange()})
 	if order.GetQuantityDelivered() != 0 {
 		e.expect(change{

@@ -7,12 +7,8 @@ import (
 	v1 "github.com/dovetailforge/meridian/api/meridian/v1"
 )
 
-const (
-	// maxOrderCount bounds the fills of one order, and the orders of one cancellation.
-	maxOrderCount = 20_000
-	// feeDivisor gives the seller's fee of 1%, rounded down.
-	feeDivisor = 100
-)
+// maxOrderCount bounds the fills of one order, and the orders of one cancellation.
+const maxOrderCount = 20_000
 
 // orderOutcome is a comparable form of an OrderResult. money and goods are the actor's net gains.
 type orderOutcome struct {
@@ -45,12 +41,22 @@ func (e *execution) executeOnBook(s *step, b *book) {
 	switch body := s.action.Body.(type) {
 	case *v1.Action_HaltBook:
 		e.changes = append(e.changes, change{effectType: bookHalted, commodity: b.commodity, flag: encodeFlag(body.HaltBook.Halted)})
+	case *v1.Action_SetBookFees:
+		fees := body.SetBookFees.GetFees()
+		e.changes = append(e.changes, change{
+			effectType: bookFeesSet, commodity: b.commodity, flag: encodeFlag(fees != nil),
+			amount: int64(fees.GetSaleRatePpm()), quantity: int64(fees.GetBrokerRatePpm()), key: fees.GetRecipient(),
+		})
 	case *v1.Action_PlaceOrder:
 		place := body.PlaceOrder
 		e.matchOrder(b, order{
 			id: s.record.GetTransactionId(), account: actor, side: place.Side, price: place.Price,
 			remainder: place.Quantity, expireTime: place.ExpireTime,
-		}, !place.ImmediateOrCancel)
+		}, !place.ImmediateOrCancel && !place.FillOrKill)
+		if place.FillOrKill && e.outcome.filledQuantity < place.Quantity {
+			e.fail(v1.Code_CODE_ORDER_NOT_FILLED, uint64(b.commodity))
+		}
+		e.expectBrokerFee(b, place.Price*e.outcome.restingQuantity)
 	case *v1.Action_CancelOrders:
 		e.executeCancellation(b, actor, body.CancelOrders)
 	case *v1.Action_AmendOrder:
@@ -73,8 +79,8 @@ func (e *execution) expectEscrowChange(b *book, actor uint64) {
 	}
 	escrow := change{effectType: escrowChanged, commodity: b.commodity, amount: -e.outcome.money, quantity: -e.outcome.goods}
 	for index := range e.changes {
-		if e.changes[index].effectType == orderFilled {
-			escrow.amount -= e.changes[index].amount
+		if paid := &e.changes[index]; (paid.effectType == orderFilled || paid.effectType == brokerFeePaid) && paid.key == 0 {
+			escrow.amount -= paid.amount
 		}
 	}
 	e.changes = append(e.changes, escrow)
@@ -127,7 +133,12 @@ func (e *execution) matchOrder(b *book, taker order, mayRest bool) {
 func (e *execution) expectFill(b *book, taker, maker *order, quantity int64) {
 	value := quantity * maker.price
 	fill := describeOrder(orderFilled, b, maker, quantity)
-	fill.counterparty, fill.amount = taker.account, value/feeDivisor
+	fill.counterparty, fill.key = taker.account, b.fees.GetRecipient()
+	if taker.side == sideSell {
+		fill.amount, taker.exactFees = b.computeSaleFee(taker.exactFees, value)
+	} else {
+		fill.amount, _ = b.computeSaleFee(maker.exactFees, value)
+	}
 	e.changes = append(e.changes, fill)
 	taker.remainder -= quantity
 	e.outcome.filledQuantity += quantity
@@ -193,6 +204,7 @@ func (e *execution) executeAmendment(b *book, actor uint64, amendment *v1.AmendO
 	}
 	e.expectRemoval(orderCancelled, b, old, old.remainder)
 	e.matchOrder(b, amended, true)
+	e.expectBrokerFee(b, amended.price*e.outcome.restingQuantity-old.price*old.remainder)
 }
 
 func (p *partition) compareOrderResult(s *step) {

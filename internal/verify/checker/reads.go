@@ -218,8 +218,8 @@ func (p *partition) checkBookRead(s *step, b *book) {
 		query = &v1.BookQuery{Account: s.request.GetListOrders().GetAccount()}
 		view = s.response.GetOrders().GetBooks()[s.bookIndex].GetBook()
 	}
-	if view.GetCommodity() != b.commodity || view.Halted != b.isHalted {
-		p.reportStep(PromiseSerialOrder, s, "book {%v}, expected commodity %d and halted %t", view, b.commodity, b.isHalted)
+	if view.GetCommodity() != b.commodity || view.Halted != b.isHalted || !view.Fees.EqualVT(b.fees) {
+		p.reportStep(PromiseSerialOrder, s, "book {%v}, expected commodity %d, halted %t and fees {%v}", view, b.commodity, b.isHalted, b.fees)
 		return
 	}
 	for _, difference := range [...]string{

@@ -277,5 +277,5 @@ func getOperationAccounts(operation *v1.Operation) (source, destination uint64) 
 // getCommodity returns the book that action names, or 0.
 func getCommodity(action *v1.Action) uint32 {
 	return action.GetPlaceOrder().GetCommodity() | action.GetCancelOrders().GetCommodity() |
-		action.GetAmendOrder().GetCommodity() | action.GetHaltBook().GetCommodity()
+		action.GetAmendOrder().GetCommodity() | action.GetHaltBook().GetCommodity() | action.GetSetBookFees().GetCommodity()
 }

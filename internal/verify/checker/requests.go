@@ -266,6 +266,8 @@ func getKind(action *v1.Action) string {
 		return ".freeze"
 	case *v1.Action_HaltBook:
 		return ".halt"
+	case *v1.Action_SetBookFees:
+		return ".set_book_fees"
 	}
 	return action.GetTransaction().GetKind()
 }

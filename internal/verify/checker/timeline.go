@@ -228,7 +228,7 @@ func (l *accessList) addRejection(s *step) {
 	switch failure := s.response.GetError(); failure.GetCode() {
 	case v1.Code_CODE_STALE_LEASE, v1.Code_CODE_LEASE_HELD, v1.Code_CODE_ACCOUNT_FROZEN, v1.Code_CODE_DRAW_NOT_ALLOWED:
 		l.add(modeRead, resourceStatus, failure.Account, 0)
-	case v1.Code_CODE_ORDER_NOT_FOUND, v1.Code_CODE_BOOK_HALTED:
+	case v1.Code_CODE_ORDER_NOT_FOUND, v1.Code_CODE_BOOK_HALTED, v1.Code_CODE_ORDER_NOT_FILLED:
 		l.add(modeRead, resourceBook, uint64(getCommodity(s.action)), 0)
 	default:
 		if failure.GetItemId() != 0 {

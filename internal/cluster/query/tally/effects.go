@@ -34,8 +34,8 @@ func (t *Tally) AddRecord(record *pb.TransactionRecord, direction Direction) {
 		case pb.EffectType_EFFECT_TYPE_MONEY_MINTED, pb.EffectType_EFFECT_TYPE_MONEY_BURNED, pb.EffectType_EFFECT_TYPE_MONEY_SENT,
 			pb.EffectType_EFFECT_TYPE_MONEY_RECEIVED, pb.EffectType_EFFECT_TYPE_MONEY_TO_MARKET, pb.EffectType_EFFECT_TYPE_MONEY_FROM_MARKET:
 			t.addMoneyEffect(effect, record.Reason, sign)
-		case pb.EffectType_EFFECT_TYPE_ORDER_FILLED:
-			t.Currencies.getAsset(command.MarketCurrency).MarketFees.Add(makeInt128(sign * effect.Amount))
+		case pb.EffectType_EFFECT_TYPE_ORDER_FILLED, pb.EffectType_EFFECT_TYPE_BROKER_FEE_PAID:
+			t.Currencies.getAsset(command.MarketCurrency).MarketFees.Add(makeInt128(sign * getBurnedFee(effect)))
 		case pb.EffectType_EFFECT_TYPE_PAYABLE_SETTLED:
 			t.addEscrow(effect.Commodity, makeInt128(-sign*effect.Amount), makeInt128(-sign*effect.Quantity))
 		case pb.EffectType_EFFECT_TYPE_ESCROW_CHANGED:
@@ -43,12 +43,20 @@ func (t *Tally) AddRecord(record *pb.TransactionRecord, direction Direction) {
 		case pb.EffectType_EFFECT_TYPE_UNSPECIFIED, pb.EffectType_EFFECT_TYPE_ITEM_MOVED, pb.EffectType_EFFECT_TYPE_ITEM_ATTRIBUTES_SET,
 			pb.EffectType_EFFECT_TYPE_CLAIM_SET, pb.EffectType_EFFECT_TYPE_LEASE_GRANTED, pb.EffectType_EFFECT_TYPE_LEASE_EXTENDED,
 			pb.EffectType_EFFECT_TYPE_LEASE_RETURNED, pb.EffectType_EFFECT_TYPE_ACCOUNT_FROZEN, pb.EffectType_EFFECT_TYPE_SESSION_REVOKED,
-			pb.EffectType_EFFECT_TYPE_ORDER_RESTED, pb.EffectType_EFFECT_TYPE_ORDER_CANCELLED, pb.EffectType_EFFECT_TYPE_ORDER_EXPIRED,
+			pb.EffectType_EFFECT_TYPE_BOOK_FEES_SET, pb.EffectType_EFFECT_TYPE_ORDER_RESTED, pb.EffectType_EFFECT_TYPE_ORDER_CANCELLED, pb.EffectType_EFFECT_TYPE_ORDER_EXPIRED,
 			pb.EffectType_EFFECT_TYPE_ORDER_REDUCED, pb.EffectType_EFFECT_TYPE_PAYABLE_DEFERRED, pb.EffectType_EFFECT_TYPE_BOOK_HALTED,
 			pb.EffectType_EFFECT_TYPE_DRAW_LOCATIONS_SET:
 			// These change no total.
 		}
 	}
+}
+
+// getBurnedFee returns what a fill or a broker fee burned. A fee with a recipient stays in the book's escrow.
+func getBurnedFee(effect *pb.Effect) int64 {
+	if effect.Key != 0 {
+		return 0
+	}
+	return effect.Amount
 }
 
 func (t *Tally) addMoneyEffect(effect *pb.Effect, reason uint32, sign int64) {

@@ -28,8 +28,8 @@ func (c SupplyChanges) AddRecord(record *pb.TransactionRecord) {
 			add(effect.Currency, 0, effect.Amount, 0)
 		case pb.EffectType_EFFECT_TYPE_MONEY_BURNED:
 			add(effect.Currency, 0, 0, effect.Amount)
-		case pb.EffectType_EFFECT_TYPE_ORDER_FILLED:
-			add(command.MarketCurrency, 0, 0, effect.Amount)
+		case pb.EffectType_EFFECT_TYPE_ORDER_FILLED, pb.EffectType_EFFECT_TYPE_BROKER_FEE_PAID:
+			add(command.MarketCurrency, 0, 0, getBurnedFee(effect))
 		case pb.EffectType_EFFECT_TYPE_ITEM_MINTED:
 			add(0, effect.ItemType, effect.Quantity, 0)
 		case pb.EffectType_EFFECT_TYPE_ITEM_BURNED:

@@ -65,6 +65,8 @@ var subjects = [...]Subject{
 	meridianv1.EffectType_EFFECT_TYPE_PAYABLE_SETTLED:     SubjectBook,
 	meridianv1.EffectType_EFFECT_TYPE_ESCROW_CHANGED:      SubjectBook,
 	meridianv1.EffectType_EFFECT_TYPE_BOOK_HALTED:         SubjectBook,
+	meridianv1.EffectType_EFFECT_TYPE_BROKER_FEE_PAID:     SubjectBook,
+	meridianv1.EffectType_EFFECT_TYPE_BOOK_FEES_SET:       SubjectBook,
 }
 
 // GetSubject returns what an effect of effectType changes.

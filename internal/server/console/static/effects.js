@@ -40,7 +40,7 @@ const templates = {
   DRAW_LOCATIONS_SET: "{drawers} may now draw on {account}",
   SESSION_REVOKED: "the sessions of location {counterparty} up to incarnation {key} lost their leases",
   ORDER_RESTED: `${order} rests: {quantity} at {price}[, until {expire_time}]`,
-  ORDER_FILLED: "{counterparty} {takerVerb} {quantity} at {price} against " + order + "[, fee {amount}]",
+  ORDER_FILLED: "{counterparty} {takerVerb} {quantity} at {price} against " + order + "[, fee {amount}][ to account {key}]",
   ORDER_CANCELLED: `${order} cancelled: {quantity} at {price}`,
   ORDER_EXPIRED: `${order} closed by the ledger: {quantity} at {price}`,
   ORDER_REDUCED: `${order} reduced by {quantity} at {price}`,
@@ -48,6 +48,8 @@ const templates = {
   PAYABLE_SETTLED: "book {commodity} settled {amount} money and {quantity} units with {account}",
   ESCROW_CHANGED: "the escrow of book {commodity} changed by {amount} money and {quantity} units",
   BOOK_HALTED: ["book {commodity} resumed", "book {commodity} halted"],
+  BROKER_FEE_PAID: "{account} paid a broker fee of {amount} for order {order_id}[ to account {key}]",
+  BOOK_FEES_SET: ["book {commodity} has the default fees", "book {commodity} has a sale fee of {amount} ppm and a broker fee of {quantity} ppm[, paid to account {key}]"],
 };
 
 /** @param {Message} effect @param {string} field @returns {Content[]} */

@@ -14,11 +14,11 @@ const searchPageSize = 500, maxRequestCount = 20;
 const transactionEffectCount = 200;
 
 /** A history page has the effects of one account or book. These kinds have their order or their note in another's part. */
-const splitKinds = [".place_order", ".amend_order", ".cancel_orders", ".halt"];
+const splitKinds = [".place_order", ".amend_order", ".cancel_orders", ".halt", ".set_book_fees"];
 
 /** @param {Message} record @returns {string[]} */
 function listDetails(record) {
-  const metadataLabel = { compensation: "ticket", ticket: "ticket", ".freeze": "note", ".halt": "note" }[String(record.kind)];
+  const metadataLabel = { compensation: "ticket", ticket: "ticket", ".freeze": "note", ".halt": "note", ".set_book_fees": "note" }[String(record.kind)];
   return [
     record.operator && `by ${record.operator}`, record.reason && `reason ${record.reason}`,
     record.metadata && record.kind !== ".import" && `${typeof metadataLabel === "string" ? metadataLabel : "metadata"} ${formatBytes(record.metadata)}`,

@@ -170,6 +170,30 @@
   file: internal/ledger/market/execute.go
   original: "if hasExpired(placed.ExpireTime, e.timestamp) && "
   mutated: "if false && "
+- name: fill-or-kill-fills-in-part
+  expected_violation: "expected CODE_ORDER_NOT_FILLED"
+  target: ledger
+  file: internal/ledger/market/execute.go
+  original: "IsFillOrKill && remainder > 0 {"
+  mutated: "IsFillOrKill && remainder == placed.Quantity {"
+- name: sale-fee-rounds-each-fill
+  expected_violation: "checker: matching"
+  target: ledger
+  file: internal/ledger/market/match.go
+  original: "maker.prepaidFee = fill.prepaidFee"
+  mutated: "maker.prepaidFee = 0"
+- name: amendment-evades-broker-fee
+  expected_violation: "checker: matching"
+  target: ledger
+  file: internal/ledger/market/execute.go
+  original: "e.chargeBrokerFee(terms.price*e.outcome.RestingQuantity - previousValue)"
+  mutated: "_ = previousValue"
+- name: fee-is-paid-and-burned
+  expected_violation: "audit"
+  target: ledger
+  file: internal/ledger/market/fees.go
+  original: "b.addPayable(b.findOrAddTrader(recipient), fees, 0)"
+  mutated: "b.addPayable(b.findOrAddTrader(recipient), fees, 0); b.burnedFees.Add(fees)"
 - name: freeze-succeeds-unconfirmed
   expected_violation: "after its freeze succeeded"
   target: ledger

@@ -140,7 +140,7 @@ func isQuery(request *meridianv1.Request) bool {
 
 // getOperator returns the name of an operator if only an operator may send request.
 func getOperator(request *meridianv1.Request) string {
-	if request.GetAction().GetFreezeAccount() != nil || request.GetAction().GetHaltBook() != nil {
+	if request.GetAction().GetFreezeAccount() != nil || request.GetAction().GetHaltBook() != nil || request.GetAction().GetSetBookFees() != nil {
 		return "operator"
 	}
 	return ""

@@ -36,6 +36,7 @@ var generators = []generator{
 	{1, (*Clients).replaceSession},
 	{1, (*Clients).sendOperatorAction},
 	{1, (*Clients).freezeTrader},
+	{1, (*Clients).setBookFees},
 	{2, (*Clients).placeCrossingOrders},
 	{5, (*Clients).refreshAccount},
 	{5, (*Clients).readPart},
@@ -55,7 +56,7 @@ func (c *Clients) drawPrice() int64 { return minPrice + c.random.Int64N(6) }
 func (c *Clients) placeOrder(a *account) {
 	order := &meridianv1.PlaceOrder{
 		Commodity: c.drawCommodity(), Side: meridianv1.Side_SIDE_BUY, Price: c.drawPrice(), Quantity: 1 + c.random.Int64N(12),
-		ImmediateOrCancel: c.drawChance(0.15),
+		ImmediateOrCancel: c.drawChance(0.15), FillOrKill: c.drawChance(0.1), MaxBrokerFee: c.drawMaxBrokerFee(),
 	}
 	if c.drawChance(0.5) {
 		order.Side, order.ItemId = meridianv1.Side_SIDE_SELL, c.drawStackForSale(a, order.Commodity)
@@ -79,6 +80,7 @@ func (c *Clients) changeOrder(a *account) {
 		if c.drawChance(0.5) {
 			body.Body = &meridianv1.Action_AmendOrder{AmendOrder: &meridianv1.AmendOrder{
 				Commodity: order.Commodity, OrderId: order.OrderId, Price: c.drawPrice(), Quantity: 1 + c.random.Int64N(12), AdditionalFunds: c.random.Int64N(50),
+				MaxBrokerFee: c.drawMaxBrokerFee(),
 			}}
 		}
 	}

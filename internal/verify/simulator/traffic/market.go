@@ -5,6 +5,7 @@ import (
 	"time"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/ledger/command"
 )
 
 // drawExpireTime returns a time up to a second ahead. It is often within the latency of an order, or already past.
@@ -13,6 +14,29 @@ func (c *Clients) drawExpireTime() int64 {
 		return c.Environment.WallTime() + int64(c.Environment.DrawDuration(0, 30*time.Millisecond)-5*time.Millisecond)
 	}
 	return c.Environment.WallTime() + int64(c.Environment.DrawDuration(0, time.Second))
+}
+
+// setBookFees gives a book random rates, with a as the recipient or with none, or restores its default.
+func (c *Clients) setBookFees(a *account) {
+	drawRate := func() uint32 {
+		return []uint32{0, c.random.Uint32N(30_000), c.random.Uint32N(30_000), command.MaxFeeRatePPM}[c.random.IntN(4)]
+	}
+	setting := &meridianv1.SetBookFees{Commodity: c.drawCommodity(), Note: "simulated"}
+	if c.drawChance(0.8) {
+		setting.Fees = &meridianv1.BookFees{SaleRatePpm: drawRate(), BrokerRatePpm: drawRate()}
+		if c.drawChance(0.5) {
+			setting.Fees.Recipient = a.id
+		}
+	}
+	c.startAction(a, &meridianv1.Action{Body: &meridianv1.Action_SetBookFees{SetBookFees: setting}}, 3)
+}
+
+// drawMaxBrokerFee returns a limit that usually covers the fee.
+func (c *Clients) drawMaxBrokerFee() int64 {
+	if c.hasHugeAmounts && c.drawChance(0.2) {
+		return 1 << 60
+	}
+	return []int64{0, c.random.Int64N(8), 80, 80, 80}[c.random.IntN(5)]
 }
 
 // placeCrossingOrders has a bid for commodity meet an ask, around the expire time of the first.
@@ -28,7 +52,7 @@ func (c *Clients) placeCrossingOrders(a *account) {
 
 // placeBid bids the lowest price, which usually rests.
 func (c *Clients) placeBid(a *account, commodity uint32, expireTime int64) {
-	order := &meridianv1.PlaceOrder{Commodity: commodity, Side: meridianv1.Side_SIDE_BUY, Price: minPrice, Quantity: 2, ExpireTime: expireTime}
+	order := &meridianv1.PlaceOrder{Commodity: commodity, Side: meridianv1.Side_SIDE_BUY, Price: minPrice, Quantity: 2, ExpireTime: expireTime, MaxBrokerFee: 10}
 	c.sendAction(a, &meridianv1.Action{Body: &meridianv1.Action_PlaceOrder{PlaceOrder: order}})
 }
 
