@@ -44,7 +44,8 @@ func newRootCommand() *cobra.Command {
 		{"Data:", []*cobra.Command{
 			newImportCommand(), newExportCommand(), newAuditCommand(), newBackupCommand(), newSealCommand(), newRestoreCommand(),
 		}},
-		{"Support:", append(newSupportCommands(), newInspectCommand(), newCompensateCommand(), newRegisterTicketsCommand())},
+		{"Support:", append(newSupportCommands(),
+			newRevokeLeaseCommand(), newInspectCommand(), newCompensateCommand(), newConfiscateCommand(), newRegisterTicketsCommand())},
 		{"Benchmarks:", []*cobra.Command{newBenchCommand(), newBotCommand(), newVerifyCommand()}},
 	} {
 		root.AddGroup(&cobra.Group{ID: group.title, Title: group.title})

@@ -18,6 +18,7 @@ const (
 	kindTicket          = "ticket"
 	kindTicketExtension = "ticket_extension"
 	kindCompensation    = "compensation"
+	kindConfiscation    = "confiscation"
 )
 
 // ticketNamespace derives request IDs from tickets. Changing it would let every earlier ticket apply again.

@@ -1,0 +1,92 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/client"
+	"github.com/dovetailforge/meridian/internal/ledger/command"
+)
+
+const (
+	// A revocation is tried again after a handoff of the lease, or if a concurrent command has replaced its session.
+	maxRevocationAttemptCount = 20
+	// revocationBackoff times the number of failed attempts bounds the random delay before the next.
+	revocationBackoff = 100 * time.Millisecond
+)
+
+func newRevokeLeaseCommand() *cobra.Command {
+	built := &cobra.Command{
+		Use:   "revoke-lease ACCOUNT",
+		Short: "End one account's lease, and leave the other leases of its session",
+		Long: "End the lease of an account, which returns its checked-out items. Freeze the account first to keep\n" +
+			"instances from checking it out again.",
+		Args: cobra.ExactArgs(1),
+	}
+	connection := addConnectionFlags(built)
+	built.RunE = func(running *cobra.Command, arguments []string) error {
+		parser := &argumentParser{remaining: arguments}
+		ctx, account := running.Context(), parser.takeAccount()
+		if parser.err != nil {
+			return parser.err
+		}
+		ledger, err := connection.dialLedger(ctx)
+		if err != nil {
+			return err
+		}
+		defer ledger.Close()
+		status, err := revokeLease(ctx, ledger, account)
+		switch {
+		case err != nil:
+			return fmt.Errorf("revoke the lease of account %d: %w", account, err)
+		case status.GetSession() == nil:
+			fmt.Fprintf(running.OutOrStdout(), "Account %d has no live lease.\n", account)
+		default:
+			fmt.Fprintf(running.OutOrStdout(), "Revoked epoch %d of account %d, which location %d held.\n", status.Epoch, account, status.Session.Location)
+		}
+		return nil
+	}
+	return built
+}
+
+// revokeLease ends the live lease of account, if it has one, and returns the account's status before that.
+func revokeLease(ctx context.Context, ledger *client.Client, account uint64) (*pb.AccountStatus, error) {
+	for attemptCount := 1; ; attemptCount++ {
+		view, err := ledger.ReadAccount(ctx, &pb.AccountQuery{Account: account, Status: true})
+		if err == nil && view.Status.GetSession() != nil {
+			err = replaceAndReleaseLease(ctx, ledger, account, view.Status.Epoch)
+		}
+		code := client.GetCode(err)
+		if attemptCount == maxRevocationAttemptCount || code != pb.Code_CODE_LEASE_HELD && code != pb.Code_CODE_SESSION_REVOKED {
+			return view.GetStatus(), err
+		}
+		select {
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-time.After(rand.N(time.Duration(attemptCount) * revocationBackoff)):
+		}
+	}
+}
+
+// replaceAndReleaseLease takes over the lease under a session of the reserved location, which only operators may open.
+// If the process dies in between, that session expires, which also ends the lease.
+func replaceAndReleaseLease(ctx context.Context, ledger *client.Client, account, epoch uint64) error {
+	session, err := ledger.OpenSession(ctx, client.SessionOptions{Location: command.ReservedAccount})
+	if err != nil {
+		return err
+	}
+	lease, err := session.Checkout(ctx, account, &pb.Checkout{ReplaceEpoch: epoch})
+	if err == nil {
+		// Unlike the close, the release returns only after the account's shard has ended the lease.
+		if _, err = session.Call(ctx, client.NewRelease(client.NewParty(lease))); client.GetCode(err) == pb.Code_CODE_STALE_LEASE {
+			err = nil
+		}
+	}
+	return errors.Join(err, session.Close(ctx))
+}
