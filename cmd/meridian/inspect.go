@@ -105,7 +105,7 @@ func newInspectCommand() *cobra.Command {
 		})
 	}}.build()
 	account.Flags().Uint64Var(&afterItemID, "after-item", 0, "list the items whose IDs are above this one")
-	command.AddCommand(account, newProvenanceCommand(&limit))
+	command.AddCommand(account, newProvenanceCommand(&limit), newDescendantsCommand(&limit))
 	for _, subcommand := range []requestCommand{
 		{"history ACCOUNT", "Show an account's latest transactions", 1, func(p *argumentParser) *pb.Request {
 			return &pb.Request{Body: &pb.Request_ListHistory{ListHistory: &pb.ListHistory{Account: p.takeAccount(), Limit: limit}}}
