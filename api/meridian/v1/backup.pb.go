@@ -193,7 +193,7 @@ func (x *BackupReply) GetData() []byte {
 	return nil
 }
 
-// ShardCut describes a shard at the instant of its checkpoint.
+// ShardCut describes a shard at one entry of its log.
 type ShardCut struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Shard          uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -203,8 +203,12 @@ type ShardCut struct {
 	Clock          int64                  `protobuf:"varint,5,opt,name=clock,proto3" json:"clock,omitempty"`
 	Sealed         bool                   `protobuf:"varint,6,opt,name=sealed,proto3" json:"sealed,omitempty"`
 	Channels       []*ChannelCounts       `protobuf:"bytes,7,rep,name=channels,proto3" json:"channels,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The last log entry in the state.
+	Index uint64 `protobuf:"varint,8,opt,name=index,proto3" json:"index,omitempty"`
+	// Unix nanoseconds of the cluster's time. The state has every action that the shard acknowledged before it.
+	Time          int64 `protobuf:"varint,9,opt,name=time,proto3" json:"time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardCut) Reset() {
@@ -284,6 +288,20 @@ func (x *ShardCut) GetChannels() []*ChannelCounts {
 		return x.Channels
 	}
 	return nil
+}
+
+func (x *ShardCut) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *ShardCut) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
 }
 
 // ChannelCounts counts the messages between a shard and its peer.
@@ -468,24 +486,441 @@ func (x *SealShardResponse) GetLastSlot() uint32 {
 	return 0
 }
 
+type GetLogPositionRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetLogPositionRequest) Reset() {
+	*x = GetLogPositionRequest{}
+	mi := &file_meridian_v1_backup_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetLogPositionRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetLogPositionRequest) ProtoMessage() {}
+
+func (x *GetLogPositionRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_backup_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetLogPositionRequest.ProtoReflect.Descriptor instead.
+func (*GetLogPositionRequest) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_backup_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *GetLogPositionRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+type ReadLogRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// 0 stands for the entry of the split that created the shard.
+	AfterIndex    uint64 `protobuf:"varint,2,opt,name=after_index,json=afterIndex,proto3" json:"after_index,omitempty"`
+	LastIndex     uint64 `protobuf:"varint,3,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadLogRequest) Reset() {
+	*x = ReadLogRequest{}
+	mi := &file_meridian_v1_backup_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadLogRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadLogRequest) ProtoMessage() {}
+
+func (x *ReadLogRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_backup_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadLogRequest.ProtoReflect.Descriptor instead.
+func (*ReadLogRequest) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_backup_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ReadLogRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *ReadLogRequest) GetAfterIndex() uint64 {
+	if x != nil {
+		return x.AfterIndex
+	}
+	return 0
+}
+
+func (x *ReadLogRequest) GetLastIndex() uint64 {
+	if x != nil {
+		return x.LastIndex
+	}
+	return 0
+}
+
+// ShardLog has the entries of a shard after after_index, up to last_index, except those of Raft itself.
+type ShardLog struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	AfterIndex    uint64                 `protobuf:"varint,2,opt,name=after_index,json=afterIndex,proto3" json:"after_index,omitempty"`
+	LastIndex     uint64                 `protobuf:"varint,3,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	Entries       []*LogEntry            `protobuf:"bytes,4,rep,name=entries,proto3" json:"entries,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardLog) Reset() {
+	*x = ShardLog{}
+	mi := &file_meridian_v1_backup_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardLog) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardLog) ProtoMessage() {}
+
+func (x *ShardLog) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_backup_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardLog.ProtoReflect.Descriptor instead.
+func (*ShardLog) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_backup_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ShardLog) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *ShardLog) GetAfterIndex() uint64 {
+	if x != nil {
+		return x.AfterIndex
+	}
+	return 0
+}
+
+func (x *ShardLog) GetLastIndex() uint64 {
+	if x != nil {
+		return x.LastIndex
+	}
+	return 0
+}
+
+func (x *ShardLog) GetEntries() []*LogEntry {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+type LogEntry struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Data          []byte                 `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogEntry) Reset() {
+	*x = LogEntry{}
+	mi := &file_meridian_v1_backup_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogEntry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogEntry) ProtoMessage() {}
+
+func (x *LogEntry) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_backup_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
+func (*LogEntry) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_backup_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *LogEntry) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *LogEntry) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+type RetainLogsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Identifies the continuous backup. A request replaces the last one with the same ID.
+	ReaderId uint64 `protobuf:"fixed64,1,opt,name=reader_id,json=readerId,proto3" json:"reader_id,omitempty"`
+	// The last stored index of each shard. All entries of any other shard are kept.
+	Indexes       map[uint32]uint64 `protobuf:"bytes,2,rep,name=indexes,proto3" json:"indexes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RetainLogsRequest) Reset() {
+	*x = RetainLogsRequest{}
+	mi := &file_meridian_v1_backup_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RetainLogsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RetainLogsRequest) ProtoMessage() {}
+
+func (x *RetainLogsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_backup_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RetainLogsRequest.ProtoReflect.Descriptor instead.
+func (*RetainLogsRequest) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_backup_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *RetainLogsRequest) GetReaderId() uint64 {
+	if x != nil {
+		return x.ReaderId
+	}
+	return 0
+}
+
+func (x *RetainLogsRequest) GetIndexes() map[uint32]uint64 {
+	if x != nil {
+		return x.Indexes
+	}
+	return nil
+}
+
+type RetainLogsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RetainLogsResponse) Reset() {
+	*x = RetainLogsResponse{}
+	mi := &file_meridian_v1_backup_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RetainLogsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RetainLogsResponse) ProtoMessage() {}
+
+func (x *RetainLogsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_backup_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RetainLogsResponse.ProtoReflect.Descriptor instead.
+func (*RetainLogsResponse) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_backup_proto_rawDescGZIP(), []int{11}
+}
+
+// BackupIncrement is an object of a continuous backup. It continues the previous increment of its chain.
+type BackupIncrement struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	ClusterId     string                 `protobuf:"bytes,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// One for each shard.
+	Logs []*ShardLog `protobuf:"bytes,3,rep,name=logs,proto3" json:"logs,omitempty"`
+	// The remaining fields are unset if the logs are behind the cluster's. Otherwise the logs reach these cuts,
+	// and have every entry on which an entry up to them depends.
+	Cuts []*ShardCut `protobuf:"bytes,4,rep,name=cuts,proto3" json:"cuts,omitempty"`
+	// As in BackupManifest, but of the cluster's time.
+	CompleteTime int64 `protobuf:"varint,5,opt,name=complete_time,json=completeTime,proto3" json:"complete_time,omitempty"`
+	EndTime      int64 `protobuf:"varint,6,opt,name=end_time,json=endTime,proto3" json:"end_time,omitempty"`
+	// Set if the credentials may have changed since the previous increment.
+	Credentials   *CredentialList `protobuf:"bytes,7,opt,name=credentials,proto3" json:"credentials,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BackupIncrement) Reset() {
+	*x = BackupIncrement{}
+	mi := &file_meridian_v1_backup_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackupIncrement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackupIncrement) ProtoMessage() {}
+
+func (x *BackupIncrement) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_backup_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackupIncrement.ProtoReflect.Descriptor instead.
+func (*BackupIncrement) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_backup_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *BackupIncrement) GetFormatVersion() uint32 {
+	if x != nil {
+		return x.FormatVersion
+	}
+	return 0
+}
+
+func (x *BackupIncrement) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
+}
+
+func (x *BackupIncrement) GetLogs() []*ShardLog {
+	if x != nil {
+		return x.Logs
+	}
+	return nil
+}
+
+func (x *BackupIncrement) GetCuts() []*ShardCut {
+	if x != nil {
+		return x.Cuts
+	}
+	return nil
+}
+
+func (x *BackupIncrement) GetCompleteTime() int64 {
+	if x != nil {
+		return x.CompleteTime
+	}
+	return 0
+}
+
+func (x *BackupIncrement) GetEndTime() int64 {
+	if x != nil {
+		return x.EndTime
+	}
+	return 0
+}
+
+func (x *BackupIncrement) GetCredentials() *CredentialList {
+	if x != nil {
+		return x.Credentials
+	}
+	return nil
+}
+
 // BackupManifest is the file manifest.json of a backup, which is written last.
 type BackupManifest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	ClusterId     string                 `protobuf:"bytes,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// Unix nanoseconds. The backup has every action that was acknowledged before complete_time, and none
-	// that was sent after end_time. Both are read from the clock of the machine that took the backup.
+	// that was sent after end_time. Both are read from the clock of the machine that took the backup, or are
+	// of the cluster's time if the backup was replayed from a continuous one.
 	CompleteTime int64 `protobuf:"varint,3,opt,name=complete_time,json=completeTime,proto3" json:"complete_time,omitempty"`
 	EndTime      int64 `protobuf:"varint,4,opt,name=end_time,json=endTime,proto3" json:"end_time,omitempty"`
 	// In slot order.
-	Shards        []*ShardBackup `protobuf:"bytes,5,rep,name=shards,proto3" json:"shards,omitempty"`
+	Shards []*ShardBackup `protobuf:"bytes,5,rep,name=shards,proto3" json:"shards,omitempty"`
+	// Without their tokens.
+	Credentials   []*Credential `protobuf:"bytes,6,rep,name=credentials,proto3" json:"credentials,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BackupManifest) Reset() {
 	*x = BackupManifest{}
-	mi := &file_meridian_v1_backup_proto_msgTypes[6]
+	mi := &file_meridian_v1_backup_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -497,7 +932,7 @@ func (x *BackupManifest) String() string {
 func (*BackupManifest) ProtoMessage() {}
 
 func (x *BackupManifest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_backup_proto_msgTypes[6]
+	mi := &file_meridian_v1_backup_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -510,7 +945,7 @@ func (x *BackupManifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupManifest.ProtoReflect.Descriptor instead.
 func (*BackupManifest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_backup_proto_rawDescGZIP(), []int{6}
+	return file_meridian_v1_backup_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *BackupManifest) GetFormatVersion() uint32 {
@@ -548,6 +983,13 @@ func (x *BackupManifest) GetShards() []*ShardBackup {
 	return nil
 }
 
+func (x *BackupManifest) GetCredentials() []*Credential {
+	if x != nil {
+		return x.Credentials
+	}
+	return nil
+}
+
 type ShardBackup struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Without channels.
@@ -559,7 +1001,7 @@ type ShardBackup struct {
 
 func (x *ShardBackup) Reset() {
 	*x = ShardBackup{}
-	mi := &file_meridian_v1_backup_proto_msgTypes[7]
+	mi := &file_meridian_v1_backup_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -571,7 +1013,7 @@ func (x *ShardBackup) String() string {
 func (*ShardBackup) ProtoMessage() {}
 
 func (x *ShardBackup) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_backup_proto_msgTypes[7]
+	mi := &file_meridian_v1_backup_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -584,7 +1026,7 @@ func (x *ShardBackup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardBackup.ProtoReflect.Descriptor instead.
 func (*ShardBackup) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_backup_proto_rawDescGZIP(), []int{7}
+	return file_meridian_v1_backup_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ShardBackup) GetCut() *ShardCut {
@@ -613,7 +1055,7 @@ type BackupFile struct {
 
 func (x *BackupFile) Reset() {
 	*x = BackupFile{}
-	mi := &file_meridian_v1_backup_proto_msgTypes[8]
+	mi := &file_meridian_v1_backup_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -625,7 +1067,7 @@ func (x *BackupFile) String() string {
 func (*BackupFile) ProtoMessage() {}
 
 func (x *BackupFile) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_backup_proto_msgTypes[8]
+	mi := &file_meridian_v1_backup_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -638,7 +1080,7 @@ func (x *BackupFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupFile.ProtoReflect.Descriptor instead.
 func (*BackupFile) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_backup_proto_rawDescGZIP(), []int{8}
+	return file_meridian_v1_backup_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *BackupFile) GetPath() string {
@@ -666,14 +1108,14 @@ var File_meridian_v1_backup_proto protoreflect.FileDescriptor
 
 const file_meridian_v1_backup_proto_rawDesc = "" +
 	"\n" +
-	"\x18meridian/v1/backup.proto\x12\vmeridian.v1\"R\n" +
+	"\x18meridian/v1/backup.proto\x12\vmeridian.v1\x1a\x1cmeridian/v1/credential.proto\"R\n" +
 	"\rBackupRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12+\n" +
 	"\x04step\x18\x02 \x01(\x0e2\x17.meridian.v1.BackupStepR\x04step\"^\n" +
 	"\vBackupReply\x12'\n" +
 	"\x03cut\x18\x01 \x01(\v2\x15.meridian.v1.ShardCutR\x03cut\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"\xec\x01\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"\x96\x02\n" +
 	"\bShardCut\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
 	"\n" +
@@ -682,7 +1124,9 @@ const file_meridian_v1_backup_proto_rawDesc = "" +
 	"\x10slot_map_version\x18\x04 \x01(\x04R\x0eslotMapVersion\x12\x14\n" +
 	"\x05clock\x18\x05 \x01(\x03R\x05clock\x12\x16\n" +
 	"\x06sealed\x18\x06 \x01(\bR\x06sealed\x126\n" +
-	"\bchannels\x18\a \x03(\v2\x1a.meridian.v1.ChannelCountsR\bchannels\"{\n" +
+	"\bchannels\x18\a \x03(\v2\x1a.meridian.v1.ChannelCountsR\bchannels\x12\x14\n" +
+	"\x05index\x18\b \x01(\x04R\x05index\x12\x12\n" +
+	"\x04time\x18\t \x01(\x03R\x04time\"{\n" +
 	"\rChannelCounts\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\rR\x04peer\x12\x16\n" +
 	"\x06queued\x18\x02 \x01(\x04R\x06queued\x12\"\n" +
@@ -696,14 +1140,49 @@ const file_meridian_v1_backup_proto_rawDesc = "" +
 	"\x06sealed\x18\x01 \x01(\bR\x06sealed\x12\x1d\n" +
 	"\n" +
 	"first_slot\x18\x02 \x01(\rR\tfirstSlot\x12\x1b\n" +
-	"\tlast_slot\x18\x03 \x01(\rR\blastSlot\"\xc8\x01\n" +
+	"\tlast_slot\x18\x03 \x01(\rR\blastSlot\"-\n" +
+	"\x15GetLogPositionRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\"f\n" +
+	"\x0eReadLogRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1f\n" +
+	"\vafter_index\x18\x02 \x01(\x04R\n" +
+	"afterIndex\x12\x1d\n" +
+	"\n" +
+	"last_index\x18\x03 \x01(\x04R\tlastIndex\"\x91\x01\n" +
+	"\bShardLog\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1f\n" +
+	"\vafter_index\x18\x02 \x01(\x04R\n" +
+	"afterIndex\x12\x1d\n" +
+	"\n" +
+	"last_index\x18\x03 \x01(\x04R\tlastIndex\x12/\n" +
+	"\aentries\x18\x04 \x03(\v2\x15.meridian.v1.LogEntryR\aentries\"4\n" +
+	"\bLogEntry\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"\xb3\x01\n" +
+	"\x11RetainLogsRequest\x12\x1b\n" +
+	"\treader_id\x18\x01 \x01(\x06R\breaderId\x12E\n" +
+	"\aindexes\x18\x02 \x03(\v2+.meridian.v1.RetainLogsRequest.IndexesEntryR\aindexes\x1a:\n" +
+	"\fIndexesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x14\n" +
+	"\x12RetainLogsResponse\"\xac\x02\n" +
+	"\x0fBackupIncrement\x12%\n" +
+	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x02 \x01(\tR\tclusterId\x12)\n" +
+	"\x04logs\x18\x03 \x03(\v2\x15.meridian.v1.ShardLogR\x04logs\x12)\n" +
+	"\x04cuts\x18\x04 \x03(\v2\x15.meridian.v1.ShardCutR\x04cuts\x12#\n" +
+	"\rcomplete_time\x18\x05 \x01(\x03R\fcompleteTime\x12\x19\n" +
+	"\bend_time\x18\x06 \x01(\x03R\aendTime\x12=\n" +
+	"\vcredentials\x18\a \x01(\v2\x1b.meridian.v1.CredentialListR\vcredentials\"\x83\x02\n" +
 	"\x0eBackupManifest\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x02 \x01(\tR\tclusterId\x12#\n" +
 	"\rcomplete_time\x18\x03 \x01(\x03R\fcompleteTime\x12\x19\n" +
 	"\bend_time\x18\x04 \x01(\x03R\aendTime\x120\n" +
-	"\x06shards\x18\x05 \x03(\v2\x18.meridian.v1.ShardBackupR\x06shards\"e\n" +
+	"\x06shards\x18\x05 \x03(\v2\x18.meridian.v1.ShardBackupR\x06shards\x129\n" +
+	"\vcredentials\x18\x06 \x03(\v2\x17.meridian.v1.CredentialR\vcredentials\"e\n" +
 	"\vShardBackup\x12'\n" +
 	"\x03cut\x18\x01 \x01(\v2\x15.meridian.v1.ShardCutR\x03cut\x12-\n" +
 	"\x05files\x18\x02 \x03(\v2\x17.meridian.v1.BackupFileR\x05files\"W\n" +
@@ -719,10 +1198,14 @@ const file_meridian_v1_backup_proto_rawDesc = "" +
 	"\x13BACKUP_STEP_PREPARE\x10\x01\x12\x13\n" +
 	"\x0fBACKUP_STEP_CUT\x10\x02\x12\x16\n" +
 	"\x12BACKUP_STEP_RESUME\x10\x03\x12\x18\n" +
-	"\x14BACKUP_STEP_TRANSFER\x10\x042\x9e\x01\n" +
+	"\x14BACKUP_STEP_TRANSFER\x10\x042\xf9\x02\n" +
 	"\aBackups\x12G\n" +
 	"\vBackUpShard\x12\x1a.meridian.v1.BackupRequest\x1a\x18.meridian.v1.BackupReply(\x010\x01\x12J\n" +
-	"\tSealShard\x12\x1d.meridian.v1.SealShardRequest\x1a\x1e.meridian.v1.SealShardResponseB>Z<github.com/dovetailforge/meridian/api/meridian/v1;meridianv1b\x06proto3"
+	"\tSealShard\x12\x1d.meridian.v1.SealShardRequest\x1a\x1e.meridian.v1.SealShardResponse\x12K\n" +
+	"\x0eGetLogPosition\x12\".meridian.v1.GetLogPositionRequest\x1a\x15.meridian.v1.ShardCut\x12=\n" +
+	"\aReadLog\x12\x1b.meridian.v1.ReadLogRequest\x1a\x15.meridian.v1.ShardLog\x12M\n" +
+	"\n" +
+	"RetainLogs\x12\x1e.meridian.v1.RetainLogsRequest\x1a\x1f.meridian.v1.RetainLogsResponseB>Z<github.com/dovetailforge/meridian/api/meridian/v1;meridianv1b\x06proto3"
 
 var (
 	file_meridian_v1_backup_proto_rawDescOnce sync.Once
@@ -737,35 +1220,57 @@ func file_meridian_v1_backup_proto_rawDescGZIP() []byte {
 }
 
 var file_meridian_v1_backup_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_meridian_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_meridian_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_meridian_v1_backup_proto_goTypes = []any{
-	(BackupStep)(0),           // 0: meridian.v1.BackupStep
-	(*BackupRequest)(nil),     // 1: meridian.v1.BackupRequest
-	(*BackupReply)(nil),       // 2: meridian.v1.BackupReply
-	(*ShardCut)(nil),          // 3: meridian.v1.ShardCut
-	(*ChannelCounts)(nil),     // 4: meridian.v1.ChannelCounts
-	(*SealShardRequest)(nil),  // 5: meridian.v1.SealShardRequest
-	(*SealShardResponse)(nil), // 6: meridian.v1.SealShardResponse
-	(*BackupManifest)(nil),    // 7: meridian.v1.BackupManifest
-	(*ShardBackup)(nil),       // 8: meridian.v1.ShardBackup
-	(*BackupFile)(nil),        // 9: meridian.v1.BackupFile
+	(BackupStep)(0),               // 0: meridian.v1.BackupStep
+	(*BackupRequest)(nil),         // 1: meridian.v1.BackupRequest
+	(*BackupReply)(nil),           // 2: meridian.v1.BackupReply
+	(*ShardCut)(nil),              // 3: meridian.v1.ShardCut
+	(*ChannelCounts)(nil),         // 4: meridian.v1.ChannelCounts
+	(*SealShardRequest)(nil),      // 5: meridian.v1.SealShardRequest
+	(*SealShardResponse)(nil),     // 6: meridian.v1.SealShardResponse
+	(*GetLogPositionRequest)(nil), // 7: meridian.v1.GetLogPositionRequest
+	(*ReadLogRequest)(nil),        // 8: meridian.v1.ReadLogRequest
+	(*ShardLog)(nil),              // 9: meridian.v1.ShardLog
+	(*LogEntry)(nil),              // 10: meridian.v1.LogEntry
+	(*RetainLogsRequest)(nil),     // 11: meridian.v1.RetainLogsRequest
+	(*RetainLogsResponse)(nil),    // 12: meridian.v1.RetainLogsResponse
+	(*BackupIncrement)(nil),       // 13: meridian.v1.BackupIncrement
+	(*BackupManifest)(nil),        // 14: meridian.v1.BackupManifest
+	(*ShardBackup)(nil),           // 15: meridian.v1.ShardBackup
+	(*BackupFile)(nil),            // 16: meridian.v1.BackupFile
+	nil,                           // 17: meridian.v1.RetainLogsRequest.IndexesEntry
+	(*CredentialList)(nil),        // 18: meridian.v1.CredentialList
+	(*Credential)(nil),            // 19: meridian.v1.Credential
 }
 var file_meridian_v1_backup_proto_depIdxs = []int32{
-	0, // 0: meridian.v1.BackupRequest.step:type_name -> meridian.v1.BackupStep
-	3, // 1: meridian.v1.BackupReply.cut:type_name -> meridian.v1.ShardCut
-	4, // 2: meridian.v1.ShardCut.channels:type_name -> meridian.v1.ChannelCounts
-	8, // 3: meridian.v1.BackupManifest.shards:type_name -> meridian.v1.ShardBackup
-	3, // 4: meridian.v1.ShardBackup.cut:type_name -> meridian.v1.ShardCut
-	9, // 5: meridian.v1.ShardBackup.files:type_name -> meridian.v1.BackupFile
-	1, // 6: meridian.v1.Backups.BackUpShard:input_type -> meridian.v1.BackupRequest
-	5, // 7: meridian.v1.Backups.SealShard:input_type -> meridian.v1.SealShardRequest
-	2, // 8: meridian.v1.Backups.BackUpShard:output_type -> meridian.v1.BackupReply
-	6, // 9: meridian.v1.Backups.SealShard:output_type -> meridian.v1.SealShardResponse
-	8, // [8:10] is the sub-list for method output_type
-	6, // [6:8] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	0,  // 0: meridian.v1.BackupRequest.step:type_name -> meridian.v1.BackupStep
+	3,  // 1: meridian.v1.BackupReply.cut:type_name -> meridian.v1.ShardCut
+	4,  // 2: meridian.v1.ShardCut.channels:type_name -> meridian.v1.ChannelCounts
+	10, // 3: meridian.v1.ShardLog.entries:type_name -> meridian.v1.LogEntry
+	17, // 4: meridian.v1.RetainLogsRequest.indexes:type_name -> meridian.v1.RetainLogsRequest.IndexesEntry
+	9,  // 5: meridian.v1.BackupIncrement.logs:type_name -> meridian.v1.ShardLog
+	3,  // 6: meridian.v1.BackupIncrement.cuts:type_name -> meridian.v1.ShardCut
+	18, // 7: meridian.v1.BackupIncrement.credentials:type_name -> meridian.v1.CredentialList
+	15, // 8: meridian.v1.BackupManifest.shards:type_name -> meridian.v1.ShardBackup
+	19, // 9: meridian.v1.BackupManifest.credentials:type_name -> meridian.v1.Credential
+	3,  // 10: meridian.v1.ShardBackup.cut:type_name -> meridian.v1.ShardCut
+	16, // 11: meridian.v1.ShardBackup.files:type_name -> meridian.v1.BackupFile
+	1,  // 12: meridian.v1.Backups.BackUpShard:input_type -> meridian.v1.BackupRequest
+	5,  // 13: meridian.v1.Backups.SealShard:input_type -> meridian.v1.SealShardRequest
+	7,  // 14: meridian.v1.Backups.GetLogPosition:input_type -> meridian.v1.GetLogPositionRequest
+	8,  // 15: meridian.v1.Backups.ReadLog:input_type -> meridian.v1.ReadLogRequest
+	11, // 16: meridian.v1.Backups.RetainLogs:input_type -> meridian.v1.RetainLogsRequest
+	2,  // 17: meridian.v1.Backups.BackUpShard:output_type -> meridian.v1.BackupReply
+	6,  // 18: meridian.v1.Backups.SealShard:output_type -> meridian.v1.SealShardResponse
+	3,  // 19: meridian.v1.Backups.GetLogPosition:output_type -> meridian.v1.ShardCut
+	9,  // 20: meridian.v1.Backups.ReadLog:output_type -> meridian.v1.ShardLog
+	12, // 21: meridian.v1.Backups.RetainLogs:output_type -> meridian.v1.RetainLogsResponse
+	17, // [17:22] is the sub-list for method output_type
+	12, // [12:17] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_meridian_v1_backup_proto_init() }
@@ -773,13 +1278,14 @@ func file_meridian_v1_backup_proto_init() {
 	if File_meridian_v1_backup_proto != nil {
 		return
 	}
+	file_meridian_v1_credential_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meridian_v1_backup_proto_rawDesc), len(file_meridian_v1_backup_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   9,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,21 +19,31 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Backups_BackUpShard_FullMethodName = "/meridian.v1.Backups/BackUpShard"
-	Backups_SealShard_FullMethodName   = "/meridian.v1.Backups/SealShard"
+	Backups_BackUpShard_FullMethodName    = "/meridian.v1.Backups/BackUpShard"
+	Backups_SealShard_FullMethodName      = "/meridian.v1.Backups/SealShard"
+	Backups_GetLogPosition_FullMethodName = "/meridian.v1.Backups/GetLogPosition"
+	Backups_ReadLog_FullMethodName        = "/meridian.v1.Backups/ReadLog"
+	Backups_RetainLogs_FullMethodName     = "/meridian.v1.Backups/RetainLogs"
 )
 
 // BackupsClient is the client API for Backups service.
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
-// Backups is the operator's API behind `meridian backup` and `meridian seal`. Each call goes to the node
-// that leads its shard.
+// Backups is the operator's API behind `meridian backup` and `meridian seal`. A call goes to the node
+// that leads its shard, unless it says otherwise.
 type BackupsClient interface {
 	// BackUpShard takes the steps of one shard's backup, in order. Each step has one reply, except the last.
 	BackUpShard(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[BackupRequest, BackupReply], error)
 	// SealShard makes a shard refuse all actions and sessions for ever. The caller repeats it until sealed is true.
 	SealShard(ctx context.Context, in *SealShardRequest, opts ...grpc.CallOption) (*SealShardResponse, error)
+	// GetLogPosition describes a shard, without its channels, after every entry that had an effect before the call.
+	GetLogPosition(ctx context.Context, in *GetLogPositionRequest, opts ...grpc.CallOption) (*ShardCut, error)
+	// ReadLog returns the first part of a range of committed entries, from any replica. It fails with OUT_OF_RANGE
+	// if the replica no longer has the first.
+	ReadLog(ctx context.Context, in *ReadLogRequest, opts ...grpc.CallOption) (*ShardLog, error)
+	// RetainLogs makes any node keep, within bounds, the entries that a continuous backup has not stored.
+	RetainLogs(ctx context.Context, in *RetainLogsRequest, opts ...grpc.CallOption) (*RetainLogsResponse, error)
 }
 
 type backupsClient struct {
@@ -67,17 +77,54 @@ func (c *backupsClient) SealShard(ctx context.Context, in *SealShardRequest, opt
 	return out, nil
 }
 
+func (c *backupsClient) GetLogPosition(ctx context.Context, in *GetLogPositionRequest, opts ...grpc.CallOption) (*ShardCut, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ShardCut)
+	err := c.cc.Invoke(ctx, Backups_GetLogPosition_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *backupsClient) ReadLog(ctx context.Context, in *ReadLogRequest, opts ...grpc.CallOption) (*ShardLog, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ShardLog)
+	err := c.cc.Invoke(ctx, Backups_ReadLog_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *backupsClient) RetainLogs(ctx context.Context, in *RetainLogsRequest, opts ...grpc.CallOption) (*RetainLogsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RetainLogsResponse)
+	err := c.cc.Invoke(ctx, Backups_RetainLogs_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // BackupsServer is the server API for Backups service.
 // All implementations must embed UnimplementedBackupsServer
 // for forward compatibility.
 //
-// Backups is the operator's API behind `meridian backup` and `meridian seal`. Each call goes to the node
-// that leads its shard.
+// Backups is the operator's API behind `meridian backup` and `meridian seal`. A call goes to the node
+// that leads its shard, unless it says otherwise.
 type BackupsServer interface {
 	// BackUpShard takes the steps of one shard's backup, in order. Each step has one reply, except the last.
 	BackUpShard(grpc.BidiStreamingServer[BackupRequest, BackupReply]) error
 	// SealShard makes a shard refuse all actions and sessions for ever. The caller repeats it until sealed is true.
 	SealShard(context.Context, *SealShardRequest) (*SealShardResponse, error)
+	// GetLogPosition describes a shard, without its channels, after every entry that had an effect before the call.
+	GetLogPosition(context.Context, *GetLogPositionRequest) (*ShardCut, error)
+	// ReadLog returns the first part of a range of committed entries, from any replica. It fails with OUT_OF_RANGE
+	// if the replica no longer has the first.
+	ReadLog(context.Context, *ReadLogRequest) (*ShardLog, error)
+	// RetainLogs makes any node keep, within bounds, the entries that a continuous backup has not stored.
+	RetainLogs(context.Context, *RetainLogsRequest) (*RetainLogsResponse, error)
 	mustEmbedUnimplementedBackupsServer()
 }
 
@@ -93,6 +140,15 @@ func (UnimplementedBackupsServer) BackUpShard(grpc.BidiStreamingServer[BackupReq
 }
 func (UnimplementedBackupsServer) SealShard(context.Context, *SealShardRequest) (*SealShardResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method SealShard not implemented")
+}
+func (UnimplementedBackupsServer) GetLogPosition(context.Context, *GetLogPositionRequest) (*ShardCut, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetLogPosition not implemented")
+}
+func (UnimplementedBackupsServer) ReadLog(context.Context, *ReadLogRequest) (*ShardLog, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReadLog not implemented")
+}
+func (UnimplementedBackupsServer) RetainLogs(context.Context, *RetainLogsRequest) (*RetainLogsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method RetainLogs not implemented")
 }
 func (UnimplementedBackupsServer) mustEmbedUnimplementedBackupsServer() {}
 func (UnimplementedBackupsServer) testEmbeddedByValue()                 {}
@@ -140,6 +196,60 @@ func _Backups_SealShard_Handler(srv interface{}, ctx context.Context, dec func(i
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Backups_GetLogPosition_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetLogPositionRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(BackupsServer).GetLogPosition(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Backups_GetLogPosition_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(BackupsServer).GetLogPosition(ctx, req.(*GetLogPositionRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Backups_ReadLog_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ReadLogRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(BackupsServer).ReadLog(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Backups_ReadLog_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(BackupsServer).ReadLog(ctx, req.(*ReadLogRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Backups_RetainLogs_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RetainLogsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(BackupsServer).RetainLogs(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Backups_RetainLogs_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(BackupsServer).RetainLogs(ctx, req.(*RetainLogsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Backups_ServiceDesc is the grpc.ServiceDesc for Backups service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -150,6 +260,18 @@ var Backups_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "SealShard",
 			Handler:    _Backups_SealShard_Handler,
+		},
+		{
+			MethodName: "GetLogPosition",
+			Handler:    _Backups_GetLogPosition_Handler,
+		},
+		{
+			MethodName: "ReadLog",
+			Handler:    _Backups_ReadLog_Handler,
+		},
+		{
+			MethodName: "RetainLogs",
+			Handler:    _Backups_RetainLogs_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{
