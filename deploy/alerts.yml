@@ -62,6 +62,12 @@ groups:
         for: 1h
         labels: {severity: ticket}
         annotations: {summary: "The cluster has no backup from the last 26 hours."}
+      # A continuous backup reports every 30 s, which tells it from daily ones.
+      - alert: MeridianContinuousBackupBehind
+        expr: time() - max(meridian_last_backup_timestamp_seconds) > 120 and max(changes(meridian_last_backup_timestamp_seconds[1d])) > 30
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "The continuous backup is over two minutes behind: check `meridian backup --follow`."}
       - alert: MeridianDiskFillsWithinADay
         expr: predict_linear(meridian_disk_available_bytes[1h], 86400) < 0 or meridian_disk_full == 1
         for: 5m

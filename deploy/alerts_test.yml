@@ -41,6 +41,17 @@ tests:
           - {labels: '{alertname="MeridianClusterDown", severity="page"}', value: 1}
           - {labels: '{alertname="MeridianNodeDown", severity="ticket"}', value: 1}
 
+  - name: a continuous backup that stops pages
+    interval: 30s
+    input_series:
+      - {series: 'up{job="meridian", instance="a"}', values: 1x80}
+      - {series: 'meridian_groups{instance="a"}', values: 1x80}
+      - {series: 'meridian_group_is_leader{instance="a", group="1"}', values: 1x80}
+      - {series: 'meridian_last_backup_timestamp_seconds{instance="a"}', values: 0+30x40 1200x39}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 22m, exp_samples: []}
+      - {expr: *firing, eval_time: 24m, exp_samples: [{labels: '{alertname="MeridianContinuousBackupBehind", severity="page"}', value: 1}]}
+
   - name: stopping all replicas of one shard pages
     interval: 15s
     input_series:

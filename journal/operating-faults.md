@@ -12,3 +12,9 @@ Each has a test that fails on 6646bba, except where stated.
 | No checksum on uploads | `Content-MD5`, at the cost of a second read of the segment. It is tested against a mock and SeaweedFS, but not against a bucket with Object Lock | |
 
 The systemd unit was checked only with `systemd-analyze verify`. conda-forge's `prometheus` has no `promtool`, so the checks use Debian's.
+
+## A replica that had not opened its files counted as healthy
+
+The status took a follower's health from its leader, which counts a member as caught up for a second after its last response. After a quick restart that response was the
+previous process's, so a replica whose open was about to find damage was healthy under its old ID. The replica's own report now says that it is opening.
+`TestReplicaIsNotHealthyBeforeItHasOpenedItsFiles` stalls the open, and fails without the change.

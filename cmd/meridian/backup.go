@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -12,26 +13,47 @@ import (
 
 	pb "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/server/backup"
+	"github.com/dovetailforge/meridian/internal/storage/archive"
 )
 
 func newBackupCommand() *cobra.Command {
 	options := backup.Options{BytesPerSecond: backup.DefaultBytesPerSecond}
-	var asJSON bool
+	var asJSON, isContinuous bool
+	var follow backup.FollowOptions
 	command := &cobra.Command{
-		Use:   "backup DIRECTORY",
-		Short: "Copy one consistent cut of the running cluster to a new directory",
-		Long: "Copy the rows and the history of all shards, at one consistent cut, while the cluster runs. This machine\n" +
-			"must reach every node. Cross-shard transactions pause for one round trip from here, at most 200 ms.",
-		Example: "  meridian backup /backups/2027-01-07",
+		Use:   "backup LOCATION",
+		Short: "Copy one consistent cut of the running cluster to a new directory, or back it up continuously",
+		Long: "Copy the rows and the history of all shards, at one consistent cut, to the new directory LOCATION while the cluster\n" +
+			"runs. This machine must reach every node. Cross-shard transactions pause for one round trip from here, at most 200 ms.\n\n" +
+			"With --follow, also store the new log entries every second, until interrupted. LOCATION is then a directory or an\n" +
+			"S3 URL https://HOST/BUCKET[/PREFIX], and the command continues the backup that it finds there.",
+		Example: "  meridian backup /backups/2027-01-07\n  meridian backup --follow --retain 168h https://s3.example.com/ledger/backup",
 		Args:    cobra.ExactArgs(1),
 	}
-	connection := addConnectionFlags(command)
-	command.Flags().Var(sizeFlag{&options.BytesPerSecond, 0, 1 << 60}, "rate-limit", "most bytes to transfer each second, or 0 for no limit")
-	command.Flags().BoolVar(&asJSON, "json", false, "print the backup's manifest")
+	connection, flags := addConnectionFlags(command), command.Flags()
+	flags.Var(sizeFlag{&options.BytesPerSecond, 0, 1 << 60}, "rate-limit", "most bytes of a full copy to transfer each second, or 0 for no limit")
+	flags.BoolVar(&asJSON, "json", false, "print the backup's manifest")
+	flags.BoolVar(&isContinuous, "follow", false, "keep a continuous backup, which can be restored to any time")
+	flags.DurationVar(&follow.BaseInterval, "base-interval", backup.DefaultBaseInterval, "with --follow: time between two full copies, which bounds the log that a restore replays")
+	flags.DurationVar(&follow.Retention, "retain", 0, "with --follow: delete what only a restore to before this long ago needs (default keep all)")
+	command.MarkFlagsMutuallyExclusive("follow", "json")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
+		switch {
+		case !isContinuous && (flags.Changed("base-interval") || flags.Changed("retain") || archive.IsBucketURL(arguments[0])):
+			return errors.New("--base-interval, --retain and an S3 URL need --follow")
+		case follow.BaseInterval < time.Second:
+			return fmt.Errorf("--base-interval %v: expected 1s or more", follow.BaseInterval)
+		case follow.Retention < 0:
+			return fmt.Errorf("--retain %v: expected 0 or more", follow.Retention)
+		}
 		credentials, err := connection.loadCredentials()
 		if err != nil {
 			return err
+		}
+		if isContinuous {
+			follow.Location, follow.BaseBytesPerSecond = arguments[0], options.BytesPerSecond
+			follow.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
+			return backup.Follow(command.Context(), credentials, follow)
 		}
 		cluster := backup.NewCluster(credentials)
 		defer cluster.Close()
@@ -72,11 +94,8 @@ func describeBackup(manifest *pb.BackupManifest) string {
 }
 
 func printCut(command *cobra.Command, manifest *pb.BackupManifest) {
-	formatTime := func(timestamp int64) string {
-		return time.Unix(0, timestamp).UTC().Format("2006-01-02T15:04:05.000000Z")
-	}
 	fmt.Fprintf(command.OutOrStdout(), "The backup has every action acknowledged before %s, and none sent after %s.\n",
-		formatTime(manifest.CompleteTime), formatTime(manifest.EndTime))
+		backup.FormatTime(manifest.CompleteTime), backup.FormatTime(manifest.EndTime))
 }
 
 func newSealCommand() *cobra.Command {

@@ -1,6 +1,8 @@
 package main
 
 import (
+	"context"
+	"io"
 	"os"
 	"regexp"
 	"strconv"
@@ -44,6 +46,24 @@ func TestAlertsUseOnlyMetricsThatExist(t *testing.T) {
 		if !strings.Contains(metrics, "\n"+name+" ") && !strings.Contains(metrics, "\n"+name+"{") {
 			t.Errorf("the node has no metric %s", name)
 		}
+	}
+}
+
+func TestContinuousBackupReportsItsTime(t *testing.T) {
+	r := startCommandRunner(t)
+	ctx, cancel := context.WithCancel(t.Context())
+	root, results := newRootCommand(), make(chan error, 1)
+	root.SetErr(io.Discard)
+	root.SetArgs([]string{"backup", "--follow", t.TempDir(), "--cluster-dir", r.cluster.Directory()})
+	go func() { results <- root.ExecuteContext(ctx) }()
+	isReported := func() bool { return !strings.Contains(r.scrapeNode(0), "\nmeridian_last_backup_timestamp_seconds 0\n") }
+	for deadline := time.Now().Add(time.Minute); !isReported() && time.Now().Before(deadline); {
+		time.Sleep(50 * time.Millisecond)
+	}
+	wasReported := isReported()
+	cancel()
+	if err := <-results; err != nil || !wasReported {
+		t.Fatalf("the backup ended with error %v and had reported its time: %t, expected no error and true", err, wasReported)
 	}
 }
 

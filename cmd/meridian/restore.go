@@ -1,51 +1,147 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/dovetailforge/meridian/client"
+	"github.com/dovetailforge/meridian/internal/base/clusterdir"
 	"github.com/dovetailforge/meridian/internal/server/backup"
 	"github.com/dovetailforge/meridian/internal/server/node"
+	"github.com/dovetailforge/meridian/internal/storage/archive"
+	"github.com/dovetailforge/meridian/internal/storage/history"
 )
 
+// replayProgressInterval is the time between two lines on a replay's progress.
+const replayProgressInterval = 10 * time.Second
+
+// restoreFlags holds the flags of `meridian restore`.
+type restoreFlags struct {
+	init               node.InitOptions
+	oldCredentialsPath string
+	isOldClusterDead   bool
+	// The remaining fields apply only to a continuous backup.
+	untilTime                        int64
+	outputDirectory, archiveLocation string
+}
+
 func newRestoreCommand() *cobra.Command {
-	var options node.InitOptions
-	var oldCredentialsPath string
-	var isOldClusterDead bool
+	var flags restoreFlags
 	command := &cobra.Command{
-		Use:   "restore DIRECTORY",
+		Use:   "restore LOCATION",
 		Short: "Create a new cluster from a backup",
 		Long: "Create a cluster as `meridian init` does, with a new ID and new credentials, whose shards start from the\n" +
-			"backup in DIRECTORY and revoke all its sessions. Every initial node needs the backup at that same path.\n" +
+			"backup at LOCATION and revoke all its sessions. Every initial node needs the backup at that same path.\n" +
+			"A continuous backup is first replayed into an ordinary one in --output, which the nodes need instead.\n" +
 			"So that the economy cannot exist twice, the old cluster must be sealed or dead.",
-		Example: "  meridian restore /backups/2027-01-07 --old-credentials old/operator.json --nodes 6",
-		Args:    cobra.ExactArgs(1),
+		Example: "  meridian restore /backups/2027-01-07 --old-credentials old/operator.json --nodes 6\n" +
+			"  meridian restore /backups/continuous --until 2027-01-07T18:30:00Z --output /shared/restore --old-cluster-dead",
+		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			source, err := backup.Open(arguments[0])
-			if err == nil && !isOldClusterDead && !source.IsSealed() {
-				err = verifyOldClusterSealed(command.Context(), oldCredentialsPath, source.Manifest.ClusterId)
+			prepare := flags.openBackup
+			if backup.IsContinuous(arguments[0]) {
+				prepare = flags.replayBackup
 			}
-			if err == nil {
-				err = source.Verify(command.Context())
-			}
+			source, err := prepare(command, arguments[0])
 			if err != nil {
 				return err
 			}
 			fmt.Fprintf(command.OutOrStdout(), "Restoring %s.\n", describeBackup(source.Manifest))
 			printCut(command, source.Manifest)
-			options.Restore, options.ShardCount = source.GetSource(), uint32(len(source.Manifest.Shards))
-			return createCluster(command, options)
+			options := flags.init
+			options.Restore, options.ShardCount, options.OldCredentials = source.GetSource(), uint32(len(source.Manifest.Shards)), source.Manifest.Credentials
+			if err := createCluster(command, options); err != nil {
+				return err
+			}
+			directory := clusterdir.GetRestoredCredentialDirectory(options.ClusterDirectory)
+			if files, _ := os.ReadDir(directory); len(files) > 0 {
+				fmt.Fprintf(command.OutOrStdout(), "Give the holders of the old cluster's %d other credentials their new files from %s.\n", len(files), directory)
+			}
+			return nil
 		},
 	}
-	addInitFlags(command, &options)
-	command.Flags().StringVar(&oldCredentialsPath, "old-credentials", "", "operator credentials of the old cluster, to check that it is sealed")
-	command.Flags().BoolVar(&isOldClusterDead, "old-cluster-dead", false, "confirm that no node of the old cluster will ever run again")
+	addInitFlags(command, &flags.init)
+	set := command.Flags()
+	set.StringVar(&flags.oldCredentialsPath, "old-credentials", "", "operator credentials of the old cluster, to check that it is sealed")
+	set.BoolVar(&flags.isOldClusterDead, "old-cluster-dead", false, "confirm that no node of the old cluster will ever run again")
+	set.Var(timeFlag{&flags.untilTime}, "until", "restore a continuous backup to this time instead of the latest, "+timeFlagUsage)
+	set.StringVar(&flags.outputDirectory, "output", "", "new directory into which a continuous backup is replayed (default backup in the cluster directory)")
+	set.StringVar(&flags.archiveLocation, "archive", "", "the nodes' --archive, if a continuous backup is of nodes with --archive-redundant")
 	command.MarkFlagsMutuallyExclusive("old-credentials", "old-cluster-dead")
 	return command
+}
+
+// openBackup returns the verified backup in directory.
+func (f *restoreFlags) openBackup(command *cobra.Command, directory string) (*backup.Backup, error) {
+	source, err := backup.Open(directory)
+	if err != nil {
+		return nil, err
+	}
+	if command.Flags().Changed("until") || f.outputDirectory != "" || f.archiveLocation != "" {
+		return nil, fmt.Errorf("%s has a single cut: --until, --output and --archive need a backup of `meridian backup --follow`", directory)
+	}
+	if err := f.preventFork(command.Context(), source.Manifest.ClusterId, source.IsSealed()); err != nil {
+		return nil, err
+	}
+	return source, source.Verify(command.Context())
+}
+
+// replayBackup returns the backup that it makes from the continuous one at location.
+func (f *restoreFlags) replayBackup(command *cobra.Command, location string) (*backup.Backup, error) {
+	ctx, untilTime := command.Context(), int64(backup.LatestTime)
+	if command.Flags().Changed("until") {
+		untilTime = f.untilTime
+	}
+	point, err := backup.FindRestorePoint(ctx, location, untilTime)
+	if err == nil {
+		err = f.preventFork(ctx, point.ClusterID, point.IsSealed)
+	}
+	if err != nil {
+		return nil, err
+	}
+	reportTime := time.Now()
+	options := backup.ReplayOptions{
+		Directory: cmp.Or(f.outputDirectory, filepath.Join(f.init.ClusterDirectory, "backup")), ResidentBytes: int64(node.FindDefaultMemoryLimit() / 2),
+		OnProgress: func(reachedTime int64) {
+			if time.Since(reportTime) >= replayProgressInterval {
+				fmt.Fprintf(command.ErrOrStderr(), "Replaying %s.\n", backup.FormatTime(reachedTime))
+				reportTime = time.Now()
+			}
+		},
+	}
+	if f.archiveLocation != "" {
+		if options.Archive, err = archive.OpenStore(ctx, f.archiveLocation); err != nil {
+			return nil, fmt.Errorf("--archive: %w", err)
+		}
+	}
+	// The replay may take long, so a directory that cannot be used is reported before it.
+	f.init.DataDirectory = cmp.Or(f.init.DataDirectory, getDefaultDataDirectory(f.init.ClusterDirectory))
+	if err := node.PrepareInitDirectories(f.init); err != nil {
+		return nil, err
+	}
+	source, err := point.Replay(ctx, options)
+	if errors.Is(err, history.ErrArchiveUnavailable) && options.Archive == nil {
+		return nil, fmt.Errorf("the replay needs archived history: give the nodes' --archive: %w", err)
+	} else if err != nil {
+		return nil, fmt.Errorf("replay the backup: %w", err)
+	}
+	fmt.Fprintf(command.OutOrStdout(), "Replayed the backup into %s, which every initial node needs at that path.\n", source.Directory)
+	return source, nil
+}
+
+// preventFork returns an error unless the cluster with clusterID commits no more actions.
+func (f *restoreFlags) preventFork(ctx context.Context, clusterID string, isBackupSealed bool) error {
+	if f.isOldClusterDead || isBackupSealed {
+		return nil
+	}
+	return verifyOldClusterSealed(ctx, f.oldCredentialsPath, clusterID)
 }
 
 func verifyOldClusterSealed(ctx context.Context, credentialsPath, clusterID string) error {

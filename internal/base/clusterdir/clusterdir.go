@@ -21,3 +21,8 @@ func GetCredentialPath(directory, role string) string { return filepath.Join(dir
 
 // GetJoinTokenPath returns the file in directory that holds the first join token.
 func GetJoinTokenPath(directory string) string { return filepath.Join(directory, "join-token") }
+
+// GetRestoredCredentialDirectory returns the subdirectory of directory in which a restore writes the backup's other credentials.
+func GetRestoredCredentialDirectory(directory string) string {
+	return filepath.Join(directory, "restored-credentials")
+}

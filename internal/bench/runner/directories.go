@@ -35,6 +35,8 @@ type directories struct {
 	collected string
 	// backup is empty without Options.WithOperations.
 	backup string
+	// continuousBackup is empty without Options.WithContinuousBackup.
+	continuousBackup string
 }
 
 // createDirectories creates the run's directories if their file systems have room for it.
@@ -59,6 +61,13 @@ func createDirectories(options *Options) (created directories, err error) {
 			return created, err
 		}
 		diskBytes += 3 * replicaBytes / 2
+	}
+	if options.WithContinuousBackup {
+		// The base and the increments have at most about twice the size of one replica.
+		if created.continuousBackup, err = createDirectory(options.Directory, "meridian-continuous-", 0); err != nil {
+			return created, err
+		}
+		diskBytes += 2 * replicaBytes
 	}
 	created.records, err = createDirectory(recordParent, "meridian-records-", recordBytes)
 	switch {
@@ -108,7 +117,7 @@ func checkFreeBytes(directory string, neededBytes int64) error {
 }
 
 func (d directories) remove() error {
-	return errors.Join(os.RemoveAll(d.data), os.RemoveAll(d.records), os.RemoveAll(d.collected), os.RemoveAll(d.backup))
+	return errors.Join(os.RemoveAll(d.data), os.RemoveAll(d.records), os.RemoveAll(d.collected), os.RemoveAll(d.backup), os.RemoveAll(d.continuousBackup))
 }
 
 // measureDirectoryBytes returns the size of the files below directory, skipping any that vanish.

@@ -39,6 +39,8 @@ type Options struct {
 	SkipVerification bool
 	// WithOperations adds a reader of the feed, the archive, a backup and the console's polling to the load.
 	WithOperations bool
+	// WithContinuousBackup adds a continuous backup to the load. WithOperations implies it.
+	WithContinuousBackup bool
 
 	// LedgerCPUs and BotCPUs restrict the processes. By default the bots get a quarter of the machine.
 	LedgerCPUs, BotCPUs []int
@@ -72,6 +74,7 @@ type Remote struct {
 }
 
 func (o *Options) applyDefaults() (err error) {
+	o.WithContinuousBackup = o.WithContinuousBackup || o.WithOperations
 	if o.Binary == "" {
 		if o.Binary, err = os.Executable(); err != nil {
 			return err

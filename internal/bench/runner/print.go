@@ -69,6 +69,10 @@ func (r *Report) PrintSummary(output io.Writer) error {
 	if r.BackgroundP99Ms != nil {
 		printRow("Background", "p99 %s, %.2f%% committed", formatMilliseconds(*r.BackgroundP99Ms), 100**r.BackgroundCommittedFraction)
 	}
+	if continuous := r.ContinuousBackup; continuous != nil {
+		printRow("Increments", "%d MiB in %d objects; a loss of the cluster would have cost at most %.1f s", continuous.IncrementBytes>>20,
+			continuous.IncrementCount, continuous.MaxLossSeconds)
+	}
 	if operations := r.Operations; operations != nil {
 		printRow("Feed", "%d records, lag p99 %s, at most %s", operations.FeedRecordCount,
 			formatMilliseconds(operations.FeedLagP99Ms), formatMilliseconds(operations.FeedLagMaxMs))

@@ -67,6 +67,8 @@ type Report struct {
 	ReclaimSeconds              *float64 `json:"reclaim_seconds,omitempty"`
 
 	Operations *OperationsReport `json:"operations,omitempty"`
+	// ContinuousBackup is nil without Options.WithContinuousBackup.
+	ContinuousBackup *ContinuousBackupReport `json:"continuous_backup,omitempty"`
 
 	ByAction map[string]CallReport `json:"by_action"`
 	ByRead   map[string]CallReport `json:"by_read"`
@@ -146,8 +148,8 @@ func (r *run) buildReport(total *summary, faults []FaultReport, status *pb.Clust
 		RejectedCount:      actions.RejectedCount, UnansweredCount: actions.Latency.Count - actions.SucceededCount - actions.RejectedCount,
 		UnknownCount: total.UnknownCount, SubstitutedCount: total.Status.SubstitutedCount,
 		LostSessionCount: total.Status.LostSessionCount, ErrorCounts: total.Status.ErrorCounts,
-		Operations: r.operations,
-		Timeline:   Timeline{CommittedCount: total.CommitCounts, LedgerRSSBytes: r.rssBytes[1:]},
+		Operations: r.operations, ContinuousBackup: r.continuousBackup.getReport(),
+		Timeline: Timeline{CommittedCount: total.CommitCounts, LedgerRSSBytes: r.rssBytes[1:]},
 	}
 	for index := range total.Shards {
 		report.LongestStallMs = max(report.LongestStallMs, total.Shards[index].findLongestStall())

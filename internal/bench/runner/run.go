@@ -51,6 +51,8 @@ type run struct {
 	rssBytes []int64
 	// operations is nil without Options.WithOperations.
 	operations *OperationsReport
+	// continuousBackup is nil without Options.WithContinuousBackup.
+	continuousBackup *continuousBackup
 }
 
 // Run runs the workload once. A violation is in the report, not in the error.
@@ -101,7 +103,9 @@ func (r *run) execute(ctx context.Context) (report *Report, err error) {
 	if r.ledger, err = client.Dial(ctx, client.Options{Credentials: r.target.operator}); err != nil {
 		return nil, err
 	}
-	for _, phase := range []func(context.Context) error{r.compareWorkloads, r.loadWorld, r.startBots, r.applyLoad, r.target.waitUntilRecovered} {
+	for _, phase := range []func(context.Context) error{
+		r.compareWorkloads, r.loadWorld, r.startContinuousBackup, r.startBots, r.applyLoad, r.target.waitUntilRecovered, r.stopContinuousBackup,
+	} {
 		if err := phase(ctx); err != nil {
 			return nil, err
 		}
@@ -113,6 +117,10 @@ func (r *run) release(hasFailed bool) (err error) {
 	for _, process := range r.listBots() {
 		process.kill()
 	}
+	if r.continuousBackup != nil {
+		// An error is reported by stopContinuousBackup, or follows from an earlier one.
+		_ = r.continuousBackup.stop()
+	}
 	if r.ledger != nil {
 		r.ledger.Close()
 	}
@@ -123,7 +131,7 @@ func (r *run) release(hasFailed bool) (err error) {
 		}
 	}
 	if r.Keep {
-		r.logf("Kept %s %s %s %s", r.directories.data, r.directories.records, r.directories.collected, r.directories.backup)
+		r.logf("Kept %s %s %s %s %s", r.directories.data, r.directories.records, r.directories.collected, r.directories.backup, r.directories.continuousBackup)
 		return err
 	}
 	return errors.Join(err, r.directories.remove())

@@ -166,6 +166,9 @@ func TestOperationsRunBesideTheLoad(t *testing.T) {
 	if operations := report.Operations; operations.FeedRecordCount == 0 || operations.FeedLagMaxMs == 0 || operations.BackupBytes == 0 {
 		t.Errorf("the operations are %+v, expected feed records with a lag, and a backup", operations)
 	}
+	if continuous := report.ContinuousBackup; continuous.IncrementBytes == 0 || continuous.MaxLossSeconds == 0 {
+		t.Errorf("the continuous backup is %+v, expected increments and a loss", continuous)
+	}
 	if entries, err := os.ReadDir(options.Directory); err != nil || len(entries) != 0 {
 		t.Errorf("the run left %v with error %v, expected nothing", entries, err)
 	}

@@ -30,15 +30,36 @@ type applier struct {
 // applyBatch is a run of committed entries.
 type applyBatch struct {
 	// entries omits those that are not for the machine. One with nil data is read from the next of locations.
-	entries    []applyEntry
+	entries    []Entry
 	locations  []wal.Location
 	lastIndex  uint64
 	totalBytes int64
 }
 
-type applyEntry struct {
-	index uint64
-	data  []byte
+// addEntry adds entry, or only its location if isDeferred.
+func (b *applyBatch) addEntry(entry *raftpb.Entry, location wal.Location, isDeferred bool) {
+	if isDeferred {
+		b.entries, b.locations = append(b.entries, Entry{Index: entry.GetIndex()}), append(b.locations, location)
+	} else {
+		b.entries = append(b.entries, Entry{entry.GetIndex(), entry.GetData()})
+	}
+}
+
+// loadEntries reads the data of the entries that have only a location.
+func (b *applyBatch) loadEntries(log *wal.Log) error {
+	if len(b.locations) == 0 {
+		return nil
+	}
+	loaded, err := readEntryData(log, b.locations)
+	if err != nil {
+		return err
+	}
+	for index := range b.entries {
+		if entry := &b.entries[index]; entry.Data == nil {
+			entry.Data, loaded = loaded[0], loaded[1:]
+		}
+	}
+	return nil
 }
 
 // ApplyQueue implements Group.
@@ -114,22 +135,15 @@ func (a *applier) applyBatch(batch *applyBatch) {
 	if a.isStopped.Load() {
 		return
 	}
-	var loaded [][]byte
-	if len(batch.locations) > 0 {
-		var err error
-		if loaded, err = readEntryData(a.group.host.log, batch.locations); err != nil {
-			a.fail(err)
-			return
-		}
+	if err := batch.loadEntries(a.group.host.log); err != nil {
+		a.fail(err)
+		return
 	}
 	for _, entry := range batch.entries {
-		if entry.data == nil {
-			entry.data, loaded = loaded[0], loaded[1:]
-		}
-		if a.machine.Apply(entry.index, entry.data); a.isStopped.Load() {
+		if a.machine.Apply(entry.Index, entry.Data); a.isStopped.Load() {
 			return
 		}
-		a.appliedIndex.Store(entry.index)
+		a.appliedIndex.Store(entry.Index)
 	}
 	a.appliedIndex.Store(batch.lastIndex)
 	a.backlogBytes.Add(-batch.totalBytes)
@@ -149,12 +163,8 @@ func (g *group) dispatchEntries(entries []*raftpb.Entry) {
 		switch {
 		case entry.GetType() != raftpb.EntryNormal:
 			g.applyConfigurationChange(entry)
-		case slot.dataBytes == 0:
-		case isLagging || isPlaceholder(entry):
-			batch.entries = append(batch.entries, applyEntry{index: entry.GetIndex()})
-			batch.locations = append(batch.locations, slot.location)
-		default:
-			batch.entries = append(batch.entries, applyEntry{entry.GetIndex(), entry.GetData()})
+		case slot.dataBytes > 0:
+			batch.addEntry(entry, slot.location, isLagging || isPlaceholder(entry))
 		}
 	}
 	batch.lastIndex = g.dispatched.index

@@ -122,15 +122,16 @@ func (g *group) getSegmentAfter(index uint64) uint64 {
 	return math.MaxUint64
 }
 
-// releaseSegments truncates the log before the oldest entry that a machine or a follower needs.
+// releaseSegments truncates the log before the oldest entry that a machine, a follower or a reader needs.
 func (h *Host) releaseSegments() {
+	h.updateLogReaders()
 	lastSegment := h.log.Stats().LastSegment
 	firstNeeded := lastSegment - min(lastSegment, slackSegmentCount)
 	for _, g := range h.groups {
 		if firstNeeded <= h.firstSegment {
 			return
 		}
-		firstNeeded = min(firstNeeded, g.getSegmentAfter(g.checkpointIndex), g.getSegmentForFollowers(lastSegment))
+		firstNeeded = min(firstNeeded, g.getSegmentAfter(g.checkpointIndex), g.getSegmentForFollowers(lastSegment), g.getSegmentForReaders(lastSegment))
 	}
 	if firstNeeded <= h.firstSegment {
 		return

@@ -66,6 +66,8 @@ type group struct {
 	incoming *incomingSnapshot
 	// damage is the latent damage in the open machine's files, or nil: see damage.go.
 	damage error
+	// readerIndex is the last entry that all of the host's logReaders have.
+	readerIndex uint64
 }
 
 func (g *group) isLeader() bool { return g.raft != nil && g.role == raft.StateLeader }
@@ -268,7 +270,7 @@ func (g *group) storeEntries(entries []*raftpb.Entry, responses []*raftpb.Messag
 		for index, entry := range entries {
 			g.log.appendEntry(entry, locations[index])
 		}
-		g.log.trimCache(g.dispatched.index, g.host.tuning.EntryCacheBytes)
+		g.log.trimCache(g.getLastUnneededIndex(), g.host.tuning.EntryCacheBytes)
 		g.deliverResponses(responses)
 	}, records...)
 }

@@ -70,6 +70,8 @@ type Host struct {
 	placements     map[GroupID]placement
 	outbox         outbox
 	writes         writeQueue
+	// logReaders holds the latest RetainEntries call of each reader.
+	logReaders map[uint64]logReader
 	// firstSegment is the oldest segment of the log that has not been released.
 	firstSegment uint64
 

@@ -18,7 +18,10 @@ const (
 	maxPauseTime = 200 * time.Millisecond
 )
 
-var errBackupInterrupted = errors.New("the backup was interrupted by a change of leader, a split or a timeout")
+var (
+	errBackupInterrupted = errors.New("the backup was interrupted by a change of leader, a split or a timeout")
+	errNotLeader         = errors.New("this replica does not lead the shard")
+)
 
 // Backup is this shard's part of a consistent cut of all shards. Its methods are safe on any goroutine,
 // and are called in the order of their declaration. A callback is not called if the replica stops.
@@ -50,7 +53,7 @@ func (b *Backup) Prepare(done func(error)) {
 	s.post(func() {
 		switch {
 		case s.leadership == 0:
-			done(errors.New("this replica does not lead the shard"))
+			done(errNotLeader)
 		case s.backup != nil:
 			done(errors.New("another backup is in progress"))
 		default:
@@ -195,11 +198,33 @@ func (s *Server) pollUntil(condition func() bool, task func()) {
 	}
 }
 
+// GetLogPosition passes done the shard's state after every entry that had caused a reply or a packet, on any replica,
+// before the call. It is safe on any goroutine.
+func (s *Server) GetLogPosition(done func(*meridianv1.ShardCut, error)) {
+	s.post(func() {
+		leadership, startTime := s.leadership, s.options.Runtime.WallTime()
+		if leadership == 0 || s.options.IsTimeKnown != nil && !s.options.IsTimeKnown() {
+			done(nil, errNotLeader)
+			return
+		}
+		s.group.ConfirmLeadership(leadership, func(confirmed bool) {
+			if !confirmed || s.leadership != leadership || s.isStopped() {
+				done(nil, errNotLeader)
+				return
+			}
+			cut := s.describeCut()
+			cut.Time, cut.Channels = startTime, nil
+			done(cut, nil)
+		})
+	})
+}
+
 func (s *Server) describeCut() *meridianv1.ShardCut {
 	slots := s.shard.Slots()
 	cut := &meridianv1.ShardCut{
 		Shard: uint32(s.id), FirstSlot: uint32(slots.First), LastSlot: uint32(slots.Last),
 		SlotMapVersion: s.shard.SlotMap().Version, Clock: s.shard.Clock(), Sealed: s.lifecycle.isSealed,
+		Index: s.appliedIndex, Time: s.options.Runtime.WallTime(),
 	}
 	for _, counts := range s.shard.Channels().ListCounts() {
 		cut.Channels = append(cut.Channels, &meridianv1.ChannelCounts{

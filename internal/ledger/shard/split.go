@@ -89,6 +89,9 @@ func (s *Shard) canStillDrain() bool {
 // HasSplit reports whether a split is draining or taken.
 func (s *Shard) HasSplit() bool { return s.split != nil }
 
+// AbandonSplit ends a split that is draining, as its timeout would. It is for a state that leaves its group.
+func (s *Shard) AbandonSplit() { s.split = nil }
+
 // GetTakenSplit returns the split that the last entry took, or nil. The caller must then write a
 // checkpoint, give the child a copy of it and call FinishSplit, before it applies another entry.
 func (s *Shard) GetTakenSplit() *Split {

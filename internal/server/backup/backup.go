@@ -1,5 +1,6 @@
 // Package backup copies one consistent cut of a running cluster to a directory, seals a cluster, and
-// gives the replicas of a new cluster the state of a backup. shardserver.Backup describes the cut.
+// gives the replicas of a new cluster the state of a backup. shardserver.Backup describes the cut. A continuous
+// backup adds the log entries that follow such a cut; see Follow.
 package backup
 
 import (
@@ -7,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc"
@@ -36,6 +38,13 @@ type Options struct {
 	BytesPerSecond int64
 }
 
+// transfer says where the shards' files go, and how fast.
+type transfer struct {
+	bytesPerSecond int64
+	isOutputSlow   func() bool
+	newWriter      func(shard uint32) shardWriter
+}
+
 // attempt is one try to cut all shards. Cancelling its context releases them.
 type attempt struct {
 	leaders  []leader
@@ -51,8 +60,23 @@ func (c *Cluster) BackUp(ctx context.Context, options Options) (*pb.BackupManife
 	if err != nil {
 		return nil, err
 	}
+	files := pacing.NewWritebackFS()
+	manifest, err := c.copyShards(ctx, transfer{options.BytesPerSecond, files.IsDiskSlow, func(shard uint32) shardWriter {
+		return &fileSetWriter{output: files, directory: getShardDirectory(options.Directory, shard)}
+	}})
+	if err == nil {
+		err = completeDirectory(options.Directory, manifest, isShared)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("the backup in %s is incomplete: %w", options.Directory, err)
+	}
+	return manifest, nil
+}
+
+// copyShards cuts the shards, transfers their files and returns the manifest.
+func (c *Cluster) copyShards(ctx context.Context, output transfer) (*pb.BackupManifest, error) {
 	var current *attempt
-	err = retryAttempt(ctx, func() error {
+	err := retryAttempt(ctx, func() error {
 		attemptContext, cancel := context.WithCancelCause(ctx)
 		current = &attempt{ctx: attemptContext, cancel: cancel}
 		err := current.cutShards(c)
@@ -65,20 +89,9 @@ func (c *Cluster) BackUp(ctx context.Context, options Options) (*pb.BackupManife
 		return nil, fmt.Errorf("cut the shards: %w", err)
 	}
 	defer current.cancel(nil)
-	transferCount, files := min(concurrentTransferCount, len(current.streams)), pacing.NewWritebackFS()
-	err = current.runOnShards(transferCount, func(index int) error {
-		return current.transferShard(index, files, options.Directory, options.BytesPerSecond/int64(transferCount))
-	})
-	if err == nil {
-		err = writeManifest(options.Directory, current.manifest)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("the backup in %s is incomplete: %w", options.Directory, err)
-	}
-	if isShared {
-		err = shareWithGroup(options.Directory)
-	}
-	return current.manifest, err
+	transferCount := min(concurrentTransferCount, len(current.streams))
+	output.bytesPerSecond /= int64(transferCount)
+	return current.manifest, current.runOnShards(transferCount, func(index int) error { return current.transferShard(index, output) })
 }
 
 // runOnShards calls run for each shard. The first error cancels the others' streams.
@@ -95,6 +108,9 @@ func (a *attempt) runOnShards(concurrency int, run func(index int) error) error 
 func (a *attempt) cutShards(cluster *Cluster) (err error) {
 	a.manifest = &pb.BackupManifest{FormatVersion: formatVersion}
 	if a.manifest.ClusterId, a.leaders, err = cluster.findLeaders(a.ctx); err != nil {
+		return err
+	}
+	if a.manifest.Credentials, err = a.leaders[0].listCredentials(a.ctx); err != nil {
 		return err
 	}
 	a.streams = make([]grpc.BidiStreamingClient[pb.BackupRequest, pb.BackupReply], len(a.leaders))
@@ -147,9 +163,17 @@ func (a *attempt) receiveReply(index int) (*pb.BackupReply, error) {
 	return a.streams[index].Recv()
 }
 
-// verifyChannels checks that the cuts are consistent: every message that a shard has received is one that
-// its peer has queued, and every message that the peer no longer keeps has been received.
+// verifyChannels checks that the cuts are consistent.
 func verifyChannels(cuts []*pb.ShardCut) error {
+	if lagging := findLaggingShards(cuts); len(lagging) > 0 {
+		return fmt.Errorf("the cuts of shards %v are too far behind those of their peers", lagging)
+	}
+	return nil
+}
+
+// findLaggingShards returns the shards whose cut is absent or too early: a peer has received a message that the shard
+// has not queued, or no longer keeps one that the shard has not received.
+func findLaggingShards(cuts []*pb.ShardCut) (lagging []uint32) {
 	counts := map[[2]uint32]*pb.ChannelCounts{}
 	for _, cut := range cuts {
 		for _, channel := range cut.Channels {
@@ -158,15 +182,16 @@ func verifyChannels(cuts []*pb.ShardCut) error {
 	}
 	for ends, own := range counts {
 		if peer := counts[[2]uint32{ends[1], ends[0]}]; own.Received > peer.GetQueued() || own.Acknowledged > peer.GetReceived() {
-			return fmt.Errorf("the cuts of shards %d (%v) and %d (%v) are too far apart", ends[0], own, ends[1], peer)
+			lagging = append(lagging, ends[1])
 		}
 	}
-	return nil
+	slices.Sort(lagging)
+	return slices.Compact(lagging)
 }
 
-func (a *attempt) transferShard(index int, files *pacing.WritebackFS, directory string, bytesPerSecond int64) error {
+func (a *attempt) transferShard(index int, options transfer) error {
 	shard := a.manifest.Shards[index]
-	output := fileSetWriter{output: files, directory: getShardDirectory(directory, shard.Cut.Shard)}
+	output := options.newWriter(shard.Cut.Shard)
 	defer output.abandonFile()
 	a.sendStep(index, pb.BackupStep_BACKUP_STEP_TRANSFER)
 	for nextPartTime := time.Now(); ; {
@@ -181,11 +206,11 @@ func (a *attempt) transferShard(index int, files *pacing.WritebackFS, directory 
 		if err != nil {
 			return err
 		}
-		if bytesPerSecond <= 0 {
+		if options.bytesPerSecond <= 0 {
 			continue
 		}
-		interval := time.Duration(len(reply.Data)) * time.Second / time.Duration(bytesPerSecond)
-		if files.IsDiskSlow() {
+		interval := time.Duration(len(reply.Data)) * time.Second / time.Duration(options.bytesPerSecond)
+		if options.isOutputSlow != nil && options.isOutputSlow() {
 			interval *= slowDiskRateDivisor
 		}
 		nextPartTime = nextPartTime.Add(max(interval, time.Since(nextPartTime)-maxCatchUpTime))

@@ -122,6 +122,13 @@ func (c *testCluster) startLoad() (stop func() []action) {
 
 // assertCut checks that the cluster has the actions from before the cut of manifest and none from after it.
 func (c *testCluster) assertCut(manifest *pb.BackupManifest, actions []action) {
+	if beforeCount, afterCount := c.compareWithCut(manifest, actions); beforeCount == 0 || afterCount == 0 {
+		c.t.Fatalf("%d actions were before the cut and %d after it, expected some of each", beforeCount, afterCount)
+	}
+}
+
+// compareWithCut is assertCut for actions that may all be on one side of the cut.
+func (c *testCluster) compareWithCut(manifest *pb.BackupManifest, actions []action) (beforeCount, afterCount int) {
 	results := map[string]*pb.ActionResult{}
 	requireNoError(c.t, c.ledger.Feed(c.ctx, &pb.FeedRequest{StopAtPresent: true}, func(batch *pb.FeedBatch) error {
 		for _, record := range batch.Records {
@@ -129,7 +136,6 @@ func (c *testCluster) assertCut(manifest *pb.BackupManifest, actions []action) {
 		}
 		return nil
 	}))
-	var beforeCount, afterCount int
 	for _, sent := range actions {
 		switch result := results[string(sent.request.GetAction().RequestId)]; {
 		case sent.acknowledgeTime < manifest.CompleteTime:
@@ -142,9 +148,7 @@ func (c *testCluster) assertCut(manifest *pb.BackupManifest, actions []action) {
 			}
 		}
 	}
-	if beforeCount == 0 || afterCount == 0 {
-		c.t.Fatalf("%d actions were before the cut and %d after it, expected some of each", beforeCount, afterCount)
-	}
+	return beforeCount, afterCount
 }
 
 func TestRestoreOfBackupUnderLoad(t *testing.T) {

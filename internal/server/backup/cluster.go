@@ -28,11 +28,15 @@ const (
 type Cluster struct {
 	credentials *client.Credentials
 	connections map[string]*grpc.ClientConn
+	// addresses is in the order in which the nodes are asked for the status.
+	addresses []string
+	// nodes is those of the last status.
+	nodes []pb.BackupsClient
 }
 
 // NewCluster returns a Cluster, which the caller closes. It connects when it is used.
 func NewCluster(credentials *client.Credentials) *Cluster {
-	return &Cluster{credentials: credentials, connections: map[string]*grpc.ClientConn{}}
+	return &Cluster{credentials: credentials, connections: map[string]*grpc.ClientConn{}, addresses: slices.Clone(credentials.Addresses)}
 }
 
 // Close closes the connections.
@@ -51,9 +55,17 @@ func (c *Cluster) connect(address string) (connection *grpc.ClientConn, err erro
 	return connection, err
 }
 
+// demoteAddress makes the node at address the last to be asked for the status.
+func (c *Cluster) demoteAddress(address string) {
+	c.addresses = append(slices.DeleteFunc(c.addresses, func(other string) bool { return other == address }), address)
+}
+
 func (c *Cluster) getStatus(ctx context.Context) (*pb.ClusterStatus, error) {
+	for _, connection := range c.connections {
+		connection.ResetConnectBackoff()
+	}
 	var failures []error
-	for _, address := range c.credentials.Addresses {
+	for _, address := range slices.Clone(c.addresses) {
 		connection, err := c.connect(address)
 		if err != nil {
 			return nil, err
@@ -63,6 +75,7 @@ func (c *Cluster) getStatus(ctx context.Context) (*pb.ClusterStatus, error) {
 		if cancel(); err == nil {
 			return current, nil
 		}
+		c.demoteAddress(address)
 		failures = append(failures, fmt.Errorf("%s: %w", address, err))
 	}
 	return nil, errors.Join(failures...)
@@ -70,8 +83,12 @@ func (c *Cluster) getStatus(ctx context.Context) (*pb.ClusterStatus, error) {
 
 // leader is the node that leads a shard.
 type leader struct {
-	shard  uint32
-	client pb.BackupsClient
+	shard      uint32
+	address    string
+	connection *grpc.ClientConn
+	client     pb.BackupsClient
+	// followers is the other nodes with a replica of the shard.
+	followers []pb.BackupsClient
 }
 
 // findLeaders returns the cluster's ID and the leaders of its shards, in slot order.
@@ -80,32 +97,67 @@ func (c *Cluster) findLeaders(ctx context.Context) (clusterID string, leaders []
 	if err != nil {
 		return "", nil, err
 	}
-	addresses := map[uint32]string{}
-	for _, node := range current.Nodes {
-		addresses[node.Id] = node.Location.GetClientAddress()
+	nodes, err := c.connectToNodes(current.Nodes)
+	if err != nil {
+		return "", nil, err
 	}
 	for _, shard := range current.Shards {
-		if addresses[shard.Leader] == "" {
+		found, isKnown := nodes[shard.Leader]
+		if !isKnown {
 			return "", nil, fmt.Errorf("shard %d has no leader", shard.Id)
 		}
-		connection, err := c.connect(addresses[shard.Leader])
-		if err != nil {
-			return "", nil, err
+		found.shard = shard.Id
+		for _, replica := range shard.Replicas {
+			if other, isKnown := nodes[replica.Node]; isKnown && replica.Node != shard.Leader {
+				found.followers = append(found.followers, other.client)
+			}
 		}
-		leaders = append(leaders, leader{shard.Id, pb.NewBackupsClient(connection)})
+		leaders = append(leaders, found)
 	}
 	return current.ClusterId, leaders, nil
+}
+
+// connectToNodes replaces c.nodes, and returns each node's fields of a leader by its ID.
+func (c *Cluster) connectToNodes(nodes []*pb.NodeStatus) (map[uint32]leader, error) {
+	connected := map[uint32]leader{}
+	c.nodes = nil
+	for _, node := range nodes {
+		address := node.Location.GetClientAddress()
+		if address == "" {
+			continue
+		}
+		connection, err := c.connect(address)
+		if err != nil {
+			return nil, err
+		}
+		connected[node.Id] = leader{address: address, connection: connection, client: pb.NewBackupsClient(connection)}
+		if c.nodes = append(c.nodes, connected[node.Id].client); !slices.Contains(c.addresses, address) {
+			c.addresses = append(c.addresses, address)
+		}
+	}
+	return connected, nil
+}
+
+func (l leader) listCredentials(ctx context.Context) ([]*pb.Credential, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	list, err := pb.NewCredentialsClient(l.connection).ListCredentials(ctx, &pb.ListCredentialsRequest{})
+	return list.GetCredentials(), err
 }
 
 // permanentError is an error that a retry cannot fix.
 type permanentError struct{ error }
 
+func isPermanent(err error) bool {
+	_, isMarked := errors.AsType[permanentError](err)
+	return isMarked || status.Code(err) == codes.PermissionDenied || status.Code(err) == codes.Unauthenticated
+}
+
 // retryAttempt calls attempt until it succeeds, fails for good, or has failed for retryTimeout.
 func retryAttempt(ctx context.Context, attempt func() error) error {
 	for start := time.Now(); ; {
 		err := attempt()
-		_, isPermanent := errors.AsType[permanentError](err)
-		if code := status.Code(err); err == nil || isPermanent || code == codes.PermissionDenied || code == codes.Unauthenticated || time.Since(start) > retryTimeout {
+		if err == nil || isPermanent(err) || time.Since(start) > retryTimeout {
 			return err
 		}
 		select {

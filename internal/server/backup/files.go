@@ -1,11 +1,15 @@
 package backup
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
 	"fmt"
 	"hash"
+	"io"
+	"io/fs"
+	"os"
 	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -20,28 +24,64 @@ const writebackBytes = 1 << 20
 // cachedBytes is about how much of a file stays in the page cache while it is written.
 const cachedBytes = 4 << 20
 
-// fileSetWriter writes synced files below a directory, one after another, and lists them.
-type fileSetWriter struct {
-	output    vfs.FS
-	directory string
-	files     []*pb.BackupFile
-	// file and hash belong to the last of files, until it is finished.
-	file vfs.File
+// shardWriter stores the files of a shard, which arrive one after another.
+type shardWriter interface {
+	// writePart appends data to the file at the relative path, which it creates unless it is the last one.
+	writePart(path string, data []byte) error
+	// finish returns the list of the files, which are durable unless there is an error.
+	finish() ([]*pb.BackupFile, error)
+	// abandonFile closes the last file after an error.
+	abandonFile()
+}
+
+// fileList collects the sizes and digests of files that arrive one after another.
+type fileList struct {
+	files []*pb.BackupFile
+	// hash belongs to the last of files.
 	hash hash.Hash
 }
 
-// writePart appends data to the file at the relative path, which it creates unless it is the last one.
+func (l *fileList) isLastFile(path string) bool {
+	return len(l.files) > 0 && l.files[len(l.files)-1].Path == path
+}
+
+// addPart returns the size of the file at path with data.
+func (l *fileList) addPart(path string, data []byte) (sizeBytes int64) {
+	if !l.isLastFile(path) {
+		l.files, l.hash = append(l.getFiles(), &pb.BackupFile{Path: path}), sha256.New()
+	}
+	last := l.files[len(l.files)-1]
+	last.SizeBytes += int64(len(data))
+	l.hash.Write(data)
+	return last.SizeBytes
+}
+
+func (l *fileList) getFiles() []*pb.BackupFile {
+	if len(l.files) > 0 {
+		l.files[len(l.files)-1].Sha256 = hex.EncodeToString(l.hash.Sum(nil))
+	}
+	return l.files
+}
+
+// fileSetWriter is a shardWriter that writes synced files below a directory.
+type fileSetWriter struct {
+	output    vfs.FS
+	directory string
+	list      fileList
+	// file is the last of list, until it is finished, and fileDirectory is its parent.
+	file          vfs.File
+	fileDirectory string
+}
+
 func (w *fileSetWriter) writePart(path string, data []byte) error {
-	if w.file == nil || w.files[len(w.files)-1].Path != path {
+	if !w.list.isLastFile(path) {
 		if err := w.startFile(path); err != nil {
 			return err
 		}
 	}
-	last := w.files[len(w.files)-1]
-	if last.SizeBytes += int64(len(data)); last.SizeBytes%cachedBytes < int64(len(data)) {
+	if w.list.addPart(path, data)%cachedBytes < int64(len(data)) {
 		dropCachedPages(w.file)
 	}
-	w.hash.Write(data)
 	_, err := w.file.Write(data)
 	return err
 }
@@ -58,8 +98,7 @@ func (w *fileSetWriter) startFile(path string) error {
 	if err != nil {
 		return err
 	}
-	w.file, w.hash = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: writebackBytes}), sha256.New()
-	w.files = append(w.files, &pb.BackupFile{Path: path})
+	w.file, w.fileDirectory = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: writebackBytes}), filepath.Dir(fullPath)
 	return nil
 }
 
@@ -67,19 +106,73 @@ func (w *fileSetWriter) finishFile() error {
 	if w.file == nil {
 		return nil
 	}
-	file, last := w.file, w.files[len(w.files)-1]
-	w.file, last.Sha256 = nil, hex.EncodeToString(w.hash.Sum(nil))
+	file := w.file
+	w.file = nil
 	err := file.Sync()
 	dropCachedPages(file)
-	return errors.Join(err, file.Close(), wal.SyncDirectory(vfs.Default, filepath.Dir(filepath.Join(w.directory, last.Path))))
+	return errors.Join(err, file.Close(), wal.SyncDirectory(vfs.Default, w.fileDirectory))
 }
 
-// finish returns the list of the files, which are durable unless there is an error.
-func (w *fileSetWriter) finish() ([]*pb.BackupFile, error) { return w.files, w.finishFile() }
+func (w *fileSetWriter) finish() ([]*pb.BackupFile, error) { return w.list.getFiles(), w.finishFile() }
 
-// abandonFile closes the last file after an error.
 func (w *fileSetWriter) abandonFile() {
 	if w.file != nil {
 		w.file.Close()
 	}
+}
+
+// readFiles passes each file below directory to consume, in one or more parts.
+func readFiles(directory string, consume func(path string, data []byte) error) error {
+	return fs.WalkDir(os.DirFS(directory), ".", func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		return readFileParts(filepath.Join(directory, path), func(data []byte) error { return consume(path, data) })
+	})
+}
+
+func readFileParts(path string, consume func(data []byte) error) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return readParts(file, consume)
+}
+
+// readParts passes input to consume. The last part is short, or empty.
+func readParts(input io.Reader, consume func(data []byte) error) error {
+	var part bytes.Buffer
+	for isLast := false; !isLast; part.Reset() {
+		length, err := part.ReadFrom(io.LimitReader(input, transferChunkBytes))
+		if isLast = length < transferChunkBytes; err == nil {
+			err = consume(part.Bytes())
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// fileReader passes a listed file to consume, as readParts does.
+type fileReader func(listed *pb.BackupFile, consume func(data []byte) error) error
+
+// readVerifiedFiles passes each of files to consume, and verifies it afterwards. source names them in an error.
+func readVerifiedFiles(source string, files []*pb.BackupFile, read fileReader, consume func(path string, data []byte) error) error {
+	for _, listed := range files {
+		var list fileList
+		err := read(listed, func(data []byte) error {
+			list.addPart(listed.Path, data)
+			return consume(listed.Path, data)
+		})
+		if err != nil {
+			return err
+		}
+		if actual := list.getFiles()[0]; actual.Sha256 != listed.Sha256 {
+			return fmt.Errorf("%s is damaged: it has %d bytes with SHA-256 %s, expected %d with %s",
+				filepath.Join(source, listed.Path), actual.SizeBytes, actual.Sha256, listed.SizeBytes, listed.Sha256)
+		}
+	}
+	return nil
 }

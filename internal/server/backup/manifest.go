@@ -28,8 +28,30 @@ func getShardDirectory(directory string, shard uint32) string {
 	return filepath.Join(directory, fmt.Sprint("shard-", shard))
 }
 
+func encodeManifest(manifest *pb.BackupManifest) ([]byte, error) {
+	return protojson.MarshalOptions{UseProtoNames: true, Multiline: true}.Marshal(manifest)
+}
+
+func decodeManifest(encoded []byte) (*pb.BackupManifest, error) {
+	manifest := new(pb.BackupManifest)
+	if err := protojson.Unmarshal(encoded, manifest); err != nil {
+		return nil, err
+	}
+	if err := verifyFormatVersion(manifest.FormatVersion); err != nil {
+		return nil, err
+	}
+	return manifest, verifyCoverage(listCuts(manifest))
+}
+
+func verifyFormatVersion(version uint32) error {
+	if version != formatVersion {
+		return fmt.Errorf("format version %d is not supported, expected %d", version, formatVersion)
+	}
+	return nil
+}
+
 func writeManifest(directory string, manifest *pb.BackupManifest) error {
-	encoded, err := protojson.MarshalOptions{UseProtoNames: true, Multiline: true}.Marshal(manifest)
+	encoded, err := encodeManifest(manifest)
 	if err != nil {
 		return err
 	}
@@ -60,16 +82,10 @@ func Open(directory string) (*Backup, error) {
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%s has no %s: it is not a complete backup", directory, manifestFileName)
 	}
-	digest, manifest := sha256.Sum256(encoded), new(pb.BackupManifest)
+	digest := sha256.Sum256(encoded)
+	opened := &Backup{Directory: directory, digest: digest[:]}
 	if err == nil {
-		err = protojson.Unmarshal(encoded, manifest)
-	}
-	if err == nil && manifest.FormatVersion != formatVersion {
-		err = fmt.Errorf("format version %d is not supported, expected %d", manifest.FormatVersion, formatVersion)
-	}
-	opened := &Backup{Directory: directory, Manifest: manifest, digest: digest[:]}
-	if err == nil {
-		err = verifyCoverage(opened.listCuts())
+		opened.Manifest, err = decodeManifest(encoded)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%s of %s: %w", manifestFileName, directory, err)
@@ -77,22 +93,24 @@ func Open(directory string) (*Backup, error) {
 	return opened, nil
 }
 
-func (b *Backup) listCuts() (cuts []*pb.ShardCut) {
-	for _, shard := range b.Manifest.Shards {
+func listCuts(manifest *pb.BackupManifest) (cuts []*pb.ShardCut) {
+	for _, shard := range manifest.Shards {
 		cuts = append(cuts, shard.Cut)
 	}
 	return cuts
 }
 
 // IsSealed reports whether the cluster was sealed when the backup was taken, so that it lacks no action.
-func (b *Backup) IsSealed() bool {
-	return !slices.ContainsFunc(b.listCuts(), func(cut *pb.ShardCut) bool { return !cut.Sealed })
+func (b *Backup) IsSealed() bool { return areSealed(listCuts(b.Manifest)) }
+
+func areSealed(cuts []*pb.ShardCut) bool {
+	return !slices.ContainsFunc(cuts, func(cut *pb.ShardCut) bool { return !cut.Sealed })
 }
 
 // GetSource returns what the settings of a restored cluster hold of the backup.
 func (b *Backup) GetSource() *pb.RestoreSource {
 	slotMap, highestClock := new(command.SlotMap), int64(0)
-	for _, cut := range b.listCuts() {
+	for _, cut := range listCuts(b.Manifest) {
 		slots := command.SlotRange{First: command.Slot(cut.FirstSlot), Last: command.Slot(cut.LastSlot)}
 		slotMap.Ranges = append(slotMap.Ranges, command.ShardRange{Shard: command.ShardID(cut.Shard), Slots: slots})
 		slotMap.Version, highestClock = max(slotMap.Version, cut.SlotMapVersion), max(highestClock, cut.Clock)

@@ -9,14 +9,15 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	pb "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/storage/diskio/directories"
 	"github.com/dovetailforge/meridian/internal/storage/wal"
 )
 
 // prepareOutputDirectory creates or checks the empty directory of a backup, and closes it to other users. isShared
 // is true if it has the setgid bit, its own or its parent's, with which the operator has chosen a group for the backup.
-func prepareOutputDirectory(path string) (isShared bool, err error) {
-	if err := directories.RequireEmpty(path); err != nil {
+func prepareOutputDirectory(path string, allowedNames ...string) (isShared bool, err error) {
+	if err := directories.RequireEmpty(path, allowedNames...); err != nil {
 		return false, fmt.Errorf("backup directory: %w", err)
 	}
 	if err := wal.CreateDirectory(vfs.Default, path); err != nil {
@@ -28,6 +29,14 @@ func prepareOutputDirectory(path string) (isShared bool, err error) {
 	}
 	setgidBit := info.Mode() & fs.ModeSetgid
 	return setgidBit != 0, os.Chmod(path, 0o700|setgidBit)
+}
+
+// completeDirectory makes the shards' files in directory a backup.
+func completeDirectory(directory string, manifest *pb.BackupManifest, isShared bool) error {
+	if err := writeManifest(directory, manifest); err != nil || !isShared {
+		return err
+	}
+	return shareWithGroup(directory)
 }
 
 // shareWithGroup lets the group read the backup in directory, as the nodes' user must for a restore.

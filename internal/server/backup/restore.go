@@ -3,11 +3,7 @@ package backup
 import (
 	"bytes"
 	"context"
-	"crypto/sha256"
-	"encoding/hex"
 	"fmt"
-	"io"
-	"os"
 	"path/filepath"
 	"runtime"
 	"slices"
@@ -28,42 +24,10 @@ func (b *Backup) Verify(ctx context.Context) error {
 
 // readShard passes each file of shard to consume, in one or more parts, and verifies it afterwards.
 func (b *Backup) readShard(shard *pb.ShardBackup, consume func(path string, data []byte) error) error {
-	for _, listed := range shard.Files {
-		path := filepath.Join(getShardDirectory(b.Directory, shard.Cut.Shard), listed.Path)
-		hash, sizeBytes := sha256.New(), int64(0)
-		err := readParts(path, func(data []byte) error {
-			hash.Write(data)
-			sizeBytes += int64(len(data))
-			return consume(listed.Path, data)
-		})
-		if err != nil {
-			return err
-		}
-		if digest := hex.EncodeToString(hash.Sum(nil)); digest != listed.Sha256 {
-			return fmt.Errorf("%s is damaged: it has %d bytes with SHA-256 %s, expected %d with %s", path, sizeBytes, digest, listed.SizeBytes, listed.Sha256)
-		}
-	}
-	return nil
-}
-
-// readParts passes the file at path to consume. The last part is short, or empty.
-func readParts(path string, consume func(data []byte) error) error {
-	file, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	var part bytes.Buffer
-	for isLast := false; !isLast; part.Reset() {
-		length, err := part.ReadFrom(io.LimitReader(file, transferChunkBytes))
-		if isLast = length < transferChunkBytes; err == nil {
-			err = consume(part.Bytes())
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
+	directory := getShardDirectory(b.Directory, shard.Cut.Shard)
+	return readVerifiedFiles(directory, shard.Files, func(listed *pb.BackupFile, consume func([]byte) error) error {
+		return readFileParts(filepath.Join(directory, listed.Path), consume)
+	}, consume)
 }
 
 // RestoreReplica gives the new replica of shard in directory its state from source, unless it has state.
@@ -74,7 +38,7 @@ func RestoreReplica(source *pb.RestoreSource, shard command.ShardID, directory s
 		if err != nil {
 			return err
 		}
-		index := slices.IndexFunc(opened.listCuts(), func(cut *pb.ShardCut) bool { return cut.Shard == uint32(shard) })
+		index := slices.IndexFunc(listCuts(opened.Manifest), func(cut *pb.ShardCut) bool { return cut.Shard == uint32(shard) })
 		if !bytes.Equal(opened.digest, source.ManifestSha256) || index < 0 {
 			return fmt.Errorf("%s holds another backup than the one given to `meridian restore`", source.Directory)
 		}

@@ -2,15 +2,14 @@ package backup
 
 import (
 	"context"
-	"io/fs"
 	"os"
-	"path/filepath"
 	"sync"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/cluster/replica"
 	"github.com/dovetailforge/meridian/internal/cluster/shardserver"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 )
@@ -22,6 +21,7 @@ type Service struct {
 	pb.UnimplementedBackupsServer
 	// ListServers returns the node's open replicas.
 	ListServers func() map[command.ShardID]*shardserver.Server
+	Host        *replica.Host
 
 	exportMutex sync.Mutex
 }
@@ -128,13 +128,7 @@ func receiveStep(stream pb.Backups_BackUpShardServer, expected pb.BackupStep) (*
 }
 
 func sendFiles(stream pb.Backups_BackUpShardServer, directory string) error {
-	files := os.DirFS(directory)
-	err := fs.WalkDir(files, ".", func(path string, entry fs.DirEntry, err error) error {
-		if err != nil || entry.IsDir() {
-			return err
-		}
-		return readParts(filepath.Join(directory, path), func(data []byte) error { return stream.Send(&pb.BackupReply{Path: path, Data: data}) })
-	})
+	err := readFiles(directory, func(path string, data []byte) error { return stream.Send(&pb.BackupReply{Path: path, Data: data}) })
 	if err == nil {
 		// If the replica was removed meanwhile, a directory may have been listed after its files were gone.
 		_, err = os.Stat(directory)

@@ -44,6 +44,8 @@ type InitOptions struct {
 	JoinTokenLifetime time.Duration
 	// Restore, if it is not nil, is the backup from which the shards start.
 	Restore *meridianv1.RestoreSource
+	// OldCredentials is those of the backup. The valid ones are issued anew, with the same names and scopes.
+	OldCredentials []*meridianv1.Credential
 }
 
 // Init creates a cluster's secrets, its credentials and the data directory of its first node, and returns
@@ -64,7 +66,7 @@ func Init(options InitOptions) (clusterID string, err error) {
 	if err != nil {
 		return "", err
 	}
-	if err := prepareInitDirectories(options); err != nil {
+	if err := PrepareInitDirectories(options); err != nil {
 		return "", err
 	}
 	identity := &meridianv1.NodeIdentity{Node: 1, Topology: state.Topology}
@@ -89,6 +91,17 @@ func issueInitialCredentials(authority *auth.Authority, options InitOptions) (wr
 		credentials = append(credentials, credential)
 		writes = append(writes, func() error { return file.Save(clusterdir.GetCredentialPath(options.ClusterDirectory, name)) })
 	}
+	for name, credential := range selectRestoredCredentials(options.OldCredentials, credentials, authority.GetTime()) {
+		file, err := authority.IssueCredentials(credential, options.Addresses)
+		if err != nil {
+			return nil, nil, fmt.Errorf("restore credential %q: %w", name, err)
+		}
+		directory := clusterdir.GetRestoredCredentialDirectory(options.ClusterDirectory)
+		credentials = append(credentials, credential)
+		writes = append(writes, func() error {
+			return errors.Join(createDirectory(directory), file.Save(clusterdir.GetCredentialPath(directory, name)))
+		})
+	}
 	token, credential, err := issueJoinToken(authority, options.JoinTokenLifetime)
 	return func() error {
 		errs := []error{os.WriteFile(clusterdir.GetJoinTokenPath(options.ClusterDirectory), []byte(token+"\n"), 0o600)}
@@ -112,7 +125,8 @@ func issueJoinToken(authority *auth.Authority, lifetime time.Duration) (string, 
 	return token, credential, err
 }
 
-func prepareInitDirectories(options InitOptions) error {
+// PrepareInitDirectories creates the directories of Init, or reports why Init would refuse them.
+func PrepareInitDirectories(options InitOptions) error {
 	operatorPath := clusterdir.GetCredentialPath(options.ClusterDirectory, "operator")
 	if _, err := os.Stat(operatorPath); err == nil {
 		return fmt.Errorf("%s exists: the cluster directory belongs to another cluster", operatorPath)

@@ -1,11 +1,13 @@
-// Package archive connects a node's history logs to a directory or an S3-compatible store.
+// Package archive connects a node's history logs, and continuous backups, to a directory or an S3-compatible store.
 package archive
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"strings"
 	"sync/atomic"
@@ -36,9 +38,33 @@ type Config struct {
 	SegmentBytes int64
 }
 
+// Store is a history.ObjectStore that also holds a continuous backup. A name may start with one directory and a slash.
+type Store interface {
+	history.ObjectStore
+	// CreateObject is PutObject, but fails if the object exists and the store can tell.
+	CreateObject(name string, content []byte) error
+	// ListObjects returns the objects in directory whose names, with the directory, are above startAfter, in order.
+	ListObjects(directory, startAfter string) ([]Object, error)
+	// DeleteObject succeeds if the object does not exist.
+	DeleteObject(name string) error
+}
+
+// Object is an element of a Store.
+type Object struct {
+	Name      string
+	SizeBytes int64
+}
+
+// IsBucketURL reports whether location names an S3-compatible store instead of a directory.
+func IsBucketURL(location string) bool { return strings.Contains(location, "://") }
+
+func newContentReader(content []byte) *io.SectionReader {
+	return io.NewSectionReader(bytes.NewReader(content), 0, int64(len(content)))
+}
+
 // OpenStore returns the store at location, whose calls fail once ctx has ended.
-func OpenStore(ctx context.Context, location string) (history.ObjectStore, error) {
-	if strings.Contains(location, "://") {
+func OpenStore(ctx context.Context, location string) (Store, error) {
+	if IsBucketURL(location) {
 		return openBucket(ctx, location)
 	}
 	return openDirectory(location)

@@ -33,6 +33,7 @@ func TestDirectory(t *testing.T) { checkLocation(t, t.TempDir()) }
 // checkLocation is the suite that every kind of store passes.
 func checkLocation(t *testing.T, location string) {
 	t.Run("objects", func(t *testing.T) { checkObjects(t, location) })
+	t.Run("listing", func(t *testing.T) { checkListing(t, location) })
 	t.Run("cluster", func(t *testing.T) { checkCluster(t, location) })
 }
 
@@ -52,6 +53,30 @@ func checkObjects(t *testing.T, location string) {
 			t.Fatal("ReadObject beyond the end succeeded")
 		}
 	}
+}
+
+func checkListing(t *testing.T, location string) {
+	store, err := OpenStore(t.Context(), location)
+	requireNoError(t, err)
+	assertListed := func(startAfter string, expected ...Object) {
+		t.Helper()
+		if actual, err := store.ListObjects("list", startAfter); err != nil || !slices.Equal(actual, expected) {
+			t.Fatalf("ListObjects after %q returned %v and error %v, expected %v", startAfter, actual, err, expected)
+		}
+	}
+	assertListed("")
+	for _, name := range []string{"list/20", "list/1", "list/3", "list-other/2"} {
+		requireNoError(t, store.CreateObject(name, []byte(name)))
+	}
+	if store.CreateObject("list/1", []byte("other content")) == nil {
+		t.Fatal("CreateObject replaced an object")
+	}
+	assertListed("", Object{"list/1", 6}, Object{"list/20", 7}, Object{"list/3", 6})
+	assertListed("list/2", Object{"list/20", 7}, Object{"list/3", 6})
+	for range 2 {
+		requireNoError(t, store.DeleteObject("list/20"))
+	}
+	assertListed("list/1", Object{"list/3", 6})
 }
 
 // archiveActions commits requests on a real cluster, and waits until its leader has deleted the first segments.

@@ -22,9 +22,10 @@ const (
 	requestTimeout    = 5 * time.Second
 	minBytesPerSecond = 1 << 20
 	maxAttemptCount   = 3
+	listTimeout       = 10 * time.Minute
 )
 
-// bucketStore is a history.ObjectStore in a bucket of an S3-compatible store.
+// bucketStore is a Store in a bucket of an S3-compatible store.
 type bucketStore struct {
 	ctx            context.Context
 	client         minio.Core
@@ -56,9 +57,21 @@ func (b *bucketStore) newTransferContext(sizeBytes int64) (context.Context, cont
 	return context.WithTimeout(b.ctx, requestTimeout+time.Duration(sizeBytes/minBytesPerSecond)*time.Second)
 }
 
-// PutObject implements history.ObjectStore. It sends Content-MD5, the checksum that every S3-compatible store
-// verifies, and that a bucket with Object Lock requires.
+// PutObject implements history.ObjectStore.
 func (b *bucketStore) PutObject(name string, content *io.SectionReader) error {
+	return b.uploadObject(name, content, minio.PutObjectOptions{})
+}
+
+// CreateObject implements Store.
+func (b *bucketStore) CreateObject(name string, content []byte) error {
+	var options minio.PutObjectOptions
+	options.SetMatchETagExcept("*")
+	return b.uploadObject(name, newContentReader(content), options)
+}
+
+// uploadObject sends Content-MD5, the checksum that every S3-compatible store verifies, and that a bucket with
+// Object Lock requires.
+func (b *bucketStore) uploadObject(name string, content *io.SectionReader, options minio.PutObjectOptions) error {
 	digest := md5.New()
 	if _, err := io.Copy(digest, io.NewSectionReader(content, 0, content.Size())); err != nil {
 		return err
@@ -66,7 +79,7 @@ func (b *bucketStore) PutObject(name string, content *io.SectionReader) error {
 	checksum := base64.StdEncoding.EncodeToString(digest.Sum(nil))
 	ctx, cancel := b.newTransferContext(content.Size())
 	defer cancel()
-	_, err := b.client.PutObject(ctx, b.bucket, path.Join(b.prefix, name), content, content.Size(), checksum, "", minio.PutObjectOptions{})
+	_, err := b.client.PutObject(ctx, b.bucket, path.Join(b.prefix, name), content, content.Size(), checksum, "", options)
 	return err
 }
 
@@ -85,4 +98,28 @@ func (b *bucketStore) ReadObject(name string, offset, length int64, output io.Wr
 	defer body.Close()
 	_, err = io.CopyN(output, body, length)
 	return err
+}
+
+// ListObjects implements Store.
+func (b *bucketStore) ListObjects(directory, startAfter string) (objects []Object, _ error) {
+	ctx, cancel := context.WithTimeout(b.ctx, listTimeout)
+	defer cancel()
+	options := minio.ListObjectsOptions{Prefix: path.Join(b.prefix, directory) + "/"}
+	if startAfter != "" {
+		options.StartAfter = path.Join(b.prefix, startAfter)
+	}
+	for listed := range b.client.ListObjectsIter(ctx, b.bucket, options) {
+		if listed.Err != nil {
+			return nil, listed.Err
+		}
+		objects = append(objects, Object{path.Join(directory, path.Base(listed.Key)), listed.Size})
+	}
+	return objects, ctx.Err()
+}
+
+// DeleteObject implements Store.
+func (b *bucketStore) DeleteObject(name string) error {
+	ctx, cancel := b.newTransferContext(0)
+	defer cancel()
+	return b.client.RemoveObject(ctx, b.bucket, path.Join(b.prefix, name), minio.RemoveObjectOptions{})
 }

@@ -5,8 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
+	"path"
 	"path/filepath"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -17,23 +20,43 @@ import (
 // writebackBytes spreads the write-back of an object, which may share a disk with the WAL.
 const writebackBytes = 1 << 20
 
-// directoryStore is a history.ObjectStore with one file for each object. Several nodes may share it.
+// partialPrefix starts the name of a file that is being written.
+const partialPrefix = ".partial-"
+
+// directoryStore is a Store with one file for each object. Several nodes may share it.
 type directoryStore struct {
 	path  string
 	files vfs.FS
 }
 
-// openDirectory does not create path, because a missing directory usually means a missing mount.
-func openDirectory(path string) (*directoryStore, error) {
-	if info, err := os.Stat(path); err != nil || !info.IsDir() {
-		return nil, fmt.Errorf("%q: expected an existing directory or an http(s) URL", path)
+// openDirectory does not create location, because a missing directory usually means a missing mount.
+func openDirectory(location string) (*directoryStore, error) {
+	if info, err := os.Stat(location); err != nil || !info.IsDir() {
+		return nil, fmt.Errorf("%q: expected an existing directory or an http(s) URL", location)
 	}
-	return &directoryStore{path, pacing.NewWritebackFS()}, nil
+	return &directoryStore{location, pacing.NewWritebackFS()}, nil
 }
 
 // PutObject implements history.ObjectStore.
 func (d *directoryStore) PutObject(name string, content *io.SectionReader) error {
-	partialPath := filepath.Join(d.path, ".partial-"+rand.Text())
+	return d.writeObject(name, content, os.Rename)
+}
+
+// CreateObject implements Store.
+func (d *directoryStore) CreateObject(name string, content []byte) error {
+	return d.writeObject(name, newContentReader(content), os.Link)
+}
+
+// writeObject writes a temporary file, to which publish gives the object's name.
+func (d *directoryStore) writeObject(name string, content io.Reader, publish func(partialPath, objectPath string) error) error {
+	objectPath := filepath.Join(d.path, name)
+	directory := filepath.Dir(objectPath)
+	if filepath.Dir(name) != "." && os.Mkdir(directory, 0o700) == nil {
+		if err := wal.SyncDirectory(d.files, d.path); err != nil {
+			return err
+		}
+	}
+	partialPath := filepath.Join(directory, partialPrefix+rand.Text())
 	file, err := d.files.Create(partialPath, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
@@ -44,10 +67,10 @@ func (d *directoryStore) PutObject(name string, content *io.SectionReader) error
 	if err = errors.Join(err, os.Chmod(partialPath, 0o644), file.Sync(), file.Close()); err != nil {
 		return err
 	}
-	if err := os.Rename(partialPath, filepath.Join(d.path, name)); err != nil {
+	if err := publish(partialPath, objectPath); err != nil {
 		return err
 	}
-	return wal.SyncDirectory(d.files, d.path)
+	return wal.SyncDirectory(d.files, directory)
 }
 
 // ReadObject implements history.ObjectStore.
@@ -59,4 +82,35 @@ func (d *directoryStore) ReadObject(name string, offset, length int64, output io
 	defer file.Close()
 	_, err = io.CopyN(output, io.NewSectionReader(file, offset, length), length)
 	return err
+}
+
+// ListObjects implements Store.
+func (d *directoryStore) ListObjects(directory, startAfter string) (objects []Object, _ error) {
+	entries, err := os.ReadDir(filepath.Join(d.path, directory))
+	if errors.Is(err, fs.ErrNotExist) {
+		_, err = os.Stat(d.path)
+	}
+	if err != nil {
+		return nil, err
+	}
+	for _, entry := range entries {
+		name := path.Join(directory, entry.Name())
+		if name <= startAfter || strings.HasPrefix(entry.Name(), partialPrefix) {
+			continue
+		}
+		if info, err := entry.Info(); err == nil {
+			objects = append(objects, Object{name, info.Size()})
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+	}
+	return objects, nil
+}
+
+// DeleteObject implements Store.
+func (d *directoryStore) DeleteObject(name string) error {
+	if err := os.Remove(filepath.Join(d.path, name)); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
 }

@@ -1,0 +1,124 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/dovetailforge/meridian/internal/storage/wal"
+)
+
+// A reader is a process outside the cluster that copies the committed entries of all shards, such as a continuous backup.
+// Every replica keeps the entries that it lacks, as a leader does for a follower, and within the same limit.
+
+// logReaderTimeout is the time after its last RetainEntries call at which a reader is forgotten.
+const logReaderTimeout = time.Hour
+
+// ErrEntriesReleased reports that the replica no longer has, or never had, the first of the requested entries.
+var ErrEntriesReleased = errors.New("the replica does not have the entries any more")
+
+type logReader struct {
+	indexes  map[GroupID]uint64
+	deadline time.Duration
+}
+
+// Entry is a committed entry for a Machine.
+type Entry struct {
+	Index uint64
+	Data  []byte
+}
+
+// EntryRange is the committed entries of a group after AfterIndex, up to LastIndex.
+type EntryRange struct {
+	AfterIndex, LastIndex uint64
+
+	log   *wal.Log
+	batch applyBatch
+}
+
+// RetainEntries keeps each shard's entries after its element of indexes, or all of them if it has none, until the
+// next call with readerID. The host keeps indexes, and forgets it when it closes.
+func (h *Host) RetainEntries(readerID uint64, indexes map[GroupID]uint64) {
+	h.postRequest(func() {
+		if h.logReaders == nil {
+			h.logReaders = map[uint64]logReader{}
+		}
+		h.logReaders[readerID] = logReader{indexes, h.now + logReaderTimeout}
+		h.updateLogReaders()
+	})
+}
+
+// updateLogReaders forgets the readers that have timed out, and sets each group's readerIndex.
+func (h *Host) updateLogReaders() {
+	maps.DeleteFunc(h.logReaders, func(_ uint64, reader logReader) bool { return h.now >= reader.deadline })
+	for _, g := range h.groups {
+		g.readerIndex = math.MaxUint64
+		for _, reader := range h.logReaders {
+			g.readerIndex = min(g.readerIndex, reader.indexes[g.id])
+		}
+	}
+}
+
+func (g *group) hasReaders() bool { return len(g.host.logReaders) > 0 && g.id != TopologyGroupID }
+
+// getLastUnneededIndex returns the last entry that need not be cached. Readers ask the leader first, which then
+// leaves the disk to the log's writes.
+func (g *group) getLastUnneededIndex() uint64 {
+	if g.hasReaders() && g.isLeader() {
+		return min(g.dispatched.index, g.readerIndex)
+	}
+	return g.dispatched.index
+}
+
+// getSegmentForReaders returns the oldest segment that the replica keeps for readers, or the maximum value.
+func (g *group) getSegmentForReaders(lastSegment uint64) uint64 {
+	if !g.hasReaders() || g.host.disk.isFull || g.readerIndex == math.MaxUint64 {
+		return math.MaxUint64
+	}
+	oldestAllowed := lastSegment - min(lastSegment, uint64(g.host.tuning.MaxLogBytes/g.host.tuning.SegmentBytes))
+	return max(g.getSegmentAfter(g.readerIndex), oldestAllowed)
+}
+
+// FindEntries passes done, on the host's queue, the entries of group after afterIndex and up to lastIndex, or the
+// first of them that reach maxBytes. An afterIndex of 0 stands for the index at which the group was created.
+func (h *Host) FindEntries(group GroupID, afterIndex, lastIndex uint64, maxBytes int64, done func(*EntryRange, error)) {
+	h.postRequest(func() {
+		g := h.groupsByID[group]
+		if g == nil || g.raft == nil || g.isSuspect || lastIndex > g.dispatched.index {
+			done(nil, fmt.Errorf("this node has no replica of group %d that has committed entry %d", group, lastIndex))
+			return
+		}
+		if afterIndex == 0 {
+			afterIndex = g.initial.index
+		}
+		if afterIndex < g.log.base.index {
+			done(nil, fmt.Errorf("%w: its log starts after index %d, expected at most %d", ErrEntriesReleased, g.log.base.index, afterIndex))
+			return
+		}
+		found := &EntryRange{AfterIndex: afterIndex, LastIndex: afterIndex, log: h.log}
+		for found.LastIndex < lastIndex && found.batch.totalBytes < maxBytes {
+			found.LastIndex++
+			slot := g.log.getSlot(found.LastIndex)
+			found.batch.totalBytes += int64(slot.dataBytes + entryOverheadBytes)
+			if entry := g.log.getEntry(found.LastIndex); entry.GetType() == raftpb.EntryNormal && slot.dataBytes > 0 {
+				found.batch.addEntry(entry, slot.location, isPlaceholder(entry))
+			}
+		}
+		done(found, nil)
+	})
+}
+
+// Read returns the entries of the range that are for the machine, whose data the caller does not modify. It may
+// block on the disk, and is safe on any goroutine.
+func (r *EntryRange) Read() ([]Entry, error) {
+	if err := r.batch.loadEntries(r.log); errors.Is(err, wal.ErrReleased) {
+		return nil, errors.Join(ErrEntriesReleased, err)
+	} else if err != nil {
+		return nil, err
+	}
+	return r.batch.entries, nil
+}

@@ -1,0 +1,75 @@
+package replica
+
+import (
+	"errors"
+	"testing"
+	"time"
+)
+
+// readEntries returns the number of the machine's entries that n has after afterIndex, which it reads in several parts.
+func (c *testCluster) readEntries(n *testNode, afterIndex uint64) (entryCount int, err error) {
+	for lastIndex := n.getStatus().AppliedIndex; afterIndex < lastIndex; {
+		var found *EntryRange
+		n.host.FindEntries(testGroup, afterIndex, lastIndex, 8<<10, func(result *EntryRange, failure error) { found, err = result, failure })
+		if c.waitUntil("the entries are found", func() bool { return found != nil || err != nil }); err != nil {
+			return 0, err
+		}
+		entries, err := found.Read()
+		if err != nil {
+			return 0, err
+		}
+		for _, entry := range entries {
+			if entry.Index <= afterIndex || entry.Index > found.LastIndex || len(entry.Data) < 1000 {
+				c.t.Fatalf("entry %d has %d bytes, expected a value after index %d, up to %d", entry.Index, len(entry.Data), afterIndex, found.LastIndex)
+			}
+			afterIndex = entry.Index
+		}
+		entryCount, afterIndex = entryCount+len(entries), found.LastIndex
+	}
+	return entryCount, nil
+}
+
+// writeAndCheckpoint commits valueCount values, after which no machine needs the log.
+func (c *testCluster) writeAndCheckpoint(valueCount int) {
+	c.writeValues(valueCount)
+	c.RunFor(time.Second)
+	for _, n := range c.nodes {
+		n.machines[testGroup].group.RequestCheckpoint()
+	}
+	c.RunFor(2 * time.Second)
+}
+
+func TestEveryReplicaKeepsEntriesForItsSlowestReader(t *testing.T) {
+	const valueCount = 100
+	for name, endRetention := range map[string]func(c *testCluster){
+		"the reader advances": func(c *testCluster) {
+			for _, n := range c.nodes {
+				n.host.RetainEntries(1, map[GroupID]uint64{testGroup: n.getStatus().AppliedIndex})
+			}
+		},
+		"the log reaches its limit": func(c *testCluster) { c.writeAndCheckpoint(4 * valueCount) },
+		"the reader times out":      func(c *testCluster) { c.RunFor(logReaderTimeout) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newTestCluster(t, 1, 3, 3)
+			afterIndex := c.nodes[0].getStatus().AppliedIndex
+			for _, n := range c.nodes {
+				n.host.RetainEntries(1, map[GroupID]uint64{testGroup: afterIndex})
+				n.host.RetainEntries(2, map[GroupID]uint64{testGroup: afterIndex + valueCount})
+			}
+			c.writeAndCheckpoint(valueCount)
+			for _, n := range c.nodes {
+				if entryCount, err := c.readEntries(n, afterIndex); err != nil || entryCount != valueCount {
+					t.Fatalf("node %d has %d entries with error %v, expected %d", n.ID(), entryCount, err, valueCount)
+				}
+			}
+			endRetention(c)
+			c.RunFor(2 * time.Second)
+			for _, n := range c.nodes {
+				if _, err := c.readEntries(n, afterIndex); !errors.Is(err, ErrEntriesReleased) {
+					t.Fatalf("node %d returned error %v, expected ErrEntriesReleased", n.ID(), err)
+				}
+			}
+		})
+	}
+}

@@ -1,0 +1,143 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"fmt"
+	"io"
+	"path"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/storage/archive"
+)
+
+// basePartBytes is the size of the objects into which the concatenated files of a shard are divided.
+const basePartBytes = 16 << 20
+
+func (b base) getPartName(shard uint32, number int64) string {
+	return path.Join(basePartDirectory, fmt.Sprintf("%s.shard-%d.%06d", b.id, shard, number))
+}
+
+// writeBase stores a full backup of cluster. The increment at last must have been stored.
+func (r repository) writeBase(ctx context.Context, cluster *Cluster, last position, bytesPerSecond int64) (_ *base, err error) {
+	written := &base{id: last.String() + "-" + rand.Text()[:8], position: last}
+	written.manifest, err = cluster.copyShards(ctx, transfer{bytesPerSecond: bytesPerSecond, newWriter: func(shard uint32) shardWriter {
+		return &partWriter{store: r.store, base: written, shard: shard}
+	}})
+	if err != nil {
+		// A later base deletes what this leaves.
+		_ = r.deleteObjects(basePartDirectory, func(name string) bool { return strings.HasPrefix(name, written.id) })
+		return nil, err
+	}
+	encoded, err := encodeManifest(written.manifest)
+	if err != nil {
+		return nil, err
+	}
+	return written, r.store.CreateObject(written.getManifestName(), encoded)
+}
+
+// partWriter is the shardWriter of a base.
+type partWriter struct {
+	store     archive.Store
+	base      *base
+	shard     uint32
+	list      fileList
+	pending   bytes.Buffer
+	partCount int64
+}
+
+func (w *partWriter) writePart(path string, data []byte) error {
+	w.list.addPart(path, data)
+	if w.pending.Write(data); w.pending.Len() < basePartBytes {
+		return nil
+	}
+	return w.storePart()
+}
+
+func (w *partWriter) storePart() error {
+	w.partCount++
+	return w.store.CreateObject(w.base.getPartName(w.shard, w.partCount-1), w.pending.Next(basePartBytes))
+}
+
+func (w *partWriter) finish() (_ []*pb.BackupFile, err error) {
+	if w.pending.Len() > 0 {
+		err = w.storePart()
+	}
+	return w.list.getFiles(), err
+}
+
+func (w *partWriter) abandonFile() {}
+
+// partReader reads what a partWriter wrote.
+type partReader struct {
+	repository     repository
+	base           *base
+	shard          uint32
+	remainingBytes int64
+	partCount      int64
+	part           bytes.Reader
+}
+
+func (r *partReader) Read(buffer []byte) (int, error) {
+	if r.part.Len() == 0 && r.remainingBytes > 0 {
+		content, err := r.repository.readObject(archive.Object{Name: r.base.getPartName(r.shard, r.partCount), SizeBytes: min(r.remainingBytes, basePartBytes)})
+		if err != nil {
+			return 0, err
+		}
+		r.part.Reset(content)
+		r.partCount, r.remainingBytes = r.partCount+1, r.remainingBytes-int64(len(content))
+	}
+	return r.part.Read(buffer)
+}
+
+// downloadShard writes the verified files that source has of shard to directory.
+func (r repository) downloadShard(ctx context.Context, source *base, shard *pb.ShardBackup, directory string) error {
+	input := &partReader{repository: r, base: source, shard: shard.Cut.Shard}
+	for _, listed := range shard.Files {
+		input.remainingBytes += listed.SizeBytes
+	}
+	output := fileSetWriter{output: vfs.Default, directory: directory}
+	defer output.abandonFile()
+	read := func(listed *pb.BackupFile, consume func([]byte) error) error {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		return readParts(io.LimitReader(input, listed.SizeBytes), consume)
+	}
+	if err := readVerifiedFiles(getShardDirectory("base "+source.id, shard.Cut.Shard), shard.Files, read, output.writePart); err != nil {
+		return err
+	}
+	return output.finishFile()
+}
+
+// prune deletes what no restore to oldestTime or later needs, and the parts of the bases before newest that were not completed.
+func (r repository) prune(newest *base, oldestTime int64) error {
+	if oldestTime > 0 {
+		oldest, err := r.findBase(func(candidate *base) bool { return candidate.getTime() <= oldestTime })
+		if err != nil {
+			return err
+		}
+		if oldest != nil {
+			// Without its manifest, a base needs neither its parts nor its increments.
+			for _, directory := range []string{baseDirectory, incrementDirectory} {
+				if err := r.deleteObjects(directory, func(name string) bool { return name < oldest.position.String() }); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	manifests, err := r.store.ListObjects(baseDirectory, "")
+	if err != nil {
+		return err
+	}
+	return r.deleteObjects(basePartDirectory, func(name string) bool {
+		id, _, _ := strings.Cut(name, ".")
+		manifestName := base{id: id}.getManifestName()
+		return id < newest.position.String() && !slices.ContainsFunc(manifests, func(manifest archive.Object) bool { return manifest.Name == manifestName })
+	})
+}

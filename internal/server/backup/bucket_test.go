@@ -1,0 +1,15 @@
+//go:build s3
+
+package backup_test
+
+import (
+	"testing"
+
+	"github.com/dovetailforge/meridian/internal/admin/localcluster/clustertest"
+)
+
+func TestBucket(t *testing.T) {
+	bucket := clustertest.StartBucket(t)
+	t.Run("loss of the cluster", func(t *testing.T) { checkLossOfCluster(t, bucket+"/loss") })
+	t.Run("retention", func(t *testing.T) { checkRetention(t, bucket+"/retention") })
+}

@@ -1,0 +1,76 @@
+package backup_test
+
+import (
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protojson"
+
+	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/client"
+	"github.com/dovetailforge/meridian/internal/admin/localcluster"
+)
+
+func TestRestoreRecreatesCredentials(t *testing.T) {
+	old, location := startCluster(t, localcluster.Options{ShardCount: 1}), t.TempDir()
+	create := func(arguments ...string) {
+		old.run(append([]string{"credential", "create", "--output", filepath.Join(t.TempDir(), "created.json")}, arguments...)...)
+	}
+	create("zone", "--role=instance", "--locations=10-19", "--money-quota=0", "--item-quota=50", "--lifetime=100h")
+	create("stolen", "--role=operator")
+	create("expired", "--role=reader", "--lifetime=1ms")
+	follower := old.startFollower(location)
+	old.waitUntilRestorable(location)
+	create("zone", "--role=instance", "--locations=20-29")
+	scopes := old.listCredentials()
+	old.run("credential", "revoke", fmt.Sprint(scopes[slices.IndexFunc(scopes, func(scope *pb.Credential) bool { return scope.Name == "stolen" })].Id))
+	old.waitUntil(func() error {
+		for _, address := range old.Addresses() {
+			if output, _ := runCommand(t, "credential", "list", "--cluster-dir", old.Directory(), "--address", address); !strings.Contains(output, "revoked") {
+				return fmt.Errorf("%s lists %s", address, output)
+			}
+		}
+		return nil
+	})
+	follower.stop()
+	expected := describeScopes(slices.DeleteFunc(scopes, func(scope *pb.Credential) bool { return scope.Name == "stolen" || scope.Name == "expired" }))
+
+	for _, source := range []string{location, old.takeBackup()} {
+		restored := restoreCluster(t, source)
+		if actual := describeScopes(restored.listCredentials()); !slices.Equal(actual, expected) {
+			t.Fatalf("the credentials are %q, expected %q", actual, expected)
+		}
+		credentials, err := client.LoadCredentials(filepath.Join(restored.Directory(), "restored-credentials", "zone.json"))
+		requireNoError(t, err)
+		credentials.Addresses = restored.Addresses()
+		instance, err := client.Dial(restored.ctx, client.Options{Credentials: credentials})
+		requireNoError(t, err)
+		_, err = instance.OpenSession(restored.ctx, client.SessionOptions{Location: 15, Timeout: time.Minute})
+		requireNoError(t, err)
+		if _, err := instance.OpenSession(restored.ctx, client.SessionOptions{Location: 25, Timeout: time.Minute}); client.GetCode(err) != pb.Code_CODE_PERMISSION_DENIED {
+			t.Fatalf("a session outside the credential's locations returned %v, expected CODE_PERMISSION_DENIED", err)
+		}
+		instance.Close()
+		requireNoError(t, restored.Stop())
+	}
+}
+
+func (c *testCluster) listCredentials() []*pb.Credential {
+	list := new(pb.CredentialList)
+	requireNoError(c.t, protojson.Unmarshal([]byte(c.run("credential", "list", "--json")), list))
+	return list.Credentials
+}
+
+func describeScopes(credentials []*pb.Credential) (scopes []string) {
+	for _, credential := range credentials {
+		scope := credential.CloneVT()
+		scope.Id, scope.CreateTime = 0, 0
+		scopes = append(scopes, scope.String())
+	}
+	slices.Sort(scopes)
+	return scopes
+}

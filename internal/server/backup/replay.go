@@ -1,0 +1,324 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/base/platform"
+	"github.com/dovetailforge/meridian/internal/cluster/shardserver"
+	"github.com/dovetailforge/meridian/internal/ledger/command"
+	"github.com/dovetailforge/meridian/internal/storage/history"
+	"github.com/dovetailforge/meridian/internal/storage/store"
+)
+
+// replayDirectoryName is the subdirectory of the output in which the shards run.
+const replayDirectoryName = "replay"
+
+// ReplayOptions configures RestorePoint.Replay.
+type ReplayOptions struct {
+	// Directory receives the backup. It must be empty or not exist.
+	Directory string
+	// ResidentBytes is the memory for the accounts and books of all shards.
+	ResidentBytes int64
+	// Archive is the store of the nodes' history archive, or nil. An entry needs it if it repeats a request whose result is only there.
+	Archive history.ObjectStore
+	// OnProgress, if set, receives the time that the replay has reached, in Unix nanoseconds.
+	OnProgress func(reachedTime int64)
+}
+
+// replay executes the logs of all shards in one process.
+type replay struct {
+	ctx       context.Context
+	directory string
+	options   shardserver.Options
+	shards    map[uint32]*replayedShard
+	// pending holds each shard's entries that were read and not applied. A shard is here before its parent has split.
+	pending map[uint32][]*pb.ShardLog
+	// end is the cuts of the last increment, or nil.
+	end []*pb.ShardCut
+
+	// children holds the shards that splits have created and that are not open yet.
+	mutex    sync.Mutex
+	children []uint32
+}
+
+type replayedShard struct {
+	*shardserver.Replayer
+	state shardserver.ReplayState
+	// takenIndex is the end of the last log that has left replay.pending. It may be an entry of Raft, which state does not count.
+	takenIndex uint64
+}
+
+// Replay writes the backup that Cluster.BackUp would have taken at the point. After an error it leaves the directory empty.
+func (p *RestorePoint) Replay(ctx context.Context, options ReplayOptions) (*Backup, error) {
+	isShared, err := prepareOutputDirectory(options.Directory)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	system := platform.NewSystem(cancel)
+	r := newReplay(ctx, system, options, int64(len(p.base.manifest.Shards)))
+	manifest := p.base.manifest.CloneVT()
+	err = r.replayPoint(p, manifest, options.OnProgress)
+	if err == nil {
+		manifest.Shards, err = r.exportShards(options.Directory)
+	}
+	err = cmp.Or(err, r.closeShards())
+	system.Stop()
+	r.options.Cache.Close()
+	if err = errors.Join(cmp.Or(context.Cause(ctx), err), os.RemoveAll(r.directory)); err != nil {
+		for id := range r.shards {
+			_ = os.RemoveAll(getShardDirectory(options.Directory, id))
+		}
+		return nil, err
+	}
+	if err := completeDirectory(options.Directory, manifest, isShared); err != nil {
+		return nil, err
+	}
+	return Open(options.Directory)
+}
+
+func newReplay(ctx context.Context, system *platform.System, options ReplayOptions, shardCount int64) *replay {
+	const cacheDivisor = 16
+	r := &replay{ctx: ctx, directory: filepath.Join(options.Directory, replayDirectoryName), shards: map[uint32]*replayedShard{}, pending: map[uint32][]*pb.ShardLog{}}
+	r.options = shardserver.Options{
+		Runtime: system, FS: vfs.Default, Cache: store.NewCache(options.ResidentBytes / cacheDivisor),
+		MemoryPool: shardserver.NewMemoryPool(options.ResidentBytes), MemoryLimitBytes: func() int64 { return options.ResidentBytes / shardCount },
+		History: history.Options{Cache: history.NewCache(options.ResidentBytes / cacheDivisor)},
+		OnSplit: func(child shardserver.Child, done func()) {
+			if err := os.Rename(child.Directory, getShardDirectory(r.directory, uint32(child.Child))); err != nil {
+				system.Fatal(err)
+				return
+			}
+			r.mutex.Lock()
+			r.children = append(r.children, uint32(child.Child))
+			r.mutex.Unlock()
+			done()
+		},
+	}
+	if options.Archive != nil {
+		r.options.History.Archive = &history.Archive{Store: options.Archive, WaitBeforeRetry: func(err error) bool {
+			system.Fatal(err)
+			return false
+		}}
+	}
+	return r
+}
+
+// replayPoint brings the shards to point, and updates the times and credentials of manifest, which are those of its base.
+func (r *replay) replayPoint(point *RestorePoint, manifest *pb.BackupManifest, onProgress func(int64)) error {
+	err := runOnAll(r.ctx, len(manifest.Shards), concurrentLogCount, func(ctx context.Context, index int) error {
+		shard := manifest.Shards[index]
+		return point.repository.downloadShard(ctx, point.base, shard, getShardDirectory(r.directory, shard.Cut.Shard))
+	})
+	for _, shard := range manifest.Shards {
+		if err == nil {
+			err = r.openShard(shard.Cut.Shard)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	err = point.readIncrements(func(increment *pb.BackupIncrement, isLast bool) (bool, error) {
+		for _, log := range increment.Logs {
+			r.pending[log.Shard] = append(r.pending[log.Shard], log)
+		}
+		if isLast = isLast || increment.CompleteTime >= point.untilTime; isLast {
+			r.end = increment.Cuts
+			manifest.CompleteTime = max(manifest.CompleteTime, min(increment.CompleteTime, point.untilTime))
+			manifest.EndTime = max(manifest.EndTime, min(increment.EndTime, point.untilTime))
+		}
+		if increment.Credentials != nil {
+			manifest.Credentials = increment.Credentials.Credentials
+		}
+		if onProgress != nil && increment.CompleteTime > 0 {
+			onProgress(increment.CompleteTime)
+		}
+		return isLast, r.applyUntil(point.untilTime)
+	})
+	if err != nil {
+		return err
+	}
+	return r.completeCut()
+}
+
+func (r *replay) openShard(id uint32) error {
+	replayer, err := shardserver.OpenReplayer(r.options, command.ShardID(id), getShardDirectory(r.directory, id))
+	if err != nil {
+		return err
+	}
+	r.shards[id] = &replayedShard{Replayer: replayer}
+	return r.shards[id].applyEntries(r.ctx, nil)
+}
+
+func (s *replayedShard) applyEntries(ctx context.Context, entries []*pb.LogEntry) error {
+	state, err := awaitCallback(ctx, func(done func(shardserver.ReplayState, error)) { s.Apply(entries, done) })
+	if err == nil {
+		s.state = state
+	}
+	return err
+}
+
+// takeEntries removes the pending entries of shard id that its state has, and those after them that isIncluded accepts, which it returns.
+func (r *replay) takeEntries(id uint32, isIncluded func(*pb.LogEntry) bool) (entries []*pb.LogEntry, _ error) {
+	shard := r.shards[id]
+	for ; len(r.pending[id]) > 0; r.pending[id] = slices.Delete(r.pending[id], 0, 1) {
+		log, lastIndex := r.pending[id][0], max(shard.state.Cut.Index, shard.takenIndex)
+		if log.AfterIndex > lastIndex {
+			return nil, fmt.Errorf("the increments lack the entries %d to %d of shard %d", lastIndex+1, log.AfterIndex, id)
+		}
+		for ; len(log.Entries) > 0; log.Entries = log.Entries[1:] {
+			if entry := log.Entries[0]; entry.Index > lastIndex {
+				if !isIncluded(entry) {
+					return entries, nil
+				}
+				entries = append(entries, entry)
+			}
+		}
+		shard.takenIndex = max(lastIndex, log.LastIndex)
+	}
+	return entries, nil
+}
+
+// advanceShards has each of ids apply the entries that its filter accepts, all at once, and opens the shards that they create.
+func (r *replay) advanceShards(ids []uint32, newFilter func(id uint32) func(*pb.LogEntry) bool) (children []uint32, err error) {
+	batches := make([][]*pb.LogEntry, len(ids))
+	for index, id := range ids {
+		if batches[index], err = r.takeEntries(id, newFilter(id)); err != nil {
+			return nil, err
+		}
+	}
+	err = runOnAll(r.ctx, len(ids), runtime.GOMAXPROCS(0), func(ctx context.Context, index int) error {
+		return r.shards[ids[index]].applyEntries(ctx, batches[index])
+	})
+	r.mutex.Lock()
+	children, r.children = r.children, nil
+	r.mutex.Unlock()
+	for _, id := range children {
+		if err == nil {
+			err = r.openShard(id)
+		}
+	}
+	return children, err
+}
+
+// applyUntil applies each shard's pending entries up to the first that was proposed after untilTime, or that is beyond r.end.
+func (r *replay) applyUntil(untilTime int64) (err error) {
+	newFilter := func(id uint32) func(*pb.LogEntry) bool {
+		lastIndex := uint64(math.MaxUint64)
+		if cut := r.findEndCut(id); cut != nil {
+			lastIndex = cut.Index
+		}
+		return func(entry *pb.LogEntry) bool {
+			return entry.Index <= lastIndex && shardserver.PeekWallTime(entry.Data) <= untilTime
+		}
+	}
+	for ids := slices.Collect(maps.Keys(r.shards)); len(ids) > 0 && err == nil; {
+		ids, err = r.advanceShards(ids, newFilter)
+	}
+	return err
+}
+
+func (r *replay) findEndCut(id uint32) *pb.ShardCut {
+	if index := slices.IndexFunc(r.end, func(cut *pb.ShardCut) bool { return cut.Shard == id }); index >= 0 {
+		return r.end[index]
+	}
+	return nil
+}
+
+// completeCut applies the entries on which those of other shards depend, one at a time, so that the result is the
+// earliest consistent cut that has all that was applied. No clock decides it.
+func (r *replay) completeCut() error {
+	for {
+		lagging := r.findLaggingShards()
+		if len(lagging) == 0 {
+			return nil
+		}
+		for _, id := range lagging {
+			if r.shards[id] == nil || len(r.pending[id]) == 0 {
+				return fmt.Errorf("the increments lack entries of shard %d on which other shards depend", id)
+			}
+		}
+		_, err := r.advanceShards(lagging, func(uint32) func(*pb.LogEntry) bool {
+			entryCount := 0
+			return func(*pb.LogEntry) bool {
+				entryCount++
+				return entryCount == 1
+			}
+		})
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// findLaggingShards returns the shards that must apply another entry. The parent stands for a shard that another knows of
+// and that does not exist yet.
+func (r *replay) findLaggingShards() []uint32 {
+	cuts := r.listCuts()
+	lagging := findLaggingShards(cuts)
+	newest := slices.MaxFunc(cuts, func(left, right *pb.ShardCut) int { return cmp.Compare(left.SlotMapVersion, right.SlotMapVersion) })
+	for _, shardRange := range r.shards[newest.Shard].state.SlotMap.Ranges {
+		if r.shards[uint32(shardRange.Shard)] == nil {
+			lagging = append(lagging, uint32(shardRange.Shard))
+		}
+	}
+	for index, id := range lagging {
+		if child := r.findEndCut(id); r.shards[id] == nil && child != nil {
+			lagging[index] = cuts[slices.IndexFunc(cuts, func(cut *pb.ShardCut) bool { return cut.LastSlot >= child.FirstSlot })].Shard
+		}
+	}
+	slices.Sort(lagging)
+	return slices.Compact(lagging)
+}
+
+// listCuts returns the shards' cuts in slot order.
+func (r *replay) listCuts() (cuts []*pb.ShardCut) {
+	for _, shard := range r.shards {
+		cuts = append(cuts, shard.state.Cut)
+	}
+	slices.SortFunc(cuts, func(left, right *pb.ShardCut) int { return cmp.Compare(left.FirstSlot, right.FirstSlot) })
+	return cuts
+}
+
+func (r *replay) exportShards(directory string) ([]*pb.ShardBackup, error) {
+	cuts := r.listCuts()
+	shards := make([]*pb.ShardBackup, len(cuts))
+	return shards, runOnAll(r.ctx, len(cuts), runtime.GOMAXPROCS(0), func(ctx context.Context, index int) error {
+		id := cuts[index].Shard
+		shardDirectory := getShardDirectory(directory, id)
+		cut, err := awaitCallback(ctx, func(done func(*pb.ShardCut, error)) { r.shards[id].Export(shardDirectory, done) })
+		if err != nil {
+			return err
+		}
+		var list fileList
+		err = readFiles(shardDirectory, func(path string, data []byte) error {
+			list.addPart(path, data)
+			return ctx.Err()
+		})
+		// The replayer's clock is not that of the cluster.
+		cut.Channels, cut.Time = nil, 0
+		shards[index] = &pb.ShardBackup{Cut: cut, Files: list.getFiles()}
+		return err
+	})
+}
+
+func (r *replay) closeShards() (err error) {
+	for _, shard := range r.shards {
+		err = cmp.Or(err, awaitError(r.ctx, func(done func(error)) { shard.Close(func() { done(nil) }) }))
+	}
+	return err
+}

@@ -1,0 +1,71 @@
+package backup_test
+
+import (
+	"fmt"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/client"
+	"github.com/dovetailforge/meridian/internal/admin/localcluster"
+)
+
+func TestReplayReadsOldResultsFromTheArchive(t *testing.T) {
+	archiveArgument, location := "--archive="+t.TempDir(), t.TempDir()
+	nodeArguments := []string{archiveArgument, "--archive-redundant", "--archive-local-size=0", "--history-segment-size=16KiB"}
+	old := startCluster(t, localcluster.Options{ShardCount: 1, NodeArguments: nodeArguments})
+	// The retry of a freeze is logged even if its result is in the archive.
+	freeze := newFreeze()
+	expected := old.awaitFreeze(freeze)
+	for range 200 {
+		_, err := old.ledger.Call(old.ctx, client.NewTransaction(client.Party{Account: 1}, "fund").SetMetadata(make([]byte, 800)).MintMoney(1, 1, 1).Request())
+		requireNoError(t, err)
+	}
+	old.waitUntil(func() error {
+		// An audit makes the leader take a checkpoint, after which its sealed segments are due.
+		old.run("audit")
+		status, err := old.GetStatus(old.ctx)
+		requireNoError(t, err)
+		if paths, _ := filepath.Glob(filepath.Join(old.FindNode(status, status.Shards[0].Leader).DataDirectory, "replicas/replicas/1-*/history/*0000.segment")); len(paths) > 0 {
+			return fmt.Errorf("%s exists", paths)
+		}
+		return nil
+	})
+	follower := old.startFollower(location)
+	old.waitUntilRestorable(location)
+	old.awaitFreeze(freeze)
+	follower.stop()
+	requireNoError(t, old.Stop())
+
+	assertCommandFails(t, "give the nodes' --archive", "restore", location, "--old-cluster-dead", "--cluster-dir", t.TempDir())
+	restored := startCluster(t, localcluster.Options{NodeArguments: nodeArguments, RestoreArguments: []string{location, "--old-cluster-dead", archiveArgument}})
+	if actual := restored.awaitFreeze(freeze); !actual.Action.EqualVT(expected.Action) {
+		t.Fatalf("the retry of an archived action returned %v, expected %v", actual, expected)
+	}
+	restored.run("audit")
+}
+
+func TestFeedPositionsAfterARestoreToATime(t *testing.T) {
+	old, location := startCluster(t, localcluster.Options{ShardCount: 3}), t.TempDir()
+	follower := old.startFollower(location)
+	old.waitUntilRestorable(location)
+	// The other shards stay idle.
+	kept := old.mintItem()
+	time.Sleep(time.Second)
+	untilTime := old.waitUntilRestorable(location)
+	lost := old.mintItem()
+	follower.stop()
+	requireNoError(t, old.Stop())
+
+	restored, _ := restoreContinuous(t, location, "--old-cluster-dead", formatUntil(untilTime))
+	resumeAfter := func(response *pb.Response) error {
+		position := &pb.Position{Timestamp: response.Timestamp, TransactionId: response.Action.TransactionId}
+		return restored.ledger.Feed(restored.ctx, &pb.FeedRequest{After: position, StopAtPresent: true}, func(*pb.FeedBatch) error { return nil })
+	}
+	requireNoError(t, resumeAfter(kept))
+	if err := resumeAfter(lost); err == nil || !strings.Contains(err.Error(), refusedPositionMessage) {
+		t.Fatalf("a position after the cut returned %v, expected %q", err, refusedPositionMessage)
+	}
+}

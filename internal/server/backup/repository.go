@@ -1,0 +1,169 @@
+package backup
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"path"
+	"strings"
+
+	"github.com/klauspost/compress/s2"
+
+	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/storage/archive"
+)
+
+// The directories of a repository. The name of each object starts with a position.
+const (
+	incrementDirectory = "increments"
+	baseDirectory      = "bases"
+	basePartDirectory  = "base-parts"
+	baseSuffix         = ".json"
+)
+
+// position identifies an increment. A chain is a sequence of increments with no gap in any shard's log.
+type position struct{ chain, sequence uint64 }
+
+const positionFormat = "%06d-%012d"
+
+func (p position) String() string { return fmt.Sprintf(positionFormat, p.chain, p.sequence) }
+
+func (p position) getNext() position { return position{p.chain, p.sequence + 1} }
+
+func (p position) getIncrementName() string { return path.Join(incrementDirectory, p.String()) }
+
+func parsePosition(objectName string) (parsed position, err error) {
+	if _, err := fmt.Sscanf(path.Base(objectName), positionFormat, &parsed.chain, &parsed.sequence); err != nil {
+		return parsed, permanentError{fmt.Errorf("%s is not an object of a continuous backup: %w", objectName, err)}
+	}
+	return parsed, nil
+}
+
+// repository is the store of one cluster's continuous backup. No object in it is ever changed.
+type repository struct{ store archive.Store }
+
+// base is a full backup in a repository.
+type base struct {
+	// id is the position of an increment that was stored before the cut, and a random suffix.
+	id       string
+	position position
+	manifest *pb.BackupManifest
+}
+
+func (b base) getManifestName() string { return path.Join(baseDirectory, b.id+baseSuffix) }
+
+// getTime returns the cluster's time at the last of the shards' cuts.
+func (b base) getTime() int64 {
+	_, latest := getTimeRange(listCuts(b.manifest))
+	return latest
+}
+
+func getTimeRange(cuts []*pb.ShardCut) (earliest, latest int64) {
+	earliest = cuts[0].Time
+	for _, cut := range cuts {
+		earliest, latest = min(earliest, cut.Time), max(latest, cut.Time)
+	}
+	return earliest, latest
+}
+
+func (r repository) readObject(object archive.Object) ([]byte, error) {
+	content := bytes.NewBuffer(make([]byte, 0, object.SizeBytes+bytes.MinRead))
+	if err := r.store.ReadObject(object.Name, 0, object.SizeBytes, content); err != nil {
+		return nil, fmt.Errorf("read %s: %w", object.Name, err)
+	}
+	return content.Bytes(), nil
+}
+
+// findBase returns the newest base that isEligible accepts, or nil.
+func (r repository) findBase(isEligible func(*base) bool) (*base, error) {
+	objects, err := r.store.ListObjects(baseDirectory, "")
+	for index := len(objects) - 1; index >= 0 && err == nil; index-- {
+		var found *base
+		if found, err = r.readBase(objects[index]); err == nil && isEligible(found) {
+			return found, nil
+		}
+	}
+	return nil, err
+}
+
+func (r repository) readBase(object archive.Object) (_ *base, err error) {
+	found := &base{id: strings.TrimSuffix(path.Base(object.Name), baseSuffix)}
+	if found.position, err = parsePosition(object.Name); err != nil {
+		return nil, err
+	}
+	encoded, err := r.readObject(object)
+	if err != nil {
+		return nil, err
+	}
+	if found.manifest, err = decodeManifest(encoded); err != nil {
+		return nil, permanentError{fmt.Errorf("%s: %w", object.Name, err)}
+	}
+	return found, nil
+}
+
+// listIncrements returns the increments from first on, of all chains.
+func (r repository) listIncrements(first position) ([]archive.Object, error) {
+	// The name without its last digit is below that of first, and of at most nine earlier increments.
+	name := first.getIncrementName()
+	objects, err := r.store.ListObjects(incrementDirectory, name[:len(name)-1])
+	for len(objects) > 0 && objects[0].Name < name {
+		objects = objects[1:]
+	}
+	return objects, err
+}
+
+// writeIncrement stores the S2 block of increment after that block's SHA-256 digest.
+func (r repository) writeIncrement(at position, increment *pb.BackupIncrement) (sizeBytes int, err error) {
+	encoded, err := increment.MarshalVT()
+	if err != nil {
+		return 0, err
+	}
+	content := make([]byte, sha256.Size+s2.MaxEncodedLen(len(encoded)))
+	block := s2.Encode(content[sha256.Size:], encoded)
+	digest := sha256.Sum256(block)
+	content = content[:copy(content, digest[:])+len(block)]
+	if err := r.store.CreateObject(at.getIncrementName(), content); err != nil {
+		return 0, fmt.Errorf("write %s: %w", at.getIncrementName(), err)
+	}
+	return len(content), nil
+}
+
+func (r repository) readIncrement(object archive.Object) (*pb.BackupIncrement, error) {
+	content, err := r.readObject(object)
+	if err != nil {
+		return nil, err
+	}
+	increment, err := decodeIncrement(content)
+	if err != nil {
+		return nil, permanentError{fmt.Errorf("%s: %w", object.Name, err)}
+	}
+	return increment, nil
+}
+
+func decodeIncrement(content []byte) (*pb.BackupIncrement, error) {
+	block := content[min(sha256.Size, len(content)):]
+	if digest := sha256.Sum256(block); !bytes.HasPrefix(content, digest[:]) {
+		return nil, errors.New("the object is damaged: its content does not have its SHA-256 digest")
+	}
+	encoded, err := s2.Decode(nil, block)
+	increment := new(pb.BackupIncrement)
+	if err == nil {
+		err = increment.UnmarshalVT(encoded)
+	}
+	if err == nil {
+		err = verifyFormatVersion(increment.FormatVersion)
+	}
+	return increment, err
+}
+
+// deleteObjects deletes those objects of directory that isObsolete accepts by their name in it, oldest first.
+func (r repository) deleteObjects(directory string, isObsolete func(name string) bool) error {
+	objects, err := r.store.ListObjects(directory, "")
+	for _, object := range objects {
+		if err == nil && isObsolete(path.Base(object.Name)) {
+			err = r.store.DeleteObject(object.Name)
+		}
+	}
+	return err
+}

@@ -1,0 +1,37 @@
+package node
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+)
+
+// selectRestoredCredentials returns a copy of each of old that is valid at now and is not like one of initial, under the
+// name of its file. Join tokens are left out: they are for nodes, and a new cluster has its own.
+func selectRestoredCredentials(old, initial []*meridianv1.Credential, now time.Time) map[string]*meridianv1.Credential {
+	selected, usedNames := map[string]*meridianv1.Credential{}, map[string]bool{}
+	for _, credential := range old {
+		isExpired := credential.ExpireTime != 0 && credential.ExpireTime <= now.UnixNano()
+		isInitial := slices.ContainsFunc(initial, func(other *meridianv1.Credential) bool { return copyScope(other).EqualVT(copyScope(credential)) })
+		if credential.Revoked || isExpired || isInitial || credential.Role == meridianv1.Role_ROLE_JOIN {
+			continue
+		}
+		// A file system may ignore the letter case. No name has a plus sign.
+		name := credential.Name
+		if usedNames[strings.ToLower(name)] {
+			name = fmt.Sprintf("%s+%d", name, credential.Id)
+		}
+		selected[name], usedNames[strings.ToLower(name)] = copyScope(credential), true
+	}
+	return selected
+}
+
+// copyScope returns credential without the fields that its cluster assigned.
+func copyScope(credential *meridianv1.Credential) *meridianv1.Credential {
+	scope := credential.CloneVT()
+	scope.Id, scope.CreateTime = 0, 0
+	return scope
+}
