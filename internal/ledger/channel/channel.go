@@ -86,6 +86,12 @@ func (s *Set) Send(destination command.ShardID, message []byte) {
 	p.queued++
 }
 
+// GrowOutbox makes room for sizeBytes of further messages for destination, so that they cause no repeated copies.
+func (s *Set) GrowOutbox(destination command.ShardID, sizeBytes int) {
+	p := s.ensurePeer(destination)
+	p.outbox = slices.Grow(p.outbox, sizeBytes)
+}
+
 func readPacketHeader(reader *codec.Reader) (source, acknowledged, firstNumber uint64) {
 	return reader.Uint(), reader.Uint(), reader.Uint()
 }

@@ -136,6 +136,11 @@ func (p *Plan) copyAttributes(attributes []byte) []byte {
 	if len(attributes) == 0 {
 		return nil
 	}
+	if len(attributes) > cap(p.attributes)-len(p.attributes) {
+		// The earlier copies refer to the full buffer, so a new one need not repeat them.
+		const maxBufferBytes = 256 << 10
+		p.attributes = make([]byte, 0, max(len(attributes), min(2*cap(p.attributes), maxBufferBytes)))
+	}
 	start := len(p.attributes)
 	p.attributes = append(p.attributes, attributes...)
 	return slices.Clip(p.attributes[start:])

@@ -13,6 +13,9 @@ import (
 // entry it would hold up the log file and the connections that all shards of a node share, and be retransmitted and logged again meanwhile.
 const defaultMaxMessageBytes = 256 << 10
 
+// maxPartHeaderBytes bounds what a part adds to an outbox beyond its content.
+const maxPartHeaderBytes = 24
+
 // partialMessages holds, by their source, the received parts of the messages that are incomplete.
 type partialMessages map[command.ShardID][]byte
 
@@ -20,6 +23,7 @@ type partialMessages map[command.ShardID][]byte
 func (s *Shard) sendParts(destination command.ShardID, message []byte) {
 	// The next message gets a new buffer, so that the shard does not keep a large one.
 	s.scratch.message = nil
+	s.channels.GrowOutbox(destination, len(message)+(len(message)/s.limits.MaxMessageBytes+1)*maxPartHeaderBytes)
 	for part := range slices.Chunk(message, s.limits.MaxMessageBytes) {
 		s.scratch.message = append(s.beginMessage(messagePart, uint64(len(message)), 0), part...)
 		s.channels.Send(destination, s.scratch.message)
