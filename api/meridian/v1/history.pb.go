@@ -654,7 +654,9 @@ type Position struct {
 	Timestamp     int64                  `protobuf:"varint,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	TransactionId uint64                 `protobuf:"varint,2,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
 	// Set by the feed of a restored cluster. Without it, a position at the cut of the backup counts as the old cluster's.
-	RestoreId     uint32 `protobuf:"varint,3,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"`
+	RestoreId uint32 `protobuf:"varint,3,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"`
+	// Set only with ListHistory.split_records: the number of this transaction's effects that earlier pages have had.
+	EffectOffset  uint32 `protobuf:"varint,4,opt,name=effect_offset,json=effectOffset,proto3" json:"effect_offset,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -710,6 +712,13 @@ func (x *Position) GetRestoreId() uint32 {
 	return 0
 }
 
+func (x *Position) GetEffectOffset() uint32 {
+	if x != nil {
+		return x.EffectOffset
+	}
+	return 0
+}
+
 // ListHistory returns committed transactions, newest first. Exactly one of account, commodity and
 // related_account is set.
 type ListHistory struct {
@@ -728,7 +737,10 @@ type ListHistory struct {
 	// Only transactions at or after this timestamp.
 	MinTimestamp int64 `protobuf:"varint,6,opt,name=min_timestamp,json=minTimestamp,proto3" json:"min_timestamp,omitempty"`
 	// Only transactions of this kind.
-	Kind          string `protobuf:"bytes,7,opt,name=kind,proto3" json:"kind,omitempty"`
+	Kind string `protobuf:"bytes,7,opt,name=kind,proto3" json:"kind,omitempty"`
+	// With account, keeps a page under 4 MiB. A record with over 2 MiB of effects then ends its page, and the next page starts with
+	// a record of the same transaction that has the following effects.
+	SplitRecords  bool `protobuf:"varint,8,opt,name=split_records,json=splitRecords,proto3" json:"split_records,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -810,6 +822,13 @@ func (x *ListHistory) GetKind() string {
 		return x.Kind
 	}
 	return ""
+}
+
+func (x *ListHistory) GetSplitRecords() bool {
+	if x != nil {
+		return x.SplitRecords
+	}
+	return false
 }
 
 type HistoryPage struct {
@@ -1212,12 +1231,13 @@ const file_meridian_v1_history_proto_rawDesc = "" +
 	"\n" +
 	"first_slot\x18\x17 \x01(\rR\tfirstSlot\x12\x1b\n" +
 	"\tlast_slot\x18\x18 \x01(\rR\blastSlot\x128\n" +
-	"\tlocations\x18\x19 \x03(\v2\x1a.meridian.v1.LocationRangeR\tlocations\"n\n" +
+	"\tlocations\x18\x19 \x03(\v2\x1a.meridian.v1.LocationRangeR\tlocations\"\x93\x01\n" +
 	"\bPosition\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x03R\ttimestamp\x12%\n" +
 	"\x0etransaction_id\x18\x02 \x01(\x04R\rtransactionId\x12\x1d\n" +
 	"\n" +
-	"restore_id\x18\x03 \x01(\rR\trestoreId\"\xec\x01\n" +
+	"restore_id\x18\x03 \x01(\rR\trestoreId\x12#\n" +
+	"\reffect_offset\x18\x04 \x01(\rR\feffectOffset\"\x91\x02\n" +
 	"\vListHistory\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\x04R\aaccount\x12\x1c\n" +
 	"\tcommodity\x18\x02 \x01(\rR\tcommodity\x12'\n" +
@@ -1225,7 +1245,8 @@ const file_meridian_v1_history_proto_rawDesc = "" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12-\n" +
 	"\x06before\x18\x05 \x01(\v2\x15.meridian.v1.PositionR\x06before\x12#\n" +
 	"\rmin_timestamp\x18\x06 \x01(\x03R\fminTimestamp\x12\x12\n" +
-	"\x04kind\x18\a \x01(\tR\x04kind\"\x8a\x01\n" +
+	"\x04kind\x18\a \x01(\tR\x04kind\x12#\n" +
+	"\rsplit_records\x18\b \x01(\bR\fsplitRecords\"\x8a\x01\n" +
 	"\vHistoryPage\x128\n" +
 	"\arecords\x18\x01 \x03(\v2\x1e.meridian.v1.TransactionRecordR\arecords\x12)\n" +
 	"\x04next\x18\x02 \x01(\v2\x15.meridian.v1.PositionR\x04next\x12\x16\n" +

@@ -145,6 +145,7 @@ func (m *Position) CloneVT() *Position {
 	r.Timestamp = m.Timestamp
 	r.TransactionId = m.TransactionId
 	r.RestoreId = m.RestoreId
+	r.EffectOffset = m.EffectOffset
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -168,6 +169,7 @@ func (m *ListHistory) CloneVT() *ListHistory {
 	r.Before = m.Before.CloneVT()
 	r.MinTimestamp = m.MinTimestamp
 	r.Kind = m.Kind
+	r.SplitRecords = m.SplitRecords
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -541,6 +543,9 @@ func (this *Position) EqualVT(that *Position) bool {
 	if this.RestoreId != that.RestoreId {
 		return false
 	}
+	if this.EffectOffset != that.EffectOffset {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -576,6 +581,9 @@ func (this *ListHistory) EqualVT(that *ListHistory) bool {
 		return false
 	}
 	if this.Kind != that.Kind {
+		return false
+	}
+	if this.SplitRecords != that.SplitRecords {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1189,6 +1197,11 @@ func (m *Position) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.EffectOffset != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EffectOffset))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.RestoreId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RestoreId))
 		i--
@@ -1236,6 +1249,16 @@ func (m *ListHistory) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SplitRecords {
+		i--
+		if m.SplitRecords {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
 	}
 	if len(m.Kind) > 0 {
 		i -= len(m.Kind)
@@ -1788,6 +1811,9 @@ func (m *Position) SizeVT() (n int) {
 	if m.RestoreId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RestoreId))
 	}
+	if m.EffectOffset != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.EffectOffset))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1820,6 +1846,9 @@ func (m *ListHistory) SizeVT() (n int) {
 	l = len(m.Kind)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.SplitRecords {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3294,6 +3323,25 @@ func (m *Position) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EffectOffset", wireType)
+			}
+			m.EffectOffset = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EffectOffset |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3508,6 +3556,26 @@ func (m *ListHistory) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Kind = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SplitRecords", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SplitRecords = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
