@@ -39,6 +39,13 @@ Barriers went from up to 84 rounds to 6, and three-party payments from 115 to 9;
 the debits' p50 and p99 were 284 and 1,114 ms, then 17 and 49 ms with the former rules, and 20 and 230 ms, then 24 and 52 ms with the new ones. The other types varied as much, so
 these runs show only that debits no longer fall behind them. The CPU for an action was 125 and 143 µs against 142 and 140.
 
+With `--round-trip 10ms`, 2,000 payments/s and 500 debits/s, and then twice that; all four runs at once under a load average of 180, 10 s each, with the checker passing. Times are p50 and p99 in ms.
+
+| | debits, former rules | debits, new rules | trades, former rules | trades, new rules |
+|---|---|---|---|---|
+| 500 debits/s | 376; 901 | 264; 614 | 163; 462 | 162; 419 |
+| 1,000 debits/s | 483; 7,241 | 282; 684 | 167; 1,163 | 167; 462 |
+
 ## What it costs
 
 - A declined handoff takes six rounds instead of five.

@@ -164,7 +164,13 @@ func (s *Source) listRecords(request *shardRequest, reply *shardReply) error {
 		// Every record in the index of an account has something for it.
 		selection.MaxVerbatimBytes = maxUntrimmedBytes
 	}
-	listing, err := s.History.List(selection)
+	var listing history.Listing
+	var err error
+	if request.splitsRecords {
+		listing, err = s.listRecordParts(selection, request.effectOffset, reply)
+	} else {
+		listing, err = s.History.List(selection)
+	}
 	if err == nil && request.operation == operationListItem && listing.Next == nil && s.Slots.Contains(command.ItemSlot(request.key)) {
 		// An import precedes all other records of its items.
 		var found history.Entry

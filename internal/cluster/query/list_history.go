@@ -27,6 +27,7 @@ func (s *Service) listHistory(ctx context.Context, request *pb.ListHistory, resp
 	switch {
 	case request.Account != 0:
 		list.operation, list.key, to = operationListAccount, request.Account, makeAccountTarget(request.Account)
+		list.splitsRecords, list.effectOffset = request.SplitRecords, int(request.Before.GetEffectOffset())
 	case request.Commodity != 0:
 		list.operation, list.key, to = operationListBook, uint64(request.Commodity), makeSlotTarget(command.BookSlot(request.Commodity))
 	default:
@@ -39,6 +40,9 @@ func (s *Service) listHistory(ctx context.Context, request *pb.ListHistory, resp
 	}
 	if err == nil {
 		response.Timestamp, response.History = reply.clock, &pb.HistoryPage{Records: records, Next: exportPosition(reply.next)}
+		if reply.next != nil {
+			response.History.Next.EffectOffset = uint32(reply.nextEffectOffset)
+		}
 	}
 	return err
 }
@@ -49,6 +53,10 @@ func validateListHistory(request *pb.ListHistory) error {
 	case len(slices.DeleteFunc(subjects, func(subject uint64) bool { return subject == 0 })) != 1:
 		return newError(pb.Code_CODE_INVALID_ARGUMENT, "list_history needs exactly one of account (%d), commodity (%d) and related_account (%d)",
 			request.GetAccount(), request.GetCommodity(), request.GetRelatedAccount())
+	case request.SplitRecords && request.Account == 0:
+		return newError(pb.Code_CODE_INVALID_ARGUMENT, "split_records needs account")
+	case request.Before.GetEffectOffset() != 0 && !request.SplitRecords:
+		return newError(pb.Code_CODE_INVALID_ARGUMENT, "before.effect_offset is %d, which needs split_records", request.Before.EffectOffset)
 	case len(request.Kind) > command.MaxKindBytes:
 		return newError(pb.Code_CODE_LIMIT_EXCEEDED, "kind has %d bytes, the limit is %d", len(request.Kind), command.MaxKindBytes)
 	}

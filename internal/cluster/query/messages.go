@@ -53,13 +53,17 @@ type shardRequest struct {
 	limit        int
 	kind         string
 	requestID    command.RequestID
+	// splitsRecords and effectOffset are ListHistory.split_records and its before.effect_offset.
+	splitsRecords bool
+	effectOffset  int
 }
 
 func (r *shardRequest) encode() []byte {
 	buffer := appendSlots(append(make([]byte, 0, 96), byte(r.operation)), r.slots)
 	buffer = appendPosition(codec.AppendUint(codec.AppendUint(buffer, r.key), r.filter), r.before)
 	buffer = codec.AppendInt(codec.AppendInt(buffer, r.minTimestamp), r.maxTimestamp)
-	return append(codec.AppendString(codec.AppendUint(buffer, uint64(r.limit)), r.kind), r.requestID[:]...)
+	buffer = append(codec.AppendString(codec.AppendUint(buffer, uint64(r.limit)), r.kind), r.requestID[:]...)
+	return codec.AppendUint(codec.AppendBool(buffer, r.splitsRecords), uint64(r.effectOffset))
 }
 
 func decodeShardRequest(payload []byte) (shardRequest, error) {
@@ -70,6 +74,7 @@ func decodeShardRequest(payload []byte) (shardRequest, error) {
 		limit: int(max(1, min(reader.Uint(), maxScanBytes))), kind: string(reader.Bytes()),
 	}
 	copy(request.requestID[:], reader.Raw(len(request.requestID)))
+	request.splitsRecords, request.effectOffset = reader.Bool(), int(uint32(reader.Uint()))
 	return request, reader.Err()
 }
 
@@ -81,10 +86,12 @@ type shardReply struct {
 	// through is the timestamp up to which a scan or a tally is complete.
 	through int64
 	// next continues a list, if it is not nil.
-	next    *history.Position
-	entries []history.Entry
-	tally   []byte
-	lineage Lineage
+	next *history.Position
+	// nextEffectOffset is not 0 if the last entry is cut short.
+	nextEffectOffset int
+	entries          []history.Entry
+	tally            []byte
+	lineage          Lineage
 }
 
 // A reply starts with one of these bytes. replyFailed is followed by the text of the error.
@@ -104,7 +111,7 @@ func (r *shardReply) encode() []byte {
 	buffer := appendSlots(append(make([]byte, 0, size), replySucceeded), r.slots)
 	buffer = codec.AppendInt(codec.AppendInt(codec.AppendInt(buffer, r.clock), r.closedTimestamp), r.through)
 	if buffer = codec.AppendBool(buffer, r.next != nil); r.next != nil {
-		buffer = appendPosition(buffer, *r.next)
+		buffer = codec.AppendUint(appendPosition(buffer, *r.next), uint64(r.nextEffectOffset))
 	}
 	buffer = codec.AppendUint(r.lineage.Append(codec.AppendBytes(buffer, r.tally)), uint64(len(r.entries)))
 	for _, entry := range r.entries {
@@ -121,7 +128,7 @@ func decodeShardReply(payload []byte) (*shardReply, error) {
 	}
 	reply := &shardReply{slots: readSlots(&reader), clock: reader.Int(), closedTimestamp: reader.Int(), through: reader.Int()}
 	if reader.Bool() {
-		reply.next = new(readPosition(&reader))
+		reply.next, reply.nextEffectOffset = new(readPosition(&reader)), int(reader.Uint())
 	}
 	reply.tally, reply.lineage = reader.Bytes(), ReadLineage(&reader)
 	reply.entries = make([]history.Entry, reader.Count())

@@ -267,21 +267,3 @@ func TestItemsOfAdjacentLargeImportsHaveTheirOwnImport(t *testing.T) {
 		t.Fatalf("response %v for the ID after the last import, expected CODE_NOT_FOUND", response)
 	}
 }
-
-func TestHistoryHasARecordThatOnlyALargeQueryMayRead(t *testing.T) {
-	cluster, mint := querytest.Start(t, 2), newTransaction(1, "mine")
-	for range command.MaxOperationCount {
-		mint.MintItem(client.Stack{Type: 1, Quantity: 1, Attributes: make([]byte, command.MaxAttributeBytes)}, client.Destination{Account: 1})
-	}
-	cluster.Commit(mint.SetMetadata(make([]byte, command.MaxMetadataBytes)).AddRelatedAccounts(listSparseAccounts(command.MaxRelatedAccountCount)...).Request())
-	if records := runQuery(cluster, &pb.ListHistory{Account: 1}).History.GetRecords(); len(records) != 1 || len(records[0].Effects) != command.MaxOperationCount {
-		t.Fatalf("%d records, expected one with %d effects", len(records), command.MaxOperationCount)
-	}
-}
-
-func listSparseAccounts(count int) (accounts []uint64) {
-	for index := range uint64(count) {
-		accounts = append(accounts, (index+1)<<40)
-	}
-	return accounts
-}

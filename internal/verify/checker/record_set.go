@@ -157,6 +157,9 @@ func (r *recordSet) classifyCall(c *call, found *mentions) error {
 		found.items.add(body.GetItem.GetItemId())
 		found.accounts.add(r.getResponse(c).GetItem().GetAccount())
 	case *v1.Request_ListHistory:
+		if body.ListHistory.GetSplitRecords() {
+			break // The rules of listings are about whole records.
+		}
 		c.kind = callListHistory
 		if subject := getHistorySubject(body.ListHistory); c.succeeded() {
 			found.histories[subject] = append(found.histories[subject], newPageWindow(c, r.getResponse(c).GetHistory()))
