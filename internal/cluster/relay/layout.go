@@ -38,6 +38,15 @@ type group struct {
 	row, column int
 }
 
+// ChooseMaxDirectCount returns the maxDirectCount of a cluster of nodeCount. A relay adds half a round trip to every
+// message between shards, so a cluster has none until its connections would be twice the usual bound.
+func ChooseMaxDirectCount(nodeCount int) int {
+	if nodeCount <= 2*DefaultMaxDirectCount {
+		return 2 * DefaultMaxDirectCount
+	}
+	return DefaultMaxDirectCount
+}
+
 // NewLayout returns the layout of members, which are sorted by ID. It returns nil, which means that all
 // nodes are linked, if at most maxDirectCount of them are in the cluster.
 func NewLayout(members []Member, maxDirectCount int) *Layout {

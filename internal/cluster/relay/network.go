@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// DefaultMaxDirectCount is the size up to which all nodes of a cluster are linked.
+	// DefaultMaxDirectCount bounds the links of a node in a cluster with relays.
 	DefaultMaxDirectCount = 32
 
 	tickInterval = 20 * time.Millisecond

@@ -174,6 +174,7 @@ func (g *group) dispatchEntries(entries []*raftpb.Entry) {
 	a.backlogBytes.Add(addedBytes)
 	g.postHeldEntriesIfUrgent()
 	g.startPeriodIfDue()
+	g.finishTimingCommit()
 }
 
 func (g *group) getAppliedIndex() uint64 {

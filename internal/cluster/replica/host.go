@@ -75,9 +75,11 @@ type Host struct {
 	// firstSegment is the oldest segment of the log that has not been released.
 	firstSegment uint64
 
-	now, lastTickTime          time.Duration
-	tickCount                  uint64
-	timing                     electionTiming
+	now, lastTickTime time.Duration
+	tickCount         uint64
+	timing            electionTiming
+	// commitLatency estimates the median time from a proposal of this node to its commit.
+	commitLatency              time.Duration
 	disk                       diskSpace
 	counters                   Status
 	isStatusStale              bool

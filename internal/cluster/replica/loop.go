@@ -12,12 +12,6 @@ import (
 // recovery probes, snapshot offers, checkpoints, log truncation and status.
 const maintenanceTickCount = 4
 
-// The bounds of the time between two rounds.
-const (
-	minRoundInterval = 500 * time.Microsecond
-	maxRoundInterval = 5 * time.Millisecond
-)
-
 // postRequest runs task on the loop, unless the host is closing.
 func (h *Host) postRequest(task func()) {
 	h.inbox.addTask(func() {
@@ -25,27 +19,6 @@ func (h *Host) postRequest(task func()) {
 			task()
 		}
 	})
-}
-
-// computeRoundInterval returns the time between two rounds. On a busy node, where writeLatency is high, that
-// approaches 1.5 times writeLatency, because larger batches save CPU. A node with fast writes spends idle CPU on
-// closer rounds. See journal/latency.md.
-func computeRoundInterval(writeLatency time.Duration) time.Duration {
-	const idleWriteLatency = 500 * time.Microsecond
-	return min(max((writeLatency-idleWriteLatency)*3/2, minRoundInterval), maxRoundInterval)
-}
-
-// runRound has the machines submit their batches, and sends them all in one pass.
-func (h *Host) runRound() {
-	submitters := h.inbox.takeSubmitters(h.usedSubmitters)
-	if len(submitters) > 0 {
-		h.loop.PostAfter(computeRoundInterval(h.writes.averageLatency), h.inbox.runRound)
-		for _, submit := range submitters {
-			submit()
-		}
-		h.runPass()
-	}
-	h.usedSubmitters = resetSlice(submitters)
 }
 
 // runPass handles all that is in the inbox.

@@ -39,7 +39,7 @@ const (
 	maxQueuedCallBytes = 32 << 20
 	// maxEntriesInFlight lets a call join the log while earlier entries replicate. Once those hold
 	// maxPipelinedCallCount calls the shard is behind, and the backlog stays here, where classes have shares.
-	maxEntriesInFlight    = 3
+	maxEntriesInFlight    = 12
 	maxPipelinedCallCount = 512
 	maxSpareEntryBytes    = 256 << 10
 )
