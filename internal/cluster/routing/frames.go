@@ -17,6 +17,8 @@ const (
 	frameProbe
 	// frameHint has a shard ID, a leader and a term.
 	frameHint
+	// frameReturnPaths has for each path a transaction ID, a node, its incarnation and a token.
+	frameReturnPaths
 )
 
 // targetFrameBytes is the size after which a batch of calls continues in another frame.
@@ -66,7 +68,9 @@ func (r *Router) handleCallFrame(source platform.NodeID, frame []byte) {
 	reader := codec.NewReader(frame)
 	switch reader.Byte() {
 	case frameCalls:
-		r.receiveCalls(source, peer, &reader)
+		r.receiveCalls(source, &reader)
+	case frameReturnPaths:
+		r.receiveReturnPaths(&reader)
 	case frameProbe:
 		r.sendHint(source, reader.Uint())
 	case frameHint:
@@ -78,13 +82,9 @@ func (r *Router) handleCallFrame(source platform.NodeID, frame []byte) {
 	}
 }
 
-func (r *Router) receiveCalls(source platform.NodeID, peer *peer, reader *codec.Reader) {
+func (r *Router) receiveCalls(source platform.NodeID, reader *codec.Reader) {
 	incarnation, route := reader.Fixed64(), r.findRoute(reader.Uint())
-	sink := peer.sink.Load()
-	if sink == nil || sink.incarnation != incarnation {
-		sink = &remoteSink{router: r, node: source, incarnation: incarnation}
-		peer.sink.Store(sink)
-	}
+	sink := r.getRemoteSink(source, incarnation)
 	scratch := getScratch()
 	defer scratch.release()
 	now := r.options.Runtime.MonotonicTime()
@@ -109,6 +109,7 @@ func (r *Router) SendPacket(destination command.ShardID, packet []byte) {
 	if route == nil {
 		return
 	}
+	r.answerHandoffs(packet)
 	target := platform.NodeID(route.target.Load())
 	// A packet for a node that has just been heard from may be a bare acknowledgement, which nothing answers.
 	// Any other is retransmitted if it is lost.

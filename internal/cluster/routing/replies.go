@@ -40,6 +40,16 @@ type remoteSink struct {
 	incarnation uint64
 }
 
+func (r *Router) getRemoteSink(node platform.NodeID, incarnation uint64) *remoteSink {
+	peer := r.getPeer(node)
+	sink := peer.sink.Load()
+	if sink == nil || sink.incarnation != incarnation {
+		sink = &remoteSink{router: r, node: node, incarnation: incarnation}
+		peer.sink.Store(sink)
+	}
+	return sink
+}
+
 // DeliverReply implements Sink.
 func (s *remoteSink) DeliverReply(token uint64, status Status, payload []byte) {
 	DeliverReplies([]Reply{{s, token, status, payload}})

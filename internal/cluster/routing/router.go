@@ -51,6 +51,7 @@ type Router struct {
 	mutex sync.Mutex
 	// nextSlotMap is the result of a split that may not have happened yet, or nil.
 	nextSlotMap atomic.Pointer[command.SlotMap]
+	returnPaths returnPathTable
 }
 
 // routeTable finds routes. It is immutable.
@@ -217,10 +218,9 @@ func (r *Router) getPeer(node platform.NodeID) *peer {
 }
 
 // recordFrame notes that source is alive.
-func (r *Router) recordFrame(source platform.NodeID) *peer {
+func (r *Router) recordFrame(source platform.NodeID) {
 	peer := r.getPeer(source)
 	r.storeTick(&peer.heardTick)
-	return peer
 }
 
 func (r *Router) storeTick(stored *atomic.Int64) {
@@ -248,7 +248,9 @@ func (r *Router) handleConnectionLoss(node platform.NodeID) {
 }
 
 func (r *Router) runTick() {
-	r.tick.Add(1)
+	if r.tick.Add(1)%returnPathTickCount == 0 {
+		r.returnPaths.expirePaths()
+	}
 	r.visitRoutes(func(route *route) {
 		if route.needsTick.Load() {
 			route.runTick()

@@ -141,6 +141,7 @@ func (s *Server) executeEntry(index uint64, data []byte) {
 		s.options.OnApplied(s.id, index, s.digester.takeDigest(s.shard))
 	}
 	if s.leadership != 0 {
+		s.sendReturnPaths()
 		s.transmitter.Flush()
 		s.runReadyQueries()
 		s.replies.deliver(s.intake)

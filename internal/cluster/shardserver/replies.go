@@ -7,6 +7,7 @@ import (
 	"github.com/dovetailforge/meridian/internal/base/codec"
 	"github.com/dovetailforge/meridian/internal/base/memory/hashtable"
 	"github.com/dovetailforge/meridian/internal/cluster/routing"
+	"github.com/dovetailforge/meridian/internal/ledger/command"
 	"github.com/dovetailforge/meridian/internal/ledger/shard"
 )
 
@@ -108,8 +109,18 @@ func (o *observer) Respond(waiter shard.Waiter, response *meridianv1.Response) {
 }
 
 // ExpectOutcome implements shard.Observer.
-func (o *observer) ExpectOutcome(waiter shard.Waiter, transactionID uint64) {
-	o.waiters.markHandedOff(waiter, hashtable.ID(transactionID))
+func (o *observer) ExpectOutcome(waiter shard.Waiter, transactionID uint64, decidingShard command.ShardID) {
+	if sink, token := o.waiters.markHandedOff(waiter, hashtable.ID(transactionID)); sink != nil && o.options.SendReturnPaths != nil {
+		o.handoffs = append(o.handoffs, routing.Handoff{TransactionID: transactionID, DecidingShard: decidingShard, Sink: sink, Token: token})
+	}
+}
+
+// sendReturnPaths precedes the packets of an entry.
+func (s *Server) sendReturnPaths() {
+	if len(s.handoffs) > 0 {
+		s.options.SendReturnPaths(s.handoffs)
+		s.handoffs = s.handoffs[:0]
+	}
 }
 
 // Redirect implements shard.Observer.

@@ -34,6 +34,8 @@ type Options struct {
 	Runtime platform.Runtime
 	FS      vfs.FS
 	Packets routing.PacketSender
+	// SendReturnPaths, if set, is routing.Router.SendReturnPaths.
+	SendReturnPaths func([]routing.Handoff)
 	// Followers, if set, takes the leader's deltas. Without it, every replica executes every entry.
 	Followers Followers
 	// IsTimeKnown, if set, reports whether Runtime.WallTime is valid. Until it is, a leader proposes no entry.
@@ -110,6 +112,7 @@ type Server struct {
 	leadership      replica.Leadership
 	transmitter     *channel.Transmitter
 	waiters         waiterTable
+	handoffs        []routing.Handoff
 	replies         replyBuffer
 	reads           readState
 	queries         queryState

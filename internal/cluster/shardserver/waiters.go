@@ -65,14 +65,18 @@ func (t *waiterTable) remove(waiter shard.Waiter) (call routing.Call, found bool
 	return t.freeSlot(getSlotIndex(waiter)), true
 }
 
-// markHandedOff lets takeHandedOffCalls find waiter by transactionID.
-func (t *waiterTable) markHandedOff(waiter shard.Waiter, transactionID hashtable.ID) {
+// markHandedOff lets takeHandedOffCalls find waiter by transactionID. It returns the Sink and Token of its call,
+// unless that was removed.
+func (t *waiterTable) markHandedOff(waiter shard.Waiter, transactionID hashtable.ID) (sink routing.Sink, token uint64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.isWaiting(waiter) {
-		t.slots[getSlotIndex(waiter)].transactionID = transactionID
-		t.handedOff.Set(transactionID, waiter)
+	if !t.isWaiting(waiter) {
+		return nil, 0
 	}
+	slot := &t.slots[getSlotIndex(waiter)]
+	slot.transactionID = transactionID
+	t.handedOff.Set(transactionID, waiter)
+	return slot.call.Sink, slot.call.Token
 }
 
 // takeHandedOffCalls removes the calls whose responses are in packet, and adds those to replies.

@@ -50,7 +50,7 @@ func (s *Shard) sendHandoff(f *fragment, message []byte) {
 		s.reserve(f)
 	}
 	if f.waiter != 0 {
-		s.observer.ExpectOutcome(f.waiter, f.id)
+		s.observer.ExpectOutcome(f.waiter, f.id, f.decidingShard)
 	}
 	s.sendMessage(f.decidingShard, message)
 }

@@ -130,7 +130,7 @@ func (s *testShard) Respond(waiter Waiter, response *pb.Response) {
 	s.cluster.responses[waiter] = response.CloneVT()
 }
 
-func (s *testShard) ExpectOutcome(waiter Waiter, transactionID uint64) {
+func (s *testShard) ExpectOutcome(waiter Waiter, transactionID uint64, _ command.ShardID) {
 	s.cluster.handedOff[transactionID] = waiter
 }
 

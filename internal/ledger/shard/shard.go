@@ -47,9 +47,9 @@ type History interface {
 type Observer interface {
 	// Respond answers waiter, which is not 0. response is valid only during the call.
 	Respond(waiter Waiter, response *meridianv1.Response)
-	// ExpectOutcome reports that waiter, which is not 0, may get the response of transactionID from VisitResponses.
-	// Respond still follows.
-	ExpectOutcome(waiter Waiter, transactionID uint64)
+	// ExpectOutcome reports that waiter, which is not 0, may get the response of transactionID from VisitResponses,
+	// in a packet of decidingShard. Respond still follows.
+	ExpectOutcome(waiter Waiter, transactionID uint64, decidingShard command.ShardID)
 	// KeepView receives an encoded meridianv1.AccountView or BookView that is withheld from the log. It may keep view.
 	KeepView(key ViewKey, view []byte)
 	// CompleteRead is Respond for the read c, whose result has nil in place of each withheld view.

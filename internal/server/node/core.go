@@ -56,7 +56,7 @@ type CoreOptions struct {
 	ReplicaTuning      replica.Tuning
 	TopologyTuning     topology.Tuning
 	RouterTickInterval time.Duration
-	// MaxDirectCount is that of relay.NewLayout. The default is relay.DefaultMaxDirectCount.
+	// MaxDirectCount is that of relay.NewLayout. The default is from relay.ChooseMaxDirectCount.
 	MaxDirectCount int
 	// MachineFS is FS for the state machines. Without it, a full disk in a checkpoint stops the node.
 	MachineFS *diskwait.FS
@@ -182,7 +182,7 @@ func (c *Core) applyTopology(state topology.State, changes *meridianv1.Topology)
 			}
 		}
 		c.detours.SetMembers(listMemberIDs(state))
-		c.relay.SetLayout(relay.NewLayout(members, cmp.Or(c.options.MaxDirectCount, relay.DefaultMaxDirectCount)))
+		c.relay.SetLayout(relay.NewLayout(members, cmp.Or(c.options.MaxDirectCount, relay.ChooseMaxDirectCount(len(members)))))
 	}
 	for _, group := range changes.Groups {
 		if replica.GroupID(group.Id) != replica.TopologyGroupID {
@@ -222,6 +222,7 @@ func (c *Core) openMachine(id replica.GroupID, directory string, genesis []byte,
 	options.Runtime, options.IsTimeKnown = c.clock, c.clock.IsKnown
 	options.FS, options.Logger, options.Cluster = c.machineFS, c.options.Logger, c.router
 	options.Packets, options.MemoryLimitBytes, options.OnSplit = c.router, c.getReplicaMemoryLimit, c.createChild
+	options.SendReturnPaths = c.router.SendReturnPaths
 	if !c.options.FollowersExecute {
 		options.Followers = (*followerLink)(c)
 	}
