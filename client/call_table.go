@@ -5,6 +5,7 @@ import (
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/base/memory/cpucache"
+	"github.com/dovetailforge/meridian/internal/ledger/command"
 )
 
 const (
@@ -58,8 +59,12 @@ type call struct {
 	state callState
 	kind  callKind
 	// isDeferred is set while an attempt from the backlog is queued or sent.
-	isDeferred   bool
-	isRenewal    bool
+	isDeferred bool
+	isRenewal  bool
+	// slot is that of the shard that serves the call first, or noSlot.
+	slot command.Slot
+	// directLink is set while the attempt that is queued or sent bypasses the home link.
+	directLink   *link
 	lastCode     meridianv1.Code
 	attemptCount int
 	deadline     time.Duration

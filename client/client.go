@@ -53,6 +53,7 @@ type Client struct {
 	// timerDeadline is when timer fires, or 0 if it is stopped.
 	timerDeadline time.Duration
 	failoverState
+	router router
 }
 
 // New returns a client that connects in the background. Calls submitted meanwhile are queued.
@@ -65,7 +66,7 @@ func New(options Options) (*Client, error) {
 		return nil, err
 	}
 	c := &Client{options: options, tlsConfig: tlsConfig, addresses: orderAddresses(&options), startTime: time.Now()}
-	c.events.recorder = options.Recorder
+	c.events.recorder, c.router.isDisabled = options.Recorder, options.DisableRouting
 	c.budget = retryBudget{tokens: initialRetryTokens, capacity: max(initialRetryTokens, float64(options.MaxPendingCount))}
 	c.backlog.budget = c.budget
 	c.linkChanged, c.silenceTimeout = make(chan struct{}), addJitter(options.FailoverTimeout)
@@ -148,7 +149,7 @@ func (c *Client) submitCall(request *meridianv1.Request, handler Handler, sessio
 		timeout = time.Duration(request.TimeoutMs) * time.Millisecond
 	}
 	added.kind, added.handler, added.session, added.deadline = kind, handler, session, now+timeout
-	added.submitTime, added.isRenewal = now, request.GetRenewSession() != nil
+	added.submitTime, added.isRenewal, added.slot = now, request.GetRenewSession() != nil, findSlot(request)
 	added.callID = c.events.recordRequest(wallTime.UnixNano(), added.request)
 	if c.table.pendingCount == 1 {
 		c.recordProgress(now)
@@ -188,6 +189,7 @@ func (c *Client) encodeCall(request *meridianv1.Request) (*call, error) {
 
 func (c *Client) queueCall(queued *call) {
 	queued.state = stateQueued
+	c.router.endAttempt(queued)
 	if queued.isRenewal {
 		c.sendQueue = slices.Insert(c.sendQueue, 0, queued.tag)
 	} else {
@@ -249,6 +251,7 @@ func (c *Client) Close() {
 	c.isClosed = true
 	c.timer.Stop()
 	c.replaceLink(nil)
+	c.setLeaders(nil)
 	c.mutex.Unlock()
 	c.failCalls(meridianv1.Code_CODE_UNAVAILABLE, ErrClosed.Error(), func(*call) bool { return true })
 }

@@ -51,23 +51,25 @@ func (c *Client) matchResponses(source *link, batch []byte, completions []comple
 	now := c.getElapsedTime()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.link != source {
+	if c.link != source && (source.leader == nil || source.leader.link != source) {
 		return completions, ErrClosed
 	}
-	if len(batch) == 0 {
+	if len(batch) == 0 && source == c.link {
 		c.recordLiveness(now)
 	}
 	responses := wire.Scanner{Remaining: batch}
 	var window [responseWindowCount]peekedResponse
 	for count := len(window); count == len(window); {
 		var err error
-		for count = 0; count < len(window) && responses.Scan(); count++ {
-			if window[count], err = c.peekAndWarm(responses.Bytes); err != nil {
-				break
+		for count = 0; err == nil && count < len(window) && responses.Scan(); {
+			if responses.Number == wire.IsBusyField {
+				c.router.busyEndTime = now + busyDelay
+			} else if window[count], err = c.peekAndWarm(responses.Bytes); err == nil {
+				count++
 			}
 		}
 		for _, response := range window[:count] {
-			completions = c.matchResponse(now, response, completions)
+			completions = c.matchResponse(source, now, response, completions)
 		}
 		if err != nil {
 			return completions, err
@@ -98,14 +100,27 @@ func (c *Client) peekAndWarm(encoded []byte) (peekedResponse, error) {
 	return peekedResponse{tag, failure, encoded}, err
 }
 
-func (c *Client) matchResponse(now time.Duration, response peekedResponse, completions []completion) []completion {
-	failure := response.failure
-	c.observeCode(now, failure.GetCode())
-	answered := c.table.findCall(response.tag)
-	if answered == nil || answered.state != stateSent {
+func (c *Client) matchResponse(source *link, now time.Duration, response peekedResponse, completions []completion) []completion {
+	if response.tag == routesTag {
+		if source == c.link {
+			c.applyRoutes(now, response.encoded)
+		}
 		return completions
 	}
+	failure := response.failure
 	class := getCodeClass(failure.GetCode())
+	if source == c.link {
+		c.observeCode(now, failure.GetCode())
+	}
+	answered := c.table.findCall(response.tag)
+	// The failure of an attempt that was given up says nothing of the present one.
+	if answered == nil || answered.state != stateSent || class != classSuccess && !answered.usesLink(source) {
+		return completions
+	}
+	if class == classNoResult && answered.directLink != nil {
+		c.suspendLeader(source.leader, now)
+	}
+	c.router.endAttempt(answered)
 	isRetry := answered.attemptCount > 1 || answered.isDeferred
 	c.backlog.endAttempt(answered)
 	if class == classNoResult && c.scheduleRetry(answered, now, failure, response.encoded) {
@@ -128,6 +143,7 @@ func (c *Client) completeCall(ended *call, code meridianv1.Code, response []byte
 		done.session, done.fencedRequest = ended.session, bytes.Clone(ended.request)
 	}
 	c.backlog.endAttempt(ended)
+	c.router.endAttempt(ended)
 	c.table.removeCall(ended)
 	if c.table.pendingCount == 0 {
 		c.timer.Stop()

@@ -124,7 +124,9 @@ func (c *Client) probeAddresses(addresses []string) {
 func (c *Client) dropLink(failed *link) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.link == failed {
+	if failed.leader != nil {
+		c.closeDirectLink(failed)
+	} else if c.link == failed {
 		c.replaceLink(nil)
 		c.startConnecting(append(removeAddress(c.addresses, failed.address), failed.address))
 	}
@@ -143,6 +145,7 @@ func (c *Client) replaceLink(next *link) {
 	if next == nil {
 		return
 	}
+	c.router.invalidateRoutes()
 	c.resendCalls(now)
 	go c.runLink(next)
 	c.wakeWriter()
@@ -151,6 +154,9 @@ func (c *Client) replaceLink(next *link) {
 // resendCalls queues the pending calls for a new link, or moves them to the backlog if they have waited for long.
 func (c *Client) resendCalls(now time.Duration) {
 	for pending := range c.table.iteratePending {
+		if pending.directLink != nil {
+			continue
+		}
 		isWaiting := pending.state == stateAwaitingRetry && (pending.lastCode == meridianv1.Code_CODE_OVERLOADED || now < pending.backlogEndTime)
 		if c.backlog.endAttempt(pending); !isWaiting && !c.addToBacklog(pending, now, now) && pending.state != stateQueued {
 			c.queueCall(pending)

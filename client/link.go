@@ -40,6 +40,11 @@ type link struct {
 	wakeup   chan struct{}
 	// isPingDue makes the writer send an empty batch.
 	isPingDue atomic.Bool
+	// leader is nil for the home link. A direct link has its own sendQueue, under the client's mutex.
+	leader    *leader
+	sendQueue []uint64
+	// hasSentGetRoutes is set once a direct link has asked for is_busy in that way.
+	hasSentGetRoutes bool
 }
 
 // dialLink connects to address and waits until the node has accepted the token. ctx limits only that.
@@ -184,29 +189,60 @@ func (c *Client) runLink(target *link) {
 func (c *Client) writeBatch(target *link) (err error) {
 	batch := wire.GetBuffer()
 	defer batch.Release()
-	if batch.Bytes = c.buildBatch(target, batch.Bytes); len(batch.Bytes) > 0 {
+	var storage [8]*link
+	var directLinks []*link
+	if batch.Bytes, directLinks = c.buildBatch(target, batch.Bytes, storage[:0]); len(batch.Bytes) > 0 {
 		c.events.flushEvents()
 		err = target.stream.Send(batch.Bytes)
 	}
 	if err == nil && target.isPingDue.Swap(false) {
 		err = target.stream.Send(nil)
 	}
+	for _, direct := range directLinks {
+		direct.flush()
+	}
 	return err
 }
 
-// buildBatch moves calls from the send queue to batch.
-func (c *Client) buildBatch(target *link, batch []byte) []byte {
+// flush sends the queue of the link without blocking. The caller does not hold the client's mutex.
+func (l *link) flush() {
+	if onLoop := l.onLoop.Load(); onLoop != nil {
+		onLoop.HandleWritable()
+	} else {
+		l.wakeWriter()
+	}
+}
+
+// buildBatch moves calls from the queue of target to batch. For the home link, it first passes calls on to direct
+// links, and appends those to directLinks.
+func (c *Client) buildBatch(target *link, batch []byte, directLinks []*link) ([]byte, []*link) {
 	now := c.getElapsedTime()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if target.leader != nil {
+		if !target.hasSentGetRoutes && len(target.sendQueue) > 0 {
+			batch, target.hasSentGetRoutes = c.router.appendGetRoutes(batch), true
+		}
+		return c.appendCalls(batch, target, &target.sendQueue, now), nil
+	}
 	if c.link != target {
-		return batch
+		return batch, nil
 	}
 	c.addRetriesToBatch(now)
-	takenCount := 0
-	for ; takenCount < len(c.sendQueue) && len(batch) < fullBatchBytes; takenCount++ {
-		queued := c.table.findCall(c.sendQueue[takenCount])
-		if queued == nil || queued.deadline <= now {
+	if c.router.isRefreshDue(now) && len(c.sendQueue) > 0 {
+		batch = c.router.appendRefresh(batch, now)
+	}
+	directLinks = c.routeCalls(now, directLinks)
+	c.checkPreferredAddress(now)
+	return c.appendCalls(batch, target, &c.sendQueue, now), directLinks
+}
+
+// appendCalls moves calls from sendQueue, which belongs to target, to batch.
+func (c *Client) appendCalls(batch []byte, target *link, sendQueue *[]uint64, now time.Duration) []byte {
+	tags, takenCount := *sendQueue, 0
+	for ; takenCount < len(tags) && len(batch) < fullBatchBytes; takenCount++ {
+		queued := c.table.findCall(tags[takenCount])
+		if queued == nil || queued.deadline <= now || !queued.usesLink(target) {
 			continue
 		}
 		var storage [24]byte
@@ -221,9 +257,9 @@ func (c *Client) buildBatch(target *link, batch []byte) []byte {
 		queued.state = stateSent
 		queued.attemptCount++
 	}
-	c.sendQueue = c.sendQueue[:copy(c.sendQueue, c.sendQueue[takenCount:])]
-	c.wakeWriter()
-	c.checkPreferredAddress(now)
+	if *sendQueue = tags[:copy(tags, tags[takenCount:])]; len(*sendQueue) > 0 {
+		target.wakeWriter()
+	}
 	return batch
 }
 

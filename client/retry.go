@@ -145,7 +145,7 @@ func (c *Client) runMaintenance() {
 	timerDelay := now - cmp.Or(c.timerDeadline, now)
 	completions := c.expireCalls(now)
 	queuedCount := len(c.sendQueue)
-	nextTime := min(c.expiryScanTime, c.queueRetries(&c.freeRetries, now, nil))
+	nextTime := min(c.expiryScanTime, c.recallOverdueCalls(now, timerDelay), c.queueRetries(&c.freeRetries, now, nil))
 	if batchTime := c.lastBatchTime + retryBatchDelay; now >= batchTime {
 		nextTime = min(nextTime, c.queueLimitedRetries(now))
 	} else if len(c.budgetedRetries) > 0 {

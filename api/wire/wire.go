@@ -32,6 +32,8 @@ const (
 	batchElementKey = 1<<3 | byte(protowire.BytesType)
 	// DeferredRequestsField is the number of RequestBatch.deferred_requests.
 	DeferredRequestsField = 2
+	// IsBusyField is the number of ResponseBatch.is_busy.
+	IsBusyField = 2
 )
 
 // ErrMalformed reports bytes that are not a valid encoding of the expected message.

@@ -76,8 +76,11 @@ func (x *RequestBatch) GetDeferredRequests() []*Request {
 }
 
 type ResponseBatch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Responses     []*Response            `protobuf:"bytes,1,rep,name=responses,proto3" json:"responses,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Responses []*Response            `protobuf:"bytes,1,rep,name=responses,proto3" json:"responses,omitempty"`
+	// The node gets so many messages that forwarding is cheaper than more of them: send each batch whole, to one
+	// node, for the next two seconds. It is set only on a stream that has sent GetRoutes.
+	IsBusy        bool `protobuf:"varint,2,opt,name=is_busy,json=isBusy,proto3" json:"is_busy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -119,6 +122,13 @@ func (x *ResponseBatch) GetResponses() []*Response {
 	return nil
 }
 
+func (x *ResponseBatch) GetIsBusy() bool {
+	if x != nil {
+		return x.IsBusy
+	}
+	return false
+}
+
 type Request struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Chosen by the caller and copied to the response.
@@ -138,6 +148,7 @@ type Request struct {
 	//	*Request_ListHistory
 	//	*Request_GetTransaction
 	//	*Request_GetProvenance
+	//	*Request_GetRoutes
 	Body          isRequest_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -293,6 +304,15 @@ func (x *Request) GetGetProvenance() *GetProvenance {
 	return nil
 }
 
+func (x *Request) GetGetRoutes() *GetRoutes {
+	if x != nil {
+		if x, ok := x.Body.(*Request_GetRoutes); ok {
+			return x.GetRoutes
+		}
+	}
+	return nil
+}
+
 type isRequest_Body interface {
 	isRequest_Body()
 }
@@ -341,6 +361,10 @@ type Request_GetProvenance struct {
 	GetProvenance *GetProvenance `protobuf:"bytes,13,opt,name=get_provenance,json=getProvenance,proto3,oneof"`
 }
 
+type Request_GetRoutes struct {
+	GetRoutes *GetRoutes `protobuf:"bytes,14,opt,name=get_routes,json=getRoutes,proto3,oneof"`
+}
+
 func (*Request_Action) isRequest_Body() {}
 
 func (*Request_Read) isRequest_Body() {}
@@ -363,6 +387,8 @@ func (*Request_GetTransaction) isRequest_Body() {}
 
 func (*Request_GetProvenance) isRequest_Body() {}
 
+func (*Request_GetRoutes) isRequest_Body() {}
+
 // Response has error, or else the field that answers the request.
 type Response struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -378,6 +404,7 @@ type Response struct {
 	Item          *ItemLocation      `protobuf:"bytes,8,opt,name=item,proto3" json:"item,omitempty"`
 	History       *HistoryPage       `protobuf:"bytes,9,opt,name=history,proto3" json:"history,omitempty"`
 	Transaction   *TransactionRecord `protobuf:"bytes,10,opt,name=transaction,proto3" json:"transaction,omitempty"`
+	Routes        *Routes            `protobuf:"bytes,11,opt,name=routes,proto3" json:"routes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -478,6 +505,13 @@ func (x *Response) GetHistory() *HistoryPage {
 func (x *Response) GetTransaction() *TransactionRecord {
 	if x != nil {
 		return x.Transaction
+	}
+	return nil
+}
+
+func (x *Response) GetRoutes() *Routes {
+	if x != nil {
+		return x.Routes
 	}
 	return nil
 }
@@ -759,6 +793,143 @@ func (x *SessionResult) GetUnconfirmedShards() []uint32 {
 	return nil
 }
 
+// GetRoutes asks where the leaders of the shards are. A request that goes straight to its leader saves a round
+// trip. Routes are only a hint: every node serves every request.
+type GetRoutes struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The digest of the routes that the caller has. If it is current, the response omits the lists.
+	KnownDigest   uint64 `protobuf:"fixed64,1,opt,name=known_digest,json=knownDigest,proto3" json:"known_digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetRoutes) Reset() {
+	*x = GetRoutes{}
+	mi := &file_meridian_v1_ledger_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetRoutes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetRoutes) ProtoMessage() {}
+
+func (x *GetRoutes) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_ledger_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetRoutes.ProtoReflect.Descriptor instead.
+func (*GetRoutes) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *GetRoutes) GetKnownDigest() uint64 {
+	if x != nil {
+		return x.KnownDigest
+	}
+	return 0
+}
+
+// Routes is what the answering node knows of the leaders.
+type Routes struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Digest uint64                 `protobuf:"fixed64,1,opt,name=digest,proto3" json:"digest,omitempty"`
+	// The client addresses of the nodes that lead a shard.
+	Addresses []string `protobuf:"bytes,2,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	// The last slot of each shard, in ascending order.
+	LastSlots []uint32 `protobuf:"varint,3,rep,packed,name=last_slots,json=lastSlots,proto3" json:"last_slots,omitempty"`
+	// For each shard, the 1-based index of its leader in addresses, or 0 if that is unknown.
+	LeaderIndexes []uint32 `protobuf:"varint,4,rep,packed,name=leader_indexes,json=leaderIndexes,proto3" json:"leader_indexes,omitempty"`
+	// The client address of the answering node.
+	OwnAddress string `protobuf:"bytes,5,opt,name=own_address,json=ownAddress,proto3" json:"own_address,omitempty"`
+	// The shortest recent round trip from that node to another: what a forwarded request costs at least.
+	RoundTripUs   uint32 `protobuf:"varint,6,opt,name=round_trip_us,json=roundTripUs,proto3" json:"round_trip_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Routes) Reset() {
+	*x = Routes{}
+	mi := &file_meridian_v1_ledger_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Routes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Routes) ProtoMessage() {}
+
+func (x *Routes) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_ledger_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Routes.ProtoReflect.Descriptor instead.
+func (*Routes) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_ledger_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Routes) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
+}
+
+func (x *Routes) GetAddresses() []string {
+	if x != nil {
+		return x.Addresses
+	}
+	return nil
+}
+
+func (x *Routes) GetLastSlots() []uint32 {
+	if x != nil {
+		return x.LastSlots
+	}
+	return nil
+}
+
+func (x *Routes) GetLeaderIndexes() []uint32 {
+	if x != nil {
+		return x.LeaderIndexes
+	}
+	return nil
+}
+
+func (x *Routes) GetOwnAddress() string {
+	if x != nil {
+		return x.OwnAddress
+	}
+	return ""
+}
+
+func (x *Routes) GetRoundTripUs() uint32 {
+	if x != nil {
+		return x.RoundTripUs
+	}
+	return 0
+}
+
 var File_meridian_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_meridian_v1_ledger_proto_rawDesc = "" +
@@ -766,9 +937,10 @@ const file_meridian_v1_ledger_proto_rawDesc = "" +
 	"\x18meridian/v1/ledger.proto\x12\vmeridian.v1\x1a\x18meridian/v1/action.proto\x1a\x19meridian/v1/history.proto\x1a\x16meridian/v1/read.proto\x1a\x17meridian/v1/types.proto\"\x83\x01\n" +
 	"\fRequestBatch\x120\n" +
 	"\brequests\x18\x01 \x03(\v2\x14.meridian.v1.RequestR\brequests\x12A\n" +
-	"\x11deferred_requests\x18\x02 \x03(\v2\x14.meridian.v1.RequestR\x10deferredRequests\"D\n" +
+	"\x11deferred_requests\x18\x02 \x03(\v2\x14.meridian.v1.RequestR\x10deferredRequests\"]\n" +
 	"\rResponseBatch\x123\n" +
-	"\tresponses\x18\x01 \x03(\v2\x15.meridian.v1.ResponseR\tresponses\"\xe0\x05\n" +
+	"\tresponses\x18\x01 \x03(\v2\x15.meridian.v1.ResponseR\tresponses\x12\x17\n" +
+	"\ais_busy\x18\x02 \x01(\bR\x06isBusy\"\x99\x06\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x1d\n" +
 	"\n" +
@@ -785,8 +957,10 @@ const file_meridian_v1_ledger_proto_rawDesc = "" +
 	" \x01(\v2\x14.meridian.v1.GetItemH\x00R\agetItem\x12=\n" +
 	"\flist_history\x18\v \x01(\v2\x18.meridian.v1.ListHistoryH\x00R\vlistHistory\x12F\n" +
 	"\x0fget_transaction\x18\f \x01(\v2\x1b.meridian.v1.GetTransactionH\x00R\x0egetTransaction\x12C\n" +
-	"\x0eget_provenance\x18\r \x01(\v2\x1a.meridian.v1.GetProvenanceH\x00R\rgetProvenanceB\x06\n" +
-	"\x04body\"\xcf\x03\n" +
+	"\x0eget_provenance\x18\r \x01(\v2\x1a.meridian.v1.GetProvenanceH\x00R\rgetProvenance\x127\n" +
+	"\n" +
+	"get_routes\x18\x0e \x01(\v2\x16.meridian.v1.GetRoutesH\x00R\tgetRoutesB\x06\n" +
+	"\x04body\"\xfc\x03\n" +
 	"\bResponse\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12(\n" +
 	"\x05error\x18\x02 \x01(\v2\x12.meridian.v1.ErrorR\x05error\x12\x1c\n" +
@@ -798,7 +972,8 @@ const file_meridian_v1_ledger_proto_rawDesc = "" +
 	"\x04item\x18\b \x01(\v2\x19.meridian.v1.ItemLocationR\x04item\x122\n" +
 	"\ahistory\x18\t \x01(\v2\x18.meridian.v1.HistoryPageR\ahistory\x12@\n" +
 	"\vtransaction\x18\n" +
-	" \x01(\v2\x1e.meridian.v1.TransactionRecordR\vtransaction\"E\n" +
+	" \x01(\v2\x1e.meridian.v1.TransactionRecordR\vtransaction\x12+\n" +
+	"\x06routes\x18\v \x01(\v2\x13.meridian.v1.RoutesR\x06routes\"E\n" +
 	"\x0eResolveRequest\x12\x14\n" +
 	"\x05actor\x18\x01 \x01(\x04R\x05actor\x12\x1d\n" +
 	"\n" +
@@ -817,7 +992,18 @@ const file_meridian_v1_ledger_proto_rawDesc = "" +
 	"\asession\x18\x01 \x01(\v2\x14.meridian.v1.SessionR\asession\x12\x1d\n" +
 	"\n" +
 	"timeout_ms\x18\x02 \x01(\rR\ttimeoutMs\x12-\n" +
-	"\x12unconfirmed_shards\x18\x03 \x03(\rR\x11unconfirmedShards2\xc0\x01\n" +
+	"\x12unconfirmed_shards\x18\x03 \x03(\rR\x11unconfirmedShards\".\n" +
+	"\tGetRoutes\x12!\n" +
+	"\fknown_digest\x18\x01 \x01(\x06R\vknownDigest\"\xc9\x01\n" +
+	"\x06Routes\x12\x16\n" +
+	"\x06digest\x18\x01 \x01(\x06R\x06digest\x12\x1c\n" +
+	"\taddresses\x18\x02 \x03(\tR\taddresses\x12\x1d\n" +
+	"\n" +
+	"last_slots\x18\x03 \x03(\rR\tlastSlots\x12%\n" +
+	"\x0eleader_indexes\x18\x04 \x03(\rR\rleaderIndexes\x12\x1f\n" +
+	"\vown_address\x18\x05 \x01(\tR\n" +
+	"ownAddress\x12\"\n" +
+	"\rround_trip_us\x18\x06 \x01(\rR\vroundTripUs2\xc0\x01\n" +
 	"\x06Ledger\x12E\n" +
 	"\bExchange\x12\x19.meridian.v1.RequestBatch\x1a\x1a.meridian.v1.ResponseBatch(\x010\x01\x123\n" +
 	"\x04Call\x12\x14.meridian.v1.Request\x1a\x15.meridian.v1.Response\x12:\n" +
@@ -835,7 +1021,7 @@ func file_meridian_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_meridian_v1_ledger_proto_rawDescData
 }
 
-var file_meridian_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_meridian_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_meridian_v1_ledger_proto_goTypes = []any{
 	(*RequestBatch)(nil),      // 0: meridian.v1.RequestBatch
 	(*ResponseBatch)(nil),     // 1: meridian.v1.ResponseBatch
@@ -846,61 +1032,65 @@ var file_meridian_v1_ledger_proto_goTypes = []any{
 	(*RenewSession)(nil),      // 6: meridian.v1.RenewSession
 	(*CloseSession)(nil),      // 7: meridian.v1.CloseSession
 	(*SessionResult)(nil),     // 8: meridian.v1.SessionResult
-	(*Action)(nil),            // 9: meridian.v1.Action
-	(*Read)(nil),              // 10: meridian.v1.Read
-	(*ListOrders)(nil),        // 11: meridian.v1.ListOrders
-	(*GetItem)(nil),           // 12: meridian.v1.GetItem
-	(*ListHistory)(nil),       // 13: meridian.v1.ListHistory
-	(*GetTransaction)(nil),    // 14: meridian.v1.GetTransaction
-	(*GetProvenance)(nil),     // 15: meridian.v1.GetProvenance
-	(*Error)(nil),             // 16: meridian.v1.Error
-	(*ActionResult)(nil),      // 17: meridian.v1.ActionResult
-	(*ReadResult)(nil),        // 18: meridian.v1.ReadResult
-	(*OrderList)(nil),         // 19: meridian.v1.OrderList
-	(*ItemLocation)(nil),      // 20: meridian.v1.ItemLocation
-	(*HistoryPage)(nil),       // 21: meridian.v1.HistoryPage
-	(*TransactionRecord)(nil), // 22: meridian.v1.TransactionRecord
-	(*Session)(nil),           // 23: meridian.v1.Session
-	(*FeedRequest)(nil),       // 24: meridian.v1.FeedRequest
-	(*FeedBatch)(nil),         // 25: meridian.v1.FeedBatch
+	(*GetRoutes)(nil),         // 9: meridian.v1.GetRoutes
+	(*Routes)(nil),            // 10: meridian.v1.Routes
+	(*Action)(nil),            // 11: meridian.v1.Action
+	(*Read)(nil),              // 12: meridian.v1.Read
+	(*ListOrders)(nil),        // 13: meridian.v1.ListOrders
+	(*GetItem)(nil),           // 14: meridian.v1.GetItem
+	(*ListHistory)(nil),       // 15: meridian.v1.ListHistory
+	(*GetTransaction)(nil),    // 16: meridian.v1.GetTransaction
+	(*GetProvenance)(nil),     // 17: meridian.v1.GetProvenance
+	(*Error)(nil),             // 18: meridian.v1.Error
+	(*ActionResult)(nil),      // 19: meridian.v1.ActionResult
+	(*ReadResult)(nil),        // 20: meridian.v1.ReadResult
+	(*OrderList)(nil),         // 21: meridian.v1.OrderList
+	(*ItemLocation)(nil),      // 22: meridian.v1.ItemLocation
+	(*HistoryPage)(nil),       // 23: meridian.v1.HistoryPage
+	(*TransactionRecord)(nil), // 24: meridian.v1.TransactionRecord
+	(*Session)(nil),           // 25: meridian.v1.Session
+	(*FeedRequest)(nil),       // 26: meridian.v1.FeedRequest
+	(*FeedBatch)(nil),         // 27: meridian.v1.FeedBatch
 }
 var file_meridian_v1_ledger_proto_depIdxs = []int32{
 	2,  // 0: meridian.v1.RequestBatch.requests:type_name -> meridian.v1.Request
 	2,  // 1: meridian.v1.RequestBatch.deferred_requests:type_name -> meridian.v1.Request
 	3,  // 2: meridian.v1.ResponseBatch.responses:type_name -> meridian.v1.Response
-	9,  // 3: meridian.v1.Request.action:type_name -> meridian.v1.Action
-	10, // 4: meridian.v1.Request.read:type_name -> meridian.v1.Read
+	11, // 3: meridian.v1.Request.action:type_name -> meridian.v1.Action
+	12, // 4: meridian.v1.Request.read:type_name -> meridian.v1.Read
 	4,  // 5: meridian.v1.Request.resolve_request:type_name -> meridian.v1.ResolveRequest
 	5,  // 6: meridian.v1.Request.open_session:type_name -> meridian.v1.OpenSession
 	6,  // 7: meridian.v1.Request.renew_session:type_name -> meridian.v1.RenewSession
 	7,  // 8: meridian.v1.Request.close_session:type_name -> meridian.v1.CloseSession
-	11, // 9: meridian.v1.Request.list_orders:type_name -> meridian.v1.ListOrders
-	12, // 10: meridian.v1.Request.get_item:type_name -> meridian.v1.GetItem
-	13, // 11: meridian.v1.Request.list_history:type_name -> meridian.v1.ListHistory
-	14, // 12: meridian.v1.Request.get_transaction:type_name -> meridian.v1.GetTransaction
-	15, // 13: meridian.v1.Request.get_provenance:type_name -> meridian.v1.GetProvenance
-	16, // 14: meridian.v1.Response.error:type_name -> meridian.v1.Error
-	17, // 15: meridian.v1.Response.action:type_name -> meridian.v1.ActionResult
-	18, // 16: meridian.v1.Response.read:type_name -> meridian.v1.ReadResult
-	8,  // 17: meridian.v1.Response.session:type_name -> meridian.v1.SessionResult
-	19, // 18: meridian.v1.Response.orders:type_name -> meridian.v1.OrderList
-	20, // 19: meridian.v1.Response.item:type_name -> meridian.v1.ItemLocation
-	21, // 20: meridian.v1.Response.history:type_name -> meridian.v1.HistoryPage
-	22, // 21: meridian.v1.Response.transaction:type_name -> meridian.v1.TransactionRecord
-	23, // 22: meridian.v1.RenewSession.session:type_name -> meridian.v1.Session
-	23, // 23: meridian.v1.CloseSession.session:type_name -> meridian.v1.Session
-	23, // 24: meridian.v1.SessionResult.session:type_name -> meridian.v1.Session
-	0,  // 25: meridian.v1.Ledger.Exchange:input_type -> meridian.v1.RequestBatch
-	2,  // 26: meridian.v1.Ledger.Call:input_type -> meridian.v1.Request
-	24, // 27: meridian.v1.Ledger.Feed:input_type -> meridian.v1.FeedRequest
-	1,  // 28: meridian.v1.Ledger.Exchange:output_type -> meridian.v1.ResponseBatch
-	3,  // 29: meridian.v1.Ledger.Call:output_type -> meridian.v1.Response
-	25, // 30: meridian.v1.Ledger.Feed:output_type -> meridian.v1.FeedBatch
-	28, // [28:31] is the sub-list for method output_type
-	25, // [25:28] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	13, // 9: meridian.v1.Request.list_orders:type_name -> meridian.v1.ListOrders
+	14, // 10: meridian.v1.Request.get_item:type_name -> meridian.v1.GetItem
+	15, // 11: meridian.v1.Request.list_history:type_name -> meridian.v1.ListHistory
+	16, // 12: meridian.v1.Request.get_transaction:type_name -> meridian.v1.GetTransaction
+	17, // 13: meridian.v1.Request.get_provenance:type_name -> meridian.v1.GetProvenance
+	9,  // 14: meridian.v1.Request.get_routes:type_name -> meridian.v1.GetRoutes
+	18, // 15: meridian.v1.Response.error:type_name -> meridian.v1.Error
+	19, // 16: meridian.v1.Response.action:type_name -> meridian.v1.ActionResult
+	20, // 17: meridian.v1.Response.read:type_name -> meridian.v1.ReadResult
+	8,  // 18: meridian.v1.Response.session:type_name -> meridian.v1.SessionResult
+	21, // 19: meridian.v1.Response.orders:type_name -> meridian.v1.OrderList
+	22, // 20: meridian.v1.Response.item:type_name -> meridian.v1.ItemLocation
+	23, // 21: meridian.v1.Response.history:type_name -> meridian.v1.HistoryPage
+	24, // 22: meridian.v1.Response.transaction:type_name -> meridian.v1.TransactionRecord
+	10, // 23: meridian.v1.Response.routes:type_name -> meridian.v1.Routes
+	25, // 24: meridian.v1.RenewSession.session:type_name -> meridian.v1.Session
+	25, // 25: meridian.v1.CloseSession.session:type_name -> meridian.v1.Session
+	25, // 26: meridian.v1.SessionResult.session:type_name -> meridian.v1.Session
+	0,  // 27: meridian.v1.Ledger.Exchange:input_type -> meridian.v1.RequestBatch
+	2,  // 28: meridian.v1.Ledger.Call:input_type -> meridian.v1.Request
+	26, // 29: meridian.v1.Ledger.Feed:input_type -> meridian.v1.FeedRequest
+	1,  // 30: meridian.v1.Ledger.Exchange:output_type -> meridian.v1.ResponseBatch
+	3,  // 31: meridian.v1.Ledger.Call:output_type -> meridian.v1.Response
+	27, // 32: meridian.v1.Ledger.Feed:output_type -> meridian.v1.FeedBatch
+	30, // [30:33] is the sub-list for method output_type
+	27, // [27:30] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_meridian_v1_ledger_proto_init() }
@@ -924,6 +1114,7 @@ func file_meridian_v1_ledger_proto_init() {
 		(*Request_ListHistory)(nil),
 		(*Request_GetTransaction)(nil),
 		(*Request_GetProvenance)(nil),
+		(*Request_GetRoutes)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -931,7 +1122,7 @@ func file_meridian_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meridian_v1_ledger_proto_rawDesc), len(file_meridian_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -110,6 +110,7 @@ type FaultReport struct {
 // Timeline has one element in each list for each second of the run.
 type Timeline struct {
 	CommittedCount  []int64   `json:"committed_count"`
+	P50Ms           []float64 `json:"p50_ms"`
 	P99Ms           []float64 `json:"p99_ms"`
 	ReadP99Ms       []float64 `json:"read_p99_ms"`
 	BackgroundP99Ms []float64 `json:"background_p99_ms,omitempty"`
@@ -155,6 +156,7 @@ func (r *run) buildReport(total *summary, faults []FaultReport, status *pb.Clust
 		report.LongestStallMs = max(report.LongestStallMs, total.Shards[index].findLongestStall())
 	}
 	for index := range total.Seconds {
+		report.Timeline.P50Ms = append(report.Timeline.P50Ms, total.Seconds[index].Latency.findQuantile(0.5))
 		report.Timeline.P99Ms = append(report.Timeline.P99Ms, total.Seconds[index].Latency.findQuantile(0.99))
 	}
 	for index := range total.ReadSeconds {

@@ -202,3 +202,18 @@ func TestWorkersShareOneRun(t *testing.T) {
 		}
 	}
 }
+
+// With a delay between the nodes, the bots send their calls straight to the leaders, and have to leave those that fail.
+func TestRoutedCallsSurviveTheLossOfLeaders(t *testing.T) {
+	t.Parallel()
+	options := newSmallOptions(t, "machine-loss", 15*time.Second)
+	options.RoundTrip = 4 * time.Millisecond
+	report, err := Run(t.Context(), options)
+	if err != nil {
+		t.Fatalf("seed %d: %v", options.Seed, err)
+	}
+	assertCorrect(t, report)
+	if loot := report.ByAction["loot"]; report.PacketsPerAction == 0 || loot.P50RoundTrips < 2 {
+		t.Errorf("%g packets an action and %g round trips for loot, expected some and at least 2", report.PacketsPerAction, loot.P50RoundTrips)
+	}
+}

@@ -82,6 +82,9 @@ type Clock struct {
 	fallbackTime      time.Duration
 	failedPollCount   int
 	isReportedAsWrong bool
+	// roundTrips holds the durations of the latest exchanges, in a ring whose next element is at exchangeCount.
+	roundTrips    [16]time.Duration
+	exchangeCount int
 }
 
 // peer is the state of the exchange with another node.

@@ -2,6 +2,7 @@ package clusterclock
 
 import (
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"github.com/dovetailforge/meridian/internal/base/platform"
@@ -24,6 +25,13 @@ type message struct {
 	// EchoTime is a lower bound of the monotonic time of the receiver's process EchoIncarnation.
 	EchoIncarnation uint64
 	EchoTime        time.Duration
+}
+
+// GetRoundTrip returns the shortest recent round trip to another node, or 0 if there was none.
+func (c *Clock) GetRoundTrip() time.Duration {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return slices.Min(c.roundTrips[:max(1, min(c.exchangeCount, len(c.roundTrips)))])
 }
 
 // sendMessage is called with mutex held.
@@ -67,6 +75,10 @@ func (c *Clock) receiveFrame(source platform.NodeID, frame []byte) {
 	}
 	p.incarnation, p.monotonicOffset, p.receiveTime = received.Incarnation, received.MonotonicTime-now, now
 	p.systemOrigin = boundOrigin(received.SystemTime)
+	if hasEcho {
+		c.roundTrips[c.exchangeCount%len(c.roundTrips)] = max(0, now-received.EchoTime)
+		c.exchangeCount++
+	}
 	if bounds := boundOrigin(received.ClusterTime); received.ClusterTime != 0 && bounds.isNarrow() {
 		confirmTime := max(distantPast, received.EchoTime-received.ConfirmAge)
 		isServed := received.IsReply && now-confirmTime <= serverTimeout

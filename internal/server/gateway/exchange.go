@@ -20,13 +20,6 @@ const (
 	// With pauseOutputBytes of unwritten responses, the exchange stops reading requests.
 	pauseOutputBytes   = 1 << 20
 	maxWarmOutputBytes = 512
-
-	// deferredLinger is how long the answer to a deferred request waits to share the write of the next game tick.
-	deferredLinger = 60 * time.Millisecond
-	// A batch that has been queued for overloadAge shows that the cluster is short of CPU. Its answers wait for
-	// 1/queuedLingerDivisor of its queue delay, up to maxQueuedLinger, so the longer the queue, the fewer the writes.
-	queuedLingerDivisor = 3
-	maxQueuedLinger     = 100 * time.Millisecond
 )
 
 // exchange is the state of one stream, or of one unary call: its requests in flight and its unwritten
@@ -58,10 +51,11 @@ type exchange struct {
 	output, spareOutput []byte
 	lingerPolicy        lingerPolicy
 	isLingering         bool
-	hasDelayedOutput    bool
 	isFlushDue          bool
 	isInputEnded        bool
-	admission           admission.Connection
+	// isRouted is set once the caller has sent GetRoutes, and so understands ResponseBatch.is_busy.
+	isRouted  bool
+	admission admission.Connection
 }
 
 // writeScheduler makes the writer of an exchange call takeOutput.
@@ -91,7 +85,7 @@ type pendingBatch struct {
 // initializeExchange prepares a zero exchange, whose ctx must end.
 func (g *Gateway) initializeExchange(ctx context.Context, e *exchange, writer writeScheduler) {
 	e.gateway, e.ctx, e.credential, e.writer, e.drained = g, ctx, auth.GetCredential(ctx), writer, make(chan struct{}, 1)
-	e.lingerPolicy = newLingerPolicy(g.options.MinLinger, g.options.MaxLinger)
+	e.lingerPolicy = newLingerPolicy(g.options.MinLinger)
 	g.admission.InitializeConnection(&e.admission, e.credential.GetId(), e)
 }
 
@@ -157,6 +151,13 @@ func (e *exchange) refuseRequest(tag uint64, response []byte) {
 	e.appendResponse(tag, response)
 }
 
+func (e *exchange) answerRoutes(tag uint64, response []byte) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.isRouted = true
+	e.appendResponse(tag, response)
+}
+
 // WarmReply implements routing.WarmSink.
 func (e *exchange) WarmReply() { cpucache.Prefetch(e) }
 
@@ -216,27 +217,23 @@ func (e *exchange) discardOutput() {
 // releaseBatch drops one reference to a batch, and decides when the output is written.
 func (e *exchange) releaseBatch(batchIndex uint32) {
 	batch := &e.batches.elements[batchIndex].value
-	switch batch.referenceCount--; {
-	case batch.isDeferred:
-		e.releaseDelayedBatch(batchIndex, deferredLinger)
-		return
-	case batch.queueDelay >= overloadAge:
-		e.releaseDelayedBatch(batchIndex, min(batch.queueDelay/queuedLingerDivisor, maxQueuedLinger))
-		return
-	case batch.requestCount == 0 && batch.hasQueuedRequests:
-		e.releaseDelayedBatch(batchIndex, e.lingerPolicy.maxDelay)
-		return
-	}
-	if !batch.isObserved && isMostlyAnswered(batch.referenceCount, batch.requestCount) {
+	batch.referenceCount--
+	// A batch that has been through the queue is one of many parts of the original, so its end is no reason to write.
+	isPart := batch.queueDelay > 0 || batch.requestCount == 0 && batch.hasQueuedRequests
+	if !isPart && !batch.isObserved && isMostlyAnswered(batch.referenceCount, batch.requestCount) {
 		batch.isObserved = true
 		e.lingerPolicy.observeBatch(e.gateway.options.Runtime.MonotonicTime() - batch.arrivalTime)
 	}
-	if batch.referenceCount == 0 {
+	isComplete, arrivalTime := batch.referenceCount == 0, batch.arrivalTime
+	if isComplete {
 		e.freeBatch(batchIndex)
+	}
+	switch {
+	case isComplete && (!isPart || e.isInputEnded):
 		e.requestFlush()
-	} else if len(e.output) > 0 && !e.isLingering && !e.isFlushDue {
+	case len(e.output) > 0 && !e.isLingering && !e.isFlushDue:
 		e.isLingering = true
-		e.writer.ScheduleWrite(e.lingerPolicy.computeDelay(e.gateway.options.Runtime.MonotonicTime() - batch.arrivalTime))
+		e.writer.ScheduleWrite(e.lingerPolicy.computeDelay(e.gateway.options.Runtime.MonotonicTime()-arrivalTime, e.gateway.messageRate.shouldLinger.Load()))
 	}
 }
 
@@ -246,17 +243,6 @@ func (e *exchange) freeBatch(batchIndex uint32) {
 	}
 	e.batches.freeIndex(batchIndex)
 	e.admission.Publish()
-}
-
-// releaseDelayedBatch is releaseBatch for a batch whose completion is not worth a write before linger has passed.
-func (e *exchange) releaseDelayedBatch(batchIndex uint32, linger time.Duration) {
-	if e.batches.elements[batchIndex].value.referenceCount == 0 {
-		e.freeBatch(batchIndex)
-	}
-	if (len(e.output) > 0 || e.isInputEnded) && !e.hasDelayedOutput && !e.isLingering && !e.isFlushDue {
-		e.hasDelayedOutput = true
-		e.writer.ScheduleWrite(linger)
-	}
 }
 
 func (e *exchange) requestFlush() {
@@ -271,7 +257,10 @@ func (e *exchange) takeOutput() (output []byte, isFinished bool) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	e.admission.Publish()
-	output, e.isLingering, e.hasDelayedOutput, e.isFlushDue = e.output, false, false, false
+	if e.isRouted && len(e.output) > 0 && e.gateway.messageRate.isBusy.Load() {
+		e.output = wire.AppendVarintField(e.output, wire.IsBusyField, 1)
+	}
+	output, e.isLingering, e.isFlushDue = e.output, false, false
 	e.output, e.spareOutput = e.spareOutput, wire.ResetBuffer(output)
 	e.takenBytes = len(output)
 	e.admission.SetOutput(len(output))

@@ -37,11 +37,13 @@ type Queries interface {
 
 // Options configures a Gateway.
 type Options struct {
-	Cluster  routing.Submitter
-	Runtime  platform.Runtime
-	Queries  Queries
-	Verifier *auth.Verifier
-	TLS      *tls.Config
+	Cluster routing.Submitter
+	Runtime platform.Runtime
+	Queries Queries
+	// GetRoutes, if set, returns the encoded Response to a GetRoutes. It must not block.
+	GetRoutes func(knownDigest uint64) []byte
+	Verifier  *auth.Verifier
+	TLS       *tls.Config
 	// IsReady, if set, is false while the node cannot reach the cluster. Health checks then fail and new
 	// streams are refused, so that callers choose another node.
 	IsReady func() bool
@@ -55,16 +57,18 @@ type Options struct {
 	Budgets admission.Budgets
 	// ProcessorCount scales the minimum of the limit on requests in flight. The default is GOMAXPROCS.
 	ProcessorCount int
-	// MinLinger and MaxLinger bound the estimate by which a response waits for the rest of its batch. The defaults
-	// are 1 ms and 25 ms.
-	MinLinger, MaxLinger time.Duration
+	// GetBatchLimit returns the batches a second at which the node is busy. The default is ComputeBatchLimit(1).
+	GetBatchLimit func() float64
+	// MinLinger is the least time that a response waits for the rest of its batch. Only tests set it.
+	MinLinger time.Duration
 }
 
 // Gateway is a node's client port. Register services and handlers before Serve.
 type Gateway struct {
-	options  Options
-	lifetime context.Context
-	cancel   context.CancelFunc
+	messageRate messageRate
+	options     Options
+	lifetime    context.Context
+	cancel      context.CancelFunc
 
 	grpcServer *grpc.Server
 	// methodRoles holds the role that each gRPC method requires, by full method name.
@@ -84,8 +88,10 @@ type Gateway struct {
 // New returns a gateway that serves the Ledger service, health checks and reflection.
 func New(options Options) *Gateway {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
-	options.MinLinger, options.MaxLinger = cmp.Or(options.MinLinger, defaultMinLinger), cmp.Or(options.MaxLinger, defaultMaxLinger)
 	options.TLS = configureProtocols(options.TLS)
+	if options.GetBatchLimit == nil {
+		options.GetBatchLimit = func() float64 { return ComputeBatchLimit(1) }
+	}
 	g := &Gateway{options: options, methodRoles: map[string]meridianv1.Role{}, httpRoutes: http.NewServeMux()}
 	g.lifetime, g.cancel = context.WithCancel(context.Background())
 	g.admission = admission.NewController(admission.Options{
@@ -94,6 +100,7 @@ func New(options Options) *Gateway {
 	})
 	g.releaser.wakeup = make(chan struct{}, 1)
 	go g.runReleaser()
+	g.messageRate.getLimit = options.GetBatchLimit
 	g.initializeGRPC()
 	g.initializeHTTP()
 	g.startEventLoops()

@@ -3,30 +3,26 @@ package gateway
 import "time"
 
 const (
-	defaultMinLinger = time.Millisecond
-	defaultMaxLinger = 25 * time.Millisecond
-	// fastBatchLatency is the estimate below which the cluster is assumed to have CPU for additional writes.
-	fastBatchLatency = 20 * time.Millisecond
-	// An answer older than overloadAge has missed the API's latency limit. It waits longer, which saves writes.
-	overloadAge = 60 * time.Millisecond
+	// The estimate of a batch's latency stays between these.
+	minBatchLatency = time.Millisecond
+	maxBatchLatency = 30 * time.Millisecond
+	// A late answer waits for the age of its batch divided by lateLingerDivisor, up to maxLinger.
+	lateLingerDivisor = 6
+	maxLinger         = 100 * time.Millisecond
 )
 
-// lingerPolicy decides how long an answer waits for the rest of its batch.
+// lingerPolicy decides how long an answer waits for the rest of its batch. At a low messageRate it does not wait.
 //
 // It estimates the time within which nine in ten of the connection's batches are mostly answered. Answers wait
-// until their batch is that old, so most batches need one write. That delays fast answers to the level
-// of ordinary slow ones, but leaves the tail alone: an answer that comes later waits only briefly.
-// journal/client-protocol.md compares it with the alternatives.
-//
-// The estimate overshoots after a few slow batches, which adds to the p99 when latencies are close together. Below
-// fastBatchLatency, answers therefore wait for only three quarters of it, and late ones not at all. See journal/latency.md.
+// until their batch is that old, so most batches need one write. That delays fast answers to the level of ordinary
+// slow ones, and adds little to the tail. In an overload the batches are old, and ever more answers share a write.
+// journal/client-protocol.md and journal/routing.md compare it with the alternatives.
 type lingerPolicy struct {
-	minDelay, maxDelay time.Duration
-	batchLatency       time.Duration
+	minDelay, batchLatency time.Duration
 }
 
-func newLingerPolicy(minDelay, maxDelay time.Duration) lingerPolicy {
-	return lingerPolicy{minDelay: minDelay, maxDelay: maxDelay, batchLatency: min(maxDelay, 4*minDelay)}
+func newLingerPolicy(minDelay time.Duration) lingerPolicy {
+	return lingerPolicy{minDelay: minDelay, batchLatency: maxBatchLatency / 2}
 }
 
 // isMostlyAnswered disregards the slowest thirty-second of a batch. The last answer of a large batch is an
@@ -43,13 +39,13 @@ func (p *lingerPolicy) observeBatch(latency time.Duration) {
 	if latency <= p.batchLatency {
 		step = -step / 9
 	}
-	p.batchLatency = min(max(p.batchLatency+step, p.minDelay), p.maxDelay)
+	p.batchLatency = min(max(p.batchLatency+step, minBatchLatency), maxBatchLatency)
 }
 
 // computeDelay returns how long an answer may wait if its batch arrived batchAge ago.
-func (p *lingerPolicy) computeDelay(batchAge time.Duration) time.Duration {
-	if p.batchLatency < fastBatchLatency && batchAge < overloadAge {
-		return max(p.batchLatency*3/4-batchAge, 0)
+func (p *lingerPolicy) computeDelay(batchAge time.Duration, shouldLinger bool) time.Duration {
+	if !shouldLinger {
+		return p.minDelay
 	}
-	return max(p.batchLatency-batchAge, p.batchLatency/8, min(p.maxDelay, (batchAge-overloadAge)/2), p.minDelay)
+	return max(p.minDelay, p.batchLatency-batchAge, min(batchAge/lateLingerDivisor, maxLinger))
 }

@@ -7,7 +7,7 @@ import (
 )
 
 func TestLingerFollowsTheNinetiethPercentileAndIgnoresOutliers(t *testing.T) {
-	policy, random := newLingerPolicy(defaultMinLinger, defaultMaxLinger), rand.New(rand.NewPCG(1, 2))
+	policy, random := newLingerPolicy(0), rand.New(rand.NewPCG(1, 2))
 	const sampleCount = 10_000
 	var totalEstimate time.Duration
 	for index := range sampleCount {
@@ -21,24 +21,18 @@ func TestLingerFollowsTheNinetiethPercentileAndIgnoresOutliers(t *testing.T) {
 	if meanEstimate := totalEstimate / sampleCount; meanEstimate < 8*time.Millisecond || meanEstimate > 11*time.Millisecond {
 		t.Errorf("mean estimate %v for latencies from 0 to 10 ms, expected about 9 ms", meanEstimate)
 	}
-	if delay := policy.computeDelay(overloadAge); delay > 2*defaultMinLinger {
-		t.Errorf("delay %v for a late answer, expected about %v", delay, defaultMinLinger)
-	}
-	if delay := policy.computeDelay(time.Second); delay != defaultMaxLinger {
-		t.Errorf("delay %v in an overload, expected %v", delay, defaultMaxLinger)
-	}
 }
 
-func TestLingerIsShorterForFastBatches(t *testing.T) {
-	for _, test := range []struct{ batchLatency, batchAge, expectedDelay time.Duration }{
-		{8 * time.Millisecond, 2 * time.Millisecond, 4 * time.Millisecond},
-		{8 * time.Millisecond, 7 * time.Millisecond, 0},
-		{24 * time.Millisecond, 2 * time.Millisecond, 22 * time.Millisecond},
-		{24 * time.Millisecond, 30 * time.Millisecond, 3 * time.Millisecond},
+func TestAnswersLingerOnlyOnABusyNode(t *testing.T) {
+	policy := lingerPolicy{batchLatency: 24 * time.Millisecond}
+	for batchAge, expectedDelay := range map[time.Duration]time.Duration{
+		2 * time.Millisecond: 22 * time.Millisecond, 30 * time.Millisecond: 5 * time.Millisecond, time.Second: maxLinger,
 	} {
-		policy := lingerPolicy{minDelay: defaultMinLinger, maxDelay: defaultMaxLinger, batchLatency: test.batchLatency}
-		if delay := policy.computeDelay(test.batchAge); delay != test.expectedDelay {
-			t.Errorf("estimate %v, batch age %v: delay %v, expected %v", test.batchLatency, test.batchAge, delay, test.expectedDelay)
+		if delay := policy.computeDelay(batchAge, true); delay != expectedDelay {
+			t.Errorf("batch age %v: delay %v, expected %v", batchAge, delay, expectedDelay)
+		}
+		if delay := policy.computeDelay(batchAge, false); delay != 0 {
+			t.Errorf("batch age %v on a node that is not busy: delay %v, expected 0", batchAge, delay)
 		}
 	}
 }

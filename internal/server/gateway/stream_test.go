@@ -193,7 +193,7 @@ func TestSlowRequestDelaysNeitherItsBatchNorTheEndOfInput(t *testing.T) {
 }
 
 func TestAnswersOfOneBatchShareOneWrite(t *testing.T) {
-	cluster, node := startCluster(t, gateway.Options{MinLinger: time.Hour, MaxLinger: time.Hour})
+	cluster, node := startCluster(t, gateway.Options{MinLinger: time.Hour})
 	stream := openExchange(t, cluster)
 	if err := stream.Send(&meridianv1.RequestBatch{Requests: []*meridianv1.Request{newWalletRead(1), newWalletRead(2), {Tag: 3}}}); err != nil {
 		t.Fatal(err)
@@ -229,7 +229,7 @@ func exchangeFrames(t *testing.T, stream wire.Stream, frame []byte) []*meridianv
 }
 
 func TestBadRequestIsRefusedAloneAndBadBatchEndsTheStream(t *testing.T) {
-	cluster, _ := startCluster(t, gateway.Options{Cluster: committingShards{}, MinLinger: time.Hour, MaxLinger: time.Hour})
+	cluster, _ := startCluster(t, gateway.Options{Cluster: committingShards{}, MinLinger: time.Hour})
 	stream, _ := openFramedStream(t, cluster)
 	batch := wire.AppendElement(nil, wire.AppendVarintField(nil, 1, 1), []byte{3<<3 | 2, 100})
 	batch = wire.AppendElement(batch, wire.AppendVarintField(nil, 1, 2), make([]byte, wire.MaxRequestBytes))

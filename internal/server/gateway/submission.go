@@ -81,6 +81,7 @@ func (e *exchange) submitBatch(batch []byte) error {
 func (s *submission) beginBatch(e *exchange) {
 	s.currentBatch = currentBatch{exchange: e, arrivalTime: s.gateway.options.Runtime.MonotonicTime()}
 	s.gateway.admission.UpdateLimit(s.arrivalTime)
+	s.gateway.messageRate.update(s.arrivalTime, &s.gateway.counters)
 	s.batchIndex = e.openBatch(pendingBatch{arrivalTime: s.arrivalTime}, 0)
 }
 
@@ -145,6 +146,10 @@ func (s *submission) addRequest(encoded []byte, isDeferred bool) {
 	request, failure := s.decodeRequest(encoded)
 	if failure != nil {
 		e.refuseRequest(peekTag(encoded), encodeFailure(failure))
+		return
+	}
+	if routes := request.GetGetRoutes(); routes != nil && s.gateway.options.GetRoutes != nil {
+		e.answerRoutes(request.Tag, s.gateway.options.GetRoutes(routes.KnownDigest))
 		return
 	}
 	description := describeRequest(request, len(encoded), isDeferred)

@@ -19,7 +19,8 @@ func (p *process) openGateway(config *tls.Config) {
 	p.gateway = gateway.New(gateway.Options{
 		Cluster: p.core.Router(), Runtime: p.runtime, Queries: queries,
 		Verifier: p.verifier, TLS: config, IsReady: p.isReady, GetPeerSilence: p.transport.GetSilence, Logger: p.logger,
-		IsCatchingUp: p.core.Agent().IsCatchingUp,
+		IsCatchingUp: p.core.Agent().IsCatchingUp, GetRoutes: (&routeCache{core: p.core, address: p.location.ClientAddress}).getResponse,
+		GetBatchLimit: func() float64 { return gateway.ComputeBatchLimit(len(p.core.Agent().State().Nodes)) },
 	})
 	admin := &adminService{agent: p.core.Agent(), authority: p.authority, getTime: p.core.getTime, addresses: p.addresses}
 	operators := p.gateway.Registrar(meridianv1.Role_ROLE_OPERATOR)
