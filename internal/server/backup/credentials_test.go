@@ -20,7 +20,7 @@ func TestRestoreRecreatesCredentials(t *testing.T) {
 	create := func(arguments ...string) {
 		old.run(append([]string{"credential", "create", "--output", filepath.Join(t.TempDir(), "created.json")}, arguments...)...)
 	}
-	create("zone", "--role=instance", "--locations=10-19", "--money-quota=0", "--item-quota=50", "--lifetime=100h")
+	create("zone", "--role=instance", "--locations=10-19", "--money-quota=0", "--item-quota=50", "--lifetime=100h", "--accounts=100-199", "--mint-item-types=5")
 	create("stolen", "--role=operator")
 	create("expired", "--role=reader", "--lifetime=1ms")
 	follower := old.startFollower(location)
@@ -53,6 +53,9 @@ func TestRestoreRecreatesCredentials(t *testing.T) {
 		requireNoError(t, err)
 		if _, err := instance.OpenSession(restored.ctx, client.SessionOptions{Location: 25, Timeout: time.Minute}); client.GetCode(err) != pb.Code_CODE_PERMISSION_DENIED {
 			t.Fatalf("a session outside the credential's locations returned %v, expected CODE_PERMISSION_DENIED", err)
+		}
+		if _, err := instance.Resolve(restored.ctx, 200, client.NewRequestID()); client.GetCode(err) != pb.Code_CODE_PERMISSION_DENIED {
+			t.Fatalf("a request outside the credential's accounts returned %v, expected CODE_PERMISSION_DENIED", err)
 		}
 		instance.Close()
 		requireNoError(t, restored.Stop())
