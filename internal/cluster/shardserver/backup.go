@@ -61,7 +61,7 @@ func (b *Backup) Prepare(done func(error)) {
 			s.postAfter(maxPreparedTime, b.releaseIfNotCut)
 			// After a restore, feed positions are valid up to the lowest clock, and that of an idle shard stands still.
 			clock := s.shard.Clock()
-			s.intake.addControlInput(inputAdvanceClock, uint64(clock+1))
+			s.proposer.addControlInput(inputAdvanceClock, uint64(clock+1))
 			s.pollUntil(func() bool { return s.leadership != b.leadership || s.shard.Clock() > clock && s.isCheckpointIdle() }, func() { done(nil) })
 		}
 	})

@@ -19,7 +19,7 @@ const (
 //
 // While a shard has players, one entry with bulk calls is in flight at a time, and a pause in proportion to
 // its execution time follows it. That time grows when processors are short, so the rate adapts.
-// journal/other-paths.md has the measurements. The intake's mutex protects the fields.
+// journal/other-paths.md has the measurements. The proposer's mutex protects the fields.
 type bulkThrottle struct {
 	activeUntil time.Duration
 	isPaused    bool
@@ -40,8 +40,8 @@ func hasBulkCall(calls []routing.Call) bool {
 // scheduleBulkWork ends the pause that follows an entry with bulk calls, whose execution began at startTime.
 func (s *Server) scheduleBulkWork(startTime time.Duration) {
 	s.postAfter(min(maxBulkPause, bulkPauseFactor*(s.options.Runtime.MonotonicTime()-startTime)), func() {
-		s.intake.mutex.Lock()
-		s.intake.bulkThrottle.isPaused = false
-		s.intake.scheduleAndUnlock()
+		s.proposer.mutex.Lock()
+		s.proposer.bulkThrottle.isPaused = false
+		s.proposer.scheduleAndUnlock()
 	})
 }

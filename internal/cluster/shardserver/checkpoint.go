@@ -224,7 +224,7 @@ func (s *Server) limitMemory() {
 	isOverLimit := pinnedBytes > limitBytes
 	// The node's followers stand in for those of this shard, whose memory a leader does not see.
 	isNodeOverLimit := s.memoryLoan.updatePinnedBytes(pinnedBytes, s.memoryLimitBytes)
-	if s.intake.holdsBulk.Store(isOverLimit || isNodeOverLimit); isOverLimit || isNodeOverLimit {
+	if s.proposer.holdsBulk.Store(isOverLimit || isNodeOverLimit); isOverLimit || isNodeOverLimit {
 		s.checkpoints.active.endPacing()
 	}
 	if active := s.checkpoints.active; isOverLimit && active != nil && s.leadership == 0 {

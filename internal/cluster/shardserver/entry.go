@@ -106,7 +106,7 @@ func (s *Server) executeEntry(index uint64, data []byte) {
 	var calls, reads []routing.Call
 	if leadership := replica.Leadership(reader.Fixed64()); leadership == s.leadership {
 		// The next entry replicates while this one executes.
-		calls, reads = s.intake.takeCommittedCalls(data)
+		calls, reads = s.proposer.takeCommittedCalls(data)
 	}
 	// Before the entry, the reads do not have to wait for the transactions that it starts.
 	s.serveConfirmedReads(reads)
@@ -144,10 +144,10 @@ func (s *Server) executeEntry(index uint64, data []byte) {
 		s.sendReturnPaths()
 		s.transmitter.Flush()
 		s.runReadyQueries()
-		s.replies.deliver(s.intake)
+		s.replies.deliver(s.proposer)
 	}
 	s.history.Flush()
-	s.intake.sizer.observeEntry(len(data), s.options.Runtime.MonotonicTime()-startTime)
+	s.proposer.sizer.observeEntry(len(data), s.options.Runtime.MonotonicTime()-startTime)
 	s.sendDeltaIfFull()
 	s.publishStats(1)
 	s.limitMemory()

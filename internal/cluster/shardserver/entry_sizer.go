@@ -38,7 +38,7 @@ type entrySizer struct {
 	// appliedBytes and applyTime are decaying sums. They belong to the apply queue.
 	appliedBytes, applyTime float64
 
-	// The remaining fields are under the intake's mutex.
+	// The remaining fields are under the proposer's mutex.
 	// packetBytes is the size of the packets in the latest entry.
 	packetBytes int
 	// backlogStart is when each class's queue was last empty.

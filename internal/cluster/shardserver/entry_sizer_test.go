@@ -57,10 +57,10 @@ func TestEntrySizerRefusesOnlyAStandingQueue(t *testing.T) {
 
 func TestSaturatedBookLeavesRoomForEveryOtherBook(t *testing.T) {
 	const saturatedBook = 34
-	in := newTestCluster(t).groups[1].server.intake
+	p := newTestCluster(t).groups[1].server.proposer
 	read := (&command.Command{Type: command.TypeRead}).Append(nil)
 	admitCall := func(commodity uint32) bool {
-		return in.admitCall(routing.Call{Class: routing.ClassInteractive, Commodity: commodity, Payload: read}, 0)
+		return p.admitCall(routing.Call{Class: routing.ClassInteractive, Commodity: commodity, Payload: read}, 0)
 	}
 	for range maxBookCallCount {
 		admitCall(saturatedBook)
@@ -70,7 +70,7 @@ func TestSaturatedBookLeavesRoomForEveryOtherBook(t *testing.T) {
 			t.Errorf("book %d: admitted is %t, expected false only for book %d", commodity, isAdmitted, saturatedBook)
 		}
 	}
-	if in.releaseCall(&routing.Call{Class: routing.ClassInteractive, Commodity: saturatedBook}); !admitCall(saturatedBook) {
+	if p.releaseCall(&routing.Call{Class: routing.ClassInteractive, Commodity: saturatedBook}); !admitCall(saturatedBook) {
 		t.Error("the saturated book was refused after an answer")
 	}
 }

@@ -75,7 +75,7 @@ func TestUnknownInputStopsTheNode(t *testing.T) {
 		t.Run(testCase.expected, func(t *testing.T) {
 			c := newTestCluster(t)
 			server, recorder := c.recordFatalError()
-			server.intake.addEncodedInput(testCase.input)
+			server.proposer.addEncodedInput(testCase.input)
 			call := c.start(c.newMint(account, account))
 			c.environment.RunFor(time.Second)
 			recorder.requireError(t, testCase.expected)

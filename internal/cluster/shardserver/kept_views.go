@@ -61,7 +61,7 @@ func (s *Server) serveKeptView(call routing.Call, c *command.Command) {
 	}
 	delete(kept.byKey, key)
 	kept.sizeBytes -= len(view.encoded)
-	s.runInBackground(func() { s.intake.answerCall(call, routing.StatusAnswered, view.encoded) })
+	s.runInBackground(func() { s.proposer.answerCall(call, routing.StatusAnswered, view.encoded) })
 }
 
 // viewFetch is the Sink of the queries for the withheld views of one read. A token is an index of the read's
@@ -110,7 +110,7 @@ func (f *viewFetch) DeliverReply(index uint64, status routing.Status, payload []
 	if status == routing.StatusAnswered {
 		f.views[index] = bytes.Clone(payload)
 	} else if !f.hasFailed.Swap(true) {
-		f.server.intake.answerCall(f.call, status, nil)
+		f.server.proposer.answerCall(f.call, status, nil)
 	}
 	if f.pendingCount.Add(-1) == 0 && !f.hasFailed.Load() {
 		f.server.options.Runtime.RunInBackground(f.answerCall)
@@ -131,9 +131,9 @@ func (f *viewFetch) answerCall() {
 			err = result.Accounts[index].UnmarshalVT(encoded)
 		}
 		if f.views[index] = nil; err != nil {
-			f.server.intake.answerCall(f.call, routing.StatusUnavailable, nil)
+			f.server.proposer.answerCall(f.call, routing.StatusUnavailable, nil)
 			return
 		}
 	}
-	f.server.intake.answerCall(f.call, routing.StatusAnswered, codec.AppendProto(nil, f.response))
+	f.server.proposer.answerCall(f.call, routing.StatusAnswered, codec.AppendProto(nil, f.response))
 }

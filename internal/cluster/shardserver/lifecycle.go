@@ -65,7 +65,7 @@ func readLifecycle(reader *codec.Reader, manifestVersion uint64) lifecycle {
 func (s *Server) Seal(checkOnly bool, done func(*meridianv1.SealShardResponse)) {
 	s.post(func() {
 		if !checkOnly && !s.lifecycle.isSealed {
-			s.intake.addControlInput(inputSeal, 0)
+			s.proposer.addControlInput(inputSeal, 0)
 		}
 		slots := s.shard.Slots()
 		done(&meridianv1.SealShardResponse{Sealed: s.lifecycle.isSealed, FirstSlot: uint32(slots.First), LastSlot: uint32(slots.Last)})

@@ -49,7 +49,7 @@ func (s *Server) tryQuery(call routing.Call, c *command.Command) bool {
 
 func (s *Server) advanceClockForQueries() {
 	if s.queries.advanceTo > s.shard.Clock() {
-		s.intake.addControlInput(inputAdvanceClock, uint64(s.queries.advanceTo))
+		s.proposer.addControlInput(inputAdvanceClock, uint64(s.queries.advanceTo))
 	}
 	s.queries.advanceTo = 0
 }
@@ -111,7 +111,7 @@ func (s *Server) runLargeQuery(source query.Source, call routing.Call) (resultBy
 	defer s.closeSource(source)
 	defer s.recoverFailedRead()
 	if s.options.Runtime.MonotonicTime() >= call.Deadline {
-		s.intake.answerCall(call, routing.StatusDeadlineExceeded, nil)
+		s.proposer.answerCall(call, routing.StatusDeadlineExceeded, nil)
 		return 0
 	}
 	source.History.MaxRecordBytes = 0
@@ -125,7 +125,7 @@ func (s *Server) runQuery(source query.Source, call routing.Call) (resultBytes i
 	var result []byte
 	defer func() {
 		if !needsLargeRecord {
-			s.intake.answerCall(call, status, result)
+			s.proposer.answerCall(call, status, result)
 		}
 	}()
 	var c command.Command

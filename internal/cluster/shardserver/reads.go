@@ -44,7 +44,7 @@ type parkedReads struct {
 	hasBarrier bool
 }
 
-// serveReads runs when the confirmation of leadership that the intake asked for has ended.
+// serveReads runs when the confirmation of leadership that the proposer asked for has ended.
 func (s *Server) serveReads(leadership replica.Leadership, confirmed bool) {
 	defer s.recoverFailedRead()
 	if leadership != s.leadership || s.isStopped() {
@@ -54,7 +54,7 @@ func (s *Server) serveReads(leadership replica.Leadership, confirmed bool) {
 		s.deferred = append(s.deferred, func() { s.serveReads(leadership, confirmed) })
 		return
 	}
-	calls := s.intake.takeConfirmedReads(s.reads.spareCalls)
+	calls := s.proposer.takeConfirmedReads(s.reads.spareCalls)
 	if confirmed {
 		s.serveConfirmedReads(calls)
 	} else {
@@ -62,7 +62,7 @@ func (s *Server) serveReads(leadership replica.Leadership, confirmed bool) {
 	}
 	clear(calls)
 	s.reads.spareCalls = calls[:0]
-	s.replies.deliver(s.intake)
+	s.replies.deliver(s.proposer)
 }
 
 // serveConfirmedReads serves or parks calls, which it overwrites.
@@ -127,7 +127,7 @@ func (s *Server) tryDecodedRead(call routing.Call, c *command.Command) bool {
 	case s.replies.isFull():
 		s.replies.add(call, routing.StatusOverloaded)
 	case c.UsesBook() && s.shard.MustLogRead(c, s.options.Runtime.WallTime()):
-		s.intake.logRead(call)
+		s.proposer.logRead(call)
 	case s.shard.TryRead(c, &s.reads.response):
 		s.replies.addResponse(call, &s.reads.response)
 		s.reads.servedCount++
@@ -138,16 +138,16 @@ func (s *Server) tryDecodedRead(call routing.Call, c *command.Command) bool {
 }
 
 // logRead queues an admitted read for the next log entry.
-func (in *intake) logRead(call routing.Call) {
-	in.mutex.Lock()
-	if in.leadership == 0 {
-		in.mutex.Unlock()
-		in.answerCall(call, routing.StatusNotLeader, nil)
+func (p *proposer) logRead(call routing.Call) {
+	p.mutex.Lock()
+	if p.leadership == 0 {
+		p.mutex.Unlock()
+		p.answerCall(call, routing.StatusNotLeader, nil)
 		return
 	}
-	in.queued[call.Class] = append(in.queued[call.Class], call)
-	in.queuedBytes[call.Class] += len(call.Payload)
-	in.scheduleAndUnlock()
+	p.queued[call.Class] = append(p.queued[call.Class], call)
+	p.queuedBytes[call.Class] += len(call.Payload)
+	p.scheduleAndUnlock()
 }
 
 func (s *Server) parkRead(account uint64, call routing.Call) {
@@ -219,7 +219,7 @@ func (b *barrierSink) DeliverReply(account uint64, status routing.Status, payloa
 			status = routing.StatusNoQuorum
 		}
 		s.replies.addAll(b.parked.calls, status)
-		s.replies.deliver(s.intake)
+		s.replies.deliver(s.proposer)
 	})
 }
 

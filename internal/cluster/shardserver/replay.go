@@ -42,7 +42,7 @@ func (r *Replayer) Apply(entries []*meridianv1.LogEntry, done func(ReplayState, 
 		for _, entry := range entries {
 			s.Apply(entry.Index, entry.Data)
 		}
-		isReady := func() bool { return !s.isSplitting && (s.checkpoints.active == nil || !s.intake.holdsBulk.Load()) }
+		isReady := func() bool { return !s.isSplitting && (s.checkpoints.active == nil || !s.proposer.holdsBulk.Load()) }
 		if !s.isStopped() {
 			s.pollUntil(isReady, func() { done(ReplayState{s.describeCut(), s.shard.SlotMap()}, nil) })
 		}

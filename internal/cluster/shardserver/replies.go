@@ -61,15 +61,15 @@ func (b *replyBuffer) addEncodedResponse(call routing.Call, response []byte) {
 }
 
 // deliver releases the calls' admission and passes the replies to their sinks.
-func (b *replyBuffer) deliver(in *intake) {
+func (b *replyBuffer) deliver(p *proposer) {
 	if len(b.replies) == 0 {
 		return
 	}
-	in.mutex.Lock()
+	p.mutex.Lock()
 	for index := range b.replies {
-		in.releaseCall(&b.replies[index].call)
+		p.releaseCall(&b.replies[index].call)
 	}
-	in.mutex.Unlock()
+	p.mutex.Unlock()
 	start := 0
 	for index := range b.replies {
 		next := &b.replies[index]
@@ -94,7 +94,7 @@ var replyBufferPool = sync.Pool{New: func() any { return &replyBuffer{} }}
 func (s *Server) answerHandedOffCalls(packet []byte) {
 	replies := replyBufferPool.Get().(*replyBuffer)
 	s.waiters.takeHandedOffCalls(packet, replies)
-	replies.deliver(s.intake)
+	replies.deliver(s.proposer)
 	replyBufferPool.Put(replies)
 }
 

@@ -91,7 +91,7 @@ type Stats struct {
 
 // Server is one replica of a shard. It is a replica.Machine and a routing.Server.
 //
-// Callers on any goroutine add to the intake, which proposes everything that has arrived as one log
+// Callers on any goroutine add to the proposer, which proposes everything that has arrived as one log
 // entry in each of the node's rounds. All other work runs on the apply queue: every
 // replica applies the entry, and the leader then sends the packets and replies that it caused.
 type Server struct {
@@ -103,7 +103,7 @@ type Server struct {
 	store            *store.Store
 	history          *history.Log
 	shard            *shard.Shard
-	intake           *intake
+	proposer         *proposer
 	digester         *digester
 	memoryLimitBytes int64
 	memoryLoan       memoryLoan
@@ -150,7 +150,7 @@ func Open(options Options, id replica.GroupID, directory string, genesis []byte,
 		id: command.ShardID(id), options: options, directory: directory, group: group, queue: group.ApplyQueue(),
 		memoryLimitBytes: options.MemoryLimitBytes(), memoryLoan: memoryLoan{pool: options.MemoryPool},
 	}
-	s.intake = newIntake(s)
+	s.proposer = newProposer(s)
 	s.reads.parked = map[uint64]*parkedReads{}
 	var openFailure atomic.Pointer[error]
 	var opened atomic.Bool
@@ -281,7 +281,7 @@ func (s *Server) Stats() Stats {
 	s.statsMutex.Lock()
 	stats := s.stats
 	s.statsMutex.Unlock()
-	stats.RefusedCount = s.intake.refusedCount.Load()
+	stats.RefusedCount = s.proposer.refusedCount.Load()
 	return stats
 }
 
@@ -317,14 +317,14 @@ func (s *Server) SetLeadership(leadership replica.Leadership) {
 	}
 	s.leadership, s.transmitter, s.splitInput = leadership, nil, nil
 	s.startDelta()
-	unlogged, proposed := s.intake.setLeadership(leadership)
+	unlogged, proposed := s.proposer.setLeadership(leadership)
 	s.replies.addAll(unlogged, routing.StatusNotLeader)
 	s.replies.addAll(proposed, routing.StatusUnavailable)
 	s.failWaitingCalls(maxDeadline, routing.StatusUnavailable)
-	s.replies.deliver(s.intake)
+	s.replies.deliver(s.proposer)
 	if leadership != 0 {
 		s.transmitter = channel.NewTransmitter(s.shard.Channels(), s.options.Packets)
-		s.intake.addControlInput(inputElection, 0)
+		s.proposer.addControlInput(inputElection, 0)
 		s.startTicks()
 		s.transmitter.Flush()
 	} else if !s.isStopped() {
@@ -338,7 +338,7 @@ const (
 	pollInterval = 5 * time.Millisecond
 )
 
-// failWaitingCalls answers the calls that have left the intake and whose deadline is before now.
+// failWaitingCalls answers the calls that have left the proposer and whose deadline is before now.
 func (s *Server) failWaitingCalls(now time.Duration, status routing.Status) {
 	s.waiters.removeExpired(now, func(call routing.Call) { s.replies.add(call, status) })
 	s.failParkedReads(now, status)

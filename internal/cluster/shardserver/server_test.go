@@ -44,7 +44,7 @@ func TestDeposedLeaderServesNoRead(t *testing.T) {
 	c.groups[1].hasMajority = false
 	c.start(c.newMint(account, account))
 	withEntry := c.start(newWalletRead(account))
-	if c.environment.RunFor(time.Second); withEntry.isDone || len(server.intake.proposedReads) != 1 {
+	if c.environment.RunFor(time.Second); withEntry.isDone || len(server.proposer.proposedReads) != 1 {
 		t.Fatalf("done: %t with status %d, expected the read to wait for its entry", withEntry.isDone, withEntry.status)
 	}
 	if call := c.waitForReply(c.start(newWalletRead(account)), time.Second); call.status != routing.StatusNotLeader {
@@ -61,11 +61,11 @@ func TestEntryProposedBeforeReadDoesNotConfirmIt(t *testing.T) {
 	account, group := c.newAccount(c.slotMap.Ranges[0].Slots), c.groups[1]
 	c.execute(c.newMint(account, account))
 	earlier := c.start(c.newMint(account, account))
-	group.server.intake.submitBatches()
+	group.server.proposer.submitBatches()
 	group.hasMajority = false
 	c.start(c.newMint(account, account))
 	read := c.start(newWalletRead(account))
-	group.server.intake.submitBatches()
+	group.server.proposer.submitBatches()
 	if c.environment.RunFor(time.Second); earlier.status != routing.StatusAnswered || !earlier.isDone || read.isDone {
 		t.Fatalf("earlier action done: %t, read done: %t; expected an answer only to the action", earlier.isDone, read.isDone)
 	}

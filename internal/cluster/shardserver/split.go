@@ -30,7 +30,7 @@ func (s *Server) ProposeSplit(split shard.Split) {
 	s.post(func() {
 		if s.leadership != 0 && s.splitInput == nil && !s.shard.HasSplit() && split.SlotMap.Version > s.shard.SlotMap().Version {
 			s.splitInput = appendInput(nil, inputSplit, split.Append(nil))
-			s.intake.addControlInput(inputCheckpoint, 0)
+			s.proposer.addControlInput(inputCheckpoint, 0)
 		}
 	})
 }
@@ -38,7 +38,7 @@ func (s *Server) ProposeSplit(split shard.Split) {
 // logPreparedSplit logs the split that waited for a checkpoint, if there is one.
 func (s *Server) logPreparedSplit() {
 	if s.splitInput != nil {
-		s.intake.addEncodedInput(s.splitInput)
+		s.proposer.addEncodedInput(s.splitInput)
 		s.splitInput = nil
 	}
 }

@@ -50,15 +50,15 @@ func (s *Server) runTick() {
 		if s.shard.AreRenewalsDelayed() {
 			kind = inputGraceTick
 		}
-		s.intake.addControlInput(kind, uint64(elapsed.Milliseconds()))
+		s.proposer.addControlInput(kind, uint64(elapsed.Milliseconds()))
 	} else if !s.ticks.inFlight {
 		s.ticks.idleTime += tickInterval
 	}
-	s.intake.scheduleRound()
+	s.proposer.scheduleRound()
 	s.transmitter.Tick(now)
 	s.retryAllParkedReads()
 	s.failWaitingCalls(now, routing.StatusDeadlineExceeded)
-	s.replies.deliver(s.intake)
+	s.replies.deliver(s.proposer)
 	s.sendDeltaIfDue(now)
 	s.monitor.takeSampleIfDue(s.shard, now)
 }

@@ -14,9 +14,9 @@
 - name: read-without-read-index
   expected_violation: "checker: real-time-order"
   target: ledger
-  file: internal/cluster/shardserver/intake.go
-  original: "in.server.group.ConfirmLeadership(leadership, func(confirmed bool) { in.server.serveReads(leadership, confirmed) })"
-  mutated: "in.server.queue.Post(func() { in.server.serveReads(leadership, true) })"
+  file: internal/cluster/shardserver/proposer.go
+  original: "p.server.group.ConfirmLeadership(leadership, func(confirmed bool) { p.server.serveReads(leadership, confirmed) })"
+  mutated: "p.server.queue.Post(func() { p.server.serveReads(leadership, true) })"
 - name: wiped-replica-votes
   expected_violation: "another replica applied"
   target: replica

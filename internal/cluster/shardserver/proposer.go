@@ -44,10 +44,10 @@ const (
 	maxSpareEntryBytes    = 256 << 10
 )
 
-// intake admits calls and packets on the leader, and forms them into log entries. It submits
+// proposer admits calls and packets on the leader, and forms them into log entries. It submits
 // one entry and one batch of reads in each of the node's rounds. Every class has a share of each entry,
 // which keeps a backlog in one from delaying the others. It is safe for concurrent use.
-type intake struct {
+type proposer struct {
 	server       *Server
 	refusedCount atomic.Uint64
 	sizer        entrySizer
@@ -83,273 +83,273 @@ type proposedEntry struct {
 	callCount, readCount int
 }
 
-func newIntake(server *Server) *intake {
-	in := &intake{server: server}
-	in.submitTask = in.submitBatches
-	return in
+func newProposer(server *Server) *proposer {
+	p := &proposer{server: server}
+	p.submitTask = p.submitBatches
+	return p
 }
 
 // Submit implements routing.Submitter.
 func (s *Server) Submit(calls []routing.Call) { s.submitCalls(s.replaceOldRequests(calls)) }
 
 func (s *Server) submitCalls(calls []routing.Call) {
-	in := s.intake
+	p := s.proposer
 	var refused []routing.Call
 	now := s.options.Runtime.MonotonicTime()
-	in.mutex.Lock()
+	p.mutex.Lock()
 	status := routing.StatusOverloaded
-	if in.leadership == 0 {
+	if p.leadership == 0 {
 		refused, status = calls, routing.StatusNotLeader
 	} else {
 		for _, call := range calls {
-			if !in.admitCall(call, now) {
+			if !p.admitCall(call, now) {
 				refused = append(refused, call)
 			}
 		}
-		in.refusedCount.Add(uint64(len(refused)))
+		p.refusedCount.Add(uint64(len(refused)))
 	}
-	in.scheduleAndUnlock()
+	p.scheduleAndUnlock()
 	for _, call := range refused {
 		call.Sink.DeliverReply(call.Token, status, nil)
 	}
 }
 
-func (in *intake) admitCall(call routing.Call, now time.Duration) bool {
-	if in.outstanding[call.Class] >= classLimits[call.Class].outstandingCount || in.queuedBytes[call.Class] >= maxQueuedCallBytes ||
-		call.Commodity != 0 && in.bookOutstanding.Get(hashtable.ID(call.Commodity)) >= maxBookCallCount {
+func (p *proposer) admitCall(call routing.Call, now time.Duration) bool {
+	if p.outstanding[call.Class] >= classLimits[call.Class].outstandingCount || p.queuedBytes[call.Class] >= maxQueuedCallBytes ||
+		call.Commodity != 0 && p.bookOutstanding.Get(hashtable.ID(call.Commodity)) >= maxBookCallCount {
 		return false
 	}
 	header := command.PeekHeader(call.Payload)
-	if !header.IsUnlogged() && !in.sizer.admitCall(call.Class, in.queuedBytes[call.Class], now) {
+	if !header.IsUnlogged() && !p.sizer.admitCall(call.Class, p.queuedBytes[call.Class], now) {
 		return false
 	}
-	in.outstanding[call.Class]++
-	in.addBookCalls(call.Commodity, 1)
+	p.outstanding[call.Class]++
+	p.addBookCalls(call.Commodity, 1)
 	if _, isBarrier := call.Sink.(*barrierSink); header.IsUnlogged() && !isBarrier {
-		in.reads = append(in.reads, call)
+		p.reads = append(p.reads, call)
 		return true
 	}
-	in.queued[call.Class] = append(in.queued[call.Class], call)
-	in.queuedBytes[call.Class] += len(call.Payload)
-	in.server.prefetchActor(header)
+	p.queued[call.Class] = append(p.queued[call.Class], call)
+	p.queuedBytes[call.Class] += len(call.Payload)
+	p.server.prefetchActor(header)
 	return true
 }
 
 // releaseCall returns an answered call's place in its budgets. The caller holds the mutex.
-func (in *intake) releaseCall(call *routing.Call) {
-	in.outstanding[call.Class]--
-	in.addBookCalls(call.Commodity, -1)
+func (p *proposer) releaseCall(call *routing.Call) {
+	p.outstanding[call.Class]--
+	p.addBookCalls(call.Commodity, -1)
 }
 
-func (in *intake) addBookCalls(commodity uint32, change int32) {
+func (p *proposer) addBookCalls(commodity uint32, change int32) {
 	if commodity == 0 {
 		return
 	}
-	if count := in.bookOutstanding.Get(hashtable.ID(commodity)) + change; count != 0 {
-		in.bookOutstanding.Set(hashtable.ID(commodity), count)
+	if count := p.bookOutstanding.Get(hashtable.ID(commodity)) + change; count != 0 {
+		p.bookOutstanding.Set(hashtable.ID(commodity), count)
 	} else {
-		in.bookOutstanding.Delete(hashtable.ID(commodity))
+		p.bookOutstanding.Delete(hashtable.ID(commodity))
 	}
 }
 
 // answerCall replies to an admitted call from outside the apply queue.
-func (in *intake) answerCall(call routing.Call, status routing.Status, payload []byte) {
-	in.mutex.Lock()
-	in.releaseCall(&call)
-	in.mutex.Unlock()
+func (p *proposer) answerCall(call routing.Call, status routing.Status, payload []byte) {
+	p.mutex.Lock()
+	p.releaseCall(&call)
+	p.mutex.Unlock()
 	call.Sink.DeliverReply(call.Token, status, payload)
 }
 
 // ReceivePacket implements routing.Server.
 func (s *Server) ReceivePacket(packet []byte) (isLeader bool) {
-	in := s.intake
-	in.mutex.Lock()
-	isLeader = in.leadership != 0
-	if isLeader && in.packetBytes < maxQueuedPacketBytes {
-		in.packets, in.packetBytes = append(in.packets, packet), in.packetBytes+len(packet)
+	p := s.proposer
+	p.mutex.Lock()
+	isLeader = p.leadership != 0
+	if isLeader && p.packetBytes < maxQueuedPacketBytes {
+		p.packets, p.packetBytes = append(p.packets, packet), p.packetBytes+len(packet)
 	}
-	in.scheduleAndUnlock()
+	p.scheduleAndUnlock()
 	s.answerHandedOffCalls(packet)
 	return isLeader
 }
 
 // IsServing implements routing.Server.
 func (s *Server) IsServing() bool {
-	s.intake.mutex.Lock()
-	defer s.intake.mutex.Unlock()
-	return s.intake.leadership != 0
+	s.proposer.mutex.Lock()
+	defer s.proposer.mutex.Unlock()
+	return s.proposer.leadership != 0
 }
 
 // addControlInput logs one of the leader's own inputs, ahead of everything else that waits.
-func (in *intake) addControlInput(kind inputType, number uint64) {
-	in.addEncodedInput(codec.AppendUint([]byte{byte(kind)}, number))
+func (p *proposer) addControlInput(kind inputType, number uint64) {
+	p.addEncodedInput(codec.AppendUint([]byte{byte(kind)}, number))
 }
 
-func (in *intake) addEncodedInput(input []byte) {
-	in.mutex.Lock()
-	if in.leadership != 0 {
-		in.control = append(in.control, input...)
+func (p *proposer) addEncodedInput(input []byte) {
+	p.mutex.Lock()
+	if p.leadership != 0 {
+		p.control = append(p.control, input...)
 	}
-	in.scheduleAndUnlock()
+	p.scheduleAndUnlock()
 }
 
 // takeCommittedCalls returns the calls and the reads of the oldest entry in flight, which has committed as data.
 // The slices are valid until the next call.
-func (in *intake) takeCommittedCalls(data []byte) (calls, reads []routing.Call) {
-	in.mutex.Lock()
-	defer in.scheduleAndUnlock()
-	entry := in.entries[0]
+func (p *proposer) takeCommittedCalls(data []byte) (calls, reads []routing.Call) {
+	p.mutex.Lock()
+	defer p.scheduleAndUnlock()
+	entry := p.entries[0]
 	// The Raft library copies a proposal, after which nothing refers to the original.
 	if &entry.data[0] != &data[0] && cap(entry.data) <= maxSpareEntryBytes {
-		in.spareBuffers = append(in.spareBuffers, entry.data[:0])
+		p.spareBuffers = append(p.spareBuffers, entry.data[:0])
 	}
-	clear(in.committed)
-	in.committed = append(append(in.committed[:0], in.proposed[:entry.callCount]...), in.proposedReads[:entry.readCount]...)
-	in.proposed, in.proposedReads = slices.Delete(in.proposed, 0, entry.callCount), slices.Delete(in.proposedReads, 0, entry.readCount)
-	in.entries = slices.Delete(in.entries, 0, 1)
-	return in.committed[:entry.callCount], in.committed[entry.callCount:]
+	clear(p.committed)
+	p.committed = append(append(p.committed[:0], p.proposed[:entry.callCount]...), p.proposedReads[:entry.readCount]...)
+	p.proposed, p.proposedReads = slices.Delete(p.proposed, 0, entry.callCount), slices.Delete(p.proposedReads, 0, entry.readCount)
+	p.entries = slices.Delete(p.entries, 0, 1)
+	return p.committed[:entry.callCount], p.committed[entry.callCount:]
 }
 
-func (in *intake) hasCalls(class routing.Class) bool {
-	return len(in.queued[class]) > 0 && (class != routing.ClassBulk || !in.holdsBulk.Load() && !in.bulkThrottle.isPaused)
+func (p *proposer) hasCalls(class routing.Class) bool {
+	return len(p.queued[class]) > 0 && (class != routing.ClassBulk || !p.holdsBulk.Load() && !p.bulkThrottle.isPaused)
 }
 
-func (in *intake) canPropose() bool {
-	if isTimeKnown := in.server.options.IsTimeKnown; isTimeKnown != nil && !isTimeKnown() {
+func (p *proposer) canPropose() bool {
+	if isTimeKnown := p.server.options.IsTimeKnown; isTimeKnown != nil && !isTimeKnown() {
 		return false
 	}
-	if len(in.entries) >= maxEntriesInFlight || len(in.proposed) >= maxPipelinedCallCount {
+	if len(p.entries) >= maxEntriesInFlight || len(p.proposed) >= maxPipelinedCallCount {
 		return false
 	}
 	for class := range routing.ClassCount {
-		if in.hasCalls(class) {
+		if p.hasCalls(class) {
 			return true
 		}
 	}
-	return len(in.control) > 0 || len(in.packets) > 0
+	return len(p.control) > 0 || len(p.packets) > 0
 }
 
-func (in *intake) canConfirm() bool { return !in.isConfirming && len(in.reads) > 0 }
+func (p *proposer) canConfirm() bool { return !p.isConfirming && len(p.reads) > 0 }
 
 // scheduleRound submits what has waited for Options.IsTimeKnown.
-func (in *intake) scheduleRound() {
-	in.mutex.Lock()
-	in.scheduleAndUnlock()
+func (p *proposer) scheduleRound() {
+	p.mutex.Lock()
+	p.scheduleAndUnlock()
 }
 
 // scheduleAndUnlock joins the node's next round if there is something to submit, and releases the mutex.
-func (in *intake) scheduleAndUnlock() {
-	isDue := !in.isScheduled && (in.canPropose() || in.canConfirm())
-	in.isScheduled = in.isScheduled || isDue
-	in.mutex.Unlock()
+func (p *proposer) scheduleAndUnlock() {
+	isDue := !p.isScheduled && (p.canPropose() || p.canConfirm())
+	p.isScheduled = p.isScheduled || isDue
+	p.mutex.Unlock()
 	if isDue {
-		in.server.group.ScheduleRound(in.submitTask)
+		p.server.group.ScheduleRound(p.submitTask)
 	}
 }
 
 // submitBatches proposes one entry and starts one confirmation of leadership, as far as they are due.
-func (in *intake) submitBatches() {
+func (p *proposer) submitBatches() {
 	var expired []routing.Call
-	in.mutex.Lock()
-	in.isScheduled = false
-	if in.canPropose() {
-		expired = in.proposeEntry()
+	p.mutex.Lock()
+	p.isScheduled = false
+	if p.canPropose() {
+		expired = p.proposeEntry()
 	}
-	if in.canConfirm() {
-		in.confirmReads()
+	if p.canConfirm() {
+		p.confirmReads()
 	}
-	in.scheduleAndUnlock()
+	p.scheduleAndUnlock()
 	for _, call := range expired {
-		in.answerCall(call, routing.StatusDeadlineExceeded, nil)
+		p.answerCall(call, routing.StatusDeadlineExceeded, nil)
 	}
 }
 
 // proposeEntry logs each class's share of what waits. It returns the calls that were past their deadline.
-func (in *intake) proposeEntry() (expired []routing.Call) {
+func (p *proposer) proposeEntry() (expired []routing.Call) {
 	const inputOverheadBytes = 5
-	packetCount, size, earlierCount := 0, 0, len(in.proposed)
-	for ; packetCount < len(in.packets) && size < entryPacketBytes; packetCount++ {
-		size += len(in.packets[packetCount])
+	packetCount, size, earlierCount := 0, 0, len(p.proposed)
+	for ; packetCount < len(p.packets) && size < entryPacketBytes; packetCount++ {
+		size += len(p.packets[packetCount])
 	}
-	in.packetBytes, in.sizer.packetBytes = in.packetBytes-size, size
+	p.packetBytes, p.sizer.packetBytes = p.packetBytes-size, size
 	for class := range routing.ClassCount {
-		if in.hasCalls(class) {
-			size += in.selectCalls(class, &expired)
+		if p.hasCalls(class) {
+			size += p.selectCalls(class, &expired)
 		}
 	}
-	calls := in.proposed[earlierCount:]
-	if len(in.control)+packetCount+len(calls) == 0 {
+	calls := p.proposed[earlierCount:]
+	if len(p.control)+packetCount+len(calls) == 0 {
 		return expired
 	}
 	var entry []byte
-	if last := len(in.spareBuffers) - 1; last >= 0 {
-		entry, in.spareBuffers = in.spareBuffers[last], in.spareBuffers[:last]
+	if last := len(p.spareBuffers) - 1; last >= 0 {
+		entry, p.spareBuffers = p.spareBuffers[last], p.spareBuffers[:last]
 	}
-	entry = slices.Grow(entry, entryHeaderBytes+len(in.control)+size+inputOverheadBytes*(packetCount+len(calls)))
-	entry = append(appendEntryHeader(entry, in.leadership, in.server.options.Runtime.WallTime()), in.control...)
-	for _, packet := range in.packets[:packetCount] {
+	entry = slices.Grow(entry, entryHeaderBytes+len(p.control)+size+inputOverheadBytes*(packetCount+len(calls)))
+	entry = append(appendEntryHeader(entry, p.leadership, p.server.options.Runtime.WallTime()), p.control...)
+	for _, packet := range p.packets[:packetCount] {
 		entry = appendInput(entry, inputPacket, packet)
 	}
 	for index := range calls {
 		entry = appendInput(entry, inputCommand, calls[index].Payload)
 	}
-	in.control, in.packets = in.control[:0], slices.Delete(in.packets, 0, packetCount)
+	p.control, p.packets = p.control[:0], slices.Delete(p.packets, 0, packetCount)
 	// The commit of the entry confirms the leadership for the reads that arrived before it.
-	in.entries = append(in.entries, proposedEntry{entry, len(calls), len(in.reads)})
-	in.proposedReads = append(in.proposedReads, in.reads...)
-	in.reads = slices.Delete(in.reads, 0, len(in.reads))
-	in.bulkThrottle.noteEntry(calls, in.server.options.Runtime.MonotonicTime())
-	in.server.group.Propose(in.leadership, entry)
+	p.entries = append(p.entries, proposedEntry{entry, len(calls), len(p.reads)})
+	p.proposedReads = append(p.proposedReads, p.reads...)
+	p.reads = slices.Delete(p.reads, 0, len(p.reads))
+	p.bulkThrottle.noteEntry(calls, p.server.options.Runtime.MonotonicTime())
+	p.server.group.Propose(p.leadership, entry)
 	return expired
 }
 
 // selectCalls moves the share of class from queued to proposed or expired, and returns its size.
-func (in *intake) selectCalls(class routing.Class, expired *[]routing.Call) (size int) {
-	queued, limit, now := in.queued[class], classLimits[class], in.server.options.Runtime.MonotonicTime()
-	count, shareBytes := 0, in.sizer.getShareBytes(class)
+func (p *proposer) selectCalls(class routing.Class, expired *[]routing.Call) (size int) {
+	queued, limit, now := p.queued[class], classLimits[class], p.server.options.Runtime.MonotonicTime()
+	count, shareBytes := 0, p.sizer.getShareBytes(class)
 	for ; count < min(len(queued), limit.entryCount) && size < shareBytes; count++ {
 		size += len(queued[count].Payload)
 		if queued[count].Deadline < now {
 			*expired = append(*expired, queued[count])
 		} else {
-			in.proposed = append(in.proposed, queued[count])
+			p.proposed = append(p.proposed, queued[count])
 		}
 	}
-	in.queued[class], in.queuedBytes[class] = slices.Delete(queued, 0, count), in.queuedBytes[class]-size
+	p.queued[class], p.queuedBytes[class] = slices.Delete(queued, 0, count), p.queuedBytes[class]-size
 	return size
 }
 
 // confirmReads asks for one confirmation of leadership for all the reads that have arrived. One that
 // is in flight began too early for them, and must end first. The caller holds the mutex.
-func (in *intake) confirmReads() {
-	in.reads, in.confirming, in.isConfirming = in.confirming[:0], in.reads, true
-	leadership := in.leadership
-	in.server.group.ConfirmLeadership(leadership, func(confirmed bool) { in.server.serveReads(leadership, confirmed) })
+func (p *proposer) confirmReads() {
+	p.reads, p.confirming, p.isConfirming = p.confirming[:0], p.reads, true
+	leadership := p.leadership
+	p.server.group.ConfirmLeadership(leadership, func(confirmed bool) { p.server.serveReads(leadership, confirmed) })
 }
 
 // takeConfirmedReads exchanges the emptied slice spare for the reads whose confirmation has ended.
-func (in *intake) takeConfirmedReads(spare []routing.Call) []routing.Call {
-	in.mutex.Lock()
-	defer in.scheduleAndUnlock()
-	calls := in.confirming
-	in.confirming, in.isConfirming = spare, false
+func (p *proposer) takeConfirmedReads(spare []routing.Call) []routing.Call {
+	p.mutex.Lock()
+	defer p.scheduleAndUnlock()
+	calls := p.confirming
+	p.confirming, p.isConfirming = spare, false
 	return calls
 }
 
 // setLeadership starts or ends a period, and returns the calls of the previous one.
-func (in *intake) setLeadership(leadership replica.Leadership) (unlogged, proposed []routing.Call) {
-	in.mutex.Lock()
-	defer in.mutex.Unlock()
-	unlogged = slices.Concat(slices.Concat(in.queued[:]...), in.reads, in.proposedReads)
-	if in.isConfirming {
-		unlogged = append(unlogged, in.confirming...)
+func (p *proposer) setLeadership(leadership replica.Leadership) (unlogged, proposed []routing.Call) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	unlogged = slices.Concat(slices.Concat(p.queued[:]...), p.reads, p.proposedReads)
+	if p.isConfirming {
+		unlogged = append(unlogged, p.confirming...)
 	}
-	proposed = in.proposed
-	in.leadership, in.entries, in.isConfirming = leadership, nil, false
-	in.control, in.packets, in.proposed, in.reads, in.confirming, in.packetBytes = nil, nil, nil, nil, nil, 0
-	in.proposedReads, in.spareBuffers = nil, nil
-	clear(in.queued[:])
-	clear(in.queuedBytes[:])
-	in.bulkThrottle = bulkThrottle{}
+	proposed = p.proposed
+	p.leadership, p.entries, p.isConfirming = leadership, nil, false
+	p.control, p.packets, p.proposed, p.reads, p.confirming, p.packetBytes = nil, nil, nil, nil, nil, 0
+	p.proposedReads, p.spareBuffers = nil, nil
+	clear(p.queued[:])
+	clear(p.queuedBytes[:])
+	p.bulkThrottle = bulkThrottle{}
 	return unlogged, proposed
 }
