@@ -1,6 +1,6 @@
 # Overload
 
-[metastable-overload.md](metastable-overload.md) continues this entry: the gateway now queues what it refuses here.
+[metastable-overload.md](metastable-overload.md) continues this entry, and [admission.md](admission.md) replaces the gateway's limiters of both.
 
 ## Problem
 
