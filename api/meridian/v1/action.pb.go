@@ -1939,9 +1939,16 @@ type PlaceOrder struct {
 	FillOrKill bool `protobuf:"varint,8,opt,name=fill_or_kill,json=fillOrKill,proto3" json:"fill_or_kill,omitempty"`
 	// The most that the actor pays as a broker fee. The wallet must hold it, in a buy on top of price * quantity.
 	// If the fee is higher, the action is rejected with CODE_INSUFFICIENT_FUNDS. Only the fee is drawn.
-	MaxBrokerFee  int64 `protobuf:"varint,9,opt,name=max_broker_fee,json=maxBrokerFee,proto3" json:"max_broker_fee,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MaxBrokerFee int64 `protobuf:"varint,9,opt,name=max_broker_fee,json=maxBrokerFee,proto3" json:"max_broker_fee,omitempty"`
+	// At most 64 bytes of the game's own. The order keeps it, also across amendments, and the history records it.
+	Metadata []byte `protobuf:"bytes,10,opt,name=metadata,proto3" json:"metadata,omitempty"`
+	// If not 0, an item of the actor other than item_id; CODE_ITEM_NOT_OWNED if the actor lacks it. All goods that the
+	// order buys or gets back, also in the actor's own actions, then become payable to that container. A settlement puts
+	// them into it as a new stack. It puts them at the top level instead if by then the account lacks the container, the
+	// container has depth 8, or it is checked out, even under a lease whose session was revoked during the settlement.
+	DeliveryContainerId uint64 `protobuf:"varint,11,opt,name=delivery_container_id,json=deliveryContainerId,proto3" json:"delivery_container_id,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *PlaceOrder) Reset() {
@@ -2033,6 +2040,20 @@ func (x *PlaceOrder) GetFillOrKill() bool {
 func (x *PlaceOrder) GetMaxBrokerFee() int64 {
 	if x != nil {
 		return x.MaxBrokerFee
+	}
+	return 0
+}
+
+func (x *PlaceOrder) GetMetadata() []byte {
+	if x != nil {
+		return x.Metadata
+	}
+	return nil
+}
+
+func (x *PlaceOrder) GetDeliveryContainerId() uint64 {
+	if x != nil {
+		return x.DeliveryContainerId
 	}
 	return 0
 }
@@ -2781,7 +2802,7 @@ const file_meridian_v1_action_proto_rawDesc = "" +
 	"\bitem_ids\x18\x01 \x03(\x04R\aitemIds\"=\n" +
 	"\x06Return\x12\x19\n" +
 	"\bitem_ids\x18\x01 \x03(\x04R\aitemIds\x12\x18\n" +
-	"\arelease\x18\x02 \x01(\bR\arelease\"\xb5\x02\n" +
+	"\arelease\x18\x02 \x01(\bR\arelease\"\x85\x03\n" +
 	"\n" +
 	"PlaceOrder\x12\x1c\n" +
 	"\tcommodity\x18\x01 \x01(\rR\tcommodity\x12%\n" +
@@ -2794,7 +2815,10 @@ const file_meridian_v1_action_proto_rawDesc = "" +
 	"expireTime\x12 \n" +
 	"\ffill_or_kill\x18\b \x01(\bR\n" +
 	"fillOrKill\x12$\n" +
-	"\x0emax_broker_fee\x18\t \x01(\x03R\fmaxBrokerFee\"[\n" +
+	"\x0emax_broker_fee\x18\t \x01(\x03R\fmaxBrokerFee\x12\x1a\n" +
+	"\bmetadata\x18\n" +
+	" \x01(\fR\bmetadata\x122\n" +
+	"\x15delivery_container_id\x18\v \x01(\x04R\x13deliveryContainerId\"[\n" +
 	"\fCancelOrders\x12\x1c\n" +
 	"\tcommodity\x18\x01 \x01(\rR\tcommodity\x12\x1b\n" +
 	"\torder_ids\x18\x02 \x03(\x04R\borderIds\x12\x10\n" +

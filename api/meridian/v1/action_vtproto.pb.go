@@ -749,6 +749,12 @@ func (m *PlaceOrder) CloneVT() *PlaceOrder {
 	r.ExpireTime = m.ExpireTime
 	r.FillOrKill = m.FillOrKill
 	r.MaxBrokerFee = m.MaxBrokerFee
+	r.DeliveryContainerId = m.DeliveryContainerId
+	if rhs := m.Metadata; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Metadata = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2285,6 +2291,12 @@ func (this *PlaceOrder) EqualVT(that *PlaceOrder) bool {
 		return false
 	}
 	if this.MaxBrokerFee != that.MaxBrokerFee {
+		return false
+	}
+	if string(this.Metadata) != string(that.Metadata) {
+		return false
+	}
+	if this.DeliveryContainerId != that.DeliveryContainerId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4314,6 +4326,18 @@ func (m *PlaceOrder) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DeliveryContainerId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeliveryContainerId))
+		i--
+		dAtA[i] = 0x58
+	}
+	if len(m.Metadata) > 0 {
+		i -= len(m.Metadata)
+		copy(dAtA[i:], m.Metadata)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Metadata)))
+		i--
+		dAtA[i] = 0x52
+	}
 	if m.MaxBrokerFee != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxBrokerFee))
 		i--
@@ -5717,6 +5741,13 @@ func (m *PlaceOrder) SizeVT() (n int) {
 	}
 	if m.MaxBrokerFee != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxBrokerFee))
+	}
+	l = len(m.Metadata)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.DeliveryContainerId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DeliveryContainerId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10126,6 +10157,59 @@ func (m *PlaceOrder) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MaxBrokerFee |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Metadata", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Metadata = append(m.Metadata[:0], dAtA[iNdEx:postIndex]...)
+			if m.Metadata == nil {
+				m.Metadata = []byte{}
+			}
+			iNdEx = postIndex
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeliveryContainerId", wireType)
+			}
+			m.DeliveryContainerId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeliveryContainerId |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

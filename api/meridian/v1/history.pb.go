@@ -57,7 +57,7 @@ const (
 	EffectType_EFFECT_TYPE_ITEM_ATTRIBUTES_SET EffectType = 18
 	// quantity left the stack for the order order_id: commodity.
 	EffectType_EFFECT_TYPE_ITEM_TO_MARKET EffectType = 19
-	// A new top-level stack: quantity, commodity.
+	// A new stack: quantity, commodity, container_id.
 	EffectType_EFFECT_TYPE_ITEM_FROM_MARKET EffectType = 20
 	// account, item_id (the first ID), items.
 	EffectType_EFFECT_TYPE_ITEMS_IMPORTED EffectType = 30
@@ -77,7 +77,8 @@ const (
 	EffectType_EFFECT_TYPE_SESSION_REVOKED EffectType = 36
 	// account, locations.
 	EffectType_EFFECT_TYPE_DRAW_LOCATIONS_SET EffectType = 37
-	// Book effects (5x) all set commodity.
+	// Book effects (50 and above) all set commodity. Those of a resting order (50 to 54) also set attributes to its
+	// metadata, and container_id to its delivery_container_id.
 	// An order now rests behind the others at its price: account, order_id, side, price, quantity, expire_time.
 	EffectType_EFFECT_TYPE_ORDER_RESTED EffectType = 50
 	// The resting order order_id of account, on side, traded quantity at price with the taker counterparty.
@@ -92,9 +93,11 @@ const (
 	EffectType_EFFECT_TYPE_ORDER_EXPIRED EffectType = 53
 	// An amendment removed quantity from a resting order: account, order_id, side, price.
 	EffectType_EFFECT_TYPE_ORDER_REDUCED EffectType = 54
-	// The actor's own amount and quantity that became payable instead of being delivered: account.
+	// The actor's own amount and quantity that became payable instead of being delivered: account. The goods of
+	// each order with a delivery container have an effect of their own, with container_id.
 	EffectType_EFFECT_TYPE_PAYABLE_DEFERRED EffectType = 55
-	// A settlement took amount and quantity from the payable of account.
+	// A settlement took amount and quantity from the payable of account. The goods for each delivery container have
+	// an effect of their own, with container_id, and become one stack.
 	EffectType_EFFECT_TYPE_PAYABLE_SETTLED EffectType = 56
 	// An action's signed net change of the book's escrow, payables included, after burned fees: amount, quantity.
 	EffectType_EFFECT_TYPE_ESCROW_CHANGED EffectType = 57

@@ -827,14 +827,16 @@ func (x *PriceLevel) GetOrderCount() uint32 {
 }
 
 type Order struct {
-	state             protoimpl.MessageState `protogen:"open.v1"`
-	Id                uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Side              Side                   `protobuf:"varint,2,opt,name=side,proto3,enum=meridian.v1.Side" json:"side,omitempty"`
-	Price             int64                  `protobuf:"varint,3,opt,name=price,proto3" json:"price,omitempty"`
-	RemainingQuantity int64                  `protobuf:"varint,4,opt,name=remaining_quantity,json=remainingQuantity,proto3" json:"remaining_quantity,omitempty"`
-	ExpireTime        int64                  `protobuf:"varint,5,opt,name=expire_time,json=expireTime,proto3" json:"expire_time,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	state               protoimpl.MessageState `protogen:"open.v1"`
+	Id                  uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Side                Side                   `protobuf:"varint,2,opt,name=side,proto3,enum=meridian.v1.Side" json:"side,omitempty"`
+	Price               int64                  `protobuf:"varint,3,opt,name=price,proto3" json:"price,omitempty"`
+	RemainingQuantity   int64                  `protobuf:"varint,4,opt,name=remaining_quantity,json=remainingQuantity,proto3" json:"remaining_quantity,omitempty"`
+	ExpireTime          int64                  `protobuf:"varint,5,opt,name=expire_time,json=expireTime,proto3" json:"expire_time,omitempty"`
+	Metadata            []byte                 `protobuf:"bytes,6,opt,name=metadata,proto3" json:"metadata,omitempty"`
+	DeliveryContainerId uint64                 `protobuf:"varint,7,opt,name=delivery_container_id,json=deliveryContainerId,proto3" json:"delivery_container_id,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Order) Reset() {
@@ -898,6 +900,20 @@ func (x *Order) GetRemainingQuantity() int64 {
 func (x *Order) GetExpireTime() int64 {
 	if x != nil {
 		return x.ExpireTime
+	}
+	return 0
+}
+
+func (x *Order) GetMetadata() []byte {
+	if x != nil {
+		return x.Metadata
+	}
+	return nil
+}
+
+func (x *Order) GetDeliveryContainerId() uint64 {
+	if x != nil {
+		return x.DeliveryContainerId
 	}
 	return 0
 }
@@ -1340,14 +1356,16 @@ const file_meridian_v1_read_proto_rawDesc = "" +
 	"\x05price\x18\x01 \x01(\x03R\x05price\x12\x1a\n" +
 	"\bquantity\x18\x02 \x01(\x03R\bquantity\x12\x1f\n" +
 	"\vorder_count\x18\x03 \x01(\rR\n" +
-	"orderCount\"\xa4\x01\n" +
+	"orderCount\"\xf4\x01\n" +
 	"\x05Order\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12%\n" +
 	"\x04side\x18\x02 \x01(\x0e2\x11.meridian.v1.SideR\x04side\x12\x14\n" +
 	"\x05price\x18\x03 \x01(\x03R\x05price\x12-\n" +
 	"\x12remaining_quantity\x18\x04 \x01(\x03R\x11remainingQuantity\x12\x1f\n" +
 	"\vexpire_time\x18\x05 \x01(\x03R\n" +
-	"expireTime\"\x8f\x01\n" +
+	"expireTime\x12\x1a\n" +
+	"\bmetadata\x18\x06 \x01(\fR\bmetadata\x122\n" +
+	"\x15delivery_container_id\x18\a \x01(\x04R\x13deliveryContainerId\"\x8f\x01\n" +
 	"\x06Candle\x12\x1d\n" +
 	"\n" +
 	"start_time\x18\x01 \x01(\x03R\tstartTime\x12\x12\n" +

@@ -322,6 +322,12 @@ func (m *Order) CloneVT() *Order {
 	r.Price = m.Price
 	r.RemainingQuantity = m.RemainingQuantity
 	r.ExpireTime = m.ExpireTime
+	r.DeliveryContainerId = m.DeliveryContainerId
+	if rhs := m.Metadata; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Metadata = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -959,6 +965,12 @@ func (this *Order) EqualVT(that *Order) bool {
 		return false
 	}
 	if this.ExpireTime != that.ExpireTime {
+		return false
+	}
+	if string(this.Metadata) != string(that.Metadata) {
+		return false
+	}
+	if this.DeliveryContainerId != that.DeliveryContainerId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1944,6 +1956,18 @@ func (m *Order) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DeliveryContainerId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeliveryContainerId))
+		i--
+		dAtA[i] = 0x38
+	}
+	if len(m.Metadata) > 0 {
+		i -= len(m.Metadata)
+		copy(dAtA[i:], m.Metadata)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Metadata)))
+		i--
+		dAtA[i] = 0x32
+	}
 	if m.ExpireTime != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpireTime))
 		i--
@@ -2614,6 +2638,13 @@ func (m *Order) SizeVT() (n int) {
 	}
 	if m.ExpireTime != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExpireTime))
+	}
+	l = len(m.Metadata)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.DeliveryContainerId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DeliveryContainerId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4803,6 +4834,59 @@ func (m *Order) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ExpireTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Metadata", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Metadata = append(m.Metadata[:0], dAtA[iNdEx:postIndex]...)
+			if m.Metadata == nil {
+				m.Metadata = []byte{}
+			}
+			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeliveryContainerId", wireType)
+			}
+			m.DeliveryContainerId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeliveryContainerId |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
