@@ -48,6 +48,8 @@ type Order struct {
 // OrderOptions holds the parameters that most orders leave unset.
 type OrderOptions struct {
 	MaxBrokerFee int64
+	// Container receives the goods of a new order, or is 0.
+	Container    uint64
 	IsFillOrKill bool
 }
 

@@ -13,7 +13,7 @@ const (
 	TypeExtendLease Type = 3
 	// TypeReturn uses IDs (items) and Flag (release).
 	TypeReturn Type = 4
-	// TypePlaceOrder uses Order, OrderOptions and Flag (immediate or cancel).
+	// TypePlaceOrder uses Order, OrderOptions, Metadata and Flag (immediate or cancel).
 	TypePlaceOrder Type = 5
 	// TypeCancelOrders uses Order.Commodity, IDs (orders) and Flag (all).
 	TypeCancelOrders Type = 6

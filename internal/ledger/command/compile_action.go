@@ -144,7 +144,13 @@ func (c *Compiler) compilePlaceOrder(place *meridianv1.PlaceOrder) {
 	order := &c.command.Order
 	order.Side, order.Item, order.ExpireTime = place.GetSide(), place.GetItemId(), place.GetExpireTime()
 	c.command.Flag = place.GetImmediateOrCancel()
-	c.command.OrderOptions = OrderOptions{MaxBrokerFee: place.GetMaxBrokerFee(), IsFillOrKill: place.GetFillOrKill()}
+	c.command.OrderOptions = OrderOptions{MaxBrokerFee: place.GetMaxBrokerFee(), IsFillOrKill: place.GetFillOrKill(), Container: place.GetDeliveryContainerId()}
+	if order.Item != 0 && order.Item == place.GetDeliveryContainerId() {
+		c.rejectArgument("delivery_container_id", "is %d, which is the stack item_id", order.Item)
+	}
+	if c.requireAtMost("metadata", len(place.GetMetadata()), MaxOrderMetadataBytes, "bytes") {
+		c.command.Metadata = place.GetMetadata()
+	}
 	c.requireNonNegative("max_broker_fee", place.GetMaxBrokerFee())
 	c.requireNonNegative("expire_time", order.ExpireTime)
 	switch order.Side {

@@ -145,6 +145,7 @@ func (c *Command) appendBody(buffer []byte, mask uint64) []byte {
 	// Unset options are also absent from the fingerprint, which must equal that of the first release.
 	if options := &c.OrderOptions; *options != (OrderOptions{}) {
 		buffer = codec.AppendBool(codec.AppendUint(buffer, uint64(options.MaxBrokerFee)), options.IsFillOrKill)
+		buffer = codec.AppendUint(buffer, options.Container)
 	}
 	if mask&hasIDs != 0 {
 		buffer = codec.AppendUint(buffer, uint64(len(c.IDs)))
@@ -291,7 +292,7 @@ func (c *Command) decodeBody(reader *codec.Reader, mask uint64) operationScopes 
 		}
 	}
 	if mask&hasOrderOptions != 0 {
-		c.OrderOptions = OrderOptions{MaxBrokerFee: int64(reader.Uint()), IsFillOrKill: reader.Bool()}
+		c.OrderOptions = OrderOptions{MaxBrokerFee: int64(reader.Uint()), IsFillOrKill: reader.Bool(), Container: reader.Uint()}
 	}
 	if mask&hasIDs != 0 {
 		var id uint64

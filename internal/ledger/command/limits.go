@@ -12,6 +12,7 @@ const (
 	MaxContainerDepth       = 8
 	MaxAttributeBytes       = 1024
 	MaxMetadataBytes        = 4096
+	MaxOrderMetadataBytes   = 64
 	MaxKindBytes            = 32
 	MaxFillCount            = 20_000
 	MaxInventoryPageSize    = 1000

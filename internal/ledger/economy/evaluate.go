@@ -146,7 +146,7 @@ func (v *evaluator) evaluateActorCommand() *meridianv1.Error {
 // checkAccounts checks what applies to every write: holds on whole accounts, the frozen flag and the draw locations.
 func (v *evaluator) checkAccounts() *meridianv1.Error {
 	c := v.command
-	mayUseFrozen := len(c.Operator) > 0 || c.Type == command.TypeReturn || c.Type == command.TypeFreezeAccount
+	mayUseFrozen := len(c.Operator) > 0 || c.Type == command.TypeReturn || c.Type == command.TypeFreezeAccount || c.Type == command.TypeSettlement
 	if mayUseFrozen && c.MayMatch() && v.economy.entryVersion >= command.EntryVersion3 {
 		mayUseFrozen = false
 	}

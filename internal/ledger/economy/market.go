@@ -26,6 +26,11 @@ func (v *evaluator) evaluateBookCommand(legIndex int32) *meridianv1.Error {
 			return err
 		}
 	}
+	if containerID := c.OrderOptions.Container; containerID != 0 {
+		if _, err := v.holdItemShared(legIndex, containerID); err != nil {
+			return err
+		}
+	}
 	debit.Add(c.OrderOptions.MaxBrokerFee)
 	if err := local.account.checkDebit(command.MarketCurrency, debit); err != nil {
 		return err
@@ -40,7 +45,7 @@ func (v *evaluator) evaluateBookCommand(legIndex int32) *meridianv1.Error {
 	return nil
 }
 
-// holdStackForSale makes the stack of a sell order the plan's only item row.
+// holdStackForSale makes the stack of a sell order the plan's first item row.
 func (v *evaluator) holdStackForSale(legIndex int32) *meridianv1.Error {
 	c := v.command
 	index, err := v.loadSubjectRow(legIndex, c.Order.Item, 0)
@@ -56,6 +61,36 @@ func (v *evaluator) holdStackForSale(legIndex int32) *meridianv1.Error {
 		return newQuantityError(c.Actor, row, uint64(c.Order.Quantity))
 	}
 	return v.checkEmpty(index)
+}
+
+// holdItemShared keeps itemID in its position until the decision, and returns its row.
+func (v *evaluator) holdItemShared(legIndex int32, itemID uint64) (int32, *meridianv1.Error) {
+	index, err := v.loadItemRow(legIndex, itemID)
+	if err == nil {
+		v.plan.items[index].hold = max(v.plan.items[index].hold, holdShared)
+	}
+	return index, err
+}
+
+// holdDeliveryContainer returns containerID if it can take a stack from a settlement, and otherwise 0 for the top level.
+// The holds keep either result valid until the decision: the leg, which is not a deposit, holds the lease.
+func (v *evaluator) holdDeliveryContainer(legIndex int32, containerID uint64) (uint64, *meridianv1.Error) {
+	depth := 1
+	for itemID := containerID; itemID != 0; depth++ {
+		index, err := v.holdItemShared(legIndex, itemID)
+		if err == errWait {
+			return 0, err
+		} else if err != nil {
+			// The account lacks the container, which must not arrive before the decision.
+			v.plan.legs[legIndex].holds |= holdsExclusive
+			return 0, nil
+		}
+		itemID = v.plan.items[index].Container
+	}
+	if depth > command.MaxContainerDepth || v.plan.items[v.findRow(legIndex, containerID)].isCheckedOut {
+		return 0, nil
+	}
+	return containerID, v.changeContents(legIndex, containerID)
 }
 
 // AssignDeliveredItemID puts into the vote of plan the ID of the stack that a book may deliver for c, so that
@@ -87,7 +122,7 @@ func (m *committer) commitBookOutcome(actor *leg, outcome *command.BookOutcome) 
 	owner.addBalance(command.MarketCurrency, outcome.MoneyChange)
 	m.addMarketMoneyEffect(actor, commodity, outcome.MoneyChange)
 	if outcome.QuantityDelivered > 0 {
-		deliveredItemID = m.deliverStack(actor, commodity, outcome.QuantityDelivered)
+		deliveredItemID = m.deliverStack(actor, commodity, outcome.QuantityDelivered, 0)
 	}
 	if m.command.Type == command.TypePlaceOrder && outcome.RestingQuantity > 0 {
 		owner.addKey(makeOrderKey(commodity, outcome.OrderID))
@@ -140,9 +175,9 @@ func (m *committer) addMarketMoneyEffect(local *leg, commodity uint32, change in
 	}
 }
 
-// deliverStack creates a top-level stack of goods from a book, and returns its ID.
-func (m *committer) deliverStack(local *leg, commodity uint32, quantity int64) uint64 {
-	stack := Item{Version: 1, Quantity: quantity, Type: commodity}
+// deliverStack creates a stack of goods from a book in containerID, which may be 0, and returns its ID.
+func (m *committer) deliverStack(local *leg, commodity uint32, quantity int64, containerID uint64) uint64 {
+	stack := Item{Container: containerID, Version: 1, Quantity: quantity, Type: commodity}
 	if assigned := m.plan.vote.createdIDs; len(assigned) > 0 {
 		stack.ID = assigned[0].value
 	} else {
@@ -154,7 +189,8 @@ func (m *committer) deliverStack(local *leg, commodity uint32, quantity int64) u
 	return stack.ID
 }
 
-// evaluateSettlement adds a step for each local operation, with the accepted money in item.Quantity.
+// evaluateSettlement adds a step for each local operation, with the accepted money in item.Quantity and the
+// goods' container in item.Container.
 //
 // Changes of the order index need no exclusive hold. The book's shard timestamps a placement before the
 // settlement that closes the order, and its channel delivers them in that order. Only after a split of that
@@ -183,6 +219,11 @@ func (v *evaluator) evaluateSettlement() *meridianv1.Error {
 		if err != nil {
 			return err
 		}
+		if operation.Container != 0 {
+			if added.item.Container, err = v.holdDeliveryContainer(legIndex, operation.Container); err != nil {
+				return err
+			}
+		}
 		added.item.Quantity = accepted
 		v.plan.vote.acceptedMoney = append(v.plan.vote.acceptedMoney, operationValue{int32(index), uint64(accepted)})
 	}
@@ -207,12 +248,13 @@ func (v *evaluator) acceptMoney(legIndex int32, amount int64) (accepted int64, e
 
 func (m *committer) commitSettlement() {
 	m.commitWallets()
+	m.commitContentsVersions()
 	for index := range m.plan.steps {
 		planned := &m.plan.steps[index]
 		local, operation := &m.plan.legs[planned.leg], &m.command.Operations[planned.operation]
 		switch {
 		case operation.Type == command.OperationSettle:
-			m.deliverPayable(local, operation, planned.item.Quantity)
+			m.deliverPayable(local, operation, planned.item.Quantity, planned.item.Container)
 		case operation.Key == 0:
 			local.account.addPayableMarkers(operation.Asset, -operation.Amount)
 		default:
@@ -221,10 +263,10 @@ func (m *committer) commitSettlement() {
 	}
 }
 
-func (m *committer) deliverPayable(local *leg, operation *command.Operation, acceptedMoney int64) {
+func (m *committer) deliverPayable(local *leg, operation *command.Operation, acceptedMoney int64, containerID uint64) {
 	m.addMarketMoneyEffect(local, operation.Asset, acceptedMoney)
 	if operation.Key > 0 {
-		m.deliverStack(local, operation.Asset, int64(operation.Key))
+		m.deliverStack(local, operation.Asset, int64(operation.Key), containerID)
 	}
 	if acceptedMoney < operation.Amount {
 		local.account.addPayableMarkers(operation.Asset, 1)

@@ -19,6 +19,7 @@ const (
 	levelBytes        = 40 + 24
 	expiryBytes       = 24
 	candleBytes       = 48
+	detailsBytes      = 32 + 64 + 32
 )
 
 // bookHeader is the stored part of a book that is always resident.
@@ -70,6 +71,9 @@ type bookContents struct {
 	// firstChangedCandle is the number of the first candle that differs from its row.
 	firstChangedCandle     uint64
 	orderRows, payableRows rowTracker
+	// details is keyed by the IDs of open orders, and deliveries by account. Each is nil until its first entry.
+	details    map[uint64]*orderDetails
+	deliveries map[uint64][]delivery
 	// uncheckedAccounts is the cache of VisitUncheckedAccounts.
 	uncheckedAccounts []uint64
 }
@@ -109,6 +113,7 @@ type orderTerms struct {
 	side                        meridianv1.Side
 	prepaidFee                  uint32
 	price, quantity, expireTime int64
+	details                     *orderDetails
 }
 
 // trader is an account's state in one book. It exists while the account has an order or a payable.
@@ -176,7 +181,9 @@ func (b *book) getTerms(index uint32) orderTerms {
 	if o.level != noIndex {
 		level := b.levels.at(o.level)
 		terms.side, terms.price, terms.quantity, terms.expireTime = level.side, level.price, o.remainder, o.expireTime
-		terms.prepaidFee = o.prepaidFee
+		if terms.prepaidFee = o.prepaidFee; b.details != nil {
+			terms.details = b.details[o.id]
+		}
 	}
 	return terms
 }
@@ -244,6 +251,12 @@ func (b *book) insertOrder(terms *orderTerms, sequence uint64) uint32 {
 	if terms.expireTime != 0 {
 		b.expiries.addOrder(index)
 	}
+	if terms.details != nil {
+		if b.details == nil {
+			b.details = map[uint64]*orderDetails{}
+		}
+		b.details[terms.id] = terms.details
+	}
 	return index
 }
 
@@ -262,6 +275,9 @@ func (b *book) unlinkOrder(index uint32) {
 	b.removeFromList(&b.traders.at(o.trader).openOrders, traderLinks, index)
 	b.openOrderIndexes.removeRecord(o.id, index)
 	b.openOrderCount--
+	if b.details != nil {
+		delete(b.details, o.id)
+	}
 	if o.expireTime != 0 {
 		b.expiries.removeOrder(index)
 	}
@@ -309,5 +325,6 @@ func (c *bookContents) releaseVectors() {
 
 func (c *bookContents) estimateBytes() int64 {
 	return bookContentsBytes + int64(c.orders.length)*orderBytes + int64(c.traders.length)*traderBytes +
-		int64(c.levels.length)*levelBytes + int64(c.expiries.Len())*expiryBytes + int64(c.candles.length)*candleBytes
+		int64(c.levels.length)*levelBytes + int64(c.expiries.Len())*expiryBytes + int64(c.candles.length)*candleBytes +
+		int64(len(c.details))*detailsBytes
 }

@@ -21,6 +21,8 @@ type execution struct {
 	money, goods uint128.Total
 	// saleFees is the sum of the fees of the fills, whoever paid them. brokerFee is drawn from the actor's wallet.
 	saleFees, brokerFee int64
+	// hasDeliveries is true once goods for a container of the actor have become payable.
+	hasDeliveries bool
 }
 
 // Execute decides a compiled TypePlaceOrder, TypeCancelOrders, TypeAmendOrder, TypeHaltBook or TypeSetBookFees
@@ -45,7 +47,7 @@ func (m *Market) Execute(
 	e := execution{book: b, actor: c.Actor, timestamp: timestamp, outcome: outcome, effects: effects}
 	switch c.Type {
 	case command.TypePlaceOrder:
-		e.placeOrder(&c.Order, transactionID, c.Flag)
+		e.placeOrder(c, transactionID)
 	case command.TypeCancelOrders:
 		e.cancelOrders(c.IDs, c.Flag)
 	case command.TypeAmendOrder:
@@ -136,13 +138,15 @@ func validateAmendment(b *book, c *command.Command) *meridianv1.Error {
 	return nil
 }
 
-func (e *execution) placeOrder(placed *command.Order, orderID uint64, isImmediate bool) {
+func (e *execution) placeOrder(c *command.Command, orderID uint64) {
+	placed := &c.Order
 	if hasExpired(placed.ExpireTime, e.timestamp) && e.book.market.entryVersion >= command.EntryVersion3 {
 		e.outcome.OrderID = orderID
 		return
 	}
 	terms := orderTerms{id: orderID, account: e.actor, side: placed.Side, price: placed.Price, quantity: placed.Quantity, expireTime: placed.ExpireTime}
-	e.enterOrder(terms, 0, isImmediate)
+	terms.details = newOrderDetails(c.OrderOptions.Container, c.Metadata)
+	e.enterOrder(terms, 0, c.Flag)
 	e.chargeBrokerFee(terms.price * e.outcome.RestingQuantity)
 }
 
@@ -161,12 +165,12 @@ func (e *execution) enterOrder(terms orderTerms, escrow int64, isImmediate bool)
 		surplus := escrow - outcome.FilledValue - terms.price*outcome.RestingQuantity
 		outcome.MoneyChange = min(surplus, 0)
 		e.money.Add(max(surplus, 0))
-		e.goods.Add(outcome.FilledQuantity)
+		e.addActorGoods(&terms, outcome.FilledQuantity)
 		return
 	}
 	surplus := escrow - outcome.FilledQuantity - outcome.RestingQuantity
 	outcome.QuantityTaken, outcome.Fee = max(-surplus, 0), e.saleFees
-	e.goods.Add(max(surplus, 0))
+	e.addActorGoods(&terms, max(surplus, 0))
 	e.money.Add(outcome.FilledValue - e.saleFees)
 }
 
@@ -202,7 +206,7 @@ func (e *execution) withdrawOrder(index uint32) orderTerms {
 func (e *execution) returnEscrow(terms *orderTerms) {
 	money, goods := terms.getEscrow()
 	e.money.Add(money)
-	e.goods.Add(goods)
+	e.addActorGoods(terms, goods)
 }
 
 // getEscrow returns what the book holds for an order. One of the two amounts is 0.
@@ -244,7 +248,7 @@ func (e *execution) deliverProceeds(creditLimit int64) {
 	outcome.MoneyChange += e.money.Take(creditLimit) - e.brokerFee
 	outcome.Fee += e.brokerFee
 	outcome.QuantityDelivered = e.goods.Take(math.MaxInt64)
-	isDeferred := !e.money.IsZero() || !e.goods.IsZero()
+	isDeferred := e.hasDeliveries || !e.money.IsZero() || !e.goods.IsZero()
 	for !e.money.IsZero() || !e.goods.IsZero() {
 		deferred := b.addEffect(e.effects, meridianv1.EffectType_EFFECT_TYPE_PAYABLE_DEFERRED, e.actor)
 		deferred.Amount, deferred.Quantity = e.money.Take(math.MaxInt64), e.goods.Take(math.MaxInt64)
@@ -270,5 +274,8 @@ func (b *book) addEffect(effects *effect.List, effectType meridianv1.EffectType,
 func (b *book) addOrderEffect(effects *effect.List, effectType meridianv1.EffectType, terms *orderTerms) *meridianv1.Effect {
 	added := b.addEffect(effects, effectType, terms.account)
 	added.OrderId, added.Side, added.Price, added.Quantity = terms.id, terms.side, terms.price, terms.quantity
+	if terms.details != nil {
+		added.ContainerId, added.Attributes = terms.details.container, terms.details.metadata
+	}
 	return added
 }

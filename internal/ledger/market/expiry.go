@@ -58,7 +58,7 @@ func (b *book) expireOrder(index uint32, effects *effect.List) {
 	terms := b.getTerms(index)
 	b.closeOrder(index)
 	money, goods := terms.getEscrow()
-	b.addPayable(b.orders.at(index).trader, money, goods)
+	b.addOrderProceeds(b.orders.at(index).trader, &terms, money, goods)
 	b.addOrderEffect(effects, meridianv1.EffectType_EFFECT_TYPE_ORDER_EXPIRED, &terms)
 }
 

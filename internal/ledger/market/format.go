@@ -99,8 +99,11 @@ func decodeHeader(key, value []byte) (bookHeader, error) {
 
 func (t *orderTerms) append(buffer []byte) []byte {
 	buffer = appendVarints(codec.AppendFixed64(buffer, t.id), t.account, uint64(t.side), uint64(t.price), uint64(t.quantity), uint64(t.expireTime))
-	if t.prepaidFee != 0 {
+	if t.prepaidFee != 0 || t.details != nil {
 		buffer = codec.AppendUint(buffer, uint64(t.prepaidFee))
+	}
+	if t.details != nil {
+		buffer = codec.AppendBytes(codec.AppendUint(buffer, t.details.container), t.details.metadata)
 	}
 	return buffer
 }
@@ -113,16 +116,31 @@ func readOrderTerms(reader *codec.Reader) orderTerms {
 	if reader.Len() > 0 {
 		terms.prepaidFee = uint32(reader.Uint())
 	}
+	if reader.Len() > 0 {
+		terms.details = newOrderDetails(reader.Uint(), reader.Bytes())
+	}
 	return terms
 }
 
-func (p *payable) append(buffer []byte, account uint64) []byte {
+func (p *payable) append(buffer []byte, account uint64, deliveries []delivery) []byte {
 	buffer = p.goods.Append(p.money.Append(codec.AppendUint(buffer, account)))
-	return codec.AppendBool(codec.AppendUint(buffer, uint64(p.markerCount)), p.isSetAside)
+	buffer = codec.AppendBool(codec.AppendUint(buffer, uint64(p.markerCount)), p.isSetAside)
+	for _, owed := range deliveries {
+		buffer = owed.goods.Append(codec.AppendUint(buffer, owed.container))
+	}
+	return buffer
 }
 
 func readPayable(reader *codec.Reader) (account uint64, stored payable) {
 	return reader.Uint(), payable{money: uint128.ReadTotal(reader), goods: uint128.ReadTotal(reader), markerCount: uint32(reader.Uint()), isSetAside: reader.Bool()}
+}
+
+// readDeliveries reads the rest of a payable's row.
+func readDeliveries(reader *codec.Reader) (deliveries []delivery) {
+	for reader.Len() > 0 && reader.Err() == nil {
+		deliveries = append(deliveries, delivery{container: reader.Uint(), goods: uint128.ReadTotal(reader)})
+	}
+	return deliveries
 }
 
 func (c *candle) append(buffer []byte) []byte {

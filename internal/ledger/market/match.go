@@ -75,7 +75,7 @@ func (e *execution) fillOrder(makerIndex uint32, fill, taker *orderTerms) {
 		maker.prepaidFee = fill.prepaidFee
 	}
 	if fill.side == buy {
-		b.addPayable(maker.trader, 0, fill.quantity)
+		b.addOrderProceeds(maker.trader, fill, 0, fill.quantity)
 	} else {
 		b.addPayable(maker.trader, value-fee, 0)
 	}

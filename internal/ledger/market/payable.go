@@ -15,6 +15,7 @@ const maxRetryCount = 4096
 // payable is what a book owes an account. Matching only adds to it, and a settlement subtracts exactly
 // its own amounts, so the two need no mutual exclusion.
 type payable struct {
+	// goods omits those of the deliveries.
 	money, goods uint128.Total
 	// markerCount mirrors the counter of the entry (commodity, order ID 0) in the account's order index,
 	// which leads readers to a payable that no indexed order leads to. It is a counter so that a
@@ -22,9 +23,13 @@ type payable struct {
 	markerCount uint32
 	// isSetAside is true from a settlement whose money the wallet refused until RetryPayables.
 	isSetAside bool
+	// hasDeliveries is true if bookContents.deliveries has the account.
+	hasDeliveries bool
 }
 
-func (p *payable) hasProceeds() bool { return !p.money.IsZero() || !p.goods.IsZero() }
+func (p *payable) hasProceeds() bool {
+	return !p.money.IsZero() || !p.goods.IsZero() || p.hasDeliveries
+}
 
 // queuedPayable refers to a trader. It is stale once the trader has another sequence number.
 type queuedPayable struct {

@@ -48,11 +48,19 @@ func (b *book) appendDepth(depth []*meridianv1.PriceLevel, side *levelIndex, lev
 // readTrader adds the trader's payable to view, and its orders among orderIDs or else its oldest ones.
 func (b *book) readTrader(traderIndex uint32, orderIDs []uint64, view *meridianv1.BookView) {
 	t := b.traders.at(traderIndex)
-	view.PayableMoney, view.PayableQuantity = t.money.Saturate(), t.goods.Saturate()
+	goods := t.goods
+	for _, owed := range b.getDeliveries(t) {
+		goods.Add(owed.goods.Saturate())
+	}
+	view.PayableMoney, view.PayableQuantity = t.money.Saturate(), goods.Saturate()
 	addOrder := func(index uint32) {
 		terms := b.getTerms(index)
-		*addElement(&view.Orders) = meridianv1.Order{
+		added := addElement(&view.Orders)
+		*added = meridianv1.Order{
 			Id: terms.id, Side: terms.side, Price: terms.price, RemainingQuantity: terms.quantity, ExpireTime: terms.expireTime,
+		}
+		if terms.details != nil {
+			added.DeliveryContainerId, added.Metadata = terms.details.container, terms.details.metadata
 		}
 	}
 	for _, orderID := range orderIDs {

@@ -41,9 +41,12 @@ func ScanRows(reader rows.Reader, slots command.SlotRange, visit func(BookTotals
 				escrowMoney.Add(money)
 				escrowGoods.Add(goods)
 			},
-			visitPayable: func(_, _ uint64, stored payable) {
+			visitPayable: func(_, _ uint64, stored payable, deliveries []delivery) {
 				payableMoney.Add(payableMoney, stored.money.Big())
 				payableGoods.Add(payableGoods, stored.goods.Big())
+				for _, owed := range deliveries {
+					payableGoods.Add(payableGoods, owed.goods.Big())
+				}
 			},
 			visitCandle: func(candle) {},
 		})
@@ -81,7 +84,7 @@ func scanHeaders(reader rows.Reader) (headers []bookHeader, hasLayoutRow bool, e
 // contentsVisitor receives a book's orders and payables in sequence order, and its candles in ring order.
 type contentsVisitor struct {
 	visitOrder   func(sequence uint64, terms orderTerms)
-	visitPayable func(sequence, account uint64, stored payable)
+	visitPayable func(sequence, account uint64, stored payable, deliveries []delivery)
 	visitCandle  func(stored candle)
 }
 
@@ -109,7 +112,7 @@ func scanContents(reader rows.Reader, header *bookHeader, visitor contentsVisito
 			}
 		case payableRow:
 			account, stored := readPayable(&row)
-			visitor.visitPayable(number, account, stored)
+			visitor.visitPayable(number, account, stored, readDeliveries(&row))
 			payableCount++
 		case candleRow:
 			visitor.visitCandle(readCandle(&row))

@@ -42,11 +42,11 @@ func (b *book) appendOperations(t *trader, c *command.Command) {
 	appendOperation := func(operationType command.OperationType, amount int64, key uint64) {
 		c.Operations = append(c.Operations, command.Operation{Type: operationType, Account: t.account, Asset: b.commodity, Amount: amount, Key: key})
 	}
-	if t.hasProceeds() {
+	if !t.money.IsZero() || !t.goods.IsZero() {
 		appendOperation(command.OperationSettle, t.money.Saturate(), uint64(t.goods.Saturate()))
 	}
 	// The account's index must lead to this book until the last of the proceeds is delivered.
-	if !t.money.FitsInt64() || !t.goods.FitsInt64() {
+	if t.hasDeliveries && !b.appendDeliveries(t, c) || !t.money.FitsInt64() || !t.goods.FitsInt64() {
 		return
 	}
 	if t.markerCount > 0 {
@@ -75,7 +75,7 @@ func (m *Market) CommitSettlement(c *command.Command, acceptedMoney []int64, eff
 	}
 }
 
-// settlePayable applies the operations of one trader, of which only the first can be an OperationSettle.
+// settlePayable applies the operations of one trader, of which only the first can deliver money.
 func (b *book) settlePayable(operations []command.Operation, acceptedMoney int64, effects *effect.List) {
 	account := operations[0].Account
 	traderIndex := b.findTrader(account)
@@ -85,6 +85,8 @@ func (b *book) settlePayable(operations []command.Operation, acceptedMoney int64
 	t := b.dequeuePayable(traderIndex)
 	for index := range operations {
 		switch operation := &operations[index]; {
+		case operation.Container != 0:
+			b.settleDelivery(t, operation, effects)
 		case operation.Type == command.OperationSettle:
 			b.subtractProceeds(t, acceptedMoney, int64(operation.Key), effects)
 			if acceptedMoney < operation.Amount {

@@ -20,7 +20,7 @@ const (
 // The sizes of the elements of a large response. A record has no useful bound, and few reach recordBytes.
 const (
 	itemBytes   = command.MaxAttributeBytes + 64
-	orderBytes  = 64
+	orderBytes  = command.MaxOrderMetadataBytes + 64
 	recordBytes = 8 << 10
 )
 

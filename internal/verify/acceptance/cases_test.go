@@ -37,6 +37,7 @@ func TestKnownDuplicationsOnHealthyCluster(t *testing.T) {
 		{"execution_at_resting_price", testExecutionAtRestingPrice},
 		{"fill_or_kill", testFillOrKill},
 		{"book_fees", testBookFees},
+		{"delivery_container", testDeliveryContainer},
 		{"large_balance_through_json", testLargeBalanceThroughJSON},
 		{"dropped_replies", testDroppedReplies},
 		{"equal_timestamps", testEqualTimestamps},

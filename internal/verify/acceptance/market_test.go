@@ -1,6 +1,7 @@
 package acceptance
 
 import (
+	"fmt"
 	"math"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
@@ -107,4 +108,49 @@ func testBookFees(s *scenario) {
 	}
 	s.waitForHoldings(seller, 5+980, 0)
 	s.waitForHoldings(treasury, 20+10, 0)
+}
+
+func testDeliveryContainer(s *scenario) {
+	seller, buyer := s.createAccount(0), s.createAccount(100)
+	hangar, station := s.mintItem(seller, 1, 0), s.mintItem(buyer, 1, 0)
+	innermost := station
+	for range 7 {
+		innermost = s.mintItem(buyer, 1, innermost)
+	}
+	waitForStack := func(owner client.Party, quantity int64, containerID uint64) {
+		s.waitUntil(func() error {
+			items := s.listItems(owner)
+			for _, item := range items {
+				if item.Quantity == quantity && item.ContainerId == containerID {
+					return nil
+				}
+			}
+			return fmt.Errorf("items %v, expected %d units in container %d", items, quantity, containerID)
+		})
+	}
+	newBid := func(quantity int64, containerID uint64) *meridianv1.Request {
+		request := s.newBid(buyer, 1, quantity)
+		request.GetAction().GetPlaceOrder().DeliveryContainerId = containerID
+		return request
+	}
+	ask := &meridianv1.PlaceOrder{
+		Commodity: s.commodity, Side: meridianv1.Side_SIDE_SELL, Price: 1, Quantity: 20, ItemId: s.mintItem(seller, 20, hangar),
+		DeliveryContainerId: hangar, Metadata: make([]byte, 65),
+	}
+	s.expectCode(s.service, client.NewPlaceOrder(seller, ask), meridianv1.Code_CODE_LIMIT_EXCEEDED)
+	ask.Metadata = []byte("station 4")
+	orderID := s.commit(s.service, client.NewPlaceOrder(seller, ask)).Order.OrderId
+	if order := s.readBook(seller).Orders[0]; string(order.Metadata) != "station 4" || order.DeliveryContainerId != hangar {
+		s.Errorf("order %v, expected the metadata and the container %d of its placement", order, hangar)
+	}
+	s.expectCode(s.service, newBid(2, hangar), meridianv1.Code_CODE_ITEM_NOT_OWNED)
+	s.commit(s.service, newBid(2, station))
+	waitForStack(buyer, 2, station)
+	s.commit(s.service, newBid(3, innermost))
+	waitForStack(buyer, 3, 0)
+	s.checkOut(s.openSession(), buyer)
+	s.commit(s.service, newBid(4, station))
+	waitForStack(buyer, 4, 0)
+	s.commit(s.service, client.NewCancelOrders(seller, s.commodity, orderID))
+	waitForStack(seller, 11, hangar)
 }

@@ -156,7 +156,7 @@ func (p *partition) applyAccountEffects(s *step, a *account, effects []*v1.Effec
 	var hasItemEffect bool
 	for index, effect := range effects {
 		switch {
-		case effect.Account != a.id:
+		case effect.Account != a.id, isDelivery(effect):
 		case isMoneyEffect(effect):
 			p.walletChanges.add(effect.Currency, getMoneyChange(effect))
 		case isItemEffect(effect):

@@ -17,6 +17,8 @@ type order struct {
 	id, account                  uint64
 	side                         v1.Side
 	price, remainder, expireTime int64
+	// container is the delivery container, and metadata a hash.
+	container, metadata uint64
 	// exactFees is the sum of value * sale rate over the fills, in millionths, or nil for 0. It is replaced, never modified.
 	exactFees *big.Int
 	// sequence counts the orders that have come to rest in the book.
@@ -36,6 +38,8 @@ type level struct {
 type position struct {
 	orders                     map[uint64]*order
 	payableMoney, payableGoods int128
+	// goodsByContainer divides payableGoods by delivery container, with 0 for none.
+	goodsByContainer map[uint64]int128
 }
 
 type candle struct {
@@ -132,6 +136,7 @@ func (b *book) addOrder(effect *v1.Effect, exactFees *big.Int) {
 	added := &order{
 		id: effect.OrderId, account: effect.Account, side: effect.Side, price: effect.Price, remainder: effect.Quantity,
 		expireTime: effect.ExpireTime, sequence: b.lastSequence, level: queue, previous: queue.last, exactFees: exactFees,
+		container: effect.ContainerId, metadata: hashAttributes(effect.Attributes),
 	}
 	if queue.last == nil {
 		queue.first = added
@@ -193,13 +198,22 @@ func (p *partition) checkExpiries(s *step, b *book) {
 }
 
 // addPayable reports whether the payable of account is still not negative.
-func (b *book) addPayable(account uint64, money, goods int64) (isValid bool) {
+func (b *book) addPayable(account, container uint64, money, goods int64) (isValid bool) {
 	held := b.getPosition(account)
 	held.payableMoney, held.payableGoods = held.payableMoney.add(money), held.payableGoods.add(goods)
+	containerGoods := held.goodsByContainer[container].add(goods)
+	switch {
+	case containerGoods == int128{}:
+		delete(held.goodsByContainer, container)
+	case held.goodsByContainer == nil:
+		held.goodsByContainer = map[uint64]int128{container: containerGoods}
+	default:
+		held.goodsByContainer[container] = containerGoods
+	}
 	if len(held.orders) == 0 && held.payableMoney == (int128{}) && held.payableGoods == (int128{}) {
 		delete(b.positions, account)
 	}
-	return !held.payableMoney.isNegative() && !held.payableGoods.isNegative()
+	return !held.payableMoney.isNegative() && !containerGoods.isNegative()
 }
 
 func (b *book) addToCandle(timestamp, price, quantity int64) {
@@ -225,9 +239,9 @@ func (p *partition) applyBookEffects(s *step, b *book, effects []*v1.Effect) {
 		case bookHalted:
 			b.isHalted = effect.Flag
 		case payableDeferred:
-			b.addPayable(effect.Account, effect.Amount, effect.Quantity)
+			b.addPayable(effect.Account, effect.ContainerId, effect.Amount, effect.Quantity)
 		case payableSettled:
-			if !b.addPayable(effect.Account, -effect.Amount, -effect.Quantity) {
+			if !b.addPayable(effect.Account, effect.ContainerId, -effect.Amount, -effect.Quantity) {
 				p.reportStep(PromiseConservation, s, "effect {%v} settles more than is payable", effect)
 			}
 		case orderRested:
@@ -250,6 +264,7 @@ func (p *partition) applyOrderReduction(s *step, b *book, effect *v1.Effect) {
 	reduced := b.findOrder(effect.Account, effect.OrderId)
 	closesOrder := effect.Type == orderCancelled || effect.Type == orderExpired
 	if reduced == nil || reduced.side != effect.Side || reduced.price != effect.Price ||
+		reduced.container != effect.ContainerId || reduced.metadata != hashAttributes(effect.Attributes) ||
 		effect.Quantity > reduced.remainder || closesOrder && effect.Quantity != reduced.remainder {
 		p.reportStep(PromiseConservation, s, "effect {%v} does not fit the open order %+v", effect, reduced)
 		return
@@ -267,5 +282,5 @@ func (p *partition) applyOrderReduction(s *step, b *book, effect *v1.Effect) {
 		}
 	}
 	b.reduceOrder(reduced, effect.Quantity)
-	b.addPayable(effect.Account, money, goods)
+	b.addPayable(effect.Account, effect.ContainerId, money, goods)
 }

@@ -190,6 +190,9 @@ func (e *execution) executeMarketAction(result *v1.ActionResult) {
 		e.walletChanges.add(marketCurrency, -action.GetAmendOrder().GetAdditionalFunds())
 	}
 	e.walletChanges.add(marketCurrency, -getMaxBrokerFee(action))
+	if id := action.GetPlaceOrder().GetDeliveryContainerId(); id != 0 && e.account.getItems().find(id) == nil {
+		e.fail(v1.Code_CODE_ITEM_NOT_OWNED, id)
+	}
 	e.expect(change{effectType: moneyFromMarket, currency: marketCurrency, commodity: commodity, amount: order.GetMoneyChange()})
 	if order.GetQuantityDelivered() != 0 {
 		e.expect(change{

@@ -56,7 +56,7 @@ func (b *book) trackSaleFees(effect *v1.Effect, takerFees *big.Int) *big.Int {
 // creditFee applies the fee of a fill or of brokerFeePaid to its recipient, if it has one.
 func (b *book) creditFee(effect *v1.Effect) {
 	if effect.Key != 0 {
-		b.addPayable(effect.Key, effect.Amount, 0)
+		b.addPayable(effect.Key, 0, effect.Amount, 0)
 	}
 }
 

@@ -51,16 +51,20 @@ func (e *execution) executeOnBook(s *step, b *book) {
 		place := body.PlaceOrder
 		e.matchOrder(b, order{
 			id: s.record.GetTransactionId(), account: actor, side: place.Side, price: place.Price,
-			remainder: place.Quantity, expireTime: place.ExpireTime,
+			remainder: place.Quantity, expireTime: place.ExpireTime, container: place.DeliveryContainerId, metadata: hashAttributes(place.Metadata),
 		}, !place.ImmediateOrCancel && !place.FillOrKill)
 		if place.FillOrKill && e.outcome.filledQuantity < place.Quantity {
 			e.fail(v1.Code_CODE_ORDER_NOT_FILLED, uint64(b.commodity))
 		}
 		e.expectBrokerFee(b, place.Price*e.outcome.restingQuantity)
+		e.deferGoods(b, place.DeliveryContainerId, e.outcome.goods)
 	case *v1.Action_CancelOrders:
 		e.executeCancellation(b, actor, body.CancelOrders)
 	case *v1.Action_AmendOrder:
 		e.executeAmendment(b, actor, body.AmendOrder)
+		if amended := b.findOrder(actor, body.AmendOrder.OrderId); amended != nil {
+			e.deferGoods(b, amended.container, e.outcome.goods)
+		}
 	}
 	e.expectEscrowChange(b, actor)
 }
@@ -69,7 +73,7 @@ func (e *execution) executeOnBook(s *step, b *book) {
 // that depends on undecided deposits, which no client can see.
 func (e *execution) expectEscrowChange(b *book, actor uint64) {
 	for _, effect := range e.step.record.GetEffects() {
-		if effect.Type == payableDeferred {
+		if effect.Type == payableDeferred && effect.ContainerId == 0 {
 			e.changes = append(e.changes, change{
 				effectType: payableDeferred, commodity: b.commodity, account: actor, amount: effect.Amount, quantity: effect.Quantity,
 			})
@@ -87,7 +91,10 @@ func (e *execution) expectEscrowChange(b *book, actor uint64) {
 }
 
 func describeOrder(effectType v1.EffectType, b *book, o *order, quantity int64) change {
-	return change{effectType: effectType, commodity: b.commodity, account: o.account, order: o.id, side: o.side, price: o.price, quantity: quantity}
+	return change{
+		effectType: effectType, commodity: b.commodity, account: o.account, order: o.id, side: o.side, price: o.price, quantity: quantity,
+		container: o.container, attributes: o.metadata,
+	}
 }
 
 // hasFillOrRest reports whether record matched its order, as the first release did even if that had expired.
@@ -180,6 +187,9 @@ func (e *execution) executeCancellation(b *book, actor uint64, cancellation *v1.
 	}
 	for _, cancelled := range orders {
 		e.expectRemoval(orderCancelled, b, cancelled, cancelled.remainder)
+		if cancelled.side == sideSell {
+			e.deferGoods(b, cancelled.container, cancelled.remainder)
+		}
 	}
 	e.outcome.cancelledCount = uint32(len(orders))
 }

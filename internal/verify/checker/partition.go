@@ -85,6 +85,9 @@ func (p *partition) replayTransaction(t *task) {
 			p.compareExecution(t, PromiseSerialOrder)
 			p.noteGuards(s)
 		}
+		if s.record.Kind == kindSettlement {
+			p.checkDeliveries(s, a, t.effects)
+		}
 		p.applyAccountEffects(s, a, t.effects)
 	}
 	p.indexHistory(t)

@@ -157,7 +157,7 @@ func (p *preparer) routeRecord(record *v1.TransactionRecord) {
 		if isBookEffect(effect) {
 			p.addRoute(subjectBook, uint64(effect.Commodity), effect)
 		}
-		if !isBookEffect(effect) || isOrderEffect(effect) {
+		if !isBookEffect(effect) || isOrderEffect(effect) || isDelivery(effect) {
 			p.addRoute(subjectAccount, effect.Account, effect)
 		}
 		if author := getAuthor(effect); author != effect.Account {

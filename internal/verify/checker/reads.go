@@ -268,7 +268,8 @@ func (b *book) comparePosition(account uint64, view *v1.BookView, isPartial bool
 	for index, shown := range view.Orders {
 		open := expected.orders[shown.Id]
 		if open == nil || index > 0 && view.Orders[index-1].Id >= shown.Id ||
-			shown.Side != open.side || shown.Price != open.price || shown.RemainingQuantity != open.remainder || shown.ExpireTime != open.expireTime {
+			shown.Side != open.side || shown.Price != open.price || shown.RemainingQuantity != open.remainder || shown.ExpireTime != open.expireTime ||
+			shown.DeliveryContainerId != open.container || hashAttributes(shown.Metadata) != open.metadata {
 			return fmt.Sprintf("order {%v} is out of order or differs from %+v", shown, open)
 		}
 	}

@@ -230,6 +230,9 @@ func (v *verification) compareDescription(s *step) {
 		v.reportStep(PromiseHistory, s, "kind, reason %d, metadata %x or related accounts %v differ from the request",
 			record.Reason, record.Metadata, record.RelatedAccounts)
 	}
+	if place := s.action.GetPlaceOrder(); place != nil && !bytes.Equal(record.Metadata, place.Metadata) {
+		v.reportStep(PromiseHistory, s, "metadata %x differs from the order's", record.Metadata)
+	}
 }
 
 // The kinds of the ledger's own transactions that the checker treats specially.

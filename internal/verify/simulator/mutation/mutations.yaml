@@ -194,6 +194,24 @@
   file: internal/ledger/market/fees.go
   original: "b.addPayable(b.findOrAddTrader(recipient), fees, 0)"
   mutated: "b.addPayable(b.findOrAddTrader(recipient), fees, 0); b.burnedFees.Add(fees)"
+- name: order-loses-metadata
+  expected_violation: "checker: matching"
+  target: ledger
+  file: internal/ledger/market/execute.go
+  original: "newOrderDetails(c.OrderOptions.Container, c.Metadata)"
+  mutated: "newOrderDetails(c.OrderOptions.Container, nil)"
+- name: expiry-ignores-delivery-container
+  expected_violation: "settles more than is payable"
+  target: ledger
+  file: internal/ledger/market/expiry.go
+  original: "b.addOrderProceeds(b.orders.at(index).trader, &terms, money"
+  mutated: "b.addPayable(b.orders.at(index).trader, money"
+- name: delivery-enters-checked-out-container
+  expected_violation: "no delivery puts the stack"
+  target: ledger
+  file: internal/ledger/economy/market.go
+  original: " || v.plan.items[v.findRow(legIndex, containerID)].isCheckedOut {"
+  mutated: " {"
 - name: freeze-succeeds-unconfirmed
   expected_violation: "after its freeze succeeded"
   target: ledger

@@ -67,6 +67,12 @@ func (c *Clients) placeOrder(a *account) {
 	if c.drawChance(0.3) {
 		order.ExpireTime = c.drawExpireTime()
 	}
+	if c.drawChance(0.3) {
+		order.DeliveryContainerId = c.drawItem(a, func(item *meridianv1.Item) bool { return item.Id != order.ItemId }).Id
+	}
+	if c.drawChance(0.3) {
+		order.Metadata = []byte{byte(c.random.IntN(256))}
+	}
 	c.sendAction(a, &meridianv1.Action{Body: &meridianv1.Action_PlaceOrder{PlaceOrder: order}})
 }
 
