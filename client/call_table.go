@@ -5,6 +5,7 @@ import (
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/base/memory/cpucache"
+	"github.com/dovetailforge/meridian/internal/base/retry"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 )
 
@@ -55,12 +56,10 @@ const (
 
 // call is a request that has no result yet. Times are durations since the client's creation.
 type call struct {
-	tag   uint64
-	state callState
-	kind  callKind
-	// isDeferred is set while an attempt from the backlog is queued or sent.
-	isDeferred bool
-	isRenewal  bool
+	tag       uint64
+	state     callState
+	kind      callKind
+	isRenewal bool
 	// slot is that of the shard that serves the call first, or noSlot.
 	slot command.Slot
 	// directLink is set while the attempt that is queued or sent bypasses the home link.
@@ -73,8 +72,7 @@ type call struct {
 	handler      Handler
 	session      *Session
 	request      []byte
-	// backlogEndTime is when the call leaves the backlog. It is 0 until the call first joins it.
-	backlogEndTime time.Duration
+	backlog      retry.BacklogState
 	// lastResponse is the latest response with a 2xx code. It becomes the result at the deadline.
 	lastResponse []byte
 }

@@ -17,6 +17,7 @@ import (
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/api/wire"
+	"github.com/dovetailforge/meridian/internal/base/retry"
 )
 
 // Client is one connection to a cluster. It is safe for concurrent use.
@@ -42,11 +43,7 @@ type Client struct {
 	isClosed  bool
 	table     callTable
 	sendQueue []uint64
-	budget    retryBudget
-	// Calls in budgetedRetries need a token from budget.
-	freeRetries, budgetedRetries retryHeap
-	backlog                      retryBacklog
-	lastBatchTime                time.Duration
+	retries   retry.Scheduler
 	// expiryScanTime is when to look for calls that are past their deadline.
 	expiryScanTime time.Duration
 	timer          *time.Timer
@@ -67,8 +64,7 @@ func New(options Options) (*Client, error) {
 	}
 	c := &Client{options: options, tlsConfig: tlsConfig, addresses: orderAddresses(&options), startTime: time.Now()}
 	c.events.recorder, c.router.isDisabled = options.Recorder, options.DisableRouting
-	c.budget = retryBudget{tokens: initialRetryTokens, capacity: max(initialRetryTokens, float64(options.MaxPendingCount))}
-	c.backlog.budget = c.budget
+	c.initializeRetries()
 	c.linkChanged, c.silenceTimeout = make(chan struct{}), addJitter(options.FailoverTimeout)
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
 	c.mutex.Lock()

@@ -121,14 +121,13 @@ func (c *Client) matchResponse(source *link, now time.Duration, response peekedR
 		c.suspendLeader(source.leader, now)
 	}
 	c.router.endAttempt(answered)
-	isRetry := answered.attemptCount > 1 || answered.isDeferred
-	c.backlog.endAttempt(answered)
+	isRetry := answered.attemptCount > 1 || answered.backlog.IsDeferred
+	c.retries.EndAttempt(&answered.backlog)
 	if class == classNoResult && c.scheduleRetry(answered, now, failure, response.encoded) {
 		return completions
 	}
 	if class != classNoResult {
-		c.budget.addAnswer(isRetry)
-		c.backlog.budget.addAnswer(isRetry)
+		c.retries.AddAnswer(isRetry)
 	}
 	return append(completions, c.completeCall(answered, failure.GetCode(), response.encoded))
 }
@@ -142,7 +141,7 @@ func (c *Client) completeCall(ended *call, code meridianv1.Code, response []byte
 	if ended.session != nil && getCodeClass(code) == classFenced {
 		done.session, done.fencedRequest = ended.session, bytes.Clone(ended.request)
 	}
-	c.backlog.endAttempt(ended)
+	c.retries.EndAttempt(&ended.backlog)
 	c.router.endAttempt(ended)
 	c.table.removeCall(ended)
 	if c.table.pendingCount == 0 {

@@ -157,8 +157,8 @@ func (c *Client) resendCalls(now time.Duration) {
 		if pending.directLink != nil {
 			continue
 		}
-		isWaiting := pending.state == stateAwaitingRetry && (pending.lastCode == meridianv1.Code_CODE_OVERLOADED || now < pending.backlogEndTime)
-		if c.backlog.endAttempt(pending); !isWaiting && !c.addToBacklog(pending, now, now) && pending.state != stateQueued {
+		isWaiting := pending.state == stateAwaitingRetry && (pending.lastCode == meridianv1.Code_CODE_OVERLOADED || pending.backlog.IsInBacklog(now))
+		if c.retries.EndAttempt(&pending.backlog); !isWaiting && !c.addToBacklog(pending, now) && pending.state != stateQueued {
 			c.queueCall(pending)
 		}
 	}

@@ -249,7 +249,7 @@ func (c *Client) appendCalls(batch []byte, target *link, sendQueue *[]uint64, no
 		suffix := wire.AppendVarintField(storage[:0], tagField, queued.tag)
 		timeout := min(queued.deadline-now, defaultAttemptTimeout)
 		suffix = wire.AppendVarintField(suffix, requestTimeoutField, uint64(timeout.Milliseconds()+1))
-		if queued.isDeferred {
+		if queued.backlog.IsDeferred {
 			batch = wire.AppendDeferredRequest(batch, queued.request, suffix)
 		} else {
 			batch = wire.AppendElement(batch, queued.request, suffix)

@@ -123,7 +123,7 @@ func (r *router) isWorthwhile(now time.Duration) bool {
 
 // findLeader returns the leader to which queued can be sent, or nil if it takes the home link.
 func (r *router) findLeader(queued *call, now time.Duration) *leader {
-	if queued.attemptCount > 0 || queued.isDeferred {
+	if queued.attemptCount > 0 || queued.backlog.IsDeferred {
 		return nil
 	}
 	shard, _ := slices.BinarySearch(r.lastSlots, uint32(queued.slot))
