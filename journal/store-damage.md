@@ -19,3 +19,9 @@ before its first checkpoint. An empty file, `committed-N`, now names the last co
 needs no sync of its own: whichever name survives a power loss is a lower bound.
 
 A first test truncated a table in place, and two replicas were rebuilt: after a split they share it through a hard link.
+
+## A restored replica that loses its rows
+
+Until its first checkpoint, a restored replica was complete if its `rows` directory existed. An emptied one opened as a new store, and the shard started empty from its genesis.
+The restore is now repeated unless the store has had a commit. If the backup is gone too, the replica counts as corrupt and is rebuilt from its peers.
+`TestRestoreReplacesLostRows` fails on the earlier code for a missing directory, an empty one and an empty store.
