@@ -58,5 +58,11 @@ A split under contention with link delays of up to 40 ms took 32 to 225 s. The s
 the attempts backed off to 16 s apart. It now gives up only if a reservation waits for a silent shard, or after 2.3 s, by when every attempt was decided or cancelled.
 Cancelling the pending attempts at the start was not built: their retries would be refused until the split anyway.
 
-Twelve splits in a row during `contended --scale 0.02 --round-trip 40ms`, both runs at once on a loaded machine, with the checker passing:
-1.1 to 4.2 s each with the rules for contention alone, and 1.0 to 1.6 s with the new drain too.
+Splits in a row at `--round-trip 40ms`, with the checker passing:
+
+| load | former rules | rules for contention | also the new drain |
+|---|---|---|---|
+| `contended --scale 0.02`, 10 debits/s | 1.0 to 4.3 s | 1.1 to 4.2 s | 1.0 to 1.6 s |
+| 1,000 payments/s and 250 debits/s | the second split had not ended after 39 s | | 1.1 to 1.4 s |
+
+`TestSplitOutwaitsSlowRoundsButNotASilentShard` fails with the fixed timeout.

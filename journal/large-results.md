@@ -50,3 +50,5 @@ the bystanders' p99 was 10 to 25 ms without any large request, so only large dif
 | 24 history pages of 21 MB, 8 at once, limit of 1 GiB: time; bystanders' p99 | 5.0 s; 194 ms | 10.9 s; 40 ms |
 | 2,000 `get_item` in an imported account of a million items: time; CPU | 1.0 s; 2.2 s | 0.5 s; 1.2 s |
 | 2,000 withdrawals, pages and lookups in it: CPU, two runs | 1.6; 1.6 s | 1.4; 1.4 s |
+
+`TestLargeViewsOfAReadAreNotLogged` and `TestLargeMoveTravelsInPartsAcrossRestarts` fail with their mechanism disabled.

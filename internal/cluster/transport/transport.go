@@ -157,7 +157,8 @@ func (t *Transport) Send(destination platform.NodeID, service platform.Service, 
 	selected := laneMain
 	if service == platform.ServiceSnapshot || service == platform.ServiceDelta {
 		selected = laneSnapshot
-	} else if service == platform.ServiceLargeReply {
+	}
+	if service == platform.ServiceLargeReply {
 		selected = laneLargeReply
 	}
 	queued := t.getPeer(destination).links[selected].enqueue(service, parts)
