@@ -80,10 +80,16 @@ func (b *book) addOrderProceeds(traderIndex uint32, terms *orderTerms, money, go
 	deliveries[index].goods.Add(goods)
 }
 
-// addActorGoods gives the actor goods from its order with terms. The actor's shard has voted without holding the
-// order's container, so goods for a container become payable.
+// addActorGoods gives the actor goods from its order with terms. It is small enough to be inlined.
 func (e *execution) addActorGoods(terms *orderTerms, goods int64) {
-	if terms.getContainer() == 0 || goods == 0 {
+	if goods > 0 {
+		e.routeActorGoods(terms, goods)
+	}
+}
+
+// routeActorGoods makes goods for a container payable, because only a settlement's vote prepares a container for them.
+func (e *execution) routeActorGoods(terms *orderTerms, goods int64) {
+	if terms.getContainer() == 0 {
 		e.goods.Add(goods)
 		return
 	}

@@ -146,31 +146,32 @@ func (e *execution) placeOrder(c *command.Command, orderID uint64) {
 	}
 	terms := orderTerms{id: orderID, account: e.actor, side: placed.Side, price: placed.Price, quantity: placed.Quantity, expireTime: placed.ExpireTime}
 	terms.details = newOrderDetails(c.OrderOptions.Container, c.Metadata)
-	e.enterOrder(terms, 0, c.Flag)
-	e.chargeBrokerFee(terms.price * e.outcome.RestingQuantity)
+	if e.enterOrder(&terms, 0, c.Flag); e.book.fees != nil {
+		e.chargeBrokerFee(terms.price * e.outcome.RestingQuantity)
+	}
 }
 
 // enterOrder matches an order and rests its remainder. escrow is what the book already holds for it:
 // money for a buy, and goods for a sell. The difference from what it needs is taken or returned.
-func (e *execution) enterOrder(terms orderTerms, escrow int64, isImmediate bool) {
+func (e *execution) enterOrder(terms *orderTerms, escrow int64, isImmediate bool) {
 	b, outcome := e.book, e.outcome
 	outcome.OrderID = terms.id
-	if mayRest := e.matchOrder(&terms); mayRest && !isImmediate && terms.quantity > 0 {
-		b.orderRows.markChanged(b.insertOrder(&terms, b.takeSequence()))
+	if mayRest := e.matchOrder(terms); mayRest && !isImmediate && terms.quantity > 0 {
+		b.orderRows.markChanged(b.insertOrder(terms, b.takeSequence()))
 		b.openOrderCount++
-		b.addOrderEffect(e.effects, meridianv1.EffectType_EFFECT_TYPE_ORDER_RESTED, &terms).ExpireTime = terms.expireTime
+		b.addOrderEffect(e.effects, meridianv1.EffectType_EFFECT_TYPE_ORDER_RESTED, terms).ExpireTime = terms.expireTime
 		outcome.RestingQuantity = terms.quantity
 	}
 	if terms.side == buy {
 		surplus := escrow - outcome.FilledValue - terms.price*outcome.RestingQuantity
 		outcome.MoneyChange = min(surplus, 0)
 		e.money.Add(max(surplus, 0))
-		e.addActorGoods(&terms, outcome.FilledQuantity)
+		e.addActorGoods(terms, outcome.FilledQuantity)
 		return
 	}
 	surplus := escrow - outcome.FilledQuantity - outcome.RestingQuantity
 	outcome.QuantityTaken, outcome.Fee = max(-surplus, 0), e.saleFees
-	e.addActorGoods(&terms, max(surplus, 0))
+	e.addActorGoods(terms, max(surplus, 0))
 	e.money.Add(outcome.FilledValue - e.saleFees)
 }
 
@@ -227,7 +228,7 @@ func (e *execution) amendOrder(amendment *command.Order) {
 		money, goods := terms.getEscrow()
 		previousValue := terms.price * terms.quantity
 		terms.price, terms.quantity = amendment.Price, quantity
-		if e.enterOrder(terms, money+goods, false); e.outcome.RestingQuantity == 0 {
+		if e.enterOrder(&terms, money+goods, false); e.outcome.RestingQuantity == 0 {
 			e.outcome.ClosedOrderIDs = append(e.outcome.ClosedOrderIDs, terms.id)
 		}
 		e.chargeBrokerFee(terms.price*e.outcome.RestingQuantity - previousValue)
@@ -244,7 +245,10 @@ func (e *execution) amendOrder(amendment *command.Order) {
 // deliverProceeds collects the fees, gives the actor what its wallet and one stack can take, and makes the rest payable.
 func (e *execution) deliverProceeds(creditLimit int64) {
 	b, outcome := e.book, e.outcome
-	burnedFees := e.collectFees()
+	fees, burnedFees := e.saleFees+e.brokerFee, int64(0)
+	if fees > 0 {
+		burnedFees = b.collectFees(fees)
+	}
 	outcome.MoneyChange += e.money.Take(creditLimit) - e.brokerFee
 	outcome.Fee += e.brokerFee
 	outcome.QuantityDelivered = e.goods.Take(math.MaxInt64)

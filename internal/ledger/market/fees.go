@@ -56,10 +56,9 @@ func (e *execution) chargeBrokerFee(addedValue int64) {
 	}
 }
 
-// collectFees makes the action's fees payable to the book's recipient, or burns them.
-func (e *execution) collectFees() (burnedFees int64) {
-	b, fees := e.book, e.saleFees+e.brokerFee
-	if recipient := b.fees.GetRecipient(); recipient != 0 && fees > 0 {
+// collectFees makes an action's fees payable to the book's recipient, or burns them.
+func (b *book) collectFees(fees int64) (burnedFees int64) {
+	if recipient := b.fees.GetRecipient(); recipient != 0 {
 		b.addPayable(b.findOrAddTrader(recipient), fees, 0)
 		return 0
 	}
