@@ -66,7 +66,10 @@ Sixty connections of a reader each send 200 reads of 1 MiB and read nothing, bes
 | First release | 66; 68; 48 | 1 s |
 | This design (the first two with an allowance of the base plus 60 ms) | 51; 55; 29 | 1 s |
 
-**At saturation this design commits less**: 20 to 40% in these pairs, and 10 to 30% side by side on starved cores. Known causes:
+Two later pairs also had the SDK's routing: the first release committed 49 and 58, and this design 51 and 39. In the last run nothing committed for 15 s while the whole guest was
+out of memory, so its figure covers the 12 s before that.
+
+**At saturation this design commits less**: up to 40% in these pairs, and 10 to 30% side by side on starved cores. Known causes:
 
 - A queued request is decoded twice and queued singly. That path took 7.0 of 43 CPU seconds in a profile, against 4.5 of 47.
 - The rule that held answers for 40 ms on a saturated node went with the load limiter.
