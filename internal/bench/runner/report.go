@@ -113,6 +113,7 @@ type Timeline struct {
 	P50Ms           []float64 `json:"p50_ms"`
 	P99Ms           []float64 `json:"p99_ms"`
 	ReadP99Ms       []float64 `json:"read_p99_ms"`
+	LongestWaitMs   []float64 `json:"longest_wait_ms"`
 	BackgroundP99Ms []float64 `json:"background_p99_ms,omitempty"`
 	LedgerRSSBytes  []int64   `json:"ledger_rss_bytes"`
 }
@@ -158,9 +159,12 @@ func (r *run) buildReport(total *summary, faults []FaultReport, status *pb.Clust
 	for index := range total.Seconds {
 		report.Timeline.P50Ms = append(report.Timeline.P50Ms, total.Seconds[index].Latency.findQuantile(0.5))
 		report.Timeline.P99Ms = append(report.Timeline.P99Ms, total.Seconds[index].Latency.findQuantile(0.99))
+		report.Timeline.LongestWaitMs = append(report.Timeline.LongestWaitMs, total.Seconds[index].Latency.findQuantile(1))
 	}
 	for index := range total.ReadSeconds {
 		report.Timeline.ReadP99Ms = append(report.Timeline.ReadP99Ms, total.ReadSeconds[index].Latency.findQuantile(0.99))
+		report.Timeline.LongestWaitMs = extend(report.Timeline.LongestWaitMs, index+1)
+		report.Timeline.LongestWaitMs[index] = max(report.Timeline.LongestWaitMs[index], total.ReadSeconds[index].Latency.findQuantile(1))
 	}
 	if r.roundTrips.Count > 0 {
 		report.RoundTripP50Ms, report.RoundTripP99Ms = r.roundTrips.findQuantile(0.5), r.roundTrips.findQuantile(0.99)

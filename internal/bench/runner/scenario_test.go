@@ -39,6 +39,13 @@ func assertCorrect(t *testing.T, report *Report) {
 		t.Errorf("seed %d: verified %t, %d checked, %d unknown, %g committed/s, violations %q; expected a verified run with commits and nothing else",
 			report.Seed, report.Verified, report.CheckedCount, report.UnknownCount, report.CommittedPerSecond, report.Violations)
 	}
+	for _, p99Ms := range [][]float64{report.Timeline.P99Ms, report.Timeline.ReadP99Ms} {
+		for second, lowerBound := range p99Ms {
+			if waitMs := report.Timeline.LongestWaitMs[second]; waitMs < lowerBound {
+				t.Errorf("second %d has a longest wait of %g ms, expected at least its p99 of %g ms", second, waitMs, lowerBound)
+			}
+		}
+	}
 }
 
 func assertPeakMix(t *testing.T, report *Report) {
