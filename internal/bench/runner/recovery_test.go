@@ -27,7 +27,7 @@ func TestRecoveryNeedsAnEmptyBacklogAndNormalLatency(t *testing.T) {
 		meter.addSample(&sample)
 	}
 	report := meter.buildReport()
-	expected := RecoveryReport{OutageP99Ms: InfiniteMilliseconds, OutageCommittedFraction: 0.3333, ReturnAtSeconds: 4, BacklogSeconds: 1.5}
+	expected := RecoveryReport{LongestWaitSeconds: 2.5, OutageP99Ms: InfiniteMilliseconds, OutageCommittedFraction: 0.3333, ReturnAtSeconds: 4, BacklogSeconds: 1.5}
 	p99Ms := []float64{9, 9, 9, 9, 9, 9, 9, 9, 51, 9, 9, 9}
 	if report.setRecoverySeconds(&Timeline{P99Ms: p99Ms[:11]}, 50); *report != expected {
 		t.Errorf("report %+v, expected %+v", *report, expected)
