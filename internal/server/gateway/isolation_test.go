@@ -16,6 +16,7 @@ import (
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
 	"github.com/dovetailforge/meridian/internal/cluster/routing"
+	"github.com/dovetailforge/meridian/internal/ledger/command"
 	"github.com/dovetailforge/meridian/internal/server/admission"
 	"github.com/dovetailforge/meridian/internal/server/gateway"
 	"github.com/dovetailforge/meridian/internal/server/gateway/gatewaytest"
@@ -68,6 +69,36 @@ func TestUnaryCallWaitsInTheQueue(t *testing.T) {
 		if response := gatewaytest.Receive(t, responses); response == nil || response.Error != nil {
 			t.Errorf("response %v, expected success", response)
 		}
+	}
+}
+
+func TestUnaryCallOvertakesTheQueueOfAStream(t *testing.T) {
+	const unaryAccount = 8
+	cluster, node := startCluster(t, gateway.Options{ProcessorCount: 1, Runtime: &manualClock{}})
+	credentials := issueCredentials(cluster, meridianv1.Role_ROLE_READER)
+	connection := mustSucceed(credentials.DialGRPC(node.Address))
+	defer connection.Close()
+	ledger := meridianv1.NewLedgerClient(connection)
+	sendBurst(t, mustSucceed(ledger.Exchange(t.Context())), newWalletRead, newWalletRead(0))
+	calls := []*gatewaytest.Call{node.ReceiveCall()}
+	var queuedBytes int64
+	waitUntil(t, "the burst is queued", func() bool {
+		previousBytes := queuedBytes
+		time.Sleep(20 * time.Millisecond)
+		queuedBytes = getUsedBytes(node, admission.PoolQueued)
+		return queuedBytes > 0 && queuedBytes == previousBytes
+	})
+	usedBytes := node.Gateway.Stats().Admission.UsedBytes
+	go func() {
+		_, _ = ledger.Call(t.Context(), client.NewRead(nil, &meridianv1.AccountQuery{Account: unaryAccount, Wallets: true}))
+	}()
+	waitUntil(t, "the unary call has arrived", func() bool { return node.Gateway.Stats().Admission.UsedBytes != usedBytes })
+	for last := calls[0]; last.Slot != command.AccountSlot(unaryAccount); last = calls[len(calls)-1] {
+		last.Answer(&meridianv1.Response{})
+		calls = append(calls, node.ReceiveCall())
+	}
+	if len(calls) > burstRequestCount/2 {
+		t.Errorf("the unary call started after %d of the stream's %d requests, expected at most half", len(calls)-1, burstRequestCount)
 	}
 }
 

@@ -55,8 +55,13 @@ func TestDeferredRequestExpiresInTheQueue(t *testing.T) {
 	cluster, _ := startCluster(t, gateway.Options{Cluster: silentShards{}, ProcessorCount: 1})
 	stream, _ := openFramedStream(t, cluster)
 	responses := exchangeFrames(t, stream, mustSucceed(newDeferredBatch(1, burstRequestCount, 1).MarshalVT()))
-	if len(responses) == 0 || responses[0].Error.GetCode() != meridianv1.Code_CODE_DEADLINE_EXCEEDED {
-		t.Errorf("responses %v, expected CODE_DEADLINE_EXCEEDED", responses)
+	if len(responses) == 0 {
+		t.Fatal("no response, expected CODE_DEADLINE_EXCEEDED")
+	}
+	for _, response := range responses {
+		if response.Error.GetCode() != meridianv1.Code_CODE_DEADLINE_EXCEEDED {
+			t.Fatalf("response %v, expected CODE_DEADLINE_EXCEEDED", response)
+		}
 	}
 }
 

@@ -114,5 +114,5 @@ func returnEscrow(expected, actual *pb.AccountView, commodity uint32, orders []*
 		}
 	}
 	expected.Items, expected.ItemCount = slices.Insert(expected.Items, index, stack), expected.ItemCount+1
-	expected.Version = max(expected.Version, actual.Version)
+	expected.Version = max(expected.Version+1, actual.Version)
 }
