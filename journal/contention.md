@@ -46,6 +46,9 @@ With `--round-trip 10ms`, 2,000 payments/s and 500 debits/s, and then twice that
 | 500 debits/s | 376; 901 | 264; 614 | 163; 462 | 162; 419 |
 | 1,000 debits/s | 483; 7,241 | 282; 684 | 167; 1,163 | 167; 462 |
 
+The whole of `contended` on 8 cores that other programs also used committed 81,000 actions/s at 76 µs each, with a p99 of 2.4 s for most types and 0.5 s for the debits.
+That measures the shared cores; the limit of 50 ms needs a quiet machine.
+
 ## What it costs
 
 - A declined handoff takes six rounds instead of five.
