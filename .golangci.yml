@@ -9,12 +9,16 @@ linters:
     - errorlint
     - exhaustive
     - gocritic
+    - importas
     - misspell
     - nolintlint
     - revive
     - unconvert
     - usestdlibvars
   settings:
+    importas:
+      alias:
+        - {pkg: github.com/dovetailforge/meridian/api/meridian/v1, alias: meridianv1}
     exhaustive:
       # A switch on a stored enum names every value, or says in a default what the others mean.
       default-signifies-exhaustive: true

@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 	"google.golang.org/grpc"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 )
 
 func newAuditCommand() *cobra.Command {
@@ -27,9 +27,9 @@ func newAuditCommand() *cobra.Command {
 	connection := addConnectionFlags(command)
 	command.Flags().BoolVar(&asJSON, "json", false, "print the report as JSON, with the totals of every item type and reason")
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		var report *pb.AuditReport
+		var report *meridianv1.AuditReport
 		err := connection.callGRPC(command.Context(), func(channel *grpc.ClientConn) (err error) {
-			report, err = pb.NewAuditorClient(channel).Audit(command.Context(), &pb.AuditRequest{}, grpc.MaxCallRecvMsgSize(math.MaxInt32))
+			report, err = meridianv1.NewAuditorClient(channel).Audit(command.Context(), &meridianv1.AuditRequest{}, grpc.MaxCallRecvMsgSize(math.MaxInt32))
 			return err
 		})
 		switch {
@@ -47,7 +47,7 @@ func newAuditCommand() *cobra.Command {
 	return command
 }
 
-func printAuditReport(output io.Writer, report *pb.AuditReport) error {
+func printAuditReport(output io.Writer, report *meridianv1.AuditReport) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	fmt.Fprintf(table, "cut at %s (timestamp %d) over %d shards\n", time.Unix(0, report.Timestamp).UTC().Format(time.RFC3339), report.Timestamp, report.ShardCount)
 	fmt.Fprintf(table, "%d accounts, %d wallets, %d items of %d types, %d open orders\n\n",

@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 	"google.golang.org/grpc"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/server/backup"
 	"github.com/dovetailforge/meridian/internal/storage/archive"
 )
@@ -78,12 +78,12 @@ func newBackupCommand() *cobra.Command {
 // recordBackup tells the cluster that a backup has every action up to completeTime, on this machine's clock.
 func recordBackup(ctx context.Context, connection *connectionFlags, completeTime time.Time) error {
 	return connection.callGRPC(ctx, func(node *grpc.ClientConn) error {
-		_, err := pb.NewAdminClient(node).RecordBackup(ctx, &pb.RecordBackupRequest{AgeMs: uint64(max(0, time.Since(completeTime).Milliseconds()))})
+		_, err := meridianv1.NewAdminClient(node).RecordBackup(ctx, &meridianv1.RecordBackupRequest{AgeMs: uint64(max(0, time.Since(completeTime).Milliseconds()))})
 		return err
 	})
 }
 
-func describeBackup(manifest *pb.BackupManifest) string {
+func describeBackup(manifest *meridianv1.BackupManifest) string {
 	var sizeBytes int64
 	for _, shard := range manifest.Shards {
 		for _, file := range shard.Files {
@@ -93,7 +93,7 @@ func describeBackup(manifest *pb.BackupManifest) string {
 	return fmt.Sprintf("%d shards (%s) of cluster %s", len(manifest.Shards), humanize.IBytes(uint64(sizeBytes)), manifest.ClusterId)
 }
 
-func printCut(command *cobra.Command, manifest *pb.BackupManifest) {
+func printCut(command *cobra.Command, manifest *meridianv1.BackupManifest) {
 	fmt.Fprintf(command.OutOrStdout(), "The backup has every action acknowledged before %s, and none sent after %s.\n",
 		backup.FormatTime(manifest.CompleteTime), backup.FormatTime(manifest.EndTime))
 }

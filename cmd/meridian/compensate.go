@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
 	"github.com/dovetailforge/meridian/internal/admin/idempotency"
 )
@@ -17,7 +17,7 @@ type compensation struct {
 }
 
 // newRequest returns the transaction that mints the compensation into account. It has no request ID.
-func (c *compensation) newRequest(account uint64) (*pb.Request, error) {
+func (c *compensation) newRequest(account uint64) (*meridianv1.Request, error) {
 	transaction, err := c.newTransaction(account, kindCompensation)
 	if err != nil {
 		return nil, err
@@ -41,7 +41,7 @@ func (c *compensation) newRequest(account uint64) (*pb.Request, error) {
 
 // checkTicket sets the ID of request, and refuses a ticket that belongs to another account or was applied with
 // other amounts. Unless this is a dry run, it binds a new ticket to the account, or records the declaration for a further one.
-func (c *compensation) checkTicket(command *cobra.Command, ledger *client.Client, request *pb.Request) error {
+func (c *compensation) checkTicket(command *cobra.Command, ledger *client.Client, request *meridianv1.Request) error {
 	ctx, ticket, account := command.Context(), c.getTicketID(), request.GetAction().Actor
 	isRepeat, err := c.setRequestID(command, ledger, request, idempotency.Key{Kind: kindCompensation, MakeRequestID: ticket.makeRequestID})
 	if err != nil {

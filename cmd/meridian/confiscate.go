@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
 	"github.com/dovetailforge/meridian/internal/admin/idempotency"
 )
@@ -20,7 +20,7 @@ type confiscation struct {
 }
 
 // newRequest returns the transaction that takes the money and the items from account. It has no request ID.
-func (c *confiscation) newRequest(account uint64) (*pb.Request, error) {
+func (c *confiscation) newRequest(account uint64) (*meridianv1.Request, error) {
 	if c.recipient == 0 || c.recipient == account {
 		return nil, fmt.Errorf("--to is %d, expected the receiving account, other than %d", c.recipient, account)
 	}
@@ -52,7 +52,7 @@ func (c *confiscation) newRequest(account uint64) (*pb.Request, error) {
 }
 
 // checkTicket sets the ID of request, and refuses a ticket that was applied to the account with another body.
-func (c *confiscation) checkTicket(command *cobra.Command, ledger *client.Client, request *pb.Request) error {
+func (c *confiscation) checkTicket(command *cobra.Command, ledger *client.Client, request *meridianv1.Request) error {
 	// No ticketID has lower case, so these request IDs differ from those of every compensation.
 	seed := kindConfiscation + ":" + c.getTicketID()
 	_, err := c.setRequestID(command, ledger, request, idempotency.Key{Kind: kindConfiscation, MakeRequestID: seed.makeRequestID})
@@ -77,7 +77,7 @@ func newConfiscateCommand() *cobra.Command {
 	run := flags.bindCommand(command, flags.newRequest, flags.checkTicket)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		err := run(command, arguments)
-		if client.GetCode(err) == pb.Code_CODE_ITEM_CHECKED_OUT {
+		if client.GetCode(err) == meridianv1.Code_CODE_ITEM_CHECKED_OUT {
 			return errors.Join(err, fmt.Errorf("run `meridian revoke-lease %s`, and repeat this command", arguments[0]))
 		}
 		return err

@@ -5,11 +5,11 @@ import (
 	"sync"
 	"testing"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
 )
 
-func newLeasedMint(session *client.Session, player client.Party) *pb.Request {
+func newLeasedMint(session *client.Session, player client.Party) *meridianv1.Request {
 	return setSession(session, client.NewTransaction(player, "grant").MintMoney(player.Account, 1, 1).Request())
 }
 
@@ -17,18 +17,18 @@ func TestRevokeLeaseEndsOnlyThatLease(t *testing.T) {
 	r := startCommandRunner(t)
 	instance := r.dialRole("instance")
 	session, cheat := r.checkOutAccount(instance, 42)
-	bystander := client.Party{Account: 43, Epoch: r.expectCode(instance, newCheckout(43, session.ID(), newRequestID()), pb.Code_CODE_OK).Action.Epoch}
+	bystander := client.Party{Account: 43, Epoch: r.expectCode(instance, newCheckout(43, session.ID(), newRequestID()), meridianv1.Code_CODE_OK).Action.Epoch}
 	for _, role := range []string{"instance", "service", "reader"} {
 		r.expectOutput("error: .*PERMISSION_DENIED", "revoke-lease 42 --credentials "+r.cluster.CredentialPath(role))
 	}
-	r.expectCode(instance, newLeasedMint(session, cheat), pb.Code_CODE_OK)
+	r.expectCode(instance, newLeasedMint(session, cheat), meridianv1.Code_CODE_OK)
 
 	r.expectOutput("Revoked epoch 1 of account 42, which location 9 held", "revoke-lease 42")
-	r.expectCode(instance, newLeasedMint(session, cheat), pb.Code_CODE_STALE_LEASE)
-	r.expectCode(instance, newLeasedMint(session, bystander), pb.Code_CODE_OK)
+	r.expectCode(instance, newLeasedMint(session, cheat), meridianv1.Code_CODE_STALE_LEASE)
+	r.expectCode(instance, newLeasedMint(session, bystander), meridianv1.Code_CODE_OK)
 	r.expectOutput("Account 42 has no live lease", "revoke-lease 42")
 	r.expectOutput(`kind: ".checkout".*operator: "operator"`, "inspect history 42")
-	r.expectCode(instance, newCheckout(42, session.ID(), newRequestID()), pb.Code_CODE_OK)
+	r.expectCode(instance, newCheckout(42, session.ID(), newRequestID()), meridianv1.Code_CODE_OK)
 }
 
 func TestConcurrentRevocationsEndAllLeases(t *testing.T) {
@@ -37,13 +37,13 @@ func TestConcurrentRevocationsEndAllLeases(t *testing.T) {
 	session, _ := r.checkOutAccount(instance, 1)
 	var revocations sync.WaitGroup
 	for account := uint64(50); account < 58; account++ {
-		player := client.Party{Account: account, Epoch: r.expectCode(instance, newCheckout(account, session.ID(), newRequestID()), pb.Code_CODE_OK).Action.Epoch}
+		player := client.Party{Account: account, Epoch: r.expectCode(instance, newCheckout(account, session.ID(), newRequestID()), meridianv1.Code_CODE_OK).Action.Epoch}
 		operator := r.dialRole("operator")
 		revocations.Go(func() {
 			if _, err := revokeLease(t.Context(), operator, account); err != nil {
 				t.Errorf("revokeLease(%d): %v", account, err)
 			}
-			if _, err := instance.Call(t.Context(), newLeasedMint(session, player)); client.GetCode(err) != pb.Code_CODE_STALE_LEASE {
+			if _, err := instance.Call(t.Context(), newLeasedMint(session, player)); client.GetCode(err) != meridianv1.Code_CODE_STALE_LEASE {
 				t.Errorf("account %d: error %v, expected a stale lease", account, err)
 			}
 		})
@@ -59,13 +59,13 @@ func TestConfiscationFromFrozenAccountAppliesOnce(t *testing.T) {
 		MintItem(client.Stack{Type: 1, Quantity: 1}, client.Destination{Account: 42}).
 		MintItem(client.Stack{Type: 2, Quantity: 5}, client.Destination{Account: 42, ContainerOperation: 2}).
 		MintItem(client.Stack{Type: 3, Quantity: 50}, client.Destination{Account: 42})
-	itemIDs := r.expectCode(instance, setSession(session, loot.Request()), pb.Code_CODE_OK).Action.CreatedItemIds
+	itemIDs := r.expectCode(instance, setSession(session, loot.Request()), meridianv1.Code_CODE_OK).Action.CreatedItemIds
 	confiscate := fmt.Sprintf("confiscate 42 --to 7 --item %d --item %d=30 --ticket ", itemIDs[0], itemIDs[2])
 
 	r.expectOutput("transaction_id", "freeze 42")
 	r.expectOutput("error: .*ITEM_CHECKED_OUT.*meridian revoke-lease 42", confiscate+"SUP-2 --money 1=60")
 	r.expectOutput("Revoked epoch 1", "revoke-lease 42")
-	r.expectCode(instance, newCheckout(42, session.ID(), newRequestID()), pb.Code_CODE_ACCOUNT_FROZEN)
+	r.expectCode(instance, newCheckout(42, session.ID(), newRequestID()), meridianv1.Code_CODE_ACCOUNT_FROZEN)
 	r.expectOutput("error: .*INSUFFICIENT_FUNDS", confiscate+"SUP-2 --money 1=101")
 	r.expectOutput("error: .*ACCOUNT_FROZEN", confiscate+"SUP-2 --money 1=60 --credentials "+r.cluster.CredentialPath("service"))
 	r.expectOutput("Dry run.*pay.*move_item.*split_item", confiscate+"SUP-2 --money 1=60 --dry-run")

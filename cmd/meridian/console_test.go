@@ -15,7 +15,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
 	"github.com/dovetailforge/meridian/internal/admin/localcluster/clustertest"
 )
@@ -24,7 +24,7 @@ import (
 type consoleFixture struct {
 	commandRunner
 	ledger  *client.Client
-	records []*pb.TransactionRecord
+	records []*meridianv1.TransactionRecord
 	browser browserTab
 	// link is that of `meridian console`, and page the same without its fragment.
 	link, page string
@@ -42,7 +42,7 @@ func startConsoleFixture(t *testing.T) *consoleFixture {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { f.ledger.Close() })
-	err = f.ledger.Feed(t.Context(), &pb.FeedRequest{StopAtPresent: true}, func(batch *pb.FeedBatch) error {
+	err = f.ledger.Feed(t.Context(), &meridianv1.FeedRequest{StopAtPresent: true}, func(batch *meridianv1.FeedBatch) error {
 		f.records = append(f.records, batch.CloneVT().Records...)
 		return nil
 	})
@@ -64,7 +64,7 @@ func (f *consoleFixture) openView(t *testing.T, view ...any) browserTab {
 	return tab
 }
 
-func (f *consoleFixture) callLedger(t *testing.T, request *pb.Request) *pb.Response {
+func (f *consoleFixture) callLedger(t *testing.T, request *meridianv1.Request) *meridianv1.Response {
 	t.Helper()
 	response, err := f.ledger.Call(t.Context(), request)
 	if err != nil {
@@ -74,7 +74,7 @@ func (f *consoleFixture) callLedger(t *testing.T, request *pb.Request) *pb.Respo
 }
 
 // listEffects returns the effects of effectType in the transactions of kind.
-func (f *consoleFixture) listEffects(kind string, effectType pb.EffectType) (effects []*pb.Effect) {
+func (f *consoleFixture) listEffects(kind string, effectType meridianv1.EffectType) (effects []*meridianv1.Effect) {
 	for _, record := range f.records {
 		if record.Kind == kind {
 			effects = append(effects, filterEffects(record, effectType)...)
@@ -83,15 +83,15 @@ func (f *consoleFixture) listEffects(kind string, effectType pb.EffectType) (eff
 	return effects
 }
 
-func filterEffects(record *pb.TransactionRecord, effectType pb.EffectType) []*pb.Effect {
-	return slices.DeleteFunc(slices.Clone(record.Effects), func(effect *pb.Effect) bool { return effect.Type != effectType })
+func filterEffects(record *meridianv1.TransactionRecord, effectType meridianv1.EffectType) []*meridianv1.Effect {
+	return slices.DeleteFunc(slices.Clone(record.Effects), func(effect *meridianv1.Effect) bool { return effect.Type != effectType })
 }
 
 // findLargestKill returns the kill that burned the most items, and the last of those effects.
-func (f *consoleFixture) findLargestKill(t *testing.T) (kill *pb.TransactionRecord, lastBurn *pb.Effect) {
-	var burns []*pb.Effect
+func (f *consoleFixture) findLargestKill(t *testing.T) (kill *meridianv1.TransactionRecord, lastBurn *meridianv1.Effect) {
+	var burns []*meridianv1.Effect
 	for _, record := range f.records {
-		if candidates := filterEffects(record, pb.EffectType_EFFECT_TYPE_ITEM_BURNED); record.Kind == "kill" && len(candidates) > len(burns) {
+		if candidates := filterEffects(record, meridianv1.EffectType_EFFECT_TYPE_ITEM_BURNED); record.Kind == "kill" && len(candidates) > len(burns) {
 			kill, burns = record, candidates
 		}
 	}
@@ -104,7 +104,7 @@ func (f *consoleFixture) findLargestKill(t *testing.T) (kill *pb.TransactionReco
 // findBusiestBook returns the commodity with the most fills.
 func (f *consoleFixture) findBusiestBook() uint32 {
 	fillCounts := map[uint32]int{}
-	for _, fill := range f.listEffects(".place_order", pb.EffectType_EFFECT_TYPE_ORDER_FILLED) {
+	for _, fill := range f.listEffects(".place_order", meridianv1.EffectType_EFFECT_TYPE_ORDER_FILLED) {
 		fillCounts[fill.Commodity]++
 	}
 	return slices.MaxFunc(slices.Sorted(maps.Keys(fillCounts)), func(left, right uint32) int { return cmp.Compare(fillCounts[left], fillCounts[right]) })
@@ -125,10 +125,10 @@ func TestConsoleOnBenchmarkData(t *testing.T) {
 func (f *consoleFixture) checkSupply(t *testing.T) {
 	var lootAmount, feeAmount int64
 	itemTypes := map[uint32]bool{}
-	for _, mint := range f.listEffects("loot", pb.EffectType_EFFECT_TYPE_MONEY_MINTED) {
+	for _, mint := range f.listEffects("loot", meridianv1.EffectType_EFFECT_TYPE_MONEY_MINTED) {
 		lootAmount += mint.Amount
 	}
-	for _, fill := range f.listEffects(".place_order", pb.EffectType_EFFECT_TYPE_ORDER_FILLED) {
+	for _, fill := range f.listEffects(".place_order", meridianv1.EffectType_EFFECT_TYPE_ORDER_FILLED) {
 		feeAmount += fill.Amount
 	}
 	for _, record := range f.records {
@@ -192,8 +192,8 @@ func (f *consoleFixture) checkLongHistory(t *testing.T) {
 			t.Errorf("section %s of %s has %s rows, expected %d", title, view, rowCount, burnCount+1)
 		}
 	}
-	player := f.listEffects(".place_order", pb.EffectType_EFFECT_TYPE_ORDER_RESTED)[0].Account
-	itemCount := f.callLedger(t, client.NewRead(nil, &pb.AccountQuery{Account: player, ItemLimit: 1})).Read.Accounts[0].ItemCount
+	player := f.listEffects(".place_order", meridianv1.EffectType_EFFECT_TYPE_ORDER_RESTED)[0].Account
+	itemCount := f.callLedger(t, client.NewRead(nil, &meridianv1.AccountQuery{Account: player, ItemLimit: 1})).Read.Accounts[0].ItemCount
 	if rowCount := f.openView(t, "account/", player).expandSection("Inventory"); rowCount != fmt.Sprint(itemCount) {
 		t.Errorf("account %d shows %s items, expected %d", player, rowCount, itemCount)
 	}
@@ -201,7 +201,7 @@ func (f *consoleFixture) checkLongHistory(t *testing.T) {
 }
 
 func (f *consoleFixture) checkInterventions(t *testing.T) {
-	order := f.listEffects(".place_order", pb.EffectType_EFFECT_TYPE_ORDER_RESTED)[0]
+	order := f.listEffects(".place_order", meridianv1.EffectType_EFFECT_TYPE_ORDER_RESTED)[0]
 	f.expectOutput("transaction_id", fmt.Sprint("freeze ", order.Account, " --note <img/src=x>{account}"))
 	f.expectOutput("transaction_id", fmt.Sprint("unfreeze ", order.Account, " --note cleared"))
 	f.expectOutput("transaction_id", fmt.Sprint("compensate ", order.Account, " --ticket SUP-1881 --money 2=9007199254740993 --item 587=3"))
@@ -242,7 +242,7 @@ func (f *consoleFixture) checkLookup(t *testing.T) {
 
 func (f *consoleFixture) checkPrices(t *testing.T) {
 	commodity := f.findBusiestBook()
-	candle := f.callLedger(t, client.NewRead(&pb.BookQuery{Commodity: commodity, CandleCount: 1})).Read.Book.Candles[0]
+	candle := f.callLedger(t, client.NewRead(&meridianv1.BookQuery{Commodity: commodity, CandleCount: 1})).Read.Book.Candles[0]
 	tab := f.openView(t, "book/", commodity)
 	tab.waitForText(fmt.Sprintf("Volume .*%s %s %s %s", humanize.Comma(candle.High), humanize.Comma(candle.Low), humanize.Comma(candle.Close), humanize.Comma(candle.Volume)))
 	tab.waitUntil(findSection("Price by minute")+".querySelector('.y-axis text').textContent", "^[1-9]")
@@ -251,12 +251,12 @@ func (f *consoleFixture) checkPrices(t *testing.T) {
 	f.expectOutput("transaction_id", fmt.Sprint("compensate ", account, " --ticket depth --money 1=1000000"))
 	tab = f.openView(t, "book/", deepCommodity)
 	for price := range int64(101) {
-		f.callLedger(t, client.NewPlaceOrder(client.Party{Account: account}, &pb.PlaceOrder{Commodity: deepCommodity, Side: pb.Side_SIDE_BUY, Price: 500 + price, Quantity: 7}))
+		f.callLedger(t, client.NewPlaceOrder(client.Party{Account: account}, &meridianv1.PlaceOrder{Commodity: deepCommodity, Side: meridianv1.Side_SIDE_BUY, Price: 500 + price, Quantity: 7}))
 	}
 	tab.waitForText("600 7 1.* 501 7 1 Only the best 100 levels")
 	// A refresh keeps the scroll position and the selection.
 	tab.evaluateScript("(window.box = %s.querySelector('.scroll'), box.scrollTop = 200, getSelection().selectAllChildren(box.querySelector('td')))", findSection("Bids"))
-	f.callLedger(t, client.NewPlaceOrder(client.Party{Account: account}, &pb.PlaceOrder{Commodity: deepCommodity, Side: pb.Side_SIDE_BUY, Price: 599, Quantity: 1}))
+	f.callLedger(t, client.NewPlaceOrder(client.Party{Account: account}, &meridianv1.PlaceOrder{Commodity: deepCommodity, Side: meridianv1.Side_SIDE_BUY, Price: 599, Quantity: 1}))
 	tab.waitForText("599 8 2")
 	tab.waitUntil("[box.isConnected, box.scrollTop, getSelection()]", "^true,200,600$")
 	f.openView(t, "account/", account).waitForText("Open orders.*4000002 buy 500 7")

@@ -6,14 +6,14 @@ import (
 
 	"github.com/spf13/cobra"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/admin/export"
 )
 
 func newExportCommand() *cobra.Command {
 	var outputPath string
 	var resume, follow bool
-	request := &pb.FeedRequest{}
+	request := &meridianv1.FeedRequest{}
 	command := &cobra.Command{
 		Use:   "export",
 		Short: "Write the history as JSON Lines, in commit order",
@@ -52,7 +52,7 @@ func newExportCommand() *cobra.Command {
 		}
 		request.StopAtPresent = !follow
 		var recordCount int
-		err = ledger.Feed(command.Context(), request, func(batch *pb.FeedBatch) error {
+		err = ledger.Feed(command.Context(), request, func(batch *meridianv1.FeedBatch) error {
 			recordCount += len(batch.Records)
 			return export.WriteRecords(output, batch.Records)
 		})

@@ -3,15 +3,15 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 )
 
 // newSetFeesCommand returns the command that replaces the fee schedule of a book.
 func newSetFeesCommand() *cobra.Command {
-	setting, isDefault := &pb.SetBookFees{Fees: &pb.BookFees{}}, false
-	built := requestCommand{"set-fees COMMODITY", "Replace all the fees of a book", 1, func(p *argumentParser) *pb.Request {
+	setting, isDefault := &meridianv1.SetBookFees{Fees: &meridianv1.BookFees{}}, false
+	built := requestCommand{"set-fees COMMODITY", "Replace all the fees of a book", 1, func(p *argumentParser) *meridianv1.Request {
 		if setting.Commodity = p.takeCommodity(); isDefault {
 			setting.Fees = nil
 		}

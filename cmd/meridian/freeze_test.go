@@ -4,7 +4,7 @@ import (
 	"strings"
 	"testing"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
 	"github.com/dovetailforge/meridian/internal/admin/localcluster"
 )
@@ -25,7 +25,7 @@ func (r commandRunner) dialOperator() *client.Client {
 func TestFrozenAccountsBidDoesNotFill(t *testing.T) {
 	r := startCommandRunner(t)
 	ledger := r.dialOperator()
-	commit := func(request *pb.Request) *pb.ActionResult {
+	commit := func(request *meridianv1.Request) *meridianv1.ActionResult {
 		response, err := ledger.Call(t.Context(), request)
 		if err != nil {
 			t.Fatal(err)
@@ -35,9 +35,9 @@ func TestFrozenAccountsBidDoesNotFill(t *testing.T) {
 	bidder, seller := client.Party{Account: 1}, client.Party{Account: 2}
 	r.expectOutput("transaction_id", "compensate 1 --money 1=5000000 --ticket SUP-1")
 	stack := commit(client.NewLoot(seller, client.Stack{Type: 34, Quantity: 5}).Request()).CreatedItemIds[0]
-	commit(client.NewPlaceOrder(bidder, &pb.PlaceOrder{Commodity: 34, Side: pb.Side_SIDE_BUY, Price: 1_000_000, Quantity: 5}))
+	commit(client.NewPlaceOrder(bidder, &meridianv1.PlaceOrder{Commodity: 34, Side: meridianv1.Side_SIDE_BUY, Price: 1_000_000, Quantity: 5}))
 	r.expectOutput("transaction_id", "freeze 1")
-	sale := commit(client.NewPlaceOrder(seller, &pb.PlaceOrder{Commodity: 34, Side: pb.Side_SIDE_SELL, Price: 1, Quantity: 5, ItemId: stack}))
+	sale := commit(client.NewPlaceOrder(seller, &meridianv1.PlaceOrder{Commodity: 34, Side: meridianv1.Side_SIDE_SELL, Price: 1, Quantity: 5, ItemId: stack}))
 	if sale.Order.MoneyChange != 0 {
 		t.Fatalf("the seller received %d, expected 0", sale.Order.MoneyChange)
 	}
@@ -69,7 +69,7 @@ func TestFreezeWaitsUntilItHasAResult(t *testing.T) {
 		}
 		reports += text
 	})
-	freeze := client.NewAction(client.Party{Account: 7}, &pb.Action{Body: &pb.Action_FreezeAccount{FreezeAccount: &pb.FreezeAccount{Frozen: true}}})
+	freeze := client.NewAction(client.Party{Account: 7}, &meridianv1.Action{Body: &meridianv1.Action_FreezeAccount{FreezeAccount: &meridianv1.FreezeAccount{Frozen: true}}})
 	if _, err := callUntilResult(t.Context(), ledger, freeze, progress); err != nil || !strings.HasPrefix(reports, "Still waiting") {
 		t.Fatalf("error %v after the reports %q, expected success after a report", err, reports)
 	}

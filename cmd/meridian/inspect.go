@@ -10,7 +10,7 @@ import (
 	"github.com/google/uuid"
 	"github.com/spf13/cobra"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
 )
 
@@ -18,11 +18,11 @@ import (
 type requestCommand struct {
 	use, short    string
 	argumentCount int
-	newRequest    func(arguments *argumentParser) *pb.Request
+	newRequest    func(arguments *argumentParser) *meridianv1.Request
 }
 
 // callFunction returns the response to the request of a requestCommand.
-type callFunction func(ledger *client.Client, ctx context.Context, request *pb.Request) (*pb.Response, error)
+type callFunction func(ledger *client.Client, ctx context.Context, request *meridianv1.Request) (*meridianv1.Response, error)
 
 func (r requestCommand) build() *cobra.Command { return r.buildWithCall((*client.Client).Call) }
 
@@ -99,28 +99,28 @@ func newInspectCommand() *cobra.Command {
 	var limit uint32
 	var afterItemID uint64
 	command.PersistentFlags().Uint32Var(&limit, "limit", 50, "the most items, transactions, price levels or candles to show")
-	account := requestCommand{"account ACCOUNT", "Show an account's wallets, lease, orders and items", 1, func(p *argumentParser) *pb.Request {
-		return client.NewRead(nil, &pb.AccountQuery{
+	account := requestCommand{"account ACCOUNT", "Show an account's wallets, lease, orders and items", 1, func(p *argumentParser) *meridianv1.Request {
+		return client.NewRead(nil, &meridianv1.AccountQuery{
 			Account: p.takeAccount(), Wallets: true, Status: true, Orders: true, ItemLimit: limit, AfterItemId: afterItemID,
 		})
 	}}.build()
 	account.Flags().Uint64Var(&afterItemID, "after-item", 0, "list the items whose IDs are above this one")
 	command.AddCommand(account, newProvenanceCommand(&limit), newDescendantsCommand(&limit))
 	for _, subcommand := range []requestCommand{
-		{"history ACCOUNT", "Show an account's latest transactions", 1, func(p *argumentParser) *pb.Request {
-			return &pb.Request{Body: &pb.Request_ListHistory{ListHistory: &pb.ListHistory{Account: p.takeAccount(), Limit: limit}}}
+		{"history ACCOUNT", "Show an account's latest transactions", 1, func(p *argumentParser) *meridianv1.Request {
+			return &meridianv1.Request{Body: &meridianv1.Request_ListHistory{ListHistory: &meridianv1.ListHistory{Account: p.takeAccount(), Limit: limit}}}
 		}},
-		{"lease ACCOUNT", "Show an account's epoch, and the session that holds its lease", 1, func(p *argumentParser) *pb.Request {
-			return client.NewRead(nil, &pb.AccountQuery{Account: p.takeAccount(), Status: true})
+		{"lease ACCOUNT", "Show an account's epoch, and the session that holds its lease", 1, func(p *argumentParser) *meridianv1.Request {
+			return client.NewRead(nil, &meridianv1.AccountQuery{Account: p.takeAccount(), Status: true})
 		}},
-		{"item ITEM", "Show an item and its owner", 1, func(p *argumentParser) *pb.Request {
-			return &pb.Request{Body: &pb.Request_GetItem{GetItem: &pb.GetItem{ItemId: p.takeID("ITEM", 64)}}}
+		{"item ITEM", "Show an item and its owner", 1, func(p *argumentParser) *meridianv1.Request {
+			return &meridianv1.Request{Body: &meridianv1.Request_GetItem{GetItem: &meridianv1.GetItem{ItemId: p.takeID("ITEM", 64)}}}
 		}},
-		{"request ACCOUNT REQUEST_ID", "Show the result and effects of an actor's request", 2, func(p *argumentParser) *pb.Request {
-			return &pb.Request{Body: &pb.Request_GetTransaction{GetTransaction: &pb.GetTransaction{Actor: p.takeAccount(), RequestId: p.takeRequestID()}}}
+		{"request ACCOUNT REQUEST_ID", "Show the result and effects of an actor's request", 2, func(p *argumentParser) *meridianv1.Request {
+			return &meridianv1.Request{Body: &meridianv1.Request_GetTransaction{GetTransaction: &meridianv1.GetTransaction{Actor: p.takeAccount(), RequestId: p.takeRequestID()}}}
 		}},
-		{"book COMMODITY", "Show a book's depth and candles", 1, func(p *argumentParser) *pb.Request {
-			return client.NewRead(&pb.BookQuery{Commodity: p.takeCommodity(), Depth: limit, CandleCount: limit})
+		{"book COMMODITY", "Show a book's depth and candles", 1, func(p *argumentParser) *meridianv1.Request {
+			return client.NewRead(&meridianv1.BookQuery{Commodity: p.takeCommodity(), Depth: limit, CandleCount: limit})
 		}},
 	} {
 		command.AddCommand(subcommand.build())
@@ -131,14 +131,14 @@ func newInspectCommand() *cobra.Command {
 func newProvenanceCommand(limit *uint32) (command *cobra.Command) {
 	const maxPageSize = 1000
 	var showsAll, omitsAncestors bool
-	command = requestCommand{"provenance ITEM", "Show the transactions that made and moved an item", 1, func(p *argumentParser) *pb.Request {
-		query := &pb.GetProvenance{ItemId: p.takeID("ITEM", 64), Limit: min(cmp.Or(*limit, maxPageSize), maxPageSize), OmitAncestors: omitsAncestors}
+	command = requestCommand{"provenance ITEM", "Show the transactions that made and moved an item", 1, func(p *argumentParser) *meridianv1.Request {
+		query := &meridianv1.GetProvenance{ItemId: p.takeID("ITEM", 64), Limit: min(cmp.Or(*limit, maxPageSize), maxPageSize), OmitAncestors: omitsAncestors}
 		if showsAll {
 			query.Limit = maxPageSize
 		}
-		return &pb.Request{Body: &pb.Request_GetProvenance{GetProvenance: query}}
-	}}.buildWithCall(func(ledger *client.Client, ctx context.Context, request *pb.Request) (*pb.Response, error) {
-		query, joined := request.GetGetProvenance(), new(pb.HistoryPage)
+		return &meridianv1.Request{Body: &meridianv1.Request_GetProvenance{GetProvenance: query}}
+	}}.buildWithCall(func(ledger *client.Client, ctx context.Context, request *meridianv1.Request) (*meridianv1.Response, error) {
+		query, joined := request.GetGetProvenance(), new(meridianv1.HistoryPage)
 		maxCount := int(cmp.Or(*limit, maxPageSize))
 		for {
 			response, err := ledger.Call(ctx, request.CloneVT())

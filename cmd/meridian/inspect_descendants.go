@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
 )
 
@@ -28,7 +28,7 @@ type descendantRow struct {
 }
 
 func loadDescendantRow(ctx context.Context, ledger *client.Client, descendant *client.Descendant) (descendantRow, error) {
-	response, err := ledger.Call(ctx, &pb.Request{Body: &pb.Request_GetItem{GetItem: &pb.GetItem{ItemId: descendant.ItemID}}})
+	response, err := ledger.Call(ctx, &meridianv1.Request{Body: &meridianv1.Request_GetItem{GetItem: &meridianv1.GetItem{ItemId: descendant.ItemID}}})
 	row := descendantRow{
 		ItemID: descendant.ItemID, ParentID: descendant.ParentID, Outflows: []string{},
 		Account: response.GetItem().GetAccount(), Quantity: response.GetItem().GetItem().GetQuantity(),
@@ -39,11 +39,11 @@ func loadDescendantRow(ctx context.Context, ledger *client.Client, descendant *c
 	for _, record := range descendant.Records {
 		for _, effect := range record.Effects {
 			switch {
-			case effect.Type == pb.EffectType_EFFECT_TYPE_ITEM_BURNED:
+			case effect.Type == meridianv1.EffectType_EFFECT_TYPE_ITEM_BURNED:
 				row.Outflows = append(row.Outflows, fmt.Sprintf("%d burned", effect.Quantity))
-			case effect.Type == pb.EffectType_EFFECT_TYPE_ITEM_MERGED && effect.RelatedItemId == row.ItemID:
+			case effect.Type == meridianv1.EffectType_EFFECT_TYPE_ITEM_MERGED && effect.RelatedItemId == row.ItemID:
 				row.Outflows = append(row.Outflows, fmt.Sprintf("%d merged into %d", effect.Quantity, effect.ItemId))
-			case effect.Type == pb.EffectType_EFFECT_TYPE_ITEM_TO_MARKET:
+			case effect.Type == meridianv1.EffectType_EFFECT_TYPE_ITEM_TO_MARKET:
 				row.Outflows = append(row.Outflows, fmt.Sprintf("%d to order %d of account %d", effect.Quantity, effect.OrderId, effect.Account))
 			}
 		}

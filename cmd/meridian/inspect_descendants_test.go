@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
 )
 
@@ -26,7 +26,7 @@ func beginTransaction(account uint64) *client.Transaction {
 
 func (f itemFixture) commitTransaction(transaction *client.Transaction) []uint64 {
 	f.t.Helper()
-	return f.expectCode(f.service, transaction.Request(), pb.Code_CODE_OK).Action.CreatedItemIds
+	return f.expectCode(f.service, transaction.Request(), meridianv1.Code_CODE_OK).Action.CreatedItemIds
 }
 
 func (f itemFixture) mintStack(account uint64, quantity int64) uint64 {
@@ -54,8 +54,8 @@ func TestDescendantsFollowSplitsMergesAndCrafts(t *testing.T) {
 	second := f.splitStack(3, pile, 10, 4)
 	// The input is on another shard than the actor and the product.
 	product := f.commitTransaction(beginTransaction(5).BurnItem(4, second, 10).MintItem(client.Stack{Type: 8, Quantity: 1}, client.Destination{Account: 5}))[0]
-	sell := &pb.PlaceOrder{Commodity: 3, Side: pb.Side_SIDE_SELL, Price: 5, Quantity: 25, ItemId: root}
-	orderID := f.expectCode(f.service, client.NewPlaceOrder(client.Party{Account: 1}, sell), pb.Code_CODE_OK).Action.Order.OrderId
+	sell := &meridianv1.PlaceOrder{Commodity: 3, Side: meridianv1.Side_SIDE_SELL, Price: 5, Quantity: 25, ItemId: root}
+	orderID := f.expectCode(f.service, client.NewPlaceOrder(client.Party{Account: 1}, sell), meridianv1.Code_CODE_OK).Action.Order.OrderId
 
 	f.expectDescendants(root,
 		fmt.Sprintf("%d - 1 35 25 to order %d of account 1", root, orderID),

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"testing"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
 )
 
@@ -19,7 +19,7 @@ func TestProvenanceIsPagedByCommandAndSDK(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer ledger.Close()
-	commit := func(transaction *client.Transaction) *pb.ActionResult {
+	commit := func(transaction *client.Transaction) *meridianv1.ActionResult {
 		response, err := ledger.Call(t.Context(), transaction.Request())
 		if err != nil {
 			t.Fatal(err)
@@ -38,7 +38,7 @@ func TestProvenanceIsPagedByCommandAndSDK(t *testing.T) {
 	r.expectOutput(`^timestamp.*kind: "mine"`, inspect+" --all --omit-ancestors")
 
 	var recordCount int
-	for page, err := range ledger.ListProvenance(t.Context(), &pb.GetProvenance{ItemId: itemID}) {
+	for page, err := range ledger.ListProvenance(t.Context(), &meridianv1.GetProvenance{ItemId: itemID}) {
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 )
@@ -56,14 +56,14 @@ func newRevokeLeaseCommand() *cobra.Command {
 }
 
 // revokeLease ends the live lease of account, if it has one, and returns the account's status before that.
-func revokeLease(ctx context.Context, ledger *client.Client, account uint64) (*pb.AccountStatus, error) {
+func revokeLease(ctx context.Context, ledger *client.Client, account uint64) (*meridianv1.AccountStatus, error) {
 	for attemptCount := 1; ; attemptCount++ {
-		view, err := ledger.ReadAccount(ctx, &pb.AccountQuery{Account: account, Status: true})
+		view, err := ledger.ReadAccount(ctx, &meridianv1.AccountQuery{Account: account, Status: true})
 		if err == nil && view.Status.GetSession() != nil {
 			err = replaceAndReleaseLease(ctx, ledger, account, view.Status.Epoch)
 		}
 		code := client.GetCode(err)
-		if attemptCount == maxRevocationAttemptCount || code != pb.Code_CODE_LEASE_HELD && code != pb.Code_CODE_SESSION_REVOKED {
+		if attemptCount == maxRevocationAttemptCount || code != meridianv1.Code_CODE_LEASE_HELD && code != meridianv1.Code_CODE_SESSION_REVOKED {
 			return view.GetStatus(), err
 		}
 		select {
@@ -81,10 +81,10 @@ func replaceAndReleaseLease(ctx context.Context, ledger *client.Client, account,
 	if err != nil {
 		return err
 	}
-	lease, err := session.Checkout(ctx, account, &pb.Checkout{ReplaceEpoch: epoch})
+	lease, err := session.Checkout(ctx, account, &meridianv1.Checkout{ReplaceEpoch: epoch})
 	if err == nil {
 		// Unlike the close, the release returns only after the account's shard has ended the lease.
-		if _, err = session.Call(ctx, client.NewRelease(client.NewParty(lease))); client.GetCode(err) == pb.Code_CODE_STALE_LEASE {
+		if _, err = session.Call(ctx, client.NewRelease(client.NewParty(lease))); client.GetCode(err) == meridianv1.Code_CODE_STALE_LEASE {
 			err = nil
 		}
 	}

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
 )
 
@@ -23,14 +23,14 @@ func (r commandRunner) checkOutAccount(instance *client.Client, account uint64) 
 	if err != nil {
 		r.t.Fatal(err)
 	}
-	lease, err := session.Checkout(r.t.Context(), account, &pb.Checkout{AllItems: true})
+	lease, err := session.Checkout(r.t.Context(), account, &meridianv1.Checkout{AllItems: true})
 	if err != nil {
 		r.t.Fatal(err)
 	}
 	return session, client.NewParty(lease)
 }
 
-func setSession(session *client.Session, request *pb.Request) *pb.Request {
+func setSession(session *client.Session, request *meridianv1.Request) *meridianv1.Request {
 	request.GetAction().Session = session.ID()
 	return request
 }
@@ -42,39 +42,39 @@ func TestScopeContainsInstance(t *testing.T) {
 	session, player := r.checkOutAccount(instance, 100)
 	begin := func() *client.Transaction { return client.NewTransaction(player, "test") }
 	// Another credential of the location leases the escrow account under the same session.
-	escrowEpoch := r.expectCode(r.dialRole("instance"), newCheckout(escrowAccount, session.ID(), newRequestID()), pb.Code_CODE_OK).Action.Epoch
-	r.expectCode(r.dialRole("service"), newMint(escrowAccount, 70), pb.Code_CODE_OK)
-	share := client.NewTransaction(client.Party{Account: escrowAccount}, "share").SetDrawLocations(escrowAccount, &pb.LocationRange{First: 9, Last: 9})
-	r.expectCode(r.dialRole("service"), share.Request(), pb.Code_CODE_OK)
+	escrowEpoch := r.expectCode(r.dialRole("instance"), newCheckout(escrowAccount, session.ID(), newRequestID()), meridianv1.Code_CODE_OK).Action.Epoch
+	r.expectCode(r.dialRole("service"), newMint(escrowAccount, 70), meridianv1.Code_CODE_OK)
+	share := client.NewTransaction(client.Party{Account: escrowAccount}, "share").SetDrawLocations(escrowAccount, &meridianv1.LocationRange{First: 9, Last: 9})
+	r.expectCode(r.dialRole("service"), share.Request(), meridianv1.Code_CODE_OK)
 	escrow, stack := client.Party{Account: escrowAccount, Epoch: escrowEpoch}, client.Stack{Type: 19, Quantity: 4}
 
-	for expected, requests := range map[string][]*pb.Request{
+	for expected, requests := range map[string][]*meridianv1.Request{
 		"account 5000 is not in scope.accounts": {
-			client.NewCheckout(escrowAccount, &pb.Checkout{ReplaceEpoch: escrowEpoch}),
+			client.NewCheckout(escrowAccount, &meridianv1.Checkout{ReplaceEpoch: escrowEpoch}),
 			client.NewRelease(escrow),
 			begin().AddParty(escrow).Pay(escrowAccount, 100, 1, 70).Request(),
 			begin().DrawOn(escrowAccount).Pay(escrowAccount, 100, 1, 70).Request(),
 			begin().MintMoney(escrowAccount, 1, 1).Request(),
 			begin().MintItem(stack, client.Destination{Account: escrowAccount}).Request(),
 		},
-		"account 99 is not":                            {client.NewCheckout(99, &pb.Checkout{})},
-		"account 200 is not":                           {client.NewCheckout(200, &pb.Checkout{})},
+		"account 99 is not":                            {client.NewCheckout(99, &meridianv1.Checkout{})},
+		"account 200 is not":                           {client.NewCheckout(200, &meridianv1.Checkout{})},
 		"currency 2 is not in scope.mint_currencies":   {begin().MintMoney(100, 1, 1).MintMoney(100, 2, 1).Request()},
 		"item type 20 is not in scope.mint_item_types": {client.NewLoot(player, stack, client.Stack{Type: 20, Quantity: 1}).Request()},
 	} {
 		for _, request := range requests {
-			if _, err := session.Call(t.Context(), request); client.GetCode(err) != pb.Code_CODE_PERMISSION_DENIED || !strings.Contains(err.Error(), expected) {
+			if _, err := session.Call(t.Context(), request); client.GetCode(err) != meridianv1.Code_CODE_PERMISSION_DENIED || !strings.Contains(err.Error(), expected) {
 				t.Errorf("%v: error %v, expected code 103 with %q", request, err, expected)
 			}
 		}
 	}
-	r.expectCode(instance, client.NewResolve(escrowAccount, newRequestID()), pb.Code_CODE_PERMISSION_DENIED)
-	r.expectCode(instance, client.NewResolve(199, newRequestID()), pb.Code_CODE_REQUEST_CLOSED)
-	r.expectCode(instance, client.NewResolve(20, newRequestID()), pb.Code_CODE_REQUEST_CLOSED)
+	r.expectCode(instance, client.NewResolve(escrowAccount, newRequestID()), meridianv1.Code_CODE_PERMISSION_DENIED)
+	r.expectCode(instance, client.NewResolve(199, newRequestID()), meridianv1.Code_CODE_REQUEST_CLOSED)
+	r.expectCode(instance, client.NewResolve(20, newRequestID()), meridianv1.Code_CODE_REQUEST_CLOSED)
 
 	allowed := begin().MintMoney(100, 1, 8).MintMoney(199, 1, 1).MintItem(stack, client.Destination{Account: 100}).Pay(100, escrowAccount, 1, 5)
-	itemID := r.expectCode(instance, setSession(session, allowed.Request()), pb.Code_CODE_OK).Action.CreatedItemIds[0]
-	r.expectCode(instance, setSession(session, begin().MoveItem(100, itemID, client.Destination{Account: escrowAccount}).Request()), pb.Code_CODE_OK)
+	itemID := r.expectCode(instance, setSession(session, allowed.Request()), meridianv1.Code_CODE_OK).Action.CreatedItemIds[0]
+	r.expectCode(instance, setSession(session, begin().MoveItem(100, itemID, client.Destination{Account: escrowAccount}).Request()), meridianv1.Code_CODE_OK)
 	if balance, err := instance.GetBalance(t.Context(), escrowAccount, 1); balance != 75 || err != nil {
 		t.Errorf("escrow balance %d, error %v, expected 75", balance, err)
 	}
@@ -85,28 +85,28 @@ func TestScopeContainsService(t *testing.T) {
 	service := r.dialLedger(r.createCredential("shop", "--role service"+scopeFlags))
 	begin := func() *client.Transaction { return client.NewTransaction(client.Party{Account: 100}, "test") }
 	escrow := client.Party{Account: escrowAccount}
-	for _, request := range []*pb.Request{
+	for _, request := range []*meridianv1.Request{
 		begin().Pay(escrowAccount, 100, 1, 1).Request(),
 		begin().BurnMoney(escrowAccount, 1, 1).Request(),
 		begin().BurnStack(escrowAccount, 1).Request(),
 		begin().MoveItem(escrowAccount, 1, client.Destination{Account: 100}).Request(),
 		begin().MoveItem(100, 1, client.Destination{Account: escrowAccount, ContainerID: 2}).Request(),
 		begin().RequireClaim(escrowAccount, 1, 0).Request(),
-		begin().SetDrawLocations(escrowAccount, &pb.LocationRange{First: 9, Last: 9}).Request(),
+		begin().SetDrawLocations(escrowAccount, &meridianv1.LocationRange{First: 9, Last: 9}).Request(),
 		client.NewTransaction(escrow, "test").MintMoney(100, 1, 1).Request(),
-		client.NewPlaceOrder(escrow, &pb.PlaceOrder{Commodity: 10, Side: pb.Side_SIDE_BUY, Price: 1, Quantity: 1}),
+		client.NewPlaceOrder(escrow, &meridianv1.PlaceOrder{Commodity: 10, Side: meridianv1.Side_SIDE_BUY, Price: 1, Quantity: 1}),
 		client.NewCancelOrders(escrow, 10, 1),
 		client.NewResolve(escrowAccount, newRequestID()),
 	} {
-		r.expectCode(service, request, pb.Code_CODE_PERMISSION_DENIED)
+		r.expectCode(service, request, meridianv1.Code_CODE_PERMISSION_DENIED)
 	}
 	// The scope limits minting a currency, but not spending it.
-	r.expectCode(r.dialRole("service"), begin().MintMoney(100, 2, 3).Request(), pb.Code_CODE_OK)
-	r.expectCode(service, begin().Pay(100, escrowAccount, 2, 1).BurnMoney(100, 2, 2).Request(), pb.Code_CODE_OK)
+	r.expectCode(r.dialRole("service"), begin().MintMoney(100, 2, 3).Request(), meridianv1.Code_CODE_OK)
+	r.expectCode(service, begin().Pay(100, escrowAccount, 2, 1).BurnMoney(100, 2, 2).Request(), meridianv1.Code_CODE_OK)
 
 	anyAccount := r.dialLedger(r.createCredential("rewards", "--role service --mint-currencies 2"))
-	r.expectCode(anyAccount, newMint(escrowAccount, 1), pb.Code_CODE_PERMISSION_DENIED)
-	r.expectCode(anyAccount, newLoot(1), pb.Code_CODE_OK)
+	r.expectCode(anyAccount, newMint(escrowAccount, 1), meridianv1.Code_CODE_PERMISSION_DENIED)
+	r.expectCode(anyAccount, newLoot(1), meridianv1.Code_CODE_OK)
 }
 
 func TestInstanceCannotTakeRequestIDOfServiceActor(t *testing.T) {
@@ -115,13 +115,13 @@ func TestInstanceCannotTakeRequestIDOfServiceActor(t *testing.T) {
 		escrowAccount:  r.dialLedger(r.createCredential("zone", "--role instance --locations 9"+scopeFlags)),
 		math.MaxUint64: r.dialRole("instance"),
 	} {
-		session := r.expectCode(instance, newOpenSession(9), pb.Code_CODE_OK).Session.Session
+		session := r.expectCode(instance, newOpenSession(9), meridianv1.Code_CODE_OK).Session.Session
 		purchase, open := newMint(100, 5), newOpenSession(actor)
 		purchase.GetAction().Actor, open.GetOpenSession().RequestId = actor, purchase.GetAction().RequestId
-		r.expectCode(instance, open, pb.Code_CODE_PERMISSION_DENIED)
-		r.expectCode(instance, newCheckout(actor, session, purchase.GetAction().RequestId), pb.Code_CODE_PERMISSION_DENIED)
-		r.expectCode(instance, newCheckout(100, session, purchase.GetAction().RequestId), pb.Code_CODE_OK)
-		r.expectCode(r.dialRole("service"), purchase, pb.Code_CODE_OK)
+		r.expectCode(instance, open, meridianv1.Code_CODE_PERMISSION_DENIED)
+		r.expectCode(instance, newCheckout(actor, session, purchase.GetAction().RequestId), meridianv1.Code_CODE_PERMISSION_DENIED)
+		r.expectCode(instance, newCheckout(100, session, purchase.GetAction().RequestId), meridianv1.Code_CODE_OK)
+		r.expectCode(r.dialRole("service"), purchase, meridianv1.Code_CODE_OK)
 	}
 	r.expectOutput(`balance: 10\n`, "inspect account 100")
 }
@@ -144,6 +144,6 @@ func TestScopeIsValidatedAndFitsToken(t *testing.T) {
 		r.expectOutput("error: .*"+expected, "credential create invalid "+flags+" --output "+filepath.Join(t.TempDir(), "invalid.json"))
 	}
 	path := r.createCredential(strings.Repeat("n", 64), fmt.Sprintf("--role instance --locations %[1]s --accounts %[1]s --mint-currencies %[2]s --mint-item-types %[2]s", ids, assets))
-	r.expectCode(r.dialLedger(path), newOpenSession(math.MaxUint64-1), pb.Code_CODE_OK)
+	r.expectCode(r.dialLedger(path), newOpenSession(math.MaxUint64-1), meridianv1.Code_CODE_OK)
 	r.expectOutput("[Ss]hard", "status --credentials "+path)
 }

@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 )
@@ -16,16 +16,16 @@ import (
 // newSupportCommands returns the commands that stop and resume accounts, books and sessions.
 func newSupportCommands() []*cobra.Command {
 	var note string
-	freeze := func(frozen bool) func(*argumentParser) *pb.Request {
-		return func(p *argumentParser) *pb.Request {
-			body := &pb.Action_FreezeAccount{FreezeAccount: &pb.FreezeAccount{Frozen: frozen, Note: note}}
-			return client.NewAction(client.Party{Account: p.takeAccount()}, &pb.Action{Body: body})
+	freeze := func(frozen bool) func(*argumentParser) *meridianv1.Request {
+		return func(p *argumentParser) *meridianv1.Request {
+			body := &meridianv1.Action_FreezeAccount{FreezeAccount: &meridianv1.FreezeAccount{Frozen: frozen, Note: note}}
+			return client.NewAction(client.Party{Account: p.takeAccount()}, &meridianv1.Action{Body: body})
 		}
 	}
-	halt := func(halted bool) func(*argumentParser) *pb.Request {
-		return func(p *argumentParser) *pb.Request {
-			body := &pb.Action_HaltBook{HaltBook: &pb.HaltBook{Commodity: p.takeCommodity(), Halted: halted, Note: note}}
-			return client.NewAction(client.Party{Account: command.ReservedAccount}, &pb.Action{Body: body})
+	halt := func(halted bool) func(*argumentParser) *meridianv1.Request {
+		return func(p *argumentParser) *meridianv1.Request {
+			body := &meridianv1.Action_HaltBook{HaltBook: &meridianv1.HaltBook{Commodity: p.takeCommodity(), Halted: halted, Note: note}}
+			return client.NewAction(client.Party{Account: command.ReservedAccount}, &meridianv1.Action{Body: body})
 		}
 	}
 	commands := []*cobra.Command{newSetFeesCommand()}
@@ -39,8 +39,8 @@ func newSupportCommands() []*cobra.Command {
 		built.Flags().StringVar(&note, "note", "", "the reason, which the history keeps with the operator's name")
 		commands = append(commands, built)
 	}
-	return append(commands, requestCommand{"revoke-session LOCATION", "Revoke a location's session and all its leases", 1, func(p *argumentParser) *pb.Request {
-		return &pb.Request{Body: &pb.Request_CloseSession{CloseSession: &pb.CloseSession{Session: &pb.Session{Location: p.takeID("LOCATION", 64)}}}}
+	return append(commands, requestCommand{"revoke-session LOCATION", "Revoke a location's session and all its leases", 1, func(p *argumentParser) *meridianv1.Request {
+		return &meridianv1.Request{Body: &meridianv1.Request_CloseSession{CloseSession: &meridianv1.CloseSession{Session: &meridianv1.Session{Location: p.takeID("LOCATION", 64)}}}}
 	}}.build())
 }
 
@@ -49,7 +49,7 @@ const attemptTimeoutMs = 3000
 
 // callUntilResult repeats the action in request, under one request ID, until it gets no 2xx code or ctx ends. A freeze
 // and an unfreeze wait for every book, which can take longer than the timeout of a call.
-func callUntilResult(ctx context.Context, ledger *client.Client, request *pb.Request, progress io.Writer) (*pb.Response, error) {
+func callUntilResult(ctx context.Context, ledger *client.Client, request *meridianv1.Request, progress io.Writer) (*meridianv1.Response, error) {
 	request.TimeoutMs = attemptTimeoutMs
 	for {
 		response, err := ledger.Call(ctx, request)

@@ -7,7 +7,7 @@ import (
 	"github.com/google/uuid"
 	"github.com/spf13/cobra"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
 	"github.com/dovetailforge/meridian/internal/admin/idempotency"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
@@ -46,7 +46,7 @@ func (t ticketID) findRegistration(ctx context.Context, ledger *client.Client) (
 }
 
 // newDeclaration returns a transaction without effects which records that the ticket is for account.
-func (t ticketID) newDeclaration(kind string, account uint64) *pb.Request {
+func (t ticketID) newDeclaration(kind string, account uint64) *meridianv1.Request {
 	// A transaction needs an operation or a precondition. This claim is never set.
 	return client.NewTransaction(client.Party{Account: command.ReservedAccount}, kind).SetMetadata([]byte(t)).
 		AddRelatedAccounts(account).RequireClaim(command.ReservedAccount, command.ReservedAccount, 0).Request()
@@ -86,7 +86,7 @@ func newRegisterTicketsCommand() *cobra.Command {
 			return err
 		}
 		defer ledger.Close()
-		err = ledger.Feed(ctx, &pb.FeedRequest{StopAtPresent: true, SkipImports: true}, func(batch *pb.FeedBatch) error {
+		err = ledger.Feed(ctx, &meridianv1.FeedRequest{StopAtPresent: true, SkipImports: true}, func(batch *meridianv1.FeedBatch) error {
 			for _, record := range batch.Records {
 				// A game may use the same kind, but not the same request ID.
 				if ticket := ticketID(record.Metadata); record.Kind == kindCompensation && record.Session == nil &&

@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
 	"github.com/dovetailforge/meridian/internal/admin/idempotency"
 )
@@ -37,7 +37,7 @@ func (f *ticketFlags) newTransaction(account uint64, kind string) (*client.Trans
 
 // setRequestID gives request the ID of key for its actor, and reports whether it has committed before. It fails if
 // the committed body differs.
-func (f *ticketFlags) setRequestID(command *cobra.Command, ledger *client.Client, request *pb.Request, key idempotency.Key) (isRepeat bool, err error) {
+func (f *ticketFlags) setRequestID(command *cobra.Command, ledger *client.Client, request *meridianv1.Request, key idempotency.Key) (isRepeat bool, err error) {
 	key.Actor = request.GetAction().Actor
 	state, err := key.FindState(command.Context(), ledger)
 	if request.GetAction().RequestId = state.RequestID; state.Record == nil {
@@ -46,15 +46,15 @@ func (f *ticketFlags) setRequestID(command *cobra.Command, ledger *client.Client
 	fmt.Fprintf(command.ErrOrStderr(), "Ticket %q was used for account %d before, by %q. Nothing more is changed.\n",
 		f.ticket, key.Actor, cmp.Or(state.Record.Operator, "a service"))
 	if !state.HasBody(request) {
-		return true, fmt.Errorf("%v: ticket %q was used for account %d with another body", pb.Code_CODE_REQUEST_ID_CONFLICT, f.ticket, key.Actor)
+		return true, fmt.Errorf("%v: ticket %q was used for account %d with another body", meridianv1.Code_CODE_REQUEST_ID_CONFLICT, f.ticket, key.Actor)
 	}
 	return true, nil
 }
 
 // bindCommand adds the common flags to command, whose argument is the account, and returns its RunE. checkTicket
 // must set the ID of the request.
-func (f *ticketFlags) bindCommand(command *cobra.Command, newRequest func(account uint64) (*pb.Request, error),
-	checkTicket func(*cobra.Command, *client.Client, *pb.Request) error,
+func (f *ticketFlags) bindCommand(command *cobra.Command, newRequest func(account uint64) (*meridianv1.Request, error),
+	checkTicket func(*cobra.Command, *client.Client, *meridianv1.Request) error,
 ) func(*cobra.Command, []string) error {
 	connection, set := addConnectionFlags(command), command.Flags()
 	set.StringVar(&f.ticket, "ticket", "", "the support ticket's ID")

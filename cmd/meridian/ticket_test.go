@@ -7,7 +7,7 @@ import (
 
 	"github.com/google/uuid"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
 )
 
@@ -55,11 +55,11 @@ func TestConcurrentCommandsPayOneAccount(t *testing.T) {
 func TestBlockedRequestIDDoesNotBlockTicket(t *testing.T) {
 	r := startCommandRunner(t)
 	instance, service := r.dialRole("instance"), r.dialRole("service")
-	session := r.expectCode(instance, newOpenSession(9), pb.Code_CODE_OK).Session.Session
-	r.expectCode(instance, client.NewResolve(777, releasedRequestID[:]), pb.Code_CODE_REQUEST_CLOSED)
-	r.expectCode(service, client.NewResolve(778, releasedRequestID[:]), pb.Code_CODE_REQUEST_CLOSED)
-	r.expectCode(service, client.NewResolve(math.MaxUint64, releasedRequestID[:]), pb.Code_CODE_REQUEST_CLOSED)
-	r.expectCode(instance, newCheckout(779, session, releasedRequestID[:]), pb.Code_CODE_OK)
+	session := r.expectCode(instance, newOpenSession(9), meridianv1.Code_CODE_OK).Session.Session
+	r.expectCode(instance, client.NewResolve(777, releasedRequestID[:]), meridianv1.Code_CODE_REQUEST_CLOSED)
+	r.expectCode(service, client.NewResolve(778, releasedRequestID[:]), meridianv1.Code_CODE_REQUEST_CLOSED)
+	r.expectCode(service, client.NewResolve(math.MaxUint64, releasedRequestID[:]), meridianv1.Code_CODE_REQUEST_CLOSED)
+	r.expectCode(instance, newCheckout(779, session, releasedRequestID[:]), meridianv1.Code_CODE_OK)
 	r.expectOutput("^timestamp", "compensate 777 --money 1=5 --ticket SUP-1881")
 	r.expectOutput("error: .*OVERFLOW", "compensate 777 --money 1=9223372036854775807 --ticket SUP-2")
 	r.expectOutput("^timestamp", "compensate 777 --money 2=1 --ticket SUP-2")
@@ -75,7 +75,7 @@ func TestTicketOfFirstReleaseIsNotAppliedAgain(t *testing.T) {
 	r := startCommandRunner(t)
 	request := client.NewTransaction(client.Party{Account: 1}, "compensation").SetMetadata([]byte("SUP-1881")).MintMoney(1, 1, 5).Request()
 	request.GetAction().RequestId = releasedRequestID[:]
-	r.expectCode(r.dialRole("operator"), request, pb.Code_CODE_OK)
+	r.expectCode(r.dialRole("operator"), request, meridianv1.Code_CODE_OK)
 	r.expectOutput("used for account 1 before", "compensate 1 --money 1=5 --ticket SUP-1881 --dry-run")
 	for range 2 {
 		r.expectOutput("tickets of 1 compensations", "register-tickets")

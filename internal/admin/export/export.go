@@ -14,7 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/encoding/protojson"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 )
 
 // minChunkLength records are worth a goroutine.
@@ -22,7 +22,7 @@ const minChunkLength = 64
 
 // WriteRecords writes one line for each of records. The JSON encoder is many times slower than the feed,
 // so it runs on all cores.
-func WriteRecords(output io.Writer, records []*pb.TransactionRecord) error {
+func WriteRecords(output io.Writer, records []*meridianv1.TransactionRecord) error {
 	chunks := make([]bytes.Buffer, min(runtime.GOMAXPROCS(0), (len(records)+minChunkLength-1)/minChunkLength))
 	var group errgroup.Group
 	for index := range chunks {
@@ -37,7 +37,7 @@ func WriteRecords(output io.Writer, records []*pb.TransactionRecord) error {
 	return err
 }
 
-func encodeRecords(output *bytes.Buffer, records []*pb.TransactionRecord) (err error) {
+func encodeRecords(output *bytes.Buffer, records []*meridianv1.TransactionRecord) (err error) {
 	var line []byte
 	for _, record := range records {
 		if line, err = (protojson.MarshalOptions{UseProtoNames: true}).MarshalAppend(line[:0], record); err != nil {
@@ -56,7 +56,7 @@ func encodeRecords(output *bytes.Buffer, records []*pb.TransactionRecord) (err e
 type File struct {
 	*os.File
 	// LastPosition is that of the last record, or nil if there is none.
-	LastPosition *pb.Position
+	LastPosition *meridianv1.Position
 }
 
 // OpenFile creates the file at path. With resume it accepts an existing export, and removes an incomplete
@@ -97,11 +97,11 @@ func (f *File) readLastRecord() error {
 		return errors.New("the file does not end with a transaction record")
 	}
 	if len(rest) < int(size) {
-		record := new(pb.TransactionRecord)
+		record := new(meridianv1.TransactionRecord)
 		if err := protojson.Unmarshal(line, record); err != nil || record.Timestamp == 0 {
 			return errors.Join(errors.New("the last complete line is not a transaction record"), err)
 		}
-		f.LastPosition = &pb.Position{Timestamp: record.Timestamp, TransactionId: record.TransactionId, RestoreId: record.RestoreId}
+		f.LastPosition = &meridianv1.Position{Timestamp: record.Timestamp, TransactionId: record.TransactionId, RestoreId: record.RestoreId}
 	}
 	return f.Truncate(size - int64(len(rest)))
 }

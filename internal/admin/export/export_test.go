@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 )
 
 func requireNoError(t *testing.T, err error) {
@@ -20,8 +20,8 @@ func requireNoError(t *testing.T, err error) {
 
 func TestLineFormat(t *testing.T) {
 	var output strings.Builder
-	requireNoError(t, WriteRecords(&output, []*pb.TransactionRecord{{Timestamp: 5, Kind: "loot", Operator: "a\nb", Effects: []*pb.Effect{
-		{Type: pb.EffectType_EFFECT_TYPE_MONEY_MINTED, Amount: 1<<53 + 1},
+	requireNoError(t, WriteRecords(&output, []*meridianv1.TransactionRecord{{Timestamp: 5, Kind: "loot", Operator: "a\nb", Effects: []*meridianv1.Effect{
+		{Type: meridianv1.EffectType_EFFECT_TYPE_MONEY_MINTED, Amount: 1<<53 + 1},
 	}}}))
 	const expected = `{"timestamp":"5","kind":"loot","effects":[{"type":"EFFECT_TYPE_MONEY_MINTED","amount":"9007199254740993"}],"operator":"a\nb"}` + "\n"
 	if output.String() != expected {
@@ -30,9 +30,9 @@ func TestLineFormat(t *testing.T) {
 }
 
 func TestResumeAfterAnyByteGivesSameFile(t *testing.T) {
-	records := make([]*pb.TransactionRecord, 300)
+	records := make([]*meridianv1.TransactionRecord, 300)
 	for index := range records {
-		records[index] = &pb.TransactionRecord{Timestamp: 1 + int64(index/2), TransactionId: uint64(index + 1)}
+		records[index] = &meridianv1.TransactionRecord{Timestamp: 1 + int64(index/2), TransactionId: uint64(index + 1)}
 		if index%100 == 99 {
 			records[index].Metadata = make([]byte, 100<<10)
 		}

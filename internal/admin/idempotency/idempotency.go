@@ -9,7 +9,7 @@ import (
 	"context"
 	"fmt"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 )
@@ -28,17 +28,17 @@ type State struct {
 	// RequestID is the ID under which the action has committed, or must be sent.
 	RequestID []byte
 	// Record is set if the action has committed.
-	Record *pb.TransactionRecord
+	Record *meridianv1.TransactionRecord
 }
 
 // FindState looks up the request IDs of the key until one is unused or holds the committed action.
 func (k Key) FindState(ctx context.Context, ledger *client.Client) (State, error) {
 	for generation := uint32(0); ; generation++ {
-		lookup := &pb.GetTransaction{Actor: k.Actor, RequestId: k.MakeRequestID(generation)}
-		response, err := ledger.Call(ctx, &pb.Request{Body: &pb.Request_GetTransaction{GetTransaction: lookup}})
+		lookup := &meridianv1.GetTransaction{Actor: k.Actor, RequestId: k.MakeRequestID(generation)}
+		response, err := ledger.Call(ctx, &meridianv1.Request{Body: &meridianv1.Request_GetTransaction{GetTransaction: lookup}})
 		switch record := response.GetTransaction(); {
 		// An instance's closure does not block the ID, so another run may be using it.
-		case client.GetCode(err) == pb.Code_CODE_NOT_FOUND || record.GetError().GetClosure().GetSessionsOnly():
+		case client.GetCode(err) == meridianv1.Code_CODE_NOT_FOUND || record.GetError().GetClosure().GetSessionsOnly():
 			return State{RequestID: lookup.RequestId}, nil
 		case err != nil:
 			return State{}, fmt.Errorf("look up request %x of account %d: %w", lookup.RequestId, k.Actor, err)
@@ -49,7 +49,7 @@ func (k Key) FindState(ctx context.Context, ledger *client.Client) (State, error
 }
 
 // HasBody reports whether Record was committed by an action with the body of request.
-func (s State) HasBody(request *pb.Request) bool {
+func (s State) HasBody(request *meridianv1.Request) bool {
 	compiled, refusal := new(command.Compiler).Compile(request, "")
 	return refusal == nil && s.Record != nil && compiled.Fingerprint == s.Record.Fingerprint
 }

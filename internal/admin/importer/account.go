@@ -7,7 +7,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
 	"github.com/dovetailforge/meridian/internal/admin/idempotency"
 )
@@ -19,12 +19,12 @@ const importKind = ".import"
 type accountImport struct {
 	name    string
 	account uint64
-	parts   []*pb.ImportAccount
+	parts   []*meridianv1.ImportAccount
 }
 
 // newAccountImport gives the first part a digest of the others. That part commits first, so the ledger
 // refuses every run with other content, also a concurrent one, before it changes anything.
-func newAccountImport(name string, account uint64, parts []*pb.ImportAccount) (*accountImport, error) {
+func newAccountImport(name string, account uint64, parts []*meridianv1.ImportAccount) (*accountImport, error) {
 	digest := binary.AppendUvarint(nil, uint64(len(parts)))
 	if len(parts) > 1 {
 		hasher := xxh3.New()
@@ -52,9 +52,9 @@ func (a *accountImport) makeRequestID(partIndex int, generation uint32) []byte {
 	return id[:]
 }
 
-func (a *accountImport) newRequest(part *pb.ImportAccount, requestID []byte) *pb.Request {
-	action := &pb.Action{Actor: a.account, RequestId: requestID, Body: &pb.Action_ImportAccount{ImportAccount: part}}
-	return &pb.Request{Body: &pb.Request_Action{Action: action}}
+func (a *accountImport) newRequest(part *meridianv1.ImportAccount, requestID []byte) *meridianv1.Request {
+	action := &meridianv1.Action{Actor: a.account, RequestId: requestID, Body: &meridianv1.Action_ImportAccount{ImportAccount: part}}
+	return &meridianv1.Request{Body: &meridianv1.Request_Action{Action: action}}
 }
 
 // sendMissingParts commits the parts that no earlier run has, in order.
@@ -63,7 +63,7 @@ func (a *accountImport) sendMissingParts(ctx context.Context, ledger *client.Cli
 	for index := 0; index < len(requests) && err == nil; index++ {
 		_, err = ledger.Call(ctx, requests[index])
 	}
-	if client.GetCode(err) == pb.Code_CODE_REQUEST_ID_CONFLICT {
+	if client.GetCode(err) == meridianv1.Code_CODE_REQUEST_ID_CONFLICT {
 		return a.newConflictError()
 	}
 	return err
@@ -71,7 +71,7 @@ func (a *accountImport) sendMissingParts(ctx context.Context, ledger *client.Cli
 
 // findMissingParts fails if any committed part differs from a's, or follows its last. It checks them all,
 // because the first release stored no digest and committed parts in any order.
-func (a *accountImport) findMissingParts(ctx context.Context, ledger *client.Client) (requests []*pb.Request, err error) {
+func (a *accountImport) findMissingParts(ctx context.Context, ledger *client.Client) (requests []*meridianv1.Request, err error) {
 	for index := range len(a.parts) + 1 {
 		makeRequestID := func(generation uint32) []byte { return a.makeRequestID(index, generation) }
 		state, err := idempotency.Key{Actor: a.account, Kind: importKind, MakeRequestID: makeRequestID}.FindState(ctx, ledger)
@@ -87,9 +87,9 @@ func (a *accountImport) findMissingParts(ctx context.Context, ledger *client.Cli
 	return requests, nil
 }
 
-func (a *accountImport) matchesRecord(part *pb.ImportAccount, state idempotency.State) bool {
+func (a *accountImport) matchesRecord(part *meridianv1.ImportAccount, state idempotency.State) bool {
 	if len(state.Record.Metadata) == 0 {
-		part = &pb.ImportAccount{Wallets: part.Wallets, Items: part.Items}
+		part = &meridianv1.ImportAccount{Wallets: part.Wallets, Items: part.Items}
 	}
 	return state.HasBody(a.newRequest(part, state.RequestID))
 }

@@ -9,7 +9,7 @@ import (
 	"sync"
 	"testing"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
 	"github.com/dovetailforge/meridian/internal/admin/localcluster"
 	"github.com/dovetailforge/meridian/internal/admin/localcluster/clustertest"
@@ -89,8 +89,8 @@ func (f importFixture) sendReleasedParts(line string, partIndexes ...int) {
 	}
 	for _, index := range partIndexes {
 		requestID, _ := hex.DecodeString(releasedRequestIDs[index])
-		action := &pb.Action{Actor: 7, RequestId: requestID, Body: &pb.Action_ImportAccount{ImportAccount: parts[index]}}
-		if _, err := f.ledger.Call(f.Context(), &pb.Request{Body: &pb.Request_Action{Action: action}}); err != nil {
+		action := &meridianv1.Action{Actor: 7, RequestId: requestID, Body: &meridianv1.Action_ImportAccount{ImportAccount: parts[index]}}
+		if _, err := f.ledger.Call(f.Context(), &meridianv1.Request{Body: &meridianv1.Request_Action{Action: action}}); err != nil {
 			f.Fatal(err)
 		}
 	}

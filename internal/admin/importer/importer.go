@@ -14,7 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
 )
 
@@ -31,7 +31,7 @@ const (
 // Account is the content of one account. Each container in Content is directly followed by its contents.
 type Account struct {
 	ID      uint64
-	Content *pb.ImportAccount
+	Content *meridianv1.ImportAccount
 	// Line is the account's line in the input, or 0.
 	Line int
 }
@@ -123,7 +123,7 @@ func (p *pipeline) submitAccount(ctx context.Context, account Account) error {
 		return nil
 	}
 	err = p.ledger.Submit(pending.newRequest(parts[0], pending.makeRequestID(0, 0)), client.HandlerFunc(func(result client.Result) {
-		if result.Code == pb.Code_CODE_REQUEST_ID_CONFLICT || result.Code >= pb.Code_CODE_REQUEST_CLOSED {
+		if result.Code == meridianv1.Code_CODE_REQUEST_ID_CONFLICT || result.Code >= meridianv1.Code_CODE_REQUEST_CLOSED {
 			go reconcile()
 		} else {
 			p.finishAccount(account, usedSlotCount, result.Err())
@@ -146,7 +146,7 @@ func (p *pipeline) finishAccount(account Account, usedSlotCount int, err error) 
 	}
 }
 
-func (t *Totals) addContent(content *pb.ImportAccount) {
+func (t *Totals) addContent(content *meridianv1.ImportAccount) {
 	t.AccountCount.Add(1)
 	t.WalletCount.Add(int64(len(content.Wallets)))
 	t.ItemCount.Add(int64(len(content.Items.GetTypes())))

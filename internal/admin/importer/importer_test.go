@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
 	"github.com/dovetailforge/meridian/internal/admin/localcluster"
 	"github.com/dovetailforge/meridian/internal/admin/localcluster/clustertest"
@@ -71,7 +71,7 @@ func TestInterruptedImportResumesWithoutDuplicates(t *testing.T) {
 	defer ledger.Close()
 	assertAccount := func(account uint64, expectedBalance int64, expectedItemCount uint64) {
 		t.Helper()
-		view, err := ledger.ReadAccount(t.Context(), &pb.AccountQuery{Account: account, Wallets: true, ItemLimit: 1})
+		view, err := ledger.ReadAccount(t.Context(), &meridianv1.AccountQuery{Account: account, Wallets: true, ItemLimit: 1})
 		if err != nil || len(view.Wallets) != 1 || view.Wallets[0].Balance != expectedBalance || view.ItemCount != expectedItemCount {
 			t.Fatalf("account %d is %v with error %v, expected the balance %d and %d items", account, view, err, expectedBalance, expectedItemCount)
 		}

@@ -20,7 +20,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 )
 
@@ -160,7 +160,7 @@ func parseAccount(line []byte, account *Account) (err error) {
 	if account.ID, err = parseInteger("account", parsed.Account, 1, math.MaxUint64); err != nil {
 		return err
 	}
-	account.Content = &pb.ImportAccount{Items: &pb.ItemColumns{}}
+	account.Content = &meridianv1.ImportAccount{Items: &meridianv1.ItemColumns{}}
 	if account.Content.Wallets, err = parsed.parseWallets(); err != nil {
 		return err
 	}
@@ -198,7 +198,7 @@ func explainJSONError(err error) error {
 }
 
 // parseWallets omits wallets whose balance is 0, as the ledger does.
-func (a *jsonAccount) parseWallets() (wallets []*pb.Wallet, err error) {
+func (a *jsonAccount) parseWallets() (wallets []*meridianv1.Wallet, err error) {
 	if len(a.Wallets) > command.MaxOperationCount {
 		return nil, fmt.Errorf("wallets has %d elements, expected at most %d", len(a.Wallets), command.MaxOperationCount)
 	}
@@ -217,13 +217,13 @@ func (a *jsonAccount) parseWallets() (wallets []*pb.Wallet, err error) {
 		}
 		currencies[currency] = true
 		if balance > 0 {
-			wallets = append(wallets, &pb.Wallet{Currency: uint32(currency), Balance: int64(balance)})
+			wallets = append(wallets, &meridianv1.Wallet{Currency: uint32(currency), Balance: int64(balance)})
 		}
 	}
 	return wallets, nil
 }
 
-func appendItem(items *pb.ItemColumns, item jsonItem, containerIndex uint32, depth int) error {
+func appendItem(items *meridianv1.ItemColumns, item jsonItem, containerIndex uint32, depth int) error {
 	itemType, err := parseInteger("type", item.Type, 1, math.MaxUint32)
 	if err != nil {
 		return err

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 )
 
 func readAccounts(t *testing.T, text string) (accounts []Account) {
@@ -25,9 +25,9 @@ func readAccounts(t *testing.T, text string) (accounts []Account) {
 }
 
 func TestEquivalentSpellingsGiveTheSameAccount(t *testing.T) {
-	expected := &pb.ImportAccount{
-		Wallets: []*pb.Wallet{{Currency: 1, Balance: 1<<53 + 1}},
-		Items: &pb.ItemColumns{
+	expected := &meridianv1.ImportAccount{
+		Wallets: []*meridianv1.Wallet{{Currency: 1, Balance: 1<<53 + 1}},
+		Items: &meridianv1.ItemColumns{
 			Types: []uint32{5, 6, 7, 8}, Quantities: []int64{1, 1, 30, 1}, ContainerIndexes: []uint32{0, 1, 2, 0},
 			AttributeLengths: []uint32{0, 0, 0, 2}, Attributes: []byte("hi"),
 		},
@@ -86,7 +86,7 @@ func TestSplitKeepsEveryItemInItsContainer(t *testing.T) {
 	if err != nil || len(parts) < 2 {
 		t.Fatalf("%d parts and error %v, expected several parts", len(parts), err)
 	}
-	joined := &pb.ImportAccount{Items: &pb.ItemColumns{}}
+	joined := &meridianv1.ImportAccount{Items: &meridianv1.ItemColumns{}}
 	for _, part := range parts {
 		items, offset := joined.Items, uint32(len(joined.Items.Types))
 		joined.Wallets = append(joined.Wallets, part.Wallets...)

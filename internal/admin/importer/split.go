@@ -3,7 +3,7 @@ package importer
 import (
 	"fmt"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 )
 
@@ -18,7 +18,7 @@ const (
 	maxTreeBytes = command.MaxRequestBytes - 64<<10
 )
 
-func estimateBytes(items *pb.ItemColumns) int {
+func estimateBytes(items *meridianv1.ItemColumns) int {
 	return len(items.GetTypes())*itemBytes + len(items.GetAttributes())
 }
 
@@ -29,15 +29,15 @@ func (r itemRange) estimateBytes() int { return (r.end-r.first)*itemBytes + r.en
 
 // splitContent divides content into the bodies of actions. A container and its contents stay in one
 // action, because the ledger assigns their IDs. Empty content has no action.
-func splitContent(content *pb.ImportAccount) ([]*pb.ImportAccount, error) {
+func splitContent(content *meridianv1.ImportAccount) ([]*meridianv1.ImportAccount, error) {
 	items := content.Items
 	if len(content.Wallets) == 0 && len(items.GetTypes()) == 0 {
 		return nil, nil
 	}
 	if estimateBytes(items) <= partBytes {
-		return []*pb.ImportAccount{content}, nil
+		return []*meridianv1.ImportAccount{content}, nil
 	}
-	var parts []*pb.ImportAccount
+	var parts []*meridianv1.ImportAccount
 	var part itemRange
 	for part.end < len(items.Types) {
 		tree := findTree(items, part.end, part.endByte)
@@ -57,7 +57,7 @@ func splitContent(content *pb.ImportAccount) ([]*pb.ImportAccount, error) {
 }
 
 // findTree returns the top-level item at the index first, with everything that it contains.
-func findTree(items *pb.ItemColumns, first, firstByte int) itemRange {
+func findTree(items *meridianv1.ItemColumns, first, firstByte int) itemRange {
 	tree := itemRange{first, first, firstByte, firstByte}
 	for tree.end == first || (tree.end < len(items.Types) && items.ContainerIndexes[tree.end] != 0) {
 		tree.endByte += int(items.AttributeLengths[tree.end])
@@ -66,14 +66,14 @@ func findTree(items *pb.ItemColumns, first, firstByte int) itemRange {
 	return tree
 }
 
-func sliceItems(items *pb.ItemColumns, part itemRange) *pb.ImportAccount {
+func sliceItems(items *meridianv1.ItemColumns, part itemRange) *meridianv1.ImportAccount {
 	containerIndexes := make([]uint32, part.end-part.first)
 	for index, containerIndex := range items.ContainerIndexes[part.first:part.end] {
 		if containerIndex != 0 {
 			containerIndexes[index] = containerIndex - uint32(part.first)
 		}
 	}
-	return &pb.ImportAccount{Items: &pb.ItemColumns{
+	return &meridianv1.ImportAccount{Items: &meridianv1.ItemColumns{
 		Types: items.Types[part.first:part.end], Quantities: items.Quantities[part.first:part.end],
 		ContainerIndexes: containerIndexes, AttributeLengths: items.AttributeLengths[part.first:part.end],
 		Attributes: items.Attributes[part.firstByte:part.endByte],

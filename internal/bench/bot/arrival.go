@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"math"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/bench/workload"
 )
 
@@ -181,10 +181,10 @@ func (a *arrival) sendInitialOrder() {
 func (a *arrival) continueAtNextTick(step func()) { a.host.deferred = append(a.host.deferred, step) }
 
 // advance handles the result of one of the arrival's calls.
-func (a *arrival) advance(c *call, failure *pb.Error, response *pb.Response) {
+func (a *arrival) advance(c *call, failure *meridianv1.Error, response *meridianv1.Response) {
 	isForced := a.kind == workload.SetupCheckout || a.kind == workload.ReclaimCheckout
 	switch {
-	case isForced && failure.GetCode() == pb.Code_CODE_LEASE_HELD:
+	case isForced && failure.GetCode() == meridianv1.Code_CODE_LEASE_HELD:
 		epoch := failure.CurrentEpoch
 		a.continueAtNextTick(func() { a.sendCheckout(epoch) })
 	case c.Outcome != Succeeded:
@@ -217,7 +217,7 @@ func (a *arrival) advance(c *call, failure *pb.Error, response *pb.Response) {
 }
 
 // loadInventory adds a page of the account to the model and returns its number of checked-out items.
-func (a *arrival) loadInventory(view *pb.AccountView) (itemCount int) {
+func (a *arrival) loadInventory(view *meridianv1.AccountView) (itemCount int) {
 	loaded := a.player
 	loaded.funds = findBalance(view)
 	for _, claim := range view.Claims {

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"time"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
 	"github.com/dovetailforge/meridian/internal/base/memory/cpucache"
 	"github.com/dovetailforge/meridian/internal/bench/workload"
@@ -35,7 +35,7 @@ type call struct {
 // errorKey is a key of process.errorCounts.
 type errorKey struct {
 	kind workload.Kind
-	code pb.Code
+	code meridianv1.Code
 }
 
 // newCall returns a call that is due at the host's current tick.
@@ -83,7 +83,7 @@ func (c *call) submit() {
 		c.host.builder.request.TimeoutMs = uint32(timeout.Milliseconds())
 	}
 	if err := c.host.client.Submit(&c.host.builder.request, c); err != nil {
-		c.finish(Refused, &pb.Error{Code: pb.Code_CODE_OVERLOADED, Message: err.Error()}, nil)
+		c.finish(Refused, &meridianv1.Error{Code: meridianv1.Code_CODE_OVERLOADED, Message: err.Error()}, nil)
 	}
 }
 
@@ -105,20 +105,20 @@ func (c *call) HandleResult(result client.Result) {
 		if !c.Kind.IsRead() {
 			owner.status.UnknownCount++
 		}
-		c.finish(Unanswered, &pb.Error{Code: result.Code, Message: result.Response().GetError().GetMessage()}, nil)
+		c.finish(Unanswered, &meridianv1.Error{Code: result.Code, Message: result.Response().GetError().GetMessage()}, nil)
 	}
 }
 
 // decodeResponse returns a successful response, or nil for a read of the mix, whose content only the
 // checker needs. The response to an action is valid until the next call, and costs no allocation.
-func (c *call) decodeResponse(result client.Result) *pb.Response {
+func (c *call) decodeResponse(result client.Result) *meridianv1.Response {
 	if c.arrival != nil || c.Kind == workload.ReadNextPage || c.Kind == workload.ReadDrainBalance {
 		return result.Response()
 	} else if c.Kind.IsRead() {
 		return nil
 	}
 	response := c.host.actionResponse
-	response.Action.CreatedItemIds, *response.Action.Order = response.Action.CreatedItemIds[:0], pb.OrderResult{}
+	response.Action.CreatedItemIds, *response.Action.Order = response.Action.CreatedItemIds[:0], meridianv1.OrderResult{}
 	if err := response.UnmarshalVT(result.Encoded); err != nil {
 		panic(fmt.Sprintf("response %x to %v: %v", result.Encoded, c.Kind, err))
 	}
@@ -126,7 +126,7 @@ func (c *call) decodeResponse(result client.Result) *pb.Response {
 }
 
 // finish updates the model, logs the sample and frees the call.
-func (c *call) finish(outcome Outcome, failure *pb.Error, response *pb.Response) {
+func (c *call) finish(outcome Outcome, failure *meridianv1.Error, response *meridianv1.Response) {
 	h := c.host
 	c.Outcome = outcome
 	h.pendingCount--
@@ -135,7 +135,7 @@ func (c *call) finish(outcome Outcome, failure *pb.Error, response *pb.Response)
 			continue
 		}
 		lessee.pendingCount--
-		if failure.GetCode() == pb.Code_CODE_STALE_LEASE && failure.Account == lessee.account && lessee.roster != nil {
+		if failure.GetCode() == meridianv1.Code_CODE_STALE_LEASE && failure.Account == lessee.account && lessee.roster != nil {
 			h.removePlayer(lessee)
 		}
 	}
@@ -155,7 +155,7 @@ func (c *call) finish(outcome Outcome, failure *pb.Error, response *pb.Response)
 	h.freeCalls = append(h.freeCalls, c)
 }
 
-func (c *call) applyResult(result *pb.ActionResult) {
+func (c *call) applyResult(result *meridianv1.ActionResult) {
 	h := c.host
 	if c.Commodity != 0 {
 		c.applyOrderResult(result)

@@ -3,7 +3,7 @@ package bot
 import (
 	"time"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
 	"github.com/dovetailforge/meridian/internal/bench/workload"
 )
@@ -25,7 +25,7 @@ type host struct {
 	// The remaining fields apply to an instance.
 	locationIndex int
 	sdkSession    *client.Session
-	session       *pb.Session
+	session       *meridianv1.Session
 	location      player
 	wrecks        []wreck
 	// emptyWreckIDs holds wrecks without items, which the next take burns.

@@ -3,7 +3,7 @@ package bot
 import (
 	"cmp"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/bench/workload"
 )
 
@@ -139,7 +139,7 @@ func (h *host) buildBid(kind workload.Kind, commodity uint32, actor *player) *ca
 	return c
 }
 
-func (c *call) applyOrderResult(result *pb.ActionResult) {
+func (c *call) applyOrderResult(result *meridianv1.ActionResult) {
 	h, actor, outcome := c.host, c.receiver, result.GetOrder()
 	c.Matched = outcome.GetFilledQuantity() > 0
 	actor.funds += max(0, outcome.GetMoneyChange())

@@ -4,7 +4,7 @@ import (
 	"math"
 	"math/rand/v2"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/base/memory/cpucache"
 	"github.com/dovetailforge/meridian/internal/bench/workload"
 )
@@ -20,7 +20,7 @@ type stack struct {
 }
 
 // newStack returns the model of an item that a read returned.
-func newStack(item *pb.Item) stack {
+func newStack(item *meridianv1.Item) stack {
 	found := stack{id: item.Id, quantity: item.Quantity, itemType: item.Type, hasAttributes: len(item.Attributes) > 0}
 	if item.Version <= math.MaxUint16 {
 		found.version = uint16(item.Version)

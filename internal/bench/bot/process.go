@@ -15,7 +15,7 @@ import (
 	"sync"
 	"time"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
 	"github.com/dovetailforge/meridian/internal/base/memory/cpucache"
 	"github.com/dovetailforge/meridian/internal/bench/workload"
@@ -59,7 +59,7 @@ type process struct {
 	mutex          sync.Mutex
 	random         *rand.Rand
 	builder        *requestBuilder
-	actionResponse *pb.Response
+	actionResponse *meridianv1.Response
 	// startTime is 0 until it is known. tickTime is that of the latest tick.
 	startTime, tickTime int64
 	onlineAccounts      map[uint64]struct{}

@@ -3,7 +3,7 @@ package bot
 import (
 	"cmp"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/bench/workload"
 )
 
@@ -71,7 +71,7 @@ func (h *host) sendDrainRead(hotAccount uint64, payee *player) {
 }
 
 // applyView acts on the result of a ReadNextPage or a ReadDrainBalance.
-func (c *call) applyView(view *pb.AccountView) {
+func (c *call) applyView(view *meridianv1.AccountView) {
 	if c.Kind == workload.ReadNextPage {
 		if c.receiver.pageCursor = 0; view.HasMoreItems {
 			c.receiver.pageCursor = view.Items[len(view.Items)-1].Id
@@ -84,7 +84,7 @@ func (c *call) applyView(view *pb.AccountView) {
 }
 
 // findBalance returns the balance of view in the currency of all actions.
-func findBalance(view *pb.AccountView) int64 {
+func findBalance(view *meridianv1.AccountView) int64 {
 	for _, wallet := range view.Wallets {
 		if wallet.Currency == workload.Currency {
 			return wallet.Balance

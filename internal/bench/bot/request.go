@@ -1,60 +1,60 @@
 package bot
 
 import (
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/bench/workload"
 )
 
 // requestBuilder builds one request at a time without allocating. The SDK encodes a request before
 // Submit returns, so all its messages can be used again for the next.
 type requestBuilder struct {
-	request     pb.Request
-	action      pb.Action
-	transaction pb.Transaction
-	leases      [2]pb.Lease
+	request     meridianv1.Request
+	action      meridianv1.Action
+	transaction meridianv1.Transaction
+	leases      [2]meridianv1.Lease
 	// operations holds a preallocated message of each type for each operation index.
 	operations []*operationMessages
 	// preconditions does the same for each precondition index.
 	preconditions []*preconditionMessages
 	attributes    []byte
 
-	checkout     pb.Checkout
-	placeOrder   pb.PlaceOrder
-	cancelOrders pb.CancelOrders
-	read         pb.Read
-	accounts     [2]pb.AccountQuery
-	book         pb.BookQuery
+	checkout     meridianv1.Checkout
+	placeOrder   meridianv1.PlaceOrder
+	cancelOrders meridianv1.CancelOrders
+	read         meridianv1.Read
+	accounts     [2]meridianv1.AccountQuery
+	book         meridianv1.BookQuery
 
-	actionBody      pb.Request_Action
-	readBody        pb.Request_Read
-	ordersBody      pb.Request_ListOrders
-	historyBody     pb.Request_ListHistory
-	itemBody        pb.Request_GetItem
-	transactionBody pb.Action_Transaction
-	checkoutBody    pb.Action_Checkout
-	releaseBody     pb.Action_Return
-	placeOrderBody  pb.Action_PlaceOrder
-	cancelBody      pb.Action_CancelOrders
-	amendBody       pb.Action_AmendOrder
+	actionBody      meridianv1.Request_Action
+	readBody        meridianv1.Request_Read
+	ordersBody      meridianv1.Request_ListOrders
+	historyBody     meridianv1.Request_ListHistory
+	itemBody        meridianv1.Request_GetItem
+	transactionBody meridianv1.Action_Transaction
+	checkoutBody    meridianv1.Action_Checkout
+	releaseBody     meridianv1.Action_Return
+	placeOrderBody  meridianv1.Action_PlaceOrder
+	cancelBody      meridianv1.Action_CancelOrders
+	amendBody       meridianv1.Action_AmendOrder
 }
 
 type operationMessages struct {
-	operation pb.Operation
-	mintItem  pb.Operation_MintItem
-	burnItem  pb.Operation_BurnItem
-	moveItem  pb.Operation_MoveItem
-	splitItem pb.Operation_SplitItem
-	merge     pb.Operation_MergeItems
-	mintMoney pb.Operation_MintMoney
-	burnMoney pb.Operation_BurnMoney
-	pay       pb.Operation_Pay
-	setClaim  pb.Operation_SetClaim
+	operation meridianv1.Operation
+	mintItem  meridianv1.Operation_MintItem
+	burnItem  meridianv1.Operation_BurnItem
+	moveItem  meridianv1.Operation_MoveItem
+	splitItem meridianv1.Operation_SplitItem
+	merge     meridianv1.Operation_MergeItems
+	mintMoney meridianv1.Operation_MintMoney
+	burnMoney meridianv1.Operation_BurnMoney
+	pay       meridianv1.Operation_Pay
+	setClaim  meridianv1.Operation_SetClaim
 }
 
 type preconditionMessages struct {
-	precondition             pb.Precondition
-	item                     pb.Precondition_Item
-	claim                    pb.Precondition_Claim
+	precondition             meridianv1.Precondition
+	item                     meridianv1.Precondition_Item
+	claim                    meridianv1.Precondition_Claim
 	version, contentsVersion uint64
 	quantity                 int64
 }
@@ -64,13 +64,13 @@ func newRequestBuilder() *requestBuilder {
 	b.actionBody.Action, b.readBody.Read = &b.action, &b.read
 	b.transactionBody.Transaction, b.checkoutBody.Checkout = &b.transaction, &b.checkout
 	b.placeOrderBody.PlaceOrder, b.cancelBody.CancelOrders = &b.placeOrder, &b.cancelOrders
-	b.releaseBody.Return, b.amendBody.AmendOrder = &pb.Return{Release: true}, &pb.AmendOrder{}
-	b.ordersBody.ListOrders, b.historyBody.ListHistory, b.itemBody.GetItem = &pb.ListOrders{}, &pb.ListHistory{}, &pb.GetItem{}
+	b.releaseBody.Return, b.amendBody.AmendOrder = &meridianv1.Return{Release: true}, &meridianv1.AmendOrder{}
+	b.ordersBody.ListOrders, b.historyBody.ListHistory, b.itemBody.GetItem = &meridianv1.ListOrders{}, &meridianv1.ListHistory{}, &meridianv1.GetItem{}
 	return b
 }
 
 // beginAction starts an action that names no lease. session is nil for a service client.
-func (b *requestBuilder) beginAction(session *pb.Session, actor uint64) {
+func (b *requestBuilder) beginAction(session *meridianv1.Session, actor uint64) {
 	b.request.Body = &b.actionBody
 	b.action.Actor, b.action.Session = actor, session
 	b.action.RequestId, b.action.Leases = b.action.RequestId[:0], b.action.Leases[:0]
@@ -98,15 +98,15 @@ func (b *requestBuilder) addOperation() *operationMessages {
 	index := len(b.transaction.Operations)
 	if index == len(b.operations) {
 		b.operations = append(b.operations, &operationMessages{
-			mintItem:  pb.Operation_MintItem{MintItem: &pb.MintItem{}},
-			burnItem:  pb.Operation_BurnItem{BurnItem: &pb.BurnItem{}},
-			moveItem:  pb.Operation_MoveItem{MoveItem: &pb.MoveItem{}},
-			splitItem: pb.Operation_SplitItem{SplitItem: &pb.SplitItem{}},
-			merge:     pb.Operation_MergeItems{MergeItems: &pb.MergeItems{}},
-			mintMoney: pb.Operation_MintMoney{MintMoney: &pb.MintMoney{Currency: workload.Currency}},
-			burnMoney: pb.Operation_BurnMoney{BurnMoney: &pb.BurnMoney{Currency: workload.Currency}},
-			pay:       pb.Operation_Pay{Pay: &pb.Pay{Currency: workload.Currency}},
-			setClaim:  pb.Operation_SetClaim{SetClaim: &pb.SetClaim{}},
+			mintItem:  meridianv1.Operation_MintItem{MintItem: &meridianv1.MintItem{}},
+			burnItem:  meridianv1.Operation_BurnItem{BurnItem: &meridianv1.BurnItem{}},
+			moveItem:  meridianv1.Operation_MoveItem{MoveItem: &meridianv1.MoveItem{}},
+			splitItem: meridianv1.Operation_SplitItem{SplitItem: &meridianv1.SplitItem{}},
+			merge:     meridianv1.Operation_MergeItems{MergeItems: &meridianv1.MergeItems{}},
+			mintMoney: meridianv1.Operation_MintMoney{MintMoney: &meridianv1.MintMoney{Currency: workload.Currency}},
+			burnMoney: meridianv1.Operation_BurnMoney{BurnMoney: &meridianv1.BurnMoney{Currency: workload.Currency}},
+			pay:       meridianv1.Operation_Pay{Pay: &meridianv1.Pay{Currency: workload.Currency}},
+			setClaim:  meridianv1.Operation_SetClaim{SetClaim: &meridianv1.SetClaim{}},
 		})
 	}
 	messages := b.operations[index]
@@ -118,7 +118,7 @@ func (b *requestBuilder) addPrecondition() *preconditionMessages {
 	index := len(b.transaction.Preconditions)
 	if index == len(b.preconditions) {
 		b.preconditions = append(b.preconditions, &preconditionMessages{
-			item: pb.Precondition_Item{Item: &pb.ItemPrecondition{}}, claim: pb.Precondition_Claim{Claim: &pb.ClaimPrecondition{}},
+			item: meridianv1.Precondition_Item{Item: &meridianv1.ItemPrecondition{}}, claim: meridianv1.Precondition_Claim{Claim: &meridianv1.ClaimPrecondition{}},
 		})
 	}
 	messages := b.preconditions[index]
@@ -163,7 +163,7 @@ func (b *requestBuilder) burnItem(account, itemID uint64, quantity int64) {
 	burn.Account, burn.ItemId, burn.Quantity, burn.All = account, itemID, quantity, quantity == 0
 }
 
-func (b *requestBuilder) moveItem(account, itemID, toAccount, containerID uint64) *pb.MoveItem {
+func (b *requestBuilder) moveItem(account, itemID, toAccount, containerID uint64) *meridianv1.MoveItem {
 	messages := b.addOperation()
 	messages.operation.Body = &messages.moveItem
 	move := messages.moveItem.MoveItem
@@ -223,9 +223,9 @@ func (b *requestBuilder) setOrder(commodity uint32, price, quantity int64, itemI
 	b.action.Body = &b.placeOrderBody
 	placed := &b.placeOrder
 	placed.Commodity, placed.Price, placed.Quantity = commodity, price, quantity
-	placed.Side, placed.ItemId, placed.ImmediateOrCancel = pb.Side_SIDE_SELL, itemID, immediateOrCancel
+	placed.Side, placed.ItemId, placed.ImmediateOrCancel = meridianv1.Side_SIDE_SELL, itemID, immediateOrCancel
 	if itemID == 0 {
-		placed.Side = pb.Side_SIDE_BUY
+		placed.Side = meridianv1.Side_SIDE_BUY
 	}
 }
 
@@ -247,7 +247,7 @@ func (b *requestBuilder) beginRead() {
 }
 
 // addAccountQuery adds a query that selects nothing yet.
-func (b *requestBuilder) addAccountQuery(account uint64) *pb.AccountQuery {
+func (b *requestBuilder) addAccountQuery(account uint64) *meridianv1.AccountQuery {
 	query := &b.accounts[len(b.read.Accounts)]
 	query.Account, query.Wallets, query.ItemLimit, query.AfterItemId, query.ItemIds = account, false, 0, 0, query.ItemIds[:0]
 	query.ClaimKeys = query.ClaimKeys[:0]

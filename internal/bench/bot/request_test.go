@@ -5,15 +5,15 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
 	"github.com/dovetailforge/meridian/internal/bench/workload"
 )
 
 func TestPreconditionsEqualThoseOfTheSDK(t *testing.T) {
-	item := &pb.Item{Id: 7, Quantity: 30, Version: 4, ContentsVersion: 1}
+	item := &meridianv1.Item{Id: 7, Quantity: 30, Version: 4, ContentsVersion: 1}
 	seller, buyer := client.Party{Account: 1}, client.Party{Account: 2}
-	trade := client.NewTrade(client.Offer{Party: seller, Items: []*pb.Item{item}}, client.Offer{Party: buyer})
+	trade := client.NewTrade(client.Offer{Party: seller, Items: []*meridianv1.Item{item}}, client.Offer{Party: buyer})
 	builder := newRequestBuilder()
 	builder.beginTransaction(workload.Trade)
 	builder.requireStack(1, newStack(item))

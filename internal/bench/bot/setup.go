@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
 	"github.com/dovetailforge/meridian/internal/bench/workload"
 )
@@ -28,7 +28,7 @@ func newProcess(spec Spec) *process {
 		spec: spec, world: workload.NewWorld(spec.Workload), clockOrigin: time.Now(),
 		isPoisson: spec.Workload.Arrivals == workload.PoissonArrivals,
 		random:    rand.New(rand.NewPCG(spec.Seed, 0)), builder: newRequestBuilder(),
-		actionResponse: &pb.Response{Action: &pb.ActionResult{Order: &pb.OrderResult{}}},
+		actionResponse: &meridianv1.Response{Action: &meridianv1.ActionResult{Order: &meridianv1.OrderResult{}}},
 		onlineAccounts: map[uint64]struct{}{}, errorCounts: map[errorKey]int64{},
 	}
 	if spec.Replacement != nil {

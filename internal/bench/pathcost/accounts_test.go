@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 )
@@ -16,13 +16,13 @@ const (
 	coldAccountCount = 10
 )
 
-func (f *fixture) openSession(b *testing.B) *pb.Session {
+func (f *fixture) openSession(b *testing.B) *meridianv1.Session {
 	session, err := f.instance.OpenSession(b.Context(), client.SessionOptions{Location: f.allocateAccounts(1), Timeout: requestTimeout})
 	requireNoError(b, err)
 	return session.ID()
 }
 
-func newCheckout(session *pb.Session, account uint64, checkout *pb.Checkout) *pb.Request {
+func newCheckout(session *meridianv1.Session, account uint64, checkout *meridianv1.Checkout) *meridianv1.Request {
 	request := client.NewCheckout(account, checkout)
 	request.GetAction().Session = session
 	return request
@@ -30,7 +30,7 @@ func newCheckout(session *pb.Session, account uint64, checkout *pb.Checkout) *pb
 
 // listItemIDs reads the whole inventory of account, and fails unless it has expectedCount items.
 func listItemIDs(b *testing.B, call callFunc, account uint64, expectedCount int) (itemIDs []uint64) {
-	query := &pb.AccountQuery{Account: account, ItemLimit: command.MaxInventoryPageSize}
+	query := &meridianv1.AccountQuery{Account: account, ItemLimit: command.MaxInventoryPageSize}
 	for hasMore := true; hasMore; {
 		page := call(client.NewRead(nil, query)).Read.Accounts[0]
 		for _, item := range page.Items {
@@ -54,10 +54,10 @@ type coldPath struct {
 // BenchmarkColdAccounts imports accounts, and restarts the cluster once every replica has saved them.
 func BenchmarkColdAccounts(b *testing.B) {
 	f := startFixture(b)
-	var session *pb.Session
+	var session *meridianv1.Session
 	paths := []coldPath{
 		{"checkout_all", []int{60, 8000, 80_000}, func(_ *testing.B, call callFunc, account uint64, _ int) {
-			call(newCheckout(session, account, &pb.Checkout{AllItems: true}))
+			call(newCheckout(session, account, &meridianv1.Checkout{AllItems: true}))
 		}},
 		{"mint_item", []int{60, 100_000, 1_000_000}, func(_ *testing.B, call callFunc, account uint64, _ int) {
 			call(client.NewLoot(client.Party{Account: account}, client.Stack{Type: 1, Quantity: 1}).Request())
@@ -97,7 +97,7 @@ func BenchmarkLargeActions(b *testing.B) {
 	session := f.openSession(b)
 	f.measureRequests(b, "checkout_named", []int{800, 8000, 80_000}, func(b *testing.B, call callFunc, itemCount int) sample {
 		account := f.importAccounts(b, 1, makeContent(itemCount, false))
-		request := newCheckout(session, account, &pb.Checkout{ItemIds: listItemIDs(b, f.newCallFunc(b, "sdk"), account, itemCount)})
+		request := newCheckout(session, account, &meridianv1.Checkout{ItemIds: listItemIDs(b, f.newCallFunc(b, "sdk"), account, itemCount)})
 		return sample{run: func() { call(request) }}
 	})
 	f.measureRequests(b, "move_container", []int{200, 2000, 20_000}, func(b *testing.B, call callFunc, itemCount int) sample {
@@ -121,33 +121,37 @@ func BenchmarkLargeActions(b *testing.B) {
 func BenchmarkHistory(b *testing.B) {
 	const accountCount = 2 * shardCount
 	f := startFixture(b)
-	accounts, oldPositions := map[int]uint64{}, map[int]*pb.Position{}
+	accounts, oldPositions := map[int]uint64{}, map[int]*meridianv1.Position{}
 	sizes := []int{2000, 20_000, 200_000}
 	for _, recordCount := range sizes {
 		first := f.allocateAccounts(accountCount)
 		addRecords := func(count int) {
-			f.commitAll(b, count*accountCount, func(index int) *pb.Request {
+			f.commitAll(b, count*accountCount, func(index int) *meridianv1.Request {
 				return client.NewLoot(client.Party{Account: first + uint64(index%accountCount)}, client.Stack{Type: 1, Quantity: 1}).Request()
 			})
 		}
 		addRecords(command.MaxHistoryPageSize)
-		accounts[recordCount], oldPositions[recordCount] = first, &pb.Position{Timestamp: time.Now().UnixNano()}
+		accounts[recordCount], oldPositions[recordCount] = first, &meridianv1.Position{Timestamp: time.Now().UnixNano()}
 		addRecords(recordCount - command.MaxHistoryPageSize)
 	}
-	measurePage := func(name string, makeQuery func(recordCount int) *pb.ListHistory) {
+	measurePage := func(name string, makeQuery func(recordCount int) *meridianv1.ListHistory) {
 		f.measureRequests(b, name, sizes, func(b *testing.B, call callFunc, recordCount int) sample {
 			query := makeQuery(recordCount)
 			query.Account = accounts[recordCount]
 			return sample{run: func() {
-				page := call(&pb.Request{Body: &pb.Request_ListHistory{ListHistory: query}}).History
+				page := call(&meridianv1.Request{Body: &meridianv1.Request_ListHistory{ListHistory: query}}).History
 				if query.Kind == "" && len(page.Records) != int(query.Limit) {
 					b.Fatalf("the page has %d records, expected %d", len(page.Records), query.Limit)
 				}
 			}}
 		})
 	}
-	measurePage("newest_50", func(int) *pb.ListHistory { return &pb.ListHistory{Limit: 50} })
-	measurePage("oldest_50", func(size int) *pb.ListHistory { return &pb.ListHistory{Limit: 50, Before: oldPositions[size]} })
-	measurePage("oldest_1000", func(size int) *pb.ListHistory { return &pb.ListHistory{Limit: 1000, Before: oldPositions[size]} })
-	measurePage("absent_kind", func(int) *pb.ListHistory { return &pb.ListHistory{Kind: "kill"} })
+	measurePage("newest_50", func(int) *meridianv1.ListHistory { return &meridianv1.ListHistory{Limit: 50} })
+	measurePage("oldest_50", func(size int) *meridianv1.ListHistory {
+		return &meridianv1.ListHistory{Limit: 50, Before: oldPositions[size]}
+	})
+	measurePage("oldest_1000", func(size int) *meridianv1.ListHistory {
+		return &meridianv1.ListHistory{Limit: 1000, Before: oldPositions[size]}
+	})
+	measurePage("absent_kind", func(int) *meridianv1.ListHistory { return &meridianv1.ListHistory{Kind: "kill"} })
 }

@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
 )
 
@@ -36,7 +36,7 @@ func (f *fixture) startDrawingInstance(b *testing.B) *drawingInstance {
 	instance.session, err = ledger.OpenSession(b.Context(), client.SessionOptions{Location: f.allocateAccounts(1), Timeout: requestTimeout})
 	requireNoError(b, err)
 	for range playersPerInstance {
-		lease, err := instance.session.Checkout(b.Context(), f.allocateAccounts(1), &pb.Checkout{AllItems: true})
+		lease, err := instance.session.Checkout(b.Context(), f.allocateAccounts(1), &meridianv1.Checkout{AllItems: true})
 		requireNoError(b, err)
 		response, err := instance.session.Call(b.Context(), client.NewLoot(client.NewParty(lease), client.Stack{Type: 1, Quantity: 1}).Request())
 		requireNoError(b, err)
@@ -90,7 +90,7 @@ func (i *drawingInstance) sendRepairs(b *testing.B, drawCount int, addDraw func(
 func BenchmarkSharedWalletDraws(b *testing.B) {
 	f := startFixture(b)
 	corporation := f.importAccounts(b, 1, makeContent(1, false))
-	share := client.NewTransaction(client.Party{Account: corporation}, "share").SetDrawLocations(corporation, &pb.LocationRange{First: 1, Last: math.MaxUint64})
+	share := client.NewTransaction(client.Party{Account: corporation}, "share").SetDrawLocations(corporation, &meridianv1.LocationRange{First: 1, Last: math.MaxUint64})
 	_, err := f.service.Call(b.Context(), share.Request())
 	requireNoError(b, err)
 	var instances []*drawingInstance

@@ -13,7 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/encoding/protojson"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
 	"github.com/dovetailforge/meridian/internal/admin/importer"
 	"github.com/dovetailforge/meridian/internal/admin/localcluster"
@@ -99,19 +99,19 @@ func (f *fixture) allocateRemoteCommodity(account uint64) uint32 {
 }
 
 // makeContent returns a wallet and itemCount stacks. With isNested, the first stack contains the others.
-func makeContent(itemCount int, isNested bool) *pb.ImportAccount {
-	items := &pb.ItemColumns{ContainerIndexes: make([]uint32, itemCount), AttributeLengths: make([]uint32, itemCount)}
+func makeContent(itemCount int, isNested bool) *meridianv1.ImportAccount {
+	items := &meridianv1.ItemColumns{ContainerIndexes: make([]uint32, itemCount), AttributeLengths: make([]uint32, itemCount)}
 	for index := range itemCount {
 		items.Types, items.Quantities = append(items.Types, uint32(1+index*7919%5000)), append(items.Quantities, int64(1+index*104729%2000))
 		if isNested && index > 0 {
 			items.ContainerIndexes[index] = 1
 		}
 	}
-	return &pb.ImportAccount{Wallets: []*pb.Wallet{{Currency: currency, Balance: initialBalance}}, Items: items}
+	return &meridianv1.ImportAccount{Wallets: []*meridianv1.Wallet{{Currency: currency, Balance: initialBalance}}, Items: items}
 }
 
 // importAccounts gives content to count new consecutive accounts, and returns the first.
-func (f *fixture) importAccounts(b *testing.B, count int, content *pb.ImportAccount) uint64 {
+func (f *fixture) importAccounts(b *testing.B, count int, content *meridianv1.ImportAccount) uint64 {
 	first, index := f.allocateAccounts(count), 0
 	source := func() (importer.Account, error) {
 		if index == count {
@@ -126,7 +126,7 @@ func (f *fixture) importAccounts(b *testing.B, count int, content *pb.ImportAcco
 }
 
 // commitAll sends count requests concurrently.
-func (f *fixture) commitAll(b *testing.B, count int, makeRequest func(index int) *pb.Request) {
+func (f *fixture) commitAll(b *testing.B, count int, makeRequest func(index int) *meridianv1.Request) {
 	group, ctx := errgroup.WithContext(b.Context())
 	group.SetLimit(setupConcurrency)
 	for index := range count {
@@ -139,11 +139,11 @@ func (f *fixture) commitAll(b *testing.B, count int, makeRequest func(index int)
 }
 
 // callFunc sends request through one interface, and fails the benchmark unless it succeeds.
-type callFunc func(request *pb.Request) *pb.Response
+type callFunc func(request *meridianv1.Request) *meridianv1.Response
 
 // newCallFunc returns the callFunc of the interface "sdk" or "http".
 func (f *fixture) newCallFunc(b *testing.B, interfaceName string) callFunc {
-	return func(request *pb.Request) (response *pb.Response) {
+	return func(request *meridianv1.Request) (response *meridianv1.Response) {
 		var err error
 		ledger, credentials := f.operator, f.operatorCredentials
 		if request.GetAction().GetSession() != nil {
@@ -159,7 +159,7 @@ func (f *fixture) newCallFunc(b *testing.B, interfaceName string) callFunc {
 	}
 }
 
-func (f *fixture) callHTTP(ctx context.Context, token string, request *pb.Request) (*pb.Response, error) {
+func (f *fixture) callHTTP(ctx context.Context, token string, request *meridianv1.Request) (*meridianv1.Response, error) {
 	if action := request.GetAction(); action != nil {
 		action.RequestId = client.NewRequestID()
 	}
@@ -180,6 +180,6 @@ func (f *fixture) callHTTP(ctx context.Context, token string, request *pb.Reques
 	if body, err = io.ReadAll(httpResponse.Body); err != nil || httpResponse.StatusCode != http.StatusOK {
 		return nil, fmt.Errorf("status %s, body %.500s, error %w", httpResponse.Status, body, err)
 	}
-	response := new(pb.Response)
+	response := new(meridianv1.Response)
 	return response, protojson.Unmarshal(body, response)
 }

@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 )
@@ -24,7 +24,7 @@ func repeatConcurrently(b *testing.B, workerCount, count int, task func(index in
 	requireNoError(b, group.Wait())
 }
 
-func (f *fixture) repeatRequest(b *testing.B, workerCount, count int, request *pb.Request) sample {
+func (f *fixture) repeatRequest(b *testing.B, workerCount, count int, request *meridianv1.Request) sample {
 	return sample{run: func() {
 		repeatConcurrently(b, workerCount, count, func(int) error {
 			_, err := f.operator.Call(b.Context(), request.CloneVT())
@@ -34,7 +34,7 @@ func (f *fixture) repeatRequest(b *testing.B, workerCount, count int, request *p
 }
 
 // makeHeavyContent is makeContent with the longest attributes, which are incompressible.
-func makeHeavyContent(itemCount int) *pb.ImportAccount {
+func makeHeavyContent(itemCount int) *meridianv1.ImportAccount {
 	content := makeContent(itemCount, false)
 	content.Items.Attributes = make([]byte, itemCount*command.MaxAttributeBytes)
 	rand.Read(content.Items.Attributes)
@@ -76,8 +76,8 @@ func BenchmarkSessions(b *testing.B) {
 			first := f.allocateAccounts(sessionCount)
 			opened := f.takeSample(b, sample{run: func() {
 				repeatConcurrently(b, setupConcurrency, sessionCount, func(index int) error {
-					open := &pb.OpenSession{Location: first + uint64(index), RequestId: client.NewRequestID(), TimeoutMs: 600_000}
-					_, err := f.instance.Call(b.Context(), &pb.Request{Body: &pb.Request_OpenSession{OpenSession: open}})
+					open := &meridianv1.OpenSession{Location: first + uint64(index), RequestId: client.NewRequestID(), TimeoutMs: 600_000}
+					_, err := f.instance.Call(b.Context(), &meridianv1.Request{Body: &meridianv1.Request_OpenSession{OpenSession: open}})
 					return err
 				})
 			}})
@@ -95,9 +95,9 @@ func BenchmarkLargeResults(b *testing.B) {
 	const accountCount = command.MaxTransactionItemCount / command.MaxInventoryPageSize
 	f := startFixture(b)
 	first := f.importAccounts(b, accountCount, makeHeavyContent(command.MaxInventoryPageSize))
-	var queries []*pb.AccountQuery
+	var queries []*meridianv1.AccountQuery
 	for index := range uint64(accountCount) {
-		queries = append(queries, &pb.AccountQuery{Account: first + index, ItemLimit: command.MaxInventoryPageSize})
+		queries = append(queries, &meridianv1.AccountQuery{Account: first + index, ItemLimit: command.MaxInventoryPageSize})
 	}
 	b.Run("read", func(b *testing.B) {
 		f.measurePathAndUsage(b, func() sample { return f.repeatRequest(b, 1, 10, client.NewRead(nil, queries...)) })
@@ -135,7 +135,7 @@ func BenchmarkLargeResults(b *testing.B) {
 		})
 	})
 	b.Run("history", func(b *testing.B) {
-		list := &pb.Request{Body: &pb.Request_ListHistory{ListHistory: &pb.ListHistory{Account: owner}}}
+		list := &meridianv1.Request{Body: &meridianv1.Request_ListHistory{ListHistory: &meridianv1.ListHistory{Account: owner}}}
 		f.measurePathAndUsage(b, func() sample { return f.repeatRequest(b, 8, 24, list) })
 	})
 }
@@ -155,11 +155,11 @@ func BenchmarkLargeAccount(b *testing.B) {
 				return sample{run: func() {
 					repeatConcurrently(b, 32, callCount, func(index int) error {
 						itemID := itemIDs[(offset+index)*7919%itemCount]
-						request := &pb.Request{Body: &pb.Request_GetItem{GetItem: &pb.GetItem{ItemId: itemID}}}
+						request := &meridianv1.Request{Body: &meridianv1.Request_GetItem{GetItem: &meridianv1.GetItem{ItemId: itemID}}}
 						if path == "withdraw" && index%3 == 0 {
 							request = client.NewTransaction(client.Party{Account: owner}, "withdraw").MoveItem(owner, itemID, client.Destination{Account: member}).Request()
 						} else if path == "withdraw" && index%3 == 1 {
-							request = client.NewRead(nil, &pb.AccountQuery{Account: owner, AfterItemId: itemID, ItemLimit: 100})
+							request = client.NewRead(nil, &meridianv1.AccountQuery{Account: owner, AfterItemId: itemID, ItemLimit: 100})
 						}
 						_, err := f.operator.Call(b.Context(), request)
 						return err

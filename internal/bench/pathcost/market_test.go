@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 )
@@ -16,8 +16,8 @@ const (
 
 // placeBids places orderCount bids for one unit, by accountCount consecutive accounts in turn.
 func (f *fixture) placeBids(b *testing.B, commodity uint32, firstAccount uint64, accountCount, orderCount int) {
-	f.commitAll(b, orderCount, func(index int) *pb.Request {
-		order := &pb.PlaceOrder{Commodity: commodity, Side: pb.Side_SIDE_BUY, Price: int64(100 + index%priceLevelCount), Quantity: 1}
+	f.commitAll(b, orderCount, func(index int) *meridianv1.Request {
+		order := &meridianv1.PlaceOrder{Commodity: commodity, Side: meridianv1.Side_SIDE_BUY, Price: int64(100 + index%priceLevelCount), Quantity: 1}
 		return client.NewPlaceOrder(client.Party{Account: firstAccount + uint64(index%accountCount)}, order)
 	})
 }
@@ -26,8 +26,8 @@ func (f *fixture) placeBids(b *testing.B, commodity uint32, firstAccount uint64,
 func waitForSettlement(call callFunc, commodity uint32) {
 	for {
 		time.Sleep(settlementIdleTime)
-		query := &pb.ListHistory{Commodity: commodity, Kind: ".settlement", Limit: 1, MinTimestamp: time.Now().Add(-settlementIdleTime).UnixNano()}
-		if page := call(&pb.Request{Body: &pb.Request_ListHistory{ListHistory: query}}).History; len(page.GetRecords()) == 0 {
+		query := &meridianv1.ListHistory{Commodity: commodity, Kind: ".settlement", Limit: 1, MinTimestamp: time.Now().Add(-settlementIdleTime).UnixNano()}
+		if page := call(&meridianv1.Request{Body: &meridianv1.Request_ListHistory{ListHistory: query}}).History; len(page.GetRecords()) == 0 {
 			return
 		}
 	}
@@ -41,7 +41,7 @@ func BenchmarkMarket(b *testing.B) {
 		commodity, quantity := f.allocateRemoteCommodity(seller.Account), int64(fillCount)
 		f.placeBids(b, commodity, firstMaker, fillCount, fillCount)
 		stack := call(client.NewLoot(seller, client.Stack{Type: commodity, Quantity: quantity}).Request()).Action.CreatedItemIds[0]
-		request := client.NewPlaceOrder(seller, &pb.PlaceOrder{Commodity: commodity, Side: pb.Side_SIDE_SELL, Price: 1, Quantity: quantity, ItemId: stack})
+		request := client.NewPlaceOrder(seller, &meridianv1.PlaceOrder{Commodity: commodity, Side: meridianv1.Side_SIDE_SELL, Price: 1, Quantity: quantity, ItemId: stack})
 		return sample{
 			run: func() {
 				if filled := call(request).Action.Order.FilledQuantity; filled != quantity {
@@ -59,7 +59,7 @@ func BenchmarkMarket(b *testing.B) {
 	}
 	f.measureRequests(b, "cancel_all", []int{200, 2000, 20_000}, func(b *testing.B, call callFunc, orderCount int) sample {
 		account, commodity := createTrader(b, orderCount)
-		cancellation := &pb.Action{Body: &pb.Action_CancelOrders{CancelOrders: &pb.CancelOrders{Commodity: commodity, All: true}}}
+		cancellation := &meridianv1.Action{Body: &meridianv1.Action_CancelOrders{CancelOrders: &meridianv1.CancelOrders{Commodity: commodity, All: true}}}
 		return sample{run: func() {
 			if count := call(client.NewAction(client.Party{Account: account}, cancellation)).Action.Order.CancelledOrderCount; int(count) != orderCount {
 				b.Fatalf("%d orders were cancelled, expected %d", count, orderCount)
@@ -72,9 +72,9 @@ func BenchmarkMarket(b *testing.B) {
 			traders[orderCount], _ = createTrader(b, orderCount)
 		}
 		return sample{run: func() {
-			query, count := &pb.ListOrders{Account: traders[orderCount]}, 0
+			query, count := &meridianv1.ListOrders{Account: traders[orderCount]}, 0
 			for hasMore := true; hasMore; hasMore = query.After != nil {
-				page := call(&pb.Request{Body: &pb.Request_ListOrders{ListOrders: query}}).Orders
+				page := call(&meridianv1.Request{Body: &meridianv1.Request_ListOrders{ListOrders: query}}).Orders
 				count, query.After = count+len(page.Books[0].Book.Orders), page.Next
 			}
 			if count != orderCount {

@@ -7,7 +7,7 @@ import (
 
 	"google.golang.org/grpc"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
 	"github.com/dovetailforge/meridian/internal/admin/localcluster"
 	"github.com/dovetailforge/meridian/internal/server/backup"
@@ -44,7 +44,7 @@ func BenchmarkReplay(b *testing.B) {
 	for _, actionCount := range []int{100_000, 1_000_000} {
 		b.Run(fmt.Sprint(actionCount), func(b *testing.B) {
 			f.measurePath(b, func() sample {
-				f.commitAll(b, actionCount, func(index int) *pb.Request {
+				f.commitAll(b, actionCount, func(index int) *meridianv1.Request {
 					return client.NewLoot(client.Party{Account: first + uint64(index%accountCount)}, client.Stack{Type: 1, Quantity: 1}).Request()
 				})
 				return f.prepareRestart(b)
@@ -58,7 +58,7 @@ func (f *fixture) prepareAudit(b *testing.B) sample {
 	requireNoError(b, err)
 	b.Cleanup(func() { connection.Close() })
 	return sample{run: func() {
-		report, err := pb.NewAuditorClient(connection).Audit(b.Context(), &pb.AuditRequest{}, grpc.MaxCallRecvMsgSize(maxAuditReportBytes))
+		report, err := meridianv1.NewAuditorClient(connection).Audit(b.Context(), &meridianv1.AuditRequest{}, grpc.MaxCallRecvMsgSize(maxAuditReportBytes))
 		if !report.GetPassed() {
 			b.Fatalf("the audit found %q, with error %v", report.GetViolations(), err)
 		}
@@ -79,14 +79,14 @@ func (f *fixture) killLastNode(b *testing.B) (node *localcluster.Node, highestNo
 	f.waitUntilSettled(b)
 	node = f.cluster.Nodes()[2]
 	requireNoError(b, node.Kill())
-	status, err := f.cluster.WaitUntil(b.Context(), func(status *pb.ClusterStatus) bool { return status.Available && status.FailuresTolerated == 0 })
+	status, err := f.cluster.WaitUntil(b.Context(), func(status *meridianv1.ClusterStatus) bool { return status.Available && status.FailuresTolerated == 0 })
 	requireNoError(b, err)
 	f.startBystanders(b)()
 	return node, getHighestNodeID(status)
 }
 
-func getHighestNodeID(status *pb.ClusterStatus) uint32 {
-	return slices.MaxFunc(status.Nodes, func(left, right *pb.NodeStatus) int { return int(left.Id) - int(right.Id) }).Id
+func getHighestNodeID(status *meridianv1.ClusterStatus) uint32 {
+	return slices.MaxFunc(status.Nodes, func(left, right *meridianv1.NodeStatus) int { return int(left.Id) - int(right.Id) }).Id
 }
 
 // prepareRestart times a killed node from its start until it has its leaders back.
@@ -104,7 +104,7 @@ func (f *fixture) prepareRebuild(b *testing.B) sample {
 	requireNoError(b, node.Wipe())
 	return sample{run: func() {
 		requireNoError(b, node.Restart())
-		_, err := f.cluster.WaitUntil(b.Context(), func(status *pb.ClusterStatus) bool {
+		_, err := f.cluster.WaitUntil(b.Context(), func(status *meridianv1.ClusterStatus) bool {
 			return len(status.Nodes) == len(f.cluster.Nodes()) && getHighestNodeID(status) > highestNodeID && status.FailuresTolerated > 0
 		})
 		requireNoError(b, err)

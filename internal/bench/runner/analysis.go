@@ -7,7 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/bench/bot"
 	"github.com/dovetailforge/meridian/internal/bench/workload"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
@@ -29,7 +29,7 @@ type analyzer struct {
 	hotCommodities []uint32
 }
 
-func newAnalyzer(w *workload.Workload, startTime time.Time, shards []*pb.GroupStatus) *analyzer {
+func newAnalyzer(w *workload.Workload, startTime time.Time, shards []*meridianv1.GroupStatus) *analyzer {
 	a := &analyzer{workload: w, startTime: startTime.UnixNano(), outages: make([][]*outage, len(shards))}
 	for index, shard := range shards {
 		for slot := shard.FirstSlot; slot <= shard.LastSlot; slot++ {

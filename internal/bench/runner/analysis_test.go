@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/bench/bot"
 	"github.com/dovetailforge/meridian/internal/bench/workload"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
@@ -51,7 +51,7 @@ func TestUnansweredCallsHaveInfiniteLatency(t *testing.T) {
 func TestAnalysisAttributesAStallToItsShard(t *testing.T) {
 	const healthyAccount, stalledAccount = 2, 1
 	startTime := time.Unix(1000, 0)
-	shards := []*pb.GroupStatus{{LastSlot: command.SlotCount/2 - 1}, {FirstSlot: command.SlotCount / 2, LastSlot: command.SlotCount - 1}}
+	shards := []*meridianv1.GroupStatus{{LastSlot: command.SlotCount/2 - 1}, {FirstSlot: command.SlotCount / 2, LastSlot: command.SlotCount - 1}}
 	analysis := newAnalyzer(loadWorkload(t, "peak"), startTime, shards)
 	stall := analysis.addOutage(shards[1].FirstSlot, startTime.Add(time.Second), startTime.Add(time.Second))
 	var samples []bot.Sample
@@ -93,13 +93,13 @@ func TestAnalysisAttributesAStallToItsShard(t *testing.T) {
 }
 
 func TestSettlementIsMatchedToFillsByAmount(t *testing.T) {
-	fill := &pb.Effect{Type: pb.EffectType_EFFECT_TYPE_ORDER_FILLED, Account: 1, Side: pb.Side_SIDE_BUY, Quantity: 5}
-	settlement := &pb.Effect{Type: pb.EffectType_EFFECT_TYPE_PAYABLE_SETTLED, Account: 1, Quantity: 5}
+	fill := &meridianv1.Effect{Type: meridianv1.EffectType_EFFECT_TYPE_ORDER_FILLED, Account: 1, Side: meridianv1.Side_SIDE_BUY, Quantity: 5}
+	settlement := &meridianv1.Effect{Type: meridianv1.EffectType_EFFECT_TYPE_PAYABLE_SETTLED, Account: 1, Quantity: 5}
 	matcher := &settlementMatcher{deliveries: map[payableKey][]delivery{}}
 	// The settlement at 30 was built before the fill at 20, which therefore waits until 100.
-	for _, record := range []*pb.TransactionRecord{
-		{Timestamp: 100_000, Effects: []*pb.Effect{settlement}}, {Timestamp: 30_000, Effects: []*pb.Effect{settlement}},
-		{Timestamp: 20_000, Effects: []*pb.Effect{fill}}, {Timestamp: 10_000, Effects: []*pb.Effect{fill}},
+	for _, record := range []*meridianv1.TransactionRecord{
+		{Timestamp: 100_000, Effects: []*meridianv1.Effect{settlement}}, {Timestamp: 30_000, Effects: []*meridianv1.Effect{settlement}},
+		{Timestamp: 20_000, Effects: []*meridianv1.Effect{fill}}, {Timestamp: 10_000, Effects: []*meridianv1.Effect{fill}},
 	} {
 		matcher.addRecord(record)
 	}

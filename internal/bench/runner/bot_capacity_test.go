@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/api/wire"
 	"github.com/dovetailforge/meridian/client"
 	"github.com/dovetailforge/meridian/internal/admin/localcluster/clustertest"
@@ -59,7 +59,7 @@ func measureBotProcess(b *testing.B, credentials *client.Credentials, options *O
 	if err != nil || waitForEvent(ctx, r.bots[0].exited) != nil {
 		b.Fatal(err, ctx.Err())
 	}
-	total, err := newAnalyzer(options.Workload, r.startTime, []*pb.GroupStatus{{LastSlot: command.SlotCount - 1}}).summarize(r.bots)
+	total, err := newAnalyzer(options.Workload, r.startTime, []*meridianv1.GroupStatus{{LastSlot: command.SlotCount - 1}}).summarize(r.bots)
 	if err != nil {
 		b.Fatal(err)
 	}
@@ -77,7 +77,7 @@ type nullLedger struct {
 	wallet, depth, page, inventory, history []byte
 }
 
-func encodeResponse(response *pb.Response) []byte {
+func encodeResponse(response *meridianv1.Response) []byte {
 	response.Timestamp = time.Now().UnixNano()
 	encoded, _ := response.MarshalVT() // A message without unknown fields always encodes.
 	return encoded
@@ -109,21 +109,21 @@ func startNullLedger(b *testing.B) *client.Credentials {
 }
 
 func newNullLedger() *nullLedger {
-	wallets := []*pb.Wallet{{Currency: workload.Currency, Balance: 1 << 40}}
+	wallets := []*meridianv1.Wallet{{Currency: workload.Currency, Balance: 1 << 40}}
 	encodeAccount := func(itemCount int) []byte {
-		view := &pb.AccountView{Wallets: wallets}
+		view := &meridianv1.AccountView{Wallets: wallets}
 		for index := range itemCount {
-			view.Items = append(view.Items, &pb.Item{Id: 1<<60 + uint64(index), Type: uint32(1 + index%40), Quantity: 500, ContainerId: 1 << 60, CheckedOut: true})
+			view.Items = append(view.Items, &meridianv1.Item{Id: 1<<60 + uint64(index), Type: uint32(1 + index%40), Quantity: 500, ContainerId: 1 << 60, CheckedOut: true})
 		}
-		return encodeResponse(&pb.Response{Read: &pb.ReadResult{Accounts: []*pb.AccountView{view}}})
+		return encodeResponse(&meridianv1.Response{Read: &meridianv1.ReadResult{Accounts: []*meridianv1.AccountView{view}}})
 	}
-	book := &pb.BookView{}
+	book := &meridianv1.BookView{}
 	for range 20 {
-		book.Bids = append(book.Bids, &pb.PriceLevel{Price: 5000, Quantity: 500, OrderCount: 10})
+		book.Bids = append(book.Bids, &meridianv1.PriceLevel{Price: 5000, Quantity: 500, OrderCount: 10})
 	}
 	return &nullLedger{
 		wallet: encodeAccount(0), page: encodeAccount(50), inventory: encodeAccount(60), history: encodeAccount(110),
-		depth: encodeResponse(&pb.Response{Read: &pb.ReadResult{Book: book}}),
+		depth: encodeResponse(&meridianv1.Response{Read: &meridianv1.ReadResult{Book: book}}),
 	}
 }
 
@@ -141,7 +141,7 @@ func (l *nullLedger) serveConnection(connection net.Conn) {
 	}
 	send(nil)
 	for {
-		var requests pb.RequestBatch
+		var requests meridianv1.RequestBatch
 		if encoded, err := stream.Receive(); err != nil || requests.UnmarshalVT(encoded) != nil {
 			return
 		} else if len(encoded) == 0 {
@@ -160,7 +160,7 @@ func (l *nullLedger) serveConnection(connection net.Conn) {
 	}
 }
 
-func (l *nullLedger) answerRequest(request *pb.Request) (response []byte, batchIndex int) {
+func (l *nullLedger) answerRequest(request *meridianv1.Request) (response []byte, batchIndex int) {
 	read := request.GetRead()
 	switch {
 	case request.GetAction() != nil:
@@ -168,8 +168,8 @@ func (l *nullLedger) answerRequest(request *pb.Request) (response []byte, batchI
 	case request.GetListHistory() != nil:
 		return l.history, 0
 	case read == nil:
-		session := &pb.Session{Location: request.GetOpenSession().GetLocation(), Incarnation: 1}
-		return encodeResponse(&pb.Response{Session: &pb.SessionResult{Session: session, TimeoutMs: 10_000}}), 0
+		session := &meridianv1.Session{Location: request.GetOpenSession().GetLocation(), Incarnation: 1}
+		return encodeResponse(&meridianv1.Response{Session: &meridianv1.SessionResult{Session: session, TimeoutMs: 10_000}}), 0
 	case read.Book != nil:
 		return l.depth, 0
 	case read.Accounts[0].ItemLimit == 0:
@@ -181,19 +181,19 @@ func (l *nullLedger) answerRequest(request *pb.Request) (response []byte, batchI
 	}
 }
 
-func (l *nullLedger) answerAction(action *pb.Action) (response []byte, batchIndex int) {
-	result := &pb.ActionResult{TransactionId: 1<<60 + l.lastID.Add(1), Epoch: 1}
+func (l *nullLedger) answerAction(action *meridianv1.Action) (response []byte, batchIndex int) {
+	result := &meridianv1.ActionResult{TransactionId: 1<<60 + l.lastID.Add(1), Epoch: 1}
 	for _, operation := range action.GetTransaction().GetOperations() {
 		if operation.GetMintItem() != nil || operation.GetSplitItem() != nil {
 			result.CreatedItemIds = append(result.CreatedItemIds, result.TransactionId)
 		}
 	}
 	if order := action.GetPlaceOrder(); order != nil {
-		result.Order = &pb.OrderResult{OrderId: result.TransactionId, RestingQuantity: order.Quantity}
+		result.Order = &meridianv1.OrderResult{OrderId: result.TransactionId, RestingQuantity: order.Quantity}
 	}
 	batchIndex = 1
 	if len(action.Leases) > 1 || result.Order != nil {
 		batchIndex = 2
 	}
-	return encodeResponse(&pb.Response{Action: result}), batchIndex
+	return encodeResponse(&meridianv1.Response{Action: result}), batchIndex
 }

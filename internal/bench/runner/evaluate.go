@@ -13,7 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/bench/workload"
 	"github.com/dovetailforge/meridian/internal/verify/checker"
 )
@@ -27,7 +27,7 @@ func (r *run) evaluate(ctx context.Context) (*Report, error) {
 		return nil, err
 	}
 	// Every worker uses the slot map of worker 0, since a shard may split at any time.
-	status := &pb.ClusterStatus{}
+	status := &meridianv1.ClusterStatus{}
 	if r.workers.index == 0 {
 		if status, err = r.target.getStatus(ctx); err != nil {
 			return nil, err
@@ -67,7 +67,7 @@ func (r *run) evaluate(ctx context.Context) (*Report, error) {
 // analyzeFaults reports each fault, and gives analysis the outages that node faults caused.
 func (r *run) analyzeFaults(analysis *analyzer) ([]FaultReport, error) {
 	reports := make([]FaultReport, len(r.faults))
-	outages := map[*pb.GroupStatus]*outage{}
+	outages := map[*meridianv1.GroupStatus]*outage{}
 	for _, fault := range r.faults {
 		for _, shard := range fault.leaderlessShards {
 			outages[shard] = analysis.addOutage(shard.FirstSlot, fault.beginTime, fault.injectedTime)
@@ -78,7 +78,7 @@ func (r *run) analyzeFaults(analysis *analyzer) ([]FaultReport, error) {
 			return nil, err
 		}
 	}
-	listOutageSeconds := func(shards []*pb.GroupStatus) (seconds []float64) {
+	listOutageSeconds := func(shards []*meridianv1.GroupStatus) (seconds []float64) {
 		for _, shard := range shards {
 			endTime := min(outages[shard].endTime, time.Now().UnixNano())
 			seconds = append(seconds, math.Round(float64(endTime-outages[shard].beginTime)/1e6)/1e3)

@@ -12,7 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/bench/bot"
 	"github.com/dovetailforge/meridian/internal/bench/workload"
 )
@@ -84,10 +84,10 @@ func (r *run) injectInstanceFault(ctx context.Context, fault *injectedFault) err
 
 // logFirstStaleAction waits, until the end of the run, for the ledger to fence an action of victim.
 func (r *run) logFirstStaleAction(ctx context.Context, victim *botProcess) error {
-	var refusal *pb.Error
+	var refusal *meridianv1.Error
 	for refusal == nil && victim.recordPath != "" && time.Since(r.startTime) < r.Workload.Duration-detectionTime {
-		err := errors.Join(sleep(ctx, detectionTime), readEvents(victim.recordPath, func(event *pb.ClientEvent) {
-			if failure := event.GetResponse().GetError(); refusal == nil && failure.GetCode() == pb.Code_CODE_STALE_LEASE {
+		err := errors.Join(sleep(ctx, detectionTime), readEvents(victim.recordPath, func(event *meridianv1.ClientEvent) {
+			if failure := event.GetResponse().GetError(); refusal == nil && failure.GetCode() == meridianv1.Code_CODE_STALE_LEASE {
 				refusal = failure
 			}
 		}))
@@ -127,7 +127,7 @@ func (r *run) countItems(ctx context.Context, accounts []uint64) (int64, error) 
 	reads.SetLimit(maxConcurrentReadCount)
 	for _, account := range accounts {
 		reads.Go(func() error {
-			view, err := r.ledger.ReadAccount(ctx, &pb.AccountQuery{Account: account, ItemLimit: 1})
+			view, err := r.ledger.ReadAccount(ctx, &meridianv1.AccountQuery{Account: account, ItemLimit: 1})
 			itemCount.Add(int64(view.GetItemCount()))
 			return err
 		})

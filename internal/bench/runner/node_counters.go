@@ -4,20 +4,20 @@ import (
 	"context"
 	"time"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 )
 
 // counterMeter sums the increases of the nodes' counters since its first reading.
 type counterMeter struct {
-	previous                   map[uint32]*pb.NodeUsage
+	previous                   map[uint32]*meridianv1.NodeUsage
 	electionCount, packetCount uint64
 }
 
 // addStatus takes a reading. A total that is lower than the previous one is that of a new process.
-func (m *counterMeter) addStatus(status *pb.ClusterStatus) {
+func (m *counterMeter) addStatus(status *meridianv1.ClusterStatus) {
 	isFirst := m.previous == nil
 	if isFirst {
-		m.previous = map[uint32]*pb.NodeUsage{}
+		m.previous = map[uint32]*meridianv1.NodeUsage{}
 	}
 	for _, node := range status.Nodes {
 		usage, previous := node.Usage, m.previous[node.Id]

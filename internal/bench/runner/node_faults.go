@@ -9,7 +9,7 @@ import (
 	"strings"
 	"time"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/admin/localcluster"
 	"github.com/dovetailforge/meridian/internal/bench/workload"
 )
@@ -25,7 +25,7 @@ type injectedFault struct {
 
 	nodeNames []string
 	// leaderlessShards lost their leader. Those in minorityShards also lost their majority.
-	leaderlessShards, minorityShards []*pb.GroupStatus
+	leaderlessShards, minorityShards []*meridianv1.GroupStatus
 
 	victim, replacement *botProcess
 	// players were online on the victim, with heldItemCount items, and reconnected from restartTime on.
@@ -133,7 +133,7 @@ func applyToNodes(nodes []*localcluster.Node, operation func(*localcluster.Node)
 	return err
 }
 
-func listVoters(shard *pb.GroupStatus) (nodeIDs []uint32) {
+func listVoters(shard *meridianv1.GroupStatus) (nodeIDs []uint32) {
 	for _, replica := range shard.Replicas {
 		if replica.Voter {
 			nodeIDs = append(nodeIDs, replica.Node)
@@ -142,19 +142,19 @@ func listVoters(shard *pb.GroupStatus) (nodeIDs []uint32) {
 	return nodeIDs
 }
 
-func losesMajority(shard *pb.GroupStatus, failedNodeIDs []uint32) bool {
+func losesMajority(shard *meridianv1.GroupStatus, failedNodeIDs []uint32) bool {
 	voters := listVoters(shard)
 	voterCount := len(voters)
 	return len(slices.DeleteFunc(voters, func(id uint32) bool { return slices.Contains(failedNodeIDs, id) })) <= voterCount/2
 }
 
 // chooseNodes returns the IDs of the nodes that target selects. A rack is that of the busiest leader.
-func chooseNodes(status *pb.ClusterStatus, target string) (nodeIDs []uint32, err error) {
+func chooseNodes(status *meridianv1.ClusterStatus, target string) (nodeIDs []uint32, err error) {
 	if target == workload.TargetShardMajority {
 		for _, shard := range status.Shards {
 			voters := listVoters(shard)
 			majority := voters[:len(voters)/2+1]
-			if slices.ContainsFunc(status.Shards, func(other *pb.GroupStatus) bool { return !losesMajority(other, majority) }) {
+			if slices.ContainsFunc(status.Shards, func(other *meridianv1.GroupStatus) bool { return !losesMajority(other, majority) }) {
 				return majority, nil
 			}
 		}
@@ -164,11 +164,11 @@ func chooseNodes(status *pb.ClusterStatus, target string) (nodeIDs []uint32, err
 	for _, shard := range status.Shards {
 		leaderCounts[shard.Leader]++
 	}
-	compareLeaderCounts := func(a, b *pb.NodeStatus) int { return leaderCounts[a.Id] - leaderCounts[b.Id] }
+	compareLeaderCounts := func(a, b *meridianv1.NodeStatus) int { return leaderCounts[a.Id] - leaderCounts[b.Id] }
 	busiest := slices.MaxFunc(status.Nodes, compareLeaderCounts)
 	if target == workload.TargetLeaderPair {
-		followers := slices.DeleteFunc(slices.Clone(status.Nodes), func(node *pb.NodeStatus) bool {
-			return node == busiest || !slices.ContainsFunc(status.Shards, func(shard *pb.GroupStatus) bool {
+		followers := slices.DeleteFunc(slices.Clone(status.Nodes), func(node *meridianv1.NodeStatus) bool {
+			return node == busiest || !slices.ContainsFunc(status.Shards, func(shard *meridianv1.GroupStatus) bool {
 				return shard.Leader == busiest.Id && slices.Contains(listVoters(shard), node.Id)
 			})
 		})

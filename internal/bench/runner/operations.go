@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/server/backup"
 )
 
@@ -69,7 +69,7 @@ func (r *run) followFeed(ctx context.Context) error {
 	defer cancel()
 	var lags histogram
 	position, endTime := r.startTime, r.startTime.Add(r.Workload.Duration)
-	err := r.ledger.Feed(ctx, &pb.FeedRequest{After: &pb.Position{Timestamp: position.UnixNano()}}, func(batch *pb.FeedBatch) error {
+	err := r.ledger.Feed(ctx, &meridianv1.FeedRequest{After: &meridianv1.Position{Timestamp: position.UnixNano()}}, func(batch *meridianv1.FeedBatch) error {
 		lags.add(time.Since(position))
 		r.operations.FeedRecordCount += int64(len(batch.Records))
 		if position = time.Unix(0, batch.Position.GetTimestamp()); position.After(endTime) {

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/bench/bot"
 	"github.com/dovetailforge/meridian/internal/bench/workload"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
@@ -12,7 +12,7 @@ import (
 
 func TestRecoveryNeedsAnEmptyBacklogAndNormalLatency(t *testing.T) {
 	const healthyAccount, lostAccount, second = 2, 1, int64(time.Second)
-	shards := []*pb.GroupStatus{{LastSlot: command.SlotCount/2 - 1}, {FirstSlot: command.SlotCount / 2, LastSlot: command.SlotCount - 1}}
+	shards := []*meridianv1.GroupStatus{{LastSlot: command.SlotCount/2 - 1}, {FirstSlot: command.SlotCount / 2, LastSlot: command.SlotCount - 1}}
 	analysis := newAnalyzer(loadWorkload(t, "peak"), time.Unix(0, 0), shards)
 	analysis.addOutage(shards[1].FirstSlot, time.Unix(1, 0), time.Unix(1, 0))
 	meter := recoveryMeter{analysis: analysis, electedTime: 2 * second, returnTime: 4 * second}

@@ -5,7 +5,7 @@ import (
 	"math"
 	"time"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/bench/workload"
 )
 
@@ -126,7 +126,7 @@ func divide[Number int64 | float64](numerator int64, denominator Number) float64
 	return math.Round(1e4*float64(numerator)/float64(denominator)) / 1e4
 }
 
-func (r *run) buildReport(total *summary, faults []FaultReport, status *pb.ClusterStatus) *Report {
+func (r *run) buildReport(total *summary, faults []FaultReport, status *meridianv1.ClusterStatus) *Report {
 	w := r.Workload
 	actions, reads := sumKinds(total.Windows, workload.Kind.IsAction), sumKinds(total.Windows, workload.Kind.IsRead)
 	report := &Report{

@@ -15,7 +15,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
 	"github.com/dovetailforge/meridian/internal/bench/bot"
 )
@@ -78,7 +78,7 @@ func (r *run) resolveUnknownActions(ctx context.Context) (unknownCount int64, er
 // code, or one with a 3xx code after several attempts.
 func appendUnknownActions(keys []requestKey, path string) ([]requestKey, error) {
 	open := map[uint64]requestKey{}
-	err := readEvents(path, func(event *pb.ClientEvent) {
+	err := readEvents(path, func(event *meridianv1.ClientEvent) {
 		codeClass := event.GetResponse().GetError().GetCode() / 100
 		if action := event.GetRequest().GetAction(); action != nil {
 			open[event.CallId] = requestKey{action.Actor, [16]byte(action.RequestId)}
@@ -90,7 +90,7 @@ func appendUnknownActions(keys []requestKey, path string) ([]requestKey, error) 
 }
 
 // readEvents calls visit for each event of a record file, which may still be growing.
-func readEvents(path string, visit func(*pb.ClientEvent)) error {
+func readEvents(path string, visit func(*meridianv1.ClientEvent)) error {
 	file, err := os.Open(path)
 	if err != nil {
 		return err
@@ -106,7 +106,7 @@ func readEvents(path string, visit func(*pb.ClientEvent)) error {
 			return err
 		}
 		encoded = slices.Grow(encoded[:0], int(length))[:length]
-		event := &pb.ClientEvent{}
+		event := &meridianv1.ClientEvent{}
 		if _, err := io.ReadFull(reader, encoded); err != nil {
 			return err
 		}

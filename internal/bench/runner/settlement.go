@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
 )
 
@@ -34,14 +34,14 @@ type settlementMatcher struct {
 }
 
 // addRecord takes a book's records from the newest to the oldest.
-func (m *settlementMatcher) addRecord(record *pb.TransactionRecord) {
+func (m *settlementMatcher) addRecord(record *meridianv1.TransactionRecord) {
 	for _, effect := range record.Effects {
 		switch {
-		case effect.Type == pb.EffectType_EFFECT_TYPE_PAYABLE_SETTLED:
+		case effect.Type == meridianv1.EffectType_EFFECT_TYPE_PAYABLE_SETTLED:
 			m.addDelivery(payableKey{effect.Account, true}, delivery{record.Timestamp, effect.Amount})
 			m.addDelivery(payableKey{effect.Account, false}, delivery{record.Timestamp, effect.Quantity})
-		case effect.Type != pb.EffectType_EFFECT_TYPE_ORDER_FILLED:
-		case effect.Side == pb.Side_SIDE_SELL:
+		case effect.Type != meridianv1.EffectType_EFFECT_TYPE_ORDER_FILLED:
+		case effect.Side == meridianv1.Side_SIDE_SELL:
 			m.addFill(payableKey{effect.Account, true}, record.Timestamp, effect.Price*effect.Quantity-effect.Amount)
 		default:
 			m.addFill(payableKey{effect.Account, false}, record.Timestamp, effect.Quantity)
@@ -70,9 +70,9 @@ func (m *settlementMatcher) addFill(key payableKey, timestamp, amount int64) {
 // measureSettlementDelays reads the history of a book since startTime.
 func measureSettlementDelays(ctx context.Context, ledger *client.Client, commodity uint32, startTime time.Time) (*histogram, error) {
 	matcher := &settlementMatcher{deliveries: map[payableKey][]delivery{}}
-	query := &pb.ListHistory{Commodity: commodity, Limit: historyPageSize, MinTimestamp: startTime.UnixNano()}
+	query := &meridianv1.ListHistory{Commodity: commodity, Limit: historyPageSize, MinTimestamp: startTime.UnixNano()}
 	for recordCount := 0; recordCount < maxSettlementRecordCount; {
-		response, err := ledger.Call(ctx, &pb.Request{Body: &pb.Request_ListHistory{ListHistory: query}})
+		response, err := ledger.Call(ctx, &meridianv1.Request{Body: &meridianv1.Request_ListHistory{ListHistory: query}})
 		if err != nil {
 			return nil, fmt.Errorf("read the history of commodity %d: %w", commodity, err)
 		}

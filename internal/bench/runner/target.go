@@ -9,7 +9,7 @@ import (
 
 	"google.golang.org/grpc"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
 	"github.com/dovetailforge/meridian/internal/admin/localcluster"
 	"github.com/dovetailforge/meridian/internal/base/clusterdir"
@@ -97,16 +97,16 @@ func (t *target) callAnyNode(call func(*grpc.ClientConn) error) (err error) {
 }
 
 // getStatus returns the cluster's status. For a local cluster, it waits until a node reports one.
-func (t *target) getStatus(ctx context.Context) (status *pb.ClusterStatus, err error) {
+func (t *target) getStatus(ctx context.Context) (status *meridianv1.ClusterStatus, err error) {
 	if t.local != nil {
 		ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
 		defer cancel()
-		return t.local.WaitUntil(ctx, func(status *pb.ClusterStatus) bool { return len(status.Shards) > 0 })
+		return t.local.WaitUntil(ctx, func(status *meridianv1.ClusterStatus) bool { return len(status.Shards) > 0 })
 	}
 	err = t.callAnyNode(func(connection *grpc.ClientConn) (err error) {
 		ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 		defer cancel()
-		status, err = pb.NewClusterClient(connection).GetStatus(ctx, &pb.GetStatusRequest{})
+		status, err = meridianv1.NewClusterClient(connection).GetStatus(ctx, &meridianv1.GetStatusRequest{})
 		return err
 	})
 	if err != nil {

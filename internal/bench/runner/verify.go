@@ -9,7 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/verify/checker"
 )
 
@@ -19,7 +19,7 @@ const maxAuditReportBytes = 1 << 30
 func (r *run) verify(ctx context.Context, report *Report) error {
 	r.logf("Checking the results")
 	checked := &checker.Report{}
-	var audit *pb.AuditReport
+	var audit *meridianv1.AuditReport
 	group, ctx := errgroup.WithContext(ctx)
 	if !r.SkipVerification {
 		group.Go(func() (err error) { checked, err = r.checkRecords(ctx); return err })
@@ -57,10 +57,10 @@ func (r *run) checkRecords(ctx context.Context) (_ *checker.Report, err error) {
 	return checked, nil
 }
 
-func (r *run) auditLedger(ctx context.Context) (audit *pb.AuditReport, err error) {
+func (r *run) auditLedger(ctx context.Context) (audit *meridianv1.AuditReport, err error) {
 	startTime := time.Now()
 	err = r.target.callAnyNode(func(connection *grpc.ClientConn) (err error) {
-		audit, err = pb.NewAuditorClient(connection).Audit(ctx, &pb.AuditRequest{}, grpc.MaxCallRecvMsgSize(maxAuditReportBytes))
+		audit, err = meridianv1.NewAuditorClient(connection).Audit(ctx, &meridianv1.AuditRequest{}, grpc.MaxCallRecvMsgSize(maxAuditReportBytes))
 		return err
 	})
 	if err != nil {

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 )
 
 const (
@@ -59,8 +59,8 @@ type Generator struct {
 	world   *World
 	source  *rand.PCG
 	random  *rand.Rand
-	content pb.ImportAccount
-	wallets []*pb.Wallet
+	content meridianv1.ImportAccount
+	wallets []*meridianv1.Wallet
 	// containers holds the 1-based indexes of the containers that enclose the next item.
 	containers []uint32
 }
@@ -68,12 +68,12 @@ type Generator struct {
 // NewGenerator returns a generator for the world's segments.
 func (w *World) NewGenerator() *Generator {
 	source := rand.NewPCG(0, 0)
-	return &Generator{world: w, source: source, random: rand.New(source), content: pb.ImportAccount{Items: &pb.ItemColumns{}}}
+	return &Generator{world: w, source: source, random: rand.New(source), content: meridianv1.ImportAccount{Items: &meridianv1.ItemColumns{}}}
 }
 
 // Generate returns the content of an account of segment, with each container directly before its
 // contents. The result depends only on the world and the account, and is valid until the next call.
-func (g *Generator) Generate(segment Segment, account uint64) *pb.ImportAccount {
+func (g *Generator) Generate(segment Segment, account uint64) *meridianv1.ImportAccount {
 	g.source.Seed(g.world.World.Seed, account*spreadMultiplier)
 	items := g.content.Items
 	items.Types, items.Quantities, items.ContainerIndexes = items.Types[:0], items.Quantities[:0], items.ContainerIndexes[:0]
@@ -135,7 +135,7 @@ func (g *Generator) fillLocation(account uint64) {
 func (g *Generator) addWallet(balance int64) {
 	index := len(g.content.Wallets)
 	if index == len(g.wallets) {
-		g.wallets = append(g.wallets, &pb.Wallet{Currency: Currency + uint32(index)})
+		g.wallets = append(g.wallets, &meridianv1.Wallet{Currency: Currency + uint32(index)})
 	}
 	g.wallets[index].Balance = balance
 	g.content.Wallets = g.wallets[:index+1]

@@ -10,7 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/cluster/query/tally"
 	"github.com/dovetailforge/meridian/internal/cluster/routing"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
@@ -133,7 +133,7 @@ func (s *Source) tallyHistory(request *shardRequest, reply *shardReply) error {
 // tallyRecords adds the effects on slots with timestamps above after and at most through to total, and
 // puts total in reply.
 func (s *Source) tallyRecords(total *tally.Tally, slots command.SlotRange, after, through int64, direction tally.Direction, reply *shardReply) error {
-	err := s.visitRecords(slots, after, through, func(record *pb.TransactionRecord) { total.AddRecord(record, direction) })
+	err := s.visitRecords(slots, after, through, func(record *meridianv1.TransactionRecord) { total.AddRecord(record, direction) })
 	if err == nil {
 		reply.tally, err = total.Encode()
 	}
@@ -141,7 +141,7 @@ func (s *Source) tallyRecords(total *tally.Tally, slots command.SlotRange, after
 }
 
 // visitRecords calls visit with the effects on slots of each record whose timestamp is above after and at most through.
-func (s *Source) visitRecords(slots command.SlotRange, after, through int64, visit func(*pb.TransactionRecord)) error {
+func (s *Source) visitRecords(slots command.SlotRange, after, through int64, visit func(*meridianv1.TransactionRecord)) error {
 	var decoder history.Decoder
 	return s.History.Scan(after, through, func(entry history.Entry) error {
 		decoder.Reset()

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"sync"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 	"github.com/dovetailforge/meridian/internal/ledger/command/effect"
 	"github.com/dovetailforge/meridian/internal/ledger/rows"
@@ -156,7 +156,7 @@ func (s *Source) listRecords(request *shardRequest, reply *shardReply) error {
 	}
 	selection := history.Selection{
 		Index: index, Key: request.key, Before: request.before, MinTimestamp: request.minTimestamp, Limit: request.limit, Buffer: s.buffer,
-		Accept: func(record *pb.TransactionRecord) bool {
+		Accept: func(record *meridianv1.TransactionRecord) bool {
 			return (request.kind == "" || record.Kind == request.kind) && accept(record)
 		},
 	}
@@ -185,26 +185,26 @@ func (s *Source) listRecords(request *shardRequest, reply *shardReply) error {
 }
 
 // chooseFilter returns the index of a list operation, and the function that selects and trims its records.
-func (s *Source) chooseFilter(request *shardRequest) (history.Index, func(*pb.TransactionRecord) bool) {
+func (s *Source) chooseFilter(request *shardRequest) (history.Index, func(*meridianv1.TransactionRecord) bool) {
 	key := request.key
 	switch request.operation {
 	case operationListAccount:
-		return history.IndexAccount, func(record *pb.TransactionRecord) bool { return trimToAccount(record, key) }
+		return history.IndexAccount, func(record *meridianv1.TransactionRecord) bool { return trimToAccount(record, key) }
 	case operationListBook:
-		return history.IndexBook, func(record *pb.TransactionRecord) bool { return trimToBook(record, uint32(key)) }
+		return history.IndexBook, func(record *meridianv1.TransactionRecord) bool { return trimToBook(record, uint32(key)) }
 	case operationListRelated:
-		return history.IndexRelatedAccount, func(record *pb.TransactionRecord) bool {
+		return history.IndexRelatedAccount, func(record *meridianv1.TransactionRecord) bool {
 			return request.slots.Contains(command.AccountSlot(record.Actor)) && s.Slots.Contains(command.AccountSlot(record.Actor)) &&
 				trimToAccount(record, record.Actor)
 		}
 	case operationListItem:
-		return history.IndexItem, func(record *pb.TransactionRecord) bool { return trimToItem(record, key) }
+		return history.IndexItem, func(record *meridianv1.TransactionRecord) bool { return trimToItem(record, key) }
 	case operationListPurchases:
-		return history.IndexBook, func(record *pb.TransactionRecord) bool {
+		return history.IndexBook, func(record *meridianv1.TransactionRecord) bool {
 			return trimToPurchases(record, uint32(key), request.filter)
 		}
 	case operationListPlacement:
-		return history.IndexAccount, func(record *pb.TransactionRecord) bool { return trimToPlacement(record, request.filter) }
+		return history.IndexAccount, func(record *meridianv1.TransactionRecord) bool { return trimToPlacement(record, request.filter) }
 	}
 	return 0, nil
 }

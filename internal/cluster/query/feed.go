@@ -10,7 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/cluster/routing"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 	"github.com/dovetailforge/meridian/internal/storage/history"
@@ -62,7 +62,7 @@ type feedCursor struct {
 // Feed calls send with the committed transactions in serial order, until ctx ends, send fails, a shard
 // stays unavailable or the request's end is reached. While the shards answer, it sends a batch at
 // least every few tenths of a second, with or without records. The records are valid only during the call of send.
-func (s *Service) Feed(ctx context.Context, request *pb.FeedRequest, send func(*pb.FeedBatch) error) error {
+func (s *Service) Feed(ctx context.Context, request *meridianv1.FeedRequest, send func(*meridianv1.FeedBatch) error) error {
 	clock, lineage, err := s.describeShards(ctx)
 	if err == nil {
 		err = s.validatePosition(ctx, lineage, request.GetAfter())

@@ -1,7 +1,7 @@
 package query
 
 import (
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 	"github.com/dovetailforge/meridian/internal/storage/history"
 )
@@ -21,8 +21,8 @@ type encodedBatch struct {
 	position history.Position
 }
 
-func (b encodedBatch) decode(decoder *history.Decoder, lineage Lineage) (*pb.FeedBatch, error) {
-	records := make([]*pb.TransactionRecord, 0, len(b.parts))
+func (b encodedBatch) decode(decoder *history.Decoder, lineage Lineage) (*meridianv1.FeedBatch, error) {
+	records := make([]*meridianv1.TransactionRecord, 0, len(b.parts))
 	for _, part := range b.parts {
 		record, err := decoder.Decode(part.Entry)
 		switch last := len(records) - 1; {
@@ -38,5 +38,5 @@ func (b encodedBatch) decode(decoder *history.Decoder, lineage Lineage) (*pb.Fee
 	for _, record := range records {
 		record.RestoreId = lineage.getRecordRestoreID(record.Timestamp)
 	}
-	return &pb.FeedBatch{Records: records, Position: lineage.exportFeedPosition(b.position)}, nil
+	return &meridianv1.FeedBatch{Records: records, Position: lineage.exportFeedPosition(b.position)}, nil
 }

@@ -13,17 +13,17 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/encoding/prototext"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
 	"github.com/dovetailforge/meridian/internal/cluster/query/querytest"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 	"github.com/dovetailforge/meridian/internal/storage/history"
 )
 
-func readFeed(t *testing.T, cluster *querytest.Cluster, request *pb.FeedRequest) (records []*pb.TransactionRecord) {
+func readFeed(t *testing.T, cluster *querytest.Cluster, request *meridianv1.FeedRequest) (records []*meridianv1.TransactionRecord) {
 	t.Helper()
 	request.StopAtPresent = true
-	err := cluster.Queries.Feed(cluster.NewContext(), request, func(batch *pb.FeedBatch) error {
+	err := cluster.Queries.Feed(cluster.NewContext(), request, func(batch *meridianv1.FeedBatch) error {
 		records = append(records, batch.CloneVT().Records...)
 		return nil
 	})
@@ -34,7 +34,7 @@ func readFeed(t *testing.T, cluster *querytest.Cluster, request *pb.FeedRequest)
 }
 
 // formatRecord ignores the order of effects, which between accounts depends on the shards.
-func formatRecord(record *pb.TransactionRecord) string {
+func formatRecord(record *meridianv1.TransactionRecord) string {
 	record = record.CloneVT()
 	var effects []string
 	for _, effect := range record.Effects {
@@ -45,7 +45,7 @@ func formatRecord(record *pb.TransactionRecord) string {
 	return prototext.Format(record) + strings.Join(effects, "")
 }
 
-func assertRecords(t *testing.T, description string, actual, expected []*pb.TransactionRecord) {
+func assertRecords(t *testing.T, description string, actual, expected []*meridianv1.TransactionRecord) {
 	t.Helper()
 	for index := range min(len(actual), len(expected)) {
 		if !actual[index].EqualVT(expected[index]) && formatRecord(actual[index]) != formatRecord(expected[index]) {
@@ -59,21 +59,21 @@ func assertRecords(t *testing.T, description string, actual, expected []*pb.Tran
 
 // assertCompleteHistory checks that records is in serial order, has each of actions, and has both sides
 // of every transfer.
-func assertCompleteHistory(t *testing.T, records []*pb.TransactionRecord, actions []querytest.Action) {
+func assertCompleteHistory(t *testing.T, records []*meridianv1.TransactionRecord, actions []querytest.Action) {
 	t.Helper()
-	results := map[history.Position]*pb.ActionResult{}
+	results := map[history.Position]*meridianv1.ActionResult{}
 	for index, record := range records {
 		if index > 0 && history.GetPosition(records[index-1]).Compare(history.GetPosition(record)) >= 0 {
 			t.Fatalf("record %v follows %v", record, records[index-1])
 		}
 		results[history.GetPosition(record)] = record.Result
-		counts := map[pb.EffectType]int{}
+		counts := map[meridianv1.EffectType]int{}
 		for _, effect := range record.Effects {
 			counts[effect.Type]++
 		}
-		if counts[pb.EffectType_EFFECT_TYPE_MONEY_SENT] != counts[pb.EffectType_EFFECT_TYPE_MONEY_RECEIVED] ||
-			counts[pb.EffectType_EFFECT_TYPE_ITEM_SENT] != counts[pb.EffectType_EFFECT_TYPE_ITEM_RECEIVED] ||
-			record.Kind == ".place_order" && counts[pb.EffectType_EFFECT_TYPE_ESCROW_CHANGED] > 1 {
+		if counts[meridianv1.EffectType_EFFECT_TYPE_MONEY_SENT] != counts[meridianv1.EffectType_EFFECT_TYPE_MONEY_RECEIVED] ||
+			counts[meridianv1.EffectType_EFFECT_TYPE_ITEM_SENT] != counts[meridianv1.EffectType_EFFECT_TYPE_ITEM_RECEIVED] ||
+			record.Kind == ".place_order" && counts[meridianv1.EffectType_EFFECT_TYPE_ESCROW_CHANGED] > 1 {
 			t.Fatalf("record %v lacks a part or has one twice", record)
 		}
 	}
@@ -94,13 +94,13 @@ func TestFeedIsCompleteAcrossSplitsFailuresAndResumption(t *testing.T) {
 	load := cluster.StartLoad()
 	var endTimestamp atomic.Int64
 	endTimestamp.Store(math.MaxInt64)
-	var followed []*pb.TransactionRecord
+	var followed []*meridianv1.TransactionRecord
 	var follower errgroup.Group
 	follower.Go(func() error {
 		// Each stream ends after a few batches, and the next resumes from its position.
-		for request := new(pb.FeedRequest); request.After.GetTimestamp() <= endTimestamp.Load(); {
+		for request := new(meridianv1.FeedRequest); request.After.GetTimestamp() <= endTimestamp.Load(); {
 			batchCount := 0
-			err := cluster.Queries.Feed(cluster.NewContext(), request.CloneVT(), func(batch *pb.FeedBatch) error {
+			err := cluster.Queries.Feed(cluster.NewContext(), request.CloneVT(), func(batch *meridianv1.FeedBatch) error {
 				followed, request.After = append(followed, batch.CloneVT().Records...), batch.Position
 				if batchCount++; batchCount == 6 {
 					return errStopFeed
@@ -117,10 +117,10 @@ func TestFeedIsCompleteAcrossSplitsFailuresAndResumption(t *testing.T) {
 		load.WaitForActions(200)
 		cluster.Split(slot)
 		acknowledged := load.ListActions()
-		assertCompleteHistory(t, readFeed(t, cluster, &pb.FeedRequest{}), acknowledged)
+		assertCompleteHistory(t, readFeed(t, cluster, &meridianv1.FeedRequest{}), acknowledged)
 	}
 	load.Stop()
-	records := readFeed(t, cluster, &pb.FeedRequest{})
+	records := readFeed(t, cluster, &meridianv1.FeedRequest{})
 	assertCompleteHistory(t, records, load.ListActions())
 	endTimestamp.Store(records[len(records)-1].Timestamp)
 	if err := follower.Wait(); err != nil {
@@ -129,9 +129,9 @@ func TestFeedIsCompleteAcrossSplitsFailuresAndResumption(t *testing.T) {
 	assertRecords(t, "the followed feed", followed[:min(len(followed), len(records))], records)
 
 	middle := records[len(records)/2]
-	resumed := readFeed(t, cluster, &pb.FeedRequest{After: &pb.Position{Timestamp: middle.Timestamp, TransactionId: middle.TransactionId}})
+	resumed := readFeed(t, cluster, &meridianv1.FeedRequest{After: &meridianv1.Position{Timestamp: middle.Timestamp, TransactionId: middle.TransactionId}})
 	assertRecords(t, "the resumed feed", resumed[:len(records)-len(records)/2-1], records[len(records)/2+1:])
-	withoutImports := readFeed(t, cluster, &pb.FeedRequest{SkipImports: true})
+	withoutImports := readFeed(t, cluster, &meridianv1.FeedRequest{SkipImports: true})
 	assertRecords(t, "the feed without imports", withoutImports[:len(records)-querytest.AccountCount], records[querytest.AccountCount:])
 }
 
@@ -144,8 +144,8 @@ func TestFeedSplitsLargeHistoryIntoBoundedBatches(t *testing.T) {
 		request := client.NewTransaction(client.Party{Account: 1 + index%5}, "test").SetMetadata(metadata).MintMoney(1+index%7, 1, 1).Request()
 		actions = append(actions, querytest.Action{Response: cluster.Commit(request)})
 	}
-	var records []*pb.TransactionRecord
-	err := cluster.Queries.Feed(cluster.NewContext(), &pb.FeedRequest{StopAtPresent: true}, func(batch *pb.FeedBatch) error {
+	var records []*meridianv1.TransactionRecord
+	err := cluster.Queries.Feed(cluster.NewContext(), &meridianv1.FeedRequest{StopAtPresent: true}, func(batch *meridianv1.FeedBatch) error {
 		if records = append(records, batch.CloneVT().Records...); batch.SizeVT() > 1<<20 {
 			t.Errorf("a batch has %d bytes", batch.SizeVT())
 		}
@@ -155,7 +155,7 @@ func TestFeedSplitsLargeHistoryIntoBoundedBatches(t *testing.T) {
 		t.Fatalf("the feed returned %d records and error %v, expected %d", len(records), err, len(actions))
 	}
 	assertCompleteHistory(t, records, actions)
-	if page := runQuery(cluster, &pb.ListHistory{Account: 1, Limit: 1000}).History; page.Next == nil || page.SizeVT() > 1<<20 {
+	if page := runQuery(cluster, &meridianv1.ListHistory{Account: 1, Limit: 1000}).History; page.Next == nil || page.SizeVT() > 1<<20 {
 		t.Fatalf("a history page has %d bytes and next %v, expected a short page", page.SizeVT(), page.Next)
 	}
 }

@@ -5,7 +5,7 @@ import (
 	"sort"
 	"sync"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/storage/history"
 )
 
@@ -66,7 +66,7 @@ func (s *Source) findImport(itemID uint64) (history.Entry, error) {
 	var found itemImport
 	listing, err := s.History.List(history.Selection{
 		Index: history.IndexImport, Key: history.GetImportKey(itemID), Before: history.MaxPosition, Limit: 1,
-		Accept: func(record *pb.TransactionRecord) bool {
+		Accept: func(record *meridianv1.TransactionRecord) bool {
 			for _, candidate := range record.Effects {
 				if itemCount := uint64(len(candidate.Items.GetTypes())); itemID-candidate.ItemId < itemCount {
 					found.firstItemID, found.itemCount = candidate.ItemId, itemCount

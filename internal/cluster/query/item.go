@@ -4,7 +4,7 @@ import (
 	"context"
 	"fmt"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 	"github.com/dovetailforge/meridian/internal/storage/history"
 )
@@ -12,17 +12,17 @@ import (
 // getItem follows an item from the shard that created it. Each shard's newest record of the item names a
 // candidate owner. Only a linearizable read of that account confirms it; if the read misses, the account's
 // shard has a later record. Every step moves forward in the item's history.
-func (s *Service) getItem(ctx context.Context, request *pb.GetItem, response *pb.Response) error {
+func (s *Service) getItem(ctx context.Context, request *meridianv1.GetItem, response *meridianv1.Response) error {
 	itemID := request.GetItemId()
 	reply, records, err := s.listItemAtOrigin(ctx, itemID, response)
 	for err == nil && len(records) > 0 {
 		owner, isDeleted := findOwner(records[0], itemID)
 		if isDeleted {
 			// A deletion is permanent, so it needs no confirmation.
-			response.Timestamp, response.Item = reply.clock, &pb.ItemLocation{Account: owner}
+			response.Timestamp, response.Item = reply.clock, &meridianv1.ItemLocation{Account: owner}
 			return nil
 		}
-		view, timestamp, readError := s.readAccount(ctx, &pb.AccountQuery{Account: owner, ItemIds: []uint64{itemID}, Status: true})
+		view, timestamp, readError := s.readAccount(ctx, &meridianv1.AccountQuery{Account: owner, ItemIds: []uint64{itemID}, Status: true})
 		if readError != nil {
 			return readError
 		}
@@ -33,7 +33,7 @@ func (s *Service) getItem(ctx context.Context, request *pb.GetItem, response *pb
 		reply, records, err = s.queryRecords(ctx, makeAccountTarget(owner), makeItemRequest(itemID, 1))
 	}
 	if err == nil {
-		err = newError(pb.Code_CODE_UNAVAILABLE, "item %d is missing from the history of the shard that it was sent to", itemID)
+		err = newError(meridianv1.Code_CODE_UNAVAILABLE, "item %d is missing from the history of the shard that it was sent to", itemID)
 	}
 	return err
 }
@@ -44,9 +44,9 @@ func makeItemRequest(itemID uint64, limit int) shardRequest {
 
 // listItemAtOrigin returns the newest record of itemID on the shard that created it.
 // With CODE_NOT_FOUND it sets the timestamp of response.
-func (s *Service) listItemAtOrigin(ctx context.Context, itemID uint64, response *pb.Response) (*shardReply, []*pb.TransactionRecord, error) {
+func (s *Service) listItemAtOrigin(ctx context.Context, itemID uint64, response *meridianv1.Response) (*shardReply, []*meridianv1.TransactionRecord, error) {
 	if itemID == 0 {
-		return nil, nil, newError(pb.Code_CODE_INVALID_ARGUMENT, "item_id is 0")
+		return nil, nil, newError(meridianv1.Code_CODE_INVALID_ARGUMENT, "item_id is 0")
 	}
 	origin := makeSlotTarget(command.ItemSlot(itemID))
 	reply, records, err := s.queryRecords(ctx, origin, makeItemRequest(itemID, 1))
@@ -57,18 +57,18 @@ func (s *Service) listItemAtOrigin(ctx context.Context, itemID uint64, response 
 	origin.barrier = command.BarrierClosed
 	if reply, records, err = s.queryRecords(ctx, origin, makeItemRequest(itemID, 1)); err == nil && len(records) == 0 {
 		response.Timestamp = reply.closedTimestamp
-		err = requestError{&pb.Error{Code: pb.Code_CODE_NOT_FOUND, ItemId: itemID, Message: fmt.Sprintf("item_id %d was never assigned", itemID)}}
+		err = requestError{&meridianv1.Error{Code: meridianv1.Code_CODE_NOT_FOUND, ItemId: itemID, Message: fmt.Sprintf("item_id %d was never assigned", itemID)}}
 	}
 	return reply, records, err
 }
 
 // findOwner returns the owner of itemID after record, whose effects are all on that item, or its last owner if record
 // deleted it. An item that enters a container which then moves has several owners in one record.
-func findOwner(record *pb.TransactionRecord, itemID uint64) (owner uint64, isDeleted bool) {
+func findOwner(record *meridianv1.TransactionRecord, itemID uint64) (owner uint64, isDeleted bool) {
 	switch last := record.Effects[len(record.Effects)-1]; {
-	case last.Type == pb.EffectType_EFFECT_TYPE_ITEMS_IMPORTED:
+	case last.Type == meridianv1.EffectType_EFFECT_TYPE_ITEMS_IMPORTED:
 		return last.Account, false
-	case last.Type == pb.EffectType_EFFECT_TYPE_ITEM_SENT, last.Type == pb.EffectType_EFFECT_TYPE_ITEM_SPLIT && last.RelatedItemId == itemID:
+	case last.Type == meridianv1.EffectType_EFFECT_TYPE_ITEM_SENT, last.Type == meridianv1.EffectType_EFFECT_TYPE_ITEM_SPLIT && last.RelatedItemId == itemID:
 		return last.Counterparty, false
 	default:
 		// An effect on another item is the merge that deleted this one.
@@ -76,8 +76,8 @@ func findOwner(record *pb.TransactionRecord, itemID uint64) (owner uint64, isDel
 	}
 }
 
-func makeItemLocation(view *pb.AccountView) *pb.ItemLocation {
-	location := &pb.ItemLocation{Item: view.Items[0], Account: view.Account}
+func makeItemLocation(view *meridianv1.AccountView) *meridianv1.ItemLocation {
+	location := &meridianv1.ItemLocation{Item: view.Items[0], Account: view.Account}
 	if location.Item.CheckedOut {
 		location.Session, location.Epoch = view.Status.GetSession(), view.Status.GetEpoch()
 	}

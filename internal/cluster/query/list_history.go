@@ -5,14 +5,14 @@ import (
 	"context"
 	"slices"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 	"github.com/dovetailforge/meridian/internal/storage/history"
 )
 
 const defaultHistoryPageSize = 50
 
-func (s *Service) listHistory(ctx context.Context, request *pb.ListHistory, response *pb.Response) error {
+func (s *Service) listHistory(ctx context.Context, request *meridianv1.ListHistory, response *meridianv1.Response) error {
 	if err := validateListHistory(request); err != nil {
 		return err
 	}
@@ -36,10 +36,10 @@ func (s *Service) listHistory(ctx context.Context, request *pb.ListHistory, resp
 	}
 	reply, records, err := s.queryRecords(ctx, to, list)
 	if request.Account != 0 {
-		records = slices.DeleteFunc(records, func(record *pb.TransactionRecord) bool { return !trimToAccount(record, request.Account) })
+		records = slices.DeleteFunc(records, func(record *meridianv1.TransactionRecord) bool { return !trimToAccount(record, request.Account) })
 	}
 	if err == nil {
-		response.Timestamp, response.History = reply.clock, &pb.HistoryPage{Records: records, Next: exportPosition(reply.next)}
+		response.Timestamp, response.History = reply.clock, &meridianv1.HistoryPage{Records: records, Next: exportPosition(reply.next)}
 		if reply.next != nil {
 			response.History.Next.EffectOffset = uint32(reply.nextEffectOffset)
 		}
@@ -47,31 +47,31 @@ func (s *Service) listHistory(ctx context.Context, request *pb.ListHistory, resp
 	return err
 }
 
-func validateListHistory(request *pb.ListHistory) error {
+func validateListHistory(request *meridianv1.ListHistory) error {
 	subjects := []uint64{request.GetAccount(), uint64(request.GetCommodity()), request.GetRelatedAccount()}
 	switch {
 	case len(slices.DeleteFunc(subjects, func(subject uint64) bool { return subject == 0 })) != 1:
-		return newError(pb.Code_CODE_INVALID_ARGUMENT, "list_history needs exactly one of account (%d), commodity (%d) and related_account (%d)",
+		return newError(meridianv1.Code_CODE_INVALID_ARGUMENT, "list_history needs exactly one of account (%d), commodity (%d) and related_account (%d)",
 			request.GetAccount(), request.GetCommodity(), request.GetRelatedAccount())
 	case request.SplitRecords && request.Account == 0:
-		return newError(pb.Code_CODE_INVALID_ARGUMENT, "split_records needs account")
+		return newError(meridianv1.Code_CODE_INVALID_ARGUMENT, "split_records needs account")
 	case request.Before.GetEffectOffset() != 0 && !request.SplitRecords:
-		return newError(pb.Code_CODE_INVALID_ARGUMENT, "before.effect_offset is %d, which needs split_records", request.Before.EffectOffset)
+		return newError(meridianv1.Code_CODE_INVALID_ARGUMENT, "before.effect_offset is %d, which needs split_records", request.Before.EffectOffset)
 	case len(request.Kind) > command.MaxKindBytes:
-		return newError(pb.Code_CODE_LIMIT_EXCEEDED, "kind has %d bytes, the limit is %d", len(request.Kind), command.MaxKindBytes)
+		return newError(meridianv1.Code_CODE_LIMIT_EXCEEDED, "kind has %d bytes, the limit is %d", len(request.Kind), command.MaxKindBytes)
 	}
 	return validatePageSize(request.Limit)
 }
 
 func validatePageSize(limit uint32) error {
 	if limit > command.MaxHistoryPageSize {
-		return newError(pb.Code_CODE_LIMIT_EXCEEDED, "limit is %d, the maximum is %d", limit, command.MaxHistoryPageSize)
+		return newError(meridianv1.Code_CODE_LIMIT_EXCEEDED, "limit is %d, the maximum is %d", limit, command.MaxHistoryPageSize)
 	}
 	return nil
 }
 
 // listRelated asks every shard, because a related account is indexed on the shard of each actor.
-func (s *Service) listRelated(ctx context.Context, list shardRequest, response *pb.Response) error {
+func (s *Service) listRelated(ctx context.Context, list shardRequest, response *meridianv1.Response) error {
 	replies, err := queryAllSlots(ctx, s.listShardSlots(), s.concurrency, func(ctx context.Context, slots command.SlotRange) (*shardReply, command.SlotRange, error) {
 		request := list
 		request.slots = slots
@@ -86,7 +86,7 @@ func (s *Service) listRelated(ctx context.Context, list shardRequest, response *
 	}
 	merged := mergeListings(replies, list.limit)
 	records, err := merged.decodeRecords(nil)
-	response.Timestamp, response.History = merged.clock, &pb.HistoryPage{Records: records, Next: exportPosition(merged.next)}
+	response.Timestamp, response.History = merged.clock, &meridianv1.HistoryPage{Records: records, Next: exportPosition(merged.next)}
 	return err
 }
 
@@ -117,14 +117,14 @@ func mergeListings(replies []*shardReply, limit int) *shardReply {
 	return merged
 }
 
-func importPosition(position *pb.Position) history.Position {
+func importPosition(position *meridianv1.Position) history.Position {
 	return history.Position{Timestamp: position.GetTimestamp(), TransactionID: position.GetTransactionId()}
 }
 
 // exportPosition returns nil for nil.
-func exportPosition(position *history.Position) *pb.Position {
+func exportPosition(position *history.Position) *meridianv1.Position {
 	if position == nil {
 		return nil
 	}
-	return &pb.Position{Timestamp: position.Timestamp, TransactionId: position.TransactionID}
+	return &meridianv1.Position{Timestamp: position.Timestamp, TransactionId: position.TransactionID}
 }

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"fmt"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/base/codec"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 	"github.com/dovetailforge/meridian/internal/storage/history"
@@ -142,11 +142,11 @@ func decodeShardReply(payload []byte) (*shardReply, error) {
 }
 
 // decodeRecords allocates the records from decoder, or from a new one if that is nil.
-func (r *shardReply) decodeRecords(decoder *history.Decoder) (records []*pb.TransactionRecord, err error) {
+func (r *shardReply) decodeRecords(decoder *history.Decoder) (records []*meridianv1.TransactionRecord, err error) {
 	if decoder == nil {
 		decoder = new(history.Decoder)
 	}
-	records = make([]*pb.TransactionRecord, len(r.entries))
+	records = make([]*meridianv1.TransactionRecord, len(r.entries))
 	for index, entry := range r.entries {
 		if records[index], err = decoder.Decode(entry); err != nil {
 			return nil, err

@@ -5,7 +5,7 @@ import (
 	"sync"
 	"testing"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
 	"github.com/dovetailforge/meridian/internal/cluster/query/querytest"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
@@ -18,7 +18,7 @@ func placeBids(cluster *querytest.Cluster, account uint64, commodity uint32, cou
 	for worker := range workerCount {
 		group.Go(func() {
 			for index := worker; index < count; index += workerCount {
-				order := &pb.PlaceOrder{Commodity: commodity, Side: pb.Side_SIDE_BUY, Price: 1, Quantity: 1}
+				order := &meridianv1.PlaceOrder{Commodity: commodity, Side: meridianv1.Side_SIDE_BUY, Price: 1, Quantity: 1}
 				orderIDs[index] = cluster.Call(client.NewPlaceOrder(client.Party{Account: account}, order)).GetAction().GetOrder().GetOrderId()
 			}
 		})
@@ -35,7 +35,7 @@ func TestOrderReadsAreBoundedAndPaged(t *testing.T) {
 
 	var listed []uint64
 	var pageCount int
-	for query := (&pb.ListOrders{Account: 1}); pageCount == 0 || query.After != nil; pageCount++ {
+	for query := (&meridianv1.ListOrders{Account: 1}); pageCount == 0 || query.After != nil; pageCount++ {
 		page := runQuery(cluster, query).Orders
 		for _, orders := range page.Books {
 			for _, order := range orders.Book.Orders {
@@ -48,8 +48,8 @@ func TestOrderReadsAreBoundedAndPaged(t *testing.T) {
 		t.Errorf("%d pages list %d orders, expected 2 pages with the %d placed ones", pageCount, len(listed), len(expected))
 	}
 
-	accounts := []*pb.AccountQuery{{Account: 1, Orders: true}, {Account: 2, Orders: true}}
-	read := cluster.Commit(client.NewRead(&pb.BookQuery{Commodity: 2, Account: 1}, accounts...)).Read
+	accounts := []*meridianv1.AccountQuery{{Account: 1, Orders: true}, {Account: 2, Orders: true}}
+	read := cluster.Commit(client.NewRead(&meridianv1.BookQuery{Commodity: 2, Account: 1}, accounts...)).Read
 	if count := len(read.Book.Orders); count != command.MaxOrderPageSize || !read.Book.HasMoreOrders {
 		t.Errorf("the book has %d orders and has_more_orders %t, expected a full page and true", count, read.Book.HasMoreOrders)
 	}
@@ -58,7 +58,7 @@ func TestOrderReadsAreBoundedAndPaged(t *testing.T) {
 	}
 
 	orderIDs := []uint64{expected[0], placeBids(cluster, 2, 1, 1)[0], expected[3]}
-	book := cluster.Commit(client.NewRead(&pb.BookQuery{Commodity: 1, Account: 1, OrderIds: orderIDs})).Read.Book
+	book := cluster.Commit(client.NewRead(&meridianv1.BookQuery{Commodity: 1, Account: 1, OrderIds: orderIDs})).Read.Book
 	if len(book.Orders) != 1 || book.Orders[0].Id != expected[0] {
 		t.Errorf("order_ids %v returned %v, expected only the first, which is of this account and book", orderIDs, book.Orders)
 	}

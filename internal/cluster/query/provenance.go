@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/storage/history"
 )
 
@@ -33,12 +33,12 @@ type provenance struct {
 	// knownTraces has the traces of the cursor, and those that have ended during this page.
 	knownTraces map[traceKey]*trace
 
-	records []*pb.TransactionRecord
+	records []*meridianv1.TransactionRecord
 	// The first completeCount records have their actors' fields, and sizeBytes is their size.
 	completeCount, sizeBytes int
 }
 
-func (s *Service) getProvenance(ctx context.Context, request *pb.GetProvenance, response *pb.Response) error {
+func (s *Service) getProvenance(ctx context.Context, request *meridianv1.GetProvenance, response *meridianv1.Response) error {
 	if err := validatePageSize(request.GetLimit()); err != nil {
 		return err
 	}
@@ -57,7 +57,7 @@ func (s *Service) getProvenance(ctx context.Context, request *pb.GetProvenance, 
 	if err := p.collectRecords(ctx); err != nil {
 		return err
 	}
-	response.Timestamp, response.Item, response.History = p.timestamp, nil, &pb.HistoryPage{Records: p.records}
+	response.Timestamp, response.Item, response.History = p.timestamp, nil, &meridianv1.HistoryPage{Records: p.records}
 	if len(p.traces) > 0 {
 		response.History.Next = exportPosition(&p.traces[len(p.traces)-1].before)
 		response.History.Cursor, err = p.encode()
@@ -65,12 +65,12 @@ func (s *Service) getProvenance(ctx context.Context, request *pb.GetProvenance, 
 	return err
 }
 
-func (s *Service) openCursor(ctx context.Context, request *pb.GetProvenance, response *pb.Response) (provenanceCursor, error) {
+func (s *Service) openCursor(ctx context.Context, request *meridianv1.GetProvenance, response *meridianv1.Response) (provenanceCursor, error) {
 	if len(request.GetCursor()) > 0 {
 		return decodeProvenanceCursor(request)
 	}
 	// Finding the item waits until the shards have applied its acknowledged transactions.
-	if err := s.getItem(ctx, &pb.GetItem{ItemId: request.GetItemId()}, response); err != nil {
+	if err := s.getItem(ctx, &meridianv1.GetItem{ItemId: request.GetItemId()}, response); err != nil {
 		return provenanceCursor{}, err
 	}
 	first := newItemTrace(request.ItemId, response.Item.Account, history.Position{Timestamp: response.Timestamp + 1})
@@ -146,7 +146,7 @@ func (p *provenance) insertTrace(inserted *trace) {
 }
 
 // addEffects adds effects, of the transaction of part, to the page. They precede those of the traces that linked theirs.
-func (p *provenance) addEffects(part *pb.TransactionRecord, effects []*pb.Effect) {
+func (p *provenance) addEffects(part *meridianv1.TransactionRecord, effects []*meridianv1.Effect) {
 	if len(effects) == 0 {
 		return
 	}
@@ -157,7 +157,7 @@ func (p *provenance) addEffects(part *pb.TransactionRecord, effects []*pb.Effect
 	if (*last).Result == nil && part.Result != nil {
 		*last = copyHeader(part, (*last).Effects)
 	}
-	if effects[0].Type == pb.EffectType_EFFECT_TYPE_ITEMS_IMPORTED && len((*last).Effects) > 0 {
+	if effects[0].Type == meridianv1.EffectType_EFFECT_TYPE_ITEMS_IMPORTED && len((*last).Effects) > 0 {
 		// One effect stands for all the items of an import.
 		return
 	}
@@ -165,7 +165,7 @@ func (p *provenance) addEffects(part *pb.TransactionRecord, effects []*pb.Effect
 }
 
 // copyHeader returns a copy of record that has effects instead of its own.
-func copyHeader(record *pb.TransactionRecord, effects []*pb.Effect) *pb.TransactionRecord {
+func copyHeader(record *meridianv1.TransactionRecord, effects []*meridianv1.Effect) *meridianv1.TransactionRecord {
 	own := record.Effects
 	record.Effects = nil
 	header := record.CloneVT()

@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 	"github.com/dovetailforge/meridian/internal/storage/history"
 )
@@ -31,7 +31,7 @@ type traceLoader struct {
 
 	mutex sync.Mutex
 	// wholeRecords lets the stacks that one transaction created share one lookup of it.
-	wholeRecords map[history.Position]func() (*pb.TransactionRecord, error)
+	wholeRecords map[history.Position]func() (*meridianv1.TransactionRecord, error)
 }
 
 // traceListing is one shard's records of a trace that precede before, down to next, in descending order.
@@ -39,15 +39,15 @@ type traceListing struct {
 	slots   command.SlotRange
 	before  history.Position
 	next    *history.Position
-	records []*pb.TransactionRecord
+	records []*meridianv1.TransactionRecord
 	// creation is the whole transaction that created the item, if records has an effect that needsWholeRecord.
-	creation *pb.TransactionRecord
+	creation *meridianv1.TransactionRecord
 }
 
 func newTraceLoader(service *Service, omitsAncestors bool) *traceLoader {
 	return &traceLoader{
 		service: service, omitsAncestors: omitsAncestors,
-		listings: map[traceKey][]*traceListing{}, wholeRecords: map[history.Position]func() (*pb.TransactionRecord, error){},
+		listings: map[traceKey][]*traceListing{}, wholeRecords: map[history.Position]func() (*meridianv1.TransactionRecord, error){},
 	}
 }
 
@@ -71,7 +71,7 @@ func (l *traceLoader) findListing(open *trace) *traceListing {
 }
 
 // findRecord returns the listing's next record of open, or nil.
-func (l *traceListing) findRecord(open *trace) *pb.TransactionRecord {
+func (l *traceListing) findRecord(open *trace) *meridianv1.TransactionRecord {
 	start := sort.Search(len(l.records), func(index int) bool { return history.GetPosition(l.records[index]).Compare(open.before) < 0 })
 	for _, record := range l.records[start:] {
 		if open.kind == tracePlacement || len(open.selectEffects(record)) > 0 {
@@ -82,9 +82,9 @@ func (l *traceListing) findRecord(open *trace) *pb.TransactionRecord {
 }
 
 // listLinks returns the traces that record, of listing, adds to the walk: the item's previous owner, and its ancestors.
-func (l *traceLoader) listLinks(open *trace, listing *traceListing, record *pb.TransactionRecord) (links []*trace) {
+func (l *traceLoader) listLinks(open *trace, listing *traceListing, record *meridianv1.TransactionRecord) (links []*trace) {
 	for _, found := range open.selectEffects(record) {
-		if found.Type == pb.EffectType_EFFECT_TYPE_ITEM_RECEIVED {
+		if found.Type == meridianv1.EffectType_EFFECT_TYPE_ITEM_RECEIVED {
 			links = append(links, newItemTrace(open.subject, found.Counterparty, getBoundIncluding(record)))
 		}
 	}
@@ -153,24 +153,24 @@ func (l *traceLoader) loadListing(ctx context.Context, open *trace, limit int) (
 	listing := &traceListing{slots: reply.slots, before: open.before, next: reply.next, records: records}
 	if len(records) > 0 && !l.omitsAncestors {
 		oldest := records[len(records)-1]
-		if slices.ContainsFunc(oldest.Effects, func(found *pb.Effect) bool { return needsWholeRecord(oldest, found) }) {
+		if slices.ContainsFunc(oldest.Effects, func(found *meridianv1.Effect) bool { return needsWholeRecord(oldest, found) }) {
 			listing.creation, err = l.findWholeRecord(ctx, oldest)
 		}
 	}
 	return listing, err
 }
 
-func (l *traceLoader) findWholeRecord(ctx context.Context, part *pb.TransactionRecord) (*pb.TransactionRecord, error) {
+func (l *traceLoader) findWholeRecord(ctx context.Context, part *meridianv1.TransactionRecord) (*meridianv1.TransactionRecord, error) {
 	l.mutex.Lock()
 	find := l.wholeRecords[history.GetPosition(part)]
 	if find == nil {
-		find = sync.OnceValues(func() (*pb.TransactionRecord, error) {
+		find = sync.OnceValues(func() (*meridianv1.TransactionRecord, error) {
 			whole, _, err := l.service.findTransaction(ctx, part.Actor, command.RequestID(part.RequestId))
 			if err != nil {
 				return nil, err
 			}
-			keepEffects(whole, func(found *pb.Effect) bool {
-				return found.Type == pb.EffectType_EFFECT_TYPE_ITEM_BURNED || isSellOrderRemoval(found)
+			keepEffects(whole, func(found *meridianv1.Effect) bool {
+				return found.Type == meridianv1.EffectType_EFFECT_TYPE_ITEM_BURNED || isSellOrderRemoval(found)
 			})
 			// The copy releases the replies, which may be large.
 			return whole.CloneVT(), nil

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
 	"github.com/dovetailforge/meridian/internal/cluster/query/querytest"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
@@ -15,7 +15,7 @@ import (
 )
 
 // readProvenance returns the records of all pages, which must be in strictly descending order.
-func readProvenance(t testing.TB, cluster *querytest.Cluster, request *pb.GetProvenance) (records []*pb.TransactionRecord) {
+func readProvenance(t testing.TB, cluster *querytest.Cluster, request *meridianv1.GetProvenance) (records []*meridianv1.TransactionRecord) {
 	t.Helper()
 	for isFirst := true; isFirst || len(request.Cursor) > 0; isFirst = false {
 		response := runQuery(cluster, request)
@@ -39,7 +39,7 @@ func mintStack(cluster *querytest.Cluster, account uint64, quantity int64) uint6
 	return cluster.Commit(mint.Request()).Action.CreatedItemIds[0]
 }
 
-func assertKindCounts(t *testing.T, records []*pb.TransactionRecord, expected map[string]int) {
+func assertKindCounts(t *testing.T, records []*meridianv1.TransactionRecord, expected map[string]int) {
 	t.Helper()
 	counts := map[string]int{}
 	for _, record := range records {
@@ -61,12 +61,12 @@ func burnRepeatedly(cluster *querytest.Cluster, burnCount int) uint64 {
 // tradeContainer returns one of the items in a full container that has changed its owner four times.
 func tradeContainer(cluster *querytest.Cluster) uint64 {
 	const itemCount = command.MaxTransactionItemCount
-	items := &pb.ItemColumns{
+	items := &meridianv1.ItemColumns{
 		Types: slices.Repeat([]uint32{1}, itemCount), Quantities: slices.Repeat([]int64{1}, itemCount),
 		ContainerIndexes: append([]uint32{0}, slices.Repeat([]uint32{1}, itemCount-1)...),
 	}
-	body := &pb.Action_ImportAccount{ImportAccount: &pb.ImportAccount{Items: items}}
-	container := cluster.Commit(client.NewAction(client.Party{Account: 1}, &pb.Action{Body: body})).Action.CreatedItemIds[0]
+	body := &meridianv1.Action_ImportAccount{ImportAccount: &meridianv1.ImportAccount{Items: items}}
+	container := cluster.Commit(client.NewAction(client.Party{Account: 1}, &meridianv1.Action{Body: body})).Action.CreatedItemIds[0]
 	for owner := uint64(1); owner <= 4; owner++ {
 		cluster.Commit(newTransaction(20+owner, "trade").SetMetadata([]byte("contract")).MoveItem(owner, container, client.Destination{Account: owner + 1}).Request())
 	}
@@ -91,17 +91,17 @@ func mergeStacks(cluster *querytest.Cluster, mergeCount int) uint64 {
 
 func TestProvenanceReachesMintBeyondLargestPage(t *testing.T) {
 	cluster := querytest.Start(t, 4)
-	records := readProvenance(t, cluster, &pb.GetProvenance{ItemId: burnRepeatedly(cluster, 1100), Limit: 1000})
+	records := readProvenance(t, cluster, &meridianv1.GetProvenance{ItemId: burnRepeatedly(cluster, 1100), Limit: 1000})
 	assertKindCounts(t, records, map[string]int{"burn": 1100, "mine": 1})
 }
 
 func TestProvenanceHasOnlyEffectsOnItem(t *testing.T) {
 	cluster := querytest.Start(t, 4)
 	itemID := tradeContainer(cluster)
-	records := runQuery(cluster, &pb.GetProvenance{ItemId: itemID}).History.GetRecords()
+	records := runQuery(cluster, &meridianv1.GetProvenance{ItemId: itemID}).History.GetRecords()
 	assertKindCounts(t, records, map[string]int{"trade": 4, ".import": 1})
 	for _, record := range records[:4] {
-		if effects := record.Effects; len(effects) != 2 || effects[0].Type != pb.EffectType_EFFECT_TYPE_ITEM_SENT || effects[0].ItemId != itemID ||
+		if effects := record.Effects; len(effects) != 2 || effects[0].Type != meridianv1.EffectType_EFFECT_TYPE_ITEM_SENT || effects[0].ItemId != itemID ||
 			effects[1].ItemId != itemID || string(record.Metadata) != "contract" {
 			t.Fatalf("a trade has %d effects and metadata %q, expected the departure and arrival of item %d", len(effects), record.Metadata, itemID)
 		}
@@ -112,9 +112,9 @@ func TestProvenanceReachesEveryInputOfCraft(t *testing.T) {
 	cluster := querytest.Start(t, 4)
 	crafted := craftFromStacks(cluster, 100)
 	for _, limit := range []uint32{7, 1000} {
-		assertKindCounts(t, readProvenance(t, cluster, &pb.GetProvenance{ItemId: crafted, Limit: limit}), map[string]int{"craft": 1, "mine": 100})
+		assertKindCounts(t, readProvenance(t, cluster, &meridianv1.GetProvenance{ItemId: crafted, Limit: limit}), map[string]int{"craft": 1, "mine": 100})
 	}
-	assertKindCounts(t, readProvenance(t, cluster, &pb.GetProvenance{ItemId: crafted, OmitAncestors: true}), map[string]int{"craft": 1})
+	assertKindCounts(t, readProvenance(t, cluster, &meridianv1.GetProvenance{ItemId: crafted, OmitAncestors: true}), map[string]int{"craft": 1})
 }
 
 func TestProvenanceReachesEverySellerOfPurchase(t *testing.T) {
@@ -122,26 +122,26 @@ func TestProvenanceReachesEverySellerOfPurchase(t *testing.T) {
 	for _, buyerRests := range []bool{false, true} {
 		cluster := querytest.Start(t, 4)
 		cluster.Commit(newTransaction(1, "fund").MintMoney(1, 1, 10_000).Request())
-		placeOrder := func(account uint64, order *pb.PlaceOrder) {
+		placeOrder := func(account uint64, order *meridianv1.PlaceOrder) {
 			order.Commodity, order.Price = 1, 10
 			cluster.Commit(client.NewPlaceOrder(client.Party{Account: account}, order))
 		}
 		if buyerRests {
-			placeOrder(1, &pb.PlaceOrder{Side: pb.Side_SIDE_BUY, Quantity: sellerCount})
+			placeOrder(1, &meridianv1.PlaceOrder{Side: meridianv1.Side_SIDE_BUY, Quantity: sellerCount})
 		}
 		for seller := uint64(2); seller < 2+sellerCount; seller++ {
-			placeOrder(seller, &pb.PlaceOrder{Side: pb.Side_SIDE_SELL, Quantity: 1, ItemId: mintStack(cluster, seller, 1)})
+			placeOrder(seller, &meridianv1.PlaceOrder{Side: meridianv1.Side_SIDE_SELL, Quantity: 1, ItemId: mintStack(cluster, seller, 1)})
 		}
 		if !buyerRests {
-			placeOrder(1, &pb.PlaceOrder{Side: pb.Side_SIDE_BUY, Quantity: sellerCount})
+			placeOrder(1, &meridianv1.PlaceOrder{Side: meridianv1.Side_SIDE_BUY, Quantity: sellerCount})
 		}
 		waitForSettlement(cluster)
 		stacks := cluster.ListItems(1)
 		for _, merged := range stacks[1:] {
 			cluster.Commit(newTransaction(1, "merge").MergeItems(1, stacks[0].Id, merged.Id).Request())
 		}
-		records := readProvenance(t, cluster, &pb.GetProvenance{ItemId: stacks[0].Id, Limit: 9})
-		assertKindCounts(t, slices.DeleteFunc(records, func(record *pb.TransactionRecord) bool { return record.Kind != "mine" }), map[string]int{"mine": sellerCount})
+		records := readProvenance(t, cluster, &meridianv1.GetProvenance{ItemId: stacks[0].Id, Limit: 9})
+		assertKindCounts(t, slices.DeleteFunc(records, func(record *meridianv1.TransactionRecord) bool { return record.Kind != "mine" }), map[string]int{"mine": sellerCount})
 	}
 }
 
@@ -155,28 +155,28 @@ func TestQueriesFollowItemThatMovesTwiceInOneTransaction(t *testing.T) {
 			cluster.Commit(newTransaction(owner, "trade").MoveItem(owner, itemID, client.Destination{Account: route[0], ContainerID: container}).
 				MoveItem(route[0], container, client.Destination{Account: route[1]}).Request())
 			owner = route[1]
-			if response := runQuery(cluster, &pb.GetItem{ItemId: itemID}); response.Item.GetAccount() != owner {
+			if response := runQuery(cluster, &meridianv1.GetItem{ItemId: itemID}); response.Item.GetAccount() != owner {
 				t.Fatalf("GetItem returned %v, expected account %d", response, owner)
 			}
 		}
-		assertRecords(t, "the provenance", readProvenance(t, cluster, &pb.GetProvenance{ItemId: itemID, Limit: 1}),
-			selectProvenance(readFeed(t, cluster, &pb.FeedRequest{}), itemID))
+		assertRecords(t, "the provenance", readProvenance(t, cluster, &meridianv1.GetProvenance{ItemId: itemID, Limit: 1}),
+			selectProvenance(readFeed(t, cluster, &meridianv1.FeedRequest{}), itemID))
 	}
 }
 
 // selectProvenance is the reference for an item without ancestors from the market. It returns nil for any other.
-func selectProvenance(records []*pb.TransactionRecord, itemID uint64) (selected []*pb.TransactionRecord) {
+func selectProvenance(records []*meridianv1.TransactionRecord, itemID uint64) (selected []*meridianv1.TransactionRecord) {
 	traced := map[uint64]bool{itemID: true}
 	for _, record := range slices.Backward(records) {
 		for _, found := range slices.Backward(record.Effects) {
-			if traced[found.ItemId] && (found.Type == pb.EffectType_EFFECT_TYPE_ITEM_SPLIT_CREATED || found.Type == pb.EffectType_EFFECT_TYPE_ITEM_MERGED) {
+			if traced[found.ItemId] && (found.Type == meridianv1.EffectType_EFFECT_TYPE_ITEM_SPLIT_CREATED || found.Type == meridianv1.EffectType_EFFECT_TYPE_ITEM_MERGED) {
 				traced[found.RelatedItemId] = true
-			} else if traced[found.ItemId] && found.Type == pb.EffectType_EFFECT_TYPE_ITEM_FROM_MARKET {
+			} else if traced[found.ItemId] && found.Type == meridianv1.EffectType_EFFECT_TYPE_ITEM_FROM_MARKET {
 				return nil
 			}
 		}
 		part := record.CloneVT()
-		part.Effects = slices.DeleteFunc(part.Effects, func(found *pb.Effect) bool {
+		part.Effects = slices.DeleteFunc(part.Effects, func(found *meridianv1.Effect) bool {
 			isKept := traced[found.ItemId]
 			for index := range uint64(len(found.Items.GetTypes())) {
 				isKept = isKept || traced[found.ItemId+index]
@@ -191,12 +191,12 @@ func selectProvenance(records []*pb.TransactionRecord, itemID uint64) (selected 
 	return selected
 }
 
-func checkProvenance(t *testing.T, cluster *querytest.Cluster, records []*pb.TransactionRecord) {
+func checkProvenance(t *testing.T, cluster *querytest.Cluster, records []*meridianv1.TransactionRecord) {
 	var comparedCount int
 	for account := uint64(1); account <= querytest.AccountCount; account++ {
 		for _, item := range cluster.ListItems(account) {
-			whole := readProvenance(t, cluster, &pb.GetProvenance{ItemId: item.Id, Limit: 1000})
-			assertRecords(t, "short pages", readProvenance(t, cluster, &pb.GetProvenance{ItemId: item.Id, Limit: uint32(1 + account%3)}), whole)
+			whole := readProvenance(t, cluster, &meridianv1.GetProvenance{ItemId: item.Id, Limit: 1000})
+			assertRecords(t, "short pages", readProvenance(t, cluster, &meridianv1.GetProvenance{ItemId: item.Id, Limit: uint32(1 + account%3)}), whole)
 			if expected := selectProvenance(records, item.Id); expected != nil {
 				assertRecords(t, "GetProvenance", whole, expected)
 				comparedCount++
@@ -211,12 +211,12 @@ func checkProvenance(t *testing.T, cluster *querytest.Cluster, records []*pb.Tra
 func TestProvenanceRefusesForeignCursor(t *testing.T) {
 	cluster := querytest.Start(t, 2)
 	itemID := mergeStacks(cluster, 3)
-	cursor := runQuery(cluster, &pb.GetProvenance{ItemId: itemID, Limit: 1}).History.Cursor
-	for _, request := range []*pb.GetProvenance{
+	cursor := runQuery(cluster, &meridianv1.GetProvenance{ItemId: itemID, Limit: 1}).History.Cursor
+	for _, request := range []*meridianv1.GetProvenance{
 		{ItemId: itemID + 1, Cursor: cursor}, {ItemId: itemID, Cursor: cursor, OmitAncestors: true},
 		{ItemId: itemID, Cursor: cursor[:len(cursor)-1]}, {ItemId: itemID, Cursor: bytes.Repeat([]byte{1}, 40)},
 	} {
-		if refusal := runQuery(cluster, request).Error; refusal.GetCode() != pb.Code_CODE_INVALID_ARGUMENT || !strings.Contains(refusal.Message, "cursor") {
+		if refusal := runQuery(cluster, request).Error; refusal.GetCode() != meridianv1.Code_CODE_INVALID_ARGUMENT || !strings.Contains(refusal.Message, "cursor") {
 			t.Errorf("%v returned %v, expected an error that names the cursor", request, refusal)
 		}
 	}
@@ -229,11 +229,11 @@ func BenchmarkProvenancePage(b *testing.B) {
 		name string
 		body any
 	}{
-		{"burns", &pb.GetProvenance{ItemId: burnRepeatedly(cluster, 1100), Limit: 1000}},
-		{"merges", &pb.GetProvenance{ItemId: mergeStacks(cluster, 500), Limit: 1000}},
-		{"craft", &pb.GetProvenance{ItemId: craftFromStacks(cluster, 999), Limit: 1000}},
-		{"history", &pb.ListHistory{Account: 1, Limit: 1000}},
-		{"container", &pb.GetProvenance{ItemId: tradeContainer(cluster), Limit: 1000}},
+		{"burns", &meridianv1.GetProvenance{ItemId: burnRepeatedly(cluster, 1100), Limit: 1000}},
+		{"merges", &meridianv1.GetProvenance{ItemId: mergeStacks(cluster, 500), Limit: 1000}},
+		{"craft", &meridianv1.GetProvenance{ItemId: craftFromStacks(cluster, 999), Limit: 1000}},
+		{"history", &meridianv1.ListHistory{Account: 1, Limit: 1000}},
+		{"container", &meridianv1.GetProvenance{ItemId: tradeContainer(cluster), Limit: 1000}},
 	} {
 		b.Run(query.name, func(b *testing.B) {
 			var recordCount int
@@ -248,22 +248,22 @@ func BenchmarkProvenancePage(b *testing.B) {
 func TestItemsOfAdjacentLargeImportsHaveTheirOwnImport(t *testing.T) {
 	const itemCount = 1000
 	cluster := querytest.Start(t, 2)
-	items := &pb.ItemColumns{Types: slices.Repeat([]uint32{1}, itemCount), Quantities: slices.Repeat([]int64{1}, itemCount)}
-	var imports []*pb.ActionResult
+	items := &meridianv1.ItemColumns{Types: slices.Repeat([]uint32{1}, itemCount), Quantities: slices.Repeat([]int64{1}, itemCount)}
+	var imports []*meridianv1.ActionResult
 	for range 3 {
-		body := &pb.Action_ImportAccount{ImportAccount: &pb.ImportAccount{Items: items}}
-		imports = append(imports, cluster.Commit(client.NewAction(client.Party{Account: 1}, &pb.Action{Body: body})).Action)
+		body := &meridianv1.Action_ImportAccount{ImportAccount: &meridianv1.ImportAccount{Items: items}}
+		imports = append(imports, cluster.Commit(client.NewAction(client.Party{Account: 1}, &meridianv1.Action{Body: body})).Action)
 	}
 	for _, index := range []int{1, 0, 2, 1} {
 		for _, offset := range []uint64{0, itemCount - 1} {
 			itemID := imports[index].CreatedItemIds[0] + offset
-			records := runQuery(cluster, &pb.GetProvenance{ItemId: itemID}).History.GetRecords()
+			records := runQuery(cluster, &meridianv1.GetProvenance{ItemId: itemID}).History.GetRecords()
 			if len(records) != 1 || records[0].TransactionId != imports[index].TransactionId {
 				t.Fatalf("item %d has the records %v, expected import %d", itemID, records, imports[index].TransactionId)
 			}
 		}
 	}
-	if response := runQuery(cluster, &pb.GetItem{ItemId: imports[2].CreatedItemIds[0] + itemCount}); response.Error.GetCode() != pb.Code_CODE_NOT_FOUND {
+	if response := runQuery(cluster, &meridianv1.GetItem{ItemId: imports[2].CreatedItemIds[0] + itemCount}); response.Error.GetCode() != meridianv1.Code_CODE_NOT_FOUND {
 		t.Fatalf("response %v for the ID after the last import, expected CODE_NOT_FOUND", response)
 	}
 }

@@ -4,7 +4,7 @@ import (
 	"math"
 	"slices"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/base/codec"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 	"github.com/dovetailforge/meridian/internal/storage/history"
@@ -54,7 +54,7 @@ func newPlacementTrace(transactionID, account uint64, before history.Position) *
 func compareTraces(left, right *trace) int { return left.before.Compare(right.before) }
 
 // getBoundIncluding returns the lowest position above that of record.
-func getBoundIncluding(record *pb.TransactionRecord) history.Position {
+func getBoundIncluding(record *meridianv1.TransactionRecord) history.Position {
 	return history.Position{Timestamp: record.Timestamp, TransactionID: record.TransactionId + 1}
 }
 
@@ -73,15 +73,15 @@ func (t *trace) makeRequest(limit int) (target, shardRequest) {
 
 // selectEffects returns the effects of record, from a listing of the trace, that belong to the trace. A shard lists an item's
 // effects on all its accounts.
-func (t *trace) selectEffects(record *pb.TransactionRecord) []*pb.Effect {
-	return slices.DeleteFunc(slices.Clone(record.Effects), func(found *pb.Effect) bool {
+func (t *trace) selectEffects(record *meridianv1.TransactionRecord) []*meridianv1.Effect {
+	return slices.DeleteFunc(slices.Clone(record.Effects), func(found *meridianv1.Effect) bool {
 		// The effect that creates a new stack stands for the split, which belongs to the old one.
-		return t.kind == traceItem && (found.Account != t.account || found.Type == pb.EffectType_EFFECT_TYPE_ITEM_SPLIT && found.ItemId != t.subject)
+		return t.kind == traceItem && (found.Account != t.account || found.Type == meridianv1.EffectType_EFFECT_TYPE_ITEM_SPLIT && found.ItemId != t.subject)
 	})
 }
 
 // takeRecord moves the trace past record, and returns the effects to report in the provenance of rootItemID.
-func (t *trace) takeRecord(record *pb.TransactionRecord, rootItemID uint64) []*pb.Effect {
+func (t *trace) takeRecord(record *meridianv1.TransactionRecord, rootItemID uint64) []*meridianv1.Effect {
 	effects := t.selectEffects(record)
 	t.before = history.GetPosition(record)
 	switch t.kind {
@@ -97,26 +97,26 @@ func (t *trace) takeRecord(record *pb.TransactionRecord, rootItemID uint64) []*p
 	default:
 		t.hasEnded = slices.Contains(arrivalTypes, effects[0].Type)
 		// The stack into which an ancestor was merged reports that merge.
-		return slices.DeleteFunc(effects, func(found *pb.Effect) bool {
-			return found.Type == pb.EffectType_EFFECT_TYPE_ITEM_MERGED && found.ItemId != t.subject && t.subject != rootItemID
+		return slices.DeleteFunc(effects, func(found *meridianv1.Effect) bool {
+			return found.Type == meridianv1.EffectType_EFFECT_TYPE_ITEM_MERGED && found.ItemId != t.subject && t.subject != rootItemID
 		})
 	}
 }
 
 // arrivalTypes are the effects by which an item enters an account.
-var arrivalTypes = []pb.EffectType{
-	pb.EffectType_EFFECT_TYPE_ITEM_RECEIVED, pb.EffectType_EFFECT_TYPE_ITEM_MINTED, pb.EffectType_EFFECT_TYPE_ITEM_SPLIT_CREATED,
-	pb.EffectType_EFFECT_TYPE_ITEM_FROM_MARKET, pb.EffectType_EFFECT_TYPE_ITEMS_IMPORTED,
+var arrivalTypes = []meridianv1.EffectType{
+	meridianv1.EffectType_EFFECT_TYPE_ITEM_RECEIVED, meridianv1.EffectType_EFFECT_TYPE_ITEM_MINTED, meridianv1.EffectType_EFFECT_TYPE_ITEM_SPLIT_CREATED,
+	meridianv1.EffectType_EFFECT_TYPE_ITEM_FROM_MARKET, meridianv1.EffectType_EFFECT_TYPE_ITEMS_IMPORTED,
 }
 
 // needsWholeRecord reports whether the ancestors that found, an effect of record, links are in the record's other effects.
-func needsWholeRecord(record *pb.TransactionRecord, found *pb.Effect) bool {
-	return record.Actor != 0 && (found.Type == pb.EffectType_EFFECT_TYPE_ITEM_MINTED || found.Type == pb.EffectType_EFFECT_TYPE_ITEM_FROM_MARKET)
+func needsWholeRecord(record *meridianv1.TransactionRecord, found *meridianv1.Effect) bool {
+	return record.Actor != 0 && (found.Type == meridianv1.EffectType_EFFECT_TYPE_ITEM_MINTED || found.Type == meridianv1.EffectType_EFFECT_TYPE_ITEM_FROM_MARKET)
 }
 
 // listAncestors returns the traces of the stacks from which record made the trace's subject. whole is the whole record
 // if needsWholeRecord.
-func (t *trace) listAncestors(record, whole *pb.TransactionRecord) (links []*trace) {
+func (t *trace) listAncestors(record, whole *meridianv1.TransactionRecord) (links []*trace) {
 	position, including := history.GetPosition(record), getBoundIncluding(record)
 	if t.kind == tracePlacement && len(record.Effects) == 0 {
 		// An amendment sold the goods of an earlier placement.
@@ -128,15 +128,15 @@ func (t *trace) listAncestors(record, whole *pb.TransactionRecord) (links []*tra
 			links = append(links, newItemTrace(found.ItemId, found.Account, including))
 		case isSellOrderRemoval(found):
 			links = append(links, newPlacementTrace(found.OrderId, found.Account, position))
-		case found.Type == pb.EffectType_EFFECT_TYPE_ORDER_FILLED:
+		case found.Type == meridianv1.EffectType_EFFECT_TYPE_ORDER_FILLED:
 			links = append(links, newPlacementTrace(record.TransactionId, found.Counterparty, including))
-		case found.Type == pb.EffectType_EFFECT_TYPE_ITEM_SPLIT_CREATED:
+		case found.Type == meridianv1.EffectType_EFFECT_TYPE_ITEM_SPLIT_CREATED:
 			links = append(links, newItemTrace(found.RelatedItemId, found.Counterparty, including))
-		case found.Type == pb.EffectType_EFFECT_TYPE_ITEM_MERGED && found.ItemId == t.subject:
+		case found.Type == meridianv1.EffectType_EFFECT_TYPE_ITEM_MERGED && found.ItemId == t.subject:
 			links = append(links, newItemTrace(found.RelatedItemId, found.Account, including))
 		case needsWholeRecord(record, found):
 			links = append(links, listInputs(whole)...)
-		case found.Type == pb.EffectType_EFFECT_TYPE_ITEM_FROM_MARKET:
+		case found.Type == meridianv1.EffectType_EFFECT_TYPE_ITEM_FROM_MARKET:
 			links = append(links, &trace{traceKey: traceKey{tracePurchases, uint64(found.Commodity), found.Account}, before: position, missingQuantity: found.Quantity})
 		}
 	}
@@ -144,9 +144,9 @@ func (t *trace) listAncestors(record, whole *pb.TransactionRecord) (links []*tra
 }
 
 // listInputs returns the traces of the stacks that whole burned, and of the sell orders that it filled or withdrew.
-func listInputs(whole *pb.TransactionRecord) (links []*trace) {
+func listInputs(whole *meridianv1.TransactionRecord) (links []*trace) {
 	for _, found := range whole.GetEffects() {
-		if found.Type == pb.EffectType_EFFECT_TYPE_ITEM_BURNED {
+		if found.Type == meridianv1.EffectType_EFFECT_TYPE_ITEM_BURNED {
 			links = append(links, newItemTrace(found.ItemId, found.Account, getBoundIncluding(whole)))
 		} else if isSellOrderRemoval(found) {
 			links = append(links, newPlacementTrace(found.OrderId, found.Account, history.GetPosition(whole)))
@@ -176,13 +176,13 @@ func (c *provenanceCursor) encode() ([]byte, error) {
 		previous = open
 	}
 	if len(buffer) > maxCursorBytes {
-		return nil, newError(pb.Code_CODE_LIMIT_EXCEEDED, "item_id %d has %d unfinished ancestors, whose cursor exceeds the limit of %d bytes: "+
+		return nil, newError(meridianv1.Code_CODE_LIMIT_EXCEEDED, "item_id %d has %d unfinished ancestors, whose cursor exceeds the limit of %d bytes: "+
 			"set omit_ancestors, and ask for each ancestor separately", c.itemID, len(c.traces), maxCursorBytes)
 	}
 	return buffer, nil
 }
 
-func decodeProvenanceCursor(request *pb.GetProvenance) (provenanceCursor, error) {
+func decodeProvenanceCursor(request *meridianv1.GetProvenance) (provenanceCursor, error) {
 	reader := codec.NewReader(request.Cursor)
 	isValid := reader.Byte() == cursorFormatVersion
 	cursor := provenanceCursor{itemID: reader.Uint(), omitsAncestors: reader.Bool(), timestamp: reader.Int()}
@@ -195,7 +195,7 @@ func decodeProvenanceCursor(request *pb.GetProvenance) (provenanceCursor, error)
 		cursor.traces, previous = append(cursor.traces, open), open
 	}
 	if !isValid || reader.Err() != nil || reader.Len() > 0 || len(cursor.traces) == 0 || cursor.itemID != request.ItemId || cursor.omitsAncestors != request.OmitAncestors {
-		return cursor, newError(pb.Code_CODE_INVALID_ARGUMENT, "cursor is not from a page of the provenance with item_id %d and omit_ancestors %t",
+		return cursor, newError(meridianv1.Code_CODE_INVALID_ARGUMENT, "cursor is not from a page of the provenance with item_id %d and omit_ancestors %t",
 			request.ItemId, request.OmitAncestors)
 	}
 	return cursor, nil

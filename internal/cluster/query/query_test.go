@@ -6,28 +6,28 @@ import (
 	"testing"
 	"time"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
 	"github.com/dovetailforge/meridian/internal/cluster/query/querytest"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 	"github.com/dovetailforge/meridian/internal/ledger/command/effect"
 )
 
-func runQuery(cluster *querytest.Cluster, body any) *pb.Response {
-	request := new(pb.Request)
+func runQuery(cluster *querytest.Cluster, body any) *meridianv1.Response {
+	request := new(meridianv1.Request)
 	switch body := body.(type) {
-	case *pb.ListHistory:
-		request.Body = &pb.Request_ListHistory{ListHistory: body}
-	case *pb.ListOrders:
-		request.Body = &pb.Request_ListOrders{ListOrders: body}
-	case *pb.GetItem:
-		request.Body = &pb.Request_GetItem{GetItem: body}
-	case *pb.GetTransaction:
-		request.Body = &pb.Request_GetTransaction{GetTransaction: body}
-	case *pb.GetProvenance:
-		request.Body = &pb.Request_GetProvenance{GetProvenance: body}
+	case *meridianv1.ListHistory:
+		request.Body = &meridianv1.Request_ListHistory{ListHistory: body}
+	case *meridianv1.ListOrders:
+		request.Body = &meridianv1.Request_ListOrders{ListOrders: body}
+	case *meridianv1.GetItem:
+		request.Body = &meridianv1.Request_GetItem{GetItem: body}
+	case *meridianv1.GetTransaction:
+		request.Body = &meridianv1.Request_GetTransaction{GetTransaction: body}
+	case *meridianv1.GetProvenance:
+		request.Body = &meridianv1.Request_GetProvenance{GetProvenance: body}
 	}
-	response := new(pb.Response)
+	response := new(meridianv1.Response)
 	if err := response.UnmarshalVT(cluster.Queries.AppendResponse(cluster.NewContext(), nil, request, time.Minute)); err != nil {
 		panic(err)
 	}
@@ -37,7 +37,7 @@ func runQuery(cluster *querytest.Cluster, body any) *pb.Response {
 // waitForSettlement returns once no book has a payable.
 func waitForSettlement(cluster *querytest.Cluster) {
 	for account := uint64(1); account <= querytest.AccountCount; account++ {
-		for slices.ContainsFunc(runQuery(cluster, &pb.ListOrders{Account: account}).Orders.GetBooks(), func(orders *pb.BookOrders) bool {
+		for slices.ContainsFunc(runQuery(cluster, &meridianv1.ListOrders{Account: account}).Orders.GetBooks(), func(orders *meridianv1.BookOrders) bool {
 			return orders.Book.PayableMoney != 0 || orders.Book.PayableQuantity != 0
 		}) {
 			time.Sleep(time.Millisecond)
@@ -53,7 +53,7 @@ func TestQueriesAgreeWithFeedAfterSplit(t *testing.T) {
 	load.WaitForActions(300)
 	load.Stop()
 	waitForSettlement(cluster)
-	records := readFeed(t, cluster, &pb.FeedRequest{})
+	records := readFeed(t, cluster, &meridianv1.FeedRequest{})
 	t.Run("ListHistory", func(t *testing.T) { checkListHistory(t, cluster, records) })
 	t.Run("GetItem", func(t *testing.T) { checkGetItem(t, cluster, records) })
 	t.Run("ListOrders", func(t *testing.T) { checkListOrders(t, cluster) })
@@ -61,15 +61,15 @@ func TestQueriesAgreeWithFeedAfterSplit(t *testing.T) {
 	t.Run("GetTransaction", func(t *testing.T) {
 		for _, record := range records {
 			if record.Actor != 0 {
-				found := runQuery(cluster, &pb.GetTransaction{Actor: record.Actor, RequestId: record.RequestId}).Transaction
-				assertRecords(t, "GetTransaction", []*pb.TransactionRecord{found}, []*pb.TransactionRecord{record})
+				found := runQuery(cluster, &meridianv1.GetTransaction{Actor: record.Actor, RequestId: record.RequestId}).Transaction
+				assertRecords(t, "GetTransaction", []*meridianv1.TransactionRecord{found}, []*meridianv1.TransactionRecord{record})
 			}
 		}
 	})
 }
 
 // selectHistory is the reference for ListHistory.
-func selectHistory(records []*pb.TransactionRecord, request *pb.ListHistory) (selected []*pb.TransactionRecord) {
+func selectHistory(records []*meridianv1.TransactionRecord, request *meridianv1.ListHistory) (selected []*meridianv1.TransactionRecord) {
 	for _, record := range slices.Backward(records) {
 		account := request.Account
 		if slices.Contains(record.RelatedAccounts, request.RelatedAccount) {
@@ -77,10 +77,10 @@ func selectHistory(records []*pb.TransactionRecord, request *pb.ListHistory) (se
 		}
 		part, isActor := record.CloneVT(), account != 0 && account == record.Actor
 		if !isActor {
-			part = &pb.TransactionRecord{Timestamp: part.Timestamp, TransactionId: part.TransactionId, Actor: part.Actor,
+			part = &meridianv1.TransactionRecord{Timestamp: part.Timestamp, TransactionId: part.TransactionId, Actor: part.Actor,
 				RequestId: part.RequestId, Kind: part.Kind, Reason: part.Reason, Effects: part.Effects}
 		}
-		part.Effects = slices.DeleteFunc(part.Effects, func(found *pb.Effect) bool {
+		part.Effects = slices.DeleteFunc(part.Effects, func(found *meridianv1.Effect) bool {
 			if effect.IsOnBook(found.Type) {
 				return found.Commodity != request.Commodity
 			}
@@ -93,16 +93,16 @@ func selectHistory(records []*pb.TransactionRecord, request *pb.ListHistory) (se
 	return selected
 }
 
-func checkListHistory(t *testing.T, cluster *querytest.Cluster, records []*pb.TransactionRecord) {
-	requests := []*pb.ListHistory{
+func checkListHistory(t *testing.T, cluster *querytest.Cluster, records []*meridianv1.TransactionRecord) {
+	requests := []*meridianv1.ListHistory{
 		{Commodity: 1}, {Commodity: 2, Kind: ".settlement", Limit: 3}, {RelatedAccount: 1, Limit: 7}, {RelatedAccount: 2, Limit: 1},
 		{Account: 1, Kind: "test", MinTimestamp: records[len(records)/2].Timestamp, Limit: 2},
 	}
 	for account := range uint64(querytest.AccountCount) {
-		requests = append(requests, &pb.ListHistory{Account: account + 1, Limit: uint32(account)})
+		requests = append(requests, &meridianv1.ListHistory{Account: account + 1, Limit: uint32(account)})
 	}
 	for _, request := range requests {
-		var listed []*pb.TransactionRecord
+		var listed []*meridianv1.TransactionRecord
 		for isFirst := true; isFirst || request.Before != nil; isFirst = false {
 			page := runQuery(cluster, request).History
 			listed, request.Before = append(listed, page.Records...), page.Next
@@ -113,14 +113,14 @@ func checkListHistory(t *testing.T, cluster *querytest.Cluster, records []*pb.Tr
 	}
 }
 
-func checkGetItem(t *testing.T, cluster *querytest.Cluster, records []*pb.TransactionRecord) {
-	expected := map[uint64]*pb.ItemLocation{}
+func checkGetItem(t *testing.T, cluster *querytest.Cluster, records []*meridianv1.TransactionRecord) {
+	expected := map[uint64]*meridianv1.ItemLocation{}
 	for _, record := range records {
 		for _, found := range record.Effects {
-			if found.Type == pb.EffectType_EFFECT_TYPE_ITEM_MERGED {
-				expected[found.RelatedItemId] = &pb.ItemLocation{Account: found.Account}
+			if found.Type == meridianv1.EffectType_EFFECT_TYPE_ITEM_MERGED {
+				expected[found.RelatedItemId] = &meridianv1.ItemLocation{Account: found.Account}
 			} else if found.ItemType != 0 && found.Version == 0 {
-				expected[found.ItemId] = &pb.ItemLocation{Account: found.Account}
+				expected[found.ItemId] = &meridianv1.ItemLocation{Account: found.Account}
 			}
 		}
 	}
@@ -129,11 +129,11 @@ func checkGetItem(t *testing.T, cluster *querytest.Cluster, records []*pb.Transa
 	}
 	for account := uint64(1); account <= querytest.AccountCount; account++ {
 		for _, item := range cluster.ListItems(account) {
-			expected[item.Id] = &pb.ItemLocation{Item: item, Account: account}
+			expected[item.Id] = &meridianv1.ItemLocation{Item: item, Account: account}
 		}
 	}
 	for itemID, location := range expected {
-		if response := runQuery(cluster, &pb.GetItem{ItemId: itemID}); !response.Item.EqualVT(location) {
+		if response := runQuery(cluster, &meridianv1.GetItem{ItemId: itemID}); !response.Item.EqualVT(location) {
 			t.Fatalf("GetItem of %d returned %v, expected %v", itemID, response, location)
 		}
 	}
@@ -141,14 +141,16 @@ func checkGetItem(t *testing.T, cluster *querytest.Cluster, records []*pb.Transa
 
 func checkListOrders(t *testing.T, cluster *querytest.Cluster) {
 	for account := uint64(1); account <= querytest.AccountCount; account++ {
-		var expected []*pb.BookView
+		var expected []*meridianv1.BookView
 		for commodity := uint32(1); commodity <= querytest.CommodityCount; commodity++ {
-			if book := cluster.Call(client.NewRead(&pb.BookQuery{Commodity: commodity, Account: account})).Read.Book; len(book.Orders) > 0 {
+			if book := cluster.Call(client.NewRead(&meridianv1.BookQuery{Commodity: commodity, Account: account})).Read.Book; len(book.Orders) > 0 {
 				expected = append(expected, book)
 			}
 		}
-		books := runQuery(cluster, &pb.ListOrders{Account: account}).Orders.Books
-		if !slices.EqualFunc(books, expected, func(actual *pb.BookOrders, expected *pb.BookView) bool { return actual.Book.EqualVT(expected) }) {
+		books := runQuery(cluster, &meridianv1.ListOrders{Account: account}).Orders.Books
+		if !slices.EqualFunc(books, expected, func(actual *meridianv1.BookOrders, expected *meridianv1.BookView) bool {
+			return actual.Book.EqualVT(expected)
+		}) {
 			t.Fatalf("ListOrders of account %d returned %v, expected %v", account, books, expected)
 		}
 	}
@@ -165,18 +167,18 @@ func TestQueriesSeeAcknowledgedActionsBeforeParticipantsDo(t *testing.T) {
 	mint := newTransaction(1, "test").MintItem(client.Stack{Type: 1, Quantity: 1}, client.Destination{Account: 2})
 	itemID, owner := cluster.Commit(mint.Request()).Action.CreatedItemIds[0], uint64(2)
 	for step, next := range []uint64{3, 4, 2, 5, 3, 1, 2} {
-		if response := runQuery(cluster, &pb.GetItem{ItemId: itemID}); response.Item.GetAccount() != owner || response.Item.Item.GetVersion() != uint64(step+1) {
+		if response := runQuery(cluster, &meridianv1.GetItem{ItemId: itemID}); response.Item.GetAccount() != owner || response.Item.Item.GetVersion() != uint64(step+1) {
 			t.Fatalf("GetItem returned %v, expected version %d in account %d", response, step+1, owner)
 		}
 		move := newTransaction(owner, "test").MoveItem(owner, itemID, client.Destination{Account: next}).Request()
 		timestamp := cluster.Commit(move).Timestamp
 		switch step % 3 {
 		case 0:
-			if page := runQuery(cluster, &pb.ListHistory{Account: next}).History; len(page.Records) == 0 || page.Records[0].Timestamp != timestamp {
+			if page := runQuery(cluster, &meridianv1.ListHistory{Account: next}).History; len(page.Records) == 0 || page.Records[0].Timestamp != timestamp {
 				t.Fatalf("the history of account %d is %v, expected timestamp %d first", next, page, timestamp)
 			}
 		case 1:
-			if record := runQuery(cluster, &pb.GetTransaction{Actor: owner, RequestId: move.GetAction().RequestId}).Transaction; len(record.GetEffects()) != 2 {
+			if record := runQuery(cluster, &meridianv1.GetTransaction{Actor: owner, RequestId: move.GetAction().RequestId}).Transaction; len(record.GetEffects()) != 2 {
 				t.Fatalf("GetTransaction returned %v, expected a departure and an arrival", record)
 			}
 		}
@@ -188,11 +190,11 @@ func TestGetTransactionReturnsStoredRejection(t *testing.T) {
 	cluster := querytest.Start(t, 2)
 	payment := newTransaction(1, "test").Pay(1, 2, 1, 5).Request()
 	rejection := cluster.Call(payment).Error
-	response := runQuery(cluster, &pb.GetTransaction{Actor: 1, RequestId: payment.GetAction().RequestId})
+	response := runQuery(cluster, &meridianv1.GetTransaction{Actor: 1, RequestId: payment.GetAction().RequestId})
 	if rejection == nil || !response.Transaction.GetError().EqualVT(rejection) {
 		t.Fatalf("GetTransaction returned %v, expected the rejection %v", response, rejection)
 	}
-	if records := append(readFeed(t, cluster, &pb.FeedRequest{}), runQuery(cluster, &pb.ListHistory{Account: 1}).History.Records...); len(records) != 0 {
+	if records := append(readFeed(t, cluster, &meridianv1.FeedRequest{}), runQuery(cluster, &meridianv1.ListHistory{Account: 1}).History.Records...); len(records) != 0 {
 		t.Fatalf("the history has %v, expected no rejection", records)
 	}
 }
@@ -203,8 +205,8 @@ func TestProvenanceFollowsSplitsMergesCraftsAndFills(t *testing.T) {
 	commit := func(transaction *client.Transaction) []uint64 {
 		return cluster.Commit(transaction.Request()).Action.CreatedItemIds
 	}
-	placeOrder := func(account uint64, side pb.Side, itemID uint64) []uint64 {
-		order := &pb.PlaceOrder{Commodity: ingot, Side: side, Price: 10, Quantity: 2, ItemId: itemID}
+	placeOrder := func(account uint64, side meridianv1.Side, itemID uint64) []uint64 {
+		order := &meridianv1.PlaceOrder{Commodity: ingot, Side: side, Price: 10, Quantity: 2, ItemId: itemID}
 		return cluster.Commit(client.NewPlaceOrder(client.Party{Account: account}, order)).Action.CreatedItemIds
 	}
 	commit(newTransaction(4, "fund").MintMoney(4, 1, 100).MintMoney(5, 1, 100))
@@ -215,15 +217,15 @@ func TestProvenanceFollowsSplitsMergesCraftsAndFills(t *testing.T) {
 	commit(newTransaction(2, "merge").MergeItems(2, second, part))
 	commit(newTransaction(2, "trade").MoveItem(2, second, client.Destination{Account: 3}))
 	crafted := commit(newTransaction(3, "craft").BurnStack(3, second).MintItem(client.Stack{Type: ingot, Quantity: 2}, client.Destination{Account: 3}))[0]
-	placeOrder(3, pb.Side_SIDE_SELL, crafted)
-	bought := placeOrder(4, pb.Side_SIDE_BUY, 0)[0]
-	placeOrder(5, pb.Side_SIDE_BUY, 0)
-	placeOrder(4, pb.Side_SIDE_SELL, bought)
+	placeOrder(3, meridianv1.Side_SIDE_SELL, crafted)
+	bought := placeOrder(4, meridianv1.Side_SIDE_BUY, 0)[0]
+	placeOrder(5, meridianv1.Side_SIDE_BUY, 0)
+	placeOrder(4, meridianv1.Side_SIDE_SELL, bought)
 	waitForSettlement(cluster)
 
 	expected := strings.Fields(".settlement .place_order .place_order .place_order craft trade merge split salvage mine")
 	for _, limit := range []int{len(expected), 4} {
-		response := runQuery(cluster, &pb.GetProvenance{ItemId: cluster.ListItems(5)[0].Id, Limit: uint32(limit)})
+		response := runQuery(cluster, &meridianv1.GetProvenance{ItemId: cluster.ListItems(5)[0].Id, Limit: uint32(limit)})
 		var kinds []string
 		for _, record := range response.History.GetRecords() {
 			kinds = append(kinds, record.Kind)
@@ -238,7 +240,7 @@ func TestProvenanceFollowsExpiredSellOrder(t *testing.T) {
 	cluster := querytest.Start(t, 4)
 	mint := newTransaction(1, "mine").MintItem(client.Stack{Type: 1, Quantity: 5}, client.Destination{Account: 1})
 	stack := cluster.Commit(mint.Request()).Action.CreatedItemIds[0]
-	order := &pb.PlaceOrder{Commodity: 1, Side: pb.Side_SIDE_SELL, Price: 10, Quantity: 5, ItemId: stack}
+	order := &meridianv1.PlaceOrder{Commodity: 1, Side: meridianv1.Side_SIDE_SELL, Price: 10, Quantity: 5, ItemId: stack}
 	// An order that has expired before it commits does not rest.
 	for lifetime, hasRested := 50*time.Millisecond, false; !hasRested; lifetime *= 2 {
 		order.ExpireTime = time.Now().Add(lifetime).UnixNano()
@@ -248,7 +250,7 @@ func TestProvenanceFollowsExpiredSellOrder(t *testing.T) {
 		time.Sleep(time.Millisecond)
 	}
 	var kinds []string
-	for _, record := range runQuery(cluster, &pb.GetProvenance{ItemId: cluster.ListItems(1)[0].Id}).History.GetRecords() {
+	for _, record := range runQuery(cluster, &meridianv1.GetProvenance{ItemId: cluster.ListItems(1)[0].Id}).History.GetRecords() {
 		kinds = append(kinds, record.Kind)
 	}
 	if expected := strings.Fields(".settlement .expiry .place_order mine"); !slices.Equal(kinds, expected) {
@@ -260,22 +262,22 @@ func TestBadQueriesNameTheCause(t *testing.T) {
 	cluster := querytest.Start(t, 2)
 	for _, test := range []struct {
 		body    any
-		code    pb.Code
+		code    meridianv1.Code
 		message string
 	}{
-		{&pb.ListHistory{}, pb.Code_CODE_INVALID_ARGUMENT, "exactly one"},
-		{&pb.ListHistory{Account: 1, Commodity: 2}, pb.Code_CODE_INVALID_ARGUMENT, "commodity (2)"},
-		{&pb.ListHistory{Account: 1, Limit: command.MaxHistoryPageSize + 1}, pb.Code_CODE_LIMIT_EXCEEDED, "1001"},
-		{&pb.ListHistory{Account: 1, Kind: strings.Repeat("k", 33)}, pb.Code_CODE_LIMIT_EXCEEDED, "33 bytes"},
-		{&pb.ListOrders{}, pb.Code_CODE_INVALID_ARGUMENT, "account is 0"},
-		{&pb.GetItem{}, pb.Code_CODE_INVALID_ARGUMENT, "item_id is 0"},
-		{&pb.GetItem{ItemId: 1<<64 - 1}, pb.Code_CODE_NOT_FOUND, "18446744073709551615"},
-		{&pb.GetProvenance{ItemId: 7}, pb.Code_CODE_NOT_FOUND, "item_id 7"},
-		{&pb.GetProvenance{ItemId: 7, Limit: 5000}, pb.Code_CODE_LIMIT_EXCEEDED, "5000"},
-		{&pb.GetTransaction{RequestId: make([]byte, 16)}, pb.Code_CODE_INVALID_ARGUMENT, "actor is 0"},
-		{&pb.GetTransaction{Actor: 1, RequestId: []byte("short")}, pb.Code_CODE_INVALID_ARGUMENT, "5 bytes"},
-		{&pb.GetTransaction{Actor: 9, RequestId: client.NewRequestID()}, pb.Code_CODE_NOT_FOUND, "actor 9"},
-		{nil, pb.Code_CODE_INVALID_ARGUMENT, "not a query"},
+		{&meridianv1.ListHistory{}, meridianv1.Code_CODE_INVALID_ARGUMENT, "exactly one"},
+		{&meridianv1.ListHistory{Account: 1, Commodity: 2}, meridianv1.Code_CODE_INVALID_ARGUMENT, "commodity (2)"},
+		{&meridianv1.ListHistory{Account: 1, Limit: command.MaxHistoryPageSize + 1}, meridianv1.Code_CODE_LIMIT_EXCEEDED, "1001"},
+		{&meridianv1.ListHistory{Account: 1, Kind: strings.Repeat("k", 33)}, meridianv1.Code_CODE_LIMIT_EXCEEDED, "33 bytes"},
+		{&meridianv1.ListOrders{}, meridianv1.Code_CODE_INVALID_ARGUMENT, "account is 0"},
+		{&meridianv1.GetItem{}, meridianv1.Code_CODE_INVALID_ARGUMENT, "item_id is 0"},
+		{&meridianv1.GetItem{ItemId: 1<<64 - 1}, meridianv1.Code_CODE_NOT_FOUND, "18446744073709551615"},
+		{&meridianv1.GetProvenance{ItemId: 7}, meridianv1.Code_CODE_NOT_FOUND, "item_id 7"},
+		{&meridianv1.GetProvenance{ItemId: 7, Limit: 5000}, meridianv1.Code_CODE_LIMIT_EXCEEDED, "5000"},
+		{&meridianv1.GetTransaction{RequestId: make([]byte, 16)}, meridianv1.Code_CODE_INVALID_ARGUMENT, "actor is 0"},
+		{&meridianv1.GetTransaction{Actor: 1, RequestId: []byte("short")}, meridianv1.Code_CODE_INVALID_ARGUMENT, "5 bytes"},
+		{&meridianv1.GetTransaction{Actor: 9, RequestId: client.NewRequestID()}, meridianv1.Code_CODE_NOT_FOUND, "actor 9"},
+		{nil, meridianv1.Code_CODE_INVALID_ARGUMENT, "not a query"},
 	} {
 		if refusal := runQuery(cluster, test.body).Error; refusal.GetCode() != test.code || !strings.Contains(refusal.Message, test.message) {
 			t.Errorf("%T %v returned %v, expected %v with %q", test.body, test.body, refusal, test.code, test.message)

@@ -3,7 +3,7 @@ package query
 import (
 	"slices"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/storage/history"
 )
 
@@ -18,7 +18,7 @@ func (s *Source) listRecordParts(selection history.Selection, effectOffset int, 
 	}
 	// nextOffsets has the records that are cut short.
 	nextOffsets := map[history.Position]int{}
-	selection.Accept = func(record *pb.TransactionRecord) bool {
+	selection.Accept = func(record *meridianv1.TransactionRecord) bool {
 		if !accept(record) {
 			return false
 		}

@@ -3,14 +3,14 @@ package query_test
 import (
 	"testing"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
 	"github.com/dovetailforge/meridian/internal/cluster/query/querytest"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 )
 
 // listJoinedRecords reads all pages of request, joins the parts of each transaction, and returns the size of the largest page.
-func listJoinedRecords(t *testing.T, cluster *querytest.Cluster, request *pb.ListHistory) (records []*pb.TransactionRecord, maxPageBytes int) {
+func listJoinedRecords(t *testing.T, cluster *querytest.Cluster, request *meridianv1.ListHistory) (records []*meridianv1.TransactionRecord, maxPageBytes int) {
 	for {
 		response := runQuery(cluster, request)
 		if response.Error != nil {
@@ -44,9 +44,9 @@ func TestSplitRecordsHaveTheEffectsOfWholeOnesInBoundedPages(t *testing.T) {
 		cluster.Commit(newTransaction(owners[0], "move").MoveItem(owners[0], container, client.Destination{Account: owners[1]}).Request())
 		mintStack(cluster, 2, 1)
 	}
-	expected, wholePageBytes := listJoinedRecords(t, cluster, &pb.ListHistory{Account: 2})
+	expected, wholePageBytes := listJoinedRecords(t, cluster, &meridianv1.ListHistory{Account: 2})
 	for _, limit := range []uint32{1, 50} {
-		records, splitPageBytes := listJoinedRecords(t, cluster, &pb.ListHistory{Account: 2, Limit: limit, SplitRecords: true})
+		records, splitPageBytes := listJoinedRecords(t, cluster, &meridianv1.ListHistory{Account: 2, Limit: limit, SplitRecords: true})
 		if wholePageBytes < pageLimitBytes || splitPageBytes >= pageLimitBytes {
 			t.Fatalf("pages of up to %d bytes whole and %d split, expected %d between them", wholePageBytes, splitPageBytes, pageLimitBytes)
 		}

@@ -3,78 +3,82 @@ package query
 import (
 	"slices"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 	"github.com/dovetailforge/meridian/internal/ledger/command/effect"
 )
 
 // The trim functions reduce a record to what concerns one subject, and report whether anything is left.
 
-func keepEffects(record *pb.TransactionRecord, isKept func(*pb.Effect) bool) bool {
-	record.Effects = slices.DeleteFunc(record.Effects, func(candidate *pb.Effect) bool { return !isKept(candidate) })
+func keepEffects(record *meridianv1.TransactionRecord, isKept func(*meridianv1.Effect) bool) bool {
+	record.Effects = slices.DeleteFunc(record.Effects, func(candidate *meridianv1.Effect) bool { return !isKept(candidate) })
 	return len(record.Effects) > 0
 }
 
 // clearActorFields removes the fields that only the actor's shard stores, so that a result does not
 // depend on which accounts share a shard.
-func clearActorFields(record *pb.TransactionRecord) {
-	*record = pb.TransactionRecord{
+func clearActorFields(record *meridianv1.TransactionRecord) {
+	*record = meridianv1.TransactionRecord{
 		Timestamp: record.Timestamp, TransactionId: record.TransactionId, Actor: record.Actor, RequestId: record.RequestId,
 		Kind: record.Kind, Reason: record.Reason, Effects: record.Effects,
 	}
 }
 
-func trimToAccount(record *pb.TransactionRecord, account uint64) bool {
+func trimToAccount(record *meridianv1.TransactionRecord, account uint64) bool {
 	if record.Actor != account {
 		clearActorFields(record)
 	}
-	return keepEffects(record, func(found *pb.Effect) bool { return found.Account == account && !effect.IsOnBook(found.Type) }) ||
+	return keepEffects(record, func(found *meridianv1.Effect) bool { return found.Account == account && !effect.IsOnBook(found.Type) }) ||
 		record.Result != nil
 }
 
-func trimToBook(record *pb.TransactionRecord, commodity uint32) bool {
+func trimToBook(record *meridianv1.TransactionRecord, commodity uint32) bool {
 	clearActorFields(record)
-	return keepEffects(record, func(found *pb.Effect) bool { return found.Commodity == commodity && effect.IsOnBook(found.Type) })
+	return keepEffects(record, func(found *meridianv1.Effect) bool {
+		return found.Commodity == commodity && effect.IsOnBook(found.Type)
+	})
 }
 
 // trimToPurchases keeps the effects that make goods payable to account: the fills of its resting buy orders, the
 // expiries of its sell orders, and the sell orders whose goods its own action could not deliver.
-func trimToPurchases(record *pb.TransactionRecord, commodity uint32, account uint64) bool {
+func trimToPurchases(record *meridianv1.TransactionRecord, commodity uint32, account uint64) bool {
 	if !trimToBook(record, commodity) {
 		return false
 	}
-	isDeferred := slices.ContainsFunc(record.Effects, func(found *pb.Effect) bool {
-		return found.Type == pb.EffectType_EFFECT_TYPE_PAYABLE_DEFERRED && found.Account == account && found.Quantity > 0
+	isDeferred := slices.ContainsFunc(record.Effects, func(found *meridianv1.Effect) bool {
+		return found.Type == meridianv1.EffectType_EFFECT_TYPE_PAYABLE_DEFERRED && found.Account == account && found.Quantity > 0
 	})
-	return keepEffects(record, func(found *pb.Effect) bool {
-		if found.Type == pb.EffectType_EFFECT_TYPE_ORDER_EXPIRED {
-			return found.Account == account && found.Side == pb.Side_SIDE_SELL
+	return keepEffects(record, func(found *meridianv1.Effect) bool {
+		if found.Type == meridianv1.EffectType_EFFECT_TYPE_ORDER_EXPIRED {
+			return found.Account == account && found.Side == meridianv1.Side_SIDE_SELL
 		}
-		return found.Type == pb.EffectType_EFFECT_TYPE_ORDER_FILLED && found.Account == account && found.Side == pb.Side_SIDE_BUY ||
+		return found.Type == meridianv1.EffectType_EFFECT_TYPE_ORDER_FILLED && found.Account == account && found.Side == meridianv1.Side_SIDE_BUY ||
 			isDeferred && isSellOrderRemoval(found)
 	})
 }
 
 // isSellOrderRemoval reports whether found takes goods out of a resting sell order.
-func isSellOrderRemoval(found *pb.Effect) bool {
-	return found.Side == pb.Side_SIDE_SELL && found.Type != pb.EffectType_EFFECT_TYPE_ORDER_RESTED
+func isSellOrderRemoval(found *meridianv1.Effect) bool {
+	return found.Side == meridianv1.Side_SIDE_SELL && found.Type != meridianv1.EffectType_EFFECT_TYPE_ORDER_RESTED
 }
 
 // trimToPlacement reports whether record is the transaction transactionID, and keeps the stack that it offered for sale.
-func trimToPlacement(record *pb.TransactionRecord, transactionID uint64) bool {
-	keepEffects(record, func(found *pb.Effect) bool { return found.Type == pb.EffectType_EFFECT_TYPE_ITEM_TO_MARKET })
+func trimToPlacement(record *meridianv1.TransactionRecord, transactionID uint64) bool {
+	keepEffects(record, func(found *meridianv1.Effect) bool {
+		return found.Type == meridianv1.EffectType_EFFECT_TYPE_ITEM_TO_MARKET
+	})
 	return record.TransactionId == transactionID
 }
 
 // trimToItem keeps the actor's fields, and drops an import's list of items.
-func trimToItem(record *pb.TransactionRecord, itemID uint64) bool {
-	return keepEffects(record, func(found *pb.Effect) bool {
+func trimToItem(record *meridianv1.TransactionRecord, itemID uint64) bool {
+	return keepEffects(record, func(found *meridianv1.Effect) bool {
 		switch found.Type {
-		case pb.EffectType_EFFECT_TYPE_ITEMS_IMPORTED:
+		case meridianv1.EffectType_EFFECT_TYPE_ITEMS_IMPORTED:
 			itemCount := uint64(len(found.Items.GetTypes()))
 			found.Items = nil
 			return itemID-found.ItemId < itemCount
-		case pb.EffectType_EFFECT_TYPE_ITEM_SPLIT, pb.EffectType_EFFECT_TYPE_ITEM_MERGED:
+		case meridianv1.EffectType_EFFECT_TYPE_ITEM_SPLIT, meridianv1.EffectType_EFFECT_TYPE_ITEM_MERGED:
 			return found.ItemId == itemID || found.RelatedItemId == itemID
 		}
 		return found.ItemId == itemID
@@ -83,25 +87,25 @@ func trimToItem(record *pb.TransactionRecord, itemID uint64) bool {
 
 // trimToSlots keeps what belongs to slots. After a split, both shards have the earlier records, and
 // each reports its own share of them.
-func trimToSlots(record *pb.TransactionRecord, slots command.SlotRange) bool {
+func trimToSlots(record *meridianv1.TransactionRecord, slots command.SlotRange) bool {
 	if record.Result != nil && !slots.Contains(command.AccountSlot(record.Actor)) {
 		clearActorFields(record)
 	}
-	return keepEffects(record, func(found *pb.Effect) bool { return slots.Contains(getEffectSlot(found)) }) || record.Result != nil
+	return keepEffects(record, func(found *meridianv1.Effect) bool { return slots.Contains(getEffectSlot(found)) }) || record.Result != nil
 }
 
-func getEffectSlot(found *pb.Effect) command.Slot {
+func getEffectSlot(found *meridianv1.Effect) command.Slot {
 	switch {
 	case effect.IsOnBook(found.Type):
 		return command.BookSlot(found.Commodity)
-	case found.Type == pb.EffectType_EFFECT_TYPE_SESSION_REVOKED:
+	case found.Type == meridianv1.EffectType_EFFECT_TYPE_SESSION_REVOKED:
 		return command.Slot(found.FirstSlot)
 	}
 	return command.AccountSlot(found.Account)
 }
 
 // joinParts returns one of two parts of a transaction, with the effects of both and the actor's fields.
-func joinParts(first, second *pb.TransactionRecord) *pb.TransactionRecord {
+func joinParts(first, second *meridianv1.TransactionRecord) *meridianv1.TransactionRecord {
 	effects := append(first.Effects, second.Effects...) //nolint:gocritic // Either part may receive the effects.
 	if second.Result != nil {
 		first = second

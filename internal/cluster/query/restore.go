@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/base/codec"
 	"github.com/dovetailforge/meridian/internal/cluster/routing"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
@@ -91,7 +91,7 @@ func (l Lineage) getRecordRestoreID(timestamp int64) uint32 {
 
 // exportFeedPosition returns position with the identity of this cluster. A position that follows all transactions of its
 // timestamp also has it in its transaction ID, which protects a program that stores only that and the timestamp.
-func (l Lineage) exportFeedPosition(position history.Position) *pb.Position {
+func (l Lineage) exportFeedPosition(position history.Position) *meridianv1.Position {
 	exported := exportPosition(&position)
 	if isEndOfTimestamp(position.TransactionID) {
 		exported.TransactionId = math.MaxUint64 - uint64(l.getCurrentID())
@@ -107,7 +107,7 @@ func isEndOfTimestamp(transactionID uint64) bool {
 }
 
 // validatePosition refuses a position before which a consumer may have read other transactions than this cluster has.
-func (s *Service) validatePosition(ctx context.Context, lineage Lineage, position *pb.Position) (err error) {
+func (s *Service) validatePosition(ctx context.Context, lineage Lineage, position *meridianv1.Position) (err error) {
 	timestamp, transactionID, restoreID := position.GetTimestamp(), position.GetTransactionId(), position.GetRestoreId()
 	if restoreID == 0 && isEndOfTimestamp(transactionID) {
 		restoreID = uint32(math.MaxUint64 - transactionID)
@@ -136,7 +136,7 @@ func (s *Service) validatePosition(ctx context.Context, lineage Lineage, positio
 	if isValid || err != nil {
 		return err
 	}
-	return newError(pb.Code_CODE_INVALID_ARGUMENT, "the feed position with timestamp %d and transaction_id %d is beyond the cut of the backup from "+
+	return newError(meridianv1.Code_CODE_INVALID_ARGUMENT, "the feed position with timestamp %d and transaction_id %d is beyond the cut of the backup from "+
 		"which this cluster was restored: discard the transactions with timestamps above %d (%s), and resume from the last one that remains",
 		timestamp, transactionID, restore.CutTimestamp, time.Unix(0, restore.CutTimestamp).UTC().Format(time.RFC3339Nano))
 }

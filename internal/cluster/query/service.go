@@ -11,7 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/base/platform"
 	"github.com/dovetailforge/meridian/internal/cluster/routing"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
@@ -52,14 +52,14 @@ var decoderPool = sync.Pool{New: func() any { return new(history.Decoder) }}
 //
 // The frequent queries are short, so like commands they are not cancelled with ctx, which would cost a fifth of
 // their time. They also reuse the memory of their decoded records, which is tens of kilobytes for a page.
-func (s *Service) AppendResponse(ctx context.Context, buffer []byte, request *pb.Request, timeout time.Duration) []byte {
+func (s *Service) AppendResponse(ctx context.Context, buffer []byte, request *meridianv1.Request, timeout time.Duration) []byte {
 	service := *s
 	switch request.Body.(type) {
-	case *pb.Request_ListOrders:
+	case *meridianv1.Request_ListOrders:
 		// It makes only reads, which always get a reply by their deadline.
 		service.deadline = s.runtime.MonotonicTime() + timeout
 		return appendMessage(buffer, service.Handle(context.WithoutCancel(ctx), request))
-	case *pb.Request_ListHistory, *pb.Request_GetItem:
+	case *meridianv1.Request_ListHistory, *meridianv1.Request_GetItem:
 		ctx, service.decoder = context.WithoutCancel(ctx), decoderPool.Get().(*history.Decoder)
 		defer decoderPool.Put(service.decoder)
 		defer service.decoder.Reset()
@@ -69,7 +69,7 @@ func (s *Service) AppendResponse(ctx context.Context, buffer []byte, request *pb
 	return appendMessage(buffer, service.Handle(ctx, request))
 }
 
-func appendMessage(buffer []byte, response *pb.Response) []byte {
+func appendMessage(buffer []byte, response *meridianv1.Response) []byte {
 	size := response.SizeVT()
 	buffer = slices.Grow(buffer, size)[:len(buffer)+size]
 	_, _ = response.MarshalToSizedBufferVT(buffer[len(buffer)-size:]) // It has no failure path for these messages.
@@ -78,54 +78,54 @@ func appendMessage(buffer []byte, response *pb.Response) []byte {
 
 // Handle validates and answers a ListOrders, GetItem, ListHistory, GetTransaction or GetProvenance
 // request. It leaves the response's tag unset.
-func (s *Service) Handle(ctx context.Context, request *pb.Request) *pb.Response {
-	response := new(pb.Response)
+func (s *Service) Handle(ctx context.Context, request *meridianv1.Request) *meridianv1.Response {
+	response := new(meridianv1.Response)
 	var err error
 	switch body := request.Body.(type) {
-	case *pb.Request_ListOrders:
+	case *meridianv1.Request_ListOrders:
 		err = s.listOrders(ctx, body.ListOrders, response)
-	case *pb.Request_GetItem:
+	case *meridianv1.Request_GetItem:
 		err = s.getItem(ctx, body.GetItem, response)
-	case *pb.Request_ListHistory:
+	case *meridianv1.Request_ListHistory:
 		err = s.listHistory(ctx, body.ListHistory, response)
-	case *pb.Request_GetTransaction:
+	case *meridianv1.Request_GetTransaction:
 		err = s.getTransaction(ctx, body.GetTransaction, response)
-	case *pb.Request_GetProvenance:
+	case *meridianv1.Request_GetProvenance:
 		err = s.getProvenance(ctx, body.GetProvenance, response)
 	default:
-		err = newError(pb.Code_CODE_INVALID_ARGUMENT, "the request body %T is not a query", body)
+		err = newError(meridianv1.Code_CODE_INVALID_ARGUMENT, "the request body %T is not a query", body)
 	}
 	if err != nil {
-		return &pb.Response{Error: convertError(err), Timestamp: response.Timestamp}
+		return &meridianv1.Response{Error: convertError(err), Timestamp: response.Timestamp}
 	}
 	return response
 }
 
 // requestError is an error with a code of the public API.
-type requestError struct{ details *pb.Error }
+type requestError struct{ details *meridianv1.Error }
 
 func (e requestError) Error() string { return fmt.Sprintf("%v: %s", e.details.Code, e.details.Message) }
 
 // GetDetails gives the gateway the code of a refused feed.
-func (e requestError) GetDetails() *pb.Error { return e.details }
+func (e requestError) GetDetails() *meridianv1.Error { return e.details }
 
-func newError(code pb.Code, format string, arguments ...any) error {
-	return requestError{&pb.Error{Code: code, Message: fmt.Sprintf(format, arguments...)}}
+func newError(code meridianv1.Code, format string, arguments ...any) error {
+	return requestError{&meridianv1.Error{Code: code, Message: fmt.Sprintf(format, arguments...)}}
 }
 
 // convertError treats an error without a code, such as a failed read on one replica, as temporary.
-func convertError(err error) *pb.Error {
+func convertError(err error) *meridianv1.Error {
 	if coded, hasCode := errors.AsType[requestError](err); hasCode {
 		return coded.details
 	}
-	return &pb.Error{Code: pb.Code_CODE_UNAVAILABLE, Message: err.Error()}
+	return &meridianv1.Error{Code: meridianv1.Code_CODE_UNAVAILABLE, Message: err.Error()}
 }
 
 // statusCodes has the statuses without an answer whose code is not CODE_UNAVAILABLE.
-var statusCodes = map[routing.Status]pb.Code{
-	routing.StatusOverloaded:       pb.Code_CODE_OVERLOADED,
-	routing.StatusNoQuorum:         pb.Code_CODE_NO_QUORUM,
-	routing.StatusDeadlineExceeded: pb.Code_CODE_DEADLINE_EXCEEDED,
+var statusCodes = map[routing.Status]meridianv1.Code{
+	routing.StatusOverloaded:       meridianv1.Code_CODE_OVERLOADED,
+	routing.StatusNoQuorum:         meridianv1.Code_CODE_NO_QUORUM,
+	routing.StatusDeadlineExceeded: meridianv1.Code_CODE_DEADLINE_EXCEEDED,
 }
 
 // replySink collects the replies to the calls of one Submit, whose tokens are their indexes.
@@ -177,12 +177,12 @@ func (s *Service) submitCalls(ctx context.Context, calls ...routing.Call) ([][]b
 	case <-ctx.Done():
 		// Replies that have arrived are used, whichever case the select statement chose.
 		if sink.deliveredCount.Load() < int64(len(calls)) {
-			return nil, newError(pb.Code_CODE_DEADLINE_EXCEEDED, "the query ended before a shard replied: %v", ctx.Err())
+			return nil, newError(meridianv1.Code_CODE_DEADLINE_EXCEEDED, "the query ended before a shard replied: %v", ctx.Err())
 		}
 	}
 	for index, status := range sink.statuses {
 		if status != routing.StatusAnswered {
-			return nil, newError(cmp.Or(statusCodes[status], pb.Code_CODE_UNAVAILABLE), "the shard of slot %d did not answer the query", calls[index].Slot)
+			return nil, newError(cmp.Or(statusCodes[status], meridianv1.Code_CODE_UNAVAILABLE), "the shard of slot %d did not answer the query", calls[index].Slot)
 		}
 	}
 	return sink.payloads, nil
@@ -220,7 +220,7 @@ func (s *Service) queryShard(ctx context.Context, to target, request shardReques
 }
 
 // queryRecords is queryShard that also decodes the reply's entries.
-func (s *Service) queryRecords(ctx context.Context, to target, request shardRequest) (*shardReply, []*pb.TransactionRecord, error) {
+func (s *Service) queryRecords(ctx context.Context, to target, request shardRequest) (*shardReply, []*meridianv1.TransactionRecord, error) {
 	reply, err := s.queryShard(ctx, to, request)
 	if err != nil {
 		return nil, nil, err
@@ -232,15 +232,15 @@ func (s *Service) queryRecords(ctx context.Context, to target, request shardRequ
 // readCompiler is the reusable memory for compiling a read.
 type readCompiler struct {
 	command.Compiler
-	request pb.Request
-	body    pb.Request_Read
+	request meridianv1.Request
+	body    meridianv1.Request_Read
 	encoded []byte
 }
 
 var compilerPool = sync.Pool{New: func() any { return new(readCompiler) }}
 
 // submitReads runs reads concurrently and returns their responses, or the first error.
-func (s *Service) submitReads(ctx context.Context, reads ...*pb.Read) ([]*pb.Response, error) {
+func (s *Service) submitReads(ctx context.Context, reads ...*meridianv1.Read) ([]*meridianv1.Response, error) {
 	compiler := compilerPool.Get().(*readCompiler)
 	calls := make([]routing.Call, len(reads))
 	for index, read := range reads {
@@ -257,9 +257,9 @@ func (s *Service) submitReads(ctx context.Context, reads ...*pb.Read) ([]*pb.Res
 	if err != nil {
 		return nil, err
 	}
-	responses := make([]*pb.Response, len(payloads))
+	responses := make([]*meridianv1.Response, len(payloads))
 	for index, payload := range payloads {
-		responses[index] = new(pb.Response)
+		responses[index] = new(meridianv1.Response)
 		if err := responses[index].UnmarshalVT(payload); err != nil {
 			return nil, err
 		}
@@ -271,8 +271,8 @@ func (s *Service) submitReads(ctx context.Context, reads ...*pb.Read) ([]*pb.Res
 }
 
 // readAccount runs a linearizable read of one account, and returns its view and timestamp.
-func (s *Service) readAccount(ctx context.Context, query *pb.AccountQuery) (*pb.AccountView, int64, error) {
-	responses, err := s.submitReads(ctx, &pb.Read{Accounts: []*pb.AccountQuery{query}})
+func (s *Service) readAccount(ctx context.Context, query *meridianv1.AccountQuery) (*meridianv1.AccountView, int64, error) {
+	responses, err := s.submitReads(ctx, &meridianv1.Read{Accounts: []*meridianv1.AccountQuery{query}})
 	if err != nil {
 		return nil, 0, err
 	}

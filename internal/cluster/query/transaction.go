@@ -4,17 +4,17 @@ import (
 	"context"
 	"slices"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 	"github.com/dovetailforge/meridian/internal/storage/history"
 )
 
-func (s *Service) getTransaction(ctx context.Context, request *pb.GetTransaction, response *pb.Response) (err error) {
+func (s *Service) getTransaction(ctx context.Context, request *meridianv1.GetTransaction, response *meridianv1.Response) (err error) {
 	switch {
 	case request.GetActor() == 0:
-		return newError(pb.Code_CODE_INVALID_ARGUMENT, "get_transaction.actor is 0")
+		return newError(meridianv1.Code_CODE_INVALID_ARGUMENT, "get_transaction.actor is 0")
 	case len(request.RequestId) != len(command.RequestID{}):
-		return newError(pb.Code_CODE_INVALID_ARGUMENT, "request_id has %d bytes, expected %d", len(request.RequestId), len(command.RequestID{}))
+		return newError(meridianv1.Code_CODE_INVALID_ARGUMENT, "request_id has %d bytes, expected %d", len(request.RequestId), len(command.RequestID{}))
 	}
 	response.Transaction, response.Timestamp, err = s.findTransaction(ctx, request.Actor, command.RequestID(request.RequestId))
 	return err
@@ -31,7 +31,7 @@ func EncodeRequestLookup(actor uint64, requestID command.RequestID, barrier comm
 }
 
 // DecodeRequestLookup returns the record in the reply to that query, or nil if there is none.
-func DecodeRequestLookup(payload []byte) (*pb.TransactionRecord, error) {
+func DecodeRequestLookup(payload []byte) (*meridianv1.TransactionRecord, error) {
 	reply, err := decodeShardReply(payload)
 	if err != nil || len(reply.entries) == 0 {
 		return nil, err
@@ -40,13 +40,13 @@ func DecodeRequestLookup(payload []byte) (*pb.TransactionRecord, error) {
 }
 
 // findTransaction returns the whole record of a request, and the clock of the actor's shard.
-func (s *Service) findTransaction(ctx context.Context, actor uint64, requestID command.RequestID) (*pb.TransactionRecord, int64, error) {
+func (s *Service) findTransaction(ctx context.Context, actor uint64, requestID command.RequestID) (*meridianv1.TransactionRecord, int64, error) {
 	reply, records, err := s.queryRecords(ctx, makeAccountTarget(actor), shardRequest{operation: operationFindRequest, key: actor, requestID: requestID})
 	if err != nil {
 		return nil, 0, err
 	}
 	if len(records) == 0 {
-		return nil, reply.clock, newError(pb.Code_CODE_NOT_FOUND, "actor %d has no record of request_id %x", actor, requestID)
+		return nil, reply.clock, newError(meridianv1.Code_CODE_NOT_FOUND, "actor %d has no record of request_id %x", actor, requestID)
 	}
 	record := records[0]
 	if record.Error != nil {
@@ -66,7 +66,7 @@ func (s *Service) findTransaction(ctx context.Context, actor uint64, requestID c
 }
 
 // addParts adds to record, which has the effects on the slots covered, those on the shards of targets.
-func (s *Service) addParts(ctx context.Context, record *pb.TransactionRecord, covered command.SlotRange, targets []target) error {
+func (s *Service) addParts(ctx context.Context, record *meridianv1.TransactionRecord, covered command.SlotRange, targets []target) error {
 	for {
 		if targets = slices.DeleteFunc(targets, func(to target) bool { return covered.Contains(to.slot) }); len(targets) == 0 {
 			return nil

@@ -6,7 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 	"github.com/dovetailforge/meridian/internal/ledger/command/effect"
 	"github.com/dovetailforge/meridian/internal/storage/history"
@@ -18,7 +18,7 @@ func TestAuditOfUnknownEffectStopsTheNode(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	log.Append(&pb.TransactionRecord{Timestamp: 5, TransactionId: 7, Effects: []*pb.Effect{{Type: 199, Account: 1, Currency: 1, Amount: 5}}})
+	log.Append(&meridianv1.TransactionRecord{Timestamp: 5, TransactionId: 7, Effects: []*meridianv1.Effect{{Type: 199, Account: 1, Currency: 1, Amount: 5}}})
 	log.Flush()
 	var failure error
 	slots := command.SlotRange{Last: command.SlotCount - 1}

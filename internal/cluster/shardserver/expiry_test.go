@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 )
 
 func TestReadOfAnIdleBookOmitsAnOrderThatHasJustExpired(t *testing.T) {
@@ -12,9 +12,9 @@ func TestReadOfAnIdleBookOmitsAnOrderThatHasJustExpired(t *testing.T) {
 	c := newTestCluster(t)
 	account := c.newAccount(c.slotMap.Ranges[0].Slots)
 	c.execute(c.newMint(account, account))
-	bid := &pb.PlaceOrder{Commodity: 1, Side: pb.Side_SIDE_BUY, Price: 1, Quantity: 1, ExpireTime: c.runtime.WallTime() + int64(lifetime)}
-	c.execute(c.newAction(account, &pb.Action{Body: &pb.Action_PlaceOrder{PlaceOrder: bid}}))
-	read := &pb.Request{Body: &pb.Request_Read{Read: &pb.Read{Book: &pb.BookQuery{Commodity: 1, Account: account, Depth: 1}}}}
+	bid := &meridianv1.PlaceOrder{Commodity: 1, Side: meridianv1.Side_SIDE_BUY, Price: 1, Quantity: 1, ExpireTime: c.runtime.WallTime() + int64(lifetime)}
+	c.execute(c.newAction(account, &meridianv1.Action{Body: &meridianv1.Action_PlaceOrder{PlaceOrder: bid}}))
+	read := &meridianv1.Request{Body: &meridianv1.Request_Read{Read: &meridianv1.Read{Book: &meridianv1.BookQuery{Commodity: 1, Account: account, Depth: 1}}}}
 	if book := c.execute(read).Read.Book; len(book.Bids) != 1 || len(book.Orders) != 1 {
 		t.Fatalf("book %v before the expire time, expected the bid", book)
 	}

@@ -9,7 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/base/platform"
 	"github.com/dovetailforge/meridian/internal/cluster/replica"
 	"github.com/dovetailforge/meridian/internal/cluster/routing"
@@ -121,7 +121,7 @@ func (c *testCluster) Submit(calls []routing.Call) {
 type testCall struct {
 	isDone   bool
 	status   routing.Status
-	response pb.Response
+	response meridianv1.Response
 }
 
 func (call *testCall) DeliverReply(_ uint64, status routing.Status, payload []byte) {
@@ -131,7 +131,7 @@ func (call *testCall) DeliverReply(_ uint64, status routing.Status, payload []by
 	call.isDone, call.status = true, status
 }
 
-func (c *testCluster) submit(request *pb.Request, class routing.Class, timeout time.Duration) *testCall {
+func (c *testCluster) submit(request *meridianv1.Request, class routing.Class, timeout time.Duration) *testCall {
 	compiled, refusal := new(command.Compiler).Compile(request, "")
 	if refusal != nil {
 		c.t.Fatal(refusal)
@@ -144,7 +144,7 @@ func (c *testCluster) submit(request *pb.Request, class routing.Class, timeout t
 	return call
 }
 
-func (c *testCluster) start(request *pb.Request) *testCall {
+func (c *testCluster) start(request *meridianv1.Request) *testCall {
 	return c.submit(request, routing.ClassInteractive, time.Minute)
 }
 
@@ -157,7 +157,7 @@ func (c *testCluster) waitForReply(call *testCall, timeout time.Duration) *testC
 }
 
 // execute retries request while it has no result, and requires success.
-func (c *testCluster) execute(request *pb.Request) *pb.Response {
+func (c *testCluster) execute(request *meridianv1.Request) *meridianv1.Response {
 	c.t.Helper()
 	for range 100 {
 		call := c.waitForReply(c.start(request), 5*time.Second)
@@ -185,19 +185,21 @@ func (c *testCluster) newRequestID() []byte {
 	return binary.BigEndian.AppendUint64(make([]byte, 8), c.requestCount)
 }
 
-func (c *testCluster) newAction(actor uint64, action *pb.Action) *pb.Request {
+func (c *testCluster) newAction(actor uint64, action *meridianv1.Action) *meridianv1.Request {
 	action.Actor, action.RequestId = actor, c.newRequestID()
-	return &pb.Request{Body: &pb.Request_Action{Action: action}}
+	return &meridianv1.Request{Body: &meridianv1.Request_Action{Action: action}}
 }
 
 // newMint returns an action of actor that mints 1 into the wallet of account.
-func (c *testCluster) newMint(actor, account uint64) *pb.Request {
-	mint := &pb.Operation{Body: &pb.Operation_MintMoney{MintMoney: &pb.MintMoney{Account: account, Currency: 1, Amount: 1}}}
-	return c.newAction(actor, &pb.Action{Body: &pb.Action_Transaction{Transaction: &pb.Transaction{Kind: "test", Operations: []*pb.Operation{mint}}}})
+func (c *testCluster) newMint(actor, account uint64) *meridianv1.Request {
+	mint := &meridianv1.Operation{Body: &meridianv1.Operation_MintMoney{MintMoney: &meridianv1.MintMoney{Account: account, Currency: 1, Amount: 1}}}
+	return c.newAction(actor, &meridianv1.Action{Body: &meridianv1.Action_Transaction{Transaction: &meridianv1.Transaction{Kind: "test", Operations: []*meridianv1.Operation{mint}}}})
 }
 
-func newWalletRead(account uint64) *pb.Request {
-	return &pb.Request{Body: &pb.Request_Read{Read: &pb.Read{Accounts: []*pb.AccountQuery{{Account: account, Wallets: true}}}}}
+func newWalletRead(account uint64) *meridianv1.Request {
+	return &meridianv1.Request{Body: &meridianv1.Request_Read{Read: &meridianv1.Read{Accounts: []*meridianv1.AccountQuery{{Account: account, Wallets: true}}}}}
 }
 
-func getBalance(response *pb.Response) int64 { return response.Read.Accounts[0].Wallets[0].Balance }
+func getBalance(response *meridianv1.Response) int64 {
+	return response.Read.Accounts[0].Wallets[0].Balance
+}

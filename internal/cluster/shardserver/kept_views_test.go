@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/cluster/routing"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 )
@@ -13,18 +13,18 @@ import (
 const heavyItemCount = 100
 
 // newHeavyRead returns a read of two accounts on each shard, whose items have the index of their account in every attribute byte.
-func (c *testCluster) newHeavyRead() *pb.Request {
-	read := &pb.Read{}
+func (c *testCluster) newHeavyRead() *meridianv1.Request {
+	read := &meridianv1.Read{}
 	for index := range 4 {
-		account, transaction := c.newAccount(c.slotMap.Ranges[index%2].Slots), &pb.Transaction{Kind: "test"}
+		account, transaction := c.newAccount(c.slotMap.Ranges[index%2].Slots), &meridianv1.Transaction{Kind: "test"}
 		for range heavyItemCount {
-			mint := &pb.MintItem{Account: account, Type: 1, Quantity: 1, Attributes: bytes.Repeat([]byte{byte(index)}, command.MaxAttributeBytes)}
-			transaction.Operations = append(transaction.Operations, &pb.Operation{Body: &pb.Operation_MintItem{MintItem: mint}})
+			mint := &meridianv1.MintItem{Account: account, Type: 1, Quantity: 1, Attributes: bytes.Repeat([]byte{byte(index)}, command.MaxAttributeBytes)}
+			transaction.Operations = append(transaction.Operations, &meridianv1.Operation{Body: &meridianv1.Operation_MintItem{MintItem: mint}})
 		}
-		c.execute(c.newAction(account, &pb.Action{Body: &pb.Action_Transaction{Transaction: transaction}}))
-		read.Accounts = append(read.Accounts, &pb.AccountQuery{Account: account, ItemLimit: heavyItemCount})
+		c.execute(c.newAction(account, &meridianv1.Action{Body: &meridianv1.Action_Transaction{Transaction: transaction}}))
+		read.Accounts = append(read.Accounts, &meridianv1.AccountQuery{Account: account, ItemLimit: heavyItemCount})
 	}
-	return &pb.Request{Body: &pb.Request_Read{Read: read}}
+	return &meridianv1.Request{Body: &meridianv1.Request_Read{Read: read}}
 }
 
 func TestLargeViewsOfAReadAreNotLogged(t *testing.T) {

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 )
 
@@ -12,7 +12,7 @@ func TestLeaderCountsLiveAndExpiredSessions(t *testing.T) {
 	c := newTestCluster(t)
 	server := c.groups[1].server
 	_, closed, live := c.openSessions(2), c.openSessions(1)[0], c.openSessions(20)
-	c.execute(&pb.Request{Body: &pb.Request_CloseSession{CloseSession: &pb.CloseSession{Session: closed}}})
+	c.execute(&meridianv1.Request{Body: &meridianv1.Request_CloseSession{CloseSession: &meridianv1.CloseSession{Session: closed}}})
 	for _, expected := range []LeaderStats{{SessionCount: 22}, {SessionCount: 20, ExpiredSessionCount: 2}} {
 		if c.renewSessions(live, sessionTimeout*6/10); server.Stats().LeaderStats != expected {
 			t.Errorf("the leader has %+v, expected %+v", server.Stats().LeaderStats, expected)
@@ -34,8 +34,8 @@ func TestSettlementLagIsTheAgeOfTheOldestPayable(t *testing.T) {
 	placeExpiringBid := func(slots command.SlotRange) {
 		account := c.newAccount(slots)
 		c.execute(c.newMint(account, account))
-		bid := &pb.PlaceOrder{Commodity: commodity, Side: pb.Side_SIDE_BUY, Price: 1, Quantity: 1, ExpireTime: c.runtime.WallTime() + int64(time.Second)}
-		c.execute(c.newAction(account, &pb.Action{Body: &pb.Action_PlaceOrder{PlaceOrder: bid}}))
+		bid := &meridianv1.PlaceOrder{Commodity: commodity, Side: meridianv1.Side_SIDE_BUY, Price: 1, Quantity: 1, ExpireTime: c.runtime.WallTime() + int64(time.Second)}
+		c.execute(c.newAction(account, &meridianv1.Action{Body: &meridianv1.Action_PlaceOrder{PlaceOrder: bid}}))
 	}
 	expectLag := func(minLag, maxLag time.Duration) {
 		t.Helper()

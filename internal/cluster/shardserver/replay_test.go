@@ -10,7 +10,7 @@ import (
 	"github.com/zeebo/xxh3"
 	"google.golang.org/protobuf/proto"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/cluster/replica"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 	"github.com/dovetailforge/meridian/internal/ledger/shard"
@@ -73,7 +73,7 @@ func (r *replayer) openReplica(log storeddata.Log) *testGroup {
 	var err error
 	group.server, _, err = Open(options, replica.GroupID(log.Shard), getDirectory(command.ShardID(log.Shard)), log.Genesis, group)
 	requireNoError(r.t, err)
-	group.server.digester.History = observedHistory{group.server.digester.History, func(record *pb.TransactionRecord) {
+	group.server.digester.History = observedHistory{group.server.digester.History, func(record *meridianv1.TransactionRecord) {
 		r.observe(fmt.Sprintf("shard %d in entry %d: history record", log.Shard, group.index), record)
 	}}
 	return group
@@ -82,10 +82,10 @@ func (r *replayer) openReplica(log storeddata.Log) *testGroup {
 // observedHistory passes each appended record, rejections included, to onAppend.
 type observedHistory struct {
 	shard.History
-	onAppend func(*pb.TransactionRecord)
+	onAppend func(*meridianv1.TransactionRecord)
 }
 
-func (h observedHistory) Append(record *pb.TransactionRecord) {
+func (h observedHistory) Append(record *meridianv1.TransactionRecord) {
 	h.onAppend(record)
 	h.History.Append(record)
 }
@@ -131,7 +131,7 @@ func (r *replayer) replayLog(log storeddata.Log) {
 
 func (r *replayer) observeState(s *Server, name string) {
 	for _, account := range r.run.Accounts {
-		reads := []*pb.Request{storeddata.NewAccountRead(account)}
+		reads := []*meridianv1.Request{storeddata.NewAccountRead(account)}
 		for _, commodity := range r.run.Commodities {
 			reads = append(reads, storeddata.NewBookRead(commodity, account))
 		}
@@ -140,7 +140,7 @@ func (r *replayer) observeState(s *Server, name string) {
 			if refusal != nil {
 				r.t.Fatal(refusal)
 			}
-			if response := (&pb.Response{}); s.shard.Slots().Contains(compiled.Slot) {
+			if response := (&meridianv1.Response{}); s.shard.Slots().Contains(compiled.Slot) {
 				isAnswered := s.shard.TryRead(compiled, response)
 				r.observe(fmt.Sprintf("%s: read of account %d, commodity %d, answered %t", name, account, compiled.Order.Commodity, isAnswered), response.Read)
 			}
@@ -192,7 +192,7 @@ func checkReplay(t *testing.T, run storeddata.Run, restartInterval int, remainin
 		if message != nil && actual.Description == expected.Description {
 			expectedMessage = message.ProtoReflect().Type().New().Interface()
 			requireNoError(t, proto.Unmarshal(expected.Message, expectedMessage))
-			if read, isRead := message.(*pb.ReadResult); isRead && storeddata.MatchesFirstRelease(read, expectedMessage.(*pb.ReadResult)) {
+			if read, isRead := message.(*meridianv1.ReadResult); isRead && storeddata.MatchesFirstRelease(read, expectedMessage.(*meridianv1.ReadResult)) {
 				return
 			}
 		}

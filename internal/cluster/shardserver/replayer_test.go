@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 	"github.com/dovetailforge/meridian/internal/ledger/shard"
 )
@@ -27,7 +27,7 @@ func TestReplayerExportsNoDrainingSplit(t *testing.T) {
 	if replayer.server.shard.ApplySplit(split.Append(nil)); !replayer.server.shard.HasSplit() {
 		t.Fatal("the split did not start")
 	}
-	replayer.Export("exported", func(_ *pb.ShardCut, err error) { requireNoError(t, err) })
+	replayer.Export("exported", func(_ *meridianv1.ShardCut, err error) { requireNoError(t, err) })
 	c.environment.RunFor(time.Second)
 	exported, err := OpenReplayer(options, 1, "exported")
 	if requireNoError(t, err); exported.server.shard.HasSplit() {

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/cluster/routing"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 	"github.com/dovetailforge/meridian/internal/ledger/shard"
@@ -111,18 +111,18 @@ func TestSplitMovesRequestIDsLeasesAndSessions(t *testing.T) {
 		{Shard: 1, Slots: command.SlotRange{Last: moved.First - 1}}, {Shard: 3, Slots: moved}, c.slotMap.Ranges[1],
 	}}
 	player, location, other := c.newAccount(moved), c.newAccount(moved), c.newAccount(c.slotMap.Ranges[1].Slots)
-	openSession := func() *pb.Session {
-		open := &pb.OpenSession{Location: location, RequestId: c.newRequestID()}
-		return c.execute(&pb.Request{Body: &pb.Request_OpenSession{OpenSession: open}}).Session.Session
+	openSession := func() *meridianv1.Session {
+		open := &meridianv1.OpenSession{Location: location, RequestId: c.newRequestID()}
+		return c.execute(&meridianv1.Request{Body: &meridianv1.Request_OpenSession{OpenSession: open}}).Session.Session
 	}
-	newLoot := func(session *pb.Session) *pb.Request {
+	newLoot := func(session *meridianv1.Session) *meridianv1.Request {
 		loot := c.newMint(player, player)
-		loot.GetAction().Session, loot.GetAction().Leases = session, []*pb.Lease{{Account: player, Epoch: 1}}
+		loot.GetAction().Session, loot.GetAction().Leases = session, []*meridianv1.Lease{{Account: player, Epoch: 1}}
 		return loot
 	}
 	session := openSession()
-	c.execute(c.newAction(player, &pb.Action{Session: session, Body: &pb.Action_Checkout{Checkout: &pb.Checkout{}}}))
-	requests := []*pb.Request{newLoot(session)}
+	c.execute(c.newAction(player, &meridianv1.Action{Session: session, Body: &meridianv1.Action_Checkout{Checkout: &meridianv1.Checkout{}}}))
+	requests := []*meridianv1.Request{newLoot(session)}
 	original := c.execute(requests[0])
 	for step := range 100 {
 		if step == 50 {
@@ -148,7 +148,7 @@ func TestSplitMovesRequestIDsLeasesAndSessions(t *testing.T) {
 	if reopened := openSession(); reopened.Incarnation != 2 {
 		t.Fatalf("session %v, expected incarnation 2", reopened)
 	}
-	if stale := c.waitForReply(c.start(newLoot(session)), time.Second); stale.response.Error.GetCode() != pb.Code_CODE_STALE_LEASE {
+	if stale := c.waitForReply(c.start(newLoot(session)), time.Second); stale.response.Error.GetCode() != meridianv1.Code_CODE_STALE_LEASE {
 		t.Fatalf("response %v, expected CODE_STALE_LEASE", &stale.response)
 	}
 }
@@ -156,9 +156,9 @@ func TestSplitMovesRequestIDsLeasesAndSessions(t *testing.T) {
 func TestBurstOfLargeReadsIsBounded(t *testing.T) {
 	c := newTestCluster(t)
 	account := c.newAccount(c.slotMap.Ranges[0].Slots)
-	mint := &pb.MintItem{Account: account, Type: 1, Quantity: 1, Attributes: make([]byte, command.MaxAttributeBytes)}
-	operations := slices.Repeat([]*pb.Operation{{Body: &pb.Operation_MintItem{MintItem: mint}}}, command.MaxInventoryPageSize)
-	c.execute(c.newAction(account, &pb.Action{Body: &pb.Action_Transaction{Transaction: &pb.Transaction{Kind: "test", Operations: operations}}}))
+	mint := &meridianv1.MintItem{Account: account, Type: 1, Quantity: 1, Attributes: make([]byte, command.MaxAttributeBytes)}
+	operations := slices.Repeat([]*meridianv1.Operation{{Body: &meridianv1.Operation_MintItem{MintItem: mint}}}, command.MaxInventoryPageSize)
+	c.execute(c.newAction(account, &meridianv1.Action{Body: &meridianv1.Action_Transaction{Transaction: &meridianv1.Transaction{Kind: "test", Operations: operations}}}))
 	read := newWalletRead(account)
 	read.GetRead().Accounts[0].ItemLimit = command.MaxInventoryPageSize
 	limit := maxReplyBytes/(command.MaxInventoryPageSize*command.MaxAttributeBytes) + 1

@@ -4,34 +4,34 @@ import (
 	"testing"
 	"time"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 )
 
 const sessionTimeout = 10 * time.Second
 
 // openSessions opens sessionCount sessions on the first shard.
-func (c *testCluster) openSessions(sessionCount int) (sessions []*pb.Session) {
+func (c *testCluster) openSessions(sessionCount int) (sessions []*meridianv1.Session) {
 	for range sessionCount {
-		open := &pb.OpenSession{Location: c.newAccount(c.slotMap.Ranges[0].Slots), RequestId: c.newRequestID()}
-		sessions = append(sessions, c.execute(&pb.Request{Body: &pb.Request_OpenSession{OpenSession: open}}).Session.Session)
+		open := &meridianv1.OpenSession{Location: c.newAccount(c.slotMap.Ranges[0].Slots), RequestId: c.newRequestID()}
+		sessions = append(sessions, c.execute(&meridianv1.Request{Body: &meridianv1.Request_OpenSession{OpenSession: open}}).Session.Session)
 	}
 	return sessions
 }
 
-func (c *testCluster) requireRenewalCode(session *pb.Session, expected pb.Code) {
+func (c *testCluster) requireRenewalCode(session *meridianv1.Session, expected meridianv1.Code) {
 	c.t.Helper()
-	call := c.waitForReply(c.start(&pb.Request{Body: &pb.Request_RenewSession{RenewSession: &pb.RenewSession{Session: session}}}), time.Second)
+	call := c.waitForReply(c.start(&meridianv1.Request{Body: &meridianv1.Request_RenewSession{RenewSession: &meridianv1.RenewSession{Session: session}}}), time.Second)
 	if code := call.response.Error.GetCode(); code != expected {
 		c.t.Fatalf("renewal of %v at %v: %v, expected %v", session, c.runtime.MonotonicTime(), code, expected)
 	}
 }
 
 // renewSessions renews sessions once a second for duration.
-func (c *testCluster) renewSessions(sessions []*pb.Session, duration time.Duration) {
+func (c *testCluster) renewSessions(sessions []*meridianv1.Session, duration time.Duration) {
 	c.t.Helper()
 	for range duration / time.Second {
 		for _, session := range sessions {
-			c.requireRenewalCode(session, pb.Code_CODE_OK)
+			c.requireRenewalCode(session, meridianv1.Code_CODE_OK)
 		}
 		c.environment.RunFor(time.Second)
 	}
@@ -45,7 +45,7 @@ func TestSessionsSurviveSlowReconnectionAndDeadSessionExpires(t *testing.T) {
 		c.renewSessions(live[:index+1], time.Second)
 	}
 	c.renewSessions(live, sessionTimeout/2)
-	c.requireRenewalCode(dead, pb.Code_CODE_SESSION_REVOKED)
+	c.requireRenewalCode(dead, meridianv1.Code_CODE_SESSION_REVOKED)
 }
 
 func TestDeadMinorityExpiresAfterOneTimeout(t *testing.T) {
@@ -53,7 +53,7 @@ func TestDeadMinorityExpiresAfterOneTimeout(t *testing.T) {
 	dead, live := c.openSessions(5), c.openSessions(20)
 	c.renewSessions(live, sessionTimeout)
 	for _, session := range dead {
-		c.requireRenewalCode(session, pb.Code_CODE_SESSION_REVOKED)
+		c.requireRenewalCode(session, meridianv1.Code_CODE_SESSION_REVOKED)
 	}
 }
 
@@ -62,7 +62,7 @@ func TestGracePeriodEndsIfAllInstancesAreDead(t *testing.T) {
 	dead := c.openSessions(8)
 	c.environment.RunFor(6*sessionTimeout + time.Second)
 	for _, session := range dead {
-		c.requireRenewalCode(session, pb.Code_CODE_SESSION_REVOKED)
+		c.requireRenewalCode(session, meridianv1.Code_CODE_SESSION_REVOKED)
 	}
 }
 

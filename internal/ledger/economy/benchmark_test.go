@@ -7,7 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 	"github.com/dovetailforge/meridian/internal/ledger/rows"
 	"github.com/dovetailforge/meridian/internal/storage/store"
@@ -22,7 +22,7 @@ const (
 
 // makeRealisticColumns returns items of many types, a fifth of them at the top level, and a tenth with
 // 16 to 64 random bytes of attributes. The first three are containers and the fourth is a large stack.
-func makeRealisticColumns(random *rand.Rand, itemCount int) *pb.ItemColumns {
+func makeRealisticColumns(random *rand.Rand, itemCount int) *meridianv1.ItemColumns {
 	columns := makeColumns(itemCount, 3)
 	for index := range itemCount {
 		columns.Types[index], columns.Quantities[index] = 1+random.Uint32N(benchmarkTypeCount), 1+random.Int64N(1000)
@@ -106,7 +106,7 @@ func (w *benchmarkWorld) execute(isReserved bool) []uint64 {
 
 func BenchmarkActions(b *testing.B) {
 	w := newBenchmarkWorld(b)
-	var readResult pb.ReadResult
+	var readResult meridianv1.ReadResult
 	read := func(readOperation operation) {
 		readOperation.Account, _ = w.begin()
 		w.add(readOperation)

@@ -3,7 +3,7 @@ package economy
 import (
 	"testing"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 	"github.com/dovetailforge/meridian/internal/ledger/command/effect"
 )
@@ -18,7 +18,7 @@ func newContentsCheck(account, itemID, contentsVersion uint64) *command.Command 
 
 func newSale(account, itemID uint64) *command.Command {
 	sale := newActorCommand(command.TypePlaceOrder, account)
-	sale.Order = command.Order{Commodity: testItemType, Side: pb.Side_SIDE_SELL, Price: 1, Quantity: 1, Item: itemID}
+	sale.Order = command.Order{Commodity: testItemType, Side: meridianv1.Side_SIDE_SELL, Price: 1, Quantity: 1, Item: itemID}
 	return sale
 }
 
@@ -116,7 +116,7 @@ func TestContentsOfCheckedOutContainerAreCheckedOut(t *testing.T) {
 		burn, newSale(alice, ore), newTransaction(makeMint(alice, 1, ore)), newTransaction(makeSplit(alice, ore, 1, bob)),
 		newTransaction(makeMove(alice, crate, alice, 0)), newTransaction(makeMove(bob, s.mint(bob, 0), alice, crate)),
 	} {
-		s.assertCode(pb.Code_CODE_ITEM_CHECKED_OUT, c)
+		s.assertCode(meridianv1.Code_CODE_ITEM_CHECKED_OUT, c)
 	}
 	moveCrate(0)
 	s.mustRun(burn)
@@ -130,7 +130,7 @@ func TestVersion2EntriesKeepTheirContainerRules(t *testing.T) {
 	s.mustRun(nameLease(newTransaction(makeMove(alice, ore, alice, ship)), firstSession, alice, 1))
 	burn, read := newTransaction(makeBurn(alice, ore, 1)), newItemRead(alice, ore)
 	s.mustRun(burn)
-	var result pb.ReadResult
+	var result meridianv1.ReadResult
 	s.CollectViews(read, s.assertVerdict(VerdictYes, read), nil, &result)
 	if item := result.Accounts[0].Items[0]; item.CheckedOut || item.ContentsVersion != 0 {
 		t.Fatalf("a logged read of version 2 has the item {%v}, expected neither checked_out nor contents_version", item)
@@ -138,8 +138,8 @@ func TestVersion2EntriesKeepTheirContainerRules(t *testing.T) {
 
 	// The state that they left obeys the current rules.
 	s.SetEntryVersion(command.EntryVersion3)
-	s.assertCode(pb.Code_CODE_ITEM_CHECKED_OUT, burn)
+	s.assertCode(meridianv1.Code_CODE_ITEM_CHECKED_OUT, burn)
 	s.mustRun(newContentsCheck(alice, ship, 1))
 	s.mustRun(nameLease(burn, firstSession, alice, 1))
-	s.assertCode(pb.Code_CODE_PRECONDITION_FAILED, newContentsCheck(alice, ship, 1))
+	s.assertCode(meridianv1.Code_CODE_PRECONDITION_FAILED, newContentsCheck(alice, ship, 1))
 }

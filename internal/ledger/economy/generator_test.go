@@ -7,7 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 )
 
@@ -49,15 +49,15 @@ func (g *generator) pickItem(account uint64) uint64 {
 
 func (g *generator) pickAttributes() []byte { return []byte("attributes")[:max(0, g.IntN(40)-29)] }
 
-func (g *generator) observeEffects(effects []*pb.Effect) {
+func (g *generator) observeEffects(effects []*meridianv1.Effect) {
 	g.reversals = g.reversals[:0]
 	for _, observed := range effects {
-		if observed.Type == pb.EffectType_EFFECT_TYPE_ITEM_RECEIVED {
+		if observed.Type == meridianv1.EffectType_EFFECT_TYPE_ITEM_RECEIVED {
 			g.reversals = append(g.reversals, makeMove(observed.Account, observed.ItemId, observed.Counterparty, 0))
 		}
 		ids := &g.itemIDs[observed.Account]
 		switch {
-		case observed.Type == pb.EffectType_EFFECT_TYPE_LEASE_GRANTED:
+		case observed.Type == meridianv1.EffectType_EFFECT_TYPE_LEASE_GRANTED:
 			g.leases[observed.Account] = generatedLease{command.Session{Location: observed.Counterparty, Incarnation: observed.Key}, observed.Epoch}
 		case observed.Items != nil:
 			for index := range observed.Items.Types {
@@ -65,7 +65,7 @@ func (g *generator) observeEffects(effects []*pb.Effect) {
 			}
 		case observed.ItemId != 0:
 			*ids = slices.DeleteFunc(*ids, func(id uint64) bool { return id == observed.ItemId })
-			if observed.Type == pb.EffectType_EFFECT_TYPE_ITEM_SENT {
+			if observed.Type == meridianv1.EffectType_EFFECT_TYPE_ITEM_SENT {
 				g.itemIDs[observed.Counterparty] = append(g.itemIDs[observed.Counterparty], observed.ItemId)
 			} else if observed.Version != 0 {
 				*ids = append(*ids, observed.ItemId)
@@ -93,7 +93,7 @@ func (g *generator) makeCommand() *command.Command {
 		return g.makeLeaseCommand(actor)
 	case choice < 94:
 		c = newActorCommand(command.TypePlaceOrder, actor)
-		c.Order = command.Order{Commodity: testItemType, Side: pb.Side(1 + g.IntN(2)), Price: 10, Quantity: 1 + g.Int64N(10), Item: g.pickItem(actor)}
+		c.Order = command.Order{Commodity: testItemType, Side: meridianv1.Side(1 + g.IntN(2)), Price: 10, Quantity: 1 + g.Int64N(10), Item: g.pickItem(actor)}
 	case choice < 97 && g.orderCount > 0:
 		// A book closes only orders that it has placed.
 		return newSettlement(
@@ -263,7 +263,7 @@ func (g *generator) makeOutcome(order command.Order) *command.BookOutcome {
 	g.orderCount++
 	filled := g.Int64N(order.Quantity + 1)
 	outcome := &command.BookOutcome{OrderID: g.orderCount, RestingQuantity: (order.Quantity - filled) * g.Int64N(2)}
-	if order.Side == pb.Side_SIDE_BUY {
+	if order.Side == meridianv1.Side_SIDE_BUY {
 		outcome.MoneyChange, outcome.QuantityDelivered = -order.Price*(filled+outcome.RestingQuantity), filled
 	} else {
 		outcome.MoneyChange, outcome.QuantityTaken = order.Price*filled, filled+outcome.RestingQuantity

@@ -4,25 +4,25 @@ import (
 	"maps"
 	"slices"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 )
 
 func (r *reference) executeLeaseCommand(a *referenceAccount) {
 	c := r.command
-	added, effectType, epoch := &pb.Effect{ItemIds: c.IDs, Flag: c.Flag}, pb.EffectType_EFFECT_TYPE_LEASE_EXTENDED, a.epoch
+	added, effectType, epoch := &meridianv1.Effect{ItemIds: c.IDs, Flag: c.Flag}, meridianv1.EffectType_EFFECT_TYPE_LEASE_EXTENDED, a.epoch
 	var ids []uint64
 	switch c.Type {
 	case command.TypeCheckout:
-		require(!r.isLive(a) || c.Number == a.epoch, pb.Code_CODE_LEASE_HELD)
+		require(!r.isLive(a) || c.Number == a.epoch, meridianv1.Code_CODE_LEASE_HELD)
 		a.epoch, a.session = a.epoch+1, c.Session
-		effectType, epoch = pb.EffectType_EFFECT_TYPE_LEASE_GRANTED, a.epoch
+		effectType, epoch = meridianv1.EffectType_EFFECT_TYPE_LEASE_GRANTED, a.epoch
 		added.Counterparty, added.Key = c.Session.Location, c.Session.Incarnation
 		if c.Flag {
 			ids = slices.Collect(maps.Keys(a.items))
 		}
 	case command.TypeReturn:
-		if effectType, epoch = pb.EffectType_EFFECT_TYPE_LEASE_RETURNED, 0; c.Flag {
+		if effectType, epoch = meridianv1.EffectType_EFFECT_TYPE_LEASE_RETURNED, 0; c.Flag {
 			a.session = command.Session{}
 		}
 	}
@@ -37,16 +37,16 @@ func (r *reference) executeLeaseCommand(a *referenceAccount) {
 }
 
 func (r *reference) placeOrder(a *referenceAccount, order command.Order, outcome *command.BookOutcome) {
-	if order.Side == pb.Side_SIDE_BUY {
-		require(a.wallets[command.MarketCurrency] >= order.Price*order.Quantity, pb.Code_CODE_INSUFFICIENT_FUNDS)
+	if order.Side == meridianv1.Side_SIDE_BUY {
+		require(a.wallets[command.MarketCurrency] >= order.Price*order.Quantity, meridianv1.Code_CODE_INSUFFICIENT_FUNDS)
 	} else {
 		stack := r.changeItem(a, r.getItem(a, order.Item))
-		require(stack.Type == order.Commodity && len(stack.Attributes) == 0, pb.Code_CODE_ITEM_MISMATCH)
-		require(stack.Quantity >= order.Quantity, pb.Code_CODE_INSUFFICIENT_QUANTITY)
-		require(len(a.listSubtree(stack.ID)) == 1, pb.Code_CODE_CONTAINER_NOT_EMPTY)
+		require(stack.Type == order.Commodity && len(stack.Attributes) == 0, meridianv1.Code_CODE_ITEM_MISMATCH)
+		require(stack.Quantity >= order.Quantity, meridianv1.Code_CODE_INSUFFICIENT_QUANTITY)
+		require(len(a.listSubtree(stack.ID)) == 1, meridianv1.Code_CODE_CONTAINER_NOT_EMPTY)
 		if r.isChanged[stack.ID] = outcome.QuantityTaken > 0; outcome.QuantityTaken > 0 {
-			r.addItemEffect(pb.EffectType_EFFECT_TYPE_ITEM_TO_MARKET, a, a.removeUnits(stack, outcome.QuantityTaken),
-				&pb.Effect{Quantity: outcome.QuantityTaken, OrderId: outcome.OrderID, Commodity: order.Commodity})
+			r.addItemEffect(meridianv1.EffectType_EFFECT_TYPE_ITEM_TO_MARKET, a, a.removeUnits(stack, outcome.QuantityTaken),
+				&meridianv1.Effect{Quantity: outcome.QuantityTaken, OrderId: outcome.OrderID, Commodity: order.Commodity})
 		}
 	}
 	r.receiveFromMarket(a, order.Commodity, outcome.MoneyChange, outcome.QuantityDelivered)
@@ -54,19 +54,19 @@ func (r *reference) placeOrder(a *referenceAccount, order command.Order, outcome
 }
 
 func (r *reference) receiveFromMarket(a *referenceAccount, commodity uint32, money, quantity int64) {
-	effectType := pb.EffectType_EFFECT_TYPE_MONEY_FROM_MARKET
+	effectType := meridianv1.EffectType_EFFECT_TYPE_MONEY_FROM_MARKET
 	if money < 0 {
-		effectType = pb.EffectType_EFFECT_TYPE_MONEY_TO_MARKET
+		effectType = meridianv1.EffectType_EFFECT_TYPE_MONEY_TO_MARKET
 	}
-	r.addMoney(effectType, a, money, &pb.Effect{Currency: command.MarketCurrency, Commodity: commodity})
+	r.addMoney(effectType, a, money, &meridianv1.Effect{Currency: command.MarketCurrency, Commodity: commodity})
 	if quantity > 0 {
 		stack := r.addItem(a, Item{ID: r.takeCreatedID(), Version: 1, Quantity: quantity, Type: commodity})
-		r.addItemEffect(pb.EffectType_EFFECT_TYPE_ITEM_FROM_MARKET, a, stack, &pb.Effect{Quantity: quantity, Commodity: commodity})
+		r.addItemEffect(meridianv1.EffectType_EFFECT_TYPE_ITEM_FROM_MARKET, a, stack, &meridianv1.Effect{Quantity: quantity, Commodity: commodity})
 	}
 }
 
 func (r *reference) importItems(a *referenceAccount) {
-	columns, firstID := new(pb.ItemColumns), r.takeCreatedID()
+	columns, firstID := new(meridianv1.ItemColumns), r.takeCreatedID()
 	if err := columns.UnmarshalVT(r.command.Payload); err != nil {
 		panic(err)
 	}
@@ -77,5 +77,5 @@ func (r *reference) importItems(a *referenceAccount) {
 		}
 		r.addItem(a, item)
 	}
-	r.addEffect(pb.EffectType_EFFECT_TYPE_ITEMS_IMPORTED, a, &pb.Effect{ItemId: firstID, Items: columns})
+	r.addEffect(meridianv1.EffectType_EFFECT_TYPE_ITEMS_IMPORTED, a, &meridianv1.Effect{ItemId: firstID, Items: columns})
 }

@@ -8,7 +8,7 @@ import (
 	"math/big"
 	"slices"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 )
 
@@ -26,7 +26,7 @@ type reference struct {
 	isChanged  map[uint64]bool
 	isUnnamed  map[uint64]bool
 	netChanges map[[2]uint64]*big.Int
-	effects    []*pb.Effect
+	effects    []*meridianv1.Effect
 	// isShipped marks the items that have changed accounts, and changedContainers has the key (account, container).
 	isShipped         map[uint64]bool
 	changedContainers map[[2]uint64]bool
@@ -49,13 +49,13 @@ type referenceAccount struct {
 	items              map[uint64]referenceItem
 	claims             map[uint64]uint64
 	orders             map[[2]uint64]int64
-	drawLocations      []*pb.LocationRange
+	drawLocations      []*meridianv1.LocationRange
 }
 
 // rejection is the panic with which the reference abandons a command.
-type rejection pb.Code
+type rejection meridianv1.Code
 
-func require(condition bool, code pb.Code) {
+func require(condition bool, code meridianv1.Code) {
 	if !condition {
 		panic(rejection(code))
 	}
@@ -74,7 +74,7 @@ func (r *reference) copyAccount(id uint64) *referenceAccount {
 }
 
 // execute runs c, which takes the IDs of its new items from createdIDs, and returns its effects or code.
-func (r *reference) execute(c *command.Command, createdIDs []uint64, outcome *command.BookOutcome) (effects []*pb.Effect, code pb.Code) {
+func (r *reference) execute(c *command.Command, createdIDs []uint64, outcome *command.BookOutcome) (effects []*meridianv1.Effect, code meridianv1.Code) {
 	*r = reference{
 		accounts: r.accounts, isRevoked: r.isRevoked, command: c, createdIDs: createdIDs, named: map[uint64]*referenceAccount{},
 		mintedIDs: map[uint32]uint64{}, isChanged: map[uint64]bool{}, isUnnamed: map[uint64]bool{}, netChanges: map[[2]uint64]*big.Int{},
@@ -82,7 +82,7 @@ func (r *reference) execute(c *command.Command, createdIDs []uint64, outcome *co
 	}
 	defer func() {
 		if recovered := recover(); recovered != nil {
-			code = pb.Code(recovered.(rejection))
+			code = meridianv1.Code(recovered.(rejection))
 		}
 	}()
 	r.checkLegs()
@@ -90,18 +90,18 @@ func (r *reference) execute(c *command.Command, createdIDs []uint64, outcome *co
 	for _, key := range slices.SortedFunc(maps.Keys(r.netChanges), func(a, b [2]uint64) int { return slices.Compare(a[:], b[:]) }) {
 		wallets := r.named[key[0]].wallets
 		balance := new(big.Int).Add(r.netChanges[key], big.NewInt(wallets[uint32(key[1])]))
-		require(balance.Sign() >= 0, pb.Code_CODE_INSUFFICIENT_FUNDS)
-		require(balance.IsInt64(), pb.Code_CODE_OVERFLOW)
+		require(balance.Sign() >= 0, meridianv1.Code_CODE_INSUFFICIENT_FUNDS)
+		require(balance.IsInt64(), meridianv1.Code_CODE_OVERFLOW)
 		wallets[uint32(key[1])] = balance.Int64()
 	}
 	for id, changed := range r.named {
-		if slices.ContainsFunc(r.effects, func(added *pb.Effect) bool { return added.Account == id && added.ItemId != 0 }) {
+		if slices.ContainsFunc(r.effects, func(added *meridianv1.Effect) bool { return added.Account == id && added.ItemId != 0 }) {
 			changed.version++
 			r.countContentsChanges(r.copyAccount(id), changed)
 		}
 		r.accounts[id] = changed
 	}
-	return r.effects, pb.Code_CODE_OK
+	return r.effects, meridianv1.Code_CODE_OK
 }
 
 func (r *reference) isLive(a *referenceAccount) bool {
@@ -114,18 +114,18 @@ func (r *reference) isCheckedOut(a *referenceAccount, item referenceItem) bool {
 
 func (r *reference) checkLegs() {
 	c := r.command
-	require(c.Type != command.TypeCheckout || !r.isRevoked(c.Actor, c.Session), pb.Code_CODE_SESSION_REVOKED)
+	require(c.Type != command.TypeCheckout || !r.isRevoked(c.Actor, c.Session), meridianv1.Code_CODE_SESSION_REVOKED)
 	for _, named := range c.Legs {
 		a := r.copyAccount(named.Account)
 		r.named[a.id] = a
-		require(named.Epoch == 0 || named.Epoch == a.epoch && a.session == c.Session && r.isLive(a), pb.Code_CODE_STALE_LEASE)
+		require(named.Epoch == 0 || named.Epoch == a.epoch && a.session == c.Session && r.isLive(a), meridianv1.Code_CODE_STALE_LEASE)
 	}
 	for _, named := range c.Legs {
-		require(!r.named[named.Account].isFrozen || named.Deposit || c.Type == command.TypeReturn || len(c.Operator) > 0, pb.Code_CODE_ACCOUNT_FROZEN)
+		require(!r.named[named.Account].isFrozen || named.Deposit || c.Type == command.TypeReturn || len(c.Operator) > 0, meridianv1.Code_CODE_ACCOUNT_FROZEN)
 		isDraw := c.Type == command.TypeTransaction && c.Session.Location != 0 && named.Epoch == 0 && !named.Deposit
-		require(!isDraw || slices.ContainsFunc(r.named[named.Account].drawLocations, func(locations *pb.LocationRange) bool {
+		require(!isDraw || slices.ContainsFunc(r.named[named.Account].drawLocations, func(locations *meridianv1.LocationRange) bool {
 			return locations.First <= c.Session.Location && c.Session.Location <= locations.Last
-		}), pb.Code_CODE_DRAW_NOT_ALLOWED)
+		}), meridianv1.Code_CODE_DRAW_NOT_ALLOWED)
 	}
 }
 
@@ -133,17 +133,17 @@ func (r *reference) getNamedEpoch(a *referenceAccount) uint64 {
 	return r.command.Legs[slices.IndexFunc(r.command.Legs, func(named command.Leg) bool { return named.Account == a.id })].Epoch
 }
 
-func (r *reference) addEffect(effectType pb.EffectType, a *referenceAccount, added *pb.Effect) {
+func (r *reference) addEffect(effectType meridianv1.EffectType, a *referenceAccount, added *meridianv1.Effect) {
 	added.Type, added.Account = effectType, a.id
 	r.effects = append(r.effects, added)
 }
 
-func (r *reference) addItemEffect(effectType pb.EffectType, a *referenceAccount, item referenceItem, added *pb.Effect) {
+func (r *reference) addItemEffect(effectType meridianv1.EffectType, a *referenceAccount, item referenceItem, added *meridianv1.Effect) {
 	added.ItemId, added.ItemType, added.Version = item.ID, item.Type, item.Version
 	r.addEffect(effectType, a, added)
 }
 
-func (r *reference) addMoney(effectType pb.EffectType, a *referenceAccount, change int64, added *pb.Effect) {
+func (r *reference) addMoney(effectType meridianv1.EffectType, a *referenceAccount, change int64, added *meridianv1.Effect) {
 	key := [2]uint64{a.id, uint64(added.Currency)}
 	if r.netChanges[key] == nil {
 		r.netChanges[key] = new(big.Int)
@@ -166,7 +166,7 @@ func (r *reference) takeCreatedID() uint64 {
 
 func (r *reference) getItem(a *referenceAccount, id uint64) referenceItem {
 	item, found := a.items[id]
-	require(found && !r.isUnnamed[id], pb.Code_CODE_ITEM_NOT_OWNED)
+	require(found && !r.isUnnamed[id], meridianv1.Code_CODE_ITEM_NOT_OWNED)
 	return item
 }
 
@@ -175,12 +175,12 @@ func (r *reference) getNamedItem(a *referenceAccount, id uint64, creator uint32)
 		return r.getItem(a, id)
 	}
 	item, found := a.items[r.mintedIDs[creator]]
-	require(found && !r.isShipped[item.ID], pb.Code_CODE_ITEM_NOT_OWNED)
+	require(found && !r.isShipped[item.ID], meridianv1.Code_CODE_ITEM_NOT_OWNED)
 	return item
 }
 
 func (r *reference) requireUsable(a *referenceAccount, item referenceItem) {
-	require(r.getNamedEpoch(a) != 0 || !r.isCheckedOut(a, item), pb.Code_CODE_ITEM_CHECKED_OUT)
+	require(r.getNamedEpoch(a) != 0 || !r.isCheckedOut(a, item), meridianv1.Code_CODE_ITEM_CHECKED_OUT)
 }
 
 func (r *reference) changeItem(a *referenceAccount, item referenceItem) referenceItem {
@@ -194,7 +194,7 @@ func (r *reference) changeItem(a *referenceAccount, item referenceItem) referenc
 
 func (r *reference) addItem(a *referenceAccount, item Item) referenceItem {
 	a.items[item.ID], r.isUnnamed[item.ID] = referenceItem{Item: item, epoch: r.getNamedEpoch(a)}, true
-	require(a.getDepth(item.ID) <= command.MaxContainerDepth, pb.Code_CODE_DEPTH_EXCEEDED)
+	require(a.getDepth(item.ID) <= command.MaxContainerDepth, meridianv1.Code_CODE_DEPTH_EXCEEDED)
 	return a.items[item.ID]
 }
 
@@ -219,10 +219,10 @@ func (a *referenceAccount) listSubtree(root uint64) []uint64 {
 
 // removeUnits takes quantity from a stack, and returns the stack as its effect shows it.
 func (a *referenceAccount) removeUnits(item referenceItem, quantity int64) referenceItem {
-	require(quantity <= item.Quantity, pb.Code_CODE_INSUFFICIENT_QUANTITY)
+	require(quantity <= item.Quantity, meridianv1.Code_CODE_INSUFFICIENT_QUANTITY)
 	item.Quantity -= quantity
 	if a.items[item.ID] = item; item.Quantity == 0 {
-		require(len(a.listSubtree(item.ID)) == 1, pb.Code_CODE_CONTAINER_NOT_EMPTY)
+		require(len(a.listSubtree(item.ID)) == 1, meridianv1.Code_CODE_CONTAINER_NOT_EMPTY)
 		delete(a.items, item.ID)
 		item.Version = 0
 	}
@@ -233,7 +233,7 @@ func (r *reference) getDestination(a *referenceAccount, o operation, movedIDs []
 	if o.ContainerOperation != 0 || o.Container != 0 {
 		o.Container = r.getNamedItem(a, o.Container, o.ContainerOperation).ID
 	}
-	require(!slices.Contains(movedIDs, o.Container), pb.Code_CODE_CONTAINER_CYCLE)
+	require(!slices.Contains(movedIDs, o.Container), meridianv1.Code_CODE_CONTAINER_CYCLE)
 	if o.Container != 0 {
 		r.requireUsable(a, a.items[o.Container])
 	}
@@ -246,7 +246,7 @@ func (r *reference) executeBody(actor *referenceAccount, outcome *command.BookOu
 		r.executeLeaseCommand(actor)
 	case command.TypeFreezeAccount:
 		actor.isFrozen = c.Flag
-		r.addEffect(pb.EffectType_EFFECT_TYPE_ACCOUNT_FROZEN, actor, &pb.Effect{Flag: c.Flag})
+		r.addEffect(meridianv1.EffectType_EFFECT_TYPE_ACCOUNT_FROZEN, actor, &meridianv1.Effect{Flag: c.Flag})
 	case command.TypePlaceOrder:
 		r.placeOrder(actor, c.Order, outcome)
 	case command.TypeImport:
@@ -265,28 +265,28 @@ func (r *reference) executeOperation(a *referenceAccount, number uint32, o opera
 	switch o.Type {
 	case command.OperationCheckItem:
 		item := r.getItem(a, o.Item)
-		require((o.Key == 0 || o.Key == item.Version) && (o.Amount == 0 || o.Amount == item.Quantity), pb.Code_CODE_PRECONDITION_FAILED)
-		require(o.Target == 0 || o.Target == 1+item.contentsChangeCount, pb.Code_CODE_PRECONDITION_FAILED)
+		require((o.Key == 0 || o.Key == item.Version) && (o.Amount == 0 || o.Amount == item.Quantity), meridianv1.Code_CODE_PRECONDITION_FAILED)
+		require(o.Target == 0 || o.Target == 1+item.contentsChangeCount, meridianv1.Code_CODE_PRECONDITION_FAILED)
 	case command.OperationCheckClaim:
-		require(a.claims[o.Key] == o.Target, pb.Code_CODE_PRECONDITION_FAILED)
+		require(a.claims[o.Key] == o.Target, meridianv1.Code_CODE_PRECONDITION_FAILED)
 	case command.OperationSetClaim:
 		a.claims[o.Key] = o.Target
-		r.addEffect(pb.EffectType_EFFECT_TYPE_CLAIM_SET, a, &pb.Effect{Key: o.Key, Counterparty: o.Target})
+		r.addEffect(meridianv1.EffectType_EFFECT_TYPE_CLAIM_SET, a, &meridianv1.Effect{Key: o.Key, Counterparty: o.Target})
 	case command.OperationMintMoney:
-		r.addMoney(pb.EffectType_EFFECT_TYPE_MONEY_MINTED, a, o.Amount, &pb.Effect{Currency: o.Asset})
+		r.addMoney(meridianv1.EffectType_EFFECT_TYPE_MONEY_MINTED, a, o.Amount, &meridianv1.Effect{Currency: o.Asset})
 	case command.OperationBurnMoney:
-		r.addMoney(pb.EffectType_EFFECT_TYPE_MONEY_BURNED, a, -o.Amount, &pb.Effect{Currency: o.Asset})
+		r.addMoney(meridianv1.EffectType_EFFECT_TYPE_MONEY_BURNED, a, -o.Amount, &meridianv1.Effect{Currency: o.Asset})
 	case command.OperationBurnMoneyUpTo:
 		balance := new(big.Int).Add(cmp.Or(r.netChanges[[2]uint64{a.id, uint64(o.Asset)}], new(big.Int)), big.NewInt(a.wallets[o.Asset]))
 		amount := slices.MaxFunc([]*big.Int{new(big.Int), slices.MinFunc([]*big.Int{balance, big.NewInt(o.Amount)}, (*big.Int).Cmp)}, (*big.Int).Cmp).Int64()
-		r.addMoney(pb.EffectType_EFFECT_TYPE_MONEY_BURNED, a, -amount, &pb.Effect{Currency: o.Asset})
+		r.addMoney(meridianv1.EffectType_EFFECT_TYPE_MONEY_BURNED, a, -amount, &meridianv1.Effect{Currency: o.Asset})
 		r.burnedAmounts = append(r.burnedAmounts, amount)
 	case command.OperationSetDrawLocations:
 		a.drawLocations = command.DrawLocations(o.Attributes).ListRanges()
-		r.addEffect(pb.EffectType_EFFECT_TYPE_DRAW_LOCATIONS_SET, a, &pb.Effect{Locations: a.drawLocations})
+		r.addEffect(meridianv1.EffectType_EFFECT_TYPE_DRAW_LOCATIONS_SET, a, &meridianv1.Effect{Locations: a.drawLocations})
 	case command.OperationPay:
-		r.addMoney(pb.EffectType_EFFECT_TYPE_MONEY_SENT, a, -o.Amount, &pb.Effect{Currency: o.Asset, Counterparty: o.Target})
-		r.addMoney(pb.EffectType_EFFECT_TYPE_MONEY_RECEIVED, r.named[o.Target], o.Amount, &pb.Effect{Currency: o.Asset, Counterparty: a.id})
+		r.addMoney(meridianv1.EffectType_EFFECT_TYPE_MONEY_SENT, a, -o.Amount, &meridianv1.Effect{Currency: o.Asset, Counterparty: o.Target})
+		r.addMoney(meridianv1.EffectType_EFFECT_TYPE_MONEY_RECEIVED, r.named[o.Target], o.Amount, &meridianv1.Effect{Currency: o.Asset, Counterparty: a.id})
 	case command.OperationSettle:
 		r.receiveFromMarket(a, o.Asset, o.Amount, int64(o.Key))
 	case command.OperationCloseOrder:
@@ -294,7 +294,7 @@ func (r *reference) executeOperation(a *referenceAccount, number uint32, o opera
 	case command.OperationMintItem:
 		r.mintedIDs[number] = r.takeCreatedID()
 		item := r.addItem(a, Item{r.mintedIDs[number], r.getDestination(a, o, nil), 1, o.Amount, o.Asset, o.Attributes})
-		r.addItemEffect(pb.EffectType_EFFECT_TYPE_ITEM_MINTED, a, item, &pb.Effect{Quantity: o.Amount, ContainerId: item.Container, Attributes: o.Attributes})
+		r.addItemEffect(meridianv1.EffectType_EFFECT_TYPE_ITEM_MINTED, a, item, &meridianv1.Effect{Quantity: o.Amount, ContainerId: item.Container, Attributes: o.Attributes})
 	default:
 		r.executeItemOperation(a, r.changeItem(a, r.getNamedItem(a, o.Item, uint32(o.ItemOperation))), number, o)
 	}
@@ -304,34 +304,34 @@ func (r *reference) executeItemOperation(a *referenceAccount, item referenceItem
 	switch o.Type {
 	case command.OperationBurnSubtree:
 		for _, id := range slices.Backward(a.listSubtree(item.ID)) {
-			require(!r.isShipped[id], pb.Code_CODE_CONTAINER_NOT_EMPTY)
+			require(!r.isShipped[id], meridianv1.Code_CODE_CONTAINER_NOT_EMPTY)
 			burned := r.changeItem(a, a.items[id])
-			r.addItemEffect(pb.EffectType_EFFECT_TYPE_ITEM_BURNED, a, a.removeUnits(burned, burned.Quantity), &pb.Effect{Quantity: burned.Quantity})
+			r.addItemEffect(meridianv1.EffectType_EFFECT_TYPE_ITEM_BURNED, a, a.removeUnits(burned, burned.Quantity), &meridianv1.Effect{Quantity: burned.Quantity})
 		}
 	case command.OperationBurnItem:
 		quantity := cmp.Or(o.Amount, item.Quantity)
-		r.addItemEffect(pb.EffectType_EFFECT_TYPE_ITEM_BURNED, a, a.removeUnits(item, quantity), &pb.Effect{Quantity: quantity})
+		r.addItemEffect(meridianv1.EffectType_EFFECT_TYPE_ITEM_BURNED, a, a.removeUnits(item, quantity), &meridianv1.Effect{Quantity: quantity})
 	case command.OperationSetAttributes:
 		item.Attributes = o.Attributes
 		a.items[item.ID] = item
-		r.addItemEffect(pb.EffectType_EFFECT_TYPE_ITEM_ATTRIBUTES_SET, a, item, &pb.Effect{Attributes: o.Attributes})
+		r.addItemEffect(meridianv1.EffectType_EFFECT_TYPE_ITEM_ATTRIBUTES_SET, a, item, &meridianv1.Effect{Attributes: o.Attributes})
 	case command.OperationMergeItems:
 		source := r.changeItem(a, r.getNamedItem(a, o.Key, uint32(o.SourceOperation)))
-		require(source.Type == item.Type && bytes.Equal(source.Attributes, item.Attributes), pb.Code_CODE_ITEM_MISMATCH)
+		require(source.Type == item.Type && bytes.Equal(source.Attributes, item.Attributes), meridianv1.Code_CODE_ITEM_MISMATCH)
 		a.removeUnits(source, source.Quantity)
-		require(source.Quantity <= math.MaxInt64-item.Quantity, pb.Code_CODE_OVERFLOW)
+		require(source.Quantity <= math.MaxInt64-item.Quantity, meridianv1.Code_CODE_OVERFLOW)
 		item.Quantity += source.Quantity
 		a.items[item.ID] = item
-		r.addItemEffect(pb.EffectType_EFFECT_TYPE_ITEM_MERGED, a, item, &pb.Effect{Quantity: source.Quantity, RelatedItemId: source.ID})
+		r.addItemEffect(meridianv1.EffectType_EFFECT_TYPE_ITEM_MERGED, a, item, &meridianv1.Effect{Quantity: source.Quantity, RelatedItemId: source.ID})
 	case command.OperationSplitItem:
-		require(o.Amount < item.Quantity, pb.Code_CODE_INSUFFICIENT_QUANTITY)
+		require(o.Amount < item.Quantity, meridianv1.Code_CODE_INSUFFICIENT_QUANTITY)
 		target := r.named[o.Target]
 		stack := r.addItem(target, Item{r.takeCreatedID(), r.getDestination(target, o, nil), 1, o.Amount, item.Type, item.Attributes})
 		r.mintedIDs[number], r.isShipped[stack.ID] = stack.ID, target != a
-		r.addItemEffect(pb.EffectType_EFFECT_TYPE_ITEM_SPLIT, a, a.removeUnits(item, o.Amount),
-			&pb.Effect{Quantity: o.Amount, RelatedItemId: stack.ID, Counterparty: target.id})
-		r.addItemEffect(pb.EffectType_EFFECT_TYPE_ITEM_SPLIT_CREATED, target, stack,
-			&pb.Effect{Quantity: o.Amount, RelatedItemId: item.ID, Counterparty: a.id, ContainerId: stack.Container, Attributes: stack.Attributes})
+		r.addItemEffect(meridianv1.EffectType_EFFECT_TYPE_ITEM_SPLIT, a, a.removeUnits(item, o.Amount),
+			&meridianv1.Effect{Quantity: o.Amount, RelatedItemId: stack.ID, Counterparty: target.id})
+		r.addItemEffect(meridianv1.EffectType_EFFECT_TYPE_ITEM_SPLIT_CREATED, target, stack,
+			&meridianv1.Effect{Quantity: o.Amount, RelatedItemId: item.ID, Counterparty: a.id, ContainerId: stack.Container, Attributes: stack.Attributes})
 	case command.OperationMoveItem:
 		r.moveItem(a, r.named[o.Target], item, o)
 	}
@@ -343,18 +343,18 @@ func (r *reference) moveItem(a, target *referenceAccount, root referenceItem, o 
 	a.items[root.ID] = root
 	if a == target {
 		for _, id := range ids {
-			require(a.getDepth(id) <= command.MaxContainerDepth, pb.Code_CODE_DEPTH_EXCEEDED)
+			require(a.getDepth(id) <= command.MaxContainerDepth, meridianv1.Code_CODE_DEPTH_EXCEEDED)
 		}
-		r.addItemEffect(pb.EffectType_EFFECT_TYPE_ITEM_MOVED, a, root, &pb.Effect{ContainerId: root.Container})
+		r.addItemEffect(meridianv1.EffectType_EFFECT_TYPE_ITEM_MOVED, a, root, &meridianv1.Effect{ContainerId: root.Container})
 		return
 	}
 	for _, id := range ids {
 		item := r.addItem(target, r.changeItem(a, a.items[id]).Item)
 		delete(a.items, id)
 		r.isShipped[id] = true
-		r.addItemEffect(pb.EffectType_EFFECT_TYPE_ITEM_SENT, a, item, &pb.Effect{Quantity: item.Quantity, Counterparty: target.id})
-		r.addItemEffect(pb.EffectType_EFFECT_TYPE_ITEM_RECEIVED, target, item,
-			&pb.Effect{Quantity: item.Quantity, Counterparty: a.id, ContainerId: item.Container, Attributes: item.Attributes})
+		r.addItemEffect(meridianv1.EffectType_EFFECT_TYPE_ITEM_SENT, a, item, &meridianv1.Effect{Quantity: item.Quantity, Counterparty: target.id})
+		r.addItemEffect(meridianv1.EffectType_EFFECT_TYPE_ITEM_RECEIVED, target, item,
+			&meridianv1.Effect{Quantity: item.Quantity, Counterparty: a.id, ContainerId: item.Container, Attributes: item.Attributes})
 	}
 }
 

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"testing"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 	"github.com/dovetailforge/meridian/internal/ledger/command/effect"
 	"github.com/dovetailforge/meridian/internal/ledger/rows"
@@ -79,7 +79,7 @@ func (p *replicaPair) transferDelta() {
 	p.follower.Trim()
 }
 
-func (p *replicaPair) evaluate(f *fragment) (Verdict, *pb.Error) {
+func (p *replicaPair) evaluate(f *fragment) (Verdict, *meridianv1.Error) {
 	verdict, err := p.replicas[0].Evaluate(f.command, &f.plans[0])
 	if otherVerdict, otherErr := p.replicas[1].Evaluate(f.command, &f.plans[1]); otherVerdict != verdict || !otherErr.EqualVT(err) {
 		p.t.Fatalf("replicas disagree on %+v: %v %v and %v %v", f.command, verdict, err, otherVerdict, otherErr)
@@ -107,12 +107,12 @@ func (p *replicaPair) release(f *fragment) {
 	p.reserved = slices.DeleteFunc(p.reserved, func(other *fragment) bool { return other == f })
 }
 
-func (p *replicaPair) commit(f *fragment, remoteVotes [][]byte, outcome *command.BookOutcome) []*pb.Effect {
-	var records [2]*pb.TransactionRecord
+func (p *replicaPair) commit(f *fragment, remoteVotes [][]byte, outcome *command.BookOutcome) []*meridianv1.Effect {
+	var records [2]*meridianv1.TransactionRecord
 	for index, replica := range p.replicas {
 		var effects effect.List
 		replica.Commit(f.command, &f.plans[index], remoteVotes, outcome, &effects)
-		records[index] = (&pb.TransactionRecord{Effects: effects.Effects()}).CloneVT()
+		records[index] = (&meridianv1.TransactionRecord{Effects: effects.Effects()}).CloneVT()
 	}
 	if !records[0].EqualVT(records[1]) {
 		p.t.Fatalf("replicas disagree on the effects of %+v:\n%v\n%v", f.command, records[0], records[1])

@@ -3,7 +3,7 @@ package economy
 import (
 	"testing"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 )
 
@@ -20,7 +20,7 @@ func TestEscrowAdmitsExactlyTheCoveredDebits(t *testing.T) {
 	for _, decided := range voted {
 		decided.commit()
 	}
-	s.assertCode(pb.Code_CODE_INSUFFICIENT_FUNDS, debit)
+	s.assertCode(meridianv1.Code_CODE_INSUFFICIENT_FUNDS, debit)
 	credit := s.reserve(newTransaction(makeMintMoney(alice, 1)))
 	s.assertVerdict(VerdictWait, debit)
 	if credit.abort(); s.HasReservations(alice) || s.HasReservations(bob) {
@@ -40,7 +40,7 @@ func TestReservationsBlockOnlyWhatConflicts(t *testing.T) {
 	deposit, gift := newTransaction(makeMintMoney(alice, 1)), newTransaction(makeMove(bob, bobsItem, alice, 0))
 	readWallets := newRead(operation{Type: command.OperationReadWallets, Account: alice})
 	sale := newActorCommand(command.TypePlaceOrder, alice)
-	sale.Order = command.Order{Commodity: testItemType, Side: pb.Side_SIDE_SELL, Price: 1, Quantity: 1, Item: cargo}
+	sale.Order = command.Order{Commodity: testItemType, Side: meridianv1.Side_SIDE_SELL, Price: 1, Quantity: 1, Item: cargo}
 	checkCargo := use(operation{Type: command.OperationCheckItem, Account: alice, Item: cargo, Amount: 10})
 
 	for name, test := range map[string]struct {

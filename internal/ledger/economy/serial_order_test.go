@@ -10,7 +10,7 @@ import (
 	"slices"
 	"testing"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 )
 
@@ -28,11 +28,11 @@ type attempt struct {
 	timestamp int64
 	// sequence breaks ties: math.MaxInt for what sorts after the commits of its timestamp.
 	sequence int
-	code     pb.Code
-	result   pb.ActionResult
+	code     meridianv1.Code
+	result   meridianv1.ActionResult
 	outcome  *command.BookOutcome
-	views    *pb.ReadResult
-	effects  []*pb.Effect
+	views    *meridianv1.ReadResult
+	effects  []*meridianv1.Effect
 	// revoke, in an entry without a command, applies a revocation to the reference.
 	revoke func()
 }
@@ -57,7 +57,7 @@ func (s *schedule) findShard(account uint64) *replicaPair {
 
 func (s *schedule) submit(c *command.Command) {
 	if c.Type == command.TypeRead && len(c.Legs) == 1 {
-		shard, views := s.findShard(c.Actor), new(pb.ReadResult)
+		shard, views := s.findShard(c.Actor), new(meridianv1.ReadResult)
 		if shard.replicas[s.random.IntN(2)].TryRead(c, views) {
 			s.history = append(s.history, &attempt{command: c, timestamp: shard.clock, sequence: math.MaxInt, views: views.CloneVT()})
 			return
@@ -86,7 +86,7 @@ func (s *schedule) advance(a *attempt) {
 			s.applyDecision(a, index)
 		}
 	case s.random.isChosen(2):
-		a.isDecided, a.code = true, pb.Code_CODE_UNAVAILABLE
+		a.isDecided, a.code = true, meridianv1.Code_CODE_UNAVAILABLE
 	case !slices.Contains(a.fragments, nil):
 		s.decide(a)
 	case a.fragments[index] == nil:
@@ -104,13 +104,13 @@ func (s *schedule) vote(a *attempt, index int) {
 		a.fragments[index], a.voteClock = voted, max(a.voteClock, shard.clock)
 	case VerdictNo:
 		a.isDecided, a.code, a.timestamp, a.sequence = true, err.Code, shard.clock, math.MaxInt
-		if err.Code != pb.Code_CODE_UNAVAILABLE {
+		if err.Code != meridianv1.Code_CODE_UNAVAILABLE {
 			s.history = append(s.history, a)
 		}
 	case VerdictWait:
 		s.counts["wait"]++
 		if s.random.isChosen(15) {
-			a.isDecided, a.code = true, pb.Code_CODE_UNAVAILABLE
+			a.isDecided, a.code = true, meridianv1.Code_CODE_UNAVAILABLE
 		}
 	}
 }
@@ -128,12 +128,12 @@ func (s *schedule) decide(a *attempt) {
 		voted.remoteVotes = slices.Delete(slices.Clone(votes), index, index+1)
 	}
 	if a.command.Type == command.TypeRead {
-		a.views = new(pb.ReadResult)
+		a.views = new(meridianv1.ReadResult)
 		shard.replicas[1].CollectViews(a.command, &local.plans[1], local.remoteVotes, a.views)
 	} else {
 		a.code = shard.replicas[1].Decide(a.command, &local.plans[1], local.remoteVotes, &a.result).GetCode()
 	}
-	if a.code == pb.Code_CODE_OK && NeedsVotes(a.command) {
+	if a.code == meridianv1.Code_CODE_OK && NeedsVotes(a.command) {
 		for index := 1; index < len(a.fragments); index++ {
 			a.fragments[index].remoteVotes = [][]byte{shard.replicas[1].AppendArrivals(nil, a.command, a.shards[index].slots)}
 		}
@@ -154,7 +154,7 @@ func (s *schedule) applyDecision(a *attempt, index int) {
 	if a.sequence != math.MaxInt {
 		shard.clock = max(shard.clock, a.timestamp)
 	}
-	if a.code != pb.Code_CODE_OK || a.command.Type == command.TypeRead {
+	if a.code != meridianv1.Code_CODE_OK || a.command.Type == command.TypeRead {
 		return
 	}
 	for _, row := range voted.plans[0].items {
@@ -213,11 +213,11 @@ func (s *schedule) run(stepCount int) {
 }
 
 // sortEffects orders effects by account and item, keeping the order of those on one item or wallet.
-func sortEffects(effects []*pb.Effect) *pb.TransactionRecord {
-	slices.SortStableFunc(effects, func(a, b *pb.Effect) int {
+func sortEffects(effects []*meridianv1.Effect) *meridianv1.TransactionRecord {
+	slices.SortStableFunc(effects, func(a, b *meridianv1.Effect) int {
 		return cmp.Or(cmp.Compare(a.Account, b.Account), cmp.Compare(a.ItemId, b.ItemId))
 	})
-	return &pb.TransactionRecord{Effects: effects}
+	return &meridianv1.TransactionRecord{Effects: effects}
 }
 
 func (s *schedule) checkEntry(serial *reference, a *attempt) {
@@ -229,20 +229,20 @@ func (s *schedule) checkEntry(serial *reference, a *attempt) {
 	}
 	createdIDs := a.result.CreatedItemIds
 	for _, delivered := range a.effects {
-		if delivered.Type == pb.EffectType_EFFECT_TYPE_ITEM_FROM_MARKET {
+		if delivered.Type == meridianv1.EffectType_EFFECT_TYPE_ITEM_FROM_MARKET {
 			createdIDs = append(createdIDs, delivered.ItemId)
 		}
 	}
 	effects, code := serial.execute(a.command, createdIDs, cmp.Or(a.outcome, new(command.BookOutcome)))
 	// When several guards fail, which one is reported is defined only for one operation on one account.
 	isCodeDefined := len(a.command.Legs) == 1 && len(a.command.Operations) <= 1
-	if (code == pb.Code_CODE_OK) != (a.code == pb.Code_CODE_OK) || isCodeDefined && code != a.code {
+	if (code == meridianv1.Code_CODE_OK) != (a.code == meridianv1.Code_CODE_OK) || isCodeDefined && code != a.code {
 		s.t.Fatalf("%+v ended with %v, expected %v", a.command, a.code, code)
 	}
 	if actual, expected := sortEffects(a.effects), sortEffects(effects); !actual.EqualVT(expected) {
 		s.t.Fatalf("%+v had the effects\n%v\nexpected\n%v", a.command, actual, expected)
 	}
-	if code == pb.Code_CODE_OK && a.command.Type == command.TypeTransaction && !slices.Equal(a.result.BurnedAmounts, serial.burnedAmounts) {
+	if code == meridianv1.Code_CODE_OK && a.command.Type == command.TypeTransaction && !slices.Equal(a.result.BurnedAmounts, serial.burnedAmounts) {
 		s.t.Fatalf("%+v burned %v, expected %v", a.command, a.result.BurnedAmounts, serial.burnedAmounts)
 	}
 	s.counts[a.code.String()]++

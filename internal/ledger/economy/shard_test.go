@@ -3,7 +3,7 @@ package economy
 import (
 	"testing"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 	"github.com/dovetailforge/meridian/internal/ledger/command/effect"
 	"github.com/dovetailforge/meridian/internal/ledger/rows"
@@ -27,7 +27,7 @@ type testShard struct {
 	memory  *rows.Memory
 	plan    Plan
 	effects effect.List
-	result  pb.ActionResult
+	result  meridianv1.ActionResult
 }
 
 func newTestShard(t testing.TB, slots command.SlotRange) *testShard {
@@ -38,7 +38,7 @@ func newTestShard(t testing.TB, slots command.SlotRange) *testShard {
 }
 
 // run executes c at once and returns its code. It fails the test if c has to wait.
-func (s *testShard) run(c *command.Command) pb.Code {
+func (s *testShard) run(c *command.Command) meridianv1.Code {
 	verdict, err := s.Evaluate(c, &s.plan)
 	if verdict == VerdictWait {
 		s.t.Fatalf("%+v waits, expected a verdict", c)
@@ -52,7 +52,7 @@ func (s *testShard) run(c *command.Command) pb.Code {
 	return err.GetCode()
 }
 
-func (s *testShard) assertCode(expected pb.Code, c *command.Command) {
+func (s *testShard) assertCode(expected meridianv1.Code, c *command.Command) {
 	s.t.Helper()
 	if code := s.run(c); code != expected {
 		s.t.Fatalf("command of type %d and %d operations ended with %v, expected %v", c.Type, len(c.Operations), code, expected)
@@ -62,7 +62,7 @@ func (s *testShard) assertCode(expected pb.Code, c *command.Command) {
 // mustRun commits c and returns the first item ID that it created, or 0.
 func (s *testShard) mustRun(c *command.Command) uint64 {
 	s.t.Helper()
-	if s.assertCode(pb.Code_CODE_OK, c); len(s.result.CreatedItemIds) == 0 {
+	if s.assertCode(meridianv1.Code_CODE_OK, c); len(s.result.CreatedItemIds) == 0 {
 		return 0
 	}
 	return s.result.CreatedItemIds[0]
@@ -108,9 +108,9 @@ func (r reservation) commit(others ...reservation) {
 	r.shard.Commit(r.command, r.plan, remoteVotes, nil, new(effect.List))
 }
 
-func (s *testShard) mustRead(c *command.Command) *pb.AccountView {
+func (s *testShard) mustRead(c *command.Command) *meridianv1.AccountView {
 	s.t.Helper()
-	var result pb.ReadResult
+	var result meridianv1.ReadResult
 	if !s.TryRead(c, &result) {
 		s.t.Fatalf("the read %+v is blocked", c)
 	}

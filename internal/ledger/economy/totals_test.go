@@ -4,7 +4,7 @@ import (
 	"math/big"
 	"testing"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 	"github.com/dovetailforge/meridian/internal/ledger/rows"
 )
@@ -29,16 +29,16 @@ func (s *totals) add(key asset, amount *big.Int) {
 	s.differences[key].Add(s.differences[key], amount)
 }
 
-func (s *totals) addMarketEffects(effects []*pb.Effect) {
+func (s *totals) addMarketEffects(effects []*meridianv1.Effect) {
 	for _, added := range effects {
 		switch added.Type {
-		case pb.EffectType_EFFECT_TYPE_MONEY_TO_MARKET:
+		case meridianv1.EffectType_EFFECT_TYPE_MONEY_TO_MARKET:
 			s.add(asset{true, added.Currency}, big.NewInt(added.Amount))
-		case pb.EffectType_EFFECT_TYPE_MONEY_FROM_MARKET:
+		case meridianv1.EffectType_EFFECT_TYPE_MONEY_FROM_MARKET:
 			s.add(asset{true, added.Currency}, big.NewInt(-added.Amount))
-		case pb.EffectType_EFFECT_TYPE_ITEM_TO_MARKET:
+		case meridianv1.EffectType_EFFECT_TYPE_ITEM_TO_MARKET:
 			s.add(asset{false, added.ItemType}, big.NewInt(added.Quantity))
-		case pb.EffectType_EFFECT_TYPE_ITEM_FROM_MARKET:
+		case meridianv1.EffectType_EFFECT_TYPE_ITEM_FROM_MARKET:
 			s.add(asset{false, added.ItemType}, big.NewInt(-added.Quantity))
 		}
 	}

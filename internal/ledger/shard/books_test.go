@@ -3,7 +3,7 @@ package shard
 import (
 	"testing"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 )
 
 // testMarket has a book on shard 3 with a resting bid for 10 units at 100, and a seller on shard 1.
@@ -18,12 +18,12 @@ func newTestMarket(t *testing.T) testMarket { return addTestMarket(newTestCluste
 func addTestMarket(c *testCluster) testMarket {
 	m := testMarket{testCluster: c, commodity: c.findCommodity(3), seller: c.newAccount(1, 0), bidder: c.newAccount(2, 1000)}
 	m.stack = c.mintItem(m.seller, m.commodity, 10)
-	c.execute(c.newOrder(m.bidder, &pb.PlaceOrder{Commodity: m.commodity, Side: pb.Side_SIDE_BUY, Price: 100, Quantity: 10}))
+	c.execute(c.newOrder(m.bidder, &meridianv1.PlaceOrder{Commodity: m.commodity, Side: meridianv1.Side_SIDE_BUY, Price: 100, Quantity: 10}))
 	return m
 }
 
-func (m testMarket) newSell(quantity int64) *pb.Request {
-	return m.newOrder(m.seller, &pb.PlaceOrder{Commodity: m.commodity, Side: pb.Side_SIDE_SELL, Price: 1, Quantity: quantity, ItemId: m.stack})
+func (m testMarket) newSell(quantity int64) *meridianv1.Request {
+	return m.newOrder(m.seller, &meridianv1.PlaceOrder{Commodity: m.commodity, Side: meridianv1.Side_SIDE_SELL, Price: 1, Quantity: quantity, ItemId: m.stack})
 }
 
 func TestDebitWaitsForProceedsAboveTheLimitPrice(t *testing.T) {
@@ -33,7 +33,7 @@ func TestDebitWaitsForProceedsAboveTheLimitPrice(t *testing.T) {
 	debit := m.submit(m.newTransaction(m.seller, burnMoney(m.seller, 990)))
 	m.requirePending(debit)
 	m.deliverAmong()
-	m.requireCode(debit, pb.Code_CODE_OK)
+	m.requireCode(debit, meridianv1.Code_CODE_OK)
 }
 
 func TestHandedOffOrderIsNeverCancelled(t *testing.T) {
@@ -46,8 +46,8 @@ func TestHandedOffOrderIsNeverCancelled(t *testing.T) {
 	m.requirePending(sell)
 	m.requirePending(resolve)
 	m.deliverAmong()
-	m.requireCode(sell, pb.Code_CODE_OK)
-	m.requireCode(resolve, pb.Code_CODE_OK)
+	m.requireCode(sell, meridianv1.Code_CODE_OK)
+	m.requireCode(resolve, meridianv1.Code_CODE_OK)
 	m.requireBalance(m.seller, 990)
 }
 
@@ -57,7 +57,7 @@ func TestSettlementSubtractsOnlyItsOwnAmounts(t *testing.T) {
 	m.tick(3, 50)
 	second := m.submit(m.newSell(6))
 	m.deliverAmong(1, 3) // The second fill adds to the payable while its settlement is in flight.
-	m.requireCode(second, pb.Code_CODE_OK)
+	m.requireCode(second, meridianv1.Code_CODE_OK)
 	m.tick(3, 50)
 	m.deliverAmong()
 	m.tick(3, 50)

@@ -5,7 +5,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 )
 
@@ -76,7 +76,7 @@ func drainWallet(t *testing.T, threePartyPercent int, isWalletActor bool) map[st
 	}
 	drawPlayer := func(shardIndex int) uint64 { return players[shardIndex][random.IntN(len(players[shardIndex]))] }
 	var requests []lockstepRequest
-	add := func(kind string, actor uint64, operations ...*pb.Operation) {
+	add := func(kind string, actor uint64, operations ...*meridianv1.Operation) {
 		requests = append(requests, lockstepRequest{kind, l.compile(l.newTransaction(actor, operations...))})
 	}
 	for range 150 {
@@ -133,5 +133,5 @@ func TestReadOfTwoShardsTakesTwoRounds(t *testing.T) {
 		t.Fatalf("views %v from the deciding shard, expected the balances 10 and 20", views)
 	}
 	l.runRound(nil)
-	l.requireCode(read, pb.Code_CODE_OK)
+	l.requireCode(read, meridianv1.Code_CODE_OK)
 }

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"testing"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 	"github.com/dovetailforge/meridian/internal/ledger/rows"
 )
@@ -51,9 +51,9 @@ func TestDeltasReproduceBooksSessionsAndPendingTransactions(t *testing.T) {
 	commodity, seller, bidder := c.findCommodity(3), c.newAccount(1, 0), c.newAccount(2, 5000)
 	stack, expireTime := c.mintItem(seller, commodity, 10), c.wallTime+1e9
 	session := c.execute(c.newOpenSession(c.newAccount(3, 0))).Session.Session
-	for _, request := range []*pb.Request{
-		c.newOrder(bidder, &pb.PlaceOrder{Commodity: commodity, Side: pb.Side_SIDE_BUY, Price: 100, Quantity: 10, ExpireTime: expireTime}),
-		c.newOrder(seller, &pb.PlaceOrder{Commodity: commodity, Side: pb.Side_SIDE_SELL, Price: 1, Quantity: 4, ItemId: stack}),
+	for _, request := range []*meridianv1.Request{
+		c.newOrder(bidder, &meridianv1.PlaceOrder{Commodity: commodity, Side: meridianv1.Side_SIDE_BUY, Price: 100, Quantity: 10, ExpireTime: expireTime}),
+		c.newOrder(seller, &meridianv1.PlaceOrder{Commodity: commodity, Side: meridianv1.Side_SIDE_SELL, Price: 1, Quantity: 4, ItemId: stack}),
 		c.newTransaction(seller, pay(seller, bidder, 1e6)),
 		c.newTransaction(bidder, pay(bidder, seller, 7), moveItem(seller, bidder, stack)),
 		c.newCheckout(bidder, session, 0),

@@ -3,12 +3,12 @@ package shard
 import (
 	"testing"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 )
 
 // placeBids rests bidCount bids of bidder for one unit at price, in one entry, and returns the ID of the last.
 func (c *testCluster) placeBids(bidder uint64, commodity uint32, price int64, bidCount int, expireTime int64) (lastOrderID uint64) {
-	compiled := c.compile(c.newOrder(bidder, &pb.PlaceOrder{Commodity: commodity, Side: pb.Side_SIDE_BUY, Price: price, Quantity: 1, ExpireTime: expireTime}))
+	compiled := c.compile(c.newOrder(bidder, &meridianv1.PlaceOrder{Commodity: commodity, Side: meridianv1.Side_SIDE_BUY, Price: price, Quantity: 1, ExpireTime: expireTime}))
 	s := c.shards[c.slotMap.FindShard(compiled.Slot)]
 	for ; bidCount > 0; bidCount -= 100 {
 		// FindRequest of the test's history is linear in the records.
@@ -27,7 +27,7 @@ func (c *testCluster) placeBids(bidder uint64, commodity uint32, price int64, bi
 }
 
 // countEffects returns the number of effects of effectType in the records of kind, on all shards.
-func (c *testCluster) countEffects(kind string, effectType pb.EffectType) (effectCount int) {
+func (c *testCluster) countEffects(kind string, effectType meridianv1.EffectType) (effectCount int) {
 	for _, s := range c.shards {
 		for _, record := range s.records {
 			for _, effect := range record.Effects {
@@ -40,8 +40,8 @@ func (c *testCluster) countEffects(kind string, effectType pb.EffectType) (effec
 	return effectCount
 }
 
-func newBookRead(commodity uint32, account uint64) *pb.Request {
-	return &pb.Request{Body: &pb.Request_Read{Read: &pb.Read{Book: &pb.BookQuery{Commodity: commodity, Account: account, Depth: 10}}}}
+func newBookRead(commodity uint32, account uint64) *meridianv1.Request {
+	return &meridianv1.Request{Body: &meridianv1.Request_Read{Read: &meridianv1.Read{Book: &meridianv1.BookQuery{Commodity: commodity, Account: account, Depth: 10}}}}
 }
 
 // expireBids adds bidCount bids at 200 to the market, and moves the wall time to their expire time.
@@ -68,12 +68,12 @@ func TestExpiredOrdersAreNotReadAmendedOrCancelled(t *testing.T) {
 			t.Fatalf("levels %v, %d orders and payable %d, expected one level, no order and 600000", book.Bids, len(book.Orders), book.PayableMoney)
 		}
 	})
-	for name, newAction := range map[string]func(uint32, uint64) *pb.Action{
-		"amendment": func(commodity uint32, orderID uint64) *pb.Action {
-			return &pb.Action{Body: &pb.Action_AmendOrder{AmendOrder: &pb.AmendOrder{Commodity: commodity, OrderId: orderID, Price: 150, Quantity: 1}}}
+	for name, newAction := range map[string]func(uint32, uint64) *meridianv1.Action{
+		"amendment": func(commodity uint32, orderID uint64) *meridianv1.Action {
+			return &meridianv1.Action{Body: &meridianv1.Action_AmendOrder{AmendOrder: &meridianv1.AmendOrder{Commodity: commodity, OrderId: orderID, Price: 150, Quantity: 1}}}
 		},
-		"cancellation": func(commodity uint32, orderID uint64) *pb.Action {
-			return &pb.Action{Body: &pb.Action_CancelOrders{CancelOrders: &pb.CancelOrders{Commodity: commodity, OrderIds: []uint64{orderID}}}}
+		"cancellation": func(commodity uint32, orderID uint64) *meridianv1.Action {
+			return &meridianv1.Action{Body: &meridianv1.Action_CancelOrders{CancelOrders: &meridianv1.CancelOrders{Commodity: commodity, OrderIds: []uint64{orderID}}}}
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -81,7 +81,7 @@ func TestExpiredOrdersAreNotReadAmendedOrCancelled(t *testing.T) {
 			bidder, orderID := m.expireBids(3000)
 			waiter := m.submit(m.newAction(bidder, newAction(m.commodity, orderID)))
 			m.deliverAmong()
-			m.requireCode(waiter, pb.Code_CODE_ORDER_NOT_FOUND)
+			m.requireCode(waiter, meridianv1.Code_CODE_ORDER_NOT_FOUND)
 		})
 	}
 }
@@ -111,11 +111,11 @@ func TestOneEntryClosesABoundedNumberOfExpiredOrders(t *testing.T) {
 	request := m.newSell(9)
 	waiter := m.submit(request)
 	m.deliver(1, 3)
-	if closedCount := m.countEffects(".expiry", pb.EffectType_EFFECT_TYPE_ORDER_EXPIRED); closedCount != 33_000 {
+	if closedCount := m.countEffects(".expiry", meridianv1.EffectType_EFFECT_TYPE_ORDER_EXPIRED); closedCount != 33_000 {
 		t.Fatalf("one entry closed %d of %d orders, expected 33000", closedCount, bidCount)
 	}
 	m.deliverAmong()
-	m.requireCode(waiter, pb.Code_CODE_UNAVAILABLE)
+	m.requireCode(waiter, meridianv1.Code_CODE_UNAVAILABLE)
 	if order := m.execute(request).Action.Order; order.FilledValue != 900 {
 		t.Fatalf("the retry has order %v, expected 9 units at 100", order)
 	}

@@ -3,12 +3,12 @@ package shard
 import (
 	"testing"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 )
 
-func (c *testCluster) newFreeze(account uint64, isFrozen bool) *pb.Request {
-	return c.newAction(account, &pb.Action{Body: &pb.Action_FreezeAccount{FreezeAccount: &pb.FreezeAccount{Frozen: isFrozen}}})
+func (c *testCluster) newFreeze(account uint64, isFrozen bool) *meridianv1.Request {
+	return c.newAction(account, &meridianv1.Action{Body: &meridianv1.Action_FreezeAccount{FreezeAccount: &meridianv1.FreezeAccount{Frozen: isFrozen}}})
 }
 
 // runTicks gives each of the shards tickCount ticks of 50 ms, and delivers the packets among them.
@@ -23,7 +23,7 @@ func (c *testCluster) runTicks(tickCount int, ids ...command.ShardID) {
 
 func (c *testCluster) requireCancelledCount(expected int) {
 	c.t.Helper()
-	if actual := c.countEffects(".freeze_cancellation", pb.EffectType_EFFECT_TYPE_ORDER_EXPIRED); actual != expected {
+	if actual := c.countEffects(".freeze_cancellation", meridianv1.EffectType_EFFECT_TYPE_ORDER_EXPIRED); actual != expected {
 		c.t.Fatalf("the history has %d orders that a freeze cancelled, expected %d", actual, expected)
 	}
 }
@@ -35,7 +35,7 @@ func (m testMarket) requireSaleValue(expected int64, ids ...command.ShardID) {
 	request.GetAction().GetPlaceOrder().ImmediateOrCancel = true
 	waiter := m.submit(request)
 	m.deliverAmong(ids...)
-	if order := m.requireCode(waiter, pb.Code_CODE_OK).Action.Order; order.FilledValue != expected {
+	if order := m.requireCode(waiter, meridianv1.Code_CODE_OK).Action.Order; order.FilledValue != expected {
 		m.t.Fatalf("order %v, expected filled_value %d", order, expected)
 	}
 }
@@ -43,10 +43,10 @@ func (m testMarket) requireSaleValue(expected int64, ids ...command.ShardID) {
 func TestFreezeCancelsBidsAndAsks(t *testing.T) {
 	m := newTestMarket(t)
 	stack := m.mintItem(m.bidder, m.commodity, 5)
-	m.execute(m.newOrder(m.bidder, &pb.PlaceOrder{Commodity: m.commodity, Side: pb.Side_SIDE_SELL, Price: 200, Quantity: 5, ItemId: stack}))
+	m.execute(m.newOrder(m.bidder, &meridianv1.PlaceOrder{Commodity: m.commodity, Side: meridianv1.Side_SIDE_SELL, Price: 200, Quantity: 5, ItemId: stack}))
 	m.execute(m.newFreeze(m.bidder, true))
 	m.requireSaleValue(0)
-	if order := m.execute(m.newOrder(m.newAccount(3, 200), &pb.PlaceOrder{Commodity: m.commodity, Side: pb.Side_SIDE_BUY, Price: 200, Quantity: 1})).Action.Order; order.FilledQuantity != 0 {
+	if order := m.execute(m.newOrder(m.newAccount(3, 200), &meridianv1.PlaceOrder{Commodity: m.commodity, Side: meridianv1.Side_SIDE_BUY, Price: 200, Quantity: 1})).Action.Order; order.FilledQuantity != 0 {
 		t.Fatalf("order %v bought from the frozen account", order)
 	}
 	m.requireCancelledCount(2)
@@ -60,9 +60,9 @@ func TestFreezeCancelsBidsAndAsks(t *testing.T) {
 func TestFreezeCancelsAnOrderInFlight(t *testing.T) {
 	m := newTestMarket(t)
 	bidder := m.newAccount(2, 300)
-	bid := m.submit(m.newOrder(bidder, &pb.PlaceOrder{Commodity: m.commodity, Side: pb.Side_SIDE_BUY, Price: 300, Quantity: 1}))
+	bid := m.submit(m.newOrder(bidder, &meridianv1.PlaceOrder{Commodity: m.commodity, Side: meridianv1.Side_SIDE_BUY, Price: 300, Quantity: 1}))
 	m.execute(m.newFreeze(bidder, true))
-	m.requireCode(bid, pb.Code_CODE_OK)
+	m.requireCode(bid, meridianv1.Code_CODE_OK)
 	m.requireSaleValue(100)
 }
 
@@ -77,10 +77,10 @@ func TestFreezeHasNoResultWhileABookIsSilent(t *testing.T) {
 	}
 	m.placeBids(bidder, laterCommodity, 200, 1, 0)
 	request := m.newFreeze(bidder, true)
-	for _, attempt := range []*pb.Request{request, request, newResolve(request), m.newFreeze(bidder, true), m.newFreeze(bidder, false)} {
+	for _, attempt := range []*meridianv1.Request{request, request, newResolve(request), m.newFreeze(bidder, true), m.newFreeze(bidder, false)} {
 		waiter := m.submit(attempt)
 		m.runTicks(21, 1, 2)
-		m.requireCode(waiter, pb.Code_CODE_UNAVAILABLE)
+		m.requireCode(waiter, meridianv1.Code_CODE_UNAVAILABLE)
 		m.shards[2].restart()
 	}
 	m.requireCancelledCount(1)
@@ -104,7 +104,7 @@ func TestFreezeCancelsManyOrdersInBoundedTransactions(t *testing.T) {
 	first := m.submit(request)
 	m.deliverAmong()
 	m.runTicks(2, testShardIDs...)
-	if response := m.requireCode(first, pb.Code_CODE_OK); !response.EqualVT(m.execute(request)) {
+	if response := m.requireCode(first, meridianv1.Code_CODE_OK); !response.EqualVT(m.execute(request)) {
 		t.Fatalf("the retry's response differs from %v", response)
 	}
 	m.requireCancelledCount(bookCount + bidCount)
@@ -119,7 +119,7 @@ func TestLateCancellationSparesOrdersPlacedAfterTheUnfreeze(t *testing.T) {
 	m := newTestMarket(t)
 	m.submit(m.newFreeze(m.bidder, true))
 	unfreeze := m.newFreeze(m.bidder, false)
-	m.requireCode(m.submit(unfreeze), pb.Code_CODE_UNAVAILABLE)
+	m.requireCode(m.submit(unfreeze), meridianv1.Code_CODE_UNAVAILABLE)
 	m.deliverAmong()
 	m.execute(unfreeze)
 	m.execute(m.newTransaction(m.bidder, mintMoney(m.bidder, 70)))
@@ -135,7 +135,7 @@ func TestFreezeFollowsABookToItsNewShard(t *testing.T) {
 	m.deliverAmong(1, 2, 3, 4)
 	m.requirePending(freeze)
 	m.runTicks(1, 1, 2, 3, 4)
-	m.requireCode(freeze, pb.Code_CODE_OK)
+	m.requireCode(freeze, meridianv1.Code_CODE_OK)
 	m.requireSaleValue(0, 1, 4)
 }
 
@@ -150,11 +150,11 @@ func TestFreezeFollowsItsAccountToANewShard(t *testing.T) {
 	retry := c.submit(request)
 	c.requirePending(retry)
 	c.runTicks(2, 1, 2, 3, 4)
-	c.requireCode(retry, pb.Code_CODE_OK)
+	c.requireCode(retry, meridianv1.Code_CODE_OK)
 	c.requireCancelledCount(25_000)
 }
 
-func (m testMarket) submitAsOperator(request *pb.Request) Waiter {
+func (m testMarket) submitAsOperator(request *meridianv1.Request) Waiter {
 	compiled := m.compile(request)
 	compiled.Operator = []byte("operator")
 	m.waiterCount++
@@ -168,5 +168,5 @@ func TestOperatorPlacesNoOrderForAFrozenAccount(t *testing.T) {
 	m.execute(m.newFreeze(m.seller, true))
 	waiter := m.submitAsOperator(m.newSell(1))
 	m.deliverAmong()
-	m.requireCode(waiter, pb.Code_CODE_ACCOUNT_FROZEN)
+	m.requireCode(waiter, meridianv1.Code_CODE_ACCOUNT_FROZEN)
 }

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"testing"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/ledger/channel"
 )
 
@@ -21,10 +21,10 @@ func TestRemoteCreditPassesQueuedDebitAndLeavesWalletReadable(t *testing.T) {
 		t.Fatalf("read %v of the payer before the outcome arrived", response)
 	}
 	c.deliver(2, 1)
-	paidAt := c.requireCode(payment, pb.Code_CODE_OK).Timestamp
+	paidAt := c.requireCode(payment, meridianv1.Code_CODE_OK).Timestamp
 	c.requirePending(debit)
 	c.deliverAmong()
-	if debitAt := c.requireCode(debit, pb.Code_CODE_OK).Timestamp; debitAt <= paidAt {
+	if debitAt := c.requireCode(debit, meridianv1.Code_CODE_OK).Timestamp; debitAt <= paidAt {
 		t.Fatalf("debit at %d, expected after the payment at %d that funds it", debitAt, paidAt)
 	}
 }
@@ -39,8 +39,8 @@ func TestDeclinedCreditCommitsAfterTheReadThatHeldItsPayee(t *testing.T) {
 	c.deliver(1, 2, 1)
 	c.requirePending(payment)
 	c.deliverAmong()
-	c.requireCode(payment, pb.Code_CODE_OK)
-	if views := c.requireCode(read, pb.Code_CODE_OK).Read.Accounts; getBalance(views[1]) != 10 || getBalance(views[2]) != 0 {
+	c.requireCode(payment, meridianv1.Code_CODE_OK)
+	if views := c.requireCode(read, meridianv1.Code_CODE_OK).Read.Accounts; getBalance(views[1]) != 10 || getBalance(views[2]) != 0 {
 		t.Fatalf("views %v, expected the balances before the payment", views)
 	}
 	c.requireBalance(payer, 0)
@@ -52,7 +52,7 @@ func TestRemoteCreditThatOverflowsIsRejected(t *testing.T) {
 	payer, payee := c.newAccount(1, 10), c.newAccount(2, math.MaxInt64)
 	payment := c.submit(c.newTransaction(payer, pay(payer, payee, 1)))
 	c.deliverAmong()
-	c.requireCode(payment, pb.Code_CODE_OVERFLOW)
+	c.requireCode(payment, meridianv1.Code_CODE_OVERFLOW)
 	c.requireBalance(payer, 10)
 }
 
@@ -66,7 +66,7 @@ func TestResolveWaitsForHandedOffCredit(t *testing.T) {
 	c.tick(1, 2*attemptTimeoutMs)
 	c.requirePending(resolve)
 	c.deliverAmong()
-	c.requireCode(resolve, pb.Code_CODE_OK)
+	c.requireCode(resolve, meridianv1.Code_CODE_OK)
 	c.requireBalance(payer, 0)
 }
 
@@ -77,12 +77,12 @@ func TestCreditIsNotLostWhenPayeeHasMovedInSplit(t *testing.T) {
 	first := c.submit(request)
 	c.splitLastShard()
 	c.deliverAmong(1, 2, 3, 4)
-	c.requireCode(first, pb.Code_CODE_OK)
+	c.requireCode(first, meridianv1.Code_CODE_OK)
 	c.requireBalance(payer, 0)
 	c.requireBalance(payee, 10)
 }
 
-func (c *testCluster) requireEarlyResponse(waiter Waiter) *pb.ActionResult {
+func (c *testCluster) requireEarlyResponse(waiter Waiter) *meridianv1.ActionResult {
 	c.t.Helper()
 	if c.requirePending(waiter); c.earlyResponses[waiter].GetAction() == nil {
 		c.t.Fatalf("response %v from the deciding shard, expected a result", c.earlyResponses[waiter])
@@ -106,8 +106,8 @@ func TestActorSeesTradeThatWasAnsweredBeforeItsShardLoggedTheOutcome(t *testing.
 	gift, retry := c.submit(c.newTransaction(buyer, moveItem(buyer, friend, item))), c.submit(request)
 	c.requirePending(gift)
 	c.deliverAmong()
-	c.requireCode(gift, pb.Code_CODE_OK)
-	if result := c.requireCode(retry, pb.Code_CODE_OK).Action; result.TransactionId != expected.TransactionId {
+	c.requireCode(gift, meridianv1.Code_CODE_OK)
+	if result := c.requireCode(retry, meridianv1.Code_CODE_OK).Action; result.TransactionId != expected.TransactionId {
 		t.Fatalf("result %v of the retry, expected %v", result, expected)
 	}
 	c.requireBalance(buyer, 0)
@@ -119,8 +119,8 @@ func TestHandoffsThatWaitForEachOtherAreOrdered(t *testing.T) {
 	forward := c.submit(c.newTransaction(first, burnMoney(first, 6), burnMoney(second, 6)))
 	backward := c.submit(c.newTransaction(second, burnMoney(second, 6), burnMoney(first, 6)))
 	c.deliverAmong()
-	codes := []pb.Code{c.responses[forward].GetError().GetCode(), c.responses[backward].GetError().GetCode()}
-	if slices.Sort(codes); !slices.Equal(codes, []pb.Code{pb.Code_CODE_OK, pb.Code_CODE_INSUFFICIENT_FUNDS}) {
+	codes := []meridianv1.Code{c.responses[forward].GetError().GetCode(), c.responses[backward].GetError().GetCode()}
+	if slices.Sort(codes); !slices.Equal(codes, []meridianv1.Code{meridianv1.Code_CODE_OK, meridianv1.Code_CODE_INSUFFICIENT_FUNDS}) {
 		t.Fatalf("codes %v, expected one commit and one rejection", codes)
 	}
 	c.requireBalance(first, 4)
@@ -129,9 +129,9 @@ func TestHandoffsThatWaitForEachOtherAreOrdered(t *testing.T) {
 
 func TestBookNamesTheDeliveredStackInItsResponse(t *testing.T) {
 	m := newTestMarket(t)
-	m.execute(m.newOrder(m.seller, &pb.PlaceOrder{Commodity: m.commodity, Side: pb.Side_SIDE_SELL, Price: 200, Quantity: 10, ItemId: m.stack}))
+	m.execute(m.newOrder(m.seller, &meridianv1.PlaceOrder{Commodity: m.commodity, Side: meridianv1.Side_SIDE_SELL, Price: 200, Quantity: 10, ItemId: m.stack}))
 	buyer := m.newAccount(2, 2000)
-	buy := m.submit(m.newOrder(buyer, &pb.PlaceOrder{Commodity: m.commodity, Side: pb.Side_SIDE_BUY, Price: 200, Quantity: 10}))
+	buy := m.submit(m.newOrder(buyer, &meridianv1.PlaceOrder{Commodity: m.commodity, Side: meridianv1.Side_SIDE_BUY, Price: 200, Quantity: 10}))
 	m.deliver(2, 3)
 	expected := m.requireEarlyResponse(buy).CreatedItemIds
 	m.shards[2].restart()
@@ -148,7 +148,7 @@ func TestTransactionForShardThatStoppedAcknowledgingCanBeCancelled(t *testing.T)
 	c.tick(1, defaultMaxHandoffWaitMs)
 	payment := c.submit(c.newTransaction(payer, pay(payer, payee, 10)))
 	c.tick(1, channel.SilenceThresholdMs)
-	c.requireCode(payment, pb.Code_CODE_UNAVAILABLE)
+	c.requireCode(payment, meridianv1.Code_CODE_UNAVAILABLE)
 	c.requireBalance(payer, 10)
 }
 
@@ -159,8 +159,8 @@ func TestSilentDecidingShardDoesNotBlockOtherCommands(t *testing.T) {
 	blocked := c.submit(c.newTransaction(local, burnMoney(local, 6)))
 	c.requirePending(blocked)
 	c.tick(2, 600)
-	c.requireCode(blocked, pb.Code_CODE_UNAVAILABLE)
-	c.requireCode(c.submit(c.newTransaction(local, burnMoney(local, 4))), pb.Code_CODE_OK)
+	c.requireCode(blocked, meridianv1.Code_CODE_UNAVAILABLE)
+	c.requireCode(c.submit(c.newTransaction(local, burnMoney(local, 4))), meridianv1.Code_CODE_OK)
 	c.tick(2, 60000)
 	c.requirePending(first)
 	c.deliverAmong()
@@ -183,8 +183,8 @@ func TestDebitWaitsForCreditThatWasAnsweredEarly(t *testing.T) {
 	c.requirePending(debit)
 	c.requirePending(resolve)
 	c.deliverAmong()
-	c.requireCode(debit, pb.Code_CODE_OK)
-	c.requireCode(resolve, pb.Code_CODE_OK)
+	c.requireCode(debit, meridianv1.Code_CODE_OK)
+	c.requireCode(resolve, meridianv1.Code_CODE_OK)
 }
 
 func TestUnavailableIsNotStoredWhileHandoffsAreSuspended(t *testing.T) {
@@ -195,7 +195,7 @@ func TestUnavailableIsNotStoredWhileHandoffsAreSuspended(t *testing.T) {
 	request := c.newTransaction(payer, burnMoney(payer, 4), mintMoney(payee, 4))
 	first := c.submit(request)
 	c.tick(1, channel.SilenceThresholdMs)
-	c.requireCode(first, pb.Code_CODE_UNAVAILABLE)
+	c.requireCode(first, meridianv1.Code_CODE_UNAVAILABLE)
 	c.deliverAmong()
 	retry := c.submit(request)
 	c.deliver(1, 2)
@@ -218,7 +218,7 @@ func TestHandoffPassesQueuedDebitAndLeavesWalletReadable(t *testing.T) {
 		t.Fatal("a read of the payer succeeded before the outcome arrived")
 	}
 	c.deliverAmong()
-	if paidAt, debitAt := c.requireCode(payment, pb.Code_CODE_OK).Timestamp, c.requireCode(debit, pb.Code_CODE_OK).Timestamp; debitAt <= paidAt {
+	if paidAt, debitAt := c.requireCode(payment, meridianv1.Code_CODE_OK).Timestamp, c.requireCode(debit, meridianv1.Code_CODE_OK).Timestamp; debitAt <= paidAt {
 		t.Fatalf("debit at %d, expected after the payment at %d that funds it", debitAt, paidAt)
 	}
 }

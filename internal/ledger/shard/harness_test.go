@@ -8,7 +8,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/base/platform"
 	"github.com/dovetailforge/meridian/internal/ledger/channel"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
@@ -21,9 +21,9 @@ type testCluster struct {
 	slotMap   *command.SlotMap
 	shards    map[command.ShardID]*testShard
 	packets   map[[2]command.ShardID][][]byte
-	responses map[Waiter]*pb.Response
+	responses map[Waiter]*meridianv1.Response
 	// earlyResponses holds the responses that deciding shards have sent, for the waiters in handedOff.
-	earlyResponses map[Waiter]*pb.Response
+	earlyResponses map[Waiter]*meridianv1.Response
 	handedOff      map[uint64]Waiter
 	keptViews      map[ViewKey][]byte
 	waiterCount    Waiter
@@ -38,7 +38,7 @@ type testShard struct {
 	*Shard
 	cluster     *testCluster
 	rows        *rows.Memory
-	records     []*pb.TransactionRecord
+	records     []*meridianv1.TransactionRecord
 	transmitter *channel.Transmitter
 	clockSkew   int64
 }
@@ -48,8 +48,8 @@ var testShardIDs = []command.ShardID{1, 2, 3}
 func newTestCluster(t *testing.T) *testCluster {
 	c := &testCluster{
 		t: t, slotMap: command.NewSlotMap(len(testShardIDs)), shards: map[command.ShardID]*testShard{},
-		packets: map[[2]command.ShardID][][]byte{}, responses: map[Waiter]*pb.Response{}, wallTime: 1e15, entryVersion: EntryVersion,
-		earlyResponses: map[Waiter]*pb.Response{}, handedOff: map[uint64]Waiter{}, keptViews: map[ViewKey][]byte{},
+		packets: map[[2]command.ShardID][][]byte{}, responses: map[Waiter]*meridianv1.Response{}, wallTime: 1e15, entryVersion: EntryVersion,
+		earlyResponses: map[Waiter]*meridianv1.Response{}, handedOff: map[uint64]Waiter{}, keptViews: map[ViewKey][]byte{},
 	}
 	for _, id := range testShardIDs {
 		c.shards[id] = &testShard{cluster: c, rows: rows.NewMemory()}
@@ -101,11 +101,11 @@ func (s *testShard) saveCheckpoint() {
 	s.EndCheckpoint()
 }
 
-func (s *testShard) Append(record *pb.TransactionRecord) {
+func (s *testShard) Append(record *meridianv1.TransactionRecord) {
 	s.records = append(s.records, record.CloneVT())
 }
 
-func (s *testShard) FindRequest(actor uint64, id command.RequestID) *pb.TransactionRecord {
+func (s *testShard) FindRequest(actor uint64, id command.RequestID) *meridianv1.TransactionRecord {
 	for _, record := range slices.Backward(s.records) {
 		if record.Actor == actor && string(record.RequestId) == string(id[:]) && (record.Result != nil || record.Error != nil) {
 			return record
@@ -120,7 +120,7 @@ func (*testShard) ApplyDelta([]byte) error               { return nil }
 func (*testShard) WarmRequest(uint64, command.RequestID) {}
 func (*testShard) WarmTail(int)                          {}
 
-func (s *testShard) Respond(waiter Waiter, response *pb.Response) {
+func (s *testShard) Respond(waiter Waiter, response *meridianv1.Response) {
 	if s.cluster.responses[waiter] != nil {
 		s.cluster.t.Fatalf("waiter %d was answered twice", waiter)
 	}
@@ -140,16 +140,16 @@ func (s *testShard) GetLeader(command.ShardID) platform.NodeID { return 1 }
 
 func (s *testShard) KeepView(key ViewKey, view []byte) { s.cluster.keptViews[key] = view }
 
-func (s *testShard) CompleteRead(waiter Waiter, transactionID uint64, c *command.Command, response *pb.Response) {
+func (s *testShard) CompleteRead(waiter Waiter, transactionID uint64, c *command.Command, response *meridianv1.Response) {
 	var err error
 	for index, view := range response.Read.Accounts {
 		if view == nil {
-			response.Read.Accounts[index] = &pb.AccountView{}
+			response.Read.Accounts[index] = &meridianv1.AccountView{}
 			err = errors.Join(err, response.Read.Accounts[index].UnmarshalVT(s.cluster.keptViews[ViewKey{transactionID, c.Legs[index].Account}]))
 		}
 	}
 	if c.UsesBook() && response.Read.Book == nil {
-		response.Read.Book = &pb.BookView{}
+		response.Read.Book = &meridianv1.BookView{}
 		err = errors.Join(err, response.Read.Book.UnmarshalVT(s.cluster.keptViews[ViewKey{TransactionID: transactionID}]))
 	}
 	if err != nil {
@@ -160,7 +160,7 @@ func (s *testShard) CompleteRead(waiter Waiter, transactionID uint64, c *command
 
 func (s *testShard) SendPacket(destination command.ShardID, packet []byte) {
 	VisitResponses(packet, func(transactionID uint64, encoded []byte) {
-		response := &pb.Response{}
+		response := &meridianv1.Response{}
 		if err := response.UnmarshalVT(encoded); err != nil {
 			s.cluster.t.Fatal(err)
 		}
@@ -179,7 +179,7 @@ func (s *testShard) applyEntry(apply func()) {
 	s.transmitter.Tick(0)
 }
 
-func (c *testCluster) compile(request *pb.Request) *command.Command {
+func (c *testCluster) compile(request *meridianv1.Request) *command.Command {
 	c.t.Helper()
 	compiled, refusal := new(command.Compiler).Compile(request, "")
 	if refusal != nil {
@@ -189,7 +189,7 @@ func (c *testCluster) compile(request *pb.Request) *command.Command {
 }
 
 // submit logs request on its shard and delivers no packet.
-func (c *testCluster) submit(request *pb.Request) Waiter {
+func (c *testCluster) submit(request *meridianv1.Request) Waiter {
 	c.t.Helper()
 	return c.submitCommand(c.compile(request))
 }
@@ -239,7 +239,7 @@ func (c *testCluster) tick(id command.ShardID, elapsedMs uint64) {
 	c.shards[id].applyEntry(func() { c.shards[id].ApplyTick(elapsedMs) })
 }
 
-func (c *testCluster) requireCode(waiter Waiter, expected pb.Code) *pb.Response {
+func (c *testCluster) requireCode(waiter Waiter, expected meridianv1.Code) *meridianv1.Response {
 	c.t.Helper()
 	response := c.responses[waiter]
 	if response == nil || response.Error.GetCode() != expected {
@@ -256,11 +256,11 @@ func (c *testCluster) requirePending(waiter Waiter) {
 }
 
 // execute submits request, delivers all packets and requires success.
-func (c *testCluster) execute(request *pb.Request) *pb.Response {
+func (c *testCluster) execute(request *meridianv1.Request) *meridianv1.Response {
 	c.t.Helper()
 	waiter := c.submit(request)
 	c.deliverAmong()
-	return c.requireCode(waiter, pb.Code_CODE_OK)
+	return c.requireCode(waiter, meridianv1.Code_CODE_OK)
 }
 
 func (c *testCluster) newRequestID() []byte {
@@ -287,35 +287,35 @@ func (c *testCluster) findCommodity(shard command.ShardID) uint32 {
 	return commodity
 }
 
-func (c *testCluster) newAction(actor uint64, action *pb.Action) *pb.Request {
+func (c *testCluster) newAction(actor uint64, action *meridianv1.Action) *meridianv1.Request {
 	action.Actor, action.RequestId = actor, c.newRequestID()
-	return &pb.Request{Body: &pb.Request_Action{Action: action}}
+	return &meridianv1.Request{Body: &meridianv1.Request_Action{Action: action}}
 }
 
-func (c *testCluster) newTransaction(actor uint64, operations ...*pb.Operation) *pb.Request {
-	return c.newAction(actor, &pb.Action{Body: &pb.Action_Transaction{Transaction: &pb.Transaction{Kind: "test", Operations: operations}}})
+func (c *testCluster) newTransaction(actor uint64, operations ...*meridianv1.Operation) *meridianv1.Request {
+	return c.newAction(actor, &meridianv1.Action{Body: &meridianv1.Action_Transaction{Transaction: &meridianv1.Transaction{Kind: "test", Operations: operations}}})
 }
 
-func (c *testCluster) newOrder(actor uint64, order *pb.PlaceOrder) *pb.Request {
-	return c.newAction(actor, &pb.Action{Body: &pb.Action_PlaceOrder{PlaceOrder: order}})
+func (c *testCluster) newOrder(actor uint64, order *meridianv1.PlaceOrder) *meridianv1.Request {
+	return c.newAction(actor, &meridianv1.Action{Body: &meridianv1.Action_PlaceOrder{PlaceOrder: order}})
 }
 
-func (c *testCluster) newCheckout(actor uint64, session *pb.Session, replaceEpoch uint64) *pb.Request {
-	return c.newAction(actor, &pb.Action{Session: session, Body: &pb.Action_Checkout{Checkout: &pb.Checkout{AllItems: true, ReplaceEpoch: replaceEpoch}}})
+func (c *testCluster) newCheckout(actor uint64, session *meridianv1.Session, replaceEpoch uint64) *meridianv1.Request {
+	return c.newAction(actor, &meridianv1.Action{Session: session, Body: &meridianv1.Action_Checkout{Checkout: &meridianv1.Checkout{AllItems: true, ReplaceEpoch: replaceEpoch}}})
 }
 
-func (c *testCluster) newOpenSession(location uint64) *pb.Request {
-	return &pb.Request{Body: &pb.Request_OpenSession{OpenSession: &pb.OpenSession{Location: location, RequestId: c.newRequestID()}}}
+func (c *testCluster) newOpenSession(location uint64) *meridianv1.Request {
+	return &meridianv1.Request{Body: &meridianv1.Request_OpenSession{OpenSession: &meridianv1.OpenSession{Location: location, RequestId: c.newRequestID()}}}
 }
 
 func (c *testCluster) mintItem(account uint64, itemType uint32, quantity int64) uint64 {
-	mint := &pb.Operation{Body: &pb.Operation_MintItem{MintItem: &pb.MintItem{Account: account, Type: itemType, Quantity: quantity}}}
+	mint := &meridianv1.Operation{Body: &meridianv1.Operation_MintItem{MintItem: &meridianv1.MintItem{Account: account, Type: itemType, Quantity: quantity}}}
 	return c.execute(c.newTransaction(account, mint)).Action.CreatedItemIds[0]
 }
 
 // tryRead reads one account without the log, and returns nil if it must wait.
-func (c *testCluster) tryRead(account uint64) *pb.Response {
-	compiled, response := c.compile(newRead(account)), &pb.Response{}
+func (c *testCluster) tryRead(account uint64) *meridianv1.Response {
+	compiled, response := c.compile(newRead(account)), &meridianv1.Response{}
 	if !c.shards[c.slotMap.FindShard(compiled.Slot)].TryRead(compiled, response) {
 		return nil
 	}
@@ -330,7 +330,7 @@ func (c *testCluster) requireBalance(account uint64, expected int64) {
 	}
 }
 
-func getBalance(view *pb.AccountView) int64 {
+func getBalance(view *meridianv1.AccountView) int64 {
 	if len(view.Wallets) == 0 {
 		return 0
 	}
@@ -338,38 +338,38 @@ func getBalance(view *pb.AccountView) int64 {
 }
 
 // withLease returns a copy of request that names the actor's lease.
-func withLease(request *pb.Request, session *pb.Session, epoch uint64) *pb.Request {
+func withLease(request *meridianv1.Request, session *meridianv1.Session, epoch uint64) *meridianv1.Request {
 	request = request.CloneVT()
 	action := request.GetAction()
-	action.Session, action.Leases = session, []*pb.Lease{{Account: action.Actor, Epoch: epoch}}
+	action.Session, action.Leases = session, []*meridianv1.Lease{{Account: action.Actor, Epoch: epoch}}
 	return request
 }
 
-func newRead(accounts ...uint64) *pb.Request {
-	read := &pb.Read{}
+func newRead(accounts ...uint64) *meridianv1.Request {
+	read := &meridianv1.Read{}
 	for _, account := range accounts {
-		read.Accounts = append(read.Accounts, &pb.AccountQuery{Account: account, Wallets: true, ItemLimit: 10, Status: true})
+		read.Accounts = append(read.Accounts, &meridianv1.AccountQuery{Account: account, Wallets: true, ItemLimit: 10, Status: true})
 	}
-	return &pb.Request{Body: &pb.Request_Read{Read: read}}
+	return &meridianv1.Request{Body: &meridianv1.Request_Read{Read: read}}
 }
 
-func newResolve(request *pb.Request) *pb.Request {
+func newResolve(request *meridianv1.Request) *meridianv1.Request {
 	action := request.GetAction()
-	return &pb.Request{Body: &pb.Request_ResolveRequest{ResolveRequest: &pb.ResolveRequest{Actor: action.Actor, RequestId: action.RequestId}}}
+	return &meridianv1.Request{Body: &meridianv1.Request_ResolveRequest{ResolveRequest: &meridianv1.ResolveRequest{Actor: action.Actor, RequestId: action.RequestId}}}
 }
 
-func mintMoney(account uint64, amount int64) *pb.Operation {
-	return &pb.Operation{Body: &pb.Operation_MintMoney{MintMoney: &pb.MintMoney{Account: account, Currency: 1, Amount: amount}}}
+func mintMoney(account uint64, amount int64) *meridianv1.Operation {
+	return &meridianv1.Operation{Body: &meridianv1.Operation_MintMoney{MintMoney: &meridianv1.MintMoney{Account: account, Currency: 1, Amount: amount}}}
 }
 
-func burnMoney(account uint64, amount int64) *pb.Operation {
-	return &pb.Operation{Body: &pb.Operation_BurnMoney{BurnMoney: &pb.BurnMoney{Account: account, Currency: 1, Amount: amount}}}
+func burnMoney(account uint64, amount int64) *meridianv1.Operation {
+	return &meridianv1.Operation{Body: &meridianv1.Operation_BurnMoney{BurnMoney: &meridianv1.BurnMoney{Account: account, Currency: 1, Amount: amount}}}
 }
 
-func pay(from, to uint64, amount int64) *pb.Operation {
-	return &pb.Operation{Body: &pb.Operation_Pay{Pay: &pb.Pay{Account: from, ToAccount: to, Currency: 1, Amount: amount}}}
+func pay(from, to uint64, amount int64) *meridianv1.Operation {
+	return &meridianv1.Operation{Body: &meridianv1.Operation_Pay{Pay: &meridianv1.Pay{Account: from, ToAccount: to, Currency: 1, Amount: amount}}}
 }
 
-func moveItem(from, to, itemID uint64) *pb.Operation {
-	return &pb.Operation{Body: &pb.Operation_MoveItem{MoveItem: &pb.MoveItem{Account: from, ToAccount: to, ItemId: itemID}}}
+func moveItem(from, to, itemID uint64) *meridianv1.Operation {
+	return &meridianv1.Operation{Body: &meridianv1.Operation_MoveItem{MoveItem: &meridianv1.MoveItem{Account: from, ToAccount: to, ItemId: itemID}}}
 }

@@ -3,7 +3,7 @@ package shard
 import (
 	"testing"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 )
 
@@ -13,16 +13,16 @@ const cargoBytes = command.MaxOperationCount * command.MaxAttributeBytes
 // mintCargo gives account a container with the most and the largest items that one action can mint.
 func (c *testCluster) mintCargo(account uint64) (containerID uint64) {
 	containerID = c.mintItem(account, 1, 1)
-	mint := &pb.MintItem{Account: account, Type: 1, Quantity: 1, ContainerId: containerID, Attributes: make([]byte, command.MaxAttributeBytes)}
-	operations := make([]*pb.Operation, command.MaxOperationCount)
+	mint := &meridianv1.MintItem{Account: account, Type: 1, Quantity: 1, ContainerId: containerID, Attributes: make([]byte, command.MaxAttributeBytes)}
+	operations := make([]*meridianv1.Operation, command.MaxOperationCount)
 	for index := range operations {
-		operations[index] = &pb.Operation{Body: &pb.Operation_MintItem{MintItem: mint}}
+		operations[index] = &meridianv1.Operation{Body: &meridianv1.Operation_MintItem{MintItem: mint}}
 	}
 	c.execute(c.newTransaction(account, operations...))
 	return containerID
 }
 
-func newInventoryRead(accounts ...uint64) *pb.Request {
+func newInventoryRead(accounts ...uint64) *meridianv1.Request {
 	request := newRead(accounts...)
 	for _, query := range request.GetRead().Accounts {
 		query.ItemLimit = command.MaxInventoryPageSize
@@ -31,7 +31,7 @@ func newInventoryRead(accounts ...uint64) *pb.Request {
 }
 
 // submitCopies logs count copies of request in one entry.
-func (c *testCluster) submitCopies(request *pb.Request, count int) (waiters []Waiter) {
+func (c *testCluster) submitCopies(request *meridianv1.Request, count int) (waiters []Waiter) {
 	compiled := c.compile(request)
 	s := c.shards[c.slotMap.FindShard(compiled.Slot)]
 	s.applyEntry(func() {
@@ -62,7 +62,7 @@ func TestBurstOfLargeReadsIsBounded(t *testing.T) {
 				if c.responses[waiter].GetRead() != nil {
 					answeredCount++
 				} else {
-					c.requireCode(waiter, pb.Code_CODE_OVERLOADED)
+					c.requireCode(waiter, meridianv1.Code_CODE_OVERLOADED)
 				}
 			}
 			if limit := maxViewBytes/cargoBytes + 1; answeredCount == 0 || answeredCount > limit {
@@ -88,7 +88,7 @@ func TestReadThatNoMessageCanCarryIsRejected(t *testing.T) {
 	c.waiterCount++
 	c.shards[1].applyEntry(func() { c.shards[1].ApplyCommand(compiled.Append(nil), c.waiterCount) })
 	c.deliverAmong()
-	if code := c.responses[c.waiterCount].GetError().GetCode(); code != pb.Code_CODE_CAPACITY_EXCEEDED {
+	if code := c.responses[c.waiterCount].GetError().GetCode(); code != meridianv1.Code_CODE_CAPACITY_EXCEEDED {
 		t.Fatalf("code %v, expected CODE_CAPACITY_EXCEEDED", code)
 	}
 	c.execute(newInventoryRead(reader, owner))
@@ -99,7 +99,7 @@ func TestCommitCarriesOnlyTheItemsThatArrive(t *testing.T) {
 	owner, receiver, payee := c.newAccount(1, 1), c.newAccount(2, 0), c.newAccount(3, 0)
 	move := c.submit(c.newTransaction(owner, moveItem(owner, receiver, c.mintCargo(owner)), pay(owner, payee, 1)))
 	c.deliver(1, 2, 1, 3, 1, 2, 1, 3, 1)
-	c.requireCode(move, pb.Code_CODE_OK)
+	c.requireCode(move, meridianv1.Code_CODE_OK)
 	if size := c.shards[1].Channels().GetOutboxBytes(3); size > command.MaxAttributeBytes {
 		t.Fatalf("%d bytes are queued for a shard that receives no item", size)
 	}

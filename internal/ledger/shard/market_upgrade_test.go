@@ -3,7 +3,7 @@ package shard
 import (
 	"testing"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 )
 
@@ -43,7 +43,7 @@ func TestAccountFrozenUnderVersion2DoesNotTrade(t *testing.T) {
 		}
 		sale := m.submit(m.newSell(1))
 		m.deliverAmong(1, 3)
-		m.requireCode(sale, pb.Code_CODE_UNAVAILABLE)
+		m.requireCode(sale, meridianv1.Code_CODE_UNAVAILABLE)
 		m.runTicks(15, 1, 3)
 	}
 	m.runTicks(5, testShardIDs...)
@@ -54,11 +54,11 @@ func TestAccountFrozenUnderVersion2DoesNotTrade(t *testing.T) {
 
 func TestBooksOfVersion2AreCheckedWithoutARequest(t *testing.T) {
 	m, frozenAccount := newVersion2Market(newTestCluster(t))
-	inFlight := m.submitAsOperator(m.newOrder(frozenAccount, &pb.PlaceOrder{Commodity: m.findCommodity(1), Side: pb.Side_SIDE_BUY, Price: 1, Quantity: 1}))
+	inFlight := m.submitAsOperator(m.newOrder(frozenAccount, &meridianv1.PlaceOrder{Commodity: m.findCommodity(1), Side: meridianv1.Side_SIDE_BUY, Price: 1, Quantity: 1}))
 	m.entryVersion = command.EntryVersion3
 	m.runTicks(1, 2, 3)
 	m.runTicks(3, testShardIDs...)
-	m.requireCode(inFlight, pb.Code_CODE_OK)
+	m.requireCode(inFlight, meridianv1.Code_CODE_OK)
 	m.requireCancelledCount(3)
 	for id, s := range m.shards {
 		if len(s.freezeJobs.byKey) > 0 {

@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"testing"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 )
 
@@ -13,10 +13,10 @@ func TestLargeMoveTravelsInPartsAcrossRestarts(t *testing.T) {
 	c := newTestCluster(t)
 	sender, receiver, attributes := c.newAccount(1, 0), c.newAccount(2, 0), bytes.Repeat([]byte{7}, command.MaxAttributeBytes)
 	container := c.mintItem(sender, 1, 1)
-	var mints []*pb.Operation
+	var mints []*meridianv1.Operation
 	for range itemCount - 1 {
-		mint := &pb.MintItem{Account: sender, Type: 2, Quantity: 1, Attributes: attributes, ContainerId: container}
-		mints = append(mints, &pb.Operation{Body: &pb.Operation_MintItem{MintItem: mint}})
+		mint := &meridianv1.MintItem{Account: sender, Type: 2, Quantity: 1, Attributes: attributes, ContainerId: container}
+		mints = append(mints, &meridianv1.Operation{Body: &meridianv1.Operation_MintItem{MintItem: mint}})
 	}
 	c.execute(c.newTransaction(sender, mints...))
 	move, link := c.submit(c.newTransaction(sender, moveItem(sender, receiver, container))), [2]command.ShardID{1, 2}
@@ -29,7 +29,7 @@ func TestLargeMoveTravelsInPartsAcrossRestarts(t *testing.T) {
 		c.shards[2].restart()
 	}
 	c.deliverAmong()
-	c.requireCode(move, pb.Code_CODE_OK)
+	c.requireCode(move, meridianv1.Code_CODE_OK)
 	if view := c.tryRead(receiver).Read.Accounts[0]; view.ItemCount != itemCount || !bytes.Equal(view.Items[1].Attributes, attributes) {
 		t.Fatalf("the receiver has %d items, expected %d with their attributes", view.ItemCount, itemCount)
 	}

@@ -5,7 +5,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 )
 
 func TestVoteOfCancelledAttemptDoesNotCountForRetry(t *testing.T) {
@@ -18,14 +18,14 @@ func TestVoteOfCancelledAttemptDoesNotCountForRetry(t *testing.T) {
 	coordinator.applyEntry(func() {
 		coordinator.refuseFragment(coordinator.attempts.Get(getRequestKey(c.compile(request))), newUnavailableError("timeout"))
 	})
-	c.requireCode(first, pb.Code_CODE_UNAVAILABLE)
+	c.requireCode(first, meridianv1.Code_CODE_UNAVAILABLE)
 	c.deliver(1, 2)
-	c.requireCode(c.submit(c.newTransaction(payer, burnMoney(payer, 10))), pb.Code_CODE_OK)
+	c.requireCode(c.submit(c.newTransaction(payer, burnMoney(payer, 10))), meridianv1.Code_CODE_OK)
 	retry := c.submit(request)
 	c.deliver(2, 1)
 	c.requirePending(retry)
 	c.deliverAmong()
-	c.requireCode(retry, pb.Code_CODE_INSUFFICIENT_FUNDS)
+	c.requireCode(retry, meridianv1.Code_CODE_INSUFFICIENT_FUNDS)
 	c.requireBalance(actor, 0)
 }
 
@@ -42,8 +42,8 @@ func checkOpposingTradesDoNotDeadlock(t *testing.T, newCluster func(*testing.T) 
 	backward := c.submit(c.newTransaction(second, pay(second, first, 3), burnMoney(first, 4)))
 	c.deliver(1, 2, 1)
 	c.deliverAmong()
-	c.requireCode(forward, pb.Code_CODE_OK)
-	c.requireCode(backward, pb.Code_CODE_OK)
+	c.requireCode(forward, meridianv1.Code_CODE_OK)
+	c.requireCode(backward, meridianv1.Code_CODE_OK)
 	c.requireBalance(first, 8)
 	c.requireBalance(second, 6)
 }
@@ -53,14 +53,14 @@ func TestDebitWaitsForAcknowledgedCredit(t *testing.T) {
 	payer, payee := c.newAccount(1, 10), c.newAccount(2, 0)
 	payment := c.submit(c.newTransaction(payer, burnMoney(payer, 10), mintMoney(payee, 10)))
 	c.deliver(1, 2, 1)
-	c.requireCode(payment, pb.Code_CODE_OK)
+	c.requireCode(payment, meridianv1.Code_CODE_OK)
 	if response := c.tryRead(payee); response != nil {
 		t.Fatalf("read %v before the acknowledged payment arrived", response)
 	}
 	debit := c.submit(c.newTransaction(payee, burnMoney(payee, 10)))
 	c.requirePending(debit)
 	c.deliverAmong()
-	c.requireCode(debit, pb.Code_CODE_OK)
+	c.requireCode(debit, meridianv1.Code_CODE_OK)
 }
 
 func TestUseWaitsForAcknowledgedIncomingItem(t *testing.T) {
@@ -69,11 +69,11 @@ func TestUseWaitsForAcknowledgedIncomingItem(t *testing.T) {
 	item := c.mintItem(giver, 5, 1)
 	gift := c.submit(c.newTransaction(giver, moveItem(giver, taker, item)))
 	c.deliver(1, 2, 1)
-	c.requireCode(gift, pb.Code_CODE_OK)
+	c.requireCode(gift, meridianv1.Code_CODE_OK)
 	onward := c.submit(c.newTransaction(taker, moveItem(taker, third, item)))
 	c.requirePending(onward)
 	c.deliverAmong()
-	c.requireCode(onward, pb.Code_CODE_OK)
+	c.requireCode(onward, meridianv1.Code_CODE_OK)
 }
 
 func TestItemThatReturnsBeforeItsDepartureIsAppliedSurvives(t *testing.T) {
@@ -87,11 +87,11 @@ func checkItemThatReturnsBeforeItsDepartureIsAppliedSurvives(t *testing.T, newCl
 	// The return is queued and reserved on the owner's shard only after the departure has voted there.
 	away := c.submit(c.newTransaction(broker, moveItem(owner, other, item)))
 	c.deliver(1, 2, 1, 3, 1, 2, 1, 3, 1)
-	c.requireCode(away, pb.Code_CODE_OK)
+	c.requireCode(away, meridianv1.Code_CODE_OK)
 	c.deliver(1, 3)
 	back := c.submit(c.newTransaction(other, moveItem(other, owner, item)))
 	c.deliverAmong(2, 3)
-	c.requireCode(back, pb.Code_CODE_OK)
+	c.requireCode(back, meridianv1.Code_CODE_OK)
 	c.deliverAmong()
 	if items := c.tryRead(owner).Read.Accounts[0].Items; len(items) != 1 || items[0].Id != item || items[0].Version != 3 {
 		t.Fatalf("items %v, expected item %d at version 3", items, item)
@@ -113,7 +113,7 @@ func testReadHoldBlocksDeposits(t *testing.T, newCluster func(*testing.T) *testC
 	deposit := c.submit(c.newTransaction(payer, pay(payer, held, 5)))
 	c.requirePending(deposit)
 	c.deliverAmong()
-	if readAt, depositAt := c.requireCode(read, pb.Code_CODE_OK).Timestamp, c.requireCode(deposit, pb.Code_CODE_OK).Timestamp; depositAt <= readAt {
+	if readAt, depositAt := c.requireCode(read, meridianv1.Code_CODE_OK).Timestamp, c.requireCode(deposit, meridianv1.Code_CODE_OK).Timestamp; depositAt <= readAt {
 		t.Fatalf("deposit at %d, expected after the read at %d that did not see it", depositAt, readAt)
 	}
 }
@@ -139,10 +139,10 @@ func checkRejectionTakesTheClockOfTheShardThatVotedNo(t *testing.T, newCluster f
 	actor, payer := c.newAccount(1, 0), c.newAccount(2, 0)
 	payment := c.submit(c.newTransaction(actor, pay(payer, actor, 1)))
 	c.deliver(1, 2)
-	topUpAt := c.requireCode(c.submit(c.newTransaction(payer, mintMoney(payer, 1))), pb.Code_CODE_OK).Timestamp
+	topUpAt := c.requireCode(c.submit(c.newTransaction(payer, mintMoney(payer, 1))), meridianv1.Code_CODE_OK).Timestamp
 	c.shards[1].clockSkew = 1e12
 	c.newAccount(1, 1)
-	if rejectedAt := c.requireCode(payment, pb.Code_CODE_INSUFFICIENT_FUNDS).Timestamp; rejectedAt >= topUpAt {
+	if rejectedAt := c.requireCode(payment, meridianv1.Code_CODE_INSUFFICIENT_FUNDS).Timestamp; rejectedAt >= topUpAt {
 		t.Fatalf("rejection at %d, expected before the top-up at %d", rejectedAt, topUpAt)
 	}
 }
@@ -155,11 +155,11 @@ func TestSilentShardDoesNotBlockOtherCommands(t *testing.T) {
 	blocked := c.submit(c.newTransaction(local, burnMoney(local, 6)))
 	c.requirePending(blocked)
 	c.tick(2, 600)
-	c.requireCode(blocked, pb.Code_CODE_UNAVAILABLE)
-	c.requireCode(c.submit(c.newTransaction(local, burnMoney(local, 6))), pb.Code_CODE_UNAVAILABLE)
-	c.requireCode(c.submit(c.newTransaction(local, burnMoney(local, 4))), pb.Code_CODE_OK)
+	c.requireCode(blocked, meridianv1.Code_CODE_UNAVAILABLE)
+	c.requireCode(c.submit(c.newTransaction(local, burnMoney(local, 6))), meridianv1.Code_CODE_UNAVAILABLE)
+	c.requireCode(c.submit(c.newTransaction(local, burnMoney(local, 4))), meridianv1.Code_CODE_OK)
 	c.tick(2, 1000)
-	c.requireCode(c.submit(c.newTransaction(local, mintMoney(remote, 1))), pb.Code_CODE_NO_QUORUM)
+	c.requireCode(c.submit(c.newTransaction(local, mintMoney(remote, 1))), meridianv1.Code_CODE_NO_QUORUM)
 }
 
 // TestRandomSchedulesConserveMoney interleaves payments among few accounts with random delivery and
@@ -175,12 +175,12 @@ func checkRandomSchedulesConserveMoney(t *testing.T, newCluster func(*testing.T)
 		for index := range 5 {
 			accounts = append(accounts, c.newAccount(testShardIDs[index%3], 10))
 		}
-		expected, payments := map[uint64]int64{}, map[Waiter][]*pb.Operation{}
+		expected, payments := map[uint64]int64{}, map[Waiter][]*meridianv1.Operation{}
 		for range 300 {
 			shard := testShardIDs[random.IntN(3)]
 			switch order := random.Perm(len(accounts)); random.IntN(10) {
 			case 0, 1:
-				operations := []*pb.Operation{pay(accounts[order[0]], accounts[order[1]], 1+random.Int64N(8)), pay(accounts[order[2]], accounts[order[3]], 1)}
+				operations := []*meridianv1.Operation{pay(accounts[order[0]], accounts[order[1]], 1+random.Int64N(8)), pay(accounts[order[2]], accounts[order[3]], 1)}
 				operations = operations[:1+random.IntN(2)]
 				payments[c.submit(c.newTransaction(accounts[order[0]], operations...))] = operations
 			case 2:
@@ -203,10 +203,10 @@ func checkRandomSchedulesConserveMoney(t *testing.T, newCluster func(*testing.T)
 		c.deliverAmong()
 		for waiter, operations := range payments {
 			if c.responses[waiter].GetError() != nil {
-				c.requireCode(waiter, pb.Code_CODE_INSUFFICIENT_FUNDS)
+				c.requireCode(waiter, meridianv1.Code_CODE_INSUFFICIENT_FUNDS)
 				continue
 			}
-			c.requireCode(waiter, pb.Code_CODE_OK)
+			c.requireCode(waiter, meridianv1.Code_CODE_OK)
 			for _, operation := range operations {
 				expected[operation.GetPay().Account] -= operation.GetPay().Amount
 				expected[operation.GetPay().ToAccount] += operation.GetPay().Amount

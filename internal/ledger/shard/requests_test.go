@@ -3,7 +3,7 @@ package shard
 import (
 	"testing"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 )
 
 func TestCopyOfPendingRequestJoinsItsAttempt(t *testing.T) {
@@ -14,13 +14,13 @@ func TestCopyOfPendingRequestJoinsItsAttempt(t *testing.T) {
 	c.deliverAmong()
 	third := c.submit(request)
 	for _, copied := range []Waiter{second, third} {
-		if expected := c.requireCode(first, pb.Code_CODE_OK); !c.responses[copied].EqualVT(expected) {
+		if expected := c.requireCode(first, meridianv1.Code_CODE_OK); !c.responses[copied].EqualVT(expected) {
 			t.Fatalf("response %v, expected %v", c.responses[copied], expected)
 		}
 	}
 	c.requireBalance(payee, 3)
 	request.GetAction().GetTransaction().Operations[0].GetPay().Amount++
-	c.requireCode(c.submit(request), pb.Code_CODE_REQUEST_ID_CONFLICT)
+	c.requireCode(c.submit(request), meridianv1.Code_CODE_REQUEST_ID_CONFLICT)
 }
 
 func TestUnavailableIsNotStored(t *testing.T) {
@@ -29,7 +29,7 @@ func TestUnavailableIsNotStored(t *testing.T) {
 	request := c.newTransaction(payer, burnMoney(payer, 3), mintMoney(payee, 3))
 	first := c.submit(request)
 	c.tick(1, 600)
-	c.requireCode(first, pb.Code_CODE_UNAVAILABLE)
+	c.requireCode(first, meridianv1.Code_CODE_UNAVAILABLE)
 	c.deliverAmong()
 	c.execute(request)
 	c.requireBalance(payee, 3)
@@ -41,16 +41,16 @@ func TestResolveCancelsPendingAttempt(t *testing.T) {
 	request := c.newTransaction(payer, burnMoney(payer, 3), mintMoney(payee, 3))
 	first := c.submit(request)
 	c.deliver(1, 2)
-	c.requireCode(c.submit(newResolve(request)), pb.Code_CODE_REQUEST_CLOSED)
+	c.requireCode(c.submit(newResolve(request)), meridianv1.Code_CODE_REQUEST_CLOSED)
 	c.deliverAmong()
-	c.requireCode(first, pb.Code_CODE_REQUEST_CLOSED)
-	c.requireCode(c.submit(request), pb.Code_CODE_REQUEST_CLOSED)
+	c.requireCode(first, meridianv1.Code_CODE_REQUEST_CLOSED)
+	c.requireCode(c.submit(request), meridianv1.Code_CODE_REQUEST_CLOSED)
 	c.requireBalance(payee, 0)
 }
 
-func (c *testCluster) submitResolve(request *pb.Request, role pb.Role) Waiter {
+func (c *testCluster) submitResolve(request *meridianv1.Request, role meridianv1.Role) Waiter {
 	compiled := c.compile(newResolve(request))
-	compiled.SetResolver(&pb.Credential{Id: uint64(role), Name: role.String(), Role: role})
+	compiled.SetResolver(&meridianv1.Credential{Id: uint64(role), Name: role.String(), Role: role})
 	return c.submitCommand(compiled)
 }
 
@@ -59,9 +59,9 @@ func TestResolveOfInstanceJoinsPendingAttemptWithoutSession(t *testing.T) {
 	payer, payee := c.newAccount(1, 10), c.newAccount(2, 0)
 	request := c.newTransaction(payer, burnMoney(payer, 3), mintMoney(payee, 3))
 	first := c.submit(request)
-	resolve := c.submitResolve(request, pb.Role_ROLE_INSTANCE)
+	resolve := c.submitResolve(request, meridianv1.Role_ROLE_INSTANCE)
 	c.deliverAmong()
-	if expected := c.requireCode(first, pb.Code_CODE_OK); !c.responses[resolve].EqualVT(expected) {
+	if expected := c.requireCode(first, meridianv1.Code_CODE_OK); !c.responses[resolve].EqualVT(expected) {
 		t.Fatalf("response %v, expected %v", c.responses[resolve], expected)
 	}
 	c.requireBalance(payee, 3)
@@ -71,12 +71,12 @@ func TestServiceCancelsPendingAttemptAfterClosureOfInstance(t *testing.T) {
 	c := newOrderedTestCluster(t)
 	payer, payee := c.newAccount(1, 10), c.newAccount(2, 0)
 	request := c.newTransaction(payer, burnMoney(payer, 3), mintMoney(payee, 3))
-	c.requireCode(c.submitResolve(request, pb.Role_ROLE_INSTANCE), pb.Code_CODE_REQUEST_CLOSED)
+	c.requireCode(c.submitResolve(request, meridianv1.Role_ROLE_INSTANCE), meridianv1.Code_CODE_REQUEST_CLOSED)
 	first := c.submit(request)
-	c.requireCode(c.submitResolve(request, pb.Role_ROLE_SERVICE), pb.Code_CODE_REQUEST_CLOSED)
+	c.requireCode(c.submitResolve(request, meridianv1.Role_ROLE_SERVICE), meridianv1.Code_CODE_REQUEST_CLOSED)
 	c.deliverAmong()
-	for _, waiter := range []Waiter{first, c.submit(request), c.submitResolve(request, pb.Role_ROLE_INSTANCE)} {
-		if closure := c.requireCode(waiter, pb.Code_CODE_REQUEST_CLOSED).Error.Closure; closure.GetCredentialName() != "ROLE_SERVICE" {
+	for _, waiter := range []Waiter{first, c.submit(request), c.submitResolve(request, meridianv1.Role_ROLE_INSTANCE)} {
+		if closure := c.requireCode(waiter, meridianv1.Code_CODE_REQUEST_CLOSED).Error.Closure; closure.GetCredentialName() != "ROLE_SERVICE" {
 			t.Errorf("closure %v, expected that of the service", closure)
 		}
 	}
@@ -88,7 +88,7 @@ func TestResolveWithoutCredentialStoresNoClosure(t *testing.T) {
 	account := c.newAccount(1, 0)
 	request := c.newTransaction(account, mintMoney(account, 3))
 	c.submit(newResolve(request))
-	if closure := c.requireCode(c.submit(request), pb.Code_CODE_REQUEST_CLOSED).Error.Closure; closure != nil {
+	if closure := c.requireCode(c.submit(request), meridianv1.Code_CODE_REQUEST_CLOSED).Error.Closure; closure != nil {
 		t.Errorf("closure %v, expected none, as in a replay of the first release's entries", closure)
 	}
 }

@@ -4,10 +4,10 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 )
 
-func (c *testCluster) openSessions(count int, timeoutMs func() uint32) (sessions []*pb.Session) {
+func (c *testCluster) openSessions(count int, timeoutMs func() uint32) (sessions []*meridianv1.Session) {
 	for range count {
 		request := c.newOpenSession(c.newAccount(1, 0))
 		request.GetOpenSession().TimeoutMs, c.shards[1].records = timeoutMs(), nil
@@ -16,8 +16,8 @@ func (c *testCluster) openSessions(count int, timeoutMs func() uint32) (sessions
 	return sessions
 }
 
-func newRenewal(session *pb.Session) *pb.Request {
-	return &pb.Request{Body: &pb.Request_RenewSession{RenewSession: &pb.RenewSession{Session: session}}}
+func newRenewal(session *meridianv1.Session) *meridianv1.Request {
+	return &meridianv1.Request{Body: &meridianv1.Request_RenewSession{RenewSession: &meridianv1.RenewSession{Session: session}}}
 }
 
 func TestDeltaHoldsOnlyChangedSessions(t *testing.T) {
@@ -81,5 +81,5 @@ func TestSessionsWhoseFencesAreNotResidentStayOpenUntilRevoked(t *testing.T) {
 			t.Fatalf("%d resident and %d open sessions, expected fewer than %d and all", residentCount, openCount, locationCount)
 		}
 	}
-	c.execute(c.newCheckout(c.newAccount(2, 0), &pb.Session{Location: locationCount, Incarnation: 1}, 0))
+	c.execute(c.newCheckout(c.newAccount(2, 0), &meridianv1.Session{Location: locationCount, Incarnation: 1}, 0))
 }

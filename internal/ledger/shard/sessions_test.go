@@ -4,13 +4,13 @@ import (
 	"slices"
 	"testing"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 )
 
 // testInstance is a session of a location on shard 3 that holds epoch 1 of a player on shard 1.
 type testInstance struct {
 	*testCluster
-	session       *pb.Session
+	session       *meridianv1.Session
 	player, other uint64
 }
 
@@ -22,7 +22,7 @@ func newTestInstance(t *testing.T) testInstance {
 	return i
 }
 
-func (i testInstance) newLoot() *pb.Request {
+func (i testInstance) newLoot() *meridianv1.Request {
 	return withLease(i.newTransaction(i.player, mintMoney(i.player, 1)), i.session, 1)
 }
 
@@ -30,20 +30,20 @@ func TestMintIsFencedAndStaleIsFinalOnlyForItsLease(t *testing.T) {
 	i := newTestInstance(t)
 	i.execute(i.newCheckout(i.player, i.session, 1))
 	loot := i.newLoot()
-	i.requireCode(i.submit(loot), pb.Code_CODE_STALE_LEASE)
+	i.requireCode(i.submit(loot), meridianv1.Code_CODE_STALE_LEASE)
 	i.execute(withLease(loot, i.session, 2))
-	i.requireCode(i.submit(loot), pb.Code_CODE_OK)
+	i.requireCode(i.submit(loot), meridianv1.Code_CODE_OK)
 	i.requireBalance(i.player, 11)
 }
 
 func TestCheckoutWaitsForVotesUnderTheOldEpoch(t *testing.T) {
 	i := newTestInstance(t)
 	commodity := i.findCommodity(2)
-	order := i.submit(withLease(i.newOrder(i.player, &pb.PlaceOrder{Commodity: commodity, Side: pb.Side_SIDE_BUY, Price: 1, Quantity: 1}), i.session, 1))
+	order := i.submit(withLease(i.newOrder(i.player, &meridianv1.PlaceOrder{Commodity: commodity, Side: meridianv1.Side_SIDE_BUY, Price: 1, Quantity: 1}), i.session, 1))
 	checkout := i.submit(i.newCheckout(i.player, i.session, 1))
 	i.requirePending(checkout)
 	i.deliverAmong()
-	if orderAt, checkoutAt := i.requireCode(order, pb.Code_CODE_OK).Timestamp, i.requireCode(checkout, pb.Code_CODE_OK).Timestamp; orderAt >= checkoutAt {
+	if orderAt, checkoutAt := i.requireCode(order, meridianv1.Code_CODE_OK).Timestamp, i.requireCode(checkout, meridianv1.Code_CODE_OK).Timestamp; orderAt >= checkoutAt {
 		t.Fatalf("order at %d, expected before the checkout at %d", orderAt, checkoutAt)
 	}
 }
@@ -51,7 +51,7 @@ func TestCheckoutWaitsForVotesUnderTheOldEpoch(t *testing.T) {
 func TestRevocationDrainsVotedFragments(t *testing.T) {
 	holders := map[string]func(testInstance) Waiter{
 		"order": func(i testInstance) Waiter {
-			order := &pb.PlaceOrder{Commodity: i.findCommodity(2), Side: pb.Side_SIDE_BUY, Price: 1, Quantity: 1}
+			order := &meridianv1.PlaceOrder{Commodity: i.findCommodity(2), Side: meridianv1.Side_SIDE_BUY, Price: 1, Quantity: 1}
 			return i.submit(withLease(i.newOrder(i.player, order), i.session, 1))
 		},
 		"read": func(i testInstance) Waiter {
@@ -68,15 +68,15 @@ func TestRevocationDrainsVotedFragments(t *testing.T) {
 			open := i.submit(i.newOpenSession(i.session.Location))
 			i.deliver(3, 2, 3, 1, 3)
 			i.requirePending(open)
-			i.requireCode(i.submit(i.newLoot()), pb.Code_CODE_UNAVAILABLE)
+			i.requireCode(i.submit(i.newLoot()), meridianv1.Code_CODE_UNAVAILABLE)
 			i.deliverAmong()
-			i.requireCode(open, pb.Code_CODE_OK)
+			i.requireCode(open, meridianv1.Code_CODE_OK)
 			records := i.shards[1].records
-			revocation := records[slices.IndexFunc(records, func(record *pb.TransactionRecord) bool { return record.Kind == kindRevocation })]
-			if heldAt := i.requireCode(holder, pb.Code_CODE_OK).Timestamp; heldAt >= revocation.Timestamp {
+			revocation := records[slices.IndexFunc(records, func(record *meridianv1.TransactionRecord) bool { return record.Kind == kindRevocation })]
+			if heldAt := i.requireCode(holder, meridianv1.Code_CODE_OK).Timestamp; heldAt >= revocation.Timestamp {
 				t.Fatalf("the holder ended at %d, expected before the revocation at %d", heldAt, revocation.Timestamp)
 			}
-			i.requireCode(i.submit(i.newLoot()), pb.Code_CODE_STALE_LEASE)
+			i.requireCode(i.submit(i.newLoot()), meridianv1.Code_CODE_STALE_LEASE)
 		})
 	}
 }
@@ -90,7 +90,7 @@ func TestCheckoutChecksItsSessionAtEvaluation(t *testing.T) {
 	i.submit(i.newOpenSession(i.session.Location))
 	i.deliverAmong(1, 3)
 	i.deliverAmong()
-	i.requireCode(checkout, pb.Code_CODE_SESSION_REVOKED)
+	i.requireCode(checkout, meridianv1.Code_CODE_SESSION_REVOKED)
 }
 
 func TestDelayedOpenDoesNotReplaceLaterSession(t *testing.T) {
@@ -99,8 +99,8 @@ func TestDelayedOpenDoesNotReplaceLaterSession(t *testing.T) {
 	first := c.newOpenSession(location)
 	c.execute(first)
 	session := c.execute(c.newOpenSession(location)).Session.Session
-	c.requireCode(c.submit(first), pb.Code_CODE_SESSION_REVOKED)
-	c.execute(&pb.Request{Body: &pb.Request_RenewSession{RenewSession: &pb.RenewSession{Session: session}}})
+	c.requireCode(c.submit(first), meridianv1.Code_CODE_SESSION_REVOKED)
+	c.execute(&meridianv1.Request{Body: &meridianv1.Request_RenewSession{RenewSession: &meridianv1.RenewSession{Session: session}}})
 }
 
 func TestOpenSessionNamesTheShardsThatDidNotConfirm(t *testing.T) {
@@ -108,7 +108,7 @@ func TestOpenSessionNamesTheShardsThatDidNotConfirm(t *testing.T) {
 	open := i.submit(i.newOpenSession(i.session.Location))
 	i.deliverAmong(1, 3)
 	i.tick(3, confirmationTimeoutMs)
-	if unconfirmed := i.requireCode(open, pb.Code_CODE_OK).Session.UnconfirmedShards; !slices.Equal(unconfirmed, []uint32{2}) {
+	if unconfirmed := i.requireCode(open, meridianv1.Code_CODE_OK).Session.UnconfirmedShards; !slices.Equal(unconfirmed, []uint32{2}) {
 		t.Fatalf("unconfirmed shards %v, expected [2]", unconfirmed)
 	}
 }
@@ -122,12 +122,12 @@ func TestSessionExpiresOnlyAfterFullTimeoutSinceElection(t *testing.T) {
 	i.execute(i.newLoot())
 	i.tick(3, 1000)
 	i.deliverAmong()
-	i.requireCode(i.submit(i.newLoot()), pb.Code_CODE_STALE_LEASE)
+	i.requireCode(i.submit(i.newLoot()), meridianv1.Code_CODE_STALE_LEASE)
 }
 
 func TestClosedLocationLeavesMemoryAndKeepsItsIncarnation(t *testing.T) {
 	i := newTestInstance(t)
-	closeSession := &pb.Request{Body: &pb.Request_CloseSession{CloseSession: &pb.CloseSession{Session: i.session}}}
+	closeSession := &meridianv1.Request{Body: &meridianv1.Request_CloseSession{CloseSession: &meridianv1.CloseSession{Session: i.session}}}
 	i.execute(closeSession)
 	i.tick(3, 1)
 	for id, s := range i.shards {
@@ -135,8 +135,8 @@ func TestClosedLocationLeavesMemoryAndKeepsItsIncarnation(t *testing.T) {
 			t.Fatalf("shard %d has %d sessions and %d fences in memory, expected none", id, len(s.sessions.byLocation), s.economy.Usage().LocationCount)
 		}
 	}
-	i.requireCode(i.submit(i.newLoot()), pb.Code_CODE_STALE_LEASE)
-	i.requireCode(i.submit(i.newCheckout(i.other, i.session, 0)), pb.Code_CODE_SESSION_REVOKED)
+	i.requireCode(i.submit(i.newLoot()), meridianv1.Code_CODE_STALE_LEASE)
+	i.requireCode(i.submit(i.newCheckout(i.other, i.session, 0)), meridianv1.Code_CODE_SESSION_REVOKED)
 	i.execute(closeSession)
 	if next := i.execute(i.newOpenSession(i.session.Location)).Session.Session; next.Incarnation != i.session.Incarnation+1 {
 		t.Fatalf("incarnation %d after %d", next.Incarnation, i.session.Incarnation)

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 )
 
@@ -31,14 +31,14 @@ func TestSettlementFromNewShardWaitsForOutcomeFromItsParent(t *testing.T) {
 	c := newTestCluster(t)
 	buyer, seller, commodity := c.newAccount(1, 10), c.newAccount(3, 0), c.findCommodity(3)
 	itemID := c.mintItem(seller, commodity, 1)
-	bid := c.submit(c.newOrder(buyer, &pb.PlaceOrder{Commodity: commodity, Side: pb.Side_SIDE_BUY, Price: 10, Quantity: 1}))
+	bid := c.submit(c.newOrder(buyer, &meridianv1.PlaceOrder{Commodity: commodity, Side: meridianv1.Side_SIDE_BUY, Price: 10, Quantity: 1}))
 	c.deliver(1, 3)
 	c.splitLastShard()
-	c.requireCode(c.submit(c.newOrder(seller, &pb.PlaceOrder{Commodity: commodity, Side: pb.Side_SIDE_SELL, Price: 10, Quantity: 1, ItemId: itemID})), pb.Code_CODE_OK)
+	c.requireCode(c.submit(c.newOrder(seller, &meridianv1.PlaceOrder{Commodity: commodity, Side: meridianv1.Side_SIDE_SELL, Price: 10, Quantity: 1, ItemId: itemID})), meridianv1.Code_CODE_OK)
 	c.tick(4, 50)
 	c.deliverAmong(1, 4)
 	c.deliverAmong(1, 2, 3, 4)
-	c.requireCode(bid, pb.Code_CODE_OK)
+	c.requireCode(bid, meridianv1.Code_CODE_OK)
 	read := newRead(buyer)
 	read.GetRead().Accounts[0].Orders = true
 	if view := c.execute(read).Read.Accounts[0]; len(view.Orders) != 0 || view.ItemCount != 1 {

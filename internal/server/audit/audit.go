@@ -10,14 +10,14 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/cluster/query"
 	"github.com/dovetailforge/meridian/internal/cluster/query/tally"
 )
 
 // Server implements the Auditor service.
 type Server struct {
-	pb.UnimplementedAuditorServer
+	meridianv1.UnimplementedAuditorServer
 	queries *query.Service
 	// running has room for one element, because each audit reads every row of the cluster.
 	running chan struct{}
@@ -30,7 +30,7 @@ func NewServer(queries *query.Service) *Server {
 }
 
 // Audit waits for this node's earlier audits, and runs one.
-func (s *Server) Audit(ctx context.Context, _ *pb.AuditRequest) (*pb.AuditReport, error) {
+func (s *Server) Audit(ctx context.Context, _ *meridianv1.AuditRequest) (*meridianv1.AuditReport, error) {
 	select {
 	case s.running <- struct{}{}:
 		defer func() { <-s.running }()
@@ -45,9 +45,9 @@ func (s *Server) Audit(ctx context.Context, _ *pb.AuditRequest) (*pb.AuditReport
 }
 
 // makeReport runs the checks that span shards.
-func makeReport(cut query.Cut) *pb.AuditReport {
+func makeReport(cut query.Cut) *meridianv1.AuditReport {
 	total := cut.Tally
-	report := &pb.AuditReport{
+	report := &meridianv1.AuditReport{
 		Timestamp: cut.Timestamp, ShardCount: uint32(cut.ShardCount), ItemCount: uint64(total.HeldIDs.Count),
 		AccountCount: total.AccountCount, WalletCount: total.WalletCount, OpenOrderCount: total.OpenOrderCount,
 	}
@@ -63,15 +63,15 @@ func makeReport(cut query.Cut) *pb.AuditReport {
 
 // reportAssets adds a violation to total for each of assets that is not conserved. It omits those that
 // never existed.
-func reportAssets(total *tally.Tally, description string, assets tally.Assets) (reports []*pb.AssetReport) {
+func reportAssets(total *tally.Tally, description string, assets tally.Assets) (reports []*meridianv1.AssetReport) {
 	for _, id := range slices.Sorted(maps.Keys(assets)) {
 		asset := assets[id]
-		report := &pb.AssetReport{Id: id, Held: asset.Held.String(), Escrow: asset.Escrow.String(), MarketFees: asset.MarketFees.String()}
+		report := &meridianv1.AssetReport{Id: id, Held: asset.Held.String(), Escrow: asset.Escrow.String(), MarketFees: asset.MarketFees.String()}
 		supply := tally.Supply{Burned: asset.MarketFees}
 		for _, reason := range slices.Sorted(maps.Keys(asset.Reasons)) {
 			counter := asset.Reasons[reason]
 			supply.Add(counter)
-			report.Reasons = append(report.Reasons, &pb.ReasonSupply{Reason: reason, Minted: counter.Minted.String(), Burned: counter.Burned.String()})
+			report.Reasons = append(report.Reasons, &meridianv1.ReasonSupply{Reason: reason, Minted: counter.Minted.String(), Burned: counter.Burned.String()})
 		}
 		report.Minted, report.Burned = supply.Minted.String(), supply.Burned.String()
 		accounted := supply.Burned

@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
 	"github.com/dovetailforge/meridian/internal/cluster/query/querytest"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
@@ -17,9 +17,9 @@ import (
 	"github.com/dovetailforge/meridian/internal/storage/store"
 )
 
-func runAudit(t *testing.T, cluster *querytest.Cluster) *pb.AuditReport {
+func runAudit(t *testing.T, cluster *querytest.Cluster) *meridianv1.AuditReport {
 	t.Helper()
-	report, err := NewServer(cluster.Queries).Audit(cluster.NewContext(), &pb.AuditRequest{})
+	report, err := NewServer(cluster.Queries).Audit(cluster.NewContext(), &meridianv1.AuditRequest{})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -27,19 +27,19 @@ func runAudit(t *testing.T, cluster *querytest.Cluster) *pb.AuditReport {
 }
 
 // quantitySigns has the effects that change the units of an item type that accounts hold.
-var quantitySigns = map[pb.EffectType]int64{
-	pb.EffectType_EFFECT_TYPE_ITEM_MINTED: 1, pb.EffectType_EFFECT_TYPE_ITEM_BURNED: -1,
-	pb.EffectType_EFFECT_TYPE_ITEM_RECEIVED: 1, pb.EffectType_EFFECT_TYPE_ITEM_SENT: -1,
-	pb.EffectType_EFFECT_TYPE_ITEM_SPLIT_CREATED: 1, pb.EffectType_EFFECT_TYPE_ITEM_SPLIT: -1,
-	pb.EffectType_EFFECT_TYPE_ITEM_FROM_MARKET: 1, pb.EffectType_EFFECT_TYPE_ITEM_TO_MARKET: -1,
+var quantitySigns = map[meridianv1.EffectType]int64{
+	meridianv1.EffectType_EFFECT_TYPE_ITEM_MINTED: 1, meridianv1.EffectType_EFFECT_TYPE_ITEM_BURNED: -1,
+	meridianv1.EffectType_EFFECT_TYPE_ITEM_RECEIVED: 1, meridianv1.EffectType_EFFECT_TYPE_ITEM_SENT: -1,
+	meridianv1.EffectType_EFFECT_TYPE_ITEM_SPLIT_CREATED: 1, meridianv1.EffectType_EFFECT_TYPE_ITEM_SPLIT: -1,
+	meridianv1.EffectType_EFFECT_TYPE_ITEM_FROM_MARKET: 1, meridianv1.EffectType_EFFECT_TYPE_ITEM_TO_MARKET: -1,
 }
 
 // replayFeed returns the money in wallets, the number of items and the units of each item type after the
 // transactions up to timestamp.
 func replayFeed(t *testing.T, cluster *querytest.Cluster, timestamp int64) (money *big.Int, itemCount uint64, quantities map[uint32]int64) {
 	money, items, quantities := new(big.Int), map[uint64]bool{}, map[uint32]int64{}
-	err := cluster.Queries.Feed(cluster.NewContext(), &pb.FeedRequest{StopAtPresent: true}, func(batch *pb.FeedBatch) error {
-		for _, record := range slices.DeleteFunc(batch.Records, func(record *pb.TransactionRecord) bool { return record.Timestamp > timestamp }) {
+	err := cluster.Queries.Feed(cluster.NewContext(), &meridianv1.FeedRequest{StopAtPresent: true}, func(batch *meridianv1.FeedBatch) error {
+		for _, record := range slices.DeleteFunc(batch.Records, func(record *meridianv1.TransactionRecord) bool { return record.Timestamp > timestamp }) {
 			for _, effect := range record.Effects {
 				// The effect types that credit a wallet are 1, 4 and 6.
 				if effect.Currency == 1 {
@@ -55,7 +55,7 @@ func replayFeed(t *testing.T, cluster *querytest.Cluster, timestamp int64) (mone
 						delete(items, effect.ItemId)
 					}
 				}
-				if effect.Type == pb.EffectType_EFFECT_TYPE_ITEM_MERGED {
+				if effect.Type == meridianv1.EffectType_EFFECT_TYPE_ITEM_MERGED {
 					delete(items, effect.RelatedItemId)
 				}
 			}
@@ -81,7 +81,7 @@ func TestAuditUnderLoadAndSplitsEqualsReplayedFeed(t *testing.T) {
 			cluster.Split(slot)
 		}
 	}()
-	var reports []*pb.AuditReport
+	var reports []*meridianv1.AuditReport
 	for len(reports) < 8 || reports[len(reports)-1].ShardCount < 6 {
 		load.WaitForActions(20)
 		acknowledged := load.ListActions()
@@ -176,5 +176,5 @@ func commitInitialState(cluster *querytest.Cluster) {
 		mint.MintItem(client.Stack{Type: 7, Quantity: 10}, client.Destination{Account: account})
 	}
 	itemID := cluster.Commit(mint.Request()).Action.CreatedItemIds[0]
-	cluster.Commit(client.NewPlaceOrder(client.Party{Account: seller}, &pb.PlaceOrder{Commodity: 7, Side: pb.Side_SIDE_SELL, Price: 5, Quantity: 4, ItemId: itemID}))
+	cluster.Commit(client.NewPlaceOrder(client.Party{Account: seller}, &meridianv1.PlaceOrder{Commodity: 7, Side: meridianv1.Side_SIDE_SELL, Price: 5, Quantity: 4, ItemId: itemID}))
 }

@@ -12,7 +12,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/cluster/query"
 	"github.com/dovetailforge/meridian/internal/cluster/query/tally"
 )
@@ -76,7 +76,7 @@ func (r *supplyReader) readChanges(ctx context.Context, key interval) (changes t
 }
 
 // GetSupplyChanges implements the Auditor service.
-func (s *Server) GetSupplyChanges(ctx context.Context, request *pb.GetSupplyChangesRequest) (*pb.SupplyChanges, error) {
+func (s *Server) GetSupplyChanges(ctx context.Context, request *meridianv1.GetSupplyChangesRequest) (*meridianv1.SupplyChanges, error) {
 	start, end := request.StartTimestamp, request.EndTimestamp
 	if start <= 0 || end <= start || end-start > int64(maxSupplyInterval) {
 		return nil, status.Errorf(codes.InvalidArgument, "start_timestamp is %d and end_timestamp is %d, expected positive Unix nanoseconds in ascending order, at most %v apart",
@@ -86,9 +86,9 @@ func (s *Server) GetSupplyChanges(ctx context.Context, request *pb.GetSupplyChan
 	if err != nil {
 		return nil, status.Errorf(codes.Unavailable, "the supply changes were not read: %v", err)
 	}
-	response := &pb.SupplyChanges{EndTimestamp: through + 1}
+	response := &meridianv1.SupplyChanges{EndTimestamp: through + 1}
 	for _, key := range slices.SortedFunc(maps.Keys(changes), compareSupplyKeys) {
-		response.Changes = append(response.Changes, &pb.SupplyChange{
+		response.Changes = append(response.Changes, &meridianv1.SupplyChange{
 			Currency: key.Currency, ItemType: key.ItemType, Kind: key.Kind, Reason: key.Reason,
 			Minted: changes[key].Minted.String(), Burned: changes[key].Burned.String(),
 		})

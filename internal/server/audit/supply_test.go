@@ -11,14 +11,14 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
 	"github.com/dovetailforge/meridian/internal/cluster/query/querytest"
 )
 
-func getSupplyChanges(t *testing.T, cluster *querytest.Cluster, server *Server, start, end int64) *pb.SupplyChanges {
+func getSupplyChanges(t *testing.T, cluster *querytest.Cluster, server *Server, start, end int64) *meridianv1.SupplyChanges {
 	t.Helper()
-	changes, err := server.GetSupplyChanges(cluster.NewContext(), &pb.GetSupplyChangesRequest{StartTimestamp: start, EndTimestamp: end})
+	changes, err := server.GetSupplyChanges(cluster.NewContext(), &meridianv1.GetSupplyChangesRequest{StartTimestamp: start, EndTimestamp: end})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -61,7 +61,7 @@ func TestSupplyChangesSeparateKindsReasonsAndIntervals(t *testing.T) {
 	if later := mintMoney(cluster, "loot", 0, 9); later >= first+int64(time.Hour)-1 {
 		t.Errorf("a query of an interval that ends in the future advanced the clock from %d to %d", last, later)
 	}
-	for _, request := range []*pb.GetSupplyChangesRequest{{}, {StartTimestamp: 2, EndTimestamp: 2}, {StartTimestamp: 1, EndTimestamp: int64(time.Hour) + 2}} {
+	for _, request := range []*meridianv1.GetSupplyChangesRequest{{}, {StartTimestamp: 2, EndTimestamp: 2}, {StartTimestamp: 1, EndTimestamp: int64(time.Hour) + 2}} {
 		if _, err := server.GetSupplyChanges(cluster.NewContext(), request); status.Code(err) != codes.InvalidArgument {
 			t.Errorf("request %v got %v, expected InvalidArgument", request, err)
 		}

@@ -13,7 +13,7 @@ import (
 
 	"google.golang.org/grpc"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/storage/diskio/pacing"
 )
 
@@ -48,14 +48,14 @@ type transfer struct {
 // attempt is one try to cut all shards. Cancelling its context releases them.
 type attempt struct {
 	leaders  []leader
-	streams  []grpc.BidiStreamingClient[pb.BackupRequest, pb.BackupReply]
-	manifest *pb.BackupManifest
+	streams  []grpc.BidiStreamingClient[meridianv1.BackupRequest, meridianv1.BackupReply]
+	manifest *meridianv1.BackupManifest
 	ctx      context.Context
 	cancel   context.CancelCauseFunc
 }
 
 // BackUp writes a backup of the cluster and returns its manifest.
-func (c *Cluster) BackUp(ctx context.Context, options Options) (*pb.BackupManifest, error) {
+func (c *Cluster) BackUp(ctx context.Context, options Options) (*meridianv1.BackupManifest, error) {
 	isShared, err := prepareOutputDirectory(options.Directory)
 	if err != nil {
 		return nil, err
@@ -74,7 +74,7 @@ func (c *Cluster) BackUp(ctx context.Context, options Options) (*pb.BackupManife
 }
 
 // copyShards cuts the shards, transfers their files and returns the manifest.
-func (c *Cluster) copyShards(ctx context.Context, output transfer) (*pb.BackupManifest, error) {
+func (c *Cluster) copyShards(ctx context.Context, output transfer) (*meridianv1.BackupManifest, error) {
 	var current *attempt
 	err := retryAttempt(ctx, func() error {
 		attemptContext, cancel := context.WithCancelCause(ctx)
@@ -106,29 +106,29 @@ func (a *attempt) runOnShards(concurrency int, run func(index int) error) error 
 }
 
 func (a *attempt) cutShards(cluster *Cluster) (err error) {
-	a.manifest = &pb.BackupManifest{FormatVersion: formatVersion}
+	a.manifest = &meridianv1.BackupManifest{FormatVersion: formatVersion}
 	if a.manifest.ClusterId, a.leaders, err = cluster.findLeaders(a.ctx); err != nil {
 		return err
 	}
 	if a.manifest.Credentials, err = a.leaders[0].listCredentials(a.ctx); err != nil {
 		return err
 	}
-	a.streams = make([]grpc.BidiStreamingClient[pb.BackupRequest, pb.BackupReply], len(a.leaders))
+	a.streams = make([]grpc.BidiStreamingClient[meridianv1.BackupRequest, meridianv1.BackupReply], len(a.leaders))
 	for index, found := range a.leaders {
 		if a.streams[index], err = found.client.BackUpShard(a.ctx); err != nil {
 			return fmt.Errorf("shard %d: %w", found.shard, err)
 		}
 	}
-	if _, err := a.runStep(pb.BackupStep_BACKUP_STEP_PREPARE); err != nil {
+	if _, err := a.runStep(meridianv1.BackupStep_BACKUP_STEP_PREPARE); err != nil {
 		return err
 	}
 	a.manifest.CompleteTime = time.Now().UnixNano()
-	cuts, err := a.runStep(pb.BackupStep_BACKUP_STEP_CUT)
+	cuts, err := a.runStep(meridianv1.BackupStep_BACKUP_STEP_CUT)
 	if err != nil {
 		return err
 	}
 	a.manifest.EndTime = time.Now().UnixNano()
-	if _, err := a.runStep(pb.BackupStep_BACKUP_STEP_RESUME); err != nil {
+	if _, err := a.runStep(meridianv1.BackupStep_BACKUP_STEP_RESUME); err != nil {
 		return err
 	}
 	if err := errors.Join(verifyCoverage(cuts), verifyChannels(cuts)); err != nil {
@@ -136,14 +136,14 @@ func (a *attempt) cutShards(cluster *Cluster) (err error) {
 	}
 	for _, cut := range cuts {
 		cut.Channels = nil
-		a.manifest.Shards = append(a.manifest.Shards, &pb.ShardBackup{Cut: cut})
+		a.manifest.Shards = append(a.manifest.Shards, &meridianv1.ShardBackup{Cut: cut})
 	}
 	return nil
 }
 
 // runStep has all shards take step at once, and returns the cuts in their replies.
-func (a *attempt) runStep(step pb.BackupStep) ([]*pb.ShardCut, error) {
-	cuts := make([]*pb.ShardCut, len(a.streams))
+func (a *attempt) runStep(step meridianv1.BackupStep) ([]*meridianv1.ShardCut, error) {
+	cuts := make([]*meridianv1.ShardCut, len(a.streams))
 	return cuts, a.runOnShards(len(a.streams), func(index int) error {
 		a.sendStep(index, step)
 		reply, err := a.receiveReply(index)
@@ -153,18 +153,18 @@ func (a *attempt) runStep(step pb.BackupStep) ([]*pb.ShardCut, error) {
 }
 
 // sendStep leaves a failure to receiveReply, which gets its cause.
-func (a *attempt) sendStep(index int, step pb.BackupStep) {
-	_ = a.streams[index].Send(&pb.BackupRequest{Shard: a.leaders[index].shard, Step: step})
+func (a *attempt) sendStep(index int, step meridianv1.BackupStep) {
+	_ = a.streams[index].Send(&meridianv1.BackupRequest{Shard: a.leaders[index].shard, Step: step})
 }
 
-func (a *attempt) receiveReply(index int) (*pb.BackupReply, error) {
+func (a *attempt) receiveReply(index int) (*meridianv1.BackupReply, error) {
 	timer := time.AfterFunc(stepTimeout, func() { a.cancel(fmt.Errorf("shard %d did not reply within %v", a.leaders[index].shard, stepTimeout)) })
 	defer timer.Stop()
 	return a.streams[index].Recv()
 }
 
 // verifyChannels checks that the cuts are consistent.
-func verifyChannels(cuts []*pb.ShardCut) error {
+func verifyChannels(cuts []*meridianv1.ShardCut) error {
 	if lagging := findLaggingShards(cuts); len(lagging) > 0 {
 		return fmt.Errorf("the cuts of shards %v are too far behind those of their peers", lagging)
 	}
@@ -173,8 +173,8 @@ func verifyChannels(cuts []*pb.ShardCut) error {
 
 // findLaggingShards returns the shards whose cut is absent or too early: a peer has received a message that the shard
 // has not queued, or no longer keeps one that the shard has not received.
-func findLaggingShards(cuts []*pb.ShardCut) (lagging []uint32) {
-	counts := map[[2]uint32]*pb.ChannelCounts{}
+func findLaggingShards(cuts []*meridianv1.ShardCut) (lagging []uint32) {
+	counts := map[[2]uint32]*meridianv1.ChannelCounts{}
 	for _, cut := range cuts {
 		for _, channel := range cut.Channels {
 			counts[[2]uint32{cut.Shard, channel.Peer}] = channel
@@ -193,7 +193,7 @@ func (a *attempt) transferShard(index int, options transfer) error {
 	shard := a.manifest.Shards[index]
 	output := options.newWriter(shard.Cut.Shard)
 	defer output.abandonFile()
-	a.sendStep(index, pb.BackupStep_BACKUP_STEP_TRANSFER)
+	a.sendStep(index, meridianv1.BackupStep_BACKUP_STEP_TRANSFER)
 	for nextPartTime := time.Now(); ; {
 		reply, err := a.receiveReply(index)
 		if errors.Is(err, io.EOF) {

@@ -14,7 +14,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protojson"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
 	"github.com/dovetailforge/meridian/internal/admin/localcluster"
 	"github.com/dovetailforge/meridian/internal/admin/localcluster/clustertest"
@@ -80,8 +80,8 @@ func assertCommandFails(t *testing.T, expected string, arguments ...string) {
 
 // action is an acknowledged action of the load.
 type action struct {
-	request                   *pb.Request
-	result                    *pb.ActionResult
+	request                   *meridianv1.Request
+	result                    *meridianv1.ActionResult
 	sendTime, acknowledgeTime int64
 }
 
@@ -101,7 +101,7 @@ func (c *testCluster) startLoad() (stop func() []action) {
 				request := client.NewTransaction(client.Party{Account: account}, "trade").Pay(account, 1+account%accountCount, 1, 5).
 					MintItem(client.Stack{Type: 1, Quantity: 1}, client.Destination{Account: 1 + (account+7)%accountCount}).Request()
 				if index%4 == 0 {
-					request = client.NewPlaceOrder(client.Party{Account: account}, &pb.PlaceOrder{Commodity: 1, Side: pb.Side_SIDE_BUY, Price: 3, Quantity: 1})
+					request = client.NewPlaceOrder(client.Party{Account: account}, &meridianv1.PlaceOrder{Commodity: 1, Side: meridianv1.Side_SIDE_BUY, Price: 3, Quantity: 1})
 				}
 				sendTime := time.Now().UnixNano()
 				if response, err := c.ledger.Call(c.ctx, request); err == nil {
@@ -121,16 +121,16 @@ func (c *testCluster) startLoad() (stop func() []action) {
 }
 
 // assertCut checks that the cluster has the actions from before the cut of manifest and none from after it.
-func (c *testCluster) assertCut(manifest *pb.BackupManifest, actions []action) {
+func (c *testCluster) assertCut(manifest *meridianv1.BackupManifest, actions []action) {
 	if beforeCount, afterCount := c.compareWithCut(manifest, actions); beforeCount == 0 || afterCount == 0 {
 		c.t.Fatalf("%d actions were before the cut and %d after it, expected some of each", beforeCount, afterCount)
 	}
 }
 
 // compareWithCut is assertCut for actions that may all be on one side of the cut.
-func (c *testCluster) compareWithCut(manifest *pb.BackupManifest, actions []action) (beforeCount, afterCount int) {
-	results := map[string]*pb.ActionResult{}
-	requireNoError(c.t, c.ledger.Feed(c.ctx, &pb.FeedRequest{StopAtPresent: true}, func(batch *pb.FeedBatch) error {
+func (c *testCluster) compareWithCut(manifest *meridianv1.BackupManifest, actions []action) (beforeCount, afterCount int) {
+	results := map[string]*meridianv1.ActionResult{}
+	requireNoError(c.t, c.ledger.Feed(c.ctx, &meridianv1.FeedRequest{StopAtPresent: true}, func(batch *meridianv1.FeedBatch) error {
 		for _, record := range batch.Records {
 			results[string(record.RequestId)] = record.Result
 		}
@@ -155,11 +155,11 @@ func TestRestoreOfBackupUnderLoad(t *testing.T) {
 	old := startCluster(t, localcluster.Options{ShardCount: 3})
 	session, err := old.ledger.OpenSession(old.ctx, client.SessionOptions{Location: location, Timeout: time.Minute})
 	requireNoError(t, err)
-	lease, err := session.Checkout(old.ctx, player, &pb.Checkout{})
+	lease, err := session.Checkout(old.ctx, player, &meridianv1.Checkout{})
 	requireNoError(t, err)
 	stopLoad := old.startLoad()
 	old.run("split", "--shard", "1")
-	directory, manifest := filepath.Join(t.TempDir(), "backup"), new(pb.BackupManifest)
+	directory, manifest := filepath.Join(t.TempDir(), "backup"), new(meridianv1.BackupManifest)
 	requireNoError(t, protojson.Unmarshal([]byte(old.run("backup", directory, "--json")), manifest))
 	// The backup must not have disturbed the leaders' checkpoints.
 	old.run("audit")
@@ -180,7 +180,7 @@ func TestRestoreOfBackupUnderLoad(t *testing.T) {
 	loot := client.NewTransaction(client.NewParty(lease), "loot").MintMoney(player, 1, 1).Request()
 	loot.GetAction().Session = session.ID()
 	restored.assertCut(manifest, actions)
-	if _, err := restored.ledger.Call(restored.ctx, loot); client.GetCode(err) != pb.Code_CODE_STALE_LEASE {
+	if _, err := restored.ledger.Call(restored.ctx, loot); client.GetCode(err) != meridianv1.Code_CODE_STALE_LEASE {
 		t.Fatalf("an action under a lease of the old cluster returned %v, expected CODE_STALE_LEASE", err)
 	}
 	if response, err := restored.ledger.Call(restored.ctx, actions[0].request); err != nil || !response.Action.EqualVT(actions[0].result) {

@@ -12,7 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/storage/archive"
 )
 
@@ -64,7 +64,7 @@ func (w *partWriter) storePart() error {
 	return w.store.CreateObject(w.base.getPartName(w.shard, w.partCount-1), w.pending.Next(basePartBytes))
 }
 
-func (w *partWriter) finish() (_ []*pb.BackupFile, err error) {
+func (w *partWriter) finish() (_ []*meridianv1.BackupFile, err error) {
 	if w.pending.Len() > 0 {
 		err = w.storePart()
 	}
@@ -96,14 +96,14 @@ func (r *partReader) Read(buffer []byte) (int, error) {
 }
 
 // downloadShard writes the verified files that source has of shard to directory.
-func (r repository) downloadShard(ctx context.Context, source *base, shard *pb.ShardBackup, directory string) error {
+func (r repository) downloadShard(ctx context.Context, source *base, shard *meridianv1.ShardBackup, directory string) error {
 	input := &partReader{repository: r, base: source, shard: shard.Cut.Shard}
 	for _, listed := range shard.Files {
 		input.remainingBytes += listed.SizeBytes
 	}
 	output := fileSetWriter{output: vfs.Default, directory: directory}
 	defer output.abandonFile()
-	read := func(listed *pb.BackupFile, consume func([]byte) error) error {
+	read := func(listed *meridianv1.BackupFile, consume func([]byte) error) error {
 		if err := ctx.Err(); err != nil {
 			return err
 		}

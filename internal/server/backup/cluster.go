@@ -12,7 +12,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 )
@@ -31,7 +31,7 @@ type Cluster struct {
 	// addresses is in the order in which the nodes are asked for the status.
 	addresses []string
 	// nodes is those of the last status.
-	nodes []pb.BackupsClient
+	nodes []meridianv1.BackupsClient
 }
 
 // NewCluster returns a Cluster, which the caller closes. It connects when it is used.
@@ -60,7 +60,7 @@ func (c *Cluster) demoteAddress(address string) {
 	c.addresses = append(slices.DeleteFunc(c.addresses, func(other string) bool { return other == address }), address)
 }
 
-func (c *Cluster) getStatus(ctx context.Context) (*pb.ClusterStatus, error) {
+func (c *Cluster) getStatus(ctx context.Context) (*meridianv1.ClusterStatus, error) {
 	for _, connection := range c.connections {
 		connection.ResetConnectBackoff()
 	}
@@ -71,7 +71,7 @@ func (c *Cluster) getStatus(ctx context.Context) (*pb.ClusterStatus, error) {
 			return nil, err
 		}
 		callContext, cancel := context.WithTimeout(ctx, callTimeout)
-		current, err := pb.NewClusterClient(connection).GetStatus(callContext, &pb.GetStatusRequest{})
+		current, err := meridianv1.NewClusterClient(connection).GetStatus(callContext, &meridianv1.GetStatusRequest{})
 		if cancel(); err == nil {
 			return current, nil
 		}
@@ -86,9 +86,9 @@ type leader struct {
 	shard      uint32
 	address    string
 	connection *grpc.ClientConn
-	client     pb.BackupsClient
+	client     meridianv1.BackupsClient
 	// followers is the other nodes with a replica of the shard.
-	followers []pb.BackupsClient
+	followers []meridianv1.BackupsClient
 }
 
 // findLeaders returns the cluster's ID and the leaders of its shards, in slot order.
@@ -118,7 +118,7 @@ func (c *Cluster) findLeaders(ctx context.Context) (clusterID string, leaders []
 }
 
 // connectToNodes replaces c.nodes, and returns each node's fields of a leader by its ID.
-func (c *Cluster) connectToNodes(nodes []*pb.NodeStatus) (map[uint32]leader, error) {
+func (c *Cluster) connectToNodes(nodes []*meridianv1.NodeStatus) (map[uint32]leader, error) {
 	connected := map[uint32]leader{}
 	c.nodes = nil
 	for _, node := range nodes {
@@ -130,7 +130,7 @@ func (c *Cluster) connectToNodes(nodes []*pb.NodeStatus) (map[uint32]leader, err
 		if err != nil {
 			return nil, err
 		}
-		connected[node.Id] = leader{address: address, connection: connection, client: pb.NewBackupsClient(connection)}
+		connected[node.Id] = leader{address: address, connection: connection, client: meridianv1.NewBackupsClient(connection)}
 		if c.nodes = append(c.nodes, connected[node.Id].client); !slices.Contains(c.addresses, address) {
 			c.addresses = append(c.addresses, address)
 		}
@@ -138,10 +138,10 @@ func (c *Cluster) connectToNodes(nodes []*pb.NodeStatus) (map[uint32]leader, err
 	return connected, nil
 }
 
-func (l leader) listCredentials(ctx context.Context) ([]*pb.Credential, error) {
+func (l leader) listCredentials(ctx context.Context) ([]*meridianv1.Credential, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	list, err := pb.NewCredentialsClient(l.connection).ListCredentials(ctx, &pb.ListCredentialsRequest{})
+	list, err := meridianv1.NewCredentialsClient(l.connection).ListCredentials(ctx, &meridianv1.ListCredentialsRequest{})
 	return list.GetCredentials(), err
 }
 
@@ -207,17 +207,17 @@ func (c *Cluster) callSeal(ctx context.Context, clusterID string, checkOnly bool
 	if actualID != clusterID {
 		return permanentError{fmt.Errorf("the cluster has ID %s, expected %s", actualID, clusterID)}
 	}
-	responses := make([]*pb.SealShardResponse, len(leaders))
+	responses := make([]*meridianv1.SealShardResponse, len(leaders))
 	err = runOnAll(ctx, len(leaders), len(leaders), func(ctx context.Context, index int) (err error) {
 		ctx, cancel := context.WithTimeout(ctx, callTimeout)
 		defer cancel()
-		responses[index], err = leaders[index].client.SealShard(ctx, &pb.SealShardRequest{Shard: leaders[index].shard, CheckOnly: checkOnly})
+		responses[index], err = leaders[index].client.SealShard(ctx, &meridianv1.SealShardRequest{Shard: leaders[index].shard, CheckOnly: checkOnly})
 		return err
 	})
 	if err != nil {
 		return err
 	}
-	if index := slices.IndexFunc(responses, func(response *pb.SealShardResponse) bool { return !response.Sealed }); index >= 0 {
+	if index := slices.IndexFunc(responses, func(response *meridianv1.SealShardResponse) bool { return !response.Sealed }); index >= 0 {
 		return fmt.Errorf("shard %d is not sealed", leaders[index].shard)
 	}
 	return verifyCoverage(responses)

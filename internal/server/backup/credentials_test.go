@@ -10,7 +10,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protojson"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
 	"github.com/dovetailforge/meridian/internal/admin/localcluster"
 )
@@ -27,7 +27,7 @@ func TestRestoreRecreatesCredentials(t *testing.T) {
 	old.waitUntilRestorable(location)
 	create("zone", "--role=instance", "--locations=20-29")
 	scopes := old.listCredentials()
-	old.run("credential", "revoke", fmt.Sprint(scopes[slices.IndexFunc(scopes, func(scope *pb.Credential) bool { return scope.Name == "stolen" })].Id))
+	old.run("credential", "revoke", fmt.Sprint(scopes[slices.IndexFunc(scopes, func(scope *meridianv1.Credential) bool { return scope.Name == "stolen" })].Id))
 	old.waitUntil(func() error {
 		for _, address := range old.Addresses() {
 			if output, _ := runCommand(t, "credential", "list", "--cluster-dir", old.Directory(), "--address", address); !strings.Contains(output, "revoked") {
@@ -37,7 +37,7 @@ func TestRestoreRecreatesCredentials(t *testing.T) {
 		return nil
 	})
 	follower.stop()
-	expected := describeScopes(slices.DeleteFunc(scopes, func(scope *pb.Credential) bool { return scope.Name == "stolen" || scope.Name == "expired" }))
+	expected := describeScopes(slices.DeleteFunc(scopes, func(scope *meridianv1.Credential) bool { return scope.Name == "stolen" || scope.Name == "expired" }))
 
 	for _, source := range []string{location, old.takeBackup()} {
 		restored := restoreCluster(t, source)
@@ -51,10 +51,10 @@ func TestRestoreRecreatesCredentials(t *testing.T) {
 		requireNoError(t, err)
 		_, err = instance.OpenSession(restored.ctx, client.SessionOptions{Location: 15, Timeout: time.Minute})
 		requireNoError(t, err)
-		if _, err := instance.OpenSession(restored.ctx, client.SessionOptions{Location: 25, Timeout: time.Minute}); client.GetCode(err) != pb.Code_CODE_PERMISSION_DENIED {
+		if _, err := instance.OpenSession(restored.ctx, client.SessionOptions{Location: 25, Timeout: time.Minute}); client.GetCode(err) != meridianv1.Code_CODE_PERMISSION_DENIED {
 			t.Fatalf("a session outside the credential's locations returned %v, expected CODE_PERMISSION_DENIED", err)
 		}
-		if _, err := instance.Resolve(restored.ctx, 200, client.NewRequestID()); client.GetCode(err) != pb.Code_CODE_PERMISSION_DENIED {
+		if _, err := instance.Resolve(restored.ctx, 200, client.NewRequestID()); client.GetCode(err) != meridianv1.Code_CODE_PERMISSION_DENIED {
 			t.Fatalf("a request outside the credential's accounts returned %v, expected CODE_PERMISSION_DENIED", err)
 		}
 		instance.Close()
@@ -62,13 +62,13 @@ func TestRestoreRecreatesCredentials(t *testing.T) {
 	}
 }
 
-func (c *testCluster) listCredentials() []*pb.Credential {
-	list := new(pb.CredentialList)
+func (c *testCluster) listCredentials() []*meridianv1.Credential {
+	list := new(meridianv1.CredentialList)
 	requireNoError(c.t, protojson.Unmarshal([]byte(c.run("credential", "list", "--json")), list))
 	return list.Credentials
 }
 
-func describeScopes(credentials []*pb.Credential) (scopes []string) {
+func describeScopes(credentials []*meridianv1.Credential) (scopes []string) {
 	for _, credential := range credentials {
 		scope := credential.CloneVT()
 		scope.Id, scope.CreateTime = 0, 0

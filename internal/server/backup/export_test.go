@@ -3,7 +3,7 @@ package backup
 import (
 	"context"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 )
 
 // SkewCuts replaces the increments after the newest base with one, whose cut has no entry of any shard but leadingShard.
@@ -13,9 +13,9 @@ func SkewCuts(ctx context.Context, location string, leadingShard uint32) error {
 	if err != nil {
 		return err
 	}
-	var merged *pb.BackupIncrement
-	var logs []*pb.ShardLog
-	err = point.readIncrements(func(increment *pb.BackupIncrement, _ bool) (bool, error) {
+	var merged *meridianv1.BackupIncrement
+	var logs []*meridianv1.ShardLog
+	err = point.readIncrements(func(increment *meridianv1.BackupIncrement, _ bool) (bool, error) {
 		merged, logs = increment, append(logs, increment.Logs...)
 		return false, nil
 	})

@@ -14,7 +14,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/storage/wal"
 )
 
@@ -29,14 +29,14 @@ type shardWriter interface {
 	// writePart appends data to the file at the relative path, which it creates unless it is the last one.
 	writePart(path string, data []byte) error
 	// finish returns the list of the files, which are durable unless there is an error.
-	finish() ([]*pb.BackupFile, error)
+	finish() ([]*meridianv1.BackupFile, error)
 	// abandonFile closes the last file after an error.
 	abandonFile()
 }
 
 // fileList collects the sizes and digests of files that arrive one after another.
 type fileList struct {
-	files []*pb.BackupFile
+	files []*meridianv1.BackupFile
 	// hash belongs to the last of files.
 	hash hash.Hash
 }
@@ -48,7 +48,7 @@ func (l *fileList) isLastFile(path string) bool {
 // addPart returns the size of the file at path with data.
 func (l *fileList) addPart(path string, data []byte) (sizeBytes int64) {
 	if !l.isLastFile(path) {
-		l.files, l.hash = append(l.getFiles(), &pb.BackupFile{Path: path}), sha256.New()
+		l.files, l.hash = append(l.getFiles(), &meridianv1.BackupFile{Path: path}), sha256.New()
 	}
 	last := l.files[len(l.files)-1]
 	last.SizeBytes += int64(len(data))
@@ -56,7 +56,7 @@ func (l *fileList) addPart(path string, data []byte) (sizeBytes int64) {
 	return last.SizeBytes
 }
 
-func (l *fileList) getFiles() []*pb.BackupFile {
+func (l *fileList) getFiles() []*meridianv1.BackupFile {
 	if len(l.files) > 0 {
 		l.files[len(l.files)-1].Sha256 = hex.EncodeToString(l.hash.Sum(nil))
 	}
@@ -113,7 +113,9 @@ func (w *fileSetWriter) finishFile() error {
 	return errors.Join(err, file.Close(), wal.SyncDirectory(vfs.Default, w.fileDirectory))
 }
 
-func (w *fileSetWriter) finish() ([]*pb.BackupFile, error) { return w.list.getFiles(), w.finishFile() }
+func (w *fileSetWriter) finish() ([]*meridianv1.BackupFile, error) {
+	return w.list.getFiles(), w.finishFile()
+}
 
 func (w *fileSetWriter) abandonFile() {
 	if w.file != nil {
@@ -156,10 +158,10 @@ func readParts(input io.Reader, consume func(data []byte) error) error {
 }
 
 // fileReader passes a listed file to consume, as readParts does.
-type fileReader func(listed *pb.BackupFile, consume func(data []byte) error) error
+type fileReader func(listed *meridianv1.BackupFile, consume func(data []byte) error) error
 
 // readVerifiedFiles passes each of files to consume, and verifies it afterwards. source names them in an error.
-func readVerifiedFiles(source string, files []*pb.BackupFile, read fileReader, consume func(path string, data []byte) error) error {
+func readVerifiedFiles(source string, files []*meridianv1.BackupFile, read fileReader, consume func(path string, data []byte) error) error {
 	for _, listed := range files {
 		var list fileList
 		err := read(listed, func(data []byte) error {

@@ -12,7 +12,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
 	"github.com/dovetailforge/meridian/internal/storage/archive"
 )
@@ -61,7 +61,7 @@ type follower struct {
 	last    position
 	indexes map[uint32]uint64
 	// storedCredentials is the latest list that this process has stored.
-	storedCredentials *pb.CredentialList
+	storedCredentials *meridianv1.CredentialList
 	restorableTime    int64
 	// gapTime is when errLogReleased first occurred since the last increment.
 	gapTime time.Time
@@ -125,7 +125,7 @@ func (f *follower) run(ctx, workContext context.Context) error {
 		startTime, isStopping := time.Now(), ctx.Err() != nil
 		isCurrent, err := f.storeIncrement(workContext)
 		if f.indexes != nil {
-			f.reader.retainLogs(workContext, &pb.RetainLogsRequest{ReaderId: xxh3.HashString(f.Location), Indexes: f.indexes})
+			f.reader.retainLogs(workContext, &meridianv1.RetainLogsRequest{ReaderId: xxh3.HashString(f.Location), Indexes: f.indexes})
 		}
 		switch {
 		case isPermanent(err):
@@ -207,7 +207,7 @@ func (f *follower) loadState() error {
 	return nil
 }
 
-func (f *follower) advanceTo(at position, increment *pb.BackupIncrement) {
+func (f *follower) advanceTo(at position, increment *meridianv1.BackupIncrement) {
 	f.last, f.indexes, f.gapTime = at, map[uint32]uint64{}, time.Time{}
 	for _, log := range increment.Logs {
 		f.indexes[log.Shard] = log.LastIndex

@@ -12,7 +12,7 @@ import (
 	"testing"
 	"time"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/admin/localcluster"
 	"github.com/dovetailforge/meridian/internal/admin/localcluster/clustertest"
 	"github.com/dovetailforge/meridian/internal/server/backup"
@@ -86,7 +86,7 @@ func (c *testCluster) listObjects(location, directory string) []archive.Object {
 }
 
 // restoreContinuous starts a cluster from the continuous backup at location, and audits it.
-func restoreContinuous(t *testing.T, location string, arguments ...string) (*testCluster, *pb.BackupManifest) {
+func restoreContinuous(t *testing.T, location string, arguments ...string) (*testCluster, *meridianv1.BackupManifest) {
 	restored := startCluster(t, localcluster.Options{RestoreArguments: append([]string{location}, arguments...)})
 	replayed, err := backup.Open(filepath.Join(restored.Directory(), "backup"))
 	requireNoError(t, err)
@@ -159,7 +159,7 @@ func checkLossOfCluster(t *testing.T, location string) {
 }
 
 // assertRetriesGetTheirResults repeats the last actions before the cut of manifest, which may have been undecided on a shard.
-func (c *testCluster) assertRetriesGetTheirResults(manifest *pb.BackupManifest, actions []action) {
+func (c *testCluster) assertRetriesGetTheirResults(manifest *meridianv1.BackupManifest, actions []action) {
 	actions = slices.DeleteFunc(slices.Clone(actions), func(sent action) bool { return sent.acknowledgeTime >= manifest.CompleteTime })
 	slices.SortFunc(actions, func(left, right action) int { return int(right.acknowledgeTime - left.acknowledgeTime) })
 	for _, sent := range actions[:min(len(actions), 100)] {

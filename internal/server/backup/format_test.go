@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/admin/localcluster"
 	"github.com/dovetailforge/meridian/internal/verify/storeddata"
 )
@@ -18,7 +18,7 @@ const (
 
 var shouldWriteBackup = flag.Bool("write-backup", false, "replace "+storedBackupDirectory+" with a backup by this build")
 
-func (c *testCluster) executeRequest(request *pb.Request) *pb.Response {
+func (c *testCluster) executeRequest(request *meridianv1.Request) *meridianv1.Response {
 	response, err := c.ledger.Call(c.ctx, request)
 	if response == nil {
 		c.t.Fatalf("request %v: %v", request, err)

@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
 	"github.com/dovetailforge/meridian/internal/admin/localcluster"
 )
@@ -23,7 +23,7 @@ func (c *testCluster) placeBidInEveryBook() {
 	calls.SetLimit(64)
 	for commodity := uint32(1); commodity <= frozenBookCount; commodity++ {
 		calls.Go(func() error {
-			bid := &pb.PlaceOrder{Commodity: commodity, Side: pb.Side_SIDE_BUY, Price: 1, Quantity: 1}
+			bid := &meridianv1.PlaceOrder{Commodity: commodity, Side: meridianv1.Side_SIDE_BUY, Price: 1, Quantity: 1}
 			_, err := c.ledger.Call(c.ctx, client.NewPlaceOrder(client.Party{Account: frozenAccount}, bid))
 			return err
 		})
@@ -33,15 +33,15 @@ func (c *testCluster) placeBidInEveryBook() {
 
 // describeFreeze returns the freeze's timestamp, or 0, and how many orders it has cancelled up to lastTime and after it.
 func (c *testCluster) describeFreeze(lastTime int64) (freezeTime int64, beforeCount, afterCount int) {
-	requireNoError(c.t, c.ledger.Feed(c.ctx, &pb.FeedRequest{StopAtPresent: true}, func(batch *pb.FeedBatch) error {
+	requireNoError(c.t, c.ledger.Feed(c.ctx, &meridianv1.FeedRequest{StopAtPresent: true}, func(batch *meridianv1.FeedBatch) error {
 		for _, record := range batch.Records {
 			if record.Kind == ".freeze" {
 				freezeTime = record.Timestamp
 			}
 			for _, effect := range record.Effects {
-				if effect.Type == pb.EffectType_EFFECT_TYPE_ORDER_EXPIRED && record.Timestamp <= lastTime {
+				if effect.Type == meridianv1.EffectType_EFFECT_TYPE_ORDER_EXPIRED && record.Timestamp <= lastTime {
 					beforeCount++
-				} else if effect.Type == pb.EffectType_EFFECT_TYPE_ORDER_EXPIRED {
+				} else if effect.Type == meridianv1.EffectType_EFFECT_TYPE_ORDER_EXPIRED {
 					afterCount++
 				}
 			}
@@ -60,7 +60,7 @@ func TestRestoreFinishesAFreeze(t *testing.T) {
 	requireNoError(t, old.ledger.Submit(freeze, client.HandlerFunc(func(client.Result) {})))
 	old.ledger.Flush()
 	old.waitUntil(func() error {
-		if view, err := old.ledger.ReadAccount(old.ctx, &pb.AccountQuery{Account: frozenAccount, Status: true}); !view.GetStatus().GetFrozen() {
+		if view, err := old.ledger.ReadAccount(old.ctx, &meridianv1.AccountQuery{Account: frozenAccount, Status: true}); !view.GetStatus().GetFrozen() {
 			return fmt.Errorf("the account is not frozen: %w", err)
 		}
 		return nil
@@ -95,13 +95,13 @@ func TestRestoreFinishesAFreeze(t *testing.T) {
 	}
 }
 
-func newFreeze() *pb.Request {
-	freeze := client.NewAction(client.Party{Account: frozenAccount}, &pb.Action{Body: &pb.Action_FreezeAccount{FreezeAccount: &pb.FreezeAccount{Frozen: true}}})
+func newFreeze() *meridianv1.Request {
+	freeze := client.NewAction(client.Party{Account: frozenAccount}, &meridianv1.Action{Body: &meridianv1.Action_FreezeAccount{FreezeAccount: &meridianv1.FreezeAccount{Frozen: true}}})
 	freeze.GetAction().RequestId = client.NewRequestID()
 	return freeze
 }
 
-func (c *testCluster) awaitFreeze(freeze *pb.Request) (response *pb.Response) {
+func (c *testCluster) awaitFreeze(freeze *meridianv1.Request) (response *meridianv1.Response) {
 	c.waitUntil(func() (err error) {
 		response, err = c.ledger.Call(c.ctx, freeze)
 		return err

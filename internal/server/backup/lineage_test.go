@@ -11,7 +11,7 @@ import (
 	"testing"
 	"time"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
 	"github.com/dovetailforge/meridian/internal/admin/localcluster"
 )
@@ -28,7 +28,7 @@ func (c *testCluster) takeBackup() (directory string) {
 	return directory
 }
 
-func (c *testCluster) mintItem() *pb.Response {
+func (c *testCluster) mintItem() *meridianv1.Response {
 	mint := client.NewTransaction(client.Party{Account: 1}, "mint").MintMoney(1, 1, 10).MintItem(client.Stack{Type: 1, Quantity: 1}, client.Destination{Account: 1})
 	response, err := c.ledger.Call(c.ctx, mint.Request())
 	requireNoError(c.t, err)
@@ -40,11 +40,11 @@ func (c *testCluster) mintItem() *pb.Response {
 func (c *testCluster) assignIdentifiers(highest map[string]uint64) {
 	c.t.Helper()
 	minted := c.mintItem().Action
-	order, err := c.ledger.Call(c.ctx, client.NewPlaceOrder(client.Party{Account: 1}, &pb.PlaceOrder{Commodity: 1, Side: pb.Side_SIDE_BUY, Price: 1, Quantity: 1}))
+	order, err := c.ledger.Call(c.ctx, client.NewPlaceOrder(client.Party{Account: 1}, &meridianv1.PlaceOrder{Commodity: 1, Side: meridianv1.Side_SIDE_BUY, Price: 1, Quantity: 1}))
 	requireNoError(c.t, err)
 	session, err := c.ledger.OpenSession(c.ctx, client.SessionOptions{Location: location, Timeout: time.Minute})
 	requireNoError(c.t, err)
-	lease, err := session.Checkout(c.ctx, player, &pb.Checkout{})
+	lease, err := session.Checkout(c.ctx, player, &meridianv1.Checkout{})
 	requireNoError(c.t, err)
 	assigned := map[string]uint64{
 		"transaction ID": minted.TransactionId, "item ID": minted.CreatedItemIds[0], "order ID": order.Action.Order.OrderId,
@@ -73,12 +73,12 @@ func TestRestoredClustersReuseNoIdentifier(t *testing.T) {
 	requireNoError(t, first.Stop())
 
 	for _, directory := range []string{secondBackup, firstBackup} {
-		restored, lostSession := restoreCluster(t, directory), &pb.Session{Location: location, Incarnation: highest["incarnation"]}
+		restored, lostSession := restoreCluster(t, directory), &meridianv1.Session{Location: location, Incarnation: highest["incarnation"]}
 		restored.run("split", "--shard", "1")
 		restored.assignIdentifiers(highest)
-		checkout := client.NewCheckout(player+2, &pb.Checkout{})
+		checkout := client.NewCheckout(player+2, &meridianv1.Checkout{})
 		checkout.GetAction().Session = lostSession
-		if _, err := restored.ledger.Call(restored.ctx, checkout); client.GetCode(err) != pb.Code_CODE_SESSION_REVOKED {
+		if _, err := restored.ledger.Call(restored.ctx, checkout); client.GetCode(err) != meridianv1.Code_CODE_SESSION_REVOKED {
 			t.Errorf("a checkout by a session that was opened after the cut returned %v, expected CODE_SESSION_REVOKED", err)
 		}
 		restored.run("audit")
@@ -87,10 +87,10 @@ func TestRestoredClustersReuseNoIdentifier(t *testing.T) {
 }
 
 // readFeed returns the positions of the records after the position after, and that of the last batch.
-func (c *testCluster) readFeed(after *pb.Position) (records []*pb.Position, end *pb.Position, err error) {
-	err = c.ledger.Feed(c.ctx, &pb.FeedRequest{After: after, StopAtPresent: true}, func(batch *pb.FeedBatch) error {
+func (c *testCluster) readFeed(after *meridianv1.Position) (records []*meridianv1.Position, end *meridianv1.Position, err error) {
+	err = c.ledger.Feed(c.ctx, &meridianv1.FeedRequest{After: after, StopAtPresent: true}, func(batch *meridianv1.FeedBatch) error {
 		for _, record := range batch.Records {
-			records = append(records, &pb.Position{Timestamp: record.Timestamp, TransactionId: record.TransactionId, RestoreId: record.RestoreId})
+			records = append(records, &meridianv1.Position{Timestamp: record.Timestamp, TransactionId: record.TransactionId, RestoreId: record.RestoreId})
 		}
 		end = batch.Position
 		return nil
@@ -99,17 +99,17 @@ func (c *testCluster) readFeed(after *pb.Position) (records []*pb.Position, end 
 }
 
 // commitAndListPositions commits a transaction, and returns each form of position that a consumer may hold afterwards.
-func (c *testCluster) commitAndListPositions() []*pb.Position {
+func (c *testCluster) commitAndListPositions() []*meridianv1.Position {
 	c.mintItem()
 	records, end, err := c.readFeed(nil)
 	requireNoError(c.t, err)
-	return []*pb.Position{
+	return []*meridianv1.Position{
 		records[len(records)-1], end, {Timestamp: end.Timestamp, TransactionId: end.TransactionId},
 		{Timestamp: end.Timestamp, TransactionId: math.MaxUint64}, {Timestamp: end.Timestamp},
 	}
 }
 
-func (c *testCluster) assertPositions(valid, refused []*pb.Position) {
+func (c *testCluster) assertPositions(valid, refused []*meridianv1.Position) {
 	c.t.Helper()
 	for _, position := range valid {
 		if _, _, err := c.readFeed(position); err != nil {
@@ -117,7 +117,7 @@ func (c *testCluster) assertPositions(valid, refused []*pb.Position) {
 		}
 	}
 	for _, position := range refused {
-		if _, _, err := c.readFeed(position); client.GetCode(err) != pb.Code_CODE_INVALID_ARGUMENT || !strings.Contains(err.Error(), refusedPositionMessage) {
+		if _, _, err := c.readFeed(position); client.GetCode(err) != meridianv1.Code_CODE_INVALID_ARGUMENT || !strings.Contains(err.Error(), refusedPositionMessage) {
 			c.t.Errorf("position %v returned %v, expected a refusal", position, err)
 		}
 	}
@@ -128,7 +128,7 @@ func TestFeedRefusesPositionsBeyondRestoredCut(t *testing.T) {
 	keptExport, lostExport := filepath.Join(t.TempDir(), "kept.jsonl"), filepath.Join(t.TempDir(), "lost.jsonl")
 	// No feed advances the clocks of the two idle shards between this transaction and the backup.
 	kept, last := original.commitAndListPositions(), original.mintItem()
-	kept = append(kept, &pb.Position{Timestamp: last.Timestamp, TransactionId: last.Action.TransactionId})
+	kept = append(kept, &meridianv1.Position{Timestamp: last.Timestamp, TransactionId: last.Action.TransactionId})
 	firstBackup := original.takeBackup()
 	original.run("export", "--output", keptExport)
 	lost := original.commitAndListPositions()
@@ -189,8 +189,8 @@ func TestPositionsInBackupOfFirstReleaseStayValid(t *testing.T) {
 	restored := restoreCluster(t, storedBackupDirectory)
 	records, _, err := restored.readFeed(nil)
 	requireNoError(t, err)
-	stored := slices.DeleteFunc(records, func(position *pb.Position) bool { return position.TransactionId > math.MaxUint32 })
+	stored := slices.DeleteFunc(records, func(position *meridianv1.Position) bool { return position.TransactionId > math.MaxUint32 })
 	last := stored[len(stored)-1]
-	restored.assertPositions([]*pb.Position{{Timestamp: stored[0].Timestamp, TransactionId: stored[0].TransactionId}, last},
-		[]*pb.Position{{Timestamp: last.Timestamp + 1, TransactionId: last.TransactionId + 1<<16}})
+	restored.assertPositions([]*meridianv1.Position{{Timestamp: stored[0].Timestamp, TransactionId: stored[0].TransactionId}, last},
+		[]*meridianv1.Position{{Timestamp: last.Timestamp + 1, TransactionId: last.TransactionId + 1<<16}})
 }

@@ -12,7 +12,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 )
 
 const (
@@ -45,7 +45,7 @@ type logReader struct {
 // It asks all leaders for their positions twice. The first answers have every action acknowledged before, but are not
 // a consistent cut: one shard may have logged a message that its peer sent after its own answer. Whatever an
 // entry depends on was committed before it, so the logs up to the second answers have what completes the cut.
-func (r *logReader) readIncrement(ctx context.Context, indexes map[uint32]uint64) (_ *pb.BackupIncrement, err error) {
+func (r *logReader) readIncrement(ctx context.Context, indexes map[uint32]uint64) (_ *meridianv1.BackupIncrement, err error) {
 	defer func() {
 		if err != nil {
 			r.leaders = nil
@@ -62,7 +62,7 @@ func (r *logReader) readIncrement(ctx context.Context, indexes map[uint32]uint64
 	if err != nil {
 		return nil, err
 	}
-	increment := &pb.BackupIncrement{FormatVersion: formatVersion, ClusterId: r.clusterID, Logs: make([]*pb.ShardLog, len(ends))}
+	increment := &meridianv1.BackupIncrement{FormatVersion: formatVersion, ClusterId: r.clusterID, Logs: make([]*meridianv1.ShardLog, len(ends))}
 	var totalBytes atomic.Int64
 	err = runOnAll(ctx, len(ends), concurrentLogCount, func(ctx context.Context, index int) (err error) {
 		end, afterIndex := ends[index], indexes[ends[index].Shard]
@@ -75,10 +75,10 @@ func (r *logReader) readIncrement(ctx context.Context, indexes map[uint32]uint64
 	if err != nil {
 		return nil, err
 	}
-	if indexes == nil || !slices.EqualFunc(increment.Logs, ends, func(log *pb.ShardLog, end *pb.ShardCut) bool { return log.LastIndex >= end.Index }) {
+	if indexes == nil || !slices.EqualFunc(increment.Logs, ends, func(log *meridianv1.ShardLog, end *meridianv1.ShardCut) bool { return log.LastIndex >= end.Index }) {
 		return increment, nil
 	}
-	increment.Cuts, increment.Credentials = cuts, &pb.CredentialList{}
+	increment.Cuts, increment.Credentials = cuts, &meridianv1.CredentialList{}
 	increment.CompleteTime, _ = getTimeRange(cuts)
 	_, increment.EndTime = getTimeRange(ends)
 	increment.Credentials.Credentials, err = r.leaders[0].listCredentials(ctx)
@@ -96,13 +96,13 @@ func (r *logReader) updateLeaders(ctx context.Context) error {
 	return err
 }
 
-func (r *logReader) getPositions(ctx context.Context) ([]*pb.ShardCut, error) {
+func (r *logReader) getPositions(ctx context.Context) ([]*meridianv1.ShardCut, error) {
 	ctx, cancel := context.WithTimeout(ctx, positionTimeout)
 	defer cancel()
-	cuts := make([]*pb.ShardCut, len(r.leaders))
+	cuts := make([]*meridianv1.ShardCut, len(r.leaders))
 	err := runOnAll(ctx, len(cuts), len(cuts), func(ctx context.Context, index int) (err error) {
 		found := r.leaders[index]
-		if cuts[index], err = found.client.GetLogPosition(ctx, &pb.GetLogPositionRequest{Shard: found.shard}); err != nil {
+		if cuts[index], err = found.client.GetLogPosition(ctx, &meridianv1.GetLogPositionRequest{Shard: found.shard}); err != nil {
 			return fmt.Errorf("shard %d at %s: %w", found.shard, found.address, err)
 		}
 		return nil
@@ -119,10 +119,10 @@ func (r *logReader) getPositions(ctx context.Context) ([]*pb.ShardCut, error) {
 }
 
 // readLog returns the entries after afterIndex up to lastIndex, or fewer once totalBytes, to which it adds, is too high.
-func (l leader) readLog(ctx context.Context, afterIndex, lastIndex uint64, totalBytes *atomic.Int64) (*pb.ShardLog, error) {
-	log := &pb.ShardLog{Shard: l.shard, AfterIndex: afterIndex, LastIndex: afterIndex}
+func (l leader) readLog(ctx context.Context, afterIndex, lastIndex uint64, totalBytes *atomic.Int64) (*meridianv1.ShardLog, error) {
+	log := &meridianv1.ShardLog{Shard: l.shard, AfterIndex: afterIndex, LastIndex: afterIndex}
 	for isFirst := true; log.LastIndex < lastIndex && (isFirst || totalBytes.Load() < maxIncrementBytes); isFirst = false {
-		part, err := l.readLogPart(ctx, &pb.ReadLogRequest{Shard: l.shard, AfterIndex: log.LastIndex, LastIndex: lastIndex})
+		part, err := l.readLogPart(ctx, &meridianv1.ReadLogRequest{Shard: l.shard, AfterIndex: log.LastIndex, LastIndex: lastIndex})
 		if err != nil {
 			return nil, fmt.Errorf("read the log of shard %d after index %d: %w", l.shard, log.LastIndex, err)
 		}
@@ -136,8 +136,8 @@ func (l leader) readLog(ctx context.Context, afterIndex, lastIndex uint64, total
 }
 
 // readLogPart asks the followers if the leader lacks the entries, as after a snapshot or a restart.
-func (l leader) readLogPart(ctx context.Context, request *pb.ReadLogRequest) (*pb.ShardLog, error) {
-	for index, node := range append([]pb.BackupsClient{l.client}, l.followers...) {
+func (l leader) readLogPart(ctx context.Context, request *meridianv1.ReadLogRequest) (*meridianv1.ShardLog, error) {
+	for index, node := range append([]meridianv1.BackupsClient{l.client}, l.followers...) {
 		callContext, cancel := context.WithTimeout(ctx, callTimeout)
 		part, err := node.ReadLog(callContext, request)
 		if cancel(); err == nil || ctx.Err() != nil || index == 0 && status.Code(err) != codes.OutOfRange {
@@ -157,7 +157,7 @@ func (r *logReader) notify(ctx context.Context, call func(context.Context)) {
 }
 
 // retainLogs sends request to every node.
-func (r *logReader) retainLogs(ctx context.Context, request *pb.RetainLogsRequest) {
+func (r *logReader) retainLogs(ctx context.Context, request *meridianv1.RetainLogsRequest) {
 	for _, node := range r.cluster.nodes {
 		r.notify(ctx, func(ctx context.Context) { _, _ = node.RetainLogs(ctx, request) })
 	}
@@ -165,8 +165,8 @@ func (r *logReader) retainLogs(ctx context.Context, request *pb.RetainLogsReques
 
 // recordBackup tells the cluster that the backup has every action up to completeTime. It follows a readIncrement that succeeded.
 func (r *logReader) recordBackup(ctx context.Context, completeTime time.Time) {
-	admin := pb.NewAdminClient(r.leaders[0].connection)
+	admin := meridianv1.NewAdminClient(r.leaders[0].connection)
 	r.notify(ctx, func(ctx context.Context) {
-		_, _ = admin.RecordBackup(ctx, &pb.RecordBackupRequest{AgeMs: uint64(time.Since(completeTime).Milliseconds())})
+		_, _ = admin.RecordBackup(ctx, &meridianv1.RecordBackupRequest{AgeMs: uint64(time.Since(completeTime).Milliseconds())})
 	})
 }

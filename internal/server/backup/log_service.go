@@ -7,15 +7,15 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/cluster/replica"
 )
 
 // logPartBytes is the size at which a reply to ReadLog takes no further entry.
 const logPartBytes = 1 << 20
 
-// GetLogPosition implements pb.BackupsServer.
-func (s *Service) GetLogPosition(ctx context.Context, request *pb.GetLogPositionRequest) (*pb.ShardCut, error) {
+// GetLogPosition implements meridianv1.BackupsServer.
+func (s *Service) GetLogPosition(ctx context.Context, request *meridianv1.GetLogPositionRequest) (*meridianv1.ShardCut, error) {
 	server, err := s.findServer(request.Shard)
 	if err != nil {
 		return nil, err
@@ -27,8 +27,8 @@ func (s *Service) GetLogPosition(ctx context.Context, request *pb.GetLogPosition
 	return cut, nil
 }
 
-// ReadLog implements pb.BackupsServer.
-func (s *Service) ReadLog(ctx context.Context, request *pb.ReadLogRequest) (*pb.ShardLog, error) {
+// ReadLog implements meridianv1.BackupsServer.
+func (s *Service) ReadLog(ctx context.Context, request *meridianv1.ReadLogRequest) (*meridianv1.ShardLog, error) {
 	if _, err := s.findServer(request.Shard); err != nil {
 		return nil, err
 	}
@@ -44,19 +44,19 @@ func (s *Service) ReadLog(ctx context.Context, request *pb.ReadLogRequest) (*pb.
 	} else if err != nil {
 		return nil, status.Error(codes.Unavailable, err.Error())
 	}
-	log := &pb.ShardLog{Shard: request.Shard, AfterIndex: found.AfterIndex, LastIndex: found.LastIndex, Entries: make([]*pb.LogEntry, len(entries))}
+	log := &meridianv1.ShardLog{Shard: request.Shard, AfterIndex: found.AfterIndex, LastIndex: found.LastIndex, Entries: make([]*meridianv1.LogEntry, len(entries))}
 	for index, entry := range entries {
-		log.Entries[index] = &pb.LogEntry{Index: entry.Index, Data: entry.Data}
+		log.Entries[index] = &meridianv1.LogEntry{Index: entry.Index, Data: entry.Data}
 	}
 	return log, nil
 }
 
-// RetainLogs implements pb.BackupsServer.
-func (s *Service) RetainLogs(_ context.Context, request *pb.RetainLogsRequest) (*pb.RetainLogsResponse, error) {
+// RetainLogs implements meridianv1.BackupsServer.
+func (s *Service) RetainLogs(_ context.Context, request *meridianv1.RetainLogsRequest) (*meridianv1.RetainLogsResponse, error) {
 	indexes := make(map[replica.GroupID]uint64, len(request.Indexes))
 	for shard, index := range request.Indexes {
 		indexes[replica.GroupID(shard)] = index
 	}
 	s.Host.RetainEntries(request.ReaderId, indexes)
-	return &pb.RetainLogsResponse{}, nil
+	return &meridianv1.RetainLogsResponse{}, nil
 }

@@ -14,7 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/encoding/protojson"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/cluster/query"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 )
@@ -28,12 +28,12 @@ func getShardDirectory(directory string, shard uint32) string {
 	return filepath.Join(directory, fmt.Sprint("shard-", shard))
 }
 
-func encodeManifest(manifest *pb.BackupManifest) ([]byte, error) {
+func encodeManifest(manifest *meridianv1.BackupManifest) ([]byte, error) {
 	return protojson.MarshalOptions{UseProtoNames: true, Multiline: true}.Marshal(manifest)
 }
 
-func decodeManifest(encoded []byte) (*pb.BackupManifest, error) {
-	manifest := new(pb.BackupManifest)
+func decodeManifest(encoded []byte) (*meridianv1.BackupManifest, error) {
+	manifest := new(meridianv1.BackupManifest)
 	if err := protojson.Unmarshal(encoded, manifest); err != nil {
 		return nil, err
 	}
@@ -50,7 +50,7 @@ func verifyFormatVersion(version uint32) error {
 	return nil
 }
 
-func writeManifest(directory string, manifest *pb.BackupManifest) error {
+func writeManifest(directory string, manifest *meridianv1.BackupManifest) error {
 	encoded, err := encodeManifest(manifest)
 	if err != nil {
 		return err
@@ -67,7 +67,7 @@ func writeManifest(directory string, manifest *pb.BackupManifest) error {
 type Backup struct {
 	// Directory is absolute.
 	Directory string
-	Manifest  *pb.BackupManifest
+	Manifest  *meridianv1.BackupManifest
 	// digest identifies the backup by its manifest's content.
 	digest []byte
 }
@@ -93,7 +93,7 @@ func Open(directory string) (*Backup, error) {
 	return opened, nil
 }
 
-func listCuts(manifest *pb.BackupManifest) (cuts []*pb.ShardCut) {
+func listCuts(manifest *meridianv1.BackupManifest) (cuts []*meridianv1.ShardCut) {
 	for _, shard := range manifest.Shards {
 		cuts = append(cuts, shard.Cut)
 	}
@@ -103,19 +103,19 @@ func listCuts(manifest *pb.BackupManifest) (cuts []*pb.ShardCut) {
 // IsSealed reports whether the cluster was sealed when the backup was taken, so that it lacks no action.
 func (b *Backup) IsSealed() bool { return areSealed(listCuts(b.Manifest)) }
 
-func areSealed(cuts []*pb.ShardCut) bool {
-	return !slices.ContainsFunc(cuts, func(cut *pb.ShardCut) bool { return !cut.Sealed })
+func areSealed(cuts []*meridianv1.ShardCut) bool {
+	return !slices.ContainsFunc(cuts, func(cut *meridianv1.ShardCut) bool { return !cut.Sealed })
 }
 
 // GetSource returns what the settings of a restored cluster hold of the backup.
-func (b *Backup) GetSource() *pb.RestoreSource {
+func (b *Backup) GetSource() *meridianv1.RestoreSource {
 	slotMap, highestClock := new(command.SlotMap), int64(0)
 	for _, cut := range listCuts(b.Manifest) {
 		slots := command.SlotRange{First: command.Slot(cut.FirstSlot), Last: command.Slot(cut.LastSlot)}
 		slotMap.Ranges = append(slotMap.Ranges, command.ShardRange{Shard: command.ShardID(cut.Shard), Slots: slots})
 		slotMap.Version, highestClock = max(slotMap.Version, cut.SlotMapVersion), max(highestClock, cut.Clock)
 	}
-	return &pb.RestoreSource{
+	return &meridianv1.RestoreSource{
 		Directory: b.Directory, ManifestSha256: b.digest, SlotMap: slotMap.Append(nil),
 		RestoreId: query.MinRestoreID + rand.Uint32N(math.MaxUint32-query.MinRestoreID), CutTimestamp: min(highestClock, b.Manifest.CompleteTime),
 	}

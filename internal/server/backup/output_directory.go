@@ -9,7 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/storage/diskio/directories"
 	"github.com/dovetailforge/meridian/internal/storage/wal"
 )
@@ -32,7 +32,7 @@ func prepareOutputDirectory(path string, allowedNames ...string) (isShared bool,
 }
 
 // completeDirectory makes the shards' files in directory a backup.
-func completeDirectory(directory string, manifest *pb.BackupManifest, isShared bool) error {
+func completeDirectory(directory string, manifest *meridianv1.BackupManifest, isShared bool) error {
 	if err := writeManifest(directory, manifest); err != nil || !isShared {
 		return err
 	}

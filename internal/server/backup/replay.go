@@ -15,7 +15,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/base/platform"
 	"github.com/dovetailforge/meridian/internal/cluster/shardserver"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
@@ -45,9 +45,9 @@ type replay struct {
 	options   shardserver.Options
 	shards    map[uint32]*replayedShard
 	// pending holds each shard's entries that were read and not applied. A shard is here before its parent has split.
-	pending map[uint32][]*pb.ShardLog
+	pending map[uint32][]*meridianv1.ShardLog
 	// end is the cuts of the last increment, or nil.
-	end []*pb.ShardCut
+	end []*meridianv1.ShardCut
 
 	// children holds the shards that splits have created and that are not open yet.
 	mutex    sync.Mutex
@@ -93,7 +93,7 @@ func (p *RestorePoint) Replay(ctx context.Context, options ReplayOptions) (*Back
 
 func newReplay(ctx context.Context, system *platform.System, options ReplayOptions, shardCount int64) *replay {
 	const cacheDivisor = 16
-	r := &replay{ctx: ctx, directory: filepath.Join(options.Directory, replayDirectoryName), shards: map[uint32]*replayedShard{}, pending: map[uint32][]*pb.ShardLog{}}
+	r := &replay{ctx: ctx, directory: filepath.Join(options.Directory, replayDirectoryName), shards: map[uint32]*replayedShard{}, pending: map[uint32][]*meridianv1.ShardLog{}}
 	r.options = shardserver.Options{
 		Runtime: system, FS: vfs.Default, Cache: store.NewCache(options.ResidentBytes / cacheDivisor),
 		MemoryPool: shardserver.NewMemoryPool(options.ResidentBytes), MemoryLimitBytes: func() int64 { return options.ResidentBytes / shardCount },
@@ -119,7 +119,7 @@ func newReplay(ctx context.Context, system *platform.System, options ReplayOptio
 }
 
 // replayPoint brings the shards to point, and updates the times and credentials of manifest, which are those of its base.
-func (r *replay) replayPoint(point *RestorePoint, manifest *pb.BackupManifest, onProgress func(int64)) error {
+func (r *replay) replayPoint(point *RestorePoint, manifest *meridianv1.BackupManifest, onProgress func(int64)) error {
 	err := runOnAll(r.ctx, len(manifest.Shards), concurrentLogCount, func(ctx context.Context, index int) error {
 		shard := manifest.Shards[index]
 		return point.repository.downloadShard(ctx, point.base, shard, getShardDirectory(r.directory, shard.Cut.Shard))
@@ -132,7 +132,7 @@ func (r *replay) replayPoint(point *RestorePoint, manifest *pb.BackupManifest, o
 	if err != nil {
 		return err
 	}
-	err = point.readIncrements(func(increment *pb.BackupIncrement, isLast bool) (bool, error) {
+	err = point.readIncrements(func(increment *meridianv1.BackupIncrement, isLast bool) (bool, error) {
 		for _, log := range increment.Logs {
 			r.pending[log.Shard] = append(r.pending[log.Shard], log)
 		}
@@ -164,7 +164,7 @@ func (r *replay) openShard(id uint32) error {
 	return r.shards[id].applyEntries(r.ctx, nil)
 }
 
-func (s *replayedShard) applyEntries(ctx context.Context, entries []*pb.LogEntry) error {
+func (s *replayedShard) applyEntries(ctx context.Context, entries []*meridianv1.LogEntry) error {
 	state, err := awaitCallback(ctx, func(done func(shardserver.ReplayState, error)) { s.Apply(entries, done) })
 	if err == nil {
 		s.state = state
@@ -173,7 +173,7 @@ func (s *replayedShard) applyEntries(ctx context.Context, entries []*pb.LogEntry
 }
 
 // takeEntries removes the pending entries of shard id that its state has, and those after them that isIncluded accepts, which it returns.
-func (r *replay) takeEntries(id uint32, isIncluded func(*pb.LogEntry) bool) (entries []*pb.LogEntry, _ error) {
+func (r *replay) takeEntries(id uint32, isIncluded func(*meridianv1.LogEntry) bool) (entries []*meridianv1.LogEntry, _ error) {
 	shard := r.shards[id]
 	for ; len(r.pending[id]) > 0; r.pending[id] = slices.Delete(r.pending[id], 0, 1) {
 		log, lastIndex := r.pending[id][0], max(shard.state.Cut.Index, shard.takenIndex)
@@ -194,8 +194,8 @@ func (r *replay) takeEntries(id uint32, isIncluded func(*pb.LogEntry) bool) (ent
 }
 
 // advanceShards has each of ids apply the entries that its filter accepts, all at once, and opens the shards that they create.
-func (r *replay) advanceShards(ids []uint32, newFilter func(id uint32) func(*pb.LogEntry) bool) (children []uint32, err error) {
-	batches := make([][]*pb.LogEntry, len(ids))
+func (r *replay) advanceShards(ids []uint32, newFilter func(id uint32) func(*meridianv1.LogEntry) bool) (children []uint32, err error) {
+	batches := make([][]*meridianv1.LogEntry, len(ids))
 	for index, id := range ids {
 		if batches[index], err = r.takeEntries(id, newFilter(id)); err != nil {
 			return nil, err
@@ -217,12 +217,12 @@ func (r *replay) advanceShards(ids []uint32, newFilter func(id uint32) func(*pb.
 
 // applyUntil applies each shard's pending entries up to the first that was proposed after untilTime, or that is beyond r.end.
 func (r *replay) applyUntil(untilTime int64) (err error) {
-	newFilter := func(id uint32) func(*pb.LogEntry) bool {
+	newFilter := func(id uint32) func(*meridianv1.LogEntry) bool {
 		lastIndex := uint64(math.MaxUint64)
 		if cut := r.findEndCut(id); cut != nil {
 			lastIndex = cut.Index
 		}
-		return func(entry *pb.LogEntry) bool {
+		return func(entry *meridianv1.LogEntry) bool {
 			return entry.Index <= lastIndex && shardserver.PeekWallTime(entry.Data) <= untilTime
 		}
 	}
@@ -232,8 +232,8 @@ func (r *replay) applyUntil(untilTime int64) (err error) {
 	return err
 }
 
-func (r *replay) findEndCut(id uint32) *pb.ShardCut {
-	if index := slices.IndexFunc(r.end, func(cut *pb.ShardCut) bool { return cut.Shard == id }); index >= 0 {
+func (r *replay) findEndCut(id uint32) *meridianv1.ShardCut {
+	if index := slices.IndexFunc(r.end, func(cut *meridianv1.ShardCut) bool { return cut.Shard == id }); index >= 0 {
 		return r.end[index]
 	}
 	return nil
@@ -252,9 +252,9 @@ func (r *replay) completeCut() error {
 				return fmt.Errorf("the increments lack entries of shard %d on which other shards depend", id)
 			}
 		}
-		_, err := r.advanceShards(lagging, func(uint32) func(*pb.LogEntry) bool {
+		_, err := r.advanceShards(lagging, func(uint32) func(*meridianv1.LogEntry) bool {
 			entryCount := 0
-			return func(*pb.LogEntry) bool {
+			return func(*meridianv1.LogEntry) bool {
 				entryCount++
 				return entryCount == 1
 			}
@@ -270,7 +270,9 @@ func (r *replay) completeCut() error {
 func (r *replay) findLaggingShards() []uint32 {
 	cuts := r.listCuts()
 	lagging := findLaggingShards(cuts)
-	newest := slices.MaxFunc(cuts, func(left, right *pb.ShardCut) int { return cmp.Compare(left.SlotMapVersion, right.SlotMapVersion) })
+	newest := slices.MaxFunc(cuts, func(left, right *meridianv1.ShardCut) int {
+		return cmp.Compare(left.SlotMapVersion, right.SlotMapVersion)
+	})
 	for _, shardRange := range r.shards[newest.Shard].state.SlotMap.Ranges {
 		if r.shards[uint32(shardRange.Shard)] == nil {
 			lagging = append(lagging, uint32(shardRange.Shard))
@@ -278,7 +280,7 @@ func (r *replay) findLaggingShards() []uint32 {
 	}
 	for index, id := range lagging {
 		if child := r.findEndCut(id); r.shards[id] == nil && child != nil {
-			lagging[index] = cuts[slices.IndexFunc(cuts, func(cut *pb.ShardCut) bool { return cut.LastSlot >= child.FirstSlot })].Shard
+			lagging[index] = cuts[slices.IndexFunc(cuts, func(cut *meridianv1.ShardCut) bool { return cut.LastSlot >= child.FirstSlot })].Shard
 		}
 	}
 	slices.Sort(lagging)
@@ -286,21 +288,21 @@ func (r *replay) findLaggingShards() []uint32 {
 }
 
 // listCuts returns the shards' cuts in slot order.
-func (r *replay) listCuts() (cuts []*pb.ShardCut) {
+func (r *replay) listCuts() (cuts []*meridianv1.ShardCut) {
 	for _, shard := range r.shards {
 		cuts = append(cuts, shard.state.Cut)
 	}
-	slices.SortFunc(cuts, func(left, right *pb.ShardCut) int { return cmp.Compare(left.FirstSlot, right.FirstSlot) })
+	slices.SortFunc(cuts, func(left, right *meridianv1.ShardCut) int { return cmp.Compare(left.FirstSlot, right.FirstSlot) })
 	return cuts
 }
 
-func (r *replay) exportShards(directory string) ([]*pb.ShardBackup, error) {
+func (r *replay) exportShards(directory string) ([]*meridianv1.ShardBackup, error) {
 	cuts := r.listCuts()
-	shards := make([]*pb.ShardBackup, len(cuts))
+	shards := make([]*meridianv1.ShardBackup, len(cuts))
 	return shards, runOnAll(r.ctx, len(cuts), runtime.GOMAXPROCS(0), func(ctx context.Context, index int) error {
 		id := cuts[index].Shard
 		shardDirectory := getShardDirectory(directory, id)
-		cut, err := awaitCallback(ctx, func(done func(*pb.ShardCut, error)) { r.shards[id].Export(shardDirectory, done) })
+		cut, err := awaitCallback(ctx, func(done func(*meridianv1.ShardCut, error)) { r.shards[id].Export(shardDirectory, done) })
 		if err != nil {
 			return err
 		}
@@ -311,7 +313,7 @@ func (r *replay) exportShards(directory string) ([]*pb.ShardBackup, error) {
 		})
 		// The replayer's clock is not that of the cluster.
 		cut.Channels, cut.Time = nil, 0
-		shards[index] = &pb.ShardBackup{Cut: cut, Files: list.getFiles()}
+		shards[index] = &meridianv1.ShardBackup{Cut: cut, Files: list.getFiles()}
 		return err
 	})
 }

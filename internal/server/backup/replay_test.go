@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
 	"github.com/dovetailforge/meridian/internal/admin/localcluster"
 )
@@ -60,9 +60,9 @@ func TestFeedPositionsAfterARestoreToATime(t *testing.T) {
 	requireNoError(t, old.Stop())
 
 	restored, _ := restoreContinuous(t, location, "--old-cluster-dead", formatUntil(untilTime))
-	resumeAfter := func(response *pb.Response) error {
-		position := &pb.Position{Timestamp: response.Timestamp, TransactionId: response.Action.TransactionId}
-		return restored.ledger.Feed(restored.ctx, &pb.FeedRequest{After: position, StopAtPresent: true}, func(*pb.FeedBatch) error { return nil })
+	resumeAfter := func(response *meridianv1.Response) error {
+		position := &meridianv1.Position{Timestamp: response.Timestamp, TransactionId: response.Action.TransactionId}
+		return restored.ledger.Feed(restored.ctx, &meridianv1.FeedRequest{After: position, StopAtPresent: true}, func(*meridianv1.FeedBatch) error { return nil })
 	}
 	requireNoError(t, resumeAfter(kept))
 	if err := resumeAfter(lost); err == nil || !strings.Contains(err.Error(), refusedPositionMessage) {

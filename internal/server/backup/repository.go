@@ -10,7 +10,7 @@ import (
 
 	"github.com/klauspost/compress/s2"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/storage/archive"
 )
 
@@ -48,7 +48,7 @@ type base struct {
 	// id is the position of an increment that was stored before the cut, and a random suffix.
 	id       string
 	position position
-	manifest *pb.BackupManifest
+	manifest *meridianv1.BackupManifest
 }
 
 func (b base) getManifestName() string { return path.Join(baseDirectory, b.id+baseSuffix) }
@@ -59,7 +59,7 @@ func (b base) getTime() int64 {
 	return latest
 }
 
-func getTimeRange(cuts []*pb.ShardCut) (earliest, latest int64) {
+func getTimeRange(cuts []*meridianv1.ShardCut) (earliest, latest int64) {
 	earliest = cuts[0].Time
 	for _, cut := range cuts {
 		earliest, latest = min(earliest, cut.Time), max(latest, cut.Time)
@@ -114,7 +114,7 @@ func (r repository) listIncrements(first position) ([]archive.Object, error) {
 }
 
 // writeIncrement stores the S2 block of increment after that block's SHA-256 digest.
-func (r repository) writeIncrement(at position, increment *pb.BackupIncrement) (sizeBytes int, err error) {
+func (r repository) writeIncrement(at position, increment *meridianv1.BackupIncrement) (sizeBytes int, err error) {
 	encoded, err := increment.MarshalVT()
 	if err != nil {
 		return 0, err
@@ -129,7 +129,7 @@ func (r repository) writeIncrement(at position, increment *pb.BackupIncrement) (
 	return len(content), nil
 }
 
-func (r repository) readIncrement(object archive.Object) (*pb.BackupIncrement, error) {
+func (r repository) readIncrement(object archive.Object) (*meridianv1.BackupIncrement, error) {
 	content, err := r.readObject(object)
 	if err != nil {
 		return nil, err
@@ -141,13 +141,13 @@ func (r repository) readIncrement(object archive.Object) (*pb.BackupIncrement, e
 	return increment, nil
 }
 
-func decodeIncrement(content []byte) (*pb.BackupIncrement, error) {
+func decodeIncrement(content []byte) (*meridianv1.BackupIncrement, error) {
 	block := content[min(sha256.Size, len(content)):]
 	if digest := sha256.Sum256(block); !bytes.HasPrefix(content, digest[:]) {
 		return nil, errors.New("the object is damaged: its content does not have its SHA-256 digest")
 	}
 	encoded, err := s2.Decode(nil, block)
-	increment := new(pb.BackupIncrement)
+	increment := new(meridianv1.BackupIncrement)
 	if err == nil {
 		err = increment.UnmarshalVT(encoded)
 	}

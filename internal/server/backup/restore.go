@@ -10,7 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/cluster/shardserver"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 )
@@ -23,22 +23,22 @@ func (b *Backup) Verify(ctx context.Context) error {
 }
 
 // readShard passes each file of shard to consume, in one or more parts, and verifies it afterwards.
-func (b *Backup) readShard(shard *pb.ShardBackup, consume func(path string, data []byte) error) error {
+func (b *Backup) readShard(shard *meridianv1.ShardBackup, consume func(path string, data []byte) error) error {
 	directory := getShardDirectory(b.Directory, shard.Cut.Shard)
-	return readVerifiedFiles(directory, shard.Files, func(listed *pb.BackupFile, consume func([]byte) error) error {
+	return readVerifiedFiles(directory, shard.Files, func(listed *meridianv1.BackupFile, consume func([]byte) error) error {
 		return readFileParts(filepath.Join(directory, listed.Path), consume)
 	}, consume)
 }
 
 // RestoreReplica gives the new replica of shard in directory its state from source, unless it has state.
-func RestoreReplica(source *pb.RestoreSource, shard command.ShardID, directory string) error {
+func RestoreReplica(source *meridianv1.RestoreSource, shard command.ShardID, directory string) error {
 	origin := shardserver.RestoreOrigin{ID: source.RestoreId, IdleTimestamp: source.CutTimestamp}
 	err := shardserver.Restore(vfs.Default, directory, origin, func(outputDirectory string) error {
 		opened, err := Open(source.Directory)
 		if err != nil {
 			return err
 		}
-		index := slices.IndexFunc(listCuts(opened.Manifest), func(cut *pb.ShardCut) bool { return cut.Shard == uint32(shard) })
+		index := slices.IndexFunc(listCuts(opened.Manifest), func(cut *meridianv1.ShardCut) bool { return cut.Shard == uint32(shard) })
 		if !bytes.Equal(opened.digest, source.ManifestSha256) || index < 0 {
 			return fmt.Errorf("%s holds another backup than the one given to `meridian restore`", source.Directory)
 		}

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/storage/archive"
 )
 
@@ -96,9 +96,9 @@ func (p *RestorePoint) selectIncrements() (latestTime int64, err error) {
 const prefetchCount = 4
 
 // readIncrements passes the increments to consume, in order, until that returns true.
-func (p *RestorePoint) readIncrements(consume func(increment *pb.BackupIncrement, isLast bool) (isDone bool, err error)) error {
+func (p *RestorePoint) readIncrements(consume func(increment *meridianv1.BackupIncrement, isLast bool) (isDone bool, err error)) error {
 	type result struct {
-		increment *pb.BackupIncrement
+		increment *meridianv1.BackupIncrement
 		err       error
 	}
 	var results []chan result

@@ -8,7 +8,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/cluster/replica"
 	"github.com/dovetailforge/meridian/internal/cluster/shardserver"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
@@ -18,7 +18,7 @@ const transferChunkBytes = 256 << 10
 
 // Service implements the Backups service of a node.
 type Service struct {
-	pb.UnimplementedBackupsServer
+	meridianv1.UnimplementedBackupsServer
 	// ListServers returns the node's open replicas.
 	ListServers func() map[command.ShardID]*shardserver.Server
 	Host        *replica.Host
@@ -57,20 +57,20 @@ func awaitError(ctx context.Context, start func(done func(error))) error {
 	return err
 }
 
-// SealShard implements pb.BackupsServer.
-func (s *Service) SealShard(ctx context.Context, request *pb.SealShardRequest) (*pb.SealShardResponse, error) {
+// SealShard implements meridianv1.BackupsServer.
+func (s *Service) SealShard(ctx context.Context, request *meridianv1.SealShardRequest) (*meridianv1.SealShardResponse, error) {
 	server, err := s.findServer(request.Shard)
 	if err != nil {
 		return nil, err
 	}
-	return awaitCallback(ctx, func(done func(*pb.SealShardResponse, error)) {
-		server.Seal(request.CheckOnly, func(response *pb.SealShardResponse) { done(response, nil) })
+	return awaitCallback(ctx, func(done func(*meridianv1.SealShardResponse, error)) {
+		server.Seal(request.CheckOnly, func(response *meridianv1.SealShardResponse) { done(response, nil) })
 	})
 }
 
-// BackUpShard implements pb.BackupsServer.
-func (s *Service) BackUpShard(stream pb.Backups_BackUpShardServer) error {
-	request, err := receiveStep(stream, pb.BackupStep_BACKUP_STEP_PREPARE)
+// BackUpShard implements meridianv1.BackupsServer.
+func (s *Service) BackUpShard(stream meridianv1.Backups_BackUpShardServer) error {
+	request, err := receiveStep(stream, meridianv1.BackupStep_BACKUP_STEP_PREPARE)
 	if err != nil {
 		return err
 	}
@@ -82,13 +82,13 @@ func (s *Service) BackUpShard(stream pb.Backups_BackUpShardServer) error {
 	defer backup.Close()
 	var directory string
 	ctx := stream.Context()
-	steps := []func(reply *pb.BackupReply) error{
-		func(*pb.BackupReply) error { return awaitError(ctx, backup.Prepare) },
-		func(reply *pb.BackupReply) (err error) {
+	steps := []func(reply *meridianv1.BackupReply) error{
+		func(*meridianv1.BackupReply) error { return awaitError(ctx, backup.Prepare) },
+		func(reply *meridianv1.BackupReply) (err error) {
 			reply.Cut, err = awaitCallback(ctx, backup.Cut)
 			return err
 		},
-		func(*pb.BackupReply) (err error) {
+		func(*meridianv1.BackupReply) (err error) {
 			if err = awaitError(ctx, backup.Resume); err == nil {
 				directory, err = s.exportCheckpoint(ctx, backup)
 			}
@@ -96,7 +96,7 @@ func (s *Service) BackUpShard(stream pb.Backups_BackUpShardServer) error {
 		},
 	}
 	for _, step := range steps {
-		reply := new(pb.BackupReply)
+		reply := new(meridianv1.BackupReply)
 		err := step(reply)
 		if err != nil {
 			return status.Error(codes.Unavailable, err.Error())
@@ -119,7 +119,7 @@ func (s *Service) exportCheckpoint(ctx context.Context, backup *shardserver.Back
 	return awaitCallback(ctx, backup.Export)
 }
 
-func receiveStep(stream pb.Backups_BackUpShardServer, expected pb.BackupStep) (*pb.BackupRequest, error) {
+func receiveStep(stream meridianv1.Backups_BackUpShardServer, expected meridianv1.BackupStep) (*meridianv1.BackupRequest, error) {
 	request, err := stream.Recv()
 	if err == nil && request.Step != expected {
 		err = status.Errorf(codes.InvalidArgument, "step is %v, expected %v", request.Step, expected)
@@ -127,8 +127,10 @@ func receiveStep(stream pb.Backups_BackUpShardServer, expected pb.BackupStep) (*
 	return request, err
 }
 
-func sendFiles(stream pb.Backups_BackUpShardServer, directory string) error {
-	err := readFiles(directory, func(path string, data []byte) error { return stream.Send(&pb.BackupReply{Path: path, Data: data}) })
+func sendFiles(stream meridianv1.Backups_BackUpShardServer, directory string) error {
+	err := readFiles(directory, func(path string, data []byte) error {
+		return stream.Send(&meridianv1.BackupReply{Path: path, Data: data})
+	})
 	if err == nil {
 		// If the replica was removed meanwhile, a directory may have been listed after its files were gone.
 		_, err = os.Stat(directory)

@@ -13,7 +13,7 @@ import (
 	"testing"
 	"time"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
 	"github.com/dovetailforge/meridian/internal/admin/localcluster"
 	"github.com/dovetailforge/meridian/internal/admin/localcluster/clustertest"
@@ -80,7 +80,7 @@ func checkListing(t *testing.T, location string) {
 }
 
 // archiveActions commits requests on a real cluster, and waits until its leader has deleted the first segments.
-func archiveActions(ctx context.Context, t *testing.T, location string) (ledger *client.Client, requests []*pb.Request, results []*pb.ActionResult) {
+func archiveActions(ctx context.Context, t *testing.T, location string) (ledger *client.Client, requests []*meridianv1.Request, results []*meridianv1.ActionResult) {
 	cluster := clustertest.Start(t, localcluster.Options{ShardCount: 1, NodeArguments: []string{
 		"--archive=" + location, "--archive-redundant", "--archive-local-size=0", "--history-segment-size=16KiB",
 	}})
@@ -89,7 +89,7 @@ func archiveActions(ctx context.Context, t *testing.T, location string) (ledger 
 	ledger, err = client.Dial(ctx, client.Options{Credentials: credentials})
 	requireNoError(t, err)
 	t.Cleanup(ledger.Close)
-	requests, results = make([]*pb.Request, 200), make([]*pb.ActionResult, 200)
+	requests, results = make([]*meridianv1.Request, 200), make([]*meridianv1.ActionResult, 200)
 	for index := range requests {
 		requests[index] = client.NewTransaction(client.Party{Account: 1}, "loot").SetMetadata(make([]byte, 800)).
 			MintItem(client.Stack{Type: 1, Quantity: 1}, client.Destination{Account: 1}).Request()
@@ -101,7 +101,7 @@ func archiveActions(ctx context.Context, t *testing.T, location string) (ledger 
 	requireNoError(t, err)
 	defer connection.Close()
 	// An audit makes the leader take a checkpoint, after which its sealed segments are due.
-	_, err = pb.NewAuditorClient(connection).Audit(ctx, &pb.AuditRequest{})
+	_, err = meridianv1.NewAuditorClient(connection).Audit(ctx, &meridianv1.AuditRequest{})
 	requireNoError(t, err)
 	for countFiles(cluster.Directory(), "0000000003.segment") == len(cluster.Nodes()) {
 		requireNoError(t, ctx.Err())
@@ -116,7 +116,7 @@ func TestUnavailableArchiveDelaysOnlyRequestsThatNeedIt(t *testing.T) {
 	location := t.TempDir()
 	ledger, requests, results := archiveActions(ctx, t, location)
 	requireNoError(t, os.Rename(location, location+".offline"))
-	for _, request := range []*pb.Request{requests[0], client.NewResolve(1, requests[1].GetAction().RequestId)} {
+	for _, request := range []*meridianv1.Request{requests[0], client.NewResolve(1, requests[1].GetAction().RequestId)} {
 		shortContext, cancel := context.WithTimeout(ctx, time.Second)
 		if response, err := ledger.Call(shortContext, request); err == nil {
 			t.Errorf("an archived request returned %v without the archive", response)
@@ -136,7 +136,7 @@ func TestUnavailableArchiveDelaysOnlyRequestsThatNeedIt(t *testing.T) {
 		t.Fatalf("ResolveRequest returned %v and error %v, expected %v", resolved, err, results[1])
 	}
 	requests[2].GetAction().GetTransaction().Kind = "other"
-	if _, err := ledger.Call(ctx, requests[2]); client.GetCode(err) != pb.Code_CODE_REQUEST_ID_CONFLICT {
+	if _, err := ledger.Call(ctx, requests[2]); client.GetCode(err) != meridianv1.Code_CODE_REQUEST_ID_CONFLICT {
 		t.Fatalf("an archived request ID with another body returned %v, expected a conflict", err)
 	}
 }
@@ -150,18 +150,18 @@ func checkCluster(t *testing.T, location string) {
 	if err != nil || !retried.Action.EqualVT(results[0]) {
 		t.Fatalf("the retry of an archived request returned %v and error %v, expected %v", retried, err, results[0])
 	}
-	located, err := ledger.Call(ctx, &pb.Request{Body: &pb.Request_GetItem{GetItem: &pb.GetItem{ItemId: results[1].CreatedItemIds[0]}}})
+	located, err := ledger.Call(ctx, &meridianv1.Request{Body: &meridianv1.Request_GetItem{GetItem: &meridianv1.GetItem{ItemId: results[1].CreatedItemIds[0]}}})
 	if err != nil || located.Item.Account != 1 {
 		t.Fatalf("GetItem of an archived mint returned %v and error %v", located, err)
 	}
-	var fed []*pb.ActionResult
-	requireNoError(t, ledger.Feed(ctx, &pb.FeedRequest{StopAtPresent: true}, func(batch *pb.FeedBatch) error {
+	var fed []*meridianv1.ActionResult
+	requireNoError(t, ledger.Feed(ctx, &meridianv1.FeedRequest{StopAtPresent: true}, func(batch *meridianv1.FeedBatch) error {
 		for _, record := range batch.Records {
 			fed = append(fed, record.Result)
 		}
 		return nil
 	}))
-	if !slices.EqualFunc(fed, results, (*pb.ActionResult).EqualVT) {
+	if !slices.EqualFunc(fed, results, (*meridianv1.ActionResult).EqualVT) {
 		t.Fatalf("the feed has %d results that differ from the %d acknowledged ones", len(fed), len(results))
 	}
 }

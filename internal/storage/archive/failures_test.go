@@ -13,7 +13,7 @@ import (
 	"testing"
 	"time"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
 	"github.com/dovetailforge/meridian/internal/admin/localcluster"
 	"github.com/dovetailforge/meridian/internal/admin/localcluster/clustertest"
@@ -61,7 +61,7 @@ func TestFailureShowsInStatusAndMetricsUntilItEnds(t *testing.T) {
 	// An audit makes the leader take a checkpoint, after which its sealed segments are due.
 	runCommand("audit")
 	for _, isFailing := range []bool{true, false} {
-		status, err := cluster.WaitUntil(ctx, func(status *pb.ClusterStatus) bool {
+		status, err := cluster.WaitUntil(ctx, func(status *meridianv1.ClusterStatus) bool {
 			return strings.Contains(strings.Join(status.Warnings, "\n"), "cannot archive") == isFailing
 		})
 		requireNoError(t, err)

@@ -10,7 +10,7 @@ import (
 	"strings"
 	"testing"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/base/platform"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 )
@@ -136,7 +136,7 @@ func TestArchiveFailureIsNotCorruption(t *testing.T) {
 		store.isDown = retryCount < 3
 		return true
 	}
-	oldest := f.records[slices.IndexFunc(f.records, func(record *pb.TransactionRecord) bool { return record.Result != nil })]
+	oldest := f.records[slices.IndexFunc(f.records, func(record *meridianv1.TransactionRecord) bool { return record.Result != nil })]
 	if found := f.log.FindRequest(oldest.Actor, command.RequestID(oldest.RequestId)); !found.EqualVT(oldest) || retryCount != 3 {
 		t.Fatalf("FindRequest returned %v after %d retries, expected %v after 3", found, retryCount, oldest)
 	}

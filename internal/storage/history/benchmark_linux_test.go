@@ -6,13 +6,13 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 )
 
 // BenchmarkColdPage lists an account's newest 50 records, with the runs in the page cache but not the segments.
 func BenchmarkColdPage(b *testing.B) {
 	log, source := openOnDisk(b, Options{Cache: NewCache(16 << 20)}), newGenerator(1, 33_000)
-	records := make([]*pb.TransactionRecord, 1000)
+	records := make([]*meridianv1.TransactionRecord, 1000)
 	for range 3000 {
 		source.fillRecords(records)
 		appendEntry(log, records)

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/base/platform"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 )
@@ -35,7 +35,7 @@ func waitUntilIdle(log *Log) {
 }
 
 // appendEntry does for records what a shard does for one log entry.
-func appendEntry(log *Log, records []*pb.TransactionRecord) {
+func appendEntry(log *Log, records []*meridianv1.TransactionRecord) {
 	log.WarmTail(len(records))
 	for _, record := range records {
 		if record.Result != nil {
@@ -51,7 +51,7 @@ func appendEntry(log *Log, records []*pb.TransactionRecord) {
 	log.Flush()
 }
 
-func (g *generator) fillRecords(records []*pb.TransactionRecord) {
+func (g *generator) fillRecords(records []*meridianv1.TransactionRecord) {
 	for index := range records {
 		records[index] = g.makeRecord()
 	}
@@ -72,7 +72,7 @@ func BenchmarkAppend(b *testing.B) {
 	for _, log := range logs {
 		log.runtime = runtime
 	}
-	records := make([]*pb.TransactionRecord, 50)
+	records := make([]*meridianv1.TransactionRecord, 50)
 	var applyTime time.Duration
 	for entry := range b.N / len(records) {
 		sources[entry%logCount].fillRecords(records)
@@ -106,8 +106,8 @@ func reportFileSizes(b *testing.B, log *Log, recordCount int) {
 // BenchmarkQuery measures lookups in logs of two sizes, with their files in the page cache.
 func BenchmarkQuery(b *testing.B) {
 	log, source := openOnDisk(b, Options{Cache: NewCache(16 << 20)}), newGenerator(1, 33_000)
-	records := make([]*pb.TransactionRecord, 1000)
-	var samples []*pb.TransactionRecord
+	records := make([]*meridianv1.TransactionRecord, 1000)
+	var samples []*meridianv1.TransactionRecord
 	for _, size := range []struct {
 		name       string
 		entryCount int
@@ -124,31 +124,31 @@ func BenchmarkQuery(b *testing.B) {
 	}
 }
 
-func benchmarkView(b *testing.B, view *View, source *generator, samples, recent []*pb.TransactionRecord) {
-	measure := func(name string, records []*pb.TransactionRecord, query func(*pb.TransactionRecord) error) {
+func benchmarkView(b *testing.B, view *View, source *generator, samples, recent []*meridianv1.TransactionRecord) {
+	measure := func(name string, records []*meridianv1.TransactionRecord, query func(*meridianv1.TransactionRecord) error) {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
 				requireNoError(b, query(records[source.random.IntN(len(records))]))
 			}
 		})
 	}
-	listItem := func(record *pb.TransactionRecord) error {
+	listItem := func(record *meridianv1.TransactionRecord) error {
 		_, err := view.List(Selection{Index: IndexItem, Key: record.Effects[0].ItemId, Before: MaxPosition, Limit: 1, Accept: acceptAll})
 		return err
 	}
-	listAccount := func(record *pb.TransactionRecord, before Position) error {
+	listAccount := func(record *meridianv1.TransactionRecord, before Position) error {
 		_, err := view.List(Selection{Index: IndexAccount, Key: record.Actor, Before: before, Limit: 50, Accept: acceptAll})
 		return err
 	}
 	measure("RecentItem", recent, listItem)
 	measure("OldItem", samples, listItem)
-	measure("FirstPageOf50", samples, func(record *pb.TransactionRecord) error { return listAccount(record, MaxPosition) })
-	measure("DeepPageOf50", samples, func(record *pb.TransactionRecord) error { return listAccount(record, GetPosition(record)) })
-	measure("OldRequest", samples, func(record *pb.TransactionRecord) error {
+	measure("FirstPageOf50", samples, func(record *meridianv1.TransactionRecord) error { return listAccount(record, MaxPosition) })
+	measure("DeepPageOf50", samples, func(record *meridianv1.TransactionRecord) error { return listAccount(record, GetPosition(record)) })
+	measure("OldRequest", samples, func(record *meridianv1.TransactionRecord) error {
 		_, err := view.FindRequest(record.Actor, command.RequestID(record.RequestId))
 		return err
 	})
-	measure("AbsentOldRequest", samples, func(record *pb.TransactionRecord) error {
+	measure("AbsentOldRequest", samples, func(record *meridianv1.TransactionRecord) error {
 		_, err := view.FindRequest(source.random.Uint64(), command.RequestID(record.RequestId))
 		return err
 	})

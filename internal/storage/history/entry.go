@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"math"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 )
 
 // Position is a point in the serial order of transactions.
@@ -17,7 +17,7 @@ type Position struct {
 var MaxPosition = Position{math.MaxInt64, math.MaxUint64}
 
 // GetPosition returns the position of record.
-func GetPosition(record *pb.TransactionRecord) Position {
+func GetPosition(record *meridianv1.TransactionRecord) Position {
 	return Position{record.Timestamp, record.TransactionId}
 }
 

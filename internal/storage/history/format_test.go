@@ -8,7 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 )
 
 // fillMessage sets random fields of message by reflection, so that a field that is added to the API
@@ -51,7 +51,7 @@ func fillValue(random *rand.Rand, field protoreflect.FieldDescriptor, empty prot
 	return protoreflect.ValueOf(number)
 }
 
-func assertRoundTrip(t *testing.T, decoder *Decoder, record *pb.TransactionRecord) {
+func assertRoundTrip(t *testing.T, decoder *Decoder, record *meridianv1.TransactionRecord) {
 	t.Helper()
 	decoder.Reset()
 	if decoded, err := decoder.Decode(Entry{GetPosition(record), AppendBody(nil, record)}); err != nil || !decoded.EqualVT(record) {
@@ -63,7 +63,7 @@ func TestEveryFieldSurvivesEncoding(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	var decoder Decoder
 	for range 5000 {
-		record := new(pb.TransactionRecord)
+		record := new(meridianv1.TransactionRecord)
 		fillMessage(random, record.ProtoReflect())
 		record.RestoreId = 0 // The feed sets it in the records that it sends. It is never stored.
 		assertRoundTrip(t, &decoder, record)

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 )
 
@@ -40,18 +40,18 @@ func (g *generator) makeRequestID(timestamp int64) []byte {
 	return binary.BigEndian.AppendUint64(id, g.random.Uint64())
 }
 
-func (g *generator) makeItemEffect(effectType pb.EffectType, account uint64) *pb.Effect {
+func (g *generator) makeItemEffect(effectType meridianv1.EffectType, account uint64) *meridianv1.Effect {
 	slot := command.AccountSlot(account) / 12
 	g.itemCounters[slot]++
 	counter := 20_000 + g.itemCounters[slot]
-	if effectType != pb.EffectType_EFFECT_TYPE_ITEM_MINTED {
+	if effectType != meridianv1.EffectType_EFFECT_TYPE_ITEM_MINTED {
 		counter = 1 + g.random.Uint64N(counter)
 	}
-	return &pb.Effect{Type: effectType, Account: account, ItemId: command.MakeItemID(slot, counter),
+	return &meridianv1.Effect{Type: effectType, Account: account, ItemId: command.MakeItemID(slot, counter),
 		ItemType: 1 + g.random.Uint32N(5000), Quantity: 1 + g.random.Int64N(100), Version: 1}
 }
 
-func (g *generator) makeRecord() *pb.TransactionRecord {
+func (g *generator) makeRecord() *meridianv1.TransactionRecord {
 	// The records of one log entry have consecutive timestamps.
 	if g.timestamp++; g.random.IntN(20) == 0 {
 		g.timestamp += g.random.Int64N(int64(4 * time.Millisecond))
@@ -62,57 +62,57 @@ func (g *generator) makeRecord() *pb.TransactionRecord {
 	}
 	g.counters[origin]++
 	actor := g.drawAccount()
-	record := &pb.TransactionRecord{Timestamp: g.timestamp, TransactionId: g.counters[origin]<<originBits | uint64(origin+1),
+	record := &meridianv1.TransactionRecord{Timestamp: g.timestamp, TransactionId: g.counters[origin]<<originBits | uint64(origin+1),
 		Actor: actor, RequestId: g.makeRequestID(g.timestamp - int64(30*time.Millisecond)), Reason: 3}
 	if origin != 0 {
 		g.addParticipantEffects(record)
 		return record
 	}
-	record.Session = &pb.Session{Location: 1 + g.random.Uint64N(3000), Incarnation: 1}
-	record.Leases = []*pb.Lease{{Account: actor, Epoch: 2}}
-	record.Fingerprint, record.Result = g.random.Uint64(), &pb.ActionResult{TransactionId: record.TransactionId}
+	record.Session = &meridianv1.Session{Location: 1 + g.random.Uint64N(3000), Incarnation: 1}
+	record.Leases = []*meridianv1.Lease{{Account: actor, Epoch: 2}}
+	record.Fingerprint, record.Result = g.random.Uint64(), &meridianv1.ActionResult{TransactionId: record.TransactionId}
 	g.addCoordinatorEffects(record)
 	return record
 }
 
-func (g *generator) addCoordinatorEffects(record *pb.TransactionRecord) {
+func (g *generator) addCoordinatorEffects(record *meridianv1.TransactionRecord) {
 	record.Kind = "loot"
 	if g.random.IntN(3) == 0 {
 		record.Kind = "craft"
 		for range 1 + g.random.IntN(4) {
-			record.Effects = append(record.Effects, g.makeItemEffect(pb.EffectType_EFFECT_TYPE_ITEM_BURNED, record.Actor))
+			record.Effects = append(record.Effects, g.makeItemEffect(meridianv1.EffectType_EFFECT_TYPE_ITEM_BURNED, record.Actor))
 		}
 	}
 	for range 1 + g.random.IntN(3) {
-		minted := g.makeItemEffect(pb.EffectType_EFFECT_TYPE_ITEM_MINTED, record.Actor)
+		minted := g.makeItemEffect(meridianv1.EffectType_EFFECT_TYPE_ITEM_MINTED, record.Actor)
 		record.Effects, record.Result.CreatedItemIds = append(record.Effects, minted), append(record.Result.CreatedItemIds, minted.ItemId)
 	}
 	if g.random.IntN(2) == 0 {
-		record.Effects = append(record.Effects, &pb.Effect{Type: pb.EffectType_EFFECT_TYPE_MONEY_MINTED, Account: record.Actor, Currency: 1, Amount: g.random.Int64N(1e6)})
+		record.Effects = append(record.Effects, &meridianv1.Effect{Type: meridianv1.EffectType_EFFECT_TYPE_MONEY_MINTED, Account: record.Actor, Currency: 1, Amount: g.random.Int64N(1e6)})
 	}
 }
 
-func (g *generator) addParticipantEffects(record *pb.TransactionRecord) {
+func (g *generator) addParticipantEffects(record *meridianv1.TransactionRecord) {
 	if g.random.IntN(2) == 0 {
 		record.Kind = ".place_order"
 		commodity := 1 + g.random.Uint32N(3)
-		record.Effects = []*pb.Effect{
-			{Type: pb.EffectType_EFFECT_TYPE_ORDER_RESTED, Account: record.Actor, Commodity: commodity, OrderId: record.TransactionId, Side: pb.Side_SIDE_SELL, Price: g.random.Int64N(1e4), Quantity: 10},
-			{Type: pb.EffectType_EFFECT_TYPE_ESCROW_CHANGED, Commodity: commodity, Quantity: 10},
+		record.Effects = []*meridianv1.Effect{
+			{Type: meridianv1.EffectType_EFFECT_TYPE_ORDER_RESTED, Account: record.Actor, Commodity: commodity, OrderId: record.TransactionId, Side: meridianv1.Side_SIDE_SELL, Price: g.random.Int64N(1e4), Quantity: 10},
+			{Type: meridianv1.EffectType_EFFECT_TYPE_ESCROW_CHANGED, Commodity: commodity, Quantity: 10},
 		}
 		return
 	}
 	record.Kind = "trade"
 	account := g.drawAccount()
 	for range 1 + g.random.IntN(5) {
-		received := g.makeItemEffect(pb.EffectType_EFFECT_TYPE_ITEM_RECEIVED, account)
+		received := g.makeItemEffect(meridianv1.EffectType_EFFECT_TYPE_ITEM_RECEIVED, account)
 		received.Counterparty = record.Actor
 		record.Effects = append(record.Effects, received)
 	}
 }
 
 // makeIrregularRecord is makeRecord with some late, large, rejected and oddly identified records.
-func (g *generator) makeIrregularRecord() *pb.TransactionRecord {
+func (g *generator) makeIrregularRecord() *meridianv1.TransactionRecord {
 	record := g.makeRecord()
 	switch draw := g.random.IntN(100); {
 	case draw < 10:
@@ -126,7 +126,7 @@ func (g *generator) makeIrregularRecord() *pb.TransactionRecord {
 			record.Metadata = binary.BigEndian.AppendUint64(record.Metadata, g.random.Uint64())
 		}
 	case draw < 18 && record.Result != nil:
-		record.Result, record.Effects, record.Error = nil, nil, &pb.Error{Code: pb.Code_CODE_INSUFFICIENT_FUNDS, Message: "balance 0"}
+		record.Result, record.Effects, record.Error = nil, nil, &meridianv1.Error{Code: meridianv1.Code_CODE_INSUFFICIENT_FUNDS, Message: "balance 0"}
 	case draw < 21:
 		binary.BigEndian.PutUint64(record.RequestId, g.random.Uint64())
 	case draw < 24:

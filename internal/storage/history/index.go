@@ -5,7 +5,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 	"github.com/dovetailforge/meridian/internal/ledger/command/effect"
 )
@@ -67,7 +67,7 @@ func makeRequestKey(actor uint64, requestID []byte) uint64 {
 }
 
 // addRecord adds the postings of a committed record to the exported indexes.
-func (m *memtable) addRecord(record *pb.TransactionRecord, address recordAddress) {
+func (m *memtable) addRecord(record *meridianv1.TransactionRecord, address recordAddress) {
 	if record.Result != nil {
 		m.addPosting(IndexAccount, record.Actor, address)
 	}
@@ -79,7 +79,7 @@ func (m *memtable) addRecord(record *pb.TransactionRecord, address recordAddress
 	}
 }
 
-func (m *memtable) addEffect(added *pb.Effect, address recordAddress) {
+func (m *memtable) addEffect(added *meridianv1.Effect, address recordAddress) {
 	if effect.IsOnBook(added.Type) {
 		m.addPosting(IndexBook, uint64(added.Commodity), address)
 		return
@@ -88,14 +88,14 @@ func (m *memtable) addEffect(added *pb.Effect, address recordAddress) {
 		m.addPosting(IndexAccount, added.Account, address)
 	}
 	switch added.Type {
-	case pb.EffectType_EFFECT_TYPE_ITEMS_IMPORTED:
+	case meridianv1.EffectType_EFFECT_TYPE_ITEMS_IMPORTED:
 		if itemCount := uint64(len(added.Items.GetTypes())); itemCount > 0 {
 			for key := GetImportKey(added.ItemId); key <= GetImportKey(added.ItemId+itemCount-1); key++ {
 				m.addPosting(IndexImport, key, address)
 			}
 		}
 		return
-	case pb.EffectType_EFFECT_TYPE_ITEM_SPLIT, pb.EffectType_EFFECT_TYPE_ITEM_MERGED:
+	case meridianv1.EffectType_EFFECT_TYPE_ITEM_SPLIT, meridianv1.EffectType_EFFECT_TYPE_ITEM_MERGED:
 		m.addPosting(IndexItem, added.RelatedItemId, address)
 	default:
 		// The effect names at most one item.
@@ -106,6 +106,6 @@ func (m *memtable) addEffect(added *pb.Effect, address recordAddress) {
 }
 
 // isRequest reports whether record holds the result or the rejection of (actor, requestID).
-func isRequest(record *pb.TransactionRecord, actor uint64, requestID command.RequestID) bool {
+func isRequest(record *meridianv1.TransactionRecord, actor uint64, requestID command.RequestID) bool {
 	return record.Actor == actor && string(record.RequestId) == string(requestID[:])
 }

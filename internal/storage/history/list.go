@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 )
 
 // The bounds of one call of List, after which it returns a short page.
@@ -30,7 +30,7 @@ type Selection struct {
 	// Limit is at least 1.
 	Limit int
 	// Accept reports whether record is selected, and may change what is returned of it.
-	Accept func(record *pb.TransactionRecord) bool
+	Accept func(record *meridianv1.TransactionRecord) bool
 	// MaxVerbatimBytes is the length up to which a body is returned as it is stored, without a call of Accept.
 	MaxVerbatimBytes int
 	// Buffer, if it is not nil, holds the listing's entries until its next use.
@@ -139,7 +139,7 @@ func (l *lister) examineRecord(address recordAddress) bool {
 		l.addEntry(entry.Position, append(l.bodies, entry.Body...))
 		return true
 	}
-	var record *pb.TransactionRecord
+	var record *meridianv1.TransactionRecord
 	if record, l.err = l.reader.decodeEntry(entry); l.err == nil && l.Accept(record) {
 		l.addEntry(entry.Position, AppendBody(l.bodies, record))
 	}

@@ -10,7 +10,7 @@ import (
 
 	"github.com/klauspost/compress/s2"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/base/platform"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 	"github.com/dovetailforge/meridian/internal/storage/diskio/pacing"
@@ -91,7 +91,7 @@ type Log struct {
 }
 
 // Append adds a copy of record, whose timestamp is not negative.
-func (l *Log) Append(record *pb.TransactionRecord) {
+func (l *Log) Append(record *meridianv1.TransactionRecord) {
 	l.body = AppendBody(l.body[:0], record)
 	body, flags := l.body, selectBit(record.Error != nil, rejectionFlag)
 	if len(body) >= minCompressedBytes {
@@ -117,7 +117,7 @@ func (l *Log) finishAppend(timestamp int64, isLate bool) {
 }
 
 // indexRecord adds the postings of record, and reports whether one of them is in indexLate.
-func (l *Log) indexRecord(record *pb.TransactionRecord, address recordAddress, isLate bool) bool {
+func (l *Log) indexRecord(record *meridianv1.TransactionRecord, address recordAddress, isLate bool) bool {
 	if record.Result != nil || record.Error != nil {
 		key := makeRequestKey(record.Actor, record.RequestId)
 		l.recentRequests.addKey(key)
@@ -135,7 +135,7 @@ func (l *Log) indexRecord(record *pb.TransactionRecord, address recordAddress, i
 // FindRequest returns the latest record with the result or the rejection of (actor, requestID), or nil. If the
 // record is only in the archive, it waits for the archive, since every replica must get the same answer.
 // After an I/O error or corruption it stops the node and panics, because the replica cannot continue.
-func (l *Log) FindRequest(actor uint64, requestID command.RequestID) *pb.TransactionRecord {
+func (l *Log) FindRequest(actor uint64, requestID command.RequestID) *meridianv1.TransactionRecord {
 	if l.recentRequests.isNew(makeRequestKey(actor, requestID[:])) {
 		return nil
 	}

@@ -12,7 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/base/platform"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 	"github.com/dovetailforge/meridian/internal/ledger/command/effect"
@@ -28,7 +28,7 @@ type fixture struct {
 	process     *environment.Process
 	options     Options
 	log         *Log
-	records     []*pb.TransactionRecord
+	records     []*meridianv1.TransactionRecord
 	// state is that of the last checkpoint, which has the first durableCount records.
 	state        []byte
 	durableCount int
@@ -80,13 +80,15 @@ func (f *fixture) saveCheckpoint() {
 }
 
 // listCommitted returns the records that isSelected accepts, in descending order of position.
-func listCommitted(records []*pb.TransactionRecord, isSelected func(*pb.TransactionRecord) bool) []*pb.TransactionRecord {
-	selected := slices.DeleteFunc(slices.Clone(records), func(record *pb.TransactionRecord) bool { return record.Error != nil || !isSelected(record) })
-	slices.SortFunc(selected, func(left, right *pb.TransactionRecord) int { return GetPosition(right).Compare(GetPosition(left)) })
+func listCommitted(records []*meridianv1.TransactionRecord, isSelected func(*meridianv1.TransactionRecord) bool) []*meridianv1.TransactionRecord {
+	selected := slices.DeleteFunc(slices.Clone(records), func(record *meridianv1.TransactionRecord) bool { return record.Error != nil || !isSelected(record) })
+	slices.SortFunc(selected, func(left, right *meridianv1.TransactionRecord) int {
+		return GetPosition(right).Compare(GetPosition(left))
+	})
 	return selected
 }
 
-func assertEntries(t *testing.T, description string, entries []Entry, expected []*pb.TransactionRecord) {
+func assertEntries(t *testing.T, description string, entries []Entry, expected []*meridianv1.TransactionRecord) {
 	t.Helper()
 	var decoder Decoder
 	if len(entries) != len(expected) {
@@ -99,7 +101,7 @@ func assertEntries(t *testing.T, description string, entries []Entry, expected [
 	}
 }
 
-func assertScan(t *testing.T, view *View, records []*pb.TransactionRecord, after, through int64) {
+func assertScan(t *testing.T, view *View, records []*meridianv1.TransactionRecord, after, through int64) {
 	t.Helper()
 	var entries []Entry
 	requireNoError(t, view.Scan(after, through, func(entry Entry) error {
@@ -107,13 +109,13 @@ func assertScan(t *testing.T, view *View, records []*pb.TransactionRecord, after
 		return nil
 	}))
 	slices.SortFunc(entries, func(left, right Entry) int { return right.Compare(left.Position) })
-	assertEntries(t, "Scan", entries, listCommitted(records, func(record *pb.TransactionRecord) bool {
+	assertEntries(t, "Scan", entries, listCommitted(records, func(record *meridianv1.TransactionRecord) bool {
 		return after < record.Timestamp && record.Timestamp <= through
 	}))
 }
 
-func hasKey(record *pb.TransactionRecord, index Index, key uint64) bool {
-	return index == IndexAccount && record.Result != nil && record.Actor == key || slices.ContainsFunc(record.Effects, func(found *pb.Effect) bool {
+func hasKey(record *meridianv1.TransactionRecord, index Index, key uint64) bool {
+	return index == IndexAccount && record.Result != nil && record.Actor == key || slices.ContainsFunc(record.Effects, func(found *meridianv1.Effect) bool {
 		if effect.IsOnBook(found.Type) {
 			return index == IndexBook && uint64(found.Commodity) == key
 		}
@@ -122,7 +124,7 @@ func hasKey(record *pb.TransactionRecord, index Index, key uint64) bool {
 }
 
 // assertList reads all pages of a key.
-func assertList(t *testing.T, view *View, records []*pb.TransactionRecord, selection Selection) {
+func assertList(t *testing.T, view *View, records []*meridianv1.TransactionRecord, selection Selection) {
 	t.Helper()
 	var entries []Entry
 	for next := &MaxPosition; next != nil; {
@@ -131,15 +133,15 @@ func assertList(t *testing.T, view *View, records []*pb.TransactionRecord, selec
 		requireNoError(t, err)
 		entries, next = append(entries, listing.Entries...), listing.Next
 	}
-	assertEntries(t, "List", entries, listCommitted(records, func(record *pb.TransactionRecord) bool {
+	assertEntries(t, "List", entries, listCommitted(records, func(record *meridianv1.TransactionRecord) bool {
 		return hasKey(record, selection.Index, selection.Key) && record.Timestamp >= selection.MinTimestamp && selection.Accept(record)
 	}))
 }
 
-func acceptAll(*pb.TransactionRecord) bool { return true }
+func acceptAll(*meridianv1.TransactionRecord) bool { return true }
 
 // assertView compares view with records, around the record sample.
-func assertView(t *testing.T, view *View, records []*pb.TransactionRecord, sample *pb.TransactionRecord) {
+func assertView(t *testing.T, view *View, records []*meridianv1.TransactionRecord, sample *meridianv1.TransactionRecord) {
 	t.Helper()
 	found, err := view.FindRequest(sample.Actor, command.RequestID(sample.RequestId))
 	requireNoError(t, err)
@@ -157,7 +159,7 @@ func assertView(t *testing.T, view *View, records []*pb.TransactionRecord, sampl
 	}
 }
 
-func (f *fixture) assertLog(log *Log, records []*pb.TransactionRecord, sampleCount int) {
+func (f *fixture) assertLog(log *Log, records []*meridianv1.TransactionRecord, sampleCount int) {
 	f.t.Helper()
 	view := log.NewView()
 	defer view.Close()
@@ -258,7 +260,7 @@ func TestListPagesThroughSparseMatches(t *testing.T) {
 	view := f.log.NewView()
 	defer view.Close()
 	selection := Selection{Index: IndexAccount, Key: f.drawAccount(), Before: MaxPosition, Limit: 1000,
-		Accept: func(record *pb.TransactionRecord) bool { return record.TransactionId>>originBits%100 == 0 }}
+		Accept: func(record *meridianv1.TransactionRecord) bool { return record.TransactionId>>originBits%100 == 0 }}
 	if listing, err := view.List(selection); err != nil || listing.Next == nil || len(listing.Entries) == selection.Limit {
 		t.Fatalf("List returned %d entries, next %v and error %v, expected a short page", len(listing.Entries), listing.Next, err)
 	}
@@ -279,7 +281,7 @@ func TestEveryEarlierRequestIsFound(t *testing.T) {
 			f.node.PowerOff()
 			f.start()
 		}
-		for _, earlier := range []*pb.TransactionRecord{record, f.records[max(0, count-1-f.random.IntN(100))], f.records[f.random.IntN(count)]} {
+		for _, earlier := range []*meridianv1.TransactionRecord{record, f.records[max(0, count-1-f.random.IntN(100))], f.records[f.random.IntN(count)]} {
 			if found := f.log.FindRequest(earlier.Actor, command.RequestID(earlier.RequestId)); earlier.Result != nil && !found.EqualVT(earlier) {
 				t.Fatalf("after %d records, FindRequest returned %v, expected %v", count, found, earlier)
 			}
@@ -320,7 +322,7 @@ type fatalRecorder struct {
 
 func (r *fatalRecorder) Fatal(err error) { r.err = err }
 
-func readEverything(options Options, state []byte, records []*pb.TransactionRecord) error {
+func readEverything(options Options, state []byte, records []*meridianv1.TransactionRecord) error {
 	log, err := Open(options, state)
 	if err != nil {
 		return err
@@ -384,7 +386,7 @@ func openOnDisk(t testing.TB, options Options) *Log {
 
 func TestViewsAreConcurrentWithAppends(t *testing.T) {
 	log, source := openOnDisk(t, Options{SegmentBytes: 100 << 10, MemtablePostingCount: 500}), newGenerator(7, 40)
-	var records []*pb.TransactionRecord
+	var records []*meridianv1.TransactionRecord
 	var readers sync.WaitGroup
 	for count := 1; count <= 10_000; count++ {
 		records = append(records, source.makeIrregularRecord())

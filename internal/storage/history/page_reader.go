@@ -6,7 +6,7 @@ import (
 
 	"github.com/klauspost/compress/s2"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/base/platform"
 )
 
@@ -155,7 +155,7 @@ func (v *View) isAboveLimit(bodyBytes int) bool {
 	return v.MaxRecordBytes != 0 && bodyBytes > v.MaxRecordBytes
 }
 
-func (r *pageReader) decodeEntry(entry Entry) (*pb.TransactionRecord, error) {
+func (r *pageReader) decodeEntry(entry Entry) (*meridianv1.TransactionRecord, error) {
 	r.decoder.Reset()
 	return r.decoder.Decode(entry)
 }

@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/base/codec"
 	"github.com/dovetailforge/meridian/internal/base/platform"
 )
@@ -15,14 +15,14 @@ type Decoder struct {
 	reader  codec.Reader
 	context recordContext
 
-	records        slab[pb.TransactionRecord]
-	effects        slab[pb.Effect]
-	effectPointers slab[*pb.Effect]
-	sessions       slab[pb.Session]
-	leases         slab[pb.Lease]
-	leasePointers  slab[*pb.Lease]
-	results        slab[pb.ActionResult]
-	orderResults   slab[pb.OrderResult]
+	records        slab[meridianv1.TransactionRecord]
+	effects        slab[meridianv1.Effect]
+	effectPointers slab[*meridianv1.Effect]
+	sessions       slab[meridianv1.Session]
+	leases         slab[meridianv1.Lease]
+	leasePointers  slab[*meridianv1.Lease]
+	results        slab[meridianv1.ActionResult]
+	orderResults   slab[meridianv1.OrderResult]
 	ids            slab[uint64]
 	requestIDs     slab[byte]
 }
@@ -42,7 +42,7 @@ func (d *Decoder) Reset() {
 }
 
 // Decode returns the record of entry. Its byte slices alias entry.Body, and it is valid until Reset.
-func (d *Decoder) Decode(entry Entry) (*pb.TransactionRecord, error) {
+func (d *Decoder) Decode(entry Entry) (*meridianv1.TransactionRecord, error) {
 	d.reader, d.context = codec.NewReader(entry.Body), recordContext{transactionID: entry.TransactionID}
 	record := &d.records.allocate(1)[0]
 	record.Timestamp, record.TransactionId = entry.Timestamp, entry.TransactionID
@@ -54,7 +54,7 @@ func (d *Decoder) Decode(entry Entry) (*pb.TransactionRecord, error) {
 		record.Result = d.readResult(mask)
 	}
 	if mask&hasError != 0 {
-		record.Error = new(pb.Error)
+		record.Error = new(meridianv1.Error)
 		d.readMessage(record.Error)
 	}
 	record.Effects = d.effectPointers.allocate(d.reader.Count())
@@ -87,7 +87,7 @@ func readKind(reader *codec.Reader) string {
 	return ""
 }
 
-func (d *Decoder) readRequest(record *pb.TransactionRecord, mask uint64) {
+func (d *Decoder) readRequest(record *meridianv1.TransactionRecord, mask uint64) {
 	if mask&hasActor != 0 {
 		record.Actor = d.reader.Uint()
 		d.context.actor, d.context.effectAccount = record.Actor, record.Actor
@@ -115,7 +115,7 @@ func (d *Decoder) readRequest(record *pb.TransactionRecord, mask uint64) {
 	}
 }
 
-func (d *Decoder) readFootprint(record *pb.TransactionRecord, mask uint64) {
+func (d *Decoder) readFootprint(record *meridianv1.TransactionRecord, mask uint64) {
 	if mask&hasSession != 0 {
 		record.Session = &d.sessions.allocate(1)[0]
 		record.Session.Location, record.Session.Incarnation = d.readAccount(), d.reader.Uint()
@@ -139,7 +139,7 @@ func (d *Decoder) readFootprint(record *pb.TransactionRecord, mask uint64) {
 	}
 }
 
-func (d *Decoder) readResult(mask uint64) *pb.ActionResult {
+func (d *Decoder) readResult(mask uint64) *meridianv1.ActionResult {
 	result := &d.results.allocate(1)[0]
 	result.TransactionId = d.context.transactionID
 	if mask&hasResultTransactionID != 0 {
@@ -169,12 +169,12 @@ func (d *Decoder) readResult(mask uint64) *pb.ActionResult {
 	return result
 }
 
-func (d *Decoder) readEffect(effect *pb.Effect) {
+func (d *Decoder) readEffect(effect *meridianv1.Effect) {
 	header := d.reader.Byte()
-	effect.Type = pb.EffectType(header & escapedEffectType)
+	effect.Type = meridianv1.EffectType(header & escapedEffectType)
 	mask := impliedFields[effect.Type]
 	if effect.Type == escapedEffectType {
-		effect.Type = pb.EffectType(d.reader.Uint())
+		effect.Type = meridianv1.EffectType(d.reader.Uint())
 	}
 	if header&extraFieldsFlag != 0 {
 		mask |= d.reader.Uint()
@@ -189,7 +189,7 @@ func (d *Decoder) readEffect(effect *pb.Effect) {
 	}
 }
 
-func (d *Decoder) readCommonFields(effect *pb.Effect, mask uint64) {
+func (d *Decoder) readCommonFields(effect *meridianv1.Effect, mask uint64) {
 	if mask&fieldItemID != 0 {
 		effect.ItemId = readID(&d.reader, d.context.itemID)
 		d.context.itemID = effect.ItemId
@@ -221,7 +221,7 @@ func (d *Decoder) readCommonFields(effect *pb.Effect, mask uint64) {
 	}
 }
 
-func (d *Decoder) readUncommonFields(effect *pb.Effect, mask uint64) {
+func (d *Decoder) readUncommonFields(effect *meridianv1.Effect, mask uint64) {
 	if mask&fieldItemIDs != 0 {
 		effect.ItemIds = d.readIDs()
 	}
@@ -241,7 +241,7 @@ func (d *Decoder) readUncommonFields(effect *pb.Effect, mask uint64) {
 		effect.Price = d.reader.Int()
 	}
 	if mask&fieldSide != 0 {
-		effect.Side = pb.Side(d.reader.Uint())
+		effect.Side = meridianv1.Side(d.reader.Uint())
 	}
 	if mask&fieldKey != 0 {
 		effect.Key = d.reader.Uint()
@@ -250,7 +250,7 @@ func (d *Decoder) readUncommonFields(effect *pb.Effect, mask uint64) {
 		effect.Epoch = d.reader.Uint()
 	}
 	if mask&fieldItems != 0 && d.reader.Bool() {
-		effect.Items = new(pb.ItemColumns)
+		effect.Items = new(meridianv1.ItemColumns)
 		d.readMessage(effect.Items)
 	}
 	if mask&fieldSlots != 0 {
@@ -258,7 +258,7 @@ func (d *Decoder) readUncommonFields(effect *pb.Effect, mask uint64) {
 	}
 	if mask&fieldLocations != 0 {
 		for range d.reader.Count() {
-			effect.Locations = append(effect.Locations, &pb.LocationRange{First: d.reader.Uint(), Last: d.reader.Uint()})
+			effect.Locations = append(effect.Locations, &meridianv1.LocationRange{First: d.reader.Uint(), Last: d.reader.Uint()})
 		}
 	}
 }

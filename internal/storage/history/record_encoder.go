@@ -3,12 +3,12 @@ package history
 import (
 	"slices"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/base/codec"
 )
 
 // AppendBody appends the encoding of all fields of record but its timestamp and transaction ID.
-func AppendBody(buffer []byte, record *pb.TransactionRecord) []byte {
+func AppendBody(buffer []byte, record *meridianv1.TransactionRecord) []byte {
 	context := recordContext{transactionID: record.TransactionId, actor: record.Actor, effectAccount: record.Actor}
 	mask := getRecordMask(record)
 	buffer = appendKind(codec.AppendUint(buffer, mask), record.Kind)
@@ -35,7 +35,7 @@ func selectBit(condition bool, bit uint64) uint64 {
 	return 0
 }
 
-func getRecordMask(record *pb.TransactionRecord) uint64 {
+func getRecordMask(record *meridianv1.TransactionRecord) uint64 {
 	_, isTimeOrdered := getRequestTime(record.RequestId)
 	mask := selectBit(record.Actor != 0, hasActor) |
 		selectBit(isTimeOrdered, hasTimeOrderedRequestID) |
@@ -68,7 +68,7 @@ func appendKind(buffer []byte, kind string) []byte {
 	return codec.AppendString(append(buffer, 0), kind)
 }
 
-func appendRequest(buffer []byte, record *pb.TransactionRecord, mask uint64) []byte {
+func appendRequest(buffer []byte, record *meridianv1.TransactionRecord, mask uint64) []byte {
 	if mask&hasActor != 0 {
 		buffer = codec.AppendUint(buffer, record.Actor)
 	}
@@ -95,7 +95,7 @@ func appendRequest(buffer []byte, record *pb.TransactionRecord, mask uint64) []b
 	return buffer
 }
 
-func (c *recordContext) appendFootprint(buffer []byte, record *pb.TransactionRecord, mask uint64) []byte {
+func (c *recordContext) appendFootprint(buffer []byte, record *meridianv1.TransactionRecord, mask uint64) []byte {
 	if mask&hasSession != 0 {
 		buffer = codec.AppendUint(c.appendAccount(buffer, record.Session.Location), record.Session.Incarnation)
 	}
@@ -117,7 +117,7 @@ func (c *recordContext) appendFootprint(buffer []byte, record *pb.TransactionRec
 	return buffer
 }
 
-func (c *recordContext) appendResult(buffer []byte, result *pb.ActionResult, mask uint64) []byte {
+func (c *recordContext) appendResult(buffer []byte, result *meridianv1.ActionResult, mask uint64) []byte {
 	if mask&hasResultTransactionID != 0 {
 		buffer = codec.AppendUint(buffer, result.TransactionId)
 	}
@@ -144,12 +144,12 @@ func (c *recordContext) appendResult(buffer []byte, result *pb.ActionResult, mas
 }
 
 // listOrderAmounts returns the signed fields of order in their stored order.
-func listOrderAmounts(order *pb.OrderResult) [7]*int64 {
+func listOrderAmounts(order *meridianv1.OrderResult) [7]*int64 {
 	return [...]*int64{&order.FilledQuantity, &order.FilledValue, &order.Fee, &order.RestingQuantity,
 		&order.MoneyChange, &order.QuantityTaken, &order.QuantityDelivered}
 }
 
-func getEffectMask(effect *pb.Effect) uint64 {
+func getEffectMask(effect *meridianv1.Effect) uint64 {
 	return selectBit(effect.ItemId != 0, fieldItemID) |
 		selectBit(effect.ContainerId != 0, fieldContainerID) |
 		selectBit(len(effect.Attributes) > 0, fieldAttributes) |
@@ -174,7 +174,7 @@ func getEffectMask(effect *pb.Effect) uint64 {
 		selectBit(effect.FirstSlot|effect.LastSlot != 0, fieldSlots)
 }
 
-func (c *recordContext) appendEffect(buffer []byte, effect *pb.Effect) []byte {
+func (c *recordContext) appendEffect(buffer []byte, effect *meridianv1.Effect) []byte {
 	storedType := uint64(min(uint32(effect.Type), escapedEffectType))
 	extra := getEffectMask(effect) &^ impliedFields[storedType]
 	isSameAccount := effect.Account == c.effectAccount
@@ -200,7 +200,7 @@ func (c *recordContext) appendEffect(buffer []byte, effect *pb.Effect) []byte {
 const uncommonFields = fieldItemIDs | fieldExpireTime | fieldRelatedItemID | fieldCommodity | fieldOrderID |
 	fieldPrice | fieldSide | fieldKey | fieldEpoch | fieldItems | fieldSlots | fieldLocations
 
-func (c *recordContext) appendCommonFields(buffer []byte, effect *pb.Effect, mask uint64) []byte {
+func (c *recordContext) appendCommonFields(buffer []byte, effect *meridianv1.Effect, mask uint64) []byte {
 	if mask&fieldItemID != 0 {
 		buffer, c.itemID = appendID(buffer, effect.ItemId, c.itemID), effect.ItemId
 	}
@@ -231,7 +231,7 @@ func (c *recordContext) appendCommonFields(buffer []byte, effect *pb.Effect, mas
 	return buffer
 }
 
-func (c *recordContext) appendUncommonFields(buffer []byte, effect *pb.Effect, mask uint64) []byte {
+func (c *recordContext) appendUncommonFields(buffer []byte, effect *meridianv1.Effect, mask uint64) []byte {
 	if mask&fieldItemIDs != 0 {
 		buffer = appendIDs(buffer, effect.ItemIds)
 	}

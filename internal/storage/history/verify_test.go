@@ -5,7 +5,7 @@ import (
 	"os"
 	"testing"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/base/platform"
 )
 
@@ -26,7 +26,7 @@ func TestVerifyExportReportsDamagedFiles(t *testing.T) {
 
 func BenchmarkVerifyExport(b *testing.B) {
 	log, source := openOnDisk(b, Options{Cache: NewCache(16 << 20)}), newGenerator(1, 33_000)
-	records := make([]*pb.TransactionRecord, 1000)
+	records := make([]*meridianv1.TransactionRecord, 1000)
 	for range 2000 {
 		source.fillRecords(records)
 		appendEntry(log, records)

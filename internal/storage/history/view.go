@@ -5,7 +5,7 @@ import (
 	"math/bits"
 	"slices"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 )
 
@@ -50,7 +50,7 @@ func (v *View) Close() {
 }
 
 // FindRequest returns the latest record with the result or the rejection of (actor, requestID), or nil.
-func (v *View) FindRequest(actor uint64, requestID command.RequestID) (*pb.TransactionRecord, error) {
+func (v *View) FindRequest(actor uint64, requestID command.RequestID) (*meridianv1.TransactionRecord, error) {
 	var candidates []recordAddress
 	from := posting{makeRequestKey(actor, requestID[:]), maxAddress}
 	err := v.visitKey(indexRequest, from, new(int64), func(address recordAddress) bool {

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	v1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 )
 
 type wallet struct {
@@ -56,7 +56,7 @@ type account struct {
 	// lastTaker is the latest call, in real time, that filled an order of the account.
 	lastTaker     *call
 	claims        map[uint64]uint64
-	drawLocations []*v1.LocationRange
+	drawLocations []*meridianv1.LocationRange
 	orders        map[uint64]orderReference
 	openCount     int
 	shortfalls    []shortfall
@@ -86,7 +86,7 @@ func (p *partition) getAccount(id uint64) *account {
 
 func (a *account) getItems() *inventory {
 	for _, packed := range a.packedImports {
-		var columns v1.ItemColumns
+		var columns meridianv1.ItemColumns
 		_ = columns.UnmarshalVT(packed.columns) // applyAccountEffects encoded it.
 		a.items.insertColumns(&columns, packed.firstID)
 	}
@@ -150,7 +150,7 @@ func (a *account) isCheckedOut(held *item, liveEpoch uint64) bool {
 	return false
 }
 
-func (p *partition) applyAccountEffects(s *step, a *account, effects []*v1.Effect) {
+func (p *partition) applyAccountEffects(s *step, a *account, effects []*meridianv1.Effect) {
 	p.walletChanges, p.removedItems = p.walletChanges[:0], p.removedItems[:0]
 	p.containers, p.arrivedItems = a.appendContainers(p.containers[:0], effects), p.arrivedItems[:0]
 	var hasItemEffect bool
@@ -197,7 +197,7 @@ func (p *partition) applyAccountEffects(s *step, a *account, effects []*v1.Effec
 	}
 }
 
-func (p *partition) applyItemEffect(s *step, a *account, effect *v1.Effect) {
+func (p *partition) applyItemEffect(s *step, a *account, effect *meridianv1.Effect) {
 	items := a.getItems()
 	subject := items.find(effect.ItemId)
 	switch effect.Type {
@@ -227,7 +227,7 @@ func (p *partition) applyItemEffect(s *step, a *account, effect *v1.Effect) {
 }
 
 // changeItem applies effect to an item that the account owns, and reports whether it conserves units.
-func (p *partition) changeItem(a *account, subject *item, effect *v1.Effect) (isValid bool) {
+func (p *partition) changeItem(a *account, subject *item, effect *meridianv1.Effect) (isValid bool) {
 	isValid = subject.itemType == effect.ItemType
 	subject.version = effect.Version
 	switch effect.Type {
@@ -265,7 +265,7 @@ func (p *partition) deleteItem(a *account, id uint64) {
 	}
 }
 
-func (p *partition) applyStatusEffect(s *step, a *account, effect *v1.Effect) {
+func (p *partition) applyStatusEffect(s *step, a *account, effect *meridianv1.Effect) {
 	leaseEpoch := effect.Epoch
 	switch effect.Type {
 	case claimSet:
@@ -302,7 +302,7 @@ func (p *partition) applyStatusEffect(s *step, a *account, effect *v1.Effect) {
 	}
 }
 
-func (a *account) applyOrderEffect(s *step, effect *v1.Effect) {
+func (a *account) applyOrderEffect(s *step, effect *meridianv1.Effect) {
 	if a.orders == nil {
 		a.orders = map[uint64]orderReference{}
 	}

@@ -9,13 +9,13 @@ import (
 
 	"github.com/tidwall/btree"
 
-	v1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 )
 
 // order is a resting order. The orders of a level form a list, oldest first.
 type order struct {
 	id, account                  uint64
-	side                         v1.Side
+	side                         meridianv1.Side
 	price, remainder, expireTime int64
 	// container is the delivery container, and metadata a hash.
 	container, metadata uint64
@@ -59,7 +59,7 @@ type book struct {
 	candles      []candle
 	isHalted     bool
 	// fees is nil for the default.
-	fees *v1.BookFees
+	fees *meridianv1.BookFees
 }
 
 func (p *partition) getBook(commodity uint64) *book {
@@ -72,7 +72,7 @@ func (p *partition) getBook(commodity uint64) *book {
 }
 
 // getRank orders the prices of one side from best to worst.
-func getRank(side v1.Side, price int64) int64 {
+func getRank(side meridianv1.Side, price int64) int64 {
 	if side == sideBuy {
 		return -price
 	}
@@ -80,7 +80,7 @@ func getRank(side v1.Side, price int64) int64 {
 }
 
 // getEscrow returns what a book holds for quantity units of a resting order.
-func getEscrow(side v1.Side, price, quantity int64) (money, goods int64) {
+func getEscrow(side meridianv1.Side, price, quantity int64) (money, goods int64) {
 	if side == sideBuy {
 		return price * quantity, 0
 	}
@@ -88,14 +88,14 @@ func getEscrow(side v1.Side, price, quantity int64) (money, goods int64) {
 }
 
 // getMakerProceeds returns what a fill adds to the payable of the resting order's account.
-func getMakerProceeds(fill *v1.Effect) (money, goods int64) {
+func getMakerProceeds(fill *meridianv1.Effect) (money, goods int64) {
 	if fill.Side == sideBuy {
 		return 0, fill.Quantity
 	}
 	return fill.Price*fill.Quantity - fill.Amount, 0
 }
 
-func (b *book) getLevels(side v1.Side) *btree.Map[int64, *level] {
+func (b *book) getLevels(side meridianv1.Side) *btree.Map[int64, *level] {
 	if side == sideBuy {
 		return &b.bids
 	}
@@ -125,7 +125,7 @@ func (b *book) listOrders(account uint64, getKey func(*order) uint64) []*order {
 	return slices.SortedFunc(maps.Values(held.orders), func(left, right *order) int { return cmp.Compare(getKey(left), getKey(right)) })
 }
 
-func (b *book) addOrder(effect *v1.Effect, exactFees *big.Int) {
+func (b *book) addOrder(effect *meridianv1.Effect, exactFees *big.Int) {
 	levels, rank := b.getLevels(effect.Side), getRank(effect.Side, effect.Price)
 	queue, found := levels.Get(rank)
 	if !found {
@@ -225,14 +225,14 @@ func (b *book) addToCandle(timestamp, price, quantity int64) {
 	last.high, last.low, last.close, last.volume = max(last.high, price), min(last.low, price), price, last.volume.add(quantity)
 }
 
-func (p *partition) applyBookEffects(s *step, b *book, effects []*v1.Effect) {
+func (p *partition) applyBookEffects(s *step, b *book, effects []*meridianv1.Effect) {
 	// takerFees becomes the exactFees of the order that comes to rest. An amendment first cancels that order.
 	var takerFees *big.Int
 	for _, effect := range effects {
 		switch effect.Type {
 		case bookFeesSet:
 			if b.fees = nil; effect.Flag {
-				b.fees = &v1.BookFees{SaleRatePpm: uint32(effect.Amount), BrokerRatePpm: uint32(effect.Quantity), Recipient: effect.Key}
+				b.fees = &meridianv1.BookFees{SaleRatePpm: uint32(effect.Amount), BrokerRatePpm: uint32(effect.Quantity), Recipient: effect.Key}
 			}
 		case brokerFeePaid:
 			b.creditFee(effect)
@@ -260,7 +260,7 @@ func (p *partition) applyBookEffects(s *step, b *book, effects []*v1.Effect) {
 	}
 }
 
-func (p *partition) applyOrderReduction(s *step, b *book, effect *v1.Effect) {
+func (p *partition) applyOrderReduction(s *step, b *book, effect *meridianv1.Effect) {
 	reduced := b.findOrder(effect.Account, effect.OrderId)
 	closesOrder := effect.Type == orderCancelled || effect.Type == orderExpired
 	if reduced == nil || reduced.side != effect.Side || reduced.price != effect.Price ||

@@ -10,7 +10,7 @@ import (
 	"google.golang.org/protobuf/reflect/protorange"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
-	v1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
 )
 
@@ -22,23 +22,23 @@ var callSequences = []func(*randomCaller, context.Context){
 }
 
 // drawUncontestedBid returns a bid in a book that only these sequences use, so that it is likely to rest.
-func (c *randomCaller) drawUncontestedBid() *v1.PlaceOrder {
-	return &v1.PlaceOrder{Commodity: commodityCount + c.drawCommodity(), Side: v1.Side_SIDE_BUY, Price: 60 + c.drawQuantity(), Quantity: 5}
+func (c *randomCaller) drawUncontestedBid() *meridianv1.PlaceOrder {
+	return &meridianv1.PlaceOrder{Commodity: commodityCount + c.drawCommodity(), Side: meridianv1.Side_SIDE_BUY, Price: 60 + c.drawQuantity(), Quantity: 5}
 }
 
-func (c *randomCaller) placeFundedBid(ctx context.Context, account uint64, bid *v1.PlaceOrder) {
+func (c *randomCaller) placeFundedBid(ctx context.Context, account uint64, bid *meridianv1.PlaceOrder) {
 	c.sendCall(ctx, c.service, newMoneyMint(account, bid.Price*bid.Quantity))
 	c.sendCall(ctx, c.operator, client.NewPlaceOrder(client.Party{Account: account}, bid))
 }
 
 // prepareSale returns an order that sells into bid, from a new stack of a random account.
-func (c *randomCaller) prepareSale(ctx context.Context, bid *v1.PlaceOrder) *v1.Request {
+func (c *randomCaller) prepareSale(ctx context.Context, bid *meridianv1.PlaceOrder) *meridianv1.Request {
 	party := client.Party{Account: c.drawAccount()}
 	mint := newItemMint(party)
 	mint.GetAction().GetTransaction().Operations[0].GetMintItem().Type = bid.Commodity
 	stackID := drawElement(c, c.sendCall(ctx, c.service, mint).GetAction().GetCreatedItemIds(), 1)
-	return client.NewPlaceOrder(party, &v1.PlaceOrder{
-		Commodity: bid.Commodity, Side: v1.Side_SIDE_SELL, Price: bid.Price, Quantity: 2, ItemId: stackID, ImmediateOrCancel: true,
+	return client.NewPlaceOrder(party, &meridianv1.PlaceOrder{
+		Commodity: bid.Commodity, Side: meridianv1.Side_SIDE_SELL, Price: bid.Price, Quantity: 2, ItemId: stackID, ImmediateOrCancel: true,
 	})
 }
 
@@ -47,7 +47,7 @@ func (c *randomCaller) tradeWithFrozenAccount(ctx context.Context) {
 	sale := c.prepareSale(ctx, bid)
 	c.placeFundedBid(ctx, account, bid)
 	c.sendCall(ctx, c.operator, newFreeze(account, true))
-	c.sendCall(ctx, c.service, client.NewRead(&v1.BookQuery{Commodity: bid.Commodity, Account: account, Depth: 3}))
+	c.sendCall(ctx, c.service, client.NewRead(&meridianv1.BookQuery{Commodity: bid.Commodity, Account: account, Depth: 3}))
 	c.sendCall(ctx, c.service, sale)
 	c.placeFundedBid(ctx, account, bid)
 	c.sendCall(ctx, c.operator, newFreeze(account, false))
@@ -61,7 +61,7 @@ func (c *randomCaller) tradeWithExpiredOrder(ctx context.Context) {
 	c.placeFundedBid(ctx, c.drawAccount(), bid)
 	time.Sleep(time.Until(expireTime))
 	if c.isDrawn(30) {
-		c.sendCall(ctx, c.service, client.NewRead(&v1.BookQuery{Commodity: bid.Commodity, Depth: 3}))
+		c.sendCall(ctx, c.service, client.NewRead(&meridianv1.BookQuery{Commodity: bid.Commodity, Depth: 3}))
 	}
 	c.sendCall(ctx, c.service, sale)
 }
@@ -72,17 +72,17 @@ func (c *randomCaller) requireChangedContents(ctx context.Context) {
 	if len(ids) == 0 {
 		return
 	}
-	read := func() *v1.ReadResult {
-		return c.sendCall(ctx, c.service, client.NewRead(nil, &v1.AccountQuery{Account: account, ItemIds: ids})).GetRead()
+	read := func() *meridianv1.ReadResult {
+		return c.sendCall(ctx, c.service, client.NewRead(nil, &meridianv1.AccountQuery{Account: account, ItemIds: ids})).GetRead()
 	}
 	if c.isDrawn(50) {
 		c.sendCall(ctx, c.service, newBurn(account, ids[2]))
 	}
-	seen := drawElement(c, drawElement(c, read().GetAccounts(), nil).GetItems(), &v1.Item{Id: ids[0], Version: 1})
+	seen := drawElement(c, drawElement(c, read().GetAccounts(), nil).GetItems(), &meridianv1.Item{Id: ids[0], Version: 1})
 	if c.isDrawn(70) {
-		c.sendCall(ctx, c.service, drawElement(c, []*v1.Request{
+		c.sendCall(ctx, c.service, drawElement(c, []*meridianv1.Request{
 			newBurn(account, ids[2]), newMove(account, c.drawAccount(), ids[1+c.random.IntN(2)]), newMoveInto(client.Party{Account: account}, ids[3], ids[1]),
-			client.NewPlaceOrder(client.Party{Account: account}, &v1.PlaceOrder{Commodity: ore, Side: v1.Side_SIDE_SELL, Price: 1, Quantity: 1, ItemId: ids[2]}),
+			client.NewPlaceOrder(client.Party{Account: account}, &meridianv1.PlaceOrder{Commodity: ore, Side: meridianv1.Side_SIDE_SELL, Price: 1, Quantity: 1, ItemId: ids[2]}),
 		}, nil))
 	}
 	c.sendCall(ctx, c.service, newGuardedMove(account, c.drawAccount(), seen.Id, seen.Version, max(seen.ContentsVersion, 1)))
@@ -98,9 +98,9 @@ func (c *randomCaller) removeCheckedOutCargo(ctx context.Context) {
 	if len(ids) == 0 || session == nil {
 		return
 	}
-	checkout := c.sendCall(ctx, c.instance, setSession(session, client.NewCheckout(account, &v1.Checkout{ItemIds: ids[:1], ReplaceEpoch: lastEpoch})))
+	checkout := c.sendCall(ctx, c.instance, setSession(session, client.NewCheckout(account, &meridianv1.Checkout{ItemIds: ids[:1], ReplaceEpoch: lastEpoch})))
 	c.sendCall(ctx, c.instance, setSession(session, newMoveInto(client.Party{Account: account, Epoch: checkout.GetAction().GetEpoch()}, ids[3], ids[1])))
-	c.sendCall(ctx, c.service, &v1.Request{Body: &v1.Request_GetItem{GetItem: &v1.GetItem{ItemId: ids[3]}}})
+	c.sendCall(ctx, c.service, &meridianv1.Request{Body: &meridianv1.Request_GetItem{GetItem: &meridianv1.GetItem{ItemId: ids[3]}}})
 	c.sendCall(ctx, c.service, newMove(account, c.drawAccount(), ids[3]))
 }
 
@@ -118,11 +118,11 @@ func (c *randomCaller) sendAfterClosure(ctx context.Context) {
 	for range 3 {
 		switch c.random.IntN(5) {
 		case 0:
-			c.sendCall(ctx, c.instance, setRequestID(requestID, setSession(session, client.NewCheckout(actor, &v1.Checkout{}))))
+			c.sendCall(ctx, c.instance, setRequestID(requestID, setSession(session, client.NewCheckout(actor, &meridianv1.Checkout{}))))
 		case 1:
 			c.sendCall(ctx, c.drawSender(), client.NewResolve(actor, requestID))
 		case 2:
-			c.sendCall(ctx, c.service, &v1.Request{Body: &v1.Request_GetTransaction{GetTransaction: &v1.GetTransaction{Actor: actor, RequestId: requestID}}})
+			c.sendCall(ctx, c.service, &meridianv1.Request{Body: &meridianv1.Request_GetTransaction{GetTransaction: &meridianv1.GetTransaction{Actor: actor, RequestId: requestID}}})
 		default:
 			c.sendCall(ctx, c.service, payment)
 		}
@@ -130,7 +130,7 @@ func (c *randomCaller) sendAfterClosure(ctx context.Context) {
 }
 
 // setExtremeValues returns a copy of request in which up to two integers, set or not, are at a limit of their type.
-func (c *randomCaller) setExtremeValues(request *v1.Request) *v1.Request {
+func (c *randomCaller) setExtremeValues(request *meridianv1.Request) *meridianv1.Request {
 	type integerField struct {
 		message    protoreflect.Message
 		descriptor protoreflect.FieldDescriptor

@@ -17,7 +17,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	v1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
 )
 
@@ -37,7 +37,7 @@ type Options struct {
 	NeverUpgraded bool
 	// FindCredential, if set, returns the name and the role with which a call was sent, or nil. Records hold
 	// neither, and without them a closure's credential is compared only with that of other closures.
-	FindCredential func(recordPath string, callID uint64) *v1.Credential
+	FindCredential func(recordPath string, callID uint64) *meridianv1.Credential
 	// CompleteRecords states that the records hold every action ever sent to the cluster, imports aside.
 	// Any other transaction is then a violation.
 	CompleteRecords bool
@@ -48,7 +48,7 @@ type Options struct {
 }
 
 // historySource passes the whole history to consume, in serial order, and returns consume's error.
-type historySource func(consume func([]*v1.TransactionRecord) error) error
+type historySource func(consume func([]*meridianv1.TransactionRecord) error) error
 
 // Verify reads the final state of every account and book that the records name, and then checks the
 // records and those reads against the history. It replays those accounts, or all if there are no records.
@@ -83,7 +83,7 @@ func Verify(ctx context.Context, options Options) (*Report, error) {
 	if err := run.records.addFiles(finalReads); err != nil {
 		return nil, err
 	}
-	return run.checkHistory(func(consume func([]*v1.TransactionRecord) error) error {
+	return run.checkHistory(func(consume func([]*meridianv1.TransactionRecord) error) error {
 		if err := prefix.stream(ctx, options.Client.Feed, consume); err != nil {
 			return err
 		}
@@ -93,7 +93,7 @@ func Verify(ctx context.Context, options Options) (*Report, error) {
 
 // VerifyEvents checks events, whose call IDs are unique, against history, which holds every committed
 // transaction in serial order. It does no I/O, and ignores options.Client and options.RecordPaths.
-func VerifyEvents(events []*v1.ClientEvent, history []*v1.TransactionRecord, options Options) (*Report, error) {
+func VerifyEvents(events []*meridianv1.ClientEvent, history []*meridianv1.TransactionRecord, options Options) (*Report, error) {
 	file := recordFile{name: "events"}
 	for _, event := range events {
 		if err := file.appendEvent(event); err != nil {
@@ -104,7 +104,7 @@ func VerifyEvents(events []*v1.ClientEvent, history []*v1.TransactionRecord, opt
 	if err != nil {
 		return nil, err
 	}
-	return run.checkHistory(func(consume func([]*v1.TransactionRecord) error) error { return consume(history) })
+	return run.checkHistory(func(consume func([]*meridianv1.TransactionRecord) error) error { return consume(history) })
 }
 
 // verification is the state that all stages of one check share.
@@ -118,8 +118,8 @@ type verification struct {
 	getPresentTime func() int64
 	neverUpgraded  bool
 	upgrade        upgradeBoundary
-	findCredential func(recordPath string, callID uint64) *v1.Credential
-	// closures holds, for each credential ID, the first *v1.Closure that named it.
+	findCredential func(recordPath string, callID uint64) *meridianv1.Credential
+	// closures holds, for each credential ID, the first *meridianv1.Closure that named it.
 	closures sync.Map
 	// skipsOtherAccounts is set if only the accounts that the records mention are replayed.
 	skipsOtherAccounts bool

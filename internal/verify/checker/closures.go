@@ -3,16 +3,16 @@ package checker
 import (
 	"math"
 
-	v1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 )
 
 // reservedAccount is the actor of the CLI's halts and tickets.
 const reservedAccount uint64 = math.MaxUint64
 
-func (c *call) isClosed() bool { return v1.Code(c.code) == v1.Code_CODE_REQUEST_CLOSED }
+func (c *call) isClosed() bool { return meridianv1.Code(c.code) == meridianv1.Code_CODE_REQUEST_CLOSED }
 
 // getClosure returns the closure in the response to c, or in the stored rejection that it looked up.
-func (r *recordSet) getClosure(c *call) *v1.Closure {
+func (r *recordSet) getClosure(c *call) *meridianv1.Closure {
 	response := r.getResponse(c)
 	if c.kind == callGetTransaction {
 		return response.GetTransaction().GetError().GetClosure()
@@ -21,7 +21,7 @@ func (r *recordSet) getClosure(c *call) *v1.Closure {
 }
 
 // getCaller returns the credential with which c was sent, or nil if it is not known.
-func (v *verification) getCaller(c *call) *v1.Credential {
+func (v *verification) getCaller(c *call) *meridianv1.Credential {
 	if v.findCredential == nil {
 		return nil
 	}
@@ -39,7 +39,7 @@ func (v *verification) checkClosure(c *call, firstIndex int32) {
 		v.reportCall(PromiseClosure, c, "the closure {%v} names no credential", closure)
 		return
 	}
-	if first, _ := v.closures.LoadOrStore(closure.CredentialId, closure); !closure.EqualVT(first.(*v1.Closure)) {
+	if first, _ := v.closures.LoadOrStore(closure.CredentialId, closure); !closure.EqualVT(first.(*meridianv1.Closure)) {
 		v.reportCall(PromiseClosure, c, "the closures {%v} and {%v} describe one credential differently", closure, first)
 	}
 	switch caller := v.getCaller(c); {
@@ -48,7 +48,7 @@ func (v *verification) checkClosure(c *call, firstIndex int32) {
 		v.reportCall(PromiseClosure, c, "an instance's closure {%v} was applied to an action without a session", closure)
 	case request.GetResolveRequest().GetActor() == reservedAccount:
 		v.reportCall(PromiseClosure, c, "an instance closed a request ID of the reserved account: {%v}", closure)
-	case c.kind == callResolve && caller != nil && caller.Role != v1.Role_ROLE_INSTANCE:
+	case c.kind == callResolve && caller != nil && caller.Role != meridianv1.Role_ROLE_INSTANCE:
 		v.reportCall(PromiseClosure, c, "the caller %q got an instance's closure {%v}, expected its own", caller.Name, closure)
 	}
 	if !v.hasCloser(closure, firstIndex) {
@@ -57,14 +57,14 @@ func (v *verification) checkClosure(c *call, firstIndex int32) {
 }
 
 // hasCloser reports whether a call of the chain may have stored closure, or none of them is a ResolveRequest.
-func (v *verification) hasCloser(closure *v1.Closure, firstIndex int32) bool {
+func (v *verification) hasCloser(closure *meridianv1.Closure, firstIndex int32) bool {
 	var hasResolve bool
 	for c := range v.requests.iterateChain(firstIndex) {
 		if c.kind != callResolve || !c.isClosed() && !c.isUnknown() {
 			continue
 		}
 		hasResolve = true
-		if caller := v.getCaller(c); caller == nil || caller.Name == closure.CredentialName && closure.SessionsOnly == (caller.Role == v1.Role_ROLE_INSTANCE) {
+		if caller := v.getCaller(c); caller == nil || caller.Name == closure.CredentialName && closure.SessionsOnly == (caller.Role == meridianv1.Role_ROLE_INSTANCE) {
 			return true
 		}
 	}

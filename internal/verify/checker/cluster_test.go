@@ -13,7 +13,7 @@ import (
 	"testing"
 	"time"
 
-	v1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
 	"github.com/dovetailforge/meridian/internal/admin/localcluster"
 	"github.com/dovetailforge/meridian/internal/admin/localcluster/clustertest"
@@ -98,8 +98,8 @@ func TestRecordOfOneClientAmongOthersIsChecked(t *testing.T) {
 	other := &scenarioRun{t: t, ledger: cluster.dial(t, "operator", client.Options{})}
 	recorded := &scenarioRun{t: t, ledger: cluster.dial(t, "operator", client.Options{Recorder: cluster.recorder})}
 	importItem := func(account uint64) uint64 {
-		items := &v1.ItemColumns{Types: []uint32{ore}, Quantities: []int64{5}}
-		action := &v1.Action{Body: &v1.Action_ImportAccount{ImportAccount: &v1.ImportAccount{Items: items}}}
+		items := &meridianv1.ItemColumns{Types: []uint32{ore}, Quantities: []int64{5}}
+		action := &meridianv1.Action{Body: &meridianv1.Action_ImportAccount{ImportAccount: &meridianv1.ImportAccount{Items: items}}}
 		return other.commit("import", client.NewAction(client.Party{Account: account}, action)).CreatedItemIds[0]
 	}
 	firstID, secondID := importItem(seller), importItem(buyer)
@@ -132,7 +132,7 @@ func TestCountersThatRestoreRaisedAreNoViolation(t *testing.T) {
 	checkOutAccount := func() (incarnation, epoch uint64) {
 		run := &scenarioRun{t: t, ledger: cluster.dial(t, "instance", client.Options{Recorder: cluster.recorder})}
 		session := run.openSession("open")
-		return session.Incarnation, run.commit("checkout", setSession(session, client.NewCheckout(player, &v1.Checkout{}))).Epoch
+		return session.Incarnation, run.commit("checkout", setSession(session, client.NewCheckout(player, &meridianv1.Checkout{}))).Epoch
 	}
 	checkOutAccount()
 	backupDirectory := filepath.Join(t.TempDir(), "backup")
@@ -190,10 +190,10 @@ func TestContendedRandomTrafficKeepsEveryPromiseUnderFaults(t *testing.T) {
 	if report.ExecutedCount == 0 || report.ReadCount == 0 || report.RejectionCount == 0 {
 		t.Errorf("report %+v, expected transactions, reads and rejections", *report)
 	}
-	for _, code := range []v1.Code{
-		v1.Code_CODE_STALE_LEASE, v1.Code_CODE_INSUFFICIENT_FUNDS, v1.Code_CODE_INSUFFICIENT_QUANTITY,
-		v1.Code_CODE_ITEM_NOT_OWNED, v1.Code_CODE_LEASE_HELD, v1.Code_CODE_ORDER_NOT_FOUND,
-		v1.Code_CODE_REQUEST_CLOSED, v1.Code_CODE_ITEM_CHECKED_OUT, v1.Code_CODE_PRECONDITION_FAILED, v1.Code_CODE_ACCOUNT_FROZEN,
+	for _, code := range []meridianv1.Code{
+		meridianv1.Code_CODE_STALE_LEASE, meridianv1.Code_CODE_INSUFFICIENT_FUNDS, meridianv1.Code_CODE_INSUFFICIENT_QUANTITY,
+		meridianv1.Code_CODE_ITEM_NOT_OWNED, meridianv1.Code_CODE_LEASE_HELD, meridianv1.Code_CODE_ORDER_NOT_FOUND,
+		meridianv1.Code_CODE_REQUEST_CLOSED, meridianv1.Code_CODE_ITEM_CHECKED_OUT, meridianv1.Code_CODE_PRECONDITION_FAILED, meridianv1.Code_CODE_ACCOUNT_FROZEN,
 	} {
 		if world.codeCounts[code] == 0 {
 			t.Errorf("the traffic caused no %v", code)

@@ -1,6 +1,6 @@
 package checker
 
-import v1 "github.com/dovetailforge/meridian/api/meridian/v1"
+import meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 
 // This file has the rules by which an operation depends on the earlier ones of its transaction.
 
@@ -11,7 +11,7 @@ type itemName interface {
 }
 
 // mergeSource is the itemName of a merge's source.
-type mergeSource struct{ merge *v1.MergeItems }
+type mergeSource struct{ merge *meridianv1.MergeItems }
 
 func (m mergeSource) GetItemId() uint64        { return m.merge.SourceItemId } //nolint:revive // The generated code's name.
 func (m mergeSource) GetItemOperation() uint32 { return m.merge.SourceOperation }
@@ -34,7 +34,7 @@ func (e *execution) markShipped(id uint64) {
 // account before, unless operationNumber names it.
 func (e *execution) checkNameable(id uint64, operationNumber uint32) bool {
 	if e.shippedIDs.contains(id) || operationNumber == 0 && e.account.getItems().find(id) == nil {
-		e.fail(v1.Code_CODE_ITEM_NOT_OWNED, id)
+		e.fail(meridianv1.Code_CODE_ITEM_NOT_OWNED, id)
 		return false
 	}
 	return true
@@ -52,7 +52,7 @@ func (e *execution) takeNamedSubject(name itemName) (subject item, found bool) {
 func (e *execution) burnContents(container uint64, depth int) {
 	for _, id := range e.items.listContents(container) {
 		if e.shippedIDs.contains(id) {
-			e.fail(v1.Code_CODE_CONTAINER_NOT_EMPTY, container)
+			e.fail(meridianv1.Code_CODE_CONTAINER_NOT_EMPTY, container)
 		} else if content, found := e.takeSubject(id); found && depth < maxDepth {
 			e.burnContents(id, depth+1)
 			content.version = 0
@@ -63,7 +63,7 @@ func (e *execution) burnContents(container uint64, depth int) {
 }
 
 // executeBurnUpTo runs the burn whose amount is at resultIndex of ActionResult.burned_amounts.
-func (e *execution) executeBurnUpTo(burn *v1.BurnMoney, resultIndex int) {
+func (e *execution) executeBurnUpTo(burn *meridianv1.BurnMoney, resultIndex int) {
 	e.isUsed = true
 	balance := e.walletChanges.getChange(burn.Currency).add(e.account.getBalance(burn.Currency))
 	amount := max(0, min(burn.Amount, balance.saturate()))
@@ -72,7 +72,7 @@ func (e *execution) executeBurnUpTo(burn *v1.BurnMoney, resultIndex int) {
 	}
 	if record := e.step.record; record != nil {
 		if amounts := record.Result.GetBurnedAmounts(); resultIndex >= len(amounts) || amounts[resultIndex] != amount {
-			e.fail(v1.Code_CODE_INSUFFICIENT_FUNDS, uint64(burn.Currency))
+			e.fail(meridianv1.Code_CODE_INSUFFICIENT_FUNDS, uint64(burn.Currency))
 		}
 	}
 }

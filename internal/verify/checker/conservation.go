@@ -1,7 +1,7 @@
 package checker
 
 import (
-	v1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 )
 
 // The flows of a transaction that must each sum to zero.
@@ -51,7 +51,7 @@ func (p *preparer) checkConservation(s *step) {
 	}
 }
 
-func (f *flowSums) addAccountEffect(effect *v1.Effect, isSettlement bool) {
+func (f *flowSums) addAccountEffect(effect *meridianv1.Effect, isSettlement bool) {
 	account, other, itemType, commodity := effect.Account, effect.Counterparty, uint64(effect.ItemType), uint64(effect.Commodity)
 	switch effect.Type {
 	case moneySent:
@@ -82,7 +82,7 @@ func (f *flowSums) addAccountEffect(effect *v1.Effect, isSettlement bool) {
 }
 
 // addBookEffect adds the growth of the book's escrow, payables included, and the burned fees.
-func (f *flowSums) addBookEffect(effect *v1.Effect) {
+func (f *flowSums) addBookEffect(effect *meridianv1.Effect) {
 	var money, goods int64
 	orderMoney, orderGoods := getEscrow(effect.Side, effect.Price, effect.Quantity)
 	commodity := uint64(effect.Commodity)

@@ -3,7 +3,7 @@ package checker
 import (
 	"slices"
 
-	v1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 )
 
 // contentsNote is what the model keeps for the few items whose contents version needs more than a count.
@@ -44,9 +44,9 @@ func (e *execution) checkContentsVersion(actual *item, expectedVersion uint64) {
 	switch minVersion, maxVersion := e.contentsNotes.getRange(actual); {
 	case minVersion == expectedVersion && maxVersion == expectedVersion:
 	case s.isAfterUpgrade && (expectedVersion < minVersion || expectedVersion > maxVersion):
-		e.fail(v1.Code_CODE_PRECONDITION_FAILED, actual.id)
+		e.fail(meridianv1.Code_CODE_PRECONDITION_FAILED, actual.id)
 	default:
-		e.allowFailure(v1.Code_CODE_PRECONDITION_FAILED)
+		e.allowFailure(meridianv1.Code_CODE_PRECONDITION_FAILED)
 	}
 	if s.record != nil && s.isAfterUpgrade {
 		e.guardedItems = append(e.guardedItems, actual.id)
@@ -64,7 +64,7 @@ func (p *partition) noteGuards(s *step) {
 }
 
 // appendContainers appends, with repeats, the containers above each item of a that effects name.
-func (a *account) appendContainers(containers []uint64, effects []*v1.Effect) []uint64 {
+func (a *account) appendContainers(containers []uint64, effects []*meridianv1.Effect) []uint64 {
 	var previous uint64
 	appendAbove := func(id uint64) {
 		held := a.items.find(id)
@@ -87,7 +87,7 @@ func (a *account) appendContainers(containers []uint64, effects []*v1.Effect) []
 }
 
 // raiseContentsVersions follows the effects of s. p.containers holds the containers from before them.
-func (p *partition) raiseContentsVersions(s *step, a *account, effects []*v1.Effect) {
+func (p *partition) raiseContentsVersions(s *step, a *account, effects []*meridianv1.Effect) {
 	if p.containers = a.appendContainers(p.containers, effects); len(p.containers) == 0 {
 		return
 	}

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	v1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/verify/checker"
 )
 
@@ -21,14 +21,14 @@ func (s *scenario) shiftRealTime(offset time.Duration) {
 // setExpireTime changes the expire time of the order that the call name placed.
 func (s *scenario) setExpireTime(name string, expireTime int64) {
 	s.getAction(name).GetPlaceOrder().ExpireTime = expireTime
-	s.getEffect(name, v1.EffectType_EFFECT_TYPE_ORDER_RESTED).ExpireTime = expireTime
+	s.getEffect(name, meridianv1.EffectType_EFFECT_TYPE_ORDER_RESTED).ExpireTime = expireTime
 }
 
 // deleteCall removes the call name, and its transaction if it has one.
 func (s *scenario) deleteCall(name string) {
 	if s.getAction(name) != nil && s.getResponse(name).Error == nil {
 		deleted := s.getRecord(name)
-		s.deleteRecords(func(record *v1.TransactionRecord) bool { return record == deleted })
+		s.deleteRecords(func(record *meridianv1.TransactionRecord) bool { return record == deleted })
 	}
 	index := slices.Index(s.names, name)
 	s.names, s.events = slices.Delete(slices.Clone(s.names), index, index+1), slices.Delete(s.events, 2*index, 2*index+2)
@@ -37,12 +37,12 @@ func (s *scenario) deleteCall(name string) {
 // moveTransaction gives the transaction of the call name another timestamp.
 func (s *scenario) moveTransaction(name string, timestamp int64) {
 	s.getRecord(name).Timestamp, s.getResponse(name).Timestamp = timestamp, timestamp
-	slices.SortStableFunc(s.history, func(left, right *v1.TransactionRecord) int { return int(left.Timestamp - right.Timestamp) })
+	slices.SortStableFunc(s.history, func(left, right *meridianv1.TransactionRecord) int { return int(left.Timestamp - right.Timestamp) })
 }
 
 // keepFrozenOrderOpen removes the cancellation of the frozen account's order, and the settlement of its escrow.
 func (s *scenario) keepFrozenOrderOpen() {
-	s.deleteRecords(func(record *v1.TransactionRecord) bool {
+	s.deleteRecords(func(record *meridianv1.TransactionRecord) bool {
 		return record.Kind == ".freeze_cancellation" || record.Kind == ".settlement" && record.Effects[0].Account == frozenBidder
 	})
 }
@@ -64,11 +64,11 @@ func (s *scenario) burnCargo() {
 	effect := record.Effects[0]
 	effect.Account, effect.ItemId, effect.Version = pilot, action.GetTransaction().Operations[0].GetBurnItem().ItemId, 3
 	_, event := s.getEvents("burn cargo")
-	event.Response = &v1.Response{Action: record.Result}
+	event.Response = &meridianv1.Response{Action: record.Result}
 	s.moveTransaction("burn cargo", record.Timestamp)
 }
 
-func (s *scenario) getReadItem(name string) *v1.Item {
+func (s *scenario) getReadItem(name string) *meridianv1.Item {
 	return s.getResponse(name).Read.Accounts[0].Items[0]
 }
 
@@ -76,7 +76,9 @@ func (s *scenario) setContentsPrecondition(name string, version uint64) {
 	s.getAction(name).GetTransaction().Preconditions[0].GetItem().ContentsVersion = &version
 }
 
-func (s *scenario) getClosure(name string) *v1.Closure { return s.getResponse(name).Error.Closure }
+func (s *scenario) getClosure(name string) *meridianv1.Closure {
+	return s.getResponse(name).Error.Closure
+}
 
 // copyResponse gives the call name the response of the call source.
 func (s *scenario) copyResponse(name, source string) {
@@ -137,7 +139,7 @@ var freezeCorruptions = []corruption{
 	}},
 	{name: "an order fills before the freeze has succeeded", apply: func(s *scenario) {
 		s.fillAfterFreeze()
-		s.setCode("freeze", v1.Code_CODE_UNAVAILABLE)
+		s.setCode("freeze", meridianv1.Code_CODE_UNAVAILABLE)
 	}},
 }
 
@@ -216,7 +218,7 @@ var ticketCorruptions = []corruption{
 
 // setLastIncarnation changes the incarnation that the call "reopen" got.
 func (s *scenario) setLastIncarnation(incarnation uint64, isRestored bool) {
-	record := s.findRecord(func(record *v1.TransactionRecord) bool {
+	record := s.findRecord(func(record *meridianv1.TransactionRecord) bool {
 		return record.Kind == ".open_session" && record.Result.Epoch == 2
 	})
 	s.getResponse("reopen").Session.Session.Incarnation, record.Result.Epoch = incarnation, incarnation
@@ -238,11 +240,11 @@ var counterCorruptions = []corruption{
 // upgradeAfter makes the responses up to the call name look like the first release's.
 func (s *scenario) upgradeAfter(name string) {
 	for _, event := range s.events[:2*slices.Index(s.names, name)+2] {
-		items := []*v1.Item{event.Response.GetItem().GetItem()}
+		items := []*meridianv1.Item{event.Response.GetItem().GetItem()}
 		for _, view := range event.Response.GetRead().GetAccounts() {
 			items = append(items, view.Items...)
 		}
-		for _, shown := range slices.DeleteFunc(items, func(shown *v1.Item) bool { return shown == nil }) {
+		for _, shown := range slices.DeleteFunc(items, func(shown *meridianv1.Item) bool { return shown == nil }) {
 			// Only the cargo is checked out without being listed.
 			shown.ContentsVersion, shown.CheckedOut = 0, false
 		}
@@ -293,7 +295,7 @@ func (s *scenario) appendUpgradedRead() {
 	request, response := s.getEvents("box after trade")
 	for range 2 {
 		last := s.events[len(s.events)-1]
-		added := cloneMessages([]*v1.ClientEvent{request, response})
+		added := cloneMessages([]*meridianv1.ClientEvent{request, response})
 		for index, event := range added {
 			event.CallId, event.Time = 1<<40+uint64(len(s.events)), last.Time+1+int64(index)
 		}

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	v1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/verify/checker"
 )
 
@@ -28,7 +28,7 @@ type corruption struct {
 var durabilityCorruptions = []corruption{
 	{name: "an acknowledged action is lost", expected: checker.PromiseDurability, isOnlyPromise: true, apply: func(s *scenario) {
 		lost := s.getRecord("last")
-		s.deleteRecords(func(record *v1.TransactionRecord) bool { return record == lost })
+		s.deleteRecords(func(record *meridianv1.TransactionRecord) bool { return record == lost })
 	}},
 	{name: "the acknowledged item ID is not the stored one", expected: checker.PromiseDurability, isOnlyPromise: true, apply: func(s *scenario) {
 		s.getResponse("loot").Action.CreatedItemIds[0]++
@@ -37,7 +37,7 @@ var durabilityCorruptions = []corruption{
 		s.getResponse("payment retry").Timestamp++
 	}},
 	{name: "an acknowledged session is lost", expected: checker.PromiseDurability, apply: func(s *scenario) {
-		s.deleteRecords(func(record *v1.TransactionRecord) bool {
+		s.deleteRecords(func(record *meridianv1.TransactionRecord) bool {
 			return record.Kind == ".open_session" && record.Result.Epoch == 2
 		})
 	}},
@@ -45,10 +45,10 @@ var durabilityCorruptions = []corruption{
 		s.appendCopy(s.getRecord("payment"))
 	}},
 	{name: "a refused request commits", expected: checker.PromiseAtMostOnce, isOnlyPromise: true, apply: func(s *scenario) {
-		s.setCode("last", v1.Code_CODE_QUOTA_EXCEEDED)
+		s.setCode("last", meridianv1.Code_CODE_QUOTA_EXCEEDED)
 	}},
 	{name: "a closed request ID commits", expected: checker.PromiseAtMostOnce, isOnlyPromise: true, apply: func(s *scenario) {
-		s.setCode("payment retry", v1.Code_CODE_REQUEST_CLOSED)
+		s.setCode("payment retry", meridianv1.Code_CODE_REQUEST_CLOSED)
 		s.getResponse("payment retry").Error.Closure = s.getClosure("closure of service")
 	}},
 	{name: "two bodies are acknowledged under one request ID", expected: checker.PromiseAtMostOnce, apply: func(s *scenario) {
@@ -73,20 +73,22 @@ var economyCorruptions = []corruption{
 	}},
 	{name: "an item arrives without leaving", expected: checker.PromiseConservation, apply: func(s *scenario) {
 		move := s.getRecord("move")
-		move.Effects = slices.DeleteFunc(move.Effects, func(effect *v1.Effect) bool { return effect.Type == v1.EffectType_EFFECT_TYPE_ITEM_SENT })
+		move.Effects = slices.DeleteFunc(move.Effects, func(effect *meridianv1.Effect) bool {
+			return effect.Type == meridianv1.EffectType_EFFECT_TYPE_ITEM_SENT
+		})
 	}},
 	{name: "a payment credits more than it debits", expected: checker.PromiseConservation, apply: func(s *scenario) {
-		s.getEffect("payment", v1.EffectType_EFFECT_TYPE_MONEY_RECEIVED).Amount++
+		s.getEffect("payment", meridianv1.EffectType_EFFECT_TYPE_MONEY_RECEIVED).Amount++
 	}},
 	{name: "a payable is settled twice", expected: checker.PromiseConservation, apply: func(s *scenario) {
 		s.appendCopy(s.findKind(".settlement"))
 	}},
 	{name: "a mint differs from its request", expected: checker.PromiseSerialOrder, isOnlyPromise: true, apply: func(s *scenario) {
-		s.getEffect("last", v1.EffectType_EFFECT_TYPE_MONEY_MINTED).Amount++
+		s.getEffect("last", meridianv1.EffectType_EFFECT_TYPE_MONEY_MINTED).Amount++
 	}},
 	{name: "a commit ignores a precondition", expected: checker.PromiseSerialOrder, isOnlyPromise: true, apply: func(s *scenario) {
-		s.getAction("last").GetTransaction().Preconditions = []*v1.Precondition{
-			{Body: &v1.Precondition_Claim{Claim: &v1.ClaimPrecondition{Account: player, Key: 1, Holder: 7}}},
+		s.getAction("last").GetTransaction().Preconditions = []*meridianv1.Precondition{
+			{Body: &meridianv1.Precondition_Claim{Claim: &meridianv1.ClaimPrecondition{Account: player, Key: 1, Holder: 7}}},
 		}
 	}},
 	{name: "a read shows a wrong balance", expected: checker.PromiseSerialOrder, isOnlyPromise: true, apply: func(s *scenario) {
@@ -105,8 +107,8 @@ var realTimeCorruptions = []corruption{
 		s.delayCall("wallet before", "payment")
 	}},
 	{name: "a read misses an unacknowledged payment that an earlier read saw", expected: checker.PromiseRealTimeOrder, isOnlyPromise: true, apply: func(s *scenario) {
-		s.setCode("payment", v1.Code_CODE_DEADLINE_EXCEEDED)
-		s.setCode("payment retry", v1.Code_CODE_DEADLINE_EXCEEDED)
+		s.setCode("payment", meridianv1.Code_CODE_DEADLINE_EXCEEDED)
+		s.setCode("payment retry", meridianv1.Code_CODE_DEADLINE_EXCEEDED)
 		s.delayCall("wallet before", "wallet after")
 	}},
 	{name: "a rejection misses an acknowledged payment", expected: checker.PromiseRealTimeOrder, isOnlyPromise: true, apply: func(s *scenario) {
@@ -133,7 +135,7 @@ var fencingCorruptions = []corruption{
 	}},
 	{name: "OpenSession is acknowledged without a revocation", expected: checker.PromiseFencing, isOnlyPromise: true, apply: func(s *scenario) {
 		s.commitLoot("revoked loot")
-		s.deleteRecords(func(record *v1.TransactionRecord) bool { return record.Kind == ".revocation" })
+		s.deleteRecords(func(record *meridianv1.TransactionRecord) bool { return record.Kind == ".revocation" })
 	}},
 	{name: "a checkout takes a live lease without naming it", expected: checker.PromiseFencing, isOnlyPromise: true, apply: func(s *scenario) {
 		s.getAction("handoff").GetCheckout().ReplaceEpoch = 0
@@ -145,11 +147,11 @@ var fencingCorruptions = []corruption{
 
 var marketAndHistoryCorruptions = []corruption{
 	{name: "a fill skips the oldest order", expected: checker.PromiseMatching, apply: func(s *scenario) {
-		fill := s.getEffect("sale", v1.EffectType_EFFECT_TYPE_ORDER_FILLED)
+		fill := s.getEffect("sale", meridianv1.EffectType_EFFECT_TYPE_ORDER_FILLED)
 		fill.Account, fill.OrderId = secondBidder, s.getRecord("second bid").TransactionId
 	}},
 	{name: "a fill is at the incoming price", expected: checker.PromiseMatching, apply: func(s *scenario) {
-		s.getEffect("sale", v1.EffectType_EFFECT_TYPE_ORDER_FILLED).Price = 40
+		s.getEffect("sale", meridianv1.EffectType_EFFECT_TYPE_ORDER_FILLED).Price = 40
 	}},
 	{name: "a result states a wrong fee", expected: checker.PromiseMatching, isOnlyPromise: true, apply: func(s *scenario) {
 		s.getRecord("sale").Result.Order.Fee++
@@ -176,8 +178,8 @@ var marketAndHistoryCorruptions = []corruption{
 
 var validChanges = []corruption{
 	{name: "nothing changes", apply: func(*scenario) {}},
-	{name: "an unknown outcome committed", apply: func(s *scenario) { s.setCode("move", v1.Code_CODE_UNAVAILABLE) }},
-	{name: "an unknown outcome did not commit", apply: func(s *scenario) { s.setCode("overdraft", v1.Code_CODE_NO_QUORUM) }},
+	{name: "an unknown outcome committed", apply: func(s *scenario) { s.setCode("move", meridianv1.Code_CODE_UNAVAILABLE) }},
+	{name: "an unknown outcome did not commit", apply: func(s *scenario) { s.setCode("overdraft", meridianv1.Code_CODE_NO_QUORUM) }},
 	{name: "the client died before a response", apply: func(s *scenario) { s.events = s.events[:len(s.events)-1] }},
 	{name: "deposits commute", apply: func(s *scenario) { s.delayCall("first deposit", "second deposit") }},
 	{name: "a stale read is within the clock error", clockError: time.Millisecond, apply: func(s *scenario) {

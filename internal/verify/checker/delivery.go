@@ -3,11 +3,11 @@ package checker
 import (
 	"slices"
 
-	v1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 )
 
 // isDelivery reports whether effect settles goods for a delivery container.
-func isDelivery(effect *v1.Effect) bool {
+func isDelivery(effect *meridianv1.Effect) bool {
 	return effect.Type == payableSettled && effect.ContainerId != 0
 }
 
@@ -21,17 +21,17 @@ func (e *execution) deferGoods(b *book, container uint64, goods int64) {
 
 // checkDeliveries precedes the effects of the settlement s on a. Each delivery must have its stack, and no other stack
 // may enter a container.
-func (p *partition) checkDeliveries(s *step, a *account, effects []*v1.Effect) {
-	if !slices.ContainsFunc(effects, func(effect *v1.Effect) bool { return effect.ContainerId != 0 }) {
+func (p *partition) checkDeliveries(s *step, a *account, effects []*meridianv1.Effect) {
+	if !slices.ContainsFunc(effects, func(effect *meridianv1.Effect) bool { return effect.ContainerId != 0 }) {
 		return
 	}
-	stacks := slices.DeleteFunc(slices.Clone(effects), func(effect *v1.Effect) bool { return effect.Type != itemFromMarket })
+	stacks := slices.DeleteFunc(slices.Clone(effects), func(effect *meridianv1.Effect) bool { return effect.Type != itemFromMarket })
 	for _, settled := range effects {
 		if !isDelivery(settled) {
 			continue
 		}
 		takeStack := func(container uint64) bool {
-			index := slices.IndexFunc(stacks, func(stack *v1.Effect) bool {
+			index := slices.IndexFunc(stacks, func(stack *meridianv1.Effect) bool {
 				return stack.Commodity == settled.Commodity && stack.Quantity == settled.Quantity && stack.ContainerId == container
 			})
 			if index >= 0 {

@@ -8,66 +8,66 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	v1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 )
 
 const (
-	moneyMinted       = v1.EffectType_EFFECT_TYPE_MONEY_MINTED
-	moneyBurned       = v1.EffectType_EFFECT_TYPE_MONEY_BURNED
-	moneySent         = v1.EffectType_EFFECT_TYPE_MONEY_SENT
-	moneyReceived     = v1.EffectType_EFFECT_TYPE_MONEY_RECEIVED
-	moneyToMarket     = v1.EffectType_EFFECT_TYPE_MONEY_TO_MARKET
-	moneyFromMarket   = v1.EffectType_EFFECT_TYPE_MONEY_FROM_MARKET
-	itemMinted        = v1.EffectType_EFFECT_TYPE_ITEM_MINTED
-	itemBurned        = v1.EffectType_EFFECT_TYPE_ITEM_BURNED
-	itemMoved         = v1.EffectType_EFFECT_TYPE_ITEM_MOVED
-	itemSent          = v1.EffectType_EFFECT_TYPE_ITEM_SENT
-	itemReceived      = v1.EffectType_EFFECT_TYPE_ITEM_RECEIVED
-	itemSplit         = v1.EffectType_EFFECT_TYPE_ITEM_SPLIT
-	itemSplitCreated  = v1.EffectType_EFFECT_TYPE_ITEM_SPLIT_CREATED
-	itemMerged        = v1.EffectType_EFFECT_TYPE_ITEM_MERGED
-	itemAttributesSet = v1.EffectType_EFFECT_TYPE_ITEM_ATTRIBUTES_SET
-	itemToMarket      = v1.EffectType_EFFECT_TYPE_ITEM_TO_MARKET
-	itemFromMarket    = v1.EffectType_EFFECT_TYPE_ITEM_FROM_MARKET
-	itemsImported     = v1.EffectType_EFFECT_TYPE_ITEMS_IMPORTED
-	claimSet          = v1.EffectType_EFFECT_TYPE_CLAIM_SET
-	leaseGranted      = v1.EffectType_EFFECT_TYPE_LEASE_GRANTED
-	leaseExtended     = v1.EffectType_EFFECT_TYPE_LEASE_EXTENDED
-	leaseReturned     = v1.EffectType_EFFECT_TYPE_LEASE_RETURNED
-	accountFrozen     = v1.EffectType_EFFECT_TYPE_ACCOUNT_FROZEN
-	drawLocationsSet  = v1.EffectType_EFFECT_TYPE_DRAW_LOCATIONS_SET
-	sessionRevoked    = v1.EffectType_EFFECT_TYPE_SESSION_REVOKED
-	orderRested       = v1.EffectType_EFFECT_TYPE_ORDER_RESTED
-	orderFilled       = v1.EffectType_EFFECT_TYPE_ORDER_FILLED
-	orderCancelled    = v1.EffectType_EFFECT_TYPE_ORDER_CANCELLED
-	orderExpired      = v1.EffectType_EFFECT_TYPE_ORDER_EXPIRED
-	orderReduced      = v1.EffectType_EFFECT_TYPE_ORDER_REDUCED
-	payableDeferred   = v1.EffectType_EFFECT_TYPE_PAYABLE_DEFERRED
-	payableSettled    = v1.EffectType_EFFECT_TYPE_PAYABLE_SETTLED
-	escrowChanged     = v1.EffectType_EFFECT_TYPE_ESCROW_CHANGED
-	bookHalted        = v1.EffectType_EFFECT_TYPE_BOOK_HALTED
-	brokerFeePaid     = v1.EffectType_EFFECT_TYPE_BROKER_FEE_PAID
-	bookFeesSet       = v1.EffectType_EFFECT_TYPE_BOOK_FEES_SET
+	moneyMinted       = meridianv1.EffectType_EFFECT_TYPE_MONEY_MINTED
+	moneyBurned       = meridianv1.EffectType_EFFECT_TYPE_MONEY_BURNED
+	moneySent         = meridianv1.EffectType_EFFECT_TYPE_MONEY_SENT
+	moneyReceived     = meridianv1.EffectType_EFFECT_TYPE_MONEY_RECEIVED
+	moneyToMarket     = meridianv1.EffectType_EFFECT_TYPE_MONEY_TO_MARKET
+	moneyFromMarket   = meridianv1.EffectType_EFFECT_TYPE_MONEY_FROM_MARKET
+	itemMinted        = meridianv1.EffectType_EFFECT_TYPE_ITEM_MINTED
+	itemBurned        = meridianv1.EffectType_EFFECT_TYPE_ITEM_BURNED
+	itemMoved         = meridianv1.EffectType_EFFECT_TYPE_ITEM_MOVED
+	itemSent          = meridianv1.EffectType_EFFECT_TYPE_ITEM_SENT
+	itemReceived      = meridianv1.EffectType_EFFECT_TYPE_ITEM_RECEIVED
+	itemSplit         = meridianv1.EffectType_EFFECT_TYPE_ITEM_SPLIT
+	itemSplitCreated  = meridianv1.EffectType_EFFECT_TYPE_ITEM_SPLIT_CREATED
+	itemMerged        = meridianv1.EffectType_EFFECT_TYPE_ITEM_MERGED
+	itemAttributesSet = meridianv1.EffectType_EFFECT_TYPE_ITEM_ATTRIBUTES_SET
+	itemToMarket      = meridianv1.EffectType_EFFECT_TYPE_ITEM_TO_MARKET
+	itemFromMarket    = meridianv1.EffectType_EFFECT_TYPE_ITEM_FROM_MARKET
+	itemsImported     = meridianv1.EffectType_EFFECT_TYPE_ITEMS_IMPORTED
+	claimSet          = meridianv1.EffectType_EFFECT_TYPE_CLAIM_SET
+	leaseGranted      = meridianv1.EffectType_EFFECT_TYPE_LEASE_GRANTED
+	leaseExtended     = meridianv1.EffectType_EFFECT_TYPE_LEASE_EXTENDED
+	leaseReturned     = meridianv1.EffectType_EFFECT_TYPE_LEASE_RETURNED
+	accountFrozen     = meridianv1.EffectType_EFFECT_TYPE_ACCOUNT_FROZEN
+	drawLocationsSet  = meridianv1.EffectType_EFFECT_TYPE_DRAW_LOCATIONS_SET
+	sessionRevoked    = meridianv1.EffectType_EFFECT_TYPE_SESSION_REVOKED
+	orderRested       = meridianv1.EffectType_EFFECT_TYPE_ORDER_RESTED
+	orderFilled       = meridianv1.EffectType_EFFECT_TYPE_ORDER_FILLED
+	orderCancelled    = meridianv1.EffectType_EFFECT_TYPE_ORDER_CANCELLED
+	orderExpired      = meridianv1.EffectType_EFFECT_TYPE_ORDER_EXPIRED
+	orderReduced      = meridianv1.EffectType_EFFECT_TYPE_ORDER_REDUCED
+	payableDeferred   = meridianv1.EffectType_EFFECT_TYPE_PAYABLE_DEFERRED
+	payableSettled    = meridianv1.EffectType_EFFECT_TYPE_PAYABLE_SETTLED
+	escrowChanged     = meridianv1.EffectType_EFFECT_TYPE_ESCROW_CHANGED
+	bookHalted        = meridianv1.EffectType_EFFECT_TYPE_BOOK_HALTED
+	brokerFeePaid     = meridianv1.EffectType_EFFECT_TYPE_BROKER_FEE_PAID
+	bookFeesSet       = meridianv1.EffectType_EFFECT_TYPE_BOOK_FEES_SET
 
-	sideBuy  = v1.Side_SIDE_BUY
-	sideSell = v1.Side_SIDE_SELL
+	sideBuy  = meridianv1.Side_SIDE_BUY
+	sideSell = meridianv1.Side_SIDE_SELL
 	// marketCurrency is the currency in which all books trade.
 	marketCurrency = 1
 )
 
-func isMoneyEffect(effect *v1.Effect) bool { return effect.Type <= moneyFromMarket }
-func isBookEffect(effect *v1.Effect) bool  { return effect.Type >= orderRested }
+func isMoneyEffect(effect *meridianv1.Effect) bool { return effect.Type <= moneyFromMarket }
+func isBookEffect(effect *meridianv1.Effect) bool  { return effect.Type >= orderRested }
 
-func isItemEffect(effect *v1.Effect) bool {
+func isItemEffect(effect *meridianv1.Effect) bool {
 	return effect.Type >= itemMinted && effect.Type <= itemFromMarket
 }
 
-func isOrderEffect(effect *v1.Effect) bool {
+func isOrderEffect(effect *meridianv1.Effect) bool {
 	return effect.Type >= orderRested && effect.Type <= orderReduced
 }
 
 // getAuthor returns the account whose state determines effect: for an arrival, the sender.
-func getAuthor(effect *v1.Effect) uint64 {
+func getAuthor(effect *meridianv1.Effect) uint64 {
 	if effect.Type == itemReceived || effect.Type == itemSplitCreated {
 		return effect.Counterparty
 	}
@@ -75,7 +75,7 @@ func getAuthor(effect *v1.Effect) uint64 {
 }
 
 // getMoneyChange returns the signed amount of a money effect.
-func getMoneyChange(effect *v1.Effect) int64 {
+func getMoneyChange(effect *meridianv1.Effect) int64 {
 	if effect.Type == moneyBurned || effect.Type == moneySent || effect.Type == moneyToMarket {
 		return -effect.Amount
 	}
@@ -88,11 +88,11 @@ type change struct {
 
 	quantity, amount, price, expireTime int64
 	itemType, currency, commodity, flag uint32
-	side                                v1.Side
-	effectType                          v1.EffectType
+	side                                meridianv1.Side
+	effectType                          meridianv1.EffectType
 }
 
-func newChange(effect *v1.Effect) change {
+func newChange(effect *meridianv1.Effect) change {
 	result := change{
 		effectType: effect.Type, account: effect.Account, counterparty: effect.Counterparty, item: effect.ItemId,
 		container: effect.ContainerId, version: effect.Version, related: effect.RelatedItemId, order: effect.OrderId,
@@ -144,7 +144,7 @@ func digestChanges(changes []change) (sum uint64) {
 	return sum
 }
 
-func digestEffects(effects []*v1.Effect) (sum uint64) {
+func digestEffects(effects []*meridianv1.Effect) (sum uint64) {
 	for _, effect := range effects {
 		sum += newChange(effect).digest()
 	}
@@ -189,13 +189,13 @@ func hashItemIDs(itemIDs []uint64) (sum uint64) {
 	return sum
 }
 
-func hashColumns(columns *v1.ItemColumns) (sum uint64) {
+func hashColumns(columns *meridianv1.ItemColumns) (sum uint64) {
 	visitColumns(columns, 1, func(imported item) { sum += maphash.Comparable(digestSeed, imported) })
 	return sum
 }
 
 // visitColumns calls visit with each item of columns. Missing values are zero.
-func visitColumns(columns *v1.ItemColumns, firstID uint64, visit func(item)) {
+func visitColumns(columns *meridianv1.ItemColumns, firstID uint64, visit func(item)) {
 	attributes := columns.GetAttributes()
 	for index, itemType := range columns.GetTypes() {
 		imported := item{id: firstID + uint64(index), itemType: itemType, version: 1}

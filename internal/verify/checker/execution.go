@@ -4,12 +4,12 @@ import (
 	"hash/maphash"
 	"slices"
 
-	v1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 )
 
 // guardFailure is a reason to reject a request. cause is the offending item, currency, key or order.
 type guardFailure struct {
-	code  v1.Code
+	code  meridianv1.Code
 	cause uint64
 	// isCertain is false if the API permits both this rejection and a commit, or another code.
 	isCertain bool
@@ -47,15 +47,15 @@ func (e *execution) reset(s *step) {
 	e.step, e.failures, e.changes = s, e.failures[:0], e.changes[:0]
 }
 
-func (e *execution) fail(code v1.Code, cause uint64) {
+func (e *execution) fail(code meridianv1.Code, cause uint64) {
 	e.failures = append(e.failures, guardFailure{code, cause, true})
 }
 
-func (e *execution) allowFailure(code v1.Code) {
+func (e *execution) allowFailure(code meridianv1.Code) {
 	e.failures = append(e.failures, guardFailure{code: code})
 }
 
-func (e *execution) hasFailure(code v1.Code) bool {
+func (e *execution) hasFailure(code meridianv1.Code) bool {
 	return slices.ContainsFunc(e.failures, func(failure guardFailure) bool { return failure.code == code })
 }
 
@@ -65,7 +65,7 @@ func (e *execution) expect(expected change) {
 	e.changes = append(e.changes, expected)
 }
 
-func (e *execution) expectMoney(effectType v1.EffectType, counterparty uint64, currency uint32, amount int64) {
+func (e *execution) expectMoney(effectType meridianv1.EffectType, counterparty uint64, currency uint32, amount int64) {
 	e.expect(change{effectType: effectType, counterparty: counterparty, currency: currency, amount: amount})
 	if effectType == moneyBurned || effectType == moneySent {
 		amount = -amount
@@ -94,23 +94,23 @@ func (e *execution) executeOnAccount(s *step, a *account, locations locationTabl
 	}
 
 	if isNamed && !a.isHeldBy(session, epoch, locations) {
-		e.allowFailure(v1.Code_CODE_STALE_LEASE) // checkFence reports a commit.
+		e.allowFailure(meridianv1.Code_CODE_STALE_LEASE) // checkFence reports a commit.
 	}
 	if !isNamed && !e.isService && s.action.GetCheckout() == nil && (e.isUsed || a.id == s.action.Actor) {
 		e.checkUseWithoutLease(session)
 	}
 	if a.freeze != nil {
-		e.allowFailure(v1.Code_CODE_ACCOUNT_FROZEN)
+		e.allowFailure(meridianv1.Code_CODE_ACCOUNT_FROZEN)
 		isOrder := s.action.GetPlaceOrder() != nil || s.action.GetAmendOrder() != nil
 		if e.isUsed && s.record != nil && (s.record.Operator == "" || isOrder && s.isAfterUpgrade) {
-			e.fail(v1.Code_CODE_ACCOUNT_FROZEN, a.id)
+			e.fail(meridianv1.Code_CODE_ACCOUNT_FROZEN, a.id)
 		}
 	}
 	for _, entry := range e.walletChanges {
 		if balance := entry.amount.add(a.getBalance(entry.currency)); balance.isNegative() {
-			e.fail(v1.Code_CODE_INSUFFICIENT_FUNDS, uint64(entry.currency))
+			e.fail(meridianv1.Code_CODE_INSUFFICIENT_FUNDS, uint64(entry.currency))
 		} else if balance.exceedsInt64() {
-			e.fail(v1.Code_CODE_OVERFLOW, uint64(entry.currency))
+			e.fail(meridianv1.Code_CODE_OVERFLOW, uint64(entry.currency))
 		}
 	}
 }
@@ -119,46 +119,46 @@ func (e *execution) executeOnAccount(s *step, a *account, locations locationTabl
 func (e *execution) executeActorAction(session sessionID, locations locationTable) {
 	a, result := e.account, e.step.record.GetResult()
 	switch body := e.step.action.Body.(type) {
-	case *v1.Action_Checkout:
+	case *meridianv1.Action_Checkout:
 		e.executeCheckout(body.Checkout, session, locations)
-	case *v1.Action_ExtendLease:
+	case *meridianv1.Action_ExtendLease:
 		e.isUsed = true
 		e.expect(change{effectType: leaseExtended, epoch: a.epoch, list: e.requireItems(body.ExtendLease.GetItemIds())})
-	case *v1.Action_Return:
+	case *meridianv1.Action_Return:
 		e.expect(change{
 			effectType: leaseReturned, epoch: a.epoch, list: e.requireItems(body.Return.GetItemIds()), flag: encodeFlag(body.Return.GetRelease()),
 		})
-	case *v1.Action_FreezeAccount:
+	case *meridianv1.Action_FreezeAccount:
 		e.expect(change{effectType: accountFrozen, flag: encodeFlag(body.FreezeAccount.GetFrozen())})
-	case *v1.Action_ImportAccount:
+	case *meridianv1.Action_ImportAccount:
 		for _, imported := range body.ImportAccount.GetWallets() {
 			e.expectMoney(moneyMinted, 0, imported.Currency, imported.Balance)
 		}
 		if columns := body.ImportAccount.GetItems(); len(columns.GetTypes()) > 0 {
 			e.expect(change{effectType: itemsImported, item: getCreatedID(result, 0), list: hashColumns(columns)})
 		}
-	case *v1.Action_PlaceOrder, *v1.Action_CancelOrders, *v1.Action_AmendOrder:
+	case *meridianv1.Action_PlaceOrder, *meridianv1.Action_CancelOrders, *meridianv1.Action_AmendOrder:
 		e.isUsed = true
 		e.executeMarketAction(result)
 	}
 }
 
-func (e *execution) executeCheckout(checkout *v1.Checkout, session sessionID, locations locationTable) {
+func (e *execution) executeCheckout(checkout *meridianv1.Checkout, session sessionID, locations locationTable) {
 	a := e.account
 	e.isUsed = true
 	if locations.isRevoked(session, a.id) {
-		e.fail(v1.Code_CODE_SESSION_REVOKED, session.location)
+		e.fail(meridianv1.Code_CODE_SESSION_REVOKED, session.location)
 	} else if !locations.wasOpened(session) {
-		e.allowFailure(v1.Code_CODE_SESSION_REVOKED)
+		e.allowFailure(meridianv1.Code_CODE_SESSION_REVOKED)
 	}
 	if e.liveEpoch != 0 && checkout.GetReplaceEpoch() != e.liveEpoch {
-		e.fail(v1.Code_CODE_LEASE_HELD, e.liveEpoch)
+		e.fail(meridianv1.Code_CODE_LEASE_HELD, e.liveEpoch)
 	}
 	epoch := a.epoch + 1
 	if record := e.step.record; record != nil && isSuccessor(a.epoch, record.Result.GetEpoch(), record) {
 		epoch = record.Result.GetEpoch()
 	} else if record != nil {
-		e.fail(v1.Code_CODE_STALE_LEASE, record.Result.GetEpoch())
+		e.fail(meridianv1.Code_CODE_STALE_LEASE, record.Result.GetEpoch())
 	}
 	e.expect(change{
 		effectType: leaseGranted, epoch: epoch, counterparty: session.location, key: session.incarnation,
@@ -170,7 +170,7 @@ func (e *execution) executeCheckout(checkout *v1.Checkout, session sessionID, lo
 func (e *execution) requireItems(itemIDs []uint64) uint64 {
 	for _, id := range itemIDs {
 		if e.account.getItems().find(id) == nil {
-			e.fail(v1.Code_CODE_ITEM_NOT_OWNED, id)
+			e.fail(meridianv1.Code_CODE_ITEM_NOT_OWNED, id)
 		}
 	}
 	return hashItemIDs(itemIDs)
@@ -178,7 +178,7 @@ func (e *execution) requireItems(itemIDs []uint64) uint64 {
 
 // executeMarketAction checks the actor's guards, and expects the effects that the result states. The
 // book's partition verifies the result.
-func (e *execution) executeMarketAction(result *v1.ActionResult) {
+func (e *execution) executeMarketAction(result *meridianv1.ActionResult) {
 	action, order := e.step.action, result.GetOrder()
 	commodity := getCommodity(action)
 	switch place := action.GetPlaceOrder(); place.GetSide() {
@@ -191,7 +191,7 @@ func (e *execution) executeMarketAction(result *v1.ActionResult) {
 	}
 	e.walletChanges.add(marketCurrency, -getMaxBrokerFee(action))
 	if id := action.GetPlaceOrder().GetDeliveryContainerId(); id != 0 && e.account.getItems().find(id) == nil {
-		e.fail(v1.Code_CODE_ITEM_NOT_OWNED, id)
+		e.fail(meridianv1.Code_CODE_ITEM_NOT_OWNED, id)
 	}
 	e.expect(change{effectType: moneyFromMarket, currency: marketCurrency, commodity: commodity, amount: order.GetMoneyChange()})
 	if order.GetQuantityDelivered() != 0 {
@@ -202,19 +202,19 @@ func (e *execution) executeMarketAction(result *v1.ActionResult) {
 	}
 }
 
-func (e *execution) executeSale(place *v1.PlaceOrder, order *v1.OrderResult) {
+func (e *execution) executeSale(place *meridianv1.PlaceOrder, order *meridianv1.OrderResult) {
 	stack, found := e.takeSubject(place.ItemId)
 	if !found {
 		return
 	}
 	if stack.itemType != place.Commodity || stack.attributes != 0 {
-		e.fail(v1.Code_CODE_ITEM_MISMATCH, stack.id)
+		e.fail(meridianv1.Code_CODE_ITEM_MISMATCH, stack.id)
 	}
 	if len(e.items.listContents(stack.id)) > 0 {
-		e.fail(v1.Code_CODE_CONTAINER_NOT_EMPTY, stack.id)
+		e.fail(meridianv1.Code_CODE_CONTAINER_NOT_EMPTY, stack.id)
 	}
 	if stack.quantity < place.Quantity {
-		e.fail(v1.Code_CODE_INSUFFICIENT_QUANTITY, stack.id)
+		e.fail(meridianv1.Code_CODE_INSUFFICIENT_QUANTITY, stack.id)
 	}
 	if taken := order.GetQuantityTaken(); taken != 0 {
 		if taken == stack.quantity {
@@ -232,7 +232,7 @@ var firstPlaceholderID = maphash.String(digestSeed, "placeholder")>>2 | 1<<63
 
 // getCreatedID returns the ID that the ledger assigned to a new item. For a rejected request it returns
 // a placeholder that no item has and no request names.
-func getCreatedID(result *v1.ActionResult, index int) uint64 {
+func getCreatedID(result *meridianv1.ActionResult, index int) uint64 {
 	if ids := result.GetCreatedItemIds(); index < len(ids) {
 		return ids[index]
 	}

@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	v1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 )
 
 const (
@@ -22,12 +22,12 @@ const (
 )
 
 // feedFunction is client.Client.Feed.
-type feedFunction func(context.Context, *v1.FeedRequest, func(*v1.FeedBatch) error) error
+type feedFunction func(context.Context, *meridianv1.FeedRequest, func(*meridianv1.FeedBatch) error) error
 
 // historySlice is the transactions up to lastTimestamp that follow the previous slice.
 type historySlice struct {
 	lastTimestamp int64
-	batches       chan []*v1.TransactionRecord
+	batches       chan []*meridianv1.TransactionRecord
 	// These may be read once batches is closed. No transaction lies between lastTimestamp and
 	// nextTimestamp. err is errSliceEnded unless the feed failed or reached the present.
 	nextTimestamp int64
@@ -46,8 +46,8 @@ type slicePlan struct {
 	feedCount                     int
 }
 
-func getPositionAfter(timestamp int64, restoreID uint32) *v1.Position {
-	return &v1.Position{Timestamp: timestamp, TransactionId: math.MaxUint64, RestoreId: restoreID}
+func getPositionAfter(timestamp int64, restoreID uint32) *meridianv1.Position {
+	return &meridianv1.Position{Timestamp: timestamp, TransactionId: math.MaxUint64, RestoreId: restoreID}
 }
 
 // planSlices chooses the time in which the recorded clients committed about sliceActionCount actions.
@@ -67,10 +67,10 @@ func (r *recordSet) planSlices(startTimestamp int64) slicePlan {
 
 // streamHistory passes the history up to the present to consume. One feed is bound by one core at each
 // end, so it reads consecutive slices of time with several feeds at once.
-func streamHistory(ctx context.Context, feed feedFunction, plan slicePlan, consume func([]*v1.TransactionRecord) error) error {
+func streamHistory(ctx context.Context, feed feedFunction, plan slicePlan, consume func([]*meridianv1.TransactionRecord) error) error {
 	if plan.duration == 0 {
-		request := &v1.FeedRequest{After: getPositionAfter(plan.startTimestamp, 0), StopAtPresent: true}
-		return feed(ctx, request, func(batch *v1.FeedBatch) error { return consume(batch.Records) })
+		request := &meridianv1.FeedRequest{After: getPositionAfter(plan.startTimestamp, 0), StopAtPresent: true}
+		return feed(ctx, request, func(batch *meridianv1.FeedBatch) error { return consume(batch.Records) })
 	}
 	var readers sync.WaitGroup
 	defer readers.Wait()
@@ -78,7 +78,7 @@ func streamHistory(ctx context.Context, feed feedFunction, plan slicePlan, consu
 	defer cancel()
 	var pending []*historySlice
 	startSlice := func(startTimestamp, lastTimestamp int64, restoreID uint32) {
-		slice := &historySlice{lastTimestamp: lastTimestamp, batches: make(chan []*v1.TransactionRecord, maxSliceBatchCount)}
+		slice := &historySlice{lastTimestamp: lastTimestamp, batches: make(chan []*meridianv1.TransactionRecord, maxSliceBatchCount)}
 		pending = append(pending, slice)
 		readers.Go(func() { slice.readFeed(ctx, feed, getPositionAfter(startTimestamp, restoreID)) })
 	}
@@ -105,9 +105,9 @@ func streamHistory(ctx context.Context, feed feedFunction, plan slicePlan, consu
 	}
 }
 
-func (s *historySlice) readFeed(ctx context.Context, feed feedFunction, after *v1.Position) {
+func (s *historySlice) readFeed(ctx context.Context, feed feedFunction, after *meridianv1.Position) {
 	defer close(s.batches)
-	s.err = feed(ctx, &v1.FeedRequest{After: after, StopAtPresent: true}, func(batch *v1.FeedBatch) error {
+	s.err = feed(ctx, &meridianv1.FeedRequest{After: after, StopAtPresent: true}, func(batch *meridianv1.FeedBatch) error {
 		s.restoreID = batch.GetPosition().GetRestoreId()
 		count := sort.Search(len(batch.Records), func(index int) bool { return batch.Records[index].Timestamp > s.lastTimestamp })
 		if count > 0 {

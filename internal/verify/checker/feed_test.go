@@ -8,13 +8,13 @@ import (
 	"testing"
 	"time"
 
-	v1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 )
 
 // newScriptedFeed serves history in batches, and fails with failure before it sends failedRecord.
-func newScriptedFeed(history []*v1.TransactionRecord, failedRecord *v1.TransactionRecord, failure error) feedFunction {
-	return func(_ context.Context, request *v1.FeedRequest, consume func(*v1.FeedBatch) error) error {
-		rest := slices.DeleteFunc(slices.Clone(history), func(record *v1.TransactionRecord) bool {
+func newScriptedFeed(history []*meridianv1.TransactionRecord, failedRecord *meridianv1.TransactionRecord, failure error) feedFunction {
+	return func(_ context.Context, request *meridianv1.FeedRequest, consume func(*meridianv1.FeedBatch) error) error {
+		rest := slices.DeleteFunc(slices.Clone(history), func(record *meridianv1.TransactionRecord) bool {
 			return record.Timestamp <= request.GetAfter().GetTimestamp()
 		})
 		for records := range slices.Chunk(rest, 7) {
@@ -22,7 +22,7 @@ func newScriptedFeed(history []*v1.TransactionRecord, failedRecord *v1.Transacti
 				return failure
 			}
 			last := records[len(records)-1]
-			if err := consume(&v1.FeedBatch{Records: records, Position: &v1.Position{Timestamp: last.Timestamp, TransactionId: last.TransactionId}}); err != nil {
+			if err := consume(&meridianv1.FeedBatch{Records: records, Position: &meridianv1.Position{Timestamp: last.Timestamp, TransactionId: last.TransactionId}}); err != nil {
 				return err
 			}
 		}
@@ -32,16 +32,16 @@ func newScriptedFeed(history []*v1.TransactionRecord, failedRecord *v1.Transacti
 
 func TestSlicedFeedHasNoGapOrRepeat(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
-	var history []*v1.TransactionRecord
+	var history []*meridianv1.TransactionRecord
 	for index, timestamp := uint64(1), int64(1000); index <= 500; index++ {
 		timestamp += []int64{0, 0, 1, 2, 3, 1e9}[random.IntN(6)]
-		history = append(history, &v1.TransactionRecord{Timestamp: timestamp, TransactionId: index})
+		history = append(history, &meridianv1.TransactionRecord{Timestamp: timestamp, TransactionId: index})
 	}
 	failure := errors.New("feed refused")
 	for _, duration := range []time.Duration{0, 1, 5, time.Second, time.Hour} {
 		for _, lastTimestamp := range []int64{0, history[250].Timestamp, 1e15} {
-			var actual []*v1.TransactionRecord
-			consume := func(records []*v1.TransactionRecord) error {
+			var actual []*meridianv1.TransactionRecord
+			consume := func(records []*meridianv1.TransactionRecord) error {
 				actual = append(actual, records...)
 				return nil
 			}

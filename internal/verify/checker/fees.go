@@ -3,7 +3,7 @@ package checker
 import (
 	"math/big"
 
-	v1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 )
 
 // defaultFeeDivisor gives the default sale fee of 1%, rounded down.
@@ -40,7 +40,7 @@ func (b *book) computeSaleFee(exactFees *big.Int, value int64) (fee int64, nextE
 }
 
 // trackSaleFees precedes the application of effect to a resting order. It updates that order's exactFees, and returns the taker's.
-func (b *book) trackSaleFees(effect *v1.Effect, takerFees *big.Int) *big.Int {
+func (b *book) trackSaleFees(effect *meridianv1.Effect, takerFees *big.Int) *big.Int {
 	switch resting := b.findOrder(effect.Account, effect.OrderId); {
 	case resting == nil:
 	case effect.Type == orderCancelled:
@@ -54,13 +54,13 @@ func (b *book) trackSaleFees(effect *v1.Effect, takerFees *big.Int) *big.Int {
 }
 
 // creditFee applies the fee of a fill or of brokerFeePaid to its recipient, if it has one.
-func (b *book) creditFee(effect *v1.Effect) {
+func (b *book) creditFee(effect *meridianv1.Effect) {
 	if effect.Key != 0 {
 		b.addPayable(effect.Key, 0, effect.Amount, 0)
 	}
 }
 
-func getMaxBrokerFee(action *v1.Action) int64 {
+func getMaxBrokerFee(action *meridianv1.Action) int64 {
 	return action.GetPlaceOrder().GetMaxBrokerFee() | action.GetAmendOrder().GetMaxBrokerFee()
 }
 
@@ -71,7 +71,7 @@ func (e *execution) expectBrokerFee(b *book, addedValue int64) {
 		return
 	}
 	if fee > getMaxBrokerFee(e.step.action) {
-		e.fail(v1.Code_CODE_INSUFFICIENT_FUNDS, e.outcome.orderID)
+		e.fail(meridianv1.Code_CODE_INSUFFICIENT_FUNDS, e.outcome.orderID)
 	}
 	e.changes = append(e.changes, change{
 		effectType: brokerFeePaid, commodity: b.commodity, account: e.step.action.Actor, order: e.outcome.orderID, amount: fee, key: b.fees.Recipient,

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	v1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
 )
 
@@ -28,7 +28,7 @@ func readFinalState(ctx context.Context, ledger *client.Client, mentioned *menti
 		if index < len(accounts) {
 			err = file.readAccount(ctx, ledger, accounts[index])
 		} else if commodity := uint32(commodities[index-len(accounts)]); commodity != 0 {
-			_, err = file.recordRead(ctx, ledger, client.NewRead(&v1.BookQuery{Commodity: commodity, Depth: maxBookDepth, CandleCount: maxCandleCount}))
+			_, err = file.recordRead(ctx, ledger, client.NewRead(&meridianv1.BookQuery{Commodity: commodity, Depth: maxBookDepth, CandleCount: maxCandleCount}))
 		}
 		return err
 	})
@@ -51,7 +51,7 @@ func runReads(ctx context.Context, readCount int, read func(ctx context.Context,
 }
 
 func (f *recordFile) readAccount(ctx context.Context, ledger *client.Client, account uint64) error {
-	query := &v1.AccountQuery{Account: account, Wallets: true, Status: true, Orders: true, ItemLimit: maxItemLimit}
+	query := &meridianv1.AccountQuery{Account: account, Wallets: true, Status: true, Orders: true, ItemLimit: maxItemLimit}
 	for account != 0 {
 		result, err := f.recordRead(ctx, ledger, client.NewRead(nil, query))
 		if err != nil {
@@ -61,19 +61,19 @@ func (f *recordFile) readAccount(ctx context.Context, ledger *client.Client, acc
 		if len(views) != 1 || !views[0].HasMoreItems || len(views[0].Items) == 0 {
 			break
 		}
-		query = &v1.AccountQuery{Account: account, ItemLimit: maxItemLimit, AfterItemId: views[0].Items[len(views[0].Items)-1].Id}
+		query = &meridianv1.AccountQuery{Account: account, ItemLimit: maxItemLimit, AfterItemId: views[0].Items[len(views[0].Items)-1].Id}
 	}
 	return nil
 }
 
-func (f *recordFile) recordRead(ctx context.Context, ledger *client.Client, request *v1.Request) (*v1.ReadResult, error) {
+func (f *recordFile) recordRead(ctx context.Context, ledger *client.Client, request *meridianv1.Request) (*meridianv1.ReadResult, error) {
 	callID := uint64(len(f.data))
-	if err := f.appendEvent(&v1.ClientEvent{CallId: callID, Time: time.Now().UnixNano(), Request: request}); err != nil {
+	if err := f.appendEvent(&meridianv1.ClientEvent{CallId: callID, Time: time.Now().UnixNano(), Request: request}); err != nil {
 		return nil, err
 	}
 	response, err := ledger.Call(ctx, request)
 	if err != nil {
 		return nil, fmt.Errorf("reading the final state {%v}: %w", request.GetRead(), err)
 	}
-	return response.GetRead(), f.appendEvent(&v1.ClientEvent{CallId: callID, Time: time.Now().UnixNano(), Response: response})
+	return response.GetRead(), f.appendEvent(&meridianv1.ClientEvent{CallId: callID, Time: time.Now().UnixNano(), Response: response})
 }

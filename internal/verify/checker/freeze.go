@@ -5,7 +5,7 @@ import (
 	"slices"
 	"sort"
 
-	v1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 )
 
 // freeze is the state of an account from a freeze until the next unfreeze.
@@ -74,7 +74,7 @@ func (p *partition) applyUnfreeze(s *step, a *account) {
 }
 
 // checkFrozenOrderEffect follows applyOrderEffect.
-func (p *partition) checkFrozenOrderEffect(s *step, a *account, effect *v1.Effect) {
+func (p *partition) checkFrozenOrderEffect(s *step, a *account, effect *meridianv1.Effect) {
 	if effect.Type == orderFilled && s.call != nil && (a.lastTaker == nil || a.lastTaker.invokeTime < s.invokeTime) {
 		a.lastTaker = s.call
 	}
@@ -124,7 +124,7 @@ func (r *replay) checkFrozenOrders() {
 		}
 		return list[count-1]
 	}
-	checkBook := func(c *call, view *v1.BookView, timestamp int64) {
+	checkBook := func(c *call, view *meridianv1.BookView, timestamp int64) {
 		if open := findOpenOrder(c, view.GetCommodity(), timestamp); open != nil && view != nil {
 			r.reportCall(PromiseFreeze, c, "order %d of account %d is open for a read that was sent after the success of the freeze %v",
 				open.id, open.account, r.describeCall(open.confirmation))

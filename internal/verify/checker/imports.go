@@ -8,7 +8,7 @@ import (
 	"maps"
 	"slices"
 
-	v1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
 )
 
@@ -44,9 +44,9 @@ func readHistoryPrefix(ctx context.Context, ledger *client.Client, records *reco
 	accounts := slices.DeleteFunc(slices.Collect(maps.Keys(records.mentions.accounts)), func(account uint64) bool { return account == 0 })
 	lists := make([][]encodedRecord, concurrentReadCount)
 	err := runReads(ctx, len(accounts), func(ctx context.Context, workerIndex, index int) error {
-		query := &v1.ListHistory{Account: accounts[index], Kind: kindImport, Before: &v1.Position{Timestamp: firstTimestamp}}
+		query := &meridianv1.ListHistory{Account: accounts[index], Kind: kindImport, Before: &meridianv1.Position{Timestamp: firstTimestamp}}
 		for query.Before != nil {
-			response, err := ledger.Call(ctx, &v1.Request{Body: &v1.Request_ListHistory{ListHistory: query}})
+			response, err := ledger.Call(ctx, &meridianv1.Request{Body: &meridianv1.Request_ListHistory{ListHistory: query}})
 			if err != nil {
 				return fmt.Errorf("reading the imports of account %d: %w", query.Account, err)
 			}
@@ -67,12 +67,12 @@ func readHistoryPrefix(ctx context.Context, ledger *client.Client, records *reco
 }
 
 // stream passes the prefix to consume in serial order, and releases it.
-func (p *historyPrefix) stream(ctx context.Context, feed feedFunction, consume func([]*v1.TransactionRecord) error) error {
+func (p *historyPrefix) stream(ctx context.Context, feed feedFunction, consume func([]*meridianv1.TransactionRecord) error) error {
 	if p.lastTimestamp == 0 {
 		return nil
 	}
 	defer func() { p.imports = nil }()
-	err := feed(ctx, &v1.FeedRequest{StopAtPresent: true, SkipImports: true}, func(batch *v1.FeedBatch) error {
+	err := feed(ctx, &meridianv1.FeedRequest{StopAtPresent: true, SkipImports: true}, func(batch *meridianv1.FeedBatch) error {
 		for index, record := range batch.Records {
 			if record.Timestamp > p.lastTimestamp {
 				return errSliceEnded
@@ -93,14 +93,14 @@ func (p *historyPrefix) stream(ctx context.Context, feed feedFunction, consume f
 }
 
 // streamImports passes on the imports that come before the given position.
-func (p *historyPrefix) streamImports(timestamp int64, transactionID uint64, consume func([]*v1.TransactionRecord) error) error {
+func (p *historyPrefix) streamImports(timestamp int64, transactionID uint64, consume func([]*meridianv1.TransactionRecord) error) error {
 	end := encodedRecord{timestamp: timestamp, transactionID: transactionID}
 	for ; len(p.imports) > 0 && compareEncodedRecords(p.imports[0], end) < 0; p.imports = p.imports[1:] {
-		record := &v1.TransactionRecord{}
+		record := &meridianv1.TransactionRecord{}
 		if err := record.UnmarshalVT(p.imports[0].data); err != nil {
 			return err
 		}
-		if err := consume([]*v1.TransactionRecord{record}); err != nil {
+		if err := consume([]*meridianv1.TransactionRecord{record}); err != nil {
 			return err
 		}
 	}

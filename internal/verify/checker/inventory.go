@@ -6,7 +6,7 @@ import (
 	"slices"
 	"sort"
 
-	v1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 )
 
 const (
@@ -49,7 +49,7 @@ func insertCompactly[Element any](list []Element, index int, element Element) []
 }
 
 // insertColumns adds the items of an import, except those whose ID is present.
-func (v *inventory) insertColumns(columns *v1.ItemColumns, firstID uint64) {
+func (v *inventory) insertColumns(columns *meridianv1.ItemColumns, firstID uint64) {
 	if count := len(columns.Types); v.count == 0 && count > 0 {
 		v.pages = [][]item{slices.Grow([]item(nil), min(count, maxPageLength))}
 	}

@@ -7,7 +7,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	v1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 )
 
 // historySubject is what a ListHistory call lists.
@@ -16,7 +16,7 @@ type historySubject struct {
 	id   uint64
 }
 
-func getHistorySubject(query *v1.ListHistory) historySubject {
+func getHistorySubject(query *meridianv1.ListHistory) historySubject {
 	switch {
 	case query.GetCommodity() != 0:
 		return historySubject{subjectBook, uint64(query.Commodity)}
@@ -35,7 +35,7 @@ type historyEntry struct {
 	kindHash      uint64
 }
 
-func (e *historyEntry) compare(position *v1.Position) int {
+func (e *historyEntry) compare(position *meridianv1.Position) int {
 	return cmp.Or(cmp.Compare(e.timestamp, position.Timestamp), cmp.Compare(e.transactionID, position.TransactionId))
 }
 
@@ -46,7 +46,7 @@ type pageWindow struct{ minTimestamp, maxTimestamp, invokeTime int64 }
 // pageWindows holds the windows of one subject. The replay keeps no history entry outside them.
 type pageWindows []pageWindow
 
-func newPageWindow(c *call, page *v1.HistoryPage) pageWindow {
+func newPageWindow(c *call, page *meridianv1.HistoryPage) pageWindow {
 	window := pageWindow{minTimestamp: page.GetNext().GetTimestamp(), invokeTime: c.invokeTime}
 	if records := page.GetRecords(); len(records) > 0 {
 		window.maxTimestamp = records[0].Timestamp
@@ -93,13 +93,13 @@ func (r *replay) checkHistoryPage(c *call) {
 	query, page := r.records.getRequest(c).GetListHistory(), r.records.getResponse(c).GetHistory()
 	subject := getHistorySubject(query)
 	entries := r.getPartition(subject.id).histories[subject]
-	search := func(position *v1.Position) int {
+	search := func(position *meridianv1.Position) int {
 		return sort.Search(len(entries), func(index int) bool { return entries[index].compare(position) >= 0 })
 	}
 	if query.GetBefore() != nil {
 		entries = entries[:search(query.Before)]
 	}
-	entries = entries[search(&v1.Position{Timestamp: query.GetMinTimestamp()}):]
+	entries = entries[search(&meridianv1.Position{Timestamp: query.GetMinTimestamp()}):]
 	if page.GetNext() != nil {
 		entries = entries[search(page.Next):]
 	}
@@ -126,7 +126,7 @@ func (r *replay) checkHistoryPage(c *call) {
 	}
 }
 
-func isPagedOrderList(request *v1.Request, response *v1.Response) bool {
+func isPagedOrderList(request *meridianv1.Request, response *meridianv1.Response) bool {
 	return request.GetListOrders().GetAfter() != nil || response.GetOrders().GetNext() != nil
 }
 

@@ -4,7 +4,7 @@ import (
 	"math"
 	"slices"
 
-	v1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 )
 
 // maxOrderCount bounds the fills of one order, and the orders of one cancellation.
@@ -18,7 +18,7 @@ type orderOutcome struct {
 	cancelledCount                                    uint32
 }
 
-func newOrderOutcome(result *v1.OrderResult) orderOutcome {
+func newOrderOutcome(result *meridianv1.OrderResult) orderOutcome {
 	return orderOutcome{
 		orderID: result.GetOrderId(), filledQuantity: result.GetFilledQuantity(), filledValue: result.GetFilledValue(),
 		fee: result.GetFee(), restingQuantity: result.GetRestingQuantity(), money: result.GetMoneyChange(),
@@ -36,31 +36,31 @@ func (e *execution) executeOnBook(s *step, b *book) {
 		return
 	}
 	if b.isHalted && (s.action.GetPlaceOrder() != nil || s.action.GetAmendOrder() != nil) {
-		e.fail(v1.Code_CODE_BOOK_HALTED, uint64(b.commodity))
+		e.fail(meridianv1.Code_CODE_BOOK_HALTED, uint64(b.commodity))
 	}
 	switch body := s.action.Body.(type) {
-	case *v1.Action_HaltBook:
+	case *meridianv1.Action_HaltBook:
 		e.changes = append(e.changes, change{effectType: bookHalted, commodity: b.commodity, flag: encodeFlag(body.HaltBook.Halted)})
-	case *v1.Action_SetBookFees:
+	case *meridianv1.Action_SetBookFees:
 		fees := body.SetBookFees.GetFees()
 		e.changes = append(e.changes, change{
 			effectType: bookFeesSet, commodity: b.commodity, flag: encodeFlag(fees != nil),
 			amount: int64(fees.GetSaleRatePpm()), quantity: int64(fees.GetBrokerRatePpm()), key: fees.GetRecipient(),
 		})
-	case *v1.Action_PlaceOrder:
+	case *meridianv1.Action_PlaceOrder:
 		place := body.PlaceOrder
 		e.matchOrder(b, order{
 			id: s.record.GetTransactionId(), account: actor, side: place.Side, price: place.Price,
 			remainder: place.Quantity, expireTime: place.ExpireTime, container: place.DeliveryContainerId, metadata: hashAttributes(place.Metadata),
 		}, !place.ImmediateOrCancel && !place.FillOrKill)
 		if place.FillOrKill && e.outcome.filledQuantity < place.Quantity {
-			e.fail(v1.Code_CODE_ORDER_NOT_FILLED, uint64(b.commodity))
+			e.fail(meridianv1.Code_CODE_ORDER_NOT_FILLED, uint64(b.commodity))
 		}
 		e.expectBrokerFee(b, place.Price*e.outcome.restingQuantity)
 		e.deferGoods(b, place.DeliveryContainerId, e.outcome.goods)
-	case *v1.Action_CancelOrders:
+	case *meridianv1.Action_CancelOrders:
 		e.executeCancellation(b, actor, body.CancelOrders)
-	case *v1.Action_AmendOrder:
+	case *meridianv1.Action_AmendOrder:
 		e.executeAmendment(b, actor, body.AmendOrder)
 		if amended := b.findOrder(actor, body.AmendOrder.OrderId); amended != nil {
 			e.deferGoods(b, amended.container, e.outcome.goods)
@@ -90,7 +90,7 @@ func (e *execution) expectEscrowChange(b *book, actor uint64) {
 	e.changes = append(e.changes, escrow)
 }
 
-func describeOrder(effectType v1.EffectType, b *book, o *order, quantity int64) change {
+func describeOrder(effectType meridianv1.EffectType, b *book, o *order, quantity int64) change {
 	return change{
 		effectType: effectType, commodity: b.commodity, account: o.account, order: o.id, side: o.side, price: o.price, quantity: quantity,
 		container: o.container, attributes: o.metadata,
@@ -98,8 +98,8 @@ func describeOrder(effectType v1.EffectType, b *book, o *order, quantity int64) 
 }
 
 // hasFillOrRest reports whether record matched its order, as the first release did even if that had expired.
-func hasFillOrRest(record *v1.TransactionRecord) bool {
-	return slices.ContainsFunc(record.GetEffects(), func(effect *v1.Effect) bool { return effect.Type == orderFilled || effect.Type == orderRested })
+func hasFillOrRest(record *meridianv1.TransactionRecord) bool {
+	return slices.ContainsFunc(record.GetEffects(), func(effect *meridianv1.Effect) bool { return effect.Type == orderFilled || effect.Type == orderRested })
 }
 
 // matchOrder fills taker against the other side, by price and then time.
@@ -167,12 +167,12 @@ func (e *execution) releaseEscrow(o *order, quantity int64) {
 	e.outcome.goods += goods
 }
 
-func (e *execution) expectRemoval(effectType v1.EffectType, b *book, o *order, quantity int64) {
+func (e *execution) expectRemoval(effectType meridianv1.EffectType, b *book, o *order, quantity int64) {
 	e.changes = append(e.changes, describeOrder(effectType, b, o, quantity))
 	e.releaseEscrow(o, quantity)
 }
 
-func (e *execution) executeCancellation(b *book, actor uint64, cancellation *v1.CancelOrders) {
+func (e *execution) executeCancellation(b *book, actor uint64, cancellation *meridianv1.CancelOrders) {
 	var orders []*order
 	if cancellation.All {
 		orders = b.listOrders(actor, func(o *order) uint64 { return o.sequence })
@@ -180,7 +180,7 @@ func (e *execution) executeCancellation(b *book, actor uint64, cancellation *v1.
 	}
 	for _, id := range cancellation.OrderIds {
 		if found := b.findOrder(actor, id); found == nil {
-			e.fail(v1.Code_CODE_ORDER_NOT_FOUND, id)
+			e.fail(meridianv1.Code_CODE_ORDER_NOT_FOUND, id)
 		} else if !cancellation.All {
 			orders = append(orders, found)
 		}
@@ -194,10 +194,10 @@ func (e *execution) executeCancellation(b *book, actor uint64, cancellation *v1.
 	e.outcome.cancelledCount = uint32(len(orders))
 }
 
-func (e *execution) executeAmendment(b *book, actor uint64, amendment *v1.AmendOrder) {
+func (e *execution) executeAmendment(b *book, actor uint64, amendment *meridianv1.AmendOrder) {
 	old := b.findOrder(actor, amendment.OrderId)
 	if old == nil {
-		e.fail(v1.Code_CODE_ORDER_NOT_FOUND, amendment.OrderId)
+		e.fail(meridianv1.Code_CODE_ORDER_NOT_FOUND, amendment.OrderId)
 		return
 	}
 	amended := *old
@@ -210,7 +210,7 @@ func (e *execution) executeAmendment(b *book, actor uint64, amendment *v1.AmendO
 		return
 	}
 	if old.side == sideBuy && amended.price*amended.remainder-old.price*old.remainder > amendment.AdditionalFunds {
-		e.fail(v1.Code_CODE_INSUFFICIENT_FUNDS, old.id)
+		e.fail(meridianv1.Code_CODE_INSUFFICIENT_FUNDS, old.id)
 	}
 	e.expectRemoval(orderCancelled, b, old, old.remainder)
 	e.matchOrder(b, amended, true)

@@ -3,11 +3,11 @@ package checker
 import (
 	"math"
 
-	v1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 )
 
 // executeTransaction runs the preconditions and operations that concern the account.
-func (e *execution) executeTransaction(transaction *v1.Transaction) {
+func (e *execution) executeTransaction(transaction *meridianv1.Transaction) {
 	for _, precondition := range transaction.Preconditions {
 		e.checkPrecondition(precondition)
 	}
@@ -36,26 +36,26 @@ func (e *execution) executeTransaction(transaction *v1.Transaction) {
 	}
 }
 
-func (e *execution) checkPrecondition(precondition *v1.Precondition) {
+func (e *execution) checkPrecondition(precondition *meridianv1.Precondition) {
 	if window := precondition.GetTime(); window != nil && e.account.id == e.step.action.Actor {
 		if timestamp := e.step.timestamp; timestamp < window.StartTime || window.EndTime != 0 && timestamp >= window.EndTime {
-			e.fail(v1.Code_CODE_PRECONDITION_FAILED, uint64(timestamp))
+			e.fail(meridianv1.Code_CODE_PRECONDITION_FAILED, uint64(timestamp))
 		}
 	}
 	if claim := precondition.GetClaim(); claim.GetAccount() == e.account.id {
 		e.isUsed = true
 		if e.account.claims[claim.Key] != claim.Holder {
-			e.fail(v1.Code_CODE_PRECONDITION_FAILED, claim.Key)
+			e.fail(meridianv1.Code_CODE_PRECONDITION_FAILED, claim.Key)
 		}
 	}
 	if expected := precondition.GetItem(); expected.GetAccount() == e.account.id {
 		e.isUsed = true
 		switch actual, isPresent := e.items.get(expected.ItemId); {
 		case !isPresent:
-			e.fail(v1.Code_CODE_ITEM_NOT_OWNED, expected.ItemId)
-			e.allowFailure(v1.Code_CODE_PRECONDITION_FAILED)
+			e.fail(meridianv1.Code_CODE_ITEM_NOT_OWNED, expected.ItemId)
+			e.allowFailure(meridianv1.Code_CODE_PRECONDITION_FAILED)
 		case expected.Version != nil && *expected.Version != actual.version, expected.Quantity != nil && *expected.Quantity != actual.quantity:
-			e.fail(v1.Code_CODE_PRECONDITION_FAILED, expected.ItemId)
+			e.fail(meridianv1.Code_CODE_PRECONDITION_FAILED, expected.ItemId)
 		case expected.ContentsVersion != nil:
 			e.checkContentsVersion(&actual, *expected.ContentsVersion)
 		}
@@ -63,9 +63,9 @@ func (e *execution) checkPrecondition(precondition *v1.Precondition) {
 }
 
 // executeOperation runs an operation whose source is the account.
-func (e *execution) executeOperation(operation *v1.Operation, destination, createdID uint64) {
+func (e *execution) executeOperation(operation *meridianv1.Operation, destination, createdID uint64) {
 	switch body := operation.Body.(type) {
-	case *v1.Operation_MintItem:
+	case *meridianv1.Operation_MintItem:
 		mint := body.MintItem
 		minted := item{
 			id: createdID, container: e.resolveContainer(mint), version: 1,
@@ -74,29 +74,29 @@ func (e *execution) executeOperation(operation *v1.Operation, destination, creat
 		e.placeItem(minted, mint)
 		e.expect(describeArrival(itemMinted, minted))
 		return
-	case *v1.Operation_MintMoney:
+	case *meridianv1.Operation_MintMoney:
 		e.expectMoney(moneyMinted, 0, body.MintMoney.Currency, body.MintMoney.Amount)
 		return
-	case *v1.Operation_BurnMoney:
+	case *meridianv1.Operation_BurnMoney:
 		e.expectMoney(moneyBurned, 0, body.BurnMoney.Currency, body.BurnMoney.Amount)
-	case *v1.Operation_Pay:
+	case *meridianv1.Operation_Pay:
 		e.expectMoney(moneySent, destination, body.Pay.Currency, body.Pay.Amount)
-	case *v1.Operation_SetClaim:
+	case *meridianv1.Operation_SetClaim:
 		e.expect(change{effectType: claimSet, key: body.SetClaim.Key, counterparty: body.SetClaim.Holder})
-	case *v1.Operation_SetDrawLocations:
+	case *meridianv1.Operation_SetDrawLocations:
 		if !e.isService {
-			e.fail(v1.Code_CODE_PERMISSION_DENIED, e.account.id)
+			e.fail(meridianv1.Code_CODE_PERMISSION_DENIED, e.account.id)
 		}
 		e.expect(change{effectType: drawLocationsSet, list: hashLocations(body.SetDrawLocations.Locations)})
-	case *v1.Operation_BurnItem:
+	case *meridianv1.Operation_BurnItem:
 		e.executeBurn(body.BurnItem)
-	case *v1.Operation_MoveItem:
+	case *meridianv1.Operation_MoveItem:
 		e.executeMove(body.MoveItem, destination)
-	case *v1.Operation_SplitItem:
+	case *meridianv1.Operation_SplitItem:
 		e.executeSplit(body.SplitItem, destination, createdID)
-	case *v1.Operation_MergeItems:
+	case *meridianv1.Operation_MergeItems:
 		e.executeMerge(body.MergeItems)
-	case *v1.Operation_SetAttributes:
+	case *meridianv1.Operation_SetAttributes:
 		if subject, found := e.takeNamedSubject(body.SetAttributes); found {
 			subject.attributes = hashAttributes(body.SetAttributes.Attributes)
 			e.items.put(subject)
@@ -119,12 +119,12 @@ func (e *execution) resolveContainer(operation placement) uint64 {
 // takeSubject returns an item that the operation changes, with its next version.
 func (e *execution) takeSubject(id uint64) (subject item, found bool) {
 	if subject, found = e.items.getForUpdate(id); !found {
-		e.fail(v1.Code_CODE_ITEM_NOT_OWNED, id)
+		e.fail(meridianv1.Code_CODE_ITEM_NOT_OWNED, id)
 	} else if !e.hasLease && e.account.isCheckedOut(&subject, e.liveEpoch) {
 		if e.step.isAfterUpgrade || subject.isListed(e.liveEpoch) {
-			e.fail(v1.Code_CODE_ITEM_CHECKED_OUT, id)
+			e.fail(meridianv1.Code_CODE_ITEM_CHECKED_OUT, id)
 		}
-		e.allowFailure(v1.Code_CODE_ITEM_CHECKED_OUT)
+		e.allowFailure(meridianv1.Code_CODE_ITEM_CHECKED_OUT)
 	}
 	return subject, found
 }
@@ -141,11 +141,11 @@ func (e *execution) placeItem(placed item, operation placement) {
 		}
 		depth, isInside := e.items.getDepth(placed.container, placed.id)
 		if isInside {
-			e.fail(v1.Code_CODE_CONTAINER_CYCLE, placed.id)
+			e.fail(meridianv1.Code_CODE_CONTAINER_CYCLE, placed.id)
 			return
 		}
 		if depth+e.items.getHeight(placed.id, maxDepth) > maxDepth {
-			e.fail(v1.Code_CODE_DEPTH_EXCEEDED, placed.id)
+			e.fail(meridianv1.Code_CODE_DEPTH_EXCEEDED, placed.id)
 		}
 	}
 	e.items.put(placed)
@@ -156,7 +156,7 @@ func (e *execution) expectItem(subject item, expected change) {
 	e.expect(expected)
 }
 
-func describeArrival(effectType v1.EffectType, arrived item) change {
+func describeArrival(effectType meridianv1.EffectType, arrived item) change {
 	return change{
 		effectType: effectType, item: arrived.id, itemType: arrived.itemType, version: arrived.version,
 		quantity: arrived.quantity, container: arrived.container, attributes: arrived.attributes,
@@ -164,7 +164,7 @@ func describeArrival(effectType v1.EffectType, arrived item) change {
 }
 
 // expectArrival adds the effect on the account that receives from this one.
-func (e *execution) expectArrival(effectType v1.EffectType, arrived item, destination, relatedID uint64) {
+func (e *execution) expectArrival(effectType meridianv1.EffectType, arrived item, destination, relatedID uint64) {
 	expected := describeArrival(effectType, arrived)
 	expected.account, expected.counterparty, expected.related = destination, e.account.id, relatedID
 	e.changes = append(e.changes, expected)
@@ -172,12 +172,12 @@ func (e *execution) expectArrival(effectType v1.EffectType, arrived item, destin
 
 func (e *execution) deleteStack(id uint64) {
 	if len(e.items.listContents(id)) > 0 {
-		e.fail(v1.Code_CODE_CONTAINER_NOT_EMPTY, id)
+		e.fail(meridianv1.Code_CODE_CONTAINER_NOT_EMPTY, id)
 	}
 	e.items.remove(id)
 }
 
-func (e *execution) executeBurn(burn *v1.BurnItem) {
+func (e *execution) executeBurn(burn *meridianv1.BurnItem) {
 	subject, found := e.takeNamedSubject(burn)
 	if !found {
 		return
@@ -191,7 +191,7 @@ func (e *execution) executeBurn(burn *v1.BurnItem) {
 	}
 	switch subject.quantity -= quantity; {
 	case subject.quantity < 0:
-		e.fail(v1.Code_CODE_INSUFFICIENT_QUANTITY, subject.id)
+		e.fail(meridianv1.Code_CODE_INSUFFICIENT_QUANTITY, subject.id)
 	case subject.quantity == 0:
 		subject.version = 0
 		e.deleteStack(subject.id)
@@ -201,7 +201,7 @@ func (e *execution) executeBurn(burn *v1.BurnItem) {
 	e.expectItem(subject, change{effectType: itemBurned, quantity: quantity})
 }
 
-func (e *execution) executeMove(move *v1.MoveItem, destination uint64) {
+func (e *execution) executeMove(move *meridianv1.MoveItem, destination uint64) {
 	if destination != e.account.id {
 		if id := e.resolveID(move.ItemId, move.ItemOperation); e.checkNameable(id, move.ItemOperation) {
 			e.sendItem(id, destination, e.resolveContainer(move), 1)
@@ -229,13 +229,13 @@ func (e *execution) sendItem(id, destination, container uint64, depth int) {
 	e.items.remove(id)
 }
 
-func (e *execution) executeSplit(split *v1.SplitItem, destination, createdID uint64) {
+func (e *execution) executeSplit(split *meridianv1.SplitItem, destination, createdID uint64) {
 	subject, found := e.takeNamedSubject(split)
 	if !found {
 		return
 	}
 	if subject.quantity -= split.Quantity; subject.quantity <= 0 {
-		e.fail(v1.Code_CODE_INSUFFICIENT_QUANTITY, subject.id)
+		e.fail(meridianv1.Code_CODE_INSUFFICIENT_QUANTITY, subject.id)
 		return
 	}
 	e.items.put(subject)
@@ -250,17 +250,17 @@ func (e *execution) executeSplit(split *v1.SplitItem, destination, createdID uin
 	e.expectArrival(itemSplitCreated, created, destination, subject.id)
 }
 
-func (e *execution) executeMerge(merge *v1.MergeItems) {
+func (e *execution) executeMerge(merge *meridianv1.MergeItems) {
 	subject, hasSubject := e.takeNamedSubject(merge)
 	source, hasSource := e.takeNamedSubject(mergeSource{merge})
 	if !hasSubject || !hasSource {
 		return
 	}
 	if subject.itemType != source.itemType || subject.attributes != source.attributes {
-		e.fail(v1.Code_CODE_ITEM_MISMATCH, source.id)
+		e.fail(meridianv1.Code_CODE_ITEM_MISMATCH, source.id)
 	}
 	if subject.quantity > math.MaxInt64-source.quantity {
-		e.fail(v1.Code_CODE_OVERFLOW, subject.id)
+		e.fail(meridianv1.Code_CODE_OVERFLOW, subject.id)
 	}
 	subject.quantity += source.quantity
 	e.items.put(subject)
@@ -270,15 +270,15 @@ func (e *execution) executeMerge(merge *v1.MergeItems) {
 
 // executeArrival runs an operation that another account, source, directs at this one. The source's
 // partition verifies the items that arrive; here they matter only if they go into a container.
-func (e *execution) executeArrival(operation *v1.Operation, source, createdID uint64) {
+func (e *execution) executeArrival(operation *meridianv1.Operation, source, createdID uint64) {
 	var target placement
 	switch body := operation.Body.(type) {
-	case *v1.Operation_Pay:
+	case *meridianv1.Operation_Pay:
 		e.expectMoney(moneyReceived, source, body.Pay.Currency, body.Pay.Amount)
 		return
-	case *v1.Operation_MoveItem:
+	case *meridianv1.Operation_MoveItem:
 		target, createdID = body.MoveItem, e.resolveID(body.MoveItem.ItemId, body.MoveItem.ItemOperation)
-	case *v1.Operation_SplitItem:
+	case *meridianv1.Operation_SplitItem:
 		target = body.SplitItem
 	}
 	container := e.resolveContainer(target)
@@ -288,7 +288,7 @@ func (e *execution) executeArrival(operation *v1.Operation, source, createdID ui
 	e.placeItem(item{id: createdID, container: container, quantity: 1}, target)
 	e.markShipped(createdID)
 	if e.step.record == nil {
-		e.allowFailure(v1.Code_CODE_DEPTH_EXCEEDED) // The height of what arrives is not known here.
+		e.allowFailure(meridianv1.Code_CODE_DEPTH_EXCEEDED) // The height of what arrives is not known here.
 		return
 	}
 	// A later operation may send the container on, with these items in it.

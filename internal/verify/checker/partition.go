@@ -1,7 +1,7 @@
 package checker
 
 import (
-	v1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 )
 
 // partition is the model of some accounts and books.
@@ -122,14 +122,14 @@ func (p *partition) compareExecution(t *task, promise Promise) {
 }
 
 // getGuardPromise returns the promise that a commit breaks if it ignores the guard with this code.
-func getGuardPromise(code v1.Code) Promise {
+func getGuardPromise(code meridianv1.Code) Promise {
 	switch code {
-	case v1.Code_CODE_STALE_LEASE, v1.Code_CODE_SESSION_REVOKED, v1.Code_CODE_LEASE_HELD,
-		v1.Code_CODE_ITEM_CHECKED_OUT, v1.Code_CODE_PERMISSION_DENIED, v1.Code_CODE_DRAW_NOT_ALLOWED:
+	case meridianv1.Code_CODE_STALE_LEASE, meridianv1.Code_CODE_SESSION_REVOKED, meridianv1.Code_CODE_LEASE_HELD,
+		meridianv1.Code_CODE_ITEM_CHECKED_OUT, meridianv1.Code_CODE_PERMISSION_DENIED, meridianv1.Code_CODE_DRAW_NOT_ALLOWED:
 		return PromiseFencing
-	case v1.Code_CODE_ITEM_NOT_OWNED:
+	case meridianv1.Code_CODE_ITEM_NOT_OWNED:
 		return PromiseSingleOwnership
-	case v1.Code_CODE_ACCOUNT_FROZEN:
+	case meridianv1.Code_CODE_ACCOUNT_FROZEN:
 		return PromiseFreeze
 	}
 	return PromiseSerialOrder
@@ -137,7 +137,7 @@ func getGuardPromise(code v1.Code) Promise {
 
 func (p *partition) checkRejection(t *task) {
 	s, e := t.step, &p.execution
-	code, failure := v1.Code(s.call.code), s.response.GetError()
+	code, failure := meridianv1.Code(s.call.code), s.response.GetError()
 	var isConfirmed bool
 	if t.kind == subjectBook {
 		e.executeOnBook(s, p.getBook(t.subject))
@@ -145,15 +145,15 @@ func (p *partition) checkRejection(t *task) {
 	} else {
 		a := p.getAccount(t.subject)
 		e.executeOnAccount(s, a, p.locations)
-		hasEpoch := code == v1.Code_CODE_STALE_LEASE || code == v1.Code_CODE_LEASE_HELD
+		hasEpoch := code == meridianv1.Code_CODE_STALE_LEASE || code == meridianv1.Code_CODE_LEASE_HELD
 		isConfirmed = e.hasFailure(code) && (failure.GetAccount() == a.id || failure.GetAccount() == 0) &&
 			(!hasEpoch || failure.GetCurrentEpoch() == a.epoch)
-		if code == v1.Code_CODE_INSUFFICIENT_FUNDS && failure.GetAccount() == a.id {
+		if code == meridianv1.Code_CODE_INSUFFICIENT_FUNDS && failure.GetAccount() == a.id {
 			a.watchShortfall(s, failure.GetCurrency(), e.walletChanges.getChange(failure.GetCurrency()))
 		}
 	}
 	// The capacity limits count the items of all accounts together, which no partition knows.
-	if isConfirmed || code == v1.Code_CODE_CAPACITY_EXCEEDED {
+	if isConfirmed || code == meridianv1.Code_CODE_CAPACITY_EXCEEDED {
 		s.isConfirmed.Store(true)
 	}
 	if s.pendingSubjectCount.Add(-1) == 0 && !s.isConfirmed.Load() {

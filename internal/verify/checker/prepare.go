@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	v1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 )
 
 type subjectKind uint8
@@ -24,21 +24,21 @@ type task struct {
 	kind    subjectKind
 	subject uint64
 	// effects holds the effects on the subject, the arrivals that it sent, and those on its orders.
-	effects []*v1.Effect
+	effects []*meridianv1.Effect
 }
 
 // route assigns a subject, and optionally one effect, to the step being prepared.
 type route struct {
 	kind    subjectKind
 	subject uint64
-	effect  *v1.Effect
+	effect  *meridianv1.Effect
 }
 
 // preparer makes the checks of a step that need no state, and divides it into tasks.
 type preparer struct {
 	*verification
 	routes                  []route
-	effectBuffer            []*v1.Effect
+	effectBuffer            []*meridianv1.Effect
 	itemIDs, transactionIDs identifierSet
 	// creationTimes holds, for the subjects of GetItem calls, when their creation was acknowledged.
 	creationTimes map[uint64]int64
@@ -61,7 +61,7 @@ func (p *preparer) prepareBatch(b *batch) {
 		b.tasks[index] = make([]task, 0, 2*len(b.steps)/p.parallelism)
 	}
 	b.accesses = make([]access, 0, b.effectCount+2*len(b.steps))
-	p.effectBuffer = make([]*v1.Effect, 0, 3*b.effectCount/2)
+	p.effectBuffer = make([]*meridianv1.Effect, 0, 3*b.effectCount/2)
 	var readCount, rejectionCount, beforeUpgradeCount int64
 	for index := range b.steps {
 		s := &b.steps[index]
@@ -87,13 +87,13 @@ func (p *preparer) prepareBatch(b *batch) {
 	p.rejectionCount.Add(rejectionCount)
 }
 
-func (p *preparer) addRoute(kind subjectKind, subject uint64, effect *v1.Effect) {
+func (p *preparer) addRoute(kind subjectKind, subject uint64, effect *meridianv1.Effect) {
 	if subject != 0 {
 		p.routes = append(p.routes, route{kind, subject, effect})
 	}
 }
 
-func (p *preparer) routeAction(action *v1.Action) {
+func (p *preparer) routeAction(action *meridianv1.Action) {
 	var previous uint64
 	visitAccounts(action, func(account uint64) {
 		if account != previous {
@@ -143,7 +143,7 @@ func (p *preparer) prepareTransaction(s *step, b *batch) {
 	}
 }
 
-func (p *preparer) routeRecord(record *v1.TransactionRecord) {
+func (p *preparer) routeRecord(record *meridianv1.TransactionRecord) {
 	p.addRoute(subjectAccount, record.Actor, nil)
 	for _, lease := range record.Leases {
 		p.addRoute(subjectAccount, lease.Account, nil)

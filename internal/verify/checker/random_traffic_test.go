@@ -10,7 +10,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	v1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
 )
 
@@ -28,19 +28,19 @@ const (
 // randomWorld is what the callers have learned from responses. It is often out of date, on purpose.
 type randomWorld struct {
 	mutex       sync.Mutex
-	sessions    map[uint64]*v1.Session
-	leases      map[uint64]*v1.AccountStatus
-	items       map[uint64][]*v1.Item
-	orders      map[uint64][]*v1.OrderReference
-	actions     []*v1.Action
-	codeCounts  map[v1.Code]int
+	sessions    map[uint64]*meridianv1.Session
+	leases      map[uint64]*meridianv1.AccountStatus
+	items       map[uint64][]*meridianv1.Item
+	orders      map[uint64][]*meridianv1.OrderReference
+	actions     []*meridianv1.Action
+	codeCounts  map[meridianv1.Code]int
 	answerCount int
 }
 
 func newRandomWorld() *randomWorld {
 	return &randomWorld{
-		sessions: map[uint64]*v1.Session{}, leases: map[uint64]*v1.AccountStatus{}, items: map[uint64][]*v1.Item{},
-		orders: map[uint64][]*v1.OrderReference{}, codeCounts: map[v1.Code]int{},
+		sessions: map[uint64]*meridianv1.Session{}, leases: map[uint64]*meridianv1.AccountStatus{}, items: map[uint64][]*meridianv1.Item{},
+		orders: map[uint64][]*meridianv1.OrderReference{}, codeCounts: map[meridianv1.Code]int{},
 	}
 }
 
@@ -65,21 +65,21 @@ func appendRecent[Element any](list []Element, element Element) []Element {
 	return append(list[max(0, len(list)+1-recentCount):], element)
 }
 
-func (w *randomWorld) learn(request *v1.Request, response *v1.Response, code v1.Code) {
+func (w *randomWorld) learn(request *meridianv1.Request, response *meridianv1.Response, code meridianv1.Code) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if w.codeCounts[code]++; code/100 != 2 && code != v1.Code_CODE_INVALID_ARGUMENT {
+	if w.codeCounts[code]++; code/100 != 2 && code != meridianv1.Code_CODE_INVALID_ARGUMENT {
 		w.answerCount++
 	}
 	action := request.GetAction()
 	switch {
-	case code != v1.Code_CODE_OK:
+	case code != meridianv1.Code_CODE_OK:
 	case request.GetOpenSession() != nil:
 		w.sessions[request.GetOpenSession().Location] = response.Session.Session
 	case action.GetCheckout() != nil:
-		w.leases[action.Actor] = &v1.AccountStatus{Epoch: response.Action.Epoch, Session: action.Session}
+		w.leases[action.Actor] = &meridianv1.AccountStatus{Epoch: response.Action.Epoch, Session: action.Session}
 	case response.GetAction().GetOrder().GetRestingQuantity() > 0 && action.GetPlaceOrder() != nil:
-		reference := &v1.OrderReference{Commodity: action.GetPlaceOrder().Commodity, OrderId: response.Action.Order.OrderId}
+		reference := &meridianv1.OrderReference{Commodity: action.GetPlaceOrder().Commodity, OrderId: response.Action.Order.OrderId}
 		w.orders[action.Actor] = appendRecent(w.orders[action.Actor], reference)
 	}
 	for _, view := range response.GetRead().GetAccounts() {
@@ -131,7 +131,7 @@ func (c *randomCaller) drawSender() *client.Client {
 }
 
 // sendCall returns nil unless the call succeeded.
-func (c *randomCaller) sendCall(ctx context.Context, sender *client.Client, request *v1.Request) *v1.Response {
+func (c *randomCaller) sendCall(ctx context.Context, sender *client.Client, request *meridianv1.Request) *meridianv1.Response {
 	response, err := sender.Call(ctx, request)
 	c.world.learn(request, response, client.GetCode(err))
 	if client.GetCode(err)/100 == 2 {
@@ -156,8 +156,8 @@ func drawElement[Element any](c *randomCaller, list []Element, fallback Element)
 	return list[c.random.IntN(len(list))]
 }
 
-func (c *randomCaller) drawItem(account uint64) *v1.Item {
-	return drawElement(c, c.world.items[account], &v1.Item{Id: 1, Type: 1})
+func (c *randomCaller) drawItem(account uint64) *meridianv1.Item {
+	return drawElement(c, c.world.items[account], &meridianv1.Item{Id: 1, Type: 1})
 }
 
 func (c *randomCaller) drawContainer(account uint64, percent int) uint64 {
@@ -167,8 +167,8 @@ func (c *randomCaller) drawContainer(account uint64, percent int) uint64 {
 	return 0
 }
 
-func (c *randomCaller) buildRequest() *v1.Request {
-	earlier := drawElement(c, c.world.actions, &v1.Action{Actor: 1, RequestId: client.NewRequestID()})
+func (c *randomCaller) buildRequest() *meridianv1.Request {
+	earlier := drawElement(c, c.world.actions, &meridianv1.Action{Actor: 1, RequestId: client.NewRequestID()})
 	switch choice := c.random.IntN(1000); {
 	case choice < 5:
 		return c.buildSessionRequest()
@@ -184,38 +184,38 @@ func (c *randomCaller) buildRequest() *v1.Request {
 		for _, lease := range action.Leases {
 			lease.Epoch = max(lease.Epoch, c.world.leases[lease.Account].GetEpoch())
 		}
-		return &v1.Request{Body: &v1.Request_Action{Action: action}}
+		return &meridianv1.Request{Body: &meridianv1.Request_Action{Action: action}}
 	}
 	action := c.buildAction()
 	if c.isDrawn(1) && earlier.Actor == action.Actor {
 		action.RequestId = earlier.RequestId
 	}
-	return &v1.Request{Body: &v1.Request_Action{Action: action}}
+	return &meridianv1.Request{Body: &meridianv1.Request_Action{Action: action}}
 }
 
-func (c *randomCaller) buildSessionRequest() *v1.Request {
+func (c *randomCaller) buildSessionRequest() *meridianv1.Request {
 	location := c.drawLocation()
 	switch session := c.world.sessions[location]; {
 	case session != nil && c.isDrawn(15):
-		return &v1.Request{Body: &v1.Request_CloseSession{CloseSession: &v1.CloseSession{Session: session}}}
+		return &meridianv1.Request{Body: &meridianv1.Request_CloseSession{CloseSession: &meridianv1.CloseSession{Session: session}}}
 	case session != nil && c.isDrawn(40):
-		return &v1.Request{Body: &v1.Request_RenewSession{RenewSession: &v1.RenewSession{Session: session}}}
+		return &meridianv1.Request{Body: &meridianv1.Request_RenewSession{RenewSession: &meridianv1.RenewSession{Session: session}}}
 	}
-	return &v1.Request{Body: &v1.Request_OpenSession{OpenSession: &v1.OpenSession{Location: location, RequestId: client.NewRequestID(), TimeoutMs: 1000}}}
+	return &meridianv1.Request{Body: &meridianv1.Request_OpenSession{OpenSession: &meridianv1.OpenSession{Location: location, RequestId: client.NewRequestID(), TimeoutMs: 1000}}}
 }
 
-func (c *randomCaller) buildRead() *v1.Request {
-	var book *v1.BookQuery
+func (c *randomCaller) buildRead() *meridianv1.Request {
+	var book *meridianv1.BookQuery
 	if c.isDrawn(25) {
-		book = &v1.BookQuery{Commodity: c.drawCommodity(), Depth: c.random.Uint32N(5), Account: c.drawAccount(), CandleCount: c.random.Uint32N(3)}
+		book = &meridianv1.BookQuery{Commodity: c.drawCommodity(), Depth: c.random.Uint32N(5), Account: c.drawAccount(), CandleCount: c.random.Uint32N(3)}
 	}
 	accounts := c.random.Perm(accountCount)[:drawElement(c, []int{1, 1, 1, 2, 3}, 1)]
 	if book != nil && c.isDrawn(50) {
 		accounts = nil
 	}
-	var queries []*v1.AccountQuery
+	var queries []*meridianv1.AccountQuery
 	for _, index := range accounts {
-		query := &v1.AccountQuery{Account: uint64(index + 1), Wallets: c.isDrawn(40), Status: c.isDrawn(40), Orders: c.isDrawn(20)}
+		query := &meridianv1.AccountQuery{Account: uint64(index + 1), Wallets: c.isDrawn(40), Status: c.isDrawn(40), Orders: c.isDrawn(20)}
 		switch choice := c.random.IntN(10); {
 		case choice < 6:
 			query.ItemLimit, query.AfterItemId = 8, c.drawContainer(query.Account, 30)
@@ -231,104 +231,104 @@ func (c *randomCaller) buildRead() *v1.Request {
 	return client.NewRead(book, queries...)
 }
 
-func (c *randomCaller) buildQuery(earlier *v1.Action) *v1.Request {
+func (c *randomCaller) buildQuery(earlier *meridianv1.Action) *meridianv1.Request {
 	account := c.drawAccount()
 	switch c.random.IntN(4) {
 	case 0:
-		return &v1.Request{Body: &v1.Request_GetItem{GetItem: &v1.GetItem{ItemId: c.drawItem(account).Id}}}
+		return &meridianv1.Request{Body: &meridianv1.Request_GetItem{GetItem: &meridianv1.GetItem{ItemId: c.drawItem(account).Id}}}
 	case 1:
-		return &v1.Request{Body: &v1.Request_ListOrders{ListOrders: &v1.ListOrders{Account: account}}}
+		return &meridianv1.Request{Body: &meridianv1.Request_ListOrders{ListOrders: &meridianv1.ListOrders{Account: account}}}
 	case 2:
-		return &v1.Request{Body: &v1.Request_GetTransaction{GetTransaction: &v1.GetTransaction{Actor: earlier.Actor, RequestId: earlier.RequestId}}}
+		return &meridianv1.Request{Body: &meridianv1.Request_GetTransaction{GetTransaction: &meridianv1.GetTransaction{Actor: earlier.Actor, RequestId: earlier.RequestId}}}
 	}
-	query := drawElement(c, []*v1.ListHistory{
+	query := drawElement(c, []*meridianv1.ListHistory{
 		{Account: account}, {Account: account, Kind: "test"}, {Commodity: c.drawCommodity()}, {RelatedAccount: account},
 	}, nil)
 	query.Limit = 1 + c.random.Uint32N(10)
 	if c.isDrawn(30) {
-		query.Before = &v1.Position{Timestamp: time.Now().Add(-time.Duration(c.random.IntN(500)) * time.Millisecond).UnixNano()}
+		query.Before = &meridianv1.Position{Timestamp: time.Now().Add(-time.Duration(c.random.IntN(500)) * time.Millisecond).UnixNano()}
 	}
-	return &v1.Request{Body: &v1.Request_ListHistory{ListHistory: query}}
+	return &meridianv1.Request{Body: &meridianv1.Request_ListHistory{ListHistory: query}}
 }
 
-func (c *randomCaller) buildAction() *v1.Action {
+func (c *randomCaller) buildAction() *meridianv1.Action {
 	actor := c.drawAccount()
-	action := &v1.Action{Actor: actor, RequestId: client.NewRequestID()}
+	action := &meridianv1.Action{Actor: actor, RequestId: client.NewRequestID()}
 	lease, itemIDs := c.world.leases[actor], []uint64{c.drawItem(actor).Id}
 	if lease.GetSession() != nil && c.isDrawn(75) {
-		action.Session, action.Leases = lease.Session, []*v1.Lease{{Account: actor, Epoch: lease.Epoch}}
+		action.Session, action.Leases = lease.Session, []*meridianv1.Lease{{Account: actor, Epoch: lease.Epoch}}
 	}
 	session := c.world.sessions[c.drawLocation()]
 	switch choice := c.random.IntN(100); {
 	case choice < 6 && session != nil:
 		action.Session, action.Leases = session, nil
-		checkout := drawElement(c, []*v1.Checkout{{AllItems: true}, {ItemIds: itemIDs}, {}}, nil)
+		checkout := drawElement(c, []*meridianv1.Checkout{{AllItems: true}, {ItemIds: itemIDs}, {}}, nil)
 		if c.isDrawn(70) {
 			checkout.ReplaceEpoch = lease.GetEpoch()
 		}
-		action.Body = &v1.Action_Checkout{Checkout: checkout}
+		action.Body = &meridianv1.Action_Checkout{Checkout: checkout}
 	case choice < 9 && action.Session != nil:
-		action.Body = &v1.Action_ExtendLease{ExtendLease: &v1.ExtendLease{ItemIds: itemIDs}}
+		action.Body = &meridianv1.Action_ExtendLease{ExtendLease: &meridianv1.ExtendLease{ItemIds: itemIDs}}
 	case choice < 13 && action.Session != nil:
-		action.Body = &v1.Action_Return{Return: drawElement(c, []*v1.Return{{ItemIds: itemIDs}, {Release: true}}, nil)}
+		action.Body = &meridianv1.Action_Return{Return: drawElement(c, []*meridianv1.Return{{ItemIds: itemIDs}, {Release: true}}, nil)}
 	case choice < 15:
 		action.Session, action.Leases = nil, nil
 		c.setOperatorBody(action)
 	case choice < 40:
 		c.setMarketBody(action)
 	default:
-		action.Body = &v1.Action_Transaction{Transaction: c.buildTransaction(action)}
+		action.Body = &meridianv1.Action_Transaction{Transaction: c.buildTransaction(action)}
 	}
 	return action
 }
 
-func (c *randomCaller) setOperatorBody(action *v1.Action) {
+func (c *randomCaller) setOperatorBody(action *meridianv1.Action) {
 	switch c.random.IntN(5) {
 	case 0:
-		action.Body = &v1.Action_ImportAccount{ImportAccount: &v1.ImportAccount{
-			Wallets: []*v1.Wallet{{Currency: 1, Balance: 500}},
-			Items: &v1.ItemColumns{
+		action.Body = &meridianv1.Action_ImportAccount{ImportAccount: &meridianv1.ImportAccount{
+			Wallets: []*meridianv1.Wallet{{Currency: 1, Balance: 500}},
+			Items: &meridianv1.ItemColumns{
 				Types: []uint32{3, 3, 3, 3, 3, 3, 1}, Quantities: []int64{1, 1, 1, 1, 1, 1, 9}, ContainerIndexes: []uint32{0, 1, 2, 3, 4, 5, 6},
 				AttributeLengths: []uint32{0, 2, 0, 0, 0, 0, 0}, Attributes: []byte("ab"),
 			},
 		}}
 	case 1:
-		action.Body = &v1.Action_HaltBook{HaltBook: &v1.HaltBook{Commodity: c.drawCommodity(), Halted: c.isDrawn(10), Note: "test"}}
+		action.Body = &meridianv1.Action_HaltBook{HaltBook: &meridianv1.HaltBook{Commodity: c.drawCommodity(), Halted: c.isDrawn(10), Note: "test"}}
 	default:
-		action.Body = &v1.Action_FreezeAccount{FreezeAccount: &v1.FreezeAccount{Frozen: c.isDrawn(5), Note: "test"}}
+		action.Body = &meridianv1.Action_FreezeAccount{FreezeAccount: &meridianv1.FreezeAccount{Frozen: c.isDrawn(5), Note: "test"}}
 	}
 }
 
-func (c *randomCaller) setMarketBody(action *v1.Action) {
-	known := drawElement(c, c.world.orders[action.Actor], &v1.OrderReference{Commodity: 1, OrderId: 1})
+func (c *randomCaller) setMarketBody(action *meridianv1.Action) {
+	known := drawElement(c, c.world.orders[action.Actor], &meridianv1.OrderReference{Commodity: 1, OrderId: 1})
 	price := 48 + c.random.Int64N(5)
 	if action.Actor <= richAccountCount && c.isDrawn(30) {
 		price <<= 53
 	}
 	switch choice := c.random.IntN(100); {
 	case choice < 3:
-		action.Body = &v1.Action_CancelOrders{CancelOrders: &v1.CancelOrders{Commodity: known.Commodity, All: true}}
+		action.Body = &meridianv1.Action_CancelOrders{CancelOrders: &meridianv1.CancelOrders{Commodity: known.Commodity, All: true}}
 	case choice < 15:
-		action.Body = &v1.Action_CancelOrders{CancelOrders: &v1.CancelOrders{Commodity: known.Commodity, OrderIds: []uint64{known.OrderId}}}
+		action.Body = &meridianv1.Action_CancelOrders{CancelOrders: &meridianv1.CancelOrders{Commodity: known.Commodity, OrderIds: []uint64{known.OrderId}}}
 	case choice < 35:
-		action.Body = &v1.Action_AmendOrder{AmendOrder: &v1.AmendOrder{
+		action.Body = &meridianv1.Action_AmendOrder{AmendOrder: &meridianv1.AmendOrder{
 			Commodity: known.Commodity, OrderId: known.OrderId, Price: price, Quantity: c.drawQuantity(), AdditionalFunds: c.random.Int64N(10),
 		}}
 	default:
-		order := &v1.PlaceOrder{Commodity: c.drawCommodity(), Side: v1.Side_SIDE_BUY, Price: price, Quantity: c.drawQuantity(), ImmediateOrCancel: c.isDrawn(15)}
+		order := &meridianv1.PlaceOrder{Commodity: c.drawCommodity(), Side: meridianv1.Side_SIDE_BUY, Price: price, Quantity: c.drawQuantity(), ImmediateOrCancel: c.isDrawn(15)}
 		if stack := c.drawItem(action.Actor); c.isDrawn(65) {
-			order.Side, order.ItemId, order.Commodity = v1.Side_SIDE_SELL, stack.Id, min(stack.Type, commodityCount)
+			order.Side, order.ItemId, order.Commodity = meridianv1.Side_SIDE_SELL, stack.Id, min(stack.Type, commodityCount)
 		}
 		if !order.ImmediateOrCancel && c.isDrawn(20) {
 			order.ExpireTime = time.Now().Add(100 * time.Millisecond).UnixNano()
 		}
-		action.Body = &v1.Action_PlaceOrder{PlaceOrder: order}
+		action.Body = &meridianv1.Action_PlaceOrder{PlaceOrder: order}
 	}
 }
 
 // buildTransaction uses up to three accounts, and adds to action the leases that it knows for them.
-func (c *randomCaller) buildTransaction(action *v1.Action) *v1.Transaction {
-	transaction := &v1.Transaction{Kind: "test", Reason: c.random.Uint32N(3)}
+func (c *randomCaller) buildTransaction(action *meridianv1.Action) *meridianv1.Transaction {
+	transaction := &meridianv1.Transaction{Kind: "test", Reason: c.random.Uint32N(3)}
 	usable := []uint64{action.Actor}
 	for _, index := range c.random.Perm(accountCount)[:c.random.IntN(3)] {
 		switch account, lease := uint64(index+1), c.world.leases[uint64(index+1)]; {
@@ -336,7 +336,7 @@ func (c *randomCaller) buildTransaction(action *v1.Action) *v1.Transaction {
 		case action.Session == nil:
 			usable = append(usable, account)
 		case proto.Equal(lease.GetSession(), action.Session):
-			usable, action.Leases = append(usable, account), append(action.Leases, &v1.Lease{Account: account, Epoch: lease.Epoch})
+			usable, action.Leases = append(usable, account), append(action.Leases, &meridianv1.Lease{Account: account, Epoch: lease.Epoch})
 		}
 	}
 	for range 1 + c.random.IntN(3) {
@@ -345,14 +345,14 @@ func (c *randomCaller) buildTransaction(action *v1.Action) *v1.Transaction {
 	account := drawElement(c, usable, 0)
 	switch known := c.drawItem(account); c.random.IntN(16) {
 	case 0:
-		expected := &v1.ItemPrecondition{Account: account, ItemId: known.Id, Version: &known.Version, Quantity: &known.Quantity}
+		expected := &meridianv1.ItemPrecondition{Account: account, ItemId: known.Id, Version: &known.Version, Quantity: &known.Quantity}
 		if c.isDrawn(50) {
 			expected.ContentsVersion = proto.Uint64(max(known.ContentsVersion, 1))
 		}
-		transaction.Preconditions = []*v1.Precondition{{Body: &v1.Precondition_Item{Item: expected}}}
+		transaction.Preconditions = []*meridianv1.Precondition{{Body: &meridianv1.Precondition_Item{Item: expected}}}
 	case 1:
-		expected := &v1.ClaimPrecondition{Account: account, Key: 1, Holder: c.random.Uint64N(2)}
-		transaction.Preconditions = []*v1.Precondition{{Body: &v1.Precondition_Claim{Claim: expected}}}
+		expected := &meridianv1.ClaimPrecondition{Account: account, Key: 1, Holder: c.random.Uint64N(2)}
+		transaction.Preconditions = []*meridianv1.Precondition{{Body: &meridianv1.Precondition_Claim{Claim: expected}}}
 	case 2:
 		transaction.RelatedAccounts, transaction.Metadata = []uint64{c.drawAccount()}, []byte("note")
 	}
@@ -360,7 +360,7 @@ func (c *randomCaller) buildTransaction(action *v1.Action) *v1.Transaction {
 }
 
 // drawDestination returns an account, and possibly a container in it that exists or is minted earlier.
-func (c *randomCaller) drawDestination(usable []uint64, earlier []*v1.Operation) (account, containerID uint64, containerOperation uint32) {
+func (c *randomCaller) drawDestination(usable []uint64, earlier []*meridianv1.Operation) (account, containerID uint64, containerOperation uint32) {
 	for index, operation := range earlier {
 		if mint := operation.GetMintItem(); mint != nil && c.isDrawn(50) {
 			return mint.Account, 0, uint32(index + 1)
@@ -373,7 +373,7 @@ func (c *randomCaller) drawDestination(usable []uint64, earlier []*v1.Operation)
 	return account, c.drawContainer(account, 50), 0
 }
 
-func (c *randomCaller) buildOperation(usable []uint64, earlier []*v1.Operation) *v1.Operation {
+func (c *randomCaller) buildOperation(usable []uint64, earlier []*meridianv1.Operation) *meridianv1.Operation {
 	account := drawElement(c, usable, 0)
 	itemID := c.drawItem(account).Id
 	to, containerID, containerOperation := c.drawDestination(usable, earlier)
@@ -381,36 +381,36 @@ func (c *randomCaller) buildOperation(usable []uint64, earlier []*v1.Operation) 
 	if (currency == 2 || max(account, to) <= richAccountCount) && c.isDrawn(50) {
 		amount = math.MaxInt64 / c.drawQuantity()
 	}
-	operation := &v1.Operation{}
+	operation := &meridianv1.Operation{}
 	switch choice := c.random.IntN(100); {
 	case choice < 8:
-		operation.Body = &v1.Operation_MintItem{MintItem: &v1.MintItem{
+		operation.Body = &meridianv1.Operation_MintItem{MintItem: &meridianv1.MintItem{
 			Account: to, Type: 1 + c.random.Uint32N(3), Quantity: 2 * c.drawQuantity(), ContainerId: containerID, ContainerOperation: containerOperation,
 		}}
 	case choice < 25:
-		burn := drawElement(c, []*v1.BurnItem{{All: true}, {All: true}, {Quantity: c.drawQuantity()}}, nil)
+		burn := drawElement(c, []*meridianv1.BurnItem{{All: true}, {All: true}, {Quantity: c.drawQuantity()}}, nil)
 		burn.Account, burn.ItemId = account, itemID
-		operation.Body = &v1.Operation_BurnItem{BurnItem: burn}
+		operation.Body = &meridianv1.Operation_BurnItem{BurnItem: burn}
 	case choice < 48:
-		operation.Body = &v1.Operation_MoveItem{MoveItem: &v1.MoveItem{
+		operation.Body = &meridianv1.Operation_MoveItem{MoveItem: &meridianv1.MoveItem{
 			Account: account, ItemId: itemID, ToAccount: to, ContainerId: containerID, ContainerOperation: containerOperation,
 		}}
 	case choice < 54:
-		operation.Body = &v1.Operation_SplitItem{SplitItem: &v1.SplitItem{
+		operation.Body = &meridianv1.Operation_SplitItem{SplitItem: &meridianv1.SplitItem{
 			Account: account, ItemId: itemID, Quantity: c.drawQuantity(), ToAccount: to, ContainerId: containerID, ContainerOperation: containerOperation,
 		}}
 	case choice < 60:
-		operation.Body = &v1.Operation_MergeItems{MergeItems: &v1.MergeItems{Account: account, ItemId: itemID, SourceItemId: c.drawItem(account).Id}}
+		operation.Body = &meridianv1.Operation_MergeItems{MergeItems: &meridianv1.MergeItems{Account: account, ItemId: itemID, SourceItemId: c.drawItem(account).Id}}
 	case choice < 63:
-		operation.Body = &v1.Operation_SetAttributes{SetAttributes: &v1.SetAttributes{Account: account, ItemId: itemID, Attributes: []byte("x")[:c.random.IntN(2)]}}
+		operation.Body = &meridianv1.Operation_SetAttributes{SetAttributes: &meridianv1.SetAttributes{Account: account, ItemId: itemID, Attributes: []byte("x")[:c.random.IntN(2)]}}
 	case choice < 71:
-		operation.Body = &v1.Operation_MintMoney{MintMoney: &v1.MintMoney{Account: to, Currency: currency, Amount: amount}}
+		operation.Body = &meridianv1.Operation_MintMoney{MintMoney: &meridianv1.MintMoney{Account: to, Currency: currency, Amount: amount}}
 	case choice < 77:
-		operation.Body = &v1.Operation_BurnMoney{BurnMoney: &v1.BurnMoney{Account: account, Currency: currency, Amount: amount}}
+		operation.Body = &meridianv1.Operation_BurnMoney{BurnMoney: &meridianv1.BurnMoney{Account: account, Currency: currency, Amount: amount}}
 	case choice < 96:
-		operation.Body = &v1.Operation_Pay{Pay: &v1.Pay{Account: account, ToAccount: c.drawAccount(), Currency: currency, Amount: amount}}
+		operation.Body = &meridianv1.Operation_Pay{Pay: &meridianv1.Pay{Account: account, ToAccount: c.drawAccount(), Currency: currency, Amount: amount}}
 	default:
-		operation.Body = &v1.Operation_SetClaim{SetClaim: &v1.SetClaim{Account: account, Key: 1, Holder: c.random.Uint64N(2)}}
+		operation.Body = &meridianv1.Operation_SetClaim{SetClaim: &meridianv1.SetClaim{Account: account, Key: 1, Holder: c.random.Uint64N(2)}}
 	}
 	return operation
 }

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"slices"
 
-	v1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 )
 
 // The compare functions return a description of the first difference from the model, or "".
@@ -15,7 +15,7 @@ func (p *partition) checkAccountRead(s *step, a *account) {
 		return
 	}
 	queries := s.request.GetRead().GetAccounts()
-	index := slices.IndexFunc(queries, func(query *v1.AccountQuery) bool { return query.Account == a.id })
+	index := slices.IndexFunc(queries, func(query *meridianv1.AccountQuery) bool { return query.Account == a.id })
 	query, view := queries[index], s.response.GetRead().GetAccounts()[index]
 	report := func(promise Promise, difference string) {
 		if difference != "" {
@@ -43,8 +43,8 @@ func (p *partition) checkAccountRead(s *step, a *account) {
 	report(PromiseSerialOrder, a.compareClaims(query.ClaimKeys, view.Claims))
 }
 
-func (a *account) compareWallets(actual []*v1.Wallet) string {
-	if slices.EqualFunc(a.wallets, actual, func(expected wallet, actual *v1.Wallet) bool {
+func (a *account) compareWallets(actual []*meridianv1.Wallet) string {
+	if slices.EqualFunc(a.wallets, actual, func(expected wallet, actual *meridianv1.Wallet) bool {
 		return expected == wallet{actual.Currency, actual.Balance}
 	}) {
 		return ""
@@ -64,7 +64,7 @@ func (p *partition) newItemComparison(s *step, a *account) itemComparison {
 	return itemComparison{a, p.contentsNotes, a.getLiveEpoch(p.locations), s.isAfterUpgrade}
 }
 
-func (c itemComparison) compareItem(expected *item, actual *v1.Item) string {
+func (c itemComparison) compareItem(expected *item, actual *meridianv1.Item) string {
 	if expected == nil {
 		return fmt.Sprintf("item {%v} is not in the account", actual)
 	}
@@ -86,7 +86,7 @@ func (c itemComparison) compareItem(expected *item, actual *v1.Item) string {
 	return fmt.Sprintf("item {%v}, expected %+v and checked_out %t", actual, *expected, isCheckedOut)
 }
 
-func (c itemComparison) compareListing(query *v1.AccountQuery, view *v1.AccountView) string {
+func (c itemComparison) compareListing(query *meridianv1.AccountQuery, view *meridianv1.AccountView) string {
 	items := c.getItems()
 	var count int
 	var hasMore bool
@@ -126,7 +126,7 @@ func (c itemComparison) compareListing(query *v1.AccountQuery, view *v1.AccountV
 	return ""
 }
 
-func (c itemComparison) compareNamedItems(itemIDs []uint64, actual []*v1.Item) string {
+func (c itemComparison) compareNamedItems(itemIDs []uint64, actual []*meridianv1.Item) string {
 	missing := set[uint64]{}
 	for _, id := range itemIDs {
 		if c.getItems().find(id) != nil {
@@ -145,7 +145,7 @@ func (c itemComparison) compareNamedItems(itemIDs []uint64, actual []*v1.Item) s
 	return ""
 }
 
-func (p *partition) compareStatus(s *step, a *account, actual *v1.AccountStatus) string {
+func (p *partition) compareStatus(s *step, a *account, actual *meridianv1.AccountStatus) string {
 	session := a.getLiveSession(p.locations)
 	if actual.GetEpoch() != a.epoch || newSessionID(actual.GetSession()) != session || actual.GetFrozen() != (a.freeze != nil) {
 		return fmt.Sprintf("status {%v}, expected epoch %d, session %v and frozen %t", actual, a.epoch, session, a.freeze != nil)
@@ -160,7 +160,7 @@ func (p *partition) compareStatus(s *step, a *account, actual *v1.AccountStatus)
 }
 
 // compareOrderIndex requires every open order, unless isPartial. It allows closed ones, which stay until their settlement.
-func (a *account) compareOrderIndex(actual []*v1.OrderReference, isPartial bool) string {
+func (a *account) compareOrderIndex(actual []*meridianv1.OrderReference, isPartial bool) string {
 	var openCount int
 	for index, listed := range actual {
 		reference := a.orders[listed.OrderId]
@@ -177,9 +177,9 @@ func (a *account) compareOrderIndex(actual []*v1.OrderReference, isPartial bool)
 	return ""
 }
 
-func (a *account) compareClaims(keys []uint64, actual []*v1.Claim) string {
+func (a *account) compareClaims(keys []uint64, actual []*meridianv1.Claim) string {
 	for _, key := range keys {
-		if a.claims[key] != 0 && !slices.ContainsFunc(actual, func(claim *v1.Claim) bool { return claim.Key == key }) {
+		if a.claims[key] != 0 && !slices.ContainsFunc(actual, func(claim *meridianv1.Claim) bool { return claim.Key == key }) {
 			return fmt.Sprintf("claim %d of holder %d is missing", key, a.claims[key])
 		}
 	}
@@ -215,7 +215,7 @@ func (p *partition) checkBookRead(s *step, b *book) {
 	isPartial := view.GetHasMoreOrders() || len(query.GetOrderIds()) > 0
 	if s.call.kind == callListOrders {
 		isPartial = isPagedOrderList(s.request, s.response)
-		query = &v1.BookQuery{Account: s.request.GetListOrders().GetAccount()}
+		query = &meridianv1.BookQuery{Account: s.request.GetListOrders().GetAccount()}
 		view = s.response.GetOrders().GetBooks()[s.bookIndex].GetBook()
 	}
 	if view.GetCommodity() != b.commodity || view.Halted != b.isHalted || !view.Fees.EqualVT(b.fees) {
@@ -234,7 +234,7 @@ func (p *partition) checkBookRead(s *step, b *book) {
 	}
 }
 
-func (b *book) compareLevels(side v1.Side, depth int, actual []*v1.PriceLevel) (difference string) {
+func (b *book) compareLevels(side meridianv1.Side, depth int, actual []*meridianv1.PriceLevel) (difference string) {
 	levels := b.getLevels(side)
 	if expectedCount := min(depth, levels.Len()); len(actual) != expectedCount {
 		return fmt.Sprintf("%v has %d levels, expected %d", side, len(actual), expectedCount)
@@ -254,7 +254,7 @@ func (b *book) compareLevels(side v1.Side, depth int, actual []*v1.PriceLevel) (
 }
 
 // comparePosition requires every open order of account, unless isPartial.
-func (b *book) comparePosition(account uint64, view *v1.BookView, isPartial bool) string {
+func (b *book) comparePosition(account uint64, view *meridianv1.BookView, isPartial bool) string {
 	var expected position
 	if held := b.positions[account]; held != nil {
 		expected = *held
@@ -276,9 +276,9 @@ func (b *book) comparePosition(account uint64, view *v1.BookView, isPartial bool
 	return ""
 }
 
-func (b *book) compareCandles(count int, actual []*v1.Candle) string {
+func (b *book) compareCandles(count int, actual []*meridianv1.Candle) string {
 	expected := b.candles[max(0, len(b.candles)-count):]
-	if slices.EqualFunc(expected, actual, func(expected candle, actual *v1.Candle) bool {
+	if slices.EqualFunc(expected, actual, func(expected candle, actual *meridianv1.Candle) bool {
 		return expected.volume.saturate() == actual.Volume &&
 			expected == candle{actual.StartTime, actual.Open, actual.High, actual.Low, actual.Close, expected.volume}
 	}) {

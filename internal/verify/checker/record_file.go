@@ -10,7 +10,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 
-	v1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 )
 
 // recordFile is a sequence of length-prefixed ClientEvent messages, plain or compressed.
@@ -81,7 +81,7 @@ func mapFile(path string) ([]byte, error) {
 	return syscall.Mmap(int(file.Fd()), 0, int(info.Size()), syscall.PROT_READ, syscall.MAP_SHARED)
 }
 
-func (f *recordFile) appendEvent(event *v1.ClientEvent) error {
+func (f *recordFile) appendEvent(event *meridianv1.ClientEvent) error {
 	size := event.SizeVT()
 	f.data = slices.Grow(binary.AppendUvarint(f.data, uint64(size)), size)
 	start := len(f.data)
@@ -151,7 +151,7 @@ func visitPlainEvents(data []byte, baseOffset int, visit eventVisitor) error {
 		if length < 0 && offset > 0 {
 			break
 		}
-		if length > 0 && offset+length > tail && (!isValid || new(v1.ClientEvent).UnmarshalVT(encoded) != nil) {
+		if length > 0 && offset+length > tail && (!isValid || new(meridianv1.ClientEvent).UnmarshalVT(encoded) != nil) {
 			break
 		}
 		if !isValid {
@@ -182,7 +182,7 @@ func (f *recordFile) joinEvents(fileIndex int) ([][]call, error) {
 			chunk := &chunks[len(chunks)-1]
 			*chunk = append(*chunk, call{
 				request: address, response: noEvent, invokeTime: eventTime, returnTime: never,
-				code: uint16(v1.Code_CODE_UNAVAILABLE),
+				code: uint16(meridianv1.Code_CODE_UNAVAILABLE),
 			})
 			openCalls[callID] = &(*chunk)[len(*chunk)-1]
 		case !isRequest && isOpen:
@@ -208,9 +208,9 @@ func (c *call) setResponse(address eventAddress, returnTime int64, event *shallo
 	c.code = uint16(failure.integers[errorCodeField])
 	// These codes describe only the last attempt, so an earlier attempt may have committed.
 	isRetried := event.integers[eventAttemptCountField] > 1
-	if code := v1.Code(c.code); code == v1.Code_CODE_UNAUTHENTICATED ||
-		isRetried && code >= v1.Code_CODE_PERMISSION_DENIED && code <= v1.Code_CODE_REQUEST_ID_CONFLICT {
-		c.code = uint16(v1.Code_CODE_UNAVAILABLE)
+	if code := meridianv1.Code(c.code); code == meridianv1.Code_CODE_UNAUTHENTICATED ||
+		isRetried && code >= meridianv1.Code_CODE_PERMISSION_DENIED && code <= meridianv1.Code_CODE_REQUEST_ID_CONFLICT {
+		c.code = uint16(meridianv1.Code_CODE_UNAVAILABLE)
 	}
 	return true
 }

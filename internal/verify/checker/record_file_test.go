@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	v1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
 )
 
@@ -14,9 +14,9 @@ import (
 func encodeCall(t testing.TB) (data []byte, requestLength int) {
 	t.Helper()
 	var file recordFile
-	request := client.NewRead(nil, &v1.AccountQuery{Account: 1, Wallets: true})
-	response := &v1.Response{Timestamp: 5, Read: &v1.ReadResult{Accounts: []*v1.AccountView{{Account: 1, Status: &v1.AccountStatus{}}}}}
-	for _, event := range []*v1.ClientEvent{{CallId: 1, Time: 1, Request: request}, {CallId: 1, Time: 9, Response: response}} {
+	request := client.NewRead(nil, &meridianv1.AccountQuery{Account: 1, Wallets: true})
+	response := &meridianv1.Response{Timestamp: 5, Read: &meridianv1.ReadResult{Accounts: []*meridianv1.AccountView{{Account: 1, Status: &meridianv1.AccountStatus{}}}}}
+	for _, event := range []*meridianv1.ClientEvent{{CallId: 1, Time: 1, Request: request}, {CallId: 1, Time: 9, Response: response}} {
 		requestLength = len(file.data)
 		if err := file.appendEvent(event); err != nil {
 			t.Fatal(err)
@@ -93,7 +93,7 @@ func FuzzRecordFile(f *testing.F) {
 		if err != nil {
 			return
 		}
-		if _, err := run.checkHistory(func(func([]*v1.TransactionRecord) error) error { return nil }); err != nil {
+		if _, err := run.checkHistory(func(func([]*meridianv1.TransactionRecord) error) error { return nil }); err != nil {
 			t.Fatalf("checking an empty history: %v", err)
 		}
 	})

@@ -9,7 +9,7 @@ import (
 	"github.com/zeebo/xxh3"
 	"google.golang.org/protobuf/encoding/protowire"
 
-	v1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 )
 
 type callKind uint8
@@ -137,26 +137,26 @@ func (r *recordSet) classifyCall(c *call, found *mentions) error {
 		return err
 	}
 	switch body := event.GetRequest().GetBody().(type) {
-	case *v1.Request_Action:
+	case *meridianv1.Request_Action:
 		c.kind, c.key = callAction, newRequestKey(body.Action.GetActor(), body.Action.GetRequestId())
 		visitAccounts(body.Action, found.accounts.add)
 		found.commodities.add(uint64(getCommodity(body.Action)))
-	case *v1.Request_ResolveRequest:
+	case *meridianv1.Request_ResolveRequest:
 		c.kind, c.key = callResolve, newRequestKey(body.ResolveRequest.GetActor(), body.ResolveRequest.GetRequestId())
-	case *v1.Request_GetTransaction:
+	case *meridianv1.Request_GetTransaction:
 		c.kind, c.key = callGetTransaction, newRequestKey(body.GetTransaction.GetActor(), body.GetTransaction.GetRequestId())
-	case *v1.Request_Read:
+	case *meridianv1.Request_Read:
 		c.kind = callRead
 		for _, query := range body.Read.GetAccounts() {
 			found.accounts.add(query.GetAccount())
 		}
-	case *v1.Request_ListOrders:
+	case *meridianv1.Request_ListOrders:
 		c.kind = callListOrders
-	case *v1.Request_GetItem:
+	case *meridianv1.Request_GetItem:
 		c.kind = callGetItem
 		found.items.add(body.GetItem.GetItemId())
 		found.accounts.add(r.getResponse(c).GetItem().GetAccount())
-	case *v1.Request_ListHistory:
+	case *meridianv1.Request_ListHistory:
 		if body.ListHistory.GetSplitRecords() {
 			break // The rules of listings are about whole records.
 		}
@@ -165,37 +165,37 @@ func (r *recordSet) classifyCall(c *call, found *mentions) error {
 			found.histories[subject] = append(found.histories[subject], newPageWindow(c, r.getResponse(c).GetHistory()))
 		}
 		found.accounts.add(body.ListHistory.GetAccount())
-	case *v1.Request_OpenSession, *v1.Request_CloseSession:
+	case *meridianv1.Request_OpenSession, *meridianv1.Request_CloseSession:
 		c.kind = callSession
-	case *v1.Request_RenewSession:
+	case *meridianv1.Request_RenewSession:
 		c.kind = callRenewal
 	}
 	c.isProvisional = (c.isClosed() || c.kind == callGetTransaction) && r.getClosure(c).GetSessionsOnly()
 	return nil
 }
 
-func (r *recordSet) decodeEvent(address eventAddress) (*v1.ClientEvent, error) {
+func (r *recordSet) decodeEvent(address eventAddress) (*meridianv1.ClientEvent, error) {
 	file, offset := &r.files[address>>offsetBitCount], address%(1<<offsetBitCount)
 	data := file.data
 	if file.frames != nil {
 		data, offset = r.blocks.getBlock(uint64(address/blockBytes), file.frames[offset/blockBytes]), offset%blockBytes
 	}
 	encoded, _ := protowire.ConsumeBytes(data[min(int(offset), len(data)):])
-	event := &v1.ClientEvent{}
+	event := &meridianv1.ClientEvent{}
 	if err := event.UnmarshalVT(encoded); err != nil {
 		return nil, fmt.Errorf("%s: %w", r.describeAddress(address), err)
 	}
 	return event, nil
 }
 
-func (r *recordSet) getRequest(c *call) *v1.Request {
+func (r *recordSet) getRequest(c *call) *meridianv1.Request {
 	event, _ := r.decodeEvent(c.request) // classifyCall has decoded it before.
 	return event.GetRequest()
 }
 
 // getResponse returns nil if there is no response. A malformed one is nil too, and then fails the
 // comparison with the model.
-func (r *recordSet) getResponse(c *call) *v1.Response {
+func (r *recordSet) getResponse(c *call) *meridianv1.Response {
 	if c.response == noEvent {
 		return nil
 	}
@@ -215,7 +215,7 @@ type callDescription struct {
 
 func (d callDescription) String() string {
 	return fmt.Sprintf("call at %s (sent %d, answered %d with %v at timestamp %d) {%.700s}",
-		d.records.describeAddress(d.call.request), d.call.invokeTime, d.call.returnTime, v1.Code(d.call.code),
+		d.records.describeAddress(d.call.request), d.call.invokeTime, d.call.returnTime, meridianv1.Code(d.call.code),
 		d.call.timestamp, d.records.getRequest(d.call).String())
 }
 
@@ -227,7 +227,7 @@ func (v *verification) reportCall(promise Promise, c *call, format string, argum
 }
 
 // visitAccounts calls visit with each account that action can use or change, possibly with repeats and 0.
-func visitAccounts(action *v1.Action, visit func(account uint64)) {
+func visitAccounts(action *meridianv1.Action, visit func(account uint64)) {
 	visit(action.GetActor())
 	for _, lease := range action.GetLeases() {
 		visit(lease.GetAccount())
@@ -246,29 +246,29 @@ func visitAccounts(action *v1.Action, visit func(account uint64)) {
 
 // getOperationAccounts returns the account that operation takes from or changes, and the account that
 // receives. They are equal unless it transfers something.
-func getOperationAccounts(operation *v1.Operation) (source, destination uint64) {
+func getOperationAccounts(operation *meridianv1.Operation) (source, destination uint64) {
 	switch body := operation.GetBody().(type) {
-	case *v1.Operation_MintItem:
+	case *meridianv1.Operation_MintItem:
 		source = body.MintItem.GetAccount()
-	case *v1.Operation_BurnItem:
+	case *meridianv1.Operation_BurnItem:
 		source = body.BurnItem.GetAccount()
-	case *v1.Operation_MoveItem:
+	case *meridianv1.Operation_MoveItem:
 		source, destination = body.MoveItem.GetAccount(), body.MoveItem.GetToAccount()
-	case *v1.Operation_SplitItem:
+	case *meridianv1.Operation_SplitItem:
 		source, destination = body.SplitItem.GetAccount(), body.SplitItem.GetToAccount()
-	case *v1.Operation_MergeItems:
+	case *meridianv1.Operation_MergeItems:
 		source = body.MergeItems.GetAccount()
-	case *v1.Operation_SetAttributes:
+	case *meridianv1.Operation_SetAttributes:
 		source = body.SetAttributes.GetAccount()
-	case *v1.Operation_MintMoney:
+	case *meridianv1.Operation_MintMoney:
 		source = body.MintMoney.GetAccount()
-	case *v1.Operation_BurnMoney:
+	case *meridianv1.Operation_BurnMoney:
 		source = body.BurnMoney.GetAccount()
-	case *v1.Operation_Pay:
+	case *meridianv1.Operation_Pay:
 		source, destination = body.Pay.GetAccount(), body.Pay.GetToAccount()
-	case *v1.Operation_SetClaim:
+	case *meridianv1.Operation_SetClaim:
 		source = body.SetClaim.GetAccount()
-	case *v1.Operation_SetDrawLocations:
+	case *meridianv1.Operation_SetDrawLocations:
 		source = body.SetDrawLocations.GetAccount()
 	}
 	if destination == 0 {
@@ -278,7 +278,7 @@ func getOperationAccounts(operation *v1.Operation) (source, destination uint64) 
 }
 
 // getCommodity returns the book that action names, or 0.
-func getCommodity(action *v1.Action) uint32 {
+func getCommodity(action *meridianv1.Action) uint32 {
 	return action.GetPlaceOrder().GetCommodity() | action.GetCancelOrders().GetCommodity() |
 		action.GetAmendOrder().GetCommodity() | action.GetHaltBook().GetCommodity() | action.GetSetBookFees().GetCommodity()
 }

@@ -7,7 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	v1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 )
 
 const (
@@ -22,7 +22,7 @@ const (
 type step struct {
 	timestamp int64
 	// record is set for a transaction.
-	record *v1.TransactionRecord
+	record *meridianv1.TransactionRecord
 	// call is the read or the rejected call, or the earliest call that sent the transaction.
 	call *call
 	// bookIndex selects the book of a ListOrders response.
@@ -33,9 +33,9 @@ type step struct {
 	// isAfterUpgrade is false if the first release may have executed the step.
 	isAfterUpgrade bool
 	// action is the request of a transaction or rejection, if it is known.
-	action   *v1.Action
-	request  *v1.Request
-	response *v1.Response
+	action   *meridianv1.Action
+	request  *meridianv1.Request
+	response *meridianv1.Response
 	// A rejection is right if any of its subjects confirms it. The last subject to finish reports.
 	pendingSubjectCount atomic.Int32
 	isConfirmed         atomic.Bool
@@ -89,7 +89,7 @@ type replay struct {
 	*verification
 	observations []observation
 	current      *batch
-	last         *v1.TransactionRecord
+	last         *meridianv1.TransactionRecord
 	// queues[0] is shared by the preparers. Each partition, and the timeline, has one of the others.
 	queues     []chan *batch
 	group      sync.WaitGroup
@@ -138,7 +138,7 @@ func (v *verification) listObservations() []observation {
 					list = append(list, observation{book.Timestamp, int32(index), int32(bookIndex)})
 				}
 			case (c.kind == callRead || c.kind == callGetItem) && c.succeeded(),
-				c.kind == callAction && (c.isFenced() || c.isRejected() && v1.Code(c.code) != v1.Code_CODE_REQUEST_CLOSED):
+				c.kind == callAction && (c.isFenced() || c.isRejected() && meridianv1.Code(c.code) != meridianv1.Code_CODE_REQUEST_CLOSED):
 				list = append(list, observation{timestamp: c.timestamp, callIndex: int32(index)})
 			}
 		}
@@ -170,11 +170,11 @@ func mergeObservations(left, right []observation) []observation {
 	return append(append(merged, left...), right...)
 }
 
-func compareRecords(left, right *v1.TransactionRecord) int {
+func compareRecords(left, right *meridianv1.TransactionRecord) int {
 	return cmp.Or(cmp.Compare(left.Timestamp, right.Timestamp), cmp.Compare(left.TransactionId, right.TransactionId))
 }
 
-func (r *replay) addTransactions(records []*v1.TransactionRecord) error {
+func (r *replay) addTransactions(records []*meridianv1.TransactionRecord) error {
 	for _, record := range records {
 		if last := r.last; last != nil && compareRecords(last, record) >= 0 {
 			r.reportViolation(PromiseSerialOrder, record.Timestamp, "the history has transaction %d after transaction %d of timestamp %d",
@@ -269,7 +269,7 @@ func (v *verification) checkCalls(r *replay) {
 			c := &v.records.calls[index]
 			v.checkResponseTimestamp(c)
 			switch {
-			case c.kind == callGetItem && v1.Code(c.code) == v1.Code_CODE_NOT_FOUND:
+			case c.kind == callGetItem && meridianv1.Code(c.code) == meridianv1.Code_CODE_NOT_FOUND:
 				if returnTime, found := creationTimes[v.records.getRequest(c).GetGetItem().GetItemId()]; found && v.precedes(returnTime, c.invokeTime) {
 					v.reportCall(PromiseSingleOwnership, c, "an item whose creation was acknowledged at %d was not found", returnTime)
 				}

@@ -8,7 +8,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	v1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 )
 
 // requestTable finds the calls that name an (actor, request ID): the action, its retries, and the
@@ -140,7 +140,7 @@ func (v *verification) matchRequest(s *step) {
 			}
 		case c.isRejected() || c.isProvisional:
 			v.reportCall(PromiseAtMostOnce, c, "%v committed, but its request ID was rejected", s)
-		case isLate && (c.isFenced() || v1.Code(c.code) == v1.Code_CODE_NOT_FOUND):
+		case isLate && (c.isFenced() || meridianv1.Code(c.code) == meridianv1.Code_CODE_NOT_FOUND):
 			v.reportCall(PromiseDurability, c, "a call after the acknowledgement of %v did not find its result", s)
 		}
 	}
@@ -172,7 +172,7 @@ func (v *verification) compareAcknowledgement(s *step, c *call) {
 	}
 }
 
-func areResultsEqual(left, right *v1.ActionResult) bool {
+func areResultsEqual(left, right *meridianv1.ActionResult) bool {
 	return left.GetTransactionId() == right.GetTransactionId() && left.GetEpoch() == right.GetEpoch() &&
 		slices.Equal(left.GetCreatedItemIds(), right.GetCreatedItemIds()) &&
 		newOrderOutcome(left.GetOrder()) == newOrderOutcome(right.GetOrder())
@@ -180,7 +180,7 @@ func areResultsEqual(left, right *v1.ActionResult) bool {
 
 // selectAction finds the body that committed. It leaves s.action nil if several bodies may have.
 func (v *verification) selectAction(s *step, firstIndex int32) {
-	var acknowledged, possible *v1.Action
+	var acknowledged, possible *meridianv1.Action
 	var refusedCall *call
 	var isAmbiguous, hasSender bool
 	for c := range v.requests.iterateChain(firstIndex) {
@@ -249,37 +249,37 @@ const (
 	kindCloseSession       = ".close_session"
 )
 
-func getKind(action *v1.Action) string {
+func getKind(action *meridianv1.Action) string {
 	switch action.GetBody().(type) {
-	case *v1.Action_Checkout:
+	case *meridianv1.Action_Checkout:
 		return ".checkout"
-	case *v1.Action_ExtendLease:
+	case *meridianv1.Action_ExtendLease:
 		return ".extend_lease"
-	case *v1.Action_Return:
+	case *meridianv1.Action_Return:
 		return ".return"
-	case *v1.Action_PlaceOrder:
+	case *meridianv1.Action_PlaceOrder:
 		return kindPlaceOrder
-	case *v1.Action_CancelOrders:
+	case *meridianv1.Action_CancelOrders:
 		return kindCancelOrders
-	case *v1.Action_AmendOrder:
+	case *meridianv1.Action_AmendOrder:
 		return kindAmendOrder
-	case *v1.Action_ImportAccount:
+	case *meridianv1.Action_ImportAccount:
 		return kindImport
-	case *v1.Action_FreezeAccount:
+	case *meridianv1.Action_FreezeAccount:
 		return ".freeze"
-	case *v1.Action_HaltBook:
+	case *meridianv1.Action_HaltBook:
 		return ".halt"
-	case *v1.Action_SetBookFees:
+	case *meridianv1.Action_SetBookFees:
 		return ".set_book_fees"
 	}
 	return action.GetTransaction().GetKind()
 }
 
-func haveEqualBodies(left, right *v1.Action) bool {
-	return proto.Equal(&v1.Action{Body: left.Body}, &v1.Action{Body: right.Body})
+func haveEqualBodies(left, right *meridianv1.Action) bool {
+	return proto.Equal(&meridianv1.Action{Body: left.Body}, &meridianv1.Action{Body: right.Body})
 }
 
-func haveEqualFence(action *v1.Action, record *v1.TransactionRecord) bool {
+func haveEqualFence(action *meridianv1.Action, record *meridianv1.TransactionRecord) bool {
 	if newSessionID(action.Session) != newSessionID(record.Session) || len(action.Leases) != len(record.Leases) {
 		return false
 	}
@@ -291,7 +291,7 @@ func haveEqualFence(action *v1.Action, record *v1.TransactionRecord) bool {
 	return true
 }
 
-func findLease(leases []*v1.Lease, account uint64) (epoch uint64, isNamed bool) {
+func findLease(leases []*meridianv1.Lease, account uint64) (epoch uint64, isNamed bool) {
 	for _, lease := range leases {
 		if lease.Account == account {
 			return lease.Epoch, true

@@ -10,7 +10,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
-	v1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
 	"github.com/dovetailforge/meridian/internal/admin/localcluster"
 )
@@ -26,8 +26,8 @@ type scenario struct {
 	names []string
 	// roles holds the role of each call that an operator did not send.
 	roles   map[string]string
-	events  []*v1.ClientEvent
-	history []*v1.TransactionRecord
+	events  []*meridianv1.ClientEvent
+	history []*meridianv1.TransactionRecord
 }
 
 // scenarioRun sends the calls of a scenario.
@@ -40,7 +40,7 @@ type scenarioRun struct {
 	roles        map[string]string
 }
 
-func (r *scenarioRun) send(name string, expectedCode v1.Code, request *v1.Request) *v1.Response {
+func (r *scenarioRun) send(name string, expectedCode meridianv1.Code, request *meridianv1.Request) *meridianv1.Response {
 	r.t.Helper()
 	r.names = append(r.names, name)
 	response, err := r.ledger.Call(r.t.Context(), request)
@@ -51,7 +51,7 @@ func (r *scenarioRun) send(name string, expectedCode v1.Code, request *v1.Reques
 }
 
 // sendAs is send with the credential of role.
-func (r *scenarioRun) sendAs(role, name string, expectedCode v1.Code, request *v1.Request) {
+func (r *scenarioRun) sendAs(role, name string, expectedCode meridianv1.Code, request *meridianv1.Request) {
 	r.t.Helper()
 	operator := r.ledger
 	r.ledger, r.roles[name] = r.otherLedgers[role], role
@@ -59,55 +59,55 @@ func (r *scenarioRun) sendAs(role, name string, expectedCode v1.Code, request *v
 	r.ledger = operator
 }
 
-func (r *scenarioRun) commit(name string, request *v1.Request) *v1.ActionResult {
+func (r *scenarioRun) commit(name string, request *meridianv1.Request) *meridianv1.ActionResult {
 	r.t.Helper()
-	return r.send(name, v1.Code_CODE_OK, request).Action
+	return r.send(name, meridianv1.Code_CODE_OK, request).Action
 }
 
-func (r *scenarioRun) read(name string, queries ...*v1.AccountQuery) {
+func (r *scenarioRun) read(name string, queries ...*meridianv1.AccountQuery) {
 	r.t.Helper()
-	r.send(name, v1.Code_CODE_OK, client.NewRead(nil, queries...))
+	r.send(name, meridianv1.Code_CODE_OK, client.NewRead(nil, queries...))
 }
 
-func newTransaction(actor client.Party, operations ...*v1.Operation) *v1.Request {
-	return client.NewAction(actor, &v1.Action{Body: &v1.Action_Transaction{Transaction: &v1.Transaction{Kind: "test", Operations: operations}}})
+func newTransaction(actor client.Party, operations ...*meridianv1.Operation) *meridianv1.Request {
+	return client.NewAction(actor, &meridianv1.Action{Body: &meridianv1.Action_Transaction{Transaction: &meridianv1.Transaction{Kind: "test", Operations: operations}}})
 }
 
-func newMoneyMint(account uint64, amount int64) *v1.Request {
+func newMoneyMint(account uint64, amount int64) *meridianv1.Request {
 	return newTransaction(client.Party{Account: account},
-		&v1.Operation{Body: &v1.Operation_MintMoney{MintMoney: &v1.MintMoney{Account: account, Currency: 1, Amount: amount}}})
+		&meridianv1.Operation{Body: &meridianv1.Operation_MintMoney{MintMoney: &meridianv1.MintMoney{Account: account, Currency: 1, Amount: amount}}})
 }
 
-func newItemMint(actor client.Party) *v1.Request {
-	return newTransaction(actor, &v1.Operation{Body: &v1.Operation_MintItem{MintItem: &v1.MintItem{Account: actor.Account, Type: ore, Quantity: 100}}})
+func newItemMint(actor client.Party) *meridianv1.Request {
+	return newTransaction(actor, &meridianv1.Operation{Body: &meridianv1.Operation_MintItem{MintItem: &meridianv1.MintItem{Account: actor.Account, Type: ore, Quantity: 100}}})
 }
 
-func newPayment(from, to uint64, amount int64) *v1.Request {
+func newPayment(from, to uint64, amount int64) *meridianv1.Request {
 	return newTransaction(client.Party{Account: from},
-		&v1.Operation{Body: &v1.Operation_Pay{Pay: &v1.Pay{Account: from, ToAccount: to, Currency: 1, Amount: amount}}})
+		&meridianv1.Operation{Body: &meridianv1.Operation_Pay{Pay: &meridianv1.Pay{Account: from, ToAccount: to, Currency: 1, Amount: amount}}})
 }
 
-func newMove(from, to, itemID uint64) *v1.Request {
+func newMove(from, to, itemID uint64) *meridianv1.Request {
 	return newTransaction(client.Party{Account: from},
-		&v1.Operation{Body: &v1.Operation_MoveItem{MoveItem: &v1.MoveItem{Account: from, ItemId: itemID, ToAccount: to}}})
+		&meridianv1.Operation{Body: &meridianv1.Operation_MoveItem{MoveItem: &meridianv1.MoveItem{Account: from, ItemId: itemID, ToAccount: to}}})
 }
 
-func setSession(session *v1.Session, request *v1.Request) *v1.Request {
+func setSession(session *meridianv1.Session, request *meridianv1.Request) *meridianv1.Request {
 	request.GetAction().Session = session
 	return request
 }
 
-func (r *scenarioRun) openSession(name string) *v1.Session {
+func (r *scenarioRun) openSession(name string) *meridianv1.Session {
 	r.t.Helper()
-	open := &v1.OpenSession{Location: location, RequestId: client.NewRequestID(), TimeoutMs: 60_000}
-	return r.send(name, v1.Code_CODE_OK, &v1.Request{Body: &v1.Request_OpenSession{OpenSession: open}}).Session.Session
+	open := &meridianv1.OpenSession{Location: location, RequestId: client.NewRequestID(), TimeoutMs: 60_000}
+	return r.send(name, meridianv1.Code_CODE_OK, &meridianv1.Request{Body: &meridianv1.Request_OpenSession{OpenSession: open}}).Session.Session
 }
 
 func (r *scenarioRun) sendTransfers() {
-	wallet := &v1.AccountQuery{Account: seller, Wallets: true}
+	wallet := &meridianv1.AccountQuery{Account: seller, Wallets: true}
 	r.commit("fund", newMoneyMint(buyer, 1000))
 	r.read("wallet before", wallet)
-	r.send("overdraft", v1.Code_CODE_INSUFFICIENT_FUNDS, newPayment(seller, buyer, 50))
+	r.send("overdraft", meridianv1.Code_CODE_INSUFFICIENT_FUNDS, newPayment(seller, buyer, 50))
 	payment := newPayment(buyer, seller, 100)
 	r.commit("payment", payment)
 	r.commit("payment retry", payment)
@@ -116,33 +116,33 @@ func (r *scenarioRun) sendTransfers() {
 	r.commit("second deposit", newMoneyMint(firstBidder, 400))
 
 	itemID := r.commit("mint", newItemMint(client.Party{Account: seller})).CreatedItemIds[0]
-	r.send("early move", v1.Code_CODE_ITEM_NOT_OWNED, newMove(buyer, seller, itemID))
+	r.send("early move", meridianv1.Code_CODE_ITEM_NOT_OWNED, newMove(buyer, seller, itemID))
 	r.commit("move", newMove(seller, buyer, itemID))
-	r.read("inventories", &v1.AccountQuery{Account: seller, ItemLimit: 10}, &v1.AccountQuery{Account: buyer, ItemLimit: 10})
-	r.send("get item", v1.Code_CODE_OK, &v1.Request{Body: &v1.Request_GetItem{GetItem: &v1.GetItem{ItemId: itemID}}})
-	r.send("history", v1.Code_CODE_OK, &v1.Request{Body: &v1.Request_ListHistory{ListHistory: &v1.ListHistory{Account: seller}}})
+	r.read("inventories", &meridianv1.AccountQuery{Account: seller, ItemLimit: 10}, &meridianv1.AccountQuery{Account: buyer, ItemLimit: 10})
+	r.send("get item", meridianv1.Code_CODE_OK, &meridianv1.Request{Body: &meridianv1.Request_GetItem{GetItem: &meridianv1.GetItem{ItemId: itemID}}})
+	r.send("history", meridianv1.Code_CODE_OK, &meridianv1.Request{Body: &meridianv1.Request_ListHistory{ListHistory: &meridianv1.ListHistory{Account: seller}}})
 }
 
 func (r *scenarioRun) sendOrders() {
-	bid := &v1.PlaceOrder{Commodity: ore, Side: v1.Side_SIDE_BUY, Price: 50, Quantity: 10}
+	bid := &meridianv1.PlaceOrder{Commodity: ore, Side: meridianv1.Side_SIDE_BUY, Price: 50, Quantity: 10}
 	r.commit("fund bidder", newMoneyMint(secondBidder, 1000))
 	r.commit("first bid", client.NewPlaceOrder(client.Party{Account: firstBidder}, bid))
 	r.commit("second bid", client.NewPlaceOrder(client.Party{Account: secondBidder}, bid))
-	r.send("orders", v1.Code_CODE_OK, &v1.Request{Body: &v1.Request_ListOrders{ListOrders: &v1.ListOrders{Account: secondBidder}}})
+	r.send("orders", meridianv1.Code_CODE_OK, &meridianv1.Request{Body: &meridianv1.Request_ListOrders{ListOrders: &meridianv1.ListOrders{Account: secondBidder}}})
 	stackID := r.commit("mint ore", newItemMint(client.Party{Account: seller})).CreatedItemIds[0]
 	r.commit("sale", client.NewPlaceOrder(client.Party{Account: seller},
-		&v1.PlaceOrder{Commodity: ore, Side: v1.Side_SIDE_SELL, Price: 40, Quantity: 6, ItemId: stackID}))
-	r.send("depth", v1.Code_CODE_OK, client.NewRead(&v1.BookQuery{Commodity: ore, Depth: 5}))
+		&meridianv1.PlaceOrder{Commodity: ore, Side: meridianv1.Side_SIDE_SELL, Price: 40, Quantity: 6, ItemId: stackID}))
+	r.send("depth", meridianv1.Code_CODE_OK, client.NewRead(&meridianv1.BookQuery{Commodity: ore, Depth: 5}))
 }
 
 func (r *scenarioRun) sendLeases() {
 	session := r.openSession("open")
-	r.commit("checkout", setSession(session, client.NewCheckout(player, &v1.Checkout{AllItems: true})))
+	r.commit("checkout", setSession(session, client.NewCheckout(player, &meridianv1.Checkout{AllItems: true})))
 	r.commit("loot", setSession(session, newItemMint(client.Party{Account: player, Epoch: 1})))
-	r.commit("handoff", setSession(session, client.NewCheckout(player, &v1.Checkout{ReplaceEpoch: 1})))
-	r.send("stale loot", v1.Code_CODE_STALE_LEASE, setSession(session, newItemMint(client.Party{Account: player, Epoch: 1})))
+	r.commit("handoff", setSession(session, client.NewCheckout(player, &meridianv1.Checkout{ReplaceEpoch: 1})))
+	r.send("stale loot", meridianv1.Code_CODE_STALE_LEASE, setSession(session, newItemMint(client.Party{Account: player, Epoch: 1})))
 	r.openSession("reopen")
-	r.send("revoked loot", v1.Code_CODE_STALE_LEASE, setSession(session, newItemMint(client.Party{Account: player, Epoch: 2})))
+	r.send("revoked loot", meridianv1.Code_CODE_STALE_LEASE, setSession(session, newItemMint(client.Party{Account: player, Epoch: 2})))
 	r.commit("last", newMoneyMint(player, 1))
 }
 
@@ -171,7 +171,7 @@ func recordScenario(t *testing.T) *scenario {
 			t.Fatal("the history has no settlement")
 		}
 		recorded.history = nil
-		requireNoError(t, run.ledger.Feed(t.Context(), &v1.FeedRequest{StopAtPresent: true}, func(batch *v1.FeedBatch) error {
+		requireNoError(t, run.ledger.Feed(t.Context(), &meridianv1.FeedRequest{StopAtPresent: true}, func(batch *meridianv1.FeedBatch) error {
 			recorded.history = append(recorded.history, batch.Records...)
 			return nil
 		}))
@@ -181,7 +181,7 @@ func recordScenario(t *testing.T) *scenario {
 	for len(data) > 0 {
 		encoded, length := protowire.ConsumeBytes(data)
 		requireNoError(t, protowire.ParseError(length))
-		event := &v1.ClientEvent{}
+		event := &meridianv1.ClientEvent{}
 		requireNoError(t, event.UnmarshalVT(encoded))
 		recorded.events, data = append(recorded.events, event), data[length:]
 	}
@@ -200,50 +200,50 @@ func (s *scenario) clone() *scenario {
 }
 
 // getEvents returns the request event and the response event of a call.
-func (s *scenario) getEvents(name string) (request, response *v1.ClientEvent) {
+func (s *scenario) getEvents(name string) (request, response *meridianv1.ClientEvent) {
 	index := slices.Index(s.names, name)
 	return s.events[2*index], s.events[2*index+1]
 }
 
-func (s *scenario) getResponse(name string) *v1.Response {
+func (s *scenario) getResponse(name string) *meridianv1.Response {
 	_, event := s.getEvents(name)
 	return event.Response
 }
 
-func (s *scenario) getAction(name string) *v1.Action {
+func (s *scenario) getAction(name string) *meridianv1.Action {
 	event, _ := s.getEvents(name)
 	return event.Request.GetAction()
 }
 
-func (s *scenario) findRecord(matches func(*v1.TransactionRecord) bool) *v1.TransactionRecord {
+func (s *scenario) findRecord(matches func(*meridianv1.TransactionRecord) bool) *meridianv1.TransactionRecord {
 	if index := slices.IndexFunc(s.history, matches); index >= 0 {
 		return s.history[index]
 	}
 	return nil
 }
 
-func (s *scenario) findKind(kind string) *v1.TransactionRecord {
-	return s.findRecord(func(record *v1.TransactionRecord) bool { return record.Kind == kind })
+func (s *scenario) findKind(kind string) *meridianv1.TransactionRecord {
+	return s.findRecord(func(record *meridianv1.TransactionRecord) bool { return record.Kind == kind })
 }
 
-func (s *scenario) getRecord(name string) *v1.TransactionRecord {
+func (s *scenario) getRecord(name string) *meridianv1.TransactionRecord {
 	action := s.getAction(name)
-	return s.findRecord(func(record *v1.TransactionRecord) bool {
+	return s.findRecord(func(record *meridianv1.TransactionRecord) bool {
 		return record.Actor == action.Actor && slices.Equal(record.RequestId, action.RequestId)
 	})
 }
 
-func (s *scenario) getEffect(name string, effectType v1.EffectType) *v1.Effect {
+func (s *scenario) getEffect(name string, effectType meridianv1.EffectType) *meridianv1.Effect {
 	effects := s.getRecord(name).Effects
-	return effects[slices.IndexFunc(effects, func(effect *v1.Effect) bool { return effect.Type == effectType })]
+	return effects[slices.IndexFunc(effects, func(effect *meridianv1.Effect) bool { return effect.Type == effectType })]
 }
 
-func (s *scenario) deleteRecords(matches func(*v1.TransactionRecord) bool) {
+func (s *scenario) deleteRecords(matches func(*meridianv1.TransactionRecord) bool) {
 	s.history = slices.DeleteFunc(s.history, matches)
 }
 
 // appendCopy adds a copy of record to the end of the history, with a new transaction ID.
-func (s *scenario) appendCopy(record *v1.TransactionRecord) *v1.TransactionRecord {
+func (s *scenario) appendCopy(record *meridianv1.TransactionRecord) *meridianv1.TransactionRecord {
 	added := proto.CloneOf(record)
 	added.Timestamp, added.TransactionId = s.history[len(s.history)-1].Timestamp+1, 1<<63+uint64(len(s.history))
 	for _, event := range s.events {
@@ -263,7 +263,7 @@ func (s *scenario) commitLoot(name string) {
 	record.RequestId, record.Leases = action.RequestId, action.Leases
 	record.Effects[0].ItemId, record.Result.CreatedItemIds[0] = itemID, itemID
 	_, event := s.getEvents(name)
-	event.Response = &v1.Response{Timestamp: record.Timestamp, Action: record.Result}
+	event.Response = &meridianv1.Response{Timestamp: record.Timestamp, Action: record.Result}
 	event.Time = max(event.Time, record.Timestamp)
 }
 
@@ -274,7 +274,7 @@ func (s *scenario) delayCall(name, previous string) {
 	request.Time, response.Time = previousResponse.Time+1, previousResponse.Time+2
 }
 
-func (s *scenario) setCode(name string, code v1.Code) {
+func (s *scenario) setCode(name string, code meridianv1.Code) {
 	_, event := s.getEvents(name)
-	event.Response, event.AttemptCount = &v1.Response{Error: &v1.Error{Code: code}, Timestamp: event.Response.Timestamp}, 1
+	event.Response, event.AttemptCount = &meridianv1.Response{Error: &meridianv1.Error{Code: code}, Timestamp: event.Response.Timestamp}, 1
 }

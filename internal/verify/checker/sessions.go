@@ -1,12 +1,12 @@
 package checker
 
 import (
-	v1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 )
 
 type sessionID struct{ location, incarnation uint64 }
 
-func newSessionID(session *v1.Session) sessionID {
+func newSessionID(session *meridianv1.Session) sessionID {
 	return sessionID{session.GetLocation(), session.GetIncarnation()}
 }
 
@@ -101,13 +101,13 @@ func (t locationTable) getLocation(id uint64) *location {
 const minRestoreIncrease, minRestoredTransactionID = 1 << 18, 1 << 53
 
 // isSuccessor reports whether record may assign the epoch or incarnation next after previous.
-func isSuccessor(previous, next uint64, record *v1.TransactionRecord) bool {
+func isSuccessor(previous, next uint64, record *meridianv1.TransactionRecord) bool {
 	return next == previous+1 || record.TransactionId > minRestoredTransactionID && next > previous && next-previous >= minRestoreIncrease
 }
 
 // applyTransaction applies an ".open_session" or a ".revocation". It returns false if a new incarnation
 // is not the successor of the last one.
-func (t locationTable) applyTransaction(record *v1.TransactionRecord) (isValid bool) {
+func (t locationTable) applyTransaction(record *meridianv1.TransactionRecord) (isValid bool) {
 	if record.Kind == kindOpenSession {
 		opened := t.getLocation(record.Actor)
 		isValid = isSuccessor(opened.lastIncarnation, record.Result.GetEpoch(), record)

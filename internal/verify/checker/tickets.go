@@ -4,7 +4,7 @@ import (
 	"slices"
 	"strings"
 
-	v1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 )
 
 // The kinds of the transactions of `meridian compensate`. Their metadata is the ticket.
@@ -16,7 +16,7 @@ const (
 
 // isTicketTransaction tells those transactions from a game's of the same kind. The request ID of a
 // compensation is derived from the ticket, which makes it a UUID of version 5.
-func isTicketTransaction(record *v1.TransactionRecord) bool {
+func isTicketTransaction(record *meridianv1.TransactionRecord) bool {
 	switch {
 	case record.Operator == "" || record.Session != nil:
 		return false

@@ -3,7 +3,7 @@ package checker
 import (
 	"maps"
 
-	v1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 )
 
 // accessMode says how a step uses a resource. Two accesses conflict unless both are modeRead or both
@@ -226,9 +226,9 @@ func (l *accessList) addTransaction(s *step) {
 // addRejection adds what the error names. A lack of funds depends on amounts: see shortfall.
 func (l *accessList) addRejection(s *step) {
 	switch failure := s.response.GetError(); failure.GetCode() {
-	case v1.Code_CODE_STALE_LEASE, v1.Code_CODE_LEASE_HELD, v1.Code_CODE_ACCOUNT_FROZEN, v1.Code_CODE_DRAW_NOT_ALLOWED:
+	case meridianv1.Code_CODE_STALE_LEASE, meridianv1.Code_CODE_LEASE_HELD, meridianv1.Code_CODE_ACCOUNT_FROZEN, meridianv1.Code_CODE_DRAW_NOT_ALLOWED:
 		l.add(modeRead, resourceStatus, failure.Account, 0)
-	case v1.Code_CODE_ORDER_NOT_FOUND, v1.Code_CODE_BOOK_HALTED, v1.Code_CODE_ORDER_NOT_FILLED:
+	case meridianv1.Code_CODE_ORDER_NOT_FOUND, meridianv1.Code_CODE_BOOK_HALTED, meridianv1.Code_CODE_ORDER_NOT_FILLED:
 		l.add(modeRead, resourceBook, uint64(getCommodity(s.action)), 0)
 	default:
 		if failure.GetItemId() != 0 {
@@ -237,7 +237,7 @@ func (l *accessList) addRejection(s *step) {
 	}
 }
 
-func (l *accessList) addRead(read *v1.Read) {
+func (l *accessList) addRead(read *meridianv1.Read) {
 	if book := read.GetBook(); book != nil {
 		l.add(modeRead, resourceBook, uint64(book.Commodity), 0)
 	}

@@ -16,7 +16,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protodelim"
 
-	v1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
 	"github.com/dovetailforge/meridian/internal/verify/checker"
 )
@@ -28,10 +28,10 @@ const (
 )
 
 // credentialsByRole describes the credentials files that a new cluster has.
-var credentialsByRole = map[string]*v1.Credential{
-	"instance": {Name: "instance", Role: v1.Role_ROLE_INSTANCE},
-	"service":  {Name: "service", Role: v1.Role_ROLE_SERVICE},
-	"operator": {Name: "operator", Role: v1.Role_ROLE_OPERATOR},
+var credentialsByRole = map[string]*meridianv1.Credential{
+	"instance": {Name: "instance", Role: meridianv1.Role_ROLE_INSTANCE},
+	"service":  {Name: "service", Role: meridianv1.Role_ROLE_SERVICE},
+	"operator": {Name: "operator", Role: meridianv1.Role_ROLE_OPERATOR},
 }
 
 // trafficRun is the random callers, and an operator who runs `meridian compensate`. Each role has its own record file.
@@ -133,7 +133,7 @@ func (r *trafficRun) finish(t *testing.T) {
 	file, callID := r.createRecord(t, "tickets"), uint64(0)
 	r.kindCounts = map[string]int{}
 	reader := dialCluster(t, r.clusterDirectory, "reader", client.Options{})
-	requireNoError(t, reader.Feed(t.Context(), &v1.FeedRequest{StopAtPresent: true}, func(batch *v1.FeedBatch) error {
+	requireNoError(t, reader.Feed(t.Context(), &meridianv1.FeedRequest{StopAtPresent: true}, func(batch *meridianv1.FeedBatch) error {
 		for _, record := range batch.Records {
 			if r.kindCounts[record.Kind]++; !bytes.HasPrefix(record.Metadata, []byte("SUP-")) {
 				continue
@@ -143,7 +143,7 @@ func (r *trafficRun) finish(t *testing.T) {
 				transaction.MintMoney(record.Actor, ticketCurrency, ticketAmount)
 			}
 			callID++
-			event := &v1.ClientEvent{CallId: callID, Time: r.ticketStartTimes[string(record.Metadata)].UnixNano(), Request: transaction.Request()}
+			event := &meridianv1.ClientEvent{CallId: callID, Time: r.ticketStartTimes[string(record.Metadata)].UnixNano(), Request: transaction.Request()}
 			event.Request.GetAction().RequestId = record.RequestId
 			_, err := protodelim.MarshalTo(file, event)
 			requireNoError(t, err)
@@ -158,7 +158,7 @@ func (r *trafficRun) verify(t *testing.T, isNeverUpgraded bool) *checker.Report 
 	report, err := checker.Verify(t.Context(), checker.Options{
 		Client: dialCluster(t, r.clusterDirectory, "reader", client.Options{}), RecordPaths: r.recordPaths,
 		CompleteRecords: true, NeverUpgraded: isNeverUpgraded, NodeClockError: *trafficNodeClockError,
-		FindCredential: func(recordPath string, _ uint64) *v1.Credential {
+		FindCredential: func(recordPath string, _ uint64) *meridianv1.Credential {
 			role, _, _ := strings.Cut(filepath.Base(recordPath), ".")
 			return credentialsByRole[role]
 		},

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"sync/atomic"
 
-	v1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 )
 
 // upgradeBoundary separates the steps that the first release may have executed from those that it cannot.
@@ -44,8 +44,8 @@ func (v *verification) findUpgradeBoundary() upgradeBoundary {
 	return boundary
 }
 
-func hasContentsVersion(result *v1.ReadResult) bool {
-	return slices.ContainsFunc(result.GetAccounts(), func(view *v1.AccountView) bool {
+func hasContentsVersion(result *meridianv1.ReadResult) bool {
+	return slices.ContainsFunc(result.GetAccounts(), func(view *meridianv1.AccountView) bool {
 		return len(view.Items) > 0 && view.Items[0].ContentsVersion != 0
 	})
 }

@@ -12,7 +12,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 )
 
 // Log holds the committed entries of one shard.
@@ -63,7 +63,7 @@ func Load(path string, value any) error {
 }
 
 // RecordExchanges executes requests, each of which is a read or has a stored result.
-func RecordExchanges(execute Executor, requests []*pb.Request) (exchanges []Exchange, err error) {
+func RecordExchanges(execute Executor, requests []*meridianv1.Request) (exchanges []Exchange, err error) {
 	for _, request := range requests {
 		encodedRequest, requestError := request.MarshalVT()
 		encodedResponse, responseError := getRepeatablePart(execute(request)).MarshalVT()
@@ -81,10 +81,10 @@ func CheckExchanges(execute Executor, exchanges []Exchange) error {
 	if len(exchanges) == 0 {
 		return errors.New("the fixture has no exchange")
 	}
-	var requests []*pb.Request
-	var responses []*pb.Response
+	var requests []*meridianv1.Request
+	var responses []*meridianv1.Response
 	for _, exchange := range exchanges {
-		request, expected := &pb.Request{}, &pb.Response{}
+		request, expected := &meridianv1.Request{}, &meridianv1.Response{}
 		if err := errors.Join(request.UnmarshalVT(exchange.Request), expected.UnmarshalVT(exchange.Response)); err != nil {
 			return err
 		}
@@ -107,19 +107,19 @@ func CheckExchanges(execute Executor, exchanges []Exchange) error {
 }
 
 // getRepeatablePart omits the tag, the message of an error, and the timestamp of anything but a commit.
-func getRepeatablePart(response *pb.Response) *pb.Response {
+func getRepeatablePart(response *meridianv1.Response) *meridianv1.Response {
 	switch {
 	case response.Error != nil:
-		return &pb.Response{Error: &pb.Error{Code: response.Error.Code}}
+		return &meridianv1.Response{Error: &meridianv1.Error{Code: response.Error.Code}}
 	case response.Action != nil:
-		return &pb.Response{Timestamp: response.Timestamp, Action: response.Action}
+		return &meridianv1.Response{Timestamp: response.Timestamp, Action: response.Action}
 	}
-	return &pb.Response{Read: response.Read}
+	return &meridianv1.Response{Read: response.Read}
 }
 
 // MatchesFirstRelease reports whether the read actual shows the state that the first release showed as expected.
 // That release had no contents_version, and set checked_out only on the items that a lease lists, not on their contents.
-func MatchesFirstRelease(actual, expected *pb.ReadResult) bool {
+func MatchesFirstRelease(actual, expected *meridianv1.ReadResult) bool {
 	actual, expected = actual.CloneVT(), expected.CloneVT()
 	for _, view := range actual.GetAccounts() {
 		for _, item := range view.Items {
@@ -127,7 +127,7 @@ func MatchesFirstRelease(actual, expected *pb.ReadResult) bool {
 		}
 	}
 	for _, view := range expected.GetAccounts() {
-		items := map[uint64]*pb.Item{}
+		items := map[uint64]*meridianv1.Item{}
 		for _, item := range view.Items {
 			items[item.Id] = item
 		}
@@ -141,13 +141,13 @@ func MatchesFirstRelease(actual, expected *pb.ReadResult) bool {
 }
 
 // NewAccountRead returns a read of all parts of account.
-func NewAccountRead(account uint64) *pb.Request {
-	query := &pb.AccountQuery{Account: account, Wallets: true, ItemLimit: 1000, Status: true, Orders: true, ClaimKeys: []uint64{0, 1, 2, 3}}
-	return &pb.Request{Body: &pb.Request_Read{Read: &pb.Read{Accounts: []*pb.AccountQuery{query}}}}
+func NewAccountRead(account uint64) *meridianv1.Request {
+	query := &meridianv1.AccountQuery{Account: account, Wallets: true, ItemLimit: 1000, Status: true, Orders: true, ClaimKeys: []uint64{0, 1, 2, 3}}
+	return &meridianv1.Request{Body: &meridianv1.Request_Read{Read: &meridianv1.Read{Accounts: []*meridianv1.AccountQuery{query}}}}
 }
 
 // NewBookRead returns a read of the levels and candles of a book, and of the orders and the payable of account.
-func NewBookRead(commodity uint32, account uint64) *pb.Request {
-	query := &pb.BookQuery{Commodity: commodity, Account: account, Depth: 100, CandleCount: 240}
-	return &pb.Request{Body: &pb.Request_Read{Read: &pb.Read{Book: query}}}
+func NewBookRead(commodity uint32, account uint64) *meridianv1.Request {
+	query := &meridianv1.BookQuery{Commodity: commodity, Account: account, Depth: 100, CandleCount: 240}
+	return &meridianv1.Request{Body: &meridianv1.Request_Read{Read: &meridianv1.Read{Book: query}}}
 }

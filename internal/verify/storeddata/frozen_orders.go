@@ -6,7 +6,7 @@ import (
 	"maps"
 	"slices"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 )
 
 // maxSettlementReadCount bounds the reads that wait for the cancellation of one account's orders.
@@ -18,10 +18,10 @@ type position struct {
 }
 
 // frozenOrders holds the open orders that the first release showed for frozen accounts. The upgrade cancels them.
-type frozenOrders map[position][]*pb.Order
+type frozenOrders map[position][]*meridianv1.Order
 
 // findFrozenOrders collects them from the reads among requests, and their recorded responses.
-func findFrozenOrders(requests []*pb.Request, responses []*pb.Response) frozenOrders {
+func findFrozenOrders(requests []*meridianv1.Request, responses []*meridianv1.Response) frozenOrders {
 	isFrozen, orders := map[uint64]bool{}, frozenOrders{}
 	for index, response := range responses {
 		for _, view := range response.Read.GetAccounts() {
@@ -31,7 +31,7 @@ func findFrozenOrders(requests []*pb.Request, responses []*pb.Response) frozenOr
 			orders[position{requests[index].GetRead().Book.Account, book.Commodity}] = book.Orders
 		}
 	}
-	maps.DeleteFunc(orders, func(key position, _ []*pb.Order) bool { return !isFrozen[key.account] })
+	maps.DeleteFunc(orders, func(key position, _ []*meridianv1.Order) bool { return !isFrozen[key.account] })
 	return orders
 }
 
@@ -58,11 +58,11 @@ func (f frozenOrders) waitForSettlement(execute Executor) error {
 
 // cancelInRead returns the result that the first release gave to request, with the orders cancelled and settled. Only
 // the IDs of the returned stacks, and the inventory version after their delivery, are taken from actual.
-func (f frozenOrders) cancelInRead(request *pb.Read, recorded, actual *pb.ReadResult) *pb.ReadResult {
+func (f frozenOrders) cancelInRead(request *meridianv1.Read, recorded, actual *meridianv1.ReadResult) *meridianv1.ReadResult {
 	expected := recorded.CloneVT()
 	for key, orders := range f {
 		if book := expected.Book; book.GetCommodity() == key.commodity {
-			book.Bids, book.Asks = removeOrders(book.Bids, pb.Side_SIDE_BUY, orders), removeOrders(book.Asks, pb.Side_SIDE_SELL, orders)
+			book.Bids, book.Asks = removeOrders(book.Bids, meridianv1.Side_SIDE_BUY, orders), removeOrders(book.Asks, meridianv1.Side_SIDE_SELL, orders)
 			if request.Book.Account == key.account {
 				book.Orders = nil
 			}
@@ -76,8 +76,8 @@ func (f frozenOrders) cancelInRead(request *pb.Read, recorded, actual *pb.ReadRe
 	return expected
 }
 
-func removeOrders(levels []*pb.PriceLevel, side pb.Side, orders []*pb.Order) []*pb.PriceLevel {
-	return slices.DeleteFunc(levels, func(level *pb.PriceLevel) bool {
+func removeOrders(levels []*meridianv1.PriceLevel, side meridianv1.Side, orders []*meridianv1.Order) []*meridianv1.PriceLevel {
+	return slices.DeleteFunc(levels, func(level *meridianv1.PriceLevel) bool {
 		for _, order := range orders {
 			if order.Side == side && order.Price == level.Price {
 				level.Quantity -= order.RemainingQuantity
@@ -88,17 +88,17 @@ func removeOrders(levels []*pb.PriceLevel, side pb.Side, orders []*pb.Order) []*
 	})
 }
 
-func returnEscrow(expected, actual *pb.AccountView, commodity uint32, orders []*pb.Order) {
+func returnEscrow(expected, actual *meridianv1.AccountView, commodity uint32, orders []*meridianv1.Order) {
 	var money, quantity int64
 	for _, order := range orders {
-		if order.Side == pb.Side_SIDE_BUY {
+		if order.Side == meridianv1.Side_SIDE_BUY {
 			money += order.Price * order.RemainingQuantity
 		} else {
 			quantity += order.RemainingQuantity
 		}
 	}
 	if money > 0 && (len(expected.Wallets) == 0 || expected.Wallets[0].Currency != currency) {
-		expected.Wallets = slices.Insert(expected.Wallets, 0, &pb.Wallet{Currency: currency})
+		expected.Wallets = slices.Insert(expected.Wallets, 0, &meridianv1.Wallet{Currency: currency})
 	}
 	if expected.Orders = nil; money > 0 {
 		expected.Wallets[0].Balance += money
@@ -106,9 +106,9 @@ func returnEscrow(expected, actual *pb.AccountView, commodity uint32, orders []*
 	if quantity == 0 {
 		return
 	}
-	stack, index := &pb.Item{Type: commodity, Quantity: quantity, Version: 1}, len(expected.Items)
+	stack, index := &meridianv1.Item{Type: commodity, Quantity: quantity, Version: 1}, len(expected.Items)
 	for _, item := range actual.Items {
-		itemIndex, isOld := slices.BinarySearchFunc(expected.Items, item.Id, func(old *pb.Item, id uint64) int { return cmp.Compare(old.Id, id) })
+		itemIndex, isOld := slices.BinarySearchFunc(expected.Items, item.Id, func(old *meridianv1.Item, id uint64) int { return cmp.Compare(old.Id, id) })
 		if !isOld && item.Type == commodity {
 			stack.Id, index = item.Id, itemIndex
 		}

@@ -4,12 +4,12 @@ import (
 	"encoding/binary"
 	"time"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
 )
 
 // Executor sends a request, and returns its final response.
-type Executor func(*pb.Request) *pb.Response
+type Executor func(*meridianv1.Request) *meridianv1.Response
 
 // Scenario sends a fixed sequence of requests, which reaches the rules that random traffic rarely does.
 // It asserts nothing: the version that runs it defines the expected results.
@@ -19,7 +19,7 @@ type Scenario struct {
 	// Base is the first of the account IDs and commodities that the scenario uses, all below Base + 100.
 	Base uint64
 	// Actions lists the actions so far. Each has a stored result.
-	Actions []*pb.Request
+	Actions []*meridianv1.Request
 
 	requestCount uint64
 }
@@ -39,7 +39,7 @@ func (s *Scenario) newRequestID() []byte {
 	return binary.BigEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, s.Base), s.requestCount)
 }
 
-func (s *Scenario) sendAction(session *pb.Session, request *pb.Request) *pb.Response {
+func (s *Scenario) sendAction(session *meridianv1.Session, request *meridianv1.Request) *meridianv1.Response {
 	action := request.GetAction()
 	if action.Session = session; action.RequestId == nil {
 		action.RequestId = s.newRequestID()
@@ -49,7 +49,7 @@ func (s *Scenario) sendAction(session *pb.Session, request *pb.Request) *pb.Resp
 }
 
 // commitTransaction returns the created item IDs.
-func (s *Scenario) commitTransaction(session *pb.Session, transaction *client.Transaction) []uint64 {
+func (s *Scenario) commitTransaction(session *meridianv1.Session, transaction *client.Transaction) []uint64 {
 	return s.sendAction(session, transaction.Request()).Action.GetCreatedItemIds()
 }
 
@@ -58,7 +58,7 @@ func newTransaction(actor uint64) *client.Transaction {
 }
 
 // ListReads returns reads of all that the scenario changes.
-func (s *Scenario) ListReads() (reads []*pb.Request) {
+func (s *Scenario) ListReads() (reads []*meridianv1.Request) {
 	for account := s.Base; account < s.Base+accountCount; account++ {
 		reads = append(reads, NewAccountRead(account))
 		for index := range uint64(commodityCount) {
@@ -71,9 +71,9 @@ func (s *Scenario) ListReads() (reads []*pb.Request) {
 // RunServiceActions sends the requests that need no session.
 func (s *Scenario) RunServiceActions() {
 	for account := s.Base; account < s.Base+accountCount; account++ {
-		s.sendAction(nil, client.NewAction(client.Party{Account: account}, &pb.Action{Body: &pb.Action_ImportAccount{ImportAccount: &pb.ImportAccount{
-			Wallets: []*pb.Wallet{{Currency: currency, Balance: 1e9}, {Currency: 2, Balance: 70}},
-			Items:   &pb.ItemColumns{Types: []uint32{containerType, cargoType}, Quantities: []int64{1, 9}, ContainerIndexes: []uint32{0, 1}},
+		s.sendAction(nil, client.NewAction(client.Party{Account: account}, &meridianv1.Action{Body: &meridianv1.Action_ImportAccount{ImportAccount: &meridianv1.ImportAccount{
+			Wallets: []*meridianv1.Wallet{{Currency: currency, Balance: 1e9}, {Currency: 2, Balance: 70}},
+			Items:   &meridianv1.ItemColumns{Types: []uint32{containerType, cargoType}, Quantities: []int64{1, 9}, ContainerIndexes: []uint32{0, 1}},
 		}}}))
 	}
 	for index := range uint64(commodityCount) {
@@ -86,7 +86,7 @@ func (s *Scenario) RunServiceActions() {
 	s.Sleep(time.Second)
 }
 
-func (s *Scenario) placeOrder(account uint64, order *pb.PlaceOrder) *pb.Response {
+func (s *Scenario) placeOrder(account uint64, order *meridianv1.PlaceOrder) *meridianv1.Response {
 	return s.sendAction(nil, client.NewPlaceOrder(client.Party{Account: account}, order))
 }
 
@@ -98,8 +98,8 @@ func (s *Scenario) mintGoods(account uint64, commodity uint32) (itemID uint64, t
 }
 
 func (s *Scenario) setFrozen(account uint64, isFrozen bool) {
-	s.sendAction(nil, client.NewAction(client.Party{Account: account}, &pb.Action{Body: &pb.Action_FreezeAccount{
-		FreezeAccount: &pb.FreezeAccount{Frozen: isFrozen, Note: "case 7"},
+	s.sendAction(nil, client.NewAction(client.Party{Account: account}, &meridianv1.Action{Body: &meridianv1.Action_FreezeAccount{
+		FreezeAccount: &meridianv1.FreezeAccount{Frozen: isFrozen, Note: "case 7"},
 	}}))
 }
 
@@ -108,17 +108,17 @@ func (s *Scenario) tradeWithFrozenAccount(commodity uint32, maker, taker uint64)
 	makerGoods, _ := s.mintGoods(maker, commodity)
 	takerGoods, now := s.mintGoods(taker, commodity)
 	const century = int64(100 * 365 * 24 * time.Hour)
-	bid := s.placeOrder(maker, &pb.PlaceOrder{Commodity: commodity, Side: pb.Side_SIDE_BUY, Price: 1000, Quantity: 50, ExpireTime: now + century})
-	s.placeOrder(maker, &pb.PlaceOrder{Commodity: commodity, Side: pb.Side_SIDE_SELL, Price: 2000, Quantity: 50, ItemId: makerGoods})
-	s.placeOrder(maker, &pb.PlaceOrder{Commodity: commodity, Side: pb.Side_SIDE_BUY, Price: 900, Quantity: 5, ExpireTime: now + int64(500*time.Millisecond)})
-	s.sendAction(nil, client.NewAmendOrder(client.Party{Account: maker}, &pb.AmendOrder{
+	bid := s.placeOrder(maker, &meridianv1.PlaceOrder{Commodity: commodity, Side: meridianv1.Side_SIDE_BUY, Price: 1000, Quantity: 50, ExpireTime: now + century})
+	s.placeOrder(maker, &meridianv1.PlaceOrder{Commodity: commodity, Side: meridianv1.Side_SIDE_SELL, Price: 2000, Quantity: 50, ItemId: makerGoods})
+	s.placeOrder(maker, &meridianv1.PlaceOrder{Commodity: commodity, Side: meridianv1.Side_SIDE_BUY, Price: 900, Quantity: 5, ExpireTime: now + int64(500*time.Millisecond)})
+	s.sendAction(nil, client.NewAmendOrder(client.Party{Account: maker}, &meridianv1.AmendOrder{
 		Commodity: commodity, OrderId: bid.Action.Order.OrderId, Price: 1000, Quantity: 40,
 	}))
 	s.setFrozen(maker, true)
 	s.setFrozen(maker, false)
 	s.setFrozen(maker, true)
-	s.placeOrder(taker, &pb.PlaceOrder{Commodity: commodity, Side: pb.Side_SIDE_SELL, Price: 1000, Quantity: 5, ItemId: takerGoods})
-	s.placeOrder(taker, &pb.PlaceOrder{Commodity: commodity, Side: pb.Side_SIDE_BUY, Price: 2000, Quantity: 7})
+	s.placeOrder(taker, &meridianv1.PlaceOrder{Commodity: commodity, Side: meridianv1.Side_SIDE_SELL, Price: 1000, Quantity: 5, ItemId: takerGoods})
+	s.placeOrder(taker, &meridianv1.PlaceOrder{Commodity: commodity, Side: meridianv1.Side_SIDE_BUY, Price: 2000, Quantity: 7})
 	s.commitTransaction(nil, newTransaction(maker).Pay(maker, taker, currency, 1))
 }
 
@@ -128,19 +128,19 @@ func (s *Scenario) TradeAsOperator(execute Executor) {
 	defer func(previous Executor) { s.Execute = previous }(s.Execute)
 	s.Execute = execute
 	commodity := uint32(s.Base)
-	bid := s.placeOrder(s.Base, &pb.PlaceOrder{Commodity: commodity, Side: pb.Side_SIDE_BUY, Price: 800, Quantity: 2})
-	s.sendAction(nil, client.NewAmendOrder(client.Party{Account: s.Base}, &pb.AmendOrder{
+	bid := s.placeOrder(s.Base, &meridianv1.PlaceOrder{Commodity: commodity, Side: meridianv1.Side_SIDE_BUY, Price: 800, Quantity: 2})
+	s.sendAction(nil, client.NewAmendOrder(client.Party{Account: s.Base}, &meridianv1.AmendOrder{
 		Commodity: commodity, OrderId: bid.Action.Order.OrderId, Price: 700, Quantity: 2,
 	}))
 }
 
 // BuyExpiredOrders rests many asks with one expire time, and buys from that time on.
-func (s *Scenario) BuyExpiredOrders(executeAll func([]*pb.Request)) {
+func (s *Scenario) BuyExpiredOrders(executeAll func([]*meridianv1.Request)) {
 	commodity, maker, taker := uint32(s.Base+commodityCount), s.Base+accountCount, s.Base+accountCount+1
 	s.commitTransaction(nil, newTransaction(taker).MintMoney(taker, currency, 1e9))
 	goods, now := s.mintGoods(maker, commodity)
 	expireTime := now + int64(5*time.Second)
-	newOrders := func(account uint64, count int, order *pb.PlaceOrder) (requests []*pb.Request) {
+	newOrders := func(account uint64, count int, order *meridianv1.PlaceOrder) (requests []*meridianv1.Request) {
 		for range count {
 			request := client.NewPlaceOrder(client.Party{Account: account}, order)
 			request.GetAction().RequestId = s.newRequestID()
@@ -148,11 +148,11 @@ func (s *Scenario) BuyExpiredOrders(executeAll func([]*pb.Request)) {
 		}
 		return requests
 	}
-	executeAll(newOrders(maker, expiringOrderCount, &pb.PlaceOrder{Commodity: commodity, Side: pb.Side_SIDE_SELL, Price: 10, Quantity: 1, ItemId: goods, ExpireTime: expireTime}))
+	executeAll(newOrders(maker, expiringOrderCount, &meridianv1.PlaceOrder{Commodity: commodity, Side: meridianv1.Side_SIDE_SELL, Price: 10, Quantity: 1, ItemId: goods, ExpireTime: expireTime}))
 	_, now = s.mintGoods(maker, commodity)
 	s.Sleep(time.Duration(expireTime-now) - 10*time.Millisecond)
 	for range 10 {
-		executeAll(newOrders(taker, 3, &pb.PlaceOrder{Commodity: commodity, Side: pb.Side_SIDE_BUY, Price: 10, Quantity: 1, ImmediateOrCancel: true}))
+		executeAll(newOrders(taker, 3, &meridianv1.PlaceOrder{Commodity: commodity, Side: meridianv1.Side_SIDE_BUY, Price: 10, Quantity: 1, ImmediateOrCancel: true}))
 	}
 }
 
@@ -176,7 +176,7 @@ func (s *Scenario) tradeChangedContainer(seller, buyer uint64) {
 		RequireClaim(seller, 1, buyer).SetMetadata([]byte("contract")).AddRelatedAccounts(s.Base).Request()
 	version, transaction := uint64(1), trade.GetAction().GetTransaction()
 	transaction.Preconditions = append(transaction.Preconditions,
-		&pb.Precondition{Body: &pb.Precondition_Item{Item: &pb.ItemPrecondition{Account: seller, ItemId: outer, Version: &version}}})
+		&meridianv1.Precondition{Body: &meridianv1.Precondition_Item{Item: &meridianv1.ItemPrecondition{Account: seller, ItemId: outer, Version: &version}}})
 	s.sendAction(nil, trade)
 }
 
@@ -193,20 +193,20 @@ func (s *Scenario) closeRequests(payer, payee uint64) {
 
 // RunInstanceActions sends the requests of an instance, whose session stays open. It follows RunServiceActions.
 func (s *Scenario) RunInstanceActions() {
-	open := &pb.OpenSession{Location: s.Base + 50, RequestId: s.newRequestID(), TimeoutMs: 60_000}
-	session := s.Execute(&pb.Request{Body: &pb.Request_OpenSession{OpenSession: open}}).Session.Session
+	open := &meridianv1.OpenSession{Location: s.Base + 50, RequestId: s.newRequestID(), TimeoutMs: 60_000}
+	session := s.Execute(&meridianv1.Request{Body: &meridianv1.Request_OpenSession{OpenSession: open}}).Session.Session
 	for account := s.Base + 3; account < s.Base+9; account++ {
 		s.changeCheckedOutContainers(session, account, account+3)
 	}
 }
 
 // changeCheckedOutContainers moves items into, within and out of nested checked-out containers, with and without the lease.
-func (s *Scenario) changeCheckedOutContainers(session *pb.Session, pilot, other uint64) {
+func (s *Scenario) changeCheckedOutContainers(session *meridianv1.Session, pilot, other uint64) {
 	ship, hold, cargo := s.mintNestedContainers(pilot)
 	crate, _, crateCargo := s.mintNestedContainers(pilot)
 	gift, _, giftCargo := s.mintNestedContainers(other)
 	_, depot, _ := s.mintNestedContainers(pilot)
-	epoch := s.sendAction(session, client.NewCheckout(pilot, &pb.Checkout{ItemIds: []uint64{ship}})).Action.Epoch
+	epoch := s.sendAction(session, client.NewCheckout(pilot, &meridianv1.Checkout{ItemIds: []uint64{ship}})).Action.Epoch
 	leased := client.Party{Account: pilot, Epoch: epoch}
 	inHold, inHangar := client.Destination{Account: pilot, ContainerID: hold}, client.Destination{Account: pilot}
 	begin := func() *client.Transaction { return client.NewTransaction(leased, "scenario") }

@@ -7,17 +7,17 @@ import (
 	"sync/atomic"
 	"time"
 
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
 	"github.com/dovetailforge/meridian/internal/cluster/routing"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 )
 
 // responseSink receives a decoded response, or nil for a reply without one.
-type responseSink chan *pb.Response
+type responseSink chan *meridianv1.Response
 
 func (s responseSink) DeliverReply(_ uint64, status routing.Status, payload []byte) {
-	response := new(pb.Response)
+	response := new(meridianv1.Response)
 	if status != routing.StatusAnswered || response.UnmarshalVT(payload) != nil {
 		response = nil
 	}
@@ -25,13 +25,13 @@ func (s responseSink) DeliverReply(_ uint64, status routing.Status, payload []by
 }
 
 // Call returns the final response to an action or a read. It gives an action a request ID if it has none.
-func (c *Cluster) Call(request *pb.Request) *pb.Response {
+func (c *Cluster) Call(request *meridianv1.Request) *meridianv1.Response {
 	if action := request.GetAction(); action != nil && action.RequestId == nil {
 		action.RequestId = client.NewRequestID()
 	}
 	compiled, refusal := new(command.Compiler).Compile(request, "")
 	if refusal != nil {
-		return &pb.Response{Error: refusal}
+		return &meridianv1.Response{Error: refusal}
 	}
 	for sink := make(responseSink, 1); ; time.Sleep(retryInterval) {
 		deadline := c.system.MonotonicTime() + 5*time.Second
@@ -43,7 +43,7 @@ func (c *Cluster) Call(request *pb.Request) *pb.Response {
 }
 
 // Commit is Call for an action that must commit.
-func (c *Cluster) Commit(request *pb.Request) *pb.Response {
+func (c *Cluster) Commit(request *meridianv1.Request) *meridianv1.Response {
 	c.t.Helper()
 	response := c.Call(request)
 	if response.Error != nil {
@@ -64,8 +64,8 @@ const (
 
 // Action is a committed action of a Load.
 type Action struct {
-	Request  *pb.Action
-	Response *pb.Response
+	Request  *meridianv1.Action
+	Response *meridianv1.Response
 }
 
 // Load commits random actions of all kinds in the background.
@@ -82,12 +82,12 @@ type Load struct {
 func (c *Cluster) StartLoad() *Load {
 	load := &Load{cluster: c}
 	for account := uint64(1); account <= AccountCount; account++ {
-		items := new(pb.ItemColumns)
+		items := new(meridianv1.ItemColumns)
 		for index := range uint32(ImportedItemCount) {
 			items.Types, items.Quantities = append(items.Types, 1+index%CommodityCount), append(items.Quantities, 1000)
 		}
-		load.submit(&pb.Request{Body: &pb.Request_Action{Action: &pb.Action{Actor: account, Body: &pb.Action_ImportAccount{
-			ImportAccount: &pb.ImportAccount{Wallets: []*pb.Wallet{{Currency: 1, Balance: ImportedBalance}}, Items: items},
+		load.submit(&meridianv1.Request{Body: &meridianv1.Request_Action{Action: &meridianv1.Action{Actor: account, Body: &meridianv1.Action_ImportAccount{
+			ImportAccount: &meridianv1.ImportAccount{Wallets: []*meridianv1.Wallet{{Currency: 1, Balance: ImportedBalance}}, Items: items},
 		}}}})
 	}
 	for seed := range uint64(writerCount) {
@@ -101,7 +101,7 @@ func (c *Cluster) StartLoad() *Load {
 	return load
 }
 
-func (l *Load) submit(request *pb.Request) {
+func (l *Load) submit(request *meridianv1.Request) {
 	if response := l.cluster.Call(request); response.Error == nil {
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
@@ -130,16 +130,16 @@ func (l *Load) Stop() {
 }
 
 // ListItems returns the items of account.
-func (c *Cluster) ListItems(account uint64) []*pb.Item {
-	return c.Call(client.NewRead(nil, &pb.AccountQuery{Account: account, ItemLimit: command.MaxInventoryPageSize})).Read.Accounts[0].Items
+func (c *Cluster) ListItems(account uint64) []*meridianv1.Item {
+	return c.Call(client.NewRead(nil, &meridianv1.AccountQuery{Account: account, ItemLimit: command.MaxInventoryPageSize})).Read.Accounts[0].Items
 }
 
 // drawRequest returns an action that is often, but not always, valid.
-func (l *Load) drawRequest(random *rand.Rand) *pb.Request {
+func (l *Load) drawRequest(random *rand.Rand) *meridianv1.Request {
 	account, other := 1+random.Uint64N(AccountCount), 1+random.Uint64N(AccountCount)
 	actor, commodity := client.Party{Account: account}, 1+random.Uint32N(CommodityCount)
 	transaction := client.NewTransaction(actor, "test").SetReason(1 + random.Uint32N(3))
-	items := append(l.cluster.ListItems(account), &pb.Item{Id: 1})
+	items := append(l.cluster.ListItems(account), &meridianv1.Item{Id: 1})
 	item, second := items[random.IntN(len(items))], items[random.IntN(len(items))]
 	switch random.IntN(11) {
 	case 0:
@@ -159,15 +159,15 @@ func (l *Load) drawRequest(random *rand.Rand) *pb.Request {
 	case 7:
 		return client.NewCancelOrders(actor, commodity, l.listOrderIDs(account, commodity)...)
 	case 8:
-		return client.NewPlaceOrder(actor, &pb.PlaceOrder{Commodity: commodity, Side: pb.Side_SIDE_BUY, Price: 98 + random.Int64N(5), Quantity: 9})
+		return client.NewPlaceOrder(actor, &meridianv1.PlaceOrder{Commodity: commodity, Side: meridianv1.Side_SIDE_BUY, Price: 98 + random.Int64N(5), Quantity: 9})
 	default:
-		return client.NewPlaceOrder(actor, &pb.PlaceOrder{Commodity: item.Type, Side: pb.Side_SIDE_SELL, Price: 98 + random.Int64N(5), Quantity: 7, ItemId: item.Id})
+		return client.NewPlaceOrder(actor, &meridianv1.PlaceOrder{Commodity: item.Type, Side: meridianv1.Side_SIDE_SELL, Price: 98 + random.Int64N(5), Quantity: 7, ItemId: item.Id})
 	}
 	return transaction.Request()
 }
 
 func (l *Load) listOrderIDs(account uint64, commodity uint32) (ids []uint64) {
-	for _, order := range l.cluster.Call(client.NewRead(&pb.BookQuery{Commodity: commodity, Account: account})).Read.Book.Orders {
+	for _, order := range l.cluster.Call(client.NewRead(&meridianv1.BookQuery{Commodity: commodity, Account: account})).Read.Book.Orders {
 		ids = append(ids, order.Id)
 	}
 	return ids

@@ -1,7 +1,7 @@
 package tally
 
 import (
-	pb "github.com/dovetailforge/meridian/api/meridian/v1"
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 )
 
@@ -16,7 +16,7 @@ type SupplyKey struct {
 type SupplyChanges map[SupplyKey]Supply
 
 // AddRecord adds the mints, burns and market fees of record.
-func (c SupplyChanges) AddRecord(record *pb.TransactionRecord) {
+func (c SupplyChanges) AddRecord(record *meridianv1.TransactionRecord) {
 	add := func(currency, itemType uint32, minted, burned int64) {
 		if minted != 0 || burned != 0 {
 			c.add(SupplyKey{currency, itemType, record.Kind, record.Reason}, Supply{makeInt128(minted), makeInt128(burned)})
@@ -24,17 +24,17 @@ func (c SupplyChanges) AddRecord(record *pb.TransactionRecord) {
 	}
 	for _, effect := range record.Effects {
 		switch effect.Type { //nolint:exhaustive // The other effects move assets, and change no supply.
-		case pb.EffectType_EFFECT_TYPE_MONEY_MINTED:
+		case meridianv1.EffectType_EFFECT_TYPE_MONEY_MINTED:
 			add(effect.Currency, 0, effect.Amount, 0)
-		case pb.EffectType_EFFECT_TYPE_MONEY_BURNED:
+		case meridianv1.EffectType_EFFECT_TYPE_MONEY_BURNED:
 			add(effect.Currency, 0, 0, effect.Amount)
-		case pb.EffectType_EFFECT_TYPE_ORDER_FILLED, pb.EffectType_EFFECT_TYPE_BROKER_FEE_PAID:
+		case meridianv1.EffectType_EFFECT_TYPE_ORDER_FILLED, meridianv1.EffectType_EFFECT_TYPE_BROKER_FEE_PAID:
 			add(command.MarketCurrency, 0, 0, getBurnedFee(effect))
-		case pb.EffectType_EFFECT_TYPE_ITEM_MINTED:
+		case meridianv1.EffectType_EFFECT_TYPE_ITEM_MINTED:
 			add(0, effect.ItemType, effect.Quantity, 0)
-		case pb.EffectType_EFFECT_TYPE_ITEM_BURNED:
+		case meridianv1.EffectType_EFFECT_TYPE_ITEM_BURNED:
 			add(0, effect.ItemType, 0, effect.Quantity)
-		case pb.EffectType_EFFECT_TYPE_ITEMS_IMPORTED:
+		case meridianv1.EffectType_EFFECT_TYPE_ITEMS_IMPORTED:
 			for index, itemType := range effect.Items.GetTypes() {
 				add(0, itemType, effect.Items.Quantities[index], 0)
 			}
