@@ -107,8 +107,8 @@ func (t *callTable) addCall(requestBytes int) *call {
 	return added
 }
 
-// warmCall starts to load the call with tag into the CPU cache.
-func (t *callTable) warmCall(tag uint64) {
+// prefetchCall starts to load the call with tag into the CPU cache.
+func (t *callTable) prefetchCall(tag uint64) {
 	if index := tag % (1 << tagIndexBits); index < uint64(len(t.calls)) {
 		cpucache.Prefetch(&t.calls[index])
 	}

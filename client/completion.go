@@ -64,7 +64,7 @@ func (c *Client) matchResponses(source *link, batch []byte, completions []comple
 		for count = 0; err == nil && count < len(window) && responses.Scan(); {
 			if responses.Number == wire.IsBusyField {
 				c.router.busyEndTime = now + busyDelay
-			} else if window[count], err = c.peekAndWarm(responses.Bytes); err == nil {
+			} else if window[count], err = c.peekAndPrefetch(responses.Bytes); err == nil {
 				count++
 			}
 		}
@@ -90,13 +90,13 @@ type peekedResponse struct {
 	encoded []byte
 }
 
-// peekAndWarm returns an error if encoded is malformed or ends the stream.
-func (c *Client) peekAndWarm(encoded []byte) (peekedResponse, error) {
+// peekAndPrefetch returns an error if encoded is malformed or ends the stream.
+func (c *Client) peekAndPrefetch(encoded []byte) (peekedResponse, error) {
 	tag, failure, err := peekResponse(encoded)
 	if err == nil && tag == 0 {
 		err = &Error{Detail: failure}
 	}
-	c.table.warmCall(tag)
+	c.table.prefetchCall(tag)
 	return peekedResponse{tag, failure, encoded}, err
 }
 

@@ -95,7 +95,7 @@ func (h *host) runTick() {
 	if h.startTime == 0 || elapsed < 0 || elapsed >= h.world.Duration || h.startupCount > 0 {
 		return
 	}
-	h.players.warmDrawnPlayers()
+	h.players.prefetchDrawnPlayers()
 	for _, source := range h.streams {
 		source.dueActions += source.ComputeRate(h.world.Rate, elapsed) * source.share * h.interval.Seconds()
 		for ; source.dueActions >= 1; source.dueActions -= h.drawArrivalGap() {

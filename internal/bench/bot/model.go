@@ -98,7 +98,7 @@ func (r *roster) draw(random *rand.Rand) *player {
 	if r.drawnCount == 0 {
 		r.seats.DrawAll(random, r.drawnSeats[:])
 		r.drawnCount = len(r.drawnSeats)
-		r.warmDrawnPlayers()
+		r.prefetchDrawnPlayers()
 	}
 	r.drawnCount--
 	return *r.getSeat(r.drawnSeats[r.drawnCount])
@@ -106,8 +106,8 @@ func (r *roster) draw(random *rand.Rand) *player {
 
 func (r *roster) getSeat(seat uint64) **player { return &r.players[seat%uint64(len(r.players))] }
 
-// warmDrawnPlayers starts to load the players of the next draws into the CPU cache.
-func (r *roster) warmDrawnPlayers() {
+// prefetchDrawnPlayers starts to load the players of the next draws into the CPU cache.
+func (r *roster) prefetchDrawnPlayers() {
 	if len(r.players) == 0 {
 		return
 	}

@@ -80,7 +80,7 @@ func BenchmarkColdAccounts(b *testing.B) {
 	}
 	f.waitUntilSettled(b)
 	session = f.openSession(b)
-	f.startBystanders(b)() // The first calls after the restart find the leaders.
+	f.startBackgroundCallers(b)() // The first calls after the restart find the leaders.
 	for index, path := range paths {
 		usedCounts := map[int]uint64{}
 		f.measureRequests(b, path.name, path.sizes, func(b *testing.B, call callFunc, size int) sample {

@@ -55,7 +55,7 @@ func (f *fixture) measureUsage(b *testing.B) (cpuSeconds, sentMegabytes, maxRSSM
 	return cpuSeconds, sentMegabytes, maxRSSMegabytes
 }
 
-// measurePathAndUsage is measurePath that also reports what the nodes used for each sample, with the bystanders.
+// measurePathAndUsage is measurePath that also reports what the nodes used for each sample, with the background callers.
 func (f *fixture) measurePathAndUsage(b *testing.B, prepare func() sample) {
 	const reportDelay = 1500 * time.Millisecond // The nodes report their usage periodically.
 	time.Sleep(reportDelay)

@@ -11,38 +11,38 @@ import (
 type sample struct {
 	// run is timed.
 	run func()
-	// finish, if set, waits for the work that run leaves behind. Only its effect on the bystanders counts.
+	// finish, if set, waits for the work that run leaves behind. Only its effect on the background callers counts.
 	finish func()
 }
 
 // measurement is the result of a sample.
 type measurement struct {
-	runTime            time.Duration
-	bystanderLatencies []time.Duration
+	runTime             time.Duration
+	backgroundLatencies []time.Duration
 }
 
 func (f *fixture) takeSample(b *testing.B, prepared sample) measurement {
-	stopBystanders, startTime := f.startBystanders(b), time.Now()
+	stopBackgroundCallers, startTime := f.startBackgroundCallers(b), time.Now()
 	prepared.run()
 	runTime := time.Since(startTime)
 	if prepared.finish != nil {
 		prepared.finish()
 	}
-	return measurement{runTime, stopBystanders()}
+	return measurement{runTime, stopBackgroundCallers()}
 }
 
-// reportSamples reports the median time of measurements, and the bystanders' latency during them.
+// reportSamples reports the median time of measurements, and the background callers' latency during them.
 func reportSamples(b *testing.B, measurements ...measurement) {
 	var times, latencies []time.Duration
 	for _, measured := range measurements {
-		times, latencies = append(times, measured.runTime), append(latencies, measured.bystanderLatencies...)
+		times, latencies = append(times, measured.runTime), append(latencies, measured.backgroundLatencies...)
 	}
 	slices.Sort(times)
 	slices.Sort(latencies)
 	b.ReportMetric(0, "ns/op")
 	b.ReportMetric(times[len(times)/2].Seconds()*1000, "median-ms")
-	b.ReportMetric(latencies[len(latencies)*99/100].Seconds()*1000, "bystander-p99-ms")
-	b.ReportMetric(latencies[len(latencies)-1].Seconds()*1000, "bystander-max-ms")
+	b.ReportMetric(latencies[len(latencies)*99/100].Seconds()*1000, "background-p99-ms")
+	b.ReportMetric(latencies[len(latencies)-1].Seconds()*1000, "background-max-ms")
 }
 
 // measurePath takes one sample in each iteration of the benchmark.

@@ -81,7 +81,7 @@ func (f *fixture) killLastNode(b *testing.B) (node *localcluster.Node, highestNo
 	requireNoError(b, node.Kill())
 	status, err := f.cluster.WaitUntil(b.Context(), func(status *meridianv1.ClusterStatus) bool { return status.Available && status.FailuresTolerated == 0 })
 	requireNoError(b, err)
-	f.startBystanders(b)()
+	f.startBackgroundCallers(b)()
 	return node, getHighestNodeID(status)
 }
 

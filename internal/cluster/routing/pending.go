@@ -57,8 +57,8 @@ func (t *pendingTable) add(call *Call, node platform.NodeID) uint64 {
 	return token
 }
 
-// warm starts to load the call with token into the CPU cache.
-func (t *pendingTable) warm(token uint64) {
+// prefetch starts to load the call with token into the CPU cache.
+func (t *pendingTable) prefetch(token uint64) {
 	if index := int(uint16(token)); index < len(t.calls) {
 		cpucache.Prefetch(&t.calls[index])
 	}

@@ -27,10 +27,10 @@ type Reply struct {
 	Payload []byte
 }
 
-// WarmSink is a Sink whose state is usually in another core's cache.
-type WarmSink interface {
-	// WarmReply starts to load what DeliverReply uses into the CPU cache.
-	WarmReply()
+// PrefetchSink is a Sink whose state is usually in another core's cache.
+type PrefetchSink interface {
+	// PrefetchReply starts to load what DeliverReply uses into the CPU cache.
+	PrefetchReply()
 }
 
 // remoteSink returns replies to one process of another node. If a frame is lost with its connection, that node's Router answers its calls.
@@ -157,8 +157,8 @@ func (b *replyBatch) deliverWindow() {
 	}
 	answered := b.route.removeAnsweredCalls(b.window)
 	for index := range answered {
-		if sink, isWarmSink := answered[index].Sink.(WarmSink); isWarmSink {
-			sink.WarmReply()
+		if sink, isPrefetchSink := answered[index].Sink.(PrefetchSink); isPrefetchSink {
+			sink.PrefetchReply()
 		}
 	}
 	for _, reply := range answered {
@@ -183,7 +183,7 @@ func (r *route) removeAnsweredCalls(replies []Reply) []Reply {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for index := range replies {
-		r.pending.warm(replies[index].Token)
+		r.pending.prefetch(replies[index].Token)
 	}
 	answered := replies[:0]
 	for _, reply := range replies {

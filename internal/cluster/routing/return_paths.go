@@ -77,7 +77,8 @@ func (r *Router) SendReturnPaths(handoffs []Handoff) {
 	scratch := getScratch()
 	defer scratch.release()
 	for len(handoffs) > 0 {
-		leader, frame := handoffs[0].leader, append(scratch.frame[:0], frameReturnPaths)
+		scratch.frame = append(scratch.frame[:0], frameReturnPaths)
+		leader, frame := handoffs[0].leader, scratch.frame
 		for ; len(handoffs) > 0 && handoffs[0].leader == leader; handoffs = handoffs[1:] {
 			sink := handoffs[0].Sink.(*remoteSink)
 			frame = codec.AppendUint(codec.AppendUint(frame, handoffs[0].TransactionID), uint64(sink.node))

@@ -217,13 +217,13 @@ func (s *Server) finishCheckpoint(active *activeCheckpoint) {
 // limitMemory sets the shard's memory limit, and keeps the changes that cannot be evicted within it.
 func (s *Server) limitMemory() {
 	residentBytes, dirtyBytes, checkpointBytes := s.shard.GetMemoryUsage()
-	limitBytes := s.memoryLoan.updateLimit(residentBytes, s.memoryLimitBytes)
+	limitBytes := s.memoryClaim.updateLimit(residentBytes, s.memoryLimitBytes)
 	s.shard.SetMemoryLimit(limitBytes)
 	// The sum counts a row twice if it has changed again during its checkpoint, as most of the players' rows do.
 	pinnedBytes := min(dirtyBytes+checkpointBytes, residentBytes/16*15)
 	isOverLimit := pinnedBytes > limitBytes
 	// The node's followers stand in for those of this shard, whose memory a leader does not see.
-	isNodeOverLimit := s.memoryLoan.updatePinnedBytes(pinnedBytes, s.memoryLimitBytes)
+	isNodeOverLimit := s.memoryClaim.updatePinnedBytes(pinnedBytes, s.memoryLimitBytes)
 	if s.proposer.holdsBulk.Store(isOverLimit || isNodeOverLimit); isOverLimit || isNodeOverLimit {
 		s.checkpoints.active.endPacing()
 	}

@@ -17,8 +17,8 @@ import (
 // An input is its inputType followed by a byte string or a number.
 const (
 	entryHeaderBytes = 17
-	// maxWarmEntryBytes is the start of an entry that is loaded into the CPU cache at once.
-	maxWarmEntryBytes = 32 << 10
+	// maxPrefetchEntryBytes is the start of an entry that is loaded into the CPU cache at once.
+	maxPrefetchEntryBytes = 32 << 10
 )
 
 // inputType starts each input of an entry. The values are stored in the log, and each has an entry in inputPayloads.
@@ -95,7 +95,7 @@ func (s *Server) executeEntry(index uint64, data []byte) {
 		return
 	}
 	s.appliedIndex = index
-	cpucache.PrefetchSlice(data[:min(len(data), maxWarmEntryBytes)])
+	cpucache.PrefetchSlice(data[:min(len(data), maxPrefetchEntryBytes)])
 	startTime := s.options.Runtime.MonotonicTime()
 	reader := codec.NewReader(data)
 	version := reader.Byte()
@@ -227,10 +227,10 @@ func (s *Server) applyInput(kind inputType, reader *codec.Reader, waiter shard.W
 	return s.shard.Failure()
 }
 
-// prefetchActor starts to load the actor of a command that is likely to be its first in a while, so
+// preloadActor starts to load the actor of a command that is likely to be its first in a while, so
 // that the leader reads it while the entry replicates.
-func (s *Server) prefetchActor(header command.Header) {
-	if header.Type == command.TypeCheckout && s.shard.MayBeCold(header.Actor) {
-		s.runInBackground(func() { s.shard.Prefetch(header.Actor) })
+func (s *Server) preloadActor(header command.Header) {
+	if header.Type == command.TypeCheckout && s.shard.MayNeedLoad(header.Actor) {
+		s.runInBackground(func() { s.shard.PreloadAccount(header.Actor) })
 	}
 }

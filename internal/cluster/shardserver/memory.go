@@ -18,22 +18,22 @@ func NewMemoryPool(limitBytes int64) *MemoryPool {
 	return pool
 }
 
-// memoryLoan is one replica's part of a MemoryPool, which may be nil.
-type memoryLoan struct {
+// memoryClaim is one replica's part of a MemoryPool, which may be nil.
+type memoryClaim struct {
 	pool                    *MemoryPool
 	takenBytes, pinnedBytes int64
 }
 
-// loanStepDivisor divides the share to give the change in size below which a replica does not write to the pool.
-const loanStepDivisor = 256
+// claimStepDivisor divides the share to give the change in size below which a replica does not write to the pool.
+const claimStepDivisor = 256
 
 // updateLimit records residentBytes and returns the replica's limit: at least shareBytes, and more
 // while the pool has room. So when the pool is full, the replicas that are above their share evict.
-func (l *memoryLoan) updateLimit(residentBytes, shareBytes int64) (limitBytes int64) {
+func (l *memoryClaim) updateLimit(residentBytes, shareBytes int64) (limitBytes int64) {
 	if l.pool == nil {
 		return shareBytes
 	}
-	if change := residentBytes - l.takenBytes; max(change, -change) > shareBytes/loanStepDivisor {
+	if change := residentBytes - l.takenBytes; max(change, -change) > shareBytes/claimStepDivisor {
 		l.pool.freeBytes.Add(-change)
 		l.takenBytes = residentBytes
 	}
@@ -41,21 +41,21 @@ func (l *memoryLoan) updateLimit(residentBytes, shareBytes int64) (limitBytes in
 }
 
 // updatePinnedBytes records the replica's part of MemoryPool.pinnedBytes, and reports whether the total exceeds the pool.
-func (l *memoryLoan) updatePinnedBytes(pinnedBytes, shareBytes int64) (isPoolExceeded bool) {
+func (l *memoryClaim) updatePinnedBytes(pinnedBytes, shareBytes int64) (isPoolExceeded bool) {
 	if l.pool == nil {
 		return false
 	}
-	if change := pinnedBytes - l.pinnedBytes; max(change, -change) > shareBytes/loanStepDivisor {
+	if change := pinnedBytes - l.pinnedBytes; max(change, -change) > shareBytes/claimStepDivisor {
 		l.pool.pinnedBytes.Add(change)
 		l.pinnedBytes = pinnedBytes
 	}
 	return l.pool.pinnedBytes.Load() > l.pool.limitBytes
 }
 
-func (l *memoryLoan) release() {
+func (l *memoryClaim) release() {
 	if l.pool != nil {
 		l.pool.freeBytes.Add(l.takenBytes)
 		l.pool.pinnedBytes.Add(-l.pinnedBytes)
 	}
-	*l = memoryLoan{}
+	*l = memoryClaim{}
 }

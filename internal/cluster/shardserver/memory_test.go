@@ -5,10 +5,10 @@ import "testing"
 func TestReplicaBorrowsOnlyWhatOthersLeave(t *testing.T) {
 	const shareBytes = 1000
 	pool := NewMemoryPool(2 * shareBytes)
-	large, small := memoryLoan{pool: pool}, memoryLoan{pool: pool}
-	assertLimit := func(loan *memoryLoan, residentBytes, expectedBytes int64) {
+	large, small := memoryClaim{pool: pool}, memoryClaim{pool: pool}
+	assertLimit := func(claim *memoryClaim, residentBytes, expectedBytes int64) {
 		t.Helper()
-		if limitBytes := loan.updateLimit(residentBytes, shareBytes); limitBytes != expectedBytes {
+		if limitBytes := claim.updateLimit(residentBytes, shareBytes); limitBytes != expectedBytes {
 			t.Fatalf("limit %d with %d bytes resident, expected %d", limitBytes, residentBytes, expectedBytes)
 		}
 	}
@@ -22,7 +22,7 @@ func TestReplicaBorrowsOnlyWhatOthersLeave(t *testing.T) {
 
 func TestPinnedBytesOfAllReplicasCount(t *testing.T) {
 	pool := NewMemoryPool(2000)
-	leader, follower := memoryLoan{pool: pool}, memoryLoan{pool: pool}
+	leader, follower := memoryClaim{pool: pool}, memoryClaim{pool: pool}
 	if follower.updatePinnedBytes(1900, 1000) || !leader.updatePinnedBytes(200, 1000) {
 		t.Error("expected a pool of 2000 bytes to be exceeded by 2100 pinned bytes, and not by 1900")
 	}

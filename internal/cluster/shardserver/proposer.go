@@ -131,7 +131,7 @@ func (p *proposer) admitCall(call routing.Call, now time.Duration) bool {
 	}
 	p.queued[call.Class] = append(p.queued[call.Class], call)
 	p.queuedBytes[call.Class] += len(call.Payload)
-	p.server.prefetchActor(header)
+	p.server.preloadActor(header)
 	return true
 }
 

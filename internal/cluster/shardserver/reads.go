@@ -95,7 +95,7 @@ func (s *Server) serveReadWindow(calls []routing.Call) {
 			decoded = append(decoded, call)
 		}
 	}
-	s.shard.Lookahead().WarmCommands(s.reads.window[:len(decoded)])
+	s.shard.Lookahead().PrefetchCommands(s.reads.window[:len(decoded)])
 	for index, call := range decoded {
 		if c := s.reads.window[index]; !s.tryDecodedRead(call, c) {
 			s.parkRead(c.Actor, call)

@@ -106,7 +106,7 @@ type Server struct {
 	proposer         *proposer
 	digester         *digester
 	memoryLimitBytes int64
-	memoryLoan       memoryLoan
+	memoryClaim      memoryClaim
 
 	// leadership and transmitter are 0 and nil unless the replica leads.
 	leadership      replica.Leadership
@@ -148,7 +148,7 @@ func EncodeGenesis(slotMap *command.SlotMap) []byte { return slotMap.Append(nil)
 func Open(options Options, id replica.GroupID, directory string, genesis []byte, group replica.Group) (_ *Server, _ replica.Checkpoint, err error) {
 	s := &Server{
 		id: command.ShardID(id), options: options, directory: directory, group: group, queue: group.ApplyQueue(),
-		memoryLimitBytes: options.MemoryLimitBytes(), memoryLoan: memoryLoan{pool: options.MemoryPool},
+		memoryLimitBytes: options.MemoryLimitBytes(), memoryClaim: memoryClaim{pool: options.MemoryPool},
 	}
 	s.proposer = newProposer(s)
 	s.reads.parked = map[uint64]*parkedReads{}
@@ -361,7 +361,7 @@ func (s *Server) Close(done func()) {
 }
 
 func (s *Server) closeStorage(done func()) {
-	s.memoryLoan.release()
+	s.memoryClaim.release()
 	if s.store != nil {
 		if err := s.store.Close(); err != nil && s.options.Logger != nil {
 			s.options.Logger.Warn("closing the row store failed", "shard", s.id, "error", err)

@@ -111,13 +111,13 @@ func VisitMessages(packet []byte, visit func(message []byte)) {
 	}
 }
 
-// Warm starts to load both ends of the outbox for the source of packet into the CPU cache. Receive
+// Prefetch starts to load both ends of the outbox for the source of packet into the CPU cache. Receive
 // reads the acknowledged messages, and most new ones cause a reply.
-func (s *Set) Warm(packet []byte) {
+func (s *Set) Prefetch(packet []byte) {
 	reader := codec.NewReader(packet)
 	source, acknowledged, _ := readPacketHeader(&reader)
 	if p := s.findPeer(command.ShardID(source)); p != nil {
-		cpucache.PrefetchCapacity(p.outbox[p.head:], int(min(acknowledged-p.acknowledged, maxWarmMessageCount))*typicalMessageBytes)
+		cpucache.PrefetchCapacity(p.outbox[p.head:], int(min(acknowledged-p.acknowledged, maxPrefetchMessageCount))*typicalMessageBytes)
 		cpucache.PrefetchCapacity(p.outbox[len(p.outbox):], 2*typicalMessageBytes)
 	}
 }
@@ -152,9 +152,9 @@ func (s *Set) Receive(packet []byte, deliver func(source command.ShardID, messag
 const (
 	maxShardID = 1<<16 - 1
 	// maxIdleOutboxBytes is the most capacity that an empty outbox keeps.
-	maxIdleOutboxBytes  = 1 << 20
-	maxWarmMessageCount = 32
-	typicalMessageBytes = 96
+	maxIdleOutboxBytes      = 1 << 20
+	maxPrefetchMessageCount = 32
+	typicalMessageBytes     = 96
 )
 
 func (s *Set) trimOutbox(p *peer, acknowledged uint64) {

@@ -56,7 +56,7 @@ func (m *accountMap) getState(address slab.Address) *accountState {
 	return m.states.GetElement(address, 0)
 }
 
-func (m *accountMap) warmEntry(accountID uint64) {
+func (m *accountMap) prefetchEntry(accountID uint64) {
 	cpucache.Prefetch(&m.entries[mixBits(accountID)&uint64(len(m.entries)-1)])
 }
 

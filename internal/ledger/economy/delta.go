@@ -103,15 +103,15 @@ func (e *Economy) applyAccountDelta(accounts, trees []byte) error {
 	reader, treeReader := codec.NewReader(accounts), e.pages.NewDeltaReader(trees, e.modifyTree)
 	var scalars [deltaWindowCount][]byte
 	for reader.Len() > 0 {
-		legs, treesEnd := e.warmLegs[:0], 0
+		legs, treesEnd := e.prefetchLegs[:0], 0
 		for len(legs) < deltaWindowCount && reader.Len() > 0 {
-			legs = append(legs, warmLeg{accountID: reader.Uint()})
+			legs = append(legs, prefetchLeg{accountID: reader.Uint()})
 			treesEnd, scalars[len(legs)-1] = int(reader.Fixed32()), reader.Raw(int(reader.Byte()))
 		}
 		if err := reader.Err(); err != nil {
 			return err
 		}
-		e.warmAccounts(legs)
+		e.prefetchAccounts(legs)
 		if err := treeReader.ApplyUntil(treesEnd); err != nil {
 			return err
 		}

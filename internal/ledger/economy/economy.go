@@ -49,7 +49,7 @@ type Usage struct {
 	AccountCount, LocationCount int
 }
 
-// Economy is the accounts of one shard. It implements rows.Checkpointer. Only Prefetch and MayBeCold
+// Economy is the accounts of one shard. It implements rows.Checkpointer. Only PreloadAccount and MayNeedLoad
 // may be called concurrently with other methods.
 type Economy struct {
 	// entryVersion selects the rules of the log entry that is being executed.
@@ -62,9 +62,9 @@ type Economy struct {
 	tracker *paged.Tracker
 	pages   *paged.Store
 
-	accounts   accountMap
-	residency  residency
-	prefetched prefetchCache
+	accounts  accountMap
+	residency residency
+	preloaded preloadCache
 	// loadedKey and loadedValue are the scratch space of admitAccount.
 	loadedKey, loadedValue []byte
 
@@ -75,9 +75,9 @@ type Economy struct {
 	held         heldRows
 	delta        deltaRecorder
 
-	evaluator evaluator
-	committer committer
-	warmLegs  []warmLeg
+	evaluator    evaluator
+	committer    committer
+	prefetchLegs []prefetchLeg
 	// mergedVotes is scratch space for the union of a transaction's votes.
 	mergedVotes vote
 	// decidedVotes is the union of the votes of the last Decide, and arrivals the scratch space of AppendArrivals.
@@ -136,7 +136,7 @@ func (e *Economy) WriteCheckpoint() (complete bool) { return e.tracker.WriteChec
 // EndCheckpoint implements rows.Checkpointer.
 func (e *Economy) EndCheckpoint() {
 	e.tracker.EndCheckpoint()
-	e.prefetched.invalidate()
+	e.preloaded.invalidate()
 	e.delta.recordsLoads = false
 	e.supply.evictBlocks()
 	e.evictFences()

@@ -1,77 +1,144 @@
 package economy
 
-import "sync"
+import (
+	"github.com/dovetailforge/meridian/internal/base/memory/cpucache"
+	"github.com/dovetailforge/meridian/internal/base/memory/hashtable"
+	"github.com/dovetailforge/meridian/internal/base/memory/slab"
+	"github.com/dovetailforge/meridian/internal/ledger/command"
+)
 
-// prefetchGenerationBytes is the size at which the older half of a prefetchCache is dropped.
-const prefetchGenerationBytes = 2 << 20
+// typicalListLength is the number of elements of each list that Plan.Prefetch loads at least.
+const typicalListLength = 4
 
-// prefetchEntryBytes is the size of an entry without its value.
-const prefetchEntryBytes = 64
+// accountParts is a set of the parts of an account that are separate from its fields.
+type accountParts uint8
 
-// prefetchCache holds the rows of accounts that other goroutines read ahead of the apply queue.
-//
-// An entry is used only for an account that is not resident, whose state is therefore that of the last
-// completed checkpoint. So an entry is valid if its read began after that checkpoint's EndCheckpoint,
-// and invalidate discards all others, including those still being read.
-type prefetchCache struct {
-	mutex             sync.Mutex
-	invalidationCount uint64
-	recent, older     map[uint64][]byte
-	recentBytes       int64
+const (
+	partItems accountParts = 1 << iota
+	partIndex
+	partFence
+)
+
+// prefetchLeg is a local account of a command that Prefetch was given.
+type prefetchLeg struct {
+	accountID uint64
+	account   *accountState
+	parts     accountParts
 }
 
-// MayBeCold reports whether Prefetch is probably worthwhile for accountID. It is safe on any goroutine.
-func (e *Economy) MayBeCold(accountID uint64) bool { return !e.accounts.mayContain(accountID) }
+// getUsedParts returns the parts of its accounts that c is likely to use.
+func getUsedParts(c *command.Command) (parts accountParts) {
+	if c.Session.Location != 0 {
+		parts = partFence
+	}
+	if c.UsesBook() || c.Type == command.TypeSettlement {
+		return parts | partItems | partIndex
+	}
+	for index := range c.Operations {
+		operation := &c.Operations[index]
+		if operation.Type.Has(command.UsesItems) {
+			parts |= partItems | partIndex | partFence
+		}
+		if operation.Type.Has(command.UsesIndex) || operation.Type.Has(command.UsesWallet) && operation.Asset != command.MarketCurrency {
+			parts |= partIndex
+		}
+	}
+	return parts
+}
 
-// Prefetch loads accountID, unless it is resident, so that the apply queue need not read it. It blocks
-// on Config.Rows and is safe on any goroutine.
-func (e *Economy) Prefetch(accountID uint64) {
-	if !e.MayBeCold(accountID) {
+// Prefetch starts to load the resident local accounts of commands into the CPU cache, shortly before they are
+// evaluated or committed. It changes no result. Each pass follows one pointer for all the accounts, so
+// that their cache misses overlap.
+func (e *Economy) Prefetch(commands []*command.Command) {
+	legs := e.prefetchLegs[:0]
+	for _, c := range commands {
+		parts := getUsedParts(c)
+		for _, named := range c.Legs {
+			if e.isLocal(named.Account) {
+				legs = append(legs, prefetchLeg{accountID: named.Account, parts: parts})
+			}
+		}
+	}
+	e.prefetchAccounts(legs)
+}
+
+// prefetchAccounts loads the accounts of legs, which it keeps as scratch space.
+func (e *Economy) prefetchAccounts(legs []prefetchLeg) {
+	for index := range legs {
+		e.accounts.prefetchEntry(legs[index].accountID)
+	}
+	for index := range legs {
+		if resident := e.accounts.get(legs[index].accountID); resident != nil {
+			cpucache.Prefetch(resident)
+			legs[index].account = resident
+		}
+	}
+	for _, local := range legs {
+		if local.account != nil {
+			e.prefetchAddresses(local.account, local.parts)
+		}
+	}
+	for _, local := range legs {
+		if local.account != nil {
+			e.prefetchParts(local.account, local.parts)
+		}
+	}
+	e.prefetchLegs = legs
+}
+
+func (e *Economy) prefetchAddresses(resident *accountState, parts accountParts) {
+	if parts&partFence != 0 {
+		e.fences.Prefetch(hashtable.ID(resident.session.Location))
+	}
+	if parts&partItems != 0 {
+		e.pages.GetTree(&resident.items).PrefetchAddresses()
+	}
+	if parts&partIndex != 0 {
+		e.pages.GetTree(&resident.index).PrefetchAddresses()
+	}
+}
+
+func (e *Economy) prefetchParts(resident *accountState, parts accountParts) {
+	if parts&partFence != 0 {
+		if known := e.fences.Get(hashtable.ID(resident.session.Location)); known != nil {
+			cpucache.Prefetch(known)
+		}
+	}
+	if parts&partItems != 0 {
+		cpucache.Prefetch(&e.itemCounters[command.AccountSlot(resident.id)-e.slots.First])
+		e.pages.GetTree(&resident.items).Prefetch()
+	}
+	if parts&partIndex != 0 {
+		e.pages.GetTree(&resident.index).Prefetch()
+	}
+}
+
+// PrefetchRow implements writeback.Table.
+func (r *accountRows) PrefetchRow(address slab.Address, stage int) {
+	resident := r.accounts.getState(address)
+	if stage == 0 {
+		cpucache.Prefetch(resident)
 		return
 	}
-	if invalidationCount, isCached := e.prefetched.beginLoad(accountID); !isCached {
-		value, _ := e.reader.Get(appendAccountKey(nil, accountID), nil)
-		e.prefetched.add(accountID, value, invalidationCount)
-	}
+	r.pages.GetTree(&resident.items).Prefetch()
+	r.pages.GetTree(&resident.index).Prefetch()
 }
 
-func (c *prefetchCache) beginLoad(accountID uint64) (invalidationCount uint64, isCached bool) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	_, isCached = c.recent[accountID]
-	return c.invalidationCount, isCached
+// Prefetch starts to load the lists of a plan into the CPU cache, for its commit and its next use.
+func (p *Plan) Prefetch() {
+	prefetchList(p.legs)
+	prefetchList(p.wallets)
+	prefetchList(p.items)
+	prefetchList(p.steps)
+	prefetchList(p.contents)
+	prefetchList(p.sessions)
+	prefetchList(p.attributes)
+	prefetchList(p.vote.createdIDs)
+	prefetchList(p.vote.shipments)
+	prefetchList(p.vote.cargo)
+	prefetchList(p.vote.placements)
 }
 
-func (c *prefetchCache) add(accountID uint64, value []byte, invalidationCount uint64) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if invalidationCount != c.invalidationCount {
-		return
-	}
-	if c.recent == nil || c.recentBytes > prefetchGenerationBytes {
-		c.older, c.recent, c.recentBytes = c.recent, map[uint64][]byte{}, 0
-	}
-	c.recent[accountID] = value
-	c.recentBytes += prefetchEntryBytes + int64(len(value))
-}
-
-// take removes accountID from the cache and returns its row, which is empty if none is stored.
-func (c *prefetchCache) take(accountID uint64) (value []byte, isCached bool) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if value, isCached = c.recent[accountID]; isCached {
-		delete(c.recent, accountID)
-		c.recentBytes -= prefetchEntryBytes + int64(len(value))
-		return value, true
-	}
-	value, isCached = c.older[accountID]
-	delete(c.older, accountID)
-	return value, isCached
-}
-
-func (c *prefetchCache) invalidate() {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.invalidationCount++
-	c.recent, c.older = nil, nil
+func prefetchList[Element any](list []Element) {
+	cpucache.PrefetchCapacity(list, max(len(list), typicalListLength))
 }

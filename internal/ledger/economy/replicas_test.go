@@ -23,7 +23,7 @@ type fragment struct {
 }
 
 // replicaPair is a shard with two replicas that must behave identically. The first never evicts or
-// restarts, and checkpoints at one instant. The second has no memory to spare, prefetches, writes its
+// restarts, and checkpoints at one instant. The second has no memory to spare, preloades, writes its
 // checkpoints while it changes, and restarts. A follower, also with no memory to spare, applies the
 // deltas of the second and must store the same rows.
 type replicaPair struct {
@@ -131,7 +131,7 @@ func (p *replicaPair) runMaintenance(random *rand.Rand) {
 		p.transferDelta()
 	case choice < 50:
 		if account := 1 + random.Uint64N(generatedAccountCount); p.replicas[1].isLocal(account) {
-			p.replicas[1].Prefetch(account)
+			p.replicas[1].PreloadAccount(account)
 		}
 	default:
 		p.replicas[1].Trim()

@@ -69,8 +69,8 @@ func (e *Economy) findOrAdmitAccount(accountID uint64) account {
 }
 
 func (e *Economy) admitAccount(accountID uint64) account {
-	value, isPrefetched := e.prefetched.take(accountID)
-	if !isPrefetched {
+	value, isPreloaded := e.preloaded.take(accountID)
+	if !isPreloaded {
 		e.loadedKey = appendAccountKey(e.loadedKey[:0], accountID)
 		e.loadedValue, _ = e.reader.Get(e.loadedKey, e.loadedValue[:0])
 		value = e.loadedValue
@@ -199,5 +199,5 @@ func (e *Economy) SetSlots(slots command.SlotRange) {
 			return true
 		})
 	}
-	e.prefetched.invalidate()
+	e.preloaded.invalidate()
 }

@@ -113,7 +113,7 @@ func TestImportedAccountsAreEvictedOnceStored(t *testing.T) {
 	for range 2 * maxProbationCount / baseTrimCount {
 		s.Trim()
 	}
-	if usage := s.Usage(); usage.AccountCount != maxProbationCount+1 || s.MayBeCold(alice) {
+	if usage := s.Usage(); usage.AccountCount != maxProbationCount+1 || s.MayNeedLoad(alice) {
 		t.Fatalf("usage %+v, expected the player and the last %d imports", usage, maxProbationCount)
 	}
 }
@@ -151,21 +151,21 @@ func TestAccountsWithALeaseAreEvictedLast(t *testing.T) {
 	}
 }
 
-func TestPrefetchAvoidsTheReadOfAnAccount(t *testing.T) {
+func TestPreloadAvoidsTheReadOfAnAccount(t *testing.T) {
 	s := newTestShard(t, allSlots)
 	s.mint(alice, 0)
 	s.checkpoint()
 	counted := &countingRows{Memory: s.memory}
 	s.Economy = openEconomy(t, counted, allSlots, 0)
-	wasCold := s.MayBeCold(alice)
-	s.Prefetch(alice)
+	neededLoad := s.MayNeedLoad(alice)
+	s.PreloadAccount(alice)
 	counted.readCount = 0
-	if view := s.mustRead(newInventoryRead(alice, 0, 10)); len(view.Items) != 1 || counted.readCount != 0 || !wasCold || s.MayBeCold(alice) {
-		t.Fatalf("%d items after %d reads, cold before: %t, expected 1 item from the prefetch", len(view.Items), counted.readCount, wasCold)
+	if view := s.mustRead(newInventoryRead(alice, 0, 10)); len(view.Items) != 1 || counted.readCount != 0 || !neededLoad || s.MayNeedLoad(alice) {
+		t.Fatalf("%d items after %d reads, cold before: %t, expected 1 item from the preload", len(view.Items), counted.readCount, neededLoad)
 	}
 }
 
-func TestConcurrentPrefetchNeverRestoresAnOldBalance(t *testing.T) {
+func TestConcurrentPreloadNeverRestoresAnOldBalance(t *testing.T) {
 	const accountCount, roundCount = 8, 2000
 	s := newTestShard(t, allSlots)
 	s.SetMemoryLimit(1)
@@ -175,7 +175,7 @@ func TestConcurrentPrefetchNeverRestoresAnOldBalance(t *testing.T) {
 	defer isStopped.Store(true)
 	group.Go(func() {
 		for index := uint64(0); !isStopped.Load(); index++ {
-			s.Prefetch(1 + index%accountCount)
+			s.PreloadAccount(1 + index%accountCount)
 		}
 	})
 	for round := range uint64(roundCount * accountCount) {

@@ -113,6 +113,6 @@ func (x *levelIndex) getBestEntries(entryCount int) []levelEntry {
 	return x.bestLeaf.getElements()[max(int(x.bestLeaf.length)-entryCount, 0):]
 }
 
-func (x *levelIndex) warmBestEntries(entryCount int) {
+func (x *levelIndex) prefetchBestEntries(entryCount int) {
 	cpucache.PrefetchSlice(x.getBestEntries(entryCount))
 }

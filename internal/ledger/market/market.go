@@ -73,7 +73,7 @@ type Market struct {
 	checkpoint    checkpointState
 	residentBytes int64
 	dirtyBytes    int64
-	// uses is the scratch space of Warm.
+	// uses is the scratch space of Prefetch.
 	uses []bookUse
 }
 

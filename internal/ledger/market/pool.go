@@ -24,7 +24,7 @@ func (a *array[T]) at(index uint32) *T {
 func (a *array[T]) grow(memory *allocator) uint32 {
 	switch {
 	case a.length < chunkLength:
-		// The additional element is the one that warmNextRecord loads.
+		// The additional element is the one that prefetchNextRecord loads.
 		a.firstChunk.setLength(memory, min(int(a.length)+2, chunkLength))
 	case int(a.length) == (1+len(a.laterChunks))*chunkLength:
 		a.laterChunks = append(a.laterChunks, new([chunkLength]T))
@@ -56,22 +56,22 @@ func (p *pool[T]) allocate(memory *allocator) uint32 {
 
 func (p *pool[T]) release(memory *allocator, index uint32) { p.free.addElement(memory, index) }
 
-// warmRecord starts to load the record at index, if there is one, into the CPU cache.
-func (p *pool[T]) warmRecord(index uint32) {
+// prefetchRecord starts to load the record at index, if there is one, into the CPU cache.
+func (p *pool[T]) prefetchRecord(index uint32) {
 	if index != noIndex && index < max(p.length, uint32(p.firstChunk.length)) {
 		cpucache.Prefetch(p.at(index))
 	}
 }
 
-func (p *pool[T]) warmFreeList() {
+func (p *pool[T]) prefetchFreeList() {
 	cpucache.PrefetchSlice(p.free.getElements()[max(p.free.length-1, 0):])
 }
 
-// warmNextRecord starts to load the record that allocate will return.
-func (p *pool[T]) warmNextRecord() {
+// prefetchNextRecord starts to load the record that allocate will return.
+func (p *pool[T]) prefetchNextRecord() {
 	if last := int(p.free.length) - 1; last >= 0 {
-		p.warmRecord(p.free.getElements()[last])
+		p.prefetchRecord(p.free.getElements()[last])
 	} else {
-		p.warmRecord(p.length)
+		p.prefetchRecord(p.length)
 	}
 }

@@ -65,11 +65,11 @@ func NewQueues[Fragment any](evaluate func(Fragment) (voted bool)) *Queues[Fragm
 	return &Queues[Fragment]{evaluate: evaluate}
 }
 
-// Warm starts to load the entry of account in the table of queues into the CPU cache.
-func (q *Queues[Fragment]) Warm(account uint64) { q.accounts.Prefetch(hashtable.ID(account)) }
+// Prefetch starts to load the entry of account in the table of queues into the CPU cache.
+func (q *Queues[Fragment]) Prefetch(account uint64) { q.accounts.Prefetch(hashtable.ID(account)) }
 
-// WarmEntry starts to load the queues that hold entry. Their accounts should have been passed to Warm.
-func (q *Queues[Fragment]) WarmEntry(entry *Entry[Fragment]) {
+// PrefetchEntry starts to load the queues that hold entry. Their accounts should have been passed to Prefetch.
+func (q *Queues[Fragment]) PrefetchEntry(entry *Entry[Fragment]) {
 	if entry.queued {
 		for _, leg := range entry.Legs {
 			cpucache.Prefetch(q.findQueue(leg.Account))

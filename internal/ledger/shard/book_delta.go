@@ -60,7 +60,7 @@ func (s *Shard) applyBookDelta(delta []byte) error {
 			}
 			changes, commands = append(changes, bookChange{kind, f, codec.NewReader(reader.Section())}), append(commands, &f.command)
 		}
-		s.market.Warm(commands)
+		s.market.Prefetch(commands)
 		for index := range changes {
 			if err := s.applyBookChange(&changes[index]); err != nil {
 				return err

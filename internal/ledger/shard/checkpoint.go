@@ -70,7 +70,7 @@ func (s *Shard) appendState(buffer []byte, sessionLocations []uint64) []byte {
 		buffer = appendUints(buffer, uint64(fence.source), fence.location, fence.opened, fence.revoked)
 	}
 	buffer = codec.AppendUint(buffer, uint64(s.fragments.Len()))
-	s.warmFragments()
+	s.prefetchFragments()
 	for f := s.reserved.first; f != nil; f = f.next {
 		buffer = s.appendFragment(buffer, f)
 	}

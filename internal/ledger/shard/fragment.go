@@ -94,10 +94,10 @@ func (s *Shard) attachPlan(f *fragment) {
 	}
 }
 
-// warmFreePlans starts to load the two plans that attachPlan will return next: the second, and the lists of the first.
-func (s *Shard) warmFreePlans() {
+// prefetchFreePlans starts to load the two plans that attachPlan will return next: the second, and the lists of the first.
+func (s *Shard) prefetchFreePlans() {
 	if second := s.freePlans.Peek(1); second != nil {
-		s.freePlans.Peek(0).Warm()
+		s.freePlans.Peek(0).Prefetch()
 		cpucache.Prefetch(second)
 	}
 }
@@ -109,8 +109,8 @@ func (s *Shard) trimFreeLists() {
 	s.queues.Trim()
 }
 
-// warmLists starts to load the fragment's lists, with room for operationCount operations, into the CPU cache.
-func (f *fragment) warmLists(operationCount int) {
+// prefetchLists starts to load the fragment's lists, with room for operationCount operations, into the CPU cache.
+func (f *fragment) prefetchLists(operationCount int) {
 	const typicalLegCount = 2
 	cpucache.PrefetchCapacity(f.command.Legs, typicalLegCount)
 	cpucache.PrefetchCapacity(f.entry.Legs, 1)
@@ -208,7 +208,7 @@ func (s *Shard) reserve(f *fragment) {
 	s.reserved.pushBack(f)
 	if len(f.participants) != 1 {
 		// The vote of a sole participant usually comes next, and frees the plan again.
-		s.warmFreePlans()
+		s.prefetchFreePlans()
 	}
 	s.readBudget.heldBytes += f.plan.GetViewBytes()
 }

@@ -114,11 +114,11 @@ func (s *testShard) FindRequest(actor uint64, id command.RequestID) *meridianv1.
 	return nil
 }
 
-func (*testShard) ResetDelta(bool)                       {}
-func (*testShard) Delta() []byte                         { return nil }
-func (*testShard) ApplyDelta([]byte) error               { return nil }
-func (*testShard) WarmRequest(uint64, command.RequestID) {}
-func (*testShard) WarmTail(int)                          {}
+func (*testShard) ResetDelta(bool)                           {}
+func (*testShard) Delta() []byte                             { return nil }
+func (*testShard) ApplyDelta([]byte) error                   { return nil }
+func (*testShard) PrefetchRequest(uint64, command.RequestID) {}
+func (*testShard) PrefetchTail(int)                          {}
 
 func (s *testShard) Respond(waiter Waiter, response *meridianv1.Response) {
 	if s.cluster.responses[waiter] != nil {

@@ -54,7 +54,7 @@ func (l *Lookahead) AddCommand(encoded []byte) { l.inputs = append(l.inputs, inp
 
 // AddPacket adds the messages of a channel packet, which may be malformed.
 func (l *Lookahead) AddPacket(packet []byte) {
-	l.shard.channels.Warm(packet)
+	l.shard.channels.Prefetch(packet)
 	channel.VisitMessages(packet, func(message []byte) {
 		reader := codec.NewReader(message)
 		l.inputs = append(l.inputs, input{data: message, kind: messageType(reader.Byte()), subject: hashtable.ID(reader.Uint())})
@@ -67,7 +67,7 @@ func (l *Lookahead) advanceTo(data []byte) {
 		next := &l.inputs[l.nextIndex]
 		isMatch := unsafe.SliceData(next.data) == unsafe.SliceData(data) && len(next.data) == len(data)
 		if isMatch && l.nextIndex >= l.windowEnd {
-			l.warmWindow()
+			l.prefetchWindow()
 		}
 		if l.decoded, l.nextIndex = next.fragment, l.nextIndex+1; isMatch {
 			return
@@ -116,7 +116,7 @@ func (i *input) getCommand() []byte {
 	return reader.Rest()
 }
 
-func (l *Lookahead) warmWindow() {
+func (l *Lookahead) prefetchWindow() {
 	s, window := l.shard, l.selectWindow()
 	for index := range window {
 		next := &window[index]
@@ -133,7 +133,7 @@ func (l *Lookahead) warmWindow() {
 		next := &window[index]
 		switch f := next.fragment; {
 		case f != nil:
-			f.warmLists(len(next.data) / typicalOperationBytes)
+			f.prefetchLists(len(next.data) / typicalOperationBytes)
 		case index > 0 && window[index-1].subject == next.subject:
 			// A vote usually follows the proposal of the same transaction.
 		default:
@@ -144,7 +144,7 @@ func (l *Lookahead) warmWindow() {
 		}
 	}
 	for _, f := range l.resumed {
-		if f.warmLists(len(f.command.Operations)); f.plan != nil {
+		if f.prefetchLists(len(f.command.Operations)); f.plan != nil {
 			cpucache.Prefetch(f.plan)
 		}
 		cpucache.PrefetchSlice(f.command.Kind)
@@ -152,17 +152,17 @@ func (l *Lookahead) warmWindow() {
 	l.decodeCommands(window)
 	for _, f := range l.resumed {
 		if f.plan != nil {
-			f.plan.Warm()
+			f.plan.Prefetch()
 		}
 		if s.isCoordinator(f) {
-			s.warmRequest(&f.command)
+			s.prefetchRequest(&f.command)
 		}
 		l.addCommand(&f.command)
 	}
-	s.history.WarmTail(len(l.commands))
-	l.WarmCommands(l.commands)
+	s.history.PrefetchTail(len(l.commands))
+	l.PrefetchCommands(l.commands)
 	for _, f := range l.resumed {
-		s.queues.WarmEntry(&f.entry)
+		s.queues.PrefetchEntry(&f.entry)
 	}
 }
 
@@ -188,7 +188,7 @@ func (l *Lookahead) decodeCommands(window []input) {
 			continue
 		}
 		if c := &f.command; next.kind == 0 && (c.Type.IsAction() || c.Type == command.TypeRead) {
-			s.warmRequest(c)
+			s.prefetchRequest(c)
 			if transactionCount++; len(c.Legs) > 1 || c.UsesBook() {
 				s.fragments.Prefetch(hashtable.ID(s.makeTransactionID(transactionCount)))
 			}
@@ -197,28 +197,28 @@ func (l *Lookahead) decodeCommands(window []input) {
 	}
 }
 
-func (s *Shard) warmRequest(c *command.Command) {
+func (s *Shard) prefetchRequest(c *command.Command) {
 	s.attempts.Prefetch(getRequestKey(c))
-	s.history.WarmRequest(c.Actor, c.RequestID)
+	s.history.PrefetchRequest(c.Actor, c.RequestID)
 }
 
 func (l *Lookahead) addCommand(c *command.Command) {
 	l.commands = append(l.commands, c)
 	for _, leg := range c.Legs {
 		if l.shard.slots.Contains(command.AccountSlot(leg.Account)) {
-			l.shard.queues.Warm(leg.Account)
+			l.shard.queues.Prefetch(leg.Account)
 		}
 	}
 }
 
-// WarmCommands starts to load the local accounts and books of commands.
-func (l *Lookahead) WarmCommands(commands []*command.Command) {
-	l.shard.market.Warm(commands)
-	l.shard.economy.Warm(commands)
+// PrefetchCommands starts to load the local accounts and books of commands.
+func (l *Lookahead) PrefetchCommands(commands []*command.Command) {
+	l.shard.market.Prefetch(commands)
+	l.shard.economy.Prefetch(commands)
 }
 
-// warmFragments loads what AppendState reads of the pending fragments.
-func (s *Shard) warmFragments() {
+// prefetchFragments loads what AppendState reads of the pending fragments.
+func (s *Shard) prefetchFragments() {
 	for _, f := range s.fragments.All() {
 		cpucache.Prefetch(f)
 	}
@@ -229,6 +229,6 @@ func (s *Shard) warmFragments() {
 		}
 	}
 	for f := s.reserved.first; f != nil; f = f.next {
-		f.plan.Warm()
+		f.plan.Prefetch()
 	}
 }

@@ -39,8 +39,8 @@ func (s *Shard) GetClosedTimestamp() int64 {
 	return s.clock.Value()
 }
 
-// MayBeCold reports whether Prefetch of account is likely to save a read. It is safe on any goroutine.
-func (s *Shard) MayBeCold(account uint64) bool { return s.economy.MayBeCold(account) }
+// MayNeedLoad reports whether PreloadAccount of account is likely to save a read. It is safe on any goroutine.
+func (s *Shard) MayNeedLoad(account uint64) bool { return s.economy.MayNeedLoad(account) }
 
-// Prefetch reads account from storage ahead of its use. It is safe on any goroutine.
-func (s *Shard) Prefetch(account uint64) { s.economy.Prefetch(account) }
+// PreloadAccount reads account from storage ahead of its use. It is safe on any goroutine.
+func (s *Shard) PreloadAccount(account uint64) { s.economy.PreloadAccount(account) }

@@ -33,9 +33,9 @@ type History interface {
 	Append(record *meridianv1.TransactionRecord)
 	// FindRequest returns the record that holds the result of a request, or nil.
 	FindRequest(actor uint64, id command.RequestID) *meridianv1.TransactionRecord
-	// WarmRequest and WarmTail start to load what FindRequest and the next recordCount appends use into the CPU cache.
-	WarmRequest(actor uint64, id command.RequestID)
-	WarmTail(recordCount int)
+	// PrefetchRequest and PrefetchTail start to load what FindRequest and the next recordCount appends use into the CPU cache.
+	PrefetchRequest(actor uint64, id command.RequestID)
+	PrefetchTail(recordCount int)
 	// ResetDelta forgets the recorded appends, and starts or stops recording.
 	ResetDelta(isRecording bool)
 	// Delta returns the recorded appends, and ApplyDelta repeats them on another replica.
@@ -228,7 +228,7 @@ func (s *Shard) BeginEntry(version byte, wallTime int64) {
 	s.market.SetEntryVersion(version)
 	s.clock.SetWallTime(wallTime)
 	s.readBudget.entryBytes = 0
-	s.warmFreePlans()
+	s.prefetchFreePlans()
 	s.expireOrders()
 }
 

@@ -18,8 +18,8 @@ const (
 	// flushOutputBytes of responses are written without waiting for more.
 	flushOutputBytes = admission.SmallOutputBytes
 	// With pauseOutputBytes of unwritten responses, the exchange stops reading requests.
-	pauseOutputBytes   = 1 << 20
-	maxWarmOutputBytes = 512
+	pauseOutputBytes       = 1 << 20
+	maxPrefetchOutputBytes = 512
 )
 
 // exchange is the state of one stream, or of one unary call: its requests in flight and its unwritten
@@ -158,8 +158,8 @@ func (e *exchange) answerRoutes(tag uint64, response []byte) {
 	e.appendResponse(tag, response)
 }
 
-// WarmReply implements routing.WarmSink.
-func (e *exchange) WarmReply() { cpucache.Prefetch(e) }
+// PrefetchReply implements routing.PrefetchSink.
+func (e *exchange) PrefetchReply() { cpucache.Prefetch(e) }
 
 // DeliverReply implements routing.Sink.
 func (e *exchange) DeliverReply(token uint64, status routing.Status, payload []byte) {
@@ -177,7 +177,7 @@ func (e *exchange) finishRequest(token uint64, response []byte, isAnswered bool)
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	cpucache.Prefetch(&e.batches.elements[0])
-	cpucache.PrefetchCapacity(e.output[len(e.output):], min(len(response), maxWarmOutputBytes)+1)
+	cpucache.PrefetchCapacity(e.output[len(e.output):], min(len(response), maxPrefetchOutputBytes)+1)
 	request := e.requests.elements[token].value
 	e.requests.freeIndex(uint32(token))
 	if batch := &e.batches.elements[request.batchIndex].value; !isAnswered {

@@ -36,10 +36,10 @@ func waitUntilIdle(log *Log) {
 
 // appendEntry does for records what a shard does for one log entry.
 func appendEntry(log *Log, records []*meridianv1.TransactionRecord) {
-	log.WarmTail(len(records))
+	log.PrefetchTail(len(records))
 	for _, record := range records {
 		if record.Result != nil {
-			log.WarmRequest(record.Actor, command.RequestID(record.RequestId))
+			log.PrefetchRequest(record.Actor, command.RequestID(record.RequestId))
 		}
 	}
 	for _, record := range records {

@@ -86,8 +86,8 @@ func (a *Allocator[T]) GetElement(address Address, index int) *T {
 	return &a.elements[address.slab][int(address.offset)+index]
 }
 
-// WarmAddress starts to load what Get needs to find the array at address into the CPU cache.
-func (a *Allocator[T]) WarmAddress(address Address) { cpucache.Prefetch(&a.elements[address.slab]) }
+// PrefetchAddress starts to load what Get needs to find the array at address into the CPU cache.
+func (a *Allocator[T]) PrefetchAddress(address Address) { cpucache.Prefetch(&a.elements[address.slab]) }
 
 // Allocate returns an empty array with a capacity of at least minCapacity, which is positive. Its
 // elements are unspecified.

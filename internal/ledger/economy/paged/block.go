@@ -17,10 +17,10 @@ const PageCapacity = 256
 
 const (
 	slotBytes = int64(unsafe.Sizeof(Slot{}))
-	// A page of more than maxWarmSlotCount records is not loaded into the CPU cache as a whole. A search loads it in two
-	// stages: the slots of its first warmStepCount steps, and the range that those leave.
-	maxWarmSlotCount = 112
-	warmStepCount    = 3
+	// A page of more than maxPrefetchSlotCount records is not loaded into the CPU cache as a whole. A search loads it in two
+	// stages: the slots of its first prefetchStepCount steps, and the range that those leave.
+	maxPrefetchSlotCount = 112
+	prefetchStepCount    = 3
 	// An extension is its length, the Amount and Version of a wide record, and the attributes.
 	lengthBytes = 2
 	wideBytes   = 16
@@ -78,10 +78,10 @@ func (b *block) getSizeBytes() int64 {
 	return int64(b.slots.Capacity)*slotBytes + int64(b.extensions.Capacity)
 }
 
-// warmSearch starts to load the slots that the first warmStepCount steps of searchSlots may read.
-func warmSearch(slots []Slot) {
-	lows := [1 << warmStepCount]int{}
-	for step, length := 0, len(slots); step < warmStepCount; step, length = step+1, length>>1 {
+// prefetchSearch starts to load the slots that the first prefetchStepCount steps of searchSlots may read.
+func prefetchSearch(slots []Slot) {
+	lows := [1 << prefetchStepCount]int{}
+	for step, length := 0, len(slots); step < prefetchStepCount; step, length = step+1, length>>1 {
 		for index, low := range lows[:1<<step] {
 			cpucache.Prefetch(&slots[low+length>>1].Key)
 			lows[1<<step+index] = low + (length+1)>>1
@@ -92,12 +92,12 @@ func warmSearch(slots []Slot) {
 // searchSlots returns the index of the first record whose key is at least key. It bisects with arithmetic
 // instead of branches, half of which would be mispredicted.
 func searchSlots(slots []Slot, key Key) (low int) {
-	isCold := len(slots) > maxWarmSlotCount
+	isCold := len(slots) > maxPrefetchSlotCount
 	if isCold {
-		warmSearch(slots)
+		prefetchSearch(slots)
 	}
 	for length := len(slots); length > 0; length >>= 1 {
-		if isCold && length == len(slots)>>warmStepCount {
+		if isCold && length == len(slots)>>prefetchStepCount {
 			cpucache.PrefetchSlice(slots[low : low+length])
 		}
 		middle := &slots[low+length>>1].Key

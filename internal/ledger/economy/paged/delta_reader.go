@@ -26,8 +26,8 @@ type change struct {
 	key   Key
 	// record is set for changeInsert and changeReplace.
 	record Record
-	// warmed is the resident block that covered key before the earlier changes, or nil.
-	warmed *block
+	// prefetched is the resident block that covered key before the earlier changes, or nil.
+	prefetched *block
 }
 
 // NewDeltaReader returns a reader of delta.
@@ -38,7 +38,7 @@ func (s *Store) NewDeltaReader(delta []byte, findTree func(Prefix) Tree) DeltaRe
 // ApplyUntil applies the changes that were recorded until the delta had the length endOffset.
 func (d *DeltaReader) ApplyUntil(endOffset int) error {
 	for changes := d.decodeChanges(endOffset); len(changes) > 0 && d.reader.Err() == nil; changes = d.decodeChanges(endOffset) {
-		d.store.warmChanges(changes)
+		d.store.prefetchChanges(changes)
 		for index := range changes {
 			if err := d.store.applyChange(&changes[index]); err != nil {
 				return err
@@ -82,28 +82,28 @@ func (d *DeltaReader) readRecord(record *Record) {
 	record.readFields(&d.reader, d.high, flags)
 }
 
-// warmChanges starts to load the slots that changes will write or move into the CPU cache.
-func (s *Store) warmChanges(changes []change) {
+// prefetchChanges starts to load the slots that changes will write or move into the CPU cache.
+func (s *Store) prefetchChanges(changes []change) {
 	for index := range changes {
 		next := &changes[index]
-		if next.warmed = s.GetTree(next.root).findResidentBlock(next.key); next.warmed == &next.root.tail {
-			s.GetTree(next.root).WarmAddresses()
-		} else if next.warmed != nil {
-			cpucache.Prefetch(next.warmed)
+		if next.prefetched = s.GetTree(next.root).findResidentBlock(next.key); next.prefetched == &next.root.tail {
+			s.GetTree(next.root).PrefetchAddresses()
+		} else if next.prefetched != nil {
+			cpucache.Prefetch(next.prefetched)
 		}
 	}
 	for index := range changes {
 		next := &changes[index]
-		if next.warmed == nil || next.kind == changeClearMarks {
+		if next.prefetched == nil || next.kind == changeClearMarks {
 			continue
 		}
-		slots := s.slots.Get(next.warmed.slots)
+		slots := s.slots.Get(next.prefetched.slots)
 		slots, slotCount := slots[max(min(next.index, len(slots))-1, 0):], 2
 		if next.kind == changeInsert || next.kind == changeDelete {
 			slotCount += len(slots)
 		}
 		if cpucache.PrefetchCapacity(slots, slotCount); len(next.record.Attributes) > 0 {
-			extensions := s.extensions.Get(next.warmed.extensions)
+			extensions := s.extensions.Get(next.prefetched.extensions)
 			cpucache.PrefetchCapacity(extensions[len(extensions):], lengthBytes+len(next.record.Attributes))
 		}
 	}

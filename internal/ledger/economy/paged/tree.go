@@ -13,9 +13,9 @@ const (
 	// A page with at most mergeThreshold records joins the next one if they have at most mergeLimit in all.
 	mergeThreshold = PageCapacity / 4
 	mergeLimit     = PageCapacity * 3 / 4
-	// Warm loads warmSlotCount free slots, and up to maxWarmExtensionBytes of extensions.
-	warmSlotCount         = 3
-	maxWarmExtensionBytes = 768
+	// Prefetch loads prefetchSlotCount free slots, and up to maxPrefetchExtensionBytes of extensions.
+	prefetchSlotCount         = 3
+	maxPrefetchExtensionBytes = 768
 )
 
 // Tree is an ordered set of records, each with attributes and a mark, divided into pages by key range.
@@ -294,20 +294,20 @@ func (t Tree) mergeIntoNext(sparse *page) {
 	next.replaceBlock(merged)
 }
 
-// WarmAddresses starts to load what Warm needs into the CPU cache.
-func (t Tree) WarmAddresses() {
-	t.store.slots.WarmAddress(t.tail.slots.Address)
-	t.store.extensions.WarmAddress(t.tail.extensions.Address)
+// PrefetchAddresses starts to load what Prefetch needs into the CPU cache.
+func (t Tree) PrefetchAddresses() {
+	t.store.slots.PrefetchAddress(t.tail.slots.Address)
+	t.store.extensions.PrefetchAddress(t.tail.extensions.Address)
 }
 
-// Warm starts to load the last page into the CPU cache, with the room that the next records will take. Of a
+// Prefetch starts to load the last page into the CPU cache, with the room that the next records will take. Of a
 // large page it loads only what every search reads.
-func (t Tree) Warm() {
+func (t Tree) Prefetch() {
 	slots := t.LastPage()
-	if len(slots) > maxWarmSlotCount {
-		warmSearch(slots)
+	if len(slots) > maxPrefetchSlotCount {
+		prefetchSearch(slots)
 		slots = slots[len(slots)-1:]
 	}
-	cpucache.PrefetchCapacity(slots, len(slots)+warmSlotCount)
-	cpucache.PrefetchCapacity(t.store.extensions.Get(t.tail.extensions), maxWarmExtensionBytes)
+	cpucache.PrefetchCapacity(slots, len(slots)+prefetchSlotCount)
+	cpucache.PrefetchCapacity(t.store.extensions.Get(t.tail.extensions), maxPrefetchExtensionBytes)
 }

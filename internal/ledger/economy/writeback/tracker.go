@@ -12,8 +12,8 @@ const (
 	stepBudgetBytes = 192 << 10
 	// rowOverheadBytes charges a step for the cache misses of visiting a row.
 	rowOverheadBytes = 64
-	// warmDistance is the number of rows by which each stage of Table.WarmRow precedes the next.
-	warmDistance = 2
+	// prefetchDistance is the number of rows by which each stage of Table.PrefetchRow precedes the next.
+	prefetchDistance = 2
 )
 
 // Row is resident state that is stored under one key. Memory holds what a row refers to without a pointer.
@@ -28,13 +28,13 @@ type Row[Memory any] interface {
 type Table[Memory any] interface {
 	// GetRow returns the row at address, and its State.
 	GetRow(address slab.Address) (*State, Row[Memory])
-	// WarmRow starts to load what the row's AppendValue reads into the CPU cache. Its stages, from 0 to
-	// WarmStageCount - 1, each follow one reference.
-	WarmRow(address slab.Address, stage int)
+	// PrefetchRow starts to load what the row's AppendValue reads into the CPU cache. Its stages, from 0 to
+	// PrefetchStageCount - 1, each follow one reference.
+	PrefetchRow(address slab.Address, stage int)
 }
 
-// WarmStageCount is the number of stages of Table.WarmRow.
-const WarmStageCount = 2
+// PrefetchStageCount is the number of stages of Table.PrefetchRow.
+const PrefetchStageCount = 2
 
 // State is the Tracker's record of one row, kept inside the row. The zero value is a clean row.
 type State struct {
@@ -155,9 +155,9 @@ func (t *Tracker[Memory]) takeClosedRow() (*State, Row[Memory]) {
 		t.closed.rows[index] = dirtyRow[Memory]{}
 		return entry.state, entry.row
 	}
-	for stage := range WarmStageCount {
-		if index := t.closedOffset + (WarmStageCount-stage)*warmDistance; index < len(addresses) {
-			t.table.WarmRow(addresses[index], stage)
+	for stage := range PrefetchStageCount {
+		if index := t.closedOffset + (PrefetchStageCount-stage)*prefetchDistance; index < len(addresses) {
+			t.table.PrefetchRow(addresses[index], stage)
 		}
 	}
 	return t.table.GetRow(addresses[t.closedOffset])

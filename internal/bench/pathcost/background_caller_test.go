@@ -10,14 +10,14 @@ import (
 )
 
 const (
-	// bystanderInterval is the period of each shard's bystander.
-	bystanderInterval = 2 * time.Millisecond
-	// bystanderTrailTime covers the work that a shard does after its reply.
-	bystanderTrailTime = 20 * time.Millisecond
+	// backgroundInterval is the period of each shard's background caller.
+	backgroundInterval = 2 * time.Millisecond
+	// backgroundTrailTime covers the work that a shard does after its reply.
+	backgroundTrailTime = 20 * time.Millisecond
 )
 
-// listBystanders returns a new account on each shard.
-func (f *fixture) listBystanders() map[command.ShardID]uint64 {
+// listBackgroundCallers returns a new account on each shard.
+func (f *fixture) listBackgroundCallers() map[command.ShardID]uint64 {
 	accounts := map[command.ShardID]uint64{}
 	for len(accounts) < shardCount {
 		account := f.allocateAccounts(1)
@@ -26,9 +26,9 @@ func (f *fixture) listBystanders() map[command.ShardID]uint64 {
 	return accounts
 }
 
-// startBystanders starts an open-loop stream of small actions on every shard, which stands for the other
+// startBackgroundCallers starts an open-loop stream of small actions on every shard, which stands for the other
 // players. stop returns their latencies.
-func (f *fixture) startBystanders(b *testing.B) (stop func() []time.Duration) {
+func (f *fixture) startBackgroundCallers(b *testing.B) (stop func() []time.Duration) {
 	var latencies []time.Duration
 	var mutex sync.Mutex
 	var group sync.WaitGroup
@@ -41,7 +41,7 @@ func (f *fixture) startBystanders(b *testing.B) (stop func() []time.Duration) {
 		defer mutex.Unlock()
 		latencies = append(latencies, time.Since(dueTime))
 	}
-	accounts, ticker, stopped := f.listBystanders(), time.NewTicker(bystanderInterval), make(chan struct{})
+	accounts, ticker, stopped := f.listBackgroundCallers(), time.NewTicker(backgroundInterval), make(chan struct{})
 	group.Go(func() {
 		defer ticker.Stop()
 		for {
@@ -56,7 +56,7 @@ func (f *fixture) startBystanders(b *testing.B) (stop func() []time.Duration) {
 		}
 	})
 	stop = sync.OnceValue(func() []time.Duration {
-		time.Sleep(bystanderTrailTime)
+		time.Sleep(backgroundTrailTime)
 		close(stopped)
 		group.Wait()
 		return latencies

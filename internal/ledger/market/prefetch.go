@@ -7,10 +7,10 @@ import (
 )
 
 const (
-	// maxWarmLevelCount is the number of a side's best price levels that are loaded.
-	maxWarmLevelCount = 32
-	// maxWarmWordCount is the size up to which all row bits of a book are loaded.
-	maxWarmWordCount = 8
+	// maxPrefetchLevelCount is the number of a side's best price levels that are loaded.
+	maxPrefetchLevelCount = 32
+	// maxPrefetchWordCount is the size up to which all row bits of a book are loaded.
+	maxPrefetchWordCount = 8
 )
 
 // bookUse is a command's use of a book for one account.
@@ -23,9 +23,9 @@ type bookUse struct {
 	trader, order, level uint32
 }
 
-// Warm starts to load the resident local books of commands into the CPU cache, shortly before they are
+// Prefetch starts to load the resident local books of commands into the CPU cache, shortly before they are
 // executed. It changes no result. Each pass follows one pointer for all the books, so that their cache misses overlap.
-func (m *Market) Warm(commands []*command.Command) {
+func (m *Market) Prefetch(commands []*command.Command) {
 	m.uses = m.uses[:0]
 	for _, c := range commands {
 		switch {
@@ -48,18 +48,18 @@ func (m *Market) Warm(commands []*command.Command) {
 	resident := m.uses[:0]
 	for _, use := range m.uses {
 		if use.book != nil && use.book.bookContents != nil {
-			use.warmContents()
+			use.prefetchContents()
 			resident = append(resident, use)
 		}
 	}
 	for index := range resident {
-		resident[index].warmArrays()
+		resident[index].prefetchArrays()
 	}
 	for index := range resident {
-		resident[index].warmRecords()
+		resident[index].prefetchRecords()
 	}
 	for index := range resident {
-		resident[index].warmLinkedRecords()
+		resident[index].prefetchLinkedRecords()
 	}
 }
 
@@ -70,7 +70,7 @@ func (m *Market) addUse(c *command.Command, commodity uint32, account uint64) {
 	}
 }
 
-func (u *bookUse) warmContents() {
+func (u *bookUse) prefetchContents() {
 	if u.command.Type == command.TypeRead && u.account == 0 {
 		cpucache.Prefetch(&u.book.bookDepth)
 	} else {
@@ -78,79 +78,79 @@ func (u *bookUse) warmContents() {
 	}
 }
 
-func (u *bookUse) warmArrays() {
+func (u *bookUse) prefetchArrays() {
 	b, c := u.book, u.command
 	if u.account != 0 {
 		cpucache.Prefetch(b.traderIndexes.getHomeSlot(u.account))
 	}
 	if c.Type == command.TypeRead {
-		b.bids.warmBestEntries(u.getDepth())
-		b.asks.warmBestEntries(u.getDepth())
+		b.bids.prefetchBestEntries(u.getDepth())
+		b.asks.prefetchBestEntries(u.getDepth())
 		return
 	}
 	if c.Type == command.TypePlaceOrder {
-		b.getSide(c.Order.Side).warmBestEntries(maxWarmLevelCount)
-		b.levels.warmRecord(u.getMakerLevel())
+		b.getSide(c.Order.Side).prefetchBestEntries(maxPrefetchLevelCount)
+		b.levels.prefetchRecord(u.getMakerLevel())
 	}
 	if len(c.IDs) > 0 {
 		cpucache.Prefetch(b.openOrderIndexes.getHomeSlot(c.IDs[0]))
 	}
-	b.orders.warmFreeList()
-	b.traders.warmFreeList()
-	cpucache.PrefetchCapacity(b.orderRows.words.getElements(), maxWarmWordCount)
-	cpucache.PrefetchCapacity(b.payableRows.words.getElements(), maxWarmWordCount)
+	b.orders.prefetchFreeList()
+	b.traders.prefetchFreeList()
+	cpucache.PrefetchCapacity(b.orderRows.words.getElements(), maxPrefetchWordCount)
+	cpucache.PrefetchCapacity(b.payableRows.words.getElements(), maxPrefetchWordCount)
 }
 
-func (u *bookUse) getDepth() int { return min(int(u.command.BookQuery.Depth), maxWarmLevelCount) }
+func (u *bookUse) getDepth() int { return min(int(u.command.BookQuery.Depth), maxPrefetchLevelCount) }
 
 func (u *bookUse) getMakerLevel() uint32 {
 	return u.book.getSide(buy + sell - u.command.Order.Side).bestLevel
 }
 
-func (u *bookUse) warmRecords() {
+func (u *bookUse) prefetchRecords() {
 	b, c := u.book, u.command
 	if u.account != 0 {
 		u.trader = b.traderIndexes.findCandidate(u.account)
-		b.traders.warmRecord(u.trader)
+		b.traders.prefetchRecord(u.trader)
 	}
 	switch {
 	case c.Type == command.TypeRead:
 		for _, side := range [...]*levelIndex{&b.bids, &b.asks} {
 			for _, entry := range side.getBestEntries(u.getDepth()) {
-				b.levels.warmRecord(entry.level)
+				b.levels.prefetchRecord(entry.level)
 			}
 		}
 	case len(c.IDs) > 0:
 		u.order = b.openOrderIndexes.findCandidate(c.IDs[0])
-		b.orders.warmRecord(u.order)
+		b.orders.prefetchRecord(u.order)
 	case c.Type == command.TypePlaceOrder:
-		b.orders.warmNextRecord()
-		b.traders.warmNextRecord()
+		b.orders.prefetchNextRecord()
+		b.traders.prefetchNextRecord()
 		u.level = b.getSide(c.Order.Side).findLevel(getPriceRank(c.Order.Side, c.Order.Price))
-		b.levels.warmRecord(u.level)
+		b.levels.prefetchRecord(u.level)
 		if best := u.getMakerLevel(); best != noIndex && u.level == noIndex {
 			u.order = b.levels.at(best).orders.first
-			b.orders.warmRecord(u.order)
+			b.orders.prefetchRecord(u.order)
 		}
 	}
 }
 
-func (u *bookUse) warmLinkedRecords() {
+func (u *bookUse) prefetchLinkedRecords() {
 	b := u.book
 	if u.trader != noIndex {
 		t := b.traders.at(u.trader)
-		b.orders.warmRecord(t.openOrders.last)
-		b.orders.warmRecord(t.closedOrders.first)
+		b.orders.prefetchRecord(t.openOrders.last)
+		b.orders.prefetchRecord(t.closedOrders.first)
 	}
 	if u.level != noIndex {
-		b.orders.warmRecord(b.levels.at(u.level).orders.last)
+		b.orders.prefetchRecord(b.levels.at(u.level).orders.last)
 	}
 	if u.order != noIndex {
 		o := b.orders.at(u.order)
-		b.levels.warmRecord(o.level)
-		b.traders.warmRecord(o.trader)
-		b.orders.warmRecord(o.links[levelLinks].previous)
-		b.orders.warmRecord(o.links[levelLinks].next)
+		b.levels.prefetchRecord(o.level)
+		b.traders.prefetchRecord(o.trader)
+		b.orders.prefetchRecord(o.links[levelLinks].previous)
+		b.orders.prefetchRecord(o.links[levelLinks].next)
 		cpucache.Prefetch(b.openOrderIndexes.getHomeSlot(o.id))
 	}
 }
