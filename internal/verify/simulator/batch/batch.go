@@ -11,6 +11,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"runtime"
 	"strings"
 	"sync"
 	"time"
@@ -72,11 +73,19 @@ func RunWorker(seeds Range, output io.Writer) error {
 		watchdog := time.AfterFunc(seedTimeout, func() { panic(fmt.Sprintf("seed %d still runs after %v", seed, seedTimeout)) })
 		outcome := runSeed(simulator.Options{Target: seeds.Target, Seed: seed, AwaitedViolation: seeds.AwaitedViolation}, seeds.CheckReplay)
 		watchdog.Stop()
+		collectSimulation()
 		if err := json.NewEncoder(output).Encode(outcome); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// collectSimulation frees a finished simulation. An object in a sync.Pool, also in one of a library, can refer to it
+// and survives one collection. Simulations that count as live would raise the heap goal from one cycle to the next.
+func collectSimulation() {
+	runtime.GC()
+	runtime.GC()
 }
 
 func runSeed(options simulator.Options, checkReplay bool) Outcome {
