@@ -134,3 +134,25 @@ func TestRemovedVoterIsNotCreatedAgainAsAMissedVoter(t *testing.T) {
 		t.Fatalf("Bootstrap of a removed voter returned %v, expected ErrGroupExists", err)
 	}
 }
+
+// The leader asks for a snapshot for each empty voter, and cannot export one.
+func TestChildWithADamagedLeaderCommitsOnceTheOthersAdoptTheCheckpoint(t *testing.T) {
+	c := newTestCluster(t, 1, 3, 3)
+	damaged, lagging := c.nodes[0], c.nodes[1:]
+	c.applySplit(damaged)
+	c.waitForChildValues(damaged)
+	damaged.machines[childGroup].exportError = platform.ErrCorrupt
+	for _, n := range lagging {
+		c.createEmptyChild(n, true)
+	}
+	c.waitUntil("the child's leader finds the damage", func() bool { return damaged.host.groupsByID[childGroup].damage != nil })
+	c.RunFor(time.Second)
+	for _, n := range lagging {
+		c.applySplit(n)
+	}
+	c.waitUntil("the damaged replica is rebuilt", func() bool {
+		child := damaged.host.groupsByID[childGroup]
+		return child != nil && child.replica != InitialID(1) && child.configuration.hasVoter(child.replica)
+	})
+	c.waitForChildValues(c.nodes...)
+}

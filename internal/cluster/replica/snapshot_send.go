@@ -54,6 +54,12 @@ func (g *group) advanceUploads() {
 			u.transferID = h.runtime.Random() | 1
 			// A new checkpoint includes the member in its configuration, and leaves it the fewest entries to fetch.
 			g.saveCheckpoint(func() { g.exportSnapshot(m, u) })
+		case u.transferID == 0 && m.appliedIndex > 0 && m.appliedIndex >= g.log.base.index:
+			// The member has adopted the initial checkpoint meanwhile, so the log suffices. A damaged leader would never
+			// start the upload. The report only makes the library probe again; it acknowledges nothing.
+			g.cancelUpload(m)
+			g.raft.ReportSnapshot(uint64(m.id), raft.SnapshotFinish)
+			g.markChanged()
 		}
 	}
 }
