@@ -97,6 +97,13 @@ var economyCorruptions = []corruption{
 	{name: "a rejection has no cause", expected: checker.PromiseSerialOrder, isOnlyPromise: true, apply: func(s *scenario) {
 		s.getResponse("overdraft").Timestamp = s.getRecord("payment").Timestamp
 	}},
+	{name: "a draw from an allowed location is rejected", expected: checker.PromiseSerialOrder, isOnlyPromise: true, apply: func(s *scenario) {
+		s.deleteCall("draw")
+	}},
+	{name: "only a later retry gives a rejection its cause", expected: checker.PromiseSerialOrder, isOnlyPromise: true, apply: func(s *scenario) {
+		first, retry := s.getAction("draw"), s.getAction("draw retry")
+		first.Session, retry.Session = retry.Session, first.Session
+	}},
 	{name: "the history is out of order", expected: checker.PromiseSerialOrder, apply: func(s *scenario) {
 		s.history[0], s.history[1] = s.history[1], s.history[0]
 	}},

@@ -73,13 +73,16 @@ func (e *execution) expectMoney(effectType meridianv1.EffectType, counterparty u
 	e.walletChanges.add(currency, amount)
 }
 
-func (e *execution) executeOnAccount(s *step, a *account, locations locationTable) {
+// fenceSource is the action or the record that has the session and the leases of the evaluated attempt.
+// A retry may name newer ones.
+type fenceSource interface {
+	GetSession() *meridianv1.Session
+	GetLeases() []*meridianv1.Lease
+}
+
+func (e *execution) executeOnAccount(s *step, attempt fenceSource, a *account, locations locationTable) {
 	e.reset(s)
-	// A retry may name newer leases than the attempt that committed.
-	session, leases := newSessionID(s.action.Session), s.action.Leases
-	if s.record != nil {
-		session, leases = newSessionID(s.record.Session), s.record.Leases
-	}
+	session, leases := newSessionID(attempt.GetSession()), attempt.GetLeases()
 	e.account, e.walletChanges, e.isUsed = a, e.walletChanges[:0], false
 	e.isService, e.liveEpoch = session.location == 0, a.getLiveEpoch(locations)
 	epoch, isNamed := findLease(leases, a.id)

@@ -1,6 +1,8 @@
 package checker
 
 import (
+	"slices"
+
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 )
 
@@ -81,7 +83,7 @@ func (p *partition) replayTransaction(t *task) {
 		a := p.getAccount(t.subject)
 		p.checkFence(s, a)
 		if s.action != nil {
-			p.execution.executeOnAccount(s, a, p.locations)
+			p.execution.executeOnAccount(s, s.record, a, p.locations)
 			p.compareExecution(t, PromiseSerialOrder)
 			p.noteGuards(s)
 		}
@@ -144,9 +146,12 @@ func (p *partition) checkRejection(t *task) {
 		isConfirmed = e.hasFailure(code)
 	} else {
 		a := p.getAccount(t.subject)
-		e.executeOnAccount(s, a, p.locations)
+		hasFailure := slices.ContainsFunc(s.attempts, func(attempt *meridianv1.Action) bool {
+			e.executeOnAccount(s, attempt, a, p.locations)
+			return e.hasFailure(code)
+		})
 		hasEpoch := code == meridianv1.Code_CODE_STALE_LEASE || code == meridianv1.Code_CODE_LEASE_HELD
-		isConfirmed = e.hasFailure(code) && (failure.GetAccount() == a.id || failure.GetAccount() == 0) &&
+		isConfirmed = hasFailure && (failure.GetAccount() == a.id || failure.GetAccount() == 0) &&
 			(!hasEpoch || failure.GetCurrentEpoch() == a.epoch)
 		if code == meridianv1.Code_CODE_INSUFFICIENT_FUNDS && failure.GetAccount() == a.id {
 			a.watchShortfall(s, failure.GetCurrency(), e.walletChanges.getChange(failure.GetCurrency()))

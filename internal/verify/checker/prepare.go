@@ -190,7 +190,38 @@ func (p *preparer) prepareRejection(s *step) {
 	// A retry returns the stored rejection of an earlier call, or joins its pending attempt.
 	s.invokeTime = p.requests.findEarliestAction(p.requests.findFirstIndex(s.call.key)).invokeTime
 	s.action, s.isAfterUpgrade = s.request.GetAction(), p.isAfterUpgrade(s.timestamp, s.invokeTime)
+	s.attempts = p.listAttempts(s)
 	p.routeAction(s.action)
+}
+
+// listAttempts returns the requests that can have caused the response of s. A stored rejection also answers
+// a retry under another session or other leases, on which the guards depend.
+func (p *preparer) listAttempts(s *step) (attempts []*meridianv1.Action) {
+	if s.call.isRejected() {
+		chain, firstAnswer := p.requests.iterateChain(p.requests.findFirstIndex(s.call.key)), s.call
+		isAnswer := func(c *call) bool { return c.code == s.call.code && c.timestamp == s.call.timestamp }
+		for c := range chain {
+			if isAnswer(c) {
+				firstAnswer = selectFirstReturn(firstAnswer, c)
+			}
+		}
+		for c := range chain {
+			switch {
+			case c.kind != callAction || !isAnswer(c) && !c.isUnknown() || p.precedes(firstAnswer.returnTime, c.invokeTime):
+			case c == s.call:
+				attempts = append(attempts, s.action)
+			default:
+				if action := p.records.getRequest(c).GetAction(); haveEqualBodies(action, s.action) {
+					attempts = append(attempts, action)
+				}
+			}
+		}
+	}
+	// A fence is not stored, and incomplete records can lack the first attempt.
+	if len(attempts) == 0 {
+		attempts = append(attempts, s.action)
+	}
+	return attempts
 }
 
 func (p *preparer) prepareRead(s *step) {

@@ -36,6 +36,8 @@ type step struct {
 	action   *meridianv1.Action
 	request  *meridianv1.Request
 	response *meridianv1.Response
+	// attempts holds, for a rejection or a fence, the requests of which the ledger may have evaluated one.
+	attempts []*meridianv1.Action
 	// A rejection is right if any of its subjects confirms it. The last subject to finish reports.
 	pendingSubjectCount atomic.Int32
 	isConfirmed         atomic.Bool

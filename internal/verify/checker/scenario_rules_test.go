@@ -131,6 +131,23 @@ func (r *scenarioRun) sendClosures() {
 	r.sendAs("instance", "single closure", meridianv1.Code_CODE_REQUEST_CLOSED, client.NewResolve(closedActor, client.NewRequestID()))
 }
 
+// sendRetriedDraw repeats a rejected draw from a location that may draw, which gets the stored rejection.
+func (r *scenarioRun) sendRetriedDraw() {
+	const drawer, sharedAccount, allowedLocation, otherLocation = 21, 22, 902, 903
+	share := &meridianv1.SetDrawLocations{Account: sharedAccount, Locations: []*meridianv1.LocationRange{{First: allowedLocation, Last: allowedLocation}}}
+	r.commit("share", newTransaction(client.Party{Account: sharedAccount}, &meridianv1.Operation{Body: &meridianv1.Operation_SetDrawLocations{SetDrawLocations: share}}))
+	r.commit("fund shared account", newMoneyMint(sharedAccount, 10))
+	requestID := client.NewRequestID()
+	for index, name := range []string{"draw", "draw retry"} {
+		open := &meridianv1.OpenSession{Location: []uint64{otherLocation, allowedLocation}[index], RequestId: client.NewRequestID(), TimeoutMs: 60_000}
+		session := r.send("open for "+name, meridianv1.Code_CODE_OK, &meridianv1.Request{Body: &meridianv1.Request_OpenSession{OpenSession: open}}).Session.Session
+		epoch := r.commit("checkout for "+name, setSession(session, client.NewCheckout(drawer, &meridianv1.Checkout{ReplaceEpoch: uint64(index)}))).Epoch
+		draw := newTransaction(client.Party{Account: drawer, Epoch: epoch}, newPayment(sharedAccount, drawer, 1).GetAction().GetTransaction().Operations...)
+		draw.GetAction().GetTransaction().SharedAccounts = []uint64{sharedAccount}
+		r.send(name, meridianv1.Code_CODE_DRAW_NOT_ALLOWED, setRequestID(requestID, setSession(session, draw)))
+	}
+}
+
 // sendTickets sends what `meridian compensate` does for a ticket that is declared for a second account.
 func (r *scenarioRun) sendTickets() {
 	const ticket = "SUP-1881"

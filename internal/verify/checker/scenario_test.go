@@ -160,6 +160,7 @@ func recordScenario(t *testing.T) *scenario {
 	run.sendFreeze()
 	run.sendContainers()
 	run.sendClosures()
+	run.sendRetriedDraw()
 	run.sendTickets()
 	run.sendExtremeValues()
 	run.sendLeases()
