@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/dovetailforge/meridian/internal/base/platform"
 	"github.com/dovetailforge/meridian/internal/verify/simulator/environment"
 )
@@ -258,4 +260,22 @@ func FuzzScanSegment(f *testing.F) {
 			t.Fatalf("scan returned %d of %d records and error %v", recordCount, frameCount, err)
 		}
 	})
+}
+
+func TestRecoverySyncsAPartialFirstFrameOfTheNextSegment(t *testing.T) {
+	l := newTestLog(t, 1)
+	l.writeFrames(2)
+	next, err := l.node.Process().FS().OpenReadWrite(l.segments.getPath(l.tail.segment+1), vfs.WriteCategoryUnspecified)
+	if err == nil {
+		frame := encodeFrame(nil, []Record{{Payload: bytes.Repeat([]byte("x"), 2*BlockBytes)}}, l.tail.sequence+1, 1, l.salt+l.tail.segment+1)
+		_, err = next.WriteAt(frame[:BlockBytes], 0)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	expected := l.records
+	if l.mustOpen(); l.node.Disk().HasUnsyncedFile(segmentSuffix) {
+		t.Fatal("a segment has unsynced data after Open, expected none")
+	}
+	l.expectRecordsAfterRestart(expected)
 }

@@ -63,10 +63,22 @@ func (l *Log) recover() error {
 	}
 	l.tail = scanner.tail
 	l.tail.firstSegment = l.segments.first
-	if err := l.openSegment(l.tail.segment); err != nil {
+	// A killed process may have left its last frame unsynced: a part of it in the next segment, or all of it in this one.
+	if l.tail.segment < l.segments.last {
+		if err := l.openSyncedSegment(l.tail.segment + 1); err != nil {
+			return err
+		}
+		if err := l.file.Close(); err != nil {
+			return err
+		}
+	}
+	return l.openSyncedSegment(l.tail.segment)
+}
+
+func (l *Log) openSyncedSegment(number uint64) error {
+	if err := l.openSegment(number); err != nil {
 		return err
 	}
-	// A killed process may have left its last frame complete but unsynced.
 	if err := l.file.SyncData(); err != nil {
 		return errors.Join(err, l.file.Close())
 	}
