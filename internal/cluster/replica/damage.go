@@ -1,6 +1,11 @@
 package replica
 
-import "slices"
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+)
 
 // Latent damage.
 //
@@ -26,10 +31,30 @@ func (g *group) noteDamage(err error) {
 
 // requestRebuild is called at each maintenance of a damaged replica.
 func (g *group) requestRebuild() {
-	if g.isLeader() {
+	switch {
+	case g.isLeader() && g.leading.leadership == 0:
+		g.transferToCompleteVoter()
+	case g.isLeader():
 		g.transferToCaughtUpVoter(func(*member) bool { return true })
-	} else if g.leader != 0 {
+	case g.leader != 0:
 		g.sendMessage(message{kind: messageDamaged, to: g.leader, term: g.hardState.term})
+	}
+}
+
+// transferToCompleteVoter starts a transfer to a voter that has the whole log. If a quorum needs snapshots, a
+// damaged leader never commits its barrier, and so no member counts as caught up.
+func (g *group) transferToCompleteVoter() {
+	if g.processReady(); !g.isLeader() || g.leading.isTransferring {
+		return
+	}
+	var target ID
+	g.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if m := g.getMember(ID(id)); m != nil && m.id != g.replica && m.isActive() && !m.isDamaged && !progress.IsLearner && progress.Match >= g.lastEntry.index {
+			target = m.id
+		}
+	})
+	if target != 0 {
+		g.startTransfer(target)
 	}
 }
 

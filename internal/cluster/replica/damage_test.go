@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -54,6 +55,31 @@ func TestLeaderThatFindsDamageInAnExportKeepsTheQuorum(t *testing.T) {
 	c.cutPower(wiped)
 	wiped.Disk().Wipe()
 	c.startNodes(wiped)
+	c.waitUntilRebuilt(leader)
+	c.writeValues(1)
+}
+
+// Such a leader commits nothing, so no member ever counts as caught up.
+func TestDamagedLeaderWhoseQuorumNeedsSnapshotsTransfersItsLeadership(t *testing.T) {
+	c := newTestCluster(t, 1, 5, 5)
+	complete, rolledBack := c.nodes[:2], c.nodes[2]
+	image := rolledBack.Disk().SaveImage()
+	c.nodes[3].Kill()
+	c.nodes[4].Kill()
+	c.writeValues(1500)
+	c.RunFor(time.Second)
+	c.cutPower(c.nodes...)
+	rolledBack.Disk().RestoreImage(image)
+	c.startNodes(c.nodes...)
+	var leader *testNode
+	c.waitUntil("a complete replica is elected", func() bool {
+		index := slices.IndexFunc(complete, func(n *testNode) bool { return n.getStatus().State == StateLeader && n.machines[testGroup] != nil })
+		if index >= 0 {
+			leader = complete[index]
+		}
+		return index >= 0
+	})
+	leader.machines[testGroup].exportError = platform.ErrCorrupt
 	c.waitUntilRebuilt(leader)
 	c.writeValues(1)
 }
