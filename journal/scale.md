@@ -1,8 +1,8 @@
 # Many machines
 
 All runs were on rented 8-core guests whose network is a userspace tunnel: 2.6 ms for an idle round trip, and a core or more
-of each machine at 30,000 packets a second. CPU steal reached 13%. [docs/scale.md](../docs/scale.md) has the figures that
-still hold. This is what happened on the way.
+of each machine at 30,000 packets a second. CPU steal reached 13%. [scale-runs.md](scale-runs.md) has the
+figures. This is what happened on the way.
 
 ## The packet rate bends the curve
 

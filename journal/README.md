@@ -1,0 +1,91 @@
+# Journal
+
+One file for each design decision: the problem, the options with their measurements, what failed, and the choice. An entry describes the code of its day, under the
+package names of that day. The [docs](../README.md#documentation) describe the present.
+
+## Correctness
+
+- [A vote request waits for the disk](vote-requests.md)
+- [Torn blocks in the log](torn-blocks.md)
+- [Damaged files of a store](store-damage.md)
+- [One process for each node ID](node-identity.md)
+- [Recovery of a replica whose disk may be old](recovery.md)
+- [Power loss on separate kernels](power-loss.md)
+- [Full disks and latent damage](disk-faults.md)
+- [The cluster's time](cluster-clock.md)
+- [Stored enums, unknown values and the first release's data](stored-formats.md)
+- [Identifiers and feed positions after a restore](restore-lineage.md)
+- [Derived request IDs: closures, tickets and imports](request-ids.md)
+
+## The network path
+
+- [Removing the gateway's hop](routing.md)
+- [The time between two rounds on a network](rounds.md)
+- [Two consensus rounds for a transaction on two shards](two-round-commit.md)
+- [Ordering transactions across shards](ordering.md)
+- [The client protocol](client-protocol.md)
+- [Transport and routing between nodes](transport.md)
+- [Many machines](scale.md), and [their runs before the first release](scale-runs.md)
+- [Topology: membership, placement and splits](topology.md)
+
+## Speed on one machine
+
+- [The baseline](baseline.md)
+- [Speed on the 32-core machine](performance.md)
+- [Latency at 60,000 actions/s on 8 cores](latency.md)
+- [Stalls and background work](tail-latency.md)
+- [From 200,000 to 300,000 actions/s](tail-at-300000.md)
+- [Pacing entries, and the cost of each entry](batching.md)
+- [The apply path and memory](apply-path.md)
+- [Followers that execute, or followers that apply the leader's changes](follower-deltas.md)
+- [Checkpoints, compactions and the collector under sustained load](background-work.md)
+- [Sharing one disk between the log and bulk writes](disk-sharing.md)
+- [Starting with a cold page cache](cold-start.md)
+- [The paths that the workloads do not stress](other-paths.md)
+
+## Overload and partial failures
+
+- [One admission controller](admission.md)
+- [Overload](overload.md)
+- [Leaving an overload](metastable-overload.md)
+- [Partial failures](gray-failures.md)
+- [The time of a failover](failover-time.md)
+- [A busy wallet that is nearly empty](contention.md)
+- [Large results](large-results.md)
+- [Bounding results, not only requests](result-sizes.md)
+- [Messages above a gRPC client's limit](message-limit.md)
+- [Sessions after an outage](sessions.md)
+
+## Replication and storage
+
+- [Replication: one log and one loop for all groups](replication.md)
+- [Storage: rows, history and its indexes](storage.md)
+- [Account storage](account-storage.md)
+- [A cursor for provenance](provenance.md)
+
+## The economy
+
+- [Leases and fencing](leases.md)
+- [Market escrow and settlement](market-escrow.md)
+- [Orders that must not fill: expiry and freeze](expiry-and-freeze.md)
+- [Fees per book, fill-or-kill and delivery containers](market-fees-and-delivery.md)
+- [The contents of traded and checked-out containers](container-contents.md)
+- [Operations that compose](composed-operations.md)
+- [Shared accounts and contracts](shared-accounts.md)
+- [Containing a faulty instance or a cheat](containment.md)
+
+## Operations
+
+- [A consistent cut for backups](backup.md)
+- [Continuous backup](continuous-backup.md)
+- [Nodes at new addresses, and containers](moving-nodes.md)
+- [The console: outages, complete lists and supply over time](console.md)
+- [Faults at the edges of operation](operating-faults.md)
+
+## Verification
+
+- [The checker](checker.md)
+- [Checking rules that the first release did not have](checker-upgrades.md)
+- [The deterministic simulator](simulator.md)
+- [The load generator](benchmark.md)
+- [The final check](final-check.md)
