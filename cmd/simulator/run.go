@@ -8,8 +8,12 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/dovetailforge/meridian/internal/base/memory/hugepage"
 	"github.com/dovetailforge/meridian/internal/verify/simulator/batch"
 )
+
+// workerHeapBytes covers the heap of nearly every seed.
+const workerHeapBytes = 512 << 20
 
 func newRunCommand() *cobra.Command {
 	var options batch.Options
@@ -50,7 +54,10 @@ func newWorkerCommand() *cobra.Command {
 		Use:    batch.WorkerCommand,
 		Short:  "Run seeds for the run command, and print one JSON object for each",
 		Hidden: true,
-		RunE:   func(command *cobra.Command, _ []string) error { return batch.RunWorker(seeds, command.OutOrStdout()) },
+		RunE: func(command *cobra.Command, _ []string) error {
+			hugepage.Enable(workerHeapBytes)
+			return batch.RunWorker(seeds, command.OutOrStdout())
+		},
 	}
 	addAwaitedViolationFlag(command, &seeds.AwaitedViolation)
 	addRangeFlags(command, &seeds)
