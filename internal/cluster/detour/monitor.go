@@ -30,6 +30,12 @@ const (
 	minReturnTickCount = 20
 	maxReturnShift     = 5
 	relapseTime        = 30 * time.Second
+
+	// A change of path loses frames, whose repetition can stall the new path in turn. From the promptChangeCount-th change on, the
+	// path in use therefore gets changeDelay more to answer, until there has been no change for changeResetTime.
+	promptChangeCount = 3
+	changeDelay       = 1200 * time.Millisecond
+	changeResetTime   = 10 * time.Second
 )
 
 // monitor is the part of a peer that chooses its path. It is active from an overdue echo until the link is healthy or idle.
@@ -45,6 +51,9 @@ type monitor struct {
 	detourSilenceTickCount, healthyTickCount int
 	returnShift                              int
 	returnTime                               time.Duration
+	// changeCount counts the changes that lost frames, the last of which was at changeTime.
+	changeCount int
+	changeTime  time.Duration
 	// lossTime is when this node last lost frames for the other, and receivedLossTime the latest such time of the other.
 	lossTime, receivedLossTime time.Duration
 }
@@ -104,7 +113,7 @@ func (p *peer) compareDetour(now time.Duration) bool {
 		return true
 	}
 	if hasLinkAnswered && p.echoedTime > p.detourAnswerTime && p.search.relay == 0 {
-		p.search.relay, p.search.dueTime = p.id, now
+		p.search.relay, p.search.dueTime = p.id, now+p.getChangeDelay(now)
 	}
 	return false
 }
@@ -120,12 +129,27 @@ func (p *peer) continueSearch(now time.Duration) (result tickResult) {
 		s.isDue = now >= s.dueTime
 	case s.relay == p.id:
 		p.endDetour(now)
+		p.recordChange(now)
 		result.hasLostFrames = true
 	default:
 		p.startDetour(s.relay, now)
 		p.lossTime, result.hasLostFrames = now, true
 	}
 	return result
+}
+
+func (p *peer) getChangeDelay(now time.Duration) time.Duration {
+	if p.changeCount < promptChangeCount || now-p.changeTime >= changeResetTime {
+		return 0
+	}
+	return changeDelay
+}
+
+func (p *peer) recordChange(now time.Duration) {
+	if now-p.changeTime >= changeResetTime {
+		p.changeCount = 0
+	}
+	p.changeCount, p.changeTime = p.changeCount+1, now
 }
 
 func (p *peer) startDetour(relay platform.NodeID, now time.Duration) {
@@ -136,6 +160,7 @@ func (p *peer) startDetour(relay platform.NodeID, now time.Duration) {
 		p.healthyTickCount, p.lossTime = 0, 0
 	}
 	if p.relay.Swap(uint32(relay)) != uint32(relay) {
+		p.recordChange(now)
 		p.network.logger.Warn("link is cut or slow, frames take a detour", "peer", p.id, "relay", relay)
 	}
 	p.isMonitored, p.search, p.detourSilenceTickCount, p.detourAnswerTime = true, search{}, 0, now
@@ -158,7 +183,7 @@ func (p *peer) receiveProbeReply(reply probe) {
 		p.detourSilenceTickCount, p.detourAnswerTime = 0, max(p.detourAnswerTime, reply.sendTime)
 	case p.search.relay == 0 && p.search.tickCount > 0 && now-reply.sendTime < reachableTime:
 		// The path in use gets twice the time that the reply took, so that load which delays all paths changes none.
-		p.search.relay, p.search.dueTime = reply.relay, now+(now-reply.sendTime)
+		p.search.relay, p.search.dueTime = reply.relay, now+(now-reply.sendTime)+p.getChangeDelay(now)
 	}
 }
 

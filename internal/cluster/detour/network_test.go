@@ -38,6 +38,8 @@ type testCluster struct {
 	detourFrameCount int
 	// getDelay, if not nil, returns the extra delay of a frame.
 	getDelay func(nodePair) time.Duration
+	// callLink is the link on which node 1 last sent a call, directly or to a relay.
+	callLink nodePair
 }
 
 // slowNetwork counts and delays the frames of one node.
@@ -50,6 +52,9 @@ type slowNetwork struct {
 func (n slowNetwork) Send(destination platform.NodeID, service platform.Service, parts ...[]byte) bool {
 	if service == platform.ServiceDetour {
 		n.cluster.detourFrameCount++
+	}
+	if n.self == 1 && len(parts) > 1 {
+		n.cluster.callLink = nodePair{n.self, destination}
 	}
 	if n.cluster.getDelay == nil {
 		return n.Network.Send(destination, service, parts...)
@@ -249,5 +254,22 @@ func TestOnlyTheSmallerSideOfAOneWayCutIsInTheMinority(t *testing.T) {
 		}
 		c.Heal()
 		expectMinority(0)
+	}
+}
+
+// The load itself delays whichever link carries it, so every other path looks better.
+func TestCongestionThatFollowsTheFramesDoesNotKeepChangingThePath(t *testing.T) {
+	const maxLossCount = 5
+	c, pair := newTestCluster(t), nodePair{1, 2}
+	c.runCalls(time.Second, 5*time.Millisecond, pair)
+	c.getDelay = func(link nodePair) time.Duration {
+		if link == c.callLink {
+			return 600 * time.Millisecond
+		}
+		return 0
+	}
+	c.runCalls(10*time.Second, 5*time.Millisecond, pair)
+	if lossCount := c.lossCounts[pair]; lossCount == 0 || lossCount > maxLossCount {
+		t.Errorf("%d changes of path lost frames in 10 s, expected 1 to %d", lossCount, maxLossCount)
 	}
 }
