@@ -1,6 +1,102 @@
-# The final check
+# The check of routing, admission and detours
 
-This check is of commit `a3ac63c`. It began on `8d77c3e`, where it found that [queued streams starved unary calls](power-loss.md#repeats-after-the-fixes).
+This check is of `d0c6213` (runs A and B, with the benchmark's `longest_wait_ms` added) and `96324bb` (C and D), on separate machines. The checker's verdict
+needed no knowledge of the implementation, which was read to diagnose the misses and to review tests.
+**No run found a violation, left an outcome unknown or lost a session. Three targets for the longest wait were missed, and none of them is shown to be fixed.**
+
+## Method
+
+Six ledger machines in three racks and four load machines, each an AMD EPYC guest of 8 cores. Their network is a userspace tunnel with a round trip of about 3 ms, and single
+machines lost up to 32% of their CPU time to steal. Without a fault, the p99 was about 40 to 180 ms and the longest wait of a second 0.1 to 0.5 s. Each run had a new cluster and ran once.
+
+```sh
+meridian init --nodes 6 --shards 12 ...
+meridian bench peak --stored-scale 0 --duration DURATION --cluster-dir DIRECTORY --address ... --worker-count 4 --worker-index INDEX --coordinator ... --json
+go test ./internal/verify/checker -run RunningCluster -traffic-cluster-dir DIRECTORY -traffic-duration DURATION -traffic-node-clock-error 200ms
+```
+
+The contended traffic had a second cluster of 4 shards on the same machines, so the same faults hit it. A power loss drops unsynced writes, and the log position is deleted as by a reboot.
+By the rules of [routing](../docs/sdk.md#routing), the contended traffic goes straight to the leaders, and `peak` is forwarded whenever a node is busy. The shares were not measured.
+
+| Promise | Checked by |
+|---|---|
+| 1. An acknowledged action survives the loss of a minority, a power loss of all machines and an old disk; an ID takes effect at most once | `durability` and `at-most-once`, in B and C |
+| 2. One owner and conserved totals; 3. one serial order and linearizable reads, also of two shards | The checker and the audit, in A to C. Between load machines, an inversion under 100 ms is invisible |
+| 4. No commit under a superseded lease | `fencing`; the contended traffic had 6,819 rejections for a stale lease in A to C |
+| 5. No fork, and the other shards continue | `durability`; the waits below. No run took the majority of only some shards |
+| A minority of wrong clocks moves no timestamp, and is named | `timestamps`, in A. Both nodes logged their offset, and its end |
+| A cut link takes a detour; leaders leave a paused node and a slow disk | The waits of A |
+
+| Run | Duration | Seed | Checked | Unanswered | Contended seed | Checked | Unknown on purpose (committed) |
+|---|---|---|---|---|---|---|---|
+| A | 175 s | 1021013107 | 23,798,124 | 0 | 25323 | 100,180 | 1,182 (853) |
+| B | 135 s | 3506085015 | 18,414,490 | **886,696** | 6070 | 26,744 | 557 (426) |
+| C | 80 s | 2087643746 | 12,028,771 | 0 | 25925 | 32,767 | 517 (347) |
+| D | 115 s | 930736361 | Audit only | 0 | 3778 | 53,071 | 651 (542) |
+
+D ran before C, to diagnose B. Both used a build that could switch the rule for detours while it ran. C had the unchanged rule throughout.
+
+## Longest waits
+
+The targets are 2 s in a partial failure, and the outage plus 10 s after a power loss of all machines. Each figure includes the recovery.
+
+| Run | Fault | Longest wait, s | Target |
+|---|---|---|---|
+| A | A rack cannot send to the other ledger machines, 20 s | 1.43 | Met |
+| A | A rack cannot receive from them, 20 s | 1.12 | Met |
+| A | One cut link, 15 s | 0.51 | Met |
+| A | 20% loss of all that one machine sends, 15 s | 1.90 | Met |
+| A | A paused node, 5 s | 0.84 | Met |
+| A | A disk of 50 operations/s, 12 s | 0.80 | Met |
+| A | One clock a year ahead for 3 s; another a year behind | 0.43; 0.52 | Met |
+| B | Power loss of one node for 4 s; later of another, an old disk, and a power loss of all | **No answer**, from the first fault on | **Missed** |
+| C | Power loss of one node, 3 s | 1.04 | Met |
+| C | That node returns with a disk that is 17 s old | **4.36** | **Missed** |
+| C | Power loss of all machines, 5.6 s | **36.4** | 15.6: **missed** |
+| D | Power loss of one node for 3 s, with delayed changes of path; without detours; with the unchanged rule | 0.78; 0.75; 1.26 | Met |
+
+**B did not recover from the first power loss.** It committed 40,500 of 60,000 actions/s for 86 s. One shard logged only 2 entries a second, and the nodes started
+616 detours in that run before the last fault, although no link was cut. A had 42 with its cuts. Two machines already had delays: their link took a detour before the load,
+the p99 reached 0.66 s before the fault, and the second cluster took 56 detours too. Three power losses in D did not repeat it, with or without detours.
+
+The flapping is a defect in any case. When the load itself congests a path, an idle relay always answers sooner. Each change fails the calls in flight, makes Raft repeat up to 4 MiB for each
+shard, and stops the deltas, which congests the new path. `TestCongestionThatFollowsTheFramesDoesNotKeepChangingThePath` had 34 changes in 10 s, and has at most 5 now that the
+fourth and later ones wait 1.2 s longer. D's delay began at the second change, with 0.3 s, and doubled; that failed `TestFailedRelayIsReplaced`. **Whether the flapping sustained B's
+collapse is not proved, and the final rule has not run on separate machines.**
+With it, `meridian bench gray-failures --scale 0.1 --stored-scale 0 --duration 100s` on one machine had longest waits of 1.07, 1.31, 0.37, 0.50 and 0.49 s, and no violation or lost session.
+
+**C's 4.36 s** came 2 to 5 s after the node with the old disk had started, while it fetched the log of six shards. The nodes started 51 detours in its first 7 s, so the cause may be the same.
+
+**After C's power loss of all machines, at least one shard committed nothing for 28.5 s.** Every shard had a leader 2 s after the restart, and most served 3 s later. The probable
+cause is the replay of one leader. The node with the old disk was elected in two shards. It had run for only 26 s, and a start resets the timer of checkpoints, so it may have replayed
+everything since the import. The logs show no checkpoints or replays, so that is not proved. B's longest stall was 10.5 s. Even without the stall, the median call of the outage's
+first second waited 14.2 s, because these machines have little spare capacity for a backlog. A power loss of all machines was not run without an earlier old disk.
+
+**Not checked:** gRPC and the released SDK under faults; 5 replicas; a lost majority of some shards; the loss of unsynced `O_DIRECT` writes, which these machines keep; later commits.
+
+## Tests changed since `85f7483`
+
+Up to `0c68c53`. Three had become weaker, and are repaired.
+
+| Change | Verdict |
+|---|---|
+| Four times the `SegmentBytes` and `MaxLogBytes` in the replica's tests | As strict. Their ratio is unchanged, `TestFollowerCatchesUp` still needs its snapshot, and `TestIdleGroupDoesNotKeepTheLog` fails without the rule that it tests |
+| The quota test, now in `cmd/meridian` | Stricter: the same four assertions on real shards, and retries |
+| `storeddata.CheckExchanges` | It computes the effect of the cancellations, but accepted an unchanged inventory version after a returned stack. **Repaired** |
+| `TestSplitDividesBooksBetweenShards`, `TestProvenanceFollowsExpiredSellOrder` | As strict. Only the setup changed, so that the orders rest before they expire |
+| `testItemUsedTwice`, `TestContainerRules`, the compiler's cases | As strict. Each double use is still rejected, with an exact code |
+| `TestEveryFieldSurvivesEncoding` | As strict. It omits only `restore_id`, which is never stored |
+| The gateway's limiters, header and budgets | The code is gone. `internal/server/admission` and the overload simulation test the same properties |
+| The share of unary calls | No test showed that a unary call passes a stream's queue. **Repaired** by `TestUnaryCallOvertakesTheQueueOfAStream` |
+| `TestDeferredRequestExpiresInTheQueue` | It checked only the first of many responses. **Repaired** |
+| The linger tests | They assert the new rule with exact values, for a busy node and an idle one |
+| The SDK's retry tests | Moved to `internal/base/retry` |
+| The fixtures of entry version 1, and the market's earlier layout | Deleted with their code. The first release could open those formats, but did not write them |
+| `TestWorkersShareOneRun` | `peak-uniform` is its former workload |
+
+# The check of commit `a3ac63c`
+
+It began on `8d77c3e`, where it found that [queued streams starved unary calls](power-loss.md#repeats-after-the-fixes).
 The implementation was read only to diagnose that, and for the review of changed tests and of the gRPC keepalive.
 **No run found a violation, left an outcome unknown or lost a session. `quorum-loss` still misses its recovery target. Three scenarios on emulated guests
 failed in their last run: in two a guest did not boot, and in one the slow disk kept its leaders.**
