@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"bytes"
 	"slices"
 	"testing"
 	"time"
@@ -220,6 +221,28 @@ func TestNewRequestDoesNotOvertakeQueuedOnes(t *testing.T) {
 		tickets, _ := node.startAll(connection, newRequest(key))
 		cancelAll(connection, tickets)
 		node.expectDecision(connection, newRequest(key), DecisionQueue)
+	}
+}
+
+func TestQueuedRequestsKeepTheirBytesAndOrder(t *testing.T) {
+	const requestCount = 2 * maxChunkBytes / 4
+	node := newTestNode(t, Budgets{})
+	connection := node.connect(1)
+	node.startAll(connection, newRequest(0)) // Queues one request of 0 bytes.
+	buffer := make([]byte, requestCount)
+	fillBuffer := func(length int) []byte { return append(buffer[:0], bytes.Repeat([]byte{byte(length)}, length)...) }
+	for length := 1; length < requestCount; length++ {
+		connection.AdmitRequest(newRequest(0), fillBuffer(length), node.now)
+	}
+	node.now += maxWait
+	due := node.TakeDueRequests(nil, 2*requestCount)
+	if len(due) != requestCount || connection.IsQueueing() {
+		t.Fatalf("%d requests are due and IsQueueing is %t, expected %d and false", len(due), connection.IsQueueing(), requestCount)
+	}
+	for length, request := range due {
+		if expected := fillBuffer(length); !bytes.Equal(request.Encoded, expected) {
+			t.Fatalf("request %d has bytes %x, expected %x", length, request.Encoded, expected)
+		}
 	}
 }
 

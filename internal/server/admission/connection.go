@@ -33,7 +33,9 @@ type Connection struct {
 	readCount   uint32
 	// queuedCount is the number of the connection's ordinary requests in the queue.
 	queuedCount atomic.Int32
-	usage       usage
+	// mainLane is the connection's lane with the number connectionLane, or nil. The queue's mutex guards changes.
+	mainLane atomic.Pointer[lane]
+	usage    usage
 	// Owner is for the caller of Controller.TakeDueRequests.
 	Owner any
 }
@@ -49,6 +51,10 @@ func (c *Controller) InitializeConnection(connection *Connection, credentialID u
 
 // AdmitRequest decides on a request that arrives at now. It copies encoded if it queues the request.
 func (c *Connection) AdmitRequest(request *Request, encoded []byte, now time.Duration) (Ticket, Decision) {
+	if c.mainLane.Load() != nil && !request.IsDeferred && request.getPool() == PoolInteractive {
+		// The request must not overtake that lane, and meets its other obstacles when it leaves it.
+		return Ticket{}, c.queueRequest(connectionLane, request, encoded, now)
+	}
 	ticket := c.makeTicket(request)
 	switch {
 	case ticket.pool != PoolInteractive:
@@ -65,6 +71,9 @@ func (c *Connection) AdmitRequest(request *Request, encoded []byte, now time.Dur
 	c.unpublished[PoolResponses] += int64(ticket.reservedBytes)
 	return ticket, DecisionStart
 }
+
+// IsQueueing reports whether the connection's next ordinary request is likely to be queued.
+func (c *Connection) IsQueueing() bool { return c.mainLane.Load() != nil }
 
 // isFarBelowLimit is true below saturation, where keys are not counted.
 func (c *Connection) isFarBelowLimit() bool {

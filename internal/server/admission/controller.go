@@ -75,6 +75,8 @@ func (c *Controller) GetStats() Stats {
 
 // Request describes a request to a Controller.
 type Request struct {
+	// Tag is for the caller, which can then answer a queued request without reading it.
+	Tag uint64
 	// Key identifies the book or the account for which requests contend, or is 0.
 	Key uint64
 	// Timeout is the caller's timeout.

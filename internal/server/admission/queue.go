@@ -15,6 +15,8 @@ const (
 	quantumBytes = 16 << 10
 	// queuedOverheadBytes estimates the memory that tracks a queued request.
 	queuedOverheadBytes = 160
+	// maxChunkBytes is the size of the largest allocation that the encoded requests of a lane share.
+	maxChunkBytes = 4 << 10
 )
 
 // A connection's requests wait in one lane for each obstacle, so none waits behind a request with another obstacle.
@@ -69,30 +71,67 @@ type lane struct {
 	credential *credential
 	expiryTime time.Duration
 	requests   []QueuedRequest
+	// chunk holds the latest encoded requests. It is only appended to, because requests that have left still refer to it.
+	chunk []byte
+}
+
+// copyEncoded returns a copy of encoded that shares an allocation with its neighbors in the lane.
+func (l *lane) copyEncoded(encoded []byte) []byte {
+	if len(encoded) > maxChunkBytes/4 {
+		return bytes.Clone(encoded)
+	}
+	if len(encoded) > cap(l.chunk)-len(l.chunk) {
+		l.chunk = make([]byte, 0, max(len(encoded), min((len(l.requests)+1)*queuedOverheadBytes, maxChunkBytes)))
+	}
+	l.chunk = append(l.chunk, encoded...)
+	return slices.Clip(l.chunk[len(l.chunk)-len(encoded):])
 }
 
 // queue serves its lanes in round-robin order.
 type queue struct {
 	mutex sync.Mutex
 	// lanes is in the order of the next turns.
-	lanes     []*lane
+	lanes []*lane
+	// lanesByID lacks each Connection.mainLane.
 	lanesByID map[laneID]*lane
 }
 
-func (q *queue) addRequest(laneNumber uint32, request *QueuedRequest) {
-	id := laneID{request.Connection, laneNumber}
-	target := q.lanesByID[id]
-	if target == nil {
-		target = &lane{laneID: id, credential: request.Connection.credential, expiryTime: request.getExpiryTime()}
-		q.lanes, q.lanesByID[id] = append(q.lanes, target), target
+// findLane returns the lane of connection with laneNumber, or nil.
+func (q *queue) findLane(connection *Connection, laneNumber uint32) *lane {
+	if laneNumber == connectionLane {
+		return connection.mainLane.Load()
 	}
+	return q.lanesByID[laneID{connection, laneNumber}]
+}
+
+// setLane stores what findLane returns for id.
+func (q *queue) setLane(id laneID, value *lane) {
+	switch {
+	case id.number == connectionLane:
+		id.connection.mainLane.Store(value)
+	case value == nil:
+		delete(q.lanesByID, id)
+	default:
+		q.lanesByID[id] = value
+	}
+}
+
+// addRequest copies request and its Encoded field into a lane.
+func (q *queue) addRequest(laneNumber uint32, request *QueuedRequest) {
+	target := q.findLane(request.Connection, laneNumber)
+	if target == nil {
+		target = &lane{laneID: laneID{request.Connection, laneNumber}, credential: request.Connection.credential, expiryTime: request.getExpiryTime()}
+		q.lanes = append(q.lanes, target)
+		q.setLane(target.laneID, target)
+	}
+	request.Encoded = target.copyEncoded(request.Encoded)
 	target.requests = append(target.requests, *request)
 }
 
 // findEarlierLane returns the lane of connection whose requests one with keyHash must not overtake, or noLane.
 func (q *queue) findEarlierLane(connection *Connection, keyHash uint32) uint32 {
 	for _, number := range [...]uint32{connectionLane, keyHash} {
-		if q.lanesByID[laneID{connection, number}] != nil {
+		if q.findLane(connection, number) != nil {
 			return number
 		}
 	}
@@ -102,10 +141,10 @@ func (q *queue) findEarlierLane(connection *Connection, keyHash uint32) uint32 {
 // admitContendedRequest is AdmitRequest for a request that may have to wait. It takes the queue's mutex only if
 // the request or another of its connection does.
 func (c *Connection) admitContendedRequest(request *Request, ticket Ticket, encoded []byte, now time.Duration) (Ticket, Decision) {
-	q, laneNumber, pool := &c.controller.queue, deferredLane, PoolDeferred
+	q, laneNumber := &c.controller.queue, deferredLane
 	if !request.IsDeferred {
 		ticket.keyHash = c.controller.hashKey(request.Key)
-		if laneNumber, pool = c.findObstacle(&ticket, 0), PoolQueued; laneNumber == noLane && c.queuedCount.Load() > 0 {
+		if laneNumber = c.findObstacle(&ticket, 0); laneNumber == noLane && c.queuedCount.Load() > 0 {
 			q.mutex.Lock()
 			laneNumber = q.findEarlierLane(c, ticket.keyHash)
 			q.mutex.Unlock()
@@ -115,15 +154,24 @@ func (c *Connection) admitContendedRequest(request *Request, ticket Ticket, enco
 		c.chargeTicket(&ticket)
 		return ticket, DecisionStart
 	}
-	if !c.hasMemory(pool, 0, int64(len(encoded))) {
-		return Ticket{}, DecisionRefuseQueue
+	return Ticket{}, c.queueRequest(laneNumber, request, encoded, now)
+}
+
+// queueRequest adds a request to the connection's lane with laneNumber, if the queue has memory for it.
+func (c *Connection) queueRequest(laneNumber uint32, request *Request, encoded []byte, now time.Duration) Decision {
+	q, pool := &c.controller.queue, PoolQueued
+	if request.IsDeferred {
+		pool = PoolDeferred
 	}
-	queued := QueuedRequest{Request: *request, Connection: c, Encoded: bytes.Clone(encoded), ArrivalTime: now}
+	if !c.hasMemory(pool, 0, int64(len(encoded))) {
+		return DecisionRefuseQueue
+	}
+	queued := QueuedRequest{Request: *request, Connection: c, Encoded: encoded, ArrivalTime: now}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	queued.addQueueUsage(1)
 	q.addRequest(laneNumber, &queued)
-	return Ticket{}, DecisionQueue
+	return DecisionQueue
 }
 
 // HasQueuedRequests reports whether TakeDueRequests has anything to decide.
@@ -147,7 +195,7 @@ func (c *Controller) TakeDueRequests(due []QueuedRequest, maxCount int) []Queued
 		}
 		switch {
 		case len(current.requests) == 0:
-			delete(q.lanesByID, current.laneID)
+			q.setLane(current.laneID, nil)
 		case len(due) > earlierCount && !due[len(due)-1].IsExpired:
 			q.lanes = append(q.lanes, current)
 		default:
