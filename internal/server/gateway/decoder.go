@@ -46,6 +46,8 @@ type requestDecoder struct {
 	// kinds holds recent values of Transaction.kind, so that each is allocated once.
 	kinds    [16]string
 	isFailed bool
+	// skipsTransaction leaves the Transaction of an action empty and unchecked, unless the generated decoder is needed.
+	skipsTransaction bool
 }
 
 // bodyStorage holds a oneof wrapper and its message.
@@ -172,7 +174,9 @@ func (d *requestDecoder) decodeAction(encoded []byte) {
 }
 
 func (d *requestDecoder) decodeTransaction(encoded []byte) {
-	d.transaction = meridianv1.Transaction{}
+	if d.transaction = (meridianv1.Transaction{}); d.skipsTransaction {
+		return
+	}
 	d.operations.length, d.preconditions.length = 0, 0
 	d.mintItems.length, d.burnItems.length, d.moveItems.length = 0, 0, 0
 	d.moneyMints.length, d.moneyBurns.length, d.payments.length = 0, 0, 0

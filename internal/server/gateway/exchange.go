@@ -117,12 +117,12 @@ func (e *exchange) closeBatch(batchIndex uint32, hasQueuedRequests bool) {
 }
 
 // admitRequest decides on a request of a batch that arrives now, and returns its token if it starts.
-func (e *exchange) admitRequest(tag uint64, batchIndex uint32, request *admission.Request, encoded []byte) (token uint64, decision admission.Decision) {
+func (e *exchange) admitRequest(batchIndex uint32, request *admission.Request, encoded []byte) (token uint64, decision admission.Decision) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	ticket, decision := e.admission.AdmitRequest(request, encoded, e.batches.elements[batchIndex].value.arrivalTime)
 	if decision == admission.DecisionStart {
-		return e.addPendingRequest(pendingRequest{tag, ticket, batchIndex}), decision
+		return e.addPendingRequest(pendingRequest{request.Tag, ticket, batchIndex}), decision
 	}
 	if decision == admission.DecisionQueue {
 		e.queuedCount++

@@ -74,15 +74,14 @@ func (s *submission) addDequeuedBatch(requests []admission.QueuedRequest) {
 	for index := range requests {
 		switch queued := &requests[index]; {
 		case queued.IsExpired && queued.IsDeferred:
-			e.refuseRequest(peekTag(queued.Encoded), deadlineResponse)
+			e.refuseRequest(queued.Tag, deadlineResponse)
 		case queued.IsExpired:
 			s.overloadedCount++
-			e.refuseRequest(peekTag(queued.Encoded), queueDelayResponse)
+			e.refuseRequest(queued.Tag, queueDelayResponse)
 		default:
-			request, _ := s.decoder.decodeRequest(queued.Encoded) // It was decoded before it was queued.
-			token := e.startQueuedRequest(pendingRequest{request.Tag, queued.Ticket, s.batchIndex})
+			token := e.startQueuedRequest(pendingRequest{queued.Tag, queued.Ticket, s.batchIndex})
 			if s.arrivalTime = queued.ArrivalTime; e.ctx.Err() == nil {
-				s.startRequest(request, &queued.Request, token, now)
+				s.startEncodedRequest(queued.Encoded, &queued.Request, token, now)
 			} else {
 				e.finishRequest(token, unavailableResponse, false)
 			}

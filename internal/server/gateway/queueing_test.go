@@ -3,6 +3,7 @@ package gateway_test
 import (
 	"errors"
 	"io"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -62,6 +63,21 @@ func TestDeferredRequestExpiresInTheQueue(t *testing.T) {
 		if response.Error.GetCode() != meridianv1.Code_CODE_DEADLINE_EXCEEDED {
 			t.Fatalf("response %v, expected CODE_DEADLINE_EXCEEDED", response)
 		}
+	}
+}
+
+// A transaction is decoded only when its request leaves the queue.
+func TestMalformedTransactionOfQueuedRequestIsRejected(t *testing.T) {
+	cluster, _ := startCluster(t, gateway.Options{Cluster: silentShards{}})
+	stream, request, transaction := openExchangeWithRole(t, cluster, meridianv1.Role_ROLE_OPERATOR), newBuyOrder(9), &meridianv1.Transaction{}
+	transaction.ProtoReflect().SetUnknown([]byte{0xff})
+	request.GetAction().Body = &meridianv1.Action_Transaction{Transaction: transaction}
+	if err := stream.Send(&meridianv1.RequestBatch{DeferredRequests: []*meridianv1.Request{request}}); err != nil {
+		t.Fatal(err)
+	}
+	responses := mustSucceed(stream.Recv()).Responses
+	if len(responses) != 1 || responses[0].Tag != request.Tag || !strings.HasPrefix(responses[0].Error.GetMessage(), "decode request") {
+		t.Errorf("responses %v, expected a decoding error with tag %d", responses, request.Tag)
 	}
 }
 

@@ -55,7 +55,7 @@ func isQuery(request *meridianv1.Request) bool {
 
 // describeRequest returns what admission needs to know of request, which has not been validated.
 func describeRequest(request *meridianv1.Request, encodedBytes int, isDeferred bool) admission.Request {
-	description := admission.Request{Class: routing.ClassInteractive, Timeout: getTimeout(request.TimeoutMs), IsDeferred: isDeferred}
+	description := admission.Request{Tag: request.Tag, Class: routing.ClassInteractive, Timeout: getTimeout(request.TimeoutMs), IsDeferred: isDeferred}
 	overheadBytes := queryOverheadBytes
 	switch body := request.Body.(type) {
 	case *meridianv1.Request_Action:

@@ -128,7 +128,8 @@ func getTimeout(timeoutMs uint32) time.Duration {
 }
 
 // decodeRequest returns the request in encoded, or else why the exchange may not send it.
-func (s *submission) decodeRequest(encoded []byte) (*meridianv1.Request, *meridianv1.Error) {
+func (s *submission) decodeRequest(encoded []byte, skipsTransaction bool) (*meridianv1.Request, *meridianv1.Error) {
+	s.decoder.skipsTransaction = skipsTransaction
 	if len(encoded) > wire.MaxRequestBytes {
 		return nil, newFailure(meridianv1.Code_CODE_LIMIT_EXCEEDED, "the request has %d bytes, limit %d", len(encoded), wire.MaxRequestBytes)
 	}
@@ -143,7 +144,9 @@ func (s *submission) decodeRequest(encoded []byte) (*meridianv1.Request, *meridi
 func (s *submission) addRequest(encoded []byte, isDeferred bool) {
 	e := s.exchange
 	s.requestCount++
-	request, failure := s.decodeRequest(encoded)
+	// Admission does not look into a transaction, and a queued request is decoded again when it starts.
+	expectsQueue := isDeferred || e.admission.IsQueueing()
+	request, failure := s.decodeRequest(encoded, expectsQueue)
 	if failure != nil {
 		e.refuseRequest(peekTag(encoded), encodeFailure(failure))
 		return
@@ -153,9 +156,13 @@ func (s *submission) addRequest(encoded []byte, isDeferred bool) {
 		return
 	}
 	description := describeRequest(request, len(encoded), isDeferred)
-	switch token, decision := e.admitRequest(request.Tag, s.batchIndex, &description, encoded); decision {
+	switch token, decision := e.admitRequest(s.batchIndex, &description, encoded); decision {
 	case admission.DecisionStart:
-		s.startRequest(request, &description, token, s.arrivalTime)
+		if expectsQueue {
+			s.startEncodedRequest(encoded, &description, token, s.arrivalTime)
+		} else {
+			s.startRequest(request, &description, token, s.arrivalTime)
+		}
 	case admission.DecisionQueue:
 		s.hasQueuedRequests = true
 	case admission.DecisionRefuseBudget:
@@ -164,6 +171,15 @@ func (s *submission) addRequest(encoded []byte, isDeferred bool) {
 	case admission.DecisionRefuseQueue:
 		s.overloadedCount++
 		e.refuseRequest(request.Tag, fullQueueResponse)
+	}
+}
+
+// startEncodedRequest is startRequest for a request whose transaction has not been decoded.
+func (s *submission) startEncodedRequest(encoded []byte, description *admission.Request, token uint64, now time.Duration) {
+	if request, failure := s.decodeRequest(encoded, false); failure != nil {
+		s.exchange.finishRequest(token, encodeFailure(failure), false)
+	} else {
+		s.startRequest(request, description, token, now)
 	}
 }
 
