@@ -49,6 +49,8 @@ type link struct {
 	// suspectTick is when the neighbor missed a timeout, or 0 if it has acknowledged since.
 	suspectTick, probeTick int64
 	slackTickCount         int64
+	// firstArrivalTick and lastArrivalTick span the latest series of forwarded messages that found the link suspect.
+	firstArrivalTick, lastArrivalTick int64
 	// wasAvoided is set if a message has avoided the link since the last probe.
 	wasAvoided bool
 	// exitTick is when the neighbor's process was reported to have ended, or 0 if it has sent a frame since.
@@ -69,7 +71,7 @@ type retainedMessage struct {
 func (l *link) sendRetained(m message, next hop, tick, toleranceTickCount int64) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.suspectTick != 0 && max(tick-l.suspectTick, 0) >= toleranceTickCount {
+	if l.suspectTick != 0 && max(tick-l.recordSuspectUse(m), 0) >= toleranceTickCount {
 		l.wasAvoided = true
 		return false
 	}
@@ -83,6 +85,19 @@ func (l *link) sendRetained(m message, next hop, tick, toleranceTickCount int64)
 	}
 	l.retainMessage(m, tick)
 	return true
+}
+
+// recordSuspectUse returns the tick from which the link's suspicion counts for m. A relay that was itself cut off suspects
+// all its links until they have answered a probe, so for forwarded messages it counts only while they keep arriving.
+func (l *link) recordSuspectUse(m message) (startTick int64) {
+	if m.previous == 0 {
+		return l.suspectTick
+	}
+	if m.arrivalTick-l.lastArrivalTick >= failureTickCount {
+		l.firstArrivalTick = m.arrivalTick
+	}
+	l.lastArrivalTick = max(l.lastArrivalTick, m.arrivalTick)
+	return max(l.suspectTick, l.firstArrivalTick)
 }
 
 // retainMessage keeps the message that was sent last, which is empty for a probe.

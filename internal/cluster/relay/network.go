@@ -2,7 +2,6 @@
 package relay
 
 import (
-	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -133,12 +132,7 @@ func (n *Network) sendMessage(m message) (isSent, hasExited bool) {
 	if m.remainingRelayCount == 0 {
 		layout = nil
 	}
-	maxToleranceTickCount := int64(failureTickCount)
-	// A relay that was itself cut off suspects all its links until they have answered a probe.
-	if m.previous != 0 && tick-m.arrivalTick < failureTickCount {
-		maxToleranceTickCount = math.MaxInt64
-	}
-	for _, toleranceTickCount := range [...]int64{0, maxToleranceTickCount} {
+	for _, toleranceTickCount := range [...]int64{0, failureTickCount} {
 		layout.visitHops(m.previous, n.self, m.destination, func(next hop) bool {
 			link := n.getLink(next.node)
 			hasHops, isSent = true, link.sendRetained(m, next, tick, toleranceTickCount)

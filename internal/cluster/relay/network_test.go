@@ -138,6 +138,30 @@ func TestFailedRelaysOnlyDelayTheFramesOfOtherNodes(t *testing.T) {
 	}
 }
 
+// The grid has the rows [1 2], [3 4] and [5 2]. Without nodes 2 and 3, node 1 reaches node 4 through node 5, which has no other hop.
+func TestRelayWhoseHopsHaveAllFailedStopsDelayingFrames(t *testing.T) {
+	c := newTestCluster(t, 1, clusterShape{nodeCount: 5, machineCount: 5, maxDirectCount: 2})
+	members := c.listMembers()
+	for index := range members {
+		members[index].Rack = members[index].Machine
+	}
+	for _, network := range c.networks {
+		network.SetLayout(relay.NewLayout(members, c.maxDirectCount))
+	}
+	c.nodes[2].Pause()
+	c.nodes[3].Pause()
+	for range 600 {
+		c.sendFrame(1, 4)
+		c.RunFor(10 * time.Millisecond)
+	}
+	// The earlier frames wait for the timeouts of links that have never acknowledged.
+	for _, frame := range c.frames[300:] {
+		if frame.deliveryCount != 1 || frame.delay > 10*time.Millisecond {
+			t.Fatalf("frame %+v, expected 1 delivery within 10 ms", frame)
+		}
+	}
+}
+
 func (c *testCluster) recoverNodes() {
 	c.Heal()
 	for _, id := range slices.Sorted(maps.Keys(c.nodes)) {
