@@ -300,3 +300,6 @@ func (c *Core) createChild(child shardserver.Child, done func()) {
 	options := replica.BootstrapOptions{Group: replica.GroupID(child.Child), Parent: &parent, Directory: child.Directory, Index: child.Index}
 	c.agent.BootstrapChild(options, child.Metadata, done)
 }
+
+// IsTimeKnown reports whether the node has the cluster's time. Until then its shards propose no entry.
+func (c *Core) IsTimeKnown() bool { return c.clock.IsKnown() }
