@@ -15,6 +15,10 @@ import (
 // follower that is slightly behind its checkpoint.
 const slackSegmentCount = 2
 
+// maxFollowerLagEntryCount is the number of committed entries, a few seconds of a busy shard, that a follower may
+// lack without saving a checkpoint once it has them.
+const maxFollowerLagEntryCount = 1024
+
 // checkpointState schedules a group's checkpoints. Both limits are drawn at random for each checkpoint, so
 // that groups with equal load do not save at the same time.
 type checkpointState struct {
@@ -25,12 +29,28 @@ type checkpointState struct {
 	dueTime     time.Duration
 	// remainingBytes is the size of the entries still to be dispatched before the next checkpoint is due.
 	remainingBytes int64
+	// catchUpIndex is the last entry of a replay or of a follower's backlog. dueTime does not bound the age of
+	// those entries, so a checkpoint is due as soon as they are applied.
+	catchUpIndex uint64
 }
 
 func (c *checkpointState) reset(h *Host) {
 	interval, logBytes := h.tuning.CheckpointInterval, h.tuning.CheckpointLogBytes
 	c.lastTime, c.dueTime = h.now, h.now+h.drawDuration(interval/2, interval*3/2)
 	c.remainingBytes = logBytes*3/4 + int64(h.runtime.Random()%uint64(logBytes/2+1))
+}
+
+// observeLeaderCommit notes the commit index of a leader's append.
+func (g *group) observeLeaderCommit(commitIndex uint64) {
+	if commitIndex > g.dispatched.index+maxFollowerLagEntryCount {
+		g.checkpoints.catchUpIndex = max(g.checkpoints.catchUpIndex, commitIndex)
+	}
+}
+
+// needsCatchUpCheckpoint reports whether the machine has applied catchUpIndex, and no checkpoint includes it.
+func (g *group) needsCatchUpCheckpoint() bool {
+	index := g.checkpoints.catchUpIndex
+	return index > max(g.checkpointIndex, g.initial.index) && index <= g.getAppliedIndex()
 }
 
 func (g *group) canStartCheckpoint() bool {
@@ -92,7 +112,7 @@ func (h *Host) scheduleCheckpoints() {
 			continue
 		}
 		pinsLog := g.getSegmentAfter(g.checkpointIndex) < pinningSegment
-		if pinsLog || g.checkpoints.remainingBytes <= 0 || h.now >= g.checkpoints.dueTime+interval/2 {
+		if pinsLog || g.needsCatchUpCheckpoint() || g.checkpoints.remainingBytes <= 0 || h.now >= g.checkpoints.dueTime+interval/2 {
 			due = append(due, g)
 		} else if h.now >= g.checkpoints.dueTime && (earliest == nil || g.checkpoints.dueTime < earliest.checkpoints.dueTime) {
 			earliest = g

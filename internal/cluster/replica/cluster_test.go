@@ -32,6 +32,18 @@ type testNode struct {
 	machines  map[GroupID]*listMachine
 	// sentFrameCount and sentBytes count the ServiceRaft frames of all the node's processes.
 	sentFrameCount, sentBytes int
+	// applyDelay, if set at the node's start, is the time that its machines take for each batch of entries.
+	applyDelay time.Duration
+}
+
+type slowMachine struct {
+	Machine
+	node *testNode
+}
+
+func (m slowMachine) Apply(index uint64, data []byte) {
+	m.Machine.Apply(index, data)
+	m.node.StallQueues("apply", m.node.applyDelay)
 }
 
 type countingNetwork struct {
@@ -99,7 +111,9 @@ func (c *testCluster) startNodes(nodes ...*testNode) {
 			Positions: n.positions, Tuning: c.tuning,
 			OpenMachine: func(id GroupID, directory string, _ []byte, group Group) (Machine, Checkpoint, error) {
 				machine, checkpoint, err := openListMachine(process.FS(), directory, group)
-				machines[id] = machine
+				if machines[id] = machine; n.applyDelay > 0 {
+					return slowMachine{machine, n}, checkpoint, err
+				}
 				return machine, checkpoint, err
 			},
 		})

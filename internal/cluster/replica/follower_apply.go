@@ -72,7 +72,7 @@ func (h *Host) findDueFollower() *applier {
 	delay, catchUpCount, isLeading, isLeaderReplaying := followerDelay, 0, false, false
 	for _, g := range h.groups {
 		if g.isLeader() && g.id != TopologyGroupID {
-			isLeading, isLeaderReplaying = true, isLeaderReplaying || g.getAppliedIndex() < uint64(g.leading.leadership)
+			isLeading, isLeaderReplaying = true, isLeaderReplaying || g.isReplaying()
 		} else if a := g.applier; a != nil && a.isApplying() {
 			if delay += followerDelay; a.isCatchingUp {
 				catchUpCount++

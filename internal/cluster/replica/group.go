@@ -195,6 +195,7 @@ func (g *group) handleRaftMessage(m *raftpb.Message) {
 		if isCurrent && !g.acceptsEntries() {
 			return
 		}
+		g.observeLeaderCommit(m.GetCommit())
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
 		if m.GetType() == raftpb.MsgAppResp && m.GetIndex() == 0 && !m.GetReject() && m.GetTerm() <= g.hardState.term {
 			// This answers a message of an earlier term. The library would take it for an empty log, and ask for a snapshot.

@@ -12,6 +12,8 @@ import (
 const (
 	// applyStallTimeout is how long a leader's machine may apply nothing while a follower's is ahead.
 	applyStallTimeout = 3 * time.Second
+	// replayTimeout is how long a new leader may go on replaying its log after a follower has finished.
+	replayTimeout = time.Second
 	// A leader's disk is slow once, for slowDiskTimeout in all, entries that its followers have committed have waited
 	// for a write older than slowWriteAge. That total decays at 1/slowDiskDecayDivisor of the rate at which it grows.
 	slowWriteAge         = 50 * time.Millisecond
@@ -42,6 +44,8 @@ type leaderState struct {
 	// stallAge is how long the machine has stayed at stalledIndex while a follower was ahead.
 	stalledIndex uint64
 	stallAge     time.Duration
+	// replayAge is the time that replayTimeout limits.
+	replayAge time.Duration
 	// slowDiskAge is the total that slowDiskTimeout limits.
 	slowDiskAge time.Duration
 	// releasedMember is the last damaged member that was allowed to give up its ID.
@@ -118,6 +122,7 @@ func (g *group) tickLeader(elapsed time.Duration) {
 	g.resendConfirmation()
 	if l := &g.leading; !l.isTransferring {
 		g.transferIfStalled(elapsed)
+		g.transferIfReplaying(elapsed)
 		g.transferIfDiskIsSlow(elapsed)
 	} else if l.transferAge += elapsed; l.transferAge > tuning.MinElectionTimeout {
 		g.abortTransfer()
@@ -157,6 +162,31 @@ func (g *group) transferIfStalled(elapsed time.Duration) {
 	if l.stallAge >= applyStallTimeout || min(l.stallAge, syncAge) >= g.host.tuning.MinElectionTimeout {
 		g.logger.Warn("leader has stalled", "applied_index", appliedIndex, "oldest_write_age", syncAge)
 		g.startTransfer(target.id)
+	}
+}
+
+// isReplaying reports whether the replica leads, but serves nothing because its machine has not reached the barrier.
+func (g *group) isReplaying() bool { return g.getAppliedIndex() < uint64(g.leading.leadership) }
+
+// transferIfReplaying gives the leadership to a voter that has applied the barrier, and so can serve at once.
+// An election compares only logs, so its winner may be the replica with the oldest checkpoint.
+func (g *group) transferIfReplaying(elapsed time.Duration) {
+	l := &g.leading
+	var target ID
+	if g.isReplaying() && !l.isTransferring {
+		for _, m := range g.members {
+			if m.isActive() && !m.isDamaged && m.appliedIndex >= uint64(l.leadership) && g.configuration.hasVoter(m.id) &&
+				g.getRank(m.id) >= g.getRank(cmp.Or(target, m.id)) {
+				target = m.id
+			}
+		}
+	}
+	if target == 0 {
+		l.replayAge = 0
+	} else if l.replayAge += elapsed; l.replayAge >= replayTimeout {
+		g.logger.Warn("leader is still replaying its log", "applied_index", g.getAppliedIndex(), "commit_index", g.hardState.commit)
+		l.replayAge = 0
+		g.startTransfer(target)
 	}
 }
 

@@ -98,6 +98,9 @@ func (g *group) resumeFromCheckpoint(checkpoint Checkpoint) error {
 	if err := g.log.attachCheckpoint(last); err != nil {
 		return err
 	}
+	if g.hardState.commit > last.index {
+		g.logger.Info("replaying the log", "checkpoint_index", last.index, "commit_index", g.hardState.commit)
+	}
 	g.noteCheckpoint(checkpoint.Index)
 	g.applier.appliedIndex.Store(last.index)
 	g.startRaft(last, members)
@@ -137,6 +140,7 @@ func (g *group) startRaft(last entryID, members configuration) {
 	g.setConfiguration(members)
 	g.deleteUnusedSnapshots()
 	g.checkpoints.reset(g.host)
+	g.checkpoints.catchUpIndex = g.hardState.commit
 	g.election = electionState{lastQueryTime: g.host.now}
 	g.markChanged()
 	g.host.isStatusStale = true
