@@ -50,6 +50,7 @@ package names of that day. The [docs](../README.md#documentation) describe the p
 - [Leaving an overload](metastable-overload.md)
 - [Partial failures](gray-failures.md)
 - [The time of a failover](failover-time.md)
+- [Bounding the replay after a restart](restart-replay.md)
 - [A busy wallet that is nearly empty](contention.md)
 - [Large results](large-results.md)
 - [Bounding results, not only requests](result-sizes.md)
