@@ -136,9 +136,16 @@ func TestFramesArriveIntactAndInOrder(t *testing.T) {
 				t.Fatalf("service %d dropped a frame of %d bytes", service, length)
 			}
 		}
+		frameCount := len(lengths)
+		// A stamp starts no write, so another frame must follow it.
+		if service == platform.ServiceStamp && sender.Send(2, platform.ServiceRaft) {
+			frameCount++
+		}
 		var frames []receivedFrame
-		for range lengths {
-			frames = append(frames, receive(t, receiver.frames))
+		for range frameCount {
+			if frame := receive(t, receiver.frames); service != platform.ServiceStamp || frame.service != platform.ServiceRaft {
+				frames = append(frames, frame)
+			}
 		}
 		for index, frame := range frames {
 			if frame.source != 1 || frame.service != service || !bytes.Equal(frame.payload, bytes.Repeat([]byte{byte(index)}, lengths[index])) {
