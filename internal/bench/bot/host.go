@@ -16,7 +16,9 @@ type host struct {
 	*process
 	client   *client.Client
 	interval time.Duration
-	streams  []*hostStream
+	// proxyCredentials, if set, lead to the router of the host.
+	proxyCredentials *client.Credentials
+	streams          []*hostStream
 	// pendingCount is the number of calls in flight.
 	pendingCount int
 	// deferred holds work for the next tick, which is when a game server acts on a result.
