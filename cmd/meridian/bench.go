@@ -56,7 +56,6 @@ func newBenchCommand() *cobra.Command {
 	flags.IntVar(&options.MachineCount, "machines", 0, "machines that the local nodes declare (default: one for each node)")
 	flags.IntVar(&options.ReplicaCount, "replicas", 3, "replicas of each shard of the local cluster")
 	flags.DurationVar(&options.RoundTrip, "round-trip", 0, "delay every link of the local cluster, the clients' too, by this round trip")
-	flags.DurationVar(&options.ProxyFlushInterval, "proxy-flush-interval", 0, "send the calls of every 30 instances through a router with this flush interval")
 	flags.StringArrayVar(&options.NodeArguments, "node-argument", nil, "an argument for each local node; repeatable")
 	flags.StringVar(&f.ledgerCPUs, "ledger-cpus", "", "CPUs of the local nodes, such as 0-23 (default: three quarters of 8 or more)")
 	flags.StringVar(&f.botCPUs, "bot-cpus", "", "CPUs of the bots (default: a quarter of 8 or more; all with --address)")

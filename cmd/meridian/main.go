@@ -46,7 +46,7 @@ func newRootCommand() *cobra.Command {
 		}},
 		{"Support:", append(newSupportCommands(),
 			newRevokeLeaseCommand(), newInspectCommand(), newCompensateCommand(), newConfiscateCommand(), newRegisterTicketsCommand())},
-		{"Benchmarks:", []*cobra.Command{newBenchCommand(), newBotCommand(), newProxyCommand(), newVerifyCommand()}},
+		{"Benchmarks:", []*cobra.Command{newBenchCommand(), newBotCommand(), newVerifyCommand()}},
 	} {
 		root.AddGroup(&cobra.Group{ID: group.title, Title: group.title})
 		for _, command := range group.commands {

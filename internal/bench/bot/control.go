@@ -14,8 +14,6 @@ type Spec struct {
 	// InstanceCredentials and ServiceCredentials also hold the nodes' addresses.
 	InstanceCredentials, ServiceCredentials *client.Credentials
 	Protocol                                client.Protocol
-	// ProxyFlushInterval, if not 0, sends the calls of instances through routers with that flush interval.
-	ProxyFlushInterval time.Duration
 	// Locations holds the indexes in World.Locations of the instances that the process runs.
 	Locations      []int
 	ServiceClients []ServiceClient
@@ -53,8 +51,6 @@ type Instruction struct {
 type Status struct {
 	// SubstitutedCount counts actions that became loot because no player could do the drawn type.
 	SubstitutedCount int64
-	// ProxyCPUTime is that of the routers during the run.
-	ProxyCPUTime time.Duration
 	// UnknownCount counts actions that ended without a known outcome.
 	UnknownCount int64
 	// LostSessionCount counts sessions that the ledger revoked.

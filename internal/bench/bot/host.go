@@ -16,9 +16,7 @@ type host struct {
 	*process
 	client   *client.Client
 	interval time.Duration
-	// proxyCredentials, if set, lead to the router of the host.
-	proxyCredentials *client.Credentials
-	streams          []*hostStream
+	streams  []*hostStream
 	// pendingCount is the number of calls in flight.
 	pendingCount int
 	// deferred holds work for the next tick, which is when a game server acts on a result.

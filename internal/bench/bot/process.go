@@ -48,8 +48,7 @@ type process struct {
 	// clockOrigin makes readClock monotonic.
 	clockOrigin time.Time
 
-	hosts   []*host
-	proxies []*os.Process
+	hosts []*host
 	// instances holds the hosts that have players, and instanceSampler draws one by its activity.
 	instances       []*host
 	instanceSampler *workload.WeightedSampler
@@ -115,12 +114,6 @@ func Run(ctx context.Context, input io.Reader, output io.Writer, reserveMemory f
 }
 
 func (p *process) run(ctx context.Context, output *json.Encoder, reserveMemory func()) error {
-	defer p.stopProxies()
-	if p.spec.ProxyFlushInterval != 0 {
-		if err := p.startProxies(ctx); err != nil {
-			return err
-		}
-	}
 	if err := p.forEachHost(ctx, (*host).connect); err != nil {
 		return err
 	}
@@ -146,13 +139,11 @@ func (p *process) run(ctx context.Context, output *json.Encoder, reserveMemory f
 	if err != nil {
 		return err
 	}
-	setupCPUTime := p.measureProxyCPU()
 	err = p.waitUntil(ctx, p.isFinished)
 	if err = errors.Join(err, stopProfile()); err != nil {
 		return err
 	}
 	status := p.getStatus()
-	status.ProxyCPUTime = p.measureProxyCPU() - setupCPUTime
 	if err := p.forEachHost(ctx, (*host).closeSession); err != nil {
 		return err
 	}

@@ -1,7 +1,6 @@
 package bot
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -161,11 +160,11 @@ func (h *host) connect(ctx context.Context) (err error) {
 	isInstance := h.location.account != 0
 	credentials := h.spec.ServiceCredentials
 	if isInstance {
-		credentials = cmp.Or(h.proxyCredentials, h.spec.InstanceCredentials)
+		credentials = h.spec.InstanceCredentials
 	}
 	if h.client, err = client.Dial(ctx, client.Options{
 		Credentials: credentials, PreferredAddress: credentials.Addresses[h.locationIndex%len(credentials.Addresses)],
-		Protocol: h.spec.Protocol, ManualFlush: true, DisableRouting: h.proxyCredentials != nil, EventLoop: h.eventLoop, Recorder: h.recorder,
+		Protocol: h.spec.Protocol, ManualFlush: true, EventLoop: h.eventLoop, Recorder: h.recorder,
 		RequestTimeout: max(setupTimeout, h.world.Retry.Timeout), MaxPendingCount: 2 * maxPendingCount,
 		Retry: client.RetryPolicy{MinBackoff: h.world.Retry.MinBackoff, MaxBackoff: h.world.Retry.MaxBackoff},
 	}); err != nil || !isInstance {

@@ -52,8 +52,6 @@ type Options struct {
 	NodeArguments []string
 	// RoundTrip is that of localcluster.Options.
 	RoundTrip time.Duration
-	// ProxyFlushInterval is that of bot.Spec.
-	ProxyFlushInterval time.Duration
 	// OnClusterStart, if set, runs when a local cluster is healthy, with its cluster directory.
 	OnClusterStart func(clusterDirectory string)
 

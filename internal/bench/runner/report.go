@@ -39,10 +39,9 @@ type Report struct {
 	BotCPUUsPerAction    float64 `json:"bot_cpu_us_per_action"`
 	RecordBytes          int64   `json:"record_bytes"`
 
-	ProxyCPUUsPerAction float64 `json:"proxy_cpu_us_per_action,omitempty"`
-	PacketsPerAction    float64 `json:"packets_per_action"`
-	RoundTripP50Ms      float64 `json:"round_trip_p50_ms,omitempty"`
-	RoundTripP99Ms      float64 `json:"round_trip_p99_ms,omitempty"`
+	PacketsPerAction float64 `json:"packets_per_action"`
+	RoundTripP50Ms   float64 `json:"round_trip_p50_ms,omitempty"`
+	RoundTripP99Ms   float64 `json:"round_trip_p99_ms,omitempty"`
 
 	CrossShardFraction float64          `json:"cross_shard_fraction"`
 	RejectedCount      int64            `json:"rejected_count"`
@@ -140,8 +139,7 @@ func (r *run) buildReport(total *summary, faults []FaultReport, status *meridian
 		ReadsPerSecond:     divide(reads.PunctualCount, w.Duration.Seconds()),
 		P50Ms:              actions.Latency.findQuantile(0.5), P99Ms: actions.Latency.findQuantile(0.99),
 		ReadP99Ms: reads.Latency.findQuantile(0.99), ElectionCount: r.counters.electionCount,
-		ProxyCPUUsPerAction: divide(total.Status.ProxyCPUTime.Microseconds(), actions.PunctualCount),
-		PacketsPerAction:    divide(int64(r.counters.packetCount), actions.PunctualCount),
+		PacketsPerAction: divide(int64(r.counters.packetCount), actions.PunctualCount),
 
 		LedgerCPUUsPerAction: divide(r.ledgerUsage.cpuTime.Microseconds(), actions.PunctualCount),
 		BotCPUUsPerAction:    divide(total.BotCPUTime.Microseconds(), actions.PunctualCount),

@@ -95,7 +95,6 @@ func (s *summary) merge(other *summary) {
 	s.RecordBytes += other.RecordBytes
 	s.Status.SubstitutedCount += other.Status.SubstitutedCount
 	s.Status.LostSessionCount += other.Status.LostSessionCount
-	s.Status.ProxyCPUTime += other.Status.ProxyCPUTime
 	if s.Status.ErrorCounts == nil {
 		s.Status.ErrorCounts = map[string]int64{}
 	}
