@@ -63,7 +63,7 @@ func (c *Client) setLeaders(addresses []string) {
 // dialNextLeader connects to a leader that has no link, and afterwards to the next.
 func (c *Client) dialNextLeader(now time.Duration) {
 	r := &c.router
-	if r.isDialing || c.isClosed || r.roundTrip < minRoundTrip {
+	if r.isDialing || c.isClosed || !r.isWorthwhile(now) {
 		return
 	}
 	// Each client starts behind its home node, so that their handshakes spread over the nodes.

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -49,9 +48,7 @@ type router struct {
 	leaders      []*leader
 	// homeAddress is what the node of the home link advertises, which may differ from the address that was dialed.
 	homeAddress string
-	// gateway takes whole batches in place of a home node that leads no shard, and so may be slow.
-	gateway   *leader
-	isDialing bool
+	isDialing   bool
 	// directCallCount counts the calls that have a directLink.
 	directCallCount int
 	overdueScanTime time.Duration
@@ -111,9 +108,6 @@ func (c *Client) applyRoutes(now time.Duration, encoded []byte) {
 			routes.Addresses = nil
 		}
 		c.setLeaders(routes.Addresses)
-		if r.gateway = nil; len(r.leaders) > 0 && !slices.Contains(routes.Addresses, r.homeAddress) {
-			r.gateway = r.leaders[rand.N(len(r.leaders))]
-		}
 		for shard, index := range routes.LeaderIndexes {
 			if index > 0 && int(index) <= len(r.leaders) {
 				r.shardLeaders[shard] = r.leaders[index-1]
@@ -124,18 +118,12 @@ func (c *Client) applyRoutes(now time.Duration, encoded []byte) {
 }
 
 func (r *router) isWorthwhile(now time.Duration) bool {
-	return r.roundTrip >= minRoundTrip && (now >= r.busyEndTime || r.gateway != nil)
+	return r.roundTrip >= minRoundTrip && now >= r.busyEndTime
 }
 
 // findLeader returns the leader to which queued can be sent, or nil if it takes the home link.
 func (r *router) findLeader(queued *call, now time.Duration) *leader {
 	if queued.attemptCount > 0 || queued.backlog.IsDeferred {
-		return nil
-	}
-	if now < r.busyEndTime {
-		if queued.slot != noSlot && r.gateway.link != nil && now >= r.gateway.resumeTime {
-			return r.gateway
-		}
 		return nil
 	}
 	shard, _ := slices.BinarySearch(r.lastSlots, uint32(queued.slot))

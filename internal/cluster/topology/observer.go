@@ -14,9 +14,9 @@ const (
 	downTickCount     = 10
 	// A disk is slow once its sync time has been above minSlowSyncLatency, and slowSyncFactor times the
 	// median of the live nodes, for slowTickCount ticks.
-	minSlowSyncLatency = 1300 * time.Microsecond
-	slowSyncFactor     = 2
-	slowTickCount      = 10
+	minSlowSyncLatency = 20 * time.Millisecond
+	slowSyncFactor     = 4
+	slowTickCount      = 20
 )
 
 // observer turns the nodes' reports into the controller's judgements. Times are in the Agent's ticks,
