@@ -71,7 +71,7 @@ out of memory, so its figure covers the 12 s before that.
 
 **At saturation this design commits less**: up to 40% in these pairs, and 10 to 30% side by side on starved cores. Known causes:
 
-- A queued request is decoded twice and queued singly. That path took 7.0 of 43 CPU seconds in a profile, against 4.5 of 47.
+- A queued request is decoded twice and queued singly. That path took 7.0 of 43 CPU seconds in a profile, against 4.5 of 47. [It is now cheaper](one-machine-regression.md).
 - The rule that held answers for 40 ms on a saturated node went with the load limiter.
 
 A minimum limit 3.5 times as large was worse side by side: 5,900 and 6,800 commits/s against 9,000 and 7,900, because calls then passed their timeout of 1 s.
