@@ -43,11 +43,18 @@ func (c *Clients) drawMaxBrokerFee() int64 {
 func (c *Clients) placeCrossingOrders(a *account) {
 	lifetime, commodity := c.Environment.DrawDuration(10*time.Millisecond, 100*time.Millisecond), c.drawCommodity()
 	c.placeBid(a, commodity, c.Environment.WallTime()+int64(lifetime))
+	// The timestamp of another shard can be past the expire time before the wall time of the book's shard is.
+	readBook := func() {
+		c.sendRead(&meridianv1.Read{Accounts: []*meridianv1.AccountQuery{newFullQuery(c.drawAccount())}, Book: newBookQuery(commodity, a)}, 0)
+	}
 	c.runAfter(lifetime-c.Environment.DrawDuration(0, 10*time.Millisecond), func() {
 		c.placeAsk(c.drawOtherAccount(a), commodity)
-		// The timestamp of another shard can be past the expire time before the wall time of the book's shard is.
-		c.sendRead(&meridianv1.Read{Accounts: []*meridianv1.AccountQuery{newFullQuery(c.drawAccount())}, Book: newBookQuery(commodity, a)}, 0)
+		readBook()
 	})
+	// That interval is short, because the nodes share the cluster's time.
+	for range 4 {
+		c.runAfter(lifetime-c.Environment.DrawDuration(0, 4*time.Millisecond), readBook)
+	}
 }
 
 // placeBid bids the lowest price, which usually rests.
