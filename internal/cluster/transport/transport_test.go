@@ -147,6 +147,9 @@ func TestFramesArriveIntactAndInOrder(t *testing.T) {
 				frames = append(frames, frame)
 			}
 		}
+		if len(frames) != len(lengths) {
+			t.Fatalf("%d frames of service %d, expected %d", len(frames), service, len(lengths))
+		}
 		for index, frame := range frames {
 			if frame.source != 1 || frame.service != service || !bytes.Equal(frame.payload, bytes.Repeat([]byte{byte(index)}, lengths[index])) {
 				t.Fatalf("frame %d of service %d: source %d, service %d, %d bytes", index, service, frame.source, frame.service, len(frame.payload))
