@@ -1,3 +1,52 @@
+# The repeat after the fixes of detours and replay
+
+This check is of `aaec82e`, with the method, promises and plans A and B of [the previous check](#the-check-of-routing-admission-and-detours). Each run ran once, on new machines.
+Run G is new: one ledger machine is limited to 280 Mbit/s from the start of the load, and another then loses power.
+**No run found a violation, left a call of `peak` unanswered or lost a session. Three targets for the longest wait were missed.**
+
+| Run | Duration | Seed | Checked | Detours | Contended seed | Checked | Unknown (committed) | Stale leases rejected |
+|---|---|---|---|---|---|---|---|---|
+| B | 135 s | 3263916799 | 18,858,319 | 0 | 8730 | 86,408 | 1,000 (778) | 3,702 |
+| A | 175 s | 2205190313 | 23,779,970 | 39 | 15857 | 99,700 | 1,125 (854) | 4,179 |
+| G | 45 s | 1981432521 | 7,677,718 | 73 | 18384 | 10,790 | 218 (145) | 316 |
+
+| Run | Fault | Longest wait, s | Before | Target (2 s unless stated) |
+|---|---|---|---|---|
+| B | Power loss of one node, 3 s; of another, 5 s | 0.65; 0.68 | No answer | Met |
+| B | Power loss of one node, which returns with a disk that is 50 s old | 0.67 | 4.36 in C | Met |
+| B | Power loss of all machines, 5.6 s | **33.0** | 36.4 in C | 15.6: **missed** |
+| A | A rack cannot send, 20 s | 1.06 | 1.43 | Met |
+| A | A rack cannot receive, 20 s | **5.47** | 1.12 | **Missed** |
+| A | One cut link; 20% loss | 0.63; 1.25 | 0.51; 1.90 | Met |
+| A | A paused node; a slow disk | 0.73; 0.80 | 0.84; 0.80 | Met |
+| A | A clock a year ahead; another a year behind. Both nodes logged their offset, and its end | 0.24; 0.14 | 0.43; 0.52 | Met |
+| G | Power loss of one node, 3 s, beside a congested machine | **42.2** | Not run | **Missed** |
+
+**B's 33.0 s is a replay and then a backlog.** Every shard had a leader 1.4 s after the last start, and three replaying leaders transferred their leadership. The longest stall of a shard was 15.7 s
+with the outage, against 28.5 s in C. The median new call took under 0.1 s from 8 s after the restart, but the backlog lasted until 27 s after it. The cluster committed 80,000 to 95,000 actions/s for 12 s, and
+up to 154,000 once a machine that led three shards had returned one. That machine may have been the limit, which is not proved.
+B started no detour, so it does not show that the delay of detours fixed the earlier collapse.
+
+**A's 5.47 s came after the partition had healed.** During the partition the longest wait was 1.20 s. The slow calls were due in one second, whose p99 was 93 ms, and in which four links returned from
+their detours. One of those links took a detour again 1.4 s later. The wait suggests a lost frame that only a timeout of 5 s recovered. The logs do not prove that.
+
+**In G, congestion still causes long waits, and paths still flap.** The limit alone gave waits of up to 0.45 s, and the power loss 0.81 s. The long waits began when the node returned. The cluster committed
+38,000 actions/s for 11 s, the nodes started 73 detours although no link was cut, and the last calls were answered about 10 s after the load had ended. No shard stalled for more than 0.8 s.
+G did not run without detours or on the earlier code, so the shares of the flapping and of the bandwidth limit are unknown.
+
+**Not checked:** everything that the previous check lists as such, apart from the commits up to `aaec82e`.
+
+## Tests changed since `0c68c53`
+
+Up to `0101cd1`. Apart from renames and added tests or assertions, these changed.
+
+| Change | Verdict |
+|---|---|
+| `14c9f1e`: a frame follows the stamps in `TestFramesArriveIntactAndInOrder` | Correct: a stamp starts no write, which another test asserts. Its filter could also drop a last stamp that arrived under the wrong service. **Repaired** by asserting the number of frames |
+| `aca1039`: the checker evaluates a stored rejection under each attempt that can have caused it | Correct. It accepts more only for an attempt with the same ID and body, with that answer or none, that was sent before the rejection first returned. It no longer accepts a cause that only a later retry has, if an earlier attempt is recorded. Commits are checked as before, and the checker catches both new corruptions |
+| `83edb85`: the simulator starts a lasting cut only once every node has the cluster's time | The limits of 2 s are unchanged, and the new wait fails after 60 s. It follows a documented rule, but covers less: no lasting cut begins while a node lacks the time |
+| `0101cd1`: more reads just before an order expires | It adds traffic, and changes no rule |
+
 # The check of routing, admission and detours
 
 This check is of `d0c6213` (runs A and B, with the benchmark's `longest_wait_ms` added) and `96324bb` (C and D), on separate machines. The checker's verdict
