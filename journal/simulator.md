@@ -214,3 +214,50 @@ other changes of that time. Later, at a load above 100 and with 23% more events,
 - Pebble's scheduler goroutine outlives a failed `Open`, and kept that seed's whole simulation alive: a worker's live heap reached 384 MB within 20 seeds. It is now 2 MB between seeds.
 - With 4 KiB frames, a 16 KiB segment held four syncs. The simulated segments are twice as large now.
 - Workers keep their freed pages (`madvdontneed=0`). A fixed memory limit of 256 MiB halved the system time, but cost more than that in collections.
+
+## A run with lasting cuts, draws and the checks of durability
+
+| `ledger` seeds | commit | failures |
+|---|---|---|
+| 10,000,000 to 10,009,999 | `ed55bc9` | 8, and one worker that ran out of memory |
+| 11,000,000 to 11,009,999 | `911d30b` | 14 |
+| 11,010,000 to 11,014,999 | `aca1039` | 0 |
+| 11,015,000 to 11,029,999 | `a8169cd` | 0 |
+| 11,030,000 to 11,059,999 | `c2c083e` | 2 |
+| 11,060,000 to 11,069,999 | `83edb85` | 0 |
+| 11,070,000 to 11,074,999 | `aaec82e` | 0 |
+| 11,075,000 to 11,089,999 | `5c389e8` | 0 |
+| 11,090,000 to 11,099,999 | `0101cd1` | 0 |
+
+Of the 100,000 seeds from 11,000,000, 16 failed, by five causes. The 40,000 from `83edb85` on ran with all the fixes.
+
+At `c2c083e`, `simulator mutate` caught 56 of 57 planted bugs. `book-keeps-expired-orders` had not shown its violation after 3,314 seeds, when the run was stopped; 5 had failed in another way.
+The clients now read a book four more times just before an order expires, and it was caught after 558 seeds. That is one sample, and the other 56 were not run again.
+
+### What failed
+
+Each seed passes on its commit with only the fixes of its row, or of two rows at once, applied; the 12 draws at 911d30b were not replayed. Each named test fails without its fix.
+
+| seeds | cause | fix and test |
+|---|---|---|
+| 10003464 and 6 more at ed55bc9; 12 at 911d30b | The checker was wrong. A draw was rejected, its actor moved to a location that may draw, and a retry from there got the stored rejection. The checker evaluated that under the retry's session. | A rejection needs a failing guard under the session and leases of an attempt that was sent before it first returned. A later retry can thus no longer justify one either. `TestCheckerCatchesEachCorruption` has both cases. |
+| 10008916 at ed55bc9 | The only full replica of a split's new shard became its leader, and found a flipped bit in its export. The others then adopted the initial checkpoint, but the leader kept waiting to send them snapshots. | An upload that cannot start is dropped once the log suffices for the member. `TestChildWithADamagedLeaderCommitsOnceTheOthersAdoptTheCheckpoint` |
+| 11006363 at 911d30b | A damaged leader of five had three followers that needed snapshots. It committed nothing, so the fourth never counted as caught up, and got no transfer. | Such a leader transfers to a voter with the whole log. `TestDamagedLeaderWhoseQuorumNeedsSnapshotsTransfersItsLeadership` |
+| 11000174 at 911d30b | A sync of a segment failed, and the segment was still unsynced after the restart. Recovery synced only the segment of the last valid frame, not the next, which can hold part of a frame. Nothing acknowledged was at risk. | It syncs both. `TestRecoverySyncsAPartialFirstFrameOfTheNextSegment` |
+| 11047090 at c2c083e | One hop of a relay was down and the other was cut off. Each forwarded message got its own 500 ms of tolerance for those links, so a transaction between two shards took over 2 s. | The tolerance starts with a series of messages, not with each. In `TestRelayWhoseHopsHaveAllFailedStopsDelayingFrames` the lasting delay falls from 813 ms to 1 ms. |
+| 11033930 at c2c083e | The check was wrong. All nodes had restarted and no majority of the clocks agreed, so the cluster was in its [30 s wait](cluster-clock.md) when the cut began. | A cut first waits until every node has the time, within the usual 60 s. The limit of a probe is unchanged. |
+
+### Memory and cost
+
+Workers grew to 4.6 GB, although the live heap after two collections was 3 MB. After one collection, a finished simulation was still reachable, also with
+the pools of the storage and cluster packages disabled, so the reference is probably in a `sync.Pool` of a library. With `GOGC=400`, the simulations of one cycle raised the goal of the next.
+A worker now collects twice after each seed. `TestFinishedSimulationIsUnreachable` fails with one collection.
+
+| change | CPU for one seed, in batches of 5,000 on a shared machine |
+|---|---|
+| at ed55bc9 | 0.99 and 1.04 s |
+| two collections after each seed: a worker stays near 300 MB | 0.80 to 0.81 s |
+| huge pages for a worker's heap | 0.70 to 0.87 s, rising with the load; side by side, 20 seeds took 11.1 and 12.4 s with them, and 11.8 and 14.1 s without |
+
+Profile-guided optimization, `GOGC=800` and a fixed memory limit gained nothing measurable. The rest of the rise from 0.46 s is work: a seed has 107,000 events, and the lasting
+cuts take 21% of a profile. The remainder is flat: checkpoints 15%, allocation 16%, collection 9%, the simulated syncs 4%, and the checker under 2%.
