@@ -232,7 +232,8 @@ other changes of that time. Later, at a load above 100 and with 23% more events,
 Of the 100,000 seeds from 11,000,000, 16 failed, by five causes. The 40,000 from `83edb85` on ran with all the fixes.
 
 At `c2c083e`, `simulator mutate` caught 56 of 57 planted bugs. `book-keeps-expired-orders` had not shown its violation after 3,314 seeds, when the run was stopped; 5 had failed in another way.
-The clients now read a book four more times just before an order expires, and it was caught after 558 seeds. That is one sample, and the other 56 were not run again.
+The clients now read a book four more times just before an order expires, and it was caught after 558 seeds. That is one sample.
+On the code of `8c2696d`, all 61 entries of the list were then caught, that one after 588 seeds, and seeds 1 to 3,500 passed without a planted bug.
 
 ### What failed
 
