@@ -51,6 +51,8 @@ type Client struct {
 	timerDeadline time.Duration
 	failoverState
 	router router
+	// subscribers holds the live sessions that have SessionOptions.OnNotification.
+	subscribers []*Session
 }
 
 // New returns a client that connects in the background. Calls submitted meanwhile are queued.

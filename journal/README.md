@@ -16,14 +16,22 @@ package names of that day. The [docs](../README.md#documentation) describe the p
 - [Stored enums, unknown values and the first release's data](stored-formats.md)
 - [Identifiers and feed positions after a restore](restore-lineage.md)
 - [Derived request IDs: closures, tickets and imports](request-ids.md)
+- [Which settlement names an order](settled-orders.md)
 
 ## The network path
 
 - [Removing the gateway's hop](routing.md)
 - [The time between two rounds on a network](rounds.md)
+- [The published runs on separate machines](network-runs.md)
+- [What limited 12 and 48 machines](delta-bandwidth.md)
+- [The fixed cost of a lightly loaded node](fixed-cost.md)
+- [A thousand nodes that connected to each other](connection-storm.md)
+- [One hour at the game's load](one-hour.md)
 - [Two consensus rounds for a transaction on two shards](two-round-commit.md)
+- [One consensus round for two shards](one-round-commit.md)
 - [Ordering transactions across shards](ordering.md)
 - [The client protocol](client-protocol.md)
+- [The C++ SDK and the conformance suite](cpp-sdk.md)
 - [Transport and routing between nodes](transport.md)
 - [Many machines](scale.md), and [their runs before the first release](scale-runs.md)
 - [Topology: membership, placement and splits](topology.md)
@@ -39,6 +47,7 @@ package names of that day. The [docs](../README.md#documentation) describe the p
 - [Is one machine slower than with the first release?](one-machine-regression.md)
 - [Pacing entries, and the cost of each entry](batching.md)
 - [The apply path and memory](apply-path.md)
+- [Which tuning pays by itself?](tuning-alone.md)
 - [Followers that execute, or followers that apply the leader's changes](follower-deltas.md)
 - [Checkpoints, compactions and the collector under sustained load](background-work.md)
 - [Sharing one disk between the log and bulk writes](disk-sharing.md)
@@ -48,9 +57,13 @@ package names of that day. The [docs](../README.md#documentation) describe the p
 ## Overload and partial failures
 
 - [One admission controller](admission.md)
+- [Throughput and latency at saturation](saturation.md)
 - [Overload](overload.md)
 - [Leaving an overload](metastable-overload.md)
 - [Partial failures](gray-failures.md)
+- [Congested links and lost frames](congestion.md)
+- [The longest wait after an outage](outage-backlog.md)
+- [Busy processors and the stall after a cut](busy-processors.md)
 - [The time of a failover](failover-time.md)
 - [Bounding the replay after a restart](restart-replay.md)
 - [A busy wallet that is nearly empty](contention.md)
@@ -75,12 +88,14 @@ package names of that day. The [docs](../README.md#documentation) describe the p
 - [The contents of traded and checked-out containers](container-contents.md)
 - [Operations that compose](composed-operations.md)
 - [Shared accounts and contracts](shared-accounts.md)
+- [Notifications](notifications.md)
 - [Containing a faulty instance or a cheat](containment.md)
 
 ## Operations
 
 - [A consistent cut for backups](backup.md)
 - [Continuous backup](continuous-backup.md)
+- [Rolling upgrades](rolling-upgrades.md)
 - [Nodes at new addresses, and containers](moving-nodes.md)
 - [The console: outages, complete lists and supply over time](console.md)
 - [Faults at the edges of operation](operating-faults.md)

@@ -37,7 +37,7 @@ These are simulated runs of package `overload`, with two gateways.
 | A sixteenth of a response counts toward the limit | One read of 20 MiB blocked a node of one processor | Removed |
 
 A backlog that needs 15.0 s at the spare capacity takes 15.0, 15.1 and 17.9 s at bases of 5, 30 and 200 ms. New calls then have a p99 of 27, 77 and 440 ms.
-Each of the 53 entries of `testdata/mutations.yaml` disables one rule, and fails its test. Five survived at first, and got stricter tests.
+Each of the entries of `testdata/mutations.yaml`, then 53 and now 70, disables one rule, and fails its test. Five survived at first, and got stricter tests.
 
 ## On real processes
 
@@ -74,11 +74,10 @@ out of memory, so its figure covers the 12 s before that.
 - A queued request is decoded twice and queued singly. That path took 7.0 of 43 CPU seconds in a profile, against 4.5 of 47. [It is now cheaper](one-machine-regression.md).
 - The rule that held answers for 40 ms on a saturated node went with the load limiter.
 
-A minimum limit 3.5 times as large was worse side by side: 5,900 and 6,800 commits/s against 9,000 and 7,900, because calls then passed their timeout of 1 s.
+[saturation.md](saturation.md) continues this. A minimum limit 3.5 times as large was worse side by side: 5,900 and 6,800 commits/s against 9,000 and 7,900, because calls then passed their timeout of 1 s.
 
 ## Open problems
 
-- Refusing a request before decoding it, while its connection's lane has a standing queue, should recover most of the first cause.
 - A flood that slows every shard adds the allowed 80 ms to everyone's latency. Sharing removes only the wait in the gateway.
 - If the base latency rises to within a tenth of the old target, the limit grows slowly until the load dips.
 - The response to a unary gRPC call is not counted once the gRPC library has taken it.

@@ -42,3 +42,6 @@ On a simulated network with delays up to 1 ms, with the largest minority of 1, 3
 200 seeds of restarts, pauses, partitions, loss and delays up to 3 s stay within the stated 1 s.
 
 `TestMinorityOfWrongClocksMovesNoTimestamp` runs whole nodes. On 6646bba all 8 of its cases fail: 6 with a timestamp that is wrong by the clock's offset, and 2 for the missing warning.
+
+The simulator cuts links and nodes while the time is unknown, through the fallback. In 600 seeds, 51 cuts began without the time and 7 needed the fallback. The nodes that were not cut off always got the time,
+and then committed within 2 s, so no production code changed. The 1 s bound does not hold there: with one of three nodes cut off and one clock behind, the fallback takes that clock.

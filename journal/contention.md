@@ -49,6 +49,50 @@ With `--round-trip 10ms`, 2,000 payments/s and 500 debits/s, and then twice that
 The whole of `contended` on 8 cores that other programs also used committed 81,000 actions/s at 76 µs each, with a p99 of 2.4 s for most types and 0.5 s for the debits.
 That measures the shared cores; the limit of 50 ms needs a quiet machine.
 
+## On a quiet host
+
+`contended --stored-scale 0 --duration 30s` on 8 cores, two clusters at a time, one run each and no checker. Times are in ms. **No variant meets 50 ms.**
+
+| Variant | Committed/s | p50 | Worst window | Highest p99 of a second: in the first 5; in the other 25 | `pay_two`, p50 |
+|---|---|---|---|---|---|
+| Default | 81,700 | 17 | 1,057 | 823; 87 | 34 |
+| Rounds at most 1 ms apart instead of 3, beside it | 81,650 | 15 | 803 | 602; 52 | 30 |
+| 3 processors for each node instead of 4 | 81,648 | 13 | 348 | 241; 80 | 26 |
+| The one-round commit, beside it | 81,645 | 13 | 131 | 77; 48 | 26 |
+| Twice the payments and debits | 101,656 | 16 | 216 | 179; 48 | 29 |
+| Twice every rate, 163,000/s, beside it | 146,246 | 295 | 28,574 | 30,408; 26,869 | |
+
+The pairs ran in this order on a new guest, and each pair was faster than the one before, so only rows of one pair are comparable.
+
+- The worst window is the first. Its first four seconds follow the import of 51 million items. In a profile of those seconds, checkpoints took 10% of the CPU and system calls 30%, against 3% and 23% later.
+  That profile came from a build with [a fault in its deltas](saturation.md#causes), so it only suggests the cause.
+- Afterwards the ledger uses 6 to 6.9 of its 8 cores, and most seconds have a p99 of 25 to 45 ms over all types. `pay_two` takes at least five rounds, so its median is twice that of the
+  others. It and `drain_balance` were the slowest types in every run at the usual rate.
+- Twice the wallet's load changes little. Twice of everything is beyond the 8 cores: the throughput holds, 4,000 calls stayed unanswered, and the slowest 1% waited until the run ended.
+
+### The first seconds
+
+They follow the logins, not the import. 400,000 logins in a few seconds take all shards to their limit of changed rows together, so 24 to 33 of the 36 replicas begin a checkpoint in the second before the load.
+A checkpoint doubles its speed every second, so two seconds later they all compete with the players. Followers that exceed their limit also write theirs in one step, of up to 235 ms.
+
+Runs of 10 s, two clusters at a time, without the checker. The second group ran on a slower host. Times are in ms. **No variant meets 50 ms, and none is adopted yet.**
+
+| Attempt | Worst window | p99 of seconds 1 to 4 | Of seconds 5 to 10 |
+|---|---|---|---|
+| None | 422; 309 | 138, 184, 268, 274; 96, 94, 165, 231 | 32 to 56 |
+| Keep deltas on for 10 s after a shortage of CPU, and do not populate the heap | 362 | 185, 167, 231, 214 | 31 to 39 |
+| Keep deltas on, and start them after two saturated samples | 365 | 86, 87, 195, 221 | 28 to 41 |
+| Keep deltas on, and pace no checkpoint while a processor is idle | 159 | 67, 76, 109, 34 | 29 to 32 |
+| Keep deltas on, and double every checkpoint's speed every 8 s | 117 | 81, 41, 42, 45 | 34 to 53 |
+| Second group: none | 436; 397 | 93, 207, 324, 202; 98, 240, 276, 220 | 39 to 82 |
+| Double every 8 s only if the memory limit requested the checkpoint | 172; 173 | 94, 58, 58, 46; 99, 70, 72, 141 | 48 to 120 |
+| The same, and do not pace it while a processor is idle | 138; 174 | 75, 89, 52, 55; 71, 69, 80, 78 | 44 to 97 |
+
+The bottleneck is CPU: the load leaves about one of the 8 cores, and the logins' rows must be written, either in a burst or over the following seconds.
+
+There is a second cause on a host that steals CPU time. A node that has never measured a short round trip stops its deltas in the pause after the logins, and needs two seconds to resume them.
+The first pair on a new guest had worst windows of 1,212 ms with that and 291 ms without. It did not occur in the later runs, so the two attempts on deltas had nothing to gain there.
+
 ## What it costs
 
 - A declined handoff takes six rounds instead of five.
@@ -67,5 +111,7 @@ Splits in a row at `--round-trip 40ms`, with the checker passing:
 |---|---|---|---|
 | `contended --scale 0.02`, 10 debits/s | 1.0 to 4.3 s | 1.1 to 4.2 s | 1.0 to 1.6 s |
 | 1,000 payments/s and 250 debits/s | the second split had not ended after 39 s | | 1.1 to 1.4 s |
+
+Twelve later splits in a row, under `contended --scale 0.02` on a quiet host, took 1.1 to 1.3 s each, and the checker passed.
 
 `TestSplitOutwaitsSlowRoundsButNotASilentShard` fails with the fixed timeout.

@@ -54,6 +54,33 @@ One run each, on a 32-core machine with a load average of 40 to 100 from other j
 
 In the second run's profiles, all gRPC handlers and writers took 0.4% of the nodes' CPU. Both replays include the logins. At the second speed, the default of 6 hours between bases at 60,000 actions/s takes at most about 70 minutes to replay.
 
+### At 60,000 actions/s
+
+`bench peak --stored-scale 0 --ledger-cpus 8-27 --bot-cpus 0-7 --duration 30s --skip-verification` on an otherwise idle 32-core AMD EPYC guest, alternating, with new seeds.
+`meridian backup --follow` and SeaweedFS 4.18, whose data was in memory, ran as processes on the cores 28 to 31. The base was complete by about the start of the load.
+
+| Backup | p99, ms | Worst window, ms | Ledger CPU, µs an action |
+|---|---|---|---|
+| None | 12.7, 11.5, 12.2 | 18.3, 12.4, 13.4 | 132, 123, 119 |
+| To the S3 store | 12.5, 12.4, 12.4 | 13.7, 14.3, 14.3 | 129, 130, 124 |
+| `--with-continuous-backup`, to the nodes' own disk | 12.1 | 13.2 | 116 |
+
+The median p99 rose by 2%, and the worst pair by 8%. In the last run, the latest cut that could be restored was at most 1.44 s old.
+In another, SIGKILL ended all nodes and the backup at once, after 22 s of load, and the nodes' directories were deleted. The restore from the store took 8.5 s, lacked the last 0.35 s,
+and passed the audit of 48 million items.
+
+A later commit was measured with `--base-interval 1s`, so that a base was being transferred throughout. Each took 26 to 28 s, which by default recurs every 6 hours.
+
+| Backup | p99, ms | p99 of the median second, ms | Worst window, ms |
+|---|---|---|---|
+| None | 13.2, 10.8 | 10.4, 10.5 | 17.4, 11.5 |
+| Bases and increments to the S3 store | 12.4, 12.5 | 11.5, 11.9 | 14.2, 14.3 |
+
+The two pairs differ by -7% and +15%, and their median seconds by 10% and 13%. So a base costs about 1 ms, which is at the limit of 10% while it lasts. No lower `--rate-limit` was tried.
+A loss of the cluster during a base cost 0.38 s, and that restore also passed the audit.
+
+A new SeaweedFS accepts no large object for about 20 s after its start. The first trials took that for a fault of the backup.
+
 ## Checks
 
 Removing each of these makes a test fail:

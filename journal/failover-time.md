@@ -43,3 +43,17 @@ process's memory before it closes its sockets. A helper process that shares the 
 does nothing for a machine that fails.
 
 **`quorum-loss` is not limited by elections.** Its shards commit about 1 s after the restart begins. The rest is the backlog.
+
+## On a quiet machine
+
+`peak --stored-scale 0` on 3 nodes and 32 cores. The figures are `leaderless_seconds` of the slowest shard, in ms. `machine-loss --duration 40s` had 103 after the kill, 268 after the pause and 267 after the cut.
+Three variants had two kills each:
+
+| Variant | Resident, a node | Peers see the close after | New leaders after | `leaderless_seconds` | Longest stall |
+|---|---|---|---|---|---|
+| Unchanged, 60,000/s | 8.9 GB | 92, 71 | 98, 77 | 118, 100 | 112 |
+| Heartbeats every 8 ms, and an election timeout of 35 to 70 ms | 8.9 GB | 82, 62 | 39, 40 | 104, 70 | 45 |
+| `--scale 0.02 --rate 20000` | 1.5 GB | 10, 12 | 13, 15 | 22, 26 | 26 |
+
+**The bottleneck is the kernel, which frees about 1 GB in 9 ms before it closes the sockets.** The election takes 3 to 6 ms. The short timeout meets the target, but the pauses of separate machines would cause elections, so it was not kept.
+`leaderless_seconds` counts only actions that were due after the process had ended, so it includes that time in any case.

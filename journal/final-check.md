@@ -1,3 +1,139 @@
+# The repeat after the fixes of the backlog and the load monitor
+
+This check is of `15068c7`, with the [method, promises and plans](#method) of the earlier ones. B and then A ran once each, unchanged, and A had `--with-notifications`.
+**No record has a violation, and no run left a call of `peak` unanswered or lost a session. Every partial failure met its target. The power loss of all machines missed its target by a factor of two.**
+
+| Run | Duration | Seed | Checked | Notifications | Detours | Contended seed | Checked | Notifications | Unknown (committed) | Stale leases rejected |
+|---|---|---|---|---|---|---|---|---|---|---|
+| B | 135 s | 3815966091 | 18,869,871 | | 2 | 20386 | 82,552 | 8,715 | 578 (376) | 4,912 |
+| A | 175 s | 2472029645 | 23,770,521 | 1,223,692, no gap | 32 | 31839 | 87,737 | 9,782 | 744 (485) | 5,762 |
+
+| Promise | Result |
+|---|---|
+| 1. Durability, and at most once | Held in all four records. B has the power losses and the old disk |
+| 2. One owner and conserved totals; 3. one serial order and linearizable reads | Held in all four. The audits of `peak` covered 48.5 million items each |
+| 4. No commit under a superseded lease | Held, with 10,674 rejections for a stale lease |
+| 5. No fork, and the other shards continue | No fork. No fault was aimed at the majority of only some shards |
+| A minority of wrong clocks moves no timestamp, and is named | Held in A. Both nodes logged their offset, and its end |
+| Notifications are exact, once, in order, and complete or with a gap | Held in the three records that have them |
+| The backlog drains oldest first | Only roughly: see below |
+
+| Run | Fault | Longest wait, s | Before | Target (2 s unless stated) |
+|---|---|---|---|---|
+| B | Power loss of one node; of another; a return with an old disk | 0.73; 0.80; 0.71 | 0.86; 0.77; 0.71 | Met |
+| B | Power loss of all machines, 5.5 s | **30.4** | 44.8 | 15.5: **missed** |
+| A | A rack cannot send, 20 s | 1.15 | 1.52 | Met |
+| A | A rack cannot receive, 20 s | 1.10 | 12.6 | Met |
+| A | One cut link | 0.52 | 0.61 | Met |
+| A | 20% loss of all that one machine sends | 1.11 | 3.52 | Met |
+| A | A paused node; a slow disk | 1.26; 0.66 | 1.28; 0.74 | Met |
+| A | A clock a year ahead; another a year behind | 0.36; 0.32 | 0.26; 0.26 | Met |
+
+**One run does not show that the 12.6 s and the 3.52 s are fixed.** Their causes [were never proved](busy-processors.md), and earlier code also met both targets in some runs.
+
+**B's 30.4 s is a slow start and then a backlog.** Every shard had elected a leader 1.9 s after the last start, but the longest stall of a shard was 13.8 s with the outage, and the cluster committed less than the offered rate until
+about 8 s after the restart. It then committed 64,000 to 122,000 actions/s for 23 s. The backlog ended 3 s before the load did, so this figure, unlike the previous two, does not depend on the load's end.
+
+Older calls now tend to finish first, but not strictly. Of the calls of the outage's first second, the median waited 14.4 s, the p99 26.3 s and the slowest 30.4 s. That one was answered 10 s after the median new call
+was back under 0.3 s. So both the stall and the order of the slowest calls keep the target out of reach.
+
+**Not checked:** plans G and Q; the C++ SDK and a rolling upgrade on separate machines; gRPC; 5 replicas; later commits.
+
+## Review of changed tests
+
+Rules of the checker and the load monitor were removed one at a time through `go build -overlay`, to see whether a test fails. The conformance tests and the sorted gaps were only read.
+
+| Change | Verdict |
+|---|---|
+| `0f692a8`: the checker's rule for settled orders | Stricter in one way: an order that is named without its proceeds is a violation. It accepts more in one, as the docs say: goods may precede earlier money while money stays payable. It does not check that the wallet was full. The simulator catches all three planted bugs of settlements. No case of the rule's test failed without the condition that money stays payable: **added** one |
+| `9be9f1a`: a stored rejection is checked on the leases of every attempt | Correct. It adds accounts to examine, and still needs a guard that fails on the named account, for an attempt with the same body that was sent before the rejection first returned. The scenario fails without it, and the checker catches a cause that only a later retry has. The record that prompted it is lost; these runs had no such report |
+| `1c417a1`: the drivers generate large payloads | As strict. The test compares all 1.5 MB with its own copy after both directions, and the oversized request must still fail |
+| `06338d0`: the paused instance is tested first | The same assertions and limits, under an easier workload: no abandoned sessions start the documented grace period. `TestGracePeriodEndsIfAllInstancesAreDead` and `TestDeadMinorityExpiresAfterOneTimeout` test that period, but not through an SDK |
+| `d47bfe6`: an earlier subscription stays open | **Weaker.** The assertions are unchanged, but the setup now avoids a real gap, which had failed 15 of 44 runs: a resumption just after the cluster's first subscription. A gap loses nothing silently, but the docs did not list this cause. They now do. **The gap remains, and no test is aimed at it** |
+| `e62a8a4`: `expectReceived` sorts the gaps | As strict for the promise, which gives gaps no order. A missing, extra or repeated range still fails, and notifications are not sorted |
+| `e95ee1c`, `944aff8`: the load monitor | As strict. The second monitor is needed because a fast network is now remembered, and no expected value changed. Of 10 removed rules, 3 failed no test: deltas before the first round trip, the decay of `busyFraction`, and its restart. **Added** assertions that catch each |
+
+# The check of notifications, congestion and the backlog
+
+This check is of `8b1d119`, with the [method, promises and plans](#method) of the earlier ones. Each run ran once. A and Q had `--with-notifications`, and the contended traffic now has subscribers in every run.
+Q is new: both one-way partitions, and then one machine of each rack is cut off from all others for 8 s. D only diagnoses B: a power loss of all machines, without an old disk, under a profiler.
+**No run left a call of `peak` unanswered or lost a session, and A, B, G and Q had no violation. D had one report, very probably the checker's own error. Four targets for waits were missed.**
+
+| Run | Duration | Seed | Checked | Notifications | Detours | Contended seed | Checked | Notifications | Unknown (committed) | Stale leases rejected |
+|---|---|---|---|---|---|---|---|---|---|---|
+| A | 175 s | 1684310886 | 24,102,519 | 1,216,938, no gap | 28 | 2810 | 77,092 | 9,267 | 977 (527) | 4,948 |
+| B | 135 s | 3941987045 | 18,870,260 | | 2 | 29402 | 81,321 | 8,481 | 732 (538) | 4,740 |
+| G | 45 s | 2871402912 | 7,641,300 | | 0 | 25773 | 33,270 | 3,446 | 267 (211) | 1,973 |
+| Q | 80 s | 959782702 | 11,991,023 | 563,393, no gap | 10 | 12514 | 54,376 | 5,225 | 1,698 (275) | 3,408 |
+| D | 75 s | 2661873433 | Audit only | | 0 | 8135 | 44,192, **one report** | 4,946 | 380 (260) | |
+
+| Run | Fault | Longest wait, s | Before | Target (2 s unless stated) |
+|---|---|---|---|---|
+| A; Q | A rack cannot send, 20 s; 12 s | 1.52; 1.12 | 1.06 | Met |
+| A; Q | A rack cannot receive, 20 s; 10 s | **12.6**, and **2.39** after it healed; 1.00 | 5.47 | **Missed** in A |
+| A | One cut link | 0.61 | 0.63 | Met |
+| A | 20% loss of all that one machine sends | **3.52** | 1.25 | **Missed** |
+| A | A paused node; a slow disk | 1.28; 0.74 | 0.73; 0.80 | Met |
+| A | A clock a year ahead; another a year behind. Both nodes logged their offset, and its end | 0.26; 0.26 | 0.24; 0.14 | Met |
+| B | Power loss of one node; of another; a return with an old disk | 0.86; 0.77; 0.71 | 0.65; 0.68; 0.67 | Met |
+| B; D | Power loss of all machines, 5.6 s; 5.7 s | **44.8**; **40.4** | 33.0 | 15.6: **missed** |
+| G | Power loss of one node beside a machine of 280 Mbit/s | 1.00 | 42.2 | Met |
+| Q | Some shards have no majority for 8.1 s | 11.2. New calls were normal within 2 s of the return, and **all after 5.2 s** | Not run | Normal in 3 s: **missed** |
+
+During Q's outage the other shards committed 20,000 to 24,000 actions/s. A shard committed nothing for 8.4 s, and the contended traffic got 2,354 `NO_QUORUM`.
+
+**D's report** was an `ACCOUNT_FROZEN` for account 6, in answer to an action that does not name it. That action's second lease had an extreme value for its account, as the traffic's altered retries have. A retry gets the
+stored rejection of the first attempt, whose leases may differ, and the checker looked only at the retry's accounts. `sendRetryWithOtherLease` gives the same report without the checker's fix, and none with it.
+**D's record was not copied before the machines were released, so the first attempt was not seen, and the record was not checked again.**
+
+**A's 12.6 s is not explained.** Every shard had a leader 0.7 s after the cut, but the cluster committed 28,000 to 44,000 actions/s for 5 s, and the backlog took 8 s more. Two nodes led four shards each,
+and the recovery began when each moved one. One of those transfers failed after its messages took 0.3 s, which suggests an overloaded machine. The cut came 1 s after five other transfers.
+Q sampled the nodes' metrics and did not repeat it: both nodes were isolated within 0.8 s, their clients had closed their connections about 2 s later, and no machine used over 71% of its CPU.
+The 3.52 s and the 2.39 s coincide with changes of path. In both, the p99 of those seconds stayed under 0.4 s.
+
+**The power loss of all machines is slower than before, and its figures may be too low**: in B and in D, the slowest call of nearly every second was answered only about when the load ended. So the backlog does not drain
+oldest first across the cluster, although D committed 66,000 to 105,000 actions/s for the last 25 s. Which shard or node held those calls is unknown.
+
+- The longest stall of a shard was 18.8 s in B and 15.6 s in D, with the outage. That alone uses up the target.
+- In B, one node took 10 s to open one of its six shards, and 1 s for the others. After a reboot a shard waits for all its voters, so it had no leader meanwhile. D did not repeat that, and the cause is unknown.
+- In D's first 7 s, replay took 45% of the nodes' CPU time, and loading accounts was 44% of that. TLS handshakes took 6%. One machine lost 20% of its time to steal.
+
+**Not checked:** the C++ SDK, which has no recorder, and a rolling upgrade, on separate machines; gRPC; 5 replicas; later commits. The nodes' round trip is above the limit for deltas, and their share was not measured.
+
+## What judges each new promise
+
+| Promise | Judged by |
+|---|---|
+| Notifications are exact, once, in order, and complete or with a gap | The checker's `notifications`. **Added** to the contended traffic, whose leases change all the time |
+| A request ID has at most one result with a session and one without; equal bodies commit once | `at-most-once`. **Added** `shareRequestID`, which catches a planted second commit of an equal body |
+| `get_item` and `list_orders` are linearizable although they start from a hint | `real-time-order` and `serial-order`. **Added** `queryAfterOrder` |
+| A rolling upgrade and its rollback lose nothing | `TestRollingUpgradeKeepsEveryPromise`, on one machine, now with that traffic |
+| The C++ SDK follows the rules of the Go SDK | The conformance suite only. The checker never sees its calls |
+| Replicas are equal whether deltas are on or off | The simulator, which switches them during a run and compares digests |
+| The backlog drains oldest first | Tests of one client and the overload simulation. It did not hold in B and D |
+
+The new traffic found another false report of the checker: a lost action, when `resolve_request.without_session` returned the result of a body that a session had also sent. It is fixed.
+`TestRandomTrafficAcrossUpgradeKeepsEveryPromise`, which runs only on request, failed because it made no record of the CLI's `ticket_scan`. It now does, and passes.
+
+## Tests changed since `a3c38c8`
+
+Up to `8b1d119`. Apart from renames and added tests or assertions, these changed.
+
+| Change | Verdict |
+|---|---|
+| `af5ca98`: `acknowledge-before-fsync` awaits the loss of synced log frames | As strict for this bug, which seed 1 catches. Three planted bugs still need the comparison of entries. No entry awaits the checker's `durability` by name |
+| `17bd6bd`: the cluster's time may be that of the slowest clock after a cut | The exception is documented, but applied whenever a node's cut began without the time. **Repaired**: only once the wait for the fallback has begun. Of 400 seeds, 32 cuts began so and one reached that wait. 2,000 seeds pass |
+| `718dc1e`: up to three times the quick seeds run until every required event has occurred | As strict for the product: the first seeds always run, each further one is checked, and every event must occur. It no longer notices an event that becomes three times as rare |
+| `34d4ae5`: `TestBacklogIsSentOldestFirstAfterTheOutage` | It left the first quarter of the answers unchecked. **Repaired** for all but the newest calls, which the reserved tokens now send out of turn |
+| `TestConnectionsTakeTurnsOfOneQuantum` | It no longer asserted that each request is queued. **Repaired** |
+| Three disabled admission rules name other tests | As strict: each of them fails without its rule |
+| The checker accepts two records of one request ID | Only with different bodies, of which one has a session, as the docs say. It does not judge a lookup or a plain resolution of such an ID |
+
+## The README
+
+From a fresh clone of `3287de8` on two shared cores, with the binary installed outside it, `demo`, `dev`, the example, `inspect` and `audit` worked as written. `demo` took 66 s with its build.
+`go test ./...` took 18 minutes, and 55 packages passed. Six failed when the machine's disk filled up and its build cache was deleted. Those six then passed on the same cores.
+
 # The repeat after the fixes of detours and replay
 
 This check is of `aaec82e`, with the method, promises and plans A and B of [the previous check](#the-check-of-routing-admission-and-detours). Each run ran once, on new machines.

@@ -76,3 +76,14 @@ One run each, with the *small* world, from the [independent check](final-check.m
 That maximum of 35,000/s is an estimate. [journal/overload.md](overload.md) and [journal/metastable-overload.md](metastable-overload.md) have runs at three times a measured one, on a quarter of the world.
 
 `peak --duration 600s --skip-verification` on 12 cores, on an earlier commit, had no election, and its memory stayed within 2%.
+
+## Distance from the roofline
+
+[The manual](../docs/performance.md#roofline) has the limits.
+
+| Resource | Use | Distance |
+|---|---|---|
+| System calls | 1.1 to 1.3 writes a batch ([method](client-protocol.md)) | near |
+| Memory latency | 21 to 23 µs for applying an action, at a quarter of the size ([method](apply-path.md)) | 1.4 times |
+| Memory size | 4.2 GB resident under a limit of 4 GiB | 5 times |
+| Disk | 1.3 kB written an action by the three nodes: 380 MB/s at 300,000/s | |

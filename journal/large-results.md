@@ -52,3 +52,53 @@ the bystanders' p99 was 10 to 25 ms without any large request, so only large dif
 | 2,000 withdrawals, pages and lookups in it: CPU, two runs | 1.6; 1.6 s | 1.4; 1.4 s |
 
 `TestLargeViewsOfAReadAreNotLogged` and `TestLargeMoveTravelsInPartsAcrossRestarts` fail with their mechanism disabled.
+
+## On a quiet host
+
+[path-costs.md](../docs/path-costs.md#one-caller-beside-the-players) has the figures. Three cases miss the bystanders' p99 of 50 ms. Variants ran side by side.
+
+| Case | Attempt | Bystanders' p99 without it; with it, in ms |
+|---|---|---|
+| 12 moves, two runs | Size the vote's buffer at once | 135, 133; 136, 131 |
+| | Index the plan's rows in `hashtable` instead of a map | 135, 133; 134, 130 |
+| | Do not merge pages with large attributes until they are empty | 135, 133; 124, 132 |
+| Reads of 21 MB | **Send a frame in parts of 512 KiB, one in each cycle of the event loop** | 80; 60 |
+| Opening 900,000 sessions | **Count fences toward a shard's memory** | 80; 100. The peak fell from 1,438 to 1,250 MiB, and a restart from 3.2 to 0.8 s. |
+| | **Evict fences in steps** | 123; 121 and 99. In the 8 s afterwards, 37; 22 and 23. |
+
+The three attempts for moves gained nothing. 15fbbcd has them, and they were removed. A move's cost is spread out: on a loaded host each replica executed for about 58 ms, in reading and copying 21 MB of attributes into the plan,
+the vote, the parts, the pages and the history. No one of them takes more than a quarter. The bottleneck is that the attributes move with their items, in one step of each shard.
+
+The next two sections have further attempts. Four clusters ran side by side on 8 cores each, with probes that logged every step above 8 ms.
+
+### Reads of 21 MB
+
+Each run has 50 reads. **The target of 50 ms is met in some runs only.**
+
+| Attempt | Bottleneck | Bystanders' p99 of each run, ms | 10 reads, s |
+|---|---|---|---|
+| None | | 53; 77; 44; 58 | 1.6 to 1.9 |
+| **Copy the fetched views into the response without decoding them** | Decoding and encoding took 25 ms a read on a loaded host | 93; 73 | 1.6 to 1.7 |
+| **The SDK allocates a frame above 4 MiB at once** | Its buffer grew in steps of a quarter | 19; 65 | 1.2 to 1.4 |
+| **Both** | | 22; 18; 212; 81; 52 | 0.8 to 1.1 |
+| Both, and the gateway copies the response outside its connection's mutex. Not kept. | The event loop waits for that mutex | 104; 64 | 0.9 to 1.1 |
+| Diagnosis: no change but 256 MiB of live heap in the client's process | | 21; on a loaded host 21 and 21 | 0.9 to 1.3 |
+
+The remaining bottleneck is the collector of the benchmark's own process, which holds both the reader and the bystanders. Its live heap is smaller than one response: a run had about 130
+collections, against 26 to 47 with the larger heap. On a loaded host a timer in that process was up to 127 ms late, and one in a node at most 14 ms. A reader in a process of its own was not measured.
+
+With both changes, 90 reads appended 72 MB of records to the three logs, or 208 MB with the padding of their writes. That includes about 34,000 actions of the bystanders. The results had 1.9 GB.
+
+### Opening 900,000 sessions
+
+Each row adds to the one before. **Without the last, the target of 50 ms is missed.**
+
+| Attempt | Bottleneck | Bystanders' p99 of two runs, ms | Their maximum, ms |
+|---|---|---|---|
+| None | | 112; 151 | 233; 665 |
+| **Keep the sessions sorted between checkpoints** | The start of a checkpoint sorted and looked up all of them: 58 to 110 ms on average, then 22 to 29, and about 50 in the next row | 67; 124 | 162; 203 |
+| **Do not load a fence that is being replaced** | Lookups of fences in the store took 12% of the CPU | 68; 66 | 200; 188 |
+| Count a fence as 640 bytes instead of 160, so that checkpoints come sooner. Not yet adopted. | Growing a table of up to 400,000 fences took up to 900 ms, and collections took 18% of the CPU | 41; 30 | 128; 84 |
+
+Counting only a changed fence as 640 bytes gave 34, 36 and 39 ms on a slower host, where no change gave 45, and maxima of 90 to 131 ms against 639. It was dropped because
+`TestFencesCountTowardTheMemoryThatStartsACheckpoint` fails with it.

@@ -20,6 +20,7 @@ that it joined with may have expired. An address is only a hint: the certificate
 ## The image
 
 **The Dockerfile has not been built**, and the `docker` commands and the Kubernetes settings of docs/containers.md have not been run: no container engine was available.
+Debian's Buildah 1.28 reads the file, but stops at its first line, because the machine had no container registry for `golang:1.26`.
 The build's commands were run by hand, and gave a root of 52 MB. Three nodes then ran in it as user 65532, with `unshare --root`, a bind mount as the volume, and a private network.
 
 | step | result |

@@ -23,8 +23,21 @@ disk. A probe of the declared address comes first, so that a copy does not displ
 It costs one synced file when a peer's new lineage is first seen, shared by concurrent handshakes, and up to 1 s at a start after a
 reboot if the declared address drops packets. A failed write of that file is logged and repeated, and does not refuse the peer: a node must restart on a full disk.
 
-The fence is not in the recovery model or the simulator, which have no second process for a node. With five replicas, or after members
-change, a voter may have met neither process. The copy sends the lineages that its directory lists, which covers that voter once it meets the copy.
+With five replicas, or after members change, a voter may have met neither process. The copy sends the lineages that its directory lists, which covers
+that voter once it meets the copy.
+
+## In the simulator
+
+A node can have a second machine, which gets the frames for its ID. Both run the production registry, under a model of the handshake. Only the seeds with that fault do,
+because the fence drops the frames that outlive a reboot, which the other seeds need. With the fence disabled, a term has two leaderships within the first few seeds.
+
+Modelling it showed that the fence covered only connections. A detour's relay vouched for a frame's source, so the original could vote through a relay that had
+not met the copy, the copy could recover without its peers storing its lineage, and a vote for one could reach the other. A frame on a detour now has 9 bytes more, and 8 for each of its source's
+lineages. Dropping the frames of an unknown lineage would need no list, but would leave a node that reboots during a cut without its detour.
+`TestDetourDoesNotPassTheFence` fails without the header.
+
+Not built: passing lineages on in probe replies and invitations. A peer that has not met the copy, or has lost its file, still accepts the original until it does meet it. That matters only if the
+original has reached no other peer since the takeover, and the two form a quorum. The simulator counts a node with a copy as a lost disk, so with three replicas it does not try that.
 
 ## The first release's position file
 

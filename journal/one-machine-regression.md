@@ -48,3 +48,40 @@ share allocations, and a transaction is decoded only when it starts. The three w
 | `machine-loss` | Longest stall 280; 267 ms. p99 during the kill 59; 46 ms |
 | `quorum-loss` | New calls normal after 2.6; 0.6 s, all after 4.6; 4.6 s |
 | `gray-failures` | Longest wait 1,171; 1,114 ms. Longest stall 761; 789 ms |
+
+[saturation.md](saturation.md) has the causes of the lower throughput and of the unanswered calls.
+
+## Again, at c2b12ad
+
+`peak-uniform --rate 300000 --duration 40s --skip-verification`, alternating, in this order. Every run committed 299,900/s and passed the audit, with no election and no unanswered call.
+
+| Build | Seed | p50, ms | p99, ms | Worst window, ms | CPU, µs | Resident, GB a node | Wait for the host's CPUs, s |
+|---|---|---|---|---|---|---|---|
+| 6646bba | 1369690576 | 19.6 | 45.6 | 62.5 | 60.7 | 7.6 | 34 |
+| c2b12ad | 291960955 | 18.0 | 53.2 | 101.4 | 64.4 | 8.7 | 5 |
+| 6646bba | 834268570 | 12.4 | 26.5 | 45.8 | 56.9 | 7.6 | 1 |
+| c2b12ad | 2582521274 | 15.8 | 44.0 | 64.8 | 61.5 | 8.7 | 5 |
+| 6646bba | 1624370319 | 14.5 | 53.8 | 74.2 | 57.1 | 7.6 | 4 |
+| c2b12ad | 682244234 | 13.4 | 29.4 | 37.6 | 61.1 | 8.7 | 1 |
+
+**An action costs 8% more CPU, so that target is missed**: the medians are 61.5 and 57.1 µs, and the ranges do not overlap. The medians of the worst window are level, at 65 and 62 ms, and
+each build met 50 ms once. The larger resident size matches the heap's population a quarter beyond its goal, up to the memory limit.
+
+### Looking for the 8%
+
+Four clusters ran side by side on shared cores of a guest with a load average of 50, three times: `peak-uniform --scale 0.1 --rate 30000 --duration 40s`, with `GOMAXPROCS=3` and
+`--memory-limit 1GiB`. Their p99 was 0.1 to 12 s, so only the CPU within one column is comparable.
+
+| Build | CPU, µs an action | | |
+|---|---|---|---|
+| 6646bba | 103.8 | 97.8 | 125.4 |
+| f91c02a | 111.3 | 110.7 | 134.7 |
+| With checkpoints every 30 s instead of 15 | 109.4 | 107.7 | 135.4 |
+| With the accounts' own hash table again | 113.4 | 111.8 | 140.5 |
+
+The gap reproduces. Checkpoints explain at most a quarter of it, and the hash table none, so nothing was changed. With three processors `GOMAXPROCS` cannot fall, so that rule is not needed for the gap.
+
+One pair of profiles on that guest, at 40,000/s, had 66 s of samples for 6646bba and 76 s for f91c02a. Executing entries took 20.1 against 24.9 s, spread over many functions, and writing to clients 3.6 against 6.2 s.
+Neither was traced further, and the second may belong to that smaller scale. The heap's population, the batch limit and notifications were not measured alone.
+
+`peak` at 240,000/s then ran three times on f496354, for 30 s without the checker. p50, p99 and the worst window were 11.3, 34.8 and 43.5 ms; 12.5, 29.6 and 45.6; and 15.6, 77.3 and 91.6, at 62, 70 and 65 µs. A node had 8.17 GB resident.

@@ -18,6 +18,8 @@ disk had run for 26 s before it, won shards 2 and 6, and kept them. They show no
 | Transfer the leadership 1 s after a voter has applied the leader's barrier | Chosen. The target has nothing to replay, so the rule cannot return the leadership. The delay keeps a leader that has almost finished. |
 | Rank candidates by their checkpoints | Not built. It changes the vote messages, and does not know which replica replays fastest. |
 
+The interval is [now 15 s](outage-backlog.md), and a leader with a long replay transfers at once.
+
 A start now logs each replay's `checkpoint_index` and `commit_index`.
 
 ## Evidence

@@ -230,10 +230,15 @@ other changes of that time. Later, at a load above 100 and with 23% more events,
 | 11,090,000 to 11,099,999 | `0101cd1` | 0 |
 
 Of the 100,000 seeds from 11,000,000, 16 failed, by five causes. The 40,000 from `83edb85` on ran with all the fixes.
+The 100,000 from 12,000,000 then ran on one commit, `a3c38c8`, and **none failed**: 10.8 billion events and 391 simulated hours, in 25 hours of CPU.
+On `f496354`, which has notifications and copied nodes too, `simulator mutate` caught every planted bug, and the 5,000 seeds from 40,000,000 passed.
 
 At `c2c083e`, `simulator mutate` caught 56 of 57 planted bugs. `book-keeps-expired-orders` had not shown its violation after 3,314 seeds, when the run was stopped; 5 had failed in another way.
 The clients now read a book four more times just before an order expires, and it was caught after 558 seeds. That is one sample.
 On the code of `8c2696d`, all 61 entries of the list were then caught, that one after 588 seeds, and seeds 1 to 3,500 passed without a planted bug.
+
+`acknowledge-before-fsync` had been caught by chance. It awaited two replicas that apply different entries, which one seed of the first 200 showed at `a3c38c8`, none of 780 others there,
+and none of 5,000 at `2325ab7`. In over a fifth of the seeds the cluster does not recover from the lost frames instead. The entry now awaits that loss itself. Three other planted bugs still need the comparison of entries.
 
 ### What failed
 

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -13,6 +14,7 @@ import (
 	"google.golang.org/grpc"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/base/protocol"
 )
 
 func newStatusCommand() *cobra.Command {
@@ -64,8 +66,9 @@ func printStatus(output io.Writer, status *meridianv1.ClusterStatus) error {
 		summary = "SEALED and commits no more actions. For reads it is " + summary
 	}
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprintf(table, "Cluster %s is %s.\n\n", status.ClusterId, summary)
-	fmt.Fprintln(table, "NODE\tSTATE\tADDRESS\tMACHINE\tRACK\tREPLICAS\tLEADERS\tCONNECTIONS\tMEMORY\tFREE DISK\tSYNC")
+	fmt.Fprintf(table, "Cluster %s is %s.\n", status.ClusterId, summary)
+	fmt.Fprintf(table, "It is at protocol version %d.\n\n", cmp.Or(status.ActiveProtocolVersion, protocol.FirstReleaseVersion))
+	fmt.Fprintln(table, "NODE\tSTATE\tADDRESS\tMACHINE\tRACK\tREPLICAS\tLEADERS\tCONNECTIONS\tMEMORY\tFREE DISK\tSYNC\tPROTOCOL\tRELEASE")
 	for _, node := range status.Nodes {
 		state, usage := formatEnum(node.State, "NODE_STATE_"), "-\t-\t-\t-"
 		if node.Live {
@@ -74,8 +77,9 @@ func printStatus(output io.Writer, status *meridianv1.ClusterStatus) error {
 		} else {
 			state += ", DOWN"
 		}
-		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%s\t%d\t%d\t%s\n", node.Id, state, node.Location.GetClientAddress(),
-			node.Location.GetMachine(), node.Location.GetRack(), node.ReplicaCount, node.LeaderCount, usage)
+		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%s\t%d\t%d\t%s\t%d\t%s\n", node.Id, state, node.Location.GetClientAddress(),
+			node.Location.GetMachine(), node.Location.GetRack(), node.ReplicaCount, node.LeaderCount, usage,
+			cmp.Or(node.Binary.GetProtocolVersion(), protocol.FirstReleaseVersion), cmp.Or(node.Binary.GetRelease(), "-"))
 	}
 	fmt.Fprintln(table, "\nSHARD\tSLOTS\tLEADER\tTERM\tCOMMIT\tLAG\tTOLERATES\tREPLICAS")
 	for _, shard := range status.Shards {

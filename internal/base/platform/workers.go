@@ -2,64 +2,75 @@ package platform
 
 import "sync"
 
-// workerPool runs the background tasks. Its goroutines persist, so a task does not have to grow a new stack.
-type workerPool struct {
-	maxCount int
+// WorkerPool runs tasks on goroutines that persist, so that a task does not have to grow a new stack. It
+// reuses the most recently idle goroutine first, whose stack is the likeliest to be in the CPU cache.
+type WorkerPool[Task any] struct {
+	// RunTask is called for each task.
+	RunTask func(Task)
+	// MaxCount is the number of workers from which a task waits for one. MaxIdleCount is the number that are kept without a task.
+	MaxCount, MaxIdleCount int
 
-	mutex sync.Mutex
-	count int
-	// idle holds the channels of the workers without a task. The last has the warmest stack.
-	idle []chan func()
+	running sync.WaitGroup
+	mutex   sync.Mutex
+	count   int
+	// idle holds the channels of the workers without a task.
+	idle []chan Task
 	// tasks wait for a worker.
-	tasks    []func()
+	tasks    []Task
 	isClosed bool
 }
 
-// RunInBackground implements Runtime.
-func (s *System) RunInBackground(task func()) {
-	p := &s.workers
+// Submit starts or queues task without blocking. After Close it discards task, and returns false.
+func (p *WorkerPool[Task]) Submit(task Task) (isAccepted bool) {
+	var assigned chan Task
 	p.mutex.Lock()
-	defer p.mutex.Unlock()
+	isAccepted = !p.isClosed
 	switch last := len(p.idle) - 1; {
-	case p.isClosed:
+	case !isAccepted:
 	case last >= 0:
-		p.idle[last] <- task
-		p.idle = p.idle[:last]
-	case p.count < p.maxCount:
-		p.count++
-		assigned := make(chan func(), 1)
-		assigned <- task
-		s.running.Go(func() { s.runWorker(assigned) })
+		assigned, p.idle = p.idle[last], p.idle[:last]
+	case p.count < p.MaxCount:
+		assigned = p.startWorker()
 	default:
 		p.tasks = append(p.tasks, task)
 	}
-}
-
-func (s *System) runWorker(assigned chan func()) {
-	for task := range assigned {
-		if !s.stopped.Load() {
-			task()
-		}
-		s.workers.assignNextTask(assigned)
+	p.mutex.Unlock()
+	if assigned != nil {
+		assigned <- task
 	}
+	return isAccepted
 }
 
-func (p *workerPool) assignNextTask(assigned chan func()) {
+func (p *WorkerPool[Task]) startWorker() chan Task {
+	assigned := make(chan Task, 1)
+	p.count++
+	p.running.Go(func() {
+		for task := range assigned {
+			p.RunTask(task)
+			p.assignNextTask(assigned)
+		}
+	})
+	return assigned
+}
+
+func (p *WorkerPool[Task]) assignNextTask(assigned chan Task) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	switch {
-	case p.isClosed:
-		close(assigned)
-	case len(p.tasks) > 0:
+	case !p.isClosed && len(p.tasks) > 0:
 		assigned <- p.tasks[0]
-		p.tasks[0], p.tasks = nil, p.tasks[1:]
-	default:
+		clear(p.tasks[:1])
+		p.tasks = p.tasks[1:]
+	case !p.isClosed && len(p.idle) < p.MaxIdleCount:
 		p.idle = append(p.idle, assigned)
+	default:
+		p.count--
+		close(assigned)
 	}
 }
 
-// close ends each worker after its present task.
-func (p *workerPool) close() {
+// Close ends each worker after its present task, and discards the tasks that wait for one.
+func (p *WorkerPool[Task]) Close() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for _, assigned := range p.idle {
@@ -67,3 +78,6 @@ func (p *workerPool) close() {
 	}
 	p.idle, p.isClosed = nil, true
 }
+
+// Wait follows Close, and returns when every worker has ended.
+func (p *WorkerPool[Task]) Wait() { p.running.Wait() }

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/dovetailforge/meridian/internal/admin/localcluster"
+	"github.com/dovetailforge/meridian/internal/base/platform"
 	"github.com/dovetailforge/meridian/internal/bench/bot"
 )
 
@@ -52,7 +53,7 @@ func (r *run) startBot(load assignment, replacement *bot.Replacement) (*botProce
 		process.recordPath = ""
 	}
 	spec := bot.Spec{
-		Workload: r.Workload, Seed: r.Seed ^ uint64(r.workers.index)<<48 ^ uint64(len(r.bots))<<32, Protocol: r.Protocol,
+		Workload: r.Workload, Seed: r.Seed ^ uint64(r.workers.index)<<48 ^ uint64(len(r.bots))<<32, Protocol: r.Protocol, Subscribes: r.WithNotifications,
 		InstanceCredentials: r.target.instance, ServiceCredentials: r.target.service,
 		Locations: load.locations, ServiceClients: load.serviceClients,
 		RecordPath: process.recordPath, SamplePath: process.samplePath, Replacement: replacement,
@@ -140,11 +141,8 @@ func waitForEvent(ctx context.Context, event <-chan struct{}) error {
 	return context.Cause(ctx)
 }
 
-// sleep waits for delay or until ctx ends.
+// sleep is platform.Sleep with the cause of the end of ctx as its error.
 func sleep(ctx context.Context, delay time.Duration) error {
-	select {
-	case <-time.After(delay):
-	case <-ctx.Done():
-	}
+	_ = platform.Sleep(ctx, delay)
 	return context.Cause(ctx)
 }

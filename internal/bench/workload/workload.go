@@ -194,6 +194,7 @@ const (
 	CutOutbound     = "cut_outbound"
 	CutInbound      = "cut_inbound"
 	LosePackets     = "lose_packets"
+	LimitBandwidth  = "limit_bandwidth"
 	SlowDisk        = "slow_disk"
 	KillInstances   = "kill_instances"
 	FreezeInstance  = "freeze_instance"
@@ -202,7 +203,7 @@ const (
 
 // The types of the faults that act on ledger nodes and on bot processes.
 var (
-	nodeFaultTypes     = []string{KillNodes, PauseNodes, IsolateNodes, CutOutbound, CutInbound, LosePackets, SlowDisk}
+	nodeFaultTypes     = []string{KillNodes, PauseNodes, IsolateNodes, CutOutbound, CutInbound, LosePackets, LimitBandwidth, SlowDisk}
 	instanceFaultTypes = []string{KillInstances, FreezeInstance, TakeOverPlayers}
 )
 
@@ -210,6 +211,7 @@ var (
 const (
 	TargetMostLeaders   = "most_leaders"
 	TargetLeaderPair    = "leader_pair"
+	TargetFollower      = "follower"
 	TargetRack          = "rack"
 	TargetShardMajority = "shard_majority"
 	TargetAll           = "all"
@@ -224,6 +226,8 @@ type Fault struct {
 	Target string `yaml:"target"`
 	// LossFraction is the share of its packets that a LosePackets fault loses, or a cut, where 0 means all.
 	LossFraction float64 `yaml:"loss_fraction"`
+	// MegabitsPerSecond is the limit of a LimitBandwidth fault, in each direction.
+	MegabitsPerSecond float64 `yaml:"megabits_per_second"`
 	// SyncDelay is what a SlowDisk fault adds to each sync.
 	SyncDelay time.Duration `yaml:"sync_delay"`
 	// InstanceCount and ElsewhereFraction apply to KillInstances.

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/base/codec"
 	"github.com/dovetailforge/meridian/internal/base/platform"
 	"github.com/dovetailforge/meridian/internal/cluster/routing"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
@@ -37,7 +38,7 @@ type Service struct {
 
 // NewService returns a Service that reaches the shards through cluster.
 func NewService(cluster routing.Cluster, runtime platform.Runtime) *Service {
-	return &Service{cluster: cluster, runtime: runtime, concurrency: maxConcurrentShardCount, sleep: waitFor}
+	return &Service{cluster: cluster, runtime: runtime, concurrency: maxConcurrentShardCount, sleep: platform.Sleep}
 }
 
 // NewSequentialService returns a Service for the simulator. Each of its queries calls cluster.Submit and
@@ -58,7 +59,7 @@ func (s *Service) AppendResponse(ctx context.Context, buffer []byte, request *me
 	case *meridianv1.Request_ListOrders:
 		// It makes only reads, which always get a reply by their deadline.
 		service.deadline = s.runtime.MonotonicTime() + timeout
-		return appendMessage(buffer, service.Handle(context.WithoutCancel(ctx), request))
+		return codec.AppendProto(buffer, service.Handle(context.WithoutCancel(ctx), request))
 	case *meridianv1.Request_ListHistory, *meridianv1.Request_GetItem:
 		ctx, service.decoder = context.WithoutCancel(ctx), decoderPool.Get().(*history.Decoder)
 		defer decoderPool.Put(service.decoder)
@@ -66,14 +67,7 @@ func (s *Service) AppendResponse(ctx context.Context, buffer []byte, request *me
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	return appendMessage(buffer, service.Handle(ctx, request))
-}
-
-func appendMessage(buffer []byte, response *meridianv1.Response) []byte {
-	size := response.SizeVT()
-	buffer = slices.Grow(buffer, size)[:len(buffer)+size]
-	_, _ = response.MarshalToSizedBufferVT(buffer[len(buffer)-size:]) // It has no failure path for these messages.
-	return buffer
+	return codec.AppendProto(buffer, service.Handle(ctx, request))
 }
 
 // Handle validates and answers a ListOrders, GetItem, ListHistory, GetTransaction or GetProvenance
@@ -188,11 +182,21 @@ func (s *Service) submitCalls(ctx context.Context, calls ...routing.Call) ([][]b
 	return sink.payloads, nil
 }
 
+// consistency says whether a shard confirms its leadership before it answers.
+type consistency bool
+
+const (
+	consistencyLinearizable consistency = false
+	// consistencyHint saves a round trip. The answer may be outdated, so it only says where to look.
+	consistencyHint consistency = true
+)
+
 // target says which shard runs a shardRequest, and when.
 type target struct {
-	slot    command.Slot
-	class   routing.Class
-	barrier command.Barrier
+	slot        command.Slot
+	class       routing.Class
+	barrier     command.Barrier
+	consistency consistency
 	// account is that of command.BarrierAccount.
 	account uint64
 	// timestamp is that of command.BarrierAdvance and command.BarrierClosed.
@@ -211,6 +215,7 @@ func makeAccountTarget(account uint64) target {
 func (s *Service) queryShard(ctx context.Context, to target, request shardRequest) (*shardReply, error) {
 	query := command.Command{
 		Type: command.TypeQuery, Slot: to.slot, Barrier: to.barrier, Actor: to.account, Number: uint64(to.timestamp), Payload: request.encode(),
+		Flag: to.consistency == consistencyHint,
 	}
 	payloads, err := s.submitCalls(ctx, routing.Call{Slot: to.slot, Class: to.class, Payload: query.Append(make([]byte, 0, 128))})
 	if err != nil {
@@ -240,7 +245,7 @@ type readCompiler struct {
 var compilerPool = sync.Pool{New: func() any { return new(readCompiler) }}
 
 // submitReads runs reads concurrently and returns their responses, or the first error.
-func (s *Service) submitReads(ctx context.Context, reads ...*meridianv1.Read) ([]*meridianv1.Response, error) {
+func (s *Service) submitReads(ctx context.Context, level consistency, reads ...*meridianv1.Read) ([]*meridianv1.Response, error) {
 	compiler := compilerPool.Get().(*readCompiler)
 	calls := make([]routing.Call, len(reads))
 	for index, read := range reads {
@@ -249,6 +254,7 @@ func (s *Service) submitReads(ctx context.Context, reads ...*meridianv1.Read) ([
 		if refusal != nil {
 			return nil, requestError{refusal}
 		}
+		compiled.Flag = level == consistencyHint
 		compiler.encoded = compiled.Append(compiler.encoded[:0])
 		calls[index] = routing.Call{Slot: compiled.Slot, Class: routing.ClassInteractive, Commodity: compiled.Order.Commodity, Payload: bytes.Clone(compiler.encoded)}
 	}
@@ -272,7 +278,7 @@ func (s *Service) submitReads(ctx context.Context, reads ...*meridianv1.Read) ([
 
 // readAccount runs a linearizable read of one account, and returns its view and timestamp.
 func (s *Service) readAccount(ctx context.Context, query *meridianv1.AccountQuery) (*meridianv1.AccountView, int64, error) {
-	responses, err := s.submitReads(ctx, &meridianv1.Read{Accounts: []*meridianv1.AccountQuery{query}})
+	responses, err := s.submitReads(ctx, consistencyLinearizable, &meridianv1.Read{Accounts: []*meridianv1.AccountQuery{query}})
 	if err != nil {
 		return nil, 0, err
 	}

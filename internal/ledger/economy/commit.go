@@ -26,7 +26,9 @@ func (e *Economy) Commit(
 ) (deliveredItemID uint64) {
 	m := &e.committer
 	m.command, m.plan, m.effects = c, plan, effects
-	e.loadLegs(plan)
+	if e.loadLegs(plan); e.listsHolders {
+		e.listHolders(c, plan)
+	}
 	switch {
 	case c.Type == command.TypeTransaction && len(plan.vote.shipments)+len(plan.vote.placements) == 0:
 		m.commitOperations(&plan.vote)

@@ -14,6 +14,7 @@ import (
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
+	"github.com/dovetailforge/meridian/internal/base/platform"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 )
 
@@ -160,9 +161,7 @@ func retryAttempt(ctx context.Context, attempt func() error) error {
 		if err == nil || isPermanent(err) || time.Since(start) > retryTimeout {
 			return err
 		}
-		select {
-		case <-time.After(retryInterval):
-		case <-ctx.Done():
+		if platform.Sleep(ctx, retryInterval) != nil {
 			return errors.Join(ctx.Err(), err)
 		}
 	}

@@ -15,6 +15,7 @@ import (
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/api/wire"
+	"github.com/dovetailforge/meridian/internal/base/platform"
 )
 
 const (
@@ -186,10 +187,8 @@ func (s healthService) Watch(_ *grpc_health_v1.HealthCheckRequest, stream grpc_h
 			}
 			sent = current
 		}
-		select {
-		case <-time.After(healthWatchInterval):
-		case <-stream.Context().Done():
-			return stream.Context().Err()
+		if err := platform.Sleep(stream.Context(), healthWatchInterval); err != nil {
+			return err
 		}
 	}
 }

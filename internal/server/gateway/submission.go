@@ -35,15 +35,19 @@ type submission struct {
 	calls    []routing.Call
 	// dequeued is the scratch space of releaseRequests.
 	dequeued []admission.QueuedRequest
+	// collected describes the requests in collectedBatch, which are about to join the queue together.
+	collected      admission.Request
+	collectedBatch []byte
 }
 
 // currentBatch describes the batch that a submission is reading.
 type currentBatch struct {
-	exchange                      *exchange
-	batchIndex                    uint32
-	arrivalTime                   time.Duration
+	exchange   *exchange
+	batchIndex uint32
+	// startTime is arrivalTime, or for a batch with isDequeued, when it left the queue.
+	arrivalTime, startTime        time.Duration
 	requestCount, overloadedCount int64
-	hasQueuedRequests             bool
+	hasQueuedRequests, isDequeued bool
 }
 
 var submissionPool = sync.Pool{New: func() any { return &submission{} }}
@@ -67,6 +71,7 @@ func (e *exchange) submitRequest(request *meridianv1.Request) {
 	defer s.finish()
 	s.beginBatch(e)
 	encoded, _ := request.MarshalVT() // MarshalVT has no failure path for these messages.
+	s.requestCount++
 	s.addRequest(encoded, false)
 	s.endBatch()
 }
@@ -79,13 +84,15 @@ func (e *exchange) submitBatch(batch []byte) error {
 }
 
 func (s *submission) beginBatch(e *exchange) {
-	s.currentBatch = currentBatch{exchange: e, arrivalTime: s.gateway.options.Runtime.MonotonicTime()}
+	now := s.gateway.options.Runtime.MonotonicTime()
+	s.currentBatch = currentBatch{exchange: e, arrivalTime: now, startTime: now}
 	s.gateway.admission.UpdateLimit(s.arrivalTime)
 	s.gateway.messageRate.update(s.arrivalTime, &s.gateway.counters)
 	s.batchIndex = e.openBatch(pendingBatch{arrivalTime: s.arrivalTime}, 0)
 }
 
 func (s *submission) endBatch() {
+	s.queueCollectedRequests()
 	if s.hasQueuedRequests {
 		notifyChannel(s.gateway.releaser.wakeup)
 	}
@@ -118,7 +125,10 @@ func (s *submission) addBatch(e *exchange, batch []byte, mayBlock bool) error {
 		if !requests.Scan() || requests.Number > wire.DeferredRequestsField || requests.Type != protowire.BytesType {
 			return fmt.Errorf("request batch, element %d: %w", index, wire.ErrMalformed)
 		}
-		s.addRequest(requests.Bytes, requests.Number == wire.DeferredRequestsField)
+		s.requestCount++
+		if isDeferred := requests.Number == wire.DeferredRequestsField; isDeferred || !e.admission.IsQueueing() || !s.collectRequest(requests.Bytes) {
+			s.addRequest(requests.Bytes, isDeferred)
+		}
 	}
 	return nil
 }
@@ -143,10 +153,8 @@ func (s *submission) decodeRequest(encoded []byte, skipsTransaction bool) (*meri
 // addRequest checks a request in the documented order of precedence, and answers, queues or starts it.
 func (s *submission) addRequest(encoded []byte, isDeferred bool) {
 	e := s.exchange
-	s.requestCount++
-	// Admission does not look into a transaction, and a queued request is decoded again when it starts.
-	expectsQueue := isDeferred || e.admission.IsQueueing()
-	request, failure := s.decodeRequest(encoded, expectsQueue)
+	// Admission does not look into a transaction, and a deferred request is decoded again when it leaves the queue.
+	request, failure := s.decodeRequest(encoded, isDeferred)
 	if failure != nil {
 		e.refuseRequest(peekTag(encoded), encodeFailure(failure))
 		return
@@ -156,12 +164,12 @@ func (s *submission) addRequest(encoded []byte, isDeferred bool) {
 		return
 	}
 	description := describeRequest(request, len(encoded), isDeferred)
-	switch token, decision := e.admitRequest(s.batchIndex, &description, encoded); decision {
+	switch token, decision := e.admitRequest(&s.currentBatch, &description, encoded); decision {
 	case admission.DecisionStart:
-		if expectsQueue {
-			s.startEncodedRequest(encoded, &description, token, s.arrivalTime)
+		if isDeferred {
+			s.startEncodedRequest(encoded, &description, token)
 		} else {
-			s.startRequest(request, &description, token, s.arrivalTime)
+			s.startRequest(request, &description, token)
 		}
 	case admission.DecisionQueue:
 		s.hasQueuedRequests = true
@@ -175,19 +183,21 @@ func (s *submission) addRequest(encoded []byte, isDeferred bool) {
 }
 
 // startEncodedRequest is startRequest for a request whose transaction has not been decoded.
-func (s *submission) startEncodedRequest(encoded []byte, description *admission.Request, token uint64, now time.Duration) {
+func (s *submission) startEncodedRequest(encoded []byte, description *admission.Request, token uint64) {
 	if request, failure := s.decodeRequest(encoded, false); failure != nil {
 		s.exchange.finishRequest(token, encodeFailure(failure), false)
 	} else {
-		s.startRequest(request, description, token, now)
+		s.startRequest(request, description, token)
 	}
 }
 
 // startRequest starts the query or adds the call of an admitted request.
-func (s *submission) startRequest(request *meridianv1.Request, description *admission.Request, token uint64, now time.Duration) {
+func (s *submission) startRequest(request *meridianv1.Request, description *admission.Request, token uint64) {
 	e, deadline := s.exchange, s.arrivalTime+description.Timeout
 	if isQuery(request) {
-		e.gateway.queries.startQuery(queryTask{e, token, request, deadline - now})
+		e.gateway.startQuery(queryTask{e, token, request, deadline - s.startTime})
+	} else if body, isSubscribe := request.Body.(*meridianv1.Request_Subscribe); isSubscribe {
+		e.startSubscription(body.Subscribe, token)
 	} else if failure := s.addCall(request, routing.Call{Class: description.Class, Deadline: deadline, Sink: e, Token: token}); failure != nil {
 		e.finishRequest(token, encodeFailure(failure), false)
 	}

@@ -89,10 +89,8 @@ func (p *process) findPeers(ctx context.Context) {
 		return
 	}
 	for round := 0; len(seeds) > 0; round++ {
-		select {
-		case <-ctx.Done():
+		if platform.Sleep(ctx, rendezvousInterval) != nil {
 			return
-		case <-time.After(rendezvousInterval):
 		}
 		if p.core.Agent().HasReachedLeader() {
 			return

@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/dovetailforge/meridian/internal/base/platform"
 	"github.com/dovetailforge/meridian/internal/storage/history"
 )
 
@@ -104,7 +105,7 @@ func Start(ctx context.Context, config Config, logger *slog.Logger) (*Archiver, 
 		WaitBeforeRetry: func(err error) bool {
 			archiver.FailureCount.Add(1)
 			logger.Error("a shard waits for the archive to check a repeated request ID", "error", err)
-			return waitFor(ctx, pollInterval)
+			return platform.Sleep(ctx, pollInterval) == nil
 		},
 	}
 	go archiver.advanceArchive(ctx, logger)
@@ -112,7 +113,7 @@ func Start(ctx context.Context, config Config, logger *slog.Logger) (*Archiver, 
 }
 
 func (a *Archiver) advanceArchive(ctx context.Context, logger *slog.Logger) {
-	for delay := pollInterval; waitFor(ctx, delay); {
+	for delay := pollInterval; platform.Sleep(ctx, delay) == nil; {
 		message := ""
 		switch hasAdvanced, err := a.Archive.Advance(); {
 		case err != nil && ctx.Err() == nil:
@@ -128,13 +129,4 @@ func (a *Archiver) advanceArchive(ctx context.Context, logger *slog.Logger) {
 		}
 		a.lastError.Store(message)
 	}
-}
-
-// waitFor returns true after delay, or false when ctx ends.
-func waitFor(ctx context.Context, delay time.Duration) bool {
-	select {
-	case <-time.After(delay):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
 }

@@ -161,6 +161,7 @@ func recordScenario(t *testing.T) *scenario {
 	run.sendContainers()
 	run.sendClosures()
 	run.sendRetriedDraw()
+	run.sendRetryWithOtherLease()
 	run.sendTickets()
 	run.sendExtremeValues()
 	run.sendLeases()

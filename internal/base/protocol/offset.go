@@ -1,0 +1,5 @@
+//go:build !nextversion
+
+package protocol
+
+const versionOffset = 0

@@ -1,0 +1,131 @@
+#include "retry_scheduler.h"
+
+namespace meridian::internal {
+namespace {
+
+constexpr double kInitialTokenCount = 100, kTokensPerSecond = 4, kTokensPerAnswer = 0.2, kTokensPerAnsweredRetry = 2;
+// How often a call that waits for a token looks for one that an answer has earned.
+constexpr Duration kTokenPollInterval = 100ms;
+// How long after a batch a retry that needs a token waits to join the next one. A message costs a node far more than a request.
+constexpr Duration kBatchDelay = 75ms;
+constexpr Duration kMaxSessionBackoff = 200ms;
+// The age of a call that no ordinary change of leader explains.
+constexpr Duration kMinBacklogAge = 1500ms;
+// The calls in flight from the backlog are at most kMinBacklogWindow, plus its peak size over kBacklogWindowDivisor.
+constexpr std::size_t kMinBacklogWindow = 16, kBacklogWindowDivisor = 16;
+// The last part of the backlog's budget, which is not spent on the oldest calls.
+constexpr int kReservedTokenCount = 8;
+
+// Session calls, and the first retries after a change of leader, need no token.
+bool is_retry_free(const Call& call) {
+  return call.kind == CallKind::kSession || (call.result.attempt_count <= 2 && call.last_code == v1::CODE_UNAVAILABLE);
+}
+
+}  // namespace
+
+RetryBudget::RetryBudget(std::size_t max_pending_count)
+    : token_count_(kInitialTokenCount), capacity_(std::max(kInitialTokenCount, static_cast<double>(max_pending_count))) {}
+
+void RetryBudget::add_answer(bool is_retry) {
+  token_count_ = std::min(capacity_, token_count_ + (is_retry ? kTokensPerAnsweredRetry : kTokensPerAnswer));
+}
+
+bool RetryBudget::take_token(Time now, int reserved_count) {
+  const std::chrono::duration<double> elapsed = now - std::exchange(refill_time_, now);
+  token_count_ = std::max(token_count_, std::min(kInitialTokenCount, token_count_ + elapsed.count() * kTokensPerSecond));
+  if (token_count_ < reserved_count + 1) return false;
+  token_count_--;
+  return true;
+}
+
+RetryScheduler::RetryScheduler(CallTable& table, const Options& options)
+    : table_(table), policy_(options.retry), budget_(options.max_pending_count), backlog_budget_(options.max_pending_count) {}
+
+Time RetryScheduler::schedule_retry(Call& call, Time now, Duration retry_after) {
+  Duration backoff = compute_backoff(policy_.min_backoff, policy_.max_backoff, call.result.attempt_count);
+  if (call.kind == CallKind::kSession) backoff = std::min(backoff, kMaxSessionBackoff);
+  const Time retry_time = now + add_jitter(std::max(backoff, retry_after));
+  call.state = CallState::kAwaitingRetry;
+  if (!add_to_backlog(call, now, retry_time)) {
+    (is_retry_free(call) ? free_retries_ : budgeted_retries_).push({retry_time, call.tag, call.result.attempt_count});
+  }
+  return retry_time;
+}
+
+// That includes an overload while the backlog lasts, so that the calls which it displaces keep their order too.
+bool RetryScheduler::is_delayed_by_outage(const Call& call, Time now) const {
+  return call.last_code == v1::CODE_NO_QUORUM ||
+         (now - call.submit_time >= kMinBacklogAge && (call.last_code != v1::CODE_OVERLOADED || !is_backlog_empty()));
+}
+
+bool RetryScheduler::add_to_backlog(Call& call, Time now, Time retry_time) {
+  if (call.backlog_end_time == Time() && call.kind != CallKind::kSession && is_delayed_by_outage(call, now)) {
+    call.backlog_end_time = now + (call.deadline - now) / 4 * 3;
+  }
+  if (retry_time >= call.backlog_end_time) return false;
+  if (is_backlog_empty()) backlog_peak_count_ = 0;
+  call.state = CallState::kAwaitingRetry;
+  backlog_.push({retry_time, call.tag, call.result.attempt_count});
+  backlog_peak_count_ = std::max(backlog_peak_count_, backlog_.size() + backlog_by_age_.size());
+  budgeted_retries_.push({call.backlog_end_time, call.tag, call.result.attempt_count});
+  return true;
+}
+
+void RetryScheduler::add_answer(bool is_retry) {
+  budget_.add_answer(is_retry);
+  backlog_budget_.add_answer(is_retry);
+}
+
+Time RetryScheduler::queue_due_retries(Time now) {
+  const Time next_time = queue_retries(free_retries_, now, nullptr), batch_time = last_batch_time_ + kBatchDelay;
+  if (now >= batch_time) return std::min(next_time, queue_limited_retries(now));
+  return budgeted_retries_.empty() ? next_time : std::min(next_time, batch_time);
+}
+
+void RetryScheduler::queue_retries_for_batch(Time now) {
+  last_batch_time_ = now;
+  queue_limited_retries(now);
+}
+
+Time RetryScheduler::queue_limited_retries(Time now) {
+  const Time next_time = queue_retries(budgeted_retries_, now, &budget_);
+  return std::min(next_time, queue_backlog_retries(now));
+}
+
+Time RetryScheduler::queue_backlog_retries(Time now) {
+  for (; !backlog_.empty(); backlog_.pop()) {
+    const Entry& first = backlog_.top();
+    const Call* call = find_waiting_call(first);
+    if (!call) continue;
+    if (now < first.time) break;
+    backlog_by_due_time_.push(first);
+    backlog_by_age_.push({call->submit_time, first.tag, first.attempt_count});
+  }
+  // A braced list is evaluated in order.
+  return std::min({backlog_.empty() ? kNever : backlog_.top().time,
+                   queue_retries(backlog_by_age_, now, &backlog_budget_, kReservedTokenCount),
+                   queue_retries(backlog_by_due_time_, now, &backlog_budget_)});
+}
+
+Call* RetryScheduler::find_waiting_call(const Entry& entry) {
+  Call* call = table_.find_call(entry.tag);
+  return call && call->state == CallState::kAwaitingRetry && call->result.attempt_count == entry.attempt_count ? call : nullptr;
+}
+
+Time RetryScheduler::queue_retries(Heap& retries, Time now, RetryBudget* budget, int reserved_token_count) {
+  const bool is_backlog = budget == &backlog_budget_;
+  const std::size_t window = kMinBacklogWindow + backlog_peak_count_ / kBacklogWindowDivisor;
+  for (; !retries.empty(); retries.pop()) {
+    const Entry& first = retries.top();
+    Call* call = find_waiting_call(first);
+    if (!call) continue;
+    if (now < first.time) return first.time;
+    if ((is_backlog && table_.get_deferred_count() >= window) || (budget && !budget->take_token(now, reserved_token_count)))
+      return now + kTokenPollInterval;
+    table_.queue_call(*call);
+    if (is_backlog) table_.set_deferred(*call);
+  }
+  return kNever;
+}
+
+}  // namespace meridian::internal
