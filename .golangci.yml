@@ -104,7 +104,6 @@ linters:
             - github.com/dovetailforge/meridian/internal/base/codec$
             - github.com/dovetailforge/meridian/internal/base/memory/
             - github.com/dovetailforge/meridian/internal/base/platform$
-            - github.com/dovetailforge/meridian/internal/base/protocol$
             - github.com/dovetailforge/meridian/internal/ledger/
         checker-imports-nothing-that-it-checks:
           files: ["**/internal/verify/checker/**", "!$test"]

@@ -8,7 +8,7 @@ import (
 
 func TestNewLinkCarriesRenewalFirstAndDefersOldCalls(t *testing.T) {
 	const now = 10 * time.Second
-	c := &Client{timer: time.NewTimer(time.Hour)}
+	c := &Client{}
 	c.initializeRetries()
 	addCall := func(kind callKind, state callState, submitTime time.Duration) (tag uint64) {
 		added := c.table.addCall(1)

@@ -39,7 +39,7 @@ func getCallKind(request *meridianv1.Request) callKind {
 		return kindRepeatedAction
 	case *meridianv1.Request_ResolveRequest:
 		return kindResolve
-	case *meridianv1.Request_OpenSession, *meridianv1.Request_RenewSession, *meridianv1.Request_CloseSession, *meridianv1.Request_Subscribe:
+	case *meridianv1.Request_OpenSession, *meridianv1.Request_RenewSession, *meridianv1.Request_CloseSession:
 		return kindSession
 	}
 	return kindRead

@@ -51,8 +51,6 @@ type Client struct {
 	timerDeadline time.Duration
 	failoverState
 	router router
-	// subscribers holds the live sessions that have SessionOptions.OnNotification.
-	subscribers []*Session
 }
 
 // New returns a client that connects in the background. Calls submitted meanwhile are queued.

@@ -21,8 +21,7 @@ const (
 type completion struct {
 	result  Result
 	handler Handler
-	// callID is 0 without a recorder, and for a batch of notifications.
-	callID uint64
+	callID  uint64
 	// session and fencedRequest are set if the call belongs to a session and has a 3xx code.
 	session       *Session
 	fencedRequest []byte
@@ -65,8 +64,6 @@ func (c *Client) matchResponses(source *link, batch []byte, completions []comple
 		for count = 0; err == nil && count < len(window) && responses.Scan(); {
 			if responses.Number == wire.IsBusyField {
 				c.router.busyEndTime = now + busyDelay
-			} else if responses.Number == wire.NotificationsField {
-				completions = append(completions, completion{result: Result{Encoded: responses.Bytes}, handler: (*notificationHandler)(c)})
 			} else if window[count], err = c.peekAndPrefetch(responses.Bytes); err == nil {
 				count++
 			}

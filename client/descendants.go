@@ -100,7 +100,7 @@ func (c *Client) visitChildren(ctx context.Context, parentID uint64, record *mer
 	if !isBurned || len(record.Result.GetCreatedItemIds()) == 0 {
 		return nil
 	}
-	lookup := &meridianv1.GetTransaction{Actor: record.Actor, RequestId: record.RequestId, TransactionId: record.TransactionId}
+	lookup := &meridianv1.GetTransaction{Actor: record.Actor, RequestId: record.RequestId}
 	response, err := c.Call(ctx, &meridianv1.Request{Body: &meridianv1.Request_GetTransaction{GetTransaction: lookup}})
 	for _, effect := range response.GetTransaction().GetEffects() {
 		if effect.Type == meridianv1.EffectType_EFFECT_TYPE_ITEM_MINTED {

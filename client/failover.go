@@ -9,7 +9,6 @@ import (
 	"time"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
-	"github.com/dovetailforge/meridian/internal/base/platform"
 )
 
 const (
@@ -148,7 +147,6 @@ func (c *Client) replaceLink(next *link) {
 	}
 	c.router.invalidateRoutes()
 	c.resendCalls(now)
-	c.resumeSubscriptions()
 	go c.runLink(next)
 	c.wakeWriter()
 }
@@ -164,9 +162,7 @@ func (c *Client) resendCalls(now time.Duration) {
 			c.queueCall(pending)
 		}
 	}
-	if c.pruneSendQueue(); c.table.pendingCount > 0 {
-		c.armTimer(now, now) // The timer sends the backlog if no batch follows.
-	}
+	c.pruneSendQueue()
 }
 
 func (c *Client) setConnectError(err error) {
@@ -200,7 +196,10 @@ func (c *Client) runConnector(ctx context.Context, addresses []string, stagger t
 		if isCredentialError(err) {
 			c.failCalls(meridianv1.Code_CODE_UNAUTHENTICATED, err.Error(), func(*call) bool { return true })
 		}
-		_ = platform.Sleep(ctx, addJitter(delay)) // If ctx has ended, the next dial fails at once.
+		select {
+		case <-time.After(addJitter(delay)):
+		case <-ctx.Done():
+		}
 		addresses, stagger = c.addresses, outageDialStagger
 	}
 }

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
-	"github.com/dovetailforge/meridian/internal/base/platform"
 )
 
 const (
@@ -26,14 +25,6 @@ const (
 // matches ErrRejected, the action did not commit and never will.
 func (c *Client) Resolve(ctx context.Context, actor uint64, requestID []byte) (*meridianv1.Response, error) {
 	return c.Call(ctx, NewResolve(actor, requestID))
-}
-
-// ResolveAction is Resolve for an action that the caller has sent. It never returns the result of an instance's
-// action for one without a session, so a service whose request IDs are predictable uses it.
-func (c *Client) ResolveAction(ctx context.Context, action *meridianv1.Action) (*meridianv1.Response, error) {
-	request := NewResolve(action.Actor, action.RequestId)
-	request.GetResolveRequest().WithoutSession = action.Session == nil
-	return c.Call(ctx, request)
 }
 
 // ReadAccount is a linearizable read of one account.
@@ -131,7 +122,9 @@ func (c *Client) Feed(ctx context.Context, request *meridianv1.FeedRequest, cons
 		if request.GetStopAtPresent() && time.Now().After(retryDeadline) {
 			return fmt.Errorf("no node of %v has served the feed for %v: %w", c.addresses, finiteFeedRetryTimeout, err)
 		}
-		if platform.Sleep(ctx, addJitter(c.options.Retry.computeBackoff(reader.failureCount))) != nil {
+		select {
+		case <-time.After(addJitter(c.options.Retry.computeBackoff(reader.failureCount))):
+		case <-ctx.Done():
 			return errors.Join(ctx.Err(), err)
 		}
 	}

@@ -25,18 +25,12 @@ type SessionOptions struct {
 	Location uint64
 	// Timeout is how long the session survives without a renewal. The default is 10 s.
 	Timeout time.Duration
-	// OnLeaseLost runs when the ledger refuses an action because this lease is stale, or a notification ends it. It runs
-	// before that handler and under the same rules. The instance must stop using the account's items.
+	// OnLeaseLost runs when the ledger refuses an action because this lease is stale, before the action's
+	// handler and under the same rules. The instance must stop using the account's items.
 	OnLeaseLost func(lease *meridianv1.Lease)
 	// OnRevoked runs once, on its own goroutine, when the session has expired, was replaced or was closed
 	// by someone else, or when its credential is refused. All its leases are lost.
 	OnRevoked func(err error)
-	// OnNotification, if set, subscribes the session. It receives each change that others make to a leased account once, in
-	// that account's order. It runs like a Handler, and may keep notification.
-	OnNotification func(notification *meridianv1.Notification)
-	// OnGap is required with OnNotification, and runs in the same way. The game must read the leased accounts in gap
-	// again, with their status, and may then ignore their notifications up to the read's timestamp.
-	OnGap func(gap Gap)
 }
 
 // Session is one incarnation of a location's instance. It renews itself until it is closed or revoked.
@@ -53,7 +47,6 @@ type Session struct {
 
 	// failedRenewalCount counts the consecutive renewals without a result. Only their handler uses it.
 	failedRenewalCount uint
-	subscription       subscription
 
 	mutex   sync.Mutex
 	err     error
@@ -70,9 +63,6 @@ func (c *Client) OpenSession(ctx context.Context, options SessionOptions) (*Sess
 	if milliseconds := options.Timeout.Milliseconds(); options.Timeout != 0 && (milliseconds < 1 || milliseconds > math.MaxUint32) {
 		return nil, fmt.Errorf("session timeout %v: expected 1 to %d ms", options.Timeout, uint32(math.MaxUint32))
 	}
-	if (options.OnNotification == nil) != (options.OnGap == nil) {
-		return nil, errors.New("session options: expected both OnNotification and OnGap, or neither")
-	}
 	response, err := c.Call(ctx, &meridianv1.Request{Body: &meridianv1.Request_OpenSession{OpenSession: &meridianv1.OpenSession{
 		Location: options.Location, RequestId: NewRequestID(), TimeoutMs: uint32(options.Timeout.Milliseconds()),
 	}}})
@@ -81,12 +71,7 @@ func (c *Client) OpenSession(ctx context.Context, options SessionOptions) (*Sess
 	}
 	options.Timeout = cmp.Or(time.Duration(response.GetSession().GetTimeoutMs())*time.Millisecond, options.Timeout, defaultSessionTimeout)
 	session := &Session{client: c, options: options, result: response.Session, renewalPhase: rand.N(options.Timeout)}
-	if session.scheduleRenewal(); options.OnNotification != nil {
-		if err := session.startSubscription(ctx); err != nil {
-			session.endSession(err) // It has no lease, and expires.
-			return nil, fmt.Errorf("subscribe: %w", err)
-		}
-	}
+	session.scheduleRenewal()
 	return session, nil
 }
 
@@ -142,7 +127,6 @@ func (s *Session) Close(ctx context.Context) error {
 
 // endSession reports whether the session was live.
 func (s *Session) endSession(cause error) bool {
-	s.client.removeSubscriber(s)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.err != nil {
@@ -211,15 +195,9 @@ func (s *Session) reportFence(result Result, encodedRequest []byte) {
 	}
 	account := result.Response().GetError().GetAccount()
 	for _, lease := range request.GetAction().GetLeases() {
-		if lease.Account == account {
-			s.reportLostLease(lease)
+		if lease.Account == account && s.markLeaseLost(lease) {
+			s.options.OnLeaseLost(lease)
 		}
-	}
-}
-
-func (s *Session) reportLostLease(lease *meridianv1.Lease) {
-	if s.options.OnLeaseLost != nil && s.markLeaseLost(lease) {
-		s.options.OnLeaseLost(lease)
 	}
 }
 

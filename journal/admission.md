@@ -1,5 +1,7 @@
 # One admission controller
 
+> The parts of this entry that `git diff a3c38c8 8eb307d` adds describe code that was never released and is not on main, unless a bug's entry says that it was applied again.
+
 This replaces the gateway's part of [overload.md](overload.md) and [metastable-overload.md](metastable-overload.md).
 
 ## Problem

@@ -1,5 +1,7 @@
 # Busy processors and the stall after a cut
 
+> The code that this entry describes is not on main. It is in `8eb307d`, which was never released, and the other hashes here are of commits that were squashed into it.
+
 ## Problem
 
 In run A of [the final check](final-check.md), the cluster committed about 40,000 of 60,000 actions/s for 5 s after a rack had stopped receiving. **The stall was not reproduced, and its cause is not proved.** The logs show:

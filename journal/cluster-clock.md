@@ -1,5 +1,7 @@
 # The cluster's time
 
+> The parts of this entry that `git diff a3c38c8 8eb307d` adds describe code that was never released and is not on main, unless a bug's entry says that it was applied again.
+
 ## Problem
 
 A leader logged its own system time, and every shard observes the timestamps of the others. Under load on 48 machines, one clock that was a year ahead

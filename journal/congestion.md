@@ -1,5 +1,7 @@
 # Congested links and lost frames
 
+> The code that this entry describes is not on main. It is in `8eb307d`, which was never released, and the other hashes here are of commits that were squashed into it.
+
 ## Problem
 
 In run G of [the final check](final-check.md), one of six machines had 280 Mbit/s and another returned from a power loss. Calls waited 42 s, and the nodes

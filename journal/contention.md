@@ -1,5 +1,7 @@
 # A busy wallet that is nearly empty
 
+> The parts of this entry that `git diff a3c38c8 8eb307d` adds describe code that was never released and is not on main, unless a bug's entry says that it was applied again.
+
 ## Problem
 
 With 14,400 payments/s into one wallet and 400 debits/s of most of its balance, the debits' p99 was 150 ms on 24 cores and 24 s on 7, with cores idle.

@@ -1,5 +1,7 @@
 # Continuous backup
 
+> The parts of this entry that `git diff a3c38c8 8eb307d` adds describe code that was never released and is not on main, unless a bug's entry says that it was applied again.
+
 ## The problem
 
 A backup was a full copy, and the history grows by 0.83 TB a day at 60,000 actions/s, so the loss of a cluster cost hours. The goal: at most 10 s

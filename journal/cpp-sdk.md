@@ -1,5 +1,7 @@
 # The C++ SDK and the conformance suite
 
+> The code that this entry describes is not on main. It is in `8eb307d`, which was never released, and the other hashes here are of commits that were squashed into it.
+
 ## Problem
 
 Game servers are written in C++, and a tick must never wait for the ledger. The rules for an SDK were prose, checked only by tests inside the Go package.

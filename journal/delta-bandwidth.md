@@ -1,5 +1,7 @@
 # What limited 12 and 48 machines
 
+> The code that this entry describes is not on main. It is in `8eb307d`, which was never released, and the other hashes here are of commits that were squashed into it.
+
 **Problem.** At 300,000 actions/s on 12 machines the p99 was seconds, and 48 machines saturated at 860,000/s, with half of the cores idle.
 
 Runs are `peak-uniform --stored-scale 0` on 8-core guests with 4-core load machines, without the checker. *In turn* means that one run switched between the settings every 4 s, and a cell is then the median

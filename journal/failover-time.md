@@ -1,5 +1,7 @@
 # The time of a failover
 
+> The parts of this entry that `git diff a3c38c8 8eb307d` adds describe code that was never released and is not on main, unless a bug's entry says that it was applied again.
+
 ## Problem
 
 A paused leader cost up to 530 ms, against a target of 350, and a killed one 60 ms, against 50. Machines whose round trip has a p99 of 25 ms, with rare pauses of

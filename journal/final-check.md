@@ -1,5 +1,7 @@
 # The repeat after the fixes of the backlog and the load monitor
 
+> The parts of this entry that `git diff a3c38c8 8eb307d` adds describe code that was never released and is not on main, unless a bug's entry says that it was applied again.
+
 This check is of `15068c7`, with the [method, promises and plans](#method) of the earlier ones. B and then A ran once each, unchanged, and A had `--with-notifications`.
 **No record has a violation, and no run left a call of `peak` unanswered or lost a session. Every partial failure met its target. The power loss of all machines missed its target by a factor of two.**
 

@@ -1,5 +1,7 @@
 # Runs of the first release on one machine
 
+> The parts of this entry that `git diff a3c38c8 8eb307d` adds describe code that was never released and is not on main, unless a bug's entry says that it was applied again.
+
 Its `peak` is now called `peak-uniform`. [one-machine-regression.md](one-machine-regression.md) has later runs.
 
 The machine is a 32-core AMD EPYC guest with one virtual disk, whose host has other tenants. Three nodes with 12 shards

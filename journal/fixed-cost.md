@@ -1,5 +1,7 @@
 # The fixed cost of a lightly loaded node
 
+> The code that this entry describes is not on main. It is in `8eb307d`, which was never released, and the other hashes here are of commits that were squashed into it.
+
 **Problem.** At 60,000 actions/s on 48 machines a node used over one core for 1,250 actions a second. The target was half a core, or 400 µs an action.
 
 The [earlier profile](rounds.md) had shown 450 µs, and was misleading: the profiler sees only about half of the CPU time that the kernel charges to the process. The time is spread evenly over Go's

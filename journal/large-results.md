@@ -1,5 +1,7 @@
 # Large results
 
+> The parts of this entry that `git diff a3c38c8 8eb307d` adds describe code that was never released and is not on main, unless a bug's entry says that it was applied again.
+
 ## Problem
 
 A read of 20,000 items with 1 KiB of attributes each has a result of 21 MB. Repeating it grew the logs by 63 MB a read, because the views traveled in votes.

@@ -1,5 +1,7 @@
 # Nodes at new addresses, and containers
 
+> The parts of this entry that `git diff a3c38c8 8eb307d` adds describe code that was never released and is not on main, unless a bug's entry says that it was applied again.
+
 ## Problem
 
 A node learns addresses from the topology, and reports its own to the topology's leader. If all nodes move, no leader can be elected. Three nodes of the first

@@ -1,5 +1,7 @@
 # The published runs on separate machines
 
+> The code that this entry describes is not on main. It is in `8eb307d`, which was never released, and the other hashes here are of commits that were squashed into it.
+
 Machines have 8 cores, and runs last 30 s with `--stored-scale 0`. Cells are p50, p99 and the worst window in ms, then CPU in µs an action. 6646bba ran its `peak`, which is today's `peak-uniform`.
 
 ## 6 and 12 machines

@@ -1,5 +1,7 @@
 # One process for each node ID
 
+> The parts of this entry that `git diff a3c38c8 8eb307d` adds describe code that was never released and is not on main, unless a bug's entry says that it was applied again.
+
 ## Problem
 
 A copy of a data directory has the node's ID, its key and its replica IDs. The copy had no position file, so it recovered as an old disk

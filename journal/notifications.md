@@ -1,5 +1,7 @@
 # Notifications
 
+> The code that this entry describes is not on main. It is in `8eb307d`, which was never released, and the other hashes here are of commits that were squashed into it.
+
 ## Problem
 
 An instance had to poll to learn of a fill, a deposit or a takeover. The feed has no filter, and a node serves 32. The goal was a push within 100 ms of the

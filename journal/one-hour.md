@@ -1,5 +1,7 @@
 # One hour at the game's load
 
+> The code that this entry describes is not on main. It is in `8eb307d`, which was never released, and the other hashes here are of commits that were squashed into it.
+
 **Question.** In a [45-minute run](scale.md#45-minutes) of the first release, the p99 of the median second rose from 44 to 98 ms. Was that the growing history?
 
 `a3c38c8` ran `peak --stored-scale 0` at 60,000 actions/s for an hour on 6 machines, with 3 load machines and without the checker. The audit passed, and there was no election, lost session or unanswered call.

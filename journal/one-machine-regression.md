@@ -1,5 +1,7 @@
 # Is one machine slower than with the first release?
 
+> The parts of this entry that `git diff a3c38c8 8eb307d` adds describe code that was never released and is not on main, unless a bug's entry says that it was applied again.
+
 ## Problem
 
 Over a hundred commits followed 6646bba. At 300,000 actions/s, CPU and the worst window had to be no worse. All runs had `--stored-scale 0`.

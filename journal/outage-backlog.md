@@ -1,5 +1,7 @@
 # The longest wait after an outage
 
+> The code that this entry describes is not on main. It is in `8eb307d`, which was never released, and the other hashes here are of commits that were squashed into it.
+
 ## Problem
 
 In run B of [the final check](final-check.md), a power loss of 5.6 s caused waits of 33 s, against a target of the outage plus 10 s. The calls of its first second finished with the last of the backlog. The causes:

@@ -1,5 +1,7 @@
 # Derived request IDs: closures, tickets and imports
 
+> The parts of this entry that `git diff a3c38c8 8eb307d` adds describe code that was never released and is not on main, unless a bug's entry says that it was applied again.
+
 ## Problem
 
 `import` and `compensate` keep no state: they derive request IDs, and the ledger applies an ID once. In 6646bba that failed in four ways.

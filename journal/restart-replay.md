@@ -1,5 +1,7 @@
 # Bounding the replay after a restart
 
+> The parts of this entry that `git diff a3c38c8 8eb307d` adds describe code that was never released and is not on main, unless a bug's entry says that it was applied again.
+
 ## Problem
 
 In run C of [the final check](final-check.md), a shard committed nothing for 28.5 s around a power loss of all machines. The logs show that a node with an old

@@ -1,5 +1,7 @@
 # Rolling upgrades
 
+> The code that this entry describes is not on main. It is in `8eb307d`, which was never released, and the other hashes here are of commits that were squashed into it.
+
 ## Problem
 
 Nodes refused a peer with another preamble, and a leader always logged entries of its own binary's version. So each new format stopped the whole cluster,

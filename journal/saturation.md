@@ -1,5 +1,7 @@
 # Throughput and latency at saturation
 
+> The code that this entry describes is not on main. It is in `8eb307d`, which was never released, and the other hashes here are of commits that were squashed into it.
+
 ## Problem
 
 [The comparison with the first release](one-machine-regression.md) left three faults. At three times its capacity a cluster committed 18% less. Near its capacity it

@@ -1,5 +1,7 @@
 # Which settlement names an order
 
+> The code that this entry describes is not on main. It is in `8eb307d`, which was never released, and the other hashes here are of commits that were squashed into it.
+
 ## Problem
 
 At 2a89d93, simulator seed 22846 failed: the notification of a `.settlement` delivered 46 money and named no order. The recorded notifications show why.

@@ -1,5 +1,7 @@
 # The deterministic simulator
 
+> The parts of this entry that `git diff a3c38c8 8eb307d` adds describe code that was never released and is not on main, unless a bug's entry says that it was applied again.
+
 ## Problem
 
 The promises must hold under faults whose harmful interleavings are milliseconds wide. Tests on real processes reach

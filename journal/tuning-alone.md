@@ -1,5 +1,7 @@
 # Which tuning pays by itself?
 
+> The code that this entry describes is not on main. It is in `8eb307d`, which was never released, and the other hashes here are of commits that were squashed into it.
+
 ## Problem
 
 Three hand-written hash tables, the raw socket calls in the server and most prefetch calls outside the apply path had no measured gain of their own. Each is worth 1% of the CPU

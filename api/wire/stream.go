@@ -37,19 +37,11 @@ func NewFramedStream(connection io.ReadWriter, maxFrameBytes int) *FramedStream 
 }
 
 // Send implements Stream with one Write. It is safe for concurrent use if that is.
-func (s *FramedStream) Send(batch []byte) error { return s.BeginFrame(len(batch), batch) }
-
-// BeginFrame sends head as the start of a frame of frameBytes. Nothing but ContinueFrame may send until the frame is complete.
-func (s *FramedStream) BeginFrame(frameBytes int, head []byte) error {
+func (s *FramedStream) Send(batch []byte) error {
 	frame := GetBuffer()
 	defer frame.Release()
-	frame.Bytes = append(binary.BigEndian.AppendUint32(frame.Bytes, uint32(frameBytes)), head...)
-	return s.ContinueFrame(frame.Bytes)
-}
-
-// ContinueFrame sends the next part of a frame.
-func (s *FramedStream) ContinueFrame(part []byte) error {
-	_, err := s.connection.Write(part)
+	frame.Bytes = append(binary.BigEndian.AppendUint32(frame.Bytes, uint32(len(batch))), batch...)
+	_, err := s.connection.Write(frame.Bytes)
 	return err
 }
 
@@ -81,15 +73,10 @@ func (s *FramedStream) Receive() ([]byte, error) {
 	return frame[FrameHeaderBytes:], nil
 }
 
-// peekBytes returns the next byteCount bytes. Up to the size of the largest request batch, the buffer grows with the bytes
-// that arrive, not with byteCount. Only a node can send a larger frame, and growing to that in steps would allocate five times its size.
+// peekBytes returns the next byteCount bytes. The buffer grows with the bytes that arrive, not with byteCount.
 func (s *FramedStream) peekBytes(byteCount int) ([]byte, error) {
 	const minReadBytes = 1024
 	input := s.input.Bytes
-	if byteCount > FrameHeaderBytes+MaxRequestBatchBytes && cap(input)-s.inputOffset < byteCount {
-		input, s.inputOffset = append(make([]byte, 0, byteCount+minReadBytes), input[s.inputOffset:]...), 0
-		s.input.Bytes = input
-	}
 	for len(input)-s.inputOffset < byteCount {
 		if s.inputOffset > 0 && cap(input)-len(input) < minReadBytes {
 			input, s.inputOffset = input[:copy(input, input[s.inputOffset:])], 0

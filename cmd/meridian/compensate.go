@@ -47,7 +47,12 @@ func (c *compensation) checkTicket(command *cobra.Command, ledger *client.Client
 	if err != nil {
 		return err
 	}
-	firstAccount, err := c.findFirstAccount(command, ledger, account)
+	var firstAccount uint64
+	if c.isDryRun {
+		_, firstAccount, err = ticket.findRegistration(ctx, ledger)
+	} else {
+		firstAccount, err = ticket.registerAccount(ctx, ledger, account)
+	}
 	if err != nil || isRepeat || firstAccount == 0 || firstAccount == account {
 		return err
 	}
@@ -56,38 +61,9 @@ func (c *compensation) checkTicket(command *cobra.Command, ledger *client.Client
 	}
 	fmt.Fprintf(command.ErrOrStderr(), "Ticket %q was first used for account %d.\n", c.ticket, firstAccount)
 	if !c.isDryRun {
-		_, err = ledger.Call(ctx, ticket.newDeclaration(kindTicketExtension).AddRelatedAccounts(account).Request())
+		_, err = ledger.Call(ctx, ticket.newDeclaration(kindTicketExtension, account))
 	}
 	return err
-}
-
-// findFirstAccount returns the account that the ticket belongs to. A new ticket is bound to account, except in a dry run, which returns 0.
-func (c *compensation) findFirstAccount(command *cobra.Command, ledger *client.Client, account uint64) (uint64, error) {
-	ctx, ticket := command.Context(), c.getTicketID()
-	needsScan, err := needsTicketScan(ctx, c.connection, ledger)
-	if err != nil {
-		return 0, err
-	} else if needsScan {
-		fmt.Fprintln(command.ErrOrStderr(), "Reading the history for the tickets of the first release. After `meridian register-tickets`, or one compensation, no command does.")
-	}
-	if !c.isDryRun {
-		if needsScan {
-			if _, err := registerTickets(ctx, ledger); err != nil {
-				return 0, err
-			}
-		}
-		return ticket.registerAccount(ctx, ledger, account)
-	}
-	_, firstAccount, err := ticket.findRegistration(ctx, ledger)
-	if err == nil && firstAccount == 0 && needsScan {
-		err = visitCompensations(ctx, ledger, func(found ticketID, compensated uint64) error {
-			if found == ticket && firstAccount == 0 {
-				firstAccount = compensated
-			}
-			return nil
-		})
-	}
-	return firstAccount, err
 }
 
 func newCompensateCommand() *cobra.Command {

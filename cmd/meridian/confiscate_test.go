@@ -17,7 +17,7 @@ func TestRevokeLeaseEndsOnlyThatLease(t *testing.T) {
 	r := startCommandRunner(t)
 	instance := r.dialRole("instance")
 	session, cheat := r.checkOutAccount(instance, 42)
-	thirdParty := client.Party{Account: 43, Epoch: r.expectCode(instance, newCheckout(43, session.ID(), newRequestID()), meridianv1.Code_CODE_OK).Action.Epoch}
+	bystander := client.Party{Account: 43, Epoch: r.expectCode(instance, newCheckout(43, session.ID(), newRequestID()), meridianv1.Code_CODE_OK).Action.Epoch}
 	for _, role := range []string{"instance", "service", "reader"} {
 		r.expectOutput("error: .*PERMISSION_DENIED", "revoke-lease 42 --credentials "+r.cluster.CredentialPath(role))
 	}
@@ -25,7 +25,7 @@ func TestRevokeLeaseEndsOnlyThatLease(t *testing.T) {
 
 	r.expectOutput("Revoked epoch 1 of account 42, which location 9 held", "revoke-lease 42")
 	r.expectCode(instance, newLeasedMint(session, cheat), meridianv1.Code_CODE_STALE_LEASE)
-	r.expectCode(instance, newLeasedMint(session, thirdParty), meridianv1.Code_CODE_OK)
+	r.expectCode(instance, newLeasedMint(session, bystander), meridianv1.Code_CODE_OK)
 	r.expectOutput("Account 42 has no live lease", "revoke-lease 42")
 	r.expectOutput(`kind: ".checkout".*operator: "operator"`, "inspect history 42")
 	r.expectCode(instance, newCheckout(42, session.ID(), newRequestID()), meridianv1.Code_CODE_OK)
@@ -40,8 +40,8 @@ func TestConcurrentRevocationsEndAllLeases(t *testing.T) {
 		player := client.Party{Account: account, Epoch: r.expectCode(instance, newCheckout(account, session.ID(), newRequestID()), meridianv1.Code_CODE_OK).Action.Epoch}
 		operator := r.dialRole("operator")
 		revocations.Go(func() {
-			if _, err := operator.RevokeLease(t.Context(), account); err != nil {
-				t.Errorf("RevokeLease(%d): %v", account, err)
+			if _, err := revokeLease(t.Context(), operator, account); err != nil {
+				t.Errorf("revokeLease(%d): %v", account, err)
 			}
 			if _, err := instance.Call(t.Context(), newLeasedMint(session, player)); client.GetCode(err) != meridianv1.Code_CODE_STALE_LEASE {
 				t.Errorf("account %d: error %v, expected a stale lease", account, err)

@@ -9,7 +9,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/dovetailforge/meridian/internal/admin/localcluster"
-	"github.com/dovetailforge/meridian/internal/base/platform"
 )
 
 const (
@@ -53,8 +52,10 @@ func newDevCommand() *cobra.Command {
 func watchCluster(command *cobra.Command, cluster *localcluster.Cluster) error {
 	exited := map[*localcluster.Node]bool{}
 	for len(exited) < len(cluster.Nodes()) {
-		if platform.Sleep(command.Context(), processCheckInterval) != nil {
+		select {
+		case <-command.Context().Done():
 			return nil
+		case <-time.After(processCheckInterval):
 		}
 		for _, node := range cluster.Nodes() {
 			if node.PID() == 0 && !exited[node] {

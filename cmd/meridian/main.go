@@ -39,7 +39,7 @@ func newRootCommand() *cobra.Command {
 	}{
 		{"On this machine:", []*cobra.Command{newDemoCommand(), newDevCommand()}},
 		{"Operations:", []*cobra.Command{
-			newInitCommand(), newNodeCommand(), newStatusCommand(), newConsoleCommand(), newCredentialCommand(), newSplitCommand(), newFinalizeUpgradeCommand(),
+			newInitCommand(), newNodeCommand(), newStatusCommand(), newConsoleCommand(), newCredentialCommand(), newSplitCommand(),
 		}},
 		{"Data:", []*cobra.Command{
 			newImportCommand(), newExportCommand(), newAuditCommand(), newBackupCommand(), newSealCommand(), newRestoreCommand(),

@@ -19,7 +19,7 @@ import (
 )
 
 func newNodeCommand() *cobra.Command {
-	config := node.Config{Release: getRelease()}
+	var config node.Config
 	var joinToken, memoryLimit, scrubRate, logLevel, logFormat string
 	command := &cobra.Command{
 		Use:   "node",

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -14,7 +13,6 @@ import (
 	"google.golang.org/grpc"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
-	"github.com/dovetailforge/meridian/internal/base/protocol"
 )
 
 func newStatusCommand() *cobra.Command {
@@ -66,9 +64,8 @@ func printStatus(output io.Writer, status *meridianv1.ClusterStatus) error {
 		summary = "SEALED and commits no more actions. For reads it is " + summary
 	}
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprintf(table, "Cluster %s is %s.\n", status.ClusterId, summary)
-	fmt.Fprintf(table, "It is at protocol version %d.\n\n", cmp.Or(status.ActiveProtocolVersion, protocol.FirstReleaseVersion))
-	fmt.Fprintln(table, "NODE\tSTATE\tADDRESS\tMACHINE\tRACK\tREPLICAS\tLEADERS\tCONNECTIONS\tMEMORY\tFREE DISK\tSYNC\tPROTOCOL\tRELEASE")
+	fmt.Fprintf(table, "Cluster %s is %s.\n\n", status.ClusterId, summary)
+	fmt.Fprintln(table, "NODE\tSTATE\tADDRESS\tMACHINE\tRACK\tREPLICAS\tLEADERS\tCONNECTIONS\tMEMORY\tFREE DISK\tSYNC")
 	for _, node := range status.Nodes {
 		state, usage := formatEnum(node.State, "NODE_STATE_"), "-\t-\t-\t-"
 		if node.Live {
@@ -77,9 +74,8 @@ func printStatus(output io.Writer, status *meridianv1.ClusterStatus) error {
 		} else {
 			state += ", DOWN"
 		}
-		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%s\t%d\t%d\t%s\t%d\t%s\n", node.Id, state, node.Location.GetClientAddress(),
-			node.Location.GetMachine(), node.Location.GetRack(), node.ReplicaCount, node.LeaderCount, usage,
-			cmp.Or(node.Binary.GetProtocolVersion(), protocol.FirstReleaseVersion), cmp.Or(node.Binary.GetRelease(), "-"))
+		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%s\t%d\t%d\t%s\n", node.Id, state, node.Location.GetClientAddress(),
+			node.Location.GetMachine(), node.Location.GetRack(), node.ReplicaCount, node.LeaderCount, usage)
 	}
 	fmt.Fprintln(table, "\nSHARD\tSLOTS\tLEADER\tTERM\tCOMMIT\tLAG\tTOLERATES\tREPLICAS")
 	for _, shard := range status.Shards {

@@ -5,7 +5,9 @@ import (
 	"fmt"
 
 	"github.com/google/uuid"
+	"github.com/spf13/cobra"
 
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
 	"github.com/dovetailforge/meridian/internal/admin/idempotency"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
@@ -15,7 +17,6 @@ import (
 const (
 	kindTicket          = "ticket"
 	kindTicketExtension = "ticket_extension"
-	kindTicketScan      = "ticket_scan"
 	kindCompensation    = "compensation"
 	kindConfiscation    = "confiscation"
 )
@@ -44,11 +45,11 @@ func (t ticketID) findRegistration(ctx context.Context, ledger *client.Client) (
 	return state, 0, err
 }
 
-// newDeclaration returns a transaction without effects, whose related accounts are those that the ticket is for.
-func (t ticketID) newDeclaration(kind string) *client.Transaction {
+// newDeclaration returns a transaction without effects which records that the ticket is for account.
+func (t ticketID) newDeclaration(kind string, account uint64) *meridianv1.Request {
 	// A transaction needs an operation or a precondition. This claim is never set.
 	return client.NewTransaction(client.Party{Account: command.ReservedAccount}, kind).SetMetadata([]byte(t)).
-		RequireClaim(command.ReservedAccount, command.ReservedAccount, 0)
+		AddRelatedAccounts(account).RequireClaim(command.ReservedAccount, command.ReservedAccount, 0).Request()
 }
 
 // registerAccount binds the ticket to account unless it is bound already, and returns the ticket's first account.
@@ -57,7 +58,7 @@ func (t ticketID) registerAccount(ctx context.Context, ledger *client.Client, ac
 	if err != nil || firstAccount != 0 {
 		return firstAccount, err
 	}
-	request := t.newDeclaration(kindTicket).AddRelatedAccounts(account).Request()
+	request := t.newDeclaration(kindTicket, account)
 	request.GetAction().RequestId = state.RequestID
 	if _, err = ledger.Call(ctx, request); err == nil {
 		return account, nil
@@ -67,4 +68,41 @@ func (t ticketID) registerAccount(ctx context.Context, ledger *client.Client, ac
 		return firstAccount, nil
 	}
 	return 0, fmt.Errorf("register ticket %q: %w", t, err)
+}
+
+func newRegisterTicketsCommand() *cobra.Command {
+	built := &cobra.Command{
+		Use:   "register-tickets",
+		Short: "Bind the tickets that the first release applied to their accounts",
+		Long: "Read the whole history, and bind each ticket to the first account that it compensated, so that compensate\n" +
+			"refuses it for another. Run it once after an upgrade from the first release. It mints nothing and can be repeated.",
+		Args: cobra.NoArgs,
+	}
+	connection := addConnectionFlags(built)
+	built.RunE = func(running *cobra.Command, _ []string) error {
+		ctx, compensationCount := running.Context(), 0
+		ledger, err := connection.dialLedger(ctx)
+		if err != nil {
+			return err
+		}
+		defer ledger.Close()
+		err = ledger.Feed(ctx, &meridianv1.FeedRequest{StopAtPresent: true, SkipImports: true}, func(batch *meridianv1.FeedBatch) error {
+			for _, record := range batch.Records {
+				// A game may use the same kind, but not the same request ID.
+				if ticket := ticketID(record.Metadata); record.Kind == kindCompensation && record.Session == nil &&
+					string(record.RequestId) == string(ticket.makeRequestID(0)) {
+					if _, err := ticket.registerAccount(ctx, ledger, record.Actor); err != nil {
+						return err
+					}
+					compensationCount++
+				}
+			}
+			return nil
+		})
+		if err == nil {
+			fmt.Fprintf(running.OutOrStdout(), "The tickets of %d compensations are registered.\n", compensationCount)
+		}
+		return err
+	}
+	return built
 }

@@ -20,7 +20,6 @@ type ticketFlags struct {
 	money, items     []string
 	reason           uint32
 	isDryRun, asJSON bool
-	connection       *connectionFlags
 }
 
 func (f *ticketFlags) getTicketID() ticketID {
@@ -57,8 +56,7 @@ func (f *ticketFlags) setRequestID(command *cobra.Command, ledger *client.Client
 func (f *ticketFlags) bindCommand(command *cobra.Command, newRequest func(account uint64) (*meridianv1.Request, error),
 	checkTicket func(*cobra.Command, *client.Client, *meridianv1.Request) error,
 ) func(*cobra.Command, []string) error {
-	f.connection = addConnectionFlags(command)
-	set := command.Flags()
+	connection, set := addConnectionFlags(command), command.Flags()
 	set.StringVar(&f.ticket, "ticket", "", "the support ticket's ID")
 	set.BoolVar(&f.isDryRun, "dry-run", false, "print the action and the ticket's earlier use, and change nothing")
 	set.BoolVar(&f.asJSON, "json", false, "print the result as JSON")
@@ -68,7 +66,7 @@ func (f *ticketFlags) bindCommand(command *cobra.Command, newRequest func(accoun
 		if err = errors.Join(parser.err, err); err != nil {
 			return err
 		}
-		ledger, err := f.connection.dialLedger(command.Context())
+		ledger, err := connection.dialLedger(command.Context())
 		if err != nil {
 			return err
 		}

@@ -2,7 +2,6 @@ package main
 
 import (
 	"math"
-	"strings"
 	"sync"
 	"testing"
 
@@ -10,8 +9,6 @@ import (
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
-	"github.com/dovetailforge/meridian/internal/admin/localcluster"
-	"github.com/dovetailforge/meridian/internal/admin/localcluster/clustertest"
 )
 
 // releasedRequestID is the ID that the first release gives the ticket SUP-1881.
@@ -86,23 +83,4 @@ func TestTicketOfFirstReleaseIsNotAppliedAgain(t *testing.T) {
 	r.expectOutput("error: .*belongs to account 1", "compensate 2 --money 1=5 --ticket SUP-1881")
 	r.expectOutput("used for account 1 before.*transaction_id", "compensate 1 --money 1=5 --ticket SUP-1881")
 	r.expectOutput(`balance: 5\n`, "inspect account 1")
-}
-
-func TestTicketOfFirstReleaseIsRefusedForAnotherAccountWithoutRegistration(t *testing.T) {
-	old, backupDirectory := startCommandRunner(t), t.TempDir()
-	if output := old.expectOutput("(?s)(.*)", "compensate 3 --money 1=5 --ticket SUP-3 --dry-run"); strings.Contains(output, "Reading the history") {
-		t.Errorf("output %q, expected no scan in a new cluster", output)
-	}
-	request := client.NewTransaction(client.Party{Account: 1}, "compensation").SetMetadata([]byte("SUP-1881")).MintMoney(1, 1, 5).Request()
-	request.GetAction().RequestId = releasedRequestID[:]
-	old.expectCode(old.dialRole("operator"), request, meridianv1.Code_CODE_OK)
-	old.expectOutput("^Wrote", "backup "+backupDirectory)
-
-	// A restored cluster, like an upgraded one, may hold the first release's history.
-	r := commandRunner{t, clustertest.Start(t, localcluster.Options{RestoreArguments: []string{backupDirectory, "--old-cluster-dead"}})}
-	const mistake = "compensate 2 --money 1=5 --ticket SUP-1881"
-	r.expectOutput("^Reading the history.*error: .*belongs to account 1", mistake+" --dry-run")
-	r.expectOutput("^Reading the history.*error: .*belongs to account 1", mistake)
-	r.expectOutput("^error: .*belongs to account 1", mistake)
-	r.expectOutput(`"wallets": \[\]`, "inspect account 2 --json")
 }

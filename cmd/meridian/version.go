@@ -3,19 +3,14 @@ package main
 import (
 	"cmp"
 	"fmt"
-	"runtime"
 	"runtime/debug"
 
-	"github.com/dovetailforge/meridian/internal/base/protocol"
+	"github.com/dovetailforge/meridian/internal/ledger/shard"
 )
 
-// getRelease returns the module's version, which Go derives from the Git tag or commit, if the build had one.
-func getRelease() string {
-	info, _ := debug.ReadBuildInfo()
-	return cmp.Or(cmp.Or(info, &debug.BuildInfo{}).Main.Version, "(devel)")
-}
-
-// formatVersion describes the build.
+// formatVersion describes the build. Go derives the module's version from the Git tag or commit, if the build had one.
 func formatVersion() string {
-	return fmt.Sprintf("%s (%s, protocol version %d)", getRelease(), runtime.Version(), protocol.Version)
+	info, _ := debug.ReadBuildInfo()
+	info = cmp.Or(info, &debug.BuildInfo{})
+	return fmt.Sprintf("%s (%s, log entry version %d)", cmp.Or(info.Main.Version, "(devel)"), info.GoVersion, shard.EntryVersion)
 }

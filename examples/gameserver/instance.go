@@ -15,80 +15,52 @@ const tickInterval = 50 * time.Millisecond
 
 // instance is one run of a location. Only the goroutine of the game loop changes its fields or writes to output.
 type instance struct {
-	ledger    *client.Client
-	session   *client.Session
-	callbacks client.CallbackQueue
-	output    io.Writer
-	// backOffice and operator may be nil. They stand for other processes.
-	backOffice *backOffice
-	operator   *operator
-
-	miner, buyer            client.Party
-	sortedStackID, hangarID uint64
+	ledger       *client.Client
+	session      *client.Session
+	callbacks    client.CallbackQueue
+	output       io.Writer
+	miner, buyer client.Party
 	// pendingCount counts the actions and tasks without a result.
 	pendingCount int
-	awaited      map[awaitedNotification]bool
 	err          error
 }
 
-func (g *instance) run(ctx context.Context, credentials *client.Credentials) (err error) {
-	if g.ledger, err = client.Dial(ctx, client.Options{Credentials: credentials, ManualFlush: true}); err != nil {
+func runInstance(ctx context.Context, credentialsPath string, hasSharedAccounts bool, output io.Writer) error {
+	ledger, err := dialLedger(ctx, credentialsPath, client.Options{ManualFlush: true})
+	if err != nil {
 		return err
 	}
-	defer g.ledger.Close()
-	if err := g.logIn(ctx); err != nil {
+	defer ledger.Close()
+
+	game := &instance{ledger: ledger, output: output}
+	if err := game.logIn(ctx); err != nil {
 		return err
 	}
-	g.startMining()
-	g.startSorting()
-	g.startCombat()
-	g.startTrading()
-	if g.backOffice != nil {
-		g.startRepair()
-		g.startTask(ctx, g.runExchange)
-		g.startTask(ctx, g.runCourierContract)
-		g.startTask(ctx, g.runIndustryJob)
-		g.awaitNotification(minerAccount, kindGift)
-		g.startTask(ctx, g.backOffice.sendGift)
+	game.startMining()
+	game.startCombat()
+	if hasSharedAccounts {
+		game.startRepair()
+		game.startTask(ctx, game.runExchange)
+		game.startTask(ctx, game.runCourierContract)
+		game.startTask(ctx, game.runIndustryJob)
 	}
-	g.runTicks()
-
-	g.startTask(ctx, g.countDeliveredOre)
-	if g.backOffice != nil {
-		g.startTask(ctx, g.backOffice.chargeBack)
-	}
-	if g.operator != nil {
-		g.startTask(ctx, g.exceedScope)
-		g.awaitNotification(buyerAccount, kindCheckout)
-		g.startTask(ctx, func(ctx context.Context) (string, error) {
-			return g.operator.containCheat(ctx, buyerAccount, g.sortedStackID)
-		})
-	}
-	g.runTicks()
-	// Closing the session ends its leases, which returns the items to their owners.
-	return errors.Join(g.err, g.session.Close(ctx))
-}
-
-// runTicks is the game loop. It returns once every job that was started has ended.
-func (g *instance) runTicks() {
 	ticker := time.NewTicker(tickInterval)
 	defer ticker.Stop()
-	for g.err == nil && g.pendingCount+len(g.awaited) > 0 {
-		g.callbacks.RunCallbacks()
-		g.ledger.Flush() // One write for the whole tick. Nothing in the tick blocks.
+	for game.err == nil && game.pendingCount > 0 {
+		game.callbacks.RunCallbacks()
+		ledger.Flush() // One write for the whole tick. Nothing in the tick blocks.
 		<-ticker.C
 	}
+	// Closing the session ends its leases, which returns the items to their owners.
+	return errors.Join(game.err, game.session.Close(ctx))
 }
 
 func (g *instance) logIn(ctx context.Context) (err error) {
-	g.awaited = map[awaitedNotification]bool{}
-	// The callbacks run on the SDK's goroutines, so each only posts to the game loop.
+	stopGame := func(err error) { g.callbacks.Post(func() { g.err = err }) }
 	g.session, err = g.ledger.OpenSession(ctx, client.SessionOptions{
-		Location:       location,
-		OnNotification: func(n *meridianv1.Notification) { g.callbacks.Post(func() { g.showNotification(n) }) },
-		OnGap:          func(gap client.Gap) { g.callbacks.Post(func() { g.reloadPlayers(ctx, gap) }) },
-		OnLeaseLost:    func(lease *meridianv1.Lease) { g.callbacks.Post(func() { g.disconnectPlayer(lease.Account) }) },
-		OnRevoked:      func(err error) { g.callbacks.Post(func() { g.err = err }) },
+		Location:    location,
+		OnLeaseLost: func(lease *meridianv1.Lease) { stopGame(fmt.Errorf("lost the lease of account %d", lease.Account)) },
+		OnRevoked:   stopGame,
 	})
 	if err != nil {
 		return err
@@ -99,7 +71,7 @@ func (g *instance) logIn(ctx context.Context) (err error) {
 			return err
 		}
 		*party = client.NewParty(lease)
-		if _, err = g.session.Call(ctx, client.NewTransaction(*party, "bounty").MintMoney(account, currency, 2000).Request()); err != nil {
+		if _, err = g.session.Call(ctx, client.NewTransaction(*party, "bounty").MintMoney(account, currency, 1000).Request()); err != nil {
 			return err
 		}
 	}
@@ -114,7 +86,7 @@ func (g *instance) submitAction(request *meridianv1.Request, onCommit func(*meri
 		case client.OutcomeCommitted:
 			onCommit(result.Response().Action)
 		case client.OutcomeRejected:
-			g.err = result.Err() // A real game undoes its prediction instead.
+			fmt.Fprintln(g.output, result.Err())
 		case client.OutcomeUnknown:
 			// The action may have committed. Resolving it gives its result, or ensures that it never commits.
 			action := request.GetAction()

@@ -24,10 +24,6 @@ const (
 // Action is one atomic, durable change. (actor, request_id) takes effect at most once: a retry with
 // the same body returns the original result, whatever its session and leases.
 //
-// An instance cannot use up a service's request ID: the result or the rejection of an action with a session,
-// or of an OpenSession, does not apply to an action without a session that has another body. That action
-// executes, and the ID then has one result for each of the two.
-//
 // An instance sets session and names the actor's lease, except in a Checkout. It may take from,
 // change or set preconditions on only the accounts whose leases it names, and those of
 // Transaction.shared_accounts. To any other account it may

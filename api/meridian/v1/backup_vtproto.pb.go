@@ -74,7 +74,6 @@ func (m *ShardCut) CloneVT() *ShardCut {
 	r.Sealed = m.Sealed
 	r.Index = m.Index
 	r.Time = m.Time
-	r.ProtocolVersion = m.ProtocolVersion
 	if rhs := m.Channels; rhs != nil {
 		tmpContainer := make([]*ChannelCounts, len(rhs))
 		for k, v := range rhs {
@@ -478,9 +477,6 @@ func (this *ShardCut) EqualVT(that *ShardCut) bool {
 		return false
 	}
 	if this.Time != that.Time {
-		return false
-	}
-	if this.ProtocolVersion != that.ProtocolVersion {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1040,11 +1036,6 @@ func (m *ShardCut) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.ProtocolVersion != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ProtocolVersion))
-		i--
-		dAtA[i] = 0x50
 	}
 	if m.Time != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Time))
@@ -1887,9 +1878,6 @@ func (m *ShardCut) SizeVT() (n int) {
 	if m.Time != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Time))
 	}
-	if m.ProtocolVersion != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.ProtocolVersion))
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2625,25 +2613,6 @@ func (m *ShardCut) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Time |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 10:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ProtocolVersion", wireType)
-			}
-			m.ProtocolVersion = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ProtocolVersion |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -624,99 +624,18 @@ func (*RecordBackupResponse) Descriptor() ([]byte, []int) {
 	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{11}
 }
 
-type FinalizeUpgradeRequest struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	ProtocolVersion uint32                 `protobuf:"varint,1,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
-}
-
-func (x *FinalizeUpgradeRequest) Reset() {
-	*x = FinalizeUpgradeRequest{}
-	mi := &file_meridian_v1_cluster_proto_msgTypes[12]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *FinalizeUpgradeRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*FinalizeUpgradeRequest) ProtoMessage() {}
-
-func (x *FinalizeUpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_cluster_proto_msgTypes[12]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use FinalizeUpgradeRequest.ProtoReflect.Descriptor instead.
-func (*FinalizeUpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{12}
-}
-
-func (x *FinalizeUpgradeRequest) GetProtocolVersion() uint32 {
-	if x != nil {
-		return x.ProtocolVersion
-	}
-	return 0
-}
-
-type FinalizeUpgradeResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *FinalizeUpgradeResponse) Reset() {
-	*x = FinalizeUpgradeResponse{}
-	mi := &file_meridian_v1_cluster_proto_msgTypes[13]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *FinalizeUpgradeResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*FinalizeUpgradeResponse) ProtoMessage() {}
-
-func (x *FinalizeUpgradeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_cluster_proto_msgTypes[13]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use FinalizeUpgradeResponse.ProtoReflect.Descriptor instead.
-func (*FinalizeUpgradeResponse) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{13}
-}
-
 type JoinRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Location *NodeLocation          `protobuf:"bytes,1,opt,name=location,proto3" json:"location,omitempty"`
 	// Random, nonzero, and the same in every retry.
-	JoinKey       uint64      `protobuf:"fixed64,2,opt,name=join_key,json=joinKey,proto3" json:"join_key,omitempty"`
-	Binary        *NodeBinary `protobuf:"bytes,3,opt,name=binary,proto3" json:"binary,omitempty"`
+	JoinKey       uint64 `protobuf:"fixed64,2,opt,name=join_key,json=joinKey,proto3" json:"join_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *JoinRequest) Reset() {
 	*x = JoinRequest{}
-	mi := &file_meridian_v1_cluster_proto_msgTypes[14]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -728,7 +647,7 @@ func (x *JoinRequest) String() string {
 func (*JoinRequest) ProtoMessage() {}
 
 func (x *JoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_cluster_proto_msgTypes[14]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -741,7 +660,7 @@ func (x *JoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRequest.ProtoReflect.Descriptor instead.
 func (*JoinRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{14}
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *JoinRequest) GetLocation() *NodeLocation {
@@ -758,13 +677,6 @@ func (x *JoinRequest) GetJoinKey() uint64 {
 	return 0
 }
 
-func (x *JoinRequest) GetBinary() *NodeBinary {
-	if x != nil {
-		return x.Binary
-	}
-	return nil
-}
-
 // NodeIdentity is what a node stores in its data directory when it is created.
 type NodeIdentity struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -778,7 +690,7 @@ type NodeIdentity struct {
 
 func (x *NodeIdentity) Reset() {
 	*x = NodeIdentity{}
-	mi := &file_meridian_v1_cluster_proto_msgTypes[15]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -790,7 +702,7 @@ func (x *NodeIdentity) String() string {
 func (*NodeIdentity) ProtoMessage() {}
 
 func (x *NodeIdentity) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_cluster_proto_msgTypes[15]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -803,7 +715,7 @@ func (x *NodeIdentity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeIdentity.ProtoReflect.Descriptor instead.
 func (*NodeIdentity) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{15}
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *NodeIdentity) GetNode() uint32 {
@@ -835,7 +747,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_meridian_v1_cluster_proto_msgTypes[16]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -847,7 +759,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_cluster_proto_msgTypes[16]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -860,7 +772,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{16}
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 type ClusterStatus struct {
@@ -881,20 +793,14 @@ type ClusterStatus struct {
 	// Every replica and leader is where the topology places it.
 	Settled bool `protobuf:"varint,10,opt,name=settled,proto3" json:"settled,omitempty"`
 	// `meridian seal` has reached at least one shard, which commits no more actions.
-	Sealed bool `protobuf:"varint,11,opt,name=sealed,proto3" json:"sealed,omitempty"`
-	// The protocol version that the nodes write.
-	ActiveProtocolVersion uint32 `protobuf:"varint,16,opt,name=active_protocol_version,json=activeProtocolVersion,proto3" json:"active_protocol_version,omitempty"`
-	// The protocol version that every node's binary must support. It is above the active one while an upgrade is finalized.
-	RequiredProtocolVersion uint32 `protobuf:"varint,17,opt,name=required_protocol_version,json=requiredProtocolVersion,proto3" json:"required_protocol_version,omitempty"`
-	// The cluster was neither created by the first release nor restored, so that release wrote none of its history.
-	LacksFirstReleaseHistory bool `protobuf:"varint,20,opt,name=lacks_first_release_history,json=lacksFirstReleaseHistory,proto3" json:"lacks_first_release_history,omitempty"`
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	Sealed        bool `protobuf:"varint,11,opt,name=sealed,proto3" json:"sealed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_meridian_v1_cluster_proto_msgTypes[17]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -906,7 +812,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_cluster_proto_msgTypes[17]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -919,7 +825,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{17}
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ClusterStatus) GetClusterId() string {
@@ -999,46 +905,23 @@ func (x *ClusterStatus) GetSealed() bool {
 	return false
 }
 
-func (x *ClusterStatus) GetActiveProtocolVersion() uint32 {
-	if x != nil {
-		return x.ActiveProtocolVersion
-	}
-	return 0
-}
-
-func (x *ClusterStatus) GetRequiredProtocolVersion() uint32 {
-	if x != nil {
-		return x.RequiredProtocolVersion
-	}
-	return 0
-}
-
-func (x *ClusterStatus) GetLacksFirstReleaseHistory() bool {
-	if x != nil {
-		return x.LacksFirstReleaseHistory
-	}
-	return false
-}
-
 type NodeStatus struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Id       uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Location *NodeLocation          `protobuf:"bytes,2,opt,name=location,proto3" json:"location,omitempty"`
 	State    NodeState              `protobuf:"varint,3,opt,name=state,proto3,enum=meridian.v1.NodeState" json:"state,omitempty"`
 	// The node answered the poll.
-	Live         bool       `protobuf:"varint,4,opt,name=live,proto3" json:"live,omitempty"`
-	ReplicaCount uint32     `protobuf:"varint,5,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
-	LeaderCount  uint32     `protobuf:"varint,6,opt,name=leader_count,json=leaderCount,proto3" json:"leader_count,omitempty"`
-	Usage        *NodeUsage `protobuf:"bytes,7,opt,name=usage,proto3" json:"usage,omitempty"`
-	// Of a node that is not live, the last that it reported. Unset if it has only run the first release.
-	Binary        *NodeBinary `protobuf:"bytes,16,opt,name=binary,proto3" json:"binary,omitempty"`
+	Live          bool       `protobuf:"varint,4,opt,name=live,proto3" json:"live,omitempty"`
+	ReplicaCount  uint32     `protobuf:"varint,5,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
+	LeaderCount   uint32     `protobuf:"varint,6,opt,name=leader_count,json=leaderCount,proto3" json:"leader_count,omitempty"`
+	Usage         *NodeUsage `protobuf:"bytes,7,opt,name=usage,proto3" json:"usage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_meridian_v1_cluster_proto_msgTypes[18]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1050,7 +933,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_cluster_proto_msgTypes[18]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1063,7 +946,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{18}
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *NodeStatus) GetId() uint32 {
@@ -1115,13 +998,6 @@ func (x *NodeStatus) GetUsage() *NodeUsage {
 	return nil
 }
 
-func (x *NodeStatus) GetBinary() *NodeBinary {
-	if x != nil {
-		return x.Binary
-	}
-	return nil
-}
-
 // GroupStatus describes a shard or the topology group.
 type GroupStatus struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -1145,7 +1021,7 @@ type GroupStatus struct {
 
 func (x *GroupStatus) Reset() {
 	*x = GroupStatus{}
-	mi := &file_meridian_v1_cluster_proto_msgTypes[19]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1157,7 +1033,7 @@ func (x *GroupStatus) String() string {
 func (*GroupStatus) ProtoMessage() {}
 
 func (x *GroupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_cluster_proto_msgTypes[19]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1170,7 +1046,7 @@ func (x *GroupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupStatus.ProtoReflect.Descriptor instead.
 func (*GroupStatus) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{19}
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GroupStatus) GetId() uint32 {
@@ -1257,7 +1133,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_meridian_v1_cluster_proto_msgTypes[20]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1269,7 +1145,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_cluster_proto_msgTypes[20]
+	mi := &file_meridian_v1_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1282,7 +1158,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{20}
+	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReplicaStatus) GetNode() uint32 {
@@ -1349,19 +1225,15 @@ const file_meridian_v1_cluster_proto_rawDesc = "" +
 	"\x05token\x18\x01 \x01(\tR\x05token\",\n" +
 	"\x13RecordBackupRequest\x12\x15\n" +
 	"\x06age_ms\x18\x01 \x01(\x04R\x05ageMs\"\x16\n" +
-	"\x14RecordBackupResponse\"C\n" +
-	"\x16FinalizeUpgradeRequest\x12)\n" +
-	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\"\x19\n" +
-	"\x17FinalizeUpgradeResponse\"\x90\x01\n" +
+	"\x14RecordBackupResponse\"_\n" +
 	"\vJoinRequest\x125\n" +
 	"\blocation\x18\x01 \x01(\v2\x19.meridian.v1.NodeLocationR\blocation\x12\x19\n" +
-	"\bjoin_key\x18\x02 \x01(\x06R\ajoinKey\x12/\n" +
-	"\x06binary\x18\x03 \x01(\v2\x17.meridian.v1.NodeBinaryR\x06binary\"s\n" +
+	"\bjoin_key\x18\x02 \x01(\x06R\ajoinKey\"s\n" +
 	"\fNodeIdentity\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x1c\n" +
 	"\tauthority\x18\x02 \x01(\fR\tauthority\x121\n" +
 	"\btopology\x18\x03 \x01(\v2\x15.meridian.v1.TopologyR\btopology\"\x12\n" +
-	"\x10GetStatusRequest\"\xee\x04\n" +
+	"\x10GetStatusRequest\"\xbb\x03\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12)\n" +
@@ -1375,10 +1247,7 @@ const file_meridian_v1_cluster_proto_rawDesc = "" +
 	"\x0etopology_group\x18\t \x01(\v2\x18.meridian.v1.GroupStatusR\rtopologyGroup\x12\x18\n" +
 	"\asettled\x18\n" +
 	" \x01(\bR\asettled\x12\x16\n" +
-	"\x06sealed\x18\v \x01(\bR\x06sealed\x126\n" +
-	"\x17active_protocol_version\x18\x10 \x01(\rR\x15activeProtocolVersion\x12:\n" +
-	"\x19required_protocol_version\x18\x11 \x01(\rR\x17requiredProtocolVersion\x12=\n" +
-	"\x1blacks_first_release_history\x18\x14 \x01(\bR\x18lacksFirstReleaseHistory\"\xbc\x02\n" +
+	"\x06sealed\x18\v \x01(\bR\x06sealed\"\x8b\x02\n" +
 	"\n" +
 	"NodeStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x125\n" +
@@ -1387,8 +1256,7 @@ const file_meridian_v1_cluster_proto_rawDesc = "" +
 	"\x04live\x18\x04 \x01(\bR\x04live\x12#\n" +
 	"\rreplica_count\x18\x05 \x01(\rR\freplicaCount\x12!\n" +
 	"\fleader_count\x18\x06 \x01(\rR\vleaderCount\x12,\n" +
-	"\x05usage\x18\a \x01(\v2\x16.meridian.v1.NodeUsageR\x05usage\x12/\n" +
-	"\x06binary\x18\x10 \x01(\v2\x17.meridian.v1.NodeBinaryR\x06binary\"\xc7\x02\n" +
+	"\x05usage\x18\a \x01(\v2\x16.meridian.v1.NodeUsageR\x05usage\"\xc7\x02\n" +
 	"\vGroupStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x1d\n" +
 	"\n" +
@@ -1418,15 +1286,14 @@ const file_meridian_v1_cluster_proto_rawDesc = "" +
 	"\x16REPLICA_HEALTH_SUSPECT\x10\x04\x12\x17\n" +
 	"\x13REPLICA_HEALTH_LOST\x10\x052Q\n" +
 	"\aCluster\x12F\n" +
-	"\tGetStatus\x12\x1d.meridian.v1.GetStatusRequest\x1a\x1a.meridian.v1.ClusterStatus2\x8e\x04\n" +
+	"\tGetStatus\x12\x1d.meridian.v1.GetStatusRequest\x1a\x1a.meridian.v1.ClusterStatus2\xb0\x03\n" +
 	"\x05Admin\x12S\n" +
 	"\fSetNodeState\x12 .meridian.v1.SetNodeStateRequest\x1a!.meridian.v1.SetNodeStateResponse\x12P\n" +
 	"\vConfirmDisk\x12\x1f.meridian.v1.ConfirmDiskRequest\x1a .meridian.v1.ConfirmDiskResponse\x12M\n" +
 	"\n" +
 	"SplitShard\x12\x1e.meridian.v1.SplitShardRequest\x1a\x1f.meridian.v1.SplitShardResponse\x12\\\n" +
 	"\x0fCreateJoinToken\x12#.meridian.v1.CreateJoinTokenRequest\x1a$.meridian.v1.CreateJoinTokenResponse\x12S\n" +
-	"\fRecordBackup\x12 .meridian.v1.RecordBackupRequest\x1a!.meridian.v1.RecordBackupResponse\x12\\\n" +
-	"\x0fFinalizeUpgrade\x12#.meridian.v1.FinalizeUpgradeRequest\x1a$.meridian.v1.FinalizeUpgradeResponse2\x9a\x01\n" +
+	"\fRecordBackup\x12 .meridian.v1.RecordBackupRequest\x1a!.meridian.v1.RecordBackupResponse2\x9a\x01\n" +
 	"\n" +
 	"Membership\x12;\n" +
 	"\x04Join\x12\x18.meridian.v1.JoinRequest\x1a\x19.meridian.v1.NodeIdentity\x12O\n" +
@@ -1445,7 +1312,7 @@ func file_meridian_v1_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_meridian_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_meridian_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_meridian_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_meridian_v1_cluster_proto_goTypes = []any{
 	(ReplicaHealth)(0),              // 0: meridian.v1.ReplicaHealth
 	(*PeerAddresses)(nil),           // 1: meridian.v1.PeerAddresses
@@ -1460,59 +1327,52 @@ var file_meridian_v1_cluster_proto_goTypes = []any{
 	(*CreateJoinTokenResponse)(nil), // 10: meridian.v1.CreateJoinTokenResponse
 	(*RecordBackupRequest)(nil),     // 11: meridian.v1.RecordBackupRequest
 	(*RecordBackupResponse)(nil),    // 12: meridian.v1.RecordBackupResponse
-	(*FinalizeUpgradeRequest)(nil),  // 13: meridian.v1.FinalizeUpgradeRequest
-	(*FinalizeUpgradeResponse)(nil), // 14: meridian.v1.FinalizeUpgradeResponse
-	(*JoinRequest)(nil),             // 15: meridian.v1.JoinRequest
-	(*NodeIdentity)(nil),            // 16: meridian.v1.NodeIdentity
-	(*GetStatusRequest)(nil),        // 17: meridian.v1.GetStatusRequest
-	(*ClusterStatus)(nil),           // 18: meridian.v1.ClusterStatus
-	(*NodeStatus)(nil),              // 19: meridian.v1.NodeStatus
-	(*GroupStatus)(nil),             // 20: meridian.v1.GroupStatus
-	(*ReplicaStatus)(nil),           // 21: meridian.v1.ReplicaStatus
-	(NodeState)(0),                  // 22: meridian.v1.NodeState
-	(*NodeLocation)(nil),            // 23: meridian.v1.NodeLocation
-	(*NodeBinary)(nil),              // 24: meridian.v1.NodeBinary
-	(*Topology)(nil),                // 25: meridian.v1.Topology
-	(*NodeUsage)(nil),               // 26: meridian.v1.NodeUsage
+	(*JoinRequest)(nil),             // 13: meridian.v1.JoinRequest
+	(*NodeIdentity)(nil),            // 14: meridian.v1.NodeIdentity
+	(*GetStatusRequest)(nil),        // 15: meridian.v1.GetStatusRequest
+	(*ClusterStatus)(nil),           // 16: meridian.v1.ClusterStatus
+	(*NodeStatus)(nil),              // 17: meridian.v1.NodeStatus
+	(*GroupStatus)(nil),             // 18: meridian.v1.GroupStatus
+	(*ReplicaStatus)(nil),           // 19: meridian.v1.ReplicaStatus
+	(NodeState)(0),                  // 20: meridian.v1.NodeState
+	(*NodeLocation)(nil),            // 21: meridian.v1.NodeLocation
+	(*Topology)(nil),                // 22: meridian.v1.Topology
+	(*NodeUsage)(nil),               // 23: meridian.v1.NodeUsage
 }
 var file_meridian_v1_cluster_proto_depIdxs = []int32{
 	2,  // 0: meridian.v1.PeerAddresses.addresses:type_name -> meridian.v1.PeerAddress
-	22, // 1: meridian.v1.SetNodeStateRequest.state:type_name -> meridian.v1.NodeState
-	23, // 2: meridian.v1.JoinRequest.location:type_name -> meridian.v1.NodeLocation
-	24, // 3: meridian.v1.JoinRequest.binary:type_name -> meridian.v1.NodeBinary
-	25, // 4: meridian.v1.NodeIdentity.topology:type_name -> meridian.v1.Topology
-	19, // 5: meridian.v1.ClusterStatus.nodes:type_name -> meridian.v1.NodeStatus
-	20, // 6: meridian.v1.ClusterStatus.shards:type_name -> meridian.v1.GroupStatus
-	20, // 7: meridian.v1.ClusterStatus.topology_group:type_name -> meridian.v1.GroupStatus
-	23, // 8: meridian.v1.NodeStatus.location:type_name -> meridian.v1.NodeLocation
-	22, // 9: meridian.v1.NodeStatus.state:type_name -> meridian.v1.NodeState
-	26, // 10: meridian.v1.NodeStatus.usage:type_name -> meridian.v1.NodeUsage
-	24, // 11: meridian.v1.NodeStatus.binary:type_name -> meridian.v1.NodeBinary
-	21, // 12: meridian.v1.GroupStatus.replicas:type_name -> meridian.v1.ReplicaStatus
-	0,  // 13: meridian.v1.ReplicaStatus.health:type_name -> meridian.v1.ReplicaHealth
-	17, // 14: meridian.v1.Cluster.GetStatus:input_type -> meridian.v1.GetStatusRequest
-	3,  // 15: meridian.v1.Admin.SetNodeState:input_type -> meridian.v1.SetNodeStateRequest
-	5,  // 16: meridian.v1.Admin.ConfirmDisk:input_type -> meridian.v1.ConfirmDiskRequest
-	7,  // 17: meridian.v1.Admin.SplitShard:input_type -> meridian.v1.SplitShardRequest
-	9,  // 18: meridian.v1.Admin.CreateJoinToken:input_type -> meridian.v1.CreateJoinTokenRequest
-	11, // 19: meridian.v1.Admin.RecordBackup:input_type -> meridian.v1.RecordBackupRequest
-	13, // 20: meridian.v1.Admin.FinalizeUpgrade:input_type -> meridian.v1.FinalizeUpgradeRequest
-	15, // 21: meridian.v1.Membership.Join:input_type -> meridian.v1.JoinRequest
-	1,  // 22: meridian.v1.Membership.ExchangePeerAddresses:input_type -> meridian.v1.PeerAddresses
-	18, // 23: meridian.v1.Cluster.GetStatus:output_type -> meridian.v1.ClusterStatus
-	4,  // 24: meridian.v1.Admin.SetNodeState:output_type -> meridian.v1.SetNodeStateResponse
-	6,  // 25: meridian.v1.Admin.ConfirmDisk:output_type -> meridian.v1.ConfirmDiskResponse
-	8,  // 26: meridian.v1.Admin.SplitShard:output_type -> meridian.v1.SplitShardResponse
-	10, // 27: meridian.v1.Admin.CreateJoinToken:output_type -> meridian.v1.CreateJoinTokenResponse
-	12, // 28: meridian.v1.Admin.RecordBackup:output_type -> meridian.v1.RecordBackupResponse
-	14, // 29: meridian.v1.Admin.FinalizeUpgrade:output_type -> meridian.v1.FinalizeUpgradeResponse
-	16, // 30: meridian.v1.Membership.Join:output_type -> meridian.v1.NodeIdentity
-	1,  // 31: meridian.v1.Membership.ExchangePeerAddresses:output_type -> meridian.v1.PeerAddresses
-	23, // [23:32] is the sub-list for method output_type
-	14, // [14:23] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	20, // 1: meridian.v1.SetNodeStateRequest.state:type_name -> meridian.v1.NodeState
+	21, // 2: meridian.v1.JoinRequest.location:type_name -> meridian.v1.NodeLocation
+	22, // 3: meridian.v1.NodeIdentity.topology:type_name -> meridian.v1.Topology
+	17, // 4: meridian.v1.ClusterStatus.nodes:type_name -> meridian.v1.NodeStatus
+	18, // 5: meridian.v1.ClusterStatus.shards:type_name -> meridian.v1.GroupStatus
+	18, // 6: meridian.v1.ClusterStatus.topology_group:type_name -> meridian.v1.GroupStatus
+	21, // 7: meridian.v1.NodeStatus.location:type_name -> meridian.v1.NodeLocation
+	20, // 8: meridian.v1.NodeStatus.state:type_name -> meridian.v1.NodeState
+	23, // 9: meridian.v1.NodeStatus.usage:type_name -> meridian.v1.NodeUsage
+	19, // 10: meridian.v1.GroupStatus.replicas:type_name -> meridian.v1.ReplicaStatus
+	0,  // 11: meridian.v1.ReplicaStatus.health:type_name -> meridian.v1.ReplicaHealth
+	15, // 12: meridian.v1.Cluster.GetStatus:input_type -> meridian.v1.GetStatusRequest
+	3,  // 13: meridian.v1.Admin.SetNodeState:input_type -> meridian.v1.SetNodeStateRequest
+	5,  // 14: meridian.v1.Admin.ConfirmDisk:input_type -> meridian.v1.ConfirmDiskRequest
+	7,  // 15: meridian.v1.Admin.SplitShard:input_type -> meridian.v1.SplitShardRequest
+	9,  // 16: meridian.v1.Admin.CreateJoinToken:input_type -> meridian.v1.CreateJoinTokenRequest
+	11, // 17: meridian.v1.Admin.RecordBackup:input_type -> meridian.v1.RecordBackupRequest
+	13, // 18: meridian.v1.Membership.Join:input_type -> meridian.v1.JoinRequest
+	1,  // 19: meridian.v1.Membership.ExchangePeerAddresses:input_type -> meridian.v1.PeerAddresses
+	16, // 20: meridian.v1.Cluster.GetStatus:output_type -> meridian.v1.ClusterStatus
+	4,  // 21: meridian.v1.Admin.SetNodeState:output_type -> meridian.v1.SetNodeStateResponse
+	6,  // 22: meridian.v1.Admin.ConfirmDisk:output_type -> meridian.v1.ConfirmDiskResponse
+	8,  // 23: meridian.v1.Admin.SplitShard:output_type -> meridian.v1.SplitShardResponse
+	10, // 24: meridian.v1.Admin.CreateJoinToken:output_type -> meridian.v1.CreateJoinTokenResponse
+	12, // 25: meridian.v1.Admin.RecordBackup:output_type -> meridian.v1.RecordBackupResponse
+	14, // 26: meridian.v1.Membership.Join:output_type -> meridian.v1.NodeIdentity
+	1,  // 27: meridian.v1.Membership.ExchangePeerAddresses:output_type -> meridian.v1.PeerAddresses
+	20, // [20:28] is the sub-list for method output_type
+	12, // [12:20] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_meridian_v1_cluster_proto_init() }
@@ -1527,7 +1387,7 @@ func file_meridian_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meridian_v1_cluster_proto_rawDesc), len(file_meridian_v1_cluster_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   21,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

@@ -132,7 +132,6 @@ const (
 	Admin_SplitShard_FullMethodName      = "/meridian.v1.Admin/SplitShard"
 	Admin_CreateJoinToken_FullMethodName = "/meridian.v1.Admin/CreateJoinToken"
 	Admin_RecordBackup_FullMethodName    = "/meridian.v1.Admin/RecordBackup"
-	Admin_FinalizeUpgrade_FullMethodName = "/meridian.v1.Admin/FinalizeUpgrade"
 )
 
 // AdminClient is the client API for Admin service.
@@ -153,9 +152,6 @@ type AdminClient interface {
 	CreateJoinToken(ctx context.Context, in *CreateJoinTokenRequest, opts ...grpc.CallOption) (*CreateJoinTokenResponse, error)
 	// RecordBackup tells the cluster that a backup is whole, for the metric of the last backup's time.
 	RecordBackup(ctx context.Context, in *RecordBackupRequest, opts ...grpc.CallOption) (*RecordBackupResponse, error)
-	// FinalizeUpgrade switches the cluster to a protocol version, for good, and returns when that is active. It
-	// is refused unless every node is up and supports the version. Once accepted, it finishes even if the call fails.
-	FinalizeUpgrade(ctx context.Context, in *FinalizeUpgradeRequest, opts ...grpc.CallOption) (*FinalizeUpgradeResponse, error)
 }
 
 type adminClient struct {
@@ -216,16 +212,6 @@ func (c *adminClient) RecordBackup(ctx context.Context, in *RecordBackupRequest,
 	return out, nil
 }
 
-func (c *adminClient) FinalizeUpgrade(ctx context.Context, in *FinalizeUpgradeRequest, opts ...grpc.CallOption) (*FinalizeUpgradeResponse, error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(FinalizeUpgradeResponse)
-	err := c.cc.Invoke(ctx, Admin_FinalizeUpgrade_FullMethodName, in, out, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	return out, nil
-}
-
 // AdminServer is the server API for Admin service.
 // All implementations must embed UnimplementedAdminServer
 // for forward compatibility.
@@ -244,9 +230,6 @@ type AdminServer interface {
 	CreateJoinToken(context.Context, *CreateJoinTokenRequest) (*CreateJoinTokenResponse, error)
 	// RecordBackup tells the cluster that a backup is whole, for the metric of the last backup's time.
 	RecordBackup(context.Context, *RecordBackupRequest) (*RecordBackupResponse, error)
-	// FinalizeUpgrade switches the cluster to a protocol version, for good, and returns when that is active. It
-	// is refused unless every node is up and supports the version. Once accepted, it finishes even if the call fails.
-	FinalizeUpgrade(context.Context, *FinalizeUpgradeRequest) (*FinalizeUpgradeResponse, error)
 	mustEmbedUnimplementedAdminServer()
 }
 
@@ -271,9 +254,6 @@ func (UnimplementedAdminServer) CreateJoinToken(context.Context, *CreateJoinToke
 }
 func (UnimplementedAdminServer) RecordBackup(context.Context, *RecordBackupRequest) (*RecordBackupResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method RecordBackup not implemented")
-}
-func (UnimplementedAdminServer) FinalizeUpgrade(context.Context, *FinalizeUpgradeRequest) (*FinalizeUpgradeResponse, error) {
-	return nil, status.Error(codes.Unimplemented, "method FinalizeUpgrade not implemented")
 }
 func (UnimplementedAdminServer) mustEmbedUnimplementedAdminServer() {}
 func (UnimplementedAdminServer) testEmbeddedByValue()               {}
@@ -386,24 +366,6 @@ func _Admin_RecordBackup_Handler(srv interface{}, ctx context.Context, dec func(
 	return interceptor(ctx, in, info, handler)
 }
 
-func _Admin_FinalizeUpgrade_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(FinalizeUpgradeRequest)
-	if err := dec(in); err != nil {
-		return nil, err
-	}
-	if interceptor == nil {
-		return srv.(AdminServer).FinalizeUpgrade(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: Admin_FinalizeUpgrade_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(AdminServer).FinalizeUpgrade(ctx, req.(*FinalizeUpgradeRequest))
-	}
-	return interceptor(ctx, in, info, handler)
-}
-
 // Admin_ServiceDesc is the grpc.ServiceDesc for Admin service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -430,10 +392,6 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "RecordBackup",
 			Handler:    _Admin_RecordBackup_Handler,
-		},
-		{
-			MethodName: "FinalizeUpgrade",
-			Handler:    _Admin_FinalizeUpgrade_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -216,20 +216,10 @@ func (m *GetTransaction) CloneVT() *GetTransaction {
 	}
 	r := new(GetTransaction)
 	r.Actor = m.Actor
-	r.TransactionId = m.TransactionId
 	if rhs := m.RequestId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.RequestId = tmpBytes
-	}
-	if rhs := m.FallbackRequestIds; rhs != nil {
-		tmpContainer := make([][]byte, len(rhs))
-		for k, v := range rhs {
-			tmpBytes := make([]byte, len(v))
-			copy(tmpBytes, v)
-			tmpContainer[k] = tmpBytes
-		}
-		r.FallbackRequestIds = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -656,18 +646,6 @@ func (this *GetTransaction) EqualVT(that *GetTransaction) bool {
 	}
 	if string(this.RequestId) != string(that.RequestId) {
 		return false
-	}
-	if this.TransactionId != that.TransactionId {
-		return false
-	}
-	if len(this.FallbackRequestIds) != len(that.FallbackRequestIds) {
-		return false
-	}
-	for i, vx := range this.FallbackRequestIds {
-		vy := that.FallbackRequestIds[i]
-		if string(vx) != string(vy) {
-			return false
-		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1419,20 +1397,6 @@ func (m *GetTransaction) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.FallbackRequestIds) > 0 {
-		for iNdEx := len(m.FallbackRequestIds) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.FallbackRequestIds[iNdEx])
-			copy(dAtA[i:], m.FallbackRequestIds[iNdEx])
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.FallbackRequestIds[iNdEx])))
-			i--
-			dAtA[i] = 0x22
-		}
-	}
-	if m.TransactionId != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TransactionId))
-		i--
-		dAtA[i] = 0x18
-	}
 	if len(m.RequestId) > 0 {
 		i -= len(m.RequestId)
 		copy(dAtA[i:], m.RequestId)
@@ -1926,15 +1890,6 @@ func (m *GetTransaction) SizeVT() (n int) {
 	l = len(m.RequestId)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.TransactionId != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.TransactionId))
-	}
-	if len(m.FallbackRequestIds) > 0 {
-		for _, b := range m.FallbackRequestIds {
-			l = len(b)
-			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3879,57 +3834,6 @@ func (m *GetTransaction) UnmarshalVT(dAtA []byte) error {
 			if m.RequestId == nil {
 				m.RequestId = []byte{}
 			}
-			iNdEx = postIndex
-		case 3:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field TransactionId", wireType)
-			}
-			m.TransactionId = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.TransactionId |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 4:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FallbackRequestIds", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.FallbackRequestIds = append(m.FallbackRequestIds, make([]byte, postIndex-iNdEx))
-			copy(m.FallbackRequestIds[len(m.FallbackRequestIds)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

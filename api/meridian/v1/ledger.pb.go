@@ -80,9 +80,7 @@ type ResponseBatch struct {
 	Responses []*Response            `protobuf:"bytes,1,rep,name=responses,proto3" json:"responses,omitempty"`
 	// The node gets so many messages that forwarding is cheaper than more of them: send each batch whole, to one
 	// node, for the next two seconds. It is set only on a stream that has sent GetRoutes.
-	IsBusy bool `protobuf:"varint,2,opt,name=is_busy,json=isBusy,proto3" json:"is_busy,omitempty"`
-	// Set only on a stream that has sent Subscribe.
-	Notifications []*NotificationBatch `protobuf:"bytes,3,rep,name=notifications,proto3" json:"notifications,omitempty"`
+	IsBusy        bool `protobuf:"varint,2,opt,name=is_busy,json=isBusy,proto3" json:"is_busy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -131,13 +129,6 @@ func (x *ResponseBatch) GetIsBusy() bool {
 	return false
 }
 
-func (x *ResponseBatch) GetNotifications() []*NotificationBatch {
-	if x != nil {
-		return x.Notifications
-	}
-	return nil
-}
-
 type Request struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Chosen by the caller and copied to the response.
@@ -158,7 +149,6 @@ type Request struct {
 	//	*Request_GetTransaction
 	//	*Request_GetProvenance
 	//	*Request_GetRoutes
-	//	*Request_Subscribe
 	Body          isRequest_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -323,15 +313,6 @@ func (x *Request) GetGetRoutes() *GetRoutes {
 	return nil
 }
 
-func (x *Request) GetSubscribe() *Subscribe {
-	if x != nil {
-		if x, ok := x.Body.(*Request_Subscribe); ok {
-			return x.Subscribe
-		}
-	}
-	return nil
-}
-
 type isRequest_Body interface {
 	isRequest_Body()
 }
@@ -384,10 +365,6 @@ type Request_GetRoutes struct {
 	GetRoutes *GetRoutes `protobuf:"bytes,14,opt,name=get_routes,json=getRoutes,proto3,oneof"`
 }
 
-type Request_Subscribe struct {
-	Subscribe *Subscribe `protobuf:"bytes,15,opt,name=subscribe,proto3,oneof"`
-}
-
 func (*Request_Action) isRequest_Body() {}
 
 func (*Request_Read) isRequest_Body() {}
@@ -411,8 +388,6 @@ func (*Request_GetTransaction) isRequest_Body() {}
 func (*Request_GetProvenance) isRequest_Body() {}
 
 func (*Request_GetRoutes) isRequest_Body() {}
-
-func (*Request_Subscribe) isRequest_Body() {}
 
 // Response has error, or else the field that answers the request.
 type Response struct {
@@ -552,18 +527,12 @@ func (x *Response) GetRoutes() *Routes {
 // response. A later action without a session executes as if the ID were unused, and a later
 // ResolveRequest of a service or an operator closes the ID anew. The result, rejection or closure that
 // they store replaces the instance's closure, for every caller.
-//
-// If an ID has two results, as Action describes, an instance gets that of the action with a session, and
-// every other caller that of the action without one.
 type ResolveRequest struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Actor     uint64                 `protobuf:"varint,1,opt,name=actor,proto3" json:"actor,omitempty"`
-	RequestId []byte                 `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	// The action to resolve has no session, so the result of an action with a session, or of an OpenSession,
-	// is never returned. A service sets it for its own actions. An instance may not set it.
-	WithoutSession bool `protobuf:"varint,3,opt,name=without_session,json=withoutSession,proto3" json:"without_session,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Actor         uint64                 `protobuf:"varint,1,opt,name=actor,proto3" json:"actor,omitempty"`
+	RequestId     []byte                 `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ResolveRequest) Reset() {
@@ -608,13 +577,6 @@ func (x *ResolveRequest) GetRequestId() []byte {
 		return x.RequestId
 	}
 	return nil
-}
-
-func (x *ResolveRequest) GetWithoutSession() bool {
-	if x != nil {
-		return x.WithoutSession
-	}
-	return false
 }
 
 // OpenSession starts the location's next incarnation and revokes the leases of the earlier ones.
@@ -972,14 +934,13 @@ var File_meridian_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_meridian_v1_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x18meridian/v1/ledger.proto\x12\vmeridian.v1\x1a\x18meridian/v1/action.proto\x1a\x19meridian/v1/history.proto\x1a\x1emeridian/v1/notification.proto\x1a\x16meridian/v1/read.proto\x1a\x17meridian/v1/types.proto\"\x83\x01\n" +
+	"\x18meridian/v1/ledger.proto\x12\vmeridian.v1\x1a\x18meridian/v1/action.proto\x1a\x19meridian/v1/history.proto\x1a\x16meridian/v1/read.proto\x1a\x17meridian/v1/types.proto\"\x83\x01\n" +
 	"\fRequestBatch\x120\n" +
 	"\brequests\x18\x01 \x03(\v2\x14.meridian.v1.RequestR\brequests\x12A\n" +
-	"\x11deferred_requests\x18\x02 \x03(\v2\x14.meridian.v1.RequestR\x10deferredRequests\"\xa3\x01\n" +
+	"\x11deferred_requests\x18\x02 \x03(\v2\x14.meridian.v1.RequestR\x10deferredRequests\"]\n" +
 	"\rResponseBatch\x123\n" +
 	"\tresponses\x18\x01 \x03(\v2\x15.meridian.v1.ResponseR\tresponses\x12\x17\n" +
-	"\ais_busy\x18\x02 \x01(\bR\x06isBusy\x12D\n" +
-	"\rnotifications\x18\x03 \x03(\v2\x1e.meridian.v1.NotificationBatchR\rnotifications\"\xd1\x06\n" +
+	"\ais_busy\x18\x02 \x01(\bR\x06isBusy\"\x99\x06\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x1d\n" +
 	"\n" +
@@ -998,8 +959,7 @@ const file_meridian_v1_ledger_proto_rawDesc = "" +
 	"\x0fget_transaction\x18\f \x01(\v2\x1b.meridian.v1.GetTransactionH\x00R\x0egetTransaction\x12C\n" +
 	"\x0eget_provenance\x18\r \x01(\v2\x1a.meridian.v1.GetProvenanceH\x00R\rgetProvenance\x127\n" +
 	"\n" +
-	"get_routes\x18\x0e \x01(\v2\x16.meridian.v1.GetRoutesH\x00R\tgetRoutes\x126\n" +
-	"\tsubscribe\x18\x0f \x01(\v2\x16.meridian.v1.SubscribeH\x00R\tsubscribeB\x06\n" +
+	"get_routes\x18\x0e \x01(\v2\x16.meridian.v1.GetRoutesH\x00R\tgetRoutesB\x06\n" +
 	"\x04body\"\xfc\x03\n" +
 	"\bResponse\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12(\n" +
@@ -1013,12 +973,11 @@ const file_meridian_v1_ledger_proto_rawDesc = "" +
 	"\ahistory\x18\t \x01(\v2\x18.meridian.v1.HistoryPageR\ahistory\x12@\n" +
 	"\vtransaction\x18\n" +
 	" \x01(\v2\x1e.meridian.v1.TransactionRecordR\vtransaction\x12+\n" +
-	"\x06routes\x18\v \x01(\v2\x13.meridian.v1.RoutesR\x06routes\"n\n" +
+	"\x06routes\x18\v \x01(\v2\x13.meridian.v1.RoutesR\x06routes\"E\n" +
 	"\x0eResolveRequest\x12\x14\n" +
 	"\x05actor\x18\x01 \x01(\x04R\x05actor\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x02 \x01(\fR\trequestId\x12'\n" +
-	"\x0fwithout_session\x18\x03 \x01(\bR\x0ewithoutSession\"g\n" +
+	"request_id\x18\x02 \x01(\fR\trequestId\"g\n" +
 	"\vOpenSession\x12\x1a\n" +
 	"\blocation\x18\x01 \x01(\x04R\blocation\x12\x1d\n" +
 	"\n" +
@@ -1075,67 +1034,63 @@ var file_meridian_v1_ledger_proto_goTypes = []any{
 	(*SessionResult)(nil),     // 8: meridian.v1.SessionResult
 	(*GetRoutes)(nil),         // 9: meridian.v1.GetRoutes
 	(*Routes)(nil),            // 10: meridian.v1.Routes
-	(*NotificationBatch)(nil), // 11: meridian.v1.NotificationBatch
-	(*Action)(nil),            // 12: meridian.v1.Action
-	(*Read)(nil),              // 13: meridian.v1.Read
-	(*ListOrders)(nil),        // 14: meridian.v1.ListOrders
-	(*GetItem)(nil),           // 15: meridian.v1.GetItem
-	(*ListHistory)(nil),       // 16: meridian.v1.ListHistory
-	(*GetTransaction)(nil),    // 17: meridian.v1.GetTransaction
-	(*GetProvenance)(nil),     // 18: meridian.v1.GetProvenance
-	(*Subscribe)(nil),         // 19: meridian.v1.Subscribe
-	(*Error)(nil),             // 20: meridian.v1.Error
-	(*ActionResult)(nil),      // 21: meridian.v1.ActionResult
-	(*ReadResult)(nil),        // 22: meridian.v1.ReadResult
-	(*OrderList)(nil),         // 23: meridian.v1.OrderList
-	(*ItemLocation)(nil),      // 24: meridian.v1.ItemLocation
-	(*HistoryPage)(nil),       // 25: meridian.v1.HistoryPage
-	(*TransactionRecord)(nil), // 26: meridian.v1.TransactionRecord
-	(*Session)(nil),           // 27: meridian.v1.Session
-	(*FeedRequest)(nil),       // 28: meridian.v1.FeedRequest
-	(*FeedBatch)(nil),         // 29: meridian.v1.FeedBatch
+	(*Action)(nil),            // 11: meridian.v1.Action
+	(*Read)(nil),              // 12: meridian.v1.Read
+	(*ListOrders)(nil),        // 13: meridian.v1.ListOrders
+	(*GetItem)(nil),           // 14: meridian.v1.GetItem
+	(*ListHistory)(nil),       // 15: meridian.v1.ListHistory
+	(*GetTransaction)(nil),    // 16: meridian.v1.GetTransaction
+	(*GetProvenance)(nil),     // 17: meridian.v1.GetProvenance
+	(*Error)(nil),             // 18: meridian.v1.Error
+	(*ActionResult)(nil),      // 19: meridian.v1.ActionResult
+	(*ReadResult)(nil),        // 20: meridian.v1.ReadResult
+	(*OrderList)(nil),         // 21: meridian.v1.OrderList
+	(*ItemLocation)(nil),      // 22: meridian.v1.ItemLocation
+	(*HistoryPage)(nil),       // 23: meridian.v1.HistoryPage
+	(*TransactionRecord)(nil), // 24: meridian.v1.TransactionRecord
+	(*Session)(nil),           // 25: meridian.v1.Session
+	(*FeedRequest)(nil),       // 26: meridian.v1.FeedRequest
+	(*FeedBatch)(nil),         // 27: meridian.v1.FeedBatch
 }
 var file_meridian_v1_ledger_proto_depIdxs = []int32{
 	2,  // 0: meridian.v1.RequestBatch.requests:type_name -> meridian.v1.Request
 	2,  // 1: meridian.v1.RequestBatch.deferred_requests:type_name -> meridian.v1.Request
 	3,  // 2: meridian.v1.ResponseBatch.responses:type_name -> meridian.v1.Response
-	11, // 3: meridian.v1.ResponseBatch.notifications:type_name -> meridian.v1.NotificationBatch
-	12, // 4: meridian.v1.Request.action:type_name -> meridian.v1.Action
-	13, // 5: meridian.v1.Request.read:type_name -> meridian.v1.Read
-	4,  // 6: meridian.v1.Request.resolve_request:type_name -> meridian.v1.ResolveRequest
-	5,  // 7: meridian.v1.Request.open_session:type_name -> meridian.v1.OpenSession
-	6,  // 8: meridian.v1.Request.renew_session:type_name -> meridian.v1.RenewSession
-	7,  // 9: meridian.v1.Request.close_session:type_name -> meridian.v1.CloseSession
-	14, // 10: meridian.v1.Request.list_orders:type_name -> meridian.v1.ListOrders
-	15, // 11: meridian.v1.Request.get_item:type_name -> meridian.v1.GetItem
-	16, // 12: meridian.v1.Request.list_history:type_name -> meridian.v1.ListHistory
-	17, // 13: meridian.v1.Request.get_transaction:type_name -> meridian.v1.GetTransaction
-	18, // 14: meridian.v1.Request.get_provenance:type_name -> meridian.v1.GetProvenance
-	9,  // 15: meridian.v1.Request.get_routes:type_name -> meridian.v1.GetRoutes
-	19, // 16: meridian.v1.Request.subscribe:type_name -> meridian.v1.Subscribe
-	20, // 17: meridian.v1.Response.error:type_name -> meridian.v1.Error
-	21, // 18: meridian.v1.Response.action:type_name -> meridian.v1.ActionResult
-	22, // 19: meridian.v1.Response.read:type_name -> meridian.v1.ReadResult
-	8,  // 20: meridian.v1.Response.session:type_name -> meridian.v1.SessionResult
-	23, // 21: meridian.v1.Response.orders:type_name -> meridian.v1.OrderList
-	24, // 22: meridian.v1.Response.item:type_name -> meridian.v1.ItemLocation
-	25, // 23: meridian.v1.Response.history:type_name -> meridian.v1.HistoryPage
-	26, // 24: meridian.v1.Response.transaction:type_name -> meridian.v1.TransactionRecord
-	10, // 25: meridian.v1.Response.routes:type_name -> meridian.v1.Routes
-	27, // 26: meridian.v1.RenewSession.session:type_name -> meridian.v1.Session
-	27, // 27: meridian.v1.CloseSession.session:type_name -> meridian.v1.Session
-	27, // 28: meridian.v1.SessionResult.session:type_name -> meridian.v1.Session
-	0,  // 29: meridian.v1.Ledger.Exchange:input_type -> meridian.v1.RequestBatch
-	2,  // 30: meridian.v1.Ledger.Call:input_type -> meridian.v1.Request
-	28, // 31: meridian.v1.Ledger.Feed:input_type -> meridian.v1.FeedRequest
-	1,  // 32: meridian.v1.Ledger.Exchange:output_type -> meridian.v1.ResponseBatch
-	3,  // 33: meridian.v1.Ledger.Call:output_type -> meridian.v1.Response
-	29, // 34: meridian.v1.Ledger.Feed:output_type -> meridian.v1.FeedBatch
-	32, // [32:35] is the sub-list for method output_type
-	29, // [29:32] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	11, // 3: meridian.v1.Request.action:type_name -> meridian.v1.Action
+	12, // 4: meridian.v1.Request.read:type_name -> meridian.v1.Read
+	4,  // 5: meridian.v1.Request.resolve_request:type_name -> meridian.v1.ResolveRequest
+	5,  // 6: meridian.v1.Request.open_session:type_name -> meridian.v1.OpenSession
+	6,  // 7: meridian.v1.Request.renew_session:type_name -> meridian.v1.RenewSession
+	7,  // 8: meridian.v1.Request.close_session:type_name -> meridian.v1.CloseSession
+	13, // 9: meridian.v1.Request.list_orders:type_name -> meridian.v1.ListOrders
+	14, // 10: meridian.v1.Request.get_item:type_name -> meridian.v1.GetItem
+	15, // 11: meridian.v1.Request.list_history:type_name -> meridian.v1.ListHistory
+	16, // 12: meridian.v1.Request.get_transaction:type_name -> meridian.v1.GetTransaction
+	17, // 13: meridian.v1.Request.get_provenance:type_name -> meridian.v1.GetProvenance
+	9,  // 14: meridian.v1.Request.get_routes:type_name -> meridian.v1.GetRoutes
+	18, // 15: meridian.v1.Response.error:type_name -> meridian.v1.Error
+	19, // 16: meridian.v1.Response.action:type_name -> meridian.v1.ActionResult
+	20, // 17: meridian.v1.Response.read:type_name -> meridian.v1.ReadResult
+	8,  // 18: meridian.v1.Response.session:type_name -> meridian.v1.SessionResult
+	21, // 19: meridian.v1.Response.orders:type_name -> meridian.v1.OrderList
+	22, // 20: meridian.v1.Response.item:type_name -> meridian.v1.ItemLocation
+	23, // 21: meridian.v1.Response.history:type_name -> meridian.v1.HistoryPage
+	24, // 22: meridian.v1.Response.transaction:type_name -> meridian.v1.TransactionRecord
+	10, // 23: meridian.v1.Response.routes:type_name -> meridian.v1.Routes
+	25, // 24: meridian.v1.RenewSession.session:type_name -> meridian.v1.Session
+	25, // 25: meridian.v1.CloseSession.session:type_name -> meridian.v1.Session
+	25, // 26: meridian.v1.SessionResult.session:type_name -> meridian.v1.Session
+	0,  // 27: meridian.v1.Ledger.Exchange:input_type -> meridian.v1.RequestBatch
+	2,  // 28: meridian.v1.Ledger.Call:input_type -> meridian.v1.Request
+	26, // 29: meridian.v1.Ledger.Feed:input_type -> meridian.v1.FeedRequest
+	1,  // 30: meridian.v1.Ledger.Exchange:output_type -> meridian.v1.ResponseBatch
+	3,  // 31: meridian.v1.Ledger.Call:output_type -> meridian.v1.Response
+	27, // 32: meridian.v1.Ledger.Feed:output_type -> meridian.v1.FeedBatch
+	30, // [30:33] is the sub-list for method output_type
+	27, // [27:30] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_meridian_v1_ledger_proto_init() }
@@ -1145,7 +1100,6 @@ func file_meridian_v1_ledger_proto_init() {
 	}
 	file_meridian_v1_action_proto_init()
 	file_meridian_v1_history_proto_init()
-	file_meridian_v1_notification_proto_init()
 	file_meridian_v1_read_proto_init()
 	file_meridian_v1_types_proto_init()
 	file_meridian_v1_ledger_proto_msgTypes[2].OneofWrappers = []any{
@@ -1161,7 +1115,6 @@ func file_meridian_v1_ledger_proto_init() {
 		(*Request_GetTransaction)(nil),
 		(*Request_GetProvenance)(nil),
 		(*Request_GetRoutes)(nil),
-		(*Request_Subscribe)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -63,13 +63,6 @@ func (m *ResponseBatch) CloneVT() *ResponseBatch {
 		}
 		r.Responses = tmpContainer
 	}
-	if rhs := m.Notifications; rhs != nil {
-		tmpContainer := make([]*NotificationBatch, len(rhs))
-		for k, v := range rhs {
-			tmpContainer[k] = v.CloneVT()
-		}
-		r.Notifications = tmpContainer
-	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -210,15 +203,6 @@ func (m *Request_GetRoutes) CloneVT() isRequest_Body {
 	return r
 }
 
-func (m *Request_Subscribe) CloneVT() isRequest_Body {
-	if m == nil {
-		return (*Request_Subscribe)(nil)
-	}
-	r := new(Request_Subscribe)
-	r.Subscribe = m.Subscribe.CloneVT()
-	return r
-}
-
 func (m *Response) CloneVT() *Response {
 	if m == nil {
 		return (*Response)(nil)
@@ -252,7 +236,6 @@ func (m *ResolveRequest) CloneVT() *ResolveRequest {
 	}
 	r := new(ResolveRequest)
 	r.Actor = m.Actor
-	r.WithoutSession = m.WithoutSession
 	if rhs := m.RequestId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -475,23 +458,6 @@ func (this *ResponseBatch) EqualVT(that *ResponseBatch) bool {
 	}
 	if this.IsBusy != that.IsBusy {
 		return false
-	}
-	if len(this.Notifications) != len(that.Notifications) {
-		return false
-	}
-	for i, vx := range this.Notifications {
-		vy := that.Notifications[i]
-		if p, q := vx, vy; p != q {
-			if p == nil {
-				p = &NotificationBatch{}
-			}
-			if q == nil {
-				q = &NotificationBatch{}
-			}
-			if !p.EqualVT(q) {
-				return false
-			}
-		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -835,31 +801,6 @@ func (this *Request_GetRoutes) EqualVT(thatIface isRequest_Body) bool {
 	return true
 }
 
-func (this *Request_Subscribe) EqualVT(thatIface isRequest_Body) bool {
-	that, ok := thatIface.(*Request_Subscribe)
-	if !ok {
-		return false
-	}
-	if this == that {
-		return true
-	}
-	if this == nil && that != nil || this != nil && that == nil {
-		return false
-	}
-	if p, q := this.Subscribe, that.Subscribe; p != q {
-		if p == nil {
-			p = &Subscribe{}
-		}
-		if q == nil {
-			q = &Subscribe{}
-		}
-		if !p.EqualVT(q) {
-			return false
-		}
-	}
-	return true
-}
-
 func (this *Response) EqualVT(that *Response) bool {
 	if this == that {
 		return true
@@ -919,9 +860,6 @@ func (this *ResolveRequest) EqualVT(that *ResolveRequest) bool {
 		return false
 	}
 	if string(this.RequestId) != string(that.RequestId) {
-		return false
-	}
-	if this.WithoutSession != that.WithoutSession {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1185,18 +1123,6 @@ func (m *ResponseBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if len(m.Notifications) > 0 {
-		for iNdEx := len(m.Notifications) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Notifications[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			i--
-			dAtA[i] = 0x1a
-		}
 	}
 	if m.IsBusy {
 		i--
@@ -1503,25 +1429,6 @@ func (m *Request_GetRoutes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
-func (m *Request_Subscribe) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *Request_Subscribe) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	i := len(dAtA)
-	if m.Subscribe != nil {
-		size, err := m.Subscribe.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x7a
-	}
-	return len(dAtA) - i, nil
-}
 func (m *Response) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -1684,16 +1591,6 @@ func (m *ResolveRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.WithoutSession {
-		i--
-		if m.WithoutSession {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x18
 	}
 	if len(m.RequestId) > 0 {
 		i -= len(m.RequestId)
@@ -2090,12 +1987,6 @@ func (m *ResponseBatch) SizeVT() (n int) {
 	if m.IsBusy {
 		n += 2
 	}
-	if len(m.Notifications) > 0 {
-		for _, e := range m.Notifications {
-			l = e.SizeVT()
-			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2263,18 +2154,6 @@ func (m *Request_GetRoutes) SizeVT() (n int) {
 	}
 	return n
 }
-func (m *Request_Subscribe) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	if m.Subscribe != nil {
-		l = m.Subscribe.SizeVT()
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	return n
-}
 func (m *Response) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -2339,9 +2218,6 @@ func (m *ResolveRequest) SizeVT() (n int) {
 	l = len(m.RequestId)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.WithoutSession {
-		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2674,40 +2550,6 @@ func (m *ResponseBatch) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsBusy = bool(v != 0)
-		case 3:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Notifications", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Notifications = append(m.Notifications, &NotificationBatch{})
-			if err := m.Notifications[len(m.Notifications)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3289,47 +3131,6 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				m.Body = &Request_GetRoutes{GetRoutes: v}
 			}
 			iNdEx = postIndex
-		case 15:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Subscribe", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if oneof, ok := m.Body.(*Request_Subscribe); ok {
-				if err := oneof.Subscribe.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				v := &Subscribe{}
-				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-				m.Body = &Request_Subscribe{Subscribe: v}
-			}
-			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3847,26 +3648,6 @@ func (m *ResolveRequest) UnmarshalVT(dAtA []byte) error {
 				m.RequestId = []byte{}
 			}
 			iNdEx = postIndex
-		case 3:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field WithoutSession", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.WithoutSession = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -29,7 +29,6 @@ func (m *ClientEvent) CloneVT() *ClientEvent {
 	r.Request = m.Request.CloneVT()
 	r.Response = m.Response.CloneVT()
 	r.AttemptCount = m.AttemptCount
-	r.Notifications = m.Notifications.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -60,9 +59,6 @@ func (this *ClientEvent) EqualVT(that *ClientEvent) bool {
 		return false
 	}
 	if this.AttemptCount != that.AttemptCount {
-		return false
-	}
-	if !this.Notifications.EqualVT(that.Notifications) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -104,16 +100,6 @@ func (m *ClientEvent) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.Notifications != nil {
-		size, err := m.Notifications.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x32
 	}
 	if m.AttemptCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AttemptCount))
@@ -175,10 +161,6 @@ func (m *ClientEvent) SizeVT() (n int) {
 	}
 	if m.AttemptCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AttemptCount))
-	}
-	if m.Notifications != nil {
-		l = m.Notifications.SizeVT()
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -342,42 +324,6 @@ func (m *ClientEvent) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 6:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Notifications", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.Notifications == nil {
-				m.Notifications = &NotificationBatch{}
-			}
-			if err := m.Notifications.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

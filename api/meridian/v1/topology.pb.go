@@ -153,69 +153,6 @@ func (x *NodeLocation) GetRack() string {
 	return ""
 }
 
-// NodeBinary describes the executable that a node runs.
-type NodeBinary struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The version of the build, as in `meridian --version`.
-	Release string `protobuf:"bytes,1,opt,name=release,proto3" json:"release,omitempty"`
-	// The newest and the oldest protocol version of a cluster in which it can run.
-	ProtocolVersion    uint32 `protobuf:"varint,2,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
-	MinProtocolVersion uint32 `protobuf:"varint,3,opt,name=min_protocol_version,json=minProtocolVersion,proto3" json:"min_protocol_version,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
-}
-
-func (x *NodeBinary) Reset() {
-	*x = NodeBinary{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[1]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *NodeBinary) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*NodeBinary) ProtoMessage() {}
-
-func (x *NodeBinary) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[1]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use NodeBinary.ProtoReflect.Descriptor instead.
-func (*NodeBinary) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *NodeBinary) GetRelease() string {
-	if x != nil {
-		return x.Release
-	}
-	return ""
-}
-
-func (x *NodeBinary) GetProtocolVersion() uint32 {
-	if x != nil {
-		return x.ProtocolVersion
-	}
-	return 0
-}
-
-func (x *NodeBinary) GetMinProtocolVersion() uint32 {
-	if x != nil {
-		return x.MinProtocolVersion
-	}
-	return 0
-}
-
 // NodeUsage is a node's resource use. Totals count from the start of its process.
 type NodeUsage struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
@@ -236,8 +173,6 @@ type NodeUsage struct {
 	ElectionsTotal uint64 `protobuf:"varint,11,opt,name=elections_total,json=electionsTotal,proto3" json:"elections_total,omitempty"`
 	WalBytes       uint64 `protobuf:"varint,12,opt,name=wal_bytes,json=walBytes,proto3" json:"wal_bytes,omitempty"`
 	DiskFull       bool   `protobuf:"varint,13,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
-	// The links to other nodes that deliver bytes, but whose round trip has exceeded 110 ms in the last second.
-	CongestedLinkCount uint32 `protobuf:"varint,14,opt,name=congested_link_count,json=congestedLinkCount,proto3" json:"congested_link_count,omitempty"`
 	// The actions that the node's present replicas committed, and the reads that they served, as leaders.
 	ActionsCommittedTotal uint64 `protobuf:"varint,20,opt,name=actions_committed_total,json=actionsCommittedTotal,proto3" json:"actions_committed_total,omitempty"`
 	ReadsTotal            uint64 `protobuf:"varint,21,opt,name=reads_total,json=readsTotal,proto3" json:"reads_total,omitempty"`
@@ -262,7 +197,7 @@ type NodeUsage struct {
 
 func (x *NodeUsage) Reset() {
 	*x = NodeUsage{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[2]
+	mi := &file_meridian_v1_topology_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -274,7 +209,7 @@ func (x *NodeUsage) String() string {
 func (*NodeUsage) ProtoMessage() {}
 
 func (x *NodeUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[2]
+	mi := &file_meridian_v1_topology_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -287,7 +222,7 @@ func (x *NodeUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeUsage.ProtoReflect.Descriptor instead.
 func (*NodeUsage) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{2}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *NodeUsage) GetCpuNsTotal() uint64 {
@@ -381,13 +316,6 @@ func (x *NodeUsage) GetDiskFull() bool {
 	return false
 }
 
-func (x *NodeUsage) GetCongestedLinkCount() uint32 {
-	if x != nil {
-		return x.CongestedLinkCount
-	}
-	return 0
-}
-
 func (x *NodeUsage) GetActionsCommittedTotal() uint64 {
 	if x != nil {
 		return x.ActionsCommittedTotal
@@ -462,7 +390,7 @@ type DuplicateProcess struct {
 
 func (x *DuplicateProcess) Reset() {
 	*x = DuplicateProcess{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[3]
+	mi := &file_meridian_v1_topology_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -474,7 +402,7 @@ func (x *DuplicateProcess) String() string {
 func (*DuplicateProcess) ProtoMessage() {}
 
 func (x *DuplicateProcess) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[3]
+	mi := &file_meridian_v1_topology_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -487,7 +415,7 @@ func (x *DuplicateProcess) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DuplicateProcess.ProtoReflect.Descriptor instead.
 func (*DuplicateProcess) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{3}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *DuplicateProcess) GetNode() uint32 {
@@ -518,17 +446,13 @@ type Topology struct {
 	Credentials []*CredentialRecord `protobuf:"bytes,7,rep,name=credentials,proto3" json:"credentials,omitempty"`
 	// The cluster's time up to which its newest backup is complete, in Unix nanoseconds, or 0.
 	LastBackupTime int64 `protobuf:"varint,15,opt,name=last_backup_time,json=lastBackupTime,proto3" json:"last_backup_time,omitempty"`
-	// The protocol version that the nodes write. 0, in the first release's data, stands for 3.
-	ActiveProtocolVersion uint32 `protobuf:"varint,16,opt,name=active_protocol_version,json=activeProtocolVersion,proto3" json:"active_protocol_version,omitempty"`
-	// The protocol version that every node's binary must support. It is above the active one while an upgrade is finalized.
-	RequiredProtocolVersion uint32 `protobuf:"varint,17,opt,name=required_protocol_version,json=requiredProtocolVersion,proto3" json:"required_protocol_version,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Topology) Reset() {
 	*x = Topology{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[4]
+	mi := &file_meridian_v1_topology_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -540,7 +464,7 @@ func (x *Topology) String() string {
 func (*Topology) ProtoMessage() {}
 
 func (x *Topology) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[4]
+	mi := &file_meridian_v1_topology_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -553,7 +477,7 @@ func (x *Topology) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Topology.ProtoReflect.Descriptor instead.
 func (*Topology) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{4}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Topology) GetVersion() uint64 {
@@ -612,20 +536,6 @@ func (x *Topology) GetLastBackupTime() int64 {
 	return 0
 }
 
-func (x *Topology) GetActiveProtocolVersion() uint32 {
-	if x != nil {
-		return x.ActiveProtocolVersion
-	}
-	return 0
-}
-
-func (x *Topology) GetRequiredProtocolVersion() uint32 {
-	if x != nil {
-		return x.RequiredProtocolVersion
-	}
-	return 0
-}
-
 // ClusterSettings is fixed when the cluster is created.
 type ClusterSettings struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -635,16 +545,14 @@ type ClusterSettings struct {
 	InitialNodeCount  uint32 `protobuf:"varint,3,opt,name=initial_node_count,json=initialNodeCount,proto3" json:"initial_node_count,omitempty"`
 	InitialShardCount uint32 `protobuf:"varint,4,opt,name=initial_shard_count,json=initialShardCount,proto3" json:"initial_shard_count,omitempty"`
 	// Set if the initial shards start from a backup.
-	Restore *RestoreSource `protobuf:"bytes,5,opt,name=restore,proto3" json:"restore,omitempty"`
-	// The cluster was created empty, and not by the first release.
-	LacksFirstReleaseHistory bool `protobuf:"varint,20,opt,name=lacks_first_release_history,json=lacksFirstReleaseHistory,proto3" json:"lacks_first_release_history,omitempty"`
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	Restore       *RestoreSource `protobuf:"bytes,5,opt,name=restore,proto3" json:"restore,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClusterSettings) Reset() {
 	*x = ClusterSettings{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[5]
+	mi := &file_meridian_v1_topology_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -656,7 +564,7 @@ func (x *ClusterSettings) String() string {
 func (*ClusterSettings) ProtoMessage() {}
 
 func (x *ClusterSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[5]
+	mi := &file_meridian_v1_topology_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -669,7 +577,7 @@ func (x *ClusterSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterSettings.ProtoReflect.Descriptor instead.
 func (*ClusterSettings) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{5}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ClusterSettings) GetClusterId() string {
@@ -707,13 +615,6 @@ func (x *ClusterSettings) GetRestore() *RestoreSource {
 	return nil
 }
 
-func (x *ClusterSettings) GetLacksFirstReleaseHistory() bool {
-	if x != nil {
-		return x.LacksFirstReleaseHistory
-	}
-	return false
-}
-
 type RestoreSource struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The path of the backup on every initial node.
@@ -731,7 +632,7 @@ type RestoreSource struct {
 
 func (x *RestoreSource) Reset() {
 	*x = RestoreSource{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[6]
+	mi := &file_meridian_v1_topology_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -743,7 +644,7 @@ func (x *RestoreSource) String() string {
 func (*RestoreSource) ProtoMessage() {}
 
 func (x *RestoreSource) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[6]
+	mi := &file_meridian_v1_topology_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -756,7 +657,7 @@ func (x *RestoreSource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreSource.ProtoReflect.Descriptor instead.
 func (*RestoreSource) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{6}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RestoreSource) GetDirectory() string {
@@ -802,16 +703,14 @@ type NodeRecord struct {
 	Location *NodeLocation `protobuf:"bytes,3,opt,name=location,proto3" json:"location,omitempty"`
 	State    NodeState     `protobuf:"varint,4,opt,name=state,proto3,enum=meridian.v1.NodeState" json:"state,omitempty"`
 	// From the request that added the node, so that a retry does not add another.
-	JoinKey uint64 `protobuf:"fixed64,5,opt,name=join_key,json=joinKey,proto3" json:"join_key,omitempty"`
-	// What the node last reported. Unset if it has only run the first release.
-	Binary        *NodeBinary `protobuf:"bytes,6,opt,name=binary,proto3" json:"binary,omitempty"`
+	JoinKey       uint64 `protobuf:"fixed64,5,opt,name=join_key,json=joinKey,proto3" json:"join_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeRecord) Reset() {
 	*x = NodeRecord{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[7]
+	mi := &file_meridian_v1_topology_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -823,7 +722,7 @@ func (x *NodeRecord) String() string {
 func (*NodeRecord) ProtoMessage() {}
 
 func (x *NodeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[7]
+	mi := &file_meridian_v1_topology_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -836,7 +735,7 @@ func (x *NodeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeRecord.ProtoReflect.Descriptor instead.
 func (*NodeRecord) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{7}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *NodeRecord) GetId() uint32 {
@@ -874,13 +773,6 @@ func (x *NodeRecord) GetJoinKey() uint64 {
 	return 0
 }
 
-func (x *NodeRecord) GetBinary() *NodeBinary {
-	if x != nil {
-		return x.Binary
-	}
-	return nil
-}
-
 type GroupRecord struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Id        uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -904,7 +796,7 @@ type GroupRecord struct {
 
 func (x *GroupRecord) Reset() {
 	*x = GroupRecord{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[8]
+	mi := &file_meridian_v1_topology_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -916,7 +808,7 @@ func (x *GroupRecord) String() string {
 func (*GroupRecord) ProtoMessage() {}
 
 func (x *GroupRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[8]
+	mi := &file_meridian_v1_topology_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -929,7 +821,7 @@ func (x *GroupRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupRecord.ProtoReflect.Descriptor instead.
 func (*GroupRecord) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{8}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GroupRecord) GetId() uint32 {
@@ -1013,7 +905,7 @@ type InitialVoter struct {
 
 func (x *InitialVoter) Reset() {
 	*x = InitialVoter{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[9]
+	mi := &file_meridian_v1_topology_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1025,7 +917,7 @@ func (x *InitialVoter) String() string {
 func (*InitialVoter) ProtoMessage() {}
 
 func (x *InitialVoter) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[9]
+	mi := &file_meridian_v1_topology_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1038,7 +930,7 @@ func (x *InitialVoter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitialVoter.ProtoReflect.Descriptor instead.
 func (*InitialVoter) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{9}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *InitialVoter) GetNode() uint32 {
@@ -1065,7 +957,7 @@ type CredentialRecord struct {
 
 func (x *CredentialRecord) Reset() {
 	*x = CredentialRecord{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[10]
+	mi := &file_meridian_v1_topology_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1077,7 +969,7 @@ func (x *CredentialRecord) String() string {
 func (*CredentialRecord) ProtoMessage() {}
 
 func (x *CredentialRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[10]
+	mi := &file_meridian_v1_topology_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1090,7 +982,7 @@ func (x *CredentialRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CredentialRecord.ProtoReflect.Descriptor instead.
 func (*CredentialRecord) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{10}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CredentialRecord) GetVersion() uint64 {
@@ -1111,20 +1003,17 @@ func (x *CredentialRecord) GetCredential() *Credential {
 type NodeReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Drawn at random by each process.
-	Incarnation uint64           `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	Location    *NodeLocation    `protobuf:"bytes,2,opt,name=location,proto3" json:"location,omitempty"`
-	Usage       *NodeUsage       `protobuf:"bytes,3,opt,name=usage,proto3" json:"usage,omitempty"`
-	Replicas    []*ReplicaReport `protobuf:"bytes,4,rep,name=replicas,proto3" json:"replicas,omitempty"`
-	Binary      *NodeBinary      `protobuf:"bytes,16,opt,name=binary,proto3" json:"binary,omitempty"`
-	// The required_protocol_version on the node's disk, on which no older binary starts.
-	StoredProtocolVersion uint32 `protobuf:"varint,17,opt,name=stored_protocol_version,json=storedProtocolVersion,proto3" json:"stored_protocol_version,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	Incarnation   uint64           `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Location      *NodeLocation    `protobuf:"bytes,2,opt,name=location,proto3" json:"location,omitempty"`
+	Usage         *NodeUsage       `protobuf:"bytes,3,opt,name=usage,proto3" json:"usage,omitempty"`
+	Replicas      []*ReplicaReport `protobuf:"bytes,4,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[11]
+	mi := &file_meridian_v1_topology_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1136,7 +1025,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[11]
+	mi := &file_meridian_v1_topology_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1149,7 +1038,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{11}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *NodeReport) GetIncarnation() uint64 {
@@ -1180,20 +1069,6 @@ func (x *NodeReport) GetReplicas() []*ReplicaReport {
 	return nil
 }
 
-func (x *NodeReport) GetBinary() *NodeBinary {
-	if x != nil {
-		return x.Binary
-	}
-	return nil
-}
-
-func (x *NodeReport) GetStoredProtocolVersion() uint32 {
-	if x != nil {
-		return x.StoredProtocolVersion
-	}
-	return 0
-}
-
 type ReplicaReport struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Group     uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
@@ -1221,7 +1096,7 @@ type ReplicaReport struct {
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[12]
+	mi := &file_meridian_v1_topology_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1233,7 +1108,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[12]
+	mi := &file_meridian_v1_topology_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1246,7 +1121,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{12}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReplicaReport) GetGroup() uint32 {
@@ -1354,7 +1229,7 @@ type MemberReport struct {
 
 func (x *MemberReport) Reset() {
 	*x = MemberReport{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[13]
+	mi := &file_meridian_v1_topology_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1366,7 +1241,7 @@ func (x *MemberReport) String() string {
 func (*MemberReport) ProtoMessage() {}
 
 func (x *MemberReport) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[13]
+	mi := &file_meridian_v1_topology_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1379,7 +1254,7 @@ func (x *MemberReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberReport.ProtoReflect.Descriptor instead.
 func (*MemberReport) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{13}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *MemberReport) GetReplicaId() uint64 {
@@ -1436,7 +1311,7 @@ type TopologyMessage struct {
 
 func (x *TopologyMessage) Reset() {
 	*x = TopologyMessage{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[14]
+	mi := &file_meridian_v1_topology_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1448,7 +1323,7 @@ func (x *TopologyMessage) String() string {
 func (*TopologyMessage) ProtoMessage() {}
 
 func (x *TopologyMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[14]
+	mi := &file_meridian_v1_topology_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1461,7 +1336,7 @@ func (x *TopologyMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopologyMessage.ProtoReflect.Descriptor instead.
 func (*TopologyMessage) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{14}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *TopologyMessage) GetVersion() uint64 {
@@ -1520,7 +1395,6 @@ type TopologyRequest struct {
 	//	*TopologyRequest_SplitShard
 	//	*TopologyRequest_MissedSplit
 	//	*TopologyRequest_RecordBackup
-	//	*TopologyRequest_FinalizeUpgrade
 	Body          isTopologyRequest_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1528,7 +1402,7 @@ type TopologyRequest struct {
 
 func (x *TopologyRequest) Reset() {
 	*x = TopologyRequest{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[15]
+	mi := &file_meridian_v1_topology_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1540,7 +1414,7 @@ func (x *TopologyRequest) String() string {
 func (*TopologyRequest) ProtoMessage() {}
 
 func (x *TopologyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[15]
+	mi := &file_meridian_v1_topology_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1553,7 +1427,7 @@ func (x *TopologyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopologyRequest.ProtoReflect.Descriptor instead.
 func (*TopologyRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{15}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *TopologyRequest) GetId() uint64 {
@@ -1642,21 +1516,12 @@ func (x *TopologyRequest) GetRecordBackup() int64 {
 	return 0
 }
 
-func (x *TopologyRequest) GetFinalizeUpgrade() uint32 {
-	if x != nil {
-		if x, ok := x.Body.(*TopologyRequest_FinalizeUpgrade); ok {
-			return x.FinalizeUpgrade
-		}
-	}
-	return 0
-}
-
 type isTopologyRequest_Body interface {
 	isTopologyRequest_Body()
 }
 
 type TopologyRequest_Join struct {
-	// For the leader: adds a node with this location, join_key and binary.
+	// For the leader: adds a node with this location and join_key.
 	Join *NodeRecord `protobuf:"bytes,2,opt,name=join,proto3,oneof"`
 }
 
@@ -1695,11 +1560,6 @@ type TopologyRequest_RecordBackup struct {
 	RecordBackup int64 `protobuf:"varint,15,opt,name=record_backup,json=recordBackup,proto3,oneof"`
 }
 
-type TopologyRequest_FinalizeUpgrade struct {
-	// For the leader: raises required_protocol_version to this value.
-	FinalizeUpgrade uint32 `protobuf:"varint,16,opt,name=finalize_upgrade,json=finalizeUpgrade,proto3,oneof"`
-}
-
 func (*TopologyRequest_Join) isTopologyRequest_Body() {}
 
 func (*TopologyRequest_SetNodeState) isTopologyRequest_Body() {}
@@ -1716,8 +1576,6 @@ func (*TopologyRequest_MissedSplit) isTopologyRequest_Body() {}
 
 func (*TopologyRequest_RecordBackup) isTopologyRequest_Body() {}
 
-func (*TopologyRequest_FinalizeUpgrade) isTopologyRequest_Body() {}
-
 // MissedSplit asks a node to create, without data, the replica of a child that it should have.
 type MissedSplit struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1732,7 +1590,7 @@ type MissedSplit struct {
 
 func (x *MissedSplit) Reset() {
 	*x = MissedSplit{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[16]
+	mi := &file_meridian_v1_topology_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1744,7 +1602,7 @@ func (x *MissedSplit) String() string {
 func (*MissedSplit) ProtoMessage() {}
 
 func (x *MissedSplit) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[16]
+	mi := &file_meridian_v1_topology_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1757,7 +1615,7 @@ func (x *MissedSplit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MissedSplit.ProtoReflect.Descriptor instead.
 func (*MissedSplit) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{16}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *MissedSplit) GetParent() uint32 {
@@ -1804,7 +1662,7 @@ type TopologyResponse struct {
 
 func (x *TopologyResponse) Reset() {
 	*x = TopologyResponse{}
-	mi := &file_meridian_v1_topology_proto_msgTypes[17]
+	mi := &file_meridian_v1_topology_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1816,7 +1674,7 @@ func (x *TopologyResponse) String() string {
 func (*TopologyResponse) ProtoMessage() {}
 
 func (x *TopologyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_topology_proto_msgTypes[17]
+	mi := &file_meridian_v1_topology_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1829,7 +1687,7 @@ func (x *TopologyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopologyResponse.ProtoReflect.Descriptor instead.
 func (*TopologyResponse) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{17}
+	return file_meridian_v1_topology_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *TopologyResponse) GetId() uint64 {
@@ -1876,12 +1734,7 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"\fpeer_address\x18\x01 \x01(\tR\vpeerAddress\x12%\n" +
 	"\x0eclient_address\x18\x02 \x01(\tR\rclientAddress\x12\x18\n" +
 	"\amachine\x18\x03 \x01(\tR\amachine\x12\x12\n" +
-	"\x04rack\x18\x04 \x01(\tR\x04rack\"\x83\x01\n" +
-	"\n" +
-	"NodeBinary\x12\x18\n" +
-	"\arelease\x18\x01 \x01(\tR\arelease\x12)\n" +
-	"\x10protocol_version\x18\x02 \x01(\rR\x0fprotocolVersion\x120\n" +
-	"\x14min_protocol_version\x18\x03 \x01(\rR\x12minProtocolVersion\"\xe0\a\n" +
+	"\x04rack\x18\x04 \x01(\tR\x04rack\"\xae\a\n" +
 	"\tNodeUsage\x12 \n" +
 	"\fcpu_ns_total\x18\x01 \x01(\x04R\n" +
 	"cpuNsTotal\x12\x1b\n" +
@@ -1897,8 +1750,7 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	" \x01(\x04R\x12topologyBytesTotal\x12'\n" +
 	"\x0felections_total\x18\v \x01(\x04R\x0eelectionsTotal\x12\x1b\n" +
 	"\twal_bytes\x18\f \x01(\x04R\bwalBytes\x12\x1b\n" +
-	"\tdisk_full\x18\r \x01(\bR\bdiskFull\x120\n" +
-	"\x14congested_link_count\x18\x0e \x01(\rR\x12congestedLinkCount\x126\n" +
+	"\tdisk_full\x18\r \x01(\bR\bdiskFull\x126\n" +
 	"\x17actions_committed_total\x18\x14 \x01(\x04R\x15actionsCommittedTotal\x12\x1f\n" +
 	"\vreads_total\x18\x15 \x01(\x04R\n" +
 	"readsTotal\x12%\n" +
@@ -1911,7 +1763,7 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"\x13duplicate_processes\x18( \x03(\v2\x1d.meridian.v1.DuplicateProcessR\x12duplicateProcesses\"I\n" +
 	"\x10DuplicateProcess\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12!\n" +
-	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\"\xeb\x03\n" +
+	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\"\xf7\x02\n" +
 	"\bTopology\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12!\n" +
 	"\fbase_version\x18\x02 \x01(\x04R\vbaseVersion\x128\n" +
@@ -1920,32 +1772,28 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"\x05nodes\x18\x05 \x03(\v2\x17.meridian.v1.NodeRecordR\x05nodes\x120\n" +
 	"\x06groups\x18\x06 \x03(\v2\x18.meridian.v1.GroupRecordR\x06groups\x12?\n" +
 	"\vcredentials\x18\a \x03(\v2\x1d.meridian.v1.CredentialRecordR\vcredentials\x12(\n" +
-	"\x10last_backup_time\x18\x0f \x01(\x03R\x0elastBackupTime\x126\n" +
-	"\x17active_protocol_version\x18\x10 \x01(\rR\x15activeProtocolVersion\x12:\n" +
-	"\x19required_protocol_version\x18\x11 \x01(\rR\x17requiredProtocolVersion\"\xa8\x02\n" +
+	"\x10last_backup_time\x18\x0f \x01(\x03R\x0elastBackupTime\"\xe9\x01\n" +
 	"\x0fClusterSettings\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12#\n" +
 	"\rreplica_count\x18\x02 \x01(\rR\freplicaCount\x12,\n" +
 	"\x12initial_node_count\x18\x03 \x01(\rR\x10initialNodeCount\x12.\n" +
 	"\x13initial_shard_count\x18\x04 \x01(\rR\x11initialShardCount\x124\n" +
-	"\arestore\x18\x05 \x01(\v2\x1a.meridian.v1.RestoreSourceR\arestore\x12=\n" +
-	"\x1blacks_first_release_history\x18\x14 \x01(\bR\x18lacksFirstReleaseHistory\"\xb5\x01\n" +
+	"\arestore\x18\x05 \x01(\v2\x1a.meridian.v1.RestoreSourceR\arestore\"\xb5\x01\n" +
 	"\rRestoreSource\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\tR\tdirectory\x12'\n" +
 	"\x0fmanifest_sha256\x18\x02 \x01(\fR\x0emanifestSha256\x12\x19\n" +
 	"\bslot_map\x18\x03 \x01(\fR\aslotMap\x12\x1d\n" +
 	"\n" +
 	"restore_id\x18\x04 \x01(\rR\trestoreId\x12#\n" +
-	"\rcut_timestamp\x18\x05 \x01(\x03R\fcutTimestamp\"\xe7\x01\n" +
+	"\rcut_timestamp\x18\x05 \x01(\x03R\fcutTimestamp\"\xb6\x01\n" +
 	"\n" +
 	"NodeRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x125\n" +
 	"\blocation\x18\x03 \x01(\v2\x19.meridian.v1.NodeLocationR\blocation\x12,\n" +
 	"\x05state\x18\x04 \x01(\x0e2\x16.meridian.v1.NodeStateR\x05state\x12\x19\n" +
-	"\bjoin_key\x18\x05 \x01(\x06R\ajoinKey\x12/\n" +
-	"\x06binary\x18\x06 \x01(\v2\x17.meridian.v1.NodeBinaryR\x06binary\"\xe6\x02\n" +
+	"\bjoin_key\x18\x05 \x01(\x06R\ajoinKey\"\xe6\x02\n" +
 	"\vGroupRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1d\n" +
@@ -1966,15 +1814,13 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x127\n" +
 	"\n" +
 	"credential\x18\x02 \x01(\v2\x17.meridian.v1.CredentialR\n" +
-	"credential\"\xb4\x02\n" +
+	"credential\"\xcb\x01\n" +
 	"\n" +
 	"NodeReport\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x125\n" +
 	"\blocation\x18\x02 \x01(\v2\x19.meridian.v1.NodeLocationR\blocation\x12,\n" +
 	"\x05usage\x18\x03 \x01(\v2\x16.meridian.v1.NodeUsageR\x05usage\x126\n" +
-	"\breplicas\x18\x04 \x03(\v2\x1a.meridian.v1.ReplicaReportR\breplicas\x12/\n" +
-	"\x06binary\x18\x10 \x01(\v2\x17.meridian.v1.NodeBinaryR\x06binary\x126\n" +
-	"\x17stored_protocol_version\x18\x11 \x01(\rR\x15storedProtocolVersion\"\xa0\x03\n" +
+	"\breplicas\x18\x04 \x03(\v2\x1a.meridian.v1.ReplicaReportR\breplicas\"\xa0\x03\n" +
 	"\rReplicaReport\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1d\n" +
 	"\n" +
@@ -2005,7 +1851,7 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"\x06leader\x18\x03 \x01(\rR\x06leader\x12/\n" +
 	"\x06report\x18\x04 \x01(\v2\x17.meridian.v1.NodeReportR\x06report\x126\n" +
 	"\arequest\x18\x05 \x01(\v2\x1c.meridian.v1.TopologyRequestR\arequest\x129\n" +
-	"\bresponse\x18\x06 \x01(\v2\x1d.meridian.v1.TopologyResponseR\bresponse\"\xe6\x03\n" +
+	"\bresponse\x18\x06 \x01(\v2\x1d.meridian.v1.TopologyResponseR\bresponse\"\xb9\x03\n" +
 	"\x0fTopologyRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12-\n" +
 	"\x04join\x18\x02 \x01(\v2\x17.meridian.v1.NodeRecordH\x00R\x04join\x12?\n" +
@@ -2016,8 +1862,7 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"\vsplit_shard\x18\a \x01(\v2\x18.meridian.v1.GroupRecordH\x00R\n" +
 	"splitShard\x12=\n" +
 	"\fmissed_split\x18\b \x01(\v2\x18.meridian.v1.MissedSplitH\x00R\vmissedSplit\x12%\n" +
-	"\rrecord_backup\x18\x0f \x01(\x03H\x00R\frecordBackup\x12+\n" +
-	"\x10finalize_upgrade\x18\x10 \x01(\rH\x00R\x0ffinalizeUpgradeB\x06\n" +
+	"\rrecord_backup\x18\x0f \x01(\x03H\x00R\frecordBackupB\x06\n" +
 	"\x04body\"i\n" +
 	"\vMissedSplit\x12\x16\n" +
 	"\x06parent\x18\x01 \x01(\rR\x06parent\x12\x14\n" +
@@ -2051,62 +1896,59 @@ func file_meridian_v1_topology_proto_rawDescGZIP() []byte {
 }
 
 var file_meridian_v1_topology_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_meridian_v1_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_meridian_v1_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_meridian_v1_topology_proto_goTypes = []any{
 	(NodeState)(0),           // 0: meridian.v1.NodeState
 	(*NodeLocation)(nil),     // 1: meridian.v1.NodeLocation
-	(*NodeBinary)(nil),       // 2: meridian.v1.NodeBinary
-	(*NodeUsage)(nil),        // 3: meridian.v1.NodeUsage
-	(*DuplicateProcess)(nil), // 4: meridian.v1.DuplicateProcess
-	(*Topology)(nil),         // 5: meridian.v1.Topology
-	(*ClusterSettings)(nil),  // 6: meridian.v1.ClusterSettings
-	(*RestoreSource)(nil),    // 7: meridian.v1.RestoreSource
-	(*NodeRecord)(nil),       // 8: meridian.v1.NodeRecord
-	(*GroupRecord)(nil),      // 9: meridian.v1.GroupRecord
-	(*InitialVoter)(nil),     // 10: meridian.v1.InitialVoter
-	(*CredentialRecord)(nil), // 11: meridian.v1.CredentialRecord
-	(*NodeReport)(nil),       // 12: meridian.v1.NodeReport
-	(*ReplicaReport)(nil),    // 13: meridian.v1.ReplicaReport
-	(*MemberReport)(nil),     // 14: meridian.v1.MemberReport
-	(*TopologyMessage)(nil),  // 15: meridian.v1.TopologyMessage
-	(*TopologyRequest)(nil),  // 16: meridian.v1.TopologyRequest
-	(*MissedSplit)(nil),      // 17: meridian.v1.MissedSplit
-	(*TopologyResponse)(nil), // 18: meridian.v1.TopologyResponse
-	(*Credential)(nil),       // 19: meridian.v1.Credential
+	(*NodeUsage)(nil),        // 2: meridian.v1.NodeUsage
+	(*DuplicateProcess)(nil), // 3: meridian.v1.DuplicateProcess
+	(*Topology)(nil),         // 4: meridian.v1.Topology
+	(*ClusterSettings)(nil),  // 5: meridian.v1.ClusterSettings
+	(*RestoreSource)(nil),    // 6: meridian.v1.RestoreSource
+	(*NodeRecord)(nil),       // 7: meridian.v1.NodeRecord
+	(*GroupRecord)(nil),      // 8: meridian.v1.GroupRecord
+	(*InitialVoter)(nil),     // 9: meridian.v1.InitialVoter
+	(*CredentialRecord)(nil), // 10: meridian.v1.CredentialRecord
+	(*NodeReport)(nil),       // 11: meridian.v1.NodeReport
+	(*ReplicaReport)(nil),    // 12: meridian.v1.ReplicaReport
+	(*MemberReport)(nil),     // 13: meridian.v1.MemberReport
+	(*TopologyMessage)(nil),  // 14: meridian.v1.TopologyMessage
+	(*TopologyRequest)(nil),  // 15: meridian.v1.TopologyRequest
+	(*MissedSplit)(nil),      // 16: meridian.v1.MissedSplit
+	(*TopologyResponse)(nil), // 17: meridian.v1.TopologyResponse
+	(*Credential)(nil),       // 18: meridian.v1.Credential
 }
 var file_meridian_v1_topology_proto_depIdxs = []int32{
-	4,  // 0: meridian.v1.NodeUsage.duplicate_processes:type_name -> meridian.v1.DuplicateProcess
-	6,  // 1: meridian.v1.Topology.settings:type_name -> meridian.v1.ClusterSettings
-	8,  // 2: meridian.v1.Topology.nodes:type_name -> meridian.v1.NodeRecord
-	9,  // 3: meridian.v1.Topology.groups:type_name -> meridian.v1.GroupRecord
-	11, // 4: meridian.v1.Topology.credentials:type_name -> meridian.v1.CredentialRecord
-	7,  // 5: meridian.v1.ClusterSettings.restore:type_name -> meridian.v1.RestoreSource
+	3,  // 0: meridian.v1.NodeUsage.duplicate_processes:type_name -> meridian.v1.DuplicateProcess
+	5,  // 1: meridian.v1.Topology.settings:type_name -> meridian.v1.ClusterSettings
+	7,  // 2: meridian.v1.Topology.nodes:type_name -> meridian.v1.NodeRecord
+	8,  // 3: meridian.v1.Topology.groups:type_name -> meridian.v1.GroupRecord
+	10, // 4: meridian.v1.Topology.credentials:type_name -> meridian.v1.CredentialRecord
+	6,  // 5: meridian.v1.ClusterSettings.restore:type_name -> meridian.v1.RestoreSource
 	1,  // 6: meridian.v1.NodeRecord.location:type_name -> meridian.v1.NodeLocation
 	0,  // 7: meridian.v1.NodeRecord.state:type_name -> meridian.v1.NodeState
-	2,  // 8: meridian.v1.NodeRecord.binary:type_name -> meridian.v1.NodeBinary
-	10, // 9: meridian.v1.GroupRecord.initial_voters:type_name -> meridian.v1.InitialVoter
-	9,  // 10: meridian.v1.GroupRecord.child:type_name -> meridian.v1.GroupRecord
-	19, // 11: meridian.v1.CredentialRecord.credential:type_name -> meridian.v1.Credential
-	1,  // 12: meridian.v1.NodeReport.location:type_name -> meridian.v1.NodeLocation
-	3,  // 13: meridian.v1.NodeReport.usage:type_name -> meridian.v1.NodeUsage
-	13, // 14: meridian.v1.NodeReport.replicas:type_name -> meridian.v1.ReplicaReport
-	2,  // 15: meridian.v1.NodeReport.binary:type_name -> meridian.v1.NodeBinary
-	14, // 16: meridian.v1.ReplicaReport.members:type_name -> meridian.v1.MemberReport
-	5,  // 17: meridian.v1.TopologyMessage.update:type_name -> meridian.v1.Topology
-	12, // 18: meridian.v1.TopologyMessage.report:type_name -> meridian.v1.NodeReport
-	16, // 19: meridian.v1.TopologyMessage.request:type_name -> meridian.v1.TopologyRequest
-	18, // 20: meridian.v1.TopologyMessage.response:type_name -> meridian.v1.TopologyResponse
-	8,  // 21: meridian.v1.TopologyRequest.join:type_name -> meridian.v1.NodeRecord
-	8,  // 22: meridian.v1.TopologyRequest.set_node_state:type_name -> meridian.v1.NodeRecord
-	19, // 23: meridian.v1.TopologyRequest.put_credential:type_name -> meridian.v1.Credential
-	9,  // 24: meridian.v1.TopologyRequest.split_shard:type_name -> meridian.v1.GroupRecord
-	17, // 25: meridian.v1.TopologyRequest.missed_split:type_name -> meridian.v1.MissedSplit
-	12, // 26: meridian.v1.TopologyResponse.report:type_name -> meridian.v1.NodeReport
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	9,  // 8: meridian.v1.GroupRecord.initial_voters:type_name -> meridian.v1.InitialVoter
+	8,  // 9: meridian.v1.GroupRecord.child:type_name -> meridian.v1.GroupRecord
+	18, // 10: meridian.v1.CredentialRecord.credential:type_name -> meridian.v1.Credential
+	1,  // 11: meridian.v1.NodeReport.location:type_name -> meridian.v1.NodeLocation
+	2,  // 12: meridian.v1.NodeReport.usage:type_name -> meridian.v1.NodeUsage
+	12, // 13: meridian.v1.NodeReport.replicas:type_name -> meridian.v1.ReplicaReport
+	13, // 14: meridian.v1.ReplicaReport.members:type_name -> meridian.v1.MemberReport
+	4,  // 15: meridian.v1.TopologyMessage.update:type_name -> meridian.v1.Topology
+	11, // 16: meridian.v1.TopologyMessage.report:type_name -> meridian.v1.NodeReport
+	15, // 17: meridian.v1.TopologyMessage.request:type_name -> meridian.v1.TopologyRequest
+	17, // 18: meridian.v1.TopologyMessage.response:type_name -> meridian.v1.TopologyResponse
+	7,  // 19: meridian.v1.TopologyRequest.join:type_name -> meridian.v1.NodeRecord
+	7,  // 20: meridian.v1.TopologyRequest.set_node_state:type_name -> meridian.v1.NodeRecord
+	18, // 21: meridian.v1.TopologyRequest.put_credential:type_name -> meridian.v1.Credential
+	8,  // 22: meridian.v1.TopologyRequest.split_shard:type_name -> meridian.v1.GroupRecord
+	16, // 23: meridian.v1.TopologyRequest.missed_split:type_name -> meridian.v1.MissedSplit
+	11, // 24: meridian.v1.TopologyResponse.report:type_name -> meridian.v1.NodeReport
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_meridian_v1_topology_proto_init() }
@@ -2115,7 +1957,7 @@ func file_meridian_v1_topology_proto_init() {
 		return
 	}
 	file_meridian_v1_credential_proto_init()
-	file_meridian_v1_topology_proto_msgTypes[15].OneofWrappers = []any{
+	file_meridian_v1_topology_proto_msgTypes[14].OneofWrappers = []any{
 		(*TopologyRequest_Join)(nil),
 		(*TopologyRequest_SetNodeState)(nil),
 		(*TopologyRequest_PutCredential)(nil),
@@ -2124,7 +1966,6 @@ func file_meridian_v1_topology_proto_init() {
 		(*TopologyRequest_SplitShard)(nil),
 		(*TopologyRequest_MissedSplit)(nil),
 		(*TopologyRequest_RecordBackup)(nil),
-		(*TopologyRequest_FinalizeUpgrade)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2132,7 +1973,7 @@ func file_meridian_v1_topology_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meridian_v1_topology_proto_rawDesc), len(file_meridian_v1_topology_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   18,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -40,25 +40,6 @@ func (m *NodeLocation) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *NodeBinary) CloneVT() *NodeBinary {
-	if m == nil {
-		return (*NodeBinary)(nil)
-	}
-	r := new(NodeBinary)
-	r.Release = m.Release
-	r.ProtocolVersion = m.ProtocolVersion
-	r.MinProtocolVersion = m.MinProtocolVersion
-	if len(m.unknownFields) > 0 {
-		r.unknownFields = make([]byte, len(m.unknownFields))
-		copy(r.unknownFields, m.unknownFields)
-	}
-	return r
-}
-
-func (m *NodeBinary) CloneMessageVT() proto.Message {
-	return m.CloneVT()
-}
-
 func (m *NodeUsage) CloneVT() *NodeUsage {
 	if m == nil {
 		return (*NodeUsage)(nil)
@@ -77,7 +58,6 @@ func (m *NodeUsage) CloneVT() *NodeUsage {
 	r.ElectionsTotal = m.ElectionsTotal
 	r.WalBytes = m.WalBytes
 	r.DiskFull = m.DiskFull
-	r.CongestedLinkCount = m.CongestedLinkCount
 	r.ActionsCommittedTotal = m.ActionsCommittedTotal
 	r.ReadsTotal = m.ReadsTotal
 	r.Sealed = m.Sealed
@@ -136,8 +116,6 @@ func (m *Topology) CloneVT() *Topology {
 	r.Settings = m.Settings.CloneVT()
 	r.SlotMapVersion = m.SlotMapVersion
 	r.LastBackupTime = m.LastBackupTime
-	r.ActiveProtocolVersion = m.ActiveProtocolVersion
-	r.RequiredProtocolVersion = m.RequiredProtocolVersion
 	if rhs := m.Nodes; rhs != nil {
 		tmpContainer := make([]*NodeRecord, len(rhs))
 		for k, v := range rhs {
@@ -180,7 +158,6 @@ func (m *ClusterSettings) CloneVT() *ClusterSettings {
 	r.InitialNodeCount = m.InitialNodeCount
 	r.InitialShardCount = m.InitialShardCount
 	r.Restore = m.Restore.CloneVT()
-	r.LacksFirstReleaseHistory = m.LacksFirstReleaseHistory
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -231,7 +208,6 @@ func (m *NodeRecord) CloneVT() *NodeRecord {
 	r.Location = m.Location.CloneVT()
 	r.State = m.State
 	r.JoinKey = m.JoinKey
-	r.Binary = m.Binary.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -327,8 +303,6 @@ func (m *NodeReport) CloneVT() *NodeReport {
 	r.Incarnation = m.Incarnation
 	r.Location = m.Location.CloneVT()
 	r.Usage = m.Usage.CloneVT()
-	r.Binary = m.Binary.CloneVT()
-	r.StoredProtocolVersion = m.StoredProtocolVersion
 	if rhs := m.Replicas; rhs != nil {
 		tmpContainer := make([]*ReplicaReport, len(rhs))
 		for k, v := range rhs {
@@ -521,15 +495,6 @@ func (m *TopologyRequest_RecordBackup) CloneVT() isTopologyRequest_Body {
 	return r
 }
 
-func (m *TopologyRequest_FinalizeUpgrade) CloneVT() isTopologyRequest_Body {
-	if m == nil {
-		return (*TopologyRequest_FinalizeUpgrade)(nil)
-	}
-	r := new(TopologyRequest_FinalizeUpgrade)
-	r.FinalizeUpgrade = m.FinalizeUpgrade
-	return r
-}
-
 func (m *MissedSplit) CloneVT() *MissedSplit {
 	if m == nil {
 		return (*MissedSplit)(nil)
@@ -603,31 +568,6 @@ func (this *NodeLocation) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
-func (this *NodeBinary) EqualVT(that *NodeBinary) bool {
-	if this == that {
-		return true
-	} else if this == nil || that == nil {
-		return false
-	}
-	if this.Release != that.Release {
-		return false
-	}
-	if this.ProtocolVersion != that.ProtocolVersion {
-		return false
-	}
-	if this.MinProtocolVersion != that.MinProtocolVersion {
-		return false
-	}
-	return string(this.unknownFields) == string(that.unknownFields)
-}
-
-func (this *NodeBinary) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*NodeBinary)
-	if !ok {
-		return false
-	}
-	return this.EqualVT(that)
-}
 func (this *NodeUsage) EqualVT(that *NodeUsage) bool {
 	if this == that {
 		return true
@@ -671,9 +611,6 @@ func (this *NodeUsage) EqualVT(that *NodeUsage) bool {
 		return false
 	}
 	if this.DiskFull != that.DiskFull {
-		return false
-	}
-	if this.CongestedLinkCount != that.CongestedLinkCount {
 		return false
 	}
 	if this.ActionsCommittedTotal != that.ActionsCommittedTotal {
@@ -827,12 +764,6 @@ func (this *Topology) EqualVT(that *Topology) bool {
 	if this.LastBackupTime != that.LastBackupTime {
 		return false
 	}
-	if this.ActiveProtocolVersion != that.ActiveProtocolVersion {
-		return false
-	}
-	if this.RequiredProtocolVersion != that.RequiredProtocolVersion {
-		return false
-	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -862,9 +793,6 @@ func (this *ClusterSettings) EqualVT(that *ClusterSettings) bool {
 		return false
 	}
 	if !this.Restore.EqualVT(that.Restore) {
-		return false
-	}
-	if this.LacksFirstReleaseHistory != that.LacksFirstReleaseHistory {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -927,9 +855,6 @@ func (this *NodeRecord) EqualVT(that *NodeRecord) bool {
 		return false
 	}
 	if this.JoinKey != that.JoinKey {
-		return false
-	}
-	if !this.Binary.EqualVT(that.Binary) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1089,12 +1014,6 @@ func (this *NodeReport) EqualVT(that *NodeReport) bool {
 				return false
 			}
 		}
-	}
-	if !this.Binary.EqualVT(that.Binary) {
-		return false
-	}
-	if this.StoredProtocolVersion != that.StoredProtocolVersion {
-		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1453,23 +1372,6 @@ func (this *TopologyRequest_RecordBackup) EqualVT(thatIface isTopologyRequest_Bo
 	return true
 }
 
-func (this *TopologyRequest_FinalizeUpgrade) EqualVT(thatIface isTopologyRequest_Body) bool {
-	that, ok := thatIface.(*TopologyRequest_FinalizeUpgrade)
-	if !ok {
-		return false
-	}
-	if this == that {
-		return true
-	}
-	if this == nil && that != nil || this != nil && that == nil {
-		return false
-	}
-	if this.FinalizeUpgrade != that.FinalizeUpgrade {
-		return false
-	}
-	return true
-}
-
 func (this *MissedSplit) EqualVT(that *MissedSplit) bool {
 	if this == that {
 		return true
@@ -1590,56 +1492,6 @@ func (m *NodeLocation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.PeerAddress)
 		copy(dAtA[i:], m.PeerAddress)
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.PeerAddress)))
-		i--
-		dAtA[i] = 0xa
-	}
-	return len(dAtA) - i, nil
-}
-
-func (m *NodeBinary) MarshalVT() (dAtA []byte, err error) {
-	if m == nil {
-		return nil, nil
-	}
-	size := m.SizeVT()
-	dAtA = make([]byte, size)
-	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
-	if err != nil {
-		return nil, err
-	}
-	return dAtA[:n], nil
-}
-
-func (m *NodeBinary) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *NodeBinary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	if m == nil {
-		return 0, nil
-	}
-	i := len(dAtA)
-	_ = i
-	var l int
-	_ = l
-	if m.unknownFields != nil {
-		i -= len(m.unknownFields)
-		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.MinProtocolVersion != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinProtocolVersion))
-		i--
-		dAtA[i] = 0x18
-	}
-	if m.ProtocolVersion != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ProtocolVersion))
-		i--
-		dAtA[i] = 0x10
-	}
-	if len(m.Release) > 0 {
-		i -= len(m.Release)
-		copy(dAtA[i:], m.Release)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Release)))
 		i--
 		dAtA[i] = 0xa
 	}
@@ -1772,11 +1624,6 @@ func (m *NodeUsage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa0
-	}
-	if m.CongestedLinkCount != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CongestedLinkCount))
-		i--
-		dAtA[i] = 0x70
 	}
 	if m.DiskFull {
 		i--
@@ -1926,20 +1773,6 @@ func (m *Topology) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.RequiredProtocolVersion != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequiredProtocolVersion))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0x88
-	}
-	if m.ActiveProtocolVersion != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ActiveProtocolVersion))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0x80
-	}
 	if m.LastBackupTime != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastBackupTime))
 		i--
@@ -2038,18 +1871,6 @@ func (m *ClusterSettings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.LacksFirstReleaseHistory {
-		i--
-		if m.LacksFirstReleaseHistory {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xa0
 	}
 	if m.Restore != nil {
 		size, err := m.Restore.MarshalToSizedBufferVT(dAtA[:i])
@@ -2179,16 +2000,6 @@ func (m *NodeRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.Binary != nil {
-		size, err := m.Binary.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x32
 	}
 	if m.JoinKey != 0 {
 		i -= 8
@@ -2470,25 +2281,6 @@ func (m *NodeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.StoredProtocolVersion != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StoredProtocolVersion))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0x88
-	}
-	if m.Binary != nil {
-		size, err := m.Binary.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0x82
 	}
 	if len(m.Replicas) > 0 {
 		for iNdEx := len(m.Replicas) - 1; iNdEx >= 0; iNdEx-- {
@@ -3026,20 +2818,6 @@ func (m *TopologyRequest_RecordBackup) MarshalToSizedBufferVT(dAtA []byte) (int,
 	dAtA[i] = 0x78
 	return len(dAtA) - i, nil
 }
-func (m *TopologyRequest_FinalizeUpgrade) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *TopologyRequest_FinalizeUpgrade) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	i := len(dAtA)
-	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FinalizeUpgrade))
-	i--
-	dAtA[i] = 0x1
-	i--
-	dAtA[i] = 0x80
-	return len(dAtA) - i, nil
-}
 func (m *MissedSplit) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -3205,26 +2983,6 @@ func (m *NodeLocation) SizeVT() (n int) {
 	return n
 }
 
-func (m *NodeBinary) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	l = len(m.Release)
-	if l > 0 {
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.ProtocolVersion != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.ProtocolVersion))
-	}
-	if m.MinProtocolVersion != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinProtocolVersion))
-	}
-	n += len(m.unknownFields)
-	return n
-}
-
 func (m *NodeUsage) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -3269,9 +3027,6 @@ func (m *NodeUsage) SizeVT() (n int) {
 	}
 	if m.DiskFull {
 		n += 2
-	}
-	if m.CongestedLinkCount != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.CongestedLinkCount))
 	}
 	if m.ActionsCommittedTotal != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ActionsCommittedTotal))
@@ -3369,12 +3124,6 @@ func (m *Topology) SizeVT() (n int) {
 	if m.LastBackupTime != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastBackupTime))
 	}
-	if m.ActiveProtocolVersion != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.ActiveProtocolVersion))
-	}
-	if m.RequiredProtocolVersion != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.RequiredProtocolVersion))
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3401,9 +3150,6 @@ func (m *ClusterSettings) SizeVT() (n int) {
 	if m.Restore != nil {
 		l = m.Restore.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.LacksFirstReleaseHistory {
-		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3458,10 +3204,6 @@ func (m *NodeRecord) SizeVT() (n int) {
 	}
 	if m.JoinKey != 0 {
 		n += 9
-	}
-	if m.Binary != nil {
-		l = m.Binary.SizeVT()
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3574,13 +3316,6 @@ func (m *NodeReport) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
-	}
-	if m.Binary != nil {
-		l = m.Binary.SizeVT()
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.StoredProtocolVersion != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.StoredProtocolVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3802,15 +3537,6 @@ func (m *TopologyRequest_RecordBackup) SizeVT() (n int) {
 	n += 1 + protohelpers.SizeOfVarint(uint64(m.RecordBackup))
 	return n
 }
-func (m *TopologyRequest_FinalizeUpgrade) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	n += 2 + protohelpers.SizeOfVarint(uint64(m.FinalizeUpgrade))
-	return n
-}
 func (m *MissedSplit) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -4021,127 +3747,6 @@ func (m *NodeLocation) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Rack = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
-		default:
-			iNdEx = preIndex
-			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
-			if err != nil {
-				return err
-			}
-			if (skippy < 0) || (iNdEx+skippy) < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if (iNdEx + skippy) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
-			iNdEx += skippy
-		}
-	}
-
-	if iNdEx > l {
-		return io.ErrUnexpectedEOF
-	}
-	return nil
-}
-func (m *NodeBinary) UnmarshalVT(dAtA []byte) error {
-	l := len(dAtA)
-	iNdEx := 0
-	for iNdEx < l {
-		preIndex := iNdEx
-		var wire uint64
-		for shift := uint(0); ; shift += 7 {
-			if shift >= 64 {
-				return protohelpers.ErrIntOverflow
-			}
-			if iNdEx >= l {
-				return io.ErrUnexpectedEOF
-			}
-			b := dAtA[iNdEx]
-			iNdEx++
-			wire |= uint64(b&0x7F) << shift
-			if b < 0x80 {
-				break
-			}
-		}
-		fieldNum := int32(wire >> 3)
-		wireType := int(wire & 0x7)
-		if wireType == 4 {
-			return fmt.Errorf("proto: NodeBinary: wiretype end group for non-group")
-		}
-		if fieldNum <= 0 {
-			return fmt.Errorf("proto: NodeBinary: illegal tag %d (wire type %d)", fieldNum, wire)
-		}
-		switch fieldNum {
-		case 1:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Release", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Release = string(dAtA[iNdEx:postIndex])
-			iNdEx = postIndex
-		case 2:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ProtocolVersion", wireType)
-			}
-			m.ProtocolVersion = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ProtocolVersion |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 3:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MinProtocolVersion", wireType)
-			}
-			m.MinProtocolVersion = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.MinProtocolVersion |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4441,25 +4046,6 @@ func (m *NodeUsage) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.DiskFull = bool(v != 0)
-		case 14:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field CongestedLinkCount", wireType)
-			}
-			m.CongestedLinkCount = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.CongestedLinkCount |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ActionsCommittedTotal", wireType)
@@ -5085,44 +4671,6 @@ func (m *Topology) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 16:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ActiveProtocolVersion", wireType)
-			}
-			m.ActiveProtocolVersion = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ActiveProtocolVersion |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 17:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RequiredProtocolVersion", wireType)
-			}
-			m.RequiredProtocolVersion = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.RequiredProtocolVersion |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5299,26 +4847,6 @@ func (m *ClusterSettings) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 20:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LacksFirstReleaseHistory", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.LacksFirstReleaseHistory = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5662,42 +5190,6 @@ func (m *NodeRecord) UnmarshalVT(dAtA []byte) error {
 			}
 			m.JoinKey = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
-		case 6:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Binary", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.Binary == nil {
-				m.Binary = &NodeBinary{}
-			}
-			if err := m.Binary.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6438,61 +5930,6 @@ func (m *NodeReport) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 16:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Binary", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.Binary == nil {
-				m.Binary = &NodeBinary{}
-			}
-			if err := m.Binary.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 17:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field StoredProtocolVersion", wireType)
-			}
-			m.StoredProtocolVersion = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.StoredProtocolVersion |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7579,26 +7016,6 @@ func (m *TopologyRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Body = &TopologyRequest_RecordBackup{RecordBackup: v}
-		case 16:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FinalizeUpgrade", wireType)
-			}
-			var v uint32
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Body = &TopologyRequest_FinalizeUpgrade{FinalizeUpgrade: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

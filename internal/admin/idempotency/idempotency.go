@@ -7,7 +7,6 @@ package idempotency
 
 import (
 	"context"
-	"errors"
 	"fmt"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
@@ -34,7 +33,7 @@ type State struct {
 
 // FindState looks up the request IDs of the key until one is unused or holds the committed action.
 func (k Key) FindState(ctx context.Context, ledger *client.Client) (State, error) {
-	for generation := uint32(0); ; {
+	for generation := uint32(0); ; generation++ {
 		lookup := &meridianv1.GetTransaction{Actor: k.Actor, RequestId: k.MakeRequestID(generation)}
 		response, err := ledger.Call(ctx, &meridianv1.Request{Body: &meridianv1.Request_GetTransaction{GetTransaction: lookup}})
 		switch record := response.GetTransaction(); {
@@ -43,16 +42,9 @@ func (k Key) FindState(ctx context.Context, ledger *client.Client) (State, error
 			return State{RequestID: lookup.RequestId}, nil
 		case err != nil:
 			return State{}, fmt.Errorf("look up request %x of account %d: %w", lookup.RequestId, k.Actor, err)
-		case command.IsSessionRecord(record):
-			// That record blocks the ID only for its own body. A closure blocks it for every run, unless one has committed.
-			if _, err := ledger.ResolveAction(ctx, &meridianv1.Action{Actor: k.Actor, RequestId: lookup.RequestId}); err != nil && !errors.Is(err, client.ErrRejected) {
-				return State{}, fmt.Errorf("close request %x of account %d: %w", lookup.RequestId, k.Actor, err)
-			}
-			continue
-		case record.Result != nil && record.Kind == k.Kind:
+		case record.Result != nil && record.Kind == k.Kind && record.Session == nil:
 			return State{RequestID: lookup.RequestId, Record: record}, nil
 		}
-		generation++
 	}
 }
 

@@ -1,11 +1,9 @@
 package importer
 
 import (
-	"bytes"
 	"context"
 	"encoding/binary"
 	"fmt"
-	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -14,13 +12,8 @@ import (
 	"github.com/dovetailforge/meridian/internal/admin/idempotency"
 )
 
-const (
-	// importKind is the kind of an ImportAccount's record.
-	importKind = ".import"
-	// maxReleasedGap exceeds the number of consecutive parts that an import of the first release can have left out.
-	// Those were all in flight together, in 2,048 slots, and two consecutive parts took at least 33 slots.
-	maxReleasedGap = 128
-)
+// importKind is the kind of an ImportAccount's record.
+const importKind = ".import"
 
 // accountImport is the import of one account, as one action for each part.
 type accountImport struct {
@@ -29,13 +22,13 @@ type accountImport struct {
 	parts   []*meridianv1.ImportAccount
 }
 
-// newAccountImport gives each part a digest of the whole content. Parts commit in order, so once one has, the ledger
+// newAccountImport gives the first part a digest of the others. That part commits first, so the ledger
 // refuses every run with other content, also a concurrent one, before it changes anything.
 func newAccountImport(name string, account uint64, parts []*meridianv1.ImportAccount) (*accountImport, error) {
 	digest := binary.AppendUvarint(nil, uint64(len(parts)))
 	if len(parts) > 1 {
 		hasher := xxh3.New()
-		for _, part := range parts {
+		for _, part := range parts[1:] {
 			encoded, err := part.MarshalVT()
 			if err != nil {
 				return nil, err
@@ -44,9 +37,7 @@ func newAccountImport(name string, account uint64, parts []*meridianv1.ImportAcc
 		}
 		digest = hasher.Sum(digest)
 	}
-	for _, part := range parts {
-		part.Metadata = digest
-	}
+	parts[0].Metadata = digest
 	return &accountImport{name: name, account: account, parts: parts}, nil
 }
 
@@ -81,52 +72,19 @@ func (a *accountImport) sendMissingParts(ctx context.Context, ledger *client.Cli
 // findMissingParts fails if any committed part differs from a's, or follows its last. It checks them all,
 // because the first release stored no digest and committed parts in any order.
 func (a *accountImport) findMissingParts(ctx context.Context, ledger *client.Client) (requests []*meridianv1.Request, err error) {
-	hasDigest := false
-	for index, part := range a.parts {
-		state, err := a.findState(ctx, ledger, index)
+	for index := range len(a.parts) + 1 {
+		makeRequestID := func(generation uint32) []byte { return a.makeRequestID(index, generation) }
+		state, err := idempotency.Key{Actor: a.account, Kind: importKind, MakeRequestID: makeRequestID}.FindState(ctx, ledger)
 		switch {
 		case err != nil:
 			return nil, err
-		case state.Record == nil:
-			requests = append(requests, a.newRequest(part, state.RequestID))
-		case !a.matchesRecord(part, state):
+		case state.Record != nil && (index == len(a.parts) || !a.matchesRecord(a.parts[index], state)):
 			return nil, a.newConflictError()
-		}
-		hasDigest = hasDigest || len(state.Record.GetMetadata()) > 0
-	}
-	if hasDigest {
-		return requests, nil // The run that stored it has made the other check.
-	}
-	return requests, a.checkLaterParts(ctx, ledger)
-}
-
-// checkLaterParts fails if a part beyond a's last has committed. It takes one lookup unless an ID is blocked.
-func (a *accountImport) checkLaterParts(ctx context.Context, ledger *client.Client) error {
-	requestIDs := make([][]byte, maxReleasedGap)
-	for offset := range requestIDs {
-		requestIDs[offset] = a.makeRequestID(len(a.parts)+offset, 0)
-	}
-	for offset := 0; offset < len(requestIDs); offset++ {
-		lookup := &meridianv1.GetTransaction{Actor: a.account, RequestId: requestIDs[offset], FallbackRequestIds: requestIDs[offset+1:]}
-		response, err := ledger.Call(ctx, &meridianv1.Request{Body: &meridianv1.Request_GetTransaction{GetTransaction: lookup}})
-		if client.GetCode(err) == meridianv1.Code_CODE_NOT_FOUND {
-			return nil
-		} else if err != nil {
-			return fmt.Errorf("look up the parts from %d on: %w", len(a.parts)+offset, err)
-		}
-		offset = slices.IndexFunc(requestIDs, func(id []byte) bool { return bytes.Equal(id, response.Transaction.RequestId) })
-		if state, err := a.findState(ctx, ledger, len(a.parts)+offset); err != nil {
-			return err
-		} else if state.Record != nil {
-			return a.newConflictError()
+		case state.Record == nil && index < len(a.parts):
+			requests = append(requests, a.newRequest(a.parts[index], state.RequestID))
 		}
 	}
-	return nil
-}
-
-func (a *accountImport) findState(ctx context.Context, ledger *client.Client, partIndex int) (idempotency.State, error) {
-	makeRequestID := func(generation uint32) []byte { return a.makeRequestID(partIndex, generation) }
-	return idempotency.Key{Actor: a.account, Kind: importKind, MakeRequestID: makeRequestID}.FindState(ctx, ledger)
+	return requests, nil
 }
 
 func (a *accountImport) matchesRecord(part *meridianv1.ImportAccount, state idempotency.State) bool {

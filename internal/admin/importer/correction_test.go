@@ -88,10 +88,7 @@ func (f importFixture) sendReleasedParts(line string, partIndexes ...int) {
 		f.Fatal(err)
 	}
 	for _, index := range partIndexes {
-		requestID := (&accountImport{name: "import", account: 7}).makeRequestID(index, 0)
-		if index < len(releasedRequestIDs) && hex.EncodeToString(requestID) != releasedRequestIDs[index] {
-			f.Fatalf("part %d has the request ID %x, expected %s", index, requestID, releasedRequestIDs[index])
-		}
+		requestID, _ := hex.DecodeString(releasedRequestIDs[index])
 		action := &meridianv1.Action{Actor: 7, RequestId: requestID, Body: &meridianv1.Action_ImportAccount{ImportAccount: parts[index]}}
 		if _, err := f.ledger.Call(f.Context(), &meridianv1.Request{Body: &meridianv1.Request_Action{Action: action}}); err != nil {
 			f.Fatal(err)
@@ -165,52 +162,4 @@ func TestLaterPartOfFirstReleaseRefusesChangedLine(t *testing.T) {
 	f.sendReleasedParts(line, 2)
 	f.expectImport(formatLine(7, 5, 1, 14_000), "already imported")
 	f.expectAccount(7, 0, 201+2*partItemCount, 14_000)
-}
-
-// The shortened line has items that the first release imported in a part beyond the line's last.
-func TestLaterPartOfFirstReleaseRefusesShortenedLine(t *testing.T) {
-	for name, test := range map[string]struct{ partIndex, itemCount int }{
-		"one part": {1, 10}, "one part, after a gap": {3, 10}, "two parts, after a gap": {4, partItemCount + 10}, "the largest gap": {125, 10},
-	} {
-		t.Run(name, func(t *testing.T) {
-			f, lastType := startFixture(t), test.partIndex*partItemCount+10
-			f.sendReleasedParts(formatLine(7, 5, 1, lastType), test.partIndex)
-			f.expectImport(formatLine(7, 5, lastType-test.itemCount+1, lastType), "already imported")
-			f.expectImport(formatLine(7, 5, 1, 0), "already imported")
-			f.expectAccount(7, 0, lastType-9, lastType)
-		})
-	}
-}
-
-// The records of the first release are the same for a whole line and for an interrupted longer one.
-func TestContinuedImportOfFirstReleaseRefusesLongerLine(t *testing.T) {
-	f, line := startFixture(t), formatLine(7, 5, 1, 2*partItemCount)
-	f.sendReleasedParts(formatLine(7, 5, 1, partItemCount), 0)
-	f.expectImport(line, "")
-	f.expectImport(formatLine(7, 5, 1, 2*partItemCount+10), "already imported")
-	f.expectImport(formatLine(7, 5, 1, partItemCount), "already imported")
-	f.expectImport(line, "")
-	f.expectAccount(7, 5, 1, 2*partItemCount)
-}
-
-func TestInstanceDoesNotBlockOrRepeatImport(t *testing.T) {
-	f := startFixture(t)
-	session, err := f.ledger.Call(f.Context(), &meridianv1.Request{Body: &meridianv1.Request_OpenSession{OpenSession: &meridianv1.OpenSession{
-		Location: 7, RequestId: (&accountImport{name: "import", account: 7}).makeRequestID(1, 0), TimeoutMs: 60_000,
-	}}})
-	if err != nil {
-		t.Fatal(err)
-	}
-	for account, lastType := range map[uint64]int{7: 14_000, 8: 3} {
-		checkout := &meridianv1.Action{
-			Actor: account, RequestId: (&accountImport{name: "import", account: account}).makeRequestID(0, 0),
-			Session: session.Session.Session, Body: &meridianv1.Action_Checkout{Checkout: &meridianv1.Checkout{}},
-		}
-		if _, err := f.ledger.Call(f.Context(), &meridianv1.Request{Body: &meridianv1.Request_Action{Action: checkout}}); err != nil {
-			t.Fatal(err)
-		}
-		f.expectImport(formatLine(account, 5, 1, lastType), "")
-		f.expectImport(formatLine(account, 5, 1, lastType), "")
-		f.expectAccount(account, 5, 1, lastType)
-	}
 }

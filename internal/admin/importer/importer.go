@@ -99,8 +99,8 @@ func (p *pipeline) acquireSlots(ctx context.Context, count int) error {
 	return context.Cause(ctx)
 }
 
-// submitAccount starts the import of account. If that has one part and has never had an item, no later part can
-// have committed. It is then sent without a lookup, which follows only if its first request ID holds something else.
+// submitAccount starts the import of account. An account of one part is sent without a lookup, which
+// follows only if its first request ID holds something else.
 func (p *pipeline) submitAccount(ctx context.Context, account Account) error {
 	account.Content = account.Content.CloneVT() // The source may reuse it.
 	parts, err := splitContent(account.Content)
@@ -117,31 +117,21 @@ func (p *pipeline) submitAccount(ctx context.Context, account Account) error {
 	if err := p.acquireSlots(ctx, usedSlotCount); err != nil {
 		return err
 	}
-	finish := func(err error) { p.finishAccount(account, usedSlotCount, err) }
-	reconcile := func() { finish(pending.sendMissingParts(ctx, p.ledger)) }
+	reconcile := func() { p.finishAccount(account, usedSlotCount, pending.sendMissingParts(ctx, p.ledger)) }
 	if len(parts) > 1 {
 		go reconcile()
 		return nil
 	}
-	finishPart := func(result client.Result) {
+	err = p.ledger.Submit(pending.newRequest(parts[0], pending.makeRequestID(0, 0)), client.HandlerFunc(func(result client.Result) {
 		if result.Code == meridianv1.Code_CODE_REQUEST_ID_CONFLICT || result.Code >= meridianv1.Code_CODE_REQUEST_CLOSED {
 			go reconcile()
 		} else {
-			finish(result.Err())
+			p.finishAccount(account, usedSlotCount, result.Err())
 		}
+	}))
+	if err != nil {
+		p.finishAccount(account, usedSlotCount, err)
 	}
-	submit := func(request *meridianv1.Request, handler client.HandlerFunc) {
-		if err := p.ledger.Submit(request, handler); err != nil {
-			finish(err)
-		}
-	}
-	submit(client.NewRead(nil, &meridianv1.AccountQuery{Account: account.ID, ItemLimit: 1}), func(result client.Result) {
-		if views := result.Response().GetRead().GetAccounts(); len(views) == 1 && views[0].Version == 0 {
-			submit(pending.newRequest(parts[0], pending.makeRequestID(0, 0)), finishPart)
-		} else {
-			go reconcile()
-		}
-	})
 	return nil
 }
 

@@ -21,7 +21,6 @@ import (
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
 	"github.com/dovetailforge/meridian/internal/base/clusterdir"
-	"github.com/dovetailforge/meridian/internal/base/platform"
 )
 
 const (
@@ -233,19 +232,6 @@ func (c *Cluster) registerNode(rack string) (*Node, error) {
 	return node, c.saveLayout()
 }
 
-// SetBinary selects the executable of the node processes that start from now on.
-func (c *Cluster) SetBinary(path string) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.options.Binary = path
-}
-
-func (c *Cluster) getBinary() string {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.options.Binary
-}
-
 // Directory returns the cluster directory, which any subcommand accepts as --cluster-dir.
 func (c *Cluster) Directory() string { return c.options.Directory }
 
@@ -313,8 +299,10 @@ func (c *Cluster) WaitUntil(ctx context.Context, condition func(*meridianv1.Clus
 		if err := c.CheckProcesses(); err != nil {
 			return nil, err
 		}
-		if platform.Sleep(ctx, statusPollInterval) != nil {
+		select {
+		case <-ctx.Done():
 			return nil, errors.Join(fmt.Errorf("wait for the cluster in %s: %w; last status: %v", c.options.Directory, ctx.Err(), status), err)
+		case <-time.After(statusPollInterval):
 		}
 	}
 }

@@ -29,8 +29,6 @@ type linkTable struct {
 	mutex sync.Mutex
 	// lossFractions is copied on write.
 	lossFractions atomic.Pointer[map[direction]float64]
-	// interfaces holds a *networkInterface for the address of each proxy.
-	interfaces sync.Map
 }
 
 func (t *linkTable) getLossFraction(d direction) float64 {

@@ -91,7 +91,7 @@ func newNode(cluster *Cluster, layout nodeLayout) (node *Node, err error) {
 
 // Restart starts the process of a node that is not running. It does not wait until the node serves.
 func (n *Node) Restart() error {
-	command := exec.Command(n.cluster.getBinary(), n.buildArguments()...)
+	command := exec.Command(n.cluster.options.Binary, n.buildArguments()...)
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	if n.process.isRunning() {

@@ -61,8 +61,8 @@ func (p *proxy) getAddress() string { return p.listener.Addr().String() }
 
 func (p *proxy) forwardConnection(inbound net.Conn) {
 	defer inbound.Close()
-	forward := lossyStream{links: &linkTable{}, closed: p.closed}
 	var consumed bytes.Buffer
+	forward := lossyStream{links: &linkTable{}, closed: p.closed}
 	if p.links != nil {
 		preamble, err := transport.ReadPreamble(io.TeeReader(inbound, &consumed))
 		if err != nil {
@@ -77,12 +77,12 @@ func (p *proxy) forwardConnection(inbound net.Conn) {
 	}
 	backward := forward
 	backward.direction = forward.direction.reverse()
-	go p.copyStream(inbound, outbound, nil, &backward)
-	p.copyStream(outbound, inbound, consumed.Bytes(), &forward)
+	go p.copyStream(inbound, outbound, &backward)
+	p.copyStream(outbound, io.MultiReader(&consumed, inbound), &forward)
 }
 
-// copyStream copies prefix and source to destination until either fails, then closes destination.
-func (p *proxy) copyStream(destination, source net.Conn, prefix []byte, stream *lossyStream) {
+// copyStream copies source to destination until either fails, then closes destination.
+func (p *proxy) copyStream(destination net.Conn, source io.Reader, stream *lossyStream) {
 	defer destination.Close()
 	write := func(data []byte) error {
 		stream.waitForDelivery(len(data))
@@ -94,18 +94,8 @@ func (p *proxy) copyStream(destination, source net.Conn, prefix []byte, stream *
 		write, flush = delayWrites(write, p.delay)
 		defer flush()
 	}
-	sender, receiver := &stream.links.getInterface(stream.direction.source).outbound, &stream.links.getInterface(stream.direction.destination).inbound
-	limitWindow := sync.OnceFunc(func() { _ = source.(*net.TCPConn).SetReadBuffer(limitedWindowBytes) })
-	reader := io.MultiReader(bytes.NewReader(prefix), source)
 	for buffer := make([]byte, minProxyBufferBytes); ; {
-		sliceBytes := len(buffer)
-		if sender.isLimited() || receiver.isLimited() {
-			limitWindow()
-			sliceBytes = min(sliceBytes, limitedSliceBytes)
-		}
-		length, readError := reader.Read(buffer[:sliceBytes])
-		sender.waitForTransmission(length)
-		receiver.waitForTransmission(length)
+		length, readError := source.Read(buffer)
 		if err := write(buffer[:length]); err != nil || readError != nil {
 			return
 		}

@@ -12,22 +12,6 @@ var ErrMalformed = errors.New("malformed encoding")
 // AppendUint appends value as an unsigned varint.
 func AppendUint(buffer []byte, value uint64) []byte { return binary.AppendUvarint(buffer, value) }
 
-// AppendUints is AppendUint for each of values.
-func AppendUints(buffer []byte, values ...uint64) []byte {
-	for _, value := range values {
-		buffer = AppendUint(buffer, value)
-	}
-	return buffer
-}
-
-// SelectBit returns bit if condition holds, and else 0. It builds the mask of the fields that an encoding holds.
-func SelectBit(condition bool, bit uint64) uint64 {
-	if condition {
-		return bit
-	}
-	return 0
-}
-
 // AppendInt appends value as a zigzag varint.
 func AppendInt(buffer []byte, value int64) []byte { return binary.AppendVarint(buffer, value) }
 

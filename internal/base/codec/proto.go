@@ -13,17 +13,7 @@ type Proto interface {
 
 // AppendProto appends the protobuf encoding of message, with no length.
 func AppendProto(buffer []byte, message Proto) []byte {
-	return appendSizedProto(buffer, message, message.SizeVT())
-}
-
-// AppendDelimitedProto appends the length of the protobuf encoding of message, then that encoding.
-func AppendDelimitedProto(buffer []byte, message Proto) []byte {
-	size := message.SizeVT()
-	return appendSizedProto(AppendUint(buffer, uint64(size)), message, size)
-}
-
-func appendSizedProto(buffer []byte, message Proto, size int) []byte {
-	start := len(buffer)
+	start, size := len(buffer), message.SizeVT()
 	buffer = slices.Grow(buffer, size)[:start+size]
 	if _, err := message.MarshalToSizedBufferVT(buffer[start:]); err != nil {
 		panic(fmt.Sprintf("encode %T: %v", message, err))

@@ -80,19 +80,8 @@ func (c *Connection) Start(handler Handler) {
 
 // Send writes frame, and buffers what the kernel does not accept. To bound that buffer, send only from
 // HandleWritable or after checking IsCongested. A failed write closes the connection.
-func (c *Connection) Send(frame []byte) { c.closeOnError(c.stream.Send(frame)) }
-
-// SendPart is Send for frame[start:end]. It lets the only sender of a connection spread a large frame over several cycles.
-func (c *Connection) SendPart(frame []byte, start, end int) {
-	if start == 0 {
-		c.closeOnError(c.stream.BeginFrame(len(frame), frame[:end]))
-	} else {
-		c.closeOnError(c.stream.ContinueFrame(frame[start:end]))
-	}
-}
-
-func (c *Connection) closeOnError(err error) {
-	if err != nil {
+func (c *Connection) Send(frame []byte) {
+	if c.stream.Send(frame) != nil {
 		c.Close()
 	}
 }

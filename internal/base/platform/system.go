@@ -15,7 +15,7 @@ type System struct {
 	startTime time.Time
 	onFatal   func(error)
 	stopped   atomic.Bool
-	workers   WorkerPool[func()]
+	workers   workerPool
 	running   sync.WaitGroup
 
 	mutex  sync.Mutex
@@ -24,18 +24,13 @@ type System struct {
 
 // NewSystem returns a Runtime whose Fatal method stops all queues and calls onFatal.
 func NewSystem(onFatal func(error)) *System {
-	s := &System{startTime: time.Now(), onFatal: onFatal, queues: map[*systemQueue]struct{}{}}
-	workerCount := max(16, 2*runtime.GOMAXPROCS(0))
-	s.workers = WorkerPool[func()]{MaxCount: workerCount, MaxIdleCount: workerCount, RunTask: func(task func()) {
-		if !s.stopped.Load() {
-			task()
-		}
-	}}
-	return s
+	return &System{
+		startTime: time.Now(),
+		onFatal:   onFatal,
+		workers:   workerPool{maxCount: max(16, 2*runtime.GOMAXPROCS(0))},
+		queues:    map[*systemQueue]struct{}{},
+	}
 }
-
-// RunInBackground implements Runtime.
-func (s *System) RunInBackground(task func()) { s.workers.Submit(task) }
 
 // WallTime implements Runtime.
 func (s *System) WallTime() int64 { return time.Now().UnixNano() }
@@ -80,8 +75,7 @@ func (s *System) Stop() {
 		queue.Close()
 	}
 	s.mutex.Unlock()
-	s.workers.Close()
-	s.workers.Wait()
+	s.workers.close()
 	s.running.Wait()
 }
 

@@ -16,7 +16,7 @@ func TestBackgroundTasksWaitForAWorkerUntilStop(t *testing.T) {
 				t.Errorf("%d tasks have started, expected %d", startedCount.Load(), expected)
 			}
 		}
-		workerCount := system.workers.MaxCount
+		workerCount := system.workers.maxCount
 		system.RunInBackground(func() {})
 		synctest.Wait()
 		for range workerCount + 5 {
@@ -32,23 +32,5 @@ func TestBackgroundTasksWaitForAWorkerUntilStop(t *testing.T) {
 		synctest.Wait()
 		close(release)
 		expectStartedCount(workerCount + 1)
-	})
-}
-
-func TestWorkerPoolKeepsOnlyMaxIdleCountWorkers(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		release := make(chan struct{})
-		pool := WorkerPool[int]{RunTask: func(int) { <-release }, MaxCount: 10, MaxIdleCount: 2}
-		for task := range 5 {
-			pool.Submit(task)
-		}
-		close(release)
-		if synctest.Wait(); pool.count != 2 {
-			t.Errorf("%d workers remain, expected 2", pool.count)
-		}
-		if pool.Close(); pool.Submit(0) {
-			t.Error("Submit accepted a task after Close")
-		}
-		pool.Wait()
 	})
 }

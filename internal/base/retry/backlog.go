@@ -15,15 +15,12 @@ const (
 	backlogWindowDivisor = 16
 	// A call leaves the backlog for the ordinary retry queue once this fraction of its remaining time has passed.
 	maxBacklogWaitFraction = 0.75
-	// reservedTokenCount is the last part of the budget, which is not spent on the oldest calls.
-	reservedTokenCount = 8
 )
 
 // BacklogState is the part of a call that belongs to its Scheduler.
 type BacklogState struct {
 	// endTime is when the call leaves the backlog. It is 0 until the call first joins it.
-	endTime    time.Duration
-	submitTime time.Duration
+	endTime time.Duration
 	// IsDeferred is set while an attempt from the backlog is queued or sent. It must be sent as a deferred request.
 	IsDeferred bool
 }
@@ -36,54 +33,22 @@ func (b *BacklogState) IsInBacklog(now time.Duration) bool { return now < b.endT
 // Such calls accumulate for the whole outage in every client. Retried together when it ends, they overload the
 // cluster, and new calls are refused with them. They are therefore sent as deferred requests, which a node serves from
 // spare capacity. A client's share of the node's queue follows the size of its backlog, so that all finish together.
-//
-// The oldest call is sent first. Only the last tokens go to the calls in turn, so that old calls for a shard that is still
-// down cannot starve the others.
 type backlog struct {
-	// A call moves from retries to both byAge and byDueTime at the end of its backoff. Sending it makes one of those entries obsolete.
-	retries, byAge, byDueTime entryHeap
+	retries entryHeap
 	// budget limits the retries while the outage lasts.
 	budget budget
 	// inFlightCount is the number of calls with IsDeferred.
 	inFlightCount int
-	// peakCount is the greatest number of waiting calls since the backlog was last empty.
+	// peakCount is the greatest length of retries since the backlog was last empty.
 	peakCount int
 }
 
 func (b *backlog) addRetry(added entry) {
-	if b.isEmpty() {
+	if len(b.retries)+b.inFlightCount == 0 {
 		b.peakCount = 0
 	}
 	heap.Push(&b.retries, added)
-	b.peakCount = max(b.peakCount, len(b.retries)+len(b.byAge))
-}
-
-// queueBacklogRetries queues the due calls of the backlog that its window and its budget admit.
-func (s *Scheduler) queueBacklogRetries(now time.Duration) (nextTime time.Duration) {
-	b := &s.backlog
-	for nextTime = Never; len(b.retries) > 0; heap.Pop(&b.retries) {
-		first := b.retries[0]
-		state := s.options.Calls.FindWaitingCall(first.tag, first.attemptCount)
-		if state == nil {
-			continue
-		}
-		if now < first.time {
-			nextTime = first.time
-			break
-		}
-		heap.Push(&b.byDueTime, first)
-		first.time = state.submitTime
-		heap.Push(&b.byAge, first)
-	}
-	return min(nextTime, s.queueRetries(&b.byAge, now, (*surplusLimiter)(b)), s.queueRetries(&b.byDueTime, now, b))
-}
-
-// surplusLimiter is a backlog without its reserved tokens.
-type surplusLimiter backlog
-
-// admitRetry implements limiter.
-func (l *surplusLimiter) admitRetry(now time.Duration, retried *BacklogState) bool {
-	return l.budget.tokens >= reservedTokenCount+1 && (*backlog)(l).admitRetry(now, retried)
+	b.peakCount = max(b.peakCount, len(b.retries))
 }
 
 // admitRetry implements limiter.
@@ -104,24 +69,19 @@ func (s *Scheduler) EndAttempt(ended *BacklogState) {
 	}
 }
 
-// isDelayedByOutage includes an overload while the backlog lasts, so that the calls which it displaces keep their order too.
-func (b *backlog) isDelayedByOutage(delayed *Call, now time.Duration) bool {
-	return delayed.LastCode == meridianv1.Code_CODE_NO_QUORUM ||
-		now-delayed.SubmitTime >= minBacklogAge && (delayed.LastCode != meridianv1.Code_CODE_OVERLOADED || !b.isEmpty())
+func (c *Call) isDelayedByOutage(now time.Duration) bool {
+	return c.LastCode == meridianv1.Code_CODE_NO_QUORUM || now-c.SubmitTime >= minBacklogAge && c.LastCode != meridianv1.Code_CODE_OVERLOADED
 }
-
-func (b *backlog) isEmpty() bool { return len(b.retries)+len(b.byAge)+b.inFlightCount == 0 }
 
 // AddToBacklog schedules the next attempt of delayed at retryTime, if that call belongs in the backlog.
 func (s *Scheduler) AddToBacklog(delayed Call, now, retryTime time.Duration) (isAdded bool) {
 	state := delayed.Backlog
-	if state.endTime == 0 && !delayed.IsSession && s.backlog.isDelayedByOutage(&delayed, now) {
+	if state.endTime == 0 && !delayed.IsSession && delayed.isDelayedByOutage(now) {
 		state.endTime = now + time.Duration(maxBacklogWaitFraction*float64(delayed.Deadline-now))
 	}
 	if !state.IsInBacklog(retryTime) {
 		return false
 	}
-	state.submitTime = delayed.SubmitTime
 	s.backlog.addRetry(entry{time: retryTime, tag: delayed.Tag, attemptCount: delayed.AttemptCount})
 	heap.Push(&s.budgetedRetries, entry{time: state.endTime, tag: delayed.Tag, attemptCount: delayed.AttemptCount})
 	return true

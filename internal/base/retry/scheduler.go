@@ -114,7 +114,7 @@ func (s *Scheduler) QueueRetriesForBatch(now time.Duration) {
 }
 
 func (s *Scheduler) queueLimitedRetries(now time.Duration) (nextTime time.Duration) {
-	return min(s.queueRetries(&s.budgetedRetries, now, &s.budget), s.queueBacklogRetries(now))
+	return min(s.queueRetries(&s.budgetedRetries, now, &s.budget), s.queueRetries(&s.backlog.retries, now, &s.backlog))
 }
 
 // limiter limits the rate of the retries in one heap.

@@ -48,8 +48,8 @@ func requireNoError(b *testing.B, err error) {
 	}
 }
 
-func startFixture(b *testing.B, nodeArguments ...string) *fixture {
-	f := &fixture{cluster: clustertest.Start(b, localcluster.Options{ShardCount: shardCount, NodeArguments: nodeArguments, EnableProfiling: true})}
+func startFixture(b *testing.B) *fixture {
+	f := &fixture{cluster: clustertest.Start(b, localcluster.Options{ShardCount: shardCount})}
 	f.operator, f.service, f.instance = f.dialLedger(b, "operator"), f.dialLedger(b, "service"), f.dialLedger(b, "instance")
 	f.operatorCredentials, f.instanceCredentials = f.loadCredentials(b, "operator"), f.loadCredentials(b, "instance")
 	tlsConfig, err := f.operatorCredentials.NewTLSConfig()

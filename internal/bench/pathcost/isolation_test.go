@@ -3,9 +3,7 @@ package pathcost
 import (
 	"crypto/rand"
 	"fmt"
-	"os"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -15,9 +13,6 @@ import (
 	"github.com/dovetailforge/meridian/client"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 )
-
-// smallMemoryLimit is the node argument of the benchmarks in which one caller could exhaust a node's memory.
-const smallMemoryLimit = "--memory-limit=1GiB"
 
 // repeatConcurrently calls task count times, from workerCount goroutines.
 func repeatConcurrently(b *testing.B, workerCount, count int, task func(index int) error) {
@@ -49,51 +44,35 @@ func makeHeavyContent(itemCount int) *meridianv1.ImportAccount {
 	return content
 }
 
-// measureUsage returns the nodes' total CPU time and traffic.
-func (f *fixture) measureUsage(b *testing.B) (cpuSeconds, sentMegabytes float64) {
+// measureUsage returns the nodes' total CPU time and traffic, and the largest resident memory of one.
+func (f *fixture) measureUsage(b *testing.B) (cpuSeconds, sentMegabytes, maxRSSMegabytes float64) {
 	status, err := f.cluster.GetStatus(b.Context())
 	requireNoError(b, err)
 	for _, node := range status.Nodes {
 		cpuSeconds, sentMegabytes = cpuSeconds+float64(node.Usage.GetCpuNsTotal())/1e9, sentMegabytes+float64(node.Usage.GetBytesSentTotal())/1e6
+		maxRSSMegabytes = max(maxRSSMegabytes, float64(node.Usage.GetRssBytes())/1e6)
 	}
-	return cpuSeconds, sentMegabytes
-}
-
-// reportPeakMemory reports the most resident memory that any node has had since its start, on Linux.
-func (f *fixture) reportPeakMemory(b *testing.B) {
-	peakKibibytes := 0
-	for _, node := range f.cluster.Nodes() {
-		status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", node.PID()))
-		if err != nil {
-			return
-		}
-		var kibibytes int
-		_, value, _ := strings.Cut(string(status), "VmHWM:")
-		_, err = fmt.Sscan(value, &kibibytes)
-		requireNoError(b, err)
-		peakKibibytes = max(peakKibibytes, kibibytes)
-	}
-	b.ReportMetric(float64(peakKibibytes>>10), "node-peak-MiB")
+	return cpuSeconds, sentMegabytes, maxRSSMegabytes
 }
 
 // measurePathAndUsage is measurePath that also reports what the nodes used for each sample, with the background callers.
 func (f *fixture) measurePathAndUsage(b *testing.B, prepare func() sample) {
 	const reportDelay = 1500 * time.Millisecond // The nodes report their usage periodically.
 	time.Sleep(reportDelay)
-	startSeconds, startMegabytes := f.measureUsage(b)
+	startSeconds, startMegabytes, _ := f.measureUsage(b)
 	f.measurePath(b, prepare)
 	time.Sleep(reportDelay)
-	cpuSeconds, sentMegabytes := f.measureUsage(b)
+	cpuSeconds, sentMegabytes, rssMegabytes := f.measureUsage(b)
 	b.ReportMetric((cpuSeconds-startSeconds)/float64(b.N), "cpu-s")
 	b.ReportMetric((sentMegabytes-startMegabytes)/float64(b.N), "sent-MB")
-	f.reportPeakMemory(b)
+	b.ReportMetric(rssMegabytes, "node-rss-MB")
 }
 
 // BenchmarkSessions opens sessions that outlive it, and then times an idle second and a restart.
 func BenchmarkSessions(b *testing.B) {
 	for _, sessionCount := range []int{200_000, 900_000} {
 		b.Run(fmt.Sprint(sessionCount), func(b *testing.B) {
-			f := startFixture(b, smallMemoryLimit)
+			f := startFixture(b)
 			first := f.allocateAccounts(sessionCount)
 			opened := f.takeSample(b, sample{run: func() {
 				repeatConcurrently(b, setupConcurrency, sessionCount, func(index int) error {
@@ -104,7 +83,7 @@ func BenchmarkSessions(b *testing.B) {
 			}})
 			b.Run("open", func(b *testing.B) { reportSamples(b, opened) })
 			b.Run("idle", func(b *testing.B) {
-				f.measurePathAndUsage(b, func() sample { return sample{run: func() { time.Sleep(time.Second) }} })
+				f.measurePath(b, func() sample { return sample{run: func() { time.Sleep(time.Second) }} })
 			})
 			b.Run("restart", func(b *testing.B) { f.measurePath(b, func() sample { return f.prepareRestart(b) }) })
 		})
@@ -114,7 +93,7 @@ func BenchmarkSessions(b *testing.B) {
 // BenchmarkLargeResults repeats requests whose results or records have about 20 MB.
 func BenchmarkLargeResults(b *testing.B) {
 	const accountCount = command.MaxTransactionItemCount / command.MaxInventoryPageSize
-	f := startFixture(b, smallMemoryLimit)
+	f := startFixture(b)
 	first := f.importAccounts(b, accountCount, makeHeavyContent(command.MaxInventoryPageSize))
 	var queries []*meridianv1.AccountQuery
 	for index := range uint64(accountCount) {

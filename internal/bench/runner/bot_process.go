@@ -15,7 +15,6 @@ import (
 	"time"
 
 	"github.com/dovetailforge/meridian/internal/admin/localcluster"
-	"github.com/dovetailforge/meridian/internal/base/platform"
 	"github.com/dovetailforge/meridian/internal/bench/bot"
 )
 
@@ -53,7 +52,7 @@ func (r *run) startBot(load assignment, replacement *bot.Replacement) (*botProce
 		process.recordPath = ""
 	}
 	spec := bot.Spec{
-		Workload: r.Workload, Seed: r.Seed ^ uint64(r.workers.index)<<48 ^ uint64(len(r.bots))<<32, Protocol: r.Protocol, Subscribes: r.WithNotifications,
+		Workload: r.Workload, Seed: r.Seed ^ uint64(r.workers.index)<<48 ^ uint64(len(r.bots))<<32, Protocol: r.Protocol,
 		InstanceCredentials: r.target.instance, ServiceCredentials: r.target.service,
 		Locations: load.locations, ServiceClients: load.serviceClients,
 		RecordPath: process.recordPath, SamplePath: process.samplePath, Replacement: replacement,
@@ -141,8 +140,11 @@ func waitForEvent(ctx context.Context, event <-chan struct{}) error {
 	return context.Cause(ctx)
 }
 
-// sleep is platform.Sleep with the cause of the end of ctx as its error.
+// sleep waits for delay or until ctx ends.
 func sleep(ctx context.Context, delay time.Duration) error {
-	_ = platform.Sleep(ctx, delay)
+	select {
+	case <-time.After(delay):
+	case <-ctx.Done():
+	}
 	return context.Cause(ctx)
 }

@@ -54,9 +54,6 @@ func newNodeOperation(cluster *localcluster.Cluster, fault workload.Fault, nodes
 	setSyncDelay := func(delay time.Duration) func() error {
 		return apply(func(n *node) error { return n.SetSyncDelay(delay) })
 	}
-	setBandwidth := func(megabitsPerSecond float64) func() error {
-		return apply(func(n *node) error { return n.SetBandwidth(int64(megabitsPerSecond * 1e6 / 8)) })
-	}
 	cutFraction := cmp.Or(fault.LossFraction, 1)
 	return map[string]nodeOperation{
 		workload.KillNodes:    {apply((*node).Kill), apply((*node).Restart), "Killed (SIGKILL)", "Restarted", false},
@@ -67,9 +64,6 @@ func newNodeOperation(cluster *localcluster.Cluster, fault workload.Fault, nodes
 		workload.LosePackets: {
 			setLoss(nodes, nodes, fault.LossFraction), setLoss(nodes, nodes, 0),
 			fmt.Sprintf("Losing %g%% of the packets between", 100*fault.LossFraction), "Repaired the links between", true,
-		},
-		workload.LimitBandwidth: {
-			setBandwidth(fault.MegabitsPerSecond), setBandwidth(0), fmt.Sprintf("Allowing %g Mbit/s to", fault.MegabitsPerSecond), "Removed the limit of", true,
 		},
 		workload.SlowDisk: {setSyncDelay(fault.SyncDelay), setSyncDelay(0), fmt.Sprintf("Adding %v to each sync of", fault.SyncDelay), "Repaired the disk of", true},
 	}[fault.Type]
@@ -172,7 +166,7 @@ func chooseNodes(status *meridianv1.ClusterStatus, target string) (nodeIDs []uin
 	}
 	compareLeaderCounts := func(a, b *meridianv1.NodeStatus) int { return leaderCounts[a.Id] - leaderCounts[b.Id] }
 	busiest := slices.MaxFunc(status.Nodes, compareLeaderCounts)
-	if target == workload.TargetLeaderPair || target == workload.TargetFollower {
+	if target == workload.TargetLeaderPair {
 		followers := slices.DeleteFunc(slices.Clone(status.Nodes), func(node *meridianv1.NodeStatus) bool {
 			return node == busiest || !slices.ContainsFunc(status.Shards, func(shard *meridianv1.GroupStatus) bool {
 				return shard.Leader == busiest.Id && slices.Contains(listVoters(shard), node.Id)
@@ -181,10 +175,7 @@ func chooseNodes(status *meridianv1.ClusterStatus, target string) (nodeIDs []uin
 		if len(followers) == 0 {
 			return nil, fmt.Errorf("target %s needs a follower of node %d, which has none", target, busiest.Id)
 		}
-		if nodeIDs = []uint32{busiest.Id, slices.MaxFunc(followers, compareLeaderCounts).Id}; target == workload.TargetFollower {
-			return nodeIDs[1:], nil
-		}
-		return nodeIDs, nil
+		return []uint32{busiest.Id, slices.MaxFunc(followers, compareLeaderCounts).Id}, nil
 	}
 	for _, node := range status.Nodes {
 		isInRack := node.Location.GetRack() == busiest.Location.GetRack()

@@ -66,10 +66,6 @@ func (r *Report) PrintSummary(output io.Writer) error {
 	if r.SettlementP99Ms != nil {
 		printRow("Settlement", "p99 %s", formatMilliseconds(*r.SettlementP99Ms))
 	}
-	if n := r.Notifications; n != nil {
-		printRow("Notifications", "%d, after p50 %s, p99 %s, worst window p99 %s; %d gaps", n.Count,
-			formatMilliseconds(n.P50Ms), formatMilliseconds(n.P99Ms), formatMilliseconds(n.WorstWindowP99Ms), n.GapCount)
-	}
 	if r.BackgroundP99Ms != nil {
 		printRow("Background", "p99 %s, %.2f%% committed", formatMilliseconds(*r.BackgroundP99Ms), 100**r.BackgroundCommittedFraction)
 	}

@@ -70,9 +70,6 @@ type Report struct {
 	// ContinuousBackup is nil without Options.WithContinuousBackup.
 	ContinuousBackup *ContinuousBackupReport `json:"continuous_backup,omitempty"`
 
-	// Notifications is nil without Options.WithNotifications.
-	Notifications *NotificationReport `json:"notifications,omitempty"`
-
 	ByAction map[string]CallReport `json:"by_action"`
 	ByRead   map[string]CallReport `json:"by_read"`
 	Faults   []FaultReport         `json:"faults,omitempty"`
@@ -176,9 +173,6 @@ func (r *run) buildReport(total *summary, faults []FaultReport, status *meridian
 	report.WithinLimits = actions.SucceededCount > 0 && report.WorstWindowP99Ms <= 1000*w.LatencyLimit.Seconds() &&
 		float64(actions.RejectedCount) < w.RejectionLimit*float64(actions.Latency.Count)
 	report.addHotBook(w, total)
-	if r.WithNotifications {
-		report.Notifications = buildNotificationReport(total)
-	}
 	if len(w.HotKeys)+len(w.Faults) > 0 {
 		report.addBackground(total.BackgroundSeconds)
 	}
@@ -204,7 +198,7 @@ func (r *Report) addCallTypes(total *summary) {
 	for kind := range workload.KindCount {
 		isKind := func(other workload.Kind) bool { return other == kind }
 		calls := sumKinds(total.Windows, isKind)
-		if calls.Latency.Count == 0 || !kind.IsAction() && !kind.IsRead() {
+		if calls.Latency.Count == 0 {
 			continue
 		}
 		row := CallReport{

@@ -181,24 +181,6 @@ func TestOperationsRunBesideTheLoad(t *testing.T) {
 	}
 }
 
-// The checker compares every instance's notifications with the history.
-func TestNotificationsAreCompleteUnderFaults(t *testing.T) {
-	for name, duration := range map[string]time.Duration{"market-crash": 4 * time.Second, "machine-loss": 15 * time.Second, "frozen-instance": 10 * time.Second} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			options := newSmallOptions(t, name, duration)
-			options.WithNotifications = true
-			report, err := Run(t.Context(), options)
-			if err != nil {
-				t.Fatalf("seed %d: %v", options.Seed, err)
-			}
-			if assertCorrect(t, report); report.Notifications.Count == 0 || report.Notifications.P99Ms == 0 {
-				t.Errorf("the notifications are %+v, expected some with a delay", report.Notifications)
-			}
-		})
-	}
-}
-
 func TestWorkersShareOneRun(t *testing.T) {
 	const workerCount = 3
 	cluster := clustertest.Start(t, localcluster.Options{})

@@ -51,7 +51,7 @@ func openTarget(ctx context.Context, options *Options, directory string) (*targe
 		Binary: options.Binary, Directory: directory, NodeCount: size.Nodes, MachineCount: options.MachineCount, ShardCount: size.Shards,
 		ReplicaCount: options.ReplicaCount, CPUs: options.LedgerCPUs, NodeArguments: append(archiveArguments, options.NodeArguments...),
 		RoundTrip: options.RoundTrip, EnableProfiling: options.ProfileDirectory != "", EnableSlowDisks: options.Workload.HasFault(workload.SlowDisk),
-		EnableProxies: options.Workload.HasFault(workload.IsolateNodes, workload.CutOutbound, workload.CutInbound, workload.LosePackets, workload.LimitBandwidth),
+		EnableProxies: options.Workload.HasFault(workload.IsolateNodes, workload.CutOutbound, workload.CutInbound, workload.LosePackets),
 	})
 	if err != nil {
 		return t, err

@@ -48,9 +48,6 @@ const (
 	// ReclaimCheckout and ReclaimInventory bring back a player whose instance failed.
 	ReclaimCheckout
 	ReclaimInventory
-	// Notification and NotificationGap are not calls. The latency of a Notification runs from its commit timestamp.
-	Notification
-	NotificationGap
 
 	// KindCount is above every Kind.
 	KindCount
@@ -68,7 +65,6 @@ var kindNames = [KindCount]string{
 	ReadNextPage: "next_page", ReadDrainBalance: "drain_balance",
 	SetupCheckout: "setup_checkout", SetupCall: "setup_call",
 	ReclaimCheckout: "reclaim_checkout", ReclaimInventory: "reclaim_inventory",
-	Notification: "notification", NotificationGap: "notification_gap",
 }
 
 // The names that a mix and a read mix may use.

@@ -140,7 +140,6 @@ func (w *Workload) Scale(factor float64) {
 	for index := range w.Faults {
 		scaleCount(&w.Faults[index].InstanceCount, 2)
 		scaleCount(&w.Faults[index].ItemCount, 1)
-		w.Faults[index].MegabitsPerSecond *= factor
 	}
 }
 

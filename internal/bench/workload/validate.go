@@ -212,9 +212,7 @@ func (v *validator) checkFault(w *Workload, path string, fault Fault) {
 		checkRange(v, path+".loss_fraction", fault.LossFraction, 0, 1)
 	case LosePackets:
 		checkRange(v, path+".loss_fraction", fault.LossFraction, 0.001, 1)
-		v.check(fault.Target != TargetMostLeaders && fault.Target != TargetFollower, "%s.target is %s, expected a target of several nodes", path, fault.Target)
-	case LimitBandwidth:
-		checkRange(v, path+".megabits_per_second", fault.MegabitsPerSecond, 0.001, 1e9)
+		v.check(fault.Target != TargetMostLeaders, "%s.target is %s, expected a target of several nodes", path, fault.Target)
 	case SlowDisk:
 		checkRange(v, path+".sync_delay", fault.SyncDelay, time.Microsecond, time.Minute)
 	case KillInstances:
@@ -224,7 +222,7 @@ func (v *validator) checkFault(w *Workload, path string, fault Fault) {
 		checkRange(v, path+".item_count", fault.ItemCount, 1, math.MaxInt32)
 	}
 	if fault.IsNodeFault() {
-		v.checkChoice(path+".target", fault.Target, []string{TargetMostLeaders, TargetLeaderPair, TargetFollower, TargetRack, TargetShardMajority, TargetAll})
+		v.checkChoice(path+".target", fault.Target, []string{TargetMostLeaders, TargetLeaderPair, TargetRack, TargetShardMajority, TargetAll})
 	} else {
 		v.check(w.World.OnlinePlayers > 0, "%s needs online players, but world.online_players is 0", path)
 	}

@@ -194,7 +194,6 @@ const (
 	CutOutbound     = "cut_outbound"
 	CutInbound      = "cut_inbound"
 	LosePackets     = "lose_packets"
-	LimitBandwidth  = "limit_bandwidth"
 	SlowDisk        = "slow_disk"
 	KillInstances   = "kill_instances"
 	FreezeInstance  = "freeze_instance"
@@ -203,7 +202,7 @@ const (
 
 // The types of the faults that act on ledger nodes and on bot processes.
 var (
-	nodeFaultTypes     = []string{KillNodes, PauseNodes, IsolateNodes, CutOutbound, CutInbound, LosePackets, LimitBandwidth, SlowDisk}
+	nodeFaultTypes     = []string{KillNodes, PauseNodes, IsolateNodes, CutOutbound, CutInbound, LosePackets, SlowDisk}
 	instanceFaultTypes = []string{KillInstances, FreezeInstance, TakeOverPlayers}
 )
 
@@ -211,7 +210,6 @@ var (
 const (
 	TargetMostLeaders   = "most_leaders"
 	TargetLeaderPair    = "leader_pair"
-	TargetFollower      = "follower"
 	TargetRack          = "rack"
 	TargetShardMajority = "shard_majority"
 	TargetAll           = "all"
@@ -226,8 +224,6 @@ type Fault struct {
 	Target string `yaml:"target"`
 	// LossFraction is the share of its packets that a LosePackets fault loses, or a cut, where 0 means all.
 	LossFraction float64 `yaml:"loss_fraction"`
-	// MegabitsPerSecond is the limit of a LimitBandwidth fault, in each direction.
-	MegabitsPerSecond float64 `yaml:"megabits_per_second"`
 	// SyncDelay is what a SlowDisk fault adds to each sync.
 	SyncDelay time.Duration `yaml:"sync_delay"`
 	// InstanceCount and ElsewhereFraction apply to KillInstances.

@@ -16,26 +16,17 @@ import (
 // neighborCount is the number of nodes that SetMembers adds to the candidates for a relay.
 const neighborCount = 8
 
-// maxSmallNodeCount is the size of the largest cluster in which all nodes are linked.
-const maxSmallNodeCount = 64
-
 // Network is a platform.Network that measures the round trip of each link in use, and replaces a link that fails or
 // stalls, in either direction, by a detour in both.
 //
 // A healthy link costs no packet and no timer. Its frames are accompanied by stamps, which the other end echoes beside
 // frames of its own, and Send itself notices an overdue echo. Only then does the Network probe: first the link, then
-// paths through other nodes. It takes a detour only if that answers while the link delivers no byte at all. So a node that is
-// paused, overloaded or dead causes none, and nor does congestion, which a detour would only add to. Each end judges the
-// direction that it receives, and the other follows.
-//
-// Whatever may have lost frames, be it a change of path, a connection or a relay, is reported as a connection loss at both ends.
+// paths through other nodes. It takes a detour only if that answers while the link does not, so a node that is paused,
+// overloaded or dead causes none. Frames that were lost before the change are reported as a connection loss at both ends.
 //
 // A relay keeps no state and acknowledges nothing. It states a frame's source, which adds no trust: every node holds
 // the key that certifies nodes. journal/gray-failures.md has the alternatives.
 type Network struct {
-	// Fence, if set before the first frame, judges the ends of each frame that takes a detour.
-	Fence Fence
-
 	underlying platform.Network
 	self       platform.NodeID
 	runtime    platform.Runtime
@@ -48,19 +39,10 @@ type Network struct {
 	// peers is copied on write, under mutex.
 	peers        atomic.Pointer[peerTable]
 	isInMinority atomic.Bool
-	// isLarge is set in a cluster of more than maxSmallNodeCount nodes.
-	isLarge atomic.Bool
 
 	mutex     sync.Mutex
 	queue     platform.Queue
 	isTicking bool
-}
-
-// Fence does for a frame on a detour what the handshake of a connection does for its frames. See package lineage.
-type Fence interface {
-	// AppendHeader appends what AdmitFrame reads on the destination.
-	AppendHeader(buffer []byte, destination platform.NodeID) []byte
-	AdmitFrame(source platform.NodeID, reader *codec.Reader) bool
 }
 
 // peerTable is immutable.
@@ -85,7 +67,6 @@ func NewNetwork(self platform.NodeID, runtime platform.Runtime, underlying platf
 
 // SetMembers gives a node that exchanges frames with few others enough candidates for a relay. members is sorted.
 func (n *Network) SetMembers(members []platform.NodeID) {
-	n.isLarge.Store(len(members) > maxSmallNodeCount)
 	index, _ := slices.BinarySearch(members, n.self)
 	for offset := range min(neighborCount+1, len(members)) {
 		if member := members[(index+offset)%len(members)]; member != n.self {
@@ -113,42 +94,23 @@ func (n *Network) HandleConnectionLoss(handler func(platform.NodeID)) {
 	n.lossHandlers = append(n.lossHandlers, handler)
 }
 
-// GetLinkSilence implements platform.Network.
-func (n *Network) GetLinkSilence(source platform.NodeID) time.Duration {
-	return n.underlying.GetLinkSilence(source)
-}
-
-// Send implements platform.Network. A delta saves processor time at the cost of bandwidth, so it is dropped while the
-// link is congested or has a detour.
-func (n *Network) Send(destination platform.NodeID, service platform.Service, parts ...[]byte) (isSent bool) {
-	if destination == n.self || !n.mayTakeDetour(service) {
+// Send implements platform.Network. A delta takes no detour: executing its entries costs less than relaying it.
+func (n *Network) Send(destination platform.NodeID, service platform.Service, parts ...[]byte) bool {
+	if destination == n.self {
 		return n.underlying.Send(destination, service, parts...)
 	}
-	p, now := n.getPeer(destination), n.getTime()
-	if !service.HasOwnConnection() && int64(now) >= p.nextStampTime.Load() {
-		p.recordUse(now)
+	p := n.getPeer(destination)
+	// Snapshots, deltas and large replies have connections of their own, on which a stamp would not travel.
+	if service != platform.ServiceSnapshot && service != platform.ServiceDelta && service != platform.ServiceLargeReply {
+		if now := n.getTime(); int64(now) >= p.nextStampTime.Load() {
+			p.recordUse(now)
+		}
 	}
-	switch relay := p.getRelay(); {
-	case service == platform.ServiceDelta && (relay != 0 || p.isCongested(now)):
-	case relay == 0:
-		isSent = n.underlying.Send(destination, service, parts...)
-	default:
-		isSent = p.sendData(relay, service, parts)
+	relay := p.getRelay()
+	if relay == 0 {
+		return n.underlying.Send(destination, service, parts...)
 	}
-	// Only the destination, which cannot see the result, waits for a reply.
-	if !isSent && (service == platform.ServiceReply || service == platform.ServiceLargeReply) {
-		p.recordLoss()
-	}
-	return isSent
-}
-
-// mayTakeDetour is false for relayed frames, which have timeouts and other paths of their own. In a large cluster it is also
-// false for the frames that all nodes exchange with one: the probes of all those links would keep that node overloaded.
-func (n *Network) mayTakeDetour(service platform.Service) bool {
-	if service == platform.ServiceClock || service == platform.ServiceTopology {
-		return !n.isLarge.Load()
-	}
-	return service != platform.ServiceRelay
+	return service != platform.ServiceDelta && p.sendData(relay, service, parts)
 }
 
 // IsInMinority reports whether the nodes that no path reaches outnumber this one and those for which IsReachable is true.
@@ -164,17 +126,6 @@ func (n *Network) IsReachable(node platform.NodeID) bool {
 func (n *Network) CountDetours() (count int) {
 	for _, p := range n.peers.Load().ordered {
 		if p.getRelay() != 0 {
-			count++
-		}
-	}
-	return count
-}
-
-// CountCongestedLinks returns the number of links that have recently delivered bytes, but late.
-func (n *Network) CountCongestedLinks() (count int) {
-	now := n.getTime()
-	for _, p := range n.peers.Load().ordered {
-		if p.isCongested(now) {
 			count++
 		}
 	}
@@ -204,9 +155,8 @@ func (n *Network) receiveFrame(neighbor platform.NodeID, frame []byte) {
 	reader := codec.NewReader(frame)
 	kind := frameKind(reader.Byte())
 	if kind == kindStamp || kind == kindDirectProbe {
-		stamp, echo, lossTime := readTime(&reader), readTime(&reader), readTime(&reader)
-		if reader.Err() == nil && n.getPeer(neighbor).receiveStamp(stamp, echo, lossTime, kind == kindDirectProbe) {
-			n.reportLoss(neighbor)
+		if stamp, echo := readTime(&reader), readTime(&reader); reader.Err() == nil {
+			n.getPeer(neighbor).receiveStamp(stamp, echo, kind == kindDirectProbe)
 		}
 		return
 	}
@@ -215,10 +165,7 @@ func (n *Network) receiveFrame(neighbor platform.NodeID, frame []byte) {
 	case header.destination != n.self:
 		n.forwardFrame(neighbor, header, reader.Rest())
 	case kind == kindData:
-		if source := n.getPeer(header.source); source.getRelay() == neighbor {
-			source.hasDetourDelivered.Store(true)
-		}
-		if handler := n.handlers[platform.Service(reader.Byte())]; handler != nil && (n.Fence == nil || n.Fence.AdmitFrame(header.source, &reader)) {
+		if handler := n.handlers[platform.Service(reader.Byte())]; handler != nil {
 			handler(header.source, reader.Rest())
 		}
 	default:
@@ -234,32 +181,23 @@ func (n *Network) forwardFrame(previous platform.NodeID, header envelope, body [
 		return
 	}
 	header.remainingRelayCount--
-	next := destination
-	if relay := destination.getRelay(); relay != 0 && relay != previous && relay != header.source {
-		next = n.getPeer(relay)
+	next := destination.getRelay()
+	if next == 0 || next == previous || next == header.source {
+		next = header.destination
 	}
-	if reader := codec.NewReader(body); header.kind != kindData {
-		forwarded := readProbe(&reader)
-		forwarded.relayLossSum += next.getLossTime()
-		body = forwarded.append(nil)
-	}
-	if !n.underlying.Send(next.id, platform.ServiceDetour, header.append(nil), body) && header.kind == kindData {
-		next.recordLoss()
-	}
+	n.underlying.Send(next, platform.ServiceDetour, header.append(nil), body)
 }
 
 func (n *Network) receiveProbe(neighbor platform.NodeID, header envelope, reader *codec.Reader) {
-	var hasLostFrames bool
 	switch received, source := readProbe(reader), n.getPeer(header.source); {
 	case reader.Err() != nil:
 	case header.kind == kindProbeReply:
-		hasLostFrames = source.receiveProbeReply(received)
+		source.receiveProbeReply(received)
 	case header.kind == kindProbe:
 		n.sendProbe(kindProbeReply, neighbor, header.source, received)
-		hasLostFrames = source.receiveProbe(neighbor, received)
-	}
-	if hasLostFrames {
-		n.reportLoss(header.source)
+		if source.followDetour(neighbor, received.lossTime) {
+			n.reportLoss(header.source)
+		}
 	}
 }
 
@@ -269,9 +207,11 @@ func (n *Network) sendProbe(kind frameKind, relay, destination platform.NodeID, 
 
 // handleConnectionLoss passes the hint on for the nodes whose frames used the connection to node.
 func (n *Network) handleConnectionLoss(node platform.NodeID) {
-	n.getPeer(node).recordLoss()
+	if n.getPeer(node).getRelay() == 0 {
+		n.reportLoss(node)
+	}
 	for _, p := range n.peers.Load().ordered {
-		if relay := p.getRelay(); relay == node || relay == 0 && p.id == node {
+		if p.getRelay() == node {
 			p.recordLoss()
 			n.reportLoss(p.id)
 		}
@@ -323,7 +263,7 @@ func (n *Network) searchRelays(destination *peer, now time.Duration) {
 	for range peers {
 		destination.relayCursor++
 		if candidate := peers[destination.relayCursor%len(peers)]; candidate != destination && candidate.offerAsRelay(now) {
-			n.sendProbe(kindProbe, candidate.id, destination.id, probe{relay: candidate.id, sendTime: now, lossTime: destination.getLossTime()})
+			n.sendProbe(kindProbe, candidate.id, destination.id, probe{relay: candidate.id, sendTime: now})
 			if probeCount++; probeCount == relayProbeCount {
 				return
 			}

@@ -13,6 +13,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -41,9 +42,6 @@ type duplicate struct {
 // Registry is a node's record of its own lineages and of its peers'. It implements transport.Lineages, and is safe
 // for concurrent use.
 type Registry struct {
-	// OnChange, if set before the first concurrent use, is called by AdmitFrame when a peer has a new lineage.
-	OnChange func(peer platform.NodeID)
-
 	files  vfs.FS
 	path   string
 	node   platform.NodeID
@@ -99,14 +97,9 @@ func (r *Registry) GetCurrent(node platform.NodeID) uint64 {
 	return 0
 }
 
-// IsContinued reports whether a process continues the node's lineage, given the one that its position file records.
-func (r *Registry) IsContinued(recorded uint64) bool {
-	return recorded != 0 && recorded == r.GetCurrent(r.node)
-}
-
-// StartLineage gives this node a new lineage, made of the bits of random, and returns it.
-func (r *Registry) StartLineage(random uint64) uint64 {
-	started := random | 1
+// StartLineage gives this node a new lineage, and returns it.
+func (r *Registry) StartLineage() uint64 {
+	started := rand.Uint64() | 1
 	r.Admit(r.node, []uint64{started})
 	return started
 }
@@ -141,8 +134,7 @@ func (r *Registry) saveHistory(node platform.NodeID) {
 		return
 	}
 	payload := codec.AppendUint(nil, uint64(len(histories)))
-	for _, id := range slices.Sorted(maps.Keys(histories)) {
-		history := histories[id]
+	for id, history := range histories {
 		payload = codec.AppendUint(codec.AppendUint(payload, uint64(id)), uint64(len(history)))
 		for _, lineage := range history {
 			payload = codec.AppendUint(payload, lineage)

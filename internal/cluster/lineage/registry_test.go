@@ -2,7 +2,6 @@ package lineage
 
 import (
 	"log/slog"
-	"math/rand/v2"
 	"sync"
 	"testing"
 
@@ -60,7 +59,7 @@ func TestHistoryIsBoundedAndKeepsThePreviousLineage(t *testing.T) {
 	own, peer := openRegistry(t, vfs.NewMem()), openRegistry(t, vfs.NewMem())
 	for range 3 * maxHistoryLength {
 		previous := own.GetHistory(1)
-		own.StartLineage(rand.Uint64())
+		own.StartLineage()
 		if history := own.GetHistory(1); len(history) > maxHistoryLength || !peer.Admit(1, history) || previous != nil && peer.Admit(1, previous) {
 			t.Fatalf("history of %d lineages: expected at most %d, and only the last to be admitted", len(history), maxHistoryLength)
 		}

@@ -82,8 +82,10 @@ func (s *Source) runOperation(request *shardRequest, reply *shardReply) error {
 		}
 		return nil
 	case operationFindRequest:
-		var err error
-		reply.entries, err = findRequest(s.History, request)
+		record, err := s.History.FindRequest(request.key, request.requestID)
+		if record != nil {
+			reply.entries = []history.Entry{{Position: history.GetPosition(record), Body: history.AppendBody(nil, record)}}
+		}
 		return err
 	case operationScan:
 		return s.scanEntries(request, reply)

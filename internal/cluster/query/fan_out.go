@@ -65,3 +65,13 @@ func (s *Service) queryShardWithRetries(ctx context.Context, to target, request 
 		}
 	}
 }
+
+// waitFor returns after delay, or with an error when ctx ends.
+func waitFor(ctx context.Context, delay time.Duration) error {
+	select {
+	case <-time.After(delay):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

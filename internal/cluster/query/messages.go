@@ -17,7 +17,7 @@ type operation uint8
 const (
 	// operationGetClock returns only the shard's slots, clocks and lineage.
 	operationGetClock operation = iota + 1
-	// operationFindRequest uses key (the actor), requestID, fallbackIDs and filter (a transaction ID, or 0).
+	// operationFindRequest uses key (the actor) and requestID.
 	operationFindRequest
 	// The list operations use key, before, minTimestamp, limit and kind. The caller of operationListAccount
 	// applies trimToAccount, which the shard omits for short records.
@@ -53,7 +53,6 @@ type shardRequest struct {
 	limit        int
 	kind         string
 	requestID    command.RequestID
-	fallbackIDs  []command.RequestID
 	// splitsRecords and effectOffset are ListHistory.split_records and its before.effect_offset.
 	splitsRecords bool
 	effectOffset  int
@@ -64,10 +63,6 @@ func (r *shardRequest) encode() []byte {
 	buffer = appendPosition(codec.AppendUint(codec.AppendUint(buffer, r.key), r.filter), r.before)
 	buffer = codec.AppendInt(codec.AppendInt(buffer, r.minTimestamp), r.maxTimestamp)
 	buffer = append(codec.AppendString(codec.AppendUint(buffer, uint64(r.limit)), r.kind), r.requestID[:]...)
-	buffer = codec.AppendUint(buffer, uint64(len(r.fallbackIDs)))
-	for _, id := range r.fallbackIDs {
-		buffer = append(buffer, id[:]...)
-	}
 	return codec.AppendUint(codec.AppendBool(buffer, r.splitsRecords), uint64(r.effectOffset))
 }
 
@@ -79,10 +74,6 @@ func decodeShardRequest(payload []byte) (shardRequest, error) {
 		limit: int(max(1, min(reader.Uint(), maxScanBytes))), kind: string(reader.Bytes()),
 	}
 	copy(request.requestID[:], reader.Raw(len(request.requestID)))
-	request.fallbackIDs = make([]command.RequestID, reader.Count())
-	for index := range request.fallbackIDs {
-		copy(request.fallbackIDs[index][:], reader.Raw(len(request.requestID)))
-	}
 	request.splitsRecords, request.effectOffset = reader.Bool(), int(uint32(reader.Uint()))
 	return request, reader.Err()
 }

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
-	"github.com/dovetailforge/meridian/internal/base/codec"
 	"github.com/dovetailforge/meridian/internal/base/platform"
 	"github.com/dovetailforge/meridian/internal/cluster/routing"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
@@ -38,7 +37,7 @@ type Service struct {
 
 // NewService returns a Service that reaches the shards through cluster.
 func NewService(cluster routing.Cluster, runtime platform.Runtime) *Service {
-	return &Service{cluster: cluster, runtime: runtime, concurrency: maxConcurrentShardCount, sleep: platform.Sleep}
+	return &Service{cluster: cluster, runtime: runtime, concurrency: maxConcurrentShardCount, sleep: waitFor}
 }
 
 // NewSequentialService returns a Service for the simulator. Each of its queries calls cluster.Submit and
@@ -59,7 +58,7 @@ func (s *Service) AppendResponse(ctx context.Context, buffer []byte, request *me
 	case *meridianv1.Request_ListOrders:
 		// It makes only reads, which always get a reply by their deadline.
 		service.deadline = s.runtime.MonotonicTime() + timeout
-		return codec.AppendProto(buffer, service.Handle(context.WithoutCancel(ctx), request))
+		return appendMessage(buffer, service.Handle(context.WithoutCancel(ctx), request))
 	case *meridianv1.Request_ListHistory, *meridianv1.Request_GetItem:
 		ctx, service.decoder = context.WithoutCancel(ctx), decoderPool.Get().(*history.Decoder)
 		defer decoderPool.Put(service.decoder)
@@ -67,7 +66,14 @@ func (s *Service) AppendResponse(ctx context.Context, buffer []byte, request *me
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	return codec.AppendProto(buffer, service.Handle(ctx, request))
+	return appendMessage(buffer, service.Handle(ctx, request))
+}
+
+func appendMessage(buffer []byte, response *meridianv1.Response) []byte {
+	size := response.SizeVT()
+	buffer = slices.Grow(buffer, size)[:len(buffer)+size]
+	_, _ = response.MarshalToSizedBufferVT(buffer[len(buffer)-size:]) // It has no failure path for these messages.
+	return buffer
 }
 
 // Handle validates and answers a ListOrders, GetItem, ListHistory, GetTransaction or GetProvenance
@@ -182,21 +188,11 @@ func (s *Service) submitCalls(ctx context.Context, calls ...routing.Call) ([][]b
 	return sink.payloads, nil
 }
 
-// consistency says whether a shard confirms its leadership before it answers.
-type consistency bool
-
-const (
-	consistencyLinearizable consistency = false
-	// consistencyHint saves a round trip. The answer may be outdated, so it only says where to look.
-	consistencyHint consistency = true
-)
-
 // target says which shard runs a shardRequest, and when.
 type target struct {
-	slot        command.Slot
-	class       routing.Class
-	barrier     command.Barrier
-	consistency consistency
+	slot    command.Slot
+	class   routing.Class
+	barrier command.Barrier
 	// account is that of command.BarrierAccount.
 	account uint64
 	// timestamp is that of command.BarrierAdvance and command.BarrierClosed.
@@ -215,7 +211,6 @@ func makeAccountTarget(account uint64) target {
 func (s *Service) queryShard(ctx context.Context, to target, request shardRequest) (*shardReply, error) {
 	query := command.Command{
 		Type: command.TypeQuery, Slot: to.slot, Barrier: to.barrier, Actor: to.account, Number: uint64(to.timestamp), Payload: request.encode(),
-		Flag: to.consistency == consistencyHint,
 	}
 	payloads, err := s.submitCalls(ctx, routing.Call{Slot: to.slot, Class: to.class, Payload: query.Append(make([]byte, 0, 128))})
 	if err != nil {
@@ -245,7 +240,7 @@ type readCompiler struct {
 var compilerPool = sync.Pool{New: func() any { return new(readCompiler) }}
 
 // submitReads runs reads concurrently and returns their responses, or the first error.
-func (s *Service) submitReads(ctx context.Context, level consistency, reads ...*meridianv1.Read) ([]*meridianv1.Response, error) {
+func (s *Service) submitReads(ctx context.Context, reads ...*meridianv1.Read) ([]*meridianv1.Response, error) {
 	compiler := compilerPool.Get().(*readCompiler)
 	calls := make([]routing.Call, len(reads))
 	for index, read := range reads {
@@ -254,7 +249,6 @@ func (s *Service) submitReads(ctx context.Context, level consistency, reads ...*
 		if refusal != nil {
 			return nil, requestError{refusal}
 		}
-		compiled.Flag = level == consistencyHint
 		compiler.encoded = compiled.Append(compiler.encoded[:0])
 		calls[index] = routing.Call{Slot: compiled.Slot, Class: routing.ClassInteractive, Commodity: compiled.Order.Commodity, Payload: bytes.Clone(compiler.encoded)}
 	}
@@ -278,7 +272,7 @@ func (s *Service) submitReads(ctx context.Context, level consistency, reads ...*
 
 // readAccount runs a linearizable read of one account, and returns its view and timestamp.
 func (s *Service) readAccount(ctx context.Context, query *meridianv1.AccountQuery) (*meridianv1.AccountView, int64, error) {
-	responses, err := s.submitReads(ctx, consistencyLinearizable, &meridianv1.Read{Accounts: []*meridianv1.AccountQuery{query}})
+	responses, err := s.submitReads(ctx, &meridianv1.Read{Accounts: []*meridianv1.AccountQuery{query}})
 	if err != nil {
 		return nil, 0, err
 	}

@@ -9,47 +9,18 @@ import (
 	"github.com/dovetailforge/meridian/internal/storage/history"
 )
 
-// maxFallbackCount bounds GetTransaction.fallback_request_ids.
-const maxFallbackCount = 256
-
 func (s *Service) getTransaction(ctx context.Context, request *meridianv1.GetTransaction, response *meridianv1.Response) (err error) {
 	switch {
 	case request.GetActor() == 0:
 		return newError(meridianv1.Code_CODE_INVALID_ARGUMENT, "get_transaction.actor is 0")
 	case len(request.RequestId) != len(command.RequestID{}):
 		return newError(meridianv1.Code_CODE_INVALID_ARGUMENT, "request_id has %d bytes, expected %d", len(request.RequestId), len(command.RequestID{}))
-	case len(request.FallbackRequestIds) > maxFallbackCount:
-		return newError(meridianv1.Code_CODE_INVALID_ARGUMENT, "fallback_request_ids has %d elements, expected at most %d", len(request.FallbackRequestIds), maxFallbackCount)
 	}
-	lookup := shardRequest{operation: operationFindRequest, key: request.Actor, filter: request.TransactionId, requestID: command.RequestID(request.RequestId)}
-	for index, id := range request.FallbackRequestIds {
-		if len(id) != len(command.RequestID{}) {
-			return newError(meridianv1.Code_CODE_INVALID_ARGUMENT, "fallback_request_ids[%d] has %d bytes, expected %d", index, len(id), len(command.RequestID{}))
-		}
-		lookup.fallbackIDs = append(lookup.fallbackIDs, command.RequestID(id))
-	}
-	response.Transaction, response.Timestamp, err = s.findTransaction(ctx, lookup)
+	response.Transaction, response.Timestamp, err = s.findTransaction(ctx, request.Actor, command.RequestID(request.RequestId))
 	return err
 }
 
-// findRequest executes an operationFindRequest.
-func findRequest(view *history.View, request *shardRequest) ([]history.Entry, error) {
-	var entries []history.Entry
-	for index, requestID := range slices.Concat([]command.RequestID{request.requestID}, request.fallbackIDs) {
-		records, err := view.FindRequest(request.key, requestID)
-		for _, record := range records {
-			if (index == 0 || record.Error == nil) && (request.filter == 0 || request.filter == record.TransactionId) {
-				entries = append(entries, history.Entry{Position: history.GetPosition(record), Body: history.AppendBody(nil, record)})
-			}
-		}
-		if err != nil || len(entries) > 0 {
-			return entries, err
-		}
-	}
-	return nil, nil
-}
-
-// EncodeRequestLookup returns the query, for the shard of actor, of the records that it has of requestID.
+// EncodeRequestLookup returns the query, for the shard of actor, of the record that it has of requestID.
 func EncodeRequestLookup(actor uint64, requestID command.RequestID, barrier command.Barrier) []byte {
 	request := shardRequest{operation: operationFindRequest, key: actor, requestID: requestID}
 	lookup := command.Command{Type: command.TypeQuery, Slot: command.AccountSlot(actor), Barrier: barrier, Payload: request.encode()}
@@ -59,27 +30,23 @@ func EncodeRequestLookup(actor uint64, requestID command.RequestID, barrier comm
 	return lookup.Append(nil)
 }
 
-// DecodeRequestLookup returns the records in the reply to that query, the latest first.
-func DecodeRequestLookup(payload []byte) ([]*meridianv1.TransactionRecord, error) {
+// DecodeRequestLookup returns the record in the reply to that query, or nil if there is none.
+func DecodeRequestLookup(payload []byte) (*meridianv1.TransactionRecord, error) {
 	reply, err := decodeShardReply(payload)
-	if err != nil {
+	if err != nil || len(reply.entries) == 0 {
 		return nil, err
 	}
-	records := make([]*meridianv1.TransactionRecord, len(reply.entries))
-	for index := 0; index < len(records) && err == nil; index++ {
-		records[index], err = new(history.Decoder).Decode(reply.entries[index])
-	}
-	return records, err
+	return new(history.Decoder).Decode(reply.entries[0])
 }
 
-// findTransaction returns the whole record that an operationFindRequest finds first, and the clock of the actor's shard.
-func (s *Service) findTransaction(ctx context.Context, lookup shardRequest) (*meridianv1.TransactionRecord, int64, error) {
-	reply, records, err := s.queryRecords(ctx, makeAccountTarget(lookup.key), lookup)
+// findTransaction returns the whole record of a request, and the clock of the actor's shard.
+func (s *Service) findTransaction(ctx context.Context, actor uint64, requestID command.RequestID) (*meridianv1.TransactionRecord, int64, error) {
+	reply, records, err := s.queryRecords(ctx, makeAccountTarget(actor), shardRequest{operation: operationFindRequest, key: actor, requestID: requestID})
 	if err != nil {
 		return nil, 0, err
 	}
 	if len(records) == 0 {
-		return nil, reply.clock, newError(meridianv1.Code_CODE_NOT_FOUND, "actor %d has no record of request_id %x", lookup.key, lookup.requestID)
+		return nil, reply.clock, newError(meridianv1.Code_CODE_NOT_FOUND, "actor %d has no record of request_id %x", actor, requestID)
 	}
 	record := records[0]
 	if record.Error != nil {

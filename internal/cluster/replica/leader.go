@@ -12,8 +12,7 @@ import (
 const (
 	// applyStallTimeout is how long a leader's machine may apply nothing while a follower's is ahead.
 	applyStallTimeout = 3 * time.Second
-	// replayTimeout is how long a new leader may go on replaying its log after a follower has finished, unless more
-	// than maxFollowerLagEntryCount entries remain.
+	// replayTimeout is how long a new leader may go on replaying its log after a follower has finished.
 	replayTimeout = time.Second
 	// A leader's disk is slow once, for slowDiskTimeout in all, entries that its followers have committed have waited
 	// for a write older than slowWriteAge. That total decays at 1/slowDiskDecayDivisor of the rate at which it grows.
@@ -184,7 +183,7 @@ func (g *group) transferIfReplaying(elapsed time.Duration) {
 	}
 	if target == 0 {
 		l.replayAge = 0
-	} else if l.replayAge += elapsed; l.replayAge >= replayTimeout || uint64(l.leadership) > g.getAppliedIndex()+maxFollowerLagEntryCount {
+	} else if l.replayAge += elapsed; l.replayAge >= replayTimeout {
 		g.logger.Warn("leader is still replaying its log", "applied_index", g.getAppliedIndex(), "commit_index", g.hardState.commit)
 		l.replayAge = 0
 		g.startTransfer(target)

@@ -59,7 +59,7 @@ type Tuning struct {
 	// recent gap between the leader's messages. The defaults are 275 ms and 750 ms.
 	MinElectionTimeout, MaxElectionTimeout time.Duration
 	// CheckpointInterval is the mean time between the checkpoints of a group that applies entries. The
-	// default is 15 s.
+	// default is 30 s.
 	CheckpointInterval time.Duration
 	// CheckpointLogBytes is the mean size of the entries after which a group saves a checkpoint sooner.
 	// The default is 128 MiB.
@@ -87,7 +87,7 @@ func (t Tuning) withDefaults() Tuning {
 	t.HeartbeatInterval = cmp.Or(t.HeartbeatInterval, 25*time.Millisecond)
 	t.MinElectionTimeout = cmp.Or(t.MinElectionTimeout, 275*time.Millisecond)
 	t.MaxElectionTimeout = max(cmp.Or(t.MaxElectionTimeout, 750*time.Millisecond), t.MinElectionTimeout)
-	t.CheckpointInterval = cmp.Or(t.CheckpointInterval, 15*time.Second)
+	t.CheckpointInterval = cmp.Or(t.CheckpointInterval, 30*time.Second)
 	t.CheckpointLogBytes = cmp.Or(t.CheckpointLogBytes, 128<<20)
 	t.SegmentBytes = cmp.Or(t.SegmentBytes, 16<<20)
 	t.MaxLogBytes = cmp.Or(t.MaxLogBytes, 4<<30)

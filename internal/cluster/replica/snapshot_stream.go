@@ -18,7 +18,7 @@ import (
 //
 // A snapshot is the directory that a machine exports. The leader repeats an offer with its manifest until the
 // follower says that it holds the checkpoint. The follower pulls the concatenated files in chunks over
-// ServiceSnapshot, a few at a time, so the transfer runs at the speed of its disk and survives lost frames.
+// ServiceSnapshot, a few at a time, so the transfer runs at the pace of its disk and survives lost frames.
 // It writes them to a new directory and syncs it. One record in the write-ahead log then switches the replica
 // to that directory, so a crash leaves the old state or the new one.
 

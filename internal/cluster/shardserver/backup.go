@@ -224,7 +224,7 @@ func (s *Server) describeCut() *meridianv1.ShardCut {
 	cut := &meridianv1.ShardCut{
 		Shard: uint32(s.id), FirstSlot: uint32(slots.First), LastSlot: uint32(slots.Last),
 		SlotMapVersion: s.shard.SlotMap().Version, Clock: s.shard.Clock(), Sealed: s.lifecycle.isSealed,
-		Index: s.appliedIndex, Time: s.options.Runtime.WallTime(), ProtocolVersion: uint32(s.getWrittenVersion()),
+		Index: s.appliedIndex, Time: s.options.Runtime.WallTime(),
 	}
 	for _, counts := range s.shard.Channels().ListCounts() {
 		cut.Channels = append(cut.Channels, &meridianv1.ChannelCounts{

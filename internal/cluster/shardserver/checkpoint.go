@@ -7,7 +7,6 @@ import (
 
 	"github.com/dovetailforge/meridian/internal/base/codec"
 	"github.com/dovetailforge/meridian/internal/base/platform"
-	"github.com/dovetailforge/meridian/internal/base/protocol"
 	"github.com/dovetailforge/meridian/internal/cluster/query"
 	"github.com/dovetailforge/meridian/internal/cluster/replica"
 	"github.com/dovetailforge/meridian/internal/cluster/routing"
@@ -32,8 +31,6 @@ type manifest struct {
 	appliedIndex uint64
 	historyState []byte
 	lifecycle    lifecycle
-	// protocolVersion is that of the checkpoint's rows and of the entries before it, or 0 in the first release's.
-	protocolVersion uint64
 	// version is the format of a manifest that was read.
 	version uint64
 }
@@ -41,7 +38,7 @@ type manifest struct {
 func (m *manifest) encode() []byte {
 	encoded := codec.AppendUint(codec.AppendUint(codec.AppendUint(nil, manifestFormatVersion), m.appliedIndex), m.host.Index)
 	encoded = codec.AppendBytes(codec.AppendBytes(encoded, m.host.Metadata), m.historyState)
-	return codec.AppendUint(m.lifecycle.appendTo(encoded), m.protocolVersion)
+	return m.lifecycle.appendTo(encoded)
 }
 
 // readManifest returns the stored manifest, or an empty one for a new replica.
@@ -57,14 +54,8 @@ func readManifest(stored rows.Reader) (manifest, error) {
 	}
 	m := manifest{appliedIndex: reader.Uint(), host: replica.Checkpoint{Index: reader.Uint(), Metadata: reader.Bytes()}, historyState: reader.Bytes()}
 	m.version, m.lifecycle = version, readLifecycle(&reader, version)
-	if version > minManifestFormatVersion {
-		m.protocolVersion = reader.Uint()
-	}
 	if err := reader.Err(); err != nil {
 		return manifest{}, fmt.Errorf("manifest: %w: %w", platform.ErrCorrupt, err)
-	}
-	if err := protocol.VerifyReadable(m.protocolVersion); err != nil {
-		return manifest{}, fmt.Errorf("checkpoint: %w", err)
 	}
 	return m, nil
 }
@@ -143,7 +134,6 @@ func (s *Server) beginCheckpoint(checkpoint replica.Checkpoint, done func(error)
 // cutCheckpoint fixes the content of a checkpoint, which the caller passes to writeCheckpointRows.
 func (s *Server) cutCheckpoint(checkpoint replica.Checkpoint, done func(error)) *activeCheckpoint {
 	active := &activeCheckpoint{manifest: manifest{host: checkpoint, appliedIndex: s.appliedIndex, lifecycle: s.lifecycle}, batch: store.NewBatch(), done: done}
-	active.manifest.protocolVersion = uint64(s.getWrittenVersion())
 	if active.queries, s.queries.awaitingCheckpoint = s.queries.awaitingCheckpoint, nil; len(active.queries) > 0 {
 		active.source = s.captureSource()
 	}

@@ -35,10 +35,10 @@ type deltaSender struct {
 	frame      []byte
 }
 
-// startDelta starts to record the next entries if the replica leads and its followers need deltas.
+// startDelta starts to record the next entries if the replica leads and has followers.
 func (s *Server) startDelta() {
 	sender := &s.deltaSender
-	sender.isRecording = s.leadership != 0 && s.options.Followers != nil && s.options.Followers.NeedsDeltas(s.id)
+	sender.isRecording = s.leadership != 0 && s.options.Followers != nil && s.options.Followers.HasFollowers(s.id)
 	sender.startIndex, sender.startTime, sender.needsExecution = s.appliedIndex, s.options.Runtime.MonotonicTime(), false
 	s.shard.ResetDelta(sender.isRecording)
 }

@@ -6,16 +6,20 @@ import (
 
 	"github.com/dovetailforge/meridian/internal/base/codec"
 	"github.com/dovetailforge/meridian/internal/base/memory/cpucache"
+	"github.com/dovetailforge/meridian/internal/cluster/replica"
 	"github.com/dovetailforge/meridian/internal/cluster/routing"
 	"github.com/dovetailforge/meridian/internal/ledger/channel"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 	"github.com/dovetailforge/meridian/internal/ledger/shard"
 )
 
-// maxPrefetchEntryBytes is the start of an entry that is loaded into the CPU cache at once.
-const maxPrefetchEntryBytes = 32 << 10
-
-// A log entry is an entryHeader and inputs. An input is its inputType followed by a byte string or a number.
+// A log entry is shard.EntryVersion, the proposer's period of leadership, its wall time, and inputs.
+// An input is its inputType followed by a byte string or a number.
+const (
+	entryHeaderBytes = 17
+	// maxPrefetchEntryBytes is the start of an entry that is loaded into the CPU cache at once.
+	maxPrefetchEntryBytes = 32 << 10
+)
 
 // inputType starts each input of an entry. The values are stored in the log, and each has an entry in inputPayloads.
 type inputType byte
@@ -39,8 +43,6 @@ const (
 	inputCheckpoint inputType = 8
 	// inputGraceTick replaces inputTick while renewals of sessions are delayed.
 	inputGraceTick inputType = 9
-	// inputNotifying holds 1 to start the notifications, or 0 to stop them.
-	inputNotifying inputType = 10
 )
 
 // payloadEncoding is the encoding of what follows an inputType. It is 0 for an unknown type.
@@ -61,7 +63,10 @@ var inputPayloads = [256]payloadEncoding{
 	inputSeal:         payloadNumber,
 	inputCheckpoint:   payloadNumber,
 	inputGraceTick:    payloadNumber,
-	inputNotifying:    payloadNumber,
+}
+
+func appendEntryHeader(entry []byte, leadership replica.Leadership, wallTime int64) []byte {
+	return codec.AppendFixed64(codec.AppendFixed64(append(entry, shard.EntryVersion), uint64(leadership)), uint64(wallTime))
 }
 
 func appendInput(entry []byte, kind inputType, data []byte) []byte {
@@ -71,7 +76,7 @@ func appendInput(entry []byte, kind inputType, data []byte) []byte {
 // Apply implements replica.Machine.
 func (s *Server) Apply(index uint64, data []byte) {
 	defer s.recoverFailedRead()
-	if s.isStopped() || index <= s.appliedIndex || !s.observeEntryVersion(index, data) {
+	if s.isStopped() || index <= s.appliedIndex {
 		return
 	}
 	if s.isSplitting {
@@ -93,9 +98,13 @@ func (s *Server) executeEntry(index uint64, data []byte) {
 	cpucache.PrefetchSlice(data[:min(len(data), maxPrefetchEntryBytes)])
 	startTime := s.options.Runtime.MonotonicTime()
 	reader := codec.NewReader(data)
-	header := readEntryHeader(&reader)
+	version := reader.Byte()
+	if version < command.EntryVersion2 || version > shard.EntryVersion {
+		s.fail(fmt.Errorf("entry %d has format version %d, expected %d to %d", index, version, command.EntryVersion2, shard.EntryVersion))
+		return
+	}
 	var calls, reads []routing.Call
-	if header.leadership == s.leadership {
+	if leadership := replica.Leadership(reader.Fixed64()); leadership == s.leadership {
 		// The next entry replicates while this one executes.
 		calls, reads = s.proposer.takeCommittedCalls(data)
 	}
@@ -107,10 +116,10 @@ func (s *Server) executeEntry(index uint64, data []byte) {
 		defer s.scheduleBulkWork(s.options.Runtime.MonotonicTime())
 	}
 	waiters := s.waiters.addAll(calls)
-	s.shard.BeginEntry(header.version, header.wallTime)
+	s.shard.BeginEntry(version, int64(reader.Fixed64()))
 	if s.lifecycle.isRestored {
 		s.deltaSender.needsExecution = true
-		s.startRestoredShard(header.version)
+		s.startRestoredShard(version)
 	}
 	for s.announceInputs(reader); reader.Len() > 0; {
 		kind := inputType(reader.Byte())
@@ -132,14 +141,12 @@ func (s *Server) executeEntry(index uint64, data []byte) {
 		s.options.OnApplied(s.id, index, s.digester.takeDigest(s.shard))
 	}
 	if s.leadership != 0 {
-		s.proposer.observeShard(s.shard)
 		s.sendReturnPaths()
 		s.transmitter.Flush()
 		s.runReadyQueries()
 		s.replies.deliver(s.proposer)
 	}
 	s.history.Flush()
-	s.collectNotifications()
 	s.proposer.sizer.observeEntry(len(data), s.options.Runtime.MonotonicTime()-startTime)
 	s.sendDeltaIfFull()
 	s.publishStats(1)
@@ -157,9 +164,14 @@ func (s *Server) announceInputs(reader codec.Reader) {
 
 // InspectEntry passes the commands and the channel packets of a shard's log entry to the simulator.
 func InspectEntry(entry []byte, visitCommand, visitPacket func([]byte)) {
-	reader := codec.NewReader(entry)
-	readEntryHeader(&reader)
-	visitInputs(reader, visitCommand, visitPacket)
+	visitInputs(codec.NewReader(entry[entryHeaderBytes:]), visitCommand, visitPacket)
+}
+
+// PeekWallTime returns the wall time of a shard's log entry.
+func PeekWallTime(entry []byte) int64 {
+	reader := codec.NewReader(entry[1:])
+	reader.Fixed64()
+	return int64(reader.Fixed64())
 }
 
 func visitInputs(reader codec.Reader, visitCommand, visitPacket func([]byte)) {
@@ -207,8 +219,6 @@ func (s *Server) applyInput(kind inputType, reader *codec.Reader, waiter shard.W
 	case inputSeal:
 		reader.Uint()
 		s.lifecycle.isSealed, s.deltaSender.needsExecution = true, true
-	case inputNotifying:
-		s.setNotifying(reader.Uint() != 0)
 	case inputSplit:
 		s.shard.ApplySplit(reader.Bytes())
 	default:

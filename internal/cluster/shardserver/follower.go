@@ -27,8 +27,8 @@ const (
 
 // Followers is the unreliable link from a leader to the other replicas of its shard. It is safe for concurrent use.
 type Followers interface {
-	// NeedsDeltas reports whether shard has another replica, and that should get the delta of the next entries.
-	NeedsDeltas(shard command.ShardID) bool
+	// HasFollowers reports whether shard has another replica.
+	HasFollowers(shard command.ShardID) bool
 	// SendDelta copies frame, which may reach DeliverDelta on the other replicas' nodes, and never blocks.
 	SendDelta(shard command.ShardID, frame []byte)
 }
@@ -177,7 +177,6 @@ func (s *Server) applyDelta(delta receivedDelta) bool {
 	entryCount := uint64(waitingCount - len(s.follower.entries))
 	s.deltaEntryCount += entryCount
 	s.history.Flush()
-	s.collectNotifications()
 	s.publishStats(entryCount)
 	s.limitMemory()
 	return true

@@ -17,7 +17,7 @@ type testFollowers struct {
 	delay       time.Duration
 }
 
-func (*testFollowers) NeedsDeltas(command.ShardID) bool { return true }
+func (*testFollowers) HasFollowers(command.ShardID) bool { return true }
 
 func (f *testFollowers) SendDelta(shard command.ShardID, frame []byte) {
 	f.sentCount++

@@ -3,11 +3,8 @@ package shardserver
 import (
 	"bytes"
 	"maps"
-	"slices"
 	"sync/atomic"
 	"time"
-
-	"google.golang.org/protobuf/encoding/protowire"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/base/codec"
@@ -121,42 +118,22 @@ func (f *viewFetch) DeliverReply(index uint64, status routing.Status, payload []
 }
 
 func (f *viewFetch) answerCall() {
-	f.server.proposer.answerCall(f.call, routing.StatusAnswered, f.encodeResponse())
-}
-
-// The field numbers of Response.read, ReadResult.accounts and ReadResult.book.
-const (
-	readField     = 5
-	accountsField = 1
-	bookField     = 2
-)
-
-// encodeResponse copies each fetched view into the response without decoding it.
-func (f *viewFetch) encodeResponse() []byte {
 	result := f.response.Read
-	for index, view := range result.Accounts {
-		if view != nil {
-			f.views[index] = codec.AppendProto(nil, view)
+	for index, encoded := range f.views {
+		var err error
+		switch {
+		case encoded == nil:
+		case index == len(result.Accounts):
+			result.Book = new(meridianv1.BookView)
+			err = result.Book.UnmarshalVT(encoded)
+		default:
+			result.Accounts[index] = new(meridianv1.AccountView)
+			err = result.Accounts[index].UnmarshalVT(encoded)
+		}
+		if f.views[index] = nil; err != nil {
+			f.server.proposer.answerCall(f.call, routing.StatusUnavailable, nil)
+			return
 		}
 	}
-	if result.Book != nil {
-		f.views[len(result.Accounts)] = codec.AppendProto(nil, result.Book)
-	}
-	resultBytes := 0
-	for _, view := range f.views {
-		if view != nil {
-			resultBytes += protowire.SizeTag(bookField) + protowire.SizeBytes(len(view))
-		}
-	}
-	encoded := codec.AppendProto(nil, &meridianv1.Response{Timestamp: f.response.Timestamp})
-	encoded = protowire.AppendVarint(protowire.AppendTag(encoded, readField, protowire.BytesType), uint64(resultBytes))
-	encoded = slices.Grow(encoded, resultBytes)
-	for index, view := range f.views {
-		if index < len(result.Accounts) {
-			encoded = protowire.AppendBytes(protowire.AppendTag(encoded, accountsField, protowire.BytesType), view)
-		} else if view != nil {
-			encoded = protowire.AppendBytes(protowire.AppendTag(encoded, bookField, protowire.BytesType), view)
-		}
-	}
-	return encoded
+	f.server.proposer.answerCall(f.call, routing.StatusAnswered, codec.AppendProto(nil, f.response))
 }

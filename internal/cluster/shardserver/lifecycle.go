@@ -160,7 +160,7 @@ func resetManifest(fs vfs.FS, storeDirectory string, origin RestoreOrigin) error
 		if previous.version >= lineageManifestVersion {
 			origin.IdleTimestamp = 0
 		}
-		restored, batch := manifest{historyState: previous.historyState, lifecycle: previous.lifecycle, protocolVersion: previous.protocolVersion}, store.NewBatch()
+		restored, batch := manifest{historyState: previous.historyState, lifecycle: previous.lifecycle}, store.NewBatch()
 		restored.lifecycle.isSealed, restored.lifecycle.isRestored, restored.lifecycle.origin = false, true, origin
 		batch.Set(manifestKey, restored.encode())
 		err = rows.Commit(batch)

@@ -1,8 +1,6 @@
 package shardserver
 
 import (
-	"slices"
-
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/base/codec"
 	"github.com/dovetailforge/meridian/internal/cluster/query"
@@ -51,12 +49,12 @@ func (l *requestLookup) DeliverReply(_ uint64, status routing.Status, payload []
 		return
 	}
 	var response *meridianv1.Response
-	switch records, err := query.DecodeRequestLookup(payload); {
+	switch record, err := query.DecodeRequestLookup(payload); {
 	case err != nil:
 		response = &meridianv1.Response{Error: &meridianv1.Error{Code: meridianv1.Code_CODE_UNAVAILABLE, Message: err.Error(), RetryAfterMs: archiveRetryMs}}
-	case l.command.Type != command.TypeOpenSession && !slices.ContainsFunc(records, shard.IsFreezeRecord):
+	case l.command.Type != command.TypeOpenSession && !shard.IsFreezeRecord(record):
 		// The reply to a repeated OpenSession or freeze depends on the shard's present state.
-		response = shard.MakeStoredResponse(&l.command, records)
+		response = shard.MakeStoredResponse(&l.command, record)
 	}
 	if response == nil {
 		l.server.submitCalls([]routing.Call{l.call})

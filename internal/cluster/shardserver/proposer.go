@@ -51,12 +51,8 @@ type proposer struct {
 	server       *Server
 	refusedCount atomic.Uint64
 	sizer        entrySizer
-	// recoveryEndTime is RecoveryTime after the replica was opened from a checkpoint, or 0 in a new cluster.
-	recoveryEndTime time.Duration
 	// holdsBulk keeps bulk calls out of the log while unwritten changes exceed the memory limit.
 	holdsBulk atomic.Bool
-	// slotMap is the shard's, as of the last entry that this replica executed as the leader.
-	slotMap atomic.Pointer[command.SlotMap]
 
 	mutex       sync.Mutex
 	leadership  replica.Leadership
@@ -76,12 +72,10 @@ type proposer struct {
 	submitTask  func()
 	// reads wait for the next entry or confirmation of leadership, and confirming for the one in flight.
 	reads, confirming []routing.Call
-	// hints wait only for the apply queue.
-	hints           []routing.Call
-	isConfirming    bool
-	outstanding     [routing.ClassCount]int
-	bookOutstanding hashtable.Table[hashtable.ID, int32]
-	bulkThrottle    bulkThrottle
+	isConfirming      bool
+	outstanding       [routing.ClassCount]int
+	bookOutstanding   hashtable.Table[hashtable.ID, int32]
+	bulkThrottle      bulkThrottle
 }
 
 type proposedEntry struct {
@@ -126,22 +120,17 @@ func (p *proposer) admitCall(call routing.Call, now time.Duration) bool {
 		return false
 	}
 	header := command.PeekHeader(call.Payload)
-	if !header.IsUnlogged() && !p.sizer.admitCall(call.Class, p.queuedBytes[call.Class], now) && !p.admitOldCall(&call, now) {
+	if !header.IsUnlogged() && !p.sizer.admitCall(call.Class, p.queuedBytes[call.Class], now) {
 		return false
 	}
 	p.outstanding[call.Class]++
 	p.addBookCalls(call.Commodity, 1)
-	if header.IsHint() {
-		if p.hints = append(p.hints, call); len(p.hints) == 1 {
-			p.server.post(p.server.serveHints)
-		}
-		return true
-	}
 	if _, isBarrier := call.Sink.(*barrierSink); header.IsUnlogged() && !isBarrier {
 		p.reads = append(p.reads, call)
 		return true
 	}
-	p.queueCall(call, header)
+	p.queued[call.Class] = append(p.queued[call.Class], call)
+	p.queuedBytes[call.Class] += len(call.Payload)
 	p.server.preloadActor(header)
 	return true
 }
@@ -297,7 +286,7 @@ func (p *proposer) proposeEntry() (expired []routing.Call) {
 		entry, p.spareBuffers = p.spareBuffers[last], p.spareBuffers[:last]
 	}
 	entry = slices.Grow(entry, entryHeaderBytes+len(p.control)+size+inputOverheadBytes*(packetCount+len(calls)))
-	entry = append(entryHeader{p.server.getWrittenVersion(), p.leadership, p.server.options.Runtime.WallTime()}.appendTo(entry), p.control...)
+	entry = append(appendEntryHeader(entry, p.leadership, p.server.options.Runtime.WallTime()), p.control...)
 	for _, packet := range p.packets[:packetCount] {
 		entry = appendInput(entry, inputPacket, packet)
 	}
@@ -351,14 +340,14 @@ func (p *proposer) takeConfirmedReads(spare []routing.Call) []routing.Call {
 func (p *proposer) setLeadership(leadership replica.Leadership) (unlogged, proposed []routing.Call) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	unlogged = slices.Concat(slices.Concat(p.queued[:]...), p.reads, p.proposedReads, p.hints)
+	unlogged = slices.Concat(slices.Concat(p.queued[:]...), p.reads, p.proposedReads)
 	if p.isConfirming {
 		unlogged = append(unlogged, p.confirming...)
 	}
 	proposed = p.proposed
 	p.leadership, p.entries, p.isConfirming = leadership, nil, false
 	p.control, p.packets, p.proposed, p.reads, p.confirming, p.packetBytes = nil, nil, nil, nil, nil, 0
-	p.proposedReads, p.spareBuffers, p.hints = nil, nil, nil
+	p.proposedReads, p.spareBuffers = nil, nil
 	clear(p.queued[:])
 	clear(p.queuedBytes[:])
 	p.bulkThrottle = bulkThrottle{}

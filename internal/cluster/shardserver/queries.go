@@ -33,8 +33,6 @@ func (s *Server) tryQuery(call routing.Call, c *command.Command) bool {
 		timestamp := max(int64(c.Number), s.options.Runtime.WallTime(), s.shard.Clock())
 		s.queries.timed = append(s.queries.timed, timedQuery{call, timestamp, c.Barrier == command.BarrierClosed})
 		s.queries.advanceTo = max(s.queries.advanceTo, timestamp)
-	case command.BarrierNotifications:
-		s.addPoll(call, c)
 	case command.BarrierKeptView:
 		s.serveKeptView(call, c)
 	case command.BarrierCheckpoint:

@@ -32,7 +32,7 @@ func TestBlockedQueriesLeaveBackgroundWorkers(t *testing.T) {
 	})
 }
 
-func TestLargeQueriesAreRateLimitedByTheirResults(t *testing.T) {
+func TestLargeQueriesArePacedByTheirResults(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const resultBytes = 20 << 20
 		system := platform.NewSystem(func(err error) { t.Error(err) })

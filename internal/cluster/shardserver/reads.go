@@ -65,20 +65,6 @@ func (s *Server) serveReads(leadership replica.Leadership, confirmed bool) {
 	s.replies.deliver(s.proposer)
 }
 
-// serveHints serves the reads and queries that need no confirmation of leadership.
-func (s *Server) serveHints() {
-	if s.deferWhileSplitting(s.serveHints) {
-		return
-	}
-	p := s.proposer
-	p.mutex.Lock()
-	calls := p.hints
-	p.hints = nil
-	p.mutex.Unlock()
-	s.serveConfirmedReads(calls)
-	s.replies.deliver(p)
-}
-
 // serveConfirmedReads serves or parks calls, which it overwrites.
 func (s *Server) serveConfirmedReads(calls []routing.Call) {
 	for window := range slices.Chunk(calls, readWindowCount) {

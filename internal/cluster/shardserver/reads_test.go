@@ -2,10 +2,8 @@ package shardserver
 
 import (
 	"testing"
-	"time"
 
 	"github.com/dovetailforge/meridian/internal/cluster/routing"
-	"github.com/dovetailforge/meridian/internal/ledger/command"
 )
 
 // holdWallet returns an account of the first shard whose wallet is reserved by a handoff that is never decided.
@@ -33,22 +31,5 @@ func TestAccountHasOneBarrierAfterItsReadsHaveEnded(t *testing.T) {
 	}
 	if c.environment.RunFor(barrierTimeout); len(server.reads.parked) != 0 {
 		t.Errorf("%d accounts have parked reads after the barrier's end, expected 0", len(server.reads.parked))
-	}
-}
-
-func TestOnlyAHintIsServedWithoutAMajority(t *testing.T) {
-	c := newTestCluster(t)
-	account := c.newAccount(c.slotMap.Ranges[0].Slots)
-	c.execute(c.newMint(account, account))
-	c.groups[1].hasMajority = false
-	compiled, _ := new(command.Compiler).Compile(newWalletRead(account), "")
-	compiled.Flag = true
-	read, hint := c.start(newWalletRead(account)), &testCall{}
-	c.Submit([]routing.Call{{Slot: compiled.Slot, Class: routing.ClassInteractive, Deadline: maxDeadline, Payload: compiled.Append(nil), Sink: hint}})
-	if c.waitForReply(hint, time.Second); hint.status != routing.StatusAnswered || getBalance(&hint.response) != 1 {
-		t.Fatalf("the hint has status %d and response %v, expected balance 1", hint.status, &hint.response)
-	}
-	if status := c.waitForReply(read, time.Second).status; status != routing.StatusNotLeader {
-		t.Fatalf("the read has status %d, expected StatusNotLeader", status)
 	}
 }

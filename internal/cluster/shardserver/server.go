@@ -40,8 +40,6 @@ type Options struct {
 	Followers Followers
 	// IsTimeKnown, if set, reports whether Runtime.WallTime is valid. Until it is, a leader proposes no entry.
 	IsTimeKnown func() bool
-	// GetActiveVersion returns the cluster's protocol version. With nil, the replica writes that of this binary.
-	GetActiveVersion func() uint32
 	// IsBusy, if set, reports whether the node has no idle processor. A follower then postpones its deltas.
 	IsBusy func() bool
 	Cache  *store.Cache
@@ -49,8 +47,6 @@ type Options struct {
 	Cluster routing.Submitter
 	// Limits is for the simulator.
 	Limits shard.Limits
-	// NotificationBytes replaces notification.DefaultRetentionBytes, for the simulator.
-	NotificationBytes int
 	// Deterministic is store.Options.Deterministic, for the simulator.
 	Deterministic bool
 	// MemoryLimitBytes returns one replica's share of the memory for resident accounts and books.
@@ -120,7 +116,6 @@ type Server struct {
 	replies         replyBuffer
 	reads           readState
 	queries         queryState
-	notifications   notificationState
 	checkpoints     checkpointState
 	ticks           tickState
 	monitor         leaderMonitor
@@ -139,8 +134,6 @@ type Server struct {
 	// backup is the backup in progress, or nil.
 	backup *Backup
 
-	// loggedVersion is the highest protocol version of the committed entries and the checkpoint.
-	loggedVersion atomic.Uint32
 	// failed is true once storage has reported an error, after which the replica does nothing more.
 	failed          atomic.Bool
 	backgroundCount atomic.Int64
@@ -186,12 +179,7 @@ func Open(options Options, id replica.GroupID, directory string, genesis []byte,
 		return nil, replica.Checkpoint{}, err
 	}
 	s.appliedIndex, s.lifecycle = s.checkpoints.durable.appliedIndex, s.checkpoints.durable.lifecycle
-	if s.appliedIndex > 0 {
-		s.proposer.recoveryEndTime = options.Runtime.MonotonicTime() + RecoveryTime
-	}
-	s.loggedVersion.Store(uint32(s.checkpoints.durable.protocolVersion))
 	s.shard.SetIdentifierFloor(s.lifecycle.identifierFloor)
-	s.resetNotificationLog()
 	if s.shard.GetTakenSplit() != nil {
 		s.isSplitting = true
 		s.post(s.handOverSplit)
@@ -329,7 +317,6 @@ func (s *Server) SetLeadership(leadership replica.Leadership) {
 	}
 	s.leadership, s.transmitter, s.splitInput = leadership, nil, nil
 	s.startDelta()
-	s.proposer.observeShard(s.shard)
 	unlogged, proposed := s.proposer.setLeadership(leadership)
 	s.replies.addAll(unlogged, routing.StatusNotLeader)
 	s.replies.addAll(proposed, routing.StatusUnavailable)
@@ -356,7 +343,6 @@ func (s *Server) failWaitingCalls(now time.Duration, status routing.Status) {
 	s.waiters.removeExpired(now, func(call routing.Call) { s.replies.add(call, status) })
 	s.failParkedReads(now, status)
 	s.failQueries(now, status)
-	s.failPolls(now, status)
 	s.reads.kept.dropExpired(now)
 }
 

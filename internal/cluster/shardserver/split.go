@@ -56,10 +56,6 @@ func (s *Server) deferWhileSplitting(task func()) bool {
 // A crash at any point repeats it, because the split stays in the state until a later checkpoint.
 func (s *Server) handOverSplit() {
 	s.isSplitting = true
-	if split := s.shard.GetTakenSplit(); s.notifications.log != nil {
-		moved, _ := split.SlotMap.FindSlots(split.Child)
-		s.notifications.log.RecordSplit(moved.Last, s.shard.Clock())
-	}
 	s.checkpoints.active.endPacing()
 	if !s.isCheckpointIdle() {
 		s.postAfter(pollInterval, s.handOverSplit)

@@ -30,7 +30,6 @@ type tickState struct {
 func (s *Server) startTicks() {
 	s.ticks = tickState{lastTime: s.options.Runtime.MonotonicTime()}
 	s.monitor.startLeadership(s.shard)
-	s.notifications.lastPollTime, s.notifications.isSwitching = s.ticks.lastTime, false
 	leadership := s.leadership
 	var onTimer func()
 	onTimer = func() {
@@ -58,7 +57,6 @@ func (s *Server) runTick() {
 	s.proposer.scheduleRound()
 	s.transmitter.Tick(now)
 	s.retryAllParkedReads()
-	s.tickNotifications(now)
 	s.failWaitingCalls(now, routing.StatusDeadlineExceeded)
 	s.replies.deliver(s.proposer)
 	s.sendDeltaIfDue(now)

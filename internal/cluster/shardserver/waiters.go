@@ -4,6 +4,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/dovetailforge/meridian/internal/base/memory/cpucache"
 	"github.com/dovetailforge/meridian/internal/base/memory/hashtable"
 	"github.com/dovetailforge/meridian/internal/cluster/routing"
 	"github.com/dovetailforge/meridian/internal/ledger/shard"
@@ -82,6 +83,7 @@ func (t *waiterTable) markHandedOff(waiter shard.Waiter, transactionID hashtable
 func (t *waiterTable) takeHandedOffCalls(packet []byte, replies *replyBuffer) {
 	type outcome struct {
 		transactionID hashtable.ID
+		waiter        shard.Waiter
 		response      []byte
 	}
 	const typicalOutcomeCount = 32
@@ -95,8 +97,17 @@ func (t *waiterTable) takeHandedOffCalls(packet []byte, replies *replyBuffer) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, next := range outcomes {
-		if waiter := t.handedOff.Get(next.transactionID); waiter != 0 && t.isWaiting(waiter) {
-			replies.addEncodedResponse(t.freeSlot(getSlotIndex(waiter)), next.response)
+		t.handedOff.Prefetch(next.transactionID)
+	}
+	for index := range outcomes {
+		if waiter := t.handedOff.Get(outcomes[index].transactionID); waiter != 0 {
+			outcomes[index].waiter = waiter
+			cpucache.Prefetch(&t.slots[getSlotIndex(waiter)])
+		}
+	}
+	for _, next := range outcomes {
+		if next.waiter != 0 && t.isWaiting(next.waiter) {
+			replies.addEncodedResponse(t.freeSlot(getSlotIndex(next.waiter)), next.response)
 		}
 	}
 }

@@ -50,8 +50,6 @@ func (p *planner) applyRequest(request *meridianv1.TopologyRequest) (createdID u
 			p.LastBackupTime, p.changed = body.RecordBackup, true
 		}
 		return 0, nil
-	case *meridianv1.TopologyRequest_FinalizeUpgrade:
-		return 0, p.requireVersion(body.FinalizeUpgrade)
 	case *meridianv1.TopologyRequest_SplitShard:
 		return p.startSplit(body.SplitShard.GetId(), body.SplitShard.GetLastSlot())
 	default:
@@ -68,9 +66,6 @@ func (p *planner) addNode(request *meridianv1.NodeRecord) (uint32, error) {
 	if request.JoinKey == 0 {
 		return 0, errors.New("join_key is 0, expected a random value")
 	}
-	if err := p.VerifyBinary(request.Binary); err != nil {
-		return 0, err
-	}
 	if index := slices.IndexFunc(p.Nodes, func(node *meridianv1.NodeRecord) bool { return node.JoinKey == request.JoinKey }); index >= 0 {
 		return p.Nodes[index].Id, nil
 	}
@@ -82,7 +77,7 @@ func (p *planner) addNode(request *meridianv1.NodeRecord) (uint32, error) {
 		p.editNode(predecessor).State = meridianv1.NodeState_NODE_STATE_REMOVING
 	}
 	id := p.Nodes[len(p.Nodes)-1].Id + 1
-	p.putNode(&meridianv1.NodeRecord{Id: id, Location: request.Location, State: meridianv1.NodeState_NODE_STATE_ACTIVE, JoinKey: request.JoinKey, Binary: request.Binary})
+	p.putNode(&meridianv1.NodeRecord{Id: id, Location: request.Location, State: meridianv1.NodeState_NODE_STATE_ACTIVE, JoinKey: request.JoinKey})
 	p.logger.Info("node joined", "joined_node", id, "peer_address", request.Location.PeerAddress, "rack", request.Location.Rack, "replaced_node", predecessor)
 	return id, nil
 }

@@ -1,7 +1,6 @@
 package topology
 
 import (
-	"cmp"
 	"sync/atomic"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
@@ -51,8 +50,7 @@ type Agent struct {
 	reportTick   int64
 	reportDigest uint64
 
-	// cached is the State on the disk.
-	cached                   State
+	cachedVersion            uint64
 	cacheTick                int64
 	updateCount, updateBytes uint64
 }
@@ -60,13 +58,12 @@ type Agent struct {
 // NewAgent reads the cached State. The Agent does nothing until Start.
 func NewAgent(options Options) *Agent {
 	options.Tuning.applyDefaults()
-	options.Binary = cmp.Or(options.Binary, DescribeBinary(""))
 	a := &Agent{options: options, queue: options.Runtime.NewQueue("topology"), incarnation: options.Runtime.Random() | 1}
 	a.reconciler = reconciler{agent: a, groups: map[replica.GroupID]*localGroup{}}
 	a.progress, a.previousProgress = map[replica.GroupID]leaderProgress{}, map[replica.GroupID]leaderProgress{}
 	state := ReadCache(options.FS, options.CachePath, options.Initial, options.Logger)
 	a.state.Store(state.Topology)
-	a.cached = state
+	a.cachedVersion = state.Version
 	options.Network.Handle(platform.ServiceTopology, a.receiveFrame)
 	options.Network.HandleDisconnect(func(node platform.NodeID) { a.queue.Post(func() { a.handleDisconnect(node) }) })
 	return a
@@ -75,7 +72,7 @@ func NewAgent(options Options) *Agent {
 // Start begins to report and to manage the replicas of host.
 func (a *Agent) Start(host Host) {
 	a.queue.Post(func() {
-		if !a.verifyChanges(a.State().Topology) {
+		if !a.verifyEnums(a.State().Topology) {
 			return
 		}
 		a.host = host
@@ -134,7 +131,7 @@ func (a *Agent) runTick() {
 
 func (a *Agent) saveCache() {
 	state := a.State()
-	if state.Version == a.cached.Version {
+	if state.Version == a.cachedVersion {
 		return
 	}
 	a.cacheTick = a.tick + cacheTickCount
@@ -142,7 +139,7 @@ func (a *Agent) saveCache() {
 		a.options.Logger.Warn("cannot cache the topology", "path", a.options.CachePath, "error", err)
 		return
 	}
-	a.cached = state
+	a.cachedVersion = state.Version
 }
 
 // adoptState replaces the State with next if that is newer.
@@ -152,13 +149,10 @@ func (a *Agent) adoptState(next State) {
 		return
 	}
 	changes := next.GetChanges(previous.Version)
-	if !a.verifyChanges(changes) {
+	if !a.verifyEnums(changes) {
 		return
 	}
 	a.state.Store(next.Topology)
-	if next.GetRequiredVersion() != previous.GetRequiredVersion() || next.GetActiveVersion() != previous.GetActiveVersion() {
-		a.saveCache()
-	}
 	a.options.OnChange(next, changes)
 	if a.host != nil {
 		a.reconciler.applyChanges(previous, changes)

@@ -31,15 +31,12 @@ type testCluster struct {
 
 type testNode struct {
 	*environment.Node
-	location *meridianv1.NodeLocation
-	initial  State
-	// binary is nil for this executable.
-	binary    *meridianv1.NodeBinary
+	location  *meridianv1.NodeLocation
+	initial   State
 	positions *replica.MemoryPositionStore
 	agent     *Agent
 	// traffic counts what the node has sent.
-	traffic            traffic
-	congestedLinkCount int
+	traffic traffic
 }
 
 type traffic struct {
@@ -102,11 +99,9 @@ func (c *testCluster) startNode(id uint32) {
 	network := countingNetwork{process, &node.traffic}
 	agent := NewAgent(Options{
 		NodeID: node.ID(), Location: node.location, Runtime: process, Network: network, FS: process.FS(), CachePath: "/topology", Initial: node.initial,
-		Binary:        node.binary,
 		EncodeGenesis: func(*meridianv1.ClusterSettings) []byte { return nil }, OnChange: func(state State, changes *meridianv1.Topology) { checkRacks(c.t, state, changes.Groups) },
 		RequestCheckpoint: func(command.ShardID) {}, ProposeSplit: func(_ Split, metadata []byte) { c.splitMetadata = metadata },
-		CountCongestedLinks: func() int { return node.congestedLinkCount },
-		Logger:              slog.New(slog.DiscardHandler), Tuning: Tuning{DeadNodeTimeout: testDeadNodeTimeout, SettleTime: testSettleTime},
+		Logger: slog.New(slog.DiscardHandler), Tuning: Tuning{DeadNodeTimeout: testDeadNodeTimeout, SettleTime: testSettleTime},
 	})
 	stoppedAgent := &Agent{options: agent.options, queue: process.NewQueue("stopped")}
 	stoppedAgent.queue.Close()
@@ -159,7 +154,7 @@ func (c *testCluster) sendRequest(destination uint32, request *meridianv1.Topolo
 }
 
 func newJoinRequest(location *meridianv1.NodeLocation, key uint64) *meridianv1.TopologyRequest {
-	return &meridianv1.TopologyRequest{Body: &meridianv1.TopologyRequest_Join{Join: &meridianv1.NodeRecord{Location: location, JoinKey: key, Binary: DescribeBinary("")}}}
+	return &meridianv1.TopologyRequest{Body: &meridianv1.TopologyRequest_Join{Join: &meridianv1.NodeRecord{Location: location, JoinKey: key}}}
 }
 
 func (c *testCluster) joinNode(location *meridianv1.NodeLocation) uint32 {

@@ -81,7 +81,6 @@ func (c *controller) proposeChanges(shouldPlan bool) {
 	}
 	planner := &planner{draft: newDraft(c.state), observer: c.observer, logger: c.logger}
 	planner.recordLocations()
-	planner.recordBinaries()
 	c.proposed, c.queued = c.queued, nil
 	for index := range c.proposed {
 		queued := &c.proposed[index]

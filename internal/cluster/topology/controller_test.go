@@ -157,20 +157,6 @@ func TestLeadersLeaveASlowDisk(t *testing.T) {
 	c.waitForLoads(10*time.Second, repeatCount(6, 3), repeatCount(2, 3))
 }
 
-func TestLeadersLeaveOnlyANodeThatIsCongestedAlone(t *testing.T) {
-	c := startTestCluster(t, 3, 6, 3)
-	for _, step := range []struct {
-		congestedLinkCounts [3]int
-		leaderCounts        []uint32
-	}{{[3]int{1, 1, 0}, repeatCount(2, 3)}, {[3]int{2, 2, 1}, repeatCount(2, 3)}, {[3]int{1, 2, 1}, []uint32{3, 0, 3}}, {[3]int{}, repeatCount(2, 3)}} {
-		for index, count := range step.congestedLinkCounts {
-			c.nodes[uint32(index+1)].congestedLinkCount = count
-		}
-		c.RunFor(10 * time.Second)
-		c.waitForLoads(0, repeatCount(6, 3), step.leaderCounts)
-	}
-}
-
 func newCredentialRequest(id uint64, revoked bool) *meridianv1.TopologyRequest {
 	return &meridianv1.TopologyRequest{Body: &meridianv1.TopologyRequest_PutCredential{PutCredential: &meridianv1.Credential{Id: id, Revoked: revoked}}}
 }

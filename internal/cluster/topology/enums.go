@@ -20,3 +20,12 @@ func findUnknownEnum(records *meridianv1.Topology) error {
 	}
 	return nil
 }
+
+// verifyEnums stops the node and returns false if records has an unknown enum value.
+func (a *Agent) verifyEnums(records *meridianv1.Topology) bool {
+	err := findUnknownEnum(records)
+	if err != nil {
+		a.options.Runtime.Fatal(err)
+	}
+	return err == nil
+}

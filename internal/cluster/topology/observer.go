@@ -1,7 +1,6 @@
 package topology
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -14,8 +13,7 @@ const (
 	missedReportCount = 3
 	downTickCount     = 10
 	// A disk is slow once its sync time has been above minSlowSyncLatency, and slowSyncFactor times the
-	// median of the live nodes, for slowTickCount ticks. So is a node's network, once it has had several congested links for
-	// that long while the median node has at most one, which is its link to that node.
+	// median of the live nodes, for slowTickCount ticks.
 	minSlowSyncLatency = 20 * time.Millisecond
 	slowSyncFactor     = 4
 	slowTickCount      = 20
@@ -37,7 +35,7 @@ type observedNode struct {
 	isLive     bool
 	// settledTick is when the node, which has come back or been slow, may be given work again.
 	settledTick int64
-	// slowTickCount counts the consecutive ticks in which its disk or its network was slow.
+	// slowTickCount counts the consecutive ticks in which its disk was slow.
 	slowTickCount int
 }
 
@@ -53,7 +51,7 @@ func (o *observer) recordReport(id uint32, report *meridianv1.NodeReport) {
 	}
 	hasReturned := node.report != nil && (!node.isLive || node.report.Incarnation != report.Incarnation)
 	// A node that this controller has not heard from has also returned, unless it is new.
-	if hasReturned || node.report == nil && len(report.Replicas) > 0 && o.hasAwaitedReports() && !hasOnlyTopologyReplica(report) {
+	if hasReturned || node.report == nil && len(report.Replicas) > 0 && o.hasWarmedUp() && !hasOnlyTopologyReplica(report) {
 		o.unsettleNode(node)
 	}
 	node.report, node.reportTick, node.isLive = report, o.tick, true
@@ -76,21 +74,18 @@ func (o *observer) unsettleNode(node *observedNode) {
 func (o *observer) advance(tick, reportTickCount int64) {
 	o.tick, o.silenceTickCount = tick, missedReportCount*reportTickCount+downTickCount
 	var latencies []uint64
-	var congestedCounts []uint32
 	for _, node := range o.nodes {
 		if node.isLive = node.isLive && tick-node.reportTick <= o.silenceTickCount; node.isLive {
 			latencies = append(latencies, node.report.Usage.GetSyncLatencyUs())
-			congestedCounts = append(congestedCounts, node.report.Usage.GetCongestedLinkCount())
 		}
 	}
 	if len(latencies) == 0 {
 		return
 	}
-	threshold := max(uint64(minSlowSyncLatency.Microseconds()), slowSyncFactor*findMedian(latencies))
-	isClusterCongested := findMedian(congestedCounts) > 1
+	slices.Sort(latencies)
+	threshold := max(uint64(minSlowSyncLatency.Microseconds()), slowSyncFactor*latencies[(len(latencies)-1)/2])
 	for _, node := range o.nodes {
-		isCongested := node.report.Usage.GetCongestedLinkCount() > 1 && !isClusterCongested
-		if node.slowTickCount++; node.report.Usage.GetSyncLatencyUs() <= threshold && !isCongested {
+		if node.slowTickCount++; node.report.Usage.GetSyncLatencyUs() <= threshold {
 			node.slowTickCount = 0
 		}
 		if node.slowTickCount >= slowTickCount || node.report.Usage.GetDiskFull() {
@@ -99,14 +94,8 @@ func (o *observer) advance(tick, reportTickCount int64) {
 	}
 }
 
-// findMedian sorts values, and returns the lower median.
-func findMedian[Value cmp.Ordered](values []Value) Value {
-	slices.Sort(values)
-	return values[(len(values)-1)/2]
-}
-
-// hasAwaitedReports reports whether every live node has had time to report to this controller.
-func (o *observer) hasAwaitedReports() bool { return o.tick-o.startTick > o.silenceTickCount }
+// hasWarmedUp reports whether every live node has had time to report to this controller.
+func (o *observer) hasWarmedUp() bool { return o.tick-o.startTick > o.silenceTickCount }
 
 func (o *observer) isLive(id uint32) bool {
 	node := o.nodes[id]
@@ -115,7 +104,7 @@ func (o *observer) isLive(id uint32) bool {
 
 // isDown reports whether the node is known not to be live.
 func (o *observer) isDown(id uint32) bool {
-	return !o.isLive(id) && (o.nodes[id] != nil || o.hasAwaitedReports())
+	return !o.isLive(id) && (o.nodes[id] != nil || o.hasWarmedUp())
 }
 
 // isDead reports whether the node has been silent for Tuning.DeadNodeTimeout.
@@ -127,7 +116,7 @@ func (o *observer) isDead(id uint32) bool {
 	return o.isDown(id) && o.tick-reportTick >= o.tuning.countTicks(o.tuning.DeadNodeTimeout)
 }
 
-// isHealthy reports whether the node is live, and has not recently been down, congested, or had a slow or full disk.
+// isHealthy reports whether the node is live, and has not recently been down or had a slow or full disk.
 func (o *observer) isHealthy(id uint32) bool {
 	return o.isLive(id) && o.tick >= o.nodes[id].settledTick
 }

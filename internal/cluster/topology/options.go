@@ -31,9 +31,7 @@ type Options struct {
 	NodeID platform.NodeID
 	// Location is this node's present location. Its addresses may differ from the topology's.
 	Location *meridianv1.NodeLocation
-	// Binary defaults to the versions of this executable.
-	Binary  *meridianv1.NodeBinary
-	Runtime platform.Runtime
+	Runtime  platform.Runtime
 	// Network must not have started: NewAgent sets the handler of ServiceTopology.
 	Network platform.Network
 	FS      vfs.FS
@@ -54,10 +52,8 @@ type Options struct {
 	AreShardsTicking bool
 	// MeasureUsage, if set, adds the figures of the process and the network to usage.
 	MeasureUsage func(usage *meridianv1.NodeUsage)
-	// CountCongestedLinks, if set, is called for each report.
-	CountCongestedLinks func() int
-	Logger              *slog.Logger
-	Tuning              Tuning
+	Logger       *slog.Logger
+	Tuning       Tuning
 }
 
 // Tuning holds the timeouts of the Agent and the controller. A zero field takes its default.

@@ -19,7 +19,6 @@ type planner struct {
 // plan records what the nodes report, and then decides where replicas and leaders should be.
 func (p *planner) plan() {
 	p.leaders = findLeaders(p.State, p.observer.getReport)
-	p.activateVersion()
 	p.finishSplit()
 	for _, group := range p.Groups {
 		p.recordMembers(group)
@@ -28,7 +27,7 @@ func (p *planner) plan() {
 	placer.growTopologyGroup()
 	placer.placeInitialShards()
 	// Until all have reported, a node that is merely late would look down or empty.
-	if p.observer.hasAwaitedReports() {
+	if p.observer.hasWarmedUp() {
 		placer.replaceReplicas()
 		placer.balanceReplicas()
 		p.replaceLeaders()

@@ -16,7 +16,6 @@ func (a *Agent) buildReport(isPoll bool) *meridianv1.NodeReport {
 		SyncLatencyUs: uint64(status.SyncLatency.Microseconds()), DiskFull: status.DiskFull, WalBytes: uint64(status.LogBytes),
 		ElectionsTotal: status.ElectionCount, TopologyUpdatesTotal: a.updateCount, TopologyBytesTotal: a.updateBytes,
 	}}
-	report.Binary, report.StoredProtocolVersion = a.options.Binary, a.cached.GetRequiredVersion()
 	peers := []platform.NodeID{a.options.NodeID}
 	for _, group := range status.Groups {
 		report.Replicas = append(report.Replicas, a.buildReplicaReport(group, isPoll))
@@ -26,9 +25,6 @@ func (a *Agent) buildReport(isPoll bool) *meridianv1.NodeReport {
 	}
 	slices.Sort(peers)
 	report.Usage.HeartbeatPeerCount = uint32(len(slices.Compact(peers)) - 1)
-	if count := a.options.CountCongestedLinks; count != nil {
-		report.Usage.CongestedLinkCount = uint32(count())
-	}
 	if isPoll && a.options.MeasureUsage != nil {
 		a.options.MeasureUsage(report.Usage)
 	}

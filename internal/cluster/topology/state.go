@@ -13,7 +13,6 @@ import (
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/base/codec"
 	"github.com/dovetailforge/meridian/internal/base/platform"
-	"github.com/dovetailforge/meridian/internal/base/protocol"
 	"github.com/dovetailforge/meridian/internal/cluster/replica"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 )
@@ -37,9 +36,7 @@ func NewInitialState(settings *meridianv1.ClusterSettings, nodes []*meridianv1.N
 		return State{}, err
 	}
 	slotMap := BuildInitialSlotMap(settings)
-	draft := newDraft(State{&meridianv1.Topology{
-		Settings: settings, SlotMapVersion: slotMap.Version, ActiveProtocolVersion: protocol.Version, RequiredProtocolVersion: protocol.Version,
-	}})
+	draft := newDraft(State{&meridianv1.Topology{Settings: settings, SlotMapVersion: slotMap.Version}})
 	for _, shardRange := range slotMap.Ranges {
 		draft.putGroup(&meridianv1.GroupRecord{
 			Id: uint32(shardRange.Shard), FirstSlot: uint32(shardRange.Slots.First), LastSlot: uint32(shardRange.Slots.Last),
@@ -48,7 +45,7 @@ func NewInitialState(settings *meridianv1.ClusterSettings, nodes []*meridianv1.N
 	group := &meridianv1.GroupRecord{Id: topologyGroupID}
 	for index, location := range nodes {
 		id := uint32(index + 1)
-		draft.putNode(&meridianv1.NodeRecord{Id: id, Location: location, State: meridianv1.NodeState_NODE_STATE_ACTIVE, Binary: DescribeBinary("")})
+		draft.putNode(&meridianv1.NodeRecord{Id: id, Location: location, State: meridianv1.NodeState_NODE_STATE_ACTIVE})
 		if len(group.Placement) < int(settings.ReplicaCount) && !draft.sharesRack(id, group.Placement) {
 			group.Placement = append(group.Placement, id)
 			group.InitialVoters = append(group.InitialVoters, &meridianv1.InitialVoter{Node: id})
@@ -137,7 +134,6 @@ func (s State) sharesRack(node uint32, others []uint32) bool {
 func (s State) GetChanges(baseVersion uint64) *meridianv1.Topology {
 	changes := &meridianv1.Topology{
 		Version: s.Version, BaseVersion: baseVersion, SlotMapVersion: s.SlotMapVersion, LastBackupTime: s.LastBackupTime,
-		ActiveProtocolVersion: s.ActiveProtocolVersion, RequiredProtocolVersion: s.RequiredProtocolVersion,
 		Nodes: selectChanged(s.Nodes, baseVersion), Groups: selectChanged(s.Groups, baseVersion), Credentials: selectChanged(s.Credentials, baseVersion),
 	}
 	if baseVersion == 0 {
@@ -153,12 +149,10 @@ func (s State) merge(changes *meridianv1.Topology) State {
 	}
 	return State{&meridianv1.Topology{
 		Version: changes.Version, Settings: cmp.Or(s.Settings, changes.Settings), SlotMapVersion: changes.SlotMapVersion,
-		LastBackupTime:          max(s.LastBackupTime, changes.LastBackupTime),
-		ActiveProtocolVersion:   max(s.ActiveProtocolVersion, changes.ActiveProtocolVersion),
-		RequiredProtocolVersion: max(s.RequiredProtocolVersion, changes.RequiredProtocolVersion),
-		Nodes:                   putRecords(slices.Clone(s.Nodes), getNodeKey, changes.Nodes...),
-		Groups:                  putRecords(slices.Clone(s.Groups), getGroupKey, changes.Groups...),
-		Credentials:             putRecords(slices.Clone(s.Credentials), getCredentialKey, changes.Credentials...),
+		LastBackupTime: max(s.LastBackupTime, changes.LastBackupTime),
+		Nodes:          putRecords(slices.Clone(s.Nodes), getNodeKey, changes.Nodes...),
+		Groups:         putRecords(slices.Clone(s.Groups), getGroupKey, changes.Groups...),
+		Credentials:    putRecords(slices.Clone(s.Credentials), getCredentialKey, changes.Credentials...),
 	}}
 }
 

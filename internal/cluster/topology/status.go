@@ -47,8 +47,6 @@ func buildStatus(state State, reports map[uint32]*meridianv1.NodeReport) *meridi
 	status := &meridianv1.ClusterStatus{
 		ClusterId: state.Settings.ClusterId, TopologyVersion: state.Version, ReplicaCount: state.Settings.ReplicaCount,
 		Available: true, Settled: true, FailuresTolerated: int32(state.Settings.ReplicaCount / 2),
-		ActiveProtocolVersion: state.GetActiveVersion(), RequiredProtocolVersion: state.GetRequiredVersion(),
-		LacksFirstReleaseHistory: state.Settings.LacksFirstReleaseHistory,
 	}
 	b := statusBuilder{state, reports, findLeaders(state, func(node uint32) *meridianv1.NodeReport { return reports[node] }), status}
 	for _, record := range state.Shards() {
@@ -66,14 +64,12 @@ func buildStatus(state State, reports map[uint32]*meridianv1.NodeReport) *meridi
 		}
 	}
 	b.addWarnings()
-	b.addUpgradeWarnings()
 	return status
 }
 
 func (b *statusBuilder) buildNodeStatus(node *meridianv1.NodeRecord) *meridianv1.NodeStatus {
 	report := b.reports[node.Id]
 	status := &meridianv1.NodeStatus{Id: node.Id, Location: node.Location, State: node.State, Live: report != nil, Usage: report.GetUsage()}
-	status.Binary = cmp.Or(report.GetBinary(), node.Binary)
 	for _, shard := range b.status.Shards {
 		if slices.ContainsFunc(shard.Replicas, func(replica *meridianv1.ReplicaStatus) bool { return replica.Node == node.Id }) {
 			status.ReplicaCount++

@@ -75,18 +75,14 @@ type connection struct {
 
 func newConnection(socket net.Conn) *connection {
 	c := &connection{wakeup: make(chan struct{}, 1), writerDone: make(chan struct{}), closed: make(chan struct{}), pauseTimer: time.NewTimer(0)}
-	c.buffered = &bufferedSocket{Conn: wire.WrapSocket(socket), onRead: func() {}}
+	c.buffered = &bufferedSocket{Conn: wire.WrapSocket(socket), onRead: func() {
+		c.silence.stop()
+		// A frame may take longer than the dead timeout to arrive on a slow link.
+		if c.reader.inPayload {
+			c.unacknowledged.start()
+		}
+	}}
 	return c
-}
-
-// recordRead is called whenever bytes arrive after the handshake.
-func (c *connection) recordRead() {
-	c.link.readTime.Store(int64(time.Since(c.link.transport.startTime)))
-	c.silence.stop()
-	// A frame may take longer than the dead timeout to arrive on a slow link.
-	if c.reader.inPayload {
-		c.unacknowledged.start()
-	}
 }
 
 // run serves the connection until it is closed.
@@ -94,7 +90,6 @@ func (c *connection) run() {
 	transport := c.link.transport
 	defer transport.trackConnection(c)()
 	c.link.attach(c)
-	c.buffered.onRead = c.recordRead
 	// A later lineage may have been admitted before the connection was tracked.
 	c.closeIfSuperseded()
 	started := transport.startGoroutine(func() {
@@ -108,8 +103,10 @@ func (c *connection) run() {
 	} else {
 		c.close(net.ErrClosed)
 	}
-	if c.hasFailed {
-		transport.reportLoss(c.link)
+	if c.hasFailed && c.link.lane != laneSnapshot && transport.ctx.Err() == nil {
+		for _, handler := range transport.lossHandlers {
+			handler(c.link.peer.id)
+		}
 	}
 }
 

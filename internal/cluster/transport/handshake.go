@@ -31,7 +31,7 @@ func (t *Transport) acceptConnections() {
 		if err != nil {
 			if !errors.Is(err, net.ErrClosed) {
 				t.options.Logger.Warn("cannot accept a peer connection", "error", err)
-				_ = platform.Sleep(t.ctx, acceptRetryDelay)
+				t.sleep(acceptRetryDelay)
 			}
 			continue
 		}
@@ -57,9 +57,6 @@ func (t *Transport) acceptConnection(socket net.Conn) (*connection, error) {
 	connection := newConnection(socket)
 	preamble, err := ReadPreamble(connection.buffered)
 	if err != nil {
-		if errors.Is(err, errVersion) {
-			t.logVersionError(err)
-		}
 		return nil, err
 	}
 	id, err := t.authenticatePeer(connection, tls.Server(connection.buffered, t.options.AcceptTLS))

@@ -11,14 +11,13 @@ import (
 	"time"
 
 	"github.com/dovetailforge/meridian/internal/base/platform"
-	"github.com/dovetailforge/meridian/internal/base/protocol"
 )
 
-// After its versions, each side sends its lineage history: a count byte, then 8 bytes for each lineage. It
+// After the TLS handshake, each side sends its lineage history: a count byte, then 8 bytes for each lineage. It
 // then answers the other's with controlAccept or controlSuperseded. The acceptor sends both in one write, so
 // the dialer waits for no further round trip.
 
-// probeTimeout limits probeNode.
+// probeTimeout limits IsNodeRunning.
 const probeTimeout = time.Second
 
 var errDuplicate = fmt.Errorf("another process has taken over the peer's node ID: %w", errOtherNode)
@@ -35,25 +34,21 @@ type Lineages interface {
 	ReportDuplicate(node platform.NodeID, address string)
 }
 
-// encodeGreeting returns the versions and the lineage history.
-func (t *Transport) encodeGreeting() []byte {
+func (t *Transport) encodeHistory() []byte {
 	var history []uint64
 	if t.options.Lineages != nil {
 		history = t.options.Lineages.GetHistory(t.options.NodeID)
 	}
-	encoded := append(t.options.encodeVersions(), byte(len(history)))
+	encoded := []byte{byte(len(history))}
 	for _, lineage := range history {
 		encoded = binary.LittleEndian.AppendUint64(encoded, lineage)
 	}
 	return encoded
 }
 
-// admitPeer reads the greeting of node id, whose process is at address. It returns the control frame that answers
+// admitPeer reads the history of node id, whose process is at address. It returns the control frame that answers
 // it, and errDuplicate if that is a refusal. It closes the connections of the lineages that the peer supersedes.
 func (t *Transport) admitPeer(connection *connection, id platform.NodeID, address string) (answer []byte, err error) {
-	if err := t.verifyPeerVersions(connection, address); err != nil {
-		return nil, err
-	}
 	count, err := connection.reader.source.ReadByte()
 	if err != nil {
 		return nil, err
@@ -72,17 +67,12 @@ func (t *Transport) admitPeer(connection *connection, id platform.NodeID, addres
 		return append(answer, controlSuperseded), errDuplicate
 	}
 	connection.peerLineage = history[count-1]
-	t.CloseSuperseded(id)
-	return append(answer, controlAccept), nil
-}
-
-// CloseSuperseded closes the connections of every lineage of node but the current one.
-func (t *Transport) CloseSuperseded(node platform.NodeID) {
-	for _, connection := range t.listConnections() {
-		if connection.link.peer.id == node {
-			connection.closeIfSuperseded()
+	for _, other := range t.listConnections() {
+		if other.link.peer.id == id {
+			other.closeIfSuperseded()
 		}
 	}
+	return append(answer, controlAccept), nil
 }
 
 func (c *connection) closeIfSuperseded() {
@@ -110,11 +100,10 @@ func (t *Transport) readAnswer(connection *connection, id platform.NodeID) error
 // exchangeAsAcceptor returns nil if this node and node id, which dialled from address, accept each other's lineage.
 func (t *Transport) exchangeAsAcceptor(connection *connection, id platform.NodeID, address string) error {
 	answer, err := t.admitPeer(connection, id, address)
-	// A peer that is too old learns that from the greeting.
-	if answer == nil && !errors.Is(err, errVersion) {
+	if answer == nil {
 		return err
 	}
-	if _, writeError := connection.secured.Write(append(t.encodeGreeting(), answer...)); err != nil || writeError != nil {
+	if _, writeError := connection.secured.Write(append(t.encodeHistory(), answer...)); err != nil || writeError != nil {
 		return errors.Join(err, writeError)
 	}
 	return t.readAnswer(connection, id)
@@ -122,7 +111,7 @@ func (t *Transport) exchangeAsAcceptor(connection *connection, id platform.NodeI
 
 // exchangeAsDialer is the other side of exchangeAsAcceptor.
 func (t *Transport) exchangeAsDialer(connection *connection, id platform.NodeID, address string) error {
-	if _, err := connection.secured.Write(t.encodeGreeting()); err != nil {
+	if _, err := connection.secured.Write(t.encodeHistory()); err != nil {
 		return err
 	}
 	answer, err := t.admitPeer(connection, id, address)
@@ -137,34 +126,25 @@ func (t *Transport) exchangeAsDialer(connection *connection, id platform.NodeID,
 
 // IsNodeRunning reports whether a process with options.NodeID answers at address, and has that process report
 // this one as a duplicate. It must be called before this process listens.
-func IsNodeRunning(ctx context.Context, options Options, address string) (isRunning bool) {
-	probeNode(ctx, options, address, Preamble{Address: options.Address}.append(nil), func(id platform.NodeID, secured *tls.Conn) {
-		if isRunning = id == options.NodeID; !isRunning {
-			return
-		}
-		if _, err := secured.Write([]byte{protocol.Version, protocol.FirstRollingVersion, 0}); err == nil {
-			// The other process closes the connection once it has reported the empty history.
-			_, _ = io.Copy(io.Discard, secured)
-		}
-	})
-	return isRunning
-}
-
-// probeNode calls visit if a node of this cluster at address accepts preamble and completes the TLS handshake.
-func probeNode(ctx context.Context, options Options, address string, preamble []byte, visit func(platform.NodeID, *tls.Conn)) {
+func IsNodeRunning(ctx context.Context, options Options, address string) bool {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	socket, err := new(net.Dialer).DialContext(ctx, "tcp", address)
 	if err != nil {
-		return
+		return false
 	}
 	defer socket.Close()
 	defer context.AfterFunc(ctx, func() { socket.Close() })()
 	secured := tls.Client(socket, options.DialTLS)
-	if _, err := socket.Write(preamble); err != nil || secured.Handshake() != nil {
-		return
+	if _, err := socket.Write(Preamble{Address: options.Address}.append(nil)); err != nil || secured.Handshake() != nil {
+		return false
 	}
-	if id, err := options.IdentifyPeer(secured.ConnectionState()); err == nil {
-		visit(id, secured)
+	if id, err := options.IdentifyPeer(secured.ConnectionState()); err != nil || id != options.NodeID {
+		return false
 	}
+	if _, err := secured.Write([]byte{0}); err == nil {
+		// The other process closes the connection once it has reported the empty history.
+		_, _ = io.Copy(io.Discard, secured)
+	}
+	return true
 }

@@ -5,7 +5,6 @@ import (
 	"io"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -28,8 +27,6 @@ type link struct {
 	transport *Transport
 	peer      *peer
 	lane      lane
-	// readTime is the time from Transport.startTime to the last byte received.
-	readTime atomic.Int64
 
 	mutex  sync.Mutex
 	queues [serviceCount]frameQueue
@@ -133,11 +130,7 @@ func (l *link) dial() {
 	if err == nil {
 		l.attach(connection)
 	}
-	exited, hasLostFrames := l.finishDial(err)
-	if hasLostFrames {
-		l.transport.reportLoss(l)
-	}
-	if exited {
+	if l.finishDial(err) {
 		for _, handler := range l.transport.disconnectHandlers {
 			handler(l.peer.id)
 		}
@@ -190,27 +183,25 @@ func (l *link) chooseAddress(failedAddress string) string {
 	return resolved
 }
 
-// finishDial records the result of a dial, and reports whether it newly suggests that the peer has exited, and
-// whether frames waited for it in vain.
-func (l *link) finishDial(err error) (exited, hasLostFrames bool) {
+// finishDial records the result of a dial, and reports whether it newly suggests that the peer has exited.
+func (l *link) finishDial(err error) (exited bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.dialing = false
 	if err == nil || l.connection != nil || l.transport.ctx.Err() != nil {
-		return false, false
+		return false
 	}
 	if l.failureCount == 0 {
 		l.transport.options.Logger.Info("peer is unreachable", "peer", l.peer.id, "error", err)
 	}
 	l.redialTime = time.Now().Add(min(minRedialDelay<<min(l.failureCount, 8), maxRedialDelay))
 	l.failureCount++
-	hasLostFrames = l.hasFrames()
 	for index := range l.queues {
 		l.queues[index] = frameQueue{}
 	}
 	exited = l.lane == laneMain && !l.exitReported && isRefusal(err)
 	l.exitReported = l.exitReported || exited
-	return exited, hasLostFrames
+	return exited
 }
 
 // isRefusal reports whether a dial failed because the node's process does not listen at the address.

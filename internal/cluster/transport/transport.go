@@ -40,10 +40,6 @@ type Options struct {
 	// that has refused this process.
 	Lineages     Lineages
 	OnSuperseded func(peer platform.NodeID)
-	// GetRequiredVersion, if set, returns the protocol version that every node must support. OnOutdated, if set,
-	// receives a peer's required version if this binary does not support it.
-	GetRequiredVersion func() uint32
-	OnOutdated         func(requiredVersion uint32)
 	// ResolveAddress returns a node's address, or "" if it is unknown.
 	ResolveAddress func(platform.NodeID) string
 	// DeadTimeout limits a handshake, and the wait for any byte after sending data. The default is 3 s.
@@ -89,9 +85,7 @@ type Transport struct {
 	silentTickCount atomic.Int64
 	// frameTime is the time from startTime to the latest frame, within frameTimeResolution.
 	frameTime atomic.Int64
-	// versionErrorTime is the time from startTime before which logVersionError is silent.
-	versionErrorTime atomic.Int64
-	startTime        time.Time
+	startTime time.Time
 
 	ctx       context.Context
 	cancel    context.CancelFunc
@@ -189,11 +183,6 @@ func (t *Transport) GetSilence() time.Duration {
 	return time.Since(t.startTime) - time.Duration(t.frameTime.Load())
 }
 
-// GetLinkSilence implements platform.Network.
-func (t *Transport) GetLinkSilence(source platform.NodeID) time.Duration {
-	return time.Since(t.startTime) - time.Duration(t.getPeer(source).links[laneMain].readTime.Load())
-}
-
 func (t *Transport) recordFrameTime() {
 	if now := int64(time.Since(t.startTime)); now-t.frameTime.Load() > int64(frameTimeResolution) {
 		t.frameTime.Store(now)
@@ -231,14 +220,6 @@ func (t *Transport) getPeer(id platform.NodeID) *peer {
 	return peers[id]
 }
 
-func (t *Transport) reportLoss(lost *link) {
-	if lost.lane != laneSnapshot && t.ctx.Err() == nil {
-		for _, handler := range t.lossHandlers {
-			handler(lost.peer.id)
-		}
-	}
-}
-
 // startGoroutine runs task unless the Transport is closed, and reports whether it does.
 func (t *Transport) startGoroutine(task func()) bool {
 	t.mutex.Lock()
@@ -252,7 +233,7 @@ func (t *Transport) startGoroutine(task func()) bool {
 
 func (t *Transport) monitorConnections() {
 	interval := t.options.DeadTimeout / deadTickCount
-	for platform.Sleep(t.ctx, interval) == nil {
+	for t.sleep(interval) {
 		if t.silentTickCount.Add(1); t.hasReceived.Load() {
 			t.silentTickCount.Store(0)
 			t.hasReceived.Store(false)
@@ -280,5 +261,15 @@ func (t *Transport) trackConnection(connection *connection) (untrack func()) {
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
 		delete(t.connections, connection)
+	}
+}
+
+// sleep waits for duration, and returns false at once if the Transport is closed.
+func (t *Transport) sleep(duration time.Duration) bool {
+	select {
+	case <-time.After(duration):
+		return true
+	case <-t.ctx.Done():
+		return false
 	}
 }

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// preambleMagic ends with the version of the handshake, which adjacent protocol versions must share.
+	// preambleMagic ends with the version of the protocol between nodes.
 	preambleMagic      = "MRDN\x03"
 	preambleFixedBytes = len(preambleMagic) + 2
 	maxAddressBytes    = 255
@@ -78,15 +78,11 @@ func ReadPreamble(reader io.Reader) (Preamble, error) {
 		return Preamble{}, err
 	}
 	magic, rest := fixed[:len(preambleMagic)], fixed[len(preambleMagic):]
-	isFirstRelease := string(magic) == firstReleaseMagic && lane(rest[0]) == laneMain
-	if string(magic) != preambleMagic && !isFirstRelease || lane(rest[0]) >= laneCount {
+	if string(magic) != preambleMagic || lane(rest[0]) >= laneCount {
 		return Preamble{}, fmt.Errorf("%w: preamble %q, expected %q and a lane below %d", errProtocol, fixed, preambleMagic, laneCount)
 	}
 	address := make([]byte, rest[1])
 	_, err := io.ReadFull(reader, address)
-	if err == nil && isFirstRelease {
-		err = fmt.Errorf("%w: the node at %q runs the first release: stop it, and start it with the new binary", errVersion, address)
-	}
 	return Preamble{Address: string(address), lane: lane(rest[0])}, err
 }
 

@@ -15,14 +15,12 @@ import (
 // A busy connection pauses in a small cluster too. Its Raft frames are so frequent that the others wait
 // little for one, and the writes halve. See journal/transport.md.
 const (
-	// pausePerPeer applies to each peer beyond unpacedPeerCount. See journal/delta-bandwidth.md.
-	pausePerPeer     = 350 * time.Microsecond
-	unpacedPeerCount = 3
+	pausePerPeer = 150 * time.Microsecond
 	// minPause is the pause below which a timer costs more than it saves.
 	minPause = time.Millisecond
 	maxPause = 4 * time.Millisecond
-	// unpausedWriteBytes is the size of a write that is worth its cost, and is followed by no pause.
-	unpausedWriteBytes = chunkBytes
+	// unpacedWriteBytes is the size of a write that is worth its cost, and is followed by no pause.
+	unpacedWriteBytes = chunkBytes
 	// A connection is busy if it sends busyFrameCount frames in a busyWindow.
 	busyFrameCount = 800
 	busyWindow     = 100 * time.Millisecond
@@ -44,7 +42,7 @@ func (m *loadMeter) recordFrames(frameCount int, now time.Duration) {
 
 // GetWritePause returns the pause after a small write on a node that is connected to peerCount others.
 func GetWritePause(peerCount int) time.Duration {
-	if pause := time.Duration(peerCount-unpacedPeerCount) * pausePerPeer; pause >= minPause {
+	if pause := time.Duration(peerCount) * pausePerPeer; pause >= minPause {
 		return min(pause, maxPause)
 	}
 	return 0
@@ -56,7 +54,7 @@ func (c *connection) pauseWriter(frameCount, byteCount int) {
 	if c.load.recordFrames(frameCount, time.Since(c.link.transport.startTime)); c.load.isBusy {
 		pause = max(pause, minPause)
 	}
-	if pause == 0 || byteCount >= unpausedWriteBytes {
+	if pause == 0 || byteCount >= unpacedWriteBytes {
 		return
 	}
 	c.link.mutex.Lock()

@@ -18,17 +18,11 @@ func (c *Command) MakeClosure() *meridianv1.Closure {
 
 // IsExemptFrom reports whether the command executes as if closure, which may be nil, did not exist.
 func (c *Command) IsExemptFrom(closure *meridianv1.Closure) bool {
-	return closure.GetSessionsOnly() && !c.IsSessionRequest()
-}
-
-// IsSessionRequest reports whether a command with a request ID is one that an instance may send: an action with
-// a session, an OpenSession, or an instance's ResolveRequest.
-func (c *Command) IsSessionRequest() bool {
-	return c.Session != Session{} || c.Type == TypeOpenSession || c.Type == TypeResolve && c.Flag
-}
-
-// IsSessionRecord reports whether record holds the result or the rejection of an action with a session, or of
-// an OpenSession. A closure is neither.
-func IsSessionRecord(record *meridianv1.TransactionRecord) bool {
-	return (record.Session != nil || record.Kind == TypeOpenSession.RecordKind()) && record.Error.GetCode() != meridianv1.Code_CODE_REQUEST_CLOSED
+	if !closure.GetSessionsOnly() {
+		return false
+	}
+	if c.Type == TypeResolve {
+		return !c.Flag
+	}
+	return c.Type.IsAction() && c.Session == Session{}
 }

@@ -66,8 +66,6 @@ type Command struct {
 	Type    Type
 	Flag    bool
 	Barrier Barrier
-	// IsWithoutSession is ResolveRequest.without_session.
-	IsWithoutSession bool
 	// Slot routes the command: the slot of Actor, or of the book if there is no actor, or a query's slot.
 	Slot      Slot
 	Reason    uint32

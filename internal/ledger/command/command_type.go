@@ -32,9 +32,8 @@ const (
 	TypeSettlement Type = 11
 	// TypeRead uses Operations (OperationRead*) and, if Order.Commodity is set, BookQuery. Its Actor is
 	// the first account, or 0 if it reads only a book.
-	// With Flag, an unlogged read is a hint (Header.IsHint).
 	TypeRead Type = 12
-	// TypeResolve uses Actor, RequestID and IsWithoutSession, and Number, Payload and Flag as SetResolver sets them.
+	// TypeResolve uses Actor and RequestID, and Number, Payload and Flag as SetResolver sets them.
 	TypeResolve Type = 13
 	// TypeOpenSession uses Actor (the location), RequestID and Number (the timeout in milliseconds).
 	TypeOpenSession Type = 14
@@ -42,7 +41,7 @@ const (
 	TypeRenewSession Type = 15
 	// TypeCloseSession uses Actor (the location) and Session.
 	TypeCloseSession Type = 16
-	// TypeQuery runs Payload through package query, off the commit path, once Barrier is met. With Flag it is a hint.
+	// TypeQuery runs Payload through package query, off the commit path, once Barrier is met.
 	TypeQuery Type = 17
 )
 
@@ -100,7 +99,7 @@ func (t Type) IsReadOnly() bool { return typeDescriptors[t].traits&traitReadOnly
 func (t Type) RecordKind() string { return typeDescriptors[t].recordKind }
 
 // Barrier is what the leader of a shard waits for before it runs a TypeQuery command. Every barrier
-// includes a confirmation of leadership, unless the query is a hint.
+// includes a confirmation of leadership.
 type Barrier uint8
 
 // The barriers. The values are stored in the log, and each has an entry in knownBarriers.
@@ -117,11 +116,8 @@ const (
 	BarrierCheckpoint Barrier = 4
 	// BarrierKeptView waits for nothing more. The result is the view of Actor that the read Number withheld from the log.
 	BarrierKeptView Barrier = 5
-	// BarrierNotifications waits for the notifications that Payload, a poll of package notification, asks for.
-	BarrierNotifications Barrier = 6
 )
 
 var knownBarriers = [256]bool{
 	BarrierNone: true, BarrierAccount: true, BarrierAdvance: true, BarrierClosed: true, BarrierCheckpoint: true, BarrierKeptView: true,
-	BarrierNotifications: true,
 }

@@ -1,9 +1,6 @@
 package command
 
-import (
-	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
-	"github.com/dovetailforge/meridian/internal/base/codec"
-)
+import meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 
 func (c *Compiler) compileRead(read *meridianv1.Read) {
 	c.command.Type = TypeRead
@@ -77,7 +74,7 @@ func (c *Compiler) compileItemQuery(query *meridianv1.AccountQuery) {
 	case query.ItemLimit != 0:
 		operation := c.addOperation(OperationReadInventory, "", query.Account)
 		operation.Amount, operation.Item = int64(query.ItemLimit), query.AfterItemId
-		operation.Asset, operation.Container, operation.Key = query.ItemType, query.GetContainerId(), codec.SelectBit(query.ContainerId != nil, 1)
+		operation.Asset, operation.Container, operation.Key = query.ItemType, query.GetContainerId(), selectBit(query.ContainerId != nil, 1)
 	case query.ContainerId != nil || query.ItemType != 0:
 		c.rejectArgument("item_limit", "is 0, expected a positive value with container_id or item_type")
 	case query.AfterItemId != 0:

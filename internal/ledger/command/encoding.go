@@ -3,7 +3,6 @@ package command
 import (
 	"encoding/binary"
 	"fmt"
-	"iter"
 	"slices"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
@@ -25,7 +24,6 @@ const (
 	hasPayload
 	hasTimeWindow
 	hasOrderOptions
-	hasWithoutSession
 	// firstUnknownPart follows the last bit.
 	firstUnknownPart
 )
@@ -43,13 +41,19 @@ const (
 	hasAttributes
 )
 
+func selectBit(condition bool, bit uint64) uint64 {
+	if condition {
+		return bit
+	}
+	return 0
+}
+
 // Header is the part of an encoded command that says how a shard's leader handles it.
 type Header struct {
 	Type     Type
 	Actor    uint64
 	LegCount int
 	UsesBook bool
-	Flag     bool
 }
 
 // PeekHeader decodes the start of a command. The result is meaningless if encoded is malformed.
@@ -68,19 +72,6 @@ func PeekRequestID(encoded []byte) (requestID RequestID, hasID bool) {
 	return requestID, hasID
 }
 
-// PeekAccounts returns the accounts of the legs of a command, without decoding the rest.
-func PeekAccounts(encoded []byte) iter.Seq[uint64] {
-	return func(yield func(uint64) bool) {
-		reader := codec.NewReader(encoded)
-		header := readHeader(&reader)
-		for range header.LegCount {
-			if !yield(readLeg(&reader, header.Actor).Account) {
-				return
-			}
-		}
-	}
-}
-
 func readLeg(reader *codec.Reader, actor uint64) Leg {
 	return Leg{Account: reader.Uint() ^ actor, Epoch: reader.Uint(), Deposit: reader.Bool()}
 }
@@ -89,7 +80,7 @@ func readHeader(reader *codec.Reader) Header {
 	header := Header{Type: Type(reader.Byte())}
 	reader.Raw(2)
 	mask := reader.Uint()
-	header.Actor, header.UsesBook, header.Flag = reader.Uint(), mask&hasOrder != 0, mask&hasFlag != 0
+	header.Actor, header.UsesBook = reader.Uint(), mask&hasOrder != 0
 	if mask&hasRequestID != 0 {
 		reader.Raw(len(RequestID{}) + 8)
 	}
@@ -107,18 +98,14 @@ func (h Header) IsUnlogged() bool {
 	return h.Type == TypeQuery || h.Type == TypeRead && (h.LegCount == 0 || h.LegCount == 1 && !h.UsesBook)
 }
 
-// IsHint reports whether the command is unlogged, and its sender accepts the answer of a former leader.
-func (h Header) IsHint() bool { return h.Flag && h.IsUnlogged() }
-
 // Append appends the encoding of the command to buffer.
 func (c *Command) Append(buffer []byte) []byte {
-	mask := codec.SelectBit(c.Flag, hasFlag) | codec.SelectBit(c.RequestID != RequestID{}, hasRequestID) |
-		codec.SelectBit(c.Session != Session{}, hasSession) | codec.SelectBit(len(c.Kind) > 0, hasKind) |
-		codec.SelectBit(c.UsesBook(), hasOrder) | codec.SelectBit(c.OrderOptions != OrderOptions{}, hasOrderOptions) | codec.SelectBit(len(c.IDs) > 0, hasIDs) |
-		codec.SelectBit(c.Number != 0 || c.Barrier != 0, hasNumber) | codec.SelectBit(c.BookQuery != BookQuery{}, hasBookQuery) |
-		codec.SelectBit(len(c.Metadata) > 0, hasMetadata) | codec.SelectBit(len(c.Operator) > 0, hasOperator) |
-		codec.SelectBit(len(c.Payload) > 0, hasPayload) | codec.SelectBit(c.TimeWindow != TimeWindow{}, hasTimeWindow) |
-		codec.SelectBit(c.IsWithoutSession, hasWithoutSession)
+	mask := selectBit(c.Flag, hasFlag) | selectBit(c.RequestID != RequestID{}, hasRequestID) |
+		selectBit(c.Session != Session{}, hasSession) | selectBit(len(c.Kind) > 0, hasKind) |
+		selectBit(c.UsesBook(), hasOrder) | selectBit(c.OrderOptions != OrderOptions{}, hasOrderOptions) | selectBit(len(c.IDs) > 0, hasIDs) |
+		selectBit(c.Number != 0 || c.Barrier != 0, hasNumber) | selectBit(c.BookQuery != BookQuery{}, hasBookQuery) |
+		selectBit(len(c.Metadata) > 0, hasMetadata) | selectBit(len(c.Operator) > 0, hasOperator) |
+		selectBit(len(c.Payload) > 0, hasPayload) | selectBit(c.TimeWindow != TimeWindow{}, hasTimeWindow)
 	buffer = binary.LittleEndian.AppendUint16(append(buffer, byte(c.Type)), uint16(c.Slot))
 	buffer = codec.AppendUint(codec.AppendUint(buffer, mask), c.Actor)
 	if mask&hasRequestID != 0 {
@@ -194,10 +181,10 @@ func (c *Command) appendBody(buffer []byte, mask uint64) []byte {
 }
 
 func (o *Operation) append(buffer []byte, previousAccount uint64) []byte {
-	mask := codec.SelectBit(o.Account != previousAccount, hasAccount) | codec.SelectBit(o.Asset != 0, hasAsset) |
-		codec.SelectBit(o.Target != 0, hasTarget) | codec.SelectBit(o.Item|uint64(o.ItemOperation) != 0, hasItem) |
-		codec.SelectBit(o.Container != 0 || o.ContainerOperation != 0, hasContainer) | codec.SelectBit(o.Amount != 0, hasAmount) |
-		codec.SelectBit(o.Key|uint64(o.SourceOperation) != 0, hasKey) | codec.SelectBit(len(o.Attributes) > 0, hasAttributes)
+	mask := selectBit(o.Account != previousAccount, hasAccount) | selectBit(o.Asset != 0, hasAsset) |
+		selectBit(o.Target != 0, hasTarget) | selectBit(o.Item|uint64(o.ItemOperation) != 0, hasItem) |
+		selectBit(o.Container != 0 || o.ContainerOperation != 0, hasContainer) | selectBit(o.Amount != 0, hasAmount) |
+		selectBit(o.Key|uint64(o.SourceOperation) != 0, hasKey) | selectBit(len(o.Attributes) > 0, hasAttributes)
 	buffer = append(buffer, byte(o.Type), byte(mask))
 	if mask&hasAccount != 0 {
 		buffer = codec.AppendUint(buffer, o.Account)
@@ -244,7 +231,7 @@ func (c *Command) Decode(encoded []byte) error {
 	c.Slot = Slot(reader.Byte())
 	c.Slot |= Slot(reader.Byte()) << 8
 	mask := reader.Uint()
-	c.Flag, c.IsWithoutSession, c.Actor = mask&hasFlag != 0, mask&hasWithoutSession != 0, reader.Uint()
+	c.Flag, c.Actor = mask&hasFlag != 0, reader.Uint()
 	if mask&hasRequestID != 0 {
 		copy(c.RequestID[:], reader.Raw(len(c.RequestID)))
 		c.Fingerprint = reader.Fixed64()

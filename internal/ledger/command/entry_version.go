@@ -5,6 +5,6 @@ package command
 const (
 	// EntryVersion2 is the version of the first release.
 	EntryVersion2 byte = 2
-	// EntryVersion3 is the version of the second release.
+	// EntryVersion3 is the version of new entries.
 	EntryVersion3 byte = 3
 )

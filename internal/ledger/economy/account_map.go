@@ -1,24 +1,52 @@
 package economy
 
 import (
-	"sync"
+	"sync/atomic"
 
-	"github.com/dovetailforge/meridian/internal/base/memory/hashtable"
+	"github.com/dovetailforge/meridian/internal/base/memory/cpucache"
 	"github.com/dovetailforge/meridian/internal/base/memory/slab"
 )
 
-// accountMap maps account IDs to resident accounts. One goroutine changes it; others may call mayContain meanwhile.
+const minTableSize = 64
+
+// accountMap maps account IDs to resident accounts by linear probing, at most half full, so a lookup
+// usually costs one cache miss. One goroutine changes it; others may call mayContain meanwhile.
 //
 // It and the other lists of all accounts hold addresses in states, which the garbage collector does not follow.
 type accountMap struct {
-	states    slab.Allocator[accountState]
-	addresses hashtable.Table[hashtable.ID, slab.Address]
-	// mutex excludes mayContain from the changes of addresses. The changing goroutine reads without it.
-	mutex sync.RWMutex
+	states  slab.Allocator[accountState]
+	entries []accountEntry
+	count   int
+	// published is entries, for other goroutines.
+	published atomic.Pointer[[]accountEntry]
+}
+
+type accountEntry struct {
+	// id is 0 in a free entry.
+	id      atomic.Uint64
+	address slab.Address
+}
+
+// mixBits is a bijection in which every output bit depends on every input bit.
+func mixBits(value uint64) uint64 {
+	const multiplier = 0xd6e8feb86659fd93
+	value = (value ^ value>>32) * multiplier
+	value = (value ^ value>>32) * multiplier
+	return value ^ value>>32
+}
+
+// probe returns the index of accountID in entries, or that of the free entry that ends its search.
+func probe(entries []accountEntry, accountID uint64) uint64 {
+	mask := uint64(len(entries) - 1)
+	for index := mixBits(accountID) & mask; ; index = (index + 1) & mask {
+		if id := entries[index].id.Load(); id == accountID || id == 0 {
+			return index
+		}
+	}
 }
 
 func (m *accountMap) get(accountID uint64) *accountState {
-	if address := m.addresses.Get(hashtable.ID(accountID)); address != (slab.Address{}) {
+	if address := m.entries[probe(m.entries, accountID)].address; address != (slab.Address{}) {
 		return m.getState(address)
 	}
 	return nil
@@ -28,25 +56,50 @@ func (m *accountMap) getState(address slab.Address) *accountState {
 	return m.states.GetElement(address, 0)
 }
 
-func (m *accountMap) prefetchEntry(accountID uint64) { m.addresses.Prefetch(hashtable.ID(accountID)) }
+func (m *accountMap) prefetchEntry(accountID uint64) {
+	cpucache.Prefetch(&m.entries[mixBits(accountID)&uint64(len(m.entries)-1)])
+}
 
-// mayContain is safe on any goroutine, and never waits: during a change, which may be a rehash, it reports false.
+// mayContain is safe on any goroutine. It may be wrong while the account's neighbors are being evicted.
 func (m *accountMap) mayContain(accountID uint64) bool {
-	if !m.mutex.TryRLock() {
-		return false
-	}
-	defer m.mutex.RUnlock()
-	return m.addresses.Get(hashtable.ID(accountID)) != slab.Address{}
+	entries := *m.published.Load()
+	return entries[probe(entries, accountID)].id.Load() == accountID
 }
 
 func (m *accountMap) add(added *accountState) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	m.addresses.Set(hashtable.ID(added.id), added.address)
+	if m.count++; 2*m.count > len(m.entries) {
+		m.resize(2 * len(m.entries))
+	}
+	m.entries[probe(m.entries, added.id)].set(added.id, added.address)
 }
 
+func (e *accountEntry) set(accountID uint64, address slab.Address) {
+	e.address = address
+	e.id.Store(accountID)
+}
+
+func (m *accountMap) resize(size int) {
+	entries := make([]accountEntry, size)
+	for index := range m.entries {
+		if id := m.entries[index].id.Load(); id != 0 {
+			entries[probe(entries, id)].set(id, m.entries[index].address)
+		}
+	}
+	m.entries = entries
+	m.published.Store(&entries)
+}
+
+// remove deletes a resident account, and shifts back the entries whose search passed over it.
 func (m *accountMap) remove(accountID uint64) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	m.addresses.Delete(hashtable.ID(accountID))
+	mask := uint64(len(m.entries) - 1)
+	free := probe(m.entries, accountID)
+	for index := (free + 1) & mask; m.entries[index].id.Load() != 0; index = (index + 1) & mask {
+		id := m.entries[index].id.Load()
+		if (index-mixBits(id))&mask >= (index-free)&mask {
+			m.entries[free].set(id, m.entries[index].address)
+			free = index
+		}
+	}
+	m.entries[free].set(0, slab.Address{})
+	m.count--
 }

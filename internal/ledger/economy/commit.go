@@ -26,9 +26,7 @@ func (e *Economy) Commit(
 ) (deliveredItemID uint64) {
 	m := &e.committer
 	m.command, m.plan, m.effects = c, plan, effects
-	if e.loadLegs(plan); e.listsHolders {
-		e.listHolders(c, plan)
-	}
+	e.loadLegs(plan)
 	switch {
 	case c.Type == command.TypeTransaction && len(plan.vote.shipments)+len(plan.vote.placements) == 0:
 		m.commitOperations(&plan.vote)

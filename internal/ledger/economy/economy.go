@@ -56,9 +56,6 @@ type Economy struct {
 	entryVersion byte
 	// identifierFloor is below every new epoch and the counter of every new item ID.
 	identifierFloor uint64
-	// listsHolders makes Commit fill holders.
-	listsHolders bool
-	holders      []Holder
 
 	reader  rows.Reader
 	slots   command.SlotRange
@@ -74,11 +71,9 @@ type Economy struct {
 	// itemCounters is indexed by the offset of a slot in slots. A counter is loaded at its first use.
 	itemCounters []itemCounter
 	fences       hashtable.Table[hashtable.ID, *fence]
-	// fenceEvictionIndex is the slot of fences at which evictFences continues, or 0 if it has ended.
-	fenceEvictionIndex int
-	supply             supplyCounters
-	held               heldRows
-	delta              deltaRecorder
+	supply       supplyCounters
+	held         heldRows
+	delta        deltaRecorder
 
 	evaluator    evaluator
 	committer    committer
@@ -106,6 +101,7 @@ func Open(config Config) (*Economy, error) {
 	tracker.SetTable((*accountRows)(e))
 	e.evaluator.economy, e.committer.economy = e, e
 	e.itemCounters = make([]itemCounter, config.Slots.Last-config.Slots.First+1)
+	e.accounts.resize(minTableSize)
 	if err := e.loadFences(); err != nil {
 		return nil, fmt.Errorf("economy: loading session fences: %w", err)
 	}
@@ -123,7 +119,7 @@ func (e *Economy) isLocal(accountID uint64) bool {
 func (e *Economy) Usage() Usage {
 	return Usage{
 		ResidentBytes: e.getResidentBytes(), DirtyBytes: e.tracker.DirtyBytes(),
-		CheckpointBytes: e.tracker.CheckpointBytes(), AccountCount: e.accounts.addresses.Len(), LocationCount: e.fences.Len(),
+		CheckpointBytes: e.tracker.CheckpointBytes(), AccountCount: e.accounts.count, LocationCount: e.fences.Len(),
 	}
 }
 

@@ -18,9 +18,6 @@ import (
 // maxResidentFenceCount is the number of fences above which those of open sessions are also evicted, and not preloaded.
 const maxResidentFenceCount = 1 << 15
 
-// fenceBytes is the memory of a resident fence, with its elements of Economy.fences and of the list of dirty rows.
-const fenceBytes = 160
-
 // errEnoughFences ends the scan of loadFences.
 var errEnoughFences = errors.New("maxResidentFenceCount fences are loaded")
 
@@ -145,10 +142,9 @@ func (e *Economy) findFence(location uint64) *fence {
 // isClosed reports whether all sessions of the location are revoked.
 func (f *fence) isClosed() bool { return f.revoked >= max(f.opened, f.draining) }
 
-// evictFences continues the eviction that follows a checkpoint. A table within maxResidentFenceCount takes one call.
 func (e *Economy) evictFences() {
 	isOverLimit := e.fences.Len() > maxResidentFenceCount
-	e.fenceEvictionIndex = e.fences.DeleteInSlots(e.fenceEvictionIndex, 2*maxResidentFenceCount, func(resident *fence) bool {
+	e.fences.DeleteFunc(func(resident *fence) bool {
 		return (resident.isClosed() || isOverLimit && len(resident.dependents) == 0) && e.tracker.IsClean(&resident.state)
 	})
 }
@@ -175,14 +171,13 @@ func (e *Economy) FenceSessions(location, opened, revoked uint64) {
 	e.setFence(location, max(known.opened, opened), max(known.draining, revoked), known.revoked)
 }
 
-// setFence replaces every stored field, so it does not load a fence that is not resident.
 func (e *Economy) setFence(location, opened, draining, revoked uint64) {
-	changed := e.fences.Get(hashtable.ID(location))
+	changed := e.findFence(location)
 	if changed == nil {
 		changed = &fence{location: location}
 		e.fences.Set(hashtable.ID(location), changed)
 	}
-	e.tracker.Modify(&changed.state, changed, fenceBytes)
+	e.tracker.Modify(&changed.state, changed, 0)
 	if changed.opened, changed.draining, changed.revoked = opened, draining, revoked; e.delta.isRecording {
 		e.delta.fences = codec.AppendBytes(e.delta.fences, changed.AppendValue(nil, nil))
 	}

@@ -176,14 +176,10 @@ func (h *heldRows) removeUnindexed(plan *Plan) {
 	plan.unindexedNumber = 0
 }
 
-func (p *Plan) addAccountHolds(sign int32) {
-	for index := range p.legs {
-		p.legs[index].account.holds.addKinds(p.legs[index].holds, sign)
-	}
-}
-
 func (e *Economy) addHolds(plan *Plan, sign int32) {
-	plan.addAccountHolds(sign)
+	for index := range plan.legs {
+		plan.legs[index].account.holds.addKinds(plan.legs[index].holds, sign)
+	}
 	for index := range plan.wallets {
 		change := &plan.wallets[index]
 		plan.legs[change.leg].account.addWalletHolds(change, sign)
@@ -220,12 +216,6 @@ func (e *Economy) Release(_ *command.Command, plan *Plan) {
 		e.held.removeUnindexed(plan)
 	}
 }
-
-// SuspendReadHolds lets Evaluate ignore the holds of the reserved read plan, until ResumeReadHolds.
-func (*Economy) SuspendReadHolds(plan *Plan) { plan.addAccountHolds(-1) }
-
-// ResumeReadHolds undoes SuspendReadHolds.
-func (*Economy) ResumeReadHolds(plan *Plan) { plan.addAccountHolds(1) }
 
 // HasReservations reports whether a reserved plan other than a read has a leg on accountID. It does
 // not load the account.

@@ -10,6 +10,13 @@ import (
 	"github.com/dovetailforge/meridian/internal/ledger/command/effect"
 )
 
+func appendUints(buffer []byte, values ...uint64) []byte {
+	for _, value := range values {
+		buffer = codec.AppendUint(buffer, value)
+	}
+	return buffer
+}
+
 func appendLength[Element any](buffer []byte, list []Element) []byte {
 	return codec.AppendUint(buffer, uint64(len(list)))
 }
@@ -42,7 +49,7 @@ func readStepType(reader *codec.Reader) meridianv1.EffectType {
 }
 
 func (i *Item) appendTo(buffer []byte) []byte {
-	buffer = codec.AppendUints(codec.AppendFixed64(buffer, i.ID), i.Container, i.Version, uint64(i.Quantity), uint64(i.Type))
+	buffer = appendUints(codec.AppendFixed64(buffer, i.ID), i.Container, i.Version, uint64(i.Quantity), uint64(i.Type))
 	return codec.AppendBytes(buffer, i.Attributes)
 }
 
@@ -57,28 +64,28 @@ func decodeItem(reader *codec.Reader) Item {
 func (p *Plan) Append(buffer []byte) []byte {
 	buffer = appendLength(codec.AppendInt(append(buffer, formatVersion), p.creditLimit), p.legs)
 	for _, local := range p.legs {
-		buffer = codec.AppendBool(codec.AppendUints(buffer, local.accountID, uint64(local.holds)), local.isLeased)
+		buffer = codec.AppendBool(appendUints(buffer, local.accountID, uint64(local.holds)), local.isLeased)
 	}
 	buffer = appendLength(buffer, p.wallets)
 	for _, change := range p.wallets {
-		buffer = codec.AppendUints(buffer, uint64(change.leg), uint64(change.currency), uint64(change.debit), uint64(change.credit))
+		buffer = appendUints(buffer, uint64(change.leg), uint64(change.currency), uint64(change.debit), uint64(change.credit))
 	}
 	buffer = appendLength(buffer, p.items)
 	for index := range p.items {
 		row := &p.items[index]
-		buffer = codec.AppendBool(codec.AppendUints(row.appendTo(buffer), row.storedVersion, uint64(row.leg), uint64(row.hold)), row.isGone)
+		buffer = codec.AppendBool(appendUints(row.appendTo(buffer), row.storedVersion, uint64(row.leg), uint64(row.hold)), row.isGone)
 	}
 	buffer = appendLength(appendHolds(buffer, p.claims), p.steps)
 	for index := range p.steps {
 		planned := &p.steps[index]
-		buffer = codec.AppendUints(buffer, uint64(planned.effectType), uint64(planned.leg), uint64(planned.operation), planned.relatedItemID)
+		buffer = appendUints(buffer, uint64(planned.effectType), uint64(planned.leg), uint64(planned.operation), planned.relatedItemID)
 		buffer = planned.item.appendTo(codec.AppendBool(buffer, planned.isForwarded))
 	}
 	buffer = appendLength(buffer, p.sessions)
 	for _, session := range p.sessions {
-		buffer = codec.AppendUints(buffer, session.fence.location, session.incarnation)
+		buffer = appendUints(buffer, session.fence.location, session.incarnation)
 	}
-	buffer = p.AppendVote(codec.AppendUints(appendLength(buffer, p.leaseItemIDs), p.leaseItemIDs...))
+	buffer = p.AppendVote(appendUints(appendLength(buffer, p.leaseItemIDs), p.leaseItemIDs...))
 	// The plans of version 2 entries end here.
 	if len(p.contents) > 0 {
 		buffer = appendHolds(buffer, p.contents)
@@ -89,7 +96,7 @@ func (p *Plan) Append(buffer []byte) []byte {
 func appendHolds(buffer []byte, holds []claimHold) []byte {
 	buffer = appendLength(buffer, holds)
 	for _, held := range holds {
-		buffer = codec.AppendUints(buffer, uint64(held.leg), uint64(held.hold), held.key)
+		buffer = appendUints(buffer, uint64(held.leg), uint64(held.hold), held.key)
 	}
 	return buffer
 }

@@ -107,7 +107,7 @@ func (e *Economy) evictAccount(evicted *accountState) {
 }
 
 func (e *Economy) getResidentBytes() int64 {
-	return e.pages.ResidentBytes() + int64(e.accounts.addresses.Len())*accountOverheadBytes + int64(e.fences.Len())*fenceBytes + e.supply.getSizeBytes()
+	return e.pages.ResidentBytes() + int64(e.accounts.count)*accountOverheadBytes + e.supply.getSizeBytes()
 }
 
 // needsEviction reports whether memory is over the limit with enough of it clean to be worth a search.
@@ -123,9 +123,6 @@ func (e *Economy) SetMemoryLimit(limitBytes int64) { e.residency.limitBytes = li
 // Trim evicts clean accounts and pages while memory is over the limit, with a bounded amount of work.
 // Dirty ones stay until a checkpoint has stored them.
 func (e *Economy) Trim() {
-	if e.fenceEvictionIndex != 0 {
-		e.evictFences()
-	}
 	queues := &e.residency
 	budget, skipBudget := baseTrimCount+trimCountPerLoad*queues.loadCount, baseSkipCount+skipCountPerLoad*queues.loadCount
 	queues.loadCount = 0

@@ -161,7 +161,7 @@ func TestPreloadAvoidsTheReadOfAnAccount(t *testing.T) {
 	s.PreloadAccount(alice)
 	counted.readCount = 0
 	if view := s.mustRead(newInventoryRead(alice, 0, 10)); len(view.Items) != 1 || counted.readCount != 0 || !neededLoad || s.MayNeedLoad(alice) {
-		t.Fatalf("%d items after %d reads, needed a load before: %t, expected 1 item from the preload", len(view.Items), counted.readCount, neededLoad)
+		t.Fatalf("%d items after %d reads, cold before: %t, expected 1 item from the preload", len(view.Items), counted.readCount, neededLoad)
 	}
 }
 

@@ -238,11 +238,3 @@ func scanSupplyBlocks(reader rows.Reader, visit func(*supplyBlock)) error {
 		return err
 	})
 }
-
-// mixBits is a bijection in which every output bit depends on every input bit.
-func mixBits(value uint64) uint64 {
-	const multiplier = 0xd6e8feb86659fd93
-	value = (value ^ value>>32) * multiplier
-	value = (value ^ value>>32) * multiplier
-	return value ^ value>>32
-}

@@ -105,12 +105,12 @@ func (v *vote) appendTo(buffer []byte) []byte {
 	for _, list := range [...][]operationValue{v.createdIDs, v.placements, v.acceptedMoney} {
 		buffer = appendLength(buffer, list)
 		for _, entry := range list {
-			buffer = codec.AppendUints(buffer, uint64(entry.operation), entry.value)
+			buffer = appendUints(buffer, uint64(entry.operation), entry.value)
 		}
 	}
 	buffer = appendLength(codec.AppendUint(buffer, uint64(v.movedItemCount)), v.shipments)
 	for _, sent := range v.shipments {
-		buffer = codec.AppendUints(buffer, uint64(sent.operation), uint64(sent.end-sent.start))
+		buffer = appendUints(buffer, uint64(sent.operation), uint64(sent.end-sent.start))
 		for index := sent.start; index < sent.end; index++ {
 			buffer = append(v.cargo[index].appendTo(buffer), byte(v.cargo[index].depth))
 		}

@@ -74,10 +74,7 @@ type bookContents struct {
 	// details is keyed by the IDs of open orders, and deliveries by account. Each is nil until its first entry.
 	details    map[uint64]*orderDetails
 	deliveries map[uint64][]delivery
-	// reports is keyed by account, and has reportedOrderCount orders in all.
-	reports            map[uint64]*report
-	reportedOrderCount int
-	// uncheckedAccounts is the cache of FindUncheckedAccount.
+	// uncheckedAccounts is the cache of VisitUncheckedAccounts.
 	uncheckedAccounts []uint64
 }
 
@@ -329,5 +326,5 @@ func (c *bookContents) releaseVectors() {
 func (c *bookContents) estimateBytes() int64 {
 	return bookContentsBytes + int64(c.orders.length)*orderBytes + int64(c.traders.length)*traderBytes +
 		int64(c.levels.length)*levelBytes + int64(c.expiries.Len())*expiryBytes + int64(c.candles.length)*candleBytes +
-		int64(len(c.details))*detailsBytes + int64(c.reportedOrderCount)*reportedOrderBytes
+		int64(len(c.details))*detailsBytes
 }

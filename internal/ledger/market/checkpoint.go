@@ -102,7 +102,7 @@ func (b *book) writeRow(kind rowKind, index uint32) {
 		b.setRow(kind, b.orders.at(index).sequence, terms.append(buffer))
 	} else {
 		t := b.traders.at(index)
-		b.setRow(kind, t.sequence, t.append(buffer, t.account, b.getDeliveries(t), b.getReport(t)))
+		b.setRow(kind, t.sequence, t.append(buffer, t.account, b.getDeliveries(t)))
 	}
 }
 
@@ -134,13 +134,11 @@ func (m *Market) loadContents(b *book) error {
 	m.addContents(b)
 	err := scanContents(m.config.Rows, &b.bookHeader, contentsVisitor{
 		visitOrder: func(sequence uint64, terms orderTerms) { b.orderRows.markLoaded(b.insertOrder(&terms, sequence)) },
-		visitPayable: func(sequence, account uint64, stored payable, deliveries []delivery, r *report) {
+		visitPayable: func(sequence, account uint64, stored payable, deliveries []delivery) {
 			index := b.findOrAddTrader(account)
 			t := b.traders.at(index)
 			t.sequence, t.payable = sequence, stored
-			if b.setDeliveries(t, deliveries); r != nil {
-				b.addReport(t, r)
-			}
+			b.setDeliveries(t, deliveries)
 			b.payableRows.markLoaded(index)
 			b.appendToQueue(index)
 		},

@@ -14,7 +14,7 @@ import (
 func TestCheckpointWritesOnlyWhatChanged(t *testing.T) {
 	f := newFixture(t)
 	for range 1000 {
-		f.placeOrder(thirdParty, sell, 20, 1)
+		f.placeOrder(bystander, sell, 20, 1)
 	}
 	requireEqual(t, "rows of the layout, the header and the orders", f.takeCheckpoint(), 1002)
 	requireEqual(t, "rows without a change", f.takeCheckpoint(), 0)

@@ -79,7 +79,7 @@ func TestCancellationIsRejectedWhole(t *testing.T) {
 	f := newFixture(t)
 	f.requireRejection(newCancellation(seller, 99), meridianv1.Code_CODE_ORDER_NOT_FOUND)
 	requireEqual(t, "usage after a rejection", f.Usage(), Usage{})
-	ownID, otherID := f.placeOrder(seller, sell, 10, 1).OrderID, f.placeOrder(thirdParty, sell, 10, 1).OrderID
+	ownID, otherID := f.placeOrder(seller, sell, 10, 1).OrderID, f.placeOrder(bystander, sell, 10, 1).OrderID
 	f.requireRejection(newCancellation(seller, ownID, otherID), meridianv1.Code_CODE_ORDER_NOT_FOUND)
 	requireEqual(t, "open order count", f.readBook(0).Asks[0].OrderCount, 2)
 }
@@ -105,7 +105,7 @@ func TestCancellationDefersGoodsBeyondOneStack(t *testing.T) {
 
 func TestAmendmentKeepsPriorityOnlyAtTheSamePrice(t *testing.T) {
 	f := newFixture(t)
-	firstID, secondID := f.placeOrder(buyer, buy, 10, 5).OrderID, f.placeOrder(thirdParty, buy, 10, 5).OrderID
+	firstID, secondID := f.placeOrder(buyer, buy, 10, 5).OrderID, f.placeOrder(bystander, buy, 10, 5).OrderID
 	requireEqual(t, "reduction", f.runCommand(newAmendment(buyer, firstID, 10, 3, 0)), command.BookOutcome{OrderID: firstID, RestingQuantity: 3, MoneyChange: 20})
 	f.placeOrder(seller, sell, 10, 1)
 	requireEqual(t, "filled order", f.effects.Effects()[0].OrderId, firstID)

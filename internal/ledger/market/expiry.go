@@ -59,9 +59,6 @@ func (b *book) expireOrder(index uint32, effects *effect.List) {
 	b.closeOrder(index)
 	money, goods := terms.getEscrow()
 	b.addOrderProceeds(b.orders.at(index).trader, &terms, money, goods)
-	if b.market.isReporting {
-		b.reportOrder(b.traders.at(b.orders.at(index).trader), &terms, 0, 0, true)
-	}
 	b.addOrderEffect(effects, meridianv1.EffectType_EFFECT_TYPE_ORDER_EXPIRED, &terms)
 }
 

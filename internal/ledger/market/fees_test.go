@@ -30,13 +30,13 @@ func TestFillOrKillFillsWholeOrChangesNothing(t *testing.T) {
 	f.requireRejection(newFillOrKill(buyer, buy, 10, 1), notFilled)
 	requireEqual(t, "usage after a rejection", f.Usage(), Usage{})
 	f.placeOrder(seller, sell, 10, 2)
-	f.placeOrder(thirdParty, sell, 11, 2)
+	f.placeOrder(bystander, sell, 11, 2)
 	f.placeOrder(seller, sell, 12, 2)
 	expected, expired := f.readBook(seller), newFillOrKill(buyer, buy, 10, 1)
 	expired.Order.ExpireTime = f.timestamp
 	f.requireRejection(expired, notFilled)
 	f.requireRejection(newFillOrKill(buyer, buy, 11, 5), notFilled)
-	f.requireRejection(newFillOrKill(thirdParty, buy, 12, 3), notFilled) // It meets its own order.
+	f.requireRejection(newFillOrKill(bystander, buy, 12, 3), notFilled) // It meets its own order.
 	requireEqual(t, "book", f.readBook(seller), expected)
 	requireEqual(t, "filled value", f.runCommand(newFillOrKill(buyer, buy, 12, 5)).FilledValue, 54)
 }

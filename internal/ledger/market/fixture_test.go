@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	ore                       = 34
-	seller, buyer, thirdParty = 1, 2, 3
+	ore                      = 34
+	seller, buyer, bystander = 1, 2, 3
 )
 
 var allSlots = command.SlotRange{Last: command.SlotCount - 1}

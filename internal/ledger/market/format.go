@@ -57,15 +57,22 @@ func appendRowKey(key []byte, commodity uint32, kind rowKind, number uint64) []b
 	return binary.BigEndian.AppendUint64(append(appendBookKey(key, contentsTable, commodity), byte(kind)), number)
 }
 
+func appendVarints(buffer []byte, values ...uint64) []byte {
+	for _, value := range values {
+		buffer = codec.AppendUint(buffer, value)
+	}
+	return buffer
+}
+
 func (h *bookHeader) appendHeader(buffer []byte) []byte {
 	buffer = codec.AppendBool(append(buffer, formatVersion), h.isHalted)
-	buffer = codec.AppendUints(buffer, h.lastSequence, uint64(h.openOrderCount), uint64(h.payableCount), uint64(h.nextExpireTime), h.candleCount)
+	buffer = appendVarints(buffer, h.lastSequence, uint64(h.openOrderCount), uint64(h.payableCount), uint64(h.nextExpireTime), h.candleCount)
 	// A header of the first release ends after burnedFees.
 	if buffer = h.burnedFees.Append(buffer); h.isChecked || h.fees != nil {
 		buffer = codec.AppendBool(buffer, h.isChecked)
 	}
 	if h.fees != nil {
-		buffer = codec.AppendUints(buffer, uint64(h.fees.SaleRatePpm), uint64(h.fees.BrokerRatePpm), h.fees.Recipient)
+		buffer = appendVarints(buffer, uint64(h.fees.SaleRatePpm), uint64(h.fees.BrokerRatePpm), h.fees.Recipient)
 	}
 	return buffer
 }
@@ -91,7 +98,7 @@ func decodeHeader(key, value []byte) (bookHeader, error) {
 }
 
 func (t *orderTerms) append(buffer []byte) []byte {
-	buffer = codec.AppendUints(codec.AppendFixed64(buffer, t.id), t.account, uint64(t.side), uint64(t.price), uint64(t.quantity), uint64(t.expireTime))
+	buffer = appendVarints(codec.AppendFixed64(buffer, t.id), t.account, uint64(t.side), uint64(t.price), uint64(t.quantity), uint64(t.expireTime))
 	if t.prepaidFee != 0 || t.details != nil {
 		buffer = codec.AppendUint(buffer, uint64(t.prepaidFee))
 	}
@@ -115,15 +122,11 @@ func readOrderTerms(reader *codec.Reader) orderTerms {
 	return terms
 }
 
-func (p *payable) append(buffer []byte, account uint64, deliveries []delivery, r *report) []byte {
+func (p *payable) append(buffer []byte, account uint64, deliveries []delivery) []byte {
 	buffer = p.goods.Append(p.money.Append(codec.AppendUint(buffer, account)))
 	buffer = codec.AppendBool(codec.AppendUint(buffer, uint64(p.markerCount)), p.isSetAside)
 	for _, owed := range deliveries {
 		buffer = owed.goods.Append(codec.AppendUint(buffer, owed.container))
-	}
-	if r != nil {
-		// No delivery has the container 0.
-		buffer = codec.AppendBytes(codec.AppendUints(buffer, 0, r.omittedCount), r.encodeOrders())
 	}
 	return buffer
 }
@@ -132,25 +135,16 @@ func readPayable(reader *codec.Reader) (account uint64, stored payable) {
 	return reader.Uint(), payable{money: uint128.ReadTotal(reader), goods: uint128.ReadTotal(reader), markerCount: uint32(reader.Uint()), isSetAside: reader.Bool()}
 }
 
-// readPayableDetails reads the rest of a payable's row. r may be nil.
-func readPayableDetails(reader *codec.Reader) (deliveries []delivery, r *report) {
+// readDeliveries reads the rest of a payable's row.
+func readDeliveries(reader *codec.Reader) (deliveries []delivery) {
 	for reader.Len() > 0 && reader.Err() == nil {
-		if container := reader.Uint(); container != 0 {
-			deliveries = append(deliveries, delivery{container: container, goods: uint128.ReadTotal(reader)})
-			continue
-		}
-		omittedCount := reader.Uint()
-		r, err := decodeReport(reader.Bytes(), omittedCount)
-		if err != nil {
-			reader.Fail()
-		}
-		return deliveries, r
+		deliveries = append(deliveries, delivery{container: reader.Uint(), goods: uint128.ReadTotal(reader)})
 	}
-	return deliveries, nil
+	return deliveries
 }
 
 func (c *candle) append(buffer []byte) []byte {
-	return codec.AppendUints(buffer, uint64(c.startTime), uint64(c.open), uint64(c.high), uint64(c.low), uint64(c.close), uint64(c.volume))
+	return appendVarints(buffer, uint64(c.startTime), uint64(c.open), uint64(c.high), uint64(c.low), uint64(c.close), uint64(c.volume))
 }
 
 func readCandle(reader *codec.Reader) candle {

@@ -57,12 +57,9 @@ func (m *Market) ListUncheckedBooks(limit int) (commodities []uint32) {
 	return commodities
 }
 
-// FindUncheckedAccount returns the lowest account above afterAccount that has an open order in the book of commodity.
-// It returns 0 if there is none, or if the book is not IsUnchecked.
-func (m *Market) FindUncheckedAccount(commodity uint32, afterAccount uint64) uint64 {
-	if !m.IsUnchecked(commodity) {
-		return 0
-	}
+// VisitUncheckedAccounts calls visit, in ascending order and until it returns false, for the accounts above
+// afterAccount that have an open order in the book of commodity, which exists and is not checked.
+func (m *Market) VisitUncheckedAccounts(commodity uint32, afterAccount uint64, visit func(account uint64) bool) {
 	b := m.findBook(commodity)
 	if b.uncheckedAccounts == nil {
 		// A released trader keeps its account, and has no open order.
@@ -76,9 +73,8 @@ func (m *Market) FindUncheckedAccount(commodity uint32, afterAccount uint64) uin
 	start, _ := slices.BinarySearch(b.uncheckedAccounts, afterAccount)
 	for _, account := range b.uncheckedAccounts[start:] {
 		index := b.findTrader(account)
-		if account != afterAccount && index != noIndex && b.traders.at(index).openOrders.first != noIndex {
-			return account
+		if account != afterAccount && index != noIndex && b.traders.at(index).openOrders.first != noIndex && !visit(account) {
+			return
 		}
 	}
-	return 0
 }

@@ -51,8 +51,6 @@ type Usage struct {
 type Market struct {
 	// entryVersion selects the rules of the log entry that is being executed.
 	entryVersion byte
-	// isReporting makes fills and expiries add to the reports.
-	isReporting bool
 
 	config Config
 	memory *allocator

@@ -79,13 +79,6 @@ func (e *execution) fillOrder(makerIndex uint32, fill, taker *orderTerms) {
 	} else {
 		b.addPayable(maker.trader, value-fee, 0)
 	}
-	if b.market.isReporting {
-		makerFee := fee
-		if fill.side == buy {
-			makerFee = 0
-		}
-		b.reportOrder(b.traders.at(maker.trader), fill, makerFee, maker.remainder, false)
-	}
 	e.outcome.FilledQuantity += fill.quantity
 	e.outcome.FilledValue += value
 	e.saleFees += fee

@@ -25,8 +25,6 @@ type payable struct {
 	isSetAside bool
 	// hasDeliveries is true if bookContents.deliveries has the account.
 	hasDeliveries bool
-	// hasReport is true if bookContents.reports has the account.
-	hasReport bool
 }
 
 func (p *payable) hasProceeds() bool {

@@ -41,7 +41,7 @@ func ScanRows(reader rows.Reader, slots command.SlotRange, visit func(BookTotals
 				escrowMoney.Add(money)
 				escrowGoods.Add(goods)
 			},
-			visitPayable: func(_, _ uint64, stored payable, deliveries []delivery, _ *report) {
+			visitPayable: func(_, _ uint64, stored payable, deliveries []delivery) {
 				payableMoney.Add(payableMoney, stored.money.Big())
 				payableGoods.Add(payableGoods, stored.goods.Big())
 				for _, owed := range deliveries {
@@ -84,7 +84,7 @@ func scanHeaders(reader rows.Reader) (headers []bookHeader, hasLayoutRow bool, e
 // contentsVisitor receives a book's orders and payables in sequence order, and its candles in ring order.
 type contentsVisitor struct {
 	visitOrder   func(sequence uint64, terms orderTerms)
-	visitPayable func(sequence, account uint64, stored payable, deliveries []delivery, r *report)
+	visitPayable func(sequence, account uint64, stored payable, deliveries []delivery)
 	visitCandle  func(stored candle)
 }
 
@@ -112,8 +112,7 @@ func scanContents(reader rows.Reader, header *bookHeader, visitor contentsVisito
 			}
 		case payableRow:
 			account, stored := readPayable(&row)
-			deliveries, r := readPayableDetails(&row)
-			visitor.visitPayable(number, account, stored, deliveries, r)
+			visitor.visitPayable(number, account, stored, readDeliveries(&row))
 			payableCount++
 		case candleRow:
 			visitor.visitCandle(readCandle(&row))

@@ -19,9 +19,9 @@ const minPayableOperationCount = 3
 func (m *Market) BuildSettlement(destination command.ShardID, c *command.Command) {
 	c.Reset()
 	c.Type = command.TypeSettlement
-	entries, hasSeveralBooks, reportBytes := m.queues[destination].getEntries(), false, 0
+	entries, hasSeveralBooks := m.queues[destination].getEntries(), false
 	for index := range entries {
-		if len(c.Legs) == command.MaxAccountCount || len(c.Operations)+minPayableOperationCount > command.MaxOperationCount || reportBytes >= maxSettlementReportBytes {
+		if len(c.Legs) == command.MaxAccountCount || len(c.Operations)+minPayableOperationCount > command.MaxOperationCount {
 			return
 		}
 		entry := &entries[index]
@@ -29,18 +29,12 @@ func (m *Market) BuildSettlement(destination command.ShardID, c *command.Command
 		if t == nil {
 			continue
 		}
-		// A report names the orders of all the deliveries, so they wait for a settlement that has room for all.
-		if t.hasReport && len(c.Operations) > 0 && len(c.Operations)+1+len(entry.book.getDeliveries(t)) > command.MaxOperationCount {
-			return
-		}
 		// The traders of one book are distinct accounts.
 		hasSeveralBooks = hasSeveralBooks || entry.book != entries[0].book
 		if !hasSeveralBooks || !slices.ContainsFunc(c.Legs, func(leg command.Leg) bool { return leg.Account == t.account }) {
 			c.Legs = append(c.Legs, command.Leg{Account: t.account, Deposit: true})
 		}
-		firstIndex := len(c.Operations)
 		entry.book.appendOperations(t, c)
-		reportBytes += len(c.Operations[firstIndex].Attributes)
 	}
 }
 
@@ -48,14 +42,8 @@ func (b *book) appendOperations(t *trader, c *command.Command) {
 	appendOperation := func(operationType command.OperationType, amount int64, key uint64) {
 		c.Operations = append(c.Operations, command.Operation{Type: operationType, Account: t.account, Asset: b.commodity, Amount: amount, Key: key})
 	}
-	// A fee can take all of a fill's value. The trader then needs an operation only to leave its queue.
-	isEmpty := t.payable == payable{} && t.closedOrders.first == noIndex
-	if !t.money.IsZero() || !t.goods.IsZero() || t.hasReport || isEmpty {
+	if !t.money.IsZero() || !t.goods.IsZero() {
 		appendOperation(command.OperationSettle, t.money.Saturate(), uint64(t.goods.Saturate()))
-	}
-	if r := b.getReport(t); r != nil {
-		settle := &c.Operations[len(c.Operations)-1]
-		settle.Attributes, settle.Target = r.encodeOrders(), r.omittedCount
 	}
 	// The account's index must lead to this book until the last of the proceeds is delivered.
 	if t.hasDeliveries && !b.appendDeliveries(t, c) || !t.money.FitsInt64() || !t.goods.FitsInt64() {
@@ -100,9 +88,7 @@ func (b *book) settlePayable(operations []command.Operation, acceptedMoney int64
 		case operation.Container != 0:
 			b.settleDelivery(t, operation, effects)
 		case operation.Type == command.OperationSettle:
-			if b.subtractProceeds(t, acceptedMoney, int64(operation.Key), effects); len(operation.Attributes) > 0 {
-				b.settleReport(t, operation, acceptedMoney)
-			}
+			b.subtractProceeds(t, acceptedMoney, int64(operation.Key), effects)
 			if acceptedMoney < operation.Amount {
 				// The account adds a marker of its own when it refuses money.
 				t.isSetAside = true

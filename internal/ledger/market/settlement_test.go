@@ -53,12 +53,12 @@ func TestRefusedProceedsStayClaimableAndBlockNobody(t *testing.T) {
 	requireEqual(t, "payable", f.readBook(seller).PayableMoney, 900)
 	requireEqual(t, "HasPayables", f.HasPayables(1), false)
 
-	orderID := f.placeOrder(thirdParty, sell, 10, 1).OrderID
+	orderID := f.placeOrder(bystander, sell, 10, 1).OrderID
 	f.placeOrder(buyer, buy, 10, 1)
 	f.RetryPayables()
 	settlement := f.buildSettlement()
 	requireEqual(t, "operations", settlement.Operations, []command.Operation{
-		newSettle(thirdParty, 10, 0), newNotice(thirdParty, orderID), newSettle(seller, 900, 0), newMarkerRemoval(seller, 1),
+		newSettle(bystander, 10, 0), newNotice(bystander, orderID), newSettle(seller, 900, 0), newMarkerRemoval(seller, 1),
 	})
 	f.commitSettlement(settlement, math.MaxInt64)
 	requireEqual(t, "trader count", countTraders(f.books.Get(ore)), 0)

@@ -5,14 +5,32 @@ import (
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 )
 
-// decideLocally has the decider decide the command of f, and leaves its view, or its outcome and effects, in scratch.
-// The effects in scratch must be empty.
+// decideLocally runs the command of f on a local book, at a new timestamp. The effects in scratch must be empty.
 func (s *Shard) decideLocally(f *fragment, creditLimit int64) (timestamp int64, refusal *meridianv1.Error) {
-	timestamp, refusal = s.decider.Decide(&f.command, f.encoded, f.id, creditLimit, &s.scratch.outcome)
-	if refusal == nil && f.command.Type == command.TypeRead {
-		s.decider.Read(&f.command, &s.scratch.bookView)
+	c := &f.command
+	if s.entryVersion < command.EntryVersion3 || c.ConfiguresBook() {
+		timestamp = s.clock.IssueTimestamp()
+	} else if timestamp, refusal = s.issueUnexpiredTimestamp(c.Order.Commodity); refusal == nil && c.MayMatch() {
+		refusal = s.requireCheckedBook(c.Order.Commodity)
 	}
-	return timestamp, refusal
+	if refusal != nil {
+		return timestamp, refusal
+	}
+	return timestamp, s.executeOnBook(f, f.id, timestamp, creditLimit)
+}
+
+// executeOnBook runs a command on a local book, and leaves its view, or its outcome and effects, in scratch.
+func (s *Shard) executeOnBook(f *fragment, transactionID uint64, timestamp, creditLimit int64) *meridianv1.Error {
+	c := &f.command
+	if c.Type == command.TypeRead {
+		s.market.Read(c, &s.scratch.bookView)
+		return nil
+	}
+	refusal := s.market.Execute(c, transactionID, timestamp, creditLimit, &s.scratch.outcome, &s.scratch.effects)
+	if refusal == nil {
+		s.recordBookChange(bookChangeExecute, f.encoded, int64(s.entryVersion), int64(transactionID), timestamp, creditLimit)
+	}
+	return refusal
 }
 
 // decideOnBook decides another shard's transaction. A book is never queued or reserved, so it never declines.
@@ -46,7 +64,7 @@ func (s *Shard) decideOnBook(f *fragment, header handoffHeader) {
 // checkHandoff returns the reason why a book must not decide the command c of transactionID, or nil.
 func (s *Shard) checkHandoff(c *command.Command, transactionID uint64) *meridianv1.Error {
 	if !s.slots.Contains(command.BookSlot(c.Order.Commodity)) {
-		return command.NewUnavailableError("the book of commodity %d has left shard %d", c.Order.Commodity, s.id)
+		return newUnavailableError("the book of commodity %d has left shard %d", c.Order.Commodity, s.id)
 	}
 	if c.Type == command.TypeRead {
 		return s.checkReadBudget(transactionID)

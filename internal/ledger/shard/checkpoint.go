@@ -23,7 +23,7 @@ var stateKey = rows.AppendPrefix(nil, rows.ShardSlot, rows.FirstShardTable)
 func (s *Shard) BeginCheckpoint(writer rows.Writer) {
 	writer.Set(stateKey, s.AppendState(nil))
 	s.economy.BeginCheckpoint(writer)
-	s.decider.BeginCheckpoint(writer)
+	s.market.BeginCheckpoint(writer)
 	s.economyWritten = false
 }
 
@@ -33,34 +33,41 @@ func (s *Shard) WriteCheckpoint() bool {
 		s.economyWritten = s.economy.WriteCheckpoint()
 		return false
 	}
-	return s.decider.WriteCheckpoint()
+	return s.market.WriteCheckpoint()
 }
 
 // EndCheckpoint implements rows.Checkpointer.
 func (s *Shard) EndCheckpoint() {
 	s.economy.EndCheckpoint()
-	s.decider.EndCheckpoint()
+	s.market.EndCheckpoint()
+}
+
+func appendUints(buffer []byte, values ...uint64) []byte {
+	for _, value := range values {
+		buffer = codec.AppendUint(buffer, value)
+	}
+	return buffer
 }
 
 // AppendState appends everything but the accounts and books. Replicas at one log index append equal bytes.
 func (s *Shard) AppendState(buffer []byte) []byte {
-	return s.appendState(buffer, s.sessions.listSessions())
+	return s.appendState(buffer, s.sessions.listLocations())
 }
 
-func (s *Shard) appendState(buffer []byte, sessions []*session) []byte {
-	buffer = codec.AppendUints(buffer, stateFormatVersion, uint64(s.clock.Value()), s.elapsedMs, s.transactionCount)
+func (s *Shard) appendState(buffer []byte, sessionLocations []uint64) []byte {
+	buffer = appendUints(buffer, stateFormatVersion, uint64(s.clock.Value()), s.elapsedMs, s.transactionCount)
 	buffer = s.channels.Append(s.slotMap.Append(buffer))
 	if buffer = codec.AppendBool(codec.AppendBool(buffer, s.awaitsSettlements), s.split != nil); s.split != nil {
 		buffer = s.split.Append(buffer)
 	}
-	buffer = appendSessions(buffer, sessions)
+	buffer = s.sessions.append(buffer, sessionLocations)
 	buffer = codec.AppendUint(buffer, uint64(len(s.blockedAccounts)))
 	for _, account := range slices.Sorted(maps.Keys(s.blockedAccounts)) {
-		buffer = codec.AppendUints(buffer, account, uint64(s.blockedAccounts[account]))
+		buffer = appendUints(buffer, account, uint64(s.blockedAccounts[account]))
 	}
 	buffer = codec.AppendUint(buffer, uint64(len(s.fences)))
 	for _, fence := range s.fences {
-		buffer = codec.AppendUints(buffer, uint64(fence.source), fence.location, fence.opened, fence.revoked)
+		buffer = appendUints(buffer, uint64(fence.source), fence.location, fence.opened, fence.revoked)
 	}
 	buffer = codec.AppendUint(buffer, uint64(s.fragments.Len()))
 	s.prefetchFragments()
@@ -71,8 +78,11 @@ func (s *Shard) appendState(buffer []byte, sessions []*session) []byte {
 		buffer = s.appendFragment(buffer, s.findFragment(id))
 	}
 	// The state of the first release ends here.
-	if len(s.freezeJobs.byKey)+len(s.partialMessages) > 0 || s.notifier.isEnabled {
-		buffer = codec.AppendBool(s.partialMessages.append(s.freezeJobs.append(buffer)), s.notifier.isEnabled)
+	if len(s.freezeJobs.byKey)+len(s.partialMessages) > 0 {
+		buffer = s.freezeJobs.append(buffer)
+	}
+	if len(s.partialMessages) > 0 {
+		buffer = s.partialMessages.append(buffer)
 	}
 	return buffer
 }
@@ -119,12 +129,11 @@ func (s *Shard) decodeState(encoded []byte) (encodedFragments [][]byte, err erro
 	if reader.Len() > 0 {
 		s.partialMessages.read(&reader)
 	}
-	s.notifier.isEnabled = reader.Len() > 0 && reader.Bool()
 	return encodedFragments, reader.Err()
 }
 
 func (s *Shard) appendFragment(buffer []byte, f *fragment) []byte {
-	encoded := codec.AppendUints(codec.AppendBytes(s.scratch.payload[:0], f.encoded), f.id, f.startMs, uint64(f.entry.Position.Timestamp),
+	encoded := appendUints(codec.AppendBytes(s.scratch.payload[:0], f.encoded), f.id, f.startMs, uint64(f.entry.Position.Timestamp),
 		uint64(f.voteClock), uint64(f.maxProposal), uint64(f.proposalCount), uint64(f.voteCount), uint64(f.decidingShard), uint64(f.settlementShard))
 	encoded = codec.AppendBool(codec.AppendBool(codec.AppendBool(encoded, f.entry.Sequenced), f.handedOff), f.reserved)
 	encoded = codec.AppendUint(encoded, uint64(len(f.participants)))

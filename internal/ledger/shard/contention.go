@@ -39,7 +39,7 @@ func (s *Shard) markWaiting(f *fragment) {
 // tryVoteFirst reports whether the new attempt f, which is to be handed off to the shard of its other accounts, has
 // voted. If not, it has made that shard a participant.
 func (s *Shard) tryVoteFirst(f *fragment) bool {
-	if s.proposePosition(f, true); !s.queues.HasWaiter(&f.entry) && s.evaluateAfterReads(f) {
+	if s.proposePosition(f, true); !s.queues.HasWaiter(&f.entry) && s.evaluateFragment(f) {
 		return true
 	}
 	f.participants, f.decidingShard = append(f.participants, participant{shard: f.decidingShard}), 0

@@ -163,7 +163,6 @@ func (s *Shard) commitAction(f *fragment, votes [][]byte, timestamp int64, resul
 	if itemID := s.economy.Commit(c, f.plan, votes, outcome, &s.scratch.effects); itemID != 0 {
 		result.CreatedItemIds = append(result.CreatedItemIds, itemID)
 	}
-	s.notifyHolders(c, f.id, timestamp)
 	record := s.beginCoordinatorRecord(c, f.id, timestamp)
 	record.Result, record.Effects = result, s.scratch.effects.Effects()
 	s.history.Append(record)

@@ -24,7 +24,7 @@ var ErrDeltaVersion = errors.New("unsupported format version of a delta")
 //
 // A delta takes a replica from the state before those entries to the state after them, at under half the
 // cost of executing them (journal/follower-deltas.md). It has the changes of the accounts' rows, the encoded
-// history records, the decisions on books, the notifications, the changed sessions, and, in place of the messages, votes and reservations that
+// history records, the decisions on books, the changed sessions, and, in place of the messages, votes and reservations that
 // came and went, the protocol state at its end, in the form that a checkpoint stores.
 type deltaRecorder struct {
 	isRecording bool
@@ -33,21 +33,20 @@ type deltaRecorder struct {
 	counters Counters
 	// inputCount counts the commands and messages.
 	inputCount int
+	books      []byte
 }
 
 // ResetDelta forgets the recorded changes, and starts or stops recording.
 func (s *Shard) ResetDelta(isRecording bool) {
-	s.delta = deltaRecorder{isRecording: isRecording, slotMap: s.slotMap, counters: s.counters}
-	s.notifier.delta = resetNotifications(s.notifier.delta)
+	s.delta = deltaRecorder{isRecording: isRecording, slotMap: s.slotMap, counters: s.counters, books: s.delta.books[:0]}
 	s.sessions.resetChanges(isRecording)
 	s.economy.ResetDelta(isRecording)
-	s.decider.ResetDelta(isRecording)
 	s.history.ResetDelta(isRecording)
 }
 
 // GetDeltaBytes returns about the size of the changes since ResetDelta, without the protocol state.
 func (s *Shard) GetDeltaBytes() int {
-	return s.economy.GetDeltaBytes() + len(s.history.Delta()) + len(s.decider.Delta()) + len(s.notifier.delta)
+	return s.economy.GetDeltaBytes() + len(s.history.Delta()) + len(s.delta.books)
 }
 
 // AppendDelta appends the delta of the entries since ResetDelta. It appends nothing if they involve a split,
@@ -58,12 +57,10 @@ func (s *Shard) AppendDelta(buffer []byte) []byte {
 		return buffer
 	}
 	now, start := &s.counters, &s.delta.counters
-	buffer = codec.AppendUints(append(buffer, deltaFormatVersion), uint64(s.fragments.Len()), now.CommittedCount-start.CommittedCount,
+	buffer = appendUints(append(buffer, deltaFormatVersion), uint64(s.fragments.Len()), now.CommittedCount-start.CommittedCount,
 		now.RejectedCount-start.RejectedCount, now.CrossShardCount-start.CrossShardCount, now.AbandonedCount-start.AbandonedCount)
-	buffer = codec.AppendBytes(codec.AppendBytes(buffer, s.history.Delta()), s.decider.Delta())
-	buffer = codec.AppendBytes(buffer, s.notifier.delta)
-	changedSessions := s.sessions.findSessions(slices.Sorted(maps.Keys(s.sessions.changed)))
-	buffer = appendSessions(codec.AppendSection(buffer, s.economy.AppendDelta), changedSessions)
+	buffer = codec.AppendBytes(codec.AppendBytes(buffer, s.history.Delta()), s.delta.books)
+	buffer = s.sessions.append(codec.AppendSection(buffer, s.economy.AppendDelta), slices.Sorted(maps.Keys(s.sessions.changed)))
 	return s.appendState(buffer, nil)
 }
 
@@ -80,13 +77,11 @@ func (s *Shard) ApplyDelta(delta []byte) error {
 	for _, count := range [...]*uint64{&s.counters.CommittedCount, &s.counters.RejectedCount, &s.counters.CrossShardCount, &s.counters.AbandonedCount} {
 		*count += reader.Uint()
 	}
-	err := errors.Join(s.history.ApplyDelta(reader.Bytes()), s.decider.ApplyDelta(reader.Bytes()))
-	s.notifier.untaken = append(s.notifier.untaken, reader.Bytes()...)
-	err = errors.Join(err, s.economy.ApplyDelta(reader.Section()))
+	err := errors.Join(s.history.ApplyDelta(reader.Bytes()), s.applyBookDelta(reader.Bytes()), s.economy.ApplyDelta(reader.Section()))
 	s.sessions.read(&reader, s.elapsedMs)
 	s.suspended.state = append(s.suspended.state[:0], reader.Rest()...)
 	s.economy.Trim()
-	s.decider.Trim()
+	s.market.Trim()
 	s.trimFreeLists()
 	return errors.Join(err, reader.Err())
 }

@@ -4,7 +4,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/dovetailforge/meridian/internal/base/codec"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 	"github.com/dovetailforge/meridian/internal/ledger/economy"
 )
@@ -22,7 +21,7 @@ func TestRefusalAfterHandoffIsAFailure(t *testing.T) {
 	attempt := coordinator.attempts.Get(getRequestKey(c.compile(request)))
 	// The fourth field of a vote is the number of items that moved.
 	vote := new(economy.Plan).AppendVote(nil)
-	vote = append(codec.AppendUints(vote[:3:3], command.MaxTransactionItemCount+1), vote[4:]...)
+	vote = append(appendUints(vote[:3:3], command.MaxTransactionItemCount+1), vote[4:]...)
 	coordinator.commitTransaction(attempt, coordinator.Clock(), [][]byte{vote})
 	if err := coordinator.Failure(); err == nil || !strings.Contains(err.Error(), "is committed on shard 2") {
 		t.Fatalf("failure %v, expected one that names the commit on shard 2", err)

@@ -39,7 +39,6 @@ func (s *Shard) completeFence(fence pendingFence) bool {
 		revocation.Counterparty, revocation.Key = fence.location, revoked
 		revocation.FirstSlot, revocation.LastSlot = uint32(s.slots.First), uint32(s.slots.Last)
 		s.recordOwnTransaction(kindRevocation)
-		s.notifyRevocation(fence.location, revoked)
 	}
 	if s.economy.IsDraining(fence.location) {
 		return false

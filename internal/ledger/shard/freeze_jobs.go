@@ -41,7 +41,7 @@ func (k freezeJobKey) getSlot() command.Slot {
 }
 
 func (k freezeJobKey) append(buffer []byte) []byte {
-	return codec.AppendUints(buffer, uint64(k.kind), k.subject)
+	return appendUints(buffer, uint64(k.kind), k.subject)
 }
 
 func readFreezeJobKey(reader *codec.Reader) freezeJobKey {
@@ -66,7 +66,7 @@ func (i freezeItem) getSlot() command.Slot {
 }
 
 func (i freezeItem) append(buffer []byte) []byte {
-	return codec.AppendUints(buffer, uint64(i.commodity), i.id)
+	return appendUints(buffer, uint64(i.commodity), i.id)
 }
 
 func readFreezeItem(reader *codec.Reader) freezeItem {
@@ -130,7 +130,7 @@ func (j *freezeJobs) append(buffer []byte) []byte {
 	for _, key := range j.listKeys() {
 		job := j.byKey[key]
 		buffer = codec.AppendBool(job.cursor.append(key.append(buffer)), job.isIncomplete)
-		buffer = codec.AppendUints(buffer, uint64(job.round), uint64(len(job.unconfirmed)))
+		buffer = appendUints(buffer, uint64(job.round), uint64(len(job.unconfirmed)))
 		for _, shard := range job.unconfirmed {
 			buffer = codec.AppendUint(buffer, uint64(shard))
 		}

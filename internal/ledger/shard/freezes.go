@@ -29,7 +29,7 @@ type heldResponse struct {
 func getCancellationKey(account uint64) freezeJobKey { return freezeJobKey{jobCancelOrders, account} }
 
 func newUnconfirmedFreezeError(account uint64) *meridianv1.Error {
-	refusal := command.NewUnavailableError("account %d is frozen, but not every book has confirmed the cancellation of its orders", account)
+	refusal := newUnavailableError("account %d is frozen, but not every book has confirmed the cancellation of its orders", account)
 	refusal.Account = account
 	return refusal
 }
@@ -84,31 +84,33 @@ func (s *Shard) refuseOverdueResponses(key freezeJobKey, job *freezeJob) {
 	}
 }
 
-func (s *Shard) startBookCheck(commodity uint32) {
+// requireCheckedBook returns an error, and starts the check, if the local book of commodity must not match yet.
+func (s *Shard) requireCheckedBook(commodity uint32) *meridianv1.Error {
+	if !s.market.IsUnchecked(commodity) {
+		return nil
+	}
 	s.freezeJobs.startJob(freezeJobKey{jobCheckBook, uint64(commodity)})
+	return newUnavailableError("the book of commodity %d is checking its orders for frozen accounts, once after an upgrade", commodity)
 }
 
 func (s *Shard) startBookChecks() {
 	if s.entryVersion < command.EntryVersion3 {
 		return
 	}
-	for _, commodity := range s.decider.ListUncheckedBooks(maxBookCheckCount) {
-		s.startBookCheck(commodity)
+	for _, commodity := range s.market.ListUncheckedBooks(maxBookCheckCount) {
+		s.freezeJobs.startJob(freezeJobKey{jobCheckBook, uint64(commodity)})
 	}
 }
 
 // visitFreezeItems calls visit for the items of a job that follow cursor, in order, until it returns false.
 func (s *Shard) visitFreezeItems(key freezeJobKey, cursor freezeItem, visit func(freezeItem) bool) {
-	if key.kind == jobCancelOrders {
+	switch commodity := uint32(key.subject); {
+	case key.kind == jobCancelOrders:
 		s.economy.VisitOrders(key.subject, cursor.commodity, cursor.id, func(commodity uint32, orderID uint64) bool {
 			return visit(freezeItem{commodity, orderID})
 		})
-		return
-	}
-	for {
-		if cursor.id = s.decider.FindUncheckedAccount(uint32(key.subject), cursor.id); cursor.id == 0 || !visit(cursor) {
-			return
-		}
+	case s.market.IsUnchecked(commodity):
+		s.market.VisitUncheckedAccounts(commodity, cursor.id, func(account uint64) bool { return visit(freezeItem{id: account}) })
 	}
 }
 
@@ -121,7 +123,8 @@ func (s *Shard) executeFreezeRequest(kind freezeJobType, items []freezeItem) (is
 		case !s.slots.Contains(item.getSlot()):
 			isConfirmed = false
 		case kind == jobCancelOrders:
-			s.decider.CloseOrder(item.commodity, item.id)
+			s.market.CloseOrder(item.commodity, item.id, &s.scratch.effects)
+			s.recordBookChange(bookChangeClose, nil, int64(item.commodity), int64(item.id))
 		case s.economy.IsFrozen(item.id):
 			s.freezeJobs.startJob(getCancellationKey(item.id))
 			isConfirmed = false
@@ -135,7 +138,8 @@ func (s *Shard) executeFreezeRequest(kind freezeJobType, items []freezeItem) (is
 
 func (s *Shard) completeFreezeJob(key freezeJobKey, job *freezeJob) {
 	if key.kind == jobCheckBook {
-		s.decider.MarkChecked(uint32(key.subject))
+		s.market.MarkChecked(uint32(key.subject))
+		s.recordBookChange(bookChangeCheck, nil, int64(key.subject))
 	}
 	for _, held := range job.responses {
 		response := s.beginResponse(held.timestamp)

@@ -43,9 +43,6 @@ func (s *Shard) handOff(f *fragment) {
 		message = s.beginMessage(messageHandoff, f.id, s.clock.Value())
 	}
 	s.sendHandoff(f, append(codec.AppendInt(message, header), f.encoded...))
-	if c.Type == command.TypeRead && !c.UsesBook() {
-		s.noteHandedOffRead(f)
-	}
 }
 
 func (s *Shard) sendHandoff(f *fragment, message []byte) {

@@ -27,7 +27,7 @@ const (
 type Lookahead struct {
 	shard  *Shard
 	inputs []input
-	// The inputs before nextIndex are applied or skipped, and those before windowEnd are prefetched.
+	// The inputs before nextIndex are applied or skipped, and those before windowEnd are warm.
 	nextIndex, windowEnd int
 	// decoded is the fragment of the input that is being applied, until decodeFragment takes it.
 	decoded *fragment
@@ -213,7 +213,7 @@ func (l *Lookahead) addCommand(c *command.Command) {
 
 // PrefetchCommands starts to load the local accounts and books of commands.
 func (l *Lookahead) PrefetchCommands(commands []*command.Command) {
-	l.shard.decider.Prefetch(commands)
+	l.shard.market.Prefetch(commands)
 	l.shard.economy.Prefetch(commands)
 }
 

@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
-	"github.com/dovetailforge/meridian/internal/ledger/command"
 )
 
 func TestVoteOfCancelledAttemptDoesNotCountForRetry(t *testing.T) {
@@ -17,7 +16,7 @@ func TestVoteOfCancelledAttemptDoesNotCountForRetry(t *testing.T) {
 	c.deliver(1, 2) // The payer's shard votes yes; the vote stays undelivered.
 	coordinator := c.shards[1]
 	coordinator.applyEntry(func() {
-		coordinator.refuseFragment(coordinator.attempts.Get(getRequestKey(c.compile(request))), command.NewUnavailableError("timeout"))
+		coordinator.refuseFragment(coordinator.attempts.Get(getRequestKey(c.compile(request))), newUnavailableError("timeout"))
 	})
 	c.requireCode(first, meridianv1.Code_CODE_UNAVAILABLE)
 	c.deliver(1, 2)

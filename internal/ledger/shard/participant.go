@@ -18,7 +18,7 @@ func readPrepareHeader(reader *codec.Reader) (isSole bool, lastSlot command.Slot
 func (s *Shard) handlePrepare(kind messageType, transactionID uint64, reader *codec.Reader) {
 	isSole, lastSlot := readPrepareHeader(reader)
 	if lastSlot != s.slots.Last || s.split != nil {
-		s.sendRefusal(transactionID, command.NewUnavailableError("shard %d is splitting, or was split after the transaction was routed", s.id))
+		s.sendRefusal(transactionID, newUnavailableError("shard %d is splitting, or was split after the transaction was routed", s.id))
 		return
 	}
 	f, err := s.decodeFragment(reader.Rest())

@@ -6,12 +6,12 @@ type Progress struct {
 	SessionCount int
 	// ExpiredSessionCount counts the expiries in the entries that this replica has executed since it was opened.
 	ExpiredSessionCount uint64
-	// OldestPayableSequence and LastSequence are the results of the decider's GetPayableSequences.
+	// OldestPayableSequence and LastSequence are the results of market.Market.GetPayableSequences.
 	OldestPayableSequence, LastSequence uint64
 }
 
 // GetProgress takes one step for each shard of the cluster.
 func (s *Shard) GetProgress() Progress {
-	oldest, last := s.decider.GetPayableSequences()
+	oldest, last := s.market.GetPayableSequences()
 	return Progress{SessionCount: len(s.sessions.byLocation), ExpiredSessionCount: s.expiredSessionCount, OldestPayableSequence: oldest, LastSequence: last}
 }

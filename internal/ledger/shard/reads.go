@@ -15,19 +15,13 @@ func (s *Shard) TryRead(c *command.Command, response *meridianv1.Response) bool 
 	result := &s.scratch.readResult
 	result.Accounts, result.Book = result.Accounts[:0], nil
 	if c.UsesBook() {
-		s.decider.Read(c, &s.scratch.instantBookView)
+		s.market.Read(c, &s.scratch.instantBookView)
 		result.Book = &s.scratch.instantBookView
 	} else if !s.economy.TryRead(c, result) {
 		return false
 	}
 	response.Timestamp, response.Read = s.clock.Value(), result
 	return true
-}
-
-// MustLogRead reports whether c reads a book that has an expired order at the shard's clock or at wallTime.
-// ApplyCommand closes such orders before it reads, which TryRead cannot.
-func (s *Shard) MustLogRead(c *command.Command, wallTime int64) bool {
-	return s.decider.MustLogRead(c, max(s.clock.Value(), wallTime))
 }
 
 // HasReservations reports whether an undecided transaction may change account.

@@ -62,7 +62,6 @@ func (s *Shard) beginCoordinatorRecord(c *command.Command, transactionID uint64,
 
 // recordEffects stores the effects in scratch, if there are any, as this shard's part of a transaction.
 func (s *Shard) recordEffects(c *command.Command, transactionID uint64, timestamp int64) {
-	s.notifyHolders(c, transactionID, timestamp)
 	if effects := s.scratch.effects.Effects(); len(effects) > 0 {
 		record := s.beginRecord(c, transactionID, timestamp)
 		record.Effects = effects

@@ -16,7 +16,7 @@ func (s *Shard) answerDuplicate(c *command.Command, waiter Waiter) bool {
 			s.joinAttempt(attempt, waiter)
 		} else {
 			// The attempt may end with no result, so the conflict is not yet permanent.
-			s.respondWithError(waiter, 0, command.NewUnavailableError("request_id %x has a pending attempt with another body", c.RequestID))
+			s.respondWithError(waiter, 0, newUnavailableError("request_id %x has a pending attempt with another body", c.RequestID))
 		}
 		return true
 	}
@@ -29,42 +29,16 @@ func (s *Shard) answerDuplicate(c *command.Command, waiter Waiter) bool {
 
 // findStoredResult returns the record that answers c, or nil if c must be executed.
 func (s *Shard) findStoredResult(c *command.Command) *meridianv1.TransactionRecord {
-	records := s.history.FindRequest(c.Actor, c.RequestID)
-	if len(records) == 0 {
-		return nil
-	}
-	if s.entryVersion < command.EntryVersion3 {
-		return matchRecord(c, records[0])
-	}
-	return matchRecord(c, selectRecord(c, records))
+	return matchRecord(c, s.history.FindRequest(c.Actor, c.RequestID))
 }
 
-// MakeStoredResponse returns the response to the action or the ResolveRequest c, given the records of
-// its request ID, the latest first. It returns nil if c must be executed.
-func MakeStoredResponse(c *command.Command, records []*meridianv1.TransactionRecord) *meridianv1.Response {
-	record := matchRecord(c, selectRecord(c, records))
-	if record == nil {
+// MakeStoredResponse returns the response to the action or the ResolveRequest c, given the latest record of
+// its request ID, which may be nil. It returns nil if c must be executed.
+func MakeStoredResponse(c *command.Command, record *meridianv1.TransactionRecord) *meridianv1.Response {
+	if record = matchRecord(c, record); record == nil {
 		return nil
 	}
 	return &meridianv1.Response{Timestamp: record.Timestamp, Action: record.Result, Error: record.Error}
-}
-
-// selectRecord returns the one of a request ID's records, the latest first, that concerns c, or nil. A session's
-// record is always the earliest of its ID, and does not use the ID up for the callers without a session.
-func selectRecord(c *command.Command, records []*meridianv1.TransactionRecord) *meridianv1.TransactionRecord {
-	if len(records) == 0 {
-		return nil
-	}
-	earliest := records[len(records)-1]
-	switch {
-	case !command.IsSessionRecord(earliest):
-		return records[0]
-	case c.IsSessionRequest() || c.Type.IsAction() && c.Fingerprint == earliest.Fingerprint:
-		return earliest
-	case len(records) > 1 || c.Type == command.TypeResolve && !c.IsWithoutSession:
-		return records[0]
-	}
-	return nil
 }
 
 // matchRecord returns record if it answers c, and nil if it does not apply to c. If it is of another
@@ -101,17 +75,13 @@ func appendWaiter(waiters []Waiter, waiter Waiter) []Waiter {
 // resolveRequest responds with the request's result, or else closes its ID. A pending attempt is
 // cancelled, unless another shard has the decision or the closure does not apply to it.
 func (s *Shard) resolveRequest(c *command.Command, waiter Waiter) {
-	attempt, closure, stored := s.attempts.Get(getRequestKey(c)), c.MakeClosure(), s.findStoredResult(c)
-	switch {
-	case stored != nil && (attempt == nil || c.IsSessionRequest() && command.IsSessionRecord(stored)):
-		s.respondWithRecord(waiter, stored)
-		return
-	case attempt == nil:
-	case c.IsWithoutSession && attempt.command.IsSessionRequest():
-		s.respondWithError(waiter, 0, command.NewUnavailableError("request_id %x has a pending attempt with a session", c.RequestID))
-		return
-	case attempt.handedOff || attempt.command.IsExemptFrom(closure):
+	attempt, closure := s.attempts.Get(getRequestKey(c)), c.MakeClosure()
+	if attempt != nil && (attempt.handedOff || attempt.command.IsExemptFrom(closure)) {
 		s.joinAttempt(attempt, waiter)
+		return
+	}
+	if stored := s.findStoredResult(c); stored != nil {
+		s.respondWithRecord(waiter, stored)
 		return
 	}
 	closed := newError(meridianv1.Code_CODE_REQUEST_CLOSED, "request_id %x of actor %d was closed by ResolveRequest", c.RequestID, c.Actor)

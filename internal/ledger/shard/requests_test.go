@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
-	"github.com/dovetailforge/meridian/internal/ledger/command"
 )
 
 func TestCopyOfPendingRequestJoinsItsAttempt(t *testing.T) {
@@ -92,42 +91,4 @@ func TestResolveWithoutCredentialStoresNoClosure(t *testing.T) {
 	if closure := c.requireCode(c.submit(request), meridianv1.Code_CODE_REQUEST_CLOSED).Error.Closure; closure != nil {
 		t.Errorf("closure %v, expected none, as in a replay of the first release's entries", closure)
 	}
-}
-
-// checkOutUnderID commits an instance's checkout of request's actor under request's ID, and returns it with its result.
-func (c *testCluster) checkOutUnderID(request *meridianv1.Request) (*meridianv1.Request, *meridianv1.ActionResult) {
-	checkout := c.newCheckout(request.GetAction().Actor, c.openSessions(1, func() uint32 { return 60_000 })[0], 0)
-	checkout.GetAction().RequestId = request.GetAction().RequestId
-	return checkout, c.execute(checkout).Action
-}
-
-func TestResolveOfInstanceIgnoresPendingAttemptUnderItsUsedID(t *testing.T) {
-	c := newOrderedTestCluster(t)
-	payer, payee := c.newAccount(1, 10), c.newAccount(2, 0)
-	request := c.newTransaction(payer, burnMoney(payer, 3), mintMoney(payee, 3))
-	checkout, expected := c.checkOutUnderID(request)
-	pending := c.submit(request)
-	c.requirePending(pending)
-	if result := c.requireCode(c.submitResolve(request, meridianv1.Role_ROLE_INSTANCE), meridianv1.Code_CODE_OK).Action; !result.EqualVT(expected) {
-		t.Errorf("result %v, expected %v", result, expected)
-	}
-	c.requireCode(c.submitResolve(request, meridianv1.Role_ROLE_SERVICE), meridianv1.Code_CODE_REQUEST_CLOSED)
-	c.deliverAmong()
-	c.requireCode(pending, meridianv1.Code_CODE_REQUEST_CLOSED)
-	if result := c.execute(checkout).Action; !result.EqualVT(expected) {
-		t.Errorf("result %v, expected %v", result, expected)
-	}
-	c.requireBalance(payee, 0)
-}
-
-func TestEntryOfVersion2ConflictsWithResultOfSession(t *testing.T) {
-	c := newTestCluster(t)
-	c.entryVersion = command.EntryVersion2
-	account := c.newAccount(1, 0)
-	request := c.newTransaction(account, mintMoney(account, 3))
-	c.checkOutUnderID(request)
-	c.requireCode(c.submit(request), meridianv1.Code_CODE_REQUEST_ID_CONFLICT)
-	c.entryVersion = command.EntryVersion3
-	c.execute(request)
-	c.requireBalance(account, 3)
 }

@@ -4,17 +4,23 @@ import (
 	"fmt"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
-	"github.com/dovetailforge/meridian/internal/ledger/command"
 )
 
 // The delays after which a caller should retry, in milliseconds.
 const (
-	overloadedRetryMs = 50
-	silentRetryMs     = 100
+	unavailableRetryMs = 10
+	overloadedRetryMs  = 50
+	silentRetryMs      = 100
 )
 
 func newError(code meridianv1.Code, format string, arguments ...any) *meridianv1.Error {
 	return &meridianv1.Error{Code: code, Message: fmt.Sprintf(format, arguments...)}
+}
+
+func newUnavailableError(format string, arguments ...any) *meridianv1.Error {
+	refusal := newError(meridianv1.Code_CODE_UNAVAILABLE, format, arguments...)
+	refusal.RetryAfterMs = unavailableRetryMs
+	return refusal
 }
 
 func newOverloadedError(format string, arguments ...any) *meridianv1.Error {
@@ -71,7 +77,7 @@ func (s *Shard) respondToAll(f *fragment, response *meridianv1.Response) {
 	s.respond(f.waiter, response)
 	if len(f.joiners) > 0 && isFenced(response.Error.GetCode()) {
 		// A joiner may name another lease, about which this attempt says nothing.
-		response.Error = command.NewUnavailableError("the attempt of request_id %x that this copy joined was fenced", f.command.RequestID)
+		response.Error = newUnavailableError("the attempt of request_id %x that this copy joined was fenced", f.command.RequestID)
 	}
 	for _, joiner := range f.joiners {
 		s.respond(joiner, response)

@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"cmp"
 	"container/heap"
 	"maps"
 	"math"
@@ -16,8 +15,6 @@ import (
 type sessionTable struct {
 	byLocation map[uint64]*session
 	byDueTime  sessionHeap
-	// ordered is the last result of listSessions, and added has the later sessions. Both may have removed ones.
-	ordered, added []*session
 	// postponed has the locations of the sessions that would have expired without their grace period.
 	postponed map[uint64]struct{}
 	// awaited has the locations of the sessions that may have waiters.
@@ -62,38 +59,6 @@ func newSessionTable() sessionTable {
 
 func (t *sessionTable) listLocations() []uint64 { return slices.Sorted(maps.Keys(t.byLocation)) }
 
-// removedHeapIndex is the session.heapIndex of a session that the table no longer has.
-const removedHeapIndex = -1
-
-// listSessions returns all sessions, by location. It sorts only those that were added since the previous call.
-func (t *sessionTable) listSessions() []*session {
-	slices.SortFunc(t.added, func(first, second *session) int { return cmp.Compare(first.location, second.location) })
-	merged := make([]*session, 0, len(t.byLocation))
-	for len(t.ordered)+len(t.added) > 0 {
-		source := &t.ordered
-		if len(t.ordered) == 0 || len(t.added) > 0 && t.added[0].location < t.ordered[0].location {
-			source = &t.added
-		}
-		if state := (*source)[0]; state.heapIndex != removedHeapIndex {
-			merged = append(merged, state)
-		}
-		*source = (*source)[1:]
-	}
-	t.ordered, t.added = merged, nil
-	return merged
-}
-
-// findSessions returns the sessions of locations. One that the table does not have has the incarnation 0.
-func (t *sessionTable) findSessions(locations []uint64) []*session {
-	sessions := make([]*session, len(locations))
-	for index, location := range locations {
-		if sessions[index] = t.byLocation[location]; sessions[index] == nil {
-			sessions[index] = &session{location: location}
-		}
-	}
-	return sessions
-}
-
 // getOrAdd returns the state of location. The caller passes it to update.
 func (t *sessionTable) getOrAdd(location uint64) *session {
 	state := t.byLocation[location]
@@ -102,7 +67,6 @@ func (t *sessionTable) getOrAdd(location uint64) *session {
 		t.byLocation[location] = state
 		t.counts[state.phase]++
 		heap.Push(&t.byDueTime, state)
-		t.added = append(t.added, state)
 	}
 	return state
 }
@@ -111,7 +75,6 @@ func (t *sessionTable) remove(location uint64) {
 	if state := t.byLocation[location]; state != nil {
 		heap.Remove(&t.byDueTime, state.heapIndex)
 		t.counts[state.phase]--
-		state.heapIndex = removedHeapIndex
 		delete(t.byLocation, location)
 		t.recordChange(location)
 	}
@@ -178,12 +141,15 @@ func (t *sessionTable) resetChanges(isRecording bool) {
 	}
 }
 
-func appendSessions(buffer []byte, sessions []*session) []byte {
-	const typicalSessionBytes = 24
-	buffer = slices.Grow(buffer, len(sessions)*typicalSessionBytes)
-	buffer = codec.AppendUint(buffer, uint64(len(sessions)))
-	for _, state := range sessions {
-		buffer = codec.AppendUints(buffer, state.location, state.opened, state.revoked, state.timeoutMs, state.expiryMs,
+// append appends the sessions of locations. One that the table does not have is encoded with the incarnation 0.
+func (t *sessionTable) append(buffer []byte, locations []uint64) []byte {
+	buffer = codec.AppendUint(buffer, uint64(len(locations)))
+	for _, location := range locations {
+		state := t.byLocation[location]
+		if state == nil {
+			state = &session{}
+		}
+		buffer = appendUints(buffer, location, state.opened, state.revoked, state.timeoutMs, state.expiryMs,
 			state.confirmationDeadlineMs, uint64(len(state.unconfirmed)))
 		for _, shard := range state.unconfirmed {
 			buffer = codec.AppendUint(buffer, uint64(shard))
@@ -192,7 +158,7 @@ func appendSessions(buffer []byte, sessions []*session) []byte {
 	return buffer
 }
 
-// read applies what appendSessions wrote. An elapsedMs that is too low only makes the next tick examine more sessions.
+// read applies what append wrote. An elapsedMs that is too low only makes the next tick examine more sessions.
 func (t *sessionTable) read(reader *codec.Reader, elapsedMs uint64) {
 	for range reader.Count() {
 		state := t.getOrAdd(reader.Uint())

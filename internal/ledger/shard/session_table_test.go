@@ -2,7 +2,6 @@ package shard
 
 import (
 	"math/rand/v2"
-	"slices"
 	"testing"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
@@ -83,51 +82,4 @@ func TestSessionsWhoseFencesAreNotResidentStayOpenUntilRevoked(t *testing.T) {
 		}
 	}
 	c.execute(c.newCheckout(c.newAccount(2, 0), &meridianv1.Session{Location: locationCount, Incarnation: 1}, 0))
-}
-
-func TestFencesCountTowardTheMemoryThatStartsACheckpoint(t *testing.T) {
-	const locationCount, minFenceBytes = 1000, 64
-	s := newTestCluster(t).shards[2]
-	s.saveCheckpoint()
-	for location := range uint64(locationCount) {
-		s.economy.FenceSessions(location+1, 1, 0)
-	}
-	if residentBytes, dirtyBytes, _ := s.GetMemoryUsage(); dirtyBytes < locationCount*minFenceBytes || residentBytes < dirtyBytes {
-		t.Errorf("%d resident and %d dirty bytes, expected at least %d for each of %d fences", residentBytes, dirtyBytes, minFenceBytes, locationCount)
-	}
-}
-
-func TestEvictionOfManyFencesTakesSeveralSteps(t *testing.T) {
-	const locationCount, maxFinalCount, maxStepCount = 200_000, 1 << 15, 20
-	s := newTestCluster(t).shards[2]
-	for location := range uint64(locationCount) {
-		s.economy.FenceSessions(location+1, 1, 0)
-	}
-	s.saveCheckpoint()
-	firstCount := s.economy.Usage().LocationCount
-	for range maxStepCount {
-		s.economy.Trim()
-	}
-	if finalCount := s.economy.Usage().LocationCount; firstCount < locationCount/2 || finalCount > maxFinalCount {
-		t.Errorf("%d and then %d resident fences, expected at least %d and at most %d", firstCount, finalCount, locationCount/2, maxFinalCount)
-	}
-	if openCount := len(s.economy.ListOpenSessions()); openCount != locationCount {
-		t.Errorf("%d open sessions, expected %d", openCount, locationCount)
-	}
-}
-
-func TestListSessionsFollowsAdditionsAndRemovals(t *testing.T) {
-	table, random := newSessionTable(), rand.New(rand.NewPCG(1, 2))
-	for round := range 200 {
-		for range random.IntN(40) {
-			if location := random.Uint64N(30); random.IntN(2) == 0 {
-				table.getOrAdd(location)
-			} else {
-				table.remove(location)
-			}
-		}
-		if listed, expected := table.listSessions(), table.findSessions(table.listLocations()); !slices.Equal(listed, expected) {
-			t.Fatalf("round %d: listSessions returned %v, expected %v", round, listed, expected)
-		}
-	}
 }

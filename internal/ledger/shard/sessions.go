@@ -61,7 +61,7 @@ func newRevokedError(location, incarnation uint64) *meridianv1.Error {
 func (s *Shard) openSession(c *command.Command, waiter Waiter) {
 	location, state := c.Actor, s.findSession(c.Actor)
 	if s.attempts.Get(getRequestKey(c)) != nil {
-		s.respondWithError(waiter, 0, command.NewUnavailableError("request_id %x has a pending attempt with another body", c.RequestID))
+		s.respondWithError(waiter, 0, newUnavailableError("request_id %x has a pending attempt with another body", c.RequestID))
 		return
 	}
 	if record := s.findStoredResult(c); record != nil {
@@ -139,7 +139,7 @@ func (s *Shard) closeSession(c *command.Command, waiter Waiter) {
 func (s *Shard) revokeSession(location uint64, state *session) {
 	state.revoked = state.opened
 	for _, waiter := range state.waiters {
-		s.respondWithError(waiter, 0, command.NewUnavailableError("the session of location %d changed while it was being confirmed", location))
+		s.respondWithError(waiter, 0, newUnavailableError("the session of location %d changed while it was being confirmed", location))
 	}
 	state.waiters = nil
 }

@@ -11,7 +11,7 @@ const backlogOperationCount = 128
 
 // startSettlements starts a settlement to each shard that is owed payables.
 func (s *Shard) startSettlements() {
-	s.scratch.shards = s.decider.AppendDestinations(s.scratch.shards[:0])
+	s.scratch.shards = s.market.AppendDestinations(s.scratch.shards[:0])
 	s.settleAgain = append(s.settleAgain, s.scratch.shards...)
 }
 
@@ -28,11 +28,11 @@ func (s *Shard) continueSettlements() {
 // flight for each destination, because a second would deliver the same payables again.
 func (s *Shard) startSettlement(destination command.ShardID) {
 	s.awaitsSettlements = s.awaitsSettlements && len(s.settling) > 0
-	if _, inFlight := s.settling[destination]; inFlight || s.awaitsSettlements || !s.decider.HasPayables(destination) || s.checkPeer(destination) != nil {
+	if _, inFlight := s.settling[destination]; inFlight || s.awaitsSettlements || !s.market.HasPayables(destination) || s.checkPeer(destination) != nil {
 		return
 	}
 	f := s.allocateFragment()
-	s.decider.BuildSettlement(destination, &f.command)
+	s.market.BuildSettlement(destination, &f.command)
 	f.encoded, f.settlementShard = f.command.Append(nil), destination
 	s.settling[destination] = struct{}{}
 	s.startTransaction(f)
@@ -42,7 +42,8 @@ func (s *Shard) startSettlement(destination command.ShardID) {
 func (s *Shard) commitSettlement(f *fragment, votes [][]byte, timestamp int64) {
 	c := &f.command
 	s.scratch.amounts = economy.AcceptedMoney(c, f.plan, votes, s.scratch.amounts[:0])
-	s.decider.CommitSettlement(c, f.encoded, s.scratch.amounts)
+	s.market.CommitSettlement(c, s.scratch.amounts, &s.scratch.effects)
+	s.recordBookChange(bookChangeSettle, f.encoded, s.scratch.amounts...)
 	s.release(f)
 	s.economy.Commit(c, f.plan, votes, nil, &s.scratch.effects)
 	s.recordEffects(c, f.id, timestamp)

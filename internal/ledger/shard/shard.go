@@ -1,28 +1,27 @@
-// Package shard is the deterministic state machine of one shard. It composes the economy, the decider
-// (the market), the ordering queues and the channels, and does no I/O of its own.
+// Package shard is the deterministic state machine of one shard. It composes the economy, the market,
+// the ordering queues and the channels, and does no I/O of its own.
 package shard
 
 import (
 	"cmp"
 	"errors"
 	"fmt"
-	"slices"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/base/memory/freelist"
 	"github.com/dovetailforge/meridian/internal/base/memory/hashtable"
 	"github.com/dovetailforge/meridian/internal/base/platform"
-	"github.com/dovetailforge/meridian/internal/base/protocol"
 	"github.com/dovetailforge/meridian/internal/ledger/channel"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 	"github.com/dovetailforge/meridian/internal/ledger/command/effect"
 	"github.com/dovetailforge/meridian/internal/ledger/economy"
+	"github.com/dovetailforge/meridian/internal/ledger/market"
 	"github.com/dovetailforge/meridian/internal/ledger/ordering"
 	"github.com/dovetailforge/meridian/internal/ledger/rows"
 )
 
-// EntryVersion is the newest format version of log entries.
-const EntryVersion byte = protocol.Version
+// EntryVersion is the format version of new log entries.
+const EntryVersion = command.EntryVersion3
 
 // Waiter identifies, on the leader, a caller that awaits a response. It is 0 on the followers, and
 // never affects the replicated state.
@@ -32,8 +31,8 @@ type Waiter uint64
 type History interface {
 	// Append copies record.
 	Append(record *meridianv1.TransactionRecord)
-	// FindRequest returns the records that hold a result of a request ID, the latest first.
-	FindRequest(actor uint64, id command.RequestID) []*meridianv1.TransactionRecord
+	// FindRequest returns the record that holds the result of a request, or nil.
+	FindRequest(actor uint64, id command.RequestID) *meridianv1.TransactionRecord
 	// PrefetchRequest and PrefetchTail start to load what FindRequest and the next recordCount appends use into the CPU cache.
 	PrefetchRequest(actor uint64, id command.RequestID)
 	PrefetchTail(recordCount int)
@@ -97,7 +96,7 @@ type Shard struct {
 	slots    command.SlotRange
 	slotMap  *command.SlotMap
 	economy  *economy.Economy
-	decider  decider
+	market   *market.Market
 	channels *channel.Set
 	queues   *ordering.Queues[*fragment]
 	history  History
@@ -121,8 +120,6 @@ type Shard struct {
 	attempts   hashtable.Table[requestKey, *fragment]
 	reserved   fragmentList
 	readBudget readBudget
-	// entryReads holds the last reads of accounts that the present entry has handed off.
-	entryReads []*fragment
 	// blockedAccounts maps an account to the silent shard that one of its reservations waits for.
 	blockedAccounts map[uint64]command.ShardID
 	// expiredSessionCount is for metrics, and is not replicated state.
@@ -139,12 +136,13 @@ type Shard struct {
 	fences            []pendingFence
 	freezeJobs        freezeJobs
 	partialMessages   partialMessages
+	// entryExpiryCount counts the expired orders that the commands of the present entry have closed.
+	entryExpiryCount int
 
 	// economyWritten is true once the checkpoint in progress holds all of the economy.
 	economyWritten bool
 	counters       Counters
 	delta          deltaRecorder
-	notifier       notifier
 	suspended      suspendedState
 	freeFragments  freelist.List[fragment]
 	freePlans      freelist.List[economy.Plan]
@@ -209,11 +207,11 @@ func Open(config Config) (*Shard, error) {
 	if err != nil {
 		return nil, fmt.Errorf("shard %d: open the economy: %w", s.id, err)
 	}
-	if err := s.openDecider(config.Rows); err != nil {
-		return nil, fmt.Errorf("shard %d: %w", s.id, err)
+	if s.market, err = market.Open(market.Config{Rows: config.Rows, Slots: s.slots}); err != nil {
+		return nil, fmt.Errorf("shard %d: open the market: %w", s.id, err)
 	}
 	s.SetMemoryLimit(config.MemoryLimitBytes)
-	s.propagateNotifying()
+	s.market.SetSlotMap(s.slotMap)
 	if s.split != nil && s.split.Child == s.id {
 		s.becomeChild()
 	}
@@ -227,10 +225,11 @@ func Open(config Config) (*Shard, error) {
 func (s *Shard) BeginEntry(version byte, wallTime int64) {
 	s.entryVersion = version
 	s.economy.SetEntryVersion(version)
+	s.market.SetEntryVersion(version)
 	s.clock.SetWallTime(wallTime)
 	s.readBudget.entryBytes = 0
 	s.prefetchFreePlans()
-	s.decider.BeginEntry(version)
+	s.expireOrders()
 }
 
 // ApplyCommand executes an encoded command, which must stay unchanged afterwards.
@@ -304,13 +303,12 @@ func (s *Shard) AdvanceClock(timestamp int64) { s.clock.Observe(max(timestamp, s
 // EndEntry finishes a log entry.
 func (s *Shard) EndEntry() {
 	s.lookahead.reset()
-	s.entryReads = slices.Delete(s.entryReads, 0, len(s.entryReads))
 	s.continueFreezeJobs()
 	s.continueSettlements()
 	s.completeFences()
 	s.continueSplit()
 	s.economy.Trim()
-	s.decider.Trim()
+	s.market.Trim()
 }
 
 // Channels returns the shard's channels, for the leader's transmitter.
@@ -331,17 +329,15 @@ func (s *Shard) PendingCount() int { return s.fragments.Len() + s.suspended.pend
 // SetMemoryLimit sets the size above which unchanged accounts and books are evicted. The books may
 // take up to half of it, and the accounts get what the books leave.
 func (s *Shard) SetMemoryLimit(limitBytes int64) {
-	s.decider.SetMemoryLimit(limitBytes / 2)
-	deciderBytes, _ := s.decider.GetMemoryUsage()
-	s.economy.SetMemoryLimit(limitBytes - min(deciderBytes, limitBytes/2))
+	s.market.SetMemoryLimit(limitBytes / 2)
+	s.economy.SetMemoryLimit(limitBytes - min(s.market.Usage().ResidentBytes, limitBytes/2))
 }
 
 // GetMemoryUsage returns the size of the resident state, of the part that has changed since the last
 // checkpoint began, and of the part that the checkpoint in progress keeps from being evicted.
 func (s *Shard) GetMemoryUsage() (residentBytes, dirtyBytes, checkpointBytes int64) {
-	accounts := s.economy.Usage()
-	residentBytes, dirtyBytes = s.decider.GetMemoryUsage()
-	return accounts.ResidentBytes + residentBytes, accounts.DirtyBytes + dirtyBytes, accounts.CheckpointBytes
+	accounts, books := s.economy.Usage(), s.market.Usage()
+	return accounts.ResidentBytes + books.ResidentBytes, accounts.DirtyBytes + books.DirtyBytes, accounts.CheckpointBytes
 }
 
 const shardIDBits = 16

@@ -31,7 +31,7 @@ type Split struct {
 
 // Append appends the encoding of the split, which ApplySplit takes, to buffer.
 func (split *Split) Append(buffer []byte) []byte {
-	buffer = codec.AppendUints(split.SlotMap.Append(buffer), uint64(split.Child), split.deadlineMs)
+	buffer = appendUints(split.SlotMap.Append(buffer), uint64(split.Child), split.deadlineMs)
 	return codec.AppendBytes(codec.AppendBool(buffer, split.isTaken), split.Metadata)
 }
 
@@ -105,8 +105,8 @@ func (s *Shard) GetTakenSplit() *Split {
 func (s *Shard) FinishSplit() {
 	s.split = nil
 	s.economy.SetSlots(s.slots)
-	s.decider.SetSlots(s.slots)
-	s.decider.SetSlotMap(s.slotMap)
+	s.market.SetSlots(s.slots)
+	s.market.SetSlotMap(s.slotMap)
 	s.freezeJobs.dropForeignJobs(s.slots)
 	s.dropForeignSessions()
 }
@@ -141,7 +141,7 @@ func (s *Shard) adoptSlotMap(slotMap *command.SlotMap) {
 		return
 	}
 	s.slotMap, s.awaitsSettlements = slotMap, len(s.settling) > 0
-	s.decider.SetSlotMap(slotMap)
+	s.market.SetSlotMap(slotMap)
 	// A new shard has missed any fence that its parent got after the split. The parent sent this map
 	// before it confirmed such a fence, so nobody has been told yet that every shard has confirmed.
 	for _, shardRange := range slotMap.Ranges {

@@ -26,10 +26,8 @@ const (
 // ApplyTick adds elapsedMs of the leader's monotonic time, and acts on what has timed out.
 func (s *Shard) ApplyTick(elapsedMs uint64) {
 	if (s.elapsedMs+elapsedMs)/payableRetryIntervalMs != s.elapsedMs/payableRetryIntervalMs {
-		s.decider.RetryPayables()
-	}
-	if s.notifier.isEnabled {
-		s.AdvanceClock(0) // The resume timestamps of all subscriptions would otherwise stop at an idle shard's clock.
+		s.market.RetryPayables()
+		s.recordBookChange(bookChangeRetry, nil)
 	}
 	s.elapsedMs += elapsedMs
 	s.channels.AdvanceTime(elapsedMs)
@@ -49,7 +47,7 @@ func (s *Shard) ApplyTick(elapsedMs uint64) {
 
 // IsBusy reports whether the shard waits for something, so that it needs frequent ticks.
 func (s *Shard) IsBusy() bool {
-	s.scratch.shards = s.decider.AppendDestinations(s.scratch.shards[:0])
+	s.scratch.shards = s.market.AppendDestinations(s.scratch.shards[:0])
 	return s.fragments.Len() > 0 || s.split != nil || len(s.scratch.shards) > 0 || s.channels.HasUnacknowledged() ||
 		len(s.freezeJobs.byKey) > 0
 }
@@ -63,7 +61,7 @@ func (s *Shard) checkOldFragment(f *fragment) {
 			refusal = s.findSilentHolder(f)
 		}
 		if refusal == nil && s.elapsedMs-f.startMs >= attemptTimeoutMs {
-			refusal = command.NewUnavailableError("transaction %d was undecided on shard %d after %d ms", f.id, s.id, attemptTimeoutMs)
+			refusal = newUnavailableError("transaction %d was undecided on shard %d after %d ms", f.id, s.id, attemptTimeoutMs)
 		}
 		if refusal != nil {
 			s.refuseFragment(f, refusal)
@@ -104,7 +102,7 @@ func (s *Shard) checkPeers(f *fragment) *meridianv1.Error { return s.findInPeers
 
 func (s *Shard) checkPeer(shard command.ShardID) *meridianv1.Error {
 	if s.split != nil {
-		return command.NewUnavailableError("shard %d is splitting", s.id)
+		return newUnavailableError("shard %d is splitting", s.id)
 	}
 	if refusal := s.checkSilence(shard); refusal != nil {
 		return refusal

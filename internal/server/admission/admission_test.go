@@ -191,13 +191,12 @@ func TestQueuedRequestsExpire(t *testing.T) {
 }
 
 func TestConnectionsTakeTurnsOfOneQuantum(t *testing.T) {
-	const turnCount = QuantumBytes / testCostBytes
+	const turnCount = quantumBytes / testCostBytes
 	node := newTestNode(t, Budgets{})
 	connections, blocker := []*Connection{node.connect(1), node.connect(1)}, node.connect(2)
 	ticket := node.expectDecision(blocker, &Request{CostBytes: 2 * minLimitBytesPerProcessor, Class: routing.ClassInteractive}, DecisionStart)
 	for _, connection := range connections {
-		for index := range 2 * turnCount {
-			node.now = time.Duration(index/turnCount) * turnInterval
+		for range 2 * turnCount {
 			node.expectDecision(connection, newRequest(0), DecisionQueue)
 		}
 	}
@@ -211,39 +210,6 @@ func TestConnectionsTakeTurnsOfOneQuantum(t *testing.T) {
 		}
 		for _, started := range due {
 			cancelAll(expected, []Ticket{started.Ticket})
-		}
-	}
-}
-
-func TestTurnLastsForTheRequestsOfOneInterval(t *testing.T) {
-	node := newTestNode(t, Budgets{})
-	busy, other := node.connect(1), node.connect(1)
-	batch := &Request{Timeout: time.Minute, CostBytes: QuantumBytes, BatchLength: 16, Class: routing.ClassInteractive}
-	for _, arrivalTime := range []time.Duration{0, 0, turnInterval - 1, turnInterval} {
-		busy.QueueBatch(batch, nil, arrivalTime)
-	}
-	other.QueueBatch(batch, nil, 0)
-	for index, expected := range []*Connection{busy, busy, busy, other, busy} {
-		if due := node.TakeDueRequests(nil, 1); len(due) != 1 || due[0].Connection != expected {
-			t.Fatalf("start %d is %+v, expected a batch of connection %p", index, due, expected)
-		}
-	}
-}
-
-func TestRequestOfStartedBatchWaitsOnlyForItsKeyOrMemory(t *testing.T) {
-	const saturatedKey, popularKey = 34, 35
-	node := newTestNode(t, Budgets{})
-	connection, large := node.connect(1), newRequest(0)
-	node.startAll(node.connect(1), newRequest(saturatedKey))
-	node.expectDecision(node.connect(2), &Request{CostBytes: minLimitBytesPerProcessor, Class: routing.ClassInteractive}, DecisionStart)
-	node.connect(3).SetOutput(int(DefaultBudgets[PoolResponses]))
-	large.MaxResponseBytes = 1 << 20
-	for index, test := range []struct {
-		request  *Request
-		expected Decision
-	}{{newRequest(popularKey), DecisionStart}, {newRequest(popularKey), DecisionStart}, {newRequest(saturatedKey), DecisionQueue}, {large, DecisionQueue}} {
-		if _, decision := connection.AdmitDequeuedRequest(test.request, nil, node.now); decision != test.expected {
-			t.Errorf("request %d: decision %d, expected %d", index, decision, test.expected)
 		}
 	}
 }

@@ -11,10 +11,6 @@ const (
 	// Beyond the limit, a request may still start within a reserve. Its credential, its connection and its key each
 	// contribute 1/reserveDivisor of what they hold less than the limit. So whoever holds the least starts first.
 	reserveDivisor, scopeCount = 8, 3
-	// A connection floods the node once it holds 1/floodDivisor of the limit.
-	floodDivisor = 2
-	// A key holds 1/keyAllowanceDivisor of the limit before anything counts against it.
-	keyAllowanceDivisor = 32
 	// Every action is a latency sample, and one in readsPerSample reads. Reads stay fast when only the log is saturated.
 	readsPerSample = 8
 	// A large response is copied on its way from the shard, so it reserves responseCopyCount times its size, up to a
@@ -68,18 +64,12 @@ func (c *Connection) AdmitRequest(request *Request, encoded []byte, now time.Dur
 	case request.IsDeferred || c.queuedCount.Load() > 0 || !c.isFarBelowLimit() || !c.hasMemoryFor(&ticket, &c.unpublished):
 		c.Publish()
 		return c.admitContendedRequest(request, ticket, encoded, now)
-	}
-	c.chargeUnpublished(&ticket)
-	return ticket, DecisionStart
-}
-
-// chargeUnpublished starts a request.
-func (c *Connection) chargeUnpublished(ticket *Ticket) {
-	c.unpublished[ticket.pool] += int64(ticket.costBytes)
-	c.unpublished[PoolResponses] += int64(ticket.reservedBytes)
-	if ticket.pool == PoolInteractive {
+	default:
 		c.measurement.startedBytes += int64(ticket.costBytes)
 	}
+	c.unpublished[ticket.pool] += int64(ticket.costBytes)
+	c.unpublished[PoolResponses] += int64(ticket.reservedBytes)
+	return ticket, DecisionStart
 }
 
 // IsQueueing reports whether the connection's next ordinary request is likely to be queued.
@@ -114,11 +104,11 @@ func (c *Connection) findObstacle(ticket *Ticket, slackBytes int64) (laneNumber 
 	if !c.hasMemoryFor(ticket, &[PoolResponses + 1]int64{}) {
 		return memoryLane
 	}
-	headroomBytes := c.controller.computeHeadroom(c.credential) + (reserveDivisor+scopeCount)*slackBytes - c.getHolding()
+	headroomBytes := c.controller.computeHeadroom(c.credential) + (reserveDivisor+scopeCount)*slackBytes - c.usage[PoolInteractive].Load()
 	switch {
 	case headroomBytes <= 0:
 		laneNumber = connectionLane
-	case headroomBytes <= c.controller.getKeyHolding(ticket.keyHash):
+	case headroomBytes <= c.controller.keys.getCost(ticket.keyHash):
 		laneNumber = ticket.keyHash
 	default:
 		return noLane
@@ -131,21 +121,6 @@ func (c *Connection) findObstacle(ticket *Ticket, slackBytes int64) (laneNumber 
 func (c *Controller) computeHeadroom(owner *credential) int64 {
 	return (reserveDivisor+scopeCount)*c.limiter.getLimit(priorityOrdinary) -
 		reserveDivisor*c.usage[PoolInteractive].Load() - owner.usage[PoolInteractive].Load()
-}
-
-// getHolding returns the cost in flight that counts against the connection. Between a light connection and a flood it is
-// constant. If the busiest connection always yielded to the others, it would bear the whole of a small deficit.
-func (c *Connection) getHolding() int64 {
-	usedBytes := c.usage[PoolInteractive].Load()
-	if usedBytes < QuantumBytes {
-		return usedBytes
-	}
-	return max(usedBytes, c.controller.limiter.getLimit(priorityOrdinary)/floodDivisor)
-}
-
-// getKeyHolding returns the cost in flight that counts against the key with keyHash.
-func (c *Controller) getKeyHolding(keyHash uint32) int64 {
-	return max(0, c.keys.getCost(keyHash)-c.limiter.getLimit(priorityOrdinary)/keyAllowanceDivisor)
 }
 
 // chargeTicket starts an interactive request, and publishes that at once. It is safe for concurrent use.

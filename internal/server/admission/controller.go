@@ -25,9 +25,6 @@ type Options struct {
 	Budgets Budgets
 	// Seed keeps callers from predicting which keys share a counter.
 	Seed uint64
-	// RecoveryTime is how long after NewController deferred requests share the limit of ordinary ones. After an outage of all
-	// nodes, the replay of their logs leaves no spare capacity, and the oldest calls would wait until it had ended.
-	RecoveryTime time.Duration
 }
 
 // Controller is the admission state of one node. It is safe for concurrent use.
@@ -46,7 +43,7 @@ func NewController(options Options) *Controller {
 	options.Budgets = cmp.Or(options.Budgets, DefaultBudgets)
 	c := &Controller{options: options}
 	c.limiter.initialize(options.ProcessorCount, options.GetTime())
-	c.queue.lanesByID, c.queue.recoveryEndTime = map[laneID]*lane{}, options.GetTime()+options.RecoveryTime
+	c.queue.lanesByID = map[laneID]*lane{}
 	return c
 }
 
@@ -88,11 +85,9 @@ type Request struct {
 	CostBytes int32
 	// MaxResponseBytes is the size of the largest response that the request allows, or 0 if that is small.
 	MaxResponseBytes int32
-	// BatchLength is the number of requests that Connection.QueueBatch has queued as this one, or else 0.
-	BatchLength  uint16
-	ResponseKind ResponseKind
-	Class        routing.Class
-	IsAction     bool
+	ResponseKind     ResponseKind
+	Class            routing.Class
+	IsAction         bool
 	// IsDeferred marks the backlog of an outage, which gets only spare capacity.
 	IsDeferred bool
 }

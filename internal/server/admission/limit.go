@@ -31,10 +31,6 @@ const (
 	// minGain is the part of its error that a limit corrects near and above the target. The latency lags by a window, so
 	// more would oscillate, and one stall would take the limit to its minimum.
 	minGain = 0.25
-	// Up to carriedRateFactor times the rate that the cluster has carried lately, requests may cause carriedDelayFactor times the queueing delay.
-	carriedRateFactor, carriedDelayFactor = 1.1, 3
-	// The time constants, in windows, with which that rate rises and decays.
-	carriedRiseWindowCount, carriedDecayWindowCount = 16, 256
 	// The base latency is the lower quartile of the last baseWindowCount windows whose latency the limit did not set.
 	// A node that starts under load has none of those, so its first initialWindowCount windows all count.
 	baseWindowCount, initialWindowCount = 64, 16
@@ -59,13 +55,9 @@ type limiter struct {
 
 	mutex           sync.Mutex
 	windowStartTime time.Duration
-	// inFlightBytes is the cost in flight at windowStartTime.
-	inFlightBytes int64
 	// baseSamples holds the mean latencies of windows, the oldest first.
 	baseSamples []time.Duration
-	// carriedBytesPerSecond follows the rate of the windows in which no ordinary request waited for the limit.
-	carriedBytesPerSecond float64
-	_                     [64]byte
+	_           [64]byte
 }
 
 // measurement is a connection's part of the current window.
@@ -134,28 +126,16 @@ func (l *limiter) closeWindow(now time.Duration, inFlightBytes int64) {
 	if now < time.Duration(l.windowEndTime.Load()) {
 		return
 	}
-	startedBytes, seconds := l.startedBytes.Swap(0), (now - l.windowStartTime).Seconds()
-	bytesPerSecond, finishedBytesPerSecond := float64(startedBytes)/seconds, float64(startedBytes+l.inFlightBytes-inFlightBytes)/seconds
-	l.inFlightBytes = inFlightBytes
-	if l.isBinding[priorityOrdinary].Load() {
-		// A burst that has filled the limit says nothing about the cluster's rate.
-		bytesPerSecond = min(bytesPerSecond, max(0, finishedBytesPerSecond))
-	}
+	bytesPerSecond := float64(l.startedBytes.Swap(0)) / (now - l.windowStartTime).Seconds()
 	sampleCount := l.sampleCount.Swap(0)
 	latency := time.Duration(l.latencySum.Swap(0) / max(1, sampleCount))
-	var excess time.Duration
 	if sampleCount > 0 {
-		excess = time.Duration(l.excessSum.Swap(0) / sampleCount)
-		l.updateBaseLatency(latency, excess)
+		l.updateBaseLatency(latency, time.Duration(l.excessSum.Swap(0)/sampleCount))
 	}
-	l.updateCarriedRate(finishedBytesPerSecond)
 	for priority := range priorityCount {
 		changeBytes := l.minLimitBytes[priority] / probeDivisor
 		if sampleCount > 0 {
-			changeBytes = l.computeChange(priority, bytesPerSecond, l.getTargetLatency(priority), latency)
-			if priority == priorityOrdinary && finishedBytesPerSecond < carriedRateFactor*l.carriedBytesPerSecond {
-				changeBytes = max(changeBytes, l.computeCarriedChange(latency+excess))
-			}
+			changeBytes = l.computeChange(priority, bytesPerSecond, latency)
 		}
 		l.limitBytes[priority].Store(max(l.minLimitBytes[priority], min(inFlightBytes, l.getLimit(priority))+changeBytes))
 		l.isBinding[priority].Store(false)
@@ -163,26 +143,11 @@ func (l *limiter) closeWindow(now time.Duration, inFlightBytes int64) {
 	l.startWindow(now)
 }
 
-func (l *limiter) computeChange(priority priority, bytesPerSecond float64, target, latency time.Duration) (changeBytes int64) {
+func (l *limiter) computeChange(priority priority, bytesPerSecond float64, latency time.Duration) (changeBytes int64) {
+	target := l.getTargetLatency(priority)
 	errorSeconds, queueDelay := (target - latency).Seconds(), target-time.Duration(l.baseLatency.Load())
 	gain := min(max(errorSeconds/queueDelay.Seconds(), minGain), 1)
 	return int64(gain*bytesPerSecond*errorSeconds) + l.minLimitBytes[priority]/increaseDivisor
-}
-
-func (l *limiter) updateCarriedRate(finishedBytesPerSecond float64) {
-	if finishedBytesPerSecond > l.carriedBytesPerSecond && !l.isBinding[priorityOrdinary].Load() {
-		l.carriedBytesPerSecond += (finishedBytesPerSecond - l.carriedBytesPerSecond) / carriedRiseWindowCount
-	} else {
-		l.carriedBytesPerSecond -= l.carriedBytesPerSecond / carriedDecayWindowCount
-	}
-}
-
-// computeCarriedChange is computeChange for a rate that the cluster has carried. A longer latency at that rate is not the
-// callers' doing, and often no queue: a disk or a machine has slowed down. Fewer requests in flight would lower the throughput.
-func (l *limiter) computeCarriedChange(latency time.Duration) (changeBytes int64) {
-	baseLatency := time.Duration(l.baseLatency.Load())
-	target := baseLatency + carriedDelayFactor*(l.getTargetLatency(priorityOrdinary)-baseLatency)
-	return l.computeChange(priorityOrdinary, l.carriedBytesPerSecond, target, latency)
 }
 
 // updateBaseLatency takes the means of a window's capped latencies and of their excess. It ignores a latency that a limit

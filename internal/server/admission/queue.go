@@ -2,7 +2,6 @@ package admission
 
 import (
 	"bytes"
-	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -12,11 +11,8 @@ const (
 	// An ordinary request is refused once it has waited for maxWait or half of its timeout. The other half is for its
 	// execution, so that the shards do no work whose caller has given up.
 	maxWait = 2500 * time.Millisecond
-	// QuantumBytes is the cost that a lane starts together, so that the responses can share a write.
-	QuantumBytes = 16 << 10
-	// The turn of a connection lasts for the requests that arrived within turnInterval, if those exceed a quantum. So busy
-	// connections fall behind by equal times.
-	turnInterval = 50 * time.Millisecond
+	// quantumBytes is the cost that a lane starts in one turn, so that the responses can share a write.
+	quantumBytes = 16 << 10
 	// queuedOverheadBytes estimates the memory that tracks a queued request.
 	queuedOverheadBytes = 160
 	// maxChunkBytes is the size of the largest allocation that the encoded requests of a lane share.
@@ -60,7 +56,7 @@ func (r *QueuedRequest) addQueueUsage(sign int32) {
 		pool = PoolQueued
 		r.Connection.queuedCount.Add(sign)
 	}
-	r.Connection.addUsage(pool, int64(sign)*int64(len(r.Encoded)+max(1, int(r.BatchLength))*queuedOverheadBytes))
+	r.Connection.addUsage(pool, int64(sign)*int64(len(r.Encoded)+queuedOverheadBytes))
 }
 
 type laneID struct {
@@ -74,9 +70,7 @@ type lane struct {
 	// credential and expiryTime, which is that of the first request, let a scan skip the lane with one cache miss.
 	credential *credential
 	expiryTime time.Duration
-	// turnEndTime is the arrival time at which the lane's turn ends, or 0 between turns.
-	turnEndTime time.Duration
-	requests    []QueuedRequest
+	requests   []QueuedRequest
 	// chunk holds the latest encoded requests. It is only appended to, because requests that have left still refer to it.
 	chunk []byte
 }
@@ -100,9 +94,6 @@ type queue struct {
 	lanes []*lane
 	// lanesByID lacks each Connection.mainLane.
 	lanesByID map[laneID]*lane
-	// isRecovering is true if the latest TakeDueRequests was before recoveryEndTime.
-	recoveryEndTime time.Duration
-	isRecovering    bool
 }
 
 // findLane returns the lane of connection with laneNumber, or nil.
@@ -166,37 +157,6 @@ func (c *Connection) admitContendedRequest(request *Request, ticket Ticket, enco
 	return Ticket{}, c.queueRequest(laneNumber, request, encoded, now)
 }
 
-// QueueBatch queues ordinary interactive requests as one, so that the caller need not decode those that expire. batch has
-// their number, their total cost, which should not exceed QuantumBytes by more than one request, and their timeout. If it starts,
-// the caller passes its ticket to UnpackBatch, and each of the requests to AdmitDequeuedRequest.
-func (c *Connection) QueueBatch(batch *Request, encoded []byte, now time.Duration) Decision {
-	return c.queueRequest(connectionLane, batch, encoded, now)
-}
-
-// UnpackBatch returns the charges of a batch that has started, whose requests take its place.
-func (c *Connection) UnpackBatch(ticket *Ticket) {
-	c.CancelRequest(ticket)
-	c.measurement.startedBytes -= int64(ticket.costBytes)
-}
-
-// AdmitDequeuedRequest is AdmitRequest for a request of a batch that has started. Only its key or memory can hold it back.
-func (c *Connection) AdmitDequeuedRequest(request *Request, encoded []byte, arrivalTime time.Duration) (Ticket, Decision) {
-	if request.getPool() != PoolInteractive {
-		return c.AdmitRequest(request, encoded, arrivalTime)
-	}
-	ticket := c.makeTicket(request)
-	ticket.keyHash = c.controller.hashKey(request.Key)
-	if !c.hasMemoryFor(&ticket, &c.unpublished) {
-		return Ticket{}, c.queueRequest(memoryLane, request, encoded, arrivalTime)
-	}
-	if keyBytes := c.controller.getKeyHolding(ticket.keyHash); keyBytes > 0 && c.controller.computeHeadroom(c.credential) <= keyBytes {
-		return Ticket{}, c.queueRequest(ticket.keyHash, request, encoded, arrivalTime)
-	}
-	c.controller.keys.addCost(ticket.keyHash, ticket.costBytes)
-	c.chargeUnpublished(&ticket)
-	return ticket, DecisionStart
-}
-
 // queueRequest adds a request to the connection's lane with laneNumber, if the queue has memory for it.
 func (c *Connection) queueRequest(laneNumber uint32, request *Request, encoded []byte, now time.Duration) Decision {
 	q, pool := &c.controller.queue, PoolQueued
@@ -219,32 +179,24 @@ func (c *Controller) HasQueuedRequests() bool {
 	return c.usage[PoolQueued].Load()+c.usage[PoolDeferred].Load() > 0
 }
 
-// CountLanes returns the number of lanes, with which the time of TakeDueRequests grows.
-func (c *Controller) CountLanes() int {
-	c.queue.mutex.Lock()
-	defer c.queue.mutex.Unlock()
-	return len(c.queue.lanes)
-}
-
 // TakeDueRequests appends to due the queued requests that start or expire now, until it has about maxCount. Those of one
-// turn of a connection are adjacent. Call it every few milliseconds while HasQueuedRequests is true.
+// turn of a connection are adjacent. Call it every millisecond or two while HasQueuedRequests is true.
 func (c *Controller) TakeDueRequests(due []QueuedRequest, maxCount int) []QueuedRequest {
 	now, q := c.options.GetTime(), &c.queue
 	c.UpdateLimit(now)
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.isRecovering = now < q.recoveryEndTime
 	// A lane that has had a turn moves to the end, where this loop meets it again.
 	keptCount, index := 0, 0
 	for ; index < len(q.lanes) && len(due) < maxCount; index++ {
 		current, earlierCount := q.lanes[index], len(due)
 		if now >= current.expiryTime || !c.isBlocked(current) {
-			due = c.serveTurn(current, due, now, maxCount)
+			due = c.serveLane(current, due, now, maxCount)
 		}
 		switch {
 		case len(current.requests) == 0:
 			q.setLane(current.laneID, nil)
-		case len(due) > earlierCount && !due[len(due)-1].IsExpired && current.turnEndTime == 0:
+		case len(due) > earlierCount && !due[len(due)-1].IsExpired:
 			q.lanes = append(q.lanes, current)
 		default:
 			q.lanes[keptCount] = current
@@ -258,11 +210,11 @@ func (c *Controller) TakeDueRequests(due []QueuedRequest, maxCount int) []Queued
 // isBlocked cheaply finds most of the lanes whose first request cannot start.
 func (c *Controller) isBlocked(waiting *lane) bool {
 	if waiting.number == deferredLane {
-		return c.isDeferredLimitReached(waiting.credential, 0)
+		return c.usage[PoolInteractive].Load() >= c.limiter.getLimit(priorityDeferred)
 	}
 	var keyBytes int64
 	if waiting.number >= firstKeyLane {
-		keyBytes = c.getKeyHolding(waiting.number)
+		keyBytes = c.keys.getCost(waiting.number)
 	}
 	isBlocked := c.computeHeadroom(waiting.credential) <= keyBytes
 	if isBlocked {
@@ -271,39 +223,9 @@ func (c *Controller) isBlocked(waiting *lane) bool {
 	return isBlocked
 }
 
-func (c *Controller) isDeferredLimitReached(owner *credential, slackBytes int64) bool {
-	if !c.queue.isRecovering {
-		return c.usage[PoolInteractive].Load()-slackBytes >= c.limiter.getLimit(priorityDeferred)
-	}
-	isReached := c.computeHeadroom(owner)+(reserveDivisor+scopeCount)*slackBytes <= 0
-	if isReached {
-		c.limiter.markBinding(priorityOrdinary)
-	}
-	return isReached
-}
-
-// serveTurn begins or continues the turn of served. A lane that meets the limit within its turn stays ahead of the others.
-func (c *Controller) serveTurn(served *lane, due []QueuedRequest, now time.Duration, maxCount int) []QueuedRequest {
-	for {
-		earlierCount := len(due)
-		if due = c.serveLane(served, due, now, maxCount); len(due) == earlierCount || served.number != connectionLane && served.number != deferredLane {
-			return due
-		}
-		if served.number == deferredLane {
-			// This turn lasts for all that wait, so a client's share follows its backlog.
-			served.turnEndTime = cmp.Or(served.turnEndTime, now)
-		}
-		served.turnEndTime = cmp.Or(served.turnEndTime, due[earlierCount].ArrivalTime+turnInterval)
-		if len(served.requests) == 0 || served.requests[0].ArrivalTime >= served.turnEndTime {
-			served.turnEndTime = 0
-			return due
-		}
-	}
-}
-
-// serveLane starts one quantum of served. A request that has met another obstacle moves to the lane for that.
+// serveLane gives one turn to served. A request that has met another obstacle moves to the lane for that.
 func (c *Controller) serveLane(served *lane, due []QueuedRequest, now time.Duration, maxCount int) []QueuedRequest {
-	for startedBytes := int64(0); len(served.requests) > 0 && startedBytes < QuantumBytes && len(due) < maxCount; {
+	for startedBytes := int64(0); len(served.requests) > 0 && startedBytes < quantumBytes && len(due) < maxCount; {
 		first := &served.requests[0]
 		obstacle := noLane
 		if first.IsExpired = now >= first.getExpiryTime(); !first.IsExpired {
@@ -338,7 +260,7 @@ func (c *Controller) startQueuedRequest(request *QueuedRequest, slackBytes int64
 	case !request.IsDeferred:
 		request.Ticket.keyHash = c.hashKey(request.Key)
 		obstacle = connection.findObstacle(&request.Ticket, slackBytes)
-	case c.isDeferredLimitReached(connection.credential, slackBytes),
+	case c.usage[PoolInteractive].Load()-slackBytes >= c.limiter.getLimit(priorityDeferred),
 		!connection.hasMemoryFor(&request.Ticket, &[PoolResponses + 1]int64{}):
 		obstacle = deferredLane
 	default:

@@ -26,7 +26,7 @@ const (
 // Budgets is the size of each pool, in bytes.
 type Budgets [PoolCount]int64
 
-// DefaultBudgets are the budgets that docs/deployment.md lists.
+// DefaultBudgets are the budgets that docs/limits.md lists.
 var DefaultBudgets = Budgets{
 	PoolSession: 32 << 20, PoolInteractive: 128 << 20, PoolCheckout: 32 << 20, PoolBulk: 128 << 20,
 	PoolResponses: 64 << 20, PoolQueued: 96 << 20, PoolDeferred: 96 << 20,

@@ -14,7 +14,6 @@ import (
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
-	"github.com/dovetailforge/meridian/internal/base/platform"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 )
 
@@ -161,7 +160,9 @@ func retryAttempt(ctx context.Context, attempt func() error) error {
 		if err == nil || isPermanent(err) || time.Since(start) > retryTimeout {
 			return err
 		}
-		if platform.Sleep(ctx, retryInterval) != nil {
+		select {
+		case <-time.After(retryInterval):
+		case <-ctx.Done():
 			return errors.Join(ctx.Err(), err)
 		}
 	}

@@ -101,9 +101,6 @@ func Follow(ctx context.Context, credentials *client.Credentials, options Follow
 	if err := f.loadState(); err != nil {
 		return fmt.Errorf("read the continuous backup: %w", err)
 	}
-	if f.hasBaseInChain() {
-		f.Logger.Info("continuing the backup", "restorable_until", FormatTime(f.restorableTime))
-	}
 	baseContext, cancelBase := context.WithCancel(ctx)
 	err = f.run(baseContext, workContext)
 	if cancelBase(); f.baseResults != nil {
@@ -111,8 +108,6 @@ func Follow(ctx context.Context, credentials *client.Credentials, options Follow
 	}
 	if err == nil && !f.hasBaseInChain() {
 		return errors.New("stopped before a base was complete: the latest actions cannot be restored")
-	} else if err == nil {
-		f.Logger.Info("stopped", "restorable_until", FormatTime(f.restorableTime))
 	}
 	return err
 }

@@ -15,7 +15,6 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
-	"github.com/dovetailforge/meridian/internal/base/protocol"
 	"github.com/dovetailforge/meridian/internal/cluster/query"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 )
@@ -35,24 +34,13 @@ func encodeManifest(manifest *meridianv1.BackupManifest) ([]byte, error) {
 
 func decodeManifest(encoded []byte) (*meridianv1.BackupManifest, error) {
 	manifest := new(meridianv1.BackupManifest)
-	// A later release may add fields. Its backups are told by their versions.
-	if err := (protojson.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(encoded, manifest); err != nil {
+	if err := protojson.Unmarshal(encoded, manifest); err != nil {
 		return nil, err
 	}
 	if err := verifyFormatVersion(manifest.FormatVersion); err != nil {
 		return nil, err
 	}
 	return manifest, verifyCoverage(listCuts(manifest))
-}
-
-// verifyRestorable returns an error if a shard of manifest is too new for this binary. Taking a backup needs no such check.
-func verifyRestorable(manifest *meridianv1.BackupManifest) error {
-	for _, cut := range listCuts(manifest) {
-		if err := protocol.VerifyReadable(uint64(cut.ProtocolVersion)); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 func verifyFormatVersion(version uint32) error {
@@ -98,9 +86,6 @@ func Open(directory string) (*Backup, error) {
 	opened := &Backup{Directory: directory, digest: digest[:]}
 	if err == nil {
 		opened.Manifest, err = decodeManifest(encoded)
-	}
-	if err == nil {
-		err = verifyRestorable(opened.Manifest)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%s of %s: %w", manifestFileName, directory, err)

@@ -55,9 +55,6 @@ func FindRestorePoint(ctx context.Context, location string, untilTime int64) (_ 
 	case point.base == nil:
 		return nil, fmt.Errorf("the earliest time that can be restored is %s", FormatTime(nextBase.getTime()+int64(time.Microsecond)))
 	}
-	if err := verifyRestorable(point.base.manifest); err != nil {
-		return nil, fmt.Errorf("base %s: %w", point.base.id, err)
-	}
 	point.ClusterID = point.base.manifest.ClusterId
 	latestTime, err := point.selectIncrements()
 	if err != nil || untilTime == LatestTime || untilTime <= latestTime {

@@ -45,9 +45,7 @@ func authorizeRequest(credential *meridianv1.Credential, request *meridianv1.Req
 	case *meridianv1.Request_Action:
 		return authorizeAction(credential, body.Action)
 	case *meridianv1.Request_ResolveRequest:
-		if body.ResolveRequest.GetWithoutSession() {
-			return requireRole(credential, meridianv1.Role_ROLE_SERVICE, "resolve_request.without_session")
-		} else if credential.Role != meridianv1.Role_ROLE_INSTANCE {
+		if credential.Role != meridianv1.Role_ROLE_INSTANCE {
 			return requireRole(credential, meridianv1.Role_ROLE_SERVICE, "resolve_request")
 		}
 		return forbidReservedAccount(credential, "resolve_request.actor", body.ResolveRequest.GetActor())
@@ -55,8 +53,6 @@ func authorizeRequest(credential *meridianv1.Credential, request *meridianv1.Req
 		return authorizeLocation(credential, "open_session.location", body.OpenSession.GetLocation())
 	case *meridianv1.Request_RenewSession:
 		return authorizeLocation(credential, "renew_session.session.location", body.RenewSession.GetSession().GetLocation())
-	case *meridianv1.Request_Subscribe:
-		return authorizeLocation(credential, "subscribe.session.location", body.Subscribe.GetSession().GetLocation())
 	case *meridianv1.Request_CloseSession:
 		return authorizeLocation(credential, "close_session.session.location", body.CloseSession.GetSession().GetLocation())
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -22,8 +23,6 @@ const (
 	maxInlineBatchBytes = 32 << 10
 	// For the same reason, a cycle writes responses to one connection only until they reach maxCycleOutputBytes.
 	maxCycleOutputBytes = 256 << 10
-	// A frame that a large response makes longer than maxFramePartBytes takes several cycles.
-	maxFramePartBytes = 2 * maxCycleOutputBytes
 )
 
 // eventLoop serves connections of the framed protocol, and submits the calls of each cycle together.
@@ -35,7 +34,7 @@ type eventLoop struct {
 
 // startEventLoops starts none on a system without them. Each connection then has two goroutines, like a gRPC stream.
 func (g *Gateway) startEventLoops() {
-	for range (g.options.ProcessorCount + processorsPerLoop - 1) / processorsPerLoop {
+	for range (runtime.GOMAXPROCS(0) + processorsPerLoop - 1) / processorsPerLoop {
 		loop := &eventLoop{submission: submission{gateway: g}}
 		var err error
 		if loop.Loop, err = eventloop.New(pollInterval, loop.submission.endCycle); err != nil {
@@ -80,8 +79,6 @@ type loopStream struct {
 	cancel     context.CancelCauseFunc
 	// unwritten holds the responses that were taken from exchange but exceeded maxCycleOutputBytes.
 	unwritten []byte
-	// sentBytes is the part of the first frame in unwritten that has been sent, and frameBytes that frame's length.
-	sentBytes, frameBytes int
 }
 
 func (s *loopStream) Prefetch() { cpucache.Prefetch(s) }
@@ -126,29 +123,16 @@ func (s *loopStream) HandleWritable() {
 		s.connection.ScheduleWrite(0) // This call may have been scheduled for newer output.
 	}
 	if len(s.unwritten) > 0 {
-		s.sendUnwritten()
+		var batch []byte
+		batch, s.unwritten = splitBatch(s.unwritten, maxCycleOutputBytes)
+		e.gateway.counters.responseBatchCount.Add(1)
+		s.connection.Send(batch)
 	}
-	if s.sentBytes == 0 && e.isPingPending.Swap(false) {
+	if e.isPingPending.Swap(false) {
 		s.connection.Send(nil)
 	}
 	if isFinished || len(s.unwritten) > 0 {
 		s.connection.ScheduleWrite(0)
-	}
-}
-
-// sendUnwritten sends the next frame, or a part of it if one response makes it large.
-func (s *loopStream) sendUnwritten() {
-	if s.sentBytes == 0 {
-		frame, _ := splitBatch(s.unwritten, maxCycleOutputBytes)
-		s.frameBytes = len(frame)
-		s.exchange.gateway.counters.responseBatchCount.Add(1)
-	}
-	end := min(s.frameBytes, s.sentBytes+maxFramePartBytes)
-	s.connection.SendPart(s.unwritten[:s.frameBytes], s.sentBytes, end)
-	if s.sentBytes = end; end == s.frameBytes {
-		if s.unwritten, s.sentBytes = s.unwritten[end:], 0; len(s.unwritten) == 0 {
-			s.unwritten = nil // An empty slice would keep a large buffer alive.
-		}
 	}
 }
 

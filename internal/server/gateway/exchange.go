@@ -54,10 +54,7 @@ type exchange struct {
 	isFlushDue          bool
 	isInputEnded        bool
 	// isRouted is set once the caller has sent GetRoutes, and so understands ResponseBatch.is_busy.
-	isRouted bool
-	// isUnary is set if the exchange serves one call instead of a stream.
-	isUnary   bool
-	pushed    pushedOutput
+	isRouted  bool
 	admission admission.Connection
 }
 
@@ -119,21 +116,13 @@ func (e *exchange) closeBatch(batchIndex uint32, hasQueuedRequests bool) {
 	e.admission.Publish()
 }
 
-// admitRequest decides on a request of batch, and returns its token if it starts.
-func (e *exchange) admitRequest(batch *currentBatch, request *admission.Request, encoded []byte) (token uint64, decision admission.Decision) {
+// admitRequest decides on a request of a batch that arrives now, and returns its token if it starts.
+func (e *exchange) admitRequest(batchIndex uint32, request *admission.Request, encoded []byte) (token uint64, decision admission.Decision) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	var ticket admission.Ticket
-	switch {
-	case request.BatchLength > 0:
-		decision = e.admission.QueueBatch(request, encoded, batch.arrivalTime)
-	case batch.isDequeued:
-		ticket, decision = e.admission.AdmitDequeuedRequest(request, encoded, batch.arrivalTime)
-	default:
-		ticket, decision = e.admission.AdmitRequest(request, encoded, batch.arrivalTime)
-	}
+	ticket, decision := e.admission.AdmitRequest(request, encoded, e.batches.elements[batchIndex].value.arrivalTime)
 	if decision == admission.DecisionStart {
-		return e.addPendingRequest(pendingRequest{request.Tag, ticket, batch.batchIndex}), decision
+		return e.addPendingRequest(pendingRequest{request.Tag, ticket, batchIndex}), decision
 	}
 	if decision == admission.DecisionQueue {
 		e.queuedCount++
@@ -148,12 +137,6 @@ func (e *exchange) startQueuedRequest(request pendingRequest) (token uint64) {
 	return e.addPendingRequest(request)
 }
 
-func (e *exchange) unpackBatch(ticket *admission.Ticket) {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	e.admission.UnpackBatch(ticket)
-}
-
 func (e *exchange) addPendingRequest(request pendingRequest) (token uint64) {
 	batch := &e.batches.elements[request.batchIndex].value
 	batch.referenceCount++
@@ -166,15 +149,6 @@ func (e *exchange) refuseRequest(tag uint64, response []byte) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	e.appendResponse(tag, response)
-}
-
-// refuseBatch answers each request of an encoded RequestBatch.
-func (e *exchange) refuseBatch(batch, response []byte) {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	for requests := (wire.Scanner{Remaining: batch}); requests.Scan(); {
-		e.appendResponse(peekTag(requests.Bytes), response)
-	}
 }
 
 func (e *exchange) answerRoutes(tag uint64, response []byte) {
@@ -222,12 +196,9 @@ func (e *exchange) appendResponse(tag uint64, response []byte) {
 	}
 	var storage [11]byte
 	e.output = wire.AppendElement(e.output, response, wire.AppendVarintField(storage[:0], tagField, tag))
-	if len(e.output) >= flushOutputBytes {
-		e.flushLargeOutput()
+	if len(e.output) < flushOutputBytes {
+		return
 	}
-}
-
-func (e *exchange) flushLargeOutput() {
 	e.requestFlush()
 	e.admission.SetOutput(len(e.output) + e.takenBytes)
 	if !e.isOutputCharged {
@@ -286,9 +257,6 @@ func (e *exchange) takeOutput() (output []byte, isFinished bool) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	e.admission.Publish()
-	if len(e.pushed.elements) > 0 && (e.pushed.isUrgent || len(e.output) > 0) {
-		e.appendPushedOutput()
-	}
 	if e.isRouted && len(e.output) > 0 && e.gateway.messageRate.isBusy.Load() {
 		e.output = wire.AppendVarintField(e.output, wire.IsBusyField, 1)
 	}

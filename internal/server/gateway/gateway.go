@@ -16,7 +16,6 @@ import (
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/base/platform"
-	"github.com/dovetailforge/meridian/internal/cluster/notification"
 	"github.com/dovetailforge/meridian/internal/cluster/routing"
 	"github.com/dovetailforge/meridian/internal/server/admission"
 	"github.com/dovetailforge/meridian/internal/server/auth"
@@ -41,8 +40,6 @@ type Options struct {
 	Cluster routing.Submitter
 	Runtime platform.Runtime
 	Queries Queries
-	// Notifications, if set, serves the subscriptions.
-	Notifications *notification.Hub
 	// GetRoutes, if set, returns the encoded Response to a GetRoutes. It must not block.
 	GetRoutes func(knownDigest uint64) []byte
 	Verifier  *auth.Verifier
@@ -58,11 +55,9 @@ type Options struct {
 	Logger       *slog.Logger
 	// Budgets bounds the memory of requests and responses. The zero value means admission.DefaultBudgets.
 	Budgets admission.Budgets
-	// RecoveryTime is that of admission.Options.
-	RecoveryTime time.Duration
-	// ProcessorCount scales the event loops and the minimum of the limit on requests in flight. The default is GOMAXPROCS.
+	// ProcessorCount scales the minimum of the limit on requests in flight. The default is GOMAXPROCS.
 	ProcessorCount int
-	// GetBatchLimit returns the batches a second at which the node is busy. The default is that of a single node.
+	// GetBatchLimit returns the batches a second at which the node is busy. The default is ComputeBatchLimit(1).
 	GetBatchLimit func() float64
 	// MinLinger is the least time that a response waits for the rest of its batch. Only tests set it.
 	MinLinger time.Duration
@@ -81,7 +76,7 @@ type Gateway struct {
 	httpRoutes  *http.ServeMux
 
 	loops   []*eventLoop
-	queries *platform.WorkerPool[queryTask]
+	queries queryPool
 
 	admission *admission.Controller
 	releaser  releaser
@@ -93,16 +88,15 @@ type Gateway struct {
 // New returns a gateway that serves the Ledger service, health checks and reflection.
 func New(options Options) *Gateway {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
-	options.ProcessorCount = cmp.Or(options.ProcessorCount, runtime.GOMAXPROCS(0))
 	options.TLS = configureProtocols(options.TLS)
 	if options.GetBatchLimit == nil {
-		options.GetBatchLimit = func() float64 { return ComputeBatchLimit(1, options.ProcessorCount) }
+		options.GetBatchLimit = func() float64 { return ComputeBatchLimit(1) }
 	}
-	g := &Gateway{options: options, methodRoles: map[string]meridianv1.Role{}, httpRoutes: http.NewServeMux(), queries: newQueryPool()}
+	g := &Gateway{options: options, methodRoles: map[string]meridianv1.Role{}, httpRoutes: http.NewServeMux()}
 	g.lifetime, g.cancel = context.WithCancel(context.Background())
 	g.admission = admission.NewController(admission.Options{
-		GetTime: options.Runtime.MonotonicTime, ProcessorCount: options.ProcessorCount,
-		Budgets: options.Budgets, Seed: rand.Uint64(), RecoveryTime: options.RecoveryTime,
+		GetTime: options.Runtime.MonotonicTime, ProcessorCount: cmp.Or(options.ProcessorCount, runtime.GOMAXPROCS(0)),
+		Budgets: options.Budgets, Seed: rand.Uint64(),
 	})
 	g.releaser.wakeup = make(chan struct{}, 1)
 	go g.runReleaser()
@@ -110,7 +104,7 @@ func New(options Options) *Gateway {
 	g.initializeGRPC()
 	g.initializeHTTP()
 	g.startEventLoops()
-	context.AfterFunc(g.lifetime, g.queries.Close)
+	context.AfterFunc(g.lifetime, g.queries.close)
 	return g
 }
 

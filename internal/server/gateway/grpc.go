@@ -15,7 +15,6 @@ import (
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/api/wire"
-	"github.com/dovetailforge/meridian/internal/base/platform"
 )
 
 const (
@@ -187,8 +186,10 @@ func (s healthService) Watch(_ *grpc_health_v1.HealthCheckRequest, stream grpc_h
 			}
 			sent = current
 		}
-		if err := platform.Sleep(stream.Context(), healthWatchInterval); err != nil {
-			return err
+		select {
+		case <-time.After(healthWatchInterval):
+		case <-stream.Context().Done():
+			return stream.Context().Err()
 		}
 	}
 }

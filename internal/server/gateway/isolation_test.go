@@ -127,35 +127,6 @@ func newInventoryRead(tag uint64) *meridianv1.Request {
 	return request
 }
 
-func TestPingsDoNotInterruptALargeResponse(t *testing.T) {
-	const readCount = 20
-	shards := newInventoryShards()
-	cluster, _ := startCluster(t, gateway.Options{Cluster: shards})
-	stream, _ := openFramedStream(t, cluster)
-	for tag := range uint64(readCount) {
-		frame := mustSucceed((&meridianv1.RequestBatch{Requests: []*meridianv1.Request{newInventoryRead(tag + 1)}}).MarshalVT())
-		responses := exchangeFrames(t, stream, frame)
-		for len(responses) == 0 {
-			responses = exchangeFrames(t, stream, nil)
-		}
-		if len(responses) != 1 || responses[0].Tag != tag+1 || responses[0].Read.SizeVT() < 1<<20 {
-			t.Fatalf("%d responses, the first with tag %d, expected one of 1 MiB with tag %d", len(responses), responses[0].Tag, tag+1)
-		}
-		if err := stream.Send(nil); err != nil {
-			t.Fatal(err)
-		}
-	}
-}
-
-func TestIdleConnectionIsNotChargedForItsLastResponse(t *testing.T) {
-	item := &meridianv1.Item{Attributes: make([]byte, 2*admission.SmallOutputBytes)}
-	read := &meridianv1.ReadResult{Accounts: []*meridianv1.AccountView{{Items: []*meridianv1.Item{item}}}}
-	cluster, node := startCluster(t, gateway.Options{Cluster: &inventoryShards{response: mustSucceed((&meridianv1.Response{Read: read}).MarshalVT())}})
-	stream, _ := openFramedStream(t, cluster)
-	exchangeFrames(t, stream, mustSucceed((&meridianv1.RequestBatch{Requests: []*meridianv1.Request{newInventoryRead(1)}}).MarshalVT()))
-	waitUntil(t, "no response is charged", func() bool { return getUsedBytes(node, admission.PoolResponses) == 0 })
-}
-
 func TestUnreadResponsesAreBoundedAndFreedWithTheirConnections(t *testing.T) {
 	const streamCount, readCount = 10, 200
 	for name, newRead := range map[string]func(uint64) *meridianv1.Request{"expected size": newInventoryRead, "unexpected size": newWalletRead} {

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -11,9 +12,9 @@ const (
 	// node's CPU. Above it, packets delay each other by more than a forwarded call waits. See journal/routing.md.
 	maxBatchesPerProcessor = 3000
 	// maxClusterBatchRate bounds the sum over the nodes, because the clients' network carries it all, however many nodes there are.
-	maxClusterBatchRate = 150_000
-	// minClusterShare is the least part of that for one node. The leader of a popular book gets several times the mean.
-	minClusterShare = 6000
+	maxClusterBatchRate = 240_000
+	// maxRoutedNodeCount is the size of the largest cluster in which clients route.
+	maxRoutedNodeCount = 64
 	// Answers linger from lingerRequestFactor times that rate of requests. One busy node makes all clients send whole batches,
 	// and the other nodes would then write most answers singly.
 	lingerRequestFactor     = 1.2
@@ -26,9 +27,9 @@ const (
 	resumeInterval = 500 * time.Millisecond
 )
 
-// ComputeBatchLimit returns the batches a second at which a node with processorCount, in a cluster of nodeCount, is busy.
-func ComputeBatchLimit(nodeCount, processorCount int) float64 {
-	return float64(min(maxBatchesPerProcessor*processorCount, max(maxClusterBatchRate/max(nodeCount, 1), minClusterShare)))
+// ComputeBatchLimit returns the batches a second at which a node of a cluster of nodeCount is busy.
+func ComputeBatchLimit(nodeCount int) float64 {
+	return float64(min(maxBatchesPerProcessor*runtime.GOMAXPROCS(0), maxClusterBatchRate/min(max(nodeCount, 1), maxRoutedNodeCount)))
 }
 
 // messageRate decides whether the node is busy: whether to save packets at the cost of latency. It is safe for concurrent use.

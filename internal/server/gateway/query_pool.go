@@ -1,12 +1,11 @@
 package gateway
 
 import (
-	"math"
+	"sync"
 	"time"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/api/wire"
-	"github.com/dovetailforge/meridian/internal/base/platform"
 	"github.com/dovetailforge/meridian/internal/cluster/routing"
 )
 
@@ -20,16 +19,55 @@ type queryTask struct {
 	timeout  time.Duration
 }
 
-// newQueryPool returns a pool that runs each query at once. Growing a new stack costs about half as much as a query.
-func newQueryPool() *platform.WorkerPool[queryTask] {
-	return &platform.WorkerPool[queryTask]{RunTask: queryTask.answerQuery, MaxCount: math.MaxInt, MaxIdleCount: maxIdleWorkerCount}
+// queryPool runs each query at once on a goroutine of its own. It reuses goroutines, the most recent first,
+// because growing a new stack costs about half as much as a query.
+type queryPool struct {
+	mutex       sync.Mutex
+	idleWorkers []chan queryTask
+	isClosed    bool
 }
 
-// startQuery answers task even after the gateway's pool has closed, because the answer frees the request.
-func (g *Gateway) startQuery(task queryTask) {
-	if !g.queries.Submit(task) {
-		go task.answerQuery()
+func (p *queryPool) startQuery(task queryTask) {
+	p.mutex.Lock()
+	last := len(p.idleWorkers) - 1
+	if last < 0 {
+		p.mutex.Unlock()
+		go p.runWorker(task)
+		return
 	}
+	worker := p.idleWorkers[last]
+	p.idleWorkers = p.idleWorkers[:last]
+	p.mutex.Unlock()
+	worker <- task
+}
+
+func (p *queryPool) runWorker(task queryTask) {
+	tasks := make(chan queryTask, 1)
+	for isOpen := true; isOpen; task, isOpen = <-tasks {
+		task.answerQuery()
+		if !p.addIdleWorker(tasks) {
+			return
+		}
+	}
+}
+
+func (p *queryPool) addIdleWorker(tasks chan queryTask) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.isClosed || len(p.idleWorkers) == maxIdleWorkerCount {
+		return false
+	}
+	p.idleWorkers = append(p.idleWorkers, tasks)
+	return true
+}
+
+func (p *queryPool) close() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, worker := range p.idleWorkers {
+		close(worker)
+	}
+	p.idleWorkers, p.isClosed = nil, true
 }
 
 func (t queryTask) answerQuery() {

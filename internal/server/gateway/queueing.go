@@ -4,48 +4,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/dovetailforge/meridian/api/wire"
-	"github.com/dovetailforge/meridian/internal/cluster/routing"
 	"github.com/dovetailforge/meridian/internal/server/admission"
 )
 
-const (
-	// releaseInterval is the least time between two looks at the queue of admission. A look visits every lane, so each
-	// lane adds laneInterval, up to maxReleaseInterval.
-	releaseInterval, laneInterval, maxReleaseInterval = time.Millisecond, 10 * time.Microsecond, 8 * time.Millisecond
-	// Requests share an element of the queue if their timeouts differ by at most 1/timeoutToleranceDivisor.
-	timeoutToleranceDivisor = 16
-)
-
-// collectRequest sets aside a request that has to wait behind others of its connection, without decoding it. In a flood, most
-// of those expire. It returns false for a request that may be of another class.
-func (s *submission) collectRequest(encoded []byte) (isCollected bool) {
-	timeout, collected := peekInteractive(encoded), &s.collected
-	if timeout == 0 {
-		return false
-	}
-	if collected.CostBytes >= admission.QuantumBytes || (timeout-collected.Timeout).Abs() > timeout/timeoutToleranceDivisor {
-		s.queueCollectedRequests()
-		*collected = admission.Request{Timeout: timeout, Class: routing.ClassInteractive}
-	}
-	collected.BatchLength++
-	collected.CostBytes += int32(len(encoded) + commandOverheadBytes)
-	s.collectedBatch = wire.AppendElement(s.collectedBatch, encoded, nil)
-	return true
-}
-
-func (s *submission) queueCollectedRequests() {
-	if s.collected.BatchLength == 0 {
-		return
-	}
-	if _, decision := s.exchange.admitRequest(&s.currentBatch, &s.collected, s.collectedBatch); decision == admission.DecisionQueue {
-		s.hasQueuedRequests = true
-	} else {
-		s.overloadedCount += int64(s.collected.BatchLength)
-		s.exchange.refuseBatch(s.collectedBatch, fullQueueResponse)
-	}
-	s.collected, s.collectedBatch = admission.Request{}, s.collectedBatch[:0]
-}
+// releaseInterval is the time between two looks at the queue of admission.
+const releaseInterval = time.Millisecond
 
 // releaser schedules the start of queued requests.
 type releaser struct {
@@ -65,7 +28,7 @@ func (g *Gateway) runReleaser() {
 			return
 		}
 		for g.admission.HasQueuedRequests() && g.lifetime.Err() == nil {
-			time.Sleep(max(0, time.Duration(g.releaser.nextTime.Load())-g.options.Runtime.MonotonicTime()) + releaseInterval)
+			time.Sleep(2 * releaseInterval)
 			s.releaseRequests()
 		}
 	}
@@ -83,8 +46,7 @@ func (s *submission) endCycle() {
 func (s *submission) releaseRequests() {
 	const maxChunkCount = 16
 	g := s.gateway
-	interval := min(releaseInterval+time.Duration(g.admission.CountLanes())*laneInterval, maxReleaseInterval)
-	g.releaser.nextTime.Store(int64(g.options.Runtime.MonotonicTime() + interval))
+	g.releaser.nextTime.Store(int64(g.options.Runtime.MonotonicTime() + releaseInterval))
 	for range maxChunkCount {
 		s.dequeued = g.admission.TakeDueRequests(s.dequeued[:0], submitChunkCount)
 		for remaining := s.dequeued; len(remaining) > 0; {
@@ -107,20 +69,10 @@ func (s *submission) addDequeuedBatch(requests []admission.QueuedRequest) {
 	first, now := &requests[0], s.gateway.options.Runtime.MonotonicTime()
 	e := first.Connection.Owner.(*exchange)
 	batch := pendingBatch{arrivalTime: first.ArrivalTime, queueDelay: now - first.ArrivalTime, isDeferred: first.IsDeferred}
-	s.currentBatch = currentBatch{exchange: e, batchIndex: e.openBatch(batch, len(requests)), startTime: now, isDequeued: true}
+	s.currentBatch = currentBatch{exchange: e, batchIndex: e.openBatch(batch, len(requests))}
 	defer s.endBatch()
-	isEnded := e.ctx.Err() != nil
 	for index := range requests {
-		queued := &requests[index]
-		switch s.arrivalTime = queued.ArrivalTime; {
-		case queued.IsExpired && queued.BatchLength > 0:
-			s.overloadedCount += int64(queued.BatchLength)
-			e.refuseBatch(queued.Encoded, queueDelayResponse)
-		case queued.BatchLength > 0:
-			e.unpackBatch(&queued.Ticket)
-			for elements := (wire.Scanner{Remaining: queued.Encoded}); !isEnded && elements.Scan(); {
-				s.addRequest(elements.Bytes, false)
-			}
+		switch queued := &requests[index]; {
 		case queued.IsExpired && queued.IsDeferred:
 			e.refuseRequest(queued.Tag, deadlineResponse)
 		case queued.IsExpired:
@@ -128,8 +80,8 @@ func (s *submission) addDequeuedBatch(requests []admission.QueuedRequest) {
 			e.refuseRequest(queued.Tag, queueDelayResponse)
 		default:
 			token := e.startQueuedRequest(pendingRequest{queued.Tag, queued.Ticket, s.batchIndex})
-			if !isEnded {
-				s.startEncodedRequest(queued.Encoded, &queued.Request, token)
+			if s.arrivalTime = queued.ArrivalTime; e.ctx.Err() == nil {
+				s.startEncodedRequest(queued.Encoded, &queued.Request, token, now)
 			} else {
 				e.finishRequest(token, unavailableResponse, false)
 			}

@@ -114,12 +114,6 @@ func sendBurst(t *testing.T, stream meridianv1.Ledger_ExchangeClient, newRequest
 	}
 }
 
-func newReadOfDistinctAccount(tag uint64) *meridianv1.Request {
-	request := newWalletRead(tag)
-	request.GetRead().Accounts[0].Account = tag
-	return request
-}
-
 func newBuyOrder(tag uint64) *meridianv1.Request { return newOrderForBook(tag, 34) }
 
 func newOrderForBook(tag uint64, commodity uint32) *meridianv1.Request {
@@ -138,8 +132,6 @@ func TestBurstIsQueuedAndDoesNotDelayOtherWork(t *testing.T) {
 	}{
 		{name: "renewal after reads", newRequest: newWalletRead, other: newRenewal(1)},
 		{name: "checkout after reads", newRequest: newWalletRead, other: checkout},
-		{name: "renewal after reads of many accounts", newRequest: newReadOfDistinctAccount, other: newRenewal(1)},
-		{name: "checkout after reads of many accounts", newRequest: newReadOfDistinctAccount, other: checkout},
 		{name: "order of an idle book after orders of one book", newRequest: newBuyOrder, other: newOrderForBook(0, 34+1021)},
 		{name: "read after orders of one book", newRequest: newBuyOrder, other: newWalletRead(0)},
 	} {
@@ -181,32 +173,6 @@ func TestQueuedRequestIsRefusedAfterHalfOfItsTimeout(t *testing.T) {
 	counts := countCodes(stream, burstRequestCount)
 	if refusedCount := counts[meridianv1.Code_CODE_OVERLOADED]; refusedCount == 0 || refusedCount != burstRequestCount-len(calls) {
 		t.Errorf("response counts %v, expected CODE_OVERLOADED for all but the %d requests that started at once", counts, len(calls))
-	}
-}
-
-func TestQueuedRequestsOfOneBatchExpireByTheirOwnTimeouts(t *testing.T) {
-	const shortTimeoutCount = 100
-	clock := &manualClock{}
-	cluster, node := startCluster(t, gateway.Options{ProcessorCount: 1, Runtime: clock})
-	stream := openExchangeWithRole(t, cluster, meridianv1.Role_ROLE_OPERATOR)
-	sendBurst(t, stream, func(tag uint64) *meridianv1.Request {
-		request := newReadOfDistinctAccount(tag)
-		if tag >= burstRequestCount-2*shortTimeoutCount && tag%2 == 0 {
-			request.TimeoutMs = 1000
-		}
-		return request
-	}, newRenewal(1))
-	calls := []*gatewaytest.Call{node.ReceiveCall()}
-	for calls[len(calls)-1].Class != routing.ClassSession {
-		calls = append(calls, node.ReceiveCall())
-	}
-	clock.time.Store(int64(time.Second / 2))
-	answerCalls(node, calls, burstRequestCount-shortTimeoutCount)
-	if counts := countCodes(stream, burstRequestCount); counts[meridianv1.Code_CODE_OVERLOADED] != shortTimeoutCount {
-		t.Errorf("response counts %v, expected %d of CODE_OVERLOADED", counts, shortTimeoutCount)
-	}
-	if usedBytes := node.Gateway.Stats().Admission.UsedBytes; usedBytes[admission.PoolInteractive]+usedBytes[admission.PoolQueued] != 0 {
-		t.Errorf("UsedBytes is %v after the last response, expected no request in flight", usedBytes)
 	}
 }
 

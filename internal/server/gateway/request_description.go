@@ -1,8 +1,6 @@
 package gateway
 
 import (
-	"time"
-
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/api/wire"
 	"github.com/dovetailforge/meridian/internal/cluster/routing"
@@ -32,41 +30,8 @@ const (
 	firstBookReadKey = 0xB00D << 48
 )
 
-const (
-	// tagField is the number of the tag in Request and in Response.
-	tagField = 1
-	// Other fields of Request, and of Action.
-	timeoutField, actionField, readField = 2, 3, 4
-	checkoutField, importField           = 6, 12
-)
-
-// peekInteractive returns the timeout of an encoded Request if that is a read, or an action of routing.ClassInteractive, and
-// otherwise 0. It may misjudge a malformed request.
-func peekInteractive(encoded []byte) (timeout time.Duration) {
-	if len(encoded) >= bulkActionBytes {
-		return 0
-	}
-	timeoutMs, hasBody := uint32(0), false
-	for fields := (wire.Scanner{Remaining: encoded}); fields.Scan(); {
-		switch fields.Number {
-		case timeoutField:
-			timeoutMs = uint32(fields.Value)
-		case readField:
-			hasBody = true
-		case actionField:
-			hasBody = true
-			for action := (wire.Scanner{Remaining: fields.Bytes}); action.Scan(); {
-				if action.Number == checkoutField || action.Number == importField {
-					return 0
-				}
-			}
-		}
-	}
-	if !hasBody {
-		return 0
-	}
-	return getTimeout(timeoutMs)
-}
+// tagField is the number of the tag in Request and in Response.
+const tagField = 1
 
 // peekTag returns the tag of an encoded Request or Response, unless a malformed part precedes it.
 func peekTag(encoded []byte) (tag uint64) {
@@ -99,7 +64,7 @@ func describeRequest(request *meridianv1.Request, encodedBytes int, isDeferred b
 	case *meridianv1.Request_Read:
 		overheadBytes = commandOverheadBytes
 		describeRead(&description, body.Read)
-	case *meridianv1.Request_OpenSession, *meridianv1.Request_RenewSession, *meridianv1.Request_CloseSession, *meridianv1.Request_Subscribe:
+	case *meridianv1.Request_OpenSession, *meridianv1.Request_RenewSession, *meridianv1.Request_CloseSession:
 		description.Class, overheadBytes = routing.ClassSession, commandOverheadBytes
 	case *meridianv1.Request_ListOrders:
 		description.Key = body.ListOrders.GetAccount()

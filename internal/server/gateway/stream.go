@@ -124,7 +124,7 @@ func (e *exchange) writeBatches(stream wire.Stream, wakeup <-chan struct{}) erro
 // executeRequest runs one unary call through the same checks and budgets as a stream.
 func (g *Gateway) executeRequest(ctx context.Context, request *meridianv1.Request) *meridianv1.Response {
 	signal := newWriteSignal()
-	e := &exchange{isUnary: true}
+	e := &exchange{}
 	g.initializeExchange(ctx, e, signal)
 	e.submitRequest(request)
 	for {

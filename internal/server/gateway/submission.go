@@ -35,19 +35,15 @@ type submission struct {
 	calls    []routing.Call
 	// dequeued is the scratch space of releaseRequests.
 	dequeued []admission.QueuedRequest
-	// collected describes the requests in collectedBatch, which are about to join the queue together.
-	collected      admission.Request
-	collectedBatch []byte
 }
 
 // currentBatch describes the batch that a submission is reading.
 type currentBatch struct {
-	exchange   *exchange
-	batchIndex uint32
-	// startTime is arrivalTime, or for a batch with isDequeued, when it left the queue.
-	arrivalTime, startTime        time.Duration
+	exchange                      *exchange
+	batchIndex                    uint32
+	arrivalTime                   time.Duration
 	requestCount, overloadedCount int64
-	hasQueuedRequests, isDequeued bool
+	hasQueuedRequests             bool
 }
 
 var submissionPool = sync.Pool{New: func() any { return &submission{} }}
@@ -71,7 +67,6 @@ func (e *exchange) submitRequest(request *meridianv1.Request) {
 	defer s.finish()
 	s.beginBatch(e)
 	encoded, _ := request.MarshalVT() // MarshalVT has no failure path for these messages.
-	s.requestCount++
 	s.addRequest(encoded, false)
 	s.endBatch()
 }
@@ -84,15 +79,13 @@ func (e *exchange) submitBatch(batch []byte) error {
 }
 
 func (s *submission) beginBatch(e *exchange) {
-	now := s.gateway.options.Runtime.MonotonicTime()
-	s.currentBatch = currentBatch{exchange: e, arrivalTime: now, startTime: now}
+	s.currentBatch = currentBatch{exchange: e, arrivalTime: s.gateway.options.Runtime.MonotonicTime()}
 	s.gateway.admission.UpdateLimit(s.arrivalTime)
 	s.gateway.messageRate.update(s.arrivalTime, &s.gateway.counters)
 	s.batchIndex = e.openBatch(pendingBatch{arrivalTime: s.arrivalTime}, 0)
 }
 
 func (s *submission) endBatch() {
-	s.queueCollectedRequests()
 	if s.hasQueuedRequests {
 		notifyChannel(s.gateway.releaser.wakeup)
 	}
@@ -125,10 +118,7 @@ func (s *submission) addBatch(e *exchange, batch []byte, mayBlock bool) error {
 		if !requests.Scan() || requests.Number > wire.DeferredRequestsField || requests.Type != protowire.BytesType {
 			return fmt.Errorf("request batch, element %d: %w", index, wire.ErrMalformed)
 		}
-		s.requestCount++
-		if isDeferred := requests.Number == wire.DeferredRequestsField; isDeferred || !e.admission.IsQueueing() || !s.collectRequest(requests.Bytes) {
-			s.addRequest(requests.Bytes, isDeferred)
-		}
+		s.addRequest(requests.Bytes, requests.Number == wire.DeferredRequestsField)
 	}
 	return nil
 }
@@ -153,8 +143,10 @@ func (s *submission) decodeRequest(encoded []byte, skipsTransaction bool) (*meri
 // addRequest checks a request in the documented order of precedence, and answers, queues or starts it.
 func (s *submission) addRequest(encoded []byte, isDeferred bool) {
 	e := s.exchange
-	// Admission does not look into a transaction, and a deferred request is decoded again when it leaves the queue.
-	request, failure := s.decodeRequest(encoded, isDeferred)
+	s.requestCount++
+	// Admission does not look into a transaction, and a queued request is decoded again when it starts.
+	expectsQueue := isDeferred || e.admission.IsQueueing()
+	request, failure := s.decodeRequest(encoded, expectsQueue)
 	if failure != nil {
 		e.refuseRequest(peekTag(encoded), encodeFailure(failure))
 		return
@@ -164,12 +156,12 @@ func (s *submission) addRequest(encoded []byte, isDeferred bool) {
 		return
 	}
 	description := describeRequest(request, len(encoded), isDeferred)
-	switch token, decision := e.admitRequest(&s.currentBatch, &description, encoded); decision {
+	switch token, decision := e.admitRequest(s.batchIndex, &description, encoded); decision {
 	case admission.DecisionStart:
-		if isDeferred {
-			s.startEncodedRequest(encoded, &description, token)
+		if expectsQueue {
+			s.startEncodedRequest(encoded, &description, token, s.arrivalTime)
 		} else {
-			s.startRequest(request, &description, token)
+			s.startRequest(request, &description, token, s.arrivalTime)
 		}
 	case admission.DecisionQueue:
 		s.hasQueuedRequests = true
@@ -183,21 +175,19 @@ func (s *submission) addRequest(encoded []byte, isDeferred bool) {
 }
 
 // startEncodedRequest is startRequest for a request whose transaction has not been decoded.
-func (s *submission) startEncodedRequest(encoded []byte, description *admission.Request, token uint64) {
+func (s *submission) startEncodedRequest(encoded []byte, description *admission.Request, token uint64, now time.Duration) {
 	if request, failure := s.decodeRequest(encoded, false); failure != nil {
 		s.exchange.finishRequest(token, encodeFailure(failure), false)
 	} else {
-		s.startRequest(request, description, token)
+		s.startRequest(request, description, token, now)
 	}
 }
 
 // startRequest starts the query or adds the call of an admitted request.
-func (s *submission) startRequest(request *meridianv1.Request, description *admission.Request, token uint64) {
+func (s *submission) startRequest(request *meridianv1.Request, description *admission.Request, token uint64, now time.Duration) {
 	e, deadline := s.exchange, s.arrivalTime+description.Timeout
 	if isQuery(request) {
-		e.gateway.startQuery(queryTask{e, token, request, deadline - s.startTime})
-	} else if body, isSubscribe := request.Body.(*meridianv1.Request_Subscribe); isSubscribe {
-		e.startSubscription(body.Subscribe, token)
+		e.gateway.queries.startQuery(queryTask{e, token, request, deadline - now})
 	} else if failure := s.addCall(request, routing.Call{Class: description.Class, Deadline: deadline, Sink: e, Token: token}); failure != nil {
 		e.finishRequest(token, encodeFailure(failure), false)
 	}

@@ -18,7 +18,7 @@ import (
 const (
 	// requestTimeout limits one request to the topology group. It covers an election.
 	requestTimeout    = 5 * time.Second
-	statePollInterval = 10 * time.Millisecond
+	splitPollInterval = 10 * time.Millisecond
 )
 
 // adminService implements the Cluster, Admin and Membership services, and auth.Registry.
@@ -93,8 +93,14 @@ func (s *adminService) SplitShard(ctx context.Context, request *meridianv1.Split
 	if err != nil {
 		return nil, err
 	}
-	err = s.waitForState(ctx, func(state topology.State) bool { return state.FindGroup(response.CreatedId) != nil })
-	return &meridianv1.SplitShardResponse{NewShard: response.CreatedId}, err
+	for s.agent.State().FindGroup(response.CreatedId) == nil {
+		select {
+		case <-ctx.Done():
+			return nil, status.FromContextError(ctx.Err()).Err()
+		case <-time.After(splitPollInterval):
+		}
+	}
+	return &meridianv1.SplitShardResponse{NewShard: response.CreatedId}, nil
 }
 
 func (s *adminService) CreateJoinToken(ctx context.Context, request *meridianv1.CreateJoinTokenRequest) (*meridianv1.CreateJoinTokenResponse, error) {
@@ -122,7 +128,7 @@ func (s *adminService) RecordBackup(ctx context.Context, request *meridianv1.Rec
 }
 
 func (s *adminService) Join(ctx context.Context, request *meridianv1.JoinRequest) (*meridianv1.NodeIdentity, error) {
-	body := &meridianv1.TopologyRequest_Join{Join: &meridianv1.NodeRecord{Location: request.Location, JoinKey: request.JoinKey, Binary: request.Binary}}
+	body := &meridianv1.TopologyRequest_Join{Join: &meridianv1.NodeRecord{Location: request.Location, JoinKey: request.JoinKey}}
 	response, err := s.sendRequest(ctx, 0, &meridianv1.TopologyRequest{Body: body})
 	if err != nil {
 		return nil, err

@@ -36,8 +36,7 @@ func (b memoryBudget) configureCollector() {
 	goals := make(chan int64, 1)
 	go func() {
 		for goalBytes := range goals {
-			// Stacks and fragmentation take the heap beyond its goal, and a leader would wait for each of those pages.
-			heap.Populate(goalBytes + min(goalBytes/4, b.limitBytes/16))
+			heap.Populate(goalBytes)
 		}
 	}()
 	go b.adaptCollector(goals)

@@ -18,8 +18,6 @@ import (
 
 // Config configures a node's process.
 type Config struct {
-	// Release is the version of the build, for the status.
-	Release       string
 	DataDirectory string
 	// ListenAddress is the client port. PeerListenAddress defaults to the next port.
 	ListenAddress, PeerListenAddress string

@@ -15,7 +15,6 @@ import (
 	"github.com/dovetailforge/meridian/internal/base/platform"
 	"github.com/dovetailforge/meridian/internal/cluster/clusterclock"
 	"github.com/dovetailforge/meridian/internal/cluster/detour"
-	"github.com/dovetailforge/meridian/internal/cluster/notification"
 	"github.com/dovetailforge/meridian/internal/cluster/relay"
 	"github.com/dovetailforge/meridian/internal/cluster/replica"
 	"github.com/dovetailforge/meridian/internal/cluster/routing"
@@ -53,8 +52,7 @@ type CoreOptions struct {
 	Shards shardserver.Options
 	Logger *slog.Logger
 
-	// The remaining fields are optional. Release is the version of the build.
-	Release            string
+	// The remaining fields are optional.
 	ReplicaTuning      replica.Tuning
 	TopologyTuning     topology.Tuning
 	RouterTickInterval time.Duration
@@ -66,11 +64,9 @@ type CoreOptions struct {
 	OnTopologyChange func(changes *meridianv1.Topology)
 	// MeasureUsage is that of topology.Options.
 	MeasureUsage func(*meridianv1.NodeUsage)
-	// PrefersDeltas, if set, reports whether this node's leaders send deltas now, given the round trip to other nodes.
-	// Otherwise they always do. It is called often, on any goroutine.
-	PrefersDeltas func(roundTrip time.Duration) bool
-	// Fence is that of detour.Network.
-	Fence detour.Fence
+	// FollowersExecute makes this node's leaders send no deltas. Execution costs a follower over twice as much
+	// (journal/follower-deltas.md), so only the simulator sets it, to compare the replicas after every entry.
+	FollowersExecute bool
 	// LogMirror is that of replica.HostOptions.
 	LogMirror *replica.LogMirror
 	// WrapNetwork lets a test observe the frames before they take a detour.
@@ -88,7 +84,6 @@ type Core struct {
 	detours   *detour.Network
 	relay     *relay.Network
 	router    *routing.Router
-	hub       *notification.Hub
 	host      *replica.Host
 	machineFS vfs.FS
 
@@ -102,7 +97,6 @@ func OpenCore(options CoreOptions) (_ *Core, err error) {
 	options.Shards.MemoryPool = shardserver.NewMemoryPool(options.ResidentBytes)
 	options.Shards.QueryLimiter = new(shardserver.QueryLimiter)
 	detours := detour.NewNetwork(options.NodeID, options.Runtime, options.Network, options.Logger)
-	detours.Fence = options.Fence
 	if options.Network = detours; options.WrapNetwork != nil {
 		options.Network = options.WrapNetwork(detours)
 	}
@@ -112,16 +106,13 @@ func OpenCore(options CoreOptions) (_ *Core, err error) {
 		NodeID: options.NodeID, Location: options.Location, Runtime: options.Runtime, Network: options.Network, FS: options.FS,
 		CachePath: options.FS.PathJoin(options.Directory, topologyCacheFileName), Initial: options.Topology,
 		EncodeGenesis: encodeGenesis, RequestCheckpoint: c.requestCheckpoint, ProposeSplit: c.proposeSplit, OnChange: c.applyTopology,
-		MeasureUsage: c.measureUsage, CountCongestedLinks: detours.CountCongestedLinks,
-		Logger: options.Logger, Tuning: options.TopologyTuning, AreShardsTicking: true,
-		Binary: topology.DescribeBinary(options.Release),
+		MeasureUsage: c.measureUsage, Logger: options.Logger, Tuning: options.TopologyTuning, AreShardsTicking: true,
 	})
 	state := c.agent.State()
 	c.relay = relay.NewNetwork(options.NodeID, options.Runtime, options.Network)
 	c.router = routing.NewRouter(routing.Options{
 		NodeID: options.NodeID, Runtime: options.Runtime, Network: c.relay, TickInterval: options.RouterTickInterval,
 	}, state.BuildSlotMap())
-	c.hub = notification.NewHub(c.router, options.Runtime)
 	c.applyTopology(state, state.Topology)
 	options.Network.Handle(platform.ServiceDelta, c.receiveDelta)
 
@@ -150,9 +141,6 @@ func OpenCore(options CoreOptions) (_ *Core, err error) {
 // Router returns the node's access to all shards.
 func (c *Core) Router() *routing.Router { return c.router }
 
-// Notifications returns the node's subscriptions.
-func (c *Core) Notifications() *notification.Hub { return c.hub }
-
 // Host returns the node's replicas.
 func (c *Core) Host() *replica.Host { return c.host }
 
@@ -173,7 +161,6 @@ func (c *Core) Servers() map[command.ShardID]*shardserver.Server {
 // Close fails the waiting calls, closes the replicas and calls done.
 func (c *Core) Close(done func()) {
 	c.clock.Close()
-	c.hub.Close()
 	c.router.Close()
 	c.relay.Close()
 	c.detours.Close()
@@ -232,11 +219,13 @@ func (c *Core) openMachine(id replica.GroupID, directory string, genesis []byte,
 		}
 	}
 	options := c.options.Shards
-	options.GetActiveVersion = func() uint32 { return c.agent.State().GetActiveVersion() }
 	options.Runtime, options.IsTimeKnown = c.clock, c.clock.IsKnown
 	options.FS, options.Logger, options.Cluster = c.machineFS, c.options.Logger, c.router
 	options.Packets, options.MemoryLimitBytes, options.OnSplit = c.router, c.getReplicaMemoryLimit, c.createChild
-	options.SendReturnPaths, options.Followers = c.router.SendReturnPaths, (*followerLink)(c)
+	options.SendReturnPaths = c.router.SendReturnPaths
+	if !c.options.FollowersExecute {
+		options.Followers = (*followerLink)(c)
+	}
 	server, checkpoint, err := shardserver.Open(options, id, directory, genesis, group)
 	if err != nil {
 		return nil, checkpoint, err

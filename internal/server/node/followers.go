@@ -13,11 +13,8 @@ func (l *followerLink) listMembers(shard command.ShardID) []uint32 {
 	return l.agent.State().FindGroup(uint32(shard)).GetMembers()
 }
 
-// NeedsDeltas implements shardserver.Followers.
-func (l *followerLink) NeedsDeltas(shard command.ShardID) bool {
-	prefersDeltas := l.options.PrefersDeltas
-	return len(l.listMembers(shard)) > 1 && (prefersDeltas == nil || prefersDeltas(l.clock.GetRoundTrip()))
-}
+// HasFollowers implements shardserver.Followers.
+func (l *followerLink) HasFollowers(shard command.ShardID) bool { return len(l.listMembers(shard)) > 1 }
 
 // SendDelta implements shardserver.Followers.
 func (l *followerLink) SendDelta(shard command.ShardID, frame []byte) {

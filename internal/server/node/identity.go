@@ -18,11 +18,9 @@ import (
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/base/clusterdir"
-	"github.com/dovetailforge/meridian/internal/base/platform"
 	"github.com/dovetailforge/meridian/internal/cluster/topology"
 	"github.com/dovetailforge/meridian/internal/server/auth"
 	"github.com/dovetailforge/meridian/internal/storage/diskio/directories"
-	"github.com/dovetailforge/meridian/internal/storage/wal"
 )
 
 const (
@@ -63,7 +61,7 @@ func Init(options InitOptions) (clusterID string, err error) {
 	}
 	state, err := topology.NewInitialState(&meridianv1.ClusterSettings{
 		ClusterId: authority.ClusterID(), ReplicaCount: options.ReplicaCount, InitialNodeCount: options.NodeCount, InitialShardCount: options.ShardCount,
-		Restore: options.Restore, LacksFirstReleaseHistory: options.Restore == nil,
+		Restore: options.Restore,
 	}, []*meridianv1.NodeLocation{nil}, credentials)
 	if err != nil {
 		return "", err
@@ -141,7 +139,18 @@ func PrepareInitDirectories(options InitOptions) error {
 
 // createDirectory durably creates a directory that only its owner can read, unless it exists.
 func createDirectory(path string) error {
-	return wal.CreateDirectory(vfs.Default, filepath.Clean(path))
+	path = filepath.Clean(path)
+	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := errors.Join(createDirectory(filepath.Dir(path)), os.MkdirAll(path, 0o700)); err != nil {
+		return err
+	}
+	parent, err := vfs.Default.OpenDir(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	return errors.Join(parent.Sync(), parent.Close())
 }
 
 func writeIdentity(dataDirectory string, identity *meridianv1.NodeIdentity) error {
@@ -175,7 +184,7 @@ func readIdentity(dataDirectory string) (*meridianv1.NodeIdentity, error) {
 func joinCluster(ctx context.Context, seeds []string, token string, location *meridianv1.NodeLocation, logger *slog.Logger) (*meridianv1.NodeIdentity, error) {
 	ctx, cancel := context.WithTimeout(ctx, joinTimeout)
 	defer cancel()
-	request := &meridianv1.JoinRequest{Location: location, JoinKey: rand.Uint64() | 1, Binary: topology.DescribeBinary("")}
+	request := &meridianv1.JoinRequest{Location: location, JoinKey: rand.Uint64() | 1}
 	for delay := minJoinRetryDelay; ; delay = min(2*delay, maxJoinRetryDelay) {
 		var lastError error
 		for _, seed := range seeds {
@@ -191,8 +200,10 @@ func joinCluster(ctx context.Context, seeds []string, token string, location *me
 		if delay == maxJoinRetryDelay {
 			logger.Warn("cannot join yet", "error", lastError)
 		}
-		if platform.Sleep(ctx, delay) != nil {
+		select {
+		case <-ctx.Done():
 			return nil, lastError
+		case <-time.After(delay):
 		}
 	}
 }

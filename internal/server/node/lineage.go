@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -30,22 +29,21 @@ func (p *process) openLineage(ctx context.Context, options transport.Options) (e
 	})
 	if positionError == nil {
 		p.logger.Info("keeping the log position in shared memory", "position_file", p.positions.Path)
-		if p.lineages.IsContinued(p.positions.GetLineage()) {
+		if recorded := p.positions.GetLineage(); recorded != 0 && recorded == p.lineages.GetCurrent(options.NodeID) {
 			if p.positions.IsSuperseded() {
 				return p.describeSupersession()
 			}
 			return nil
 		}
 	}
-	declaredAddress := p.cached.FindNode(p.identity.Node).GetLocation().GetPeerAddress()
-	if declaredAddress != "" && transport.IsNodeRunning(ctx, options, declaredAddress) {
+	if p.declaredPeerAddress != "" && transport.IsNodeRunning(ctx, options, p.declaredPeerAddress) {
 		return fmt.Errorf("node %d is already running at %s, so %s is a copy of its data directory: to add a node, start it with --join and an empty directory",
-			options.NodeID, declaredAddress, directory)
+			options.NodeID, p.declaredPeerAddress, directory)
 	}
 	if errors.Is(positionError, replica.ErrPositionInUse) {
 		return fmt.Errorf("node %d is already running on this machine, from a copy of %s: %w", options.NodeID, directory, positionError)
 	}
-	if started := p.lineages.StartLineage(rand.Uint64()); positionError == nil {
+	if started := p.lineages.StartLineage(); positionError == nil {
 		p.positions.StartLineage(started)
 	} else {
 		p.logger.Warn("no shared memory: after each restart the replicas will wait for their peers", "error", positionError)

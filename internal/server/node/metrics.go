@@ -11,7 +11,6 @@ import (
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/base/platform"
-	"github.com/dovetailforge/meridian/internal/base/protocol"
 	"github.com/dovetailforge/meridian/internal/cluster/replica"
 	"github.com/dovetailforge/meridian/internal/server/admission"
 	"github.com/dovetailforge/meridian/internal/server/gateway"
@@ -79,8 +78,6 @@ func (c *metricsCollector) collectNode(writer metricWriter, host replica.Status)
 	writer.addGauge("clock_offset_seconds", "The system clock minus the cluster's time.", time.Duration(usage.ClockOffsetNs).Seconds())
 	writer.addFlag("cluster_time_unknown", "1 from the start until the node has learned the cluster's time.", usage.ClusterTimeUnknown)
 	writer.addGauge("groups", "The cluster's shards and its topology group.", float64(len(c.core.Agent().State().Groups)))
-	writer.addGauge("binary_protocol_version", "The newest protocol version that this node's binary supports.", protocol.Version)
-	writer.addGauge("active_protocol_version", "The protocol version that the cluster writes.", float64(c.core.Agent().State().GetActiveVersion()))
 	writer.addFlag("archive_failing", "1 if the latest attempt to archive the history failed.", usage.ArchiveError != "")
 	writer.addCounter("archive_failures_total", "Failed attempts to archive, and failed reads of the archive for which a shard waited.", c.archiver.FailureCount.Load())
 	writer.addGauge("last_backup_timestamp_seconds", "Unix time of the cut of the newest whole backup, or 0 if there is none.", time.Duration(c.core.Agent().State().LastBackupTime).Seconds())
@@ -97,10 +94,6 @@ func (c *metricsCollector) collectNode(writer metricWriter, host replica.Status)
 	writer.addFlag("isolated", "1 while the node is cut off from the majority of every shard, and sends its clients away.", c.core.IsIsolated())
 	writer.addCounter("peer_sent_bytes_total", "Bytes sent to other nodes.", usage.BytesSentTotal)
 	writer.addGauge("client_connections", "Open connections from clients.", float64(stats.ConnectionCount))
-	notifications := c.core.hub.GetCounters()
-	writer.addGauge("subscriptions", "Subscriptions to notifications on this node.", float64(notifications.SubscriptionCount))
-	writer.addCounter("notifications_total", "Notifications sent to clients.", notifications.NotificationCount)
-	writer.addCounter("notification_gaps_total", "Batches that told a client to read accounts again.", notifications.GapCount)
 	writer.addCounter("requests_total", "Attempts received from clients.", uint64(stats.RequestCount))
 	writer.addCounter("requests_overloaded_total", "Attempts refused with CODE_OVERLOADED.", uint64(stats.OverloadedCount))
 	writer.addGauge("requests_queued_bytes", "Size of the requests that wait in the gateway for capacity.",

@@ -89,8 +89,10 @@ func (p *process) findPeers(ctx context.Context) {
 		return
 	}
 	for round := 0; len(seeds) > 0; round++ {
-		if platform.Sleep(ctx, rendezvousInterval) != nil {
+		select {
+		case <-ctx.Done():
 			return
+		case <-time.After(rendezvousInterval):
 		}
 		if p.core.Agent().HasReachedLeader() {
 			return

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/http/pprof"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -18,7 +19,6 @@ import (
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/base/platform"
-	"github.com/dovetailforge/meridian/internal/base/protocol"
 	"github.com/dovetailforge/meridian/internal/cluster/lineage"
 	"github.com/dovetailforge/meridian/internal/cluster/replica"
 	"github.com/dovetailforge/meridian/internal/cluster/shardserver"
@@ -52,18 +52,17 @@ type process struct {
 	authority *auth.Authority
 	verifier  *auth.Verifier
 	runtime   *platform.System
-	load      *loadMonitor
 	transport *transport.Transport
 	lineages  *lineage.Registry
 	addresses *addressBook
 	// positions is nil on a system without shared memory.
 	positions *replica.SharedPositionStore
-	// cached is the topology that the data directory had at the start.
-	cached   topology.State
-	core     *Core
-	archiver *archive.Archiver
-	gateway  *gateway.Gateway
-	scrubber scrub.Scrubber
+	// declaredPeerAddress is the node's address in the cached topology, or empty.
+	declaredPeerAddress string
+	core                *Core
+	archiver            *archive.Archiver
+	gateway             *gateway.Gateway
+	scrubber            scrub.Scrubber
 	// served is set once core and gateway are.
 	served atomic.Pointer[metricsCollector]
 	// failures receives the error that stops the node.
@@ -73,7 +72,7 @@ type process struct {
 }
 
 // Run runs a node until ctx ends, and then closes it. If the node cannot continue, as after a failed
-// fsync, Run returns the cause at once and the process must exit. It also configures Go's collector and GOMAXPROCS.
+// fsync, Run returns the cause at once and the process must exit. It also configures Go's collector.
 func Run(ctx context.Context, config Config) error {
 	location, err := config.resolve()
 	if err != nil {
@@ -87,8 +86,7 @@ func Run(ctx context.Context, config Config) error {
 		return fmt.Errorf("lock data directory %s, which another node may be using: %w", config.DataDirectory, err)
 	}
 	defer lock.Close()
-	p := &process{config: config, logger: config.Logger, location: location, failures: make(chan error, 1), load: newLoadMonitor(maxProcessorCount)}
-	go p.load.run(ctx, config.Logger)
+	p := &process{config: config, logger: config.Logger, location: location, failures: make(chan error, 1)}
 	if p.archiver, err = archive.Start(ctx, config.Archive, config.Logger); err != nil {
 		return err
 	}
@@ -124,11 +122,10 @@ func (p *process) loadIdentity(ctx context.Context) (err error) {
 		return err
 	}
 	p.logger, p.verifier = p.logger.With("node", p.identity.Node), auth.NewVerifier(p.authority)
-	p.cached = topology.ReadCache(vfs.Default, filepath.Join(p.config.DataDirectory, topologyCacheFileName), topology.State{Topology: p.identity.Topology}, p.logger)
-	if err := p.verifyBinary(); err != nil {
-		return err
-	}
-	return p.config.keepDeclaredLocation(p.location, p.cached.FindNode(p.identity.Node).GetLocation())
+	state := topology.ReadCache(vfs.Default, filepath.Join(p.config.DataDirectory, topologyCacheFileName), topology.State{Topology: p.identity.Topology}, p.logger)
+	declared := state.FindNode(p.identity.Node).GetLocation()
+	p.declaredPeerAddress = declared.GetPeerAddress()
+	return p.config.keepDeclaredLocation(p.location, declared)
 }
 
 func (p *process) join(ctx context.Context) error {
@@ -176,10 +173,6 @@ func (p *process) start(ctx context.Context) error {
 	transportOptions := transport.Options{
 		NodeID: nodeID, Address: p.location.PeerAddress, ResolveAddress: p.resolvePeerAddress, OnSuperseded: p.handleSupersession,
 		DialTLS: certificate.NewPeerClientConfig(0), AcceptTLS: certificate.NewPeerServerConfig(), IdentifyPeer: auth.GetPeerNodeID, Logger: p.logger,
-		GetRequiredVersion: p.getRequiredVersion, OnOutdated: p.handleOutdatedBinary,
-	}
-	if err := p.refuseFirstRelease(ctx, transportOptions); err != nil {
-		return err
 	}
 	if err := p.openLineage(ctx, transportOptions); err != nil {
 		return err
@@ -211,32 +204,29 @@ func (p *process) start(ctx context.Context) error {
 		}
 	}()
 	p.logger.Info("node started", "cluster", p.authority.ClusterID(), "address", p.location.ClientAddress,
-		"peer_address", p.location.PeerAddress, "machine", p.location.Machine, "rack", p.location.Rack,
-		"release", p.config.Release, "protocol_version", protocol.Version)
+		"peer_address", p.location.PeerAddress, "machine", p.location.Machine, "rack", p.location.Rack)
 	return nil
 }
 
 func (p *process) openCore() (err error) {
 	budget := newMemoryBudget(p.config.MemoryLimitBytes)
 	budget.configureCollector()
-	maintenance := pacing.NewBudget(p.runtime, float64(maxProcessorCount)*maintenanceCoreFraction)
+	maintenance := pacing.NewBudget(p.runtime, float64(runtime.GOMAXPROCS(0))*maintenanceCoreFraction)
 	historyOptions := history.Options{Maintenance: maintenance, Cache: history.NewCache(budget.historyCacheBytes), Archive: p.archiver.Archive, SegmentBytes: p.config.Archive.SegmentBytes}
 	writeback := pacing.NewWritebackFS()
 	files := pacing.NewDeletionFS(writeback)
 	go files.ReleaseFiles()
-	p.lineages.OnChange = p.transport.CloseSuperseded
 	options := CoreOptions{
 		NodeID: platform.NodeID(p.identity.Node), Location: p.location, Topology: topology.State{Topology: p.identity.Topology},
 		Runtime: p.runtime, Network: p.transport, FS: files, Directory: p.config.DataDirectory, Logger: p.logger,
 		MachineFS:        diskwait.NewFS(files, p.waitForDiskSpace),
 		ResidentBytes:    budget.residentBytes,
 		Shards:           shardserver.Options{Cache: store.NewCache(budget.storeCacheBytes), History: historyOptions},
-		ReplicaTuning:    replica.Tuning{CatchUpCount: (maxProcessorCount + 1) / 2},
+		ReplicaTuning:    replica.Tuning{CatchUpCount: (runtime.GOMAXPROCS(0) + 1) / 2},
 		TopologyTuning:   topology.Tuning{DeadNodeTimeout: p.config.DeadNodeTimeout},
-		OnTopologyChange: p.revokeCredentials, MeasureUsage: p.measureUsage, PrefersDeltas: p.load.prefersDeltas, Release: p.config.Release,
-		Fence: p.lineages,
+		OnTopologyChange: p.revokeCredentials, MeasureUsage: p.measureUsage,
 	}
-	options.Shards.CheckpointBudget = pacing.NewBudget(p.runtime, float64(maxProcessorCount)*checkpointCoreFraction)
+	options.Shards.CheckpointBudget = pacing.NewBudget(p.runtime, float64(runtime.GOMAXPROCS(0))*checkpointCoreFraction)
 	options.Shards.IsBusy = pacing.AreProcessorsBusy
 	maintenance.IsBusy, options.Shards.CheckpointBudget.IsBusy = options.Shards.IsBusy, options.Shards.IsBusy
 	maintenance.IsDiskSlow, options.Shards.CheckpointBudget.IsDiskSlow = writeback.IsDiskSlow, writeback.IsDiskSlow

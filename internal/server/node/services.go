@@ -6,7 +6,6 @@ import (
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/base/platform"
 	"github.com/dovetailforge/meridian/internal/cluster/query"
-	"github.com/dovetailforge/meridian/internal/cluster/shardserver"
 	"github.com/dovetailforge/meridian/internal/server/audit"
 	"github.com/dovetailforge/meridian/internal/server/auth"
 	"github.com/dovetailforge/meridian/internal/server/backup"
@@ -18,11 +17,10 @@ import (
 func (p *process) openGateway(config *tls.Config) {
 	queries := query.NewService(p.core.Router(), p.runtime)
 	p.gateway = gateway.New(gateway.Options{
-		Cluster: p.core.Router(), Runtime: p.runtime, Queries: queries, Notifications: p.core.Notifications(),
+		Cluster: p.core.Router(), Runtime: p.runtime, Queries: queries,
 		Verifier: p.verifier, TLS: config, IsReady: p.isReady, GetPeerSilence: p.transport.GetSilence, Logger: p.logger,
 		IsCatchingUp: p.core.Agent().IsCatchingUp, GetRoutes: (&routeCache{core: p.core, address: p.location.ClientAddress}).getResponse,
-		GetBatchLimit:  func() float64 { return gateway.ComputeBatchLimit(len(p.core.Agent().State().Nodes), maxProcessorCount) },
-		ProcessorCount: maxProcessorCount, RecoveryTime: shardserver.RecoveryTime,
+		GetBatchLimit: func() float64 { return gateway.ComputeBatchLimit(len(p.core.Agent().State().Nodes)) },
 	})
 	admin := &adminService{agent: p.core.Agent(), authority: p.authority, getTime: p.core.getTime, addresses: p.addresses}
 	operators := p.gateway.Registrar(meridianv1.Role_ROLE_OPERATOR)

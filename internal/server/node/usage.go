@@ -3,6 +3,7 @@ package node
 import (
 	"fmt"
 	"os"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -29,7 +30,10 @@ func (p *process) measureUsage(usage *meridianv1.NodeUsage) {
 			usage.LatencyCounts = append(usage.LatencyCounts, uint64(count))
 		}
 	}
-	usage.CpuNsTotal = uint64(getProcessCPUTime())
+	var resources syscall.Rusage
+	if syscall.Getrusage(syscall.RUSAGE_SELF, &resources) == nil {
+		usage.CpuNsTotal = uint64(resources.Utime.Nano() + resources.Stime.Nano())
+	}
 	if disk, err := vfs.Default.GetDiskUsage(p.config.DataDirectory); err == nil {
 		usage.DiskAvailableBytes = disk.AvailBytes
 	}

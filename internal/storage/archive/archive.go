@@ -13,7 +13,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/dovetailforge/meridian/internal/base/platform"
 	"github.com/dovetailforge/meridian/internal/storage/history"
 )
 
@@ -105,7 +104,7 @@ func Start(ctx context.Context, config Config, logger *slog.Logger) (*Archiver, 
 		WaitBeforeRetry: func(err error) bool {
 			archiver.FailureCount.Add(1)
 			logger.Error("a shard waits for the archive to check a repeated request ID", "error", err)
-			return platform.Sleep(ctx, pollInterval) == nil
+			return waitFor(ctx, pollInterval)
 		},
 	}
 	go archiver.advanceArchive(ctx, logger)
@@ -113,7 +112,7 @@ func Start(ctx context.Context, config Config, logger *slog.Logger) (*Archiver, 
 }
 
 func (a *Archiver) advanceArchive(ctx context.Context, logger *slog.Logger) {
-	for delay := pollInterval; platform.Sleep(ctx, delay) == nil; {
+	for delay := pollInterval; waitFor(ctx, delay); {
 		message := ""
 		switch hasAdvanced, err := a.Archive.Advance(); {
 		case err != nil && ctx.Err() == nil:
@@ -129,4 +128,13 @@ func (a *Archiver) advanceArchive(ctx context.Context, logger *slog.Logger) {
 		}
 		a.lastError.Store(message)
 	}
+}
+
+// waitFor returns true after delay, or false when ctx ends.
+func waitFor(ctx context.Context, delay time.Duration) bool {
+	select {
+	case <-time.After(delay):
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
 }

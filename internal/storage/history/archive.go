@@ -66,7 +66,7 @@ type archiveProgress struct {
 // about the wall time now. A sealed segment has such an ID only if it was sent before its own time. The
 // method is safe on any goroutine.
 func (l *Log) IsRecentRequest(requestID command.RequestID, now int64) bool {
-	milliseconds, isTimeOrdered := GetRequestTime(requestID[:])
+	milliseconds, isTimeOrdered := getRequestTime(requestID[:])
 	return isTimeOrdered && l.sealedTimestamp.Load()/nanosecondsPerMillisecond < milliseconds &&
 		milliseconds <= now/nanosecondsPerMillisecond+maxRequestLeadMs
 }

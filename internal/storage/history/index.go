@@ -60,7 +60,7 @@ func makeRequestKey(actor uint64, requestID []byte) uint64 {
 	binary.LittleEndian.PutUint64(input[:], actor)
 	copy(input[8:], requestID)
 	hash := xxh3.Hash(input[:])
-	if milliseconds, isTimeOrdered := GetRequestTime(requestID); isTimeOrdered && milliseconds < unorderedRequestBit>>requestHashBits {
+	if milliseconds, isTimeOrdered := getRequestTime(requestID); isTimeOrdered && milliseconds < unorderedRequestBit>>requestHashBits {
 		return uint64(milliseconds)<<requestHashBits | hash%(1<<requestHashBits)
 	}
 	return unorderedRequestBit | hash

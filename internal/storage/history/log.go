@@ -11,7 +11,6 @@ import (
 	"github.com/klauspost/compress/s2"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
-	"github.com/dovetailforge/meridian/internal/base/codec"
 	"github.com/dovetailforge/meridian/internal/base/platform"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 	"github.com/dovetailforge/meridian/internal/storage/diskio/pacing"
@@ -94,7 +93,7 @@ type Log struct {
 // Append adds a copy of record, whose timestamp is not negative.
 func (l *Log) Append(record *meridianv1.TransactionRecord) {
 	l.body = AppendBody(l.body[:0], record)
-	body, flags := l.body, codec.SelectBit(record.Error != nil, rejectionFlag)
+	body, flags := l.body, selectBit(record.Error != nil, rejectionFlag)
 	if len(body) >= minCompressedBytes {
 		if l.compressed = s2.Encode(l.compressed[:cap(l.compressed)], body); len(l.compressed) < len(body)-len(body)/8 {
 			body, flags = l.compressed, flags|compressedFlag
@@ -133,24 +132,24 @@ func (l *Log) indexRecord(record *meridianv1.TransactionRecord, address recordAd
 	return isLate
 }
 
-// FindRequest returns the records with a result or a rejection of (actor, requestID), the latest first. If a
+// FindRequest returns the latest record with the result or the rejection of (actor, requestID), or nil. If the
 // record is only in the archive, it waits for the archive, since every replica must get the same answer.
 // After an I/O error or corruption it stops the node and panics, because the replica cannot continue.
-func (l *Log) FindRequest(actor uint64, requestID command.RequestID) []*meridianv1.TransactionRecord {
+func (l *Log) FindRequest(actor uint64, requestID command.RequestID) *meridianv1.TransactionRecord {
 	if l.recentRequests.isNew(makeRequestKey(actor, requestID[:])) {
 		return nil
 	}
 	l.initializeView(&l.requestView)
 	defer l.requestView.Close()
-	records, err := l.requestView.FindRequest(actor, requestID)
+	record, err := l.requestView.FindRequest(actor, requestID)
 	for errors.Is(err, ErrArchiveUnavailable) && l.archive != nil && l.archive.WaitBeforeRetry(err) {
-		records, err = l.requestView.FindRequest(actor, requestID)
+		record, err = l.requestView.FindRequest(actor, requestID)
 	}
 	if err != nil {
 		l.runtime.Fatal(err)
 		panic(err)
 	}
-	return records
+	return record
 }
 
 // replaceBuffer queues the rest of the tail's full buffer and returns the next one.

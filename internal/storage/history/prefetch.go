@@ -23,15 +23,15 @@ func (l *Log) PrefetchRequest(actor uint64, requestID command.RequestID) {
 func (l *Log) PrefetchTail(recordCount int) {
 	recordCount = min(recordCount, maxPrefetchedRecordCount)
 	cpucache.Prefetch(&l.recentRequests)
-	prefetchAppend(l.body[:0], 2*typicalRecordBytes)
-	prefetchAppend(l.tail.openPage.payload, recordCount*typicalRecordBytes)
+	prefetchCapacity(l.body[:0], 2*typicalRecordBytes)
+	prefetchCapacity(l.tail.openPage.payload, recordCount*typicalRecordBytes)
 	cpucache.Prefetch(&l.memtable.lastPostings)
 	for index, postings := range &l.memtable.postings {
-		prefetchAppend(postings, recordCount*typicalPostingCounts[index])
+		prefetchCapacity(postings, recordCount*typicalPostingCounts[index])
 	}
 }
 
-// prefetchAppend prefetches the elements that appending count more to list would write.
-func prefetchAppend[T any](list []T, count int) {
-	cpucache.PrefetchCapacity(list[len(list):], count)
+// prefetchCapacity prefetches the elements that appending count more to list would write.
+func prefetchCapacity[T any](list []T, count int) {
+	cpucache.PrefetchSlice(list[len(list):min(len(list)+count, cap(list))])
 }

@@ -18,7 +18,7 @@ func AppendBody(buffer []byte, record *meridianv1.TransactionRecord) []byte {
 		buffer = context.appendResult(buffer, record.Result, mask)
 	}
 	if mask&hasError != 0 {
-		buffer = codec.AppendDelimitedProto(buffer, record.Error)
+		buffer = appendMessage(buffer, record.Error)
 	}
 	buffer = codec.AppendUint(buffer, uint64(len(record.Effects)))
 	for _, effect := range record.Effects {
@@ -27,28 +27,36 @@ func AppendBody(buffer []byte, record *meridianv1.TransactionRecord) []byte {
 	return buffer
 }
 
+// selectBit returns bit if condition holds, and else 0.
+func selectBit(condition bool, bit uint64) uint64 {
+	if condition {
+		return bit
+	}
+	return 0
+}
+
 func getRecordMask(record *meridianv1.TransactionRecord) uint64 {
-	_, isTimeOrdered := GetRequestTime(record.RequestId)
-	mask := codec.SelectBit(record.Actor != 0, hasActor) |
-		codec.SelectBit(isTimeOrdered, hasTimeOrderedRequestID) |
-		codec.SelectBit(!isTimeOrdered && len(record.RequestId) > 0, hasOpaqueRequestID) |
-		codec.SelectBit(record.Reason != 0, hasReason) |
-		codec.SelectBit(record.Session != nil, hasSession) |
-		codec.SelectBit(record.Fingerprint != 0, hasFingerprint) |
-		codec.SelectBit(len(record.Leases) > 0, hasLeases) |
-		codec.SelectBit(len(record.OtherAccounts) > 0, hasOtherAccounts) |
-		codec.SelectBit(record.Commodity != 0, hasCommodity) |
-		codec.SelectBit(len(record.Metadata) > 0, hasMetadata) |
-		codec.SelectBit(len(record.RelatedAccounts) > 0, hasRelatedAccounts) |
-		codec.SelectBit(record.Operator != "", hasOperator) |
-		codec.SelectBit(record.Error != nil, hasError)
+	_, isTimeOrdered := getRequestTime(record.RequestId)
+	mask := selectBit(record.Actor != 0, hasActor) |
+		selectBit(isTimeOrdered, hasTimeOrderedRequestID) |
+		selectBit(!isTimeOrdered && len(record.RequestId) > 0, hasOpaqueRequestID) |
+		selectBit(record.Reason != 0, hasReason) |
+		selectBit(record.Session != nil, hasSession) |
+		selectBit(record.Fingerprint != 0, hasFingerprint) |
+		selectBit(len(record.Leases) > 0, hasLeases) |
+		selectBit(len(record.OtherAccounts) > 0, hasOtherAccounts) |
+		selectBit(record.Commodity != 0, hasCommodity) |
+		selectBit(len(record.Metadata) > 0, hasMetadata) |
+		selectBit(len(record.RelatedAccounts) > 0, hasRelatedAccounts) |
+		selectBit(record.Operator != "", hasOperator) |
+		selectBit(record.Error != nil, hasError)
 	if result := record.Result; result != nil {
 		mask |= hasResult |
-			codec.SelectBit(result.TransactionId != record.TransactionId, hasResultTransactionID) |
-			codec.SelectBit(len(result.CreatedItemIds) > 0, hasCreatedItems) |
-			codec.SelectBit(len(result.BurnedAmounts) > 0, hasBurnedAmounts) |
-			codec.SelectBit(result.Epoch != 0, hasResultEpoch) |
-			codec.SelectBit(result.Order != nil, hasOrderResult)
+			selectBit(result.TransactionId != record.TransactionId, hasResultTransactionID) |
+			selectBit(len(result.CreatedItemIds) > 0, hasCreatedItems) |
+			selectBit(len(result.BurnedAmounts) > 0, hasBurnedAmounts) |
+			selectBit(result.Epoch != 0, hasResultEpoch) |
+			selectBit(result.Order != nil, hasOrderResult)
 	}
 	return mask
 }
@@ -65,7 +73,7 @@ func appendRequest(buffer []byte, record *meridianv1.TransactionRecord, mask uin
 		buffer = codec.AppendUint(buffer, record.Actor)
 	}
 	if mask&hasTimeOrderedRequestID != 0 {
-		milliseconds, _ := GetRequestTime(record.RequestId)
+		milliseconds, _ := getRequestTime(record.RequestId)
 		buffer = codec.AppendInt(buffer, record.Timestamp/nanosecondsPerMillisecond-milliseconds)
 		buffer = append(buffer, record.RequestId[requestTimeBytes:]...)
 	}
@@ -142,35 +150,35 @@ func listOrderAmounts(order *meridianv1.OrderResult) [7]*int64 {
 }
 
 func getEffectMask(effect *meridianv1.Effect) uint64 {
-	return codec.SelectBit(effect.ItemId != 0, fieldItemID) |
-		codec.SelectBit(effect.ContainerId != 0, fieldContainerID) |
-		codec.SelectBit(len(effect.Attributes) > 0, fieldAttributes) |
-		codec.SelectBit(effect.Flag, fieldFlag) |
-		codec.SelectBit(len(effect.ItemIds) > 0, fieldItemIDs) |
-		codec.SelectBit(effect.ExpireTime != 0, fieldExpireTime) |
-		codec.SelectBit(effect.Amount != 0, fieldAmount) |
-		codec.SelectBit(effect.Counterparty != 0, fieldCounterparty) |
-		codec.SelectBit(effect.ItemType != 0, fieldItemType) |
-		codec.SelectBit(effect.Quantity != 0, fieldQuantity) |
-		codec.SelectBit(effect.Version != 0, fieldVersion) |
-		codec.SelectBit(effect.RelatedItemId != 0, fieldRelatedItemID) |
-		codec.SelectBit(effect.Currency != 0, fieldCurrency) |
-		codec.SelectBit(effect.Commodity != 0, fieldCommodity) |
-		codec.SelectBit(effect.OrderId != 0, fieldOrderID) |
-		codec.SelectBit(effect.Price != 0, fieldPrice) |
-		codec.SelectBit(effect.Side != 0, fieldSide) |
-		codec.SelectBit(effect.Key != 0, fieldKey) |
-		codec.SelectBit(effect.Epoch != 0, fieldEpoch) |
-		codec.SelectBit(effect.Items != nil, fieldItems) |
-		codec.SelectBit(len(effect.Locations) > 0, fieldLocations) |
-		codec.SelectBit(effect.FirstSlot|effect.LastSlot != 0, fieldSlots)
+	return selectBit(effect.ItemId != 0, fieldItemID) |
+		selectBit(effect.ContainerId != 0, fieldContainerID) |
+		selectBit(len(effect.Attributes) > 0, fieldAttributes) |
+		selectBit(effect.Flag, fieldFlag) |
+		selectBit(len(effect.ItemIds) > 0, fieldItemIDs) |
+		selectBit(effect.ExpireTime != 0, fieldExpireTime) |
+		selectBit(effect.Amount != 0, fieldAmount) |
+		selectBit(effect.Counterparty != 0, fieldCounterparty) |
+		selectBit(effect.ItemType != 0, fieldItemType) |
+		selectBit(effect.Quantity != 0, fieldQuantity) |
+		selectBit(effect.Version != 0, fieldVersion) |
+		selectBit(effect.RelatedItemId != 0, fieldRelatedItemID) |
+		selectBit(effect.Currency != 0, fieldCurrency) |
+		selectBit(effect.Commodity != 0, fieldCommodity) |
+		selectBit(effect.OrderId != 0, fieldOrderID) |
+		selectBit(effect.Price != 0, fieldPrice) |
+		selectBit(effect.Side != 0, fieldSide) |
+		selectBit(effect.Key != 0, fieldKey) |
+		selectBit(effect.Epoch != 0, fieldEpoch) |
+		selectBit(effect.Items != nil, fieldItems) |
+		selectBit(len(effect.Locations) > 0, fieldLocations) |
+		selectBit(effect.FirstSlot|effect.LastSlot != 0, fieldSlots)
 }
 
 func (c *recordContext) appendEffect(buffer []byte, effect *meridianv1.Effect) []byte {
 	storedType := uint64(min(uint32(effect.Type), escapedEffectType))
 	extra := getEffectMask(effect) &^ impliedFields[storedType]
 	isSameAccount := effect.Account == c.effectAccount
-	buffer = append(buffer, byte(storedType|codec.SelectBit(isSameAccount, sameAccountFlag)|codec.SelectBit(extra != 0, extraFieldsFlag)))
+	buffer = append(buffer, byte(storedType|selectBit(isSameAccount, sameAccountFlag)|selectBit(extra != 0, extraFieldsFlag)))
 	if storedType == escapedEffectType {
 		buffer = codec.AppendUint(buffer, uint64(uint32(effect.Type)))
 	}
@@ -253,7 +261,7 @@ func (c *recordContext) appendUncommonFields(buffer []byte, effect *meridianv1.E
 	}
 	if mask&fieldItems != 0 {
 		if buffer = codec.AppendBool(buffer, effect.Items != nil); effect.Items != nil {
-			buffer = codec.AppendDelimitedProto(buffer, effect.Items)
+			buffer = appendMessage(buffer, effect.Items)
 		}
 	}
 	if mask&fieldSlots != 0 {
@@ -309,5 +317,21 @@ func appendIDs(buffer []byte, ids []uint64) []byte {
 	for _, id := range ids {
 		buffer, previous = appendID(buffer, id, previous), id
 	}
+	return buffer
+}
+
+type marshaler interface {
+	SizeVT() int
+	MarshalToSizedBufferVT([]byte) (int, error)
+}
+
+// appendMessage appends the length and the protobuf encoding of message.
+func appendMessage(buffer []byte, message marshaler) []byte {
+	size := message.SizeVT()
+	buffer = slices.Grow(codec.AppendUint(buffer, uint64(size)), size)
+	start := len(buffer)
+	buffer = buffer[:start+size]
+	// Only a message with a nested message of another library can fail to marshal.
+	_, _ = message.MarshalToSizedBufferVT(buffer[start:])
 	return buffer
 }

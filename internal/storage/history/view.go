@@ -49,11 +49,11 @@ func (v *View) Close() {
 	v.log.releaseVersion(v.version)
 }
 
-// FindRequest returns the records with a result or a rejection of (actor, requestID), the latest first.
-func (v *View) FindRequest(actor uint64, requestID command.RequestID) (records []*meridianv1.TransactionRecord, err error) {
+// FindRequest returns the latest record with the result or the rejection of (actor, requestID), or nil.
+func (v *View) FindRequest(actor uint64, requestID command.RequestID) (*meridianv1.TransactionRecord, error) {
 	var candidates []recordAddress
 	from := posting{makeRequestKey(actor, requestID[:]), maxAddress}
-	err = v.visitKey(indexRequest, from, new(int64), func(address recordAddress) bool {
+	err := v.visitKey(indexRequest, from, new(int64), func(address recordAddress) bool {
 		candidates = append(candidates, address)
 		return true
 	})
@@ -68,14 +68,11 @@ func (v *View) FindRequest(actor uint64, requestID command.RequestID) (records [
 			return nil, v.log.reportError(err)
 		}
 		record, err := reader.decodeEntry(entry)
-		if err != nil {
-			return nil, v.log.reportError(err)
-		}
-		if isRequest(record, actor, requestID) {
-			records = append(records, record.CloneVT())
+		if err != nil || isRequest(record, actor, requestID) {
+			return record.CloneVT(), v.log.reportError(err)
 		}
 	}
-	return records, nil
+	return nil, nil
 }
 
 // getPostings returns the postings that the view has of index in the memtable at position in its version.

@@ -62,9 +62,9 @@ type Scrubber struct {
 func (s *Scrubber) Run(ctx context.Context, options Options, listChecks func() []Check, logger *slog.Logger) {
 	files := directFS{vfs.Default, func(readBytes int) error {
 		s.ReadBytes.Add(uint64(readBytes))
-		return platform.Sleep(ctx, time.Duration(int64(readBytes)*int64(time.Second)/options.BytesPerSecond))
+		return sleepFor(ctx, time.Duration(int64(readBytes)*int64(time.Second)/options.BytesPerSecond))
 	}}
-	for options.BytesPerSecond > 0 && platform.Sleep(ctx, options.Interval) == nil {
+	for options.BytesPerSecond > 0 && sleepFor(ctx, options.Interval) == nil {
 		checks := listChecks()
 		// With a random order, a node that restarts during every pass still covers all files.
 		for _, index := range rand.Perm(len(checks)) {
@@ -79,4 +79,12 @@ func (s *Scrubber) Run(ctx context.Context, options Options, listChecks func() [
 		}
 		s.PassCount.Add(1)
 	}
+}
+
+func sleepFor(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-ctx.Done():
+	case <-time.After(duration):
+	}
+	return ctx.Err()
 }

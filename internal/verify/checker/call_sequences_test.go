@@ -18,7 +18,7 @@ import (
 // callers, so any step may fail. They expect no result: the checker judges each.
 var callSequences = []func(*randomCaller, context.Context){
 	(*randomCaller).tradeWithFrozenAccount, (*randomCaller).tradeWithExpiredOrder, (*randomCaller).requireChangedContents,
-	(*randomCaller).removeCheckedOutCargo, (*randomCaller).sendAfterClosure, (*randomCaller).shareRequestID, (*randomCaller).queryAfterOrder,
+	(*randomCaller).removeCheckedOutCargo, (*randomCaller).sendAfterClosure,
 }
 
 // drawUncontestedBid returns a bid in a book that only these sequences use, so that it is likely to rest.
@@ -127,63 +127,6 @@ func (c *randomCaller) sendAfterClosure(ctx context.Context) {
 			c.sendCall(ctx, c.service, payment)
 		}
 	}
-}
-
-// shareRequestID sends an instance's payment and a service's under one request ID, in a random order and with retries.
-func (c *randomCaller) shareRequestID(ctx context.Context) {
-	actor, requestID := c.drawAccount(), client.NewRequestID()
-	c.world.mutex.Lock()
-	lease := c.world.leases[actor]
-	c.world.mutex.Unlock()
-	if lease.GetSession() == nil || c.world.isFirstRelease.Load() {
-		return
-	}
-	leasedPayment := setRequestID(requestID, setSession(lease.Session, newPayment(actor, 1+actor%accountCount, 1)))
-	leasedPayment.GetAction().Leases = []*meridianv1.Lease{{Account: actor, Epoch: lease.Epoch}}
-	// With an amount of 1 the bodies are equal, and only one of the payments may commit.
-	payment := setRequestID(requestID, newPayment(actor, 1+actor%accountCount, 1+c.random.Int64N(3)))
-	resolve := client.NewResolve(actor, requestID)
-	resolve.GetResolveRequest().WithoutSession = true
-	for range 6 {
-		switch choice := c.random.IntN(10); {
-		case choice < 5:
-			c.sendCall(ctx, c.instance, leasedPayment)
-		case choice < 9:
-			c.sendCall(ctx, c.service, payment)
-		default:
-			c.sendCall(ctx, c.service, resolve)
-		}
-	}
-}
-
-// queryAfterOrder sends the queries that start from an unconfirmed hint, each just after the result that outdates the hint.
-func (c *randomCaller) queryAfterOrder(ctx context.Context) {
-	account := c.drawAccount()
-	itemID := drawElement(c, c.sendCall(ctx, c.service, newItemMint(client.Party{Account: account})).GetAction().GetCreatedItemIds(), 1)
-	getItem := &meridianv1.Request{Body: &meridianv1.Request_GetItem{GetItem: &meridianv1.GetItem{ItemId: itemID}}}
-	owner := c.drawAccount()
-	c.sendCall(ctx, c.service, newMove(account, owner, itemID))
-	c.sendCall(ctx, c.operator, getItem)
-	c.placeFundedBid(ctx, owner, c.drawUncontestedBid())
-	c.sendCall(ctx, c.service, &meridianv1.Request{Body: &meridianv1.Request_ListOrders{ListOrders: &meridianv1.ListOrders{Account: owner}}})
-}
-
-// runSubscriber holds a subscribed session for up to maxDuration, and keeps taking accounts from the other callers, who learn and use its leases.
-func (c *randomCaller) runSubscriber(ctx context.Context, location uint64, maxDuration time.Duration) {
-	session, err := c.instance.OpenSession(ctx, client.SessionOptions{
-		Location: location, OnNotification: func(*meridianv1.Notification) {}, OnGap: func(client.Gap) {},
-	})
-	if err != nil {
-		return
-	}
-	for endTime := time.Now().Add(maxDuration); time.Now().Before(endTime) && ctx.Err() == nil && session.Err() == nil; time.Sleep(checkoutInterval) {
-		account := c.drawAccount()
-		c.world.mutex.Lock()
-		lastEpoch := c.world.leases[account].GetEpoch()
-		c.world.mutex.Unlock()
-		c.sendCall(ctx, c.instance, setSession(session.ID(), client.NewCheckout(account, &meridianv1.Checkout{ReplaceEpoch: lastEpoch})))
-	}
-	_ = session.Close(context.WithoutCancel(ctx)) // A session that stays open expires.
 }
 
 // setExtremeValues returns a copy of request in which up to two integers, set or not, are at a limit of their type.

@@ -187,8 +187,8 @@ func TestContendedRandomTrafficKeepsEveryPromiseUnderFaults(t *testing.T) {
 	if compressed.ExecutedCount != report.ExecutedCount || compressed.RejectionCount != report.RejectionCount {
 		t.Errorf("report of the compressed record %+v, expected %+v", *compressed, *report)
 	}
-	if report.ExecutedCount == 0 || report.ReadCount == 0 || report.RejectionCount == 0 || report.NotificationCount == 0 {
-		t.Errorf("report %+v, expected transactions, reads, rejections and notifications", *report)
+	if report.ExecutedCount == 0 || report.ReadCount == 0 || report.RejectionCount == 0 {
+		t.Errorf("report %+v, expected transactions, reads and rejections", *report)
 	}
 	for _, code := range []meridianv1.Code{
 		meridianv1.Code_CODE_STALE_LEASE, meridianv1.Code_CODE_INSUFFICIENT_FUNDS, meridianv1.Code_CODE_INSUFFICIENT_QUANTITY,
@@ -219,10 +219,7 @@ func TestRandomTrafficAcrossUpgradeKeepsEveryPromise(t *testing.T) {
 	defer traffic.stopCallers()
 	traffic.world.waitForAnswers(t, 30_000)
 	traffic.setBinary(clustertest.GetBinary(t), func() {
-		requireRefusalOfMixedReleases(t, released, options.Binary)
 		requireNoError(t, released.Stop())
-		traffic.world.isFirstRelease.Store(false)
-		options.Binary = ""
 		clustertest.Start(t, options)
 	})
 	traffic.world.waitForAnswers(t, 30_000)

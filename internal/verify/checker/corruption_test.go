@@ -104,10 +104,6 @@ var economyCorruptions = []corruption{
 		first, retry := s.getAction("draw"), s.getAction("draw retry")
 		first.Session, retry.Session = retry.Session, first.Session
 	}},
-	{name: "only a later retry names the frozen account", expected: checker.PromiseSerialOrder, isOnlyPromise: true, apply: func(s *scenario) {
-		first, retry := s.getAction("frozen lease"), s.getAction("frozen lease retry")
-		first.Leases, retry.Leases = retry.Leases, first.Leases
-	}},
 	{name: "the history is out of order", expected: checker.PromiseSerialOrder, apply: func(s *scenario) {
 		s.history[0], s.history[1] = s.history[1], s.history[0]
 	}},

@@ -192,11 +192,6 @@ func (p *preparer) prepareRejection(s *step) {
 	s.action, s.isAfterUpgrade = s.request.GetAction(), p.isAfterUpgrade(s.timestamp, s.invokeTime)
 	s.attempts = p.listAttempts(s)
 	p.routeAction(s.action)
-	for _, attempt := range s.attempts {
-		for _, lease := range attempt.GetLeases() {
-			p.addRoute(subjectAccount, lease.GetAccount(), nil)
-		}
-	}
 }
 
 // listAttempts returns the requests that can have caused the response of s. A stored rejection also answers

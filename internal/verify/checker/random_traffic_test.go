@@ -5,7 +5,6 @@ import (
 	"math"
 	"math/rand/v2"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -22,8 +21,6 @@ const (
 	commodityCount   = 2
 	firstLocation    = 1001
 	locationCount    = 2
-	// checkoutInterval is the time between the checkouts of a subscriber.
-	checkoutInterval = 100 * time.Millisecond
 	// recentCount bounds each list of what the callers have learned.
 	recentCount = 12
 )
@@ -38,8 +35,6 @@ type randomWorld struct {
 	actions     []*meridianv1.Action
 	codeCounts  map[meridianv1.Code]int
 	answerCount int
-	// isFirstRelease limits the requests to the fields that the first release has.
-	isFirstRelease atomic.Bool
 }
 
 func newRandomWorld() *randomWorld {
@@ -137,9 +132,6 @@ func (c *randomCaller) drawSender() *client.Client {
 
 // sendCall returns nil unless the call succeeded.
 func (c *randomCaller) sendCall(ctx context.Context, sender *client.Client, request *meridianv1.Request) *meridianv1.Response {
-	if c.world.isFirstRelease.Load() {
-		request = clearLaterFields(request)
-	}
 	response, err := sender.Call(ctx, request)
 	c.world.learn(request, response, client.GetCode(err))
 	if client.GetCode(err)/100 == 2 {

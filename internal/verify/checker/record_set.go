@@ -25,7 +25,6 @@ const (
 	callListHistory
 	callSession
 	callRenewal
-	callSubscribe
 )
 
 // call is one request and its final response. It has no pointers, so the garbage collector skips the
@@ -145,9 +144,6 @@ func (r *recordSet) classifyCall(c *call, found *mentions) error {
 	case *meridianv1.Request_ResolveRequest:
 		c.kind, c.key = callResolve, newRequestKey(body.ResolveRequest.GetActor(), body.ResolveRequest.GetRequestId())
 	case *meridianv1.Request_GetTransaction:
-		if body.GetTransaction.GetTransactionId() != 0 || len(body.GetTransaction.GetFallbackRequestIds()) > 0 {
-			break // The response need not be the outcome of request_id.
-		}
 		c.kind, c.key = callGetTransaction, newRequestKey(body.GetTransaction.GetActor(), body.GetTransaction.GetRequestId())
 	case *meridianv1.Request_Read:
 		c.kind = callRead
@@ -173,8 +169,6 @@ func (r *recordSet) classifyCall(c *call, found *mentions) error {
 		c.kind = callSession
 	case *meridianv1.Request_RenewSession:
 		c.kind = callRenewal
-	case *meridianv1.Request_Subscribe:
-		c.kind = callSubscribe
 	}
 	c.isProvisional = (c.isClosed() || c.kind == callGetTransaction) && r.getClosure(c).GetSessionsOnly()
 	return nil

@@ -148,22 +148,6 @@ func (r *scenarioRun) sendRetriedDraw() {
 	}
 }
 
-// sendRetryWithOtherLease repeats an action that the lease of a frozen account had rejected, with another lease in its stead.
-func (r *scenarioRun) sendRetryWithOtherLease() {
-	const payer, frozenAccount, otherAccount, location = 23, 24, 25, 904
-	open := &meridianv1.OpenSession{Location: location, RequestId: client.NewRequestID(), TimeoutMs: 60_000}
-	session := r.send("open for two leases", meridianv1.Code_CODE_OK, &meridianv1.Request{Body: &meridianv1.Request_OpenSession{OpenSession: open}}).Session.Session
-	r.commit("checkout of the payer", setSession(session, client.NewCheckout(payer, &meridianv1.Checkout{})))
-	r.commit("checkout before the freeze", setSession(session, client.NewCheckout(frozenAccount, &meridianv1.Checkout{})))
-	r.commit("freeze of a leased account", newFreeze(frozenAccount, true))
-	requestID := client.NewRequestID()
-	for index, name := range []string{"frozen lease", "frozen lease retry"} {
-		mint := setRequestID(requestID, setSession(session, newMoneyMint(payer, 1)))
-		mint.GetAction().Leases = []*meridianv1.Lease{{Account: payer, Epoch: 1}, {Account: []uint64{frozenAccount, otherAccount}[index], Epoch: 1}}
-		r.sendAs("instance", name, meridianv1.Code_CODE_ACCOUNT_FROZEN, mint)
-	}
-}
-
 // sendTickets sends what `meridian compensate` does for a ticket that is declared for a second account.
 func (r *scenarioRun) sendTickets() {
 	const ticket = "SUP-1881"

@@ -161,7 +161,6 @@ func recordScenario(t *testing.T) *scenario {
 	run.sendContainers()
 	run.sendClosures()
 	run.sendRetriedDraw()
-	run.sendRetryWithOtherLease()
 	run.sendTickets()
 	run.sendExtremeValues()
 	run.sendLeases()

@@ -23,9 +23,6 @@ import (
 
 const (
 	callerCount = 24
-	// Each subscriber has a location of its own, and replaces its session after subscriptionDuration.
-	subscriberCount      = 2
-	subscriptionDuration = 20 * time.Second
 	// Every compensation mints ticketAmount of ticketCurrency.
 	ticketCurrency, ticketAmount = 3, 25
 )
@@ -64,7 +61,6 @@ func (r *trafficRun) createRecord(t *testing.T, name string) *os.File {
 func startTraffic(t *testing.T, clusterDirectory, recordDirectory, binary string) *trafficRun {
 	t.Helper()
 	run := &trafficRun{world: newRandomWorld(), clusterDirectory: clusterDirectory, recordDirectory: recordDirectory, binary: binary, ticketStartTimes: map[string]time.Time{}}
-	run.world.isFirstRelease.Store(binary == *trafficReleasedBinary)
 	recorders := map[string]*client.Recorder{}
 	for role := range credentialsByRole {
 		recorders[role] = client.NewRecorder(run.createRecord(t, role))
@@ -90,19 +86,6 @@ func startTraffic(t *testing.T, clusterDirectory, recordDirectory, binary string
 		callers.Go(func() {
 			for running.Err() == nil {
 				caller.sendRandomCall(t.Context())
-			}
-		})
-	}
-	for index := range uint64(subscriberCount) {
-		subscriber := &randomCaller{
-			world: run.world, random: rand.New(rand.NewPCG(*trafficSeed, callerCount+2+index)),
-			instance: dialCluster(t, clusterDirectory, "instance", client.Options{Recorder: recorders["instance"]}),
-		}
-		callers.Go(func() {
-			for ; running.Err() == nil; time.Sleep(checkoutInterval) {
-				if !run.world.isFirstRelease.Load() {
-					subscriber.runSubscriber(running, firstLocation+locationCount+index, subscriptionDuration)
-				}
 			}
 		})
 	}
@@ -152,11 +135,7 @@ func (r *trafficRun) finish(t *testing.T) {
 	reader := dialCluster(t, r.clusterDirectory, "reader", client.Options{})
 	requireNoError(t, reader.Feed(t.Context(), &meridianv1.FeedRequest{StopAtPresent: true}, func(batch *meridianv1.FeedBatch) error {
 		for _, record := range batch.Records {
-			r.kindCounts[record.Kind]++
-			ticket := string(record.Metadata)
-			if record.Kind == "ticket_scan" {
-				ticket = "SUP-0" // Any command after an upgrade may have sent it.
-			} else if !strings.HasPrefix(ticket, "SUP-") {
+			if r.kindCounts[record.Kind]++; !bytes.HasPrefix(record.Metadata, []byte("SUP-")) {
 				continue
 			}
 			transaction := client.NewTransaction(client.Party{Account: record.Actor}, record.Kind).SetMetadata(record.Metadata).AddRelatedAccounts(record.RelatedAccounts...)
@@ -164,7 +143,7 @@ func (r *trafficRun) finish(t *testing.T) {
 				transaction.MintMoney(record.Actor, ticketCurrency, ticketAmount)
 			}
 			callID++
-			event := &meridianv1.ClientEvent{CallId: callID, Time: r.ticketStartTimes[ticket].UnixNano(), Request: transaction.Request()}
+			event := &meridianv1.ClientEvent{CallId: callID, Time: r.ticketStartTimes[string(record.Metadata)].UnixNano(), Request: transaction.Request()}
 			event.Request.GetAction().RequestId = record.RequestId
 			_, err := protodelim.MarshalTo(file, event)
 			requireNoError(t, err)

@@ -9,9 +9,9 @@ import (
 
 // upgradeBoundary separates the steps that the first release may have executed from those that it cannot.
 //
-// The history does not say which release wrote a record. But the upgrade from the first release stops all nodes
-// and is final, and only later releases return contents versions. So the first read with one proves that the upgrade
-// is over. A step before that may follow the rules of either release.
+// The history does not say which release wrote a record. But an upgrade stops all nodes and is final, and
+// only later releases return contents versions. So the first read with one proves that the upgrade is over.
+// A step before that may follow the rules of either release.
 type upgradeBoundary struct {
 	// returnTime is that of the first such read. timestamp is the highest of any call that was sent by then.
 	returnTime, timestamp int64

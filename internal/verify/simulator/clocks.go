@@ -55,9 +55,6 @@ func (s *simulation) getPermittedOffsets() (minOffset, maxOffset time.Duration) 
 	slices.Sort(minOffsets)
 	slices.Sort(maxOffsets)
 	minorityCount := s.replicaCount / 2
-	if s.mayTimeBeBehind {
-		minOffsets[minorityCount] = minOffsets[0]
-	}
 	return minOffsets[minorityCount] - clusterclock.MaxError, maxOffsets[len(maxOffsets)-1-minorityCount] + clusterclock.MaxError
 }
 

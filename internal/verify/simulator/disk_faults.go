@@ -84,7 +84,7 @@ func (f *faultInjector) corruptDisk(n *node) {
 // stopForStateLoss stops n, with or without a reboot, so that its disk can be damaged. It returns false
 // and does nothing if the nodes that have lost state would no longer be a minority of every group.
 func (f *faultInjector) stopForStateLoss(n *node) bool {
-	if !f.mayLoseState(n) {
+	if !n.hasLostState && 2*(f.countNodesWithLostState()+1) >= f.replicaCount {
 		return false
 	}
 	if f.DrawChance(0.5) {
@@ -93,18 +93,9 @@ func (f *faultInjector) stopForStateLoss(n *node) bool {
 		f.killProcess(n)
 	}
 	f.logger.Warn("damage disk", "node", n.ID())
-	f.recordStateLoss(n)
-	n.intactChecker = nil
-	return true
-}
-
-func (f *faultInjector) mayLoseState(n *node) bool {
-	return n.hasLostState || 2*(f.countNodesWithLostState()+1) < f.replicaCount
-}
-
-func (f *faultInjector) recordStateLoss(n *node) {
 	f.counts["state loss"]++
-	n.hasLostState, f.lastStateLoss = true, f.Now()
+	n.hasLostState, n.intactChecker, f.lastStateLoss = true, nil, f.Now()
+	return true
 }
 
 func (f *faultInjector) countNodesWithLostState() int {
@@ -123,7 +114,7 @@ func (f *faultInjector) updateStateLoss() {
 	const statusDelay = 1200 * time.Millisecond
 	if f.Now() > f.lastStateLoss+statusDelay && f.isHealthy() {
 		for _, n := range f.nodes {
-			n.hasLostState = n.hasCorruptFile || n.copy != nil
+			n.hasLostState = n.hasCorruptFile
 		}
 	}
 }

@@ -40,7 +40,6 @@ var faults = []fault{
 	{"failed-sync", (*faultInjector).failSync},
 	{"wiped-disk", (*faultInjector).wipeDisk},
 	{"old-disk", (*faultInjector).rollBackDisk},
-	copiedNode,
 	{"lost-acknowledgements", (*faultInjector).loseAcknowledgements},
 	{"corrupt-disk", (*faultInjector).corruptDisk},
 	{"interrupted-split", (*faultInjector).interruptSplit},
@@ -78,10 +77,6 @@ func newFaultInjector(s *simulation) *faultInjector {
 				injector.enabledFaults = append(injector.enabledFaults, candidate)
 			}
 		}
-	}
-	if slices.ContainsFunc(injector.enabledFaults, func(enabled fault) bool { return enabled.name == copiedNode.name }) {
-		s.endpoints = map[*environment.Process]*endpoint{}
-		injector.enabledFaults = append(injector.enabledFaults, slices.Repeat([]fault{copiedNode}, len(injector.enabledFaults)/4)...)
 	}
 	if s.DrawChance(0.5) {
 		injector.enabledFaults = append(injector.enabledFaults, slices.Repeat([]fault{membershipChange}, 1+len(injector.enabledFaults)/2)...)
@@ -238,7 +233,6 @@ func (f *faultInjector) endFaults() {
 		n.Disk().SetFull(false)
 		n.Disk().FailNextSync(nil)
 		n.Resume()
-		f.returnToOriginal(n)
 		f.startNode(n)
 		n.PowerOffDuringIO(0)
 	}

@@ -6,14 +6,11 @@ import (
 	"time"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
-	"github.com/dovetailforge/meridian/internal/cluster/clusterclock"
 	"github.com/dovetailforge/meridian/internal/cluster/routing"
 )
 
 const (
 	lastingCutProbability = 0.25
-	// restartProbability is the chance that all nodes restart when a lasting cut begins.
-	restartProbability = 0.3
 	// faultAftermath outlasts the stalls and delayed frames of the earlier faults, and their timers, which would heal the cut.
 	faultAftermath     = 3100 * time.Millisecond
 	lastingCutDuration = 4 * time.Second
@@ -25,7 +22,8 @@ const (
 // runLastingCut cuts one link, or all links of one node, of the healthy cluster in one or both directions. Every shard
 // keeps a majority, so while the cut lasts each probe must commit, through whichever node it entered that is not cut off.
 func (l *ledgerSystem) runLastingCut() {
-	if l.RunUntil(l.hasFailed, faultAftermath) || !l.waitUntil("the cluster is healthy before a lasting cut", l.isHealthy) {
+	if l.RunUntil(l.hasFailed, faultAftermath) || !l.waitUntil("the cluster is healthy before a lasting cut", l.isHealthy) ||
+		!l.waitUntil("every node has the cluster's time before a lasting cut", l.isTimeKnown) {
 		return
 	}
 	nodes := slices.DeleteFunc(slices.Clone(l.nodes), func(n *node) bool { return !l.isMember(n) })
@@ -47,10 +45,6 @@ func (l *ledgerSystem) runLastingCut() {
 	description := fmt.Sprintf("%s cut of a %s", direction, kind)
 	l.logger.Warn("inject a lasting cut", "cut", description, "node", target.ID(), "first_other_node", others[0].ID())
 	l.counts["lasting "+description]++
-	if l.DrawChance(restartProbability) {
-		l.restartDuringCut(nodes)
-	}
-	l.waitForTime(entrances, kind == "node", description)
 
 	for endTime := l.Now() + lastingCutDuration; l.Now() < endTime && !l.hasFailed(); l.RunUntil(l.hasFailed, probeInterval) {
 		l.startProbe(drawElement(l.random, entrances...), description)
@@ -63,36 +57,9 @@ func (l *ledgerSystem) runLastingCut() {
 	l.waitUntil("the cluster is healthy after a lasting cut", l.isHealthy)
 }
 
-// restartDuringCut makes the nodes find the cluster's time anew, in half of the cases beside a clock that is wrong.
-func (l *ledgerSystem) restartDuringCut(nodes []*node) {
-	if l.DrawChance(0.5) {
-		drawElement(l.random, nodes...).setClockOffset(l.DrawDuration(-maxWrongOffset, maxWrongOffset))
-	}
-	l.logger.Warn("restart all nodes during the cut")
-	for _, n := range l.nodes {
-		n.downtime = 0
-		n.Kill()
-	}
-}
-
-// waitForTime requires that the nodes that are not cut off get the cluster's time during the cut. No shard commits until then.
-func (l *ledgerSystem) waitForTime(entrances []*node, isNodeCutOff bool, cutDescription string) {
-	lacksTime := func(n *node) bool { return n.host == nil || !l.gateways[n.ID()].core.IsTimeKnown() }
-	isDone := func() bool { return l.hasFailed() || !slices.ContainsFunc(entrances, lacksTime) }
-	if isDone() {
-		return
-	}
-	l.counts["lasting cut without the cluster's time"]++
-	if l.RunUntil(isDone, maxCutWait) {
-		return
-	}
-	l.counts["lasting cut until the fallback time"]++
-	// The node that is cut off can leave a wrong clock undecided, and the fallback then takes the lower time.
-	l.mayTimeBeBehind = isNodeCutOff
-	if !l.RunUntil(isDone, clusterclock.FallbackDelay) {
-		l.fail("liveness: node %d lacks the cluster's time %v after the start of the %s",
-			entrances[slices.IndexFunc(entrances, lacksTime)].ID(), maxCutWait+clusterclock.FallbackDelay, cutDescription)
-	}
+// isTimeKnown can be false for clusterclock.FallbackDelay after a restart of all nodes. No shard commits meanwhile.
+func (l *ledgerSystem) isTimeKnown() bool {
+	return !slices.ContainsFunc(l.nodes, func(n *node) bool { return l.isMember(n) && !l.gateways[n.ID()].core.IsTimeKnown() })
 }
 
 func (l *ledgerSystem) isMember(n *node) bool {

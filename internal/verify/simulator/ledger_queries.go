@@ -1,7 +1,6 @@
 package simulator
 
 import (
-	"bytes"
 	"context"
 	"time"
 
@@ -103,36 +102,9 @@ func (l *ledgerSystem) sendCalls(calls []routing.Call, done func()) {
 	for _, call := range calls {
 		call.Sink = &onceSink{sink: call.Sink, done: countReply}
 		l.Schedule(2*queryCallTimeout, func() { call.Sink.DeliverReply(call.Token, routing.StatusDeadlineExceeded, nil) })
-		l.sendQueryCall(call)
+		l.sendCall(call, queryCallTimeout)
 	}
 	countReply()
-}
-
-// sendQueryCall sends call, or answers a hint as a former leader could: with the first answer to the same command.
-func (l *ledgerSystem) sendQueryCall(call routing.Call) {
-	if command.PeekHeader(call.Payload).IsHint() {
-		if answer := l.firstHints[string(call.Payload)]; answer != nil && l.DrawChance(0.7) {
-			l.counts["outdated hint"]++
-			call.Sink.DeliverReply(call.Token, routing.StatusAnswered, answer)
-			return
-		}
-		call.Sink = hintRecorder{call.Sink, l.firstHints, string(call.Payload)}
-	}
-	l.sendCall(call, queryCallTimeout)
-}
-
-// hintRecorder stores the first answer to encodedCommand in answers.
-type hintRecorder struct {
-	sink           routing.Sink
-	answers        map[string][]byte
-	encodedCommand string
-}
-
-func (h hintRecorder) DeliverReply(token uint64, status routing.Status, payload []byte) {
-	if status == routing.StatusAnswered && h.answers[h.encodedCommand] == nil {
-		h.answers[h.encodedCommand] = bytes.Clone(payload)
-	}
-	h.sink.DeliverReply(token, status, payload)
 }
 
 func (l *ledgerSystem) startQuery(request *meridianv1.Request, done func(*meridianv1.Response)) {

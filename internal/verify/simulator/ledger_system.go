@@ -8,8 +8,6 @@ import (
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/base/platform"
-	"github.com/dovetailforge/meridian/internal/cluster/detour"
-	"github.com/dovetailforge/meridian/internal/cluster/notification"
 	"github.com/dovetailforge/meridian/internal/cluster/replica"
 	"github.com/dovetailforge/meridian/internal/cluster/routing"
 	"github.com/dovetailforge/meridian/internal/cluster/shardserver"
@@ -19,6 +17,7 @@ import (
 	ledgernode "github.com/dovetailforge/meridian/internal/server/node"
 	"github.com/dovetailforge/meridian/internal/storage/history"
 	"github.com/dovetailforge/meridian/internal/storage/store"
+	"github.com/dovetailforge/meridian/internal/storage/wal"
 	"github.com/dovetailforge/meridian/internal/verify/simulator/durability"
 	"github.com/dovetailforge/meridian/internal/verify/simulator/traffic"
 )
@@ -44,8 +43,6 @@ type ledgerSystem struct {
 	clients           *traffic.Clients
 	// stateDigests holds the first digest that any replica reported after each entry.
 	stateDigests map[appliedEntry]uint64
-	// firstHints holds the first answer to each hint, by its encoded command.
-	firstHints map[string][]byte
 	// queryContext ends with the simulation.
 	queryContext   context.Context
 	initialSlotMap *command.SlotMap
@@ -73,7 +70,6 @@ func newLedgerSystem(queryContext context.Context, s *simulation) (*ledgerSystem
 		historyOptions: history.Options{
 			SegmentBytes: drawElement[int64](s.random, 8<<10, 1<<20), MemtablePostingCount: drawElement(s.random, 64, 512, 4096),
 		},
-		firstHints:        map[string][]byte{},
 		residentSizes:     []int64{1, 16 << 10, 64 << 20},
 		initialTopologies: map[platform.NodeID]topology.State{}, gateways: map[platform.NodeID]gateway{}, stateDigests: map[appliedEntry]uint64{},
 	}
@@ -102,17 +98,15 @@ func newLocation(name string) *meridianv1.NodeLocation {
 func (l *ledgerSystem) startNode(n *node) error {
 	process, initial, cache := n.Process(), l.initialTopologies[n.ID()], store.NewCache(cacheBytes)
 	n.release = cache.Close
-	if err := createDataDirectory(process); err != nil {
+	if err := process.FS().MkdirAll(dataDirectory, 0o700); err != nil {
 		return err
 	}
-	var fence detour.Fence
-	if n.lineages != nil {
-		fence = n.lineages
+	if err := wal.SyncDirectory(process.FS(), "/"); err != nil {
+		return err
 	}
 	shards := shardserver.Options{Cache: cache, Deterministic: true, History: l.historyOptions}
 	shards.Limits.MaxLoggedViewBytes, shards.Limits.MaxMessageBytes = 64, 160
 	shards.History.Cache = history.NewCache(drawElement[int64](l.random, 16<<10, cacheBytes))
-	shards.NotificationBytes = drawElement(l.random, 0, 0, 0, 2<<10)
 	shards.IsBusy = func() bool { return process.Random()%4 > 0 }
 	shards.OnApplied = func(shard command.ShardID, index, digest uint64) {
 		if process.IsAlive() {
@@ -122,23 +116,20 @@ func (l *ledgerSystem) startNode(n *node) error {
 			l.outputs.CheckExecution(shard, index)
 		}
 	}
-	// Leaders send deltas never, always, or in a part of each period.
-	const deltaPeriod = 3 * time.Second
-	deltaDuration := drawElement(l.random, 0, deltaPeriod/2, deltaPeriod, deltaPeriod)
 	core, err := ledgernode.OpenCore(ledgernode.CoreOptions{
 		NodeID: n.ID(), Location: initial.FindNode(uint32(n.ID())).Location, Topology: initial,
 		Runtime: process, Network: process, FS: process.FS(), Directory: dataDirectory, Positions: n.getPositionStore(),
 		// Each process has its own memory limit, so the replicas of a shard differ in what they evict.
 		ResidentBytes: drawElement(l.random, l.residentSizes...), Shards: shards,
-		Logger: l.logger.With("node", n.Address()), ReplicaTuning: l.replicaTuning, TopologyTuning: l.topologyTuning, MaxDirectCount: l.maxDirectCount,
-		PrefersDeltas: func(time.Duration) bool { return process.MonotonicTime()%deltaPeriod < deltaDuration }, LogMirror: n.checker.Mirror, Fence: fence,
+		Logger: l.logger.With("node", n.ID()), ReplicaTuning: l.replicaTuning, TopologyTuning: l.topologyTuning, MaxDirectCount: l.maxDirectCount,
+		FollowersExecute: drawElement(l.random, false, false, true), LogMirror: n.checker.Mirror,
 		WrapNetwork:     func(network platform.Network) platform.Network { return l.observeSends(n, network) },
 		WrapOpenMachine: func(open replica.OpenMachine) replica.OpenMachine { return l.observer.observeMachines(n, open) },
 	})
 	if err != nil {
 		return err
 	}
-	n.host, n.shutDown, l.gateways[n.Address()] = core.Host(), core.Close, gateway{core, process.NewQueue("gateway")}
+	n.host, n.shutDown, l.gateways[n.ID()] = core.Host(), core.Close, gateway{core, process.NewQueue("gateway")}
 	l.scheduleScrub(n, core)
 	return nil
 }
@@ -166,7 +157,7 @@ func (l *ledgerSystem) checkStateDigest(n *node, entry appliedEntry, digest uint
 
 func (l *ledgerSystem) startClients() {
 	l.clients = traffic.New(traffic.Options{
-		Environment: l.Environment, Send: l.sendCommand, Query: l.startQuery, Subscribe: l.subscribe, Fail: l.fail, Logger: l.logger, Counts: l.counts,
+		Environment: l.Environment, Send: l.sendCommand, Query: l.startQuery, Fail: l.fail, Logger: l.logger, Counts: l.counts,
 	})
 	l.clients.Start()
 	if l.DrawChance(0.3) {
@@ -200,7 +191,7 @@ func (c checkedSink) DeliverReply(token uint64, status routing.Status, payload [
 
 // sendCall submits call to the router of a random node, as that node's gateway would.
 func (l *ledgerSystem) sendCall(call routing.Call, timeout time.Duration) {
-	l.sendCallThrough(drawElement(l.random, l.listMachines()...), call, timeout)
+	l.sendCallThrough(drawElement(l.random, l.nodes...), call, timeout)
 }
 
 func (l *ledgerSystem) sendCallThrough(n *node, call routing.Call, timeout time.Duration) {
@@ -208,22 +199,12 @@ func (l *ledgerSystem) sendCallThrough(n *node, call routing.Call, timeout time.
 		call.Sink.DeliverReply(call.Token, routing.StatusUnavailable, nil)
 		return
 	}
-	process, entrance := n.Process(), l.gateways[n.Address()]
+	process, entrance := n.Process(), l.gateways[n.ID()]
 	call.Sink = processSink{call.Sink, process.IsAlive}
 	entrance.queue.Post(func() {
 		call.Deadline = process.MonotonicTime() + timeout
 		entrance.core.Router().Submit([]routing.Call{call})
 	})
-}
-
-// subscribe passes stream to the hub of a random node, as that node's gateway would.
-func (l *ledgerSystem) subscribe(stream notification.Stream, session command.Session, resumeTimestamp int64) (isAlive func() bool) {
-	n := drawElement(l.random, l.nodes...)
-	if n.host == nil {
-		return func() bool { return false }
-	}
-	l.gateways[n.ID()].core.Notifications().Subscribe(stream, 0, session, resumeTimestamp)
-	return n.Process().IsAlive
 }
 
 // processSink drops the replies that a process delivers after it has stopped.
@@ -251,7 +232,7 @@ func (l *ledgerSystem) changeMembership() {
 		request.Body = &meridianv1.TopologyRequest_SplitShard{SplitShard: &meridianv1.GroupRecord{Id: shard.Id, LastSlot: shard.LastSlot}}
 	case choice == 5 && len(state.Nodes) < maxNodeCount:
 		key := l.random.Uint64() | 1
-		request.Body = &meridianv1.TopologyRequest_Join{Join: &meridianv1.NodeRecord{Location: newLocation(fmt.Sprintf("%x", key)), JoinKey: key, Binary: topology.DescribeBinary("")}}
+		request.Body = &meridianv1.TopologyRequest_Join{Join: &meridianv1.NodeRecord{Location: newLocation(fmt.Sprintf("%x", key)), JoinKey: key}}
 	default:
 		nodeState := drawElement(l.random, meridianv1.NodeState_NODE_STATE_DRAINING, meridianv1.NodeState_NODE_STATE_REMOVING, meridianv1.NodeState_NODE_STATE_ACTIVE)
 		request.Body = &meridianv1.TopologyRequest_SetNodeState{SetNodeState: &meridianv1.NodeRecord{Id: drawElement(l.random, state.Nodes...).Id, State: nodeState}}

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/dovetailforge/meridian/internal/base/platform"
-	"github.com/dovetailforge/meridian/internal/cluster/lineage"
 	"github.com/dovetailforge/meridian/internal/cluster/replica"
 	"github.com/dovetailforge/meridian/internal/verify/simulator/durability"
 	"github.com/dovetailforge/meridian/internal/verify/simulator/environment"
@@ -32,14 +31,7 @@ type node struct {
 	// downtime is the delay before the next restart.
 	downtime time.Duration
 
-	// copy is another machine with the node's ID, or nil. isRetired keeps a copy from starting again.
-	copy      *node
-	isRetired bool
-	// lineages belongs to the latest process, and is nil in a seed without copies.
-	lineages       *lineage.Registry
-	refusedProcess *environment.Process
-
-	positions     *positionFile
+	positions     *replica.MemoryPositionStore
 	positionsBoot int
 	images        []environment.Image
 	// hasLostState is true from a wipe, rollback or corruption of the disk until the cluster is healthy.
@@ -52,15 +44,10 @@ type node struct {
 }
 
 func (s *simulation) addNode(id platform.NodeID) *node {
-	n := s.newNode(s.AddNode(id))
-	s.nodes = append(s.nodes, n)
-	return n
-}
-
-func (s *simulation) newNode(machine *environment.Node) *node {
-	n := &node{Node: machine, positions: &positionFile{}}
+	n := &node{Node: s.AddNode(id), positions: &replica.MemoryPositionStore{}}
 	n.Disk().HasDirectIO, n.Disk().HasWriteBack = s.DrawChance(0.75), s.DrawChance(0.75)
 	n.OnExit = func(err error) { s.handleExit(n, err) }
+	s.nodes = append(s.nodes, n)
 	return n
 }
 
@@ -69,27 +56,17 @@ func (s *simulation) getNode(id platform.NodeID) *node {
 }
 
 func (s *simulation) startNode(n *node) {
-	if n.Process() != nil || n.isRetired {
+	if n.Process() != nil {
 		return
 	}
 	if n.positionsBoot != n.BootCount() {
-		n.positions, n.positionsBoot = &positionFile{}, n.BootCount()
+		n.positions, n.positionsBoot = &replica.MemoryPositionStore{}, n.BootCount()
 	}
-	s.logger.Info("start process", "node", n.Address())
+	s.logger.Info("start process", "node", n.ID())
 	process := n.Start()
 	if s.durability == nil {
 		s.durability = durability.NewChecker(s.replicaCount, s.failDurability)
 		s.outputs = durability.NewOutputChecker(s.durability)
-	}
-	if s.endpoints != nil {
-		if isUsable, err := s.openLineage(n); err != nil {
-			process.Fatal(err)
-			return
-		} else if !isUsable {
-			n.downtime = time.Second
-			n.Kill()
-			return
-		}
 	}
 	n.checker = s.durability.AddProcess(n.Node, n.listReplicas)
 	if err := s.system.startNode(n); err != nil {
@@ -103,7 +80,7 @@ func (s *simulation) startNode(n *node) {
 }
 
 func (s *simulation) handleExit(n *node, err error) {
-	s.logger.Info("process exited", "node", n.Address(), "error", err)
+	s.logger.Info("process exited", "node", n.ID(), "error", err)
 	isExpected := errors.Is(err, syscall.ENOSPC) || n.hasCorruptFile && errors.Is(err, platform.ErrCorrupt) ||
 		n.hasFailedSync && strings.Contains(fmt.Sprint(err), syscall.EIO.Error())
 	if err != nil && !isExpected {
@@ -124,7 +101,7 @@ func (n *node) releaseProcess() {
 }
 
 func (s *simulation) releaseNodes() {
-	for _, n := range s.listMachines() {
+	for _, n := range s.nodes {
 		n.OnExit = nil
 		n.Kill()
 		n.releaseProcess()

@@ -25,7 +25,7 @@ type replicaSystem struct {
 type counterGroup struct {
 	id        replica.GroupID
 	placement []platform.NodeID
-	// machines holds the latest machine of each node, by node index, and then those of their copies.
+	// machines holds the latest machine of each node, by node index.
 	machines []*counterMachine
 	// hashes[count] is the hash of every replica that has applied count entries.
 	hashes []uint64
@@ -38,7 +38,7 @@ func newReplicaSystem(s *simulation) *replicaSystem {
 	for index := range 1 + s.random.IntN(3) {
 		r.groups = append(r.groups, &counterGroup{
 			id: replica.GroupID(index + 1), placement: r.drawPlacement(),
-			machines: make([]*counterMachine, 2*len(s.nodes)), hashes: []uint64{0},
+			machines: make([]*counterMachine, len(s.nodes)), hashes: []uint64{0},
 		})
 	}
 	return r
@@ -57,17 +57,13 @@ func (r *replicaSystem) startNode(n *node) error {
 	openMachine := func(id replica.GroupID, directory string, _ []byte, group replica.Group) (replica.Machine, replica.Checkpoint, error) {
 		state, checkpoint, err := readCounterFile(process.FS(), directory)
 		machine := &counterMachine{system: r, process: process, id: id, group: group, directory: directory, state: state}
-		index := int(n.ID()) - 1
-		if n.Address() != n.ID() {
-			index += len(r.nodes)
-		}
-		r.groups[id-1].machines[index] = machine
+		r.groups[id-1].machines[n.ID()-1] = machine
 		return machine, checkpoint, err
 	}
 	host, err := replica.OpenHost(replica.HostOptions{
 		NodeID: n.ID(), Runtime: process, Network: r.observeSends(n, n.Process()), FS: process.FS(), Directory: dataDirectory,
 		OpenMachine: r.observer.observeMachines(n, openMachine), Positions: n.getPositionStore(),
-		Logger: r.logger.With("node", n.Address()), Tuning: r.tuning, LogMirror: n.checker.Mirror,
+		Logger: r.logger.With("node", n.ID()), Tuning: r.tuning, LogMirror: n.checker.Mirror,
 	})
 	if err != nil {
 		return err

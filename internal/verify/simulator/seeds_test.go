@@ -5,13 +5,7 @@
 
 package simulator
 
-import (
-	"slices"
-	"testing"
-)
-
-// maxSeedFactor multiplies quickSeedCounts to give the seeds that may run until all of requiredCounts are reached.
-const maxSeedFactor = 3
+import "testing"
 
 // quickSeedCounts is the number of seeds of each target that `go test` runs.
 var quickSeedCounts = map[Target]uint64{TargetReplica: 100, TargetLedger: 30}
@@ -25,7 +19,6 @@ var requiredCounts = map[Target][]string{
 	TargetLedger: {
 		"ok transaction", "ok place_order", "ok checkout", "ok audit", "checked transaction", "checked read", "checked rejection",
 		"error 300 CODE_STALE_LEASE", "state loss", "shard split", "probe during a lasting cut", "compared row", "fault wrong-clock", "trigger handoff sent",
-		"checked notification", "settled order", "notification gap",
 	},
 }
 
@@ -34,9 +27,7 @@ func TestQuickSeeds(t *testing.T) {
 		t.Run(string(target), func(t *testing.T) {
 			t.Parallel()
 			counts := map[string]int{}
-			isMissing := func(name string) bool { return counts[name] == 0 }
-			// Any change of the code changes every schedule, so a rare event may need further seeds.
-			for seed := uint64(1); seed <= seedCount || seed <= maxSeedFactor*seedCount && slices.ContainsFunc(requiredCounts[target], isMissing); seed++ {
+			for seed := uint64(1); seed <= seedCount; seed++ {
 				result, violation := Run(Options{Target: target, Seed: seed})
 				if violation != nil {
 					t.Errorf("%v\nreproduce with: go run ./cmd/simulator replay --target %s --seed %d --trace", violation, target, seed)
@@ -46,8 +37,8 @@ func TestQuickSeeds(t *testing.T) {
 				}
 			}
 			for _, name := range requiredCounts[target] {
-				if isMissing(name) {
-					t.Errorf("no %q in %d seeds", name, maxSeedFactor*seedCount)
+				if counts[name] == 0 {
+					t.Errorf("no %q in %d seeds", name, seedCount)
 				}
 			}
 		})

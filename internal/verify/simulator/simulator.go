@@ -87,10 +87,6 @@ type simulation struct {
 	observer     *logObserver
 	durability   *durability.Checker
 	outputs      *durability.OutputChecker
-	// endpoints has every process so far, and is nil in a seed without copies.
-	endpoints map[*environment.Process]*endpoint
-	// mayTimeBeBehind permits the time of the slowest clock, but none ahead of the correct ones.
-	mayTimeBeBehind bool
 
 	counts           map[string]int
 	violation        error

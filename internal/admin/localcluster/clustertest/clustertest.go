@@ -6,7 +6,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"sync"
 	"testing"
 
@@ -21,13 +20,7 @@ const (
 
 var (
 	binaryDirectory string
-	buildBinaryOnce = sync.OnceValues(func() (string, error) {
-		if path := os.Getenv(binaryVariable); path != "" {
-			return filepath.Abs(path)
-		}
-		return buildBinary("meridian")
-	})
-	buildNextBinaryOnce = sync.OnceValues(func() (string, error) { return buildBinary("meridian-next", "-tags=nextversion") })
+	buildBinaryOnce = sync.OnceValues(buildBinary)
 )
 
 // Main runs the tests of a package that uses this one, and removes the binary. Call it from TestMain.
@@ -45,31 +38,22 @@ func Main(m *testing.M) {
 // GetBinary returns the path of the meridian executable, which it builds on the first call.
 func GetBinary(t testing.TB) string {
 	t.Helper()
-	return requireBinary(t, buildBinaryOnce)
-}
-
-// GetNextBinary is GetBinary for an executable with protocol.TestVersion, to which a cluster can be upgraded.
-func GetNextBinary(t testing.TB) string {
-	t.Helper()
-	return requireBinary(t, buildNextBinaryOnce)
-}
-
-func requireBinary(t testing.TB, build func() (string, error)) string {
-	t.Helper()
 	if binaryDirectory == "" {
 		t.Fatal("TestMain must call clustertest.Main")
 	}
-	path, err := build()
+	path, err := buildBinaryOnce()
 	if err != nil {
 		t.Fatal(err)
 	}
 	return path
 }
 
-func buildBinary(name string, flags ...string) (string, error) {
-	path := filepath.Join(binaryDirectory, name)
-	arguments := slices.Concat([]string{"build", "-o", path}, flags, []string{"github.com/dovetailforge/meridian/cmd/meridian"})
-	output, err := exec.Command("go", arguments...).CombinedOutput()
+func buildBinary() (string, error) {
+	if path := os.Getenv(binaryVariable); path != "" {
+		return filepath.Abs(path)
+	}
+	path := filepath.Join(binaryDirectory, "meridian")
+	output, err := exec.Command("go", "build", "-o", path, "github.com/dovetailforge/meridian/cmd/meridian").CombinedOutput()
 	if err != nil {
 		return "", fmt.Errorf("build the meridian binary: %w: %s", err, output)
 	}
@@ -79,9 +63,7 @@ func buildBinary(name string, flags ...string) (string, error) {
 // Start starts a cluster, by default in a temporary directory, and stops it when the test ends.
 func Start(t testing.TB, options localcluster.Options) *localcluster.Cluster {
 	t.Helper()
-	if options.Binary == "" {
-		options.Binary = GetBinary(t)
-	}
+	options.Binary = GetBinary(t)
 	if options.Directory == "" {
 		options.Directory = t.TempDir()
 	}

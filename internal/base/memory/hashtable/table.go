@@ -42,7 +42,7 @@ func (id ID) Hash() uint64 { return HashPair(uint64(id), 0) }
 // Table is a map with linear probing in one array that is at most half full. The zero value is empty.
 //
 // A lookup reads one cache line, whose address Prefetch can compute. A built-in map follows four
-// pointers that each depend on the previous one, and each of them is a miss when the map is not in the CPU cache.
+// pointers that each depend on the previous one, and each of them is a miss when the map is cold.
 type Table[K Key, V any] struct {
 	slots []slot[K, V]
 	count int
@@ -116,25 +116,16 @@ func (t *Table[K, V]) Delete(key K) {
 }
 
 // DeleteFunc removes the entries whose value isDeleted accepts.
-func (t *Table[K, V]) DeleteFunc(isDeleted func(V) bool) { t.DeleteInSlots(0, len(t.slots), isDeleted) }
-
-// DeleteInSlots is DeleteFunc for the entries in slotCount slots from startIndex. It returns the index at which to
-// continue, or 0 at the end. A series of calls misses the entries that move meanwhile.
-func (t *Table[K, V]) DeleteInSlots(startIndex, slotCount int, isDeleted func(V) bool) (nextIndex int) {
+func (t *Table[K, V]) DeleteFunc(isDeleted func(V) bool) {
 	var keys []K
-	earlierLength := len(t.slots)
-	for nextIndex = startIndex; nextIndex < min(startIndex+slotCount, earlierLength); nextIndex++ {
-		if found := &t.slots[nextIndex]; found.hash != 0 && isDeleted(found.value) {
-			keys = append(keys, found.key)
+	for key, value := range t.All() {
+		if isDeleted(value) {
+			keys = append(keys, key)
 		}
 	}
 	for _, key := range keys {
 		t.Delete(key)
 	}
-	if nextIndex >= earlierLength {
-		return 0
-	}
-	return max(1, nextIndex%len(t.slots))
 }
 
 func (t *Table[K, V]) resize(slotCount int) {

@@ -92,12 +92,12 @@ func prefetchSearch(slots []Slot) {
 // searchSlots returns the index of the first record whose key is at least key. It bisects with arithmetic
 // instead of branches, half of which would be mispredicted.
 func searchSlots(slots []Slot, key Key) (low int) {
-	needsPrefetch := len(slots) > maxPrefetchSlotCount
-	if needsPrefetch {
+	isCold := len(slots) > maxPrefetchSlotCount
+	if isCold {
 		prefetchSearch(slots)
 	}
 	for length := len(slots); length > 0; length >>= 1 {
-		if needsPrefetch && length == len(slots)>>prefetchStepCount {
+		if isCold && length == len(slots)>>prefetchStepCount {
 			cpucache.PrefetchSlice(slots[low : low+length])
 		}
 		middle := &slots[low+length>>1].Key

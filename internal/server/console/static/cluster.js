@@ -88,11 +88,10 @@ export async function renderCluster() {
       createChart("Latency in ms", { lines: [getLine("p50", "accent", "p50"), getLine("p99", "bad", "p99")], formatX: formatClock }),
     ),
     createRow(
-      createTable("Nodes", ["ID", "Address", "Rack", "State", "Leads", "Memory", "Protocol"], nodes.map((node) => [
+      createTable("Nodes", ["ID", "Address", "Rack", "State", "Leads", "Memory"], nodes.map((node) => [
         String(node.id), node.location?.client_address ?? "", node.location?.rack ?? "",
         createElement("span", { class: node.live ? "good" : "bad" }, node.live || !members.includes(node) ? formatEnum(node.state, "NODE_STATE_") : "down"),
         `${node.leader_count ?? 0} of ${node.replica_count ?? 0}`, node.usage ? `${formatInteger(Math.round(node.usage.rss_bytes / 2 ** 20))} MiB` : "",
-        String(node.binary?.protocol_version ?? ""),
       ])),
       createTable("Shards", ["ID", "Slots", "Leader", "Replicas", "Lag", "Tolerates"], shards.map((shard) => {
         const /** @type {Message[]} */ replicas = shard.replicas ?? [];

@@ -28,7 +28,7 @@ function listDetails(record) {
 /** Returns the kind, as a link to the whole transaction if that has a request ID. @param {Message} record */
 export function createTransactionLink(record) {
   const kind = formatKind(record.kind);
-  return record.request_id ? createElement("a", { href: `#transaction/${record.actor}/${formatRequestID(record.request_id)}/${record.transaction_id}` }, kind) : kind;
+  return record.request_id ? createElement("a", { href: `#transaction/${record.actor}/${formatRequestID(record.request_id)}` }, kind) : kind;
 }
 
 /** @param {Message} record @param {Message[]} effects @returns {Content[]} */
@@ -76,11 +76,9 @@ function createAccountList(accounts = []) {
   return accounts.length > 0 ? createExpandableList("div", accounts, (account) => createElement("span", {}, createLink("account", account), " ")) : "";
 }
 
-/** @param {string[]} parameters The actor, the request ID, and optionally the transaction ID. */
-export async function renderTransaction([actor = "", requestID, transactionID]) {
-  const response = await findInLedger({ get_transaction: {
-    actor: parseID("Actor", actor), request_id: parseRequestID(requestID), transaction_id: transactionID && parseID("Transaction ID", transactionID),
-  } });
+/** @param {string[]} parameters The actor and the request ID. */
+export async function renderTransaction([actor = "", requestID]) {
+  const response = await findInLedger({ get_transaction: { actor: parseID("Actor", actor), request_id: parseRequestID(requestID) } });
   if (!response) {
     return [createNoRecord(`Account ${actor} has no request ${requestID}.`)];
   }

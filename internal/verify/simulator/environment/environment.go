@@ -22,20 +22,18 @@ type Environment struct {
 	eventCount uint64
 	digest     uint64
 
-	nodes         map[platform.NodeID]*Node
-	conditions    Conditions
-	deliveryTimes map[link]time.Duration
-	blockedLinks  map[link]bool
+	nodes        map[platform.NodeID]*Node
+	conditions   Conditions
+	blockedLinks map[link]bool
 }
 
 // New returns an environment with no nodes and DefaultConditions.
 func New(seed uint64) *Environment {
 	return &Environment{
-		random:        rand.New(rand.NewPCG(seed, 0)),
-		nodes:         map[platform.NodeID]*Node{},
-		conditions:    DefaultConditions,
-		deliveryTimes: map[link]time.Duration{},
-		blockedLinks:  map[link]bool{},
+		random:       rand.New(rand.NewPCG(seed, 0)),
+		nodes:        map[platform.NodeID]*Node{},
+		conditions:   DefaultConditions,
+		blockedLinks: map[link]bool{},
 	}
 }
 

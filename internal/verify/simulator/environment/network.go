@@ -68,11 +68,6 @@ func (p *Process) HandleConnectionLoss(handler func(node platform.NodeID)) {
 	p.lossHandlers = append(p.lossHandlers, handler)
 }
 
-// GetLinkSilence implements platform.Network.
-func (p *Process) GetLinkSilence(source platform.NodeID) time.Duration {
-	return p.environment.Now() - p.environment.deliveryTimes[link{source, p.node.address}]
-}
-
 // ReportConnectionLoss gives the process the hint that its connection to peer has failed.
 func (p *Process) ReportConnectionLoss(peer platform.NodeID) {
 	for _, handler := range p.lossHandlers {
@@ -83,28 +78,17 @@ func (p *Process) ReportConnectionLoss(peer platform.NodeID) {
 // Send implements platform.Network. It returns false if destination has no process; a blocked link
 // loses frames silently.
 func (p *Process) Send(destination platform.NodeID, service platform.Service, parts ...[]byte) bool {
-	if destination == p.node.id {
-		return p.sendTo(p.node, service, parts)
-	}
-	isSent := p.sendTo(p.environment.nodes[destination], service, parts)
-	return p.sendTo(p.environment.nodes[destination+copyAddressOffset], service, parts) || isSent
-}
-
-func (p *Process) sendTo(target *Node, service platform.Service, parts [][]byte) bool {
-	environment, source := p.environment, p.node.id
+	environment, source, target := p.environment, p.node.id, p.environment.nodes[destination]
 	if !p.IsAlive() || target == nil || target.process == nil {
 		return false
 	}
-	if environment.blockedLinks[link{p.node.address, target.address}] || environment.DrawChance(environment.conditions.LossProbability) {
+	if environment.blockedLinks[link{source, destination}] || environment.DrawChance(environment.conditions.LossProbability) {
 		return true
 	}
 	frame := slices.Concat(parts...)
 	deliver := func(receiver *Process) {
-		if !service.HasOwnConnection() {
-			environment.deliveryTimes[link{source, target.address}] = environment.Now()
-		}
 		switch handler := receiver.handlers[service]; {
-		case handler == nil || receiver.AdmitSender != nil && !receiver.AdmitSender(p):
+		case handler == nil:
 		case service == platform.ServiceReply || service == platform.ServiceDelta:
 			// The real transport reuses the memory of these frames.
 			borrowed := slices.Clone(frame)
@@ -147,14 +131,14 @@ func (n *Node) RepeatRecentFrames(maxDelay time.Duration) {
 	}
 }
 
-func (e *Environment) sendDisconnectHints(source *Node) {
+func (e *Environment) sendDisconnectHints(source platform.NodeID) {
 	for _, destination := range slices.Sorted(maps.Keys(e.nodes)) {
-		if e.nodes[destination].id == source.id || e.blockedLinks[link{source.address, destination}] {
+		if destination == source || e.blockedLinks[link{source, destination}] {
 			continue
 		}
 		e.transmit(e.nodes[destination], func(receiver *Process) {
 			for _, handler := range receiver.disconnectHandlers {
-				handler(source.id)
+				handler(source)
 			}
 		})
 	}

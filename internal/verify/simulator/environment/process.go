@@ -27,9 +27,6 @@ type stall struct {
 
 // Process is one run of a node's program. It implements platform.Runtime and platform.Network.
 type Process struct {
-	// AdmitSender, if set, is called before each frame, which is dropped if it returns false.
-	AdmitSender func(sender *Process) bool
-
 	node        *Node
 	environment *Environment
 	mount       *mount

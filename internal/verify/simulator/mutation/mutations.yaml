@@ -1,6 +1,6 @@
 # Each mutation replaces the one occurrence of `original` in `file` with `mutated`, in a temporary copy.
 - name: acknowledge-before-fsync
-  expected_violation: "has lost synced log frames"
+  expected_violation: "another replica applied"
   target: ledger
   file: internal/storage/wal/log.go
   original: "if err := l.file.SyncData(); err != nil {"
@@ -61,25 +61,13 @@
   target: ledger
   file: internal/ledger/shard/contention.go
   original: "f.participants, f.voteCount = f.participants[:0], 0"
-  mutated: "f.participants, f.voteCount = f.participants[:0], 0; defer s.abortTransaction(f, 0, command.NewUnavailableError(\"cancelled\"))"
+  mutated: "f.participants, f.voteCount = f.participants[:0], 0; defer s.abortTransaction(f, 0, newUnavailableError(\"cancelled\"))"
 - name: handed-off-read-holds-nothing
   expected_violation: "order"
   target: ledger
   file: internal/ledger/economy/evaluate.go
   original: "if local.account.holds.hasAny(holdsRead | holdsExclusive) {"
   mutated: "if local.account.holds.hasAny(holdsExclusive) {"
-- name: transaction-passes-read-of-another-shard
-  expected_violation: "order"
-  target: ledger
-  file: internal/ledger/shard/handed_off_reads.go
-  original: "read.decidingShard == f.decidingShard && haveCommonAccount"
-  mutated: "haveCommonAccount"
-- name: order-list-trusts-its-hint
-  expected_violation: "lacks book"
-  target: ledger
-  file: internal/cluster/query/orders.go
-  original: "view, books := responses[0].Read.Accounts[0], responses[1:]"
-  mutated: "view, books := hints[0].Read.Accounts[0], responses[1:]"
 - name: kept-view-of-another-read
   expected_violation: "checker"
   target: ledger
@@ -173,8 +161,8 @@
 - name: book-keeps-expired-orders
   expected_violation: "shows the expired order"
   target: ledger
-  file: internal/ledger/market/decider.go
-  original: "if !d.HasExpiredOrders(commodity, timestamp) {"
+  file: internal/ledger/shard/expiry.go
+  original: "if !s.market.HasExpiredOrders(commodity, timestamp) {"
   mutated: "if timestamp > 0 {"
 - name: expired-taker-fills
   expected_violation: "checker: "
@@ -387,69 +375,3 @@
   file: internal/ledger/economy/evaluate_items.go
   original: "node.row, row.Quantity)"
   mutated: "node.row, row.Quantity); row.isGone = false"
-- name: session-uses-up-request-id
-  expected_violation: "CODE_REQUEST_ID_CONFLICT"
-  target: ledger
-  file: internal/ledger/shard/requests.go
-  original: "case !command.IsSessionRecord(earliest):"
-  mutated: "case earliest != nil:"
-- name: notify-past-reservation
-  expected_violation: "checker: notifications"
-  target: ledger
-  file: internal/cluster/notification/log.go
-  original: "n.Account == 0 || !source.HasReservations(n.Account)"
-  mutated: "true"
-- name: delta-omits-notifications
-  expected_violation: "neither its notification nor a gap"
-  target: ledger
-  file: internal/ledger/shard/notifications.go
-  original: "n.delta = append(n.delta, n.untaken[start:]...)"
-  mutated: "_ = start"
-- name: new-log-hides-its-gap
-  expected_violation: "neither its notification nor a gap"
-  target: ledger
-  file: internal/cluster/notification/poller.go
-  original: "isIncomplete = !header.isContinuous && max(s.after, p.through) < header.start"
-  mutated: "isIncomplete = false"
-- name: full-stream-hides-its-gap
-  expected_violation: "neither its notification nor a gap"
-  target: ledger
-  file: internal/cluster/notification/subscription.go
-  original: "s.addGap(command.SlotRange{First: slot, Last: slot})"
-  mutated: "_ = slot"
-- name: resume-from-the-fastest-shard
-  expected_violation: "checker: notifications"
-  target: ledger
-  file: internal/cluster/notification/hub.go
-  original: "min(h.through, p.through)"
-  mutated: "max(h.through%math.MaxInt64, p.through)"
-- name: notify-of-own-action
-  expected_violation: "its own action"
-  target: ledger
-  file: internal/ledger/economy/holders.go
-  original: "leased.session != c.Session && "
-  mutated: ""
-- name: settlement-omits-fills
-  expected_violation: "the named orders account for"
-  target: ledger
-  file: internal/ledger/market/match.go
-  original: "if b.market.isReporting {"
-  mutated: "if b.market.isReporting && maker.remainder == 0 {"
-- name: settlement-names-refused-money
-  expected_violation: "delivers none of its proceeds"
-  target: ledger
-  file: internal/ledger/market/reports.go
-  original: "if money > 0 && remainingMoney <= 0 {"
-  mutated: "if money < 0 {"
-- name: settled-order-omits-fee
-  expected_violation: "no unsettled fills or expiry like"
-  target: ledger
-  file: internal/ledger/market/match.go
-  original: "makerFee := fee"
-  mutated: "makerFee := 0 * fee"
-- name: admit-superseded-lineage
-  expected_violation: "two leaderships"
-  target: replica
-  file: internal/cluster/lineage/registry.go
-  original: "if known := r.histories[node]; !slices.Contains(known, current) {"
-  mutated: "if known := []uint64(nil); !slices.Equal(r.histories[node], history) { history = history[len(history)-1:]"

@@ -2,7 +2,6 @@ package overload
 
 import (
 	"cmp"
-	"math"
 	"time"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
@@ -29,8 +28,6 @@ type Group struct {
 	HasOneGateway bool
 	// Rate is the new calls a second of all clients together. They are actions and reads in equal parts.
 	Rate float64
-	// ZipfExponent makes the rate of the client with rank r proportional to r to the power of -ZipfExponent.
-	ZipfExponent float64
 	// Class is that of all calls. The zero value is routing.ClassSession.
 	Class routing.Class
 	// Keys lists the keys from which each call draws its own. If it is empty, a call draws any key.
@@ -62,17 +59,12 @@ type Results struct {
 // AddGroup connects the clients of group, and returns group.
 func (s *Simulation) AddGroup(group *Group) *Group {
 	s.groupCount++
-	weights, totalWeight := make([]float64, group.ClientCount), 0.0
-	for index := range weights {
-		weights[index] = math.Pow(float64(index+1), -group.ZipfExponent)
-		totalWeight += weights[index]
-	}
-	for index, weight := range weights {
+	for index := range group.ClientCount {
 		if group.HasOneGateway {
 			index = s.groupCount
 		}
 		node := s.gateways[index%gatewayCount]
-		added := &client{simulation: s, group: group, rateDivisor: totalWeight / weight, waitingCalls: map[uint64]*call{}}
+		added := &client{simulation: s, group: group, waitingCalls: map[uint64]*call{}}
 		added.stream = &stream{gateway: node, client: added, queuedCalls: map[uint64]*call{}}
 		node.controller.InitializeConnection(&added.stream.connection, group.CredentialID, added.stream)
 		added.retries = retry.MakeScheduler(retry.Options{
@@ -90,7 +82,7 @@ type call struct {
 	responseBytes, attemptCount      int
 	submitTime, deadline, queueDelay time.Duration
 	backlog                          retry.BacklogState
-	hasResult, isRefusedByShard      bool
+	hasResult                        bool
 }
 
 // client uses a retry.Scheduler as the SDK does.
@@ -99,9 +91,7 @@ type client struct {
 	group      *Group
 	stream     *stream
 	retries    retry.Scheduler
-	// rateDivisor is the rate of group over that of this client.
-	rateDivisor float64
-	lastTag     uint64
+	lastTag    uint64
 	// pendingCalls is in the order of the deadlines. It keeps a call with a result until that is the first.
 	pendingCalls, sendQueue []*call
 	waitingCalls            map[uint64]*call
@@ -115,7 +105,7 @@ func (c *client) runTick() {
 			c.completeCall(expired)
 		}
 	}
-	for range int(group.Rate*tickInterval.Seconds()/c.rateDivisor + c.simulation.Random().Float64()) {
+	for range int(group.Rate*tickInterval.Seconds()/float64(group.ClientCount) + c.simulation.Random().Float64()) {
 		c.submitCall(now)
 	}
 	if c.retries.QueueDueRetries(now); len(c.sendQueue) > 0 {
@@ -172,9 +162,7 @@ func (c *client) receiveResponse(answered *call, code meridianv1.Code) {
 	var retryAfter time.Duration
 	switch code {
 	case meridianv1.Code_CODE_OVERLOADED:
-		if retryAfter = refusalRetryDelay; answered.isRefusedByShard {
-			retryAfter, answered.isRefusedByShard = shardRefusalRetryDelay, false
-		}
+		retryAfter = refusalRetryDelay
 		results.RefusedCount++
 	case meridianv1.Code_CODE_NO_QUORUM:
 		retryAfter = noQuorumRetryDelay

@@ -6,7 +6,6 @@ import (
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/cluster/routing"
-	"github.com/dovetailforge/meridian/internal/cluster/shardserver"
 	"github.com/dovetailforge/meridian/internal/verify/simulator/environment"
 )
 
@@ -18,8 +17,6 @@ const (
 	responseBytesPerRequest = 16 << 10
 	// The base latency varies by a log-normal factor with this deviation, which makes its p99 twice its median.
 	latencyDeviation = 0.3
-	// queuedCallDuration converts the queue lengths of a real shard, which serves about 10,000 actions a second, to delays.
-	queuedCallDuration = 100 * time.Microsecond
 )
 
 // Fault is the state of a shard.
@@ -47,14 +44,11 @@ type Cluster struct {
 	// HotKey, if set, is served apart from the rest at HotKeyCapacity requests a second.
 	HotKey         uint64
 	HotKeyCapacity float64
-	// FirstShardCapacity, if set, is the actions a second that shard 0 serves apart from the rest. It refuses the excess
-	// as a shard does after a restart.
-	FirstShardCapacity float64
 	// QueueDelays holds the time for which each request waited for the processor. A test may reset it.
 	QueueDelays Latencies
 
-	environment                         *environment.Environment
-	processor, hotKeyServer, firstShard server
+	environment             *environment.Environment
+	processor, hotKeyServer server
 }
 
 // Pause keeps the processor from serving anything for duration.
@@ -76,12 +70,6 @@ func (c *Cluster) serveCall(served *call, extraLatency, deadline time.Duration, 
 		delay, code = 0, meridianv1.Code_CODE_NO_QUORUM
 	case served.Key == c.HotKey:
 		delay += c.hotKeyServer.addWork(now, 1, c.HotKeyCapacity)
-	case served.IsAction && served.Key%ShardCount == 0 && c.FirstShardCapacity > 0:
-		if c.firstShard.idleTime > now+queuedCallDuration*time.Duration(shardserver.ComputeRecoveryQueueLength(served.Class, now-served.submitTime)) {
-			delay, code = 0, meridianv1.Code_CODE_OVERLOADED
-		} else {
-			delay += c.firstShard.addWork(now, 1, c.FirstShardCapacity)
-		}
 	case served.IsAction || !c.AreReadsFree:
 		queueDelay := c.processor.addWork(now, 1+float64(served.responseBytes/responseBytesPerRequest), c.Capacity)
 		delay, c.QueueDelays = delay+queueDelay, append(c.QueueDelays, queueDelay)

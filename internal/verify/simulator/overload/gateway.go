@@ -12,9 +12,8 @@ const (
 	requestBytes       = 128
 	smallResponseBytes = 64
 	// The delays before a retry are those of package gateway.
-	refusalRetryDelay      = 500 * time.Millisecond
-	shardRefusalRetryDelay = 50 * time.Millisecond
-	noQuorumRetryDelay     = 250 * time.Millisecond
+	refusalRetryDelay  = 500 * time.Millisecond
+	noQuorumRetryDelay = 250 * time.Millisecond
 )
 
 // gateway uses an admission.Controller as package gateway does.
@@ -93,7 +92,6 @@ func (s *stream) startCall(started *call, ticket admission.Ticket, deadline time
 	startTime := s.gateway.simulation.Now()
 	s.client.group.Results.StartedCount++
 	s.gateway.simulation.Cluster.serveCall(started, s.client.group.ExtraLatency, deadline, func(code meridianv1.Code) {
-		started.isRefusedByShard = code == meridianv1.Code_CODE_OVERLOADED
 		if code != meridianv1.Code_CODE_OK {
 			s.connection.CancelRequest(&ticket)
 		} else if !s.connection.FinishRequest(&ticket, startTime, started.responseBytes) {

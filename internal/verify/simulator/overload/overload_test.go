@@ -2,7 +2,6 @@ package overload
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -70,7 +69,7 @@ func expectUndelayed(t *testing.T, s *Simulation, group *Group, duration time.Du
 	expectAtMost(t, "the number of refusals", group.Results.RefusedCount, 0)
 }
 
-// getMaxQueueDelay is a fifth above the queueing delay that docs/architecture.md states.
+// getMaxQueueDelay is a fifth above the queueing delay that docs/limits.md states.
 func getMaxQueueDelay(baseLatency time.Duration) time.Duration {
 	return max(baseLatency, 80*time.Millisecond) * 6 / 5
 }
@@ -257,55 +256,15 @@ func TestBacklogDrainsAtTheSpareCapacity(t *testing.T) {
 	})
 }
 
-func TestBacklogOfLargeAndSmallClientsDrainsOldestFirst(t *testing.T) {
-	t.Parallel()
-	// The spare capacity is above the rate, so the age of the oldest call falls from the end of the outage on.
-	const capacity, rate, outageDuration = saturatedRate, saturatedRate * 2 / 5, 12 * time.Second
-	s := NewSimulation(9, capacity, machineLatency)
-	groups := []*Group{addPlayers(s, rate*9/10), s.AddGroup(&Group{CredentialID: 1, ClientCount: 4, Rate: rate / 10, Class: routing.ClassInteractive})}
-	s.RunFor(5 * time.Second)
-	for shard := range ShardCount {
-		s.Cluster.Faults[shard] = FaultNoQuorum
-	}
-	s.RunFor(outageDuration)
-	s.Cluster.Faults = [ShardCount]Fault{}
-	measureFor(s, outageDuration, groups...)
-	for _, group := range groups {
-		expectAtMost(t, "the longest wait", slices.Max(group.Results.Latencies), outageDuration+3*time.Second)
-		expectAtMost(t, "the number of pending calls", group.PendingCount, int(group.Rate/5))
-	}
-}
-
-func TestBacklogDoesNotWaitForSpareCapacityAfterAStart(t *testing.T) {
-	t.Parallel()
-	// With the spare capacity alone, the longest wait would be four times the outage.
-	const capacity, rate, outageDuration = saturatedRate, saturatedRate * 4 / 5, 6 * time.Second
-	s := NewSimulation(9, capacity, machineLatency)
-	for _, node := range s.gateways {
-		node.controller = s.newController(time.Minute)
-	}
-	players := addPlayers(s, rate)
-	players.Timeout = time.Minute
-	for shard := range ShardCount {
-		s.Cluster.Faults[shard] = FaultNoQuorum
-	}
-	s.RunFor(outageDuration)
-	s.Cluster.Faults = [ShardCount]Fault{}
-	measureFor(s, 6*outageDuration, players)
-	expectAtMost(t, "the longest wait", slices.Max(players.Results.Latencies), outageDuration+4*time.Second)
-	expectAtMost(t, "the number of pending calls", players.PendingCount, int(rate/5))
-}
-
 func TestFloodDelaysOnlyItsSource(t *testing.T) {
 	const hotKey = 34
 	for name, test := range map[string]struct {
 		flood          Group
 		hotKeyCapacity float64
 	}{
-		"credential":  {flood: Group{CredentialID: 2, ClientCount: 2000}},
-		"connection":  {flood: Group{CredentialID: 1, ClientCount: gatewayCount}},
-		"connections": {flood: Group{CredentialID: 1, ClientCount: 4 * gatewayCount}},
-		"key":         {flood: Group{CredentialID: 1, ClientCount: 2000, Keys: []uint64{hotKey}}, hotKeyCapacity: normalRate},
+		"credential": {flood: Group{CredentialID: 2, ClientCount: 2000}},
+		"connection": {flood: Group{CredentialID: 1, ClientCount: gatewayCount}},
+		"key":        {flood: Group{CredentialID: 1, ClientCount: 2000, Keys: []uint64{hotKey}}, hotKeyCapacity: normalRate},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -27,13 +27,11 @@ func NewSimulation(seed uint64, capacity float64, baseLatency time.Duration) *Si
 	s := &Simulation{Environment: environment.New(seed)}
 	s.Cluster = Cluster{environment: s.Environment, Capacity: capacity, BaseLatency: baseLatency}
 	for index := range s.gateways {
-		s.gateways[index] = &gateway{simulation: s, controller: s.newController(0)}
+		s.gateways[index] = &gateway{simulation: s, controller: admission.NewController(admission.Options{
+			GetTime: s.Now, ProcessorCount: 1, Seed: s.Random().Uint64(),
+		})}
 	}
 	return s
-}
-
-func (s *Simulation) newController(recoveryTime time.Duration) *admission.Controller {
-	return admission.NewController(admission.Options{GetTime: s.Now, ProcessorCount: 1, Seed: s.Random().Uint64(), RecoveryTime: recoveryTime})
 }
 
 // GetMaxResponseBytes returns the most bytes of responses that a gateway has held, by the model's own count.

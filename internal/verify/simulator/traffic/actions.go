@@ -15,8 +15,6 @@ type action struct {
 	body  *meridianv1.Action
 	// result is the first committed or rejected response to any attempt, or nil.
 	result *meridianv1.Response
-	// sharesID is set if an action with a session and one without have this request ID.
-	sharesID bool
 }
 
 // sendAction sends body for actor: usually as the instance that holds its lease, if one does, and
@@ -36,7 +34,6 @@ func (c *Clients) sendAction(actor *account, body *meridianv1.Action, others ...
 func (c *Clients) startAction(actor *account, body *meridianv1.Action, retryCount int) {
 	body.Actor, body.RequestId = actor.id, c.drawRequestID()
 	started := &action{actor: actor, body: body}
-	c.reuseRequestID(started)
 	c.sendWithRetries(newActionRequest(body), retryCount, func(response *meridianv1.Response) { c.recordResult(started, response) })
 	if _, refusal := c.compiler.Compile(newActionRequest(body), ""); refusal != nil {
 		return
@@ -46,18 +43,6 @@ func (c *Clients) startAction(actor *account, body *meridianv1.Action, retryCoun
 	if c.drawChance(0.1) {
 		c.runAfter(c.Environment.DrawDuration(0, 10*time.Millisecond), func() { c.repeatAction(started) })
 	}
-}
-
-// reuseRequestID sometimes gives an action without a session the request ID under which an instance has a result.
-func (c *Clients) reuseRequestID(started *action) {
-	earlier := c.drawEarlierAction()
-	if started.body.Session != nil || earlier == nil || earlier.actor != started.actor || earlier.body.Session == nil || earlier.sharesID ||
-		earlier.result == nil || earlier.result.Error.GetCode() == meridianv1.Code_CODE_REQUEST_CLOSED ||
-		(&meridianv1.Action{Body: earlier.body.Body}).EqualVT(&meridianv1.Action{Body: started.body.Body}) {
-		return
-	}
-	c.Counts["request ID of an instance reused"]++
-	started.body.RequestId, started.sharesID, earlier.sharesID = earlier.body.RequestId, true, true
 }
 
 func newActionRequest(body *meridianv1.Action) *meridianv1.Request {
@@ -91,17 +76,13 @@ func (c *Clients) repeatAction(repeated *action) {
 
 func (c *Clients) resolveAction(resolved *action, retryCount int) {
 	resolve := &meridianv1.ResolveRequest{Actor: resolved.actor.id, RequestId: resolved.body.RequestId}
-	resolve.WithoutSession = resolved.body.Session == nil && (resolved.sharesID || c.drawChance(0.5))
 	request := &meridianv1.Request{Body: &meridianv1.Request_ResolveRequest{ResolveRequest: resolve}}
 	c.sendWithRetries(request, retryCount, func(response *meridianv1.Response) { c.recordResult(resolved, response) })
 }
 
 // getResolver returns the credential of whoever sent the action, so that its closure is final.
 func (c *Clients) getResolver(resolve *meridianv1.ResolveRequest) *meridianv1.Credential {
-	isOfService := func(a *action) bool {
-		return a.body.Session == nil && !a.sharesID && bytes.Equal(a.body.RequestId, resolve.RequestId)
-	}
-	if resolve.WithoutSession || slices.ContainsFunc(c.actions, isOfService) {
+	if slices.ContainsFunc(c.actions, func(a *action) bool { return a.body.Session == nil && bytes.Equal(a.body.RequestId, resolve.RequestId) }) {
 		return &meridianv1.Credential{Id: 1, Name: "service", Role: meridianv1.Role_ROLE_SERVICE}
 	}
 	return &meridianv1.Credential{Id: 2, Name: "instance", Role: meridianv1.Role_ROLE_INSTANCE}
@@ -112,8 +93,6 @@ func (c *Clients) recordResult(a *action, response *meridianv1.Response) {
 	switch class := getClass(response); {
 	case class == classFenced && c.drawChance(0.5):
 		c.refreshAccount(a.actor)
-	case response.Error.GetCode() == meridianv1.Code_CODE_REQUEST_ID_CONFLICT:
-		c.Fail("request %x of actor %d gets {%v}", a.body.RequestId, a.actor.id, response)
 	case class != classOK && class != classRejected:
 	case a.result == nil:
 		a.result = response

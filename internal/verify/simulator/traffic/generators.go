@@ -42,7 +42,6 @@ var generators = []generator{
 	{5, (*Clients).readPart},
 	{3, (*Clients).readBook},
 	{4, (*Clients).readAccounts},
-	{5, (*Clients).readAroundPayment},
 	{4, (*Clients).sendQuery},
 	{4, func(c *Clients, _ *account) { c.repeatAction(c.drawEarlierAction()) }},
 }

@@ -74,21 +74,6 @@ func (c *Clients) readAccounts(first *account) {
 	c.sendRead(read, 0)
 }
 
-// readAroundPayment reads parts of two accounts at the instant at which the first pays the second, or a third. The payee's
-// part is sometimes one that the payment does not hold.
-func (c *Clients) readAroundPayment(payer *account) {
-	other := c.drawOtherAccount(payer)
-	payee, otherQuery := other, &meridianv1.AccountQuery{Account: other.id, Wallets: true}
-	if c.drawChance(0.3) {
-		payee = c.drawOtherAccount(payer)
-	}
-	if c.drawChance(0.4) {
-		otherQuery = &meridianv1.AccountQuery{Account: other.id, ClaimKeys: []uint64{1}}
-	}
-	c.sendTransaction(payer, newTransaction("payment", c.drawPay(payer, payee)))
-	c.sendRead(&meridianv1.Read{Accounts: []*meridianv1.AccountQuery{{Account: payer.id, Wallets: true}, otherQuery}}, 0)
-}
-
 // sendQuery sends a request that is answered from the history or from several shards.
 func (c *Clients) sendQuery(a *account) {
 	request := &meridianv1.Request{}

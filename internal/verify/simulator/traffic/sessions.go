@@ -42,7 +42,6 @@ func (c *Clients) openSession(l *location) {
 	learnSession := func(response *meridianv1.Response) {
 		if session := response.GetSession().GetSession(); session.GetIncarnation() > l.session.GetIncarnation() {
 			l.session, l.isLive = session, true
-			c.startSubscriber(session)
 		}
 	}
 	c.sendWithRetries(request, 1, learnSession)

@@ -15,7 +15,7 @@
   original: "l.baseLatency.Store(int64(sorted[len(sorted)/4]))"
   mutated: "_ = sorted"
 - name: queue-delay-follows-base
-  test: TestQueueingDelayGrowsWithTheBaseLatency
+  test: TestFaultyShardsDoNotDelayCallsToOthers
   file: internal/server/admission/limit.go
   original: "max(baseLatency, minQueueDelay)"
   mutated: "minQueueDelay"
@@ -35,12 +35,12 @@
   original: "case len(l.baseSamples) < initialWindowCount:"
   mutated: "case false:"
 - name: base-rises-at-minimum
-  test: TestLimitFollowsALatencyBeyondEveryTarget
+  test: TestLimitFollowsALongerBaseLatency
   file: internal/server/admission/limit.go
   original: "if !isAtMinimum(priorityOrdinary) ||"
   mutated: "if true ||"
 - name: base-rises-beyond-cap
-  test: TestLimitFollowsALatencyBeyondEveryTarget
+  test: TestLimitFollowsALongerBaseLatency
   file: internal/server/admission/limit.go
   original: "(latency + excess) * 5 / 4"
   mutated: "latency * 5 / 4"
@@ -102,7 +102,7 @@
 - name: limit-share-of-connection
   test: TestFloodDelaysOnlyItsSource
   file: internal/server/admission/connection.go
-  original: "*slackBytes - c.getHolding()"
+  original: "*slackBytes - c.usage[PoolInteractive].Load()"
   mutated: "*slackBytes"
 - name: limit-share-of-key
   test: TestFloodDelaysOnlyItsSource
@@ -185,7 +185,7 @@
   original: "context.AfterFunc(e.ctx, e.discardOutput)"
   mutated: "_ = e"
 - name: output-of-idle-connection
-  test: TestIdleConnectionIsNotChargedForItsLastResponse
+  test: TestUnreadResponsesAreBoundedAndFreedWithTheirConnections
   file: internal/server/gateway/exchange.go
   original: "e.writer.ScheduleWrite(0) // The next call"
   mutated: "// The next call"
@@ -239,76 +239,6 @@
   file: internal/server/admission/queue.go
   original: "if obstacle == served.number || obstacle == connectionLane {"
   mutated: "if obstacle != noLane {"
-- name: carried-rate
-  test: TestLongerLatencyDoesNotReduceTheThroughput
-  file: internal/server/admission/limit.go
-  original: "carriedRateFactor*l.carriedBytesPerSecond"
-  mutated: "0"
-- name: carried-rate-bound
-  test: TestThreeTimesTheCapacity
-  file: internal/server/admission/limit.go
-  original: " && finishedBytesPerSecond < carriedRateFactor*l.carriedBytesPerSecond"
-  mutated: ""
-- name: carried-rate-ignores-limited-windows
-  test: TestThreeTimesTheCapacity
-  file: internal/server/admission/limit.go
-  original: "l.carriedBytesPerSecond && !l.isBinding[priorityOrdinary].Load()"
-  mutated: "l.carriedBytesPerSecond"
-- name: carried-rate-decays
-  test: TestQueueingDelayReturnsToItsTargetAfterALossOfCapacity
-  file: internal/server/admission/limit.go
-  original: "l.carriedBytesPerSecond / carriedDecayWindowCount"
-  mutated: "0"
-- name: burst-is-no-rate
-  test: TestStartOfAFloodDoesNotInflateTheLimit
-  file: internal/server/admission/limit.go
-  original: "min(bytesPerSecond, max(0, finishedBytesPerSecond))"
-  mutated: "bytesPerSecond + 0"
-- name: busy-connections-are-equal
-  test: TestBusiestConnectionDoesNotBearAWholeDeficit
-  file: internal/server/admission/connection.go
-  original: "if usedBytes < QuantumBytes {"
-  mutated: "if true {"
-- name: light-connections-go-first
-  test: TestFloodDelaysOnlyItsSource
-  file: internal/server/admission/connection.go
-  original: "if usedBytes < QuantumBytes {"
-  mutated: "if false {"
-- name: turn-interval
-  test: TestTurnLastsForTheRequestsOfOneInterval
-  file: internal/server/admission/queue.go
-  original: "due[earlierCount].ArrivalTime+turnInterval"
-  mutated: "due[earlierCount].ArrivalTime"
-- name: interrupted-turn
-  test: TestTurnLastsForTheRequestsOfOneInterval
-  file: internal/server/admission/queue.go
-  original: " && current.turnEndTime == 0"
-  mutated: ""
-- name: key-allowance
-  test: TestRequestOfStartedBatchWaitsOnlyForItsKeyOrMemory
-  file: internal/server/admission/connection.go
-  original: "-c.limiter.getLimit(priorityOrdinary)/keyAllowanceDivisor"
-  mutated: ""
-- name: key-of-batched-request
-  test: TestRequestOfStartedBatchWaitsOnlyForItsKeyOrMemory
-  file: internal/server/admission/queue.go
-  original: "keyBytes > 0 &&"
-  mutated: "false &&"
-- name: memory-of-batched-request
-  test: TestRequestOfStartedBatchWaitsOnlyForItsKeyOrMemory
-  file: internal/server/admission/queue.go
-  original: "if !c.hasMemoryFor(&ticket, &c.unpublished) {"
-  mutated: "if false {"
-- name: timeouts-of-batch
-  test: TestQueuedRequestsOfOneBatchExpireByTheirOwnTimeouts
-  file: internal/server/gateway/queueing.go
-  original: "(timeout-collected.Timeout).Abs() > timeout/timeoutToleranceDivisor"
-  mutated: "collected.BatchLength == 0"
-- name: checkouts-are-not-batched
-  test: TestBurstIsQueuedAndDoesNotDelayOtherWork
-  file: internal/server/gateway/request_description.go
-  original: "action.Number == checkoutField || "
-  mutated: ""
 - name: keys-of-books
   test: TestQueuedOrderOfIdleBookDoesNotWaitForSaturatedBook
   file: internal/server/gateway/request_description.go
@@ -329,28 +259,8 @@
   file: internal/base/retry/budget.go
   original: "if b.tokens < 1 {"
   mutated: "if false {"
-- name: deferred-turn
-  test: TestBacklogOfLargeAndSmallClientsDrainsOldestFirst
-  file: internal/server/admission/queue.go
-  original: "served.turnEndTime = cmp.Or(served.turnEndTime, now)"
-  mutated: ""
-- name: recovery-time
-  test: TestBacklogDoesNotWaitForSpareCapacityAfterAStart
-  file: internal/server/admission/queue.go
-  original: "q.isRecovering = now < q.recoveryEndTime"
-  mutated: ""
-- name: backlog-takes-refused-calls
-  test: TestBacklogDoesNotWaitForSpareCapacityAfterAStart
-  file: internal/base/retry/backlog.go
-  original: " || !b.isEmpty())"
-  mutated: ")"
 - name: retry-backlog
   test: TestBacklogDrainsAtTheSpareCapacity
   file: internal/base/retry/backlog.go
   original: "retried.IsDeferred = true\n\tb.inFlightCount++"
   mutated: ""
-- name: shard-admits-by-age
-  test: TestSaturatedShardServesTheBacklogOldestFirst
-  file: internal/cluster/shardserver/recovery.go
-  original: "min(max(age, 0), maxCountedAge)"
-  mutated: "min(max(age, 0), 0)"

@@ -1,5 +1,0 @@
-//go:build nextversion
-
-package protocol
-
-const versionOffset = 1

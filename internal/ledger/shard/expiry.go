@@ -1,0 +1,53 @@
+package shard
+
+import (
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/ledger/command"
+)
+
+const (
+	// maxEntryExpiryCount bounds the expired orders that the commands of one entry close together.
+	maxEntryExpiryCount = 32_000
+	// minCommandExpiryCount is what a command may close even beyond that bound, so that the backlog of one book does
+	// not stop the ordinary expiries of another.
+	minCommandExpiryCount = 16
+)
+
+// expireOrders removes a bounded number of the orders that the entry's wall time has passed.
+func (s *Shard) expireOrders() {
+	s.entryExpiryCount = 0
+	if next := s.market.NextExpireTime(); next == 0 || next > s.clock.WallTime() {
+		return
+	}
+	s.scratch.effects.Reset()
+	s.recordBookChange(bookChangeExpire, nil, s.clock.WallTime())
+	if s.market.ExpireOrders(s.clock.WallTime(), &s.scratch.effects) {
+		s.recordOwnTransaction(kindExpiry)
+	}
+}
+
+// issueUnexpiredTimestamp returns a new timestamp at which the book of commodity has no expired order, after closing
+// those that it has. It returns an error if they are too many for this entry. It resets the effects in scratch.
+func (s *Shard) issueUnexpiredTimestamp(commodity uint32) (int64, *meridianv1.Error) {
+	maxCount := max(maxEntryExpiryCount, s.entryExpiryCount+minCommandExpiryCount)
+	for {
+		timestamp := s.clock.IssueTimestamp()
+		if !s.market.HasExpiredOrders(commodity, timestamp) {
+			return timestamp, nil
+		}
+		if s.entryExpiryCount == maxCount {
+			return timestamp, newUnavailableError("the book of commodity %d is closing its expired orders", commodity)
+		}
+		limit := maxCount - s.entryExpiryCount
+		s.recordBookChange(bookChangeExpireBook, nil, int64(commodity), timestamp, int64(limit))
+		s.entryExpiryCount += s.market.ExpireBookOrders(commodity, timestamp, limit, &s.scratch.effects)
+		s.recordOwnTransaction(kindExpiry)
+		s.scratch.effects.Reset()
+	}
+}
+
+// MustLogRead reports whether c reads a book that has an expired order at the shard's clock or at wallTime.
+// ApplyCommand closes such orders before it reads, which TryRead cannot.
+func (s *Shard) MustLogRead(c *command.Command, wallTime int64) bool {
+	return s.market.HasExpiredOrders(c.Order.Commodity, max(s.clock.Value(), wallTime))
+}

@@ -1,9 +1,0 @@
-# This is also a project of its own, which uses the installed package.
-cmake_minimum_required(VERSION 3.22)
-project(MeridianGameServer LANGUAGES CXX)
-
-if(NOT TARGET Meridian::client)
-  find_package(Meridian REQUIRED)
-endif()
-add_executable(meridian-gameserver main.cc)
-target_link_libraries(meridian-gameserver PRIVATE Meridian::client)
