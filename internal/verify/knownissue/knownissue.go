@@ -1,0 +1,16 @@
+// Package knownissue marks the tests of open bugs as expected to fail. The README lists those bugs under "Known issues".
+package knownissue
+
+import "testing"
+
+// ExpectFailure passes if violation, which describes how a promise was broken, is not nil. If it is nil, the bug no
+// longer shows, and the test fails. A test reports a failure of its own setup with t.Fatal, never through violation.
+// Its name starts with TestKnownIssue.
+func ExpectFailure(t testing.TB, violation error) {
+	t.Helper()
+	if violation == nil {
+		t.Error("the known issue no longer shows: make this test a regression test, and remove the issue from the README")
+		return
+	}
+	t.Logf("expected failure: %v", violation)
+}
