@@ -13,7 +13,7 @@ import (
 
 const (
 	// preambleMagic ends with the version of the protocol between nodes.
-	preambleMagic      = "MRDN\x03"
+	preambleMagic      = "MRDN\x04"
 	preambleFixedBytes = len(preambleMagic) + 2
 	maxAddressBytes    = 255
 

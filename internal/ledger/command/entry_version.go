@@ -3,8 +3,10 @@ package command
 // The format versions of a log entry. An entry is executed by the rules of its own version, so that a replay
 // repeats the state, the messages and the IDs of its first execution.
 const (
-	// EntryVersion2 is the version of the first release.
+	// EntryVersion2 is the version of the first release, 6646bba.
 	EntryVersion2 byte = 2
-	// EntryVersion3 is the version of new entries.
+	// EntryVersion3 is the version of the second release, a3c38c8.
 	EntryVersion3 byte = 3
+	// EntryVersion4 is the version of new entries.
+	EntryVersion4 byte = 4
 )
