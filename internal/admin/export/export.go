@@ -4,11 +4,7 @@ package export
 import (
 	"bytes"
 	"encoding/json"
-	"errors"
-	"fmt"
 	"io"
-	"io/fs"
-	"os"
 	"runtime"
 
 	"golang.org/x/sync/errgroup"
@@ -51,74 +47,3 @@ func encodeRecords(output *bytes.Buffer, records []*meridianv1.TransactionRecord
 	}
 	return nil
 }
-
-// File is an export that is open for appending. Its last line is its only resume state.
-type File struct {
-	*os.File
-	// LastPosition is that of the last record, or nil if there is none.
-	LastPosition *meridianv1.Position
-}
-
-// OpenFile creates the file at path. With resume it accepts an existing export, and removes an incomplete
-// last line from it.
-func OpenFile(path string, resume bool) (*File, error) {
-	flags := os.O_RDWR | os.O_CREATE | os.O_APPEND
-	if !resume {
-		flags |= os.O_EXCL
-	}
-	opened, err := os.OpenFile(path, flags, 0o644)
-	if errors.Is(err, fs.ErrExist) {
-		return nil, fmt.Errorf("output file %s exists; give --resume to continue it", path)
-	} else if err != nil {
-		return nil, err
-	}
-	file := &File{File: opened}
-	if err := file.readLastRecord(); err != nil {
-		opened.Close()
-		return nil, fmt.Errorf("cannot resume %s: %w", path, err)
-	}
-	return file, nil
-}
-
-// linePrefix starts every line of an export.
-const linePrefix = `{"timestamp":`
-
-// readLastRecord sets LastPosition. It truncates the file only once it has recognized an export.
-func (f *File) readLastRecord() error {
-	size, err := f.Seek(0, io.SeekEnd)
-	if err != nil {
-		return err
-	}
-	line, rest, err := f.readLastLine(size)
-	if err != nil {
-		return err
-	}
-	if length := min(len(rest), len(linePrefix)); string(rest[:length]) != linePrefix[:length] {
-		return errors.New("the file does not end with a transaction record")
-	}
-	if len(rest) < int(size) {
-		record := new(meridianv1.TransactionRecord)
-		if err := protojson.Unmarshal(line, record); err != nil || record.Timestamp == 0 {
-			return errors.Join(errors.New("the last complete line is not a transaction record"), err)
-		}
-		f.LastPosition = &meridianv1.Position{Timestamp: record.Timestamp, TransactionId: record.TransactionId, RestoreId: record.RestoreId}
-	}
-	return f.Truncate(size - int64(len(rest)))
-}
-
-// readLastLine returns the last line that ends in a newline, and the bytes after it.
-func (f *File) readLastLine(size int64) (line, rest []byte, err error) {
-	for length := int64(64 << 10); ; length *= 4 {
-		end := make([]byte, min(length, size))
-		if _, err := f.ReadAt(end, size-int64(len(end))); err != nil {
-			return nil, nil, err
-		}
-		restStart := bytes.LastIndexByte(end, '\n') + 1
-		if lineStart := bytes.LastIndexByte(end[:max(restStart-1, 0)], '\n') + 1; lineStart > 0 || length >= size {
-			return end[lineStart:restStart], end[restStart:], nil
-		}
-	}
-}
-
-// Close syncs and closes the file.
-func (f *File) Close() error { return errors.Join(f.Sync(), f.File.Close()) }

@@ -58,12 +58,58 @@ func TestResumeAfterAnyByteGivesSameFile(t *testing.T) {
 
 func TestOtherFilesAreNotChanged(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "notes.txt")
-	for _, content := range []string{"notes", "notes\n", "{}\n", "notes\n{"} {
+	for _, content := range []string{"notes", "notes\n", "{}\n", "notes\n{", "\x00\x01binary", strings.Repeat("notes\n", 100) + "\x00"} {
 		requireNoError(t, os.WriteFile(path, []byte(content), 0o644))
 		for _, resume := range []bool{false, true} {
 			_, err := OpenFile(path, resume)
 			if actual, _ := os.ReadFile(path); err == nil || string(actual) != content {
 				t.Errorf("OpenFile of %q with resume %t returned %v and left %q", content, resume, err, actual)
+			}
+		}
+	}
+}
+
+func TestSecondExportOfOneFileIsRefused(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "history.jsonl")
+	first, err := OpenFile(path, true)
+	requireNoError(t, err)
+	if _, err := OpenFile(path, true); err == nil || !strings.Contains(err.Error(), "another export") {
+		t.Fatalf("the second OpenFile returned %v, expected a refusal", err)
+	}
+	requireNoError(t, first.Close())
+	second, err := OpenFile(path, true)
+	requireNoError(t, err)
+	requireNoError(t, second.Close())
+}
+
+func TestResumeAfterPowerLossGivesSameFile(t *testing.T) {
+	const blockBytes = 4096
+	records := make([]*meridianv1.TransactionRecord, 1000)
+	for index := range records {
+		records[index] = &meridianv1.TransactionRecord{Timestamp: 1 + int64(index), TransactionId: uint64(index + 1)}
+	}
+	var expected bytes.Buffer
+	requireNoError(t, WriteRecords(&expected, records))
+	random := rand.NewChaCha8([32]byte{})
+	damages := map[string]func(end []byte){
+		"zeroed end":    func(end []byte) { clear(end) },
+		"zeroed block":  func(end []byte) { clear(end[:min(len(end), blockBytes)]) },
+		"garbled block": func(end []byte) { _, _ = random.Read(end[:min(len(end), blockBytes)]) },
+	}
+	path := filepath.Join(t.TempDir(), "history.jsonl")
+	for name, damage := range damages {
+		for offset := 0; offset < expected.Len(); offset += blockBytes {
+			content := bytes.Clone(expected.Bytes())
+			damage(content[offset:])
+			requireNoError(t, os.WriteFile(path, content, 0o644))
+			file, err := OpenFile(path, true)
+			if err != nil {
+				t.Fatalf("%s at offset %d: %v", name, offset, err)
+			}
+			requireNoError(t, WriteRecords(file, records[file.LastPosition.GetTransactionId():]))
+			requireNoError(t, file.Close())
+			if actual, err := os.ReadFile(path); err != nil || !bytes.Equal(actual, expected.Bytes()) {
+				t.Fatalf("%s at offset %d: resuming gave %d other bytes and error %v", name, offset, len(actual), err)
 			}
 		}
 	}
