@@ -9,7 +9,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
 	"time"
 
 	"google.golang.org/grpc"
@@ -17,6 +16,7 @@ import (
 	"google.golang.org/grpc/keepalive"
 
 	"github.com/dovetailforge/meridian/api/wire"
+	"github.com/dovetailforge/meridian/internal/base/durable"
 )
 
 // Credentials is the content of a credentials file: everything that a caller needs to reach a cluster.
@@ -47,22 +47,16 @@ func LoadCredentials(path string) (*Credentials, error) {
 	return loaded, nil
 }
 
-// Save atomically writes a credentials file that only its owner can read.
+// Save atomically and durably writes a credentials file that only its owner can read.
 func (c *Credentials) Save(path string) error {
 	content, err := json.MarshalIndent(c, "", "  ")
 	if err != nil {
 		return err
 	}
-	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".*")
-	if err != nil {
+	if err := durable.WriteFile(path, append(content, '\n')); err != nil {
 		return fmt.Errorf("save credentials: %w", err)
 	}
-	defer os.Remove(file.Name())
-	_, err = file.Write(append(content, '\n'))
-	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return fmt.Errorf("save credentials: %w", err)
-	}
-	return os.Rename(file.Name(), path)
+	return nil
 }
 
 // NewTLSConfig returns a configuration that accepts only the nodes of this cluster.

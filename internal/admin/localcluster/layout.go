@@ -7,6 +7,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+
+	"github.com/dovetailforge/meridian/internal/base/durable"
 )
 
 const layoutFileName = "layout.json"
@@ -48,11 +50,7 @@ func (l *layout) write(directory string) error {
 	if err != nil {
 		return err
 	}
-	path := filepath.Join(directory, layoutFileName)
-	if err := os.WriteFile(path+".new", data, 0o600); err != nil {
-		return err
-	}
-	return os.Rename(path+".new", path)
+	return durable.WriteFile(filepath.Join(directory, layoutFileName), data)
 }
 
 func (n *nodeLayout) listAddresses() []*string {

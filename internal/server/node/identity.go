@@ -18,6 +18,7 @@ import (
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/base/clusterdir"
+	"github.com/dovetailforge/meridian/internal/base/durable"
 	"github.com/dovetailforge/meridian/internal/cluster/topology"
 	"github.com/dovetailforge/meridian/internal/server/auth"
 	"github.com/dovetailforge/meridian/internal/storage/diskio/directories"
@@ -99,12 +100,12 @@ func issueInitialCredentials(authority *auth.Authority, options InitOptions) (wr
 		directory := clusterdir.GetRestoredCredentialDirectory(options.ClusterDirectory)
 		credentials = append(credentials, credential)
 		writes = append(writes, func() error {
-			return errors.Join(createDirectory(directory), file.Save(clusterdir.GetCredentialPath(directory, name)))
+			return errors.Join(durable.CreateDirectory(directory), file.Save(clusterdir.GetCredentialPath(directory, name)))
 		})
 	}
 	token, credential, err := issueJoinToken(authority, options.JoinTokenLifetime)
 	return func() error {
-		errs := []error{os.WriteFile(clusterdir.GetJoinTokenPath(options.ClusterDirectory), []byte(token+"\n"), 0o600)}
+		errs := []error{durable.WriteFile(clusterdir.GetJoinTokenPath(options.ClusterDirectory), []byte(token+"\n"))}
 		for _, write := range writes {
 			errs = append(errs, write())
 		}
@@ -134,23 +135,7 @@ func PrepareInitDirectories(options InitOptions) error {
 	if err := directories.RequireEmpty(options.DataDirectory, lockFileName); err != nil {
 		return fmt.Errorf("data directory: %w", err)
 	}
-	return errors.Join(createDirectory(options.ClusterDirectory), createDirectory(options.DataDirectory))
-}
-
-// createDirectory durably creates a directory that only its owner can read, unless it exists.
-func createDirectory(path string) error {
-	path = filepath.Clean(path)
-	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	if err := errors.Join(createDirectory(filepath.Dir(path)), os.MkdirAll(path, 0o700)); err != nil {
-		return err
-	}
-	parent, err := vfs.Default.OpenDir(filepath.Dir(path))
-	if err != nil {
-		return err
-	}
-	return errors.Join(parent.Sync(), parent.Close())
+	return errors.Join(durable.CreateDirectory(options.ClusterDirectory), durable.CreateDirectory(options.DataDirectory))
 }
 
 func writeIdentity(dataDirectory string, identity *meridianv1.NodeIdentity) error {

@@ -18,6 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/base/durable"
 	"github.com/dovetailforge/meridian/internal/base/platform"
 	"github.com/dovetailforge/meridian/internal/cluster/lineage"
 	"github.com/dovetailforge/meridian/internal/cluster/replica"
@@ -78,7 +79,7 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
-	if err := createDirectory(config.DataDirectory); err != nil {
+	if err := durable.CreateDirectory(config.DataDirectory); err != nil {
 		return err
 	}
 	lock, err := acquireLock(ctx, func() (io.Closer, error) { return vfs.Default.Lock(filepath.Join(config.DataDirectory, lockFileName)) })
