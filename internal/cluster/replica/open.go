@@ -130,11 +130,11 @@ func (h *Host) verifyLog(state *replayState) error {
 	switch {
 	case recorded == Position{}:
 	case found.Incarnation == recorded.Incarnation && found.Sequence >= recorded.Sequence:
+	case state.start.previous == recorded:
+		// The last process accepted the disk and ended before it stored a position, so it acknowledged nothing.
 	case canInherit && inheriting.isInherited():
 		// The record may be another node's, so it proves nothing against this disk.
 		h.start.previous = Position{}
-	case state.start.previous == recorded:
-		// The last process accepted the disk and ended before it stored a position, so it acknowledged nothing.
 	case getStartCount(found.Incarnation) > getStartCount(recorded.Incarnation):
 		// The node has since run without this record, such as under another path or user.
 		h.start.previous = Position{}

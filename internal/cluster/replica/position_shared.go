@@ -40,6 +40,9 @@ type SharedPositionStore struct {
 	storeCount uint64
 	// inherited is the position in the file of the first release, which was named after the path alone.
 	inherited Position
+	// unnamedPath is that file, until it is deleted. It must be gone before this process acknowledges anything, because it
+	// would then vouch for an old disk, and no earlier, because this process may end before it has stored a position.
+	unnamedPath string
 }
 
 func getPositionPathPrefix(dataDirectory string) (string, error) {
@@ -66,13 +69,17 @@ func DeleteSharedPositions(dataDirectory string) error {
 // OpenSharedPositionStore locks and maps the position file of a node, and creates it if needed. Its name
 // includes clusterID and node, because containers can share /dev/shm and have one dataDirectory path.
 // It fails on a system without /dev/shm, where the node runs without a PositionStore.
-func OpenSharedPositionStore(dataDirectory, clusterID string, node platform.NodeID) (*SharedPositionStore, error) {
+func OpenSharedPositionStore(dataDirectory, clusterID string, node platform.NodeID) (_ *SharedPositionStore, err error) {
 	prefix, err := getPositionPathPrefix(dataDirectory)
 	if err != nil {
 		return nil, err
 	}
-	// The old file goes first: once this process has run, it would vouch for an old disk.
-	s := &SharedPositionStore{Path: fmt.Sprintf("%s-%s-%d%s", prefix, clusterID, node, positionFileSuffix), inherited: takeUnnamedPosition(prefix + positionFileSuffix)}
+	s := &SharedPositionStore{Path: fmt.Sprintf("%s-%s-%d%s", prefix, clusterID, node, positionFileSuffix), unnamedPath: prefix + positionFileSuffix}
+	defer func() {
+		if err != nil || !s.isInherited() {
+			s.deleteUnnamedFile()
+		}
+	}()
 	if s.lockedFile, err = os.OpenFile(s.Path, os.O_RDWR|os.O_CREATE|unix.O_NOFOLLOW, 0o600); err != nil {
 		return nil, err
 	}
@@ -91,21 +98,28 @@ func OpenSharedPositionStore(dataDirectory, clusterID string, node platform.Node
 		// A record that this process cannot update must not be trusted by the next one.
 		return nil, errors.Join(fmt.Errorf("map %s: %w", s.Path, err), os.Remove(s.Path), s.lockedFile.Close())
 	}
-	if stored, _ := decodePositionSlots(s.memory); stored != (Position{}) {
-		s.inherited = Position{}
+	if stored, _ := decodePositionSlots(s.memory); stored == (Position{}) {
+		s.inherited = readUnnamedPosition(s.unnamedPath)
 	}
 	return s, nil
 }
 
-// takeUnnamedPosition deletes the file at path and returns its position, or the zero Position after any error.
-func takeUnnamedPosition(path string) Position {
+func (s *SharedPositionStore) deleteUnnamedFile() {
+	if s.unnamedPath != "" {
+		_ = os.Remove(s.unnamedPath) // A file that this user cannot delete is missing or another user's, and is never read.
+		s.unnamedPath = ""
+	}
+}
+
+// readUnnamedPosition returns the position in the file at path, or the zero Position after any error.
+func readUnnamedPosition(path string) Position {
 	file, err := os.OpenFile(path, os.O_RDONLY|unix.O_NOFOLLOW|unix.O_NONBLOCK, 0)
 	if err != nil {
 		return Position{}
 	}
 	defer file.Close()
 	slots := make([]byte, 2*positionSlotBytes)
-	if _, err := io.ReadFull(file, slots); errors.Join(err, verifyOwner(file), os.Remove(path)) != nil {
+	if _, err := io.ReadFull(file, slots); errors.Join(err, verifyOwner(file)) != nil {
 		return Position{}
 	}
 	position, _ := decodePositionSlots(slots)
@@ -186,6 +200,7 @@ func (s *SharedPositionStore) Store(position Position) {
 	binary.LittleEndian.PutUint64(slot[8:], position.Incarnation)
 	binary.LittleEndian.PutUint64(slot[16:], position.Sequence)
 	binary.LittleEndian.PutUint64(slot[24:], xxh3.HashSeed(slot[:24], positionFormatVersion))
+	s.deleteUnnamedFile()
 }
 
 // GetLineage returns the lineage that the position belongs to, or 0. See package lineage.

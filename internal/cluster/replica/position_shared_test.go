@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"testing"
+	"time"
 
 	"github.com/dovetailforge/meridian/internal/base/platform"
 )
@@ -65,12 +66,34 @@ func TestUnnamedPositionVouchesOnlyForItsOwnLogAndSetsNoneAside(t *testing.T) {
 		if groups := n.host.groups; len(groups) != 1 || groups[0].isSuspect != (index > 0) {
 			t.Fatalf("node %d has %d replicas, expected one that is suspect unless the node is 1", n.ID(), len(groups))
 		}
+		c.RunFor(time.Second)
 		if _, err := os.Stat(prefix + positionFileSuffix); !errors.Is(err, fs.ErrNotExist) {
 			t.Fatalf("Stat of the unnamed file returned %v, expected it to be deleted", err)
 		}
 	}
 	c.writeValues(1)
 	c.waitUntilReplicated(c.nodes...)
+}
+
+func TestInheritedPositionSurvivesAFailedStart(t *testing.T) {
+	directory, expected := createPositionDirectory(t), Position{Incarnation: 7, Sequence: 100}
+	prefix, err := getPositionPathPrefix(directory)
+	if err != nil {
+		t.Fatal(err)
+	}
+	unnamed := &SharedPositionStore{memory: make([]byte, 2*positionSlotBytes)}
+	unnamed.Store(expected)
+	if err := os.WriteFile(prefix+positionFileSuffix, unnamed.memory, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	for start := range uint64(3) {
+		store := openPositions(t, directory, "a", 1)
+		store.StartLineage(1 + start)
+		if position := store.Load(); position != expected || !store.isInherited() {
+			t.Fatalf("start %d loaded %+v, expected the inherited %+v", start, position, expected)
+		}
+		_ = store.Close()
+	}
 }
 
 func TestSharedPositionSurvivesAnInterruptedStore(t *testing.T) {
