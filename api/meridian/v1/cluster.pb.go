@@ -84,10 +84,14 @@ func (ReplicaHealth) EnumDescriptor() ([]byte, []int) {
 }
 
 type PeerAddresses struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Addresses     []*PeerAddress         `protobuf:"bytes,1,rep,name=addresses,proto3" json:"addresses,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Addresses []*PeerAddress         `protobuf:"bytes,1,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	// In a request, the version of the sender's topology.
+	TopologyVersion uint64 `protobuf:"varint,2,opt,name=topology_version,json=topologyVersion,proto3" json:"topology_version,omitempty"`
+	// In a response, the records that changed after that version, if there are any.
+	TopologyChanges *Topology `protobuf:"bytes,3,opt,name=topology_changes,json=topologyChanges,proto3" json:"topology_changes,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *PeerAddresses) Reset() {
@@ -123,6 +127,20 @@ func (*PeerAddresses) Descriptor() ([]byte, []int) {
 func (x *PeerAddresses) GetAddresses() []*PeerAddress {
 	if x != nil {
 		return x.Addresses
+	}
+	return nil
+}
+
+func (x *PeerAddresses) GetTopologyVersion() uint64 {
+	if x != nil {
+		return x.TopologyVersion
+	}
+	return 0
+}
+
+func (x *PeerAddresses) GetTopologyChanges() *Topology {
+	if x != nil {
+		return x.TopologyChanges
 	}
 	return nil
 }
@@ -628,7 +646,9 @@ type JoinRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Location *NodeLocation          `protobuf:"bytes,1,opt,name=location,proto3" json:"location,omitempty"`
 	// Random, nonzero, and the same in every retry.
-	JoinKey       uint64 `protobuf:"fixed64,2,opt,name=join_key,json=joinKey,proto3" json:"join_key,omitempty"`
+	JoinKey uint64 `protobuf:"fixed64,2,opt,name=join_key,json=joinKey,proto3" json:"join_key,omitempty"`
+	// All the client addresses through which the node tries to join.
+	Seeds         []string `protobuf:"bytes,3,rep,name=seeds,proto3" json:"seeds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -677,13 +697,22 @@ func (x *JoinRequest) GetJoinKey() uint64 {
 	return 0
 }
 
+func (x *JoinRequest) GetSeeds() []string {
+	if x != nil {
+		return x.Seeds
+	}
+	return nil
+}
+
 // NodeIdentity is what a node stores in its data directory when it is created.
 type NodeIdentity struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Node  uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
 	// The cluster's root secret.
-	Authority     []byte    `protobuf:"bytes,2,opt,name=authority,proto3" json:"authority,omitempty"`
-	Topology      *Topology `protobuf:"bytes,3,opt,name=topology,proto3" json:"topology,omitempty"`
+	Authority []byte    `protobuf:"bytes,2,opt,name=authority,proto3" json:"authority,omitempty"`
+	Topology  *Topology `protobuf:"bytes,3,opt,name=topology,proto3" json:"topology,omitempty"`
+	// Of the first node: the client addresses that were given to `meridian init`.
+	Seeds         []string `protobuf:"bytes,4,rep,name=seeds,proto3" json:"seeds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -735,6 +764,13 @@ func (x *NodeIdentity) GetAuthority() []byte {
 func (x *NodeIdentity) GetTopology() *Topology {
 	if x != nil {
 		return x.Topology
+	}
+	return nil
+}
+
+func (x *NodeIdentity) GetSeeds() []string {
+	if x != nil {
+		return x.Seeds
 	}
 	return nil
 }
@@ -1200,9 +1236,11 @@ var File_meridian_v1_cluster_proto protoreflect.FileDescriptor
 
 const file_meridian_v1_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\x19meridian/v1/cluster.proto\x12\vmeridian.v1\x1a\x1ameridian/v1/topology.proto\"G\n" +
+	"\x19meridian/v1/cluster.proto\x12\vmeridian.v1\x1a\x1ameridian/v1/topology.proto\"\xb4\x01\n" +
 	"\rPeerAddresses\x126\n" +
-	"\taddresses\x18\x01 \x03(\v2\x18.meridian.v1.PeerAddressR\taddresses\"R\n" +
+	"\taddresses\x18\x01 \x03(\v2\x18.meridian.v1.PeerAddressR\taddresses\x12)\n" +
+	"\x10topology_version\x18\x02 \x01(\x04R\x0ftopologyVersion\x12@\n" +
+	"\x10topology_changes\x18\x03 \x01(\v2\x15.meridian.v1.TopologyR\x0ftopologyChanges\"R\n" +
 	"\vPeerAddress\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x15\n" +
@@ -1225,14 +1263,16 @@ const file_meridian_v1_cluster_proto_rawDesc = "" +
 	"\x05token\x18\x01 \x01(\tR\x05token\",\n" +
 	"\x13RecordBackupRequest\x12\x15\n" +
 	"\x06age_ms\x18\x01 \x01(\x04R\x05ageMs\"\x16\n" +
-	"\x14RecordBackupResponse\"_\n" +
+	"\x14RecordBackupResponse\"u\n" +
 	"\vJoinRequest\x125\n" +
 	"\blocation\x18\x01 \x01(\v2\x19.meridian.v1.NodeLocationR\blocation\x12\x19\n" +
-	"\bjoin_key\x18\x02 \x01(\x06R\ajoinKey\"s\n" +
+	"\bjoin_key\x18\x02 \x01(\x06R\ajoinKey\x12\x14\n" +
+	"\x05seeds\x18\x03 \x03(\tR\x05seeds\"\x89\x01\n" +
 	"\fNodeIdentity\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x1c\n" +
 	"\tauthority\x18\x02 \x01(\fR\tauthority\x121\n" +
-	"\btopology\x18\x03 \x01(\v2\x15.meridian.v1.TopologyR\btopology\"\x12\n" +
+	"\btopology\x18\x03 \x01(\v2\x15.meridian.v1.TopologyR\btopology\x12\x14\n" +
+	"\x05seeds\x18\x04 \x03(\tR\x05seeds\"\x12\n" +
 	"\x10GetStatusRequest\"\xbb\x03\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
@@ -1334,45 +1374,46 @@ var file_meridian_v1_cluster_proto_goTypes = []any{
 	(*NodeStatus)(nil),              // 17: meridian.v1.NodeStatus
 	(*GroupStatus)(nil),             // 18: meridian.v1.GroupStatus
 	(*ReplicaStatus)(nil),           // 19: meridian.v1.ReplicaStatus
-	(NodeState)(0),                  // 20: meridian.v1.NodeState
-	(*NodeLocation)(nil),            // 21: meridian.v1.NodeLocation
-	(*Topology)(nil),                // 22: meridian.v1.Topology
+	(*Topology)(nil),                // 20: meridian.v1.Topology
+	(NodeState)(0),                  // 21: meridian.v1.NodeState
+	(*NodeLocation)(nil),            // 22: meridian.v1.NodeLocation
 	(*NodeUsage)(nil),               // 23: meridian.v1.NodeUsage
 }
 var file_meridian_v1_cluster_proto_depIdxs = []int32{
 	2,  // 0: meridian.v1.PeerAddresses.addresses:type_name -> meridian.v1.PeerAddress
-	20, // 1: meridian.v1.SetNodeStateRequest.state:type_name -> meridian.v1.NodeState
-	21, // 2: meridian.v1.JoinRequest.location:type_name -> meridian.v1.NodeLocation
-	22, // 3: meridian.v1.NodeIdentity.topology:type_name -> meridian.v1.Topology
-	17, // 4: meridian.v1.ClusterStatus.nodes:type_name -> meridian.v1.NodeStatus
-	18, // 5: meridian.v1.ClusterStatus.shards:type_name -> meridian.v1.GroupStatus
-	18, // 6: meridian.v1.ClusterStatus.topology_group:type_name -> meridian.v1.GroupStatus
-	21, // 7: meridian.v1.NodeStatus.location:type_name -> meridian.v1.NodeLocation
-	20, // 8: meridian.v1.NodeStatus.state:type_name -> meridian.v1.NodeState
-	23, // 9: meridian.v1.NodeStatus.usage:type_name -> meridian.v1.NodeUsage
-	19, // 10: meridian.v1.GroupStatus.replicas:type_name -> meridian.v1.ReplicaStatus
-	0,  // 11: meridian.v1.ReplicaStatus.health:type_name -> meridian.v1.ReplicaHealth
-	15, // 12: meridian.v1.Cluster.GetStatus:input_type -> meridian.v1.GetStatusRequest
-	3,  // 13: meridian.v1.Admin.SetNodeState:input_type -> meridian.v1.SetNodeStateRequest
-	5,  // 14: meridian.v1.Admin.ConfirmDisk:input_type -> meridian.v1.ConfirmDiskRequest
-	7,  // 15: meridian.v1.Admin.SplitShard:input_type -> meridian.v1.SplitShardRequest
-	9,  // 16: meridian.v1.Admin.CreateJoinToken:input_type -> meridian.v1.CreateJoinTokenRequest
-	11, // 17: meridian.v1.Admin.RecordBackup:input_type -> meridian.v1.RecordBackupRequest
-	13, // 18: meridian.v1.Membership.Join:input_type -> meridian.v1.JoinRequest
-	1,  // 19: meridian.v1.Membership.ExchangePeerAddresses:input_type -> meridian.v1.PeerAddresses
-	16, // 20: meridian.v1.Cluster.GetStatus:output_type -> meridian.v1.ClusterStatus
-	4,  // 21: meridian.v1.Admin.SetNodeState:output_type -> meridian.v1.SetNodeStateResponse
-	6,  // 22: meridian.v1.Admin.ConfirmDisk:output_type -> meridian.v1.ConfirmDiskResponse
-	8,  // 23: meridian.v1.Admin.SplitShard:output_type -> meridian.v1.SplitShardResponse
-	10, // 24: meridian.v1.Admin.CreateJoinToken:output_type -> meridian.v1.CreateJoinTokenResponse
-	12, // 25: meridian.v1.Admin.RecordBackup:output_type -> meridian.v1.RecordBackupResponse
-	14, // 26: meridian.v1.Membership.Join:output_type -> meridian.v1.NodeIdentity
-	1,  // 27: meridian.v1.Membership.ExchangePeerAddresses:output_type -> meridian.v1.PeerAddresses
-	20, // [20:28] is the sub-list for method output_type
-	12, // [12:20] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	20, // 1: meridian.v1.PeerAddresses.topology_changes:type_name -> meridian.v1.Topology
+	21, // 2: meridian.v1.SetNodeStateRequest.state:type_name -> meridian.v1.NodeState
+	22, // 3: meridian.v1.JoinRequest.location:type_name -> meridian.v1.NodeLocation
+	20, // 4: meridian.v1.NodeIdentity.topology:type_name -> meridian.v1.Topology
+	17, // 5: meridian.v1.ClusterStatus.nodes:type_name -> meridian.v1.NodeStatus
+	18, // 6: meridian.v1.ClusterStatus.shards:type_name -> meridian.v1.GroupStatus
+	18, // 7: meridian.v1.ClusterStatus.topology_group:type_name -> meridian.v1.GroupStatus
+	22, // 8: meridian.v1.NodeStatus.location:type_name -> meridian.v1.NodeLocation
+	21, // 9: meridian.v1.NodeStatus.state:type_name -> meridian.v1.NodeState
+	23, // 10: meridian.v1.NodeStatus.usage:type_name -> meridian.v1.NodeUsage
+	19, // 11: meridian.v1.GroupStatus.replicas:type_name -> meridian.v1.ReplicaStatus
+	0,  // 12: meridian.v1.ReplicaStatus.health:type_name -> meridian.v1.ReplicaHealth
+	15, // 13: meridian.v1.Cluster.GetStatus:input_type -> meridian.v1.GetStatusRequest
+	3,  // 14: meridian.v1.Admin.SetNodeState:input_type -> meridian.v1.SetNodeStateRequest
+	5,  // 15: meridian.v1.Admin.ConfirmDisk:input_type -> meridian.v1.ConfirmDiskRequest
+	7,  // 16: meridian.v1.Admin.SplitShard:input_type -> meridian.v1.SplitShardRequest
+	9,  // 17: meridian.v1.Admin.CreateJoinToken:input_type -> meridian.v1.CreateJoinTokenRequest
+	11, // 18: meridian.v1.Admin.RecordBackup:input_type -> meridian.v1.RecordBackupRequest
+	13, // 19: meridian.v1.Membership.Join:input_type -> meridian.v1.JoinRequest
+	1,  // 20: meridian.v1.Membership.ExchangePeerAddresses:input_type -> meridian.v1.PeerAddresses
+	16, // 21: meridian.v1.Cluster.GetStatus:output_type -> meridian.v1.ClusterStatus
+	4,  // 22: meridian.v1.Admin.SetNodeState:output_type -> meridian.v1.SetNodeStateResponse
+	6,  // 23: meridian.v1.Admin.ConfirmDisk:output_type -> meridian.v1.ConfirmDiskResponse
+	8,  // 24: meridian.v1.Admin.SplitShard:output_type -> meridian.v1.SplitShardResponse
+	10, // 25: meridian.v1.Admin.CreateJoinToken:output_type -> meridian.v1.CreateJoinTokenResponse
+	12, // 26: meridian.v1.Admin.RecordBackup:output_type -> meridian.v1.RecordBackupResponse
+	14, // 27: meridian.v1.Membership.Join:output_type -> meridian.v1.NodeIdentity
+	1,  // 28: meridian.v1.Membership.ExchangePeerAddresses:output_type -> meridian.v1.PeerAddresses
+	21, // [21:29] is the sub-list for method output_type
+	13, // [13:21] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_meridian_v1_cluster_proto_init() }

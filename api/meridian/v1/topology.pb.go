@@ -433,7 +433,7 @@ func (x *DuplicateProcess) GetPeerAddress() string {
 }
 
 // Topology is the state of the topology group at version, or, if base_version is not 0, the records
-// that changed after base_version. Records are sorted by ID, and are never deleted.
+// that changed after base_version. Records are sorted by ID. Only expired credentials are ever deleted.
 type Topology struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Version        uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
@@ -444,6 +444,8 @@ type Topology struct {
 	// The shards, then the topology group.
 	Groups      []*GroupRecord      `protobuf:"bytes,6,rep,name=groups,proto3" json:"groups,omitempty"`
 	Credentials []*CredentialRecord `protobuf:"bytes,7,rep,name=credentials,proto3" json:"credentials,omitempty"`
+	// The credentials whose expire_time is from 1 to this time are deleted, and are refused whatever a node's clock says.
+	DeletedExpireTime int64 `protobuf:"varint,8,opt,name=deleted_expire_time,json=deletedExpireTime,proto3" json:"deleted_expire_time,omitempty"`
 	// The cluster's time up to which its newest backup is complete, in Unix nanoseconds, or 0.
 	LastBackupTime int64 `protobuf:"varint,15,opt,name=last_backup_time,json=lastBackupTime,proto3" json:"last_backup_time,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -527,6 +529,13 @@ func (x *Topology) GetCredentials() []*CredentialRecord {
 		return x.Credentials
 	}
 	return nil
+}
+
+func (x *Topology) GetDeletedExpireTime() int64 {
+	if x != nil {
+		return x.DeletedExpireTime
+	}
+	return 0
 }
 
 func (x *Topology) GetLastBackupTime() int64 {
@@ -703,9 +712,11 @@ type NodeRecord struct {
 	Location *NodeLocation `protobuf:"bytes,3,opt,name=location,proto3" json:"location,omitempty"`
 	State    NodeState     `protobuf:"varint,4,opt,name=state,proto3,enum=meridian.v1.NodeState" json:"state,omitempty"`
 	// From the request that added the node, so that a retry does not add another.
-	JoinKey       uint64 `protobuf:"fixed64,5,opt,name=join_key,json=joinKey,proto3" json:"join_key,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	JoinKey uint64 `protobuf:"fixed64,5,opt,name=join_key,json=joinKey,proto3" json:"join_key,omitempty"`
+	// The topology version of the latest request that added the node or set its state.
+	RequestVersion uint64 `protobuf:"varint,10,opt,name=request_version,json=requestVersion,proto3" json:"request_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *NodeRecord) Reset() {
@@ -769,6 +780,13 @@ func (x *NodeRecord) GetState() NodeState {
 func (x *NodeRecord) GetJoinKey() uint64 {
 	if x != nil {
 		return x.JoinKey
+	}
+	return 0
+}
+
+func (x *NodeRecord) GetRequestVersion() uint64 {
+	if x != nil {
+		return x.RequestVersion
 	}
 	return 0
 }
@@ -1302,9 +1320,13 @@ type TopologyMessage struct {
 	// The topology group's leader, if the sender has a replica that knows it.
 	Leader uint32 `protobuf:"varint,3,opt,name=leader,proto3" json:"leader,omitempty"`
 	// A periodic report for the leader. Any node answers it with a message that has no report.
-	Report        *NodeReport       `protobuf:"bytes,4,opt,name=report,proto3" json:"report,omitempty"`
-	Request       *TopologyRequest  `protobuf:"bytes,5,opt,name=request,proto3" json:"request,omitempty"`
-	Response      *TopologyResponse `protobuf:"bytes,6,opt,name=response,proto3" json:"response,omitempty"`
+	Report   *NodeReport       `protobuf:"bytes,4,opt,name=report,proto3" json:"report,omitempty"`
+	Request  *TopologyRequest  `protobuf:"bytes,5,opt,name=request,proto3" json:"request,omitempty"`
+	Response *TopologyResponse `protobuf:"bytes,6,opt,name=response,proto3" json:"response,omitempty"`
+	// The sender leads the topology group, and has applied every committed change.
+	Authoritative bool `protobuf:"varint,7,opt,name=authoritative,proto3" json:"authoritative,omitempty"`
+	// The sender's cache was damaged and it has not caught up, so it may lack what it once knew.
+	CacheLost     bool `protobuf:"varint,8,opt,name=cache_lost,json=cacheLost,proto3" json:"cache_lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1381,10 +1403,30 @@ func (x *TopologyMessage) GetResponse() *TopologyResponse {
 	return nil
 }
 
+func (x *TopologyMessage) GetAuthoritative() bool {
+	if x != nil {
+		return x.Authoritative
+	}
+	return false
+}
+
+func (x *TopologyMessage) GetCacheLost() bool {
+	if x != nil {
+		return x.CacheLost
+	}
+	return false
+}
+
 // TopologyRequest is idempotent, and is repeated until it is answered.
 type TopologyRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	// The sender's version when it first sent the request. The request does not override a later one for the same node.
+	BaseVersion uint64 `protobuf:"varint,16,opt,name=base_version,json=baseVersion,proto3" json:"base_version,omitempty"`
+	// The ID of the credential that asked for the request, or 0. The leader refuses a revoked one.
+	Caller uint64 `protobuf:"varint,17,opt,name=caller,proto3" json:"caller,omitempty"`
+	// The process that a confirm_disk is meant for, from its NodeReport.
+	Incarnation uint64 `protobuf:"fixed64,18,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
 	//	*TopologyRequest_Join
@@ -1394,6 +1436,8 @@ type TopologyRequest struct {
 	//	*TopologyRequest_ConfirmDisk
 	//	*TopologyRequest_SplitShard
 	//	*TopologyRequest_MissedSplit
+	//	*TopologyRequest_Barrier
+	//	*TopologyRequest_AwaitVersion
 	//	*TopologyRequest_RecordBackup
 	Body          isTopologyRequest_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
@@ -1433,6 +1477,27 @@ func (*TopologyRequest) Descriptor() ([]byte, []int) {
 func (x *TopologyRequest) GetId() uint64 {
 	if x != nil {
 		return x.Id
+	}
+	return 0
+}
+
+func (x *TopologyRequest) GetBaseVersion() uint64 {
+	if x != nil {
+		return x.BaseVersion
+	}
+	return 0
+}
+
+func (x *TopologyRequest) GetCaller() uint64 {
+	if x != nil {
+		return x.Caller
+	}
+	return 0
+}
+
+func (x *TopologyRequest) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
 	}
 	return 0
 }
@@ -1507,6 +1572,24 @@ func (x *TopologyRequest) GetMissedSplit() *MissedSplit {
 	return nil
 }
 
+func (x *TopologyRequest) GetBarrier() bool {
+	if x != nil {
+		if x, ok := x.Body.(*TopologyRequest_Barrier); ok {
+			return x.Barrier
+		}
+	}
+	return false
+}
+
+func (x *TopologyRequest) GetAwaitVersion() bool {
+	if x != nil {
+		if x, ok := x.Body.(*TopologyRequest_AwaitVersion); ok {
+			return x.AwaitVersion
+		}
+	}
+	return false
+}
+
 func (x *TopologyRequest) GetRecordBackup() int64 {
 	if x != nil {
 		if x, ok := x.Body.(*TopologyRequest_RecordBackup); ok {
@@ -1541,7 +1624,7 @@ type TopologyRequest_Poll struct {
 }
 
 type TopologyRequest_ConfirmDisk struct {
-	// For any node: ends the suspect state of its replicas.
+	// For any node: ends the suspect state of its replicas, if its process has the request's incarnation.
 	ConfirmDisk bool `protobuf:"varint,6,opt,name=confirm_disk,json=confirmDisk,proto3,oneof"`
 }
 
@@ -1553,6 +1636,16 @@ type TopologyRequest_SplitShard struct {
 type TopologyRequest_MissedSplit struct {
 	// For an initial voter of a split's child.
 	MissedSplit *MissedSplit `protobuf:"bytes,8,opt,name=missed_split,json=missedSplit,proto3,oneof"`
+}
+
+type TopologyRequest_Barrier struct {
+	// For the leader: changes nothing, so that the response brings the sender every committed change.
+	Barrier bool `protobuf:"varint,9,opt,name=barrier,proto3,oneof"`
+}
+
+type TopologyRequest_AwaitVersion struct {
+	// For any node: is answered once the node has base_version.
+	AwaitVersion bool `protobuf:"varint,10,opt,name=await_version,json=awaitVersion,proto3,oneof"`
 }
 
 type TopologyRequest_RecordBackup struct {
@@ -1573,6 +1666,10 @@ func (*TopologyRequest_ConfirmDisk) isTopologyRequest_Body() {}
 func (*TopologyRequest_SplitShard) isTopologyRequest_Body() {}
 
 func (*TopologyRequest_MissedSplit) isTopologyRequest_Body() {}
+
+func (*TopologyRequest_Barrier) isTopologyRequest_Body() {}
+
+func (*TopologyRequest_AwaitVersion) isTopologyRequest_Body() {}
 
 func (*TopologyRequest_RecordBackup) isTopologyRequest_Body() {}
 
@@ -1763,7 +1860,7 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"\x13duplicate_processes\x18( \x03(\v2\x1d.meridian.v1.DuplicateProcessR\x12duplicateProcesses\"I\n" +
 	"\x10DuplicateProcess\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12!\n" +
-	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\"\xf7\x02\n" +
+	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\"\xa7\x03\n" +
 	"\bTopology\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12!\n" +
 	"\fbase_version\x18\x02 \x01(\x04R\vbaseVersion\x128\n" +
@@ -1771,7 +1868,8 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"\x10slot_map_version\x18\x04 \x01(\x04R\x0eslotMapVersion\x12-\n" +
 	"\x05nodes\x18\x05 \x03(\v2\x17.meridian.v1.NodeRecordR\x05nodes\x120\n" +
 	"\x06groups\x18\x06 \x03(\v2\x18.meridian.v1.GroupRecordR\x06groups\x12?\n" +
-	"\vcredentials\x18\a \x03(\v2\x1d.meridian.v1.CredentialRecordR\vcredentials\x12(\n" +
+	"\vcredentials\x18\a \x03(\v2\x1d.meridian.v1.CredentialRecordR\vcredentials\x12.\n" +
+	"\x13deleted_expire_time\x18\b \x01(\x03R\x11deletedExpireTime\x12(\n" +
 	"\x10last_backup_time\x18\x0f \x01(\x03R\x0elastBackupTime\"\xe9\x01\n" +
 	"\x0fClusterSettings\x12\x1d\n" +
 	"\n" +
@@ -1786,14 +1884,16 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"\bslot_map\x18\x03 \x01(\fR\aslotMap\x12\x1d\n" +
 	"\n" +
 	"restore_id\x18\x04 \x01(\rR\trestoreId\x12#\n" +
-	"\rcut_timestamp\x18\x05 \x01(\x03R\fcutTimestamp\"\xb6\x01\n" +
+	"\rcut_timestamp\x18\x05 \x01(\x03R\fcutTimestamp\"\xdf\x01\n" +
 	"\n" +
 	"NodeRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x125\n" +
 	"\blocation\x18\x03 \x01(\v2\x19.meridian.v1.NodeLocationR\blocation\x12,\n" +
 	"\x05state\x18\x04 \x01(\x0e2\x16.meridian.v1.NodeStateR\x05state\x12\x19\n" +
-	"\bjoin_key\x18\x05 \x01(\x06R\ajoinKey\"\xe6\x02\n" +
+	"\bjoin_key\x18\x05 \x01(\x06R\ajoinKey\x12'\n" +
+	"\x0frequest_version\x18\n" +
+	" \x01(\x04R\x0erequestVersion\"\xe6\x02\n" +
 	"\vGroupRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1d\n" +
@@ -1844,16 +1944,22 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"\x06active\x18\x03 \x01(\bR\x06active\x12\x1b\n" +
 	"\tcaught_up\x18\x04 \x01(\bR\bcaughtUp\x12\x1f\n" +
 	"\vmatch_index\x18\x05 \x01(\x04R\n" +
-	"matchIndex\"\x96\x02\n" +
+	"matchIndex\"\xdb\x02\n" +
 	"\x0fTopologyMessage\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12-\n" +
 	"\x06update\x18\x02 \x01(\v2\x15.meridian.v1.TopologyR\x06update\x12\x16\n" +
 	"\x06leader\x18\x03 \x01(\rR\x06leader\x12/\n" +
 	"\x06report\x18\x04 \x01(\v2\x17.meridian.v1.NodeReportR\x06report\x126\n" +
 	"\arequest\x18\x05 \x01(\v2\x1c.meridian.v1.TopologyRequestR\arequest\x129\n" +
-	"\bresponse\x18\x06 \x01(\v2\x1d.meridian.v1.TopologyResponseR\bresponse\"\xb9\x03\n" +
+	"\bresponse\x18\x06 \x01(\v2\x1d.meridian.v1.TopologyResponseR\bresponse\x12$\n" +
+	"\rauthoritative\x18\a \x01(\bR\rauthoritative\x12\x1d\n" +
+	"\n" +
+	"cache_lost\x18\b \x01(\bR\tcacheLost\"\xd9\x04\n" +
 	"\x0fTopologyRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x06R\x02id\x12-\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12!\n" +
+	"\fbase_version\x18\x10 \x01(\x04R\vbaseVersion\x12\x16\n" +
+	"\x06caller\x18\x11 \x01(\x04R\x06caller\x12 \n" +
+	"\vincarnation\x18\x12 \x01(\x06R\vincarnation\x12-\n" +
 	"\x04join\x18\x02 \x01(\v2\x17.meridian.v1.NodeRecordH\x00R\x04join\x12?\n" +
 	"\x0eset_node_state\x18\x03 \x01(\v2\x17.meridian.v1.NodeRecordH\x00R\fsetNodeState\x12@\n" +
 	"\x0eput_credential\x18\x04 \x01(\v2\x17.meridian.v1.CredentialH\x00R\rputCredential\x12\x14\n" +
@@ -1861,7 +1967,10 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"\fconfirm_disk\x18\x06 \x01(\bH\x00R\vconfirmDisk\x12;\n" +
 	"\vsplit_shard\x18\a \x01(\v2\x18.meridian.v1.GroupRecordH\x00R\n" +
 	"splitShard\x12=\n" +
-	"\fmissed_split\x18\b \x01(\v2\x18.meridian.v1.MissedSplitH\x00R\vmissedSplit\x12%\n" +
+	"\fmissed_split\x18\b \x01(\v2\x18.meridian.v1.MissedSplitH\x00R\vmissedSplit\x12\x1a\n" +
+	"\abarrier\x18\t \x01(\bH\x00R\abarrier\x12%\n" +
+	"\rawait_version\x18\n" +
+	" \x01(\bH\x00R\fawaitVersion\x12%\n" +
 	"\rrecord_backup\x18\x0f \x01(\x03H\x00R\frecordBackupB\x06\n" +
 	"\x04body\"i\n" +
 	"\vMissedSplit\x12\x16\n" +
@@ -1965,6 +2074,8 @@ func file_meridian_v1_topology_proto_init() {
 		(*TopologyRequest_ConfirmDisk)(nil),
 		(*TopologyRequest_SplitShard)(nil),
 		(*TopologyRequest_MissedSplit)(nil),
+		(*TopologyRequest_Barrier)(nil),
+		(*TopologyRequest_AwaitVersion)(nil),
 		(*TopologyRequest_RecordBackup)(nil),
 	}
 	type x struct{}

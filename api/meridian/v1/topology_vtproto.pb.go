@@ -115,6 +115,7 @@ func (m *Topology) CloneVT() *Topology {
 	r.BaseVersion = m.BaseVersion
 	r.Settings = m.Settings.CloneVT()
 	r.SlotMapVersion = m.SlotMapVersion
+	r.DeletedExpireTime = m.DeletedExpireTime
 	r.LastBackupTime = m.LastBackupTime
 	if rhs := m.Nodes; rhs != nil {
 		tmpContainer := make([]*NodeRecord, len(rhs))
@@ -208,6 +209,7 @@ func (m *NodeRecord) CloneVT() *NodeRecord {
 	r.Location = m.Location.CloneVT()
 	r.State = m.State
 	r.JoinKey = m.JoinKey
+	r.RequestVersion = m.RequestVersion
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -392,6 +394,8 @@ func (m *TopologyMessage) CloneVT() *TopologyMessage {
 	r.Report = m.Report.CloneVT()
 	r.Request = m.Request.CloneVT()
 	r.Response = m.Response.CloneVT()
+	r.Authoritative = m.Authoritative
+	r.CacheLost = m.CacheLost
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -409,6 +413,9 @@ func (m *TopologyRequest) CloneVT() *TopologyRequest {
 	}
 	r := new(TopologyRequest)
 	r.Id = m.Id
+	r.BaseVersion = m.BaseVersion
+	r.Caller = m.Caller
+	r.Incarnation = m.Incarnation
 	if m.Body != nil {
 		r.Body = m.Body.(interface{ CloneVT() isTopologyRequest_Body }).CloneVT()
 	}
@@ -483,6 +490,24 @@ func (m *TopologyRequest_MissedSplit) CloneVT() isTopologyRequest_Body {
 	}
 	r := new(TopologyRequest_MissedSplit)
 	r.MissedSplit = m.MissedSplit.CloneVT()
+	return r
+}
+
+func (m *TopologyRequest_Barrier) CloneVT() isTopologyRequest_Body {
+	if m == nil {
+		return (*TopologyRequest_Barrier)(nil)
+	}
+	r := new(TopologyRequest_Barrier)
+	r.Barrier = m.Barrier
+	return r
+}
+
+func (m *TopologyRequest_AwaitVersion) CloneVT() isTopologyRequest_Body {
+	if m == nil {
+		return (*TopologyRequest_AwaitVersion)(nil)
+	}
+	r := new(TopologyRequest_AwaitVersion)
+	r.AwaitVersion = m.AwaitVersion
 	return r
 }
 
@@ -761,6 +786,9 @@ func (this *Topology) EqualVT(that *Topology) bool {
 			}
 		}
 	}
+	if this.DeletedExpireTime != that.DeletedExpireTime {
+		return false
+	}
 	if this.LastBackupTime != that.LastBackupTime {
 		return false
 	}
@@ -855,6 +883,9 @@ func (this *NodeRecord) EqualVT(that *NodeRecord) bool {
 		return false
 	}
 	if this.JoinKey != that.JoinKey {
+		return false
+	}
+	if this.RequestVersion != that.RequestVersion {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1155,6 +1186,12 @@ func (this *TopologyMessage) EqualVT(that *TopologyMessage) bool {
 	if !this.Response.EqualVT(that.Response) {
 		return false
 	}
+	if this.Authoritative != that.Authoritative {
+		return false
+	}
+	if this.CacheLost != that.CacheLost {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1184,6 +1221,15 @@ func (this *TopologyRequest) EqualVT(that *TopologyRequest) bool {
 		}
 	}
 	if this.Id != that.Id {
+		return false
+	}
+	if this.BaseVersion != that.BaseVersion {
+		return false
+	}
+	if this.Caller != that.Caller {
+		return false
+	}
+	if this.Incarnation != that.Incarnation {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1351,6 +1397,40 @@ func (this *TopologyRequest_MissedSplit) EqualVT(thatIface isTopologyRequest_Bod
 		if !p.EqualVT(q) {
 			return false
 		}
+	}
+	return true
+}
+
+func (this *TopologyRequest_Barrier) EqualVT(thatIface isTopologyRequest_Body) bool {
+	that, ok := thatIface.(*TopologyRequest_Barrier)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if this.Barrier != that.Barrier {
+		return false
+	}
+	return true
+}
+
+func (this *TopologyRequest_AwaitVersion) EqualVT(thatIface isTopologyRequest_Body) bool {
+	that, ok := thatIface.(*TopologyRequest_AwaitVersion)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if this.AwaitVersion != that.AwaitVersion {
+		return false
 	}
 	return true
 }
@@ -1778,6 +1858,11 @@ func (m *Topology) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x78
 	}
+	if m.DeletedExpireTime != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeletedExpireTime))
+		i--
+		dAtA[i] = 0x40
+	}
 	if len(m.Credentials) > 0 {
 		for iNdEx := len(m.Credentials) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Credentials[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2000,6 +2085,11 @@ func (m *NodeRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RequestVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequestVersion))
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.JoinKey != 0 {
 		i -= 8
@@ -2576,6 +2666,26 @@ func (m *TopologyMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CacheLost {
+		i--
+		if m.CacheLost {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
+	if m.Authoritative {
+		i--
+		if m.Authoritative {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.Response != nil {
 		size, err := m.Response.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2667,6 +2777,28 @@ func (m *TopologyRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.Incarnation != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Incarnation))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x91
+	}
+	if m.Caller != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Caller))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
+	}
+	if m.BaseVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BaseVersion))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.Id != 0 {
 		i -= 8
@@ -2804,6 +2936,40 @@ func (m *TopologyRequest_MissedSplit) MarshalToSizedBufferVT(dAtA []byte) (int, 
 		i--
 		dAtA[i] = 0x42
 	}
+	return len(dAtA) - i, nil
+}
+func (m *TopologyRequest_Barrier) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *TopologyRequest_Barrier) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i--
+	if m.Barrier {
+		dAtA[i] = 1
+	} else {
+		dAtA[i] = 0
+	}
+	i--
+	dAtA[i] = 0x48
+	return len(dAtA) - i, nil
+}
+func (m *TopologyRequest_AwaitVersion) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *TopologyRequest_AwaitVersion) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i--
+	if m.AwaitVersion {
+		dAtA[i] = 1
+	} else {
+		dAtA[i] = 0
+	}
+	i--
+	dAtA[i] = 0x50
 	return len(dAtA) - i, nil
 }
 func (m *TopologyRequest_RecordBackup) MarshalToVT(dAtA []byte) (int, error) {
@@ -3121,6 +3287,9 @@ func (m *Topology) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.DeletedExpireTime != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DeletedExpireTime))
+	}
 	if m.LastBackupTime != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastBackupTime))
 	}
@@ -3204,6 +3373,9 @@ func (m *NodeRecord) SizeVT() (n int) {
 	}
 	if m.JoinKey != 0 {
 		n += 9
+	}
+	if m.RequestVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RequestVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3430,6 +3602,12 @@ func (m *TopologyMessage) SizeVT() (n int) {
 		l = m.Response.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Authoritative {
+		n += 2
+	}
+	if m.CacheLost {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3445,6 +3623,15 @@ func (m *TopologyRequest) SizeVT() (n int) {
 	}
 	if vtmsg, ok := m.Body.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
+	}
+	if m.BaseVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BaseVersion))
+	}
+	if m.Caller != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Caller))
+	}
+	if m.Incarnation != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3526,6 +3713,24 @@ func (m *TopologyRequest_MissedSplit) SizeVT() (n int) {
 		l = m.MissedSplit.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	return n
+}
+func (m *TopologyRequest_Barrier) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 2
+	return n
+}
+func (m *TopologyRequest_AwaitVersion) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 2
 	return n
 }
 func (m *TopologyRequest_RecordBackup) SizeVT() (n int) {
@@ -4652,6 +4857,25 @@ func (m *Topology) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeletedExpireTime", wireType)
+			}
+			m.DeletedExpireTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeletedExpireTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 15:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LastBackupTime", wireType)
@@ -5190,6 +5414,25 @@ func (m *NodeRecord) UnmarshalVT(dAtA []byte) error {
 			}
 			m.JoinKey = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequestVersion", wireType)
+			}
+			m.RequestVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RequestVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6688,6 +6931,46 @@ func (m *TopologyMessage) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Authoritative", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Authoritative = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CacheLost", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CacheLost = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6996,6 +7279,48 @@ func (m *TopologyRequest) UnmarshalVT(dAtA []byte) error {
 				m.Body = &TopologyRequest_MissedSplit{MissedSplit: v}
 			}
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Barrier", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.Body = &TopologyRequest_Barrier{Barrier: b}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitVersion", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.Body = &TopologyRequest_AwaitVersion{AwaitVersion: b}
 		case 15:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RecordBackup", wireType)
@@ -7016,6 +7341,54 @@ func (m *TopologyRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Body = &TopologyRequest_RecordBackup{RecordBackup: v}
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BaseVersion", wireType)
+			}
+			m.BaseVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BaseVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Caller", wireType)
+			}
+			m.Caller = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Caller |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 18:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Incarnation", wireType)
+			}
+			m.Incarnation = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Incarnation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
