@@ -53,8 +53,8 @@ func (s *Service) listItemAtOrigin(ctx context.Context, itemID uint64, response 
 	if err != nil || len(records) > 0 {
 		return reply, records, err
 	}
-	// The coordinator may have acknowledged the item before this shard applied the decision.
-	origin.barrier = command.BarrierClosed
+	// Another shard may have acknowledged the item before this one applied the decision.
+	origin.barrier = command.BarrierVoted
 	if reply, records, err = s.queryRecords(ctx, origin, makeItemRequest(itemID, 1)); err == nil && len(records) == 0 {
 		response.Timestamp = reply.closedTimestamp
 		err = requestError{&meridianv1.Error{Code: meridianv1.Code_CODE_NOT_FOUND, ItemId: itemID, Message: fmt.Sprintf("item_id %d was never assigned", itemID)}}

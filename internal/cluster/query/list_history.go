@@ -70,12 +70,13 @@ func validatePageSize(limit uint32) error {
 	return nil
 }
 
-// listRelated asks every shard, because a related account is indexed on the shard of each actor.
+// listRelated asks every shard, because a related account is indexed on the shard of each actor. That shard logs a
+// handed-off transaction only after its acknowledgement.
 func (s *Service) listRelated(ctx context.Context, list shardRequest, response *meridianv1.Response) error {
 	replies, err := queryAllSlots(ctx, s.listShardSlots(), s.concurrency, func(ctx context.Context, slots command.SlotRange) (*shardReply, command.SlotRange, error) {
-		request := list
-		request.slots = slots
-		reply, err := s.queryShard(ctx, makeSlotTarget(slots.First), request)
+		request, to := list, makeSlotTarget(slots.First)
+		request.slots, to.barrier = slots, command.BarrierVoted
+		reply, err := s.queryShard(ctx, to, request)
 		if err != nil {
 			return nil, slots, err
 		}

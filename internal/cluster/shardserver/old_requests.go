@@ -15,12 +15,17 @@ const archiveRetryMs = 1000
 // requestLookup is the sink of the query that looks for the result of a call before it is logged.
 //
 // Every replica checks a logged request ID for a duplicate, and must wait for the archive if it has deleted
-// that record. A stored result never changes, so the leader answers such a call itself. A slow or
-// unavailable archive then delays only that call.
+// that record. So the leader answers such a call itself, and a slow or unavailable archive delays only that call.
 type requestLookup struct {
 	server  *Server
 	call    routing.Call
 	command command.Command
+	barrier command.Barrier
+}
+
+func (l *requestLookup) makeQuery() routing.Call {
+	payload := query.EncodeRequestLookup(l.command.Actor, l.command.RequestID, l.barrier)
+	return routing.Call{Slot: l.call.Slot, Class: l.call.Class, Deadline: l.call.Deadline, Payload: payload, Sink: l}
 }
 
 // replaceOldRequests returns calls with a query in place of each whose result may be only in the archive.
@@ -35,8 +40,7 @@ func (s *Server) replaceOldRequests(calls []routing.Call) []routing.Call {
 			continue
 		}
 		if lookup := (&requestLookup{server: s, call: call}); lookup.command.Decode(call.Payload) == nil {
-			payload := query.EncodeRequestLookup(lookup.command.Actor, lookup.command.RequestID, command.BarrierNone)
-			replaced[index] = routing.Call{Slot: call.Slot, Class: call.Class, Deadline: call.Deadline, Payload: payload, Sink: lookup}
+			replaced[index] = lookup.makeQuery()
 		}
 	}
 	return replaced
@@ -52,6 +56,11 @@ func (l *requestLookup) DeliverReply(_ uint64, status routing.Status, payload []
 	switch record, err := query.DecodeRequestLookup(payload); {
 	case err != nil:
 		response = &meridianv1.Response{Error: &meridianv1.Error{Code: meridianv1.Code_CODE_UNAVAILABLE, Message: err.Error(), RetryAfterMs: archiveRetryMs}}
+	case record.GetError().GetClosure().GetSessionsOnly() && l.barrier == command.BarrierNone:
+		// An action that another shard has acknowledged may replace this record, as soon as this shard logs it.
+		l.barrier = command.BarrierAccount
+		l.server.submitCalls([]routing.Call{l.makeQuery()})
+		return
 	case l.command.Type != command.TypeOpenSession && !shard.IsFreezeRecord(record):
 		// The reply to a repeated OpenSession or freeze depends on the shard's present state.
 		response = shard.MakeStoredResponse(&l.command, record)

@@ -19,11 +19,22 @@ type queryState struct {
 	imports            query.ImportCache
 }
 
-// timedQuery waits until the clock, or the closed timestamp if needsClosed, reaches timestamp.
+// timedQuery waits until its barrier is met for timestamp.
 type timedQuery struct {
-	call        routing.Call
-	timestamp   int64
-	needsClosed bool
+	call      routing.Call
+	timestamp int64
+	barrier   command.Barrier
+}
+
+func (s *Server) isBarrierMet(waiting timedQuery) bool {
+	switch waiting.barrier {
+	case command.BarrierVoted:
+		return !s.shard.HasUndecidedVote(waiting.timestamp)
+	case command.BarrierClosed:
+		return waiting.timestamp <= s.shard.GetClosedTimestamp()
+	default:
+		return waiting.timestamp <= s.shard.Clock()
+	}
 }
 
 // tryQuery runs or schedules a confirmed query, and reports false if it must wait for its account.
@@ -31,8 +42,10 @@ func (s *Server) tryQuery(call routing.Call, c *command.Command) bool {
 	switch c.Barrier {
 	case command.BarrierAdvance, command.BarrierClosed:
 		timestamp := max(int64(c.Number), s.options.Runtime.WallTime(), s.shard.Clock())
-		s.queries.timed = append(s.queries.timed, timedQuery{call, timestamp, c.Barrier == command.BarrierClosed})
+		s.queries.timed = append(s.queries.timed, timedQuery{call, timestamp, c.Barrier})
 		s.queries.advanceTo = max(s.queries.advanceTo, timestamp)
+	case command.BarrierVoted:
+		s.queries.timed = append(s.queries.timed, timedQuery{call, s.shard.Clock(), c.Barrier})
 	case command.BarrierKeptView:
 		s.serveKeptView(call, c)
 	case command.BarrierCheckpoint:
@@ -54,10 +67,10 @@ func (s *Server) advanceClockForQueries() {
 	s.queries.advanceTo = 0
 }
 
-// runReadyQueries starts the timed queries whose timestamp has been reached.
+// runReadyQueries starts the timed queries whose barrier is met.
 func (s *Server) runReadyQueries() {
 	s.queries.timed = slices.DeleteFunc(s.queries.timed, func(waiting timedQuery) bool {
-		isReady := waiting.timestamp <= s.shard.GetClosedTimestamp() || !waiting.needsClosed && waiting.timestamp <= s.shard.Clock()
+		isReady := s.isBarrierMet(waiting)
 		if isReady {
 			s.runQueries(s.captureSource(), waiting.call)
 		}

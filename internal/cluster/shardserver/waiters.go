@@ -74,6 +74,10 @@ func (t *waiterTable) markHandedOff(waiter shard.Waiter, transactionID hashtable
 		return nil, 0
 	}
 	slot := &t.slots[getSlotIndex(waiter)]
+	if slot.transactionID != 0 {
+		// That handoff was declined.
+		t.handedOff.Delete(slot.transactionID)
+	}
 	slot.transactionID = transactionID
 	t.handedOff.Set(transactionID, waiter)
 	return slot.call.Sink, slot.call.Token

@@ -116,8 +116,12 @@ const (
 	BarrierCheckpoint Barrier = 4
 	// BarrierKeptView waits for nothing more. The result is the view of Actor that the read Number withheld from the log.
 	BarrierKeptView Barrier = 5
+	// BarrierVoted waits for the decision of every transaction for which the shard had voted when the query arrived. Another
+	// shard may have acknowledged any of them. It logs nothing, and depends on no wall time.
+	BarrierVoted Barrier = 6
 )
 
 var knownBarriers = [256]bool{
 	BarrierNone: true, BarrierAccount: true, BarrierAdvance: true, BarrierClosed: true, BarrierCheckpoint: true, BarrierKeptView: true,
+	BarrierVoted: true,
 }

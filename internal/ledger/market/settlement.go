@@ -42,7 +42,9 @@ func (b *book) appendOperations(t *trader, c *command.Command) {
 	appendOperation := func(operationType command.OperationType, amount int64, key uint64) {
 		c.Operations = append(c.Operations, command.Operation{Type: operationType, Account: t.account, Asset: b.commodity, Amount: amount, Key: key})
 	}
-	if !t.money.IsZero() || !t.goods.IsZero() {
+	// A payable leaves its queue only through an operation. One is empty if the fee took all the proceeds of a partial fill.
+	isEmpty := t.payable == payable{} && t.closedOrders.first == noIndex
+	if !t.money.IsZero() || !t.goods.IsZero() || isEmpty && b.market.entryVersion >= command.EntryVersion4 {
 		appendOperation(command.OperationSettle, t.money.Saturate(), uint64(t.goods.Saturate()))
 	}
 	// The account's index must lead to this book until the last of the proceeds is delivered.

@@ -44,3 +44,8 @@ func (s *Shard) MayNeedLoad(account uint64) bool { return s.economy.MayNeedLoad(
 
 // PreloadAccount reads account from storage ahead of its use. It is safe on any goroutine.
 func (s *Shard) PreloadAccount(account uint64) { s.economy.PreloadAccount(account) }
+
+// HasUndecidedVote reports whether a transaction for which the shard voted while its Clock was at most clock is undecided.
+func (s *Shard) HasUndecidedVote(clock int64) bool {
+	return s.reserved.first != nil && s.reserved.first.voteClock <= clock
+}
