@@ -10,12 +10,15 @@ import (
 )
 
 // An ID that Submit assigns stays in the caller's action. Submit must later tell a retry from an action that was
-// reused for other content, and must never replace an ID that the caller chose. The spare capacity of the ID's slice
-// therefore holds a hash of the ID, which marks it as assigned, and the action's fingerprint. The Client keeps no state for that.
+// reused for other content, and must never replace an ID that the caller set, even one that Submit once assigned. The spare
+// capacity of the ID's slice therefore holds a hash of the ID and the action's fingerprint. The action in turn points to the
+// last byte of the ID that it was assigned last, through the spare capacity of its empty list of unknown fields, which is
+// neither encoded, compared nor cloned. The Client keeps no state for that.
 const (
 	requestIDBytes    = 16
 	fingerprintOffset = requestIDBytes + 8
-	assignedIDBytes   = fingerprintOffset + 8
+	anchorOffset      = fingerprintOffset + 8
+	assignedIDBytes   = anchorOffset + 1
 )
 
 // The fields of an Action that a retry may change.
@@ -29,17 +32,24 @@ const actionFieldNumber = 3
 
 var hashSeed = maphash.MakeSeed()
 
-// hasAssignedBuffer reports whether requestID, which may have been truncated, is in the memory of an assigned ID.
-func hasAssignedBuffer(requestID []byte) bool {
-	return cap(requestID) == assignedIDBytes &&
-		binary.LittleEndian.Uint64(requestID[requestIDBytes:fingerprintOffset]) == maphash.Bytes(hashSeed, requestID[:requestIDBytes])
+// hasAssignedBuffer reports whether the ID of action, which may have been truncated, is the last that was assigned to it.
+func hasAssignedBuffer(action *meridianv1.Action) bool {
+	if cap(action.RequestId) != assignedIDBytes {
+		return false
+	}
+	buffer, anchor := action.RequestId[:assignedIDBytes], action.ProtoReflect().GetUnknown()
+	return cap(anchor) == 1 && &anchor[:1][0] == &buffer[anchorOffset] &&
+		binary.LittleEndian.Uint64(buffer[requestIDBytes:]) == maphash.Bytes(hashSeed, buffer[:requestIDBytes])
 }
 
 // assignRequestID gives a new ID to an action that has none.
 func assignRequestID(action *meridianv1.Action, unixNanoseconds int64) {
 	buffer := action.RequestId
-	if !hasAssignedBuffer(buffer) {
+	if !hasAssignedBuffer(action) {
 		buffer = make([]byte, 0, assignedIDBytes)
+		if message := action.ProtoReflect(); len(message.GetUnknown()) == 0 {
+			message.SetUnknown(buffer[anchorOffset:anchorOffset])
+		}
 	}
 	action.RequestId = appendRequestID(buffer, unixNanoseconds)
 	binary.LittleEndian.PutUint64(action.RequestId[requestIDBytes:fingerprintOffset], maphash.Bytes(hashSeed, action.RequestId))
@@ -47,17 +57,17 @@ func assignRequestID(action *meridianv1.Action, unixNanoseconds int64) {
 
 // recordFingerprint completes assignRequestID once the action's request is encoded.
 func recordFingerprint(action *meridianv1.Action, encodedRequest []byte) {
-	binary.LittleEndian.PutUint64(action.RequestId[fingerprintOffset:assignedIDBytes], computeFingerprint(encodedRequest))
+	binary.LittleEndian.PutUint64(action.RequestId[fingerprintOffset:anchorOffset], computeFingerprint(encodedRequest))
 }
 
 // clearOutdatedID removes the ID that Submit assigned to the action of request, if its actor or body has changed since.
 func clearOutdatedID(request *meridianv1.Request) {
 	action := request.GetAction()
-	if len(action.GetRequestId()) != requestIDBytes || !hasAssignedBuffer(action.RequestId) {
+	if len(action.GetRequestId()) != requestIDBytes || !hasAssignedBuffer(action) {
 		return
 	}
 	encoded, err := request.MarshalVT()
-	if err == nil && computeFingerprint(encoded) != binary.LittleEndian.Uint64(action.RequestId[fingerprintOffset:assignedIDBytes]) {
+	if err == nil && computeFingerprint(encoded) != binary.LittleEndian.Uint64(action.RequestId[fingerprintOffset:anchorOffset]) {
 		// The caller may still need the earlier ID, so its memory is not reused.
 		action.RequestId = nil
 	}

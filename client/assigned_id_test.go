@@ -61,3 +61,30 @@ func TestRetryUnderAnotherLeaseKeepsItsID(t *testing.T) {
 		t.Errorf("request ID %x, expected %x", action.RequestId, expected)
 	}
 }
+
+func TestAssignedIDThatTheCallerSetsIsKept(t *testing.T) {
+	ledger := startCluster(t, 1).Dial(client.Options{ManualFlush: true})
+	for name, prepareRetry := range map[string]func(first *meridianv1.Request) *meridianv1.Request{
+		"in another action": func(*meridianv1.Request) *meridianv1.Request { return gatewaytest.NewMint(7, 2) },
+		"for another actor": func(*meridianv1.Request) *meridianv1.Request { return gatewaytest.NewMint(8, 1) },
+		"after a changed body": func(first *meridianv1.Request) *meridianv1.Request {
+			first.GetAction().Body = gatewaytest.NewMint(7, 2).GetAction().Body
+			gatewaytest.Submit(t, ledger, first)
+			return first
+		},
+		"after a nil ID": func(first *meridianv1.Request) *meridianv1.Request {
+			first.GetAction().Body, first.GetAction().RequestId = gatewaytest.NewMint(7, 2).GetAction().Body, nil
+			gatewaytest.Submit(t, ledger, first)
+			return first
+		},
+	} {
+		first := gatewaytest.NewMint(7, 1)
+		gatewaytest.Submit(t, ledger, first)
+		requestID := first.GetAction().RequestId
+		expected, retry := slices.Clone(requestID), prepareRetry(first)
+		retry.GetAction().RequestId = requestID
+		if gatewaytest.Submit(t, ledger, retry); !bytes.Equal(retry.GetAction().RequestId, expected) {
+			t.Errorf("%s: request ID %x, expected %x", name, retry.GetAction().RequestId, expected)
+		}
+	}
+}

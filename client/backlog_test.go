@@ -18,9 +18,9 @@ func TestNewLinkCarriesRenewalFirstAndDefersOldCalls(t *testing.T) {
 		}
 		return added.tag
 	}
-	addCall(kindNewAction, stateSent, 0)
+	addCall(kindAction, stateSent, 0)
 	addCall(kindRead, stateQueued, time.Second)
-	recentTag := addCall(kindNewAction, stateQueued, now)
+	recentTag := addCall(kindAction, stateQueued, now)
 	expected := []uint64{addCall(kindSession, stateSent, 0), recentTag}
 	if c.resendCalls(now); !slices.Equal(c.sendQueue, expected) {
 		t.Fatalf("send queue %v, expected %v", c.sendQueue, expected)

@@ -22,21 +22,15 @@ type callKind uint8
 
 const (
 	kindRead callKind = iota
-	// kindNewAction has a request ID that this call generated.
-	kindNewAction
-	// kindRepeatedAction has a request ID from the caller, who may have sent it before.
-	kindRepeatedAction
+	kindAction
 	kindResolve
 	kindSession
 )
 
 func getCallKind(request *meridianv1.Request) callKind {
-	switch body := request.Body.(type) {
+	switch request.Body.(type) {
 	case *meridianv1.Request_Action:
-		if len(body.Action.GetRequestId()) == 0 {
-			return kindNewAction
-		}
-		return kindRepeatedAction
+		return kindAction
 	case *meridianv1.Request_ResolveRequest:
 		return kindResolve
 	case *meridianv1.Request_OpenSession, *meridianv1.Request_RenewSession, *meridianv1.Request_CloseSession:
@@ -60,6 +54,10 @@ type call struct {
 	state     callState
 	kind      callKind
 	isRenewal bool
+	// hasCallerID is set if the request ID is from the caller, who may have sent it before.
+	hasCallerID bool
+	// hasSession is set for an action with a session, and for an open_session.
+	hasSession bool
 	// slot is that of the shard that serves the call first, or noSlot.
 	slot command.Slot
 	// directLink is set while the attempt that is queued or sent bypasses the home link.

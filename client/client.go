@@ -38,12 +38,17 @@ type Client struct {
 
 	// handlerMutex serializes handlers. It is never acquired while mutex is held.
 	handlerMutex sync.Mutex
+	// undeliveredResults counts the calls that have left the table and whose handlers have not returned.
+	undeliveredResults sync.WaitGroup
+	// unknownOpens is keyed by location.
+	unknownOpens unknownRequests
 
-	mutex     sync.Mutex
-	isClosed  bool
-	table     callTable
-	sendQueue []uint64
-	retries   retry.Scheduler
+	mutex      sync.Mutex
+	isClosed   bool
+	table      callTable
+	sendQueue  []uint64
+	retries    retry.Scheduler
+	sessionIDs sessionIDSet
 	// expiryScanTime is when to look for calls that are past their deadline.
 	expiryScanTime time.Duration
 	timer          *time.Timer
@@ -107,7 +112,7 @@ func (c *Client) getElapsedTime() time.Duration { return time.Since(c.startTime)
 // sent, handler receives exactly one result. The caller may reuse request at once.
 //
 // Submit writes a new RequestId into an action that has none, or whose actor or body has changed since
-// Submit gave it one. Any other action is taken to be a retry of an earlier call, so a stale lease leaves
+// Submit gave it one. Any other action is taken to be a retry of an earlier call, so a 1xx or 3xx code leaves
 // its outcome unknown. To send the same content as a new action, set RequestId to nil.
 func (c *Client) Submit(request *meridianv1.Request, handler Handler) error {
 	_, err := c.submitCall(request, handler, nil, !c.options.ManualFlush)
@@ -129,16 +134,20 @@ func (c *Client) submitCall(request *meridianv1.Request, handler Handler, sessio
 	if c.isQueueFull(kind) {
 		return 0, ErrQueueFull
 	}
-	needsID := kind == kindNewAction && request.GetAction() != nil
+	action, opening := request.GetAction(), request.GetOpenSession()
+	hasCallerID := len(action.GetRequestId()) > 0 || len(opening.GetRequestId()) > 0
+	needsID := action != nil && !hasCallerID
 	if needsID {
-		assignRequestID(request.GetAction(), wallTime.UnixNano())
+		assignRequestID(action, wallTime.UnixNano())
+	} else if opening != nil && !hasCallerID {
+		opening.RequestId = NewRequestID()
 	}
-	added, err := c.encodeCall(request)
+	added, err := c.encodeCall(request, hasCallerID)
 	if err != nil {
 		return 0, err
 	}
 	if needsID {
-		recordFingerprint(request.GetAction(), added.request)
+		recordFingerprint(action, added.request)
 	}
 	timeout := c.options.RequestTimeout
 	if request.TimeoutMs != 0 {
@@ -146,6 +155,7 @@ func (c *Client) submitCall(request *meridianv1.Request, handler Handler, sessio
 	}
 	added.kind, added.handler, added.session, added.deadline = kind, handler, session, now+timeout
 	added.submitTime, added.isRenewal, added.slot = now, request.GetRenewSession() != nil, findSlot(request)
+	added.hasCallerID, added.hasSession = hasCallerID, action.GetSession() != nil || opening != nil
 	added.callID = c.events.recordRequest(wallTime.UnixNano(), added.request)
 	if c.table.pendingCount == 1 {
 		c.recordProgress(now)
@@ -167,10 +177,14 @@ func (c *Client) isQueueFull(kind callKind) bool {
 	return c.table.pendingCount >= c.options.MaxPendingCount || c.table.pendingBytes >= c.options.MaxPendingBytes
 }
 
-func (c *Client) encodeCall(request *meridianv1.Request) (*call, error) {
+func (c *Client) encodeCall(request *meridianv1.Request, hasCallerID bool) (*call, error) {
 	size := request.SizeVT()
 	if size > wire.MaxRequestBytes {
-		return nil, &Error{Outcome: OutcomeRejected, Detail: &meridianv1.Error{
+		outcome := OutcomeRejected
+		if hasCallerID {
+			outcome = OutcomeUnknown
+		}
+		return nil, &Error{Outcome: outcome, Detail: &meridianv1.Error{
 			Code:    meridianv1.Code_CODE_LIMIT_EXCEEDED,
 			Message: fmt.Sprintf("the request has %d bytes, limit %d", size, wire.MaxRequestBytes),
 		}}
@@ -239,8 +253,8 @@ func (c *Client) awaitCall(ctx context.Context, request *meridianv1.Request, ses
 	return result.Response(), result.Err()
 }
 
-// Close ends the connection and session renewal. The outcome of each pending call is unknown, and its
-// handler runs before Close returns.
+// Close ends the connection and session renewal. The outcome of each pending call is unknown. The
+// handlers of all calls run before Close returns.
 func (c *Client) Close() {
 	c.cancel()
 	c.mutex.Lock()
@@ -250,4 +264,5 @@ func (c *Client) Close() {
 	c.setLeaders(nil)
 	c.mutex.Unlock()
 	c.failCalls(meridianv1.Code_CODE_UNAVAILABLE, ErrClosed.Error(), func(*call) bool { return true })
+	c.undeliveredResults.Wait()
 }

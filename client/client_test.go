@@ -139,8 +139,10 @@ func TestOutcomeIsRejectedOnlyIfNoCopyCanCommit(t *testing.T) {
 		{name: "quota on the only attempt", code: meridianv1.Code_CODE_QUOTA_EXCEEDED, expected: rejected},
 		{name: "quota on a retry", isRetried: true, code: meridianv1.Code_CODE_QUOTA_EXCEEDED, expected: unknown},
 		{name: "permission with a reused ID", hasCallerID: true, code: meridianv1.Code_CODE_PERMISSION_DENIED, expected: unknown},
-		{name: "invalid body", hasCallerID: true, isRetried: true, code: meridianv1.Code_CODE_INVALID_ARGUMENT, expected: rejected},
-		{name: "conflict", hasCallerID: true, code: meridianv1.Code_CODE_REQUEST_ID_CONFLICT, expected: rejected},
+		{name: "invalid body with a new ID", isRetried: true, code: meridianv1.Code_CODE_INVALID_ARGUMENT, expected: rejected},
+		{name: "invalid body with a reused ID", hasCallerID: true, code: meridianv1.Code_CODE_INVALID_ARGUMENT, expected: unknown},
+		{name: "limit with a reused ID", hasCallerID: true, code: meridianv1.Code_CODE_LIMIT_EXCEEDED, expected: unknown},
+		{name: "conflict", hasCallerID: true, code: meridianv1.Code_CODE_REQUEST_ID_CONFLICT, expected: unknown},
 		{name: "resolve closes the ID", isResolve: true, code: meridianv1.Code_CODE_REQUEST_CLOSED, expected: rejected},
 		{name: "resolve is refused", isResolve: true, code: meridianv1.Code_CODE_PERMISSION_DENIED, expected: unknown},
 	} {

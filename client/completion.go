@@ -1,7 +1,6 @@
 package client
 
 import (
-	"bytes"
 	"fmt"
 	"time"
 
@@ -22,9 +21,9 @@ type completion struct {
 	result  Result
 	handler Handler
 	callID  uint64
-	// session and fencedRequest are set if the call belongs to a session and has a 3xx code.
-	session       *Session
-	fencedRequest []byte
+	// session is set if the call belongs to a session and has a 3xx code, and staleLease if that is 300.
+	session    *Session
+	staleLease *meridianv1.Lease
 }
 
 // peekResponse returns the tag and the error of an encoded Response.
@@ -129,18 +128,23 @@ func (c *Client) matchResponse(source *link, now time.Duration, response peekedR
 	if class != classNoResult {
 		c.retries.AddAnswer(isRetry)
 	}
-	return append(completions, c.completeCall(answered, failure.GetCode(), response.encoded))
+	return append(completions, c.completeCall(answered, failure.GetCode(), failure, response.encoded))
 }
 
-func (c *Client) completeCall(ended *call, code meridianv1.Code, response []byte) completion {
+func (c *Client) completeCall(ended *call, code meridianv1.Code, failure *meridianv1.Error, response []byte) completion {
 	done := completion{
-		result:  Result{Outcome: ended.determineOutcome(code), Code: code, AttemptCount: ended.attemptCount, Encoded: response},
+		result:  Result{Outcome: c.determineOutcome(ended, code, failure), Code: code, AttemptCount: ended.attemptCount, Encoded: response},
 		handler: ended.handler, callID: ended.callID,
 	}
 	cpucache.PrefetchReferent(ended.handler)
-	if ended.session != nil && getCodeClass(code) == classFenced {
-		done.session, done.fencedRequest = ended.session, bytes.Clone(ended.request)
+	class := getCodeClass(code)
+	if ended.session != nil && class == classFenced {
+		done.session, done.staleLease = ended.session, findStaleLease(ended.decodeRequest(), failure)
 	}
+	if ended.hasSession && class != classSuccess && (class != classRejected || code == meridianv1.Code_CODE_REQUEST_CLOSED) {
+		c.sessionIDs.addKey(ended.getRequestKey())
+	}
+	c.undeliveredResults.Add(1)
 	c.retries.EndAttempt(&ended.backlog)
 	c.router.endAttempt(ended)
 	c.table.removeCall(ended)
@@ -164,7 +168,7 @@ func (c *Client) failCalls(code meridianv1.Code, message string, isSelected func
 	c.mutex.Lock()
 	for pending := range c.table.iteratePending {
 		if isSelected(pending) {
-			completions = append(completions, c.completeCall(pending, code, response))
+			completions = append(completions, c.completeCall(pending, code, nil, response))
 		}
 	}
 	c.mutex.Unlock()
@@ -177,11 +181,12 @@ func (c *Client) deliverResults(completions []completion) {
 	if len(completions) == 0 {
 		return
 	}
+	defer c.undeliveredResults.Add(-len(completions))
 	c.events.recordResults(time.Now().UnixNano(), completions)
 	for index := range completions {
 		done := &completions[index]
 		if done.session != nil {
-			done.session.reportFence(done.result, done.fencedRequest)
+			done.session.reportFence(done.result, done.staleLease)
 		}
 		done.handler.HandleResult(done.result)
 	}

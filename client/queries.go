@@ -23,6 +23,10 @@ const (
 
 // Resolve settles an unknown outcome. It returns the action's response if it committed. If the error
 // matches ErrRejected, the action did not commit and never will.
+//
+// An instance's credential closes an ID only for actions with a session. Code 400 from it is therefore a rejection only
+// if this client sent the action with one. Otherwise the outcome is unknown, and the code is final only if the
+// caller knows that the action had a session.
 func (c *Client) Resolve(ctx context.Context, actor uint64, requestID []byte) (*meridianv1.Response, error) {
 	return c.Call(ctx, NewResolve(actor, requestID))
 }

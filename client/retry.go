@@ -138,12 +138,12 @@ func (c *Client) pruneSendQueue() {
 
 func (c *Client) expireCall(expired *call) completion {
 	if expired.lastResponse != nil {
-		return c.completeCall(expired, expired.lastCode, expired.lastResponse)
+		return c.completeCall(expired, expired.lastCode, nil, expired.lastResponse)
 	}
 	message := fmt.Sprintf("no response before the timeout, after %d attempts", expired.attemptCount)
 	if c.link == nil && c.connectError != nil {
 		message += ": " + c.connectError.Error()
 	}
 	const code = meridianv1.Code_CODE_DEADLINE_EXCEEDED
-	return c.completeCall(expired, code, encodeFailure(code, message))
+	return c.completeCall(expired, code, nil, encodeFailure(code, message))
 }

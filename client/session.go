@@ -47,6 +47,8 @@ type Session struct {
 
 	// failedRenewalCount counts the consecutive renewals without a result. Only their handler uses it.
 	failedRenewalCount uint
+	// unknownCheckouts is keyed by account.
+	unknownCheckouts unknownRequests
 
 	mutex   sync.Mutex
 	err     error
@@ -59,14 +61,20 @@ type Session struct {
 var ErrSessionClosed = errors.New("session is closed")
 
 // OpenSession starts the location's next incarnation, which revokes the leases of the earlier ones.
+//
+// After an unknown outcome it may be called again: it first resolves the earlier call, so that a delayed copy cannot
+// revoke the new session. An unknown outcome with code 301 means that the session opened, and has since ended.
 func (c *Client) OpenSession(ctx context.Context, options SessionOptions) (*Session, error) {
 	if milliseconds := options.Timeout.Milliseconds(); options.Timeout != 0 && (milliseconds < 1 || milliseconds > math.MaxUint32) {
 		return nil, fmt.Errorf("session timeout %v: expected 1 to %d ms", options.Timeout, uint32(math.MaxUint32))
 	}
-	response, err := c.Call(ctx, &meridianv1.Request{Body: &meridianv1.Request_OpenSession{OpenSession: &meridianv1.OpenSession{
-		Location: options.Location, RequestId: NewRequestID(), TimeoutMs: uint32(options.Timeout.Milliseconds()),
-	}}})
+	if err := c.unknownOpens.resolveRequests(ctx, c, options.Location); err != nil {
+		return nil, err
+	}
+	opening := &meridianv1.OpenSession{Location: options.Location, TimeoutMs: uint32(options.Timeout.Milliseconds())}
+	response, err := c.Call(ctx, &meridianv1.Request{Body: &meridianv1.Request_OpenSession{OpenSession: opening}})
 	if err != nil {
+		c.unknownOpens.addIfUnknown(options.Location, opening.RequestId, err)
 		return nil, err
 	}
 	options.Timeout = cmp.Or(time.Duration(response.GetSession().GetTimeoutMs())*time.Millisecond, options.Timeout, defaultSessionTimeout)
@@ -106,10 +114,16 @@ func (s *Session) bindRequest(request *meridianv1.Request) *meridianv1.Request {
 	return request
 }
 
-// Checkout takes the account's next lease and blocks until it is granted.
+// Checkout takes the account's next lease and blocks until it is granted. After an unknown outcome it may be called
+// again: it first resolves the earlier call, and gets code 405 with the current epoch if that took the lease.
 func (s *Session) Checkout(ctx context.Context, account uint64, checkout *meridianv1.Checkout) (*meridianv1.Lease, error) {
-	response, err := s.Call(ctx, NewCheckout(account, checkout))
+	if err := s.unknownCheckouts.resolveRequests(ctx, s.client, account); err != nil {
+		return nil, err
+	}
+	request := NewCheckout(account, checkout)
+	response, err := s.Call(ctx, request)
 	if err != nil {
+		s.unknownCheckouts.addIfUnknown(account, request.GetAction().RequestId, err)
 		return nil, err
 	}
 	return &meridianv1.Lease{Account: account, Epoch: response.GetAction().GetEpoch()}, nil
@@ -184,20 +198,13 @@ func (s *Session) handleRenewal(result Result) {
 }
 
 // reportFence runs the callbacks for a result with a 3xx code.
-func (s *Session) reportFence(result Result, encodedRequest []byte) {
-	if result.Code == meridianv1.Code_CODE_SESSION_REVOKED {
+func (s *Session) reportFence(result Result, staleLease *meridianv1.Lease) {
+	switch {
+	case result.Code == meridianv1.Code_CODE_SESSION_REVOKED:
 		s.reportRevocation(result.Err())
-		return
-	}
-	var request meridianv1.Request
-	if s.options.OnLeaseLost == nil || request.UnmarshalVT(encodedRequest) != nil {
-		return
-	}
-	account := result.Response().GetError().GetAccount()
-	for _, lease := range request.GetAction().GetLeases() {
-		if lease.Account == account && s.markLeaseLost(lease) {
-			s.options.OnLeaseLost(lease)
-		}
+	case staleLease == nil || s.options.OnLeaseLost == nil:
+	case staleLease.Epoch <= result.Response().GetError().GetCurrentEpoch() && s.markLeaseLost(staleLease):
+		s.options.OnLeaseLost(staleLease)
 	}
 }
 

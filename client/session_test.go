@@ -72,7 +72,7 @@ func TestLostLeaseIsReportedOnceBeforeTheResult(t *testing.T) {
 	})
 	for range 2 {
 		results := gatewaytest.Submit(t, session, client.NewLoot(client.Party{Account: 7, Epoch: 4}, client.Stack{Type: 1, Quantity: 1}).Request())
-		cluster.Nodes[0].ReceiveCall().Reject(meridianv1.Code_CODE_STALE_LEASE)
+		cluster.Nodes[0].ReceiveCall().Answer(newStaleLeaseResponse(7, 5))
 		results.Expect(t, client.OutcomeRejected, meridianv1.Code_CODE_STALE_LEASE)
 		if len(losses) != 1 {
 			t.Fatalf("%d calls of OnLeaseLost, expected 1", len(losses))

@@ -82,12 +82,12 @@ func (g *instance) logIn(ctx context.Context) (err error) {
 func (g *instance) submitAction(request *meridianv1.Request, onCommit func(*meridianv1.ActionResult)) {
 	err := g.session.Submit(request, g.callbacks.WrapHandler(func(result client.Result) {
 		g.pendingCount--
-		switch result.Outcome {
-		case client.OutcomeCommitted:
+		switch {
+		case result.Outcome == client.OutcomeCommitted:
 			onCommit(result.Response().Action)
-		case client.OutcomeRejected:
+		case result.Outcome == client.OutcomeRejected || result.Code == meridianv1.Code_CODE_REQUEST_CLOSED:
 			fmt.Fprintln(g.output, result.Err())
-		case client.OutcomeUnknown:
+		default:
 			// The action may have committed. Resolving it gives its result, or ensures that it never commits.
 			action := request.GetAction()
 			if action != nil {
