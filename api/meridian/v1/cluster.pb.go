@@ -826,7 +826,7 @@ type ClusterStatus struct {
 	// In slot order.
 	Shards        []*GroupStatus `protobuf:"bytes,8,rep,name=shards,proto3" json:"shards,omitempty"`
 	TopologyGroup *GroupStatus   `protobuf:"bytes,9,opt,name=topology_group,json=topologyGroup,proto3" json:"topology_group,omitempty"`
-	// Every replica and leader is where the topology places it.
+	// Every replica and leader is where the topology places it, every replica is healthy, and no drain or removal is unfinished.
 	Settled bool `protobuf:"varint,10,opt,name=settled,proto3" json:"settled,omitempty"`
 	// `meridian seal` has reached at least one shard, which commits no more actions.
 	Sealed        bool `protobuf:"varint,11,opt,name=sealed,proto3" json:"sealed,omitempty"`
@@ -1044,7 +1044,7 @@ type GroupStatus struct {
 	Leader      uint32 `protobuf:"varint,4,opt,name=leader,proto3" json:"leader,omitempty"`
 	Term        uint64 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
 	CommitIndex uint64 `protobuf:"varint,6,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
-	// How many more voters can fail before the group loses its majority. Negative if it has lost it.
+	// How many more racks can fail before the group loses its majority. Negative if it has lost it.
 	FailuresTolerated int32            `protobuf:"varint,7,opt,name=failures_tolerated,json=failuresTolerated,proto3" json:"failures_tolerated,omitempty"`
 	Replicas          []*ReplicaStatus `protobuf:"bytes,8,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	// The nodes that should hold the voters, the preferred leader first.

@@ -713,6 +713,8 @@ type NodeRecord struct {
 	State    NodeState     `protobuf:"varint,4,opt,name=state,proto3,enum=meridian.v1.NodeState" json:"state,omitempty"`
 	// From the request that added the node, so that a retry does not add another.
 	JoinKey uint64 `protobuf:"fixed64,5,opt,name=join_key,json=joinKey,proto3" json:"join_key,omitempty"`
+	// How long controllers have seen the node silent, at least. It is 0 once the node reports again.
+	SilenceMs uint64 `protobuf:"varint,6,opt,name=silence_ms,json=silenceMs,proto3" json:"silence_ms,omitempty"`
 	// The topology version of the latest request that added the node or set its state.
 	RequestVersion uint64 `protobuf:"varint,10,opt,name=request_version,json=requestVersion,proto3" json:"request_version,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -780,6 +782,13 @@ func (x *NodeRecord) GetState() NodeState {
 func (x *NodeRecord) GetJoinKey() uint64 {
 	if x != nil {
 		return x.JoinKey
+	}
+	return 0
+}
+
+func (x *NodeRecord) GetSilenceMs() uint64 {
+	if x != nil {
+		return x.SilenceMs
 	}
 	return 0
 }
@@ -1021,12 +1030,14 @@ func (x *CredentialRecord) GetCredential() *Credential {
 type NodeReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Drawn at random by each process.
-	Incarnation   uint64           `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	Location      *NodeLocation    `protobuf:"bytes,2,opt,name=location,proto3" json:"location,omitempty"`
-	Usage         *NodeUsage       `protobuf:"bytes,3,opt,name=usage,proto3" json:"usage,omitempty"`
-	Replicas      []*ReplicaReport `protobuf:"bytes,4,rep,name=replicas,proto3" json:"replicas,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Incarnation uint64           `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Location    *NodeLocation    `protobuf:"bytes,2,opt,name=location,proto3" json:"location,omitempty"`
+	Usage       *NodeUsage       `protobuf:"bytes,3,opt,name=usage,proto3" json:"usage,omitempty"`
+	Replicas    []*ReplicaReport `protobuf:"bytes,4,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	// The version that the node has. Only in the response to a poll.
+	TopologyVersion uint64 `protobuf:"varint,5,opt,name=topology_version,json=topologyVersion,proto3" json:"topology_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *NodeReport) Reset() {
@@ -1087,6 +1098,13 @@ func (x *NodeReport) GetReplicas() []*ReplicaReport {
 	return nil
 }
 
+func (x *NodeReport) GetTopologyVersion() uint64 {
+	if x != nil {
+		return x.TopologyVersion
+	}
+	return 0
+}
+
 type ReplicaReport struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Group     uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
@@ -1107,7 +1125,11 @@ type ReplicaReport struct {
 	// The replica leads, but commits nothing.
 	Stalled bool `protobuf:"varint,12,opt,name=stalled,proto3" json:"stalled,omitempty"`
 	// The replica has not opened its files since its node started, or has none yet.
-	Opening       bool `protobuf:"varint,13,opt,name=opening,proto3" json:"opening,omitempty"`
+	Opening bool `protobuf:"varint,13,opt,name=opening,proto3" json:"opening,omitempty"`
+	// The replica leads, and its configuration is joint, is about to change, or may be unknown to a quorum.
+	ChangingMembers bool `protobuf:"varint,14,opt,name=changing_members,json=changingMembers,proto3" json:"changing_members,omitempty"`
+	// The node has refused a snapshot for this replica, because it would not fit on the disk.
+	LacksSpace    bool `protobuf:"varint,15,opt,name=lacks_space,json=lacksSpace,proto3" json:"lacks_space,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1233,10 +1255,27 @@ func (x *ReplicaReport) GetOpening() bool {
 	return false
 }
 
+func (x *ReplicaReport) GetChangingMembers() bool {
+	if x != nil {
+		return x.ChangingMembers
+	}
+	return false
+}
+
+func (x *ReplicaReport) GetLacksSpace() bool {
+	if x != nil {
+		return x.LacksSpace
+	}
+	return false
+}
+
 type MemberReport struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	ReplicaId uint64                 `protobuf:"varint,1,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
 	Learner   bool                   `protobuf:"varint,2,opt,name=learner,proto3" json:"learner,omitempty"`
+	// In a joint configuration, the voter is only in the new voter set, or only in the old one.
+	Joining bool `protobuf:"varint,6,opt,name=joining,proto3" json:"joining,omitempty"`
+	Leaving bool `protobuf:"varint,7,opt,name=leaving,proto3" json:"leaving,omitempty"`
 	// Only a leader sets the remaining fields.
 	Active        bool   `protobuf:"varint,3,opt,name=active,proto3" json:"active,omitempty"`
 	CaughtUp      bool   `protobuf:"varint,4,opt,name=caught_up,json=caughtUp,proto3" json:"caught_up,omitempty"`
@@ -1285,6 +1324,20 @@ func (x *MemberReport) GetReplicaId() uint64 {
 func (x *MemberReport) GetLearner() bool {
 	if x != nil {
 		return x.Learner
+	}
+	return false
+}
+
+func (x *MemberReport) GetJoining() bool {
+	if x != nil {
+		return x.Joining
+	}
+	return false
+}
+
+func (x *MemberReport) GetLeaving() bool {
+	if x != nil {
+		return x.Leaving
 	}
 	return false
 }
@@ -1884,14 +1937,16 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"\bslot_map\x18\x03 \x01(\fR\aslotMap\x12\x1d\n" +
 	"\n" +
 	"restore_id\x18\x04 \x01(\rR\trestoreId\x12#\n" +
-	"\rcut_timestamp\x18\x05 \x01(\x03R\fcutTimestamp\"\xdf\x01\n" +
+	"\rcut_timestamp\x18\x05 \x01(\x03R\fcutTimestamp\"\xfe\x01\n" +
 	"\n" +
 	"NodeRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x125\n" +
 	"\blocation\x18\x03 \x01(\v2\x19.meridian.v1.NodeLocationR\blocation\x12,\n" +
 	"\x05state\x18\x04 \x01(\x0e2\x16.meridian.v1.NodeStateR\x05state\x12\x19\n" +
-	"\bjoin_key\x18\x05 \x01(\x06R\ajoinKey\x12'\n" +
+	"\bjoin_key\x18\x05 \x01(\x06R\ajoinKey\x12\x1d\n" +
+	"\n" +
+	"silence_ms\x18\x06 \x01(\x04R\tsilenceMs\x12'\n" +
 	"\x0frequest_version\x18\n" +
 	" \x01(\x04R\x0erequestVersion\"\xe6\x02\n" +
 	"\vGroupRecord\x12\x0e\n" +
@@ -1914,13 +1969,14 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x127\n" +
 	"\n" +
 	"credential\x18\x02 \x01(\v2\x17.meridian.v1.CredentialR\n" +
-	"credential\"\xcb\x01\n" +
+	"credential\"\xf6\x01\n" +
 	"\n" +
 	"NodeReport\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x125\n" +
 	"\blocation\x18\x02 \x01(\v2\x19.meridian.v1.NodeLocationR\blocation\x12,\n" +
 	"\x05usage\x18\x03 \x01(\v2\x16.meridian.v1.NodeUsageR\x05usage\x126\n" +
-	"\breplicas\x18\x04 \x03(\v2\x1a.meridian.v1.ReplicaReportR\breplicas\"\xa0\x03\n" +
+	"\breplicas\x18\x04 \x03(\v2\x1a.meridian.v1.ReplicaReportR\breplicas\x12)\n" +
+	"\x10topology_version\x18\x05 \x01(\x04R\x0ftopologyVersion\"\xec\x03\n" +
 	"\rReplicaReport\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1d\n" +
 	"\n" +
@@ -1936,11 +1992,16 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	" \x03(\rR\fawaitedNodes\x12\x18\n" +
 	"\adamaged\x18\v \x01(\bR\adamaged\x12\x18\n" +
 	"\astalled\x18\f \x01(\bR\astalled\x12\x18\n" +
-	"\aopening\x18\r \x01(\bR\aopening\"\x9d\x01\n" +
+	"\aopening\x18\r \x01(\bR\aopening\x12)\n" +
+	"\x10changing_members\x18\x0e \x01(\bR\x0fchangingMembers\x12\x1f\n" +
+	"\vlacks_space\x18\x0f \x01(\bR\n" +
+	"lacksSpace\"\xd1\x01\n" +
 	"\fMemberReport\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x18\n" +
-	"\alearner\x18\x02 \x01(\bR\alearner\x12\x16\n" +
+	"\alearner\x18\x02 \x01(\bR\alearner\x12\x18\n" +
+	"\ajoining\x18\x06 \x01(\bR\ajoining\x12\x18\n" +
+	"\aleaving\x18\a \x01(\bR\aleaving\x12\x16\n" +
 	"\x06active\x18\x03 \x01(\bR\x06active\x12\x1b\n" +
 	"\tcaught_up\x18\x04 \x01(\bR\bcaughtUp\x12\x1f\n" +
 	"\vmatch_index\x18\x05 \x01(\x04R\n" +

@@ -209,6 +209,7 @@ func (m *NodeRecord) CloneVT() *NodeRecord {
 	r.Location = m.Location.CloneVT()
 	r.State = m.State
 	r.JoinKey = m.JoinKey
+	r.SilenceMs = m.SilenceMs
 	r.RequestVersion = m.RequestVersion
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -305,6 +306,7 @@ func (m *NodeReport) CloneVT() *NodeReport {
 	r.Incarnation = m.Incarnation
 	r.Location = m.Location.CloneVT()
 	r.Usage = m.Usage.CloneVT()
+	r.TopologyVersion = m.TopologyVersion
 	if rhs := m.Replicas; rhs != nil {
 		tmpContainer := make([]*ReplicaReport, len(rhs))
 		for k, v := range rhs {
@@ -339,6 +341,8 @@ func (m *ReplicaReport) CloneVT() *ReplicaReport {
 	r.Damaged = m.Damaged
 	r.Stalled = m.Stalled
 	r.Opening = m.Opening
+	r.ChangingMembers = m.ChangingMembers
+	r.LacksSpace = m.LacksSpace
 	if rhs := m.Members; rhs != nil {
 		tmpContainer := make([]*MemberReport, len(rhs))
 		for k, v := range rhs {
@@ -369,6 +373,8 @@ func (m *MemberReport) CloneVT() *MemberReport {
 	r := new(MemberReport)
 	r.ReplicaId = m.ReplicaId
 	r.Learner = m.Learner
+	r.Joining = m.Joining
+	r.Leaving = m.Leaving
 	r.Active = m.Active
 	r.CaughtUp = m.CaughtUp
 	r.MatchIndex = m.MatchIndex
@@ -885,6 +891,9 @@ func (this *NodeRecord) EqualVT(that *NodeRecord) bool {
 	if this.JoinKey != that.JoinKey {
 		return false
 	}
+	if this.SilenceMs != that.SilenceMs {
+		return false
+	}
 	if this.RequestVersion != that.RequestVersion {
 		return false
 	}
@@ -1046,6 +1055,9 @@ func (this *NodeReport) EqualVT(that *NodeReport) bool {
 			}
 		}
 	}
+	if this.TopologyVersion != that.TopologyVersion {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1121,6 +1133,12 @@ func (this *ReplicaReport) EqualVT(that *ReplicaReport) bool {
 	if this.Opening != that.Opening {
 		return false
 	}
+	if this.ChangingMembers != that.ChangingMembers {
+		return false
+	}
+	if this.LacksSpace != that.LacksSpace {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1150,6 +1168,12 @@ func (this *MemberReport) EqualVT(that *MemberReport) bool {
 		return false
 	}
 	if this.MatchIndex != that.MatchIndex {
+		return false
+	}
+	if this.Joining != that.Joining {
+		return false
+	}
+	if this.Leaving != that.Leaving {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2091,6 +2115,11 @@ func (m *NodeRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x50
 	}
+	if m.SilenceMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SilenceMs))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.JoinKey != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.JoinKey))
@@ -2372,6 +2401,11 @@ func (m *NodeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TopologyVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TopologyVersion))
+		i--
+		dAtA[i] = 0x28
+	}
 	if len(m.Replicas) > 0 {
 		for iNdEx := len(m.Replicas) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Replicas[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2442,6 +2476,26 @@ func (m *ReplicaReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LacksSpace {
+		i--
+		if m.LacksSpace {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x78
+	}
+	if m.ChangingMembers {
+		i--
+		if m.ChangingMembers {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x70
 	}
 	if m.Opening {
 		i--
@@ -2592,6 +2646,26 @@ func (m *MemberReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Leaving {
+		i--
+		if m.Leaving {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
+	if m.Joining {
+		i--
+		if m.Joining {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.MatchIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MatchIndex))
@@ -3374,6 +3448,9 @@ func (m *NodeRecord) SizeVT() (n int) {
 	if m.JoinKey != 0 {
 		n += 9
 	}
+	if m.SilenceMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SilenceMs))
+	}
 	if m.RequestVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RequestVersion))
 	}
@@ -3489,6 +3566,9 @@ func (m *NodeReport) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.TopologyVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TopologyVersion))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3545,6 +3625,12 @@ func (m *ReplicaReport) SizeVT() (n int) {
 	if m.Opening {
 		n += 2
 	}
+	if m.ChangingMembers {
+		n += 2
+	}
+	if m.LacksSpace {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3569,6 +3655,12 @@ func (m *MemberReport) SizeVT() (n int) {
 	}
 	if m.MatchIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MatchIndex))
+	}
+	if m.Joining {
+		n += 2
+	}
+	if m.Leaving {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5414,6 +5506,25 @@ func (m *NodeRecord) UnmarshalVT(dAtA []byte) error {
 			}
 			m.JoinKey = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SilenceMs", wireType)
+			}
+			m.SilenceMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SilenceMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 10:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RequestVersion", wireType)
@@ -6173,6 +6284,25 @@ func (m *NodeReport) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TopologyVersion", wireType)
+			}
+			m.TopologyVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TopologyVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6549,6 +6679,46 @@ func (m *ReplicaReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Opening = bool(v != 0)
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChangingMembers", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ChangingMembers = bool(v != 0)
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksSpace", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LacksSpace = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6698,6 +6868,46 @@ func (m *MemberReport) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Joining", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Joining = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Leaving", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Leaving = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

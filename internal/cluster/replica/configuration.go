@@ -32,16 +32,26 @@ func readEntryID(reader *codec.Reader) entryID {
 	return entryID{term: reader.Uint(), index: reader.Uint()}
 }
 
-// configuration is a group's committed membership from a log index on. The host changes one member at a
-// time, so there are no joint configurations. The slices are sorted and immutable.
+// configuration is a group's committed membership from a log index on. The slices are sorted and immutable.
 type configuration struct {
 	// index is 0 for a replica that knows no configuration.
 	index            uint64
 	voters, learners []ID
+	// A joint configuration has voters that are only in its new voter set (joining) or only in its old one (leaving).
+	joining, leaving []ID
 }
 
 func newConfiguration(index uint64, state *raftpb.ConfState) configuration {
-	return configuration{index, convertIDs[ID](state.GetVoters()), convertIDs[ID](state.GetLearners())}
+	c := configuration{index: index, voters: convertIDs[ID](state.GetVoters()), learners: convertIDs[ID](state.GetLearners())}
+	if oldVoters := convertIDs[ID](state.GetVotersOutgoing()); len(oldVoters) > 0 {
+		c.joining, c.leaving = subtractIDs(c.voters, oldVoters), subtractIDs(oldVoters, c.voters)
+		c.voters = slices.Sorted(slices.Values(slices.Concat(c.voters, c.leaving)))
+	}
+	return c
+}
+
+func subtractIDs(ids, excluded []ID) []ID {
+	return slices.DeleteFunc(slices.Clone(ids), func(id ID) bool { return slices.Contains(excluded, id) })
 }
 
 func convertIDs[To, From ~uint64](ids []From) []To {
@@ -53,8 +63,14 @@ func convertIDs[To, From ~uint64](ids []From) []To {
 }
 
 func (c configuration) toConfState() *raftpb.ConfState {
-	return &raftpb.ConfState{Voters: convertIDs[uint64](c.voters), Learners: convertIDs[uint64](c.learners), AutoLeave: new(false)}
+	state := &raftpb.ConfState{Voters: convertIDs[uint64](subtractIDs(c.voters, c.leaving)), Learners: convertIDs[uint64](c.learners), AutoLeave: new(false)}
+	if c.isJoint() {
+		state.VotersOutgoing = convertIDs[uint64](subtractIDs(c.voters, c.joining))
+	}
+	return state
 }
+
+func (c configuration) isJoint() bool { return len(c.joining)+len(c.leaving) > 0 }
 
 func (c configuration) hasVoter(id ID) bool { return slices.Contains(c.voters, id) }
 
@@ -62,7 +78,21 @@ func (c configuration) hasMember(id ID) bool {
 	return c.hasVoter(id) || slices.Contains(c.learners, id)
 }
 
-func (c configuration) getQuorumSize() int { return len(c.voters)/2 + 1 }
+// hasQuorum reports whether isIncluded accepts a majority of the old voter set and a majority of the new one.
+func (c configuration) hasQuorum(isIncluded func(ID) bool) bool {
+	count := countIDs(c.voters, isIncluded)
+	return 2*(count-countIDs(c.joining, isIncluded)) > len(c.voters)-len(c.joining) &&
+		2*(count-countIDs(c.leaving, isIncluded)) > len(c.voters)-len(c.leaving)
+}
+
+func countIDs(ids []ID, isIncluded func(ID) bool) (count int) {
+	for _, id := range ids {
+		if isIncluded(id) {
+			count++
+		}
+	}
+	return count
+}
 
 func appendIDs(buffer []byte, ids []ID) []byte {
 	buffer = codec.AppendUint(buffer, uint64(len(ids)))
@@ -79,6 +109,7 @@ func readIDs(reader *codec.Reader) (ids []ID) {
 	return ids
 }
 
+// appendConfiguration encodes a configuration that is not joint.
 func appendConfiguration(buffer []byte, c configuration) []byte {
 	return appendIDs(appendIDs(codec.AppendUint(buffer, c.index), c.voters), c.learners)
 }
@@ -87,22 +118,38 @@ func readConfiguration(reader *codec.Reader) configuration {
 	return configuration{index: reader.Uint(), voters: readIDs(reader), learners: readIDs(reader)}
 }
 
-// metadataVersion is the format version of Checkpoint.Metadata. The machine checksums it.
-const metadataVersion = 1
+// appendJointConfiguration encodes any configuration.
+func appendJointConfiguration(buffer []byte, c configuration) []byte {
+	return appendIDs(appendIDs(appendConfiguration(buffer, c), c.joining), c.leaving)
+}
+
+func readJointConfiguration(reader *codec.Reader) configuration {
+	c := readConfiguration(reader)
+	c.joining, c.leaving = readIDs(reader), readIDs(reader)
+	return c
+}
+
+// metadataVersion is the format version of Checkpoint.Metadata. The machine checksums it. Version 1 has no joint configurations.
+const metadataVersion = 2
 
 func newCheckpoint(last entryID, c configuration) Checkpoint {
-	metadata := appendConfiguration(codec.AppendUint([]byte{metadataVersion}, last.term), c)
+	metadata := appendJointConfiguration(codec.AppendUint([]byte{metadataVersion}, last.term), c)
 	return Checkpoint{Index: last.index, Metadata: metadata}
 }
 
 // decodeCheckpoint returns the last entry and the configuration of a checkpoint from newCheckpoint.
 func decodeCheckpoint(checkpoint Checkpoint) (entryID, configuration, error) {
 	reader := codec.NewReader(checkpoint.Metadata)
-	if version := reader.Byte(); version > metadataVersion {
+	version := reader.Byte()
+	if version > metadataVersion {
 		return entryID{}, configuration{}, fmt.Errorf("unsupported checkpoint metadata version %d, expected %d", version, metadataVersion)
 	}
 	last := entryID{term: reader.Uint(), index: checkpoint.Index}
-	c := readConfiguration(&reader)
+	read := readJointConfiguration
+	if version == 1 {
+		read = readConfiguration
+	}
+	c := read(&reader)
 	if reader.Err() != nil {
 		return entryID{}, configuration{}, fmt.Errorf("metadata of checkpoint %d: %w", checkpoint.Index, platform.ErrCorrupt)
 	}

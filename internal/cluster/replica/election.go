@@ -124,6 +124,12 @@ func (g *group) isPreferredAfterStart() bool {
 }
 
 func (g *group) handleDisconnect(node platform.NodeID) {
+	for _, m := range g.members {
+		if m.id.Node() == node {
+			// The node's next process may have applied less.
+			m.appliedIndex, m.lag, m.targetIndex = 0, activeTimeout, g.hardState.commit
+		}
+	}
 	if g.raft != nil && g.leader != 0 && g.leader.Node() == node {
 		g.handleLeaderLoss()
 	}

@@ -324,7 +324,7 @@ func (g *group) sendRaftMessage(m *raftpb.Message) {
 	case raftpb.MsgVoteResp:
 		m.LogTerm = new(g.candidateLogTerms[ID(m.GetTo())])
 	}
-	if isPeerMessage(m.GetType()) {
+	if isPeerMessage(m.GetType()) && m.GetTo() != raft.None {
 		g.sendMessage(message{kind: messageRaft, to: ID(m.GetTo()), raft: m})
 	}
 }

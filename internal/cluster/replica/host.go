@@ -97,8 +97,8 @@ func (h *Host) Bootstrap(options BootstrapOptions, done func(error)) {
 }
 
 // SetPlacement names the nodes that should hold the voters of group, its preferred leader first. While the local replica
-// leads, it creates learners on the missing nodes, promotes them once they have caught up, and then removes the
-// other members, which delete themselves. Without a placement it only replaces lost replicas on their nodes.
+// leads, it creates learners on the missing nodes, and once they have caught up exchanges them for the
+// other voters, which delete themselves. Without a placement it only replaces lost replicas on their nodes.
 func (h *Host) SetPlacement(group GroupID, nodes []platform.NodeID) {
 	placed := placement{nodes: slices.Compact(slices.Sorted(slices.Values(nodes)))}
 	if len(nodes) > 0 {

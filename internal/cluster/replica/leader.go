@@ -104,16 +104,13 @@ func (g *group) submitProposals() {
 }
 
 func (g *group) tickLeader(elapsed time.Duration) {
-	tuning, responsiveCount := &g.host.tuning, 0
+	tuning := &g.host.tuning
 	for _, m := range g.members {
 		if m.tick(elapsed); m.id == g.replica {
 			m.silence, m.lag, m.hasResponded = 0, 0, true
 		}
-		if m.silence < tuning.MaxElectionTimeout && g.configuration.hasVoter(m.id) {
-			responsiveCount++
-		}
 	}
-	if responsiveCount < g.configuration.getQuorumSize() || g.host.disk.isFull {
+	if !g.configuration.hasQuorum(func(id ID) bool { return g.getMember(id).silence < tuning.MaxElectionTimeout }) || g.host.disk.isFull {
 		if g.resign(); !g.isLeader() {
 			return
 		}

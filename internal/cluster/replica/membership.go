@@ -18,6 +18,10 @@ import (
 // a new replica: it invites a node, which creates an empty replica with a random ID and answers with that.
 // A node that has lost a replica says so in answer to a heartbeat, and is invited like any other.
 //
+// The nodes of a placement are in distinct racks, but a new voter may share a rack with the one that it replaces.
+// The two are therefore never in one voter set: they are exchanged through a joint configuration, whose quorums
+// are a majority of the old set and a majority of the new one. The loss of a rack then costs each set one voter.
+//
 // A removed replica deletes itself only on the leader's word, given once the configuration is settled: an
 // entry appended after the change has committed, so a quorum has stored a commit index that covers the change.
 // Before that, a power loss could return all members to the old configuration, and they would wait for the
@@ -55,11 +59,17 @@ func (g *group) setConfiguration(next configuration) {
 }
 
 func (g *group) applyConfigurationChange(entry *raftpb.Entry) {
-	var change raftpb.ConfChange
-	if err := proto.Unmarshal(entry.GetData(), &change); err != nil {
+	var change interface {
+		proto.Message
+		raftpb.ConfChangeI
+	} = &raftpb.ConfChange{}
+	if entry.GetType() == raftpb.EntryConfChangeV2 {
+		change = &raftpb.ConfChangeV2{}
+	}
+	if err := proto.Unmarshal(entry.GetData(), change); err != nil {
 		panic(fmt.Sprintf("group %d: entry %d is not a configuration change: %v", g.id, entry.GetIndex(), err))
 	}
-	g.setConfiguration(newConfiguration(entry.GetIndex(), g.raft.ApplyConfChange(&change)))
+	g.setConfiguration(newConfiguration(entry.GetIndex(), g.raft.ApplyConfChange(change)))
 	if g.isLeader() {
 		g.leading.settleIndex = g.lastEntry.index + 1
 		g.proposeEmptyEntry()
@@ -72,13 +82,49 @@ func (g *group) isConfigurationSettled() bool {
 	return g.isLeader() && g.leading.leadership != 0 && g.dispatched.index >= g.leading.settleIndex
 }
 
-func (g *group) canChangeMembers() bool {
-	return g.isConfigurationSettled() && !g.leading.isTransferring && g.lastChangeIndex <= g.dispatched.index
+// hasPendingChange reports whether a leader's last configuration change is not yet committed and settled.
+func (g *group) hasPendingChange() bool {
+	return !g.isConfigurationSettled() || g.lastChangeIndex > g.dispatched.index
 }
+
+func (g *group) canProposeChange() bool { return !g.hasPendingChange() && !g.leading.isTransferring }
+
+func (g *group) canChangeMembers() bool { return g.canProposeChange() && !g.configuration.isJoint() }
 
 func (g *group) proposeChange(changeType raftpb.ConfChangeType, id ID) {
 	g.logger.Info("changing members", "change", changeType.String(), "member", id.String())
-	_ = g.raft.ProposeConfChange(&raftpb.ConfChange{Type: changeType.Enum(), NodeId: new(uint64(id))})
+	g.submitChange(&raftpb.ConfChange{Type: changeType.Enum(), NodeId: new(uint64(id))})
+}
+
+// proposeVoters proposes voters, which are members, as the new voter set. A difference of one voter needs no joint configuration.
+func (g *group) proposeVoters(voters []ID) {
+	change := &raftpb.ConfChangeV2{}
+	addChanges := func(changeType raftpb.ConfChangeType, ids []ID) {
+		for _, id := range ids {
+			g.logger.Info("changing members", "change", changeType.String(), "member", id.String())
+			change.Changes = append(change.Changes, &raftpb.ConfChangeSingle{Type: changeType.Enum(), NodeId: new(uint64(id))})
+		}
+	}
+	addChanges(raftpb.ConfChangeAddNode, subtractIDs(voters, g.configuration.voters))
+	addChanges(raftpb.ConfChangeRemoveNode, subtractIDs(g.configuration.voters, voters))
+	if len(change.Changes) > 1 {
+		change.Transition = raftpb.ConfChangeTransitionJointExplicit.Enum()
+	}
+	g.submitChange(change)
+}
+
+// leaveJointConfiguration removes the leaving voters. A leader that is one of them first transfers the leadership.
+func (g *group) leaveJointConfiguration() {
+	if leaving := g.configuration.leaving; slices.Contains(leaving, g.replica) {
+		g.transferToCaughtUpVoter(func(m *member) bool { return !slices.Contains(leaving, m.id) })
+	} else {
+		g.logger.Info("leaving the joint configuration", "removed_voters", leaving)
+		g.submitChange(&raftpb.ConfChangeV2{})
+	}
+}
+
+func (g *group) submitChange(change raftpb.ConfChangeI) {
+	_ = g.raft.ProposeConfChange(change)
 	g.markChanged()
 	g.processReady()
 }
@@ -90,14 +136,17 @@ type placement struct {
 	preferredLeader platform.NodeID
 }
 
-// getPlacement returns the nodes that should hold voters: by default, those that hold members.
+// getPlacement returns the nodes that should hold voters: by default, those that do. A learner's node is added
+// only to an even number of voters, which lacks the lost one that the learner replaces.
 func (g *group) getPlacement() []platform.NodeID {
 	nodes := g.host.placements[g.id].nodes
 	if len(nodes) > 0 {
 		return nodes
 	}
 	for _, m := range g.members {
-		nodes = append(nodes, m.id.Node())
+		if g.configuration.hasVoter(m.id) || len(g.configuration.voters)%2 == 0 {
+			nodes = append(nodes, m.id.Node())
+		}
 	}
 	return slices.Compact(nodes)
 }
@@ -115,7 +164,11 @@ func (g *group) needsReplicaOn(node platform.NodeID) bool {
 
 // reconcileMembers takes the next step toward the placement.
 func (g *group) reconcileMembers() {
-	if !g.canChangeMembers() {
+	if !g.canProposeChange() {
+		return
+	}
+	if g.configuration.isJoint() {
+		g.leaveJointConfiguration()
 		return
 	}
 	nodes := g.getPlacement()
@@ -129,58 +182,62 @@ func (g *group) reconcileMembers() {
 			return
 		}
 	}
-	if len(g.configuration.voters) > len(nodes) {
-		g.removeSurplusVoter(nodes)
+	if voters := g.chooseVoters(nodes); !slices.Equal(voters, g.configuration.voters) && g.canSwitchVoters(voters, len(nodes)) {
+		g.proposeVoters(voters)
 	}
 }
 
-// advanceLearner proposes the change that learner needs, and reports whether there is one.
+// advanceLearner removes an obsolete learner, or replaces the lost voter on its node. It reports whether it proposed a change.
 //
-// A lost voter on the learner's node is removed before the learner is promoted. Otherwise that node would
-// hold two of four voters, and its next failure would stop the group. The removal comes early if it leaves the
-// quorum size as it is, because a suspect replica cannot recover while a lost voter is a member.
+// The lost voter is removed at once if that leaves the quorum size as it is, because a suspect replica cannot recover
+// while a lost voter is a member. That is not done during a move: the learner could then be promoted only together with the
+// move's target, since this layer does not know which nodes of two placements share a rack.
 func (g *group) advanceLearner(learner *member, nodes []platform.NodeID) bool {
 	node, voters := learner.id.Node(), g.configuration.voters
 	replacedIndex := slices.IndexFunc(voters, func(id ID) bool { return id.Node() == node })
+	isMoving := slices.ContainsFunc(voters, func(id ID) bool { return !slices.Contains(nodes, id.Node()) })
 	switch {
 	case !slices.Contains(nodes, node) || g.isLost(learner) && !g.needsReplicaOn(node):
 		g.proposeChange(raftpb.ConfChangeRemoveNode, learner.id)
-	case replacedIndex < 0 && learner.isCaughtUp() && !learner.isMissing:
-		g.proposeChange(raftpb.ConfChangeAddNode, learner.id)
-	case replacedIndex >= 0 && g.isLost(g.getMember(voters[replacedIndex])) && (learner.isCaughtUp() || (len(voters)-1)/2 >= len(nodes)/2):
+	case replacedIndex < 0 || !g.isLost(g.getMember(voters[replacedIndex])):
+		return false
+	case !isMoving && (len(voters)-1)/2 >= len(nodes)/2:
 		g.proposeChange(raftpb.ConfChangeRemoveNode, voters[replacedIndex])
+	case g.isReadyToVote(learner.id):
+		g.proposeVoters(slices.Replace(slices.Clone(voters), replacedIndex, replacedIndex+1, learner.id))
 	default:
 		return false
 	}
 	return true
 }
 
-// removeSurplusVoter removes a voter that is lost or outside the placement. One that is active goes only
-// when every node of the placement has a voter that is caught up, so no change lowers the fault tolerance
-// below the placement's.
-func (g *group) removeSurplusVoter(nodes []platform.NodeID) {
-	var surplus *member
-	caughtUpCount := 0
-	for _, id := range g.configuration.voters {
-		switch m := g.getMember(id); {
-		case slices.Contains(nodes, id.Node()) && !g.isLost(m):
-			if m.isCaughtUp() {
-				caughtUpCount++
+func (g *group) isReadyToVote(id ID) bool {
+	m := g.getMember(id)
+	return m.isCaughtUp() && !m.isMissing
+}
+
+// chooseVoters returns, in ascending order, one member for each of nodes that has a voter or a learner that is ready to vote.
+func (g *group) chooseVoters(nodes []platform.NodeID) (voters []ID) {
+	for _, node := range nodes {
+		var chosen ID
+		for _, m := range g.members {
+			if m.id.Node() == node && (g.isReadyToVote(m.id) || chosen == 0 && g.configuration.hasVoter(m.id)) {
+				chosen = m.id
 			}
-		case m.silence >= activeTimeout || g.isLost(m):
-			g.proposeChange(raftpb.ConfChangeRemoveNode, id)
-			return
-		case surplus == nil || surplus.id == g.replica:
-			surplus = m
+		}
+		if chosen != 0 {
+			voters = append(voters, chosen)
 		}
 	}
-	switch {
-	case surplus == nil || caughtUpCount < len(nodes):
-	case surplus.id == g.replica:
-		g.transferToCaughtUpVoter(func(*member) bool { return true })
-	default:
-		g.proposeChange(raftpb.ConfChangeRemoveNode, surplus.id)
-	}
+	return voters
+}
+
+// canSwitchVoters reports whether next tolerates as many failures as the present voters do, or as a placement of nodeCount nodes can.
+func (g *group) canSwitchVoters(next []ID, nodeCount int) bool {
+	present, readyCount := g.configuration.voters, countIDs(next, g.isReadyToVote)
+	// The loss of either of two voters ends the group, so a new voter waits until there can be three.
+	return (len(next) != 2 || nodeCount == 2) && len(next) >= min(len(present), nodeCount) &&
+		2*readyCount > len(next) && readyCount >= min(countIDs(present, g.isReadyToVote), len(next))
 }
 
 func (g *group) handleMissing(id ID) {
@@ -228,7 +285,7 @@ func (g *group) queryMembership() {
 	} else if g.host.hasElapsed(&g.election.lastQueryTime, membershipQueryInterval) {
 		for _, id := range slices.Concat(known.voters, known.learners) {
 			if id != g.replica {
-				g.sendMessage(message{kind: messageMembershipQuery, to: id, number: uint64(g.replica)})
+				g.sendMessage(message{kind: messageMembershipQuery, to: id, number: uint64(g.replica), term: g.hardState.term, entry: g.dispatched, isTrusted: g.isTrusted()})
 			}
 		}
 	}
@@ -236,6 +293,7 @@ func (g *group) queryMembership() {
 
 // handleMembershipQuery forwards a query once, because the replica that asks may not know the leader.
 func (g *group) handleMembershipQuery(m *message) {
+	g.adoptCommit(m.term, m.entry)
 	switch subject := ID(m.number); {
 	case g.configuration.hasMember(subject):
 	case g.isConfigurationSettled():
@@ -243,6 +301,23 @@ func (g *group) handleMembershipQuery(m *message) {
 	case m.from == subject && g.leader != 0 && !g.isLeader():
 		g.sendMessage(message{kind: messageMembershipQuery, to: g.leader, number: m.number})
 	}
+}
+
+// adoptCommit lets a replica without a leader commit its log up to entry, which a peer in term knows to be committed.
+//
+// A change takes effect on a replica when that learns of its commit. If the leader fails before all have, the replica with
+// the longest log may not know that it can campaign, or with which quorum, and it votes for none of those that do.
+func (g *group) adoptCommit(term uint64, entry entryID) {
+	g.processReady()
+	commitsChange := false
+	for index := range g.log.configurationChanges {
+		commitsChange = commitsChange || g.hardState.commit < index && index <= entry.index
+	}
+	if !commitsChange || g.leader != 0 || g.isSuspect || term > g.hardState.term || g.pendingWriteCount > 0 || !g.log.hasEntry(entry) {
+		return
+	}
+	// The library takes a commit index only from a heartbeat. One without a sender leaves the replica without a leader.
+	g.step(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), Term: new(g.hardState.term), Commit: new(entry.index)})
 }
 
 // handleRemoval deletes the replica if it was a member before a settled configuration that lacks it.

@@ -32,7 +32,8 @@ const (
 	messageInvite
 	// messageInviteReply names that replica as its sender.
 	messageInviteReply
-	// messageMembershipQuery comes from a replica that hears from no leader: number (its ID).
+	// messageMembershipQuery comes from a replica that hears from no leader: number (its ID), term, entry (its last
+	// committed one), isTrusted.
 	messageMembershipQuery
 	// messageRemoval shows a settled configuration without the recipient: configuration.
 	messageRemoval
@@ -92,7 +93,7 @@ func (b *frameBuilder) addMessage(m *message) {
 	} else {
 		b.buffer = codec.AppendUint(codec.AppendUint(codec.AppendUint(b.buffer, m.term), m.number), m.fenceTerm)
 		b.buffer = codec.AppendBool(codec.AppendUint(b.buffer, m.committedTerm), m.isTrusted)
-		b.buffer = codec.AppendBytes(appendConfiguration(appendEntryID(b.buffer, m.entry), m.configuration), m.manifest)
+		b.buffer = codec.AppendBytes(appendJointConfiguration(appendEntryID(b.buffer, m.entry), m.configuration), m.manifest)
 	}
 	b.totalBytes += len(b.buffer) - previousBytes
 }
@@ -148,7 +149,7 @@ func decodeFrame(frame []byte, visit func(message)) error {
 		} else {
 			m.term, m.number, m.fenceTerm = reader.Uint(), reader.Uint(), reader.Uint()
 			m.committedTerm, m.isTrusted = reader.Uint(), reader.Bool()
-			m.entry, m.configuration, m.manifest = readEntryID(&reader), readConfiguration(&reader), reader.Bytes()
+			m.entry, m.configuration, m.manifest = readEntryID(&reader), readJointConfiguration(&reader), reader.Bytes()
 		}
 		if reader.Err() == nil {
 			visit(m)

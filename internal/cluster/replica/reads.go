@@ -84,7 +84,7 @@ func (g *group) handleConfirmReply(from ID, round uint64) {
 			r.responders = append(r.responders, m.id)
 		}
 	}
-	if len(r.responders) >= g.configuration.getQuorumSize() {
+	if g.configuration.hasQuorum(func(id ID) bool { return slices.Contains(r.responders, id) }) {
 		r.confirmed, r.current = append(r.confirmed, r.current), readRound{}
 		g.markChanged()
 	}

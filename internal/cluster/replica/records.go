@@ -184,8 +184,8 @@ func (s *replayState) applyRecord(record []byte, location wal.Location) error {
 			reader.Fail()
 			break
 		}
-		if entryType := entry.GetType(); entryType != raftpb.EntryNormal && entryType != raftpb.EntryConfChange {
-			return fmt.Errorf("group %d: entry %d has the unsupported type %d, expected %d or %d", group, entry.GetIndex(), entryType, raftpb.EntryNormal, raftpb.EntryConfChange)
+		if entryType := entry.GetType(); entryType > raftpb.EntryConfChangeV2 {
+			return fmt.Errorf("group %d: entry %d has the unsupported type %d, expected 0 to %d", group, entry.GetIndex(), entryType, raftpb.EntryConfChangeV2)
 		}
 		s.getReplica(group).log.replayEntry(entry, location)
 	case recordClearLog:

@@ -28,6 +28,8 @@ import (
 //  2. The round ends when a voter reports a committed entry of a term at or above the fence. That entry is newer
 //     than all that the replica forgot, so no candidate that holds a forgotten vote can win any more.
 //
+// In a joint configuration the voters are those of both sets, and a quorum is a majority of each.
+//
 // A suspect replica never gives up its ID or its data, so an operator can always confirm its disk.
 
 // maxProbeRetryCount is how often the first round is repeated before a trusted quorum ends it: 1 s by default.
@@ -69,13 +71,7 @@ func (g *group) getAwaitedVoters() []ID {
 }
 
 func (r *recoveryState) hasTrustedQuorum() bool {
-	trustedCount := 0
-	for _, id := range r.configuration.voters {
-		if slices.Contains(r.trustedResponders, id) {
-			trustedCount++
-		}
-	}
-	return trustedCount >= r.configuration.getQuorumSize()
+	return r.configuration.hasQuorum(func(id ID) bool { return slices.Contains(r.trustedResponders, id) })
 }
 
 func (r *recoveryState) hasCommitAfterFence() bool {
@@ -84,7 +80,7 @@ func (r *recoveryState) hasCommitAfterFence() bool {
 
 // advanceRecovery ends the present round if its replies suffice, and otherwise repeats it.
 func (g *group) advanceRecovery() {
-	r, hasAllReplies := g.recovery, len(g.getAwaitedVoters()) == 0
+	r, hasAllReplies := g.recovery, len(g.getAwaitedVoters()) == 0 && (len(g.recovery.responders) > 0 || g.mayRecoverAlone())
 	switch {
 	case hasAllReplies && r.isFenceComplete || r.hasCommitAfterFence():
 		g.logger.Info("recovered", "fence_term", r.fenceTerm, "floor_term", r.highestEntry.term, "floor_index", r.highestEntry.index,

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -69,12 +70,17 @@ type GroupStatus struct {
 	IsDamaged bool
 	// IsServing reports that the replica leads, and has applied the first entry of its period of leadership.
 	IsServing bool
+	// IsChangingMembers reports that the replica leads, and that its configuration is joint, is about to change, or may be
+	// unknown to a quorum.
+	IsChangingMembers bool
 }
 
-// MemberStatus describes a member of a group. Only the leader sets the fields after IsLearner.
+// MemberStatus describes a member of a group. Only the leader sets the fields after IsLeaving.
 type MemberStatus struct {
 	Replica   ID
 	IsLearner bool
+	// In a joint configuration, IsJoining marks a voter of only the new voter set, and IsLeaving one of only the old set.
+	IsJoining, IsLeaving bool
 	// IsActive reports that the member acknowledged the leader within the last second.
 	IsActive bool
 	// IsCaughtUp reports that the member is active and has applied what was committed a second ago.
@@ -135,10 +141,14 @@ func (g *group) getStatus() GroupStatus {
 	}
 	status.InitialVoters, status.InitialIndex = g.initial.voters, g.initial.index
 	for index, m := range g.members {
-		status.Members[index] = MemberStatus{Replica: m.id, IsLearner: !g.configuration.hasVoter(m.id)}
+		status.Members[index] = MemberStatus{
+			Replica: m.id, IsLearner: !g.configuration.hasVoter(m.id),
+			IsJoining: slices.Contains(g.configuration.joining, m.id), IsLeaving: slices.Contains(g.configuration.leaving, m.id),
+		}
 	}
 	if g.isLeader() {
 		status.IsServing = g.leading.leadership != 0 && status.AppliedIndex >= uint64(g.leading.leadership)
+		status.IsChangingMembers = g.configuration.isJoint() || g.hasPendingChange()
 		// The library visits the members by ascending ID too.
 		index := 0
 		g.raft.WithProgress(func(_ uint64, _ raft.ProgressType, progress tracker.Progress) {

@@ -164,8 +164,8 @@ func hasVoter(leader *meridianv1.ReplicaReport, node uint32) bool {
 	})
 }
 
-// isInPlace reports whether the members that leader lists are the group's placement, and all are caught up.
+// isInPlace reports whether the members that leader lists are the group's placement for good, and all are caught up.
 func isInPlace(group *meridianv1.GroupRecord, leader *meridianv1.ReplicaReport) bool {
-	return leader != nil && len(leader.Members) == len(group.Placement) &&
+	return leader != nil && !leader.ChangingMembers && len(leader.Members) == len(group.Placement) &&
 		!slices.ContainsFunc(group.Placement, func(node uint32) bool { return !hasVoter(leader, node) })
 }

@@ -90,9 +90,17 @@ func (p *placer) growTopologyGroup() {
 	}
 }
 
-// placeInitialShards places all shards once the number of nodes given to `meridian init` has joined.
+// isTopologyGroupComplete reports whether the topology group has all its voters, and so survives the loss of any rack.
+func (p *placer) isTopologyGroupComplete() bool {
+	leader := p.leaders[topologyGroupID]
+	voters := slices.DeleteFunc(slices.Clone(leader.GetMembers()), (*meridianv1.MemberReport).GetLearner)
+	return len(voters) == int(p.Settings.ReplicaCount) && !leader.ChangingMembers
+}
+
+// placeInitialShards places all shards once the number of nodes given to `meridian init` has joined. No data is
+// accepted while the loss of node 1 could still end the topology group.
 func (p *placer) placeInitialShards() {
-	if len(p.Groups[0].Placement) > 0 || len(p.candidates) < int(p.Settings.InitialNodeCount) || p.completePlacement(nil) == nil {
+	if len(p.Groups[0].Placement) > 0 || !p.isTopologyGroupComplete() || len(p.candidates) < int(p.Settings.InitialNodeCount) || p.completePlacement(nil) == nil {
 		return
 	}
 	for _, shard := range p.Shards() {

@@ -25,6 +25,9 @@ func (a *Agent) buildReport(isPoll bool) *meridianv1.NodeReport {
 	}
 	slices.Sort(peers)
 	report.Usage.HeartbeatPeerCount = uint32(len(slices.Compact(peers)) - 1)
+	if isPoll {
+		report.TopologyVersion = a.State().Version
+	}
 	if isPoll && a.options.MeasureUsage != nil {
 		a.options.MeasureUsage(report.Usage)
 	}
@@ -38,6 +41,7 @@ func (a *Agent) buildReplicaReport(group replica.GroupStatus, isPoll bool) *meri
 		Suspect: group.State == replica.StateSuspect || group.IsBelowFloor && group.Leader == 0,
 		Opening: group.State == replica.StateOpening || group.State == replica.StateEmpty,
 		Damaged: group.IsDamaged, Stalled: a.isStalled(group), CommitIndex: group.CommitIndex, ConfigurationIndex: group.ConfigurationIndex,
+		ChangingMembers: group.IsChangingMembers,
 	}
 	for _, awaited := range group.AwaitedProbes {
 		report.AwaitedNodes = append(report.AwaitedNodes, uint32(awaited.Node()))
@@ -45,7 +49,7 @@ func (a *Agent) buildReplicaReport(group replica.GroupStatus, isPoll bool) *meri
 	if report.Leader || isPoll {
 		for _, member := range group.Members {
 			report.Members = append(report.Members, &meridianv1.MemberReport{
-				ReplicaId: uint64(member.Replica), Learner: member.IsLearner,
+				ReplicaId: uint64(member.Replica), Learner: member.IsLearner, Joining: member.IsJoining, Leaving: member.IsLeaving,
 				Active: member.IsActive, CaughtUp: member.IsCaughtUp, MatchIndex: member.MatchIndex,
 			})
 		}

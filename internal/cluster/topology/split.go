@@ -157,14 +157,14 @@ func (r *reconciler) continueSplit(group replica.GroupStatus, record *meridianv1
 }
 
 // encodeChildVoters lists the voters among the sorted members, with the one on firstNode first so that it
-// campaigns first. It reports false while a node has two voters, one of which is being replaced.
+// campaigns first. It reports false while a voter is being replaced: the child would keep both in one voter set.
 func encodeChildVoters(members []replica.MemberStatus, firstNode platform.NodeID) (encoded []byte, isValid bool) {
 	var previousNode platform.NodeID
 	for _, member := range members {
 		switch node := member.Replica.Node(); {
 		case member.IsLearner:
 			continue
-		case node == previousNode:
+		case node == previousNode || member.IsJoining || member.IsLeaving:
 			return nil, false
 		case node == firstNode:
 			encoded = append(codec.AppendFixed64(nil, uint64(member.Replica)), encoded...)

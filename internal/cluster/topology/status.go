@@ -62,6 +62,8 @@ func buildStatus(state State, reports map[uint32]*meridianv1.NodeReport) *meridi
 		if node.State != meridianv1.NodeState_NODE_STATE_REMOVED {
 			status.Nodes = append(status.Nodes, b.buildNodeStatus(node))
 		}
+		// A later version may start a move.
+		status.Settled = status.Settled && reports[node.Id].GetTopologyVersion() <= state.Version
 	}
 	b.addWarnings()
 	return status
@@ -83,7 +85,6 @@ func (b *statusBuilder) buildNodeStatus(node *meridianv1.NodeRecord) *meridianv1
 
 func (b *statusBuilder) buildGroupStatus(record *meridianv1.GroupRecord) *meridianv1.GroupStatus {
 	leader := b.leaders[record.Id]
-	b.status.Settled = b.status.Settled && isInPlace(record, leader) && record.Child == nil
 	view := cmp.Or(leader, b.findLatestView(record))
 	status := &meridianv1.GroupStatus{
 		Id: record.Id, FirstSlot: record.FirstSlot, LastSlot: record.LastSlot, Placement: record.Placement,
@@ -97,17 +98,44 @@ func (b *statusBuilder) buildGroupStatus(record *meridianv1.GroupRecord) *meridi
 			status.Replicas = append(status.Replicas, &meridianv1.ReplicaStatus{Node: node, Voter: true, Health: meridianv1.ReplicaHealth_REPLICA_HEALTH_UNREACHABLE})
 		}
 	}
-	var voterCount, healthyCount int32
-	for _, replica := range status.Replicas {
-		if replica.Voter {
-			voterCount++
-			if replica.Health == meridianv1.ReplicaHealth_REPLICA_HEALTH_OK {
-				healthyCount++
-			}
+	status.FailuresTolerated = min(
+		b.countToleratedFailures(status.Replicas, view, (*meridianv1.MemberReport).GetJoining),
+		b.countToleratedFailures(status.Replicas, view, (*meridianv1.MemberReport).GetLeaving))
+	b.status.Settled = b.status.Settled && isInPlace(record, leader) && !status.Stalled && record.Child == nil &&
+		!slices.ContainsFunc(status.Replicas, func(replica *meridianv1.ReplicaStatus) bool { return !b.isReplicaSettled(record.Id, replica) })
+	return status
+}
+
+// isReplicaSettled reports whether replica is healthy by its own node's report, and is not about to be moved or rebuilt.
+func (b *statusBuilder) isReplicaSettled(group uint32, replica *meridianv1.ReplicaStatus) bool {
+	return replica.Health == meridianv1.ReplicaHealth_REPLICA_HEALTH_OK && !findReplicaReport(b.reports[replica.Node], group).GetDamaged() &&
+		b.state.FindNode(replica.Node).GetState() == meridianv1.NodeState_NODE_STATE_ACTIVE
+}
+
+// countToleratedFailures returns how many racks can fail before one voter set loses its majority, or the negative of the
+// number of voters that it lacks. The set is that of view without the members that isExcluded accepts.
+func (b *statusBuilder) countToleratedFailures(replicas []*meridianv1.ReplicaStatus, view *meridianv1.ReplicaReport, isExcluded func(*meridianv1.MemberReport) bool) int32 {
+	var voterCount, healthyCount, rackCount int32
+	healthyCounts := map[string]int32{}
+	for index, replica := range replicas {
+		if !replica.Voter || view != nil && isExcluded(view.Members[index]) {
+			continue
+		}
+		if voterCount++; replica.Health == meridianv1.ReplicaHealth_REPLICA_HEALTH_OK {
+			healthyCount++
+			healthyCounts[b.state.FindNode(replica.Node).GetLocation().GetRack()]++
 		}
 	}
-	status.FailuresTolerated = healthyCount - (voterCount/2 + 1)
-	return status
+	surplusCount := healthyCount - (voterCount/2 + 1)
+	if surplusCount < 0 {
+		return surplusCount
+	}
+	for _, count := range slices.Backward(slices.Sorted(maps.Values(healthyCounts))) {
+		if surplusCount -= count; surplusCount >= 0 {
+			rackCount++
+		}
+	}
+	return rackCount
 }
 
 // findLatestView returns the report of the replica with the most recent configuration, or nil.
@@ -135,7 +163,8 @@ func (b *statusBuilder) buildReplicaStatus(view *meridianv1.ReplicaReport, membe
 		status.Health = meridianv1.ReplicaHealth_REPLICA_HEALTH_LOST
 	case own.Suspect:
 		status.Health = meridianv1.ReplicaHealth_REPLICA_HEALTH_SUSPECT
-	case own.Opening || member.Learner || isFollower && !member.CaughtUp:
+	case own.Opening || member.Learner || b.reports[node].Usage.GetDiskFull(),
+		isFollower && (!member.CaughtUp || own.Term != view.Term || own.ConfigurationIndex != view.ConfigurationIndex):
 		status.Health = meridianv1.ReplicaHealth_REPLICA_HEALTH_CATCHING_UP
 	}
 	return status
@@ -189,7 +218,7 @@ func (b *statusBuilder) addNodeWarnings(node *meridianv1.NodeStatus) {
 		b.addWarning("a second process with the identity of node %d was refused, at %s: the node's data directory was copied; "+
 			"keep that process stopped, and give a new node an empty directory", duplicate.Node, duplicate.PeerAddress)
 	}
-	awaited := map[uint32]bool{}
+	awaited, lost := map[uint32]bool{}, map[uint32]bool{}
 	for _, replica := range b.reports[node.Id].Replicas {
 		if replica.Damaged {
 			b.addWarning("shard %d has a damaged file on node %d: that replica is rebuilt once all others are caught up; check the disk", replica.Group, node.Id)
@@ -205,6 +234,8 @@ func (b *statusBuilder) addNodeWarnings(node *meridianv1.NodeStatus) {
 		for _, candidate := range candidates {
 			if b.reports[candidate] == nil {
 				awaited[candidate] = true
+			} else if b.hasLostReplica(candidate, replica.Group) {
+				lost[candidate] = true
 			}
 		}
 	}
@@ -213,4 +244,18 @@ func (b *statusBuilder) addNodeWarnings(node *meridianv1.NodeStatus) {
 			"if they are lost and this disk was not restored from an image, run `meridian node confirm-disk %d`",
 			node.Id, slices.Sorted(maps.Keys(awaited)), node.Id)
 	}
+	if len(lost) > 0 {
+		b.addWarning("node %d cannot rule out that its disk is an old image, and waits for replicas that nodes %v have lost: "+
+			"if this disk was not restored from an image, run `meridian node confirm-disk %d`",
+			node.Id, slices.Sorted(maps.Keys(lost)), node.Id)
+	}
+}
+
+// hasLostReplica reports whether node, which is live, no longer has its voter of group.
+func (b *statusBuilder) hasLostReplica(node, group uint32) bool {
+	ownID := findReplicaReport(b.reports[node], group).GetReplicaId()
+	record := b.state.FindGroup(group)
+	return record != nil && slices.ContainsFunc(b.findLatestView(record).GetMembers(), func(member *meridianv1.MemberReport) bool {
+		return getReplicaNode(member.ReplicaId) == node && !member.Learner && member.ReplicaId != ownID
+	})
 }

@@ -50,6 +50,7 @@ var faults = []fault{
 	{"interrupted-snapshot", (*faultInjector).interruptSnapshot},
 	{"interrupted-recovery", (*faultInjector).interruptRecovery},
 	{"interrupted-new-group", (*faultInjector).interruptNewGroup},
+	{"interrupted-move", (*faultInjector).interruptMove},
 }
 
 // membershipChange is enabled more often than the other faults, because it stands for several operations.

@@ -165,7 +165,7 @@ func (s *simulation) isHealthy() bool {
 	leaders := s.findLeaders()
 	for _, group := range s.observer.groupIDs {
 		leader, hasLeader := leaders[group]
-		if !hasLeader || len(leader.Members) != s.replicaCount {
+		if !hasLeader || leader.IsChangingMembers || len(leader.Members) != s.replicaCount {
 			return false
 		}
 		for _, member := range leader.Members {

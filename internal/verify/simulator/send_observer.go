@@ -29,11 +29,13 @@ type sendObserver struct {
 	node       *node
 	checker    *durability.Process
 	frame      []byte
+	// configurations holds what checkConfigurations last saw of each local replica.
+	configurations map[replica.GroupID]observedConfiguration
 }
 
 // observeSends wraps a network of the running process of n.
 func (s *simulation) observeSends(n *node, network platform.Network) platform.Network {
-	return &sendObserver{Network: network, process: n.Process(), simulation: s, node: n, checker: n.checker}
+	return &sendObserver{Network: network, process: n.Process(), simulation: s, node: n, checker: n.checker, configurations: map[replica.GroupID]observedConfiguration{}}
 }
 
 func (o *sendObserver) Send(destination platform.NodeID, service platform.Service, parts ...[]byte) bool {
@@ -47,6 +49,7 @@ func (o *sendObserver) Send(destination platform.NodeID, service platform.Servic
 		if err := replica.InspectFrame(o.frame, o.checkMessage); err != nil {
 			s.fail("node %d sends a malformed Raft frame: %v", o.node.ID(), err)
 		}
+		o.checkConfigurations()
 	case s.observer.skipsEntries:
 	case service == platform.ServiceDelta:
 		s.outputs.CheckDelta(o.frame)

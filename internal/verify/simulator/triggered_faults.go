@@ -26,6 +26,8 @@ const (
 	triggerCheckpoint      trigger = "checkpoint"
 	triggerSnapshotOffer   trigger = "snapshot offer"
 	triggerSnapshotDone    trigger = "snapshot done"
+	triggerJointStart      trigger = "start of a joint configuration"
+	triggerJointEnd        trigger = "end of a joint configuration"
 )
 
 // triggeredAction waits for a trigger. run returns false to wait for the next one.
@@ -188,6 +190,19 @@ func (f *faultInjector) interruptNewGroup(*node) {
 	f.runAfterTrigger(triggerNewGroup, func(n *node) bool {
 		f.injectAtTrigger(triggerNewGroup, n)
 		f.injectAtTriggers(triggerMachineOpened, triggerVoteRequest, triggerElection, triggerLeadershipStart, triggerCheckpoint)
+		return true
+	})
+	f.system.changeMembership()
+}
+
+// interruptMove starts a membership change. If that moves a replica, it injects faults as the replicas enter and leave
+// the joint configuration, and while one of them is suspect in it.
+func (f *faultInjector) interruptMove(*node) {
+	f.injectAtTriggers(triggerJointStart, triggerJointEnd)
+	f.runAfterTrigger(triggerJointStart, func(n *node) bool {
+		f.scheduleDuringFaults(0, func() {
+			drawElement(f.random, (*faultInjector).cutPower, applyToAllNodes((*faultInjector).cutPower), (*faultInjector).rollBackDuringOutage)(f, n)
+		})
 		return true
 	})
 	f.system.changeMembership()
