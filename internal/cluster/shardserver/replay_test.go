@@ -19,13 +19,13 @@ import (
 )
 
 const (
-	storedLogsPath         = "../../verify/simulator/testdata/logs-version2.gob.gz"
-	storedObservationsPath = "testdata/replay-version2.gob.gz"
+	storedLogsPattern         = "../../verify/simulator/testdata/logs-version%d.gob.gz"
+	storedObservationsPattern = "testdata/replay-version%d.gob.gz"
 	// entryCountBetweenReads is the interval at which a replay reads every account and book.
 	entryCountBetweenReads = 64
 )
 
-var shouldWriteReplay = flag.Bool("write-replay", false, "replace "+storedObservationsPath+" with what this build computes")
+var shouldWriteReplay = flag.Bool("write-replay", false, "store what this build computes for the logs of its entry version")
 
 // observation is one result of a replay. Message is an encoded protobuf message, or empty.
 type observation struct {
@@ -63,6 +63,8 @@ func replayRun(t *testing.T, run storeddata.Run, restartInterval int, observe fu
 func (r *replayer) openReplica(log storeddata.Log) *testGroup {
 	group := &testGroup{queue: r.runtime.NewQueue("apply")}
 	options := Options{Runtime: r.runtime, FS: r.fs, Deterministic: true, MemoryLimitBytes: func() int64 { return 1 << 24 }}
+	// These are the simulator's limits, which only entries from command.EntryVersion3 on obey.
+	options.Limits = shard.Limits{MaxLoggedViewBytes: 64, MaxMessageBytes: 160}
 	options.OnApplied = func(command.ShardID, uint64, uint64) {}
 	options.OnSplit = func(child Child, done func()) {
 		if _, err := r.fs.Stat(getDirectory(child.Child)); err != nil {
@@ -114,9 +116,6 @@ func (r *replayer) replayLog(log storeddata.Log) {
 			group = r.openReplica(log)
 		}
 		s, name := group.server, fmt.Sprintf("shard %d after entry %d", log.Shard, entry.Index)
-		if entry.Data[0] != 2 {
-			r.t.Fatalf("%s: the entry has version %d, expected 2", name, entry.Data[0])
-		}
 		group.index = entry.Index
 		s.Apply(entry.Index, entry.Data)
 		r.waitUntil(func() bool { return s.appliedIndex == entry.Index && !s.isSplitting })
@@ -154,13 +153,29 @@ func makeObservation(t *testing.T, description string, message proto.Message) ob
 	return observation{description, encoded}
 }
 
-// The first release wrote the logs and computed the expected values. A change that makes this test fail makes
+// Each release wrote its logs and computed the expected values. A change that makes this test fail makes
 // an upgraded replica diverge from what its cluster acknowledged: apply it only to entries of a later version.
-func TestEntriesOfVersion2ReplayExactly(t *testing.T) {
+func TestEntriesOfEachReleaseReplayExactly(t *testing.T) {
+	for _, version := range storeddata.ReleasedVersions {
+		t.Run(fmt.Sprint("version ", version), func(t *testing.T) { checkStoredLogs(t, version) })
+	}
+}
+
+func checkStoredLogs(t *testing.T, version byte) {
 	var runs []storeddata.Run
-	requireNoError(t, storeddata.Load(storedLogsPath, &runs))
+	requireNoError(t, storeddata.Load(fmt.Sprintf(storedLogsPattern, version), &runs))
+	for _, run := range runs {
+		for _, log := range run.Logs {
+			for _, entry := range log.Entries {
+				if entry.Data[0] != version {
+					t.Fatalf("entry %d of shard %d has version %d, expected %d", entry.Index, log.Shard, entry.Data[0], version)
+				}
+			}
+		}
+	}
+	storedObservationsPath := fmt.Sprintf(storedObservationsPattern, version)
 	observations := make([][]observation, len(runs))
-	if *shouldWriteReplay {
+	if *shouldWriteReplay && version == shard.EntryVersion {
 		for index, run := range runs {
 			replayRun(t, run, 0, func(description string, message proto.Message) {
 				observations[index] = append(observations[index], makeObservation(t, description, message))
@@ -173,13 +188,13 @@ func TestEntriesOfVersion2ReplayExactly(t *testing.T) {
 		for _, restartInterval := range []int{0, 97} {
 			t.Run(fmt.Sprintf("run %d, restart interval %d", index, restartInterval), func(t *testing.T) {
 				t.Parallel()
-				checkReplay(t, run, restartInterval, observations[index])
+				checkReplay(t, run, version, restartInterval, observations[index])
 			})
 		}
 	}
 }
 
-func checkReplay(t *testing.T, run storeddata.Run, restartInterval int, remaining []observation) {
+func checkReplay(t *testing.T, run storeddata.Run, version byte, restartInterval int, remaining []observation) {
 	replayRun(t, run, restartInterval, func(description string, message proto.Message) {
 		if len(remaining) == 0 {
 			t.Fatalf("%s %v, expected nothing more", description, message)
@@ -192,7 +207,7 @@ func checkReplay(t *testing.T, run storeddata.Run, restartInterval int, remainin
 		if message != nil && actual.Description == expected.Description {
 			expectedMessage = message.ProtoReflect().Type().New().Interface()
 			requireNoError(t, proto.Unmarshal(expected.Message, expectedMessage))
-			if read, isRead := message.(*meridianv1.ReadResult); isRead && storeddata.MatchesFirstRelease(read, expectedMessage.(*meridianv1.ReadResult)) {
+			if read, isRead := message.(*meridianv1.ReadResult); isRead && version == command.EntryVersion2 && storeddata.MatchesFirstRelease(read, expectedMessage.(*meridianv1.ReadResult)) {
 				return
 			}
 		}

@@ -1,6 +1,7 @@
 package backup_test
 
 import (
+	"errors"
 	"flag"
 	"os"
 	"testing"
@@ -11,12 +12,18 @@ import (
 	"github.com/dovetailforge/meridian/internal/verify/storeddata"
 )
 
-const (
-	storedBackupDirectory = "testdata/version1"
-	storedExchangesPath   = "testdata/exchanges-version1.gob.gz"
-)
+// storedBackupDirectory holds the backup of the first release.
+const storedBackupDirectory = "testdata/version1"
 
-var shouldWriteBackup = flag.Bool("write-backup", false, "replace "+storedBackupDirectory+" with a backup by this build")
+// storedRelease names what one release wrote. continuousDirectory is empty if it had no continuous backup.
+type storedRelease struct{ backupDirectory, continuousDirectory, exchangesPath string }
+
+var storedReleases = []storedRelease{
+	{storedBackupDirectory, "", "testdata/exchanges-version1.gob.gz"},
+	{"testdata/a3c38c8", "testdata/continuous-a3c38c8", "testdata/exchanges-a3c38c8.gob.gz"},
+}
+
+var shouldWriteBackup = flag.Bool("write-backup", false, "replace the last of storedReleases with backups by this build")
 
 func (c *testCluster) executeRequest(request *meridianv1.Request) *meridianv1.Response {
 	response, err := c.ledger.Call(c.ctx, request)
@@ -26,28 +33,48 @@ func (c *testCluster) executeRequest(request *meridianv1.Request) *meridianv1.Re
 	return response
 }
 
-func writeStoredBackup(t *testing.T) {
+// writeStoredBackups leaves half of the scenario's accounts in the base of the continuous backup, and half in its increments.
+func writeStoredBackups(t *testing.T, release storedRelease) {
+	requireNoError(t, errors.Join(os.RemoveAll(release.backupDirectory), os.RemoveAll(release.continuousDirectory)))
 	c := startCluster(t, localcluster.Options{ShardCount: 2})
-	scenario := storeddata.Scenario{Execute: c.executeRequest, Sleep: time.Sleep, Base: 2000}
+	exchanges := c.recordScenario(2000)
+	follower := c.startFollower(release.continuousDirectory)
+	c.waitUntilRestorable(release.continuousDirectory)
+	exchanges = append(exchanges, c.recordScenario(3000)...)
+	c.waitUntilRestorable(release.continuousDirectory)
+	follower.stop()
+	requireNoError(t, storeddata.Save(release.exchangesPath, exchanges))
+	c.run("backup", release.backupDirectory)
+}
+
+func (c *testCluster) recordScenario(base uint64) []storeddata.Exchange {
+	scenario := storeddata.Scenario{Execute: c.executeRequest, Sleep: time.Sleep, Base: base}
 	scenario.RunServiceActions()
 	// The reads after the actions show that a repeated action changes nothing.
 	requests := append(append(scenario.ListReads(), scenario.Actions...), scenario.ListReads()...)
 	exchanges, err := storeddata.RecordExchanges(c.executeRequest, requests)
-	requireNoError(t, err)
-	requireNoError(t, storeddata.Save(storedExchangesPath, exchanges))
-	requireNoError(t, os.RemoveAll(storedBackupDirectory))
-	c.run("backup", storedBackupDirectory)
+	requireNoError(c.t, err)
+	return exchanges
 }
 
 // The stored backup has the formats of the manifest, the shard state, the rows and the history. A change that
 // makes this test fail also makes users' backups and data directories unreadable.
-func TestBackupOfFormatVersion1IsRestored(t *testing.T) {
+func TestBackupsOfEachReleaseAreRestored(t *testing.T) {
 	if *shouldWriteBackup {
-		writeStoredBackup(t)
+		writeStoredBackups(t, storedReleases[len(storedReleases)-1])
 	}
-	var exchanges []storeddata.Exchange
-	requireNoError(t, storeddata.Load(storedExchangesPath, &exchanges))
-	c := startCluster(t, localcluster.Options{RestoreArguments: []string{storedBackupDirectory, "--old-cluster-dead"}})
-	requireNoError(t, storeddata.CheckExchanges(c.executeRequest, exchanges))
-	c.run("audit")
+	for _, release := range storedReleases {
+		var exchanges []storeddata.Exchange
+		requireNoError(t, storeddata.Load(release.exchangesPath, &exchanges))
+		for _, directory := range []string{release.backupDirectory, release.continuousDirectory} {
+			if directory == "" {
+				continue
+			}
+			t.Run(directory, func(t *testing.T) {
+				c := startCluster(t, localcluster.Options{RestoreArguments: []string{directory, "--old-cluster-dead"}})
+				requireNoError(t, storeddata.CheckExchanges(c.executeRequest, exchanges))
+				c.run("audit")
+			})
+		}
+	}
 }

@@ -21,16 +21,16 @@ import (
 )
 
 const (
-	// storedDataPath holds the data directory of each node under its ID.
-	storedDataPath    = "testdata/data-version2.zip"
-	storedResultsPath = "testdata/results-version2.gob.gz"
-	storedNodeCount   = 3
-	storedShardCount  = 3
+	// storedDataPattern names a file with the data directory of each node under its ID.
+	storedDataPattern    = "testdata/data-version%d.zip"
+	storedResultsPattern = "testdata/results-version%d.gob.gz"
+	storedNodeCount      = 3
+	storedShardCount     = 3
 	// operatorTag marks a request that startRequest sends with an operator's credential.
 	operatorTag = 1
 )
 
-// storedResults is what the cluster of storedDataPath had answered.
+// storedResults is what the cluster of storedDataPattern had answered.
 type storedResults struct {
 	// Feed is an encoded FeedBatch. Payments is an encoded RequestBatch, whose last requests were in flight.
 	Feed, Payments []byte
@@ -151,16 +151,22 @@ func extractTree(archive fs.FS, name string, files vfs.FS) error {
 
 // The stored data has the formats of the log and its entries, the topology, the rows, the segments and the runs.
 // A change that makes this test fail also makes users' data directories unreadable, or replays their logs differently.
-func TestDataOfFirstReleaseIsOpened(t *testing.T) {
+func TestDataOfEachReleaseIsOpened(t *testing.T) {
 	if *shouldWriteData {
 		writeStoredData(t)
 		writeStoredLogs(t)
 	}
-	archive, err := zip.OpenReader(storedDataPath)
+	for _, version := range storeddata.ReleasedVersions {
+		t.Run(fmt.Sprint("version ", version), func(t *testing.T) { checkStoredData(t, version) })
+	}
+}
+
+func checkStoredData(t *testing.T, version byte) {
+	archive, err := zip.OpenReader(fmt.Sprintf(storedDataPattern, version))
 	requireNoError(t, err)
 	defer archive.Close()
 	var results storedResults
-	requireNoError(t, storeddata.Load(storedResultsPath, &results))
+	requireNoError(t, storeddata.Load(fmt.Sprintf(storedResultsPattern, version), &results))
 	var expected meridianv1.FeedBatch
 	requireNoError(t, expected.UnmarshalVT(results.Feed))
 

@@ -19,16 +19,17 @@ import (
 	"github.com/dovetailforge/meridian/client"
 	"github.com/dovetailforge/meridian/internal/cluster/replica"
 	"github.com/dovetailforge/meridian/internal/cluster/shardserver"
+	"github.com/dovetailforge/meridian/internal/ledger/shard"
 	"github.com/dovetailforge/meridian/internal/verify/storeddata"
 )
 
 const (
-	storedLogsPath = "testdata/logs-version2.gob.gz"
+	storedLogsPattern = "testdata/logs-version%d.gob.gz"
 	// The payments that are in flight go from the first of these accounts to all the others.
 	firstPaymentAccount, paymentAccountCount = 9000, 4
 )
 
-var shouldWriteData = flag.Bool("write-data", false, "replace the files in testdata with data written by this build")
+var shouldWriteData = flag.Bool("write-data", false, "write the files of this build's entry version to testdata")
 
 func (l *ledgerSystem) newScenario(t *testing.T, base uint64) *storeddata.Scenario {
 	return &storeddata.Scenario{Execute: l.newExecutor(t), Sleep: l.RunFor, Base: base}
@@ -98,13 +99,13 @@ func writeStoredData(t *testing.T) {
 		addTree(t, archive, fmt.Sprint(n.ID()), n.Disk().Files(), dataDirectory)
 	}
 	requireNoError(t, archive.Close())
-	requireNoError(t, os.WriteFile(storedDataPath, output.Bytes(), 0o644))
+	requireNoError(t, os.WriteFile(fmt.Sprintf(storedDataPattern, shard.EntryVersion), output.Bytes(), 0o644))
 	var err error
 	results.Feed, err = (&meridianv1.FeedBatch{Records: l.feed.records}).MarshalVT()
 	requireNoError(t, err)
 	results.Payments, err = (&meridianv1.RequestBatch{Requests: payments}).MarshalVT()
 	requireNoError(t, err)
-	requireNoError(t, storeddata.Save(storedResultsPath, results))
+	requireNoError(t, storeddata.Save(fmt.Sprintf(storedResultsPattern, shard.EntryVersion), results))
 }
 
 func addTree(t *testing.T, archive *zip.Writer, name string, files vfs.FS, sourcePath string) {
@@ -150,7 +151,7 @@ func writeStoredLogs(t *testing.T) {
 		l.system = l
 		runs = append(runs, l.recordRun(t, l.runPhases))
 	}
-	requireNoError(t, storeddata.Save(storedLogsPath, runs))
+	requireNoError(t, storeddata.Save(fmt.Sprintf(storedLogsPattern, shard.EntryVersion), runs))
 }
 
 // recordRun calls run, which ends with a read of the feed, and returns the entries that the shards applied.

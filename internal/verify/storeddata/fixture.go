@@ -15,6 +15,9 @@ import (
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 )
 
+// ReleasedVersions has the version of the log entries of each release, which names the files of its data.
+var ReleasedVersions = []byte{2, 3}
+
 // Log holds the committed entries of one shard.
 type Log struct {
 	Shard uint32

@@ -129,6 +129,9 @@ func (s *Scenario) TradeAsOperator(execute Executor) {
 	s.Execute = execute
 	commodity := uint32(s.Base)
 	bid := s.placeOrder(s.Base, &meridianv1.PlaceOrder{Commodity: commodity, Side: meridianv1.Side_SIDE_BUY, Price: 800, Quantity: 2})
+	if bid.Error != nil { // Only the first release accepts the order.
+		return
+	}
 	s.sendAction(nil, client.NewAmendOrder(client.Party{Account: s.Base}, &meridianv1.AmendOrder{
 		Commodity: commodity, OrderId: bid.Action.Order.OrderId, Price: 700, Quantity: 2,
 	}))
