@@ -18,6 +18,8 @@ const (
 	originalRestoreID = 1
 	// MinRestoreID is the lowest Restore.ID.
 	MinRestoreID = 2
+	// minRestoredTransactionID is below the identifier floor of every restore, and above the IDs of other clusters.
+	minRestoredTransactionID = 1 << 58
 )
 
 // Restore is a point at which the history continued from a backup, and so diverged from that of the old cluster.
@@ -89,15 +91,23 @@ func (l Lineage) getRecordRestoreID(timestamp int64) uint32 {
 	return 0
 }
 
-// exportFeedPosition returns position with the identity of this cluster. A position that follows all transactions of its
+// findOwnerID returns the ID of the earliest cluster of the lineage whose history up to timestamp is that of this one.
+func (l Lineage) findOwnerID(timestamp int64) uint32 {
+	for len(l) > 0 && timestamp <= l[len(l)-1].CutTimestamp {
+		l = l[:len(l)-1]
+	}
+	return l.getCurrentID()
+}
+
+// exportFeedPosition returns position with the identity of its history. A position that follows all transactions of its
 // timestamp also has it in its transaction ID, which protects a program that stores only that and the timestamp.
 func (l Lineage) exportFeedPosition(position history.Position) *meridianv1.Position {
-	exported := exportPosition(&position)
+	exported, ownerID := exportPosition(&position), l.findOwnerID(position.Timestamp)
 	if isEndOfTimestamp(position.TransactionID) {
-		exported.TransactionId = math.MaxUint64 - uint64(l.getCurrentID())
+		exported.TransactionId = math.MaxUint64 - uint64(ownerID)
 	}
-	if len(l) > 0 {
-		exported.RestoreId = l.getCurrentID()
+	if ownerID != originalRestoreID {
+		exported.RestoreId = ownerID
 	}
 	return exported
 }
@@ -118,15 +128,19 @@ func (s *Service) validatePosition(ctx context.Context, lineage Lineage, positio
 	if passedCount < 0 {
 		passedCount = len(laterRestores)
 	}
+	isOfLineage := ownIndex >= 0 || restoreID == originalRestoreID
 	if passedCount == 0 {
-		return nil
+		if isOfLineage {
+			return nil
+		}
+		return s.refuseOtherRestore(ctx, lineage, position, restoreID)
 	}
 	restore, isValid := laterRestores[passedCount-1], false
 	switch {
-	case ownIndex >= 0 || restoreID == originalRestoreID:
+	case isOfLineage:
 		// The position is from an ancestor of this cluster, after the cut that ended its share of the history.
 		restore = laterRestores[0]
-	case restoreID != 0 && passedCount == len(laterRestores):
+	case restoreID != 0:
 		// The position is from another restore, after the last cut that it can have in common with this one.
 	case transactionID == 0 || isEndOfTimestamp(transactionID):
 		isValid = timestamp >= restore.StartTimestamp
@@ -139,6 +153,22 @@ func (s *Service) validatePosition(ctx context.Context, lineage Lineage, positio
 	return newError(meridianv1.Code_CODE_INVALID_ARGUMENT, "the feed position with timestamp %d and transaction_id %d is beyond the cut of the backup from "+
 		"which this cluster was restored: discard the transactions with timestamps above %d (%s), and resume from the last one that remains",
 		timestamp, transactionID, restore.CutTimestamp, time.Unix(0, restore.CutTimestamp).UTC().Format(time.RFC3339Nano))
+}
+
+// refuseOtherRestore validates a position that is beyond no cut of lineage, and whose restoreID is 0 or unknown.
+// Another restore may have an earlier cut, and transactions of its own before that of this cluster.
+func (s *Service) refuseOtherRestore(ctx context.Context, lineage Lineage, position *meridianv1.Position, restoreID uint32) error {
+	if transactionID := position.GetTransactionId(); restoreID == 0 {
+		if transactionID == 0 || isEndOfTimestamp(transactionID) || len(lineage) == 0 && transactionID < minRestoredTransactionID {
+			return nil
+		}
+		if isFound, err := s.hasTransaction(ctx, importPosition(position)); isFound || err != nil {
+			return err
+		}
+	}
+	return newError(meridianv1.Code_CODE_INVALID_ARGUMENT, "the feed position with timestamp %d and transaction_id %d is of another restored cluster, "+
+		"beyond the cut of its backup: discard the transactions after that cut, and resume from the last one that remains",
+		position.GetTimestamp(), position.GetTransactionId())
 }
 
 // hasTransaction reports whether any shard has a part at position.

@@ -63,12 +63,16 @@ func (g *group) open() {
 	a, d, directory := &applier{group: g, queue: g.applyQueue}, g.descriptor, g.getDirectory()
 	g.applier = a
 	h.openMachineCount++
+	hasEntries := g.log.getLastIndex() > g.initial.index
 	a.postToMachine(func() {
 		var machine Machine
 		var checkpoint Checkpoint
 		err := h.directories.prepareMachine(directory, d.origin)
 		if err == nil {
 			machine, checkpoint, err = h.options.OpenMachine(g.id, h.directories.getPath(directory), d.genesis, a)
+		}
+		if hasEntries && errors.Is(err, ErrInitialStateUnavailable) {
+			err = fmt.Errorf("the machine's files are missing: %w: %w", platform.ErrCorrupt, err)
 		}
 		if err != nil {
 			a.fail(fmt.Errorf("open machine: %w", err))

@@ -1,7 +1,11 @@
 // Package replica runs a node's Raft groups over one write-ahead log.
 package replica
 
-import "github.com/dovetailforge/meridian/internal/base/platform"
+import (
+	"errors"
+
+	"github.com/dovetailforge/meridian/internal/base/platform"
+)
 
 // GroupID identifies a Raft group: a shard's ID, or TopologyGroupID.
 type GroupID uint32
@@ -69,3 +73,7 @@ type Group interface {
 // on the apply queue. If directory is empty, it creates the initial state from genesis, the bytes that
 // the group was bootstrapped with. An error that wraps platform.ErrCorrupt makes the host rebuild the replica.
 type OpenMachine func(id GroupID, directory string, genesis []byte, group Group) (Machine, Checkpoint, error)
+
+// ErrInitialStateUnavailable is an error of an OpenMachine function whose initial state depends on more than genesis.
+// A replica that has logged entries has had that state, so the host rebuilds it. Otherwise the node stops.
+var ErrInitialStateUnavailable = errors.New("the initial state cannot be read")

@@ -116,10 +116,10 @@ func (s *Server) executeEntry(index uint64, data []byte) {
 		defer s.scheduleBulkWork(s.options.Runtime.MonotonicTime())
 	}
 	waiters := s.waiters.addAll(calls)
-	s.shard.BeginEntry(version, int64(reader.Fixed64()))
-	if s.lifecycle.isRestored {
-		s.deltaSender.needsExecution = true
-		s.startRestoredShard(version)
+	if wallTime := int64(reader.Fixed64()); s.lifecycle.isRestored {
+		s.beginRestoredEntry(version, wallTime)
+	} else {
+		s.shard.BeginEntry(version, wallTime)
 	}
 	for s.announceInputs(reader); reader.Len() > 0; {
 		kind := inputType(reader.Byte())

@@ -11,6 +11,7 @@ import (
 	"github.com/dovetailforge/meridian/internal/base/codec"
 	"github.com/dovetailforge/meridian/internal/base/platform"
 	"github.com/dovetailforge/meridian/internal/cluster/query"
+	"github.com/dovetailforge/meridian/internal/cluster/replica"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 	"github.com/dovetailforge/meridian/internal/ledger/shard"
 	"github.com/dovetailforge/meridian/internal/storage/store"
@@ -40,8 +41,8 @@ type lifecycle struct {
 // RestoreOrigin is what all shards of one restore have in common.
 type RestoreOrigin struct {
 	ID uint32
-	// IdleTimestamp is the time of the backup's cut. It stands for the clock of an idle shard in a backup
-	// from before lineageManifestVersion, which did not advance the clocks.
+	// IdleTimestamp is the time of the backup's cut. In a first entry of command.EntryVersion3, it stands for the
+	// clock of an idle shard in a backup from before lineageManifestVersion, which did not advance the clocks.
 	IdleTimestamp int64
 }
 
@@ -68,8 +69,14 @@ func (s *Server) Seal(checkOnly bool, done func(*meridianv1.SealShardResponse)) 
 			s.proposer.addControlInput(inputSeal, 0)
 		}
 		slots := s.shard.Slots()
-		done(&meridianv1.SealShardResponse{Sealed: s.lifecycle.isSealed, FirstSlot: uint32(slots.First), LastSlot: uint32(slots.Last)})
+		done(&meridianv1.SealShardResponse{Sealed: s.isSealComplete(), FirstSlot: uint32(slots.First), LastSlot: uint32(slots.Last)})
 	})
+}
+
+// isSealComplete reports whether the shard is sealed and has decided every action that it logged before. A restore
+// revokes all sessions, and so aborts an undecided action that this cluster may go on to acknowledge.
+func (s *Server) isSealComplete() bool {
+	return s.lifecycle.isSealed && !s.shard.MayHaveUndecidedActions()
 }
 
 // applySealedCommand applies only a command that changes no account. The refusal has a code of an unknown
@@ -84,10 +91,15 @@ func (s *Server) applySealedCommand(encoded []byte, waiter shard.Waiter) {
 	}
 }
 
-// startRestoredShard starts the first entry of a restored shard.
-func (s *Server) startRestoredShard(entryVersion byte) {
-	if entryVersion >= command.EntryVersion3 {
-		s.recordRestore()
+// beginRestoredEntry is shard.Shard.BeginEntry for the first entry of a restored shard.
+func (s *Server) beginRestoredEntry(entryVersion byte, wallTime int64) {
+	s.deltaSender.needsExecution = true
+	if entryVersion >= command.EntryVersion4 {
+		// BeginEntry expires orders, which assigns transaction IDs and advances the clock.
+		s.recordRestore(wallTime, 0)
+	}
+	if s.shard.BeginEntry(entryVersion, wallTime); entryVersion == command.EntryVersion3 {
+		s.recordRestore(wallTime, s.lifecycle.origin.IdleTimestamp)
 	}
 	s.lifecycle.isRestored, s.lifecycle.origin = false, RestoreOrigin{}
 	s.shard.RevokeAllSessions()
@@ -96,17 +108,17 @@ func (s *Server) startRestoredShard(entryVersion byte) {
 }
 
 // recordRestore adds the restore to the lineage, and moves the clock and the counters beyond those of the old cluster.
-func (s *Server) recordRestore() {
+func (s *Server) recordRestore(wallTime, idleTimestamp int64) {
 	state := &s.lifecycle
 	restore := query.Restore{ID: max(state.origin.ID, query.MinRestoreID), CutTimestamp: s.shard.GetClosedTimestamp(), LastTimestamp: s.shard.Clock()}
 	if s.shard.PendingCount() == 0 {
-		restore.CutTimestamp = max(restore.CutTimestamp, state.origin.IdleTimestamp)
+		restore.CutTimestamp = max(restore.CutTimestamp, idleTimestamp)
 	}
-	s.shard.AdvanceClock(restore.CutTimestamp)
+	s.shard.AdvanceClock(max(restore.CutTimestamp, wallTime))
 	restore.StartTimestamp = s.shard.Clock()
 	// Running queries hold the previous slice.
 	state.lineage = append(slices.Clip(state.lineage), restore)
-	state.identifierFloor = shard.ComputeIdentifierFloor(state.identifierFloor, s.shard.GetWallTime())
+	state.identifierFloor = shard.ComputeIdentifierFloor(state.identifierFloor, wallTime)
 	s.shard.SetIdentifierFloor(state.identifierFloor)
 }
 
@@ -126,7 +138,7 @@ func Restore(fs vfs.FS, directory string, origin RestoreOrigin, copyFiles func(o
 		if _, historyError := fs.Stat(historyDirectory); historyError == nil {
 			return fmt.Errorf("the restored rows in %s are missing: %w: %w", storeDirectory, platform.ErrCorrupt, err)
 		}
-		return err
+		return fmt.Errorf("%w: %w", replica.ErrInitialStateUnavailable, err)
 	}
 	// The history of a shard without records has no file, and so no directory in the backup.
 	if err := errors.Join(fs.MkdirAll(fs.PathJoin(staging, historyDirectoryName), 0o700), fs.RemoveAll(storeDirectory), fs.RemoveAll(historyDirectory)); err != nil {

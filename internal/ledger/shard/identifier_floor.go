@@ -31,6 +31,3 @@ func (s *Shard) SetIdentifierFloor(floor uint64) {
 	s.identifierFloor, s.transactionCount = floor, max(s.transactionCount, floor)
 	s.economy.SetIdentifierFloor(floor)
 }
-
-// GetWallTime returns the leader's clock reading in the current log entry.
-func (s *Shard) GetWallTime() int64 { return s.clock.WallTime() }

@@ -9,14 +9,18 @@ import (
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 )
 
-// selectRestoredCredentials returns a copy of each of old that is valid at now and is not like one of initial, under the
-// name of its file. Join tokens are left out: they are for nodes, and a new cluster has its own.
+// selectRestoredCredentials returns a copy of each of old that is valid at now, under the name of its file. Each of
+// initial replaces one that is like it. Join tokens are left out: they are for nodes, and a new cluster has its own.
 func selectRestoredCredentials(old, initial []*meridianv1.Credential, now time.Time) map[string]*meridianv1.Credential {
 	selected, usedNames := map[string]*meridianv1.Credential{}, map[string]bool{}
+	initial = slices.Clone(initial)
 	for _, credential := range old {
 		isExpired := credential.ExpireTime != 0 && credential.ExpireTime <= now.UnixNano()
-		isInitial := slices.ContainsFunc(initial, func(other *meridianv1.Credential) bool { return copyScope(other).EqualVT(copyScope(credential)) })
-		if credential.Revoked || isExpired || isInitial || credential.Role == meridianv1.Role_ROLE_JOIN {
+		if credential.Revoked || isExpired || credential.Role == meridianv1.Role_ROLE_JOIN {
+			continue
+		}
+		if index := slices.IndexFunc(initial, func(other *meridianv1.Credential) bool { return copyScope(other).EqualVT(copyScope(credential)) }); index >= 0 {
+			initial, usedNames[strings.ToLower(credential.Name)] = slices.Delete(initial, index, index+1), true
 			continue
 		}
 		// A file system may ignore the letter case. No name has a plus sign.
