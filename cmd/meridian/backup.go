@@ -96,6 +96,14 @@ func describeBackup(manifest *meridianv1.BackupManifest) string {
 func printCut(command *cobra.Command, manifest *meridianv1.BackupManifest) {
 	fmt.Fprintf(command.OutOrStdout(), "The backup has every action acknowledged before %s, and none sent after %s.\n",
 		backup.FormatTime(manifest.CompleteTime), backup.FormatTime(manifest.EndTime))
+	if len(manifest.UnavailableShards) == 0 {
+		return
+	}
+	fmt.Fprintf(command.OutOrStdout(), "Shards %v were unavailable when the backup ended. Each shard ends before its first entry that depends on a missing one:\n",
+		manifest.UnavailableShards)
+	for _, shard := range manifest.Shards {
+		fmt.Fprintf(command.OutOrStdout(), "  shard %d lacks the actions after %s\n", shard.Cut.Shard, backup.FormatTime(shard.Cut.Time))
+	}
 }
 
 func newSealCommand() *cobra.Command {

@@ -127,6 +127,9 @@ func (f *restoreFlags) replayBackup(command *cobra.Command, location string) (*b
 		return nil, err
 	}
 	source, err := point.Replay(ctx, options)
+	for _, warning := range point.Warnings {
+		fmt.Fprintln(command.ErrOrStderr(), "warning:", warning)
+	}
 	if errors.Is(err, history.ErrArchiveUnavailable) && options.Archive == nil {
 		return nil, fmt.Errorf("the replay needs archived history: give the nodes' --archive: %w", err)
 	} else if err != nil {

@@ -31,8 +31,11 @@ const (
 	BackupStep_BACKUP_STEP_CUT BackupStep = 2
 	// Resumes the messages, and waits until the checkpoint's files are ready.
 	BackupStep_BACKUP_STEP_RESUME BackupStep = 3
-	// The replies have the files, and the stream ends after the last.
+	// The replies have the files. The node then verifies their checksums, during which it sends empty replies, and
+	// ends the stream, with DATA_LOSS if a file is damaged.
 	BackupStep_BACKUP_STEP_TRANSFER BackupStep = 4
+	// May be sent at any time, and has no reply.
+	BackupStep_BACKUP_STEP_KEEPALIVE BackupStep = 5
 )
 
 // Enum value maps for BackupStep.
@@ -43,6 +46,7 @@ var (
 		2: "BACKUP_STEP_CUT",
 		3: "BACKUP_STEP_RESUME",
 		4: "BACKUP_STEP_TRANSFER",
+		5: "BACKUP_STEP_KEEPALIVE",
 	}
 	BackupStep_value = map[string]int32{
 		"BACKUP_STEP_UNSPECIFIED": 0,
@@ -50,6 +54,7 @@ var (
 		"BACKUP_STEP_CUT":         2,
 		"BACKUP_STEP_RESUME":      3,
 		"BACKUP_STEP_TRANSFER":    4,
+		"BACKUP_STEP_KEEPALIVE":   5,
 	}
 )
 
@@ -201,8 +206,9 @@ type ShardCut struct {
 	LastSlot       uint32                 `protobuf:"varint,3,opt,name=last_slot,json=lastSlot,proto3" json:"last_slot,omitempty"`
 	SlotMapVersion uint64                 `protobuf:"varint,4,opt,name=slot_map_version,json=slotMapVersion,proto3" json:"slot_map_version,omitempty"`
 	Clock          int64                  `protobuf:"varint,5,opt,name=clock,proto3" json:"clock,omitempty"`
-	Sealed         bool                   `protobuf:"varint,6,opt,name=sealed,proto3" json:"sealed,omitempty"`
-	Channels       []*ChannelCounts       `protobuf:"bytes,7,rep,name=channels,proto3" json:"channels,omitempty"`
+	// As in SealShardResponse. In format version 1, actions may still be undecided.
+	Sealed   bool             `protobuf:"varint,6,opt,name=sealed,proto3" json:"sealed,omitempty"`
+	Channels []*ChannelCounts `protobuf:"bytes,7,rep,name=channels,proto3" json:"channels,omitempty"`
 	// The last log entry in the state.
 	Index uint64 `protobuf:"varint,8,opt,name=index,proto3" json:"index,omitempty"`
 	// Unix nanoseconds of the cluster's time. The state has every action that the shard acknowledged before it.
@@ -427,10 +433,11 @@ func (x *SealShardRequest) GetCheckOnly() bool {
 }
 
 type SealShardResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Sealed        bool                   `protobuf:"varint,1,opt,name=sealed,proto3" json:"sealed,omitempty"`
-	FirstSlot     uint32                 `protobuf:"varint,2,opt,name=first_slot,json=firstSlot,proto3" json:"first_slot,omitempty"`
-	LastSlot      uint32                 `protobuf:"varint,3,opt,name=last_slot,json=lastSlot,proto3" json:"last_slot,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The shard refuses all actions, and has decided every earlier one.
+	Sealed        bool   `protobuf:"varint,1,opt,name=sealed,proto3" json:"sealed,omitempty"`
+	FirstSlot     uint32 `protobuf:"varint,2,opt,name=first_slot,json=firstSlot,proto3" json:"first_slot,omitempty"`
+	LastSlot      uint32 `protobuf:"varint,3,opt,name=last_slot,json=lastSlot,proto3" json:"last_slot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -534,8 +541,11 @@ type ReadLogRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	// 0 stands for the entry of the split that created the shard.
-	AfterIndex    uint64 `protobuf:"varint,2,opt,name=after_index,json=afterIndex,proto3" json:"after_index,omitempty"`
-	LastIndex     uint64 `protobuf:"varint,3,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	AfterIndex uint64 `protobuf:"varint,2,opt,name=after_index,json=afterIndex,proto3" json:"after_index,omitempty"`
+	// 2^64 - 1 stands for the last entry that the replica knows to be committed.
+	LastIndex uint64 `protobuf:"varint,3,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	// If set, the call fails with FAILED_PRECONDITION unless the log has this entry.
+	ExpectedEntry *EntryDigest `protobuf:"bytes,4,opt,name=expected_entry,json=expectedEntry,proto3" json:"expected_entry,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -591,13 +601,23 @@ func (x *ReadLogRequest) GetLastIndex() uint64 {
 	return 0
 }
 
+func (x *ReadLogRequest) GetExpectedEntry() *EntryDigest {
+	if x != nil {
+		return x.ExpectedEntry
+	}
+	return nil
+}
+
 // ShardLog has the entries of a shard after after_index, up to last_index, except those of Raft itself.
 type ShardLog struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	AfterIndex    uint64                 `protobuf:"varint,2,opt,name=after_index,json=afterIndex,proto3" json:"after_index,omitempty"`
-	LastIndex     uint64                 `protobuf:"varint,3,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
-	Entries       []*LogEntry            `protobuf:"bytes,4,rep,name=entries,proto3" json:"entries,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Shard      uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	AfterIndex uint64                 `protobuf:"varint,2,opt,name=after_index,json=afterIndex,proto3" json:"after_index,omitempty"`
+	LastIndex  uint64                 `protobuf:"varint,3,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	Entries    []*LogEntry            `protobuf:"bytes,4,rep,name=entries,proto3" json:"entries,omitempty"`
+	// In an increment, the last entry that its chain has of the shard. The next increment verifies that the cluster's
+	// log has the same one. Unset in format version 1, and until a new shard has an entry.
+	LastEntry     *EntryDigest `protobuf:"bytes,5,opt,name=last_entry,json=lastEntry,proto3" json:"last_entry,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -660,6 +680,65 @@ func (x *ShardLog) GetEntries() []*LogEntry {
 	return nil
 }
 
+func (x *ShardLog) GetLastEntry() *EntryDigest {
+	if x != nil {
+		return x.LastEntry
+	}
+	return nil
+}
+
+type EntryDigest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Sha256        []byte                 `protobuf:"bytes,2,opt,name=sha256,proto3" json:"sha256,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EntryDigest) Reset() {
+	*x = EntryDigest{}
+	mi := &file_meridian_v1_backup_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EntryDigest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EntryDigest) ProtoMessage() {}
+
+func (x *EntryDigest) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_backup_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EntryDigest.ProtoReflect.Descriptor instead.
+func (*EntryDigest) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_backup_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *EntryDigest) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *EntryDigest) GetSha256() []byte {
+	if x != nil {
+		return x.Sha256
+	}
+	return nil
+}
+
 type LogEntry struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
@@ -670,7 +749,7 @@ type LogEntry struct {
 
 func (x *LogEntry) Reset() {
 	*x = LogEntry{}
-	mi := &file_meridian_v1_backup_proto_msgTypes[9]
+	mi := &file_meridian_v1_backup_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -682,7 +761,7 @@ func (x *LogEntry) String() string {
 func (*LogEntry) ProtoMessage() {}
 
 func (x *LogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_backup_proto_msgTypes[9]
+	mi := &file_meridian_v1_backup_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -695,7 +774,7 @@ func (x *LogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
 func (*LogEntry) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_backup_proto_rawDescGZIP(), []int{9}
+	return file_meridian_v1_backup_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LogEntry) GetIndex() uint64 {
@@ -724,7 +803,7 @@ type RetainLogsRequest struct {
 
 func (x *RetainLogsRequest) Reset() {
 	*x = RetainLogsRequest{}
-	mi := &file_meridian_v1_backup_proto_msgTypes[10]
+	mi := &file_meridian_v1_backup_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -736,7 +815,7 @@ func (x *RetainLogsRequest) String() string {
 func (*RetainLogsRequest) ProtoMessage() {}
 
 func (x *RetainLogsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_backup_proto_msgTypes[10]
+	mi := &file_meridian_v1_backup_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -749,7 +828,7 @@ func (x *RetainLogsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetainLogsRequest.ProtoReflect.Descriptor instead.
 func (*RetainLogsRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_backup_proto_rawDescGZIP(), []int{10}
+	return file_meridian_v1_backup_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RetainLogsRequest) GetReaderId() uint64 {
@@ -774,7 +853,7 @@ type RetainLogsResponse struct {
 
 func (x *RetainLogsResponse) Reset() {
 	*x = RetainLogsResponse{}
-	mi := &file_meridian_v1_backup_proto_msgTypes[11]
+	mi := &file_meridian_v1_backup_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -786,7 +865,7 @@ func (x *RetainLogsResponse) String() string {
 func (*RetainLogsResponse) ProtoMessage() {}
 
 func (x *RetainLogsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_backup_proto_msgTypes[11]
+	mi := &file_meridian_v1_backup_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -799,7 +878,7 @@ func (x *RetainLogsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetainLogsResponse.ProtoReflect.Descriptor instead.
 func (*RetainLogsResponse) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_backup_proto_rawDescGZIP(), []int{11}
+	return file_meridian_v1_backup_proto_rawDescGZIP(), []int{12}
 }
 
 // BackupIncrement is an object of a continuous backup. It continues the previous increment of its chain.
@@ -807,23 +886,29 @@ type BackupIncrement struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	ClusterId     string                 `protobuf:"bytes,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	// One for each shard.
+	// One for each shard that the chain knows.
 	Logs []*ShardLog `protobuf:"bytes,3,rep,name=logs,proto3" json:"logs,omitempty"`
-	// The remaining fields are unset if the logs are behind the cluster's. Otherwise the logs reach these cuts,
+	// The cuts and the times are unset if a log is behind the cluster's. Otherwise the logs reach these cuts,
 	// and have every entry on which an entry up to them depends.
 	Cuts []*ShardCut `protobuf:"bytes,4,rep,name=cuts,proto3" json:"cuts,omitempty"`
 	// As in BackupManifest, but of the cluster's time.
 	CompleteTime int64 `protobuf:"varint,5,opt,name=complete_time,json=completeTime,proto3" json:"complete_time,omitempty"`
 	EndTime      int64 `protobuf:"varint,6,opt,name=end_time,json=endTime,proto3" json:"end_time,omitempty"`
 	// Set if the credentials may have changed since the previous increment.
-	Credentials   *CredentialList `protobuf:"bytes,7,opt,name=credentials,proto3" json:"credentials,omitempty"`
+	Credentials *CredentialList `protobuf:"bytes,7,opt,name=credentials,proto3" json:"credentials,omitempty"`
+	// The shards whose log could not be read from a leader. The logs of the others may depend on entries that no increment has.
+	UnavailableShards []uint32 `protobuf:"varint,8,rep,packed,name=unavailable_shards,json=unavailableShards,proto3" json:"unavailable_shards,omitempty"`
+	// The reader_id of RetainLogsRequest, which is random for each location.
+	ReaderId uint64 `protobuf:"fixed64,9,opt,name=reader_id,json=readerId,proto3" json:"reader_id,omitempty"`
+	// The increment has no logs, and only keeps other commands from continuing its chain.
+	EndsChain     bool `protobuf:"varint,10,opt,name=ends_chain,json=endsChain,proto3" json:"ends_chain,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BackupIncrement) Reset() {
 	*x = BackupIncrement{}
-	mi := &file_meridian_v1_backup_proto_msgTypes[12]
+	mi := &file_meridian_v1_backup_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -835,7 +920,7 @@ func (x *BackupIncrement) String() string {
 func (*BackupIncrement) ProtoMessage() {}
 
 func (x *BackupIncrement) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_backup_proto_msgTypes[12]
+	mi := &file_meridian_v1_backup_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -848,7 +933,7 @@ func (x *BackupIncrement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupIncrement.ProtoReflect.Descriptor instead.
 func (*BackupIncrement) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_backup_proto_rawDescGZIP(), []int{12}
+	return file_meridian_v1_backup_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *BackupIncrement) GetFormatVersion() uint32 {
@@ -900,6 +985,27 @@ func (x *BackupIncrement) GetCredentials() *CredentialList {
 	return nil
 }
 
+func (x *BackupIncrement) GetUnavailableShards() []uint32 {
+	if x != nil {
+		return x.UnavailableShards
+	}
+	return nil
+}
+
+func (x *BackupIncrement) GetReaderId() uint64 {
+	if x != nil {
+		return x.ReaderId
+	}
+	return 0
+}
+
+func (x *BackupIncrement) GetEndsChain() bool {
+	if x != nil {
+		return x.EndsChain
+	}
+	return false
+}
+
 // BackupManifest is the file manifest.json of a backup, which is written last.
 type BackupManifest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -913,14 +1019,17 @@ type BackupManifest struct {
 	// In slot order.
 	Shards []*ShardBackup `protobuf:"bytes,5,rep,name=shards,proto3" json:"shards,omitempty"`
 	// Without their tokens.
-	Credentials   []*Credential `protobuf:"bytes,6,rep,name=credentials,proto3" json:"credentials,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Credentials []*Credential `protobuf:"bytes,6,rep,name=credentials,proto3" json:"credentials,omitempty"`
+	// The shards that were unavailable when the continuous backup ended. If there are any, the time of each
+	// shard's cut is that of its last entry, or complete_time if that is later.
+	UnavailableShards []uint32 `protobuf:"varint,7,rep,packed,name=unavailable_shards,json=unavailableShards,proto3" json:"unavailable_shards,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *BackupManifest) Reset() {
 	*x = BackupManifest{}
-	mi := &file_meridian_v1_backup_proto_msgTypes[13]
+	mi := &file_meridian_v1_backup_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -932,7 +1041,7 @@ func (x *BackupManifest) String() string {
 func (*BackupManifest) ProtoMessage() {}
 
 func (x *BackupManifest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_backup_proto_msgTypes[13]
+	mi := &file_meridian_v1_backup_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -945,7 +1054,7 @@ func (x *BackupManifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupManifest.ProtoReflect.Descriptor instead.
 func (*BackupManifest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_backup_proto_rawDescGZIP(), []int{13}
+	return file_meridian_v1_backup_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *BackupManifest) GetFormatVersion() uint32 {
@@ -990,6 +1099,13 @@ func (x *BackupManifest) GetCredentials() []*Credential {
 	return nil
 }
 
+func (x *BackupManifest) GetUnavailableShards() []uint32 {
+	if x != nil {
+		return x.UnavailableShards
+	}
+	return nil
+}
+
 type ShardBackup struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Without channels.
@@ -1001,7 +1117,7 @@ type ShardBackup struct {
 
 func (x *ShardBackup) Reset() {
 	*x = ShardBackup{}
-	mi := &file_meridian_v1_backup_proto_msgTypes[14]
+	mi := &file_meridian_v1_backup_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1013,7 +1129,7 @@ func (x *ShardBackup) String() string {
 func (*ShardBackup) ProtoMessage() {}
 
 func (x *ShardBackup) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_backup_proto_msgTypes[14]
+	mi := &file_meridian_v1_backup_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1026,7 +1142,7 @@ func (x *ShardBackup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardBackup.ProtoReflect.Descriptor instead.
 func (*ShardBackup) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_backup_proto_rawDescGZIP(), []int{14}
+	return file_meridian_v1_backup_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ShardBackup) GetCut() *ShardCut {
@@ -1055,7 +1171,7 @@ type BackupFile struct {
 
 func (x *BackupFile) Reset() {
 	*x = BackupFile{}
-	mi := &file_meridian_v1_backup_proto_msgTypes[15]
+	mi := &file_meridian_v1_backup_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1067,7 +1183,7 @@ func (x *BackupFile) String() string {
 func (*BackupFile) ProtoMessage() {}
 
 func (x *BackupFile) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_backup_proto_msgTypes[15]
+	mi := &file_meridian_v1_backup_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1080,7 +1196,7 @@ func (x *BackupFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupFile.ProtoReflect.Descriptor instead.
 func (*BackupFile) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_backup_proto_rawDescGZIP(), []int{15}
+	return file_meridian_v1_backup_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *BackupFile) GetPath() string {
@@ -1142,20 +1258,26 @@ const file_meridian_v1_backup_proto_rawDesc = "" +
 	"first_slot\x18\x02 \x01(\rR\tfirstSlot\x12\x1b\n" +
 	"\tlast_slot\x18\x03 \x01(\rR\blastSlot\"-\n" +
 	"\x15GetLogPositionRequest\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\rR\x05shard\"f\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\"\xa7\x01\n" +
 	"\x0eReadLogRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1f\n" +
 	"\vafter_index\x18\x02 \x01(\x04R\n" +
 	"afterIndex\x12\x1d\n" +
 	"\n" +
-	"last_index\x18\x03 \x01(\x04R\tlastIndex\"\x91\x01\n" +
+	"last_index\x18\x03 \x01(\x04R\tlastIndex\x12?\n" +
+	"\x0eexpected_entry\x18\x04 \x01(\v2\x18.meridian.v1.EntryDigestR\rexpectedEntry\"\xca\x01\n" +
 	"\bShardLog\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1f\n" +
 	"\vafter_index\x18\x02 \x01(\x04R\n" +
 	"afterIndex\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\x03 \x01(\x04R\tlastIndex\x12/\n" +
-	"\aentries\x18\x04 \x03(\v2\x15.meridian.v1.LogEntryR\aentries\"4\n" +
+	"\aentries\x18\x04 \x03(\v2\x15.meridian.v1.LogEntryR\aentries\x127\n" +
+	"\n" +
+	"last_entry\x18\x05 \x01(\v2\x18.meridian.v1.EntryDigestR\tlastEntry\";\n" +
+	"\vEntryDigest\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
+	"\x06sha256\x18\x02 \x01(\fR\x06sha256\"4\n" +
 	"\bLogEntry\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\"\xb3\x01\n" +
@@ -1165,7 +1287,7 @@ const file_meridian_v1_backup_proto_rawDesc = "" +
 	"\fIndexesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x14\n" +
-	"\x12RetainLogsResponse\"\xac\x02\n" +
+	"\x12RetainLogsResponse\"\x97\x03\n" +
 	"\x0fBackupIncrement\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -1174,7 +1296,12 @@ const file_meridian_v1_backup_proto_rawDesc = "" +
 	"\x04cuts\x18\x04 \x03(\v2\x15.meridian.v1.ShardCutR\x04cuts\x12#\n" +
 	"\rcomplete_time\x18\x05 \x01(\x03R\fcompleteTime\x12\x19\n" +
 	"\bend_time\x18\x06 \x01(\x03R\aendTime\x12=\n" +
-	"\vcredentials\x18\a \x01(\v2\x1b.meridian.v1.CredentialListR\vcredentials\"\x83\x02\n" +
+	"\vcredentials\x18\a \x01(\v2\x1b.meridian.v1.CredentialListR\vcredentials\x12-\n" +
+	"\x12unavailable_shards\x18\b \x03(\rR\x11unavailableShards\x12\x1b\n" +
+	"\treader_id\x18\t \x01(\x06R\breaderId\x12\x1d\n" +
+	"\n" +
+	"ends_chain\x18\n" +
+	" \x01(\bR\tendsChain\"\xb2\x02\n" +
 	"\x0eBackupManifest\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -1182,7 +1309,8 @@ const file_meridian_v1_backup_proto_rawDesc = "" +
 	"\rcomplete_time\x18\x03 \x01(\x03R\fcompleteTime\x12\x19\n" +
 	"\bend_time\x18\x04 \x01(\x03R\aendTime\x120\n" +
 	"\x06shards\x18\x05 \x03(\v2\x18.meridian.v1.ShardBackupR\x06shards\x129\n" +
-	"\vcredentials\x18\x06 \x03(\v2\x17.meridian.v1.CredentialR\vcredentials\"e\n" +
+	"\vcredentials\x18\x06 \x03(\v2\x17.meridian.v1.CredentialR\vcredentials\x12-\n" +
+	"\x12unavailable_shards\x18\a \x03(\rR\x11unavailableShards\"e\n" +
 	"\vShardBackup\x12'\n" +
 	"\x03cut\x18\x01 \x01(\v2\x15.meridian.v1.ShardCutR\x03cut\x12-\n" +
 	"\x05files\x18\x02 \x03(\v2\x17.meridian.v1.BackupFileR\x05files\"W\n" +
@@ -1191,14 +1319,15 @@ const file_meridian_v1_backup_proto_rawDesc = "" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x02 \x01(\x03R\tsizeBytes\x12\x16\n" +
-	"\x06sha256\x18\x03 \x01(\tR\x06sha256*\x89\x01\n" +
+	"\x06sha256\x18\x03 \x01(\tR\x06sha256*\xa4\x01\n" +
 	"\n" +
 	"BackupStep\x12\x1b\n" +
 	"\x17BACKUP_STEP_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13BACKUP_STEP_PREPARE\x10\x01\x12\x13\n" +
 	"\x0fBACKUP_STEP_CUT\x10\x02\x12\x16\n" +
 	"\x12BACKUP_STEP_RESUME\x10\x03\x12\x18\n" +
-	"\x14BACKUP_STEP_TRANSFER\x10\x042\xf9\x02\n" +
+	"\x14BACKUP_STEP_TRANSFER\x10\x04\x12\x19\n" +
+	"\x15BACKUP_STEP_KEEPALIVE\x10\x052\xf9\x02\n" +
 	"\aBackups\x12G\n" +
 	"\vBackUpShard\x12\x1a.meridian.v1.BackupRequest\x1a\x18.meridian.v1.BackupReply(\x010\x01\x12J\n" +
 	"\tSealShard\x12\x1d.meridian.v1.SealShardRequest\x1a\x1e.meridian.v1.SealShardResponse\x12K\n" +
@@ -1220,7 +1349,7 @@ func file_meridian_v1_backup_proto_rawDescGZIP() []byte {
 }
 
 var file_meridian_v1_backup_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_meridian_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_meridian_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_meridian_v1_backup_proto_goTypes = []any{
 	(BackupStep)(0),               // 0: meridian.v1.BackupStep
 	(*BackupRequest)(nil),         // 1: meridian.v1.BackupRequest
@@ -1232,45 +1361,48 @@ var file_meridian_v1_backup_proto_goTypes = []any{
 	(*GetLogPositionRequest)(nil), // 7: meridian.v1.GetLogPositionRequest
 	(*ReadLogRequest)(nil),        // 8: meridian.v1.ReadLogRequest
 	(*ShardLog)(nil),              // 9: meridian.v1.ShardLog
-	(*LogEntry)(nil),              // 10: meridian.v1.LogEntry
-	(*RetainLogsRequest)(nil),     // 11: meridian.v1.RetainLogsRequest
-	(*RetainLogsResponse)(nil),    // 12: meridian.v1.RetainLogsResponse
-	(*BackupIncrement)(nil),       // 13: meridian.v1.BackupIncrement
-	(*BackupManifest)(nil),        // 14: meridian.v1.BackupManifest
-	(*ShardBackup)(nil),           // 15: meridian.v1.ShardBackup
-	(*BackupFile)(nil),            // 16: meridian.v1.BackupFile
-	nil,                           // 17: meridian.v1.RetainLogsRequest.IndexesEntry
-	(*CredentialList)(nil),        // 18: meridian.v1.CredentialList
-	(*Credential)(nil),            // 19: meridian.v1.Credential
+	(*EntryDigest)(nil),           // 10: meridian.v1.EntryDigest
+	(*LogEntry)(nil),              // 11: meridian.v1.LogEntry
+	(*RetainLogsRequest)(nil),     // 12: meridian.v1.RetainLogsRequest
+	(*RetainLogsResponse)(nil),    // 13: meridian.v1.RetainLogsResponse
+	(*BackupIncrement)(nil),       // 14: meridian.v1.BackupIncrement
+	(*BackupManifest)(nil),        // 15: meridian.v1.BackupManifest
+	(*ShardBackup)(nil),           // 16: meridian.v1.ShardBackup
+	(*BackupFile)(nil),            // 17: meridian.v1.BackupFile
+	nil,                           // 18: meridian.v1.RetainLogsRequest.IndexesEntry
+	(*CredentialList)(nil),        // 19: meridian.v1.CredentialList
+	(*Credential)(nil),            // 20: meridian.v1.Credential
 }
 var file_meridian_v1_backup_proto_depIdxs = []int32{
 	0,  // 0: meridian.v1.BackupRequest.step:type_name -> meridian.v1.BackupStep
 	3,  // 1: meridian.v1.BackupReply.cut:type_name -> meridian.v1.ShardCut
 	4,  // 2: meridian.v1.ShardCut.channels:type_name -> meridian.v1.ChannelCounts
-	10, // 3: meridian.v1.ShardLog.entries:type_name -> meridian.v1.LogEntry
-	17, // 4: meridian.v1.RetainLogsRequest.indexes:type_name -> meridian.v1.RetainLogsRequest.IndexesEntry
-	9,  // 5: meridian.v1.BackupIncrement.logs:type_name -> meridian.v1.ShardLog
-	3,  // 6: meridian.v1.BackupIncrement.cuts:type_name -> meridian.v1.ShardCut
-	18, // 7: meridian.v1.BackupIncrement.credentials:type_name -> meridian.v1.CredentialList
-	15, // 8: meridian.v1.BackupManifest.shards:type_name -> meridian.v1.ShardBackup
-	19, // 9: meridian.v1.BackupManifest.credentials:type_name -> meridian.v1.Credential
-	3,  // 10: meridian.v1.ShardBackup.cut:type_name -> meridian.v1.ShardCut
-	16, // 11: meridian.v1.ShardBackup.files:type_name -> meridian.v1.BackupFile
-	1,  // 12: meridian.v1.Backups.BackUpShard:input_type -> meridian.v1.BackupRequest
-	5,  // 13: meridian.v1.Backups.SealShard:input_type -> meridian.v1.SealShardRequest
-	7,  // 14: meridian.v1.Backups.GetLogPosition:input_type -> meridian.v1.GetLogPositionRequest
-	8,  // 15: meridian.v1.Backups.ReadLog:input_type -> meridian.v1.ReadLogRequest
-	11, // 16: meridian.v1.Backups.RetainLogs:input_type -> meridian.v1.RetainLogsRequest
-	2,  // 17: meridian.v1.Backups.BackUpShard:output_type -> meridian.v1.BackupReply
-	6,  // 18: meridian.v1.Backups.SealShard:output_type -> meridian.v1.SealShardResponse
-	3,  // 19: meridian.v1.Backups.GetLogPosition:output_type -> meridian.v1.ShardCut
-	9,  // 20: meridian.v1.Backups.ReadLog:output_type -> meridian.v1.ShardLog
-	12, // 21: meridian.v1.Backups.RetainLogs:output_type -> meridian.v1.RetainLogsResponse
-	17, // [17:22] is the sub-list for method output_type
-	12, // [12:17] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	10, // 3: meridian.v1.ReadLogRequest.expected_entry:type_name -> meridian.v1.EntryDigest
+	11, // 4: meridian.v1.ShardLog.entries:type_name -> meridian.v1.LogEntry
+	10, // 5: meridian.v1.ShardLog.last_entry:type_name -> meridian.v1.EntryDigest
+	18, // 6: meridian.v1.RetainLogsRequest.indexes:type_name -> meridian.v1.RetainLogsRequest.IndexesEntry
+	9,  // 7: meridian.v1.BackupIncrement.logs:type_name -> meridian.v1.ShardLog
+	3,  // 8: meridian.v1.BackupIncrement.cuts:type_name -> meridian.v1.ShardCut
+	19, // 9: meridian.v1.BackupIncrement.credentials:type_name -> meridian.v1.CredentialList
+	16, // 10: meridian.v1.BackupManifest.shards:type_name -> meridian.v1.ShardBackup
+	20, // 11: meridian.v1.BackupManifest.credentials:type_name -> meridian.v1.Credential
+	3,  // 12: meridian.v1.ShardBackup.cut:type_name -> meridian.v1.ShardCut
+	17, // 13: meridian.v1.ShardBackup.files:type_name -> meridian.v1.BackupFile
+	1,  // 14: meridian.v1.Backups.BackUpShard:input_type -> meridian.v1.BackupRequest
+	5,  // 15: meridian.v1.Backups.SealShard:input_type -> meridian.v1.SealShardRequest
+	7,  // 16: meridian.v1.Backups.GetLogPosition:input_type -> meridian.v1.GetLogPositionRequest
+	8,  // 17: meridian.v1.Backups.ReadLog:input_type -> meridian.v1.ReadLogRequest
+	12, // 18: meridian.v1.Backups.RetainLogs:input_type -> meridian.v1.RetainLogsRequest
+	2,  // 19: meridian.v1.Backups.BackUpShard:output_type -> meridian.v1.BackupReply
+	6,  // 20: meridian.v1.Backups.SealShard:output_type -> meridian.v1.SealShardResponse
+	3,  // 21: meridian.v1.Backups.GetLogPosition:output_type -> meridian.v1.ShardCut
+	9,  // 22: meridian.v1.Backups.ReadLog:output_type -> meridian.v1.ShardLog
+	13, // 23: meridian.v1.Backups.RetainLogs:output_type -> meridian.v1.RetainLogsResponse
+	19, // [19:24] is the sub-list for method output_type
+	14, // [14:19] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_meridian_v1_backup_proto_init() }
@@ -1285,7 +1417,7 @@ func file_meridian_v1_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meridian_v1_backup_proto_rawDesc), len(file_meridian_v1_backup_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

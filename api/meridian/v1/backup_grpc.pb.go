@@ -34,13 +34,14 @@ const (
 // that leads its shard, unless it says otherwise.
 type BackupsClient interface {
 	// BackUpShard takes the steps of one shard's backup, in order. Each step has one reply, except the last.
+	// The node ends a stream on which it has received nothing for 20 s.
 	BackUpShard(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[BackupRequest, BackupReply], error)
 	// SealShard makes a shard refuse all actions and sessions for ever. The caller repeats it until sealed is true.
 	SealShard(ctx context.Context, in *SealShardRequest, opts ...grpc.CallOption) (*SealShardResponse, error)
 	// GetLogPosition describes a shard, without its channels, after every entry that had an effect before the call.
 	GetLogPosition(ctx context.Context, in *GetLogPositionRequest, opts ...grpc.CallOption) (*ShardCut, error)
 	// ReadLog returns the first part of a range of committed entries, from any replica. It fails with OUT_OF_RANGE
-	// if the replica no longer has the first.
+	// if the replica no longer has the first, and with DATA_LOSS if it cannot read them.
 	ReadLog(ctx context.Context, in *ReadLogRequest, opts ...grpc.CallOption) (*ShardLog, error)
 	// RetainLogs makes any node keep, within bounds, the entries that a continuous backup has not stored.
 	RetainLogs(ctx context.Context, in *RetainLogsRequest, opts ...grpc.CallOption) (*RetainLogsResponse, error)
@@ -115,13 +116,14 @@ func (c *backupsClient) RetainLogs(ctx context.Context, in *RetainLogsRequest, o
 // that leads its shard, unless it says otherwise.
 type BackupsServer interface {
 	// BackUpShard takes the steps of one shard's backup, in order. Each step has one reply, except the last.
+	// The node ends a stream on which it has received nothing for 20 s.
 	BackUpShard(grpc.BidiStreamingServer[BackupRequest, BackupReply]) error
 	// SealShard makes a shard refuse all actions and sessions for ever. The caller repeats it until sealed is true.
 	SealShard(context.Context, *SealShardRequest) (*SealShardResponse, error)
 	// GetLogPosition describes a shard, without its channels, after every entry that had an effect before the call.
 	GetLogPosition(context.Context, *GetLogPositionRequest) (*ShardCut, error)
 	// ReadLog returns the first part of a range of committed entries, from any replica. It fails with OUT_OF_RANGE
-	// if the replica no longer has the first.
+	// if the replica no longer has the first, and with DATA_LOSS if it cannot read them.
 	ReadLog(context.Context, *ReadLogRequest) (*ShardLog, error)
 	// RetainLogs makes any node keep, within bounds, the entries that a continuous backup has not stored.
 	RetainLogs(context.Context, *RetainLogsRequest) (*RetainLogsResponse, error)

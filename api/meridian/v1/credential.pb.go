@@ -107,7 +107,9 @@ type Credential struct {
 	ForbidMoneyMints bool `protobuf:"varint,10,opt,name=forbid_money_mints,json=forbidMoneyMints,proto3" json:"forbid_money_mints,omitempty"`
 	ForbidItemMints  bool `protobuf:"varint,11,opt,name=forbid_item_mints,json=forbidItemMints,proto3" json:"forbid_item_mints,omitempty"`
 	// Narrows the rights of an instance or a service. Unset means all rights of the role.
-	Scope         *CredentialScope `protobuf:"bytes,12,opt,name=scope,proto3" json:"scope,omitempty"`
+	Scope *CredentialScope `protobuf:"bytes,12,opt,name=scope,proto3" json:"scope,omitempty"`
+	// Unix nanoseconds, set by the cluster. It is 0 unless revoked, and if a release before this field revoked it.
+	RevokeTime    int64 `protobuf:"varint,20,opt,name=revoke_time,json=revokeTime,proto3" json:"revoke_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -224,6 +226,13 @@ func (x *Credential) GetScope() *CredentialScope {
 		return x.Scope
 	}
 	return nil
+}
+
+func (x *Credential) GetRevokeTime() int64 {
+	if x != nil {
+		return x.RevokeTime
+	}
+	return 0
 }
 
 // CredentialScope limits what a credential may change. It does not limit reads. Each list has at most 64
@@ -578,7 +587,7 @@ var File_meridian_v1_credential_proto protoreflect.FileDescriptor
 
 const file_meridian_v1_credential_proto_rawDesc = "" +
 	"\n" +
-	"\x1cmeridian/v1/credential.proto\x12\vmeridian.v1\"\xbb\x03\n" +
+	"\x1cmeridian/v1/credential.proto\x12\vmeridian.v1\"\xdc\x03\n" +
 	"\n" +
 	"Credential\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
@@ -597,7 +606,9 @@ const file_meridian_v1_credential_proto_rawDesc = "" +
 	"\x12forbid_money_mints\x18\n" +
 	" \x01(\bR\x10forbidMoneyMints\x12*\n" +
 	"\x11forbid_item_mints\x18\v \x01(\bR\x0fforbidItemMints\x122\n" +
-	"\x05scope\x18\f \x01(\v2\x1c.meridian.v1.CredentialScopeR\x05scope\"\xc0\x01\n" +
+	"\x05scope\x18\f \x01(\v2\x1c.meridian.v1.CredentialScopeR\x05scope\x12\x1f\n" +
+	"\vrevoke_time\x18\x14 \x01(\x03R\n" +
+	"revokeTime\"\xc0\x01\n" +
 	"\x0fCredentialScope\x120\n" +
 	"\baccounts\x18\x01 \x03(\v2\x14.meridian.v1.IdRangeR\baccounts\x12=\n" +
 	"\x0fmint_currencies\x18\x02 \x03(\v2\x14.meridian.v1.IdRangeR\x0emintCurrencies\x12<\n" +

@@ -35,6 +35,7 @@ func (m *Credential) CloneVT() *Credential {
 	r.ForbidMoneyMints = m.ForbidMoneyMints
 	r.ForbidItemMints = m.ForbidItemMints
 	r.Scope = m.Scope.CloneVT()
+	r.RevokeTime = m.RevokeTime
 	if rhs := m.Locations; rhs != nil {
 		tmpContainer := make([]*LocationRange, len(rhs))
 		for k, v := range rhs {
@@ -254,6 +255,9 @@ func (this *Credential) EqualVT(that *Credential) bool {
 		return false
 	}
 	if !this.Scope.EqualVT(that.Scope) {
+		return false
+	}
+	if this.RevokeTime != that.RevokeTime {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -496,6 +500,13 @@ func (m *Credential) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RevokeTime != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RevokeTime))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.Scope != nil {
 		size, err := m.Scope.MarshalToSizedBufferVT(dAtA[:i])
@@ -957,6 +968,9 @@ func (m *Credential) SizeVT() (n int) {
 		l = m.Scope.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.RevokeTime != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RevokeTime))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1383,6 +1397,25 @@ func (m *Credential) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RevokeTime", wireType)
+			}
+			m.RevokeTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RevokeTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -84,10 +84,14 @@ func (g *group) getSegmentForReaders(lastSegment uint64) uint64 {
 }
 
 // FindEntries passes done, on the host's queue, the entries of group after afterIndex and up to lastIndex, or the
-// first of them that reach maxBytes. An afterIndex of 0 stands for the index at which the group was created.
+// first of them that reach maxBytes. An afterIndex of 0 stands for the index at which the group was created, and a
+// lastIndex of math.MaxUint64 for the last entry that the replica knows to be committed.
 func (h *Host) FindEntries(group GroupID, afterIndex, lastIndex uint64, maxBytes int64, done func(*EntryRange, error)) {
 	h.postRequest(func() {
 		g := h.groupsByID[group]
+		if g != nil && lastIndex == math.MaxUint64 {
+			lastIndex = max(afterIndex, g.dispatched.index)
+		}
 		if g == nil || g.raft == nil || g.isSuspect || lastIndex > g.dispatched.index {
 			done(nil, fmt.Errorf("this node has no replica of group %d that has committed entry %d", group, lastIndex))
 			return

@@ -2,9 +2,12 @@ package shardserver
 
 import (
 	"errors"
+	"slices"
+	"strings"
 	"time"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/base/platform"
 	"github.com/dovetailforge/meridian/internal/cluster/replica"
 	"github.com/dovetailforge/meridian/internal/ledger/channel"
 )
@@ -40,9 +43,22 @@ type Backup struct {
 	deferred         []func()
 	isCut, isClosed  bool
 	// unwritten is the checkpoint of the cut, until the writing of its rows starts.
-	unwritten   *activeCheckpoint
-	exportError error
+	unwritten *activeCheckpoint
+	// historyState, files and exportError describe the export.
+	historyState []byte
+	files        ExportedFiles
+	exportError  error
 }
+
+// ExportedFiles lists the files of a Backup. If the replica is removed, they are truncated and deleted.
+type ExportedFiles struct {
+	Directory string
+	// Files has paths relative to Directory, and no digests. The last segment of the history may grow.
+	Files []*meridianv1.BackupFile
+}
+
+// IsRowFile reports whether path, as in ExportedFiles, is a file of the rows, of which every shard has some.
+func IsRowFile(path string) bool { return strings.HasPrefix(path, storeDirectoryName+"/") }
 
 // NewBackup returns a backup that the caller closes.
 func (s *Server) NewBackup() *Backup { return &Backup{server: s} }
@@ -81,9 +97,16 @@ func (b *Backup) Cut(done func(*meridianv1.ShardCut, error)) {
 		done(s.describeCut(), nil)
 		s.postAfter(maxPreparedTime, b.writeRows)
 		b.unwritten = s.cutCheckpoint(s.checkpoints.durable.host, func(error) {
+			b.historyState = s.checkpoints.durable.historyState
 			s.exportCheckpoint(s.getBackupDirectory(), s.history.ExportForCopying, func(_ replica.Checkpoint, err error) {
+				var files ExportedFiles
+				if err == nil {
+					// The replica cannot be closed, and so not deleted, during this background task.
+					files, err = s.listExportedFiles(s.getBackupDirectory())
+				}
 				s.post(func() {
-					b.exportError = err
+					b.files, b.exportError = files, err
+					b.reportDamage(err)
 					b.releaseCheckpoints()
 				})
 			})
@@ -107,14 +130,60 @@ func (b *Backup) Resume(done func(error)) {
 	})
 }
 
-// Export completes the checkpoint, and passes done the directory with its files. This is the expensive
+// Export completes the checkpoint, and passes done its files. This is the expensive
 // step, and the shards need not take it at the same time.
-func (b *Backup) Export(done func(directory string, err error)) {
+func (b *Backup) Export(done func(ExportedFiles, error)) {
 	s := b.server
 	s.post(func() {
 		b.writeRows()
-		s.pollUntil(b.hasReleased, func() { done(s.getBackupDirectory(), b.exportError) })
+		s.pollUntil(b.hasReleased, func() { done(b.files, b.exportError) })
 	})
+}
+
+// Verify reads all exported files, and returns platform.ErrCorrupt for a wrong checksum. The replica then passes its
+// leadership on and is rebuilt. It blocks, and does not delay the replica's checkpoints or its removal.
+func (b *Backup) Verify() error {
+	err := b.server.verifyExport(b.files.Directory, b.historyState)
+	b.server.post(func() {
+		// Close deletes the files.
+		if !b.isClosed {
+			b.reportDamage(err)
+		}
+	})
+	return err
+}
+
+func (b *Backup) reportDamage(err error) {
+	if errors.Is(err, platform.ErrCorrupt) {
+		b.server.group.ReportLatentDamage(err)
+	}
+}
+
+// verifyExport verifies the checksums of the files that exportCheckpoint has put in directory. It blocks.
+func (s *Server) verifyExport(directory string, historyState []byte) error {
+	if err := s.store.VerifyExport(s.options.FS.PathJoin(directory, storeDirectoryName)); err != nil {
+		return err
+	}
+	return s.history.VerifyExport(historyState, s.options.FS.PathJoin(directory, historyDirectoryName))
+}
+
+func (s *Server) listExportedFiles(directory string) (ExportedFiles, error) {
+	exported, fs := ExportedFiles{Directory: directory}, s.options.FS
+	for _, subdirectory := range []string{historyDirectoryName, storeDirectoryName} {
+		names, err := fs.List(fs.PathJoin(directory, subdirectory))
+		if err != nil {
+			return exported, err
+		}
+		slices.Sort(names)
+		for _, name := range names {
+			info, err := fs.Stat(fs.PathJoin(directory, subdirectory, name))
+			if err != nil {
+				return exported, err
+			}
+			exported.Files = append(exported.Files, &meridianv1.BackupFile{Path: subdirectory + "/" + name, SizeBytes: info.Size()})
+		}
+	}
+	return exported, nil
 }
 
 func (b *Backup) writeRows() {
@@ -223,7 +292,7 @@ func (s *Server) describeCut() *meridianv1.ShardCut {
 	slots := s.shard.Slots()
 	cut := &meridianv1.ShardCut{
 		Shard: uint32(s.id), FirstSlot: uint32(slots.First), LastSlot: uint32(slots.Last),
-		SlotMapVersion: s.shard.SlotMap().Version, Clock: s.shard.Clock(), Sealed: s.lifecycle.isSealed,
+		SlotMapVersion: s.shard.SlotMap().Version, Clock: s.shard.Clock(), Sealed: s.isSealComplete(),
 		Index: s.appliedIndex, Time: s.options.Runtime.WallTime(),
 	}
 	for _, counts := range s.shard.Channels().ListCounts() {

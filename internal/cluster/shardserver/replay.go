@@ -59,7 +59,13 @@ func (r *Replayer) Export(directory string, done func(*meridianv1.ShardCut, erro
 			s.shard.AdvanceClock(0)
 			cut := s.describeCut()
 			s.beginCheckpoint(s.checkpoints.durable.host, func(error) {
-				s.exportCheckpoint(directory, s.history.Export, func(_ replica.Checkpoint, err error) { done(cut, err) })
+				historyState := s.checkpoints.durable.historyState
+				s.exportCheckpoint(directory, s.history.Export, func(_ replica.Checkpoint, err error) {
+					if err == nil {
+						err = s.verifyExport(directory, historyState)
+					}
+					done(cut, err)
+				})
 			})
 		})
 	})

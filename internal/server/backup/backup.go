@@ -8,10 +8,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"slices"
+	"sync"
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/storage/diskio/pacing"
@@ -22,6 +26,10 @@ const (
 	DefaultBytesPerSecond = 64 << 20
 	// stepTimeout bounds each step before the transfer, and each part of a file.
 	stepTimeout = time.Minute
+	// maxCopyAttemptCount bounds the copies of one backup, which are repeated while a leader has a damaged file.
+	maxCopyAttemptCount = 3
+	// handoverDelay is the time that such a leader gets to pass its leadership on.
+	handoverDelay = 2 * time.Second
 	// concurrentTransferCount shards are transferred at a time.
 	concurrentTransferCount = 4
 	// slowDiskRateDivisor divides a limited transfer rate while the backup's disk is slow.
@@ -43,15 +51,19 @@ type transfer struct {
 	bytesPerSecond int64
 	isOutputSlow   func() bool
 	newWriter      func(shard uint32) shardWriter
+	// deleteOutput deletes what the writers have stored for shards.
+	deleteOutput func(shards []*meridianv1.ShardBackup) error
 }
 
 // attempt is one try to cut all shards. Cancelling its context releases them.
 type attempt struct {
-	leaders  []leader
-	streams  []grpc.BidiStreamingClient[meridianv1.BackupRequest, meridianv1.BackupReply]
-	manifest *meridianv1.BackupManifest
-	ctx      context.Context
-	cancel   context.CancelCauseFunc
+	leaders []leader
+	streams []grpc.BidiStreamingClient[meridianv1.BackupRequest, meridianv1.BackupReply]
+	// sendMutexes has one element for each stream, which the steps and the keepalives share.
+	sendMutexes []sync.Mutex
+	manifest    *meridianv1.BackupManifest
+	ctx         context.Context
+	cancel      context.CancelCauseFunc
 }
 
 // BackUp writes a backup of the cluster and returns its manifest.
@@ -63,6 +75,11 @@ func (c *Cluster) BackUp(ctx context.Context, options Options) (*meridianv1.Back
 	files := pacing.NewWritebackFS()
 	manifest, err := c.copyShards(ctx, transfer{options.BytesPerSecond, files.IsDiskSlow, func(shard uint32) shardWriter {
 		return &fileSetWriter{output: files, directory: getShardDirectory(options.Directory, shard)}
+	}, func(shards []*meridianv1.ShardBackup) (err error) {
+		for _, shard := range shards {
+			err = errors.Join(err, os.RemoveAll(getShardDirectory(options.Directory, shard.Cut.Shard)))
+		}
+		return err
 	}})
 	if err == nil {
 		err = completeDirectory(options.Directory, manifest, isShared)
@@ -73,8 +90,24 @@ func (c *Cluster) BackUp(ctx context.Context, options Options) (*meridianv1.Back
 	return manifest, nil
 }
 
-// copyShards cuts the shards, transfers their files and returns the manifest.
+// copyShards returns the manifest of a copy of all shards. If a leader has a damaged file, it copies that of the next.
 func (c *Cluster) copyShards(ctx context.Context, output transfer) (*meridianv1.BackupManifest, error) {
+	for attemptCount := 1; ; attemptCount++ {
+		manifest, err := c.copyLeaders(ctx, output)
+		if status.Code(err) != codes.DataLoss || attemptCount == maxCopyAttemptCount {
+			return manifest, err
+		}
+		if cleanupError := output.deleteOutput(manifest.GetShards()); cleanupError != nil {
+			return nil, errors.Join(err, cleanupError)
+		}
+		if sleepFor(ctx, handoverDelay) != nil {
+			return nil, err
+		}
+	}
+}
+
+// copyLeaders cuts the shards, transfers their files and returns the manifest.
+func (c *Cluster) copyLeaders(ctx context.Context, output transfer) (*meridianv1.BackupManifest, error) {
 	var current *attempt
 	err := retryAttempt(ctx, func() error {
 		attemptContext, cancel := context.WithCancelCause(ctx)
@@ -114,10 +147,12 @@ func (a *attempt) cutShards(cluster *Cluster) (err error) {
 		return err
 	}
 	a.streams = make([]grpc.BidiStreamingClient[meridianv1.BackupRequest, meridianv1.BackupReply], len(a.leaders))
+	a.sendMutexes = make([]sync.Mutex, len(a.leaders))
 	for index, found := range a.leaders {
 		if a.streams[index], err = found.client.BackUpShard(a.ctx); err != nil {
 			return fmt.Errorf("shard %d: %w", found.shard, err)
 		}
+		go a.sendKeepalives(index)
 	}
 	if _, err := a.runStep(meridianv1.BackupStep_BACKUP_STEP_PREPARE); err != nil {
 		return err
@@ -154,7 +189,16 @@ func (a *attempt) runStep(step meridianv1.BackupStep) ([]*meridianv1.ShardCut, e
 
 // sendStep leaves a failure to receiveReply, which gets its cause.
 func (a *attempt) sendStep(index int, step meridianv1.BackupStep) {
+	a.sendMutexes[index].Lock()
+	defer a.sendMutexes[index].Unlock()
 	_ = a.streams[index].Send(&meridianv1.BackupRequest{Shard: a.leaders[index].shard, Step: step})
+}
+
+// sendKeepalives keeps a stream open until the attempt ends, also while it waits for the transfers of other shards.
+func (a *attempt) sendKeepalives(index int) {
+	for sleepFor(a.ctx, keepaliveInterval) == nil {
+		a.sendStep(index, meridianv1.BackupStep_BACKUP_STEP_KEEPALIVE)
+	}
 }
 
 func (a *attempt) receiveReply(index int) (*meridianv1.BackupReply, error) {
@@ -174,12 +218,7 @@ func verifyChannels(cuts []*meridianv1.ShardCut) error {
 // findLaggingShards returns the shards whose cut is absent or too early: a peer has received a message that the shard
 // has not queued, or no longer keeps one that the shard has not received.
 func findLaggingShards(cuts []*meridianv1.ShardCut) (lagging []uint32) {
-	counts := map[[2]uint32]*meridianv1.ChannelCounts{}
-	for _, cut := range cuts {
-		for _, channel := range cut.Channels {
-			counts[[2]uint32{cut.Shard, channel.Peer}] = channel
-		}
-	}
+	counts := indexChannelCounts(cuts)
 	for ends, own := range counts {
 		if peer := counts[[2]uint32{ends[1], ends[0]}]; own.Received > peer.GetQueued() || own.Acknowledged > peer.GetReceived() {
 			lagging = append(lagging, ends[1])
@@ -187,6 +226,17 @@ func findLaggingShards(cuts []*meridianv1.ShardCut) (lagging []uint32) {
 	}
 	slices.Sort(lagging)
 	return slices.Compact(lagging)
+}
+
+// indexChannelCounts returns the counts of cuts by their shard and its peer.
+func indexChannelCounts(cuts []*meridianv1.ShardCut) map[[2]uint32]*meridianv1.ChannelCounts {
+	counts := map[[2]uint32]*meridianv1.ChannelCounts{}
+	for _, cut := range cuts {
+		for _, channel := range cut.Channels {
+			counts[[2]uint32{cut.Shard, channel.Peer}] = channel
+		}
+	}
+	return counts
 }
 
 func (a *attempt) transferShard(index int, options transfer) error {
@@ -200,7 +250,7 @@ func (a *attempt) transferShard(index int, options transfer) error {
 			shard.Files, err = output.finish()
 			return err
 		}
-		if err == nil {
+		if err == nil && reply.Path != "" {
 			err = output.writePart(reply.Path, reply.Data)
 		}
 		if err != nil {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"io"
 	"path"
@@ -19,6 +20,9 @@ import (
 // basePartBytes is the size of the objects into which the concatenated files of a shard are divided.
 const basePartBytes = 16 << 20
 
+// Parts without a manifest count as abandoned once supersedingBaseCount later bases are complete. Until then another command may be writing them.
+const supersedingBaseCount = 2
+
 func (b base) getPartName(shard uint32, number int64) string {
 	return path.Join(basePartDirectory, fmt.Sprintf("%s.shard-%d.%06d", b.id, shard, number))
 }
@@ -26,19 +30,59 @@ func (b base) getPartName(shard uint32, number int64) string {
 // writeBase stores a full backup of cluster. The increment at last must have been stored.
 func (r repository) writeBase(ctx context.Context, cluster *Cluster, last position, bytesPerSecond int64) (_ *base, err error) {
 	written := &base{id: last.String() + "-" + rand.Text()[:8], position: last}
-	written.manifest, err = cluster.copyShards(ctx, transfer{bytesPerSecond: bytesPerSecond, newWriter: func(shard uint32) shardWriter {
+	deleteParts := func([]*meridianv1.ShardBackup) error {
+		return r.deleteObjects(basePartDirectory, func(name string) bool { return strings.HasPrefix(name, written.id) })
+	}
+	written.manifest, err = cluster.copyShards(ctx, transfer{bytesPerSecond: bytesPerSecond, deleteOutput: deleteParts, newWriter: func(shard uint32) shardWriter {
 		return &partWriter{store: r.store, base: written, shard: shard}
 	}})
 	if err != nil {
 		// A later base deletes what this leaves.
-		_ = r.deleteObjects(basePartDirectory, func(name string) bool { return strings.HasPrefix(name, written.id) })
+		_ = deleteParts(nil)
 		return nil, err
 	}
 	encoded, err := encodeManifest(written.manifest)
 	if err != nil {
 		return nil, err
 	}
-	return written, r.store.CreateObject(written.getManifestName(), encoded)
+	if err := r.store.CreateObject(written.getManifestName(), encoded); err != nil {
+		return nil, err
+	}
+	// Another command may have taken the parts for abandoned.
+	if err = r.verifyParts(written); errors.Is(err, errUnusable) {
+		err = errors.Join(err, r.store.DeleteObject(written.getManifestName()))
+	}
+	return written, err
+}
+
+// verifyParts returns errUnusable unless the store lists every part of source, with its size.
+func (r repository) verifyParts(source *base) error {
+	objects, err := r.store.ListObjects(basePartDirectory, path.Join(basePartDirectory, source.id))
+	if err != nil {
+		return err
+	}
+	sizes := map[string]int64{}
+	for _, object := range objects {
+		sizes[object.Name] = object.SizeBytes
+	}
+	for _, shard := range source.manifest.Shards {
+		for number, remainingBytes := int64(0), sumFileBytes(shard); remainingBytes > 0; number, remainingBytes = number+1, remainingBytes-basePartBytes {
+			name, expectedBytes := source.getPartName(shard.Cut.Shard, number), min(remainingBytes, basePartBytes)
+			if sizeBytes, isListed := sizes[name]; !isListed {
+				return unusableError{fmt.Errorf("%s is missing", name)}
+			} else if sizeBytes < expectedBytes {
+				return unusableError{fmt.Errorf("%s is damaged: it has %d bytes, expected %d", name, sizeBytes, expectedBytes)}
+			}
+		}
+	}
+	return nil
+}
+
+func sumFileBytes(shard *meridianv1.ShardBackup) (sizeBytes int64) {
+	for _, listed := range shard.Files {
+		sizeBytes += listed.SizeBytes
+	}
+	return sizeBytes
 }
 
 // partWriter is the shardWriter of a base.
@@ -97,10 +141,7 @@ func (r *partReader) Read(buffer []byte) (int, error) {
 
 // downloadShard writes the verified files that source has of shard to directory.
 func (r repository) downloadShard(ctx context.Context, source *base, shard *meridianv1.ShardBackup, directory string) error {
-	input := &partReader{repository: r, base: source, shard: shard.Cut.Shard}
-	for _, listed := range shard.Files {
-		input.remainingBytes += listed.SizeBytes
-	}
+	input := &partReader{repository: r, base: source, shard: shard.Cut.Shard, remainingBytes: sumFileBytes(shard)}
 	output := fileSetWriter{output: vfs.Default, directory: directory}
 	defer output.abandonFile()
 	read := func(listed *meridianv1.BackupFile, consume func([]byte) error) error {
@@ -115,29 +156,51 @@ func (r repository) downloadShard(ctx context.Context, source *base, shard *meri
 	return output.finishFile()
 }
 
-// prune deletes what no restore to oldestTime or later needs, and the parts of the bases before newest that were not completed.
-func (r repository) prune(newest *base, oldestTime int64) error {
+// prune deletes what no restore to oldestTime or later needs, and the parts of bases that were not completed.
+func (r repository) prune(oldestTime int64) error {
 	if oldestTime > 0 {
-		oldest, err := r.findBase(func(candidate *base) bool { return candidate.getTime() <= oldestTime })
+		oldest, err := r.findRetainedBase(oldestTime)
 		if err != nil {
 			return err
 		}
 		if oldest != nil {
-			// Without its manifest, a base needs neither its parts nor its increments.
-			for _, directory := range []string{baseDirectory, incrementDirectory} {
+			// The manifests go first. Without its manifest, a base needs neither its parts nor its increments.
+			for _, directory := range []string{baseDirectory, incrementDirectory, basePartDirectory} {
 				if err := r.deleteObjects(directory, func(name string) bool { return name < oldest.position.String() }); err != nil {
 					return err
 				}
 			}
 		}
 	}
-	manifests, err := r.store.ListObjects(baseDirectory, "")
-	if err != nil {
+	manifests, err := r.listBases()
+	if err != nil || len(manifests) < supersedingBaseCount {
 		return err
 	}
+	superseding, _ := parsePosition(manifests[len(manifests)-supersedingBaseCount].Name)
 	return r.deleteObjects(basePartDirectory, func(name string) bool {
 		id, _, _ := strings.Cut(name, ".")
 		manifestName := base{id: id}.getManifestName()
-		return id < newest.position.String() && !slices.ContainsFunc(manifests, func(manifest archive.Object) bool { return manifest.Name == manifestName })
+		return id < superseding.String() && !slices.ContainsFunc(manifests, func(manifest archive.Object) bool { return manifest.Name == manifestName })
 	})
+}
+
+// findRetainedBase returns the newest base up to oldestTime that has all its objects, or nil.
+func (r repository) findRetainedBase(oldestTime int64) (*base, error) {
+	objects, err := r.listBases()
+	if err != nil {
+		return nil, err
+	}
+	for _, object := range slices.Backward(objects) {
+		candidate, err := r.readBase(object)
+		if err == nil {
+			if candidate.getTime() > oldestTime {
+				continue
+			}
+			err = r.verifyParts(candidate)
+		}
+		if !errors.Is(err, errUnusable) {
+			return candidate, err
+		}
+	}
+	return nil, nil
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -24,14 +25,16 @@ const (
 	retryInterval = 200 * time.Millisecond
 )
 
-// Cluster is an operator's direct access to the leaders of a cluster. It is not safe for concurrent use.
+// Cluster is an operator's direct access to the leaders of a cluster. It is safe for concurrent use.
 type Cluster struct {
 	credentials *client.Credentials
+
+	mutex       sync.Mutex
 	connections map[string]*grpc.ClientConn
-	// addresses is in the order in which the nodes are asked for the status.
+	// addresses has those of the credentials and of every node that a status has listed.
 	addresses []string
-	// nodes is those of the last status.
-	nodes []meridianv1.BackupsClient
+	// statusCount counts the calls of findShards, each of which asks another node first.
+	statusCount int
 }
 
 // NewCluster returns a Cluster, which the caller closes. It connects when it is used.
@@ -39,109 +42,55 @@ func NewCluster(credentials *client.Credentials) *Cluster {
 	return &Cluster{credentials: credentials, connections: map[string]*grpc.ClientConn{}, addresses: slices.Clone(credentials.Addresses)}
 }
 
+// cloneCluster returns a Cluster with the addresses that c knows and with connections of its own, which the caller closes.
+func (c *Cluster) cloneCluster() *Cluster {
+	clone := NewCluster(c.credentials)
+	clone.addresses = c.listAddresses()
+	return clone
+}
+
 // Close closes the connections.
 func (c *Cluster) Close() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	for _, connection := range c.connections {
 		connection.Close()
 	}
 }
 
-func (c *Cluster) connect(address string) (connection *grpc.ClientConn, err error) {
-	if connection = c.connections[address]; connection == nil {
-		if connection, err = c.credentials.DialGRPC(address); err == nil {
-			c.connections[address] = connection
-		}
-	}
-	return connection, err
+func (c *Cluster) listAddresses() []string {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return slices.Clone(c.addresses)
 }
 
-// demoteAddress makes the node at address the last to be asked for the status.
-func (c *Cluster) demoteAddress(address string) {
-	c.addresses = append(slices.DeleteFunc(c.addresses, func(other string) bool { return other == address }), address)
-}
-
-func (c *Cluster) getStatus(ctx context.Context) (*meridianv1.ClusterStatus, error) {
-	for _, connection := range c.connections {
-		connection.ResetConnectBackoff()
-	}
-	var failures []error
-	for _, address := range slices.Clone(c.addresses) {
-		connection, err := c.connect(address)
-		if err != nil {
-			return nil, err
+// connect returns the node at address, which it adds to c.addresses.
+func (c *Cluster) connect(address string) (_ node, err error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	connection := c.connections[address]
+	if connection == nil {
+		if connection, err = c.credentials.DialGRPC(address); err != nil {
+			return node{}, err
 		}
-		callContext, cancel := context.WithTimeout(ctx, callTimeout)
-		current, err := meridianv1.NewClusterClient(connection).GetStatus(callContext, &meridianv1.GetStatusRequest{})
-		if cancel(); err == nil {
-			return current, nil
-		}
-		c.demoteAddress(address)
-		failures = append(failures, fmt.Errorf("%s: %w", address, err))
-	}
-	return nil, errors.Join(failures...)
-}
-
-// leader is the node that leads a shard.
-type leader struct {
-	shard      uint32
-	address    string
-	connection *grpc.ClientConn
-	client     meridianv1.BackupsClient
-	// followers is the other nodes with a replica of the shard.
-	followers []meridianv1.BackupsClient
-}
-
-// findLeaders returns the cluster's ID and the leaders of its shards, in slot order.
-func (c *Cluster) findLeaders(ctx context.Context) (clusterID string, leaders []leader, err error) {
-	current, err := c.getStatus(ctx)
-	if err != nil {
-		return "", nil, err
-	}
-	nodes, err := c.connectToNodes(current.Nodes)
-	if err != nil {
-		return "", nil, err
-	}
-	for _, shard := range current.Shards {
-		found, isKnown := nodes[shard.Leader]
-		if !isKnown {
-			return "", nil, fmt.Errorf("shard %d has no leader", shard.Id)
-		}
-		found.shard = shard.Id
-		for _, replica := range shard.Replicas {
-			if other, isKnown := nodes[replica.Node]; isKnown && replica.Node != shard.Leader {
-				found.followers = append(found.followers, other.client)
-			}
-		}
-		leaders = append(leaders, found)
-	}
-	return current.ClusterId, leaders, nil
-}
-
-// connectToNodes replaces c.nodes, and returns each node's fields of a leader by its ID.
-func (c *Cluster) connectToNodes(nodes []*meridianv1.NodeStatus) (map[uint32]leader, error) {
-	connected := map[uint32]leader{}
-	c.nodes = nil
-	for _, node := range nodes {
-		address := node.Location.GetClientAddress()
-		if address == "" {
-			continue
-		}
-		connection, err := c.connect(address)
-		if err != nil {
-			return nil, err
-		}
-		connected[node.Id] = leader{address: address, connection: connection, client: meridianv1.NewBackupsClient(connection)}
-		if c.nodes = append(c.nodes, connected[node.Id].client); !slices.Contains(c.addresses, address) {
+		if c.connections[address] = connection; !slices.Contains(c.addresses, address) {
 			c.addresses = append(c.addresses, address)
 		}
 	}
-	return connected, nil
+	return node{address: address, connection: connection, client: meridianv1.NewBackupsClient(connection)}, nil
 }
 
-func (l leader) listCredentials(ctx context.Context) ([]*meridianv1.Credential, error) {
+// node is a connection to the client port of a node.
+type node struct {
+	address    string
+	connection *grpc.ClientConn
+	client     meridianv1.BackupsClient
+}
+
+func (n node) listCredentials(ctx context.Context) ([]*meridianv1.Credential, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	list, err := meridianv1.NewCredentialsClient(l.connection).ListCredentials(ctx, &meridianv1.ListCredentialsRequest{})
+	list, err := meridianv1.NewCredentialsClient(n.connection).ListCredentials(ctx, &meridianv1.ListCredentialsRequest{})
 	return list.GetCredentials(), err
 }
 
@@ -160,11 +109,19 @@ func retryAttempt(ctx context.Context, attempt func() error) error {
 		if err == nil || isPermanent(err) || time.Since(start) > retryTimeout {
 			return err
 		}
-		select {
-		case <-time.After(retryInterval):
-		case <-ctx.Done():
+		if sleepFor(ctx, retryInterval) != nil {
 			return errors.Join(ctx.Err(), err)
 		}
+	}
+}
+
+// sleepFor returns an error if ctx ends before duration has passed.
+func sleepFor(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-time.After(duration):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
 	}
 }
 
@@ -189,7 +146,8 @@ func verifyCoverage[Owner slotOwner](owners []Owner) error {
 	return nil
 }
 
-// Seal makes every shard of the cluster with clusterID refuse actions and sessions for ever.
+// Seal makes every shard of the cluster with clusterID refuse actions and sessions for ever, and waits until
+// the earlier actions are decided.
 func (c *Cluster) Seal(ctx context.Context, clusterID string) error {
 	return retryAttempt(ctx, func() error { return c.callSeal(ctx, clusterID, false) })
 }
@@ -218,7 +176,7 @@ func (c *Cluster) callSeal(ctx context.Context, clusterID string, checkOnly bool
 		return err
 	}
 	if index := slices.IndexFunc(responses, func(response *meridianv1.SealShardResponse) bool { return !response.Sealed }); index >= 0 {
-		return fmt.Errorf("shard %d is not sealed", leaders[index].shard)
+		return fmt.Errorf("shard %d is not sealed, or has undecided actions", leaders[index].shard)
 	}
 	return verifyCoverage(responses)
 }

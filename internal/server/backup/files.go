@@ -172,8 +172,8 @@ func readVerifiedFiles(source string, files []*meridianv1.BackupFile, read fileR
 			return err
 		}
 		if actual := list.getFiles()[0]; actual.Sha256 != listed.Sha256 {
-			return fmt.Errorf("%s is damaged: it has %d bytes with SHA-256 %s, expected %d with %s",
-				filepath.Join(source, listed.Path), actual.SizeBytes, actual.Sha256, listed.SizeBytes, listed.Sha256)
+			return unusableError{fmt.Errorf("%s is damaged: it has %d bytes with SHA-256 %s, expected %d with %s",
+				filepath.Join(source, listed.Path), actual.SizeBytes, actual.Sha256, listed.SizeBytes, listed.Sha256)}
 		}
 	}
 	return nil

@@ -1,16 +1,19 @@
 package backup
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"time"
-
-	"github.com/zeebo/xxh3"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
@@ -52,23 +55,24 @@ type FollowOptions struct {
 // follower is the state of Follow.
 type follower struct {
 	FollowOptions
-	credentials *client.Credentials
-	repository  repository
-	reader      logReader
-	// isLoaded is false after a failed write, whose object may exist all the same.
-	isLoaded bool
-	// last is the position of the last increment. indexes has its last entry of each shard, or is nil if a chain must start.
-	last    position
-	indexes map[uint32]uint64
+	repository repository
+	reader     logReader
+	storedState
+	// isLoaded is false if the store may differ from storedState, as after a failed write, whose object may exist all the same.
+	isLoaded atomic.Bool
+	// isRecording is true during a call of recordBackup in the background.
+	isRecording atomic.Bool
+	// hasIncrement is true once this process has found or stored an increment.
+	hasIncrement bool
 	// storedCredentials is the latest list that this process has stored.
 	storedCredentials *meridianv1.CredentialList
-	restorableTime    int64
 	// gapTime is when errLogReleased first occurred since the last increment.
 	gapTime time.Time
 
-	newestBase *base
-	// baseResults is not nil while a base is taken.
+	// baseResults is not nil while a base is taken, of the chain baseChain.
 	baseResults    chan *base
+	baseChain      uint64
+	cancelBase     context.CancelFunc
 	baseRetryDelay time.Duration
 	baseRetryTime  time.Time
 }
@@ -81,7 +85,7 @@ func Follow(ctx context.Context, credentials *client.Credentials, options Follow
 	workContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancel()
 	defer context.AfterFunc(ctx, func() { time.AfterFunc(stopTimeout, cancel) })()
-	f := &follower{FollowOptions: options, credentials: credentials, reader: logReader{cluster: NewCluster(credentials)}}
+	f := &follower{FollowOptions: options, reader: logReader{cluster: NewCluster(credentials)}}
 	defer f.reader.cluster.Close()
 	defer f.reader.notifications.Wait()
 	if !archive.IsBucketURL(options.Location) {
@@ -93,23 +97,22 @@ func Follow(ctx context.Context, credentials *client.Credentials, options Follow
 		return err
 	}
 	// A wrong address, credential or location is reported at once. Later failures are outages.
-	current, err := f.reader.cluster.getStatus(ctx)
-	if err != nil {
+	if f.reader.view, err = f.reader.cluster.findShards(ctx); err != nil {
 		return err
 	}
-	f.reader.clusterID = current.ClusterId
 	if err := f.loadState(); err != nil {
 		return fmt.Errorf("read the continuous backup: %w", err)
 	}
 	baseContext, cancelBase := context.WithCancel(ctx)
-	err = f.run(baseContext, workContext)
+	stopTime, err := f.run(baseContext, workContext)
 	if cancelBase(); f.baseResults != nil {
 		f.finishBase(<-f.baseResults)
 	}
-	if err == nil && !f.hasBaseInChain() {
-		return errors.New("stopped before a base was complete: the latest actions cannot be restored")
+	if err != nil {
+		return err
 	}
-	return err
+	// The exit status vouches for the store, which may have lost objects.
+	return f.recordBackup(workContext, f.reader.view.leaders[0].node, f.completeTime, stopTime)
 }
 
 // IsContinuous reports whether location is a bucket, or a directory to which Follow has written.
@@ -118,37 +121,46 @@ func IsContinuous(location string) bool {
 	return err == nil || archive.IsBucketURL(location)
 }
 
-// run stores increments until one that began after the end of ctx is complete, or until workContext ends.
-func (f *follower) run(ctx, workContext context.Context) error {
+// run stores increments until one that began after the end of ctx is complete, or until workContext ends. It returns
+// when that one began.
+func (f *follower) run(ctx, workContext context.Context) (time.Time, error) {
 	var warningTime, recordTime time.Time
+	var lastError error
 	for {
 		startTime, isStopping := time.Now(), ctx.Err() != nil
-		isCurrent, err := f.storeIncrement(workContext)
-		if f.indexes != nil {
-			f.reader.retainLogs(workContext, &meridianv1.RetainLogsRequest{ReaderId: xxh3.HashString(f.Location), Indexes: f.indexes})
+		stored, err := f.storeIncrement(workContext)
+		if f.end != nil && f.readerID != 0 {
+			f.reader.retainLogs(workContext, f.readerID, f.end)
 		}
 		switch {
 		case isPermanent(err):
-			return err
+			return startTime, err
 		case err != nil && workContext.Err() != nil:
-			return fmt.Errorf("store the last increment: %w", err)
+			return startTime, fmt.Errorf("store the last increment: %w", cmp.Or(lastError, err))
+		case errors.Is(err, fs.ErrExist):
+			// Another command has stored the increment.
+			time.Sleep(retryInterval)
+			continue
 		case err != nil:
-			if time.Since(warningTime) >= warningInterval {
-				f.Logger.Warn("the backup is not advancing; retrying", "error", err)
+			if lastError = err; time.Since(warningTime) >= warningInterval {
+				f.Logger.Warn("the backup is not advancing on every shard; retrying", "error", err)
 				warningTime = time.Now()
 			}
-			time.Sleep(retryInterval)
+			if time.Sleep(retryInterval); stored != nil {
+				f.waitUntil(ctx, startTime.Add(incrementInterval))
+			}
 			continue
 		case !warningTime.IsZero():
 			f.Logger.Info("the backup is advancing again")
-			warningTime = time.Time{}
+			warningTime, lastError = time.Time{}, nil
 		}
-		if isCurrent && f.hasBaseInChain() && (isStopping || time.Since(recordTime) >= recordInterval) {
-			f.reader.recordBackup(workContext, startTime)
-			recordTime = startTime
-		}
+		isCurrent := len(stored.Cuts) > 0
 		if isCurrent && isStopping {
-			return nil
+			return startTime, nil
+		}
+		if isCurrent && f.hasBaseInChain() && time.Since(recordTime) >= recordInterval {
+			f.startRecording(workContext, startTime)
+			recordTime = startTime
 		}
 		if f.startBaseIfDue(ctx); isCurrent {
 			f.waitUntil(ctx, startTime.Add(incrementInterval))
@@ -156,8 +168,30 @@ func (f *follower) run(ctx, workContext context.Context) error {
 	}
 }
 
-func (f *follower) hasBaseInChain() bool {
-	return f.newestBase != nil && f.newestBase.position.chain == f.last.chain
+// startRecording calls recordBackup in the background, after an increment with cuts that began at startTime.
+func (f *follower) startRecording(ctx context.Context, startTime time.Time) {
+	if asked, completeTime := f.reader.view.leaders[0].node, f.completeTime; !f.isRecording.Swap(true) {
+		f.reader.notifications.Go(func() {
+			defer f.isRecording.Store(false)
+			if f.recordBackup(ctx, asked, completeTime, startTime) != nil {
+				f.isLoaded.Store(false)
+			}
+		})
+	}
+}
+
+// recordBackup sets the cluster's metric to startTime, if the store has a base and all increments up to completeTime,
+// which is the same instant in the cluster's time. It is safe on any goroutine.
+func (f *follower) recordBackup(ctx context.Context, asked node, completeTime int64, startTime time.Time) error {
+	state, err := f.repository.readState()
+	switch {
+	case err != nil:
+		return fmt.Errorf("read the continuous backup: %w", err)
+	case !state.hasBaseInChain() || state.getRestorableTime() < completeTime:
+		return errors.Join(errors.New("stopped before a base was complete: the latest actions cannot be restored"), state.damage)
+	}
+	asked.recordBackup(ctx, startTime)
+	return nil
 }
 
 // waitUntil returns at deadline, at the end of ctx, or when a base ends.
@@ -170,106 +204,130 @@ func (f *follower) waitUntil(ctx context.Context, deadline time.Time) {
 	}
 }
 
-// loadState finds the newest base and the last increment.
+// loadState replaces f.storedState.
 func (f *follower) loadState() error {
-	newestBase, err := f.repository.findBase(func(*base) bool { return true })
+	state, err := f.repository.readState()
 	if err != nil {
 		return err
 	}
-	var first position
-	if f.newestBase = newestBase; newestBase != nil {
-		first, f.restorableTime = newestBase.position, max(f.restorableTime, newestBase.manifest.CompleteTime)
+	if expectedID := f.reader.view.clusterID; state.clusterID != "" && state.clusterID != expectedID {
+		return permanentError{fmt.Errorf("it is of cluster %s, expected %s: give each cluster, also a restored one, its own location", state.clusterID, expectedID)}
 	}
-	objects, err := f.repository.listIncrements(first)
-	if err != nil {
-		return err
+	if state.last.String() < f.last.String() {
+		state.damage = fmt.Errorf("%s is missing", f.last.getIncrementName())
 	}
-	f.last, f.indexes, f.storedCredentials = first, nil, nil
-	clusterID := f.reader.clusterID
-	if len(objects) > 0 {
-		last := objects[len(objects)-1]
-		if f.last, err = parsePosition(last.Name); err != nil {
-			return err
-		}
-		increment, err := f.repository.readIncrement(last)
-		if err != nil {
-			return err
-		}
-		f.advanceTo(f.last, increment)
-		clusterID = increment.ClusterId
-	} else if newestBase != nil {
-		clusterID = newestBase.manifest.ClusterId
+	if state.damage != nil && (f.damage == nil || f.damage.Error() != state.damage.Error()) {
+		f.Logger.Error("the location has lost an object: later times cannot be restored until a new base is complete", "error", state.damage)
 	}
-	if clusterID != f.reader.clusterID {
-		return permanentError{fmt.Errorf("it is of cluster %s, expected %s: give each cluster, also a restored one, its own location", clusterID, f.reader.clusterID)}
+	if state.last != f.last {
+		f.gapTime = time.Time{}
 	}
-	f.isLoaded = true
+	state.readerID = cmp.Or(state.readerID, f.readerID)
+	f.storedState, f.storedCredentials, f.hasIncrement = state, nil, f.hasIncrement || state.last != (position{})
+	f.isLoaded.Store(true)
 	return nil
 }
 
-func (f *follower) advanceTo(at position, increment *meridianv1.BackupIncrement) {
-	f.last, f.indexes, f.gapTime = at, map[uint32]uint64{}, time.Time{}
-	for _, log := range increment.Logs {
-		f.indexes[log.Shard] = log.LastIndex
+// refreshState loads the state unless the store still has the last increment.
+func (f *follower) refreshState() error {
+	if f.isLoaded.Load() && f.lastDigest != nil {
+		if digest, err := f.repository.readIncrementDigest(f.last); err == nil && bytes.Equal(digest, f.lastDigest) {
+			return nil
+		}
 	}
-	if f.hasBaseInChain() {
-		f.restorableTime = max(f.restorableTime, increment.CompleteTime)
-	}
+	return f.loadState()
 }
 
-// storeIncrement reports whether the increment has a cut, and so reaches the present.
-func (f *follower) storeIncrement(ctx context.Context) (isCurrent bool, err error) {
-	if !f.isLoaded {
-		if err := f.loadState(); err != nil {
-			return false, err
-		}
+// storeIncrement returns the increment that it has stored, or nil. That reaches the present if it has cuts. With an
+// error it lacks the entries of an unavailable shard.
+func (f *follower) storeIncrement(ctx context.Context) (*meridianv1.BackupIncrement, error) {
+	if err := f.refreshState(); err != nil {
+		return nil, err
 	}
-	increment, err := f.reader.readIncrement(ctx, f.indexes)
-	if errors.Is(err, errLogReleased) {
+	if f.baseResults != nil && (f.end == nil || f.baseChain != f.last.chain) {
+		// Its cut may be of another log than its chain.
+		f.cancelBase()
+	}
+	if f.end == nil && !f.isChainEnded && f.last != (position{}) {
+		return f.endChain()
+	}
+	increment, readError := f.reader.readIncrement(ctx, f.end)
+	if errors.Is(readError, errLogReleased) && f.end != nil {
+		// Another command may have stored the entries.
+		f.isLoaded.Store(false)
 		if f.gapTime = cmp.Or(f.gapTime, time.Now()); time.Since(f.gapTime) >= gapTimeout {
-			f.Logger.Error("the backup has a gap: no later time can be restored until a new base is complete", "error", err)
-			f.indexes = nil
+			ending, err := f.endChain()
+			if err == nil {
+				f.Logger.Error("the backup has a gap: no later time can be restored until a new base is complete", "error", readError)
+			}
+			return ending, err
 		}
 	}
-	if err != nil {
-		return false, err
+	if increment == nil {
+		return nil, readError
 	}
 	at := f.last.getNext()
-	if f.indexes == nil {
+	if f.end == nil {
 		at = position{chain: f.last.chain + 1}
 	}
 	if increment.Credentials.EqualVT(f.storedCredentials) {
 		increment.Credentials = nil
 	}
-	sizeBytes, err := f.repository.writeIncrement(at, increment)
+	sizeBytes, err := f.writeIncrement(at, increment)
 	if err != nil {
-		if f.isLoaded = false; f.last == (position{}) {
+		return nil, err
+	}
+	if f.storedCredentials = cmp.Or(increment.Credentials, f.storedCredentials); f.OnIncrement != nil {
+		f.OnIncrement(sizeBytes, f.getRestorableTime())
+	}
+	return increment, readError
+}
+
+// endChain takes the chain's next name, so that no other command continues the chain once a later one exists.
+func (f *follower) endChain() (*meridianv1.BackupIncrement, error) {
+	ending := &meridianv1.BackupIncrement{FormatVersion: formatVersion, ClusterId: f.reader.view.clusterID, EndsChain: true}
+	if _, err := f.writeIncrement(f.last.getNext(), ending); err != nil {
+		return nil, err
+	}
+	f.isLoaded.Store(false)
+	return ending, nil
+}
+
+func (f *follower) writeIncrement(at position, increment *meridianv1.BackupIncrement) (sizeBytes int, _ error) {
+	increment.ReaderId = cmp.Or(f.readerID, rand.Uint64())
+	content, err := f.repository.writeIncrement(at, increment)
+	if err != nil {
+		if f.isLoaded.Store(false); !f.hasIncrement && f.loadState() == nil && !f.hasIncrement {
 			// Nothing was ever written here, so the cause is probably the location or its permissions.
 			err = permanentError{err}
 		}
-		return false, err
+		return 0, err
 	}
-	f.storedCredentials = cmp.Or(increment.Credentials, f.storedCredentials)
-	if f.advanceTo(at, increment); f.OnIncrement != nil {
-		f.OnIncrement(sizeBytes, f.restorableTime)
-	}
-	return len(increment.Cuts) > 0, nil
+	f.advanceTo(at, increment)
+	f.lastDigest, f.gapTime, f.hasIncrement = bytes.Clone(content[:sha256.Size]), time.Time{}, true
+	return len(content), nil
 }
 
-// startBaseIfDue takes a base while the increments go on.
+// startBaseIfDue takes a base while the increments go on. A base of an earlier format was not verified, and its chain
+// may have joined two logs.
 func (f *follower) startBaseIfDue(ctx context.Context) {
-	isDue := !f.hasBaseInChain() || time.Since(time.Unix(0, f.newestBase.manifest.CompleteTime)) >= f.BaseInterval
-	if !isDue || f.baseResults != nil || time.Now().Before(f.baseRetryTime) || ctx.Err() != nil {
+	isDue := !f.hasBaseInChain() || f.newestBase.manifest.FormatVersion < formatVersion ||
+		time.Since(time.Unix(0, f.newestBase.manifest.CompleteTime)) >= f.BaseInterval
+	if !isDue || f.end == nil || f.baseResults != nil || time.Now().Before(f.baseRetryTime) || ctx.Err() != nil {
 		return
 	}
+	ctx, cancel := context.WithCancel(ctx)
 	results, last := make(chan *base, 1), f.last
-	f.baseResults = results
-	go func() { results <- f.takeBase(ctx, last) }()
+	f.baseResults, f.baseChain, f.cancelBase = results, last.chain, cancel
+	go func() {
+		defer cancel()
+		results <- f.takeBase(ctx, last)
+	}()
 }
 
 // takeBase returns nil after a failure.
 func (f *follower) takeBase(ctx context.Context, last position) *base {
-	cluster := NewCluster(f.credentials)
+	cluster := f.reader.cluster.cloneCluster()
 	defer cluster.Close()
 	f.Logger.Info("taking a base")
 	written, err := f.repository.writeBase(ctx, cluster, last, f.BaseBytesPerSecond)
@@ -282,7 +340,7 @@ func (f *follower) takeBase(ctx context.Context, last position) *base {
 	if f.Retention > 0 {
 		oldestTime = written.getTime() - int64(f.Retention)
 	}
-	if err := f.repository.prune(written, oldestTime); err != nil {
+	if err := f.repository.prune(oldestTime); err != nil {
 		f.Logger.Warn("deleting old objects failed; it is tried again after the next base", "error", err)
 	}
 	return written
@@ -290,7 +348,8 @@ func (f *follower) takeBase(ctx context.Context, last position) *base {
 
 func (f *follower) finishBase(written *base) {
 	if f.baseResults = nil; written != nil {
-		f.newestBase, f.baseRetryDelay = written, 0
+		f.baseRetryDelay = 0
+		f.isLoaded.Store(false)
 		return
 	}
 	f.baseRetryDelay = min(max(2*f.baseRetryDelay, minBaseRetryDelay), maxBaseRetryDelay)

@@ -1,9 +1,12 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -20,6 +23,8 @@ const (
 	positionTimeout = 2 * time.Second
 	// topologyInterval is the time after which the list of nodes is read again although no call has failed.
 	topologyInterval = 30 * time.Second
+	// maxViewWait bounds the wait for that list, which takes seconds while nodes are down.
+	maxViewWait = 700 * time.Millisecond
 	// maxIncrementBytes is the size at which an increment takes only one more part of each log.
 	maxIncrementBytes = 64 << 20
 	// concurrentLogCount logs are read at a time.
@@ -29,122 +34,233 @@ const (
 // errLogReleased reports that the cluster no longer has the entries that would continue a chain.
 var errLogReleased = errors.New("no replica has the entries that follow the last increment")
 
+// chainEnd has, by shard, the log of a chain's last increment without its entries.
+type chainEnd map[uint32]*meridianv1.ShardLog
+
+func getChainEnd(increment *meridianv1.BackupIncrement) chainEnd {
+	end := chainEnd{}
+	for _, log := range increment.Logs {
+		end[log.Shard] = startNextLog(log.Shard, log)
+	}
+	return end
+}
+
+// startNextLog returns an empty log that continues previous, which may be nil.
+func startNextLog(shard uint32, previous *meridianv1.ShardLog) *meridianv1.ShardLog {
+	return &meridianv1.ShardLog{Shard: shard, AfterIndex: previous.GetLastIndex(), LastIndex: previous.GetLastIndex(), LastEntry: previous.GetLastEntry()}
+}
+
 // logReader makes increments from the logs of a cluster.
 type logReader struct {
-	cluster   *Cluster
-	clusterID string
-	// leaders is nil after a failure.
-	leaders      []leader
-	topologyTime time.Time
+	cluster *Cluster
+	// view loses the leader of a shard when a call to it fails.
+	view *clusterView
+	// refreshTime is when the next call of findShards is due, and viewResults is not nil during one.
+	refreshTime time.Time
+	viewResults chan viewResult
 	// notifications counts the calls of notify in progress.
 	notifications sync.WaitGroup
 }
 
-// readIncrement returns the increment that continues after indexes or, if that is nil, one that starts a chain.
+type viewResult struct {
+	view *clusterView
+	err  error
+}
+
+// readIncrement returns the increment that continues after end or, if that is nil, one that starts a chain. If a shard
+// is unavailable, it returns the error together with an increment that has what the replicas gave, if they gave anything.
 //
 // It asks all leaders for their positions twice. The first answers have every action acknowledged before, but are not
 // a consistent cut: one shard may have logged a message that its peer sent after its own answer. Whatever an
 // entry depends on was committed before it, so the logs up to the second answers have what completes the cut.
-func (r *logReader) readIncrement(ctx context.Context, indexes map[uint32]uint64) (_ *meridianv1.BackupIncrement, err error) {
+func (r *logReader) readIncrement(ctx context.Context, end chainEnd) (_ *meridianv1.BackupIncrement, err error) {
 	defer func() {
 		if err != nil {
-			r.leaders = nil
+			r.refreshTime = time.Time{}
 		}
 	}()
-	if err := r.updateLeaders(ctx); err != nil {
+	if err := r.updateView(ctx); isPermanent(err) {
 		return nil, err
 	}
-	cuts, err := r.getPositions(ctx)
-	if err != nil {
+	failures := make([]error, len(r.view.leaders))
+	cuts := r.getPositions(ctx, failures)
+	positions := r.getPositions(ctx, failures)
+	outage := cmp.Or(failures...)
+	if outage == nil {
+		outage = cmp.Or(verifyCoverage(cuts), verifyCoverage(positions))
+	}
+	if outage != nil && end == nil {
+		return nil, cmp.Or(findError(failures, isPermanent), outage)
+	}
+	logs := r.readLogs(ctx, end, positions, failures)
+	if err := findError(failures, func(err error) bool { return isPermanent(err) || errors.Is(err, errLogReleased) }); err != nil {
 		return nil, err
 	}
-	ends, err := r.getPositions(ctx)
-	if err != nil {
-		return nil, err
-	}
-	increment := &meridianv1.BackupIncrement{FormatVersion: formatVersion, ClusterId: r.clusterID, Logs: make([]*meridianv1.ShardLog, len(ends))}
-	var totalBytes atomic.Int64
-	err = runOnAll(ctx, len(ends), concurrentLogCount, func(ctx context.Context, index int) (err error) {
-		end, afterIndex := ends[index], indexes[ends[index].Shard]
-		if indexes == nil {
-			afterIndex = end.Index
+	increment := &meridianv1.BackupIncrement{FormatVersion: formatVersion, ClusterId: r.view.clusterID, Logs: logs}
+	if outage = cmp.Or(outage, cmp.Or(failures...)); outage != nil {
+		if end == nil || !slices.ContainsFunc(logs, func(log *meridianv1.ShardLog) bool { return len(log.Entries) > 0 }) {
+			return nil, outage
 		}
-		increment.Logs[index], err = r.leaders[index].readLog(ctx, afterIndex, end.Index, &totalBytes)
-		return err
-	})
-	if err != nil {
-		return nil, err
+		r.describeOutage(ctx, increment, end, failures)
+		return increment, outage
 	}
-	if indexes == nil || !slices.EqualFunc(increment.Logs, ends, func(log *meridianv1.ShardLog, end *meridianv1.ShardCut) bool { return log.LastIndex >= end.Index }) {
+	if end == nil || !slices.EqualFunc(logs, positions, func(log *meridianv1.ShardLog, position *meridianv1.ShardCut) bool {
+		return log.LastIndex >= position.Index
+	}) {
 		return increment, nil
 	}
 	increment.Cuts, increment.Credentials = cuts, &meridianv1.CredentialList{}
 	increment.CompleteTime, _ = getTimeRange(cuts)
-	_, increment.EndTime = getTimeRange(ends)
-	increment.Credentials.Credentials, err = r.leaders[0].listCredentials(ctx)
-	return increment, err
+	_, increment.EndTime = getTimeRange(positions)
+	if increment.Credentials.Credentials, err = r.view.leaders[0].listCredentials(ctx); err != nil {
+		return nil, err
+	}
+	return increment, nil
 }
 
-func (r *logReader) updateLeaders(ctx context.Context) error {
-	if r.leaders != nil && time.Since(r.topologyTime) < topologyInterval {
+// findError returns the first of failures that isMatch accepts, or nil.
+func findError(failures []error, isMatch func(error) bool) error {
+	if index := slices.IndexFunc(failures, isMatch); index >= 0 {
+		return failures[index]
+	}
+	return nil
+}
+
+// describeOutage completes an increment that has no cuts. failures has one element for each shard of the view.
+func (r *logReader) describeOutage(ctx context.Context, increment *meridianv1.BackupIncrement, end chainEnd, failures []error) {
+	unlisted := maps.Clone(end)
+	for index, found := range r.view.leaders {
+		if delete(unlisted, found.shard); failures[index] != nil {
+			increment.UnavailableShards = append(increment.UnavailableShards, found.shard)
+		}
+	}
+	// A stale view lacks a new shard, whose position the chain must keep.
+	for _, shard := range slices.Sorted(maps.Keys(unlisted)) {
+		increment.Logs, increment.UnavailableShards = append(increment.Logs, end[shard]), append(increment.UnavailableShards, shard)
+	}
+	if index := slices.Index(failures, nil); index >= 0 {
+		if credentials, err := r.view.leaders[index].listCredentials(ctx); err == nil {
+			increment.Credentials = &meridianv1.CredentialList{Credentials: credentials}
+		}
+	}
+}
+
+// updateView replaces r.view if that is due, and if the nodes answer soon enough. Otherwise a later call does.
+func (r *logReader) updateView(ctx context.Context) error {
+	if r.viewResults == nil {
+		if time.Now().Before(r.refreshTime) {
+			return nil
+		}
+		results := make(chan viewResult, 1)
+		r.viewResults, r.refreshTime = results, time.Now().Add(topologyInterval)
+		go func() {
+			view, err := r.cluster.findShards(ctx)
+			results <- viewResult{view, err}
+		}()
+	}
+	select {
+	case result := <-r.viewResults:
+		r.view, r.viewResults = cmp.Or(result.view, r.view), nil
+		return result.err
+	case <-time.After(maxViewWait):
 		return nil
 	}
-	clusterID, leaders, err := r.cluster.findLeaders(ctx)
-	if err == nil {
-		r.clusterID, r.leaders, r.topologyTime = clusterID, leaders, time.Now()
-	}
-	return err
 }
 
-func (r *logReader) getPositions(ctx context.Context) ([]*meridianv1.ShardCut, error) {
+// getPositions asks the leader of each shard that has no element of failures yet, and sets that if it fails.
+func (r *logReader) getPositions(ctx context.Context, failures []error) []*meridianv1.ShardCut {
 	ctx, cancel := context.WithTimeout(ctx, positionTimeout)
 	defer cancel()
-	cuts := make([]*meridianv1.ShardCut, len(r.leaders))
-	err := runOnAll(ctx, len(cuts), len(cuts), func(ctx context.Context, index int) (err error) {
-		found := r.leaders[index]
-		if cuts[index], err = found.client.GetLogPosition(ctx, &meridianv1.GetLogPositionRequest{Shard: found.shard}); err != nil {
-			return fmt.Errorf("shard %d at %s: %w", found.shard, found.address, err)
+	cuts := make([]*meridianv1.ShardCut, len(failures))
+	var calls sync.WaitGroup
+	for index := range cuts {
+		found := &r.view.leaders[index]
+		if !found.isKnown() {
+			failures[index] = cmp.Or(failures[index], fmt.Errorf("shard %d has no leader", found.shard))
+			continue
+		}
+		calls.Go(func() {
+			var err error
+			if cuts[index], err = found.client.GetLogPosition(ctx, &meridianv1.GetLogPositionRequest{Shard: found.shard}); err != nil {
+				failures[index] = fmt.Errorf("shard %d at %s: %w", found.shard, found.address, err)
+				found.node = node{}
+			}
+		})
+	}
+	calls.Wait()
+	return cuts
+}
+
+// readLogs returns a log for each shard of the view, and adds to failures. A shard without a position gets
+// the entries that its remaining replicas know to be committed, on which the other shards may depend.
+func (r *logReader) readLogs(ctx context.Context, end chainEnd, positions []*meridianv1.ShardCut, failures []error) []*meridianv1.ShardLog {
+	logs := make([]*meridianv1.ShardLog, len(positions))
+	var totalBytes atomic.Int64
+	_ = runOnAll(ctx, len(logs), concurrentLogCount, func(ctx context.Context, index int) error {
+		found, lastIndex := r.view.leaders[index], uint64(math.MaxUint64)
+		if logs[index] = startNextLog(found.shard, end[found.shard]); positions[index] != nil {
+			lastIndex = positions[index].Index
+		}
+		if end == nil {
+			// A chain starts with the last entry of each shard, for its digest.
+			logs[index].LastIndex = max(lastIndex, 1) - 1
+		}
+		if err := found.readLog(ctx, logs[index], lastIndex, &totalBytes); err != nil && failures[index] == nil {
+			failures[index] = fmt.Errorf("read the log of shard %d after index %d: %w", found.shard, logs[index].LastIndex, err)
 		}
 		return nil
 	})
-	if err == nil {
-		return cuts, verifyCoverage(cuts)
-	}
-	for index, cut := range cuts {
-		if cut == nil {
-			r.cluster.demoteAddress(r.leaders[index].address)
-		}
-	}
-	return nil, err
+	return logs
 }
 
-// readLog returns the entries after afterIndex up to lastIndex, or fewer once totalBytes, to which it adds, is too high.
-func (l leader) readLog(ctx context.Context, afterIndex, lastIndex uint64, totalBytes *atomic.Int64) (*meridianv1.ShardLog, error) {
-	log := &meridianv1.ShardLog{Shard: l.shard, AfterIndex: afterIndex, LastIndex: afterIndex}
-	for isFirst := true; log.LastIndex < lastIndex && (isFirst || totalBytes.Load() < maxIncrementBytes); isFirst = false {
-		part, err := l.readLogPart(ctx, &meridianv1.ReadLogRequest{Shard: l.shard, AfterIndex: log.LastIndex, LastIndex: lastIndex})
+// readLog extends the empty log up to lastIndex, or less far once totalBytes, to which it adds, is too high. It makes
+// at least one call, which verifies log.LastEntry.
+func (l leader) readLog(ctx context.Context, log *meridianv1.ShardLog, lastIndex uint64, totalBytes *atomic.Int64) error {
+	for isFirst := true; isFirst || log.LastIndex < lastIndex && totalBytes.Load() < maxIncrementBytes; isFirst = false {
+		part, err := l.readLogPart(ctx, &meridianv1.ReadLogRequest{Shard: l.shard, AfterIndex: log.LastIndex, LastIndex: lastIndex, ExpectedEntry: log.LastEntry})
 		if err != nil {
-			return nil, fmt.Errorf("read the log of shard %d after index %d: %w", l.shard, log.LastIndex, err)
+			return err
 		}
 		if isFirst {
 			log.AfterIndex = part.AfterIndex
 		}
-		log.LastIndex, log.Entries = part.LastIndex, append(log.Entries, part.Entries...)
+		if log.LastIndex, log.Entries = part.LastIndex, append(log.Entries, part.Entries...); len(part.Entries) > 0 {
+			log.LastEntry = digestEntry(part.Entries[len(part.Entries)-1])
+		}
 		totalBytes.Add(int64(part.SizeVT()))
 	}
-	return log, nil
+	return nil
 }
 
-// readLogPart asks the followers if the leader lacks the entries, as after a snapshot or a restart.
+// readLogPart asks the followers if the leader lacks the entries, as after a snapshot or a restart, or cannot read them.
+// Without a leader it fails unless a follower has a further entry.
 func (l leader) readLogPart(ctx context.Context, request *meridianv1.ReadLogRequest) (*meridianv1.ShardLog, error) {
-	for index, node := range append([]meridianv1.BackupsClient{l.client}, l.followers...) {
-		callContext, cancel := context.WithTimeout(ctx, callTimeout)
-		part, err := node.ReadLog(callContext, request)
-		if cancel(); err == nil || ctx.Err() != nil || index == 0 && status.Code(err) != codes.OutOfRange {
-			return part, err
+	leaderError := errors.New("the shard has no leader")
+	if l.isKnown() {
+		var part *meridianv1.ShardLog
+		if part, leaderError = l.callReadLog(ctx, request); leaderError == nil {
+			return part, nil
 		}
 	}
-	return nil, errLogReleased
+	for _, other := range l.followers {
+		if part, err := other.callReadLog(ctx, request); err == nil && (l.isKnown() || part.LastIndex > part.AfterIndex) {
+			return part, nil
+		}
+	}
+	switch code := status.Code(leaderError); {
+	case ctx.Err() != nil:
+	case request.LastIndex < request.ExpectedEntry.GetIndex():
+		return nil, fmt.Errorf("%w: the leader's log ends at index %d: the nodes were started from an earlier copy", errLogReleased, request.LastIndex)
+	case code == codes.OutOfRange || code == codes.DataLoss || code == codes.FailedPrecondition:
+		return nil, fmt.Errorf("%w: %w", errLogReleased, leaderError)
+	}
+	return nil, leaderError
+}
+
+func (n node) callReadLog(ctx context.Context, request *meridianv1.ReadLogRequest) (*meridianv1.ShardLog, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	return n.client.ReadLog(ctx, request)
 }
 
 // notify runs call without waiting. The next one makes up for one that fails.
@@ -156,17 +272,22 @@ func (r *logReader) notify(ctx context.Context, call func(context.Context)) {
 	})
 }
 
-// retainLogs sends request to every node.
-func (r *logReader) retainLogs(ctx context.Context, request *meridianv1.RetainLogsRequest) {
-	for _, node := range r.cluster.nodes {
-		r.notify(ctx, func(ctx context.Context) { _, _ = node.RetainLogs(ctx, request) })
+// retainLogs asks every node to keep the entries after end, and the last one before it, whose digest the next call names.
+func (r *logReader) retainLogs(ctx context.Context, readerID uint64, end chainEnd) {
+	request := &meridianv1.RetainLogsRequest{ReaderId: readerID, Indexes: map[uint32]uint64{}}
+	for shard, log := range end {
+		if request.Indexes[shard] = log.LastIndex; log.LastEntry != nil {
+			request.Indexes[shard] = log.LastEntry.Index - 1
+		}
+	}
+	for _, asked := range r.view.nodes {
+		r.notify(ctx, func(ctx context.Context) { _, _ = asked.client.RetainLogs(ctx, request) })
 	}
 }
 
-// recordBackup tells the cluster that the backup has every action up to completeTime. It follows a readIncrement that succeeded.
-func (r *logReader) recordBackup(ctx context.Context, completeTime time.Time) {
-	admin := meridianv1.NewAdminClient(r.leaders[0].connection)
-	r.notify(ctx, func(ctx context.Context) {
-		_, _ = admin.RecordBackup(ctx, &meridianv1.RecordBackupRequest{AgeMs: uint64(time.Since(completeTime).Milliseconds())})
-	})
+// recordBackup tells the cluster that the backup has every action up to completeTime. The next call makes up for one that fails.
+func (n node) recordBackup(ctx context.Context, completeTime time.Time) {
+	ctx, cancel := context.WithTimeout(ctx, positionTimeout)
+	defer cancel()
+	_, _ = meridianv1.NewAdminClient(n.connection).RecordBackup(ctx, &meridianv1.RecordBackupRequest{AgeMs: uint64(time.Since(completeTime).Milliseconds())})
 }

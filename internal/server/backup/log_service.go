@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 
 	"google.golang.org/grpc/codes"
@@ -32,19 +33,40 @@ func (s *Service) ReadLog(ctx context.Context, request *meridianv1.ReadLogReques
 	if _, err := s.findServer(request.Shard); err != nil {
 		return nil, err
 	}
+	if expected := request.ExpectedEntry; expected != nil {
+		log, err := s.readEntries(ctx, request.Shard, expected.Index-1, expected.Index)
+		if err != nil {
+			return nil, err
+		}
+		if len(log.Entries) != 1 || !digestEntry(log.Entries[0]).EqualVT(expected) {
+			return nil, status.Errorf(codes.FailedPrecondition, "entry %d is not the expected one: the nodes were started from an earlier copy", expected.Index)
+		}
+	}
+	return s.readEntries(ctx, request.Shard, request.AfterIndex, request.LastIndex)
+}
+
+// digestEntry identifies the log up to entry, whose data has its leader's period and wall time.
+func digestEntry(entry *meridianv1.LogEntry) *meridianv1.EntryDigest {
+	digest := sha256.Sum256(entry.Data)
+	return &meridianv1.EntryDigest{Index: entry.Index, Sha256: digest[:]}
+}
+
+func (s *Service) readEntries(ctx context.Context, shard uint32, afterIndex, lastIndex uint64) (*meridianv1.ShardLog, error) {
 	found, err := awaitCallback(ctx, func(done func(*replica.EntryRange, error)) {
-		s.Host.FindEntries(replica.GroupID(request.Shard), request.AfterIndex, request.LastIndex, logPartBytes, done)
+		s.Host.FindEntries(replica.GroupID(shard), afterIndex, lastIndex, logPartBytes, done)
 	})
 	var entries []replica.Entry
 	if err == nil {
-		entries, err = found.Read()
+		if entries, err = found.Read(); err != nil && !errors.Is(err, replica.ErrEntriesReleased) {
+			return nil, status.Error(codes.DataLoss, err.Error())
+		}
 	}
 	if errors.Is(err, replica.ErrEntriesReleased) {
 		return nil, status.Error(codes.OutOfRange, err.Error())
 	} else if err != nil {
 		return nil, status.Error(codes.Unavailable, err.Error())
 	}
-	log := &meridianv1.ShardLog{Shard: request.Shard, AfterIndex: found.AfterIndex, LastIndex: found.LastIndex, Entries: make([]*meridianv1.LogEntry, len(entries))}
+	log := &meridianv1.ShardLog{Shard: shard, AfterIndex: found.AfterIndex, LastIndex: found.LastIndex, Entries: make([]*meridianv1.LogEntry, len(entries))}
 	for index, entry := range entries {
 		log.Entries[index] = &meridianv1.LogEntry{Index: entry.Index, Data: entry.Data}
 	}

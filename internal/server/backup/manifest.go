@@ -16,11 +16,14 @@ import (
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/cluster/query"
+	"github.com/dovetailforge/meridian/internal/cluster/shardserver"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 )
 
 const (
-	formatVersion    = 1
+	// In minFormatVersion, the nodes did not verify their files, and no increment has EntryDigest values.
+	minFormatVersion = 1
+	formatVersion    = 2
 	manifestFileName = "manifest.json"
 )
 
@@ -40,12 +43,17 @@ func decodeManifest(encoded []byte) (*meridianv1.BackupManifest, error) {
 	if err := verifyFormatVersion(manifest.FormatVersion); err != nil {
 		return nil, err
 	}
+	for _, shard := range manifest.Shards {
+		if !slices.ContainsFunc(shard.Files, func(file *meridianv1.BackupFile) bool { return shardserver.IsRowFile(file.Path) }) {
+			return nil, fmt.Errorf("it lists no rows of shard %d: the backup is incomplete", shard.Cut.GetShard())
+		}
+	}
 	return manifest, verifyCoverage(listCuts(manifest))
 }
 
 func verifyFormatVersion(version uint32) error {
-	if version != formatVersion {
-		return fmt.Errorf("format version %d is not supported, expected %d", version, formatVersion)
+	if version < minFormatVersion || version > formatVersion {
+		return fmt.Errorf("format version %d is not supported, expected %d to %d", version, minFormatVersion, formatVersion)
 	}
 	return nil
 }
@@ -109,14 +117,14 @@ func areSealed(cuts []*meridianv1.ShardCut) bool {
 
 // GetSource returns what the settings of a restored cluster hold of the backup.
 func (b *Backup) GetSource() *meridianv1.RestoreSource {
-	slotMap, highestClock := new(command.SlotMap), int64(0)
+	slotMap := new(command.SlotMap)
 	for _, cut := range listCuts(b.Manifest) {
 		slots := command.SlotRange{First: command.Slot(cut.FirstSlot), Last: command.Slot(cut.LastSlot)}
 		slotMap.Ranges = append(slotMap.Ranges, command.ShardRange{Shard: command.ShardID(cut.Shard), Slots: slots})
-		slotMap.Version, highestClock = max(slotMap.Version, cut.SlotMapVersion), max(highestClock, cut.Clock)
+		slotMap.Version = max(slotMap.Version, cut.SlotMapVersion)
 	}
 	return &meridianv1.RestoreSource{
 		Directory: b.Directory, ManifestSha256: b.digest, SlotMap: slotMap.Append(nil),
-		RestoreId: query.MinRestoreID + rand.Uint32N(math.MaxUint32-query.MinRestoreID), CutTimestamp: min(highestClock, b.Manifest.CompleteTime),
+		RestoreId: query.MinRestoreID + rand.Uint32N(math.MaxUint32-query.MinRestoreID),
 	}
 }

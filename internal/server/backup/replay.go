@@ -48,6 +48,8 @@ type replay struct {
 	pending map[uint32][]*meridianv1.ShardLog
 	// end is the cuts of the last increment, or nil.
 	end []*meridianv1.ShardCut
+	// truncatedShards holds the shards whose further increments are ignored, because too many of their entries are pending.
+	truncatedShards map[uint32]bool
 
 	// children holds the shards that splits have created and that are not open yet.
 	mutex    sync.Mutex
@@ -59,6 +61,8 @@ type replayedShard struct {
 	state shardserver.ReplayState
 	// takenIndex is the end of the last log that has left replay.pending. It may be an entry of Raft, which state does not count.
 	takenIndex uint64
+	// lastEntryTime is the wall time of the last entry that was applied, or 0.
+	lastEntryTime int64
 }
 
 // Replay writes the backup that Cluster.BackUp would have taken at the point. After an error it leaves the directory empty.
@@ -71,10 +75,18 @@ func (p *RestorePoint) Replay(ctx context.Context, options ReplayOptions) (*Back
 	defer cancel(nil)
 	system := platform.NewSystem(cancel)
 	r := newReplay(ctx, system, options, int64(len(p.base.manifest.Shards)))
-	manifest := p.base.manifest.CloneVT()
-	err = r.replayPoint(p, manifest, options.OnProgress)
+	var manifest *meridianv1.BackupManifest
+	if err = p.downloadBase(ctx, r.directory); err == nil {
+		manifest = p.base.manifest.CloneVT()
+		manifest.FormatVersion, err = formatVersion, r.replayPoint(p, manifest, options.OnProgress)
+	}
 	if err == nil {
 		manifest.Shards, err = r.exportShards(options.Directory)
+	}
+	if err == nil && len(manifest.UnavailableShards) > 0 {
+		for _, cut := range listCuts(manifest) {
+			cut.Time = max(manifest.CompleteTime, r.shards[cut.Shard].lastEntryTime)
+		}
 	}
 	err = cmp.Or(err, r.closeShards())
 	system.Stop()
@@ -91,9 +103,30 @@ func (p *RestorePoint) Replay(ctx context.Context, options ReplayOptions) (*Back
 	return Open(options.Directory)
 }
 
+// downloadBase fills directory with the shards of the point's base, or of an earlier one if that is damaged.
+func (p *RestorePoint) downloadBase(ctx context.Context, directory string) error {
+	for {
+		shards := p.base.manifest.Shards
+		err := runOnAll(ctx, len(shards), concurrentLogCount, func(ctx context.Context, index int) error {
+			return p.repository.downloadShard(ctx, p.base, shards[index], getShardDirectory(directory, shards[index].Cut.Shard))
+		})
+		if !errors.Is(err, errUnusable) {
+			return err
+		}
+		wasSealed := p.IsSealed
+		p.skipBase(p.base, err)
+		if planError := cmp.Or(p.selectPlan(), os.RemoveAll(directory)); planError != nil {
+			return planError
+		} else if wasSealed && !p.IsSealed {
+			return err
+		}
+	}
+}
+
 func newReplay(ctx context.Context, system *platform.System, options ReplayOptions, shardCount int64) *replay {
 	const cacheDivisor = 16
 	r := &replay{ctx: ctx, directory: filepath.Join(options.Directory, replayDirectoryName), shards: map[uint32]*replayedShard{}, pending: map[uint32][]*meridianv1.ShardLog{}}
+	r.truncatedShards = map[uint32]bool{}
 	r.options = shardserver.Options{
 		Runtime: system, FS: vfs.Default, Cache: store.NewCache(options.ResidentBytes / cacheDivisor),
 		MemoryPool: shardserver.NewMemoryPool(options.ResidentBytes), MemoryLimitBytes: func() int64 { return options.ResidentBytes / shardCount },
@@ -120,34 +153,37 @@ func newReplay(ctx context.Context, system *platform.System, options ReplayOptio
 
 // replayPoint brings the shards to point, and updates the times and credentials of manifest, which are those of its base.
 func (r *replay) replayPoint(point *RestorePoint, manifest *meridianv1.BackupManifest, onProgress func(int64)) error {
-	err := runOnAll(r.ctx, len(manifest.Shards), concurrentLogCount, func(ctx context.Context, index int) error {
-		shard := manifest.Shards[index]
-		return point.repository.downloadShard(ctx, point.base, shard, getShardDirectory(r.directory, shard.Cut.Shard))
-	})
 	for _, shard := range manifest.Shards {
-		if err == nil {
-			err = r.openShard(shard.Cut.Shard)
+		if err := r.openShard(shard.Cut.Shard); err != nil {
+			return err
 		}
 	}
-	if err != nil {
-		return err
-	}
-	err = point.readIncrements(func(increment *meridianv1.BackupIncrement, isLast bool) (bool, error) {
+	isBeyondCuts := point.completeCount == 0
+	err := point.readIncrements(func(increment *meridianv1.BackupIncrement, isLast bool) (bool, error) {
 		for _, log := range increment.Logs {
-			r.pending[log.Shard] = append(r.pending[log.Shard], log)
-		}
-		if isLast = isLast || increment.CompleteTime >= point.untilTime; isLast {
-			r.end = increment.Cuts
-			manifest.CompleteTime = max(manifest.CompleteTime, min(increment.CompleteTime, point.untilTime))
-			manifest.EndTime = max(manifest.EndTime, min(increment.EndTime, point.untilTime))
+			if !r.truncatedShards[log.Shard] {
+				r.pending[log.Shard] = append(r.pending[log.Shard], log)
+			}
 		}
 		if increment.Credentials != nil {
-			manifest.Credentials = increment.Credentials.Credentials
+			manifest.Credentials = point.selectCredentials(manifest.Credentials, increment)
+		}
+		if isBeyondCuts {
+			return false, r.applyIncompleteIncrement(increment, manifest)
 		}
 		if onProgress != nil && increment.CompleteTime > 0 {
 			onProgress(increment.CompleteTime)
 		}
-		return isLast, r.applyUntil(point.untilTime)
+		if !isLast && increment.CompleteTime < point.untilTime {
+			return false, r.applyUntil(point.untilTime)
+		}
+		r.end, isBeyondCuts = increment.Cuts, true
+		manifest.CompleteTime = max(manifest.CompleteTime, min(increment.CompleteTime, point.untilTime))
+		manifest.EndTime = max(manifest.EndTime, min(increment.EndTime, point.untilTime))
+		if err := r.applyUntil(point.untilTime); err != nil {
+			return false, err
+		}
+		return point.untilTime != LatestTime, r.completeCut()
 	})
 	if err != nil {
 		return err
@@ -168,6 +204,9 @@ func (s *replayedShard) applyEntries(ctx context.Context, entries []*meridianv1.
 	state, err := awaitCallback(ctx, func(done func(shardserver.ReplayState, error)) { s.Apply(entries, done) })
 	if err == nil {
 		s.state = state
+	}
+	if len(entries) > 0 {
+		s.lastEntryTime = shardserver.PeekWallTime(entries[len(entries)-1].Data)
 	}
 	return err
 }

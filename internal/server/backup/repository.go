@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"path"
+	"slices"
 	"strings"
 
 	"github.com/klauspost/compress/s2"
@@ -34,11 +35,17 @@ func (p position) getNext() position { return position{p.chain, p.sequence + 1} 
 func (p position) getIncrementName() string { return path.Join(incrementDirectory, p.String()) }
 
 func parsePosition(objectName string) (parsed position, err error) {
-	if _, err := fmt.Sscanf(path.Base(objectName), positionFormat, &parsed.chain, &parsed.sequence); err != nil {
-		return parsed, permanentError{fmt.Errorf("%s is not an object of a continuous backup: %w", objectName, err)}
-	}
-	return parsed, nil
+	_, err = fmt.Sscanf(path.Base(objectName), positionFormat, &parsed.chain, &parsed.sequence)
+	return parsed, err
 }
+
+// errUnusable marks the error of an object that is missing or damaged, as opposed to that of a store that is down.
+var errUnusable = errors.New("the object is unusable")
+
+// unusableError is an error that is errUnusable.
+type unusableError struct{ error }
+
+func (unusableError) Is(target error) bool { return target == errUnusable }
 
 // repository is the store of one cluster's continuous backup. No object in it is ever changed.
 type repository struct{ store archive.Store }
@@ -68,6 +75,10 @@ func getTimeRange(cuts []*meridianv1.ShardCut) (earliest, latest int64) {
 }
 
 func (r repository) readObject(object archive.Object) ([]byte, error) {
+	if object.SizeBytes == 0 {
+		// A bucket refuses an empty range.
+		return nil, nil
+	}
 	content := bytes.NewBuffer(make([]byte, 0, object.SizeBytes+bytes.MinRead))
 	if err := r.store.ReadObject(object.Name, 0, object.SizeBytes, content); err != nil {
 		return nil, fmt.Errorf("read %s: %w", object.Name, err)
@@ -75,29 +86,25 @@ func (r repository) readObject(object archive.Object) ([]byte, error) {
 	return content.Bytes(), nil
 }
 
-// findBase returns the newest base that isEligible accepts, or nil.
-func (r repository) findBase(isEligible func(*base) bool) (*base, error) {
+// listBases returns the manifests, oldest first. It ignores other objects, such as those that a file manager adds.
+func (r repository) listBases() ([]archive.Object, error) {
 	objects, err := r.store.ListObjects(baseDirectory, "")
-	for index := len(objects) - 1; index >= 0 && err == nil; index-- {
-		var found *base
-		if found, err = r.readBase(objects[index]); err == nil && isEligible(found) {
-			return found, nil
-		}
-	}
-	return nil, err
+	return slices.DeleteFunc(objects, func(object archive.Object) bool {
+		_, err := parsePosition(object.Name)
+		return err != nil || !strings.HasSuffix(object.Name, baseSuffix)
+	}), err
 }
 
-func (r repository) readBase(object archive.Object) (_ *base, err error) {
+// readBase returns the base of an object of listBases, also with an error, and then without its manifest.
+func (r repository) readBase(object archive.Object) (*base, error) {
 	found := &base{id: strings.TrimSuffix(path.Base(object.Name), baseSuffix)}
-	if found.position, err = parsePosition(object.Name); err != nil {
-		return nil, err
-	}
+	found.position, _ = parsePosition(object.Name)
 	encoded, err := r.readObject(object)
 	if err != nil {
-		return nil, err
+		return found, err
 	}
 	if found.manifest, err = decodeManifest(encoded); err != nil {
-		return nil, permanentError{fmt.Errorf("%s: %w", object.Name, err)}
+		return found, unusableError{fmt.Errorf("%s: %w", object.Name, err)}
 	}
 	return found, nil
 }
@@ -107,26 +114,31 @@ func (r repository) listIncrements(first position) ([]archive.Object, error) {
 	// The name without its last digit is below that of first, and of at most nine earlier increments.
 	name := first.getIncrementName()
 	objects, err := r.store.ListObjects(incrementDirectory, name[:len(name)-1])
-	for len(objects) > 0 && objects[0].Name < name {
-		objects = objects[1:]
-	}
-	return objects, err
+	return slices.DeleteFunc(objects, func(object archive.Object) bool {
+		parsed, err := parsePosition(object.Name)
+		return err != nil || object.Name != parsed.getIncrementName() || object.Name < name
+	}), err
 }
 
-// writeIncrement stores the S2 block of increment after that block's SHA-256 digest.
-func (r repository) writeIncrement(at position, increment *meridianv1.BackupIncrement) (sizeBytes int, err error) {
+// writeIncrement stores the S2 block of increment after that block's SHA-256 digest, and returns that content.
+func (r repository) writeIncrement(at position, increment *meridianv1.BackupIncrement) ([]byte, error) {
 	encoded, err := increment.MarshalVT()
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	content := make([]byte, sha256.Size+s2.MaxEncodedLen(len(encoded)))
 	block := s2.Encode(content[sha256.Size:], encoded)
 	digest := sha256.Sum256(block)
 	content = content[:copy(content, digest[:])+len(block)]
 	if err := r.store.CreateObject(at.getIncrementName(), content); err != nil {
-		return 0, fmt.Errorf("write %s: %w", at.getIncrementName(), err)
+		return nil, fmt.Errorf("write %s: %w", at.getIncrementName(), err)
 	}
-	return len(content), nil
+	return content, nil
+}
+
+// readIncrementDigest returns the digest with which an increment starts.
+func (r repository) readIncrementDigest(at position) ([]byte, error) {
+	return r.readObject(archive.Object{Name: at.getIncrementName(), SizeBytes: sha256.Size})
 }
 
 func (r repository) readIncrement(object archive.Object) (*meridianv1.BackupIncrement, error) {
@@ -136,6 +148,9 @@ func (r repository) readIncrement(object archive.Object) (*meridianv1.BackupIncr
 	}
 	increment, err := decodeIncrement(content)
 	if err != nil {
+		return nil, unusableError{fmt.Errorf("%s: %w", object.Name, err)}
+	}
+	if err := verifyFormatVersion(increment.FormatVersion); err != nil {
 		return nil, permanentError{fmt.Errorf("%s: %w", object.Name, err)}
 	}
 	return increment, nil
@@ -151,9 +166,6 @@ func decodeIncrement(content []byte) (*meridianv1.BackupIncrement, error) {
 	if err == nil {
 		err = increment.UnmarshalVT(encoded)
 	}
-	if err == nil {
-		err = verifyFormatVersion(increment.FormatVersion)
-	}
 	return increment, err
 }
 
@@ -161,7 +173,7 @@ func decodeIncrement(content []byte) (*meridianv1.BackupIncrement, error) {
 func (r repository) deleteObjects(directory string, isObsolete func(name string) bool) error {
 	objects, err := r.store.ListObjects(directory, "")
 	for _, object := range objects {
-		if err == nil && isObsolete(path.Base(object.Name)) {
+		if _, nameError := parsePosition(object.Name); err == nil && nameError == nil && isObsolete(path.Base(object.Name)) {
 			err = r.store.DeleteObject(object.Name)
 		}
 	}

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,82 +21,156 @@ func FormatTime(timestamp int64) string {
 	return time.Unix(0, timestamp).UTC().Format("2006-01-02T15:04:05.000000Z")
 }
 
+// formatExactTime is FormatTime for a time that an error recommends, which must parse back to timestamp.
+func formatExactTime(timestamp int64) string {
+	return time.Unix(0, timestamp).UTC().Format(time.RFC3339Nano)
+}
+
 // RestorePoint is a time to which a continuous backup can be restored.
 type RestorePoint struct {
 	ClusterID string
+	// Warnings names the bases that were skipped, and the credentials whose state at the point is not known. Replay adds to it.
+	Warnings []error
+
+	repository repository
+	untilTime  int64
+	replayPlan
+	// unusableBases holds, by ID, the errors of the bases with a missing or damaged object.
+	unusableBases map[string]error
+}
+
+// replayPlan is a base and the increments that follow it.
+type replayPlan struct {
 	// IsSealed is true if the cluster was sealed by then, so that the point lacks no action.
 	IsSealed bool
 
-	repository repository
-	base       *base
-	untilTime  int64
-	// increments follow the base. The replay ends in the first whose CompleteTime is at least untilTime, or else in the last.
-	increments []archive.Object
+	base *base
+	// The first completeCount of increments end with one that has cuts. The replay ends in the first whose CompleteTime
+	// is at least untilTime. For LatestTime it goes on into the others, as far as they are consistent.
+	increments    []archive.Object
+	completeCount int
+	// latestTime is the time up to which the plan has every action.
+	latestTime int64
 }
 
 // FindRestorePoint selects the base and the increments for untilTime, in Unix nanoseconds, in the continuous backup at location.
 func FindRestorePoint(ctx context.Context, location string, untilTime int64) (_ *RestorePoint, err error) {
-	point := &RestorePoint{untilTime: untilTime}
+	point := &RestorePoint{untilTime: untilTime, unusableBases: map[string]error{}}
 	if point.repository.store, err = archive.OpenStore(ctx, location); err != nil {
 		return nil, err
 	}
-	// nextBase is the oldest after untilTime.
-	var nextBase *base
-	point.base, err = point.repository.findBase(func(candidate *base) bool {
-		if candidate.getTime() > untilTime {
-			nextBase = candidate
-		}
-		return nextBase != candidate
-	})
-	switch {
-	case err != nil:
+	if err := point.selectPlan(); err != nil {
 		return nil, err
-	case point.base == nil && nextBase == nil:
-		return nil, fmt.Errorf("%s has no complete base: it is not a complete backup", location)
-	case point.base == nil:
-		return nil, fmt.Errorf("the earliest time that can be restored is %s", FormatTime(nextBase.getTime()+int64(time.Microsecond)))
 	}
 	point.ClusterID = point.base.manifest.ClusterId
-	latestTime, err := point.selectIncrements()
-	if err != nil || untilTime == LatestTime || untilTime <= latestTime {
-		return point, err
-	}
-	if nextBase != nil {
-		return nil, fmt.Errorf("the backup has a gap: no time between %s and %s can be restored", FormatTime(latestTime), FormatTime(nextBase.getTime()))
-	}
-	return nil, fmt.Errorf("the latest time that can be restored is %s", FormatTime(latestTime))
+	return point, nil
 }
 
-// selectIncrements takes those of the base's chain up to the last with a cut, and returns the latest time that they reach.
-func (p *RestorePoint) selectIncrements() (latestTime int64, err error) {
-	if p.increments, err = p.repository.listIncrements(p.base.position.getNext()); err != nil {
-		return 0, err
+// skipBase excludes source from the plans, because of err.
+func (p *RestorePoint) skipBase(source *base, err error) {
+	if p.unusableBases[source.id] == nil {
+		p.unusableBases[source.id], p.Warnings = err, append(p.Warnings, fmt.Errorf("skipped a base: %w", err))
 	}
-	nextChain := position{chain: p.base.position.chain + 1}.getIncrementName()
-	p.increments = slices.DeleteFunc(p.increments, func(object archive.Object) bool { return object.Name >= nextChain })
-	cuts, latestTime, isLatest := listCuts(p.base.manifest), p.base.getTime(), p.untilTime == LatestTime
-	for ; len(p.increments) > 0; p.increments = p.increments[:len(p.increments)-1] {
-		last, err := p.repository.readIncrement(p.increments[len(p.increments)-1])
-		if _, isDamaged := errors.AsType[permanentError](err); isDamaged && !isLatest {
+}
+
+// selectPlan takes the newest usable base up to untilTime.
+func (p *RestorePoint) selectPlan() error {
+	objects, err := p.repository.listBases()
+	if err != nil {
+		return err
+	}
+	// nextBase is the oldest after untilTime, and skipped the newest that is unusable.
+	var nextBase, skipped *base
+	var best replayPlan
+	plannedChain := uint64(math.MaxUint64)
+	for _, object := range slices.Backward(objects) {
+		if at, _ := parsePosition(object.Name); at.chain == plannedChain {
+			continue
+		}
+		candidate, err := p.repository.readBase(object)
+		if err == nil && candidate.getTime() > p.untilTime {
+			nextBase = candidate
+			continue
+		} else if err == nil {
+			err = cmp.Or(p.unusableBases[candidate.id], p.repository.verifyParts(candidate))
+		}
+		if errors.Is(err, errUnusable) {
+			p.skipBase(candidate, err)
+			skipped = cmp.Or(skipped, candidate)
 			continue
 		} else if err != nil {
-			return 0, fmt.Errorf("%w; an earlier time may still be restored with --until", err)
+			return err
+		}
+		plan, err := p.planReplay(candidate)
+		if err != nil && best.base == nil {
+			return err
+		} else if err == nil && (best.base == nil || plan.latestTime > best.latestTime) {
+			best = plan
+		}
+		// In the first format, one command could continue a chain after another had started the next.
+		if plannedChain = candidate.position.chain; best.latestTime >= p.untilTime || candidate.manifest.FormatVersion > minFormatVersion {
+			break
+		}
+	}
+	p.replayPlan = best
+	return p.verifyPlan(nextBase, skipped)
+}
+
+// verifyPlan returns an error unless the plan reaches untilTime. Its arguments are those of selectPlan, and may be nil.
+func (p *RestorePoint) verifyPlan(nextBase, skipped *base) error {
+	hasLostChain := skipped != nil && (p.base == nil || skipped.position.chain > p.base.position.chain)
+	switch {
+	case p.base == nil && hasLostChain:
+		return p.unusableBases[skipped.id]
+	case p.base == nil && nextBase == nil:
+		return errors.New("the location has no complete base: it is not a complete backup")
+	case p.base == nil:
+		return fmt.Errorf("the earliest time that can be restored is %s", formatExactTime(nextBase.getTime()))
+	case p.untilTime <= p.latestTime:
+		return nil
+	case hasLostChain:
+		return fmt.Errorf("%w; the backup can be restored with --until %s", p.unusableBases[skipped.id], formatExactTime(p.latestTime))
+	case p.untilTime == LatestTime:
+		return nil
+	case nextBase != nil:
+		return fmt.Errorf("the backup has a gap: no time between %s and %s can be restored", formatExactTime(p.latestTime), formatExactTime(nextBase.getTime()))
+	}
+	return fmt.Errorf("the latest time that can be restored is %s", formatExactTime(p.latestTime))
+}
+
+// planReplay returns source with the later increments of its chain.
+func (p *RestorePoint) planReplay(source *base) (plan replayPlan, err error) {
+	plan = replayPlan{base: source, latestTime: source.getTime()}
+	if plan.increments, err = p.repository.listIncrements(source.position.getNext()); err != nil {
+		return plan, err
+	}
+	nextChain := position{chain: source.position.chain + 1}.getIncrementName()
+	plan.increments = slices.DeleteFunc(plan.increments, func(object archive.Object) bool { return object.Name >= nextChain })
+	cuts, isLatest := listCuts(source.manifest), p.untilTime == LatestTime
+	for plan.completeCount = len(plan.increments); plan.completeCount > 0; plan.completeCount-- {
+		last, err := p.repository.readIncrement(plan.increments[plan.completeCount-1])
+		if errors.Is(err, errUnusable) && !isLatest {
+			continue
+		} else if err != nil {
+			return plan, fmt.Errorf("%w; an earlier time may still be restored with --until", err)
 		}
 		if len(last.Cuts) > 0 {
-			if last.CompleteTime > latestTime {
-				cuts, latestTime = last.Cuts, last.CompleteTime
+			if last.CompleteTime > plan.latestTime {
+				cuts, plan.latestTime = last.Cuts, last.CompleteTime
 			}
 			break
 		}
 	}
-	p.IsSealed = isLatest && areSealed(cuts)
-	return latestTime, nil
+	if plan.IsSealed = isLatest && areSealed(cuts); !isLatest {
+		plan.increments = plan.increments[:plan.completeCount]
+	}
+	return plan, nil
 }
 
 // prefetchCount increments are read ahead of the replay.
 const prefetchCount = 4
 
-// readIncrements passes the increments to consume, in order, until that returns true.
+// readIncrements passes the increments to consume, in order, until that returns true. isLast marks the last with cuts.
 func (p *RestorePoint) readIncrements(consume func(increment *meridianv1.BackupIncrement, isLast bool) (isDone bool, err error)) error {
 	type result struct {
 		increment *meridianv1.BackupIncrement
@@ -107,23 +182,26 @@ func (p *RestorePoint) readIncrements(consume func(increment *meridianv1.BackupI
 		for next := index + len(results); next < len(p.increments) && len(results) < prefetchCount; next++ {
 			pending := make(chan result, 1)
 			results = append(results, pending)
-			go func() {
-				increment, err := p.repository.readIncrement(p.increments[next])
+			go func(object archive.Object) {
+				increment, err := p.repository.readIncrement(object)
 				pending <- result{increment, err}
-			}()
+			}(p.increments[next])
 		}
 		read := <-results[0]
 		results = results[1:]
 		if expected = expected.getNext(); object.Name != expected.getIncrementName() {
-			read.err = fmt.Errorf("%s is missing", expected.getIncrementName())
+			read.err = unusableError{fmt.Errorf("%s is missing", expected.getIncrementName())}
 		} else if read.err == nil && read.increment.ClusterId != p.ClusterID {
 			read.err = fmt.Errorf("%s is of cluster %s, expected %s", object.Name, read.increment.ClusterId, p.ClusterID)
 		}
-		if read.err != nil {
-			return fmt.Errorf("%w; the backup can be restored with --until %s", read.err, FormatTime(reachedTime))
+		if errors.Is(read.err, errUnusable) && reachedTime >= p.untilTime {
+			// The time is that of the base, which needs no increment.
+			return nil
+		} else if read.err != nil {
+			return fmt.Errorf("%w; the backup can be restored with --until %s", read.err, formatExactTime(reachedTime))
 		}
 		reachedTime = max(reachedTime, read.increment.CompleteTime)
-		if isDone, err := consume(read.increment, index == len(p.increments)-1); isDone || err != nil {
+		if isDone, err := consume(read.increment, index == p.completeCount-1); isDone || err != nil {
 			return err
 		}
 	}

@@ -1,12 +1,15 @@
 package archive
 
 import (
+	"bytes"
 	"context"
 	"crypto/md5"
 	"encoding/base64"
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
+	"net/http"
 	"net/url"
 	"os"
 	"path"
@@ -66,7 +69,30 @@ func (b *bucketStore) PutObject(name string, content *io.SectionReader) error {
 func (b *bucketStore) CreateObject(name string, content []byte) error {
 	var options minio.PutObjectOptions
 	options.SetMatchETagExcept("*")
-	return b.uploadObject(name, newContentReader(content), options)
+	err := b.uploadObject(name, newContentReader(content), options)
+	if minio.ToErrorResponse(err).StatusCode != http.StatusPreconditionFailed {
+		return err
+	}
+	// The client repeats an upload whose reply was lost, and that attempt finds the object of the first.
+	if isEqual, readError := b.hasContent(name, content); isEqual || readError != nil {
+		return readError
+	}
+	return fmt.Errorf("%w: %w", fs.ErrExist, err)
+}
+
+func (b *bucketStore) hasContent(name string, expected []byte) (bool, error) {
+	ctx, cancel := b.newTransferContext(int64(len(expected)))
+	defer cancel()
+	body, info, _, err := b.client.GetObject(ctx, b.bucket, path.Join(b.prefix, name), minio.GetObjectOptions{})
+	if err != nil {
+		return false, err
+	}
+	defer body.Close()
+	if info.Size != int64(len(expected)) {
+		return false, nil
+	}
+	actual, err := io.ReadAll(body)
+	return err == nil && bytes.Equal(actual, expected), err
 }
 
 // uploadObject sends Content-MD5, the checksum that every S3-compatible store verifies, and that a bucket with

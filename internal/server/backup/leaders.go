@@ -1,0 +1,188 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+)
+
+// statusHedgeDelay is the time after which all other nodes are asked for the status, if the first has not answered.
+const statusHedgeDelay = time.Second
+
+// leader is the node that leads a shard. Its node is the zero value if none is known.
+type leader struct {
+	shard uint32
+	node
+	// followers is the other live nodes with a replica of the shard.
+	followers []node
+}
+
+func (l leader) isKnown() bool { return l.client != nil }
+
+// clusterView is what the statuses of one or more nodes say together.
+type clusterView struct {
+	clusterID string
+	nodes     []node
+	// leaders has one element for each shard, in slot order.
+	leaders []leader
+}
+
+// verifyLeaders returns an error if a shard has no leader.
+func (v *clusterView) verifyLeaders() error {
+	if index := slices.IndexFunc(v.leaders, func(found leader) bool { return !found.isKnown() }); index >= 0 {
+		return fmt.Errorf("shard %d has no leader", v.leaders[index].shard)
+	} else if len(v.leaders) == 0 {
+		return errors.New("the status lists no shard")
+	}
+	return nil
+}
+
+// findLeaders returns the cluster's ID and the leaders of all its shards, in slot order.
+func (c *Cluster) findLeaders(ctx context.Context) (clusterID string, leaders []leader, err error) {
+	view, err := c.findShards(ctx)
+	if err != nil {
+		return "", nil, err
+	}
+	return view.clusterID, view.leaders, view.verifyLeaders()
+}
+
+// findShards returns once the nodes' statuses name a leader of each shard, or once every node has answered or failed.
+// A node that is cut off from its peers answers too, and knows no leader or a deposed one.
+func (c *Cluster) findShards(ctx context.Context) (view *clusterView, _ error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type result struct {
+		status *meridianv1.ClusterStatus
+		err    error
+	}
+	results, isAsked := make(chan result), map[string]bool{}
+	askNodes := func(addresses ...string) {
+		for _, address := range addresses {
+			if !isAsked[address] {
+				isAsked[address] = true
+				go func() {
+					current, err := c.getStatus(ctx, address)
+					select {
+					case results <- result{current, err}:
+					case <-ctx.Done():
+					}
+				}()
+			}
+		}
+	}
+	askNodes(c.selectFirstAddress()...)
+	var statuses []*meridianv1.ClusterStatus
+	failures := []error{errors.New("no node has answered")}
+	for hedge := time.After(statusHedgeDelay); len(statuses)+len(failures)-1 < len(isAsked); askNodes(c.listAddresses()...) {
+		select {
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-hedge:
+		case answer := <-results:
+			if answer.err != nil {
+				failures = append(failures, answer.err)
+				continue
+			}
+			var err error
+			statuses = append(statuses, answer.status)
+			if view, err = c.mergeStatuses(statuses); err != nil || view.verifyLeaders() == nil {
+				return view, err
+			}
+		}
+	}
+	if view == nil {
+		err := errors.Join(failures...)
+		if slices.ContainsFunc(failures, isPermanent) {
+			err = permanentError{err}
+		}
+		return nil, err
+	}
+	return view, nil
+}
+
+// selectFirstAddress returns at most one address, and another at each call, so that no node's stale status is used twice in a row.
+func (c *Cluster) selectFirstAddress() []string {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, connection := range c.connections {
+		connection.ResetConnectBackoff()
+	}
+	if c.statusCount++; len(c.addresses) == 0 {
+		return nil
+	}
+	return []string{c.addresses[(c.statusCount-1)%len(c.addresses)]}
+}
+
+func (c *Cluster) getStatus(ctx context.Context, address string) (*meridianv1.ClusterStatus, error) {
+	asked, err := c.connect(address)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	current, err := meridianv1.NewClusterClient(asked.connection).GetStatus(ctx, &meridianv1.GetStatusRequest{})
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", address, err)
+	}
+	return current, nil
+}
+
+// mergeStatuses returns the nodes and the shards of the newest topology in statuses.
+func (c *Cluster) mergeStatuses(statuses []*meridianv1.ClusterStatus) (*clusterView, error) {
+	newest, isLive := statuses[0], map[uint32]bool{}
+	for _, current := range statuses {
+		if current.TopologyVersion > newest.TopologyVersion {
+			newest = current
+		}
+		for _, listed := range current.Nodes {
+			isLive[listed.Id] = isLive[listed.Id] || listed.Live
+		}
+	}
+	view, liveNodes := &clusterView{clusterID: newest.ClusterId}, map[uint32]node{}
+	for _, listed := range newest.Nodes {
+		if address := listed.Location.GetClientAddress(); address != "" {
+			connected, err := c.connect(address)
+			if err != nil {
+				return nil, err
+			}
+			if view.nodes = append(view.nodes, connected); isLive[listed.Id] {
+				liveNodes[listed.Id] = connected
+			}
+		}
+	}
+	for _, shard := range newest.Shards {
+		view.leaders = append(view.leaders, mergeShardStatuses(shard.Id, statuses, liveNodes))
+	}
+	return view, nil
+}
+
+// mergeShardStatuses returns the leader with the highest term that any of statuses has for shard.
+func mergeShardStatuses(shard uint32, statuses []*meridianv1.ClusterStatus, liveNodes map[uint32]node) leader {
+	var leading *meridianv1.GroupStatus
+	hasReplica := map[uint32]bool{}
+	for _, current := range statuses {
+		index := slices.IndexFunc(current.Shards, func(group *meridianv1.GroupStatus) bool { return group.Id == shard })
+		if index < 0 {
+			continue
+		}
+		group := current.Shards[index]
+		if group.Leader != 0 && group.Term >= leading.GetTerm() {
+			leading = group
+		}
+		for _, replica := range group.Replicas {
+			hasReplica[replica.Node] = true
+		}
+	}
+	found := leader{shard: shard, node: liveNodes[leading.GetLeader()]}
+	for _, id := range slices.Sorted(maps.Keys(hasReplica)) {
+		if other, isLive := liveNodes[id]; isLive && id != leading.GetLeader() {
+			found.followers = append(found.followers, other)
+		}
+	}
+	return found
+}

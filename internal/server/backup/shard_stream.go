@@ -1,0 +1,184 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/base/platform"
+	"github.com/dovetailforge/meridian/internal/cluster/shardserver"
+)
+
+const (
+	// keepaliveInterval is the time between two messages that only show that their sender runs.
+	keepaliveInterval = 2 * time.Second
+	// streamIdleTimeout ends the backup of a client that sends nothing. It is below retryTimeout, so that the next
+	// backup outlasts a paused one.
+	streamIdleTimeout = 20 * time.Second
+)
+
+// shardStream is the node's end of a BackUpShard call.
+type shardStream struct {
+	stream meridianv1.Backups_BackUpShardServer
+	// ctx ends with the call, with the caller's credential, and after the idle timeout.
+	ctx context.Context
+	// requests has no keepalives.
+	requests chan *meridianv1.BackupRequest
+}
+
+// BackUpShard implements meridianv1.BackupsServer.
+func (s *Service) BackUpShard(stream meridianv1.Backups_BackUpShardServer) error {
+	return serveShardStream(stream, streamIdleTimeout, s.runBackupSteps)
+}
+
+// serveShardStream returns when run does, or when the stream's context ends. Only that return interrupts a Send or a Recv.
+func serveShardStream(stream meridianv1.Backups_BackUpShardServer, idleTimeout time.Duration, run func(*shardStream) error) error {
+	ctx, cancel := context.WithCancelCause(stream.Context())
+	defer cancel(nil)
+	// A client may send all steps without waiting for their replies.
+	opened := &shardStream{stream, ctx, make(chan *meridianv1.BackupRequest, meridianv1.BackupStep_BACKUP_STEP_TRANSFER)}
+	timer := time.AfterFunc(idleTimeout, func() { cancel(fmt.Errorf("the client of the backup has sent nothing for %v", idleTimeout)) })
+	defer timer.Stop()
+	go opened.receiveRequests(func() { timer.Reset(idleTimeout) })
+	results := make(chan error, 1)
+	go func() { results <- run(opened) }()
+	select {
+	case err := <-results:
+		return err
+	case <-ctx.Done():
+		return opened.getEndError()
+	}
+}
+
+func (s *shardStream) getEndError() error {
+	return status.Error(codes.Aborted, context.Cause(s.ctx).Error())
+}
+
+func (s *shardStream) receiveRequests(onMessage func()) {
+	defer close(s.requests)
+	for request, err := s.stream.Recv(); err == nil; request, err = s.stream.Recv() {
+		if onMessage(); request.Step == meridianv1.BackupStep_BACKUP_STEP_KEEPALIVE {
+			continue
+		}
+		select {
+		case s.requests <- request:
+		case <-s.ctx.Done():
+			return
+		}
+	}
+}
+
+func (s *shardStream) receiveStep(expected meridianv1.BackupStep) (*meridianv1.BackupRequest, error) {
+	select {
+	case request := <-s.requests:
+		if request.GetStep() != expected {
+			return nil, status.Errorf(codes.InvalidArgument, "step is %v, expected %v", request.GetStep(), expected)
+		}
+		return request, nil
+	case <-s.ctx.Done():
+		return nil, s.getEndError()
+	}
+}
+
+func (s *shardStream) sendReply(reply *meridianv1.BackupReply) error {
+	if s.ctx.Err() != nil {
+		return s.getEndError()
+	}
+	return s.stream.Send(reply)
+}
+
+func (s *Service) runBackupSteps(stream *shardStream) error {
+	request, err := stream.receiveStep(meridianv1.BackupStep_BACKUP_STEP_PREPARE)
+	if err != nil {
+		return err
+	}
+	server, err := s.findServer(request.Shard)
+	if err != nil {
+		return err
+	}
+	backup := server.NewBackup()
+	defer backup.Close()
+	var exported shardserver.ExportedFiles
+	steps := []func(reply *meridianv1.BackupReply) error{
+		func(*meridianv1.BackupReply) error { return awaitError(stream.ctx, backup.Prepare) },
+		func(reply *meridianv1.BackupReply) (err error) {
+			reply.Cut, err = awaitCallback(stream.ctx, backup.Cut)
+			return err
+		},
+		func(*meridianv1.BackupReply) (err error) {
+			if err = awaitError(stream.ctx, backup.Resume); err == nil {
+				exported, err = s.exportCheckpoint(stream.ctx, backup)
+			}
+			return err
+		},
+	}
+	for _, step := range steps {
+		reply := new(meridianv1.BackupReply)
+		err := step(reply)
+		if err != nil {
+			return status.Error(codes.Unavailable, err.Error())
+		}
+		if err := stream.sendReply(reply); err != nil {
+			return err
+		}
+		if request, err = stream.receiveStep(request.Step + 1); err != nil {
+			return err
+		}
+	}
+	if err := sendFiles(exported, stream.sendReply); err != nil {
+		return err
+	}
+	// This follows the transfer, so that it also finds damage that occurred during it.
+	return stream.awaitVerification(backup.Verify)
+}
+
+// exportCheckpoint lets one of the node's shards write its checkpoint at a time. All of them at once take
+// the processors from the players.
+func (s *Service) exportCheckpoint(ctx context.Context, backup *shardserver.Backup) (shardserver.ExportedFiles, error) {
+	s.exportMutex.Lock()
+	defer s.exportMutex.Unlock()
+	return awaitCallback(ctx, backup.Export)
+}
+
+// sendFiles fails if a file of exported is missing or shorter than listed.
+func sendFiles(exported shardserver.ExportedFiles, send func(*meridianv1.BackupReply) error) error {
+	for _, listed := range exported.Files {
+		var sentBytes int64
+		err := readFileParts(filepath.Join(exported.Directory, listed.Path), func(data []byte) error {
+			sentBytes += int64(len(data))
+			return send(&meridianv1.BackupReply{Path: listed.Path, Data: data})
+		})
+		if err != nil {
+			return err
+		}
+		if sentBytes < listed.SizeBytes {
+			return fmt.Errorf("%s has %d bytes, expected %d: the replica was removed", listed.Path, sentBytes, listed.SizeBytes)
+		}
+	}
+	return nil
+}
+
+// awaitVerification sends empty replies while verify runs.
+func (s *shardStream) awaitVerification(verify func() error) error {
+	results := make(chan error, 1)
+	go func() { results <- verify() }()
+	for {
+		select {
+		case err := <-results:
+			if errors.Is(err, platform.ErrCorrupt) {
+				return status.Error(codes.DataLoss, err.Error())
+			}
+			return err
+		case <-time.After(keepaliveInterval):
+			if err := s.sendReply(&meridianv1.BackupReply{}); err != nil {
+				return err
+			}
+		}
+	}
+}
