@@ -79,6 +79,8 @@ type electionState struct {
 	hasYielded bool
 	// lossHintExpiry is the time until which messages from the leader of leaderTerm may be from before its end.
 	lossHintExpiry time.Duration
+	// hasPeerBelowFloor reports that a peer has been without a leader for a while, and may vote for no log but this one.
+	hasPeerBelowFloor bool
 	// transferTerm is the term of the election that a leadership transfer asked for.
 	transferTerm  uint64
 	lastQueryTime time.Duration
@@ -154,9 +156,9 @@ func (g *group) forgetLeader() {
 	g.step(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum()})
 }
 
-// canLead reports whether the replica may ask for votes.
+// canLead reports whether the replica may ask for votes. With a full disk it leads only to pass its log on: see mustResignForSpace.
 func (g *group) canLead() bool {
-	return g.configuration.hasVoter(g.replica) && g.isTrusted() && !g.host.disk.isFull
+	return g.configuration.hasVoter(g.replica) && g.isTrusted() && (!g.host.disk.isFull || g.election.hasPeerBelowFloor)
 }
 
 func (g *group) campaignIfDue() {

@@ -110,7 +110,7 @@ func (g *group) tickLeader(elapsed time.Duration) {
 			m.silence, m.lag, m.hasResponded = 0, 0, true
 		}
 	}
-	if !g.configuration.hasQuorum(func(id ID) bool { return g.getMember(id).silence < tuning.MaxElectionTimeout }) || g.host.disk.isFull {
+	if !g.configuration.hasQuorum(func(id ID) bool { return g.getMember(id).silence < tuning.MaxElectionTimeout }) || g.mustResignForSpace() {
 		if g.resign(); !g.isLeader() {
 			return
 		}
@@ -124,6 +124,18 @@ func (g *group) tickLeader(elapsed time.Duration) {
 	} else if l.transferAge += elapsed; l.transferAge > tuning.MinElectionTimeout {
 		g.abortTransfer()
 	}
+}
+
+// mustResignForSpace reports whether the disk is full. A new leader first waits until another voter has its log, because
+// after a recovery the others may vote for no shorter one.
+func (g *group) mustResignForSpace() (mustResign bool) {
+	if !g.host.disk.isFull {
+		return false
+	}
+	g.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		mustResign = mustResign || ID(id) != g.replica && !progress.IsLearner && progress.Match >= g.leading.barrierIndex
+	})
+	return mustResign
 }
 
 // resign steps down and tells the voters, so that they campaign at once. A sole voter stays the leader.

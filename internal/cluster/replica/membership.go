@@ -285,7 +285,10 @@ func (g *group) queryMembership() {
 	} else if g.host.hasElapsed(&g.election.lastQueryTime, membershipQueryInterval) {
 		for _, id := range slices.Concat(known.voters, known.learners) {
 			if id != g.replica {
-				g.sendMessage(message{kind: messageMembershipQuery, to: id, number: uint64(g.replica), term: g.hardState.term, entry: g.dispatched, isTrusted: g.isTrusted()})
+				g.sendMessage(message{
+					kind: messageMembershipQuery, to: id, number: uint64(g.replica),
+					term: g.hardState.term, entry: g.dispatched, isTrusted: !g.lastEntry.isBefore(g.floor),
+				})
 			}
 		}
 	}
@@ -296,6 +299,9 @@ func (g *group) handleMembershipQuery(m *message) {
 	g.adoptCommit(m.term, m.entry)
 	switch subject := ID(m.number); {
 	case g.configuration.hasMember(subject):
+		if m.from == subject && !m.isTrusted && g.leader == 0 {
+			g.election.hasPeerBelowFloor = true
+		}
 	case g.isConfigurationSettled():
 		g.sendMessage(message{kind: messageRemoval, to: subject, configuration: g.configuration})
 	case m.from == subject && g.leader != 0 && !g.isLeader():

@@ -33,7 +33,7 @@ const (
 	// messageInviteReply names that replica as its sender.
 	messageInviteReply
 	// messageMembershipQuery comes from a replica that hears from no leader: number (its ID), term, entry (its last
-	// committed one), isTrusted.
+	// committed one), isTrusted (its log reaches its floor).
 	messageMembershipQuery
 	// messageRemoval shows a settled configuration without the recipient: configuration.
 	messageRemoval

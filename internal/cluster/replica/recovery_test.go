@@ -145,12 +145,14 @@ func TestRecoveredReplicaVotesForNoLogBelowItsFloor(t *testing.T) {
 	c.writeValues(5)
 	c.cutPower(forgetful)
 	forgetful.Disk().RestoreImage(image)
-	// With a full disk, the only replica that has the values answers probes but cannot lead.
+	// With a full disk, the only replica that has the values answers probes but does not campaign at once.
 	c.nodes[0].Disk().SetFull(true)
 	c.RunFor(time.Second)
 	c.startNodes(forgetful, lagging)
 	c.waitUntil("the replica has recovered", func() bool { return forgetful.getStatus().IsBelowFloor })
+	c.Partition(1)
 	c.expectNoLeader(10*time.Second, c.nodes...)
+	c.Heal()
 	c.nodes[0].Disk().SetFull(false)
 	c.writeValues(1)
 	c.waitUntilReplicated(c.nodes...)
