@@ -84,6 +84,8 @@ type electionState struct {
 	// transferTerm is the term of the election that a leadership transfer asked for.
 	transferTerm  uint64
 	lastQueryTime time.Duration
+	// transfers outlives elections and periods of leadership.
+	transfers transferBackoff
 }
 
 // observeLeader notes a message from the leader of term.
@@ -97,7 +99,8 @@ func (g *group) observeLeader(term uint64) {
 	} else if e.silence > 0 {
 		g.host.timing.observeGap(e.silence)
 	}
-	*e = electionState{leaderTerm: term, lossHintExpiry: e.lossHintExpiry, lastQueryTime: g.host.now}
+	e.transfers.observeOtherLeader(g.host.now)
+	*e = electionState{leaderTerm: term, lossHintExpiry: e.lossHintExpiry, lastQueryTime: g.host.now, transfers: e.transfers}
 }
 
 func (g *group) hasLossHint() bool { return g.host.now < g.election.lossHintExpiry }
@@ -191,6 +194,10 @@ func (g *group) admitElectionMessage(m *raftpb.Message) bool {
 		return m.GetReject() || m.GetLogTerm() == g.lastEntry.term
 	case raftpb.MsgVote:
 		g.candidateLogTerms[ID(m.GetFrom())] = m.GetLogTerm()
+		// The library gives a vote request a context only in a transfer.
+		if len(m.GetContext()) > 0 {
+			g.election.transferTerm = m.GetTerm()
+		}
 	}
 	candidateLog := entryID{m.GetLogTerm(), m.GetIndex()}
 	if m.GetType() == raftpb.MsgPreVote {
@@ -255,8 +262,12 @@ func (g *group) updateElectionState(wasLeader bool, previous hardState) {
 		if !wasLeader && g.hardState.term != e.transferTerm {
 			g.host.counters.ElectionCount++
 		}
-		*e = electionState{leaderTerm: g.hardState.term}
+		*e = electionState{leaderTerm: g.hardState.term, transfers: e.transfers}
 	case g.leader != 0:
+	case g.hardState.term == e.transferTerm && (hasVoted || wasLeader):
+		// The target needs a round trip to win, and another until the others hear of it. An earlier campaign would depose it.
+		e.termCount = max(e.termCount, 1)
+		e.isLeaderLost, e.campaignDelay = true, g.host.drawDuration(g.host.tuning.MaxElectionTimeout, g.host.tuning.MaxElectionTimeout+g.host.tuning.MinElectionTimeout)
 	case hasVoted:
 		// An election needs a sync on each voter, however slow the disks are, so the delay grows.
 		e.termCount = min(e.termCount+1, 8)

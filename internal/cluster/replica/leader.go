@@ -38,9 +38,9 @@ type leaderState struct {
 	// timedIndex is the entry, proposed at timedStart, whose commit latency is being measured, or 0.
 	timedIndex uint64
 	timedStart time.Duration
-	// During a transfer, which has lasted transferAge, proposals are dropped.
-	isTransferring bool
-	transferAge    time.Duration
+	// During a transfer, which has lasted transferAge and fails at transferTimeout, proposals are dropped.
+	isTransferring               bool
+	transferAge, transferTimeout time.Duration
 	// stallAge is how long the machine has stayed at stalledIndex while a follower was ahead.
 	stalledIndex uint64
 	stallAge     time.Duration
@@ -121,7 +121,7 @@ func (g *group) tickLeader(elapsed time.Duration) {
 		g.transferIfStalled(elapsed)
 		g.transferIfReplaying(elapsed)
 		g.transferIfDiskIsSlow(elapsed)
-	} else if l.transferAge += elapsed; l.transferAge > tuning.MinElectionTimeout {
+	} else if l.transferAge += elapsed; l.transferAge > l.transferTimeout {
 		g.abortTransfer()
 	}
 }
@@ -225,19 +225,20 @@ func (g *group) transferIfDiskIsSlow(elapsed time.Duration) {
 }
 
 // transferToCaughtUpVoter starts a transfer to the eligible voter with the least lag, if that would stall the
-// group for less than an election does.
+// group for less than an election does. The round trip is part of both.
 func (g *group) transferToCaughtUpVoter(isEligible func(*member) bool) {
-	if g.processReady(); !g.isLeader() || g.leading.leadership == 0 || g.leading.isTransferring {
+	if g.processReady(); !g.isLeader() || g.leading.leadership == 0 || g.leading.isTransferring || !g.election.transfers.isDue(g.host.now) {
 		return
 	}
 	var target *member
 	for _, m := range g.members {
-		if m.id != g.replica && !m.isDamaged && m.isCaughtUp() && m.lag < g.host.tuning.MinElectionTimeout &&
+		if m.id != g.replica && !m.isDamaged && m.isCaughtUp() && m.lag < g.host.tuning.MinElectionTimeout+m.roundTripTime &&
 			g.configuration.hasVoter(m.id) && isEligible(m) && (target == nil || m.lag < target.lag) {
 			target = m
 		}
 	}
 	if target != nil {
+		g.election.transfers.recordAttempt(g.host.now)
 		g.startTransfer(target.id)
 	}
 }
@@ -246,6 +247,9 @@ func (g *group) transferToCaughtUpVoter(isEligible func(*member) bool) {
 func (g *group) startTransfer(target ID) {
 	g.logger.Info("transferring leadership", "target", target)
 	g.leading.isTransferring, g.leading.transferAge, g.leading.stallAge = true, 0, 0
+	// The target acknowledges the last entry, is told to campaign, and sends its vote request.
+	g.leading.transferTimeout = g.host.tuning.MinElectionTimeout + 2*g.getMember(target).roundTripTime
+	g.election.transferTerm = g.hardState.term + 1
 	g.raft.TransferLeader(uint64(target))
 	g.markChanged()
 }

@@ -32,8 +32,13 @@ type memberProgress struct {
 	silence      time.Duration
 	hasResponded bool
 	appliedIndex uint64
-	// lag is the age of the last commit index that the member is known to have applied.
+	// lag is the age of the last commit index that the member is known to have applied, less the round trip that showed it.
 	lag time.Duration
+	// roundTripTime follows the shortest recent times from an append to its acknowledgement.
+	roundTripTime time.Duration
+	// timedIndex is the entry, sent at timedStart, whose acknowledgement gives the next sample, or 0.
+	timedIndex uint64
+	timedStart time.Duration
 	// targetIndex is the commit index of targetAge ago, which the member has yet to report as applied.
 	targetIndex uint64
 	targetAge   time.Duration
@@ -65,6 +70,18 @@ func (m *member) tick(elapsed time.Duration) {
 	}
 }
 
+// recordRoundTrip ignores a sample above maxSample, which is a failure and not distance.
+func (m *member) recordRoundTrip(sample, maxSample time.Duration) {
+	const growthDivisor = 8
+	switch m.timedIndex = 0; {
+	case sample > maxSample:
+	case m.roundTripTime == 0 || sample < m.roundTripTime:
+		m.roundTripTime = sample
+	default:
+		m.roundTripTime += (sample - m.roundTripTime) / growthDivisor
+	}
+}
+
 func (g *group) newMemberProgress() memberProgress {
 	return memberProgress{lag: activeTimeout, targetIndex: g.lastEntry.index}
 }
@@ -89,10 +106,13 @@ func (g *group) observeFollower(response *raftpb.Message) {
 	if response.GetReject() {
 		m.hasSentEmptyAppend = false
 	}
+	if response.GetType() == raftpb.MsgAppResp && m.timedIndex != 0 && !response.GetReject() && response.GetIndex() >= m.timedIndex {
+		m.recordRoundTrip(g.host.now-m.timedStart, g.host.tuning.MaxElectionTimeout)
+	}
 	if response.GetType() == raftpb.MsgHeartbeatResp {
 		m.appliedIndex = max(m.appliedIndex, response.GetIndex())
 		if m.appliedIndex >= m.targetIndex {
-			m.lag, m.targetIndex, m.targetAge = m.targetAge, g.hardState.commit, 0
+			m.lag, m.targetIndex, m.targetAge = max(0, m.targetAge-m.roundTripTime), g.hardState.commit, 0
 			m.isCatchingUpFromSnapshot = m.isCatchingUpFromSnapshot && !m.isCaughtUp()
 		}
 	}
@@ -116,6 +136,9 @@ func (g *group) sendAppend(request *raftpb.Message) {
 			request.Entries = nil
 		}
 		m.lastAppendIndex = entries[0].GetIndex()
+		if m.timedIndex == 0 {
+			m.timedIndex, m.timedStart = m.lastAppendIndex, g.host.now
+		}
 	}
 	if len(request.GetEntries()) == 0 {
 		if m.hasSentEmptyAppend || m.queuedAppendCount.Load() > 0 {

@@ -25,6 +25,7 @@ type Environment struct {
 	nodes        map[platform.NodeID]*Node
 	conditions   Conditions
 	blockedLinks map[link]bool
+	linkDelays   map[link]time.Duration
 }
 
 // New returns an environment with no nodes and DefaultConditions.
@@ -34,6 +35,7 @@ func New(seed uint64) *Environment {
 		nodes:        map[platform.NodeID]*Node{},
 		conditions:   DefaultConditions,
 		blockedLinks: map[link]bool{},
+		linkDelays:   map[link]time.Duration{},
 	}
 }
 

@@ -47,6 +47,11 @@ func (e *Environment) Partition(side ...platform.NodeID) {
 	}
 }
 
+// SetLinkDelay adds delay to the frames between two nodes, in each direction.
+func (e *Environment) SetLinkDelay(first, second platform.NodeID, delay time.Duration) {
+	e.linkDelays[link{first, second}], e.linkDelays[link{second, first}] = delay, delay
+}
+
 // Heal unblocks every link. It does not change the Conditions.
 func (e *Environment) Heal() { clear(e.blockedLinks) }
 
@@ -98,16 +103,16 @@ func (p *Process) Send(destination platform.NodeID, service platform.Service, pa
 			handler(source, frame)
 		}
 	}
-	environment.transmit(target, deliver)
+	environment.transmit(source, target, deliver)
 	if environment.DrawChance(environment.conditions.DuplicateProbability) {
-		environment.transmit(target, deliver)
+		environment.transmit(source, target, deliver)
 	}
 	return true
 }
 
 // transmit calls deliver after a network delay, in whichever process target has by then.
-func (e *Environment) transmit(target *Node, deliver func(receiver *Process)) {
-	delay := e.DrawDuration(e.conditions.MinDelay, e.conditions.MaxDelay)
+func (e *Environment) transmit(source platform.NodeID, target *Node, deliver func(receiver *Process)) {
+	delay := e.DrawDuration(e.conditions.MinDelay, e.conditions.MaxDelay) + e.linkDelays[link{source, target.id}]
 	if e.DrawChance(e.conditions.LongDelayProbability) {
 		delay += e.DrawDuration(0, e.conditions.MaxLongDelay)
 	}
@@ -136,7 +141,7 @@ func (e *Environment) sendDisconnectHints(source platform.NodeID) {
 		if destination == source || e.blockedLinks[link{source, destination}] {
 			continue
 		}
-		e.transmit(e.nodes[destination], func(receiver *Process) {
+		e.transmit(source, e.nodes[destination], func(receiver *Process) {
 			for _, handler := range receiver.disconnectHandlers {
 				handler(source)
 			}
