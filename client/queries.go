@@ -55,7 +55,7 @@ func (c *Client) GetBalance(ctx context.Context, account uint64, currency uint32
 }
 
 // ListInventory yields the account's items in ID order, a page at a time. No item is repeated. If all
-// pages have the same Version, they show the account at one instant.
+// pages have the same Version and the same LeaseVersion, they show the account at one instant.
 func (c *Client) ListInventory(ctx context.Context, account uint64) iter.Seq2[*meridianv1.AccountView, error] {
 	return c.ListItems(ctx, account, ItemFilter{})
 }
@@ -71,7 +71,7 @@ type ItemFilter struct {
 // ListItems is ListInventory for the items that filter selects. A page may be empty.
 func (c *Client) ListItems(ctx context.Context, account uint64, filter ItemFilter) iter.Seq2[*meridianv1.AccountView, error] {
 	return func(yield func(*meridianv1.AccountView, error) bool) {
-		query := &meridianv1.AccountQuery{Account: account, ItemLimit: inventoryPageSize, ContainerId: filter.ContainerID, ItemType: filter.Type}
+		query := &meridianv1.AccountQuery{Account: account, ItemLimit: inventoryPageSize, ContainerId: filter.ContainerID, ItemType: filter.Type, LeaseVersion: true}
 		for {
 			page, err := c.ReadAccount(ctx, query)
 			if len(page.GetItems()) > 0 {

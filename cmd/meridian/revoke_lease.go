@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"time"
@@ -74,6 +73,9 @@ func revokeLease(ctx context.Context, ledger *client.Client, account uint64) (*m
 	}
 }
 
+// sessionCloseTimeout bounds the wait for the close of a session that holds no lease any more.
+const sessionCloseTimeout = 2 * time.Second
+
 // replaceAndReleaseLease takes over the lease under a session of the reserved location, which only operators may open.
 // If the process dies in between, that session expires, which also ends the lease.
 func replaceAndReleaseLease(ctx context.Context, ledger *client.Client, account, epoch uint64) error {
@@ -83,10 +85,13 @@ func replaceAndReleaseLease(ctx context.Context, ledger *client.Client, account,
 	}
 	lease, err := session.Checkout(ctx, account, &meridianv1.Checkout{ReplaceEpoch: epoch})
 	if err == nil {
-		// Unlike the close, the release returns only after the account's shard has ended the lease.
+		// Unlike the close, the release needs no shard but the account's.
 		if _, err = session.Call(ctx, client.NewRelease(client.NewParty(lease))); client.GetCode(err) == meridianv1.Code_CODE_STALE_LEASE {
 			err = nil
 		}
 	}
-	return errors.Join(err, session.Close(ctx))
+	closeContext, cancel := context.WithTimeout(ctx, sessionCloseTimeout)
+	defer cancel()
+	_ = session.Close(closeContext) // It fails while any shard is down. Without renewals the session expires.
+	return err
 }

@@ -41,7 +41,18 @@ func newSupportCommands() []*cobra.Command {
 	}
 	return append(commands, requestCommand{"revoke-session LOCATION", "Revoke a location's session and all its leases", 1, func(p *argumentParser) *meridianv1.Request {
 		return &meridianv1.Request{Body: &meridianv1.Request_CloseSession{CloseSession: &meridianv1.CloseSession{Session: &meridianv1.Session{Location: p.takeID("LOCATION", 64)}}}}
-	}}.build())
+	}}.buildWithCall(closeLatestSession))
+}
+
+// closeLatestSession asks for the latest incarnation of the location in request, and then closes that one. No delayed
+// copy of either request can therefore revoke a later session.
+func closeLatestSession(ledger *client.Client, ctx context.Context, request *meridianv1.Request) (*meridianv1.Response, error) { //nolint:revive // It is a callFunction.
+	response, err := ledger.Call(ctx, request)
+	if latest := response.GetError().GetCurrentEpoch(); latest != 0 {
+		request.GetCloseSession().Session.Incarnation = latest
+		return ledger.Call(ctx, request)
+	}
+	return response, err
 }
 
 // attemptTimeoutMs is the time between two reports that an action still has no result.

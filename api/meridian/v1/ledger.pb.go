@@ -585,8 +585,9 @@ type OpenSession struct {
 	Location uint64                 `protobuf:"varint,1,opt,name=location,proto3" json:"location,omitempty"`
 	// 16 bytes. A retry returns the same incarnation, and never replaces a later one.
 	RequestId []byte `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	// The session expires after this time without a renewal. 0 means 10,000. While the renewals of many sessions are
-	// overdue together, it lasts up to five timeouts longer, and at most 60 s longer.
+	// The session expires after this time without a renewal, and up to 500 ms later. 0 means 10,000, and the maximum
+	// is 3,600,000. While the renewals of many sessions are overdue together, it lasts up to five timeouts longer, and
+	// at most 60 s longer. A new leader of the location's shard starts the timeout again.
 	TimeoutMs     uint32 `protobuf:"varint,3,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -687,7 +688,11 @@ func (x *RenewSession) GetSession() *Session {
 	return nil
 }
 
-// CloseSession revokes a session. For an operator, incarnation 0 means the current one.
+// CloseSession revokes a session. It succeeds only once every shard has confirmed that, and otherwise gets
+// CODE_UNAVAILABLE. It may be repeated, and may name a session that was replaced, to wait for that revocation.
+//
+// The incarnation 0 revokes nothing. An operator gets CODE_INVALID_ARGUMENT for it, with the location's latest
+// incarnation in Error.current_epoch.
 type CloseSession struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Session       *Session               `protobuf:"bytes,1,opt,name=session,proto3" json:"session,omitempty"`
@@ -736,7 +741,8 @@ type SessionResult struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Session   *Session               `protobuf:"bytes,1,opt,name=session,proto3" json:"session,omitempty"`
 	TimeoutMs uint32                 `protobuf:"varint,2,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
-	// The shards that did not confirm the revocation in time. It reaches them when they are back.
+	// The shards that have not confirmed the revocation of the earlier incarnations, which may commit there until it
+	// reaches them or a checkout replaces their lease. It is empty for a CloseSession.
 	UnconfirmedShards []uint32 `protobuf:"varint,3,rep,packed,name=unconfirmed_shards,json=unconfirmedShards,proto3" json:"unconfirmed_shards,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache

@@ -93,8 +93,10 @@ type AccountQuery struct {
 	// and only those of item_type, unless that is 0. A container that the account lacks has no items.
 	// A filtered page examines a bounded number of items, so it may be short or empty although
 	// has_more_items is set, and the following page may be empty. Continue from AccountView.next_after_item_id.
-	ContainerId   *uint64 `protobuf:"varint,10,opt,name=container_id,json=containerId,proto3,oneof" json:"container_id,omitempty"`
-	ItemType      uint32  `protobuf:"varint,11,opt,name=item_type,json=itemType,proto3" json:"item_type,omitempty"`
+	ContainerId *uint64 `protobuf:"varint,10,opt,name=container_id,json=containerId,proto3,oneof" json:"container_id,omitempty"`
+	ItemType    uint32  `protobuf:"varint,11,opt,name=item_type,json=itemType,proto3" json:"item_type,omitempty"`
+	// Returns AccountView.lease_version with the list of item_limit.
+	LeaseVersion  bool `protobuf:"varint,12,opt,name=lease_version,json=leaseVersion,proto3" json:"lease_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -204,6 +206,13 @@ func (x *AccountQuery) GetItemType() uint32 {
 		return x.ItemType
 	}
 	return 0
+}
+
+func (x *AccountQuery) GetLeaseVersion() bool {
+	if x != nil {
+		return x.LeaseVersion
+	}
+	return false
 }
 
 type BookQuery struct {
@@ -359,8 +368,11 @@ type AccountView struct {
 	// Set with has_more_items in a filtered page, which has every matching item up to this ID. It is above the
 	// query's after_item_id, and is that of the next page. item_count and version ignore the filters.
 	NextAfterItemId uint64 `protobuf:"varint,11,opt,name=next_after_item_id,json=nextAfterItemId,proto3" json:"next_after_item_id,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Changes whenever a lease of the account is granted, extended, returned or revoked, which changes Item.checked_out
+	// but not version. Pages with the same version and the same lease_version show the account at one instant.
+	LeaseVersion  uint64 `protobuf:"varint,12,opt,name=lease_version,json=leaseVersion,proto3" json:"lease_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AccountView) Reset() {
@@ -466,6 +478,13 @@ func (x *AccountView) GetHasMoreOrders() bool {
 func (x *AccountView) GetNextAfterItemId() uint64 {
 	if x != nil {
 		return x.NextAfterItemId
+	}
+	return 0
+}
+
+func (x *AccountView) GetLeaseVersion() uint64 {
+	if x != nil {
+		return x.LeaseVersion
 	}
 	return 0
 }
@@ -1286,7 +1305,7 @@ const file_meridian_v1_read_proto_rawDesc = "" +
 	"\x16meridian/v1/read.proto\x12\vmeridian.v1\x1a\x1cmeridian/v1/credential.proto\x1a\x17meridian/v1/types.proto\"i\n" +
 	"\x04Read\x125\n" +
 	"\baccounts\x18\x01 \x03(\v2\x19.meridian.v1.AccountQueryR\baccounts\x12*\n" +
-	"\x04book\x18\x02 \x01(\v2\x16.meridian.v1.BookQueryR\x04book\"\x83\x03\n" +
+	"\x04book\x18\x02 \x01(\v2\x16.meridian.v1.BookQueryR\x04book\"\xa8\x03\n" +
 	"\fAccountQuery\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\x04R\aaccount\x12\x18\n" +
 	"\awallets\x18\x02 \x01(\bR\awallets\x12\x1d\n" +
@@ -1302,7 +1321,8 @@ const file_meridian_v1_read_proto_rawDesc = "" +
 	"afterOrder\x12&\n" +
 	"\fcontainer_id\x18\n" +
 	" \x01(\x04H\x00R\vcontainerId\x88\x01\x01\x12\x1b\n" +
-	"\titem_type\x18\v \x01(\rR\bitemTypeB\x0f\n" +
+	"\titem_type\x18\v \x01(\rR\bitemType\x12#\n" +
+	"\rlease_version\x18\f \x01(\bR\fleaseVersionB\x0f\n" +
 	"\r_container_id\"\x99\x01\n" +
 	"\tBookQuery\x12\x1c\n" +
 	"\tcommodity\x18\x01 \x01(\rR\tcommodity\x12\x14\n" +
@@ -1313,7 +1333,7 @@ const file_meridian_v1_read_proto_rawDesc = "" +
 	"\n" +
 	"ReadResult\x124\n" +
 	"\baccounts\x18\x01 \x03(\v2\x18.meridian.v1.AccountViewR\baccounts\x12)\n" +
-	"\x04book\x18\x02 \x01(\v2\x15.meridian.v1.BookViewR\x04book\"\xc8\x03\n" +
+	"\x04book\x18\x02 \x01(\v2\x15.meridian.v1.BookViewR\x04book\"\xed\x03\n" +
 	"\vAccountView\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\x04R\aaccount\x12-\n" +
 	"\awallets\x18\x02 \x03(\v2\x13.meridian.v1.WalletR\awallets\x12'\n" +
@@ -1327,7 +1347,8 @@ const file_meridian_v1_read_proto_rawDesc = "" +
 	"\x06claims\x18\t \x03(\v2\x12.meridian.v1.ClaimR\x06claims\x12&\n" +
 	"\x0fhas_more_orders\x18\n" +
 	" \x01(\bR\rhasMoreOrders\x12+\n" +
-	"\x12next_after_item_id\x18\v \x01(\x04R\x0fnextAfterItemId\"\xb0\x01\n" +
+	"\x12next_after_item_id\x18\v \x01(\x04R\x0fnextAfterItemId\x12#\n" +
+	"\rlease_version\x18\f \x01(\x04R\fleaseVersion\"\xb0\x01\n" +
 	"\rAccountStatus\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12.\n" +
 	"\asession\x18\x02 \x01(\v2\x14.meridian.v1.SessionR\asession\x12\x16\n" +

@@ -56,6 +56,7 @@ func (m *AccountQuery) CloneVT() *AccountQuery {
 	r.Orders = m.Orders
 	r.AfterOrder = m.AfterOrder.CloneVT()
 	r.ItemType = m.ItemType
+	r.LeaseVersion = m.LeaseVersion
 	if rhs := m.ItemIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -142,6 +143,7 @@ func (m *AccountView) CloneVT() *AccountView {
 	r.Status = m.Status.CloneVT()
 	r.HasMoreOrders = m.HasMoreOrders
 	r.NextAfterItemId = m.NextAfterItemId
+	r.LeaseVersion = m.LeaseVersion
 	if rhs := m.Wallets; rhs != nil {
 		tmpContainer := make([]*Wallet, len(rhs))
 		for k, v := range rhs {
@@ -545,6 +547,9 @@ func (this *AccountQuery) EqualVT(that *AccountQuery) bool {
 	if this.ItemType != that.ItemType {
 		return false
 	}
+	if this.LeaseVersion != that.LeaseVersion {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -721,6 +726,9 @@ func (this *AccountView) EqualVT(that *AccountView) bool {
 		return false
 	}
 	if this.NextAfterItemId != that.NextAfterItemId {
+		return false
+	}
+	if this.LeaseVersion != that.LeaseVersion {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1229,6 +1237,16 @@ func (m *AccountQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LeaseVersion {
+		i--
+		if m.LeaseVersion {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.ItemType != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ItemType))
 		i--
@@ -1494,6 +1512,11 @@ func (m *AccountView) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LeaseVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeaseVersion))
+		i--
+		dAtA[i] = 0x60
 	}
 	if m.NextAfterItemId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextAfterItemId))
@@ -2379,6 +2402,9 @@ func (m *AccountQuery) SizeVT() (n int) {
 	if m.ItemType != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ItemType))
 	}
+	if m.LeaseVersion {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2483,6 +2509,9 @@ func (m *AccountView) SizeVT() (n int) {
 	}
 	if m.NextAfterItemId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.NextAfterItemId))
+	}
+	if m.LeaseVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LeaseVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3263,6 +3292,26 @@ func (m *AccountQuery) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeaseVersion", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LeaseVersion = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3922,6 +3971,25 @@ func (m *AccountView) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.NextAfterItemId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeaseVersion", wireType)
+			}
+			m.LeaseVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeaseVersion |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -232,7 +232,8 @@ type Error struct {
 	Account      uint64 `protobuf:"varint,4,opt,name=account,proto3" json:"account,omitempty"`
 	ItemId       uint64 `protobuf:"varint,5,opt,name=item_id,json=itemId,proto3" json:"item_id,omitempty"`
 	Currency     uint32 `protobuf:"varint,6,opt,name=currency,proto3" json:"currency,omitempty"`
-	// CODE_STALE_LEASE and CODE_LEASE_HELD: the account's latest epoch.
+	// CODE_STALE_LEASE and CODE_LEASE_HELD: the account's latest epoch. For a CloseSession with incarnation 0, the
+	// location's latest incarnation.
 	CurrentEpoch uint64 `protobuf:"varint,7,opt,name=current_epoch,json=currentEpoch,proto3" json:"current_epoch,omitempty"`
 	OrderId      uint64 `protobuf:"varint,8,opt,name=order_id,json=orderId,proto3" json:"order_id,omitempty"`
 	// CODE_REQUEST_CLOSED. Unset if the first release closed the ID, which applies to every action.

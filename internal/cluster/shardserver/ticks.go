@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/dovetailforge/meridian/internal/cluster/routing"
+	"github.com/dovetailforge/meridian/internal/ledger/shard"
 )
 
 const (
@@ -12,7 +13,7 @@ const (
 	// idleTickInterval is the period of the logged ticks of a shard that waits for nothing. It is also
 	// the most that one tick counts, so that a leader that was paused does not expire sessions and
 	// peers whose messages are only waiting in its queues.
-	idleTickInterval = 250 * time.Millisecond
+	idleTickInterval = shard.MaxTickMs * time.Millisecond
 	// maxBusyTickTime is the most that a tick of a busy shard counts. After a stall of this shard, its peers would
 	// otherwise appear to be slow, and it would refuse new transactions or stop handing them off.
 	maxBusyTickTime = 2 * tickInterval

@@ -71,7 +71,7 @@ type Command struct {
 	Reason    uint32
 	Actor     uint64
 	RequestID RequestID
-	// Fingerprint is a hash of the action's body: it omits Session, the legs' epochs and Operator.
+	// Fingerprint is a hash of the body of an action or an OpenSession: it omits Session, the legs' epochs and Operator.
 	Fingerprint uint64
 	Session     Session
 	Number      uint64

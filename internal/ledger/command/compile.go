@@ -62,7 +62,7 @@ func (c *Compiler) Compile(request *meridianv1.Request, operator string) (*Comma
 	if operator != "" {
 		c.command.Operator = copyString(&c.operator, operator)
 	}
-	if c.command.Type.IsAction() {
+	if c.command.Type.IsAction() || c.command.Type == TypeOpenSession {
 		c.body = c.command.AppendBody(c.body[:0])
 		// The legs say which accounts are drawn on, but a retry with another list has another body.
 		for _, account := range c.sharedAccounts {
@@ -98,6 +98,8 @@ func (c *Compiler) compileOpenSession(open *meridianv1.OpenSession) {
 	c.setRequestID(open.GetRequestId())
 	if c.command.Number = uint64(open.GetTimeoutMs()); c.command.Number == 0 {
 		c.command.Number = DefaultSessionTimeoutMilliseconds
+	} else if c.command.Number > MaxSessionTimeoutMilliseconds {
+		c.reject(meridianv1.Code_CODE_LIMIT_EXCEEDED, "timeout_ms", "is %d, the maximum is %d", c.command.Number, MaxSessionTimeoutMilliseconds)
 	}
 }
 

@@ -73,10 +73,12 @@ func (c *Compiler) compileItemQuery(query *meridianv1.AccountQuery) {
 		c.rejectArgument("item_ids", "has %d elements, expected none with item_limit %d", len(query.ItemIds), query.ItemLimit)
 	case query.ItemLimit != 0:
 		operation := c.addOperation(OperationReadInventory, "", query.Account)
-		operation.Amount, operation.Item = int64(query.ItemLimit), query.AfterItemId
+		operation.Amount, operation.Item, operation.Target = int64(query.ItemLimit), query.AfterItemId, selectBit(query.LeaseVersion, 1)
 		operation.Asset, operation.Container, operation.Key = query.ItemType, query.GetContainerId(), selectBit(query.ContainerId != nil, 1)
 	case query.ContainerId != nil || query.ItemType != 0:
 		c.rejectArgument("item_limit", "is 0, expected a positive value with container_id or item_type")
+	case query.LeaseVersion:
+		c.rejectArgument("lease_version", "is true, but item_limit is 0")
 	case query.AfterItemId != 0:
 		c.rejectArgument("after_item_id", "is %d, but item_limit is 0", query.AfterItemId)
 	}

@@ -21,6 +21,8 @@ const (
 	MaxCandleCount          = 240
 	MaxHistoryPageSize      = 1000
 	MaxRequestBytes         = 2 << 20
+	// MaxSessionTimeoutMilliseconds bounds the time for which the leases of a dead instance, or of a revoked credential, last.
+	MaxSessionTimeoutMilliseconds = 3_600_000
 )
 
 // The rules of the market.

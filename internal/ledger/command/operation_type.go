@@ -43,7 +43,7 @@ const (
 	// OperationReadWallets reads the wallets.
 	OperationReadWallets OperationType = 15
 	// OperationReadInventory reads up to Amount items whose IDs are above Item: only those of the type Asset
-	// unless that is 0, and only those directly in Container if Key is not 0.
+	// unless that is 0, and only those directly in Container if Key is not 0. With a Target of 1 it reads the lease version too.
 	OperationReadInventory OperationType = 16
 	// OperationReadItem reads Item.
 	OperationReadItem OperationType = 17

@@ -70,7 +70,9 @@ type accountState struct {
 	// that is not stored; see visitChildren.
 	nonContainers    uint64
 	itemCount        uint64
-	coveredItemCount uint64
+	coveredItemCount uint32
+	// leaseChangeCount counts the grants, extensions and returns since command.EntryVersion4. It may wrap around.
+	leaseChangeCount uint32
 	inventoryVersion uint64
 	// items has the key (item ID, container ID).
 	items paged.Root
@@ -143,8 +145,10 @@ func (a *accountState) appendScalars(buffer []byte) []byte {
 		buffer = codec.AppendBool(buffer, flag)
 	}
 	for _, value := range [...]uint64{
-		a.epoch, a.session.Location, a.session.Incarnation, uint64(a.marketBalance), uint64(a.otherWalletCount),
-		a.itemCount, a.coveredItemCount, a.inventoryVersion,
+		a.epoch, a.session.Location, a.session.Incarnation, uint64(a.marketBalance),
+		// leaseChangeCount takes bits that are 0 in the rows of the earlier releases.
+		uint64(a.leaseChangeCount)<<32 | uint64(a.otherWalletCount),
+		a.itemCount, uint64(a.coveredItemCount), a.inventoryVersion,
 	} {
 		buffer = codec.AppendUint(buffer, value)
 	}
@@ -160,8 +164,10 @@ func (a account) readValue(reader *codec.Reader) {
 func (a *accountState) readScalars(reader *codec.Reader) {
 	a.isFrozen, a.coversAll, a.hasLinks = reader.Bool(), reader.Bool(), reader.Bool()
 	a.epoch, a.session = reader.Uint(), command.Session{Location: reader.Uint(), Incarnation: reader.Uint()}
-	a.marketBalance, a.otherWalletCount = int64(reader.Uint()), uint32(reader.Uint())
-	a.itemCount, a.coveredItemCount, a.inventoryVersion = reader.Uint(), reader.Uint(), reader.Uint()
+	a.marketBalance = int64(reader.Uint())
+	counts := reader.Uint()
+	a.leaseChangeCount, a.otherWalletCount = uint32(counts>>32), uint32(counts)
+	a.itemCount, a.coveredItemCount, a.inventoryVersion = reader.Uint(), uint32(reader.Uint()), reader.Uint()
 }
 
 // findEntry returns the position of key in the index, or that at which it would be inserted.

@@ -131,7 +131,7 @@ func (v *evaluator) checkLeaseSize(leased account) *meridianv1.Error {
 		}
 		itemCount = leased.itemCount
 	case c.Type == command.TypeExtendLease && itemCount <= command.MaxLeaseItemCount:
-		itemCount = leased.coveredItemCount
+		itemCount = uint64(leased.coveredItemCount)
 		for _, itemID := range v.plan.leaseItemIDs {
 			if !leased.isCovered(leased.mustFindItem(itemID)) {
 				itemCount++
@@ -151,7 +151,7 @@ func (a account) replaceLease(session command.Session, coversAll bool) {
 	a.getItems().ClearMarks()
 	a.session, a.coversAll, a.coveredItemCount = session, coversAll, 0
 	if coversAll {
-		a.coveredItemCount = a.itemCount
+		a.coveredItemCount = uint32(a.itemCount)
 	}
 }
 
@@ -175,6 +175,10 @@ func (m *committer) commitLeaseCommand(actor *leg) {
 	for _, itemID := range m.plan.leaseItemIDs {
 		leased.setCovered(leased.mustFindItem(itemID), c.Type != command.TypeReturn)
 	}
+	if m.economy.entryVersion >= command.EntryVersion4 {
+		leased.modify()
+		leased.leaseChangeCount++
+	}
 	added := m.effects.Add(effectType, leased.id)
 	added.Epoch, added.ItemIds, added.Flag = leased.epoch, c.IDs, c.Flag
 	if c.Type == command.TypeCheckout {
@@ -184,4 +188,12 @@ func (m *committer) commitLeaseCommand(actor *leg) {
 
 func (e *Economy) getNextEpoch(leased account) uint64 {
 	return max(leased.epoch, e.identifierFloor) + 1
+}
+
+// getLeaseVersion returns meridianv1.AccountView.LeaseVersion. A revocation changes no row, so it has a bit of its own.
+func (a account) getLeaseVersion(isLeaseLive bool) uint64 {
+	if isLeaseLive {
+		return 2 * uint64(a.leaseChangeCount)
+	}
+	return 2*uint64(a.leaseChangeCount) + 1
 }

@@ -78,7 +78,7 @@ func readAccount(
 ) (dependsOnSession bool, err *meridianv1.Error) {
 	view.Account, view.HasMoreItems, view.HasMoreOrders, view.ItemCount, view.Version, view.Status = read.id, false, false, 0, 0, nil
 	view.Wallets, view.Items, view.Orders, view.Claims = view.Wallets[:0], view.Items[:0], view.Orders[:0], view.Claims[:0]
-	view.NextAfterItemId = 0
+	view.NextAfterItemId, view.LeaseVersion = 0, 0
 	for index := range operations {
 		operation := &operations[index]
 		if operation.Account != read.id {
@@ -139,6 +139,9 @@ func (a account) addToView(operation *command.Operation, isLeaseLive bool, view 
 	case command.OperationReadWallets:
 		a.addWalletsToView(view)
 	case command.OperationReadInventory:
+		if operation.Target != 0 {
+			view.LeaseVersion = a.getLeaseVersion(isLeaseLive)
+		}
 		if operation.Asset != 0 || operation.Key != 0 {
 			a.addMatchingItemsToView(operation, isLeaseLive, view)
 		} else {

@@ -47,7 +47,9 @@ func matchRecord(c *command.Command, record *meridianv1.TransactionRecord) *meri
 	if record == nil || c.IsExemptFrom(record.Error.GetClosure()) {
 		return nil
 	}
-	if c.Type == command.TypeResolve || record.Fingerprint == c.Fingerprint || record.Error.GetCode() == meridianv1.Code_CODE_REQUEST_CLOSED {
+	// Before command.EntryVersion4, an OpenSession had no fingerprint.
+	hasEqualBody := record.Fingerprint == c.Fingerprint || record.Fingerprint == 0 && c.Type == command.TypeOpenSession
+	if c.Type == command.TypeResolve || hasEqualBody || record.Error.GetCode() == meridianv1.Code_CODE_REQUEST_CLOSED {
 		return record
 	}
 	return &meridianv1.TransactionRecord{Error: newError(meridianv1.Code_CODE_REQUEST_ID_CONFLICT,
@@ -65,7 +67,7 @@ func (s *Shard) joinAttempt(attempt *fragment, waiter Waiter) {
 	attempt.joiners = appendWaiter(attempt.joiners, waiter)
 }
 
-func appendWaiter(waiters []Waiter, waiter Waiter) []Waiter {
+func appendWaiter[Element any](waiters []Element, waiter Element) []Element {
 	if len(waiters) == maxJoinerCount {
 		waiters = waiters[1:]
 	}

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"slices"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
@@ -10,6 +11,13 @@ import (
 
 // confirmationTimeoutMs is how long an open or a close waits for the shards' confirmations.
 const confirmationTimeoutMs = 1000
+
+// sessionWaiter is a caller that awaits the shards' confirmations.
+type sessionWaiter struct {
+	waiter Waiter
+	// closedIncarnation is that of a close, or 0 for an open.
+	closedIncarnation uint64
+}
 
 // session is the authoritative state of a location's sessions, on the location's shard.
 type session struct {
@@ -21,7 +29,7 @@ type session struct {
 	expiryMs, confirmationDeadlineMs uint64
 	// unconfirmed lists the shards that have not confirmed the present opened and revoked.
 	unconfirmed []command.ShardID
-	waiters     []Waiter
+	waiters     []sessionWaiter
 
 	// The remaining fields belong to the sessionTable.
 	phase     sessionPhase
@@ -69,7 +77,7 @@ func (s *Shard) openSession(c *command.Command, waiter Waiter) {
 		case record.Error != nil:
 			s.respondWithRecord(waiter, record)
 		case state.isLive(record.Result.Epoch):
-			s.awaitConfirmations(location, state, waiter)
+			s.awaitConfirmations(location, state, sessionWaiter{waiter: waiter})
 		default:
 			s.respondWithError(waiter, s.clock.Value(), newRevokedError(location, record.Result.Epoch))
 		}
@@ -83,10 +91,11 @@ func (s *Shard) openSession(c *command.Command, waiter Waiter) {
 	state.opened = max(state.opened, s.identifierFloor)
 	s.revokeSession(location, state)
 	state.opened++
-	state.timeoutMs, state.expiryMs = c.Number, s.elapsedMs+c.Number
+	state.timeoutMs = c.Number
+	s.extendSession(state)
 	s.recordSessionChange(c, state.opened)
 	s.broadcastFence(location, state)
-	s.awaitConfirmations(location, state, waiter)
+	s.awaitConfirmations(location, state, sessionWaiter{waiter: waiter})
 }
 
 // recordSessionChange stores the opening or closing of incarnation in the location's history.
@@ -111,20 +120,31 @@ func (s *Shard) renewSession(c *command.Command, waiter Waiter) {
 }
 
 func (s *Shard) extendSession(state *session) {
-	state.expiryMs = s.elapsedMs + state.timeoutMs
+	if s.entryVersion < command.EntryVersion4 {
+		state.expiryMs = s.elapsedMs + state.timeoutMs
+	} else {
+		// The earlier versions had no maximum. The next tick also counts the time between the previous one and now.
+		state.timeoutMs = min(state.timeoutMs, command.MaxSessionTimeoutMilliseconds)
+		state.expiryMs = s.elapsedMs + MaxTickMs + state.timeoutMs
+	}
 	s.sessions.update(state, s.elapsedMs)
 }
 
-// closeSession revokes the named incarnation, or the latest if it is 0. Closing twice succeeds.
+// closeSession revokes the named incarnation. Closing twice succeeds. Before command.EntryVersion4, the incarnation 0
+// meant the latest, so that a delayed copy revoked a later session.
 func (s *Shard) closeSession(c *command.Command, waiter Waiter) {
 	location, incarnation, state := c.Actor, c.Session.Incarnation, s.findSession(c.Actor)
 	switch {
 	case state == nil || incarnation > state.opened:
 		s.respondWithError(waiter, s.clock.Value(), newRevokedError(location, incarnation))
 		return
-	case incarnation != 0 && incarnation < state.opened:
-		s.respond(waiter, s.describeSession(location, incarnation, state))
+	case incarnation == 0 && s.entryVersion >= command.EntryVersion4:
+		refusal := newError(meridianv1.Code_CODE_INVALID_ARGUMENT,
+			"close_session.session.incarnation is 0, expected the one to revoke: the latest of location %d is %d", location, state.opened)
+		refusal.Account, refusal.CurrentEpoch = location, state.opened
+		s.respondWithError(waiter, s.clock.Value(), refusal)
 		return
+	case incarnation != 0 && incarnation < state.opened:
 	case state.isLive(state.opened):
 		if len(c.Operator) > 0 {
 			s.recordSessionChange(c, state.opened)
@@ -132,14 +152,14 @@ func (s *Shard) closeSession(c *command.Command, waiter Waiter) {
 		s.revokeSession(location, state)
 		s.broadcastFence(location, state)
 	}
-	s.awaitConfirmations(location, state, waiter)
+	s.awaitConfirmations(location, state, sessionWaiter{waiter, cmp.Or(incarnation, state.opened)})
 }
 
 // revokeSession ends the latest incarnation. The caller then broadcasts the fence.
 func (s *Shard) revokeSession(location uint64, state *session) {
 	state.revoked = state.opened
-	for _, waiter := range state.waiters {
-		s.respondWithError(waiter, 0, newUnavailableError("the session of location %d changed while it was being confirmed", location))
+	for _, waiting := range state.waiters {
+		s.respondWithError(waiting.waiter, 0, newUnavailableError("the session of location %d changed while it was being confirmed", location))
 	}
 	state.waiters = nil
 }
@@ -175,14 +195,15 @@ func (s *Shard) handleFenceConfirmed(fence pendingFence) {
 	}
 	state.unconfirmed = slices.DeleteFunc(state.unconfirmed, func(shard command.ShardID) bool { return shard == fence.source })
 	s.sessions.update(state, s.elapsedMs)
-	s.awaitConfirmations(fence.location, state, 0)
+	s.awaitConfirmations(fence.location, state, sessionWaiter{})
 }
 
-// awaitConfirmations adds waiter, unless it is 0, and answers all waiters once every shard that is
-// not silent has confirmed, or the deadline has passed.
-func (s *Shard) awaitConfirmations(location uint64, state *session, waiter Waiter) {
-	if waiter != 0 {
-		state.waiters = appendWaiter(state.waiters, waiter)
+// awaitConfirmations adds a caller, unless its waiter is 0, and answers all waiters once every shard that is
+// not silent has confirmed, or the deadline has passed. A close succeeds only if every shard has confirmed. An open
+// succeeds without them, because the new session can use an account only through a checkout, which fences the old one.
+func (s *Shard) awaitConfirmations(location uint64, state *session, added sessionWaiter) {
+	if added.waiter != 0 {
+		state.waiters = appendWaiter(state.waiters, added)
 	}
 	isAwaited := func(shard command.ShardID) bool { return s.channels.GetSilenceMs(shard) == 0 }
 	if len(state.waiters) == 0 {
@@ -192,9 +213,16 @@ func (s *Shard) awaitConfirmations(location uint64, state *session, waiter Waite
 		s.sessions.awaited[location] = struct{}{}
 		return
 	}
-	response := s.describeSession(location, state.opened, state)
-	for _, waiter := range state.waiters {
-		s.respond(waiter, response)
+	for _, waiting := range state.waiters {
+		if waiting.closedIncarnation == 0 || len(state.unconfirmed) == 0 {
+			s.respond(waiting.waiter, s.describeSession(location, cmp.Or(waiting.closedIncarnation, state.opened), state))
+			continue
+		}
+		refusal := newError(meridianv1.Code_CODE_UNAVAILABLE,
+			"incarnation %d of location %d has ended, but may still commit on the shards %v, which have not confirmed that",
+			waiting.closedIncarnation, location, state.unconfirmed)
+		refusal.RetryAfterMs = silentRetryMs
+		s.respondWithError(waiting.waiter, 0, refusal)
 	}
 	state.waiters = nil
 }
@@ -226,7 +254,7 @@ func (s *Shard) checkSessions() {
 		} else if state.phase == sessionOverdue && s.elapsedMs >= state.expiryMs {
 			s.sessions.postpone(state)
 		}
-		s.awaitConfirmations(location, state, 0)
+		s.awaitConfirmations(location, state, sessionWaiter{})
 	}
 }
 

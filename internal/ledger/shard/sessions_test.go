@@ -120,7 +120,7 @@ func TestSessionExpiresOnlyAfterFullTimeoutSinceElection(t *testing.T) {
 	i.tick(3, 9000)
 	i.deliverAmong()
 	i.execute(i.newLoot())
-	i.tick(3, 1000)
+	i.tick(3, 1000+MaxTickMs)
 	i.deliverAmong()
 	i.requireCode(i.submit(i.newLoot()), meridianv1.Code_CODE_STALE_LEASE)
 }

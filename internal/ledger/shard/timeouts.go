@@ -7,6 +7,8 @@ import (
 )
 
 const (
+	// MaxTickMs is the most time that the leader counts in one tick.
+	MaxTickMs = 250
 	// attemptTimeoutMs is the age at which an attempt that can still be cancelled is.
 	attemptTimeoutMs = 2000
 	// pingAgeMs is the age at which a fragment checks that the shards it waits for are alive.

@@ -199,7 +199,7 @@ func TestCheckerCatchesEachCorruption(t *testing.T) {
 	for _, testCase := range slices.Concat(
 		durabilityCorruptions, economyCorruptions, realTimeCorruptions, fencingCorruptions, marketAndHistoryCorruptions, validChanges,
 		timestampCorruptions, expiryCorruptions, freezeCorruptions, containerCorruptions, closureCorruptions, ticketCorruptions,
-		counterCorruptions, listUpgradeCases(),
+		counterCorruptions, lookupCorruptions, sessionCorruptions, listUpgradeCases(),
 	) {
 		t.Run(testCase.name, func(t *testing.T) {
 			changed := recorded.clone()

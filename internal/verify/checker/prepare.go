@@ -109,12 +109,12 @@ func (p *preparer) prepareTransaction(s *step, b *batch) {
 	p.transactionIDs.addRange(record.TransactionId, 1)
 	p.checkConservation(s)
 	switch record.Kind {
-	case kindOpenSession, kindRevocation:
+	case kindOpenSession, kindCloseSession, kindRevocation:
 		for index := range b.tasks {
 			b.tasks[index] = append(b.tasks[index], task{step: s, kind: subjectSessions, subject: uint64(index)})
 		}
 		p.checkEffectTypes(s)
-	case kindSettlement, kindExpiry, kindFreezeCancellation, kindCloseSession:
+	case kindSettlement, kindExpiry, kindFreezeCancellation:
 		p.checkEffectTypes(s)
 	default:
 		p.matchRequest(s)

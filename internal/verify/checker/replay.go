@@ -253,6 +253,7 @@ func (v *verification) checkCalls(r *replay) {
 	v.checkIdentifiers(r.preparers)
 	r.checkFrozenOrders()
 	r.checkTickets()
+	v.checkSessionExpiries(r.partitions[0].locations)
 	runTasks(v.parallelism, len(v.requests.partitions), func(_, index int) {
 		for _, firstIndex := range v.requests.partitions[index].firstIndexes {
 			if firstIndex >= 0 {

@@ -163,6 +163,8 @@ func recordScenario(t *testing.T) *scenario {
 	run.sendRetriedDraw()
 	run.sendTickets()
 	run.sendExtremeValues()
+	run.sendAcknowledgedLookups()
+	run.sendSessionEnds()
 	run.sendLeases()
 	cluster.verify(t)
 

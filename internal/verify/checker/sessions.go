@@ -43,8 +43,11 @@ func (v *verification) indexSessions() *sessionTable {
 			sessionsByRequest[key], table.openCalls[session] = session, c
 			revoked = sessionID{open.Location, max(session.incarnation, 1) - 1}
 		}
-		if len(result.GetUnconfirmedShards()) == 0 && revoked.incarnation > 0 {
+		switch unconfirmed := result.GetUnconfirmedShards(); {
+		case len(unconfirmed) == 0 && revoked.incarnation > 0:
 			table.revocations[revoked.location] = append(table.revocations[revoked.location], confirmedRevocation{revoked.incarnation, c})
+		case len(unconfirmed) > 0 && request.GetCloseSession() != nil && v.isAfterUpgrade(c.timestamp, c.invokeTime):
+			v.reportCall(PromiseFencing, c, "CloseSession succeeded, although the shards %v have not confirmed it", unconfirmed)
 		}
 	}
 	return table
@@ -84,6 +87,8 @@ type location struct {
 	// maxRevokedIncarnation lets the current incarnation skip the search of revokedRanges.
 	maxRevokedIncarnation uint64
 	revokedRanges         map[slotRange]uint64
+	// endTimestamps holds, for each incarnation, the timestamp of the first record that ends it for another cause than expiry.
+	endTimestamps map[uint64]int64
 }
 
 type slotRange struct{ first, last uint32 }
@@ -92,7 +97,7 @@ func getSlot(account uint64) uint32 { return uint32(account * 0x9E3779B97F4A7C15
 
 func (t locationTable) getLocation(id uint64) *location {
 	if t[id] == nil {
-		t[id] = &location{revokedRanges: map[slotRange]uint64{}}
+		t[id] = &location{revokedRanges: map[slotRange]uint64{}, endTimestamps: map[uint64]int64{}}
 	}
 	return t[id]
 }
@@ -105,16 +110,32 @@ func isSuccessor(previous, next uint64, record *meridianv1.TransactionRecord) bo
 	return next == previous+1 || record.TransactionId > minRestoredTransactionID && next > previous && next-previous >= minRestoreIncrease
 }
 
-// applyTransaction applies an ".open_session" or a ".revocation". It returns false if a new incarnation
+func (l *location) recordEnd(incarnation uint64, timestamp int64) {
+	if _, hasEnded := l.endTimestamps[incarnation]; !hasEnded {
+		l.endTimestamps[incarnation] = timestamp
+	}
+}
+
+// applyTransaction applies an ".open_session", a ".close_session" or a ".revocation". It returns false if a new incarnation
 // is not the successor of the last one.
 func (t locationTable) applyTransaction(record *meridianv1.TransactionRecord) (isValid bool) {
 	if record.Kind == kindOpenSession {
 		opened := t.getLocation(record.Actor)
 		isValid = isSuccessor(opened.lastIncarnation, record.Result.GetEpoch(), record)
+		opened.recordEnd(opened.lastIncarnation, record.Timestamp)
 		opened.lastIncarnation = record.Result.GetEpoch()
 		return isValid
 	}
+	if record.Kind == kindCloseSession {
+		t.getLocation(record.Actor).recordEnd(record.Result.GetEpoch(), record.Timestamp)
+	}
 	for _, effect := range record.Effects {
+		if effect.Type != sessionRevoked {
+			continue
+		}
+		if record.TransactionId > minRestoredTransactionID {
+			t.getLocation(effect.Counterparty).recordEnd(effect.Key, 0) // A restore may have revoked it.
+		}
 		revoked, slots := t.getLocation(effect.Counterparty), slotRange{effect.FirstSlot, effect.LastSlot}
 		revoked.maxRevokedIncarnation = max(revoked.maxRevokedIncarnation, effect.Key)
 		revoked.revokedRanges[slots] = max(revoked.revokedRanges[slots], effect.Key)

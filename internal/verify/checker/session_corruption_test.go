@@ -1,0 +1,66 @@
+package checker_test
+
+import (
+	"slices"
+	"time"
+
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/client"
+	"github.com/dovetailforge/meridian/internal/verify/checker"
+)
+
+const witness, relatedActor, closedLocation = 7001, 7002, 7003
+
+func (r *scenarioRun) sendAcknowledgedLookups() {
+	request := newItemMint(client.Party{Account: relatedActor})
+	request.GetAction().GetTransaction().RelatedAccounts = []uint64{witness}
+	lookup := &meridianv1.GetItem{ItemId: r.commit("related mint", request).CreatedItemIds[0]}
+	r.send("related history", meridianv1.Code_CODE_OK, &meridianv1.Request{Body: &meridianv1.Request_ListHistory{ListHistory: &meridianv1.ListHistory{RelatedAccount: witness}}})
+	r.send("get new item", meridianv1.Code_CODE_OK, &meridianv1.Request{Body: &meridianv1.Request_GetItem{GetItem: lookup}})
+}
+
+func (r *scenarioRun) sendSessionEnds() {
+	open := &meridianv1.OpenSession{Location: closedLocation, RequestId: client.NewRequestID(), TimeoutMs: uint32(time.Hour.Milliseconds())}
+	r.sendAs("instance", "open before close", meridianv1.Code_CODE_OK, &meridianv1.Request{Body: &meridianv1.Request_OpenSession{OpenSession: open}})
+	session := &meridianv1.Session{Location: closedLocation, Incarnation: 1}
+	r.sendAs("instance", "close", meridianv1.Code_CODE_OK, &meridianv1.Request{Body: &meridianv1.Request_CloseSession{CloseSession: &meridianv1.CloseSession{Session: session}}})
+	r.sendAs("instance", "renewal after close", meridianv1.Code_CODE_SESSION_REVOKED,
+		&meridianv1.Request{Body: &meridianv1.Request_RenewSession{RenewSession: &meridianv1.RenewSession{Session: session}}})
+}
+
+var lookupCorruptions = []corruption{
+	{name: "a related page lacks an acknowledged transaction", expected: checker.PromiseHistory, isOnlyPromise: true, apply: func(s *scenario) {
+		s.getResponse("related history").History.Records = nil
+	}},
+	{name: "a related page lacks a concurrent transaction", apply: func(s *scenario) {
+		s.getResponse("related history").History.Records = nil
+		request, _ := s.getEvents("related history")
+		mintRequest, _ := s.getEvents("related mint")
+		request.Time = mintRequest.Time
+	}},
+	{name: "GetItem does not find an acknowledged item", expected: checker.PromiseSingleOwnership, isOnlyPromise: true, apply: func(s *scenario) {
+		s.setCode("get new item", meridianv1.Code_CODE_NOT_FOUND)
+	}},
+}
+
+var sessionCorruptions = []corruption{
+	{name: "CloseSession succeeds with an unconfirmed shard", expected: checker.PromiseFencing, isOnlyPromise: true, apply: func(s *scenario) {
+		s.getResponse("close").Session.UnconfirmedShards = []uint32{1}
+	}},
+	{name: "a session expires before its timeout", expected: checker.PromiseFencing, isOnlyPromise: true, evidence: "before its timeout", apply: func(s *scenario) {
+		s.deleteCall("close")
+	}},
+	{name: "a session expires after its timeout", apply: func(s *scenario) {
+		s.deleteCall("close")
+		s.getResponse("open before close").Session.TimeoutMs = 0
+	}},
+	{name: "a revocation releases one lease first", apply: func(s *scenario) {
+		revocation := s.findRecord(func(record *meridianv1.TransactionRecord) bool {
+			return record.Kind == ".revocation" && record.Effects[0].Counterparty == location
+		})
+		release := &meridianv1.TransactionRecord{Kind: revocation.Kind, Timestamp: revocation.Timestamp, TransactionId: 1, Effects: []*meridianv1.Effect{
+			{Type: meridianv1.EffectType_EFFECT_TYPE_LEASE_RETURNED, Account: player, Epoch: 2, Flag: true},
+		}}
+		s.history = slices.Insert(s.history, slices.Index(s.history, revocation), release)
+	}},
+}
