@@ -60,7 +60,7 @@ func TestClosureOfAnInstanceRejectsOnlyItsOwnActions(t *testing.T) {
 func startOpenSession(ctx context.Context, ledger *client.Client) chan error {
 	errs := make(chan error, 1)
 	go func() {
-		_, err := ledger.OpenSession(ctx, client.SessionOptions{Location: 9, Timeout: 1000 * time.Hour})
+		_, err := ledger.OpenSession(ctx, client.SessionOptions{Location: 9, Timeout: time.Hour})
 		errs <- err
 	}()
 	return errs

@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
@@ -12,10 +13,13 @@ import (
 )
 
 func openSession(t *testing.T, cluster *gatewaytest.Cluster, options client.SessionOptions) *client.Session {
+	// The response may state a timeout above the gateway's maximum, which keeps renewals out of a test.
+	timeoutMs := uint32(cmp.Or(options.Timeout.Milliseconds(), command.DefaultSessionTimeoutMilliseconds))
+	options.Timeout = min(options.Timeout, time.Hour)
 	go func() {
 		call := <-cluster.Nodes[0].Calls
 		call.Answer(&meridianv1.Response{Session: &meridianv1.SessionResult{
-			Session: &meridianv1.Session{Location: options.Location, Incarnation: 3}, TimeoutMs: uint32(call.Command.Number),
+			Session: &meridianv1.Session{Location: options.Location, Incarnation: 3}, TimeoutMs: timeoutMs,
 		}})
 	}()
 	session, err := cluster.Dial(client.Options{}).OpenSession(t.Context(), options)
