@@ -27,6 +27,8 @@ type observer struct {
 	// silenceTickCount is how long a live node may be silent.
 	silenceTickCount int64
 	nodes            map[uint32]*observedNode
+	// silenceStartTicks holds, for the nodes that have not reported to this controller, the tick from which their silence counts.
+	silenceStartTicks map[uint32]int64
 }
 
 type observedNode struct {
@@ -40,7 +42,10 @@ type observedNode struct {
 }
 
 func newObserver(tuning Tuning, tick int64) *observer {
-	return &observer{tuning: tuning, startTick: tick, tick: tick, silenceTickCount: downTickCount, nodes: map[uint32]*observedNode{}}
+	return &observer{
+		tuning: tuning, startTick: tick, tick: tick, silenceTickCount: downTickCount,
+		nodes: map[uint32]*observedNode{}, silenceStartTicks: map[uint32]int64{},
+	}
 }
 
 func (o *observer) recordReport(id uint32, report *meridianv1.NodeReport) {
@@ -107,13 +112,36 @@ func (o *observer) isDown(id uint32) bool {
 	return !o.isLive(id) && (o.nodes[id] != nil || o.hasWarmedUp())
 }
 
+// inheritSilence starts the count of a node that has not reported to this controller at the silence that earlier ones
+// recorded. It reports whether this is the first call for such a node.
+func (o *observer) inheritSilence(id uint32, recorded time.Duration) bool {
+	if _, isKnown := o.silenceStartTicks[id]; isKnown || o.nodes[id] != nil {
+		return false
+	}
+	startTick := o.startTick
+	// The first call is at the end of the warm-up, unless the node joins later.
+	if o.tick-o.startTick > 2*o.silenceTickCount {
+		startTick = o.tick
+	}
+	o.silenceStartTicks[id] = startTick - o.tuning.countTicks(recorded)
+	return true
+}
+
+// getSilence returns how long a node that is down has been silent, and otherwise 0.
+func (o *observer) getSilence(id uint32) time.Duration {
+	startTick, isKnown := o.silenceStartTicks[id]
+	if node := o.nodes[id]; node != nil {
+		startTick, isKnown = node.reportTick, true
+	}
+	if !isKnown || !o.isDown(id) {
+		return 0
+	}
+	return time.Duration(o.tick-startTick) * o.tuning.TickInterval
+}
+
 // isDead reports whether the node has been silent for Tuning.DeadNodeTimeout.
 func (o *observer) isDead(id uint32) bool {
-	reportTick := o.startTick
-	if node := o.nodes[id]; node != nil {
-		reportTick = node.reportTick
-	}
-	return o.isDown(id) && o.tick-reportTick >= o.tuning.countTicks(o.tuning.DeadNodeTimeout)
+	return o.isDown(id) && o.getSilence(id) >= o.tuning.DeadNodeTimeout
 }
 
 // isHealthy reports whether the node is live, and has not recently been down or had a slow or full disk.

@@ -158,7 +158,7 @@ func (p *placer) moveFirstReplica(group *meridianv1.GroupRecord, sources []uint3
 // balanceReplicas moves a replica of a healthy shard to a node that has at least two fewer.
 func (p *placer) balanceReplicas() {
 	for _, shard := range p.Shards() {
-		if !p.canMoveReplicas(shard) || !isInPlace(shard, p.leaders[shard.Id]) || shard.Version == p.Version || shard.Child != nil {
+		if !p.canBalance(shard) {
 			continue
 		}
 		sources := slices.Clone(shard.Placement)
@@ -172,6 +172,10 @@ func (p *placer) balanceReplicas() {
 			}
 		}
 	}
+}
+
+func (p *placer) canBalance(shard *meridianv1.GroupRecord) bool {
+	return p.canMoveReplicas(shard) && isInPlace(shard, p.leaders[shard.Id]) && shard.Version != p.Version && shard.Child == nil
 }
 
 func (p *placer) canMoveReplicas(group *meridianv1.GroupRecord) bool {

@@ -3,9 +3,13 @@ package topology
 import (
 	"log/slog"
 	"slices"
+	"time"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 )
+
+// silenceRecordCount is how often a node's silence is recorded within Tuning.DeadNodeTimeout.
+const silenceRecordCount = 16
 
 // planner builds the next version of the topology from requests and observations. It does no I/O.
 type planner struct {
@@ -28,8 +32,10 @@ func (p *planner) plan() {
 	placer.placeInitialShards()
 	// Until all have reported, a node that is merely late would look down or empty.
 	if p.observer.hasWarmedUp() {
+		p.recordSilences()
 		placer.replaceReplicas()
 		placer.balanceReplicas()
+		placer.balanceReplicasByChain()
 		p.replaceLeaders()
 		p.balanceLeaders(p.canBecomeLeader)
 		p.removeEmptyNodes()
@@ -43,6 +49,22 @@ func (p *planner) recordLocations() {
 		isSameMachine := node.Location == nil || node.Location.Machine == location.GetMachine() && node.Location.Rack == location.GetRack()
 		if location != nil && isSameMachine && !location.EqualVT(node.Location) {
 			p.editNode(node.Id).Location = location
+		}
+	}
+}
+
+// recordSilences stores how long each node has been silent, so that the next controller continues the count.
+func (p *planner) recordSilences() {
+	timeout := p.observer.tuning.DeadNodeTimeout
+	for _, node := range p.Nodes {
+		if node.State == meridianv1.NodeState_NODE_STATE_REMOVED {
+			continue
+		}
+		recorded := time.Duration(node.SilenceMs) * time.Millisecond
+		isFirstRecord := p.observer.inheritSilence(node.Id, recorded)
+		silence := min(p.observer.getSilence(node.Id), timeout).Truncate(time.Millisecond)
+		if silence < recorded || silence > recorded && (isFirstRecord || silence-recorded >= timeout/silenceRecordCount) {
+			p.editNode(node.Id).SilenceMs = uint64(silence.Milliseconds())
 		}
 	}
 }
