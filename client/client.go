@@ -158,8 +158,9 @@ func (c *Client) submitCall(request *meridianv1.Request, handler Handler, sessio
 	added.hasCallerID, added.hasSession = hasCallerID, action.GetSession() != nil || opening != nil
 	added.callID = c.events.recordRequest(wallTime.UnixNano(), added.request)
 	if c.table.pendingCount == 1 {
-		c.recordProgress(now)
+		c.endIdleInterval(now)
 		c.expiryScanTime = added.deadline
+		c.armTimer(now, min(c.livenessTime+c.getPingDelay(), added.deadline))
 	}
 	c.expiryScanTime = min(c.expiryScanTime, added.deadline)
 	c.armTimer(now, min(now+c.getPingDelay(), added.deadline))

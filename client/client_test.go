@@ -315,9 +315,11 @@ func TestDialRefusesAnotherCluster(t *testing.T) {
 	} {
 		credentials := cluster.IssueCredentials(&meridianv1.Credential{Role: meridianv1.Role_ROLE_READER})
 		modify(credentials)
-		_, err := client.Dial(t.Context(), client.Options{Credentials: credentials})
-		if err == nil || errors.Is(err, context.DeadlineExceeded) || !strings.Contains(err.Error(), expectedText) {
-			t.Errorf("Dial: %v, expected an immediate error with %q", err, expectedText)
+		for _, protocol := range []client.Protocol{client.ProtocolFramed, client.ProtocolGRPC} {
+			_, err := client.Dial(t.Context(), client.Options{Credentials: credentials, Protocol: protocol})
+			if err == nil || errors.Is(err, context.DeadlineExceeded) || !strings.Contains(err.Error(), expectedText) {
+				t.Errorf("Dial over %s: %v, expected an immediate error with %q", protocol, err, expectedText)
+			}
 		}
 	}
 }

@@ -126,7 +126,7 @@ func (c *Client) matchResponse(source *link, now time.Duration, response peekedR
 		return completions
 	}
 	if class != classNoResult {
-		c.retries.AddAnswer(isRetry)
+		c.retries.AddAnswer(answered.getRetryGroup(), isRetry)
 	}
 	return append(completions, c.completeCall(answered, failure.GetCode(), failure, response.encoded))
 }
@@ -150,6 +150,7 @@ func (c *Client) completeCall(ended *call, code meridianv1.Code, failure *meridi
 	c.table.removeCall(ended)
 	if c.table.pendingCount == 0 {
 		c.timer.Stop()
+		c.idleTime = c.getElapsedTime()
 		c.timerDeadline, c.sendQueue = 0, c.sendQueue[:0]
 	}
 	return done

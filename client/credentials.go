@@ -89,8 +89,12 @@ const (
 
 // DialGRPC returns a gRPC connection to address that verifies the node with config and presents token.
 func DialGRPC(address string, config *tls.Config, token string) (*grpc.ClientConn, error) {
+	return dialGRPCWithTransport(address, credentials.NewTLS(config), token)
+}
+
+func dialGRPCWithTransport(address string, transport credentials.TransportCredentials, token string) (*grpc.ClientConn, error) {
 	return grpc.NewClient("passthrough:///"+address,
-		grpc.WithTransportCredentials(credentials.NewTLS(config)),
+		grpc.WithTransportCredentials(transport),
 		grpc.WithPerRPCCredentials(bearerToken(token)),
 		grpc.WithNoProxy(),
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: keepaliveInterval, Timeout: keepaliveTimeout}),

@@ -41,6 +41,8 @@ type failureDetector struct {
 	recentSuspicionCount int
 	// slowTime is when the node was last silent for silenceTimeout. Until that has ceased, the timeouts stay long.
 	slowTime time.Duration
+	// idleTime is when the last pending call ended.
+	idleTime time.Duration
 }
 
 func (c *Client) getPingDelay() time.Duration {
@@ -57,7 +59,18 @@ func (c *Client) observeCode(now time.Duration, code meridianv1.Code) {
 	}
 }
 
-// recordProgress notes that a shard answered, or that there was nothing to wait for until now.
+// endIdleInterval keeps the time without a pending call from counting as silence. The silence before it still counts,
+// because the last call may have ended by its own timeout.
+func (c *Client) endIdleInterval(now time.Duration) {
+	idleDuration := max(0, now-c.idleTime)
+	c.livenessTime = min(now, c.livenessTime+idleDuration)
+	if c.unreachableTime != 0 {
+		c.unreachableTime = min(now, c.unreachableTime+idleDuration)
+	}
+	c.resetTimeoutsIfStable(now)
+}
+
+// recordProgress notes that a shard answered, or that the link is new.
 func (c *Client) recordProgress(now time.Duration) {
 	c.livenessTime, c.unreachableTime, c.hasPinged = now, 0, false
 	c.clearSuspicion()
@@ -101,6 +114,9 @@ func (c *Client) checkLink(now, timerDelay time.Duration) time.Duration {
 	}
 	if timerDelay > pingDelay/2 { // This process was paused or starved, so responses may be waiting unread.
 		c.livenessTime += timerDelay
+	}
+	if c.link.input.hasAdvancedInFrame() { // A pong would wait behind that frame.
+		c.recordLiveness(now)
 	}
 	timeout := c.silenceTimeout << c.recentSuspicionCount
 	if now-c.livenessTime >= c.silenceTimeout {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/status"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
@@ -30,6 +31,7 @@ const (
 type link struct {
 	address string
 	stream  wire.Stream
+	input   inputMonitor
 	// socket and tlsConnection are nil for gRPC. onLoop is set once an event loop serves the link instead of a reader and a writer.
 	socket        *eventloop.Socket
 	tlsConnection *tls.Conn
@@ -56,7 +58,7 @@ func (c *Client) dialLink(ctx context.Context, address string) (*link, error) {
 	stop := context.AfterFunc(ctx, dialed.cancel)
 	var err error
 	if c.options.Protocol == ProtocolGRPC {
-		dialed.stream, err = c.openGRPCStream(dialed.lifetime, address)
+		dialed.stream, err = c.openGRPCStream(dialed)
 	} else {
 		err = c.openFramedStream(dialed)
 	}
@@ -70,6 +72,7 @@ func (c *Client) dialLink(ctx context.Context, address string) (*link, error) {
 		dialed.cancel()
 		return nil, fmt.Errorf("connect to %s: %w", address, convertStatus(err))
 	}
+	dialed.input.endFrame()
 	return dialed, nil
 }
 
@@ -82,19 +85,22 @@ func (c *Client) openFramedStream(dialed *link) error {
 	config := c.tlsConfig.Clone()
 	config.NextProtos, config.DynamicRecordSizingDisabled = []string{wire.FramedProtocol}, true
 	dialed.socket = eventloop.NewSocket(socket)
-	dialed.tlsConnection = tls.Client(dialed.socket, config)
+	dialed.tlsConnection = tls.Client(monitoredConnection{dialed.socket, &dialed.input}, config)
 	dialed.stream = wire.NewFramedStream(dialed.tlsConnection, wire.MaxResponseBatchBytes)
 	return dialed.stream.Send([]byte(c.options.Credentials.Token))
 }
 
-func (c *Client) openGRPCStream(lifetime context.Context, address string) (wire.Stream, error) {
-	connection, err := DialGRPC(address, c.tlsConfig, c.options.Credentials.Token)
+func (c *Client) openGRPCStream(dialed *link) (wire.Stream, error) {
+	transport := &monitoredCredentials{TransportCredentials: credentials.NewTLS(c.tlsConfig), monitor: &dialed.input}
+	connection, err := dialGRPCWithTransport(dialed.address, transport, c.options.Credentials.Token)
 	if err != nil {
 		return nil, err
 	}
-	context.AfterFunc(lifetime, func() { _ = connection.Close() })
-	exchange, err := meridianv1.NewLedgerClient(connection).Exchange(lifetime)
-	if err != nil {
+	context.AfterFunc(dialed.lifetime, func() { _ = connection.Close() })
+	exchange, err := meridianv1.NewLedgerClient(connection).Exchange(dialed.lifetime)
+	if handshakeError := transport.handshakeError.Load(); err != nil && handshakeError != nil {
+		return nil, *handshakeError
+	} else if err != nil {
 		return nil, err
 	}
 	stream := wire.NewGRPCStream(exchange)
@@ -280,6 +286,7 @@ func (c *Client) runReader(source *link) {
 
 // handleBatch runs the handlers of the calls that a response batch ends. It returns scratch for reuse.
 func (c *Client) handleBatch(source *link, batch []byte, scratch []completion) ([]completion, error) {
+	source.input.endFrame()
 	completions, err := c.matchResponses(source, batch, scratch[:0])
 	c.deliverResults(completions)
 	return completions, err

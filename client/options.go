@@ -46,6 +46,8 @@ type Options struct {
 	// 8,192 calls and 64 MiB. Session calls are exempt.
 	MaxPendingCount, MaxPendingBytes int
 	Retry                            RetryPolicy
+	// OnFeedRetry, if set, receives each error after which Feed tries again.
+	OnFeedRetry func(err error)
 	// Recorder, if set, receives an event for each request and each result.
 	Recorder *Recorder
 }

@@ -1,25 +1,14 @@
 package client
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"fmt"
-	"io"
 	"iter"
-	"time"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 )
 
-const (
-	inventoryPageSize = 1000
-	// minFeedTimeout is the first limit on the wait for a feed batch. It doubles while no batch arrives.
-	minFeedTimeout = 3 * time.Second
-	maxFeedTimeout = time.Minute
-	// finiteFeedRetryTimeout limits the retries of a StopAtPresent feed, from the first failure after a batch.
-	finiteFeedRetryTimeout = 2 * time.Minute
-)
+const inventoryPageSize = 1000
 
 // Resolve settles an unknown outcome. It returns the action's response if it committed. If the error
 // matches ErrRejected, the action did not commit and never will.
@@ -95,93 +84,6 @@ func (c *Client) ListProvenance(ctx context.Context, request *meridianv1.GetProv
 			if cursor = response.GetHistory().GetCursor(); !yield(response.GetHistory(), err) || len(cursor) == 0 {
 				return
 			}
-		}
-	}
-}
-
-// Feed passes all transactions after request.After to consume, in serial order. When a node fails it
-// resumes on another, with no gap or repeat. It returns nil at the end that StopAtPresent or EndTimestamp sets,
-// and otherwise the error of consume, of ctx or of a refused request. A StopAtPresent feed also fails after
-// two minutes of retries without a batch.
-func (c *Client) Feed(ctx context.Context, request *meridianv1.FeedRequest, consume func(*meridianv1.FeedBatch) error) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	defer context.AfterFunc(c.lifetime, cancel)()
-	reader := feedReader{client: c, request: cmp.Or(request.CloneVT(), new(meridianv1.FeedRequest)), consume: consume}
-	reader.request.AcceptRecordParts = true
-	var retryDeadline time.Time
-	for attempt := 0; ; attempt++ {
-		err := convertStatus(reader.readFromNode(ctx, c.addresses[attempt%len(c.addresses)]))
-		switch {
-		case reader.consumeError != nil:
-			return reader.consumeError
-		case errors.Is(err, io.EOF):
-			return nil
-		case errors.Is(err, ErrRejected):
-			return err
-		}
-		if reader.failureCount++; reader.failureCount == 1 {
-			retryDeadline = time.Now().Add(finiteFeedRetryTimeout)
-		}
-		if request.GetStopAtPresent() && time.Now().After(retryDeadline) {
-			return fmt.Errorf("no node of %v has served the feed for %v: %w", c.addresses, finiteFeedRetryTimeout, err)
-		}
-		select {
-		case <-time.After(addJitter(c.options.Retry.computeBackoff(reader.failureCount))):
-		case <-ctx.Done():
-			return errors.Join(ctx.Err(), err)
-		}
-	}
-}
-
-type feedReader struct {
-	client       *Client
-	request      *meridianv1.FeedRequest
-	consume      func(*meridianv1.FeedBatch) error
-	consumeError error
-	// failureCount counts the attempts since the last batch.
-	failureCount int
-}
-
-func (r *feedReader) readFromNode(ctx context.Context, address string) error {
-	connection, err := DialGRPC(address, r.client.tlsConfig, r.client.options.Credentials.Token)
-	if err != nil {
-		return err
-	}
-	defer connection.Close()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	timeout := min(maxFeedTimeout, minFeedTimeout<<min(r.failureCount/len(r.client.addresses), 8))
-	watchdog := time.AfterFunc(timeout, cancel)
-	defer watchdog.Stop()
-	stream, err := meridianv1.NewLedgerClient(connection).Feed(ctx, r.request)
-	for err == nil {
-		var batch *meridianv1.FeedBatch
-		if batch, err = receiveWholeBatch(stream, func() { watchdog.Reset(timeout) }); err != nil {
-			break
-		}
-		watchdog.Stop()
-		if r.failureCount = 0; batch.Position != nil {
-			r.request.After = batch.Position.CloneVT()
-		}
-		r.consumeError = r.consume(batch)
-		err = r.consumeError
-		watchdog.Reset(timeout)
-	}
-	return err
-}
-
-// receiveWholeBatch returns the next batch of whole records. It joins the parts of a large record, and calls
-// reportProgress after each.
-func receiveWholeBatch(stream meridianv1.Ledger_FeedClient, reportProgress func()) (*meridianv1.FeedBatch, error) {
-	for encoded := []byte(nil); ; reportProgress() {
-		batch, err := stream.Recv()
-		if err != nil || len(batch.RecordPart) == 0 {
-			return batch, err
-		}
-		if encoded = append(encoded, batch.RecordPart...); batch.Position != nil {
-			record := new(meridianv1.TransactionRecord)
-			return &meridianv1.FeedBatch{Records: []*meridianv1.TransactionRecord{record}, Position: batch.Position}, record.UnmarshalVT(encoded)
 		}
 	}
 }

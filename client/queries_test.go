@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
@@ -42,4 +43,41 @@ func TestFeedResumesWithoutGapOrRepeat(t *testing.T) {
 	if err := ledger.Feed(t.Context(), &meridianv1.FeedRequest{}, func(*meridianv1.FeedBatch) error { return consumerError }); !errors.Is(err, consumerError) {
 		t.Errorf("Feed: %v, expected the consumer's error", err)
 	}
+}
+
+func TestFeedOutlastsTheNodesOfItsCredentials(t *testing.T) {
+	cluster := gatewaytest.NewCluster(t)
+	var successorAddress atomic.Value
+	successorAddress.Store("")
+	routeRequests := make(chan struct{}, 100)
+	first := cluster.StartNode(gateway.Options{Queries: idleFeed{}, GetRoutes: func(uint64) []byte {
+		routeRequests <- struct{}{}
+		encoded, _ := (&meridianv1.Response{Routes: &meridianv1.Routes{Addresses: []string{successorAddress.Load().(string)}}}).MarshalVT()
+		return encoded
+	}})
+	var retryCount int
+	ledger := cluster.Dial(client.Options{OnFeedRetry: func(error) { retryCount++ }})
+	successorAddress.Store(cluster.StartNode(gateway.Options{Queries: failingFeed{}}).Address)
+	ctx, cancel := context.WithTimeout(t.Context(), gatewaytest.Timeout)
+	defer cancel()
+	go func() {
+		for range 2 { // The second request follows the response to the first.
+			select {
+			case <-routeRequests:
+			case <-ctx.Done():
+			}
+		}
+		first.Gateway.Close()
+	}()
+	if err := ledger.Feed(ctx, &meridianv1.FeedRequest{}, func(*meridianv1.FeedBatch) error { return nil }); err != nil || retryCount == 0 {
+		t.Fatalf("Feed returned %v after %d reported retries, expected the end of the successor's feed and a report", err, retryCount)
+	}
+}
+
+// idleFeed sends nothing.
+type idleFeed struct{ gateway.Queries }
+
+func (idleFeed) Feed(ctx context.Context, _ *meridianv1.FeedRequest, _ func(*meridianv1.FeedBatch) error) error {
+	<-ctx.Done()
+	return ctx.Err()
 }

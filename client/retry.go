@@ -3,12 +3,14 @@ package client
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/base/retry"
+	"github.com/dovetailforge/meridian/internal/ledger/command"
 )
 
 const (
@@ -48,9 +50,14 @@ func (t *retryTable) FindWaitingCall(tag uint64, attemptCount int) *retry.Backlo
 // QueueRetry implements retry.CallTable.
 func (t *retryTable) QueueRetry(tag uint64) { (*Client)(t).queueCall(t.table.findCall(tag)) }
 
+// getRetryGroup returns the top bits of the call's slot. A shard has consecutive slots, so few groups span two.
+func (c *call) getRetryGroup() uint8 {
+	return uint8(min(uint32(c.slot), command.SlotCount-1) * (math.MaxUint8 + 1) / command.SlotCount)
+}
+
 func (c *call) describeRetry() retry.Call {
 	return retry.Call{
-		Tag: c.tag, AttemptCount: c.attemptCount, LastCode: c.lastCode, IsSession: c.kind == kindSession,
+		Tag: c.tag, Group: c.getRetryGroup(), AttemptCount: c.attemptCount, LastCode: c.lastCode, IsSession: c.kind == kindSession,
 		SubmitTime: c.submitTime, Deadline: c.deadline, Backlog: &c.backlog,
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/client"
 	"github.com/dovetailforge/meridian/internal/admin/export"
 )
 
@@ -36,7 +37,13 @@ func newExportCommand() *cobra.Command {
 		if request.EndTimestamp != 0 && request.EndTimestamp <= request.StartTimestamp {
 			return fmt.Errorf("--until is %v, expected a time after --since %v", timeFlag{&request.EndTimestamp}, timeFlag{&request.StartTimestamp})
 		}
-		ledger, err := connection.dialLedger(command.Context())
+		credentials, err := connection.loadCredentials()
+		if err != nil {
+			return err
+		}
+		ledger, err := client.Dial(command.Context(), client.Options{Credentials: credentials, OnFeedRetry: func(err error) {
+			fmt.Fprintf(command.ErrOrStderr(), "the feed is interrupted, and is tried again: %v\n", err)
+		}})
 		if err != nil {
 			return err
 		}

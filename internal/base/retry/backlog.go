@@ -1,7 +1,6 @@
 package retry
 
 import (
-	"container/heap"
 	"time"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
@@ -34,7 +33,7 @@ func (b *BacklogState) IsInBacklog(now time.Duration) bool { return now < b.endT
 // cluster, and new calls are refused with them. They are therefore sent as deferred requests, which a node serves from
 // spare capacity. A client's share of the node's queue follows the size of its backlog, so that all finish together.
 type backlog struct {
-	retries entryHeap
+	retries retryQueue
 	// budget limits the retries while the outage lasts.
 	budget budget
 	// inFlightCount is the number of calls with IsDeferred.
@@ -44,11 +43,11 @@ type backlog struct {
 }
 
 func (b *backlog) addRetry(added entry) {
-	if len(b.retries)+b.inFlightCount == 0 {
+	if b.retries.entryCount+b.inFlightCount == 0 {
 		b.peakCount = 0
 	}
-	heap.Push(&b.retries, added)
-	b.peakCount = max(b.peakCount, len(b.retries))
+	b.retries.addEntry(added)
+	b.peakCount = max(b.peakCount, b.retries.entryCount)
 }
 
 // admitRetry implements limiter.
@@ -82,7 +81,7 @@ func (s *Scheduler) AddToBacklog(delayed Call, now, retryTime time.Duration) (is
 	if !state.IsInBacklog(retryTime) {
 		return false
 	}
-	s.backlog.addRetry(entry{time: retryTime, tag: delayed.Tag, attemptCount: delayed.AttemptCount})
-	heap.Push(&s.budgetedRetries, entry{time: state.endTime, tag: delayed.Tag, attemptCount: delayed.AttemptCount})
+	s.backlog.addRetry(delayed.makeEntry(retryTime))
+	s.budgetedRetries.addEntry(delayed.makeEntry(state.endTime))
 	return true
 }

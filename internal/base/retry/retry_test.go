@@ -38,7 +38,9 @@ func TestBacklogWindowFollowsItsPeakSize(t *testing.T) {
 	for range waitingCount {
 		scheduler.backlog.addRetry(entry{})
 	}
-	scheduler.backlog.retries = scheduler.backlog.retries[:1]
+	for range waitingCount - 1 {
+		scheduler.backlog.retries.removeFirstEntry(0)
+	}
 	admitted := admitRetries(&scheduler.backlog, 0)
 	if len(admitted) != 100+minBacklogWindow {
 		t.Fatalf("%d retries in flight, expected %d", len(admitted), 100+minBacklogWindow)

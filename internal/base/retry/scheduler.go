@@ -2,7 +2,6 @@
 package retry
 
 import (
-	"container/heap"
 	"math"
 	"time"
 
@@ -20,7 +19,9 @@ const (
 
 // Call describes a call that has no result yet.
 type Call struct {
-	Tag                  uint64
+	Tag uint64
+	// Group is the same for the calls of one shard, or of one part of a shard.
+	Group                uint8
 	AttemptCount         int
 	LastCode             meridianv1.Code
 	IsSession            bool
@@ -56,9 +57,11 @@ type Scheduler struct {
 	options Options
 	budget  budget
 	// Calls in budgetedRetries need a token from budget.
-	freeRetries, budgetedRetries entryHeap
+	freeRetries, budgetedRetries retryQueue
 	backlog                      backlog
 	lastBatchTime                time.Duration
+	// isFailing is set for each group whose last response was a refusal that a change of leader does not explain.
+	isFailing [math.MaxUint8 + 1]bool
 }
 
 // MakeScheduler returns an empty Scheduler.
@@ -78,20 +81,24 @@ func (s *Scheduler) ScheduleRetry(refused Call, now, retryAfter time.Duration) (
 	if refused.IsSession {
 		backoff = min(backoff, maxSessionBackoff)
 	}
+	if refused.LastCode != meridianv1.Code_CODE_UNAVAILABLE {
+		s.isFailing[refused.Group] = true
+	}
 	delay := max(backoff, retryAfter)
 	retryTime = now + delay + s.options.DrawDuration(delay/2+1)
-	switch added := (entry{time: retryTime, tag: refused.Tag, attemptCount: refused.AttemptCount}); {
+	switch added := refused.makeEntry(retryTime); {
 	case s.AddToBacklog(refused, now, retryTime):
 	case refused.isRetryFree():
-		heap.Push(&s.freeRetries, added)
+		s.freeRetries.addEntry(added)
 	default:
-		heap.Push(&s.budgetedRetries, added)
+		s.budgetedRetries.addEntry(added)
 	}
 	return retryTime
 }
 
-// AddAnswer counts a response without a 2xx code.
-func (s *Scheduler) AddAnswer(isRetry bool) {
+// AddAnswer counts a response without a 2xx code, to a call of group.
+func (s *Scheduler) AddAnswer(group uint8, isRetry bool) {
+	s.isFailing[group] = false
 	s.budget.addAnswer(isRetry)
 	s.backlog.budget.addAnswer(isRetry)
 }
@@ -101,7 +108,7 @@ func (s *Scheduler) QueueDueRetries(now time.Duration) (nextTime time.Duration) 
 	nextTime = s.queueRetries(&s.freeRetries, now, nil)
 	if batchTime := s.lastBatchTime + batchDelay; now >= batchTime {
 		return min(nextTime, s.queueLimitedRetries(now))
-	} else if len(s.budgetedRetries) > 0 {
+	} else if s.budgetedRetries.entryCount > 0 {
 		return min(nextTime, batchTime)
 	}
 	return nextTime
@@ -117,16 +124,17 @@ func (s *Scheduler) queueLimitedRetries(now time.Duration) (nextTime time.Durati
 	return min(s.queueRetries(&s.budgetedRetries, now, &s.budget), s.queueRetries(&s.backlog.retries, now, &s.backlog))
 }
 
-// limiter limits the rate of the retries in one heap.
+// limiter limits the rate of the retries in one queue.
 type limiter interface {
 	// admitRetry reports whether a retry may be sent, and counts it if so.
 	admitRetry(now time.Duration, retried *BacklogState) bool
 }
 
 // queueRetries queues the due calls of retries that rateLimiter, unless it is nil, admits.
-func (s *Scheduler) queueRetries(retries *entryHeap, now time.Duration, rateLimiter limiter) (nextTime time.Duration) {
-	for ; len(*retries) > 0; heap.Pop(retries) {
-		first := (*retries)[0]
+func (s *Scheduler) queueRetries(retries *retryQueue, now time.Duration, rateLimiter limiter) (nextTime time.Duration) {
+	for retries.entryCount > 0 {
+		index := retries.findNextGroup(now, &s.isFailing)
+		first := retries.groups[index][0]
 		state := s.options.Calls.FindWaitingCall(first.tag, first.attemptCount)
 		switch {
 		case state == nil:
@@ -137,27 +145,7 @@ func (s *Scheduler) queueRetries(retries *entryHeap, now time.Duration, rateLimi
 		default:
 			s.options.Calls.QueueRetry(first.tag)
 		}
+		retries.removeFirstEntry(index)
 	}
 	return Never
-}
-
-// entry schedules the call with tag. It is obsolete once that call has left the wait after attemptCount attempts.
-type entry struct {
-	time         time.Duration
-	tag          uint64
-	attemptCount int
-}
-
-// entryHeap is a heap.Interface with the earliest entry first.
-type entryHeap []entry
-
-func (h entryHeap) Len() int                  { return len(h) }
-func (h entryHeap) Less(left, right int) bool { return h[left].time < h[right].time }
-func (h entryHeap) Swap(left, right int)      { h[left], h[right] = h[right], h[left] }
-func (h *entryHeap) Push(added any)           { *h = append(*h, added.(entry)) }
-
-// Pop returns nil, because the caller has read the entry already.
-func (h *entryHeap) Pop() any {
-	*h = (*h)[:len(*h)-1]
-	return nil
 }

@@ -155,7 +155,7 @@ func (c *client) receiveResponse(answered *call, code meridianv1.Code) {
 			results.FirstAttemptLatencies = append(results.FirstAttemptLatencies, now-answered.submitTime)
 			results.QueueDelays = append(results.QueueDelays, answered.queueDelay)
 		}
-		c.retries.AddAnswer(answered.attemptCount > 1)
+		c.retries.AddAnswer(0, answered.attemptCount > 1)
 		c.completeCall(answered)
 		return
 	}

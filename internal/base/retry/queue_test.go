@@ -1,0 +1,42 @@
+package retry
+
+import (
+	"testing"
+	"time"
+
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+)
+
+// waitingCalls is a CallTable whose calls wait until they are queued.
+type waitingCalls map[uint64]*BacklogState
+
+func (w waitingCalls) FindWaitingCall(tag uint64, _ int) *BacklogState { return w[tag] }
+
+func (w waitingCalls) QueueRetry(tag uint64) { delete(w, tag) }
+
+func TestUnavailableShardDoesNotDelayTheRetriesOfOthers(t *testing.T) {
+	const unavailableCount, healthyCount, healthyGroup = 5000, 10, 1
+	// The calls of the healthy shard have lost their connection, or were refused before it answered again.
+	for _, code := range []meridianv1.Code{meridianv1.Code_CODE_OK, meridianv1.Code_CODE_NO_QUORUM} {
+		calls := waitingCalls{}
+		scheduler := MakeScheduler(Options{Calls: calls, DrawDuration: func(time.Duration) time.Duration { return 0 }})
+		for tag := range uint64(unavailableCount + healthyCount) {
+			calls[tag] = &BacklogState{}
+			call := Call{Tag: tag, AttemptCount: 1, LastCode: meridianv1.Code_CODE_NO_QUORUM, Deadline: time.Minute, Backlog: calls[tag]}
+			if tag < unavailableCount {
+				scheduler.ScheduleRetry(call, time.Second, 0)
+			} else if call.Group, call.LastCode = healthyGroup, code; code == meridianv1.Code_CODE_OK {
+				scheduler.AddToBacklog(call, 2*time.Second, 2*time.Second)
+			} else {
+				scheduler.ScheduleRetry(call, 2*time.Second, 0)
+				scheduler.AddAnswer(healthyGroup, false)
+			}
+		}
+		scheduler.QueueDueRetries(3 * time.Second)
+		for tag := range calls {
+			if tag >= unavailableCount {
+				t.Errorf("last code %v: call %d of the healthy shard still waits", code, tag)
+			}
+		}
+	}
+}
