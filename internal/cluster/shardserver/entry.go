@@ -43,6 +43,8 @@ const (
 	inputCheckpoint inputType = 8
 	// inputGraceTick replaces inputTick while renewals of sessions are delayed.
 	inputGraceTick inputType = 9
+	// inputPing holds a shard that has no known leader.
+	inputPing inputType = 10
 )
 
 // payloadEncoding is the encoding of what follows an inputType. It is 0 for an unknown type.
@@ -63,6 +65,7 @@ var inputPayloads = [256]payloadEncoding{
 	inputSeal:         payloadNumber,
 	inputCheckpoint:   payloadNumber,
 	inputGraceTick:    payloadNumber,
+	inputPing:         payloadNumber,
 }
 
 func appendEntryHeader(entry []byte, leadership replica.Leadership, wallTime int64) []byte {
@@ -207,6 +210,8 @@ func (s *Server) applyInput(kind inputType, reader *codec.Reader, waiter shard.W
 	case inputGraceTick:
 		s.ticks.inFlight = false
 		s.shard.ApplyGraceTick(reader.Uint())
+	case inputPing:
+		s.shard.PingShard(command.ShardID(reader.Uint()))
 	case inputElection:
 		reader.Uint()
 		s.shard.ApplyElection()

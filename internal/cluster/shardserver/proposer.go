@@ -165,7 +165,8 @@ func (s *Server) ReceivePacket(packet []byte) (isLeader bool) {
 	p := s.proposer
 	p.mutex.Lock()
 	isLeader = p.leadership != 0
-	if isLeader && p.packetBytes < maxQueuedPacketBytes {
+	// An empty packet only probes the leadership.
+	if isLeader && len(packet) > 0 && p.packetBytes < maxQueuedPacketBytes {
 		p.packets, p.packetBytes = append(p.packets, packet), p.packetBytes+len(packet)
 	}
 	p.scheduleAndUnlock()

@@ -118,6 +118,7 @@ type Server struct {
 	queries         queryState
 	checkpoints     checkpointState
 	ticks           tickState
+	probeIndex      int
 	monitor         leaderMonitor
 	deltaSender     deltaSender
 	follower        follower

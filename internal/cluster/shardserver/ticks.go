@@ -52,11 +52,13 @@ func (s *Server) runTick() {
 			kind = inputGraceTick
 		}
 		s.proposer.addControlInput(kind, uint64(elapsed.Milliseconds()))
+		s.pingLeaderlessShards()
 	} else if !s.ticks.inFlight {
 		s.ticks.idleTime += tickInterval
 	}
 	s.proposer.scheduleRound()
 	s.transmitter.Tick(now)
+	s.probeNextShard()
 	s.retryAllParkedReads()
 	s.failWaitingCalls(now, routing.StatusDeadlineExceeded)
 	s.replies.deliver(s.proposer)

@@ -75,7 +75,7 @@ func TestCompileRejectsInvalidTransactions(t *testing.T) {
 		"time.start_time is -1":                            formatTransaction("", `preconditions {time {start_time: -1 end_time: 4}}`),
 		"locations[0] is 5 to 4":                           formatOperations(`set_draw_locations {account: 1 locations {first: 5 last: 4}}`),
 		"shared_accounts lists 4 twice":                    formatTransaction("", `shared_accounts: [4, 4]`, mintText),
-		"container_id is 5, the moved item itself":         formatOperations(`move_item {account: 1 item_id: 5 container_id: 5}`),
+		"container_id is 5, the moved item itself":         formatOperations(`move_item {account: 1 item_id: 5 to_account: 2 container_id: 5}`),
 		"quantity is 2, expected 0 with all":               formatOperations(`burn_item {account: 1 item_id: 5 quantity: 2 all: true}`),
 		"expected 0 with container_id 4":                   formatOperations(mintText, `move_item {account: 1 item_id: 5 container_id: 4 container_operation: 1}`),
 		"container_operation is 1, expected the 1-based":   formatOperations(`mint_item {account: 1 type: 3 quantity: 1 container_operation: 1}`),

@@ -188,10 +188,11 @@ func (c *Compiler) compileBurnItem(burn *meridianv1.BurnItem) {
 
 func (c *Compiler) compileMoveItem(move *meridianv1.MoveItem) {
 	operation := c.addItemOperation(OperationMoveItem, "move_item", move)
-	if move.GetContainerId() == operation.Item && operation.Item != 0 {
-		c.rejectArgument("container_id", "is %d, the moved item itself", operation.Item)
-	}
 	if c.setDestination(operation, move); operation.Target != operation.Account {
+		// Within one account, the evaluation finds that cycle.
+		if move.GetContainerId() == operation.Item && operation.Item != 0 {
+			c.rejectArgument("container_id", "is %d, the moved item itself, expected an item of to_account", operation.Item)
+		}
 		c.shipments = append(c.shipments, len(c.command.Operations)-1)
 	}
 }

@@ -5,6 +5,7 @@ import (
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
+	"github.com/dovetailforge/meridian/internal/ledger/command/effect"
 )
 
 // checkFences checks the session of a checkout and every local lease that the command names.
@@ -196,4 +197,16 @@ func (a account) getLeaseVersion(isLeaseLive bool) uint64 {
 		return 2 * uint64(a.leaseChangeCount)
 	}
 	return 2*uint64(a.leaseChangeCount) + 1
+}
+
+// HasUnusedDrainingLease reports whether the session that holds the lease of accountID is draining, and no reserved plan relies on that lease.
+func (e *Economy) HasUnusedDrainingLease(accountID uint64) bool {
+	leased := e.getAccount(accountID)
+	return leased.getLeaseStatus() == sessionDraining && !leased.holds.hasAny(holdsRead|holdsUse|holdsExclusive)
+}
+
+// ReleaseLease ends a lease for which HasUnusedDrainingLease is true, as a Return with release would.
+func (e *Economy) ReleaseLease(accountID uint64, effects *effect.List) {
+	plan := &Plan{legs: []leg{{accountID: accountID, account: e.getAccount(accountID)}}}
+	e.Commit(&command.Command{Type: command.TypeReturn, Actor: accountID, Flag: true}, plan, nil, nil, effects)
 }

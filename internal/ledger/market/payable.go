@@ -21,7 +21,7 @@ type payable struct {
 	// which leads readers to a payable that no indexed order leads to. It is a counter so that a
 	// settlement in flight cannot remove a marker that was added after the settlement was built.
 	markerCount uint32
-	// isSetAside is true from a settlement whose money the wallet refused until RetryPayables.
+	// isSetAside is true from a settlement whose money the wallet refused, or that the account blocked, until RetryPayables.
 	isSetAside bool
 	// hasDeliveries is true if bookContents.deliveries has the account.
 	hasDeliveries bool

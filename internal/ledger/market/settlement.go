@@ -77,6 +77,22 @@ func (m *Market) CommitSettlement(c *command.Command, acceptedMoney []int64, eff
 	}
 }
 
+// SetPayablesAside takes the payables that c has for accounts out of their queue until RetryPayables. BuildSettlement
+// made c, which will not commit.
+func (m *Market) SetPayablesAside(c *command.Command, accounts []uint64) {
+	for index := range c.Operations {
+		if operation := &c.Operations[index]; slices.Contains(accounts, operation.Account) {
+			b := m.findBook(operation.Asset)
+			if traderIndex := b.findTrader(operation.Account); !b.traders.at(traderIndex).isSetAside {
+				m.beginChange(b)
+				b.dequeuePayable(traderIndex).isSetAside = true
+				b.enqueuePayable(traderIndex)
+				m.finishChange(b)
+			}
+		}
+	}
+}
+
 // settlePayable applies the operations of one trader, of which only the first can deliver money.
 func (b *book) settlePayable(operations []command.Operation, acceptedMoney int64, effects *effect.List) {
 	account := operations[0].Account

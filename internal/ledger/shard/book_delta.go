@@ -25,6 +25,8 @@ const (
 	bookChangeClose bookChangeType = 6
 	// bookChangeCheck holds a commodity.
 	bookChangeCheck bookChangeType = 7
+	// bookChangeSetAside holds a settlement and accounts.
+	bookChangeSetAside bookChangeType = 8
 )
 
 // bookWindowCount is the number of changes whose books are loaded into the CPU cache together.
@@ -94,6 +96,8 @@ func (s *Shard) applyBookChange(change *bookChange) error {
 		s.market.CloseOrder(uint32(numbers.Uint()), numbers.Uint(), &s.scratch.effects)
 	case bookChangeCheck:
 		s.market.MarkChecked(uint32(numbers.Uint()))
+	case bookChangeSetAside:
+		s.market.SetPayablesAside(c, readAccounts(numbers))
 	case bookChangeRetry:
 		s.market.RetryPayables()
 	default:

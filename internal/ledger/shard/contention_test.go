@@ -123,15 +123,16 @@ func TestWaitsOnDrainedWalletDoNotAccumulate(t *testing.T) {
 	}
 }
 
-func TestReadOfTwoShardsTakesTwoRounds(t *testing.T) {
+func TestReadOfTwoShardsTakesThreeRounds(t *testing.T) {
 	l := newLockstep(t)
 	first, second := l.newAccount(1, 10), l.newAccount(2, 20)
 	l.runRound([]lockstepRequest{{"read", l.compile(newRead(first, second))}})
 	l.runRound(nil)
-	read, views := l.waiterCount, l.earlyResponses[l.waiterCount].GetRead().GetAccounts()
-	if len(views) != 2 || getBalance(views[0]) != 10 || getBalance(views[1]) != 20 {
-		t.Fatalf("views %v from the deciding shard, expected the balances 10 and 20", views)
+	if early := l.earlyResponses[l.waiterCount]; early != nil {
+		t.Fatalf("response %v from the deciding shard, expected none: the coordinator may cancel the read", early)
 	}
 	l.runRound(nil)
-	l.requireCode(read, meridianv1.Code_CODE_OK)
+	if views := l.requireCode(l.waiterCount, meridianv1.Code_CODE_OK).Read.Accounts; getBalance(views[0]) != 10 || getBalance(views[1]) != 20 {
+		t.Fatalf("views %v, expected the balances 10 and 20", views)
+	}
 }

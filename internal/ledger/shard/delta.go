@@ -12,7 +12,7 @@ import (
 
 const (
 	// deltaFormatVersion is the first byte of a delta. A replica of another version executes the entries instead.
-	deltaFormatVersion = 3
+	deltaFormatVersion = 4
 	// maxDeltaOutboxBytes is the size of the unacknowledged messages above which no delta is made.
 	maxDeltaOutboxBytes = 2 << 20
 )
@@ -104,6 +104,7 @@ func (s *Shard) discardProtocolState() {
 	clear(s.settling)
 	clear(s.partialMessages)
 	clear(s.blockedAccounts)
+	clear(s.unconfirmedReads)
 	s.fences, s.split, s.freezeJobs = nil, nil, freezeJobs{}
 }
 

@@ -44,6 +44,9 @@ func (s *Shard) evaluateFragment(f *fragment) (voted bool) {
 }
 
 func (s *Shard) checkGuards(f *fragment) (economy.Verdict, *meridianv1.Error) {
+	if len(s.fences) > 0 {
+		s.releaseDrainingLeases(f)
+	}
 	switch {
 	case f.command.Type == command.TypeRead:
 		return s.evaluateRead(f)
@@ -58,9 +61,12 @@ func (s *Shard) checkGuards(f *fragment) (economy.Verdict, *meridianv1.Error) {
 	}
 }
 
-// refuseFragment votes no. On a participant, f must not have voted; on the coordinator, it must not
-// have been handed off.
+// refuseFragment votes no. Unless f is a read, it must not have voted on a participant, and must not
+// have been handed off on the coordinator.
 func (s *Shard) refuseFragment(f *fragment, refusal *meridianv1.Error) {
+	if f.command.Type == command.TypeSettlement {
+		s.reportBlockedPayees(f)
+	}
 	if s.isCoordinator(f) {
 		s.abortTransaction(f, s.clock.Value(), refusal)
 		return

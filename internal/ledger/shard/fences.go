@@ -2,6 +2,7 @@ package shard
 
 import (
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/ledger/channel"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 )
 
@@ -49,4 +50,26 @@ func (s *Shard) completeFence(fence pendingFence) bool {
 		s.sendFenceMessage(fence.source, messageFenceConfirmed, fence)
 	}
 	return true
+}
+
+// CanReleaseLease reports whether the next fragment on account ends its lease ahead of the rest of its session. A revocation
+// normally drains within a few consensus rounds. One that may wait for a lost shard must delay only the reserved accounts.
+func (s *Shard) CanReleaseLease(account uint64) bool {
+	oldest := s.reserved.first
+	return len(s.fences) > 0 && s.entryVersion >= command.EntryVersion4 && oldest != nil && s.elapsedMs-oldest.startMs >= channel.SilenceThresholdMs &&
+		s.economy.HasUnusedDrainingLease(account)
+}
+
+// releaseDrainingLeases precedes each evaluation of f, and leaves the effects in scratch empty.
+func (s *Shard) releaseDrainingLeases(f *fragment) {
+	s.scratch.effects.Reset()
+	for _, leg := range f.entry.Legs {
+		if !leg.Deposit && s.CanReleaseLease(leg.Account) {
+			s.economy.ReleaseLease(leg.Account, &s.scratch.effects)
+		}
+	}
+	if len(s.scratch.effects.Effects()) > 0 {
+		s.recordOwnTransaction(kindRevocation)
+		s.scratch.effects.Reset()
+	}
 }

@@ -266,7 +266,7 @@ func (s *Shard) checkFreezeJobs() {
 	for _, key := range s.freezeJobs.listKeys() {
 		job := s.freezeJobs.byKey[key]
 		job.unconfirmed = slices.DeleteFunc(job.unconfirmed, func(shard command.ShardID) bool {
-			s.pingShard(shard)
+			s.PingShard(shard)
 			isSilent := s.checkSilence(shard) != nil
 			job.isIncomplete = job.isIncomplete || isSilent
 			return isSilent

@@ -28,7 +28,7 @@ func (s *Shard) canHandOff(f *fragment) bool {
 		s.channels.GetWaitedMs(f.participants[0].shard) < s.maxHandoffWaitMs
 }
 
-// handOff gives the decision to f.decidingShard. The coordinator can no longer cancel: that shard may have committed.
+// handOff gives the decision to f.decidingShard. The coordinator can no longer cancel an action: that shard may have committed.
 func (s *Shard) handOff(f *fragment) {
 	c, header := &f.command, f.plan.CreditLimit()
 	if !c.UsesBook() {
@@ -49,7 +49,7 @@ func (s *Shard) sendHandoff(f *fragment, message []byte) {
 	if f.handedOff = true; !f.reserved {
 		s.reserve(f)
 	}
-	if f.waiter != 0 {
+	if f.waiter != 0 && !s.isCancellableRead(f) {
 		s.observer.ExpectOutcome(f.waiter, f.id, f.decidingShard)
 	}
 	s.sendMessage(f.decidingShard, message)
@@ -142,7 +142,7 @@ func (s *Shard) beginResponseMessage(transactionID uint64, response *meridianv1.
 	return codec.AppendBytes(s.beginMessage(messageActionOutcome, transactionID, response.Timestamp), s.scratch.payload)
 }
 
-// VisitResponses calls visit with the encoded meridianv1.Response of each handed-off action or read whose commit packet
+// VisitResponses calls visit with the encoded meridianv1.Response of each handed-off action whose commit packet
 // reports. That commit is durable, even if the packet is a duplicate or is never logged.
 func VisitResponses(packet []byte, visit func(transactionID uint64, response []byte)) {
 	channel.VisitMessages(packet, func(message []byte) {

@@ -57,6 +57,10 @@ const (
 	messagePrepareDecision messageType = 19
 	// messagePart carries the next bytes of a long message, whose length is its subject.
 	messagePart messageType = 20
+	// messageReadConfirmed answers the messageCommit of a read whose view the participant still held.
+	messageReadConfirmed messageType = 21
+	// messagePayeesBlocked precedes the refusal of a settlement, and carries its accounts that wait for a silent shard.
+	messagePayeesBlocked messageType = 22
 )
 
 // messageRole says what a message does with the fragments of its receiver. It is 0 for an unknown type.
@@ -91,6 +95,8 @@ var messageRoles = [256]messageRole{
 	messageFreezeReply:     usesNoFragment,
 	messagePrepareDecision: startsFragment,
 	messagePart:            usesNoFragment,
+	messageReadConfirmed:   usesNoFragment,
+	messagePayeesBlocked:   continuesFragment,
 }
 
 // beginMessage returns the start of a message, in a buffer that the next call reuses.
@@ -150,6 +156,8 @@ func (s *Shard) executeMessage(source command.ShardID, message []byte) {
 		}
 	case messagePart:
 		s.handlePart(source, int(subject), reader.Rest())
+	case messageReadConfirmed:
+		s.handleReadConfirmed(subject)
 	case messagePing:
 	default:
 		if messageRoles[kind] != continuesFragment {
@@ -157,6 +165,8 @@ func (s *Shard) executeMessage(source command.ShardID, message []byte) {
 		} else if f := s.findFragment(subject); f != nil {
 			// An attempt that has ended has no fragment, and its ID is never used again.
 			s.applyFragmentMessage(f, source, kind, timestamp, &reader)
+		} else if kind == messageRefusal {
+			s.failUnconfirmedRead(subject)
 		}
 	}
 	if err := reader.Err(); err != nil {
@@ -184,6 +194,8 @@ func (s *Shard) applyFragmentMessage(f *fragment, source command.ShardID, kind m
 	case messageAbort:
 		s.release(f)
 		s.discardFragment(f)
+	case messagePayeesBlocked:
+		s.setPayablesAside(f, readAccounts(reader))
 	case messageDecline:
 		s.handleDecline(f)
 	case messageActionOutcome:

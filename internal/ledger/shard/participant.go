@@ -47,6 +47,8 @@ func (s *Shard) handleCommit(f *fragment, timestamp int64, reader *codec.Reader)
 		s.scratch.effects.Reset()
 		s.economy.Commit(&f.command, f.plan, votes, nil, &s.scratch.effects)
 		s.recordEffects(&f.command, f.id, timestamp)
+	} else if s.isCancellableRead(f) {
+		s.sendMessage(getCoordinator(f.id), s.beginMessage(messageReadConfirmed, f.id, 0))
 	}
 	s.discardFragment(f)
 }

@@ -42,32 +42,48 @@ func (s *Shard) appendBookView(message []byte, f *fragment) []byte {
 	return message
 }
 
-// collectReadResult returns the result of the read f, with nil for each withheld view, and reports whether it has no such view.
-func (s *Shard) collectReadResult(f *fragment, votes [][]byte) (result *meridianv1.ReadResult, isComplete bool) {
-	result = &meridianv1.ReadResult{}
+// collectReadResult returns the result of the read f, with nil for each withheld view.
+func (s *Shard) collectReadResult(f *fragment, votes [][]byte) *meridianv1.ReadResult {
+	result := &meridianv1.ReadResult{}
 	if s.economy.CollectViews(&f.command, f.plan, votes, result); f.command.UsesBook() && s.scratch.bookView.Commodity != 0 {
 		result.Book = &s.scratch.bookView
 	}
-	return result, !slices.Contains(result.Accounts, nil) && f.command.UsesBook() == (result.Book != nil)
+	return result
+}
+
+// isCompleteResult reports whether no view of the read c is withheld from result.
+func isCompleteResult(c *command.Command, result *meridianv1.ReadResult) bool {
+	return !slices.Contains(result.Accounts, nil) && c.UsesBook() == (result.Book != nil)
 }
 
 // respondToRead ends the coordinator's part of a read that has committed.
 func (s *Shard) respondToRead(f *fragment, votes [][]byte, response *meridianv1.Response) {
-	result, isComplete := s.collectReadResult(f, votes)
-	if response.Read = result; isComplete {
-		s.respond(f.waiter, response)
-	} else if f.waiter != 0 {
-		s.observer.CompleteRead(f.waiter, f.id, &f.command, response)
+	switch response.Read = s.collectReadResult(f, votes); {
+	case f.waiter == 0:
+	case s.isCancellableRead(f) && len(f.participants) > 0:
+		s.awaitReadConfirmations(f, response)
+	default:
+		s.deliverReadResponse(f.waiter, f.id, &f.command, response)
 	}
 }
 
-// sendReadOutcome decides a read that was handed off to this shard's accounts. The outcome has the response if no view is withheld.
+func (s *Shard) deliverReadResponse(waiter Waiter, transactionID uint64, c *command.Command, response *meridianv1.Response) {
+	if isCompleteResult(c, response.Read) {
+		s.respond(waiter, response)
+	} else {
+		s.observer.CompleteRead(waiter, transactionID, c, response)
+	}
+}
+
+// sendReadOutcome decides a read that was handed off to this shard's accounts. Under command.EntryVersion3, the outcome has
+// the response if no view is withheld.
 func (s *Shard) sendReadOutcome(f *fragment) {
 	response := s.beginResponse(s.clock.IssueTimestamp())
-	result, isComplete := s.collectReadResult(f, s.scratch.votes)
 	message := s.beginMessage(messageOutcome, f.id, response.Timestamp)
-	if response.Read = result; isComplete {
-		message = s.beginResponseMessage(f.id, response)
+	if !s.isCancellableRead(f) {
+		if response.Read = s.collectReadResult(f, s.scratch.votes); isCompleteResult(&f.command, response.Read) {
+			message = s.beginResponseMessage(f.id, response)
+		}
 	}
 	s.sendMessage(getCoordinator(f.id), f.plan.AppendVote(message))
 }

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"github.com/dovetailforge/meridian/internal/base/codec"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 	"github.com/dovetailforge/meridian/internal/ledger/economy"
 )
@@ -51,4 +52,57 @@ func (s *Shard) commitSettlement(f *fragment, votes [][]byte, timestamp int64) {
 	if len(c.Operations) >= backlogOperationCount {
 		s.settleAgain = append(s.settleAgain, f.settlementShard)
 	}
+}
+
+// reportBlockedPayees precedes the refusal of the settlement f. The payables of its accounts that wait for a silent shard
+// are set aside, because every later settlement would start with them and be refused too.
+func (s *Shard) reportBlockedPayees(f *fragment) {
+	if s.entryVersion < command.EntryVersion4 || f.reserved {
+		return
+	}
+	var accounts []uint64
+	for _, leg := range f.entry.Legs {
+		if _, isBlocked := s.blockedAccounts[leg.Account]; isBlocked && s.mustPayeeWait(f, leg) {
+			accounts = append(accounts, leg.Account)
+		}
+	}
+	switch {
+	case len(accounts) == 0:
+	case s.isCoordinator(f):
+		s.setPayablesAside(f, accounts)
+	default:
+		s.sendMessage(getCoordinator(f.id), appendUints(s.beginMessage(messagePayeesBlocked, f.id, 0), accounts...))
+	}
+}
+
+// mustPayeeWait reports whether the part of the settlement f for leg depends on a reservation. It overwrites the plan of f.
+func (s *Shard) mustPayeeWait(f *fragment, leg command.Leg) bool {
+	part := command.Command{Type: command.TypeSettlement, Legs: []command.Leg{leg}}
+	for _, operation := range f.command.Operations {
+		if operation.Account == leg.Account {
+			part.Operations = append(part.Operations, operation)
+		}
+	}
+	s.attachPlan(f)
+	verdict, _ := s.economy.Evaluate(&part, f.plan)
+	return verdict == economy.VerdictWait
+}
+
+// readAccounts consumes reader, which holds only account IDs.
+func readAccounts(reader *codec.Reader) (accounts []uint64) {
+	for reader.Len() > 0 {
+		accounts = append(accounts, reader.Uint())
+	}
+	return accounts
+}
+
+// setPayablesAside keeps the payables that the settlement f has for accounts out of the next one, which need not wait for a tick.
+func (s *Shard) setPayablesAside(f *fragment, accounts []uint64) {
+	s.market.SetPayablesAside(&f.command, accounts)
+	numbers := make([]int64, len(accounts))
+	for index, account := range accounts {
+		numbers[index] = int64(account)
+	}
+	s.recordBookChange(bookChangeSetAside, f.encoded, numbers...)
+	s.settleAgain = append(s.settleAgain, f.settlementShard)
 }

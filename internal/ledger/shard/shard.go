@@ -120,6 +120,8 @@ type Shard struct {
 	attempts   hashtable.Table[requestKey, *fragment]
 	reserved   fragmentList
 	readBudget readBudget
+	// unconfirmedReads is indexed by transaction ID.
+	unconfirmedReads map[uint64]*unconfirmedRead
 	// blockedAccounts maps an account to the silent shard that one of its reservations waits for.
 	blockedAccounts map[uint64]command.ShardID
 	// expiredSessionCount is for metrics, and is not replicated state.
@@ -187,8 +189,8 @@ func Open(config Config) (*Shard, error) {
 		id: config.ID, slotMap: config.SlotMap, history: config.History, observer: config.Observer,
 		channels: channel.NewSet(config.ID), maxHandoffWaitMs: defaultMaxHandoffWaitMs,
 		limits:          Limits{cmp.Or(config.Limits.MaxLoggedViewBytes, defaultMaxLoggedViewBytes), cmp.Or(config.Limits.MaxMessageBytes, defaultMaxMessageBytes)},
-		partialMessages: partialMessages{},
-		settling:        map[command.ShardID]struct{}{}, sessions: newSessionTable(), blockedAccounts: map[uint64]command.ShardID{},
+		partialMessages: partialMessages{}, unconfirmedReads: map[uint64]*unconfirmedRead{},
+		settling: map[command.ShardID]struct{}{}, sessions: newSessionTable(), blockedAccounts: map[uint64]command.ShardID{},
 	}
 	s.lookahead.shard = s
 	s.queues = ordering.NewQueues(s.evaluateFragment)

@@ -15,7 +15,7 @@ const (
 	pingAgeMs = 100
 	// noQuorumSilenceMs is the silence that no ordinary election explains.
 	noQuorumSilenceMs = 1500
-	// payableRetryIntervalMs is the time between attempts to settle into a full wallet.
+	// payableRetryIntervalMs is the time between attempts to settle into a full wallet or a blocked account.
 	payableRetryIntervalMs = 1000
 	// maxOutboxBytes is the size of an outbox at which no new transaction may add to it.
 	maxOutboxBytes = 16 << 20
@@ -41,6 +41,7 @@ func (s *Shard) ApplyTick(elapsedMs uint64) {
 		s.checkOldFragment(s.findFragment(id))
 	}
 	s.queues.EvaluateWoken()
+	s.failOverdueReads()
 	s.checkSessions()
 	s.checkFreezeJobs()
 	s.startSettlements()
@@ -55,9 +56,9 @@ func (s *Shard) IsBusy() bool {
 }
 
 // checkOldFragment cancels f if it may and should, and otherwise pings the shards that it waits for.
-// A participant that voted yes, and a coordinator that handed off, can only wait.
+// In an action, a participant that voted yes and a coordinator that handed off can only wait.
 func (s *Shard) checkOldFragment(f *fragment) {
-	if mayCancel := !f.handedOff && (s.isCoordinator(f) || !f.reserved); mayCancel {
+	if mayCancel := !f.handedOff && (s.isCoordinator(f) || !f.reserved) || s.isCancellableRead(f); mayCancel {
 		refusal := s.findSilentPeer(f)
 		if refusal == nil && !f.reserved {
 			refusal = s.findSilentHolder(f)
@@ -71,13 +72,13 @@ func (s *Shard) checkOldFragment(f *fragment) {
 		}
 	}
 	s.findInPeers(f, func(shard command.ShardID) *meridianv1.Error {
-		s.pingShard(shard)
+		s.PingShard(shard)
 		return nil
 	})
 }
 
-// pingShard gives shard something to acknowledge, unless it has, so that its silence is noticed.
-func (s *Shard) pingShard(shard command.ShardID) {
+// PingShard gives shard something to acknowledge, unless it has, so that its silence is noticed.
+func (s *Shard) PingShard(shard command.ShardID) {
 	if s.channels.GetOutboxBytes(shard) == 0 {
 		s.sendMessage(shard, s.beginMessage(messagePing, 0, 0))
 	}
