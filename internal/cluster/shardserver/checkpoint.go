@@ -60,6 +60,14 @@ func readManifest(stored rows.Reader) (manifest, error) {
 	return m, nil
 }
 
+// replaceHistoryState is history.Options.ReplaceState.
+func (s *Server) replaceHistoryState(state []byte) error {
+	s.checkpoints.durable.historyState = state
+	batch := store.NewBatch()
+	batch.Set(manifestKey, s.checkpoints.durable.encode())
+	return s.store.Commit(batch)
+}
+
 type checkpointState struct {
 	durable manifest
 	active  *activeCheckpoint
@@ -242,13 +250,10 @@ func (s *Server) limitMemory() {
 // ExportCheckpoint implements replica.Machine. It verifies the files, because another replica will copy them.
 func (s *Server) ExportCheckpoint(directory string, done func(replica.Checkpoint, error)) {
 	if retry := func() { s.ExportCheckpoint(directory, done) }; !s.deferWhileSplitting(retry) && !s.deferDuringBackup(retry) {
-		historyState, fs := s.checkpoints.durable.historyState, s.options.FS
+		historyState := s.checkpoints.durable.historyState
 		s.exportCheckpoint(directory, s.history.Export, func(checkpoint replica.Checkpoint, err error) {
 			if err == nil {
-				err = s.store.VerifyExport(fs.PathJoin(directory, storeDirectoryName))
-			}
-			if err == nil {
-				err = s.history.VerifyExport(historyState, fs.PathJoin(directory, historyDirectoryName))
+				err = s.verifyExport(directory, historyState)
 			}
 			done(checkpoint, err)
 		})

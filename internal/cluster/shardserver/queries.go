@@ -141,6 +141,7 @@ func (s *Server) runQuery(source query.Source, call routing.Call) (resultBytes i
 			s.proposer.answerCall(call, status, result)
 		}
 	}()
+	defer recoverSnapshotRead()
 	var c command.Command
 	switch {
 	case c.Decode(call.Payload) != nil:

@@ -2,9 +2,11 @@ package shardserver
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/dovetailforge/meridian/internal/storage/scrub"
+	"github.com/dovetailforge/meridian/internal/storage/store"
 )
 
 // ListChecks passes done a check for each immutable file of the durable checkpoint. It is safe on any goroutine.
@@ -23,4 +25,18 @@ func (s *Server) ListChecks(done func([]scrub.Check)) {
 		}
 		done(checks)
 	})
+}
+
+// reportDamage reports damage that fails only the query or the background work that found it. It is safe on any goroutine.
+func (s *Server) reportDamage(err error) {
+	s.group.ReportLatentDamage(fmt.Errorf("shard %d: %w", s.id, err))
+}
+
+// recoverSnapshotRead is deferred by a query that reads a store.Snapshot, which has reported its failure.
+func recoverSnapshotRead() {
+	if value := recover(); value != nil {
+		if _, isReadFailure := value.(store.ReadFailure); !isReadFailure {
+			panic(value)
+		}
+	}
 }

@@ -196,6 +196,7 @@ func (s *Server) openStorage(genesis []byte, fail func(error)) (err error) {
 	s.store, err = store.Open(store.Options{
 		FS: fs, Directory: fs.PathJoin(s.directory, storeDirectoryName), Cache: s.options.Cache,
 		Maintenance: s.options.History.Maintenance, Deterministic: s.options.Deterministic, Fatal: fail,
+		ReportDamage: s.reportDamage,
 	})
 	if err != nil {
 		return err
@@ -208,6 +209,7 @@ func (s *Server) openStorage(genesis []byte, fail func(error)) (err error) {
 	historyOptions := s.options.History
 	historyOptions.FS, historyOptions.Directory = fs, fs.PathJoin(s.directory, historyDirectoryName)
 	historyOptions.Runtime = failureRuntime{s.options.Runtime, fail}
+	historyOptions.ReportDamage, historyOptions.ReplaceState = s.reportDamage, s.replaceHistoryState
 	if s.history, err = history.Open(historyOptions, s.checkpoints.durable.historyState); err != nil {
 		return err
 	}

@@ -20,7 +20,7 @@ const (
 	pollInterval = time.Second
 	// failureInterval is the pause after a failed upload. The segments stay on the local disk meanwhile.
 	failureInterval = 10 * time.Second
-	// minLocalSegmentCount keeps the records that a restart reads on the local disk.
+	// minLocalSegmentCount keeps the records that most queries and repeated requests read on the local disk.
 	minLocalSegmentCount = 2
 )
 
@@ -103,7 +103,7 @@ func Start(ctx context.Context, config Config, logger *slog.Logger) (*Archiver, 
 		LocalSegmentCount: uint64(max(minLocalSegmentCount, config.LocalBytes/cmp.Or(config.SegmentBytes, history.DefaultSegmentBytes))),
 		WaitBeforeRetry: func(err error) bool {
 			archiver.FailureCount.Add(1)
-			logger.Error("a shard waits for the archive to check a repeated request ID", "error", err)
+			logger.Error("a shard waits for the archive, to open or to check a repeated request ID", "error", err)
 			return waitFor(ctx, pollInterval)
 		},
 	}

@@ -51,7 +51,9 @@ func (d *directoryStore) CreateObject(name string, content []byte) error {
 func (d *directoryStore) writeObject(name string, content io.Reader, publish func(partialPath, objectPath string) error) error {
 	objectPath := filepath.Join(d.path, name)
 	directory := filepath.Dir(objectPath)
-	if filepath.Dir(name) != "." && os.Mkdir(directory, 0o700) == nil {
+	if filepath.Dir(name) != "." {
+		// A directory that exists may be the unsynced work of another process. If there is none, Create fails.
+		_ = os.Mkdir(directory, 0o700)
 		if err := wal.SyncDirectory(d.files, d.path); err != nil {
 			return err
 		}
@@ -71,6 +73,11 @@ func (d *directoryStore) writeObject(name string, content io.Reader, publish fun
 		return err
 	}
 	return wal.SyncDirectory(d.files, directory)
+}
+
+// SyncObject implements history.ObjectSyncer. The content of an object is synced before it has its name.
+func (d *directoryStore) SyncObject(name string) error {
+	return wal.SyncDirectory(d.files, filepath.Dir(filepath.Join(d.path, name)))
 }
 
 // ReadObject implements history.ObjectStore.
@@ -107,9 +114,12 @@ func (d *directoryStore) ListObjects(directory, startAfter string) (objects []Ob
 	return objects, nil
 }
 
-// DeleteObject implements Store.
+// DeleteObject implements Store. It syncs, so that a power loss cannot keep a later deletion and undo this one.
 func (d *directoryStore) DeleteObject(name string) error {
-	if err := os.Remove(filepath.Join(d.path, name)); !errors.Is(err, fs.ErrNotExist) {
+	if err := os.Remove(filepath.Join(d.path, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := d.SyncObject(name); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	return nil

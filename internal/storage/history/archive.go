@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"math"
 	"sync"
 	"sync/atomic"
 
@@ -14,6 +15,7 @@ import (
 
 	"github.com/dovetailforge/meridian/internal/base/platform"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
+	"github.com/dovetailforge/meridian/internal/storage/diskio"
 	"github.com/dovetailforge/meridian/internal/storage/diskio/pacing"
 )
 
@@ -35,6 +37,12 @@ type ObjectStore interface {
 	ReadObject(name string, offset, length int64, output io.Writer) error
 }
 
+// ObjectSyncer is an ObjectStore in which an object can be read before its writer has made it durable.
+type ObjectSyncer interface {
+	// SyncObject makes an object durable that can be read.
+	SyncObject(name string) error
+}
+
 // Archive copies the sealed segments of a node's logs to an object store.
 //
 // An object is named after its segment's number and SHA-256 digest. The replicas of a shard, and both
@@ -45,7 +53,7 @@ type Archive struct {
 	// IsRedundant lets a log delete all but its newest LocalSegmentCount sealed segments.
 	IsRedundant       bool
 	LocalSegmentCount uint64
-	// WaitBeforeRetry blocks for a while after a duplicate check has failed with err, which wraps
+	// WaitBeforeRetry blocks for a while after a duplicate check or an Open has failed with err, which wraps
 	// ErrArchiveUnavailable. It returns false if the node is stopping.
 	WaitBeforeRetry func(err error) bool
 
@@ -59,7 +67,32 @@ type archiveProgress struct {
 	// mutex is held while the counts and the files that they describe change, or are exported.
 	mutex sync.Mutex
 	// The first archivedCount segments have a receipt, and the first droppedCount of those no local file.
-	archivedCount, droppedCount uint64
+	archivedCount, droppedCount atomic.Uint64
+}
+
+// getCounts does not block. Without the mutex, a segment may be dropped meanwhile.
+func (p *archiveProgress) getCounts() archiveCounts {
+	droppedCount := p.droppedCount.Load()
+	return archiveCounts{p.archivedCount.Load(), droppedCount}
+}
+
+// getFirstLocalPage returns the first page that is not only in the archive. It is safe on any goroutine.
+func (l *Log) getFirstLocalPage() uint64 {
+	return l.archiveProgress.droppedCount.Load() * l.segments.pagesPerSegment
+}
+
+// getFreezePageNumber returns the page at which the segment of firstPage may be dropped. A memtable that starts at
+// firstPage is frozen there, so that an Open needs no segment that should be dropped.
+func (l *Log) getFreezePageNumber(firstPage uint64) uint64 {
+	if l.archive == nil || !l.archive.IsRedundant {
+		return math.MaxUint64
+	}
+	return (firstPage/l.segments.pagesPerSegment + l.archive.LocalSegmentCount + 1) * l.segments.pagesPerSegment
+}
+
+// waitForArchive reports whether a read that returned err should be repeated, and if so blocks for a while.
+func (l *Log) waitForArchive(err error) bool {
+	return errors.Is(err, ErrArchiveUnavailable) && l.archive != nil && l.archive.WaitBeforeRetry(err)
 }
 
 // IsRecentRequest reports whether requestID is a UUIDv7 from between the sealing of the last segment and
@@ -78,7 +111,7 @@ func (a *Archive) Advance() (hasAdvanced bool, err error) {
 		log := key.(*Log)
 		isAdvanced, logError := log.advanceArchive()
 		if errors.Is(logError, platform.ErrCorrupt) {
-			logError = log.reportError(logError)
+			logError = log.reportReadError(logError)
 		}
 		if !log.isClosed.Load() {
 			hasAdvanced, err = hasAdvanced || isAdvanced, errors.Join(err, logError)
@@ -89,7 +122,7 @@ func (a *Archive) Advance() (hasAdvanced bool, err error) {
 
 func (l *Log) advanceArchive() (hasAdvanced bool, err error) {
 	progress, sealedCount := &l.archiveProgress, l.confirmedSegmentCount.Load()
-	if number := progress.archivedCount; number < sealedCount {
+	if number := progress.archivedCount.Load(); number < sealedCount {
 		digest, err := l.storeSegment(number)
 		if err == nil {
 			err = l.changeArchiveProgress(&progress.archivedCount, func() error { return l.writeReceipt(number, digest) })
@@ -99,7 +132,8 @@ func (l *Log) advanceArchive() (hasAdvanced bool, err error) {
 		}
 		hasAdvanced = true
 	}
-	if number := progress.droppedCount; l.archive.IsRedundant && number < progress.archivedCount && sealedCount-number > l.archive.LocalSegmentCount {
+	droppableCount := min(progress.archivedCount.Load(), l.indexedSegmentCount.Load())
+	if number := progress.droppedCount.Load(); l.archive.IsRedundant && number < droppableCount && sealedCount-number > l.archive.LocalSegmentCount {
 		// The receipt may be old, or from another archive, so the object is verified again.
 		digest, err := l.storeSegment(number)
 		if err == nil {
@@ -110,18 +144,23 @@ func (l *Log) advanceArchive() (hasAdvanced bool, err error) {
 	return hasAdvanced, nil
 }
 
-// changeArchiveProgress runs change and increments count, unless the log is closed.
-func (l *Log) changeArchiveProgress(count *uint64, change func() error) error {
+// changeArchiveProgress runs change and increments count, unless the log is closed. Both write to the local disk, so
+// an error stops the node, unless it is transient or reports damage.
+func (l *Log) changeArchiveProgress(count *atomic.Uint64, change func() error) error {
 	l.archiveProgress.mutex.Lock()
 	defer l.archiveProgress.mutex.Unlock()
 	if l.isClosed.Load() {
 		return fs.ErrClosed
 	}
-	if err := change(); err != nil {
+	err := change()
+	if err == nil {
+		count.Add(1)
+		err = l.directory.sync()
+	}
+	if diskio.IsTransient(err) || errors.Is(err, platform.ErrCorrupt) {
 		return err
 	}
-	*count++
-	return l.directory.sync()
+	return l.reportError(err)
 }
 
 func makeObjectName(number uint64, digest []byte) string {
@@ -143,9 +182,10 @@ func (l *Log) storeSegment(number uint64) ([]byte, error) {
 	}
 	name, size := makeObjectName(number, digest), int64(l.segments.pagesPerSegment)*pageBytes
 	if l.archive.verifyObject(name, size, digest, throttle) == nil {
-		return digest, nil
-	}
-	if err = l.archive.Store.PutObject(name, io.NewSectionReader(source, 0, size)); err == nil {
+		if syncer, needsSync := l.archive.Store.(ObjectSyncer); needsSync {
+			err = syncer.SyncObject(name)
+		}
+	} else if err = l.archive.Store.PutObject(name, io.NewSectionReader(source, 0, size)); err == nil {
 		err = l.archive.verifyObject(name, size, digest, throttle)
 	}
 	if err != nil {
@@ -157,9 +197,9 @@ func (l *Log) storeSegment(number uint64) ([]byte, error) {
 // getArchiveUrgency rises with each two segments that wait for their copy or for their deletion.
 func (l *Log) getArchiveUrgency() int {
 	progress, sealedCount := &l.archiveProgress, l.confirmedSegmentCount.Load()
-	finishedCount := progress.archivedCount
+	finishedCount := progress.archivedCount.Load()
 	if l.archive.IsRedundant {
-		finishedCount = min(finishedCount, progress.droppedCount+l.archive.LocalSegmentCount)
+		finishedCount = min(finishedCount, progress.droppedCount.Load()+l.archive.LocalSegmentCount)
 	}
 	return int(sealedCount-min(finishedCount, sealedCount)) / 2
 }
@@ -230,8 +270,8 @@ func (l *Log) writeReceipt(number uint64, digest []byte) error {
 	return l.directory.fs.Rename(l.directory.getPath(partialName), l.directory.getPath(makeReceiptName(number)))
 }
 
-func (l *Log) readReceipt(number uint64) (digest []byte, err error) {
-	file, err := l.directory.openFile(makeReceiptName(number))
+func (d directory) readReceipt(number uint64) (digest []byte, err error) {
+	file, err := d.openFile(makeReceiptName(number))
 	if err != nil {
 		return nil, err
 	}
@@ -245,8 +285,10 @@ func (l *Log) readReceipt(number uint64) (digest []byte, err error) {
 
 // dropSegment deletes the local file of a segment, if its receipt leads to the object with digest.
 func (l *Log) dropSegment(number uint64, digest []byte) error {
-	if recorded, err := l.readReceipt(number); err != nil || !bytes.Equal(recorded, digest) {
-		return errors.Join(fmt.Errorf("%s does not match its segment: %w", makeReceiptName(number), platform.ErrCorrupt), err)
+	if recorded, err := l.directory.readReceipt(number); err != nil {
+		return fmt.Errorf("%s: %w", makeReceiptName(number), err)
+	} else if !bytes.Equal(recorded, digest) {
+		return fmt.Errorf("%s does not match its segment: %w", makeReceiptName(number), platform.ErrCorrupt)
 	}
 	defer l.segments.closeFiles(false)
 	return l.directory.fs.Remove(l.directory.getPath(makeSegmentName(number)))
@@ -258,10 +300,10 @@ func (l *Log) openSegmentFile(number uint64) (segmentFile, error) {
 	if !errors.Is(err, fs.ErrNotExist) {
 		return file, err
 	}
-	digest, receiptError := l.readReceipt(number)
+	digest, err := l.directory.readReceipt(number)
 	switch {
-	case receiptError != nil:
-		return nil, errors.Join(err, receiptError)
+	case err != nil:
+		return nil, fmt.Errorf("the file is missing, and %s: %w", makeReceiptName(number), err)
 	case l.archive == nil:
 		return nil, fmt.Errorf("%w: the segment is only in the archive, and this node has none configured", ErrArchiveUnavailable)
 	}

@@ -18,7 +18,7 @@ import (
 // memoryStore is an ObjectStore that can fail, or damage what it stores.
 type memoryStore struct {
 	objects            map[string][]byte
-	putCount           int
+	putCount, getCount int
 	isDown, isDamaging bool
 }
 
@@ -31,7 +31,7 @@ func (s *memoryStore) PutObject(name string, content *io.SectionReader) (err err
 }
 
 func (s *memoryStore) ReadObject(name string, offset, length int64, output io.Writer) error {
-	if s.isDown || s.objects[name] == nil {
+	if s.getCount++; s.isDown || s.objects[name] == nil {
 		return fs.ErrNotExist
 	}
 	_, err := io.Copy(output, io.NewSectionReader(bytes.NewReader(s.objects[name]), offset, length))
@@ -74,7 +74,7 @@ func TestReplicasShareObjectsAndKeepTheirSegments(t *testing.T) {
 		f.saveCheckpoint()
 		segmentCount := f.countLocalSegments()
 		requireNoError(t, f.drainArchive())
-		if f.countLocalSegments() != segmentCount || uint64(store.putCount) != f.log.confirmedSegmentCount.Load() || f.log.archiveProgress.archivedCount < 5 {
+		if f.countLocalSegments() != segmentCount || uint64(store.putCount) != f.log.confirmedSegmentCount.Load() || f.log.archiveProgress.archivedCount.Load() < 5 {
 			t.Fatalf("%d of %d segments are local after %d uploads", f.countLocalSegments(), segmentCount, store.putCount)
 		}
 	}
@@ -92,8 +92,10 @@ func TestDroppedSegmentsStayReadableAfterPowerLossAndExport(t *testing.T) {
 		f.options.Archive.logs.Clear()
 		f.start()
 	}
-	if requireNoError(t, f.drainArchive()); f.countLocalSegments() != 3 {
-		t.Fatalf("%d segments are local, expected 2 sealed ones and the open one", f.countLocalSegments())
+	// The open segment has a file once it has a whole block.
+	openCount := min(1, int(f.log.tail.pageNumber%f.log.segments.pagesPerSegment/2))
+	if requireNoError(t, f.drainArchive()); f.countLocalSegments() != 2+openCount {
+		t.Fatalf("%d segments are local, expected 2 sealed ones and %d open", f.countLocalSegments(), openCount)
 	}
 	f.assertLog(f.log, f.records, 30)
 	requireNoError(t, f.log.Export(f.state, "export"))

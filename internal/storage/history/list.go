@@ -71,7 +71,7 @@ type lister struct {
 func (v *View) List(selection Selection) (Listing, error) {
 	bound, err := v.findAddressBound(selection.Before.Timestamp)
 	if err != nil {
-		return Listing{}, v.log.reportError(err)
+		return Listing{}, v.log.reportReadError(err)
 	}
 	state := lister{Selection: selection, reader: v.newPageReader(pageBytes), pending: make([]recordAddress, 0, min(selection.Limit, maxReadAheadCount))}
 	defer state.reader.release()
@@ -87,7 +87,7 @@ func (v *View) List(selection Selection) (Listing, error) {
 	if entries := state.listing.Entries; len(entries) == state.Limit {
 		state.listing.Next = &entries[len(entries)-1].Position
 	}
-	return state.listing, v.log.reportError(err)
+	return state.listing, v.log.reportReadError(err)
 }
 
 // addAddress reports whether the search has to go on.

@@ -13,6 +13,7 @@ import (
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/base/platform"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
+	"github.com/dovetailforge/meridian/internal/storage/diskio"
 	"github.com/dovetailforge/meridian/internal/storage/diskio/pacing"
 )
 
@@ -51,14 +52,19 @@ type Log struct {
 	archiveProgress archiveProgress
 	// confirmedSegmentCount is the number of sealed segments in the last confirmed state.
 	confirmedSegmentCount atomic.Uint64
+	// indexedSegmentCount is the number of segments that the runs of that state cover. Open reads the later ones.
+	indexedSegmentCount atomic.Uint64
+	archivedTimestamps  timestampCache
+	reportDamage        func(error)
 	// sealedTimestamp is at least the timestamp of every record in a sealed segment.
 	sealedTimestamp atomic.Int64
 
 	// The apply queue owns these fields.
 	tail     tail
 	memtable *memtable
-	// freezePostingCount is the size at which memtable is frozen.
+	// memtable is frozen when it has freezePostingCount postings, or the tail has reached freezePageNumber.
 	freezePostingCount int
+	freezePageNumber   uint64
 	recentRequests     recentRequests
 	// maxLateness is the most by which the timestamp of a late record is below that of an earlier record.
 	maxLateness int64
@@ -111,7 +117,7 @@ func (l *Log) finishAppend(timestamp int64, isLate bool) {
 	if isLate {
 		l.maxLateness = max(l.maxLateness, l.tail.openPage.maxTimestamp-timestamp)
 	}
-	if l.memtable.postingCount >= l.freezePostingCount {
+	if l.memtable.postingCount >= l.freezePostingCount || l.tail.pageNumber >= l.freezePageNumber {
 		l.freezeMemtable()
 	}
 }
@@ -141,10 +147,8 @@ func (l *Log) FindRequest(actor uint64, requestID command.RequestID) *meridianv1
 	}
 	l.initializeView(&l.requestView)
 	defer l.requestView.Close()
+	l.requestView.waitsForArchive = true
 	record, err := l.requestView.FindRequest(actor, requestID)
-	for errors.Is(err, ErrArchiveUnavailable) && l.archive != nil && l.archive.WaitBeforeRetry(err) {
-		record, err = l.requestView.FindRequest(actor, requestID)
-	}
 	if err != nil {
 		l.runtime.Fatal(err)
 		panic(err)
@@ -154,7 +158,7 @@ func (l *Log) FindRequest(actor uint64, requestID command.RequestID) *meridianv1
 
 // replaceBuffer queues the rest of the tail's full buffer and returns the next one.
 func (l *Log) replaceBuffer() *pageBuffer {
-	l.queueCompletePages()
+	l.queuePages(l.tail.pageNumber)
 	if l.tail.pageNumber%l.segments.pagesPerSegment < l.bufferPageCount {
 		l.sealedTimestamp.Store(l.tail.openPage.maxTimestamp)
 	}
@@ -176,9 +180,9 @@ func (l *Log) addBuffer() *pageBuffer {
 	return added
 }
 
-// queueCompletePages queues a job that writes the complete pages of the tail's buffer.
-func (l *Log) queueCompletePages() {
-	buffer, first, end := l.tail.buffer, l.queuedPageCount, l.tail.pageNumber
+// queuePages queues a job that writes the pages of the tail's buffer before end.
+func (l *Log) queuePages(end uint64) {
+	buffer, first := l.tail.buffer, l.queuedPageCount
 	l.queuedPageCount = end
 	l.queueJob(job{run: func() error {
 		if err := l.writer.writePages(first, buffer.getPages(first, end)); err != nil || end < buffer.getEndPage() {
@@ -197,7 +201,7 @@ func (l *Log) queueCompletePages() {
 func (l *Log) freezeMemtable() {
 	frozen := l.memtable
 	frozen.endAddress, frozen.maxTimestamp = l.tail.getEndAddress(), l.tail.openPage.maxTimestamp
-	l.freezePostingCount = l.memtableCapacity
+	l.freezePostingCount, l.freezePageNumber = l.memtableCapacity, l.getFreezePageNumber(l.tail.pageNumber)
 	if l.memtable = l.cache.memtables.take(); l.memtable == nil {
 		l.memtable = newMemtableLike(frozen)
 	}
@@ -216,6 +220,19 @@ func (l *Log) writeMemtable(frozen *memtable) error {
 	l.updateVersion(func(next *version) { next.runs, next.memtables = append(next.runs, writer.run), next.memtables[1:] })
 	l.startMerges()
 	return nil
+}
+
+// reportReadError is reportError for a read on which the log's state does not depend: that of a query, a merge or the
+// archive. Damage and a lack of resources then fail only that read.
+func (l *Log) reportReadError(err error) error {
+	isDamage := diskio.IsDamage(err)
+	if !isDamage && !diskio.IsTransient(err) {
+		return l.reportError(err)
+	}
+	if err = fmt.Errorf("history %s: %w", l.directory.path, err); isDamage && !l.isClosed.Load() {
+		l.reportDamage(err)
+	}
+	return err
 }
 
 // reportError adds the directory to err, if it is not nil, and stops the node. Once the log is closed,

@@ -4,6 +4,9 @@ import (
 	"errors"
 	"math"
 	"slices"
+
+	"github.com/dovetailforge/meridian/internal/base/platform"
+	"github.com/dovetailforge/meridian/internal/storage/diskio"
 )
 
 const (
@@ -73,7 +76,12 @@ func (l *Log) continueMerge(current *merge) {
 		current.writer.run.file.Close()
 	}
 	l.releaseVersion(current.pinned)
-	_ = l.reportError(err)
+	// After an error the inputs stay in use, and the next Open merges them again.
+	if errors.Is(err, platform.ErrCorrupt) || diskio.IsTransient(err) {
+		_ = l.reportReadError(err)
+	} else {
+		_ = l.reportError(err)
+	}
 }
 
 // getMergeUrgency rises with each four runs that have reached the level of the inputs since current began.

@@ -31,6 +31,12 @@ type Options struct {
 	Archive *Archive
 	// Maintenance paces the merges. With nil they run at full speed.
 	Maintenance *pacing.Budget
+	// ReportDamage receives, on any goroutine, the damage that a View, a merge or the archive finds. The log stays
+	// usable. With nil, it goes to Runtime.Fatal.
+	ReportDamage func(error)
+	// ReplaceState durably stores an equivalent of the state that Open was given, before the log writes anything. Open
+	// calls it for a state of format version 1 that needs a disk block which is not full. With nil, it is not stored.
+	ReplaceState func(encodedState []byte) error
 	// SegmentBytes is the size of the segments of a new log, rounded up to 2 KiB. 0 means 64 MiB.
 	SegmentBytes int64
 	// MemtablePostingCount is the number of index entries that are written as one run. 0 means 262,144.
@@ -54,19 +60,45 @@ func openLog(options Options, encodedState []byte) (l *Log, err error) {
 			return nil, err
 		}
 	}
+	if opened.endsInsideBlock() && len(opened.heldPage) == 0 {
+		if err := upgradeState(options, &opened); err != nil {
+			return nil, err
+		}
+	}
 	l = newLog(options, opened)
 	if err := l.restoreState(opened); err != nil {
 		l.isClosed.Store(true)
 		l.releaseFiles()
 		return nil, err
 	}
+	l.noteConfirmedState(opened)
 	l.startMerges()
 	if l.archive != nil {
-		l.confirmedSegmentCount.Store(opened.getSealedCount())
 		l.sealedTimestamp.Store(l.tail.openPage.maxTimestamp)
 		l.archive.logs.Store(l, nil)
 	}
 	return l, nil
+}
+
+// upgradeState moves the last complete page from its segment into opened.heldPage.
+func upgradeState(options Options, opened *state) error {
+	name := makeSegmentName(opened.getSealedCount())
+	file, err := directory{options.FS, options.Directory}.openFile(name)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	opened.heldPage = make([]byte, pageBytes)
+	if err = readExactly(file, opened.heldPage, int64(opened.getFilePageCount()%opened.pagesPerSegment)*pageBytes); err == nil {
+		err = verifyPages(opened.heldPage, opened.getFilePageCount())
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w", name, err)
+	}
+	if options.ReplaceState == nil {
+		return nil
+	}
+	return options.ReplaceState(opened.encode())
 }
 
 func newLog(options Options, opened state) *Log {
@@ -78,10 +110,11 @@ func newLog(options Options, opened state) *Log {
 		archive:           options.Archive,
 		memtableCapacity:  cmp.Or(options.MemtablePostingCount, defaultMemtablePostingCount),
 		bufferPageCount:   min(ioChunkBytes/pageBytes, opened.pagesPerSegment),
+		reportDamage:      options.ReportDamage,
 		spareBuffers:      make(chan *pageBuffer, maxSpareBufferCount),
 		memtable:          new(memtable),
 		maxLateness:       opened.maxLateness,
-		queuedPageCount:   opened.pageCount,
+		queuedPageCount:   opened.getFilePageCount(),
 		version:           new(version).acquire(),
 		sequence:          opened.sequence,
 		confirmedSequence: opened.sequence,
@@ -89,13 +122,19 @@ func newLog(options Options, opened state) *Log {
 	if l.cache == nil {
 		l.cache = NewCache(defaultCacheBytes)
 	}
+	if l.reportDamage == nil {
+		l.reportDamage = l.runtime.Fatal
+	}
 	// Logs with equal load would otherwise write all their runs at the same times.
 	l.freezePostingCount = l.memtableCapacity - int(l.runtime.Random()%uint64(l.memtableCapacity))
 	l.recentRequests = newRecentRequests(max(filterWordBytes, l.getBucketCount()))
 	l.segments.pagesPerSegment, l.segments.openFile = opened.pagesPerSegment, l.openSegmentFile
+	l.freezePageNumber = l.getFreezePageNumber(0)
 	l.writer = segmentWriter{directory: l.directory, pagesPerSegment: opened.pagesPerSegment}
-	l.tail.pageNumber, l.tail.replaceBuffer = opened.pageCount, l.replaceBuffer
+	l.tail.pageNumber, l.tail.replaceBuffer = opened.getFilePageCount(), l.replaceBuffer
 	l.tail.buffer = l.addBuffer()
+	copy(l.tail.buffer.data, opened.heldPage)
+	l.tail.pageNumber = opened.pageCount
 	l.tail.openPage = page{minTimestamp: math.MaxInt64, payload: l.tail.getEmptyPayload()}
 	l.updateVersion(func(next *version) { next.memtables = []*memtable{l.memtable} })
 	return l
@@ -122,6 +161,7 @@ func (l *Log) restoreState(opened state) error {
 		l.lastRunNumber.Store(max(l.lastRunNumber.Load(), number))
 		l.updateVersion(func(next *version) { next.runs = append(next.runs, listed) })
 	}
+	l.freezePageNumber = l.getFreezePageNumber(indexedAddress.getPageNumber())
 	return l.rebuildMemtable(indexedAddress)
 }
 
@@ -132,27 +172,22 @@ func (l *Log) deleteUnlistedFiles(opened state) error {
 	if err != nil {
 		return err
 	}
-	progress, segmentCount := &l.archiveProgress, (opened.pageCount+opened.pagesPerSegment-1)/opened.pagesPerSegment
-	var localNumbers []uint64
+	counts, err := opened.countArchivedSegments(names)
+	if err != nil {
+		return err
+	}
+	l.archiveProgress.archivedCount.Store(counts.archivedCount)
+	l.archiveProgress.droppedCount.Store(counts.droppedCount)
 	for _, name := range names {
-		number, suffix := parseFileName(name)
-		switch {
+		switch number, suffix := parseFileName(name); {
 		case suffix == "" || suffix == runSuffix && slices.Contains(opened.runNumbers, number):
-		case suffix == segmentSuffix && number < segmentCount:
-			localNumbers = append(localNumbers, number)
+		case suffix == segmentSuffix && number < opened.getSegmentCount():
 		case suffix == receiptSuffix && number < opened.getSealedCount():
-			if number == progress.archivedCount {
-				progress.archivedCount++
-			}
 		default:
 			if err := l.directory.fs.Remove(l.directory.getPath(name)); err != nil {
 				return err
 			}
 		}
-	}
-	progress.droppedCount = segmentCount - uint64(len(localNumbers))
-	if progress.droppedCount > progress.archivedCount || len(localNumbers) > 0 && localNumbers[0] != progress.droppedCount {
-		return fmt.Errorf("%d of %d segments are missing, and %d are archived: %w", progress.droppedCount, segmentCount, progress.archivedCount, platform.ErrCorrupt)
 	}
 	return nil
 }
@@ -182,17 +217,25 @@ func (l *Log) createRun(level uint64, endAddress recordAddress, maxTimestamp int
 }
 
 // rebuildMemtable indexes the records from indexedAddress on. It starts lateWindowPages earlier, to tell
-// which of them are late.
+// which of them are late, but not in the archive. The first local page then stands in for those before it, which
+// can only make more records late.
 func (l *Log) rebuildMemtable(indexedAddress recordAddress) error {
 	view := l.NewView()
 	defer view.Close()
+	// An earlier version, or another setting, may have dropped segments that no run covers.
+	view.waitsForArchive = true
 	reader := view.newPageReader(ioChunkBytes)
 	defer reader.release()
-	firstPage := indexedAddress.getPageNumber()
-	for number := firstPage - min(firstPage, lateWindowPages); number <= l.tail.pageNumber; number++ {
+	indexedPage := indexedAddress.getPageNumber()
+	windowPage := indexedPage - min(indexedPage, lateWindowPages)
+	firstPage := max(windowPage, min(indexedPage, l.getFirstLocalPage()))
+	for number := firstPage; number <= l.tail.pageNumber; number++ {
 		current, err := reader.readPage(number)
 		if err != nil {
 			return err
+		}
+		for skipped := windowPage; number == firstPage && skipped < firstPage; skipped++ {
+			l.tail.recentMaxTimestamps[skipped%lateWindowPages] = current.maxTimestamp
 		}
 		isUnindexed := func(address recordAddress, _ *frame) bool { return address >= indexedAddress }
 		err = reader.visitEntries(number, current, isUnindexed, func(address recordAddress, entry Entry) error {

@@ -9,12 +9,14 @@ import (
 	"github.com/dovetailforge/meridian/internal/base/platform"
 )
 
-// formatVersion is stored in every page, run and state.
+// formatVersion is stored in every page, run and receipt.
 const formatVersion = 1
 
 const (
 	// pageBytes is the unit of reading and of checksums. A query reads one page for each record.
 	pageBytes = 2048
+	// diskBlockBytes is the unit in which a disk writes, and which a power loss may garble. It holds two pages.
+	diskBlockBytes = 4096
 	// Every page of a segment or a run starts with a checksum and the format version.
 	sealBytes        = 5
 	pageHeaderBytes  = sealBytes + 19
@@ -36,18 +38,24 @@ var checksumTable = crc32.MakeTable(crc32.Castagnoli)
 
 // sealBlock fills the first sealBytes of block. The checksum covers seed, which identifies where the
 // block belongs, so that a misplaced block is detected.
-func sealBlock(block []byte, seed uint64) {
-	block[4] = formatVersion
+func sealBlock(block []byte, seed uint64) { sealBlockWithVersion(block, seed, formatVersion) }
+
+func sealBlockWithVersion(block []byte, seed uint64, version byte) {
+	block[4] = version
 	binary.LittleEndian.PutUint32(block, crc32.Update(uint32(seed), checksumTable, block[4:]))
 }
 
 // verifyBlock checks what sealBlock wrote.
 func verifyBlock(block []byte, seed uint64) error {
+	return verifyBlockUpToVersion(block, seed, formatVersion)
+}
+
+func verifyBlockUpToVersion(block []byte, seed uint64, maxVersion byte) error {
 	if len(block) < sealBytes || binary.LittleEndian.Uint32(block) != crc32.Update(uint32(seed), checksumTable, block[4:]) {
 		return fmt.Errorf("checksum mismatch: %w", platform.ErrCorrupt)
 	}
-	if block[4] != formatVersion {
-		return fmt.Errorf("format version %d is not supported, expected %d", block[4], formatVersion)
+	if block[4] == 0 || block[4] > maxVersion {
+		return fmt.Errorf("format version %d is not supported, expected 1 to %d", block[4], maxVersion)
 	}
 	return nil
 }

@@ -60,7 +60,11 @@ func (r *pageReader) readPage(number uint64) (page, error) {
 		segments := &view.log.segments
 		pageCount := min(r.readPageCount, filePageCount-number, segments.pagesPerSegment-number%segments.pagesPerSegment)
 		r.window, r.windowPage = r.window[:pageCount*pageBytes], number
-		if err := segments.readPages(r.window, number); err != nil {
+		err := segments.readPages(r.window, number)
+		for view.waitsForArchive && view.log.waitForArchive(err) {
+			err = segments.readPages(r.window, number)
+		}
+		if err != nil {
 			r.window = r.window[:0]
 			return page{}, err
 		}

@@ -2,38 +2,17 @@ package history
 
 import "math"
 
-// findPageAfter returns the first page with a committed record after timestamp, or the number of the open
-// page if there is none. It searches from the end, where most timestamps of interest are.
-func (v *View) findPageAfter(timestamp int64) (uint64, error) {
-	reader := v.newPageReader(pageBytes)
-	defer reader.release()
-	low, high := uint64(0), v.pageCount
-	for step := uint64(1); low < high; step = min(step*4, v.pageCount) {
-		probe := high - min(step, (high-low+1)/2)
-		current, err := reader.readPage(probe)
-		if err != nil {
-			return 0, err
-		}
-		if current.maxTimestamp > timestamp {
-			high = probe
-		} else {
-			low = probe + 1
-		}
-	}
-	return low, nil
-}
-
 // FindScanLimit returns a timestamp above after such that the records between the two take about
 // sizeBytes, or math.MaxInt64 if the records that follow after take less.
 func (v *View) FindScanLimit(after int64, sizeBytes int) (int64, error) {
 	number, err := v.findPageAfter(after)
 	if number += uint64(sizeBytes / pageBytes); err != nil || number >= v.pageCount {
-		return math.MaxInt64, v.log.reportError(err)
+		return math.MaxInt64, v.log.reportReadError(err)
 	}
 	reader := v.newPageReader(pageBytes)
 	defer reader.release()
-	last, err := reader.readPage(number)
-	return last.maxTimestamp, v.log.reportError(err)
+	maxTimestamp, err := reader.readMaxTimestamp(number)
+	return maxTimestamp, v.log.reportReadError(err)
 }
 
 // Scan calls visit, in append order, for each committed record whose timestamp is above after and at
@@ -42,7 +21,7 @@ func (v *View) Scan(after, through int64, visit func(Entry) error) error {
 	if after >= through {
 		return nil
 	}
-	return v.log.reportError(v.scanPages(after, through, visit))
+	return v.log.reportReadError(v.scanPages(after, through, visit))
 }
 
 func (v *View) scanPages(after, through int64, visit func(Entry) error) error {
@@ -50,7 +29,11 @@ func (v *View) scanPages(after, through int64, visit func(Entry) error) error {
 	if err != nil {
 		return err
 	}
-	reader := v.newPageReader(4 * ioChunkBytes)
+	readBytes := 4 * ioChunkBytes
+	if first < v.log.getFirstLocalPage() {
+		readBytes = archiveScanBytes
+	}
+	reader := v.newPageReader(readBytes)
 	defer reader.release()
 	isInRange := func(_ recordAddress, stored *frame) bool {
 		return stored.flags&rejectionFlag == 0 && after < stored.Timestamp && stored.Timestamp <= through

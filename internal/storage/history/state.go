@@ -7,19 +7,25 @@ import (
 	"github.com/dovetailforge/meridian/internal/base/platform"
 )
 
+// stateFormatVersion is the first version of a state that has heldPage.
+const stateFormatVersion = 2
+
 // state describes a durable prefix of a log. It takes the place of a manifest file: the owner stores it
 // in its checkpoint, so the history and the rows always recover to the same log index.
 type state struct {
 	// sequence numbers the states of one log from 1.
 	sequence        uint64
 	pagesPerSegment uint64
-	// pageCount is the number of complete pages, which are in the segment files.
+	// pageCount is the number of complete pages, which are in the segment files, apart from heldPage.
 	pageCount uint64
 	// openPage is the incomplete page. Keeping it here means that no written page is ever rewritten or
 	// padded, so the segments of all replicas are identical whenever each of them syncs.
 	openPage    []byte
 	maxLateness int64
 	runNumbers  []uint64
+	// heldPage is the last complete page if that ends inside a disk block, and otherwise empty. The write of the next
+	// page rewrites the whole block, which a power loss may then garble, so the state must not need it.
+	heldPage []byte
 }
 
 func (s *state) encode() []byte {
@@ -29,12 +35,13 @@ func (s *state) encode() []byte {
 	for _, number := range s.runNumbers {
 		buffer = codec.AppendUint(buffer, number)
 	}
-	sealBlock(buffer, 0)
+	buffer = codec.AppendBytes(buffer, s.heldPage)
+	sealBlockWithVersion(buffer, 0, stateFormatVersion)
 	return buffer
 }
 
 func decodeState(encoded []byte) (state, error) {
-	if err := verifyBlock(encoded, 0); err != nil {
+	if err := verifyBlockUpToVersion(encoded, 0, stateFormatVersion); err != nil {
 		return state{}, fmt.Errorf("state: %w", err)
 	}
 	reader := codec.NewReader(encoded[sealBytes:])
@@ -42,7 +49,10 @@ func decodeState(encoded []byte) (state, error) {
 	for range reader.Count() {
 		decoded.runNumbers = append(decoded.runNumbers, reader.Uint())
 	}
-	if reader.Err() != nil || decoded.pagesPerSegment == 0 {
+	if encoded[sealBytes-1] >= stateFormatVersion {
+		decoded.heldPage = reader.Bytes()
+	}
+	if reader.Err() != nil || decoded.pagesPerSegment == 0 || len(decoded.heldPage) > 0 && (len(decoded.heldPage) != pageBytes || !decoded.endsInsideBlock()) {
 		return state{}, fmt.Errorf("malformed state: %w", platform.ErrCorrupt)
 	}
 	return decoded, nil
@@ -51,5 +61,15 @@ func decodeState(encoded []byte) (state, error) {
 // getSealedCount returns the number of full segments.
 func (s *state) getSealedCount() uint64 { return s.pageCount / s.pagesPerSegment }
 
-// getOpenSegmentBytes returns the length of the segment that follows the full ones.
-func (s *state) getOpenSegmentBytes() int64 { return int64(s.pageCount%s.pagesPerSegment) * pageBytes }
+// endsInsideBlock reports whether the last complete page shares its disk block with the next page.
+func (s *state) endsInsideBlock() bool {
+	return s.pageCount%s.pagesPerSegment*pageBytes%diskBlockBytes != 0
+}
+
+// getFilePageCount returns the number of pages that the state needs from the segments.
+func (s *state) getFilePageCount() uint64 { return s.pageCount - uint64(len(s.heldPage)/pageBytes) }
+
+// getSegmentCount returns the number of segments that have such a page.
+func (s *state) getSegmentCount() uint64 {
+	return (s.getFilePageCount() + s.pagesPerSegment - 1) / s.pagesPerSegment
+}

@@ -4,9 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/dovetailforge/meridian/internal/base/platform"
 )
 
 // Sync makes all records appended so far durable, without blocking, and then calls done on any goroutine
@@ -18,7 +21,10 @@ func (l *Log) Sync(done func(state []byte, err error)) {
 		openPage:        l.tail.encodeOpenPage(),
 		maxLateness:     l.maxLateness,
 	}
-	l.queueCompletePages()
+	if synced.endsInsideBlock() {
+		synced.heldPage = l.tail.copyLastCompletePage()
+	}
+	l.queuePages(max(l.queuedPageCount, synced.getFilePageCount()))
 	l.queueJob(job{
 		run: func() error { return l.syncFiles(&synced) },
 		done: func(err error) {
@@ -66,7 +72,7 @@ func (l *Log) Confirm(encodedState []byte) {
 	var unlisted []*run
 	l.mutex.Lock()
 	l.confirmedSequence = max(l.confirmedSequence, confirmed.sequence)
-	l.confirmedSegmentCount.Store(max(l.confirmedSegmentCount.Load(), confirmed.getSealedCount()))
+	l.noteConfirmedState(confirmed)
 	l.obsoleteRuns = slices.DeleteFunc(l.obsoleteRuns, func(obsolete *run) bool {
 		if obsolete.lastSequence >= confirmed.sequence {
 			return false
@@ -80,9 +86,30 @@ func (l *Log) Confirm(encodedState []byte) {
 	}
 }
 
+// noteConfirmedState lets the archive take the segments of confirmed. The caller holds l.mutex.
+func (l *Log) noteConfirmedState(confirmed state) {
+	l.confirmedSegmentCount.Store(max(l.confirmedSegmentCount.Load(), confirmed.getSealedCount()))
+	if len(confirmed.runNumbers) == 0 {
+		return
+	}
+	if last := l.findRun(confirmed.runNumbers[len(confirmed.runNumbers)-1]); last != nil {
+		l.indexedSegmentCount.Store(max(l.indexedSegmentCount.Load(), last.endAddress.getPageNumber()/confirmed.pagesPerSegment))
+	}
+}
+
+// findRun returns the run with number, or nil if no state that may be opened can list it. The caller holds l.mutex.
+func (l *Log) findRun(number uint64) *run {
+	for _, candidate := range slices.Concat(l.version.runs, l.obsoleteRuns) {
+		if candidate.number == number {
+			return candidate
+		}
+	}
+	return nil
+}
+
 // Export creates outputDirectory and fills it with immutable, synced files on which Open accepts
-// encodedState, the last confirmed state or nil. All but the open segment are hard links. It runs on any
-// goroutine and blocks.
+// encodedState, the last confirmed state or nil. All but the open segment are hard links. The error for a
+// missing or short file wraps platform.ErrCorrupt. It runs on any goroutine and blocks.
 func (l *Log) Export(encodedState []byte, outputDirectory string) error {
 	return l.exportState(encodedState, outputDirectory, false)
 }
@@ -110,42 +137,43 @@ func (l *Log) exportFiles(encodedState []byte, output directory, linksOpenSegmen
 	if err != nil {
 		return err
 	}
-	for _, number := range exported.runNumbers {
-		if err := l.linkFile(makeRunName(number), output); err != nil {
+	l.archiveProgress.mutex.Lock()
+	defer l.archiveProgress.mutex.Unlock()
+	for _, file := range exported.listFiles(l.archiveProgress.getCounts()) {
+		if file.suffix == segmentSuffix && file.pageCount < exported.pagesPerSegment && !linksOpenSegment {
+			err = l.copySegment(file, output)
+		} else {
+			err = l.linkFile(file.getName(), output)
+		}
+		if err != nil {
 			return err
 		}
 	}
-	if err := l.linkSealedSegments(exported.getSealedCount(), output); err != nil || exported.getOpenSegmentBytes() == 0 {
-		return err
-	}
-	name := makeSegmentName(exported.getSealedCount())
-	if linksOpenSegment {
-		return l.linkFile(name, output)
-	}
-	source, err := l.directory.openFile(name)
+	return nil
+}
+
+func (l *Log) copySegment(segment storedFile, output directory) error {
+	source, err := l.directory.openFile(segment.getName())
 	if err != nil {
 		return err
 	}
 	defer source.Close()
-	return output.writeFile(name, io.NewSectionReader(source, 0, exported.getOpenSegmentBytes()))
-}
-
-// linkSealedSegments links the local files and the receipts of the first sealedCount segments.
-func (l *Log) linkSealedSegments(sealedCount uint64, output directory) (err error) {
-	progress := &l.archiveProgress
-	progress.mutex.Lock()
-	defer progress.mutex.Unlock()
-	for number := uint64(0); number < sealedCount && err == nil; number++ {
-		if number < progress.archivedCount {
-			err = l.linkFile(makeReceiptName(number), output)
-		}
-		if number >= progress.droppedCount {
-			err = errors.Join(err, l.linkFile(makeSegmentName(number), output))
-		}
+	sizeBytes := int64(segment.pageCount) * pageBytes
+	// A copy would take the end of a short file for a success.
+	if err := readExactly(source, make([]byte, 1), sizeBytes-1); err != nil {
+		return fmt.Errorf("%s: %w", segment.getName(), err)
 	}
-	return err
+	return output.writeFile(segment.getName(), io.NewSectionReader(source, 0, sizeBytes))
 }
 
 func (l *Log) linkFile(name string, output directory) error {
-	return vfs.LinkOrCopy(l.directory.fs, l.directory.getPath(name), output.getPath(name))
+	err := vfs.LinkOrCopy(l.directory.fs, l.directory.getPath(name), output.getPath(name))
+	if !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	// A link also fails if the directory of its target is missing.
+	if _, statError := l.directory.fs.Stat(l.directory.getPath(name)); errors.Is(statError, fs.ErrNotExist) {
+		return fmt.Errorf("%w: %w", err, platform.ErrCorrupt)
+	}
+	return err
 }

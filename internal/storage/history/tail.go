@@ -1,6 +1,9 @@
 package history
 
-import "math"
+import (
+	"math"
+	"slices"
+)
 
 // pageBuffer holds consecutive pages until they are in their segment's file. Bytes are only ever added
 // to it, so views read what it held at their creation without a lock.
@@ -31,6 +34,8 @@ type tail struct {
 	previous Position
 	// recentMaxTimestamps holds the maxTimestamp of the last complete pages, by page number.
 	recentMaxTimestamps [lateWindowPages]int64
+	// pageBeforeBuffer is a copy of the last page of the previous buffer.
+	pageBeforeBuffer [pageBytes]byte
 	// replaceBuffer receives the full buffer and returns the next one.
 	replaceBuffer func() *pageBuffer
 }
@@ -67,10 +72,19 @@ func (t *tail) completePage() {
 	t.openPage.writeHeader(t.getOpenBlock(), t.pageNumber)
 	t.recentMaxTimestamps[t.pageNumber%lateWindowPages] = t.openPage.maxTimestamp
 	if t.pageNumber++; t.pageNumber == t.buffer.getEndPage() {
+		copy(t.pageBeforeBuffer[:], t.buffer.getPages(t.pageNumber-1, t.pageNumber))
 		t.buffer = t.replaceBuffer()
 	}
 	t.openPage = page{minTimestamp: math.MaxInt64, maxTimestamp: t.openPage.maxTimestamp, payload: t.getEmptyPayload()}
 	t.previous = Position{}
+}
+
+// copyLastCompletePage returns a copy of the page before the open one.
+func (t *tail) copyLastCompletePage() []byte {
+	if t.pageNumber == t.buffer.firstPage {
+		return slices.Clone(t.pageBeforeBuffer[:])
+	}
+	return slices.Clone(t.buffer.getPages(t.pageNumber-1, t.pageNumber))
 }
 
 func (t *tail) getOpenBlock() []byte { return t.buffer.getPages(t.pageNumber, t.pageNumber+1) }

@@ -3,7 +3,7 @@ package history
 import (
 	"errors"
 	"fmt"
-	"os"
+	"io/fs"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -11,27 +11,47 @@ import (
 // verifyBufferBytes is a multiple of pageBytes and of nodeBytes.
 const verifyBufferBytes = 256 << 10
 
-// VerifyExport reads every page and index node that Export put in outputDirectory for encodedState. It
-// returns platform.ErrCorrupt for a wrong checksum. Without it, damage that no query has read yet would
-// be copied to another replica, and one bad disk could cost a shard its majority. It blocks.
+// VerifyExport reads every page, index node and receipt that Export put in outputDirectory for encodedState. It
+// returns platform.ErrCorrupt for a wrong checksum or a missing file. Without it, damage that no query has read yet
+// would be copied to another replica, and one bad disk could cost a shard its majority. It blocks.
 func (l *Log) VerifyExport(encodedState []byte, outputDirectory string) error {
-	verifiers, err := listVerifiers(encodedState, outputDirectory)
-	for index := 0; err == nil && index < len(verifiers); index++ {
-		err = verifiers[index](l.directory.fs)
-	}
-	if err != nil {
+	if err := VerifyFiles(l.directory.fs, encodedState, outputDirectory); err != nil {
 		return fmt.Errorf("history %s: verify export: %w", l.directory.path, err)
 	}
 	return nil
 }
 
-// ListVerifiers returns, for each file of encodedState, a function that verifies it as VerifyExport does.
-// The functions may be called one at a time on any goroutine, also after Close.
-func (l *Log) ListVerifiers(encodedState []byte) ([]func(vfs.FS) error, error) {
-	return listVerifiers(encodedState, l.directory.path)
+// VerifyFiles is VerifyExport without a log.
+func VerifyFiles(files vfs.FS, encodedState []byte, outputDirectory string) error {
+	if encodedState == nil {
+		return nil
+	}
+	exported, err := decodeState(encodedState)
+	if err != nil {
+		return err
+	}
+	// The copy of a history without files has no directory.
+	output := directory{files, outputDirectory}
+	names, err := output.listNames()
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	counts, err := exported.countArchivedSegments(names)
+	if err != nil {
+		return err
+	}
+	buffer := make([]byte, verifyBufferBytes)
+	for _, file := range exported.listFiles(counts) {
+		if err := exported.verifyFile(output, file, buffer); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
-func listVerifiers(encodedState []byte, path string) (verifiers []func(vfs.FS) error, err error) {
+// ListVerifiers returns, for each file of encodedState, a function that verifies it as VerifyExport does, unless
+// the log has deleted it since. The functions may be called one at a time on any goroutine, also after Close.
+func (l *Log) ListVerifiers(encodedState []byte) (verifiers []func(vfs.FS) error, err error) {
 	if encodedState == nil {
 		return nil, nil
 	}
@@ -40,16 +60,46 @@ func listVerifiers(encodedState []byte, path string) (verifiers []func(vfs.FS) e
 		return nil, err
 	}
 	buffer := make([]byte, verifyBufferBytes)
-	for _, number := range listed.runNumbers {
-		verifiers = append(verifiers, func(files vfs.FS) error { return verifyRun(directory{files, path}, number, buffer) })
-	}
-	for number := uint64(0); number*listed.pagesPerSegment < listed.pageCount; number++ {
-		firstPage := number * listed.pagesPerSegment
+	for _, file := range listed.listFiles(l.archiveProgress.getCounts()) {
 		verifiers = append(verifiers, func(files vfs.FS) error {
-			return verifySegment(directory{files, path}, number, firstPage, min(listed.pagesPerSegment, listed.pageCount-firstPage), buffer)
+			err := listed.verifyFile(directory{files, l.directory.path}, file, buffer)
+			if errors.Is(err, fs.ErrNotExist) && !l.usesFile(file) {
+				return nil
+			}
+			return err
 		})
 	}
 	return verifiers, nil
+}
+
+// usesFile reports whether the log is open and has not deleted file. It may block.
+func (l *Log) usesFile(file storedFile) bool {
+	if l.isClosed.Load() {
+		return false
+	}
+	if file.suffix == runSuffix {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		return l.findRun(file.number) != nil
+	}
+	l.archiveProgress.mutex.Lock()
+	defer l.archiveProgress.mutex.Unlock()
+	return file.suffix == receiptSuffix || file.number >= l.archiveProgress.droppedCount.Load()
+}
+
+func (s *state) verifyFile(parent directory, file storedFile, buffer []byte) (err error) {
+	switch file.suffix {
+	case runSuffix:
+		err = verifyRun(parent, file.number, buffer)
+	case receiptSuffix:
+		_, err = parent.readReceipt(file.number)
+	default:
+		err = verifySegment(parent, file, file.number*s.pagesPerSegment, buffer)
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w", file.getName(), err)
+	}
+	return nil
 }
 
 func verifyRun(output directory, number uint64, buffer []byte) error {
@@ -71,27 +121,18 @@ func verifyRun(output directory, number uint64, buffer []byte) error {
 	return err
 }
 
-// verifySegment skips a segment that was dropped after it was archived, of which only a receipt is exported.
-func verifySegment(output directory, number, firstPage, pageCount uint64, buffer []byte) error {
-	name := makeSegmentName(number)
-	if _, err := output.fs.Stat(output.getPath(name)); errors.Is(err, os.ErrNotExist) {
-		return nil
-	}
-	file, err := output.openFile(name)
+func verifySegment(parent directory, segment storedFile, firstPage uint64, buffer []byte) error {
+	file, err := parent.openFile(segment.getName())
 	if err != nil {
 		return err
 	}
 	defer file.Close()
 	const batchPageCount = verifyBufferBytes / pageBytes
-	for first := uint64(0); err == nil && first < pageCount; first += batchPageCount {
-		count := min(batchPageCount, pageCount-first)
-		err = readExactly(file, buffer[:count*pageBytes], int64(first*pageBytes))
-		for index := uint64(0); err == nil && index < count; index++ {
-			_, err = decodePage(buffer[index*pageBytes:][:pageBytes], firstPage+first+index)
+	for first := uint64(0); err == nil && first < segment.pageCount; first += batchPageCount {
+		pages := buffer[:min(batchPageCount, segment.pageCount-first)*pageBytes]
+		if err = readExactly(file, pages, int64(first*pageBytes)); err == nil {
+			err = verifyPages(pages, firstPage+first)
 		}
 	}
-	if err != nil {
-		return fmt.Errorf("%s: %w", name, err)
-	}
-	return nil
+	return err
 }

@@ -9,8 +9,8 @@ import (
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 )
 
-// View reads the records that a log had when the view was made. It is safe for concurrent use. An I/O
-// error or corruption stops the node, and is also returned.
+// View reads the records that a log had when the view was made. It is safe for concurrent use. Damage
+// fails only the read that finds it, and goes to Options.ReportDamage. An error that would recur stops the node.
 type View struct {
 	log     *Log
 	version *version
@@ -20,6 +20,8 @@ type View struct {
 	pageCount   uint64
 	openPage    page
 	maxLateness int64
+	// waitsForArchive makes a read repeat while the archive is unavailable.
+	waitsForArchive bool
 	// MaxRecordBytes, if it is not 0, is the size of a body above which a read returns ErrLargeRecord.
 	MaxRecordBytes int
 }
@@ -58,18 +60,18 @@ func (v *View) FindRequest(actor uint64, requestID command.RequestID) (*meridian
 		return true
 	})
 	if err != nil || len(candidates) == 0 {
-		return nil, v.log.reportError(err)
+		return nil, v.log.reportReadError(err)
 	}
 	reader := v.newPageReader(pageBytes)
 	defer reader.release()
 	for _, address := range candidates {
 		entry, err := reader.readEntryAt(address)
 		if err != nil {
-			return nil, v.log.reportError(err)
+			return nil, v.log.reportReadError(err)
 		}
 		record, err := reader.decodeEntry(entry)
 		if err != nil || isRequest(record, actor, requestID) {
-			return record.CloneVT(), v.log.reportError(err)
+			return record.CloneVT(), v.log.reportReadError(err)
 		}
 	}
 	return nil, nil

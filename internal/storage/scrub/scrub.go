@@ -3,17 +3,14 @@ package scrub
 
 import (
 	"context"
-	"errors"
-	"io/fs"
 	"log/slog"
 	"math/rand/v2"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/dovetailforge/meridian/internal/base/platform"
+	"github.com/dovetailforge/meridian/internal/storage/diskio"
 )
 
 // The defaults of Options.
@@ -24,20 +21,18 @@ const (
 
 // Check verifies one immutable file. Both functions are safe on any goroutine, also after the file's owner has closed.
 type Check struct {
-	// Verify reads the file through files. Its error wraps platform.ErrCorrupt for a wrong checksum, and
-	// fs.ErrNotExist if the file has been deleted.
+	// Verify reads the file through files. Its error wraps platform.ErrCorrupt for a wrong checksum or a missing
+	// file. It is nil for a file that its owner has deleted.
 	Verify func(files vfs.FS) error
 	// ReportDamage has the file's replica rebuilt.
 	ReportDamage func(error)
 }
 
-// Run verifies the file, and reports it if two reads in a row find a wrong checksum or an unreadable sector.
+// Run verifies the file, and reports it if two reads in a row find a wrong checksum, no file or an unreadable sector.
 // It returns any other error.
 func (c Check) Run(files vfs.FS) (isDamaged bool, err error) {
 	for range 2 {
-		if err = c.Verify(files); errors.Is(err, fs.ErrNotExist) {
-			return false, nil
-		} else if !errors.Is(err, platform.ErrCorrupt) && !errors.Is(err, syscall.EIO) {
+		if err = c.Verify(files); !diskio.IsDamage(err) {
 			return false, err
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"testing"
 
@@ -44,7 +45,7 @@ func TestOnlyRepeatedDamageIsReported(t *testing.T) {
 		expectedError error
 	}{
 		"intact":            {results: []error{nil}},
-		"deleted":           {results: []error{errors.Join(fs.ErrNotExist, platform.ErrCorrupt)}},
+		"missing":           {results: slices.Repeat([]error{errors.Join(fs.ErrNotExist, platform.ErrCorrupt)}, 2), isDamaged: true},
 		"transient":         {results: []error{platform.ErrCorrupt, nil}},
 		"wrong checksum":    {results: []error{platform.ErrCorrupt, platform.ErrCorrupt}, isDamaged: true},
 		"unreadable sector": {results: []error{syscall.EIO, syscall.EIO}, isDamaged: true},

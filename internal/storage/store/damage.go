@@ -20,7 +20,7 @@ import (
 )
 
 // commitMarkerPrefix and the sequence number of the last commit name an empty file. It is renamed after each
-// commit and never synced, so it is a lower bound. An export has none.
+// commit and never synced, so it is a lower bound. An export has a synced one.
 const commitMarkerPrefix = "committed-"
 
 // lockError is a failure to lock the directory, which says nothing about its content.
@@ -142,17 +142,23 @@ func verifySequenceNumbers(database *pebble.DB, committedNumber pebble.SeqNum) e
 
 // moveCommitMarker records that the manifest durably includes number.
 func (s *Store) moveCommitMarker(number pebble.SeqNum) error {
-	files, previousNumber := s.options.FS, s.committedNumber
-	getPath := func(number pebble.SeqNum) string {
-		return files.PathJoin(s.options.Directory, commitMarkerPrefix+strconv.FormatUint(uint64(number), 10))
-	}
+	files, directory, previousNumber := s.options.FS, s.options.Directory, s.committedNumber
 	s.committedNumber = number
 	if previousNumber != 0 {
-		if err := files.Rename(getPath(previousNumber), getPath(number)); !errors.Is(err, fs.ErrNotExist) {
+		err := files.Rename(getCommitMarkerPath(files, directory, previousNumber), getCommitMarkerPath(files, directory, number))
+		if !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}
-	file, err := files.Create(getPath(number), vfs.WriteCategoryUnspecified)
+	return createCommitMarker(files, directory, number)
+}
+
+func getCommitMarkerPath(files vfs.FS, directory string, number pebble.SeqNum) string {
+	return files.PathJoin(directory, commitMarkerPrefix+strconv.FormatUint(uint64(number), 10))
+}
+
+func createCommitMarker(files vfs.FS, directory string, number pebble.SeqNum) error {
+	file, err := files.Create(getCommitMarkerPath(files, directory, number), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}

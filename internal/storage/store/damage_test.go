@@ -134,8 +134,8 @@ func TestVerifierReportsAMissingTableOnlyWhileItIsLive(t *testing.T) {
 		t.Errorf("the verifier of a live table returned %v, expected ErrCorrupt and not ErrNotExist", err)
 	}
 	requireNoError(t, store.Close())
-	if err := verifiers[0](options.FS); !errors.Is(err, os.ErrNotExist) {
-		t.Errorf("the verifier of a closed store returned %v, expected ErrNotExist", err)
+	if err := verifiers[0](options.FS); err != nil {
+		t.Errorf("the verifier of a closed store returned %v, expected no error", err)
 	}
 }
 
@@ -146,6 +146,10 @@ func TestManifestOfAnyLengthUndoesNoCommit(t *testing.T) {
 		requireNoError(t, createFilledStore(t, options).Close())
 		content, err := files.UnsafeGetFileDataBuffer("rows/MANIFEST-000001")
 		requireNoError(t, err)
+		// Clearing from any of a run of zeros has the same result.
+		for length < len(content) && content[length] == 0 {
+			length++
+		}
 		if length == len(content) {
 			return
 		}

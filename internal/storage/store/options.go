@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 	"math"
 
@@ -8,6 +9,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/dovetailforge/meridian/internal/base/platform"
+	"github.com/dovetailforge/meridian/internal/storage/diskio"
 	"github.com/dovetailforge/meridian/internal/storage/diskio/pacing"
 )
 
@@ -36,8 +39,10 @@ type Options struct {
 	Cache *Cache
 	// Maintenance paces the compactions. With nil they run at full speed.
 	Maintenance *pacing.Budget
-	// Fatal receives a failed read or compaction, after which the replica cannot continue. It may be nil.
+	// Fatal receives a failure after which the replica cannot continue. It may be nil.
 	Fatal func(error)
+	// ReportDamage receives the corruption that a Snapshot or a compaction finds. With nil, it goes to Fatal.
+	ReportDamage func(error)
 	// Deterministic turns off Pebble's background work, so that a simulation replays exactly. Tables
 	// are then never compacted, so it suits short simulations only.
 	Deterministic bool
@@ -52,6 +57,18 @@ func (o Options) reportFatal(operation string, err error) error {
 	return err
 }
 
+// reportRecoverable is reportFatal for work on which no state depends.
+func (o Options) reportRecoverable(operation string, err error) error {
+	wrapped := wrapError(operation, o.Directory, o.classifyFileError(err))
+	switch {
+	case errors.Is(wrapped, platform.ErrCorrupt) && o.ReportDamage != nil:
+		o.ReportDamage(wrapped)
+	case !diskio.IsTransient(wrapped):
+		return o.reportFatal(operation, err)
+	}
+	return wrapped
+}
+
 func makePebbleOptions(options Options) *pebble.Options {
 	result := &pebble.Options{
 		FS:                    options.FS,
@@ -63,9 +80,10 @@ func makePebbleOptions(options Options) *pebble.Options {
 		LBaseMaxBytes:         baseLevelBytes,
 		BytesPerSync:          bytesPerSync,
 		MaxOpenFiles:          maxOpenFiles,
+		MaxManifestFileSize:   maxManifestDataBytes,
 		Logger:                quietLogger{options},
 		EventListener: &pebble.EventListener{
-			BackgroundError: func(err error) { _ = options.reportFatal("compact", err) },
+			BackgroundError: func(err error) { _ = options.reportRecoverable("compact", err) },
 			// The operation that found the corruption also returns it.
 			DataCorruption: func(pebble.DataCorruptionInfo) {},
 		},

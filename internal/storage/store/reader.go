@@ -9,9 +9,10 @@ import (
 
 // reader implements rows.Reader on a database or a snapshot.
 type reader struct {
-	source    pebble.Reader
-	options   Options
-	iterators *iteratorPool
+	source     pebble.Reader
+	options    Options
+	iterators  *iteratorPool
+	isSnapshot bool
 	// isRecovering is true from Open until the first commit. Most reads then load online players, whose rows are in
 	// every recent checkpoint. An iterator would read a block of each.
 	isRecovering atomic.Bool
@@ -59,9 +60,16 @@ func (r *reader) Scan(lower, upper []byte, visit func(key, value []byte) bool) {
 	r.checkError(errors.Join(err, iterator.Close()))
 }
 
-// checkError stops the node and panics if err is not nil.
+// ReadFailure is the value of the panic of a Snapshot.
+type ReadFailure struct{ error }
+
+// checkError reports err and panics, if err is not nil.
 func (r *reader) checkError(err error) {
-	if err != nil {
+	switch {
+	case err == nil:
+	case r.isSnapshot:
+		panic(ReadFailure{r.options.reportRecoverable("read", err)})
+	default:
 		panic(r.options.reportFatal("read", err))
 	}
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 	"github.com/dovetailforge/meridian/internal/ledger/rows"
 	"github.com/dovetailforge/meridian/internal/storage/diskio/pacing"
+	"github.com/dovetailforge/meridian/internal/storage/wal"
 )
 
 // stagingFileName is the table that is being written for ingestion. A crash may leave it behind.
@@ -45,7 +46,7 @@ type Store struct {
 // Open opens the store in options.Directory, or creates an empty one. The error wraps platform.ErrCorrupt if a
 // file is missing, has a wrong size, or is a damaged manifest.
 func Open(options Options) (*Store, error) {
-	files, iterators := &pacedFiles{FS: options.FS, budget: options.Maintenance}, new(iteratorPool)
+	files, iterators := &pacedFiles{FS: manifestFiles{options.FS}, budget: options.Maintenance}, new(iteratorPool)
 	pebbleOptions := makePebbleOptions(options)
 	pebbleOptions.FS = files
 	// The event holds a mutex that closing an iterator needs. An idle iterator has no error.
@@ -132,7 +133,17 @@ func (s *Store) ingestTable(writeRows func(*sstable.Writer) error) error {
 // Export creates directory, which must not exist, and fills it with a synced copy of the store that
 // Open accepts. The tables are hard links.
 func (s *Store) Export(directory string) error {
-	return wrapError("export to", directory, s.options.classifyFileError(s.database.Checkpoint(directory)))
+	s.ingestMutex.Lock()
+	committedNumber := s.committedNumber
+	s.ingestMutex.Unlock()
+	err := s.database.Checkpoint(directory)
+	if err == nil && committedNumber != 0 {
+		err = createCommitMarker(s.options.FS, directory, committedNumber)
+	}
+	if err == nil {
+		err = wal.SyncDirectory(s.options.FS, directory)
+	}
+	return wrapError("export to", directory, s.options.classifyFileError(err))
 }
 
 // DiskBytes returns the size of the store's files.
@@ -152,7 +163,8 @@ func (s *Store) Close() error {
 	return wrapError("close", s.options.Directory, errors.Join(s.iterators.invalidate(), s.database.Close()))
 }
 
-// Snapshot is a rows.Reader of the store's content at one instant.
+// Snapshot is a rows.Reader of the store's content at one instant. No state depends on its reads, so one that meets
+// damage or a lack of resources panics with a ReadFailure, and leaves the store usable.
 type Snapshot struct {
 	reader
 	snapshot *pebble.Snapshot
@@ -161,7 +173,7 @@ type Snapshot struct {
 // NewSnapshot returns a snapshot that later commits do not change. The caller closes it.
 func (s *Store) NewSnapshot() *Snapshot {
 	snapshot := s.database.NewSnapshot()
-	return &Snapshot{reader: reader{source: snapshot, options: s.options, iterators: new(iteratorPool)}, snapshot: snapshot}
+	return &Snapshot{reader: reader{source: snapshot, options: s.options, iterators: new(iteratorPool), isSnapshot: true}, snapshot: snapshot}
 }
 
 // Close releases the snapshot.

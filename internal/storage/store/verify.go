@@ -26,16 +26,18 @@ func (s *Store) VerifyExport(directory string) error {
 	return wrapError("verify export", directory, err)
 }
 
-// ListVerifiers returns, for each live table, a function that verifies it as VerifyExport does. The functions
-// may be called after Close.
+// ListVerifiers returns, for each live table, a function that verifies it as VerifyExport does, unless a
+// compaction has deleted it since. The functions may be called after Close.
 func (s *Store) ListVerifiers() (verifiers []func(vfs.FS) error, err error) {
 	levels, err := s.database.SSTables()
 	for _, table := range slices.Concat(levels...) {
 		path := s.options.FS.PathJoin(s.options.Directory, table.BackingSSTNum.String()+tableSuffix)
 		verifiers = append(verifiers, func(files vfs.FS) error {
 			err := s.verifyTable(files, path)
-			if errors.Is(err, fs.ErrNotExist) && s.hasLiveTable(table) {
-				// The cause is not wrapped, because fs.ErrNotExist stands for a table that a compaction has deleted.
+			if errors.Is(err, fs.ErrNotExist) {
+				if !s.hasLiveTable(table) {
+					return nil
+				}
 				err = markCorrupt(errors.New("the table is missing"))
 			}
 			return wrapError("verify", path, err)

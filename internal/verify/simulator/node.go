@@ -46,6 +46,7 @@ type node struct {
 func (s *simulation) addNode(id platform.NodeID) *node {
 	n := &node{Node: s.AddNode(id), positions: &replica.MemoryPositionStore{}}
 	n.Disk().HasDirectIO, n.Disk().HasWriteBack = s.DrawChance(0.75), s.DrawChance(0.75)
+	n.Disk().GarblesBlocks = true
 	n.OnExit = func(err error) { s.handleExit(n, err) }
 	s.nodes = append(s.nodes, n)
 	return n

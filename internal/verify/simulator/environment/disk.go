@@ -20,6 +20,8 @@ type Disk struct {
 	HasDirectIO bool
 	// HasWriteBack makes a power loss keep a random part of the unsynced data. Without it, all of that is lost.
 	HasWriteBack bool
+	// GarblesBlocks lets a power loss leave random bytes in any block of 4 KiB that is written through the page cache.
+	GarblesBlocks bool
 
 	environment *Environment
 	files       *vfs.MemFS
@@ -92,7 +94,7 @@ func (d *Disk) newMount() *mount {
 func (d *Disk) cloneAfterPowerLoss(seed uint64) *vfs.MemFS {
 	durable := d.files.CrashClone(vfs.CrashCloneCfg{})
 	if d.HasWriteBack {
-		d.cache.writeBack(d.files, durable, seed)
+		d.cache.writeBack(d.files, durable, seed, d.getCachedTear())
 	}
 	return durable
 }

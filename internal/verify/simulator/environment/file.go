@@ -34,13 +34,13 @@ func (f *file) Read(buffer []byte) (int, error) {
 }
 
 func (f *file) Write(data []byte) (int, error) {
-	count, err := f.write(data, f.offset, keepSomeSectors, func() (int, error) { return f.File.Write(data) })
+	count, err := f.write(data, f.offset, f.mount.disk.getCachedTear(), func() (int, error) { return f.File.Write(data) })
 	f.offset += int64(count)
 	return count, err
 }
 
 func (f *file) WriteAt(data []byte, offset int64) (int, error) {
-	return f.write(data, offset, keepSomeSectors, func() (int, error) { return f.File.WriteAt(data, offset) })
+	return f.write(data, offset, f.mount.disk.getCachedTear(), func() (int, error) { return f.File.WriteAt(data, offset) })
 }
 
 func (f *file) Sync() error {
@@ -84,7 +84,39 @@ func (f *file) write(data []byte, offset int64, tear tearFunc, writeAll func() (
 	return writeAll()
 }
 
-// keepSomeSectors is the tearFunc of a write through the page cache: each sector is old or new.
+// getCachedTear returns the tearFunc of a write through the page cache.
+func (d *Disk) getCachedTear() tearFunc {
+	if d.GarblesBlocks {
+		return garbleSomeBlocks
+	}
+	return keepSomeSectors
+}
+
+// garbleSomeBlocks is keepSomeSectors, but also garbles blocks. The kernel writes whole blocks, so such a block loses
+// its bytes outside data too.
+func garbleSomeBlocks(target vfs.File, data []byte, offset int64, random *rand.Rand) error {
+	if err := keepSomeSectors(target, data, offset, random); err != nil {
+		return err
+	}
+	info, err := target.Stat()
+	for start := offset - offset%blockBytes; err == nil && start < min(info.Size(), offset+int64(len(data))); start += blockBytes {
+		if random.IntN(2) == 0 {
+			err = garbleBytes(target, start, min(blockBytes, info.Size()-start), random)
+		}
+	}
+	return err
+}
+
+func garbleBytes(target vfs.File, offset, length int64, random *rand.Rand) error {
+	garbled := make([]byte, length)
+	for index := range garbled {
+		garbled[index] = byte(random.Uint32())
+	}
+	_, err := target.WriteAt(garbled, offset)
+	return err
+}
+
+// keepSomeSectors leaves each sector of data old or new.
 func keepSomeSectors(target vfs.File, data []byte, offset int64, random *rand.Rand) error {
 	for len(data) > 0 {
 		length := min(len(data), int(sectorBytes-offset%sectorBytes))
@@ -108,11 +140,7 @@ func damageSomeBlocks(target vfs.File, blocks []byte, offset int64, random *rand
 		case 1:
 			err = keepSomeSectors(target, blocks[:blockBytes], offset, random)
 		case 2:
-			damaged := make([]byte, blockBytes)
-			for index := range damaged {
-				damaged[index] = byte(random.Uint32())
-			}
-			_, err = target.WriteAt(damaged, offset)
+			err = garbleBytes(target, offset, blockBytes, random)
 		}
 	}
 	return err

@@ -79,21 +79,21 @@ func (c *pageCache) isEntryDurable(filePath string) bool {
 }
 
 // writeBack copies a part of the unsynced data of cached, which seed selects, to durable.
-func (c *pageCache) writeBack(cached, durable *vfs.MemFS, seed uint64) {
+func (c *pageCache) writeBack(cached, durable *vfs.MemFS, seed uint64, tear tearFunc) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for filePath := range c.dirtyFiles {
 		if !c.isEntryDurable(filePath) {
 			continue
 		}
-		if err := writeBackFile(cached, durable, filePath, newFileRandom(seed, filePath)); err != nil {
+		if err := writeBackFile(cached, durable, filePath, newFileRandom(seed, filePath), tear); err != nil {
 			panic(err) // A vfs.MemFS fails no operation on a file that exists.
 		}
 	}
 }
 
-// writeBackFile writes all dirty pages of a file or a random subset, which can leave holes of zeros.
-func writeBackFile(cached, durable *vfs.MemFS, filePath string, random *rand.Rand) error {
+// writeBackFile writes all dirty pages of a file or a random subset, which can leave holes of zeros and torn pages.
+func writeBackFile(cached, durable *vfs.MemFS, filePath string, random *rand.Rand, tear tearFunc) error {
 	content, cachedErr := readWholeFile(cached, filePath)
 	synced, durableErr := readWholeFile(durable, filePath)
 	if errors.Join(cachedErr, durableErr) != nil {
@@ -110,7 +110,7 @@ func writeBackFile(cached, durable *vfs.MemFS, filePath string, random *rand.Ran
 		case keepsAllPages || random.IntN(3) == 0:
 			_, err = target.WriteAt(page, int64(start))
 		case random.IntN(3) == 0:
-			err = keepSomeSectors(target, page, int64(start), random)
+			err = tear(target, page, int64(start), random)
 		}
 	}
 	return errors.Join(err, target.Sync(), target.Close())

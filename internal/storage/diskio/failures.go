@@ -1,0 +1,25 @@
+// Package diskio classifies the errors of file operations.
+package diskio
+
+import (
+	"errors"
+	"syscall"
+
+	"github.com/dovetailforge/meridian/internal/base/platform"
+)
+
+// IsDamage reports whether readError shows wrong content, a missing file or an unreadable sector.
+func IsDamage(readError error) bool {
+	return errors.Is(readError, platform.ErrCorrupt) || errors.Is(readError, syscall.EIO)
+}
+
+// IsTransient reports whether err is a lack of disk space, descriptors or memory, which says nothing about the files.
+// The operation may succeed if it is repeated from its start.
+func IsTransient(err error) bool {
+	for _, errno := range []syscall.Errno{syscall.ENOSPC, syscall.EDQUOT, syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM} {
+		if errors.Is(err, errno) {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,56 @@
+package history
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/dovetailforge/meridian/internal/base/platform"
+)
+
+// storedFile is a file that a state needs. Exports, their verification and the scrub all work from listFiles.
+type storedFile struct {
+	number uint64
+	suffix string
+	// pageCount is the number of pages that the state has in a segment.
+	pageCount uint64
+}
+
+func (f storedFile) getName() string { return makeFileName(f.number, f.suffix) }
+
+// archiveCounts says that the first archivedCount segments have a receipt, and the first droppedCount of those no local file.
+type archiveCounts struct{ archivedCount, droppedCount uint64 }
+
+// listFiles returns the runs, receipts and local segments of the state.
+func (s *state) listFiles(counts archiveCounts) (files []storedFile) {
+	for _, number := range s.runNumbers {
+		files = append(files, storedFile{number: number, suffix: runSuffix})
+	}
+	for number := range min(counts.archivedCount, s.getSealedCount()) {
+		files = append(files, storedFile{number: number, suffix: receiptSuffix})
+	}
+	for number := counts.droppedCount; number < s.getSegmentCount(); number++ {
+		files = append(files, storedFile{number, segmentSuffix, min(s.pagesPerSegment, s.getFilePageCount()-number*s.pagesPerSegment)})
+	}
+	return files
+}
+
+// countArchivedSegments derives the counts from names, the sorted content of the state's directory. It checks that
+// each segment has a local file or a receipt.
+func (s *state) countArchivedSegments(names []string) (counts archiveCounts, err error) {
+	hasFile := func(name string) bool {
+		_, isFound := slices.BinarySearch(names, name)
+		return isFound
+	}
+	for counts.archivedCount < s.getSealedCount() && hasFile(makeReceiptName(counts.archivedCount)) {
+		counts.archivedCount++
+	}
+	for counts.droppedCount < counts.archivedCount && !hasFile(makeSegmentName(counts.droppedCount)) {
+		counts.droppedCount++
+	}
+	for number := counts.droppedCount; number < s.getSegmentCount(); number++ {
+		if !hasFile(makeSegmentName(number)) {
+			return counts, fmt.Errorf("%s is missing, and %d segments are archived: %w", makeSegmentName(number), counts.archivedCount, platform.ErrCorrupt)
+		}
+	}
+	return counts, nil
+}
