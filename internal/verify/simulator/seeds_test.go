@@ -5,7 +5,12 @@
 
 package simulator
 
-import "testing"
+import (
+	"slices"
+	"testing"
+)
+
+const maxSeedFactor = 4
 
 // quickSeedCounts is the number of seeds of each target that `go test` runs.
 var quickSeedCounts = map[Target]uint64{TargetReplica: 100, TargetLedger: 30}
@@ -27,7 +32,11 @@ func TestQuickSeeds(t *testing.T) {
 		t.Run(string(target), func(t *testing.T) {
 			t.Parallel()
 			counts := map[string]int{}
-			for seed := uint64(1); seed <= seedCount; seed++ {
+			isIncomplete := func() bool {
+				return slices.ContainsFunc(requiredCounts[target], func(name string) bool { return counts[name] == 0 })
+			}
+			// Any change of the system changes what a seed reaches, so further seeds run until the rare events have occurred.
+			for seed := uint64(1); seed <= seedCount || seed <= maxSeedFactor*seedCount && isIncomplete(); seed++ {
 				result, violation := Run(Options{Target: target, Seed: seed})
 				if violation != nil {
 					t.Errorf("%v\nreproduce with: go run ./cmd/simulator replay --target %s --seed %d --trace", violation, target, seed)
@@ -38,7 +47,7 @@ func TestQuickSeeds(t *testing.T) {
 			}
 			for _, name := range requiredCounts[target] {
 				if counts[name] == 0 {
-					t.Errorf("no %q in %d seeds", name, seedCount)
+					t.Errorf("no %q in %d seeds", name, maxSeedFactor*seedCount)
 				}
 			}
 		})
