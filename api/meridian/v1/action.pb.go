@@ -2271,7 +2271,8 @@ func (x *ImportAccount) GetMetadata() []byte {
 }
 
 // FreezeAccount makes the actor refuse everything but deposits, reads, returns and operators' actions.
-// PlaceOrder and AmendOrder of a frozen actor are rejected even for an operator.
+// PlaceOrder and AmendOrder of a frozen actor are rejected even for an operator. A transaction of a frozen actor
+// counts as a deposit only if it gives the actor something.
 //
 // After a freeze has committed, ".freeze_cancellation" transactions close the actor's open orders and
 // make their remainders payable. Until one closes it, an order can still fill. The freeze, its retries

@@ -67,7 +67,8 @@ const (
 	EffectType_EFFECT_TYPE_LEASE_GRANTED EffectType = 32
 	// account, epoch, item_ids as named.
 	EffectType_EFFECT_TYPE_LEASE_EXTENDED EffectType = 33
-	// account, epoch, item_ids as named, flag (the lease was released).
+	// account, epoch, item_ids as named, flag (the lease was released). In a ".revocation" it releases one lease ahead
+	// of its session's EFFECT_TYPE_SESSION_REVOKED, which waits for an undecided action on another account.
 	EffectType_EFFECT_TYPE_LEASE_RETURNED EffectType = 34
 	// account, flag (frozen).
 	EffectType_EFFECT_TYPE_ACCOUNT_FROZEN EffectType = 35

@@ -1,0 +1,14 @@
+# Pages with one version showed a state that never existed
+
+An independent tester (a model) of the ledger released a lease between two pages of an inventory. Both had the same `version`, with the ship checked out and its cargo not.
+
+**Cause.** `version` counts the transactions with item effects, but `checked_out` depends on the lease.
+
+**Fix.** A query can ask for `lease_version`, and the SDK's listings do. It is twice a stored count of the lease's changes, plus 1 if no lease is live, because a revocation changes no account's row.
+
+Raising `version` instead was rejected. It is documented as a count that a consumer of the feed can compute, and two independent checkers do. So pages with only the same `version` still
+agree in everything but `checked_out`, and a program that needs that field too must compare both.
+
+**Cost.** The count uses spare bits of the account's row, which grows by up to 9 bytes.
+
+**Test.** `TestEveryChangeOfLeaseChangesTheVersionsOfAPage`. The checker does not model the new field.
