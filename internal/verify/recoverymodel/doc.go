@@ -18,6 +18,9 @@
 // If a voter is silent, a quorum of voters that are neither suspect nor below their floors ends the first round,
 // and the second ends when one of them has committed an entry of a term at or above the fence.
 //
+// In a joint configuration the voters are those of both sets, and a quorum is a majority of each. A replica without a
+// leader tells its peers what it knows to be committed, so that they learn of a change whose leader has failed.
+//
 // The fault assumption is that the replicas that have lost state are a minority of each configuration.
 // A replica counts from its rollback until it holds an entry that was committed at or after its fence term.
 package recoverymodel

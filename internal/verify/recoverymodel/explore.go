@@ -17,6 +17,9 @@ type Options struct {
 	VoterCount int
 	Mutation   Mutation
 	Seed       uint64
+	// MovesJointly selects the membership protocol of package replica, and ends the schedule with the loss of a rack.
+	// Otherwise half of the moves add a voter and then remove one, as in the logs of earlier releases.
+	MovesJointly bool
 	// Trace, if not nil, receives a description of each step.
 	Trace func(format string, arguments ...any)
 }
@@ -35,6 +38,7 @@ type explorer struct {
 	actions      []weightedAction
 	totalWeight  int
 	delayPercent int
+	movesJointly bool
 }
 
 type weightedAction struct {
@@ -47,7 +51,7 @@ type weightedAction struct {
 // of liveness once the faults have ended.
 func Explore(options Options, statistics *Statistics) error {
 	e := &explorer{model: newModel(options.VoterCount, options.Mutation, statistics), random: rand.New(rand.NewPCG(options.Seed, 0))}
-	e.trace = options.Trace
+	e.trace, e.movesJointly = options.Trace, options.MovesJointly
 	e.drawActions()
 	for step := 0; step < stepCount && e.violation == nil && !e.isLogExhausted; step++ {
 		statistics.StepCount++
@@ -56,6 +60,7 @@ func Explore(options Options, statistics *Statistics) error {
 		}
 	}
 	if e.violation == nil {
+		e.loseRack()
 		e.checkLiveness()
 	}
 	return e.violation
@@ -70,7 +75,7 @@ func (e *explorer) drawActions() {
 			e.runOnLeader(func(r *replica) { e.appendEntry(r, r.log.entries[r.log.length].configuration) })
 		}},
 		{"change configuration", 6, func(*replica) {
-			e.runOnLeader(func(r *replica) { e.changeConfiguration(r, e.random.IntN(e.usedReplicaCount), e.random.IntN(2) == 0) })
+			e.runOnLeader(func(r *replica) { e.changeConfiguration(r, e.random.IntN(e.usedReplicaCount), e.drawIsJoint()) })
 		}},
 		{"restart", 1, func(r *replica) { e.restart(r, false) }},
 		{"reboot", 1, func(r *replica) { e.restart(r, true) }},
@@ -130,6 +135,9 @@ func (e *explorer) timeOut(r *replica) {
 			e.broadcastAppend(leader)
 			return
 		}
+	}
+	if e.movesJointly && e.mutation != SkipCommitHint {
+		e.sendCommitHints(r)
 	}
 	e.startPreVote(r)
 }
@@ -195,6 +203,9 @@ func (e *explorer) checkLiveness() {
 	initialLength := e.committed.length
 	for round := 0; round < 8*maxReplicaCount; round++ {
 		r := &e.replicas[round%maxReplicaCount]
+		if e.lostReplicas.contains(r.id) {
+			continue
+		}
 		if r.role == roleLeader {
 			e.appendEntry(r, r.log.entries[r.log.length].configuration)
 		}

@@ -12,6 +12,10 @@ type Statistics struct {
 	QuorumRecoveryCount int
 	// UnreachableFloorCount is the number of schedules that end with the group waiting for an operator.
 	UnreachableFloorCount int
+	// JointRecoveryCount is the part of RecoveryCount in a joint configuration.
+	JointRecoveryCount int
+	// JointRackLossCount is the number of schedules that end with the loss of a rack in a joint configuration.
+	JointRackLossCount int
 }
 
 // model is one Raft group, the messages in flight, and the facts that the invariants compare against.
@@ -24,6 +28,8 @@ type model struct {
 	// usedReplicaCount is the number of replica IDs that have been in a configuration.
 	usedReplicaCount int
 	isLogExhausted   bool
+	// lostReplicas are down for good.
+	lostReplicas replicaSet
 
 	leaderTerms []int
 	committed   raftLog
@@ -41,7 +47,7 @@ func newModel(voterCount int, mutation Mutation, statistics *Statistics) *model 
 	m.committed.entries[0].configuration.incoming = 1<<voterCount - 1
 	for id := range m.replicas {
 		initial := storage{log: m.committed}
-		m.replicas[id] = replica{id: id, storage: initial, synced: initial}
+		m.replicas[id] = replica{id: id, rack: id, storage: initial, synced: initial}
 	}
 	return m
 }
@@ -64,6 +70,9 @@ func (m *model) deliver(received message) {
 	}
 	r := &m.replicas[received.destination]
 	switch {
+	case m.lostReplicas.contains(r.id):
+	case received.messageType == messageCommitHint:
+		m.receiveCommitHint(r, &received)
 	case received.messageType == messageProbe:
 		m.receiveProbe(r, &received)
 	case received.messageType == messageProbeReply:
@@ -93,7 +102,7 @@ func (m *model) rollBack(r *replica, syncCount int) {
 }
 
 // changeConfiguration makes the leader r propose the next step toward replacing the voter removed: through
-// a joint configuration, or else by an addition and then a removal.
+// a joint configuration, or else by an addition and then a removal. The new voter is in the rack of removed.
 func (m *model) changeConfiguration(r *replica, removed int, isJoint bool) {
 	committed := r.getCommittedEntry()
 	current := committed.configuration
@@ -111,6 +120,7 @@ func (m *model) changeConfiguration(r *replica, removed int, isJoint bool) {
 		if isJoint {
 			next = configuration{incoming: next.incoming.without(removed), outgoing: current.incoming}
 		}
+		m.replicas[m.usedReplicaCount].rack = m.replicas[removed].rack
 		m.usedReplicaCount++
 		m.appendEntry(r, next)
 	}

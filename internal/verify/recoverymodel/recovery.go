@@ -35,6 +35,14 @@ const (
 	SkipCommitAfterFence Mutation = "skip-commit-after-fence"
 	// CountVoteForOtherLog counts a vote whatever log it was granted for.
 	CountVoteForOtherLog Mutation = "count-vote-for-other-log"
+	// ProbeNewVoters ignores the voters that are only in the old set of a joint configuration.
+	ProbeNewVoters Mutation = "probe-new-voters"
+	// ProbeOldVoters ignores the voters that are only in the new set of a joint configuration.
+	ProbeOldVoters Mutation = "probe-old-voters"
+	// PromoteBeforeRemoval moves a voter by an addition and then a removal.
+	PromoteBeforeRemoval Mutation = "promote-before-removal"
+	// SkipCommitHint lets only a leader tell a replica that a configuration is committed.
+	SkipCommitHint Mutation = "skip-commit-hint"
 	// SingleRound is the alternative without a fence term. A responder drops the messages of the prober's
 	// earlier starts, and stops leading or campaigning if it has counted something that the prober forgot.
 	SingleRound Mutation = "single-round"
@@ -57,7 +65,7 @@ type recovery struct {
 func (m *model) restart(r *replica, isReboot bool) {
 	r.storage = r.synced
 	r.startCount++
-	r.memory = memory{recovery: recovery{highestTerm: r.term, latestEntry: r.getCommittedEntry()}}
+	r.memory = memory{recovery: recovery{highestTerm: r.term, latestEntry: m.mutateProbedVoters(r.getCommittedEntry())}}
 	if isReboot && m.mutation != TrustDisk {
 		r.isSuspect = true
 	} else if m.mutation == VolatileSuspicion {
@@ -65,6 +73,16 @@ func (m *model) restart(r *replica, isReboot bool) {
 	}
 	m.syncStorage(r)
 	m.sendProbes(r)
+}
+
+func (m *model) mutateProbedVoters(latest entry) entry {
+	switch c := latest.configuration; {
+	case m.mutation == ProbeNewVoters:
+		latest.configuration = configuration{incoming: c.incoming}
+	case m.mutation == ProbeOldVoters && c.outgoing != 0:
+		latest.configuration = configuration{incoming: c.outgoing}
+	}
+	return latest
 }
 
 func (r *replica) getSilentVoters() replicaSet {
@@ -127,7 +145,7 @@ func (m *model) receiveProbeReply(r *replica, reply *message) {
 	state.highestTerm = max(state.highestTerm, reply.term)
 	state.highestPosition = maxPosition(state.highestPosition, reply.position)
 	if reply.committedEntry.configurationIndex > state.latestEntry.configurationIndex && m.mutation != ProbeOwnConfiguration {
-		state.latestEntry = reply.committedEntry
+		state.latestEntry = m.mutateProbedVoters(reply.committedEntry)
 		m.sendProbes(r)
 	}
 	hasQuorum := state.latestEntry.configuration.isQuorum(state.responders.with(r.id))
@@ -161,6 +179,9 @@ func (m *model) completeRecovery(r *replica, term int) {
 	r.isSuspect, r.lastFenceTerm = false, term
 	m.syncStorage(r)
 	m.statistics.RecoveryCount++
+	if r.recovery.latestEntry.configuration.outgoing != 0 {
+		m.statistics.JointRecoveryCount++
+	}
 	if !r.recovery.isFenceComplete {
 		m.statistics.QuorumRecoveryCount++
 	}

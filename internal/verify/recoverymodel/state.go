@@ -116,6 +116,7 @@ type replica struct {
 	minStartCount [maxReplicaCount]int
 
 	// The remaining fields are the model's own records.
+	rack          int
 	images        []storage
 	hasLostState  bool
 	lastFenceTerm int
@@ -134,10 +135,11 @@ const (
 	messageRejection
 	messageProbe
 	messageProbeReply
+	messageCommitHint
 )
 
 func (t messageType) String() string {
-	return [...]string{"PreVote", "PreVoteGrant", "Vote", "VoteGrant", "Append", "Acknowledgement", "Rejection", "Probe", "ProbeReply"}[t]
+	return [...]string{"PreVote", "PreVoteGrant", "Vote", "VoteGrant", "Append", "Acknowledgement", "Rejection", "Probe", "ProbeReply", "CommitHint"}[t]
 }
 
 type message struct {
@@ -145,7 +147,7 @@ type message struct {
 	source, destination int
 	sourceStartCount    int
 	term                int
-	// position is the sender's last position, or what an acknowledgement or a vote covers.
+	// position is the sender's last position, or what an acknowledgement, a vote or a commit hint covers.
 	position position
 
 	// An append carries the leader's whole log, its commit index and its Match index for the destination.
