@@ -32,6 +32,8 @@ const (
 	missingTimeout = 500 * time.Millisecond
 	// bootstrapTimeout is how long the other initial voters have to create their replicas.
 	bootstrapTimeout = 2 * time.Second
+	// silentVoterTimeout is how long a voter outside the placement must be silent before an incomplete voter set gives it up.
+	silentVoterTimeout = 30 * time.Second
 	// membershipQueryInterval is how often a replica without a leader asks whether it has been removed.
 	membershipQueryInterval = time.Second
 	// emptyReplicaTimeout is how long an invited replica waits for a leader before it deletes itself.
@@ -235,6 +237,13 @@ func (g *group) chooseVoters(nodes []platform.NodeID) (voters []ID) {
 // canSwitchVoters reports whether next tolerates as many failures as the present voters do, or as a placement of nodeCount nodes can.
 func (g *group) canSwitchVoters(next []ID, nodeCount int) bool {
 	present, readyCount := g.configuration.voters, countIDs(next, g.isReadyToVote)
+	// A set that lacks a voter takes the ready learners all at once, and so keeps each voter that may still be of use until then.
+	if len(next) < nodeCount && slices.ContainsFunc(subtractIDs(present, next), func(id ID) bool {
+		m := g.getMember(id)
+		return !g.isLost(m) && m.silence < silentVoterTimeout
+	}) {
+		return false
+	}
 	// The loss of either of two voters ends the group, so a new voter waits until there can be three.
 	return (len(next) != 2 || nodeCount == 2) && len(next) >= min(len(present), nodeCount) &&
 		2*readyCount > len(next) && readyCount >= min(countIDs(present, g.isReadyToVote), len(next))

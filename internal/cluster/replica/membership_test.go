@@ -192,3 +192,19 @@ func TestRestartedFollowerIsNotCaughtUpUntilItSaysSo(t *testing.T) {
 		t.Fatalf("member %+v is caught up, although its process has ended", member)
 	}
 }
+
+// Node 3 has lost its replica, and the placement then moves that of node 2 to a node that is down.
+func TestIncompleteVoterSetKeepsItsHealthyVoters(t *testing.T) {
+	c := newTestCluster(t, 1, 6, 5)
+	c.cutPower(c.nodes[2], c.nodes[5])
+	c.nodes[2].Disk().Wipe()
+	c.startNodes(c.nodes[2])
+	g := c.nodes[0].host.groups[0]
+	c.waitUntil("the lost voter is removed", func() bool { return len(g.configuration.voters) == 4 })
+	c.setPlacement(1, 3, 4, 5, 6)
+	if c.RunUntil(func() bool { return !g.configuration.hasVoter(InitialID(2)) }, time.Minute) {
+		t.Fatalf("voters %v, expected replica 2.1 to stay until there can be 5", g.configuration.voters)
+	}
+	c.startNodes(c.nodes[5])
+	c.waitUntilReplicated(slices.Delete(slices.Clone(c.nodes), 1, 2)...)
+}
