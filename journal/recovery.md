@@ -155,7 +155,7 @@ answered something. In an earlier run of 300,000 schedules, 501 ended that way, 
 ## Limits
 
 - If no replica that knows itself to be a voter reaches some floor, the group waits for an operator. That happens
-  when the only log with an uncommitted tail is rolled back right after it answered probes, or belongs to a new
-  voter that has not learned of its promotion. No replica can tell it from a lost commit.
+  when the only log with an uncommitted tail is rolled back right after it answered probes. No replica can tell it from a
+  lost commit. A new voter that had not learned of its promotion was a second case ([rack-loss-during-move.md](rack-loss-during-move.md)).
 - A group with three replicas, one destroyed and one rebooted before the replacement, also waits for an operator.
 - Restoring a machine's memory from a snapshot is not supported.

@@ -27,7 +27,8 @@ The shard keeps its first failure, and the server checks it after each input, be
 A panic would have named no entry. The error is not corruption: every replica has the same entry, so a rebuild would meet it again.
 
 - A well-formed packet that acknowledges an unsent message is still logged and ignored. The first release could lose an entry, so its
-  clusters may hold such packets, and stopping would take every shard of those nodes down for good.
+  clusters may hold such packets, and stopping would take every shard of those nodes down for good. It now also closes its channel
+  ([acknowledgement-of-an-unsent-message.md](acknowledgement-of-an-unsent-message.md)).
 - Refusing unknown effects in the history's decoder was tried first. That codec is lossless for any number, and its test says so.
   The audit checks instead, before it trims a record to its slots, which would drop an unknown effect on a book.
 - Requiring a side in every order row failed: a closed order has none.

@@ -3,6 +3,7 @@ package channel
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/dovetailforge/meridian/internal/base/codec"
@@ -13,8 +14,8 @@ import (
 // SilenceThresholdMs is how long a peer may leave messages unacknowledged before it counts as silent.
 const SilenceThresholdMs = 500
 
-// ErrUnsentMessage reports a well-formed packet from a peer that has received more than this shard has sent.
-var ErrUnsentMessage = errors.New("the packet acknowledges a message that was not sent")
+// ErrUnsentMessage reports a well-formed packet from a peer that has received more than this shard has sent, or once had.
+var ErrUnsentMessage = errors.New("the peer has acknowledged a message that was not sent, so this shard has lost committed entries")
 
 // Set holds one shard's ends of its channels. It is replicated state: every replica queues the same
 // messages, and changes it only while applying the log.
@@ -46,6 +47,8 @@ type peer struct {
 	waitedMs uint64
 	// probeNumber is a message whose acknowledgement is being timed, and probeAgeMs its logged age.
 	probeNumber, probeAgeMs uint64
+	// isClosed stops all packets to and from the peer: see Close.
+	isClosed bool
 
 	transmission transmission
 }
@@ -131,8 +134,8 @@ func (s *Set) Receive(packet []byte, deliver func(source command.ShardID, messag
 		return codec.ErrMalformed
 	}
 	p := s.ensurePeer(command.ShardID(source))
-	if acknowledged > p.queued {
-		return ErrUnsentMessage
+	if acknowledged > p.queued || p.isClosed {
+		return fmt.Errorf("shard %d: %w", source, ErrUnsentMessage)
 	}
 	s.trimOutbox(p, acknowledged)
 	for ; reader.Len() > 0; number++ {
@@ -149,8 +152,14 @@ func (s *Set) Receive(packet []byte, deliver func(source command.ShardID, messag
 	return nil
 }
 
+// Close ends the exchange with shard for good, after ErrUnsentMessage. That shard would acknowledge the next messages as
+// duplicates of the lost ones, without executing them. They now stay in the outbox, and each shard finds the other silent.
+func (s *Set) Close(shard command.ShardID) { s.ensurePeer(shard).isClosed = true }
+
 const (
 	maxShardID = 1<<16 - 1
+	// closedFlag is added to the stored shard ID of a closed channel.
+	closedFlag = maxShardID + 1
 	// maxIdleOutboxBytes is the most capacity that an empty outbox keeps.
 	maxIdleOutboxBytes      = 1 << 20
 	maxPrefetchMessageCount = 32
@@ -269,7 +278,11 @@ func (s *Set) ListCounts() (counts []Counts) {
 func (s *Set) Append(buffer []byte) []byte {
 	buffer = codec.AppendUint(buffer, uint64(len(s.active)))
 	for _, p := range s.active {
-		for _, value := range [...]uint64{uint64(p.shard), p.received, p.acknowledged, p.queued, p.waitedMs, p.probeNumber, p.probeAgeMs} {
+		flaggedID := uint64(p.shard)
+		if p.isClosed {
+			flaggedID |= closedFlag
+		}
+		for _, value := range [...]uint64{flaggedID, p.received, p.acknowledged, p.queued, p.waitedMs, p.probeNumber, p.probeAgeMs} {
 			buffer = codec.AppendUint(buffer, value)
 		}
 		buffer = codec.AppendBytes(buffer, p.outbox[p.head:])
@@ -281,7 +294,9 @@ func (s *Set) Append(buffer []byte) []byte {
 func ReadSet(self command.ShardID, reader *codec.Reader) *Set {
 	s := NewSet(self)
 	for range reader.Count() {
-		p := s.ensurePeer(command.ShardID(reader.Uint() & maxShardID))
+		flaggedID := reader.Uint()
+		p := s.ensurePeer(command.ShardID(flaggedID & maxShardID))
+		p.isClosed = flaggedID&closedFlag != 0
 		p.received, p.acknowledged, p.queued, p.waitedMs = reader.Uint(), reader.Uint(), reader.Uint(), reader.Uint()
 		p.probeNumber, p.probeAgeMs = reader.Uint(), reader.Uint()
 		p.outbox = slices.Clone(reader.Bytes())

@@ -122,6 +122,9 @@ func (t *Transmitter) sendMessages(p *peer) {
 
 // sendPacket sends the source shard, the acknowledgement, the number of the first message, and messages.
 func (t *Transmitter) sendPacket(p *peer, messages []byte) {
+	if p.isClosed {
+		return
+	}
 	t.packet = codec.AppendUint(t.packet[:0], uint64(t.set.self))
 	t.packet = codec.AppendUint(codec.AppendUint(t.packet, p.received), p.transmission.sent+1)
 	t.packet = append(t.packet, messages...)

@@ -281,6 +281,9 @@ func (s *Shard) ApplyPacket(packet []byte) error {
 	err := s.channels.Receive(packet, s.applyMessage)
 	if err != nil && !errors.Is(err, channel.ErrUnsentMessage) {
 		s.fail(fmt.Errorf("channel packet of %d bytes: %w", len(packet), err))
+	} else if err != nil && s.entryVersion >= command.EntryVersion4 {
+		source, _, _ := channel.PeekPacketHeader(packet)
+		s.channels.Close(source)
 	}
 	if s.failure != nil {
 		return s.failure
