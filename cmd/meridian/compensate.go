@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -42,14 +43,30 @@ func (c *compensation) newRequest(account uint64) (*meridianv1.Request, error) {
 // checkTicket sets the ID of request, and refuses a ticket that belongs to another account or was applied with
 // other amounts. Unless this is a dry run, it binds a new ticket to the account, or records the declaration for a further one.
 func (c *compensation) checkTicket(command *cobra.Command, ledger *client.Client, request *meridianv1.Request) error {
-	ctx, ticket, account := command.Context(), c.getTicketID(), request.GetAction().Actor
+	ctx, account := command.Context(), request.GetAction().Actor
+	unregisteredAccounts, err := ensureTicketsAreRegistered(command, ledger, c.isDryRun)
+	if err != nil {
+		return err
+	}
+	findFirstAccount := func(ticket ticketID) (uint64, error) {
+		_, firstAccount, err := ticket.findRegistration(ctx, ledger)
+		return cmp.Or(firstAccount, unregisteredAccounts[ticket]), err
+	}
+	err = c.selectUsedTicket(request, func(ticket ticketID) (bool, error) {
+		firstAccount, err := findFirstAccount(ticket)
+		return firstAccount != 0, err
+	})
+	if err != nil {
+		return err
+	}
+	ticket := c.getTicketID()
 	isRepeat, err := c.setRequestID(command, ledger, request, idempotency.Key{Kind: kindCompensation, MakeRequestID: ticket.makeRequestID})
 	if err != nil {
 		return err
 	}
 	var firstAccount uint64
 	if c.isDryRun {
-		_, firstAccount, err = ticket.findRegistration(ctx, ledger)
+		firstAccount, err = findFirstAccount(ticket)
 	} else {
 		firstAccount, err = ticket.registerAccount(ctx, ledger, account)
 	}

@@ -53,9 +53,18 @@ func (c *confiscation) newRequest(account uint64) (*meridianv1.Request, error) {
 
 // checkTicket sets the ID of request, and refuses a ticket that was applied to the account with another body.
 func (c *confiscation) checkTicket(command *cobra.Command, ledger *client.Client, request *meridianv1.Request) error {
-	// No ticketID has lower case, so these request IDs differ from those of every compensation.
-	seed := kindConfiscation + ":" + c.getTicketID()
-	_, err := c.setRequestID(command, ledger, request, idempotency.Key{Kind: kindConfiscation, MakeRequestID: seed.makeRequestID})
+	makeKey := func(ticket ticketID) idempotency.Key {
+		// No ticketID has lower case, so these request IDs differ from those of every compensation.
+		seed := kindConfiscation + ":" + ticket
+		return idempotency.Key{Actor: request.GetAction().Actor, Kind: kindConfiscation, MakeRequestID: seed.makeRequestID}
+	}
+	err := c.selectUsedTicket(request, func(ticket ticketID) (bool, error) {
+		state, err := makeKey(ticket).FindState(command.Context(), ledger)
+		return state.Record != nil, err
+	})
+	if err == nil {
+		_, err = c.setRequestID(command, ledger, request, makeKey(c.getTicketID()))
+	}
 	return err
 }
 

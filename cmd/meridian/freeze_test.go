@@ -1,12 +1,16 @@
 package main
 
 import (
+	"io"
+	"path/filepath"
 	"strings"
 	"testing"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
 	"github.com/dovetailforge/meridian/internal/admin/localcluster"
+	"github.com/dovetailforge/meridian/internal/server/gateway"
+	"github.com/dovetailforge/meridian/internal/server/gateway/gatewaytest"
 )
 
 func (r commandRunner) dialOperator() *client.Client {
@@ -75,5 +79,34 @@ func TestFreezeWaitsUntilItHasAResult(t *testing.T) {
 	}
 	if history := r.expectOutput(".*", "inspect history 7"); strings.Count(history, `".freeze"`) != 1 {
 		t.Fatalf("history %s, expected one freeze", history)
+	}
+}
+
+func TestFreezeCommandsRepeatTheirActionBeyondATimeout(t *testing.T) {
+	for _, name := range []string{"freeze", "unfreeze"} {
+		cluster, path := gatewaytest.NewCluster(t), filepath.Join(t.TempDir(), "operator.json")
+		node := cluster.StartNode(gateway.Options{})
+		if err := cluster.IssueCredentials(&meridianv1.Credential{Role: meridianv1.Role_ROLE_OPERATOR}).Save(path); err != nil {
+			t.Fatal(err)
+		}
+		root, reports, errs := newRootCommand(), make(chan string, 100), make(chan error, 1)
+		root.SetOut(io.Discard)
+		root.SetErr(writerFunc(func(text string) { reports <- text }))
+		root.SetArgs([]string{name, "7", "--credentials", path})
+		go func() { errs <- root.ExecuteContext(t.Context()) }()
+		requestID := node.ReceiveCall().Command.RequestID
+		gatewaytest.Receive(t, reports)
+		for isRunning := true; isRunning; {
+			select {
+			case call := <-node.Calls:
+				if call.Answer(&meridianv1.Response{}); call.Command.RequestID != requestID {
+					t.Fatalf("%s: request ID %x, expected %x", name, call.Command.RequestID, requestID)
+				}
+			case err := <-errs:
+				if isRunning = false; err != nil {
+					t.Fatalf("%s: %v", name, err)
+				}
+			}
+		}
 	}
 }

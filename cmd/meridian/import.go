@@ -14,9 +14,10 @@ import (
 )
 
 type importFlags struct {
-	connection   *connectionFlags
-	name         string
-	dryRun, json bool
+	connection          *connectionFlags
+	name                string
+	dryRun, json        bool
+	resumesFirstRelease bool
 }
 
 func newImportCommand() *cobra.Command {
@@ -33,6 +34,7 @@ func newImportCommand() *cobra.Command {
 	}
 	f.connection = addConnectionFlags(command)
 	command.Flags().StringVar(&f.name, "name", "import", "identifies the import; an account can be imported once under each name")
+	command.Flags().BoolVar(&f.resumesFirstRelease, "resume-first-release", false, "complete the large accounts whose import by the first release was interrupted")
 	command.Flags().BoolVar(&f.dryRun, "dry-run", false, "check the input without connecting to a cluster")
 	command.Flags().BoolVar(&f.json, "json", false, "print the totals as JSON")
 	return command
@@ -76,7 +78,7 @@ func (f *importFlags) importAccounts(command *cobra.Command, source importer.Sou
 	if f.dryRun {
 		return importer.Validate(source, totals)
 	}
-	options := importer.Options{Name: f.name, Totals: totals}
+	options := importer.Options{Name: f.name, ResumesFirstRelease: f.resumesFirstRelease, Totals: totals}
 	if options.Client.Credentials, err = f.connection.loadCredentials(); err != nil {
 		return err
 	}

@@ -10,6 +10,8 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"github.com/dovetailforge/meridian/internal/admin/decimalflag"
 )
 
 func main() {
@@ -54,6 +56,7 @@ func newRootCommand() *cobra.Command {
 			root.AddCommand(command)
 		}
 	}
+	decimalflag.WrapFlags(root)
 	return root
 }
 

@@ -37,16 +37,18 @@ func newSplitCommand() *cobra.Command {
 		if *shardCount < 0 || *shardCount > topology.MaxShardCount {
 			return fmt.Errorf("--to %d: expected 1 to %d", *shardCount, topology.MaxShardCount)
 		}
-		return flags.callGRPC(command.Context(), func(connection *grpc.ClientConn) error {
-			return splitShards(command, connection, *shardID, *shardCount)
-		})
+		return splitShards(command, flags, *shardID, *shardCount)
 	}
 	return command
 }
 
-func splitShards(command *cobra.Command, connection *grpc.ClientConn, shardID uint32, shardCount int) error {
-	status, err := meridianv1.NewClusterClient(connection).GetStatus(command.Context(), &meridianv1.GetStatusRequest{})
-	if err != nil {
+func splitShards(command *cobra.Command, flags *connectionFlags, shardID uint32, shardCount int) error {
+	var status *meridianv1.ClusterStatus
+	updateStatus := func(connection *grpc.ClientConn) (err error) {
+		status, err = meridianv1.NewClusterClient(connection).GetStatus(command.Context(), &meridianv1.GetStatusRequest{})
+		return err
+	}
+	if err := callUntilAvailable(command, flags, "read the status", updateStatus); err != nil {
 		return err
 	}
 	if shardID != 0 {
@@ -54,7 +56,7 @@ func splitShards(command *cobra.Command, connection *grpc.ClientConn, shardID ui
 		if index < 0 {
 			return fmt.Errorf("--shard %d: expected 1 to %d", shardID, len(status.Shards))
 		}
-		return splitShard(command, connection, status.Shards[index])
+		return splitShard(command, flags, status.Shards[index])
 	}
 	if shardCount < len(status.Shards) {
 		return fmt.Errorf("--to %d: the cluster already has %d shards", shardCount, len(status.Shards))
@@ -62,10 +64,10 @@ func splitShards(command *cobra.Command, connection *grpc.ClientConn, shardID ui
 	for len(status.Shards) < shardCount {
 		// A shard whose replicas are being moved has to wait, so another of the widest may go first.
 		widest := slices.MaxFunc(status.Shards, func(a, b *meridianv1.GroupStatus) int { return rankForSplit(a) - rankForSplit(b) })
-		if err := splitShard(command, connection, widest); err != nil {
+		if err := splitShard(command, flags, widest); err != nil {
 			return err
 		}
-		if status, err = meridianv1.NewClusterClient(connection).GetStatus(command.Context(), &meridianv1.GetStatusRequest{}); err != nil {
+		if err := callUntilAvailable(command, flags, "read the status", updateStatus); err != nil {
 			return err
 		}
 	}
@@ -78,18 +80,29 @@ func rankForSplit(shard *meridianv1.GroupStatus) int {
 }
 
 // splitShard repeats the request while the shard is not ready for it.
-func splitShard(command *cobra.Command, connection *grpc.ClientConn, shard *meridianv1.GroupStatus) error {
+func splitShard(command *cobra.Command, flags *connectionFlags, shard *meridianv1.GroupStatus) error {
 	request := &meridianv1.SplitShardRequest{Shard: shard.Id, LastSlot: shard.LastSlot}
-	for {
+	return callUntilAvailable(command, flags, fmt.Sprint("split shard ", shard.Id), func(connection *grpc.ClientConn) error {
 		response, err := meridianv1.NewAdminClient(connection).SplitShard(command.Context(), request)
-		if grpcstatus.Code(err) == codes.Unavailable {
-			fmt.Fprintf(command.ErrOrStderr(), "Waiting to split shard %d: %s\n", shard.Id, grpcstatus.Convert(err).Message())
-			time.Sleep(splitRetryDelay)
-			continue
-		}
 		if err == nil {
 			fmt.Fprintf(command.OutOrStdout(), "Split shard %d; the new shard is %d.\n", shard.Id, response.NewShard)
 		}
 		return err
+	})
+}
+
+// callUntilAvailable repeats call while it is unavailable, and chooses a node for each attempt. It fails if no node answers.
+func callUntilAvailable(command *cobra.Command, flags *connectionFlags, purpose string, call func(*grpc.ClientConn) error) error {
+	for ; ; time.Sleep(splitRetryDelay) {
+		var code codes.Code
+		err := flags.callGRPC(command.Context(), func(connection *grpc.ClientConn) error {
+			err := call(connection)
+			code = grpcstatus.Code(err)
+			return err
+		})
+		if code != codes.Unavailable {
+			return err
+		}
+		fmt.Fprintf(command.ErrOrStderr(), "Waiting to %s: %v\n", purpose, err)
 	}
 }

@@ -35,7 +35,10 @@ func newSupportCommands() []*cobra.Command {
 		{"halt COMMODITY", "Make a book refuse new and amended orders", 1, halt(true)},
 		{"resume COMMODITY", "End the halt of a book", 1, halt(false)},
 	} {
-		built := subcommand.build()
+		var built *cobra.Command
+		built = subcommand.buildWithCall(func(ledger *client.Client, ctx context.Context, request *meridianv1.Request) (*meridianv1.Response, error) {
+			return callUntilResult(ctx, ledger, request, built.ErrOrStderr())
+		})
 		built.Flags().StringVar(&note, "note", "", "the reason, which the history keeps with the operator's name")
 		commands = append(commands, built)
 	}

@@ -3,9 +3,12 @@ package main
 import (
 	"context"
 	"fmt"
+	"slices"
+	"strings"
 
 	"github.com/google/uuid"
-	"github.com/spf13/cobra"
+	"golang.org/x/text/cases"
+	"golang.org/x/text/unicode/norm"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
@@ -17,6 +20,7 @@ import (
 const (
 	kindTicket          = "ticket"
 	kindTicketExtension = "ticket_extension"
+	kindTicketScan      = "ticket_scan"
 	kindCompensation    = "compensation"
 	kindConfiscation    = "confiscation"
 )
@@ -26,6 +30,20 @@ var ticketNamespace = uuid.MustParse("6d657269-6469-416e-8074-69636b657473")
 
 // ticketID is a support ticket's ID, trimmed and in upper case.
 type ticketID string
+
+// listTicketIDs returns first the ID that all letter cases and Unicode forms of text share. The others are those under
+// which earlier releases, which only converted to upper case, may have applied it.
+func listTicketIDs(text string) (tickets []ticketID) {
+	text = strings.TrimSpace(text)
+	// The folded form of U+0130 has a combining dot, but its lower case is a plain i.
+	folded := norm.NFC.String(cases.Fold().String(strings.ToLower(norm.NFC.String(text))))
+	for _, spelling := range []string{folded, text, strings.ToLower(text), strings.ReplaceAll(text, "ß", "ẞ")} {
+		if ticket := ticketID(strings.ToUpper(spelling)); !slices.Contains(tickets, ticket) {
+			tickets = append(tickets, ticket)
+		}
+	}
+	return tickets
+}
 
 func (t ticketID) makeRequestID(generation uint32) []byte {
 	id := uuid.NewSHA1(ticketNamespace, []byte(t))
@@ -45,11 +63,11 @@ func (t ticketID) findRegistration(ctx context.Context, ledger *client.Client) (
 	return state, 0, err
 }
 
-// newDeclaration returns a transaction without effects which records that the ticket is for account.
-func (t ticketID) newDeclaration(kind string, account uint64) *meridianv1.Request {
+// newDeclaration returns a transaction without effects which records that the ticket is for accounts.
+func (t ticketID) newDeclaration(kind string, accounts ...uint64) *meridianv1.Request {
 	// A transaction needs an operation or a precondition. This claim is never set.
 	return client.NewTransaction(client.Party{Account: command.ReservedAccount}, kind).SetMetadata([]byte(t)).
-		AddRelatedAccounts(account).RequireClaim(command.ReservedAccount, command.ReservedAccount, 0).Request()
+		AddRelatedAccounts(accounts...).RequireClaim(command.ReservedAccount, command.ReservedAccount, 0).Request()
 }
 
 // registerAccount binds the ticket to account unless it is bound already, and returns the ticket's first account.
@@ -68,41 +86,4 @@ func (t ticketID) registerAccount(ctx context.Context, ledger *client.Client, ac
 		return firstAccount, nil
 	}
 	return 0, fmt.Errorf("register ticket %q: %w", t, err)
-}
-
-func newRegisterTicketsCommand() *cobra.Command {
-	built := &cobra.Command{
-		Use:   "register-tickets",
-		Short: "Bind the tickets that the first release applied to their accounts",
-		Long: "Read the whole history, and bind each ticket to the first account that it compensated, so that compensate\n" +
-			"refuses it for another. Run it once after an upgrade from the first release. It mints nothing and can be repeated.",
-		Args: cobra.NoArgs,
-	}
-	connection := addConnectionFlags(built)
-	built.RunE = func(running *cobra.Command, _ []string) error {
-		ctx, compensationCount := running.Context(), 0
-		ledger, err := connection.dialLedger(ctx)
-		if err != nil {
-			return err
-		}
-		defer ledger.Close()
-		err = ledger.Feed(ctx, &meridianv1.FeedRequest{StopAtPresent: true, SkipImports: true}, func(batch *meridianv1.FeedBatch) error {
-			for _, record := range batch.Records {
-				// A game may use the same kind, but not the same request ID.
-				if ticket := ticketID(record.Metadata); record.Kind == kindCompensation && record.Session == nil &&
-					string(record.RequestId) == string(ticket.makeRequestID(0)) {
-					if _, err := ticket.registerAccount(ctx, ledger, record.Actor); err != nil {
-						return err
-					}
-					compensationCount++
-				}
-			}
-			return nil
-		})
-		if err == nil {
-			fmt.Fprintf(running.OutOrStdout(), "The tickets of %d compensations are registered.\n", compensationCount)
-		}
-		return err
-	}
-	return built
 }

@@ -20,10 +20,24 @@ type ticketFlags struct {
 	money, items     []string
 	reason           uint32
 	isDryRun, asJSON bool
+	// usedTicket is set by selectUsedTicket.
+	usedTicket ticketID
 }
 
-func (f *ticketFlags) getTicketID() ticketID {
-	return ticketID(strings.ToUpper(strings.TrimSpace(f.ticket)))
+func (f *ticketFlags) getTicketID() ticketID { return cmp.Or(f.usedTicket, listTicketIDs(f.ticket)[0]) }
+
+// selectUsedTicket makes request use the spelling of the ticket for which isUsed holds, if there is one.
+func (f *ticketFlags) selectUsedTicket(request *meridianv1.Request, isUsed func(ticketID) (bool, error)) error {
+	tickets := listTicketIDs(f.ticket)
+	for index := 0; index < len(tickets) && len(tickets) > 1; index++ {
+		if hasUse, err := isUsed(tickets[index]); err != nil {
+			return err
+		} else if hasUse {
+			f.usedTicket, request.GetAction().GetTransaction().Metadata = tickets[index], []byte(tickets[index])
+			break
+		}
+	}
+	return nil
 }
 
 // newTransaction returns the ticket's transaction, without operations.

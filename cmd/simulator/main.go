@@ -7,11 +7,14 @@ import (
 	"os/signal"
 
 	"github.com/spf13/cobra"
+
+	"github.com/dovetailforge/meridian/internal/admin/decimalflag"
 )
 
 func main() {
 	root := &cobra.Command{Use: "simulator", Short: "Run deterministic simulations of a Meridian cluster", SilenceUsage: true}
 	root.AddCommand(newRunCommand(), newReplayCommand(), newMutateCommand(), newWorkerCommand())
+	decimalflag.WrapFlags(root)
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
 	err := root.ExecuteContext(ctx)
 	stop()

@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -12,14 +13,21 @@ import (
 	"github.com/dovetailforge/meridian/internal/admin/idempotency"
 )
 
-// importKind is the kind of an ImportAccount's record.
-const importKind = ".import"
+const (
+	// importKind is the kind of an ImportAccount's record.
+	importKind = ".import"
+	// maxReleasedGap exceeds the number of consecutive parts that an import of the first release can have left out.
+	// Those were all in flight together, in 2,048 slots, and two consecutive parts took at least 33 slots.
+	maxReleasedGap = 128
+)
 
 // accountImport is the import of one account, as one action for each part.
 type accountImport struct {
 	name    string
 	account uint64
 	parts   []*meridianv1.ImportAccount
+	// resumesFirstRelease is Options.ResumesFirstRelease.
+	resumesFirstRelease bool
 }
 
 // newAccountImport gives the first part a digest of the others. That part commits first, so the ledger
@@ -37,7 +45,9 @@ func newAccountImport(name string, account uint64, parts []*meridianv1.ImportAcc
 		}
 		digest = hasher.Sum(digest)
 	}
-	parts[0].Metadata = digest
+	if len(parts) > 0 {
+		parts[0].Metadata = digest
+	}
 	return &accountImport{name: name, account: account, parts: parts}, nil
 }
 
@@ -72,7 +82,9 @@ func (a *accountImport) sendMissingParts(ctx context.Context, ledger *client.Cli
 // findMissingParts fails if any committed part differs from a's, or follows its last. It checks them all,
 // because the first release stored no digest and committed parts in any order.
 func (a *accountImport) findMissingParts(ctx context.Context, ledger *client.Client) (requests []*meridianv1.Request, err error) {
-	for index := range len(a.parts) + 1 {
+	committedEnd := 0
+	hasDigest := false
+	for index := 0; index < len(a.parts) || index == len(a.parts) && !hasDigest; index++ {
 		makeRequestID := func(generation uint32) []byte { return a.makeRequestID(index, generation) }
 		state, err := idempotency.Key{Actor: a.account, Kind: importKind, MakeRequestID: makeRequestID}.FindState(ctx, ledger)
 		switch {
@@ -80,11 +92,44 @@ func (a *accountImport) findMissingParts(ctx context.Context, ledger *client.Cli
 			return nil, err
 		case state.Record != nil && (index == len(a.parts) || !a.matchesRecord(a.parts[index], state)):
 			return nil, a.newConflictError()
-		case state.Record == nil && index < len(a.parts):
+		case state.Record != nil:
+			committedEnd, hasDigest = index+1, hasDigest || len(state.Record.Metadata) > 0
+		case index < len(a.parts):
 			requests = append(requests, a.newRequest(a.parts[index], state.RequestID))
 		}
 	}
+	if hasDigest {
+		return requests, nil // The run that stored it has made the other checks.
+	}
+	if err := a.checkLaterParts(ctx, ledger); err != nil {
+		return nil, err
+	}
+	if committedEnd > 0 && committedEnd < len(a.parts) && !a.resumesFirstRelease {
+		return nil, fmt.Errorf("the first release imported the start of this line under the name %q, and did not record whether its line ended there; "+
+			"if the line is unchanged and that import was interrupted, give --resume-first-release", a.name)
+	}
 	return requests, nil
+}
+
+// checkLaterParts fails if the first release has committed a part beyond a's last, after a gap.
+func (a *accountImport) checkLaterParts(ctx context.Context, ledger *client.Client) error {
+	query := &meridianv1.ListHistory{Account: a.account, Kind: importKind}
+	for {
+		response, err := ledger.Call(ctx, &meridianv1.Request{Body: &meridianv1.Request_ListHistory{ListHistory: query}})
+		if err != nil {
+			return fmt.Errorf("list the earlier imports: %w", err)
+		}
+		for _, record := range response.History.GetRecords() {
+			for offset := 0; offset < maxReleasedGap && len(record.Metadata) == 0; offset++ {
+				if bytes.Equal(record.RequestId, a.makeRequestID(len(a.parts)+offset, 0)) {
+					return a.newConflictError()
+				}
+			}
+		}
+		if query.Before = response.History.GetNext(); query.Before == nil {
+			return nil
+		}
+	}
 }
 
 func (a *accountImport) matchesRecord(part *meridianv1.ImportAccount, state idempotency.State) bool {

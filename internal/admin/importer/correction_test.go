@@ -23,8 +23,9 @@ var releasedRequestIDs = []string{"00000000000770a18486886d5083a749", "000000000
 
 type importFixture struct {
 	*testing.T
-	options client.Options
-	ledger  *client.Client
+	options             client.Options
+	ledger              *client.Client
+	resumesFirstRelease bool
 }
 
 func startFixture(t *testing.T) importFixture {
@@ -50,7 +51,7 @@ func formatLine(account uint64, balance int64, firstType, lastType int) string {
 }
 
 func (f importFixture) importLine(name, line string) error {
-	return Run(f.Context(), NewJSONLinesSource(strings.NewReader(line)), Options{Client: f.options, Name: name, Totals: &Totals{}})
+	return Run(f.Context(), NewJSONLinesSource(strings.NewReader(line)), Options{Client: f.options, Name: name, ResumesFirstRelease: f.resumesFirstRelease, Totals: &Totals{}})
 }
 
 func (f importFixture) expectImport(line, expectedError string) {
@@ -150,7 +151,9 @@ func TestImportOfFirstReleaseIsNotAppliedAgain(t *testing.T) {
 			f.sendReleasedParts(line, released.partIndexes...)
 			f.expectImport(formatLine(7, 5, 1, released.lastType), "already imported")
 			f.expectImport(formatLine(7, 5, 201, 200+partItemCount), "already imported")
+			f.resumesFirstRelease = name == "interrupted"
 			f.expectImport(line, "")
+			f.resumesFirstRelease = false
 			f.expectImport(line, "")
 			f.expectAccount(7, 5, 201, released.lastType)
 		})
@@ -162,4 +165,35 @@ func TestLaterPartOfFirstReleaseRefusesChangedLine(t *testing.T) {
 	f.sendReleasedParts(line, 2)
 	f.expectImport(formatLine(7, 5, 1, 14_000), "already imported")
 	f.expectAccount(7, 0, 201+2*partItemCount, 14_000)
+}
+
+func TestLineThatExtendsAnImportOfFirstReleaseIsRefused(t *testing.T) {
+	f := startFixture(t)
+	f.sendReleasedParts(formatLine(7, 5, 1, partItemCount), 0)
+	f.expectImport(formatLine(7, 5, 1, partItemCount+10), "--resume-first-release")
+	f.expectAccount(7, 5, 1, partItemCount)
+}
+
+// The shortened line has items that the first release imported in a part beyond the line's last, after a gap.
+func TestLaterPartOfFirstReleaseRefusesShortenedLine(t *testing.T) {
+	f, lastType := startFixture(t), 2*partItemCount+10
+	f.sendReleasedParts(formatLine(7, 5, 1, lastType), 2)
+	f.expectImport(formatLine(7, 5, lastType-9, lastType), "already imported")
+	f.expectAccount(7, 0, lastType-9, lastType)
+}
+
+func TestLineThatIsCorrectedToNothingIsRefused(t *testing.T) {
+	f := startFixture(t)
+	f.expectImport(`{"account":7}`, "")
+	f.expectImport(formatLine(7, 5, 1, 0), "")
+	f.expectImport(`{"account":7}`, "already imported")
+}
+
+func TestErrorNamesTheFirstRefusedLine(t *testing.T) {
+	f := startFixture(t)
+	if err := f.importLine("earlier", formatLine(1, 10, 1, 0)+"\n"+formatLine(2, 10, 1, 0)); err != nil {
+		t.Fatal(err)
+	}
+	// The first line needs a lookup for each of its parts, so the second fails sooner.
+	f.expectImport(formatLine(1, math.MaxInt64, 1, 10*partItemCount)+"\n"+formatLine(2, math.MaxInt64, 1, 0), "line 1: ")
 }

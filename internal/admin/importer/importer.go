@@ -48,8 +48,11 @@ type Options struct {
 	// Client's credentials need the right to import. Run sets its timeouts.
 	Client client.Options
 	// Name identifies the import. An account can be imported once under each name.
-	Name   string
-	Totals *Totals
+	Name string
+	// ResumesFirstRelease completes the accounts whose start the first release imported. Its records do not tell an
+	// interrupted import from a whole one of a shorter line, so such accounts are otherwise an error.
+	ResumesFirstRelease bool
+	Totals              *Totals
 }
 
 // pipeline is the state of one Run.
@@ -57,8 +60,15 @@ type pipeline struct {
 	Options
 	ledger *client.Client
 	slots  chan struct{}
-	// failure is the first error of an account that was submitted.
-	failure atomic.Pointer[error]
+	// submittedCount numbers the accounts.
+	submittedCount int
+	// failure is that of the earliest account that was submitted and failed.
+	failure atomic.Pointer[accountFailure]
+}
+
+type accountFailure struct {
+	accountIndex int
+	err          error
 }
 
 // Run imports every account of source and waits for the acknowledgements. After an error, it
@@ -81,7 +91,7 @@ func Run(ctx context.Context, source Source, options Options) error {
 		return waitError
 	}
 	if failure := p.failure.Load(); failure != nil {
-		return *failure
+		return failure.err
 	}
 	if errors.Is(err, io.EOF) {
 		return nil
@@ -99,15 +109,13 @@ func (p *pipeline) acquireSlots(ctx context.Context, count int) error {
 	return context.Cause(ctx)
 }
 
-// submitAccount starts the import of account. An account of one part is sent without a lookup, which
-// follows only if its first request ID holds something else.
+// submitAccount starts the import of account. If that has one part and has never had an item, no later part can
+// have committed. It is then sent without a lookup, which follows only if its first request ID holds something else.
 func (p *pipeline) submitAccount(ctx context.Context, account Account) error {
 	account.Content = account.Content.CloneVT() // The source may reuse it.
 	parts, err := splitContent(account.Content)
 	if err != nil {
 		return account.describeError(err)
-	} else if len(parts) == 0 {
-		return nil
 	}
 	pending, err := newAccountImport(p.Name, account.ID, parts)
 	if err != nil {
@@ -117,32 +125,49 @@ func (p *pipeline) submitAccount(ctx context.Context, account Account) error {
 	if err := p.acquireSlots(ctx, usedSlotCount); err != nil {
 		return err
 	}
-	reconcile := func() { p.finishAccount(account, usedSlotCount, pending.sendMissingParts(ctx, p.ledger)) }
-	if len(parts) > 1 {
+	pending.resumesFirstRelease = p.ResumesFirstRelease
+	accountIndex := p.submittedCount
+	p.submittedCount++
+	finish := func(err error) {
+		if err != nil {
+			p.recordFailure(&accountFailure{accountIndex, account.describeError(err)})
+		} else if len(parts) > 0 {
+			p.Totals.addContent(account.Content)
+		}
+		for range usedSlotCount {
+			<-p.slots
+		}
+	}
+	reconcile := func() { finish(pending.sendMissingParts(ctx, p.ledger)) }
+	if len(parts) != 1 {
 		go reconcile()
 		return nil
 	}
-	err = p.ledger.Submit(pending.newRequest(parts[0], pending.makeRequestID(0, 0)), client.HandlerFunc(func(result client.Result) {
+	submit := func(request *meridianv1.Request, handler client.HandlerFunc) {
+		if err := p.ledger.Submit(request, handler); err != nil {
+			finish(err)
+		}
+	}
+	finishPart := func(result client.Result) {
 		if result.Code == meridianv1.Code_CODE_REQUEST_ID_CONFLICT || result.Code >= meridianv1.Code_CODE_REQUEST_CLOSED {
 			go reconcile()
 		} else {
-			p.finishAccount(account, usedSlotCount, result.Err())
+			finish(result.Err())
 		}
-	}))
-	if err != nil {
-		p.finishAccount(account, usedSlotCount, err)
 	}
+	submit(client.NewRead(nil, &meridianv1.AccountQuery{Account: account.ID, ItemLimit: 1}), func(result client.Result) {
+		if views := result.Response().GetRead().GetAccounts(); len(views) == 1 && views[0].Version == 0 {
+			submit(pending.newRequest(parts[0], pending.makeRequestID(0, 0)), finishPart)
+		} else {
+			go reconcile()
+		}
+	})
 	return nil
 }
 
-func (p *pipeline) finishAccount(account Account, usedSlotCount int, err error) {
-	if err != nil {
-		p.failure.CompareAndSwap(nil, new(account.describeError(err)))
-	} else {
-		p.Totals.addContent(account.Content)
-	}
-	for range usedSlotCount {
-		<-p.slots
+func (p *pipeline) recordFailure(failure *accountFailure) {
+	for earlier := p.failure.Load(); earlier == nil || earlier.accountIndex > failure.accountIndex; earlier = p.failure.Load() {
+		p.failure.CompareAndSwap(earlier, failure)
 	}
 }
 

@@ -62,6 +62,11 @@ func (c *Compiler) compileItemColumns(items *meridianv1.ItemColumns) {
 	if len(items.Attributes) != attributeBytes {
 		c.rejectArgument("items.attributes", "has %d bytes, expected %d, the sum of attribute_lengths", len(items.Attributes), attributeBytes)
 	}
+	// The history stores these bytes, so they must not include unknown fields.
+	items = &meridianv1.ItemColumns{
+		Types: items.Types, Quantities: items.Quantities, ContainerIndexes: items.ContainerIndexes,
+		AttributeLengths: items.AttributeLengths, Attributes: items.Attributes,
+	}
 	if size := items.SizeVT(); c.requireAtMost("items", size, MaxRequestBytes, "bytes") && itemCount > 0 {
 		c.payload = slices.Grow(c.payload[:0], size)[:size]
 		if _, err := items.MarshalToSizedBufferVT(c.payload); err != nil {

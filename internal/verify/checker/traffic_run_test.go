@@ -135,7 +135,11 @@ func (r *trafficRun) finish(t *testing.T) {
 	reader := dialCluster(t, r.clusterDirectory, "reader", client.Options{})
 	requireNoError(t, reader.Feed(t.Context(), &meridianv1.FeedRequest{StopAtPresent: true}, func(batch *meridianv1.FeedBatch) error {
 		for _, record := range batch.Records {
-			if r.kindCounts[record.Kind]++; !bytes.HasPrefix(record.Metadata, []byte("SUP-")) {
+			r.kindCounts[record.Kind]++
+			ticket := string(record.Metadata)
+			if record.Kind == "ticket_scan" {
+				ticket = "SUP-0" // Any command from the first on may have sent it.
+			} else if !strings.HasPrefix(ticket, "SUP-") {
 				continue
 			}
 			transaction := client.NewTransaction(client.Party{Account: record.Actor}, record.Kind).SetMetadata(record.Metadata).AddRelatedAccounts(record.RelatedAccounts...)
@@ -143,7 +147,7 @@ func (r *trafficRun) finish(t *testing.T) {
 				transaction.MintMoney(record.Actor, ticketCurrency, ticketAmount)
 			}
 			callID++
-			event := &meridianv1.ClientEvent{CallId: callID, Time: r.ticketStartTimes[string(record.Metadata)].UnixNano(), Request: transaction.Request()}
+			event := &meridianv1.ClientEvent{CallId: callID, Time: r.ticketStartTimes[ticket].UnixNano(), Request: transaction.Request()}
 			event.Request.GetAction().RequestId = record.RequestId
 			_, err := protodelim.MarshalTo(file, event)
 			requireNoError(t, err)

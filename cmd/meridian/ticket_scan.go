@@ -1,0 +1,127 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/client"
+	"github.com/dovetailforge/meridian/internal/admin/idempotency"
+	"github.com/dovetailforge/meridian/internal/ledger/command"
+)
+
+// scanTicket derives the request ID of the record of a completed scan. No other ticketID has lower case.
+const scanTicket ticketID = kindTicketScan
+
+// scanReportDelay is how long a scan runs before it explains the wait.
+const scanReportDelay = 10 * time.Second
+
+// errScanComplete ends the feed of a scan.
+var errScanComplete = errors.New("the scan is complete")
+
+// findScanState reports in its Record whether the tickets of the first release, which registered none, are registered.
+func findScanState(ctx context.Context, ledger *client.Client) (idempotency.State, error) {
+	return idempotency.Key{Actor: command.ReservedAccount, Kind: kindTicketScan, MakeRequestID: scanTicket.makeRequestID}.FindState(ctx, ledger)
+}
+
+// visitCompensations passes the compensations of the history to visit. With endsAtUpgrade it stops at the first
+// registration, which only a later release can have made.
+func visitCompensations(ctx context.Context, ledger *client.Client, endsAtUpgrade bool, visit func(ticket ticketID, account uint64) error) error {
+	err := ledger.Feed(ctx, &meridianv1.FeedRequest{StopAtPresent: true, SkipImports: true}, func(batch *meridianv1.FeedBatch) error {
+		for _, record := range batch.Records {
+			// A game may use the same kinds, but not the same request IDs.
+			switch ticket := ticketID(record.Metadata); {
+			case record.Kind != kindCompensation && record.Kind != kindTicket:
+			case record.Session != nil || string(record.RequestId) != string(ticket.makeRequestID(0)):
+			case record.Kind == kindCompensation:
+				if err := visit(ticket, record.Actor); err != nil {
+					return err
+				}
+			case endsAtUpgrade:
+				return errScanComplete
+			}
+		}
+		return nil
+	})
+	if errors.Is(err, errScanComplete) {
+		return nil
+	}
+	return err
+}
+
+// registerTickets binds the ticket of each compensation that visitCompensations finds to its first account, and records that it has.
+func registerTickets(ctx context.Context, ledger *client.Client, endsAtUpgrade bool) (compensationCount int, err error) {
+	err = visitCompensations(ctx, ledger, endsAtUpgrade, func(ticket ticketID, account uint64) error {
+		compensationCount++
+		_, err := ticket.registerAccount(ctx, ledger, account)
+		return err
+	})
+	if err != nil {
+		return 0, err
+	}
+	state, err := findScanState(ctx, ledger)
+	if err == nil && state.Record == nil {
+		request := scanTicket.newDeclaration(kindTicketScan)
+		request.GetAction().RequestId = state.RequestID
+		_, err = ledger.Call(ctx, request)
+	}
+	return compensationCount, err
+}
+
+// ensureTicketsAreRegistered runs registerTickets unless an earlier command has. A dry run changes nothing, and
+// instead returns the first account of each unregistered ticket.
+func ensureTicketsAreRegistered(running *cobra.Command, ledger *client.Client, isDryRun bool) (firstAccounts map[ticketID]uint64, err error) {
+	ctx, firstAccounts := running.Context(), map[ticketID]uint64{}
+	state, err := findScanState(ctx, ledger)
+	if err != nil || state.Record != nil {
+		return nil, err
+	}
+	reported := make(chan struct{})
+	report := time.AfterFunc(scanReportDelay, func() {
+		defer close(reported)
+		fmt.Fprintln(running.ErrOrStderr(), "Reading the history for earlier tickets. After one compensation, or `meridian register-tickets`, no command does.")
+	})
+	defer func() {
+		if !report.Stop() {
+			<-reported
+		}
+	}()
+	if !isDryRun {
+		_, err = registerTickets(ctx, ledger, true)
+		return nil, err
+	}
+	return firstAccounts, visitCompensations(ctx, ledger, true, func(ticket ticketID, account uint64) error {
+		firstAccounts[ticket] = cmp.Or(firstAccounts[ticket], account)
+		return nil
+	})
+}
+
+func newRegisterTicketsCommand() *cobra.Command {
+	built := &cobra.Command{
+		Use:   "register-tickets",
+		Short: "Bind the tickets that the first release applied to their accounts",
+		Long: "Read the whole history, and bind each ticket to the first account that it compensated, so that compensate\n" +
+			"refuses it for another. The first compensate does that too, and takes as long. It mints nothing and can be repeated.",
+		Args: cobra.NoArgs,
+	}
+	connection := addConnectionFlags(built)
+	built.RunE = func(running *cobra.Command, _ []string) error {
+		ctx := running.Context()
+		ledger, err := connection.dialLedger(ctx)
+		if err != nil {
+			return err
+		}
+		defer ledger.Close()
+		compensationCount, err := registerTickets(ctx, ledger, false)
+		if err == nil {
+			fmt.Fprintf(running.OutOrStdout(), "The tickets of %d compensations are registered.\n", compensationCount)
+		}
+		return err
+	}
+	return built
+}

@@ -1,0 +1,42 @@
+package main
+
+import (
+	"fmt"
+	"testing"
+
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/client"
+)
+
+// compensateAsFirstRelease mints 5 for account under ticket, which is in upper case, and registers nothing.
+func (r commandRunner) compensateAsFirstRelease(account uint64, ticket ticketID) {
+	request := client.NewTransaction(client.Party{Account: account}, "compensation").SetMetadata([]byte(ticket)).MintMoney(account, 1, 5).Request()
+	request.GetAction().RequestId = ticket.makeRequestID(0)
+	r.expectCode(r.dialRole("operator"), request, meridianv1.Code_CODE_OK)
+}
+
+func TestTicketPaysOnceInEverySpelling(t *testing.T) {
+	r := startCommandRunner(t)
+	r.compensateAsFirstRelease(1, "GRUẞ-1")
+	r.compensateAsFirstRelease(2, "GRUß-2")
+	for index, spellings := range [][]string{
+		{"gruß-1", "GRUẞ-1"}, {"GRUẞ-2", "gruß-2"}, {"VERSTOẞ-3", "verstoß-3", "VERSTOSS-3"}, {"İADE-4", "iade-4"}, {"\u212a-5", "k-5"}, {"Ü-6", "u\u0308-6"},
+	} {
+		for _, spelling := range spellings {
+			r.expectOutput("transaction_id", fmt.Sprintf("compensate %d --money 1=5 --ticket %s", index+1, spelling))
+		}
+		for _, spelling := range spellings {
+			r.expectOutput("transaction_id", fmt.Sprintf("confiscate %d --to 99 --money 1=2 --ticket %s", index+1, spelling))
+		}
+		r.expectOutput(`balance: 3\n`, fmt.Sprint("inspect account ", index+1))
+	}
+}
+
+func TestTicketOfFirstReleaseIsRefusedForAnotherAccountWithoutAManualStep(t *testing.T) {
+	r := startCommandRunner(t)
+	r.compensateAsFirstRelease(1, "SUP-1")
+	for _, suffix := range []string{" --dry-run", "", ""} {
+		r.expectOutput("error: .*belongs to account 1", "compensate 2 --money 1=5 --ticket SUP-1"+suffix)
+	}
+	r.expectOutput(`"wallets": \[\]`, "inspect account 2 --json")
+}
