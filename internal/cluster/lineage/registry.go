@@ -10,6 +10,7 @@ package lineage
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"io/fs"
 	"log/slog"
 	"maps"
@@ -32,6 +33,8 @@ const (
 	// duplicateRetention is how long a refused process is reported.
 	duplicateRetention = 10 * time.Minute
 	maxDuplicateCount  = 64
+	// saveRetryDelay follows a failed write of the file.
+	saveRetryDelay = 250 * time.Millisecond
 )
 
 type duplicate struct {
@@ -42,9 +45,12 @@ type duplicate struct {
 // Registry is a node's record of its own lineages and of its peers'. It implements transport.Lineages, and is safe
 // for concurrent use.
 type Registry struct {
-	files  vfs.FS
-	path   string
-	node   platform.NodeID
+	files   vfs.FS
+	path    string
+	node    platform.NodeID
+	runtime platform.Runtime
+	// queue runs the writes for which no caller waits.
+	queue  platform.Queue
 	logger *slog.Logger
 	// saveMutex is held during a write of the file, and is acquired before mutex.
 	saveMutex sync.Mutex
@@ -54,13 +60,15 @@ type Registry struct {
 	histories map[platform.NodeID][]uint64
 	// unsavedNodes holds the nodes whose history differs from the file's.
 	unsavedNodes map[platform.NodeID]bool
-	refusalTimes map[duplicate]time.Time
+	// isSavePending is set while a write waits for queue, and hasSaveFailed from a failed write until one succeeds.
+	isSavePending, hasSaveFailed bool
+	refusalTimes                 map[duplicate]time.Time
 }
 
 // Open reads the registry of node from path. If the file is missing or damaged, the registry is empty.
-func Open(files vfs.FS, path string, node platform.NodeID, logger *slog.Logger) (*Registry, error) {
+func Open(files vfs.FS, path string, node platform.NodeID, runtime platform.Runtime, logger *slog.Logger) (*Registry, error) {
 	r := &Registry{
-		files: files, path: path, node: node, logger: logger,
+		files: files, path: path, node: node, runtime: runtime, queue: runtime.NewQueue("lineages"), logger: logger,
 		histories: map[platform.NodeID][]uint64{}, unsavedNodes: map[platform.NodeID]bool{}, refusalTimes: map[duplicate]time.Time{},
 	}
 	payload, err := topology.ReadFile(files, path)
@@ -97,6 +105,13 @@ func (r *Registry) GetCurrent(node platform.NodeID) uint64 {
 	return 0
 }
 
+// HasPeers reports whether the node has ever admitted another.
+func (r *Registry) HasPeers() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return len(r.histories) > 1 || len(r.histories) == 1 && r.histories[r.node] == nil
+}
+
 // StartLineage gives this node a new lineage, and returns it.
 func (r *Registry) StartLineage() uint64 {
 	started := rand.Uint64() | 1
@@ -106,29 +121,47 @@ func (r *Registry) StartLineage() uint64 {
 
 // Admit implements transport.Lineages.
 func (r *Registry) Admit(node platform.NodeID, history []uint64) bool {
-	current := history[len(history)-1]
 	r.mutex.Lock()
-	if known := r.histories[node]; !slices.Contains(known, current) {
+	r.mergeHistory(node, history)
+	isUnsaved := r.unsavedNodes[node]
+	r.mutex.Unlock()
+	if isUnsaved {
+		r.SaveChanges()
+	}
+	return r.GetCurrent(node) == history[len(history)-1]
+}
+
+// mergeHistory makes the last lineage of history the current one of node, unless it is known. The caller holds mutex.
+func (r *Registry) mergeHistory(node platform.NodeID, history []uint64) {
+	if known, current := r.histories[node], history[len(history)-1]; !slices.Contains(known, current) {
 		merged := slices.DeleteFunc(slices.Clone(history), func(lineage uint64) bool { return slices.Contains(known, lineage) })
 		// The two lists may have forgotten different old lineages. Those that this node has met are kept longest.
 		merged = slices.Concat(merged[:len(merged)-1], known, []uint64{current})
 		r.histories[node], r.unsavedNodes[node] = merged[max(0, len(merged)-maxHistoryLength):], true
 	}
-	isUnsaved := r.unsavedNodes[node]
-	r.mutex.Unlock()
-	if isUnsaved {
-		r.saveHistory(node)
-	}
-	return r.GetCurrent(node) == current
 }
 
-// saveHistory writes the file, unless a concurrent call has saved the history of node. After a failure the
-// node's next connection repeats it: a node with a full disk must still reach its peers.
-func (r *Registry) saveHistory(node platform.NodeID) {
+// scheduleSave has queue write the file after delay. The caller holds mutex.
+func (r *Registry) scheduleSave(delay time.Duration) {
+	if r.isSavePending {
+		return
+	}
+	r.isSavePending = true
+	r.queue.PostAfter(delay, func() {
+		r.mutex.Lock()
+		r.isSavePending = false
+		r.mutex.Unlock()
+		r.SaveChanges()
+	})
+}
+
+// SaveChanges writes the file, unless it is up to date. A failed fsync stops the node. Any other failure is repeated until
+// the write succeeds, and refuses nobody meanwhile: a node with a full disk must still reach its peers.
+func (r *Registry) SaveChanges() {
 	r.saveMutex.Lock()
 	defer r.saveMutex.Unlock()
 	r.mutex.Lock()
-	isUnsaved, histories := r.unsavedNodes[node], maps.Clone(r.histories)
+	isUnsaved, histories := len(r.unsavedNodes) > 0, maps.Clone(r.histories)
 	r.mutex.Unlock()
 	if !isUnsaved {
 		return
@@ -140,12 +173,20 @@ func (r *Registry) saveHistory(node platform.NodeID) {
 			payload = codec.AppendUint(payload, lineage)
 		}
 	}
-	if err := topology.WriteFile(r.files, r.path, payload); err != nil {
-		r.logger.Warn("cannot record the lineages", "path", r.path, "error", err)
+	err := topology.WriteFile(r.files, r.path, payload)
+	if errors.Is(err, topology.ErrSyncFailed) {
+		r.runtime.Fatal(fmt.Errorf("record the lineages: %w", err))
 		return
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	if err != nil && !r.hasSaveFailed {
+		r.logger.Warn("cannot record the lineages", "path", r.path, "error", err)
+	}
+	if r.hasSaveFailed = err != nil; r.hasSaveFailed {
+		r.scheduleSave(saveRetryDelay)
+		return
+	}
 	maps.DeleteFunc(r.unsavedNodes, func(id platform.NodeID, _ bool) bool { return slices.Equal(r.histories[id], histories[id]) })
 }
 

@@ -11,7 +11,9 @@ import (
 )
 
 func openRegistry(t *testing.T, files vfs.FS) *Registry {
-	registry, err := Open(files, "/lineages", 1, slog.New(slog.DiscardHandler))
+	runtime := platform.NewSystem(func(err error) { t.Error(err) })
+	t.Cleanup(runtime.Stop)
+	registry, err := Open(files, "/lineages", 1, runtime, slog.New(slog.DiscardHandler))
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -219,6 +219,11 @@ func (s *SharedPositionStore) MarkSuperseded() {
 	_, _ = s.lockedFile.WriteAt([]byte{1}, supersededOffset) // Without the mark, the peers refuse the next process too.
 }
 
+// EndLineage makes the next process start a new lineage. It is safe on any goroutine.
+func (s *SharedPositionStore) EndLineage() {
+	_, _ = s.lockedFile.WriteAt(make([]byte, 8), lineageOffset) // If the lineage remains, so does the mark of MarkSuperseded.
+}
+
 // IsSuperseded reports whether MarkSuperseded was called since StartLineage.
 func (s *SharedPositionStore) IsSuperseded() bool { return s.memory[supersededOffset] != 0 }
 

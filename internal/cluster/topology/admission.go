@@ -9,10 +9,7 @@ import (
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 )
 
-const (
-	maxLocationFieldBytes = 255
-	maxCredentialCount    = 20_000
-)
+const maxLocationFieldBytes = 255
 
 // retryableError is a refusal that may end by itself.
 type retryableError struct{ error }
@@ -38,11 +35,16 @@ func ValidateLocation(location *meridianv1.NodeLocation) error {
 
 // applyRequest validates request and adds it to the draft. It changes nothing if it returns an error.
 func (p *planner) applyRequest(request *meridianv1.TopologyRequest) (createdID uint32, err error) {
+	if caller := p.FindCredential(request.Caller); caller.GetRevoked() {
+		return 0, fmt.Errorf("the caller's credential %q (ID %d) is revoked", caller.Name, caller.Id)
+	}
 	switch body := request.Body.(type) {
+	case *meridianv1.TopologyRequest_Barrier:
+		return 0, nil
 	case *meridianv1.TopologyRequest_Join:
-		return p.addNode(body.Join)
+		return p.addNode(body.Join, request.BaseVersion)
 	case *meridianv1.TopologyRequest_SetNodeState:
-		return 0, p.setNodeState(body.SetNodeState.GetId(), body.SetNodeState.GetState())
+		return 0, p.setNodeState(body.SetNodeState.GetId(), body.SetNodeState.GetState(), request.BaseVersion)
 	case *meridianv1.TopologyRequest_PutCredential:
 		return 0, p.storeCredential(body.PutCredential)
 	case *meridianv1.TopologyRequest_RecordBackup:
@@ -59,7 +61,7 @@ func (p *planner) applyRequest(request *meridianv1.TopologyRequest) (createdID u
 
 // addNode admits a node. If it has the peer address of a node that is down, it is that node's successor
 // with an empty disk, and the old node is removed without waiting for Tuning.DeadNodeTimeout.
-func (p *planner) addNode(request *meridianv1.NodeRecord) (uint32, error) {
+func (p *planner) addNode(request *meridianv1.NodeRecord, baseVersion uint64) (uint32, error) {
 	if err := ValidateLocation(request.GetLocation()); err != nil {
 		return 0, err
 	}
@@ -74,10 +76,13 @@ func (p *planner) addNode(request *meridianv1.NodeRecord) (uint32, error) {
 		return 0, err
 	}
 	if predecessor != 0 {
-		p.editNode(predecessor).State = meridianv1.NodeState_NODE_STATE_REMOVING
+		if err := checkRequestOrder(p.FindNode(predecessor), baseVersion); err != nil {
+			return 0, retryableError{err}
+		}
+		p.storeNodeState(predecessor, meridianv1.NodeState_NODE_STATE_REMOVING)
 	}
 	id := p.Nodes[len(p.Nodes)-1].Id + 1
-	p.putNode(&meridianv1.NodeRecord{Id: id, Location: request.Location, State: meridianv1.NodeState_NODE_STATE_ACTIVE, JoinKey: request.JoinKey})
+	p.putNode(&meridianv1.NodeRecord{Id: id, Location: request.Location, State: meridianv1.NodeState_NODE_STATE_ACTIVE, JoinKey: request.JoinKey, RequestVersion: p.Version})
 	p.logger.Info("node joined", "joined_node", id, "peer_address", request.Location.PeerAddress, "rack", request.Location.Rack, "replaced_node", predecessor)
 	return id, nil
 }
@@ -108,23 +113,44 @@ func (p *planner) checkLocation(location *meridianv1.NodeLocation) (predecessor 
 	return predecessor, nil
 }
 
-func (p *planner) setNodeState(id uint32, state meridianv1.NodeState) error {
+// checkRequestOrder refuses a request that was first sent at baseVersion, if another one has concerned node since. It
+// may be a delayed copy, whose caller has long had an answer.
+func checkRequestOrder(node *meridianv1.NodeRecord, baseVersion uint64) error {
+	if node.RequestVersion > baseVersion {
+		return fmt.Errorf("another request has set the state of node %d to %v meanwhile", node.Id, node.State)
+	}
+	return nil
+}
+
+func (p *planner) storeNodeState(id uint32, state meridianv1.NodeState) {
+	node := p.editNode(id)
+	node.State, node.RequestVersion = state, p.Version
+}
+
+func (p *planner) setNodeState(id uint32, state meridianv1.NodeState, baseVersion uint64) error {
 	node := p.FindNode(id)
 	switch {
 	case node == nil:
 		return fmt.Errorf("node %d does not exist", id)
 	case state < meridianv1.NodeState_NODE_STATE_ACTIVE || state > meridianv1.NodeState_NODE_STATE_REMOVING:
 		return fmt.Errorf("state %v: expected active, draining or removing", state)
+	case node.State == state && node.RequestVersion <= baseVersion:
+		// The record changes all the same, so that an earlier request that is still on its way is refused.
+		p.storeNodeState(id, state)
+		return nil
 	case node.State == state || node.State == meridianv1.NodeState_NODE_STATE_REMOVED && state == meridianv1.NodeState_NODE_STATE_REMOVING:
 		return nil
 	case node.State == meridianv1.NodeState_NODE_STATE_REMOVED:
 		return fmt.Errorf("node %d has been removed; it can join again with an empty data directory", id)
 	}
+	if err := checkRequestOrder(node, baseVersion); err != nil {
+		return err
+	}
 	if rackCount := p.countActiveRacks(id); state != meridianv1.NodeState_NODE_STATE_ACTIVE && rackCount < int(p.Settings.ReplicaCount) {
 		return fmt.Errorf("without node %d the active nodes are in %d racks, but %d replicas need %d; add a node first",
 			id, rackCount, p.Settings.ReplicaCount, p.Settings.ReplicaCount)
 	}
-	p.editNode(id).State = state
+	p.storeNodeState(id, state)
 	p.logger.Info("node state changed", "changed_node", id, "state", state)
 	return nil
 }
@@ -138,15 +164,4 @@ func (s State) countActiveRacks(excluded uint32) int {
 		}
 	}
 	return len(racks)
-}
-
-func (p *planner) storeCredential(credential *meridianv1.Credential) error {
-	stored := findRecord(p.Credentials, getCredentialKey, credential.GetId()).GetCredential()
-	switch {
-	case stored == nil && len(p.Credentials) >= maxCredentialCount && !credential.GetRevoked():
-		return fmt.Errorf("the cluster has %d credentials, which is the limit", len(p.Credentials))
-	case !stored.GetRevoked() && !stored.EqualVT(credential):
-		p.putCredential(credential)
-	}
-	return nil
 }

@@ -8,27 +8,24 @@ import (
 	"github.com/dovetailforge/meridian/internal/cluster/replica"
 )
 
-const (
-	// cacheTickCount is the least number of ticks between two writes of the cache file.
-	cacheTickCount = 10
-	// maxQueuedFrameCount bounds the frames that wait for the Agent's queue. Senders repeat what is dropped.
-	maxQueuedFrameCount = 4 * MaxNodeCount
-)
+// maxQueuedFrameCount bounds the frames that wait for the Agent's queue. Senders repeat what is dropped.
+const maxQueuedFrameCount = 4 * MaxNodeCount
 
 // Agent is a node's part in the topology. Its exported methods never block and are safe for concurrent use.
 //
 // It sends one small report to the topology group's leader at intervals, and receives only the records
-// that changed, so its cost does not depend on the size of the cluster. Any node that receives a message
-// from a node with an older State sends the difference back. A node can therefore catch up, and find
-// the leader, through any node that it remembers.
+// that changed, so its cost does not depend on the size of the cluster. Any node answers a report with the
+// difference to its own State, and sends one to a node that has a newer State. A node can therefore catch up,
+// and find the leader, through any node that it remembers or that remembers it.
 type Agent struct {
 	options     Options
 	queue       platform.Queue
 	incarnation uint64
 
-	state            atomic.Pointer[meridianv1.Topology]
-	queuedFrameCount atomic.Int64
-	hasReachedLeader atomic.Bool
+	state              atomic.Pointer[meridianv1.Topology]
+	queuedFrameCount   atomic.Int64
+	hasReachedLeader   atomic.Bool
+	isFormationAllowed atomic.Bool
 
 	// The remaining fields belong to queue.
 	host Host
@@ -36,6 +33,8 @@ type Agent struct {
 	// controller is not nil while this node leads the topology group.
 	controller *controller
 	reconciler reconciler
+	cache      cacheWriter
+	freshness  freshnessTracker
 	requests   []*pendingRequest
 	// progress holds the local leaders. previousProgress is the map of the tick before, for reuse.
 	progress, previousProgress map[replica.GroupID]leaderProgress
@@ -50,8 +49,6 @@ type Agent struct {
 	reportTick   int64
 	reportDigest uint64
 
-	cachedVersion            uint64
-	cacheTick                int64
 	updateCount, updateBytes uint64
 }
 
@@ -61,9 +58,14 @@ func NewAgent(options Options) *Agent {
 	a := &Agent{options: options, queue: options.Runtime.NewQueue("topology"), incarnation: options.Runtime.Random() | 1}
 	a.reconciler = reconciler{agent: a, groups: map[replica.GroupID]*localGroup{}}
 	a.progress, a.previousProgress = map[replica.GroupID]leaderProgress{}, map[replica.GroupID]leaderProgress{}
-	state := ReadCache(options.FS, options.CachePath, options.Initial, options.Logger)
+	state, isCacheLost := ReadCache(options.FS, options.CachePath, options.Initial, options.Logger)
 	a.state.Store(state.Topology)
-	a.cachedVersion = state.Version
+	a.cache = cacheWriter{agent: a, queue: options.Runtime.NewQueue("topology-cache"), savedVersion: state.Version}
+	if a.freshness.agent = a; isCacheLost {
+		a.cache.savedVersion = 0
+		a.freshness.setValue(FreshnessLost)
+	}
+	a.isFormationAllowed.Store(!options.AwaitsFormation)
 	options.Network.Handle(platform.ServiceTopology, a.receiveFrame)
 	options.Network.HandleDisconnect(func(node platform.NodeID) { a.queue.Post(func() { a.handleDisconnect(node) }) })
 	return a
@@ -84,10 +86,9 @@ func (a *Agent) Start(host Host) {
 // Close saves the State, fails the pending requests, stops the Agent and calls done.
 func (a *Agent) Close(done func()) {
 	a.queue.Post(func() {
-		a.saveCache()
 		a.failRequests(func(*pendingRequest) bool { return true })
 		a.queue.Close()
-		done()
+		a.cache.close(done)
 	})
 }
 
@@ -123,23 +124,9 @@ func (a *Agent) runTick() {
 	if a.controller != nil {
 		a.controller.runTick()
 	}
-	if tick >= a.cacheTick {
-		a.saveCache()
-	}
+	a.freshness.runTick()
+	a.cache.saveIfDue()
 	a.queue.PostAfter(a.options.Tuning.TickInterval, a.runTick)
-}
-
-func (a *Agent) saveCache() {
-	state := a.State()
-	if state.Version == a.cachedVersion {
-		return
-	}
-	a.cacheTick = a.tick + cacheTickCount
-	if err := WriteFile(a.options.FS, a.options.CachePath, encodeMessage(state)); err != nil {
-		a.options.Logger.Warn("cannot cache the topology", "path", a.options.CachePath, "error", err)
-		return
-	}
-	a.cachedVersion = state.Version
 }
 
 // adoptState replaces the State with next if that is newer.
@@ -154,6 +141,7 @@ func (a *Agent) adoptState(next State) {
 	}
 	a.state.Store(next.Topology)
 	a.options.OnChange(next, changes)
+	a.cache.handleChanges(changes)
 	if a.host != nil {
 		a.reconciler.applyChanges(previous, changes)
 	}
@@ -218,6 +206,7 @@ func (a *Agent) sendReport() {
 
 func (a *Agent) sendMessage(destination platform.NodeID, message *meridianv1.TopologyMessage) bool {
 	message.Version, message.Leader = a.State().Version, uint32(a.localLeader)
+	message.Authoritative, message.CacheLost = a.controller != nil && a.controller.isAuthoritative(), a.GetFreshness() == FreshnessLost
 	if destination == a.options.NodeID {
 		a.queue.Post(func() { a.handleMessage(destination, message) })
 		return true
@@ -255,6 +244,7 @@ func (a *Agent) receiveFrame(source platform.NodeID, frame []byte) {
 
 func (a *Agent) handleMessage(source platform.NodeID, message *meridianv1.TopologyMessage) {
 	a.adoptState(a.State().merge(message.Update))
+	a.freshness.handleMessage(source, message)
 	switch {
 	case message.Report != nil:
 		if a.controller != nil {

@@ -35,6 +35,8 @@ type testNode struct {
 	initial   State
 	positions *replica.MemoryPositionStore
 	agent     *Agent
+	// awaitsFormation is that of Options.
+	awaitsFormation bool
 	// traffic counts what the node has sent.
 	traffic traffic
 }
@@ -99,7 +101,8 @@ func (c *testCluster) startNode(id uint32) {
 	network := countingNetwork{process, &node.traffic}
 	agent := NewAgent(Options{
 		NodeID: node.ID(), Location: node.location, Runtime: process, Network: network, FS: process.FS(), CachePath: "/topology", Initial: node.initial,
-		EncodeGenesis: func(*meridianv1.ClusterSettings) []byte { return nil }, OnChange: func(state State, changes *meridianv1.Topology) { checkRacks(c.t, state, changes.Groups) },
+		AwaitsFormation: node.awaitsFormation,
+		EncodeGenesis:   func(*meridianv1.ClusterSettings) []byte { return nil }, OnChange: func(state State, changes *meridianv1.Topology) { checkRacks(c.t, state, changes.Groups) },
 		RequestCheckpoint: func(command.ShardID) {}, ProposeSplit: func(_ Split, metadata []byte) { c.splitMetadata = metadata },
 		Logger: slog.New(slog.DiscardHandler), Tuning: Tuning{DeadNodeTimeout: testDeadNodeTimeout, SettleTime: testSettleTime},
 	})
@@ -107,7 +110,7 @@ func (c *testCluster) startNode(id uint32) {
 	stoppedAgent.queue.Close()
 	host, err := replica.OpenHost(replica.HostOptions{
 		NodeID: node.ID(), Runtime: process, Network: network, FS: process.FS(), Directory: "/replicas", Positions: node.positions,
-		Tuning: replica.Tuning{SegmentBytes: 64 << 10},
+		Tuning: replica.Tuning{SegmentBytes: 64 << 10}, MayRecoverAlone: agent.MayRecoverAlone,
 		OpenMachine: func(id replica.GroupID, directory string, _ []byte, group replica.Group) (replica.Machine, replica.Checkpoint, error) {
 			if id != replica.TopologyGroupID {
 				return stoppedAgent.OpenMachine(process.FS(), directory, group)

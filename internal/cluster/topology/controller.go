@@ -9,7 +9,11 @@ import (
 	"github.com/dovetailforge/meridian/internal/cluster/replica"
 )
 
-const maxQueuedRequestCount = 2 * MaxNodeCount
+const (
+	maxQueuedRequestCount = 2 * MaxNodeCount
+	// announcementTickCount is the period of the messages to a silent node.
+	announcementTickCount = 5
+)
 
 // controller decides the changes to the topology during one period of leadership of the topology group.
 //
@@ -49,11 +53,15 @@ func startController(agent *Agent, group replica.Group, leadership replica.Leade
 		agent: agent, group: group, leadership: leadership, logger: agent.options.Logger, state: state, pushedVersion: state.Version,
 		observer: newObserver(agent.options.Tuning, agent.tick),
 	}
-	if state.Version == 0 {
+	if state.Version == 0 && agent.State().Version == 1 {
 		c.propose(agent.State())
 	}
 	return c
 }
+
+// isAuthoritative is false once another node has supplied a version that this replica has not committed. Unless that is
+// the pending proposal, another leader has continued the topology, and the controller must change nothing.
+func (c *controller) isAuthoritative() bool { return c.state.Version >= c.agent.State().Version }
 
 func (c *controller) handleReport(node uint32, message *meridianv1.TopologyMessage) {
 	c.observer.recordReport(node, message.Report)
@@ -71,12 +79,24 @@ func (c *controller) enqueueRequest(request queuedRequest) {
 func (c *controller) runTick() {
 	c.observer.advance(c.agent.tick, getReportTickCount(c.state))
 	c.pushChanges()
+	c.announceToSilentNodes()
 	c.proposeChanges(true)
+}
+
+// announceToSilentNodes tells the version to the nodes that send no reports. Their files may be so old that they name no
+// node that is left.
+func (c *controller) announceToSilentNodes() {
+	for _, node := range c.state.Nodes {
+		isDue := (c.agent.tick+int64(node.Id))%announcementTickCount == 0
+		if isDue && node.State != meridianv1.NodeState_NODE_STATE_REMOVED && c.observer.isDown(node.Id) {
+			c.agent.sendMessage(platform.NodeID(node.Id), &meridianv1.TopologyMessage{})
+		}
+	}
 }
 
 // proposeChanges answers the queued requests and, with shouldPlan, also acts on the reports.
 func (c *controller) proposeChanges(shouldPlan bool) {
-	if c.isProposing {
+	if c.isProposing || !c.isAuthoritative() {
 		return
 	}
 	planner := &planner{draft: newDraft(c.state), observer: c.observer, logger: c.logger}
@@ -96,8 +116,22 @@ func (c *controller) proposeChanges(shouldPlan bool) {
 	if planner.changed {
 		c.propose(planner.State)
 	} else {
-		c.answerRequests()
+		c.answerOnceConfirmed()
 	}
+}
+
+// answerOnceConfirmed answers requests that changed nothing. A leader that has been deposed, and does not know it yet,
+// judged them on an old State.
+func (c *controller) answerOnceConfirmed() {
+	requests := c.proposed
+	if c.proposed = nil; len(requests) == 0 {
+		return
+	}
+	c.group.ConfirmLeadership(c.leadership, func(isConfirmed bool) {
+		if isConfirmed {
+			c.agent.queue.Post(func() { c.answerRequests(requests) })
+		}
+	})
 }
 
 func (c *controller) propose(next State) {
@@ -107,7 +141,8 @@ func (c *controller) propose(next State) {
 
 func (c *controller) handleCommit(state State) {
 	c.state, c.isProposing = state, false
-	c.answerRequests()
+	c.answerRequests(c.proposed)
+	c.proposed = nil
 	c.pushChanges()
 	// Planning too, because a steady stream of requests could otherwise occupy every tick.
 	if len(c.queued) > 0 {
@@ -115,11 +150,10 @@ func (c *controller) handleCommit(state State) {
 	}
 }
 
-func (c *controller) answerRequests() {
-	for _, proposed := range c.proposed {
-		c.agent.sendReply(proposed.source, proposed.version, proposed.response)
+func (c *controller) answerRequests(requests []queuedRequest) {
+	for _, request := range requests {
+		c.agent.sendReply(request.source, request.version, request.response)
 	}
-	c.proposed = nil
 }
 
 // pushChanges sends new changes to the live nodes, at most once in a tick. A node that has missed

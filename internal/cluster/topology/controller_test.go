@@ -212,7 +212,7 @@ func TestStatusAsksForTheDiskConfirmationThatRestoresAMajority(t *testing.T) {
 		t.Fatalf("status with two suspect nodes and a lost one: %v", status)
 	}
 	for _, id := range []uint32{2, 3} {
-		if _, err := c.sendRequest(id, &meridianv1.TopologyRequest{Body: &meridianv1.TopologyRequest_ConfirmDisk{ConfirmDisk: true}}); err != nil {
+		if _, err := c.sendRequest(id, &meridianv1.TopologyRequest{Body: &meridianv1.TopologyRequest_ConfirmDisk{ConfirmDisk: true}, Incarnation: c.nodes[id].agent.incarnation}); err != nil {
 			t.Fatal(err)
 		}
 	}

@@ -6,14 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"log/slog"
-	"os"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/zeebo/xxh3"
 
-	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/base/platform"
+	"github.com/dovetailforge/meridian/internal/storage/wal"
 )
 
 // A file is fileMagic, a format version byte, the payload, and the xxh3 hash of all before it.
@@ -24,6 +22,17 @@ const (
 	fileChecksumBytes = 8
 )
 
+// ErrSyncFailed is wrapped by the error of a WriteFile whose fsync failed, other than for lack of space. The node must stop.
+var ErrSyncFailed = errors.New("fsync failed")
+
+func syncFile(file vfs.File) error {
+	err := file.Sync()
+	if err != nil && !wal.IsDiskFull(err) {
+		return fmt.Errorf("%w: %w", ErrSyncFailed, err)
+	}
+	return err
+}
+
 // WriteFile atomically and durably replaces the file at path with payload, a format version and a checksum.
 func WriteFile(fs vfs.FS, path string, payload []byte) error {
 	content := append(append([]byte(fileMagic), fileFormatVersion), payload...)
@@ -33,7 +42,7 @@ func WriteFile(fs vfs.FS, path string, payload []byte) error {
 		return err
 	}
 	if _, err = file.Write(content); err == nil {
-		err = file.Sync()
+		err = syncFile(file)
 	}
 	if err = errors.Join(err, file.Close()); err == nil {
 		err = fs.Rename(path+".new", path)
@@ -45,7 +54,7 @@ func WriteFile(fs vfs.FS, path string, payload []byte) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(directory.Sync(), directory.Close())
+	return errors.Join(syncFile(directory), directory.Close())
 }
 
 // ReadFile returns the payload that WriteFile stored. An error for damage wraps platform.ErrCorrupt.
@@ -67,22 +76,6 @@ func ReadFile(fs vfs.FS, path string) ([]byte, error) {
 		return nil, fmt.Errorf("file %s has format version %d, expected %d", path, version, fileFormatVersion)
 	}
 	return content[fileHeaderBytes:end], nil
-}
-
-// ReadCache returns the State that an Agent cached at path, or initial if that is missing, damaged or older.
-func ReadCache(fs vfs.FS, path string, initial State, logger *slog.Logger) State {
-	cached := &meridianv1.Topology{}
-	payload, err := ReadFile(fs, path)
-	if err == nil {
-		err = cached.UnmarshalVT(payload)
-	}
-	if err == nil {
-		return initial.merge(cached)
-	}
-	if !errors.Is(err, os.ErrNotExist) {
-		logger.Warn("ignoring the cached topology", "error", err)
-	}
-	return initial
 }
 
 // encodeMessage encodes a generated message, which cannot fail.

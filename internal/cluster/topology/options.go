@@ -39,6 +39,10 @@ type Options struct {
 	CachePath string
 	// Initial is the State with which the node was created. It is used if there is no later one.
 	Initial State
+	// HasMetPeers says that an earlier process of this node has had a connection to another node.
+	HasMetPeers bool
+	// AwaitsFormation makes MayRecoverAlone false until AllowFormation, or until another node has supplied its State.
+	AwaitsFormation bool
 	// EncodeGenesis returns the genesis of each of a cluster's initial shards.
 	EncodeGenesis func(settings *meridianv1.ClusterSettings) []byte
 	// RequestCheckpoint asks the local replica of shard for a checkpoint.

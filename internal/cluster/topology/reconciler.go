@@ -48,7 +48,7 @@ func (r *reconciler) applyChanges(previous State, changes *meridianv1.Topology) 
 		if len(group.Placement) > 0 {
 			host.SetPlacement(id, convertNodeIDs(group.Placement))
 		}
-		if voter := findInitialVoter(group, self); voter != nil && findInitialVoter(previousGroup, self) == nil {
+		if voter := findInitialVoter(group, self); voter != nil && findInitialVoter(previousGroup, self) == nil && !r.agent.hasCreatedAlone(group) {
 			r.bootstrapGroup(group, voter)
 		}
 		if isHost(previousGroup, self) && !isHost(group, self) {

@@ -32,13 +32,14 @@ type pendingRequest struct {
 
 // SendRequest sends request to destination, or with 0 to the topology group's leader, until it is
 // answered or timeout has passed. done runs on the Agent's queue. After a success, State includes the change.
+// A request that concerns a node is refused if another one has done so since the present State; a barrier renews that.
 func (a *Agent) SendRequest(destination platform.NodeID, request *meridianv1.TopologyRequest, timeout time.Duration, done func(*meridianv1.TopologyResponse, error)) {
 	a.queue.Post(func() {
 		if len(a.requests) >= maxPendingRequestCount {
 			done(nil, fmt.Errorf("%w: %d requests are pending", ErrUnavailable, len(a.requests)))
 			return
 		}
-		request.Id = a.options.Runtime.Random()
+		request.Id, request.BaseVersion = a.options.Runtime.Random(), a.State().Version
 		pending := &pendingRequest{request: request, destination: destination, done: done}
 		pending.deadlineTick = a.tick + 1 + a.options.Tuning.countTicks(timeout)
 		a.requests = append(a.requests, pending)
@@ -117,7 +118,15 @@ func (a *Agent) serveRequest(source platform.NodeID, message *meridianv1.Topolog
 	switch message.Request.Body.(type) {
 	case *meridianv1.TopologyRequest_Poll:
 		response.Report = a.buildReport(true)
+	case *meridianv1.TopologyRequest_AwaitVersion:
+		if a.State().Version < message.Request.BaseVersion {
+			return
+		}
 	case *meridianv1.TopologyRequest_ConfirmDisk:
+		if message.Request.Incarnation != a.incarnation {
+			response.Error = fmt.Sprintf("node %d has restarted since the request was made", a.options.NodeID)
+			break
+		}
 		a.options.Logger.Warn("an operator confirmed this node's disk")
 		a.host.ConfirmDisk()
 	case *meridianv1.TopologyRequest_MissedSplit:

@@ -133,7 +133,7 @@ func (s State) sharesRack(node uint32, others []uint32) bool {
 // GetChanges returns the records that changed after baseVersion.
 func (s State) GetChanges(baseVersion uint64) *meridianv1.Topology {
 	changes := &meridianv1.Topology{
-		Version: s.Version, BaseVersion: baseVersion, SlotMapVersion: s.SlotMapVersion, LastBackupTime: s.LastBackupTime,
+		Version: s.Version, BaseVersion: baseVersion, SlotMapVersion: s.SlotMapVersion, LastBackupTime: s.LastBackupTime, DeletedExpireTime: s.DeletedExpireTime,
 		Nodes: selectChanged(s.Nodes, baseVersion), Groups: selectChanged(s.Groups, baseVersion), Credentials: selectChanged(s.Credentials, baseVersion),
 	}
 	if baseVersion == 0 {
@@ -147,12 +147,13 @@ func (s State) merge(changes *meridianv1.Topology) State {
 	if changes.GetVersion() <= s.Version || changes.BaseVersion > s.Version {
 		return s
 	}
+	deletedExpireTime := max(s.DeletedExpireTime, changes.DeletedExpireTime)
 	return State{&meridianv1.Topology{
 		Version: changes.Version, Settings: cmp.Or(s.Settings, changes.Settings), SlotMapVersion: changes.SlotMapVersion,
-		LastBackupTime: max(s.LastBackupTime, changes.LastBackupTime),
-		Nodes:          putRecords(slices.Clone(s.Nodes), getNodeKey, changes.Nodes...),
-		Groups:         putRecords(slices.Clone(s.Groups), getGroupKey, changes.Groups...),
-		Credentials:    putRecords(slices.Clone(s.Credentials), getCredentialKey, changes.Credentials...),
+		LastBackupTime: max(s.LastBackupTime, changes.LastBackupTime), DeletedExpireTime: deletedExpireTime,
+		Nodes:       putRecords(slices.Clone(s.Nodes), getNodeKey, changes.Nodes...),
+		Groups:      putRecords(slices.Clone(s.Groups), getGroupKey, changes.Groups...),
+		Credentials: deleteExpired(putRecords(slices.Clone(s.Credentials), getCredentialKey, changes.Credentials...), deletedExpireTime),
 	}}
 }
 

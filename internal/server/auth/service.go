@@ -3,6 +3,7 @@ package auth
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 
 	"google.golang.org/grpc/codes"
@@ -18,6 +19,10 @@ type Registry interface {
 	PutCredential(ctx context.Context, credential *meridianv1.Credential) error
 	// ListCredentials returns all stored credentials, which the caller does not modify.
 	ListCredentials(ctx context.Context) ([]*meridianv1.Credential, error)
+	// CatchUp returns once ListCredentials includes every change that was stored before the call, through any node.
+	CatchUp(ctx context.Context) error
+	// AwaitDistribution returns once the nodes that answer have the credentials that this node has.
+	AwaitDistribution(ctx context.Context)
 }
 
 // Service implements the Credentials gRPC service. It must be registered with the operator role.
@@ -39,16 +44,19 @@ func (s *Service) CreateCredential(ctx context.Context, credential *meridianv1.C
 		return nil, status.Error(codes.InvalidArgument, err.Error())
 	}
 	if err := s.registry.PutCredential(ctx, credential); err != nil {
-		return nil, status.Errorf(codes.Unavailable, "store credential %q: %v", credential.Name, err)
+		return nil, describeRegistryError(err, "store credential %q", credential.Name)
 	}
 	return &meridianv1.CreatedCredential{Credential: credential, Token: token}, nil
 }
 
-// RevokeCredential takes effect on this node before it returns, and on the others with their next
-// topology update. It refuses the caller's own credential, so that one operator always remains.
+// RevokeCredential takes effect on all nodes that this one reaches before it returns. It refuses the caller's own
+// credential, and the registry refuses the last operator credential that never expires.
 func (s *Service) RevokeCredential(ctx context.Context, request *meridianv1.RevokeCredentialRequest) (*meridianv1.Credential, error) {
 	if request.Id == GetCredential(ctx).GetId() {
 		return nil, status.Errorf(codes.FailedPrecondition, "id %d is the caller's credential: revoke it with another operator credential", request.Id)
+	}
+	if err := s.registry.CatchUp(ctx); err != nil {
+		return nil, describeRegistryError(err, "revoke credential %d", request.Id)
 	}
 	list, err := s.ListCredentials(ctx, nil)
 	if err != nil {
@@ -59,12 +67,24 @@ func (s *Service) RevokeCredential(ctx context.Context, request *meridianv1.Revo
 		return nil, status.Errorf(codes.NotFound, "id %d: no such credential", request.Id)
 	}
 	credential := list.Credentials[index].CloneVT()
-	credential.Revoked = true
+	if !credential.Revoked {
+		credential.Revoked, credential.RevokeTime = true, s.verifier.authority.GetTime().UnixNano()
+	}
 	if err := s.registry.PutCredential(ctx, credential); err != nil {
-		return nil, status.Errorf(codes.Unavailable, "revoke credential %d: %v", request.Id, err)
+		return nil, describeRegistryError(err, "revoke credential %d", request.Id)
 	}
 	s.verifier.Revoke(request.Id)
+	s.registry.AwaitDistribution(ctx)
 	return credential, nil
+}
+
+// describeRegistryError keeps the code of a refusal. After any other error the change may have been stored.
+func describeRegistryError(err error, format string, arguments ...any) error {
+	cause, code := status.Convert(err), codes.Unavailable
+	if cause.Code() == codes.FailedPrecondition {
+		code = cause.Code()
+	}
+	return status.Errorf(code, "%s: %s", fmt.Sprintf(format, arguments...), cause.Message())
 }
 
 // ListCredentials returns the credentials in order of creation.

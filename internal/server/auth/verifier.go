@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
@@ -11,7 +12,12 @@ import (
 
 // Verifier checks tokens against the authority and the revocation list. It is safe for concurrent use.
 type Verifier struct {
+	// AwaitRevocations, if set before the first call, delays each token until the revocation list may be trusted.
+	AwaitRevocations func(ctx context.Context, credential *meridianv1.Credential) error
+
 	authority *Authority
+	// deletedExpireTime is the highest argument of RefuseExpired.
+	deletedExpireTime atomic.Int64
 
 	mutex   sync.Mutex
 	revoked map[uint64]struct{}
@@ -50,6 +56,12 @@ func (v *Verifier) Revoke(ids ...uint64) {
 	}
 }
 
+// RefuseExpired makes the tokens that expire at or before expireTime expired, even if the clock is set back. The registry
+// has deleted their credentials, and with them any revocation. The calls must not be concurrent.
+func (v *Verifier) RefuseExpired(expireTime int64) {
+	v.deletedExpireTime.Store(max(expireTime, v.deletedExpireTime.Load()))
+}
+
 func newInvalidCredentialError(credential *meridianv1.Credential, reason string) error {
 	return fmt.Errorf("%w: credential %q (ID %d) %s", ErrUnauthenticated, credential.Name, credential.Id, reason)
 }
@@ -59,6 +71,9 @@ func newInvalidCredentialError(credential *meridianv1.Credential, reason string)
 // call release.
 func (v *Verifier) Authenticate(parent context.Context, token string) (ctx context.Context, release func(), err error) {
 	credential, err := v.authority.parseToken(token)
+	if err == nil && v.AwaitRevocations != nil {
+		err = v.AwaitRevocations(parent, credential)
+	}
 	if err != nil {
 		return nil, nil, err
 	}
@@ -67,6 +82,9 @@ func (v *Verifier) Authenticate(parent context.Context, token string) (ctx conte
 	if credential.ExpireTime != 0 {
 		expireTime := time.Unix(0, credential.ExpireTime)
 		cause := newInvalidCredentialError(credential, "expired at "+expireTime.UTC().Format(time.RFC3339))
+		if credential.ExpireTime <= v.deletedExpireTime.Load() {
+			cancel(cause)
+		}
 		ctx, stopExpiry = context.WithTimeoutCause(ctx, expireTime.Sub(v.authority.GetTime()), cause)
 	}
 	active := &grant{credential: credential, cancel: cancel}

@@ -167,3 +167,7 @@ func TestHTTPStatusAndBody(t *testing.T) {
 		}
 	}
 }
+
+func (memoryRegistry) CatchUp(context.Context) error { return nil }
+
+func (memoryRegistry) AwaitDistribution(context.Context) {}

@@ -17,8 +17,10 @@ import (
 
 const (
 	// requestTimeout limits one request to the topology group. It covers an election.
-	requestTimeout    = 5 * time.Second
-	splitPollInterval = 10 * time.Millisecond
+	requestTimeout = 5 * time.Second
+	// confirmationTimeout limits the wait for a node to learn of a revocation.
+	confirmationTimeout = time.Second
+	splitPollInterval   = 10 * time.Millisecond
 )
 
 // adminService implements the Cluster, Admin and Membership services, and auth.Registry.
@@ -29,8 +31,9 @@ type adminService struct {
 	agent     *topology.Agent
 	authority *auth.Authority
 	// getTime returns the cluster's time.
-	getTime   func() time.Time
-	addresses *addressBook
+	getTime          func() time.Time
+	addresses        *addressBook
+	prepareFormation func(ctx context.Context, seeds []string) error
 }
 
 // awaitResult calls start and waits for its callback or for the end of ctx.
@@ -51,6 +54,16 @@ func awaitResult[Result any](ctx context.Context, start func(done func(Result, e
 
 // sendRequest returns a gRPC status error unless destination, or with 0 the leader, accepts request.
 func (s *adminService) sendRequest(ctx context.Context, destination uint32, request *meridianv1.TopologyRequest) (*meridianv1.TopologyResponse, error) {
+	if destination == 0 && request.GetJoin() == nil {
+		if err := s.prepareFormation(ctx, nil); err != nil {
+			return nil, err
+		}
+	}
+	if ctx.Err() != nil {
+		// The caller may already have sent a later request through another node.
+		return nil, status.FromContextError(ctx.Err()).Err()
+	}
+	request.Caller = auth.GetCredential(ctx).GetId()
 	response, err := awaitResult(ctx, func(done func(*meridianv1.TopologyResponse, error)) {
 		s.agent.SendRequest(platform.NodeID(destination), request, requestTimeout, done)
 	})
@@ -61,6 +74,29 @@ func (s *adminService) sendRequest(ctx context.Context, destination uint32, requ
 		return nil, status.Error(codes.FailedPrecondition, err.Error())
 	}
 	return response, err
+}
+
+// CatchUp returns once the node's State has every change that was committed before the call.
+func (s *adminService) CatchUp(ctx context.Context) error {
+	_, err := s.sendRequest(ctx, 0, &meridianv1.TopologyRequest{Body: &meridianv1.TopologyRequest_Barrier{Barrier: true}})
+	return err
+}
+
+// AwaitDistribution returns once each node has this node's State, or has not answered within confirmationTimeout.
+func (s *adminService) AwaitDistribution(ctx context.Context) {
+	nodes := listMemberIDs(s.agent.State())
+	answers := make(chan struct{}, len(nodes))
+	for _, node := range nodes {
+		request := &meridianv1.TopologyRequest{Body: &meridianv1.TopologyRequest_AwaitVersion{AwaitVersion: true}}
+		s.agent.SendRequest(node, request, confirmationTimeout, func(*meridianv1.TopologyResponse, error) { answers <- struct{}{} })
+	}
+	for range nodes {
+		select {
+		case <-answers:
+		case <-ctx.Done():
+			return
+		}
+	}
 }
 
 func (s *adminService) GetStatus(ctx context.Context, _ *meridianv1.GetStatusRequest) (*meridianv1.ClusterStatus, error) {
@@ -74,6 +110,9 @@ func (s *adminService) GetStatus(ctx context.Context, _ *meridianv1.GetStatusReq
 }
 
 func (s *adminService) SetNodeState(ctx context.Context, request *meridianv1.SetNodeStateRequest) (*meridianv1.SetNodeStateResponse, error) {
+	if err := s.CatchUp(ctx); err != nil {
+		return nil, err
+	}
 	body := &meridianv1.TopologyRequest_SetNodeState{SetNodeState: &meridianv1.NodeRecord{Id: request.Node, State: request.State}}
 	_, err := s.sendRequest(ctx, 0, &meridianv1.TopologyRequest{Body: body})
 	return &meridianv1.SetNodeStateResponse{}, err
@@ -83,7 +122,13 @@ func (s *adminService) ConfirmDisk(ctx context.Context, request *meridianv1.Conf
 	if s.agent.State().FindNode(request.Node) == nil {
 		return nil, status.Errorf(codes.FailedPrecondition, "node %d does not exist", request.Node)
 	}
-	_, err := s.sendRequest(ctx, request.Node, &meridianv1.TopologyRequest{Body: &meridianv1.TopologyRequest_ConfirmDisk{ConfirmDisk: true}})
+	// The confirmation is for the present process. A later one may have another disk.
+	poll, err := s.sendRequest(ctx, request.Node, &meridianv1.TopologyRequest{Body: &meridianv1.TopologyRequest_Poll{Poll: true}})
+	if err != nil {
+		return nil, err
+	}
+	body := &meridianv1.TopologyRequest_ConfirmDisk{ConfirmDisk: true}
+	_, err = s.sendRequest(ctx, request.Node, &meridianv1.TopologyRequest{Body: body, Incarnation: poll.Report.GetIncarnation()})
 	return &meridianv1.ConfirmDiskResponse{}, err
 }
 
@@ -128,6 +173,9 @@ func (s *adminService) RecordBackup(ctx context.Context, request *meridianv1.Rec
 }
 
 func (s *adminService) Join(ctx context.Context, request *meridianv1.JoinRequest) (*meridianv1.NodeIdentity, error) {
+	if err := s.prepareFormation(ctx, request.Seeds); err != nil {
+		return nil, err
+	}
 	body := &meridianv1.TopologyRequest_Join{Join: &meridianv1.NodeRecord{Location: request.Location, JoinKey: request.JoinKey}}
 	response, err := s.sendRequest(ctx, 0, &meridianv1.TopologyRequest{Body: body})
 	if err != nil {

@@ -62,8 +62,9 @@ type CoreOptions struct {
 	MachineFS *diskwait.FS
 	// OnTopologyChange is called with the records that changed, first inside OpenCore with all of them.
 	OnTopologyChange func(changes *meridianv1.Topology)
-	// MeasureUsage is that of topology.Options.
-	MeasureUsage func(*meridianv1.NodeUsage)
+	// HasMetPeers, AwaitsFormation and MeasureUsage are those of topology.Options.
+	HasMetPeers, AwaitsFormation bool
+	MeasureUsage                 func(*meridianv1.NodeUsage)
 	// FollowersExecute makes this node's leaders send no deltas. Execution costs a follower over twice as much
 	// (journal/follower-deltas.md), so only the simulator sets it, to compare the replicas after every entry.
 	FollowersExecute bool
@@ -107,6 +108,7 @@ func OpenCore(options CoreOptions) (_ *Core, err error) {
 		CachePath: options.FS.PathJoin(options.Directory, topologyCacheFileName), Initial: options.Topology,
 		EncodeGenesis: encodeGenesis, RequestCheckpoint: c.requestCheckpoint, ProposeSplit: c.proposeSplit, OnChange: c.applyTopology,
 		MeasureUsage: c.measureUsage, Logger: options.Logger, Tuning: options.TopologyTuning, AreShardsTicking: true,
+		HasMetPeers: options.HasMetPeers, AwaitsFormation: options.AwaitsFormation,
 	})
 	state := c.agent.State()
 	c.relay = relay.NewNetwork(options.NodeID, options.Runtime, options.Network)
@@ -128,7 +130,7 @@ func OpenCore(options CoreOptions) (_ *Core, err error) {
 		NodeID: options.NodeID, Runtime: options.Runtime, Network: options.Network, FS: options.FS,
 		Directory: options.FS.PathJoin(options.Directory, hostDirectoryName), Positions: options.Positions, IsWaitingForSpace: isWaitingForSpace,
 		OpenMachine: openMachine, OnLeaderChange: c.handleLeaderChange, Logger: options.Logger, Tuning: options.ReplicaTuning,
-		LogMirror: options.LogMirror,
+		LogMirror: options.LogMirror, MayRecoverAlone: c.agent.MayRecoverAlone,
 	})
 	if err != nil {
 		return nil, err

@@ -95,7 +95,13 @@ func TestOriginalIsFencedOnceItsCopyHasTakenOver(t *testing.T) {
 			c.check(original.Restart())
 			c.waitForExit(original)
 
+			// A reboot does not bring the original back, but the deletion of the file that its error names does.
 			c.check(original.DeletePosition())
+			c.check(original.Restart())
+			c.waitForExit(original)
+			markPath := filepath.Join(original.DataDirectory, "superseded")
+			c.expectInLog(original, "delete "+markPath)
+			c.check(os.Remove(markPath))
 			c.check(original.Restart())
 			c.waitUntilHealthy()
 			c.expectOutput("a second process with the identity of node 1 was refused", "status")

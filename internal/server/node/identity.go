@@ -70,11 +70,15 @@ func Init(options InitOptions) (clusterID string, err error) {
 	if err := PrepareInitDirectories(options); err != nil {
 		return "", err
 	}
-	identity := &meridianv1.NodeIdentity{Node: 1, Topology: state.Topology}
+	identity := &meridianv1.NodeIdentity{Node: firstNodeID, Topology: state.Topology, Seeds: options.Addresses}
 	if identity.Authority, err = authority.Encode(); err != nil {
 		return "", err
 	}
-	return authority.ClusterID(), errors.Join(files(), writeIdentity(options.DataDirectory, identity))
+	if err := errors.Join(files(), writeIdentity(options.DataDirectory, identity)); err != nil {
+		return "", err
+	}
+	markInitialized(options.DataDirectory, authority.ClusterID())
+	return authority.ClusterID(), nil
 }
 
 // issueInitialCredentials returns a credential for each role, and a function that writes their files.
@@ -169,7 +173,7 @@ func readIdentity(dataDirectory string) (*meridianv1.NodeIdentity, error) {
 func joinCluster(ctx context.Context, seeds []string, token string, location *meridianv1.NodeLocation, logger *slog.Logger) (*meridianv1.NodeIdentity, error) {
 	ctx, cancel := context.WithTimeout(ctx, joinTimeout)
 	defer cancel()
-	request := &meridianv1.JoinRequest{Location: location, JoinKey: rand.Uint64() | 1}
+	request := &meridianv1.JoinRequest{Location: location, JoinKey: rand.Uint64() | 1, Seeds: seeds}
 	for delay := minJoinRetryDelay; ; delay = min(2*delay, maxJoinRetryDelay) {
 		var lastError error
 		for _, seed := range seeds {

@@ -4,24 +4,41 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
+	"slices"
+	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/base/durable"
 	"github.com/dovetailforge/meridian/internal/base/platform"
 	"github.com/dovetailforge/meridian/internal/cluster/lineage"
 	"github.com/dovetailforge/meridian/internal/cluster/replica"
+	"github.com/dovetailforge/meridian/internal/cluster/topology"
 	"github.com/dovetailforge/meridian/internal/cluster/transport"
 )
 
-const lineagesFileName = "lineages"
+const (
+	lineagesFileName = "lineages"
+	// supersededFileName names a lineage of the directory that another process has superseded.
+	supersededFileName = "superseded"
+	// addressLookupTimeout limits the question to other nodes about this node's present address.
+	addressLookupTimeout = time.Second
+)
 
 // openLineage opens the position file, and continues the node's lineage if that file vouches for the directory.
 // Otherwise the directory may be a copy, and gets a new lineage unless the node is running elsewhere.
 func (p *process) openLineage(ctx context.Context, options transport.Options) (err error) {
 	directory := p.config.DataDirectory
-	if p.lineages, err = lineage.Open(vfs.Default, filepath.Join(directory, lineagesFileName), options.NodeID, p.logger); err != nil {
+	if p.lineages, err = lineage.Open(vfs.Default, filepath.Join(directory, lineagesFileName), options.NodeID, p.runtime, p.logger); err != nil {
 		return err
+	}
+	markPath := filepath.Join(directory, supersededFileName)
+	if mark, err := os.ReadFile(markPath); err == nil && string(mark) == p.formatLineage() {
+		return p.describeSupersession(markPath)
 	}
 	var positionError error
 	p.positions, positionError = acquireLock(ctx, func() (*replica.SharedPositionStore, error) {
@@ -29,16 +46,19 @@ func (p *process) openLineage(ctx context.Context, options transport.Options) (e
 	})
 	if positionError == nil {
 		p.logger.Info("keeping the log position in shared memory", "position_file", p.positions.Path)
-		if recorded := p.positions.GetLineage(); recorded != 0 && recorded == p.lineages.GetCurrent(options.NodeID) {
+		recorded := p.positions.GetLineage()
+		if p.isFirstStart = recorded == initLineage; recorded != 0 && recorded == p.lineages.GetCurrent(options.NodeID) {
 			if p.positions.IsSuperseded() {
-				return p.describeSupersession()
+				return p.recordSupersession()
 			}
 			return nil
 		}
 	}
-	if p.declaredPeerAddress != "" && transport.IsNodeRunning(ctx, options, p.declaredPeerAddress) {
-		return fmt.Errorf("node %d is already running at %s, so %s is a copy of its data directory: to add a node, start it with --join and an empty directory",
-			options.NodeID, p.declaredPeerAddress, directory)
+	for _, address := range p.findDeclaredAddresses(ctx) {
+		if transport.IsNodeRunning(ctx, options, address) {
+			return fmt.Errorf("node %d is already running at %s, so %s is a copy of its data directory: to add a node, start it with --join and an empty directory",
+				options.NodeID, address, directory)
+		}
 	}
 	if errors.Is(positionError, replica.ErrPositionInUse) {
 		return fmt.Errorf("node %d is already running on this machine, from a copy of %s: %w", options.NodeID, directory, positionError)
@@ -48,22 +68,65 @@ func (p *process) openLineage(ctx context.Context, options transport.Options) (e
 	} else {
 		p.logger.Warn("no shared memory: after each restart the replicas will wait for their peers", "error", positionError)
 	}
-	return nil
+	select {
+	case err := <-p.failures:
+		return err
+	default:
+		return nil
+	}
 }
 
-// handleSupersession stops the node, and keeps it from starting again in the same lineage.
+// findDeclaredAddresses returns the node's peer address in the cached topology, and in any newer one that other nodes have.
+func (p *process) findDeclaredAddresses(ctx context.Context) (addresses []string) {
+	var mutex sync.Mutex
+	addAddress := func(records *meridianv1.Topology) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		address := topology.State{Topology: records}.FindNode(p.identity.Node).GetLocation().GetPeerAddress()
+		if address != "" && !slices.Contains(addresses, address) {
+			addresses = append(addresses, address)
+		}
+	}
+	addAddress(p.cached.Topology)
+	if p.isFirstStart || p.hasJoined {
+		return addresses
+	}
+	p.askSeeds(ctx, p.listContacts(p.cached), &meridianv1.PeerAddresses{TopologyVersion: p.cached.Version}, addressLookupTimeout, func(response *meridianv1.PeerAddresses) {
+		if response.TopologyChanges != nil {
+			addAddress(response.TopologyChanges)
+		}
+	})
+	return addresses
+}
+
+// handleSupersession stops the node, and keeps it from starting again.
 func (p *process) handleSupersession(peer platform.NodeID) {
+	p.fail(fmt.Errorf("node %d refused this process: %w", peer, p.recordSupersession()))
+}
+
+// recordSupersession marks the data directory, or the position file if that fails, and returns the error that ends the process.
+func (p *process) recordSupersession() error {
+	path := filepath.Join(p.config.DataDirectory, supersededFileName)
 	if p.positions != nil {
 		p.positions.MarkSuperseded()
 	}
-	p.fail(fmt.Errorf("node %d refused this process: %w", peer, p.describeSupersession()))
+	err := durable.WriteFile(path, []byte(p.formatLineage()))
+	switch {
+	case p.positions == nil:
+	case err != nil:
+		path = p.positions.Path
+	default:
+		// Once the operator has deleted the file, the directory must start a new lineage.
+		p.positions.EndLineage()
+	}
+	return errors.Join(p.describeSupersession(path), err)
 }
 
-func (p *process) describeSupersession() error {
-	advice := "stop that process"
-	if p.positions != nil {
-		advice += " and delete " + p.positions.Path
-	}
-	return fmt.Errorf("another process has taken over node %d, from a copy of %s: to run the node from this directory again, %s",
-		p.identity.Node, p.config.DataDirectory, advice)
+func (p *process) formatLineage() string {
+	return fmt.Sprintf("%016x\n", p.lineages.GetCurrent(platform.NodeID(p.identity.Node)))
+}
+
+func (p *process) describeSupersession(markPath string) error {
+	return fmt.Errorf("another process has taken over node %d, from a copy of %s: to run the node from this directory again, stop that process and delete %s",
+		p.identity.Node, p.config.DataDirectory, markPath)
 }

@@ -19,6 +19,8 @@ const (
 	rendezvousTimeout  = 2 * time.Second
 	// rendezvousSeedCount is the number of seeds that are asked at each interval.
 	rendezvousSeedCount = 3
+	// maxContactCount bounds the addresses from one source that are asked at once.
+	maxContactCount = 8
 	// maxAddressAge is the age of an address from the topology, which any statement of the node itself overrides.
 	maxAddressAge = math.MaxUint32 * time.Millisecond
 )
@@ -76,18 +78,16 @@ func (b *addressBook) list() *meridianv1.PeerAddresses {
 // ExchangePeerAddresses implements the Membership service.
 func (s *adminService) ExchangePeerAddresses(_ context.Context, request *meridianv1.PeerAddresses) (*meridianv1.PeerAddresses, error) {
 	s.addresses.merge(request)
-	return s.addresses.list(), nil
+	response := s.addresses.list()
+	if state := s.agent.State(); state.Version > request.TopologyVersion {
+		response.TopologyChanges = state.GetChanges(request.TopologyVersion)
+	}
+	return response, nil
 }
 
 // findPeers exchanges addresses with the seeds, in turn, until the topology's leader has answered this node.
 func (p *process) findPeers(ctx context.Context) {
 	seeds := p.listSeeds()
-	// The token that the node joined with may have expired. This one reaches only nodes, which could issue it too.
-	token, _, err := issueJoinToken(p.authority, 0)
-	if err != nil {
-		p.fail(err)
-		return
-	}
 	for round := 0; len(seeds) > 0; round++ {
 		select {
 		case <-ctx.Done():
@@ -97,31 +97,70 @@ func (p *process) findPeers(ctx context.Context) {
 		if p.core.Agent().HasReachedLeader() {
 			return
 		}
+		var asked []string
 		for offset := range min(rendezvousSeedCount, len(seeds)) {
-			seed := seeds[(round*rendezvousSeedCount+offset)%len(seeds)]
-			go func() {
-				if err := p.exchangeAddresses(ctx, seed, token); err != nil {
-					p.logger.Debug("cannot exchange peer addresses", "seed", seed, "error", err)
-				}
-			}()
+			asked = append(asked, seeds[(round*rendezvousSeedCount+offset)%len(seeds)])
 		}
+		go p.exchangeAddresses(ctx, asked)
 	}
 }
 
-func (p *process) exchangeAddresses(ctx context.Context, seed, token string) error {
-	connection, err := auth.DialSeed(seed, token)
+// exchangeAddresses returns once the node has the addresses and the topology of each of seeds that answers.
+func (p *process) exchangeAddresses(ctx context.Context, seeds []string) {
+	agent, request := p.core.Agent(), p.addresses.list()
+	request.TopologyVersion = agent.State().Version
+	p.askSeeds(ctx, seeds, request, rendezvousTimeout, func(response *meridianv1.PeerAddresses) {
+		p.addresses.merge(response)
+		merged := make(chan struct{})
+		agent.MergeChanges(response.TopologyChanges, func() { close(merged) })
+		select {
+		case <-merged:
+		case <-ctx.Done():
+		}
+	})
+}
+
+// askSeeds sends request to all seeds at once, and returns when receive has handled the responses, which it does concurrently.
+func (p *process) askSeeds(ctx context.Context, seeds []string, request *meridianv1.PeerAddresses, timeout time.Duration, receive func(*meridianv1.PeerAddresses)) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	var calls sync.WaitGroup
+	for _, seed := range seeds {
+		calls.Go(func() {
+			if response, err := p.askSeed(ctx, seed, request); err != nil {
+				p.logger.Debug("cannot exchange peer addresses", "seed", seed, "error", err)
+			} else {
+				receive(response)
+			}
+		})
+	}
+	calls.Wait()
+}
+
+func (p *process) askSeed(ctx context.Context, seed string, request *meridianv1.PeerAddresses) (*meridianv1.PeerAddresses, error) {
+	connection, err := auth.DialSeed(seed, p.rendezvousToken)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer connection.Close()
-	ctx, cancel := context.WithTimeout(ctx, rendezvousTimeout)
-	defer cancel()
-	received, err := meridianv1.NewMembershipClient(connection).ExchangePeerAddresses(ctx, p.addresses.list())
-	p.addresses.merge(received)
-	return err
+	return meridianv1.NewMembershipClient(connection).ExchangePeerAddresses(ctx, request)
 }
 
-// listSeeds returns the seeds other than this node.
+// listContacts returns client addresses at which other nodes may run: some seeds, and some of the nodes of state.
+func (p *process) listContacts(state topology.State) []string {
+	var nodes []string
+	for _, node := range slices.Backward(state.Nodes) {
+		if node.Id != p.identity.Node && node.Location != nil && node.State != meridianv1.NodeState_NODE_STATE_REMOVED {
+			nodes = append(nodes, node.Location.ClientAddress)
+		}
+	}
+	seeds := p.listSeeds()
+	contacts := slices.Concat(seeds[:min(len(seeds), maxContactCount)], nodes[:min(len(nodes), maxContactCount)])
+	slices.Sort(contacts)
+	return slices.Compact(contacts)
+}
+
+// listSeeds returns the seeds other than this node. The first node also has the addresses that Init was given.
 func (p *process) listSeeds() []string {
-	return slices.DeleteFunc(slices.Clone(p.config.Seeds), func(seed string) bool { return seed == p.location.ClientAddress })
+	return slices.DeleteFunc(slices.Concat(p.config.Seeds, p.identity.GetSeeds()), func(seed string) bool { return seed == p.location.ClientAddress })
 }

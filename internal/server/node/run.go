@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/pprof"
+	"os"
 	"path/filepath"
 	"runtime"
 	"slices"
@@ -58,12 +59,18 @@ type process struct {
 	addresses *addressBook
 	// positions is nil on a system without shared memory.
 	positions *replica.SharedPositionStore
-	// declaredPeerAddress is the node's address in the cached topology, or empty.
-	declaredPeerAddress string
-	core                *Core
-	archiver            *archive.Archiver
-	gateway             *gateway.Gateway
-	scrubber            scrub.Scrubber
+	// cached is the topology that the node's files held at the start.
+	cached topology.State
+	// isFirstStart is set if no other process can have run from the directory since Init, and hasJoined if this one has joined.
+	isFirstStart, hasJoined bool
+	// startTime is when the node began to exchange frames.
+	startTime time.Time
+	// rendezvousToken is a join token for calls to other nodes.
+	rendezvousToken string
+	core            *Core
+	archiver        *archive.Archiver
+	gateway         *gateway.Gateway
+	scrubber        scrub.Scrubber
 	// served is set once core and gateway are.
 	served atomic.Pointer[metricsCollector]
 	// failures receives the error that stops the node.
@@ -123,10 +130,12 @@ func (p *process) loadIdentity(ctx context.Context) (err error) {
 		return err
 	}
 	p.logger, p.verifier = p.logger.With("node", p.identity.Node), auth.NewVerifier(p.authority)
-	state := topology.ReadCache(vfs.Default, filepath.Join(p.config.DataDirectory, topologyCacheFileName), topology.State{Topology: p.identity.Topology}, p.logger)
-	declared := state.FindNode(p.identity.Node).GetLocation()
-	p.declaredPeerAddress = declared.GetPeerAddress()
-	return p.config.keepDeclaredLocation(p.location, declared)
+	p.cached, _ = topology.ReadCache(vfs.Default, filepath.Join(p.config.DataDirectory, topologyCacheFileName), topology.State{Topology: p.identity.Topology}, p.logger)
+	// The token that the node joined with may have expired. This one reaches only nodes, which could issue it too.
+	if p.rendezvousToken, _, err = issueJoinToken(p.authority, 0); err != nil {
+		return err
+	}
+	return p.config.keepDeclaredLocation(p.location, p.cached.FindNode(p.identity.Node).GetLocation())
 }
 
 func (p *process) join(ctx context.Context) error {
@@ -149,9 +158,16 @@ func (p *process) join(ctx context.Context) error {
 	if err := errors.Join(clientListener.Close(), peerListener.Close()); err != nil {
 		return err
 	}
+	// These files may remain from an earlier node, even of another cluster.
+	for _, name := range []string{topologyCacheFileName, lineagesFileName, supersededFileName} {
+		if err := os.RemoveAll(filepath.Join(p.config.DataDirectory, name)); err != nil {
+			return err
+		}
+	}
 	if p.identity, err = joinCluster(ctx, seeds, token, p.location, p.logger); err != nil {
 		return err
 	}
+	p.hasJoined = true
 	return writeIdentity(p.config.DataDirectory, p.identity)
 }
 
@@ -175,6 +191,7 @@ func (p *process) start(ctx context.Context) error {
 		NodeID: nodeID, Address: p.location.PeerAddress, ResolveAddress: p.resolvePeerAddress, OnSuperseded: p.handleSupersession,
 		DialTLS: certificate.NewPeerClientConfig(0), AcceptTLS: certificate.NewPeerServerConfig(), IdentifyPeer: auth.GetPeerNodeID, Logger: p.logger,
 	}
+	p.runtime = platform.NewSystem(p.fail)
 	if err := p.openLineage(ctx, transportOptions); err != nil {
 		return err
 	}
@@ -185,7 +202,6 @@ func (p *process) start(ctx context.Context) error {
 	if err := p.serveProfiles(); err != nil {
 		return err
 	}
-	p.runtime = platform.NewSystem(p.fail)
 	transportOptions.Listener, transportOptions.Lineages = peerListener, p.lineages
 	p.transport = transport.New(transportOptions)
 	if err := p.openCore(); err != nil {
@@ -196,6 +212,7 @@ func (p *process) start(ctx context.Context) error {
 		self: &meridianv1.PeerAddress{Node: p.identity.Node, Address: p.location.PeerAddress}, agent: p.core.Agent(),
 		suggestAddress: p.transport.SuggestAddress, entries: map[uint32]addressEntry{},
 	}
+	p.startTime, p.verifier.AwaitRevocations = time.Now(), p.awaitRevocations
 	p.transport.Start()
 	go p.findPeers(ctx)
 	p.openGateway(certificate.NewGatewayConfig())
@@ -226,6 +243,7 @@ func (p *process) openCore() (err error) {
 		ReplicaTuning:    replica.Tuning{CatchUpCount: (runtime.GOMAXPROCS(0) + 1) / 2},
 		TopologyTuning:   topology.Tuning{DeadNodeTimeout: p.config.DeadNodeTimeout},
 		OnTopologyChange: p.revokeCredentials, MeasureUsage: p.measureUsage,
+		HasMetPeers: p.lineages.HasPeers(), AwaitsFormation: !p.isFirstStart,
 	}
 	options.Shards.CheckpointBudget = pacing.NewBudget(p.runtime, float64(runtime.GOMAXPROCS(0))*checkpointCoreFraction)
 	options.Shards.IsBusy = pacing.AreProcessorsBusy
@@ -236,14 +254,6 @@ func (p *process) openCore() (err error) {
 	}
 	p.core, err = OpenCore(options)
 	return err
-}
-
-func (p *process) revokeCredentials(changes *meridianv1.Topology) {
-	for _, record := range changes.Credentials {
-		if record.Credential.GetRevoked() {
-			p.verifier.Revoke(record.Credential.Id)
-		}
-	}
 }
 
 // resolvePeerAddress is not called before the transport starts.
@@ -281,6 +291,7 @@ func (p *process) stop() error {
 	p.isStopping.Store(true)
 	p.gateway.Close()
 	p.transport.Close()
+	p.lineages.SaveChanges()
 	closed := make(chan struct{})
 	p.core.Close(func() { close(closed) })
 	select {

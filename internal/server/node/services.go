@@ -6,6 +6,7 @@ import (
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/base/platform"
 	"github.com/dovetailforge/meridian/internal/cluster/query"
+	"github.com/dovetailforge/meridian/internal/cluster/topology"
 	"github.com/dovetailforge/meridian/internal/server/audit"
 	"github.com/dovetailforge/meridian/internal/server/auth"
 	"github.com/dovetailforge/meridian/internal/server/backup"
@@ -15,14 +16,15 @@ import (
 
 // openGateway creates the gateway and registers every service of the client port with its role.
 func (p *process) openGateway(config *tls.Config) {
-	queries := query.NewService(p.core.Router(), p.runtime)
+	cluster := gatedCluster{p.core.Router(), p.core.Agent()}
+	queries := query.NewService(cluster, p.runtime)
 	p.gateway = gateway.New(gateway.Options{
-		Cluster: p.core.Router(), Runtime: p.runtime, Queries: queries,
+		Cluster: cluster, Runtime: p.runtime, Queries: queries,
 		Verifier: p.verifier, TLS: config, IsReady: p.isReady, GetPeerSilence: p.transport.GetSilence, Logger: p.logger,
 		IsCatchingUp: p.core.Agent().IsCatchingUp, GetRoutes: (&routeCache{core: p.core, address: p.location.ClientAddress}).getResponse,
 		GetBatchLimit: func() float64 { return gateway.ComputeBatchLimit(len(p.core.Agent().State().Nodes)) },
 	})
-	admin := &adminService{agent: p.core.Agent(), authority: p.authority, getTime: p.core.getTime, addresses: p.addresses}
+	admin := &adminService{agent: p.core.Agent(), authority: p.authority, getTime: p.core.getTime, addresses: p.addresses, prepareFormation: p.prepareFormation}
 	operators := p.gateway.Registrar(meridianv1.Role_ROLE_OPERATOR)
 	meridianv1.RegisterClusterServer(p.gateway.Registrar(meridianv1.Role_ROLE_READER), admin)
 	meridianv1.RegisterMembershipServer(p.gateway.Registrar(meridianv1.Role_ROLE_JOIN), admin)
@@ -39,8 +41,8 @@ func (p *process) openGateway(config *tls.Config) {
 	}))
 }
 
-// isReady is false while the node is isolated or hears from no other node, and once it has been removed.
+// isReady is false until the node has caught up with the topology, while it is isolated or hears from no other node, and once it has been removed.
 func (p *process) isReady() bool {
-	return p.transport.IsConnected() && !p.core.IsIsolated() &&
+	return p.core.Agent().GetFreshness() == topology.FreshnessCurrent && p.transport.IsConnected() && !p.core.IsIsolated() &&
 		p.core.Agent().State().FindNode(p.identity.Node).GetState() != meridianv1.NodeState_NODE_STATE_REMOVED
 }

@@ -1,0 +1,31 @@
+package topology
+
+import (
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/cluster/replica"
+)
+
+// The first node is the topology group's only voter until enough others have joined. Its files from that time would
+// let it lead the group alone at any later time, give out node IDs again and create empty shards. So it does not create its
+// replica if it has had one, and a replica whose disk may be old stays suspect until the node has searched for the cluster.
+
+// IsForming reports whether the topology group is not yet known to have more than one member.
+func (s State) IsForming() bool {
+	group := s.FindGroup(topologyGroupID)
+	return len(group.Members) == 1 || len(group.Members) == 0 && len(group.InitialVoters) == 1
+}
+
+// AllowFormation declares that no other node is known to have continued the cluster that this node's files describe.
+func (a *Agent) AllowFormation() { a.isFormationAllowed.Store(true) }
+
+// MayRecoverAlone is that of replica.HostOptions. A log that ends before the State's configuration is certainly old.
+func (a *Agent) MayRecoverAlone(group replica.GroupID, lastIndex uint64) bool {
+	hasSearched := a.isFormationAllowed.Load() || a.GetFreshness() == FreshnessCurrent
+	return group != replica.TopologyGroupID || hasSearched && lastIndex >= a.State().FindGroup(topologyGroupID).ConfigurationIndex
+}
+
+// hasCreatedAlone reports whether this node is the only initial voter of group, and an earlier process has created it. A
+// cache file is written, and another node is met, only after the group has committed a change.
+func (a *Agent) hasCreatedAlone(group *meridianv1.GroupRecord) bool {
+	return group.Id == topologyGroupID && len(group.InitialVoters) == 1 && (a.options.HasMetPeers || a.GetFreshness() == FreshnessLost)
+}

@@ -1,0 +1,112 @@
+package topology
+
+import (
+	"slices"
+	"sync/atomic"
+
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/base/platform"
+)
+
+const (
+	// peerWaitTickCount is how long, after the first peer's answer, the other peers have to supply a newer State.
+	peerWaitTickCount = 10
+	// askedPeerCount is the number of peers that get a report at a time.
+	askedPeerCount = 4
+	// neighborCount is the number of nodes with the next IDs that count as peers, beside those that share a group.
+	neighborCount = 8
+)
+
+// Freshness says whether a State that was read at the start may still lack changes, such as a revocation.
+type Freshness uint32
+
+// The values of Freshness. It never changes after FreshnessCurrent.
+const (
+	// FreshnessUnknown means that no other node has answered.
+	FreshnessUnknown Freshness = iota
+	// FreshnessLost means that the cache was unusable, so the State may lack what this very node has known.
+	FreshnessLost
+	// FreshnessPending means that a peer has answered, and FreshnessCurrent follows within peerWaitTickCount.
+	FreshnessPending
+	// FreshnessCurrent means that the node has had the leader's State or, without a leader, the newest of its peers'.
+	FreshnessCurrent
+)
+
+// freshnessTracker gets the State from other nodes when the leader does not supply it. Only value may be used outside the
+// Agent's queue.
+type freshnessTracker struct {
+	agent *Agent
+	value atomic.Uint32
+	// currentTick is the tick in which FreshnessPending ends.
+	currentTick int64
+	// askTick and fetchTick are the earliest ticks for the next reports to peers, and to a node with a newer State.
+	askTick, fetchTick int64
+	peerIndex          int
+}
+
+// GetFreshness reports whether the node has caught up with the topology since it started.
+func (a *Agent) GetFreshness() Freshness { return Freshness(a.freshness.value.Load()) }
+
+func (t *freshnessTracker) setValue(value Freshness) { t.value.Store(uint32(value)) }
+
+// handleMessage takes each message after its update has been merged.
+func (t *freshnessTracker) handleMessage(source platform.NodeID, message *meridianv1.TopologyMessage) {
+	switch a := t.agent; {
+	case message.Version > a.State().Version:
+		if a.tick >= t.fetchTick {
+			t.fetchTick = a.tick + 1
+			a.sendMessage(source, &meridianv1.TopologyMessage{Report: a.buildReport(false)})
+		}
+	case message.Authoritative:
+		t.setValue(FreshnessCurrent)
+	case source != a.options.NodeID && !message.CacheLost && a.GetFreshness() < FreshnessPending:
+		t.currentTick = a.tick + peerWaitTickCount
+		t.setValue(FreshnessPending)
+	}
+}
+
+// runTick asks a few peers for their changes, in turn, until the node has caught up and while no leader answers.
+func (t *freshnessTracker) runTick() {
+	a := t.agent
+	if a.GetFreshness() == FreshnessPending && a.tick >= t.currentTick {
+		t.setValue(FreshnessCurrent)
+	}
+	isCurrent := a.GetFreshness() == FreshnessCurrent
+	// The leader has the first tick, and one attempt, to answer.
+	if a.tick < max(2, t.askTick) || isCurrent && a.attemptCount < 2 {
+		return
+	}
+	if isCurrent {
+		t.askTick = a.tick + getReportTickCount(a.State())
+	}
+	peers, report := a.State().listPeers(uint32(a.options.NodeID)), a.buildReport(false)
+	for range min(askedPeerCount, len(peers)) {
+		t.peerIndex++
+		a.sendMessage(peers[t.peerIndex%len(peers)], &meridianv1.TopologyMessage{Report: report})
+	}
+}
+
+// listPeers returns the hosts of the topology group, the nodes that share a shard with self, and its neighbors.
+func (s State) listPeers(self uint32) (peers []platform.NodeID) {
+	index, _ := searchRecords(s.Nodes, getNodeKey, self)
+	for offset := 1; offset < len(s.Nodes) && len(peers) < neighborCount; offset++ {
+		if node := s.Nodes[(index+offset)%len(s.Nodes)]; node.State != meridianv1.NodeState_NODE_STATE_REMOVED {
+			peers = append(peers, platform.NodeID(node.Id))
+		}
+	}
+	for _, group := range s.Groups {
+		if group.Id == topologyGroupID || isHost(group, self) {
+			peers = append(peers, ListHosts(group)...)
+		}
+	}
+	slices.Sort(peers)
+	return slices.DeleteFunc(slices.Compact(peers), func(peer platform.NodeID) bool { return peer == platform.NodeID(self) })
+}
+
+// MergeChanges adopts changes, which another node's State.GetChanges returned, and then calls done on the Agent's queue.
+func (a *Agent) MergeChanges(changes *meridianv1.Topology, done func()) {
+	a.queue.Post(func() {
+		a.adoptState(a.State().merge(changes))
+		done()
+	})
+}

@@ -1,0 +1,56 @@
+package node
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/dovetailforge/meridian/internal/cluster/replica"
+	"github.com/dovetailforge/meridian/internal/server/auth"
+)
+
+const (
+	firstNodeID = 1
+	// initLineage in a position file says that no process has run since Init. Real lineages are odd.
+	initLineage = 2
+	// formationDelay is the time that a running cluster has to contact its first node. Its leader tries twice a second.
+	formationDelay = 3 * time.Second
+)
+
+// markInitialized lets the first start in dataDirectory create the cluster at once. The mark is in shared memory, so no image
+// of the disk has it. Without it, the node searches for the cluster first.
+func markInitialized(dataDirectory, clusterID string) {
+	if positions, err := replica.OpenSharedPositionStore(dataDirectory, clusterID, firstNodeID); err == nil {
+		positions.StartLineage(initLineage)
+		_ = positions.Close()
+	}
+}
+
+// prepareFormation precedes each request to the topology group. The first node's files may be an image from before the others
+// joined, so it leads that group alone only if it finds no sign of a later topology: at the addresses that it knows or at
+// seeds, in a message from another node, or in the caller's token.
+func (p *process) prepareFormation(ctx context.Context, seeds []string) error {
+	agent := p.core.Agent()
+	if p.identity.Node != firstNodeID || p.isFirstStart || agent.HasReachedLeader() || !agent.State().IsForming() {
+		return nil
+	}
+	select {
+	case <-ctx.Done():
+	case <-time.After(time.Until(p.startTime.Add(formationDelay))):
+	}
+	p.exchangeAddresses(ctx, slices.Concat(seeds[:min(len(seeds), maxContactCount)], p.listContacts(agent.State())))
+	switch caller, state := auth.GetCredential(ctx), agent.State(); {
+	case ctx.Err() != nil:
+		return status.FromContextError(ctx.Err()).Err()
+	case !state.IsForming():
+	case state.FindCredential(caller.GetId()) == nil:
+		return status.Errorf(codes.Unavailable, "node %d has only files from before credential %d was created: start it with --join and the address of another node",
+			firstNodeID, caller.GetId())
+	default:
+		agent.AllowFormation()
+	}
+	return nil
+}

@@ -1,0 +1,153 @@
+package node_test
+
+import (
+	"context"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/google/uuid"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/status"
+
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/client"
+	"github.com/dovetailforge/meridian/internal/admin/localcluster"
+	"github.com/dovetailforge/meridian/internal/admin/localcluster/clustertest"
+)
+
+// startProcess runs the binary until stop is called or the test ends.
+func (c *testCluster) startProcess(arguments ...string) (_ <-chan struct{}, stop func()) {
+	ctx, cancel := context.WithCancel(c.ctx)
+	command, exited := exec.CommandContext(ctx, clustertest.GetBinary(c.t), arguments...), make(chan struct{})
+	c.check(command.Start())
+	go func() {
+		_ = command.Wait()
+		close(exited)
+	}()
+	stop = func() {
+		cancel()
+		<-exited
+	}
+	c.t.Cleanup(stop)
+	return exited, stop
+}
+
+// resetToInit leaves what an image of the first node from directly after init has.
+func (c *testCluster) resetToInit(first *localcluster.Node) {
+	c.check(first.Kill())
+	identityPath := filepath.Join(first.DataDirectory, "identity")
+	identity, err := os.ReadFile(identityPath)
+	c.check(err)
+	c.check(first.Wipe())
+	c.check(os.Mkdir(first.DataDirectory, 0o700))
+	c.check(os.WriteFile(identityPath, identity, 0o600))
+}
+
+func (c *testCluster) reserveAddress() string {
+	address, err := localcluster.ReserveFreeAddress()
+	c.check(err)
+	return address
+}
+
+// joinThrough starts a node that knows only seed, and returns the ID that it gets.
+func (c *testCluster) joinThrough(seed string) uint32 {
+	added, address := &localcluster.Node{DataDirectory: c.t.TempDir()}, c.reserveAddress()
+	c.t.Cleanup(func() { c.check(added.DeletePosition()) })
+	c.startProcess("node", "--data-dir", added.DataDirectory, "--listen", address, "--peer-listen", c.reserveAddress(), "--machine", "added",
+		"--join", seed, "--join-token", filepath.Join(c.Directory(), "join-token"))
+	credentials, err := c.LoadCredentials("reader")
+	c.check(err)
+	for ; ; time.Sleep(20 * time.Millisecond) {
+		connection, err := credentials.DialGRPC(address)
+		c.check(err)
+		clusterStatus, _ := meridianv1.NewClusterClient(connection).GetStatus(c.ctx, &meridianv1.GetStatusRequest{})
+		connection.Close()
+		for _, node := range clusterStatus.GetNodes() {
+			if node.Location.GetMachine() == "added" {
+				return node.Id
+			}
+		}
+		c.check(c.ctx.Err())
+	}
+}
+
+func TestImageOfTheFirstNodeDoesNotCreateTheClusterAgain(t *testing.T) {
+	c := startCluster(t, localcluster.Options{NodeCount: 4, ShardCount: 1})
+	first := c.Nodes()[0]
+	c.resetToInit(first)
+	c.check(first.Restart())
+	if id := c.joinThrough(first.ClientAddress); id != 5 {
+		t.Fatalf("the new node has ID %d, expected 5", id)
+	}
+}
+
+func TestRestartedNodeCommitsNothingForARevokedCredential(t *testing.T) {
+	c := startCluster(t, localcluster.Options{ShardCount: 1, EnableProxies: true})
+	path := filepath.Join(t.TempDir(), "shop.json")
+	id := strings.Fields(c.expectOutput("Wrote credential", "credential", "create", "shop", "--role", "service", "--output", path))[2]
+	credentials, err := client.LoadCredentials(path)
+	c.check(err)
+	restarted := c.Nodes()[2]
+	c.check(restarted.Stop())
+	c.expectOutput(id, "credential", "revoke", id)
+	// The node gets requests before it has reached any other.
+	c.check(restarted.Isolate())
+	c.check(restarted.Restart())
+	connection, err := credentials.DialGRPC(restarted.ClientAddress)
+	c.check(err)
+	defer connection.Close()
+	_, err = grpc_health_v1.NewHealthClient(connection).Check(c.ctx, &grpc_health_v1.HealthCheckRequest{}, grpc.WaitForReady(true))
+	c.check(err)
+	var minting sync.WaitGroup
+	var isRefused atomic.Bool
+	for count := 0; !isRefused.Load() && c.ctx.Err() == nil; count++ {
+		minting.Go(func() {
+			request, requestID := client.NewTransaction(client.Party{Account: 1}, "grant").MintMoney(1, currency, 1).Request(), uuid.New()
+			request.GetAction().RequestId = requestID[:]
+			response, err := meridianv1.NewLedgerClient(connection).Call(c.ctx, request)
+			if status.Code(err) == codes.Unauthenticated || response.GetError().GetCode() == meridianv1.Code_CODE_UNAUTHENTICATED {
+				isRefused.Store(true)
+			}
+		})
+		if time.Sleep(2 * time.Millisecond); count == 10 {
+			c.check(restarted.Reconnect())
+		}
+	}
+	minting.Wait()
+	c.waitUntilHealthy()
+	if balance, err := c.ledger.GetBalance(c.ctx, 1, currency); err != nil || balance != 0 {
+		t.Fatalf("balance %d, error %v, expected 0", balance, err)
+	}
+}
+
+func TestRebootedOriginalDoesNotEvictItsRunningCopy(t *testing.T) {
+	c := startCluster(t, localcluster.Options{ShardCount: 1})
+	original := c.Nodes()[0]
+	arguments, peerAddress := c.copyNode(original)
+	c.check(original.Stop())
+	copyExited, stopCopy := c.startProcess(arguments...)
+	c.waitUntil(func(status *meridianv1.ClusterStatus) bool {
+		return status.Nodes[0].Location.PeerAddress == peerAddress && status.FailuresTolerated == 1
+	})
+	c.check(original.DeletePosition())
+	c.check(original.Restart())
+	for original.PID() != 0 {
+		select {
+		case <-copyExited:
+			t.Fatal("the copy has exited")
+		case <-time.After(10 * time.Millisecond):
+		}
+	}
+	c.expectInLog(original, "node 1 is already running at "+peerAddress)
+	stopCopy()
+	c.check(original.Restart())
+	c.waitUntilHealthy()
+}
