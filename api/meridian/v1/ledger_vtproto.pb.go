@@ -236,6 +236,7 @@ func (m *ResolveRequest) CloneVT() *ResolveRequest {
 	}
 	r := new(ResolveRequest)
 	r.Actor = m.Actor
+	r.WithoutSession = m.WithoutSession
 	if rhs := m.RequestId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -860,6 +861,9 @@ func (this *ResolveRequest) EqualVT(that *ResolveRequest) bool {
 		return false
 	}
 	if string(this.RequestId) != string(that.RequestId) {
+		return false
+	}
+	if this.WithoutSession != that.WithoutSession {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1592,6 +1596,16 @@ func (m *ResolveRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WithoutSession {
+		i--
+		if m.WithoutSession {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if len(m.RequestId) > 0 {
 		i -= len(m.RequestId)
 		copy(dAtA[i:], m.RequestId)
@@ -2218,6 +2232,9 @@ func (m *ResolveRequest) SizeVT() (n int) {
 	l = len(m.RequestId)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.WithoutSession {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3648,6 +3665,26 @@ func (m *ResolveRequest) UnmarshalVT(dAtA []byte) error {
 				m.RequestId = []byte{}
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WithoutSession", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WithoutSession = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

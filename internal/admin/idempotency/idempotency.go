@@ -34,18 +34,32 @@ type State struct {
 // FindState looks up the request IDs of the key until one is unused or holds the committed action.
 func (k Key) FindState(ctx context.Context, ledger *client.Client) (State, error) {
 	for generation := uint32(0); ; generation++ {
-		lookup := &meridianv1.GetTransaction{Actor: k.Actor, RequestId: k.MakeRequestID(generation)}
-		response, err := ledger.Call(ctx, &meridianv1.Request{Body: &meridianv1.Request_GetTransaction{GetTransaction: lookup}})
-		switch record := response.GetTransaction(); {
+		requestID := k.MakeRequestID(generation)
+		switch record, err := findFinalRecord(ctx, ledger, k.Actor, requestID); {
 		// An instance's closure does not block the ID, so another run may be using it.
 		case client.GetCode(err) == meridianv1.Code_CODE_NOT_FOUND || record.GetError().GetClosure().GetSessionsOnly():
-			return State{RequestID: lookup.RequestId}, nil
+			return State{RequestID: requestID}, nil
 		case err != nil:
-			return State{}, fmt.Errorf("look up request %x of account %d: %w", lookup.RequestId, k.Actor, err)
+			return State{}, fmt.Errorf("look up request %x of account %d: %w", requestID, k.Actor, err)
 		case record.Result != nil && record.Kind == k.Kind && record.Session == nil:
-			return State{RequestID: lookup.RequestId, Record: record}, nil
+			return State{RequestID: requestID, Record: record}, nil
 		}
 	}
+}
+
+// findFinalRecord returns the record of a request ID. A session's record does not block the ID for a run that looked
+// it up earlier, so the ID is then closed first.
+func findFinalRecord(ctx context.Context, ledger *client.Client, actor uint64, requestID []byte) (*meridianv1.TransactionRecord, error) {
+	lookup := &meridianv1.Request{Body: &meridianv1.Request_GetTransaction{GetTransaction: &meridianv1.GetTransaction{Actor: actor, RequestId: requestID}}}
+	response, err := ledger.Call(ctx, lookup)
+	if err != nil || !command.IsSessionRecord(response.Transaction) {
+		return response.GetTransaction(), err
+	}
+	if _, err := ledger.Resolve(ctx, actor, requestID); err != nil && client.GetCode(err)/100 != 4 {
+		return nil, err
+	}
+	response, err = ledger.Call(ctx, lookup)
+	return response.GetTransaction(), err
 }
 
 // HasBody reports whether Record was committed by an action with the body of request.

@@ -82,9 +82,9 @@ func (s *Source) runOperation(request *shardRequest, reply *shardReply) error {
 		}
 		return nil
 	case operationFindRequest:
-		record, err := s.History.FindRequest(request.key, request.requestID)
-		if record != nil {
-			reply.entries = []history.Entry{{Position: history.GetPosition(record), Body: history.AppendBody(nil, record)}}
+		records, err := s.History.FindRequest(request.key, request.requestID)
+		for _, record := range records {
+			reply.entries = append(reply.entries, history.Entry{Position: history.GetPosition(record), Body: history.AppendBody(nil, record)})
 		}
 		return err
 	case operationScan:

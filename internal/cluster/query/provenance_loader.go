@@ -165,7 +165,7 @@ func (l *traceLoader) findWholeRecord(ctx context.Context, part *meridianv1.Tran
 	find := l.wholeRecords[history.GetPosition(part)]
 	if find == nil {
 		find = sync.OnceValues(func() (*meridianv1.TransactionRecord, error) {
-			whole, _, err := l.service.findTransaction(ctx, part.Actor, command.RequestID(part.RequestId))
+			whole, _, err := l.service.findTransaction(ctx, part.Actor, command.RequestID(part.RequestId), part.TransactionId)
 			if err != nil {
 				return nil, err
 			}

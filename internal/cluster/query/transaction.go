@@ -16,11 +16,11 @@ func (s *Service) getTransaction(ctx context.Context, request *meridianv1.GetTra
 	case len(request.RequestId) != len(command.RequestID{}):
 		return newError(meridianv1.Code_CODE_INVALID_ARGUMENT, "request_id has %d bytes, expected %d", len(request.RequestId), len(command.RequestID{}))
 	}
-	response.Transaction, response.Timestamp, err = s.findTransaction(ctx, request.Actor, command.RequestID(request.RequestId))
+	response.Transaction, response.Timestamp, err = s.findTransaction(ctx, request.Actor, command.RequestID(request.RequestId), 0)
 	return err
 }
 
-// EncodeRequestLookup returns the query, for the shard of actor, of the record that it has of requestID.
+// EncodeRequestLookup returns the query, for the shard of actor, of the records that it has of requestID.
 func EncodeRequestLookup(actor uint64, requestID command.RequestID, barrier command.Barrier) []byte {
 	request := shardRequest{operation: operationFindRequest, key: actor, requestID: requestID}
 	lookup := command.Command{Type: command.TypeQuery, Slot: command.AccountSlot(actor), Barrier: barrier, Payload: request.encode()}
@@ -30,25 +30,29 @@ func EncodeRequestLookup(actor uint64, requestID command.RequestID, barrier comm
 	return lookup.Append(nil)
 }
 
-// DecodeRequestLookup returns the record in the reply to that query, or nil if there is none.
-func DecodeRequestLookup(payload []byte) (*meridianv1.TransactionRecord, error) {
+// DecodeRequestLookup returns the records in the reply to that query, the latest first.
+func DecodeRequestLookup(payload []byte) ([]*meridianv1.TransactionRecord, error) {
 	reply, err := decodeShardReply(payload)
-	if err != nil || len(reply.entries) == 0 {
+	if err != nil {
 		return nil, err
 	}
-	return new(history.Decoder).Decode(reply.entries[0])
+	return reply.decodeRecords(nil)
 }
 
-// findTransaction returns the whole record of a request, and the clock of the actor's shard.
-func (s *Service) findTransaction(ctx context.Context, actor uint64, requestID command.RequestID) (*meridianv1.TransactionRecord, int64, error) {
+// findTransaction returns the whole record of a request, and the clock of the actor's shard. If the ID has two
+// results, transactionID selects one, unless it is 0.
+func (s *Service) findTransaction(ctx context.Context, actor uint64, requestID command.RequestID, transactionID uint64) (*meridianv1.TransactionRecord, int64, error) {
 	reply, records, err := s.queryRecords(ctx, makeAccountTarget(actor), shardRequest{operation: operationFindRequest, key: actor, requestID: requestID})
 	if err != nil {
 		return nil, 0, err
 	}
+	records = slices.DeleteFunc(records, func(record *meridianv1.TransactionRecord) bool {
+		return transactionID != 0 && record.TransactionId != transactionID
+	})
 	if len(records) == 0 {
 		return nil, reply.clock, newError(meridianv1.Code_CODE_NOT_FOUND, "actor %d has no record of request_id %x", actor, requestID)
 	}
-	record := records[0]
+	record := command.SelectLatestResult(records)
 	if record.Error != nil {
 		return record, reply.clock, nil
 	}

@@ -1,6 +1,8 @@
 package shardserver
 
 import (
+	"slices"
+
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/base/codec"
 	"github.com/dovetailforge/meridian/internal/cluster/query"
@@ -36,7 +38,7 @@ func (s *Server) replaceOldRequests(calls []routing.Call) []routing.Call {
 	now, replaced := s.options.Runtime.WallTime(), make([]routing.Call, len(calls))
 	for index, call := range calls {
 		replaced[index] = call
-		if requestID, hasID := command.PeekRequestID(call.Payload); !hasID || s.history.IsRecentRequest(requestID, now) {
+		if requestID, hasID := command.PeekRequestID(call.Payload); !hasID || s.history.IsRecentRequest(command.PeekHeader(call.Payload).Actor, requestID, now) {
 			continue
 		}
 		if lookup := (&requestLookup{server: s, call: call}); lookup.command.Decode(call.Payload) == nil {
@@ -53,17 +55,17 @@ func (l *requestLookup) DeliverReply(_ uint64, status routing.Status, payload []
 		return
 	}
 	var response *meridianv1.Response
-	switch record, err := query.DecodeRequestLookup(payload); {
+	switch records, err := query.DecodeRequestLookup(payload); {
 	case err != nil:
 		response = &meridianv1.Response{Error: &meridianv1.Error{Code: meridianv1.Code_CODE_UNAVAILABLE, Message: err.Error(), RetryAfterMs: archiveRetryMs}}
-	case record.GetError().GetClosure().GetSessionsOnly() && l.barrier == command.BarrierNone:
+	case len(records) == 1 && records[0].Error.GetClosure().GetSessionsOnly() && l.barrier == command.BarrierNone:
 		// An action that another shard has acknowledged may replace this record, as soon as this shard logs it.
 		l.barrier = command.BarrierAccount
 		l.server.submitCalls([]routing.Call{l.makeQuery()})
 		return
-	case l.command.Type != command.TypeOpenSession && !shard.IsFreezeRecord(record):
+	case l.command.Type != command.TypeOpenSession && !slices.ContainsFunc(records, shard.IsFreezeRecord):
 		// The reply to a repeated OpenSession or freeze depends on the shard's present state.
-		response = shard.MakeStoredResponse(&l.command, record)
+		response = shard.MakeStoredResponse(&l.command, records)
 	}
 	if response == nil {
 		l.server.submitCalls([]routing.Call{l.call})

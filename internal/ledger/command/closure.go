@@ -18,11 +18,5 @@ func (c *Command) MakeClosure() *meridianv1.Closure {
 
 // IsExemptFrom reports whether the command executes as if closure, which may be nil, did not exist.
 func (c *Command) IsExemptFrom(closure *meridianv1.Closure) bool {
-	if !closure.GetSessionsOnly() {
-		return false
-	}
-	if c.Type == TypeResolve {
-		return !c.Flag
-	}
-	return c.Type.IsAction() && c.Session == Session{}
+	return closure.GetSessionsOnly() && !c.IsSessionRequest()
 }

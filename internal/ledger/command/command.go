@@ -66,6 +66,8 @@ type Command struct {
 	Type    Type
 	Flag    bool
 	Barrier Barrier
+	// IsWithoutSession is that of a meridianv1.ResolveRequest.
+	IsWithoutSession bool
 	// Slot routes the command: the slot of Actor, or of the book if there is no actor, or a query's slot.
 	Slot      Slot
 	Reason    uint32

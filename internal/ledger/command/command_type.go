@@ -33,7 +33,7 @@ const (
 	// TypeRead uses Operations (OperationRead*) and, if Order.Commodity is set, BookQuery. Its Actor is
 	// the first account, or 0 if it reads only a book.
 	TypeRead Type = 12
-	// TypeResolve uses Actor and RequestID, and Number, Payload and Flag as SetResolver sets them.
+	// TypeResolve uses Actor, RequestID and IsWithoutSession, and Number, Payload and Flag as SetResolver sets them.
 	TypeResolve Type = 13
 	// TypeOpenSession uses Actor (the location), RequestID and Number (the timeout in milliseconds).
 	TypeOpenSession Type = 14

@@ -45,6 +45,7 @@ func (c *Compiler) Compile(request *meridianv1.Request, operator string) (*Comma
 		c.enterMessage("resolve_request")
 		c.setActor(TypeResolve, "actor", body.ResolveRequest.GetActor())
 		c.setRequestID(body.ResolveRequest.GetRequestId())
+		c.command.IsWithoutSession = body.ResolveRequest.GetWithoutSession()
 	case *meridianv1.Request_OpenSession:
 		c.compileOpenSession(body.OpenSession)
 	case *meridianv1.Request_RenewSession:

@@ -24,6 +24,7 @@ const (
 	hasPayload
 	hasTimeWindow
 	hasOrderOptions
+	hasWithoutSession
 	// firstUnknownPart follows the last bit.
 	firstUnknownPart
 )
@@ -105,7 +106,8 @@ func (c *Command) Append(buffer []byte) []byte {
 		selectBit(c.UsesBook(), hasOrder) | selectBit(c.OrderOptions != OrderOptions{}, hasOrderOptions) | selectBit(len(c.IDs) > 0, hasIDs) |
 		selectBit(c.Number != 0 || c.Barrier != 0, hasNumber) | selectBit(c.BookQuery != BookQuery{}, hasBookQuery) |
 		selectBit(len(c.Metadata) > 0, hasMetadata) | selectBit(len(c.Operator) > 0, hasOperator) |
-		selectBit(len(c.Payload) > 0, hasPayload) | selectBit(c.TimeWindow != TimeWindow{}, hasTimeWindow)
+		selectBit(len(c.Payload) > 0, hasPayload) | selectBit(c.TimeWindow != TimeWindow{}, hasTimeWindow) |
+		selectBit(c.IsWithoutSession, hasWithoutSession)
 	buffer = binary.LittleEndian.AppendUint16(append(buffer, byte(c.Type)), uint16(c.Slot))
 	buffer = codec.AppendUint(codec.AppendUint(buffer, mask), c.Actor)
 	if mask&hasRequestID != 0 {
@@ -231,7 +233,7 @@ func (c *Command) Decode(encoded []byte) error {
 	c.Slot = Slot(reader.Byte())
 	c.Slot |= Slot(reader.Byte()) << 8
 	mask := reader.Uint()
-	c.Flag, c.Actor = mask&hasFlag != 0, reader.Uint()
+	c.Flag, c.IsWithoutSession, c.Actor = mask&hasFlag != 0, mask&hasWithoutSession != 0, reader.Uint()
 	if mask&hasRequestID != 0 {
 		copy(c.RequestID[:], reader.Raw(len(c.RequestID)))
 		c.Fingerprint = reader.Fixed64()

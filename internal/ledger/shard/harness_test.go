@@ -105,13 +105,13 @@ func (s *testShard) Append(record *meridianv1.TransactionRecord) {
 	s.records = append(s.records, record.CloneVT())
 }
 
-func (s *testShard) FindRequest(actor uint64, id command.RequestID) *meridianv1.TransactionRecord {
+func (s *testShard) FindRequest(actor uint64, id command.RequestID) (records []*meridianv1.TransactionRecord) {
 	for _, record := range slices.Backward(s.records) {
 		if record.Actor == actor && string(record.RequestId) == string(id[:]) && (record.Result != nil || record.Error != nil) {
-			return record
+			records = append(records, record)
 		}
 	}
-	return nil
+	return records
 }
 
 func (*testShard) ResetDelta(bool)                           {}

@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"cmp"
+
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 )
@@ -29,13 +31,21 @@ func (s *Shard) answerDuplicate(c *command.Command, waiter Waiter) bool {
 
 // findStoredResult returns the record that answers c, or nil if c must be executed.
 func (s *Shard) findStoredResult(c *command.Command) *meridianv1.TransactionRecord {
-	return matchRecord(c, s.history.FindRequest(c.Actor, c.RequestID))
+	return s.selectStoredResult(c, s.history.FindRequest(c.Actor, c.RequestID))
 }
 
-// MakeStoredResponse returns the response to the action or the ResolveRequest c, given the latest record of
-// its request ID, which may be nil. It returns nil if c must be executed.
-func MakeStoredResponse(c *command.Command, record *meridianv1.TransactionRecord) *meridianv1.Response {
-	if record = matchRecord(c, record); record == nil {
+func (s *Shard) selectStoredResult(c *command.Command, records []*meridianv1.TransactionRecord) *meridianv1.TransactionRecord {
+	if s.entryVersion < command.EntryVersion4 && len(records) > 0 {
+		return matchRecord(c, records[0])
+	}
+	return matchRecord(c, c.SelectRecord(records))
+}
+
+// MakeStoredResponse returns the response to the action or the ResolveRequest c, given the records of
+// its request ID, the latest first. It returns nil if c must be executed.
+func MakeStoredResponse(c *command.Command, records []*meridianv1.TransactionRecord) *meridianv1.Response {
+	record := matchRecord(c, c.SelectRecord(records))
+	if record == nil {
 		return nil
 	}
 	return &meridianv1.Response{Timestamp: record.Timestamp, Action: record.Result, Error: record.Error}
@@ -78,12 +88,19 @@ func appendWaiter[Element any](waiters []Element, waiter Element) []Element {
 // cancelled, unless another shard has the decision or the closure does not apply to it.
 func (s *Shard) resolveRequest(c *command.Command, waiter Waiter) {
 	attempt, closure := s.attempts.Get(getRequestKey(c)), c.MakeClosure()
-	if attempt != nil && (attempt.handedOff || attempt.command.IsExemptFrom(closure)) {
-		s.joinAttempt(attempt, waiter)
-		return
-	}
-	if stored := s.findStoredResult(c); stored != nil {
+	records := s.history.FindRequest(c.Actor, c.RequestID)
+	// Only an action without a session can be pending beside a session's record.
+	switch stored := s.selectStoredResult(c, records); {
+	case stored != nil && (attempt == nil || command.IsSessionRecord(stored)):
 		s.respondWithRecord(waiter, stored)
+		return
+	case attempt == nil:
+	case attempt.handedOff && attempt.command.IsSessionRequest() && !c.IsSessionRequest():
+		// Its result would not close the ID for the actions without a session.
+		s.respondWithError(waiter, 0, cmp.Or(s.findSilentPeer(attempt), newUnavailableError("request_id %x has a pending attempt with a session", c.RequestID)))
+		return
+	case attempt.handedOff || attempt.command.IsExemptFrom(closure):
+		s.joinAttempt(attempt, waiter)
 		return
 	}
 	closed := newError(meridianv1.Code_CODE_REQUEST_CLOSED, "request_id %x of actor %d was closed by ResolveRequest", c.RequestID, c.Actor)
@@ -94,7 +111,11 @@ func (s *Shard) resolveRequest(c *command.Command, waiter Waiter) {
 	} else {
 		s.storeRejection(c, s.issueTransactionID(), timestamp, closed)
 	}
-	s.respondWithError(waiter, timestamp, closed)
+	if attempt == nil && len(records) > 0 && command.IsSessionRecord(records[0]) && !c.IsWithoutSession {
+		s.respondWithRecord(waiter, records[0])
+	} else {
+		s.respondWithError(waiter, timestamp, closed)
+	}
 }
 
 // storeRejection makes a rejection final, so that a delayed copy of the request cannot commit.

@@ -31,8 +31,8 @@ type Waiter uint64
 type History interface {
 	// Append copies record.
 	Append(record *meridianv1.TransactionRecord)
-	// FindRequest returns the record that holds the result of a request, or nil.
-	FindRequest(actor uint64, id command.RequestID) *meridianv1.TransactionRecord
+	// FindRequest returns the records that hold a result or a rejection of a request ID, the latest first.
+	FindRequest(actor uint64, id command.RequestID) []*meridianv1.TransactionRecord
 	// PrefetchRequest and PrefetchTail start to load what FindRequest and the next recordCount appends use into the CPU cache.
 	PrefetchRequest(actor uint64, id command.RequestID)
 	PrefetchTail(recordCount int)

@@ -118,12 +118,12 @@ func (l *quotaLookup) DeliverReply(token uint64, status routing.Status, payload 
 		l.sink.DeliverReply(token, status, nil)
 		return
 	}
-	record, err := query.DecodeRequestLookup(payload)
+	records, err := query.DecodeRequestLookup(payload)
 	if err != nil {
 		l.sink.DeliverReply(token, routing.StatusUnavailable, nil)
 		return
 	}
-	response := shard.MakeStoredResponse(&l.action, record)
+	response := shard.MakeStoredResponse(&l.action, records)
 	if response == nil {
 		response = &meridianv1.Response{Error: l.failure}
 	}

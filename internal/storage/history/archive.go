@@ -8,6 +8,7 @@ import (
 	"io"
 	"io/fs"
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -96,12 +97,18 @@ func (l *Log) waitForArchive(err error) bool {
 }
 
 // IsRecentRequest reports whether requestID is a UUIDv7 from between the sealing of the last segment and
-// about the wall time now. A sealed segment has such an ID only if it was sent before its own time. The
-// method is safe on any goroutine.
-func (l *Log) IsRecentRequest(requestID command.RequestID, now int64) bool {
+// about the wall time now, and whether no run may have it, as one that was first sent before its own time. The runs
+// index every deleted segment, so the check of such an ID needs no archive. The method is safe on any goroutine.
+func (l *Log) IsRecentRequest(actor uint64, requestID command.RequestID, now int64) bool {
 	milliseconds, isTimeOrdered := getRequestTime(requestID[:])
-	return isTimeOrdered && l.sealedTimestamp.Load()/nanosecondsPerMillisecond < milliseconds &&
-		milliseconds <= now/nanosecondsPerMillisecond+maxRequestLeadMs
+	if !isTimeOrdered || milliseconds <= l.sealedTimestamp.Load()/nanosecondsPerMillisecond || milliseconds > now/nanosecondsPerMillisecond+maxRequestLeadMs {
+		return false
+	}
+	key := makeRequestKey(actor, requestID[:])
+	l.mutex.Lock()
+	runs := l.version.runs
+	l.mutex.Unlock()
+	return !slices.ContainsFunc(runs, func(listed *run) bool { return listed.mayContain(indexRequest, key, key) })
 }
 
 // Advance archives one segment, and deletes one, in each log that has one that is due. It reports whether

@@ -139,7 +139,7 @@ func TestArchiveFailureIsNotCorruption(t *testing.T) {
 		return true
 	}
 	oldest := f.records[slices.IndexFunc(f.records, func(record *meridianv1.TransactionRecord) bool { return record.Result != nil })]
-	if found := f.log.FindRequest(oldest.Actor, command.RequestID(oldest.RequestId)); !found.EqualVT(oldest) || retryCount != 3 {
+	if found := f.log.FindRequest(oldest.Actor, command.RequestID(oldest.RequestId)); !isOnlyRecord(found, oldest) || retryCount != 3 {
 		t.Fatalf("FindRequest returned %v after %d retries, expected %v after 3", found, retryCount, oldest)
 	}
 

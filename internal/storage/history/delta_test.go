@@ -18,7 +18,7 @@ func TestLogBuiltFromDeltasAnswersLikeItsSource(t *testing.T) {
 	}
 	source.assertLog(follower.log, source.records, 40)
 	for _, record := range source.records {
-		if found := follower.log.FindRequest(record.Actor, command.RequestID(record.RequestId)); found.EqualVT(record) != (record.Fingerprint != 0) {
+		if found := follower.log.FindRequest(record.Actor, command.RequestID(record.RequestId)); isOnlyRecord(found, record) != (record.Fingerprint != 0) {
 			t.Fatalf("FindRequest returned %v for %v", found, record)
 		}
 	}

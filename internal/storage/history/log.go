@@ -138,22 +138,22 @@ func (l *Log) indexRecord(record *meridianv1.TransactionRecord, address recordAd
 	return isLate
 }
 
-// FindRequest returns the latest record with the result or the rejection of (actor, requestID), or nil. If the
+// FindRequest returns the records with a result or a rejection of (actor, requestID), the latest first. If a
 // record is only in the archive, it waits for the archive, since every replica must get the same answer.
 // After an I/O error or corruption it stops the node and panics, because the replica cannot continue.
-func (l *Log) FindRequest(actor uint64, requestID command.RequestID) *meridianv1.TransactionRecord {
+func (l *Log) FindRequest(actor uint64, requestID command.RequestID) []*meridianv1.TransactionRecord {
 	if l.recentRequests.isNew(makeRequestKey(actor, requestID[:])) {
 		return nil
 	}
 	l.initializeView(&l.requestView)
 	defer l.requestView.Close()
 	l.requestView.waitsForArchive = true
-	record, err := l.requestView.FindRequest(actor, requestID)
+	records, err := l.requestView.FindRequest(actor, requestID)
 	if err != nil {
 		l.runtime.Fatal(err)
 		panic(err)
 	}
-	return record
+	return records
 }
 
 // replaceBuffer queues the rest of the tail's full buffer and returns the next one.

@@ -138,6 +138,10 @@ func assertList(t *testing.T, view *View, records []*meridianv1.TransactionRecor
 	}))
 }
 
+func isOnlyRecord(found []*meridianv1.TransactionRecord, expected *meridianv1.TransactionRecord) bool {
+	return len(found) == 1 && found[0].EqualVT(expected)
+}
+
 func acceptAll(*meridianv1.TransactionRecord) bool { return true }
 
 // assertView compares view with records, around the record sample.
@@ -145,7 +149,7 @@ func assertView(t *testing.T, view *View, records []*meridianv1.TransactionRecor
 	t.Helper()
 	found, err := view.FindRequest(sample.Actor, command.RequestID(sample.RequestId))
 	requireNoError(t, err)
-	if isStored := (sample.Result != nil || sample.Error != nil) && slices.Contains(records, sample); isStored != (found != nil) || isStored && !found.EqualVT(sample) {
+	if isStored := (sample.Result != nil || sample.Error != nil) && slices.Contains(records, sample); isStored != (found != nil) || isStored && !isOnlyRecord(found, sample) {
 		t.Fatalf("FindRequest returned %v for %v, which is stored: %t", found, sample, isStored)
 	}
 	assertScan(t, view, records, sample.Timestamp-int64(30*time.Millisecond), sample.Timestamp)
@@ -179,7 +183,7 @@ func TestQueriesMatchReference(t *testing.T) {
 		f.start()
 	}
 	for _, record := range f.records {
-		if found := f.log.FindRequest(record.Actor, command.RequestID(record.RequestId)); found.EqualVT(record) != (record.Fingerprint != 0) {
+		if found := f.log.FindRequest(record.Actor, command.RequestID(record.RequestId)); isOnlyRecord(found, record) != (record.Fingerprint != 0) {
 			t.Fatalf("FindRequest returned %v for %v", found, record)
 		}
 	}
@@ -282,7 +286,7 @@ func TestEveryEarlierRequestIsFound(t *testing.T) {
 			f.start()
 		}
 		for _, earlier := range []*meridianv1.TransactionRecord{record, f.records[max(0, count-1-f.random.IntN(100))], f.records[f.random.IntN(count)]} {
-			if found := f.log.FindRequest(earlier.Actor, command.RequestID(earlier.RequestId)); earlier.Result != nil && !found.EqualVT(earlier) {
+			if found := f.log.FindRequest(earlier.Actor, command.RequestID(earlier.RequestId)); earlier.Result != nil && !isOnlyRecord(found, earlier) {
 				t.Fatalf("after %d records, FindRequest returned %v, expected %v", count, found, earlier)
 			}
 		}

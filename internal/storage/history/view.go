@@ -51,8 +51,8 @@ func (v *View) Close() {
 	v.log.releaseVersion(v.version)
 }
 
-// FindRequest returns the latest record with the result or the rejection of (actor, requestID), or nil.
-func (v *View) FindRequest(actor uint64, requestID command.RequestID) (*meridianv1.TransactionRecord, error) {
+// FindRequest returns the records with a result or a rejection of (actor, requestID), the latest first.
+func (v *View) FindRequest(actor uint64, requestID command.RequestID) ([]*meridianv1.TransactionRecord, error) {
 	var candidates []recordAddress
 	from := posting{makeRequestKey(actor, requestID[:]), maxAddress}
 	err := v.visitKey(indexRequest, from, new(int64), func(address recordAddress) bool {
@@ -64,17 +64,21 @@ func (v *View) FindRequest(actor uint64, requestID command.RequestID) (*meridian
 	}
 	reader := v.newPageReader(pageBytes)
 	defer reader.release()
+	var records []*meridianv1.TransactionRecord
 	for _, address := range candidates {
 		entry, err := reader.readEntryAt(address)
 		if err != nil {
 			return nil, v.log.reportReadError(err)
 		}
 		record, err := reader.decodeEntry(entry)
-		if err != nil || isRequest(record, actor, requestID) {
-			return record.CloneVT(), v.log.reportReadError(err)
+		if err != nil {
+			return nil, v.log.reportReadError(err)
+		}
+		if isRequest(record, actor, requestID) {
+			records = append(records, record.CloneVT())
 		}
 	}
-	return nil, nil
+	return records, nil
 }
 
 // getPostings returns the postings that the view has of index in the memtable at position in its version.

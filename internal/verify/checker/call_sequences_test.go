@@ -18,7 +18,7 @@ import (
 // callers, so any step may fail. They expect no result: the checker judges each.
 var callSequences = []func(*randomCaller, context.Context){
 	(*randomCaller).tradeWithFrozenAccount, (*randomCaller).tradeWithExpiredOrder, (*randomCaller).requireChangedContents,
-	(*randomCaller).removeCheckedOutCargo, (*randomCaller).sendAfterClosure,
+	(*randomCaller).removeCheckedOutCargo, (*randomCaller).sendAfterClosure, (*randomCaller).shareRequestID,
 }
 
 // drawUncontestedBid returns a bid in a book that only these sequences use, so that it is likely to rest.
@@ -125,6 +125,31 @@ func (c *randomCaller) sendAfterClosure(ctx context.Context) {
 			c.sendCall(ctx, c.service, &meridianv1.Request{Body: &meridianv1.Request_GetTransaction{GetTransaction: &meridianv1.GetTransaction{Actor: actor, RequestId: requestID}}})
 		default:
 			c.sendCall(ctx, c.service, payment)
+		}
+	}
+}
+
+// shareRequestID sends an instance's payment and a service's under one request ID, in a random order and with retries.
+func (c *randomCaller) shareRequestID(ctx context.Context) {
+	actor, requestID := c.drawAccount(), client.NewRequestID()
+	c.world.mutex.Lock()
+	lease := c.world.leases[actor]
+	c.world.mutex.Unlock()
+	if lease.GetSession() == nil {
+		return
+	}
+	leasedPayment := setRequestID(requestID, setSession(lease.Session, newPayment(actor, 1+actor%accountCount, 1)))
+	leasedPayment.GetAction().Leases = []*meridianv1.Lease{{Account: actor, Epoch: lease.Epoch}}
+	// With an amount of 1 the bodies are equal, and only one of the payments may commit.
+	payment := setRequestID(requestID, newPayment(actor, 1+actor%accountCount, 1+c.random.Int64N(3)))
+	for range 6 {
+		switch choice := c.random.IntN(10); {
+		case choice < 5:
+			c.sendCall(ctx, c.instance, leasedPayment)
+		case choice < 9:
+			c.sendCall(ctx, c.service, payment)
+		default:
+			c.sendCall(ctx, c.service, client.NewResolve(actor, requestID))
 		}
 	}
 }

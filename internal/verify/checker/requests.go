@@ -25,8 +25,8 @@ type requestPartition struct {
 	// slots. The keys are in the calls, so it takes a seventh of the space of a map.
 	firstIndexes []int32
 	mutex        sync.Mutex
-	// unrecorded holds the requests of the history that no call names.
-	unrecorded set[requestKey]
+	// unrecorded holds the getBodyMark of each request of the history that no call names, or 0 after its second record.
+	unrecorded map[requestKey]uint64
 }
 
 func (c *call) namesRequestID() bool {
@@ -49,13 +49,22 @@ func newRequestTable(records *recordSet) *requestTable {
 	}
 	runTasks(count, count, func(_, partitionIndex int) {
 		partition, indexes := &table.partitions[partitionIndex], indexLists[partitionIndex]
-		partition.firstIndexes, partition.unrecorded = slices.Repeat([]int32{-1}, 2*len(indexes)+1), set[requestKey]{}
-		for _, index := range slices.Backward(indexes) {
-			slot := table.findSlot(table.calls[index].key)
-			table.calls[index].nextIndex, *slot = *slot, index
+		partition.unrecorded = map[requestKey]uint64{}
+		if table.linkCalls(partition, indexes); table.separateChains(records, partition) {
+			table.linkCalls(partition, indexes)
 		}
 	})
 	return table
+}
+
+func (t *requestTable) linkCalls(partition *requestPartition, indexes []int32) {
+	partition.firstIndexes = slices.Repeat([]int32{-1}, 2*len(indexes)+1)
+	for _, index := range slices.Backward(indexes) {
+		if c := &t.calls[index]; c.namesRequestID() {
+			slot := t.findSlot(c.key)
+			c.nextIndex, *slot = *slot, index
+		}
+	}
 }
 
 func (t *requestTable) getPartition(key requestKey) *requestPartition {
@@ -84,16 +93,20 @@ func (t *requestTable) iterateChain(firstIndex int32) func(func(*call) bool) {
 }
 
 // markCommitted reports whether this is the first time that the history shows the request.
-func (t *requestTable) markCommitted(key requestKey, firstIndex int32) bool {
+func (t *requestTable) markCommitted(record *meridianv1.TransactionRecord, key requestKey, firstIndex int32) bool {
 	if firstIndex >= 0 {
 		return !t.isCommitted[firstIndex].Swap(true)
 	}
-	partition := t.getPartition(key)
+	partition, mark := t.getPartition(key), getBodyMark(record)
 	partition.mutex.Lock()
 	defer partition.mutex.Unlock()
-	isFirst := !partition.unrecorded.contains(key)
-	partition.unrecorded.add(key)
-	return isFirst
+	other, exists := partition.unrecorded[key]
+	if !exists {
+		partition.unrecorded[key] = mark
+		return true
+	}
+	partition.unrecorded[key] = 0
+	return other != 0 && areSeparateRequests(mark, other)
 }
 
 // findEarliestAction returns the earliest call that sent the request, or nil. The request cannot have
@@ -120,9 +133,9 @@ func (t *requestTable) findEarliestInvokeTime(firstIndex int32) int64 {
 // action and the real-time interval of s.
 func (v *verification) matchRequest(s *step) {
 	record := s.record
-	key := newRequestKey(record.Actor, record.RequestId)
+	key := v.requests.getRecordKey(record)
 	firstIndex := v.requests.findFirstIndex(key)
-	if !v.requests.markCommitted(key, firstIndex) {
+	if !v.requests.markCommitted(record, key, firstIndex) {
 		v.reportStep(PromiseAtMostOnce, s, "the history holds its request ID twice")
 	}
 	for c := range v.requests.iterateChain(firstIndex) {

@@ -1,0 +1,81 @@
+package shard
+
+import (
+	"testing"
+
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/ledger/command"
+)
+
+// sharedID is a service's payment whose request ID an instance has used for a checkout.
+type sharedID struct {
+	*testCluster
+	payment, checkout *meridianv1.Request
+	checkoutResponse  *meridianv1.Response
+	payee             uint64
+}
+
+func newSharedID(t *testing.T) sharedID {
+	c := newOrderedTestCluster(t)
+	session := c.openSessions(1, func() uint32 { return 0 })[0]
+	payer, payee := c.newAccount(1, 10), c.newAccount(2, 0)
+	s := sharedID{testCluster: c, payment: c.newTransaction(payer, pay(payer, payee, 3)), checkout: c.newCheckout(payer, session, 0), payee: payee}
+	s.checkout.GetAction().RequestId = s.payment.GetAction().RequestId
+	s.checkoutResponse = c.execute(s.checkout)
+	return s
+}
+
+func (s sharedID) submitResolveWithoutSession() Waiter {
+	request := newResolve(s.payment)
+	request.GetResolveRequest().WithoutSession = true
+	return s.submit(request)
+}
+
+func (s sharedID) requireResponses(expected *meridianv1.Response, waiters ...Waiter) {
+	s.t.Helper()
+	for index, waiter := range waiters {
+		if !s.responses[waiter].EqualVT(expected) {
+			s.t.Fatalf("response %v to call %d, expected %v", s.responses[waiter], index, expected)
+		}
+	}
+}
+
+func TestInstanceCannotUseUpRequestIDOfService(t *testing.T) {
+	s := newSharedID(t)
+	s.entryVersion = command.EntryVersion3
+	s.requireCode(s.submit(s.payment), meridianv1.Code_CODE_REQUEST_ID_CONFLICT)
+	s.entryVersion = EntryVersion
+	pending := s.submit(s.payment)
+	s.requireResponses(s.checkoutResponse, s.submitResolve(s.payment, meridianv1.Role_ROLE_INSTANCE))
+	s.deliverAmong()
+	paid := s.requireCode(pending, meridianv1.Code_CODE_OK)
+	s.requireResponses(paid, s.submit(s.payment), s.submitResolve(s.payment, meridianv1.Role_ROLE_SERVICE), s.submitResolveWithoutSession())
+	s.requireResponses(s.checkoutResponse, s.submit(s.checkout), s.submitResolve(s.payment, meridianv1.Role_ROLE_INSTANCE))
+	s.payment.GetAction().GetTransaction().Operations[0].GetPay().Amount++
+	s.requireCode(s.submit(s.payment), meridianv1.Code_CODE_REQUEST_ID_CONFLICT)
+	s.requireBalance(s.payee, 3)
+}
+
+func TestNothingCommitsUnderSharedRequestIDAfterResolveOfService(t *testing.T) {
+	for name, resolve := range map[string]func(sharedID){
+		"of either action": func(s sharedID) {
+			s.requireResponses(s.checkoutResponse, s.submitResolve(s.payment, meridianv1.Role_ROLE_SERVICE), s.submitResolve(s.payment, meridianv1.Role_ROLE_SERVICE))
+		},
+		"without session": func(s sharedID) { s.requireCode(s.submitResolveWithoutSession(), meridianv1.Code_CODE_REQUEST_CLOSED) },
+		"while the payment is pending": func(s sharedID) {
+			s.submit(s.payment)
+			for range 2 {
+				s.requireCode(s.submitResolve(s.payment, meridianv1.Role_ROLE_SERVICE), meridianv1.Code_CODE_REQUEST_CLOSED)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSharedID(t)
+			resolve(s)
+			s.deliverAmong()
+			s.requireCode(s.submit(s.payment), meridianv1.Code_CODE_REQUEST_CLOSED)
+			s.requireResponses(s.checkoutResponse, s.submit(s.checkout), s.submitResolve(s.payment, meridianv1.Role_ROLE_INSTANCE))
+			s.requireBalance(s.payee, 0)
+		})
+	}
+}

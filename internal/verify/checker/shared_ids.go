@@ -1,0 +1,87 @@
+package checker
+
+import (
+	"slices"
+
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+)
+
+// An action with a session and one without, whose bodies differ, are two requests although they share a request ID.
+// The calls of the second then form a chain of their own.
+
+// getSessionlessKey returns the key of that chain, which is in the partition of key.
+func getSessionlessKey(key requestKey) requestKey { return requestKey{Hi: key.Hi, Lo: ^key.Lo} }
+
+// separateChains changes the keys in those chains of partition that hold two requests, and reports whether there was one.
+func (t *requestTable) separateChains(records *recordSet, partition *requestPartition) (isChanged bool) {
+	for _, firstIndex := range partition.firstIndexes {
+		if firstIndex >= 0 && t.calls[firstIndex].nextIndex >= 0 {
+			isChanged = separateChain(records, slices.Collect(t.iterateChain(firstIndex))) || isChanged
+		}
+	}
+	return isChanged
+}
+
+func separateChain(records *recordSet, chain []*call) bool {
+	if slices.ContainsFunc(chain, func(c *call) bool { return c.isProvisional }) {
+		return false // No action with a session has a result after an instance's closure.
+	}
+	requests, sessionActions := make([]*meridianv1.Request, len(chain)), []*meridianv1.Action{}
+	for index, c := range chain {
+		if requests[index] = records.getRequest(c); requests[index].GetAction().GetSession() != nil {
+			sessionActions = append(sessionActions, requests[index].GetAction())
+		}
+	}
+	lacksSession := func(request *meridianv1.Request) bool {
+		return request.GetAction() != nil && request.GetAction().Session == nil
+	}
+	sharesBody := func(request *meridianv1.Request) bool {
+		return lacksSession(request) && slices.ContainsFunc(sessionActions, func(other *meridianv1.Action) bool { return haveEqualBodies(request.GetAction(), other) })
+	}
+	hasOwnBody := func(request *meridianv1.Request) bool { return lacksSession(request) && !sharesBody(request) }
+	isSessionless := func(request *meridianv1.Request) bool {
+		return request.GetResolveRequest().GetWithoutSession() || hasOwnBody(request)
+	}
+	if len(sessionActions) == 0 || !slices.ContainsFunc(requests, isSessionless) {
+		return false
+	}
+	hasSharedBody, hasSeparateBody := slices.ContainsFunc(requests, sharesBody), slices.ContainsFunc(requests, hasOwnBody)
+	for index, c := range chain {
+		switch {
+		case c.kind != callAction && (!isSessionless(requests[index]) || c.isClosed() || c.isUnknown() || hasSharedBody && hasSeparateBody):
+			c.kind = callOther // Its response may concern either request.
+		case c.kind != callAction && hasSharedBody:
+			// The only action without a session has a session's body, so its calls are in the first chain.
+		case isSessionless(requests[index]):
+			c.key = getSessionlessKey(c.key)
+		}
+	}
+	return true
+}
+
+// getRecordKey returns the key of the calls of a committed record.
+func (t *requestTable) getRecordKey(record *meridianv1.TransactionRecord) requestKey {
+	key := newRequestKey(record.Actor, record.RequestId)
+	if record.Session != nil || t.findFirstIndex(getSessionlessKey(key)) < 0 {
+		return key
+	}
+	for c := range t.iterateChain(t.findFirstIndex(key)) {
+		if c.succeeded() && c.timestamp == record.Timestamp {
+			return key // A call without a session has committed the body that a session also sent.
+		}
+	}
+	return getSessionlessKey(key)
+}
+
+// getBodyMark returns the record's fingerprint, with bit 1 set, and with bit 0 set if the record has a session.
+func getBodyMark(record *meridianv1.TransactionRecord) uint64 {
+	if record.Session != nil {
+		return record.Fingerprint | 3
+	}
+	return record.Fingerprint&^1 | 2
+}
+
+// areSeparateRequests reports whether two results of getBodyMark differ both in the session and in the body.
+func areSeparateRequests(first, second uint64) bool {
+	return (first^second)&1 == 1 && first^second != 1
+}
