@@ -173,6 +173,8 @@ type NodeUsage struct {
 	ElectionsTotal uint64 `protobuf:"varint,11,opt,name=elections_total,json=electionsTotal,proto3" json:"elections_total,omitempty"`
 	WalBytes       uint64 `protobuf:"varint,12,opt,name=wal_bytes,json=walBytes,proto3" json:"wal_bytes,omitempty"`
 	DiskFull       bool   `protobuf:"varint,13,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
+	// A snapshot that the node has refused in the last 10 minutes would still not fit on its disk.
+	LacksSpace bool `protobuf:"varint,14,opt,name=lacks_space,json=lacksSpace,proto3" json:"lacks_space,omitempty"`
 	// The actions that the node's present replicas committed, and the reads that they served, as leaders.
 	ActionsCommittedTotal uint64 `protobuf:"varint,20,opt,name=actions_committed_total,json=actionsCommittedTotal,proto3" json:"actions_committed_total,omitempty"`
 	ReadsTotal            uint64 `protobuf:"varint,21,opt,name=reads_total,json=readsTotal,proto3" json:"reads_total,omitempty"`
@@ -312,6 +314,13 @@ func (x *NodeUsage) GetWalBytes() uint64 {
 func (x *NodeUsage) GetDiskFull() bool {
 	if x != nil {
 		return x.DiskFull
+	}
+	return false
+}
+
+func (x *NodeUsage) GetLacksSpace() bool {
+	if x != nil {
+		return x.LacksSpace
 	}
 	return false
 }
@@ -1884,7 +1893,7 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"\fpeer_address\x18\x01 \x01(\tR\vpeerAddress\x12%\n" +
 	"\x0eclient_address\x18\x02 \x01(\tR\rclientAddress\x12\x18\n" +
 	"\amachine\x18\x03 \x01(\tR\amachine\x12\x12\n" +
-	"\x04rack\x18\x04 \x01(\tR\x04rack\"\xae\a\n" +
+	"\x04rack\x18\x04 \x01(\tR\x04rack\"\xcf\a\n" +
 	"\tNodeUsage\x12 \n" +
 	"\fcpu_ns_total\x18\x01 \x01(\x04R\n" +
 	"cpuNsTotal\x12\x1b\n" +
@@ -1900,7 +1909,9 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	" \x01(\x04R\x12topologyBytesTotal\x12'\n" +
 	"\x0felections_total\x18\v \x01(\x04R\x0eelectionsTotal\x12\x1b\n" +
 	"\twal_bytes\x18\f \x01(\x04R\bwalBytes\x12\x1b\n" +
-	"\tdisk_full\x18\r \x01(\bR\bdiskFull\x126\n" +
+	"\tdisk_full\x18\r \x01(\bR\bdiskFull\x12\x1f\n" +
+	"\vlacks_space\x18\x0e \x01(\bR\n" +
+	"lacksSpace\x126\n" +
 	"\x17actions_committed_total\x18\x14 \x01(\x04R\x15actionsCommittedTotal\x12\x1f\n" +
 	"\vreads_total\x18\x15 \x01(\x04R\n" +
 	"readsTotal\x12%\n" +

@@ -58,6 +58,7 @@ func (m *NodeUsage) CloneVT() *NodeUsage {
 	r.ElectionsTotal = m.ElectionsTotal
 	r.WalBytes = m.WalBytes
 	r.DiskFull = m.DiskFull
+	r.LacksSpace = m.LacksSpace
 	r.ActionsCommittedTotal = m.ActionsCommittedTotal
 	r.ReadsTotal = m.ReadsTotal
 	r.Sealed = m.Sealed
@@ -642,6 +643,9 @@ func (this *NodeUsage) EqualVT(that *NodeUsage) bool {
 		return false
 	}
 	if this.DiskFull != that.DiskFull {
+		return false
+	}
+	if this.LacksSpace != that.LacksSpace {
 		return false
 	}
 	if this.ActionsCommittedTotal != that.ActionsCommittedTotal {
@@ -1728,6 +1732,16 @@ func (m *NodeUsage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa0
+	}
+	if m.LacksSpace {
+		i--
+		if m.LacksSpace {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x70
 	}
 	if m.DiskFull {
 		i--
@@ -3268,6 +3282,9 @@ func (m *NodeUsage) SizeVT() (n int) {
 	if m.DiskFull {
 		n += 2
 	}
+	if m.LacksSpace {
+		n += 2
+	}
 	if m.ActionsCommittedTotal != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ActionsCommittedTotal))
 	}
@@ -4343,6 +4360,26 @@ func (m *NodeUsage) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.DiskFull = bool(v != 0)
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksSpace", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LacksSpace = bool(v != 0)
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ActionsCommittedTotal", wireType)

@@ -91,7 +91,7 @@ func (a *applier) ReportCorruption(err error) {
 	a.fail(fmt.Errorf("%w: %w", platform.ErrCorrupt, err))
 }
 
-// fail stops the calls to the machine, and has the loop rebuild the replica or stop the node.
+// fail stops the calls to the machine, and has the loop close it or stop the node.
 func (a *applier) fail(err error) {
 	a.isStopped.Store(true)
 	a.postToLoop(func() { a.group.handleStorageError(err) })
@@ -153,6 +153,10 @@ func (a *applier) applyBatch(batch *applyBatch) {
 // once. Raft therefore never waits for the machine. While the machine lags, the batch holds locations instead
 // of data, so the backlog takes little memory.
 func (g *group) dispatchEntries(entries []*raftpb.Entry) {
+	if g.hasFailedMachine() {
+		g.skipEntries(entries)
+		return
+	}
 	a := g.applier
 	batch, addedBytes := a.held.getOpenBatch(g.host.now), int64(0)
 	isLagging := a.backlogBytes.Load() > g.host.tuning.EntryCacheBytes

@@ -121,7 +121,7 @@ func (g *group) adoptInitialCheckpoint(initial descriptor, done func(error)) {
 	default:
 		g.logger.Info("adopting the initial checkpoint", "index", g.initial.index)
 		g.isSuspect = g.isSuspect && initial.isSuspect
-		g.switchDirectory(initial.directoryID, 0, func() { done(nil) })
+		g.switchDirectory(initial.directoryID, Checkpoint{}, false, func() { done(nil) })
 	}
 }
 

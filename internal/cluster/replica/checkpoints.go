@@ -75,7 +75,7 @@ func (g *group) saveCheckpoint(next func()) {
 				return
 			}
 			a.postToLoop(func() {
-				g.noteCheckpoint(checkpoint.Index)
+				g.noteCheckpoint(checkpoint)
 				next()
 			})
 		})
@@ -88,9 +88,9 @@ func (g *group) finishMachineWork() {
 }
 
 // noteCheckpoint updates the descriptor, which is written before the log is truncated.
-func (g *group) noteCheckpoint(index uint64) {
-	if index > g.initial.index {
-		g.checkpointIndex, g.origin, g.genesis = index, originCheckpoint, nil
+func (g *group) noteCheckpoint(checkpoint Checkpoint) {
+	if checkpoint.Index > g.initial.index {
+		g.checkpointIndex, g.checkpointMetadata, g.origin, g.genesis = checkpoint.Index, checkpoint.Metadata, originCheckpoint, nil
 	}
 }
 
@@ -108,10 +108,13 @@ func (h *Host) scheduleCheckpoints() {
 		if lastStartTime = max(lastStartTime, g.checkpoints.lastTime); g.checkpoints.isBusy {
 			busyCount++
 		}
+		pinsLog := g.getSegmentAfter(g.checkpointIndex) < pinningSegment
+		if pinsLog && g.hasFailedMachine() {
+			g.releaseSkippedEntries()
+		}
 		if !g.canStartCheckpoint() || g.dispatched.index <= max(g.checkpointIndex, g.initial.index) {
 			continue
 		}
-		pinsLog := g.getSegmentAfter(g.checkpointIndex) < pinningSegment
 		if pinsLog || g.needsCatchUpCheckpoint() || g.checkpoints.remainingBytes <= 0 || h.now >= g.checkpoints.dueTime+interval/2 {
 			due = append(due, g)
 		} else if h.now >= g.checkpoints.dueTime && (earliest == nil || g.checkpoints.dueTime < earliest.checkpoints.dueTime) {

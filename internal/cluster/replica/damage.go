@@ -4,18 +4,38 @@ import (
 	"slices"
 
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 )
 
 // Latent damage.
 //
-// A scrub or an export can find damage in a file that the machine has not needed. Such a replica still votes and
+// A scrub, an export, a query or a compaction can find damage in a file that the machine has not needed. Such a replica still votes and
 // applies correctly, and its peers may have latent damage too, so setting it aside at once could cost the quorum.
 // It therefore stays, sends no snapshot, and passes the leadership on. The leader lets one damaged replica at a
 // time give up its ID, and only while all others are caught up.
 
 // minVoterCountForRebuild is the size of the smallest group that has a quorum without one of its voters.
 const minVoterCountForRebuild = 3
+
+// damageLevel says what damage does to a replica. Heartbeats and their responses carry that of their sender.
+type damageLevel uint64
+
+const (
+	damageNone damageLevel = iota
+	damageLatent
+	// damageFailed means that the machine is closed: see failed_machine.go.
+	damageFailed
+)
+
+// observeDamageLevel notes the level in a heartbeat or its response.
+func (g *group) observeDamageLevel(heartbeat *raftpb.Message) {
+	if m := g.getMember(ID(heartbeat.GetFrom())); m != nil && heartbeat.GetTerm() >= g.hardState.term {
+		m.damageLevel = damageLevel(heartbeat.GetLogTerm())
+	}
+}
+
+func (m *member) isDamaged() bool { return m.damageLevel != damageNone }
 
 // ReportLatentDamage implements Group.
 func (a *applier) ReportLatentDamage(err error) {
@@ -25,7 +45,7 @@ func (a *applier) ReportLatentDamage(err error) {
 func (g *group) noteDamage(err error) {
 	if g.damage == nil {
 		g.logger.Error("a file is damaged; the replica will be rebuilt once its peers are healthy", "error", err)
-		g.damage, g.host.isStatusStale = err, true
+		g.damage, g.damageLevel, g.host.isStatusStale = err, damageLatent, true
 	}
 }
 
@@ -41,16 +61,17 @@ func (g *group) requestRebuild() {
 	}
 }
 
-// transferToCompleteVoter starts a transfer to a voter that has the whole log. If a quorum needs snapshots, a
+// transferToCompleteVoter starts a transfer to a less damaged voter that has the whole log. If a quorum needs snapshots, a
 // damaged leader never commits its barrier, and so no member counts as caught up.
 func (g *group) transferToCompleteVoter() {
 	if g.processReady(); !g.isLeader() || g.leading.isTransferring {
 		return
 	}
 	var target ID
+	targetLevel := g.damageLevel
 	g.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if m := g.getMember(ID(id)); m != nil && m.id != g.replica && m.isActive() && !m.isDamaged && !progress.IsLearner && progress.Match >= g.lastEntry.index {
-			target = m.id
+		if m := g.getMember(ID(id)); m != nil && m.id != g.replica && m.isActive() && m.damageLevel < targetLevel && !progress.IsLearner && progress.Match >= g.lastEntry.index {
+			target, targetLevel = m.id, m.damageLevel
 		}
 	})
 	if target != 0 {
@@ -63,7 +84,12 @@ func (g *group) handleDamaged(id ID) {
 	if g.processReady(); damaged == nil || !g.isLeader() {
 		return
 	}
-	damaged.isDamaged = true
+	if damaged.damageLevel == damageFailed {
+		g.requestUpload(id)
+	}
+	if damaged.damageLevel != damageLatent {
+		return
+	}
 	canSpareVoter := g.canChangeMembers() && g.damage == nil && !g.configuration.hasMember(l.releasedMember) &&
 		len(g.configuration.learners) == 0 && len(g.members) >= minVoterCountForRebuild &&
 		!slices.ContainsFunc(g.members, func(m *member) bool { return m != damaged && (!m.isCaughtUp() || m.isMissing) })

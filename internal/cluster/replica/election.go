@@ -161,7 +161,7 @@ func (g *group) forgetLeader() {
 
 // canLead reports whether the replica may ask for votes. With a full disk it leads only to pass its log on: see mustResignForSpace.
 func (g *group) canLead() bool {
-	return g.configuration.hasVoter(g.replica) && g.isTrusted() && (!g.host.disk.isFull || g.election.hasPeerBelowFloor)
+	return g.configuration.hasVoter(g.replica) && g.isTrusted() && g.mayCampaignDespiteDamage() && (!g.host.disk.isFull || g.election.hasPeerBelowFloor)
 }
 
 func (g *group) campaignIfDue() {

@@ -31,7 +31,7 @@ type group struct {
 	writtenHardState  hardState
 	pendingWriteCount int
 	applyQueue        platform.Queue
-	// applier is nil for an empty replica and while the machine is closed.
+	// applier is nil for an empty replica and while the machine is closed or has failed.
 	applier *applier
 	// raft is nil until the machine is open, and after stop.
 	raft      *raft.RawNode
@@ -64,8 +64,12 @@ type group struct {
 	// recovery is set while a suspect replica probes.
 	recovery *recoveryState
 	incoming *incomingSnapshot
-	// damage is the latent damage in the open machine's files, or nil: see damage.go.
-	damage error
+	refused  refusedSnapshot
+	// damage is the damage in the machine's files, or nil: see damage.go.
+	damage      error
+	damageLevel damageLevel
+	// deletedDirectory is that of a failed machine, if it was deleted to make space for a snapshot.
+	deletedDirectory replicaDirectory
 	// readerIndex is the last entry that all of the host's logReaders have.
 	readerIndex uint64
 }
@@ -175,7 +179,7 @@ func (g *group) handleCurrentTermMessage(m *message) {
 	case messageDamaged:
 		g.handleDamaged(m.from)
 	case messageRebuild:
-		if g.damage != nil {
+		if g.damageLevel == damageLatent {
 			g.abandon(g.damage)
 		}
 	}
@@ -190,6 +194,7 @@ func (g *group) handleRaftMessage(m *raftpb.Message) {
 			return
 		}
 		g.observeLeader(m.GetTerm())
+		g.observeDamageLevel(m)
 	case raftpb.MsgApp:
 		g.observeLeader(m.GetTerm())
 		if isCurrent && !g.acceptsEntries() {
@@ -320,7 +325,9 @@ func (g *group) sendRaftMessage(m *raftpb.Message) {
 		g.requestUpload(ID(m.GetTo()))
 		return
 	case raftpb.MsgHeartbeatResp:
-		m.Index = new(g.getAppliedIndex())
+		m.Index, m.LogTerm = new(g.getAppliedIndex()), new(uint64(g.damageLevel))
+	case raftpb.MsgHeartbeat:
+		m.LogTerm = new(uint64(g.damageLevel))
 	case raftpb.MsgVoteResp:
 		m.LogTerm = new(g.candidateLogTerms[ID(m.GetTo())])
 	}
@@ -352,6 +359,10 @@ func (g *group) updateRole(state *raft.SoftState, previous hardState) {
 func (g *group) reportLeader() {
 	g.logger.Info("leader changed", "leader", g.leader, "term", g.hardState.term)
 	if report := g.host.options.OnLeaderChange; report != nil {
-		report(g.id, g.leader.Node(), g.hardState.term)
+		leader := g.leader
+		if leader == g.replica && g.hasFailedMachine() {
+			leader = 0
+		}
+		report(g.id, leader.Node(), g.hardState.term)
 	}
 }

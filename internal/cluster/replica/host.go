@@ -81,6 +81,7 @@ type Host struct {
 	// commitLatency estimates the median time from a proposal of this node to its commit.
 	commitLatency              time.Duration
 	disk                       diskSpace
+	refused                    refusedSnapshot
 	counters                   Status
 	isStatusStale              bool
 	uploadCount, downloadCount int

@@ -184,7 +184,7 @@ func (g *group) transferIfReplaying(elapsed time.Duration) {
 	var target ID
 	if g.isReplaying() && !l.isTransferring {
 		for _, m := range g.members {
-			if m.isActive() && !m.isDamaged && m.appliedIndex >= uint64(l.leadership) && g.configuration.hasVoter(m.id) &&
+			if m.isActive() && !m.isDamaged() && m.appliedIndex >= uint64(l.leadership) && g.configuration.hasVoter(m.id) &&
 				g.getRank(m.id) >= g.getRank(cmp.Or(target, m.id)) {
 				target = m.id
 			}
@@ -213,7 +213,7 @@ func (g *group) transferIfDiskIsSlow(elapsed time.Duration) {
 	var target ID
 	g.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		m := g.getMember(ID(id))
-		if m != nil && m.isCaughtUp() && !m.isDamaged && !progress.IsLearner && progress.Match >= g.hardState.commit && g.getRank(m.id) >= g.getRank(cmp.Or(target, m.id)) {
+		if m != nil && m.isCaughtUp() && !m.isDamaged() && !progress.IsLearner && progress.Match >= g.hardState.commit && g.getRank(m.id) >= g.getRank(cmp.Or(target, m.id)) {
 			target = m.id
 		}
 	})
@@ -232,7 +232,7 @@ func (g *group) transferToCaughtUpVoter(isEligible func(*member) bool) {
 	}
 	var target *member
 	for _, m := range g.members {
-		if m.id != g.replica && !m.isDamaged && m.isCaughtUp() && m.lag < g.host.tuning.MinElectionTimeout+m.roundTripTime &&
+		if m.id != g.replica && !m.isDamaged() && m.isCaughtUp() && m.lag < g.host.tuning.MinElectionTimeout+m.roundTripTime &&
 			g.configuration.hasVoter(m.id) && isEligible(m) && (target == nil || m.lag < target.lag) {
 			target = m
 		}

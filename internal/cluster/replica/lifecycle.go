@@ -91,24 +91,33 @@ func (g *group) resumeFromCheckpoint(checkpoint Checkpoint) error {
 	if checkpoint.Index < g.checkpointIndex {
 		return fmt.Errorf("machine is at index %d, expected at least %d: %w", checkpoint.Index, g.checkpointIndex, platform.ErrCorrupt)
 	}
-	// Up to the initial index, the metadata is absent or belongs to the group that exported the checkpoint.
-	last, members := entryID{initialTerm, g.initial.index}, g.initial
-	if checkpoint.Index > g.initial.index {
-		var err error
-		if last, members, err = decodeCheckpoint(checkpoint); err != nil {
-			return err
-		}
-	}
-	if err := g.log.attachCheckpoint(last); err != nil {
+	last, members, err := g.attachCheckpoint(checkpoint)
+	if err != nil {
 		return err
 	}
 	if g.hardState.commit > last.index {
 		g.logger.Info("replaying the log", "checkpoint_index", last.index, "commit_index", g.hardState.commit)
 	}
-	g.noteCheckpoint(checkpoint.Index)
+	lacksMetadata := g.checkpointIndex > g.initial.index && g.checkpointMetadata == nil
+	if g.noteCheckpoint(checkpoint); lacksMetadata {
+		g.write(func([]wal.Location) {}, encodeDescriptor(g.id, g.descriptor))
+	}
 	g.applier.appliedIndex.Store(last.index)
 	g.startRaft(last, members)
 	return nil
+}
+
+// attachCheckpoint makes the log continue from checkpoint, and returns its last entry and its configuration.
+func (g *group) attachCheckpoint(checkpoint Checkpoint) (last entryID, members configuration, err error) {
+	// Up to the initial index, the metadata is absent or belongs to the group that exported the checkpoint.
+	last, members = entryID{initialTerm, g.initial.index}, g.initial
+	if checkpoint.Index > g.initial.index {
+		last, members, err = decodeCheckpoint(checkpoint)
+	}
+	if err == nil {
+		err = g.log.attachCheckpoint(last)
+	}
+	return last, members, err
 }
 
 // startRaft creates the library's state, for a machine that has applied last.
@@ -165,7 +174,6 @@ func (g *group) campaignIfPreferred() {
 
 // closeMachine stops Raft and the machine, then calls done on the loop.
 func (g *group) closeMachine(done func()) {
-	h, a := g.host, g.applier
 	if g.isLeader() {
 		g.stopLeading()
 	}
@@ -173,7 +181,14 @@ func (g *group) closeMachine(done func()) {
 		g.leader = 0
 		g.reportLeader()
 	}
-	g.raft, g.applier, g.recovery, g.damage, g.checkpoints = nil, nil, nil, nil, checkpointState{}
+	g.raft, g.recovery, g.damage, g.damageLevel = nil, nil, nil, damageNone
+	g.closeApplier(done)
+}
+
+// closeApplier closes the machine, then calls done on the loop.
+func (g *group) closeApplier(done func()) {
+	h, a := g.host, g.applier
+	g.applier, g.checkpoints = nil, checkpointState{}
 	h.isStatusStale = true
 	if a == nil {
 		// An earlier call may still be closing the machine.
@@ -232,17 +247,6 @@ func (g *group) abandon(cause error) {
 		g.resign()
 	}
 	g.endReplica(true)
-}
-
-// handleStorageError rebuilds the replica if err reports corruption, and otherwise stops the node.
-func (g *group) handleStorageError(err error) {
-	switch {
-	case g.isStopped:
-	case errors.Is(err, platform.ErrCorrupt):
-		g.abandon(err)
-	default:
-		g.host.runtime.Fatal(fmt.Errorf("group %d: %w", g.id, err))
-	}
 }
 
 func (g *group) endReplica(isSetAside bool) {

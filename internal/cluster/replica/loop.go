@@ -129,6 +129,7 @@ type diskSpace struct {
 	isPolling bool
 	// isFull stops new entries and snapshots. isExhausted stops checkpoints too.
 	isFull, isExhausted bool
+	availableBytes      uint64
 }
 
 func (h *Host) pollDiskSpace() {
@@ -146,7 +147,7 @@ func (h *Host) pollDiskSpace() {
 			if isFull != h.disk.isFull {
 				h.logger.Warn("disk space changed", "accepts_entries", !isFull, "available_bytes", usage.AvailBytes)
 			}
-			h.disk = diskSpace{isFull: isFull, isExhausted: isFull && usage.AvailBytes < reserveBytes/2}
+			h.disk = diskSpace{isFull: isFull, isExhausted: isFull && usage.AvailBytes < reserveBytes/2, availableBytes: usage.AvailBytes}
 		})
 	})
 }

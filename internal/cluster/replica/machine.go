@@ -62,7 +62,7 @@ type Group interface {
 	// RequestCheckpoint asks for a SaveCheckpoint call soon, after the one in progress if there is one.
 	RequestCheckpoint()
 	// ReportCorruption tells the host that the machine's files are corrupt. From then on the host starts
-	// no Machine method but Close, and the replica is rebuilt from its peers under a new ID.
+	// no Machine method but Close, and the replica goes on without a machine until it has installed a snapshot.
 	ReportCorruption(err error)
 	// ReportLatentDamage tells the host of damage in a file that the machine has not needed yet. The replica
 	// goes on working, and is rebuilt once the group can spare it.
@@ -71,7 +71,7 @@ type Group interface {
 
 // OpenMachine opens the machine of group id in directory, and returns its durable checkpoint. It runs
 // on the apply queue. If directory is empty, it creates the initial state from genesis, the bytes that
-// the group was bootstrapped with. An error that wraps platform.ErrCorrupt makes the host rebuild the replica.
+// the group was bootstrapped with. An error that wraps platform.ErrCorrupt has the effect of ReportCorruption.
 type OpenMachine func(id GroupID, directory string, genesis []byte, group Group) (Machine, Checkpoint, error)
 
 // ErrInitialStateUnavailable is an error of an OpenMachine function whose initial state depends on more than genesis.

@@ -14,7 +14,7 @@ type messageKind byte
 
 const (
 	// messageRaft: raft. A MsgHeartbeatResp carries the sender's applied index in Index, and a MsgVoteResp
-	// repeats the LogTerm of its request.
+	// repeats the LogTerm of its request. A heartbeat and its response carry the sender's damageLevel in LogTerm.
 	messageRaft messageKind = iota + 1
 	// messageConfirm asks a voter whether term is still its term: term, number (the round).
 	messageConfirm
@@ -37,11 +37,11 @@ const (
 	messageMembershipQuery
 	// messageRemoval shows a settled configuration without the recipient: configuration.
 	messageRemoval
-	// messageSnapshotOffer: term, number (the transfer ID), entry (the checkpoint's), manifest.
+	// messageSnapshotOffer: term, number (the transfer ID), entry and configuration (the checkpoint's), manifest.
 	messageSnapshotOffer
 	// messageSnapshotDone says that the sender durably holds the offered entry: term, number.
 	messageSnapshotDone
-	// messageDamaged tells the leader that the sender has latent damage: term.
+	// messageDamaged tells the leader that the sender has damage: term.
 	messageDamaged
 	// messageRebuild lets a damaged replica give up its ID: term.
 	messageRebuild

@@ -30,6 +30,8 @@ const (
 	recordRemoval recordKind = 6
 	// recordFormerReplicas holds the IDs of the group's latest replicas that ended here, and replaces the previous list.
 	recordFormerReplicas recordKind = 7
+	// recordCheckpointDescriptor is a recordDescriptor with checkpointMetadata in the place of genesis.
+	recordCheckpointDescriptor recordKind = 8
 )
 
 // startRecord is the first record that a process writes.
@@ -65,7 +67,10 @@ type descriptor struct {
 	parent GroupID
 	// checkpointIndex is a lower bound of the machine's durable index. The log is needed only after it.
 	checkpointIndex uint64
-	isSuspect       bool
+	// checkpointMetadata is that of the checkpoint at checkpointIndex, from which Raft starts if the machine cannot
+	// be opened. It is nil while genesis is not.
+	checkpointMetadata []byte
+	isSuspect          bool
 	// floor is the log position below which the replica votes for nobody: see recovery.go.
 	floor entryID
 }
@@ -95,11 +100,15 @@ func readStart(reader *codec.Reader) startRecord {
 }
 
 func encodeDescriptor(group GroupID, d descriptor) wal.Record {
-	buffer := codec.AppendUint(beginRecord(recordDescriptor, group), uint64(d.replica))
+	kind, payload := recordDescriptor, d.genesis
+	if d.checkpointMetadata != nil {
+		kind, payload = recordCheckpointDescriptor, d.checkpointMetadata
+	}
+	buffer := codec.AppendUint(beginRecord(kind, group), uint64(d.replica))
 	buffer = codec.AppendUint(append(buffer, byte(d.origin)), d.directoryID)
 	buffer = codec.AppendUint(appendConfiguration(buffer, d.initial), d.checkpointIndex)
 	buffer = appendEntryID(codec.AppendBool(buffer, d.isSuspect), d.floor)
-	return wal.Record{Header: codec.AppendUint(buffer, uint64(d.parent)), Payload: d.genesis}
+	return wal.Record{Header: codec.AppendUint(buffer, uint64(d.parent)), Payload: payload}
 }
 
 func readDescriptor(reader *codec.Reader) descriptor {
@@ -169,8 +178,11 @@ func (s *replayState) applyRecord(record []byte, location wal.Location) error {
 	switch kind {
 	case recordStart:
 		s.start = readStart(&reader)
-	case recordDescriptor:
+	case recordDescriptor, recordCheckpointDescriptor:
 		d := readDescriptor(&reader)
+		if kind == recordCheckpointDescriptor {
+			d.genesis, d.checkpointMetadata = nil, d.genesis
+		}
 		if d.origin > originCheckpoint {
 			return fmt.Errorf("group %d: unsupported origin %d, expected 0 to %d", group, d.origin, originCheckpoint)
 		}
@@ -196,7 +208,7 @@ func (s *replayState) applyRecord(record []byte, location wal.Location) error {
 	case recordFormerReplicas:
 		s.formerReplicas[group] = readIDs(&reader)
 	default:
-		return fmt.Errorf("unsupported record kind %d, expected 1 to %d", kind, recordFormerReplicas)
+		return fmt.Errorf("unsupported record kind %d, expected 1 to %d", kind, recordCheckpointDescriptor)
 	}
 	return reader.Err()
 }

@@ -12,7 +12,7 @@ import (
 // Corruption would set the log aside, so an unknown value must be another error, which stops the node.
 func TestUnknownStoredEnumIsAnErrorButNotCorruption(t *testing.T) {
 	for expected, record := range map[string]wal.Record{
-		"record kind 8": {Header: beginRecord(8, 1)},
+		"record kind 9": {Header: beginRecord(9, 1)},
 		"origin 3":      encodeDescriptor(1, descriptor{replica: InitialID(1), origin: 3}),
 		"type 9":        encodeEntry(1, newEntry(entryID{2, 5}, 9, nil)),
 	} {

@@ -190,8 +190,8 @@ func TestCorruptReplicaIsRebuiltAndKeptUntilThen(t *testing.T) {
 				_, err := damaged.Disk().Files().Stat(machineDirectory)
 				return err != nil
 			})
-			if g := damaged.host.groupsByID[testGroup]; g == nil || g.replica == InitialID(1) || !g.configuration.hasVoter(g.replica) {
-				t.Fatalf("status %+v when the old directory went, expected a voter with a new ID", damaged.getStatus())
+			if g := damaged.host.groupsByID[testGroup]; g == nil || (g.replica == InitialID(1)) == (name == "log") || g.applier == nil || !g.configuration.hasVoter(g.replica) {
+				t.Fatalf("status %+v when the old directory went, expected a voter with a machine, and a new ID only for a new log", damaged.getStatus())
 			}
 			c.writeValues(1)
 			c.waitUntilReplicated(c.nodes...)

@@ -53,12 +53,15 @@ type memberProgress struct {
 	confirmedRound uint64
 	// isCatchingUpFromSnapshot is set from the end of an upload until the member is caught up.
 	isCatchingUpFromSnapshot bool
-	isDamaged                bool
+	// damageLevel is that of the last heartbeat response or, on a follower, of the last heartbeat.
+	damageLevel damageLevel
 }
 
 func (m *member) isActive() bool { return m.hasResponded && m.silence < activeTimeout }
 
-func (m *member) isCaughtUp() bool { return m.isActive() && m.lag < activeTimeout }
+func (m *member) isCaughtUp() bool {
+	return m.isActive() && m.lag < activeTimeout && m.damageLevel != damageFailed
+}
 
 func (m *member) tick(elapsed time.Duration) {
 	m.silence += elapsed
@@ -110,6 +113,9 @@ func (g *group) observeFollower(response *raftpb.Message) {
 		m.recordRoundTrip(g.host.now-m.timedStart, g.host.tuning.MaxElectionTimeout)
 	}
 	if response.GetType() == raftpb.MsgHeartbeatResp {
+		if g.observeDamageLevel(response); m.damageLevel == damageFailed {
+			m.appliedIndex, m.lag = 0, activeTimeout
+		}
 		m.appliedIndex = max(m.appliedIndex, response.GetIndex())
 		if m.appliedIndex >= m.targetIndex {
 			m.lag, m.targetIndex, m.targetAge = max(0, m.targetAge-m.roundTripTime), g.hardState.commit, 0

@@ -2,11 +2,13 @@ package replica
 
 import (
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/dovetailforge/meridian/internal/base/platform"
+	"github.com/dovetailforge/meridian/internal/storage/diskio"
 	"github.com/dovetailforge/meridian/internal/storage/wal"
 )
 
@@ -25,6 +27,7 @@ const (
 type incomingSnapshot struct {
 	transferID    uint64
 	checkpoint    entryID
+	configuration configuration
 	lastOfferTime time.Duration
 	isComplete    bool
 }
@@ -37,7 +40,7 @@ func (g *group) handleSnapshotOffer(m *message) {
 		g.cancelIncomingSnapshot()
 	}
 	switch {
-	case g.holdsEntry(m.entry):
+	case !g.needsSnapshot(m.number, m.entry):
 		g.cancelIncomingSnapshot()
 		g.sendMessage(message{kind: messageSnapshotDone, to: m.from, term: m.term, number: m.number})
 	case g.incoming != nil:
@@ -49,14 +52,19 @@ func (g *group) handleSnapshotOffer(m *message) {
 				d.repeatRequests()
 			}
 		})
-	case !g.host.disk.isFull && g.host.downloadCount < maxDownloadCount:
+	case !g.host.disk.isFull && g.host.downloadCount < maxDownloadCount && !g.isWaitingToRetrySnapshot():
 		g.startDownload(m)
 	}
 }
 
-// holdsEntry reports whether the replica durably holds a committed entry, in its log or its machine.
-func (g *group) holdsEntry(committed entryID) bool {
-	return committed.index <= g.dispatched.index || g.log.hasEntry(committed)
+// needsSnapshot reports whether the replica should install the snapshot whose last entry is committed. Otherwise it
+// durably holds that entry, in its log or its checkpoint.
+func (g *group) needsSnapshot(transferID uint64, committed entryID) bool {
+	if g.log.hasEntry(committed) {
+		// A failed machine on the directory of transferID has failed after the installation of this snapshot.
+		return g.hasFailedMachine() && transferID != g.directoryID
+	}
+	return committed.index > g.dispatched.index
 }
 
 func (g *group) startDownload(offer *message) {
@@ -66,31 +74,39 @@ func (g *group) startDownload(offer *message) {
 		return
 	}
 	h := g.host
-	incoming := &incomingSnapshot{transferID: offer.number, checkpoint: offer.entry, lastOfferTime: h.now}
+	incoming := &incomingSnapshot{transferID: offer.number, checkpoint: offer.entry, configuration: offer.configuration, lastOfferTime: h.now}
 	g.incoming = incoming
 	h.downloadCount++
 	d := &download{
-		host:       h,
-		source:     offer.from.Node(),
-		transferID: offer.number,
-		directory:  h.directories.getPath(replicaDirectory{g.id, g.replica, offer.number}),
-		manifest:   files,
-		chunks:     map[int64][]byte{},
+		host:              h,
+		source:            offer.from.Node(),
+		transferID:        offer.number,
+		directory:         h.directories.getPath(replicaDirectory{g.id, g.replica, offer.number}),
+		manifest:          files,
+		replacedDirectory: h.directories.getPath(g.getDirectory()),
+		chunks:            map[int64][]byte{},
 	}
-	d.done = func(err error) {
-		h.inbox.addTask(func() {
-			switch {
-			case g.incoming != incoming:
-			case err != nil:
-				g.logger.Warn("cannot store a snapshot", "error", err)
-				g.cancelIncomingSnapshot()
-			default:
-				incoming.isComplete = true
-				g.installIncomingSnapshot()
-			}
-		})
-	}
+	d.onStart = func() { h.inbox.addTask(g.forgetRefusedSnapshot) }
+	d.done = func(err error) { h.inbox.addTask(func() { g.finishDownload(incoming, err) }) }
 	h.fileQueue.Post(d.start)
+}
+
+func (g *group) finishDownload(incoming *incomingSnapshot, err error) {
+	shortage, isShortage := errors.AsType[spaceShortage](err)
+	switch {
+	case err != nil && !isShortage && !diskio.IsTransient(err):
+		g.host.runtime.Fatal(fmt.Errorf("group %d: store a snapshot: %w", g.id, err))
+	case g.incoming != incoming:
+	case isShortage:
+		g.cancelIncomingSnapshot()
+		g.handleSpaceShortage(shortage)
+	case err != nil:
+		g.logger.Warn("cannot store a snapshot", "error", err)
+		g.cancelIncomingSnapshot()
+	default:
+		incoming.isComplete = true
+		g.installIncomingSnapshot()
+	}
 }
 
 func (g *group) expireIncomingSnapshot() {
@@ -114,18 +130,18 @@ func (g *group) cancelIncomingSnapshot() {
 	h.postDeletion(g.id, func(directory replicaDirectory) bool { return directory == cancelled }, false)
 }
 
-// installIncomingSnapshot restarts the replica on a complete download, with an empty log. That discards no
-// committed entry: a log without the checkpoint's entry has none after it. The next offer is answered as done.
+// installIncomingSnapshot restarts the replica on a complete download. It keeps a log that has the checkpoint's entry.
+// Any other has no committed entry after it, and is discarded. The next offer is answered as done.
 func (g *group) installIncomingSnapshot() {
 	incoming := g.incoming
-	if !g.canSwitchDirectory() || !incoming.isComplete || g.holdsEntry(incoming.checkpoint) {
+	if !g.canSwitchDirectory() || !incoming.isComplete || !g.needsSnapshot(incoming.transferID, incoming.checkpoint) {
 		return
 	}
 	g.logger.Info("installing a snapshot", "index", incoming.checkpoint.index)
 	g.incoming = nil
 	g.host.downloadCount--
 	g.host.counters.SnapshotsInstalled++
-	g.switchDirectory(incoming.transferID, incoming.checkpoint.index, func() {})
+	g.switchDirectory(incoming.transferID, newCheckpoint(incoming.checkpoint, incoming.configuration), g.log.hasEntry(incoming.checkpoint), func() {})
 }
 
 // canSwitchDirectory reports whether Raft runs and waits for no write.
@@ -134,15 +150,22 @@ func (g *group) canSwitchDirectory() bool {
 	return g.raft != nil && g.pendingWriteCount == 0
 }
 
-// switchDirectory reopens the replica on another directory, with an empty log, and calls done once that is durable.
-func (g *group) switchDirectory(directoryID, checkpointIndex uint64, done func()) {
+// switchDirectory reopens the replica on another directory, which holds checkpoint, and calls done once that is durable.
+func (g *group) switchDirectory(directoryID uint64, checkpoint Checkpoint, keepsLog bool, done func()) {
 	g.cancelIncomingSnapshot()
-	g.origin, g.genesis, g.log = originCheckpoint, nil, entryLog{}
-	g.directoryID, g.checkpointIndex = directoryID, checkpointIndex
+	g.origin, g.genesis = originCheckpoint, nil
+	g.directoryID, g.checkpointIndex, g.checkpointMetadata = directoryID, checkpoint.Index, checkpoint.Metadata
+	records := []wal.Record{encodeDescriptor(g.id, g.descriptor)}
+	if keepsLog {
+		// The damage may have been in one of these entries.
+		g.log.dropSlots(int(checkpoint.Index - g.log.base.index))
+	} else {
+		g.log, records = entryLog{}, append([]wal.Record{{Header: beginRecord(recordClearLog, g.id)}}, records...)
+	}
 	g.write(func([]wal.Location) {
 		g.afterClose(g.open)
 		done()
-	}, wal.Record{Header: beginRecord(recordClearLog, g.id)}, encodeDescriptor(g.id, g.descriptor))
+	}, records...)
 	g.closeMachine(func() {})
 }
 
@@ -151,9 +174,11 @@ type download struct {
 	host       *Host
 	source     platform.NodeID
 	transferID uint64
-	directory  string
-	manifest   manifest
-	done       func(error)
+	// directory is the snapshot's, and replacedDirectory that of the replica's machine, if it has one.
+	directory, replacedDirectory string
+	manifest                     manifest
+	onStart                      func()
+	done                         func(error)
 
 	// The stream is written up to offset and requested up to requestedOffset. chunks holds what came early.
 	offset, requestedOffset int64
@@ -167,6 +192,11 @@ type download struct {
 }
 
 func (d *download) start() {
+	if err := d.checkSpace(); err != nil {
+		d.done(err)
+		return
+	}
+	d.onStart()
 	d.host.downloads[d.transferID] = d
 	d.advance(d.host.options.FS.MkdirAll(d.directory, 0o700))
 }

@@ -12,7 +12,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/dovetailforge/meridian/internal/base/platform"
-	"github.com/dovetailforge/meridian/internal/storage/wal"
+	"github.com/dovetailforge/meridian/internal/storage/diskio"
 )
 
 const (
@@ -27,8 +27,9 @@ type upload struct {
 	// transferID is 0 while the upload waits for its turn.
 	transferID uint64
 	// checkpoint is zero, and manifest nil, until the export has finished.
-	checkpoint entryID
-	manifest   []byte
+	checkpoint    entryID
+	configuration configuration
+	manifest      []byte
 	// lastRequestTime, a time.Duration, is set by the snapshotServer.
 	lastRequestTime atomic.Int64
 }
@@ -70,7 +71,10 @@ func (g *group) canStartUpload() bool {
 
 func (g *group) offerSnapshot(m *member) {
 	u := m.upload
-	g.sendMessage(message{kind: messageSnapshotOffer, to: m.id, term: g.hardState.term, number: u.transferID, entry: u.checkpoint, manifest: u.manifest})
+	g.sendMessage(message{
+		kind: messageSnapshotOffer, to: m.id, term: g.hardState.term, number: u.transferID,
+		entry: u.checkpoint, configuration: u.configuration, manifest: u.manifest,
+	})
 }
 
 func (g *group) exportSnapshot(m *member, u *upload) {
@@ -79,9 +83,10 @@ func (g *group) exportSnapshot(m *member, u *upload) {
 	onExported := func(checkpoint Checkpoint, err error) {
 		h.snapshotServer.queue.Post(func() {
 			var last entryID
+			var members configuration
 			var files manifest
 			if err == nil {
-				last, _, err = decodeCheckpoint(checkpoint)
+				last, members, err = decodeCheckpoint(checkpoint)
 			}
 			if err == nil {
 				files, err = h.snapshotServer.addExport(u, m.id.Node())
@@ -90,6 +95,7 @@ func (g *group) exportSnapshot(m *member, u *upload) {
 				if g.applier == a {
 					g.finishMachineWork()
 				}
+				u.configuration = members
 				g.finishExport(m, u, last, files, err)
 			})
 		})
@@ -107,7 +113,7 @@ func (g *group) finishExport(m *member, u *upload, last entryID, files manifest,
 	switch {
 	case m.upload != u:
 		g.host.snapshotServer.removeExport(u.transferID)
-	case wal.IsDiskFull(err):
+	case diskio.IsTransient(err):
 		g.failUpload(m, err)
 	case errors.Is(err, platform.ErrCorrupt):
 		g.noteDamage(err)

@@ -20,6 +20,8 @@ const (
 	// StateSuspect means that the disk may be old. The replica neither votes nor acknowledges entries
 	// until the replicas in GroupStatus.AwaitedProbes have answered.
 	StateSuspect State = "suspect"
+	// StateFailed means that the machine's files are corrupt. The replica votes and stores entries, and waits for a snapshot.
+	StateFailed State = "failed"
 	// StateFollower is a voter or learner that follows a leader or waits for one.
 	StateFollower State = "follower"
 	// StateCandidate is a voter that asks for votes.
@@ -34,6 +36,8 @@ type Status struct {
 	Groups []GroupStatus
 	// DiskFull reports that the node accepts no entries for lack of disk space.
 	DiskFull bool
+	// LacksSpace reports that a recently offered snapshot does not fit on the disk.
+	LacksSpace bool
 	// SyncLatency is a moving average of the time that a write takes to become durable, or the age of
 	// the oldest waiting write if that is greater.
 	SyncLatency time.Duration
@@ -66,8 +70,10 @@ type GroupStatus struct {
 	AwaitedProbes []ID
 	// IsBelowFloor reports that the replica has recovered, and waits for a leader with entries that it may have lost.
 	IsBelowFloor bool
-	// IsDamaged reports that the replica has a damaged file, and waits until the group can spare it for a rebuild.
+	// IsDamaged reports that the replica has a damaged file, and waits for a snapshot or until the group can spare it for a rebuild.
 	IsDamaged bool
+	// LacksSpace reports that the replica needs a snapshot that does not fit on the disk.
+	LacksSpace bool
 	// IsServing reports that the replica leads, and has applied the first entry of its period of leadership.
 	IsServing bool
 	// IsChangingMembers reports that the replica leads, and that its configuration is joint, is about to change, or may be
@@ -94,6 +100,7 @@ type MemberStatus struct {
 func (h *Host) publishStatus() {
 	status, stats := h.counters, h.log.Stats()
 	status.DiskFull, status.LogBytes = h.disk.isFull, h.getLogBytes()
+	status.LacksSpace = h.refused.isCurrent(h)
 	status.SyncLatency = max(h.writes.averageLatency, h.writes.getOldestAge(h.now))
 	status.ElectionTimeout = h.timing.getTimeout()
 	status.SyncCount, status.WrittenBytes = stats.SyncCount, stats.WrittenBytes
@@ -111,6 +118,8 @@ func (g *group) getState() State {
 		return StateOpening
 	case g.isSuspect:
 		return StateSuspect
+	case g.hasFailedMachine():
+		return StateFailed
 	case g.origin == originNone:
 		return StateEmpty
 	case g.role == raft.StateLeader:
@@ -137,6 +146,7 @@ func (g *group) getStatus() GroupStatus {
 		Members:            make([]MemberStatus, len(g.members)),
 		AwaitedProbes:      g.getAwaitedVoters(),
 		IsDamaged:          g.damage != nil,
+		LacksSpace:         g.refused.isCurrent(g.host),
 		IsBelowFloor:       g.raft != nil && g.lastEntry.isBefore(g.floor),
 	}
 	status.InitialVoters, status.InitialIndex = g.initial.voters, g.initial.index

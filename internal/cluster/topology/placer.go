@@ -33,7 +33,7 @@ func newPlacer(planner *planner) *placer {
 	}
 	for _, node := range p.Nodes {
 		report := p.observer.getReport(node.Id)
-		if p.isActive(node.Id) && report != nil && node.Location != nil && !report.Usage.GetDiskFull() {
+		if p.isActive(node.Id) && report != nil && node.Location != nil && !report.Usage.GetDiskFull() && !report.Usage.GetLacksSpace() {
 			p.candidates = append(p.candidates, node.Id)
 		}
 	}
@@ -124,7 +124,7 @@ func (p *placer) placeInitialShards() {
 	p.logger.Info("placed the initial shards", "shard_count", len(p.Shards()), "node_count", len(p.candidates))
 }
 
-// replaceReplicas moves replicas off the nodes that are dead or not active, one for each group at a time.
+// replaceReplicas moves replicas off the nodes that are dead, lack the space for them or are not active, one for each group at a time.
 func (p *placer) replaceReplicas() {
 	for _, group := range p.Groups {
 		if !p.canMoveReplicas(group) {
@@ -135,7 +135,8 @@ func (p *placer) replaceReplicas() {
 		if len(sources) == 0 {
 			sources = group.Placement
 		}
-		if !p.moveFirstReplica(group, sources, p.observer.isDead, "dead node") && group.Child == nil {
+		lacksSpace := func(node uint32) bool { return findReplicaReport(p.observer.getReport(node), group.Id).GetLacksSpace() }
+		if !p.moveFirstReplica(group, sources, p.observer.isDead, "dead node") && group.Child == nil && !p.moveFirstReplica(group, sources, lacksSpace, "lack of space") {
 			p.moveFirstReplica(group, sources, func(node uint32) bool { return !p.isActive(node) }, "drain")
 		}
 	}

@@ -13,7 +13,7 @@ import (
 func (a *Agent) buildReport(isPoll bool) *meridianv1.NodeReport {
 	status := a.host.Status()
 	report := &meridianv1.NodeReport{Incarnation: a.incarnation, Location: a.options.Location, Usage: &meridianv1.NodeUsage{
-		SyncLatencyUs: uint64(status.SyncLatency.Microseconds()), DiskFull: status.DiskFull, WalBytes: uint64(status.LogBytes),
+		SyncLatencyUs: uint64(status.SyncLatency.Microseconds()), DiskFull: status.DiskFull, LacksSpace: status.LacksSpace, WalBytes: uint64(status.LogBytes),
 		ElectionsTotal: status.ElectionCount, TopologyUpdatesTotal: a.updateCount, TopologyBytesTotal: a.updateBytes,
 	}}
 	peers := []platform.NodeID{a.options.NodeID}
@@ -39,9 +39,9 @@ func (a *Agent) buildReplicaReport(group replica.GroupStatus, isPoll bool) *meri
 		Group: uint32(group.Group), ReplicaId: uint64(group.Replica), Term: group.Term,
 		Leader: group.State == replica.StateLeader, Current: a.reconciler.isCurrent(group.Group) && !a.IsCatchingUp(),
 		Suspect: group.State == replica.StateSuspect || group.IsBelowFloor && group.Leader == 0,
-		Opening: group.State == replica.StateOpening || group.State == replica.StateEmpty,
+		Opening: group.State == replica.StateOpening || group.State == replica.StateEmpty || group.State == replica.StateFailed,
 		Damaged: group.IsDamaged, Stalled: a.isStalled(group), CommitIndex: group.CommitIndex, ConfigurationIndex: group.ConfigurationIndex,
-		ChangingMembers: group.IsChangingMembers,
+		ChangingMembers: group.IsChangingMembers, LacksSpace: group.LacksSpace,
 	}
 	for _, awaited := range group.AwaitedProbes {
 		report.AwaitedNodes = append(report.AwaitedNodes, uint32(awaited.Node()))

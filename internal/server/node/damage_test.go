@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
@@ -55,6 +56,8 @@ func TestNodeStartsAndRebuildsOnlyTheReplicaWithADamagedFile(t *testing.T) {
 		before, err := c.WaitUntilHealthy(c.ctx)
 		c.check(err)
 		c.check(node.Stop())
+		directoryPattern := filepath.Join(node.DataDirectory, "replicas/replicas/*")
+		oldDirectories, _ := filepath.Glob(directoryPattern)
 		paths, _ := filepath.Glob(filepath.Join(node.DataDirectory, "replicas/replicas/1-*", test.pattern))
 		if len(paths) == 0 {
 			t.Fatalf("no file matches %s", test.pattern)
@@ -65,9 +68,16 @@ func TestNodeStartsAndRebuildsOnlyTheReplicaWithADamagedFile(t *testing.T) {
 		c.check(node.Restart())
 		after, err := c.WaitUntilHealthy(c.ctx)
 		c.check(err)
-		if isRebuilt := getReplicaID(after.Shards[0]) != getReplicaID(before.Shards[0]); isRebuilt != test.isRebuilt ||
-			getReplicaID(after.Shards[1]) != getReplicaID(before.Shards[1]) || getReplicaID(after.TopologyGroup) != getReplicaID(before.TopologyGroup) {
-			t.Fatalf("%s: shards %v became %v, expected a new replica of shard 1: %t, and of no other", test.pattern, before.Shards, after.Shards, test.isRebuilt)
+		// Each snapshot has a directory of its own.
+		newDirectories, _ := filepath.Glob(directoryPattern)
+		newDirectories = slices.DeleteFunc(newDirectories, func(path string) bool { return slices.Contains(oldDirectories, path) })
+		if isRebuilt := len(newDirectories) > 0; isRebuilt != test.isRebuilt ||
+			slices.ContainsFunc(newDirectories, func(path string) bool { return !strings.HasPrefix(filepath.Base(path), "1-") }) {
+			t.Fatalf("%s: new directories %q, expected one of shard 1: %t, and of no other", test.pattern, newDirectories, test.isRebuilt)
+		}
+		if getReplicaID(after.Shards[0]) != getReplicaID(before.Shards[0]) || getReplicaID(after.Shards[1]) != getReplicaID(before.Shards[1]) ||
+			getReplicaID(after.TopologyGroup) != getReplicaID(before.TopologyGroup) {
+			t.Fatalf("%s: shards %v became %v, expected the same replica IDs", test.pattern, before.Shards, after.Shards)
 		}
 	}
 	c.checkBalances()

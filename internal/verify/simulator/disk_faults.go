@@ -2,6 +2,7 @@ package simulator
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -74,19 +75,62 @@ func (f *faultInjector) corruptDisk(n *node) {
 	}
 	file := drawElement(f.random, files...)
 	offset := int64(f.random.Float64() * f.random.Float64() * float64(file.sizeBytes))
-	f.logger.Warn("flip bit", "node", n.ID(), "path", file.path, "offset", offset)
 	n.hasCorruptFile = true
-	if err := n.Disk().FlipBit(file.path, offset); err != nil {
-		f.fail("corrupt %s on node %d: %v", file.path, n.ID(), err)
+	f.flipBit(n, file.path, offset)
+}
+
+// corruptMachines makes every machine fail to open on up to all but one of the replicas of each group, with or without
+// a power loss of all nodes. Their logs stay intact. It waits until every replica holds the state.
+func (f *faultInjector) corruptMachines(target *node) {
+	if f.countNodesWithLostState() > 0 {
+		return
+	}
+	if !f.isHealthy() {
+		f.scheduleDuringFaults(50*time.Millisecond, func() { f.corruptMachines(target) })
+		return
+	}
+	if f.DrawChance(0.5) {
+		applyToAllNodes((*faultInjector).cutPower)(f, target)
+	}
+	f.counts["corrupt machines"]++
+	for _, index := range f.random.Perm(len(f.nodes))[:f.replicaCount-1] {
+		n := f.nodes[index]
+		f.stopForDamage(n)
+		n.hasCorruptFile = true
+		for _, file := range listFiles(n.Disk().Files(), dataDirectory) {
+			if machineRootPattern.MatchString(file.path) {
+				f.flipBit(n, file.path, 0)
+			}
+		}
 	}
 }
 
-// stopForStateLoss stops n, with or without a reboot, so that its disk can be damaged. It returns false
-// and does nothing if the nodes that have lost state would no longer be a minority of every group.
+// machineRootPattern matches the files that a machine reads whenever it opens.
+var machineRootPattern = regexp.MustCompile(`/replicas/\d+-\w+-\w+/([^/]+|rows/MANIFEST-\d+)$`)
+
+func (f *faultInjector) flipBit(n *node, path string, offset int64) {
+	f.logger.Warn("flip bit", "node", n.ID(), "path", path, "offset", offset)
+	if err := n.Disk().FlipBit(path, offset); err != nil {
+		f.fail("corrupt %s on node %d: %v", path, n.ID(), err)
+	}
+}
+
+// stopForStateLoss calls stopForDamage. It returns false and does nothing unless the nodes that have lost state
+// would be a minority of every group.
 func (f *faultInjector) stopForStateLoss(n *node) bool {
-	if !n.hasLostState && 2*(f.countNodesWithLostState()+1) >= f.replicaCount {
+	lostCount := f.countNodesWithLostState()
+	if !n.hasLostState {
+		lostCount++
+	}
+	if 2*lostCount >= f.replicaCount {
 		return false
 	}
+	f.stopForDamage(n)
+	return true
+}
+
+// stopForDamage stops n, with or without a reboot, so that its disk can be damaged.
+func (f *faultInjector) stopForDamage(n *node) {
 	if f.DrawChance(0.5) {
 		f.cutPower(n)
 	} else {
@@ -95,7 +139,6 @@ func (f *faultInjector) stopForStateLoss(n *node) bool {
 	f.logger.Warn("damage disk", "node", n.ID())
 	f.counts["state loss"]++
 	n.hasLostState, n.intactChecker, f.lastStateLoss = true, nil, f.Now()
-	return true
 }
 
 func (f *faultInjector) countNodesWithLostState() int {

@@ -42,6 +42,7 @@ var faults = []fault{
 	{"old-disk", (*faultInjector).rollBackDisk},
 	{"lost-acknowledgements", (*faultInjector).loseAcknowledgements},
 	{"corrupt-disk", (*faultInjector).corruptDisk},
+	{"corrupt-machines", (*faultInjector).corruptMachines},
 	{"interrupted-split", (*faultInjector).interruptSplit},
 	{"old-disk-during-outage", (*faultInjector).rollBackDuringOutage},
 	{"interrupted-election", (*faultInjector).interruptElection},

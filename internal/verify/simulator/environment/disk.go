@@ -29,6 +29,9 @@ type Disk struct {
 	// mount is the view of the latest process, or nil once files has been replaced.
 	mount  *mount
 	isFull atomic.Bool
+	// limitBytes, if it is not 0, is the capacity that the disk reports for the files below limitedDirectory.
+	limitedDirectory string
+	limitBytes       int64
 	// failsSync selects the file whose sync fails next, or is nil.
 	failsSync atomic.Pointer[func(path string) bool]
 }
@@ -45,6 +48,24 @@ func (d *Disk) HasUnsyncedFile(suffix string) bool { return d.cache.hasDirtyFile
 
 // SetFull makes every write that extends a file fail with ENOSPC, or ends that.
 func (d *Disk) SetFull(isFull bool) { d.isFull.Store(isFull) }
+
+// LimitSpace makes the disk report availableBytes of free space, less what the files below directory grow by from
+// now on. No write fails because of it.
+func (d *Disk) LimitSpace(directory string, availableBytes int64) {
+	d.limitedDirectory, d.limitBytes = directory, availableBytes+d.measureFiles(directory)
+}
+
+// measureFiles returns the size of the file at path, or of all files below it.
+func (d *Disk) measureFiles(path string) (totalBytes int64) {
+	if info, err := d.files.Stat(path); err == nil && !info.IsDir() {
+		return info.Size()
+	}
+	names, _ := d.files.List(path) // A missing directory has no files.
+	for _, name := range names {
+		totalBytes += d.measureFiles(d.files.PathJoin(path, name))
+	}
+	return totalBytes
+}
 
 // FailNextSync makes the next sync of a file or directory whose path matches fail with EIO, and leaves
 // its writes unsynced. nil cancels that.

@@ -144,6 +144,9 @@ func (m *mount) GetDiskUsage(string) (vfs.DiskUsage, error) {
 	if m.disk.isFull.Load() {
 		return vfs.DiskUsage{TotalBytes: capacityBytes, UsedBytes: capacityBytes}, nil
 	}
+	if d := m.disk; d.limitBytes != 0 {
+		return vfs.DiskUsage{TotalBytes: capacityBytes, AvailBytes: uint64(max(0, d.limitBytes-d.measureFiles(d.limitedDirectory)))}, nil
+	}
 	return vfs.DiskUsage{TotalBytes: capacityBytes, AvailBytes: capacityBytes}, nil
 }
 

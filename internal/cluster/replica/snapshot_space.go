@@ -1,0 +1,87 @@
+package replica
+
+import (
+	"fmt"
+	"time"
+)
+
+// A snapshot must not use the disk's reserve, because all the node's replicas would then stop accepting entries.
+
+const (
+	// spaceRetryInterval is how long a replica ignores the offers after one that did not fit.
+	spaceRetryInterval = time.Second
+	// shortageTimeout is how long a node reports a snapshot that did not fit, unless it would fit earlier.
+	shortageTimeout = 10 * time.Minute
+)
+
+// spaceShortage is the error of a download that needs requiredBytes of free space.
+type spaceShortage struct{ availableBytes, requiredBytes uint64 }
+
+func (s spaceShortage) Error() string {
+	return fmt.Sprintf("the disk has %d free bytes, expected at least %d", s.availableBytes, s.requiredBytes)
+}
+
+// refusedSnapshot is the latest spaceShortage of a replica or a host.
+type refusedSnapshot struct {
+	requiredBytes uint64
+	time          time.Duration
+}
+
+// isCurrent reports whether the snapshot was refused recently, and would still be.
+func (r refusedSnapshot) isCurrent(h *Host) bool {
+	return h.disk.availableBytes < r.requiredBytes && h.now-r.time < shortageTimeout
+}
+
+// checkSpace returns a spaceShortage unless the download fits, together with the rest of the others. The
+// directory that it replaces is deleted only afterwards, so until then it may use half the reserve.
+func (d *download) checkSpace() error {
+	h := d.host
+	usage, err := h.options.FS.GetDiskUsage(h.options.Directory)
+	if err != nil {
+		return nil //nolint:nilerr // On a file system that reports no usage, only a failed write shows that it is full.
+	}
+	reserveBytes := h.tuning.MinFreeDiskBytes
+	// A directory that cannot be listed counts as empty.
+	replaced, _ := manifest(nil).appendDirectory(h.options.FS, d.replacedDirectory, "")
+	requiredBytes := d.manifest.getStreamBytes() + reserveBytes - min(replaced.getStreamBytes(), reserveBytes/2)
+	for _, other := range h.downloads {
+		requiredBytes += other.manifest.getStreamBytes() - other.offset
+	}
+	if usage.AvailBytes < uint64(requiredBytes) {
+		return spaceShortage{usage.AvailBytes, uint64(requiredBytes)}
+	}
+	return nil
+}
+
+// handleSpaceShortage first deletes the damaged files that the snapshot replaces, of which the leader has just
+// verified a later version.
+func (g *group) handleSpaceShortage(shortage spaceShortage) {
+	h, current := g.host, g.getDirectory()
+	g.refused.time = h.now
+	switch {
+	case h.setAsideGroups[g.id]:
+		g.logger.Warn("deleting the files that were set aside, because their replacement needs the space", "error", shortage)
+		h.deleteDirectories(g.id, func(directory replicaDirectory) bool { return directory.replica != current.replica })
+	case g.hasFailedMachine() && g.closeCallbacks == nil && g.deletedDirectory != current:
+		g.logger.Warn("deleting the damaged files, because their replacement needs the space", "error", shortage)
+		g.deletedDirectory = current
+		h.postDeletion(g.id, func(directory replicaDirectory) bool { return directory == current }, false)
+	default:
+		if !g.refused.isCurrent(h) {
+			g.logger.Warn("refusing a snapshot until there is space for it", "error", shortage)
+		}
+		g.refused.requiredBytes = shortage.requiredBytes
+		h.refused = g.refused
+	}
+}
+
+func (g *group) isWaitingToRetrySnapshot() bool {
+	return g.refused.time != 0 && g.host.now-g.refused.time < spaceRetryInterval
+}
+
+func (g *group) forgetRefusedSnapshot() {
+	if g.host.refused == g.refused {
+		g.host.refused = refusedSnapshot{}
+	}
+	g.refused = refusedSnapshot{}
+}

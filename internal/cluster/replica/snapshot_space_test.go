@@ -1,0 +1,65 @@
+package replica
+
+import (
+	"errors"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/dovetailforge/meridian/internal/base/platform"
+)
+
+// limitFreeSpace leaves the reserve and extraBytes free on the disk of n, outside its write-ahead log.
+func (n *testNode) limitFreeSpace(extraBytes int64) {
+	n.Disk().LimitSpace(testDirectory+"/"+replicasDirectoryName, n.host.tuning.MinFreeDiskBytes+extraBytes)
+}
+
+func TestSnapshotThatDoesNotFitIsRefused(t *testing.T) {
+	c := newTestCluster(t, 1, 4, 3)
+	c.writeValues(200)
+	target := c.nodes[3]
+	target.limitFreeSpace(100 << 10)
+	c.nodes[0].host.SetPlacement(testGroup, []platform.NodeID{1, 2, 4})
+	if c.RunUntil(func() bool { return target.host.Status().DiskFull }, 15*time.Second) || !target.getStatus().LacksSpace || !target.host.Status().LacksSpace {
+		t.Fatalf("status %+v, expected a replica that lacks space on a disk that is not full", target.host.Status())
+	}
+	target.limitFreeSpace(1 << 20)
+	c.waitUntilReplicated(c.nodes[0], c.nodes[1], target)
+	if target.host.Status().LacksSpace {
+		t.Fatal("the node still reports a lack of space")
+	}
+}
+
+func TestDamagedReplicaIsRebuiltInItsOwnSpace(t *testing.T) {
+	for name, reportDamage := range map[string]func(*testNode){"latent": (*testNode).reportLatentDamage, "failed": (*testNode).reportCorruption} {
+		t.Run(name, func(t *testing.T) {
+			c := newTestCluster(t, 1, 3, 3)
+			c.writeValues(300)
+			damaged := c.nodes[1]
+			damaged.machines[testGroup].group.RequestCheckpoint()
+			c.RunFor(time.Second)
+			damaged.Kill()
+			c.tuning.MinFreeDiskBytes = 100 << 10
+			c.startNodes(damaged)
+			c.waitUntilReplicated(c.nodes...)
+			damaged.limitFreeSpace(50 << 10)
+			reportDamage(damaged)
+			if c.RunUntil(func() bool { return damaged.host.Status().DiskFull }, 10*time.Second) || damaged.host.Status().SnapshotsInstalled != 1 {
+				t.Fatalf("status %+v, expected one snapshot and a disk that is not full", damaged.host.Status())
+			}
+			c.waitUntilReplicated(c.nodes...)
+		})
+	}
+}
+
+func TestFailedSyncOfASnapshotStopsTheNode(t *testing.T) {
+	c := newTestCluster(t, 1, 4, 3)
+	var exitError error
+	c.nodes[3].OnExit = func(err error) { exitError = err }
+	c.nodes[3].Disk().FailNextSync(func(path string) bool { return strings.HasSuffix(path, "/list") })
+	c.nodes[0].host.SetPlacement(testGroup, []platform.NodeID{1, 2, 4})
+	if c.RunFor(5 * time.Second); !errors.Is(exitError, syscall.EIO) {
+		t.Fatalf("the node's exit error is %v, expected EIO", exitError)
+	}
+}
