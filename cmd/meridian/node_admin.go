@@ -51,7 +51,19 @@ func newNodeStateCommand(name, description string, state meridianv1.NodeState) *
 		if noWait {
 			return nil
 		}
-		err = waitForStatus(command.Context(), connection, func(status *meridianv1.ClusterStatus) bool { return isNodeEmpty(status, node) })
+		var printedWarnings []string
+		err = waitForStatus(command.Context(), connection, func(status *meridianv1.ClusterStatus) bool {
+			if isNodeEmpty(status, node) {
+				return true
+			}
+			for _, warning := range status.Warnings {
+				if !slices.Contains(printedWarnings, warning) {
+					printedWarnings = append(printedWarnings, warning)
+					fmt.Fprintf(command.ErrOrStderr(), "Warning: %s.\n", warning)
+				}
+			}
+			return false
+		})
 		if err == nil {
 			fmt.Fprintf(command.OutOrStdout(), "Node %d holds no replica and may be stopped.\n", node)
 		}

@@ -98,13 +98,17 @@ func (p *planner) checkLocation(location *meridianv1.NodeLocation) (predecessor 
 		switch {
 		case node.Location == nil:
 			return 0, retryableError{fmt.Errorf("node %d has not declared its location yet", node.Id)}
-		case node.Location.Machine == location.Machine && node.Location.Rack != location.Rack:
-			return 0, fmt.Errorf("rack %q: node %d has declared that machine %q is in rack %q", location.Rack, node.Id, location.Machine, node.Location.Rack)
-		case node.Location.PeerAddress != location.PeerAddress:
-		case !p.observer.isDown(node.Id):
-			return 0, retryableError{fmt.Errorf("peer address %s belongs to node %d, which is not known to be down", location.PeerAddress, node.Id)}
-		default:
+		case node.Location.PeerAddress == location.PeerAddress:
+			if !p.observer.isDown(node.Id) {
+				return 0, retryableError{fmt.Errorf("peer address %s belongs to node %d, which is not known to be down", location.PeerAddress, node.Id)}
+			}
 			predecessor = node.Id
+		case node.Location.Machine == location.Machine && node.Location.Rack != location.Rack:
+			err := fmt.Errorf("rack %q: node %d has declared that machine %q is in rack %q", location.Rack, node.Id, location.Machine, node.Location.Rack)
+			if node.State == meridianv1.NodeState_NODE_STATE_REMOVING {
+				return 0, retryableError{err}
+			}
+			return 0, err
 		}
 	}
 	if nodeCount >= MaxNodeCount {
@@ -146,9 +150,10 @@ func (p *planner) setNodeState(id uint32, state meridianv1.NodeState, baseVersio
 	if err := checkRequestOrder(node, baseVersion); err != nil {
 		return err
 	}
-	if rackCount := p.countActiveRacks(id); state != meridianv1.NodeState_NODE_STATE_ACTIVE && rackCount < int(p.Settings.ReplicaCount) {
-		return fmt.Errorf("without node %d the active nodes are in %d racks, but %d replicas need %d; add a node first",
-			id, rackCount, p.Settings.ReplicaCount, p.Settings.ReplicaCount)
+	if state != meridianv1.NodeState_NODE_STATE_ACTIVE {
+		if err := p.checkDrain(id); err != nil {
+			return err
+		}
 	}
 	p.storeNodeState(id, state)
 	p.logger.Info("node state changed", "changed_node", id, "state", state)

@@ -8,8 +8,8 @@ import (
 	"github.com/dovetailforge/meridian/internal/verify/simulator/environment"
 )
 
-// startFormingCluster returns a cluster whose last node has just joined.
-func startFormingCluster(t *testing.T, replicaCount int) *testCluster {
+// startUnformedCluster returns a new cluster of which only node 1 runs.
+func startUnformedCluster(t *testing.T, replicaCount int) *testCluster {
 	c := &testCluster{Environment: environment.New(1), t: t, nodes: map[uint32]*testNode{}}
 	settings := &meridianv1.ClusterSettings{ReplicaCount: uint32(replicaCount), InitialNodeCount: uint32(replicaCount), InitialShardCount: 1}
 	initial, err := NewInitialState(settings, []*meridianv1.NodeLocation{nil}, nil)
@@ -17,6 +17,12 @@ func startFormingCluster(t *testing.T, replicaCount int) *testCluster {
 		t.Fatal(err)
 	}
 	c.addNode(1, newLocation(0, replicaCount), initial)
+	return c
+}
+
+// startFormingCluster returns a cluster whose last node has just joined.
+func startFormingCluster(t *testing.T, replicaCount int) *testCluster {
+	c := startUnformedCluster(t, replicaCount)
 	for index := 1; index < replicaCount; index++ {
 		c.joinNode(newLocation(index, replicaCount))
 	}

@@ -33,7 +33,7 @@ func newPlacer(planner *planner) *placer {
 	}
 	for _, node := range p.Nodes {
 		report := p.observer.getReport(node.Id)
-		if p.isActive(node.Id) && report != nil && node.Location != nil && !report.Usage.GetDiskFull() && !report.Usage.GetLacksSpace() {
+		if p.isActive(node.Id) && node.Location != nil && canTakeReplicas(report) {
 			p.candidates = append(p.candidates, node.Id)
 		}
 	}

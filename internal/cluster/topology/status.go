@@ -186,6 +186,11 @@ func (b *statusBuilder) addWarnings() {
 		} else {
 			b.addWarning("node %d (%s) does not answer: restart it, or remove it with `meridian node remove %d`", node.Id, node.Location.GetPeerAddress(), node.Id)
 		}
+		if node.State != meridianv1.NodeState_NODE_STATE_ACTIVE {
+			if err := b.state.checkTargets(node.Id, func(id uint32) bool { return canTakeReplicas(b.reports[id]) }); err != nil {
+				b.addWarning("node %d cannot be emptied: %v", node.Id, err)
+			}
+		}
 	}
 	if settings := b.state.Settings; len(b.state.Groups[0].Placement) == 0 {
 		b.addWarning("the shards start when %d nodes in at least %d racks are up; now %d nodes are up, in %d racks",

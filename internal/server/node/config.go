@@ -79,7 +79,7 @@ func (c *Config) keepDeclaredLocation(location, declared *meridianv1.NodeLocatio
 		return nil
 	}
 	if cmp.Or(c.Machine, declared.Machine) != declared.Machine || cmp.Or(c.Rack, declared.Rack) != declared.Rack {
-		return fmt.Errorf("--machine %q --rack %q: this node has declared machine %q and rack %q; to move it, remove it and join again",
+		return fmt.Errorf("--machine %q --rack %q: this node has declared machine %q and rack %q; to move it, join again at the same peer address with an empty data directory",
 			c.Machine, c.Rack, declared.Machine, declared.Rack)
 	}
 	location.Machine, location.Rack = declared.Machine, declared.Rack
