@@ -3,8 +3,6 @@ package topology
 import (
 	"testing"
 	"time"
-
-	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 )
 
 func TestElectionsOfTheTopologyGroupDoNotRestartTheDeadNodeTimeout(t *testing.T) {
@@ -36,6 +34,6 @@ func TestSilenceOfANodeThatHasReturnedIsForgotten(t *testing.T) {
 			t.Fatalf("node 4 has %d replicas before the timeout, expected %d", count, expectedCount)
 		}
 		c.startNode(4)
-		c.waitUntil(10*time.Second, func(status *meridianv1.ClusterStatus) bool { return isSettled(status) })
+		c.waitUntilSettled(10 * time.Second)
 	}
 }

@@ -38,6 +38,15 @@
   file: internal/cluster/replica/recovery.go
   original: "getLaterEntry(g.floor, r.highestEntry)"
   mutated: "entryID{}"
+- name: promote-before-removal
+  expected_violation: "a voter set has"
+  target: replica
+  file: internal/cluster/replica/membership.go
+  original: "addChanges(raftpb.ConfChangeRemoveNode, subtractIDs(g.configuration.voters, voters))"
+  mutated: |-
+    if len(change.Changes) == 0 {
+      addChanges(raftpb.ConfChangeRemoveNode, subtractIDs(g.configuration.voters, voters))
+    }
 - name: skip-history-fsync
   expected_violation: "liveness"
   target: ledger
