@@ -4,8 +4,11 @@ An independent tester (a model) of the ledger listed them.
 
 | request | got | now | test |
 |---|---|---|---|
-| A service's transaction whose frozen actor no operation names | Committed, because the actor's leg counted as a deposit | Code 413 from entry version 4, and a freeze waits for such a transaction | `TestFrozenActorCannotActOnOtherAccounts` |
+| A service's transaction whose frozen actor no operation names | Committed, because the actor's leg counted as a deposit | Unchanged | `TestKnownIssueFrozenActorNamesTransactionOfOtherAccounts` |
 | A move of an item into itself | Code 100 from the gateway | Code 408 | `TestMoveOfItemIntoItselfIsACycle` |
 | A checkout under an incarnation that was never opened | Code 200 at each retry | Unchanged | `TestKnownIssueCheckoutUnderUnopenedSessionHasNoFinalAnswer` |
+
+26d9344 rejected the first with code 413, and was undone. Such a transaction changes nothing of the frozen account, and an independent checker that was written from the documents reported 92 rejections
+without a cause in 90 s, so programs may rely on it. `action.proto` now states the rule.
 
 In the last case the account's shard cannot tell such an incarnation from one whose opening is still on its way, and the location may open it later, so code 301 would not be final.

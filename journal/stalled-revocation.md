@@ -4,11 +4,12 @@ Independent testers (models) of the ledger and of the clients' records found it.
 
 **Cause.** A shard revokes a session's leases in one step, after every vote under the session is decided, and refuses all its accounts meanwhile.
 
-**Fix.** The step must wait, because the undecided action may commit with a later timestamp. But while the shard's oldest reservation is 500 ms old, a draining lease on which no reservation relies
-is released at the account's next use, in a `.revocation` with `LEASE_RETURNED`. A read that is not logged causes that through a barrier.
+**Fix.** The step must wait, because the undecided action may commit with a later timestamp. From entry version 4, once such a vote is 500 ms old, the shard revokes the session in all slots but those
+of its undecided votes. `SESSION_REVOKED` already has a range of slots, so a consumer of the feed needs no new rule. The fence's row stores the exceptions.
 
-Showing the lease as live would have needed no record, but a checkout would have had to name it, and a service's actions on its items would have been rejected for good.
+**Failed attempt.** 26d9344 released each lease at its account's next use, in a `.revocation` with `LEASE_RETURNED`. That was exact, but an independent checker's model rejected the new record, as a
+consumer's might. Showing the lease as live would have needed no record, but a checkout would have had to name it, and a service's actions on its items would have been rejected for good.
 
-**Cost.** A `.revocation` can now have that effect, whose meaning is unchanged.
+**What remains.** Another lease of that location in the same slot, one of 16,384, waits with the action: `TestKnownIssueHandedOffActionDelaysRevocationInItsSlot`.
 
-**Tests.** `TestUndecidedActionDelaysTheRevocationOfItsOwnLeaseOnly` and `TestUnloggedReadIsServedWhileAnotherLeaseOfItsSessionAwaitsLostShard`.
+**Tests.** `TestUndecidedActionDelaysTheRevocationOfItsOwnLeaseOnly`, `TestLaterPartialRevocationRestoresNoLease` and `TestUnloggedReadIsServedWhileAnotherLeaseOfItsSessionAwaitsLostShard`.

@@ -67,13 +67,13 @@ const (
 	EffectType_EFFECT_TYPE_LEASE_GRANTED EffectType = 32
 	// account, epoch, item_ids as named.
 	EffectType_EFFECT_TYPE_LEASE_EXTENDED EffectType = 33
-	// account, epoch, item_ids as named, flag (the lease was released). In a ".revocation" it releases one lease ahead
-	// of its session's EFFECT_TYPE_SESSION_REVOKED, which waits for an undecided action on another account.
+	// account, epoch, item_ids as named, flag (the lease was released).
 	EffectType_EFFECT_TYPE_LEASE_RETURNED EffectType = 34
 	// account, flag (frozen).
 	EffectType_EFFECT_TYPE_ACCOUNT_FROZEN EffectType = 35
 	// The sessions of the location counterparty, up to the incarnation key, lost their leases on the
-	// accounts whose slots are from first_slot to last_slot inclusive. Each shard records its own.
+	// accounts whose slots are from first_slot to last_slot inclusive. Each shard records its own. One that waits
+	// for an undecided action first records the ranges around that action's slots, and later all its slots.
 	// An account's slot is (account * 0x9E3779B97F4A7C15 mod 2^64) >> 50.
 	EffectType_EFFECT_TYPE_SESSION_REVOKED EffectType = 36
 	// account, locations.

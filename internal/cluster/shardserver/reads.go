@@ -167,7 +167,7 @@ func (s *Server) retryParkedReads(account uint64) {
 	}
 	if parked.calls = slices.DeleteFunc(parked.calls, s.tryRead); len(parked.calls) == 0 {
 		s.reads.removeIfUnused(account, parked)
-	} else if !parked.hasBarrier && (s.shard.HasReservations(account) || s.shard.CanReleaseLease(account)) {
+	} else if !parked.hasBarrier && s.shard.HasReservations(account) {
 		s.logBarrier(account, parked)
 	}
 }

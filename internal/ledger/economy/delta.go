@@ -152,7 +152,7 @@ func (e *Economy) applyFence(reader *codec.Reader) {
 		reader.Fail()
 		return
 	}
-	e.setFence(changed.location, changed.opened, changed.draining, changed.revoked)
+	e.setFence(changed.location, changed.opened, changed.draining, changed.revoked, changed.partial)
 }
 
 func (s *supplyCounters) recordChange(change *supplyChange) {

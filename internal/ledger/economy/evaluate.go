@@ -155,32 +155,16 @@ func (v *evaluator) checkAccounts() *meridianv1.Error {
 		if local.account.holds.hasAny(holdsRead | holdsExclusive) {
 			return errWait
 		}
-		isUsed := local.holds&holdsUse != 0
-		if !isUsed && !mayUseFrozen && local.accountID == c.Actor && v.economy.entryVersion >= command.EntryVersion4 && !depositsIntoActor(c) {
-			local.holds |= holdsUse
-		}
 		if local.account.isFrozen && local.holds&holdsUse != 0 && !mayUseFrozen {
 			return newAccountError(meridianv1.Code_CODE_ACCOUNT_FROZEN, local.accountID, "the account is frozen")
 		}
-		if !local.isLeased && isUsed && c.Session.Location != 0 && c.Type == command.TypeTransaction {
+		if !local.isLeased && local.holds&holdsUse != 0 && c.Session.Location != 0 && c.Type == command.TypeTransaction {
 			if err := v.checkDraw(local); err != nil {
 				return err
 			}
 		}
 	}
 	return nil
-}
-
-// depositsIntoActor reports whether an operation of c gives anything to its actor, whose leg is a deposit. That leg is
-// also one if no operation names the actor.
-func depositsIntoActor(c *command.Command) bool {
-	for index := range c.Operations {
-		operation := &c.Operations[index]
-		if operation.Account == c.Actor || operation.Target == c.Actor && (operation.Type == command.OperationPay || isShipment(operation)) {
-			return true
-		}
-	}
-	return false
 }
 
 // holdAccountExclusively prepares a change of the lease, the frozen flag or the draw locations. It waits for the plans that

@@ -39,6 +39,8 @@ type fence struct {
 	location uint64
 	// The highest incarnation that has opened, started draining, and finished draining.
 	opened, draining, revoked uint64
+	// partial is set only while an incarnation is draining.
+	partial partialRevocation
 	// dependents counts the reserved plans that rely on an incarnation's leases. Reserve rebuilds it.
 	dependents []dependentCount
 	// dependentsBuffer keeps the usual single element of dependents next to the other fields.
@@ -68,11 +70,12 @@ func (f *fence) AppendValue(buffer []byte, _ *paged.Store) []byte {
 	for _, value := range [...]uint64{f.location, f.opened, f.draining, f.revoked} {
 		buffer = codec.AppendUint(buffer, value)
 	}
-	return buffer
+	return f.partial.append(buffer)
 }
 
 func (f *fence) readValue(reader *codec.Reader) {
 	f.location, f.opened, f.draining, f.revoked = reader.Uint(), reader.Uint(), reader.Uint(), reader.Uint()
+	f.partial = readPartialRevocation(reader)
 }
 
 func (f *fence) addDependents(incarnation uint64, planCount int) {
@@ -111,14 +114,17 @@ func (e *Economy) loadFences() error {
 	return err
 }
 
-// getStatus returns the status of the session. The fence may be nil.
-func (s sessionReference) getStatus() sessionStatus {
+// getStatus returns the status of the session for accountID. The fence may be nil.
+func (s sessionReference) getStatus(accountID uint64) sessionStatus {
 	switch {
 	case s.fence == nil:
 		return sessionUnknown
 	case s.incarnation <= s.fence.revoked:
 		return sessionRevoked
 	case s.incarnation <= s.fence.draining:
+		if s.incarnation <= s.fence.partial.getIncarnation(command.AccountSlot(accountID)) {
+			return sessionRevoked
+		}
 		return sessionDraining
 	case s.incarnation <= s.fence.opened:
 		return sessionOpen
@@ -161,24 +167,24 @@ func (a account) getLeaseStatus() sessionStatus {
 	if a.session.Location == 0 {
 		return sessionRevoked
 	}
-	return a.getLeaseHolder().getStatus()
+	return a.getLeaseHolder().getStatus(a.id)
 }
 
 // FenceSessions records that the incarnations of location up to opened have opened, and starts draining
 // those up to revoked. Values below earlier ones have no effect.
 func (e *Economy) FenceSessions(location, opened, revoked uint64) {
 	known := cmp.Or(e.findFence(location), &fence{})
-	e.setFence(location, max(known.opened, opened), max(known.draining, revoked), known.revoked)
+	e.setFence(location, max(known.opened, opened), max(known.draining, revoked), known.revoked, known.partial)
 }
 
-func (e *Economy) setFence(location, opened, draining, revoked uint64) {
+func (e *Economy) setFence(location, opened, draining, revoked uint64, partial partialRevocation) {
 	changed := e.findFence(location)
 	if changed == nil {
 		changed = &fence{location: location}
 		e.fences.Set(hashtable.ID(location), changed)
 	}
 	e.tracker.Modify(&changed.state, changed, 0)
-	if changed.opened, changed.draining, changed.revoked = opened, draining, revoked; e.delta.isRecording {
+	if changed.opened, changed.draining, changed.revoked, changed.partial = opened, draining, revoked, partial; e.delta.isRecording {
 		e.delta.fences = codec.AppendBytes(e.delta.fences, changed.AppendValue(nil, nil))
 	}
 }
@@ -228,6 +234,6 @@ func (e *Economy) CompleteRevocation(location uint64) (revoked uint64) {
 			return 0
 		}
 	}
-	e.setFence(location, changed.opened, changed.draining, changed.draining)
+	e.setFence(location, changed.opened, changed.draining, changed.draining, partialRevocation{})
 	return changed.revoked
 }

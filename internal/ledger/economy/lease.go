@@ -5,7 +5,6 @@ import (
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
-	"github.com/dovetailforge/meridian/internal/ledger/command/effect"
 )
 
 // checkFences checks the session of a checkout and every local lease that the command names.
@@ -14,7 +13,7 @@ func (v *evaluator) checkFences() *meridianv1.Error {
 	var session sessionReference
 	var dependentAccountID uint64
 	if c.Type == command.TypeCheckout && v.economy.isLocal(c.Actor) {
-		if session = v.economy.findSession(c.Session); session.getStatus() == sessionRevoked {
+		if session = v.economy.findSession(c.Session); session.getStatus(c.Actor) == sessionRevoked {
 			return newAccountError(meridianv1.Code_CODE_SESSION_REVOKED, c.Actor,
 				"incarnation %d of location %d is revoked", c.Session.Incarnation, c.Session.Location)
 		}
@@ -33,7 +32,7 @@ func (v *evaluator) checkFences() *meridianv1.Error {
 	if dependentAccountID == 0 {
 		return nil
 	}
-	if status := session.getStatus(); status != sessionOpen {
+	if status := session.getStatus(dependentAccountID); status != sessionOpen {
 		return newSessionUnavailableError(dependentAccountID, c.Session, status)
 	}
 	v.plan.sessions = append(v.plan.sessions, session)
@@ -197,16 +196,4 @@ func (a account) getLeaseVersion(isLeaseLive bool) uint64 {
 		return 2 * uint64(a.leaseChangeCount)
 	}
 	return 2*uint64(a.leaseChangeCount) + 1
-}
-
-// HasUnusedDrainingLease reports whether the session that holds the lease of accountID is draining, and no reserved plan relies on that lease.
-func (e *Economy) HasUnusedDrainingLease(accountID uint64) bool {
-	leased := e.getAccount(accountID)
-	return leased.getLeaseStatus() == sessionDraining && !leased.holds.hasAny(holdsRead|holdsUse|holdsExclusive)
-}
-
-// ReleaseLease ends a lease for which HasUnusedDrainingLease is true, as a Return with release would.
-func (e *Economy) ReleaseLease(accountID uint64, effects *effect.List) {
-	plan := &Plan{legs: []leg{{accountID: accountID, account: e.getAccount(accountID)}}}
-	e.Commit(&command.Command{Type: command.TypeReturn, Actor: accountID, Flag: true}, plan, nil, nil, effects)
 }

@@ -44,9 +44,6 @@ func (s *Shard) evaluateFragment(f *fragment) (voted bool) {
 }
 
 func (s *Shard) checkGuards(f *fragment) (economy.Verdict, *meridianv1.Error) {
-	if len(s.fences) > 0 {
-		s.releaseDrainingLeases(f)
-	}
 	switch {
 	case f.command.Type == command.TypeRead:
 		return s.evaluateRead(f)

@@ -1,6 +1,9 @@
 package shard
 
 import (
+	"maps"
+	"slices"
+
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/ledger/channel"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
@@ -35,11 +38,7 @@ func (s *Shard) completeFences() {
 
 func (s *Shard) completeFence(fence pendingFence) bool {
 	if revoked := s.economy.CompleteRevocation(fence.location); revoked != 0 {
-		s.scratch.effects.Reset()
-		revocation := s.scratch.effects.Add(meridianv1.EffectType_EFFECT_TYPE_SESSION_REVOKED, 0)
-		revocation.Counterparty, revocation.Key = fence.location, revoked
-		revocation.FirstSlot, revocation.LastSlot = uint32(s.slots.First), uint32(s.slots.Last)
-		s.recordOwnTransaction(kindRevocation)
+		s.recordRevocation(fence.location, revoked, nil)
 	}
 	if s.economy.IsDraining(fence.location) {
 		return false
@@ -52,24 +51,41 @@ func (s *Shard) completeFence(fence pendingFence) bool {
 	return true
 }
 
-// CanReleaseLease reports whether the next fragment on account ends its lease ahead of the rest of its session. A revocation
-// normally drains within a few consensus rounds. One that may wait for a lost shard must delay only the reserved accounts.
-func (s *Shard) CanReleaseLease(account uint64) bool {
-	oldest := s.reserved.first
-	return len(s.fences) > 0 && s.entryVersion >= command.EntryVersion4 && oldest != nil && s.elapsedMs-oldest.startMs >= channel.SilenceThresholdMs &&
-		s.economy.HasUnusedDrainingLease(account)
-}
-
-// releaseDrainingLeases precedes each evaluation of f, and leaves the effects in scratch empty.
-func (s *Shard) releaseDrainingLeases(f *fragment) {
+// recordRevocation records that the incarnations of location up to revoked have lost their leases in the shard's slots, except in
+// keptSlots, which is ascending.
+func (s *Shard) recordRevocation(location, revoked uint64, keptSlots []command.Slot) {
 	s.scratch.effects.Reset()
-	for _, leg := range f.entry.Legs {
-		if !leg.Deposit && s.CanReleaseLease(leg.Account) {
-			s.economy.ReleaseLease(leg.Account, &s.scratch.effects)
+	first := s.slots.First
+	for _, end := range append(keptSlots, s.slots.Last+1) {
+		if first < end {
+			revocation := s.scratch.effects.Add(meridianv1.EffectType_EFFECT_TYPE_SESSION_REVOKED, 0)
+			revocation.Counterparty, revocation.Key, revocation.FirstSlot, revocation.LastSlot = location, revoked, uint32(first), uint32(end-1)
 		}
+		first = end + 1
 	}
 	if len(s.scratch.effects.Effects()) > 0 {
 		s.recordOwnTransaction(kindRevocation)
-		s.scratch.effects.Reset()
+	}
+}
+
+// revokeStalledSessions follows each tick. A session normally drains within a few consensus rounds. One that may wait for a
+// lost shard is revoked in all slots but those of its undecided transactions, so that its other accounts stay usable.
+func (s *Shard) revokeStalledSessions() {
+	if len(s.fences) == 0 || s.entryVersion < command.EntryVersion4 {
+		return
+	}
+	keptSlots, stalled := map[uint64][]command.Slot{}, map[uint64]struct{}{}
+	for f := s.reserved.first; f != nil; f = f.next {
+		f.plan.VisitDrainingDependencies(func(location uint64, slot command.Slot) {
+			if keptSlots[location] = append(keptSlots[location], slot); s.elapsedMs-f.startMs >= channel.SilenceThresholdMs {
+				stalled[location] = struct{}{}
+			}
+		})
+	}
+	for _, location := range slices.Sorted(maps.Keys(stalled)) {
+		slots := slices.Compact(slices.Sorted(slices.Values(keptSlots[location])))
+		if revoked := s.economy.RevokeOutsideSlots(location, slots); revoked != 0 {
+			s.recordRevocation(location, revoked, slots)
+		}
 	}
 }

@@ -33,3 +33,24 @@ func TestKnownIssueCheckoutUnderUnopenedSessionHasNoFinalAnswer(t *testing.T) {
 	i.deliverAmong()
 	knownissue.ExpectFailure(t, i.checkFinalResponse(checkout))
 }
+
+func TestKnownIssueHandedOffActionDelaysRevocationInItsSlot(t *testing.T) {
+	i := newTestInstance(t)
+	neighbor := findAccountInSlotOf(i.player)
+	i.execute(i.newCheckout(neighbor, i.session, 0))
+	i.submit(withLease(i.newTransaction(i.player, pay(i.player, i.other, 1)), i.session, 1))
+	i.submit(i.newOpenSession(i.session.Location))
+	i.runWithout(2)
+	knownissue.ExpectFailure(t, i.checkFinalResponse(i.submit(newRead(neighbor))))
+}
+
+func TestKnownIssueFrozenActorNamesTransactionOfOtherAccounts(t *testing.T) {
+	c := newTestCluster(t)
+	actor, payer := c.newAccount(1, 0), c.newAccount(1, 10)
+	c.execute(c.newAction(actor, &meridianv1.Action{Body: &meridianv1.Action_FreezeAccount{FreezeAccount: &meridianv1.FreezeAccount{Frozen: true}}}))
+	var violation error
+	if response := c.responses[c.submit(c.newTransaction(actor, burnMoney(payer, 1)))]; response.Error.GetCode() != meridianv1.Code_CODE_ACCOUNT_FROZEN {
+		violation = fmt.Errorf("response %v, expected CODE_ACCOUNT_FROZEN", response)
+	}
+	knownissue.ExpectFailure(t, violation)
+}

@@ -76,10 +76,11 @@ func TestUndecidedActionDelaysTheRevocationOfItsOwnLeaseOnly(t *testing.T) {
 	for _, bystander := range bystanders {
 		i.execute(i.newCheckout(bystander, i.session, 0))
 	}
-	payment := i.submit(withLease(i.newTransaction(i.player, pay(i.player, i.other, 1)), i.session, 1))
+	i.submit(withLease(i.newTransaction(i.player, pay(i.player, i.other, 1)), i.session, 1))
 	open := i.submit(i.newOpenSession(i.session.Location))
 	i.runWithout(2)
 	replacement := i.requireCode(open, meridianv1.Code_CODE_OK).Session.Session
+	i.shards[1].restart()
 	i.requireCode(i.submit(i.newCheckout(bystanders[0], replacement, 0)), meridianv1.Code_CODE_OK)
 	if status := i.requireCode(i.submit(newRead(bystanders[1])), meridianv1.Code_CODE_OK).Read.Accounts[0].Status; status.Session != nil {
 		t.Fatalf("status %v, expected no lease", status)
@@ -87,8 +88,37 @@ func TestUndecidedActionDelaysTheRevocationOfItsOwnLeaseOnly(t *testing.T) {
 	i.requireCode(i.submit(i.newTransaction(bystanders[2], moveItem(bystanders[2], bystanders[1], itemID))), meridianv1.Code_CODE_OK)
 	i.requireCode(i.submit(i.newCheckout(i.player, replacement, 0)), meridianv1.Code_CODE_UNAVAILABLE)
 	i.deliverAmong()
-	i.requireCode(payment, meridianv1.Code_CODE_OK)
+	i.requireBalance(i.other, 1)
 	i.execute(i.newCheckout(i.player, replacement, 0))
+}
+
+// The second incarnation keeps the slot of its payer, in which the first one has been revoked before.
+func TestLaterPartialRevocationRestoresNoLease(t *testing.T) {
+	i := newTestInstance(t)
+	first := i.session
+	i.submit(withLease(i.newTransaction(i.player, pay(i.player, i.other, 1)), first, 1))
+	open := i.submit(i.newOpenSession(first.Location))
+	i.runWithout(2)
+	second, payer := i.requireCode(open, meridianv1.Code_CODE_OK).Session.Session, i.newAccount(1, 0)
+	i.requireCode(i.submit(i.newCheckout(payer, second, 0)), meridianv1.Code_CODE_OK)
+	order := &meridianv1.CancelOrders{Commodity: i.findCommodity(3), All: true}
+	i.submit(withLease(i.newAction(payer, &meridianv1.Action{Body: &meridianv1.Action_CancelOrders{CancelOrders: order}}), second, 1))
+	i.submit(i.newOpenSession(first.Location))
+	i.deliver(3, 1)
+	i.tick(1, 50)
+	neighbor := findAccountInSlotOf(payer)
+	i.requireCode(i.submit(i.newCheckout(neighbor, first, 0)), meridianv1.Code_CODE_SESSION_REVOKED)
+	i.requireCode(i.submit(i.newCheckout(neighbor, second, 0)), meridianv1.Code_CODE_UNAVAILABLE)
+	i.runWithout(2)
+	i.requireCode(i.submit(i.newCheckout(neighbor, second, 0)), meridianv1.Code_CODE_SESSION_REVOKED)
+}
+
+func findAccountInSlotOf(account uint64) uint64 {
+	neighbor := account + 1
+	for command.AccountSlot(neighbor) != command.AccountSlot(account) {
+		neighbor++
+	}
+	return neighbor
 }
 
 func TestBlockedAccountDelaysOnlyItsOwnPayable(t *testing.T) {

@@ -43,6 +43,7 @@ func (s *Shard) ApplyTick(elapsedMs uint64) {
 	s.queues.EvaluateWoken()
 	s.failOverdueReads()
 	s.checkSessions()
+	s.revokeStalledSessions()
 	s.checkFreezeJobs()
 	s.startSettlements()
 	s.trimFreeLists()

@@ -118,10 +118,6 @@ func (p *preparer) checkEffectTypes(s *step) {
 			}
 		case sessionRevoked:
 			expectedKind = kindRevocation
-		case leaseReturned:
-			if effect.Flag {
-				expectedKind = kindRevocation
-			}
 		}
 		if s.record.Kind != expectedKind {
 			p.reportStep(PromiseConservation, s, "its kind does not allow the effect {%v}", effect)

@@ -1,7 +1,6 @@
 package checker_test
 
 import (
-	"slices"
 	"time"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
@@ -53,14 +52,5 @@ var sessionCorruptions = []corruption{
 	{name: "a session expires after its timeout", apply: func(s *scenario) {
 		s.deleteCall("close")
 		s.getResponse("open before close").Session.TimeoutMs = 0
-	}},
-	{name: "a revocation releases one lease first", apply: func(s *scenario) {
-		revocation := s.findRecord(func(record *meridianv1.TransactionRecord) bool {
-			return record.Kind == ".revocation" && record.Effects[0].Counterparty == location
-		})
-		release := &meridianv1.TransactionRecord{Kind: revocation.Kind, Timestamp: revocation.Timestamp, TransactionId: 1, Effects: []*meridianv1.Effect{
-			{Type: meridianv1.EffectType_EFFECT_TYPE_LEASE_RETURNED, Account: player, Epoch: 2, Flag: true},
-		}}
-		s.history = slices.Insert(s.history, slices.Index(s.history, revocation), release)
 	}},
 }

@@ -147,7 +147,7 @@
   expected_violation: "stored row"
   target: ledger
   file: internal/ledger/economy/delta.go
-  original: "e.setFence(changed.location, changed.opened, changed.draining, changed.revoked)"
+  original: "e.setFence(changed.location, changed.opened, changed.draining, changed.revoked, changed.partial)"
   mutated: ""
 - name: delta-omits-inventory-version
   expected_violation: "stored row"
