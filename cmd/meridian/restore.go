@@ -55,6 +55,10 @@ func newRestoreCommand() *cobra.Command {
 			}
 			fmt.Fprintf(command.OutOrStdout(), "Restoring %s.\n", describeBackup(source.Manifest))
 			printCut(command, source.Manifest)
+			if source.MayHaveUndecidedActions() {
+				fmt.Fprintln(command.ErrOrStderr(), "warning: an earlier release took this backup, and did not record whether actions were undecided at the seal. "+
+					"The restore aborts those of sessions. If the old cluster still runs, upgrade it and take another backup.")
+			}
 			options := flags.init
 			options.Restore, options.ShardCount, options.OldCredentials = source.GetSource(), uint32(len(source.Manifest.Shards)), source.Manifest.Credentials
 			if err := createCluster(command, options); err != nil {

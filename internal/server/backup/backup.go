@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
@@ -26,7 +25,7 @@ const (
 	DefaultBytesPerSecond = 64 << 20
 	// stepTimeout bounds each step before the transfer, and each part of a file.
 	stepTimeout = time.Minute
-	// maxCopyAttemptCount bounds the copies of one backup, which are repeated while a leader has a damaged file.
+	// maxCopyAttemptCount bounds the copies of one backup, which are repeated if a leader fails during the transfer.
 	maxCopyAttemptCount = 3
 	// handoverDelay is the time that such a leader gets to pass its leadership on.
 	handoverDelay = 2 * time.Second
@@ -90,14 +89,15 @@ func (c *Cluster) BackUp(ctx context.Context, options Options) (*meridianv1.Back
 	return manifest, nil
 }
 
-// copyShards returns the manifest of a copy of all shards. If a leader has a damaged file, it copies that of the next.
+// copyShards returns the manifest of a copy of all shards. If a leader has a damaged file, is lost or
+// loses its replica during the transfer, it starts again.
 func (c *Cluster) copyShards(ctx context.Context, output transfer) (*meridianv1.BackupManifest, error) {
 	for attemptCount := 1; ; attemptCount++ {
 		manifest, err := c.copyLeaders(ctx, output)
-		if status.Code(err) != codes.DataLoss || attemptCount == maxCopyAttemptCount {
+		if _, isNodeError := status.FromError(err); err == nil || manifest == nil || !isNodeError || isPermanent(err) || attemptCount == maxCopyAttemptCount {
 			return manifest, err
 		}
-		if cleanupError := output.deleteOutput(manifest.GetShards()); cleanupError != nil {
+		if cleanupError := output.deleteOutput(manifest.Shards); cleanupError != nil {
 			return nil, errors.Join(err, cleanupError)
 		}
 		if sleepFor(ctx, handoverDelay) != nil {
@@ -106,7 +106,7 @@ func (c *Cluster) copyShards(ctx context.Context, output transfer) (*meridianv1.
 	}
 }
 
-// copyLeaders cuts the shards, transfers their files and returns the manifest.
+// copyLeaders cuts the shards, transfers their files and returns the manifest. That is nil if the cut fails.
 func (c *Cluster) copyLeaders(ctx context.Context, output transfer) (*meridianv1.BackupManifest, error) {
 	var current *attempt
 	err := retryAttempt(ctx, func() error {

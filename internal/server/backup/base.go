@@ -153,7 +153,10 @@ func (r repository) downloadShard(ctx context.Context, source *base, shard *meri
 	if err := readVerifiedFiles(getShardDirectory("base "+source.id, shard.Cut.Shard), shard.Files, read, output.writePart); err != nil {
 		return err
 	}
-	return output.finishFile()
+	if err := output.finishFile(); err != nil {
+		return err
+	}
+	return verifyChecksums(source.manifest, directory)
 }
 
 // prune deletes what no restore to oldestTime or later needs, and the parts of bases that were not completed.

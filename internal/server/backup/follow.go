@@ -112,7 +112,7 @@ func Follow(ctx context.Context, credentials *client.Credentials, options Follow
 		return err
 	}
 	// The exit status vouches for the store, which may have lost objects.
-	return f.recordBackup(workContext, f.reader.view.leaders[0].node, f.completeTime, stopTime)
+	return f.recordBackup(workContext, f.reader.view.leaders[0].node, &f.storedState, stopTime)
 }
 
 // IsContinuous reports whether location is a bucket, or a directory to which Follow has written.
@@ -170,24 +170,24 @@ func (f *follower) run(ctx, workContext context.Context) (time.Time, error) {
 
 // startRecording calls recordBackup in the background, after an increment with cuts that began at startTime.
 func (f *follower) startRecording(ctx context.Context, startTime time.Time) {
-	if asked, completeTime := f.reader.view.leaders[0].node, f.completeTime; !f.isRecording.Swap(true) {
+	if asked, written := f.reader.view.leaders[0].node, f.storedState; !f.isRecording.Swap(true) {
 		f.reader.notifications.Go(func() {
 			defer f.isRecording.Store(false)
-			if f.recordBackup(ctx, asked, completeTime, startTime) != nil {
+			if f.recordBackup(ctx, asked, &written, startTime) != nil {
 				f.isLoaded.Store(false)
 			}
 		})
 	}
 }
 
-// recordBackup sets the cluster's metric to startTime, if the store has a base and all increments up to completeTime,
-// which is the same instant in the cluster's time. It is safe on any goroutine.
-func (f *follower) recordBackup(ctx context.Context, asked node, completeTime int64, startTime time.Time) error {
+// recordBackup sets the cluster's metric to startTime, when the last increment of written began, if the store
+// still has every object that its restore needs. It is safe on any goroutine.
+func (f *follower) recordBackup(ctx context.Context, asked node, written *storedState, startTime time.Time) error {
 	state, err := f.repository.readState()
 	switch {
 	case err != nil:
 		return fmt.Errorf("read the continuous backup: %w", err)
-	case !state.hasBaseInChain() || state.getRestorableTime() < completeTime:
+	case !state.hasActionsOf(written):
 		return errors.Join(errors.New("stopped before a base was complete: the latest actions cannot be restored"), state.damage)
 	}
 	asked.recordBackup(ctx, startTime)

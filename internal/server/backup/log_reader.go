@@ -98,7 +98,7 @@ func (r *logReader) readIncrement(ctx context.Context, end chainEnd) (_ *meridia
 	}
 	increment := &meridianv1.BackupIncrement{FormatVersion: formatVersion, ClusterId: r.view.clusterID, Logs: logs}
 	if outage = cmp.Or(outage, cmp.Or(failures...)); outage != nil {
-		if end == nil || !slices.ContainsFunc(logs, func(log *meridianv1.ShardLog) bool { return len(log.Entries) > 0 }) {
+		if end == nil || ctx.Err() != nil || !slices.ContainsFunc(logs, func(log *meridianv1.ShardLog) bool { return len(log.Entries) > 0 }) {
 			return nil, outage
 		}
 		r.describeOutage(ctx, increment, end, failures)

@@ -111,6 +111,11 @@ func listCuts(manifest *meridianv1.BackupManifest) (cuts []*meridianv1.ShardCut)
 // IsSealed reports whether the cluster was sealed when the backup was taken, so that it lacks no action.
 func (b *Backup) IsSealed() bool { return areSealed(listCuts(b.Manifest)) }
 
+// MayHaveUndecidedActions reports whether the backup is sealed, but may have actions that the old cluster acknowledged after its cut.
+func (b *Backup) MayHaveUndecidedActions() bool {
+	return b.IsSealed() && b.Manifest.FormatVersion == minFormatVersion
+}
+
 func areSealed(cuts []*meridianv1.ShardCut) bool {
 	return !slices.ContainsFunc(cuts, func(cut *meridianv1.ShardCut) bool { return !cut.Sealed })
 }

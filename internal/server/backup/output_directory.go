@@ -28,7 +28,7 @@ func prepareOutputDirectory(path string, allowedNames ...string) (isShared bool,
 		return false, err
 	}
 	setgidBit := info.Mode() & fs.ModeSetgid
-	return setgidBit != 0, os.Chmod(path, 0o700|setgidBit)
+	return setgidBit != 0, setModeDurably(path, 0o700|setgidBit)
 }
 
 // completeDirectory makes the shards' files in directory a backup.
@@ -46,9 +46,17 @@ func shareWithGroup(directory string) error {
 		case name == directories.LostAndFoundName:
 			return fs.SkipDir
 		case err == nil && entry.IsDir():
-			return os.Chmod(path, 0o750|fs.ModeSetgid)
+			return setModeDurably(path, 0o750|fs.ModeSetgid)
 		default:
-			return errors.Join(err, os.Chmod(path, 0o640))
+			return errors.Join(err, setModeDurably(path, 0o640))
 		}
 	})
+}
+
+func setModeDurably(path string, mode fs.FileMode) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Chmod(mode), file.Sync(), file.Close())
 }

@@ -3,6 +3,7 @@ package backup
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"path/filepath"
 	"runtime"
@@ -11,15 +12,32 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/base/platform"
 	"github.com/dovetailforge/meridian/internal/cluster/shardserver"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 )
 
-// Verify checks the size and the digest of every file.
+// Verify checks the size and the digest of every file, and its own checksums unless the nodes have.
 func (b *Backup) Verify(ctx context.Context) error {
 	return runOnAll(ctx, len(b.Manifest.Shards), runtime.GOMAXPROCS(0), func(ctx context.Context, index int) error {
-		return b.readShard(b.Manifest.Shards[index], func(string, []byte) error { return ctx.Err() })
+		shard := b.Manifest.Shards[index]
+		if err := b.readShard(shard, func(string, []byte) error { return ctx.Err() }); err != nil {
+			return err
+		}
+		return verifyChecksums(b.Manifest, getShardDirectory(b.Directory, shard.Cut.Shard))
 	})
+}
+
+// verifyChecksums reads the files of a shard in directory, if the digests in manifest may be of damaged files.
+func verifyChecksums(manifest *meridianv1.BackupManifest, directory string) error {
+	if manifest.FormatVersion > minFormatVersion {
+		return nil
+	}
+	err := shardserver.VerifyBackupFiles(directory)
+	if errors.Is(err, platform.ErrCorrupt) {
+		return unusableError{fmt.Errorf("%s was damaged on the node from which it was copied: %w", directory, err)}
+	}
+	return err
 }
 
 // readShard passes each file of shard to consume, in one or more parts, and verifies it afterwards.

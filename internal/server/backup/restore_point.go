@@ -29,7 +29,7 @@ func formatExactTime(timestamp int64) string {
 // RestorePoint is a time to which a continuous backup can be restored.
 type RestorePoint struct {
 	ClusterID string
-	// Warnings names the bases that were skipped, and the credentials whose state at the point is not known. Replay adds to it.
+	// Warnings names a final gap, the bases that were skipped, and the credentials whose state at the point is not known. Replay adds to it.
 	Warnings []error
 
 	repository repository
@@ -51,6 +51,8 @@ type replayPlan struct {
 	completeCount int
 	// latestTime is the time up to which the plan has every action.
 	latestTime int64
+	// hasLaterChain is true if the location has increments after those of the base's chain.
+	hasLaterChain bool
 }
 
 // FindRestorePoint selects the base and the increments for untilTime, in Unix nanoseconds, in the continuous backup at location.
@@ -118,19 +120,23 @@ func (p *RestorePoint) selectPlan() error {
 
 // verifyPlan returns an error unless the plan reaches untilTime. Its arguments are those of selectPlan, and may be nil.
 func (p *RestorePoint) verifyPlan(nextBase, skipped *base) error {
-	hasLostChain := skipped != nil && (p.base == nil || skipped.position.chain > p.base.position.chain)
+	var baseError error
+	if skipped != nil && (p.base == nil || skipped.position.chain > p.base.position.chain) {
+		baseError = p.unusableBases[skipped.id]
+	}
 	switch {
-	case p.base == nil && hasLostChain:
-		return p.unusableBases[skipped.id]
 	case p.base == nil && nextBase == nil:
-		return errors.New("the location has no complete base: it is not a complete backup")
+		return cmp.Or(baseError, errors.New("the location has no complete base: it is not a complete backup"))
 	case p.base == nil:
-		return fmt.Errorf("the earliest time that can be restored is %s", formatExactTime(nextBase.getTime()))
+		return errors.Join(baseError, fmt.Errorf("the earliest time that can be restored is %s", formatExactTime(nextBase.getTime())))
 	case p.untilTime <= p.latestTime:
 		return nil
-	case hasLostChain:
-		return fmt.Errorf("%w; the backup can be restored with --until %s", p.unusableBases[skipped.id], formatExactTime(p.latestTime))
+	case baseError != nil:
+		return fmt.Errorf("%w; the backup can be restored with --until %s", baseError, formatExactTime(p.latestTime))
 	case p.untilTime == LatestTime:
+		if p.hasLaterChain && p.base.manifest.FormatVersion > minFormatVersion {
+			p.Warnings = append(p.Warnings, fmt.Errorf("the backup has a gap after %s, and no base after that", FormatTime(p.latestTime)))
+		}
 		return nil
 	case nextBase != nil:
 		return fmt.Errorf("the backup has a gap: no time between %s and %s can be restored", formatExactTime(p.latestTime), formatExactTime(nextBase.getTime()))
@@ -145,7 +151,9 @@ func (p *RestorePoint) planReplay(source *base) (plan replayPlan, err error) {
 		return plan, err
 	}
 	nextChain := position{chain: source.position.chain + 1}.getIncrementName()
-	plan.increments = slices.DeleteFunc(plan.increments, func(object archive.Object) bool { return object.Name >= nextChain })
+	if index := slices.IndexFunc(plan.increments, func(object archive.Object) bool { return object.Name >= nextChain }); index >= 0 {
+		plan.increments, plan.hasLaterChain = plan.increments[:index], true
+	}
 	cuts, isLatest := listCuts(source.manifest), p.untilTime == LatestTime
 	for plan.completeCount = len(plan.increments); plan.completeCount > 0; plan.completeCount-- {
 		last, err := p.repository.readIncrement(plan.increments[plan.completeCount-1])

@@ -38,6 +38,15 @@ func (s *storedState) getRestorableTime() int64 {
 	return max(s.newestBase.getTime(), s.completeTime)
 }
 
+// hasActionsOf reports whether a restore has every action of the last increment of earlier, which has cuts.
+func (s *storedState) hasActionsOf(earlier *storedState) bool {
+	if !s.hasBaseInChain() {
+		return false
+	}
+	isReplayed := s.last.chain == earlier.last.chain && s.newestBase.position.sequence <= earlier.last.sequence && earlier.last.sequence <= s.last.sequence
+	return isReplayed || s.getRestorableTime() >= earlier.completeTime
+}
+
 func (s *storedState) advanceTo(at position, increment *meridianv1.BackupIncrement) {
 	s.last, s.clusterID, s.readerID = at, increment.ClusterId, increment.ReaderId
 	s.end, s.isChainEnded, s.completeTime = nil, increment.EndsChain, max(s.completeTime, increment.CompleteTime)
@@ -68,7 +77,7 @@ func (r repository) readState() (state storedState, _ error) {
 		return state, err
 	}
 	if state.newestBase != nil {
-		if err := verifySequence(state.last, objects); err != nil {
+		if err := r.verifySequence(state.last, objects); err != nil {
 			state.newestBase, state.damage = nil, err
 		}
 	}
@@ -80,15 +89,19 @@ func (r repository) readState() (state storedState, _ error) {
 	return state, nil
 }
 
-// verifySequence returns an error if objects lacks an increment of the chain of first, between that and a later one.
-func verifySequence(first position, objects []archive.Object) error {
+// verifySequence returns an error if the chain of first lacks an increment between that and a later one of objects.
+func (r repository) verifySequence(first position, objects []archive.Object) error {
 	expected := first.getNext()
 	for _, object := range objects {
-		if at, _ := parsePosition(object.Name); at.chain == first.chain && at != first {
-			if at != expected {
+		at, _ := parsePosition(object.Name)
+		for ; at.chain == first.chain && expected.sequence <= at.sequence; expected = expected.getNext() {
+			if expected == at {
+				continue
+			}
+			// The listing of a directory may omit a file that was created during it, and have a later one.
+			if _, err := r.readIncrementDigest(expected); err != nil {
 				return fmt.Errorf("%s is missing", expected.getIncrementName())
 			}
-			expected = expected.getNext()
 		}
 	}
 	return nil

@@ -83,14 +83,16 @@ func (b *bucketStore) CreateObject(name string, content []byte) error {
 func (b *bucketStore) hasContent(name string, expected []byte) (bool, error) {
 	ctx, cancel := b.newTransferContext(int64(len(expected)))
 	defer cancel()
-	body, info, _, err := b.client.GetObject(ctx, b.bucket, path.Join(b.prefix, name), minio.GetObjectOptions{})
+	// The range has one more byte, which only a longer object fills.
+	var options minio.GetObjectOptions
+	if err := options.SetRange(0, int64(len(expected))); err != nil {
+		return false, err
+	}
+	body, _, _, err := b.client.GetObject(ctx, b.bucket, path.Join(b.prefix, name), options)
 	if err != nil {
 		return false, err
 	}
 	defer body.Close()
-	if info.Size != int64(len(expected)) {
-		return false, nil
-	}
 	actual, err := io.ReadAll(body)
 	return err == nil && bytes.Equal(actual, expected), err
 }
