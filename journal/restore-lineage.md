@@ -30,6 +30,7 @@ The histories are equal up to the lowest closed timestamp in the backup. Three t
 - An idle shard's clock stands still, which put the cut before transactions that the backup has. Prepare now advances each clock. For a backup of
   the first release, a shard without pending transactions counts as closed up to the backup's `complete_time`, at most the highest clock. That can be
   too high by an entry in flight or a clock offset; the alternative refused valid positions in every backup with an idle shard.
+  That alternative [has since been chosen](cut-of-first-release-backup.md).
 - Under load the backup has records after the cut, between which the old cluster had others. Timestamp and ID cannot tell which cluster a consumer read them from, so
   the restored feed marks them with `restore_id`, and an export's last line keeps it.
 - A sealed old cluster goes on serving feeds, so its positions pass the restored cluster's start. A batch's position carries the restore's ID in its

@@ -2,8 +2,10 @@ package backup
 
 import (
 	"context"
+	"slices"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/storage/archive"
 )
 
 // SkewCuts replaces the increments after the newest base with one, whose cut has no entry of any shard but leadingShard.
@@ -34,4 +36,41 @@ func SkewCuts(ctx context.Context, location string, leadingShard uint32) error {
 	}
 	_, err = point.repository.writeIncrement(first, merged)
 	return err
+}
+
+// ReadReaderID returns the ID under which the nodes keep their logs for the continuous backup at location.
+func ReadReaderID(ctx context.Context, location string) (uint64, error) {
+	store, err := archive.OpenStore(ctx, location)
+	if err != nil {
+		return 0, err
+	}
+	state, err := repository{store}.readState()
+	return state.readerID, err
+}
+
+// RemoveShardEntries rewrites the increments after afterTime as if no replica of shard had answered.
+func RemoveShardEntries(ctx context.Context, location string, shard uint32, afterTime int64) error {
+	point, err := FindRestorePoint(ctx, location, LatestTime)
+	if err != nil {
+		return err
+	}
+	for _, object := range point.increments {
+		increment, err := point.repository.readIncrement(object)
+		if err != nil {
+			return err
+		}
+		if increment.CompleteTime <= afterTime {
+			continue
+		}
+		increment.Logs = slices.DeleteFunc(increment.Logs, func(log *meridianv1.ShardLog) bool { return log.Shard == shard })
+		increment.Cuts, increment.CompleteTime, increment.EndTime, increment.UnavailableShards = nil, 0, 0, []uint32{shard}
+		at, _ := parsePosition(object.Name)
+		if err := point.repository.store.DeleteObject(object.Name); err != nil {
+			return err
+		}
+		if _, err := point.repository.writeIncrement(at, increment); err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -1,0 +1,191 @@
+package backup_test
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/admin/localcluster"
+	"github.com/dovetailforge/meridian/internal/server/backup"
+)
+
+func (c *testCluster) waitForObjects(location, directory string, minCount int) {
+	c.t.Helper()
+	c.waitUntil(func() error {
+		if count := len(c.listObjects(location, directory)); count < minCount {
+			return fmt.Errorf("%s has %d objects, expected %d", directory, count, minCount)
+		}
+		return nil
+	})
+}
+
+func restoreLocation(t *testing.T, location string, arguments ...string) *testCluster {
+	return startCluster(t, localcluster.Options{RestoreArguments: append([]string{location, "--old-cluster-dead"}, arguments...)})
+}
+
+func (c *testCluster) revokeCredential(name string) {
+	credentials := c.listCredentials()
+	c.run("credential", "revoke", fmt.Sprint(credentials[slices.IndexFunc(credentials, func(listed *meridianv1.Credential) bool { return listed.Name == name })].Id))
+}
+
+func TestFollowerReplacesAnEmptiedLocation(t *testing.T) {
+	old, location := startCluster(t, localcluster.Options{ShardCount: 1}), filepath.Join(t.TempDir(), "continuous")
+	follower := old.startFollower(location)
+	old.waitUntilRestorable(location)
+	requireNoError(t, errors.Join(os.Rename(location, location+"-detached"), os.Mkdir(location, 0o700)))
+	old.mintMoney(1, 77)
+	old.waitUntilRestorable(location)
+	follower.stop()
+	restoreLocation(t, location).assertBalance(1, 77)
+}
+
+func TestFollowerReportsNoSuccessWithoutItsObjects(t *testing.T) {
+	old := startCluster(t, localcluster.Options{ShardCount: 1})
+	for _, directory := range []string{"bases", "base-parts", "increments"} {
+		location := t.TempDir()
+		follower := old.startFollower(location)
+		old.waitUntilRestorable(location)
+		// The first increment precedes the base.
+		objects := old.listObjects(location, directory)
+		requireNoError(t, os.Remove(filepath.Join(location, objects[min(1, len(objects)-1)].Name)))
+		requireNoError(t, follower.Process.Signal(syscall.SIGTERM))
+		if follower.Wait() == nil {
+			if output, err := runCommand(t, "restore", location, "--old-cluster-dead", "--cluster-dir", t.TempDir()); err != nil {
+				t.Errorf("the follower succeeded without an object of %s, and the restore failed: %s", directory, output)
+			}
+		}
+	}
+}
+
+func TestFollowerTakesBasesWithoutItsConfiguredNode(t *testing.T) {
+	c, location := startCluster(t, localcluster.Options{ShardCount: 1}), t.TempDir()
+	c.startFollower(location, "--base-interval=1s", "--address", c.Addresses()[2])
+	c.waitUntilRestorable(location)
+	requireNoError(t, c.Nodes()[2].Kill())
+	c.waitForObjects(location, "bases", len(c.listObjects(location, "bases"))+2)
+}
+
+func TestEachLocationHasItsOwnReaderID(t *testing.T) {
+	c, location := startCluster(t, localcluster.Options{ShardCount: 1}), filepath.Join(t.TempDir(), "continuous")
+	runFollower := func() uint64 {
+		follower := c.startFollower(location)
+		c.waitUntilRestorable(location)
+		follower.stop()
+		readerID, err := backup.ReadReaderID(c.ctx, location)
+		requireNoError(t, err)
+		return readerID
+	}
+	firstID, resumedID := runFollower(), runFollower()
+	requireNoError(t, os.RemoveAll(location))
+	if otherID := runFollower(); resumedID != firstID || otherID == firstID {
+		t.Fatalf("the reader IDs are %d, then %d, and %d for another backup at the same path", firstID, resumedID, otherID)
+	}
+}
+
+func TestFollowersStartTogetherOnAnEmptyLocation(t *testing.T) {
+	c, location := startCluster(t, localcluster.Options{ShardCount: 1}), t.TempDir()
+	var followers []*followerProcess
+	for range 6 {
+		followers = append(followers, c.startFollower(location))
+	}
+	c.waitUntilRestorable(location)
+	for _, follower := range followers {
+		follower.stop()
+	}
+}
+
+func TestRestoreUsesTheIntactBases(t *testing.T) {
+	old, location := startCluster(t, localcluster.Options{ShardCount: 1}), t.TempDir()
+	old.mintMoney(1, 70)
+	follower := old.startFollower(location, "--base-interval=1s")
+	old.waitForObjects(location, "bases", 4)
+	old.mintMoney(1, 7)
+	follower.stop()
+	requireNoError(t, old.Stop())
+
+	bases := old.listObjects(location, "bases")
+	getFirstPart := func(index int) string {
+		return filepath.Join(location, "base-parts", strings.TrimSuffix(filepath.Base(bases[index].Name), ".json")+".shard-1.000000")
+	}
+	flipBit(t, getFirstPart(1))
+	requireNoError(t, errors.Join(os.Remove(getFirstPart(2)), os.WriteFile(filepath.Join(location, "bases/Thumbs.db"), nil, 0o600)))
+	for _, object := range bases[3:] {
+		requireNoError(t, os.Truncate(filepath.Join(location, object.Name), 100))
+	}
+	restoreLocation(t, location).assertBalance(1, 77)
+
+	// The first base is named after the increment before it.
+	var chain, sequence int
+	_, err := fmt.Sscanf(bases[0].Name, "bases/%06d-%012d", &chain, &sequence)
+	requireNoError(t, errors.Join(err, os.Remove(filepath.Join(location, fmt.Sprintf("increments/%06d-%012d", chain, sequence+1)))))
+	output, _ := runCommand(t, "restore", location, "--old-cluster-dead", "--cluster-dir", t.TempDir())
+	advice := regexp.MustCompile(`--until \S+Z`).FindString(output)
+	if advice == "" {
+		t.Fatalf("the restore printed %q, expected a time for --until", output)
+	}
+	restoreLocation(t, location, strings.Fields(advice)...).assertBalance(1, 70)
+}
+
+func TestRestoreToATimeHasTheCredentialsOfThatTime(t *testing.T) {
+	old, location := startCluster(t, localcluster.Options{ShardCount: 1}), t.TempDir()
+	create := func(name string) {
+		old.run("credential", "create", name, "--role=service", "--output", filepath.Join(t.TempDir(), "created.json"))
+	}
+	create("revoked-before")
+	create("revoked-after")
+	follower := old.startFollower(location)
+	old.waitUntilRestorable(location)
+	follower.stop()
+	old.revokeCredential("revoked-before")
+	create("created-before")
+	untilTime := time.Now().UnixNano()
+	old.revokeCredential("revoked-after")
+	create("created-after")
+	follower = old.startFollower(location)
+	old.waitUntilRestorable(location)
+	follower.stop()
+
+	paths, err := filepath.Glob(filepath.Join(restoreLocation(t, location, formatUntil(untilTime)).Directory(), "restored-credentials/*"))
+	for index, path := range paths {
+		paths[index] = filepath.Base(path)
+	}
+	if expected := []string{"created-before.json", "revoked-after.json"}; err != nil || !slices.Equal(paths, expected) {
+		t.Fatalf("the restored credentials are %v with error %v, expected %v", paths, err, expected)
+	}
+}
+
+func TestFeedRefusesPositionsOfAnAbandonedRestore(t *testing.T) {
+	original := startCluster(t, localcluster.Options{ShardCount: 1})
+	kept := original.commitAndListPositions()
+	abandoned := restoreCluster(t, original.takeBackup())
+	// The last two positions are times alone.
+	lost := abandoned.commitAndListPositions()[:3]
+	requireNoError(t, abandoned.Stop())
+	original.assertPositions(kept, lost)
+	restoreCluster(t, original.takeBackup()).assertPositions(kept, lost)
+}
+
+func TestRestoreOmitsTheEntriesThatDependOnAMissingShard(t *testing.T) {
+	old, location := startCluster(t, localcluster.Options{ShardCount: 3}), t.TempDir()
+	stopLoad := old.startLoad()
+	follower := old.startFollower(location)
+	old.waitUntilRestorable(location)
+	outageTime := time.Now().UnixNano()
+	old.waitUntilRestorable(location)
+	old.waitUntilRestorable(location)
+	follower.stop()
+	actions := stopLoad()
+	requireNoError(t, old.Stop())
+
+	requireNoError(t, backup.RemoveShardEntries(t.Context(), location, 2, outageTime))
+	restored, manifest := restoreContinuous(t, location, "--old-cluster-dead")
+	restored.assertCut(manifest, actions)
+}

@@ -1,0 +1,53 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"math"
+	"sync/atomic"
+	"testing"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+)
+
+// fakeReplica has committed the entries up to commitIndex, and fails every call unless code is OK.
+type fakeReplica struct {
+	meridianv1.BackupsClient
+	commitIndex uint64
+	code        codes.Code
+}
+
+func (r fakeReplica) ReadLog(_ context.Context, request *meridianv1.ReadLogRequest, _ ...grpc.CallOption) (*meridianv1.ShardLog, error) {
+	log := &meridianv1.ShardLog{AfterIndex: request.AfterIndex, LastIndex: request.AfterIndex}
+	for log.LastIndex < min(r.commitIndex, request.LastIndex) {
+		log.LastIndex++
+		log.Entries = append(log.Entries, &meridianv1.LogEntry{Index: log.LastIndex})
+	}
+	return log, status.Error(r.code, "injected failure")
+}
+
+func TestLogIsReadFromEveryReplica(t *testing.T) {
+	const lastIndex = 5
+	healthy, down := node{client: fakeReplica{commitIndex: lastIndex}}, node{client: fakeReplica{code: codes.Unavailable}}
+	for code, isGap := range map[codes.Code]bool{codes.DataLoss: true, codes.OutOfRange: true, codes.FailedPrecondition: true, codes.Unavailable: false} {
+		source, log := leader{node: node{client: fakeReplica{code: code}}, followers: []node{down, healthy}}, new(meridianv1.ShardLog)
+		if err := source.readLog(t.Context(), log, lastIndex, new(atomic.Int64)); err != nil || len(log.Entries) != lastIndex {
+			t.Errorf("with %v from the leader, the log is %v with error %v, expected %d entries", code, log, err, lastIndex)
+		}
+		source.followers = []node{down}
+		if err := source.readLog(t.Context(), new(meridianv1.ShardLog), lastIndex, new(atomic.Int64)); err == nil || errors.Is(err, errLogReleased) != isGap {
+			t.Errorf("with %v from the leader and no follower, the error is %v, expected a gap: %v", code, err, isGap)
+		}
+	}
+}
+
+func TestLongestCommittedLogIsReadWithoutALeader(t *testing.T) {
+	source, log := leader{followers: []node{{client: fakeReplica{commitIndex: 3}}, {client: fakeReplica{commitIndex: 5}}}}, new(meridianv1.ShardLog)
+	if err := source.readLog(t.Context(), log, math.MaxUint64, new(atomic.Int64)); errors.Is(err, errLogReleased) || len(log.Entries) != 5 {
+		t.Fatalf("the log is %v with error %v, expected 5 entries and no gap", log, err)
+	}
+}
