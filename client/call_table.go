@@ -64,6 +64,8 @@ type call struct {
 	directLink   *link
 	lastCode     meridianv1.Code
 	attemptCount int
+	// timeoutCount counts the attempts of a read that a node ended at their timeout.
+	timeoutCount int
 	deadline     time.Duration
 	submitTime   time.Duration
 	callID       uint64

@@ -81,7 +81,7 @@ func New(options Options) (*Client, error) {
 }
 
 func orderAddresses(options *Options) []string {
-	addresses := slices.Clone(options.Credentials.Addresses)
+	addresses := slices.Compact(slices.Sorted(slices.Values(options.Credentials.Addresses)))
 	rand.Shuffle(len(addresses), func(left, right int) { addresses[left], addresses[right] = addresses[right], addresses[left] })
 	if options.PreferredAddress == "" {
 		return addresses

@@ -97,9 +97,14 @@ func (c *Client) tryNextNode(minLinkAge time.Duration) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.link != nil && c.cancelDial == nil && !c.isProbing && len(c.addresses) > 1 && c.getElapsedTime()-c.linkTime >= minLinkAge {
-		index := slices.Index(c.addresses, c.link.address)
-		c.startProbe(slices.Concat(c.addresses[index+1:], c.addresses[:index]))
+		c.startProbe(c.listAddressesAfter(c.link.address))
 	}
+}
+
+// listAddressesAfter returns the other addresses in cyclic order, so that repeated failovers try all of them.
+func (c *Client) listAddressesAfter(address string) []string {
+	index := slices.Index(c.addresses, address)
+	return slices.Concat(c.addresses[index+1:], c.addresses[:index])
 }
 
 func (c *Client) startProbe(addresses []string) {
@@ -128,7 +133,7 @@ func (c *Client) dropLink(failed *link) {
 		c.closeDirectLink(failed)
 	} else if c.link == failed {
 		c.replaceLink(nil)
-		c.startConnecting(append(removeAddress(c.addresses, failed.address), failed.address))
+		c.startConnecting(append(c.listAddressesAfter(failed.address), failed.address))
 	}
 }
 

@@ -141,9 +141,9 @@ func (c *Client) checkLink(now, timerDelay time.Duration) time.Duration {
 
 func (c *Client) startFailover(now time.Duration, cause suspicion) {
 	c.suspicion, c.suspicionTime, c.recentSuspicionCount = cause, now, min(c.recentSuspicionCount+1, maxSuspicionShift)
-	if len(c.addresses) == 1 { // The fault may be in the TCP connection alone.
-		c.startConnecting(c.addresses)
-	} else {
-		c.startConnecting(removeAddress(c.addresses, c.link.address))
+	addresses := c.listAddressesAfter(c.link.address)
+	if cause == suspicionSilent { // The fault may be in the TCP connection alone.
+		addresses = append(addresses, c.link.address)
 	}
+	c.startConnecting(addresses)
 }

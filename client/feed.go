@@ -19,6 +19,8 @@ const (
 	// minFeedTimeout is the first limit on the wait for a feed batch. It doubles while no batch arrives.
 	minFeedTimeout = 3 * time.Second
 	maxFeedTimeout = time.Minute
+	// maxFeedAttemptsPerTimeout bounds the nodes that are tried before it doubles.
+	maxFeedAttemptsPerTimeout = 3
 	// finiteFeedRetryTimeout limits the retries of a StopAtPresent feed, from the first failure after a batch.
 	finiteFeedRetryTimeout = 2 * time.Minute
 	// feedRoutesInterval is how often a feed asks its node for the addresses of others.
@@ -113,7 +115,7 @@ func (r *feedReader) readFromNode(ctx context.Context, address string) error {
 	if !r.client.options.DisableRouting {
 		go r.learnAddresses(ctx, connection)
 	}
-	timeout := min(maxFeedTimeout, minFeedTimeout<<min(r.failureCount/len(r.client.addresses), 8))
+	timeout := min(maxFeedTimeout, minFeedTimeout<<min(r.failureCount/min(len(r.client.addresses), maxFeedAttemptsPerTimeout), 8))
 	watchdog := time.AfterFunc(timeout, cancel)
 	defer watchdog.Stop()
 	stream, err := meridianv1.NewLedgerClient(connection).Feed(ctx, r.request)

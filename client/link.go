@@ -15,6 +15,7 @@ import (
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/api/wire"
 	"github.com/dovetailforge/meridian/internal/base/eventloop"
+	"github.com/dovetailforge/meridian/internal/base/retry"
 )
 
 const (
@@ -23,6 +24,8 @@ const (
 	handshakeTimeout = 5 * time.Second
 	// defaultAttemptTimeout is the gateway's timeout for a request without timeout_ms.
 	defaultAttemptTimeout = 5 * time.Second
+	// A read keeps no progress between attempts, so its timeout doubles, up to the gateway's maxAttemptTimeout.
+	maxAttemptTimeout = time.Minute - time.Millisecond
 	// fullBatchBytes ends a batch. With one more request it is still below wire.MaxRequestBatchBytes.
 	fullBatchBytes = 128 << 10
 )
@@ -253,7 +256,7 @@ func (c *Client) appendCalls(batch []byte, target *link, sendQueue *[]uint64, no
 		}
 		var storage [24]byte
 		suffix := wire.AppendVarintField(storage[:0], tagField, queued.tag)
-		timeout := min(queued.deadline-now, defaultAttemptTimeout)
+		timeout := min(queued.deadline-now, retry.ComputeBackoff(defaultAttemptTimeout, maxAttemptTimeout, queued.timeoutCount+1))
 		suffix = wire.AppendVarintField(suffix, requestTimeoutField, uint64(timeout.Milliseconds()+1))
 		if queued.backlog.IsDeferred {
 			batch = wire.AppendDeferredRequest(batch, queued.request, suffix)

@@ -61,6 +61,9 @@ type RetryPolicy struct {
 	MaxAttemptCount int
 }
 
+// maxDuration bounds the durations of Options, so that their sums and doublings cannot overflow.
+const maxDuration = 365 * 24 * time.Hour
+
 func (o *Options) applyDefaults() error {
 	o.Protocol = cmp.Or(o.Protocol, ProtocolFramed)
 	o.RequestTimeout = cmp.Or(o.RequestTimeout, 30*time.Second)
@@ -69,6 +72,9 @@ func (o *Options) applyDefaults() error {
 	o.MaxPendingBytes = cmp.Or(o.MaxPendingBytes, 64<<20)
 	o.Retry.MinBackoff = cmp.Or(o.Retry.MinBackoff, 10*time.Millisecond)
 	o.Retry.MaxBackoff = max(o.Retry.MinBackoff, cmp.Or(o.Retry.MaxBackoff, time.Second))
+	for _, duration := range []*time.Duration{&o.RequestTimeout, &o.FailoverTimeout, &o.Retry.MinBackoff, &o.Retry.MaxBackoff} {
+		*duration = min(*duration, maxDuration)
+	}
 	switch {
 	case o.Credentials == nil:
 		return errors.New("option Credentials is nil")

@@ -67,6 +67,9 @@ func (c *Client) scheduleRetry(refused *call, now time.Duration, failure *meridi
 	if limit := c.options.Retry.MaxAttemptCount; refused.kind != kindSession && limit != 0 && refused.attemptCount >= limit {
 		return false
 	}
+	if refused.kind == kindRead && failure.Code == meridianv1.Code_CODE_DEADLINE_EXCEEDED {
+		refused.timeoutCount++
+	}
 	refused.state, refused.lastCode = stateAwaitingRetry, failure.Code
 	refused.lastResponse = append(refused.lastResponse[:0], response...)
 	c.armTimer(now, c.retries.ScheduleRetry(refused.describeRetry(), now, time.Duration(failure.RetryAfterMs)*time.Millisecond))

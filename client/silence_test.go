@@ -31,14 +31,17 @@ func TestCallsWithShortDeadlinesLeaveASilentNode(t *testing.T) {
 	}
 }
 
-// startSlowProxy forwards to address, and passes back 16 KiB every 20 ms. It counts its connections in connectionCount.
-func startSlowProxy(t *testing.T, address string, connectionCount *atomic.Int64) string {
+// slowProxy passes back 16 KiB every 20 ms, and nothing on its first stalledCount connections.
+type slowProxy struct{ connectionCount, stalledCount atomic.Int64 }
+
+// start returns the address at which the proxy forwards to address.
+func (p *slowProxy) start(t *testing.T, address string) string {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { listener.Close() })
-	forward := func(downstream net.Conn) {
+	forward := func(downstream net.Conn, number int64) {
 		defer downstream.Close()
 		upstream, err := net.Dial("tcp", address)
 		if err != nil {
@@ -50,15 +53,14 @@ func startSlowProxy(t *testing.T, address string, connectionCount *atomic.Int64)
 		}()
 		buffer := make([]byte, 16<<10)
 		for byteCount := 0; err == nil; time.Sleep(20 * time.Millisecond) {
-			if byteCount, err = upstream.Read(buffer); err == nil {
+			if byteCount, err = upstream.Read(buffer); err == nil && number > p.stalledCount.Load() {
 				_, err = downstream.Write(buffer[:byteCount])
 			}
 		}
 	}
 	go func() {
 		for downstream, err := listener.Accept(); err == nil; downstream, err = listener.Accept() {
-			connectionCount.Add(1)
-			go forward(downstream)
+			go forward(downstream, p.connectionCount.Add(1))
 		}
 	}()
 	return listener.Addr().String()
@@ -68,10 +70,10 @@ func TestLargeResponseThatArrivesSlowlyCausesNoFailover(t *testing.T) {
 	t.Parallel()
 	runWithEachProtocol(t, func(t *testing.T, protocol client.Protocol, loop *client.EventLoop) {
 		t.Parallel()
-		var connectionCount atomic.Int64
+		var proxy slowProxy
 		cluster := startCluster(t, 1)
 		credentials := cluster.IssueCredentials(&meridianv1.Credential{Role: meridianv1.Role_ROLE_READER})
-		credentials.Addresses = []string{startSlowProxy(t, cluster.Nodes[0].Address, &connectionCount)}
+		credentials.Addresses = []string{proxy.start(t, cluster.Nodes[0].Address)}
 		ledger, err := client.Dial(t.Context(), client.Options{Credentials: credentials, Protocol: protocol, EventLoop: loop, FailoverTimeout: 3 * time.Second})
 		if err != nil {
 			t.Fatal(err)
@@ -80,8 +82,8 @@ func TestLargeResponseThatArrivesSlowlyCausesNoFailover(t *testing.T) {
 		results := gatewaytest.Submit(t, ledger, client.NewRead(nil, &meridianv1.AccountQuery{Account: 7, ItemLimit: 1000}))
 		view := &meridianv1.AccountView{Items: []*meridianv1.Item{{Attributes: make([]byte, 5<<20)}}}
 		cluster.Nodes[0].ReceiveCall().Answer(&meridianv1.Response{Read: &meridianv1.ReadResult{Accounts: []*meridianv1.AccountView{view}}})
-		if results.Expect(t, client.OutcomeCommitted, codeOK); connectionCount.Load() != 1 {
-			t.Errorf("%d connections, expected 1", connectionCount.Load())
+		if results.Expect(t, client.OutcomeCommitted, codeOK); proxy.connectionCount.Load() != 1 {
+			t.Errorf("%d connections, expected 1", proxy.connectionCount.Load())
 		}
 	})
 }

@@ -156,6 +156,12 @@ func (t *Transaction) RequireItemAndContents(account uint64, item *meridianv1.It
 	return t
 }
 
+// RequireEmptyItem is RequireItem, and also rejects the transaction with code 409 if the item contains another.
+func (t *Transaction) RequireEmptyItem(account uint64, item *meridianv1.Item) *Transaction {
+	t.addItemPrecondition(account, item).IsEmpty = true
+	return t
+}
+
 func (t *Transaction) addItemPrecondition(account uint64, item *meridianv1.Item) *meridianv1.ItemPrecondition {
 	condition := &meridianv1.ItemPrecondition{Account: account, ItemId: item.Id}
 	if item.Version != 0 {

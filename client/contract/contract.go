@@ -3,7 +3,7 @@
 //
 // A contract is an item in a shared account, the Escrow. Its attributes hold its terms, and it contains its goods, so the
 // game needs no other store. Each step requires the item unchanged since it was read, and the last step burns it.
-// Of two steps that race, one is therefore rejected, with code 403 or 406.
+// Of two steps that race, one is therefore rejected: with code 403 or 406, unless its own account fails a guard too.
 package contract
 
 import (
@@ -11,9 +11,11 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
+	"github.com/dovetailforge/meridian/internal/ledger/command"
 )
 
 // ErrNotFound reports that an escrow has no such contract of the expected kind. It may have ended.
@@ -106,6 +108,18 @@ func addPayments(transaction *client.Transaction, payer, payee uint64, currency 
 		}
 	}
 	return transaction
+}
+
+func countPayments(amounts ...int64) int {
+	return len(slices.DeleteFunc(amounts, func(amount int64) bool { return amount == 0 }))
+}
+
+// requireStepSize rejects, when a contract is offered, a later step that would have too many operations.
+func requireStepSize(step string, operationCount int) error {
+	if operationCount > command.MaxOperationCount {
+		return fmt.Errorf("the contract's %s would have %d operations, expected at most %d", step, operationCount, command.MaxOperationCount)
+	}
+	return nil
 }
 
 // requireNonNegative rejects, when a contract is offered, an amount that only a later step would use.

@@ -44,6 +44,7 @@ func NewCourierOffer(issuer client.Party, escrow Escrow, terms Courier, goods ..
 	terms.Issuer, terms.Recipient, terms.Shipment = issuer.Account, cmp.Or(terms.Recipient, issuer.Account), nil
 	offer := client.NewTransaction(issuer, "courier_offer")
 	inside, err := addContract(offer, escrow, terms, issuer.Account, goods)
+	err = errors.Join(err, requireStepSize("acceptance", len(goods)+countPayments(terms.Collateral)+3))
 	if err = errors.Join(err, requireNonNegative("Collateral", terms.Collateral, terms.Currency)); err != nil {
 		return nil, err
 	}
@@ -74,6 +75,8 @@ func NewCourierAcceptance(courier client.Party, open *Contract[Courier], contain
 		return nil, err
 	}
 	acceptance := open.beginStep(courier, "acceptance").RequireTime(time.Time{}, terms.Deadline).SetAttributes(escrow, open.Item.Id, attributes)
+	// Inside the contract, the package would put the goods one level deeper than the offer has shown to be possible.
+	acceptance.MoveItem(escrow, emptyPackage.Id, client.Destination{Account: escrow})
 	for _, item := range goods {
 		acceptance.MoveItem(escrow, item.Id, client.Destination{Account: escrow, ContainerID: emptyPackage.Id})
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
@@ -28,6 +29,7 @@ func NewExchangeOffer(issuer client.Party, escrow Escrow, terms Exchange, goods 
 	terms.Issuer = issuer.Account
 	offer := client.NewTransaction(issuer, "exchange_offer")
 	_, err := addContract(offer, escrow, terms, issuer.Account, goods)
+	err = errors.Join(err, requireStepSize("acceptance", len(terms.Requested)+len(goods)+countPayments(terms.Price, terms.Reward)+1))
 	if err = errors.Join(err, requireNonNegative("Price", terms.Price, terms.Currency), requireStacks("Requested", terms.Requested)); err != nil {
 		return nil, err
 	}
@@ -35,7 +37,8 @@ func NewExchangeOffer(issuer client.Party, escrow Escrow, terms Exchange, goods 
 }
 
 // NewExchangeAcceptance completes the exchange before it expires. stacks has, for each requested stack, a different
-// one of the acceptor's, as it was read, with that type, those attributes and at least that quantity.
+// one of the acceptor's, as it was read, with that type, those attributes and at least that quantity. If one that
+// is needed whole contains anything, the acceptance is rejected with code 409.
 func NewExchangeAcceptance(acceptor client.Party, open *Contract[Exchange], stacks ...*meridianv1.Item) (*client.Transaction, error) {
 	terms, issuer := &open.Terms, client.Destination{Account: open.Terms.Issuer}
 	if len(stacks) != len(terms.Requested) {
@@ -44,14 +47,17 @@ func NewExchangeAcceptance(acceptor client.Party, open *Contract[Exchange], stac
 	acceptance := open.beginStep(acceptor, "acceptance").RequireTime(time.Time{}, terms.ExpireTime)
 	for index, requested := range terms.Requested {
 		stack := stacks[index]
+		if earlierIndex := slices.IndexFunc(stacks[:index], func(earlier *meridianv1.Item) bool { return earlier.Id == stack.Id }); earlierIndex >= 0 {
+			return nil, fmt.Errorf("stacks[%d] and stacks[%d] are both item %d, expected different stacks", earlierIndex, index, stack.Id)
+		}
 		if stack.Type != requested.Type || stack.Quantity < requested.Quantity || !bytes.Equal(stack.Attributes, requested.Attributes) {
 			return nil, fmt.Errorf("stacks[%d] has %d units of type %d with attributes %q, but contract %d requests %d of type %d with %q",
 				index, stack.Quantity, stack.Type, stack.Attributes, open.Item.Id, requested.Quantity, requested.Type, requested.Attributes)
 		}
-		if acceptance.RequireItemAndContents(acceptor.Account, stack); stack.Quantity == requested.Quantity {
-			acceptance.MoveItem(acceptor.Account, stack.Id, issuer)
+		if stack.Quantity == requested.Quantity {
+			acceptance.RequireEmptyItem(acceptor.Account, stack).MoveItem(acceptor.Account, stack.Id, issuer)
 		} else {
-			acceptance.SplitItem(acceptor.Account, stack.Id, requested.Quantity, issuer)
+			acceptance.RequireItemAndContents(acceptor.Account, stack).SplitItem(acceptor.Account, stack.Id, requested.Quantity, issuer)
 		}
 	}
 	addPayments(acceptance, acceptor.Account, terms.Issuer, terms.Currency, terms.Price)

@@ -27,7 +27,7 @@ func NewJobStart(owner client.Party, escrow Escrow, craft client.Craft, finishTi
 		start.BurnMoney(owner.Account, craft.Currency, craft.Fee)
 	}
 	_, err := addContract(start, escrow, Job{Owner: owner.Account, Outputs: craft.Outputs, FinishTime: finishTime}, owner.Account, tools)
-	if err = errors.Join(err, requireStacks("Outputs", craft.Outputs)); err != nil {
+	if err = errors.Join(err, requireStacks("Outputs", craft.Outputs), requireStepSize("delivery", len(craft.Outputs)+len(tools)+1)); err != nil {
 		return nil, err
 	}
 	return start, nil

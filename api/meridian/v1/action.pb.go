@@ -1556,8 +1556,10 @@ type ItemPrecondition struct {
 	// Item.contents_version: the action gets CODE_PRECONDITION_FAILED if anything inside the item has changed
 	// since it was read. It is CODE_INVALID_ARGUMENT if this is 0, or is set without version.
 	ContentsVersion *uint64 `protobuf:"varint,5,opt,name=contents_version,json=contentsVersion,proto3,oneof" json:"contents_version,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The action gets CODE_CONTAINER_NOT_EMPTY if the item contains another.
+	IsEmpty       bool `protobuf:"varint,6,opt,name=is_empty,json=isEmpty,proto3" json:"is_empty,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ItemPrecondition) Reset() {
@@ -1623,6 +1625,13 @@ func (x *ItemPrecondition) GetContentsVersion() uint64 {
 		return *x.ContentsVersion
 	}
 	return 0
+}
+
+func (x *ItemPrecondition) GetIsEmpty() bool {
+	if x != nil {
+		return x.IsEmpty
+	}
+	return false
 }
 
 // ClaimPrecondition requires that key has this holder, or no holder if it is 0.
@@ -2777,13 +2786,14 @@ const file_meridian_v1_action_proto_rawDesc = "" +
 	"\x04item\x18\x01 \x01(\v2\x1d.meridian.v1.ItemPreconditionH\x00R\x04item\x126\n" +
 	"\x05claim\x18\x02 \x01(\v2\x1e.meridian.v1.ClaimPreconditionH\x00R\x05claim\x123\n" +
 	"\x04time\x18\x03 \x01(\v2\x1d.meridian.v1.TimePreconditionH\x00R\x04timeB\x06\n" +
-	"\x04body\"\xe3\x01\n" +
+	"\x04body\"\xfe\x01\n" +
 	"\x10ItemPrecondition\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\x04R\aaccount\x12\x17\n" +
 	"\aitem_id\x18\x02 \x01(\x04R\x06itemId\x12\x1d\n" +
 	"\aversion\x18\x03 \x01(\x04H\x00R\aversion\x88\x01\x01\x12\x1f\n" +
 	"\bquantity\x18\x04 \x01(\x03H\x01R\bquantity\x88\x01\x01\x12.\n" +
-	"\x10contents_version\x18\x05 \x01(\x04H\x02R\x0fcontentsVersion\x88\x01\x01B\n" +
+	"\x10contents_version\x18\x05 \x01(\x04H\x02R\x0fcontentsVersion\x88\x01\x01\x12\x19\n" +
+	"\bis_empty\x18\x06 \x01(\bR\aisEmptyB\n" +
 	"\n" +
 	"\b_versionB\v\n" +
 	"\t_quantityB\x13\n" +

@@ -609,6 +609,7 @@ func (m *ItemPrecondition) CloneVT() *ItemPrecondition {
 	r := new(ItemPrecondition)
 	r.Account = m.Account
 	r.ItemId = m.ItemId
+	r.IsEmpty = m.IsEmpty
 	if rhs := m.Version; rhs != nil {
 		tmpVal := *rhs
 		r.Version = &tmpVal
@@ -2117,6 +2118,9 @@ func (this *ItemPrecondition) EqualVT(that *ItemPrecondition) bool {
 		return false
 	}
 	if p, q := this.ContentsVersion, that.ContentsVersion; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if this.IsEmpty != that.IsEmpty {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3993,6 +3997,16 @@ func (m *ItemPrecondition) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsEmpty {
+		i--
+		if m.IsEmpty {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.ContentsVersion != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.ContentsVersion))
 		i--
@@ -5609,6 +5623,9 @@ func (m *ItemPrecondition) SizeVT() (n int) {
 	}
 	if m.ContentsVersion != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.ContentsVersion))
+	}
+	if m.IsEmpty {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9300,6 +9317,26 @@ func (m *ItemPrecondition) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ContentsVersion = &v
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsEmpty", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsEmpty = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -72,7 +72,10 @@ func MakeScheduler(options Options) Scheduler {
 
 // ComputeBackoff returns the delay after attemptCount failed attempts, before jitter.
 func ComputeBackoff(minBackoff, maxBackoff time.Duration, attemptCount int) time.Duration {
-	return min(maxBackoff, minBackoff<<min(attemptCount-1, 16))
+	if shift := min(attemptCount-1, 16); minBackoff <= maxBackoff>>shift {
+		return minBackoff << shift
+	}
+	return maxBackoff
 }
 
 // ScheduleRetry takes a call whose attempt got a 2xx code, and returns the time at which to call QueueDueRetries.

@@ -67,6 +67,9 @@ func (c *Compiler) compilePrecondition(precondition *meridianv1.Precondition) {
 		if item.Quantity != nil {
 			c.requirePositive("quantity", operation.Amount)
 		}
+		if item.IsEmpty {
+			operation.Asset = 1
+		}
 		if operation.Target = item.GetContentsVersion(); item.ContentsVersion != nil {
 			c.requireID("contents_version", operation.Target)
 			if item.Version == nil {

@@ -8,7 +8,7 @@ type OperationType uint8
 // that changes an item may have ItemOperation instead of Item.
 const (
 	// OperationCheckItem uses Item, and Key (version), Amount (quantity) and Target (contents version), each
-	// unchecked if 0. Preconditions come before all other operations.
+	// unchecked if 0. Unless Asset is 0, the item must be empty. Preconditions come before all other operations.
 	OperationCheckItem OperationType = 1
 	// OperationCheckClaim uses Key and Target (the holder).
 	OperationCheckClaim OperationType = 2

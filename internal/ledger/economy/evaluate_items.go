@@ -2,6 +2,7 @@ package economy
 
 import (
 	"bytes"
+	"cmp"
 	"math"
 	"slices"
 
@@ -35,10 +36,15 @@ func (v *evaluator) checkItem(legIndex int32, operation *command.Operation) *mer
 		return newItemError(meridianv1.Code_CODE_PRECONDITION_FAILED, operation.Account, row.ID,
 			"has quantity %d, expected %d", row.Quantity, operation.Amount)
 	}
-	if operation.Target != 0 {
-		return v.checkContentsVersion(legIndex, row.ID, operation.Target)
+	if operation.Target == 0 && operation.Asset == 0 {
+		return nil
 	}
-	return nil
+	// The hold on the contents version also keeps an empty item empty.
+	expectedVersion := cmp.Or(operation.Target, v.plan.legs[legIndex].account.getContentsVersion(row.ID))
+	if err := v.checkContentsVersion(legIndex, row.ID, expectedVersion); err != nil || operation.Asset == 0 {
+		return err
+	}
+	return v.checkEmpty(index)
 }
 
 func (v *evaluator) mintItem(legIndex, operationIndex int32, operation *command.Operation) *meridianv1.Error {

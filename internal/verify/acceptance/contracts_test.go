@@ -148,3 +148,32 @@ func testIndustryJob(s *scenario) {
 	s.commit(owner.session, contract.NewJobCancellation(owner.Epoch, running).Request())
 	s.expectHoldings(owner.Party, 86, 1022)
 }
+
+func testExchangeTakesNoCargo(s *scenario) {
+	escrow, issuer, acceptor := s.createEscrow(), s.createPlayer(0), s.createPlayer(0)
+	terms := contract.Exchange{Requested: []client.Stack{{Type: s.commodity, Quantity: 1}}}
+	open := offerContract[contract.Exchange](s, issuer, escrow, s.getRequest(contract.NewExchangeOffer(issuer.Party, escrow, terms)))
+	crate, cargo := s.mintGoods(acceptor, 1), s.mintGoods(acceptor, 100)
+	accept := func(containerID uint64, expected meridianv1.Code) {
+		s.commit(acceptor.session, newMove(acceptor.Party, cargo.Id, client.Destination{Account: acceptor.Account, ContainerID: containerID}))
+		s.expectCode(acceptor.session, s.getRequest(contract.NewExchangeAcceptance(acceptor.Party, open, s.locateItem(crate.Id).Item)), expected)
+	}
+	accept(crate.Id, meridianv1.Code_CODE_CONTAINER_NOT_EMPTY)
+	accept(0, codeOK)
+	s.expectHoldings(issuer.Party, 0, 1)
+	s.expectHoldings(acceptor.Party, 0, 100)
+}
+
+func testCourierCarriesDeepGoods(s *scenario) {
+	const depth = 7
+	escrow, issuer, courier := s.createEscrow(), s.createPlayer(0), s.createPlayer(0)
+	loot := client.NewLoot(issuer.Party)
+	for range depth {
+		loot.MintItem(client.Stack{Type: s.commodity, Quantity: 1}, client.Destination{Account: issuer.Account, ContainerOperation: loot.OperationCount()})
+	}
+	goods := s.locateItem(s.commit(issuer.session, loot.Request()).CreatedItemIds[0]).Item
+	terms := contract.Courier{Deadline: time.Now().Add(time.Hour), PackageType: packageType}
+	open := offerContract[contract.Courier](s, issuer, escrow, s.getRequest(contract.NewCourierOffer(issuer.Party, escrow, terms, goods)))
+	s.commit(courier.session, s.newDelivery(courier, s.acceptShipment(courier, open)))
+	s.expectHoldings(issuer.Party, 0, depth+1) // With the package.
+}

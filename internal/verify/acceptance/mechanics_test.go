@@ -23,6 +23,8 @@ func TestGameMechanics(t *testing.T) {
 		{"filtered_inventory", testFilteredInventory},
 		{"corporation_pays_for_repair", testCorporationPaysForRepair},
 		{"item_exchange", testItemExchange},
+		{"exchange_takes_no_cargo", testExchangeTakesNoCargo},
+		{"courier_carries_deep_goods", testCourierCarriesDeepGoods},
 		{"courier_delivers", testCourierDelivers},
 		{"courier_steals", testCourierSteals},
 		{"industry_job", testIndustryJob},

@@ -59,6 +59,9 @@ func (e *execution) checkPrecondition(precondition *meridianv1.Precondition) {
 		case expected.ContentsVersion != nil:
 			e.checkContentsVersion(&actual, *expected.ContentsVersion)
 		}
+		if expected.IsEmpty && len(e.items.listContents(expected.ItemId)) > 0 {
+			e.fail(meridianv1.Code_CODE_CONTAINER_NOT_EMPTY, expected.ItemId)
+		}
 	}
 }
 
