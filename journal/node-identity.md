@@ -38,6 +38,8 @@ not met the copy, the copy could recover without its peers storing its lineage, 
 lineages. Dropping the frames of an unknown lineage would need no list, but would leave a node that reboots during a cut without its detour.
 `TestDetourDoesNotPassTheFence` fails without the header.
 
+The header was applied again, and handshakes now pass lineages on: see [peer-accepted-superseded-original.md](peer-accepted-superseded-original.md). Before that:
+
 Not built: passing lineages on in probe replies and invitations. A peer that has not met the copy, or has lost its file, still accepts the original until it does meet it. That matters only if the
 original has reached no other peer since the takeover, and the two form a quorum. The simulator counts a node with a copy as a lost disk, so with three replicas it does not try that.
 

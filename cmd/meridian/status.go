@@ -15,6 +15,9 @@ import (
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 )
 
+// statusTimeout is above the time that a node of the largest cluster takes to poll the others.
+const statusTimeout = 30 * time.Second
+
 func newStatusCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "status",
@@ -49,6 +52,8 @@ func newStatusCommand() *cobra.Command {
 
 func fetchStatus(ctx context.Context, flags *connectionFlags) (status *meridianv1.ClusterStatus, err error) {
 	err = flags.callGRPC(ctx, func(connection *grpc.ClientConn) (err error) {
+		ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+		defer cancel()
 		status, err = meridianv1.NewClusterClient(connection).GetStatus(ctx, &meridianv1.GetStatusRequest{})
 		return err
 	})

@@ -27,6 +27,9 @@ const neighborCount = 8
 // A relay keeps no state and acknowledges nothing. It states a frame's source, which adds no trust: every node holds
 // the key that certifies nodes. journal/gray-failures.md has the alternatives.
 type Network struct {
+	// Fence, if set before the first frame, judges the ends of each frame that takes a detour.
+	Fence Fence
+
 	underlying platform.Network
 	self       platform.NodeID
 	runtime    platform.Runtime
@@ -43,6 +46,13 @@ type Network struct {
 	mutex     sync.Mutex
 	queue     platform.Queue
 	isTicking bool
+}
+
+// Fence does for a frame on a detour what the handshake of a connection does for its frames. See package lineage.
+type Fence interface {
+	// AppendHeader appends what AdmitFrame reads on the destination.
+	AppendHeader(buffer []byte, destination platform.NodeID) []byte
+	AdmitFrame(source platform.NodeID, reader *codec.Reader) bool
 }
 
 // peerTable is immutable.
@@ -165,7 +175,7 @@ func (n *Network) receiveFrame(neighbor platform.NodeID, frame []byte) {
 	case header.destination != n.self:
 		n.forwardFrame(neighbor, header, reader.Rest())
 	case kind == kindData:
-		if handler := n.handlers[platform.Service(reader.Byte())]; handler != nil {
+		if handler := n.handlers[platform.Service(reader.Byte())]; handler != nil && (n.Fence == nil || n.Fence.AdmitFrame(header.source, &reader)) {
 			handler(header.source, reader.Rest())
 		}
 	default:

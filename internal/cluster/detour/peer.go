@@ -94,6 +94,9 @@ func (p *peer) sendData(relay platform.NodeID, service platform.Service, parts [
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.header = append(envelope{kindData, maxRelayCount, p.network.self, p.id}.append(p.header[:0]), byte(service))
+	if fence := p.network.Fence; fence != nil {
+		p.header = fence.AppendHeader(p.header, p.id)
+	}
 	return p.sendParts(relay, platform.ServiceDetour, parts)
 }
 

@@ -22,7 +22,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
-	"github.com/dovetailforge/meridian/internal/base/codec"
 	"github.com/dovetailforge/meridian/internal/base/platform"
 	"github.com/dovetailforge/meridian/internal/cluster/topology"
 )
@@ -45,6 +44,9 @@ type duplicate struct {
 // Registry is a node's record of its own lineages and of its peers'. It implements transport.Lineages, and is safe
 // for concurrent use.
 type Registry struct {
+	// OnChange, if set before the first concurrent use, is called by AdmitFrame when a peer has a new lineage.
+	OnChange func(peer platform.NodeID)
+
 	files   vfs.FS
 	path    string
 	node    platform.NodeID
@@ -80,14 +82,8 @@ func Open(files vfs.FS, path string, node platform.NodeID, runtime platform.Runt
 	if err != nil {
 		return r, nil
 	}
-	reader := codec.NewReader(payload)
-	for range reader.Count() {
-		id := platform.NodeID(reader.Uint())
-		for range reader.Count() {
-			r.histories[id] = append(r.histories[id], reader.Uint())
-		}
-	}
-	return r, reader.Err()
+	r.histories, err = decodeHistories(payload)
+	return r, err
 }
 
 // GetHistory implements transport.Lineages.
@@ -132,13 +128,16 @@ func (r *Registry) Admit(node platform.NodeID, history []uint64) bool {
 }
 
 // mergeHistory makes the last lineage of history the current one of node, unless it is known. The caller holds mutex.
-func (r *Registry) mergeHistory(node platform.NodeID, history []uint64) {
-	if known, current := r.histories[node], history[len(history)-1]; !slices.Contains(known, current) {
-		merged := slices.DeleteFunc(slices.Clone(history), func(lineage uint64) bool { return slices.Contains(known, lineage) })
-		// The two lists may have forgotten different old lineages. Those that this node has met are kept longest.
-		merged = slices.Concat(merged[:len(merged)-1], known, []uint64{current})
-		r.histories[node], r.unsavedNodes[node] = merged[max(0, len(merged)-maxHistoryLength):], true
+func (r *Registry) mergeHistory(node platform.NodeID, history []uint64) (isNew bool) {
+	known, current := r.histories[node], history[len(history)-1]
+	if slices.Contains(known, current) {
+		return false
 	}
+	merged := slices.DeleteFunc(slices.Clone(history), func(lineage uint64) bool { return slices.Contains(known, lineage) })
+	// The two lists may have forgotten different old lineages. Those that this node has met are kept longest.
+	merged = slices.Concat(merged[:len(merged)-1], known, []uint64{current})
+	r.histories[node], r.unsavedNodes[node] = merged[max(0, len(merged)-maxHistoryLength):], true
+	return true
 }
 
 // scheduleSave has queue write the file after delay. The caller holds mutex.
@@ -166,14 +165,7 @@ func (r *Registry) SaveChanges() {
 	if !isUnsaved {
 		return
 	}
-	payload := codec.AppendUint(nil, uint64(len(histories)))
-	for id, history := range histories {
-		payload = codec.AppendUint(codec.AppendUint(payload, uint64(id)), uint64(len(history)))
-		for _, lineage := range history {
-			payload = codec.AppendUint(payload, lineage)
-		}
-	}
-	err := topology.WriteFile(r.files, r.path, payload)
+	err := topology.WriteFile(r.files, r.path, encodeHistories(histories))
 	if errors.Is(err, topology.ErrSyncFailed) {
 		r.runtime.Fatal(fmt.Errorf("record the lineages: %w", err))
 		return

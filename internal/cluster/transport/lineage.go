@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bufio"
 	"context"
 	"crypto/tls"
 	"encoding/binary"
@@ -13,12 +14,16 @@ import (
 	"github.com/dovetailforge/meridian/internal/base/platform"
 )
 
-// After the TLS handshake, each side sends its lineage history: a count byte, then 8 bytes for each lineage. It
-// then answers the other's with controlAccept or controlSuperseded. The acceptor sends both in one write, so
-// the dialer waits for no further round trip.
+// After the TLS handshake, each side sends its lineage history: a count byte, then 8 bytes for each lineage. Unless
+// the count is 0, a length of 4 bytes and its supersessions follow. It then answers the other's history with controlAccept
+// or controlSuperseded. The acceptor sends both in one write, so the dialer waits for no further round trip.
 
-// probeTimeout limits IsNodeRunning.
-const probeTimeout = time.Second
+const (
+	// probeTimeout limits IsNodeRunning.
+	probeTimeout = time.Second
+	// maxSupersessionBytes is far above the supersessions of the largest cluster.
+	maxSupersessionBytes = 64 << 20
+)
 
 var errDuplicate = fmt.Errorf("another process has taken over the peer's node ID: %w", errOtherNode)
 
@@ -30,6 +35,10 @@ type Lineages interface {
 	GetCurrent(node platform.NodeID) uint64
 	// Admit reports whether the last lineage of history is current. If that is new, it first durably supersedes the others.
 	Admit(node platform.NodeID, history []uint64) bool
+	// EncodeSupersessions returns what this node knows of other nodes' superseded lineages. MergeSupersessions takes
+	// that of a peer, without waiting for the disk, and returns the nodes whose current lineage it has changed.
+	EncodeSupersessions() []byte
+	MergeSupersessions(encoded []byte) (changed []platform.NodeID, err error)
 	// ReportDuplicate records that the process at address was refused.
 	ReportDuplicate(node platform.NodeID, address string)
 }
@@ -43,18 +52,37 @@ func (t *Transport) encodeHistory() []byte {
 	for _, lineage := range history {
 		encoded = binary.LittleEndian.AppendUint64(encoded, lineage)
 	}
-	return encoded
+	if len(history) == 0 {
+		return encoded
+	}
+	supersessions := t.options.Lineages.EncodeSupersessions()
+	return append(binary.LittleEndian.AppendUint32(encoded, uint32(len(supersessions))), supersessions...)
+}
+
+// readHistory reads what encodeHistory wrote.
+func readHistory(source *bufio.Reader) (history []uint64, supersessions []byte, err error) {
+	count, err := source.ReadByte()
+	if err != nil || count == 0 {
+		return nil, nil, err
+	}
+	history = make([]uint64, count)
+	var length uint32
+	if err := errors.Join(binary.Read(source, binary.LittleEndian, history), binary.Read(source, binary.LittleEndian, &length)); err != nil {
+		return nil, nil, err
+	}
+	if length > maxSupersessionBytes {
+		return nil, nil, fmt.Errorf("%w: supersessions of %d bytes, expected at most %d", errProtocol, length, maxSupersessionBytes)
+	}
+	supersessions = make([]byte, length)
+	_, err = io.ReadFull(source, supersessions)
+	return history, supersessions, err
 }
 
 // admitPeer reads the history of node id, whose process is at address. It returns the control frame that answers
 // it, and errDuplicate if that is a refusal. It closes the connections of the lineages that the peer supersedes.
 func (t *Transport) admitPeer(connection *connection, id platform.NodeID, address string) (answer []byte, err error) {
-	count, err := connection.reader.source.ReadByte()
+	history, supersessions, err := readHistory(connection.reader.source)
 	if err != nil {
-		return nil, err
-	}
-	history := make([]uint64, count)
-	if err := binary.Read(connection.reader.source, binary.LittleEndian, history); err != nil {
 		return nil, err
 	}
 	answer = appendFrameHeader(nil, serviceControl, 1)
@@ -62,17 +90,28 @@ func (t *Transport) admitPeer(connection *connection, id platform.NodeID, addres
 	if lineages == nil {
 		return append(answer, controlAccept), nil
 	}
-	if id == t.options.NodeID || count == 0 || !lineages.Admit(id, history) {
+	if id == t.options.NodeID || len(history) == 0 || !lineages.Admit(id, history) {
 		lineages.ReportDuplicate(id, address)
 		return append(answer, controlSuperseded), errDuplicate
 	}
-	connection.peerLineage = history[count-1]
-	for _, other := range t.listConnections() {
-		if other.link.peer.id == id {
-			other.closeIfSuperseded()
-		}
+	connection.peerLineage = history[len(history)-1]
+	changed, err := lineages.MergeSupersessions(supersessions)
+	if err != nil {
+		return nil, err
+	}
+	for _, node := range append(changed, id) {
+		t.CloseSuperseded(node)
 	}
 	return append(answer, controlAccept), nil
+}
+
+// CloseSuperseded closes the connections of every lineage of node but the current one.
+func (t *Transport) CloseSuperseded(node platform.NodeID) {
+	for _, connection := range t.listConnections() {
+		if connection.link.peer.id == node {
+			connection.closeIfSuperseded()
+		}
+	}
 }
 
 func (c *connection) closeIfSuperseded() {

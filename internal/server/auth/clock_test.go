@@ -34,3 +34,18 @@ func TestPeerCertificatesAreVerifiedWithoutTheSystemClock(t *testing.T) {
 		}
 	}
 }
+
+func TestTokenOfADeletedCredentialStaysExpired(t *testing.T) {
+	authority := mustSucceed(NewAuthority())
+	verifier, deletedTime := NewVerifier(authority), time.Now().Add(time.Hour).UnixNano()
+	verifier.RefuseExpired(deletedTime)
+	for expireTime, isValid := range map[int64]bool{0: true, deletedTime: false, deletedTime + 1: true} {
+		token := mustSucceed(authority.IssueToken(&meridianv1.Credential{Name: "web", Role: meridianv1.Role_ROLE_SERVICE, ExpireTime: expireTime}))
+		_, release, err := verifier.Authenticate(t.Context(), token)
+		if (err == nil) != isValid {
+			t.Errorf("expire_time %d: error %v, expected acceptance: %t", expireTime, err, isValid)
+		} else if isValid {
+			release()
+		}
+	}
+}

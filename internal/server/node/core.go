@@ -68,6 +68,8 @@ type CoreOptions struct {
 	// FollowersExecute makes this node's leaders send no deltas. Execution costs a follower over twice as much
 	// (journal/follower-deltas.md), so only the simulator sets it, to compare the replicas after every entry.
 	FollowersExecute bool
+	// Fence is that of detour.Network.
+	Fence detour.Fence
 	// LogMirror is that of replica.HostOptions.
 	LogMirror *replica.LogMirror
 	// WrapNetwork lets a test observe the frames before they take a detour.
@@ -98,6 +100,7 @@ func OpenCore(options CoreOptions) (_ *Core, err error) {
 	options.Shards.MemoryPool = shardserver.NewMemoryPool(options.ResidentBytes)
 	options.Shards.QueryLimiter = new(shardserver.QueryLimiter)
 	detours := detour.NewNetwork(options.NodeID, options.Runtime, options.Network, options.Logger)
+	detours.Fence = options.Fence
 	if options.Network = detours; options.WrapNetwork != nil {
 		options.Network = options.WrapNetwork(detours)
 	}

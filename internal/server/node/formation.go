@@ -34,7 +34,9 @@ func markInitialized(dataDirectory, clusterID string) {
 // seeds, in a message from another node, or in the caller's token.
 func (p *process) prepareFormation(ctx context.Context, seeds []string) error {
 	agent := p.core.Agent()
-	if p.identity.Node != firstNodeID || p.isFirstStart || agent.HasReachedLeader() || !agent.State().IsForming() {
+	callerID := auth.GetCredential(ctx).GetId()
+	isLeading := p.isFirstStart || agent.HasReachedLeader()
+	if state := agent.State(); p.identity.Node != firstNodeID || !state.IsForming() || isLeading && state.FindCredential(callerID) != nil {
 		return nil
 	}
 	select {
@@ -42,13 +44,13 @@ func (p *process) prepareFormation(ctx context.Context, seeds []string) error {
 	case <-time.After(time.Until(p.startTime.Add(formationDelay))):
 	}
 	p.exchangeAddresses(ctx, slices.Concat(seeds[:min(len(seeds), maxContactCount)], p.listContacts(agent.State())))
-	switch caller, state := auth.GetCredential(ctx), agent.State(); {
+	switch state := agent.State(); {
 	case ctx.Err() != nil:
 		return status.FromContextError(ctx.Err()).Err()
 	case !state.IsForming():
-	case state.FindCredential(caller.GetId()) == nil:
+	case state.FindCredential(callerID) == nil:
 		return status.Errorf(codes.Unavailable, "node %d has only files from before credential %d was created: start it with --join and the address of another node",
-			firstNodeID, caller.GetId())
+			firstNodeID, callerID)
 	default:
 		agent.AllowFormation()
 	}

@@ -204,6 +204,7 @@ func (p *process) start(ctx context.Context) error {
 	}
 	transportOptions.Listener, transportOptions.Lineages = peerListener, p.lineages
 	p.transport = transport.New(transportOptions)
+	p.lineages.OnChange = p.transport.CloseSuperseded
 	if err := p.openCore(); err != nil {
 		return err
 	}
@@ -243,7 +244,7 @@ func (p *process) openCore() (err error) {
 		ReplicaTuning:    replica.Tuning{CatchUpCount: (runtime.GOMAXPROCS(0) + 1) / 2},
 		TopologyTuning:   topology.Tuning{DeadNodeTimeout: p.config.DeadNodeTimeout},
 		OnTopologyChange: p.revokeCredentials, MeasureUsage: p.measureUsage,
-		HasMetPeers: p.lineages.HasPeers(), AwaitsFormation: !p.isFirstStart,
+		HasMetPeers: p.lineages.HasPeers(), AwaitsFormation: !p.isFirstStart, Fence: p.lineages,
 	}
 	options.Shards.CheckpointBudget = pacing.NewBudget(p.runtime, float64(runtime.GOMAXPROCS(0))*checkpointCoreFraction)
 	options.Shards.IsBusy = pacing.AreProcessorsBusy

@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -21,6 +22,8 @@ import (
 	"github.com/dovetailforge/meridian/client"
 	"github.com/dovetailforge/meridian/internal/admin/localcluster"
 	"github.com/dovetailforge/meridian/internal/admin/localcluster/clustertest"
+	"github.com/dovetailforge/meridian/internal/server/auth"
+	"github.com/dovetailforge/meridian/internal/verify/knownissue"
 )
 
 // startProcess runs the binary until stop is called or the test ends.
@@ -87,6 +90,40 @@ func TestImageOfTheFirstNodeDoesNotCreateTheClusterAgain(t *testing.T) {
 	if id := c.joinThrough(first.ClientAddress); id != 5 {
 		t.Fatalf("the new node has ID %d, expected 5", id)
 	}
+}
+
+// restartImageAlone stops all nodes, and starts the first one from an image.
+func (c *testCluster) restartImageAlone() *localcluster.Node {
+	for _, node := range c.Nodes() {
+		c.check(node.Kill())
+	}
+	first := c.Nodes()[0]
+	c.resetToInit(first)
+	c.check(first.Restart())
+	return first
+}
+
+func TestUnreachableImageRefusesALaterJoinToken(t *testing.T) {
+	c := startCluster(t, localcluster.Options{ShardCount: 1})
+	token := c.expectOutput(auth.JoinTokenPrefix, "node", "join-token")
+	connection, err := auth.DialSeed(c.restartImageAlone().ClientAddress, token)
+	c.check(err)
+	defer connection.Close()
+	location := &meridianv1.NodeLocation{PeerAddress: c.reserveAddress(), ClientAddress: c.reserveAddress(), Machine: "added", Rack: "added"}
+	identity, err := meridianv1.NewMembershipClient(connection).Join(c.ctx, &meridianv1.JoinRequest{Location: location, JoinKey: 1}, grpc.WaitForReady(true))
+	if !strings.Contains(status.Convert(err).Message(), "has only files from before") {
+		t.Fatalf("the join got the ID %d and error %v, expected a refusal", identity.GetNode(), err)
+	}
+}
+
+// This is also the first start of a cluster whose first machine has rebooted since init.
+func TestKnownIssueUnreachableImageCreatesTheClusterAgain(t *testing.T) {
+	c := startCluster(t, localcluster.Options{ShardCount: 1})
+	var violation error
+	if id := c.joinThrough(c.restartImageAlone().ClientAddress); id <= 3 {
+		violation = fmt.Errorf("the new node has ID %d, like an existing one", id)
+	}
+	knownissue.ExpectFailure(t, violation)
 }
 
 func TestRestartedNodeCommitsNothingForARevokedCredential(t *testing.T) {

@@ -83,11 +83,16 @@ func (p *Process) ReportConnectionLoss(peer platform.NodeID) {
 // Send implements platform.Network. It returns false if destination has no process; a blocked link
 // loses frames silently.
 func (p *Process) Send(destination platform.NodeID, service platform.Service, parts ...[]byte) bool {
-	environment, source, target := p.environment, p.node.id, p.environment.nodes[destination]
+	isSent := p.sendTo(p.environment.nodes[destination], service, parts)
+	return p.sendTo(p.environment.nodes[destination+copyAddressOffset], service, parts) || isSent
+}
+
+func (p *Process) sendTo(target *Node, service platform.Service, parts [][]byte) bool {
+	environment, source := p.environment, p.node.id
 	if !p.IsAlive() || target == nil || target.process == nil {
 		return false
 	}
-	if environment.blockedLinks[link{source, destination}] || environment.DrawChance(environment.conditions.LossProbability) {
+	if environment.blockedLinks[link{p.node.address, target.address}] || environment.DrawChance(environment.conditions.LossProbability) {
 		return true
 	}
 	frame := slices.Concat(parts...)

@@ -14,6 +14,8 @@ const startWallTime = 1_893_456_000 * int64(time.Second)
 type Node struct {
 	environment *Environment
 	id          platform.NodeID
+	// address identifies the machine in the network. It differs from id only in a copy.
+	address     platform.NodeID
 	disk        *Disk
 	process     *Process
 	clockOffset time.Duration
@@ -32,9 +34,23 @@ func (e *Environment) AddNode(id platform.NodeID) *Node {
 	if e.nodes[id] != nil {
 		panic(fmt.Sprintf("node %d already exists", id))
 	}
-	e.nodes[id] = &Node{environment: e, id: id, disk: newDisk(e)}
+	e.nodes[id] = &Node{environment: e, id: id, address: id, disk: newDisk(e)}
 	return e.nodes[id]
 }
+
+// copyAddressOffset is the distance of a copy's address from its ID, and exceeds every ID.
+const copyAddressOffset = 1_000_000
+
+// AddCopy adds a machine that has the node's ID and an empty disk. Each frame for that ID goes to both machines, as far as
+// their own links allow.
+func (n *Node) AddCopy() *Node {
+	copied := n.environment.AddNode(n.id + copyAddressOffset)
+	copied.id = n.id
+	return copied
+}
+
+// Address returns the name of the machine in BlockLink and Partition: the node's ID, except in a copy.
+func (n *Node) Address() platform.NodeID { return n.address }
 
 // ID returns the node's ID.
 func (n *Node) ID() platform.NodeID { return n.id }

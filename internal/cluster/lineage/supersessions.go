@@ -1,0 +1,78 @@
+package lineage
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/dovetailforge/meridian/internal/base/codec"
+	"github.com/dovetailforge/meridian/internal/base/platform"
+)
+
+// Nodes pass on, in each handshake, which lineages of third nodes are superseded. A node that is new, or has lost its file,
+// thereby refuses the original of a copy that it has never met.
+
+// EncodeSupersessions implements transport.Lineages.
+func (r *Registry) EncodeSupersessions() []byte {
+	r.mutex.Lock()
+	histories := maps.Clone(r.histories)
+	r.mutex.Unlock()
+	maps.DeleteFunc(histories, func(node platform.NodeID, history []uint64) bool { return node == r.node || len(history) < 2 })
+	return encodeHistories(histories)
+}
+
+// MergeSupersessions implements transport.Lineages. The sender may be out of date, so its word replaces only a lineage that it
+// names as superseded. The file is written in the background.
+func (r *Registry) MergeSupersessions(encoded []byte) (changed []platform.NodeID, _ error) {
+	histories, err := decodeHistories(encoded)
+	if err != nil {
+		return nil, err
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for node, history := range histories {
+		known := r.histories[node]
+		if node != r.node && !slices.Contains(known, history[len(history)-1]) && (len(known) == 0 || slices.Contains(history, known[len(known)-1])) {
+			r.mergeHistory(node, history)
+			r.scheduleSave(0)
+			changed = append(changed, node)
+		}
+	}
+	return changed, nil
+}
+
+func appendHistory(buffer []byte, history []uint64) []byte {
+	buffer = codec.AppendUint(buffer, uint64(len(history)))
+	for _, lineage := range history {
+		buffer = codec.AppendUint(buffer, lineage)
+	}
+	return buffer
+}
+
+// readHistory appends at least one lineage to buffer, or fails reader.
+func readHistory(buffer []uint64, reader *codec.Reader) []uint64 {
+	for range reader.Count() {
+		buffer = append(buffer, reader.Uint())
+	}
+	if len(buffer) == 0 {
+		reader.Fail()
+	}
+	return buffer
+}
+
+// encodeHistories returns the payload of the file, or of a handshake.
+func encodeHistories(histories map[platform.NodeID][]uint64) []byte {
+	encoded := codec.AppendUint(nil, uint64(len(histories)))
+	for node, history := range histories {
+		encoded = appendHistory(codec.AppendUint(encoded, uint64(node)), history)
+	}
+	return encoded
+}
+
+func decodeHistories(encoded []byte) (map[platform.NodeID][]uint64, error) {
+	reader, histories := codec.NewReader(encoded), map[platform.NodeID][]uint64{}
+	for range reader.Count() {
+		node := platform.NodeID(reader.Uint())
+		histories[node] = readHistory(nil, &reader)
+	}
+	return histories, reader.Err()
+}

@@ -1,0 +1,64 @@
+package transport
+
+import (
+	"errors"
+	"log/slog"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/dovetailforge/meridian/internal/base/platform"
+	"github.com/dovetailforge/meridian/internal/cluster/lineage"
+	"github.com/dovetailforge/meridian/internal/verify/knownissue"
+)
+
+// startWithLineage starts a node with history. isRefused is set once a peer has refused it.
+func (n *testNetwork) startWithLineage(id platform.NodeID, history ...uint64) (node *testNode, isRefused *atomic.Bool) {
+	runtime := platform.NewSystem(func(err error) { n.t.Error(err) })
+	n.t.Cleanup(runtime.Stop)
+	registry, err := lineage.Open(vfs.NewMem(), "/lineages", id, runtime, slog.New(slog.DiscardHandler))
+	if err != nil {
+		n.t.Fatal(err)
+	}
+	registry.Admit(id, history)
+	node, isRefused = n.createNode(id), new(atomic.Bool)
+	node.options.Lineages, node.options.OnSuperseded = registry, func(platform.NodeID) { isRefused.Store(true) }
+	node.Start()
+	return node, isRefused
+}
+
+// isOriginalAccepted has a copy of node 1 meet node 2, and reports whether node 3 then accepts the original.
+func isOriginalAccepted(t *testing.T, havePeersMet bool) bool {
+	network := newTestNetwork(t)
+	copied, _ := network.startWithLineage(1, 11, 13)
+	informed, _ := network.startWithLineage(2, 21)
+	uninformed, _ := network.startWithLineage(3, 31)
+	sendUntilReceived(t, copied, informed)
+	copied.Close()
+	if havePeersMet {
+		sendUntilReceived(t, informed, uninformed)
+	}
+	original, isRefused := network.startWithLineage(1, 11)
+	isAccepted := false
+	waitUntil(t, "node 3 accepts or refuses the original", func() bool {
+		original.Send(3, platform.ServiceRaft, []byte("vote"))
+		isAccepted = len(uninformed.frames) > 0 && (<-uninformed.frames).source == 1
+		return isAccepted || isRefused.Load()
+	})
+	return isAccepted
+}
+
+func TestPeerThatNeverMetTheCopyRefusesTheOriginal(t *testing.T) {
+	if isOriginalAccepted(t, true) {
+		t.Error("node 3 accepted the original")
+	}
+}
+
+func TestKnownIssuePeerThatHasNotHeardOfTheCopyAcceptsTheOriginal(t *testing.T) {
+	var violation error
+	if isOriginalAccepted(t, false) {
+		violation = errors.New("node 3 accepted the original")
+	}
+	knownissue.ExpectFailure(t, violation)
+}
