@@ -3,6 +3,7 @@ package topology
 import (
 	"slices"
 	"sync/atomic"
+	"time"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/base/platform"
@@ -11,18 +12,20 @@ import (
 const (
 	// peerWaitTickCount is how long, after the first peer's answer, the other peers have to supply a newer State.
 	peerWaitTickCount = 10
+	// backlogTickCount is how long the messages that waited during a silence, and may be as old, do not count as answers.
+	backlogTickCount = 2
 	// askedPeerCount is the number of peers that get a report at a time.
 	askedPeerCount = 4
 	// neighborCount is the number of nodes with the next IDs that count as peers, beside those that share a group.
 	neighborCount = 8
 )
 
-// Freshness says whether a State that was read at the start may still lack changes, such as a revocation.
+// Freshness says whether the node's State may lack changes, such as a revocation, after a start, a pause or its isolation.
 type Freshness uint32
 
-// The values of Freshness. It never changes after FreshnessCurrent.
+// The values of Freshness.
 const (
-	// FreshnessUnknown means that no other node has answered.
+	// FreshnessUnknown means that no other node has answered since the start, or within GetSilenceTimeout.
 	FreshnessUnknown Freshness = iota
 	// FreshnessLost means that the cache was unusable, so the State may lack what this very node has known.
 	FreshnessLost
@@ -32,53 +35,84 @@ const (
 	FreshnessCurrent
 )
 
-// freshnessTracker gets the State from other nodes when the leader does not supply it. Only value may be used outside the
-// Agent's queue.
+// freshnessTracker gets the State from other nodes when the leader does not supply it. Only the atomic fields may be used
+// outside the Agent's queue.
 type freshnessTracker struct {
 	agent *Agent
 	value atomic.Uint32
-	// currentTick is the tick in which FreshnessPending ends.
-	currentTick int64
+	// expiryTime is the monotonic time at which FreshnessCurrent ends, unless a node answers.
+	expiryTime atomic.Int64
+	// currentTick is the tick in which FreshnessPending ends, and answerTick the first in which a message counts as an answer.
+	currentTick, answerTick int64
 	// askTick and fetchTick are the earliest ticks for the next reports to peers, and to a node with a newer State.
 	askTick, fetchTick int64
 	peerIndex          int
 }
 
-// GetFreshness reports whether the node has caught up with the topology since it started.
-func (a *Agent) GetFreshness() Freshness { return Freshness(a.freshness.value.Load()) }
+// GetFreshness reports whether the node has caught up with the topology. It reads the clock, because the Agent may not have
+// run since the process was paused.
+func (a *Agent) GetFreshness() Freshness {
+	value := Freshness(a.freshness.value.Load())
+	if value == FreshnessCurrent && int64(a.options.Runtime.MonotonicTime()) > a.freshness.expiryTime.Load() {
+		return FreshnessUnknown
+	}
+	return value
+}
+
+// GetSilenceTimeout returns how long a node trusts its State without an answer from any node: 2 s in a cluster of under 400
+// nodes. That covers two attempts to reach a leader, and two rounds of reports to peers.
+func (a *Agent) GetSilenceTimeout() time.Duration {
+	return time.Duration(8+4*getReportTickCount(a.State())) * a.options.Tuning.TickInterval
+}
+
+// recordExpiry makes an expiry last until the node has caught up again.
+func (t *freshnessTracker) recordExpiry() {
+	if Freshness(t.value.Load()) == FreshnessCurrent && t.agent.GetFreshness() != FreshnessCurrent {
+		t.answerTick = t.agent.tick + backlogTickCount
+		t.setValue(FreshnessUnknown)
+	}
+}
+
+func (t *freshnessTracker) recordAnswer() {
+	t.expiryTime.Store(int64(t.agent.options.Runtime.MonotonicTime() + t.agent.GetSilenceTimeout()))
+}
 
 func (t *freshnessTracker) setValue(value Freshness) { t.value.Store(uint32(value)) }
 
 // handleMessage takes each message after its update has been merged.
 func (t *freshnessTracker) handleMessage(source platform.NodeID, message *meridianv1.TopologyMessage) {
+	t.recordExpiry()
 	switch a := t.agent; {
 	case message.Version > a.State().Version:
 		if a.tick >= t.fetchTick {
 			t.fetchTick = a.tick + 1
 			a.sendMessage(source, &meridianv1.TopologyMessage{Report: a.buildReport(false)})
 		}
+	case a.tick < t.answerTick:
 	case message.Authoritative:
+		t.recordAnswer()
 		t.setValue(FreshnessCurrent)
-	case source != a.options.NodeID && !message.CacheLost && a.GetFreshness() < FreshnessPending:
-		t.currentTick = a.tick + peerWaitTickCount
-		t.setValue(FreshnessPending)
+	case source != a.options.NodeID && !message.CacheLost:
+		if t.recordAnswer(); a.GetFreshness() < FreshnessPending {
+			t.currentTick = a.tick + peerWaitTickCount
+			t.setValue(FreshnessPending)
+		}
 	}
 }
 
 // runTick asks a few peers for their changes, in turn, until the node has caught up and while no leader answers.
 func (t *freshnessTracker) runTick() {
 	a := t.agent
+	t.recordExpiry()
 	if a.GetFreshness() == FreshnessPending && a.tick >= t.currentTick {
 		t.setValue(FreshnessCurrent)
 	}
 	isCurrent := a.GetFreshness() == FreshnessCurrent
 	// The leader has the first tick, and one attempt, to answer.
-	if a.tick < max(2, t.askTick) || isCurrent && a.attemptCount < 2 {
+	if a.tick < 2 || isCurrent && (a.attemptCount < 2 || a.tick < t.askTick) {
 		return
 	}
-	if isCurrent {
-		t.askTick = a.tick + getReportTickCount(a.State())
-	}
+	t.askTick = a.tick + getReportTickCount(a.State())
 	peers, report := a.State().listPeers(uint32(a.options.NodeID)), a.buildReport(false)
 	for range min(askedPeerCount, len(peers)) {
 		t.peerIndex++

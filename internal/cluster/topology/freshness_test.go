@@ -54,6 +54,39 @@ func TestRestartedNodeCatchesUpFromAnyPeerWithoutTheTopologyGroup(t *testing.T) 
 	}
 }
 
+func TestSilentNodeCatchesUpBeforeItTrustsItsState(t *testing.T) {
+	for _, isPaused := range []bool{true, false} {
+		c := startTestCluster(t, 4, 2, 3)
+		silent := c.nodes[2]
+		if c.Partition(2); isPaused {
+			silent.Pause()
+		}
+		c.RunFor(silent.agent.GetSilenceTimeout() + time.Millisecond)
+		c.revokeCredential()
+		if c.Heal(); isPaused {
+			silent.Resume()
+		}
+		c.expectFreshness(2, FreshnessUnknown)
+		c.RunUntil(func() bool { return silent.agent.GetFreshness() == FreshnessCurrent }, 500*time.Millisecond)
+		c.expectFreshness(2, FreshnessCurrent)
+		c.waitForRevocation(2, 0)
+	}
+}
+
+func TestNodesStayCurrentWhenTheTopologyGroupStops(t *testing.T) {
+	c := startTestCluster(t, 12, 4, 3)
+	outsiders, hosts := c.listOutsiders()
+	for _, id := range hosts {
+		c.nodes[uint32(id)].PowerOff()
+	}
+	for range 2000 {
+		c.RunFor(10 * time.Millisecond)
+		for _, id := range outsiders {
+			c.expectFreshness(id, FreshnessCurrent)
+		}
+	}
+}
+
 func TestEarlyImageOfTheFirstNodeNeverLeadsAlone(t *testing.T) {
 	for _, hasStarted := range []bool{false, true} {
 		for _, isMember := range []bool{false, true} {

@@ -17,10 +17,8 @@ import (
 
 const (
 	// requestTimeout limits one request to the topology group. It covers an election.
-	requestTimeout = 5 * time.Second
-	// confirmationTimeout limits the wait for a node to learn of a revocation.
-	confirmationTimeout = time.Second
-	splitPollInterval   = 10 * time.Millisecond
+	requestTimeout    = 5 * time.Second
+	splitPollInterval = 10 * time.Millisecond
 )
 
 // adminService implements the Cluster, Admin and Membership services, and auth.Registry.
@@ -82,13 +80,13 @@ func (s *adminService) CatchUp(ctx context.Context) error {
 	return err
 }
 
-// AwaitDistribution returns once each node has this node's State, or has not answered within confirmationTimeout.
+// AwaitDistribution returns once each node has this node's State, or has been silent for so long that it no longer trusts its own.
 func (s *adminService) AwaitDistribution(ctx context.Context) {
 	nodes := listMemberIDs(s.agent.State())
 	answers := make(chan struct{}, len(nodes))
 	for _, node := range nodes {
 		request := &meridianv1.TopologyRequest{Body: &meridianv1.TopologyRequest_AwaitVersion{AwaitVersion: true}}
-		s.agent.SendRequest(node, request, confirmationTimeout, func(*meridianv1.TopologyResponse, error) { answers <- struct{}{} })
+		s.agent.SendRequest(node, request, s.agent.GetSilenceTimeout(), func(*meridianv1.TopologyResponse, error) { answers <- struct{}{} })
 	}
 	for range nodes {
 		select {

@@ -50,7 +50,7 @@ func (p *process) awaitRevocations(ctx context.Context, credential *meridianv1.C
 	return nil
 }
 
-// gatedCluster refuses clients' calls until the node has caught up with the topology. The router would hold them until it
+// gatedCluster refuses clients' calls while the node may lack a revocation. The router would hold them until it
 // reaches the shards, and then send those of a credential that has long been revoked.
 type gatedCluster struct {
 	routing.Cluster
