@@ -79,13 +79,17 @@ func (d directories) prepareMachine(directory replicaDirectory, machineOrigin or
 		if err := d.files.MkdirAll(path, 0o700); err != nil {
 			return err
 		}
-		return wal.SyncDirectory(d.files, d.getReplicasPath())
+		return errors.Join(wal.SyncDirectory(d.files, path), wal.SyncDirectory(d.files, d.getReplicasPath()))
 	}
 	names, err := d.files.List(path)
 	if errors.Is(err, fs.ErrNotExist) || err == nil && len(names) == 0 {
 		return fmt.Errorf("directory %s is missing or empty: %w", path, platform.ErrCorrupt)
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	// A killed process may have renamed a checkpoint without a sync, and the log is about to be truncated up to it.
+	return wal.SyncDirectory(d.files, path)
 }
 
 // adopt durably renames source to directory. It succeeds if an interrupted call has already done so.
@@ -151,9 +155,14 @@ func (h *Host) postDeletion(group GroupID, isObsolete func(replicaDirectory) boo
 
 // deleteReplacedDirectories deletes the directories of the group's earlier replicas, once this one is a voter.
 func (g *group) deleteReplacedDirectories() {
-	if current := g.replica; g.host.setAsideGroups[g.id] && g.configuration.hasVoter(current) {
-		g.host.deleteDirectories(g.id, func(directory replicaDirectory) bool { return directory.replica != current })
+	if g.host.setAsideGroups[g.id] && g.configuration.hasVoter(g.replica) {
+		g.deleteSetAsideDirectories()
 	}
+}
+
+func (g *group) deleteSetAsideDirectories() {
+	current := g.replica
+	g.host.deleteDirectories(g.id, func(directory replicaDirectory) bool { return directory.replica != current })
 }
 
 // deleteUnusedSnapshots deletes the replica's directories other than the machine's. No snapshot may be arriving.

@@ -6,6 +6,9 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/dovetailforge/meridian/internal/storage/wal"
+	"github.com/dovetailforge/meridian/internal/verify/knownissue"
 )
 
 func (n *testNode) reportCorruption() {
@@ -115,4 +118,50 @@ func TestReplicaThatCannotBeRepairedDoesNotKeepTheLog(t *testing.T) {
 	c.startNodes(c.nodes[1], failed)
 	c.writeValues(1)
 	c.waitUntilReplicated(c.nodes...)
+}
+
+// The descriptors of earlier versions lack the term and the configuration of the checkpoint, without which Raft cannot start.
+func TestKnownIssueMachinesThatFailAtTheFirstStartAfterAnUpgradeGiveUpTheirVotes(t *testing.T) {
+	c := newTestCluster(t, 1, 3, 3)
+	c.writeValues(300)
+	c.RunFor(time.Second)
+	for _, n := range c.nodes[:2] {
+		c.eraseCheckpointMetadata(n)
+	}
+	for _, n := range c.nodes[:2] {
+		n.Kill()
+		c.flipCheckpointBit(n)
+	}
+	c.startNodes(c.nodes[:2]...)
+	c.RunFor(20 * time.Second)
+	var violation error
+	if findLeader(c.nodes) == nil {
+		violation = errors.New("the group has no leader, although one machine and all logs are intact")
+	}
+	knownissue.ExpectFailure(t, violation)
+}
+
+func TestDescriptorOfAnEarlierVersionIsCompletedAtTheFirstOpen(t *testing.T) {
+	c := newTestCluster(t, 1, 3, 3)
+	c.writeValues(300)
+	c.RunFor(time.Second)
+	c.eraseCheckpointMetadata(c.nodes[0])
+	c.nodes[0].Kill()
+	c.startNodes(c.nodes[0])
+	c.RunFor(50 * time.Millisecond)
+	c.nodes[0].Kill()
+	c.flipCheckpointBit(c.nodes[0])
+	c.startNodes(c.nodes[0])
+	c.waitUntilRepaired()
+}
+
+// eraseCheckpointMetadata stores the descriptor as an earlier version did.
+func (c *testCluster) eraseCheckpointMetadata(n *testNode) {
+	h := n.host
+	h.postRequest(func() {
+		g := h.groupsByID[testGroup]
+		g.checkpointMetadata = nil
+		g.write(func([]wal.Location) {}, encodeDescriptor(g.id, g.descriptor))
+	})
+	c.RunFor(10 * time.Millisecond)
 }

@@ -117,6 +117,7 @@ func (g *group) tick(elapsed time.Duration) {
 }
 
 func (g *group) runMaintenance() {
+	g.freeReplacedSpace()
 	if g.damage != nil {
 		g.requestRebuild()
 	}

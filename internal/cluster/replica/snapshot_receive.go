@@ -52,7 +52,7 @@ func (g *group) handleSnapshotOffer(m *message) {
 				d.repeatRequests()
 			}
 		})
-	case !g.host.disk.isFull && g.host.downloadCount < maxDownloadCount && !g.isWaitingToRetrySnapshot():
+	case (!g.host.disk.isFull || g.canDeleteDamagedFiles()) && g.host.downloadCount < maxDownloadCount && !g.isWaitingToRetrySnapshot():
 		g.startDownload(m)
 	}
 }

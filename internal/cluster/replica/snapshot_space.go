@@ -60,9 +60,8 @@ func (g *group) handleSpaceShortage(shortage spaceShortage) {
 	g.refused.time = h.now
 	switch {
 	case h.setAsideGroups[g.id]:
-		g.logger.Warn("deleting the files that were set aside, because their replacement needs the space", "error", shortage)
-		h.deleteDirectories(g.id, func(directory replicaDirectory) bool { return directory.replica != current.replica })
-	case g.hasFailedMachine() && g.closeCallbacks == nil && g.deletedDirectory != current:
+		g.deleteSetAsideDirectoriesEarly()
+	case g.canDeleteDamagedFiles():
 		g.logger.Warn("deleting the damaged files, because their replacement needs the space", "error", shortage)
 		g.deletedDirectory = current
 		h.postDeletion(g.id, func(directory replicaDirectory) bool { return directory == current }, false)
@@ -75,6 +74,10 @@ func (g *group) handleSpaceShortage(shortage spaceShortage) {
 	}
 }
 
+func (g *group) canDeleteDamagedFiles() bool {
+	return g.hasFailedMachine() && g.closeCallbacks == nil && g.deletedDirectory != g.getDirectory()
+}
+
 func (g *group) isWaitingToRetrySnapshot() bool {
 	return g.refused.time != 0 && g.host.now-g.refused.time < spaceRetryInterval
 }
@@ -84,4 +87,17 @@ func (g *group) forgetRefusedSnapshot() {
 		g.host.refused = refusedSnapshot{}
 	}
 	g.refused = refusedSnapshot{}
+}
+
+// freeReplacedSpace deletes the files that were set aside, if their replacement is open and the disk is full. The
+// replacement would otherwise accept no entry, and so never become the voter for which they wait.
+func (g *group) freeReplacedSpace() {
+	if h := g.host; h.disk.isFull && h.setAsideGroups[g.id] && g.raft != nil && g.applier != nil {
+		g.deleteSetAsideDirectoriesEarly()
+	}
+}
+
+func (g *group) deleteSetAsideDirectoriesEarly() {
+	g.logger.Warn("deleting the files that were set aside, because their replacement needs the space")
+	g.deleteSetAsideDirectories()
 }

@@ -63,3 +63,16 @@ func TestFailedSyncOfASnapshotStopsTheNode(t *testing.T) {
 		t.Fatalf("the node's exit error is %v, expected EIO", exitError)
 	}
 }
+
+func TestFilesThatWereSetAsideDoNotKeepTheDiskFull(t *testing.T) {
+	c := newTestCluster(t, 1, 3, 3)
+	c.writeValues(300)
+	damaged := c.nodes[1]
+	damaged.reportLatentDamage()
+	c.waitUntil("a snapshot is installed", func() bool { return damaged.host.Status().SnapshotsInstalled == 1 })
+	// A learner that cannot catch up is not promoted.
+	damaged.limitFreeSpace(-1)
+	damaged.host.disk.isFull = true
+	c.writeValues(5)
+	c.waitUntilReplicated(c.nodes...)
+}

@@ -203,7 +203,7 @@ func Open(config Config) (*Shard, error) {
 	}
 	var found bool
 	if s.slots, found = s.slotMap.FindSlots(s.id); !found {
-		return nil, fmt.Errorf("shard %d is not in version %d of the slot map", s.id, s.slotMap.Version)
+		return nil, fmt.Errorf("shard %d is not in version %d of the slot map: %w", s.id, s.slotMap.Version, platform.ErrCorrupt)
 	}
 	s.economy, err = economy.Open(economy.Config{Rows: config.Rows, Slots: s.slots})
 	if err != nil {

@@ -100,6 +100,15 @@ func Start(ctx context.Context, config Config, logger *slog.Logger) (*Archiver, 
 	}
 	archiver.Archive = &history.Archive{
 		Store: store, IsRedundant: config.IsRedundant,
+		ListObjectNames: func(prefix string) (names []string, _ error) {
+			objects, err := store.ListObjects("", prefix)
+			for _, object := range objects {
+				if strings.HasPrefix(object.Name, prefix) {
+					names = append(names, object.Name)
+				}
+			}
+			return names, err
+		},
 		LocalSegmentCount: uint64(max(minLocalSegmentCount, config.LocalBytes/cmp.Or(config.SegmentBytes, history.DefaultSegmentBytes))),
 		WaitBeforeRetry: func(err error) bool {
 			archiver.FailureCount.Add(1)

@@ -51,6 +51,8 @@ type ObjectSyncer interface {
 // file beside the segment holds the digest once the object has been read back. The indexes stay local.
 type Archive struct {
 	Store ObjectStore
+	// ListObjectNames returns the names in Store that start with prefix. It blocks.
+	ListObjectNames func(prefix string) ([]string, error)
 	// IsRedundant lets a log delete all but its newest LocalSegmentCount sealed segments.
 	IsRedundant       bool
 	LocalSegmentCount uint64
@@ -69,6 +71,8 @@ type archiveProgress struct {
 	mutex sync.Mutex
 	// The first archivedCount segments have a receipt, and the first droppedCount of those no local file.
 	archivedCount, droppedCount atomic.Uint64
+	// checkedCount is the number of receipts that repairReceipts has checked.
+	checkedCount atomic.Uint64
 }
 
 // getCounts does not block. Without the mutex, a segment may be dropped meanwhile.
@@ -128,6 +132,9 @@ func (a *Archive) Advance() (hasAdvanced bool, err error) {
 }
 
 func (l *Log) advanceArchive() (hasAdvanced bool, err error) {
+	if err := l.repairReceipts(); err != nil {
+		return false, err
+	}
 	progress, sealedCount := &l.archiveProgress, l.confirmedSegmentCount.Load()
 	if number := progress.archivedCount.Load(); number < sealedCount {
 		digest, err := l.storeSegment(number)

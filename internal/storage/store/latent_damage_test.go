@@ -38,3 +38,14 @@ func TestDamageInASnapshotOrACompactionIsNotFatal(t *testing.T) {
 		}
 	}
 }
+
+func TestCompactionReportsAMissingTableAsDamage(t *testing.T) {
+	files, reported := vfs.NewMem(), make(chan error, 100)
+	store := createFilledStore(t, Options{FS: files, Directory: "rows", Deterministic: true, ReportDamage: func(err error) { reported <- err }})
+	path, _ := findLatestFile(t, files, "rows", "0")
+	requireNoError(t, files.Remove(path))
+	err := store.database.Compact(context.Background(), nil, []byte{0xff}, false)
+	if requireNoError(t, store.Close()); len(reported) == 0 {
+		t.Fatalf("the compaction returned %v and reported nothing, expected damage", err)
+	}
+}
