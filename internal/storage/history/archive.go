@@ -304,6 +304,10 @@ func (l *Log) dropSegment(number uint64, digest []byte) error {
 	} else if !bytes.Equal(recorded, digest) {
 		return fmt.Errorf("%s does not match its segment: %w", makeReceiptName(number), platform.ErrCorrupt)
 	}
+	// The receipt's own sync may have failed for a transient cause, or its process may have ended before it.
+	if err := l.directory.sync(); err != nil {
+		return err
+	}
 	defer l.segments.closeFiles(false)
 	return l.directory.fs.Remove(l.directory.getPath(makeSegmentName(number)))
 }
