@@ -26,7 +26,7 @@ log is kept and grows, because it may be all that is left.
 a query that needs the leader's damaged page fails until the leadership moves, and no replica can be rebuilt.
 
 **Not fixed.** A descriptor of an earlier release lacks the checkpoint's configuration until the machine has opened once. A machine that fails at the very first start after the upgrade
-therefore still gives up its ID. The configuration cannot be guessed, since a wrong one changes the quorum. A vote that an earlier release has given up cannot be taken back
+therefore still gives up its ID, unless its log reaches back to the creation of the group. The configuration cannot be guessed, since a wrong one changes the quorum. A vote that an earlier release has given up cannot be taken back
 either: the surviving replica may lack committed entries. `TestKnownIssueMachinesThatFailAtTheFirstStartAfterAnUpgradeGiveUpTheirVotes` shows the first.
 
 **Tests.** `TestQueryThatFindsDamageCostsNoQuorum` runs real processes with damage on one, two and all replicas. `TestFailedMachinesOfAllButOneReplicaAreRepaired`,

@@ -54,9 +54,14 @@ func (g *group) failMachine(cause error) {
 
 // startWithoutMachine starts Raft from the checkpoint in the descriptor, after the machine has failed to open.
 func (g *group) startWithoutMachine(cause error) {
-	last, members, err := g.attachCheckpoint(Checkpoint{g.checkpointIndex, g.checkpointMetadata})
+	checkpoint := Checkpoint{g.checkpointIndex, g.checkpointMetadata}
+	if checkpoint.Metadata == nil && g.initial.index > 0 && g.log.getSlot(g.initial.index+1) != nil {
+		// An earlier version wrote the descriptor, but the log still has every change of the initial configuration.
+		checkpoint = Checkpoint{}
+	}
+	last, members, err := g.attachCheckpoint(checkpoint)
 	if err != nil {
-		// The log does not continue from the checkpoint, or an earlier version wrote the descriptor, without the metadata.
+		// The log does not continue from the checkpoint, or nothing tells the configuration at its start.
 		g.abandon(errors.Join(cause, err))
 		return
 	}

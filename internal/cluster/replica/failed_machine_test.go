@@ -155,6 +155,21 @@ func TestDescriptorOfAnEarlierVersionIsCompletedAtTheFirstOpen(t *testing.T) {
 	c.waitUntilRepaired()
 }
 
+func TestDescriptorOfAnEarlierVersionSufficesWithACompleteLog(t *testing.T) {
+	c := newTestCluster(t, 1, 3, 3)
+	for _, n := range c.nodes[:2] {
+		n.machines[testGroup].group.RequestCheckpoint()
+		c.RunFor(time.Second)
+		c.eraseCheckpointMetadata(n)
+	}
+	for _, n := range c.nodes[:2] {
+		n.Kill()
+		c.flipCheckpointBit(n)
+	}
+	c.startNodes(c.nodes[:2]...)
+	c.waitUntilRepaired()
+}
+
 // eraseCheckpointMetadata stores the descriptor as an earlier version did.
 func (c *testCluster) eraseCheckpointMetadata(n *testNode) {
 	h := n.host
