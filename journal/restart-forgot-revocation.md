@@ -4,6 +4,8 @@
 
 **How it showed.** A node that was killed within a second of a revocation, or was down during it, committed that credential's mints after each of 10 restarts.
 
+A node that was paused during a revocation did the same: 24 of 64 mints that were sent to it after the revocation committed, and none with the fix.
+
 **Cause.** The gateway opened with the cached topology, which was written at most once a second. The router held the calls until it found the
 leaders, and sent them although the revocation had arrived meanwhile.
 

@@ -11,6 +11,7 @@ import (
 	"github.com/dovetailforge/meridian/internal/base/codec"
 	"github.com/dovetailforge/meridian/internal/base/platform"
 	"github.com/dovetailforge/meridian/internal/cluster/replica"
+	"github.com/dovetailforge/meridian/internal/storage/wal"
 )
 
 const checkpointFileName = "checkpoint"
@@ -36,6 +37,10 @@ func (a *Agent) OpenMachine(files vfs.FS, directory string, group replica.Group)
 	if errors.Is(err, fs.ErrNotExist) {
 		m.saved = m.encodeCheckpoint(replica.Checkpoint{})
 		return m, replica.Checkpoint{}, files.MkdirAll(directory, 0o700)
+	}
+	if err == nil {
+		// A killed process may not have synced the file's rename, and the host will drop the entries that it covers.
+		err = wal.SyncDirectory(files, directory)
 	}
 	if err != nil {
 		return nil, replica.Checkpoint{}, err
