@@ -2281,8 +2281,8 @@ func (x *ImportAccount) GetMetadata() []byte {
 }
 
 // FreezeAccount makes the actor refuse everything but deposits, reads, returns and operators' actions.
-// PlaceOrder and AmendOrder of a frozen actor are rejected even for an operator. A transaction of a frozen actor
-// counts as a deposit only if it gives the actor something.
+// PlaceOrder and AmendOrder of a frozen actor are rejected even for an operator. A service's transaction
+// is refused for the frozen accounts that it uses, and its actor is one only if an operation or a precondition names it.
 //
 // After a freeze has committed, ".freeze_cancellation" transactions close the actor's open orders and
 // make their remainders payable. Until one closes it, an order can still fill. The freeze, its retries

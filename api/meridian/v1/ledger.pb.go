@@ -755,7 +755,8 @@ type SessionResult struct {
 	Session   *Session               `protobuf:"bytes,1,opt,name=session,proto3" json:"session,omitempty"`
 	TimeoutMs uint32                 `protobuf:"varint,2,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
 	// The shards that have not confirmed the revocation of the earlier incarnations, which may commit there until it
-	// reaches them or a checkout replaces their lease. It is empty for a CloseSession.
+	// reaches them or a checkout replaces their lease. A shard stands also for those that were split from it without
+	// the answering leader's knowledge. The list is empty for a CloseSession.
 	UnconfirmedShards []uint32 `protobuf:"varint,3,rep,packed,name=unconfirmed_shards,json=unconfirmedShards,proto3" json:"unconfirmed_shards,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache

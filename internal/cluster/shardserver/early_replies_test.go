@@ -30,8 +30,6 @@ func (c *testCluster) commitOnDecidingShard(request *meridianv1.Request) {
 // blockingCluster is a routing.Cluster whose Submit runs the environment for longer than outcomeDelay.
 type blockingCluster struct{ *testCluster }
 
-func (c blockingCluster) GetSlotMap() *command.SlotMap { return c.slotMap }
-
 func (c blockingCluster) Submit(calls []routing.Call) {
 	sink := &forwardingSink{Sink: calls[0].Sink}
 	calls[0].Sink = sink

@@ -44,7 +44,7 @@ type Options struct {
 	IsBusy func() bool
 	Cache  *store.Cache
 	// Cluster reaches the leaders of all shards, from which a read fetches its large views.
-	Cluster routing.Submitter
+	Cluster routing.Cluster
 	// Limits is for the simulator.
 	Limits shard.Limits
 	// Deterministic is store.Options.Deterministic, for the simulator.

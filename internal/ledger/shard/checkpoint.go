@@ -78,11 +78,15 @@ func (s *Shard) appendState(buffer []byte, sessionLocations []uint64) []byte {
 		buffer = s.appendFragment(buffer, s.findFragment(id))
 	}
 	// The state of the first release ends here.
-	if len(s.freezeJobs.byKey)+len(s.partialMessages) > 0 {
+	if len(s.freezeJobs.byKey)+len(s.partialMessages) > 0 || s.isAnnounced {
 		buffer = s.freezeJobs.append(buffer)
 	}
-	if len(s.partialMessages) > 0 {
+	if len(s.partialMessages) > 0 || s.isAnnounced {
 		buffer = s.partialMessages.append(buffer)
+	}
+	// The state of the second release ends here.
+	if s.isAnnounced {
+		buffer = codec.AppendBool(buffer, true)
 	}
 	return buffer
 }
@@ -129,6 +133,7 @@ func (s *Shard) decodeState(encoded []byte) (encodedFragments [][]byte, err erro
 	if reader.Len() > 0 {
 		s.partialMessages.read(&reader)
 	}
+	s.isAnnounced = reader.Len() > 0 && reader.Bool()
 	return encodedFragments, reader.Err()
 }
 

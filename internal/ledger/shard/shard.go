@@ -140,6 +140,8 @@ type Shard struct {
 	partialMessages   partialMessages
 	// entryExpiryCount counts the expired orders that the commands of the present entry have closed.
 	entryExpiryCount int
+	// isAnnounced is true once announceShard has run.
+	isAnnounced bool
 
 	// economyWritten is true once the checkpoint in progress holds all of the economy.
 	economyWritten bool
@@ -311,6 +313,7 @@ func (s *Shard) EndEntry() {
 	s.continueFreezeJobs()
 	s.continueSettlements()
 	s.completeFences()
+	s.announceShard()
 	s.continueSplit()
 	s.economy.Trim()
 	s.market.Trim()

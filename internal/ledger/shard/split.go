@@ -14,7 +14,7 @@ const splitTimeoutMs = 300
 //
 // The parent first refuses new cross-shard transactions until none of its own is undecided, which takes
 // a few consensus rounds, so no pending transaction has to move. It then takes the new slot map and sends
-// it to every shard. The child starts from a copy of the parent's state at that log entry, and so has
+// it to every shard, as the child does too. The child starts from a copy of the parent's state at that log entry, and so has
 // the leases, books, request IDs and history of its slots. A transaction that was routed by the old map
 // is refused and retried.
 type Split struct {
@@ -69,14 +69,30 @@ func (s *Shard) continueSplit() {
 	case s.fragments.Len() == 0 && len(s.fences) == 0:
 		s.split.isTaken = true
 		s.slots, _ = s.split.SlotMap.FindSlots(s.id)
-		for _, shardRange := range s.split.SlotMap.Ranges {
-			if shardRange.Shard != s.id && shardRange.Shard != s.split.Child {
-				s.sendMessage(shardRange.Shard, s.split.SlotMap.Append(s.beginMessage(messageSlotMap, 0, 0)))
-			}
-		}
+		s.sendSlotMap(s.split.SlotMap, s.split.Child)
 		s.adoptSlotMap(s.split.SlotMap)
 	case s.elapsedMs >= s.split.deadlineMs && !s.canStillDrain():
 		s.split = nil
+	}
+}
+
+// sendSlotMap sends slotMap to its other shards, except to skipped.
+func (s *Shard) sendSlotMap(slotMap *command.SlotMap, skipped command.ShardID) {
+	for _, shardRange := range slotMap.Ranges {
+		if shardRange.Shard != s.id && shardRange.Shard != skipped {
+			s.sendMessage(shardRange.Shard, slotMap.Append(s.beginMessage(messageSlotMap, 0, 0)))
+		}
+	}
+}
+
+// announceShard makes a child known to the shards that its parent may not reach, in its first entry of command.EntryVersion4. A
+// shard from an earlier version cannot tell whether it is a child.
+func (s *Shard) announceShard() {
+	if s.isAnnounced || s.entryVersion < command.EntryVersion4 {
+		return
+	}
+	if s.isAnnounced = true; s.slotMap.Version > 1 {
+		s.sendSlotMap(s.slotMap, 0)
 	}
 }
 
@@ -113,7 +129,7 @@ func (s *Shard) FinishSplit() {
 
 // becomeChild turns a copy of the parent's state into the child's initial state.
 func (s *Shard) becomeChild() {
-	s.split = nil
+	s.split, s.isAnnounced = nil, false
 	s.channels.Reset()
 	clear(s.partialMessages)
 	s.economy.ResetTotals()
