@@ -14,10 +14,10 @@ leader give up its ID, the feed retried on the next leader, and that one did the
 
 Raft needs the term and the configuration of the checkpoint, which only the machine's files held. The descriptor in the write-ahead log now has them too.
 
-| option for the second part | |
-|---|---|
-| Keep the vote until the leader releases the replica, as for latent damage | Not built. It lowers the fault tolerance during each rebuild, and repairs nothing while another node is down. |
-| Install a snapshot under the same ID (chosen) | No quorum is lost at any step. |
+The first version still rebuilt latent damage as before: the leader let one replica at a time give up its ID. In one of the first repeated runs with damage on all three replicas, the leader
+released one, and then found its own damage. No replica could send a snapshot, and the shard stayed at two voters for good. Every kind of damage is now repaired by a snapshot under the same ID,
+which also works while another node is down. The replica keeps its log from the snapshot's entry during the download, and accepts no entries for a moment so that its writes end before the switch.
+`TestDamageThatIsFoundOnEveryReplicaInTurnCostsNoVote` and `TestDamagedReplicaIsRebuiltUnderLoad` cover that.
 
 A closed machine saves no checkpoint, so its entries would keep the node's whole log. They are released at 2 GiB if the leader has a working machine. If no replica has one, the
 log is kept and grows, because it may be all that is left.

@@ -152,7 +152,7 @@ func TestChildWithADamagedLeaderCommitsOnceTheOthersAdoptTheCheckpoint(t *testin
 	}
 	c.waitUntil("the damaged replica is rebuilt", func() bool {
 		child := damaged.host.groupsByID[childGroup]
-		return child != nil && child.replica != InitialID(1) && child.configuration.hasVoter(child.replica)
+		return child != nil && child.directoryID != 0 && child.damage == nil && child.configuration.hasVoter(child.replica)
 	})
 	c.waitForChildValues(c.nodes...)
 }

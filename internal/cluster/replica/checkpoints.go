@@ -145,6 +145,14 @@ func (g *group) getSegmentAfter(index uint64) uint64 {
 	return math.MaxUint64
 }
 
+// getSegmentForMachine returns the oldest segment that the machine needs, or that the snapshot which replaces it does.
+func (g *group) getSegmentForMachine() uint64 {
+	if g.incoming != nil {
+		return g.getSegmentAfter(min(g.checkpointIndex, g.incoming.checkpoint.index))
+	}
+	return g.getSegmentAfter(g.checkpointIndex)
+}
+
 // releaseSegments truncates the log before the oldest entry that a machine, a follower or a reader needs.
 func (h *Host) releaseSegments() {
 	h.updateLogReaders()
@@ -154,7 +162,7 @@ func (h *Host) releaseSegments() {
 		if firstNeeded <= h.firstSegment {
 			return
 		}
-		firstNeeded = min(firstNeeded, g.getSegmentAfter(g.checkpointIndex), g.getSegmentForFollowers(lastSegment), g.getSegmentForReaders(lastSegment))
+		firstNeeded = min(firstNeeded, g.getSegmentForMachine(), g.getSegmentForFollowers(lastSegment), g.getSegmentForReaders(lastSegment))
 	}
 	if firstNeeded <= h.firstSegment {
 		return

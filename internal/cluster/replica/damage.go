@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"slices"
-
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
@@ -11,12 +9,9 @@ import (
 // Latent damage.
 //
 // A scrub, an export, a query or a compaction can find damage in a file that the machine has not needed. Such a replica still votes and
-// applies correctly, and its peers may have latent damage too, so setting it aside at once could cost the quorum.
-// It therefore stays, sends no snapshot, and passes the leadership on. The leader lets one damaged replica at a
-// time give up its ID, and only while all others are caught up.
-
-// minVoterCountForRebuild is the size of the smallest group that has a quorum without one of its voters.
-const minVoterCountForRebuild = 3
+// applies correctly. It therefore goes on, sends no snapshot, and passes the leadership on. An undamaged leader sends it
+// a snapshot, which replaces its files and leaves its ID and its log as they are. It never gives up its vote, because
+// its peers may have latent damage too, and nothing could then replace it.
 
 // damageLevel says what damage does to a replica. Heartbeats and their responses carry that of their sender.
 type damageLevel uint64
@@ -31,7 +26,10 @@ const (
 // observeDamageLevel notes the level in a heartbeat or its response.
 func (g *group) observeDamageLevel(heartbeat *raftpb.Message) {
 	if m := g.getMember(ID(heartbeat.GetFrom())); m != nil && heartbeat.GetTerm() >= g.hardState.term {
-		m.damageLevel = damageLevel(heartbeat.GetLogTerm())
+		// A closed or replaced machine no longer has what the member has reported as applied.
+		if level := damageLevel(heartbeat.GetLogTerm()); level != m.damageLevel {
+			m.damageLevel, m.appliedIndex, m.lag, m.targetIndex = level, 0, activeTimeout, g.hardState.commit
+		}
 	}
 }
 
@@ -44,13 +42,14 @@ func (a *applier) ReportLatentDamage(err error) {
 
 func (g *group) noteDamage(err error) {
 	if g.damage == nil {
-		g.logger.Error("a file is damaged; the replica will be rebuilt once its peers are healthy", "error", err)
+		g.logger.Error("a file is damaged; the replica goes on, and waits for a snapshot", "error", err)
 		g.damage, g.damageLevel, g.host.isStatusStale = err, damageLatent, true
 	}
 }
 
 // requestRebuild is called at each maintenance of a damaged replica.
 func (g *group) requestRebuild() {
+	g.expireIncomingSnapshot()
 	switch {
 	case g.isLeader() && g.leading.leadership == 0:
 		g.transferToCompleteVoter()
@@ -80,23 +79,7 @@ func (g *group) transferToCompleteVoter() {
 }
 
 func (g *group) handleDamaged(id ID) {
-	damaged, l := g.getMember(id), &g.leading
-	if g.processReady(); damaged == nil || !g.isLeader() {
-		return
-	}
-	if damaged.damageLevel == damageFailed {
+	if g.processReady(); g.isLeader() && g.damage == nil {
 		g.requestUpload(id)
-	}
-	if damaged.damageLevel != damageLatent {
-		return
-	}
-	canSpareVoter := g.canChangeMembers() && g.damage == nil && !g.configuration.hasMember(l.releasedMember) &&
-		len(g.configuration.learners) == 0 && len(g.members) >= minVoterCountForRebuild &&
-		!slices.ContainsFunc(g.members, func(m *member) bool { return m != damaged && (!m.isCaughtUp() || m.isMissing) })
-	if canSpareVoter {
-		l.releasedMember = id
-	}
-	if l.releasedMember == id {
-		g.sendMessage(message{kind: messageRebuild, to: id, term: g.hardState.term})
 	}
 }

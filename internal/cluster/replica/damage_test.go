@@ -15,11 +15,16 @@ func (n *testNode) reportLatentDamage() {
 
 func (c *testCluster) waitUntilRebuilt(n *testNode) {
 	c.t.Helper()
-	c.waitUntil("the damaged replica is set aside", func() bool { return n.getStatus().Replica != InitialID(n.ID()) })
+	c.waitUntil("the damaged replica has installed a snapshot", func() bool {
+		return n.host.Status().SnapshotsInstalled > 0 && !n.getStatus().IsDamaged && n.getStatus().State != StateOpening
+	})
 	c.waitUntilReplicated(c.nodes...)
+	if status := n.getStatus(); status.Replica != InitialID(n.ID()) {
+		c.t.Fatalf("status %+v, expected the initial replica", status)
+	}
 }
 
-func TestDamagedMajorityIsRebuiltOneReplicaAtATime(t *testing.T) {
+func TestDamagedMajorityIsRebuilt(t *testing.T) {
 	for _, voterCount := range []int{3, 5} {
 		c := newTestCluster(t, 1, voterCount, voterCount)
 		damaged := c.nodes[:voterCount-1]
@@ -41,8 +46,8 @@ func TestDamagedReplicaVotesWhileAnotherIsDown(t *testing.T) {
 	damaged.reportLatentDamage()
 	c.RunFor(10 * time.Second)
 	c.writeValues(1)
-	if status := damaged.getStatus(); !status.IsDamaged {
-		t.Fatalf("status %+v, expected a damaged replica", status)
+	if status := damaged.getStatus(); status.IsDamaged || status.Replica != InitialID(damaged.ID()) {
+		t.Fatalf("status %+v, expected the initial replica without damage", status)
 	}
 	c.startNodes(stopped)
 	c.waitUntilRebuilt(damaged)
@@ -82,4 +87,42 @@ func TestDamagedLeaderWhoseQuorumNeedsSnapshotsTransfersItsLeadership(t *testing
 	leader.machines[testGroup].exportError = platform.ErrCorrupt
 	c.waitUntilRebuilt(leader)
 	c.writeValues(1)
+}
+
+func TestDamageThatIsFoundOnEveryReplicaInTurnCostsNoVote(t *testing.T) {
+	c := newTestCluster(t, 1, 3, 3)
+	for _, n := range c.nodes[1:] {
+		n.machines[testGroup].exportError = platform.ErrCorrupt
+	}
+	c.nodes[0].reportLatentDamage()
+	c.RunFor(10 * time.Second)
+	for _, n := range c.nodes {
+		if status := n.getStatus(); !status.IsDamaged || status.Replica != InitialID(n.ID()) {
+			t.Fatalf("status %+v, expected the initial replica with damage", status)
+		}
+	}
+	c.waitForLeader(c.nodes...).Kill()
+	c.writeValues(1)
+}
+
+// The download outlasts several checkpoints and truncations of the log, and writes are always pending.
+func TestDamagedReplicaIsRebuiltUnderLoad(t *testing.T) {
+	c := newTestCluster(t, 1, 3, 3)
+	c.writeValues(200)
+	for _, n := range c.nodes {
+		n.host.tuning.SnapshotBytesPerSecond, n.host.tuning.CheckpointInterval = 100<<10, 100*time.Millisecond
+	}
+	leader, damaged := c.nodes[0], c.nodes[1]
+	damaged.Disk().SyncLatency = 10 * time.Millisecond
+	damaged.machines[testGroup].group.RequestCheckpoint()
+	damaged.reportLatentDamage()
+	for step := 0; damaged.host.Status().SnapshotsInstalled == 0; step++ {
+		if step == 10_000 {
+			t.Fatalf("status %+v, expected an installed snapshot", damaged.getStatus())
+		}
+		leader.machines[testGroup].group.Propose(leader.getLeadership(), []byte("value"))
+		c.RunFor(2 * time.Millisecond)
+	}
+	c.RunFor(time.Second)
+	c.waitUntilRepaired()
 }

@@ -108,6 +108,7 @@ func (g *group) sendMessage(m message) {
 }
 
 func (g *group) tick(elapsed time.Duration) {
+	g.installIncomingSnapshot()
 	switch {
 	case g.isLeader():
 		g.tickLeader(elapsed)
@@ -179,10 +180,6 @@ func (g *group) handleCurrentTermMessage(m *message) {
 		g.handleSnapshotDone(m.from, m.number)
 	case messageDamaged:
 		g.handleDamaged(m.from)
-	case messageRebuild:
-		if g.damageLevel == damageLatent {
-			g.abandon(g.damage)
-		}
 	}
 }
 
@@ -216,10 +213,10 @@ func (g *group) handleRaftMessage(m *raftpb.Message) {
 	g.step(m)
 }
 
-// acceptsEntries is false while the disk is full or the machine lags. The leader then stops at its in-flight
+// acceptsEntries is false while the disk is full, the machine lags, or a snapshot waits for the pending writes. The leader then stops at its in-flight
 // limit, and resends once its probes are answered again.
 func (g *group) acceptsEntries() bool {
-	return !g.host.disk.isFull && g.getApplyBacklogBytes() < 2*g.host.tuning.CheckpointLogBytes
+	return !g.host.disk.isFull && g.getApplyBacklogBytes() < 2*g.host.tuning.CheckpointLogBytes && !g.hasCompleteSnapshot()
 }
 
 // processReady carries out what the library asks for.

@@ -48,8 +48,6 @@ type leaderState struct {
 	replayAge time.Duration
 	// slowDiskAge is the total that slowDiskTimeout limits.
 	slowDiskAge time.Duration
-	// releasedMember is the last damaged member that was allowed to give up its ID.
-	releasedMember ID
 }
 
 func (g *group) startLeading() {

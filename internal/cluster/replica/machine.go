@@ -65,7 +65,7 @@ type Group interface {
 	// no Machine method but Close, and the replica goes on without a machine until it has installed a snapshot.
 	ReportCorruption(err error)
 	// ReportLatentDamage tells the host of damage in a file that the machine has not needed yet. The replica
-	// goes on working, and is rebuilt once the group can spare it.
+	// goes on working, until it installs a snapshot from an undamaged leader.
 	ReportLatentDamage(err error)
 }
 

@@ -43,8 +43,6 @@ const (
 	messageSnapshotDone
 	// messageDamaged tells the leader that the sender has damage: term.
 	messageDamaged
-	// messageRebuild lets a damaged replica give up its ID: term.
-	messageRebuild
 )
 
 // message is an element of a ServiceRaft frame.

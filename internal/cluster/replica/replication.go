@@ -113,9 +113,7 @@ func (g *group) observeFollower(response *raftpb.Message) {
 		m.recordRoundTrip(g.host.now-m.timedStart, g.host.tuning.MaxElectionTimeout)
 	}
 	if response.GetType() == raftpb.MsgHeartbeatResp {
-		if g.observeDamageLevel(response); m.damageLevel == damageFailed {
-			m.appliedIndex, m.lag = 0, activeTimeout
-		}
+		g.observeDamageLevel(response)
 		m.appliedIndex = max(m.appliedIndex, response.GetIndex())
 		if m.appliedIndex >= m.targetIndex {
 			m.lag, m.targetIndex, m.targetAge = max(0, m.targetAge-m.roundTripTime), g.hardState.commit, 0

@@ -61,8 +61,8 @@ func (g *group) handleSnapshotOffer(m *message) {
 // durably holds that entry, in its log or its checkpoint.
 func (g *group) needsSnapshot(transferID uint64, committed entryID) bool {
 	if g.log.hasEntry(committed) {
-		// A failed machine on the directory of transferID has failed after the installation of this snapshot.
-		return g.hasFailedMachine() && transferID != g.directoryID
+		// Damage in the directory of transferID was found after the installation of this snapshot.
+		return g.damage != nil && transferID != g.directoryID
 	}
 	return committed.index > g.dispatched.index
 }
@@ -134,7 +134,11 @@ func (g *group) cancelIncomingSnapshot() {
 // Any other has no committed entry after it, and is discarded. The next offer is answered as done.
 func (g *group) installIncomingSnapshot() {
 	incoming := g.incoming
-	if !g.canSwitchDirectory() || !incoming.isComplete || !g.needsSnapshot(incoming.transferID, incoming.checkpoint) {
+	if !g.hasCompleteSnapshot() || !g.canSwitchDirectory() {
+		return
+	}
+	if !g.needsSnapshot(incoming.transferID, incoming.checkpoint) {
+		g.cancelIncomingSnapshot()
 		return
 	}
 	g.logger.Info("installing a snapshot", "index", incoming.checkpoint.index)
@@ -143,6 +147,8 @@ func (g *group) installIncomingSnapshot() {
 	g.host.counters.SnapshotsInstalled++
 	g.switchDirectory(incoming.transferID, newCheckpoint(incoming.checkpoint, incoming.configuration), g.log.hasEntry(incoming.checkpoint), func() {})
 }
+
+func (g *group) hasCompleteSnapshot() bool { return g.incoming != nil && g.incoming.isComplete }
 
 // canSwitchDirectory reports whether Raft runs and waits for no write.
 func (g *group) canSwitchDirectory() bool {

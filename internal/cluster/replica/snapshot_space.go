@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"fmt"
 	"time"
 )
@@ -15,7 +16,11 @@ const (
 )
 
 // spaceShortage is the error of a download that needs requiredBytes of free space.
-type spaceShortage struct{ availableBytes, requiredBytes uint64 }
+type spaceShortage struct {
+	availableBytes, requiredBytes uint64
+	// fitsInstead reports that it would fit without the directory that it replaces.
+	fitsInstead bool
+}
 
 func (s spaceShortage) Error() string {
 	return fmt.Sprintf("the disk has %d free bytes, expected at least %d", s.availableBytes, s.requiredBytes)
@@ -43,12 +48,12 @@ func (d *download) checkSpace() error {
 	reserveBytes := h.tuning.MinFreeDiskBytes
 	// A directory that cannot be listed counts as empty.
 	replaced, _ := manifest(nil).appendDirectory(h.options.FS, d.replacedDirectory, "")
-	requiredBytes := d.manifest.getStreamBytes() + reserveBytes - min(replaced.getStreamBytes(), reserveBytes/2)
+	finalBytes := d.manifest.getStreamBytes() + reserveBytes
 	for _, other := range h.downloads {
-		requiredBytes += other.manifest.getStreamBytes() - other.offset
+		finalBytes += other.manifest.getStreamBytes() - other.offset
 	}
-	if usage.AvailBytes < uint64(requiredBytes) {
-		return spaceShortage{usage.AvailBytes, uint64(requiredBytes)}
+	if requiredBytes := uint64(finalBytes - min(replaced.getStreamBytes(), reserveBytes/2)); usage.AvailBytes < requiredBytes {
+		return spaceShortage{usage.AvailBytes, requiredBytes, usage.AvailBytes+uint64(replaced.getStreamBytes()) >= uint64(finalBytes)}
 	}
 	return nil
 }
@@ -61,6 +66,9 @@ func (g *group) handleSpaceShortage(shortage spaceShortage) {
 	switch {
 	case h.setAsideGroups[g.id]:
 		g.deleteSetAsideDirectoriesEarly()
+	case g.damageLevel == damageLatent && shortage.fitsInstead:
+		// The next offer deletes its files.
+		g.failMachine(errors.Join(g.damage, shortage))
 	case g.canDeleteDamagedFiles():
 		g.logger.Warn("deleting the damaged files, because their replacement needs the space", "error", shortage)
 		g.deletedDirectory = current

@@ -68,7 +68,11 @@ func TestFilesThatWereSetAsideDoNotKeepTheDiskFull(t *testing.T) {
 	c := newTestCluster(t, 1, 3, 3)
 	c.writeValues(300)
 	damaged := c.nodes[1]
-	damaged.reportLatentDamage()
+	damaged.Kill()
+	if err := damaged.Disk().Files().RemoveAll(testDirectory + "/" + logDirectoryName); err != nil {
+		t.Fatal(err)
+	}
+	c.startNodes(damaged)
 	c.waitUntil("a snapshot is installed", func() bool { return damaged.host.Status().SnapshotsInstalled == 1 })
 	// A learner that cannot catch up is not promoted.
 	damaged.limitFreeSpace(-1)

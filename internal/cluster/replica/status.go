@@ -70,7 +70,7 @@ type GroupStatus struct {
 	AwaitedProbes []ID
 	// IsBelowFloor reports that the replica has recovered, and waits for a leader with entries that it may have lost.
 	IsBelowFloor bool
-	// IsDamaged reports that the replica has a damaged file, and waits for a snapshot or until the group can spare it for a rebuild.
+	// IsDamaged reports that the replica has a damaged file, and waits for a snapshot.
 	IsDamaged bool
 	// LacksSpace reports that the replica needs a snapshot that does not fit on the disk.
 	LacksSpace bool

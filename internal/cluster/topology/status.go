@@ -228,10 +228,8 @@ func (b *statusBuilder) addNodeWarnings(node *meridianv1.NodeStatus) {
 		if replica.LacksSpace {
 			b.addWarning("node %d has too little free space for its replica of shard %d: free some space, or add a node", node.Id, replica.Group)
 		}
-		if replica.Damaged && replica.Opening {
-			b.addWarning("shard %d has a damaged file on node %d: that replica only votes, until an undamaged one has sent it a snapshot; check the disk", replica.Group, node.Id)
-		} else if replica.Damaged {
-			b.addWarning("shard %d has a damaged file on node %d: that replica is rebuilt once all others are caught up; check the disk", replica.Group, node.Id)
+		if replica.Damaged {
+			b.addWarning("shard %d has a damaged file on node %d: that replica is rebuilt once an undamaged one leads; check the disk", replica.Group, node.Id)
 		}
 		if !replica.Suspect || b.leaders[replica.Group] != nil {
 			continue
