@@ -13,7 +13,8 @@ import (
 
 func TestKnownIssueLateContractStepGetsTheCodeOfItsOwnAccount(t *testing.T) {
 	s := newScenario(t, clustertest.Start(t, localcluster.Options{ShardCount: shardCount}), true)
-	escrow, issuer, acceptor := s.createEscrow(), s.createPlayer(0), s.createPlayer(100)
+	// Consecutive accounts are on different shards.
+	escrow, acceptor, issuer := s.createEscrow(), s.createPlayer(100), s.createPlayer(0)
 	terms := contract.Exchange{Currency: currency, Price: 100}
 	open := offerContract[contract.Exchange](s, issuer, escrow, s.getRequest(contract.NewExchangeOffer(issuer.Party, escrow, terms)))
 	s.commit(acceptor.session, s.getRequest(contract.NewExchangeAcceptance(acceptor.Party, open)))
