@@ -32,7 +32,7 @@ func (l *requestLookup) makeQuery() routing.Call {
 
 // replaceOldRequests returns calls with a query in place of each whose result may be only in the archive.
 func (s *Server) replaceOldRequests(calls []routing.Call) []routing.Call {
-	if archive := s.options.History.Archive; archive == nil || !archive.IsRedundant {
+	if archive := s.options.History.Archive; (archive == nil || !archive.IsRedundant) && !s.history.HasDroppedSegments() {
 		return calls
 	}
 	now, replaced := s.options.Runtime.WallTime(), make([]routing.Call, len(calls))

@@ -213,6 +213,9 @@ func (s *Server) openStorage(genesis []byte, fail func(error)) (err error) {
 	if s.history, err = history.Open(historyOptions, s.checkpoints.durable.historyState); err != nil {
 		return err
 	}
+	if historyOptions.Archive == nil && s.history.HasDroppedSegments() && s.options.Logger != nil {
+		s.options.Logger.Error("part of the history is only in an archive, and this node has no --archive; queries and repeated requests that need it fail", "shard", s.id)
+	}
 	config := shard.Config{ID: s.id, Rows: s.store, History: s.history, Observer: (*observer)(s), MemoryLimitBytes: s.memoryLimitBytes}
 	config.Limits = s.options.Limits
 	if s.options.OnApplied != nil {

@@ -20,6 +20,8 @@ const (
 	pollInterval = time.Second
 	// failureInterval is the pause after a failed upload. The segments stay on the local disk meanwhile.
 	failureInterval = 10 * time.Second
+	// stallTimeout is how long an attempt may transfer nothing before it counts as failing. A directory's calls have no timeout.
+	stallTimeout = 30 * time.Second
 	// minLocalSegmentCount keeps the records that most queries and repeated requests read on the local disk.
 	minLocalSegmentCount = 2
 )
@@ -77,6 +79,7 @@ type Archiver struct {
 	// FailureCount counts the failed attempts to archive, and the failed reads for which a shard waited.
 	FailureCount atomic.Uint64
 	lastError    atomic.Value
+	isAdvancing  atomic.Bool
 }
 
 // GetLastError returns the error of the latest attempt to archive, or "" if that succeeded.
@@ -117,13 +120,16 @@ func Start(ctx context.Context, config Config, logger *slog.Logger) (*Archiver, 
 		},
 	}
 	go archiver.advanceArchive(ctx, logger)
+	go archiver.reportStalls(ctx, logger)
 	return archiver, nil
 }
 
 func (a *Archiver) advanceArchive(ctx context.Context, logger *slog.Logger) {
 	for delay := pollInterval; waitFor(ctx, delay); {
 		message := ""
-		switch hasAdvanced, err := a.Archive.Advance(); {
+		a.isAdvancing.Store(true)
+		hasAdvanced, err := a.Archive.Advance()
+		switch a.isAdvancing.Store(false); {
 		case err != nil && ctx.Err() == nil:
 			logger.Warn("archiving the history failed", "error", err, "retry_after", failureInterval)
 			a.FailureCount.Add(1)
@@ -136,6 +142,22 @@ func (a *Archiver) advanceArchive(ctx context.Context, logger *slog.Logger) {
 			delay = pollInterval
 		}
 		a.lastError.Store(message)
+	}
+}
+
+// reportStalls records a failure for each stallTimeout in which an attempt has made no progress.
+func (a *Archiver) reportStalls(ctx context.Context, logger *slog.Logger) {
+	for {
+		wasAdvancing, count := a.isAdvancing.Load(), a.Archive.ProgressCount.Load()
+		if !waitFor(ctx, stallTimeout) {
+			return
+		}
+		if wasAdvancing && a.isAdvancing.Load() && a.Archive.ProgressCount.Load() == count {
+			message := fmt.Sprintf("the archive has made no progress for %v", stallTimeout)
+			logger.Warn(message)
+			a.FailureCount.Add(1)
+			a.lastError.Store(message)
+		}
 	}
 }
 

@@ -53,6 +53,8 @@ type Archive struct {
 	Store ObjectStore
 	// ListObjectNames returns the names in Store that start with prefix. It blocks.
 	ListObjectNames func(prefix string) ([]string, error)
+	// ProgressCount rises while Advance reads a segment or an object.
+	ProgressCount atomic.Uint64
 	// IsRedundant lets a log delete all but its newest LocalSegmentCount sealed segments.
 	IsRedundant       bool
 	LocalSegmentCount uint64
@@ -73,6 +75,8 @@ type archiveProgress struct {
 	archivedCount, droppedCount atomic.Uint64
 	// checkedCount is the number of receipts that repairReceipts has checked.
 	checkedCount atomic.Uint64
+	// presentCount, which belongs to Advance, is the number of segments that storeMissingObject has checked.
+	presentCount uint64
 }
 
 // getCounts does not block. Without the mutex, a segment may be dropped meanwhile.
@@ -85,6 +89,9 @@ func (p *archiveProgress) getCounts() archiveCounts {
 func (l *Log) getFirstLocalPage() uint64 {
 	return l.archiveProgress.droppedCount.Load() * l.segments.pagesPerSegment
 }
+
+// HasDroppedSegments reports whether some records are only in the archive. It is safe on any goroutine.
+func (l *Log) HasDroppedSegments() bool { return l.getFirstLocalPage() > 0 }
 
 // getFreezePageNumber returns the page at which the segment of firstPage may be dropped. A memtable that starts at
 // firstPage is frozen there, so that an Open needs no segment that should be dropped.
@@ -120,6 +127,7 @@ func (l *Log) IsRecentRequest(actor uint64, requestID command.RequestID, now int
 func (a *Archive) Advance() (hasAdvanced bool, err error) {
 	for key := range a.logs.Range {
 		log := key.(*Log)
+		a.ProgressCount.Add(1)
 		isAdvanced, logError := log.advanceArchive()
 		if errors.Is(logError, platform.ErrCorrupt) {
 			logError = log.reportReadError(logError)
@@ -133,6 +141,9 @@ func (a *Archive) Advance() (hasAdvanced bool, err error) {
 
 func (l *Log) advanceArchive() (hasAdvanced bool, err error) {
 	if err := l.repairReceipts(); err != nil {
+		return false, err
+	}
+	if hasAdvanced, err = l.storeMissingObject(); err != nil {
 		return false, err
 	}
 	progress, sealedCount := &l.archiveProgress, l.confirmedSegmentCount.Load()
@@ -189,7 +200,7 @@ func (l *Log) storeSegment(number uint64) ([]byte, error) {
 	}
 	defer file.Close()
 	throttle := l.maintenance.NewThrottle(l.getArchiveUrgency)
-	source := throttledReader{file, throttle}
+	source := throttledReader{file, throttle, &l.archive.ProgressCount}
 	digest, err := l.hashSegment(source, number)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", makeSegmentName(number), err)
@@ -199,7 +210,7 @@ func (l *Log) storeSegment(number uint64) ([]byte, error) {
 		if syncer, needsSync := l.archive.Store.(ObjectSyncer); needsSync {
 			err = syncer.SyncObject(name)
 		}
-	} else if err = l.archive.Store.PutObject(name, io.NewSectionReader(source, 0, size)); err == nil {
+	} else if err = l.archive.Store.PutObject(name, io.NewSectionReader(verifiedReader{source, number * l.segments.pagesPerSegment}, 0, size)); err == nil {
 		err = l.archive.verifyObject(name, size, digest, throttle)
 	}
 	if err != nil {
@@ -219,22 +230,26 @@ func (l *Log) getArchiveUrgency() int {
 }
 
 type throttledReader struct {
-	source   io.ReaderAt
-	throttle *pacing.Throttle
+	source        io.ReaderAt
+	throttle      *pacing.Throttle
+	progressCount *atomic.Uint64
 }
 
 func (r throttledReader) ReadAt(buffer []byte, offset int64) (int, error) {
 	r.throttle.AddBytes(len(buffer))
+	r.progressCount.Add(1)
 	return r.source.ReadAt(buffer, offset)
 }
 
 type throttledWriter struct {
-	output   io.Writer
-	throttle *pacing.Throttle
+	output        io.Writer
+	throttle      *pacing.Throttle
+	progressCount *atomic.Uint64
 }
 
 func (w throttledWriter) Write(data []byte) (int, error) {
 	w.throttle.AddBytes(len(data))
+	w.progressCount.Add(1)
 	return w.output.Write(data)
 }
 
@@ -265,7 +280,7 @@ func verifyPages(pages []byte, firstPage uint64) error {
 
 func (a *Archive) verifyObject(name string, size int64, digest []byte, throttle *pacing.Throttle) error {
 	hash := sha256.New()
-	if err := a.Store.ReadObject(name, 0, size, throttledWriter{hash, throttle}); err != nil {
+	if err := a.Store.ReadObject(name, 0, size, throttledWriter{hash, throttle, &a.ProgressCount}); err != nil {
 		return err
 	}
 	if actual := hash.Sum(nil); !bytes.Equal(actual, digest) {
@@ -323,7 +338,7 @@ func (l *Log) openSegmentFile(number uint64) (segmentFile, error) {
 	case err != nil:
 		return nil, fmt.Errorf("the file is missing, and %s: %w", makeReceiptName(number), err)
 	case l.archive == nil:
-		return nil, fmt.Errorf("%w: the segment is only in the archive, and this node has none configured", ErrArchiveUnavailable)
+		return nil, fmt.Errorf("%w: the segment is only in the archive, and this node has no --archive", ErrArchiveUnavailable)
 	}
 	return archivedSegment{l.archive, makeObjectName(number, digest), number * l.segments.pagesPerSegment}, nil
 }

@@ -73,8 +73,8 @@ func openLog(options Options, encodedState []byte) (l *Log, err error) {
 	}
 	l.noteConfirmedState(opened)
 	l.startMerges()
+	l.sealedTimestamp.Store(l.tail.openPage.maxTimestamp)
 	if l.archive != nil {
-		l.sealedTimestamp.Store(l.tail.openPage.maxTimestamp)
 		l.archive.logs.Store(l, nil)
 	}
 	return l, nil

@@ -1,0 +1,73 @@
+package shardserver
+
+import (
+	"bytes"
+	"io"
+	"io/fs"
+	"testing"
+	"time"
+
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/storage/history"
+)
+
+type objectMap map[string][]byte
+
+func (m objectMap) PutObject(name string, content *io.SectionReader) (err error) {
+	m[name], err = io.ReadAll(content)
+	return err
+}
+
+func (m objectMap) ReadObject(name string, offset, length int64, output io.Writer) error {
+	if m[name] == nil {
+		return fs.ErrNotExist
+	}
+	_, err := io.Copy(output, io.NewSectionReader(bytes.NewReader(m[name]), offset, length))
+	return err
+}
+
+// reopenFirstShard restarts shard 1 from a new checkpoint, with historyOptions.
+func (c *testCluster) reopenFirstShard(historyOptions history.Options, isEmpty bool) {
+	group := c.groups[1]
+	if !isEmpty {
+		group.RequestCheckpoint()
+		c.environment.RunFor(time.Second)
+	}
+	group.server.Close(func() {})
+	c.environment.RunFor(time.Second)
+	options := group.server.options
+	options.History = historyOptions
+	var err error
+	if group.server, _, err = Open(options, 1, getDirectory(1), EncodeGenesis(c.slotMap), group); err != nil {
+		c.t.Fatal(err)
+	}
+	group.server.SetLeadership(1)
+}
+
+func TestRepeatOfAnArchivedRequestFailsAloneWithoutTheArchiveFlags(t *testing.T) {
+	for name, archive := range map[string]*history.Archive{
+		"no archive":                 nil,
+		"unreachable, not redundant": {Store: objectMap{}, WaitBeforeRetry: func(error) bool { return false }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, original := newTestCluster(t), &history.Archive{Store: objectMap{}, IsRedundant: true}
+			c.reopenFirstShard(history.Options{Archive: original, SegmentBytes: 4096}, true)
+			account := c.newAccount(c.slotMap.Ranges[0].Slots)
+			oldRequest := c.newMint(account, account)
+			c.execute(oldRequest)
+			for range 500 {
+				c.execute(c.newMint(account, account))
+			}
+			c.groups[1].RequestCheckpoint()
+			c.environment.RunFor(time.Second)
+			for hasAdvanced := true; hasAdvanced; {
+				hasAdvanced, _ = original.Advance()
+			}
+			c.reopenFirstShard(history.Options{Archive: archive}, false)
+			if call := c.waitForReply(c.start(oldRequest), time.Second); call.response.Error.GetCode() != meridianv1.Code_CODE_UNAVAILABLE {
+				t.Fatalf("the repeat has status %v and response %v, expected CODE_UNAVAILABLE", call.status, &call.response)
+			}
+			c.execute(c.newMint(account, account))
+		})
+	}
+}
