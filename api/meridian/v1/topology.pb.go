@@ -642,7 +642,8 @@ type RestoreSource struct {
 	SlotMap []byte `protobuf:"bytes,3,opt,name=slot_map,json=slotMap,proto3" json:"slot_map,omitempty"`
 	// Random. It tells the feed positions of this cluster from those of others with the same backup.
 	RestoreId uint32 `protobuf:"varint,4,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"`
-	// The highest clock of the backup's shards, or its complete_time if that is lower.
+	// Set only by releases with log entries of version 3: the highest clock of the backup's shards, or its complete_time
+	// if that is lower.
 	CutTimestamp  int64 `protobuf:"varint,5,opt,name=cut_timestamp,json=cutTimestamp,proto3" json:"cut_timestamp,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

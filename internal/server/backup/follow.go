@@ -239,7 +239,7 @@ func (f *follower) refreshState() error {
 }
 
 // storeIncrement returns the increment that it has stored, or nil. That reaches the present if it has cuts. With an
-// error it lacks the entries of an unavailable shard.
+// error it lacks the entries of an unavailable shard, or the credentials.
 func (f *follower) storeIncrement(ctx context.Context) (*meridianv1.BackupIncrement, error) {
 	if err := f.refreshState(); err != nil {
 		return nil, err

@@ -68,7 +68,7 @@ type viewResult struct {
 }
 
 // readIncrement returns the increment that continues after end or, if that is nil, one that starts a chain. If a shard
-// is unavailable, it returns the error together with an increment that has what the replicas gave, if they gave anything.
+// or the list of credentials is unavailable, it returns the error together with an increment that has what the replicas gave, if they gave anything.
 //
 // It asks all leaders for their positions twice. The first answers have every action acknowledged before, but are not
 // a consistent cut: one shard may have logged a message that its peer sent after its own answer. Whatever an
@@ -113,7 +113,8 @@ func (r *logReader) readIncrement(ctx context.Context, end chainEnd) (_ *meridia
 	increment.CompleteTime, _ = getTimeRange(cuts)
 	_, increment.EndTime = getTimeRange(positions)
 	if increment.Credentials.Credentials, err = r.view.leaders[0].listCredentials(ctx); err != nil {
-		return nil, err
+		increment.Credentials = nil
+		return increment, fmt.Errorf("list the credentials: %w", err)
 	}
 	return increment, nil
 }

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io/fs"
 	"path"
 	"slices"
 	"strings"
@@ -81,7 +82,10 @@ func (r repository) readObject(object archive.Object) ([]byte, error) {
 	}
 	content := bytes.NewBuffer(make([]byte, 0, object.SizeBytes+bytes.MinRead))
 	if err := r.store.ReadObject(object.Name, 0, object.SizeBytes, content); err != nil {
-		return nil, fmt.Errorf("read %s: %w", object.Name, err)
+		if err = fmt.Errorf("read %s: %w", object.Name, err); errors.Is(err, fs.ErrNotExist) {
+			return nil, unusableError{err}
+		}
+		return nil, err
 	}
 	return content.Bytes(), nil
 }

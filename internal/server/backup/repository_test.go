@@ -2,7 +2,10 @@ package backup
 
 import (
 	"errors"
+	"io"
 	"io/fs"
+	"strings"
+	"sync/atomic"
 	"testing"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
@@ -132,4 +135,36 @@ func TestChainOfFormatVersion1IsContinuedFromItsLastEntries(t *testing.T) {
 			t.Errorf("shard %d ends with %v, expected the digest of its last entry", shard, log)
 		}
 	}
+}
+
+// flakyStore fails the next failureCount reads.
+type flakyStore struct {
+	archive.Store
+	failureCount atomic.Int32
+}
+
+func (s *flakyStore) ReadObject(name string, offset, length int64, output io.Writer) error {
+	if s.failureCount.Add(-1) >= 0 {
+		_, err := output.Write([]byte("part of the object"))
+		return errors.Join(err, errors.New("503 Service Unavailable"))
+	}
+	return s.Store.ReadObject(name, offset, length, output)
+}
+
+func TestFailedReadIsRepeatedAndRecommendsNoEarlierTime(t *testing.T) {
+	r := newTestRepository(t)
+	r.addBase(position{1, 0}, 10, formatVersion)
+	r.addIncrement(position{1, 1}, 20)
+	point, err := FindRestorePoint(t.Context(), r.location, LatestTime)
+	r.requireNoError(err)
+	flaky := &flakyStore{Store: r.store}
+	readThrough := func(store archive.Store) error {
+		flaky.failureCount.Store(2)
+		point.repository.store = store
+		return point.readIncrements(func(*meridianv1.BackupIncrement, bool) (bool, error) { return false, nil })
+	}
+	if err := readThrough(flaky); err == nil || strings.Contains(err.Error(), "--until") {
+		t.Errorf("the error is %v, expected that of the store alone", err)
+	}
+	r.requireNoError(readThrough(retryingStore{flaky, t.Context()}))
 }

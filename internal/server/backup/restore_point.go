@@ -61,6 +61,9 @@ func FindRestorePoint(ctx context.Context, location string, untilTime int64) (_ 
 	if point.repository.store, err = archive.OpenStore(ctx, location); err != nil {
 		return nil, err
 	}
+	if archive.IsBucketURL(location) {
+		point.repository.store = retryingStore{point.repository.store, ctx}
+	}
 	if err := point.selectPlan(); err != nil {
 		return nil, err
 	}
@@ -104,7 +107,7 @@ func (p *RestorePoint) selectPlan() error {
 			return err
 		}
 		plan, err := p.planReplay(candidate)
-		if err != nil && best.base == nil {
+		if err != nil && (best.base == nil || !errors.Is(err, errUnusable)) {
 			return err
 		} else if err == nil && (best.base == nil || plan.latestTime > best.latestTime) {
 			best = plan
@@ -157,10 +160,13 @@ func (p *RestorePoint) planReplay(source *base) (plan replayPlan, err error) {
 	cuts, isLatest := listCuts(source.manifest), p.untilTime == LatestTime
 	for plan.completeCount = len(plan.increments); plan.completeCount > 0; plan.completeCount-- {
 		last, err := p.repository.readIncrement(plan.increments[plan.completeCount-1])
-		if errors.Is(err, errUnusable) && !isLatest {
+		switch {
+		case errors.Is(err, errUnusable) && !isLatest:
 			continue
-		} else if err != nil {
+		case errors.Is(err, errUnusable):
 			return plan, fmt.Errorf("%w; an earlier time may still be restored with --until", err)
+		case err != nil:
+			return plan, err
 		}
 		if len(last.Cuts) > 0 {
 			if last.CompleteTime > plan.latestTime {
@@ -200,13 +206,16 @@ func (p *RestorePoint) readIncrements(consume func(increment *meridianv1.BackupI
 		if expected = expected.getNext(); object.Name != expected.getIncrementName() {
 			read.err = unusableError{fmt.Errorf("%s is missing", expected.getIncrementName())}
 		} else if read.err == nil && read.increment.ClusterId != p.ClusterID {
-			read.err = fmt.Errorf("%s is of cluster %s, expected %s", object.Name, read.increment.ClusterId, p.ClusterID)
+			read.err = unusableError{fmt.Errorf("%s is of cluster %s, expected %s", object.Name, read.increment.ClusterId, p.ClusterID)}
 		}
-		if errors.Is(read.err, errUnusable) && reachedTime >= p.untilTime {
+		switch {
+		case errors.Is(read.err, errUnusable) && reachedTime >= p.untilTime:
 			// The time is that of the base, which needs no increment.
 			return nil
-		} else if read.err != nil {
+		case errors.Is(read.err, errUnusable):
 			return fmt.Errorf("%w; the backup can be restored with --until %s", read.err, formatExactTime(reachedTime))
+		case read.err != nil:
+			return read.err
 		}
 		reachedTime = max(reachedTime, read.increment.CompleteTime)
 		if isDone, err := consume(read.increment, index == p.completeCount-1); isDone || err != nil {

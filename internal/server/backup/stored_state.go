@@ -2,7 +2,6 @@ package backup
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
@@ -77,8 +76,10 @@ func (r repository) readState() (state storedState, _ error) {
 		return state, err
 	}
 	if state.newestBase != nil {
-		if err := r.verifySequence(state.last, objects); err != nil {
+		if err := r.verifySequence(state.last, objects); errors.Is(err, errUnusable) {
 			state.newestBase, state.damage = nil, err
+		} else if err != nil {
+			return state, err
 		}
 	}
 	if err := r.readChainEnd(&state, objects); errors.Is(err, errUnusable) {
@@ -100,7 +101,7 @@ func (r repository) verifySequence(first position, objects []archive.Object) err
 			}
 			// The listing of a directory may omit a file that was created during it, and have a later one.
 			if _, err := r.readIncrementDigest(expected); err != nil {
-				return fmt.Errorf("%s is missing", expected.getIncrementName())
+				return err
 			}
 		}
 	}

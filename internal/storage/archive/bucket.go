@@ -20,12 +20,12 @@ import (
 	"github.com/minio/minio-go/v7/pkg/credentials"
 )
 
-// A transfer times out after requestTimeout plus the time that it takes at minBytesPerSecond.
+// A call times out once it has made no progress for requestTimeout, plus the time that its content takes at
+// minBytesPerSecond, since sockets and proxies may buffer all of that.
 const (
 	requestTimeout    = 5 * time.Second
 	minBytesPerSecond = 1 << 20
 	maxAttemptCount   = 3
-	listTimeout       = 10 * time.Minute
 )
 
 // bucketStore is a Store in a bucket of an S3-compatible store.
@@ -33,6 +33,7 @@ type bucketStore struct {
 	ctx            context.Context
 	client         minio.Core
 	bucket, prefix string
+	requestTimeout time.Duration
 }
 
 // openBucket makes no request, so a node starts while the store is down. The credentials and the region
@@ -53,11 +54,51 @@ func openBucket(ctx context.Context, location string) (*bucketStore, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%q: %w", location, err)
 	}
-	return &bucketStore{ctx: ctx, client: minio.Core{Client: client}, bucket: bucket, prefix: prefix}, nil
+	return &bucketStore{ctx: ctx, client: minio.Core{Client: client}, bucket: bucket, prefix: prefix, requestTimeout: requestTimeout}, nil
 }
 
-func (b *bucketStore) newTransferContext(sizeBytes int64) (context.Context, context.CancelFunc) {
-	return context.WithTimeout(b.ctx, requestTimeout+time.Duration(sizeBytes/minBytesPerSecond)*time.Second)
+// newTransferContext returns a context that ends unless noteProgress is called in time.
+func (b *bucketStore) newTransferContext(sizeBytes int64) (_ context.Context, noteProgress, cancel func()) {
+	timeout := b.requestTimeout + time.Duration(sizeBytes/minBytesPerSecond)*time.Second
+	ctx, cancelWithCause := context.WithCancelCause(b.ctx)
+	timer := time.AfterFunc(timeout, func() { cancelWithCause(fmt.Errorf("the store has made no progress for %v", timeout)) })
+	return ctx, func() { timer.Reset(timeout) }, func() {
+		timer.Stop()
+		cancelWithCause(nil)
+	}
+}
+
+// describeError returns the error of a call with ctx, or nil for nil.
+func describeError(ctx context.Context, err error) error {
+	switch {
+	case errors.Is(err, context.Canceled):
+		return context.Cause(ctx)
+	case minio.ToErrorResponse(err).Code == minio.NoSuchKey:
+		return fmt.Errorf("%w: %w", fs.ErrNotExist, err)
+	}
+	return err
+}
+
+// progressReader calls noteProgress at each read of an upload.
+type progressReader struct {
+	io.ReaderAt
+	noteProgress func()
+}
+
+func (r progressReader) ReadAt(buffer []byte, offset int64) (int, error) {
+	r.noteProgress()
+	return r.ReaderAt.ReadAt(buffer, offset)
+}
+
+// progressWriter calls noteProgress at each write of a download.
+type progressWriter struct {
+	io.Writer
+	noteProgress func()
+}
+
+func (w progressWriter) Write(data []byte) (int, error) {
+	w.noteProgress()
+	return w.Writer.Write(data)
 }
 
 // PutObject implements history.ObjectStore.
@@ -81,7 +122,7 @@ func (b *bucketStore) CreateObject(name string, content []byte) error {
 }
 
 func (b *bucketStore) hasContent(name string, expected []byte) (bool, error) {
-	ctx, cancel := b.newTransferContext(int64(len(expected)))
+	ctx, noteProgress, cancel := b.newTransferContext(int64(len(expected)))
 	defer cancel()
 	// The range has one more byte, which only a longer object fills.
 	var options minio.GetObjectOptions
@@ -90,11 +131,12 @@ func (b *bucketStore) hasContent(name string, expected []byte) (bool, error) {
 	}
 	body, _, _, err := b.client.GetObject(ctx, b.bucket, path.Join(b.prefix, name), options)
 	if err != nil {
-		return false, err
+		return false, describeError(ctx, err)
 	}
 	defer body.Close()
-	actual, err := io.ReadAll(body)
-	return err == nil && bytes.Equal(actual, expected), err
+	var actual bytes.Buffer
+	_, err = io.Copy(progressWriter{&actual, noteProgress}, body)
+	return err == nil && bytes.Equal(actual.Bytes(), expected), describeError(ctx, err)
 }
 
 // uploadObject sends Content-MD5, the checksum that every S3-compatible store verifies, and that a bucket with
@@ -105,15 +147,16 @@ func (b *bucketStore) uploadObject(name string, content *io.SectionReader, optio
 		return err
 	}
 	checksum := base64.StdEncoding.EncodeToString(digest.Sum(nil))
-	ctx, cancel := b.newTransferContext(content.Size())
+	ctx, noteProgress, cancel := b.newTransferContext(content.Size())
 	defer cancel()
+	content = io.NewSectionReader(progressReader{content, noteProgress}, 0, content.Size())
 	_, err := b.client.PutObject(ctx, b.bucket, path.Join(b.prefix, name), content, content.Size(), checksum, "", options)
-	return err
+	return describeError(ctx, err)
 }
 
 // ReadObject implements history.ObjectStore.
 func (b *bucketStore) ReadObject(name string, offset, length int64, output io.Writer) error {
-	ctx, cancel := b.newTransferContext(length)
+	ctx, noteProgress, cancel := b.newTransferContext(length)
 	defer cancel()
 	var options minio.GetObjectOptions
 	if err := options.SetRange(offset, offset+length-1); err != nil {
@@ -121,33 +164,33 @@ func (b *bucketStore) ReadObject(name string, offset, length int64, output io.Wr
 	}
 	body, _, _, err := b.client.GetObject(ctx, b.bucket, path.Join(b.prefix, name), options)
 	if err != nil {
-		return err
+		return describeError(ctx, err)
 	}
 	defer body.Close()
-	_, err = io.CopyN(output, body, length)
-	return err
+	_, err = io.CopyN(progressWriter{output, noteProgress}, body, length)
+	return describeError(ctx, err)
 }
 
 // ListObjects implements Store.
 func (b *bucketStore) ListObjects(directory, startAfter string) (objects []Object, _ error) {
-	ctx, cancel := context.WithTimeout(b.ctx, listTimeout)
+	ctx, noteProgress, cancel := b.newTransferContext(0)
 	defer cancel()
-	options := minio.ListObjectsOptions{Prefix: path.Join(b.prefix, directory) + "/"}
+	options := minio.ListObjectsOptions{Prefix: strings.TrimPrefix(path.Join(b.prefix, directory)+"/", "/")}
 	if startAfter != "" {
 		options.StartAfter = path.Join(b.prefix, startAfter)
 	}
 	for listed := range b.client.ListObjectsIter(ctx, b.bucket, options) {
-		if listed.Err != nil {
-			return nil, listed.Err
+		if noteProgress(); listed.Err != nil {
+			return nil, describeError(ctx, listed.Err)
 		}
 		objects = append(objects, Object{path.Join(directory, path.Base(listed.Key)), listed.Size})
 	}
-	return objects, ctx.Err()
+	return objects, context.Cause(ctx)
 }
 
 // DeleteObject implements Store.
 func (b *bucketStore) DeleteObject(name string) error {
-	ctx, cancel := b.newTransferContext(0)
+	ctx, _, cancel := b.newTransferContext(0)
 	defer cancel()
-	return b.client.RemoveObject(ctx, b.bucket, path.Join(b.prefix, name), minio.RemoveObjectOptions{})
+	return describeError(ctx, b.client.RemoveObject(ctx, b.bucket, path.Join(b.prefix, name), minio.RemoveObjectOptions{}))
 }

@@ -1,7 +1,9 @@
 package archive
 
 import (
+	"context"
 	"errors"
+	"io"
 	"io/fs"
 	"net/http"
 	"net/http/httptest"
@@ -11,10 +13,45 @@ import (
 	"time"
 )
 
+func openTestBucket(t *testing.T, handler http.HandlerFunc) *bucketStore {
+	server := httptest.NewServer(handler)
+	t.Cleanup(server.Close)
+	t.Setenv("AWS_ACCESS_KEY_ID", "access")
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "secret")
+	t.Setenv("AWS_REGION", "test")
+	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Second)
+	t.Cleanup(cancel)
+	store, err := openBucket(ctx, server.URL+"/bucket")
+	requireNoError(t, err)
+	return store
+}
+
+func TestStalledListingTimesOut(t *testing.T) {
+	store := openTestBucket(t, func(_ http.ResponseWriter, request *http.Request) { <-request.Context().Done() })
+	store.requestTimeout = 100 * time.Millisecond
+	if _, err := store.ListObjects("directory", ""); err == nil || store.ctx.Err() != nil {
+		t.Fatalf("the listing returned %v with context error %v, expected its own timeout", err, store.ctx.Err())
+	}
+}
+
+func TestSlowReadDoesNotTimeOut(t *testing.T) {
+	const byteInterval = 100 * time.Millisecond
+	const sizeBytes = int64(requestTimeout/byteInterval) + 10
+	store := openTestBucket(t, func(writer http.ResponseWriter, _ *http.Request) {
+		writer.Header().Set("Last-Modified", time.Now().UTC().Format(http.TimeFormat))
+		for range sizeBytes {
+			time.Sleep(byteInterval)
+			_, _ = writer.Write([]byte{0})
+			writer.(http.Flusher).Flush()
+		}
+	})
+	requireNoError(t, store.ReadObject("object", 0, sizeBytes, io.Discard))
+}
+
 func TestCreateObjectSurvivesALostReply(t *testing.T) {
 	const storedContent = "stored"
 	var isStored atomic.Bool
-	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+	store := openTestBucket(t, func(writer http.ResponseWriter, request *http.Request) {
 		switch {
 		case request.Method == http.MethodGet:
 			http.ServeContent(writer, request, "", time.Now(), strings.NewReader(storedContent))
@@ -23,13 +60,7 @@ func TestCreateObjectSurvivesALostReply(t *testing.T) {
 		default:
 			writer.WriteHeader(http.StatusInternalServerError)
 		}
-	}))
-	defer server.Close()
-	t.Setenv("AWS_ACCESS_KEY_ID", "access")
-	t.Setenv("AWS_SECRET_ACCESS_KEY", "secret")
-	t.Setenv("AWS_REGION", "test")
-	store, err := OpenStore(t.Context(), server.URL+"/bucket")
-	requireNoError(t, err)
+	})
 	requireNoError(t, store.CreateObject("object", []byte(storedContent)))
 	for _, content := range []string{"others", "stor"} {
 		if err := store.CreateObject("object", []byte(content)); !errors.Is(err, fs.ErrExist) {
