@@ -1,6 +1,7 @@
 # Congested links and lost frames
 
-> The code that this entry describes is not on main. It is in `8eb307d`, which was never released, and the other hashes here are of commits that were squashed into it.
+> The rule of silence, the dropping of deltas and the reports of lost frames are on main: see [detours under congestion](detours-under-congestion.md) and [frames lost at a heal](frames-lost-at-heal.md).
+> Moving the leaders off a congested node and the workload `congestion` are only in `8eb307d`, which was never released. The measurements here are of that commit.
 
 ## Problem
 

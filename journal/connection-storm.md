@@ -1,6 +1,7 @@
 # A thousand nodes that connected to each other
 
-> The code that this entry describes is not on main. It is in `8eb307d`, which was never released, and the other hashes here are of commits that were squashed into it.
+> The budget of links is on main. The two rules that keep relayed frames, and in large clusters those of the clock and the topology, off detours are only in `8eb307d`, which was never released: they
+> give up the promise that a cut link is bypassed, and [a late link no longer causes a detour](detours-under-congestion.md). Main was not run at these sizes. The other hashes here are of commits that were squashed into `8eb307d`.
 
 **Problem.** 1,008 nodes on 48 machines had held 60,000 actions/s with the first release. With `b39c89c` the players could not even log in, and the cluster had not recovered three minutes later.
 Each machine had 21,000 sockets, which is every pair of nodes, and sent 60,000 to 80,000 packets a second. Half of a node's profile was TLS handshakes. The logs had 124,000 detours and 1.2 million failed dials.

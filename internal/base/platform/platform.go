@@ -67,6 +67,11 @@ const (
 	ServiceLargeReply
 )
 
+// HasOwnConnection reports whether the frames of the service are kept off the main connection between two nodes.
+func (s Service) HasOwnConnection() bool {
+	return s == ServiceSnapshot || s == ServiceDelta || s == ServiceLargeReply
+}
+
 // Network exchanges frames with the other nodes. A frame may be lost, delayed, duplicated or
 // reordered, but is never altered.
 type Network interface {
@@ -83,4 +88,7 @@ type Network interface {
 	// HandleConnectionLoss adds a handler for the hint that frames to or from a node, which may be alive,
 	// were lost with their connection. The handler must not block. The hint may be wrong or absent.
 	HandleConnectionLoss(handler func(node NodeID))
+	// GetLinkSilence returns the time since the last byte arrived on the direct link from source, even one of an
+	// incomplete frame. Only the main connection counts.
+	GetLinkSilence(source NodeID) time.Duration
 }

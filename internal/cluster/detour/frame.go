@@ -11,8 +11,8 @@ import (
 type frameKind uint8
 
 const (
-	// kindStamp has the sender's time and the last such time that it received from the destination. kindDirectProbe
-	// is a kindStamp that asks for one in reply. Both travel only on the direct link.
+	// kindStamp has the sender's time, the last such time that it received from the destination, and its lossTime.
+	// kindDirectProbe is a kindStamp that asks for one in reply. Both travel only on the direct link.
 	kindStamp frameKind = iota + 1
 	kindDirectProbe
 	// The other kinds have an envelope. kindData continues with a service and its frame, the others with a probe.
@@ -43,20 +43,27 @@ func readEnvelope(kind frameKind, reader *codec.Reader) envelope {
 	return e
 }
 
-// probe tests the detour through relay. The destination sends it back unchanged.
+// probe tests the detour through relay. The destination sends it back.
 type probe struct {
 	relay    platform.NodeID
 	sendTime time.Duration
-	// lossTime, unless it is 0, says that the source uses relay, and when it last lost frames for the destination.
-	lossTime time.Duration
+	// detourTime, unless it is 0, says that the source uses relay, and since when it has asked the destination to.
+	detourTime time.Duration
+	// lossTime is that of the source. Each relay adds its own for the next node to relayLossSum, in both directions, so
+	// the sum changes whenever a relay has lost frames.
+	lossTime, relayLossSum time.Duration
 }
 
 func (p probe) append(buffer []byte) []byte {
-	return appendTime(appendTime(codec.AppendUint(buffer, uint64(p.relay)), p.sendTime), p.lossTime)
+	buffer = codec.AppendUint(buffer, uint64(p.relay))
+	for _, value := range [...]time.Duration{p.sendTime, p.detourTime, p.lossTime, p.relayLossSum} {
+		buffer = appendTime(buffer, value)
+	}
+	return buffer
 }
 
 func readProbe(reader *codec.Reader) probe {
-	return probe{platform.NodeID(reader.Uint()), readTime(reader), readTime(reader)}
+	return probe{platform.NodeID(reader.Uint()), readTime(reader), readTime(reader), readTime(reader), readTime(reader)}
 }
 
 func appendTime(buffer []byte, value time.Duration) []byte {

@@ -22,7 +22,7 @@ const (
 	slowSearchTickCount = 10
 	// unreachableTickCount is the length of a search after which the node counts as unreachable.
 	unreachableTickCount = 3
-	// detourTimeoutTickCount is how long a detour may answer no probe before a new search begins.
+	// detourTimeoutTickCount is how long a detour may deliver nothing before a new search begins.
 	detourTimeoutTickCount = 4
 
 	// Frames return to the link once it has kept up with the detour for minReturnTickCount ticks. That doubles, up
@@ -42,6 +42,8 @@ const (
 type monitor struct {
 	isMonitored bool
 	search      search
+	// congestionTime is the last tick in which the link delivered bytes while its echo was overdue.
+	congestionTime time.Duration
 
 	// detourAnswerTime is when the latest answered probe of the detour was sent.
 	detourAnswerTime time.Duration
@@ -54,8 +56,13 @@ type monitor struct {
 	// changeCount counts the changes that lost frames, the last of which was at changeTime.
 	changeCount int
 	changeTime  time.Duration
-	// lossTime is when this node last lost frames for the other, and receivedLossTime the latest such time of the other.
-	lossTime, receivedLossTime time.Duration
+	// detourTime is when this node last chose a relay, or 0 if the other did. followedTime is the latest such time of the other.
+	detourTime, followedTime time.Duration
+	// relayLossSum is from the latest answered probe of the detour.
+	relayLossSum time.Duration
+	// formerRelay is set from the return to the link until the last probe of that detour is answered, which shows that
+	// the frames before it have arrived.
+	formerRelay platform.NodeID
 }
 
 // search looks for a relay while the path in use does not answer.
@@ -66,33 +73,64 @@ type search struct {
 	relay   platform.NodeID
 	dueTime time.Duration
 	isDue   bool
+	// probeTime is when the probe that relay answered was sent.
+	probeTime time.Duration
+	// hasOldEcho is set once the node has echoed a stamp from before the overdue one.
+	hasOldEcho bool
 }
 
-type tickResult struct{ isMonitored, needsRelay, hasLostFrames bool }
+type tickResult struct{ isMonitored, isIdle, needsRelay, hasLostFrames bool }
+
+func (p *peer) startMonitor() {
+	p.isMonitored, p.search = true, search{}
+	p.network.startTimer(0)
+}
 
 func (p *peer) runTick(now time.Duration) (result tickResult) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.isMonitored && now-p.useTime >= idleTimeout {
+	// A node that is cut off must keep counting the unreachable nodes that it does not use.
+	result.isIdle = now-p.useTime >= idleTimeout
+	if p.isMonitored && result.isIdle && (p.getRelay() != 0 || !p.network.HasUnreachablePeer()) {
 		p.endDetour(now)
 	}
-	if !p.isMonitored {
-		return result
+	changeTime := p.changeTime
+	if p.formerRelay != 0 && now-p.returnTime >= reachableTime {
+		p.formerRelay, p.lossTime = 0, now
+		p.recordChange(now)
 	}
-	if p.getRelay() == 0 || !p.compareDetour(now) {
-		result = p.continueSearch(now)
+	if p.isMonitored && p.getRelay() == 0 {
+		p.checkLink(now)
 	}
-	if result.isMonitored = p.isMonitored; !p.isMonitored {
-		return result
+	if p.isMonitored && (p.getRelay() == 0 || !p.compareDetour(now)) {
+		result.needsRelay = p.continueSearch(now)
 	}
+	result.hasLostFrames = p.changeTime != changeTime
 	relay := p.getRelay()
 	if relay != 0 {
-		p.network.sendProbe(kindProbe, relay, p.id, probe{relay, now, p.lossTime})
+		p.sendProbe(relay, now)
 	}
-	if relay != 0 || result.needsRelay || p.search.tickCount == 1 {
+	if relay != 0 || result.hasLostFrames || result.needsRelay || p.isMonitored && p.search.tickCount == 1 {
 		p.sendStamp(platform.ServiceDetour, kindDirectProbe, now)
 	}
+	result.isMonitored = p.isMonitored || p.formerRelay != 0
 	return result
+}
+
+func (p *peer) sendProbe(relay platform.NodeID, now time.Duration) {
+	p.network.sendProbe(kindProbe, relay, p.id, probe{relay: relay, sendTime: now, detourTime: p.detourTime, lossTime: p.lossTime})
+}
+
+// checkLink tells a congested link from a silent one. It forgets the relay that has answered if the link has delivered a
+// byte since the tick before that probe.
+func (p *peer) checkLink(now time.Duration) {
+	silence := p.network.GetLinkSilence(p.id)
+	if silence < tickInterval {
+		p.congestionTime = now
+	}
+	if s := &p.search; s.relay != 0 && silence < now-s.probeTime+tickInterval {
+		*s = search{tickCount: 1}
+	}
 }
 
 // compareDetour returns to the link if that is as good as the detour. It reports whether the node needs no other path.
@@ -105,8 +143,13 @@ func (p *peer) compareDetour(now time.Duration) bool {
 		p.healthyTickCount++
 	}
 	if p.healthyTickCount >= minReturnTickCount<<p.returnShift {
+		p.formerRelay = p.getRelay()
+		p.sendProbe(p.formerRelay, now)
 		p.endDetour(now)
 		return true
+	}
+	if p.hasDetourDelivered.Swap(false) {
+		p.detourSilenceTickCount = 0
 	}
 	if p.detourSilenceTickCount++; p.detourSilenceTickCount <= detourTimeoutTickCount+int(2*p.minRoundTrip/tickInterval) {
 		p.search = search{}
@@ -118,24 +161,24 @@ func (p *peer) compareDetour(now time.Duration) bool {
 	return false
 }
 
-func (p *peer) continueSearch(now time.Duration) (result tickResult) {
+func (p *peer) continueSearch(now time.Duration) (needsRelay bool) {
 	s := &p.search
 	s.tickCount++
 	switch {
 	case s.relay == 0:
 		isFast := s.tickCount > 1 && s.tickCount <= fastSearchTickCount && !p.hasExited
-		result.needsRelay = isFast || s.tickCount%slowSearchTickCount == 0
+		return isFast || s.tickCount%slowSearchTickCount == 0
 	case !s.isDue:
 		s.isDue = now >= s.dueTime
 	case s.relay == p.id:
 		p.endDetour(now)
 		p.recordChange(now)
-		result.hasLostFrames = true
+		p.lossTime = now
 	default:
 		p.startDetour(s.relay, now)
-		p.lossTime, result.hasLostFrames = now, true
+		p.detourTime, p.changeTime = now, now
 	}
-	return result
+	return false
 }
 
 func (p *peer) getChangeDelay(now time.Duration) time.Duration {
@@ -157,7 +200,7 @@ func (p *peer) startDetour(relay platform.NodeID, now time.Duration) {
 		if p.returnShift = min(p.returnShift+1, maxReturnShift); now-p.returnTime >= relapseTime {
 			p.returnShift = 0
 		}
-		p.healthyTickCount, p.lossTime = 0, 0
+		p.healthyTickCount, p.detourTime = 0, 0
 	}
 	if p.relay.Swap(uint32(relay)) != uint32(relay) {
 		p.recordChange(now)
@@ -174,36 +217,52 @@ func (p *peer) endDetour(now time.Duration) {
 	p.isMonitored = false
 }
 
-func (p *peer) receiveProbeReply(reply probe) {
+func (p *peer) receiveProbeReply(reply probe) (hasLostFrames bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	switch now := p.network.getTime(); {
-	case !p.isMonitored || reply.sendTime > now || reply.sendTime < p.network.timeOffset:
+	case reply.sendTime > now || reply.sendTime < p.network.timeOffset:
+	case reply.relay == p.formerRelay && reply.sendTime == p.returnTime:
+		p.formerRelay, hasLostFrames = 0, p.checkRelayLosses(reply, now)
+	case !p.isMonitored:
 	case reply.relay == p.getRelay():
-		p.detourSilenceTickCount, p.detourAnswerTime = 0, max(p.detourAnswerTime, reply.sendTime)
+		if p.detourSilenceTickCount = 0; reply.sendTime >= p.detourAnswerTime {
+			p.detourAnswerTime, hasLostFrames = reply.sendTime, p.checkRelayLosses(reply, now)
+		}
 	case p.search.relay == 0 && p.search.tickCount > 0 && now-reply.sendTime < reachableTime:
 		// The path in use gets twice the time that the reply took, so that load which delays all paths changes none.
-		p.search.relay, p.search.dueTime = reply.relay, now+(now-reply.sendTime)+p.getChangeDelay(now)
+		p.search.relay, p.search.probeTime, p.search.dueTime = reply.relay, reply.sendTime, now+(now-reply.sendTime)+p.getChangeDelay(now)
 	}
+	return hasLostFrames
 }
 
-// followDetour takes the detour through relay if the other node has newly lost frames, and reports whether it has.
-func (p *peer) followDetour(relay platform.NodeID, lossTime time.Duration) bool {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if lossTime == 0 || lossTime == p.receivedLossTime || relay == p.id {
+// checkRelayLosses reports whether a relay has lost frames since the previous reply.
+func (p *peer) checkRelayLosses(reply probe, now time.Duration) bool {
+	if reply.relayLossSum == p.relayLossSum {
 		return false
 	}
-	now := p.network.getTime()
-	p.receivedLossTime, p.useTime = lossTime, now
-	p.startDetour(relay, now)
-	p.network.startTimer(tickInterval)
+	p.relayLossSum, p.lossTime = reply.relayLossSum, now
 	return true
 }
 
-// recordLoss has the next probe tell the other node that frames were lost on the detour.
-func (p *peer) recordLoss() {
+// receiveProbe follows the other node to its new detour through relay. If that node is still searching, it may be this one
+// that receives nothing, and only this one can tell.
+func (p *peer) receiveProbe(relay platform.NodeID, received probe) (hasLostFrames bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.lossTime = p.network.getTime()
+	now := p.network.getTime()
+	switch {
+	case relay == p.id:
+	case isNewTime(received.detourTime, p.followedTime):
+		p.followedTime, p.useTime, hasLostFrames = received.detourTime, now, true
+		p.startDetour(relay, now)
+		p.network.startTimer(tickInterval)
+	case p.isMonitored:
+	case p.network.GetLinkSilence(p.id) >= echoTimeout:
+		p.useTime, p.awaitedTime, p.unansweredCount = now, now, 2
+		p.startMonitor()
+	default:
+		p.sendStamp(platform.ServiceDetour, kindStamp, now)
+	}
+	return p.receiveLossTime(received.lossTime) || hasLostFrames
 }

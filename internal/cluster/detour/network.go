@@ -21,8 +21,11 @@ const neighborCount = 8
 //
 // A healthy link costs no packet and no timer. Its frames are accompanied by stamps, which the other end echoes beside
 // frames of its own, and Send itself notices an overdue echo. Only then does the Network probe: first the link, then
-// paths through other nodes. It takes a detour only if that answers while the link does not, so a node that is paused,
-// overloaded or dead causes none. Frames that were lost before the change are reported as a connection loss at both ends.
+// paths through other nodes. It takes a detour only if that answers while the link delivers no byte at all. So a node that is
+// paused, overloaded or dead causes none, and nor does congestion, which a detour would only add to. Each end judges the
+// direction that it receives, and the other follows.
+//
+// Whatever may have lost frames, be it a change of path, a connection or a relay, is reported as a connection loss at both ends.
 //
 // A relay keeps no state and acknowledges nothing. It states a frame's source, which adds no trust: every node holds
 // the key that certifies nodes. journal/gray-failures.md has the alternatives.
@@ -42,6 +45,8 @@ type Network struct {
 	// peers is copied on write, under mutex.
 	peers        atomic.Pointer[peerTable]
 	isInMinority atomic.Bool
+	// hasUnreachablePeer is set if the last tick found an unreachable node to which frames were sent within idleTimeout.
+	hasUnreachablePeer atomic.Bool
 
 	mutex     sync.Mutex
 	queue     platform.Queue
@@ -104,23 +109,33 @@ func (n *Network) HandleConnectionLoss(handler func(platform.NodeID)) {
 	n.lossHandlers = append(n.lossHandlers, handler)
 }
 
-// Send implements platform.Network. A delta takes no detour: executing its entries costs less than relaying it.
-func (n *Network) Send(destination platform.NodeID, service platform.Service, parts ...[]byte) bool {
+// GetLinkSilence implements platform.Network.
+func (n *Network) GetLinkSilence(source platform.NodeID) time.Duration {
+	return n.underlying.GetLinkSilence(source)
+}
+
+// Send implements platform.Network. A delta saves processor time at the cost of bandwidth, so it is dropped while the
+// link is congested or has a detour.
+func (n *Network) Send(destination platform.NodeID, service platform.Service, parts ...[]byte) (isSent bool) {
 	if destination == n.self {
 		return n.underlying.Send(destination, service, parts...)
 	}
-	p := n.getPeer(destination)
-	// Snapshots, deltas and large replies have connections of their own, on which a stamp would not travel.
-	if service != platform.ServiceSnapshot && service != platform.ServiceDelta && service != platform.ServiceLargeReply {
-		if now := n.getTime(); int64(now) >= p.nextStampTime.Load() {
-			p.recordUse(now)
-		}
+	p, now := n.getPeer(destination), n.getTime()
+	if !service.HasOwnConnection() && int64(now) >= p.nextStampTime.Load() {
+		p.recordUse(now)
 	}
-	relay := p.getRelay()
-	if relay == 0 {
-		return n.underlying.Send(destination, service, parts...)
+	switch relay := p.getRelay(); {
+	case service == platform.ServiceDelta && (relay != 0 || p.isCongested(now)):
+	case relay == 0:
+		isSent = n.underlying.Send(destination, service, parts...)
+	default:
+		isSent = p.sendData(relay, service, parts)
 	}
-	return service != platform.ServiceDelta && p.sendData(relay, service, parts)
+	// Only the destination, which cannot see the result, waits for a reply.
+	if !isSent && (service == platform.ServiceReply || service == platform.ServiceLargeReply) {
+		p.recordLoss()
+	}
+	return isSent
 }
 
 // IsInMinority reports whether the nodes that no path reaches outnumber this one and those for which IsReachable is true.
@@ -131,6 +146,15 @@ func (n *Network) IsReachable(node platform.NodeID) bool {
 	p := n.peers.Load().byID[node]
 	return node == n.self || p != nil && p.getReachability(n.getTime()) == reachable
 }
+
+// IsUnreachable reports whether a search has found no path to node.
+func (n *Network) IsUnreachable(node platform.NodeID) bool {
+	p := n.peers.Load().byID[node]
+	return p != nil && p.getReachability(n.getTime()) == unreachable
+}
+
+// HasUnreachablePeer reports whether IsUnreachable is true for a node in use.
+func (n *Network) HasUnreachablePeer() bool { return n.hasUnreachablePeer.Load() }
 
 // CountDetours returns the number of nodes that this one reaches through a relay.
 func (n *Network) CountDetours() (count int) {
@@ -165,8 +189,9 @@ func (n *Network) receiveFrame(neighbor platform.NodeID, frame []byte) {
 	reader := codec.NewReader(frame)
 	kind := frameKind(reader.Byte())
 	if kind == kindStamp || kind == kindDirectProbe {
-		if stamp, echo := readTime(&reader), readTime(&reader); reader.Err() == nil {
-			n.getPeer(neighbor).receiveStamp(stamp, echo, kind == kindDirectProbe)
+		stamp, echo, lossTime := readTime(&reader), readTime(&reader), readTime(&reader)
+		if reader.Err() == nil && n.getPeer(neighbor).receiveStamp(stamp, echo, lossTime, kind == kindDirectProbe) {
+			n.reportLoss(neighbor)
 		}
 		return
 	}
@@ -175,6 +200,9 @@ func (n *Network) receiveFrame(neighbor platform.NodeID, frame []byte) {
 	case header.destination != n.self:
 		n.forwardFrame(neighbor, header, reader.Rest())
 	case kind == kindData:
+		if source := n.getPeer(header.source); source.getRelay() == neighbor {
+			source.hasDetourDelivered.Store(true)
+		}
 		if handler := n.handlers[platform.Service(reader.Byte())]; handler != nil && (n.Fence == nil || n.Fence.AdmitFrame(header.source, &reader)) {
 			handler(header.source, reader.Rest())
 		}
@@ -191,23 +219,32 @@ func (n *Network) forwardFrame(previous platform.NodeID, header envelope, body [
 		return
 	}
 	header.remainingRelayCount--
-	next := destination.getRelay()
-	if next == 0 || next == previous || next == header.source {
-		next = header.destination
+	next := destination
+	if relay := destination.getRelay(); relay != 0 && relay != previous && relay != header.source {
+		next = n.getPeer(relay)
 	}
-	n.underlying.Send(next, platform.ServiceDetour, header.append(nil), body)
+	if reader := codec.NewReader(body); header.kind != kindData {
+		forwarded := readProbe(&reader)
+		forwarded.relayLossSum += next.getLossTime()
+		body = forwarded.append(nil)
+	}
+	if !n.underlying.Send(next.id, platform.ServiceDetour, header.append(nil), body) && header.kind == kindData {
+		next.recordLoss()
+	}
 }
 
 func (n *Network) receiveProbe(neighbor platform.NodeID, header envelope, reader *codec.Reader) {
+	var hasLostFrames bool
 	switch received, source := readProbe(reader), n.getPeer(header.source); {
 	case reader.Err() != nil:
 	case header.kind == kindProbeReply:
-		source.receiveProbeReply(received)
+		hasLostFrames = source.receiveProbeReply(received)
 	case header.kind == kindProbe:
 		n.sendProbe(kindProbeReply, neighbor, header.source, received)
-		if source.followDetour(neighbor, received.lossTime) {
-			n.reportLoss(header.source)
-		}
+		hasLostFrames = source.receiveProbe(neighbor, received)
+	}
+	if hasLostFrames {
+		n.reportLoss(header.source)
 	}
 }
 
@@ -217,11 +254,9 @@ func (n *Network) sendProbe(kind frameKind, relay, destination platform.NodeID, 
 
 // handleConnectionLoss passes the hint on for the nodes whose frames used the connection to node.
 func (n *Network) handleConnectionLoss(node platform.NodeID) {
-	if n.getPeer(node).getRelay() == 0 {
-		n.reportLoss(node)
-	}
+	n.getPeer(node).recordLoss()
 	for _, p := range n.peers.Load().ordered {
-		if p.getRelay() == node {
+		if relay := p.getRelay(); relay == node || relay == 0 && p.id == node {
 			p.recordLoss()
 			n.reportLoss(p.id)
 		}
@@ -251,6 +286,7 @@ func (n *Network) runTick() {
 	n.mutex.Unlock()
 	now := n.getTime()
 	var counts [reachabilityCount]int
+	hasUnreachablePeer := false
 	for _, p := range n.peers.Load().ordered {
 		result := p.runTick(now)
 		if result.hasLostFrames {
@@ -262,8 +298,11 @@ func (n *Network) runTick() {
 		if result.isMonitored {
 			n.startTimer(tickInterval)
 		}
-		counts[p.getReachability(now)]++
+		state := p.getReachability(now)
+		counts[state]++
+		hasUnreachablePeer = hasUnreachablePeer || state == unreachable && !result.isIdle
 	}
+	n.hasUnreachablePeer.Store(hasUnreachablePeer)
 	n.isInMinority.Store(counts[unreachable] > counts[reachable]+1)
 }
 
@@ -273,7 +312,7 @@ func (n *Network) searchRelays(destination *peer, now time.Duration) {
 	for range peers {
 		destination.relayCursor++
 		if candidate := peers[destination.relayCursor%len(peers)]; candidate != destination && candidate.offerAsRelay(now) {
-			n.sendProbe(kindProbe, candidate.id, destination.id, probe{relay: candidate.id, sendTime: now})
+			n.sendProbe(kindProbe, candidate.id, destination.id, probe{relay: candidate.id, sendTime: now, lossTime: destination.getLossTime()})
 			if probeCount++; probeCount == relayProbeCount {
 				return
 			}

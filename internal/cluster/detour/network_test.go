@@ -40,6 +40,10 @@ type testCluster struct {
 	getDelay func(nodePair) time.Duration
 	// callLink is the link on which node 1 last sent a call, directly or to a relay.
 	callLink nodePair
+	// lossTimes has the time of the last hint of each kind in lossCounts.
+	lossTimes map[nodePair]time.Duration
+	// Send returns false on refusedLink.
+	refusedLink nodePair
 }
 
 // slowNetwork counts and delays the frames of one node.
@@ -56,6 +60,9 @@ func (n slowNetwork) Send(destination platform.NodeID, service platform.Service,
 	if n.self == 1 && len(parts) > 1 {
 		n.cluster.callLink = nodePair{n.self, destination}
 	}
+	if n.cluster.refusedLink == (nodePair{n.self, destination}) {
+		return false
+	}
 	if n.cluster.getDelay == nil {
 		return n.Network.Send(destination, service, parts...)
 	}
@@ -66,7 +73,7 @@ func (n slowNetwork) Send(destination platform.NodeID, service platform.Service,
 
 func newTestCluster(t *testing.T) *testCluster {
 	c := &testCluster{
-		Environment: environment.New(1), t: t, lossCounts: map[nodePair]int{},
+		Environment: environment.New(1), t: t, lossCounts: map[nodePair]int{}, lossTimes: map[nodePair]time.Duration{},
 		nodes: map[platform.NodeID]*environment.Node{}, networks: map[platform.NodeID]*detour.Network{},
 	}
 	for id := platform.NodeID(1); id <= nodeCount; id++ {
@@ -74,7 +81,10 @@ func newTestCluster(t *testing.T) *testCluster {
 		process := c.nodes[id].Start()
 		network := detour.NewNetwork(id, process, slowNetwork{process, c, id}, slog.New(slog.DiscardHandler))
 		network.SetMembers([]platform.NodeID{1, 2, 3, 4, 5, 6})
-		network.HandleConnectionLoss(func(node platform.NodeID) { c.lossCounts[nodePair{id, node}]++ })
+		network.HandleConnectionLoss(func(node platform.NodeID) {
+			c.lossCounts[nodePair{id, node}]++
+			c.lossTimes[nodePair{id, node}] = c.Now()
+		})
 		network.Handle(platform.ServiceCall, func(source platform.NodeID, frame []byte) { network.Send(source, platform.ServiceReply, frame) })
 		network.Handle(platform.ServiceReply, func(source platform.NodeID, frame []byte) {
 			answered := &c.exchanges[binary.LittleEndian.Uint32(frame)]

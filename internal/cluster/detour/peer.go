@@ -15,6 +15,8 @@ const (
 	echoTimeout = 110 * time.Millisecond
 	// reachableTime is how long a node counts as reachable after it last answered.
 	reachableTime = time.Second
+	// congestedTime is how long a link counts as congested after it last showed it.
+	congestedTime = time.Second
 )
 
 type reachability uint8
@@ -33,6 +35,8 @@ type peer struct {
 	// relay is the platform.NodeID through which frames go, or 0. It and nextStampTime are written under mutex.
 	relay         atomic.Uint32
 	nextStampTime atomic.Int64
+	// hasDetourDelivered is set by a frame from the node that arrives through relay, and cleared by the next tick.
+	hasDetourDelivered atomic.Bool
 	// relayCursor belongs to the Network's queue.
 	relayCursor int
 
@@ -48,6 +52,9 @@ type peer struct {
 	firstStampTime, awaitedTime time.Duration
 	// hasExited is set from the hint that the node's process has ended until its next stamp.
 	hasExited bool
+	// lossTime is when this node last lost frames for the other, or 0. Every stamp and probe repeats it, so the other node
+	// learns of the loss as soon as any path works. receivedLossTime is the latest such time of the other.
+	lossTime, receivedLossTime time.Duration
 	monitor
 
 	header []byte
@@ -73,13 +80,46 @@ func (p *peer) awaitEcho(now time.Duration) {
 	if p.unansweredCount++; p.unansweredCount <= 2 {
 		p.firstStampTime, p.awaitedTime = p.awaitedTime, now
 	} else if !p.isMonitored && now-p.awaitedTime >= echoTimeout+2*p.minRoundTrip {
-		p.isMonitored, p.search = true, search{}
-		p.network.startTimer(0)
+		p.startMonitor()
 	}
 }
 
+func (p *peer) isCongested(now time.Duration) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return now-p.congestionTime < congestedTime
+}
+
+// recordLoss notes that frames for the node may have been lost.
+func (p *peer) recordLoss() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.lossTime = p.network.getTime()
+	p.nextStampTime.Store(0)
+}
+
+func (p *peer) getLossTime() time.Duration {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.lossTime
+}
+
+// isNewTime compares two times of another node. A slightly earlier one has taken a slower path, and a much earlier one is
+// from another process.
+func isNewTime(received, known time.Duration) bool {
+	return received != 0 && (received > known || received < known-time.Hour)
+}
+
+// receiveLossTime reports whether the node has newly lost frames for this one.
+func (p *peer) receiveLossTime(lossTime time.Duration) (isNew bool) {
+	if isNew = isNewTime(lossTime, p.receivedLossTime); isNew {
+		p.receivedLossTime = lossTime
+	}
+	return isNew
+}
+
 func (p *peer) sendStamp(service platform.Service, kind frameKind, now time.Duration) {
-	p.header = appendTime(appendTime(append(p.header[:0], byte(kind)), now), p.receivedStamp)
+	p.header = appendTime(appendTime(appendTime(append(p.header[:0], byte(kind)), now), p.receivedStamp), p.lossTime)
 	p.sendParts(p.id, service, nil)
 }
 
@@ -100,7 +140,7 @@ func (p *peer) sendData(relay platform.NodeID, service platform.Service, parts [
 	return p.sendParts(relay, platform.ServiceDetour, parts)
 }
 
-func (p *peer) receiveStamp(stamp, echo time.Duration, needsReply bool) {
+func (p *peer) receiveStamp(stamp, echo, lossTime time.Duration, needsReply bool) (hasLostFrames bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	now := p.network.getTime()
@@ -109,9 +149,13 @@ func (p *peer) receiveStamp(stamp, echo time.Duration, needsReply bool) {
 		p.sendStamp(platform.ServiceDetour, kindStamp, now)
 	}
 	// An echo outside these bounds is a repeated one, or is meant for another process.
-	if echo <= max(p.echoedTime, p.network.timeOffset-1) || echo > now {
-		return
+	if echo > max(p.echoedTime, p.network.timeOffset-1) && echo <= now {
+		p.recordEcho(echo, now)
 	}
+	return p.receiveLossTime(lossTime)
+}
+
+func (p *peer) recordEcho(echo, now time.Duration) {
 	if p.echoedTime == 0 || now-echo < p.minRoundTrip {
 		p.minRoundTrip = min(now-echo, maxRoundTrip)
 	}
@@ -120,6 +164,12 @@ func (p *peer) receiveStamp(stamp, echo time.Duration, needsReply bool) {
 		p.isMonitored = p.getRelay() != 0
 	} else if p.unansweredCount == 2 && echo >= p.firstStampTime {
 		p.unansweredCount = 1
+	}
+	// A node that no longer receives can still echo one stamp, from before the cut.
+	if s := &p.search; p.isMonitored && s.tickCount > unreachableTickCount && echo < p.awaitedTime && !s.hasOldEcho {
+		s.hasOldEcho = true
+	} else if p.getRelay() == 0 {
+		p.search = search{}
 	}
 }
 

@@ -3,6 +3,7 @@ package relay
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/dovetailforge/meridian/internal/base/codec"
 	"github.com/dovetailforge/meridian/internal/base/platform"
@@ -36,6 +37,8 @@ const (
 type link struct {
 	network  platform.Network
 	neighbor platform.NodeID
+	// openEndTick is when the link will count as a new one for admitLink.
+	openEndTick atomic.Int64
 
 	mutex sync.Mutex
 	// sent and acknowledged are this node's sequence numbers, which start at a random value.
@@ -157,6 +160,7 @@ func (l *link) receiveHeader(sequence, acknowledgement uint64, tick, delayTickCo
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.exitTick = 0
+	l.markOpen(tick)
 	if sequence != 0 {
 		l.owed.record(sequence, tick+delayTickCount)
 	}

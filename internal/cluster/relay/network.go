@@ -28,7 +28,7 @@ const (
 // a timeout, its messages take the next best hop, as do later ones until it answers a probe. The destination
 // drops duplicates. A failed relay thus delays messages, and neither loses nor repeats them. The last resort
 // is a direct connection. A relay that cannot make one tells the source, which reports a connection loss and
-// connects by itself. Nodes that can reach each other therefore do, whatever layouts they have.
+// connects by itself. Nodes that can reach each other therefore do, whatever layouts they have, as fast as admitLink allows.
 //
 // A relay states a message's source. That adds no trust: every node holds the key that certifies nodes.
 type Network struct {
@@ -53,6 +53,8 @@ type Network struct {
 	queue        platform.Queue
 	notices      []notice
 	isClosed     bool
+	// budgetRepaidTick is when the budget of admitLink will be full again.
+	budgetRepaidTick int64
 }
 
 // notice is a hint about node that waits for the next tick.
@@ -133,9 +135,14 @@ func (n *Network) sendMessage(m message) (isSent, hasExited bool) {
 		layout = nil
 	}
 	for _, toleranceTickCount := range [...]int64{0, failureTickCount} {
+		hasHops = false
 		layout.visitHops(m.previous, n.self, m.destination, func(next hop) bool {
+			isBest := !hasHops
+			if hasHops = true; !isBest && !n.admitLink(next.node, tick) {
+				return true
+			}
 			link := n.getLink(next.node)
-			hasHops, isSent = true, link.sendRetained(m, next, tick, toleranceTickCount)
+			isSent = link.sendRetained(m, next, tick, toleranceTickCount)
 			hasExited = !isSent && next.node == m.destination && link.hasExited(tick)
 			return !isSent && !hasExited
 		})
@@ -144,6 +151,9 @@ func (n *Network) sendMessage(m message) (isSent, hasExited bool) {
 		} else if hasExited {
 			return n.getLink(m.destination).sendOnce(m), true
 		}
+	}
+	if n.layout.Load().needsRelay(n.self, m.destination) && !n.admitLink(m.destination, tick) {
+		return false, false
 	}
 	// A relay that reaches none of its hops may be cut off, and then has to tell the source.
 	if hasHops && m.source != n.self {
@@ -203,8 +213,8 @@ func (n *Network) deliverMessage(m message) {
 
 // deliverNotice gives the hint about node at the next tick, once for all the notices until then.
 func (n *Network) deliverNotice(kind messageKind, node platform.NodeID) {
-	if kind == kindLossNotice {
-		n.getPeer(node).bypassRelays(n.tick.Load())
+	if tick := n.tick.Load(); kind == kindLossNotice && n.admitLink(node, tick) {
+		n.getPeer(node).bypassRelays(tick)
 	}
 	n.mutex.Lock()
 	defer n.mutex.Unlock()

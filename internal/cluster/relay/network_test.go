@@ -302,6 +302,33 @@ func TestSlowNetworkRepeatsNoFrameAndAddsFewConnections(t *testing.T) {
 	}
 }
 
+func TestStalledClusterDoesNotConnectAllItsNodes(t *testing.T) {
+	c := newTestCluster(t, 1, clusterShape{nodeCount: 240, machineCount: 20, maxDirectCount: relay.DefaultMaxDirectCount})
+	c.SetConditions(environment.Conditions{MinDelay: 2 * time.Second, MaxDelay: 3 * time.Second})
+	for range 5 {
+		for range 5000 {
+			if source, destination := c.drawNode(), c.drawNode(); source != destination {
+				c.sendFrame(source, destination)
+			}
+		}
+		c.RunFor(time.Second)
+	}
+	// The layout gives a node 13 links. In 5 s it may open 26 more, and on average as many are opened to it.
+	if meanCount := len(c.connections) / c.nodeCount; meanCount > 13+2*26 {
+		t.Errorf("a node has %d connections on average, expected at most 65", meanCount)
+	}
+	c.SetConditions(environment.Conditions{MinDelay: time.Millisecond, MaxDelay: 2 * time.Millisecond})
+	c.RunFor(10 * time.Second)
+	firstIndex := len(c.frames)
+	c.runTraffic(time.Second, nil)
+	c.RunFor(2 * time.Second)
+	for _, frame := range c.frames[firstIndex:] {
+		if frame.deliveryCount != 1 {
+			t.Fatalf("frame %+v after the stall, expected 1 delivery", frame)
+		}
+	}
+}
+
 func FuzzReceiveFrame(f *testing.F) {
 	f.Add([]byte{})
 	f.Add(slices.Concat(make([]byte, 16), []byte{2, 3, 1, 10}, make([]byte, 9)))

@@ -40,6 +40,8 @@ func (n directNetwork) Handle(service platform.Service, handler func(platform.No
 
 func (directNetwork) HandleDisconnect(func(platform.NodeID)) {}
 
+func (directNetwork) GetLinkSilence(platform.NodeID) time.Duration { return 0 }
+
 func (directNetwork) HandleConnectionLoss(func(platform.NodeID)) {}
 
 // startSystemHosts runs hosts on real goroutines and files, with groups 1 to groupCount on nodes 1 to 3.

@@ -45,6 +45,8 @@ func (n *directNetwork) Handle(service platform.Service, handler func(platform.N
 
 func (n *directNetwork) HandleDisconnect(func(platform.NodeID)) {}
 
+func (n *directNetwork) GetLinkSilence(platform.NodeID) time.Duration { return 0 }
+
 func (n *directNetwork) HandleConnectionLoss(func(platform.NodeID)) {}
 
 // countingLeader is a Server that echoes calls, and a Sink.

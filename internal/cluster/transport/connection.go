@@ -51,6 +51,8 @@ type connection struct {
 	reader   frameReader
 	// peerLineage is the lineage of the process at the other end.
 	peerLineage uint64
+	// isDialled is set if this node has dialled the connection.
+	isDialled bool
 
 	wakeup, writerDone chan struct{}
 	// writerIdle is set while the writer has found nothing to write. link.mutex guards it.
@@ -75,14 +77,18 @@ type connection struct {
 
 func newConnection(socket net.Conn) *connection {
 	c := &connection{wakeup: make(chan struct{}, 1), writerDone: make(chan struct{}), closed: make(chan struct{}), pauseTimer: time.NewTimer(0)}
-	c.buffered = &bufferedSocket{Conn: wire.WrapSocket(socket), onRead: func() {
-		c.silence.stop()
-		// A frame may take longer than the dead timeout to arrive on a slow link.
-		if c.reader.inPayload {
-			c.unacknowledged.start()
-		}
-	}}
+	c.buffered = &bufferedSocket{Conn: wire.WrapSocket(socket), onRead: func() {}}
 	return c
+}
+
+// recordRead is called whenever bytes arrive after the handshake.
+func (c *connection) recordRead() {
+	c.link.readTime.Store(int64(time.Since(c.link.transport.startTime)))
+	c.silence.stop()
+	// A frame may take longer than the dead timeout to arrive on a slow link.
+	if c.reader.inPayload {
+		c.unacknowledged.start()
+	}
 }
 
 // run serves the connection until it is closed.
@@ -90,6 +96,7 @@ func (c *connection) run() {
 	transport := c.link.transport
 	defer transport.trackConnection(c)()
 	c.link.attach(c)
+	c.buffered.onRead = c.recordRead
 	// A later lineage may have been admitted before the connection was tracked.
 	c.closeIfSuperseded()
 	started := transport.startGoroutine(func() {
@@ -103,10 +110,8 @@ func (c *connection) run() {
 	} else {
 		c.close(net.ErrClosed)
 	}
-	if c.hasFailed && c.link.lane != laneSnapshot && transport.ctx.Err() == nil {
-		for _, handler := range transport.lossHandlers {
-			handler(c.link.peer.id)
-		}
+	if c.hasFailed {
+		transport.reportLoss(c.link)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -14,6 +15,8 @@ import (
 const (
 	minRedialDelay = 10 * time.Millisecond
 	maxRedialDelay = 250 * time.Millisecond
+	// laneDialTimeout is how long the frames of another lane wait for its connection before they take that of laneMain.
+	laneDialTimeout = 500 * time.Millisecond
 )
 
 var (
@@ -27,6 +30,8 @@ type link struct {
 	transport *Transport
 	peer      *peer
 	lane      lane
+	// readTime is the time from Transport.startTime to the last byte received.
+	readTime atomic.Int64
 
 	mutex  sync.Mutex
 	queues [serviceCount]frameQueue
@@ -42,6 +47,9 @@ type link struct {
 	failedAddress string
 	// exitReported is set once the disconnect handlers have run for the present series of failures.
 	exitReported bool
+	// usesMainLane is set on another lane from a failed or slow dial until it has a connection. A firewall may let only
+	// the peer dial, which has no reason to dial that lane.
+	usesMainLane bool
 }
 
 func (l *link) enqueue(service platform.Service, parts [][]byte) bool {
@@ -49,6 +57,9 @@ func (l *link) enqueue(service platform.Service, parts [][]byte) bool {
 	defer l.mutex.Unlock()
 	if l.connection == nil {
 		l.startDial()
+		if l.usesMainLane {
+			return service != platform.ServiceDelta && l.peer.links[laneMain].enqueue(service, parts)
+		}
 		if l.failureCount > 0 {
 			return false
 		}
@@ -61,6 +72,32 @@ func (l *link) enqueue(service platform.Service, parts [][]byte) bool {
 		}
 	}
 	return queued
+}
+
+// fallBackToMainLane moves the frames of a lane without a connection to laneMain, except deltas, which are optional.
+func (l *link) fallBackToMainLane() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.lane == laneMain || l.connection != nil {
+		return
+	}
+	l.usesMainLane, l.queues[platform.ServiceDelta] = true, frameQueue{}
+	if !l.hasFrames() {
+		return
+	}
+	main := &l.peer.links[laneMain]
+	main.mutex.Lock()
+	defer main.mutex.Unlock()
+	for service, moved := range l.queues {
+		queue := &main.queues[service]
+		queue.chunks, queue.byteCount = append(queue.chunks, moved.chunks...), queue.byteCount+moved.byteCount
+	}
+	clear(l.queues[:])
+	if main.connection == nil {
+		main.startDial()
+	} else {
+		main.connection.wakeWriter()
+	}
 }
 
 // takeChunks appends the next chunks to write, most urgent first, if connection is the current one.
@@ -76,14 +113,18 @@ func (l *link) takeChunks(connection *connection, chunks []*chunk) []*chunk {
 	return chunks
 }
 
-// attach makes connection the current one, unless there is one.
+// attach makes connection the current one, unless this node has dialled it and has another. A peer dials only when it has no
+// connection, so it may have closed the current one without this node's knowledge.
 func (l *link) attach(connection *connection) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.failureCount, l.redialTime, l.failedAddress, l.exitReported = 0, time.Time{}, "", false
+	l.usesMainLane = false
 	if l.connection == nil {
 		l.connection = connection
 		l.countPeer(1)
+	} else if !connection.isDialled {
+		l.connection = connection
 	}
 }
 
@@ -125,12 +166,21 @@ func (l *link) dial() {
 	if l.isDeferrable() {
 		releaseSlot = l.transport.acquireDialSlot()
 	}
+	fallbackTimer := time.AfterFunc(laneDialTimeout, l.fallBackToMainLane)
 	connection, err := l.openConnection()
+	fallbackTimer.Stop()
 	releaseSlot()
 	if err == nil {
+		connection.isDialled = true
 		l.attach(connection)
+	} else {
+		l.fallBackToMainLane()
 	}
-	if l.finishDial(err) {
+	exited, hasLostFrames := l.finishDial(err)
+	if hasLostFrames {
+		l.transport.reportLoss(l)
+	}
+	if exited {
 		for _, handler := range l.transport.disconnectHandlers {
 			handler(l.peer.id)
 		}
@@ -183,25 +233,27 @@ func (l *link) chooseAddress(failedAddress string) string {
 	return resolved
 }
 
-// finishDial records the result of a dial, and reports whether it newly suggests that the peer has exited.
-func (l *link) finishDial(err error) (exited bool) {
+// finishDial records the result of a dial, and reports whether it newly suggests that the peer has exited, and
+// whether frames waited for it in vain.
+func (l *link) finishDial(err error) (exited, hasLostFrames bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.dialing = false
 	if err == nil || l.connection != nil || l.transport.ctx.Err() != nil {
-		return false
+		return false, false
 	}
 	if l.failureCount == 0 {
 		l.transport.options.Logger.Info("peer is unreachable", "peer", l.peer.id, "error", err)
 	}
 	l.redialTime = time.Now().Add(min(minRedialDelay<<min(l.failureCount, 8), maxRedialDelay))
 	l.failureCount++
+	hasLostFrames = l.hasFrames()
 	for index := range l.queues {
 		l.queues[index] = frameQueue{}
 	}
 	exited = l.lane == laneMain && !l.exitReported && isRefusal(err)
 	l.exitReported = l.exitReported || exited
-	return exited
+	return exited, hasLostFrames
 }
 
 // isRefusal reports whether a dial failed because the node's process does not listen at the address.

@@ -61,7 +61,7 @@ type Stats struct {
 //
 // Two nodes have no connection until one sends to the other. Both then use that connection, and close
 // it when it has been idle; nothing is sent on an idle connection. Snapshots and deltas have a second one,
-// and large replies a third.
+// and large replies a third. Snapshots and large replies use the first while theirs cannot be dialled.
 //
 // Send copies a frame into a bounded queue for its service. The connection's writer takes all that has
 // accumulated, Raft first, and passes it to the kernel in one call, so batches grow with the load. No
@@ -183,6 +183,11 @@ func (t *Transport) GetSilence() time.Duration {
 	return time.Since(t.startTime) - time.Duration(t.frameTime.Load())
 }
 
+// GetLinkSilence implements platform.Network.
+func (t *Transport) GetLinkSilence(source platform.NodeID) time.Duration {
+	return time.Since(t.startTime) - time.Duration(t.getPeer(source).links[laneMain].readTime.Load())
+}
+
 func (t *Transport) recordFrameTime() {
 	if now := int64(time.Since(t.startTime)); now-t.frameTime.Load() > int64(frameTimeResolution) {
 		t.frameTime.Store(now)
@@ -218,6 +223,14 @@ func (t *Transport) getPeer(id platform.NodeID) *peer {
 		t.peers.Store(&peers)
 	}
 	return peers[id]
+}
+
+func (t *Transport) reportLoss(lost *link) {
+	if lost.lane != laneSnapshot && t.ctx.Err() == nil {
+		for _, handler := range t.lossHandlers {
+			handler(lost.peer.id)
+		}
+	}
 }
 
 // startGoroutine runs task unless the Transport is closed, and reports whether it does.

@@ -191,6 +191,18 @@ func TestReplyUsesTheCallersConnection(t *testing.T) {
 	}
 }
 
+func TestLinkSilenceStartsAtTheLastByte(t *testing.T) {
+	network := newTestNetwork(t)
+	sender, receiver := network.startNode(1), network.startNode(2)
+	sendUntilReceived(t, sender, receiver)
+	sendTime := time.Now()
+	sender.Send(2, platform.ServiceCall, []byte("call"))
+	waitUntil(t, "the silence is shorter than the time since the frame was sent", func() bool { return time.Since(sendTime) >= receiver.GetLinkSilence(1) })
+	if elapsed, silence := time.Since(sendTime), receiver.GetLinkSilence(3); silence < elapsed {
+		t.Fatalf("silence %v of a node that sent nothing, expected at least %v", silence, elapsed)
+	}
+}
+
 func TestExitGivesAHintAndRestartReconnects(t *testing.T) {
 	network := newTestNetwork(t)
 	survivor, exiting := network.startNode(1), network.startNode(2)
@@ -259,6 +271,16 @@ func TestSilentConnectionIsReplaced(t *testing.T) {
 	silence <- struct{}{}
 	sendUntilReceived(t, sender, receiver)
 	waitUntil(t, "the sender reports the lost connection", func() bool { return sender.lossCount.Load() > 0 })
+}
+
+func TestFramesThatWaitForAFailedDialAreReportedLost(t *testing.T) {
+	network := newTestNetwork(t)
+	sender := network.startNode(1)
+	network.startNode(2).Close()
+	if !sender.Send(2, platform.ServiceCall, []byte("call")) {
+		t.Fatal("Send returned false before the first dial")
+	}
+	waitUntil(t, "the sender reports the lost frame", func() bool { return sender.lossCount.Load() > 0 })
 }
 
 func TestOnlyTheNamedNodeOfTheSameClusterGetsFrames(t *testing.T) {

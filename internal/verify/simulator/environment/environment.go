@@ -25,17 +25,20 @@ type Environment struct {
 	nodes        map[platform.NodeID]*Node
 	conditions   Conditions
 	blockedLinks map[link]bool
-	linkDelays   map[link]time.Duration
+	// deliveryTimes has the time of the last frame on the main connection of each link.
+	deliveryTimes map[link]time.Duration
+	linkDelays    map[link]time.Duration
 }
 
 // New returns an environment with no nodes and DefaultConditions.
 func New(seed uint64) *Environment {
 	return &Environment{
-		random:       rand.New(rand.NewPCG(seed, 0)),
-		nodes:        map[platform.NodeID]*Node{},
-		conditions:   DefaultConditions,
-		blockedLinks: map[link]bool{},
-		linkDelays:   map[link]time.Duration{},
+		random:        rand.New(rand.NewPCG(seed, 0)),
+		nodes:         map[platform.NodeID]*Node{},
+		conditions:    DefaultConditions,
+		blockedLinks:  map[link]bool{},
+		deliveryTimes: map[link]time.Duration{},
+		linkDelays:    map[link]time.Duration{},
 	}
 }
 

@@ -73,6 +73,11 @@ func (p *Process) HandleConnectionLoss(handler func(node platform.NodeID)) {
 	p.lossHandlers = append(p.lossHandlers, handler)
 }
 
+// GetLinkSilence implements platform.Network.
+func (p *Process) GetLinkSilence(source platform.NodeID) time.Duration {
+	return p.environment.Now() - p.environment.deliveryTimes[link{source, p.node.address}]
+}
+
 // ReportConnectionLoss gives the process the hint that its connection to peer has failed.
 func (p *Process) ReportConnectionLoss(peer platform.NodeID) {
 	for _, handler := range p.lossHandlers {
@@ -97,6 +102,9 @@ func (p *Process) sendTo(target *Node, service platform.Service, parts [][]byte)
 	}
 	frame := slices.Concat(parts...)
 	deliver := func(receiver *Process) {
+		if !service.HasOwnConnection() {
+			environment.deliveryTimes[link{source, target.address}] = environment.Now()
+		}
 		switch handler := receiver.handlers[service]; {
 		case handler == nil:
 		case service == platform.ServiceReply || service == platform.ServiceDelta:
