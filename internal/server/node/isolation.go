@@ -8,20 +8,35 @@ import (
 	"github.com/dovetailforge/meridian/internal/cluster/topology"
 )
 
-// IsIsolated reports whether the node is on the smaller side of a partition, and that side has the majority of no
-// shard. Its clients are then better served by any other node.
+// IsIsolated reports whether the node is on a side of a partition that has the majority of no shard. Its clients are then
+// better served by any other node.
 func (c *Core) IsIsolated() bool {
-	return c.detours.IsInMinority() && !slices.ContainsFunc(c.agent.State().Shards(), c.reachesMajority)
+	return c.detours.HasUnreachablePeer() && lacksEveryMajority(c.agent.State().Shards(), c.detours)
 }
 
-func (c *Core) reachesMajority(group *meridianv1.GroupRecord) bool {
-	reachableCount := 0
-	for _, node := range topology.ListHosts(group) {
-		if c.detours.IsReachable(node) {
-			reachableCount++
+// reachability is the part of detour.Network that lacksEveryMajority reads. A node may be neither reachable nor unreachable.
+type reachability interface {
+	IsInMinority() bool
+	IsReachable(node platform.NodeID) bool
+	IsUnreachable(node platform.NodeID) bool
+}
+
+// lacksEveryMajority counts a node whose state is unknown as unreachable only if this node is in the minority.
+func lacksEveryMajority(shards []*meridianv1.GroupRecord, network reachability) bool {
+	isInMinority := network.IsInMinority()
+	hasMajority := func(nodes []uint32) bool {
+		count := 0
+		for _, node := range nodes {
+			if id := platform.NodeID(node); network.IsReachable(id) || !isInMinority && !network.IsUnreachable(id) {
+				count++
+			}
 		}
+		return 2*count > len(nodes)
 	}
-	return 2*reachableCount > len(group.Placement)
+	// The old and the new host of a replica that is moving are never voters of the same configuration.
+	return !slices.ContainsFunc(shards, func(group *meridianv1.GroupRecord) bool {
+		return hasMajority(group.Placement) || hasMajority(group.Members) || len(group.Placement) == 0 && !isInMinority
+	})
 }
 
 // listMemberIDs returns the nodes that have not been removed, in ascending order.
