@@ -82,6 +82,8 @@ type Clock struct {
 	fallbackTime      time.Duration
 	failedPollCount   int
 	isReportedAsWrong bool
+	// isOriginStale is set from the detection of a suspend, which leaves origin too low, until origin is confirmed.
+	isOriginStale bool
 	// roundTrips holds the durations of the latest exchanges, in a ring whose next element is at exchangeCount.
 	roundTrips    [16]time.Duration
 	exchangeCount int
@@ -90,12 +92,18 @@ type Clock struct {
 // peer is the state of the exchange with another node.
 type peer struct {
 	incarnation uint64
-	// monotonicOffset is a lower bound of the peer's monotonic time minus this node's.
-	monotonicOffset time.Duration
-	// systemOrigin bounds the peer's system time minus this node's monotonic time.
+	// monotonicOffset bounds the peer's monotonic time minus this node's.
+	monotonicOffset interval
+	// systemOrigin bounds the peer's system time minus this node's monotonic time. It was read at or after sampleTime.
 	systemOrigin interval
+	sampleTime   time.Duration
 	// receiveTime is that of the last frame, and serveTime that of the last reply with a recently confirmed time.
 	receiveTime, serveTime time.Duration
+}
+
+// hasSample reports whether p, which may be nil, has a reading that is at most SampleLifetime old.
+func (p *peer) hasSample(now time.Duration) bool {
+	return p != nil && now-p.sampleTime <= SampleLifetime
 }
 
 // New returns a Clock that does nothing until Start.
@@ -165,13 +173,13 @@ func (c *Clock) runTick() {
 func (c *Clock) applyMedian(now time.Duration) {
 	samples := []interval{c.measureSystemOrigin()}
 	for _, node := range c.membership.Nodes {
-		if p := c.peers[node]; p != nil {
+		if p := c.peers[node]; p.hasSample(now) {
 			samples = append(samples, p.systemOrigin)
 		}
 	}
 	median := boundMedian(samples, max(len(c.membership.Nodes), c.membership.ExpectedCount))
 	if c.restrictOrigin(median); median.isNarrow() {
-		c.medianTime, c.confirmTime = now, now
+		c.medianTime, c.confirmTime, c.isOriginStale = now, now, false
 	}
 	if !c.IsKnown() && c.membership.ExpectedCount <= len(c.membership.Nodes) {
 		c.applyFallback(now, samples)
@@ -183,7 +191,7 @@ func (c *Clock) applyMedian(now time.Duration) {
 func (c *Clock) applyFallback(now time.Duration, samples []interval) {
 	clockCount := len(samples)
 	for _, node := range c.membership.Nodes {
-		if node != c.options.NodeID && c.peers[node] == nil && c.membership.HasReplica(node) {
+		if node != c.options.NodeID && !c.peers[node].hasSample(now) && c.membership.HasReplica(node) {
 			clockCount++
 		}
 	}

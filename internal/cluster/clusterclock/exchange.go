@@ -42,11 +42,24 @@ func (c *Clock) sendMessage(destination platform.NodeID, isReply bool) {
 		SystemTime: c.Runtime.WallTime(), ClusterTime: c.WallTime(), ConfirmAge: min(now-c.confirmTime, -distantPast),
 	}
 	if p := c.peers[destination]; p != nil {
-		sent.EchoIncarnation, sent.EchoTime = p.incarnation, now+p.monotonicOffset
+		sent.EchoIncarnation, sent.EchoTime = p.incarnation, now+time.Duration(p.monotonicOffset.low)
+	}
+	if c.isOriginStale {
+		sent.ClusterTime = 0
 	}
 	// The encoding of a struct of fixed size cannot fail.
 	frame, _ := binary.Append(nil, binary.LittleEndian, sent)
 	c.options.Network.Send(destination, platform.ServiceClock, frame)
+}
+
+// hasMissedTime reports whether received proves that this node's monotonic clock has fallen behind that of source.
+func (c *Clock) hasMissedTime(source platform.NodeID, received *message, now time.Duration) bool {
+	if received.EchoIncarnation == c.incarnation && received.EchoTime > now+maxMonotonicLag {
+		return true
+	}
+	// After SampleLifetime without a frame from this node, source sends no echo.
+	p := c.peers[source]
+	return p != nil && p.incarnation == received.Incarnation && int64(received.MonotonicTime-now-maxMonotonicLag) > p.monotonicOffset.high
 }
 
 func (c *Clock) receiveFrame(source platform.NodeID, frame []byte) {
@@ -57,10 +70,10 @@ func (c *Clock) receiveFrame(source platform.NodeID, frame []byte) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	now, hasEcho := c.MonotonicTime(), received.EchoIncarnation == c.incarnation
-	if hasEcho && received.EchoTime > now+maxMonotonicLag {
+	if c.hasMissedTime(source, &received, now) {
 		// All that was measured against the monotonic clock is now too low.
 		clear(c.peers)
-		c.medianTime, c.confirmTime, hasEcho = distantPast, distantPast, false
+		c.medianTime, c.confirmTime, c.isOriginStale, hasEcho = distantPast, distantPast, c.IsKnown(), false
 	}
 	boundOrigin := func(reading int64) interval {
 		if !hasEcho {
@@ -69,26 +82,31 @@ func (c *Clock) receiveFrame(source platform.NodeID, frame []byte) {
 		return interval{reading - int64(now), reading - int64(min(now, received.EchoTime))}
 	}
 	p := c.peers[source]
-	if p == nil {
-		p = &peer{serveTime: distantPast}
+	isFirstFrame := p == nil
+	if isFirstFrame {
+		p = &peer{sampleTime: distantPast, serveTime: distantPast}
 		c.peers[source] = p
 	}
-	p.incarnation, p.monotonicOffset, p.receiveTime = received.Incarnation, received.MonotonicTime-now, now
-	p.systemOrigin = boundOrigin(received.SystemTime)
+	p.incarnation, p.monotonicOffset, p.receiveTime = received.Incarnation, boundOrigin(int64(received.MonotonicTime)), now
 	if hasEcho {
+		// Only the echo bounds the age of a frame, which may have waited in a socket for any time.
+		if received.EchoTime >= p.sampleTime {
+			p.systemOrigin, p.sampleTime = boundOrigin(received.SystemTime), min(now, received.EchoTime)
+		}
 		c.roundTrips[c.exchangeCount%len(c.roundTrips)] = max(0, now-received.EchoTime)
 		c.exchangeCount++
 	}
 	if bounds := boundOrigin(received.ClusterTime); received.ClusterTime != 0 && bounds.isNarrow() {
 		confirmTime := max(distantPast, received.EchoTime-received.ConfirmAge)
-		isServed := received.IsReply && now-confirmTime <= serverTimeout
+		// A server that returns from a suspend learns of it only from the polls of the nodes that it knew before.
+		isServed := received.IsReply && now-confirmTime <= serverTimeout && (!isFirstFrame || !c.IsKnown())
 		if isServed {
 			p.serveTime = now
 		}
 		// A server that has a recent median ignores the times of its clients, which only repeat its earlier ones.
 		if isServed || !c.IsKnown() || now-c.confirmTime > serverTimeout && confirmTime > c.confirmTime {
 			c.restrictOrigin(bounds)
-			c.confirmTime = max(c.confirmTime, confirmTime)
+			c.confirmTime, c.isOriginStale = max(c.confirmTime, confirmTime), false
 		}
 	}
 	if !received.IsReply {
