@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/dovetailforge/meridian/internal/base/memory/cpucache"
+	"github.com/dovetailforge/meridian/internal/base/monotonic"
 )
 
 const (
@@ -32,7 +33,7 @@ type Loop struct {
 	poller       *poller
 	pollInterval time.Duration
 	afterReads   func()
-	startTime    time.Time
+	startTime    time.Duration
 
 	mutex           sync.Mutex
 	tasks           []func()
@@ -86,7 +87,7 @@ func New(pollInterval time.Duration, afterReads func()) (*Loop, error) {
 	if err != nil {
 		return nil, err
 	}
-	l := &Loop{poller: poller, pollInterval: pollInterval, afterReads: afterReads, startTime: time.Now()}
+	l := &Loop{poller: poller, pollInterval: pollInterval, afterReads: afterReads, startTime: monotonic.GetTime()}
 	go l.runCycles()
 	return l, nil
 }
@@ -119,15 +120,18 @@ func (l *Loop) requestWrite(write scheduledWrite) {
 	}
 }
 
+// expiredDeadline is before any time that a system clock can show.
+var expiredDeadline = time.Unix(-1, 0)
+
 // wakeBy wakes a loop that would otherwise wait beyond dueTime. The caller holds mutex.
 func (l *Loop) wakeBy(dueTime time.Duration) {
 	if dueTime < l.wakeTime {
 		l.wakeTime = 0
-		l.poller.setDeadline(l.startTime)
+		l.poller.setDeadline(expiredDeadline)
 	}
 }
 
-func (l *Loop) getElapsedTime() time.Duration { return time.Since(l.startTime) }
+func (l *Loop) getElapsedTime() time.Duration { return monotonic.GetTime() - l.startTime }
 
 func (l *Loop) runCycles() {
 	for l.runTasks() {
@@ -207,7 +211,7 @@ func (l *Loop) runDueWrites() time.Duration {
 func (l *Loop) waitForWork(nextWriteTime time.Duration) {
 	var deadline time.Time
 	if nextWriteTime != never {
-		deadline = l.startTime.Add(nextWriteTime)
+		deadline = time.Now().Add(nextWriteTime - l.getElapsedTime())
 	}
 	l.mutex.Lock()
 	hasWork := len(l.tasks) > 0 || len(l.requestedWrites) > 0 || l.isClosed

@@ -8,11 +8,13 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/dovetailforge/meridian/internal/base/monotonic"
 )
 
 // System is the Runtime of a real process: each queue is a goroutine.
 type System struct {
-	startTime time.Time
+	startTime time.Duration
 	onFatal   func(error)
 	stopped   atomic.Bool
 	workers   workerPool
@@ -25,7 +27,7 @@ type System struct {
 // NewSystem returns a Runtime whose Fatal method stops all queues and calls onFatal.
 func NewSystem(onFatal func(error)) *System {
 	return &System{
-		startTime: time.Now(),
+		startTime: monotonic.GetTime(),
 		onFatal:   onFatal,
 		workers:   workerPool{maxCount: max(16, 2*runtime.GOMAXPROCS(0))},
 		queues:    map[*systemQueue]struct{}{},
@@ -36,7 +38,7 @@ func NewSystem(onFatal func(error)) *System {
 func (s *System) WallTime() int64 { return time.Now().UnixNano() }
 
 // MonotonicTime implements Runtime.
-func (s *System) MonotonicTime() time.Duration { return time.Since(s.startTime) }
+func (s *System) MonotonicTime() time.Duration { return monotonic.GetTime() - s.startTime }
 
 // Random implements Runtime.
 func (s *System) Random() uint64 { return rand.Uint64() }

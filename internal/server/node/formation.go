@@ -41,7 +41,7 @@ func (p *process) prepareFormation(ctx context.Context, seeds []string) error {
 	}
 	select {
 	case <-ctx.Done():
-	case <-time.After(time.Until(p.startTime.Add(formationDelay))):
+	case <-time.After(p.startTime + formationDelay - p.runtime.MonotonicTime()):
 	}
 	p.exchangeAddresses(ctx, slices.Concat(seeds[:min(len(seeds), maxContactCount)], p.listContacts(agent.State())))
 	switch state := agent.State(); {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/base/monotonic"
 	"github.com/dovetailforge/meridian/internal/base/platform"
 	"github.com/dovetailforge/meridian/internal/cluster/topology"
 	"github.com/dovetailforge/meridian/internal/server/auth"
@@ -39,7 +40,7 @@ type addressBook struct {
 
 type addressEntry struct {
 	address    string
-	statedTime time.Time
+	statedTime time.Duration
 }
 
 // merge keeps the later statement of each node's address.
@@ -48,9 +49,9 @@ func (b *addressBook) merge(received *meridianv1.PeerAddresses) {
 	defer b.mutex.Unlock()
 	for _, peer := range received.GetAddresses() {
 		age := time.Duration(min(peer.AgeMs, math.MaxUint32)) * time.Millisecond
-		entry := addressEntry{peer.Address, time.Now().Add(-age)}
+		entry := addressEntry{peer.Address, monotonic.GetTime() - age}
 		previous, exists := b.entries[peer.Node]
-		if peer.Node == 0 || peer.Node == b.self.Node || exists && !entry.statedTime.After(previous.statedTime) || !exists && len(b.entries) >= topology.MaxNodeCount {
+		if peer.Node == 0 || peer.Node == b.self.Node || exists && entry.statedTime <= previous.statedTime || !exists && len(b.entries) >= topology.MaxNodeCount {
 			continue
 		}
 		if b.entries[peer.Node] = entry; entry.address != previous.address {
@@ -65,7 +66,7 @@ func (b *addressBook) list() *meridianv1.PeerAddresses {
 	defer b.mutex.Unlock()
 	listed := []*meridianv1.PeerAddress{b.self}
 	for node, entry := range b.entries {
-		listed = append(listed, &meridianv1.PeerAddress{Node: node, Address: entry.address, AgeMs: uint64(time.Since(entry.statedTime).Milliseconds())})
+		listed = append(listed, &meridianv1.PeerAddress{Node: node, Address: entry.address, AgeMs: uint64((monotonic.GetTime() - entry.statedTime).Milliseconds())})
 	}
 	for _, node := range b.agent.State().Nodes {
 		if b.agent.HasReachedLeader() && node.Location != nil && node.State != meridianv1.NodeState_NODE_STATE_REMOVED {

@@ -35,7 +35,7 @@ func (p *process) awaitRevocations(ctx context.Context, credential *meridianv1.C
 		switch freshness := p.core.Agent().GetFreshness(); {
 		case freshness == topology.FreshnessCurrent:
 			return nil
-		case freshness == topology.FreshnessPending || time.Since(p.startTime) < firstAnswerTimeout:
+		case freshness == topology.FreshnessPending || p.runtime.MonotonicTime()-p.startTime < firstAnswerTimeout:
 		case freshness == topology.FreshnessLost:
 			return errRevocationsLost
 		default:

@@ -8,6 +8,7 @@ import (
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/base/codec"
+	"github.com/dovetailforge/meridian/internal/base/monotonic"
 	"github.com/dovetailforge/meridian/internal/base/platform"
 )
 
@@ -21,7 +22,7 @@ type routeCache struct {
 	address string
 
 	mutex     sync.Mutex
-	buildTime time.Time
+	buildTime time.Duration
 	digest    uint64
 	// changed and unchanged are the encoded responses with and without the lists. They are never modified.
 	changed, unchanged []byte
@@ -30,7 +31,7 @@ type routeCache struct {
 func (c *routeCache) getResponse(knownDigest uint64) []byte {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if time.Since(c.buildTime) >= routeCacheLifetime {
+	if c.changed == nil || monotonic.GetTime()-c.buildTime >= routeCacheLifetime {
 		c.buildResponses()
 	}
 	if knownDigest == c.digest {
@@ -51,7 +52,7 @@ func (c *routeCache) buildResponses() {
 		routes.LastSlots = append(routes.LastSlots, uint32(shardRange.Slots.Last))
 		routes.LeaderIndexes = append(routes.LeaderIndexes, indexes[leader])
 	}
-	c.buildTime, c.digest = time.Now(), xxh3.Hash(codec.AppendProto(nil, routes))
+	c.buildTime, c.digest = monotonic.GetTime(), xxh3.Hash(codec.AppendProto(nil, routes))
 	header := &meridianv1.Routes{Digest: c.digest, OwnAddress: c.address, RoundTripUs: uint32(c.core.clock.GetRoundTrip().Microseconds())}
 	c.unchanged = codec.AppendProto(nil, &meridianv1.Response{Routes: header})
 	header.Addresses, header.LastSlots, header.LeaderIndexes = routes.Addresses, routes.LastSlots, routes.LeaderIndexes

@@ -63,8 +63,8 @@ type process struct {
 	cached topology.State
 	// isFirstStart is set if no other process can have run from the directory since Init, and hasJoined if this one has joined.
 	isFirstStart, hasJoined bool
-	// startTime is when the node began to exchange frames.
-	startTime time.Time
+	// startTime is the MonotonicTime of runtime at which the node began to exchange frames.
+	startTime time.Duration
 	// rendezvousToken is a join token for calls to other nodes.
 	rendezvousToken string
 	core            *Core
@@ -213,7 +213,7 @@ func (p *process) start(ctx context.Context) error {
 		self: &meridianv1.PeerAddress{Node: p.identity.Node, Address: p.location.PeerAddress}, agent: p.core.Agent(),
 		suggestAddress: p.transport.SuggestAddress, entries: map[uint32]addressEntry{},
 	}
-	p.startTime, p.verifier.AwaitRevocations = time.Now(), p.awaitRevocations
+	p.startTime, p.verifier.AwaitRevocations = p.runtime.MonotonicTime(), p.awaitRevocations
 	p.transport.Start()
 	go p.findPeers(ctx)
 	p.openGateway(certificate.NewGatewayConfig())

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 
+	"github.com/dovetailforge/meridian/internal/base/monotonic"
 	"github.com/dovetailforge/meridian/internal/storage/wal"
 )
 
@@ -44,7 +45,7 @@ type DeletionFS struct {
 type deletedFile struct {
 	*os.File
 	sizeBytes    int64
-	deletionTime time.Time
+	deletionTime time.Duration
 }
 
 // NewDeletionFS returns a file system whose owner calls ReleaseFiles.
@@ -56,7 +57,7 @@ func NewDeletionFS(files *WritebackFS) *DeletionFS {
 func (d *DeletionFS) Remove(path string) error {
 	if info, err := os.Lstat(path); err == nil && info.Mode().IsRegular() && info.Size() >= minDeferredFileBytes {
 		if file, err := os.OpenFile(path, os.O_RDWR, 0); err == nil {
-			defer d.deferRelease(deletedFile{file, info.Size(), time.Now()})
+			defer d.deferRelease(deletedFile{file, info.Size(), monotonic.GetTime()})
 		}
 	}
 	return d.FS.Remove(path)
@@ -127,7 +128,7 @@ func (d *DeletionFS) prepareTruncation(file deletedFile, sleep func(time.Duratio
 	if !file.hasFreeSpaceFor(d.backlogBytes.Load()) {
 		return false
 	}
-	if sleep(readerTimeout - time.Since(file.deletionTime)); checkExclusiveAccess(file.File) != nil {
+	if sleep(file.deletionTime + readerTimeout - monotonic.GetTime()); checkExclusiveAccess(file.File) != nil {
 		return false
 	}
 	// The removal is durable once the nearest remaining directory is synced.
