@@ -1,7 +1,9 @@
 package shardserver
 
 import (
+	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -126,7 +128,8 @@ func (s *Server) tryDecodedRead(call routing.Call, c *command.Command) bool {
 		return s.tryQuery(call, c)
 	case s.replies.isFull():
 		s.replies.add(call, routing.StatusOverloaded)
-	case c.UsesBook() && s.shard.MustLogRead(c, s.options.Runtime.WallTime()):
+	case c.UsesBook() && s.shard.MustLogRead(c, cmp.Or(s.options.Runtime.WallTime(), math.MaxInt64)):
+		// While the time is unknown, any order with an expiry may have expired, and the log entry waits for the time.
 		s.proposer.logRead(call)
 	case s.shard.TryRead(c, &s.reads.response):
 		s.replies.addResponse(call, &s.reads.response)
