@@ -39,6 +39,10 @@ func NewService(verifier *Verifier, registry Registry) *Service {
 
 // CreateCredential returns a token only after the registry has stored its credential.
 func (s *Service) CreateCredential(ctx context.Context, credential *meridianv1.Credential) (*meridianv1.CreatedCredential, error) {
+	// The registry deletes the credentials that have expired at the CreateTime of a new one.
+	if err := s.verifier.AwaitTime(ctx); err != nil {
+		return nil, err
+	}
 	token, err := s.verifier.authority.IssueToken(credential)
 	if err != nil {
 		return nil, status.Error(codes.InvalidArgument, err.Error())

@@ -10,10 +10,15 @@ import (
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 )
 
+// expiryCheckInterval bounds how long a grant outlives its expiry if the clock steps forward.
+const expiryCheckInterval = time.Second
+
 // Verifier checks tokens against the authority and the revocation list. It is safe for concurrent use.
 type Verifier struct {
 	// AwaitRevocations, if set before the first call, delays each token until the revocation list may be trusted.
 	AwaitRevocations func(ctx context.Context, credential *meridianv1.Credential) error
+	// AwaitTime, if set before the first call, returns nil once Authority.GetTime may be trusted. It delays each token that expires.
+	AwaitTime func(ctx context.Context) error
 
 	authority *Authority
 	// deletedExpireTime is the highest argument of RefuseExpired.
@@ -34,7 +39,9 @@ type credentialKey struct{}
 
 // NewVerifier returns a verifier with an empty revocation list.
 func NewVerifier(authority *Authority) *Verifier {
-	return &Verifier{authority: authority, revoked: map[uint64]struct{}{}, grants: map[*grant]struct{}{}}
+	return &Verifier{
+		AwaitTime: func(context.Context) error { return nil }, authority: authority, revoked: map[uint64]struct{}{}, grants: map[*grant]struct{}{},
+	}
 }
 
 // Revoke adds credential IDs to the revocation list, which only grows, and cancels their contexts.
@@ -74,22 +81,18 @@ func (v *Verifier) Authenticate(parent context.Context, token string) (ctx conte
 	if err == nil && v.AwaitRevocations != nil {
 		err = v.AwaitRevocations(parent, credential)
 	}
+	if err == nil && credential.ExpireTime != 0 {
+		err = v.AwaitTime(parent)
+	}
 	if err != nil {
 		return nil, nil, err
 	}
 	ctx, cancel := context.WithCancelCause(context.WithValue(parent, credentialKey{}, credential))
-	stopExpiry := context.CancelFunc(func() {})
-	if credential.ExpireTime != 0 {
-		expireTime := time.Unix(0, credential.ExpireTime)
-		cause := newInvalidCredentialError(credential, "expired at "+expireTime.UTC().Format(time.RFC3339))
-		if credential.ExpireTime <= v.deletedExpireTime.Load() {
-			cancel(cause)
-		}
-		ctx, stopExpiry = context.WithTimeoutCause(ctx, expireTime.Sub(v.authority.GetTime()), cause)
+	if credential.ExpireTime != 0 && v.checkExpiry(credential, cancel) {
+		go v.watchExpiry(ctx, credential, cancel)
 	}
 	active := &grant{credential: credential, cancel: cancel}
 	release = func() {
-		stopExpiry()
 		cancel(nil)
 		v.mutex.Lock()
 		defer v.mutex.Unlock()
@@ -106,6 +109,26 @@ func (v *Verifier) Authenticate(parent context.Context, token string) (ctx conte
 		return nil, nil, err
 	}
 	return ctx, release, nil
+}
+
+// checkExpiry calls cancel if credential has expired, and otherwise reports true.
+func (v *Verifier) checkExpiry(credential *meridianv1.Credential, cancel context.CancelCauseFunc) (isValid bool) {
+	isValid = credential.ExpireTime > max(v.authority.GetTime().UnixNano(), v.deletedExpireTime.Load())
+	if !isValid {
+		cancel(newInvalidCredentialError(credential, "expired at "+time.Unix(0, credential.ExpireTime).UTC().Format(time.RFC3339)))
+	}
+	return isValid
+}
+
+// watchExpiry repeats checkExpiry until ctx ends. One timeout would not follow a correction of the clock.
+func (v *Verifier) watchExpiry(ctx context.Context, credential *meridianv1.Credential, cancel context.CancelCauseFunc) {
+	for ctx.Err() == nil {
+		select {
+		case <-ctx.Done():
+		case <-time.After(min(expiryCheckInterval, time.Unix(0, credential.ExpireTime).Sub(v.authority.GetTime()))):
+			v.checkExpiry(credential, cancel)
+		}
+	}
 }
 
 // GetCredential returns the credential of a context from Authenticate, or nil. It must not be modified.

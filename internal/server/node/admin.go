@@ -28,8 +28,8 @@ type adminService struct {
 	meridianv1.UnimplementedMembershipServer
 	agent     *topology.Agent
 	authority *auth.Authority
-	// getTime returns the cluster's time.
-	getTime          func() time.Time
+	// awaitTime returns nil once authority.GetTime may be trusted.
+	awaitTime        func(context.Context) error
 	addresses        *addressBook
 	prepareFormation func(ctx context.Context, seeds []string) error
 }
@@ -150,6 +150,9 @@ func (s *adminService) CreateJoinToken(ctx context.Context, request *meridianv1.
 	if request.LifetimeSeconds == 0 {
 		return nil, status.Error(codes.InvalidArgument, "lifetime_seconds is 0, expected at least 1")
 	}
+	if err := s.awaitTime(ctx); err != nil {
+		return nil, err
+	}
 	token, credential, err := issueJoinToken(s.authority, time.Duration(request.LifetimeSeconds)*time.Second)
 	if err != nil {
 		return nil, err
@@ -161,7 +164,10 @@ func (s *adminService) CreateJoinToken(ctx context.Context, request *meridianv1.
 }
 
 func (s *adminService) RecordBackup(ctx context.Context, request *meridianv1.RecordBackupRequest) (*meridianv1.RecordBackupResponse, error) {
-	nowMs := s.getTime().UnixMilli()
+	if err := s.awaitTime(ctx); err != nil {
+		return nil, err
+	}
+	nowMs := s.authority.GetTime().UnixMilli()
 	if request.AgeMs >= uint64(nowMs) {
 		return nil, status.Errorf(codes.InvalidArgument, "age_ms is %d, which is before 1970", request.AgeMs)
 	}

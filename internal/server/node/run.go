@@ -208,7 +208,7 @@ func (p *process) start(ctx context.Context) error {
 	if err := p.openCore(); err != nil {
 		return err
 	}
-	p.authority.GetTime = p.core.getTime
+	p.authority.GetTime, p.verifier.AwaitTime = p.core.getTime, p.awaitTime
 	p.addresses = &addressBook{
 		self: &meridianv1.PeerAddress{Node: p.identity.Node, Address: p.location.PeerAddress}, agent: p.core.Agent(),
 		suggestAddress: p.transport.SuggestAddress, entries: map[uint32]addressEntry{},
