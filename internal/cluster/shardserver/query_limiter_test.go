@@ -32,6 +32,14 @@ func TestBlockedQueriesLeaveBackgroundWorkers(t *testing.T) {
 	})
 }
 
+// bubbleRuntime has the simulated clock of a synctest bubble, which platform.System does not read.
+type bubbleRuntime struct {
+	platform.Runtime
+	startTime time.Time
+}
+
+func (r bubbleRuntime) MonotonicTime() time.Duration { return time.Since(r.startTime) }
+
 func TestLargeQueriesArePacedByTheirResults(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const resultBytes = 20 << 20
@@ -40,7 +48,7 @@ func TestLargeQueriesArePacedByTheirResults(t *testing.T) {
 		var limiter QueryLimiter
 		startTime, delays := time.Now(), make(chan time.Duration, 3)
 		for range cap(delays) {
-			limiter.startLargeQuery(system, func() int {
+			limiter.startLargeQuery(bubbleRuntime{system, startTime}, func() int {
 				delays <- time.Since(startTime)
 				return resultBytes
 			})

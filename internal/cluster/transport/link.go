@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/dovetailforge/meridian/internal/base/monotonic"
 	"github.com/dovetailforge/meridian/internal/base/platform"
 )
 
@@ -42,7 +43,7 @@ type link struct {
 	// failureCount counts the dials that failed since the last connection. While it is not 0, frames
 	// are dropped, and a Send after redialTime starts another dial.
 	failureCount int
-	redialTime   time.Time
+	redialTime   time.Duration
 	// failedAddress is that of the last of those dials.
 	failedAddress string
 	// exitReported is set once the disconnect handlers have run for the present series of failures.
@@ -118,7 +119,7 @@ func (l *link) takeChunks(connection *connection, chunks []*chunk) []*chunk {
 func (l *link) attach(connection *connection) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.failureCount, l.redialTime, l.failedAddress, l.exitReported = 0, time.Time{}, "", false
+	l.failureCount, l.redialTime, l.failedAddress, l.exitReported = 0, 0, "", false
 	l.usesMainLane = false
 	if l.connection == nil {
 		l.connection = connection
@@ -151,7 +152,7 @@ func (l *link) countPeer(change int64) {
 
 // startDial is called with mutex held.
 func (l *link) startDial() {
-	if !l.dialing && !time.Now().Before(l.redialTime) {
+	if !l.dialing && monotonic.GetTime() >= l.redialTime {
 		l.dialing = l.transport.startGoroutine(l.dial)
 	}
 }
@@ -245,7 +246,7 @@ func (l *link) finishDial(err error) (exited, hasLostFrames bool) {
 	if l.failureCount == 0 {
 		l.transport.options.Logger.Info("peer is unreachable", "peer", l.peer.id, "error", err)
 	}
-	l.redialTime = time.Now().Add(min(minRedialDelay<<min(l.failureCount, 8), maxRedialDelay))
+	l.redialTime = monotonic.GetTime() + min(minRedialDelay<<min(l.failureCount, 8), maxRedialDelay)
 	l.failureCount++
 	hasLostFrames = l.hasFrames()
 	for index := range l.queues {
