@@ -1,6 +1,6 @@
 # Each mutation replaces the one occurrence of `original` in `file` with `mutated`, in a temporary copy.
 - name: acknowledge-before-fsync
-  expected_violation: "another replica applied"
+  expected_violation: "has lost synced log frames"
   target: ledger
   file: internal/storage/wal/log.go
   original: "if err := l.file.SyncData(); err != nil {"
