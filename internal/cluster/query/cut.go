@@ -120,30 +120,33 @@ func (s *Source) tallyRows(reply *shardReply) error {
 	total := tally.New()
 	total.AddRows(s.Rows, s.Slots)
 	reply.through = s.ClosedTimestamp
-	return s.tallyRecords(total, s.Slots, s.ClosedTimestamp, math.MaxInt64, tally.Backward, reply)
-}
-
-func (s *Source) tallyHistory(request *shardRequest, reply *shardReply) error {
-	if err := s.limitScan(request, reply); err != nil {
-		return err
-	}
-	return s.tallyRecords(tally.New(), intersectSlots(request.slots, s.Slots), request.minTimestamp-1, reply.through, tally.Forward, reply)
-}
-
-// tallyRecords adds the effects on slots with timestamps above after and at most through to total, and
-// puts total in reply.
-func (s *Source) tallyRecords(total *tally.Tally, slots command.SlotRange, after, through int64, direction tally.Direction, reply *shardReply) error {
-	err := s.visitRecords(slots, after, through, func(record *meridianv1.TransactionRecord) { total.AddRecord(record, direction) })
+	err := s.History.Scan(s.ClosedTimestamp, math.MaxInt64, makeRecordVisitor(s.Slots, func(record *meridianv1.TransactionRecord) {
+		total.AddRecord(record, tally.Backward)
+	}))
 	if err == nil {
 		reply.tally, err = total.Encode()
 	}
 	return err
 }
 
-// visitRecords calls visit with the effects on slots of each record whose timestamp is above after and at most through.
-func (s *Source) visitRecords(slots command.SlotRange, after, through int64, visit func(*meridianv1.TransactionRecord)) error {
+func (s *Source) tallyHistory(request *shardRequest, reply *shardReply) error {
+	total := tally.New()
+	return s.tallyRange(request, reply, func(record *meridianv1.TransactionRecord) { total.AddRecord(record, tally.Forward) }, total.Encode)
+}
+
+// tallyRange calls addRecord for the next range of request, and puts the result of encode in reply.
+func (s *Source) tallyRange(request *shardRequest, reply *shardReply, addRecord func(*meridianv1.TransactionRecord), encode func() ([]byte, error)) error {
+	err := s.scanRange(request, reply, makeRecordVisitor(intersectSlots(request.slots, s.Slots), addRecord))
+	if err == nil {
+		reply.tally, err = encode()
+	}
+	return err
+}
+
+// makeRecordVisitor returns a function that calls visit with an entry's effects on slots.
+func makeRecordVisitor(slots command.SlotRange, visit func(*meridianv1.TransactionRecord)) func(history.Entry) error {
 	var decoder history.Decoder
-	return s.History.Scan(after, through, func(entry history.Entry) error {
+	return func(entry history.Entry) error {
 		decoder.Reset()
 		record, err := decoder.Decode(entry)
 		if err == nil {
@@ -153,5 +156,5 @@ func (s *Source) visitRecords(slots command.SlotRange, after, through int64, vis
 			visit(record)
 		}
 		return err
-	})
+	}
 }

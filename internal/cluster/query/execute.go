@@ -49,8 +49,8 @@ type Source struct {
 var entryBufferPool = sync.Pool{New: func() any { return new(history.EntryBuffer) }}
 
 // Execute runs the payload of a command.TypeQuery command and returns the payload of its reply. It
-// blocks on file I/O. It returns nil if it needs a record above source.History.MaxRecordBytes.
-func Execute(source Source, payload []byte) []byte {
+// blocks on file I/O. Its only errors are history.ErrLargeRecord and history.ErrDeadlineExceeded: the reply has any other.
+func Execute(source Source, payload []byte) ([]byte, error) {
 	reply := shardReply{slots: source.Slots, clock: source.Clock, closedTimestamp: source.ClosedTimestamp}
 	source.buffer = entryBufferPool.Get().(*history.EntryBuffer)
 	defer func() {
@@ -62,16 +62,16 @@ func Execute(source Source, payload []byte) []byte {
 	if err == nil {
 		err = source.runOperation(&request, &reply)
 	}
-	if errors.Is(err, history.ErrLargeRecord) {
-		return nil
+	if errors.Is(err, history.ErrLargeRecord) || errors.Is(err, history.ErrDeadlineExceeded) {
+		return nil, err
 	}
 	if errors.Is(err, effect.ErrUnknownType) {
 		source.Fail(err)
 	}
 	if err != nil {
-		return fmt.Appendf([]byte{replyFailed}, "shard %d: %v", source.Shard, err)
+		return fmt.Appendf([]byte{replyFailed}, "shard %d: %v", source.Shard, err), nil
 	}
-	return reply.encode()
+	return reply.encode(), nil
 }
 
 func (s *Source) runOperation(request *shardRequest, reply *shardReply) error {
@@ -90,8 +90,12 @@ func (s *Source) runOperation(request *shardRequest, reply *shardReply) error {
 	case operationScan:
 		return s.scanEntries(request, reply)
 	case operationFindPart:
-		timestamp := request.before.Timestamp
-		return s.collectEntries(timestamp-1, timestamp, reply, func(entry history.Entry) bool { return entry.Position == request.before })
+		return s.History.Scan(request.before.Timestamp-1, request.before.Timestamp, func(entry history.Entry) error {
+			if entry.Position == request.before {
+				reply.entries = append(reply.entries, history.Entry{Position: entry.Position, Body: slices.Clone(entry.Body)})
+			}
+			return nil
+		})
 	case operationTallyRows:
 		return s.tallyRows(reply)
 	case operationTallyHistory:
@@ -102,53 +106,6 @@ func (s *Source) runOperation(request *shardRequest, reply *shardReply) error {
 	return s.listRecords(request, reply)
 }
 
-// limitScan sets reply.through to the end of the closed range of timestamps that request covers.
-func (s *Source) limitScan(request *shardRequest, reply *shardReply) error {
-	after := request.minTimestamp - 1
-	limit, err := s.History.FindScanLimit(after, request.limit)
-	reply.through = max(after, min(limit, request.maxTimestamp, s.ClosedTimestamp))
-	return err
-}
-
-// maxSkippedWindowCount is how many times its limit a scan may read while it skips every record. An
-// import of the whole world would otherwise cost a round trip for each limit's worth.
-const maxSkippedWindowCount = 32
-
-func (s *Source) scanEntries(request *shardRequest, reply *shardReply) error {
-	window := *request
-	for range maxSkippedWindowCount {
-		if err := s.limitScan(&window, reply); err != nil {
-			return err
-		}
-		err := s.collectEntries(window.minTimestamp-1, reply.through, reply, func(entry history.Entry) bool {
-			return request.kind == "" || entry.GetKind() != request.kind
-		})
-		if err != nil || len(reply.entries) > 0 || reply.through >= min(request.maxTimestamp, s.ClosedTimestamp) {
-			return err
-		}
-		window.minTimestamp = reply.through + 1
-	}
-	return nil
-}
-
-// collectEntries puts the selected entries whose timestamps are above after and at most through in
-// reply, in ascending order.
-func (s *Source) collectEntries(after, through int64, reply *shardReply, isSelected func(history.Entry) bool) error {
-	clear(s.buffer.Entries)
-	entries, bodies := s.buffer.Entries[:0], s.buffer.Bodies[:0]
-	err := s.History.Scan(after, through, func(entry history.Entry) error {
-		if isSelected(entry) {
-			bodies = append(bodies, entry.Body...)
-			entry.Body = bodies[len(bodies)-len(entry.Body):]
-			entries = append(entries, entry)
-		}
-		return nil
-	})
-	s.buffer.Entries, s.buffer.Bodies, reply.entries = entries, bodies, entries
-	slices.SortFunc(reply.entries, func(left, right history.Entry) int { return left.Compare(right.Position) })
-	return err
-}
-
 func (s *Source) listRecords(request *shardRequest, reply *shardReply) error {
 	index, accept := s.chooseFilter(request)
 	if accept == nil {
@@ -156,11 +113,12 @@ func (s *Source) listRecords(request *shardRequest, reply *shardReply) error {
 	}
 	selection := history.Selection{
 		Index: index, Key: request.key, Before: request.before, MinTimestamp: request.minTimestamp, Limit: request.limit, Buffer: s.buffer,
+		MayEndEarly: request.isPaged,
 		Accept: func(record *meridianv1.TransactionRecord) bool {
 			return (request.kind == "" || record.Kind == request.kind) && accept(record)
 		},
 	}
-	if request.operation == operationListAccount && request.kind == "" {
+	if request.operation == operationListAccount && request.kind == "" && !request.splitsRecords {
 		// Every record in the index of an account has something for it.
 		selection.MaxVerbatimBytes = maxUntrimmedBytes
 	}

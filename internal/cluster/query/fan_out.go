@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 )
 
@@ -50,11 +51,12 @@ func queryAllSlots[T any](ctx context.Context, ranges []command.SlotRange, concu
 	return slices.Concat(results...), err
 }
 
-// queryShardWithRetries is queryShard for a feed or an audit, which goes on across a failover.
+// queryShardWithRetries is queryShard for a feed or an audit, which goes on across a failover. A call that times out
+// gets twice the time, because a slow link or archive would otherwise fail each attempt.
 func (s *Service) queryShardWithRetries(ctx context.Context, to target, request shardRequest, callTimeout time.Duration) (*shardReply, error) {
 	var firstFailure time.Time
-	for {
-		callContext, cancel := context.WithTimeout(ctx, callTimeout)
+	for timeout := callTimeout; ; {
+		callContext, cancel := context.WithTimeout(ctx, timeout)
 		reply, err := s.queryShard(callContext, to, request)
 		cancel()
 		if firstFailure.IsZero() {
@@ -63,6 +65,10 @@ func (s *Service) queryShardWithRetries(ctx context.Context, to target, request 
 		if err == nil || time.Since(firstFailure) > retryTimeout || s.sleep(ctx, retryInterval) != nil {
 			return reply, err
 		}
+		if convertError(err).Code == meridianv1.Code_CODE_DEADLINE_EXCEEDED {
+			timeout *= 2
+		}
+		timeout = max(callTimeout, min(timeout, retryTimeout-time.Since(firstFailure)))
 	}
 }
 

@@ -22,8 +22,10 @@ const (
 	minFeedScanBytes = 16 << 10
 	// maxFeedBatchBytes of stored records fit a core's cache once they are decoded.
 	maxFeedBatchBytes = 32 << 10
-	// feedQueueLength batches wait for the sender, so that the next round overlaps their transmission.
-	feedQueueLength = 2 * feedRoundBytes / maxFeedBatchBytes
+	// A record above largeRecordFactor times a shard's share of a round is read only when it is the next to send.
+	largeRecordFactor = 2
+	// largeRecordByteTime extends the timeout of that call, for a link of 1 Mbit/s.
+	largeRecordByteTime = 8 * time.Microsecond
 	// feedPollInterval is the pause after a round that reached the closed timestamp.
 	feedPollInterval = 50 * time.Millisecond
 	feedCallTimeout  = 2 * time.Second
@@ -46,7 +48,7 @@ type feed struct {
 	endTimestamp int64
 	// clock is the highest clock of any shard. The others are advanced to it, so that none holds the feed back.
 	clock       int64
-	batches     chan encodedBatch
+	queue       feedQueue
 	mergeBuffer []feedPart
 }
 
@@ -55,6 +57,8 @@ type feedCursor struct {
 	through int64
 	// hasBacklog is true if the shard had closed more than it returned.
 	hasBacklog bool
+	// largeRecordBytes, if it is not 0, is the size of the unread record at through + 1.
+	largeRecordBytes int
 	// parts has not been sent, and is in ascending order.
 	parts []feedPart
 }
@@ -70,7 +74,7 @@ func (s *Service) Feed(ctx context.Context, request *meridianv1.FeedRequest, sen
 	if err != nil {
 		return err
 	}
-	f := &feed{service: s, position: importPosition(request.GetAfter()), endTimestamp: math.MaxInt64, clock: clock, batches: make(chan encodedBatch, feedQueueLength)}
+	f := &feed{service: s, position: importPosition(request.GetAfter()), endTimestamp: math.MaxInt64, clock: clock, queue: newFeedQueue()}
 	if request.GetStopAtPresent() {
 		f.endTimestamp = clock
 	}
@@ -90,11 +94,11 @@ func (s *Service) Feed(ctx context.Context, request *meridianv1.FeedRequest, sen
 	defer cancel()
 	var producer errgroup.Group
 	producer.Go(func() error {
-		defer close(f.batches)
+		defer close(f.queue.batches)
 		return f.produceBatches(ctx)
 	})
 	var decoder history.Decoder
-	for encoded := range f.batches {
+	for encoded := range f.queue.batches {
 		decoder.Reset()
 		batch, err := encoded.decode(&decoder, lineage)
 		if err == nil {
@@ -105,16 +109,27 @@ func (s *Service) Feed(ctx context.Context, request *meridianv1.FeedRequest, sen
 			_ = producer.Wait()
 			return err
 		}
+		f.queue.releaseBatch(encoded)
 	}
 	return producer.Wait()
 }
 
 func (f *feed) produceBatches(ctx context.Context) error {
+	// stalledTime omits the time that the feed waits for its reader.
+	var stalledTime time.Duration
 	for {
-		if err := f.advanceCursors(ctx); err != nil {
+		previous, startTime := f.findSlowestCursor().through, f.service.runtime.MonotonicTime()
+		if err := f.advanceCursors(ctx, previous); err != nil {
 			return err
 		}
-		slowest := slices.MinFunc(f.cursors, func(left, right *feedCursor) int { return cmp.Compare(left.through, right.through) })
+		slowest := f.findSlowestCursor()
+		// Without a higher clock on any shard, there is nothing to wait for.
+		if slowest.through > previous || slowest.hasBacklog || slowest.through >= min(f.clock, f.endTimestamp) {
+			stalledTime = 0
+		} else if stalledTime += f.service.runtime.MonotonicTime() - startTime + feedPollInterval; stalledTime > retryTimeout {
+			return newError(meridianv1.Code_CODE_UNAVAILABLE, "the shard of slot %d has waited for %v for the decision of a transaction after timestamp %d",
+				slowest.slots.First, retryTimeout, slowest.through)
+		}
 		if err := f.queueBatches(ctx, slowest.through); err != nil || slowest.through >= f.endTimestamp {
 			return err
 		}
@@ -126,14 +141,24 @@ func (f *feed) produceBatches(ctx context.Context) error {
 	}
 }
 
-// advanceCursors runs one round: each cursor that has few unsent parts reads more.
-func (f *feed) advanceCursors(ctx context.Context) error {
+func (f *feed) findSlowestCursor() *feedCursor {
+	return slices.MinFunc(f.cursors, func(left, right *feedCursor) int { return cmp.Compare(left.through, right.through) })
+}
+
+// advanceCursors runs one round: each cursor that has few unsent parts reads more. The parts up to the timestamp queuedThrough
+// are queued. A large record is read only once all before it are sent, so the feed holds one large transaction at a time.
+func (f *feed) advanceCursors(ctx context.Context, queuedThrough int64) error {
+	if slices.ContainsFunc(f.cursors, func(cursor *feedCursor) bool { return cursor.largeRecordBytes != 0 && cursor.through == queuedThrough }) {
+		if err := f.queue.waitUntilSent(ctx); err != nil {
+			return err
+		}
+	}
 	scanBytes := max(minFeedScanBytes, feedRoundBytes/len(f.cursors))
 	remainders, clocks := make([]*feedCursor, len(f.cursors)), make([]int64, len(f.cursors))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(f.service.concurrency)
 	for index, cursor := range f.cursors {
-		if cursor.through < f.endTimestamp && cursor.getUnsentBytes() < scanBytes/2 {
+		if cursor.through < f.endTimestamp && getTotalBytes(cursor.parts) < scanBytes/2 && (cursor.largeRecordBytes == 0 || cursor.through == queuedThrough) {
 			group.Go(func() (err error) {
 				remainders[index], clocks[index], err = f.advanceCursor(ctx, cursor, scanBytes)
 				return err
@@ -150,13 +175,6 @@ func (f *feed) advanceCursors(ctx context.Context) error {
 	return err
 }
 
-func (c *feedCursor) getUnsentBytes() (sizeBytes int) {
-	for _, part := range c.parts {
-		sizeBytes += part.getSizeBytes()
-	}
-	return sizeBytes
-}
-
 // advanceCursor reads the next parts of cursor, and returns the shard's clock. If the shard has split, it
 // also returns a new cursor for the slots that left.
 func (f *feed) advanceCursor(ctx context.Context, cursor *feedCursor, scanBytes int) (remainder *feedCursor, clock int64, err error) {
@@ -165,7 +183,12 @@ func (f *feed) advanceCursor(ctx context.Context, cursor *feedCursor, scanBytes 
 		to.barrier = command.BarrierNone
 	}
 	request := shardRequest{operation: operationScan, minTimestamp: cursor.through + 1, maxTimestamp: f.endTimestamp, limit: scanBytes, kind: f.skippedKind}
-	reply, err := f.service.queryShardWithRetries(ctx, to, request, feedCallTimeout)
+	if cursor.largeRecordBytes == 0 {
+		request.maxRecordBytes = largeRecordFactor * scanBytes
+	} else {
+		request.maxTimestamp = request.minTimestamp
+	}
+	reply, err := f.service.queryShardWithRetries(ctx, to, request, feedCallTimeout+time.Duration(cursor.largeRecordBytes)*largeRecordByteTime)
 	if err != nil {
 		return nil, 0, err
 	}
@@ -179,7 +202,7 @@ func (f *feed) advanceCursor(ctx context.Context, cursor *feedCursor, scanBytes 
 			cursor.parts = append(cursor.parts, feedPart{entry, cursor.slots})
 		}
 	}
-	cursor.through, cursor.hasBacklog = reply.through, reply.through < reply.closedTimestamp
+	cursor.through, cursor.hasBacklog, cursor.largeRecordBytes = reply.through, reply.through < reply.closedTimestamp, reply.largeRecordBytes
 	return remainder, reply.clock, nil
 }
 
@@ -239,10 +262,5 @@ func (f *feed) queueBatches(ctx context.Context, through int64) error {
 }
 
 func (f *feed) queueBatch(ctx context.Context, parts []feedPart) error {
-	select {
-	case f.batches <- encodedBatch{parts, f.position}:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
+	return f.queue.addBatch(ctx, encodedBatch{parts, f.position})
 }

@@ -14,6 +14,13 @@ type feedPart struct {
 
 func (p feedPart) getSizeBytes() int { return maxEntryHeaderBytes + len(p.Body) }
 
+func getTotalBytes(parts []feedPart) (sizeBytes int) {
+	for _, part := range parts {
+		sizeBytes += part.getSizeBytes()
+	}
+	return sizeBytes
+}
+
 // encodedBatch is a batch of whole transactions that waits for the sender. A decoded record is about 25 times
 // as large, so only the batch that is being sent is decoded, into reused memory.
 type encodedBatch struct {

@@ -18,7 +18,7 @@ func (s *Service) listHistory(ctx context.Context, request *meridianv1.ListHisto
 	}
 	list := shardRequest{
 		before: history.MaxPosition, minTimestamp: request.MinTimestamp, kind: request.Kind,
-		limit: int(cmp.Or(request.Limit, defaultHistoryPageSize)),
+		limit: int(cmp.Or(request.Limit, defaultHistoryPageSize)), isPaged: true,
 	}
 	if request.Before != nil {
 		list.before = importPosition(request.Before)

@@ -30,7 +30,7 @@ const (
 	// operationListPlacement lists the transaction filter in the history of the account key, with trimToPlacement.
 	operationListPlacement
 	// operationScan returns about limit bytes of the closed entries from minTimestamp to maxTimestamp,
-	// other than those of kind, in ascending order.
+	// other than those of kind, in ascending order. It ends before an entry above maxRecordBytes, unless that is 0.
 	operationScan
 	// operationFindPart returns the entry at the position before.
 	operationFindPart
@@ -56,6 +56,9 @@ type shardRequest struct {
 	// splitsRecords and effectOffset are ListHistory.split_records and its before.effect_offset.
 	splitsRecords bool
 	effectOffset  int
+	// isPaged is true if the caller of a list operation continues at shardReply.next, which allows a short or empty list.
+	isPaged        bool
+	maxRecordBytes int
 }
 
 func (r *shardRequest) encode() []byte {
@@ -63,7 +66,8 @@ func (r *shardRequest) encode() []byte {
 	buffer = appendPosition(codec.AppendUint(codec.AppendUint(buffer, r.key), r.filter), r.before)
 	buffer = codec.AppendInt(codec.AppendInt(buffer, r.minTimestamp), r.maxTimestamp)
 	buffer = append(codec.AppendString(codec.AppendUint(buffer, uint64(r.limit)), r.kind), r.requestID[:]...)
-	return codec.AppendUint(codec.AppendBool(buffer, r.splitsRecords), uint64(r.effectOffset))
+	buffer = codec.AppendUint(codec.AppendBool(buffer, r.splitsRecords), uint64(r.effectOffset))
+	return codec.AppendUint(codec.AppendBool(buffer, r.isPaged), uint64(r.maxRecordBytes))
 }
 
 func decodeShardRequest(payload []byte) (shardRequest, error) {
@@ -75,6 +79,7 @@ func decodeShardRequest(payload []byte) (shardRequest, error) {
 	}
 	copy(request.requestID[:], reader.Raw(len(request.requestID)))
 	request.splitsRecords, request.effectOffset = reader.Bool(), int(uint32(reader.Uint()))
+	request.isPaged, request.maxRecordBytes = reader.Bool(), int(uint32(reader.Uint()))
 	return request, reader.Err()
 }
 
@@ -85,6 +90,8 @@ type shardReply struct {
 	clock, closedTimestamp int64
 	// through is the timestamp up to which a scan or a tally is complete.
 	through int64
+	// largeRecordBytes, if it is not 0, is the size of the entry at through + 1, which is above maxRecordBytes.
+	largeRecordBytes int
 	// next continues a list, if it is not nil.
 	next *history.Position
 	// nextEffectOffset is not 0 if the last entry is cut short.
@@ -110,6 +117,7 @@ func (r *shardReply) encode() []byte {
 	}
 	buffer := appendSlots(append(make([]byte, 0, size), replySucceeded), r.slots)
 	buffer = codec.AppendInt(codec.AppendInt(codec.AppendInt(buffer, r.clock), r.closedTimestamp), r.through)
+	buffer = codec.AppendUint(buffer, uint64(r.largeRecordBytes))
 	if buffer = codec.AppendBool(buffer, r.next != nil); r.next != nil {
 		buffer = codec.AppendUint(appendPosition(buffer, *r.next), uint64(r.nextEffectOffset))
 	}
@@ -127,7 +135,7 @@ func decodeShardReply(payload []byte) (*shardReply, error) {
 		return nil, errors.New(string(reader.Rest()))
 	}
 	reply := &shardReply{slots: readSlots(&reader), clock: reader.Int(), closedTimestamp: reader.Int(), through: reader.Int()}
-	if reader.Bool() {
+	if reply.largeRecordBytes = int(reader.Uint()); reader.Bool() {
 		reply.next, reply.nextEffectOffset = new(readPosition(&reader)), int(reader.Uint())
 	}
 	reply.tally, reply.lineage = reader.Bytes(), ReadLineage(&reader)

@@ -146,6 +146,7 @@ func (l *traceLoader) selectUnloaded(selected, candidates []*trace) (_, remainin
 
 func (l *traceLoader) loadListing(ctx context.Context, open *trace, limit int) (*traceListing, error) {
 	to, request := open.makeRequest(limit)
+	request.isPaged = true
 	reply, records, err := l.service.queryRecords(ctx, to, request)
 	if err != nil {
 		return nil, err

@@ -1,14 +1,16 @@
 package query
 
 import (
-	"slices"
-
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/storage/history"
 )
 
-// maxPartBytes is the size of a record's encoded effects after which ListHistory.split_records continues it on the next page.
-const maxPartBytes = 2 << 20
+// With ListHistory.split_records, the protobuf of a record's effects has at most maxPartBytes, unless it is one effect, and
+// that of a page's records at most maxSplitPageBytes.
+const (
+	maxPartBytes      = 2 << 20
+	maxSplitPageBytes = 3 << 20
+)
 
 // listRecordParts is History.List for a request with splitsRecords.
 func (s *Source) listRecordParts(selection history.Selection, effectOffset int, reply *shardReply) (history.Listing, error) {
@@ -16,8 +18,8 @@ func (s *Source) listRecordParts(selection history.Selection, effectOffset int, 
 	if effectOffset > 0 {
 		selection.Before.TransactionID++
 	}
-	// nextOffsets has the records that are cut short.
-	nextOffsets := map[history.Position]int{}
+	// nextOffsets has the records that are cut short, and recordBytes the size of each as protobuf.
+	nextOffsets, recordBytes := map[history.Position]int{}, map[history.Position]int{}
 	selection.Accept = func(record *meridianv1.TransactionRecord) bool {
 		if !accept(record) {
 			return false
@@ -27,19 +29,29 @@ func (s *Source) listRecordParts(selection history.Selection, effectOffset int, 
 			start = min(effectOffset, len(record.Effects))
 		}
 		end := start
-		for ; end < len(record.Effects) && sizeBytes < maxPartBytes; end++ {
-			sizeBytes += record.Effects[end].SizeVT()
+		for ; end < len(record.Effects); end++ {
+			if sizeBytes += record.Effects[end].SizeVT(); sizeBytes > maxPartBytes && end > start {
+				break
+			}
 		}
 		if end < len(record.Effects) {
 			nextOffsets[position] = end
 		}
 		record.Effects = record.Effects[start:end]
+		recordBytes[position] = record.SizeVT()
 		return true
 	}
 	listing, err := s.History.List(selection)
-	if index := slices.IndexFunc(listing.Entries, func(entry history.Entry) bool { return nextOffsets[entry.Position] != 0 }); index >= 0 {
-		listing.Entries, listing.Next = listing.Entries[:index+1], &listing.Entries[index].Position
-		reply.nextEffectOffset = nextOffsets[*listing.Next]
+	pageBytes := 0
+	for index, entry := range listing.Entries {
+		if pageBytes += recordBytes[entry.Position]; pageBytes > maxSplitPageBytes && index > 0 {
+			listing.Entries, listing.Next = listing.Entries[:index], &listing.Entries[index-1].Position
+			break
+		}
+		if reply.nextEffectOffset = nextOffsets[entry.Position]; reply.nextEffectOffset != 0 {
+			listing.Entries, listing.Next = listing.Entries[:index+1], &entry.Position
+			break
+		}
 	}
 	return listing, err
 }

@@ -110,7 +110,7 @@ func (e requestError) Error() string { return fmt.Sprintf("%v: %s", e.details.Co
 func (e requestError) GetDetails() *meridianv1.Error { return e.details }
 
 func newError(code meridianv1.Code, format string, arguments ...any) error {
-	return requestError{&meridianv1.Error{Code: code, Message: fmt.Sprintf(format, arguments...)}}
+	return requestError{&meridianv1.Error{Code: code, Message: fmt.Sprintf(format, arguments...), RetryAfterMs: routing.GetRetryAfterMs(code)}}
 }
 
 // convertError treats an error without a code, such as a failed read on one replica, as temporary.
@@ -118,7 +118,7 @@ func convertError(err error) *meridianv1.Error {
 	if coded, hasCode := errors.AsType[requestError](err); hasCode {
 		return coded.details
 	}
-	return &meridianv1.Error{Code: meridianv1.Code_CODE_UNAVAILABLE, Message: err.Error()}
+	return convertError(newError(meridianv1.Code_CODE_UNAVAILABLE, "%v", err))
 }
 
 // statusCodes has the statuses without an answer whose code is not CODE_UNAVAILABLE.

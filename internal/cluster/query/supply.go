@@ -35,12 +35,5 @@ func (s *Service) AddSupplyChanges(ctx context.Context, changes tally.SupplyChan
 
 func (s *Source) tallySupply(request *shardRequest, reply *shardReply) error {
 	changes := tally.SupplyChanges{}
-	err := s.limitScan(request, reply)
-	if err == nil {
-		err = s.visitRecords(intersectSlots(request.slots, s.Slots), request.minTimestamp-1, reply.through, changes.AddRecord)
-	}
-	if err == nil {
-		reply.tally, err = changes.Encode()
-	}
-	return err
+	return s.tallyRange(request, reply, changes.AddRecord, changes.Encode)
 }

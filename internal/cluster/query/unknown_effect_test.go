@@ -25,7 +25,7 @@ func TestAuditOfUnknownEffectStopsTheNode(t *testing.T) {
 	source := Source{Slots: slots, Clock: 9, ClosedTimestamp: 9, History: log.NewView(), Fail: func(err error) { failure = err }}
 	defer source.History.Close()
 	request := shardRequest{operation: operationTallyHistory, slots: slots, minTimestamp: 1, maxTimestamp: 9, limit: 1 << 20}
-	if reply := Execute(source, request.encode()); reply[0] != replyFailed || !errors.Is(failure, effect.ErrUnknownType) {
+	if reply, err := Execute(source, request.encode()); err != nil || reply[0] != replyFailed || !errors.Is(failure, effect.ErrUnknownType) {
 		t.Fatalf("reply %q and failure %v, expected %v", reply, failure, effect.ErrUnknownType)
 	}
 }

@@ -1,12 +1,14 @@
 package shardserver
 
 import (
+	"errors"
 	"slices"
 	"time"
 
 	"github.com/dovetailforge/meridian/internal/cluster/query"
 	"github.com/dovetailforge/meridian/internal/cluster/routing"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
+	"github.com/dovetailforge/meridian/internal/storage/history"
 )
 
 // queryState holds the leader's queries that wait for their barrier.
@@ -123,10 +125,6 @@ func (s *Server) closeSource(source query.Source) {
 func (s *Server) runLargeQuery(source query.Source, call routing.Call) (resultBytes int) {
 	defer s.closeSource(source)
 	defer s.recoverFailedRead()
-	if s.options.Runtime.MonotonicTime() >= call.Deadline {
-		s.proposer.answerCall(call, routing.StatusDeadlineExceeded, nil)
-		return 0
-	}
 	source.History.MaxRecordBytes = 0
 	resultBytes, _ = s.runQuery(source, call)
 	return resultBytes
@@ -147,9 +145,15 @@ func (s *Server) runQuery(source query.Source, call routing.Call) (resultBytes i
 	case c.Decode(call.Payload) != nil:
 	case !source.Slots.Contains(c.Slot):
 		status = routing.StatusWrongShard
+	case s.options.Runtime.MonotonicTime() >= call.Deadline:
+		status = routing.StatusDeadlineExceeded
 	default:
-		result = query.Execute(source, c.Payload)
-		status, needsLargeRecord = routing.StatusAnswered, result == nil
+		source.History.SetDeadline(call.Deadline)
+		var err error
+		result, err = query.Execute(source, c.Payload)
+		if status, needsLargeRecord = routing.StatusAnswered, errors.Is(err, history.ErrLargeRecord); err != nil {
+			status = routing.StatusDeadlineExceeded
+		}
 	}
 	return len(result), needsLargeRecord
 }

@@ -52,21 +52,22 @@ type frameQueue struct {
 	byteCount int
 }
 
-// push appends a frame, unless the queue is full or the frame is above MaxFrameBytes.
+// push appends a frame, unless the queue is full or the frame is above getMaxFrameBytes.
 func (q *frameQueue) push(service platform.Service, parts [][]byte) bool {
 	length := 0
 	for _, part := range parts {
 		length += len(part)
 	}
-	if q.byteCount >= serviceLimits[service].queueBytes || length > MaxFrameBytes {
+	if q.byteCount >= serviceLimits[service].queueBytes || length > getMaxFrameBytes(service) {
 		return false
 	}
-	q.byteCount += frameHeaderBytes + length
 	if len(q.chunks) == 0 || len(q.chunks[len(q.chunks)-1].data)+frameHeaderBytes+length > chunkBytes {
 		q.addChunk()
 	}
 	last := q.chunks[len(q.chunks)-1]
+	headerStart := len(last.data)
 	last.data = appendFrameHeader(last.data, service, length)
+	q.byteCount += len(last.data) - headerStart + length
 	for _, part := range parts {
 		for len(last.data)+len(part) > chunkBytes {
 			freeBytes := chunkBytes - len(last.data)

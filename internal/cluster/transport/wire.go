@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 
 	"github.com/dovetailforge/meridian/internal/base/platform"
@@ -21,8 +22,12 @@ const (
 	// top 4 bits and the payload's length in the others. TLS provides the integrity check.
 	frameHeaderBytes = 4
 	frameLengthBits  = 28
-	// MaxFrameBytes is the largest payload that Send accepts.
-	MaxFrameBytes = 64 << 20
+	// longFrameLength in a header means that the length follows it, in 4 more bytes.
+	longFrameLength = 1<<frameLengthBits - 1
+	// MaxFrameBytes is the largest payload that Send accepts, except of ServiceLargeReply. That has the limit of
+	// a protobuf message, so that every node can return what a shard's leader can.
+	MaxFrameBytes      = 64 << 20
+	maxLargeReplyBytes = math.MaxInt32
 
 	serviceCount = int(platform.ServiceLargeReply) + 1
 	// serviceControl frames hold one of the control bytes.
@@ -86,8 +91,19 @@ func ReadPreamble(reader io.Reader) (Preamble, error) {
 	return Preamble{Address: string(address), lane: lane(rest[0])}, err
 }
 
+func getMaxFrameBytes(service platform.Service) int {
+	if service == platform.ServiceLargeReply {
+		return maxLargeReplyBytes
+	}
+	return MaxFrameBytes
+}
+
 func appendFrameHeader(buffer []byte, service platform.Service, length int) []byte {
-	return binary.LittleEndian.AppendUint32(buffer, uint32(service)<<frameLengthBits|uint32(length))
+	buffer = binary.LittleEndian.AppendUint32(buffer, uint32(service)<<frameLengthBits|uint32(min(length, longFrameLength)))
+	if length >= longFrameLength {
+		buffer = binary.LittleEndian.AppendUint32(buffer, uint32(length))
+	}
+	return buffer
 }
 
 // frameReader decodes the frames of one connection. Small frames are carved from one arena for each
@@ -108,8 +124,16 @@ func (r *frameReader) readFrame() (platform.Service, []byte, error) {
 		return 0, nil, err
 	}
 	header := binary.LittleEndian.Uint32(encoded)
-	service, length := platform.Service(header>>frameLengthBits), int(header&(1<<frameLengthBits-1))
-	if int(service) >= serviceCount || length > MaxFrameBytes || service == serviceControl && length != 1 {
+	service, length := platform.Service(header>>frameLengthBits), int(header&longFrameLength)
+	if length == longFrameLength && service == platform.ServiceLargeReply {
+		if encoded, err = r.borrowBytes(frameHeaderBytes); err != nil {
+			return 0, nil, err
+		}
+		if length = int(binary.LittleEndian.Uint32(encoded)); length < longFrameLength {
+			return 0, nil, fmt.Errorf("%w: long frame with length %d", errProtocol, length)
+		}
+	}
+	if int(service) >= serviceCount || length > getMaxFrameBytes(service) || service == serviceControl && length != 1 {
 		return 0, nil, fmt.Errorf("%w: frame with service %d and length %d", errProtocol, service, length)
 	}
 	var frame []byte

@@ -8,25 +8,11 @@ import (
 	"github.com/dovetailforge/meridian/internal/cluster/routing"
 )
 
-// The least delays before a retry.
-const (
-	overloadedRetryMilliseconds  = 50
-	queueRetryMilliseconds       = 500
-	noQuorumRetryMilliseconds    = 250
-	unavailableRetryMilliseconds = 5
-)
+// queueRetryMilliseconds is the least delay before the retry of a request that a queue has refused.
+const queueRetryMilliseconds = 500
 
 func newFailure(code meridianv1.Code, format string, arguments ...any) *meridianv1.Error {
-	failure := &meridianv1.Error{Code: code, Message: strings.ToValidUTF8(fmt.Sprintf(format, arguments...), "\uFFFD")}
-	switch code {
-	case meridianv1.Code_CODE_OVERLOADED:
-		failure.RetryAfterMs = overloadedRetryMilliseconds
-	case meridianv1.Code_CODE_NO_QUORUM:
-		failure.RetryAfterMs = noQuorumRetryMilliseconds
-	case meridianv1.Code_CODE_UNAVAILABLE, meridianv1.Code_CODE_DEADLINE_EXCEEDED:
-		failure.RetryAfterMs = unavailableRetryMilliseconds
-	}
-	return failure
+	return &meridianv1.Error{Code: code, Message: strings.ToValidUTF8(fmt.Sprintf(format, arguments...), "\uFFFD"), RetryAfterMs: routing.GetRetryAfterMs(code)}
 }
 
 func encodeResponse(response *meridianv1.Response) []byte {

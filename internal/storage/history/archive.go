@@ -24,9 +24,6 @@ import (
 // correct page from it. It is not the fault of the replica, so it does not stop the node.
 var ErrArchiveUnavailable = errors.New("the archive is unavailable")
 
-// maxArchiveReadCount bounds the background workers of a node that a slow archive can occupy.
-const maxArchiveReadCount = 8
-
 // maxRequestLeadMs is how far a recent request ID may be ahead of the clock.
 const maxRequestLeadMs = 100
 
@@ -63,8 +60,8 @@ type Archive struct {
 	WaitBeforeRetry func(err error) bool
 
 	// logs is the set of open logs.
-	logs      sync.Map
-	readCount atomic.Int32
+	logs        sync.Map
+	readLimiter readLimiter
 }
 
 // archiveProgress is how far the segments of a log have been archived.
@@ -353,10 +350,10 @@ type archivedSegment struct {
 // ReadAt reads whole pages. It verifies them, so that a damaged object is not taken for a corrupt
 // replica: all replicas share the object, and rebuilding one would not help.
 func (s archivedSegment) ReadAt(buffer []byte, offset int64) (int, error) {
-	defer s.archive.readCount.Add(-1)
-	if s.archive.readCount.Add(1) > maxArchiveReadCount {
-		return 0, fmt.Errorf("%w: %d reads are in progress", ErrArchiveUnavailable, maxArchiveReadCount)
+	if err := s.archive.readLimiter.beginRead(); err != nil {
+		return 0, err
 	}
+	defer s.archive.readLimiter.endRead()
 	output := bytes.NewBuffer(make([]byte, 0, len(buffer)+bytes.MinRead))
 	err := s.archive.Store.ReadObject(s.name, offset, int64(len(buffer)), output)
 	if clear(buffer[copy(buffer, output.Bytes()):]); err == nil {

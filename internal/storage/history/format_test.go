@@ -100,7 +100,7 @@ func FuzzReadPages(f *testing.F) {
 		}
 		view := View{log: &Log{bufferPageCount: pageCount}, buffers: []*pageBuffer{buffer}, pageCount: pageCount}
 		// Malformed pages may cause an error, but no panic and no record outside the range.
-		_ = view.scanPages(0, math.MaxInt64, func(entry Entry) error {
+		_ = view.scanPages(0, new(int64(math.MaxInt64)), func(entry Entry) error {
 			if entry.Timestamp <= 0 {
 				t.Fatalf("the scan returned timestamp %d", entry.Timestamp)
 			}

@@ -29,6 +29,8 @@ type Selection struct {
 	MinTimestamp int64
 	// Limit is at least 1.
 	Limit int
+	// MayEndEarly allows a short or empty listing with Next, once View.IsPartialResultDue.
+	MayEndEarly bool
 	// Accept reports whether record is selected, and may change what is returned of it.
 	Accept func(record *meridianv1.TransactionRecord) bool
 	// MaxVerbatimBytes is the length up to which a body is returned as it is stored, without a call of Accept.
@@ -122,7 +124,8 @@ func (l *lister) examineRecord(address recordAddress) bool {
 	if current, l.err = l.reader.readPage(address.getPageNumber()); l.err != nil || current.maxTimestamp < l.MinTimestamp {
 		return false
 	}
-	if l.examinedCount++; l.examinedCount > maxExaminedCount && current.maxTimestamp+1 < l.Before.Timestamp {
+	l.examinedCount++
+	if isDue := l.examinedCount > maxExaminedCount || l.MayEndEarly && l.reader.view.IsPartialResultDue(); isDue && current.maxTimestamp+1 < l.Before.Timestamp {
 		// Only the records after this page's maxTimestamp are known to be complete.
 		l.listing.Entries = slices.DeleteFunc(l.listing.Entries, func(entry Entry) bool { return entry.Timestamp <= current.maxTimestamp })
 		l.listing.Next = &Position{Timestamp: current.maxTimestamp + 1}

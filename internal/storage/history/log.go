@@ -242,7 +242,7 @@ func (l *Log) reportError(err error) error {
 		return nil
 	}
 	err = fmt.Errorf("history %s: %w", l.directory.path, err)
-	if !l.isClosed.Load() && !errors.Is(err, ErrArchiveUnavailable) && !errors.Is(err, ErrLargeRecord) {
+	if !l.isClosed.Load() && !errors.Is(err, ErrArchiveUnavailable) && !errors.Is(err, ErrLargeRecord) && !errors.Is(err, ErrDeadlineExceeded) {
 		l.runtime.Fatal(err)
 	}
 	return err

@@ -2,6 +2,7 @@ package history
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/klauspost/compress/s2"
@@ -18,9 +19,11 @@ type pageReader struct {
 	window     []byte
 	windowPage uint64
 	// readPageCount is the number of pages in one read of a file.
-	readPageCount      uint64
-	body, decompressed []byte
-	decoder            Decoder
+	readPageCount uint64
+	// continuationPageCount is the number of pages that the record being read still needs, up to archiveScanBytes.
+	continuationPageCount uint64
+	body, decompressed    []byte
+	decoder               Decoder
 }
 
 // MaxPooledBytes is the size of scratch memory above which a reader of records drops it instead of reusing it.
@@ -57,9 +60,12 @@ func (r *pageReader) readPage(number uint64) (page, error) {
 		return decodePage(view.buffers[(number-filePageCount)/view.log.bufferPageCount].getPages(number, number+1), number)
 	}
 	if number-r.windowPage >= uint64(len(r.window)/pageBytes) {
+		if view.hasPassed(view.deadline) {
+			return page{}, ErrDeadlineExceeded
+		}
 		segments := &view.log.segments
-		pageCount := min(r.readPageCount, filePageCount-number, segments.pagesPerSegment-number%segments.pagesPerSegment)
-		r.window, r.windowPage = r.window[:pageCount*pageBytes], number
+		pageCount := min(max(r.readPageCount, r.continuationPageCount), filePageCount-number, segments.pagesPerSegment-number%segments.pagesPerSegment)
+		r.window, r.windowPage = slices.Grow(r.window[:0], int(pageCount*pageBytes))[:pageCount*pageBytes], number
 		err := segments.readPages(r.window, number)
 		for view.waitsForArchive && view.log.waitForArchive(err) {
 			err = segments.readPages(r.window, number)
@@ -129,8 +135,9 @@ func (r *pageReader) completeEntry(number uint64, stored *frame) (Entry, error) 
 	if len(body) < stored.bodyBytes {
 		r.body = append(r.body[:0], body...)
 		for next := number + 1; len(r.body) < stored.bodyBytes; next++ {
+			r.continuationPageCount = uint64(min(stored.bodyBytes-len(r.body)+pagePayloadBytes-1, archiveScanBytes) / pagePayloadBytes)
 			continuation, err := r.readPage(next)
-			if err != nil {
+			if r.continuationPageCount = 0; err != nil {
 				return Entry{}, err
 			}
 			if continuation.continuationBytes != min(stored.bodyBytes-len(r.body), pagePayloadBytes) {

@@ -18,13 +18,18 @@ func (v *View) FindScanLimit(after int64, sizeBytes int) (int64, error) {
 // Scan calls visit, in append order, for each committed record whose timestamp is above after and at
 // most through. The entry's body is valid only during the call. visit returns the errors of a Decoder.
 func (v *View) Scan(after, through int64, visit func(Entry) error) error {
-	if after >= through {
+	return v.ScanUntil(after, &through, visit)
+}
+
+// ScanUntil is Scan with an end that visit may lower.
+func (v *View) ScanUntil(after int64, through *int64, visit func(Entry) error) error {
+	if after >= *through {
 		return nil
 	}
 	return v.log.reportReadError(v.scanPages(after, through, visit))
 }
 
-func (v *View) scanPages(after, through int64, visit func(Entry) error) error {
+func (v *View) scanPages(after int64, through *int64, visit func(Entry) error) error {
 	first, err := v.findPageAfter(after)
 	if err != nil {
 		return err
@@ -36,18 +41,18 @@ func (v *View) scanPages(after, through int64, visit func(Entry) error) error {
 	reader := v.newPageReader(readBytes)
 	defer reader.release()
 	isInRange := func(_ recordAddress, stored *frame) bool {
-		return stored.flags&rejectionFlag == 0 && after < stored.Timestamp && stored.Timestamp <= through
+		return stored.flags&rejectionFlag == 0 && after < stored.Timestamp && stored.Timestamp <= *through
 	}
 	end := v.pageCount + 1
 	for number := first; number < end; number++ {
 		current, err := reader.readPage(number)
-		if err == nil && current.minTimestamp <= through {
+		if err == nil && current.minTimestamp <= *through {
 			err = reader.visitEntries(number, current, isInRange, func(_ recordAddress, entry Entry) error { return visit(entry) })
 		}
 		if err != nil {
 			return err
 		}
-		if current.maxTimestamp > through {
+		if current.maxTimestamp > *through {
 			end = min(end, number+lateWindowPages)
 		}
 	}
@@ -57,8 +62,8 @@ func (v *View) scanPages(after, through int64, visit func(Entry) error) error {
 	return v.scanLateRecords(makeAddress(end, 0), after, through, visit)
 }
 
-func (v *View) scanLateRecords(first recordAddress, after, through int64, visit func(Entry) error) error {
-	addresses, err := v.listLateAddresses(first, after+1, through)
+func (v *View) scanLateRecords(first recordAddress, after int64, through *int64, visit func(Entry) error) error {
+	addresses, err := v.listLateAddresses(first, after+1, *through)
 	if err != nil {
 		return err
 	}
@@ -66,7 +71,7 @@ func (v *View) scanLateRecords(first recordAddress, after, through int64, visit 
 	defer reader.release()
 	for _, address := range addresses {
 		entry, err := reader.readEntryAt(address)
-		if err == nil {
+		if err == nil && entry.Timestamp <= *through {
 			err = visit(entry)
 		}
 		if err != nil {

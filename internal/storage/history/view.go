@@ -4,6 +4,7 @@ import (
 	"errors"
 	"math/bits"
 	"slices"
+	"time"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
@@ -24,6 +25,28 @@ type View struct {
 	waitsForArchive bool
 	// MaxRecordBytes, if it is not 0, is the size of a body above which a read returns ErrLargeRecord.
 	MaxRecordBytes int
+	// deadline and partialDeadline are monotonic times, or 0. SetDeadline describes them.
+	deadline, partialDeadline time.Duration
+}
+
+// ErrDeadlineExceeded reports a read after the time of View.SetDeadline. It does not stop the node.
+var ErrDeadlineExceeded = errors.New("the query's deadline has passed")
+
+// partialTimeDivisor leaves most of a query's time to the last read of a partial result, and to its transmission.
+const partialTimeDivisor = 4
+
+// SetDeadline makes reads of files and of the archive fail from the monotonic time deadline on. A listing or a scan that
+// may be partial ends after 1/partialTimeDivisor of the time until then. No read of the view may be in progress.
+func (v *View) SetDeadline(deadline time.Duration) {
+	now := v.log.runtime.MonotonicTime()
+	v.deadline, v.partialDeadline = deadline, now+(deadline-now)/partialTimeDivisor
+}
+
+// IsPartialResultDue reports whether work that can be continued should return what it has.
+func (v *View) IsPartialResultDue() bool { return v.hasPassed(v.partialDeadline) }
+
+func (v *View) hasPassed(deadline time.Duration) bool {
+	return deadline != 0 && v.log.runtime.MonotonicTime() >= deadline
 }
 
 // ErrLargeRecord reports a record above View.MaxRecordBytes. It does not stop the node.

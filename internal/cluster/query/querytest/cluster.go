@@ -204,3 +204,6 @@ func (c *Cluster) NewContext() context.Context {
 	c.t.Cleanup(cancel)
 	return ctx
 }
+
+// GetRuntime returns the runtime whose clock the deadlines of calls use.
+func (c *Cluster) GetRuntime() platform.Runtime { return c.system }
