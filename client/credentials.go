@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strconv"
 	"time"
 
 	"google.golang.org/grpc"
@@ -105,8 +106,9 @@ func dialGRPCWithTransport(address string, transport credentials.TransportCreden
 
 type bearerToken string
 
+// GetRequestMetadata also states the receive limit of dialGRPCWithTransport.
 func (t bearerToken) GetRequestMetadata(context.Context, ...string) (map[string]string, error) {
-	return map[string]string{"authorization": "Bearer " + string(t)}, nil
+	return map[string]string{"authorization": "Bearer " + string(t), wire.ReceiveLimitKey: strconv.Itoa(wire.MaxResponseBatchBytes)}, nil
 }
 
 func (bearerToken) RequireTransportSecurity() bool { return true }

@@ -17,7 +17,7 @@ type generatedMessage interface {
 }
 
 // Codec is the standard protobuf codec of gRPC, made faster: it uses generated code where a message
-// has it, and does not decode the batches of a GRPCStream.
+// has it, and does not decode the batches of a GRPCStream. A mem.BufferSlice is sent as it is, and then freed.
 type Codec struct{}
 
 // Name implements encoding.CodecV2.
@@ -28,6 +28,8 @@ func (Codec) Marshal(value any) (mem.BufferSlice, error) {
 	var encoded []byte
 	var err error
 	switch message := value.(type) {
+	case mem.BufferSlice:
+		return message, nil
 	case *encodedMessage:
 		return mem.BufferSlice{mem.Copy(message.bytes, mem.DefaultBufferPool())}, nil
 	case generatedMessage:

@@ -21,6 +21,8 @@ type Stream interface {
 type FramedStream struct {
 	// MaxFrameBytes limits the payload of a received frame.
 	MaxFrameBytes int
+	// ChargeInput, if set, receives the buffered size of the current frame before each read. Its error fails Receive.
+	ChargeInput func(sizeBytes int) error
 
 	connection io.ReadWriter
 	// input is nil if the last read failed between two frames. Receive has returned its first inputOffset bytes.
@@ -78,6 +80,11 @@ func (s *FramedStream) peekBytes(byteCount int) ([]byte, error) {
 	const minReadBytes = 1024
 	input := s.input.Bytes
 	for len(input)-s.inputOffset < byteCount {
+		if s.ChargeInput != nil {
+			if err := s.ChargeInput(len(input) - s.inputOffset); err != nil {
+				return nil, err
+			}
+		}
 		if s.inputOffset > 0 && cap(input)-len(input) < minReadBytes {
 			input, s.inputOffset = input[:copy(input, input[s.inputOffset:])], 0
 		}

@@ -23,6 +23,8 @@ const (
 	MaxRequestBytes = 2 << 20
 	// MaxResponseBatchBytes limits an encoded ResponseBatch or FeedBatch.
 	MaxResponseBatchBytes = 1 << 30
+	// ReceiveLimitKey is the metadata in which a caller states the receive limit of its gRPC library.
+	ReceiveLimitKey = "meridian-max-receive-bytes"
 	// WindowBytes is the HTTP/2 flow control window. A static window avoids a ping for each message.
 	WindowBytes = 4 << 20
 	// MaxIdleBufferBytes is the largest buffer that a connection keeps for reuse.

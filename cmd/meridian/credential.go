@@ -37,6 +37,7 @@ func newCredentialCreateCommand(flags *connectionFlags) *cobra.Command {
 	locations := set.StringSlice("locations", nil, "an instance's locations: numbers, ranges such as 1000-1999, or all")
 	scope := &meridianv1.CredentialScope{}
 	set.Var(rangesFlag{&scope.Accounts}, "accounts", "the accounts that it may act as, take from or mint into: numbers and ranges (default all)")
+	set.Var(rangesFlag{&scope.SharedAccounts}, "shared-accounts", "the accounts beyond --accounts that an instance may draw on but not check out: numbers and ranges")
 	set.Var(rangesFlag{&scope.MintCurrencies}, "mint-currencies", "the currencies that it may mint: numbers and ranges (default all)")
 	set.Var(rangesFlag{&scope.MintItemTypes}, "mint-item-types", "the item types that it may mint: numbers and ranges (default all)")
 	lifetime := set.Duration("lifetime", 0, "time until the credential expires (default never)")
@@ -139,6 +140,7 @@ func formatScope(scope *meridianv1.CredentialScope) string {
 		}
 	}
 	addLimit("accounts", scope.GetAccounts())
+	addLimit("shared-accounts", scope.GetSharedAccounts())
 	addLimit("mint-currencies", scope.GetMintCurrencies())
 	addLimit("mint-item-types", scope.GetMintItemTypes())
 	return cmp.Or(strings.Join(limits, " "), "-")

@@ -245,6 +245,9 @@ type CredentialScope struct {
 	// The currencies and the item types that it may mint.
 	MintCurrencies []*IdRange `protobuf:"bytes,2,rep,name=mint_currencies,json=mintCurrencies,proto3" json:"mint_currencies,omitempty"`
 	MintItemTypes  []*IdRange `protobuf:"bytes,3,rep,name=mint_item_types,json=mintItemTypes,proto3" json:"mint_item_types,omitempty"`
+	// The accounts beyond `accounts` that an instance may draw on and mint into, such as an escrow. It cannot name
+	// them as an actor or in a lease, and so cannot check them out. An empty list adds none.
+	SharedAccounts []*IdRange `protobuf:"bytes,4,rep,name=shared_accounts,json=sharedAccounts,proto3" json:"shared_accounts,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -296,6 +299,13 @@ func (x *CredentialScope) GetMintCurrencies() []*IdRange {
 func (x *CredentialScope) GetMintItemTypes() []*IdRange {
 	if x != nil {
 		return x.MintItemTypes
+	}
+	return nil
+}
+
+func (x *CredentialScope) GetSharedAccounts() []*IdRange {
+	if x != nil {
+		return x.SharedAccounts
 	}
 	return nil
 }
@@ -608,11 +618,12 @@ const file_meridian_v1_credential_proto_rawDesc = "" +
 	"\x11forbid_item_mints\x18\v \x01(\bR\x0fforbidItemMints\x122\n" +
 	"\x05scope\x18\f \x01(\v2\x1c.meridian.v1.CredentialScopeR\x05scope\x12\x1f\n" +
 	"\vrevoke_time\x18\x14 \x01(\x03R\n" +
-	"revokeTime\"\xc0\x01\n" +
+	"revokeTime\"\xff\x01\n" +
 	"\x0fCredentialScope\x120\n" +
 	"\baccounts\x18\x01 \x03(\v2\x14.meridian.v1.IdRangeR\baccounts\x12=\n" +
 	"\x0fmint_currencies\x18\x02 \x03(\v2\x14.meridian.v1.IdRangeR\x0emintCurrencies\x12<\n" +
-	"\x0fmint_item_types\x18\x03 \x03(\v2\x14.meridian.v1.IdRangeR\rmintItemTypes\"3\n" +
+	"\x0fmint_item_types\x18\x03 \x03(\v2\x14.meridian.v1.IdRangeR\rmintItemTypes\x12=\n" +
+	"\x0fshared_accounts\x18\x04 \x03(\v2\x14.meridian.v1.IdRangeR\x0esharedAccounts\"3\n" +
 	"\aIdRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x04R\x04last\"9\n" +
@@ -673,19 +684,20 @@ var file_meridian_v1_credential_proto_depIdxs = []int32{
 	3,  // 3: meridian.v1.CredentialScope.accounts:type_name -> meridian.v1.IdRange
 	3,  // 4: meridian.v1.CredentialScope.mint_currencies:type_name -> meridian.v1.IdRange
 	3,  // 5: meridian.v1.CredentialScope.mint_item_types:type_name -> meridian.v1.IdRange
-	1,  // 6: meridian.v1.CreatedCredential.credential:type_name -> meridian.v1.Credential
-	1,  // 7: meridian.v1.CredentialList.credentials:type_name -> meridian.v1.Credential
-	1,  // 8: meridian.v1.Credentials.CreateCredential:input_type -> meridian.v1.Credential
-	6,  // 9: meridian.v1.Credentials.RevokeCredential:input_type -> meridian.v1.RevokeCredentialRequest
-	7,  // 10: meridian.v1.Credentials.ListCredentials:input_type -> meridian.v1.ListCredentialsRequest
-	5,  // 11: meridian.v1.Credentials.CreateCredential:output_type -> meridian.v1.CreatedCredential
-	1,  // 12: meridian.v1.Credentials.RevokeCredential:output_type -> meridian.v1.Credential
-	8,  // 13: meridian.v1.Credentials.ListCredentials:output_type -> meridian.v1.CredentialList
-	11, // [11:14] is the sub-list for method output_type
-	8,  // [8:11] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	3,  // 6: meridian.v1.CredentialScope.shared_accounts:type_name -> meridian.v1.IdRange
+	1,  // 7: meridian.v1.CreatedCredential.credential:type_name -> meridian.v1.Credential
+	1,  // 8: meridian.v1.CredentialList.credentials:type_name -> meridian.v1.Credential
+	1,  // 9: meridian.v1.Credentials.CreateCredential:input_type -> meridian.v1.Credential
+	6,  // 10: meridian.v1.Credentials.RevokeCredential:input_type -> meridian.v1.RevokeCredentialRequest
+	7,  // 11: meridian.v1.Credentials.ListCredentials:input_type -> meridian.v1.ListCredentialsRequest
+	5,  // 12: meridian.v1.Credentials.CreateCredential:output_type -> meridian.v1.CreatedCredential
+	1,  // 13: meridian.v1.Credentials.RevokeCredential:output_type -> meridian.v1.Credential
+	8,  // 14: meridian.v1.Credentials.ListCredentials:output_type -> meridian.v1.CredentialList
+	12, // [12:15] is the sub-list for method output_type
+	9,  // [9:12] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_meridian_v1_credential_proto_init() }

@@ -80,6 +80,13 @@ func (m *CredentialScope) CloneVT() *CredentialScope {
 		}
 		r.MintItemTypes = tmpContainer
 	}
+	if rhs := m.SharedAccounts; rhs != nil {
+		tmpContainer := make([]*IdRange, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.SharedAccounts = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -315,6 +322,23 @@ func (this *CredentialScope) EqualVT(that *CredentialScope) bool {
 	}
 	for i, vx := range this.MintItemTypes {
 		vy := that.MintItemTypes[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &IdRange{}
+			}
+			if q == nil {
+				q = &IdRange{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if len(this.SharedAccounts) != len(that.SharedAccounts) {
+		return false
+	}
+	for i, vx := range this.SharedAccounts {
+		vy := that.SharedAccounts[i]
 		if p, q := vx, vy; p != q {
 			if p == nil {
 				p = &IdRange{}
@@ -629,6 +653,18 @@ func (m *CredentialScope) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.SharedAccounts) > 0 {
+		for iNdEx := len(m.SharedAccounts) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.SharedAccounts[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x22
+		}
 	}
 	if len(m.MintItemTypes) > 0 {
 		for iNdEx := len(m.MintItemTypes) - 1; iNdEx >= 0; iNdEx-- {
@@ -995,6 +1031,12 @@ func (m *CredentialScope) SizeVT() (n int) {
 	}
 	if len(m.MintItemTypes) > 0 {
 		for _, e := range m.MintItemTypes {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.SharedAccounts) > 0 {
+		for _, e := range m.SharedAccounts {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -1566,6 +1608,40 @@ func (m *CredentialScope) UnmarshalVT(dAtA []byte) error {
 			}
 			m.MintItemTypes = append(m.MintItemTypes, &IdRange{})
 			if err := m.MintItemTypes[len(m.MintItemTypes)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SharedAccounts", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SharedAccounts = append(m.SharedAccounts, &IdRange{})
+			if err := m.SharedAccounts[len(m.SharedAccounts)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -58,6 +58,8 @@ type Sink interface {
 type Call struct {
 	Slot  command.Slot
 	Class Class
+	// SlotPool belongs to the leader that admits the call, and names the count that includes it.
+	SlotPool uint8
 	// Commodity is the book that the command uses, or 0. Each book has its own admission budget.
 	Commodity uint32
 	// Deadline is on this node's platform.Runtime.MonotonicTime.

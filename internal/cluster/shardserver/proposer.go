@@ -15,7 +15,7 @@ import (
 
 // classLimit bounds one admission class on one shard.
 type classLimit struct {
-	// outstandingCount is the most calls that are admitted and unanswered.
+	// outstandingCount is the most calls of each slot pool that are admitted and unanswered.
 	outstandingCount int
 	// entryCount and entryBytes bound the class's share of a log entry, which entrySizer chooses.
 	entryCount, entryBytes int
@@ -26,6 +26,25 @@ var classLimits = [routing.ClassCount]classLimit{
 	routing.ClassInteractive: {outstandingCount: 16384, entryCount: 2048, entryBytes: 512 << 10},
 	routing.ClassCheckout:    {outstandingCount: 8192, entryCount: 256, entryBytes: 128 << 10},
 	routing.ClassBulk:        {outstandingCount: 2048, entryCount: 128, entryBytes: 256 << 10},
+}
+
+// The slot pools of a class. Reads and queries may wait long, and must not take the slots of actions or of each other.
+const (
+	writeSlots uint8 = iota
+	readSlots
+	querySlots
+	slotPoolCount
+)
+
+func selectSlotPool(commandType command.Type) uint8 {
+	switch commandType {
+	case command.TypeRead:
+		return readSlots
+	case command.TypeQuery:
+		return querySlots
+	default:
+		return writeSlots
+	}
 }
 
 const (
@@ -73,7 +92,7 @@ type proposer struct {
 	// reads wait for the next entry or confirmation of leadership, and confirming for the one in flight.
 	reads, confirming []routing.Call
 	isConfirming      bool
-	outstanding       [routing.ClassCount]int
+	outstanding       [routing.ClassCount][slotPoolCount]int
 	bookOutstanding   hashtable.Table[hashtable.ID, int32]
 	bulkThrottle      bulkThrottle
 }
@@ -115,15 +134,16 @@ func (s *Server) submitCalls(calls []routing.Call) {
 }
 
 func (p *proposer) admitCall(call routing.Call, now time.Duration) bool {
-	if p.outstanding[call.Class] >= classLimits[call.Class].outstandingCount || p.queuedBytes[call.Class] >= maxQueuedCallBytes ||
+	header := command.PeekHeader(call.Payload)
+	call.SlotPool = selectSlotPool(header.Type)
+	if p.outstanding[call.Class][call.SlotPool] >= classLimits[call.Class].outstandingCount || p.queuedBytes[call.Class] >= maxQueuedCallBytes ||
 		call.Commodity != 0 && p.bookOutstanding.Get(hashtable.ID(call.Commodity)) >= maxBookCallCount {
 		return false
 	}
-	header := command.PeekHeader(call.Payload)
 	if !header.IsUnlogged() && !p.sizer.admitCall(call.Class, p.queuedBytes[call.Class], now) {
 		return false
 	}
-	p.outstanding[call.Class]++
+	p.outstanding[call.Class][call.SlotPool]++
 	p.addBookCalls(call.Commodity, 1)
 	if _, isBarrier := call.Sink.(*barrierSink); header.IsUnlogged() && !isBarrier {
 		p.reads = append(p.reads, call)
@@ -137,7 +157,7 @@ func (p *proposer) admitCall(call routing.Call, now time.Duration) bool {
 
 // releaseCall returns an answered call's place in its budgets. The caller holds the mutex.
 func (p *proposer) releaseCall(call *routing.Call) {
-	p.outstanding[call.Class]--
+	p.outstanding[call.Class][call.SlotPool]--
 	p.addBookCalls(call.Commodity, -1)
 }
 

@@ -10,11 +10,14 @@ import (
 	"sync"
 	"time"
 
+	"github.com/dovetailforge/meridian/internal/base/handshakes"
 	"github.com/dovetailforge/meridian/internal/base/platform"
 )
 
 const (
+	// Beyond maxHandshakeCount, a new connection replaces the oldest handshake once that has taken minHandshakeAge.
 	maxHandshakeCount = 2048
+	minHandshakeAge   = 500 * time.Millisecond
 	// When load reaches a large cluster, each node dials hundreds of others. Done all at once, the
 	// handshakes would compete for the CPU until they all time out. A dial to a silent node gives up its
 	// slot after maxDialSlotTime.
@@ -25,7 +28,7 @@ const (
 )
 
 func (t *Transport) acceptConnections() {
-	handshakeSlots := make(chan struct{}, maxHandshakeCount)
+	limiter := handshakes.Limiter{MinAge: minHandshakeAge, GetMaxCount: func() int { return min(maxHandshakeCount, handshakes.GetDescriptorLimit()/16+1) }}
 	for t.ctx.Err() == nil {
 		socket, err := t.options.Listener.Accept()
 		if err != nil {
@@ -35,10 +38,10 @@ func (t *Transport) acceptConnections() {
 			}
 			continue
 		}
-		handshakeSlots <- struct{}{}
+		release := limiter.AddConnection(func() { socket.Close() })
 		started := t.startGoroutine(func() {
 			connection, err := t.acceptConnection(socket)
-			<-handshakeSlots
+			release()
 			if err != nil {
 				socket.Close()
 				t.options.Logger.Debug("refused a peer connection", "remote_address", socket.RemoteAddr(), "error", err)

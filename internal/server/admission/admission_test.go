@@ -88,7 +88,9 @@ func TestBudgetLeavesRoomForWhoeverHoldsLess(t *testing.T) {
 func TestLargeResponseDoesNotTakeTheLastMemory(t *testing.T) {
 	node, large, small := newTestNode(t, Budgets{}), newRequest(0), newRequest(0)
 	large.MaxResponseBytes, small.MaxResponseBytes = 1<<20, SmallOutputBytes
-	node.connect(1).SetOutput(int(DefaultBudgets[PoolResponses]) - 5<<20)
+	for _, credentialID := range []uint64{1, 3} {
+		node.connect(credentialID).SetOutput((int(DefaultBudgets[PoolResponses]) - 5<<20) / 2)
+	}
 	connection := node.connect(2)
 	node.expectDecision(connection, large, DecisionQueue)
 	node.expectDecision(connection, small, DecisionStart)

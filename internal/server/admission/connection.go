@@ -172,6 +172,12 @@ func (c *Connection) IsOutputOverBudget() bool {
 	return c.outputBytes > 0 && !c.hasMemory(PoolResponses, c.unpublished[PoolResponses], 0)
 }
 
+// IsCredentialOutputExcessive reports whether the credential's other connections alone hold three quarters of its share of
+// PoolResponses. Above that, the largest read of another credential would find no memory.
+func (c *Connection) IsCredentialOutputExcessive() bool {
+	return c.credential.usage[PoolResponses].Load()-c.usage[PoolResponses].Load() > c.controller.options.Budgets[PoolResponses]*3/8
+}
+
 // Publish makes the connection's changes visible to the others. Call it after a batch of requests or of responses.
 func (c *Connection) Publish() {
 	for pool, changeBytes := range c.unpublished {

@@ -10,6 +10,7 @@ package admission
 import (
 	"cmp"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/dovetailforge/meridian/internal/cluster/routing"
@@ -32,6 +33,8 @@ type Controller struct {
 	options Options
 	limiter limiter
 	usage   usage
+	// excessResponseBytes is the sum of computeResponseExcess over the credentials.
+	excessResponseBytes atomic.Int64
 	// credentials maps a credential's ID to its *credential.
 	credentials sync.Map
 	queue       queue

@@ -11,6 +11,8 @@ const (
 	// An ordinary request is refused once it has waited for maxWait or half of its timeout. The other half is for its
 	// execution, so that the shards do no work whose caller has given up.
 	maxWait = 2500 * time.Millisecond
+	// minSweepInterval bounds the work for a lane whose requests expire out of order.
+	minSweepInterval = 10 * time.Millisecond
 	// quantumBytes is the cost that a lane starts in one turn, so that the responses can share a write.
 	quantumBytes = 16 << 10
 	// queuedOverheadBytes estimates the memory that tracks a queued request.
@@ -70,7 +72,9 @@ type lane struct {
 	// credential and expiryTime, which is that of the first request, let a scan skip the lane with one cache miss.
 	credential *credential
 	expiryTime time.Duration
-	requests   []QueuedRequest
+	// sweepTime is when a request expires that is behind one with a later expiry, or 0. lastExpiryTime is the latest expiry.
+	sweepTime, lastExpiryTime time.Duration
+	requests                  []QueuedRequest
 	// chunk holds the latest encoded requests. It is only appended to, because requests that have left still refer to it.
 	chunk []byte
 }
@@ -126,6 +130,33 @@ func (q *queue) addRequest(laneNumber uint32, request *QueuedRequest) {
 	}
 	request.Encoded = target.copyEncoded(request.Encoded)
 	target.requests = append(target.requests, *request)
+	target.recordExpiry(request.getExpiryTime())
+}
+
+func (l *lane) recordExpiry(expiryTime time.Duration) {
+	if expiryTime >= l.lastExpiryTime {
+		l.lastExpiryTime = expiryTime
+	} else if l.sweepTime == 0 || expiryTime < l.sweepTime {
+		l.sweepTime = expiryTime
+	}
+}
+
+// takeExpiredRequests moves all expired requests of the lane to due.
+func (l *lane) takeExpiredRequests(due []QueuedRequest, now time.Duration) []QueuedRequest {
+	l.sweepTime, l.lastExpiryTime = 0, 0
+	l.requests = slices.DeleteFunc(l.requests, func(request QueuedRequest) bool {
+		if request.IsExpired = now >= request.getExpiryTime(); request.IsExpired {
+			request.addQueueUsage(-1)
+			due = append(due, request)
+		} else {
+			l.recordExpiry(request.getExpiryTime())
+		}
+		return request.IsExpired
+	})
+	if l.sweepTime != 0 {
+		l.sweepTime = max(l.sweepTime, now+minSweepInterval)
+	}
+	return due
 }
 
 // findEarlierLane returns the lane of connection whose requests one with keyHash must not overtake, or noLane.
@@ -190,6 +221,9 @@ func (c *Controller) TakeDueRequests(due []QueuedRequest, maxCount int) []Queued
 	keptCount, index := 0, 0
 	for ; index < len(q.lanes) && len(due) < maxCount; index++ {
 		current, earlierCount := q.lanes[index], len(due)
+		if current.sweepTime != 0 && now >= current.sweepTime {
+			due = current.takeExpiredRequests(due, now)
+		}
 		if now >= current.expiryTime || !c.isBlocked(current) {
 			due = c.serveLane(current, due, now, maxCount)
 		}

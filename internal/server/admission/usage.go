@@ -20,7 +20,9 @@ const (
 	// PoolQueued and PoolDeferred hold the queue's ordinary and deferred requests.
 	PoolQueued   = PoolResponses + 1
 	PoolDeferred = PoolQueued + 1
-	PoolCount    = PoolDeferred + 1
+	// PoolInput holds the large messages that are being received or decoded.
+	PoolInput = PoolDeferred + 1
+	PoolCount = PoolInput + 1
 )
 
 // Budgets is the size of each pool, in bytes.
@@ -29,11 +31,11 @@ type Budgets [PoolCount]int64
 // DefaultBudgets are the budgets that docs/limits.md lists.
 var DefaultBudgets = Budgets{
 	PoolSession: 32 << 20, PoolInteractive: 128 << 20, PoolCheckout: 32 << 20, PoolBulk: 128 << 20,
-	PoolResponses: 64 << 20, PoolQueued: 96 << 20, PoolDeferred: 96 << 20,
+	PoolResponses: 64 << 20, PoolQueued: 96 << 20, PoolDeferred: 96 << 20, PoolInput: 128 << 20,
 }
 
 // usage is what a node, a credential or a connection holds of each pool. It fills one cache line.
-type usage [PoolCount + 1]atomic.Int64
+type usage [PoolCount]atomic.Int64
 
 // credential is the state that the connections of one credential share.
 type credential struct {
@@ -89,6 +91,10 @@ func (r *responseRatio) observeResponse(responseBytes int, maxResponseBytes int3
 // twice for the same reason, but never keeps a request out of an empty pool.
 func (c *Connection) hasMemory(pool Pool, unpublishedBytes, sizeBytes int64) bool {
 	budgetBytes, nodeBytes := c.controller.options.Budgets[pool], c.controller.usage[pool].Load()
+	if pool == PoolResponses {
+		// The excess of other credentials is left out. Their unread streams are ended.
+		nodeBytes -= c.controller.excessResponseBytes.Load() - c.controller.computeResponseExcess(c.credential.usage[pool].Load())
+	}
 	freeBytes := budgetBytes - nodeBytes - 3*unpublishedBytes - min(2*sizeBytes, budgetBytes/2)
 	return freeBytes > 2*nodeBytes || freeBytes > c.credential.usage[pool].Load()+c.usage[pool].Load()
 }
@@ -97,9 +103,21 @@ func (c *Connection) hasMemory(pool Pool, unpublishedBytes, sizeBytes int64) boo
 func (c *Connection) addUsage(pool Pool, changeBytes int64) {
 	if changeBytes != 0 {
 		c.controller.usage[pool].Add(changeBytes)
-		c.credential.usage[pool].Add(changeBytes)
+		credentialBytes := c.credential.usage[pool].Add(changeBytes)
 		c.usage[pool].Add(changeBytes)
+		if pool != PoolResponses {
+			return
+		}
+		if excessBytes := c.controller.computeResponseExcess(credentialBytes) - c.controller.computeResponseExcess(credentialBytes-changeBytes); excessBytes != 0 {
+			c.controller.excessResponseBytes.Add(excessBytes)
+		}
 	}
+}
+
+// computeResponseExcess returns the part of a credential's use of PoolResponses that is above its share. Small responses
+// are never refused, so many unread streams can exceed it.
+func (c *Controller) computeResponseExcess(credentialBytes int64) int64 {
+	return max(0, credentialBytes-c.options.Budgets[PoolResponses]/2)
 }
 
 const keyIndexBits = 14

@@ -80,12 +80,15 @@ func validateScope(credential *meridianv1.Credential) error {
 		return nil
 	case credential.Role != meridianv1.Role_ROLE_INSTANCE && credential.Role != meridianv1.Role_ROLE_SERVICE:
 		return fmt.Errorf("scope is set for role %s: only the instance and service roles have a scope", FormatRole(credential.Role))
+	case len(scope.SharedAccounts) > 0 && (credential.Role != meridianv1.Role_ROLE_INSTANCE || len(scope.Accounts) == 0):
+		return fmt.Errorf("scope.shared_accounts is %s: expected it only with the instance role and scope.accounts", FormatRanges(scope.SharedAccounts))
 	case credential.ForbidMoneyMints && len(scope.MintCurrencies) > 0:
 		return fmt.Errorf("scope.mint_currencies is %s: expected none with forbid_money_mints", FormatRanges(scope.MintCurrencies))
 	case credential.ForbidItemMints && len(scope.MintItemTypes) > 0:
 		return fmt.Errorf("scope.mint_item_types is %s: expected none with forbid_item_mints", FormatRanges(scope.MintItemTypes))
 	default:
 		return errors.Join(validateRanges("scope.accounts", scope.Accounts, math.MaxUint64),
+			validateRanges("scope.shared_accounts", scope.SharedAccounts, math.MaxUint64),
 			validateRanges("scope.mint_currencies", scope.MintCurrencies, math.MaxUint32),
 			validateRanges("scope.mint_item_types", scope.MintItemTypes, math.MaxUint32))
 	}

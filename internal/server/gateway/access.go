@@ -13,14 +13,16 @@ const RolePublic = meridianv1.Role_ROLE_UNSPECIFIED
 
 // authorizeToken returns a context that carries the credential of token and ends when that is revoked.
 // Unless there is a failure, the caller must call release.
-func (g *Gateway) authorizeToken(parent context.Context, token string, role meridianv1.Role) (ctx context.Context, release func(), failure *meridianv1.Error) {
+func (g *Gateway) authorizeToken(parent context.Context, connection *clientConnection, token string, role meridianv1.Role) (ctx context.Context, release func(), failure *meridianv1.Error) {
 	if role == RolePublic {
-		return parent, func() {}, nil
+		ctx, release = context.WithCancel(parent)
+		return ctx, release, nil
 	}
 	ctx, release, err := g.options.Verifier.Authenticate(parent, token)
 	if err != nil {
 		return nil, nil, describeInterruption(err)
 	}
+	connection.acceptToken()
 	if failure = requireRole(auth.GetCredential(ctx), role, "this endpoint"); failure != nil {
 		release()
 		return nil, nil, failure

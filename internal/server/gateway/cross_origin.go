@@ -11,11 +11,12 @@ func allowCrossOrigin(handler http.Handler) http.Handler {
 			return
 		}
 		writer.Header().Set("Access-Control-Allow-Origin", "*")
+		writer.Header().Set("Access-Control-Expose-Headers", "Retry-After")
 		if request.Method != http.MethodOptions {
 			handler.ServeHTTP(writer, request)
 			return
 		}
-		writer.Header().Set("Access-Control-Allow-Headers", "Authorization")
+		writer.Header().Set("Access-Control-Allow-Headers", "Authorization, Content-Type, "+idempotencyKeyHeader)
 		writer.Header().Set("Access-Control-Max-Age", "600")
 		writer.WriteHeader(http.StatusNoContent)
 	})

@@ -41,7 +41,7 @@ func (g *Gateway) startEventLoops() {
 			g.options.Logger.Info("client connections are served without event loops", "error", err)
 			return
 		}
-		context.AfterFunc(g.lifetime, loop.Close)
+		context.AfterFunc(g.socketLifetime, loop.Close)
 		g.loops = append(g.loops, loop)
 	}
 }
@@ -63,6 +63,7 @@ func (l *eventLoop) serveExchange(ctx context.Context, connection *eventloop.Con
 	ctx, cancel := context.WithCancelCause(ctx)
 	stream := &loopStream{loop: l, connection: connection, cancel: cancel}
 	l.submission.gateway.initializeExchange(ctx, &stream.exchange, connection)
+	stream.exchange.cancel = cancel
 	connection.Start(stream)
 	<-ctx.Done()
 	if err := context.Cause(ctx); !errors.Is(err, errExchangeFinished) {

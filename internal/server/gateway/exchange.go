@@ -30,8 +30,10 @@ const (
 // woken when some batch is completely answered, or else after the delay that lingerPolicy chooses, so
 // that one slow request does not hold back the others.
 type exchange struct {
-	gateway    *Gateway
-	ctx        context.Context
+	gateway *Gateway
+	ctx     context.Context
+	// cancel ends a stream, and is nil for a unary call.
+	cancel     context.CancelCauseFunc
 	credential *meridianv1.Credential
 	writer     writeScheduler
 	// drained is signalled when the writer has taken output.
@@ -47,6 +49,9 @@ type exchange struct {
 	takenBytes int
 	// isOutputCharged is set once the output has been large, and isOutputDiscarded when ctx has ended after that.
 	isOutputCharged, isOutputDiscarded bool
+	// While isOutputWatched is set, progressTime is when the writer last took output.
+	isOutputWatched bool
+	progressTime    time.Duration
 	// spareOutput is the result of the last takeOutput.
 	output, spareOutput []byte
 	lingerPolicy        lingerPolicy
@@ -201,6 +206,7 @@ func (e *exchange) appendResponse(tag uint64, response []byte) {
 	}
 	e.requestFlush()
 	e.admission.SetOutput(len(e.output) + e.takenBytes)
+	e.watchOutput()
 	if !e.isOutputCharged {
 		e.isOutputCharged = true
 		context.AfterFunc(e.ctx, e.discardOutput)
@@ -210,6 +216,10 @@ func (e *exchange) appendResponse(tag uint64, response []byte) {
 func (e *exchange) discardOutput() {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
+	e.dropOutput()
+}
+
+func (e *exchange) dropOutput() {
 	e.isOutputDiscarded, e.output, e.takenBytes = true, nil, 0
 	e.admission.SetOutput(0)
 }
@@ -263,6 +273,9 @@ func (e *exchange) takeOutput() (output []byte, isFinished bool) {
 	output, e.isLingering, e.isFlushDue = e.output, false, false
 	e.output, e.spareOutput = e.spareOutput, wire.ResetBuffer(output)
 	e.takenBytes = len(output)
+	if e.isOutputWatched {
+		e.progressTime = e.gateway.options.Runtime.MonotonicTime()
+	}
 	e.admission.SetOutput(len(output))
 	if len(output) >= flushOutputBytes {
 		notifyChannel(e.drained)

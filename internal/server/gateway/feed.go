@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"errors"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/server/admission"
@@ -41,9 +40,6 @@ func (g *Gateway) serveFeed(ctx context.Context, request *meridianv1.FeedRequest
 	}
 	if ctx.Err() != nil {
 		err = context.Cause(ctx)
-	}
-	if coded, hasCode := errors.AsType[codedError](err); hasCode {
-		return coded.GetDetails()
 	}
 	return describeInterruption(err)
 }

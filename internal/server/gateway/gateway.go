@@ -6,15 +6,18 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"net/http"
 	"runtime"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/base/handshakes"
 	"github.com/dovetailforge/meridian/internal/base/platform"
 	"github.com/dovetailforge/meridian/internal/cluster/routing"
 	"github.com/dovetailforge/meridian/internal/server/admission"
@@ -61,14 +64,22 @@ type Options struct {
 	GetBatchLimit func() float64
 	// MinLinger is the least time that a response waits for the rest of its batch. Only tests set it.
 	MinLinger time.Duration
+	// TokenTimeout is how long a connection may stay without a valid token. Only tests set it.
+	TokenTimeout time.Duration
 }
 
 // Gateway is a node's client port. Register services and handlers before Serve.
 type Gateway struct {
 	messageRate messageRate
 	options     Options
-	lifetime    context.Context
-	cancel      context.CancelFunc
+	// lifetime ends the calls and streams, and socketLifetime then ends their connections.
+	lifetime, socketLifetime context.Context
+	cancel                   context.CancelCauseFunc
+	closeSockets             context.CancelFunc
+	// reportingCount is the number of streams that tell their callers why they end.
+	reportingCount atomic.Int64
+
+	tokenlessConnections handshakes.Limiter
 
 	grpcServer *grpc.Server
 	// methodRoles holds the role that each gRPC method requires, by full method name.
@@ -88,12 +99,15 @@ type Gateway struct {
 // New returns a gateway that serves the Ledger service, health checks and reflection.
 func New(options Options) *Gateway {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
+	options.TokenTimeout = cmp.Or(options.TokenTimeout, handshakeTimeout)
 	options.TLS = configureProtocols(options.TLS)
 	if options.GetBatchLimit == nil {
 		options.GetBatchLimit = func() float64 { return ComputeBatchLimit(1) }
 	}
 	g := &Gateway{options: options, methodRoles: map[string]meridianv1.Role{}, httpRoutes: http.NewServeMux()}
-	g.lifetime, g.cancel = context.WithCancel(context.Background())
+	g.lifetime, g.cancel = context.WithCancelCause(context.Background())
+	g.socketLifetime, g.closeSockets = context.WithCancel(context.Background())
+	g.tokenlessConnections = handshakes.Limiter{MinAge: minTokenlessConnectionAge, GetMaxCount: computeTokenlessConnectionLimit}
 	g.admission = admission.NewController(admission.Options{
 		GetTime: options.Runtime.MonotonicTime, ProcessorCount: cmp.Or(options.ProcessorCount, runtime.GOMAXPROCS(0)),
 		Budgets: options.Budgets, Seed: rand.Uint64(),
@@ -110,8 +124,15 @@ func New(options Options) *Gateway {
 
 func (g *Gateway) isReady() bool { return g.options.IsReady == nil || g.options.IsReady() }
 
-// Close closes the listener and every connection. Calls in flight get no response.
+var errStopping = errors.New("the node is stopping")
+
+// Close closes the listener and every connection. Calls in flight get no response. Framed connections and JSON feeds
+// have closeWriteTimeout to send the reason.
 func (g *Gateway) Close() {
-	g.cancel()
+	g.cancel(errStopping)
+	for deadline := time.Now().Add(closeWriteTimeout); g.reportingCount.Load() > 0 && time.Now().Before(deadline); {
+		time.Sleep(time.Millisecond)
+	}
+	g.closeSockets()
 	g.grpcServer.Stop()
 }

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"net/http"
 	"strings"
 	"time"
 
@@ -9,7 +10,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/keepalive"
-	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/reflection"
 	"google.golang.org/grpc/status"
 
@@ -26,7 +26,6 @@ const (
 func (g *Gateway) initializeGRPC() {
 	g.grpcServer = grpc.NewServer(
 		grpc.ForceServerCodecV2(wire.Codec{}),
-		grpc.MaxRecvMsgSize(wire.MaxRequestBatchBytes),
 		grpc.MaxHeaderListSize(maxHeaderBytes),
 		grpc.MaxConcurrentStreams(maxStreamsPerConnection),
 		grpc.ConnectionTimeout(handshakeTimeout),
@@ -34,8 +33,6 @@ func (g *Gateway) initializeGRPC() {
 		grpc.StaticConnWindowSize(wire.WindowBytes),
 		grpc.ReadBufferSize(0), // TLS buffers whole records already.
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: minKeepaliveInterval, PermitWithoutStream: true}),
-		grpc.UnaryInterceptor(g.interceptUnary),
-		grpc.StreamInterceptor(g.interceptStream),
 	)
 	meridianv1.RegisterLedgerServer(g.Registrar(meridianv1.Role_ROLE_READER), ledgerService{gateway: g})
 	grpc_health_v1.RegisterHealthServer(g.Registrar(RolePublic), healthService{gateway: g})
@@ -58,16 +55,33 @@ type registrar struct {
 	role    meridianv1.Role
 }
 
+// RegisterService registers a unary method as a stream of one message, because an interceptor would run only after gRPC
+// has received and decoded that message.
 func (r registrar) RegisterService(description *grpc.ServiceDesc, implementation any) {
-	r.gateway.grpcServer.RegisterService(description, implementation)
-	prefix := "/" + description.ServiceName + "/"
+	g, guarded := r.gateway, *description
+	guarded.Methods, guarded.Streams = nil, nil
+	addMethod := func(stream grpc.StreamDesc, serve func(server any, call *grpcCall) error) {
+		fullMethodName := "/" + description.ServiceName + "/" + stream.StreamName
+		g.SetMethodRole(fullMethodName, r.role)
+		stream.Handler = g.newGRPCHandler(fullMethodName, !stream.ClientStreams, serve)
+		guarded.Streams = append(guarded.Streams, stream)
+	}
 	for _, method := range description.Methods {
-		r.gateway.SetMethodRole(prefix+method.MethodName, r.role)
-		r.gateway.handleUnaryAsJSON(prefix+method.MethodName, method.Handler, implementation)
+		fullMethodName := "/" + description.ServiceName + "/" + method.MethodName
+		serve := func(server any, call *grpcCall) error { return call.serveUnary(server, method.Handler) }
+		jsonHandler := g.newJSONHandler(method.Handler, implementation)
+		if fullMethodName == meridianv1.Ledger_Call_FullMethodName {
+			serve, jsonHandler = func(_ any, call *grpcCall) error { return call.serveLedgerCall() }, g.handleCall
+		}
+		addMethod(grpc.StreamDesc{StreamName: method.MethodName}, serve)
+		g.httpRoutes.HandleFunc("POST "+fullMethodName, func(writer http.ResponseWriter, request *http.Request) {
+			g.serveAuthorized(g.methodRoles[fullMethodName], jsonHandler, writer, request)
+		})
 	}
 	for _, stream := range description.Streams {
-		r.gateway.SetMethodRole(prefix+stream.StreamName, r.role)
+		addMethod(stream, func(server any, call *grpcCall) error { return call.serveStream(server, stream.Handler) })
 	}
+	g.grpcServer.RegisterService(&guarded, implementation)
 }
 
 func (r registrar) GetServiceInfo() map[string]grpc.ServiceInfo {
@@ -82,37 +96,6 @@ func parseBearerToken(header string) string {
 	}
 	return strings.TrimSpace(token)
 }
-
-func (g *Gateway) authorizeMethod(ctx context.Context, fullMethodName string) (context.Context, func(), error) {
-	token := parseBearerToken(strings.Join(metadata.ValueFromIncomingContext(ctx, "authorization"), ","))
-	ctx, release, failure := g.authorizeToken(ctx, token, g.methodRoles[fullMethodName])
-	return ctx, release, convertToStatus(failure)
-}
-
-func (g *Gateway) interceptUnary(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
-	ctx, release, err := g.authorizeMethod(ctx, info.FullMethod)
-	if err != nil {
-		return nil, err
-	}
-	defer release()
-	return handler(ctx, request)
-}
-
-func (g *Gateway) interceptStream(server any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
-	ctx, release, err := g.authorizeMethod(stream.Context(), info.FullMethod)
-	if err != nil {
-		return err
-	}
-	defer release()
-	return handler(server, authorizedStream{ServerStream: stream, ctx: ctx})
-}
-
-type authorizedStream struct {
-	grpc.ServerStream
-	ctx context.Context
-}
-
-func (s authorizedStream) Context() context.Context { return s.ctx }
 
 // convertToStatus returns the gRPC error for a failure of a whole call or stream, or nil for nil.
 func convertToStatus(failure *meridianv1.Error) error {
@@ -132,6 +115,7 @@ func convertToStatus(failure *meridianv1.Error) error {
 	return status.Error(code, failure.Message)
 }
 
+// ledgerService has the streams. grpcCall.serveLedgerCall serves Call.
 type ledgerService struct {
 	meridianv1.UnimplementedLedgerServer
 	gateway *Gateway
@@ -144,13 +128,13 @@ func (s ledgerService) Exchange(stream meridianv1.Ledger_ExchangeServer) error {
 	}
 	err := errNotReady
 	if s.gateway.isReady() {
-		err = s.gateway.serveExchange(stream.Context(), limitedStream{wire.NewGRPCStream(stream), limitBytes})
+		call := stream.(*grpc.GenericServerStream[meridianv1.RequestBatch, meridianv1.ResponseBatch]).ServerStream.(*grpcCall)
+		err = s.gateway.serveExchange(stream.Context(), limitedStream{call, limitBytes})
+	}
+	if _, hasStatus := status.FromError(err); hasStatus {
+		return err
 	}
 	return convertToStatus(describeInterruption(err))
-}
-
-func (s ledgerService) Call(ctx context.Context, request *meridianv1.Request) (*meridianv1.Response, error) {
-	return s.gateway.executeRequest(ctx, request), nil
 }
 
 func (s ledgerService) Feed(request *meridianv1.FeedRequest, stream meridianv1.Ledger_FeedServer) error {

@@ -2,6 +2,8 @@ package gateway
 
 import (
 	"bytes"
+	"cmp"
+	"context"
 	"errors"
 	"io"
 	"net/http"
@@ -17,11 +19,15 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/cluster/routing"
+	"github.com/dovetailforge/meridian/internal/server/auth"
 )
 
 const (
 	maxJSONBodyBytes     = 8 << 20
 	idempotencyKeyHeader = "Idempotency-Key"
+	// responseEndDelay is the time for the server to end a response after its handler has returned.
+	responseEndDelay = 50 * time.Millisecond
 )
 
 var jsonEncoding = protojson.MarshalOptions{UseProtoNames: true}
@@ -42,8 +48,11 @@ func (g *Gateway) Handle(pattern string, role meridianv1.Role, handler http.Hand
 
 func (g *Gateway) serveAuthorized(role meridianv1.Role, handler http.Handler, writer http.ResponseWriter, request *http.Request) {
 	writer.Header().Set("X-Content-Type-Options", "nosniff")
-	ctx, release, failure := g.authorizeToken(request.Context(), parseBearerToken(request.Header.Get("Authorization")), role)
+	ctx, release, failure := g.authorizeToken(request.Context(), getConnection(request.Context()), parseBearerToken(request.Header.Get("Authorization")), role)
 	if failure != nil {
+		if request.ProtoMajor == 1 && (request.ContentLength < 0 || request.ContentLength > smallInputBytes) {
+			writer.Header().Set("Connection", "close") // The server would otherwise read the body before it answers.
+		}
 		writeFailure(writer, failure)
 		return
 	}
@@ -51,7 +60,10 @@ func (g *Gateway) serveAuthorized(role meridianv1.Role, handler http.Handler, wr
 	handler.ServeHTTP(writer, request.WithContext(ctx))
 }
 
-func (g *Gateway) handleHealth(writer http.ResponseWriter, _ *http.Request) {
+func (g *Gateway) handleHealth(writer http.ResponseWriter, request *http.Request) {
+	if !getConnection(request.Context()).hasToken.Load() {
+		writer.Header().Set("Connection", "close") // Options.TokenTimeout could otherwise interrupt a later check.
+	}
 	if !g.isReady() {
 		http.Error(writer, "the node is not connected to the cluster", http.StatusServiceUnavailable)
 		return
@@ -61,15 +73,18 @@ func (g *Gateway) handleHealth(writer http.ResponseWriter, _ *http.Request) {
 
 func (g *Gateway) handleCall(writer http.ResponseWriter, httpRequest *http.Request) {
 	request := &meridianv1.Request{}
-	failure := readJSON(writer, httpRequest, request)
+	failure := g.readJSON(writer, httpRequest, request)
 	if key := httpRequest.Header.Get(idempotencyKeyHeader); failure == nil && key != "" {
 		failure = applyIdempotencyKey(request, key)
 	}
-	if failure != nil {
-		writeFailure(writer, failure)
-		return
+	response := &meridianv1.Response{Tag: request.Tag, Error: failure}
+	if failure == nil {
+		encoded, _ := request.MarshalVT() // MarshalVT has no failure path for these messages.
+		if err := response.UnmarshalVT(g.executeRequest(httpRequest.Context(), encoded)); err != nil {
+			response = &meridianv1.Response{Tag: request.Tag, Error: newFailure(meridianv1.Code_CODE_UNAVAILABLE, "decode the shard's answer: %v", err)}
+		}
 	}
-	writeJSON(writer, g.executeRequest(httpRequest.Context(), request))
+	writeJSON(writer, response)
 }
 
 // applyIdempotencyKey sets the request ID from a UUID in text form, since JSON would need base64.
@@ -101,8 +116,10 @@ func applyIdempotencyKey(request *meridianv1.Request, key string) *meridianv1.Er
 // handleFeed writes one FeedBatch on each line. A feed that fails ends with a line that has only an error.
 func (g *Gateway) handleFeed(writer http.ResponseWriter, httpRequest *http.Request) {
 	request, hasOutput := &meridianv1.FeedRequest{}, false
-	failure := readJSON(writer, httpRequest, request)
+	failure := g.readJSON(writer, httpRequest, request)
 	if failure == nil {
+		g.reportingCount.Add(1)
+		defer func() { time.AfterFunc(responseEndDelay, func() { g.reportingCount.Add(-1) }) }()
 		writer.Header().Set("Content-Type", "application/x-ndjson")
 		controller := http.NewResponseController(writer)
 		failure = g.serveFeed(httpRequest.Context(), request, func(batch *meridianv1.FeedBatch) error {
@@ -112,16 +129,17 @@ func (g *Gateway) handleFeed(writer http.ResponseWriter, httpRequest *http.Reque
 	}
 	if failure != nil && hasOutput {
 		_ = writeJSONLine(writer, &meridianv1.Response{Error: failure})
+		_ = http.NewResponseController(writer).Flush()
 	} else if failure != nil {
 		writeFailure(writer, failure)
 	}
 }
 
-func (g *Gateway) handleUnaryAsJSON(fullMethodName string, method grpc.MethodHandler, implementation any) {
-	handler := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+func (g *Gateway) newJSONHandler(method grpc.MethodHandler, implementation any) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
 		var failure *meridianv1.Error
 		response, err := method(implementation, request.Context(), func(message any) error {
-			failure = readJSON(writer, request, message.(proto.Message))
+			failure = g.readJSON(writer, request, message.(proto.Message))
 			return convertToStatus(failure)
 		}, nil)
 		switch {
@@ -132,10 +150,7 @@ func (g *Gateway) handleUnaryAsJSON(fullMethodName string, method grpc.MethodHan
 		default:
 			writeJSON(writer, response.(proto.Message))
 		}
-	})
-	g.httpRoutes.HandleFunc("POST "+fullMethodName, func(writer http.ResponseWriter, request *http.Request) {
-		g.serveAuthorized(g.methodRoles[fullMethodName], handler, writer, request)
-	})
+	}
 }
 
 func convertFromStatus(grpcStatus *status.Status) *meridianv1.Error {
@@ -153,12 +168,27 @@ func convertFromStatus(grpcStatus *status.Status) *meridianv1.Error {
 	return newFailure(code, "%s", grpcStatus.Message())
 }
 
-// readJSON decodes the request body into message. An empty body leaves it empty.
-func readJSON(writer http.ResponseWriter, request *http.Request, message proto.Message) *meridianv1.Error {
+// readJSON decodes the request body into message. An empty body leaves it empty. It fails if the credential was revoked meanwhile.
+func (g *Gateway) readJSON(writer http.ResponseWriter, request *http.Request, message proto.Message) *meridianv1.Error {
 	controller := http.NewResponseController(writer)
 	_ = controller.SetReadDeadline(time.Now().Add(httpReadTimeout))
-	body, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, maxJSONBodyBytes))
-	_ = controller.SetReadDeadline(time.Time{})
+	input := &chargedReader{inputCharge: inputCharge{gateway: g, ctx: request.Context()}, source: http.MaxBytesReader(writer, request.Body, maxJSONBodyBytes)}
+	body, err := io.ReadAll(input)
+	if err == nil {
+		_ = controller.SetReadDeadline(time.Time{}) // After an error it limits the server's read of the remainder.
+	}
+	if cause := context.Cause(request.Context()); cause != nil && (err == nil || errors.Is(cause, auth.ErrUnauthenticated)) {
+		return describeInterruption(cause)
+	}
+	decodedBytes, failure := inspectJSON(body)
+	if err == nil && failure != nil {
+		return failure
+	} else if err == nil {
+		err = input.setSize(len(body) + decodedBytes)
+	}
+	if errors.Is(err, errInputBudget) {
+		return describeInterruption(err)
+	}
 	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
 		return newFailure(meridianv1.Code_CODE_LIMIT_EXCEEDED, "the body exceeds the limit of %d bytes", maxJSONBodyBytes)
 	}
@@ -181,7 +211,7 @@ func writeFailure(writer http.ResponseWriter, failure *meridianv1.Error) {
 func writeJSON(writer http.ResponseWriter, message proto.Message) {
 	writer.Header().Set("Content-Type", "application/json")
 	if response, isResponse := message.(*meridianv1.Response); isResponse && response.Error != nil {
-		if delay := response.Error.RetryAfterMs; delay != 0 {
+		if delay := cmp.Or(response.Error.RetryAfterMs, routing.GetRetryAfterMs(response.Error.Code)); delay != 0 {
 			writer.Header().Set("Retry-After", strconv.Itoa(int((delay+999)/1000)))
 		}
 		if response.Error.Code == meridianv1.Code_CODE_UNAUTHENTICATED {

@@ -5,10 +5,11 @@ import "time"
 const (
 	// The estimate of a batch's latency stays between these.
 	minBatchLatency = time.Millisecond
-	maxBatchLatency = 30 * time.Millisecond
+	maxBatchLatency = maxLinger
 	// A late answer waits for the age of its batch divided by lateLingerDivisor, up to maxLinger.
 	lateLingerDivisor = 6
-	maxLinger         = 100 * time.Millisecond
+	// With the interval of an event loop, maxLinger is the 25 ms of docs/api.md.
+	maxLinger = 24 * time.Millisecond
 )
 
 // lingerPolicy decides how long an answer waits for the rest of its batch. At a low messageRate it does not wait.

@@ -44,3 +44,15 @@ func TestOnlyLargeBatchesHaveDisregardedAnswers(t *testing.T) {
 		}
 	}
 }
+
+func TestNoAnswerLingersBeyondTheDocumentedTime(t *testing.T) {
+	policy := newLingerPolicy(0)
+	for range 100 {
+		policy.observeBatch(time.Second)
+	}
+	for _, batchAge := range []time.Duration{0, 400 * time.Millisecond, time.Minute} {
+		if delay := policy.computeDelay(batchAge, true); delay > 25*time.Millisecond {
+			t.Errorf("batch age %v: delay %v, expected at most 25 ms", batchAge, delay)
+		}
+	}
+}

@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"sync"
 	"time"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
@@ -18,7 +17,6 @@ import (
 )
 
 const (
-	maxConnectionCount = 50_000
 	// handshakeTimeout limits the TLS handshake and the wait for a token or for request headers.
 	handshakeTimeout  = 10 * time.Second
 	httpReadTimeout   = time.Minute
@@ -36,7 +34,7 @@ func (g *Gateway) Serve(listener net.Listener) error {
 	grpcListener, httpListener := newHandoffListener(ctx, listener.Addr()), newHandoffListener(ctx, listener.Addr())
 	errorLog := slog.NewLogLogger(g.options.Logger.Handler(), slog.LevelWarn)
 	httpServer := &http.Server{
-		Handler: g.newHTTPHandler(ctx, errorLog), ReadHeaderTimeout: handshakeTimeout, IdleTimeout: httpIdleTimeout, MaxHeaderBytes: maxHeaderBytes,
+		Handler: g.newHTTPHandler(grpcListener), ReadHeaderTimeout: handshakeTimeout, IdleTimeout: httpIdleTimeout, MaxHeaderBytes: maxHeaderBytes,
 		BaseContext: func(net.Listener) context.Context { return ctx },
 		ErrorLog:    errorLog,
 	}
@@ -61,26 +59,9 @@ func (g *Gateway) Serve(listener net.Listener) error {
 	}
 }
 
-// trackConnection returns a socket that counts toward maxConnectionCount and is closed with the gateway. It
-// closes socket and returns nil if the gateway has too many.
-func (g *Gateway) trackConnection(socket net.Conn) *eventloop.Socket {
-	stop := context.AfterFunc(g.lifetime, func() { _ = socket.Close() })
-	tracked := eventloop.NewSocket(socket)
-	tracked.OnClose = sync.OnceFunc(func() {
-		stop()
-		g.counters.connectionCount.Add(-1)
-	})
-	if g.counters.connectionCount.Add(1) > maxConnectionCount {
-		_ = tracked.Close()
-		return nil
-	}
-	return tracked
-}
-
 // dispatchConnection completes the TLS handshake and passes the connection to the protocol that it chose.
-func (g *Gateway) dispatchConnection(socket *eventloop.Socket, grpcListener, httpListener *handoffListener) {
+func (g *Gateway) dispatchConnection(socket *clientConnection, grpcListener, httpListener *handoffListener) {
 	connection := tls.Server(socket, g.options.TLS)
-	_ = socket.SetDeadline(time.Now().Add(handshakeTimeout))
 	var offersHTTP1 bool
 	if err := connection.HandshakeContext(context.WithValue(context.Background(), offersHTTP1Key{}, &offersHTTP1)); err != nil {
 		if headerError, isHeaderError := errors.AsType[tls.RecordHeaderError](err); isHeaderError && headerError.Conn != nil {
@@ -102,21 +83,23 @@ func (g *Gateway) dispatchConnection(socket *eventloop.Socket, grpcListener, htt
 }
 
 // serveFramed runs the framed protocol, and reports why it ends in a response with tag 0.
-func (g *Gateway) serveFramed(connection *tls.Conn, socket *eventloop.Socket) {
+func (g *Gateway) serveFramed(connection *tls.Conn, socket *clientConnection) {
 	defer socket.Close()
 	stream := wire.NewFramedStream(connection, auth.MaxTokenBytes)
 	token, err := stream.Receive()
 	if err != nil {
 		return
 	}
-	_ = socket.SetDeadline(time.Time{})
+	g.reportingCount.Add(1)
+	defer g.reportingCount.Add(-1)
 	stream.MaxFrameBytes = wire.MaxRequestBatchBytes
 	limitWrites := func() { _ = socket.SetWriteDeadline(time.Now().Add(closeWriteTimeout)) }
-	ctx, release, failure := g.authorizeToken(g.lifetime, string(token), meridianv1.Role_ROLE_READER)
+	ctx, release, failure := g.authorizeToken(g.lifetime, socket, string(token), meridianv1.Role_ROLE_READER)
 	if failure == nil {
 		defer release()
 		defer context.AfterFunc(ctx, limitWrites)()
-		failure = describeInterruption(g.serveFramedExchange(ctx, stream, connection, socket))
+		stream.ChargeInput = (&inputCharge{gateway: g, ctx: ctx}).setSize
+		failure = describeInterruption(g.serveFramedExchange(ctx, stream, connection, socket.Socket))
 	}
 	if failure != nil {
 		limitWrites()
@@ -157,7 +140,6 @@ func newHandoffListener(ctx context.Context, address net.Addr) *handoffListener 
 }
 
 func (l *handoffListener) handOff(connection net.Conn) {
-	_ = connection.SetDeadline(time.Time{})
 	select {
 	case l.connections <- connection:
 	case <-l.lifetime.Done():

@@ -1,10 +1,10 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strconv"
-	"strings"
 
 	"google.golang.org/grpc/metadata"
 
@@ -16,30 +16,24 @@ const (
 	// defaultReceiveLimitBytes is the largest message that gRPC libraries accept by default.
 	defaultReceiveLimitBytes = 4 << 20
 	// maxGRPCBatchBytes bounds a batch of several responses or records, whatever the caller's limit.
-	maxGRPCBatchBytes = defaultReceiveLimitBytes - 1
-	recordPartBytes   = 1 << 20
-	// receiveLimitKey is the metadata in which a caller states the receive limit of its gRPC library.
-	receiveLimitKey    = "meridian-max-receive-bytes"
-	receiveLimitAdvice = "raise the gRPC client's maximum receive message size and send that size in the metadata " + receiveLimitKey
+	maxGRPCBatchBytes  = defaultReceiveLimitBytes - 1
+	recordPartBytes    = 1 << 20
+	receiveLimitAdvice = "raise the gRPC client's maximum receive message size and send that size in the metadata " + wire.ReceiveLimitKey
 )
 
 // getReceiveLimit returns the size of the largest message that the caller of a gRPC stream accepts. gRPC does not
 // transmit it, and a larger message would end the stream.
 func getReceiveLimit(ctx context.Context) (limitBytes int, failure *meridianv1.Error) {
-	getValue := func(key string) string { return strings.Join(metadata.ValueFromIncomingContext(ctx, key), ",") }
-	if text := getValue(receiveLimitKey); text != "" {
-		limitBytes, err := strconv.Atoi(text)
-		if err != nil || limitBytes < defaultReceiveLimitBytes {
+	// A caller's own value comes beside that of the SDK's connection.
+	for _, text := range metadata.ValueFromIncomingContext(ctx, wire.ReceiveLimitKey) {
+		statedBytes, err := strconv.Atoi(cmp.Or(text, strconv.Itoa(defaultReceiveLimitBytes)))
+		if err != nil || statedBytes < defaultReceiveLimitBytes {
 			return 0, newFailure(meridianv1.Code_CODE_INVALID_ARGUMENT, "metadata %s is %.40q, expected an integer of at least %d",
-				receiveLimitKey, text, defaultReceiveLimitBytes)
+				wire.ReceiveLimitKey, text, defaultReceiveLimitBytes)
 		}
-		return limitBytes, nil
+		limitBytes = min(cmp.Or(limitBytes, statedBytes), statedBytes)
 	}
-	// The Go SDK names its codec in the content type, which grpc-go does not do by default.
-	if getValue("content-type") == "application/grpc+proto" && strings.HasPrefix(getValue("user-agent"), "grpc-go/") {
-		return wire.MaxResponseBatchBytes, nil
-	}
-	return defaultReceiveLimitBytes, nil
+	return cmp.Or(limitBytes, defaultReceiveLimitBytes), nil
 }
 
 // limitedStream divides the response batches of a gRPC stream, and replaces a response above limitBytes by an error.

@@ -17,7 +17,8 @@ func authorizeScope(credential *meridianv1.Credential, compiled *command.Command
 	}
 	for _, leg := range compiled.Legs {
 		// The actor stores the request ID, even if its leg is a deposit.
-		if !leg.Deposit || leg.Account == compiled.Actor {
+		isDraw := leg.Epoch == 0 && mayDrawOn(credential, compiled, leg.Account)
+		if !leg.Deposit && !isDraw || leg.Account == compiled.Actor {
 			if failure := authorizeAccount(credential, leg.Account); failure != nil {
 				return failure
 			}
@@ -25,7 +26,7 @@ func authorizeScope(credential *meridianv1.Credential, compiled *command.Command
 	}
 	for index := range compiled.Operations {
 		if operation := &compiled.Operations[index]; operation.Type.Has(command.MintsMoney | command.MintsItems) {
-			if failure := authorizeMint(credential, operation); failure != nil {
+			if failure := authorizeMint(credential, compiled, operation); failure != nil {
 				return failure
 			}
 		}
@@ -33,7 +34,13 @@ func authorizeScope(credential *meridianv1.Credential, compiled *command.Command
 	return nil
 }
 
-func authorizeMint(credential *meridianv1.Credential, mint *command.Operation) *meridianv1.Error {
+// mayDrawOn reports whether the scope lets compiled use account without its lease. The shard checks the account's draw locations.
+func mayDrawOn(credential *meridianv1.Credential, compiled *command.Command, account uint64) bool {
+	shared := credential.Scope.SharedAccounts
+	return len(shared) > 0 && compiled.Type == command.TypeTransaction && auth.IsInScope(shared, account)
+}
+
+func authorizeMint(credential *meridianv1.Credential, compiled *command.Command, mint *command.Operation) *meridianv1.Error {
 	if mint.Type.Has(command.MintsMoney) && !auth.IsInScope(credential.Scope.MintCurrencies, uint64(mint.Asset)) {
 		failure := newScopeFailure(credential, "currency", uint64(mint.Asset), "mint_currencies")
 		failure.Currency = mint.Asset
@@ -41,6 +48,9 @@ func authorizeMint(credential *meridianv1.Credential, mint *command.Operation) *
 	}
 	if mint.Type.Has(command.MintsItems) && !auth.IsInScope(credential.Scope.MintItemTypes, uint64(mint.Asset)) {
 		return newScopeFailure(credential, "item type", uint64(mint.Asset), "mint_item_types")
+	}
+	if mayDrawOn(credential, compiled, mint.Account) {
+		return nil
 	}
 	return authorizeAccount(credential, mint.Account)
 }

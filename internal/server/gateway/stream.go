@@ -13,13 +13,14 @@ import (
 
 // serveExchange answers the batches of stream. It returns nil once the caller has ended its side and
 // has every response, and otherwise the reason why the stream ends. The caller of serveExchange then
-// closes the stream, which ends the goroutine that reads it.
+// closes the stream, which ends the goroutines that read and write it.
 func (g *Gateway) serveExchange(ctx context.Context, stream wire.Stream) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	signal := newWriteSignal()
 	e := &exchange{}
 	g.initializeExchange(ctx, e, signal)
+	e.cancel = cancel
 	context.AfterFunc(ctx, func() { signal.ScheduleWrite(0) })
 	go func() {
 		if err := e.readBatches(stream); errors.Is(err, io.EOF) {
@@ -28,7 +29,14 @@ func (g *Gateway) serveExchange(ctx context.Context, stream wire.Stream) error {
 			cancel(err)
 		}
 	}()
-	return e.writeBatches(stream, signal.wakeup)
+	result := make(chan error, 1)
+	go func() { result <- e.writeBatches(stream, signal.wakeup) }()
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done(): // The writer may be blocked.
+		return context.Cause(ctx)
+	}
 }
 
 // writeSignal is the writeScheduler of a writer that is a goroutine.
@@ -57,6 +65,9 @@ var errNotReady = errors.New("the node is not connected to the cluster")
 
 // describeInterruption converts the error that ended a stream or a call, and returns nil for nil.
 func describeInterruption(err error) *meridianv1.Error {
+	if coded, hasCode := errors.AsType[codedError](err); hasCode {
+		return coded.GetDetails()
+	}
 	code := meridianv1.Code_CODE_UNAVAILABLE
 	switch {
 	case err == nil:
@@ -121,8 +132,11 @@ func (e *exchange) writeBatches(stream wire.Stream, wakeup <-chan struct{}) erro
 	return nil
 }
 
-// executeRequest runs one unary call through the same checks and budgets as a stream.
-func (g *Gateway) executeRequest(ctx context.Context, request *meridianv1.Request) *meridianv1.Response {
+// executeRequest runs the encoded Request of a unary call through the same checks and budgets as a stream, and returns the encoded Response.
+func (g *Gateway) executeRequest(ctx context.Context, request []byte) []byte {
+	if cause := context.Cause(ctx); cause != nil {
+		return encodeTaggedFailure(peekTag(request), describeInterruption(cause))
+	}
 	signal := newWriteSignal()
 	e := &exchange{}
 	g.initializeExchange(ctx, e, signal)
@@ -132,15 +146,11 @@ func (g *Gateway) executeRequest(ctx context.Context, request *meridianv1.Reques
 		case <-signal.wakeup:
 		case <-ctx.Done():
 			// Also when the credential was revoked meanwhile, the request may still commit.
-			return &meridianv1.Response{Tag: request.Tag, Error: newFailure(meridianv1.Code_CODE_UNAVAILABLE, "%v", context.Cause(ctx))}
+			return encodeTaggedFailure(peekTag(request), newFailure(meridianv1.Code_CODE_UNAVAILABLE, "%v", context.Cause(ctx)))
 		}
-		var batch meridianv1.ResponseBatch
 		output, _ := e.takeOutput()
-		if err := batch.UnmarshalVT(output); err != nil {
-			return &meridianv1.Response{Tag: request.Tag, Error: newFailure(meridianv1.Code_CODE_UNAVAILABLE, "decode the shard's answer: %v", err)}
-		}
-		if len(batch.Responses) > 0 {
-			return batch.Responses[0]
+		if responses := (wire.Scanner{Remaining: output}); responses.Scan() {
+			return responses.Bytes
 		}
 	}
 }

@@ -3,6 +3,7 @@ package gateway
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"fmt"
 	"sync"
 	"time"
@@ -21,6 +22,8 @@ const (
 	maxRequestTimeout     = time.Minute
 	// submitChunkCount requests of a large batch go to the router before the next are decoded.
 	submitChunkCount = 256
+	// maxUnchargedDecodedBytes is above the decoded size of any session call, which the input budget must not delay.
+	maxUnchargedDecodedBytes = 256 << 10
 )
 
 // submission turns batches of requests into calls. It belongs to an event loop or comes from a pool, instead of
@@ -61,12 +64,11 @@ func (s *submission) finish() {
 	submissionPool.Put(s)
 }
 
-// submitRequest submits request as a batch of its own.
-func (e *exchange) submitRequest(request *meridianv1.Request) {
+// submitRequest submits an encoded Request as a batch of its own.
+func (e *exchange) submitRequest(encoded []byte) {
 	s := e.gateway.getSubmission()
 	defer s.finish()
 	s.beginBatch(e)
-	encoded, _ := request.MarshalVT() // MarshalVT has no failure path for these messages.
 	s.addRequest(encoded, false)
 	s.endBatch()
 }
@@ -111,11 +113,15 @@ func (s *submission) addBatch(e *exchange, batch []byte, mayBlock bool) error {
 				s.submitCalls()
 				e.waitForWriter()
 			}
-			if err := e.ctx.Err(); err != nil {
-				return err
+			if e.ctx.Err() != nil {
+				return context.Cause(e.ctx)
 			}
 		}
-		if !requests.Scan() || requests.Number > wire.DeferredRequestsField || requests.Type != protowire.BytesType {
+		isScanned := requests.Scan()
+		if isScanned && requests.Number > wire.DeferredRequestsField {
+			continue // A field of a newer version.
+		}
+		if !isScanned || requests.Type != protowire.BytesType {
 			return fmt.Errorf("request batch, element %d: %w", index, wire.ErrMalformed)
 		}
 		s.addRequest(requests.Bytes, requests.Number == wire.DeferredRequestsField)
@@ -132,6 +138,18 @@ func (s *submission) decodeRequest(encoded []byte, skipsTransaction bool) (*meri
 	s.decoder.skipsTransaction = skipsTransaction
 	if len(encoded) > wire.MaxRequestBytes {
 		return nil, newFailure(meridianv1.Code_CODE_LIMIT_EXCEEDED, "the request has %d bytes, limit %d", len(encoded), wire.MaxRequestBytes)
+	}
+	decodedBytes, failure := requestLayout.inspectMessage(encoded)
+	if failure != nil {
+		return nil, failure
+	}
+	if decodedBytes > maxUnchargedDecodedBytes {
+		charge := s.gateway.admission.NewCharge(s.exchange.credential.GetId(), admission.PoolInput)
+		defer charge.Close()
+		if !charge.TryResize(decodedBytes) {
+			s.overloadedCount++
+			return nil, errInputBudget.details
+		}
 	}
 	request, err := s.decoder.decodeRequest(encoded)
 	if err != nil {

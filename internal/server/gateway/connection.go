@@ -1,0 +1,133 @@
+package gateway
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc/peer"
+
+	"github.com/dovetailforge/meridian/internal/base/eventloop"
+	"github.com/dovetailforge/meridian/internal/base/handshakes"
+)
+
+const (
+	maxConnectionCount = 50_000
+	// Half of the process's file descriptors, up to maxReservedDescriptorCount, are for storage and for other nodes.
+	maxReservedDescriptorCount = 16_384
+
+	// These bound what connections take before their first valid token. The input has room for a handshake and maxHeaderBytes.
+	maxTokenlessConnectionCount = 1024
+	maxTokenlessInputBytes      = 128 << 10
+	maxTokenlessCallCount       = 128
+	minTokenlessConnectionAge   = 2 * time.Second
+)
+
+// computeConnectionLimit returns how many client connections the process has file descriptors for.
+func computeConnectionLimit() int {
+	descriptorCount := handshakes.GetDescriptorLimit()
+	return min(descriptorCount-min(descriptorCount/2, maxReservedDescriptorCount), maxConnectionCount)
+}
+
+func computeTokenlessConnectionLimit() int {
+	return min(maxTokenlessConnectionCount, (computeConnectionLimit()+1)/2)
+}
+
+// clientConnection is the net.Conn below the TLS of a client. Until it has presented a valid token, it is read only up to
+// maxTokenlessInputBytes, and is closed after Options.TokenTimeout.
+type clientConnection struct {
+	*eventloop.Socket
+	// ctx ends when the connection is closed.
+	ctx context.Context
+
+	hasToken atomic.Bool
+	// tokenWait ends with ctx, or at the first valid token.
+	tokenWait    context.Context
+	endTokenWait context.CancelFunc
+	// tokenlessInputBytes belongs to the reader.
+	tokenlessInputBytes int
+	tokenlessCallCount  atomic.Int32
+	// unsentBytes is the size of the unary gRPC responses that the caller has not read.
+	unsentBytes atomic.Int64
+
+	proxyOnce sync.Once
+	proxy     http.Handler
+}
+
+// trackConnection returns a connection that is closed with the gateway. It closes socket and returns nil if the gateway has too many.
+func (g *Gateway) trackConnection(socket net.Conn) *clientConnection {
+	if g.counters.connectionCount.Load() >= int64(computeConnectionLimit()) {
+		_ = socket.Close()
+		return nil
+	}
+	g.counters.connectionCount.Add(1)
+	ctx, cancel := context.WithCancel(g.socketLifetime)
+	c := &clientConnection{Socket: eventloop.NewSocket(socket), ctx: ctx}
+	c.tokenWait, c.endTokenWait = context.WithCancel(ctx)
+	c.OnClose = cancel
+	context.AfterFunc(ctx, func() {
+		_ = socket.Close()
+		g.counters.connectionCount.Add(-1)
+	})
+	closeIfTokenless := func() {
+		if !c.hasToken.Load() {
+			_ = c.Close()
+		}
+	}
+	release := g.tokenlessConnections.AddConnection(closeIfTokenless)
+	timer := time.AfterFunc(g.options.TokenTimeout, closeIfTokenless)
+	context.AfterFunc(c.tokenWait, func() {
+		timer.Stop()
+		release()
+	})
+	return c
+}
+
+// acceptToken records that the connection has presented a valid token.
+func (c *clientConnection) acceptToken() {
+	if !c.hasToken.Swap(true) {
+		c.endTokenWait()
+	}
+}
+
+// countTokenlessCall closes a connection without a token after maxTokenlessCallCount calls, each of which may hold a stream.
+func (c *clientConnection) countTokenlessCall() {
+	if !c.hasToken.Load() && c.tokenlessCallCount.Add(1) > maxTokenlessCallCount {
+		_ = c.Close()
+	}
+}
+
+// Read implements net.Conn. A caller may send a large request right behind its token, so excess input waits for the check.
+func (c *clientConnection) Read(buffer []byte) (int, error) {
+	if c.hasToken.Load() {
+		return c.Socket.Read(buffer)
+	}
+	if c.tokenlessInputBytes >= maxTokenlessInputBytes {
+		if <-c.tokenWait.Done(); c.ctx.Err() != nil {
+			return 0, net.ErrClosed
+		}
+	}
+	byteCount, err := c.Socket.Read(buffer)
+	c.tokenlessInputBytes += byteCount
+	return byteCount, err
+}
+
+// connectionAddress is a local address. Both servers put that in the context of a call, which so finds its connection.
+type connectionAddress struct {
+	net.Addr
+	connection *clientConnection
+}
+
+// LocalAddr implements net.Conn.
+func (c *clientConnection) LocalAddr() net.Addr { return connectionAddress{c.Socket.LocalAddr(), c} }
+
+// getConnection returns the connection of a gRPC call or of an HTTP request.
+func getConnection(ctx context.Context) *clientConnection {
+	if caller, isGRPC := peer.FromContext(ctx); isGRPC {
+		return caller.LocalAddr.(connectionAddress).connection
+	}
+	return ctx.Value(http.LocalAddrContextKey).(connectionAddress).connection
+}
