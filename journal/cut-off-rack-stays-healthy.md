@@ -12,6 +12,7 @@ are probed for as long as one that is in use is among them.
 
 **Cost.** When no shard at all has a majority, the surviving nodes of any cluster fail health checks and refuse new streams, as the survivor of three nodes always did.
 
-**Limit.** A side that has at least half of the nodes notices only once it has tried the hosts of every shard, which a node of a cluster with relays may never do.
+**Limit.** A node that reaches most of the nodes that it uses notices only once it has tried the hosts of every shard. With relays and many nodes on a machine that takes longer than 300 ms:
+`TestKnownIssueNodeOfALargeMachineNoticesIsolationLate`.
 
 **Tests.** `TestIsolationDependsOnlyOnTheMajoritiesOfShards` and `TestCutOffNodeStaysInTheMinorityWhileItUsesOneLink`.

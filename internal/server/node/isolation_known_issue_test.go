@@ -1,0 +1,54 @@
+package node
+
+import (
+	"fmt"
+	"log/slog"
+	"testing"
+	"time"
+
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/base/platform"
+	"github.com/dovetailforge/meridian/internal/cluster/detour"
+	"github.com/dovetailforge/meridian/internal/verify/knownissue"
+	"github.com/dovetailforge/meridian/internal/verify/simulator/environment"
+)
+
+// With relays, a node has links mostly to the nodes of its own machine, and has never tried most hosts of the other shards.
+func TestKnownIssueNodeOfALargeMachineNoticesIsolationLate(t *testing.T) {
+	const machineNodeCount, maxDelay = 24, 500 * time.Millisecond
+	simulated, networks := environment.New(1), map[platform.NodeID]*detour.Network{}
+	var members []platform.NodeID
+	var shards []*meridianv1.GroupRecord
+	for id := platform.NodeID(1); id <= 3*machineNodeCount; id++ {
+		members = append(members, id)
+	}
+	for _, id := range members {
+		process := simulated.AddNode(id).Start()
+		network := detour.NewNetwork(id, process, process, slog.New(slog.DiscardHandler))
+		network.SetMembers(members)
+		network.Handle(platform.ServiceCall, func(source platform.NodeID, frame []byte) { network.Send(source, platform.ServiceReply, frame) })
+		networks[id] = network
+	}
+	for id := uint32(1); id <= machineNodeCount; id++ {
+		shards = append(shards, &meridianv1.GroupRecord{Placement: []uint32{id, id + machineNodeCount, id + 2*machineNodeCount}})
+	}
+	runCalls := func(duration time.Duration) {
+		for endTime := simulated.Now() + duration; simulated.Now() < endTime; simulated.RunFor(25 * time.Millisecond) {
+			for _, id := range members[1:] {
+				if id <= machineNodeCount || id%machineNodeCount == 1 {
+					networks[1].Send(id, platform.ServiceCall, []byte{0})
+				}
+			}
+		}
+	}
+	runCalls(time.Second)
+	simulated.Partition(members[:machineNodeCount]...)
+	if runCalls(maxDelay); !networks[1].HasUnreachablePeer() {
+		t.Fatal("node 1 has not noticed the cut")
+	}
+	var violation error
+	if !lacksEveryMajority(shards, networks[1]) {
+		violation = fmt.Errorf("node 1 is not isolated %v after its machine was cut off, expected about 300 ms", maxDelay)
+	}
+	knownissue.ExpectFailure(t, violation)
+}
