@@ -175,6 +175,8 @@ type NodeUsage struct {
 	DiskFull       bool   `protobuf:"varint,13,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
 	// A snapshot that the node has refused in the last 10 minutes would still not fit on its disk.
 	LacksSpace bool `protobuf:"varint,14,opt,name=lacks_space,json=lacksSpace,proto3" json:"lacks_space,omitempty"`
+	// Most of the node's links lose packets, and those of most other nodes do not.
+	HasLossyLinks bool `protobuf:"varint,19,opt,name=has_lossy_links,json=hasLossyLinks,proto3" json:"has_lossy_links,omitempty"`
 	// The actions that the node's present replicas committed, and the reads that they served, as leaders.
 	ActionsCommittedTotal uint64 `protobuf:"varint,20,opt,name=actions_committed_total,json=actionsCommittedTotal,proto3" json:"actions_committed_total,omitempty"`
 	ReadsTotal            uint64 `protobuf:"varint,21,opt,name=reads_total,json=readsTotal,proto3" json:"reads_total,omitempty"`
@@ -321,6 +323,13 @@ func (x *NodeUsage) GetDiskFull() bool {
 func (x *NodeUsage) GetLacksSpace() bool {
 	if x != nil {
 		return x.LacksSpace
+	}
+	return false
+}
+
+func (x *NodeUsage) GetHasLossyLinks() bool {
+	if x != nil {
+		return x.HasLossyLinks
 	}
 	return false
 }
@@ -1894,7 +1903,7 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"\fpeer_address\x18\x01 \x01(\tR\vpeerAddress\x12%\n" +
 	"\x0eclient_address\x18\x02 \x01(\tR\rclientAddress\x12\x18\n" +
 	"\amachine\x18\x03 \x01(\tR\amachine\x12\x12\n" +
-	"\x04rack\x18\x04 \x01(\tR\x04rack\"\xcf\a\n" +
+	"\x04rack\x18\x04 \x01(\tR\x04rack\"\xf7\a\n" +
 	"\tNodeUsage\x12 \n" +
 	"\fcpu_ns_total\x18\x01 \x01(\x04R\n" +
 	"cpuNsTotal\x12\x1b\n" +
@@ -1912,7 +1921,8 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"\twal_bytes\x18\f \x01(\x04R\bwalBytes\x12\x1b\n" +
 	"\tdisk_full\x18\r \x01(\bR\bdiskFull\x12\x1f\n" +
 	"\vlacks_space\x18\x0e \x01(\bR\n" +
-	"lacksSpace\x126\n" +
+	"lacksSpace\x12&\n" +
+	"\x0fhas_lossy_links\x18\x13 \x01(\bR\rhasLossyLinks\x126\n" +
 	"\x17actions_committed_total\x18\x14 \x01(\x04R\x15actionsCommittedTotal\x12\x1f\n" +
 	"\vreads_total\x18\x15 \x01(\x04R\n" +
 	"readsTotal\x12%\n" +

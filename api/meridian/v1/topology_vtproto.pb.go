@@ -59,6 +59,7 @@ func (m *NodeUsage) CloneVT() *NodeUsage {
 	r.WalBytes = m.WalBytes
 	r.DiskFull = m.DiskFull
 	r.LacksSpace = m.LacksSpace
+	r.HasLossyLinks = m.HasLossyLinks
 	r.ActionsCommittedTotal = m.ActionsCommittedTotal
 	r.ReadsTotal = m.ReadsTotal
 	r.Sealed = m.Sealed
@@ -646,6 +647,9 @@ func (this *NodeUsage) EqualVT(that *NodeUsage) bool {
 		return false
 	}
 	if this.LacksSpace != that.LacksSpace {
+		return false
+	}
+	if this.HasLossyLinks != that.HasLossyLinks {
 		return false
 	}
 	if this.ActionsCommittedTotal != that.ActionsCommittedTotal {
@@ -1732,6 +1736,18 @@ func (m *NodeUsage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa0
+	}
+	if m.HasLossyLinks {
+		i--
+		if m.HasLossyLinks {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x98
 	}
 	if m.LacksSpace {
 		i--
@@ -3285,6 +3301,9 @@ func (m *NodeUsage) SizeVT() (n int) {
 	if m.LacksSpace {
 		n += 2
 	}
+	if m.HasLossyLinks {
+		n += 3
+	}
 	if m.ActionsCommittedTotal != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ActionsCommittedTotal))
 	}
@@ -4380,6 +4399,26 @@ func (m *NodeUsage) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.LacksSpace = bool(v != 0)
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasLossyLinks", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasLossyLinks = bool(v != 0)
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ActionsCommittedTotal", wireType)

@@ -91,4 +91,6 @@ type Network interface {
 	// GetLinkSilence returns the time since the last byte arrived on the direct link from source, even one of an
 	// incomplete frame. Only the main connection counts.
 	GetLinkSilence(source NodeID) time.Duration
+	// IsLinkLossy reports whether the direct link to destination delivers data, but has recently lost many packets.
+	IsLinkLossy(destination NodeID) bool
 }

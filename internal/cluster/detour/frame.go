@@ -11,7 +11,7 @@ import (
 type frameKind uint8
 
 const (
-	// kindStamp has the sender's time, the last such time that it received from the destination, and its lossTime.
+	// kindStamp has the sender's time, the last such time that it received from the destination, its lossTime and a lossReport.
 	// kindDirectProbe is a kindStamp that asks for one in reply. Both travel only on the direct link.
 	kindStamp frameKind = iota + 1
 	kindDirectProbe

@@ -47,6 +47,7 @@ type Network struct {
 	isInMinority atomic.Bool
 	// hasUnreachablePeer is set if the last tick found an unreachable node to which frames were sent within idleTimeout.
 	hasUnreachablePeer atomic.Bool
+	loss               nodeLoss
 
 	mutex     sync.Mutex
 	queue     platform.Queue
@@ -125,7 +126,7 @@ func (n *Network) Send(destination platform.NodeID, service platform.Service, pa
 		p.recordUse(now)
 	}
 	switch relay := p.getRelay(); {
-	case service == platform.ServiceDelta && (relay != 0 || p.isCongested(now)):
+	case n.isMuted(service, now), service == platform.ServiceDelta && (relay != 0 || p.isCongested(now)):
 	case relay == 0:
 		isSent = n.underlying.Send(destination, service, parts...)
 	default:
@@ -190,7 +191,12 @@ func (n *Network) receiveFrame(neighbor platform.NodeID, frame []byte) {
 	kind := frameKind(reader.Byte())
 	if kind == kindStamp || kind == kindDirectProbe {
 		stamp, echo, lossTime := readTime(&reader), readTime(&reader), readTime(&reader)
-		if reader.Err() == nil && n.getPeer(neighbor).receiveStamp(stamp, echo, lossTime, kind == kindDirectProbe) {
+		report := lossReport(reader.Uint())
+		if reader.Err() != nil {
+			return
+		}
+		source := n.getPeer(neighbor)
+		if source.receiveLossReport(report); source.receiveStamp(stamp, echo, lossTime, kind == kindDirectProbe) {
 			n.reportLoss(neighbor)
 		}
 		return

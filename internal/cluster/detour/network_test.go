@@ -44,6 +44,8 @@ type testCluster struct {
 	lossTimes map[nodePair]time.Duration
 	// Send returns false on refusedLink.
 	refusedLink nodePair
+	// isLossy, if not nil, is the result of IsLinkLossy.
+	isLossy func(nodePair) bool
 }
 
 // slowNetwork counts and delays the frames of one node.

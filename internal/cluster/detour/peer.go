@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/dovetailforge/meridian/internal/base/codec"
 	"github.com/dovetailforge/meridian/internal/base/platform"
 )
 
@@ -39,6 +40,7 @@ type peer struct {
 	hasDetourDelivered atomic.Bool
 	// relayCursor belongs to the Network's queue.
 	relayCursor int
+	loss        peerLoss
 
 	mutex sync.Mutex
 	// useTime is when a frame was last sent to the node, within stampInterval.
@@ -120,6 +122,7 @@ func (p *peer) receiveLossTime(lossTime time.Duration) (isNew bool) {
 
 func (p *peer) sendStamp(service platform.Service, kind frameKind, now time.Duration) {
 	p.header = appendTime(appendTime(appendTime(append(p.header[:0], byte(kind)), now), p.receivedStamp), p.lossTime)
+	p.header = codec.AppendUint(p.header, uint64(p.buildLossReport()))
 	p.sendParts(p.id, service, nil)
 }
 

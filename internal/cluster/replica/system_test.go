@@ -42,6 +42,8 @@ func (directNetwork) HandleDisconnect(func(platform.NodeID)) {}
 
 func (directNetwork) GetLinkSilence(platform.NodeID) time.Duration { return 0 }
 
+func (directNetwork) IsLinkLossy(platform.NodeID) bool { return false }
+
 func (directNetwork) HandleConnectionLoss(func(platform.NodeID)) {}
 
 // startSystemHosts runs hosts on real goroutines and files, with groups 1 to groupCount on nodes 1 to 3.

@@ -47,6 +47,8 @@ func (n *directNetwork) HandleDisconnect(func(platform.NodeID)) {}
 
 func (n *directNetwork) GetLinkSilence(platform.NodeID) time.Duration { return 0 }
 
+func (n *directNetwork) IsLinkLossy(platform.NodeID) bool { return false }
+
 func (n *directNetwork) HandleConnectionLoss(func(platform.NodeID)) {}
 
 // countingLeader is a Server that echoes calls, and a Sink.

@@ -17,6 +17,8 @@ const (
 	abandonTickCount = 2
 	// A search that has lasted 1.5 s, twice the longest election timeout, means that there is no quorum.
 	noQuorumTickCount = 75
+	// The leader on an isolated node has lacked its quorum for up to 900 ms when it resigns, which counts toward that time.
+	resignTickCount = 45
 	// A search probes at every tick, every 100 ms once there is no quorum, and every 500 ms if nobody
 	// has used the route for that long.
 	noQuorumProbeTickCount = 5
@@ -54,11 +56,15 @@ func (r *route) setPlacement(nodes []platform.NodeID) {
 }
 
 func (r *route) setLocalLeader(hint leaderHint) {
+	options := &r.router.options
+	isIsolated := hint.node == 0 && options.IsIsolated != nil && options.IsIsolated()
 	r.update(func(work *followUp) {
 		previous := r.local
 		r.local = hint
 		if hint.node == 0 && previous.node == r.leader.node {
-			r.startSearch(work)
+			if r.startSearch(work); isIsolated && previous.node == options.NodeID {
+				r.searchTick -= resignTickCount
+			}
 		} else {
 			r.applyHint(work, r.router.options.NodeID, hint)
 		}

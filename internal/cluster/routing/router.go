@@ -22,6 +22,8 @@ type Options struct {
 	Network platform.Network
 	// TickInterval is the unit of all of the Router's timeouts. The default is 20 ms.
 	TickInterval time.Duration
+	// IsIsolated, if set, reports whether this node is cut off from the majority of every shard.
+	IsIsolated func() bool
 }
 
 // Router is a Cluster and a PacketSender.

@@ -37,6 +37,7 @@ type testNode struct {
 	agent     *Agent
 	// awaitsFormation is that of Options.
 	awaitsFormation bool
+	hasLossyLinks   bool
 	// traffic counts what the node has sent.
 	traffic traffic
 }
@@ -101,8 +102,8 @@ func (c *testCluster) startNode(id uint32) {
 	network := countingNetwork{process, &node.traffic}
 	agent := NewAgent(Options{
 		NodeID: node.ID(), Location: node.location, Runtime: process, Network: network, FS: process.FS(), CachePath: "/topology", Initial: node.initial,
-		AwaitsFormation: node.awaitsFormation,
-		EncodeGenesis:   func(*meridianv1.ClusterSettings) []byte { return nil }, OnChange: func(state State, changes *meridianv1.Topology) { checkRacks(c.t, state, changes.Groups) },
+		AwaitsFormation: node.awaitsFormation, HasLossyLinks: func() bool { return node.hasLossyLinks },
+		EncodeGenesis: func(*meridianv1.ClusterSettings) []byte { return nil }, OnChange: func(state State, changes *meridianv1.Topology) { checkRacks(c.t, state, changes.Groups) },
 		RequestCheckpoint: func(command.ShardID) {}, ProposeSplit: func(_ Split, metadata []byte) { c.splitMetadata = metadata },
 		Logger: slog.New(slog.DiscardHandler), Tuning: Tuning{DeadNodeTimeout: testDeadNodeTimeout, SettleTime: testSettleTime},
 	})

@@ -93,7 +93,7 @@ func (o *observer) advance(tick, reportTickCount int64) {
 		if node.slowTickCount++; node.report.Usage.GetSyncLatencyUs() <= threshold {
 			node.slowTickCount = 0
 		}
-		if node.slowTickCount >= slowTickCount || node.report.Usage.GetDiskFull() {
+		if node.slowTickCount >= slowTickCount || node.report.Usage.GetDiskFull() || node.report.Usage.GetHasLossyLinks() {
 			o.unsettleNode(node)
 		}
 	}
@@ -144,7 +144,7 @@ func (o *observer) isDead(id uint32) bool {
 	return o.isDown(id) && o.getSilence(id) >= o.tuning.DeadNodeTimeout
 }
 
-// isHealthy reports whether the node is live, and has not recently been down or had a slow or full disk.
+// isHealthy reports whether the node is live, and has not recently been down, lost packets or had a slow or full disk.
 func (o *observer) isHealthy(id uint32) bool {
 	return o.isLive(id) && o.tick >= o.nodes[id].settledTick
 }

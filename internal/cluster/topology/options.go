@@ -56,8 +56,10 @@ type Options struct {
 	AreShardsTicking bool
 	// MeasureUsage, if set, adds the figures of the process and the network to usage.
 	MeasureUsage func(usage *meridianv1.NodeUsage)
-	Logger       *slog.Logger
-	Tuning       Tuning
+	// HasLossyLinks, if set, is called for each report.
+	HasLossyLinks func() bool
+	Logger        *slog.Logger
+	Tuning        Tuning
 }
 
 // Tuning holds the timeouts of the Agent and the controller. A zero field takes its default.

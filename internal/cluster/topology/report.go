@@ -16,6 +16,7 @@ func (a *Agent) buildReport(isPoll bool) *meridianv1.NodeReport {
 		SyncLatencyUs: uint64(status.SyncLatency.Microseconds()), DiskFull: status.DiskFull, LacksSpace: status.LacksSpace, WalBytes: uint64(status.LogBytes),
 		ElectionsTotal: status.ElectionCount, TopologyUpdatesTotal: a.updateCount, TopologyBytesTotal: a.updateBytes,
 	}}
+	report.Usage.HasLossyLinks = a.options.HasLossyLinks != nil && a.options.HasLossyLinks()
 	peers := []platform.NodeID{a.options.NodeID}
 	for _, group := range status.Groups {
 		report.Replicas = append(report.Replicas, a.buildReplicaReport(group, isPoll))

@@ -46,6 +46,7 @@ func (t *tickTimer) advance() int {
 // connection is an authenticated TCP connection, with one goroutine that reads and one that writes.
 type connection struct {
 	link     *link
+	socket   net.Conn
 	buffered *bufferedSocket
 	secured  *tls.Conn
 	reader   frameReader
@@ -69,6 +70,8 @@ type connection struct {
 	// the next write, and inactivity from the last data in either direction.
 	silence, unacknowledged, inactivity tickTimer
 
+	loss lossMeter
+
 	closeOnce sync.Once
 	closed    chan struct{}
 	// hasFailed is set under closeOnce, unless the connection was closed because it was idle.
@@ -76,7 +79,7 @@ type connection struct {
 }
 
 func newConnection(socket net.Conn) *connection {
-	c := &connection{wakeup: make(chan struct{}, 1), writerDone: make(chan struct{}), closed: make(chan struct{}), pauseTimer: time.NewTimer(0)}
+	c := &connection{socket: socket, wakeup: make(chan struct{}, 1), writerDone: make(chan struct{}), closed: make(chan struct{}), pauseTimer: time.NewTimer(0)}
 	c.buffered = &bufferedSocket{Conn: wire.WrapSocket(socket), onRead: func() {}}
 	return c
 }
@@ -229,6 +232,9 @@ func (c *connection) writeControl(control byte) error {
 func (c *connection) tick(idleTickCount int) {
 	if c.unacknowledged.advance() >= acknowledgeTickCount && c.pendingControl.CompareAndSwap(0, uint32(controlAcknowledge)) {
 		c.signalWriter()
+	}
+	if c.link.lane == laneMain {
+		c.loss.recordTick(readSegmentCounts(c.socket))
 	}
 	c.inactivity.start()
 	switch inactiveTickCount := c.inactivity.advance(); {

@@ -188,6 +188,14 @@ func (t *Transport) GetLinkSilence(source platform.NodeID) time.Duration {
 	return time.Since(t.startTime) - time.Duration(t.getPeer(source).links[laneMain].readTime.Load())
 }
 
+// IsLinkLossy implements platform.Network.
+func (t *Transport) IsLinkLossy(destination platform.NodeID) bool {
+	main := &t.getPeer(destination).links[laneMain]
+	main.mutex.Lock()
+	defer main.mutex.Unlock()
+	return main.connection != nil && main.connection.loss.isLossy()
+}
+
 func (t *Transport) recordFrameTime() {
 	if now := int64(time.Since(t.startTime)); now-t.frameTime.Load() > int64(frameTimeResolution) {
 		t.frameTime.Store(now)

@@ -110,13 +110,13 @@ func OpenCore(options CoreOptions) (_ *Core, err error) {
 		NodeID: options.NodeID, Location: options.Location, Runtime: options.Runtime, Network: options.Network, FS: options.FS,
 		CachePath: options.FS.PathJoin(options.Directory, topologyCacheFileName), Initial: options.Topology,
 		EncodeGenesis: encodeGenesis, RequestCheckpoint: c.requestCheckpoint, ProposeSplit: c.proposeSplit, OnChange: c.applyTopology,
-		MeasureUsage: c.measureUsage, Logger: options.Logger, Tuning: options.TopologyTuning, AreShardsTicking: true,
+		MeasureUsage: c.measureUsage, HasLossyLinks: detours.IsLossy, Logger: options.Logger, Tuning: options.TopologyTuning, AreShardsTicking: true,
 		HasMetPeers: options.HasMetPeers, AwaitsFormation: options.AwaitsFormation,
 	})
 	state := c.agent.State()
 	c.relay = relay.NewNetwork(options.NodeID, options.Runtime, options.Network)
 	c.router = routing.NewRouter(routing.Options{
-		NodeID: options.NodeID, Runtime: options.Runtime, Network: c.relay, TickInterval: options.RouterTickInterval,
+		NodeID: options.NodeID, Runtime: options.Runtime, Network: c.relay, TickInterval: options.RouterTickInterval, IsIsolated: c.IsIsolated,
 	}, state.BuildSlotMap())
 	c.applyTopology(state, state.Topology)
 	options.Network.Handle(platform.ServiceDelta, c.receiveDelta)

@@ -8,10 +8,10 @@ import (
 	"github.com/dovetailforge/meridian/internal/cluster/topology"
 )
 
-// IsIsolated reports whether the node is on a side of a partition that has the majority of no shard. Its clients are then
-// better served by any other node.
+// IsIsolated reports whether the node is on a side of a partition that has the majority of no shard, or if it alone loses
+// packets on most of its links. Its clients are then better served by any other node.
 func (c *Core) IsIsolated() bool {
-	return c.detours.HasUnreachablePeer() && lacksEveryMajority(c.agent.State().Shards(), c.detours)
+	return c.detours.IsLossy() || c.detours.HasUnreachablePeer() && lacksEveryMajority(c.agent.State().Shards(), c.detours)
 }
 
 // reachability is the part of detour.Network that lacksEveryMajority reads. A node may be neither reachable nor unreachable.

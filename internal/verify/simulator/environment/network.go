@@ -78,6 +78,9 @@ func (p *Process) GetLinkSilence(source platform.NodeID) time.Duration {
 	return p.environment.Now() - p.environment.deliveryTimes[link{source, p.node.address}]
 }
 
+// IsLinkLossy implements platform.Network. The simulated network has no packets.
+func (p *Process) IsLinkLossy(platform.NodeID) bool { return false }
+
 // ReportConnectionLoss gives the process the hint that its connection to peer has failed.
 func (p *Process) ReportConnectionLoss(peer platform.NodeID) {
 	for _, handler := range p.lossHandlers {

@@ -1,0 +1,113 @@
+package detour
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/dovetailforge/meridian/internal/base/platform"
+)
+
+const (
+	// lossAssessmentInterval is the least time between two passes over the peers.
+	lossAssessmentInterval = 50 * time.Millisecond
+	// lossConfirmationCount consecutive assessments must agree, so that the peers have time to report losses of their own.
+	lossConfirmationCount = 3
+	// lossReportTimeout is how long a peer's lossReport counts.
+	lossReportTimeout = 3 * time.Second
+	// lossyHoldTime is how long the node counts as lossy after the last such assessment. Without clients and leaders it sends
+	// few packets, which show the loss less often. The time ends early if most peers are no better.
+	lossyHoldTime = 5 * time.Second
+	// muteTime is how long a node that has become lossy drops the frames of its shards. It exceeds an election timeout, so
+	// other replicas take over. A transfer of leadership would have to pass the backlog on the lossy links.
+	muteTime = 1500 * time.Millisecond
+)
+
+// lossReport is part of each stamp: twice the number of the sender's lossy links, plus 1 if it loses packets to the destination.
+type lossReport uint64
+
+func (r lossReport) getLossyLinkCount() uint64 { return uint64(r >> 1) }
+
+func (r lossReport) isLinkLossy() bool { return r&1 != 0 }
+
+// peerLoss is the part of a peer that assessLoss reads, without its mutex.
+type peerLoss struct {
+	receivedReport atomic.Uint64
+	reportTime     atomic.Int64
+	// isOutboundLossy is from the last assessment.
+	isOutboundLossy atomic.Bool
+}
+
+// nodeLoss is the result of the last assessment.
+type nodeLoss struct {
+	nextAssessmentTime, lossyEndTime, muteEndTime atomic.Int64
+	lossyLinkCount, confirmationCount             atomic.Uint64
+}
+
+// IsLinkLossy implements platform.Network.
+func (n *Network) IsLinkLossy(destination platform.NodeID) bool {
+	return n.underlying.IsLinkLossy(destination)
+}
+
+// IsLossy reports whether most links of this node lose packets, so that no detour helps, while most of its peers have at
+// most half as many such links. It is therefore false on every node of a network that loses packets everywhere.
+func (n *Network) IsLossy() bool { return int64(n.getTime()) < n.loss.lossyEndTime.Load() }
+
+func (n *Network) isMuted(service platform.Service, now time.Duration) bool {
+	return int64(now) < n.loss.muteEndTime.Load() && service != platform.ServiceTopology && service != platform.ServiceClock
+}
+
+// assessLoss does nothing if it has run within lossAssessmentInterval.
+func (n *Network) assessLoss(now time.Duration) {
+	dueTime := n.loss.nextAssessmentTime.Load()
+	if int64(now) < dueTime || !n.loss.nextAssessmentTime.CompareAndSwap(dueTime, int64(now+lossAssessmentInterval)) {
+		return
+	}
+	var linkCount, lossyLinkCount, betterPeerCount, worsePeerCount uint64
+	previousCount := n.loss.lossyLinkCount.Load()
+	for _, p := range n.peers.Load().ordered {
+		if now-time.Duration(p.loss.reportTime.Load()) >= lossReportTimeout {
+			p.loss.isOutboundLossy.Store(false)
+			continue
+		}
+		report, isOutboundLossy := lossReport(p.loss.receivedReport.Load()), n.underlying.IsLinkLossy(p.id)
+		p.loss.isOutboundLossy.Store(isOutboundLossy)
+		if linkCount++; isOutboundLossy || report.isLinkLossy() {
+			lossyLinkCount++
+		}
+		if peerCount := report.getLossyLinkCount(); 2*max(1, peerCount) <= previousCount {
+			betterPeerCount++
+		} else if peerCount >= max(2, previousCount) {
+			worsePeerCount++
+		}
+	}
+	n.loss.lossyLinkCount.Store(lossyLinkCount)
+	switch {
+	case 2*worsePeerCount > linkCount:
+		n.loss.lossyEndTime.Store(0)
+		n.loss.muteEndTime.Store(0)
+		fallthrough
+	case 2*min(lossyLinkCount, betterPeerCount) <= linkCount:
+		n.loss.confirmationCount.Store(0)
+	case n.loss.confirmationCount.Add(1) >= lossConfirmationCount:
+		if !n.IsLossy() {
+			n.loss.muteEndTime.Store(int64(now + muteTime))
+			n.logger.Warn("most links of this node lose packets, so its clients and leaders leave", "lossy_link_count", lossyLinkCount)
+		}
+		n.loss.lossyEndTime.Store(int64(now + lossyHoldTime))
+	}
+}
+
+func (p *peer) buildLossReport() lossReport {
+	report := lossReport(p.network.loss.lossyLinkCount.Load() << 1)
+	if p.loss.isOutboundLossy.Load() {
+		report |= 1
+	}
+	return report
+}
+
+func (p *peer) receiveLossReport(report lossReport) {
+	now := p.network.getTime()
+	p.loss.receivedReport.Store(uint64(report))
+	p.loss.reportTime.Store(int64(now))
+	p.network.assessLoss(now)
+}
