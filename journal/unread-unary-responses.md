@@ -6,4 +6,6 @@ It was known from the design of admission. An independent tester (a model) of st
 
 **Fix.** The response is passed in a buffer whose release ends the charge, as does the end of the connection. Large reads of that credential then wait. A connection with 32 MiB unread gets code 201.
 
-**Test.** `TestUnreadUnaryResponsesAreCharged`.
+The last batch of an `Exchange` stream escaped in the same way. Its writer now waits until a batch of 32 KiB or more has been written.
+
+**Tests.** `TestUnreadUnaryResponsesAreCharged`, `TestLastUnreadBatchOfAGRPCStreamIsChargedUntilItIsFreed`.

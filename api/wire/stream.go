@@ -54,6 +54,8 @@ func (s *FramedStream) Receive() ([]byte, error) {
 	}
 	if s.inputOffset == len(s.input.Bytes) {
 		s.input.Bytes, s.inputOffset = ResetBuffer(s.input.Bytes), 0
+	} else if remainder := s.input.Bytes[s.inputOffset:]; s.inputOffset > 2*MaxIdleBufferBytes && len(remainder) < s.inputOffset {
+		s.input.Bytes, s.inputOffset = slices.Clone(remainder), 0 // ChargeInput does not see the frames that were returned.
 	}
 	header, err := s.peekBytes(FrameHeaderBytes)
 	if err != nil {

@@ -50,7 +50,7 @@ type clientConnection struct {
 	// tokenlessInputBytes belongs to the reader.
 	tokenlessInputBytes int
 	tokenlessCallCount  atomic.Int32
-	// unsentBytes is the size of the unary gRPC responses that the caller has not read.
+	// unsentBytes is the size of the unread gRPC responses of calls and streams that have ended.
 	unsentBytes atomic.Int64
 
 	proxyOnce sync.Once

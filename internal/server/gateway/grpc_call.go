@@ -103,16 +103,22 @@ func (c *grpcCall) sendUnary(response []byte) error {
 	if mem.IsBelowBufferPoolingThreshold(len(response)) {
 		return c.ServerStream.SendMsg(mem.BufferSlice{mem.SliceBuffer(response)})
 	}
-	connection, sizeBytes := getConnection(c.ctx), len(response)
+	release := sync.OnceFunc(c.chargeUnsent(len(response)))
+	return c.ServerStream.SendMsg(mem.BufferSlice{mem.NewBuffer(&response, releaseHook{release: release})})
+}
+
+// chargeUnsent charges a message that gRPC holds, until release is called or the connection is closed.
+func (c *grpcCall) chargeUnsent(sizeBytes int) (release func()) {
+	connection := getConnection(c.ctx)
 	charge := c.gateway.admission.NewCharge(auth.GetCredential(c.ctx).GetId(), admission.PoolResponses)
 	charge.Add(sizeBytes)
 	connection.unsentBytes.Add(int64(sizeBytes))
 	stop := context.AfterFunc(connection.ctx, charge.Close) // gRPC does not free the buffers of a closed connection.
-	return c.ServerStream.SendMsg(mem.BufferSlice{mem.NewBuffer(&response, releaseHook{release: sync.OnceFunc(func() {
+	return func() {
 		stop()
 		charge.Close()
 		connection.unsentBytes.Add(-int64(sizeBytes))
-	})})})
+	}
 }
 
 // releaseHook is the pool of one buffer.
@@ -141,9 +147,27 @@ func (c *grpcCall) SendMsg(message any) error {
 	return c.ServerStream.SendMsg(message)
 }
 
-// Send implements wire.Stream.
+// Send implements wire.Stream. gRPC queues a message of any size, so Send waits until a large one is written, which keeps
+// it in the exchange's charge. gRPC also keeps it after the stream has ended.
 func (c *grpcCall) Send(batch []byte) error {
-	return c.SendMsg(mem.BufferSlice{mem.Copy(batch, mem.DefaultBufferPool())})
+	pool := mem.DefaultBufferPool()
+	if len(batch) < admission.SmallOutputBytes {
+		return c.SendMsg(mem.BufferSlice{mem.Copy(batch, pool)})
+	}
+	unsent, markSent := context.WithCancel(getConnection(c.ctx).ctx)
+	buffer := pool.Get(len(batch))
+	copy(*buffer, batch)
+	if err := c.SendMsg(mem.BufferSlice{mem.NewBuffer(buffer, releaseHook{release: func() { pool.Put(buffer); markSent() }})}); err != nil {
+		markSent()
+		return err
+	}
+	select {
+	case <-unsent.Done():
+		return nil
+	case <-c.ctx.Done():
+		context.AfterFunc(unsent, c.chargeUnsent(len(batch)))
+		return c.checkContext()
+	}
 }
 
 func (c *grpcCall) RecvMsg(value any) error {

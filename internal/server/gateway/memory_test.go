@@ -145,7 +145,7 @@ func TestUnreadStreamsOfAProxiedClientBlockNoOtherClient(t *testing.T) {
 	stream := mustSucceed(meridianv1.NewLedgerClient(dialWithSmallWindow(t, reader, "h2", "http/1.1")).Exchange(ctx))
 	for count := range int64(2) {
 		mustSucceed(0, stream.Send(&meridianv1.RequestBatch{Requests: []*meridianv1.Request{newInventoryRead(1)}}))
-		waitUntil(t, "the response is being written", func() bool { return node.Gateway.Stats().ResponseBatchCount == count+1 })
+		waitUntil(t, "the read has been answered", func() bool { return shards.callCount.Load() == count+1 && node.Gateway.Stats().ResponseBatchCount > 0 })
 	}
 	for range 20 {
 		mustSucceed(meridianv1.NewLedgerClient(dialGRPC(t, other, other.Token, "h2", "http/1.1")).Call(newTimeoutContext(t), newInventoryRead(1)))
@@ -161,11 +161,11 @@ func TestKnownIssueInputOfAPausedGRPCStreamIsNotCharged(t *testing.T) {
 	ctx := metadata.AppendToOutgoingContext(newTimeoutContext(t), "authorization", "Bearer "+reader.Token)
 	stream := mustSucceed(meridianv1.NewLedgerClient(dialWithSmallWindow(t, reader)).Exchange(ctx))
 	small := &meridianv1.RequestBatch{Requests: []*meridianv1.Request{newInventoryRead(1)}}
-	for count := range int64(3) {
+	for count := range int64(2) {
 		mustSucceed(0, stream.Send(small))
 		waitUntil(t, "the read has been taken", func() bool {
 			stats := node.Gateway.Stats()
-			return stats.RequestCount == count+1 && stats.ResponseBatchCount == min(count+1, 2)
+			return stats.RequestCount == count+1 && stats.ResponseBatchCount == 1
 		})
 	}
 	// The node pauses at the small batch. A Send returns once the previous message has almost left the client.
@@ -178,4 +178,22 @@ func TestKnownIssueInputOfAPausedGRPCStreamIsNotCharged(t *testing.T) {
 		violation = errors.New("the node has accepted 2 MiB of input that no budget holds")
 	}
 	knownissue.ExpectFailure(t, violation)
+}
+
+func TestLastUnreadBatchOfAGRPCStreamIsChargedUntilItIsFreed(t *testing.T) {
+	shards := newInventoryShards()
+	cluster, node := startCluster(t, gateway.Options{Cluster: shards})
+	credential := &meridianv1.Credential{Role: meridianv1.Role_ROLE_READER}
+	reader := cluster.IssueCredentials(credential)
+	connection := dialWithSmallWindow(t, reader)
+	stream := mustSucceed(meridianv1.NewLedgerClient(connection).Exchange(metadata.AppendToOutgoingContext(t.Context(), "authorization", "Bearer "+reader.Token)))
+	mustSucceed(0, stream.Send(&meridianv1.RequestBatch{Requests: []*meridianv1.Request{newInventoryRead(1)}}))
+	mustSucceed(stream.Header())
+	for _, state := range []string{"open", "ended"} {
+		time.Sleep(100 * time.Millisecond) // A charge that is wrongly returned would be gone by now.
+		waitUntil(t, "the batch of the "+state+" stream is charged", func() bool { return getUsedBytes(node, admission.PoolResponses) >= int64(len(shards.response)) })
+		cluster.Verifier.Revoke(credential.Id)
+	}
+	_ = connection.Close()
+	waitUntil(t, "the response budget is free", func() bool { return getUsedBytes(node, admission.PoolResponses) == 0 })
 }
