@@ -26,10 +26,13 @@ type simulatedCluster struct {
 	nodes          []*environment.Node
 	cores          []*Core
 	committedCount int
+	// onWrongTimestamp fails the test, unless that replaces it.
+	onWrongTimestamp func(offset time.Duration)
 }
 
 func newSimulatedCluster(t *testing.T, nodeCount int) *simulatedCluster {
 	c := &simulatedCluster{Environment: environment.New(1), t: t, cores: make([]*Core, nodeCount)}
+	c.onWrongTimestamp = func(offset time.Duration) { t.Fatalf("at %v a timestamp is %v from the true time", c.Now(), offset) }
 	var locations []*meridianv1.NodeLocation
 	for index := range nodeCount {
 		name := fmt.Sprintf("node%d.invalid", index+1)
@@ -69,7 +72,7 @@ func (c *simulatedCluster) DeliverReply(sendTime uint64, status routing.Status, 
 	}
 	c.committedCount++
 	if margin := int64(time.Second); response.Timestamp < int64(sendTime)-margin || response.Timestamp > c.WallTime()+margin {
-		c.t.Fatalf("at %v a timestamp is %v from the true time", c.Now(), time.Duration(response.Timestamp-c.WallTime()))
+		c.onWrongTimestamp(time.Duration(response.Timestamp - c.WallTime()))
 	}
 }
 

@@ -22,8 +22,7 @@ const (
 // runLastingCut cuts one link, or all links of one node, of the healthy cluster in one or both directions. Every shard
 // keeps a majority, so while the cut lasts each probe must commit, through whichever node it entered that is not cut off.
 func (l *ledgerSystem) runLastingCut() {
-	if l.RunUntil(l.hasFailed, faultAftermath) || !l.waitUntil("the cluster is healthy before a lasting cut", l.isHealthy) ||
-		!l.waitUntil("every node has the cluster's time before a lasting cut", l.isTimeKnown) {
+	if l.RunUntil(l.hasFailed, faultAftermath) || !l.waitUntil("the cluster is healthy before a lasting cut", l.isHealthy) {
 		return
 	}
 	nodes := slices.DeleteFunc(slices.Clone(l.nodes), func(n *node) bool { return !l.isMember(n) })
@@ -55,11 +54,6 @@ func (l *ledgerSystem) runLastingCut() {
 	l.RunUntil(l.hasFailed, maxCutWait)
 	l.Heal()
 	l.waitUntil("the cluster is healthy after a lasting cut", l.isHealthy)
-}
-
-// isTimeKnown can be false for clusterclock.FallbackDelay after a restart of all nodes. No shard commits meanwhile.
-func (l *ledgerSystem) isTimeKnown() bool {
-	return !slices.ContainsFunc(l.nodes, func(n *node) bool { return l.isMember(n) && !l.gateways[n.ID()].core.IsTimeKnown() })
 }
 
 func (l *ledgerSystem) isMember(n *node) bool {
