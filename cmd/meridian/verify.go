@@ -25,7 +25,7 @@ func newVerifyCommand() *cobra.Command {
 	connection := addConnectionFlags(command)
 	command.Flags().DurationVar(&options.ClockError, "clock-error", 0, "largest difference between the clocks of the recording machines")
 	command.Flags().DurationVar(&options.NodeClockError, "node-clock-error", 0, "largest difference between those clocks and the clocks of a majority of the nodes")
-	command.Flags().BoolVar(&options.NeverUpgraded, "never-upgraded", false, "the first release never ran this cluster, so its rules excuse no transaction")
+	command.Flags().BoolVar(&options.NeverUpgraded, "never-upgraded", false, "no earlier release ever ran this cluster, so their rules excuse no transaction")
 	command.Flags().BoolVar(&options.CompleteRecords, "complete", false, "the records hold every action but imports, so any other transaction is a violation")
 	command.Flags().BoolVar(&isJSON, "json", false, "print the report as JSON")
 	command.RunE = func(command *cobra.Command, paths []string) (err error) {

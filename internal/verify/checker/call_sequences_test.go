@@ -171,7 +171,7 @@ func (c *randomCaller) setExtremeValues(request *meridianv1.Request) *meridianv1
 	_ = protorange.Range(request.ProtoReflect(), func(path protopath.Values) error {
 		if message, isMessage := path.Index(-1).Value.Interface().(protoreflect.Message); isMessage && path.Len() > 1 {
 			for index := range message.Descriptor().Fields().Len() {
-				if descriptor := message.Descriptor().Fields().Get(index); valuesByKind[descriptor.Kind()] != nil {
+				if descriptor := message.Descriptor().Fields().Get(index); valuesByKind[descriptor.Kind()] != nil && c.world.isSupported(descriptor.FullName()) {
 					fields = append(fields, integerField{message, descriptor})
 				}
 			}

@@ -32,8 +32,8 @@ type Options struct {
 	ClockError time.Duration
 	// NodeClockError bounds the difference between those clocks and the clocks of a majority of the nodes.
 	NodeClockError time.Duration
-	// NeverUpgraded states that the first release never ran the cluster. Otherwise a step before the first
-	// read with a contents version may also follow that release's rules.
+	// NeverUpgraded states that no earlier release ever ran the cluster. Otherwise a step before the first
+	// read that proves an upgrade may also follow that release's rules.
 	NeverUpgraded bool
 	// FindCredential, if set, returns the name and the role with which a call was sent, or nil. Records hold
 	// neither, and without them a closure's credential is compared only with that of other closures.
@@ -118,6 +118,7 @@ type verification struct {
 	getPresentTime func() int64
 	neverUpgraded  bool
 	upgrade        upgradeBoundary
+	secondUpgrade  upgradeBoundary
 	findCredential func(recordPath string, callID uint64) *meridianv1.Credential
 	// closures holds, for each credential ID, the first *meridianv1.Closure that named it.
 	closures sync.Map
@@ -159,10 +160,10 @@ func newVerification(options Options, files []recordFile) (*verification, error)
 func (v *verification) checkHistory(history historySource) (*Report, error) {
 	v.startPhase(fmt.Sprintf("Ordering %d calls", len(v.records.calls)))
 	v.requests = newRequestTable(v.records)
-	v.sessions = v.indexSessions()
 	if !v.neverUpgraded {
-		v.upgrade = v.findUpgradeBoundary()
+		v.upgrade, v.secondUpgrade = v.findUpgradeBoundary(hasContentsVersion), v.findUpgradeBoundary(hasLeaseVersion)
 	}
+	v.sessions = v.indexSessions()
 	for _, windows := range v.records.mentions.histories {
 		windows.prepareSearch()
 	}

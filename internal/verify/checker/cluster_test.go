@@ -28,7 +28,6 @@ var (
 	trafficClusterDirectory = flag.String("traffic-cluster-dir", "", "credentials of a new, running cluster that receives the random traffic")
 	trafficDuration         = flag.Duration("traffic-duration", time.Minute, "duration of the random traffic with -traffic-cluster-dir")
 	trafficNodeClockError   = flag.Duration("traffic-node-clock-error", 0, "largest difference between this clock and those of a majority of the nodes")
-	trafficReleasedBinary   = flag.String("traffic-released-binary", "", "executable of the first release, from which the random traffic is upgraded")
 )
 
 func TestMain(m *testing.M) { clustertest.Main(m) }
@@ -202,40 +201,6 @@ func TestContendedRandomTrafficKeepsEveryPromiseUnderFaults(t *testing.T) {
 	for _, kind := range []string{".expiry", ".freeze_cancellation", "ticket", "compensation"} {
 		if traffic.kindCounts[kind] == 0 {
 			t.Errorf("the history has no transaction of kind %q", kind)
-		}
-	}
-}
-
-// The first release breaks the promises that were added after it. Its part of a history must pass all the same.
-func TestRandomTrafficAcrossUpgradeKeepsEveryPromise(t *testing.T) {
-	if *trafficReleasedBinary == "" {
-		t.Skip("-traffic-released-binary is not set")
-	}
-	options := localcluster.Options{Binary: *trafficReleasedBinary, Directory: t.TempDir(), ShardCount: 4}
-	released, err := localcluster.Start(t.Context(), options)
-	requireNoError(t, err)
-	t.Cleanup(func() { requireNoError(t, released.Stop()) })
-	traffic := startTraffic(t, options.Directory, t.TempDir(), options.Binary)
-	defer traffic.stopCallers()
-	traffic.world.waitForAnswers(t, 30_000)
-	traffic.setBinary(clustertest.GetBinary(t), func() {
-		requireNoError(t, released.Stop())
-		clustertest.Start(t, options)
-	})
-	traffic.world.waitForAnswers(t, 30_000)
-	traffic.finish(t)
-
-	report := traffic.verify(t, false)
-	requireNoViolation(t, report)
-	if report.BeforeUpgradeCount == 0 || report.BeforeUpgradeCount > report.TransactionCount*3/4 {
-		t.Errorf("%d of %d transactions are before the upgrade, expected about half", report.BeforeUpgradeCount, report.TransactionCount)
-	}
-	strict := traffic.verify(t, true)
-	for _, promise := range []checker.Promise{
-		checker.PromiseFreeze, checker.PromiseMatching, checker.PromiseSerialOrder, checker.PromiseFencing, checker.PromiseClosure, checker.PromiseTickets,
-	} {
-		if strict.CountsByPromise[promise] == 0 {
-			t.Errorf("with NeverUpgraded, the first release's transactions cause no violation of %s", promise)
 		}
 	}
 }

@@ -114,7 +114,7 @@ func (r *replay) checkHistoryPage(c *call) {
 				return
 			}
 			records = records[1:]
-		case subject.kind == subjectRelatedAccount && !r.isAfterUpgrade(never, c.invokeTime):
+		case subject.kind == subjectRelatedAccount && !r.isAfterSecondUpgrade(c):
 		// Each shard lists a related account at its own instant, so a gap may hold a transaction that was not yet acknowledged.
 		case subject.kind != subjectRelatedAccount && len(records) < len(page.GetRecords()) || r.precedes(entry.returnTime, c.invokeTime):
 			r.reportCall(PromiseHistory, c, "the page lacks transaction %d of timestamp %d", entry.transactionID, entry.timestamp)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
@@ -35,6 +36,8 @@ type randomWorld struct {
 	actions     []*meridianv1.Action
 	codeCounts  map[meridianv1.Code]int
 	answerCount int
+	// supportedFields, unless it is nil, holds the full names of the fields that the cluster's release has.
+	supportedFields map[string]bool
 }
 
 func newRandomWorld() *randomWorld {
@@ -42,6 +45,11 @@ func newRandomWorld() *randomWorld {
 		sessions: map[uint64]*meridianv1.Session{}, leases: map[uint64]*meridianv1.AccountStatus{}, items: map[uint64][]*meridianv1.Item{},
 		orders: map[uint64][]*meridianv1.OrderReference{}, codeCounts: map[meridianv1.Code]int{},
 	}
+}
+
+// isSupported needs the mutex.
+func (w *randomWorld) isSupported(field protoreflect.FullName) bool {
+	return w.supportedFields == nil || w.supportedFields[string(field)]
 }
 
 func (w *randomWorld) getAnswerCount() int {
@@ -219,6 +227,7 @@ func (c *randomCaller) buildRead() *meridianv1.Request {
 		switch choice := c.random.IntN(10); {
 		case choice < 6:
 			query.ItemLimit, query.AfterItemId = 8, c.drawContainer(query.Account, 30)
+			query.LeaseVersion = c.world.isSupported("meridian.v1.AccountQuery.lease_version")
 		case choice < 7:
 			query.ItemIds = []uint64{c.drawItem(query.Account).Id}
 		case choice < 8:

@@ -29,7 +29,7 @@ func (v *verification) checkSessionExpiries(locations locationTable) {
 	for _, session := range slices.SortedFunc(maps.Keys(lifetimes), compareSessions) {
 		lifetime := lifetimes[session]
 		c := lifetime.refusal
-		if c == nil || !locations.wasOpened(session) || !v.isAfterUpgrade(c.timestamp, c.invokeTime) {
+		if c == nil || !locations.wasOpened(session) || !v.isAfterSecondUpgrade(c) {
 			continue
 		}
 		endTimestamp, hasEnded := locations[session.location].endTimestamps[session.incarnation]

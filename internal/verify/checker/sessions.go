@@ -46,7 +46,7 @@ func (v *verification) indexSessions() *sessionTable {
 		switch unconfirmed := result.GetUnconfirmedShards(); {
 		case len(unconfirmed) == 0 && revoked.incarnation > 0:
 			table.revocations[revoked.location] = append(table.revocations[revoked.location], confirmedRevocation{revoked.incarnation, c})
-		case len(unconfirmed) > 0 && request.GetCloseSession() != nil && v.isAfterUpgrade(c.timestamp, c.invokeTime):
+		case len(unconfirmed) > 0 && request.GetCloseSession() != nil && v.isAfterSecondUpgrade(c):
 			v.reportCall(PromiseFencing, c, "CloseSession succeeded, although the shards %v have not confirmed it", unconfirmed)
 		}
 	}

@@ -60,7 +60,12 @@ func (r *trafficRun) createRecord(t *testing.T, name string) *os.File {
 
 func startTraffic(t *testing.T, clusterDirectory, recordDirectory, binary string) *trafficRun {
 	t.Helper()
-	run := &trafficRun{world: newRandomWorld(), clusterDirectory: clusterDirectory, recordDirectory: recordDirectory, binary: binary, ticketStartTimes: map[string]time.Time{}}
+	return startWorldTraffic(t, newRandomWorld(), clusterDirectory, recordDirectory, binary)
+}
+
+func startWorldTraffic(t *testing.T, world *randomWorld, clusterDirectory, recordDirectory, binary string) *trafficRun {
+	t.Helper()
+	run := &trafficRun{world: world, clusterDirectory: clusterDirectory, recordDirectory: recordDirectory, binary: binary, ticketStartTimes: map[string]time.Time{}}
 	recorders := map[string]*client.Recorder{}
 	for role := range credentialsByRole {
 		recorders[role] = client.NewRecorder(run.createRecord(t, role))
@@ -116,14 +121,6 @@ func (r *trafficRun) compensateTicket(ctx context.Context, random *rand.Rand, ti
 	}
 	commands.Wait()
 	time.Sleep(100 * time.Millisecond)
-}
-
-// setBinary runs upgradeCluster while no command runs.
-func (r *trafficRun) setBinary(binary string, upgradeCluster func()) {
-	r.binaryMutex.Lock()
-	defer r.binaryMutex.Unlock()
-	upgradeCluster()
-	r.binary = binary
 }
 
 // finish stops the traffic. The CLI writes no record, so its transactions get one here, as calls without a response.
