@@ -194,7 +194,7 @@ func TestQueriesMatchReference(t *testing.T) {
 }
 
 func TestPowerLossKeepsLastCheckpoint(t *testing.T) {
-	for seed := range uint64(5) {
+	for seed := range uint64(12) {
 		f := newFixture(t, seed, 60)
 		for range 12 {
 			f.node.PowerOffDuringIO(1 + f.random.IntN(300))

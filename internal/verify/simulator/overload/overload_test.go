@@ -234,8 +234,13 @@ func TestCallsStartAfterAStalledShardHasFilledTheLimit(t *testing.T) {
 }
 
 func TestBacklogDrainsAtTheSpareCapacity(t *testing.T) {
+	t.Run("half is spare", func(t *testing.T) { checkBacklogDrains(t, saturatedRate, normalRate*3/4) })
+	t.Run("three quarters are spare", func(t *testing.T) { checkBacklogDrains(t, 2*normalRate, normalRate/2) })
+}
+
+func checkBacklogDrains(t *testing.T, capacity, rate float64) {
 	runAtEachLatency(t, func(t *testing.T, baseLatency time.Duration) {
-		const capacity, rate, outageDuration = saturatedRate, normalRate * 3 / 4, 15 * time.Second
+		const outageDuration = 15 * time.Second
 		s := NewSimulation(9, capacity, baseLatency)
 		players := addPlayers(s, rate)
 		players.Timeout = time.Minute
@@ -249,7 +254,7 @@ func TestBacklogDrainsAtTheSpareCapacity(t *testing.T) {
 		startTime, normalPendingCount := s.Now(), int(2*rate*(baseLatency+tickInterval).Seconds())
 		s.RunUntil(func() bool { return players.PendingCount <= normalPendingCount }, time.Minute)
 		// Clients and gateways start slowly, and each step up takes them a tick or a round trip.
-		idealDuration, startDuration := outageDuration*rate/(capacity-rate), time.Second+16*baseLatency
+		idealDuration, startDuration := time.Duration(float64(outageDuration)*rate/(capacity-rate)), time.Second+16*baseLatency
 		expectAtMost(t, "the duration of the backlog", s.Now()-startTime, idealDuration+startDuration)
 		expectAtMost(t, "the number of failed calls", players.Results.FailedCount, 0)
 		expectAtMost(t, "the p99 of new calls", players.Results.FirstAttemptLatencies.GetPercentile(99), 2*baseLatency+getMaxQueueDelay(baseLatency)/3)
