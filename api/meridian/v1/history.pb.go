@@ -57,7 +57,8 @@ const (
 	EffectType_EFFECT_TYPE_ITEM_ATTRIBUTES_SET EffectType = 18
 	// quantity left the stack for the order order_id: commodity.
 	EffectType_EFFECT_TYPE_ITEM_TO_MARKET EffectType = 19
-	// A new stack: quantity, commodity, container_id.
+	// A new stack: quantity, commodity, container_id. In a provenance, flag means that the history does not say which
+	// fills a settlement delivered in it, so its ancestors are missing.
 	EffectType_EFFECT_TYPE_ITEM_FROM_MARKET EffectType = 20
 	// account, item_id (the first ID), items.
 	EffectType_EFFECT_TYPE_ITEMS_IMPORTED EffectType = 30
@@ -98,7 +99,8 @@ const (
 	// each order with a delivery container have an effect of their own, with container_id.
 	EffectType_EFFECT_TYPE_PAYABLE_DEFERRED EffectType = 55
 	// A settlement took amount and quantity from the payable of account. The goods for each delivery container have
-	// an effect of their own, with container_id, and become one stack.
+	// an effect of their own, with container_id, and become one stack. With quantity, key is the timestamp up to which
+	// the goods became payable, or 0 in a record of an earlier release.
 	EffectType_EFFECT_TYPE_PAYABLE_SETTLED EffectType = 56
 	// An action's signed net change of the book's escrow, payables included, after burned fees: amount, quantity.
 	EffectType_EFFECT_TYPE_ESCROW_CHANGED EffectType = 57

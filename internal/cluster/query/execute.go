@@ -96,6 +96,8 @@ func (s *Source) runOperation(request *shardRequest, reply *shardReply) error {
 			}
 			return nil
 		})
+	case operationListItems:
+		return s.listItemGroup(request, reply)
 	case operationTallyRows:
 		return s.tallyRows(reply)
 	case operationTallyHistory:
@@ -131,9 +133,9 @@ func (s *Source) listRecords(request *shardRequest, reply *shardReply) error {
 	}
 	if err == nil && request.operation == operationListItem && listing.Next == nil && s.Slots.Contains(command.ItemSlot(request.key)) {
 		// An import precedes all other records of its items.
-		var found history.Entry
-		found, err = s.findImport(request.key)
-		if found.Body != nil && found.Compare(request.before) < 0 && found.Timestamp >= request.minTimestamp &&
+		var imported itemImport
+		imported, err = s.findImport(request.key)
+		if found := imported.entry; found.Body != nil && found.Compare(request.before) < 0 && found.Timestamp >= request.minTimestamp &&
 			(request.kind == "" || found.GetKind() == request.kind) {
 			listing.Entries = append(listing.Entries, found)
 		}
@@ -159,7 +161,7 @@ func (s *Source) chooseFilter(request *shardRequest) (history.Index, func(*merid
 		return history.IndexItem, func(record *meridianv1.TransactionRecord) bool { return trimToItem(record, key) }
 	case operationListPurchases:
 		return history.IndexBook, func(record *meridianv1.TransactionRecord) bool {
-			return trimToPurchases(record, uint32(key), request.filter)
+			return trimToPurchases(record, uint32(key), request.filter, request.container)
 		}
 	case operationListPlacement:
 		return history.IndexAccount, func(record *meridianv1.TransactionRecord) bool { return trimToPlacement(record, request.filter) }

@@ -36,14 +36,14 @@ func (c *ImportCache) findIndex(itemID uint64) (index int, found bool) {
 	return index, index < len(c.imports) && c.imports[index].firstItemID <= itemID
 }
 
-func (c *ImportCache) find(itemID uint64) (entry history.Entry, found bool) {
+func (c *ImportCache) find(itemID uint64) (cached itemImport, found bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	index, found := c.findIndex(itemID)
 	if found {
-		entry = c.imports[index].entry
+		cached = c.imports[index]
 	}
-	return entry, found
+	return cached, found
 }
 
 func (c *ImportCache) add(added itemImport) {
@@ -57,11 +57,11 @@ func (c *ImportCache) add(added itemImport) {
 	}
 }
 
-// findImport returns the trimmed import that created itemID, or an entry without a body.
-func (s *Source) findImport(itemID uint64) (history.Entry, error) {
+// findImport returns the trimmed import that created itemID, or one whose entry has no body.
+func (s *Source) findImport(itemID uint64) (itemImport, error) {
 	// Another query may have cached an import that is later than s.History.
-	if entry, isCached := s.Imports.find(itemID); isCached && entry.Timestamp <= s.ClosedTimestamp {
-		return entry, nil
+	if cached, isCached := s.Imports.find(itemID); isCached && cached.entry.Timestamp <= s.ClosedTimestamp {
+		return cached, nil
 	}
 	var found itemImport
 	listing, err := s.History.List(history.Selection{
@@ -76,10 +76,10 @@ func (s *Source) findImport(itemID uint64) (history.Entry, error) {
 		},
 	})
 	if err != nil || len(listing.Entries) == 0 {
-		return history.Entry{}, err
+		return itemImport{}, err
 	}
 	if found.entry = listing.Entries[0]; found.itemCount >= minCachedItemCount {
 		s.Imports.add(found)
 	}
-	return found.entry, nil
+	return found, nil
 }

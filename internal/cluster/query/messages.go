@@ -25,7 +25,8 @@ const (
 	operationListBook
 	operationListRelated
 	operationListItem
-	// operationListPurchases lists the fills of the resting buy orders of the account filter in the book key.
+	// operationListPurchases lists the fills of the resting buy orders of the account filter in the book key,
+	// and whatever else made goods payable to it, for the delivery container container.
 	operationListPurchases
 	// operationListPlacement lists the transaction filter in the history of the account key, with trimToPlacement.
 	operationListPlacement
@@ -40,6 +41,8 @@ const (
 	operationTallyHistory
 	// operationTallySupply is operationTallyHistory with tally.SupplyChanges as its result.
 	operationTallySupply
+	// operationListItems is operationListItem for the sorted keys together.
+	operationListItems
 )
 
 // shardRequest is the payload of a command.TypeQuery command.
@@ -59,6 +62,8 @@ type shardRequest struct {
 	// isPaged is true if the caller of a list operation continues at shardReply.next, which allows a short or empty list.
 	isPaged        bool
 	maxRecordBytes int
+	container      uint64
+	keys           []uint64
 }
 
 func (r *shardRequest) encode() []byte {
@@ -67,7 +72,12 @@ func (r *shardRequest) encode() []byte {
 	buffer = codec.AppendInt(codec.AppendInt(buffer, r.minTimestamp), r.maxTimestamp)
 	buffer = append(codec.AppendString(codec.AppendUint(buffer, uint64(r.limit)), r.kind), r.requestID[:]...)
 	buffer = codec.AppendUint(codec.AppendBool(buffer, r.splitsRecords), uint64(r.effectOffset))
-	return codec.AppendUint(codec.AppendBool(buffer, r.isPaged), uint64(r.maxRecordBytes))
+	buffer = codec.AppendUint(codec.AppendBool(buffer, r.isPaged), uint64(r.maxRecordBytes))
+	buffer = codec.AppendUint(codec.AppendUint(buffer, r.container), uint64(len(r.keys)))
+	for _, key := range r.keys {
+		buffer = codec.AppendUint(buffer, key)
+	}
+	return buffer
 }
 
 func decodeShardRequest(payload []byte) (shardRequest, error) {
@@ -80,6 +90,10 @@ func decodeShardRequest(payload []byte) (shardRequest, error) {
 	copy(request.requestID[:], reader.Raw(len(request.requestID)))
 	request.splitsRecords, request.effectOffset = reader.Bool(), int(uint32(reader.Uint()))
 	request.isPaged, request.maxRecordBytes = reader.Bool(), int(uint32(reader.Uint()))
+	request.container, request.keys = reader.Uint(), make([]uint64, reader.Count())
+	for index := range request.keys {
+		request.keys[index] = reader.Uint()
+	}
 	return request, reader.Err()
 }
 

@@ -34,7 +34,7 @@ type provenance struct {
 	knownTraces map[traceKey]*trace
 
 	records []*meridianv1.TransactionRecord
-	// The first completeCount records have their actors' fields, and sizeBytes is their size.
+	// The first completeCount records have their actors' fields, and sizeBytes is their size. The effects of the others are in reverse order.
 	completeCount, sizeBytes int
 }
 
@@ -133,7 +133,6 @@ func (p *provenance) advanceNewestTrace() bool {
 // addTrace adds a trace that the record at position links, unless the walk has that trace's records already.
 func (p *provenance) addTrace(added *trace, position history.Position) {
 	if known := p.knownTraces[added.traceKey]; known != nil && (!known.hasEnded || known.before == position) {
-		known.missingQuantity += min(added.missingQuantity, maxQuantity-known.missingQuantity)
 		return
 	}
 	p.knownTraces[added.traceKey] = added
@@ -161,7 +160,22 @@ func (p *provenance) addEffects(part *meridianv1.TransactionRecord, effects []*m
 		// One effect stands for all the items of an import.
 		return
 	}
-	(*last).Effects = slices.Insert((*last).Effects, 0, effects...)
+	(*last).Effects = p.addReversedEffects((*last).Effects, effects)
+}
+
+// addReversedEffects appends effects to reversed, last first. If the item was merged into an ancestor, both report that merge,
+// and the ancestor's later effects follow it.
+func (p *provenance) addReversedEffects(reversed, effects []*meridianv1.Effect) []*meridianv1.Effect {
+	isMerge := func(found *meridianv1.Effect) bool {
+		return found.Type == meridianv1.EffectType_EFFECT_TYPE_ITEM_MERGED && found.RelatedItemId == p.itemID
+	}
+	slices.Reverse(effects)
+	if index := slices.IndexFunc(effects, isMerge); index >= 0 {
+		if knownIndex := slices.IndexFunc(reversed, isMerge); knownIndex >= 0 {
+			reversed, effects = slices.Insert(reversed, knownIndex, effects[:index]...), effects[index+1:]
+		}
+	}
+	return append(reversed, effects...)
 }
 
 // copyHeader returns a copy of record that has effects instead of its own.
@@ -178,7 +192,7 @@ func (p *provenance) completeRecords(ctx context.Context) error {
 	records := p.records[p.completeCount:]
 	err := p.loader.runCalls(ctx, len(records), func(ctx context.Context, index int) error {
 		record := records[index]
-		if record.Actor == 0 || record.Result != nil {
+		if slices.Reverse(record.Effects); record.Actor == 0 || record.Result != nil {
 			return nil
 		}
 		request := shardRequest{

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// maxRoundListingCount listings are loaded in one round of calls.
+	// maxRoundListingCount groups of traces are loaded in one round of calls.
 	maxRoundListingCount = 64
 	// minListingLength records are requested of a trace. The length doubles with each of its listings in one page.
 	minListingLength = 8
@@ -42,6 +42,8 @@ type traceListing struct {
 	records []*meridianv1.TransactionRecord
 	// creation is the whole transaction that created the item, if records has an effect that needsWholeRecord.
 	creation *meridianv1.TransactionRecord
+	// settledGoods is the book's effect, if a settlement in records created the item.
+	settledGoods *meridianv1.Effect
 }
 
 func newTraceLoader(service *Service, omitsAncestors bool) *traceLoader {
@@ -91,34 +93,35 @@ func (l *traceLoader) listLinks(open *trace, listing *traceListing, record *meri
 	if l.omitsAncestors {
 		return links
 	}
-	return append(links, open.listAncestors(record, listing.creation)...)
+	return append(links, open.listAncestors(record, listing)...)
 }
 
 // loadListings runs one round of calls, for a page that lacks missingCount records. It loads the last of traces, and
 // others that are likely to be next. It lowers the bounds of those of traces that it loads, and sorts traces again.
 func (l *traceLoader) loadListings(ctx context.Context, traces []*trace, missingCount int) error {
-	selected, _ := l.selectUnloaded(nil, traces)
-	openCount := len(selected)
-	selected, l.upcoming = l.selectUnloaded(selected, l.upcoming)
-	listings := make([]*traceListing, len(selected))
-	err := l.runCalls(ctx, len(selected), func(ctx context.Context, index int) (err error) {
-		length := minListingLength
+	groups, _ := l.selectUnloaded(nil, traces)
+	openCount := len(slices.Concat(groups...))
+	groups, l.upcoming = l.selectUnloaded(groups, l.upcoming)
+	groupListings := make([][]*traceListing, len(groups))
+	err := l.runCalls(ctx, len(groups), func(ctx context.Context, index int) (err error) {
+		length := minListingLength * len(groups[index])
 		if index == 0 {
 			length = max(length, missingCount/len(traces))
 		}
-		length <<= min(len(l.listings[selected[index].getListingKey()]), 8)
-		listings[index], err = l.loadListing(ctx, selected[index], min(length, missingCount+1))
+		length <<= min(len(l.listings[groups[index][0].getListingKey()]), 8)
+		groupListings[index], err = l.loadGroup(ctx, groups[index], min(length, missingCount+1))
 		return err
 	})
 	if err != nil {
 		return err
 	}
+	selected, listings := slices.Concat(groups...), slices.Concat(groupListings...)
 	for index, loaded := range selected {
 		listing, key := listings[index], loaded.getListingKey()
 		l.listings[key] = append(l.listings[key], listing)
 		for _, record := range listing.records {
 			if !l.omitsAncestors {
-				l.upcoming = append(l.upcoming, loaded.listAncestors(record, listing.creation)...)
+				l.upcoming = append(l.upcoming, loaded.listAncestors(record, listing)...)
 			}
 		}
 		// The cursor keeps this progress even if the page ends before the trace's turn.
@@ -133,32 +136,78 @@ func (l *traceLoader) loadListings(ctx context.Context, traces []*trace, missing
 	return nil
 }
 
-// selectUnloaded appends the last of candidates that have no listing to selected, and returns the candidates that it did not reach.
-func (l *traceLoader) selectUnloaded(selected, candidates []*trace) (_, remaining []*trace) {
-	for ; len(candidates) > 0 && len(selected) < maxRoundListingCount; candidates = candidates[:len(candidates)-1] {
+// selectUnloaded appends the last of candidates that have no listing to groups, and returns the candidates that it did not reach.
+// The item traces with the same account and bound form one group, and any other trace has its own.
+func (l *traceLoader) selectUnloaded(groups [][]*trace, candidates []*trace) (_ [][]*trace, remaining []*trace) {
+	isSelected := map[traceKey]bool{}
+	for _, selected := range slices.Concat(groups...) {
+		isSelected[selected.traceKey] = true
+	}
+	// groupIndexes has the item traces' groups with the bound before, by account.
+	groupIndexes, before := map[uint64]int{}, history.Position{}
+	for ; len(candidates) > 0; candidates = candidates[:len(candidates)-1] {
 		candidate := candidates[len(candidates)-1]
-		if l.findListing(candidate) == nil && !slices.ContainsFunc(selected, func(other *trace) bool { return other.traceKey == candidate.traceKey }) {
-			selected = append(selected, candidate)
+		if candidate.before != before {
+			if len(groups) == maxRoundListingCount {
+				break
+			}
+			clear(groupIndexes)
+			before = candidate.before
+		}
+		switch index, hasGroup := groupIndexes[candidate.account]; {
+		case isSelected[candidate.traceKey] || l.findListing(candidate) != nil:
+		case hasGroup && candidate.kind == traceItem:
+			groups[index], isSelected[candidate.traceKey] = append(groups[index], candidate), true
+		case len(groups) < maxRoundListingCount:
+			if candidate.kind == traceItem {
+				groupIndexes[candidate.account] = len(groups)
+			}
+			groups, isSelected[candidate.traceKey] = append(groups, []*trace{candidate}), true
 		}
 	}
-	return selected, candidates
+	return groups, candidates
 }
 
-func (l *traceLoader) loadListing(ctx context.Context, open *trace, limit int) (*traceListing, error) {
-	to, request := open.makeRequest(limit)
-	request.isPaged = true
+// loadGroup returns a listing for each trace of group, from up to limit records together.
+func (l *traceLoader) loadGroup(ctx context.Context, group []*trace, limit int) ([]*traceListing, error) {
+	to, request := group[0].makeRequest(limit)
+	if request.isPaged = true; len(group) > 1 {
+		request.operation = operationListItems
+		for _, open := range group {
+			request.keys = append(request.keys, open.subject)
+		}
+		slices.Sort(request.keys)
+	}
 	reply, records, err := l.service.queryRecords(ctx, to, request)
 	if err != nil {
 		return nil, err
 	}
-	listing := &traceListing{slots: reply.slots, before: open.before, next: reply.next, records: records}
-	if len(records) > 0 && !l.omitsAncestors {
-		oldest := records[len(records)-1]
-		if slices.ContainsFunc(oldest.Effects, func(found *meridianv1.Effect) bool { return needsWholeRecord(oldest, found) }) {
+	shares := map[uint64][]*meridianv1.TransactionRecord{group[0].subject: records}
+	if len(group) > 1 {
+		shares = splitByItem(records)
+	}
+	listings := make([]*traceListing, len(group))
+	return listings, l.runCalls(ctx, len(group), func(ctx context.Context, index int) error {
+		listings[index] = &traceListing{slots: reply.slots, before: group[index].before, next: reply.next, records: shares[group[index].subject]}
+		return l.loadCreation(ctx, listings[index])
+	})
+}
+
+// loadCreation finds what the ancestors of the listing's item need beyond its records.
+func (l *traceLoader) loadCreation(ctx context.Context, listing *traceListing) (err error) {
+	if len(listing.records) == 0 || l.omitsAncestors {
+		return nil
+	}
+	oldest := listing.records[len(listing.records)-1]
+	for _, found := range oldest.Effects {
+		if needsWholeRecord(oldest, found) {
 			listing.creation, err = l.findWholeRecord(ctx, oldest)
+		} else if isSettledStack(oldest, found) {
+			listing.settledGoods, err = l.service.findSettledGoods(ctx, history.GetPosition(oldest), found)
+			found.Flag = newPurchasesTrace(listing.settledGoods) == nil
 		}
 	}
-	return listing, err
+	return err
 }
 
 func (l *traceLoader) findWholeRecord(ctx context.Context, part *meridianv1.TransactionRecord) (*meridianv1.TransactionRecord, error) {

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	cursorFormatVersion = 1
+	cursorFormatVersion = 2
 	// maxCursorBytes, about 50,000 traces, leaves the cursor room in a request.
 	maxCursorBytes = 3 * command.MaxRequestBytes / 4
 	maxQuantity    = math.MaxInt64
@@ -25,13 +25,16 @@ const (
 	traceItem traceKind = 1
 	// tracePlacement finds the transaction subject of account, which placed or amended a sell order.
 	tracePlacement traceKind = 2
-	// tracePurchases lists what made goods of the commodity subject payable to account, up to missingQuantity.
+	// tracePurchases lists what made goods of the commodity subject payable to account for container, up to missingQuantity.
 	tracePurchases traceKind = 3
 )
 
 type traceKey struct {
 	kind             traceKind
 	subject, account uint64
+	// container and settledThrough tell the deliveries of tracePurchases apart.
+	container      uint64
+	settledThrough int64
 }
 
 // trace is one sequence of records that a provenance has yet to report or to search.
@@ -44,11 +47,11 @@ type trace struct {
 }
 
 func newItemTrace(itemID, account uint64, before history.Position) *trace {
-	return &trace{traceKey: traceKey{traceItem, itemID, account}, before: before}
+	return &trace{traceKey: traceKey{kind: traceItem, subject: itemID, account: account}, before: before}
 }
 
 func newPlacementTrace(transactionID, account uint64, before history.Position) *trace {
-	return &trace{traceKey: traceKey{tracePlacement, transactionID, account}, before: before}
+	return &trace{traceKey: traceKey{kind: tracePlacement, subject: transactionID, account: account}, before: before}
 }
 
 func compareTraces(left, right *trace) int { return left.before.Compare(right.before) }
@@ -65,7 +68,7 @@ func (t *trace) makeRequest(limit int) (target, shardRequest) {
 		return makeAccountTarget(t.account), shardRequest{operation: operationListPlacement, key: t.account, filter: t.subject, before: t.before, limit: 1}
 	case tracePurchases:
 		limit = int(min(int64(limit), t.missingQuantity))
-		return makeSlotTarget(command.BookSlot(uint32(t.subject))), shardRequest{operation: operationListPurchases, key: t.subject, filter: t.account, before: t.before, limit: limit}
+		return makeSlotTarget(command.BookSlot(uint32(t.subject))), shardRequest{operation: operationListPurchases, key: t.subject, filter: t.account, container: t.container, before: t.before, limit: limit}
 	default:
 		return makeAccountTarget(t.account), shardRequest{operation: operationListItem, key: t.subject, before: t.before, limit: limit}
 	}
@@ -89,11 +92,18 @@ func (t *trace) takeRecord(record *meridianv1.TransactionRecord, rootItemID uint
 		t.hasEnded = true
 		return nil
 	case tracePurchases:
-		for _, order := range effects {
-			t.missingQuantity -= min(order.Quantity, t.missingQuantity)
+		// An action's deferrals have the quantity that became payable, which may be less than that of its orders.
+		isDeferral := func(found *meridianv1.Effect) bool {
+			return found.Type == meridianv1.EffectType_EFFECT_TYPE_PAYABLE_DEFERRED
+		}
+		isDeferred := slices.ContainsFunc(effects, isDeferral)
+		for _, found := range effects {
+			if isDeferral(found) == isDeferred {
+				t.missingQuantity -= min(found.Quantity, t.missingQuantity)
+			}
 		}
 		t.hasEnded = t.missingQuantity == 0
-		return effects
+		return slices.DeleteFunc(effects, isDeferral)
 	default:
 		t.hasEnded = slices.Contains(arrivalTypes, effects[0].Type)
 		// The stack into which an ancestor was merged reports that merge.
@@ -114,9 +124,8 @@ func needsWholeRecord(record *meridianv1.TransactionRecord, found *meridianv1.Ef
 	return record.Actor != 0 && (found.Type == meridianv1.EffectType_EFFECT_TYPE_ITEM_MINTED || found.Type == meridianv1.EffectType_EFFECT_TYPE_ITEM_FROM_MARKET)
 }
 
-// listAncestors returns the traces of the stacks from which record made the trace's subject. whole is the whole record
-// if needsWholeRecord.
-func (t *trace) listAncestors(record, whole *meridianv1.TransactionRecord) (links []*trace) {
+// listAncestors returns the traces of the stacks from which record made the trace's subject.
+func (t *trace) listAncestors(record *meridianv1.TransactionRecord, listing *traceListing) (links []*trace) {
 	position, including := history.GetPosition(record), getBoundIncluding(record)
 	if t.kind == tracePlacement && len(record.Effects) == 0 {
 		// An amendment sold the goods of an earlier placement.
@@ -135,20 +144,21 @@ func (t *trace) listAncestors(record, whole *meridianv1.TransactionRecord) (link
 		case found.Type == meridianv1.EffectType_EFFECT_TYPE_ITEM_MERGED && found.ItemId == t.subject:
 			links = append(links, newItemTrace(found.RelatedItemId, found.Account, including))
 		case needsWholeRecord(record, found):
-			links = append(links, listInputs(whole)...)
-		case found.Type == meridianv1.EffectType_EFFECT_TYPE_ITEM_FROM_MARKET:
-			links = append(links, &trace{traceKey: traceKey{tracePurchases, uint64(found.Commodity), found.Account}, before: position, missingQuantity: found.Quantity})
+			links = append(links, listInputs(listing.creation)...)
+		case isSettledStack(record, found) && !found.Flag:
+			links = append(links, newPurchasesTrace(listing.settledGoods))
 		}
 	}
 	return links
 }
 
 // listInputs returns the traces of the stacks that whole burned, and of the sell orders that it filled or withdrew.
+// The goods of a withdrawn order with a delivery container come in a later settlement.
 func listInputs(whole *meridianv1.TransactionRecord) (links []*trace) {
 	for _, found := range whole.GetEffects() {
 		if found.Type == meridianv1.EffectType_EFFECT_TYPE_ITEM_BURNED {
 			links = append(links, newItemTrace(found.ItemId, found.Account, getBoundIncluding(whole)))
-		} else if isSellOrderRemoval(found) {
+		} else if isSellOrderRemoval(found) && (found.Account != whole.Actor || found.ContainerId == 0) {
 			links = append(links, newPlacementTrace(found.OrderId, found.Account, history.GetPosition(whole)))
 		}
 	}
@@ -173,7 +183,9 @@ func (c *provenanceCursor) encode() ([]byte, error) {
 		buffer = codec.AppendUint(codec.AppendUint(append(buffer, byte(open.kind)), open.subject^previous.subject), open.account^previous.account)
 		buffer = codec.AppendInt(buffer, open.before.Timestamp-previous.before.Timestamp)
 		buffer = codec.AppendInt(codec.AppendUint(buffer, open.before.TransactionID^previous.before.TransactionID), open.missingQuantity)
-		previous = open
+		if previous = open; open.kind == tracePurchases {
+			buffer = codec.AppendInt(codec.AppendUint(buffer, open.container), open.settledThrough)
+		}
 	}
 	if len(buffer) > maxCursorBytes {
 		return nil, newError(meridianv1.Code_CODE_LIMIT_EXCEEDED, "item_id %d has %d unfinished ancestors, whose cursor exceeds the limit of %d bytes: "+
@@ -188,9 +200,11 @@ func decodeProvenanceCursor(request *meridianv1.GetProvenance) (provenanceCursor
 	cursor := provenanceCursor{itemID: reader.Uint(), omitsAncestors: reader.Bool(), timestamp: reader.Int()}
 	previous := new(trace)
 	for count := reader.Count(); isValid && len(cursor.traces) < count; {
-		open := &trace{traceKey: traceKey{traceKind(reader.Byte()), reader.Uint() ^ previous.subject, reader.Uint() ^ previous.account}}
+		open := &trace{traceKey: traceKey{kind: traceKind(reader.Byte()), subject: reader.Uint() ^ previous.subject, account: reader.Uint() ^ previous.account}}
 		open.before = history.Position{Timestamp: reader.Int() + previous.before.Timestamp, TransactionID: reader.Uint() ^ previous.before.TransactionID}
-		open.missingQuantity = reader.Int()
+		if open.missingQuantity = reader.Int(); open.kind == tracePurchases {
+			open.container, open.settledThrough = reader.Uint(), reader.Int()
+		}
 		isValid = traceItem <= open.kind && open.kind <= tracePurchases && open.account != 0 && open.missingQuantity >= 0 && compareTraces(previous, open) <= 0
 		cursor.traces, previous = append(cursor.traces, open), open
 	}

@@ -18,9 +18,14 @@ func keepEffects(record *meridianv1.TransactionRecord, isKept func(*meridianv1.E
 // clearActorFields removes the fields that only the actor's shard stores, so that a result does not
 // depend on which accounts share a shard.
 func clearActorFields(record *meridianv1.TransactionRecord) {
+	setCommonFields(record, record, record.Effects)
+}
+
+// setCommonFields replaces record with effects and the fields of source that every shard stores.
+func setCommonFields(record, source *meridianv1.TransactionRecord, effects []*meridianv1.Effect) {
 	*record = meridianv1.TransactionRecord{
-		Timestamp: record.Timestamp, TransactionId: record.TransactionId, Actor: record.Actor, RequestId: record.RequestId,
-		Kind: record.Kind, Reason: record.Reason, Effects: record.Effects,
+		Timestamp: source.Timestamp, TransactionId: source.TransactionId, Actor: source.Actor, RequestId: source.RequestId,
+		Kind: source.Kind, Reason: source.Reason, Effects: effects,
 	}
 }
 
@@ -39,21 +44,23 @@ func trimToBook(record *meridianv1.TransactionRecord, commodity uint32) bool {
 	})
 }
 
-// trimToPurchases keeps the effects that make goods payable to account: the fills of its resting buy orders, the
-// expiries of its sell orders, and the sell orders whose goods its own action could not deliver.
-func trimToPurchases(record *meridianv1.TransactionRecord, commodity uint32, account uint64) bool {
+// trimToPurchases keeps the effects that make goods payable to account for container: the fills of its resting buy orders,
+// the expiries of its sell orders, and the deferrals of its own action, with the sell orders that those goods came from.
+func trimToPurchases(record *meridianv1.TransactionRecord, commodity uint32, account, container uint64) bool {
 	if !trimToBook(record, commodity) {
 		return false
 	}
-	isDeferred := slices.ContainsFunc(record.Effects, func(found *meridianv1.Effect) bool {
-		return found.Type == meridianv1.EffectType_EFFECT_TYPE_PAYABLE_DEFERRED && found.Account == account && found.Quantity > 0
-	})
+	isOwn := func(found *meridianv1.Effect) bool { return found.Account == account && found.ContainerId == container }
+	isDeferral := func(found *meridianv1.Effect) bool {
+		return found.Type == meridianv1.EffectType_EFFECT_TYPE_PAYABLE_DEFERRED && isOwn(found) && found.Quantity > 0
+	}
+	isDeferred := slices.ContainsFunc(record.Effects, isDeferral)
 	return keepEffects(record, func(found *meridianv1.Effect) bool {
 		if found.Type == meridianv1.EffectType_EFFECT_TYPE_ORDER_EXPIRED {
-			return found.Account == account && found.Side == meridianv1.Side_SIDE_SELL
+			return isOwn(found) && found.Side == meridianv1.Side_SIDE_SELL
 		}
-		return found.Type == meridianv1.EffectType_EFFECT_TYPE_ORDER_FILLED && found.Account == account && found.Side == meridianv1.Side_SIDE_BUY ||
-			isDeferred && isSellOrderRemoval(found)
+		return found.Type == meridianv1.EffectType_EFFECT_TYPE_ORDER_FILLED && isOwn(found) && found.Side == meridianv1.Side_SIDE_BUY ||
+			isDeferral(found) || isDeferred && isSellOrderRemoval(found) && (found.Account != account || isOwn(found))
 	})
 }
 
@@ -73,15 +80,12 @@ func trimToPlacement(record *meridianv1.TransactionRecord, transactionID uint64)
 // trimToItem keeps the actor's fields, and drops an import's list of items.
 func trimToItem(record *meridianv1.TransactionRecord, itemID uint64) bool {
 	return keepEffects(record, func(found *meridianv1.Effect) bool {
-		switch found.Type {
-		case meridianv1.EffectType_EFFECT_TYPE_ITEMS_IMPORTED:
+		if found.Type == meridianv1.EffectType_EFFECT_TYPE_ITEMS_IMPORTED {
 			itemCount := uint64(len(found.Items.GetTypes()))
 			found.Items = nil
 			return itemID-found.ItemId < itemCount
-		case meridianv1.EffectType_EFFECT_TYPE_ITEM_SPLIT, meridianv1.EffectType_EFFECT_TYPE_ITEM_MERGED:
-			return found.ItemId == itemID || found.RelatedItemId == itemID
 		}
-		return found.ItemId == itemID
+		return slices.Contains(listEffectItems(found), itemID)
 	})
 }
 

@@ -28,7 +28,8 @@ const (
 	// TypeSetBookFees uses Order.Commodity, Flag (not the default), Payload (an encoded meridianv1.BookFees) and Metadata (the note).
 	TypeSetBookFees Type = 20
 
-	// TypeSettlement is made by a book's shard. It uses Operations (OperationSettle, OperationCloseOrder).
+	// TypeSettlement is made by a book's shard. It uses Operations (OperationSettle, OperationCloseOrder) and,
+	// from EntryVersion4 on, Number (the shard's clock when it was built).
 	TypeSettlement Type = 11
 	// TypeRead uses Operations (OperationRead*) and, if Order.Commodity is set, BookQuery. Its Actor is
 	// the first account, or 0 if it reads only a book.

@@ -118,12 +118,12 @@ func (b *book) appendDeliveries(t *trader, c *command.Command) (isComplete bool)
 }
 
 // settleDelivery applies an operation that appendDeliveries made.
-func (b *book) settleDelivery(t *trader, operation *command.Operation, effects *effect.List) {
+func (b *book) settleDelivery(t *trader, operation *command.Operation, builtAt uint64, effects *effect.List) {
 	deliveries := b.getDeliveries(t)
 	index, _ := findDelivery(deliveries, operation.Container)
 	if deliveries[index].goods.Subtract(int64(operation.Key)); deliveries[index].goods.IsZero() {
 		b.setDeliveries(t, slices.Delete(deliveries, index, index+1))
 	}
 	settled := b.addEffect(effects, meridianv1.EffectType_EFFECT_TYPE_PAYABLE_SETTLED, t.account)
-	settled.Quantity, settled.ContainerId = int64(operation.Key), operation.Container
+	settled.Quantity, settled.ContainerId, settled.Key = int64(operation.Key), operation.Container, builtAt
 }

@@ -72,7 +72,7 @@ func (m *Market) CommitSettlement(c *command.Command, acceptedMoney []int64, eff
 		}
 		b := m.findBook(first.Asset)
 		m.beginChange(b)
-		b.settlePayable(c.Operations[start:end], acceptedMoney[start], effects)
+		b.settlePayable(c.Operations[start:end], acceptedMoney[start], c.Number, effects)
 		m.finishChange(b)
 	}
 }
@@ -93,8 +93,9 @@ func (m *Market) SetPayablesAside(c *command.Command, accounts []uint64) {
 	}
 }
 
-// settlePayable applies the operations of one trader, of which only the first can deliver money.
-func (b *book) settlePayable(operations []command.Operation, acceptedMoney int64, effects *effect.List) {
+// settlePayable applies the operations of one trader, of which only the first can deliver money. builtAt is the shard's clock
+// when the settlement was built, or 0.
+func (b *book) settlePayable(operations []command.Operation, acceptedMoney int64, builtAt uint64, effects *effect.List) {
 	account := operations[0].Account
 	traderIndex := b.findTrader(account)
 	if traderIndex == noIndex || b.traders.at(traderIndex).sequence == 0 {
@@ -104,9 +105,9 @@ func (b *book) settlePayable(operations []command.Operation, acceptedMoney int64
 	for index := range operations {
 		switch operation := &operations[index]; {
 		case operation.Container != 0:
-			b.settleDelivery(t, operation, effects)
+			b.settleDelivery(t, operation, builtAt, effects)
 		case operation.Type == command.OperationSettle:
-			b.subtractProceeds(t, acceptedMoney, int64(operation.Key), effects)
+			b.subtractProceeds(t, acceptedMoney, int64(operation.Key), builtAt, effects)
 			if acceptedMoney < operation.Amount {
 				// The account adds a marker of its own when it refuses money.
 				t.isSetAside = true
@@ -124,12 +125,14 @@ func (b *book) settlePayable(operations []command.Operation, acceptedMoney int64
 	b.releaseTraderIfEmpty(traderIndex)
 }
 
-func (b *book) subtractProceeds(t *trader, money, goods int64, effects *effect.List) {
+func (b *book) subtractProceeds(t *trader, money, goods int64, builtAt uint64, effects *effect.List) {
 	t.money.Subtract(money)
 	t.goods.Subtract(goods)
 	if money != 0 || goods != 0 {
 		settled := b.addEffect(effects, meridianv1.EffectType_EFFECT_TYPE_PAYABLE_SETTLED, t.account)
-		settled.Amount, settled.Quantity = money, goods
+		if settled.Amount, settled.Quantity = money, goods; goods != 0 {
+			settled.Key = builtAt
+		}
 	}
 }
 

@@ -34,6 +34,10 @@ func (s *Shard) startSettlement(destination command.ShardID) {
 	}
 	f := s.allocateFragment()
 	s.market.BuildSettlement(destination, &f.command)
+	if s.entryVersion >= command.EntryVersion4 {
+		// The provenance needs it to tell the fills that this settlement covers from those before its commit.
+		f.command.Number = uint64(s.clock.Value())
+	}
 	f.encoded, f.settlementShard = f.command.Append(nil), destination
 	s.settling[destination] = struct{}{}
 	s.startTransaction(f)

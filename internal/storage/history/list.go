@@ -24,6 +24,8 @@ const (
 type Selection struct {
 	Index Index
 	Key   uint64
+	// Keys, if it is not empty, replaces Key, and selects the records that have any of them.
+	Keys []uint64
 	// Before and MinTimestamp bound the records' positions. MaxPosition and 0 mean no bound.
 	Before       Position
 	MinTimestamp int64
@@ -82,7 +84,12 @@ func (v *View) List(selection Selection) (Listing, error) {
 		state.listing.Entries, state.bodies = buffer.Entries[:0], buffer.Bodies[:0]
 		defer func() { buffer.Entries, buffer.Bodies = state.listing.Entries, state.bodies }()
 	}
-	if err = v.visitKey(selection.Index, posting{selection.Key, bound}, &state.MinTimestamp, state.addAddress); err == nil {
+	if len(selection.Keys) > 0 {
+		err = v.visitKeys(selection.Index, selection.Keys, bound, &state.MinTimestamp, state.addAddress)
+	} else {
+		err = v.visitKey(selection.Index, posting{selection.Key, bound}, &state.MinTimestamp, state.addAddress)
+	}
+	if err == nil {
 		state.examinePending()
 		err = state.err
 	}

@@ -29,7 +29,10 @@ const templates = {
   ITEM_MERGED: "{account} merged item {related_item_id} ({quantity} of type {item_type}) into item {item_id}",
   ITEM_ATTRIBUTES_SET: "{account} set the attributes of item {item_id} (type {item_type})[ to {attributes}]",
   ITEM_TO_MARKET: "{account} put {quantity} of item {item_id} (type {item_type}) into order {order_id} in book {commodity}{deletion}",
-  ITEM_FROM_MARKET: `{account} received ${stack} from book {commodity}[ into container {container_id}]`,
+  ITEM_FROM_MARKET: [
+    `{account} received ${stack} from book {commodity}[ into container {container_id}]`,
+    `{account} received ${stack} from book {commodity}[ into container {container_id}], from sellers that the history does not identify`,
+  ],
   ITEMS_IMPORTED: "imported into {account}",
   IMPORTED_ITEM: `imported ${stack} into {account}`,
   CLAIM_SET: "claim {key} of {account} now has {holder}",
