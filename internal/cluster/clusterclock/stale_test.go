@@ -60,8 +60,15 @@ func TestServerThatLostFramesInASuspendDoesNotSetOthersBack(t *testing.T) {
 
 func TestStartingNodeDoesNotTakeTheTimeOfAServerThatKnowsOfItsSuspend(t *testing.T) {
 	c, server := suspendFirstServer(t, 1, func(*testCluster) {})
-	c.RunUntil(func() bool { return server.confirmTime == distantPast }, 2*pollInterval)
+	if !c.RunUntil(func() bool { return server.confirmTime == distantPast }, 2*pollInterval) {
+		t.Fatal("the server has not detected its suspend")
+	}
+	for index := 1; index < 5; index++ {
+		c.stopNode(index)
+	}
 	c.startNode(4)
+	c.runChecked(SampleLifetime, 0, MaxError)
+	c.startNodes(1, 4)
 	c.runChecked(SampleLifetime, 0, MaxError)
 	c.checkKnown(true)
 }

@@ -86,7 +86,7 @@ func newConnection(socket net.Conn) *connection {
 
 // recordRead is called whenever bytes arrive after the handshake.
 func (c *connection) recordRead() {
-	c.link.readTime.Store(int64(time.Since(c.link.transport.startTime)))
+	c.link.readTime.Store(int64(c.link.transport.getElapsedTime()))
 	c.silence.stop()
 	// A frame may take longer than the dead timeout to arrive on a slow link.
 	if c.reader.inPayload {

@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/dovetailforge/meridian/internal/base/monotonic"
 	"github.com/dovetailforge/meridian/internal/base/platform"
 )
 
@@ -85,7 +86,7 @@ type Transport struct {
 	silentTickCount atomic.Int64
 	// frameTime is the time from startTime to the latest frame, within frameTimeResolution.
 	frameTime atomic.Int64
-	startTime time.Time
+	startTime time.Duration
 
 	ctx       context.Context
 	cancel    context.CancelFunc
@@ -110,7 +111,7 @@ type peer struct {
 func New(options Options) *Transport {
 	options.DeadTimeout = cmp.Or(options.DeadTimeout, defaultDeadTimeout)
 	options.IdleTimeout = cmp.Or(options.IdleTimeout, defaultIdleTimeout)
-	t := &Transport{options: options, startTime: time.Now(), started: make(chan struct{}), dialSlots: make(chan struct{}, dialSlotCount), connections: map[*connection]struct{}{}}
+	t := &Transport{options: options, startTime: monotonic.GetTime(), started: make(chan struct{}), dialSlots: make(chan struct{}, dialSlotCount), connections: map[*connection]struct{}{}}
 	t.peers.Store(&map[platform.NodeID]*peer{})
 	t.silentTickCount.Store(deadTickCount)
 	t.ctx, t.cancel = context.WithCancel(context.Background())
@@ -180,12 +181,12 @@ func (t *Transport) IsConnected() bool {
 
 // GetSilence returns how long ago the latest frame from any node arrived.
 func (t *Transport) GetSilence() time.Duration {
-	return time.Since(t.startTime) - time.Duration(t.frameTime.Load())
+	return t.getElapsedTime() - time.Duration(t.frameTime.Load())
 }
 
 // GetLinkSilence implements platform.Network.
 func (t *Transport) GetLinkSilence(source platform.NodeID) time.Duration {
-	return time.Since(t.startTime) - time.Duration(t.getPeer(source).links[laneMain].readTime.Load())
+	return t.getElapsedTime() - time.Duration(t.getPeer(source).links[laneMain].readTime.Load())
 }
 
 // IsLinkLossy implements platform.Network.
@@ -197,7 +198,7 @@ func (t *Transport) IsLinkLossy(destination platform.NodeID) bool {
 }
 
 func (t *Transport) recordFrameTime() {
-	if now := int64(time.Since(t.startTime)); now-t.frameTime.Load() > int64(frameTimeResolution) {
+	if now := int64(t.getElapsedTime()); now-t.frameTime.Load() > int64(frameTimeResolution) {
 		t.frameTime.Store(now)
 	}
 }
@@ -294,3 +295,5 @@ func (t *Transport) sleep(duration time.Duration) bool {
 		return false
 	}
 }
+
+func (t *Transport) getElapsedTime() time.Duration { return monotonic.GetTime() - t.startTime }

@@ -51,7 +51,7 @@ func GetWritePause(peerCount int) time.Duration {
 // pauseWriter lets frames accumulate after a write of frameCount frames and byteCount bytes.
 func (c *connection) pauseWriter(frameCount, byteCount int) {
 	pause := GetWritePause(int(c.link.transport.connectedPeerCount.Load()))
-	if c.load.recordFrames(frameCount, time.Since(c.link.transport.startTime)); c.load.isBusy {
+	if c.load.recordFrames(frameCount, c.link.transport.getElapsedTime()); c.load.isBusy {
 		pause = max(pause, minPause)
 	}
 	if pause == 0 || byteCount >= unpacedWriteBytes {
