@@ -107,3 +107,138 @@ package names of that day. The [docs](../README.md#documentation) describe the p
 - [The deterministic simulator](simulator.md)
 - [The load generator](benchmark.md)
 - [The final check](final-check.md)
+
+## Bugs
+
+One file for each bug, in the order of their names: who found it, how it showed, its cause, the fix, its cost and its test.
+
+- [The acknowledgement of an unsent message](acknowledgement-of-an-unsent-message.md)
+- [No advice when a live node has lost its voter](advice-for-a-lost-voter.md)
+- [A retry stopped a cluster that had lost its archive flags](archive-flags-removed.md)
+- [A damaged segment replaced the only good copy in the archive](archive-object-overwritten.md)
+- [A search by time read the archive page by page](archive-search.md)
+- [A damaged log record on the leader stopped the continuous backup](backup-and-damaged-log.md)
+- [One isolated node stopped every backup](backup-and-isolated-node.md)
+- [A backup during a move had no rows](backup-during-a-move.md)
+- [A backup copied a damaged file and succeeded](backup-of-damaged-files.md)
+- [Two continuous backups with the same path released each other's log](backup-reader-id.md)
+- [A backup's stream outlived its credential and its client](backup-stream-lifetime.md)
+- [One shard without a leader stopped the backup of all](backup-with-leaderless-shard.md)
+- [A follower took no base once its configured nodes were gone](base-and-lost-address.md)
+- [One blocked account stopped all settlements to its shard](blocked-payees.md)
+- [A failed read blocked an account for a whole outage](cancellable-reads.md)
+- [The test of traffic across an upgrade always failed](checker-across-upgrades.md)
+- [The first node created the cluster a second time](cluster-created-twice.md)
+- [A refused conditional write discarded a base, or ended the follower](conditional-write-conflicts.md)
+- [Contracts that could start but never complete](contract-step-limits.md)
+- [Expired credentials filled the table](credential-table-full.md)
+- [The cut of a first release's backup could be too high](cut-of-first-release-backup.md)
+- [A leader that was cut off gave code 202 after 2.3 s](cut-off-leader-answers-late.md)
+- [A rack that was cut off passed health checks](cut-off-rack-stays-healthy.md)
+- [Snapshots spread a damaged archive receipt](damaged-receipts.md)
+- [The dead-node timeout, and replica counts two apart](dead-node-timeout-and-balance.md)
+- [Each declined handoff leaked an entry](declined-handoff-leak.md)
+- [A delayed copy of a revocation ended a later session](delayed-revocation.md)
+- [A delayed copy of a request undid a later one](delayed-topology-requests.md)
+- [Detours turned a short outage into a collapse](detours-under-congestion.md)
+- [A disk lost in a cluster's first second](disk-loss-during-formation.md)
+- [A drain without a target, and a wrong rack](drain-and-wrong-rack.md)
+- [Draws on one wallet that ended unknown](draws-under-overload.md)
+- [Queries that missed an acknowledged action](early-replies.md)
+- [A follower reported success for an empty location](emptied-backup-location.md)
+- [Payables of 0 stopped settlement](empty-payables.md)
+- [A scope that allowed contracts also allowed the checkout of their escrow](escrow-in-scope.md)
+- [One stack served two requests of an exchange](exchange-repeated-stack.md)
+- [An exchange took what was inside a requested stack](exchange-takes-cargo.md)
+- [Queries ran on after their deadline](expired-queries.md)
+- [An expired token opened a stream while the cluster's time was unknown](expired-token-after-restart.md)
+- [Resuming an export](export-resume.md)
+- [A failed fsync of `topology` or `lineages` was only logged](failed-fsync-of-node-files.md)
+- [A replica gave up its vote at the first bad byte](failed-machines.md)
+- [Failed syncs of a snapshot and of a receipt were only logged](failed-storage-syncs.md)
+- [A feed stalled silently after its nodes were replaced](feed-after-node-replacement.md)
+- [The feed could not pass records that compress well](feed-of-compressible-records.md)
+- [The feed repeated calls that could not succeed, and waited without end](feed-timeouts.md)
+- [Files that a command reported as written](files-after-power-loss.md)
+- [Tickets and imports of the first release](first-release-tickets-and-imports.md)
+- [A continuous backup joined two logs](follower-after-file-copy.md)
+- [Another cluster's cache replaced the topology](foreign-topology-cache.md)
+- [A frame that was lost as a partition healed made a call wait 5 s](frames-lost-at-heal.md)
+- [freeze gave up after 30 s](freeze-command-timeout.md)
+- [Small differences between the ledger and its documents](frozen-actor.md)
+- [A full disk with the longest log](full-disk-with-the-longest-log.md)
+- [A repeat of a future-dated request ID blocked its shard](future-request-ids.md)
+- [An idle channel handed an action to a shard that was long lost](handoff-to-lost-shard.md)
+- [A hung archive directory was never reported](hung-archive.md)
+- [A hung disk stopped revocations, the status and the controller](hung-disk-stopped-the-agent.md)
+- [Idempotency-Key worked neither from a web page nor at Ledger/Call](idempotency-key-paths.md)
+- [Three wrong answers of import](import-errors.md)
+- [An instance's closure answered a service's call](joined-calls-and-closures.md)
+- [Pages with one version showed a state that never existed](lease-version.md)
+- [A node whose links all lost packets kept its leaders and clients](lossy-node.md)
+- [A shard that missed a split never fenced the new shard](missed-split.md)
+- [A missing history file passed the scrub and stopped the node](missing-history-file.md)
+- [The monotonic clock followed a system clock after the year 2157](monotonic-clock-after-2157.md)
+- [A gRPC client that named its codec lost its stream](named-codec-stream.md)
+- [Two operators revoked each other](no-operator-left.md)
+- [A stalled listing outlasted an outage, and a slow link failed every restore](object-store-timeouts.md)
+- [Zero-padded flags were octal](octal-flags.md)
+- [Large reads failed behind a one-way firewall rule](one-way-firewall.md)
+- [Opening a replica needed the archive](open-needs-archive.md)
+- [A peer accepted the original of a copied node](peer-accepted-superseded-original.md)
+- [The feed accepted a position of an abandoned restore](position-of-abandoned-restore.md)
+- [The provenance of a large kill never returned a page](provenance-of-a-large-kill.md)
+- [The provenance named the wrong seller, and one merge twice](provenance-of-delivered-stacks.md)
+- [A follower deleted the parts of another's base](prune-of-running-base.md)
+- [A failed query had no Retry-After](query-retry-after.md)
+- [A query's temporary failure had no retry delay](query-retry-delay.md)
+- [Requests and responses waited longer than documented](queue-and-linger-times.md)
+- [The loss of a rack during a move](rack-loss-during-move.md)
+- [One reader took the response budget, or the queue of a leader](reader-takes-shared-capacity.md)
+- [Reads showed expired orders while the cluster's time was unknown](reads-without-the-time.md)
+- [A reboot while another of three nodes is down](reboot-during-an-outage.md)
+- [After a reboot, a superseded original stopped its copy](rebooted-original-evicted-its-copy.md)
+- [A rebuild filled the disk and never ended](rebuild-fills-disk.md)
+- [Requests were buffered and decoded outside every budget](request-input-budget.md)
+- [A plain restart counted as a reboot](restart-counted-as-reboot.md)
+- [A restarted or cut-off node accepted a revoked token](restart-forgot-revocation.md)
+- [An order that expired before a restore defeated its identifier floor and its cut](restore-and-expired-orders.md)
+- [A restore could not use an intact base](restore-from-intact-base.md)
+- [A restore issued the credentials of a later time, and dropped a second service credential](restored-credentials.md)
+- [A restored node exited when it had lost a replica's directory](restored-replica-without-backup.md)
+- [A revoked token sent a new request on an open call](revoked-open-request.md)
+- [The SDK kept a dead connection, or none](sdk-dead-connection.md)
+- [A delayed OpenSession revoked its own instance](sdk-delayed-open-session.md)
+- [Rejected after code 100, or after an instance's closure](sdk-false-rejection.md)
+- [Rejected for a lease that was not granted yet](sdk-future-epoch.md)
+- [Dial over gRPC retried another cluster's certificate](sdk-grpc-other-cluster.md)
+- [Close returned before all handlers had run](sdk-handlers-after-close.md)
+- [Rejected for a session that had opened](sdk-open-session-rejected.md)
+- [The SDK replaced an ID that the caller had set](sdk-replaced-request-id.md)
+- [Retries for an unavailable shard starved the others](sdk-retry-starvation.md)
+- [A client with short deadlines stayed on a paused node](sdk-silent-node.md)
+- [Two timeouts of the SDK that let no call finish](sdk-timeouts.md)
+- [A seal returned while actions were undecided](seal-with-undecided-actions.md)
+- [Sessions expired early, and their timeout had no maximum](session-timeouts.md)
+- [`status --wait` succeeded with a dead replica](settled-with-a-dead-replica.md)
+- [Clients that offer both HTTP versions shared one inner connection](shared-proxy-connection.md)
+- [An instance could use up a service's request ID](shared-request-ids.md)
+- [A stopping node gave no reason to feeds and framed connections](shutdown-reason.md)
+- [split retried a dead node](split-after-node-loss.md)
+- [A page with split_records exceeded 4 MiB](split-records-page-size.md)
+- [Old clock samples counted as fresh](stale-clock-samples.md)
+- [A node with an old topology never fetched a new one](stale-topology-never-fetched.md)
+- [One undecided action blocked all players of a replaced session](stalled-revocation.md)
+- [A ticket paid once in each letter case](ticket-letter-case.md)
+- [Connections without a token stayed, and took the descriptors of storage](tokenless-connections.md)
+- [A caller without a token exhausted the memory](tokenless-grpc-memory.md)
+- [The topology group trusted a checkpoint that was not durable](topology-checkpoint-not-synced.md)
+- [A torn block in a checkpoint destroyed a shard](torn-checkpoint-blocks.md)
+- [Leadership transfers over slow links](transfers-over-slow-links.md)
+- [Two followers forked one location](two-followers-fork.md)
+- [Followers copy a leader's damaged memory](unchecked-deltas.md)
+- [A revocation succeeded before a shard had confirmed it](unconfirmed-revocation.md)
+- [The cluster's time cannot always be decided](undecided-time.md)
+- [Unknown fields of an action were ignored](unknown-action-fields.md)
+- [Unread feeds held gigabytes](unread-feed-memory.md)
+- [Unread unary gRPC responses had no bound](unread-unary-responses.md)
