@@ -120,7 +120,11 @@ func TestSessionExpiresOnlyAfterFullTimeoutSinceElection(t *testing.T) {
 	i.tick(3, 9000)
 	i.deliverAmong()
 	i.execute(i.newLoot())
-	i.tick(3, 1000+MaxTickMs)
+	// The first tick may count up to MaxTickMs from before the election.
+	i.tick(3, 1000+MaxTickMs-1)
+	i.deliverAmong()
+	i.execute(i.newLoot())
+	i.tick(3, 1)
 	i.deliverAmong()
 	i.requireCode(i.submit(i.newLoot()), meridianv1.Code_CODE_STALE_LEASE)
 }

@@ -5,12 +5,7 @@
 
 package simulator
 
-import (
-	"slices"
-	"testing"
-)
-
-const maxSeedFactor = 4
+import "testing"
 
 // quickSeedCounts is the number of seeds of each target that `go test` runs.
 var quickSeedCounts = map[Target]uint64{TargetReplica: 100, TargetLedger: 30}
@@ -32,11 +27,7 @@ func TestQuickSeeds(t *testing.T) {
 		t.Run(string(target), func(t *testing.T) {
 			t.Parallel()
 			counts := map[string]int{}
-			isIncomplete := func() bool {
-				return slices.ContainsFunc(requiredCounts[target], func(name string) bool { return counts[name] == 0 })
-			}
-			// Any change of the system changes what a seed reaches, so further seeds run until the rare events have occurred.
-			for seed := uint64(1); seed <= seedCount || seed <= maxSeedFactor*seedCount && isIncomplete(); seed++ {
+			for seed := uint64(1); seed <= seedCount; seed++ {
 				result, violation := Run(Options{Target: target, Seed: seed})
 				if violation != nil {
 					t.Errorf("%v\nreproduce with: go run ./cmd/simulator replay --target %s --seed %d --trace", violation, target, seed)
@@ -47,7 +38,7 @@ func TestQuickSeeds(t *testing.T) {
 			}
 			for _, name := range requiredCounts[target] {
 				if counts[name] == 0 {
-					t.Errorf("no %q in %d seeds", name, maxSeedFactor*seedCount)
+					t.Errorf("no %q in %d seeds", name, seedCount)
 				}
 			}
 		})
