@@ -51,7 +51,8 @@ func (v *verification) checkClosure(c *call, firstIndex int32) {
 	case c.kind == callResolve && caller != nil && caller.Role != meridianv1.Role_ROLE_INSTANCE:
 		v.reportCall(PromiseClosure, c, "the caller %q got an instance's closure {%v}, expected its own", caller.Name, closure)
 	}
-	if !v.hasCloser(closure, firstIndex) {
+	// A resolution that returned a session's result has closed the ID too, and is in neither chain.
+	if !v.requests.isSeparated(c.key) && !v.hasCloser(closure, firstIndex) {
 		v.reportCall(PromiseClosure, c, "the closure {%v} has the name and the role of no caller of ResolveRequest", closure)
 	}
 }

@@ -192,6 +192,15 @@ var closureCorruptions = []corruption{
 		request, _ := s.getEvents("single closure")
 		request.Request.GetResolveRequest().Actor, request.Request.GetResolveRequest().RequestId = pilot, s.getAction("load cargo").RequestId
 	}},
+	{name: "an action commits under a shared ID that a service closed", expected: checker.PromiseAtMostOnce, evidence: "was rejected", apply: func(s *scenario) {
+		for _, name := range []string{"closure before commit", "closed checkout", "lookup of closure"} {
+			s.deleteCall(name)
+		}
+		mint, overdraft := s.getAction("mint after closure"), s.getAction("overdraft after closure")
+		overdraft.Actor, overdraft.RequestId, overdraft.Session = mint.Actor, mint.RequestId, s.getAction("load cargo").Session
+		request, _ := s.getEvents("closure of service")
+		request.Request.GetResolveRequest().Actor, request.Request.GetResolveRequest().RequestId = mint.Actor, mint.RequestId
+	}},
 	{name: "an action with a session is rejected after a closure", expected: checker.PromiseAtMostOnce, evidence: "despite the closure", apply: func(s *scenario) {
 		s.getAction("overdraft after closure").Session = s.getAction("load cargo").Session
 	}},

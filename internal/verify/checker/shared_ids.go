@@ -48,7 +48,9 @@ func separateChain(records *recordSet, chain []*call) bool {
 	hasSharedBody, hasSeparateBody := slices.ContainsFunc(requests, sharesBody), slices.ContainsFunc(requests, hasOwnBody)
 	for index, c := range chain {
 		switch {
-		case c.kind != callAction && (!isSessionless(requests[index]) || c.isClosed() || c.isUnknown() || hasSharedBody && hasSeparateBody):
+		case c.kind != callAction && c.isClosed():
+			c.key = getSessionlessKey(c.key) // A service's closure may follow a session's commit, but excludes any other.
+		case c.kind != callAction && (!isSessionless(requests[index]) || c.isUnknown() || hasSharedBody && hasSeparateBody):
 			c.kind = callOther // Its response may concern either request.
 		case c.kind != callAction && hasSharedBody:
 			// The only action without a session has a session's body, so its calls are in the first chain.
@@ -59,10 +61,15 @@ func separateChain(records *recordSet, chain []*call) bool {
 	return true
 }
 
+// isSeparated reports whether the chain of key is one of two for its request ID.
+func (t *requestTable) isSeparated(key requestKey) bool {
+	return t.findFirstIndex(getSessionlessKey(key)) >= 0
+}
+
 // getRecordKey returns the key of the calls of a committed record.
 func (t *requestTable) getRecordKey(record *meridianv1.TransactionRecord) requestKey {
 	key := newRequestKey(record.Actor, record.RequestId)
-	if record.Session != nil || t.findFirstIndex(getSessionlessKey(key)) < 0 {
+	if record.Session != nil || !t.isSeparated(key) {
 		return key
 	}
 	for c := range t.iterateChain(t.findFirstIndex(key)) {
