@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -14,6 +15,7 @@ import (
 	"github.com/dovetailforge/meridian/internal/admin/localcluster"
 	"github.com/dovetailforge/meridian/internal/admin/localcluster/clustertest"
 	"github.com/dovetailforge/meridian/internal/bench/workload"
+	"github.com/dovetailforge/meridian/internal/ledger/command"
 )
 
 func TestMain(m *testing.M) { clustertest.Main(m) }
@@ -120,7 +122,30 @@ func assertWaitsReported(t *testing.T, report *Report) {
 	}
 }
 
-// TestScenarios checks correctness only. It asserts nothing about speed.
+// assertNothingTimedOut bounds waits by the default timeout of a session, which a renewal that waited as long would lose.
+// In an overload, calls may be refused, but sessions have a budget of their own.
+func assertNothingTimedOut(t *testing.T, w *workload.Workload, report *Report) {
+	t.Helper()
+	if report.LostSessionCount != 0 {
+		t.Errorf("seed %d: %d lost sessions, expected none", report.Seed, report.LostSessionCount)
+	}
+	if w.Name == "overload" {
+		return
+	}
+	if report.UnansweredCount != 0 {
+		t.Errorf("seed %d: %d unanswered actions, expected none: %v", report.Seed, report.UnansweredCount, report.ErrorCounts)
+	}
+	var faultDuration time.Duration
+	for _, fault := range w.Faults {
+		faultDuration = max(faultDuration, fault.Duration)
+	}
+	maxWaitMs := float64(faultDuration.Milliseconds() + command.DefaultSessionTimeoutMilliseconds)
+	if waitMs := slices.Max(report.Timeline.LongestWaitMs); waitMs > maxWaitMs {
+		t.Errorf("seed %d: a call waited %g ms, expected at most %g ms with faults of up to %v", report.Seed, waitMs, maxWaitMs, faultDuration)
+	}
+}
+
+// TestScenarios checks correctness, and that no call or session times out. It asserts nothing else about speed.
 func TestScenarios(t *testing.T) {
 	for _, scenario := range []struct {
 		name     string
@@ -152,6 +177,7 @@ func TestScenarios(t *testing.T) {
 				t.Fatalf("seed %d: %v", options.Seed, err)
 			}
 			assertCorrect(t, report)
+			assertNothingTimedOut(t, options.Workload, report)
 			if scenario.assert != nil {
 				scenario.assert(t, report)
 			}
