@@ -3,50 +3,54 @@ package main
 import (
 	"context"
 	"fmt"
-	"io"
+	"log"
 	"os"
+	"path"
 	"runtime"
 	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/dovetailforge/meridian/internal/verify/simulator/batch"
 	"github.com/dovetailforge/meridian/internal/verify/simulator/mutation"
 )
 
-const maxViolationRunes = 200
+const (
+	maxViolationRunes = 200
+	// The first pass gives each bug these seeds and workers. They catch most bugs in less time than its build takes.
+	firstPassSeedCount, firstPassWorkerCount = 30, 2
+)
 
 func newMutateCommand() *cobra.Command {
 	options := batch.Options{Range: batch.Range{FirstSeed: 1}}
+	var usesTests bool
 	command := &cobra.Command{
 		Use:     "mutate [NAME...]",
-		Short:   "Plant each bug in turn, and run seeds until a check catches it",
-		Long:    "Plant each bug in turn, and run seeds until a check catches it. Run it in the root of the repository.",
+		Short:   "Plant each bug, and run seeds until a check catches it",
+		Long:    "Plant each bug, and run seeds until a check catches it. Run it in the root of the repository.",
 		Example: "  go run ./cmd/simulator mutate acknowledge-before-fsync",
 		RunE: func(command *cobra.Command, names []string) error {
 			mutations, err := selectMutations(names)
 			if err != nil {
 				return err
 			}
-			missedCount := 0
+			output := log.New(command.OutOrStdout(), "", 0)
+			var simulated []mutation.Mutation
 			for _, planted := range mutations {
-				isCaught, err := runMutation(command.Context(), planted, options, command.OutOrStdout())
-				if err != nil {
+				if !usesTests || planted.Test == "" {
+					simulated = append(simulated, planted)
+				} else if err := runMutationTest(command.Context(), planted, output); err != nil {
 					return err
 				}
-				if !isCaught {
-					missedCount++
-				}
 			}
-			if missedCount > 0 {
-				return fmt.Errorf("%d of %d planted bugs were not caught", missedCount, len(mutations))
-			}
-			return nil
+			return runMutations(command.Context(), simulated, options, output)
 		},
 	}
-	command.Flags().Uint64Var(&options.SeedCount, "seed-count", 5000, "number of seeds after which a bug counts as not caught")
+	command.Flags().Uint64Var(&options.SeedCount, "seed-count", 30_000, "number of seeds after which a bug counts as not caught")
 	command.Flags().IntVar(&options.WorkerCount, "workers", runtime.GOMAXPROCS(0), "number of worker processes")
+	command.Flags().BoolVar(&usesTests, "use-tests", false, "run the Go test that an entry names instead of seeds")
 	return command
 }
 
@@ -67,31 +71,82 @@ func selectMutations(names []string) ([]mutation.Mutation, error) {
 	return selected, nil
 }
 
-func runMutation(ctx context.Context, planted mutation.Mutation, options batch.Options, output io.Writer) (isCaught bool, err error) {
-	moduleDirectory, err := os.Getwd()
+func runMutationTest(ctx context.Context, planted mutation.Mutation, output *log.Logger) error {
+	moduleDirectory, outputDirectory, err := prepareDirectories()
 	if err != nil {
-		return false, err
+		return err
 	}
-	outputDirectory, err := os.MkdirTemp("", "meridian-mutation-")
+	defer os.RemoveAll(outputDirectory)
+	if err := planted.ExpectTestFailure(ctx, moduleDirectory, outputDirectory, "./"+path.Dir(planted.File)); err != nil {
+		return err
+	}
+	output.Printf("%s: caught by %s", planted.Name, planted.Test)
+	return nil
+}
+
+// prepareDirectories returns the working directory and a new temporary one, which the caller must remove.
+func prepareDirectories() (moduleDirectory, outputDirectory string, err error) {
+	if moduleDirectory, err = os.Getwd(); err == nil {
+		outputDirectory, err = os.MkdirTemp("", "meridian-mutation-")
+	}
+	return moduleDirectory, outputDirectory, err
+}
+
+// runMutations runs a few seeds for several bugs at a time, and then all seeds for each bug that remains.
+func runMutations(ctx context.Context, mutations []mutation.Mutation, options batch.Options, output *log.Logger) error {
+	firstPass, isCaught := options, make([]bool, len(mutations))
+	firstPass.SeedCount, firstPass.WorkerCount = min(options.SeedCount, firstPassSeedCount), min(options.WorkerCount, firstPassWorkerCount)
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(max(1, options.WorkerCount/firstPassWorkerCount))
+	for index, planted := range mutations {
+		group.Go(func() (err error) {
+			isCaught[index], _, err = runMutation(groupContext, planted, firstPass, output)
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	missedCount := 0
+	for index, planted := range mutations {
+		if isCaught[index] {
+			continue
+		}
+		isCaughtLater, summary, err := runMutation(ctx, planted, options, output)
+		if err != nil {
+			return err
+		}
+		if !isCaughtLater {
+			missedCount++
+			output.Printf("%s: NOT CAUGHT in %d seeds; %d failed in another way", planted.Name, summary.SeedCount, summary.FailureCount)
+		}
+	}
+	if missedCount > 0 {
+		return fmt.Errorf("%d of %d planted bugs were not caught", missedCount, len(mutations))
+	}
+	return nil
+}
+
+func runMutation(ctx context.Context, planted mutation.Mutation, options batch.Options, output *log.Logger) (isCaught bool, summary batch.Summary, err error) {
+	moduleDirectory, outputDirectory, err := prepareDirectories()
 	if err != nil {
-		return false, err
+		return false, summary, err
 	}
 	defer os.RemoveAll(outputDirectory)
 	if options.Executable, err = planted.BuildSimulator(ctx, moduleDirectory, outputDirectory); err != nil {
-		return false, err
+		return false, summary, err
 	}
 	options.Target, options.AwaitedViolation = planted.Target, planted.ExpectedViolation
-	summary, err := batch.Run(ctx, options, func(failure batch.Outcome) bool {
+	var caught batch.Outcome
+	summary, err = batch.Run(ctx, options, func(failure batch.Outcome) bool {
 		if !isCaught && strings.Contains(failure.GetHeadline(), planted.ExpectedViolation) {
-			isCaught = true
-			fmt.Fprintf(output, "%s: caught by %s seed %d\n    %.*s\n", planted.Name, planted.Target, failure.Seed, maxViolationRunes, failure.GetHeadline())
+			isCaught, caught = true, failure
 		}
 		return isCaught
 	})
 	if isCaught {
-		fmt.Fprintf(output, "    %d of %d seeds failed\n", summary.FailureCount, summary.SeedCount)
-	} else {
-		fmt.Fprintf(output, "%s: NOT CAUGHT in %d seeds; %d failed in another way\n", planted.Name, summary.SeedCount, summary.FailureCount)
+		output.Printf("%s: caught by %s seed %d\n    %.*s\n    %d of %d seeds failed",
+			planted.Name, planted.Target, caught.Seed, maxViolationRunes, caught.GetHeadline(), summary.FailureCount, summary.SeedCount)
 	}
-	return isCaught, err
+	return isCaught, summary, err
 }

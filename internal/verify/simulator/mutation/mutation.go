@@ -32,6 +32,8 @@ type Mutation struct {
 	// ExpectedViolation is part of the violation that counts as catching the bug. Any other failure, such
 	// as one of liveness, does not show that the check of the broken promise works.
 	ExpectedViolation string `yaml:"expected_violation"`
+	// Test, if not empty, names a Go test that fails with the bug.
+	Test string
 }
 
 // List returns all mutations.
@@ -64,6 +66,20 @@ func (m Mutation) WriteOverlay(moduleDirectory, outputDirectory string) (string,
 	mutatedPath, overlayPath := filepath.Join(outputDirectory, "mutated.go"), filepath.Join(outputDirectory, "overlay.json")
 	overlay, err := json.Marshal(map[string]any{"Replace": map[string]string{sourcePath: mutatedPath}})
 	return overlayPath, errors.Join(err, os.WriteFile(mutatedPath, []byte(mutated), 0o600), os.WriteFile(overlayPath, overlay, 0o600))
+}
+
+// ExpectTestFailure runs m.Test in packages with the bug, and returns an error unless it fails.
+func (m Mutation) ExpectTestFailure(ctx context.Context, moduleDirectory, outputDirectory string, packages ...string) error {
+	overlayPath, err := m.WriteOverlay(moduleDirectory, outputDirectory)
+	if err != nil {
+		return err
+	}
+	test := exec.CommandContext(ctx, "go", append([]string{"test", "-vet=off", "-overlay", overlayPath, "-run", "^" + m.Test + "$"}, packages...)...)
+	test.Dir = moduleDirectory
+	if output, _ := test.CombinedOutput(); !strings.Contains(string(output), "--- FAIL: "+m.Test) {
+		return fmt.Errorf("mutation %s: %s did not fail:\n%s", m.Name, m.Test, output)
+	}
+	return nil
 }
 
 // BuildSimulator builds the simulator command of the module at moduleDirectory with the bug, and returns

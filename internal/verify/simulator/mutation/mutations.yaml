@@ -1,4 +1,5 @@
 # Each mutation replaces the one occurrence of `original` in `file` with `mutated`, in a temporary copy.
+# A bug that seeds seldom reach also names a `test` in the package of its file, for `mutate --use-tests`.
 - name: acknowledge-before-fsync
   expected_violation: "has lost synced log frames"
   target: ledger
@@ -169,6 +170,7 @@
   mutated: "s.resumeShard()"
 - name: book-keeps-expired-orders
   expected_violation: "shows the expired order"
+  test: TestExpiredOrdersAreNotReadAmendedOrCancelled
   target: ledger
   file: internal/ledger/shard/expiry.go
   original: "if !s.market.HasExpiredOrders(commodity, timestamp) {"

@@ -3,9 +3,7 @@ package overload
 import (
 	"flag"
 	"os"
-	"os/exec"
 	"path/filepath"
-	"strings"
 	"testing"
 
 	"go.yaml.in/yaml/v3"
@@ -17,10 +15,7 @@ var runsMutations = flag.Bool("mutate", false, "build with each rule of testdata
 
 // Without -mutate, it checks only that each mutation still matches its file.
 func TestDisabledRuleFailsItsTest(t *testing.T) {
-	var rules []struct {
-		mutation.Mutation `yaml:",inline"`
-		Test              string
-	}
+	var rules []mutation.Mutation
 	moduleDirectory, err := filepath.Abs("../../../..")
 	if err != nil {
 		t.Fatal(err)
@@ -31,18 +26,15 @@ func TestDisabledRuleFailsItsTest(t *testing.T) {
 	for _, rule := range rules {
 		t.Run(rule.Name, func(t *testing.T) {
 			t.Parallel()
-			overlayPath, err := rule.WriteOverlay(moduleDirectory, t.TempDir())
-			if err != nil {
+			if _, err := rule.WriteOverlay(moduleDirectory, t.TempDir()); err != nil {
 				t.Fatal(err)
 			}
 			if !*runsMutations {
 				return
 			}
-			command := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", overlayPath, "-run", "^"+rule.Test+"$",
-				"./internal/server/admission", "./internal/server/gateway", "./internal/verify/simulator/overload")
-			command.Dir = moduleDirectory
-			if output, _ := command.CombinedOutput(); !strings.Contains(string(output), "--- FAIL: "+rule.Test) {
-				t.Errorf("%s did not fail:\n%s", rule.Test, output)
+			packages := []string{"./internal/server/admission", "./internal/server/gateway", "./internal/verify/simulator/overload"}
+			if err := rule.ExpectTestFailure(t.Context(), moduleDirectory, t.TempDir(), packages...); err != nil {
+				t.Error(err)
 			}
 		})
 	}
