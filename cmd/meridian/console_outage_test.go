@@ -115,3 +115,26 @@ func TestConsoleSendsNoTokenToAnotherServerAtANodesAddress(t *testing.T) {
 		t.Errorf("the servers got %d probes and %d and %d tokens, expected probes and no token", otherProbeCount.Load(), otherTokenCount.Load(), homeTokenCount.Load())
 	}
 }
+
+func TestConsoleLoadsItsViewsAfterAnOutage(t *testing.T) {
+	r := startCommandRunner(t)
+	r.expectOutput("transaction_id", "compensate 42 --ticket 1 --money 1=4100")
+	account := startBrowser(t)
+	account.loadPage(r.expectOutput(`https://\S+`, "console"))
+	account.waitForText("3 of 3")
+	supply := account.openTab(t)
+	supply.loadPage(account.evaluateScript("location.href"))
+	applyToNodes(t, (*localcluster.Node).Pause, r.cluster.Nodes()[1:]...)
+	supply.waitForText("Unavailable.*the topology group has no leader")
+	supply.expectNoText("actions commit")
+	supply.clickElement("Faucets and sinks")
+	account.evaluateScript("location.hash = 'account/42'")
+	account.waitForText("The cluster did not answer")
+	supply.waitForText("Reading the history")
+	applyToNodes(t, (*localcluster.Node).Resume, r.cluster.Nodes()[1:]...)
+	account.waitForText("Balance 1 4,100")
+	supply.waitForText("total 4,100.*Item types")
+	for _, tab := range []browserTab{account, supply} {
+		tab.waitUntil("document.body.innerText.includes('did not answer')", "false")
+	}
+}

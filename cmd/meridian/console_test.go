@@ -118,6 +118,10 @@ func TestConsoleOnBenchmarkData(t *testing.T) {
 	t.Run("Interventions", f.checkInterventions)
 	t.Run("Lookup", f.checkLookup)
 	t.Run("Prices", f.checkPrices)
+	t.Run("LargePrices", f.checkLargePrices)
+	t.Run("SupplyKindFilter", f.checkSupplyKindFilter)
+	t.Run("HistoryKindFilter", f.checkHistoryKindFilter)
+	t.Run("SupplyEndTime", f.checkSupplyEndTime)
 	t.Run("Phone", f.checkPhone)
 	t.Run("SignIn", f.checkSignIn)
 }
@@ -290,8 +294,8 @@ func (f *consoleFixture) checkSignIn(t *testing.T) {
 	other.waitForText("Sign in")
 	other.expectNoText("Available")
 	tab.waitUntil("localStorage.length + sessionStorage.length", "^0$")
-	token, _, _ := strings.Cut(strings.TrimPrefix(f.link, f.page+"#token="), "&")
-	for _, accepted := range []string{f.link, token} {
+	token := f.getReaderToken(t)
+	for _, accepted := range []string{f.expectOutput(`https://\S+`, "console"), f.page + "#token=" + token, token} {
 		tab.loadPage(fmt.Sprint(f.page, "#item/", burn.ItemId))
 		for input, expected := range map[string]string{"wrong": "The token was refused", f.page + "#account/1": "not a token", f.link + "0": "The link is for cluster"} {
 			tab.submitForm("Token", input)
@@ -302,5 +306,9 @@ func (f *consoleFixture) checkSignIn(t *testing.T) {
 		tab.waitUntil("location.hash", fmt.Sprintf("^#item/%d$", burn.ItemId))
 		tab.clickElement("Sign out")
 	}
+	// Another node's form takes the link too.
+	tab.loadPage("https://" + f.cluster.Addresses()[2] + "/console/")
+	tab.submitForm("Token", f.expectOutput(`https://\S+`, "console"))
+	tab.waitForText("Live nodes")
 	f.openView(t, "token=", token, "&view=item/", burn.ItemId).waitForText("No longer exists")
 }

@@ -1161,7 +1161,8 @@ type ReplicaStatus struct {
 	ReplicaId uint64                 `protobuf:"varint,2,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
 	Voter     bool                   `protobuf:"varint,3,opt,name=voter,proto3" json:"voter,omitempty"`
 	Health    ReplicaHealth          `protobuf:"varint,4,opt,name=health,proto3,enum=meridian.v1.ReplicaHealth" json:"health,omitempty"`
-	// The committed log entries that the replica has not stored.
+	// The committed log entries that the replica has not stored. For an unreachable voter that has never
+	// answered the present leader, only the entries of that leader are counted.
 	LagEntries    uint64 `protobuf:"varint,5,opt,name=lag_entries,json=lagEntries,proto3" json:"lag_entries,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

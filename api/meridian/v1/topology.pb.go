@@ -1148,9 +1148,11 @@ type ReplicaReport struct {
 	// The replica leads, and its configuration is joint, is about to change, or may be unknown to a quorum.
 	ChangingMembers bool `protobuf:"varint,14,opt,name=changing_members,json=changingMembers,proto3" json:"changing_members,omitempty"`
 	// The node has refused a snapshot for this replica, because it would not fit on the disk.
-	LacksSpace    bool `protobuf:"varint,15,opt,name=lacks_space,json=lacksSpace,proto3" json:"lacks_space,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LacksSpace bool `protobuf:"varint,15,opt,name=lacks_space,json=lacksSpace,proto3" json:"lacks_space,omitempty"`
+	// The first log index of the leader's period of leadership. Only in the response to a poll.
+	LeadershipIndex uint64 `protobuf:"varint,16,opt,name=leadership_index,json=leadershipIndex,proto3" json:"leadership_index,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ReplicaReport) Reset() {
@@ -1286,6 +1288,13 @@ func (x *ReplicaReport) GetLacksSpace() bool {
 		return x.LacksSpace
 	}
 	return false
+}
+
+func (x *ReplicaReport) GetLeadershipIndex() uint64 {
+	if x != nil {
+		return x.LeadershipIndex
+	}
+	return 0
 }
 
 type MemberReport struct {
@@ -1998,7 +2007,7 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"\blocation\x18\x02 \x01(\v2\x19.meridian.v1.NodeLocationR\blocation\x12,\n" +
 	"\x05usage\x18\x03 \x01(\v2\x16.meridian.v1.NodeUsageR\x05usage\x126\n" +
 	"\breplicas\x18\x04 \x03(\v2\x1a.meridian.v1.ReplicaReportR\breplicas\x12)\n" +
-	"\x10topology_version\x18\x05 \x01(\x04R\x0ftopologyVersion\"\xec\x03\n" +
+	"\x10topology_version\x18\x05 \x01(\x04R\x0ftopologyVersion\"\x97\x04\n" +
 	"\rReplicaReport\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1d\n" +
 	"\n" +
@@ -2017,7 +2026,8 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"\aopening\x18\r \x01(\bR\aopening\x12)\n" +
 	"\x10changing_members\x18\x0e \x01(\bR\x0fchangingMembers\x12\x1f\n" +
 	"\vlacks_space\x18\x0f \x01(\bR\n" +
-	"lacksSpace\"\xd1\x01\n" +
+	"lacksSpace\x12)\n" +
+	"\x10leadership_index\x18\x10 \x01(\x04R\x0fleadershipIndex\"\xd1\x01\n" +
 	"\fMemberReport\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x18\n" +

@@ -345,6 +345,7 @@ func (m *ReplicaReport) CloneVT() *ReplicaReport {
 	r.Opening = m.Opening
 	r.ChangingMembers = m.ChangingMembers
 	r.LacksSpace = m.LacksSpace
+	r.LeadershipIndex = m.LeadershipIndex
 	if rhs := m.Members; rhs != nil {
 		tmpContainer := make([]*MemberReport, len(rhs))
 		for k, v := range rhs {
@@ -1145,6 +1146,9 @@ func (this *ReplicaReport) EqualVT(that *ReplicaReport) bool {
 		return false
 	}
 	if this.LacksSpace != that.LacksSpace {
+		return false
+	}
+	if this.LeadershipIndex != that.LeadershipIndex {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2507,6 +2511,13 @@ func (m *ReplicaReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LeadershipIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeadershipIndex))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.LacksSpace {
 		i--
 		if m.LacksSpace {
@@ -3666,6 +3677,9 @@ func (m *ReplicaReport) SizeVT() (n int) {
 	}
 	if m.LacksSpace {
 		n += 2
+	}
+	if m.LeadershipIndex != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LeadershipIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6795,6 +6809,25 @@ func (m *ReplicaReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.LacksSpace = bool(v != 0)
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeadershipIndex", wireType)
+			}
+			m.LeadershipIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeadershipIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

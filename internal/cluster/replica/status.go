@@ -76,6 +76,8 @@ type GroupStatus struct {
 	LacksSpace bool
 	// IsServing reports that the replica leads, and has applied the first entry of its period of leadership.
 	IsServing bool
+	// LeadershipIndex is the first log index of the replica's period of leadership, or 0 if it has none.
+	LeadershipIndex uint64
 	// IsChangingMembers reports that the replica leads, and that its configuration is joint, is about to change, or may be
 	// unknown to a quorum.
 	IsChangingMembers bool
@@ -158,6 +160,7 @@ func (g *group) getStatus() GroupStatus {
 	}
 	if g.isLeader() {
 		status.IsServing = g.leading.leadership != 0 && status.AppliedIndex >= uint64(g.leading.leadership)
+		status.LeadershipIndex = max(uint64(g.leading.leadership), g.leading.barrierIndex)
 		status.IsChangingMembers = g.configuration.isJoint() || g.hasPendingChange()
 		// The library visits the members by ascending ID too.
 		index := 0

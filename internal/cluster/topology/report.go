@@ -44,6 +44,9 @@ func (a *Agent) buildReplicaReport(group replica.GroupStatus, isPoll bool) *meri
 		Damaged: group.IsDamaged, Stalled: a.isStalled(group), CommitIndex: group.CommitIndex, ConfigurationIndex: group.ConfigurationIndex,
 		ChangingMembers: group.IsChangingMembers, LacksSpace: group.LacksSpace,
 	}
+	if isPoll {
+		report.LeadershipIndex = group.LeadershipIndex
+	}
 	for _, awaited := range group.AwaitedProbes {
 		report.AwaitedNodes = append(report.AwaitedNodes, uint32(awaited.Node()))
 	}

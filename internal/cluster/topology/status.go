@@ -154,7 +154,7 @@ func (b *statusBuilder) buildReplicaStatus(view *meridianv1.ReplicaReport, membe
 	status := &meridianv1.ReplicaStatus{Node: node, ReplicaId: member.ReplicaId, Voter: !member.Learner, Health: meridianv1.ReplicaHealth_REPLICA_HEALTH_OK}
 	isFollower := view.Leader && member.ReplicaId != view.ReplicaId
 	if isFollower {
-		status.LagEntries = view.CommitIndex - min(view.CommitIndex, member.MatchIndex)
+		status.LagEntries = view.CommitIndex - min(view.CommitIndex, b.estimateStoredIndex(view, member))
 	}
 	switch own := findReplicaReport(b.reports[node], view.Group); {
 	case b.reports[node] == nil:
@@ -168,6 +168,22 @@ func (b *statusBuilder) buildReplicaStatus(view *meridianv1.ReplicaReport, membe
 		status.Health = meridianv1.ReplicaHealth_REPLICA_HEALTH_CATCHING_UP
 	}
 	return status
+}
+
+// estimateStoredIndex returns the last log index that member has stored. MatchIndex is 0 until member has answered this leader.
+func (b *statusBuilder) estimateStoredIndex(leader *meridianv1.ReplicaReport, member *meridianv1.MemberReport) uint64 {
+	report := b.reports[getReplicaNode(member.ReplicaId)]
+	switch own := findReplicaReport(report, leader.Group); {
+	case member.MatchIndex != 0:
+		return member.MatchIndex
+	case own.GetReplicaId() == member.ReplicaId:
+		return own.CommitIndex
+	case report == nil && !member.Learner:
+		// It is only known to lack the entries of this leader.
+		return cmp.Or(leader.LeadershipIndex, leader.CommitIndex+1) - 1
+	default:
+		return 0
+	}
 }
 
 func (b *statusBuilder) addWarning(format string, arguments ...any) {
@@ -209,7 +225,7 @@ func (b *statusBuilder) addWarnings() {
 		b.addWarning("shards %v have no leader: they commit nothing until a majority of their replicas is up", leaderless)
 	}
 	if b.status.TopologyGroup.Leader == 0 {
-		b.addWarning("the topology group has no leader: actions commit, but no node can join and no replica is replaced")
+		b.addWarning("the topology group has no leader: no node can join and no replica is replaced")
 	} else if group := b.status.TopologyGroup; group.Stalled {
 		b.addWarning("the topology group commits nothing, although node %d leads it: if this lasts, check the logs and disks of its nodes", group.Leader)
 	}

@@ -1,6 +1,7 @@
 package topology
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -20,5 +21,35 @@ func TestReplicaIsNotHealthyBeforeItHasOpenedItsFiles(t *testing.T) {
 				t.Fatalf("the replica on node %d is healthy, although it has not opened its files", follower)
 			}
 		}
+	}
+}
+
+func TestLagOfPausedLeaderOmitsTheEntriesThatItStored(t *testing.T) {
+	c := startTestCluster(t, 3, 1, 3)
+	before := c.waitUntilSettled(time.Minute).TopologyGroup
+	c.nodes[before.Leader].Pause()
+	after := c.waitUntil(time.Minute, func(status *meridianv1.ClusterStatus) bool {
+		return status.TopologyGroup.Leader != 0 && status.TopologyGroup.CommitIndex > before.CommitIndex
+	}).TopologyGroup
+	var lagEntries uint64
+	for _, replica := range after.Replicas {
+		if replica.Node == before.Leader {
+			lagEntries = replica.LagEntries
+		}
+	}
+	if expected := after.CommitIndex - before.CommitIndex; lagEntries != expected {
+		t.Errorf("the lag is %d at commit index %d, expected %d", lagEntries, after.CommitIndex, expected)
+	}
+}
+
+func TestUnavailableClusterDoesNotReportThatActionsCommit(t *testing.T) {
+	c := startTestCluster(t, 3, 1, 3)
+	c.nodes[2].Kill()
+	c.nodes[3].Kill()
+	status := c.waitUntil(time.Minute, func(status *meridianv1.ClusterStatus) bool {
+		return status.TopologyGroup.Leader == 0 && !status.Available
+	})
+	if warnings := strings.Join(status.Warnings, "\n"); !strings.Contains(warnings, "topology group has no leader") || strings.Contains(warnings, "actions commit") {
+		t.Errorf("the warnings of an unavailable cluster are:\n%s", warnings)
 	}
 }

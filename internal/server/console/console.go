@@ -6,7 +6,6 @@ import (
 	"embed"
 	"encoding/json"
 	"net/http"
-	"net/url"
 	"path"
 )
 
@@ -39,14 +38,12 @@ func NewHandler(getNodeInfo func() NodeInfo) http.Handler {
 			http.ServeFileFS(writer, request, files, path.Join("static", name))
 			return
 		}
-		writer.Header().Set("Content-Type", "application/json")
-		writer.Header().Set("Cache-Control", "no-store")
-		_ = json.NewEncoder(writer).Encode(getNodeInfo()) // It fails only if the caller has gone.
+		writeJSON(writer, getNodeInfo())
 	})
 }
 
-// FormatLink returns the console's URL on the node at address. The token is in the fragment, which a
-// browser does not send. The page passes it only to nodes of the cluster clusterID.
-func FormatLink(address, clusterID, token string) string {
-	return "https://" + address + Path + "#token=" + url.QueryEscape(token) + "&cluster=" + url.QueryEscape(clusterID)
+func writeJSON(writer http.ResponseWriter, body any) {
+	writer.Header().Set("Content-Type", "application/json")
+	writer.Header().Set("Cache-Control", "no-store")
+	_ = json.NewEncoder(writer).Encode(body) // It fails only if the caller has gone.
 }

@@ -2,6 +2,7 @@ package node
 
 import (
 	"crypto/tls"
+	"net/http"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/base/platform"
@@ -39,6 +40,9 @@ func (p *process) openGateway(config *tls.Config) {
 	p.gateway.Handle("GET "+console.Path, gateway.RolePublic, console.NewHandler(func() console.NodeInfo {
 		return console.NodeInfo{ClusterID: p.authority.ClusterID(), NodeID: p.identity.Node, IsReady: p.isReady()}
 	}))
+	codes := console.NewSignInCodes()
+	p.gateway.Handle("POST "+console.CreateCodePath, meridianv1.Role_ROLE_READER, http.HandlerFunc(codes.HandleCreate))
+	p.gateway.Handle("POST "+console.RedeemCodePath, gateway.RolePublic, http.HandlerFunc(codes.HandleRedeem))
 }
 
 // isReady is false until the node has caught up with the topology, while it is isolated or hears from no other node, and once it has been removed.

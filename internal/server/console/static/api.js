@@ -3,14 +3,26 @@ import { connection, sleep, updateNodes, waitUntilAnswering } from "./connection
 
 /** @typedef {Record<string, any>} Message */
 
-const maxAttemptCount = 4;
-const retryDelayMs = 500;
+/** A temporary error is shown once a request has failed this many times, and the retries then slow down. */
+const reportedAttemptCount = 4;
+const retryDelayMs = 500, slowRetryDelayMs = 2000, redeemTimeoutMs = 10000;
+/** 0 stands for a failed connection. */
+const temporaryStatuses = [0, 503, 504];
 
 let viewController = new AbortController();
+
+/** The latest error of each request that is still being repeated. @type {Map<symbol, string>} */
+const retryErrors = new Map();
+
+/** Returns the error of a request of the present view that is still being repeated, or "". */
+export function getRetryError() {
+  return [...retryErrors.values()][0] ?? "";
+}
 
 /** Aborts every request of the view that is being replaced. */
 export function cancelViewRequests() {
   viewController.abort();
+  retryErrors.clear();
   viewController = new AbortController();
 }
 
@@ -27,6 +39,22 @@ export function deleteToken() {
   localStorage.removeItem(getTokenKey());
 }
 
+/** Returns a single-use code for the stored token, which only the node that answered can redeem. */
+export async function createSignInCode() {
+  return String((await postJSON("/console/create-code", {})).code);
+}
+
+/** Returns the token that code stands for. @param {string} origin The node that created code. @param {string} code */
+export async function redeemSignInCode(origin, code) {
+  const response = await fetch(`${origin}/console/redeem-code`, {
+    method: "POST", body: JSON.stringify({ code }), redirect: "error", credentials: "omit", signal: AbortSignal.timeout(redeemTimeoutMs),
+  }).catch(() => Promise.reject(new Error(`The link's node, ${origin}, does not answer, or this browser has not accepted its certificate.`)));
+  if (!response.ok) {
+    throw new Error("This link has been used or has expired. `meridian console` prints a new one.");
+  }
+  return String((await response.json()).token);
+}
+
 /** Stores token if the cluster accepts it. @param {string} token */
 export async function signIn(token) {
   if (!/^[\w.-]+$/.test(token)) {
@@ -37,11 +65,11 @@ export async function signIn(token) {
 }
 
 /**
- * Sends a request that changes nothing, and repeats it after a temporary error or a change of node.
+ * Sends a request that changes nothing, and repeats it after a temporary error or a change of node, until the view is replaced.
  * @param {string} path @param {Message} body @returns {Promise<Message>}
  */
-export async function postJSON(path, body, token = getToken()) {
-  const viewSignal = viewController.signal;
+export async function postJSON(path, body, { token = getToken(), maxAttemptCount = Infinity } = {}) {
+  const viewSignal = viewController.signal, requestKey = Symbol();
   for (let attemptCount = 1; ; attemptCount++) {
     await waitUntilAnswering(viewSignal);
     const { node, controller } = connection;
@@ -57,17 +85,21 @@ export async function postJSON(path, body, token = getToken()) {
       // The address gets the token again only after the next successful probe.
       connection.isAnswering &&= controller !== connection.controller;
     }
+    retryErrors.delete(requestKey);
     if (!message.error) {
       return message;
     }
     if (status === 401 && token === getToken()) {
       deleteToken();
     }
-    if ((status > 0 && status < 500) || attemptCount === maxAttemptCount) {
-      const prefix = status === 401 ? "The token was refused: " : status >= 500 ? "The cluster did not answer: " : "";
+    const prefix = status === 401 ? "The token was refused: " : status >= 500 ? "The cluster did not answer: " : "";
+    if (!temporaryStatuses.includes(status) || attemptCount === maxAttemptCount) {
       throw new Error(prefix + message.error.message, { cause: message.error.code });
     }
-    await sleep(retryDelayMs);
+    if (attemptCount >= reportedAttemptCount) {
+      retryErrors.set(requestKey, prefix + message.error.message);
+    }
+    await sleep(attemptCount < reportedAttemptCount ? retryDelayMs : slowRetryDelayMs);
   }
 }
 
@@ -83,7 +115,7 @@ export function findInLedger(request) {
 
 /** Returns the cluster's status, whose nodes become the alternatives to the present one. */
 export async function getStatus(token = getToken()) {
-  const status = await postJSON("/meridian.v1.Cluster/GetStatus", {}, token);
+  const status = await postJSON("/meridian.v1.Cluster/GetStatus", {}, { token });
   updateNodes(status.nodes ?? []);
   return status;
 }

@@ -1,4 +1,5 @@
 // Builders of page elements. Values become text nodes, so data from the ledger is never parsed as HTML.
+import { containsCredential } from "./format.js";
 
 /** @typedef {Node | string} Content */
 
@@ -100,6 +101,7 @@ export function openView(fragment) {
 }
 
 /**
+ * Only a field named token accepts a credential, because the other values go into the address, the title and the browser's history.
  * @param {Record<string, string>} labels The label of each field, by name.
  * @param {Record<string, string>} values
  * @param {string} buttonLabel
@@ -108,10 +110,15 @@ export function openView(fragment) {
 export function createForm(labels, values, buttonLabel, onSubmit) {
   const inputs = Object.entries(labels).map(([name, label]) => /** @type {HTMLInputElement} */ (
     createElement("input", { name, placeholder: label, title: label, "aria-label": label, value: values[name] ?? "", autocomplete: "off", autocapitalize: "off" })));
-  const form = createElement("form", {}, ...inputs, createElement("button", {}, buttonLabel));
+  const form = createElement("form", { novalidate: "" }, ...inputs, createElement("button", {}, buttonLabel));
   form.addEventListener("submit", (event) => {
     event.preventDefault();
-    onSubmit(Object.fromEntries(inputs.map((input) => [input.name, input.value.trim()])));
+    for (const input of inputs) {
+      input.setCustomValidity(input.name !== "token" && containsCredential(input.value) ? "This is a token or a sign-in link. Only the sign-in form takes it." : "");
+    }
+    if (inputs.every((input) => input.reportValidity())) {
+      onSubmit(Object.fromEntries(inputs.map((input) => [input.name, input.value.trim()])));
+    }
   });
   return form;
 }

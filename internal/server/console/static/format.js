@@ -32,6 +32,22 @@ export function formatEnum(name = "", prefix) {
   return name.replace(prefix, "").replaceAll("_", " ").toLowerCase();
 }
 
+/** The values of TransactionRecord.kind that the ledger itself assigns. */
+export const ledgerKinds = [
+  ".checkout", ".extend_lease", ".return", ".place_order", ".cancel_orders", ".amend_order", ".import", ".freeze", ".halt",
+  ".set_book_fees", ".settlement", ".expiry", ".freeze_cancellation", ".revocation", ".open_session", ".close_session",
+];
+
+/** Reports whether text is kind, as stored or as shown. @param {string} kind @param {string} text */
+export function matchesKind(kind, text) {
+  return text === kind || text === formatKind(kind) || `.${text}` === kind;
+}
+
+/** Reports whether text has a token or a sign-in code. A kind is too short to be a token. @param {string} text */
+export function containsCredential(text) {
+  return /mt1\.[\w-]{32}|mc1\.[A-Z2-7]{26}/.test(text);
+}
+
 /** The ledger's own kinds start with a dot. @param {string} kind */
 export function formatKind(kind) {
   return kind.startsWith(".") ? kind.slice(1).replaceAll("_", " ") : kind;

@@ -59,7 +59,7 @@ function createHistoryTable(account, filter) {
   const itemType = filter.type ? Number(parseID("Item type", filter.type, 32)) : 0;
   const query = { account, kind: filter.kind, before: filter.before ? { timestamp: convertToTimestamp(parseTime("Time", filter.before)) } : undefined };
   const table = createRecordTable("History, newest first", "list_history", query, itemType ? (effect) => effect.item_type === itemType : undefined);
-  const labels = { type: "Item type", kind: "Kind, such as kill or .place_order", before: "Before (UTC): 2027-01-31 18:30" };
+  const labels = { type: "Item type", kind: "Kind, such as kill or place order", before: "Before (UTC): 2027-01-31 18:30" };
   table.section.firstElementChild?.after(createForm(labels, filter, "Filter", (values) => openView(formatFragment(`account/${account}`, values))));
   return table;
 }

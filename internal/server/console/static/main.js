@@ -1,9 +1,9 @@
-// Shows the view that the URL's fragment names: #VIEW/ID?OPTIONS. #token=TOKEN signs in, and may add &cluster=ID and &view=VIEW/ID.
-import { cancelViewRequests, deleteToken, getStatus, getToken, signIn } from "./api.js";
+// Shows the view that the URL's fragment names: #VIEW/ID?OPTIONS. #code=CODE or #token=TOKEN signs in, and may add &cluster=ID and &view=VIEW/ID.
+import { cancelViewRequests, createSignInCode, deleteToken, getRetryError, getStatus, getToken, redeemSignInCode, signIn } from "./api.js";
 import { renderCluster } from "./cluster.js";
 import { connection, describeNode, sleep, startMonitoring } from "./connection.js";
 import { createButton, createElement, createForm, createNote, openView, patchChildren } from "./elements.js";
-import { formatClock, formatError } from "./format.js";
+import { containsCredential, formatClock, formatError } from "./format.js";
 import { renderAccount, renderItem } from "./holdings.js";
 import { renderBook, renderBookHistory } from "./market.js";
 import { renderTransaction } from "./records.js";
@@ -28,7 +28,16 @@ const [main, alerts, source, signOutButton] = ["main", "#alerts", "#source", "#s
 /** The state of the present view. Each visit has its own, so a late answer cannot change a later visit. */
 let visit = { readTime: 0, isLive: false, error: "" };
 
-/** A link has no token, because the browser has not verified its node. The button has, and leads to the verified one. */
+/** Moves the sign-in to the node that the page reads from. "Sign out" there could not delete this origin's token. */
+async function openOnNode() {
+  const { node } = connection, code = await createSignInCode();
+  if (node === connection.node && node !== connection.home) {
+    deleteToken();
+    location.assign(`${node.origin}/console/#${new URLSearchParams({ code, cluster: connection.clusterID, view: location.hash.slice(1) })}`);
+  }
+}
+
+/** A link does not sign in, because the browser has not verified its node. The button does, and leads to the verified one. */
 function listConnectionAlerts() {
   const { node, home, failure, homeFailure, otherNodes } = connection;
   if (failure) {
@@ -37,16 +46,15 @@ function listConnectionAlerts() {
     const advice = " No other node is usable. If this browser has not accepted a node's present certificate, open that node:";
     return [createElement("p", {}, `Node ${describeNode(node)} ${failure}.${advice}`, ...links)];
   }
-  const openOnNode = () => connection.isAnswering && location.assign(
-    `${connection.node.origin}/console/#${new URLSearchParams({ token: getToken() ?? "", cluster: connection.clusterID, view: location.hash.slice(1) })}`);
+  const buttons = getToken() ? [createButton("Open it there", () => openOnNode().catch((error) => showView(formatError(error))))] : [];
   return node === home ? [] : [createElement("p", {},
-    `Node ${describeNode(home)} ${homeFailure}. This page now reads from node ${describeNode(node)}. `, createButton("Open it there", openOnNode))];
+    `Node ${describeNode(home)} ${homeFailure}. This page now reads from node ${describeNode(node)}. `, ...buttons)];
 }
 
 function updateStatusLines() {
   const ageMs = Date.now() - visit.readTime, isStale = visit.readTime > 0 && ageMs > staleAgeMs && (visit.isLive || connection.failure !== "");
   main.classList.toggle("stale", isStale);
-  const messages = [visit.error, isStale ? `The data below is ${Math.floor(ageMs / 1000)} s old.` : ""].filter(Boolean);
+  const messages = [visit.error, getRetryError(), isStale ? `The data below is ${Math.floor(ageMs / 1000)} s old.` : ""].filter(Boolean);
   patchChildren(alerts, [...listConnectionAlerts(), ...messages.map((message) => createElement("p", {}, message))]);
   const age = !visit.isLive && ageMs > staleAgeMs ? `, ${ageMs < 60000 ? `${Math.floor(ageMs / 1000)} s` : `${Math.floor(ageMs / 60000)} min`} ago` : "";
   patchChildren(source, [new Text(visit.readTime ? `Read at ${formatClock(visit.readTime)} UTC${age}` : "")]);
@@ -74,24 +82,30 @@ async function updateContent(content, render, isLive) {
   } while (isLive && (await sleep(refreshIntervalMs), ownVisit === visit));
 }
 
-/** Signs in with the fragment of a link, and shows its view or else destination. @param {string} fragment @param {string} destination */
-async function followSignInLink(fragment, destination) {
-  const { token = "", cluster = connection.clusterID, view = destination } = Object.fromEntries(new URLSearchParams(fragment));
+/** Signs in with link, and shows its view or else destination. @param {{origin: string, hash: string}} link @param {string} destination */
+async function followSignInLink({ origin, hash }, destination) {
+  const { code, token = "", cluster = connection.clusterID, view = destination } = Object.fromEntries(new URLSearchParams(hash.slice(1)));
   history.replaceState(null, "", `#${view}`);
   try {
     if (cluster !== connection.clusterID) {
       throw new Error(`The link is for cluster ${cluster}, and this is cluster ${connection.clusterID}.`);
     }
-    await signIn(token);
+    await signIn(code ? await redeemSignInCode(origin, code) : token);
     showView();
   } catch (error) {
     showView(formatError(error));
   }
 }
 
+/** Returns the first link in text, which may be a whole line of a terminal. @param {string} text */
+function parseLink(text) {
+  const link = /https:\S+/.exec(text)?.[0] ?? "";
+  return URL.canParse(link) ? new URL(link) : undefined;
+}
+
 function createSignInForm() {
   return createForm({ token: "Token or console link" }, {}, "Sign in", ({ token }) => (
-    followSignInLink(token.includes("#") ? token.slice(token.indexOf("#") + 1) : String(new URLSearchParams({ token })), location.hash.slice(1))));
+    followSignInLink(parseLink(token) ?? { origin: location.origin, hash: `#${new URLSearchParams({ token })}` }, location.hash.slice(1))));
 }
 
 /** Returns text unchanged if it is not valid percent-encoding, so that the error can quote it. @param {string} text */
@@ -110,8 +124,13 @@ function showView(signInError = "") {
   main.replaceChildren(...(signInError ? [createElement("p", { class: "bad" }, signInError)] : []));
   updateStatusLines();
   const fragment = location.hash.slice(1);
-  if (new URLSearchParams(fragment).has("token")) {
-    followSignInLink(fragment, "cluster");
+  if (["code", "token"].some((name) => new URLSearchParams(fragment).has(name))) {
+    followSignInLink(location, "cluster");
+    return;
+  }
+  if (containsCredential(fragment)) {
+    history.replaceState(null, "", "#cluster");
+    showView("The address held a token or a sign-in link, which has been removed.");
     return;
   }
   if (!getToken()) {
@@ -151,6 +170,8 @@ while (!connection.clusterID) {
 addEventListener("hashchange", () => showView());
 // Another tab has signed in or out.
 addEventListener("storage", () => showView());
+// The back-forward cache keeps the data of a page that has signed out since.
+addEventListener("pageshow", (event) => event.persisted && showView());
 // A link to the present view causes no hashchange.
 addEventListener("click", (event) => event.target instanceof HTMLAnchorElement && event.target.href === location.href && showView());
 signOutButton.addEventListener("click", () => {

@@ -12,15 +12,23 @@ import { createTable } from "./tables.js";
 const maxDepth = 100, maxCandleCount = 240;
 const minuteMs = 60000, minChartMinuteCount = 15;
 
-/** @param {string} label @param {string} className @param {Message[]} levels @returns {import("./chart.js").Line} */
-function accumulateDepth(label, className, levels) {
+/** @param {string} label @param {string} className @param {Message[]} levels @param {(price: string) => number} getX @returns {import("./chart.js").Line} */
+function accumulateDepth(label, className, levels, getX) {
   let total = 0;
   /** @type {[number, number][]} */
   const points = [];
   for (const { price, quantity } of levels) {
-    points.push([Number(price), total], [Number(price), (total += Number(quantity))]);
+    points.push([getX(price), total], [getX(price), (total += Number(quantity))]);
   }
   return { label, className, points };
+}
+
+/** A Number rounds prices above 2^53, so x is the distance from the lowest price, and the two labels do not come from x. @param {Message[]} bids @param {Message[]} asks */
+function createDepthChart(bids, asks) {
+  const prices = [...bids, ...asks].map(({ price }) => BigInt(price)).sort((left, right) => Number(left - right));
+  const getX = (/** @type {string} */ price) => Number(BigInt(price) - prices[0]);
+  const lines = [accumulateDepth("bids", "good", bids, getX), accumulateDepth("asks", "bad", asks, getX)];
+  return createChart("Depth by price", { lines, formatX: (x) => formatInteger(prices.at(x === 0 ? 0 : -1)) });
 }
 
 /** @param {string} title @param {Message[]} levels */
@@ -66,7 +74,7 @@ export async function renderBook([id]) {
     ),
     createCandleCharts(candles),
     createRow(
-      createChart("Depth by price", { lines: [accumulateDepth("bids", "good", bids), accumulateDepth("asks", "bad", asks)], formatX: formatInteger }),
+      createDepthChart(bids, asks),
       createTable(`The last ${maxCandleCount} minutes with a trade`, ["Minute (UTC)", "Open", "High", "Low", "Close", "Volume"],
         candles.toReversed().map((candle) => [formatMinute(getStartMs(candle)), ...candleFields.map((field) => formatInteger(candle[field]))])),
     ),

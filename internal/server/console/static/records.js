@@ -2,7 +2,7 @@
 import { callLedger, findInLedger } from "./api.js";
 import { createExpandableList, describeEffect, listEffects } from "./effects.js";
 import { createElement, createFigure, createLink, createNoRecord, createRow, createSection } from "./elements.js";
-import { formatBytes, formatEnum, formatKind, formatRequestID, formatTime, parseID, parseRequestID } from "./format.js";
+import { formatBytes, formatEnum, formatKind, formatRequestID, formatTime, ledgerKinds, matchesKind, parseID, parseRequestID } from "./format.js";
 import { createPagedTable, createTable } from "./tables.js";
 
 /** @typedef {import("./api.js").Message} Message */
@@ -52,14 +52,18 @@ async function completeRecord(record) {
 /**
  * Pages through a list_history or get_provenance request.
  * @param {string} title @param {"list_history" | "get_provenance"} method @param {Message} query
+ *   Its kind may be as the page shows it.
  * @param {(effect: Message) => boolean} [isSelected] If set, only these effects and their records are shown.
  */
 export function createRecordTable(title, method, query, isSelected) {
   let position = {};
+  // The ledger's ".freeze" and a game's "freeze" are shown alike, and a request can select only one kind.
+  const isAmbiguousKind = ledgerKinds.some((kind) => kind !== query.kind && matchesKind(kind, query.kind));
+  const request = { ...query, kind: isAmbiguousKind ? undefined : query.kind, limit: isSelected || isAmbiguousKind ? searchPageSize : pageSize };
   return createPagedTable(title, ["Time (UTC)", "Transaction", "Actor", "Effects"], async () => {
     for (let requestCount = 1; ; requestCount++) {
-      const { history: page = {} } = await callLedger({ [method]: { ...query, ...position, limit: isSelected ? searchPageSize : pageSize } });
-      const /** @type {Message[]} */ records = page.records ?? [];
+      const { history: page = {} } = await callLedger({ [method]: { ...request, ...position } });
+      const /** @type {Message[]} */ records = (page.records ?? []).filter((/** @type {Message} */ { kind = "" }) => !isAmbiguousKind || matchesKind(kind, query.kind));
       const rows = isSelected
         ? records.flatMap((record) => [listEffects(record).filter(isSelected)].filter((effects) => effects.length > 0).map((effects) => createRecordRow(record, effects)))
         : (method === "list_history" ? await Promise.all(records.map(completeRecord)) : records).map((record) => createRecordRow(record, listEffects(record)));

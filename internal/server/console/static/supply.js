@@ -2,15 +2,15 @@
 import { postJSON } from "./api.js";
 import { createChart } from "./chart.js";
 import { createButton, createElement, createFigure, createForm, createNote, createRow, createSection, formatFragment, openView, patchChildren } from "./elements.js";
-import { convertToTimestamp, formatError, formatInteger, formatKind, formatMinute, formatTime, parseID, parseTime } from "./format.js";
+import { convertToTimestamp, formatClock, formatError, formatInteger, formatKind, formatMinute, formatTime, matchesKind, parseID, parseTime } from "./format.js";
 import { createLongTable, createTable } from "./tables.js";
 
 /** @typedef {import("./api.js").Message} Message */
 /** @typedef {{startMs: number, currency: number, itemType: number, kind: string, reason: number, minted: bigint, burned: bigint}} Change */
-/** @typedef {{startTimes: number[], stepMs: number, options: Record<string, string>, kinds: string[]}} Selection
+/** @typedef {{startTimes: number[], stepMs: number, endMs: number, options: Record<string, string>, kinds: string[]}} Selection
  *   kinds lists the plotted kinds, whose indexes are their colors in every chart. */
 
-const minuteMs = 60000, colorCount = 8, importKind = ".import", feeKinds = [".place_order", ".amend_order"];
+const minuteMs = 60000, colorCount = 8, maxAuditAttemptCount = 4, importKind = ".import", feeKinds = [".place_order", ".amend_order"];
 
 /** Intervals start at multiples of stepMs, so every viewer asks for those that the node has cached. @type {Record<string, {label: string, stepMs: number, count: number}>} */
 const ranges = {
@@ -19,9 +19,9 @@ const ranges = {
   "24h": { label: "24 hours", stepMs: 60 * minuteMs, count: 24 },
 };
 
-/** @param {number} startMs @param {number} stepMs @returns {Promise<Change[]>} */
-async function getChanges(startMs, stepMs) {
-  const request = { start_timestamp: convertToTimestamp(startMs), end_timestamp: convertToTimestamp(startMs + stepMs) };
+/** @param {number} startMs @param {number} endMs @returns {Promise<Change[]>} */
+async function getChanges(startMs, endMs) {
+  const request = { start_timestamp: convertToTimestamp(startMs), end_timestamp: convertToTimestamp(endMs) };
   const { changes = [] } = await postJSON("/meridian.v1.Auditor/GetSupplyChanges", request);
   return changes.map((/** @type {Message} */ { currency = 0, item_type: itemType = 0, kind, reason = 0, minted, burned }) => (
     { startMs, currency, itemType, kind, reason, minted: BigInt(minted), burned: BigInt(burned) }));
@@ -53,7 +53,7 @@ function createSupplyLink(label, options) {
 /** Stacks each kind's mints above the axis and its burns below. @param {string} title @param {Change[]} changes @param {Selection} selection */
 function createSupplyChart(title, changes, { startTimes, stepMs, options, kinds }) {
   // An import would flatten every other bar.
-  const plotted = changes.filter(({ kind }) => kind !== importKind || options.kind === importKind);
+  const plotted = changes.filter(({ kind }) => kind !== importKind || options.kind);
   const plottedKinds = [...new Set(plotted.map(({ kind }) => kind))].sort();
   kinds.push(...plottedKinds.filter((kind) => !kinds.includes(kind)));
   const getClassName = (/** @type {string} */ kind) => `color${kinds.indexOf(kind) % colorCount}`;
@@ -81,17 +81,17 @@ function createAssetRow(title, changes, selection) {
 
 /** Reads the intervals, the newest first, and shows each as it arrives. @param {Element} content @param {Selection} selection @param {(change: Change) => boolean} isSelected */
 async function showChanges(content, selection, isSelected) {
-  const { startTimes, stepMs, options } = selection;
+  const { startTimes, stepMs, endMs, options } = selection;
   /** The sums by interval lack the item type, and those by item type the interval, which keeps both lists short. */
   let byInterval = /** @type {Change[]} */ ([]), byItemType = /** @type {Change[]} */ ([]);
   for (const [index, startMs] of startTimes.entries()) {
-    const changes = (await getChanges(startMs, stepMs)).filter(isSelected);
+    const changes = (await getChanges(startMs, Math.min(startMs + stepMs, endMs))).filter(isSelected);
     byInterval = byInterval.concat(sumChanges(changes, ({ currency, kind, reason }) => `${currency} ${kind} ${reason}`));
     byItemType = sumChanges(byItemType.concat(changes.filter(({ itemType }) => itemType)), ({ itemType }) => itemType);
     const assets = [...Map.groupBy(byInterval, ({ currency }) => currency || Infinity)].sort(([left], [right]) => left - right);
     const progress = index + 1 < startTimes.length ? `Incomplete: ${index + 1} of ${startTimes.length} intervals are read.` : assets.length > 0 ? "" : "Nothing was minted or burned.";
     patchChildren(content, [
-      createNote(`From ${formatMinute(startMs)} to ${formatMinute(startTimes[0] + stepMs)} UTC. ${progress}`),
+      createNote(`From ${formatMinute(startMs)} to ${endMs % minuteMs ? formatTime(convertToTimestamp(endMs)) : formatMinute(endMs)} UTC. ${progress}`),
       ...assets.map(([currency, group]) => createAssetRow(currency < Infinity ? `Currency ${currency}` : `Units of ${options.type ? `type ${options.type}` : "all item types"}`, group, selection)),
     ]);
   }
@@ -108,7 +108,7 @@ function createCurrencyTable(currency) {
 }
 
 async function renderAudit() {
-  const report = await postJSON("/meridian.v1.Auditor/Audit", {});
+  const report = await postJSON("/meridian.v1.Auditor/Audit", {}, { maxAttemptCount: maxAuditAttemptCount });
   return [
     createRow(
       createFigure(`Audit at ${formatTime(report.timestamp)} UTC`, report.passed ? "Passed" : "Failed", report.passed ? "good" : "bad"),
@@ -126,7 +126,8 @@ function createAuditPrompt() {
   const note = createNote("An audit reads every row of every shard.");
   const button = createButton("Run an audit", () => {
     button.toggleAttribute("disabled", true);
-    renderAudit().then((nodes) => section.replaceWith(...nodes), (error) => (note.textContent = formatError(error))).finally(() => button.toggleAttribute("disabled", false));
+    renderAudit().then((nodes) => section.replaceWith(...nodes), (error) => (note.textContent = `The audit failed at ${formatClock(Date.now())} UTC. ${formatError(error)}`))
+      .finally(() => button.toggleAttribute("disabled", false));
   });
   const section = createSection("Totals since the start", createElement("footer", {}, button, note));
   return section;
@@ -135,13 +136,15 @@ function createAuditPrompt() {
 /** @param {string[]} _ @param {Record<string, string>} options */
 export async function renderSupply(_, options) {
   const rangeName = Object.hasOwn(ranges, options.range) ? options.range : "15m", { stepMs, count } = ranges[rangeName];
-  const lastStartMs = Math.floor((options.before ? parseTime("Time", options.before) - 1 : Date.now()) / stepMs) * stepMs;
+  const endMs = options.before ? parseTime("Time", options.before) : (Math.floor(Date.now() / stepMs) + 1) * stepMs;
+  const lastStartMs = Math.floor((endMs - 1) / stepMs) * stepMs;
   const itemType = options.type ? Number(parseID("Item type", options.type, 32)) : 0;
   const reason = options.reason && options.reason !== "0" ? Number(parseID("Reason", options.reason, 32)) : 0;
+  const isSelectedKind = (/** @type {string} */ kind) => !options.kind || matchesKind(kind, options.kind) || describeKind(kind) === options.kind;
   const isSelected = (/** @type {Change} */ change) => (
-    (!itemType || change.itemType === itemType) && (!options.kind || change.kind === options.kind) && (!options.reason || change.reason === reason));
+    (!itemType || change.itemType === itemType) && isSelectedKind(change.kind) && (!options.reason || change.reason === reason));
   const content = createElement("div", { class: "content" }, createNote("Reading the history…"));
-  showChanges(content, { startTimes: Array.from({ length: count }, (_, index) => lastStartMs - index * stepMs), stepMs, options, kinds: [] }, isSelected)
+  showChanges(content, { startTimes: Array.from({ length: count }, (_, index) => lastStartMs - index * stepMs), stepMs, endMs, options, kinds: [] }, isSelected)
     .catch((error) => content.prepend(createElement("p", { class: "bad" }, formatError(error))));
   const rangeLinks = Object.entries(ranges).map(([name, { label }]) => {
     const link = createSupplyLink(label, { ...options, range: name });
