@@ -28,7 +28,7 @@ func newInitCommand() *cobra.Command {
 		Example: "  meridian init --nodes 6 --shards 12 --address ledger1:7400,ledger2:7400",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			return createCluster(command, options)
+			return createCluster(command, options, "")
 		},
 	}
 	addInitFlags(command, &options)
@@ -47,7 +47,8 @@ func addInitFlags(command *cobra.Command, options *node.InitOptions) {
 	flags.DurationVar(&options.JoinTokenLifetime, "join-token-lifetime", defaultJoinTokenLifetime, "how long the join token is valid, or 0 for ever")
 }
 
-func createCluster(command *cobra.Command, options node.InitOptions) error {
+// createCluster prints the commands that start the nodes, each with nodeFlags appended.
+func createCluster(command *cobra.Command, options node.InitOptions, nodeFlags string) error {
 	if options.JoinTokenLifetime < 0 {
 		return fmt.Errorf("--join-token-lifetime %v: expected 0 or more", options.JoinTokenLifetime)
 	}
@@ -65,10 +66,10 @@ func createCluster(command *cobra.Command, options node.InitOptions) error {
 	fmt.Fprintf(command.OutOrStdout(), `Created cluster %s with %d shards of %d replicas. Its credentials are in %s.
 
 Start the first node here:
-  meridian node --data-dir %s --listen HOST:7400 --rack RACK
-Start the other %d nodes, in at least %[3]d racks, with a copy of the join token:
-  meridian node --data-dir DIRECTORY --listen HOST:7400 --rack RACK --join FIRST_HOST:7400 --join-token %[7]s
+  meridian node --data-dir %s --listen HOST:7400 --rack RACK%[8]s
+Start the other %[6]d nodes, in at least %[3]d racks, with a copy of the join token:
+  meridian node --data-dir DIRECTORY --listen HOST:7400 --rack RACK --join FIRST_HOST:7400 --join-token %[7]s%[8]s
 `, clusterID, options.ShardCount, options.ReplicaCount, options.ClusterDirectory, options.DataDirectory,
-		options.NodeCount-1, clusterdir.GetJoinTokenPath(options.ClusterDirectory))
+		options.NodeCount-1, clusterdir.GetJoinTokenPath(options.ClusterDirectory), nodeFlags)
 	return nil
 }

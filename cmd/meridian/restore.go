@@ -61,8 +61,15 @@ func newRestoreCommand() *cobra.Command {
 			}
 			options := flags.init
 			options.Restore, options.ShardCount, options.OldCredentials = source.GetSource(), uint32(len(source.Manifest.Shards)), source.Manifest.Credentials
-			if err := createCluster(command, options); err != nil {
+			var nodeFlags string
+			if source.NeedsArchive() {
+				nodeFlags = " --archive ARCHIVE --archive-redundant"
+			}
+			if err := createCluster(command, options, nodeFlags); err != nil {
 				return err
+			}
+			if nodeFlags != "" {
+				fmt.Fprintln(command.OutOrStdout(), "ARCHIVE is the old nodes' --archive. It holds history that the backup does not.")
 			}
 			directory := clusterdir.GetRestoredCredentialDirectory(options.ClusterDirectory)
 			if files, _ := os.ReadDir(directory); len(files) > 0 {

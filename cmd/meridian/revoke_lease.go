@@ -29,6 +29,7 @@ func newRevokeLeaseCommand() *cobra.Command {
 		Args: cobra.ExactArgs(1),
 	}
 	connection := addConnectionFlags(built)
+	asJSON := built.Flags().Bool("json", false, "print the result as JSON")
 	built.RunE = func(running *cobra.Command, arguments []string) error {
 		parser := &argumentParser{remaining: arguments}
 		ctx, account := running.Context(), parser.takeAccount()
@@ -44,6 +45,8 @@ func newRevokeLeaseCommand() *cobra.Command {
 		switch {
 		case err != nil:
 			return fmt.Errorf("revoke the lease of account %d: %w", account, err)
+		case *asJSON:
+			return printJSON(running, newLeaseRevocation(account, status))
 		case status.GetSession() == nil:
 			fmt.Fprintf(running.OutOrStdout(), "Account %d has no live lease.\n", account)
 		default:
@@ -52,6 +55,21 @@ func newRevokeLeaseCommand() *cobra.Command {
 		return nil
 	}
 	return built
+}
+
+// leaseRevocation is the output of `revoke-lease --json`. Its 64-bit values are strings, as in the API.
+type leaseRevocation struct {
+	Account   uint64 `json:"account,string"`
+	IsRevoked bool   `json:"revoked"`
+	Epoch     uint64 `json:"epoch,string,omitempty"`
+	Location  uint64 `json:"location,string,omitempty"`
+}
+
+func newLeaseRevocation(account uint64, status *meridianv1.AccountStatus) leaseRevocation {
+	if status.GetSession() == nil {
+		return leaseRevocation{Account: account}
+	}
+	return leaseRevocation{Account: account, IsRevoked: true, Epoch: status.Epoch, Location: status.Session.Location}
 }
 
 // revokeLease ends the live lease of account, if it has one, and returns the account's status before that.

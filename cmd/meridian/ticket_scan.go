@@ -110,6 +110,7 @@ func newRegisterTicketsCommand() *cobra.Command {
 		Args: cobra.NoArgs,
 	}
 	connection := addConnectionFlags(built)
+	asJSON := built.Flags().Bool("json", false, "print the result as JSON")
 	built.RunE = func(running *cobra.Command, _ []string) error {
 		ctx := running.Context()
 		ledger, err := connection.dialLedger(ctx)
@@ -118,10 +119,14 @@ func newRegisterTicketsCommand() *cobra.Command {
 		}
 		defer ledger.Close()
 		compensationCount, err := registerTickets(ctx, ledger, false)
-		if err == nil {
-			fmt.Fprintf(running.OutOrStdout(), "The tickets of %d compensations are registered.\n", compensationCount)
+		if err != nil {
+			return err
 		}
-		return err
+		if *asJSON {
+			return printJSON(running, map[string]any{"compensation_count": compensationCount})
+		}
+		fmt.Fprintf(running.OutOrStdout(), "The tickets of %d compensations are registered.\n", compensationCount)
+		return nil
 	}
 	return built
 }

@@ -47,7 +47,8 @@ const (
 	Code_CODE_STALE_LEASE Code = 300
 	// The session of a checkout or renewal has expired, was closed or was replaced.
 	Code_CODE_SESSION_REVOKED Code = 301
-	// 4xx: rejected by a guard. Final, and stored under the request ID.
+	// 4xx: rejected by a guard. Final, and stored under the request ID. Code 400 with closure.sessions_only
+	// is final only for requests with a session.
 	Code_CODE_REQUEST_CLOSED        Code = 400
 	Code_CODE_INSUFFICIENT_FUNDS    Code = 401
 	Code_CODE_INSUFFICIENT_QUANTITY Code = 402

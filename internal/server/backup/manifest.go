@@ -18,6 +18,7 @@ import (
 	"github.com/dovetailforge/meridian/internal/cluster/query"
 	"github.com/dovetailforge/meridian/internal/cluster/shardserver"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
+	"github.com/dovetailforge/meridian/internal/storage/history"
 )
 
 const (
@@ -114,6 +115,17 @@ func (b *Backup) IsSealed() bool { return areSealed(listCuts(b.Manifest)) }
 // MayHaveUndecidedActions reports whether the backup is sealed, but may have actions that the old cluster acknowledged after its cut.
 func (b *Backup) MayHaveUndecidedActions() bool {
 	return b.IsSealed() && b.Manifest.FormatVersion == minFormatVersion
+}
+
+// NeedsArchive reports whether a part of the backup's history is only in the archive of its cluster.
+func (b *Backup) NeedsArchive() bool {
+	return slices.ContainsFunc(b.Manifest.Shards, func(shard *meridianv1.ShardBackup) bool {
+		var names []string
+		for _, file := range shard.Files {
+			names = append(names, filepath.Base(file.Path))
+		}
+		return history.HasDroppedSegments(names)
+	})
 }
 
 func areSealed(cuts []*meridianv1.ShardCut) bool {

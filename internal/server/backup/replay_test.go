@@ -40,11 +40,24 @@ func TestReplayReadsOldResultsFromTheArchive(t *testing.T) {
 	requireNoError(t, old.Stop())
 
 	assertCommandFails(t, "give the nodes' --archive", "restore", location, "--old-cluster-dead", "--cluster-dir", t.TempDir())
+	assertRestorePrintsArchiveFlags(t, 2, location, archiveArgument)
 	restored := startCluster(t, localcluster.Options{NodeArguments: nodeArguments, RestoreArguments: []string{location, "--old-cluster-dead", archiveArgument}})
 	if actual := restored.awaitFreeze(freeze); !actual.Action.EqualVT(expected.Action) {
 		t.Fatalf("the retry of an archived action returned %v, expected %v", actual, expected)
 	}
 	restored.run("audit")
+	directory := filepath.Join(t.TempDir(), "backup")
+	restored.run("backup", directory)
+	assertRestorePrintsArchiveFlags(t, 2, directory)
+}
+
+// assertRestorePrintsArchiveFlags checks how many of the node commands that a restore prints have the archive's flags.
+func assertRestorePrintsArchiveFlags(t *testing.T, expectedCount int, arguments ...string) {
+	t.Helper()
+	output, err := runCommand(t, append([]string{"restore", "--old-cluster-dead", "--cluster-dir", t.TempDir()}, arguments...)...)
+	if count := strings.Count(output, " --archive ARCHIVE --archive-redundant\n"); err != nil || count != expectedCount {
+		t.Errorf("%d commands have the archive's flags, expected %d, with error %v:\n%s", count, expectedCount, err, output)
+	}
 }
 
 func TestFeedPositionsAfterARestoreToATime(t *testing.T) {
@@ -58,6 +71,7 @@ func TestFeedPositionsAfterARestoreToATime(t *testing.T) {
 	lost := old.mintItem()
 	follower.stop()
 	requireNoError(t, old.Stop())
+	assertRestorePrintsArchiveFlags(t, 0, location)
 
 	restored, _ := restoreContinuous(t, location, "--old-cluster-dead", formatUntil(untilTime))
 	resumeAfter := func(response *meridianv1.Response) error {

@@ -34,6 +34,11 @@ func (s *state) listFiles(counts archiveCounts) (files []storedFile) {
 	return files
 }
 
+// HasDroppedSegments reports whether the log with the file names has segments that are only in the archive. The oldest is dropped first.
+func HasDroppedSegments(names []string) bool {
+	return slices.Contains(names, makeReceiptName(0)) && !slices.Contains(names, makeSegmentName(0))
+}
+
 // countArchivedSegments derives the counts from names, the sorted content of the state's directory. It checks that
 // each segment has a local file or a receipt.
 func (s *state) countArchivedSegments(names []string) (counts archiveCounts, err error) {
