@@ -20,7 +20,7 @@ import (
 	"github.com/dovetailforge/meridian/internal/base/retry"
 )
 
-// Client is one connection to a cluster. It is safe for concurrent use.
+// Client sends calls to a cluster, over one connection or, with routing, several. It is safe for concurrent use.
 //
 // Submit encodes a request into a table of pending calls and queues its tag. The link's writer goroutine
 // sends the queue as one batch, and its reader goroutine matches responses to calls and runs their
@@ -219,7 +219,7 @@ func (c *Client) Flush() {
 	}
 	c.mutex.Unlock()
 	if onLoop != nil {
-		onLoop.HandleWritable()
+		onLoop.flushQueue()
 	}
 }
 

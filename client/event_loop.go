@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/dovetailforge/meridian/api/wire"
@@ -38,6 +39,8 @@ type loopLink struct {
 	connection *eventloop.Connection
 	// writeMutex keeps batches in order.
 	writeMutex sync.Mutex
+	// isFlushPending is set from the start of flushQueue's goroutine until the next batch is built.
+	isFlushPending atomic.Bool
 }
 
 // runOnEventLoop moves target to the client's event loop, and reports whether that was possible.
@@ -66,10 +69,20 @@ func (l *loopLink) HandleFrame(batch []byte) {
 	}
 }
 
-// HandleWritable also runs on a goroutine that calls Flush.
+// flushQueue sends the queued calls without blocking. A Recorder's writer may block, unlike the socket.
+func (l *loopLink) flushQueue() {
+	if l.client.options.Recorder == nil {
+		l.HandleWritable()
+	} else if !l.isFlushPending.Swap(true) {
+		go l.HandleWritable()
+	}
+}
+
+// HandleWritable also runs outside the loop, for flushQueue.
 func (l *loopLink) HandleWritable() {
 	l.writeMutex.Lock()
 	defer l.writeMutex.Unlock()
+	l.isFlushPending.Store(false)
 	if !l.connection.IsCongested() && l.client.writeBatch(l.link) != nil {
 		l.connection.Close()
 	}

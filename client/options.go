@@ -33,7 +33,7 @@ type Options struct {
 	// them in one write. Blocking calls, retries and renewals still flush.
 	ManualFlush bool
 	// EventLoop, if set, serves a framed connection in place of the client's own two goroutines, and Flush then
-	// writes to the Recorder and the socket itself. That saves CPU (journal/client-protocol.md), but one slow
+	// writes to the socket itself, if there is no Recorder. That saves CPU (journal/client-protocol.md), but one slow
 	// handler delays every client of the loop, so it is off by default. Use it in a process with hundreds of clients.
 	EventLoop *EventLoop
 	// RequestTimeout is how long a call is retried before its outcome is reported as unknown, unless the

@@ -14,7 +14,7 @@
 | 8 | A session expires within 60 s more, but each leader restarts its timeout | No bound can hold: a shard without a leader commits no expiry. Counting that time would end live sessions, which could not renew. `sdk.md` now has the exception too |
 | 9 | No promise depends on a clock, but IDs after a restore do | The five guarantees need none. A restore cannot ask a dead cluster, or another restore, what it assigned, so only time separates them; `types.proto` says so. After a full restart, `operations.md` applies |
 | 10 | Every node holds a response for its batch, or only a busy one | Only a busy one, which is the stronger. `api.md` is corrected |
-| 11 | `Flush` never blocks, but with an `EventLoop` it writes to the recorder | **Open** |
+| 11 | `Flush` never blocks, but with an `EventLoop` it writes to the recorder | Fixed: with a recorder, a goroutine does the write (`TestFlushDoesNotWaitForTheRecorder`). That costs up to one goroutine for each `Flush`, which is not measured. The comment of `Client` now mentions its further connections |
 | 12 | Any other I/O error stops the node, or the node recovers | It recovers from an unreadable sector and a full disk. `storage.md` is corrected |
 | 13 | The address exchange needs a join token, or none | Both hold: a member signs its own. Reworded |
 | 14 | One operator always remains, but any credential may expire | Fixed: [no-operator-left.md](no-operator-left.md) |
