@@ -25,4 +25,4 @@
 `list_orders` finds books through the account's order index, which is on the account's shard. A fee becomes payable on the book's shard alone, so
 the payable is unlisted until its settlement. Writing the index in the trade would make every trade of the book wait for the recipient's shard.
 The alternative is a permanent index entry, written by `SetBookFees` and added for the schedules that are already stored. That changes the state
-machine, and has not been attempted.
+machine, and has not been attempted. `TestKnownIssueListOrdersOmitsAFeeRecipientsPayable` shows the omission.
