@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -12,16 +13,46 @@ import (
 	"github.com/dovetailforge/meridian/internal/ledger/shard"
 )
 
-// quotaTable holds a token bucket for each credential that has a mint quota.
+// quotaInterval is the resolution of a quotaWindow. A mint counts for a minute from the end of its interval.
+const quotaInterval = 100 * time.Millisecond
+
+// quotaTable holds a sliding window for each credential that has a mint quota.
 type quotaTable struct {
 	mutex   sync.Mutex
-	buckets map[uint64]*quotaBucket
+	windows map[uint64]*quotaWindow
 }
 
-// quotaBucket holds the recently minted amounts, which decay by one quota a minute.
-type quotaBucket struct {
+// quotaWindow holds the charges of the last minute, oldest first, and their sums.
+type quotaWindow struct {
+	charges          []quotaCharge
 	money, itemUnits float64
-	updateTime       time.Duration
+}
+
+// quotaCharge holds the amounts that were minted in one quotaInterval.
+type quotaCharge struct {
+	money, itemUnits float64
+	expiryTime       time.Duration
+}
+
+func (w *quotaWindow) addCharge(money, itemUnits float64, now time.Duration) {
+	expiryTime := now.Truncate(quotaInterval) + quotaInterval + time.Minute
+	if len(w.charges) == 0 || w.charges[len(w.charges)-1].expiryTime < expiryTime {
+		w.charges = append(w.charges, quotaCharge{expiryTime: expiryTime})
+	}
+	last := &w.charges[len(w.charges)-1]
+	last.money, last.itemUnits = last.money+money, last.itemUnits+itemUnits
+	w.money, w.itemUnits = w.money+money, w.itemUnits+itemUnits
+}
+
+func (w *quotaWindow) expireCharges(now time.Duration) {
+	if len(w.charges) == 0 || w.charges[0].expiryTime > now {
+		return
+	}
+	// The sums are recomputed, because subtraction would accumulate rounding errors.
+	*w = quotaWindow{charges: slices.DeleteFunc(w.charges, func(charge quotaCharge) bool { return charge.expiryTime <= now })}
+	for _, charge := range w.charges {
+		w.money, w.itemUnits = w.money+charge.money, w.itemUnits+charge.itemUnits
+	}
 }
 
 // sumMints returns the money and the item units that compiled mints.
@@ -62,32 +93,28 @@ func (t *quotaTable) chargeMints(credential *meridianv1.Credential, compiled *co
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	bucket := t.refreshBucket(credential, now)
-	if bucket.money+money > float64(credential.MoneyQuota) {
+	window := t.refreshWindow(credential, now)
+	if window.money+money > float64(credential.MoneyQuota) {
 		return newQuotaFailure(credential, "money", money, credential.MoneyQuota)
 	}
-	if bucket.itemUnits+itemUnits > float64(credential.ItemQuota) {
+	if window.itemUnits+itemUnits > float64(credential.ItemQuota) {
 		return newQuotaFailure(credential, "item units", itemUnits, credential.ItemQuota)
 	}
-	bucket.money += money
-	bucket.itemUnits += itemUnits
+	window.addCharge(money, itemUnits, now)
 	return nil
 }
 
-func (t *quotaTable) refreshBucket(credential *meridianv1.Credential, now time.Duration) *quotaBucket {
-	bucket := t.buckets[credential.Id]
-	if bucket == nil {
-		if t.buckets == nil {
-			t.buckets = map[uint64]*quotaBucket{}
+func (t *quotaTable) refreshWindow(credential *meridianv1.Credential, now time.Duration) *quotaWindow {
+	window := t.windows[credential.Id]
+	if window == nil {
+		if t.windows == nil {
+			t.windows = map[uint64]*quotaWindow{}
 		}
-		bucket = &quotaBucket{}
-		t.buckets[credential.Id] = bucket
+		window = &quotaWindow{}
+		t.windows[credential.Id] = window
 	}
-	elapsedMinutes := max(0, now-bucket.updateTime).Minutes()
-	bucket.money = max(0, bucket.money-elapsedMinutes*float64(credential.MoneyQuota))
-	bucket.itemUnits = max(0, bucket.itemUnits-elapsedMinutes*float64(credential.ItemQuota))
-	bucket.updateTime = max(bucket.updateTime, now)
-	return bucket
+	window.expireCharges(now)
+	return window
 }
 
 func newQuotaFailure(credential *meridianv1.Credential, unit string, minted float64, quota int64) *meridianv1.Error {
