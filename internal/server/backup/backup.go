@@ -140,10 +140,12 @@ func (a *attempt) runOnShards(concurrency int, run func(index int) error) error 
 
 func (a *attempt) cutShards(cluster *Cluster) (err error) {
 	a.manifest = &meridianv1.BackupManifest{FormatVersion: formatVersion}
-	if a.manifest.ClusterId, a.leaders, err = cluster.findLeaders(a.ctx); err != nil {
+	view, err := cluster.findLeaders(a.ctx)
+	if err != nil {
 		return err
 	}
-	if a.manifest.Credentials, err = a.leaders[0].listCredentials(a.ctx); err != nil {
+	a.manifest.ClusterId, a.leaders = view.clusterID, view.leaders
+	if a.manifest.Credentials, err = view.collectCredentials(a.ctx, a.leaders[0].node); err != nil {
 		return err
 	}
 	a.streams = make([]grpc.BidiStreamingClient[meridianv1.BackupRequest, meridianv1.BackupReply], len(a.leaders))

@@ -87,13 +87,6 @@ type node struct {
 	client     meridianv1.BackupsClient
 }
 
-func (n node) listCredentials(ctx context.Context) ([]*meridianv1.Credential, error) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	list, err := meridianv1.NewCredentialsClient(n.connection).ListCredentials(ctx, &meridianv1.ListCredentialsRequest{})
-	return list.GetCredentials(), err
-}
-
 // permanentError is an error that a retry cannot fix.
 type permanentError struct{ error }
 
@@ -158,12 +151,13 @@ func (c *Cluster) VerifySealed(ctx context.Context, clusterID string) error {
 }
 
 func (c *Cluster) callSeal(ctx context.Context, clusterID string, checkOnly bool) error {
-	actualID, leaders, err := c.findLeaders(ctx)
+	view, err := c.findLeaders(ctx)
 	if err != nil {
 		return err
 	}
-	if actualID != clusterID {
-		return permanentError{fmt.Errorf("the cluster has ID %s, expected %s", actualID, clusterID)}
+	leaders := view.leaders
+	if view.clusterID != clusterID {
+		return permanentError{fmt.Errorf("the cluster has ID %s, expected %s", view.clusterID, clusterID)}
 	}
 	responses := make([]*meridianv1.SealShardResponse, len(leaders))
 	err = runOnAll(ctx, len(leaders), len(leaders), func(ctx context.Context, index int) (err error) {

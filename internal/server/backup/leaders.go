@@ -28,6 +28,8 @@ func (l leader) isKnown() bool { return l.client != nil }
 type clusterView struct {
 	clusterID string
 	nodes     []node
+	// topologyHosts is the nodes with a replica of the topology group, also those that no status shows as live.
+	topologyHosts []node
 	// leaders has one element for each shard, in slot order.
 	leaders []leader
 }
@@ -42,13 +44,13 @@ func (v *clusterView) verifyLeaders() error {
 	return nil
 }
 
-// findLeaders returns the cluster's ID and the leaders of all its shards, in slot order.
-func (c *Cluster) findLeaders(ctx context.Context) (clusterID string, leaders []leader, err error) {
+// findLeaders returns a view in which every shard has a leader.
+func (c *Cluster) findLeaders(ctx context.Context) (*clusterView, error) {
 	view, err := c.findShards(ctx)
 	if err != nil {
-		return "", nil, err
+		return nil, err
 	}
-	return view.clusterID, view.leaders, view.verifyLeaders()
+	return view, view.verifyLeaders()
 }
 
 // findShards returns once the nodes' statuses name a leader of each shard, or once every node has answered or failed.
@@ -152,6 +154,9 @@ func (c *Cluster) mergeStatuses(statuses []*meridianv1.ClusterStatus) (*clusterV
 			}
 			if view.nodes = append(view.nodes, connected); isLive[listed.Id] {
 				liveNodes[listed.Id] = connected
+			}
+			if slices.ContainsFunc(newest.TopologyGroup.GetReplicas(), func(replica *meridianv1.ReplicaStatus) bool { return replica.Node == listed.Id }) {
+				view.topologyHosts = append(view.topologyHosts, connected)
 			}
 		}
 	}

@@ -112,7 +112,7 @@ func (r *logReader) readIncrement(ctx context.Context, end chainEnd) (_ *meridia
 	increment.Cuts, increment.Credentials = cuts, &meridianv1.CredentialList{}
 	increment.CompleteTime, _ = getTimeRange(cuts)
 	_, increment.EndTime = getTimeRange(positions)
-	if increment.Credentials.Credentials, err = r.view.leaders[0].listCredentials(ctx); err != nil {
+	if increment.Credentials.Credentials, err = r.view.collectCredentials(ctx, r.view.leaders[0].node); err != nil {
 		increment.Credentials = nil
 		return increment, fmt.Errorf("list the credentials: %w", err)
 	}
@@ -140,7 +140,7 @@ func (r *logReader) describeOutage(ctx context.Context, increment *meridianv1.Ba
 		increment.Logs, increment.UnavailableShards = append(increment.Logs, end[shard]), append(increment.UnavailableShards, shard)
 	}
 	if index := slices.Index(failures, nil); index >= 0 {
-		if credentials, err := r.view.leaders[index].listCredentials(ctx); err == nil {
+		if credentials, err := r.view.collectCredentials(ctx, r.view.leaders[index].node); err == nil {
 			increment.Credentials = &meridianv1.CredentialList{Credentials: credentials}
 		}
 	}

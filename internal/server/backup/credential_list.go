@@ -1,0 +1,60 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+)
+
+// topologyHostTimeout bounds the delay of a backup by silent hosts of the topology group, without which shards still commit.
+const topologyHostTimeout = 2 * time.Second
+
+// collectCredentials merges the list of shardLeader, which may be cut off from the topology group, with those of a
+// majority of that group's hosts, or of all that answer. The result is in order of creation.
+func (v *clusterView) collectCredentials(ctx context.Context, shardLeader node) ([]*meridianv1.Credential, error) {
+	listed, err := shardLeader.listCredentials(ctx)
+	if err != nil {
+		return nil, err
+	}
+	merged := map[uint64]*meridianv1.Credential{}
+	for _, credential := range append(listed, listCredentialsOfMajority(ctx, v.topologyHosts)...) {
+		// A revocation is the only change of a credential, and is permanent.
+		if !merged[credential.Id].GetRevoked() {
+			merged[credential.Id] = credential
+		}
+	}
+	return slices.SortedFunc(maps.Values(merged), func(left, right *meridianv1.Credential) int {
+		return cmp.Or(cmp.Compare(left.CreateTime, right.CreateTime), cmp.Compare(left.Id, right.Id))
+	}), ctx.Err()
+}
+
+// listCredentialsOfMajority concatenates the lists of the first majority of hosts to answer, or of all that answer.
+func listCredentialsOfMajority(ctx context.Context, hosts []node) (listed []*meridianv1.Credential) {
+	ctx, cancel := context.WithTimeout(ctx, topologyHostTimeout)
+	defer cancel()
+	answers := make(chan []*meridianv1.Credential, len(hosts))
+	for _, host := range hosts {
+		go func() {
+			credentials, _ := host.listCredentials(ctx) // The list is empty only after an error.
+			answers <- credentials
+		}()
+	}
+	for pendingCount, answerCount := len(hosts), 0; pendingCount > 0 && answerCount <= len(hosts)/2; pendingCount-- {
+		if credentials := <-answers; len(credentials) > 0 {
+			listed = append(listed, credentials...)
+			answerCount++
+		}
+	}
+	return listed
+}
+
+func (n node) listCredentials(ctx context.Context) ([]*meridianv1.Credential, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	list, err := meridianv1.NewCredentialsClient(n.connection).ListCredentials(ctx, &meridianv1.ListCredentialsRequest{})
+	return list.GetCredentials(), err
+}

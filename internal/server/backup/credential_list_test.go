@@ -1,0 +1,79 @@
+package backup
+
+import (
+	"context"
+	"net"
+	"testing"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/protobuf/proto"
+
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/client"
+)
+
+// credentialServer answers with list, or never if that is nil.
+type credentialServer struct {
+	meridianv1.UnimplementedCredentialsServer
+	list *meridianv1.CredentialList
+}
+
+func (s credentialServer) ListCredentials(ctx context.Context, _ *meridianv1.ListCredentialsRequest) (*meridianv1.CredentialList, error) {
+	if s.list == nil {
+		<-ctx.Done()
+	}
+	return s.list, ctx.Err()
+}
+
+// startCredentialServers returns the view of the first node, which leads the only shard and reaches no other node.
+// The others host the topology group.
+func startCredentialServers(t *testing.T, lists ...*meridianv1.CredentialList) *clusterView {
+	cluster := NewCluster(&client.Credentials{})
+	t.Cleanup(cluster.Close)
+	current := &meridianv1.ClusterStatus{Shards: []*meridianv1.GroupStatus{{Id: 1, Leader: 1}}, TopologyGroup: &meridianv1.GroupStatus{}}
+	for index, list := range lists {
+		listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		server, address, id := grpc.NewServer(), listener.Addr().String(), uint32(index+1)
+		meridianv1.RegisterCredentialsServer(server, credentialServer{list: list})
+		go func() { _ = server.Serve(listener) }()
+		t.Cleanup(server.Stop)
+		if cluster.connections[address], err = grpc.NewClient(address, grpc.WithTransportCredentials(insecure.NewCredentials())); err != nil {
+			t.Fatal(err)
+		}
+		current.Nodes = append(current.Nodes, &meridianv1.NodeStatus{Id: id, Live: index == 0, Location: &meridianv1.NodeLocation{ClientAddress: address}})
+		if index > 0 {
+			current.TopologyGroup.Replicas = append(current.TopologyGroup.Replicas, &meridianv1.ReplicaStatus{Node: id})
+		}
+	}
+	view, err := cluster.mergeStatuses([]*meridianv1.ClusterStatus{current})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return view
+}
+
+func TestBackupHasTheCredentialChangesThatAShardLeaderMissed(t *testing.T) {
+	stale := &meridianv1.CredentialList{Credentials: []*meridianv1.Credential{{Id: 9, CreateTime: 1}}}
+	current := &meridianv1.CredentialList{Credentials: []*meridianv1.Credential{{Id: 9, CreateTime: 1, Revoked: true, RevokeTime: 2}, {Id: 5, CreateTime: 3}}}
+	cases := map[string]struct {
+		lists    []*meridianv1.CredentialList
+		expected *meridianv1.CredentialList
+	}{
+		"stale leader":          {[]*meridianv1.CredentialList{stale, stale, nil, current}, current},
+		"stale topology hosts":  {[]*meridianv1.CredentialList{current, stale, stale, stale}, current},
+		"silent topology hosts": {[]*meridianv1.CredentialList{stale, nil, nil, nil}, stale},
+	}
+	for name, testCase := range cases {
+		t.Run(name, func(t *testing.T) {
+			view := startCredentialServers(t, testCase.lists...)
+			actual, err := view.collectCredentials(t.Context(), view.leaders[0].node)
+			if err != nil || !proto.Equal(testCase.expected, &meridianv1.CredentialList{Credentials: actual}) {
+				t.Fatalf("collectCredentials returned %v and %v, expected %v", actual, err, testCase.expected)
+			}
+		})
+	}
+}
