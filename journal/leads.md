@@ -32,7 +32,7 @@ Unless a row says otherwise, "fixed" rests on the journal file that it names and
 | topology | A peer's lineage is accepted unsaved | Fixed, for a failed sync. A full disk was not tried: [failed-fsync-of-node-files.md](failed-fsync-of-node-files.md) |
 | topology | One corrupt store after a power loss gets no advice | Fixed, since its replica keeps its vote: [failed-machines.md](failed-machines.md) |
 | topology | `RevokeCredential` misses a credential of another node | Fixed: [restart-forgot-revocation.md](restart-forgot-revocation.md) |
-| topology | Invalid UTF-8 in `machine` or `rack` breaks the status | Reproduced in a unit test |
+| topology | Invalid UTF-8 in `machine` or `rack` breaks the status | Fixed: [status-with-invalid-utf8.md](status-with-invalid-utf8.md) |
 | network | A paused relay delays a revocation of a session | Fixed: [delayed-revocation.md](delayed-revocation.md) |
 | network | A relay or a direct connection loses frames without a report | Fixed: [frames-lost-at-heal.md](frames-lost-at-heal.md) |
 | network | An idle isolated node passes health checks every 5 s | Fixed: [cut-off-rack-stays-healthy.md](cut-off-rack-stays-healthy.md) |
@@ -41,7 +41,7 @@ Unless a row says otherwise, "fixed" rests on the journal file that it names and
 | queries | `hasTransaction` has no barrier, or a fixed timeout | Refuted by reading: it asks every shard, and a record's position exists only once one has stored a part. Its timeout grows ([feed-timeouts.md](feed-timeouts.md)) |
 | queries | The audit's tally, or all wallets of an account, exceed a frame | Fixed: [feed-of-compressible-records.md](feed-of-compressible-records.md) |
 | queries | A tally or a large record never passes a slow link or archive | Fixed: [feed-timeouts.md](feed-timeouts.md) |
-| queries | `export` retries a page that is damaged on all replicas without end | Not tried |
+| queries | `export` retries a page that is damaged on all replicas without end | Only read. It prints each failure and omits no record. Without `--follow` it ends after two minutes without a batch, but an empty batch restarts those, so a hang is not ruled out |
 | ledger | A held delivery container, or any other wait, stops all settlements | Fixed: [blocked-payees.md](blocked-payees.md) |
 | ledger | A read with a remote book, or of three shards, blocks accounts | Fixed: [cancellable-reads.md](cancellable-reads.md) |
 | ledger | An older node drops a newer client's guard | Fixed: [unknown-action-fields.md](unknown-action-fields.md) |

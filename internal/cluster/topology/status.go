@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
@@ -71,7 +72,13 @@ func buildStatus(state State, reports map[uint32]*meridianv1.NodeReport) *meridi
 
 func (b *statusBuilder) buildNodeStatus(node *meridianv1.NodeRecord) *meridianv1.NodeStatus {
 	report := b.reports[node.Id]
-	status := &meridianv1.NodeStatus{Id: node.Id, Location: node.Location, State: node.State, Live: report != nil, Usage: report.GetUsage()}
+	location := node.Location.CloneVT()
+	if location != nil {
+		for _, field := range []*string{&location.PeerAddress, &location.ClientAddress, &location.Machine, &location.Rack} {
+			*field = replaceInvalidUTF8(*field)
+		}
+	}
+	status := &meridianv1.NodeStatus{Id: node.Id, Location: location, State: node.State, Live: report != nil, Usage: report.GetUsage()}
 	for _, shard := range b.status.Shards {
 		if slices.ContainsFunc(shard.Replicas, func(replica *meridianv1.ReplicaStatus) bool { return replica.Node == node.Id }) {
 			status.ReplicaCount++
@@ -188,7 +195,7 @@ func (b *statusBuilder) estimateStoredIndex(leader *meridianv1.ReplicaReport, me
 
 func (b *statusBuilder) addWarning(format string, arguments ...any) {
 	// Several nodes may report the same condition.
-	if warning := fmt.Sprintf(format, arguments...); !slices.Contains(b.status.Warnings, warning) {
+	if warning := replaceInvalidUTF8(fmt.Sprintf(format, arguments...)); !slices.Contains(b.status.Warnings, warning) {
 		b.status.Warnings = append(b.status.Warnings, warning)
 	}
 }
@@ -283,3 +290,6 @@ func (b *statusBuilder) hasLostReplica(node, group uint32) bool {
 		return getReplicaNode(member.ReplicaId) == node && !member.Learner && member.ReplicaId != ownID
 	})
 }
+
+// replaceInvalidUTF8 makes text, which may be from the flags of a node, valid for a protobuf string.
+func replaceInvalidUTF8(text string) string { return strings.ToValidUTF8(text, "\uFFFD") }
