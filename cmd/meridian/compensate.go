@@ -59,11 +59,13 @@ func (c *compensation) checkTicket(command *cobra.Command, ledger *client.Client
 	if err != nil {
 		return err
 	}
-	ticket := c.getTicketID()
-	isRepeat, err := c.setRequestID(command, ledger, request, idempotency.Key{Kind: kindCompensation, MakeRequestID: ticket.makeRequestID})
+	isRepeat, err := c.setRequestID(command, ledger, request, func(ticket ticketID) idempotency.Key {
+		return idempotency.Key{Actor: account, Kind: kindCompensation, MakeRequestID: ticket.makeRequestID}
+	})
 	if err != nil {
 		return err
 	}
+	ticket := c.getTicketID()
 	var firstAccount uint64
 	if c.isDryRun {
 		firstAccount, err = findFirstAccount(ticket)

@@ -58,13 +58,7 @@ func (c *confiscation) checkTicket(command *cobra.Command, ledger *client.Client
 		seed := kindConfiscation + ":" + ticket
 		return idempotency.Key{Actor: request.GetAction().Actor, Kind: kindConfiscation, MakeRequestID: seed.makeRequestID}
 	}
-	err := c.selectUsedTicket(request, func(ticket ticketID) (bool, error) {
-		state, err := makeKey(ticket).FindState(command.Context(), ledger)
-		return state.Record != nil, err
-	})
-	if err == nil {
-		_, err = c.setRequestID(command, ledger, request, makeKey(c.getTicketID()))
-	}
+	_, err := c.setRequestID(command, ledger, request, makeKey)
 	return err
 }
 

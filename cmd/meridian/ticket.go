@@ -36,8 +36,8 @@ type ticketID string
 func listTicketIDs(text string) (tickets []ticketID) {
 	text = strings.TrimSpace(text)
 	// The folded form of U+0130 has a combining dot, but its lower case is a plain i.
-	folded := norm.NFC.String(cases.Fold().String(strings.ToLower(norm.NFC.String(text))))
-	for _, spelling := range []string{folded, text, strings.ToLower(text), strings.ReplaceAll(text, "ß", "ẞ")} {
+	folded := norm.NFC.String(strings.ReplaceAll(cases.Fold().String(strings.ToLower(norm.NFD.String(text))), "i\u0307", "i"))
+	for _, spelling := range []string{folded, text, strings.ToLower(text), strings.ReplaceAll(text, "ß", "ẞ"), norm.NFC.String(strings.ToUpper(text))} {
 		if ticket := ticketID(strings.ToUpper(spelling)); !slices.Contains(tickets, ticket) {
 			tickets = append(tickets, ticket)
 		}

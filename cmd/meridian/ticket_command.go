@@ -49,10 +49,19 @@ func (f *ticketFlags) newTransaction(account uint64, kind string) (*client.Trans
 	return client.NewTransaction(client.Party{Account: account}, kind).SetReason(f.reason).SetMetadata([]byte(ticket)), nil
 }
 
-// setRequestID gives request the ID of key for its actor, and reports whether it has committed before. It fails if
-// the committed body differs.
-func (f *ticketFlags) setRequestID(command *cobra.Command, ledger *client.Client, request *meridianv1.Request, key idempotency.Key) (isRepeat bool, err error) {
-	key.Actor = request.GetAction().Actor
+// setRequestID gives request the ID of the ticket's key, and reports whether it has committed before in any spelling. It
+// fails if the committed body differs.
+func (f *ticketFlags) setRequestID(command *cobra.Command, ledger *client.Client, request *meridianv1.Request,
+	makeKey func(ticketID) idempotency.Key,
+) (isRepeat bool, err error) {
+	err = f.selectUsedTicket(request, func(ticket ticketID) (bool, error) {
+		state, err := makeKey(ticket).FindState(command.Context(), ledger)
+		return state.Record != nil, err
+	})
+	if err != nil {
+		return false, err
+	}
+	key := makeKey(f.getTicketID())
 	state, err := key.FindState(command.Context(), ledger)
 	if request.GetAction().RequestId = state.RequestID; state.Record == nil {
 		return false, err

@@ -2,7 +2,13 @@ package main
 
 import (
 	"fmt"
+	"strings"
 	"testing"
+	"unicode"
+
+	"golang.org/x/text/cases"
+	"golang.org/x/text/language"
+	"golang.org/x/text/unicode/norm"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
@@ -39,4 +45,31 @@ func TestTicketOfFirstReleaseIsRefusedForAnotherAccountWithoutAManualStep(t *tes
 		r.expectOutput("error: .*belongs to account 1", "compensate 2 --money 1=5 --ticket SUP-1"+suffix)
 	}
 	r.expectOutput(`"wallets": \[\]`, "inspect account 2 --json")
+}
+
+func TestEveryCaseAndFormOfALetterHasOneTicketID(t *testing.T) {
+	conversions := []func(string) string{
+		strings.ToUpper, strings.ToLower, cases.Fold().String, cases.Upper(language.Und).String, cases.Lower(language.Und).String, norm.NFD.String,
+	}
+	for letter := range rune(unicode.MaxRune) {
+		if !unicode.In(letter, unicode.Upper, unicode.Lower, unicode.Title) {
+			continue
+		}
+		text := string(letter) + "-1"
+		for _, convert := range conversions {
+			if actual, expected := listTicketIDs(convert(text))[0], listTicketIDs(text)[0]; actual != expected {
+				t.Errorf("%+q has the ID %+q, but %+q has %+q", convert(text), actual, text, expected)
+			}
+		}
+	}
+}
+
+func TestRepeatOfAnOldSpellingPaysNothingAfterAnotherAccountUsedANewOne(t *testing.T) {
+	r := startCommandRunner(t)
+	r.compensateAsFirstRelease(1, "VERSTOß-1")
+	r.expectOutput("transaction_id", "compensate 2 --money 1=5 --multiple-accounts --ticket VERSTOSS-1")
+	for _, account := range []string{"1", "2"} {
+		r.expectOutput("transaction_id", "compensate "+account+" --money 1=5 --multiple-accounts --ticket Verstoß-1")
+		r.expectOutput(`balance: 5\n`, "inspect account "+account)
+	}
 }

@@ -1,12 +1,14 @@
 package export
 
 import (
+	"archive/tar"
 	"bytes"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+	"testing/fstest"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 )
@@ -112,5 +114,22 @@ func TestResumeAfterPowerLossGivesSameFile(t *testing.T) {
 				t.Fatalf("%s at offset %d: resuming gave %d other bytes and error %v", name, offset, len(actual), err)
 			}
 		}
+	}
+}
+
+func TestResumeRefusesAnArchiveThatContainsAnExport(t *testing.T) {
+	var exported, archive bytes.Buffer
+	requireNoError(t, WriteRecords(&exported, []*meridianv1.TransactionRecord{{Timestamp: 1, TransactionId: 1}}))
+	writer := tar.NewWriter(&archive)
+	requireNoError(t, writer.AddFS(fstest.MapFS{"history.jsonl": {Data: exported.Bytes()}}))
+	requireNoError(t, writer.Close())
+	path := filepath.Join(t.TempDir(), "history.tar")
+	requireNoError(t, os.WriteFile(path, archive.Bytes(), 0o644))
+	if file, err := OpenFile(path, true); err == nil {
+		t.Error("the archive was accepted as an export")
+		requireNoError(t, file.Close())
+	}
+	if actual, err := os.ReadFile(path); err != nil || !bytes.Equal(actual, archive.Bytes()) {
+		t.Errorf("the archive has %d of its %d bytes, and error %v", len(actual), archive.Len(), err)
 	}
 }

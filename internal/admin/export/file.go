@@ -92,7 +92,7 @@ func (f *File) readLastRecord() error {
 	if err != nil {
 		return err
 	}
-	if length := min(len(rest), len(linePrefix)); string(rest[:length]) != linePrefix[:length] {
+	if !startsLikeRecord(rest) {
 		return errors.New("the file does not end with a transaction record")
 	}
 	if len(rest) < int(size) {
@@ -123,10 +123,30 @@ func (f *File) findIntactSize() (int64, error) {
 	}
 	intactSize := start + int64(index/sectorBytes*sectorBytes)
 	// Without an intact first sector, only the rest can show that the file is an export.
-	if intactSize == 0 && !bytes.Contains(end, []byte(linePrefix)) && len(bytes.Trim(end, "\x00")) > 0 {
-		return size, nil
+	if intactSize == 0 && !endsWithRecords(end) && len(bytes.Trim(end, "\x00")) > 0 {
+		return 0, errors.New("the file does not start with a transaction record")
 	}
 	return intactSize, nil
+}
+
+// endsWithRecords reports whether content has a record, and every line after the first one starts like a record.
+func endsWithRecords(content []byte) bool {
+	start := bytes.Index(content, []byte(linePrefix))
+	if start < 0 {
+		return false
+	}
+	for line := range bytes.Lines(content[start:]) {
+		if !startsLikeRecord(line) {
+			return false
+		}
+	}
+	return true
+}
+
+// startsLikeRecord reports whether line, which may be incomplete, agrees with linePrefix.
+func startsLikeRecord(line []byte) bool {
+	length := min(len(line), len(linePrefix))
+	return string(line[:length]) == linePrefix[:length]
 }
 
 // readLastLine returns the last line that ends in a newline, and the bytes after it.
