@@ -3,7 +3,10 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"syscall"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // A snapshot must not use the disk's reserve, because all the node's replicas would then stop accepting entries.
@@ -46,16 +49,35 @@ func (d *download) checkSpace() error {
 		return nil //nolint:nilerr // On a file system that reports no usage, only a failed write shows that it is full.
 	}
 	reserveBytes := h.tuning.MinFreeDiskBytes
-	// A directory that cannot be listed counts as empty.
-	replaced, _ := manifest(nil).appendDirectory(h.options.FS, d.replacedDirectory, "")
+	reclaimableBytes := measureReclaimableBytes(h.options.FS, d.replacedDirectory)
 	finalBytes := d.manifest.getStreamBytes() + reserveBytes
 	for _, other := range h.downloads {
 		finalBytes += other.manifest.getStreamBytes() - other.offset
 	}
-	if requiredBytes := uint64(finalBytes - min(replaced.getStreamBytes(), reserveBytes/2)); usage.AvailBytes < requiredBytes {
-		return spaceShortage{usage.AvailBytes, requiredBytes, usage.AvailBytes+uint64(replaced.getStreamBytes()) >= uint64(finalBytes)}
+	if requiredBytes := uint64(finalBytes - min(reclaimableBytes, reserveBytes/2)); usage.AvailBytes < requiredBytes {
+		return spaceShortage{usage.AvailBytes, requiredBytes, usage.AvailBytes+uint64(reclaimableBytes) >= uint64(finalBytes)}
 	}
 	return nil
+}
+
+// measureReclaimableBytes returns the space that the deletion of path would free. It omits what cannot be listed, and
+// each file with another hard link: the two shards of a split share their tables and segments.
+func measureReclaimableBytes(files vfs.FS, path string) (totalBytes int64) {
+	info, err := files.Stat(path)
+	if err != nil {
+		return 0
+	}
+	if !info.IsDir() {
+		if status, hasStatus := info.Sys().(*syscall.Stat_t); hasStatus && status.Nlink > 1 {
+			return 0
+		}
+		return info.Size()
+	}
+	names, _ := files.List(path)
+	for _, name := range names {
+		totalBytes += measureReclaimableBytes(files, files.PathJoin(path, name))
+	}
+	return totalBytes
 }
 
 // handleSpaceShortage first deletes the damaged files that the snapshot replaces, of which the leader has just

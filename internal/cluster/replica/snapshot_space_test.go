@@ -2,10 +2,14 @@ package replica
 
 import (
 	"errors"
+	"os"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/dovetailforge/meridian/internal/base/platform"
 )
@@ -79,4 +83,31 @@ func TestFilesThatWereSetAsideDoNotKeepTheDiskFull(t *testing.T) {
 	damaged.host.disk.isFull = true
 	c.writeValues(5)
 	c.waitUntilReplicated(c.nodes...)
+}
+
+// fixedUsageFS is a file system that always reports availableBytes.
+type fixedUsageFS struct {
+	vfs.FS
+	availableBytes uint64
+}
+
+func (f fixedUsageFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{AvailBytes: f.availableBytes}, nil
+}
+
+func TestFileWithAnotherHardLinkFreesNoSpace(t *testing.T) {
+	const fileBytes, reserveBytes = 4096, 16384
+	d := &download{host: &Host{}, manifest: manifest{{path: "segment", length: fileBytes}}, replacedDirectory: t.TempDir()}
+	d.host.options.FS, d.host.tuning.MinFreeDiskBytes = fixedUsageFS{vfs.Default, reserveBytes}, reserveBytes
+	path := filepath.Join(d.replacedDirectory, "history", "segment")
+	if err := errors.Join(os.Mkdir(filepath.Dir(path), 0o700), os.WriteFile(path, make([]byte, fileBytes), 0o600), d.checkSpace()); err != nil {
+		t.Fatalf("with one link: %v, expected a snapshot that fits", err)
+	}
+	if err := os.Link(path, filepath.Join(t.TempDir(), "segment")); err != nil {
+		t.Fatal(err)
+	}
+	expected := spaceShortage{availableBytes: reserveBytes, requiredBytes: reserveBytes + fileBytes, fitsInstead: false}
+	if err := d.checkSpace(); !errors.Is(err, expected) {
+		t.Fatalf("with two links: %#v, expected %#v", err, expected)
+	}
 }
