@@ -316,19 +316,26 @@ func (l *Log) dropSegment(number uint64, digest []byte) error {
 	} else if !bytes.Equal(recorded, digest) {
 		return fmt.Errorf("%s does not match its segment: %w", makeReceiptName(number), platform.ErrCorrupt)
 	}
-	// The receipt's own sync may have failed for a transient cause, or its process may have ended before it.
-	if err := l.directory.sync(); err != nil {
+	// This also covers the receipt, whose own sync may have failed for a transient cause, or not have run.
+	if err := errors.Join(l.directory.writeDropMarker(number+1), l.directory.sync()); err != nil {
+		return err
+	}
+	if err := l.directory.fs.Remove(l.directory.getPath(makeDropMarkerName(number))); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	defer l.segments.closeFiles(false)
 	return l.directory.fs.Remove(l.directory.getPath(makeSegmentName(number)))
 }
 
-// openSegmentFile opens the local file of a segment, or else its object.
+// openSegmentFile opens the local file of a segment, or the object of a dropped one.
 func (l *Log) openSegmentFile(number uint64) (segmentFile, error) {
 	file, err := l.directory.openFile(makeSegmentName(number), vfs.RandomReadsOption)
 	if !errors.Is(err, fs.ErrNotExist) {
 		return file, err
+	}
+	// usesFile waits for a deletion that is in progress.
+	if number >= l.archiveProgress.droppedCount.Load() && l.usesFile(storedFile{number: number, suffix: segmentSuffix}) {
+		return nil, err
 	}
 	digest, err := l.directory.readReceipt(number)
 	switch {

@@ -20,6 +20,8 @@ const (
 	receiptSuffix = ".receipt"
 	// partialSuffix marks a receipt that is being written.
 	partialSuffix = ".partial"
+	// dropMarkerSuffix marks an empty file whose number is how many segments the log has deleted, or is about to.
+	dropMarkerSuffix = ".dropped"
 )
 
 func makeFileName(number uint64, suffix string) string { return fmt.Sprintf("%010d%s", number, suffix) }
@@ -29,6 +31,8 @@ func makeSegmentName(number uint64) string { return makeFileName(number, segment
 func makeRunName(number uint64) string { return makeFileName(number, runSuffix) }
 
 func makeReceiptName(number uint64) string { return makeFileName(number, receiptSuffix) }
+
+func makeDropMarkerName(count uint64) string { return makeFileName(count, dropMarkerSuffix) }
 
 // parseFileName returns the arguments of makeFileName, or an empty suffix for any other name.
 func parseFileName(name string) (number uint64, suffix string) {
@@ -74,10 +78,23 @@ func (d directory) listNames() ([]string, error) {
 // openFile opens a file that must exist.
 func (d directory) openFile(name string, options ...vfs.OpenOption) (vfs.File, error) {
 	file, err := d.fs.Open(d.getPath(name), options...)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("%w: %w", err, platform.ErrCorrupt)
+	if err != nil {
+		return nil, classifyFileError(err)
 	}
-	return file, err
+	return file, nil
+}
+
+// classifyFileError marks err as corruption if a path that must exist is missing.
+func classifyFileError(err error) error {
+	if errors.Is(err, fs.ErrNotExist) && !errors.Is(err, platform.ErrCorrupt) {
+		return fmt.Errorf("%w: %w", err, platform.ErrCorrupt)
+	}
+	return err
+}
+
+// writeDropMarker records that the first droppedCount segments need no local file. It does not sync the directory.
+func (d directory) writeDropMarker(droppedCount uint64) error {
+	return d.writeFile(makeDropMarkerName(droppedCount), strings.NewReader(""))
 }
 
 // writeFile creates a synced file with the content of source.

@@ -2,6 +2,7 @@ package history
 
 import (
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/dovetailforge/meridian/internal/base/platform"
@@ -39,8 +40,19 @@ func HasDroppedSegments(names []string) bool {
 	return slices.Contains(names, makeReceiptName(0)) && !slices.Contains(names, makeSegmentName(0))
 }
 
+// getMaxDroppedCount returns the number of the last drop marker in the sorted names. Earlier releases wrote none, and
+// may have dropped any segment that has a receipt.
+func getMaxDroppedCount(names []string) uint64 {
+	for _, name := range slices.Backward(names) {
+		if number, suffix := parseFileName(name); suffix == dropMarkerSuffix {
+			return number
+		}
+	}
+	return math.MaxUint64
+}
+
 // countArchivedSegments derives the counts from names, the sorted content of the state's directory. It checks that
-// each segment has a local file or a receipt.
+// each segment has a local file, or was dropped and has a receipt.
 func (s *state) countArchivedSegments(names []string) (counts archiveCounts, err error) {
 	hasFile := func(name string) bool {
 		_, isFound := slices.BinarySearch(names, name)
@@ -49,12 +61,13 @@ func (s *state) countArchivedSegments(names []string) (counts archiveCounts, err
 	for counts.archivedCount < s.getSealedCount() && hasFile(makeReceiptName(counts.archivedCount)) {
 		counts.archivedCount++
 	}
-	for counts.droppedCount < counts.archivedCount && !hasFile(makeSegmentName(counts.droppedCount)) {
+	maxDroppedCount := min(counts.archivedCount, getMaxDroppedCount(names))
+	for counts.droppedCount < maxDroppedCount && !hasFile(makeSegmentName(counts.droppedCount)) {
 		counts.droppedCount++
 	}
 	for number := counts.droppedCount; number < s.getSegmentCount(); number++ {
 		if !hasFile(makeSegmentName(number)) {
-			return counts, fmt.Errorf("%s is missing, and %d segments are archived: %w", makeSegmentName(number), counts.archivedCount, platform.ErrCorrupt)
+			return counts, fmt.Errorf("%s is missing, and at most %d segments were moved to the archive: %w", makeSegmentName(number), maxDroppedCount, platform.ErrCorrupt)
 		}
 	}
 	return counts, nil

@@ -236,10 +236,13 @@ func (l *Log) reportReadError(err error) error {
 }
 
 // reportError adds the directory to err, if it is not nil, and stops the node. Once the log is closed,
-// its files may be gone, and a late reader's error is not fatal.
+// its files may be gone, and a late reader's error is not fatal. Until then, a missing file or directory is corruption.
 func (l *Log) reportError(err error) error {
 	if err == nil {
 		return nil
+	}
+	if !l.isClosed.Load() {
+		err = classifyFileError(err)
 	}
 	err = fmt.Errorf("history %s: %w", l.directory.path, err)
 	if !l.isClosed.Load() && !errors.Is(err, ErrArchiveUnavailable) && !errors.Is(err, ErrLargeRecord) && !errors.Is(err, ErrDeadlineExceeded) {

@@ -2,6 +2,7 @@ package history
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -165,8 +166,8 @@ func (l *Log) restoreState(opened state) error {
 	return l.rebuildMemtable(indexedAddress)
 }
 
-// deleteUnlistedFiles deletes the files that opened does not use. It checks that each segment has a local
-// file or a receipt, and sets l.archiveProgress.
+// deleteUnlistedFiles deletes the files that opened does not use. It checks that no segment is
+// missing, and sets l.archiveProgress and the drop marker.
 func (l *Log) deleteUnlistedFiles(opened state) error {
 	names, err := l.directory.listNames()
 	if err != nil {
@@ -178,9 +179,15 @@ func (l *Log) deleteUnlistedFiles(opened state) error {
 	}
 	l.archiveProgress.archivedCount.Store(counts.archivedCount)
 	l.archiveProgress.droppedCount.Store(counts.droppedCount)
+	markerName := makeDropMarkerName(counts.droppedCount)
+	if !slices.Contains(names, markerName) {
+		if err := errors.Join(l.directory.writeDropMarker(counts.droppedCount), l.directory.sync()); err != nil {
+			return err
+		}
+	}
 	for _, name := range names {
 		switch number, suffix := parseFileName(name); {
-		case suffix == "" || suffix == runSuffix && slices.Contains(opened.runNumbers, number):
+		case suffix == "" || name == markerName || suffix == runSuffix && slices.Contains(opened.runNumbers, number):
 		case suffix == segmentSuffix && number < opened.getSegmentCount():
 		case suffix == receiptSuffix && number < opened.getSealedCount():
 		default:

@@ -149,7 +149,7 @@ func (l *Log) exportFiles(encodedState []byte, output directory, linksOpenSegmen
 			return err
 		}
 	}
-	return nil
+	return output.writeDropMarker(l.archiveProgress.droppedCount.Load())
 }
 
 func (l *Log) copySegment(segment storedFile, output directory) error {
