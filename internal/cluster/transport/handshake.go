@@ -38,7 +38,7 @@ func (t *Transport) acceptConnections() {
 			}
 			continue
 		}
-		release := limiter.AddConnection(func() { socket.Close() })
+		release := limiter.AddConnection(func() { socket.Close() }).Release
 		started := t.startGoroutine(func() {
 			connection, err := t.acceptConnection(socket)
 			release()

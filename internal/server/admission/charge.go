@@ -18,6 +18,9 @@ func (c *Controller) NewCharge(credentialID uint64, pool Pool) *Charge {
 	return charge
 }
 
+// JoinGroup must precede the first change of the charge.
+func (c *Charge) JoinGroup(group *ResponseGroup) { c.connection.JoinGroup(group) }
+
 // TryResize changes the charge to sizeBytes, unless that is an increase beyond the credential's share.
 func (c *Charge) TryResize(sizeBytes int) bool {
 	c.mutex.Lock()

@@ -36,6 +36,7 @@ type Connection struct {
 	// mainLane is the connection's lane with the number connectionLane, or nil. The queue's mutex guards changes.
 	mainLane atomic.Pointer[lane]
 	usage    usage
+	group    *ResponseGroup
 	// Owner is for the caller of Controller.TakeDueRequests.
 	Owner any
 }
@@ -48,6 +49,12 @@ func (c *Controller) InitializeConnection(connection *Connection, credentialID u
 	}
 	connection.controller, connection.credential, connection.Owner = c, state.(*credential), owner
 }
+
+// ResponseGroup gives several Connections, such as the unary calls of one socket, the share of PoolResponses of one.
+type ResponseGroup struct{ usedBytes atomic.Int64 }
+
+// JoinGroup must precede the connection's first charge.
+func (c *Connection) JoinGroup(group *ResponseGroup) { c.group = group }
 
 // AdmitRequest decides on a request that arrives at now. It copies encoded if it queues the request.
 func (c *Connection) AdmitRequest(request *Request, encoded []byte, now time.Duration) (Ticket, Decision) {
@@ -173,9 +180,11 @@ func (c *Connection) IsOutputOverBudget() bool {
 }
 
 // IsCredentialOutputExcessive reports whether the credential's other connections alone hold three quarters of its share of
-// PoolResponses. Above that, the largest read of another credential would find no memory.
+// PoolResponses, or take it above that share. The largest read of another credential would then find no memory.
 func (c *Connection) IsCredentialOutputExcessive() bool {
-	return c.credential.usage[PoolResponses].Load()-c.usage[PoolResponses].Load() > c.controller.options.Budgets[PoolResponses]*3/8
+	budgetBytes, credentialBytes := c.controller.options.Budgets[PoolResponses], c.credential.usage[PoolResponses].Load()
+	otherBytes := credentialBytes - c.usage[PoolResponses].Load()
+	return otherBytes > budgetBytes*3/8 || otherBytes > 0 && credentialBytes > budgetBytes/2
 }
 
 // Publish makes the connection's changes visible to the others. Call it after a batch of requests or of responses.

@@ -14,3 +14,14 @@ func TestFirstResponseOfAKindReservesExactlyItsCopies(t *testing.T) {
 		t.Errorf("%d bytes reserved for the first response of a kind, expected %d", ticket.reservedBytes, expectedBytes)
 	}
 }
+
+func TestTwoUnreadStreamsAboveTheShareAreExcessive(t *testing.T) {
+	node := newTestNode(t, Budgets{})
+	first, second := node.connect(1), node.connect(1)
+	first.SetOutput(20 << 20)
+	for sizeBytes, expected := range map[int]bool{10 << 20: false, 20 << 20: true} {
+		if second.SetOutput(sizeBytes); first.IsCredentialOutputExcessive() != expected {
+			t.Errorf("20 MiB and %d bytes unread: IsCredentialOutputExcessive is %v, expected %v", sizeBytes, !expected, expected)
+		}
+	}
+}

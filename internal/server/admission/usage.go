@@ -91,12 +91,16 @@ func (r *responseRatio) observeResponse(responseBytes int, maxResponseBytes int3
 // twice for the same reason, but never keeps a request out of an empty pool.
 func (c *Connection) hasMemory(pool Pool, unpublishedBytes, sizeBytes int64) bool {
 	budgetBytes, nodeBytes := c.controller.options.Budgets[pool], c.controller.usage[pool].Load()
+	connectionBytes := c.usage[pool].Load()
 	if pool == PoolResponses {
+		if c.group != nil {
+			connectionBytes = c.group.usedBytes.Load()
+		}
 		// The excess of other credentials is left out. Their unread streams are ended.
 		nodeBytes -= c.controller.excessResponseBytes.Load() - c.controller.computeResponseExcess(c.credential.usage[pool].Load())
 	}
 	freeBytes := budgetBytes - nodeBytes - 3*unpublishedBytes - min(2*sizeBytes, budgetBytes/2)
-	return freeBytes > 2*nodeBytes || freeBytes > c.credential.usage[pool].Load()+c.usage[pool].Load()
+	return freeBytes > 2*nodeBytes || freeBytes > c.credential.usage[pool].Load()+connectionBytes
 }
 
 // addUsage charges the node, the credential and the connection.
@@ -107,6 +111,9 @@ func (c *Connection) addUsage(pool Pool, changeBytes int64) {
 		c.usage[pool].Add(changeBytes)
 		if pool != PoolResponses {
 			return
+		}
+		if c.group != nil {
+			c.group.usedBytes.Add(changeBytes)
 		}
 		if excessBytes := c.controller.computeResponseExcess(credentialBytes) - c.controller.computeResponseExcess(credentialBytes-changeBytes); excessBytes != 0 {
 			c.controller.excessResponseBytes.Add(excessBytes)
@@ -119,6 +126,9 @@ func (c *Connection) addUsage(pool Pool, changeBytes int64) {
 func (c *Controller) computeResponseExcess(credentialBytes int64) int64 {
 	return max(0, credentialBytes-c.options.Budgets[PoolResponses]/2)
 }
+
+// GetUnreadLimit returns the use of PoolResponses from which the largest read may find no memory.
+func (c *Controller) GetUnreadLimit() int64 { return c.options.Budgets[PoolResponses] / 4 }
 
 const keyIndexBits = 14
 

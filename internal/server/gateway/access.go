@@ -15,8 +15,13 @@ const RolePublic = meridianv1.Role_ROLE_UNSPECIFIED
 // Unless there is a failure, the caller must call release.
 func (g *Gateway) authorizeToken(parent context.Context, connection *clientConnection, token string, role meridianv1.Role) (ctx context.Context, release func(), failure *meridianv1.Error) {
 	if role == RolePublic {
-		ctx, release = context.WithCancel(parent)
-		return ctx, release, nil
+		endCall, isAdmitted := g.admitPublicCall(connection)
+		if !isAdmitted {
+			return nil, nil, newFailure(meridianv1.Code_CODE_OVERLOADED,
+				"the node serves %d calls without a token, and the connection already has one", maxSharedPublicCallCount)
+		}
+		ctx, cancel := context.WithCancel(parent)
+		return ctx, func() { cancel(); endCall() }, nil
 	}
 	ctx, release, err := g.options.Verifier.Authenticate(parent, token)
 	if err != nil {

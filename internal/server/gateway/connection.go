@@ -12,6 +12,7 @@ import (
 
 	"github.com/dovetailforge/meridian/internal/base/eventloop"
 	"github.com/dovetailforge/meridian/internal/base/handshakes"
+	"github.com/dovetailforge/meridian/internal/server/admission"
 )
 
 const (
@@ -24,6 +25,10 @@ const (
 	maxTokenlessInputBytes      = 128 << 10
 	maxTokenlessCallCount       = 128
 	minTokenlessConnectionAge   = 2 * time.Second
+	// minClientHelloWait replaces minTokenlessConnectionAge until the ClientHello has arrived, which takes no round trip.
+	minClientHelloWait = 200 * time.Millisecond
+	// maxSharedPublicCallCount bounds the concurrent calls of all connections without a token, beyond one on each.
+	maxSharedPublicCallCount = 1024
 )
 
 // computeConnectionLimit returns how many client connections the process has file descriptors for.
@@ -43,15 +48,20 @@ type clientConnection struct {
 	// ctx ends when the connection is closed.
 	ctx context.Context
 
-	hasToken atomic.Bool
+	handshake *handshakes.Handshake
+	hasToken  atomic.Bool
 	// tokenWait ends with ctx, or at the first valid token.
 	tokenWait    context.Context
 	endTokenWait context.CancelFunc
 	// tokenlessInputBytes belongs to the reader.
 	tokenlessInputBytes int
 	tokenlessCallCount  atomic.Int32
+	// hasPublicCall is set during the one call that is outside maxSharedPublicCallCount.
+	hasPublicCall atomic.Bool
 	// unsentBytes is the size of the unread gRPC responses of calls and streams that have ended.
 	unsentBytes atomic.Int64
+	// responseGroup has those responses, and the reservations of the unary calls in flight.
+	responseGroup admission.ResponseGroup
 
 	proxyOnce sync.Once
 	proxy     http.Handler
@@ -77,11 +87,11 @@ func (g *Gateway) trackConnection(socket net.Conn) *clientConnection {
 			_ = c.Close()
 		}
 	}
-	release := g.tokenlessConnections.AddConnection(closeIfTokenless)
+	c.handshake = g.tokenlessConnections.AddConnection(closeIfTokenless)
 	timer := time.AfterFunc(g.options.TokenTimeout, closeIfTokenless)
 	context.AfterFunc(c.tokenWait, func() {
 		timer.Stop()
-		release()
+		c.handshake.Release()
 	})
 	return c
 }
@@ -98,6 +108,21 @@ func (c *clientConnection) countTokenlessCall() {
 	if !c.hasToken.Load() && c.tokenlessCallCount.Add(1) > maxTokenlessCallCount {
 		_ = c.Close()
 	}
+}
+
+// admitPublicCall counts a gRPC call or an HTTP request that needs no token. If it is admitted, the caller must call release once.
+func (g *Gateway) admitPublicCall(connection *clientConnection) (release func(), isAdmitted bool) {
+	if connection.hasToken.Load() {
+		return func() {}, true
+	}
+	if !connection.hasPublicCall.Swap(true) {
+		return func() { connection.hasPublicCall.Store(false) }, true
+	}
+	if g.sharedPublicCallCount.Add(1) > maxSharedPublicCallCount {
+		g.sharedPublicCallCount.Add(-1)
+		return nil, false
+	}
+	return func() { g.sharedPublicCallCount.Add(-1) }, true
 }
 
 // Read implements net.Conn. A caller may send a large request right behind its token, so excess input waits for the check.

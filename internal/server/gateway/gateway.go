@@ -79,7 +79,8 @@ type Gateway struct {
 	// reportingCount is the number of streams that tell their callers why they end.
 	reportingCount atomic.Int64
 
-	tokenlessConnections handshakes.Limiter
+	tokenlessConnections  handshakes.Limiter
+	sharedPublicCallCount atomic.Int64
 
 	grpcServer *grpc.Server
 	// methodRoles holds the role that each gRPC method requires, by full method name.
@@ -93,6 +94,7 @@ type Gateway struct {
 	releaser  releaser
 	feeds     admission.FeedTable
 	quotas    quotaTable
+	unsent    unsentTable
 	counters  counters
 }
 
@@ -107,11 +109,12 @@ func New(options Options) *Gateway {
 	g := &Gateway{options: options, methodRoles: map[string]meridianv1.Role{}, httpRoutes: http.NewServeMux()}
 	g.lifetime, g.cancel = context.WithCancelCause(context.Background())
 	g.socketLifetime, g.closeSockets = context.WithCancel(context.Background())
-	g.tokenlessConnections = handshakes.Limiter{MinAge: minTokenlessConnectionAge, GetMaxCount: computeTokenlessConnectionLimit}
+	g.tokenlessConnections = handshakes.Limiter{MinAge: minTokenlessConnectionAge, MinSilence: minClientHelloWait, GetMaxCount: computeTokenlessConnectionLimit}
 	g.admission = admission.NewController(admission.Options{
 		GetTime: options.Runtime.MonotonicTime, ProcessorCount: cmp.Or(options.ProcessorCount, runtime.GOMAXPROCS(0)),
 		Budgets: options.Budgets, Seed: rand.Uint64(),
 	})
+	g.unsent = unsentTable{gateway: g, messages: map[*unsentMessage]struct{}{}}
 	g.releaser.wakeup = make(chan struct{}, 1)
 	go g.runReleaser()
 	g.messageRate.getLimit = options.GetBatchLimit

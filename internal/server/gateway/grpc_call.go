@@ -6,7 +6,6 @@ import (
 	"errors"
 	"io"
 	"strings"
-	"sync"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -103,31 +102,10 @@ func (c *grpcCall) sendUnary(response []byte) error {
 	if mem.IsBelowBufferPoolingThreshold(len(response)) {
 		return c.ServerStream.SendMsg(mem.BufferSlice{mem.SliceBuffer(response)})
 	}
-	release := sync.OnceFunc(c.chargeUnsent(len(response)))
-	return c.ServerStream.SendMsg(mem.BufferSlice{mem.NewBuffer(&response, releaseHook{release: release})})
+	message := c.newUnsentMessage(len(response))
+	c.gateway.unsent.chargeMessage(message)
+	return c.sendMessage(message, response, func() {})
 }
-
-// chargeUnsent charges a message that gRPC holds, until release is called or the connection is closed.
-func (c *grpcCall) chargeUnsent(sizeBytes int) (release func()) {
-	connection := getConnection(c.ctx)
-	charge := c.gateway.admission.NewCharge(auth.GetCredential(c.ctx).GetId(), admission.PoolResponses)
-	charge.Add(sizeBytes)
-	connection.unsentBytes.Add(int64(sizeBytes))
-	stop := context.AfterFunc(connection.ctx, charge.Close) // gRPC does not free the buffers of a closed connection.
-	return func() {
-		stop()
-		charge.Close()
-		connection.unsentBytes.Add(-int64(sizeBytes))
-	}
-}
-
-// releaseHook is the pool of one buffer.
-type releaseHook struct {
-	mem.NopBufferPool
-	release func()
-}
-
-func (h releaseHook) Put(*[]byte) { h.release() }
 
 func (c *grpcCall) Context() context.Context { return c.ctx }
 
@@ -154,18 +132,19 @@ func (c *grpcCall) Send(batch []byte) error {
 	if len(batch) < admission.SmallOutputBytes {
 		return c.SendMsg(mem.BufferSlice{mem.Copy(batch, pool)})
 	}
-	unsent, markSent := context.WithCancel(getConnection(c.ctx).ctx)
-	buffer := pool.Get(len(batch))
+	if err := c.checkContext(); err != nil {
+		return err
+	}
+	message, buffer := c.newUnsentMessage(len(batch)), pool.Get(len(batch))
 	copy(*buffer, batch)
-	if err := c.SendMsg(mem.BufferSlice{mem.NewBuffer(buffer, releaseHook{release: func() { pool.Put(buffer); markSent() }})}); err != nil {
-		markSent()
+	if err := c.sendMessage(message, *buffer, func() { pool.Put(buffer) }); err != nil {
 		return err
 	}
 	select {
-	case <-unsent.Done():
+	case <-message.released:
 		return nil
 	case <-c.ctx.Done():
-		context.AfterFunc(unsent, c.chargeUnsent(len(batch)))
+		c.gateway.unsent.chargeMessage(message)
 		return c.checkContext()
 	}
 }

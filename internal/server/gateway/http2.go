@@ -30,6 +30,7 @@ func configureProtocols(config *tls.Config) *tls.Config {
 	config.NextProtos = []string{wire.FramedProtocol, protocolHTTP2, protocolHTTP1}
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		*hello.Context().Value(offersHTTP1Key{}).(*bool) = slices.Contains(hello.SupportedProtos, protocolHTTP1)
+		hello.Conn.(*clientConnection).handshake.EndSilence()
 		return nil, nil
 	}
 	return config

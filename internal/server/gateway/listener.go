@@ -63,6 +63,7 @@ func (g *Gateway) Serve(listener net.Listener) error {
 func (g *Gateway) dispatchConnection(socket *clientConnection, grpcListener, httpListener *handoffListener) {
 	connection := tls.Server(socket, g.options.TLS)
 	var offersHTTP1 bool
+	socket.handshake.BeginSilence()
 	if err := connection.HandshakeContext(context.WithValue(context.Background(), offersHTTP1Key{}, &offersHTTP1)); err != nil {
 		if headerError, isHeaderError := errors.AsType[tls.RecordHeaderError](err); isHeaderError && headerError.Conn != nil {
 			_, _ = io.WriteString(socket, "HTTP/1.0 400 Bad Request\r\n\r\nThis port requires TLS: use https.\n")

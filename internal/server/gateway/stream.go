@@ -140,6 +140,7 @@ func (g *Gateway) executeRequest(ctx context.Context, request []byte) []byte {
 	signal := newWriteSignal()
 	e := &exchange{}
 	g.initializeExchange(ctx, e, signal)
+	e.admission.JoinGroup(&getConnection(ctx).responseGroup)
 	e.submitRequest(request)
 	for {
 		select {

@@ -84,3 +84,35 @@ func TestOnlyConnectionsWithoutATokenAreClosed(t *testing.T) {
 	}
 	exchangeRequests(t, stream, newWalletRead(2))
 }
+
+func TestConcurrentCallsWithoutATokenAreLimitedForTheNode(t *testing.T) {
+	const connectionCount, callsPerConnection = 16, 1 + 1024/16
+	cluster, _ := startCluster(t, gateway.Options{Cluster: committingShards{}, TokenTimeout: time.Hour})
+	reader := issueCredentials(cluster, meridianv1.Role_ROLE_READER)
+	startWatch := func(connection *grpc.ClientConn) error {
+		stream, err := grpc_health_v1.NewHealthClient(connection).Watch(t.Context(), &grpc_health_v1.HealthCheckRequest{})
+		if err == nil {
+			_, err = stream.Recv()
+		}
+		return err
+	}
+	var connection *grpc.ClientConn
+	for range connectionCount {
+		connection = dialGRPC(t, reader, "")
+		for range callsPerConnection {
+			mustSucceed(0, startWatch(connection))
+		}
+	}
+	other := dialGRPC(t, reader, "")
+	for index, expected := range []codes.Code{codes.OK, codes.ResourceExhausted} {
+		if err := startWatch(other); status.Code(err) != expected {
+			t.Errorf("watch %d of another connection: %v, expected %v", index, err, expected)
+		}
+	}
+	_ = connection.Close()
+	waitUntil(t, "a connection gets two watches", func() bool {
+		next := dialGRPC(t, reader, "")
+		defer next.Close()
+		return errors.Join(startWatch(next), startWatch(next)) == nil
+	})
+}
