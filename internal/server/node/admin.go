@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -19,6 +20,9 @@ const (
 	// requestTimeout limits one request to the topology group. It covers an election.
 	requestTimeout    = 5 * time.Second
 	splitPollInterval = 10 * time.Millisecond
+	// distributionMargin covers the answers that a silent node gets from peers before those have the new State.
+	distributionMargin     = 100 * time.Millisecond
+	distributionRetryDelay = 20 * time.Millisecond
 )
 
 // adminService implements the Cluster, Admin and Membership services, and auth.Registry.
@@ -81,20 +85,23 @@ func (s *adminService) CatchUp(ctx context.Context) error {
 }
 
 // AwaitDistribution returns once each node has this node's State, or has been silent for so long that it no longer trusts its own.
+// It ignores the end of ctx, after which the caller would still report a success.
 func (s *adminService) AwaitDistribution(ctx context.Context) {
-	nodes := listMemberIDs(s.agent.State())
-	answers := make(chan struct{}, len(nodes))
-	for _, node := range nodes {
-		request := &meridianv1.TopologyRequest{Body: &meridianv1.TopologyRequest_AwaitVersion{AwaitVersion: true}}
-		s.agent.SendRequest(node, request, s.agent.GetSilenceTimeout(), func(*meridianv1.TopologyResponse, error) { answers <- struct{}{} })
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), s.agent.GetSilenceTimeout()+distributionMargin)
+	defer cancel()
+	var requests sync.WaitGroup
+	for _, node := range listMemberIDs(s.agent.State()) {
+		requests.Go(func() {
+			// A lost connection fails a request at once, while the node still trusts its State.
+			for ; ctx.Err() == nil; time.Sleep(distributionRetryDelay) {
+				request := &meridianv1.TopologyRequest{Body: &meridianv1.TopologyRequest_AwaitVersion{AwaitVersion: true}}
+				if _, err := s.sendRequest(ctx, uint32(node), request); err == nil {
+					return
+				}
+			}
+		})
 	}
-	for range nodes {
-		select {
-		case <-answers:
-		case <-ctx.Done():
-			return
-		}
-	}
+	requests.Wait()
 }
 
 func (s *adminService) GetStatus(ctx context.Context, _ *meridianv1.GetStatusRequest) (*meridianv1.ClusterStatus, error) {
@@ -117,6 +124,9 @@ func (s *adminService) SetNodeState(ctx context.Context, request *meridianv1.Set
 }
 
 func (s *adminService) ConfirmDisk(ctx context.Context, request *meridianv1.ConfirmDiskRequest) (*meridianv1.ConfirmDiskResponse, error) {
+	if err := checkRevocations(ctx, s.agent); err != nil {
+		return nil, err
+	}
 	if s.agent.State().FindNode(request.Node) == nil {
 		return nil, status.Errorf(codes.FailedPrecondition, "node %d does not exist", request.Node)
 	}

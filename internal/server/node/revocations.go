@@ -5,6 +5,9 @@ import (
 	"errors"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/cluster/routing"
 	"github.com/dovetailforge/meridian/internal/cluster/topology"
@@ -48,6 +51,16 @@ func (p *process) awaitRevocations(ctx context.Context, credential *meridianv1.C
 		}
 	}
 	return nil
+}
+
+// checkRevocations returns a gRPC status error while the node may lack the revocation of the caller's credential. It guards
+// the operators' calls that pass neither the router nor the topology group's leader.
+func checkRevocations(ctx context.Context, agent *topology.Agent) error {
+	if agent.GetFreshness() != topology.FreshnessCurrent {
+		return status.Error(codes.Unavailable, "this node cannot check the credential for a revocation until it reaches another node")
+	}
+	// A revocation that has arrived since the authentication has ended ctx.
+	return status.FromContextError(ctx.Err()).Err()
 }
 
 // gatedCluster refuses clients' calls while the node may lack a revocation. The router would hold them until it
