@@ -2,6 +2,7 @@ package topology
 
 import (
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -89,4 +90,22 @@ func TestMachineOfAThreeNodeClusterCanMoveToAnotherRack(t *testing.T) {
 	c.nodes[3].Kill()
 	c.joinNode(moved)
 	c.waitUntil(20*time.Second, func(status *meridianv1.ClusterStatus) bool { return isSettled(status) && len(status.Nodes) == 3 })
+}
+
+func TestDeadTargetOfADrainDoesNotBlockTheRebuildOfAnotherNode(t *testing.T) {
+	c := startTestCluster(t, 3, 1, 3)
+	target, spare := c.joinNode(newLocation(3, 3)), c.joinNode(newLocation(4, 3))
+	c.RunFor(2 * testSettleTime)
+	c.check(c.setNodeState(1, meridianv1.NodeState_NODE_STATE_DRAINING))
+	if !c.RunUntil(func() bool { return slices.Contains(c.findAgent().State().Groups[0].Placement, target) }, time.Minute) {
+		t.Fatalf("the shard does not move to node %d", target)
+	}
+	c.nodes[target].Kill()
+	c.RunFor(2 * testDeadNodeTimeout)
+	c.nodes[2].Kill()
+	c.waitUntil(4*testDeadNodeTimeout, func(status *meridianv1.ClusterStatus) bool {
+		return slices.Contains(status.Shards[0].Placement, spare) && status.Shards[0].FailuresTolerated == 1
+	})
+	c.startNode(target)
+	c.waitForLoads(time.Minute, []uint32{0, 0, 1, 1, 1}, nil)
 }

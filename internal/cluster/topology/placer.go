@@ -136,8 +136,34 @@ func (p *placer) replaceReplicas() {
 			sources = group.Placement
 		}
 		lacksSpace := func(node uint32) bool { return findReplicaReport(p.observer.getReport(node), group.Id).GetLacksSpace() }
-		if !p.moveFirstReplica(group, sources, p.observer.isDead, "dead node") && group.Child == nil && !p.moveFirstReplica(group, sources, lacksSpace, "lack of space") {
-			p.moveFirstReplica(group, sources, func(node uint32) bool { return !p.isActive(node) }, "drain")
+		switch {
+		case p.moveFirstReplica(group, sources, p.observer.isDead, "dead node"):
+		case group.Child == nil && p.moveFirstReplica(group, sources, lacksSpace, "lack of space"):
+		case group.Child == nil && p.moveFirstReplica(group, sources, func(node uint32) bool { return !p.isActive(node) }, "drain"):
+		default:
+			isStalled := func(node uint32) bool {
+				return p.isIncoming(group, node) && (p.observer.isDead(node) || lacksSpace(node))
+			}
+			if index := slices.IndexFunc(sources, isStalled); index >= 0 {
+				p.cancelBlockingMove(group, sources[index])
+			}
+		}
+	}
+}
+
+// cancelBlockingMove returns the replica that cannot arrive on incoming to the voter that still has it, if the replica
+// of another dead node could then move.
+func (p *placer) cancelBlockingMove(group *meridianv1.GroupRecord, incoming uint32) {
+	others := slices.DeleteFunc(slices.Clone(group.Placement), func(node uint32) bool { return node == incoming })
+	if !slices.ContainsFunc(others, func(node uint32) bool {
+		return p.observer.isDead(node) && p.findTarget(group, node, MaxShardCount) != 0
+	}) {
+		return
+	}
+	for _, member := range p.leaders[group.Id].Members {
+		if node := getReplicaNode(member.ReplicaId); !member.Learner && !p.sharesRack(node, others) {
+			p.moveReplica(group, incoming, node, "cancelled move")
+			return
 		}
 	}
 }
