@@ -15,11 +15,11 @@ import (
 )
 
 // After the TLS handshake, each side sends its lineage history: a count byte, then 8 bytes for each lineage. Unless
-// the count is 0, a length of 4 bytes and its supersessions follow. It then answers the other's history with controlAccept
-// or controlSuperseded. The acceptor sends both in one write, so the dialer waits for no further round trip.
+// the count is 0, a length of 4 bytes and its supersessions follow. It then answers the other's history with controlAccept,
+// controlConflict or controlSuperseded. The acceptor sends both in one write, so the dialer waits for no further round trip.
 
 const (
-	// probeTimeout limits IsNodeRunning.
+	// probeTimeout limits probeNode.
 	probeTimeout = time.Second
 	// maxSupersessionBytes is far above the supersessions of the largest cluster.
 	maxSupersessionBytes = 64 << 20
@@ -90,6 +90,12 @@ func (t *Transport) admitPeer(connection *connection, id platform.NodeID, addres
 	if lineages == nil {
 		return append(answer, controlAccept), nil
 	}
+	if hasConflict, err := t.detectConflict(id, history, address); err != nil {
+		return nil, err
+	} else if hasConflict {
+		lineages.ReportDuplicate(id, address)
+		return append(answer, controlConflict), errDuplicate
+	}
 	if id == t.options.NodeID || len(history) == 0 || !lineages.Admit(id, history) {
 		lineages.ReportDuplicate(id, address)
 		return append(answer, controlSuperseded), errDuplicate
@@ -127,8 +133,12 @@ func (t *Transport) readAnswer(connection *connection, id platform.NodeID) error
 	case err != nil:
 		return err
 	case service == serviceControl && frame[0] == controlAccept:
+		t.hasBeenAccepted.Store(true)
 		return nil
-	case service == serviceControl && frame[0] == controlSuperseded && t.options.OnSuperseded != nil:
+	case service == serviceControl && frame[0] == controlConflict && t.hasBeenAccepted.Load():
+		// The peer that has accepted this process will stop the other one, so an exit would leave neither.
+		return errors.New("the peer still reaches another process with this node's ID")
+	case service == serviceControl && (frame[0] == controlSuperseded || frame[0] == controlConflict) && t.options.OnSuperseded != nil:
 		t.options.OnSuperseded(id)
 		return errors.New("another process has taken over this node's ID")
 	default:
@@ -166,6 +176,17 @@ func (t *Transport) exchangeAsDialer(connection *connection, id platform.NodeID,
 // IsNodeRunning reports whether a process with options.NodeID answers at address, and has that process report
 // this one as a duplicate. It must be called before this process listens.
 func IsNodeRunning(ctx context.Context, options Options, address string) bool {
+	return probeNode(ctx, options, options.NodeID, address, func(secured *tls.Conn) bool {
+		if _, err := secured.Write([]byte{0}); err == nil {
+			// The other process closes the connection once it has reported the empty history.
+			_, _ = io.Copy(io.Discard, secured)
+		}
+		return true
+	})
+}
+
+// probeNode returns the result of exchange if a process of node answers at address within probeTimeout, and otherwise false.
+func probeNode(ctx context.Context, options Options, node platform.NodeID, address string, exchange func(*tls.Conn) bool) bool {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	socket, err := new(net.Dialer).DialContext(ctx, "tcp", address)
@@ -178,12 +199,6 @@ func IsNodeRunning(ctx context.Context, options Options, address string) bool {
 	if _, err := socket.Write(Preamble{Address: options.Address}.append(nil)); err != nil || secured.Handshake() != nil {
 		return false
 	}
-	if id, err := options.IdentifyPeer(secured.ConnectionState()); err != nil || id != options.NodeID {
-		return false
-	}
-	if _, err := secured.Write([]byte{0}); err == nil {
-		// The other process closes the connection once it has reported the empty history.
-		_, _ = io.Copy(io.Discard, secured)
-	}
-	return true
+	id, err := options.IdentifyPeer(secured.ConnectionState())
+	return err == nil && id == node && exchange(secured)
 }

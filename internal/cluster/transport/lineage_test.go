@@ -62,3 +62,25 @@ func TestKnownIssuePeerThatHasNotHeardOfTheCopyAcceptsTheOriginal(t *testing.T) 
 	}
 	knownissue.ExpectFailure(t, violation)
 }
+
+func TestRebootedOriginalIsRefusedOnlyWhileItsCopyAnswers(t *testing.T) {
+	network := newTestNetwork(t)
+	original, isRefused := network.startWithLineage(1, 11, 15)
+	copied, _ := network.startWithLineage(1, 11, 13)
+	peer, _ := network.startWithLineage(2, 21)
+	sendUntilReceived(t, copied, peer)
+	waitUntil(t, "node 2 accepts or refuses the original", func() bool {
+		original.Send(2, platform.ServiceRaft, []byte("vote"))
+		return isRefused.Load() || peer.options.Lineages.GetCurrent(1) != 13
+	})
+	if current := peer.options.Lineages.GetCurrent(1); current != 13 {
+		t.Fatalf("the current lineage is %d, expected the copy's, 13", current)
+	}
+	original.Close()
+	copied.Close()
+	returned, _ := network.startWithLineage(1, 11, 15, 17)
+	waitUntil(t, "node 2 accepts the original", func() bool {
+		returned.Send(2, platform.ServiceRaft, []byte("vote"))
+		return peer.options.Lineages.GetCurrent(1) == 17
+	})
+}

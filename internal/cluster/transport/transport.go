@@ -81,6 +81,8 @@ type Transport struct {
 	framesSent, bytesSent, framesDropped, writeCount atomic.Uint64
 	// connectedPeerCount counts the links of laneMain that have a connection.
 	connectedPeerCount atomic.Int64
+	// hasBeenAccepted is set once any peer has accepted the lineage of this process.
+	hasBeenAccepted atomic.Bool
 	// hasReceived is set when a frame arrives, and cleared by the monitor, which then resets silentTickCount.
 	hasReceived     atomic.Bool
 	silentTickCount atomic.Int64
@@ -105,6 +107,8 @@ type peer struct {
 	// declaredAddress is from the peer's latest preamble, or from SuggestAddress. It lets this node reach a peer that the
 	// topology does not list yet, or lists with its previous address.
 	declaredAddress atomic.Pointer[string]
+	// isProbing is set while detectConflict probes the peer.
+	isProbing atomic.Bool
 }
 
 // New returns a Transport that accepts no connection until Start.

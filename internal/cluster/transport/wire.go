@@ -49,6 +49,8 @@ const (
 	controlClose
 	// controlSuperseded takes the place of controlAccept if another process has taken over the receiver's node ID.
 	controlSuperseded
+	// controlConflict takes the place of controlAccept if the sender still reaches the process that the receiver would supersede.
+	controlConflict
 )
 
 // errProtocol is wrapped by the errors for bytes that no node sends.
