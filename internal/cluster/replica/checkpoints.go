@@ -109,7 +109,7 @@ func (h *Host) scheduleCheckpoints() {
 			busyCount++
 		}
 		pinsLog := g.getSegmentAfter(g.checkpointIndex) < pinningSegment
-		if pinsLog && g.hasFailedMachine() {
+		if pinsLog && g.hasFailedMachine() && !g.isOpenDeferred {
 			g.releaseSkippedEntries()
 		}
 		if !g.canStartCheckpoint() || g.dispatched.index <= max(g.checkpointIndex, g.initial.index) {

@@ -54,12 +54,7 @@ func (g *group) failMachine(cause error) {
 
 // startWithoutMachine starts Raft from the checkpoint in the descriptor, after the machine has failed to open.
 func (g *group) startWithoutMachine(cause error) {
-	checkpoint := Checkpoint{g.checkpointIndex, g.checkpointMetadata}
-	if checkpoint.Metadata == nil && g.initial.index > 0 && g.log.getSlot(g.initial.index+1) != nil {
-		// An earlier version wrote the descriptor, but the log still has every change of the initial configuration.
-		checkpoint = Checkpoint{}
-	}
-	last, members, err := g.attachCheckpoint(checkpoint)
+	last, members, err := g.attachRecordedCheckpoint()
 	if err != nil {
 		// The log does not continue from the checkpoint, or nothing tells the configuration at its start.
 		g.abandon(errors.Join(cause, err))
@@ -67,6 +62,16 @@ func (g *group) startWithoutMachine(cause error) {
 	}
 	g.failMachine(cause)
 	g.startRaft(last, members)
+}
+
+// attachRecordedCheckpoint is attachCheckpoint for the checkpoint in the descriptor.
+func (g *group) attachRecordedCheckpoint() (entryID, configuration, error) {
+	checkpoint := Checkpoint{g.checkpointIndex, g.checkpointMetadata}
+	if checkpoint.Metadata == nil && g.initial.index > 0 && g.log.getSlot(g.initial.index+1) != nil {
+		// An earlier version wrote the descriptor, but the log still has every change of the initial configuration.
+		checkpoint = Checkpoint{}
+	}
+	return g.attachCheckpoint(checkpoint)
 }
 
 func (g *group) hasFailedMachine() bool { return g.damageLevel == damageFailed }

@@ -43,6 +43,9 @@ type group struct {
 	campaignsFirst bool
 	// creationTime is when this process created or restored the replica.
 	creationTime time.Duration
+	// openTime is when the machine last began to open. For isOpenDeferred, see deferred_open.go.
+	openTime       time.Duration
+	isOpenDeferred bool
 
 	// role, leader and lastEntry are as of the last raft.Ready. lastEntry may not be durable yet.
 	role      raft.StateType
@@ -119,11 +122,14 @@ func (g *group) tick(elapsed time.Duration) {
 
 func (g *group) runMaintenance() {
 	g.freeReplacedSpace()
-	if g.damage != nil {
+	if g.isOpenDeferred {
+		g.resumeDeferredOpen()
+	} else if g.damage != nil {
 		g.requestRebuild()
 	}
 	switch {
 	case g.raft == nil:
+		g.deferBlockedOpen()
 	case g.isSuspect:
 		g.queryMembership()
 		g.advanceRecovery()
@@ -216,7 +222,7 @@ func (g *group) handleRaftMessage(m *raftpb.Message) {
 // acceptsEntries is false while the disk is full, the machine lags, or a snapshot waits for the pending writes. The leader then stops at its in-flight
 // limit, and resends once its probes are answered again.
 func (g *group) acceptsEntries() bool {
-	return !g.host.disk.isFull && g.getApplyBacklogBytes() < 2*g.host.tuning.CheckpointLogBytes && !g.hasCompleteSnapshot()
+	return !g.host.disk.isFull && !g.isOpenDeferred && g.getApplyBacklogBytes() < 2*g.host.tuning.CheckpointLogBytes && !g.hasCompleteSnapshot()
 }
 
 // processReady carries out what the library asks for.

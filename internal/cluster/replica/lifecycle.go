@@ -61,7 +61,7 @@ func (g *group) open() {
 		return
 	}
 	a, d, directory := &applier{group: g, queue: g.applyQueue}, g.descriptor, g.getDirectory()
-	g.applier = a
+	g.applier, g.openTime = a, h.now
 	h.openMachineCount++
 	hasEntries := g.log.getLastIndex() > g.initial.index
 	a.postToMachine(func() {
@@ -181,7 +181,7 @@ func (g *group) closeMachine(done func()) {
 		g.leader = 0
 		g.reportLeader()
 	}
-	g.raft, g.recovery, g.damage, g.damageLevel = nil, nil, nil, damageNone
+	g.raft, g.recovery, g.damage, g.damageLevel, g.isOpenDeferred = nil, nil, nil, damageNone, false
 	g.closeApplier(done)
 }
 

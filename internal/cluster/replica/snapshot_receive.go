@@ -33,7 +33,7 @@ type incomingSnapshot struct {
 }
 
 func (g *group) handleSnapshotOffer(m *message) {
-	if g.processReady(); m.term != g.hardState.term || g.isLeader() {
+	if g.processReady(); m.term != g.hardState.term || g.isLeader() || g.isOpenDeferred {
 		return
 	}
 	if g.incoming != nil && g.incoming.transferID != m.number {

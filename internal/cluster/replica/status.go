@@ -116,7 +116,7 @@ func (h *Host) publishStatus() {
 
 func (g *group) getState() State {
 	switch {
-	case g.raft == nil:
+	case g.raft == nil || g.isOpenDeferred && !g.isSuspect:
 		return StateOpening
 	case g.isSuspect:
 		return StateSuspect
@@ -147,7 +147,7 @@ func (g *group) getStatus() GroupStatus {
 		ConfigurationIndex: g.configuration.index,
 		Members:            make([]MemberStatus, len(g.members)),
 		AwaitedProbes:      g.getAwaitedVoters(),
-		IsDamaged:          g.damage != nil,
+		IsDamaged:          g.damage != nil && !g.isOpenDeferred,
 		LacksSpace:         g.refused.isCurrent(g.host),
 		IsBelowFloor:       g.raft != nil && g.lastEntry.isBefore(g.floor),
 	}

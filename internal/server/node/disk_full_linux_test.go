@@ -100,3 +100,27 @@ func TestNodesRefuseWritesWhileTheirDisksAreFullAndThenResume(t *testing.T) {
 	c.checkBalances()
 	c.check(c.CheckProcesses())
 }
+
+func TestDiskWithoutAFreeByteDoesNotBlockTheRecoveryFromAPowerLoss(t *testing.T) {
+	if !enterMountNamespace(t) {
+		return
+	}
+	c := startCluster(t, localcluster.Options{ShardCount: 3})
+	disk := c.moveToSmallDisk(c.Nodes()[2])
+	c.waitUntilHealthy()
+	c.startPayments()
+	c.waitForPayments()
+	for _, node := range c.Nodes() {
+		c.check(node.Kill())
+		c.check(node.DeletePosition())
+	}
+	disk.useAllSpace()
+	for _, node := range c.Nodes() {
+		c.check(node.Restart())
+	}
+	c.waitForPayments()
+	c.check(os.Remove(disk.fillerPath))
+	c.waitUntilHealthy()
+	c.checkBalances()
+	c.check(c.CheckProcesses())
+}
