@@ -26,6 +26,8 @@ type Agent struct {
 	queuedFrameCount   atomic.Int64
 	hasReachedLeader   atomic.Bool
 	isFormationAllowed atomic.Bool
+	// isLeaderNeeded is set by a request for the leader, whose sender has searched for the cluster, and by recordAnsweringRack.
+	isLeaderNeeded atomic.Bool
 
 	// The remaining fields belong to queue.
 	host Host
@@ -36,6 +38,8 @@ type Agent struct {
 	cache      cacheWriter
 	freshness  freshnessTracker
 	requests   []*pendingRequest
+	// answeringRacks belongs to recordAnsweringRack.
+	answeringRacks []string
 	// progress holds the local leaders. previousProgress is the map of the tick before, for reuse.
 	progress, previousProgress map[replica.GroupID]leaderProgress
 

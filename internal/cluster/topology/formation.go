@@ -1,7 +1,10 @@
 package topology
 
 import (
+	"slices"
+
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/base/platform"
 	"github.com/dovetailforge/meridian/internal/cluster/replica"
 )
 
@@ -20,8 +23,23 @@ func (a *Agent) AllowFormation() { a.isFormationAllowed.Store(true) }
 
 // MayRecoverAlone is that of replica.HostOptions. A log that ends before the State's configuration is certainly old.
 func (a *Agent) MayRecoverAlone(group replica.GroupID, lastIndex uint64) bool {
-	hasSearched := a.isFormationAllowed.Load() || a.GetFreshness() == FreshnessCurrent
+	hasSearched := a.isFormationAllowed.Load() || a.isLeaderNeeded.Load() && a.GetFreshness() == FreshnessCurrent
 	return group != replica.TopologyGroupID || hasSearched && lastIndex >= a.State().FindGroup(topologyGroupID).ConfigurationIndex
+}
+
+// recordAnsweringRack takes each node that has supplied its State. Its disk may be an early image too, so it replaces the search
+// only once such nodes are in enough racks to complete the topology group, in which case no further join need come.
+func (a *Agent) recordAnsweringRack(source platform.NodeID) {
+	if a.isLeaderNeeded.Load() {
+		return
+	}
+	state := a.State()
+	for _, node := range []platform.NodeID{a.options.NodeID, source} {
+		if location := state.FindNode(uint32(node)).GetLocation(); location != nil && !slices.Contains(a.answeringRacks, location.Rack) {
+			a.answeringRacks = append(a.answeringRacks, location.Rack)
+		}
+	}
+	a.isLeaderNeeded.Store(len(a.answeringRacks) >= int(state.Settings.ReplicaCount))
 }
 
 // hasCreatedAlone reports whether this node is the only initial voter of group, and an earlier process has created it. A

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/cluster/replica"
 	"github.com/dovetailforge/meridian/internal/verify/simulator/environment"
 )
 
@@ -48,5 +49,44 @@ func TestNewClusterReplacesADiskThatIsLostAtAnyTime(t *testing.T) {
 				c.waitUntilSettled(20 * time.Second)
 			}
 		}
+	}
+}
+
+// rebootNode restarts the node as one whose disk may be an image.
+func (c *testCluster) rebootNode(id uint32, changeDisk func()) {
+	node := c.nodes[id]
+	node.PowerOff()
+	changeDisk()
+	node.positions, node.awaitsFormation = &replica.MemoryPositionStore{}, true
+	c.startNode(id)
+}
+
+func TestEarlyImagesOfTwoNodesDoNotLeadWithoutARequest(t *testing.T) {
+	c := startUnformedCluster(t, 3)
+	c.joinNode(newLocation(1, 3))
+	c.RunFor(3 * time.Second)
+	first, second := c.nodes[1].Disk(), c.nodes[2].Disk()
+	firstImage, secondImage := first.SaveImage(), second.SaveImage()
+	c.joinNode(newLocation(2, 3))
+	c.waitUntilSettled(10 * time.Second)
+	c.nodes[3].Kill()
+	c.rebootNode(1, func() { first.RestoreImage(firstImage) })
+	c.rebootNode(2, func() { second.RestoreImage(secondImage) })
+	if c.RunUntil(func() bool { return c.nodes[1].agent.controller != nil }, 20*time.Second) {
+		t.Fatal("the image of node 1 leads the topology group alone")
+	}
+}
+
+func TestFormationContinuesAfterARebootOfTheFirstNode(t *testing.T) {
+	c := startUnformedCluster(t, 3)
+	c.joinNode(newLocation(1, 3))
+	c.rebootNode(1, func() {})
+	c.joinNode(newLocation(2, 3))
+	c.waitUntilSettled(20 * time.Second)
+	for delay := time.Duration(0); delay < time.Second; delay += 50 * time.Millisecond {
+		c := startFormingCluster(t, 3)
+		c.RunFor(delay)
+		c.rebootNode(1, func() {})
+		c.waitUntilSettled(20 * time.Second)
 	}
 }

@@ -93,6 +93,7 @@ func (t *freshnessTracker) handleMessage(source platform.NodeID, message *meridi
 		t.recordAnswer()
 		t.setValue(FreshnessCurrent)
 	case source != a.options.NodeID && !message.CacheLost:
+		a.recordAnsweringRack(source)
 		if t.recordAnswer(); a.GetFreshness() < FreshnessPending {
 			t.currentTick = a.tick + peerWaitTickCount
 			t.setValue(FreshnessPending)

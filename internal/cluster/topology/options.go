@@ -41,7 +41,8 @@ type Options struct {
 	Initial State
 	// HasMetPeers says that an earlier process of this node has had a connection to another node.
 	HasMetPeers bool
-	// AwaitsFormation makes MayRecoverAlone false until AllowFormation, or until another node has supplied its State.
+	// AwaitsFormation makes MayRecoverAlone false until AllowFormation, or until another node has supplied its State
+	// and the group needs a leader.
 	AwaitsFormation bool
 	// EncodeGenesis returns the genesis of each of a cluster's initial shards.
 	EncodeGenesis func(settings *meridianv1.ClusterSettings) []byte

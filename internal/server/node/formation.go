@@ -31,12 +31,13 @@ func markInitialized(dataDirectory, clusterID string) {
 
 // prepareFormation precedes each request to the topology group. The first node's files may be an image from before the others
 // joined, so it leads that group alone only if it finds no sign of a later topology: at the addresses that it knows or at
-// seeds, in a message from another node, or in the caller's token.
+// seeds, in a message from another node, or in the caller's token. Any other node searches too, because its request
+// lets the first one lead.
 func (p *process) prepareFormation(ctx context.Context, seeds []string) error {
 	agent := p.core.Agent()
 	callerID := auth.GetCredential(ctx).GetId()
-	isLeading := p.isFirstStart || agent.HasReachedLeader()
-	if state := agent.State(); p.identity.Node != firstNodeID || !state.IsForming() || isLeading && state.FindCredential(callerID) != nil {
+	isLeading := p.isFirstStart || p.hasJoined || agent.HasReachedLeader()
+	if state := agent.State(); !state.IsForming() || isLeading && state.FindCredential(callerID) != nil {
 		return nil
 	}
 	select {
@@ -50,7 +51,7 @@ func (p *process) prepareFormation(ctx context.Context, seeds []string) error {
 	case !state.IsForming():
 	case state.FindCredential(callerID) == nil:
 		return status.Errorf(codes.Unavailable, "node %d has only files from before credential %d was created: start it with --join and the address of another node",
-			firstNodeID, callerID)
+			p.identity.Node, callerID)
 	default:
 		agent.AllowFormation()
 	}
