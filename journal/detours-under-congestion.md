@@ -19,3 +19,6 @@ The fixed retransmission timeout of the channels, which the tester suspected too
 **Cost.** A link that is slow but never silent for 150 ms is no longer bypassed. Stamps grow by 8 bytes, and probes by 16.
 
 **Tests.** `TestCongestedLinkCausesNoDetour`, `TestCongestedLinkCarriesNoDeltas`, `TestDelayedProbeOfAnEarlierDetourStartsNone` and `TestStalledClusterDoesNotConnectAllItsNodes`.
+
+**Still open.** If one node has only 1.3 times the bandwidth that it needs and another returns from a power loss, calls wait 7 to 26 s. The limited node wins most elections and must supply
+the catch-up. An exponential backoff of the channels' retransmissions gave 18.4 and 0.8 s, against 7.1 s without it, and was not kept.

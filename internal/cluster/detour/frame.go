@@ -52,6 +52,8 @@ type probe struct {
 	// lossTime is that of the source. Each relay adds its own for the next node to relayLossSum, in both directions, so
 	// the sum changes whenever a relay has lost frames.
 	lossTime, relayLossSum time.Duration
+	// lossyLinkCount counts the lossy links on which relays have forwarded the probe, in both directions.
+	lossyLinkCount uint64
 }
 
 func (p probe) append(buffer []byte) []byte {
@@ -59,11 +61,11 @@ func (p probe) append(buffer []byte) []byte {
 	for _, value := range [...]time.Duration{p.sendTime, p.detourTime, p.lossTime, p.relayLossSum} {
 		buffer = appendTime(buffer, value)
 	}
-	return buffer
+	return codec.AppendUint(buffer, p.lossyLinkCount)
 }
 
 func readProbe(reader *codec.Reader) probe {
-	return probe{platform.NodeID(reader.Uint()), readTime(reader), readTime(reader), readTime(reader), readTime(reader)}
+	return probe{platform.NodeID(reader.Uint()), readTime(reader), readTime(reader), readTime(reader), readTime(reader), reader.Uint()}
 }
 
 func appendTime(buffer []byte, value time.Duration) []byte {

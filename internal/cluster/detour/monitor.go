@@ -36,6 +36,9 @@ const (
 	promptChangeCount = 3
 	changeDelay       = 1200 * time.Millisecond
 	changeResetTime   = 10 * time.Second
+
+	// maxBypassQueueTime is how long a probe may wait in queues on a path that replaces a lossy one.
+	maxBypassQueueTime = 10 * time.Millisecond
 )
 
 // monitor is the part of a peer that chooses its path. It is active from an overdue echo until the link is healthy or idle.
@@ -58,8 +61,9 @@ type monitor struct {
 	changeTime  time.Duration
 	// detourTime is when this node last chose a relay, or 0 if the other did. followedTime is the latest such time of the other.
 	detourTime, followedTime time.Duration
-	// relayLossSum is from the latest answered probe of the detour.
-	relayLossSum time.Duration
+	// relayLossSum and isDetourLossy are from the latest answered probe of the detour.
+	relayLossSum  time.Duration
+	isDetourLossy bool
 	// formerRelay is set from the return to the link until the last probe of that detour is answered, which shows that
 	// the frames before it have arrived.
 	formerRelay platform.NodeID
@@ -105,6 +109,7 @@ func (p *peer) runTick(now time.Duration) (result tickResult) {
 	if p.isMonitored && (p.getRelay() == 0 || !p.compareDetour(now)) {
 		result.needsRelay = p.continueSearch(now)
 	}
+	result.needsRelay = result.needsRelay || p.isMonitored && p.isPathLossy()
 	result.hasLostFrames = p.changeTime != changeTime
 	relay := p.getRelay()
 	if relay != 0 {
@@ -133,11 +138,22 @@ func (p *peer) checkLink(now time.Duration) {
 	}
 }
 
+func (p *peer) isPathLossy() bool {
+	return p.loss.isLinkLossy.Load() && (p.getRelay() == 0 || p.isDetourLossy)
+}
+
+// canBypassLoss reports whether the path in use loses packets, and that of reply neither loses nor queues them. A saturated
+// interface at either end drops packets too, but every path passes its queue. A path has two links, each of which may
+// have twice the round trip of the direct one.
+func (p *peer) canBypassLoss(reply probe, now time.Duration) bool {
+	return p.isPathLossy() && reply.lossyLinkCount == 0 && now-reply.sendTime <= 4*p.minRoundTrip+maxBypassQueueTime && p.getChangeDelay(now) == 0
+}
+
 // compareDetour returns to the link if that is as good as the detour. It reports whether the node needs no other path.
 func (p *peer) compareDetour(now time.Duration) bool {
 	hasLinkAnswered := p.echoedTime > p.tickEchoedTime
 	p.tickEchoedTime = p.echoedTime
-	if p.echoedTime < p.detourAnswerTime {
+	if p.echoedTime < p.detourAnswerTime || p.loss.isLinkLossy.Load() && !p.isDetourLossy {
 		p.healthyTickCount = 0
 	} else if hasLinkAnswered {
 		p.healthyTickCount++
@@ -228,7 +244,12 @@ func (p *peer) receiveProbeReply(reply probe) (hasLostFrames bool) {
 	case reply.relay == p.getRelay():
 		if p.detourSilenceTickCount = 0; reply.sendTime >= p.detourAnswerTime {
 			p.detourAnswerTime, hasLostFrames = reply.sendTime, p.checkRelayLosses(reply, now)
+			p.isDetourLossy = reply.lossyLinkCount > 0
 		}
+	case p.canBypassLoss(reply, now):
+		p.startDetour(reply.relay, now)
+		p.detourTime, p.relayLossSum, p.isDetourLossy, hasLostFrames = now, reply.relayLossSum, false, true
+		p.sendProbe(reply.relay, now)
 	case p.search.relay == 0 && p.search.tickCount > 0 && now-reply.sendTime < reachableTime:
 		// The path in use gets twice the time that the reply took, so that load which delays all paths changes none.
 		p.search.relay, p.search.probeTime, p.search.dueTime = reply.relay, reply.sendTime, now+(now-reply.sendTime)+p.getChangeDelay(now)

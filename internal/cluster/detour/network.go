@@ -23,7 +23,7 @@ const neighborCount = 8
 // frames of its own, and Send itself notices an overdue echo. Only then does the Network probe: first the link, then
 // paths through other nodes. It takes a detour only if that answers while the link delivers no byte at all. So a node that is
 // paused, overloaded or dead causes none, and nor does congestion, which a detour would only add to. Each end judges the
-// direction that it receives, and the other follows.
+// direction that it receives, and the other follows. A link that is late because it loses packets is the exception: see canBypassLoss.
 //
 // Whatever may have lost frames, be it a change of path, a connection or a relay, is reported as a connection loss at both ends.
 //
@@ -32,6 +32,9 @@ const neighborCount = 8
 type Network struct {
 	// Fence, if set before the first frame, judges the ends of each frame that takes a detour.
 	Fence Fence
+	// CountMajorities, if set before the first frame, returns the number of shards whose majority is among the nodes for
+	// which isIncluded is true, and the number of all shards.
+	CountMajorities func(isIncluded func(platform.NodeID) bool) (majorityCount, shardCount int)
 
 	underlying platform.Network
 	self       platform.NodeID
@@ -232,6 +235,9 @@ func (n *Network) forwardFrame(previous platform.NodeID, header envelope, body [
 	if reader := codec.NewReader(body); header.kind != kindData {
 		forwarded := readProbe(&reader)
 		forwarded.relayLossSum += next.getLossTime()
+		if next.loss.isLinkLossy.Load() {
+			forwarded.lossyLinkCount++
+		}
 		body = forwarded.append(nil)
 	}
 	if !n.underlying.Send(next.id, platform.ServiceDetour, header.append(nil), body) && header.kind == kindData {

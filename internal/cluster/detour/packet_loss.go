@@ -22,25 +22,38 @@ const (
 	muteTime = 1500 * time.Millisecond
 )
 
-// lossReport is part of each stamp: twice the number of the sender's lossy links, plus 1 if it loses packets to the destination.
+// lossReport is part of each stamp: the number of the sender's lossy links, shifted left by lossFlagCount, and the flags.
 type lossReport uint64
 
-func (r lossReport) getLossyLinkCount() uint64 { return uint64(r >> 1) }
+const (
+	// flagLossyLink is set if the sender loses packets to the destination.
+	flagLossyLink lossReport = 1 << iota
+	// flagLacksMajority is set if some shard has no majority without the nodes behind the sender's lossy links.
+	flagLacksMajority
+	lossFlagCount = iota
+)
 
-func (r lossReport) isLinkLossy() bool { return r&1 != 0 }
+func (r lossReport) getLossyLinkCount() uint64 { return uint64(r >> lossFlagCount) }
+
+func (r lossReport) isLinkLossy() bool { return r&flagLossyLink != 0 }
 
 // peerLoss is the part of a peer that assessLoss reads, without its mutex.
 type peerLoss struct {
 	receivedReport atomic.Uint64
 	reportTime     atomic.Int64
-	// isOutboundLossy is from the last assessment.
-	isOutboundLossy atomic.Bool
+	// isOutboundLossy and isLinkLossy, which covers both directions, are from the last assessment.
+	isOutboundLossy, isLinkLossy atomic.Bool
+}
+
+func (l *peerLoss) hasReport(now time.Duration) bool {
+	return now-time.Duration(l.reportTime.Load()) < lossReportTimeout
 }
 
 // nodeLoss is the result of the last assessment.
 type nodeLoss struct {
 	nextAssessmentTime, lossyEndTime, muteEndTime atomic.Int64
 	lossyLinkCount, confirmationCount             atomic.Uint64
+	lacksMajority                                 atomic.Bool
 }
 
 // IsLinkLossy implements platform.Network.
@@ -49,7 +62,8 @@ func (n *Network) IsLinkLossy(destination platform.NodeID) bool {
 }
 
 // IsLossy reports whether most links of this node lose packets, so that no detour helps, while most of its peers have at
-// most half as many such links. It is therefore false on every node of a network that loses packets everywhere.
+// most half as many such links. It is also true if the node's other links reach the majority of no shard, while its peers
+// can serve all shards without lossy links. It is false on every node of a network that loses packets everywhere.
 func (n *Network) IsLossy() bool { return int64(n.getTime()) < n.loss.lossyEndTime.Load() }
 
 func (n *Network) isMuted(service platform.Service, now time.Duration) bool {
@@ -65,13 +79,15 @@ func (n *Network) assessLoss(now time.Duration) {
 	var linkCount, lossyLinkCount, betterPeerCount, worsePeerCount uint64
 	previousCount := n.loss.lossyLinkCount.Load()
 	for _, p := range n.peers.Load().ordered {
-		if now-time.Duration(p.loss.reportTime.Load()) >= lossReportTimeout {
+		if !p.loss.hasReport(now) {
+			p.loss.isLinkLossy.Store(false)
 			p.loss.isOutboundLossy.Store(false)
 			continue
 		}
 		report, isOutboundLossy := lossReport(p.loss.receivedReport.Load()), n.underlying.IsLinkLossy(p.id)
 		p.loss.isOutboundLossy.Store(isOutboundLossy)
-		if linkCount++; isOutboundLossy || report.isLinkLossy() {
+		p.loss.isLinkLossy.Store(isOutboundLossy || report.isLinkLossy())
+		if linkCount++; p.loss.isLinkLossy.Load() {
 			lossyLinkCount++
 		}
 		if peerCount := report.getLossyLinkCount(); 2*max(1, peerCount) <= previousCount {
@@ -81,12 +97,14 @@ func (n *Network) assessLoss(now time.Duration) {
 		}
 	}
 	n.loss.lossyLinkCount.Store(lossyLinkCount)
+	hasEveryMajority, isReplaceable := n.assessMajorities(now)
+	n.loss.lacksMajority.Store(!hasEveryMajority)
 	switch {
-	case 2*worsePeerCount > linkCount:
+	case !isReplaceable && 2*worsePeerCount > linkCount:
 		n.loss.lossyEndTime.Store(0)
 		n.loss.muteEndTime.Store(0)
 		fallthrough
-	case 2*min(lossyLinkCount, betterPeerCount) <= linkCount:
+	case hasEveryMajority, !isReplaceable && 2*min(lossyLinkCount, betterPeerCount) <= linkCount:
 		n.loss.confirmationCount.Store(0)
 	case n.loss.confirmationCount.Add(1) >= lossConfirmationCount:
 		if !n.IsLossy() {
@@ -97,10 +115,33 @@ func (n *Network) assessLoss(now time.Duration) {
 	}
 }
 
+// assessMajorities judges the nodes that this one reaches without loss. isReplaceable is set if they hold the majority
+// of no shard, and the peers that report no lack of a majority hold that of every shard.
+func (n *Network) assessMajorities(now time.Duration) (hasEveryMajority, isReplaceable bool) {
+	if hasNoLoss := n.loss.lossyLinkCount.Load() == 0; hasNoLoss || n.CountMajorities == nil {
+		return hasNoLoss, false
+	}
+	peers := n.peers.Load().byID
+	hasReport := func(node platform.NodeID) bool { return peers[node] != nil && peers[node].loss.hasReport(now) }
+	majorityCount, shardCount := n.CountMajorities(func(node platform.NodeID) bool {
+		return node == n.self || hasReport(node) && !peers[node].loss.isLinkLossy.Load()
+	})
+	if majorityCount > 0 || shardCount == 0 {
+		return majorityCount == shardCount, false
+	}
+	majorityCount, shardCount = n.CountMajorities(func(node platform.NodeID) bool {
+		return hasReport(node) && lossReport(peers[node].loss.receivedReport.Load())&flagLacksMajority == 0
+	})
+	return false, majorityCount == shardCount
+}
+
 func (p *peer) buildLossReport() lossReport {
-	report := lossReport(p.network.loss.lossyLinkCount.Load() << 1)
+	report := lossReport(p.network.loss.lossyLinkCount.Load() << lossFlagCount)
 	if p.loss.isOutboundLossy.Load() {
-		report |= 1
+		report |= flagLossyLink
+	}
+	if p.network.loss.lacksMajority.Load() {
+		report |= flagLacksMajority
 	}
 	return report
 }

@@ -113,6 +113,9 @@ func OpenCore(options CoreOptions) (_ *Core, err error) {
 		MeasureUsage: c.measureUsage, HasLossyLinks: detours.IsLossy, Logger: options.Logger, Tuning: options.TopologyTuning, AreShardsTicking: true,
 		HasMetPeers: options.HasMetPeers, AwaitsFormation: options.AwaitsFormation,
 	})
+	detours.CountMajorities = func(isIncluded func(platform.NodeID) bool) (int, int) {
+		return countMajorities(c.agent.State().Shards(), isIncluded)
+	}
 	state := c.agent.State()
 	c.relay = relay.NewNetwork(options.NodeID, options.Runtime, options.Network)
 	c.router = routing.NewRouter(routing.Options{

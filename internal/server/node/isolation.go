@@ -24,19 +24,35 @@ type reachability interface {
 // lacksEveryMajority counts a node whose state is unknown as unreachable only if this node is in the minority.
 func lacksEveryMajority(shards []*meridianv1.GroupRecord, network reachability) bool {
 	isInMinority := network.IsInMinority()
+	isIncluded := func(node platform.NodeID) bool {
+		return network.IsReachable(node) || !isInMinority && !network.IsUnreachable(node)
+	}
+	return !slices.ContainsFunc(shards, func(group *meridianv1.GroupRecord) bool {
+		return includesMajority(group, isIncluded) || len(group.Placement) == 0 && !isInMinority
+	})
+}
+
+func includesMajority(group *meridianv1.GroupRecord, isIncluded func(platform.NodeID) bool) bool {
 	hasMajority := func(nodes []uint32) bool {
 		count := 0
 		for _, node := range nodes {
-			if id := platform.NodeID(node); network.IsReachable(id) || !isInMinority && !network.IsUnreachable(id) {
+			if isIncluded(platform.NodeID(node)) {
 				count++
 			}
 		}
 		return 2*count > len(nodes)
 	}
 	// The old and the new host of a replica that is moving are never voters of the same configuration.
-	return !slices.ContainsFunc(shards, func(group *meridianv1.GroupRecord) bool {
-		return hasMajority(group.Placement) || hasMajority(group.Members) || len(group.Placement) == 0 && !isInMinority
-	})
+	return hasMajority(group.Placement) || hasMajority(group.Members)
+}
+
+func countMajorities(shards []*meridianv1.GroupRecord, isIncluded func(platform.NodeID) bool) (majorityCount, shardCount int) {
+	for _, shard := range shards {
+		if includesMajority(shard, isIncluded) {
+			majorityCount++
+		}
+	}
+	return majorityCount, len(shards)
 }
 
 // listMemberIDs returns the nodes that have not been removed, in ascending order.
