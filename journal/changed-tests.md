@@ -49,4 +49,4 @@ The disabled admission rules (`-mutate` in package `overload`) are still not in 
 
 At e1752b6, `replica` seed 3189 never recovers. The leader's log is stalled at entry 27, while both followers save a checkpoint at entry 30. All lose power, and `corrupt-machines` damages
 both followers' machines. The intact replica then needs a snapshot, which only a damaged machine could send. The fault is meant to wait until every replica holds the state, but `isHealthy` counts a leader as caught up
-whatever it has stored. And only a leader keeps its log for a lagging replica. Neither was changed.
+whatever it has stored. And only a leader keeps its log for a lagging replica. The second is [fixed](only-intact-replica-lagged.md), and the fault is unchanged.

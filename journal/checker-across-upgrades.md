@@ -12,3 +12,5 @@ and takes a `lease_version` as the proof of the upgrade from the second release.
 in calls that were answered before the upgrade; the checker still reports them.
 
 **Tests.** `TestRandomTrafficAcrossUpgradeKeepsEveryPromise` and `TestRandomTrafficAcrossUpgradeFromSecondReleaseKeepsEveryPromise`.
+
+The tester's script passes the old binary with a flag that no longer exists, and builds without the tag, so it still fails. These two tests replace it. An independent reviewer (a model) [checked them](changed-tests.md).

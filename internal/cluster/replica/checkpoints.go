@@ -177,10 +177,18 @@ func (h *Host) releaseSegments() {
 // getSegmentForFollowers returns the oldest segment that a leader keeps for its followers. A follower that
 // needs more than MaxLogBytes gets a snapshot instead. One that is receiving a snapshot may hold four times
 // that, because it could otherwise never catch up.
+//
+// A follower keeps what the slowest member lacks too, because that member's machine may become the only intact one.
 func (g *group) getSegmentForFollowers(lastSegment uint64) uint64 {
 	firstNeeded, tuning := uint64(math.MaxUint64), &g.host.tuning
-	if !g.isLeader() || g.host.disk.isFull {
+	if g.host.disk.isFull {
 		return firstNeeded
+	}
+	getSegmentWithinLimit := func(index uint64, limitBytes int64) uint64 {
+		return max(g.getSegmentAfter(index), lastSegment-min(lastSegment, uint64(limitBytes/tuning.SegmentBytes)))
+	}
+	if !g.isLeader() {
+		return getSegmentWithinLimit(g.replicatedIndex, tuning.MaxLogBytes)
 	}
 	g.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		m := g.getMember(ID(id))
@@ -191,10 +199,19 @@ func (g *group) getSegmentForFollowers(lastSegment uint64) uint64 {
 		case m.isCatchingUpFromSnapshot && m.isActive():
 			limitBytes *= 4
 		}
-		oldestAllowed := lastSegment - min(lastSegment, uint64(limitBytes/tuning.SegmentBytes))
 		if !m.isMissing {
-			firstNeeded = min(firstNeeded, max(g.getSegmentAfter(index), oldestAllowed))
+			firstNeeded = min(firstNeeded, getSegmentWithinLimit(index, limitBytes))
 		}
 	})
 	return firstNeeded
+}
+
+// updateReplicatedIndex is called on the leader.
+func (g *group) updateReplicatedIndex() {
+	g.replicatedIndex = g.hardState.commit
+	g.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if !g.getMember(ID(id)).isMissing {
+			g.replicatedIndex = min(g.replicatedIndex, progress.Match)
+		}
+	})
 }

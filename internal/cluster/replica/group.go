@@ -75,6 +75,8 @@ type group struct {
 	deletedDirectory replicaDirectory
 	// readerIndex is the last entry that all of the host's logReaders have.
 	readerIndex uint64
+	// replicatedIndex is the last entry that all members have stored, as of the latest heartbeat.
+	replicatedIndex uint64
 }
 
 func (g *group) isLeader() bool { return g.raft != nil && g.role == raft.StateLeader }
@@ -199,6 +201,9 @@ func (g *group) handleRaftMessage(m *raftpb.Message) {
 		}
 		g.observeLeader(m.GetTerm())
 		g.observeDamageLevel(m)
+		if isCurrent {
+			g.replicatedIndex = m.GetIndex()
+		}
 	case raftpb.MsgApp:
 		g.observeLeader(m.GetTerm())
 		if isCurrent && !g.acceptsEntries() {
@@ -331,7 +336,7 @@ func (g *group) sendRaftMessage(m *raftpb.Message) {
 	case raftpb.MsgHeartbeatResp:
 		m.Index, m.LogTerm = new(g.getAppliedIndex()), new(uint64(g.damageLevel))
 	case raftpb.MsgHeartbeat:
-		m.LogTerm = new(uint64(g.damageLevel))
+		m.Index, m.LogTerm = new(g.replicatedIndex), new(uint64(g.damageLevel))
 	case raftpb.MsgVoteResp:
 		m.LogTerm = new(g.candidateLogTerms[ID(m.GetTo())])
 	}

@@ -113,6 +113,7 @@ func (g *group) tickLeader(elapsed time.Duration) {
 			return
 		}
 	}
+	g.updateReplicatedIndex()
 	g.stepLocal(raftpb.MsgBeat)
 	g.resendConfirmation()
 	if l := &g.leading; !l.isTransferring {

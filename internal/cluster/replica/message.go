@@ -14,7 +14,8 @@ type messageKind byte
 
 const (
 	// messageRaft: raft. A MsgHeartbeatResp carries the sender's applied index in Index, and a MsgVoteResp
-	// repeats the LogTerm of its request. A heartbeat and its response carry the sender's damageLevel in LogTerm.
+	// repeats the LogTerm of its request. A heartbeat and its response carry the sender's damageLevel in LogTerm,
+	// and a heartbeat its replicatedIndex in Index.
 	messageRaft messageKind = iota + 1
 	// messageConfirm asks a voter whether term is still its term: term, number (the round).
 	messageConfirm
