@@ -98,7 +98,7 @@ func (s *sessionIDSet) addKey(key requestKey) {
 // isSentWithSession reports whether this client sent the request of key in a form that an instance's closure stops.
 // Any other may be a service's, which can still commit.
 func (c *Client) isSentWithSession(key requestKey) bool {
-	if c.sessionIDs.current[key] || c.sessionIDs.previous[key] {
+	if c.sessionIDs.hasKey(key) {
 		return true
 	}
 	requestID := []byte(key.requestID)
@@ -108,4 +108,13 @@ func (c *Client) isSentWithSession(key requestKey) bool {
 		}
 	}
 	return false
+}
+
+func (s *sessionIDSet) hasKey(key requestKey) bool { return s.current[key] || s.previous[key] }
+
+// isSentWithoutSession reports whether this client has left an action of key unknown that an instance may share its ID with.
+func (c *Client) isSentWithoutSession(key requestKey) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.sessionlessIDs.hasKey(key)
 }

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 
@@ -16,8 +17,23 @@ const inventoryPageSize = 1000
 // An instance's credential closes an ID only for actions with a session. Code 400 from it is therefore a rejection only
 // if this client sent the action with one. Otherwise the outcome is unknown, and the code is final only if the
 // caller knows that the action had a session.
+//
+// If this client sent the action without a session, and only an action with one has used requestID, the outcome is
+// unknown, with code 105. Submitting the action again then tells whether they are the same, and executes nothing.
 func (c *Client) Resolve(ctx context.Context, actor uint64, requestID []byte) (*meridianv1.Response, error) {
-	return c.Call(ctx, NewResolve(actor, requestID))
+	request := NewResolve(actor, requestID)
+	response, err := c.Call(ctx, request)
+	hasResult := err == nil || errors.Is(err, ErrRejected) && GetCode(err) != meridianv1.Code_CODE_REQUEST_CLOSED
+	if !hasResult || !c.isSentWithoutSession(requestKey{actor, string(requestID)}) {
+		return response, err
+	}
+	request.GetResolveRequest().WithoutSession = true
+	if response, err = c.Call(ctx, request); GetCode(err) != meridianv1.Code_CODE_REQUEST_CLOSED {
+		return response, err
+	}
+	return nil, &Error{OutcomeUnknown, &meridianv1.Error{
+		Code: meridianv1.Code_CODE_REQUEST_ID_CONFLICT, Message: "an action with a session has used the request ID; submit the action again for its own result",
+	}}
 }
 
 // ReadAccount is a linearizable read of one account.

@@ -1,6 +1,7 @@
 package query_test
 
 import (
+	"runtime"
 	"slices"
 	"testing"
 	"time"
@@ -117,5 +118,31 @@ func TestProvenanceOfALargeKillTakesFewCalls(t *testing.T) {
 		if callCount := link.callCount.Load(); callCount > maxCallCount {
 			t.Fatalf("the provenance took %d calls, expected at most %d", callCount, maxCallCount)
 		}
+	}
+}
+
+func TestInputsOfATransactionAreLinkedOnceForAllItsOutputs(t *testing.T) {
+	const inputCount, outputCount = 2000, 900
+	cluster := querytest.Start(t, 1)
+	stack := client.Stack{Type: 3, Quantity: 1}
+	mintItem := func(transaction *client.Transaction) uint64 {
+		return cluster.Commit(transaction.MintItem(stack, client.Destination{Account: 1}).Request()).Action.CreatedItemIds[0]
+	}
+	crate, hull := mintItem(newTransaction(1, "loot")), mintItem(newTransaction(1, "loot"))
+	mintCompressibleItems(cluster, 1, crate, inputCount/2)
+	mintCompressibleItems(cluster, 1, crate, inputCount/2)
+	craft := newTransaction(1, "craft").BurnWithContents(1, crate)
+	for range outputCount {
+		craft.MintItem(stack, client.Destination{Account: 1, ContainerID: hull})
+	}
+	cluster.Commit(craft.Request())
+	wreck := mintItem(newTransaction(1, "kill").BurnWithContents(1, hull))
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	records := readProvenance(t, cluster, &meridianv1.GetProvenance{ItemId: wreck})
+	runtime.ReadMemStats(&after)
+	assertKindCounts(t, records, map[string]int{"kill": 1, "craft": 1, "fill": 2, "loot": 2})
+	if count := after.Mallocs - before.Mallocs; count >= inputCount*outputCount {
+		t.Fatalf("%d allocations, expected fewer than the %d pairs of an input and an output", count, inputCount*outputCount)
 	}
 }

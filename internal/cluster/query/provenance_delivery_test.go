@@ -31,7 +31,7 @@ func TestSettlementOfAnEarlierReleaseIsFlaggedAndNotTraced(t *testing.T) {
 		cluster := fixedReplyCluster{record: &meridianv1.TransactionRecord{Timestamp: 100, TransactionId: 3, Effects: []*meridianv1.Effect{goods}}}
 		listing := &traceListing{records: []*meridianv1.TransactionRecord{{Timestamp: 100, TransactionId: 3, Effects: []*meridianv1.Effect{stack}}}}
 		err := newTraceLoader(NewService(cluster, system), false).loadCreation(t.Context(), listing)
-		links := newItemTrace(7, 1, history.MaxPosition).listAncestors(listing.records[0], listing)
+		links := newItemTrace(7, 1, history.MaxPosition).listAncestors(listing.records[0], listing, map[*meridianv1.TransactionRecord]bool{})
 		if isOld := builtAt == 0; err != nil || stack.Flag != isOld || (len(links) == 0) != isOld {
 			t.Errorf("key %d gave flag %t, %d ancestors and error %v", builtAt, stack.Flag, len(links), err)
 		}

@@ -28,6 +28,8 @@ type traceLoader struct {
 	listings map[traceKey][]*traceListing
 	// upcoming has traces that the loaded records link, in the order of compareTraces. They are loaded ahead of their turn.
 	upcoming []*trace
+	// The inputs of loadedCreations have been added to upcoming, and those of walkedCreations to the walk.
+	loadedCreations, walkedCreations map[*meridianv1.TransactionRecord]bool
 
 	mutex sync.Mutex
 	// wholeRecords lets the stacks that one transaction created share one lookup of it.
@@ -48,6 +50,7 @@ type traceListing struct {
 
 func newTraceLoader(service *Service, omitsAncestors bool) *traceLoader {
 	return &traceLoader{
+		loadedCreations: map[*meridianv1.TransactionRecord]bool{}, walkedCreations: map[*meridianv1.TransactionRecord]bool{},
 		service: service, omitsAncestors: omitsAncestors,
 		listings: map[traceKey][]*traceListing{}, wholeRecords: map[history.Position]func() (*meridianv1.TransactionRecord, error){},
 	}
@@ -93,7 +96,7 @@ func (l *traceLoader) listLinks(open *trace, listing *traceListing, record *meri
 	if l.omitsAncestors {
 		return links
 	}
-	return append(links, open.listAncestors(record, listing)...)
+	return append(links, open.listAncestors(record, listing, l.walkedCreations)...)
 }
 
 // loadListings runs one round of calls, for a page that lacks missingCount records. It loads the last of traces, and
@@ -121,7 +124,7 @@ func (l *traceLoader) loadListings(ctx context.Context, traces []*trace, missing
 		l.listings[key] = append(l.listings[key], listing)
 		for _, record := range listing.records {
 			if !l.omitsAncestors {
-				l.upcoming = append(l.upcoming, loaded.listAncestors(record, listing)...)
+				l.upcoming = append(l.upcoming, loaded.listAncestors(record, listing, l.loadedCreations)...)
 			}
 		}
 		// The cursor keeps this progress even if the page ends before the trace's turn.

@@ -124,8 +124,9 @@ func needsWholeRecord(record *meridianv1.TransactionRecord, found *meridianv1.Ef
 	return record.Actor != 0 && (found.Type == meridianv1.EffectType_EFFECT_TYPE_ITEM_MINTED || found.Type == meridianv1.EffectType_EFFECT_TYPE_ITEM_FROM_MARKET)
 }
 
-// listAncestors returns the traces of the stacks from which record made the trace's subject.
-func (t *trace) listAncestors(record *meridianv1.TransactionRecord, listing *traceListing) (links []*trace) {
+// listAncestors returns the traces of the stacks from which record made the trace's subject. It omits the inputs of
+// the transactions in linked, which all their outputs share, and adds record to linked if it returns its inputs.
+func (t *trace) listAncestors(record *meridianv1.TransactionRecord, listing *traceListing, linked map[*meridianv1.TransactionRecord]bool) (links []*trace) {
 	position, including := history.GetPosition(record), getBoundIncluding(record)
 	if t.kind == tracePlacement && len(record.Effects) == 0 {
 		// An amendment sold the goods of an earlier placement.
@@ -144,7 +145,9 @@ func (t *trace) listAncestors(record *meridianv1.TransactionRecord, listing *tra
 		case found.Type == meridianv1.EffectType_EFFECT_TYPE_ITEM_MERGED && found.ItemId == t.subject:
 			links = append(links, newItemTrace(found.RelatedItemId, found.Account, including))
 		case needsWholeRecord(record, found):
-			links = append(links, listInputs(listing.creation)...)
+			if !linked[listing.creation] {
+				links, linked[listing.creation] = append(links, listInputs(listing.creation)...), true
+			}
 		case isSettledStack(record, found) && !found.Flag:
 			links = append(links, newPurchasesTrace(listing.settledGoods))
 		}

@@ -1,0 +1,16 @@
+# Resolve returned an instance's result to a service
+
+**Found by** an independent tester (a model) of the clients.
+
+**How it showed.** An instance had used a service's predictable ID for a checkout. The service's grant ended unknown without reaching a node, and `Resolve` reported it as committed.
+
+**Cause.** The SDK never set [`without_session`](shared-request-ids.md).
+
+**Fix.** The client remembers the IDs of its unknown actions without a session, and confirms a result for one of them with that field. If the result was a session's, the outcome is Unknown.
+Always setting the field would report Rejected for a service's retry of an instance's committed action.
+
+**What remains.** A client that did not send the action, as after a restart, cannot know which of the two the caller means. It submits the action again, or sets the field.
+
+**Cost.** A second call for such a resolution.
+
+**Test.** `TestResolveOfAnActionWithoutASessionReturnsNoResultOfASession`.
