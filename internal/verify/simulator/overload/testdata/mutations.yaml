@@ -117,12 +117,12 @@
 - name: memory-share-of-credential
   test: TestBudgetLeavesRoomForWhoeverHoldsLess
   file: internal/server/admission/usage.go
-  original: "c.credential.usage[pool].Load()+c.usage[pool].Load()"
+  original: "c.credential.usage[pool].Load()+connectionBytes"
   mutated: "2*c.usage[pool].Load()"
 - name: memory-share-of-connection
   test: TestBudgetLeavesRoomForWhoeverHoldsLess
   file: internal/server/admission/usage.go
-  original: "c.credential.usage[pool].Load()+c.usage[pool].Load()"
+  original: "c.credential.usage[pool].Load()+connectionBytes"
   mutated: "c.credential.usage[pool].Load()"
 - name: memory-margin
   test: TestLargeResponseDoesNotTakeTheLastMemory
