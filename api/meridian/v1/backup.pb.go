@@ -901,7 +901,9 @@ type BackupIncrement struct {
 	// The reader_id of RetainLogsRequest, which is random for each location.
 	ReaderId uint64 `protobuf:"fixed64,9,opt,name=reader_id,json=readerId,proto3" json:"reader_id,omitempty"`
 	// The increment has no logs, and only keeps other commands from continuing its chain.
-	EndsChain     bool `protobuf:"varint,10,opt,name=ends_chain,json=endsChain,proto3" json:"ends_chain,omitempty"`
+	EndsChain bool `protobuf:"varint,10,opt,name=ends_chain,json=endsChain,proto3" json:"ends_chain,omitempty"`
+	// The previous increment's offset_bytes plus the size of its object, so that a listing reveals a truncated increment.
+	OffsetBytes   int64 `protobuf:"varint,11,opt,name=offset_bytes,json=offsetBytes,proto3" json:"offset_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1004,6 +1006,13 @@ func (x *BackupIncrement) GetEndsChain() bool {
 		return x.EndsChain
 	}
 	return false
+}
+
+func (x *BackupIncrement) GetOffsetBytes() int64 {
+	if x != nil {
+		return x.OffsetBytes
+	}
+	return 0
 }
 
 // BackupManifest is the file manifest.json of a backup, which is written last.
@@ -1287,7 +1296,7 @@ const file_meridian_v1_backup_proto_rawDesc = "" +
 	"\fIndexesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x14\n" +
-	"\x12RetainLogsResponse\"\x97\x03\n" +
+	"\x12RetainLogsResponse\"\xba\x03\n" +
 	"\x0fBackupIncrement\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -1301,7 +1310,8 @@ const file_meridian_v1_backup_proto_rawDesc = "" +
 	"\treader_id\x18\t \x01(\x06R\breaderId\x12\x1d\n" +
 	"\n" +
 	"ends_chain\x18\n" +
-	" \x01(\bR\tendsChain\"\xb2\x02\n" +
+	" \x01(\bR\tendsChain\x12!\n" +
+	"\foffset_bytes\x18\v \x01(\x03R\voffsetBytes\"\xb2\x02\n" +
 	"\x0eBackupManifest\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +

@@ -309,6 +309,7 @@ func (m *BackupIncrement) CloneVT() *BackupIncrement {
 	r.Credentials = m.Credentials.CloneVT()
 	r.ReaderId = m.ReaderId
 	r.EndsChain = m.EndsChain
+	r.OffsetBytes = m.OffsetBytes
 	if rhs := m.Logs; rhs != nil {
 		tmpContainer := make([]*ShardLog, len(rhs))
 		for k, v := range rhs {
@@ -851,6 +852,9 @@ func (this *BackupIncrement) EqualVT(that *BackupIncrement) bool {
 		return false
 	}
 	if this.EndsChain != that.EndsChain {
+		return false
+	}
+	if this.OffsetBytes != that.OffsetBytes {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1712,6 +1716,11 @@ func (m *BackupIncrement) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OffsetBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OffsetBytes))
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.EndsChain {
 		i--
 		if m.EndsChain {
@@ -2325,6 +2334,9 @@ func (m *BackupIncrement) SizeVT() (n int) {
 	}
 	if m.EndsChain {
 		n += 2
+	}
+	if m.OffsetBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.OffsetBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4358,6 +4370,25 @@ func (m *BackupIncrement) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.EndsChain = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OffsetBytes", wireType)
+			}
+			m.OffsetBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OffsetBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,6 +1,7 @@
 package shardserver
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"strings"
@@ -23,11 +24,12 @@ const (
 
 var (
 	errBackupInterrupted = errors.New("the backup was interrupted by a change of leader, a split or a timeout")
+	errReplicaStopped    = errors.New("the replica has failed or was closed")
 	errNotLeader         = errors.New("this replica does not lead the shard")
 )
 
 // Backup is this shard's part of a consistent cut of all shards. Its methods are safe on any goroutine,
-// and are called in the order of their declaration. A callback is not called if the replica stops.
+// and are called in the order of their declaration. A callback is not called if the replica stops; see BindContext.
 //
 // The shards influence each other only through channels. Each leader pauses its channels in the task in
 // which it begins a checkpoint, and the caller resumes them once all have done so. No checkpoint can then
@@ -59,6 +61,16 @@ type ExportedFiles struct {
 
 // IsRowFile reports whether path, as in ExportedFiles, is a file of the rows, of which every shard has some.
 func IsRowFile(path string) bool { return strings.HasPrefix(path, storeDirectoryName+"/") }
+
+// BindContext returns a child of ctx that also ends when the replica stops, after which it calls no callback.
+func (s *Server) BindContext(ctx context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	unregister := context.AfterFunc(s.runContext, func() { cancel(errReplicaStopped) })
+	return ctx, func() {
+		unregister()
+		cancel(nil)
+	}
+}
 
 // NewBackup returns a backup that the caller closes.
 func (s *Server) NewBackup() *Backup { return &Backup{server: s} }

@@ -2,6 +2,7 @@
 package shardserver
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -134,6 +135,9 @@ type Server struct {
 	lifecycle   lifecycle
 	// backup is the backup in progress, or nil.
 	backup *Backup
+	// runContext ends when the replica fails or is closed.
+	runContext context.Context
+	cancelRun  context.CancelFunc
 
 	// failed is true once storage has reported an error, after which the replica does nothing more.
 	failed          atomic.Bool
@@ -151,6 +155,7 @@ func Open(options Options, id replica.GroupID, directory string, genesis []byte,
 		id: command.ShardID(id), options: options, directory: directory, group: group, queue: group.ApplyQueue(),
 		memoryLimitBytes: options.MemoryLimitBytes(), memoryClaim: memoryClaim{pool: options.MemoryPool},
 	}
+	s.runContext, s.cancelRun = context.WithCancel(context.Background())
 	s.proposer = newProposer(s)
 	s.reads.parked = map[uint64]*parkedReads{}
 	var openFailure atomic.Pointer[error]
@@ -245,6 +250,7 @@ func (s *Server) fail(err error) {
 	if s.failed.Swap(true) {
 		return
 	}
+	s.cancelRun()
 	if err = fmt.Errorf("shard %d: %w", s.id, err); errors.Is(err, platform.ErrCorrupt) {
 		s.group.ReportCorruption(err)
 	} else {
@@ -356,6 +362,7 @@ func (s *Server) failWaitingCalls(now time.Duration, status routing.Status) {
 func (s *Server) Close(done func()) {
 	if !s.closed {
 		s.closed = true
+		s.cancelRun()
 		s.SetLeadership(0)
 	}
 	if s.backgroundCount.Load() > 0 {

@@ -48,11 +48,58 @@ func (r repository) writeBase(ctx context.Context, cluster *Cluster, last positi
 	if err := r.store.CreateObject(written.getManifestName(), encoded); err != nil {
 		return nil, err
 	}
-	// Another command may have taken the parts for abandoned.
-	if err = r.verifyParts(written); errors.Is(err, errUnusable) {
+	// Another command may have taken the parts for abandoned, or the increment at last may have been replaced.
+	if err = r.verifyBase(written); errors.Is(err, errUnusable) {
 		err = errors.Join(err, r.store.DeleteObject(written.getManifestName()))
 	}
 	return written, err
+}
+
+// verifyBase returns the error of verifyParts or of verifyBasePosition.
+func (r repository) verifyBase(source *base) error {
+	if err := r.verifyParts(source); err != nil {
+		return err
+	}
+	objects, err := r.listIncrements(source.position)
+	if err != nil {
+		return err
+	}
+	return r.verifyBasePosition(source, objects)
+}
+
+// verifyBasePosition returns errUnusable if the increments after the position of source begin beyond its cut. They do if
+// the store lost the increment at that position, which was then written again. objects is the listing from there on.
+func (r repository) verifyBasePosition(source *base, objects []archive.Object) error {
+	if source.manifest.FormatVersion == minFormatVersion {
+		// Its chain may have joined two logs, so an earlier base is no substitute.
+		return nil
+	}
+	for _, object := range objects {
+		at, _ := parsePosition(object.Name)
+		if at != source.position && at != source.position.getNext() {
+			break
+		}
+		increment, err := r.readIncrement(object)
+		if errors.Is(err, errUnusable) {
+			continue
+		} else if err != nil {
+			return err
+		}
+		afterIndexes := map[uint32]uint64{}
+		for _, log := range increment.Logs {
+			if at == source.position {
+				afterIndexes[log.Shard] = log.LastIndex
+			} else if _, hasEarlierLog := afterIndexes[log.Shard]; !hasEarlierLog {
+				afterIndexes[log.Shard] = log.AfterIndex
+			}
+		}
+		for _, cut := range listCuts(source.manifest) {
+			if afterIndex := afterIndexes[cut.Shard]; afterIndex > cut.Index {
+				return unusableError{fmt.Errorf("the increments after base %s lack the entries %d to %d of shard %d", source.id, cut.Index+1, afterIndex, cut.Shard)}
+			}
+		}
+	}
+	return nil
 }
 
 // verifyParts returns errUnusable unless the store lists every part of source, with its size.
@@ -199,7 +246,7 @@ func (r repository) findRetainedBase(oldestTime int64) (*base, error) {
 			if candidate.getTime() > oldestTime {
 				continue
 			}
-			err = r.verifyParts(candidate)
+			err = r.verifyBase(candidate)
 		}
 		if !errors.Is(err, errUnusable) {
 			return candidate, err

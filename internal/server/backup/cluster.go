@@ -31,6 +31,7 @@ type Cluster struct {
 
 	mutex       sync.Mutex
 	connections map[string]*grpc.ClientConn
+	detectors   map[string]*failureDetector
 	// addresses has those of the credentials and of every node that a status has listed.
 	addresses []string
 	// statusCount counts the calls of findShards, each of which asks another node first.
@@ -39,7 +40,10 @@ type Cluster struct {
 
 // NewCluster returns a Cluster, which the caller closes. It connects when it is used.
 func NewCluster(credentials *client.Credentials) *Cluster {
-	return &Cluster{credentials: credentials, connections: map[string]*grpc.ClientConn{}, addresses: slices.Clone(credentials.Addresses)}
+	return &Cluster{
+		credentials: credentials, addresses: slices.Clone(credentials.Addresses),
+		connections: map[string]*grpc.ClientConn{}, detectors: map[string]*failureDetector{},
+	}
 }
 
 // cloneCluster returns a Cluster with the addresses that c knows and with connections of its own, which the caller closes.
@@ -77,7 +81,10 @@ func (c *Cluster) connect(address string) (_ node, err error) {
 			c.addresses = append(c.addresses, address)
 		}
 	}
-	return node{address: address, connection: connection, client: meridianv1.NewBackupsClient(connection)}, nil
+	if c.detectors[address] == nil {
+		c.detectors[address] = newFailureDetector(connection)
+	}
+	return node{address: address, connection: connection, client: meridianv1.NewBackupsClient(connection), detector: c.detectors[address]}, nil
 }
 
 // node is a connection to the client port of a node.
@@ -85,6 +92,7 @@ type node struct {
 	address    string
 	connection *grpc.ClientConn
 	client     meridianv1.BackupsClient
+	detector   *failureDetector
 }
 
 // permanentError is an error that a retry cannot fix.

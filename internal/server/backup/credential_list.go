@@ -53,7 +53,7 @@ func listCredentialsOfMajority(ctx context.Context, hosts []node) (listed []*mer
 }
 
 func (n node) listCredentials(ctx context.Context) ([]*meridianv1.Credential, error) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	ctx, cancel := n.detector.newCallContext(ctx, callTimeout, topologyHostTimeout)
 	defer cancel()
 	list, err := meridianv1.NewCredentialsClient(n.connection).ListCredentials(ctx, &meridianv1.ListCredentialsRequest{})
 	return list.GetCredentials(), err

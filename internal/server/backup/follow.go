@@ -69,9 +69,9 @@ type follower struct {
 	// gapTime is when errLogReleased first occurred since the last increment.
 	gapTime time.Time
 
-	// baseResults is not nil while a base is taken, of the chain baseChain.
+	// baseResults is not nil while a base is taken, which began after the increment at basePosition.
 	baseResults    chan *base
-	baseChain      uint64
+	basePosition   position
 	cancelBase     context.CancelFunc
 	baseRetryDelay time.Duration
 	baseRetryTime  time.Time
@@ -244,8 +244,8 @@ func (f *follower) storeIncrement(ctx context.Context) (*meridianv1.BackupIncrem
 	if err := f.refreshState(); err != nil {
 		return nil, err
 	}
-	if f.baseResults != nil && (f.end == nil || f.baseChain != f.last.chain) {
-		// Its cut may be of another log than its chain.
+	if f.baseResults != nil && (f.end == nil || f.basePosition.chain != f.last.chain || f.basePosition.sequence > f.last.sequence) {
+		// Its cut may be of another log than its chain, or precede the increment that replaces a lost one at its position.
 		f.cancelBase()
 	}
 	if f.end == nil && !f.isChainEnded && f.last != (position{}) {
@@ -294,7 +294,7 @@ func (f *follower) endChain() (*meridianv1.BackupIncrement, error) {
 }
 
 func (f *follower) writeIncrement(at position, increment *meridianv1.BackupIncrement) (sizeBytes int, _ error) {
-	increment.ReaderId = cmp.Or(f.readerID, rand.Uint64())
+	increment.ReaderId, increment.OffsetBytes = cmp.Or(f.readerID, rand.Uint64()), f.nextOffsetBytes
 	content, err := f.repository.writeIncrement(at, increment)
 	if err != nil {
 		if f.isLoaded.Store(false); !f.hasIncrement && f.loadState() == nil && !f.hasIncrement {
@@ -303,7 +303,7 @@ func (f *follower) writeIncrement(at position, increment *meridianv1.BackupIncre
 		}
 		return 0, err
 	}
-	f.advanceTo(at, increment)
+	f.advanceTo(at, increment, int64(len(content)))
 	f.lastDigest, f.gapTime, f.hasIncrement = bytes.Clone(content[:sha256.Size]), time.Time{}, true
 	return len(content), nil
 }
@@ -318,7 +318,7 @@ func (f *follower) startBaseIfDue(ctx context.Context) {
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	results, last := make(chan *base, 1), f.last
-	f.baseResults, f.baseChain, f.cancelBase = results, last.chain, cancel
+	f.baseResults, f.basePosition, f.cancelBase = results, last, cancel
 	go func() {
 		defer cancel()
 		results <- f.takeBase(ctx, last)

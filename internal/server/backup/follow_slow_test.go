@@ -146,3 +146,13 @@ func TestPausedBackupDoesNotBlockTheNext(t *testing.T) {
 	c.exportFirstShard(c.findFirstLeader(), credentials)
 	c.takeBackup()
 }
+
+func TestBackupIsRepeatedIfTheLeaderFailsDuringTheCut(t *testing.T) {
+	old := startCluster(t, localcluster.Options{ShardCount: 1})
+	leader := old.findFirstLeader()
+	old.mintMoney(1, 70)
+	old.takeBackup()
+	requireNoError(t, os.Rename(listReplicaFiles(t, leader, "rows")[0], filepath.Join(t.TempDir(), "rows")))
+	old.mintMoney(1, 7)
+	restoreCluster(t, old.takeBackup()).assertBalance(1, 77)
+}

@@ -19,12 +19,14 @@ import (
 )
 
 const (
-	// positionTimeout is short, because no increment is made while a paused leader is waited for.
+	// positionTimeout is short, because no increment is made while a leader without a majority is waited for.
 	positionTimeout = 2 * time.Second
 	// topologyInterval is the time after which the list of nodes is read again although no call has failed.
 	topologyInterval = 30 * time.Second
 	// maxViewWait bounds the wait for that list, which takes seconds while nodes are down.
 	maxViewWait = 700 * time.Millisecond
+	// leaderlessReadTimeout ends the reading of a log without a known leader, which grows for ever if it has an unknown one.
+	leaderlessReadTimeout = incrementInterval / 2
 	// maxIncrementBytes is the size at which an increment takes only one more part of each log.
 	maxIncrementBytes = 64 << 20
 	// concurrentLogCount logs are read at a time.
@@ -79,6 +81,10 @@ func (r *logReader) readIncrement(ctx context.Context, end chainEnd) (_ *meridia
 			r.refreshTime = time.Time{}
 		}
 	}()
+	// The timeouts of several silent nodes thus run at the same time.
+	for _, probed := range r.view.nodes {
+		probed.detector.startProbe()
+	}
 	if err := r.updateView(ctx); isPermanent(err) {
 		return nil, err
 	}
@@ -170,8 +176,6 @@ func (r *logReader) updateView(ctx context.Context) error {
 
 // getPositions asks the leader of each shard that has no element of failures yet, and sets that if it fails.
 func (r *logReader) getPositions(ctx context.Context, failures []error) []*meridianv1.ShardCut {
-	ctx, cancel := context.WithTimeout(ctx, positionTimeout)
-	defer cancel()
 	cuts := make([]*meridianv1.ShardCut, len(failures))
 	var calls sync.WaitGroup
 	for index := range cuts {
@@ -181,10 +185,13 @@ func (r *logReader) getPositions(ctx context.Context, failures []error) []*merid
 			continue
 		}
 		calls.Go(func() {
+			ctx, cancel := found.detector.newCallContext(ctx, positionTimeout, minSilenceTimeout)
+			defer cancel()
 			var err error
 			if cuts[index], err = found.client.GetLogPosition(ctx, &meridianv1.GetLogPositionRequest{Shard: found.shard}); err != nil {
-				failures[index] = fmt.Errorf("shard %d at %s: %w", found.shard, found.address, err)
-				found.node = node{}
+				failures[index] = fmt.Errorf("shard %d at %s: %w", found.shard, found.address, cmp.Or(context.Cause(ctx), err))
+				// It may be the only remaining replica.
+				found.node, found.followers = node{}, append(found.followers, found.node)
 			}
 		})
 	}
@@ -217,6 +224,7 @@ func (r *logReader) readLogs(ctx context.Context, end chainEnd, positions []*mer
 // readLog extends the empty log up to lastIndex, or less far once totalBytes, to which it adds, is too high. It makes
 // at least one call, which verifies log.LastEntry.
 func (l leader) readLog(ctx context.Context, log *meridianv1.ShardLog, lastIndex uint64, totalBytes *atomic.Int64) error {
+	startTime := time.Now()
 	for isFirst := true; isFirst || log.LastIndex < lastIndex && totalBytes.Load() < maxIncrementBytes; isFirst = false {
 		part, err := l.readLogPart(ctx, &meridianv1.ReadLogRequest{Shard: l.shard, AfterIndex: log.LastIndex, LastIndex: lastIndex, ExpectedEntry: log.LastEntry})
 		if err != nil {
@@ -229,6 +237,9 @@ func (l leader) readLog(ctx context.Context, log *meridianv1.ShardLog, lastIndex
 			log.LastEntry = digestEntry(part.Entries[len(part.Entries)-1])
 		}
 		totalBytes.Add(int64(part.SizeVT()))
+		if !l.isKnown() && time.Since(startTime) >= leaderlessReadTimeout {
+			break
+		}
 	}
 	return nil
 }
@@ -239,27 +250,39 @@ func (l leader) readLogPart(ctx context.Context, request *meridianv1.ReadLogRequ
 	leaderError := errors.New("the shard has no leader")
 	if l.isKnown() {
 		var part *meridianv1.ShardLog
-		if part, leaderError = l.callReadLog(ctx, request); leaderError == nil {
+		if part, leaderError = l.callReadLog(ctx, request, minSilenceTimeout); leaderError == nil {
 			return part, nil
 		}
+	}
+	failure, silenceTimeout := classifyReadError(request, leaderError), minSilenceTimeout
+	if errors.Is(failure, errLogReleased) {
+		// A gap costs more than the wait for a slow follower.
+		silenceTimeout = callTimeout
 	}
 	for _, other := range l.followers {
-		if part, err := other.callReadLog(ctx, request); err == nil && (l.isKnown() || part.LastIndex > part.AfterIndex) {
+		if part, err := other.callReadLog(ctx, request, silenceTimeout); err == nil && (l.isKnown() || part.LastIndex > part.AfterIndex) {
 			return part, nil
 		}
 	}
-	switch code := status.Code(leaderError); {
-	case ctx.Err() != nil:
-	case request.LastIndex < request.ExpectedEntry.GetIndex():
-		return nil, fmt.Errorf("%w: the leader's log ends at index %d: the nodes were started from an earlier copy", errLogReleased, request.LastIndex)
-	case code == codes.OutOfRange || code == codes.DataLoss || code == codes.FailedPrecondition:
-		return nil, fmt.Errorf("%w: %w", errLogReleased, leaderError)
+	if ctx.Err() != nil {
+		return nil, leaderError
 	}
-	return nil, leaderError
+	return nil, failure
 }
 
-func (n node) callReadLog(ctx context.Context, request *meridianv1.ReadLogRequest) (*meridianv1.ShardLog, error) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+// classifyReadError returns errLogReleased if leaderError means that the leader cannot continue the chain, or else leaderError.
+func classifyReadError(request *meridianv1.ReadLogRequest, leaderError error) error {
+	switch code := status.Code(leaderError); {
+	case request.LastIndex < request.ExpectedEntry.GetIndex():
+		return fmt.Errorf("%w: the leader's log ends at index %d: the nodes were started from an earlier copy", errLogReleased, request.LastIndex)
+	case code == codes.OutOfRange || code == codes.DataLoss || code == codes.FailedPrecondition:
+		return fmt.Errorf("%w: %w", errLogReleased, leaderError)
+	}
+	return leaderError
+}
+
+func (n node) callReadLog(ctx context.Context, request *meridianv1.ReadLogRequest, silenceTimeout time.Duration) (*meridianv1.ShardLog, error) {
+	ctx, cancel := n.detector.newCallContext(ctx, callTimeout, silenceTimeout)
 	defer cancel()
 	return n.client.ReadLog(ctx, request)
 }

@@ -6,6 +6,8 @@ import (
 	"math"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -50,4 +52,21 @@ func TestLongestCommittedLogIsReadWithoutALeader(t *testing.T) {
 	if err := source.readLog(t.Context(), log, math.MaxUint64, new(atomic.Int64)); errors.Is(err, errLogReleased) || len(log.Entries) != 5 {
 		t.Fatalf("the log is %v with error %v, expected 5 entries and no gap", log, err)
 	}
+}
+
+// busyReplica has one further entry at each call, which takes 10 ms.
+type busyReplica struct{ meridianv1.BackupsClient }
+
+func (busyReplica) ReadLog(ctx context.Context, request *meridianv1.ReadLogRequest, _ ...grpc.CallOption) (*meridianv1.ShardLog, error) {
+	time.Sleep(10 * time.Millisecond)
+	return fakeReplica{commitIndex: min(request.AfterIndex+1, 1000)}.ReadLog(ctx, request)
+}
+
+func TestGrowingLogWithoutAKnownLeaderDoesNotDelayTheIncrement(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source, startTime := leader{followers: []node{{client: busyReplica{}}}}, time.Now()
+		if err := source.readLog(t.Context(), new(meridianv1.ShardLog), math.MaxUint64, new(atomic.Int64)); time.Since(startTime) > incrementInterval {
+			t.Fatalf("readLog returned %v after %v of simulated time, expected at most %v", err, time.Since(startTime), incrementInterval)
+		}
+	})
 }

@@ -21,6 +21,8 @@ func (s *Service) GetLogPosition(ctx context.Context, request *meridianv1.GetLog
 	if err != nil {
 		return nil, err
 	}
+	ctx, cancel := server.BindContext(ctx)
+	defer cancel()
 	cut, err := awaitCallback(ctx, server.GetLogPosition)
 	if err != nil {
 		return nil, status.Error(codes.Unavailable, err.Error())

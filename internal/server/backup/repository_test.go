@@ -4,9 +4,14 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"net/http"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
+
+	"github.com/minio/minio-go/v7"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
@@ -137,10 +142,11 @@ func TestChainOfFormatVersion1IsContinuedFromItsLastEntries(t *testing.T) {
 	}
 }
 
-// flakyStore fails the next failureCount reads.
+// flakyStore fails the next failureCount reads or listings.
 type flakyStore struct {
 	archive.Store
-	failureCount atomic.Int32
+	failureCount   atomic.Int32
+	listStatusCode int
 }
 
 func (s *flakyStore) ReadObject(name string, offset, length int64, output io.Writer) error {
@@ -167,4 +173,83 @@ func TestFailedReadIsRepeatedAndRecommendsNoEarlierTime(t *testing.T) {
 		t.Errorf("the error is %v, expected that of the store alone", err)
 	}
 	r.requireNoError(readThrough(retryingStore{flaky, t.Context()}))
+}
+
+func (s *flakyStore) ListObjects(directory, startAfter string) ([]archive.Object, error) {
+	if s.failureCount.Add(-1) >= 0 {
+		return nil, minio.ErrorResponse{StatusCode: s.listStatusCode}
+	}
+	return s.Store.ListObjects(directory, startAfter)
+}
+
+func TestFailedListingIsRepeatedUnlessItIsRefused(t *testing.T) {
+	r := newTestRepository(t)
+	r.addBase(position{1, 0}, 10, formatVersion)
+	for statusCode, isRepeated := range map[int]bool{http.StatusServiceUnavailable: true, http.StatusForbidden: false} {
+		flaky := &flakyStore{Store: r.store, listStatusCode: statusCode}
+		flaky.failureCount.Store(1)
+		if objects, err := (repository{retryingStore{flaky, t.Context()}}).listBases(); (err == nil && len(objects) == 1) != isRepeated {
+			t.Errorf("after status %d the listing is %v with error %v, expected a repetition: %v", statusCode, objects, err, isRepeated)
+		}
+	}
+}
+
+// addLog stores an increment with the entries from afterIndex+1 to lastIndex, as a follower does after its start.
+func (r *testRepository) addLog(at position, afterIndex, lastIndex uint64) *follower {
+	writer := &follower{repository: r.repository, reader: logReader{view: &clusterView{}}}
+	r.requireNoError(writer.loadState())
+	completeTime := 100 + int64(lastIndex)
+	_, err := writer.writeIncrement(at, &meridianv1.BackupIncrement{
+		FormatVersion: formatVersion, Cuts: []*meridianv1.ShardCut{newTestCut(completeTime)}, CompleteTime: completeTime,
+		Logs: []*meridianv1.ShardLog{{Shard: 1, AfterIndex: afterIndex, LastIndex: lastIndex}},
+	})
+	r.requireNoError(err)
+	return writer
+}
+
+func (r *testRepository) hasActionsOf(writer *follower) bool {
+	state, err := r.readState()
+	r.requireNoError(err)
+	return state.hasActionsOf(&writer.storedState)
+}
+
+func TestBaseBeforeARewrittenIncrementIsUnusable(t *testing.T) {
+	for _, hasNextIncrement := range []bool{false, true} {
+		r := newTestRepository(t)
+		r.addLog(position{1, 0}, 0, 0)
+		intact := r.addBase(position{1, 0}, 10, formatVersion)
+		writer := r.addLog(position{1, 1}, 0, 5)
+		if hasNextIncrement {
+			writer = r.addLog(position{1, 2}, 5, 9)
+		}
+		// Its cut has index 0.
+		r.addBase(position{1, 1}, 20, formatVersion)
+		if r.hasActionsOf(writer) {
+			t.Error("the follower accepts a base that lacks the entries 1 to 5")
+		}
+		r.requireNoError(r.prune(25))
+		point, err := FindRestorePoint(t.Context(), r.location, LatestTime)
+		if r.requireNoError(err); point.base.id != intact.id {
+			t.Errorf("the restore uses base %s, expected %s", point.base.id, intact.id)
+		}
+	}
+}
+
+func TestFollowerDetectsEachTruncatedIncrement(t *testing.T) {
+	const lastSequence = 3
+	for truncated := uint64(1); truncated <= lastSequence; truncated++ {
+		r := newTestRepository(t)
+		writer := r.addLog(position{1, 0}, 0, 0)
+		r.addBase(position{1, 0}, 10, formatVersion)
+		for sequence := uint64(1); sequence <= lastSequence; sequence++ {
+			writer = r.addLog(position{1, sequence}, sequence-1, sequence)
+		}
+		if !r.hasActionsOf(writer) {
+			t.Fatal("the follower rejects an intact location")
+		}
+		r.requireNoError(os.Truncate(filepath.Join(r.location, position{1, truncated}.getIncrementName()), 40))
+		if r.hasActionsOf(writer) {
+			t.Errorf("the follower accepts a location whose increment %d is truncated", truncated)
+		}
+	}
 }

@@ -97,7 +97,7 @@ func (p *RestorePoint) selectPlan() error {
 			nextBase = candidate
 			continue
 		} else if err == nil {
-			err = cmp.Or(p.unusableBases[candidate.id], p.repository.verifyParts(candidate))
+			err = cmp.Or(p.unusableBases[candidate.id], p.repository.verifyBase(candidate))
 		}
 		if errors.Is(err, errUnusable) {
 			p.skipBase(candidate, err)

@@ -44,7 +44,7 @@ func awaitCallback[Result any](ctx context.Context, start func(done func(Result,
 	case finished := <-outcomes:
 		return finished.result, finished.err
 	case <-ctx.Done():
-		return result, ctx.Err()
+		return result, context.Cause(ctx)
 	}
 }
 
@@ -62,6 +62,8 @@ func (s *Service) SealShard(ctx context.Context, request *meridianv1.SealShardRe
 	if err != nil {
 		return nil, err
 	}
+	ctx, cancel := server.BindContext(ctx)
+	defer cancel()
 	return awaitCallback(ctx, func(done func(*meridianv1.SealShardResponse, error)) {
 		server.Seal(request.CheckOnly, func(response *meridianv1.SealShardResponse) { done(response, nil) })
 	})

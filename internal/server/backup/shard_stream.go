@@ -102,18 +102,20 @@ func (s *Service) runBackupSteps(stream *shardStream) error {
 	if err != nil {
 		return err
 	}
+	ctx, cancel := server.BindContext(stream.ctx)
+	defer cancel()
 	backup := server.NewBackup()
 	defer backup.Close()
 	var exported shardserver.ExportedFiles
 	steps := []func(reply *meridianv1.BackupReply) error{
-		func(*meridianv1.BackupReply) error { return awaitError(stream.ctx, backup.Prepare) },
+		func(*meridianv1.BackupReply) error { return awaitError(ctx, backup.Prepare) },
 		func(reply *meridianv1.BackupReply) (err error) {
-			reply.Cut, err = awaitCallback(stream.ctx, backup.Cut)
+			reply.Cut, err = awaitCallback(ctx, backup.Cut)
 			return err
 		},
 		func(*meridianv1.BackupReply) (err error) {
-			if err = awaitError(stream.ctx, backup.Resume); err == nil {
-				exported, err = s.exportCheckpoint(stream.ctx, backup)
+			if err = awaitError(ctx, backup.Resume); err == nil {
+				exported, err = s.exportCheckpoint(ctx, backup)
 			}
 			return err
 		},

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
@@ -12,12 +13,15 @@ import (
 type storedState struct {
 	clusterID string
 	readerID  uint64
-	// newestBase is nil unless its manifest is intact, and the store lists all its parts and all later increments of its chain.
+	// newestBase is nil unless its manifest is intact, and the store lists all its parts and all later increments of its chain,
+	// with their sizes.
 	newestBase *base
 	// last is the position of the last increment. lastDigest and completeTime are its own, or empty.
 	last         position
 	lastDigest   []byte
 	completeTime int64
+	// nextOffsetBytes is the OffsetBytes of the increment after last.
+	nextOffsetBytes int64
 	// end is nil if the chain of last cannot be continued.
 	end          chainEnd
 	isChainEnded bool
@@ -46,7 +50,8 @@ func (s *storedState) hasActionsOf(earlier *storedState) bool {
 	return isReplayed || s.getRestorableTime() >= earlier.completeTime
 }
 
-func (s *storedState) advanceTo(at position, increment *meridianv1.BackupIncrement) {
+func (s *storedState) advanceTo(at position, increment *meridianv1.BackupIncrement, sizeBytes int64) {
+	s.nextOffsetBytes = increment.OffsetBytes + sizeBytes
 	s.last, s.clusterID, s.readerID = at, increment.ClusterId, increment.ReaderId
 	s.end, s.isChainEnded, s.completeTime = nil, increment.EndsChain, max(s.completeTime, increment.CompleteTime)
 	if !increment.EndsChain {
@@ -75,37 +80,60 @@ func (r repository) readState() (state storedState, _ error) {
 	if err != nil || len(objects) == 0 {
 		return state, err
 	}
-	if state.newestBase != nil {
-		if err := r.verifySequence(state.last, objects); errors.Is(err, errUnusable) {
-			state.newestBase, state.damage = nil, err
-		} else if err != nil {
-			return state, err
-		}
+	if err = r.readChainEnd(&state, objects); err != nil {
+		state.end = nil
+	} else if state.hasBaseInChain() {
+		err = r.verifyIncrements(&state, objects)
 	}
-	if err := r.readChainEnd(&state, objects); errors.Is(err, errUnusable) {
-		state.end, state.damage = nil, err
-	} else if err != nil {
-		return state, err
+	if errors.Is(err, errUnusable) {
+		state.newestBase, state.damage, err = nil, err, nil
 	}
-	return state, nil
+	return state, err
 }
 
-// verifySequence returns an error if the chain of first lacks an increment between that and a later one of objects.
-func (r repository) verifySequence(first position, objects []archive.Object) error {
-	expected := first.getNext()
-	for _, object := range objects {
-		at, _ := parsePosition(object.Name)
-		for ; at.chain == first.chain && expected.sequence <= at.sequence; expected = expected.getNext() {
-			if expected == at {
-				continue
-			}
-			// The listing of a directory may omit a file that was created during it, and have a later one.
-			if _, err := r.readIncrementDigest(expected); err != nil {
-				return err
-			}
+// verifyIncrements returns errUnusable unless the increments up to state.last continue state.newestBase, and have the
+// sizes with which they were written. objects is the listing from the base's position on.
+func (r repository) verifyIncrements(state *storedState, objects []archive.Object) error {
+	if err := r.verifyBasePosition(state.newestBase, objects); err != nil {
+		return err
+	}
+	first := state.newestBase.position.getNext()
+	needed, err := selectIncrements(objects, first, state.last)
+	if err != nil {
+		// The listing of a directory may omit a file that was created during it, and have a later one.
+		if objects, err = r.listIncrements(first); err == nil {
+			needed, err = selectIncrements(objects, first, state.last)
 		}
 	}
+	if err != nil || len(needed) == 0 {
+		return err
+	}
+	increment, err := r.readIncrement(needed[0])
+	if err != nil || increment.FormatVersion == minFormatVersion {
+		return err
+	}
+	missingBytes := state.nextOffsetBytes - increment.OffsetBytes
+	for _, object := range needed {
+		missingBytes -= object.SizeBytes
+	}
+	if missingBytes != 0 {
+		return unusableError{fmt.Errorf("an increment after %s is damaged: their total size has changed by %d bytes", needed[0].Name, -missingBytes)}
+	}
 	return nil
+}
+
+// selectIncrements returns those of objects from first to last, which are of one chain, or an error if one is missing.
+func selectIncrements(objects []archive.Object, first, last position) (selected []archive.Object, _ error) {
+	expected := first
+	for _, object := range objects {
+		if expected.sequence <= last.sequence && object.Name == expected.getIncrementName() {
+			selected, expected = append(selected, object), expected.getNext()
+		}
+	}
+	if expected.sequence <= last.sequence {
+		return nil, unusableError{fmt.Errorf("%s is missing", expected.getIncrementName())}
+	}
+	return selected, nil
 }
 
 // readChainEnd sets the fields of state that describe the last of objects.
@@ -119,7 +147,7 @@ func (r repository) readChainEnd(state *storedState, objects []archive.Object) e
 	if err != nil {
 		return err
 	}
-	if state.advanceTo(state.last, increment); increment.FormatVersion == minFormatVersion {
+	if state.advanceTo(state.last, increment, last.SizeBytes); increment.FormatVersion == minFormatVersion {
 		return r.deriveEntryDigests(state, objects)
 	}
 	return nil
