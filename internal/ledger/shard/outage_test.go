@@ -158,3 +158,17 @@ func TestBlockedAccountDelaysOnlyItsOwnPayable(t *testing.T) {
 		})
 	}
 }
+
+func TestParticipantRefusesWaitersOfReservationThatNeedsLostThirdShard(t *testing.T) {
+	i := newTestInstance(t)
+	i.execute(i.newCheckout(i.other, i.session, 0))
+	order := withLease(i.newBuy(i.player, i.findCommodity(3), 1, 1), i.session, 1)
+	order.GetAction().Leases = append(order.GetAction().Leases, &meridianv1.Lease{Account: i.other, Epoch: 1})
+	placement := i.submit(order)
+	i.runWithout(3)
+	release := withLease(i.newAction(i.other, &meridianv1.Action{Body: &meridianv1.Action_Return{Return: &meridianv1.Return{Release: true}}}), i.session, 1)
+	i.requireCode(i.submit(release), meridianv1.Code_CODE_UNAVAILABLE)
+	i.deliverAmong()
+	i.requireCode(placement, meridianv1.Code_CODE_OK)
+	i.execute(release)
+}

@@ -72,10 +72,21 @@ func (s *Shard) checkOldFragment(f *fragment) {
 			return
 		}
 	}
+	s.visitAwaitedShards(f, s.PingShard)
+}
+
+// visitAwaitedShards calls visit for each shard whose loss leaves f undecided. For a participant that has voted, that
+// includes the shard of the book, to which the coordinator hands the decision.
+func (s *Shard) visitAwaitedShards(f *fragment, visit func(command.ShardID)) {
 	s.findInPeers(f, func(shard command.ShardID) *meridianv1.Error {
-		s.PingShard(shard)
+		visit(shard)
 		return nil
 	})
+	if s.entryVersion >= command.EntryVersion4 && f.reserved && !s.isCoordinator(f) && f.command.UsesBook() {
+		if shard := s.slotMap.FindShard(command.BookSlot(f.command.Order.Commodity)); shard != s.id {
+			visit(shard)
+		}
+	}
 }
 
 // PingShard gives shard something to acknowledge, unless it has, so that its silence is noticed.
@@ -146,13 +157,12 @@ func (s *Shard) findBlockedAccounts() {
 		return
 	}
 	for holder := s.reserved.first; holder != nil; holder = holder.next {
-		s.findInPeers(holder, func(shard command.ShardID) *meridianv1.Error {
+		s.visitAwaitedShards(holder, func(shard command.ShardID) {
 			if s.channels.GetSilenceMs(shard) > 0 {
 				for _, leg := range holder.entry.Legs {
 					s.blockedAccounts[leg.Account] = shard
 				}
 			}
-			return nil
 		})
 	}
 }
