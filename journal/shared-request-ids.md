@@ -1,5 +1,7 @@
 # An instance could use up a service's request ID
 
+> This fix let a retry commit twice, and [now covers only actions of different types](draw-committed-twice.md).
+
 It was a documented limit, from the project's own review of containment. An instance sent a checkout or an `open_session` under a service's predictable ID, after which the service got code 105 for good.
 
 **Fix.** From entry version 4, a session's record applies to an action without a session only if the bodies are equal, which keeps a service's retry of an instance's action. That record is always the

@@ -23,7 +23,7 @@ const (
 
 // Action is one atomic, durable change. (actor, request_id) takes effect at most once: a retry with
 // the same body returns the original result, whatever its session and leases. An action without a session
-// executes although one with a session and another body has used its ID, so an instance cannot use up a service's IDs.
+// executes although one with a session has used its ID, but only if the two set different members of body.
 //
 // An instance sets session and names the actor's lease, except in a Checkout. It may take from,
 // change or set preconditions on only the accounts whose leases it names, and those of

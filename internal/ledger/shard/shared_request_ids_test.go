@@ -1,10 +1,12 @@
 package shard
 
 import (
+	"errors"
 	"testing"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
+	"github.com/dovetailforge/meridian/internal/verify/knownissue"
 )
 
 // sharedID is a service's payment whose request ID an instance has used for a checkout.
@@ -78,4 +80,41 @@ func TestNothingCommitsUnderSharedRequestIDAfterResolveOfService(t *testing.T) {
 			s.requireBalance(s.payee, 0)
 		})
 	}
+}
+
+// The list is part of the fingerprint, although it has no effect without a session.
+func TestRetryOfServiceWithOtherSharedAccountsDoesNotCommit(t *testing.T) {
+	i := newTestInstance(t)
+	wallet, forbidden := i.newAccount(1, 10), i.newAccount(1, 10)
+	allow := &meridianv1.SetDrawLocations{Account: wallet, Locations: []*meridianv1.LocationRange{{First: i.session.Location, Last: i.session.Location}}}
+	i.execute(i.newTransaction(wallet, &meridianv1.Operation{Body: &meridianv1.Operation_SetDrawLocations{SetDrawLocations: allow}}))
+	drawAndRetry := func(account uint64, expected meridianv1.Code) {
+		draw := withLease(i.newTransaction(i.player, pay(account, i.player, 3)), i.session, 1)
+		action := draw.GetAction()
+		action.GetTransaction().SharedAccounts = []uint64{account}
+		i.requireCode(i.submit(draw), expected)
+		i.entryVersion, action.Session, action.Leases = EntryVersion, nil, nil
+		i.requireCode(i.submit(draw), expected)
+		for _, accounts := range [][]uint64{nil, {account, i.other}} {
+			action.GetTransaction().SharedAccounts = accounts
+			i.requireCode(i.submit(draw), meridianv1.Code_CODE_REQUEST_ID_CONFLICT)
+		}
+	}
+	drawAndRetry(wallet, meridianv1.Code_CODE_OK)
+	i.entryVersion = command.EntryVersion3
+	drawAndRetry(wallet, meridianv1.Code_CODE_OK)
+	drawAndRetry(forbidden, meridianv1.Code_CODE_DRAW_NOT_ALLOWED)
+	i.requireBalance(i.player, 16)
+}
+
+func TestKnownIssueInstanceUsesUpRequestIDWithActionOfSameType(t *testing.T) {
+	i := newTestInstance(t)
+	loot, grant := i.newLoot(), i.newTransaction(i.player, mintMoney(i.player, 5))
+	loot.GetAction().RequestId = grant.GetAction().RequestId
+	i.execute(loot)
+	var violation error
+	if refusal := i.responses[i.submit(grant)].Error; refusal.GetCode() == meridianv1.Code_CODE_REQUEST_ID_CONFLICT {
+		violation = errors.New(refusal.Message)
+	}
+	knownissue.ExpectFailure(t, violation)
 }

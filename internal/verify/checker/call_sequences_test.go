@@ -129,7 +129,7 @@ func (c *randomCaller) sendAfterClosure(ctx context.Context) {
 	}
 }
 
-// shareRequestID sends an instance's payment and a service's under one request ID, in a random order and with retries.
+// shareRequestID sends an instance's action and a service's payment under one request ID, in a random order and with retries.
 func (c *randomCaller) shareRequestID(ctx context.Context) {
 	actor, requestID := c.drawAccount(), client.NewRequestID()
 	c.world.mutex.Lock()
@@ -140,7 +140,10 @@ func (c *randomCaller) shareRequestID(ctx context.Context) {
 	}
 	leasedPayment := setRequestID(requestID, setSession(lease.Session, newPayment(actor, 1+actor%accountCount, 1)))
 	leasedPayment.GetAction().Leases = []*meridianv1.Lease{{Account: actor, Epoch: lease.Epoch}}
-	// With an amount of 1 the bodies are equal, and only one of the payments may commit.
+	if c.random.IntN(2) == 0 {
+		leasedPayment.GetAction().Body = &meridianv1.Action_CancelOrders{CancelOrders: &meridianv1.CancelOrders{Commodity: 1, All: true}}
+	}
+	// Only one of two payments may commit. With an amount of 1 their bodies are equal.
 	payment := setRequestID(requestID, newPayment(actor, 1+actor%accountCount, 1+c.random.Int64N(3)))
 	for range 6 {
 		switch choice := c.random.IntN(10); {

@@ -1,12 +1,15 @@
 package checker
 
 import (
+	"hash/crc32"
+	"reflect"
 	"slices"
+	"strings"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 )
 
-// An action with a session and one without, whose bodies differ, are two requests although they share a request ID.
+// An action with a session and one without, whose types differ, are two requests although they share a request ID.
 // The calls of the second then form a chain of their own.
 
 // getSessionlessKey returns the key of that chain, which is in the partition of key.
@@ -35,25 +38,27 @@ func separateChain(records *recordSet, chain []*call) bool {
 	lacksSession := func(request *meridianv1.Request) bool {
 		return request.GetAction() != nil && request.GetAction().Session == nil
 	}
-	sharesBody := func(request *meridianv1.Request) bool {
-		return lacksSession(request) && slices.ContainsFunc(sessionActions, func(other *meridianv1.Action) bool { return haveEqualBodies(request.GetAction(), other) })
+	sharesType := func(request *meridianv1.Request) bool {
+		return lacksSession(request) && slices.ContainsFunc(sessionActions, func(other *meridianv1.Action) bool {
+			return reflect.TypeOf(request.GetAction().Body) == reflect.TypeOf(other.Body)
+		})
 	}
-	hasOwnBody := func(request *meridianv1.Request) bool { return lacksSession(request) && !sharesBody(request) }
+	hasOwnType := func(request *meridianv1.Request) bool { return lacksSession(request) && !sharesType(request) }
 	isSessionless := func(request *meridianv1.Request) bool {
-		return request.GetResolveRequest().GetWithoutSession() || hasOwnBody(request)
+		return request.GetResolveRequest().GetWithoutSession() || hasOwnType(request)
 	}
 	if len(sessionActions) == 0 || !slices.ContainsFunc(requests, isSessionless) {
 		return false
 	}
-	hasSharedBody, hasSeparateBody := slices.ContainsFunc(requests, sharesBody), slices.ContainsFunc(requests, hasOwnBody)
+	hasSharedType, hasSeparateType := slices.ContainsFunc(requests, sharesType), slices.ContainsFunc(requests, hasOwnType)
 	for index, c := range chain {
 		switch {
 		case c.kind != callAction && c.isClosed():
 			c.key = getSessionlessKey(c.key) // A service's closure may follow a session's commit, but excludes any other.
-		case c.kind != callAction && (!isSessionless(requests[index]) || c.isUnknown() || hasSharedBody && hasSeparateBody):
+		case c.kind != callAction && (!isSessionless(requests[index]) || c.isUnknown() || hasSharedType && hasSeparateType):
 			c.kind = callOther // Its response may concern either request.
-		case c.kind != callAction && hasSharedBody:
-			// The only action without a session has a session's body, so its calls are in the first chain.
+		case c.kind != callAction && hasSharedType:
+			// The only action without a session has the type of a session's, so its calls are in the first chain.
 		case isSessionless(requests[index]):
 			c.key = getSessionlessKey(c.key)
 		}
@@ -80,15 +85,19 @@ func (t *requestTable) getRecordKey(record *meridianv1.TransactionRecord) reques
 	return getSessionlessKey(key)
 }
 
-// getBodyMark returns the record's fingerprint, with bit 1 set, and with bit 0 set if the record has a session.
+// getBodyMark returns a hash of the type of the record's body, with bit 1 set, and with bit 0 set if the record has a session.
 func getBodyMark(record *meridianv1.TransactionRecord) uint64 {
-	if record.Session != nil {
-		return record.Fingerprint | 3
+	var mark uint64
+	if strings.HasPrefix(record.Kind, ".") {
+		mark = uint64(crc32.ChecksumIEEE([]byte(record.Kind))) << 2
 	}
-	return record.Fingerprint&^1 | 2
+	if record.Session != nil {
+		return mark | 3
+	}
+	return mark | 2
 }
 
-// areSeparateRequests reports whether two results of getBodyMark differ both in the session and in the body.
+// areSeparateRequests reports whether two results of getBodyMark differ both in the session and in the type.
 func areSeparateRequests(first, second uint64) bool {
 	return (first^second)&1 == 1 && first^second != 1
 }
