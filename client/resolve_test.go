@@ -8,6 +8,7 @@ import (
 	"github.com/dovetailforge/meridian/client"
 	"github.com/dovetailforge/meridian/internal/cluster/routing"
 	"github.com/dovetailforge/meridian/internal/server/gateway/gatewaytest"
+	"github.com/dovetailforge/meridian/internal/verify/knownissue"
 )
 
 func TestResolveOfAnActionWithoutASessionReturnsNoResultOfASession(t *testing.T) {
@@ -31,4 +32,20 @@ func TestResolveOfAnActionWithoutASessionReturnsNoResultOfASession(t *testing.T)
 			t.Errorf("Resolve returned %v, expected %v", err, expected)
 		}
 	}
+}
+
+// A client that has not sent the action cannot know whether the caller means the service's or the instance's.
+func TestKnownIssueResolveOfAnotherClientReturnsTheResultOfASession(t *testing.T) {
+	cluster := startCluster(t, 1)
+	ledger, errs := cluster.Dial(client.Options{}), make(chan error, 1)
+	go func() {
+		_, err := ledger.Resolve(t.Context(), 7, []byte("a predictable ID"))
+		errs <- err
+	}()
+	cluster.Nodes[0].ReceiveCall().Answer(&meridianv1.Response{Action: &meridianv1.ActionResult{Epoch: 1}})
+	var violation error
+	if gatewaytest.Receive(t, errs) == nil {
+		violation = errors.New("the result of a checkout counts as the commit of the service's action")
+	}
+	knownissue.ExpectFailure(t, violation)
 }

@@ -32,7 +32,11 @@ func TestCallsWithShortDeadlinesLeaveASilentNode(t *testing.T) {
 }
 
 // slowProxy passes back 16 KiB every 20 ms, and nothing on its first stalledCount connections.
-type slowProxy struct{ connectionCount, stalledCount atomic.Int64 }
+type slowProxy struct {
+	connectionCount, stalledCount atomic.Int64
+	// uploadDelay follows each 16 KiB that the client sends.
+	uploadDelay time.Duration
+}
 
 // start returns the address at which the proxy forwards to address.
 func (p *slowProxy) start(t *testing.T, address string) string {
@@ -48,7 +52,9 @@ func (p *slowProxy) start(t *testing.T, address string) string {
 			return
 		}
 		go func() {
-			_, _ = io.Copy(upstream, downstream)
+			for copyErr := error(nil); copyErr == nil; time.Sleep(p.uploadDelay) {
+				_, copyErr = io.CopyN(upstream, downstream, 16<<10)
+			}
 			upstream.Close()
 		}()
 		buffer := make([]byte, 16<<10)

@@ -120,30 +120,42 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [A damaged log record on the leader stopped the continuous backup](backup-and-damaged-log.md)
 - [One isolated node stopped every backup](backup-and-isolated-node.md)
 - [A backup during a move had no rows](backup-during-a-move.md)
+- [A leader that failed during the cut hung the backup](backup-of-a-stopped-replica.md)
 - [A backup copied a damaged file and succeeded](backup-of-damaged-files.md)
+- [A backup took its credentials from a stale node](backup-of-stale-credentials.md)
 - [Two continuous backups with the same path released each other's log](backup-reader-id.md)
 - [A backup's stream outlived its credential and its client](backup-stream-lifetime.md)
 - [One shard without a leader stopped the backup of all](backup-with-leaderless-shard.md)
 - [A follower took no base once its configured nodes were gone](base-and-lost-address.md)
 - [One blocked account stopped all settlements to its shard](blocked-payees.md)
 - [A failed read blocked an account for a whole outage](cancellable-reads.md)
+- [Cancelled gRPC calls leaked the response budget](cancelled-calls-leak-budget.md)
+- [Review of the tests that changed after a3c38c8](changed-tests.md)
 - [The test of traffic across an upgrade always failed](checker-across-upgrades.md)
 - [The first node created the cluster a second time](cluster-created-twice.md)
 - [A refused conditional write discarded a base, or ended the follower](conditional-write-conflicts.md)
+- [The console's token outlived Sign out](console-token-after-sign-out.md)
+- [Wrong answers of the console and the status](console-wrong-answers.md)
 - [Contracts that could start but never complete](contract-step-limits.md)
+- [Where the documents of a3c38c8 contradicted each other](contradictions-in-the-docs.md)
 - [Expired credentials filled the table](credential-table-full.md)
 - [The cut of a first release's backup could be too high](cut-of-first-release-backup.md)
 - [A leader that was cut off gave code 202 after 2.3 s](cut-off-leader-answers-late.md)
 - [A rack that was cut off passed health checks](cut-off-rack-stays-healthy.md)
 - [Snapshots spread a damaged archive receipt](damaged-receipts.md)
+- [The dead target of a drain blocked other rebuilds](dead-drain-target.md)
 - [The dead-node timeout, and replica counts two apart](dead-node-timeout-and-balance.md)
 - [Each declined handoff leaked an entry](declined-handoff-leak.md)
 - [A delayed copy of a revocation ended a later session](delayed-revocation.md)
 - [A delayed copy of a request undid a later one](delayed-topology-requests.md)
+- [The descendants of an item named another action's item](descendants-of-a-shared-id.md)
 - [Detours turned a short outage into a collapse](detours-under-congestion.md)
 - [A disk lost in a cluster's first second](disk-loss-during-formation.md)
+- [A disk without a free byte blocked the recovery from a power loss](disk-without-a-free-byte.md)
 - [A drain without a target, and a wrong rack](drain-and-wrong-rack.md)
+- [A service's retry of an instance's draw committed twice](draw-committed-twice.md)
 - [Draws on one wallet that ended unknown](draws-under-overload.md)
+- [Early images of two nodes let the first lead alone](early-images-of-two-nodes.md)
 - [Queries that missed an acknowledged action](early-replies.md)
 - [A follower reported success for an empty location](emptied-backup-location.md)
 - [Payables of 0 stopped settlement](empty-payables.md)
@@ -152,6 +164,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [An exchange took what was inside a requested stack](exchange-takes-cargo.md)
 - [Queries ran on after their deadline](expired-queries.md)
 - [An expired token opened a stream while the cluster's time was unknown](expired-token-after-restart.md)
+- [A resumed export erased a file that was no export](export-erased-an-archive.md)
 - [Resuming an export](export-resume.md)
 - [A failed fsync of `topology` or `lineages` was only logged](failed-fsync-of-node-files.md)
 - [A replica gave up its vote at the first bad byte](failed-machines.md)
@@ -166,6 +179,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [A frame that was lost as a partition healed made a call wait 5 s](frames-lost-at-heal.md)
 - [freeze gave up after 30 s](freeze-command-timeout.md)
 - [Small differences between the ledger and its documents](frozen-actor.md)
+- [A frozen gRPC client kept the response budget of its credential](frozen-grpc-client.md)
 - [A full disk with the longest log](full-disk-with-the-longest-log.md)
 - [A repeat of a future-dated request ID blocked its shard](future-request-ids.md)
 - [An idle channel handed an action to a shard that was long lost](handoff-to-lost-shard.md)
@@ -173,22 +187,35 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [A hung disk stopped revocations, the status and the controller](hung-disk-stopped-the-agent.md)
 - [Idempotency-Key worked neither from a web page nor at Ledger/Call](idempotency-key-paths.md)
 - [Three wrong answers of import](import-errors.md)
+- [An increment that was lost during a base made that base useless](increment-lost-during-a-base.md)
 - [An instance's closure answered a service's call](joined-calls-and-closures.md)
+- [With many shards, actions are handed to a shard that was lost seconds ago](late-handoff-with-many-shards.md)
+- [Leads of the testers of a3c38c8](leads.md)
 - [Pages with one version showed a state that never existed](lease-version.md)
+- [A lossy link was no longer bypassed](lossy-link.md)
 - [A node whose links all lost packets kept its leaders and clients](lossy-node.md)
+- [A lossy rack with half of the nodes kept its leaders and clients](lossy-rack.md)
+- [A mint quota allowed twice its amount in a minute](mint-quota-window.md)
 - [A shard that missed a split never fenced the new shard](missed-split.md)
+- [A missing history directory stopped the node](missing-history-directory.md)
 - [A missing history file passed the scrub and stopped the node](missing-history-file.md)
+- [A missing oldest segment was taken for an archived one](missing-oldest-segment.md)
 - [The monotonic clock followed a system clock after the year 2157](monotonic-clock-after-2157.md)
 - [A gRPC client that named its codec lost its stream](named-codec-stream.md)
 - [Two operators revoked each other](no-operator-left.md)
 - [A stalled listing outlasted an outage, and a slow link failed every restore](object-store-timeouts.md)
 - [Zero-padded flags were octal](octal-flags.md)
 - [Large reads failed behind a one-way firewall rule](one-way-firewall.md)
+- [The only intact replica could not catch up](only-intact-replica-lagged.md)
+- [Two open bugs of the SDK](open-client-limits.md)
 - [Opening a replica needed the archive](open-needs-archive.md)
+- [A rebooted original whose network was late stopped its copy](original-with-a-late-network.md)
+- [An order with a second lease delayed other makers' settlements](participant-of-lost-book.md)
 - [A peer accepted the original of a copied node](peer-accepted-superseded-original.md)
 - [The feed accepted a position of an abandoned restore](position-of-abandoned-restore.md)
 - [The provenance of a large kill never returned a page](provenance-of-a-large-kill.md)
 - [The provenance named the wrong seller, and one merge twice](provenance-of-delivered-stacks.md)
+- [A provenance linked every input once for each output](provenance-of-many-outputs.md)
 - [A follower deleted the parts of another's base](prune-of-running-base.md)
 - [A failed query had no Retry-After](query-retry-after.md)
 - [A query's temporary failure had no retry delay](query-retry-delay.md)
@@ -198,14 +225,19 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [Reads showed expired orders while the cluster's time was unknown](reads-without-the-time.md)
 - [A reboot while another of three nodes is down](reboot-during-an-outage.md)
 - [After a reboot, a superseded original stopped its copy](rebooted-original-evicted-its-copy.md)
+- [A rebuild after a split filled the disk](rebuild-after-split.md)
 - [A rebuild filled the disk and never ended](rebuild-fills-disk.md)
 - [Requests were buffered and decoded outside every budget](request-input-budget.md)
+- [Resolve returned an instance's result to a service](resolve-of-a-shared-id.md)
 - [A plain restart counted as a reboot](restart-counted-as-reboot.md)
 - [A restarted or cut-off node accepted a revoked token](restart-forgot-revocation.md)
 - [An order that expired before a restore defeated its identifier floor and its cut](restore-and-expired-orders.md)
 - [A restore could not use an intact base](restore-from-intact-base.md)
+- [One failed listing ended a restore](restore-listing-retry.md)
+- [The commands that `restore` printed lacked the archive](restore-omits-archive-flags.md)
 - [A restore issued the credentials of a later time, and dropped a second service credential](restored-credentials.md)
 - [A restored node exited when it had lost a replica's directory](restored-replica-without-backup.md)
+- [`credential revoke` returned before a node had the revocation](revocation-returned-early.md)
 - [A revoked token sent a new request on an open call](revoked-open-request.md)
 - [The SDK kept a dead connection, or none](sdk-dead-connection.md)
 - [A delayed OpenSession revoked its own instance](sdk-delayed-open-session.md)
@@ -224,17 +256,23 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [Clients that offer both HTTP versions shared one inner connection](shared-proxy-connection.md)
 - [An instance could use up a service's request ID](shared-request-ids.md)
 - [A stopping node gave no reason to feeds and framed connections](shutdown-reason.md)
+- [Silent connections kept clients in the kernel's backlog](silent-connections-delay-accept.md)
+- [Silent nodes stalled the backup of healthy shards](silent-nodes-stall-backup.md)
 - [split retried a dead node](split-after-node-loss.md)
 - [A page with split_records exceeded 4 MiB](split-records-page-size.md)
 - [Old clock samples counted as fresh](stale-clock-samples.md)
 - [A node with an old topology never fetched a new one](stale-topology-never-fetched.md)
 - [One undecided action blocked all players of a replaced session](stalled-revocation.md)
+- [A rack name with invalid UTF-8 broke the status](status-with-invalid-utf8.md)
 - [A ticket paid once in each letter case](ticket-letter-case.md)
+- [Two more ways to pay a ticket twice](ticket-spellings.md)
 - [Connections without a token stayed, and took the descriptors of storage](tokenless-connections.md)
 - [A caller without a token exhausted the memory](tokenless-grpc-memory.md)
+- [Health watches without a token exhausted the memory](tokenless-health-watches.md)
 - [The topology group trusted a checkpoint that was not durable](topology-checkpoint-not-synced.md)
 - [A torn block in a checkpoint destroyed a shard](torn-checkpoint-blocks.md)
 - [Leadership transfers over slow links](transfers-over-slow-links.md)
+- [The follower vouched for a truncated increment](truncated-increment.md)
 - [Two followers forked one location](two-followers-fork.md)
 - [Followers copy a leader's damaged memory](unchecked-deltas.md)
 - [A revocation succeeded before a shard had confirmed it](unconfirmed-revocation.md)

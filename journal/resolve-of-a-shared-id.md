@@ -10,6 +10,7 @@
 Always setting the field would report Rejected for a service's retry of an instance's committed action.
 
 **What remains.** A client that did not send the action, as after a restart, cannot know which of the two the caller means. It submits the action again, or sets the field.
+The tester's script resolves with a second client, and so still fails: `TestKnownIssueResolveOfAnotherClientReturnsTheResultOfASession`.
 
 **Cost.** A second call for such a resolution.
 

@@ -1,0 +1,8 @@
+# Two open bugs of the SDK
+
+**Found by** an independent tester (a model) of the clients. No fix was tried yet.
+
+| How it shows | Cause | Test |
+|---|---|---|
+| An action of 1 MB ends unknown on a link of 100 kB/s | The ping waits behind it, and each failover starts the upload again | `TestKnownIssueSlowUploadCausesAFailover` |
+| A courier offer of a crate with 10,000 items commits, and each acceptance gets code 415 | The acceptance moves the goods twice, and the offer does not know their number | `TestKnownIssueCourierOfferOfTenThousandItemsCannotBeAccepted` |
