@@ -9,7 +9,7 @@
 **Fix.** It comes from the folded, normalized ticket in upper case, which for ASCII and most other letters is the same text. Where it differs, the command first looks for a use under the
 spellings of the earlier releases. Refusing such letters would have been simpler, and would break a support desk that uses them.
 
-An earlier release's use of a spelling that cannot be derived from the typed one is not found, such as `İADE` for `iade`: that would take a lookup for each subset of the letters.
+A spelling that cannot be derived from the typed one, such as `İADE` for `iade`, needed [a later fix](ticket-of-an-earlier-spelling.md).
 
 **Cost.** Up to four more lookups for a ticket with such a letter.
 

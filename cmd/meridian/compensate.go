@@ -52,7 +52,7 @@ func (c *compensation) checkTicket(command *cobra.Command, ledger *client.Client
 		_, firstAccount, err := ticket.findRegistration(ctx, ledger)
 		return cmp.Or(firstAccount, unregisteredAccounts[ticket]), err
 	}
-	err = c.selectUsedTicket(request, func(ticket ticketID) (bool, error) {
+	err = c.selectUsedTicket(request, listTicketIDs(c.ticket), func(ticket ticketID) (bool, error) {
 		firstAccount, err := findFirstAccount(ticket)
 		return firstAccount != 0, err
 	})

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -31,13 +32,22 @@ var ticketNamespace = uuid.MustParse("6d657269-6469-416e-8074-69636b657473")
 // ticketID is a support ticket's ID, trimmed and in upper case.
 type ticketID string
 
-// listTicketIDs returns first the ID that all letter cases and Unicode forms of text share. The others are those under
-// which earlier releases, which only converted to upper case, may have applied it.
+// foldTicket returns the ID that all letter cases and Unicode forms of text share.
+func foldTicket[Text ~string | ~[]byte](text Text) ticketID {
+	folded := cases.Fold().String(strings.ToLower(norm.NFD.String(strings.TrimSpace(string(text)))))
+	// The folded form of U+0130 has a combining dot, but its lower case is a plain i.
+	return ticketID(strings.ToUpper(norm.NFC.String(strings.ReplaceAll(folded, "i\u0307", "i"))))
+}
+
+// ambiguousTicketPattern matches each result of foldTicket that has another spelling in upper case, such as SS for ß or K for U+212A.
+var ambiguousTicketPattern = regexp.MustCompile("[^ -~]|[IK;`]|SS|ST|FF|FL")
+
+// listTicketIDs returns first the result of foldTicket. The others are some of the IDs under which earlier releases, which only
+// converted to upper case, may have applied text.
 func listTicketIDs(text string) (tickets []ticketID) {
 	text = strings.TrimSpace(text)
-	// The folded form of U+0130 has a combining dot, but its lower case is a plain i.
-	folded := norm.NFC.String(strings.ReplaceAll(cases.Fold().String(strings.ToLower(norm.NFD.String(text))), "i\u0307", "i"))
-	for _, spelling := range []string{folded, text, strings.ToLower(text), strings.ReplaceAll(text, "ß", "ẞ"), norm.NFC.String(strings.ToUpper(text))} {
+	tickets = []ticketID{foldTicket(text)}
+	for _, spelling := range []string{text, strings.ToLower(text), strings.ReplaceAll(text, "ß", "ẞ"), norm.NFC.String(strings.ToUpper(text))} {
 		if ticket := ticketID(strings.ToUpper(spelling)); !slices.Contains(tickets, ticket) {
 			tickets = append(tickets, ticket)
 		}

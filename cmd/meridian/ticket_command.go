@@ -24,16 +24,15 @@ type ticketFlags struct {
 	usedTicket ticketID
 }
 
-func (f *ticketFlags) getTicketID() ticketID { return cmp.Or(f.usedTicket, listTicketIDs(f.ticket)[0]) }
+func (f *ticketFlags) getTicketID() ticketID { return cmp.Or(f.usedTicket, foldTicket(f.ticket)) }
 
-// selectUsedTicket makes request use the spelling of the ticket for which isUsed holds, if there is one.
-func (f *ticketFlags) selectUsedTicket(request *meridianv1.Request, isUsed func(ticketID) (bool, error)) error {
-	tickets := listTicketIDs(f.ticket)
-	for index := 0; index < len(tickets) && len(tickets) > 1; index++ {
-		if hasUse, err := isUsed(tickets[index]); err != nil {
+// selectUsedTicket makes request use the first of spellings for which isUsed holds, if there is one.
+func (f *ticketFlags) selectUsedTicket(request *meridianv1.Request, spellings []ticketID, isUsed func(ticketID) (bool, error)) error {
+	for _, ticket := range spellings {
+		if hasUse, err := isUsed(ticket); err != nil {
 			return err
 		} else if hasUse {
-			f.usedTicket, request.GetAction().GetTransaction().Metadata = tickets[index], []byte(tickets[index])
+			f.usedTicket, request.GetAction().GetTransaction().Metadata = ticket, []byte(ticket)
 			break
 		}
 	}
@@ -54,7 +53,12 @@ func (f *ticketFlags) newTransaction(account uint64, kind string) (*client.Trans
 func (f *ticketFlags) setRequestID(command *cobra.Command, ledger *client.Client, request *meridianv1.Request,
 	makeKey func(ticketID) idempotency.Key,
 ) (isRepeat bool, err error) {
-	err = f.selectUsedTicket(request, func(ticket ticketID) (bool, error) {
+	folded := foldTicket(f.ticket)
+	spellings, err := listUsedSpellings(command.Context(), ledger, folded, makeKey(folded))
+	if err != nil {
+		return false, err
+	}
+	err = f.selectUsedTicket(request, spellings, func(ticket ticketID) (bool, error) {
 		state, err := makeKey(ticket).FindState(command.Context(), ledger)
 		return state.Record != nil, err
 	})

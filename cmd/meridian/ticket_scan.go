@@ -54,10 +54,31 @@ func visitCompensations(ctx context.Context, ledger *client.Client, endsAtUpgrad
 	return err
 }
 
-// registerTickets binds the ticket of each compensation that visitCompensations finds to its first account, and records that it has.
-func registerTickets(ctx context.Context, ledger *client.Client, endsAtUpgrade bool) (compensationCount int, err error) {
+// visitEarlierTickets passes to visit the ticket of each compensation that visitCompensations finds, and the folded ID of each
+// ticket that was used in another spelling.
+func visitEarlierTickets(ctx context.Context, ledger *client.Client, endsAtUpgrade bool, visit func(ticket ticketID, account uint64) error) (compensationCount int, err error) {
 	err = visitCompensations(ctx, ledger, endsAtUpgrade, func(ticket ticketID, account uint64) error {
 		compensationCount++
+		if err := visit(ticket, account); err != nil || foldTicket(ticket) == ticket {
+			return err
+		}
+		return visit(foldTicket(ticket), account)
+	})
+	if err != nil {
+		return 0, err
+	}
+	registrations, err := listTicketRecords(ctx, ledger, command.ReservedAccount, kindTicket, func(ticket ticketID) bool { return foldTicket(ticket) != ticket })
+	for _, record := range registrations {
+		if err == nil && len(record.RelatedAccounts) > 0 {
+			err = visit(foldTicket(record.Metadata), record.RelatedAccounts[0])
+		}
+	}
+	return compensationCount, err
+}
+
+// registerTickets binds each ticket of visitEarlierTickets to its first account, and records that it has.
+func registerTickets(ctx context.Context, ledger *client.Client, endsAtUpgrade bool) (compensationCount int, err error) {
+	compensationCount, err = visitEarlierTickets(ctx, ledger, endsAtUpgrade, func(ticket ticketID, account uint64) error {
 		_, err := ticket.registerAccount(ctx, ledger, account)
 		return err
 	})
@@ -95,10 +116,11 @@ func ensureTicketsAreRegistered(running *cobra.Command, ledger *client.Client, i
 		_, err = registerTickets(ctx, ledger, true)
 		return nil, err
 	}
-	return firstAccounts, visitCompensations(ctx, ledger, true, func(ticket ticketID, account uint64) error {
+	_, err = visitEarlierTickets(ctx, ledger, true, func(ticket ticketID, account uint64) error {
 		firstAccounts[ticket] = cmp.Or(firstAccounts[ticket], account)
 		return nil
 	})
+	return firstAccounts, err
 }
 
 func newRegisterTicketsCommand() *cobra.Command {

@@ -73,3 +73,45 @@ func TestRepeatOfAnOldSpellingPaysNothingAfterAnotherAccountUsedANewOne(t *testi
 		r.expectOutput(`balance: 5\n`, "inspect account "+account)
 	}
 }
+
+// applyAsSecondRelease does what compensate with 5 and confiscate with 2 did in a3c38c8, for a ticket in upper case.
+func (r commandRunner) applyAsSecondRelease(account uint64, ticket ticketID) {
+	ledger := r.dialRole("operator")
+	if _, err := ticket.registerAccount(r.t.Context(), ledger, account); err != nil {
+		r.t.Fatal(err)
+	}
+	r.compensateAsFirstRelease(account, ticket)
+	request := client.NewTransaction(client.Party{Account: account}, kindConfiscation).SetMetadata([]byte(ticket)).Pay(account, 99, 1, 2).Request()
+	request.GetAction().RequestId = (kindConfiscation + ":" + ticket).makeRequestID(0)
+	r.expectCode(ledger, request, meridianv1.Code_CODE_OK)
+}
+
+func TestTicketOfAnEarlierReleaseIsFoundFromItsFoldedSpelling(t *testing.T) {
+	r := startCommandRunner(t)
+	r.compensateAsFirstRelease(1, "GRUß-1")
+	r.applyAsSecondRelease(2, "VERSTOß-2")
+	r.applyAsSecondRelease(3, "İADE-3")
+	r.applyAsSecondRelease(4, "U\u0308-4")
+	spellings := []string{"gruss-1", "VERSTOSS-2", "iade-3", "ü-4"}
+	for _, suffix := range []string{" --dry-run", ""} {
+		for index, spelling := range spellings {
+			r.expectOutput(fmt.Sprint("error: .*belongs to account ", index+1), "compensate 9 --money 1=5 --ticket "+spelling+suffix)
+		}
+	}
+	// An old command may still be in use after the scan.
+	r.applyAsSecondRelease(5, "MAß-5")
+	for index, spelling := range append(spellings, "mass-5") {
+		r.expectOutput("was used for account.*transaction_id", fmt.Sprintf("compensate %d --money 1=5 --ticket %s", index+1, spelling))
+		r.expectOutput("transaction_id", fmt.Sprintf("confiscate %d --to 99 --money 1=2 --ticket %s", index+1, spelling))
+		r.expectOutput(`balance: 3\n`, fmt.Sprint("inspect account ", index+1))
+	}
+}
+
+func TestEveryTicketWithAnotherSpellingIsAmbiguous(t *testing.T) {
+	for letter := range rune(unicode.MaxRune) {
+		text := "1" + string(letter) + "1"
+		if folded := foldTicket(text); string(folded) != strings.ToUpper(text) && !ambiguousTicketPattern.MatchString(string(folded)) {
+			t.Errorf("%+q has the ID %+q, which ambiguousTicketPattern does not match", text, folded)
+		}
+	}
+}
