@@ -118,10 +118,18 @@ func TestResumeAfterPowerLossGivesSameFile(t *testing.T) {
 }
 
 func TestResumeRefusesAnArchiveThatContainsAnExport(t *testing.T) {
-	var exported, archive bytes.Buffer
-	requireNoError(t, WriteRecords(&exported, []*meridianv1.TransactionRecord{{Timestamp: 1, TransactionId: 1}}))
+	var line bytes.Buffer
+	requireNoError(t, WriteRecords(&line, []*meridianv1.TransactionRecord{{Timestamp: 1, TransactionId: 1}}))
+	for _, lineCount := range []int{1, maxUnsyncedBytes/line.Len() + 100} {
+		checkArchiveIsRefused(t, bytes.Repeat(line.Bytes(), lineCount))
+	}
+	checkArchiveIsRefused(t, append(line.Bytes(), linePrefix...))
+}
+
+func checkArchiveIsRefused(t *testing.T, exported []byte) {
+	var archive bytes.Buffer
 	writer := tar.NewWriter(&archive)
-	requireNoError(t, writer.AddFS(fstest.MapFS{"history.jsonl": {Data: exported.Bytes()}}))
+	requireNoError(t, writer.AddFS(fstest.MapFS{"history.jsonl": {Data: exported}}))
 	requireNoError(t, writer.Close())
 	path := filepath.Join(t.TempDir(), "history.tar")
 	requireNoError(t, os.WriteFile(path, archive.Bytes(), 0o644))

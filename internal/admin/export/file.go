@@ -117,22 +117,30 @@ func (f *File) findIntactSize() (int64, error) {
 	if _, err := f.file.ReadAt(end, start); err != nil {
 		return 0, err
 	}
-	index := slices.IndexFunc(end, func(value byte) bool { return value < ' ' && value != '\n' && value != '\r' && value != '\t' })
+	index := slices.IndexFunc(end, isControlCharacter)
 	if index < 0 {
 		return size, nil
 	}
 	intactSize := start + int64(index/sectorBytes*sectorBytes)
+	prefix := make([]byte, min(intactSize, sectorBytes))
+	if _, err := f.file.ReadAt(prefix, 0); err != nil {
+		return 0, err
+	}
 	// Without an intact first sector, only the rest can show that the file is an export.
-	if intactSize == 0 && !endsWithRecords(end) && len(bytes.Trim(end, "\x00")) > 0 {
+	if !startsLikeRecord(prefix) || intactSize == 0 && !endsWithRecords(end) && len(bytes.Trim(end, "\x00")) > 0 {
 		return 0, errors.New("the file does not start with a transaction record")
 	}
 	return intactSize, nil
 }
 
-// endsWithRecords reports whether content has a record, and every line after the first one starts like a record.
+func isControlCharacter(value byte) bool {
+	return value < ' ' && value != '\n' && value != '\r' && value != '\t'
+}
+
+// endsWithRecords reports whether content has a record, and from there on only undamaged lines that start like a record.
 func endsWithRecords(content []byte) bool {
 	start := bytes.Index(content, []byte(linePrefix))
-	if start < 0 {
+	if start < 0 || slices.ContainsFunc(content[start:], isControlCharacter) {
 		return false
 	}
 	for line := range bytes.Lines(content[start:]) {

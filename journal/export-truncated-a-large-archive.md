@@ -1,0 +1,13 @@
+# A resumed export truncated a large archive
+
+**Found by** a review (a model) of the [fix for small archives](export-erased-an-archive.md).
+
+**How it showed.** `export --resume` cut the trailer off a tar file that held an export above 64 MiB. It emptied a small one whose export ended within a line.
+
+**Cause.** Only the last 64 MiB were examined, in which the trailer looks like the zeroed end after a power loss. In the small file it continued the last line.
+
+**Fix.** Before damage is removed, the file must start like a record. If its first sector is damaged, everything from the first record on must be undamaged.
+
+**Cost.** An export whose first sector and a later one are both damaged is refused. It has nothing to keep.
+
+**Test.** `TestResumeRefusesAnArchiveThatContainsAnExport`.
