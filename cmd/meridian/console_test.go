@@ -165,7 +165,11 @@ func (f *consoleFixture) checkVanishedItem(t *testing.T) {
 	tab.expandSection("History")
 	tab.waitUntil(findSection("History")+".innerText", "burned [0-9,]+ of item "+itemID)
 	tab.submitForm("Item type", fmt.Sprint(burn.ItemType))
-	tab.waitForText("History.*" + itemID + ".*Wallets")
+	tab.waitForText("History.*Wallets")
+	// A row shows only its first effects, and the kill may have many of this type.
+	tab.expandSection("History")
+	tab.waitUntil(findSection("History")+".innerText", "burned [0-9,]+ of item "+itemID)
+	tab.waitUntil(fmt.Sprintf(`[...new Set(%s.innerText.match(/(?<=type )\d+/g))]`, findSection("History")), fmt.Sprintf("^%d$", burn.ItemType))
 	tab.clickElement(itemID)
 	tab.waitForText(fmt.Sprintf(`No longer exists.*How it ended [^\n]*kill, actor %d burned %s of item %s \(type %d\) of %d, which deleted the stack History`,
 		kill.Actor, humanize.Comma(burn.Quantity), itemID, burn.ItemType, burn.Account))

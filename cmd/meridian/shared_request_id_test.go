@@ -34,7 +34,13 @@ func TestDescendantsOfACraftWhoseRequestIDAServiceAlsoUsed(t *testing.T) {
 	}
 	ore := mintItem(session.Call, client.NewTransaction(player, "loot"), nil)
 	ship := mintItem(session.Call, client.NewTransaction(player, "craft").BurnStack(7, ore), requestID)
-	mintItem(service.Call, client.NewTransaction(client.Party{Account: 7}, "purchase"), requestID)
+	// Only an action of another type can share the ID.
+	r.expectOutput("transaction_id", "compensate 7 --ticket funds --money 1=1000")
+	order := client.NewPlaceOrder(client.Party{Account: 7}, &meridianv1.PlaceOrder{Commodity: 1, Side: meridianv1.Side_SIDE_BUY, Price: 1, Quantity: 1})
+	order.GetAction().RequestId = requestID
+	if _, err = service.Call(t.Context(), order); err != nil {
+		t.Fatal(err)
+	}
 	var itemIDs []uint64
 	for descendant, listErr := range service.ListDescendants(t.Context(), ore) {
 		if err = errors.Join(err, listErr); listErr == nil {
