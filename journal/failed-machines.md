@@ -25,9 +25,9 @@ log is kept and grows, because it may be all that is left.
 **Cost.** A new record kind in the write-ahead log, so an earlier release refuses the directory. A shard with a damaged file on every replica serves actions, but
 a query that needs the leader's damaged page fails until the leadership moves, and no replica can be rebuilt.
 
-**Not fixed.** A descriptor of an earlier release lacks the checkpoint's configuration until the machine has opened once. A machine that fails at the very first start after the upgrade
-therefore still gives up its ID, unless its log reaches back to the creation of the group. The configuration cannot be guessed, since a wrong one changes the quorum. A vote that an earlier release has given up cannot be taken back
-either: the surviving replica may lack committed entries. `TestKnownIssueMachinesThatFailAtTheFirstStartAfterAnUpgradeGiveUpTheirVotes` shows the first.
+A descriptor of an earlier release lacks the checkpoint's configuration until the machine has opened once: see [first-open-after-upgrade.md](first-open-after-upgrade.md).
+
+**Not fixed.** A vote that an earlier release has given up cannot be taken back: the surviving replica may lack committed entries.
 
 **Tests.** `TestQueryThatFindsDamageCostsNoQuorum` runs real processes with damage on one, two and all replicas. `TestFailedMachinesOfAllButOneReplicaAreRepaired`,
 `TestPowerLossThatDamagesAllButOneMachineLosesNothing` and `TestGroupWhoseMachinesAllFailedAnswersNothingAndKeepsItsData` cover 3 and 5 voters in simulated time. The simulator has the fault `corrupt-machines`.

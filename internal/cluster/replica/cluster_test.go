@@ -34,6 +34,8 @@ type testNode struct {
 	sentFrameCount, sentBytes int
 	// applyDelay, if set at the node's start, is the time that its machines take for each batch of entries.
 	applyDelay time.Duration
+	// isWaitingForSpace makes the node report that a write waits for disk space.
+	isWaitingForSpace bool
 }
 
 type slowMachine struct {
@@ -108,7 +110,7 @@ func (c *testCluster) startNodes(nodes ...*testNode) {
 		machines := map[GroupID]*listMachine{}
 		host, err := OpenHost(HostOptions{
 			NodeID: n.ID(), Runtime: process, Network: countingNetwork{process, n}, FS: process.FS(), Directory: testDirectory,
-			Positions: n.positions, Tuning: c.tuning,
+			Positions: n.positions, Tuning: c.tuning, IsWaitingForSpace: func() bool { return n.isWaitingForSpace },
 			OpenMachine: func(id GroupID, directory string, _ []byte, group Group) (Machine, Checkpoint, error) {
 				machine, checkpoint, err := openListMachine(process.FS(), directory, group)
 				if machines[id] = machine; n.applyDelay > 0 {

@@ -14,17 +14,22 @@ const blockedOpenTimeout = time.Second
 
 var errOpenBlocked = errors.New("the machine waits for disk space to open")
 
+// isOpenBlocked reports whether a replica without Raft has waited too long for its machine to open.
+func (g *group) isOpenBlocked() bool {
+	return g.applier != nil && g.host.now-g.openTime >= blockedOpenTimeout && g.host.isWaitingForSpace()
+}
+
 // deferBlockedOpen is called at each maintenance of a replica without Raft.
 func (g *group) deferBlockedOpen() {
-	h := g.host
-	if g.applier == nil || h.now-g.openTime < blockedOpenTimeout || h.options.IsWaitingForSpace == nil || !h.options.IsWaitingForSpace() {
+	if !g.isOpenBlocked() {
 		return
 	}
-	last, members, err := g.attachRecordedCheckpoint()
-	if err != nil {
-		// Only the machine's files tell the configuration.
-		return
+	if last, members, err := g.attachRecordedCheckpoint(); err == nil {
+		g.deferOpen(last, members)
 	}
+}
+
+func (g *group) deferOpen(last entryID, members configuration) {
 	g.logger.Warn("the replica waits for disk space to open its state; it votes meanwhile")
 	g.closeApplier(func() {})
 	g.damage, g.damageLevel, g.isOpenDeferred = errOpenBlocked, damageFailed, true

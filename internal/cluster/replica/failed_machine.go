@@ -55,13 +55,17 @@ func (g *group) failMachine(cause error) {
 // startWithoutMachine starts Raft from the checkpoint in the descriptor, after the machine has failed to open.
 func (g *group) startWithoutMachine(cause error) {
 	last, members, err := g.attachRecordedCheckpoint()
-	if err != nil {
-		// The log does not continue from the checkpoint, or nothing tells the configuration at its start.
+	switch {
+	case err == nil:
+		g.failMachine(cause)
+		g.startRaft(last, members)
+	case g.lacksCheckpointMetadata():
+		// Raft starts once a peer has answered: see peer_checkpoint.go.
+		g.failMachine(cause)
+	default:
+		// The log does not continue from the checkpoint.
 		g.abandon(errors.Join(cause, err))
-		return
 	}
-	g.failMachine(cause)
-	g.startRaft(last, members)
 }
 
 // attachRecordedCheckpoint is attachCheckpoint for the checkpoint in the descriptor.

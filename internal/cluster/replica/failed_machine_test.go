@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/dovetailforge/meridian/internal/storage/wal"
-	"github.com/dovetailforge/meridian/internal/verify/knownissue"
 )
 
 func (n *testNode) reportCorruption() {
@@ -121,7 +120,7 @@ func TestReplicaThatCannotBeRepairedDoesNotKeepTheLog(t *testing.T) {
 }
 
 // The descriptors of earlier versions lack the term and the configuration of the checkpoint, without which Raft cannot start.
-func TestKnownIssueMachinesThatFailAtTheFirstStartAfterAnUpgradeGiveUpTheirVotes(t *testing.T) {
+func TestMachinesThatFailAtTheFirstStartAfterAnUpgradeKeepTheirVotes(t *testing.T) {
 	c := newTestCluster(t, 1, 3, 3)
 	c.writeValues(300)
 	c.RunFor(time.Second)
@@ -134,11 +133,10 @@ func TestKnownIssueMachinesThatFailAtTheFirstStartAfterAnUpgradeGiveUpTheirVotes
 	}
 	c.startNodes(c.nodes[:2]...)
 	c.RunFor(20 * time.Second)
-	var violation error
 	if findLeader(c.nodes) == nil {
-		violation = errors.New("the group has no leader, although one machine and all logs are intact")
+		t.Fatal("the group has no leader, although one machine and all logs are intact")
 	}
-	knownissue.ExpectFailure(t, violation)
+	c.waitUntilRepaired()
 }
 
 func TestDescriptorOfAnEarlierVersionIsCompletedAtTheFirstOpen(t *testing.T) {

@@ -132,6 +132,9 @@ func (g *group) runMaintenance() {
 	switch {
 	case g.raft == nil:
 		g.deferBlockedOpen()
+		for _, node := range g.host.placements[g.id].nodes {
+			g.queryCheckpoint(node)
+		}
 	case g.isSuspect:
 		g.queryMembership()
 		g.advanceRecovery()
@@ -146,6 +149,7 @@ func (g *group) runMaintenance() {
 
 func (g *group) handleMessage(m *message) {
 	if g.raft == nil {
+		g.handleMessageBeforeStart(m)
 		return
 	}
 	isHeartbeat := m.kind == messageRaft && m.raft.GetType() == raftpb.MsgHeartbeat

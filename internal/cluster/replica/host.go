@@ -67,9 +67,11 @@ type Host struct {
 	setAsideGroups map[GroupID]bool
 	// changingGroups holds the groups whose replica is being created or closed, outside of groups.
 	changingGroups map[GroupID]bool
-	placements     map[GroupID]placement
-	outbox         outbox
-	writes         writeQueue
+	// closingRemovals holds the replicas whose removal is durable, and whose machine may not have closed yet.
+	closingRemovals []*group
+	placements      map[GroupID]placement
+	outbox          outbox
+	writes          writeQueue
 	// logReaders holds the latest RetainEntries call of each reader.
 	logReaders map[uint64]logReader
 	// firstSegment is the oldest segment of the log that has not been released.

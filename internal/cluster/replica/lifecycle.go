@@ -98,7 +98,7 @@ func (g *group) resumeFromCheckpoint(checkpoint Checkpoint) error {
 	if g.hardState.commit > last.index {
 		g.logger.Info("replaying the log", "checkpoint_index", last.index, "commit_index", g.hardState.commit)
 	}
-	lacksMetadata := g.checkpointIndex > g.initial.index && g.checkpointMetadata == nil
+	lacksMetadata := g.lacksCheckpointMetadata()
 	if g.noteCheckpoint(checkpoint); lacksMetadata {
 		g.write(func([]wal.Location) {}, encodeDescriptor(g.id, g.descriptor))
 	}
@@ -273,6 +273,10 @@ func (g *group) endReplica(isSetAside bool) {
 	former := h.formerReplicas[g.id]
 	former = append(former[max(0, len(former)+1-maxFormerReplicaCount):], g.replica)
 	h.formerReplicas[g.id] = former
-	h.writes.addRecords(func([]wal.Location) { finish() }, encodeRemoval(g.id, isSetAside), encodeFormerReplicas(g.id, former))
+	h.writes.addRecords(func([]wal.Location) {
+		if finish(); !isSetAside {
+			h.closingRemovals = append(h.closingRemovals, g)
+		}
+	}, encodeRemoval(g.id, isSetAside), encodeFormerReplicas(g.id, former))
 	g.stop(finish)
 }

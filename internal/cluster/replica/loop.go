@@ -84,6 +84,7 @@ func (h *Host) tick() {
 	}
 	h.processGroups()
 	h.pollDiskSpace()
+	h.freeRemovedSpace()
 	for _, g := range h.groups {
 		g.runMaintenance()
 	}
@@ -111,6 +112,8 @@ func (h *Host) handleMessage(m *message) {
 	switch g := h.groupsByID[m.group]; {
 	case m.kind == messageInvite:
 		h.handleInvite(m)
+	case g != nil && m.kind == messageCheckpointQuery:
+		g.handleCheckpointQuery(m)
 	case g != nil && g.replica == m.to:
 		g.handleMessage(m)
 	case m.kind == messageRaft && m.raft.GetType() == raftpb.MsgHeartbeat && !h.changingGroups[m.group]:
@@ -132,6 +135,10 @@ type diskSpace struct {
 	availableBytes      uint64
 }
 
+func (h *Host) isWaitingForSpace() bool {
+	return h.options.IsWaitingForSpace != nil && h.options.IsWaitingForSpace()
+}
+
 func (h *Host) pollDiskSpace() {
 	if h.disk.isPolling {
 		return
@@ -142,8 +149,7 @@ func (h *Host) pollDiskSpace() {
 		h.inbox.addTask(func() {
 			// On a file system that reports no usage, only a failed write shows that it is full.
 			reserveBytes := uint64(h.tuning.MinFreeDiskBytes)
-			isFull := err == nil && usage.AvailBytes < reserveBytes || h.log.Stats().IsDiskFull ||
-				h.options.IsWaitingForSpace != nil && h.options.IsWaitingForSpace()
+			isFull := err == nil && usage.AvailBytes < reserveBytes || h.log.Stats().IsDiskFull || h.isWaitingForSpace()
 			if isFull != h.disk.isFull {
 				h.logger.Warn("disk space changed", "accepts_entries", !isFull, "available_bytes", usage.AvailBytes)
 			}

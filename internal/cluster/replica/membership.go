@@ -61,6 +61,10 @@ func (g *group) setConfiguration(next configuration) {
 }
 
 func (g *group) applyConfigurationChange(entry *raftpb.Entry) {
+	if entry.GetIndex() <= g.configuration.index {
+		// The configuration came from a peer: see peer_checkpoint.go.
+		return
+	}
 	var change interface {
 		proto.Message
 		raftpb.ConfChangeI

@@ -44,6 +44,10 @@ const (
 	messageSnapshotDone
 	// messageDamaged tells the leader that the sender has damage: term.
 	messageDamaged
+	// messageCheckpointQuery goes to any replica of the group on the recipient's node: number (the sender's checkpointIndex).
+	messageCheckpointQuery
+	// messageCheckpointReply: entry (a committed one), configuration (that at the entry, or a later one).
+	messageCheckpointReply
 )
 
 // message is an element of a ServiceRaft frame.

@@ -101,6 +101,28 @@ func TestNodesRefuseWritesWhileTheirDisksAreFullAndThenResume(t *testing.T) {
 	c.check(c.CheckProcesses())
 }
 
+func TestNodeWhoseWritesWaitForSpaceStopsWithoutAnError(t *testing.T) {
+	if !enterMountNamespace(t) {
+		return
+	}
+	c := startCluster(t, localcluster.Options{})
+	disk := c.moveToSmallDisk(c.Nodes()[2])
+	c.waitUntilHealthy()
+	c.startPayments()
+	c.check(disk.node.Kill())
+	disk.useAllSpace()
+	c.check(disk.node.Restart())
+	c.waitUntil(func(*meridianv1.ClusterStatus) bool {
+		output, err := os.ReadFile(disk.node.LogPath)
+		return err == nil && bytes.Contains(output, []byte("a write waits for disk space"))
+	})
+	c.check(disk.node.Stop())
+	c.check(os.Remove(disk.fillerPath))
+	c.check(disk.node.Restart())
+	c.waitUntilHealthy()
+	c.checkBalances()
+}
+
 func TestDiskWithoutAFreeByteDoesNotBlockTheRecoveryFromAPowerLoss(t *testing.T) {
 	if !enterMountNamespace(t) {
 		return

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"fmt"
 	"time"
 )
@@ -11,11 +12,13 @@ const (
 	diskSpaceLogPeriod = 600
 )
 
+var errCloseBlocked = errors.New("a replica cannot close, because its write waits for disk space")
+
 // waitForDiskSpace delays a machine's write that failed with err. A node that is stopping cannot close that
 // machine, so it exits without doing so. That loses nothing, like any crash.
 func (p *process) waitForDiskSpace(err error) {
 	if p.isStopping.Load() {
-		p.fail(fmt.Errorf("close the replicas: %w", err))
+		p.fail(fmt.Errorf("%w: %w", errCloseBlocked, err))
 	} else if p.diskSpaceRetryCount.Add(1)%diskSpaceLogPeriod == 1 {
 		p.logger.Warn("a write waits for disk space", "error", err)
 	}

@@ -80,7 +80,7 @@ type process struct {
 }
 
 // Run runs a node until ctx ends, and then closes it. If the node cannot continue, as after a failed
-// fsync, Run returns the cause at once and the process must exit. It also configures Go's collector.
+// fsync, Run returns the cause at once. The process must exit after any return. Run also configures Go's collector.
 func Run(ctx context.Context, config Config) error {
 	location, err := config.resolve()
 	if err != nil {
@@ -297,7 +297,12 @@ func (p *process) stop() error {
 	p.core.Close(func() { close(closed) })
 	select {
 	case err := <-p.failures:
-		return err
+		if !errors.Is(err, errCloseBlocked) {
+			return err
+		}
+		// The log may still store a position, so that file stays open until the exit.
+		p.logger.Warn("node stopped; it replays its log at the next start", "cause", err)
+		return nil
 	case <-closed:
 	}
 	p.runtime.Stop()
