@@ -135,7 +135,7 @@ func (p *placer) replaceReplicas() {
 		if len(sources) == 0 {
 			sources = group.Placement
 		}
-		lacksSpace := func(node uint32) bool { return findReplicaReport(p.observer.getReport(node), group.Id).GetLacksSpace() }
+		lacksSpace := func(node uint32) bool { return p.lacksSpace(group, node) }
 		switch {
 		case p.moveFirstReplica(group, sources, p.observer.isDead, "dead node"):
 		case group.Child == nil && p.moveFirstReplica(group, sources, lacksSpace, "lack of space"):
@@ -144,11 +144,29 @@ func (p *placer) replaceReplicas() {
 			isStalled := func(node uint32) bool {
 				return p.isIncoming(group, node) && (p.observer.isDead(node) || lacksSpace(node))
 			}
-			if index := slices.IndexFunc(sources, isStalled); index >= 0 {
+			switch index := slices.IndexFunc(sources, isStalled); {
+			case index < 0:
+			case p.hasVoterOutsidePlacement(group):
 				p.cancelBlockingMove(group, sources[index])
+			default:
+				// The stalled replica replaces a lost one on its own node, so there is no move to cancel or to wait for.
+				p.moveFirstReplica(group, group.Placement, p.observer.isDead, "dead node")
 			}
 		}
 	}
+}
+
+// lacksSpace reports whether node cannot complete its replica of group. With a full disk, a node accepts no invitation, snapshot or entry.
+func (p *placer) lacksSpace(group *meridianv1.GroupRecord, node uint32) bool {
+	report := p.observer.getReport(node)
+	local := findReplicaReport(report, group.Id)
+	return local.GetLacksSpace() || report.GetUsage().GetDiskFull() && (local == nil || p.isIncoming(group, node))
+}
+
+func (p *placer) hasVoterOutsidePlacement(group *meridianv1.GroupRecord) bool {
+	return slices.ContainsFunc(p.leaders[group.Id].Members, func(member *meridianv1.MemberReport) bool {
+		return !member.Learner && !slices.Contains(group.Placement, getReplicaNode(member.ReplicaId))
+	})
 }
 
 // cancelBlockingMove returns the replica that cannot arrive on incoming to the voter that still has it, if the replica
