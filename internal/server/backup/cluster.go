@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -103,11 +104,11 @@ func isPermanent(err error) bool {
 	return isMarked || status.Code(err) == codes.PermissionDenied || status.Code(err) == codes.Unauthenticated
 }
 
-// retryAttempt calls attempt until it succeeds, fails for good, or has failed for retryTimeout.
+// retryAttempt calls attempt until it succeeds, fails for good, or fails more than retryTimeout after its first failure.
 func retryAttempt(ctx context.Context, attempt func() error) error {
-	for start := time.Now(); ; {
+	for firstFailureTime := (time.Time{}); ; {
 		err := attempt()
-		if err == nil || isPermanent(err) || time.Since(start) > retryTimeout {
+		if firstFailureTime = cmp.Or(firstFailureTime, time.Now()); err == nil || isPermanent(err) || time.Since(firstFailureTime) > retryTimeout {
 			return err
 		}
 		if sleepFor(ctx, retryInterval) != nil {
