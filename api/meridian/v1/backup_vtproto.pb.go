@@ -74,6 +74,7 @@ func (m *ShardCut) CloneVT() *ShardCut {
 	r.Sealed = m.Sealed
 	r.Index = m.Index
 	r.Time = m.Time
+	r.NodeFormatVersion = m.NodeFormatVersion
 	if rhs := m.Channels; rhs != nil {
 		tmpContainer := make([]*ChannelCounts, len(rhs))
 		for k, v := range rhs {
@@ -514,6 +515,9 @@ func (this *ShardCut) EqualVT(that *ShardCut) bool {
 		return false
 	}
 	if this.Time != that.Time {
+		return false
+	}
+	if this.NodeFormatVersion != that.NodeFormatVersion {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1128,6 +1132,11 @@ func (m *ShardCut) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.NodeFormatVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NodeFormatVersion))
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.Time != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Time))
@@ -2096,6 +2105,9 @@ func (m *ShardCut) SizeVT() (n int) {
 	if m.Time != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Time))
 	}
+	if m.NodeFormatVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.NodeFormatVersion))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2879,6 +2891,25 @@ func (m *ShardCut) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Time |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NodeFormatVersion", wireType)
+			}
+			m.NodeFormatVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NodeFormatVersion |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -80,6 +80,11 @@ func (c *Cluster) BackUp(ctx context.Context, options Options) (*meridianv1.Back
 		}
 		return err
 	}})
+	for _, shard := range manifest.GetShards() {
+		if err == nil {
+			err = verifyChecksums(manifest, getShardDirectory(options.Directory, shard.Cut.Shard))
+		}
+	}
 	if err == nil {
 		err = completeDirectory(options.Directory, manifest, isShared)
 	}
@@ -139,7 +144,7 @@ func (a *attempt) runOnShards(concurrency int, run func(index int) error) error 
 }
 
 func (a *attempt) cutShards(cluster *Cluster) (err error) {
-	a.manifest = &meridianv1.BackupManifest{FormatVersion: formatVersion}
+	a.manifest = new(meridianv1.BackupManifest)
 	view, err := cluster.findLeaders(a.ctx)
 	if err != nil {
 		return err
@@ -171,8 +176,9 @@ func (a *attempt) cutShards(cluster *Cluster) (err error) {
 	if err := errors.Join(verifyCoverage(cuts), verifyChannels(cuts)); err != nil {
 		return err
 	}
+	a.manifest.FormatVersion = getCommonFormatVersion(cuts)
 	for _, cut := range cuts {
-		cut.Channels = nil
+		cut.Channels, cut.NodeFormatVersion = nil, 0
 		a.manifest.Shards = append(a.manifest.Shards, &meridianv1.ShardBackup{Cut: cut})
 	}
 	return nil

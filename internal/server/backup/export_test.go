@@ -4,6 +4,10 @@ import (
 	"context"
 	"slices"
 
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/metadata"
+
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/storage/archive"
 )
@@ -69,6 +73,44 @@ func RemoveShardEntries(ctx context.Context, location string, shard uint32, afte
 			return err
 		}
 		if _, err := point.repository.writeIncrement(at, increment); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+type editedStream struct {
+	grpc.ClientStream
+	editReply func(*meridianv1.BackupReply)
+}
+
+func (s editedStream) RecvMsg(message any) error {
+	err := s.ClientStream.RecvMsg(message)
+	if reply, isReply := message.(*meridianv1.BackupReply); isReply && err == nil {
+		s.editReply(reply)
+	}
+	return err
+}
+
+// EditReplies passes each BackupReply of the nodes at addresses through editReply.
+func (c *Cluster) EditReplies(addresses []string, editReply func(*meridianv1.BackupReply)) error {
+	config, err := c.credentials.NewTLSConfig()
+	if err != nil {
+		return err
+	}
+	addToken := func(ctx context.Context) context.Context {
+		return metadata.AppendToOutgoingContext(ctx, "authorization", "Bearer "+c.credentials.Token)
+	}
+	for _, address := range addresses {
+		c.connections[address], err = grpc.NewClient("passthrough:///"+address, grpc.WithTransportCredentials(credentials.NewTLS(config)),
+			grpc.WithUnaryInterceptor(func(ctx context.Context, method string, request, reply any, connection *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
+				return invoke(addToken(ctx), method, request, reply, connection, options...)
+			}),
+			grpc.WithStreamInterceptor(func(ctx context.Context, description *grpc.StreamDesc, connection *grpc.ClientConn, method string, open grpc.Streamer, options ...grpc.CallOption) (grpc.ClientStream, error) {
+				stream, err := open(addToken(ctx), description, connection, method, options...)
+				return editedStream{stream, editReply}, err
+			}))
+		if err != nil {
 			return err
 		}
 	}

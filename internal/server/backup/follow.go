@@ -309,9 +309,9 @@ func (f *follower) writeIncrement(at position, increment *meridianv1.BackupIncre
 }
 
 // startBaseIfDue takes a base while the increments go on. A base of an earlier format was not verified, and its chain
-// may have joined two logs.
+// may have joined two logs, so it is replaced as soon as the nodes are upgraded.
 func (f *follower) startBaseIfDue(ctx context.Context) {
-	isDue := !f.hasBaseInChain() || f.newestBase.manifest.FormatVersion < formatVersion ||
+	isDue := !f.hasBaseInChain() || f.newestBase.manifest.FormatVersion < f.reader.baseFormatVersion ||
 		time.Since(time.Unix(0, f.newestBase.manifest.CompleteTime)) >= f.BaseInterval
 	if !isDue || f.end == nil || f.baseResults != nil || time.Now().Before(f.baseRetryTime) || ctx.Err() != nil {
 		return

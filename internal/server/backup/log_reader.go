@@ -57,6 +57,8 @@ type logReader struct {
 	cluster *Cluster
 	// view loses the leader of a shard when a call to it fails.
 	view *clusterView
+	// baseFormatVersion is that which a base would have had at the last increment with all leaders, or 0.
+	baseFormatVersion uint32
 	// refreshTime is when the next call of findShards is due, and viewResults is not nil during one.
 	refreshTime time.Time
 	viewResults chan viewResult
@@ -94,6 +96,7 @@ func (r *logReader) readIncrement(ctx context.Context, end chainEnd) (_ *meridia
 	outage := cmp.Or(failures...)
 	if outage == nil {
 		outage = cmp.Or(verifyCoverage(cuts), verifyCoverage(positions))
+		r.baseFormatVersion = getCommonFormatVersion(positions)
 	}
 	if outage != nil && end == nil {
 		return nil, cmp.Or(findError(failures, isPermanent), outage)

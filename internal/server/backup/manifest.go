@@ -59,6 +59,15 @@ func verifyFormatVersion(version uint32) error {
 	return nil
 }
 
+// getCommonFormatVersion returns the newest version whose guarantees this program and the nodes that sent cuts all give.
+func getCommonFormatVersion(cuts []*meridianv1.ShardCut) uint32 {
+	version := uint32(formatVersion)
+	for _, cut := range cuts {
+		version = min(version, cut.NodeFormatVersion)
+	}
+	return max(version, minFormatVersion)
+}
+
 func writeManifest(directory string, manifest *meridianv1.BackupManifest) error {
 	encoded, err := encodeManifest(manifest)
 	if err != nil {

@@ -110,7 +110,9 @@ func (s *Service) runBackupSteps(stream *shardStream) error {
 	steps := []func(reply *meridianv1.BackupReply) error{
 		func(*meridianv1.BackupReply) error { return awaitError(ctx, backup.Prepare) },
 		func(reply *meridianv1.BackupReply) (err error) {
-			reply.Cut, err = awaitCallback(ctx, backup.Cut)
+			if reply.Cut, err = awaitCallback(ctx, backup.Cut); err == nil {
+				reply.Cut.NodeFormatVersion = formatVersion
+			}
 			return err
 		},
 		func(*meridianv1.BackupReply) (err error) {
