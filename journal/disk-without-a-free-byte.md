@@ -10,6 +10,9 @@
 snapshot. Once the open has returned, the replica closes the machine and opens it in the ordinary way.
 A reserve file was considered, but whatever has filled the disk could take the released space.
 
+The first start after an upgrade from 6646bba exited on such a disk, because it could not rewrite the log's format file. It now deletes a spare segment for that
+(`TestVersion1LogOpensOnADiskWithoutAFreeByte`).
+
 **Cost.** The recovery takes 1 s longer, and the machine opens twice. The write-ahead log must still have room in its allocated files.
 
 **Test.** `TestDiskWithoutAFreeByteDoesNotBlockTheRecoveryFromAPowerLoss`.

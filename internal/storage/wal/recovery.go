@@ -35,7 +35,8 @@ func (l *Log) recover() error {
 	if l.segments, err = listSegments(l.options); err != nil {
 		return err
 	}
-	if l.salt, err = l.loadSalt(); err != nil {
+	version, err := l.loadSalt()
+	if err != nil {
 		return err
 	}
 	if l.segments.last == 0 {
@@ -63,6 +64,11 @@ func (l *Log) recover() error {
 	}
 	l.tail = scanner.tail
 	l.tail.firstSegment = l.segments.first
+	if version < formatVersion {
+		if err := l.raiseFormatVersion(); err != nil {
+			return err
+		}
+	}
 	// A killed process may have left its last frame unsynced: a part of it in the next segment, or all of it in this one.
 	if l.tail.segment < l.segments.last {
 		if err := l.openSyncedSegment(l.tail.segment + 1); err != nil {
@@ -86,12 +92,12 @@ func (l *Log) openSyncedSegment(number uint64) error {
 }
 
 // loadSalt reads the format file, or creates it for a new log.
-func (l *Log) loadSalt() (uint64, error) {
+func (l *Log) loadSalt() (version uint64, _ error) {
 	path := l.options.FS.PathJoin(l.options.Directory, formatFileName)
 	data, err := readFile(l.options.FS, path, nil, sectorBytes)
 	if errors.Is(err, fs.ErrNotExist) && l.segments.last == 0 {
-		salt := l.options.Runtime.Random()
-		return salt, l.writeFormatFile(formatVersion, salt)
+		l.salt = l.options.Runtime.Random()
+		return formatVersion, l.writeFormatFile(formatVersion, l.salt)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return 0, err
@@ -99,14 +105,23 @@ func (l *Log) loadSalt() (uint64, error) {
 	if len(data) != 24 || binary.LittleEndian.Uint64(data[16:]) != xxh3.Hash(data[:16]) {
 		return 0, fmt.Errorf("file %s is missing or fails its checksum: %w", formatFileName, platform.ErrCorrupt)
 	}
-	switch version, salt := binary.LittleEndian.Uint64(data), binary.LittleEndian.Uint64(data[8:]); {
-	case version < 1 || version > formatVersion:
+	if version, l.salt = binary.LittleEndian.Uint64(data), binary.LittleEndian.Uint64(data[8:]); version < 1 || version > formatVersion {
 		return 0, fmt.Errorf("unsupported format version %d, expected 1 to %d", version, formatVersion)
-	case version < formatVersion:
-		return salt, l.writeFormatFile(formatVersion, salt)
-	default:
-		return salt, nil
 	}
+	return version, nil
+}
+
+// raiseFormatVersion rewrites the format file. On a full disk it takes the space of the last spare segment.
+func (l *Log) raiseFormatVersion() error {
+	err := l.writeFormatFile(formatVersion, l.salt)
+	if !IsDiskFull(err) || l.segments.last == l.tail.segment {
+		return err
+	}
+	if err := errors.Join(l.options.FS.Remove(l.segments.getPath(l.segments.last)), l.segments.syncDirectory()); err != nil {
+		return err
+	}
+	l.segments.last--
+	return l.writeFormatFile(formatVersion, l.salt)
 }
 
 func (l *Log) writeFormatFile(version, salt uint64) error {

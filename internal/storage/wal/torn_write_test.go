@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -159,5 +160,45 @@ func TestDamageInsideABlockOfAVersion1LogIsCorruption(t *testing.T) {
 				t.Errorf("damage in frame %d of %d: Open returned %v, expected ErrCorrupt", damagedIndex, frameCount, err)
 			}
 		}
+	}
+}
+
+// fullFS refuses new files until one has been deleted.
+type fullFS struct {
+	vfs.FS
+	hasSpace bool
+}
+
+func (f *fullFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if !f.hasSpace {
+		return nil, syscall.ENOSPC
+	}
+	return f.FS.Create(path, category)
+}
+
+func (f *fullFS) Remove(path string) error {
+	f.hasSpace = true
+	return f.FS.Remove(path)
+}
+
+func TestVersion1LogOpensOnADiskWithoutAFreeByte(t *testing.T) {
+	files := vfs.NewMem()
+	expected := createVersion1Log(t, files, 5, 5)
+	options := Options{FS: files, Directory: testDirectory, SegmentBytes: 64 << 10}
+	if err := (&segmentPool{options: options, last: 1}).createSegment(); err != nil {
+		t.Fatal(err)
+	}
+	var actual []string
+	options.FS, options.Replay = &fullFS{FS: files}, func(record []byte, _ Location) error {
+		actual = append(actual, string(record))
+		return nil
+	}
+	log, err := Open(options)
+	if err != nil {
+		t.Fatal(err)
+	}
+	log.Discard()
+	if version, err := log.loadSalt(); err != nil || version != formatVersion || !slices.Equal(actual, expected) {
+		t.Fatalf("version %d, error %v and records %q, expected version %d and %q", version, err, actual, formatVersion, expected)
 	}
 }
