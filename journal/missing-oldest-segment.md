@@ -6,9 +6,14 @@ After two disk replacements no replica had the segment. A backup lacked it too, 
 **Cause.** Nothing recorded a deliberate deletion. The open and the verification of exports inferred it from a receipt without a segment.
 
 **Fix.** The empty file `N.dropped` is synced before segment `N - 1` is deleted, and every export has one. A missing segment from `N` on is damage, at an open, in an export and for a query.
-Deciding by the node's flag was rejected: a cluster that is started without it would fail every replica. So was fetching the segments back, which could fill that cluster's disks.
+Deciding by the node's flag was rejected: a cluster that is started without it would fail every replica.
 
-**Cost.** One empty, synced file for each deleted segment and each export. Not measured. Earlier releases recorded nothing, so the first open of their directory still infers the count,
-and does not detect such a loss from before the upgrade. The same holds if the marker is lost together with the segment.
+**Cost.** One empty, synced file for each deleted segment and each export. Not measured.
 
-**Tests.** `TestMissingOldestSegmentWithAReceiptIsDamage` and `TestLogOfAnEarlierReleaseOpensAndRecordsItsDroppedSegments` fail without the fix.
+**A loss from before the upgrade.** Earlier releases recorded nothing, so the first open of their directory still infers the count. It cannot tell a loss from a deletion: both leave the same
+files. The same holds if the marker is lost together with the segment. A node with `--archive` but without `--archive-redundant` therefore fetches its dropped segments back and checks their digests. That was first rejected because it could fill the disks of a cluster that has
+had the flag, so it runs only if all of the node's dropped segments fit in half of its free space and leave 256 MiB. It holds one segment in memory. A backup that is taken before the fetch, or of a node without that space, still needs the archive, and `restore` says so.
+
+The known issue's test expected the verification to fail without segment 0, which would also refuse every valid directory of a redundant archive. Its replacement expects the segment in the next export.
+
+**Tests.** `TestMissingOldestSegmentWithAReceiptIsDamage` and `TestLogOfAnEarlierReleaseOpensAndRecordsItsDroppedSegments` fail without the fix, and the two tests in `segment_fetch_test.go` without the fetch.

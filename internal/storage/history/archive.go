@@ -119,8 +119,8 @@ func (l *Log) IsRecentRequest(actor uint64, requestID command.RequestID, now int
 	return !slices.ContainsFunc(runs, func(listed *run) bool { return listed.mayContain(indexRequest, key, key) })
 }
 
-// Advance archives one segment, and deletes one, in each log that has one that is due. It reports whether
-// it did either. It blocks, and is not safe for concurrent use.
+// Advance archives one segment, and deletes or fetches one, in each log that has one that is due. It reports whether
+// it did any of these. It blocks, and is not safe for concurrent use.
 func (a *Archive) Advance() (hasAdvanced bool, err error) {
 	for key := range a.logs.Range {
 		log := key.(*Log)
@@ -161,6 +161,10 @@ func (l *Log) advanceArchive() (hasAdvanced bool, err error) {
 		if err == nil {
 			err = l.changeArchiveProgress(&progress.droppedCount, func() error { return l.dropSegment(number, digest) })
 		}
+		return hasAdvanced || err == nil, err
+	}
+	if l.shouldFetchSegment() {
+		err := l.fetchSegment()
 		return hasAdvanced || err == nil, err
 	}
 	return hasAdvanced, nil
