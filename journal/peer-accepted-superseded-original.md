@@ -13,10 +13,14 @@ the disk inside the frame's handler. Now the frames of a new lineage are dropped
 Each handshake also passes on which lineages of third nodes are superseded. Such a word replaces only a lineage that it names as superseded, so an old
 one cannot displace a running process. A peer that has lost its file is suspect, and must reach a quorum before it votes, so it is told in time.
 
-**What remains.** A peer that has opened no connection to the copy, or to any node that knows of it, since the takeover still accepts the original. Nothing
-has told it otherwise. The copy votes only after a majority of each group has met it, so such peers form a quorum with the original only after members have changed.
-`TestKnownIssuePeerThatHasNotHeardOfTheCopyAcceptsTheOriginal` shows the acceptance.
+A handshake alone left a gap: a node whose connections were older than the takeover could become a voter without hearing of it, and enough such voters could form a quorum with the original.
+A node now also writes the supersessions that it has learned since, before its next frames on each connection. A voter that knows of a later change of members has received a frame from a node that knew of the copy.
 
-**Cost.** About 10 bytes for each lineage of the source in a frame on a detour, and for each lineage of every node that has rebooted in a handshake. The node protocol changes.
+**What remains, and why no fix exists.** A peer that has received nothing from the copy, or from any node that knows of it, still accepts the original. It has received the same bytes as in a run
+without a copy, in which the other nodes are down. In that run it must accept the node, or two of three nodes could not work. `TestKnownIssuePeerThatHasNotHeardOfTheCopyAcceptsTheOriginal` shows the acceptance.
+By reasoning, such peers have no quorum with the original: the copy votes only after a quorum without it has met it, and each later configuration reaches a voter through a node that knows. The exception is a peer whose
+process ends before it has saved what it was told, and which then reaches only the original and others like itself.
 
-**Tests.** `TestDetourDoesNotPassTheFence`, `TestPeerThatNeverMetTheCopyRefusesTheOriginal`, `TestAnotherNodesWordReplacesOnlyALineageThatItNamesAsSuperseded`.
+**Cost.** About 10 bytes for each lineage of the source in a frame on a detour, and for each lineage of every node that has rebooted in a handshake and once on each connection in use. The node protocol changes.
+
+**Tests.** `TestPeerThatWasConnectedBeforeTheTakeoverRefusesTheOriginal`, `TestDetourDoesNotPassTheFence`, `TestPeerThatNeverMetTheCopyRefusesTheOriginal`, `TestAnotherNodesWordReplacesOnlyALineageThatItNamesAsSuperseded`.

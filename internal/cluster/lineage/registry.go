@@ -17,6 +17,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -57,7 +58,12 @@ type Registry struct {
 	// saveMutex is held during a write of the file, and is acquired before mutex.
 	saveMutex sync.Mutex
 
+	// version counts the supersessions that this process has learned. It changes under mutex.
+	version atomic.Uint64
+
 	mutex sync.Mutex
+	// versions holds the version at which each history last changed, unless that was before Open.
+	versions map[platform.NodeID]uint64
 	// histories lists the lineages of each node, the current one last. The slices are immutable.
 	histories map[platform.NodeID][]uint64
 	// unsavedNodes holds the nodes whose history differs from the file's.
@@ -72,6 +78,7 @@ func Open(files vfs.FS, path string, node platform.NodeID, runtime platform.Runt
 	r := &Registry{
 		files: files, path: path, node: node, runtime: runtime, queue: runtime.NewQueue("lineages"), logger: logger,
 		histories: map[platform.NodeID][]uint64{}, unsavedNodes: map[platform.NodeID]bool{}, refusalTimes: map[duplicate]time.Time{},
+		versions: map[platform.NodeID]uint64{},
 	}
 	payload, err := topology.ReadFile(files, path)
 	if errors.Is(err, platform.ErrCorrupt) {
@@ -137,6 +144,9 @@ func (r *Registry) mergeHistory(node platform.NodeID, history []uint64) (isNew b
 	// The two lists may have forgotten different old lineages. Those that this node has met are kept longest.
 	merged = slices.Concat(merged[:len(merged)-1], known, []uint64{current})
 	r.histories[node], r.unsavedNodes[node] = merged[max(0, len(merged)-maxHistoryLength):], true
+	if node != r.node && len(merged) > 1 {
+		r.versions[node] = r.version.Add(1)
+	}
 	return true
 }
 

@@ -1,22 +1,28 @@
 package lineage
 
 import (
-	"maps"
 	"slices"
 
 	"github.com/dovetailforge/meridian/internal/base/codec"
 	"github.com/dovetailforge/meridian/internal/base/platform"
 )
 
-// Nodes pass on, in each handshake, which lineages of third nodes are superseded. A node that is new, or has lost its file,
+// Nodes pass on, in each handshake and on open connections, which lineages of third nodes are superseded. A node that is new, or has lost its file,
 // thereby refuses the original of a copy that it has never met.
 
+// GetVersion implements transport.Lineages.
+func (r *Registry) GetVersion() uint64 { return r.version.Load() }
+
 // EncodeSupersessions implements transport.Lineages.
-func (r *Registry) EncodeSupersessions() []byte {
+func (r *Registry) EncodeSupersessions(afterVersion uint64) []byte {
+	histories := map[platform.NodeID][]uint64{}
 	r.mutex.Lock()
-	histories := maps.Clone(r.histories)
+	for node, history := range r.histories {
+		if node != r.node && len(history) > 1 && (afterVersion == 0 || r.versions[node] > afterVersion) {
+			histories[node] = history
+		}
+	}
 	r.mutex.Unlock()
-	maps.DeleteFunc(histories, func(node platform.NodeID, history []uint64) bool { return node == r.node || len(history) < 2 })
 	return encodeHistories(histories)
 }
 

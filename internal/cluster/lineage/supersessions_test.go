@@ -19,7 +19,7 @@ func TestAnotherNodesWordReplacesOnlyALineageThatItNamesAsSuperseded(t *testing.
 		if test.known != nil {
 			receiver.Admit(2, test.known)
 		}
-		if _, err := receiver.MergeSupersessions(sender.EncodeSupersessions()); err != nil || receiver.GetCurrent(2) != test.expected {
+		if _, err := receiver.MergeSupersessions(sender.EncodeSupersessions(0)); err != nil || receiver.GetCurrent(2) != test.expected {
 			t.Errorf("%+v: lineage %d, error %v", test, receiver.GetCurrent(2), err)
 		}
 	}

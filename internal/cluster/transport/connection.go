@@ -52,6 +52,8 @@ type connection struct {
 	reader   frameReader
 	// peerLineage is the lineage of the process at the other end.
 	peerLineage uint64
+	// sentLineageVersion is the Lineages.GetVersion whose supersessions the peer has been sent. It belongs to the writer.
+	sentLineageVersion uint64
 	// isDialled is set if this node has dialled the connection.
 	isDialled bool
 
@@ -143,6 +145,10 @@ func (c *connection) readFrames() error {
 			}
 			transport.recordFrameTime()
 			transport.deliverFrame(c.link.peer.id, service, frame)
+		case frame[0] == controlSupersessions:
+			if err := c.receiveSupersessions(); err != nil {
+				return err
+			}
 		case frame[0] == controlClose:
 			// Each side sends controlClose after its last frame, so neither loses one.
 			c.finishWriting()
@@ -205,6 +211,7 @@ func (c *connection) writeChunks(chunks []*chunk) (err error) {
 	c.unacknowledged.stop()
 	c.inactivity.stop()
 	c.buffered.startBatch()
+	err = c.writeNewSupersessions()
 	var frameCount, byteCount int
 	for index, chunk := range chunks {
 		if err == nil {

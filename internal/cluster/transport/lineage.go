@@ -18,12 +18,8 @@ import (
 // the count is 0, a length of 4 bytes and its supersessions follow. It then answers the other's history with controlAccept,
 // controlConflict or controlSuperseded. The acceptor sends both in one write, so the dialer waits for no further round trip.
 
-const (
-	// probeTimeout limits probeNode.
-	probeTimeout = time.Second
-	// maxSupersessionBytes is far above the supersessions of the largest cluster.
-	maxSupersessionBytes = 64 << 20
-)
+// probeTimeout limits probeNode.
+const probeTimeout = time.Second
 
 var errDuplicate = fmt.Errorf("another process has taken over the peer's node ID: %w", errOtherNode)
 
@@ -35,9 +31,11 @@ type Lineages interface {
 	GetCurrent(node platform.NodeID) uint64
 	// Admit reports whether the last lineage of history is current. If that is new, it first durably supersedes the others.
 	Admit(node platform.NodeID, history []uint64) bool
-	// EncodeSupersessions returns what this node knows of other nodes' superseded lineages. MergeSupersessions takes
-	// that of a peer, without waiting for the disk, and returns the nodes whose current lineage it has changed.
-	EncodeSupersessions() []byte
+	// GetVersion returns a number that rises when this node learns of a superseded lineage of another. It does not block.
+	GetVersion() uint64
+	// EncodeSupersessions returns those that are newer than afterVersion, or all of them for 0. MergeSupersessions takes
+	// those of a peer, without waiting for the disk, and returns the nodes whose current lineage it has changed.
+	EncodeSupersessions(afterVersion uint64) []byte
 	MergeSupersessions(encoded []byte) (changed []platform.NodeID, err error)
 	// ReportDuplicate records that the process at address was refused.
 	ReportDuplicate(node platform.NodeID, address string)
@@ -55,8 +53,7 @@ func (t *Transport) encodeHistory() []byte {
 	if len(history) == 0 {
 		return encoded
 	}
-	supersessions := t.options.Lineages.EncodeSupersessions()
-	return append(binary.LittleEndian.AppendUint32(encoded, uint32(len(supersessions))), supersessions...)
+	return t.appendSupersessions(encoded, 0)
 }
 
 // readHistory reads what encodeHistory wrote.
@@ -66,15 +63,10 @@ func readHistory(source *bufio.Reader) (history []uint64, supersessions []byte, 
 		return nil, nil, err
 	}
 	history = make([]uint64, count)
-	var length uint32
-	if err := errors.Join(binary.Read(source, binary.LittleEndian, history), binary.Read(source, binary.LittleEndian, &length)); err != nil {
+	if err := binary.Read(source, binary.LittleEndian, history); err != nil {
 		return nil, nil, err
 	}
-	if length > maxSupersessionBytes {
-		return nil, nil, fmt.Errorf("%w: supersessions of %d bytes, expected at most %d", errProtocol, length, maxSupersessionBytes)
-	}
-	supersessions = make([]byte, length)
-	_, err = io.ReadFull(source, supersessions)
+	supersessions, err = readSupersessions(source)
 	return history, supersessions, err
 }
 
@@ -101,13 +93,10 @@ func (t *Transport) admitPeer(connection *connection, id platform.NodeID, addres
 		return append(answer, controlSuperseded), errDuplicate
 	}
 	connection.peerLineage = history[len(history)-1]
-	changed, err := lineages.MergeSupersessions(supersessions)
-	if err != nil {
+	if err := t.mergeSupersessions(supersessions); err != nil {
 		return nil, err
 	}
-	for _, node := range append(changed, id) {
-		t.CloseSuperseded(node)
-	}
+	t.CloseSuperseded(id)
 	return append(answer, controlAccept), nil
 }
 
@@ -152,6 +141,7 @@ func (t *Transport) exchangeAsAcceptor(connection *connection, id platform.NodeI
 	if answer == nil {
 		return err
 	}
+	connection.sentLineageVersion = t.getLineageVersion()
 	if _, writeError := connection.secured.Write(append(t.encodeHistory(), answer...)); err != nil || writeError != nil {
 		return errors.Join(err, writeError)
 	}
@@ -160,6 +150,7 @@ func (t *Transport) exchangeAsAcceptor(connection *connection, id platform.NodeI
 
 // exchangeAsDialer is the other side of exchangeAsAcceptor.
 func (t *Transport) exchangeAsDialer(connection *connection, id platform.NodeID, address string) error {
+	connection.sentLineageVersion = t.getLineageVersion()
 	if _, err := connection.secured.Write(t.encodeHistory()); err != nil {
 		return err
 	}

@@ -55,6 +55,37 @@ func TestPeerThatNeverMetTheCopyRefusesTheOriginal(t *testing.T) {
 	}
 }
 
+func TestPeerThatWasConnectedBeforeTheTakeoverRefusesTheOriginal(t *testing.T) {
+	network := newTestNetwork(t)
+	original, isRefused := network.startWithLineage(1, 11)
+	chain := make([]*testNode, 3)
+	for index := range chain {
+		id := platform.NodeID(index + 2)
+		chain[index], _ = network.startWithLineage(id, uint64(10*id+1))
+	}
+	sendAlongChain := func() {
+		for index, receiver := range chain[1:] {
+			chain[index].Send(receiver.options.NodeID, platform.ServiceRaft, []byte("append"))
+			waitUntil(t, "a frame arrives", func() bool { return len(receiver.frames) > 0 })
+			<-receiver.frames
+		}
+	}
+	last := chain[len(chain)-1]
+	sendAlongChain()
+	original.Send(last.options.NodeID, platform.ServiceRaft, []byte("vote"))
+	waitUntil(t, "the last node accepts the original", func() bool { return len(last.frames) > 0 })
+	<-last.frames
+	// This is what the first node of the chain does in its handshake with the copy.
+	chain[0].options.Lineages.Admit(1, []uint64{11, 13})
+	if sendAlongChain(); last.options.Lineages.GetCurrent(1) != 13 {
+		t.Fatalf("the last node has lineage %d of node 1, expected the copy's, 13", last.options.Lineages.GetCurrent(1))
+	}
+	waitUntil(t, "the last node refuses the original", func() bool {
+		original.Send(last.options.NodeID, platform.ServiceRaft, []byte("vote"))
+		return isRefused.Load()
+	})
+}
+
 func TestKnownIssuePeerThatHasNotHeardOfTheCopyAcceptsTheOriginal(t *testing.T) {
 	var violation error
 	if isOriginalAccepted(t, false) {
