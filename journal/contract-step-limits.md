@@ -9,9 +9,8 @@ of two acceptances by a player who could pay once got code 401, not 403 or 406.
 
 **Fix.** Each offer checks its largest step, and the acceptance first takes the package out.
 
-The third stays open. The step is rejected for a true reason. To prefer the escrow's code, the actor's shard would have to ask the other shards about every transaction that it has already
-rejected, and could not reject it while one of them is down.
+The third has [a fix of its own](late-contract-step.md).
 
 **Cost.** One more operation in a courier's acceptance.
 
-**Tests.** `TestOfferIsRefusedIfALaterStepWouldBeTooLarge`, `TestGameMechanics/courier_carries_deep_goods`, and `TestKnownIssueLateContractStepGetsTheCodeOfItsOwnAccount` for the open part.
+**Tests.** `TestOfferIsRefusedIfALaterStepWouldBeTooLarge` and `TestGameMechanics/courier_carries_deep_goods`.

@@ -5,4 +5,3 @@
 | How it shows | Cause | Test |
 |---|---|---|
 | An action of 1 MB ends unknown on a link of 100 kB/s | The ping waits behind it, and each failover starts the upload again | `TestKnownIssueSlowUploadCausesAFailover` |
-| A courier offer of a crate with 10,000 items commits, and each acceptance gets code 415 | The acceptance moves the goods twice, and the offer does not know their number | `TestKnownIssueCourierOfferOfTenThousandItemsCannotBeAccepted` |

@@ -3,7 +3,7 @@
 //
 // A contract is an item in a shared account, the Escrow. Its attributes hold its terms, and it contains its goods, so the
 // game needs no other store. Each step requires the item unchanged since it was read, and the last step burns it.
-// Of two steps that race, one is therefore rejected: with code 403 or 406, unless its own account fails a guard too.
+// Of two steps that race, one is therefore rejected with code 403 or 406, unless it is fenced or names a frozen account.
 package contract
 
 import (
@@ -76,7 +76,7 @@ func Read[T Terms](ctx context.Context, ledger *client.Client, escrow Escrow, co
 	return open, nil
 }
 
-// addContract makes transaction mint a contract and move the issuer's goods into it. It returns the inside of the contract.
+// addContract makes transaction mint a contract in escrow and move the issuer's goods into it. It returns the inside of the contract.
 func addContract[T Terms](transaction *client.Transaction, escrow Escrow, terms T, issuer uint64, goods []*meridianv1.Item) (client.Destination, error) {
 	attributes, err := encodeTerms(terms)
 	transaction.MintItem(client.Stack{Type: escrow.ContractType, Quantity: 1, Attributes: attributes}, client.Destination{Account: escrow.Account})

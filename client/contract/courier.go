@@ -36,19 +36,22 @@ type Shipment struct {
 
 func (Courier) getKind() string { return "courier" }
 
-// NewCourierOffer puts goods, as the issuer read them, and the reward in escrow.
+// NewCourierOffer puts goods, as the issuer read them, and the reward in escrow. It is rejected with code 415 if
+// the goods are 10,000 items or more, contents included.
 func NewCourierOffer(issuer client.Party, escrow Escrow, terms Courier, goods ...*meridianv1.Item) (*client.Transaction, error) {
 	if len(goods) == 0 || terms.Deadline.IsZero() {
 		return nil, fmt.Errorf("goods has %d elements and Deadline is %v, expected at least one item and a time", len(goods), terms.Deadline)
 	}
 	terms.Issuer, terms.Recipient, terms.Shipment = issuer.Account, cmp.Or(terms.Recipient, issuer.Account), nil
 	offer := client.NewTransaction(issuer, "courier_offer")
-	inside, err := addContract(offer, escrow, terms, issuer.Account, goods)
+	// The contract is filled in the issuer's account and then sent, as the package is in the acceptance. Both steps
+	// therefore move equally many items, and the offer commits only if the acceptance is within that limit.
+	inside, err := addContract(offer, Escrow{Account: issuer.Account, ContractType: escrow.ContractType}, terms, issuer.Account, goods)
 	err = errors.Join(err, requireStepSize("acceptance", len(goods)+countPayments(terms.Collateral)+3))
 	if err = errors.Join(err, requireNonNegative("Collateral", terms.Collateral, terms.Currency)); err != nil {
 		return nil, err
 	}
-	offer.MintItem(client.Stack{Type: terms.PackageType, Quantity: 1}, inside)
+	offer.MintItem(client.Stack{Type: terms.PackageType, Quantity: 1}, inside).MoveItem(issuer.Account, inside.ContainerID, client.Destination{Account: escrow.Account})
 	return addPayments(offer, issuer.Account, escrow.Account, terms.Currency, terms.Reward), nil
 }
 

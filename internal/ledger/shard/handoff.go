@@ -194,7 +194,8 @@ func (s *Shard) handleDecline(declined *fragment) {
 	s.release(declined)
 	_ = f.decode(declined.encoded) // These bytes have been decoded before.
 	f.waiter, f.joiners = declined.waiter, declined.joiners
-	if s.hasContentionRules() {
+	// A shard that decides sends no vote, which a deferred rejection would need.
+	if s.hasContentionRules() && !s.hasRemoteItemPrecondition(&f.command) {
 		f.decidingShard = declined.decidingShard
 	}
 	s.discardFragment(declined)

@@ -3,32 +3,12 @@ package acceptance
 import (
 	"errors"
 	"testing"
-	"time"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
-	"github.com/dovetailforge/meridian/client"
-	"github.com/dovetailforge/meridian/client/contract"
 	"github.com/dovetailforge/meridian/internal/admin/localcluster"
 	"github.com/dovetailforge/meridian/internal/admin/localcluster/clustertest"
 	"github.com/dovetailforge/meridian/internal/verify/knownissue"
 )
-
-func TestKnownIssueLateContractStepGetsTheCodeOfItsOwnAccount(t *testing.T) {
-	s := newScenario(t, clustertest.Start(t, localcluster.Options{ShardCount: shardCount}), true)
-	// Consecutive accounts are on different shards.
-	escrow, acceptor, issuer := s.createEscrow(), s.createPlayer(100), s.createPlayer(0)
-	terms := contract.Exchange{Currency: currency, Price: 100}
-	open := offerContract[contract.Exchange](s, issuer, escrow, s.getRequest(contract.NewExchangeOffer(issuer.Party, escrow, terms)))
-	s.commit(acceptor.session, s.getRequest(contract.NewExchangeAcceptance(acceptor.Party, open)))
-	s.expectHoldings(acceptor.Party, 0, 0) // The read waits until the first acceptance has ended on that shard.
-	response := s.expectCode(acceptor.session, s.getRequest(contract.NewExchangeAcceptance(acceptor.Party, open)),
-		meridianv1.Code_CODE_ITEM_NOT_OWNED, codePreconditionFailed, meridianv1.Code_CODE_INSUFFICIENT_FUNDS)
-	var violation error
-	if response.Error.Code == meridianv1.Code_CODE_INSUFFICIENT_FUNDS {
-		violation = errors.New("the second acceptance got code 401, expected 403 or 406")
-	}
-	knownissue.ExpectFailure(t, violation)
-}
 
 func TestKnownIssueVersionOfAPageIgnoresLeases(t *testing.T) {
 	s := newScenario(t, clustertest.Start(t, localcluster.Options{ShardCount: shardCount}), false)
@@ -50,26 +30,4 @@ func TestKnownIssueVersionOfAPageIgnoresLeases(t *testing.T) {
 		violation = errors.New("two pages have the same version, and differ in checked_out")
 	}
 	knownissue.ExpectFailure(t, violation)
-}
-
-// The acceptance moves the goods twice, and both moves count toward the limit of 20,000 items.
-func TestKnownIssueCourierOfferOfTenThousandItemsCannotBeAccepted(t *testing.T) {
-	s := newScenario(t, clustertest.Start(t, localcluster.Options{ShardCount: shardCount}), true)
-	escrow, issuer, courier := s.createEscrow(), s.createPlayer(0), s.createPlayer(0)
-	stack := client.Stack{Type: s.commodity, Quantity: 1}
-	crateID := s.commit(issuer.session, client.NewLoot(issuer.Party, stack).Request()).CreatedItemIds[0]
-	for range 10 {
-		loot := client.NewLoot(issuer.Party)
-		for range 1000 {
-			loot.MintItem(stack, client.Destination{Account: issuer.Account, ContainerID: crateID})
-		}
-		s.commit(issuer.session, loot.Request())
-	}
-	terms := contract.Courier{Deadline: time.Now().Add(time.Hour), PackageType: packageType}
-	open := offerContract[contract.Courier](s, issuer, escrow, s.getRequest(contract.NewCourierOffer(issuer.Party, escrow, terms, s.locateItem(crateID).Item)))
-	_, err := courier.session.Call(t.Context(), s.getRequest(contract.NewCourierAcceptance(courier.Party, open, 0)))
-	if err != nil && !errors.Is(err, client.ErrRejected) {
-		t.Fatal(err)
-	}
-	knownissue.ExpectFailure(t, err)
 }

@@ -1,0 +1,50 @@
+package acceptance
+
+import (
+	"testing"
+	"time"
+
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/client"
+	"github.com/dovetailforge/meridian/client/contract"
+	"github.com/dovetailforge/meridian/internal/admin/localcluster"
+	"github.com/dovetailforge/meridian/internal/admin/localcluster/clustertest"
+)
+
+func TestLateContractStepGetsTheCodeOfTheContract(t *testing.T) {
+	s := newScenario(t, clustertest.Start(t, localcluster.Options{ShardCount: shardCount}), true)
+	// Consecutive accounts are on different shards.
+	escrow, acceptor, issuer := s.createEscrow(), s.createPlayer(100), s.createPlayer(0)
+	terms := contract.Exchange{Currency: currency, Price: 100}
+	open := offerContract[contract.Exchange](s, issuer, escrow, s.getRequest(contract.NewExchangeOffer(issuer.Party, escrow, terms)))
+	s.commit(acceptor.session, s.getRequest(contract.NewExchangeAcceptance(acceptor.Party, open)))
+	s.expectHoldings(acceptor.Party, 0, 0) // The read waits until the first acceptance has ended on that shard.
+	s.expectCode(acceptor.session, s.getRequest(contract.NewExchangeAcceptance(acceptor.Party, open)),
+		meridianv1.Code_CODE_ITEM_NOT_OWNED, codePreconditionFailed)
+}
+
+// The acceptance moves the goods twice, and both moves count toward the limit of 20,000 items.
+func TestCourierOfferCommitsOnlyIfItsGoodsFitTheAcceptance(t *testing.T) {
+	s := newScenario(t, clustertest.Start(t, localcluster.Options{ShardCount: shardCount}), true)
+	escrow, issuer, courier := s.createEscrow(), s.createPlayer(0), s.createPlayer(0)
+	stack := client.Stack{Type: s.commodity, Quantity: 1}
+	crateID := s.commit(issuer.session, client.NewLoot(issuer.Party, stack).Request()).CreatedItemIds[0]
+	var lastItemID uint64
+	for range 11 {
+		loot := client.NewLoot(issuer.Party)
+		for range 909 {
+			loot.MintItem(stack, client.Destination{Account: issuer.Account, ContainerID: crateID})
+		}
+		lastItemID = s.commit(issuer.session, loot.Request()).CreatedItemIds[0]
+	}
+	terms := contract.Courier{Deadline: time.Now().Add(time.Hour), PackageType: packageType}
+	newOffer := func() *meridianv1.Request {
+		return s.getRequest(contract.NewCourierOffer(issuer.Party, escrow, terms, s.locateItem(crateID).Item))
+	}
+	s.expectCode(issuer.session, newOffer(), meridianv1.Code_CODE_CAPACITY_EXCEEDED)
+
+	// That leaves 9,999 items, with the crate.
+	s.commit(issuer.session, client.NewTransaction(issuer.Party, "burn").BurnStack(issuer.Account, lastItemID).Request())
+	open := offerContract[contract.Courier](s, issuer, escrow, newOffer())
+	s.commit(courier.session, s.getRequest(contract.NewCourierAcceptance(courier.Party, open, 0)))
+}
