@@ -100,34 +100,12 @@ func (c *Client) visitChildren(ctx context.Context, parentID uint64, record *mer
 	if !isBurned || len(record.Result.GetCreatedItemIds()) == 0 {
 		return nil
 	}
-	lookup := &meridianv1.GetTransaction{Actor: record.Actor, RequestId: record.RequestId}
+	lookup := &meridianv1.GetTransaction{Actor: record.Actor, RequestId: record.RequestId, TransactionId: record.TransactionId}
 	response, err := c.Call(ctx, &meridianv1.Request{Body: &meridianv1.Request_GetTransaction{GetTransaction: lookup}})
-	if err != nil || visitMints(response.GetTransaction(), record, visit) {
-		return err
-	}
-	// An action without a session has the same request ID, so only the created items lead to the transaction.
-	for _, itemID := range record.Result.CreatedItemIds {
-		for page, err := range c.ListProvenance(ctx, &meridianv1.GetProvenance{ItemId: itemID, OmitAncestors: true}) {
-			if err != nil {
-				return err
-			}
-			for _, candidate := range page.Records {
-				visitMints(candidate, record, visit)
-			}
-		}
-	}
-	return nil
-}
-
-// visitMints reports whether candidate is a record of the same transaction as expected, and if so calls visit with its minted items.
-func visitMints(candidate, expected *meridianv1.TransactionRecord, visit func(itemID uint64, origin *meridianv1.Effect)) bool {
-	if comparePositions(candidate, expected) != 0 {
-		return false
-	}
-	for _, effect := range candidate.Effects {
+	for _, effect := range response.GetTransaction().GetEffects() {
 		if effect.Type == meridianv1.EffectType_EFFECT_TYPE_ITEM_MINTED {
 			visit(effect.ItemId, effect)
 		}
 	}
-	return true
+	return err
 }

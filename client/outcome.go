@@ -98,12 +98,14 @@ func (s *sessionIDSet) addKey(key requestKey) {
 // isSentWithSession reports whether this client sent the request of key in a form that an instance's closure stops.
 // Any other may be a service's, which can still commit.
 func (c *Client) isSentWithSession(key requestKey) bool {
-	if c.sessionIDs.hasKey(key) {
-		return true
-	}
+	return c.sessionIDs.hasKey(key) || c.hasPendingCall(key, func(pending *call) bool { return pending.hasSession })
+}
+
+// hasPendingCall reports whether a pending call that isSelected accepts uses key.
+func (c *Client) hasPendingCall(key requestKey, isSelected func(*call) bool) bool {
 	requestID := []byte(key.requestID)
 	for pending := range c.table.iteratePending {
-		if pending.hasSession && bytes.Contains(pending.request, requestID) && pending.getRequestKey() == key {
+		if isSelected(pending) && bytes.Contains(pending.request, requestID) && pending.getRequestKey() == key {
 			return true
 		}
 	}
@@ -112,9 +114,9 @@ func (c *Client) isSentWithSession(key requestKey) bool {
 
 func (s *sessionIDSet) hasKey(key requestKey) bool { return s.current[key] || s.previous[key] }
 
-// isSentWithoutSession reports whether this client has left an action of key unknown that an instance may share its ID with.
+// isSentWithoutSession reports whether this client has sent an action of key, whose ID an instance may share, and has no result of it.
 func (c *Client) isSentWithoutSession(key requestKey) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.sessionlessIDs.hasKey(key)
+	return c.sessionlessIDs.hasKey(key) || c.hasPendingCall(key, func(pending *call) bool { return pending.hasCallerID && !pending.hasSession })
 }

@@ -49,3 +49,37 @@ func TestKnownIssueResolveOfAnotherClientReturnsTheResultOfASession(t *testing.T
 	}
 	knownissue.ExpectFailure(t, violation)
 }
+
+// The resolution closes the ID for the service's action, whose own response may come before or after the resolution's.
+func TestResolveOfAPendingActionWithoutASessionReturnsNoResultOfASession(t *testing.T) {
+	for _, endsFirst := range []bool{false, true} {
+		cluster := startCluster(t, 1)
+		node, ledger := cluster.Nodes[0], cluster.Dial(client.Options{})
+		request := gatewaytest.NewMint(7, 5)
+		request.GetAction().RequestId = []byte("a predictable ID")
+		results, action := gatewaytest.Submit(t, ledger, request), node.ReceiveCall()
+		errs := make(chan error, 1)
+		go func() {
+			_, err := ledger.Resolve(t.Context(), 7, []byte("a predictable ID"))
+			errs <- err
+		}()
+		resolution := node.ReceiveCall()
+		if endsFirst {
+			action.Reject(meridianv1.Code_CODE_REQUEST_CLOSED)
+			results.Expect(t, client.OutcomeRejected, meridianv1.Code_CODE_REQUEST_CLOSED)
+		}
+		resolution.Answer(&meridianv1.Response{Action: &meridianv1.ActionResult{Epoch: 1}})
+		select {
+		case err := <-errs:
+			t.Fatalf("Resolve returned the result of a checkout with error %v, expected a second resolution", err)
+		case call := <-node.Calls:
+			call.Reject(meridianv1.Code_CODE_REQUEST_CLOSED)
+		}
+		if err := gatewaytest.Receive(t, errs); !errors.Is(err, client.ErrOutcomeUnknown) {
+			t.Errorf("Resolve returned %v, expected %v", err, client.ErrOutcomeUnknown)
+		}
+		if !endsFirst {
+			action.Reject(meridianv1.Code_CODE_REQUEST_CLOSED)
+		}
+	}
+}

@@ -6,8 +6,8 @@
 
 **Cause.** Since [an ID can have two records](shared-request-ids.md), the lookup of the craft returned the service's.
 
-**Fix.** The SDK compares the positions. If they differ, it finds the mints in the provenance of each created item.
+**Fix.** The lookup [names the transaction's ID](lookups-of-a-shared-id.md). A first fix searched the provenance of each created item instead.
 
-**Cost.** One provenance for each created item, in that case only.
+**Cost.** None.
 
 **Test.** `TestDescendantsOfACraftWhoseRequestIDAServiceAlsoUsed`.

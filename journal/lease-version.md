@@ -9,6 +9,10 @@ An independent tester (a model) of the ledger released a lease between two pages
 Raising `version` instead was rejected. It is documented as a count that a consumer of the feed can compute, and two independent checkers do. So pages with only the same `version` still
 agree in everything but `checked_out`, and a program that needs that field too must compare both.
 
+No fix keeps every released promise. `version` must count only the transactions with item effects, `checked_out` must be true exactly while a live lease covers the item, and a checkout has no item effect. So
+a page before a checkout and one after it have one `version` and differ. Nor can the second page be served as of the first, or refused: its request has only `after_item_id`, and is the same as an unrelated read.
+`TestKnownIssueVersionOfAPageIgnoresLeases` shows the two pages.
+
 **Cost.** The count uses spare bits of the account's row, which grows by up to 9 bytes.
 
 **Test.** `TestEveryChangeOfLeaseChangesTheVersionsOfAPage`. The checker does not model the new field.

@@ -12,6 +12,17 @@ Always setting the field would report Rejected for a service's retry of an insta
 **What remains.** A client that did not send the action, as after a restart, cannot know which of the two the caller means. It submits the action again, or sets the field.
 The tester's script resolves with a second client, and so still fails: `TestKnownIssueResolveOfAnotherClientReturnsTheResultOfASession`.
 
+No rule can fix that. Take an instance's committed transaction under the ID, and a new client of a service that calls `Resolve` with it. The caller may be recovering the work of that
+instance, or may have sent a grant that was lost on its way. The ledger's state and the call are the same, but the first needs Committed and the second must not get it.
+
+| Rule for a session's result | Fails |
+|---|---|
+| Rejected, as `without_session` gives | The first caller undoes a committed action |
+| Unknown | The first caller, which the released documents allow, never gets an answer |
+| Unknown only for a checkout or an `open_session` | The instance uses a transaction instead |
+
+Only the caller has the missing bit, and `without_session` is how it states that. Both releases return the instance's result here too.
+
 **Cost.** A second call for such a resolution.
 
 **Test.** `TestResolveOfAnActionWithoutASessionReturnsNoResultOfASession`.

@@ -9,7 +9,7 @@ first of its ID, so an ID has at most two, and the history's lookup returns both
 
 - A service's `resolve_request` that returns a session's record now also closes the ID. Otherwise the service could be told of the instance's rejection, and its own action could commit afterwards.
 - The only new API is `ResolveRequest.without_session`. A resolution has no body, and choosing by role would answer "closed" to a service that resolves an instance's committed action.
-- `get_transaction` cannot select a record. The instance's transaction is still in the history pages and the feed, and a provenance finds it by its transaction ID.
+- `get_transaction` selects a record [by its transaction ID](lookups-of-a-shared-id.md), not by its session.
 
 The operator's tools close an ID that has a session's record before they take the next one, because a run that looked it up earlier could now commit under it.
 

@@ -901,9 +901,12 @@ func (x *HistoryPage) GetCursor() []byte {
 
 // GetTransaction returns the whole record of a request, or CODE_NOT_FOUND. It does not close the ID.
 type GetTransaction struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Actor         uint64                 `protobuf:"varint,1,opt,name=actor,proto3" json:"actor,omitempty"`
-	RequestId     []byte                 `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Actor     uint64                 `protobuf:"varint,1,opt,name=actor,proto3" json:"actor,omitempty"`
+	RequestId []byte                 `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// If not 0, only the record with this ID. Set it to complete a record of a page or of the feed, because
+	// a request ID may have two results, as Action describes.
+	TransactionId uint64 `protobuf:"varint,3,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -950,6 +953,13 @@ func (x *GetTransaction) GetRequestId() []byte {
 		return x.RequestId
 	}
 	return nil
+}
+
+func (x *GetTransaction) GetTransactionId() uint64 {
+	if x != nil {
+		return x.TransactionId
+	}
+	return 0
 }
 
 // GetProvenance returns the transactions that changed an item and its ancestors, through splits,
@@ -1256,11 +1266,12 @@ const file_meridian_v1_history_proto_rawDesc = "" +
 	"\vHistoryPage\x128\n" +
 	"\arecords\x18\x01 \x03(\v2\x1e.meridian.v1.TransactionRecordR\arecords\x12)\n" +
 	"\x04next\x18\x02 \x01(\v2\x15.meridian.v1.PositionR\x04next\x12\x16\n" +
-	"\x06cursor\x18\x03 \x01(\fR\x06cursor\"E\n" +
+	"\x06cursor\x18\x03 \x01(\fR\x06cursor\"l\n" +
 	"\x0eGetTransaction\x12\x14\n" +
 	"\x05actor\x18\x01 \x01(\x04R\x05actor\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x02 \x01(\fR\trequestId\"}\n" +
+	"request_id\x18\x02 \x01(\fR\trequestId\x12%\n" +
+	"\x0etransaction_id\x18\x03 \x01(\x04R\rtransactionId\"}\n" +
 	"\rGetProvenance\x12\x17\n" +
 	"\aitem_id\x18\x01 \x01(\x04R\x06itemId\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x16\n" +

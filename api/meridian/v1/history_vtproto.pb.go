@@ -216,6 +216,7 @@ func (m *GetTransaction) CloneVT() *GetTransaction {
 	}
 	r := new(GetTransaction)
 	r.Actor = m.Actor
+	r.TransactionId = m.TransactionId
 	if rhs := m.RequestId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -645,6 +646,9 @@ func (this *GetTransaction) EqualVT(that *GetTransaction) bool {
 		return false
 	}
 	if string(this.RequestId) != string(that.RequestId) {
+		return false
+	}
+	if this.TransactionId != that.TransactionId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1397,6 +1401,11 @@ func (m *GetTransaction) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TransactionId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TransactionId))
+		i--
+		dAtA[i] = 0x18
+	}
 	if len(m.RequestId) > 0 {
 		i -= len(m.RequestId)
 		copy(dAtA[i:], m.RequestId)
@@ -1890,6 +1899,9 @@ func (m *GetTransaction) SizeVT() (n int) {
 	l = len(m.RequestId)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.TransactionId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TransactionId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3835,6 +3847,25 @@ func (m *GetTransaction) UnmarshalVT(dAtA []byte) error {
 				m.RequestId = []byte{}
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TransactionId", wireType)
+			}
+			m.TransactionId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TransactionId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -16,7 +16,7 @@ func (s *Service) getTransaction(ctx context.Context, request *meridianv1.GetTra
 	case len(request.RequestId) != len(command.RequestID{}):
 		return newError(meridianv1.Code_CODE_INVALID_ARGUMENT, "request_id has %d bytes, expected %d", len(request.RequestId), len(command.RequestID{}))
 	}
-	response.Transaction, response.Timestamp, err = s.findTransaction(ctx, request.Actor, command.RequestID(request.RequestId), 0)
+	response.Transaction, response.Timestamp, err = s.findTransaction(ctx, request.Actor, command.RequestID(request.RequestId), request.TransactionId)
 	return err
 }
 

@@ -144,6 +144,9 @@ func (r *recordSet) classifyCall(c *call, found *mentions) error {
 	case *meridianv1.Request_ResolveRequest:
 		c.kind, c.key = callResolve, newRequestKey(body.ResolveRequest.GetActor(), body.ResolveRequest.GetRequestId())
 	case *meridianv1.Request_GetTransaction:
+		if body.GetTransaction.GetTransactionId() != 0 {
+			break // It may find an earlier record of the request ID, or none although the ID has one.
+		}
 		c.kind, c.key = callGetTransaction, newRequestKey(body.GetTransaction.GetActor(), body.GetTransaction.GetRequestId())
 	case *meridianv1.Request_Read:
 		c.kind = callRead

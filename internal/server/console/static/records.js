@@ -28,7 +28,7 @@ function listDetails(record) {
 /** Returns the kind, as a link to the whole transaction if that has a request ID. @param {Message} record */
 export function createTransactionLink(record) {
   const kind = formatKind(record.kind);
-  return record.request_id ? createElement("a", { href: `#transaction/${record.actor}/${formatRequestID(record.request_id)}` }, kind) : kind;
+  return record.request_id ? createElement("a", { href: `#transaction/${record.actor}/${formatRequestID(record.request_id)}/${record.transaction_id}` }, kind) : kind;
 }
 
 /** @param {Message} record @param {Message[]} effects @returns {Content[]} */
@@ -45,7 +45,7 @@ async function completeRecord(record) {
   if (!splitKinds.includes(record.kind)) {
     return record;
   }
-  const { transaction } = await callLedger({ get_transaction: { actor: record.actor, request_id: record.request_id } });
+  const { transaction } = await callLedger({ get_transaction: { actor: record.actor, request_id: record.request_id, transaction_id: record.transaction_id } });
   return { ...transaction, effects: transaction.effects?.filter((/** @type {Message} */ effect) => effect.type !== "EFFECT_TYPE_ESCROW_CHANGED") };
 }
 
@@ -80,9 +80,10 @@ function createAccountList(accounts = []) {
   return accounts.length > 0 ? createExpandableList("div", accounts, (account) => createElement("span", {}, createLink("account", account), " ")) : "";
 }
 
-/** @param {string[]} parameters The actor and the request ID. */
-export async function renderTransaction([actor = "", requestID]) {
-  const response = await findInLedger({ get_transaction: { actor: parseID("Actor", actor), request_id: parseRequestID(requestID) } });
+/** @param {string[]} parameters The actor, the request ID and, optionally, the transaction ID of one of its two results. */
+export async function renderTransaction([actor = "", requestID, transactionID]) {
+  const lookup = { actor: parseID("Actor", actor), request_id: parseRequestID(requestID) };
+  const response = await findInLedger({ get_transaction: { ...lookup, transaction_id: transactionID ? parseID("Transaction ID", transactionID) : undefined } });
   if (!response) {
     return [createNoRecord(`Account ${actor} has no request ${requestID}.`)];
   }
