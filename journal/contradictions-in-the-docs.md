@@ -8,7 +8,7 @@
 | 2 | The serial order agrees with real time, and timestamps need not | Both hold: the two orders differ only between transactions that commute. Reworded |
 | 3 | Codes 100 and 101 are rejections, but an earlier attempt may commit | Fixed: [sdk-false-rejection.md](sdk-false-rejection.md). Code 101 after execution affects only reads and queries |
 | 4 | Code 400 is final, but not an instance's closure for a service's action | `Resolve` reports that case as unknown, and `types.proto` now names it. If it were final, an instance could cancel a service's actions |
-| 5 | `list_orders` lists every payable, but not a fee recipient's | **Open**, see below |
+| 5 | `list_orders` lists every payable, but not a fee recipient's | Fixed: [fee-recipients-payable.md](fee-recipients-payable.md) |
 | 6 | The sale fee is rounded up, and the default fee down | These are two schedules, each as documented. The paragraph now names its own |
 | 7 | An upgrade stops all nodes, or one rack | One rack, unless the protocol changes, as it has in every release so far |
 | 8 | A session expires within 60 s more, but each leader restarts its timeout | No bound can hold: a shard without a leader commits no expiry. Counting that time would end live sessions, which could not renew. `sdk.md` now has the exception too |
@@ -19,10 +19,3 @@
 | 13 | The address exchange needs a join token, or none | Both hold: a member signs its own. Reworded |
 | 14 | One operator always remains, but any credential may expire | Fixed: [no-operator-left.md](no-operator-left.md) |
 | 15 | `--json`, limits, `--rack`, and a restore's position | `revoke-lease` and `register-tickets` now take `--json` (`TestRevokeLeaseAndRegisterTicketsPrintJSON`). `limits.md` and `deployment.md` are corrected. `restore_id` is set only in the records at a cut, and the changelog speaks of a batch's position |
-
-## A fee recipient's payable
-
-`list_orders` finds books through the account's order index, which is on the account's shard. A fee becomes payable on the book's shard alone, so
-the payable is unlisted until its settlement. Writing the index in the trade would make every trade of the book wait for the recipient's shard.
-The alternative is a permanent index entry, written by `SetBookFees` and added for the schedules that are already stored. That changes the state
-machine, and has not been attempted. `TestKnownIssueListOrdersOmitsAFeeRecipientsPayable` shows the omission.

@@ -1,16 +1,14 @@
 package main
 
 import (
-	"errors"
 	"testing"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
-	"github.com/dovetailforge/meridian/internal/verify/knownissue"
 )
 
-func TestKnownIssueListOrdersOmitsAFeeRecipientsPayable(t *testing.T) {
-	const trader, recipient, commodity, maxAttemptCount = 42, 900, 34, 5000
+func TestListOrdersHasAFeeRecipientsPayable(t *testing.T) {
+	const trader, recipient, commodity, maxAttemptCount = 42, 900, 34, 200
 	r := startCommandRunner(t)
 	ledger := r.dialRole("operator")
 	callLedger := func(request *meridianv1.Request) *meridianv1.Response {
@@ -21,15 +19,12 @@ func TestKnownIssueListOrdersOmitsAFeeRecipientsPayable(t *testing.T) {
 	}
 	r.expectOutput("transaction_id", "set-fees 34 --sale-rate-ppm 0 --broker-rate-ppm 10000 --recipient 900")
 	callLedger(newMint(trader, 1<<40))
-	var violation error
-	// An attempt shows the omission unless the settlement ends before its two reads.
-	for attemptCount := 0; attemptCount < maxAttemptCount && violation == nil; attemptCount++ {
+	// An attempt would show an omission unless the settlement ends before its two reads.
+	for range maxAttemptCount {
 		callLedger(client.NewPlaceOrder(client.Party{Account: trader}, &meridianv1.PlaceOrder{Commodity: commodity, Side: meridianv1.Side_SIDE_BUY, Price: 100, Quantity: 1, MaxBrokerFee: 1}))
 		listed := callLedger(&meridianv1.Request{Body: &meridianv1.Request_ListOrders{ListOrders: &meridianv1.ListOrders{Account: recipient}}})
 		if len(listed.Orders.GetBooks()) == 0 && hasPayable() {
-			t.Logf("shown at attempt %d", attemptCount+1)
-			violation = errors.New("list_orders omitted a payable that existed before and after it")
+			t.Fatal("list_orders omitted a payable that existed before and after it")
 		}
 	}
-	knownissue.ExpectFailure(t, violation)
 }

@@ -758,7 +758,7 @@ type BookFees struct {
 	// The fee for coming to rest, on either side: this rate of price * the resting quantity, rounded up. An amendment of
 	// the price pays it on the amount by which that product grows. It is drawn from the wallet, and never refunded.
 	BrokerRatePpm uint32 `protobuf:"varint,2,opt,name=broker_rate_ppm,json=brokerRatePpm,proto3" json:"broker_rate_ppm,omitempty"`
-	// The account to which both fees become payable, or 0 to burn them. Its ListOrders may omit that payable.
+	// The account to which both fees become payable, or 0 to burn them.
 	Recipient     uint64 `protobuf:"varint,3,opt,name=recipient,proto3" json:"recipient,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

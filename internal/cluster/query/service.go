@@ -239,7 +239,7 @@ type readCompiler struct {
 
 var compilerPool = sync.Pool{New: func() any { return new(readCompiler) }}
 
-// submitReads runs reads concurrently and returns their responses, or the first error.
+// submitReads runs reads concurrently and returns their responses, or the first error. An order index includes the account's fee books.
 func (s *Service) submitReads(ctx context.Context, reads ...*meridianv1.Read) ([]*meridianv1.Response, error) {
 	compiler := compilerPool.Get().(*readCompiler)
 	calls := make([]routing.Call, len(reads))
@@ -249,6 +249,7 @@ func (s *Service) submitReads(ctx context.Context, reads ...*meridianv1.Read) ([
 		if refusal != nil {
 			return nil, requestError{refusal}
 		}
+		compiled.IncludeFeeBooks()
 		compiler.encoded = compiled.Append(compiler.encoded[:0])
 		calls[index] = routing.Call{Slot: compiled.Slot, Class: routing.ClassInteractive, Commodity: compiled.Order.Commodity, Payload: bytes.Clone(compiler.encoded)}
 	}

@@ -25,7 +25,8 @@ const (
 	TypeFreezeAccount Type = 9
 	// TypeHaltBook uses Order.Commodity, Flag (halted) and Metadata (the note).
 	TypeHaltBook Type = 10
-	// TypeSetBookFees uses Order.Commodity, Flag (not the default), Payload (an encoded meridianv1.BookFees) and Metadata (the note).
+	// TypeSetBookFees uses Order.Commodity, Flag (not the default), Payload (an encoded meridianv1.BookFees), Metadata (the note) and,
+	// from EntryVersion4 on, Number (the recipient, which has a leg, or 0).
 	TypeSetBookFees Type = 20
 
 	// TypeSettlement is made by a book's shard. It uses Operations (OperationSettle, OperationCloseOrder) and,

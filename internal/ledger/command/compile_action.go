@@ -185,5 +185,7 @@ func (c *Compiler) compileSetBookFees(setting *meridianv1.SetBookFees) {
 	c.payload = codec.AppendProto(c.payload[:0], &meridianv1.BookFees{
 		SaleRatePpm: fees.GetSaleRatePpm(), BrokerRatePpm: fees.GetBrokerRatePpm(), Recipient: fees.GetRecipient(),
 	})
-	c.command.Payload = c.payload
+	if c.command.Payload, c.command.Number = c.payload, fees.GetRecipient(); c.command.Number != 0 {
+		c.addLeg("fees.recipient", c.command.Number)
+	}
 }

@@ -98,3 +98,13 @@ func (c *Compiler) compileBookQuery(query *meridianv1.BookQuery) {
 	c.command.BookQuery = BookQuery{Account: query.Account, Depth: query.Depth, CandleCount: query.CandleCount}
 	c.command.Slot = BookSlot(query.Commodity)
 }
+
+// IncludeFeeBooks makes a compiled read of order indexes also return an entry for each book that pays or has paid
+// fees to the account. Its order ID is that of no order, and is the last of its book.
+func (c *Command) IncludeFeeBooks() {
+	for index := range c.Operations {
+		if c.Operations[index].Type == OperationReadOrders {
+			c.Operations[index].Target = 1
+		}
+	}
+}

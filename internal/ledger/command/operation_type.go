@@ -35,6 +35,7 @@ const (
 
 	// OperationSettle delivers from the book Asset: Amount of money and Key units of goods. The account
 	// accepts as much of the money as fits its wallet. With Container, Amount is 0 and the leg is not a deposit.
+	// With a Target of 1, the account is the recipient of the book's fees.
 	OperationSettle OperationType = 13
 	// OperationCloseOrder removes the order Key of the book Asset from the account's order index.
 	// With Key 0, it subtracts Amount from the counter of the marker that leads to a payable.
@@ -50,6 +51,7 @@ const (
 	// OperationReadStatus reads the lease, the frozen flag and the draw locations.
 	OperationReadStatus OperationType = 18
 	// OperationReadOrders reads up to Amount entries of the order index, after commodity Asset and order Key.
+	// With a Target of 1 it also reads those of the books that pay fees to the account.
 	OperationReadOrders OperationType = 19
 	// OperationReadClaim reads the claim Key.
 	OperationReadClaim OperationType = 20

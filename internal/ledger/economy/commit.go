@@ -36,6 +36,8 @@ func (e *Economy) Commit(
 		m.commitOperations(e.mergedVotes.merge(&plan.vote, remoteVotes))
 	case c.Type == command.TypeSettlement:
 		m.commitSettlement()
+	case c.Type == command.TypeSetBookFees:
+		m.commitFeeRecipient()
 	case len(plan.legs) > 0 && plan.legs[0].accountID == c.Actor:
 		deliveredItemID = m.commitActorCommand(&plan.legs[0], outcome)
 	}
@@ -63,7 +65,7 @@ func (m *committer) commitActorCommand(actor *leg, outcome *command.BookOutcome)
 		actor.account.modify()
 		actor.account.isFrozen = m.command.Flag
 		m.effects.Add(meridianv1.EffectType_EFFECT_TYPE_ACCOUNT_FROZEN, actor.accountID).Flag = m.command.Flag
-	case command.TypeHaltBook, command.TypeSetBookFees:
+	case command.TypeHaltBook:
 	default:
 		panicInvariant("command type %d has no commit", m.command.Type)
 	}

@@ -115,6 +115,9 @@ func (v *evaluator) checkGuards() *meridianv1.Error {
 		return v.evaluateOperations()
 	case command.TypeSettlement:
 		return v.evaluateSettlement()
+	case command.TypeSetBookFees:
+		v.holdFeeRecipient()
+		return nil
 	default:
 		return v.evaluateActorCommand()
 	}
@@ -136,7 +139,7 @@ func (v *evaluator) evaluateActorCommand() *meridianv1.Error {
 		return v.evaluateBookCommand(actor)
 	case command.TypeImport:
 		return v.evaluateImport(actor)
-	case command.TypeHaltBook, command.TypeSetBookFees:
+	case command.TypeHaltBook:
 	default:
 		panicInvariant("command type %d has no evaluation", c.Type)
 	}

@@ -15,6 +15,6 @@ func (e *Economy) VisitOrders(accountID uint64, afterCommodity uint32, afterOrde
 	after := makeOrderKey(afterCommodity, afterOrderID)
 	e.getAccount(accountID).getIndex().Ascend(after, paged.Key{High: lastOrderKey, Low: math.MaxUint64}, func(cursor paged.Cursor) bool {
 		key := cursor.Key()
-		return key == after || key.Low == 0 || visit(uint32(key.High-firstOrderKey), key.Low)
+		return key == after || key.Low == 0 || key.Low == feeBookOrderID || visit(uint32(key.High-firstOrderKey), key.Low)
 	})
 }

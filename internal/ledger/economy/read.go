@@ -157,7 +157,7 @@ func (a account) addToView(operation *command.Operation, isLeaseLive bool, view 
 			view.Status.Session = &meridianv1.Session{Location: a.session.Location, Incarnation: a.session.Incarnation}
 		}
 	case command.OperationReadOrders:
-		a.addOrdersToView(makeOrderKey(operation.Asset, operation.Key), cmp.Or(int(operation.Amount), command.MaxOrderPageSize), view)
+		a.addOrdersToView(makeOrderKey(operation.Asset, operation.Key), cmp.Or(int(operation.Amount), command.MaxOrderPageSize), operation.Target != 0, view)
 	case command.OperationReadClaim:
 		if holder := a.getClaimHolder(operation.Key); holder != 0 {
 			claim := appendReused(&view.Claims)
@@ -168,9 +168,12 @@ func (a account) addToView(operation *command.Operation, isLeaseLive bool, view 
 	}
 }
 
-func (a account) addOrdersToView(after paged.Key, orderLimit int, view *meridianv1.AccountView) {
+func (a account) addOrdersToView(after paged.Key, orderLimit int, includesFeeBooks bool, view *meridianv1.AccountView) {
 	a.getIndex().Ascend(after, paged.Key{High: lastOrderKey, Low: math.MaxUint64}, func(cursor paged.Cursor) bool {
 		key := cursor.Key()
+		if key.Low == feeBookOrderID && !includesFeeBooks {
+			return true
+		}
 		if view.HasMoreOrders = len(view.Orders) >= orderLimit; !view.HasMoreOrders && key != after {
 			order := appendReused(&view.Orders)
 			order.Commodity, order.OrderId = uint32(key.High-firstOrderKey), key.Low

@@ -44,7 +44,8 @@ func (s *Shard) beginCoordinatorRecord(c *command.Command, transactionID uint64,
 	}
 	accounts, leaseCount := s.scratch.accounts[:0], 0
 	for _, leg := range c.Legs {
-		if leg.Account != c.Actor {
+		// The leg of a fee recipient has no effect in the history.
+		if leg.Account != c.Actor && c.Type != command.TypeSetBookFees {
 			accounts = append(accounts, leg.Account)
 		}
 		if leg.Epoch != 0 {

@@ -1,0 +1,32 @@
+package economy
+
+import "math"
+
+// feeBookOrderID marks, in the order index, a book that pays or has paid its fees to the account. A fee becomes payable
+// on the book's shard alone, so only this entry leads ListOrders to it. It is never removed, because a payable can outlast
+// its schedule. Only a read after command.Command.IncludeFeeBooks returns it.
+const feeBookOrderID = math.MaxUint64
+
+// holdFeeRecipient makes reads of the order index of the recipient of a command.TypeSetBookFees wait for the decision, if it is local.
+func (v *evaluator) holdFeeRecipient() {
+	for index := range v.plan.legs {
+		if local := &v.plan.legs[index]; local.accountID == v.command.Number {
+			local.holds |= holdsOrders
+		}
+	}
+}
+
+func (m *committer) commitFeeRecipient() {
+	for index := range m.plan.legs {
+		if local := &m.plan.legs[index]; local.accountID == m.command.Number {
+			local.account.addFeeBook(m.command.Order.Commodity)
+		}
+	}
+}
+
+func (a account) addFeeBook(commodity uint32) {
+	key := makeOrderKey(commodity, feeBookOrderID)
+	if _, found := a.findEntry(key); !found {
+		a.addKey(key)
+	}
+}
