@@ -13,7 +13,7 @@ const maxJoinerCount = 8
 // answerDuplicate handles an action whose request ID has a result or a pending attempt, and reports
 // whether it had. The ID is checked before the lease, so a retry under any lease gets the result.
 func (s *Shard) answerDuplicate(c *command.Command, waiter Waiter) bool {
-	if attempt := s.attempts.Get(getRequestKey(c)); attempt != nil {
+	if attempt := s.findAttempt(c); attempt != nil {
 		if attempt.command.Fingerprint == c.Fingerprint {
 			s.joinAttempt(attempt, waiter)
 		} else {
@@ -27,6 +27,19 @@ func (s *Shard) answerDuplicate(c *command.Command, waiter Waiter) bool {
 		s.respondWithRecord(waiter, record)
 	}
 	return record != nil
+}
+
+// findAttempt returns the pending attempt under the request ID of c, or nil. It also returns nil if a session's record
+// answers c: only an action without a session can be pending beside that record, and its result will not apply to c.
+func (s *Shard) findAttempt(c *command.Command) *fragment {
+	attempt := s.attempts.Get(getRequestKey(c))
+	if attempt == nil || attempt.command.IsSessionRequest() {
+		return attempt
+	}
+	if record := c.SelectRecord(s.history.FindRequest(c.Actor, c.RequestID)); record != nil && command.IsSessionRecord(record) {
+		return nil
+	}
+	return attempt
 }
 
 // findStoredResult returns the record that answers c, or nil if c must be executed.
@@ -87,11 +100,10 @@ func appendWaiter[Element any](waiters []Element, waiter Element) []Element {
 // resolveRequest responds with the request's result, or else closes its ID. A pending attempt is
 // cancelled, unless another shard has the decision or the closure does not apply to it.
 func (s *Shard) resolveRequest(c *command.Command, waiter Waiter) {
-	attempt, closure := s.attempts.Get(getRequestKey(c)), c.MakeClosure()
+	attempt, closure := s.findAttempt(c), c.MakeClosure()
 	records := s.history.FindRequest(c.Actor, c.RequestID)
-	// Only an action without a session can be pending beside a session's record.
 	switch stored := s.selectStoredResult(c, records); {
-	case stored != nil && (attempt == nil || command.IsSessionRecord(stored)):
+	case stored != nil && attempt == nil:
 		s.respondWithRecord(waiter, stored)
 		return
 	case attempt == nil:

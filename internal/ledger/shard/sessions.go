@@ -68,7 +68,7 @@ func newRevokedError(location, incarnation uint64) *meridianv1.Error {
 // that a delayed copy cannot replace a later incarnation.
 func (s *Shard) openSession(c *command.Command, waiter Waiter) {
 	location, state := c.Actor, s.findSession(c.Actor)
-	if s.attempts.Get(getRequestKey(c)) != nil {
+	if s.findAttempt(c) != nil {
 		s.respondWithError(waiter, 0, newUnavailableError("request_id %x has a pending attempt with another body", c.RequestID))
 		return
 	}

@@ -118,3 +118,25 @@ func TestKnownIssueInstanceUsesUpRequestIDWithActionOfSameType(t *testing.T) {
 	}
 	knownissue.ExpectFailure(t, violation)
 }
+
+func TestStoredResultOfSessionPrecedesPendingActionOfService(t *testing.T) {
+	s := newSharedID(t)
+	pending := s.submit(s.payment)
+	s.requireResponses(s.checkoutResponse, s.submit(s.checkout))
+	instanceCopy := withLease(s.payment.CloneVT(), s.checkout.GetAction().Session, s.checkoutResponse.Action.Epoch)
+	copyWaiter := s.submit(instanceCopy)
+	s.deliverAmong()
+	s.requireCode(pending, meridianv1.Code_CODE_OK)
+	s.requireCode(copyWaiter, meridianv1.Code_CODE_REQUEST_ID_CONFLICT)
+	s.requireCode(s.submit(instanceCopy), meridianv1.Code_CODE_REQUEST_ID_CONFLICT)
+}
+
+func TestRetryOfOpenSessionIgnoresPendingActionOfService(t *testing.T) {
+	c := newOrderedTestCluster(t)
+	location, payee := c.newAccount(1, 10), c.newAccount(2, 0)
+	opening, payment := c.newOpenSession(location), c.newTransaction(location, pay(location, payee, 3))
+	payment.GetAction().RequestId = opening.GetOpenSession().RequestId
+	c.execute(opening)
+	c.requirePending(c.submit(payment))
+	c.requireCode(c.submit(opening), meridianv1.Code_CODE_OK)
+}
