@@ -6,12 +6,10 @@ An independent tester (a model) of the ledger listed them.
 |---|---|---|---|
 | A service's transaction whose frozen actor no operation names | Committed, because the actor's leg counted as a deposit | Unchanged | `TestKnownIssueFrozenActorNamesTransactionOfOtherAccounts` |
 | A move of an item into itself | Code 100 from the gateway | Code 408 | `TestMoveOfItemIntoItselfIsACycle` |
-| A checkout under an incarnation that was never opened | Code 200 at each retry | Unchanged | `TestKnownIssueCheckoutUnderUnopenedSessionHasNoFinalAnswer` |
+| A checkout under an incarnation that was never opened | Code 200 at each retry | [Code 106](unopened-session.md) | `TestCheckoutUnderUnopenedSessionIsRefused` |
 
 26d9344 rejected the first with code 413, and was undone. Such a transaction changes nothing of the frozen account, and an independent checker that was written from the documents reported 92 rejections
 without a cause in 90 s, so programs may rely on it. `action.proto` now states the rule.
 
 No narrower rule helps. The rejection would contain nothing: a service may name any actor, and the same transaction must commit under the frozen one once it deposits a unit there. An instance cannot do this at all, since it
 names the actor's lease, which a freeze refuses. The rejection would be stored, so a service that sends other players' payouts under one actor would lose those request IDs for good.
-
-In the last case the account's shard cannot tell such an incarnation from one whose opening is still on its way, and the location may open it later, so code 301 would not be final.

@@ -34,7 +34,7 @@ const (
 	Code_CODE_QUOTA_EXCEEDED    Code = 104
 	// The request ID already has a result, or a pending attempt, with another body.
 	Code_CODE_REQUEST_ID_CONFLICT Code = 105
-	// A query names an item or a request of which there is no record.
+	// A query names an item or a request of which there is no record, or a checkout names a session that has not been opened.
 	Code_CODE_NOT_FOUND Code = 106
 	// 2xx: no result. An action may or may not commit. Retry it with the same request ID.
 	Code_CODE_UNAVAILABLE Code = 200

@@ -208,6 +208,11 @@ func (e *Economy) ListOpenSessions() (sessions []command.Session) {
 	return sessions
 }
 
+// IsSessionKnown reports whether the opening or the revocation of session has reached the shard of the local account accountID.
+func (e *Economy) IsSessionKnown(session command.Session, accountID uint64) bool {
+	return e.findSession(session).getStatus(accountID) != sessionUnknown
+}
+
 // GetRevokedIncarnation returns the highest incarnation of location whose revocation is complete, or 0.
 func (e *Economy) GetRevokedIncarnation(location uint64) uint64 {
 	if known := e.findFence(location); known != nil {

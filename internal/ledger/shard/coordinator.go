@@ -12,7 +12,10 @@ import (
 
 // startTransaction begins a new attempt of the command in f, with this shard as its coordinator.
 func (s *Shard) startTransaction(f *fragment) {
-	if s.routeTransaction(f); s.canHandOff(f) {
+	if s.routeTransaction(f); s.startUnknownCheckout(f) {
+		return
+	}
+	if s.canHandOff(f) {
 		f.decidingShard, f.participants = f.participants[0].shard, f.participants[:0]
 	}
 	s.startAttempt(f)

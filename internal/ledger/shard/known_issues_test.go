@@ -27,13 +27,6 @@ func TestKnownIssueHandedOffActionBlocksWhatItReserved(t *testing.T) {
 	knownissue.ExpectFailure(t, c.checkFinalResponse(c.submit(c.newTransaction(payer, burnMoney(payer, 1)))))
 }
 
-func TestKnownIssueCheckoutUnderUnopenedSessionHasNoFinalAnswer(t *testing.T) {
-	i := newTestInstance(t)
-	checkout := i.submit(i.newCheckout(i.other, &meridianv1.Session{Location: i.session.Location, Incarnation: 7}, 0))
-	i.deliverAmong()
-	knownissue.ExpectFailure(t, i.checkFinalResponse(checkout))
-}
-
 func TestKnownIssueHandedOffActionDelaysRevocationInItsSlot(t *testing.T) {
 	i := newTestInstance(t)
 	neighbor := findAccountInSlotOf(i.player)

@@ -26,6 +26,12 @@ func (s *Shard) handlePrepare(kind messageType, transactionID uint64, reader *co
 		s.fail(fmt.Errorf("command of transaction %d: %w", transactionID, err))
 		return
 	}
+	if f.command.Type == command.TypeCheckout {
+		// A checkout has one account, so it comes only from startUnknownCheckout.
+		s.sendRefusal(transactionID, s.newUnknownSessionError(f.command.Session))
+		s.freeFragment(f)
+		return
+	}
 	if f.id = transactionID; kind == messagePrepareDecision {
 		f.participants = append(f.participants, participant{shard: getCoordinator(f.id)})
 	}

@@ -75,8 +75,9 @@ func (s *Shard) respondWithRecord(waiter Waiter, record *meridianv1.TransactionR
 // respondToAll answers the caller of an attempt and those who joined it.
 func (s *Shard) respondToAll(f *fragment, response *meridianv1.Response) {
 	s.respond(f.waiter, response)
-	if len(f.joiners) > 0 && (isFenced(response.Error.GetCode()) || response.Error.GetClosure().GetSessionsOnly()) {
-		// A joiner may name another lease, or have no session, and then neither result applies to it.
+	code := response.Error.GetCode()
+	if len(f.joiners) > 0 && (isFenced(code) || code == meridianv1.Code_CODE_NOT_FOUND || response.Error.GetClosure().GetSessionsOnly()) {
+		// A joiner may name another lease or session, or have no session, and then none of those results applies to it.
 		response.Error = newUnavailableError("the attempt of request_id %x that this copy joined was fenced, or closed by an instance", f.command.RequestID)
 	}
 	for _, joiner := range f.joiners {
