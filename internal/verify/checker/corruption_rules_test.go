@@ -193,13 +193,11 @@ var closureCorruptions = []corruption{
 		request.Request.GetResolveRequest().Actor, request.Request.GetResolveRequest().RequestId = pilot, s.getAction("load cargo").RequestId
 	}},
 	{name: "an action commits under a shared ID that a service closed", expected: checker.PromiseAtMostOnce, evidence: "was rejected", apply: func(s *scenario) {
-		for _, name := range []string{"closure before commit", "closed checkout", "lookup of closure"} {
-			s.deleteCall(name)
-		}
-		mint, overdraft := s.getAction("mint after closure"), s.getAction("overdraft after closure")
-		overdraft.Actor, overdraft.RequestId, overdraft.Session = mint.Actor, mint.RequestId, s.getAction("load cargo").Session
-		request, _ := s.getEvents("closure of service")
-		request.Request.GetResolveRequest().Actor, request.Request.GetResolveRequest().RequestId = mint.Actor, mint.RequestId
+		s.closeSharedID()
+	}},
+	{name: "an action commits under a shared ID that only a service's closure excludes", expected: checker.PromiseAtMostOnce, evidence: "was rejected", apply: func(s *scenario) {
+		s.closeSharedID().WithoutSession = true
+		s.setCode("overdraft after closure", meridianv1.Code_CODE_UNAVAILABLE)
 	}},
 	{name: "an action with a session is rejected after a closure", expected: checker.PromiseAtMostOnce, evidence: "despite the closure", apply: func(s *scenario) {
 		s.getAction("overdraft after closure").Session = s.getAction("load cargo").Session
@@ -311,4 +309,16 @@ func (s *scenario) appendUpgradedRead() {
 		added[1].Response.Timestamp, added[1].Response.Read.Accounts[0].Items[0].ContentsVersion = last.Response.Timestamp+1, 1
 		s.names, s.events = append(slices.Clone(s.names), "read after upgrade"), append(s.events, added...)
 	}
+}
+
+// closeSharedID gives a session's rejected transaction and a service's closure the request ID of a committed one. It returns that resolution.
+func (s *scenario) closeSharedID() *meridianv1.ResolveRequest {
+	for _, name := range []string{"closure before commit", "closed checkout", "lookup of closure"} {
+		s.deleteCall(name)
+	}
+	mint, overdraft := s.getAction("mint after closure"), s.getAction("overdraft after closure")
+	overdraft.Actor, overdraft.RequestId, overdraft.Session = mint.Actor, mint.RequestId, s.getAction("load cargo").Session
+	request, _ := s.getEvents("closure of service")
+	request.Request.GetResolveRequest().Actor, request.Request.GetResolveRequest().RequestId = mint.Actor, mint.RequestId
+	return request.Request.GetResolveRequest()
 }

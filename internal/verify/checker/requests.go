@@ -157,6 +157,7 @@ func (v *verification) matchRequest(s *step) {
 			v.reportCall(PromiseDurability, c, "a call after the acknowledgement of %v did not find its result", s)
 		}
 	}
+	v.checkSeparatedClosures(s, key)
 	if s.call = v.requests.findEarliestAction(firstIndex); s.call != nil {
 		s.invokeTime = s.call.invokeTime
 		v.selectAction(s, firstIndex)

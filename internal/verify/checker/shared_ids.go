@@ -85,6 +85,19 @@ func (t *requestTable) getRecordKey(record *meridianv1.TransactionRecord) reques
 	return getSessionlessKey(key)
 }
 
+// checkSeparatedClosures checks the transaction of s, whose calls have key. If it has no session but the type of a
+// session's action, those are in the first chain, and the closures that exclude it are in the second.
+func (v *verification) checkSeparatedClosures(s *step, key requestKey) {
+	if s.record.Session != nil || key != newRequestKey(s.record.Actor, s.record.RequestId) {
+		return
+	}
+	for c := range v.requests.iterateChain(v.requests.findFirstIndex(getSessionlessKey(key))) {
+		if c.isClosed() {
+			v.reportCall(PromiseAtMostOnce, c, "%v committed, but its request ID was rejected", s)
+		}
+	}
+}
+
 // getBodyMark returns a hash of the type of the record's body, with bit 1 set, and with bit 0 set if the record has a session.
 func getBodyMark(record *meridianv1.TransactionRecord) uint64 {
 	var mark uint64
