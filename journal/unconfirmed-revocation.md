@@ -9,8 +9,17 @@ It was a documented limit. An independent tester (a model) of the operator's too
 
 `open_session` still succeeds with `unconfirmed_shards`, because an instance must be able to restart while one shard is down. The new session can use an account only through a
 checkout on that account's shard, which fences the old one, so the two never hold one account. A caller that needs the old session ended everywhere closes its incarnation.
-Making a returning shard refuse the old session by itself would need either clocks, or a round to the location's shard for each action.
+
+**Why that part stays open.** Let the location be on shard H and the player on shard X, with no message passing between them. Three things cannot all hold:
+
+1. H opens a session. It cannot tell a cut-off X from a dead one, and an instance must restart while a shard is down.
+2. X commits the old session's actions. It cannot tell a cut-off H from a dead one, and one shard's outage must not stop play on the others.
+3. Nothing commits under the old session after the open. X receives the same inputs whether or not H has opened one, so by 2 it commits.
+
+A lease of X from H, timed by clocks, gives up 2: every session of H would stop on all shards when H has been down for that long. The response gives up 3 and says where.
+A new leader of X could also wait for the revocations of each shard that answers. That was designed and not built. It would add two consensus rounds to every failover, and a timeout when another shard is down,
+and would still leave a partition, a pause without an election, and a backlog of over 1 s.
 
 **Cost.** While any shard is down, `Session.Close` and `revoke-session` fail after their timeout.
 
-**Test.** `TestCloseSessionSucceedsOnlyOnceEveryShardHasConfirmed`. The checker reports a successful close with unconfirmed shards.
+**Test.** `TestCloseSessionSucceedsOnlyOnceEveryShardHasConfirmed`. The checker reports a successful close with unconfirmed shards. `TestKnownIssueReplacedSessionCommitsOnUnconfirmedShard` shows the open part.
