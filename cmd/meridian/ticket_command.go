@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/spf13/cobra"
 
@@ -44,6 +45,9 @@ func (f *ticketFlags) newTransaction(account uint64, kind string) (*client.Trans
 	ticket := f.getTicketID()
 	if ticket == "" || len(f.money)+len(f.items) == 0 {
 		return nil, errors.New("give --ticket, and --money or --item")
+	}
+	if !utf8.ValidString(f.ticket) {
+		return nil, fmt.Errorf("--ticket %q is not valid UTF-8, so it cannot be told from other tickets: set the terminal's encoding to UTF-8", f.ticket)
 	}
 	return client.NewTransaction(client.Party{Account: account}, kind).SetReason(f.reason).SetMetadata([]byte(ticket)), nil
 }

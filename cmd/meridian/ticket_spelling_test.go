@@ -115,3 +115,13 @@ func TestEveryTicketWithAnotherSpellingIsAmbiguous(t *testing.T) {
 		}
 	}
 }
+
+func TestTicketThatIsNotUTF8IsRefused(t *testing.T) {
+	// In Latin-1, these are two tickets. Conversion to upper case makes them equal.
+	for _, ticket := range []string{"M\xfcller-1", "M\xf6ller-1"} {
+		flags := ticketFlags{ticket: ticket, money: []string{"1=5"}}
+		if _, err := flags.newTransaction(1, kindCompensation); err == nil || !strings.Contains(err.Error(), "UTF-8") {
+			t.Errorf("ticket %q has the error %v, expected one that names UTF-8", ticket, err)
+		}
+	}
+}
