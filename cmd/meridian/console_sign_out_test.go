@@ -85,3 +85,20 @@ func TestConsoleKeepsAPastedCredentialOutOfTheAddress(t *testing.T) {
 	tab.evaluateScript("location.hash = %q", "account/"+link)
 	tab.waitUntil("[location.hash, document.title]", "^#cluster,cluster")
 }
+
+func TestConsoleDoesNotCallALinkUsedWhenItsNodeIsUnavailable(t *testing.T) {
+	r := startCommandRunner(t)
+	link := r.expectOutput(`https://\S+`, "console")
+	page, _, _ := strings.Cut(link, "#")
+	tab := startBrowser(t)
+	tab.loadPage(page)
+	tab.waitForText("Sign in")
+	tab.evaluateScript(`(window.realFetch = fetch, window.fetch = (url, options) =>
+		String(url).endsWith("/redeem-code") ? Promise.resolve(new Response("", {status: 503})) : realFetch(url, options))`)
+	tab.submitForm("Token", link)
+	tab.waitForText("status 503|has been used")
+	tab.expectNoText("has been used")
+	tab.evaluateScript("window.fetch = realFetch")
+	tab.submitForm("Token", link)
+	tab.waitForText("Live nodes")
+}

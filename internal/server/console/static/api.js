@@ -49,8 +49,11 @@ export async function redeemSignInCode(origin, code) {
   const response = await fetch(`${origin}/console/redeem-code`, {
     method: "POST", body: JSON.stringify({ code }), redirect: "error", credentials: "omit", signal: AbortSignal.timeout(redeemTimeoutMs),
   }).catch(() => Promise.reject(new Error(`The link's node, ${origin}, does not answer, or this browser has not accepted its certificate.`)));
+  if (response.status === 404) {
+    throw new Error("This link has been used or has expired. `meridian console` prints a new one. Behind a load balancer, paste a token instead.");
+  }
   if (!response.ok) {
-    throw new Error("This link has been used or has expired. `meridian console` prints a new one.");
+    throw new Error(`The link's node, ${origin}, answered with status ${response.status}. Try the link again.`);
   }
   return String((await response.json()).token);
 }
