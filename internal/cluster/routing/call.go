@@ -89,7 +89,8 @@ type Server interface {
 
 // PacketSender is the unreliable link beneath the shards' channels. It is safe for concurrent use.
 type PacketSender interface {
-	// SendPacket copies packet, sends it to the presumed leader of destination, and never blocks.
+	// SendPacket copies packet, sends it to the presumed leader of destination, and never blocks. An empty packet
+	// only probes that leader, and may be omitted if another has just done so.
 	SendPacket(destination command.ShardID, packet []byte)
 	// GetLeader cheaply returns the presumed leader of shard, or 0. A sender retransmits when it changes.
 	GetLeader(shard command.ShardID) platform.NodeID

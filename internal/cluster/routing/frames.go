@@ -24,6 +24,10 @@ const (
 // targetFrameBytes is the size after which a batch of calls continues in another frame.
 const targetFrameBytes = 16 << 10
 
+// emptyPacketInterval is the least time between two empty packets for one shard. Each leader on the node probes every shard
+// once a second, and one probe serves all of them.
+const emptyPacketInterval = 900 * time.Millisecond
+
 // sendCalls sends calls to node, and returns those that the network dropped at once.
 func (r *Router) sendCalls(node platform.NodeID, shard command.ShardID, calls []Call, now time.Duration, scratch *scratch) []Call {
 	for len(calls) > 0 {
@@ -106,7 +110,7 @@ func (r *Router) receiveCalls(source platform.NodeID, reader *codec.Reader) {
 // SendPacket implements PacketSender. It drops the packet while the shard has no known leader.
 func (r *Router) SendPacket(destination command.ShardID, packet []byte) {
 	route := r.findRoute(uint64(destination))
-	if route == nil {
+	if route == nil || len(packet) == 0 && !route.admitEmptyPacket() {
 		return
 	}
 	r.answerHandoffs(packet)
@@ -128,6 +132,12 @@ func (r *Router) SendPacket(destination command.ShardID, packet []byte) {
 		scratch.sendFrame(r.options.Network, target, platform.ServiceChannel, packet)
 		scratch.release()
 	}
+}
+
+// admitEmptyPacket reports whether emptyPacketInterval has passed since it last returned true.
+func (r *route) admitEmptyPacket() bool {
+	now, dueTime := int64(r.router.options.Runtime.MonotonicTime()), r.emptyPacketDueTime.Load()
+	return now >= dueTime && r.emptyPacketDueTime.CompareAndSwap(dueTime, now+int64(emptyPacketInterval))
 }
 
 func (r *Router) handlePacketFrame(source platform.NodeID, frame []byte) {

@@ -21,6 +21,8 @@ type route struct {
 	// usedTick is the tick of the last use during a search.
 	usedTick  atomic.Int64
 	needsTick atomic.Bool
+	// emptyPacketDueTime is the MonotonicTime from which the next empty packet is sent.
+	emptyPacketDueTime atomic.Int64
 
 	mutex   sync.Mutex
 	pending pendingTable

@@ -71,8 +71,10 @@ func (g *testGroup) RequestCheckpoint() {
 	})
 }
 
-func newTestCluster(t *testing.T) *testCluster {
-	c := &testCluster{t: t, environment: environment.New(1), slotMap: command.NewSlotMap(2), groups: map[command.ShardID]*testGroup{}}
+func newTestCluster(t *testing.T) *testCluster { return newTestClusterWithShardCount(t, 2) }
+
+func newTestClusterWithShardCount(t *testing.T, shardCount int) *testCluster {
+	c := &testCluster{t: t, environment: environment.New(1), slotMap: command.NewSlotMap(shardCount), groups: map[command.ShardID]*testGroup{}}
 	process := c.environment.AddNode(1).Start()
 	c.runtime, c.fs = process, process.FS()
 	for _, shardRange := range c.slotMap.Ranges {

@@ -46,6 +46,24 @@ func TestNothingIsHandedToShardThatWasLostWhileItsChannelWasIdle(t *testing.T) {
 	c.execute(c.newMint(actor, payee))
 }
 
+func TestNothingIsHandedToAnyOfManyShardsThatWereLostWhileIdle(t *testing.T) {
+	c := newTestClusterWithShardCount(t, 128)
+	server, lostRanges := c.groups[1].server, c.slotMap.Ranges[1:]
+	server.options.Packets = lazyRouter{c, map[command.ShardID]bool{}}
+	c.environment.RunFor(time.Second)
+	for _, lost := range lostRanges {
+		c.groups[lost.Shard].server.SetLeadership(0)
+	}
+	c.environment.RunFor(2 * time.Second)
+	for _, lost := range lostRanges {
+		c.start(c.newMint(c.newAccount(c.slotMap.Ranges[0].Slots), c.newAccount(lost.Slots)))
+	}
+	c.environment.RunFor(time.Second)
+	if count := server.shard.PendingCount(); count != 0 {
+		t.Fatalf("%d undecided transactions, expected 0", count)
+	}
+}
+
 func TestUnloggedReadIsServedWhileAnotherLeaseOfItsSessionAwaitsLostShard(t *testing.T) {
 	c := newTestCluster(t)
 	slots := c.slotMap.Ranges[0].Slots

@@ -2,21 +2,21 @@ package shardserver
 
 import "time"
 
-// probeCycleTickCount is the least number of timer periods between two probes of one shard.
+// probeCycleTickCount is the number of timer periods between two probes of one shard.
 const probeCycleTickCount = int(time.Second / tickInterval)
 
 // The shard notices a lost peer by the messages that it leaves unacknowledged. An idle channel has none, so the first
 // transaction would be handed off, and could not be cancelled, however old the outage is.
 
-// probeNextShard sends an empty packet, which is not logged, to at most one shard. The router then notices if
-// that shard's leader is gone.
-func (s *Server) probeNextShard() {
+// probeNextShards sends an empty packet, which is not logged, to this tick's share of the shards. The router then notices
+// if the leader of one is gone.
+func (s *Server) probeNextShards() {
 	ranges := s.shard.SlotMap().Ranges
-	if s.probeIndex = (s.probeIndex + 1) % max(len(ranges), probeCycleTickCount); s.probeIndex >= len(ranges) {
-		return
-	}
-	if peer := ranges[s.probeIndex].Shard; peer != s.id && s.shard.Channels().GetOutboxBytes(peer) == 0 {
-		s.options.Packets.SendPacket(peer, nil)
+	s.probeIndex = (s.probeIndex + 1) % probeCycleTickCount
+	for index := s.probeIndex; index < len(ranges); index += probeCycleTickCount {
+		if peer := ranges[index].Shard; peer != s.id && s.shard.Channels().GetOutboxBytes(peer) == 0 {
+			s.options.Packets.SendPacket(peer, nil)
+		}
 	}
 }
 

@@ -58,7 +58,7 @@ func (s *Server) runTick() {
 	}
 	s.proposer.scheduleRound()
 	s.transmitter.Tick(now)
-	s.probeNextShard()
+	s.probeNextShards()
 	s.retryAllParkedReads()
 	s.failWaitingCalls(now, routing.StatusDeadlineExceeded)
 	s.replies.deliver(s.proposer)
