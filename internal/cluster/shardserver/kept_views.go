@@ -17,7 +17,10 @@ const (
 	// maxKeptViewBytes is the size of a shard's kept views at which it keeps no further one. Their reads are refused as overloaded.
 	maxKeptViewBytes = 32 << 20
 	// keptViewTimeout exceeds the time after which an undecided read is cancelled.
-	keptViewTimeout = 3 * time.Second
+	keptViewTimeout = shard.MaxReadTimeMs*time.Millisecond + time.Second
+	// shortKeptViewTimeout does so unless its shards are slow. It applies at maxKeptViewBytes, since nobody fetches the views of a
+	// cancelled read.
+	shortKeptViewTimeout = 3 * time.Second
 )
 
 // keptViews holds, on the leader, the views that logged reads have withheld from the log, until each is fetched once.
@@ -33,11 +36,15 @@ type keptView struct {
 
 // KeepView implements shard.Observer.
 func (o *observer) KeepView(key shard.ViewKey, view []byte) {
-	if kept := &o.reads.kept; o.leadership != 0 && kept.sizeBytes < maxKeptViewBytes {
+	kept, now := &o.reads.kept, o.options.Runtime.MonotonicTime()
+	if kept.sizeBytes >= maxKeptViewBytes {
+		kept.dropExpired(now + keptViewTimeout - shortKeptViewTimeout)
+	}
+	if o.leadership != 0 && kept.sizeBytes < maxKeptViewBytes {
 		if kept.byKey == nil {
 			kept.byKey = map[shard.ViewKey]keptView{}
 		}
-		kept.byKey[key] = keptView{view, o.options.Runtime.MonotonicTime() + keptViewTimeout}
+		kept.byKey[key] = keptView{view, now + keptViewTimeout}
 		kept.sizeBytes += len(view)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/cluster/routing"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
+	"github.com/dovetailforge/meridian/internal/ledger/shard"
 )
 
 const heavyItemCount = 100
@@ -15,8 +16,8 @@ const heavyItemCount = 100
 // newHeavyRead returns a read of two accounts on each shard, whose items have the index of their account in every attribute byte.
 func (c *testCluster) newHeavyRead() *meridianv1.Request {
 	read := &meridianv1.Read{}
-	for index := range 4 {
-		account, transaction := c.newAccount(c.slotMap.Ranges[index%2].Slots), &meridianv1.Transaction{Kind: "test"}
+	for index := range 2 * len(c.slotMap.Ranges) {
+		account, transaction := c.newAccount(c.slotMap.Ranges[index%len(c.slotMap.Ranges)].Slots), &meridianv1.Transaction{Kind: "test"}
 		for range heavyItemCount {
 			mint := &meridianv1.MintItem{Account: account, Type: 1, Quantity: 1, Attributes: bytes.Repeat([]byte{byte(index)}, command.MaxAttributeBytes)}
 			transaction.Operations = append(transaction.Operations, &meridianv1.Operation{Body: &meridianv1.Operation_MintItem{MintItem: mint}})
@@ -53,4 +54,14 @@ func TestReadWhoseViewsWereLostWithTheirLeaderIsRetryable(t *testing.T) {
 		t.Fatalf("status %d, expected StatusOverloaded", status)
 	}
 	c.execute(request)
+}
+
+func TestViewsOfCancelledReadsMakeRoomAfterTheShortTimeout(t *testing.T) {
+	c := newTestCluster(t)
+	request := c.newHeavyRead()
+	(*observer)(c.groups[2].server).KeepView(shard.ViewKey{}, make([]byte, maxKeptViewBytes))
+	c.environment.RunFor(shortKeptViewTimeout)
+	if status := c.waitForReply(c.start(request), time.Second).status; status != routing.StatusAnswered {
+		t.Fatalf("status %d, expected StatusAnswered", status)
+	}
 }

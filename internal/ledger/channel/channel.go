@@ -47,6 +47,8 @@ type peer struct {
 	waitedMs uint64
 	// probeNumber is a message whose acknowledgement is being timed, and probeAgeMs its logged age.
 	probeNumber, probeAgeMs uint64
+	// roundTripMs is the estimate of RecordRoundTrip.
+	roundTripMs uint64
 	// isClosed stops all packets to and from the peer: see Close.
 	isClosed bool
 
@@ -160,6 +162,8 @@ const (
 	maxShardID = 1<<16 - 1
 	// closedFlag is added to the stored shard ID of a closed channel.
 	closedFlag = maxShardID + 1
+	// roundTripFlag is added to it if roundTripMs follows the outbox.
+	roundTripFlag = closedFlag << 1
 	// maxIdleOutboxBytes is the most capacity that an empty outbox keeps.
 	maxIdleOutboxBytes      = 1 << 20
 	maxPrefetchMessageCount = 32
@@ -282,10 +286,16 @@ func (s *Set) Append(buffer []byte) []byte {
 		if p.isClosed {
 			flaggedID |= closedFlag
 		}
+		if p.roundTripMs != 0 {
+			flaggedID |= roundTripFlag
+		}
 		for _, value := range [...]uint64{flaggedID, p.received, p.acknowledged, p.queued, p.waitedMs, p.probeNumber, p.probeAgeMs} {
 			buffer = codec.AppendUint(buffer, value)
 		}
 		buffer = codec.AppendBytes(buffer, p.outbox[p.head:])
+		if flaggedID&roundTripFlag != 0 {
+			buffer = codec.AppendUint(buffer, p.roundTripMs)
+		}
 	}
 	return buffer
 }
@@ -300,6 +310,9 @@ func ReadSet(self command.ShardID, reader *codec.Reader) *Set {
 		p.received, p.acknowledged, p.queued, p.waitedMs = reader.Uint(), reader.Uint(), reader.Uint(), reader.Uint()
 		p.probeNumber, p.probeAgeMs = reader.Uint(), reader.Uint()
 		p.outbox = slices.Clone(reader.Bytes())
+		if flaggedID&roundTripFlag != 0 {
+			p.roundTripMs = reader.Uint()
+		}
 	}
 	s.AdvanceTime(0)
 	return s

@@ -32,7 +32,8 @@ type unconfirmedRead struct {
 // awaitReadConfirmations keeps the response to the read f, which has participants.
 func (s *Shard) awaitReadConfirmations(f *fragment, response *meridianv1.Response) {
 	kept := &meridianv1.Response{Timestamp: response.Timestamp, Read: &meridianv1.ReadResult{Accounts: response.Read.Accounts, Book: response.Read.Book.CloneVT()}}
-	s.unconfirmedReads[f.id] = &unconfirmedRead{f.waiter, f.encoded, kept, len(f.participants), s.elapsedMs + confirmationTimeoutMs}
+	timeoutMs := max(confirmationTimeoutMs, replyRoundTripCount*s.getRoundTripMs(f))
+	s.unconfirmedReads[f.id] = &unconfirmedRead{f.waiter, f.encoded, kept, len(f.participants), s.elapsedMs + timeoutMs}
 }
 
 func (s *Shard) handleReadConfirmed(transactionID uint64) {

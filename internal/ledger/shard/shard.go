@@ -280,6 +280,9 @@ func (s *Shard) applyControlCommand(c *command.Command, waiter Waiter) {
 // ApplyPacket executes the new messages of a channel packet, which must stay unchanged afterwards. It returns
 // channel.ErrUnsentMessage for a packet that it ignores. Any other error is a Failure.
 func (s *Shard) ApplyPacket(packet []byte) error {
+	if s.entryVersion >= command.EntryVersion4 {
+		s.channels.RecordRoundTrip(packet)
+	}
 	err := s.channels.Receive(packet, s.applyMessage)
 	if err != nil && !errors.Is(err, channel.ErrUnsentMessage) {
 		s.fail(fmt.Errorf("channel packet of %d bytes: %w", len(packet), err))

@@ -9,7 +9,7 @@ import (
 const (
 	// MaxTickMs is the most time that the leader counts in one tick.
 	MaxTickMs = 250
-	// attemptTimeoutMs is the age at which an attempt that can still be cancelled is.
+	// attemptTimeoutMs is the age at which an attempt that can still be cancelled is, unless its peers are slow: see slow_peers.go.
 	attemptTimeoutMs = 2000
 	// pingAgeMs is the age at which a fragment checks that the shards it waits for are alive.
 	pingAgeMs = 100
@@ -60,12 +60,12 @@ func (s *Shard) IsBusy() bool {
 // In an action, a participant that voted yes and a coordinator that handed off can only wait.
 func (s *Shard) checkOldFragment(f *fragment) {
 	if mayCancel := !f.handedOff && (s.isCoordinator(f) || !f.reserved) || s.isCancellableRead(f); mayCancel {
-		refusal := s.findSilentPeer(f)
+		refusal := s.findOverduePeer(f)
 		if refusal == nil && !f.reserved {
 			refusal = s.findSilentHolder(f)
 		}
-		if refusal == nil && s.elapsedMs-f.startMs >= attemptTimeoutMs {
-			refusal = newUnavailableError("transaction %d was undecided on shard %d after %d ms", f.id, s.id, attemptTimeoutMs)
+		if timeoutMs := max(attemptTimeoutMs, attemptRoundTripCount*s.getRoundTripMs(f)); refusal == nil && s.elapsedMs-f.startMs >= timeoutMs {
+			refusal = newUnavailableError("transaction %d was undecided on shard %d after %d ms", f.id, s.id, timeoutMs)
 		}
 		if refusal != nil {
 			s.refuseFragment(f, refusal)
