@@ -20,5 +20,5 @@ The fixed retransmission timeout of the channels, which the tester suspected too
 
 **Tests.** `TestCongestedLinkCausesNoDetour`, `TestCongestedLinkCarriesNoDeltas`, `TestDelayedProbeOfAnEarlierDetourStartsNone` and `TestStalledClusterDoesNotConnectAllItsNodes`.
 
-**Still open.** If one node has only 1.3 times the bandwidth that it needs and another returns from a power loss, calls wait 7 to 26 s. The limited node wins most elections and must supply
+**What remained** is fixed in [catch-up-on-a-full-link.md](catch-up-on-a-full-link.md). If one node had only 1.3 times the bandwidth that it needed and another returned from a power loss, calls waited 7 to 26 s. The limited node won most elections and had to supply
 the catch-up. An exponential backoff of the channels' retransmissions gave 18.4 and 0.8 s, against 7.1 s without it, and was not kept.

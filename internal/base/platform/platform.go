@@ -65,11 +65,13 @@ const (
 	ServiceDetour
 	// ServiceLargeReply is ServiceReply on connections of its own, for the replies that would delay others.
 	ServiceLargeReply
+	// ServiceCatchUp is ServiceRaft on the connections of ServiceSnapshot, for the appends to a follower that is far behind.
+	ServiceCatchUp
 )
 
 // HasOwnConnection reports whether the frames of the service are kept off the main connection between two nodes.
 func (s Service) HasOwnConnection() bool {
-	return s == ServiceSnapshot || s == ServiceDelta || s == ServiceLargeReply
+	return s == ServiceSnapshot || s == ServiceDelta || s == ServiceLargeReply || s == ServiceCatchUp
 }
 
 // Network exchanges frames with the other nodes. A frame may be lost, delayed, duplicated or

@@ -52,3 +52,17 @@ func TestCongestedLinkCarriesNoDeltas(t *testing.T) {
 	c.expectReplies(0, 2*time.Second, pairs...)
 	expectDelta(2, true)
 }
+
+func TestNodeThatIsSilentOrCatchesUpGetsNoDeltas(t *testing.T) {
+	c := newTestCluster(t)
+	pairs := []nodePair{{1, 2}, {1, 3}, {1, 4}}
+	c.expectReplies(0, time.Second, pairs...)
+	c.Partition(2)
+	c.runCalls(2*time.Second, 5*time.Millisecond, pairs...)
+	c.networks[1].Send(3, platform.ServiceCatchUp, []byte{0})
+	for _, pair := range pairs {
+		if isSent := c.networks[1].Send(pair.destination, platform.ServiceDelta, []byte{0}); isSent != (pair.destination == 4) {
+			t.Errorf("Send of a delta to node %d returned %t, expected true only for node 4", pair.destination, isSent)
+		}
+	}
+}

@@ -45,7 +45,7 @@ const (
 type monitor struct {
 	isMonitored bool
 	search      search
-	// congestionTime is the last tick in which the link delivered bytes while its echo was overdue.
+	// congestionTime is the last tick in which the link delivered bytes while its echo was overdue, or when it last carried a catch-up.
 	congestionTime time.Duration
 
 	// detourAnswerTime is when the latest answered probe of the detour was sent.

@@ -45,6 +45,8 @@ type Network struct {
 
 	handlers     map[platform.Service]func(platform.NodeID, []byte)
 	lossHandlers []func(platform.NodeID)
+	// disconnectHandlers are those of underlying, and also run when a peer mutes itself.
+	disconnectHandlers []func(platform.NodeID)
 	// peers is copied on write, under mutex.
 	peers        atomic.Pointer[peerTable]
 	isInMinority atomic.Bool
@@ -97,8 +99,16 @@ func (n *Network) SetMembers(members []platform.NodeID) {
 // Close stops the timer.
 func (n *Network) Close() { n.queue.Close() }
 
-// Handle implements platform.Network.
+// Handle implements platform.Network. A muted node drops the Raft frames that it receives too. Late acknowledgements would
+// let its leaders answer some calls, which keeps their clients here.
 func (n *Network) Handle(service platform.Service, handler func(platform.NodeID, []byte)) {
+	if handleUnmuted := handler; service == platform.ServiceRaft {
+		handler = func(source platform.NodeID, frame []byte) {
+			if !n.isMuted(service, n.getTime()) {
+				handleUnmuted(source, frame)
+			}
+		}
+	}
 	n.underlying.Handle(service, handler)
 	n.handlers[service] = handler
 }
@@ -106,6 +116,7 @@ func (n *Network) Handle(service platform.Service, handler func(platform.NodeID,
 // HandleDisconnect implements platform.Network.
 func (n *Network) HandleDisconnect(handler func(platform.NodeID)) {
 	n.underlying.HandleDisconnect(handler)
+	n.disconnectHandlers = append(n.disconnectHandlers, handler)
 }
 
 // HandleConnectionLoss implements platform.Network.
@@ -119,7 +130,7 @@ func (n *Network) GetLinkSilence(source platform.NodeID) time.Duration {
 }
 
 // Send implements platform.Network. A delta saves processor time at the cost of bandwidth, so it is dropped while the
-// link is congested or has a detour.
+// link is congested, is silent, has a detour or carries a catch-up.
 func (n *Network) Send(destination platform.NodeID, service platform.Service, parts ...[]byte) (isSent bool) {
 	if destination == n.self {
 		return n.underlying.Send(destination, service, parts...)
@@ -128,8 +139,11 @@ func (n *Network) Send(destination platform.NodeID, service platform.Service, pa
 	if !service.HasOwnConnection() && int64(now) >= p.nextStampTime.Load() {
 		p.recordUse(now)
 	}
+	if service == platform.ServiceCatchUp {
+		p.recordCongestion(now)
+	}
 	switch relay := p.getRelay(); {
-	case n.isMuted(service, now), service == platform.ServiceDelta && (relay != 0 || p.isCongested(now)):
+	case n.isMuted(service, now), service == platform.ServiceDelta && !p.acceptsDeltas(now):
 	case relay == 0:
 		isSent = n.underlying.Send(destination, service, parts...)
 	default:

@@ -12,8 +12,10 @@ const (
 	lossAssessmentInterval = 50 * time.Millisecond
 	// lossConfirmationCount consecutive assessments must agree, so that the peers have time to report losses of their own.
 	lossConfirmationCount = 3
-	// lossReportTimeout is how long a peer's lossReport counts.
-	lossReportTimeout = 3 * time.Second
+	// lossReportTimeout is how long a peer's lossReport counts, and lossyLinkReportTimeout one of a lossy link, which may
+	// deliver no further report for many seconds.
+	lossReportTimeout      = 3 * time.Second
+	lossyLinkReportTimeout = 15 * time.Second
 	// lossyHoldTime is how long the node counts as lossy after the last such assessment. Without clients and leaders it sends
 	// few packets, which show the loss less often. The time ends early if most peers are no better.
 	lossyHoldTime = 5 * time.Second
@@ -30,6 +32,8 @@ const (
 	flagLossyLink lossReport = 1 << iota
 	// flagLacksMajority is set if some shard has no majority without the nodes behind the sender's lossy links.
 	flagLacksMajority
+	// flagMuted is set during the sender's muteTime.
+	flagMuted
 	lossFlagCount = iota
 )
 
@@ -46,7 +50,8 @@ type peerLoss struct {
 }
 
 func (l *peerLoss) hasReport(now time.Duration) bool {
-	return now-time.Duration(l.reportTime.Load()) < lossReportTimeout
+	age := now - time.Duration(l.reportTime.Load())
+	return age < lossReportTimeout || age < lossyLinkReportTimeout && lossReport(l.receivedReport.Load()).isLinkLossy()
 }
 
 // nodeLoss is the result of the last assessment.
@@ -70,6 +75,25 @@ func (n *Network) isMuted(service platform.Service, now time.Duration) bool {
 	return int64(now) < n.loss.muteEndTime.Load() && service != platform.ServiceTopology && service != platform.ServiceClock
 }
 
+// startMute tells the peers, which then need no election timeout. It also fails the calls in flight. Their replies would
+// arrive one by one over the lossy links, and a client takes each as a proof that this node works.
+func (n *Network) startMute(now time.Duration) {
+	n.loss.muteEndTime.Store(int64(now + muteTime))
+	for _, p := range n.peers.Load().ordered {
+		if p.loss.hasReport(now) {
+			p.announceMute(now)
+		}
+		n.reportLoss(p.id)
+	}
+}
+
+func (p *peer) announceMute(now time.Duration) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.lossTime = now
+	p.sendStamp(platform.ServiceDetour, kindStamp, now)
+}
+
 // assessLoss does nothing if it has run within lossAssessmentInterval.
 func (n *Network) assessLoss(now time.Duration) {
 	dueTime := n.loss.nextAssessmentTime.Load()
@@ -77,7 +101,7 @@ func (n *Network) assessLoss(now time.Duration) {
 		return
 	}
 	var linkCount, lossyLinkCount, betterPeerCount, worsePeerCount uint64
-	previousCount := n.loss.lossyLinkCount.Load()
+	previousCount, hasPeerWithMajorities := n.loss.lossyLinkCount.Load(), false
 	for _, p := range n.peers.Load().ordered {
 		if !p.loss.hasReport(now) {
 			p.loss.isLinkLossy.Store(false)
@@ -85,6 +109,7 @@ func (n *Network) assessLoss(now time.Duration) {
 			continue
 		}
 		report, isOutboundLossy := lossReport(p.loss.receivedReport.Load()), n.underlying.IsLinkLossy(p.id)
+		hasPeerWithMajorities = hasPeerWithMajorities || report&flagLacksMajority == 0
 		p.loss.isOutboundLossy.Store(isOutboundLossy)
 		p.loss.isLinkLossy.Store(isOutboundLossy || report.isLinkLossy())
 		if linkCount++; p.loss.isLinkLossy.Load() {
@@ -100,6 +125,9 @@ func (n *Network) assessLoss(now time.Duration) {
 	hasEveryMajority, isReplaceable := n.assessMajorities(now)
 	n.loss.lacksMajority.Store(!hasEveryMajority)
 	switch {
+	case n.IsLossy() && !hasEveryMajority && hasPeerWithMajorities:
+		// A lossy link can outlast its report, so that the counts below would let the clients return.
+		n.loss.lossyEndTime.Store(int64(now + lossyHoldTime))
 	case !isReplaceable && 2*worsePeerCount > linkCount:
 		n.loss.lossyEndTime.Store(0)
 		n.loss.muteEndTime.Store(0)
@@ -108,7 +136,7 @@ func (n *Network) assessLoss(now time.Duration) {
 		n.loss.confirmationCount.Store(0)
 	case n.loss.confirmationCount.Add(1) >= lossConfirmationCount:
 		if !n.IsLossy() {
-			n.loss.muteEndTime.Store(int64(now + muteTime))
+			n.startMute(now)
 			n.logger.Warn("most links of this node lose packets, so its clients and leaders leave", "lossy_link_count", lossyLinkCount)
 		}
 		n.loss.lossyEndTime.Store(int64(now + lossyHoldTime))
@@ -143,12 +171,20 @@ func (p *peer) buildLossReport() lossReport {
 	if p.network.loss.lacksMajority.Load() {
 		report |= flagLacksMajority
 	}
+	if p.network.isMuted(platform.ServiceRaft, p.network.getTime()) {
+		report |= flagMuted
+	}
 	return report
 }
 
 func (p *peer) receiveLossReport(report lossReport) {
 	now := p.network.getTime()
-	p.loss.receivedReport.Store(uint64(report))
+	previous := lossReport(p.loss.receivedReport.Swap(uint64(report)))
 	p.loss.reportTime.Store(int64(now))
+	if report&^previous&flagMuted != 0 {
+		for _, handler := range p.network.disconnectHandlers {
+			handler(p.id)
+		}
+	}
 	p.network.assessLoss(now)
 }

@@ -86,10 +86,18 @@ func (p *peer) awaitEcho(now time.Duration) {
 	}
 }
 
-func (p *peer) isCongested(now time.Duration) bool {
+func (p *peer) recordCongestion(now time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return now-p.congestionTime < congestedTime
+	p.congestionTime = now
+}
+
+// acceptsDeltas reports whether the direct link is in use and keeps up. Deltas for a silent node would wait in their queue, and
+// compete with its catch-up when it returns.
+func (p *peer) acceptsDeltas(now time.Duration) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return !p.isMonitored && now-p.congestionTime >= congestedTime
 }
 
 // recordLoss notes that frames for the node may have been lost.

@@ -55,6 +55,7 @@ func OpenHost(options HostOptions) (*Host, error) {
 	h.restoreReplicas(state, found)
 	h.publishStatus()
 	options.Network.Handle(platform.ServiceRaft, h.inbox.addFrame)
+	options.Network.Handle(platform.ServiceCatchUp, h.inbox.addFrame)
 	options.Network.Handle(platform.ServiceSnapshot, h.handleSnapshotFrame)
 	options.Network.HandleDisconnect(func(node platform.NodeID) { h.postRequest(func() { h.handleDisconnect(node) }) })
 	h.lastTickTime = h.now

@@ -29,7 +29,7 @@ func (id ID) String() string { return fmt.Sprintf("%d.%x", id.Node(), uint32(id)
 type HostOptions struct {
 	NodeID  platform.NodeID
 	Runtime platform.Runtime
-	// Network must not have started: OpenHost sets the handlers of ServiceRaft and ServiceSnapshot.
+	// Network must not have started: OpenHost sets the handlers of ServiceRaft, ServiceCatchUp and ServiceSnapshot.
 	Network platform.Network
 	FS      vfs.FS
 	// Directory holds the write-ahead log and the replicas' directories. The host owns all of it.

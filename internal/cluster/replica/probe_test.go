@@ -14,10 +14,12 @@ func TestUnansweredProbeIsNotRepeatedWithItsEntries(t *testing.T) {
 	// The follower answers about 40 heartbeats before it acknowledges the probe.
 	follower.Disk().SyncLatency = time.Second
 	leader.sentBytes = 0
+	catchUp := leader.installCatchUpCounter()
 	c.Heal()
 	c.RunFor(time.Second)
-	if copyCount := leader.sentBytes / (missedValueCount * valueBytes); copyCount != 1 {
-		t.Fatalf("the leader sent %d bytes, or %d copies of the missed entries, expected 1", leader.sentBytes, copyCount)
+	sentBytes := leader.sentBytes + catchUp.sentBytes
+	if copyCount := sentBytes / (missedValueCount * valueBytes); copyCount != 1 {
+		t.Fatalf("the leader sent %d bytes, or %d copies of the missed entries, expected 1", sentBytes, copyCount)
 	}
 	follower.Disk().SyncLatency = time.Millisecond
 	c.waitUntilReplicated(c.nodes...)

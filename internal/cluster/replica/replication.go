@@ -10,7 +10,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
-	"github.com/dovetailforge/meridian/internal/base/platform"
 	"github.com/dovetailforge/meridian/internal/storage/wal"
 )
 
@@ -55,6 +54,7 @@ type memberProgress struct {
 	isCatchingUpFromSnapshot bool
 	// damageLevel is that of the last heartbeat response or, on a follower, of the last heartbeat.
 	damageLevel damageLevel
+	catchUp     catchUp
 }
 
 func (m *member) isActive() bool { return m.hasResponded && m.silence < activeTimeout }
@@ -112,6 +112,9 @@ func (g *group) observeFollower(response *raftpb.Message) {
 	if response.GetType() == raftpb.MsgAppResp && m.timedIndex != 0 && !response.GetReject() && response.GetIndex() >= m.timedIndex {
 		m.recordRoundTrip(g.host.now-m.timedStart, g.host.tuning.MaxElectionTimeout)
 	}
+	if response.GetType() == raftpb.MsgAppResp && !response.GetReject() {
+		g.endCatchUpIfDue(m, response.GetIndex())
+	}
 	if response.GetType() == raftpb.MsgHeartbeatResp {
 		g.observeDamageLevel(response)
 		m.appliedIndex = max(m.appliedIndex, response.GetIndex())
@@ -122,7 +125,7 @@ func (g *group) observeFollower(response *raftpb.Message) {
 	}
 }
 
-// sendAppend sends a MsgApp, through the host's entryQueue if it has evicted entries.
+// sendAppend sends a MsgApp, through the host's entryQueue if it has evicted entries or belongs to a catchUp.
 //
 // The library follows every commit with an empty MsgApp, which the follower answers. That doubles the
 // messages, and the next entry or heartbeat carries the commit index anyway. Empty appends also detect lost
@@ -150,8 +153,9 @@ func (g *group) sendAppend(request *raftpb.Message) {
 		}
 		m.hasSentEmptyAppend = true
 	}
+	g.startCatchUpIfDue(m, request.GetEntries())
 	// Once one append is queued, the following ones are too, so that they stay in order.
-	if m.queuedAppendCount.Load() == 0 && !slices.ContainsFunc(request.GetEntries(), isPlaceholder) {
+	if m.queuedAppendCount.Load() == 0 && !m.catchUp.isActive() && !slices.ContainsFunc(request.GetEntries(), isPlaceholder) {
 		g.sendMessage(message{kind: messageRaft, to: m.id, raft: request})
 	} else if m.queuedAppendCount.Load() < maxInflightCount {
 		g.queueAppend(m, request)
@@ -178,6 +182,7 @@ func (g *group) queueAppend(m *member, request *raftpb.Message) {
 		}
 	}
 	h, queued := g.host, message{kind: messageRaft, group: g.id, from: g.replica, to: m.id, raft: request}
+	service := m.catchUp.getService()
 	m.queuedAppendCount.Add(1)
 	h.entryQueue.Post(func() {
 		defer m.queuedAppendCount.Add(-1)
@@ -196,6 +201,6 @@ func (g *group) queueAppend(m *member, request *raftpb.Message) {
 		}
 		var frame frameBuilder
 		frame.addMessage(&queued)
-		h.options.Network.Send(m.id.Node(), platform.ServiceRaft, frame.getParts()...)
+		h.options.Network.Send(m.id.Node(), service, frame.getParts()...)
 	})
 }

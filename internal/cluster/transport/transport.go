@@ -160,7 +160,7 @@ func (t *Transport) Send(destination platform.NodeID, service platform.Service, 
 		return true
 	}
 	selected := laneMain
-	if service == platform.ServiceSnapshot || service == platform.ServiceDelta {
+	if service == platform.ServiceSnapshot || service == platform.ServiceDelta || service == platform.ServiceCatchUp {
 		selected = laneSnapshot
 	}
 	if service == platform.ServiceLargeReply {

@@ -29,7 +29,7 @@ const (
 	MaxFrameBytes      = 64 << 20
 	maxLargeReplyBytes = math.MaxInt32
 
-	serviceCount = int(platform.ServiceLargeReply) + 1
+	serviceCount = int(platform.ServiceCatchUp) + 1
 	// serviceControl frames hold one of the control bytes.
 	serviceControl platform.Service = 0
 

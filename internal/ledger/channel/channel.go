@@ -111,7 +111,7 @@ func PeekPacketHeader(packet []byte) (source command.ShardID, acknowledged, firs
 // VisitMessages calls visit for each message of packet, duplicates included.
 func VisitMessages(packet []byte, visit func(message []byte)) {
 	reader := codec.NewReader(packet)
-	for readPacketHeader(&reader); reader.Len() > 0; {
+	for _, _, firstNumber := readPacketHeader(&reader); firstNumber != queryPacketNumber && reader.Len() > 0; {
 		visit(reader.Bytes())
 	}
 }
@@ -140,6 +140,9 @@ func (s *Set) Receive(packet []byte, deliver func(source command.ShardID, messag
 		return fmt.Errorf("shard %d: %w", source, ErrUnsentMessage)
 	}
 	s.trimOutbox(p, acknowledged)
+	if number == queryPacketNumber {
+		return p.receiveQueryPacket(&reader)
+	}
 	for ; reader.Len() > 0; number++ {
 		message := reader.Bytes()
 		if reader.Err() != nil {

@@ -16,6 +16,8 @@ const (
 	// retransmitTimeout is how long the oldest sent message may go unacknowledged. It exceeds two
 	// intervals of Tick, because an acknowledgement with no message to travel with waits for a tick.
 	retransmitTimeout = 150 * time.Millisecond
+	// maxUnconditionalRetransmitBytes is the most that a timeout alone retransmits. More needs a proof of loss: see lossQuery.
+	maxUnconditionalRetransmitBytes = 512
 )
 
 // Link sends packets to the leaders of other shards.
@@ -31,13 +33,20 @@ type transmission struct {
 	// sent is the number of the last message sent, and sentBytes the size of those still in the outbox.
 	sent      uint64
 	sentBytes int
-	// probing limits the window to one packet, from a timeout until the next acknowledgement.
+	// probing limits the window to one packet, from a retransmission until the next acknowledgement.
 	probing             bool
 	owesAcknowledgement bool
 	// madeProgress is true if the wait for an acknowledgement restarted since the last tick.
 	madeProgress bool
 	waitStart    time.Duration
 	leader       platform.NodeID
+	query        lossQuery
+}
+
+// rewind makes the unacknowledged messages unsent.
+func (p *peer) rewind(isProbing bool) {
+	state := &p.transmission
+	state.sent, state.sentBytes, state.probing, state.query.lastNumber = p.acknowledged, 0, isProbing, 0
 }
 
 func (t *transmission) recordAcknowledgement(acknowledged uint64, trimmedBytes int) {
@@ -73,6 +82,9 @@ func (t *Transmitter) Flush() {
 		if p.queued > p.acknowledged {
 			t.sendMessages(p)
 		}
+		if p.transmission.query.owedAnswerID != 0 {
+			t.sendQueryPacket(p, 0)
+		}
 	}
 }
 
@@ -86,13 +98,19 @@ func (t *Transmitter) Tick(now time.Duration) {
 		if state.madeProgress || state.sentBytes == 0 {
 			state.waitStart, state.madeProgress = now, false
 		} else if now-state.waitStart >= retransmitTimeout {
-			state.sent, state.sentBytes, state.probing = p.acknowledged, 0, true
+			if state.waitStart = now; state.sentBytes <= maxUnconditionalRetransmitBytes {
+				p.rewind(true)
+			} else {
+				t.sendQueryPacket(p, p.startQuery())
+			}
 		}
 		if p.queued > p.acknowledged {
 			t.sendMessages(p)
 		}
-		if state.owesAcknowledgement {
-			t.sendPacket(p, nil)
+		if state.query.owedAnswerID != 0 {
+			t.sendQueryPacket(p, 0)
+		} else if state.owesAcknowledgement {
+			t.sendPacket(p, state.sent+1, nil)
 		}
 	}
 }
@@ -103,7 +121,8 @@ func (t *Transmitter) sendMessages(p *peer) {
 		// The link drops these packets, so they are sent again even if the same node is confirmed as the leader.
 		state.leader = 0
 	} else if leader != state.leader {
-		state.leader, state.sent, state.sentBytes, state.probing = leader, p.acknowledged, 0, false
+		state.leader = leader
+		p.rewind(false)
 	}
 	for state.sent < p.queued && state.sentBytes < windowBytes && (!state.probing || state.sentBytes == 0) {
 		unsent, count := p.outbox[p.head+state.sentBytes:], p.queued-state.sent
@@ -114,19 +133,19 @@ func (t *Transmitter) sendMessages(p *peer) {
 			}
 			unsent = unsent[:len(unsent)-reader.Len()]
 		}
-		t.sendPacket(p, unsent)
+		t.sendPacket(p, state.sent+1, unsent)
 		state.madeProgress = state.madeProgress || state.sentBytes == 0
 		state.sent, state.sentBytes = state.sent+count, state.sentBytes+len(unsent)
 	}
 }
 
-// sendPacket sends the source shard, the acknowledgement, the number of the first message, and messages.
-func (t *Transmitter) sendPacket(p *peer, messages []byte) {
+// sendPacket sends the source shard, the acknowledgement, firstNumber, and messages.
+func (t *Transmitter) sendPacket(p *peer, firstNumber uint64, messages []byte) {
 	if p.isClosed {
 		return
 	}
 	t.packet = codec.AppendUint(t.packet[:0], uint64(t.set.self))
-	t.packet = codec.AppendUint(codec.AppendUint(t.packet, p.received), p.transmission.sent+1)
+	t.packet = codec.AppendUint(codec.AppendUint(t.packet, p.received), firstNumber)
 	t.packet = append(t.packet, messages...)
 	p.transmission.owesAcknowledgement = false
 	t.link.SendPacket(p.shard, t.packet)

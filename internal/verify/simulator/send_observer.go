@@ -45,7 +45,7 @@ func (o *sendObserver) Send(destination platform.NodeID, service platform.Servic
 	}
 	switch s := o.simulation; {
 	case !o.process.IsAlive():
-	case service == platform.ServiceRaft:
+	case service == platform.ServiceRaft || service == platform.ServiceCatchUp:
 		if err := replica.InspectFrame(o.frame, o.checkMessage); err != nil {
 			s.fail("node %d sends a malformed Raft frame: %v", o.node.ID(), err)
 		}
