@@ -28,10 +28,12 @@ type messageLayout struct {
 	structBytes int
 	// fields is indexed by field number.
 	fields []fieldLayout
+	// isChange is the result of isChangeMessage.
+	isChange bool
 }
 
 type fieldLayout struct {
-	isKnown, isAction, isNumberList, isStringList bool
+	isKnown, isNumberList, isStringList bool
 	message                                       *messageLayout
 }
 
@@ -56,7 +58,7 @@ func buildLayout(message protoreflect.Message, built map[protoreflect.FullName]*
 		return layout
 	}
 	layout := &messageLayout{descriptor: descriptor, structBytes: int(reflect.TypeOf(message.Interface()).Elem().Size()) + wordBytes}
-	built[descriptor.FullName()] = layout
+	built[descriptor.FullName()], layout.isChange = layout, isChangeMessage(message.Interface())
 	for index := range descriptor.Fields().Len() {
 		field, described := descriptor.Fields().Get(index), fieldLayout{isKnown: true}
 		switch {
@@ -68,7 +70,6 @@ func buildLayout(message protoreflect.Message, built map[protoreflect.FullName]*
 			described.message = buildLayout(message.NewField(field).List().NewElement().Message(), built)
 		default:
 			described.message = buildLayout(message.NewField(field).Message(), built)
-			described.isAction = field.Message().FullName() == proto.MessageName(&meridianv1.Action{})
 		}
 		layout.fields = append(layout.fields, make([]fieldLayout, max(0, int(field.Number())+1-len(layout.fields)))...)
 		layout.fields[field.Number()] = described
@@ -76,20 +77,29 @@ func buildLayout(message protoreflect.Message, built map[protoreflect.FullName]*
 	return layout
 }
 
+// isChangeMessage reports whether message asks for a change of the ledger, of a session or of the credentials.
+func isChangeMessage(message proto.Message) bool {
+	switch message.(type) {
+	case *meridianv1.Action, *meridianv1.ResolveRequest, *meridianv1.OpenSession, *meridianv1.RenewSession, *meridianv1.CloseSession, *meridianv1.Credential:
+		return true
+	}
+	return false
+}
+
 // inspection is the state of one walk over an encoding.
 type inspection struct {
 	decodedBytes int
-	hasAction    bool
+	hasChange    bool
 	// unknownNumber is a field that unknownOwner does not define.
 	unknownNumber protowire.Number
 	unknownOwner  *messageLayout
 }
 
-// inspectMessage estimates the memory that decoding adds to encoded. It refuses an unknown field in a request with an action:
-// the field may be a guard of a newer version, without which the action must not commit.
+// inspectMessage estimates the memory that decoding adds to encoded. It refuses an unknown field in a request with a change:
+// the field may be a guard of a newer version, without which the change must not commit.
 func (l *messageLayout) inspectMessage(encoded []byte) (decodedBytes int, failure *meridianv1.Error) {
 	var state inspection
-	if failure = state.visitMessage(l, encoded, 0); failure == nil && state.hasAction && state.unknownOwner != nil {
+	if failure = state.visitMessage(l, encoded, 0); failure == nil && state.hasChange && state.unknownOwner != nil {
 		failure = newFailure(meridianv1.Code_CODE_INVALID_ARGUMENT, "%s has field number %d, which this node does not know: upgrade the nodes before the clients",
 			state.unknownOwner.descriptor.Name(), state.unknownNumber)
 	}
@@ -98,6 +108,7 @@ func (l *messageLayout) inspectMessage(encoded []byte) (decodedBytes int, failur
 
 func (s *inspection) visitMessage(layout *messageLayout, encoded []byte, depth int) *meridianv1.Error {
 	fields := wire.Scanner{Remaining: encoded}
+	s.hasChange = s.hasChange || layout.isChange
 	for depth < maxMessageDepth && fields.Scan() {
 		if int(fields.Number) >= len(layout.fields) || !layout.fields[fields.Number].isKnown {
 			s.unknownOwner, s.unknownNumber = layout, fields.Number
@@ -106,7 +117,6 @@ func (s *inspection) visitMessage(layout *messageLayout, encoded []byte, depth i
 		switch field := &layout.fields[fields.Number]; {
 		case field.message != nil:
 			s.decodedBytes += field.message.structBytes
-			s.hasAction = s.hasAction || field.isAction
 			if failure := s.visitMessage(field.message, fields.Bytes, depth+1); failure != nil {
 				return failure
 			}

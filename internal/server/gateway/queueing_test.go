@@ -223,3 +223,30 @@ type manualClock struct {
 }
 
 func (c *manualClock) MonotonicTime() time.Duration { return time.Duration(c.time.Load()) }
+
+func TestQueuedMintCountsAgainstTheQuotaFromItsStart(t *testing.T) {
+	budgets, clock := admission.DefaultBudgets, &manualClock{}
+	budgets[admission.PoolInteractive] = 2000
+	cluster, node := startCluster(t, gateway.Options{Budgets: budgets, Runtime: clock})
+	credentials := cluster.IssueCredentials(&meridianv1.Credential{Role: meridianv1.Role_ROLE_SERVICE, MoneyQuota: 5})
+	stream := mustSucceed(meridianv1.NewLedgerClient(dialGRPC(t, credentials, credentials.Token)).Exchange(t.Context()))
+	sendMint := func() {
+		mint := gatewaytest.NewMint(7, 5)
+		mint.Tag, mint.TimeoutMs, mint.GetAction().RequestId = 2, 60_000, client.NewRequestID()
+		mustSucceed(0, stream.Send(&meridianv1.RequestBatch{DeferredRequests: []*meridianv1.Request{mint}}))
+	}
+	mustSucceed(0, stream.Send(&meridianv1.RequestBatch{Requests: []*meridianv1.Request{newWalletRead(1)}}))
+	read := node.ReceiveCall()
+	sendMint()
+	waitUntil(t, "the mint is queued", func() bool { return getUsedBytes(node, admission.PoolDeferred) > 0 })
+	clock.time.Store(int64(50 * time.Second))
+	read.Answer(&meridianv1.Response{})
+	node.ReceiveCall().Answer(&meridianv1.Response{})
+	countCodes(stream, 2)
+	clock.time.Store(int64(61 * time.Second))
+	sendMint()
+	// An action beyond a quota is replaced by a lookup.
+	if second := node.ReceiveCall(); second.Command.Type != command.TypeQuery {
+		t.Error("the whole quota was minted twice within 11 s")
+	}
+}

@@ -16,6 +16,8 @@ import (
 // quotaInterval is the resolution of a quotaWindow. A mint counts for a minute from the end of its interval.
 const quotaInterval = 100 * time.Millisecond
 
+type monotonicClock interface{ MonotonicTime() time.Duration }
+
 // quotaTable holds a sliding window for each credential that has a mint quota.
 type quotaTable struct {
 	mutex   sync.Mutex
@@ -75,8 +77,8 @@ func sumMints(compiled *command.Command) (money, itemUnits float64) {
 }
 
 // chargeMints counts what compiled mints against the quotas of credential, unless that exceeds one.
-// Every attempt counts, whatever its result.
-func (t *quotaTable) chargeMints(credential *meridianv1.Credential, compiled *command.Command, now time.Duration) *meridianv1.Error {
+// Every attempt counts from now, whatever its result and however long it has waited.
+func (t *quotaTable) chargeMints(credential *meridianv1.Credential, compiled *command.Command, clock monotonicClock) *meridianv1.Error {
 	limitsMoney, limitsItems := credential.MoneyQuota != 0 || credential.ForbidMoneyMints, credential.ItemQuota != 0 || credential.ForbidItemMints
 	if !limitsMoney && !limitsItems {
 		return nil
@@ -93,6 +95,7 @@ func (t *quotaTable) chargeMints(credential *meridianv1.Credential, compiled *co
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	now := clock.MonotonicTime()
 	window := t.refreshWindow(credential, now)
 	if window.money+money > float64(credential.MoneyQuota) {
 		return newQuotaFailure(credential, "money", money, credential.MoneyQuota)

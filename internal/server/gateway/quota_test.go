@@ -8,6 +8,10 @@ import (
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 )
 
+type fixedClock time.Duration
+
+func (c fixedClock) MonotonicTime() time.Duration { return time.Duration(c) }
+
 func TestNoMinuteHasMoreMintsThanTheQuota(t *testing.T) {
 	const quota, minuteCount = 100, 5
 	credential := &meridianv1.Credential{Id: 1, MoneyQuota: quota, ItemQuota: quota}
@@ -15,7 +19,7 @@ func TestNoMinuteHasMoreMintsThanTheQuota(t *testing.T) {
 		var table quotaTable
 		var mintTimes []time.Duration
 		for now := time.Duration(0); now < minuteCount*time.Minute; now += 7 * time.Millisecond {
-			if table.chargeMints(credential, &command.Command{Operations: []command.Operation{operation}}, now) == nil {
+			if table.chargeMints(credential, &command.Command{Operations: []command.Operation{operation}}, fixedClock(now)) == nil {
 				mintTimes = append(mintTimes, now)
 			}
 		}

@@ -230,7 +230,7 @@ func (s *submission) addCall(request *meridianv1.Request, call routing.Call) *me
 		compiled.SetResolver(credential)
 	}
 	offset := len(s.payloads)
-	if failure = s.gateway.quotas.chargeMints(credential, compiled, s.arrivalTime); failure == nil {
+	if failure = s.gateway.quotas.chargeMints(credential, compiled, s.gateway.options.Runtime); failure == nil {
 		s.payloads = compiled.Append(s.payloads)
 	} else {
 		lookup, payload := newQuotaLookup(call.Sink, compiled, failure)

@@ -204,7 +204,10 @@ func (s *adminService) PutCredential(ctx context.Context, credential *meridianv1
 	return err
 }
 
-func (s *adminService) ListCredentials(context.Context) (credentials []*meridianv1.Credential, _ error) {
+func (s *adminService) ListCredentials(ctx context.Context) (credentials []*meridianv1.Credential, _ error) {
+	if err := checkRevocations(ctx, s.agent); err != nil {
+		return nil, err
+	}
 	for _, record := range s.agent.State().Credentials {
 		credentials = append(credentials, record.Credential)
 	}

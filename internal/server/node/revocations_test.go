@@ -56,6 +56,7 @@ func TestIsolatedNodeRefusesARevokedOperator(t *testing.T) {
 	defer connection.Close()
 	backups, results := meridianv1.NewBackupsClient(connection), map[string]error{}
 	_, results["ConfirmDisk"] = meridianv1.NewAdminClient(connection).ConfirmDisk(c.ctx, &meridianv1.ConfirmDiskRequest{Node: 3})
+	_, results["ListCredentials"] = meridianv1.NewCredentialsClient(connection).ListCredentials(c.ctx, &meridianv1.ListCredentialsRequest{})
 	_, results["RetainLogs"] = backups.RetainLogs(c.ctx, &meridianv1.RetainLogsRequest{})
 	_, results["ReadLog"] = backups.ReadLog(c.ctx, &meridianv1.ReadLogRequest{Shard: 1, AfterIndex: 1, LastIndex: 2})
 	_, results["GetLogPosition"] = backups.GetLogPosition(c.ctx, &meridianv1.GetLogPositionRequest{Shard: 1})
