@@ -37,6 +37,8 @@ type Socket struct {
 	// unsent is what the kernel has not accepted yet.
 	unsent            []byte
 	unsentRecordCount int
+	// drainedBytes counts the bytes that have left unsent.
+	drainedBytes atomic.Int64
 	// Only the loop's goroutine changes isPaused and isClosed, so it reads them without mutex.
 	isPaused, isClosed bool
 }
@@ -139,7 +141,9 @@ func (s *Socket) sendPrefix(data []byte) (remaining []byte, err error) {
 func (s *Socket) sendUnsent() (err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.unsent, err = s.sendPrefix(s.unsent); len(s.unsent) == 0 {
+	previousBytes := len(s.unsent)
+	s.unsent, err = s.sendPrefix(s.unsent)
+	if s.drainedBytes.Add(int64(previousBytes - len(s.unsent))); len(s.unsent) == 0 {
 		s.unsent, s.unsentRecordCount = nil, 0
 		s.updateInterest()
 	}

@@ -102,7 +102,16 @@ func (c *Connection) makeTicket(request *Request) Ticket {
 
 func (c *Connection) hasMemoryFor(ticket *Ticket, unpublished *[PoolResponses + 1]int64) bool {
 	return c.hasMemory(PoolInteractive, unpublished[PoolInteractive], int64(ticket.costBytes)) &&
-		(ticket.maxResponseBytes == 0 || c.hasMemory(PoolResponses, unpublished[PoolResponses], int64(ticket.reservedBytes)))
+		(ticket.maxResponseBytes == 0 || c.hasResponseMemory(unpublished[PoolResponses], int64(ticket.reservedBytes)))
+}
+
+// hasResponseMemory is hasMemory for the response of a request. It records a shortage.
+func (c *Connection) hasResponseMemory(unpublishedBytes, sizeBytes int64) bool {
+	hasMemory := c.hasMemory(PoolResponses, unpublishedBytes, sizeBytes)
+	if !hasMemory {
+		c.controller.hasResponseShortage.CompareAndSwap(false, true)
+	}
+	return hasMemory
 }
 
 // findObstacle returns the lane in which an ordinary request has to wait, or noLane if it may start. slackBytes of the
@@ -159,7 +168,7 @@ func (c *Connection) FinishRequest(ticket *Ticket, startTime time.Duration, resp
 		c.credential.responseRatios[ticket.responseKind].observeResponse(responseBytes, ticket.maxResponseBytes)
 	}
 	return responseBytes <= int(ticket.costBytes+ticket.reservedBytes) || c.outputBytes == 0 && responseBytes < SmallOutputBytes ||
-		c.hasMemory(PoolResponses, c.unpublished[PoolResponses], int64(responseBytes))
+		c.hasResponseMemory(c.unpublished[PoolResponses], int64(responseBytes))
 }
 
 // SetOutput charges the connection for sizeBytes of responses that its caller has not read, in place of the last size.

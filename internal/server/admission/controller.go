@@ -35,6 +35,7 @@ type Controller struct {
 	usage   usage
 	// excessResponseBytes is the sum of computeResponseExcess over the credentials.
 	excessResponseBytes atomic.Int64
+	hasResponseShortage atomic.Bool
 	// credentials maps a credential's ID to its *credential.
 	credentials sync.Map
 	queue       queue

@@ -130,6 +130,9 @@ func (c *Controller) computeResponseExcess(credentialBytes int64) int64 {
 // GetUnreadLimit returns the use of PoolResponses from which the largest read may find no memory.
 func (c *Controller) GetUnreadLimit() int64 { return c.options.Budgets[PoolResponses] / 4 }
 
+// TakeResponseShortage reports whether a request has found no memory in PoolResponses since the last call.
+func (c *Controller) TakeResponseShortage() bool { return c.hasResponseShortage.Swap(false) }
+
 const keyIndexBits = 14
 
 // keyUsage is a count-min sketch of the cost in flight for each key. Two keys share both counters once in 2^28 pairs.

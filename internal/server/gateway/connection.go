@@ -58,8 +58,10 @@ type clientConnection struct {
 	tokenlessCallCount  atomic.Int32
 	// hasPublicCall is set during the one call that is outside maxSharedPublicCallCount.
 	hasPublicCall atomic.Bool
-	// unsentBytes is the size of the unread gRPC responses of calls and streams that have ended.
+	// unsentBytes is the size of the unread responses of calls and streams that have ended.
 	unsentBytes atomic.Int64
+	// progressTime is when the caller last read a part of a response that had been waiting.
+	progressTime atomic.Int64
 	// responseGroup has those responses, and the reservations of the unary calls in flight.
 	responseGroup admission.ResponseGroup
 

@@ -63,7 +63,7 @@ func (l *eventLoop) serveExchange(ctx context.Context, connection *eventloop.Con
 	ctx, cancel := context.WithCancelCause(ctx)
 	stream := &loopStream{loop: l, connection: connection, cancel: cancel}
 	l.submission.gateway.initializeExchange(ctx, &stream.exchange, connection)
-	stream.exchange.cancel = cancel
+	stream.exchange.cancel, stream.exchange.countProgress = cancel, connection.CountDrainedBytes
 	connection.Start(stream)
 	<-ctx.Done()
 	if err := context.Cause(ctx); !errors.Is(err, errExchangeFinished) {

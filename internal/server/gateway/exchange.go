@@ -33,9 +33,11 @@ type exchange struct {
 	gateway *Gateway
 	ctx     context.Context
 	// cancel ends a stream, and is nil for a unary call.
-	cancel     context.CancelCauseFunc
-	credential *meridianv1.Credential
-	writer     writeScheduler
+	cancel context.CancelCauseFunc
+	// countProgress is set with cancel. Its result grows while the caller reads a large batch.
+	countProgress func() int64
+	credential    *meridianv1.Credential
+	writer        writeScheduler
 	// drained is signalled when the writer has taken output.
 	drained       chan struct{}
 	isPingPending atomic.Bool
@@ -49,9 +51,11 @@ type exchange struct {
 	takenBytes int
 	// isOutputCharged is set once the output has been large, and isOutputDiscarded when ctx has ended after that.
 	isOutputCharged, isOutputDiscarded bool
-	// While isOutputWatched is set, progressTime is when the writer last took output.
+	// While isOutputWatched is set, progressTime is when the writer last took output, or when countProgress was seen to
+	// change to progressCount.
 	isOutputWatched bool
 	progressTime    time.Duration
+	progressCount   int64
 	// spareOutput is the result of the last takeOutput.
 	output, spareOutput []byte
 	lingerPolicy        lingerPolicy

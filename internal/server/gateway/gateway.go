@@ -114,7 +114,7 @@ func New(options Options) *Gateway {
 		GetTime: options.Runtime.MonotonicTime, ProcessorCount: cmp.Or(options.ProcessorCount, runtime.GOMAXPROCS(0)),
 		Budgets: options.Budgets, Seed: rand.Uint64(),
 	})
-	g.unsent = unsentTable{gateway: g, messages: map[*unsentMessage]struct{}{}}
+	g.unsent = unsentTable{gateway: g, messages: map[*unsentMessage]time.Duration{}, streams: map[*exchange]struct{}{}}
 	g.releaser.wakeup = make(chan struct{}, 1)
 	go g.runReleaser()
 	g.messageRate.getLimit = options.GetBatchLimit

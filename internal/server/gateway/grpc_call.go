@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"strings"
+	"sync/atomic"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -42,6 +43,8 @@ type grpcCall struct {
 	input         inputCharge
 	isSingleInput bool
 	buffer        []byte
+	// freedPartCount counts the parts of its unsentMessages that gRPC has written.
+	freedPartCount atomic.Int64
 }
 
 // newGRPCHandler returns the handler of a method, which calls serve for an authorized caller.
@@ -102,7 +105,7 @@ func (c *grpcCall) sendUnary(response []byte) error {
 	if mem.IsBelowBufferPoolingThreshold(len(response)) {
 		return c.ServerStream.SendMsg(mem.BufferSlice{mem.SliceBuffer(response)})
 	}
-	message := c.newUnsentMessage(len(response))
+	message := c.gateway.newUnsentMessage(c.ctx, len(response))
 	c.gateway.unsent.chargeMessage(message)
 	return c.sendMessage(message, response, func() {})
 }
@@ -135,7 +138,7 @@ func (c *grpcCall) Send(batch []byte) error {
 	if err := c.checkContext(); err != nil {
 		return err
 	}
-	message, buffer := c.newUnsentMessage(len(batch)), pool.Get(len(batch))
+	message, buffer := c.gateway.newUnsentMessage(c.ctx, len(batch)), pool.Get(len(batch))
 	copy(*buffer, batch)
 	if err := c.sendMessage(message, *buffer, func() { pool.Put(buffer) }); err != nil {
 		return err

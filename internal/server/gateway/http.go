@@ -80,7 +80,16 @@ func (g *Gateway) handleCall(writer http.ResponseWriter, httpRequest *http.Reque
 	response := &meridianv1.Response{Tag: request.Tag, Error: failure}
 	if failure == nil {
 		encoded, _ := request.MarshalVT() // MarshalVT has no failure path for these messages.
-		if err := response.UnmarshalVT(g.executeRequest(httpRequest.Context(), encoded)); err != nil {
+		ctx, endCall := context.WithCancel(httpRequest.Context())
+		encoded = g.executeRequest(ctx, encoded)
+		if len(encoded) >= flushOutputBytes {
+			message := g.newUnsentMessage(ctx, len(encoded))
+			g.unsent.chargeMessage(message)
+			defer message.markReleased()
+			writer = progressWriter{writer, message}
+		}
+		endCall() // This ends the call's own charge, which has no timeout.
+		if err := response.UnmarshalVT(encoded); err != nil {
 			response = &meridianv1.Response{Tag: request.Tag, Error: newFailure(meridianv1.Code_CODE_UNAVAILABLE, "decode the shard's answer: %v", err)}
 		}
 	}

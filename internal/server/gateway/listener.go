@@ -123,7 +123,7 @@ func (g *Gateway) serveFramedExchange(ctx context.Context, stream *wire.FramedSt
 			return loop.serveExchange(ctx, connection)
 		}
 	}
-	return g.serveExchange(ctx, stream)
+	return g.serveExchange(ctx, stream, func() int64 { return 0 })
 }
 
 // handoffListener passes connections whose handshake is complete to a server that expects a net.Listener.

@@ -34,7 +34,7 @@ type messageLayout struct {
 
 type fieldLayout struct {
 	isKnown, isNumberList, isStringList bool
-	message                                       *messageLayout
+	message                             *messageLayout
 }
 
 var (

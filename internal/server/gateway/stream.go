@@ -14,13 +14,13 @@ import (
 // serveExchange answers the batches of stream. It returns nil once the caller has ended its side and
 // has every response, and otherwise the reason why the stream ends. The caller of serveExchange then
 // closes the stream, which ends the goroutines that read and write it.
-func (g *Gateway) serveExchange(ctx context.Context, stream wire.Stream) error {
+func (g *Gateway) serveExchange(ctx context.Context, stream wire.Stream, countProgress func() int64) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	signal := newWriteSignal()
 	e := &exchange{}
 	g.initializeExchange(ctx, e, signal)
-	e.cancel = cancel
+	e.cancel, e.countProgress = cancel, countProgress
 	context.AfterFunc(ctx, func() { signal.ScheduleWrite(0) })
 	go func() {
 		if err := e.readBatches(stream); errors.Is(err, io.EOF) {

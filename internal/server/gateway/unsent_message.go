@@ -1,9 +1,8 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
-	"maps"
+	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -11,20 +10,19 @@ import (
 
 	"google.golang.org/grpc/mem"
 
-	"github.com/dovetailforge/meridian/internal/server/admission"
 	"github.com/dovetailforge/meridian/internal/server/auth"
 )
 
 // messagePartBytes is the unit in which the progress of an unsentMessage is observed.
 const messagePartBytes = 32 << 10
 
-// unsentMessage is a response that gRPC has queued. gRPC keeps it after its call or stream has ended.
+// unsentMessage is a response that gRPC has queued, or that is being written as JSON. gRPC keeps it after its call or stream has ended.
 type unsentMessage struct {
 	connection   *clientConnection
 	credentialID uint64
 	sizeBytes    int
-	// progressTime is when the message was charged, or when gRPC last freed a part of it.
-	progressTime atomic.Int64
+	clock        monotonicClock
+	createTime   time.Duration
 	// released is closed once gRPC has written or discarded the message.
 	released chan struct{}
 
@@ -34,8 +32,19 @@ type unsentMessage struct {
 	endCharge func()
 }
 
-func (c *grpcCall) newUnsentMessage(sizeBytes int) *unsentMessage {
-	return &unsentMessage{connection: getConnection(c.ctx), credentialID: auth.GetCredential(c.ctx).GetId(), sizeBytes: sizeBytes, released: make(chan struct{})}
+func (g *Gateway) newUnsentMessage(ctx context.Context, sizeBytes int) *unsentMessage {
+	return &unsentMessage{
+		connection: getConnection(ctx), credentialID: auth.GetCredential(ctx).GetId(), sizeBytes: sizeBytes,
+		clock: g.options.Runtime, createTime: g.options.Runtime.MonotonicTime(), released: make(chan struct{}),
+	}
+}
+
+// recordProgress notes that a part was written. A caller may read its responses one after another, so that counts for the whole
+// connection. A new message does not count: it says nothing about the backlog.
+func (m *unsentMessage) recordProgress() {
+	if now := m.clock.MonotonicTime(); now-m.createTime >= unreadCheckInterval {
+		m.connection.progressTime.Store(int64(now))
+	}
 }
 
 // markReleased may be called repeatedly.
@@ -54,10 +63,11 @@ func (m *unsentMessage) markReleased() {
 
 // sendMessage queues encoded, the content of message. It must not be reused before freeBuffer is called, which may be never.
 func (c *grpcCall) sendMessage(message *unsentMessage, encoded []byte, freeBuffer func()) error {
-	parts, clock := make(mem.BufferSlice, max(1, len(encoded)/messagePartBytes)), c.gateway.options.Runtime
+	parts := make(mem.BufferSlice, max(1, len(encoded)/messagePartBytes))
 	var freedCount atomic.Int64
 	hook := &releaseHook{release: func() {
-		message.progressTime.Store(int64(clock.MonotonicTime()))
+		message.recordProgress()
+		c.freedPartCount.Add(1)
 		if freedCount.Add(1) == int64(len(parts)) {
 			freeBuffer()
 			message.markReleased()
@@ -87,75 +97,19 @@ type releaseHook struct {
 
 func (h *releaseHook) Put(*[]byte) { h.release() }
 
-// unsentTable charges the unsent messages of calls and streams that have ended. Only closing its connection takes such a message
-// from gRPC, so the table does that once unread messages could keep a read waiting.
-type unsentTable struct {
-	gateway *Gateway
-
-	mutex     sync.Mutex
-	messages  map[*unsentMessage]struct{}
-	isWatched bool
+// progressWriter writes the JSON of an unsentMessage in parts.
+type progressWriter struct {
+	http.ResponseWriter
+	message *unsentMessage
 }
 
-// chargeMessage charges message until it is released or its connection is closed.
-func (t *unsentTable) chargeMessage(message *unsentMessage) {
-	message.mutex.Lock()
-	defer message.mutex.Unlock()
-	if message.isReleased {
-		return
-	}
-	connection, charge := message.connection, t.gateway.admission.NewCharge(message.credentialID, admission.PoolResponses)
-	charge.JoinGroup(&connection.responseGroup)
-	charge.Add(message.sizeBytes)
-	connection.unsentBytes.Add(int64(message.sizeBytes))
-	message.progressTime.Store(int64(t.gateway.options.Runtime.MonotonicTime()))
-	stop := context.AfterFunc(connection.ctx, message.markReleased) // gRPC does not free the buffers of a closed connection.
-	message.endCharge = func() {
-		stop()
-		charge.Close()
-		connection.unsentBytes.Add(-int64(message.sizeBytes))
-		t.mutex.Lock()
-		defer t.mutex.Unlock()
-		delete(t.messages, message)
-	}
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.messages[message] = struct{}{}
-	if !t.isWatched {
-		t.isWatched = true
-		time.AfterFunc(unreadCheckInterval, t.closeUnreadConnections)
-	}
-}
-
-// closeUnreadConnections closes the connections with the most unread bytes, until the rest is below the limit.
-func (t *unsentTable) closeUnreadConnections() {
-	unreadBytes, totalBytes := t.sumUnreadBytes()
-	compareBytes := func(left, right *clientConnection) int { return cmp.Compare(unreadBytes[right], unreadBytes[left]) }
-	for _, connection := range slices.SortedFunc(maps.Keys(unreadBytes), compareBytes) {
-		if totalBytes < t.gateway.admission.GetUnreadLimit() {
-			break
+func (w progressWriter) Write(content []byte) (writtenBytes int, _ error) {
+	for part := range slices.Chunk(content, messagePartBytes) {
+		byteCount, err := w.ResponseWriter.Write(part)
+		if writtenBytes += byteCount; err != nil {
+			return writtenBytes, err
 		}
-		_ = connection.Close()
-		totalBytes -= unreadBytes[connection]
+		w.message.recordProgress()
 	}
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if t.isWatched = len(t.messages) > 0; t.isWatched {
-		time.AfterFunc(unreadCheckInterval, t.closeUnreadConnections)
-	}
-}
-
-// sumUnreadBytes returns the size of the messages that have made no progress for maxUnreadTime.
-func (t *unsentTable) sumUnreadBytes() (bytesByConnection map[*clientConnection]int64, totalBytes int64) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	bytesByConnection = map[*clientConnection]int64{}
-	now := t.gateway.options.Runtime.MonotonicTime()
-	for message := range t.messages {
-		if now-time.Duration(message.progressTime.Load()) >= maxUnreadTime {
-			bytesByConnection[message.connection] += int64(message.sizeBytes)
-			totalBytes += int64(message.sizeBytes)
-		}
-	}
-	return bytesByConnection, totalBytes
+	return writtenBytes, nil
 }
