@@ -1407,7 +1407,11 @@ type TopologyMessage struct {
 	// The sender leads the topology group, and has applied every committed change.
 	Authoritative bool `protobuf:"varint,7,opt,name=authoritative,proto3" json:"authoritative,omitempty"`
 	// The sender's cache was damaged and it has not caught up, so it may lack what it once knew.
-	CacheLost     bool `protobuf:"varint,8,opt,name=cache_lost,json=cacheLost,proto3" json:"cache_lost,omitempty"`
+	CacheLost bool `protobuf:"varint,8,opt,name=cache_lost,json=cacheLost,proto3" json:"cache_lost,omitempty"`
+	// The sender's monotonic time in nanoseconds plus its incarnation, modulo 2^64.
+	Stamp uint64 `protobuf:"fixed64,9,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	// The stamp of the receiver's last message, which tells the receiver that this one is no older.
+	EchoedStamp   uint64 `protobuf:"fixed64,10,opt,name=echoed_stamp,json=echoedStamp,proto3" json:"echoed_stamp,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1496,6 +1500,20 @@ func (x *TopologyMessage) GetCacheLost() bool {
 		return x.CacheLost
 	}
 	return false
+}
+
+func (x *TopologyMessage) GetStamp() uint64 {
+	if x != nil {
+		return x.Stamp
+	}
+	return 0
+}
+
+func (x *TopologyMessage) GetEchoedStamp() uint64 {
+	if x != nil {
+		return x.EchoedStamp
+	}
+	return 0
 }
 
 // TopologyRequest is idempotent, and is repeated until it is answered.
@@ -2037,7 +2055,7 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"\x06active\x18\x03 \x01(\bR\x06active\x12\x1b\n" +
 	"\tcaught_up\x18\x04 \x01(\bR\bcaughtUp\x12\x1f\n" +
 	"\vmatch_index\x18\x05 \x01(\x04R\n" +
-	"matchIndex\"\xdb\x02\n" +
+	"matchIndex\"\x94\x03\n" +
 	"\x0fTopologyMessage\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12-\n" +
 	"\x06update\x18\x02 \x01(\v2\x15.meridian.v1.TopologyR\x06update\x12\x16\n" +
@@ -2047,7 +2065,10 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"\bresponse\x18\x06 \x01(\v2\x1d.meridian.v1.TopologyResponseR\bresponse\x12$\n" +
 	"\rauthoritative\x18\a \x01(\bR\rauthoritative\x12\x1d\n" +
 	"\n" +
-	"cache_lost\x18\b \x01(\bR\tcacheLost\"\xd9\x04\n" +
+	"cache_lost\x18\b \x01(\bR\tcacheLost\x12\x14\n" +
+	"\x05stamp\x18\t \x01(\x06R\x05stamp\x12!\n" +
+	"\fechoed_stamp\x18\n" +
+	" \x01(\x06R\vechoedStamp\"\xd9\x04\n" +
 	"\x0fTopologyRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12!\n" +
 	"\fbase_version\x18\x10 \x01(\x04R\vbaseVersion\x12\x16\n" +

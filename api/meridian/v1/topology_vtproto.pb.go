@@ -405,6 +405,8 @@ func (m *TopologyMessage) CloneVT() *TopologyMessage {
 	r.Response = m.Response.CloneVT()
 	r.Authoritative = m.Authoritative
 	r.CacheLost = m.CacheLost
+	r.Stamp = m.Stamp
+	r.EchoedStamp = m.EchoedStamp
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1226,6 +1228,12 @@ func (this *TopologyMessage) EqualVT(that *TopologyMessage) bool {
 		return false
 	}
 	if this.CacheLost != that.CacheLost {
+		return false
+	}
+	if this.Stamp != that.Stamp {
+		return false
+	}
+	if this.EchoedStamp != that.EchoedStamp {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2781,6 +2789,18 @@ func (m *TopologyMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.EchoedStamp != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.EchoedStamp))
+		i--
+		dAtA[i] = 0x51
+	}
+	if m.Stamp != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Stamp))
+		i--
+		dAtA[i] = 0x49
+	}
 	if m.CacheLost {
 		i--
 		if m.CacheLost {
@@ -3749,6 +3769,12 @@ func (m *TopologyMessage) SizeVT() (n int) {
 	}
 	if m.CacheLost {
 		n += 2
+	}
+	if m.Stamp != 0 {
+		n += 9
+	}
+	if m.EchoedStamp != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7290,6 +7316,26 @@ func (m *TopologyMessage) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.CacheLost = bool(v != 0)
+		case 9:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stamp", wireType)
+			}
+			m.Stamp = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Stamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 10:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EchoedStamp", wireType)
+			}
+			m.EchoedStamp = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.EchoedStamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

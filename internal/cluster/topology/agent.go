@@ -65,7 +65,8 @@ func NewAgent(options Options) *Agent {
 	state, isCacheLost := ReadCache(options.FS, options.CachePath, options.Initial, options.Logger)
 	a.state.Store(state.Topology)
 	a.cache = cacheWriter{agent: a, queue: options.Runtime.NewQueue("topology-cache"), savedVersion: state.Version}
-	if a.freshness.agent = a; isCacheLost {
+	a.freshness.agent, a.freshness.peerStamps = a, map[platform.NodeID]uint64{}
+	if isCacheLost {
 		a.cache.savedVersion = 0
 		a.freshness.setValue(FreshnessLost)
 	}
@@ -211,6 +212,7 @@ func (a *Agent) sendReport() {
 func (a *Agent) sendMessage(destination platform.NodeID, message *meridianv1.TopologyMessage) bool {
 	message.Version, message.Leader = a.State().Version, uint32(a.localLeader)
 	message.Authoritative, message.CacheLost = a.controller != nil && a.controller.isAuthoritative(), a.GetFreshness() == FreshnessLost
+	message.Stamp, message.EchoedStamp = a.freshness.getStamp(), a.freshness.peerStamps[destination]
 	if destination == a.options.NodeID {
 		a.queue.Post(func() { a.handleMessage(destination, message) })
 		return true

@@ -12,8 +12,6 @@ import (
 const (
 	// peerWaitTickCount is how long, after the first peer's answer, the other peers have to supply a newer State.
 	peerWaitTickCount = 10
-	// backlogTickCount is how long the messages that waited during a silence, and may be as old, do not count as answers.
-	backlogTickCount = 2
 	// askedPeerCount is the number of peers that get a report at a time.
 	askedPeerCount = 4
 	// neighborCount is the number of nodes with the next IDs that count as peers, beside those that share a group.
@@ -42,8 +40,10 @@ type freshnessTracker struct {
 	value atomic.Uint32
 	// expiryTime is the monotonic time at which FreshnessCurrent ends, unless a node answers.
 	expiryTime atomic.Int64
-	// currentTick is the tick in which FreshnessPending ends, and answerTick the first in which a message counts as an answer.
-	currentTick, answerTick int64
+	// currentTick is the tick in which FreshnessPending ends.
+	currentTick int64
+	// peerStamps holds the stamp of each node's last message.
+	peerStamps map[platform.NodeID]uint64
 	// askTick and fetchTick are the earliest ticks for the next reports to peers, and to a node with a newer State.
 	askTick, fetchTick int64
 	peerIndex          int
@@ -68,13 +68,24 @@ func (a *Agent) GetSilenceTimeout() time.Duration {
 // recordExpiry makes an expiry last until the node has caught up again.
 func (t *freshnessTracker) recordExpiry() {
 	if Freshness(t.value.Load()) == FreshnessCurrent && t.agent.GetFreshness() != FreshnessCurrent {
-		t.answerTick = t.agent.tick + backlogTickCount
 		t.setValue(FreshnessUnknown)
 	}
 }
 
-func (t *freshnessTracker) recordAnswer() {
-	t.expiryTime.Store(int64(t.agent.options.Runtime.MonotonicTime() + t.agent.GetSilenceTimeout()))
+// getStamp adds the incarnation to the time, so that a stamp of an earlier process has no plausible age.
+func (t *freshnessTracker) getStamp() uint64 {
+	return t.agent.incarnation + uint64(t.agent.options.Runtime.MonotonicTime())
+}
+
+// recordAnswer renews the trust from the time of stamp, not from now: the answer may have been delayed since before a revocation.
+// It reports whether stamp is younger than GetSilenceTimeout.
+func (t *freshnessTracker) recordAnswer(stamp uint64) (isRecent bool) {
+	timeout := t.agent.GetSilenceTimeout()
+	if t.getStamp()-stamp >= uint64(timeout) {
+		return false
+	}
+	t.expiryTime.Store(max(t.expiryTime.Load(), int64(stamp-t.agent.incarnation)+int64(timeout)))
+	return true
 }
 
 func (t *freshnessTracker) setValue(value Freshness) { t.value.Store(uint32(value)) }
@@ -82,19 +93,24 @@ func (t *freshnessTracker) setValue(value Freshness) { t.value.Store(uint32(valu
 // handleMessage takes each message after its update has been merged.
 func (t *freshnessTracker) handleMessage(source platform.NodeID, message *meridianv1.TopologyMessage) {
 	t.recordExpiry()
+	t.peerStamps[source] = message.Stamp
 	switch a := t.agent; {
 	case message.Version > a.State().Version:
 		if a.tick >= t.fetchTick {
 			t.fetchTick = a.tick + 1
 			a.sendMessage(source, &meridianv1.TopologyMessage{Report: a.buildReport(false)})
 		}
-	case a.tick < t.answerTick:
-	case message.Authoritative:
-		t.recordAnswer()
+	case source == a.options.NodeID:
+		// The other members may have replaced this leader, unless there are none.
+		if message.Authoritative && a.State().IsForming() && t.recordAnswer(message.Stamp) {
+			t.setValue(FreshnessCurrent)
+		}
+	case message.CacheLost && !message.Authoritative, !t.recordAnswer(message.EchoedStamp):
+	case message.Authoritative, a.controller != nil && a.controller.isAuthoritative():
 		t.setValue(FreshnessCurrent)
-	case source != a.options.NodeID && !message.CacheLost:
+	default:
 		a.recordAnsweringRack(source)
-		if t.recordAnswer(); a.GetFreshness() < FreshnessPending {
+		if a.GetFreshness() < FreshnessPending {
 			t.currentTick = a.tick + peerWaitTickCount
 			t.setValue(FreshnessPending)
 		}

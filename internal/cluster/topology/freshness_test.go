@@ -144,3 +144,27 @@ func TestKnownIssuePartitionWithoutTheTopologyGroupMissesARevocation(t *testing.
 	}
 	knownissue.ExpectFailure(t, violation)
 }
+
+func TestDelayedMessagesDoNotKeepANodeCurrent(t *testing.T) {
+	for _, isLeader := range []bool{false, true} {
+		c := startTestCluster(t, 4, 2, 3)
+		outsiders, _ := c.listOutsiders()
+		delayed := outsiders[0]
+		if isLeader {
+			delayed = uint32(c.nodes[delayed].agent.leader)
+		}
+		// The delay grows slowly, so messages arrive without a gap.
+		for delay := time.Duration(0); delay < 4*time.Second; delay += 5 * time.Millisecond {
+			for id := range c.nodes {
+				c.SetLinkDelay(platform.NodeID(delayed), platform.NodeID(id), delay)
+			}
+			c.RunFor(100 * time.Millisecond)
+		}
+		c.expectFreshness(delayed, FreshnessUnknown)
+		for id := range c.nodes {
+			if id != delayed {
+				c.expectFreshness(id, FreshnessCurrent)
+			}
+		}
+	}
+}
