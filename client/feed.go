@@ -16,21 +16,23 @@ import (
 )
 
 const (
-	// minFeedTimeout is the first limit on the wait for a feed batch. It doubles while no batch arrives.
+	// minFeedTimeout is the first limit on the wait for a feed batch. It doubles while the feed does not advance.
 	minFeedTimeout = 3 * time.Second
 	maxFeedTimeout = time.Minute
 	// maxFeedAttemptsPerTimeout bounds the nodes that are tried before it doubles.
 	maxFeedAttemptsPerTimeout = 3
-	// finiteFeedRetryTimeout limits the retries of a StopAtPresent feed, from the first failure after a batch.
+	// finiteFeedRetryTimeout limits the retries of a StopAtPresent feed, from the first failure after it last advanced.
 	finiteFeedRetryTimeout = 2 * time.Minute
 	// feedRoutesInterval is how often a feed asks its node for the addresses of others.
 	feedRoutesInterval = time.Second
+	// With fewer than minFeedLeaderCount leaders, which one failure could take, a feed also asks for the other nodes.
+	minFeedLeaderCount = 8
 )
 
 // Feed passes all transactions after request.After to consume, in serial order. When a node fails it
 // resumes on another, also one that has joined since, with no gap or repeat. It returns nil at the end that StopAtPresent or EndTimestamp sets,
 // and otherwise the error of consume, of ctx or of a refused request. A StopAtPresent feed also fails after
-// two minutes of retries without a batch.
+// two minutes of retries in which it has not advanced.
 func (c *Client) Feed(ctx context.Context, request *meridianv1.FeedRequest, consume func(*meridianv1.FeedBatch) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -71,15 +73,15 @@ type feedReader struct {
 	request      *meridianv1.FeedRequest
 	consume      func(*meridianv1.FeedBatch) error
 	consumeError error
-	// failureCount counts the attempts since the last batch.
+	// failureCount counts the attempts since the feed last advanced, or was idle for a whole timeout.
 	failureCount int
-	// leaderAddresses is from the latest routes.
-	leaderAddresses atomic.Pointer[[]string]
+	// learnedAddresses is from the latest routes or status.
+	learnedAddresses atomic.Pointer[[]string]
 }
 
 func (r *feedReader) listAddresses() []string {
 	addresses := slices.Clone(r.client.addresses)
-	if learned := r.leaderAddresses.Load(); learned != nil {
+	if learned := r.learnedAddresses.Load(); learned != nil {
 		for _, address := range *learned {
 			addresses = append(removeAddress(addresses, address), address)
 		}
@@ -87,14 +89,21 @@ func (r *feedReader) listAddresses() []string {
 	return addresses
 }
 
-// learnAddresses keeps leaderAddresses current until ctx ends, so that the feed outlasts the nodes of the credentials.
+// learnAddresses keeps learnedAddresses current until ctx ends, so that the feed outlasts the nodes of the credentials.
 func (r *feedReader) learnAddresses(ctx context.Context, connection *grpc.ClientConn) {
 	request := &meridianv1.Request{Body: &meridianv1.Request_GetRoutes{GetRoutes: &meridianv1.GetRoutes{}}}
-	for {
+	for leaderCount := 0; ; {
 		response, _ := meridianv1.NewLedgerClient(connection).Call(ctx, request)
 		if routes := response.GetRoutes(); len(routes.GetAddresses()) > 0 {
-			r.leaderAddresses.Store(&routes.Addresses)
-			request.GetGetRoutes().KnownDigest = routes.Digest
+			leaderCount, request.GetGetRoutes().KnownDigest = len(routes.Addresses), routes.Digest
+			if leaderCount >= minFeedLeaderCount || r.learnedAddresses.Load() == nil {
+				r.learnedAddresses.Store(&routes.Addresses)
+			}
+		}
+		if leaderCount < minFeedLeaderCount {
+			if addresses := fetchNodeAddresses(ctx, connection); len(addresses) > 0 {
+				r.learnedAddresses.Store(&addresses)
+			}
 		}
 		select {
 		case <-time.After(feedRoutesInterval):
@@ -102,6 +111,17 @@ func (r *feedReader) learnAddresses(ctx context.Context, connection *grpc.Client
 			return
 		}
 	}
+}
+
+// fetchNodeAddresses returns the client addresses of the cluster's nodes, or nil after an error.
+func fetchNodeAddresses(ctx context.Context, connection *grpc.ClientConn) (addresses []string) {
+	status, _ := meridianv1.NewClusterClient(connection).GetStatus(ctx, &meridianv1.GetStatusRequest{})
+	for _, node := range status.GetNodes() {
+		if address := node.GetLocation().GetClientAddress(); address != "" && node.State != meridianv1.NodeState_NODE_STATE_REMOVED {
+			addresses = append(addresses, address)
+		}
+	}
+	return addresses
 }
 
 func (r *feedReader) readFromNode(ctx context.Context, address string) error {
@@ -116,7 +136,7 @@ func (r *feedReader) readFromNode(ctx context.Context, address string) error {
 		go r.learnAddresses(ctx, connection)
 	}
 	timeout := min(maxFeedTimeout, minFeedTimeout<<min(r.failureCount/min(len(r.client.addresses), maxFeedAttemptsPerTimeout), 8))
-	watchdog := time.AfterFunc(timeout, cancel)
+	watchdog, startTime := time.AfterFunc(timeout, cancel), time.Now()
 	defer watchdog.Stop()
 	stream, err := meridianv1.NewLedgerClient(connection).Feed(ctx, r.request)
 	for err == nil {
@@ -125,7 +145,12 @@ func (r *feedReader) readFromNode(ctx context.Context, address string) error {
 			break
 		}
 		watchdog.Stop()
-		if r.failureCount = 0; batch.Position != nil {
+		// A node also sends empty batches before a record that exceeds the timeout, and while a shard holds the feed back.
+		hasAdvanced := len(batch.Records) > 0 || batch.Position.GetTimestamp() > r.request.After.GetTimestamp()
+		if hasAdvanced || !r.request.StopAtPresent && time.Since(startTime) > timeout {
+			r.failureCount = 0
+		}
+		if batch.Position != nil {
 			r.request.After = batch.Position.CloneVT()
 		}
 		r.consumeError = r.consume(batch)
