@@ -28,6 +28,8 @@ const (
 	maxAttemptTimeout = time.Minute - time.Millisecond
 	// fullBatchBytes ends a batch. With one more request it is still below wire.MaxRequestBatchBytes.
 	fullBatchBytes = 128 << 10
+	// A ping precedes the first batch of largeBatchBytes, because a node reports a slow upload only to a caller that has pinged.
+	largeBatchBytes = 16 << 10
 )
 
 // link is an authenticated stream to one node.
@@ -44,7 +46,8 @@ type link struct {
 	cancel   context.CancelFunc
 	wakeup   chan struct{}
 	// isPingDue makes the writer send an empty batch.
-	isPingDue atomic.Bool
+	isPingDue         atomic.Bool
+	hasSentLargeBatch atomic.Bool
 	// leader is nil for the home link. A direct link has its own sendQueue, under the client's mutex.
 	leader    *leader
 	sendQueue []uint64
@@ -202,7 +205,12 @@ func (c *Client) writeBatch(target *link) (err error) {
 	var directLinks []*link
 	if batch.Bytes, directLinks = c.buildBatch(target, batch.Bytes, storage[:0]); len(batch.Bytes) > 0 {
 		c.events.flushEvents()
-		err = target.stream.Send(batch.Bytes)
+		if len(batch.Bytes) >= largeBatchBytes && target.leader == nil && !target.hasSentLargeBatch.Swap(true) {
+			err = target.stream.Send(nil)
+		}
+		if err == nil {
+			err = target.stream.Send(batch.Bytes)
+		}
 	}
 	if err == nil && target.isPingDue.Swap(false) {
 		err = target.stream.Send(nil)

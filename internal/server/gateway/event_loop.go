@@ -59,11 +59,12 @@ func (g *Gateway) selectEventLoop() (selected *eventLoop) {
 var errExchangeFinished = errors.New("the caller has ended the stream and has every response")
 
 // serveExchange is Gateway.serveExchange for a connection of the loop.
-func (l *eventLoop) serveExchange(ctx context.Context, connection *eventloop.Connection) error {
+func (l *eventLoop) serveExchange(ctx context.Context, connection *eventloop.Connection, input *inputCharge) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	stream := &loopStream{loop: l, connection: connection, cancel: cancel}
 	l.submission.gateway.initializeExchange(ctx, &stream.exchange, connection)
 	stream.exchange.cancel, stream.exchange.countProgress = cancel, connection.CountDrainedBytes
+	input.reportPart = stream.exchange.reportUpload
 	connection.Start(stream)
 	<-ctx.Done()
 	if err := context.Cause(ctx); !errors.Is(err, errExchangeFinished) {

@@ -41,6 +41,9 @@ type exchange struct {
 	// drained is signalled when the writer has taken output.
 	drained       chan struct{}
 	isPingPending atomic.Bool
+	// hasPinged and uploadReportTime belong to the reader.
+	hasPinged        bool
+	uploadReportTime time.Duration
 
 	mutex    sync.Mutex
 	requests slab[pendingRequest]

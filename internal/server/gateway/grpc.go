@@ -129,7 +129,7 @@ func (s ledgerService) Exchange(stream meridianv1.Ledger_ExchangeServer) error {
 	err := errNotReady
 	if s.gateway.isReady() {
 		call := stream.(*grpc.GenericServerStream[meridianv1.RequestBatch, meridianv1.ResponseBatch]).ServerStream.(*grpcCall)
-		err = s.gateway.serveExchange(stream.Context(), limitedStream{call, limitBytes}, call.freedPartCount.Load)
+		err = s.gateway.serveExchange(stream.Context(), limitedStream{call, limitBytes}, &call.input, call.freedPartCount.Load)
 	}
 	if _, hasStatus := status.FromError(err); hasStatus {
 		return err

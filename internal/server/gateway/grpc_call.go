@@ -207,7 +207,7 @@ func (c *grpcCall) readMessage(reader messageReader, isCompressed bool, sizeByte
 		return status.Errorf(codes.ResourceExhausted, "the message has %d bytes, limit %d", sizeBytes, limitBytes)
 	}
 	for len(c.buffer) < int(sizeBytes) {
-		partBytes := min(int(sizeBytes)-len(c.buffer), smallInputBytes)
+		partBytes := min(int(sizeBytes)-len(c.buffer), inputPartBytes)
 		if err := c.input.setSize(len(c.buffer) + partBytes); err != nil {
 			return convertToStatus(describeInterruption(err))
 		}

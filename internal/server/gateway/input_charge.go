@@ -9,8 +9,12 @@ import (
 	"github.com/dovetailforge/meridian/internal/server/auth"
 )
 
-// smallInputBytes of input are part of the fixed memory of a stream or a call, and are not charged.
-const smallInputBytes = 32 << 10
+const (
+	// smallInputBytes of input are part of the fixed memory of a stream or a call, and are not charged.
+	smallInputBytes = 32 << 10
+	// inputPartBytes is the unit in which the arrival of a large message is observed: one TLS record or HTTP/2 frame.
+	inputPartBytes = 16 << 10
+)
 
 var errInputBudget = refusalError{newFailure(meridianv1.Code_CODE_OVERLOADED, "the credential or the node is receiving too many large requests")}
 
@@ -20,10 +24,15 @@ type inputCharge struct {
 	ctx     context.Context
 	// charge is nil until a message has been large.
 	charge *admission.Charge
+	// reportPart, if set, is called while a message of at least inputPartBytes is arriving.
+	reportPart func()
 }
 
 // setSize replaces the charge by sizeBytes, or returns errInputBudget.
 func (c *inputCharge) setSize(sizeBytes int) error {
+	if sizeBytes >= inputPartBytes && c.reportPart != nil {
+		c.reportPart()
+	}
 	if sizeBytes <= smallInputBytes {
 		sizeBytes = 0
 	}

@@ -99,7 +99,6 @@ func (g *Gateway) serveFramed(connection *tls.Conn, socket *clientConnection) {
 	if failure == nil {
 		defer release()
 		defer context.AfterFunc(ctx, limitWrites)()
-		stream.ChargeInput = (&inputCharge{gateway: g, ctx: ctx}).setSize
 		failure = describeInterruption(g.serveFramedExchange(ctx, stream, connection, socket.Socket))
 	}
 	if failure != nil {
@@ -116,14 +115,16 @@ func (g *Gateway) serveFramedExchange(ctx context.Context, stream *wire.FramedSt
 	if err := stream.Send(nil); err != nil {
 		return err
 	}
+	input := &inputCharge{gateway: g, ctx: ctx}
+	stream.ChargeInput = input.setSize
 	if loop := g.selectEventLoop(); loop != nil {
 		loop.connectionCount.Add(1)
 		defer loop.connectionCount.Add(-1)
 		if connection, err := loop.Attach(socket, tlsConnection, stream); err == nil {
-			return loop.serveExchange(ctx, connection)
+			return loop.serveExchange(ctx, connection, input)
 		}
 	}
-	return g.serveExchange(ctx, stream, func() int64 { return 0 })
+	return g.serveExchange(ctx, stream, input, func() int64 { return 0 })
 }
 
 // handoffListener passes connections whose handshake is complete to a server that expects a net.Listener.

@@ -14,13 +14,13 @@ import (
 // serveExchange answers the batches of stream. It returns nil once the caller has ended its side and
 // has every response, and otherwise the reason why the stream ends. The caller of serveExchange then
 // closes the stream, which ends the goroutines that read and write it.
-func (g *Gateway) serveExchange(ctx context.Context, stream wire.Stream, countProgress func() int64) error {
+func (g *Gateway) serveExchange(ctx context.Context, stream wire.Stream, input *inputCharge, countProgress func() int64) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	signal := newWriteSignal()
 	e := &exchange{}
 	g.initializeExchange(ctx, e, signal)
-	e.cancel, e.countProgress = cancel, countProgress
+	e.cancel, e.countProgress, input.reportPart = cancel, countProgress, e.reportUpload
 	context.AfterFunc(ctx, func() { signal.ScheduleWrite(0) })
 	go func() {
 		if err := e.readBatches(stream); errors.Is(err, io.EOF) {
@@ -100,12 +100,22 @@ func (e *exchange) readBatches(stream wire.Stream) error {
 // its callers treat it like one that is paused.
 func (e *exchange) answerPing() {
 	const maxPeerSilence = 150 * time.Millisecond
+	e.hasPinged = true
 	if isCatchingUp := e.gateway.options.IsCatchingUp; isCatchingUp != nil && isCatchingUp() {
 		return
 	}
 	if getSilence := e.gateway.options.GetPeerSilence; e.gateway.isReady() && (getSilence == nil || getSilence() < maxPeerSilence) {
 		e.isPingPending.Store(true)
 		e.writer.ScheduleWrite(0)
+	}
+}
+
+// reportUpload answers the ping that may be waiting behind a large batch. A caller that has never pinged may not expect that.
+func (e *exchange) reportUpload() {
+	const minReportInterval = 50 * time.Millisecond
+	if now := e.gateway.options.Runtime.MonotonicTime(); e.hasPinged && now-e.uploadReportTime >= minReportInterval {
+		e.uploadReportTime = now
+		e.answerPing()
 	}
 }
 
