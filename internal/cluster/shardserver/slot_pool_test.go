@@ -34,12 +34,13 @@ func TestKnownIssueOneCallerTakesAllSessionSlots(t *testing.T) {
 		renewal := command.Command{Type: command.TypeRenewSession, Session: command.Session{Location: location, Incarnation: 1}}
 		return p.admitCall(routing.Call{Class: routing.ClassSession, Payload: renewal.Append(nil)}, 0)
 	}
-	for range classLimits[routing.ClassSession].outstandingCount {
-		admitRenewal(1)
+	// A gateway passes on 32 renewals for each location of a credential.
+	for index := range uint64(classLimits[routing.ClassSession].outstandingCount) {
+		admitRenewal(1000 + index/32)
 	}
 	var violation error
 	if !admitRenewal(2) {
-		violation = errors.New("the renewal of location 2 was refused while location 1 held every slot")
+		violation = errors.New("the renewal of location 2 was refused while the 128 locations of one caller held every slot")
 	}
 	knownissue.ExpectFailure(t, violation)
 }

@@ -90,12 +90,13 @@ type Gateway struct {
 	loops   []*eventLoop
 	queries queryPool
 
-	admission *admission.Controller
-	releaser  releaser
-	feeds     admission.FeedTable
-	quotas    quotaTable
-	unsent    unsentTable
-	counters  counters
+	admission    *admission.Controller
+	releaser     releaser
+	feeds        admission.FeedTable
+	quotas       quotaTable
+	sessionCalls sessionCallTable
+	unsent       unsentTable
+	counters     counters
 }
 
 // New returns a gateway that serves the Ledger service, health checks and reflection.

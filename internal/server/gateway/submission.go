@@ -229,6 +229,12 @@ func (s *submission) addCall(request *meridianv1.Request, call routing.Call) *me
 	if compiled.Type == command.TypeResolve {
 		compiled.SetResolver(credential)
 	}
+	if call.Class == routing.ClassSession {
+		if call.Sink = s.gateway.sessionCalls.admitCall(sessionCallKey{credential.Id, compiled.Actor, compiled.Type}, call.Sink); call.Sink == nil {
+			s.overloadedCount++
+			return tooManySessionCalls
+		}
+	}
 	offset := len(s.payloads)
 	if failure = s.gateway.quotas.chargeMints(credential, compiled, s.gateway.options.Runtime); failure == nil {
 		s.payloads = compiled.Append(s.payloads)
