@@ -6,6 +6,6 @@ An independent tester (a model) of stress and bad input took a node to 2.1 GiB w
 
 **Fix.** The decoded size is estimated from the encoding, and refused above 32 MiB. A new budget of 128 MiB holds frames, gRPC messages and bodies above 32 KiB as they arrive, and large requests while they are decoded. The 24 reads now take the node to 185 MiB.
 
-**Still open.** grpc-go buffers up to 4 MiB for a stream that the node has stopped reading, and no budget sees that. A smaller window would limit every distant client.
+The input of a stream that the node has stopped reading has [a limit of its own](input-of-paused-streams.md).
 
-**Tests.** `TestRequestOfEmptyElementsIsRefusedBeforeItIsDecoded`, `TestInputIsChargedAsItArrives`, `TestKnownIssueInputOfAPausedGRPCStreamIsNotCharged`.
+**Tests.** `TestRequestOfEmptyElementsIsRefusedBeforeItIsDecoded`, `TestInputIsChargedAsItArrives`.

@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/grpc/peer"
+
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/api/wire"
 	"github.com/dovetailforge/meridian/internal/base/memory/cpucache"
@@ -299,6 +301,12 @@ func (e *exchange) isOutputFull() bool {
 
 // waitForWriter blocks while the caller is not reading its responses, until the stream ends.
 func (e *exchange) waitForWriter() {
+	if !e.isOutputFull() {
+		return
+	}
+	if _, isGRPC := peer.FromContext(e.ctx); isGRPC {
+		defer e.gateway.pauseStream(e.ctx, e.cancel)()
+	}
 	for e.isOutputFull() && e.ctx.Err() == nil {
 		select {
 		case <-e.drained:

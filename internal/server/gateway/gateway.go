@@ -90,13 +90,14 @@ type Gateway struct {
 	loops   []*eventLoop
 	queries queryPool
 
-	admission    *admission.Controller
-	releaser     releaser
-	feeds        admission.FeedTable
-	quotas       quotaTable
-	sessionCalls sessionCallTable
-	unsent       unsentTable
-	counters     counters
+	admission     *admission.Controller
+	releaser      releaser
+	feeds         admission.FeedTable
+	quotas        quotaTable
+	sessionCalls  sessionCallTable
+	unsent        unsentTable
+	pausedStreams pausedStreamTable
+	counters      counters
 }
 
 // New returns a gateway that serves the Ledger service, health checks and reflection.

@@ -40,6 +40,7 @@ type grpcCall struct {
 	grpc.ServerStream
 	gateway       *Gateway
 	ctx           context.Context
+	cancel        context.CancelCauseFunc
 	input         inputCharge
 	isSingleInput bool
 	buffer        []byte
@@ -57,7 +58,9 @@ func (g *Gateway) newGRPCHandler(fullMethodName string, isSingleInput bool, serv
 			return convertToStatus(failure)
 		}
 		defer release()
-		return serve(server, &grpcCall{ServerStream: stream, gateway: g, ctx: ctx, input: inputCharge{gateway: g, ctx: ctx}, isSingleInput: isSingleInput})
+		ctx, cancel := context.WithCancelCause(ctx)
+		defer cancel(nil)
+		return serve(server, &grpcCall{ServerStream: stream, gateway: g, ctx: ctx, cancel: cancel, input: inputCharge{gateway: g, ctx: ctx}, isSingleInput: isSingleInput})
 	}
 }
 
@@ -115,7 +118,7 @@ func (c *grpcCall) Context() context.Context { return c.ctx }
 // checkContext returns the status of a call whose context has ended, or nil.
 func (c *grpcCall) checkContext() error {
 	cause := context.Cause(c.ctx)
-	if errors.Is(cause, auth.ErrUnauthenticated) {
+	if errors.Is(cause, auth.ErrUnauthenticated) || errors.Is(cause, errTooManyPausedStreams) {
 		return convertToStatus(describeInterruption(cause))
 	}
 	return status.FromContextError(c.ctx.Err()).Err()
@@ -124,6 +127,10 @@ func (c *grpcCall) checkContext() error {
 func (c *grpcCall) SendMsg(message any) error {
 	if err := c.checkContext(); err != nil {
 		return err
+	}
+	// A generated handler, such as that of reflection, reads nothing while it sends.
+	if _, isGenerated := message.(proto.Message); isGenerated && !c.isSingleInput {
+		defer c.gateway.pauseStream(c.ctx, c.cancel)()
 	}
 	return c.ServerStream.SendMsg(message)
 }

@@ -3,7 +3,6 @@ package gateway_test
 import (
 	"bytes"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"net/http"
 	"strings"
@@ -21,7 +20,6 @@ import (
 	"github.com/dovetailforge/meridian/client"
 	"github.com/dovetailforge/meridian/internal/server/admission"
 	"github.com/dovetailforge/meridian/internal/server/gateway"
-	"github.com/dovetailforge/meridian/internal/verify/knownissue"
 )
 
 func TestRequestOfEmptyElementsIsRefusedBeforeItIsDecoded(t *testing.T) {
@@ -153,31 +151,6 @@ func TestUnreadStreamsOfAProxiedClientBlockNoOtherClient(t *testing.T) {
 	if heldBytes := getUsedBytes(node, admission.PoolResponses); heldBytes < int64(len(shards.response)) {
 		t.Errorf("%d bytes are charged, expected the unread response to stay in the budget instead of the proxy", heldBytes)
 	}
-}
-
-func TestKnownIssueInputOfAPausedGRPCStreamIsNotCharged(t *testing.T) {
-	cluster, node := startCluster(t, gateway.Options{Cluster: newInventoryShards(), Runtime: &manualClock{}})
-	reader := issueCredentials(cluster, meridianv1.Role_ROLE_READER)
-	ctx := metadata.AppendToOutgoingContext(newTimeoutContext(t), "authorization", "Bearer "+reader.Token)
-	stream := mustSucceed(meridianv1.NewLedgerClient(dialWithSmallWindow(t, reader)).Exchange(ctx))
-	small := &meridianv1.RequestBatch{Requests: []*meridianv1.Request{newInventoryRead(1)}}
-	for count := range int64(2) {
-		mustSucceed(0, stream.Send(small))
-		waitUntil(t, "the read has been taken", func() bool {
-			stats := node.Gateway.Stats()
-			return stats.RequestCount == count+1 && stats.ResponseBatchCount == 1
-		})
-	}
-	// The node pauses at the small batch. A Send returns once the previous message has almost left the client.
-	large := &meridianv1.RequestBatch{Requests: []*meridianv1.Request{client.NewRead(nil, &meridianv1.AccountQuery{ItemIds: make([]uint64, 1<<20)})}}
-	for _, batch := range []*meridianv1.RequestBatch{small, large, large, large} {
-		mustSucceed(0, stream.Send(batch))
-	}
-	var violation error
-	if getUsedBytes(node, admission.PoolInput) == 0 {
-		violation = errors.New("the node has accepted 2 MiB of input that no budget holds")
-	}
-	knownissue.ExpectFailure(t, violation)
 }
 
 func TestLastUnreadBatchOfAGRPCStreamIsChargedUntilItIsFreed(t *testing.T) {
