@@ -5,14 +5,26 @@ import (
 	"crypto/tls"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/dovetailforge/meridian/internal/base/platform"
 )
 
-var errProbePending = errors.New("the probe of the peer's current process has not finished")
+// failedProbeRetention is how long a probe that found no process counts for the candidate's next handshakes.
+const failedProbeRetention = 10 * time.Second
+
+// failedProbe says that the lineage current did not answer when candidate asked to supersede it.
+type failedProbe struct {
+	current, candidate uint64
+	endTime            time.Duration
+}
+
+var errProbePending = errors.New("the probe of the peer's current process had not finished when the handshake began")
 
 // detectConflict reports whether history, of the process of node id at address, ends with a new lineage that does not
 // descend from the current one, while that one still answers elsewhere. The original of a copy has such a history after a reboot.
+//
+// The handshake that started a probe never admits its process. Another peer may have refused that meanwhile, so that it has ended.
 func (t *Transport) detectConflict(id platform.NodeID, history []uint64, address string) (bool, error) {
 	known := t.options.Lineages.GetHistory(id)
 	if id == t.options.NodeID || len(history) == 0 || len(known) == 0 {
@@ -26,8 +38,12 @@ func (t *Transport) detectConflict(id platform.NodeID, history []uint64, address
 	if declared := peer.declaredAddress.Load(); declared != nil {
 		candidates = slices.Compact(append(candidates, *declared))
 	}
-	candidates = slices.DeleteFunc(candidates, func(candidate string) bool { return candidate == "" || candidate == address })
+	candidates = slices.DeleteFunc(candidates, func(other string) bool { return other == "" || other == address })
 	if len(candidates) == 0 {
+		return false, nil
+	}
+	candidate, lastProbe := history[len(history)-1], &peer.links[laneMain].failedProbe
+	if last := lastProbe.Load(); last != nil && last.current == current && last.candidate == candidate && t.getElapsedTime()-last.endTime < failedProbeRetention {
 		return false, nil
 	}
 	// A probe is a handshake too, so two nodes could otherwise probe each other without end.
@@ -42,6 +58,12 @@ func (t *Transport) detectConflict(id platform.NodeID, history []uint64, address
 		answered, _, err := readHistory(bufio.NewReader(secured))
 		return err == nil && len(answered) > 0 && answered[len(answered)-1] == current
 	}
-	isRunning := slices.ContainsFunc(candidates, func(candidate string) bool { return probeNode(t.ctx, t.options, id, candidate, hasCurrentLineage) })
-	return isRunning && t.options.Lineages.GetCurrent(id) == current, nil
+	if !slices.ContainsFunc(candidates, func(other string) bool { return probeNode(t.ctx, t.options, id, other, hasCurrentLineage) }) {
+		lastProbe.Store(&failedProbe{current, candidate, t.getElapsedTime()})
+		return false, errProbePending
+	}
+	if t.options.Lineages.GetCurrent(id) != current {
+		return false, errProbePending
+	}
+	return true, nil
 }

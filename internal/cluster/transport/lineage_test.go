@@ -115,3 +115,25 @@ func TestRebootedOriginalIsRefusedOnlyWhileItsCopyAnswers(t *testing.T) {
 		return peer.options.Lineages.GetCurrent(1) == 17
 	})
 }
+
+func TestRebootedOriginalThatEndsDuringTheProbeOfItsCopyDoesNotSupersedeIt(t *testing.T) {
+	network := newTestNetwork(t)
+	original, _ := network.startWithLineage(1, 11, 15)
+	peer, _ := network.startWithLineage(2, 21)
+	peer.options.Lineages.Admit(1, []uint64{11, 13})
+	// The copy's address accepts the probe, and does not answer it.
+	silent := listen(t)
+	network.addresses.Store(platform.NodeID(1), silent.Addr().String())
+	original.Send(2, platform.ServiceRaft, []byte("vote"))
+	probe, err := silent.Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	original.Close()
+	probe.Close()
+	// Close waits for the handshake.
+	peer.Close()
+	if current := peer.options.Lineages.GetCurrent(1); current != 13 {
+		t.Fatalf("the current lineage is %d, expected the copy's, 13", current)
+	}
+}

@@ -33,6 +33,8 @@ type link struct {
 	lane      lane
 	// readTime is the time from Transport.startTime to the last byte received.
 	readTime atomic.Int64
+	// failedProbe is the latest one of detectConflict, on laneMain.
+	failedProbe atomic.Pointer[failedProbe]
 
 	mutex  sync.Mutex
 	queues [serviceCount]frameQueue
