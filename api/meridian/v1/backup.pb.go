@@ -1041,8 +1041,11 @@ type BackupManifest struct {
 	// The shards that were unavailable when the continuous backup ended. If there are any, the time of each
 	// shard's cut is that of its last entry, or complete_time if that is later.
 	UnavailableShards []uint32 `protobuf:"varint,7,rep,packed,name=unavailable_shards,json=unavailableShards,proto3" json:"unavailable_shards,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Only in the file, from format version 2 on. The hexadecimal digest of its JSON without white space between the
+	// tokens, and with 64 zeros as this value.
+	ManifestSha256 string `protobuf:"bytes,8,opt,name=manifest_sha256,json=manifestSha256,proto3" json:"manifest_sha256,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *BackupManifest) Reset() {
@@ -1122,6 +1125,13 @@ func (x *BackupManifest) GetUnavailableShards() []uint32 {
 		return x.UnavailableShards
 	}
 	return nil
+}
+
+func (x *BackupManifest) GetManifestSha256() string {
+	if x != nil {
+		return x.ManifestSha256
+	}
+	return ""
 }
 
 type ShardBackup struct {
@@ -1322,7 +1332,7 @@ const file_meridian_v1_backup_proto_rawDesc = "" +
 	"\n" +
 	"ends_chain\x18\n" +
 	" \x01(\bR\tendsChain\x12!\n" +
-	"\foffset_bytes\x18\v \x01(\x03R\voffsetBytes\"\xb2\x02\n" +
+	"\foffset_bytes\x18\v \x01(\x03R\voffsetBytes\"\xdb\x02\n" +
 	"\x0eBackupManifest\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -1331,7 +1341,8 @@ const file_meridian_v1_backup_proto_rawDesc = "" +
 	"\bend_time\x18\x04 \x01(\x03R\aendTime\x120\n" +
 	"\x06shards\x18\x05 \x03(\v2\x18.meridian.v1.ShardBackupR\x06shards\x129\n" +
 	"\vcredentials\x18\x06 \x03(\v2\x17.meridian.v1.CredentialR\vcredentials\x12-\n" +
-	"\x12unavailable_shards\x18\a \x03(\rR\x11unavailableShards\"e\n" +
+	"\x12unavailable_shards\x18\a \x03(\rR\x11unavailableShards\x12'\n" +
+	"\x0fmanifest_sha256\x18\b \x01(\tR\x0emanifestSha256\"e\n" +
 	"\vShardBackup\x12'\n" +
 	"\x03cut\x18\x01 \x01(\v2\x15.meridian.v1.ShardCutR\x03cut\x12-\n" +
 	"\x05files\x18\x02 \x03(\v2\x17.meridian.v1.BackupFileR\x05files\"W\n" +

@@ -350,6 +350,7 @@ func (m *BackupManifest) CloneVT() *BackupManifest {
 	r.ClusterId = m.ClusterId
 	r.CompleteTime = m.CompleteTime
 	r.EndTime = m.EndTime
+	r.ManifestSha256 = m.ManifestSha256
 	if rhs := m.Shards; rhs != nil {
 		tmpContainer := make([]*ShardBackup, len(rhs))
 		for k, v := range rhs {
@@ -931,6 +932,9 @@ func (this *BackupManifest) EqualVT(that *BackupManifest) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.ManifestSha256 != that.ManifestSha256 {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1855,6 +1859,13 @@ func (m *BackupManifest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.ManifestSha256) > 0 {
+		i -= len(m.ManifestSha256)
+		copy(dAtA[i:], m.ManifestSha256)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ManifestSha256)))
+		i--
+		dAtA[i] = 0x42
+	}
 	if len(m.UnavailableShards) > 0 {
 		var pksize2 int
 		for _, num := range m.UnavailableShards {
@@ -2391,6 +2402,10 @@ func (m *BackupManifest) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	l = len(m.ManifestSha256)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4704,6 +4719,38 @@ func (m *BackupManifest) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field UnavailableShards", wireType)
 			}
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ManifestSha256", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ManifestSha256 = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,7 +1,9 @@
 package backup
 
 import (
+	"bytes"
 	"crypto/sha256"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -9,7 +11,9 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/encoding/protojson"
@@ -32,8 +36,31 @@ func getShardDirectory(directory string, shard uint32) string {
 	return filepath.Join(directory, fmt.Sprint("shard-", shard))
 }
 
+// digestPlaceholder is the value of manifest_sha256 while that is computed.
+var digestPlaceholder = strings.Repeat("0", 2*sha256.Size)
+
+// replaceDigest replaces the value of manifest_sha256. Inside a JSON string, the quotes of the pattern would be escaped.
+func replaceDigest(encoded []byte, value string) []byte {
+	return regexp.MustCompile(`("manifest_sha256":\s*")[^"]*`).ReplaceAll(encoded, []byte("${1}"+value))
+}
+
+func digestManifest(encoded []byte) (string, error) {
+	var compact bytes.Buffer
+	err := json.Compact(&compact, replaceDigest(encoded, digestPlaceholder))
+	return fmt.Sprintf("%x", sha256.Sum256(compact.Bytes())), err
+}
+
+// encodeManifest adds no digest in minFormatVersion, whose programs refuse an unknown field.
 func encodeManifest(manifest *meridianv1.BackupManifest) ([]byte, error) {
-	return protojson.MarshalOptions{UseProtoNames: true, Multiline: true}.Marshal(manifest)
+	if manifest = manifest.CloneVT(); manifest.FormatVersion > minFormatVersion {
+		manifest.ManifestSha256 = digestPlaceholder
+	}
+	encoded, err := protojson.MarshalOptions{UseProtoNames: true, Multiline: true}.Marshal(manifest)
+	if err != nil {
+		return nil, err
+	}
+	digest, err := digestManifest(encoded)
+	return replaceDigest(encoded, digest), err
 }
 
 func decodeManifest(encoded []byte) (*meridianv1.BackupManifest, error) {
@@ -43,6 +70,12 @@ func decodeManifest(encoded []byte) (*meridianv1.BackupManifest, error) {
 	}
 	if err := verifyFormatVersion(manifest.FormatVersion); err != nil {
 		return nil, err
+	}
+	if expected := manifest.ManifestSha256; expected != "" || manifest.FormatVersion > minFormatVersion {
+		if actual, err := digestManifest(encoded); err != nil || actual != expected {
+			return nil, errors.New("it is damaged or was edited: its content does not have its manifest_sha256")
+		}
+		manifest.ManifestSha256 = ""
 	}
 	for _, shard := range manifest.Shards {
 		if !slices.ContainsFunc(shard.Files, func(file *meridianv1.BackupFile) bool { return shardserver.IsRowFile(file.Path) }) {
