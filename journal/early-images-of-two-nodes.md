@@ -12,6 +12,21 @@ node of a forming cluster now searches before it sends one.
 
 **Limit.** Images that find no other node still form a cluster if they get a join, or are in enough racks. A real first start has the same inputs.
 
-**Cost.** A forming cluster whose first node has rebooted has no topology leader until the next join or other request.
+**Cost.** A forming cluster whose first node has rebooted has no topology leader until the next join or join token.
 
 **Tests.** `TestEarlyImagesOfTwoNodesDoNotLeadWithoutARequest`, `TestFormationContinuesAfterARebootOfTheFirstNode`.
+
+## An operator's command made an image lead
+
+**Found by** an independent tester (a model) of the cluster. A cut-off early image of node 1 acknowledged a revocation, which the real cluster never got. After 25 such changes the real nodes adopted its topology.
+
+**Cause.** Any request started the formation, not only a join.
+
+**Fix.** Until a join, such a node refuses every change but a new join token. That exception is needed if the first token has expired before the first start. Requiring `confirm-disk` for it was tried and
+dropped: a node that has reached no other refuses that command, since it cannot check for a revocation.
+
+**Limit.** `node join-token` at a cut-off image still adds one change to a second history, as a join does. States are still merged by their version numbers alone.
+
+**Cost.** A new cluster whose first node has rebooted or moved since `init` takes no credential change before the next join.
+
+**Test.** `TestUnreachableImageRevokesNoCredential`.

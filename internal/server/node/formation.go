@@ -5,9 +5,11 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/cluster/replica"
 	"github.com/dovetailforge/meridian/internal/server/auth"
 )
@@ -32,11 +34,13 @@ func markInitialized(dataDirectory, clusterID string) {
 // prepareFormation precedes each request to the topology group. The first node's files may be an image from before the others
 // joined, so it leads that group alone only if it finds no sign of a later topology: at the addresses that it knows or at
 // seeds, in a message from another node, or in the caller's token. Any other node searches too, because its request
-// lets the first one lead.
+// lets the first one lead. Until a join it accepts no other change than a new join token, because a second history would acknowledge it.
 func (p *process) prepareFormation(ctx context.Context, seeds []string) error {
 	agent := p.core.Agent()
 	callerID := auth.GetCredential(ctx).GetId()
-	isLeading := p.isFirstStart || p.hasJoined || agent.HasReachedLeader()
+	method, _ := grpc.Method(ctx)
+	isJoin := auth.GetCredential(ctx).GetRole() == meridianv1.Role_ROLE_JOIN
+	isLeading := p.isFirstStart || p.hasJoined || agent.HasReachedLeader() && !p.awaitsJoin.Load()
 	if state := agent.State(); !state.IsForming() || isLeading && state.FindCredential(callerID) != nil {
 		return nil
 	}
@@ -52,8 +56,11 @@ func (p *process) prepareFormation(ctx context.Context, seeds []string) error {
 	case state.FindCredential(callerID) == nil:
 		return status.Errorf(codes.Unavailable, "node %d has only files from before credential %d was created: start it with --join and the address of another node",
 			p.identity.Node, callerID)
-	default:
+	case isJoin || method == meridianv1.Admin_CreateJoinToken_FullMethodName:
+		p.awaitsJoin.Store(!isJoin)
 		agent.AllowFormation()
+	case !agent.HasReachedLeader() || p.awaitsJoin.Load():
+		return status.Errorf(codes.Unavailable, "node %d has only files from before the cluster was complete: it changes nothing until another node starts or joins", p.identity.Node)
 	}
 	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -114,6 +115,37 @@ func TestUnreachableImageRefusesALaterJoinToken(t *testing.T) {
 	if !strings.Contains(status.Convert(err).Message(), "has only files from before") {
 		t.Fatalf("the join got the ID %d and error %v, expected a refusal", identity.GetNode(), err)
 	}
+}
+
+func TestUnreachableImageRevokesNoCredential(t *testing.T) {
+	c := startCluster(t, localcluster.Options{ShardCount: 1})
+	credentials, err := c.LoadCredentials("operator")
+	c.check(err)
+	connection, err := credentials.DialGRPC(c.Nodes()[0].ClientAddress)
+	c.check(err)
+	defer connection.Close()
+	var list *meridianv1.CredentialList
+	c.waitUntil(func(*meridianv1.ClusterStatus) bool {
+		list, err = meridianv1.NewCredentialsClient(connection).ListCredentials(c.ctx, &meridianv1.ListCredentialsRequest{})
+		return err == nil
+	})
+	revoked := list.Credentials[slices.IndexFunc(list.Credentials, func(credential *meridianv1.Credential) bool { return credential.Role == meridianv1.Role_ROLE_INSTANCE })]
+	first := c.restartImageAlone()
+	connection, err = credentials.DialGRPC(first.ClientAddress)
+	c.check(err)
+	defer connection.Close()
+	expectRefusal := func() {
+		t.Helper()
+		_, err := meridianv1.NewCredentialsClient(connection).RevokeCredential(c.ctx, &meridianv1.RevokeCredentialRequest{Id: revoked.Id}, grpc.WaitForReady(true))
+		if !strings.Contains(status.Convert(err).Message(), "changes nothing until") {
+			t.Fatalf("the revocation returned %v, expected a refusal", err)
+		}
+	}
+	expectRefusal()
+	// The first token may have expired before the first start.
+	_, err = meridianv1.NewAdminClient(connection).CreateJoinToken(c.ctx, &meridianv1.CreateJoinTokenRequest{LifetimeSeconds: 60})
+	c.check(err)
+	expectRefusal()
 }
 
 // This is also the first start of a cluster whose first machine has rebooted since init.
