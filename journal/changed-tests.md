@@ -50,3 +50,8 @@ The disabled admission rules (`-mutate` in package `overload`) are still not in 
 At e1752b6, `replica` seed 3189 never recovers. The leader's log is stalled at entry 27, while both followers save a checkpoint at entry 30. All lose power, and `corrupt-machines` damages
 both followers' machines. The intact replica then needs a snapshot, which only a damaged machine could send. The fault is meant to wait until every replica holds the state, but `isHealthy` counts a leader as caught up
 whatever it has stored. And only a leader keeps its log for a lagging replica. The second is [fixed](only-intact-replica-lagged.md), and the fault is unchanged.
+
+## The quick seeds, a second time
+
+A later change made the 30 `ledger` seeds miss `trigger handoff sent`, and 786ca6f again ran further seeds. That is undone, and the test is that of a3c38c8. Instead, 40% of the `ledger` seeds
+enable interrupted handoffs with extra weight. The trigger now fires in 57 of 160 seeds, where it did in 11 of 140, and the rarest required event in 38.

@@ -47,7 +47,7 @@ var faults = []fault{
 	{"old-disk-during-outage", (*faultInjector).rollBackDuringOutage},
 	{"interrupted-election", (*faultInjector).interruptElection},
 	{"stalled-election", (*faultInjector).stallElection},
-	{"interrupted-handoff", (*faultInjector).interruptHandoff},
+	interruptedHandoff,
 	{"interrupted-snapshot", (*faultInjector).interruptSnapshot},
 	{"interrupted-recovery", (*faultInjector).interruptRecovery},
 	{"interrupted-new-group", (*faultInjector).interruptNewGroup},
@@ -56,6 +56,9 @@ var faults = []fault{
 
 // membershipChange is enabled more often than the other faults, because it stands for several operations.
 var membershipChange = fault{"membership-change", func(injector *faultInjector, _ *node) { injector.system.changeMembership() }}
+
+// interruptedHandoff is enabled more often in TargetLedger, because most actions of two shards are handed off.
+var interruptedHandoff = fault{"interrupted-handoff", (*faultInjector).interruptHandoff}
 
 // faultInjector injects faults at random times. Each seed enables its own subset of the faults, at its
 // own rate, because a run with all of them seldom gets far enough for a deep interleaving of a few.
@@ -82,6 +85,9 @@ func newFaultInjector(s *simulation) *faultInjector {
 	}
 	if s.DrawChance(0.5) {
 		injector.enabledFaults = append(injector.enabledFaults, slices.Repeat([]fault{membershipChange}, 1+len(injector.enabledFaults)/2)...)
+	}
+	if _, isLedger := s.system.(*ledgerSystem); isLedger && s.DrawChance(0.4) {
+		injector.enabledFaults = append(injector.enabledFaults, slices.Repeat([]fault{interruptedHandoff}, 1+len(injector.enabledFaults)/4)...)
 	}
 	return injector
 }

@@ -5,10 +5,7 @@
 
 package simulator
 
-import (
-	"slices"
-	"testing"
-)
+import "testing"
 
 // quickSeedCounts is the number of seeds of each target that `go test` runs.
 var quickSeedCounts = map[Target]uint64{TargetReplica: 100, TargetLedger: 30}
@@ -25,17 +22,12 @@ var requiredCounts = map[Target][]string{
 	},
 }
 
-// maxSeedCount bounds the further seeds that run while a required count is missing. Any change of the system changes the
-// course of every seed, and only about one in twelve reaches the rarest.
-const maxSeedCount = 300
-
 func TestQuickSeeds(t *testing.T) {
 	for target, seedCount := range quickSeedCounts {
 		t.Run(string(target), func(t *testing.T) {
 			t.Parallel()
 			counts := map[string]int{}
-			isMissing := func(name string) bool { return counts[name] == 0 }
-			for seed := uint64(1); seed <= seedCount || seed <= maxSeedCount && slices.ContainsFunc(requiredCounts[target], isMissing); seed++ {
+			for seed := uint64(1); seed <= seedCount; seed++ {
 				result, violation := Run(Options{Target: target, Seed: seed})
 				if violation != nil {
 					t.Errorf("%v\nreproduce with: go run ./cmd/simulator replay --target %s --seed %d --trace", violation, target, seed)
@@ -45,8 +37,8 @@ func TestQuickSeeds(t *testing.T) {
 				}
 			}
 			for _, name := range requiredCounts[target] {
-				if isMissing(name) {
-					t.Errorf("no %q in %d seeds", name, maxSeedCount)
+				if counts[name] == 0 {
+					t.Errorf("no %q in %d seeds", name, seedCount)
 				}
 			}
 		})
