@@ -64,6 +64,8 @@ func printStatus(output io.Writer, status *meridianv1.ClusterStatus) error {
 	summary := fmt.Sprintf("available; every shard tolerates %d more failure(s)", status.FailuresTolerated)
 	if !status.Available {
 		summary = "NOT fully available"
+	} else if status.FailuresTolerated < 0 {
+		summary = "available, but a shard lacks a majority of healthy replicas; stop no node"
 	}
 	if status.Sealed {
 		summary = "SEALED and commits no more actions. For reads it is " + summary
