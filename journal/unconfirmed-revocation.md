@@ -18,7 +18,11 @@ checkout on that account's shard, which fences the old one, so the two never hol
 
 A lease of X from H, timed by clocks, gives up 2: every session of H would stop on all shards when H has been down for that long. The response gives up 3 and says where.
 A new leader of X could also wait for the revocations of each shard that answers. That was designed and not built. It would add two consensus rounds to every failover, and a timeout when another shard is down,
-and would still leave a partition, a pause without an election, and a backlog of over 1 s.
+and would still leave a partition, a pause without an election, and a backlog of over 1 s. An independent record check saw such commits in one of four runs, during partial partitions.
+
+An independent reviewer (a model) found the argument sound, and noted that 1 and 2 are choices, which a majority of all shards as a witness would soften. H would log each revocation on that majority, and X would
+have to hear from one before each commit, or hold a lease from it. The first adds a round to every action of a session. The second makes fencing depend on clocks. Both stop all play
+when half of the shards are down, which is one of two. Neither was built. So a fix exists only at the price of another promise.
 
 **Cost.** While any shard is down, `Session.Close` and `revoke-session` fail after their timeout.
 
