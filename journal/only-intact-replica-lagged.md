@@ -12,3 +12,17 @@ would have hidden the bug. A replica that lags by more than that limit, or whose
 **Cost.** While a replica is down, the logs of all its peers grow to the limit, and not only that of its leader.
 
 **Test.** `TestOnlyIntactMachineCatchesUpFromTheLogOfAFormerFollower`.
+
+## The first retained entry was lost at a restart
+
+**Found by** an independent tester (a model) of the cluster. A node missed a split, and the other two restarted with a damaged table each. Both logs had every entry that the intact replica lacked, and the shard never recovered.
+
+**Cause.** The term of the entry before the retained ones was not stored. A replay therefore gave up the first retained entry, to use it as the base. A lagging replica needs exactly that one if it
+is the group's first, or the first in its segment.
+
+**Fix.** Each release of segments, and each installed snapshot, stores the base's ID. A log that starts at the group's creation has the initial term. Keeping the base's own segment was rejected: an idle group
+would keep it, and the whole log after it, up to the limit.
+
+**Cost.** A record of a few bytes for each group at each release.
+
+**Tests.** `TestOnlyIntactMachineCatchesUpFromTheFirstRetainedEntry`, `TestReplayKeepsTheFirstEntryOfAGroup`.

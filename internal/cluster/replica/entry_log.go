@@ -44,7 +44,7 @@ func getEntryID(entry *raftpb.Entry) entryID { return entryID{entry.GetTerm(), e
 // evicted entry, Entries returns a placeholder of the same size. The library only counts its bytes, and the
 // host reads the data from the write-ahead log on another queue before it sends or applies the entry.
 type entryLog struct {
-	// base is the entry before slots[0]. Its term is 0 from a replay until attachCheckpoint.
+	// base is the entry before slots[0]. Its term is 0 from a replay until restoreBaseTerm or attachCheckpoint.
 	base  entryID
 	slots []entrySlot
 	// cache holds the entries of the last len(cache) slots.
@@ -112,6 +112,14 @@ func (l *entryLog) appendSlot(entry *raftpb.Entry, location wal.Location) {
 			l.configurationChanges = map[uint64]*raftpb.Entry{}
 		}
 		l.configurationChanges[entry.GetIndex()] = entry
+	}
+}
+
+// restoreBaseTerm completes base after a replay, if it is the committed entry. Otherwise attachCheckpoint may have to give up the
+// first retained entry, which a member that lags may need.
+func (l *entryLog) restoreBaseTerm(committed entryID) {
+	if committed.index > 0 && committed.index == l.base.index {
+		l.base = committed
 	}
 }
 

@@ -157,6 +157,8 @@ func (h *Host) restoreReplicas(state *replayState, found []replicaDirectory) {
 			h.removedGroups[id] = slices.ContainsFunc(found, func(directory replicaDirectory) bool { return directory.group == id })
 			continue
 		}
+		stored.log.restoreBaseTerm(entryID{initialTerm, stored.initial.index})
+		stored.log.restoreBaseTerm(state.logBases[id])
 		h.addGroup(id, *stored)
 	}
 	for _, directory := range found {
@@ -182,7 +184,7 @@ func (h *Host) restoreReplicas(state *replayState, found []replicaDirectory) {
 
 // encodeHostState returns the records that restate everything in the log but the entries.
 func (h *Host) encodeHostState() []wal.Record {
-	records := []wal.Record{encodeStart(h.start)}
+	records := []wal.Record{encodeStart(h.start), encodeDataVersion(dataVersion)}
 	for _, id := range getSortedKeys(h.removedGroups) {
 		records = append(records, encodeRemoval(id, h.removedGroups[id]))
 	}
@@ -191,6 +193,9 @@ func (h *Host) encodeHostState() []wal.Record {
 	}
 	for _, g := range h.groups {
 		records = append(records, encodeDescriptor(g.id, g.descriptor), encodeHardState(g.id, g.hardState))
+		if g.log.base.term != 0 {
+			records = append(records, encodeLogBase(g.id, g.log.base))
+		}
 	}
 	return records
 }

@@ -32,7 +32,15 @@ const (
 	recordFormerReplicas recordKind = 7
 	// recordCheckpointDescriptor is a recordDescriptor with checkpointMetadata in the place of genesis.
 	recordCheckpointDescriptor recordKind = 8
+	// recordDataVersion holds dataVersion. Its group ID is 0.
+	recordDataVersion recordKind = 9
+	// recordLogBase holds the ID of the entry before the group's retained ones, which is committed.
+	recordLogBase recordKind = 10
 )
+
+// dataVersion covers the formats of the machines' files, which an older version may take for damage. A process stores it before
+// it opens a machine. Unlike a file, a record needs no free disk space.
+const dataVersion = 1
 
 // startRecord is the first record that a process writes.
 type startRecord struct {
@@ -97,6 +105,14 @@ func encodeStart(start startRecord) wal.Record {
 
 func readStart(reader *codec.Reader) startRecord {
 	return startRecord{platform.NodeID(reader.Uint()), reader.Uint(), Position{reader.Uint(), reader.Uint()}}
+}
+
+func encodeDataVersion(version uint64) wal.Record {
+	return wal.Record{Header: codec.AppendUint(beginRecord(recordDataVersion, 0), version)}
+}
+
+func encodeLogBase(group GroupID, base entryID) wal.Record {
+	return wal.Record{Header: appendEntryID(beginRecord(recordLogBase, group), base)}
 }
 
 func encodeDescriptor(group GroupID, d descriptor) wal.Record {
@@ -166,10 +182,14 @@ type replayState struct {
 	// removedGroups holds the groups whose last replica here has ended, and whether its files are set aside.
 	removedGroups  map[GroupID]bool
 	formerReplicas map[GroupID][]ID
+	// logBases holds the latest recordLogBase of each group.
+	logBases map[GroupID]entryID
 }
 
 func newReplayState() *replayState {
-	return &replayState{replicas: map[GroupID]*storedReplica{}, removedGroups: map[GroupID]bool{}, formerReplicas: map[GroupID][]ID{}}
+	return &replayState{
+		replicas: map[GroupID]*storedReplica{}, removedGroups: map[GroupID]bool{}, formerReplicas: map[GroupID][]ID{}, logBases: map[GroupID]entryID{},
+	}
 }
 
 func (s *replayState) applyRecord(record []byte, location wal.Location) error {
@@ -207,8 +227,14 @@ func (s *replayState) applyRecord(record []byte, location wal.Location) error {
 		s.removedGroups[group] = reader.Bool()
 	case recordFormerReplicas:
 		s.formerReplicas[group] = readIDs(&reader)
+	case recordDataVersion:
+		if version := reader.Uint(); version > dataVersion {
+			return fmt.Errorf("unsupported data version %d, expected at most %d", version, dataVersion)
+		}
+	case recordLogBase:
+		s.logBases[group] = readEntryID(&reader)
 	default:
-		return fmt.Errorf("unsupported record kind %d, expected 1 to %d", kind, recordCheckpointDescriptor)
+		return fmt.Errorf("unsupported record kind %d, expected 1 to %d", kind, recordLogBase)
 	}
 	return reader.Err()
 }

@@ -168,6 +168,9 @@ func (g *group) switchDirectory(directoryID uint64, checkpoint Checkpoint, keeps
 	} else {
 		g.log, records = entryLog{}, append([]wal.Record{{Header: beginRecord(recordClearLog, g.id)}}, records...)
 	}
+	if last, _, err := decodeCheckpoint(checkpoint); err == nil {
+		records = append(records, encodeLogBase(g.id, last))
+	}
 	g.write(func([]wal.Location) {
 		g.afterClose(g.open)
 		done()
