@@ -117,11 +117,13 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [A retry stopped a cluster that had lost its archive flags](archive-flags-removed.md)
 - [A damaged segment replaced the only good copy in the archive](archive-object-overwritten.md)
 - [A search by time read the archive page by page](archive-search.md)
+- [Reads of several shards never succeeded over slow links](attempts-over-slow-links.md)
 - [A damaged log record on the leader stopped the continuous backup](backup-and-damaged-log.md)
 - [One isolated node stopped every backup](backup-and-isolated-node.md)
 - [A backup during a move had no rows](backup-during-a-move.md)
 - [A leader that failed during the cut hung the backup](backup-of-a-stopped-replica.md)
 - [A backup copied a damaged file and succeeded](backup-of-damaged-files.md)
+- [A backup of nodes of an earlier release claimed to be verified](backup-of-old-nodes.md)
 - [A backup took its credentials from a stale node](backup-of-stale-credentials.md)
 - [Two continuous backups with the same path released each other's log](backup-reader-id.md)
 - [A backup's stream outlived its credential and its client](backup-stream-lifetime.md)
@@ -130,22 +132,28 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [One blocked account stopped all settlements to its shard](blocked-payees.md)
 - [A failed read blocked an account for a whole outage](cancellable-reads.md)
 - [Cancelled gRPC calls leaked the response budget](cancelled-calls-leak-budget.md)
+- [A catch-up on a nearly full link made calls wait for up to 36 s](catch-up-on-a-full-link.md)
 - [Review of the tests that changed after a3c38c8](changed-tests.md)
 - [The test of traffic across an upgrade always failed](checker-across-upgrades.md)
+- [The checker missed a commit after a service's closure](checker-closure-of-a-shared-id.md)
 - [The first node created the cluster a second time](cluster-created-twice.md)
 - [A refused conditional write discarded a base, or ended the follower](conditional-write-conflicts.md)
+- [A console test depended on the benchmark's data](console-test-hidden-effect.md)
 - [The console's token outlived Sign out](console-token-after-sign-out.md)
 - [Wrong answers of the console and the status](console-wrong-answers.md)
 - [Contracts that could start but never complete](contract-step-limits.md)
 - [Where the documents of a3c38c8 contradicted each other](contradictions-in-the-docs.md)
+- [A courier offer committed although no acceptance could](courier-offer-size.md)
 - [Expired credentials filled the table](credential-table-full.md)
 - [The cut of a first release's backup could be too high](cut-of-first-release-backup.md)
 - [A leader that was cut off gave code 202 after 2.3 s](cut-off-leader-answers-late.md)
 - [A rack that was cut off passed health checks](cut-off-rack-stays-healthy.md)
+- [A backup's manifest had no checksum](damaged-backup-manifest.md)
 - [Snapshots spread a damaged archive receipt](damaged-receipts.md)
 - [The dead target of a drain blocked other rebuilds](dead-drain-target.md)
 - [The dead-node timeout, and replica counts two apart](dead-node-timeout-and-balance.md)
 - [Each declined handoff leaked an entry](declined-handoff-leak.md)
+- [A node behind a congested link accepted a revoked token](delayed-messages-renewed-trust.md)
 - [A delayed copy of a revocation ended a later session](delayed-revocation.md)
 - [A delayed copy of a request undid a later one](delayed-topology-requests.md)
 - [The descendants of an item named another action's item](descendants-of-a-shared-id.md)
@@ -166,13 +174,17 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [An expired token opened a stream while the cluster's time was unknown](expired-token-after-restart.md)
 - [A resumed export erased a file that was no export](export-erased-an-archive.md)
 - [Resuming an export](export-resume.md)
+- [A resumed export truncated a large archive](export-truncated-a-large-archive.md)
 - [A failed fsync of `topology` or `lineages` was only logged](failed-fsync-of-node-files.md)
 - [A replica gave up its vote at the first bad byte](failed-machines.md)
 - [Failed syncs of a snapshot and of a receipt were only logged](failed-storage-syncs.md)
+- [`list_orders` omitted a fee recipient's payable](fee-recipients-payable.md)
 - [A feed stalled silently after its nodes were replaced](feed-after-node-replacement.md)
 - [The feed could not pass records that compress well](feed-of-compressible-records.md)
+- [The SDK's feed repeated a failure for ever, and knew only leaders](feed-retries-without-progress.md)
 - [The feed repeated calls that could not succeed, and waited without end](feed-timeouts.md)
 - [Files that a command reported as written](files-after-power-loss.md)
+- [A machine that did not open at the first start after an upgrade cost its vote](first-open-after-upgrade.md)
 - [Tickets and imports of the first release](first-release-tickets-and-imports.md)
 - [A continuous backup joined two logs](follower-after-file-copy.md)
 - [Another cluster's cache replaced the topology](foreign-topology-cache.md)
@@ -180,6 +192,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [freeze gave up after 30 s](freeze-command-timeout.md)
 - [Small differences between the ledger and its documents](frozen-actor.md)
 - [A frozen gRPC client kept the response budget of its credential](frozen-grpc-client.md)
+- [Frozen clients kept the response budget, and a slow one was disconnected](frozen-json-client-and-slow-readers.md)
 - [A full disk with the longest log](full-disk-with-the-longest-log.md)
 - [A repeat of a future-dated request ID blocked its shard](future-request-ids.md)
 - [An idle channel handed an action to a shard that was long lost](handoff-to-lost-shard.md)
@@ -188,10 +201,15 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [Idempotency-Key worked neither from a web page nor at Ledger/Call](idempotency-key-paths.md)
 - [Three wrong answers of import](import-errors.md)
 - [An increment that was lost during a base made that base useless](increment-lost-during-a-base.md)
+- [The input of paused gRPC streams had no bound](input-of-paused-streams.md)
+- [An isolated node listed the credentials for a revoked operator](isolated-node-listed-credentials.md)
 - [An instance's closure answered a service's call](joined-calls-and-closures.md)
-- [With many shards, actions are handed to a shard that was lost seconds ago](late-handoff-with-many-shards.md)
+- [The later of two contract steps got the code of its own account](late-contract-step.md)
+- [A read that failed after 30 s was not repeated](late-failure-was-not-repeated.md)
+- [With many shards, actions were handed to a shard that was lost seconds ago](late-handoff-with-many-shards.md)
 - [Leads of the testers of a3c38c8](leads.md)
 - [Pages with one version showed a state that never existed](lease-version.md)
+- [Two more lookups confused the results of one request ID](lookups-of-a-shared-id.md)
 - [A lossy link was no longer bypassed](lossy-link.md)
 - [A node whose links all lost packets kept its leaders and clients](lossy-node.md)
 - [A lossy rack with half of the nodes kept its leaders and clients](lossy-rack.md)
@@ -202,16 +220,18 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [A missing oldest segment was taken for an archived one](missing-oldest-segment.md)
 - [The monotonic clock followed a system clock after the year 2157](monotonic-clock-after-2157.md)
 - [A gRPC client that named its codec lost its stream](named-codec-stream.md)
+- [The status said "tolerates -1 more failure(s)"](negative-failure-count.md)
 - [Two operators revoked each other](no-operator-left.md)
 - [A stalled listing outlasted an outage, and a slow link failed every restore](object-store-timeouts.md)
 - [Zero-padded flags were octal](octal-flags.md)
+- [One start of the previous release destroyed upgraded replicas](old-release-destroyed-upgraded-replicas.md)
 - [Large reads failed behind a one-way firewall rule](one-way-firewall.md)
 - [The only intact replica could not catch up](only-intact-replica-lagged.md)
-- [Two open bugs of the SDK](open-client-limits.md)
 - [Opening a replica needed the archive](open-needs-archive.md)
 - [A rebooted original whose network was late stopped its copy](original-with-a-late-network.md)
 - [An order with a second lease delayed other makers' settlements](participant-of-lost-book.md)
 - [A peer accepted the original of a copied node](peer-accepted-superseded-original.md)
+- [An instance's copy joined a service's pending action](pending-beside-a-stored-result.md)
 - [The feed accepted a position of an abandoned restore](position-of-abandoned-restore.md)
 - [The provenance of a large kill never returned a page](provenance-of-a-large-kill.md)
 - [The provenance named the wrong seller, and one merge twice](provenance-of-delivered-stacks.md)
@@ -220,6 +240,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [A failed query had no Retry-After](query-retry-after.md)
 - [A query's temporary failure had no retry delay](query-retry-delay.md)
 - [Requests and responses waited longer than documented](queue-and-linger-times.md)
+- [Mints that waited in a queue exceeded a quota](queued-mints-exceeded-a-quota.md)
 - [The loss of a rack during a move](rack-loss-during-move.md)
 - [One reader took the response budget, or the queue of a leader](reader-takes-shared-capacity.md)
 - [Reads showed expired orders while the cluster's time was unknown](reads-without-the-time.md)
@@ -227,6 +248,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [After a reboot, a superseded original stopped its copy](rebooted-original-evicted-its-copy.md)
 - [A rebuild after a split filled the disk](rebuild-after-split.md)
 - [A rebuild filled the disk and never ended](rebuild-fills-disk.md)
+- [One instance's renewals took all session slots of a leader](renewals-took-all-session-slots.md)
 - [Requests were buffered and decoded outside every budget](request-input-budget.md)
 - [Resolve returned an instance's result to a service](resolve-of-a-shared-id.md)
 - [A plain restart counted as a reboot](restart-counted-as-reboot.md)
@@ -256,16 +278,22 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [Clients that offer both HTTP versions shared one inner connection](shared-proxy-connection.md)
 - [An instance could use up a service's request ID](shared-request-ids.md)
 - [A stopping node gave no reason to feeds and framed connections](shutdown-reason.md)
+- [The console called an unused link used](sign-in-link-called-used.md)
 - [Silent connections kept clients in the kernel's backlog](silent-connections-delay-accept.md)
 - [Silent nodes stalled the backup of healthy shards](silent-nodes-stall-backup.md)
+- [The SDK left a healthy node during a slow upload](slow-upload.md)
 - [split retried a dead node](split-after-node-loss.md)
 - [A page with split_records exceeded 4 MiB](split-records-page-size.md)
 - [Old clock samples counted as fresh](stale-clock-samples.md)
 - [A node with an old topology never fetched a new one](stale-topology-never-fetched.md)
+- [Two stalled replicas blocked the rebuild of a shard](stalled-rebuilds.md)
 - [One undecided action blocked all players of a replaced session](stalled-revocation.md)
 - [A rack name with invalid UTF-8 broke the status](status-with-invalid-utf8.md)
+- [A disk without a free byte failed the stop, and a drain freed no space](stop-and-drain-on-a-full-disk.md)
 - [A ticket paid once in each letter case](ticket-letter-case.md)
+- [An earlier release's ticket paid again in its folded spelling](ticket-of-an-earlier-spelling.md)
 - [Two more ways to pay a ticket twice](ticket-spellings.md)
+- [Two tickets in Latin-1 counted as one](tickets-in-another-encoding.md)
 - [Connections without a token stayed, and took the descriptors of storage](tokenless-connections.md)
 - [A caller without a token exhausted the memory](tokenless-grpc-memory.md)
 - [Health watches without a token exhausted the memory](tokenless-health-watches.md)
@@ -278,5 +306,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [A revocation succeeded before a shard had confirmed it](unconfirmed-revocation.md)
 - [The cluster's time cannot always be decided](undecided-time.md)
 - [Unknown fields of an action were ignored](unknown-action-fields.md)
+- [Unknown fields of session calls, closures and new credentials were ignored](unknown-fields-of-other-changes.md)
+- [A checkout under an unopened session got code 200 until its timeout](unopened-session.md)
 - [Unread feeds held gigabytes](unread-feed-memory.md)
 - [Unread unary gRPC responses had no bound](unread-unary-responses.md)
