@@ -8,6 +8,7 @@ import (
 	"time"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/cluster/replica"
 	"github.com/dovetailforge/meridian/internal/storage/history"
 )
 
@@ -70,4 +71,47 @@ func TestRepeatOfAnArchivedRequestFailsAloneWithoutTheArchiveFlags(t *testing.T)
 			c.execute(c.newMint(account, account))
 		})
 	}
+}
+
+func TestLeaderWithAllSegmentsLogsNoRepeatThatAFollowerMayHaveDropped(t *testing.T) {
+	for name, keepsArchive := range map[string]bool{"no archive": false, "not redundant": true} {
+		t.Run(name, func(t *testing.T) {
+			c, archive := newTestCluster(t), &history.Archive{Store: objectMap{}}
+			c.reopenFirstShard(history.Options{Archive: archive, SegmentBytes: 4096}, true)
+			account, group := c.newAccount(c.slotMap.Ranges[0].Slots), c.groups[1]
+			oldRequest := c.newMint(account, account)
+			expected := c.execute(oldRequest).Action
+			for range 500 {
+				c.execute(c.newMint(account, account))
+			}
+			group.RequestCheckpoint()
+			c.environment.RunFor(time.Second)
+			for hasAdvanced := true; hasAdvanced; {
+				hasAdvanced, _ = archive.Advance()
+			}
+			if !keepsArchive {
+				archive = nil
+			}
+			c.reopenFirstShard(history.Options{Archive: archive}, false)
+			recorder := &proposalRecorder{testGroup: group}
+			group.server.group = recorder
+			if actual := c.execute(oldRequest).Action; !actual.EqualVT(expected) {
+				t.Fatalf("the repeat has result %v, expected %v", actual, expected)
+			}
+			if bytes.Contains(recorder.proposed, oldRequest.GetAction().RequestId) {
+				t.Fatal("the leader has logged the repeat")
+			}
+		})
+	}
+}
+
+// proposalRecorder concatenates the proposed entries.
+type proposalRecorder struct {
+	*testGroup
+	proposed []byte
+}
+
+func (r *proposalRecorder) Propose(leadership replica.Leadership, data []byte) {
+	r.proposed = append(r.proposed, data...)
+	r.testGroup.Propose(leadership, data)
 }

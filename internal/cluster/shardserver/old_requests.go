@@ -30,9 +30,9 @@ func (l *requestLookup) makeQuery() routing.Call {
 	return routing.Call{Slot: l.call.Slot, Class: l.call.Class, Deadline: l.call.Deadline, Payload: payload, Sink: l}
 }
 
-// replaceOldRequests returns calls with a query in place of each whose result may be only in the archive.
+// replaceOldRequests returns calls with a query in place of each whose result some replica may have only in the archive.
 func (s *Server) replaceOldRequests(calls []routing.Call) []routing.Call {
-	if archive := s.options.History.Archive; (archive == nil || !archive.IsRedundant) && !s.history.HasDroppedSegments() {
+	if !s.history.UsesArchive() {
 		return calls
 	}
 	now, replaced := s.options.Runtime.WallTime(), make([]routing.Call, len(calls))

@@ -90,6 +90,12 @@ func (l *Log) getFirstLocalPage() uint64 {
 // HasDroppedSegments reports whether some records are only in the archive. It is safe on any goroutine.
 func (l *Log) HasDroppedSegments() bool { return l.getFirstLocalPage() > 0 }
 
+// UsesArchive reports whether the log has an archive, or has had one. Another replica may then have dropped
+// segments that are local here. It is safe on any goroutine.
+func (l *Log) UsesArchive() bool {
+	return l.archive != nil || l.archiveProgress.archivedCount.Load() > 0
+}
+
 // getFreezePageNumber returns the page at which the segment of firstPage may be dropped. A memtable that starts at
 // firstPage is frozen there, so that an Open needs no segment that should be dropped.
 func (l *Log) getFreezePageNumber(firstPage uint64) uint64 {
