@@ -142,9 +142,16 @@ func (r *Registry) mergeHistory(node platform.NodeID, history []uint64) (isNew b
 	}
 	merged := slices.DeleteFunc(slices.Clone(history), func(lineage uint64) bool { return slices.Contains(known, lineage) })
 	// The two lists may have forgotten different old lineages. Those that this node has met are kept longest.
-	merged = slices.Concat(merged[:len(merged)-1], known, []uint64{current})
-	r.histories[node], r.unsavedNodes[node] = merged[max(0, len(merged)-maxHistoryLength):], true
-	if node != r.node && len(merged) > 1 {
+	return r.setHistory(node, slices.Concat(merged[:len(merged)-1], known, []uint64{current}))
+}
+
+// setHistory keeps the last maxHistoryLength lineages of history. The caller holds mutex.
+func (r *Registry) setHistory(node platform.NodeID, history []uint64) (isChanged bool) {
+	if history = history[max(0, len(history)-maxHistoryLength):]; slices.Equal(history, r.histories[node]) {
+		return false
+	}
+	r.histories[node], r.unsavedNodes[node] = history, true
+	if node != r.node && len(history) > 1 {
 		r.versions[node] = r.version.Add(1)
 	}
 	return true

@@ -27,7 +27,7 @@ func (r *Registry) EncodeSupersessions(afterVersion uint64) []byte {
 }
 
 // MergeSupersessions implements transport.Lineages. The sender may be out of date, so its word replaces only a lineage that it
-// names as superseded. The file is written in the background.
+// names as superseded. All that it names as superseded are recorded in any case. The file is written in the background.
 func (r *Registry) MergeSupersessions(encoded []byte) (changed []platform.NodeID, _ error) {
 	histories, err := decodeHistories(encoded)
 	if err != nil {
@@ -36,11 +36,17 @@ func (r *Registry) MergeSupersessions(encoded []byte) (changed []platform.NodeID
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for node, history := range histories {
-		known := r.histories[node]
-		if node != r.node && !slices.Contains(known, history[len(history)-1]) && (len(known) == 0 || slices.Contains(history, known[len(known)-1])) {
+		switch known := r.histories[node]; {
+		case node == r.node:
+		case !slices.Contains(known, history[len(history)-1]) && (len(known) == 0 || slices.Contains(history, known[len(known)-1])):
 			r.mergeHistory(node, history)
 			r.scheduleSave(0)
 			changed = append(changed, node)
+		default:
+			superseded := slices.DeleteFunc(history[:len(history)-1], func(lineage uint64) bool { return slices.Contains(known, lineage) })
+			if r.setHistory(node, slices.Concat(superseded, known)) {
+				r.scheduleSave(0)
+			}
 		}
 	}
 	return changed, nil
