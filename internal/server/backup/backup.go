@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
@@ -94,7 +95,7 @@ func (c *Cluster) BackUp(ctx context.Context, options Options) (*meridianv1.Back
 	return manifest, nil
 }
 
-// copyShards returns the manifest of a copy of all shards. If a leader has a damaged file, is lost or
+// copyShards returns the manifest of a copy of all shards. If a leader has a damaged file, hangs, is lost or
 // loses its replica during the transfer, it starts again.
 func (c *Cluster) copyShards(ctx context.Context, output transfer) (*meridianv1.BackupManifest, error) {
 	for attemptCount := 1; ; attemptCount++ {
@@ -210,7 +211,9 @@ func (a *attempt) sendKeepalives(index int) {
 }
 
 func (a *attempt) receiveReply(index int) (*meridianv1.BackupReply, error) {
-	timer := time.AfterFunc(stepTimeout, func() { a.cancel(fmt.Errorf("shard %d did not reply within %v", a.leaders[index].shard, stepTimeout)) })
+	timer := time.AfterFunc(stepTimeout, func() {
+		a.cancel(status.Errorf(codes.DeadlineExceeded, "shard %d did not reply within %v", a.leaders[index].shard, stepTimeout))
+	})
 	defer timer.Stop()
 	return a.streams[index].Recv()
 }

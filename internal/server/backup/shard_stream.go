@@ -21,6 +21,8 @@ const (
 	// streamIdleTimeout ends the backup of a client that sends nothing. It is below retryTimeout, so that the next
 	// backup outlasts a paused one.
 	streamIdleTimeout = 20 * time.Second
+	// A verification has hung if it takes stepTimeout longer than its files do at minVerifiedBytesPerSecond.
+	minVerifiedBytesPerSecond = 1 << 20
 )
 
 // shardStream is the node's end of a BackUpShard call.
@@ -106,6 +108,8 @@ func (s *Service) runBackupSteps(stream *shardStream) error {
 	defer cancel()
 	backup := server.NewBackup()
 	defer backup.Close()
+	// A read that hangs delays the return, and must not block the next backup.
+	defer context.AfterFunc(ctx, backup.Close)()
 	var exported shardserver.ExportedFiles
 	steps := []func(reply *meridianv1.BackupReply) error{
 		func(*meridianv1.BackupReply) error { return awaitError(ctx, backup.Prepare) },
@@ -139,7 +143,7 @@ func (s *Service) runBackupSteps(stream *shardStream) error {
 		return err
 	}
 	// This follows the transfer, so that it also finds damage that occurred during it.
-	return stream.awaitVerification(backup.Verify)
+	return stream.awaitVerification(backup.Verify, sumFileBytes(&meridianv1.ShardBackup{Files: exported.Files}))
 }
 
 // exportCheckpoint lets one of the node's shards write its checkpoint at a time. All of them at once take
@@ -168,12 +172,15 @@ func sendFiles(exported shardserver.ExportedFiles, send func(*meridianv1.BackupR
 	return nil
 }
 
-// awaitVerification sends empty replies while verify runs.
-func (s *shardStream) awaitVerification(verify func() error) error {
+// awaitVerification sends empty replies while verify reads sizeBytes. They keep the client from timing out, so the timeout is here.
+func (s *shardStream) awaitVerification(verify func() error, sizeBytes int64) error {
 	results := make(chan error, 1)
 	go func() { results <- verify() }()
-	for {
+	timeout := stepTimeout + time.Duration(sizeBytes/minVerifiedBytesPerSecond)*time.Second
+	for expiry := time.After(timeout); ; {
 		select {
+		case <-expiry:
+			return status.Errorf(codes.DeadlineExceeded, "the verification of %d bytes did not end within %v", sizeBytes, timeout)
 		case err := <-results:
 			if errors.Is(err, platform.ErrCorrupt) {
 				return status.Error(codes.DataLoss, err.Error())
