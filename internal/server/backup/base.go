@@ -23,6 +23,9 @@ const basePartBytes = 16 << 20
 // Parts without a manifest count as abandoned once supersedingBaseCount later bases are complete. Until then another command may be writing them.
 const supersedingBaseCount = 2
 
+// repositoryDirectories is in the order of deletion. Without its manifest, a base needs neither its parts nor its increments.
+var repositoryDirectories = []string{baseDirectory, incrementDirectory, basePartDirectory}
+
 func (b base) getPartName(shard uint32, number int64) string {
 	return path.Join(basePartDirectory, fmt.Sprintf("%s.shard-%d.%06d", b.id, shard, number))
 }
@@ -206,16 +209,23 @@ func (r repository) downloadShard(ctx context.Context, source *base, shard *meri
 	return verifyChecksums(source.manifest, directory)
 }
 
-// prune deletes what no restore to oldestTime or later needs, and the parts of bases that were not completed.
+// prune deletes what no restore to oldestTime or later needs, and what interrupted writes and bases have left.
 func (r repository) prune(oldestTime int64) error {
+	err := r.deleteObsoleteObjects(oldestTime)
+	for _, directory := range repositoryDirectories {
+		err = errors.Join(err, archive.DeleteAbandonedFiles(r.store, directory))
+	}
+	return err
+}
+
+func (r repository) deleteObsoleteObjects(oldestTime int64) error {
 	if oldestTime > 0 {
 		oldest, err := r.findRetainedBase(oldestTime)
 		if err != nil {
 			return err
 		}
 		if oldest != nil {
-			// The manifests go first. Without its manifest, a base needs neither its parts nor its increments.
-			for _, directory := range []string{baseDirectory, incrementDirectory, basePartDirectory} {
+			for _, directory := range repositoryDirectories {
 				if err := r.deleteObjects(directory, func(name string) bool { return name < oldest.position.String() }); err != nil {
 					return err
 				}

@@ -62,6 +62,11 @@ type follower struct {
 	isLoaded atomic.Bool
 	// isRecording is true during a call of recordBackup in the background.
 	isRecording atomic.Bool
+	// isPruning is true during startPruning's work in the background, which last started at pruneTime.
+	isPruning atomic.Bool
+	pruneTime time.Time
+	// hasWriteFailed is true from a failed write of an increment or a base until startPruning acts on it.
+	hasWriteFailed bool
 	// hasIncrement is true once this process has found or stored an increment.
 	hasIncrement bool
 	// storedCredentials is the latest list that this process has stored.
@@ -89,7 +94,7 @@ func Follow(ctx context.Context, credentials *client.Credentials, options Follow
 	defer f.reader.cluster.Close()
 	defer f.reader.notifications.Wait()
 	if !archive.IsBucketURL(options.Location) {
-		if _, err := prepareOutputDirectory(options.Location, incrementDirectory, baseDirectory, basePartDirectory); err != nil {
+		if _, err := prepareOutputDirectory(options.Location, repositoryDirectories...); err != nil {
 			return err
 		}
 	}
@@ -132,6 +137,7 @@ func (f *follower) run(ctx, workContext context.Context) (time.Time, error) {
 		if f.end != nil && f.readerID != 0 {
 			f.reader.retainLogs(workContext, f.readerID, f.end)
 		}
+		f.startPruning(ctx)
 		switch {
 		case isPermanent(err):
 			return startTime, err
@@ -297,8 +303,9 @@ func (f *follower) writeIncrement(at position, increment *meridianv1.BackupIncre
 	increment.ReaderId, increment.OffsetBytes = cmp.Or(f.readerID, rand.Uint64()), f.nextOffsetBytes
 	content, err := f.repository.writeIncrement(at, increment)
 	if err != nil {
-		if f.isLoaded.Store(false); !f.hasIncrement && f.loadState() == nil && !f.hasIncrement {
-			// Nothing was ever written here, so the cause is probably the location or its permissions.
+		f.hasWriteFailed = f.hasWriteFailed || !errors.Is(err, fs.ErrExist)
+		if f.isLoaded.Store(false); isConfigurationError(err) && !f.hasIncrement && f.loadState() == nil && !f.hasIncrement {
+			// Nothing was ever written here, so the refusal is not a temporary one.
 			err = permanentError{err}
 		}
 		return 0, err
@@ -336,13 +343,7 @@ func (f *follower) takeBase(ctx context.Context, last position) *base {
 		return nil
 	}
 	f.Logger.Info("the base is complete", "base", written.id, "cut", FormatTime(written.getTime()))
-	var oldestTime int64
-	if f.Retention > 0 {
-		oldestTime = written.getTime() - int64(f.Retention)
-	}
-	if err := f.repository.prune(oldestTime); err != nil {
-		f.Logger.Warn("deleting old objects failed; it is tried again after the next base", "error", err)
-	}
+	f.applyRetention(written.getTime())
 	return written
 }
 
@@ -352,6 +353,7 @@ func (f *follower) finishBase(written *base) {
 		f.isLoaded.Store(false)
 		return
 	}
+	f.hasWriteFailed = true
 	f.baseRetryDelay = min(max(2*f.baseRetryDelay, minBaseRetryDelay), maxBaseRetryDelay)
 	f.baseRetryTime = time.Now().Add(f.baseRetryDelay)
 }

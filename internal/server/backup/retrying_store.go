@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"net/http"
 	"slices"
+	"syscall"
 
 	"github.com/minio/minio-go/v7"
 
@@ -20,13 +21,25 @@ type retryingStore struct {
 	ctx context.Context
 }
 
-// configurationStatusCodes are a bucket's answers to a wrong name, region or credential.
-var configurationStatusCodes = []int{http.StatusMovedPermanently, http.StatusBadRequest, http.StatusUnauthorized, http.StatusForbidden, http.StatusNotFound}
+// configurationStatusCodes are a bucket's answers to a wrong name, region or credential, and to a request that it does not support.
+var configurationStatusCodes = []int{
+	http.StatusMovedPermanently, http.StatusBadRequest, http.StatusUnauthorized, http.StatusForbidden, http.StatusNotFound,
+	http.StatusMethodNotAllowed, http.StatusNotImplemented,
+}
+
+// isConfigurationError reports whether a store has refused a call because of the location or its permissions, and not because of an outage.
+func isConfigurationError(err error) bool {
+	if response, isResponse := errors.AsType[minio.ErrorResponse](err); isResponse {
+		// S3 answers a stalled upload with status 400.
+		return slices.Contains(configurationStatusCodes, response.StatusCode) && response.Code != "RequestTimeout"
+	}
+	return errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS) || errors.Is(err, errors.ErrUnsupported)
+}
 
 // ListObjects implements archive.Store.
 func (s retryingStore) ListObjects(directory, startAfter string) (objects []archive.Object, err error) {
 	err = retryAttempt(s.ctx, func() (err error) {
-		if objects, err = s.Store.ListObjects(directory, startAfter); slices.Contains(configurationStatusCodes, minio.ToErrorResponse(err).StatusCode) {
+		if objects, err = s.Store.ListObjects(directory, startAfter); isConfigurationError(err) {
 			return permanentError{err}
 		}
 		return err

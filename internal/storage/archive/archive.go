@@ -121,6 +121,11 @@ func Start(ctx context.Context, config Config, logger *slog.Logger) (*Archiver, 
 	}
 	go archiver.advanceArchive(ctx, logger)
 	go archiver.reportStalls(ctx, logger)
+	go func() {
+		if err := DeleteAbandonedFiles(store, ""); err != nil {
+			logger.Warn("cannot delete the temporary files of interrupted uploads from the archive", "error", err)
+		}
+	}()
 	return archiver, nil
 }
 

@@ -10,6 +10,7 @@ import (
 	"path"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -22,6 +23,9 @@ const writebackBytes = 1 << 20
 
 // partialPrefix starts the name of a file that is being written.
 const partialPrefix = ".partial-"
+
+// abandonedFileAge is the time without a write after which such a file counts as left by a process that was killed.
+const abandonedFileAge = time.Hour
 
 // directoryStore is a Store with one file for each object. Several nodes may share it.
 type directoryStore struct {
@@ -123,4 +127,26 @@ func (d *directoryStore) DeleteObject(name string) error {
 		return err
 	}
 	return nil
+}
+
+// DeleteAbandonedFiles deletes the temporary files that interrupted writes have left in directory. Only a store
+// in a file system has any. If the writer of one is only paused, its write fails.
+func DeleteAbandonedFiles(store Store, directory string) error {
+	d, isDirectory := store.(*directoryStore)
+	if !isDirectory {
+		return nil
+	}
+	entries, err := os.ReadDir(filepath.Join(d.path, directory))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	for _, entry := range entries {
+		if !strings.HasPrefix(entry.Name(), partialPrefix) {
+			continue
+		}
+		if info, infoError := entry.Info(); infoError == nil && time.Since(info.ModTime()) >= abandonedFileAge {
+			err = errors.Join(err, d.DeleteObject(path.Join(directory, entry.Name())))
+		}
+	}
+	return err
 }
