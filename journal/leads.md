@@ -62,3 +62,10 @@ Unless a row says otherwise, "fixed" rests on the journal file that it names and
 | tools | `confiscate` applies a ticket once in each letter case | Fixed: [ticket-letter-case.md](ticket-letter-case.md) |
 | tools | A shortened line repeats a part of a first release's import | Fixed: [first-release-tickets-and-imports.md](first-release-tickets-and-imports.md) |
 | tools | `verify` misjudges a record with fields that an earlier release dropped | Not tried. Only the project's own traffic avoids them: [checker-across-upgrades.md](checker-across-upgrades.md) |
+| backup | A leader without deleted segments logs a retry that its followers cannot replay | Fixed, except for a leader that never had an archive: [retry-logged-by-a-leader-with-all-segments.md](retry-logged-by-a-leader-with-all-segments.md) |
+| backup | A backup is not repeated after a leader's disk hangs | Fixed: [backup-of-a-hung-leader.md](backup-of-a-hung-leader.md) |
+| backup | `--follow` exits if its first write times out | Fixed: [first-write-of-a-continuous-backup.md](first-write-of-a-continuous-backup.md) |
+| backup | `--retain` never frees a full location; `.partial-` files stay | Fixed: [retention-at-a-full-location.md](retention-at-a-full-location.md) |
+| backup | No test needs a base to be cancelled when the increment at its position is lost | Added `TestBaseIsCancelledIfTheIncrementAtItsPositionIsLost`, which fails without that condition |
+| topology | A superseded lineage is ignored if the later one is known | Fixed: [superseded-lineage-not-recorded.md](superseded-lineage-not-recorded.md) |
+| topology | An initial voter's full disk, a target's hung disk or two damaged shards block moves | Fixed: [moves-blocked-by-disks.md](moves-blocked-by-disks.md) |

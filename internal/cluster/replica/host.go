@@ -42,7 +42,7 @@ type Host struct {
 	// entryQueue reads evicted entries for followers that lag.
 	entryQueue platform.Queue
 	// fileQueue creates and deletes the directories of replicas, and writes the snapshots that arrive.
-	fileQueue      platform.Queue
+	fileQueue      *monitoredQueue
 	directories    directories
 	snapshotServer *snapshotServer
 	// downloads holds the snapshots that are arriving, by transfer ID. It belongs to fileQueue.

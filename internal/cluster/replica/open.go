@@ -47,7 +47,7 @@ func OpenHost(options HostOptions) (*Host, error) {
 		return nil, err
 	}
 	h.entryQueue = h.runtime.NewQueue("raft-entries")
-	h.fileQueue = h.runtime.NewQueue("replica-files")
+	h.fileQueue = &monitoredQueue{Queue: h.runtime.NewQueue("replica-files"), runtime: h.runtime}
 	h.snapshotServer = newSnapshotServer(h)
 	h.loop = h.runtime.NewQueue("raft")
 	h.inbox.loop = h.loop

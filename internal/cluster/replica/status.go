@@ -41,6 +41,8 @@ type Status struct {
 	// SyncLatency is a moving average of the time that a write takes to become durable, or the age of
 	// the oldest waiting write if that is greater.
 	SyncLatency time.Duration
+	// FileStallTime is how long the work on replicas' directories and arriving snapshots has made no progress, or 0 if there is none.
+	FileStallTime time.Duration
 	// ElectionTimeout is the node's present election timeout.
 	ElectionTimeout time.Duration
 	// LogBytes is the size of the write-ahead log.
@@ -104,6 +106,7 @@ func (h *Host) publishStatus() {
 	status.DiskFull, status.LogBytes = h.disk.isFull, h.getLogBytes()
 	status.LacksSpace = h.refused.isCurrent(h)
 	status.SyncLatency = max(h.writes.averageLatency, h.writes.getOldestAge(h.now))
+	status.FileStallTime = h.fileQueue.getStallTime()
 	status.ElectionTimeout = h.timing.getTimeout()
 	status.SyncCount, status.WrittenBytes = stats.SyncCount, stats.WrittenBytes
 	status.Groups = make([]GroupStatus, len(h.groups))

@@ -24,9 +24,14 @@ func (p *planner) checkDrain(id uint32) error {
 	return nil
 }
 
-// canTakeReplicas reports whether the node of report, which is nil if that does not answer, is up and has space.
+// canTakeReplicas reports whether the node of report, which is nil if that does not answer, is up and has space on a disk that works.
 func canTakeReplicas(report *meridianv1.NodeReport) bool {
-	return report != nil && !report.Usage.GetDiskFull() && !report.Usage.GetLacksSpace()
+	return report != nil && !isDiskUnwritable(report) && !report.Usage.GetLacksSpace()
+}
+
+// isDiskUnwritable reports whether the disk of the node of report, which may be nil, is full or hangs.
+func isDiskUnwritable(report *meridianv1.NodeReport) bool {
+	return report.GetUsage().GetDiskFull() || report.GetUsage().GetSyncLatencyUs() >= uint64(hungDiskTimeout.Microseconds())
 }
 
 // checkTargets returns an error if a placement names the node id, and the other active nodes that isUsable accepts
@@ -48,7 +53,7 @@ func (s State) checkTargets(id uint32, isUsable func(node uint32) bool) error {
 	}
 	advice := "add a node first"
 	if len(unusable) > 0 {
-		advice = fmt.Sprintf("nodes %v are down or lack disk space: repair them, or add a node", unusable)
+		advice = fmt.Sprintf("nodes %v are down or lack disk space, or their disks hang: repair them, or add a node", unusable)
 	}
 	return fmt.Errorf("without node %d the usable nodes are in %d racks, but %d replicas need %d; %s",
 		id, len(racks), s.Settings.ReplicaCount, s.Settings.ReplicaCount, advice)

@@ -26,7 +26,8 @@ func newPlacer(planner *planner) *placer {
 			if group.Id != topologyGroupID {
 				p.replicaCounts[node]++
 			}
-			if p.isIncoming(group, node) {
+			// A leader is damaged for long only if all replicas are, and it sends no snapshot.
+			if p.isIncoming(group, node) && !p.leaders[group.Id].Damaged {
 				p.incomingCounts[node]++
 			}
 		}
@@ -138,7 +139,7 @@ func (p *placer) replaceReplicas() {
 		lacksSpace := func(node uint32) bool { return p.lacksSpace(group, node) }
 		switch {
 		case p.moveFirstReplica(group, sources, p.observer.isDead, "dead node"):
-		case group.Child == nil && p.moveFirstReplica(group, sources, lacksSpace, "lack of space"):
+		case group.Child == nil && p.moveFirstReplica(group, sources, lacksSpace, "lack of space, or a hung disk"):
 		case group.Child == nil && p.moveFirstReplica(group, sources, func(node uint32) bool { return !p.isActive(node) }, "drain"):
 		default:
 			isStalled := func(node uint32) bool {
@@ -156,11 +157,11 @@ func (p *placer) replaceReplicas() {
 	}
 }
 
-// lacksSpace reports whether node cannot complete its replica of group. With a full disk, a node accepts no invitation, snapshot or entry.
+// lacksSpace reports whether node cannot complete its replica of group. With a full or hung disk, a node accepts no invitation, snapshot or entry.
 func (p *placer) lacksSpace(group *meridianv1.GroupRecord, node uint32) bool {
 	report := p.observer.getReport(node)
 	local := findReplicaReport(report, group.Id)
-	return local.GetLacksSpace() || report.GetUsage().GetDiskFull() && (local == nil || p.isIncoming(group, node))
+	return local.GetLacksSpace() || isDiskUnwritable(report) && (local == nil || p.isIncoming(group, node))
 }
 
 func (p *placer) hasVoterOutsidePlacement(group *meridianv1.GroupRecord) bool {

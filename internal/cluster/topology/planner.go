@@ -81,7 +81,8 @@ func (p *planner) recordMembers(group *meridianv1.GroupRecord) {
 	}
 	// Once the group has a leader, it invites any voter that has not created its replica.
 	if len(group.InitialVoters) > 0 && !slices.ContainsFunc(group.InitialVoters, func(voter *meridianv1.InitialVoter) bool {
-		return slices.Contains(members, voter.Node) && !hasVoter(leader, voter.Node) && !p.observer.isDown(voter.Node)
+		return slices.Contains(members, voter.Node) && !hasVoter(leader, voter.Node) && !p.observer.isDown(voter.Node) &&
+			!isDiskUnwritable(p.observer.getReport(voter.Node))
 	}) {
 		p.editGroup(group.Id).InitialVoters = nil
 	}

@@ -2,11 +2,15 @@ package topology
 
 import (
 	"slices"
+	"time"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/base/platform"
 	"github.com/dovetailforge/meridian/internal/cluster/replica"
 )
+
+// hungDiskTimeout is the age of a waiting write from which a node gets no replica.
+const hungDiskTimeout = time.Minute
 
 // buildReport returns this node's report. The answer to a poll also has the process's usage, and the
 // members of the groups that this node does not lead.
@@ -16,6 +20,10 @@ func (a *Agent) buildReport(isPoll bool) *meridianv1.NodeReport {
 		SyncLatencyUs: uint64(status.SyncLatency.Microseconds()), DiskFull: status.DiskFull, LacksSpace: status.LacksSpace, WalBytes: uint64(status.LogBytes),
 		ElectionsTotal: status.ElectionCount, TopologyUpdatesTotal: a.updateCount, TopologyBytesTotal: a.updateBytes,
 	}}
+	// A node that only receives replicas may write nothing to its log. A shorter stall may be the deletion of a large replica.
+	if status.FileStallTime >= hungDiskTimeout {
+		report.Usage.SyncLatencyUs = uint64(max(status.SyncLatency, status.FileStallTime).Microseconds())
+	}
 	report.Usage.HasLossyLinks = a.options.HasLossyLinks != nil && a.options.HasLossyLinks()
 	peers := []platform.NodeID{a.options.NodeID}
 	for _, group := range status.Groups {

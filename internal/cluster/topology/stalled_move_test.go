@@ -80,3 +80,60 @@ func TestNodeThatDiesDuringItsOwnRebuildDoesNotBlockTheRebuildOfAnother(t *testi
 	c.RunFor(30 * time.Second)
 	c.waitUntilShardHasVoter(spare)
 }
+
+func TestMoveWhoseTargetHasAHungDiskIsRedirected(t *testing.T) {
+	for _, queueName := range []string{"wal-write", "replica-files"} {
+		t.Run(queueName, func(t *testing.T) {
+			c := startTestCluster(t, 3, 1, 3)
+			target, spare := c.joinNode(newLocation(3, 3)), c.joinNode(newLocation(6, 3))
+			c.RunFor(2 * testSettleTime)
+			c.nodes[target].StallQueues(queueName, time.Hour)
+			c.nodes[1].Kill()
+			c.waitUntilPlacedOn(target)
+			c.RunFor(time.Minute)
+			c.waitUntilShardHasVoter(spare)
+		})
+	}
+}
+
+// findLeaderReport returns the report of group's leader, which the test may change.
+func (p *planner) findLeaderReport(group *meridianv1.GroupRecord) *meridianv1.ReplicaReport {
+	return findReplicaReport(p.observer.getReport(group.Placement[0]), group.Id)
+}
+
+func TestInitialVoterWithAnUnwritableDiskDoesNotBlockMoves(t *testing.T) {
+	for name, usage := range map[string]*meridianv1.NodeUsage{"full": {DiskFull: true}, "hung": {SyncLatencyUs: uint64(time.Hour.Microseconds())}} {
+		t.Run(name, func(t *testing.T) {
+			p := newTestPlanner(t, 6, 3, 1, 3)
+			p.plan()
+			p.advance()
+			shard := p.Shards()[0]
+			unwritable, drained := shard.Placement[1], shard.Placement[2]
+			for _, member := range p.findLeaderReport(shard).Members {
+				member.CaughtUp = getReplicaNode(member.ReplicaId) != unwritable
+			}
+			p.observer.getReport(unwritable).Usage = usage
+			p.editNode(drained).State = meridianv1.NodeState_NODE_STATE_DRAINING
+			if p.plan(); slices.Contains(p.Shards()[0].Placement, drained) {
+				t.Fatalf("the shard is %v, expected a move off node %d", p.Shards()[0], drained)
+			}
+		})
+	}
+}
+
+func TestShardsWithADamagedLeaderDoNotBlockMovesToTheirTarget(t *testing.T) {
+	const drained, target = 1, 4
+	p := newTestPlanner(t, 3, 3, maxIncomingReplicaCount+1, 3)
+	p.plan()
+	p.Nodes = append(p.Nodes, &meridianv1.NodeRecord{Id: target, State: meridianv1.NodeState_NODE_STATE_ACTIVE, Location: newLocation(3, 3)})
+	p.advance()
+	for _, shard := range p.Shards()[:maxIncomingReplicaCount] {
+		p.findLeaderReport(shard).Damaged = true
+	}
+	p.editNode(drained).State = meridianv1.NodeState_NODE_STATE_DRAINING
+	p.plan()
+	p.plan()
+	if intact := p.Shards()[maxIncomingReplicaCount]; !slices.Contains(intact.Placement, target) {
+		t.Fatalf("the intact shard has placement %v, expected a move to node %d", intact.Placement, target)
+	}
+}
