@@ -33,7 +33,7 @@ func TestRetentionFreesALocationThatCannotBeWritten(t *testing.T) {
 		old.waitUntil(func() error {
 			_, err := os.Stat(partialPath)
 			if count := len(old.listObjects(location, "bases")); count != expectedCount || !errors.Is(err, fs.ErrNotExist) {
-				return fmt.Errorf("--retain %s: %d bases, expected %d; the temporary file has status %v", retention, count, expectedCount, err)
+				return fmt.Errorf("--retain %s: %d bases, expected %d; the temporary file is deleted: %t", retention, count, expectedCount, errors.Is(err, fs.ErrNotExist))
 			}
 			return nil
 		})
