@@ -9,7 +9,7 @@ of two acceptances by a player who could pay once got code 401, not 403 or 406.
 
 **Fix.** Each offer checks its largest step, and the acceptance first takes the package out.
 
-The third has [a fix of its own](late-contract-step.md).
+The third stays open, after [a failed attempt](late-contract-step.md).
 
 **Cost.** One more operation in a courier's acceptance.
 

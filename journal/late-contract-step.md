@@ -1,18 +1,16 @@
-# The later of two contract steps got the code of its own account
+# The later of two contract steps gets the code of its own account (open)
 
 **Found by** an independent tester (a model) of the clients.
 
-**How it showed.** The second of two acceptances by a player who could pay once got code 401. The SDK promises 403 or 406 to the step that loses a race.
+**How it shows.** The second of two acceptances by a player who could pay once gets code 401. The SDK promised 403 or 406 to the step that loses a race.
+The step is rejected, for a true reason, and has no effect.
 
-**Cause.** The actor's shard rejected the step before the escrow's shard had checked the precondition on the contract.
+**Cause.** The actor's shard rejects the step before the escrow's shard has checked the precondition on the contract.
 
-**Fix.** From entry version 4, if a transaction has an item precondition on another shard's account whose lease it does not name, the coordinator rejects it only after all
-other shards have voted yes. That uses the path of a coordinator that must wait for a reservation, and needs no new message or state. After a decline such a transaction
-no longer leaves the decision to the other shard, which would send no vote.
+**Failed attempt.** In 5b6dd2a, the coordinator of a transaction with an item precondition on another shard's unleased account rejected it only after all
+other shards had voted yes. A vote reserves, so [draws on a shared stack collapsed](shared-stack-collapse.md). That was much worse, and the change is undone.
 
-An earlier note refused this fix because no step could then be rejected while the escrow's shard is down. That was already so: a silent shard gets a transaction code 200 before any guard.
+**Not built.** A check on the escrow's shard that waits for reservations and makes none. It needs a new message, and a new attempt whenever the actor's guard has
+changed meanwhile. Each such rejection would still take three rounds instead of one.
 
-**Cost.** Such a rejection takes the rounds of an ordered transaction instead of one, and holds the actor's queue meanwhile. After a decline, such a transaction reserves on the contended account.
-Neither is measured. Trades name both leases, and are unaffected.
-
-**Tests.** `TestItemPreconditionOnAnotherShardPrecedesRejectionOfActor`, `TestItemPreconditionPrecedesRejectionOfActorAfterDecline` and `TestLateContractStepGetsTheCodeOfTheContract`.
+**Test.** `TestKnownIssueLateContractStepGetsTheCodeOfItsOwnAccount`.

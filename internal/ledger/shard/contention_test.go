@@ -3,6 +3,7 @@ package shard
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
@@ -134,5 +135,46 @@ func TestReadOfTwoShardsTakesThreeRounds(t *testing.T) {
 	l.runRound(nil)
 	if views := l.requireCode(l.waiterCount, meridianv1.Code_CODE_OK).Read.Accounts; getBalance(views[0]) != 10 || getBalance(views[1]) != 20 {
 		t.Fatalf("views %v, expected the balances 10 and 20", views)
+	}
+}
+
+// craftFromSharedStack submits 5 transactions a round that require one item of a shared account, burn from one of its stacks, and
+// burn their actor's money, which rejectedPercent of the actors lack. It returns the most rounds that a request of each kind took.
+func craftFromSharedStack(t *testing.T, rejectedPercent int) map[string]int {
+	const roundCount, craftsPerRound = 100, 5
+	l := newLockstep(t)
+	corporation := l.newAccount(1, 0)
+	blueprintID, oreID := l.mintItem(corporation, 1, 1), l.mintItem(corporation, 2, 1e6)
+	burnOre := &meridianv1.Operation{Body: &meridianv1.Operation_BurnItem{BurnItem: &meridianv1.BurnItem{Account: corporation, ItemId: oreID, Quantity: 1}}}
+	// A transaction of three shards reserves the stack, so that the first handoffs are declined.
+	payer := l.newAccount(2, 1)
+	requests := []lockstepRequest{{"three parties", l.compile(l.newTransaction(payer, burnOre, pay(payer, l.newAccount(3, 0), 1)))}}
+	for index := range roundCount * craftsPerRound {
+		kind, balance := "craft", int64(1)
+		if index*rejectedPercent%100 < rejectedPercent {
+			kind, balance = "rejected craft", 0
+		}
+		player := l.newAccount(testShardIDs[1+index%2], balance)
+		craft := l.newTransaction(player, burnOre, burnMoney(player, 1))
+		blueprint := &meridianv1.ItemPrecondition{Account: corporation, ItemId: blueprintID}
+		craft.GetAction().GetTransaction().Preconditions = []*meridianv1.Precondition{{Body: &meridianv1.Precondition_Item{Item: blueprint}}}
+		requests = append(requests, lockstepRequest{kind, l.compile(craft)})
+	}
+	for round := range slices.Chunk(requests, craftsPerRound) {
+		l.runRound(round)
+	}
+	return l.maxRoundCounts
+}
+
+func TestWaitsOnSharedStackWithItemPreconditionDoNotAccumulate(t *testing.T) {
+	const roundLimit = 12
+	for _, rejectedPercent := range []int{0, 20, 100} {
+		t.Run(fmt.Sprintf("%d%% rejected", rejectedPercent), func(t *testing.T) {
+			for kind, roundCount := range craftFromSharedStack(t, rejectedPercent) {
+				if roundCount > roundLimit {
+					t.Errorf("a request of kind %q took %d rounds, expected at most %d", kind, roundCount, roundLimit)
+				}
+			}
+		})
 	}
 }

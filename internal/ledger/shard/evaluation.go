@@ -7,7 +7,7 @@ import (
 )
 
 // evaluateFragment checks the guards of a fragment whose turn has come, and votes unless the answer
-// depends on how an earlier voter ends or its rejection is deferred.
+// depends on how an earlier voter ends.
 func (s *Shard) evaluateFragment(f *fragment) (voted bool) {
 	if s.isQueuedDecision(f) && f.voteCount == 0 {
 		return false
@@ -19,9 +19,6 @@ func (s *Shard) evaluateFragment(f *fragment) (voted bool) {
 			s.markWaiting(f)
 			return false
 		}
-	}
-	if s.mustDeferRejection(f, refusal) {
-		return false
 	}
 	s.queues.Remove(&f.entry)
 	switch {

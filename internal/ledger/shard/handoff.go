@@ -194,8 +194,7 @@ func (s *Shard) handleDecline(declined *fragment) {
 	s.release(declined)
 	_ = f.decode(declined.encoded) // These bytes have been decoded before.
 	f.waiter, f.joiners = declined.waiter, declined.joiners
-	// A shard that decides sends no vote, which a deferred rejection would need.
-	if s.hasContentionRules() && !s.hasRemoteItemPrecondition(&f.command) {
+	if s.hasContentionRules() {
 		f.decidingShard = declined.decidingShard
 	}
 	s.discardFragment(declined)

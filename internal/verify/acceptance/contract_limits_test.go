@@ -11,18 +11,6 @@ import (
 	"github.com/dovetailforge/meridian/internal/admin/localcluster/clustertest"
 )
 
-func TestLateContractStepGetsTheCodeOfTheContract(t *testing.T) {
-	s := newScenario(t, clustertest.Start(t, localcluster.Options{ShardCount: shardCount}), true)
-	// Consecutive accounts are on different shards.
-	escrow, acceptor, issuer := s.createEscrow(), s.createPlayer(100), s.createPlayer(0)
-	terms := contract.Exchange{Currency: currency, Price: 100}
-	open := offerContract[contract.Exchange](s, issuer, escrow, s.getRequest(contract.NewExchangeOffer(issuer.Party, escrow, terms)))
-	s.commit(acceptor.session, s.getRequest(contract.NewExchangeAcceptance(acceptor.Party, open)))
-	s.expectHoldings(acceptor.Party, 0, 0) // The read waits until the first acceptance has ended on that shard.
-	s.expectCode(acceptor.session, s.getRequest(contract.NewExchangeAcceptance(acceptor.Party, open)),
-		meridianv1.Code_CODE_ITEM_NOT_OWNED, codePreconditionFailed)
-}
-
 // The acceptance moves the goods twice, and both moves count toward the limit of 20,000 items.
 func TestCourierOfferCommitsOnlyIfItsGoodsFitTheAcceptance(t *testing.T) {
 	s := newScenario(t, clustertest.Start(t, localcluster.Options{ShardCount: shardCount}), true)
