@@ -128,6 +128,11 @@ func (c *Command) Append(buffer []byte) []byte {
 
 // AppendBody appends the parts of the command that Fingerprint covers.
 func (c *Command) AppendBody(buffer []byte) []byte {
+	if c.Type == TypeSetBookFees {
+		// Number repeats the recipient of Payload, and is 0 in the fingerprints that the second release stored.
+		body := *c
+		body.Number, c = 0, &body
+	}
 	return c.appendBody(codec.AppendBool(append(buffer, byte(c.Type)), c.Flag), ^uint64(0))
 }
 
