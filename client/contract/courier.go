@@ -36,6 +36,9 @@ type Shipment struct {
 
 func (Courier) getKind() string { return "courier" }
 
+// reservedClaimKey is a key that no game is expected to claim in an escrow. It spells "contract" in ASCII.
+const reservedClaimKey = 0x636f6e7472616374
+
 // NewCourierOffer puts goods, as the issuer read them, and the reward in escrow. It is rejected with code 415 if
 // the goods are 10,000 items or more, contents included.
 func NewCourierOffer(issuer client.Party, escrow Escrow, terms Courier, goods ...*meridianv1.Item) (*client.Transaction, error) {
@@ -43,7 +46,8 @@ func NewCourierOffer(issuer client.Party, escrow Escrow, terms Courier, goods ..
 		return nil, fmt.Errorf("goods has %d elements and Deadline is %v, expected at least one item and a time", len(goods), terms.Deadline)
 	}
 	terms.Issuer, terms.Recipient, terms.Shipment = issuer.Account, cmp.Or(terms.Recipient, issuer.Account), nil
-	offer := client.NewTransaction(issuer, "courier_offer")
+	// No scope limits a deposit. The precondition makes the offer a draw, so that it commits only if its sender could cancel it.
+	offer := client.NewTransaction(issuer, "courier_offer").DrawOn(escrow.Account).RequireClaim(escrow.Account, reservedClaimKey, 0)
 	// The contract is filled in the issuer's account and then sent, as the package is in the acceptance. Both steps
 	// therefore move equally many items, and the offer commits only if the acceptance is within that limit.
 	inside, err := addContract(offer, Escrow{Account: issuer.Account, ContractType: escrow.ContractType}, terms, issuer.Account, goods)

@@ -2,9 +2,11 @@ package gateway_test
 
 import (
 	"testing"
+	"time"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
+	"github.com/dovetailforge/meridian/client/contract"
 	"github.com/dovetailforge/meridian/internal/server/auth"
 	"github.com/dovetailforge/meridian/internal/server/gateway"
 )
@@ -25,6 +27,14 @@ func TestSharedAccountOfAScopeCanBeDrawnOnButNotCheckedOut(t *testing.T) {
 		}
 		return request
 	}
+	newCourierOffer := func(account uint64) *meridianv1.Request {
+		offer, err := contract.NewCourierOffer(client.Party{Account: player, Epoch: 1}, contract.Escrow{Account: account, ContractType: 1},
+			contract.Courier{Deadline: time.Now(), PackageType: 2}, &meridianv1.Item{Id: 5})
+		if err != nil {
+			t.Fatal(err)
+		}
+		return offer.Request()
+	}
 	const denied = meridianv1.Code_CODE_PERMISSION_DENIED
 	for name, test := range map[string]struct {
 		request  *meridianv1.Request
@@ -34,6 +44,8 @@ func TestSharedAccountOfAScopeCanBeDrawnOnButNotCheckedOut(t *testing.T) {
 		"draw on another account": {newDraw(player, other), denied},
 		"actor":                   {newDraw(escrow, player), denied},
 		"lease":                   {newDraw(player, escrow, escrow), denied},
+		"courier offer":           {newCourierOffer(escrow), codeOK},
+		"courier offer elsewhere": {newCourierOffer(other), denied},
 		"checkout":                {client.NewCheckout(escrow, &meridianv1.Checkout{AllItems: true}), denied},
 	} {
 		test.request.GetAction().Session = &meridianv1.Session{Location: 1, Incarnation: 1}

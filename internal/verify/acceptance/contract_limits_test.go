@@ -36,3 +36,14 @@ func TestCourierOfferCommitsOnlyIfItsGoodsFitTheAcceptance(t *testing.T) {
 	open := offerContract[contract.Courier](s, issuer, escrow, newOffer())
 	s.commit(courier.session, s.getRequest(contract.NewCourierAcceptance(courier.Party, open, 0)))
 }
+
+func TestCourierOfferCommitsOnlyIfItsInstanceMayDrawOnTheEscrow(t *testing.T) {
+	s := newScenario(t, clustertest.Start(t, localcluster.Options{ShardCount: shardCount}), true)
+	escrowParty, issuer := s.createAccount(0), s.createPlayer(0)
+	escrow, goods := contract.Escrow{Account: escrowParty.Account, ContractType: contractType}, s.mintGoods(issuer, 1)
+	terms := contract.Courier{Deadline: time.Now().Add(time.Hour), PackageType: packageType}
+	s.expectCode(issuer.session, s.getRequest(contract.NewCourierOffer(issuer.Party, escrow, terms, goods)), meridianv1.Code_CODE_DRAW_NOT_ALLOWED)
+	s.shareAccount(escrowParty)
+	open := offerContract[contract.Courier](s, issuer, escrow, s.getRequest(contract.NewCourierOffer(issuer.Party, escrow, terms, goods)))
+	s.commit(issuer.session, contract.NewCourierCancellation(issuer.Party, open).Request())
+}
