@@ -20,6 +20,7 @@ const inventoryPageSize = 1000
 //
 // If this client sent the action without a session, and only an action with one has used requestID, the outcome is
 // unknown, with code 105. Submitting the action again then tells whether they are the same, and executes nothing.
+// If that gets code 105 too, no further call changes the answer: this body has not committed under requestID, and never will.
 func (c *Client) Resolve(ctx context.Context, actor uint64, requestID []byte) (*meridianv1.Response, error) {
 	request := NewResolve(actor, requestID)
 	response, err := c.Call(ctx, request)
@@ -32,7 +33,8 @@ func (c *Client) Resolve(ctx context.Context, actor uint64, requestID []byte) (*
 		return response, err
 	}
 	return nil, &Error{OutcomeUnknown, &meridianv1.Error{
-		Code: meridianv1.Code_CODE_REQUEST_ID_CONFLICT, Message: "an action with a session has used the request ID; submit the action again for its own result",
+		Code:    meridianv1.Code_CODE_REQUEST_ID_CONFLICT,
+		Message: "an action with a session has used the request ID; submit the action once more for its own result, where code 105 means that this body never commits under the ID",
 	}}
 }
 

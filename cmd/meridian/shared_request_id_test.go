@@ -77,3 +77,42 @@ func TestRequestIDWithTwoResultsIsLookedUpAndVerified(t *testing.T) {
 	expectKind(closed.GetAction(), ".checkout")
 	r.expectOutput(`violations 0`, "verify")
 }
+
+// It follows the steps of docs/sdk.md for an action whose ID an instance has used with the same type.
+func TestSubmissionAfterResolveTellsWhetherTheActionOfAnInstanceIsTheSame(t *testing.T) {
+	r := startCommandRunner(t)
+	instance := r.dialRole("instance")
+	session := r.expectCode(instance, newOpenSession(9), meridianv1.Code_CODE_OK).Session.Session
+	epoch := r.expectCode(instance, newCheckout(7, session, client.NewRequestID()), meridianv1.Code_CODE_OK).Action.Epoch
+	newGrant := func(amount int64) *meridianv1.Request {
+		request := newMint(7, amount)
+		request.GetAction().RequestId = []byte("a predictable ID")
+		return request
+	}
+	first := newGrant(5)
+	first.GetAction().Session, first.GetAction().Leases = session, []*meridianv1.Lease{{Account: 7, Epoch: epoch}}
+	committed := r.expectCode(instance, first, meridianv1.Code_CODE_OK)
+
+	service := r.dialRole("service")
+	expectConflict := func(_ *meridianv1.Response, err error) {
+		t.Helper()
+		if !errors.Is(err, client.ErrOutcomeUnknown) || client.GetCode(err) != meridianv1.Code_CODE_REQUEST_ID_CONFLICT {
+			t.Fatalf("error %v, expected an unknown outcome with code 105", err)
+		}
+	}
+	for range 2 {
+		expectConflict(service.Call(t.Context(), newGrant(6)))
+		expectConflict(service.Resolve(t.Context(), 7, first.GetAction().RequestId))
+	}
+	if response := r.expectCode(service, newGrant(5), meridianv1.Code_CODE_OK); !response.Action.EqualVT(committed.Action) {
+		t.Fatalf("result %v for the same body, expected %v", response.Action, committed.Action)
+	}
+	lookup := &meridianv1.Request{Body: &meridianv1.Request_GetTransaction{GetTransaction: &meridianv1.GetTransaction{Actor: 7, RequestId: first.GetAction().RequestId}}}
+	if record := r.expectCode(service, lookup, meridianv1.Code_CODE_OK).Transaction; !record.Session.EqualVT(session) {
+		t.Fatalf("record %v, expected that of session %v", record, session)
+	}
+	r.expectCode(service, newMint(7, 6), meridianv1.Code_CODE_OK)
+	if balance, err := service.GetBalance(t.Context(), 7, 1); balance != 11 || err != nil {
+		t.Fatalf("balance %d and error %v, expected 11", balance, err)
+	}
+}
