@@ -131,13 +131,29 @@ func checkArchiveIsRefused(t *testing.T, exported []byte) {
 	writer := tar.NewWriter(&archive)
 	requireNoError(t, writer.AddFS(fstest.MapFS{"history.jsonl": {Data: exported}}))
 	requireNoError(t, writer.Close())
+	checkFileIsRefused(t, archive.Bytes())
+}
+
+func TestResumeRefusesAnArchiveThatIsTruncatedInsideAnExport(t *testing.T) {
+	var line bytes.Buffer
+	requireNoError(t, WriteRecords(&line, []*meridianv1.TransactionRecord{{Timestamp: 1, TransactionId: 1}}))
+	for _, noteCount := range []int{1, 100} {
+		var archive bytes.Buffer
+		requireNoError(t, tar.NewWriter(&archive).AddFS(fstest.MapFS{
+			"about.txt": {Data: bytes.Repeat([]byte("support notes\n"), noteCount)}, "history.jsonl": {Data: bytes.Repeat(line.Bytes(), 100)},
+		}))
+		checkFileIsRefused(t, archive.Bytes()[:archive.Len()-2*sectorBytes])
+	}
+}
+
+func checkFileIsRefused(t *testing.T, archive []byte) {
 	path := filepath.Join(t.TempDir(), "history.tar")
-	requireNoError(t, os.WriteFile(path, archive.Bytes(), 0o644))
+	requireNoError(t, os.WriteFile(path, archive, 0o644))
 	if file, err := OpenFile(path, true); err == nil {
 		t.Error("the archive was accepted as an export")
 		requireNoError(t, file.Close())
 	}
-	if actual, err := os.ReadFile(path); err != nil || !bytes.Equal(actual, archive.Bytes()) {
-		t.Errorf("the archive has %d of its %d bytes, and error %v", len(actual), archive.Len(), err)
+	if actual, err := os.ReadFile(path); err != nil || !bytes.Equal(actual, archive) {
+		t.Errorf("the archive has %d of its %d bytes, and error %v", len(actual), len(archive), err)
 	}
 }

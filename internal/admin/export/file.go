@@ -138,9 +138,13 @@ func isControlCharacter(value byte) bool {
 }
 
 // endsWithRecords reports whether content has a record, and from there on only undamaged lines that start like a record.
+// Before the first one must be the end of another record, or only zeros. In an archive, a header is there.
 func endsWithRecords(content []byte) bool {
 	start := bytes.Index(content, []byte(linePrefix))
 	if start < 0 || slices.ContainsFunc(content[start:], isControlCharacter) {
+		return false
+	}
+	if before := content[:start]; !bytes.HasSuffix(before, []byte("}\n")) && len(bytes.Trim(before, "\x00\n")) > 0 {
 		return false
 	}
 	for line := range bytes.Lines(content[start:]) {
