@@ -339,6 +339,7 @@ func (g *group) sendRaftMessage(m *raftpb.Message) {
 		return
 	case raftpb.MsgHeartbeatResp:
 		m.Index, m.LogTerm = new(g.getAppliedIndex()), new(uint64(g.damageLevel))
+		m.RejectHint, m.Commit = new(g.log.base.index+1), new(g.log.getLastIndex())
 	case raftpb.MsgHeartbeat:
 		m.Index, m.LogTerm = new(g.replicatedIndex), new(uint64(g.damageLevel))
 	case raftpb.MsgVoteResp:

@@ -78,3 +78,65 @@ func (c *testCluster) damageCheckpoints(nodes ...*testNode) {
 		c.flipCheckpointBit(n)
 	}
 }
+
+// newClusterWithUnequalLogs returns a cluster in which node 3 is down. Only longer has retained the entries that it lacks, and shorter leads.
+func newClusterWithUnequalLogs(t *testing.T, seed uint64, shorterIndex int) (c *testCluster, shorter, longer *testNode) {
+	c = newTestCluster(t, seed, 3, 3)
+	shorter, longer = c.nodes[shorterIndex], c.nodes[1-shorterIndex]
+	c.RunFor(time.Second)
+	for _, n := range c.nodes {
+		n.Kill()
+	}
+	c.tuning.MaxLogBytes = 256 << 10
+	c.startNodes(shorter)
+	c.tuning.MaxLogBytes = 4 << 20
+	c.startNodes(longer)
+	c.writeValues(300)
+	for _, n := range c.nodes[:2] {
+		n.machines[testGroup].group.RequestCheckpoint()
+	}
+	c.RunFor(time.Second)
+	if first, second := shorter.host.groupsByID[testGroup].log.base.index, longer.host.groupsByID[testGroup].log.base.index; first < 20 || second > 5 {
+		t.Fatalf("the logs start after %d and %d, expected at least 20 and at most 5", first, second)
+	}
+	if c.waitForLeader(c.nodes...) == longer {
+		longer.host.postRequest(func() { longer.host.groupsByID[testGroup].startTransfer(InitialID(shorter.ID())) })
+	}
+	c.waitForLeader(shorter)
+	return c, shorter, longer
+}
+
+func TestOnlyIntactMachineCatchesUpWhicheverFailedReplicaIsElected(t *testing.T) {
+	for seed := range uint64(8) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			c, _, _ := newClusterWithUnequalLogs(t, seed, int(seed%2))
+			c.damageCheckpoints(c.nodes[:2]...)
+			c.startNodes(c.nodes...)
+			c.waitUntilRepaired()
+		})
+	}
+}
+
+func TestLeaderWithLatentDamageTransfersToTheLogThatTheIntactMachineNeeds(t *testing.T) {
+	c, shorter, longer := newClusterWithUnequalLogs(t, 1, 0)
+	shorter.reportLatentDamage()
+	longer.reportLatentDamage()
+	c.RunFor(time.Second)
+	c.startNodes(c.nodes[2])
+	c.RunFor(10 * time.Second)
+	c.waitUntilRepaired()
+}
+
+func TestDamagedLeaderStaysIfNoLogHasWhatTheIntactMachineNeeds(t *testing.T) {
+	c := newTestCluster(t, 1, 3, 3)
+	c.nodes[2].Kill()
+	c.writeValues(1500)
+	c.damageCheckpoints(c.nodes[:2]...)
+	c.startNodes(c.nodes...)
+	c.expectNoLeader(10*time.Second, c.nodes...)
+	g := c.nodes[0].host.groupsByID[testGroup]
+	term := g.hardState.term
+	if c.expectNoLeader(time.Minute, c.nodes...); g.hardState.term != term {
+		t.Fatalf("term %d, expected %d", g.hardState.term, term)
+	}
+}

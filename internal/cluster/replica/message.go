@@ -15,7 +15,7 @@ type messageKind byte
 const (
 	// messageRaft: raft. A MsgHeartbeatResp carries the sender's applied index in Index, and a MsgVoteResp
 	// repeats the LogTerm of its request. A heartbeat and its response carry the sender's damageLevel in LogTerm,
-	// and a heartbeat its replicatedIndex in Index.
+	// and a heartbeat its replicatedIndex in Index. The response has the first and the last index of the sender's log in RejectHint and Commit.
 	messageRaft messageKind = iota + 1
 	// messageConfirm asks a voter whether term is still its term: term, number (the round).
 	messageConfirm

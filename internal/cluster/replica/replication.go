@@ -31,6 +31,8 @@ type memberProgress struct {
 	silence      time.Duration
 	hasResponded bool
 	appliedIndex uint64
+	// firstIndex and lastIndex bound the member's retained entries. They are 0 until a heartbeat response has them.
+	firstIndex, lastIndex uint64
 	// lag is the age of the last commit index that the member is known to have applied, less the round trip that showed it.
 	lag time.Duration
 	// roundTripTime follows the shortest recent times from an append to its acknowledgement.
@@ -117,6 +119,7 @@ func (g *group) observeFollower(response *raftpb.Message) {
 	}
 	if response.GetType() == raftpb.MsgHeartbeatResp {
 		g.observeDamageLevel(response)
+		m.firstIndex, m.lastIndex = response.GetRejectHint(), response.GetCommit()
 		m.appliedIndex = max(m.appliedIndex, response.GetIndex())
 		if m.appliedIndex >= m.targetIndex {
 			m.lag, m.targetIndex, m.targetAge = max(0, m.targetAge-m.roundTripTime), g.hardState.commit, 0
