@@ -11,7 +11,8 @@ snapshot. Once the open has returned, the replica closes the machine and opens i
 A reserve file was considered, but whatever has filled the disk could take the released space.
 
 The first start after an upgrade from 6646bba exited on such a disk, because it could not rewrite the log's format file. It now deletes a spare segment for that
-(`TestVersion1LogOpensOnADiskWithoutAFreeByte`).
+(`TestVersion1LogOpensOnADiskWithoutAFreeByte`). An independent tester (a model) of storage and upgrades found that it still exited without a free inode, and lost a spare segment at each start:
+the paced deletion keeps a file open while the disk has free bytes. That deletion now bypasses the pacing (`TestVersion1LogOpensOnAFullDiskWhoseDeletionsAreDeferred`).
 
 **Cost.** The recovery takes 1 s longer, and the machine opens twice. The write-ahead log must still have room in its allocated files.
 

@@ -117,7 +117,8 @@ func (l *Log) raiseFormatVersion() error {
 	if !IsDiskFull(err) || l.segments.last == l.tail.segment {
 		return err
 	}
-	if err := errors.Join(l.options.FS.Remove(l.segments.getPath(l.segments.last)), l.segments.syncDirectory()); err != nil {
+	// A wrapper may keep a deleted file open, which frees neither its inode nor its quota.
+	if err := errors.Join(vfs.Root(l.options.FS).Remove(l.segments.getPath(l.segments.last)), l.segments.syncDirectory()); err != nil {
 		return err
 	}
 	l.segments.last--

@@ -181,7 +181,22 @@ func (f *fullFS) Remove(path string) error {
 	return f.FS.Remove(path)
 }
 
+// deferringFS frees no space when it deletes a file, like pacing.DeletionFS.
+type deferringFS struct{ *fullFS }
+
+func (f deferringFS) Remove(path string) error { return f.FS.Remove(path) }
+
+func (f deferringFS) Unwrap() vfs.FS { return f.fullFS }
+
 func TestVersion1LogOpensOnADiskWithoutAFreeByte(t *testing.T) {
+	expectVersion1LogOpens(t, func(files *fullFS) vfs.FS { return files })
+}
+
+func TestVersion1LogOpensOnAFullDiskWhoseDeletionsAreDeferred(t *testing.T) {
+	expectVersion1LogOpens(t, func(files *fullFS) vfs.FS { return deferringFS{files} })
+}
+
+func expectVersion1LogOpens(t *testing.T, wrapFiles func(*fullFS) vfs.FS) {
 	files := vfs.NewMem()
 	expected := createVersion1Log(t, files, 5, 5)
 	options := Options{FS: files, Directory: testDirectory, SegmentBytes: 64 << 10}
@@ -189,7 +204,7 @@ func TestVersion1LogOpensOnADiskWithoutAFreeByte(t *testing.T) {
 		t.Fatal(err)
 	}
 	var actual []string
-	options.FS, options.Replay = &fullFS{FS: files}, func(record []byte, _ Location) error {
+	options.FS, options.Replay = wrapFiles(&fullFS{FS: files}), func(record []byte, _ Location) error {
 		actual = append(actual, string(record))
 		return nil
 	}
