@@ -24,6 +24,9 @@ import (
 // correct page from it. It is not the fault of the replica, so it does not stop the node.
 var ErrArchiveUnavailable = errors.New("the archive is unavailable")
 
+// errDamagedObject is the ErrArchiveUnavailable of an object that was read, and has a wrong page.
+var errDamagedObject = fmt.Errorf("%w", ErrArchiveUnavailable)
+
 // maxRequestLeadMs is how far a recent request ID may be ahead of the clock.
 const maxRequestLeadMs = 100
 
@@ -373,11 +376,12 @@ func (s archivedSegment) ReadAt(buffer []byte, offset int64) (int, error) {
 	defer s.archive.readLimiter.endRead()
 	output := bytes.NewBuffer(make([]byte, 0, len(buffer)+bytes.MinRead))
 	err := s.archive.Store.ReadObject(s.name, offset, int64(len(buffer)), output)
+	cause := ErrArchiveUnavailable
 	if clear(buffer[copy(buffer, output.Bytes()):]); err == nil {
-		err = verifyPages(buffer, s.firstPage+uint64(offset/pageBytes))
+		cause, err = errDamagedObject, verifyPages(buffer, s.firstPage+uint64(offset/pageBytes))
 	}
 	if err != nil {
-		return 0, fmt.Errorf("%w: object %s: %s", ErrArchiveUnavailable, s.name, err.Error())
+		return 0, fmt.Errorf("%w: object %s: %s", cause, s.name, err.Error())
 	}
 	return len(buffer), nil
 }

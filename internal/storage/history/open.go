@@ -231,6 +231,8 @@ func (l *Log) rebuildMemtable(indexedAddress recordAddress) error {
 	defer view.Close()
 	// An earlier version, or another setting, may have dropped segments that no run covers.
 	view.waitsForArchive = true
+	// Unless the archive is redundant, the peers keep such a segment, so a snapshot repairs the replica.
+	view.treatsDamagedObjectAsCorrupt = l.archive != nil && !l.archive.IsRedundant
 	reader := view.newPageReader(ioChunkBytes)
 	defer reader.release()
 	indexedPage := indexedAddress.getPageNumber()

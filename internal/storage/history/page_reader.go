@@ -1,6 +1,7 @@
 package history
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -66,9 +67,9 @@ func (r *pageReader) readPage(number uint64) (page, error) {
 		segments := &view.log.segments
 		pageCount := min(max(r.readPageCount, r.continuationPageCount), filePageCount-number, segments.pagesPerSegment-number%segments.pagesPerSegment)
 		r.window, r.windowPage = slices.Grow(r.window[:0], int(pageCount*pageBytes))[:pageCount*pageBytes], number
-		err := segments.readPages(r.window, number)
+		err := r.readWindow()
 		for view.waitsForArchive && view.log.waitForArchive(err) {
-			err = segments.readPages(r.window, number)
+			err = r.readWindow()
 		}
 		if err != nil {
 			r.window = r.window[:0]
@@ -76,6 +77,14 @@ func (r *pageReader) readPage(number uint64) (page, error) {
 		}
 	}
 	return decodePage(r.window[(number-r.windowPage)*pageBytes:][:pageBytes], number)
+}
+
+func (r *pageReader) readWindow() error {
+	err := r.view.log.segments.readPages(r.window, r.windowPage)
+	if r.view.treatsDamagedObjectAsCorrupt && errors.Is(err, errDamagedObject) {
+		return fmt.Errorf("the local file is missing, and %s: %w", err.Error(), platform.ErrCorrupt)
+	}
+	return err
 }
 
 // prefetchPage starts to read the page with number from the disk, if it is in a file.

@@ -2,16 +2,18 @@ package history
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 
 	"github.com/dovetailforge/meridian/internal/base/platform"
+	"github.com/dovetailforge/meridian/internal/verify/knownissue"
 )
 
-// Earlier releases did not record which segments they had deleted on purpose.
-func TestOldestSegmentThatWasLostBeforeTheUpgradeIsFetchedFromTheArchive(t *testing.T) {
-	store := &memoryStore{objects: map[string][]byte{}}
-	f := newArchivedFixture(t, store)
+// loseOldestSegment archives a log, stops it, and deletes its segment 0. Earlier releases did not record which segments they had deleted
+// on purpose, so it deletes that record too.
+func (f *fixture) loseOldestSegment() {
+	t := f.t
 	f.appendRecords(3000)
 	f.saveCheckpoint()
 	requireNoError(t, f.drainArchive())
@@ -23,10 +25,15 @@ func TestOldestSegmentThatWasLostBeforeTheUpgradeIsFetchedFromTheArchive(t *test
 		}
 	}
 	f.node.Kill()
-	f.options.Archive = &Archive{Store: store}
+	f.options.Archive = &Archive{Store: f.options.Archive.Store}
+}
+
+func TestOldestSegmentThatWasLostBeforeTheUpgradeIsFetchedFromTheArchive(t *testing.T) {
+	f := newArchivedFixture(t, &memoryStore{objects: map[string][]byte{}})
+	f.loseOldestSegment()
 	f.start()
 	requireNoError(t, errors.Join(f.drainArchive(), f.log.Export(f.state, "export")))
-	if names, err = f.options.FS.List("export"); err != nil || !slices.Contains(names, makeSegmentName(0)) {
+	if names, err := f.options.FS.List("export"); err != nil || !slices.Contains(names, makeSegmentName(0)) {
 		t.Fatalf("the export has %v with error %v, expected segment 0", names, err)
 	}
 	f.node.PowerOff()
@@ -69,4 +76,71 @@ func TestDroppedSegmentsAreFetchedOnlyIfTheyFitAndAreIntact(t *testing.T) {
 	expectDroppedCount(0)
 	clear(store.objects)
 	f.assertLog(f.log, f.records, 10)
+}
+
+func (s *memoryStore) flipBitInEachObject() {
+	for _, object := range s.objects {
+		object[pageBytes] ^= 1
+	}
+}
+
+func TestOpenThatNeedsADamagedObjectReportsDamageUnlessTheArchiveIsRedundant(t *testing.T) {
+	for _, testCase := range []struct{ isRedundant, isDown, isCorrupt bool }{{isCorrupt: true}, {isRedundant: true}, {isDown: true}} {
+		store := &memoryStore{objects: map[string][]byte{}}
+		// No run covers segment 0, so the open reads it.
+		f := newFixture(t, 8, 1<<20)
+		f.node.Kill()
+		f.options.Archive = &Archive{Store: store}
+		f.start()
+		f.loseOldestSegment()
+		store.flipBitInEachObject()
+		hasWaited, process := false, f.node.Start()
+		store.isDown, f.options.FS, f.options.Runtime = testCase.isDown, process.FS(), process
+		f.options.Archive = &Archive{Store: store, IsRedundant: testCase.isRedundant, WaitBeforeRetry: func(error) bool {
+			hasWaited = true
+			return false
+		}}
+		_, err := Open(f.options, f.state)
+		if errors.Is(err, platform.ErrCorrupt) != testCase.isCorrupt || hasWaited == testCase.isCorrupt {
+			t.Errorf("%+v: Open returned %v with hasWaited %t, expected ErrCorrupt without a wait only if isCorrupt", testCase, err, hasWaited)
+		}
+	}
+}
+
+// A segment that was lost under an earlier release counts as dropped until it is fetched. Snapshots and backups are such exports.
+func TestKnownIssueOldestSegmentThatWasLostBeforeTheUpgradeCountsAsArchived(t *testing.T) {
+	for name, prepareExport := range map[string]func(*fixture, *memoryStore){
+		"before the fetch": func(*fixture, *memoryStore) {},
+		"without space for the fetch": func(f *fixture, _ *memoryStore) {
+			f.node.Disk().LimitSpace("history", minFreeBytesAfterFetch)
+			requireNoError(f.t, f.drainArchive())
+		},
+		"with a damaged object": func(f *fixture, store *memoryStore) {
+			store.flipBitInEachObject()
+			if err := f.drainArchive(); err == nil {
+				f.t.Fatal("the fetch of a damaged object succeeded, expected an error")
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			store := &memoryStore{objects: map[string][]byte{}}
+			f := newArchivedFixture(t, store)
+			f.loseOldestSegment()
+			f.start()
+			prepareExport(f, store)
+			err := f.log.Export(f.state, "export")
+			if err == nil {
+				err = VerifyFiles(f.options.FS, f.state, "export")
+			}
+			var violation error
+			if !errors.Is(err, platform.ErrCorrupt) {
+				requireNoError(t, err)
+				names, err := f.options.FS.List("export")
+				if requireNoError(t, err); !slices.Contains(names, makeSegmentName(0)) {
+					violation = fmt.Errorf("the export passes its verification without %s", makeSegmentName(0))
+				}
+			}
+			knownissue.ExpectFailure(t, violation)
+		})
+	}
 }

@@ -23,6 +23,8 @@ type View struct {
 	maxLateness int64
 	// waitsForArchive makes a read repeat while the archive is unavailable.
 	waitsForArchive bool
+	// treatsDamagedObjectAsCorrupt makes a read return platform.ErrCorrupt for errDamagedObject, without a wait.
+	treatsDamagedObjectAsCorrupt bool
 	// MaxRecordBytes, if it is not 0, is the size of a body above which a read returns ErrLargeRecord.
 	MaxRecordBytes int
 	// deadline and partialDeadline are monotonic times, or 0. SetDeadline describes them.
