@@ -26,3 +26,21 @@ would keep it, and the whole log after it, up to the limit.
 **Cost.** A record of a few bytes for each group at each release.
 
 **Tests.** `TestOnlyIntactMachineCatchesUpFromTheFirstRetainedEntry`, `TestReplayKeepsTheFirstEntryOfAGroup`.
+
+## The damaged replica with the shorter log led for good
+
+**Found by** an independent tester (a model) of storage and upgrades. Of two damaged replicas, one had the entries that the intact one lacked. The other had released them, as a follower of a3c38c8 or
+on a full disk. The shard recovered only if the first won the election.
+
+**Cause.** A damaged leader transferred only to a less damaged voter with the whole log. It did not know where the others' logs start.
+
+**Fix.** A heartbeat response has the first and the last index of its sender's log. If a less damaged member waits for a snapshot, the leader transfers to an equally damaged voter that has the member's next entry.
+A failed machine accepts a transfer from another failed one. The election is Raft's, unchanged. Rotating the leadership without the indexes was rejected, because it would never end if no log has the entry.
+
+**Cost.** Two integers in each heartbeat response.
+
+**Not fixed.** A leader with latent damage does not transfer to a failed machine that has the entries, and a failed leader transfers to a voter with latent damage that lacks them. The shard then serves, but is not repaired.
+The opposite choice would stop the service for the catch-up, and for good if the intact replica's disk is full. `TestKnownIssueIntactReplicaNeedsTheLogOfAFailedFollower` shows it.
+
+**Tests.** `TestOnlyIntactMachineCatchesUpWhicheverFailedReplicaIsElected` and `TestLeaderWithLatentDamageTransfersToTheLogThatTheIntactMachineNeeds` fail without the fix.
+`TestDamagedLeaderStaysIfNoLogHasWhatTheIntactMachineNeeds` checks that the transfers end.

@@ -1,9 +1,13 @@
 package replica
 
 import (
+	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
+
+	"github.com/dovetailforge/meridian/internal/verify/knownissue"
 )
 
 func TestOnlyIntactMachineCatchesUpFromTheLogOfAFormerFollower(t *testing.T) {
@@ -139,4 +143,19 @@ func TestDamagedLeaderStaysIfNoLogHasWhatTheIntactMachineNeeds(t *testing.T) {
 	if c.expectNoLeader(time.Minute, c.nodes...); g.hardState.term != term {
 		t.Fatalf("term %d, expected %d", g.hardState.term, term)
 	}
+}
+
+// A leader that serves does not transfer to a failed machine, which would stop the service for the whole catch-up.
+func TestKnownIssueIntactReplicaNeedsTheLogOfAFailedFollower(t *testing.T) {
+	c, shorter, longer := newClusterWithUnequalLogs(t, 1, 0)
+	shorter.reportLatentDamage()
+	longer.reportCorruption()
+	c.RunFor(time.Second)
+	c.startNodes(c.nodes[2])
+	c.RunFor(time.Second)
+	var violation error
+	if !c.RunUntil(func() bool { return slices.Equal(c.nodes[2].machines[testGroup].getValues(), c.acknowledged) }, time.Minute) {
+		violation = errors.New("a follower's log has the entries that the intact replica lacks, but it has not caught up after a minute")
+	}
+	knownissue.ExpectFailure(t, violation)
 }
