@@ -44,7 +44,8 @@ const (
 	messageSnapshotDone
 	// messageDamaged tells the leader that the sender has damage: term.
 	messageDamaged
-	// messageCheckpointQuery goes to any replica of the group on the recipient's node: number (the sender's checkpointIndex).
+	// messageCheckpointQuery goes to any replica of the group on the recipient's node: number (the sender's checkpointIndex),
+	// entry (from getCommitEvidence).
 	messageCheckpointQuery
 	// messageCheckpointReply: entry (a committed one), configuration (that at the entry, or a later one).
 	messageCheckpointReply
