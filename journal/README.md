@@ -121,6 +121,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [A damaged log record on the leader stopped the continuous backup](backup-and-damaged-log.md)
 - [One isolated node stopped every backup](backup-and-isolated-node.md)
 - [A backup during a move had no rows](backup-during-a-move.md)
+- [A leader's hung read ended a backup, and blocked the next ones](backup-of-a-hung-leader.md)
 - [A leader that failed during the cut hung the backup](backup-of-a-stopped-replica.md)
 - [A backup copied a damaged file and succeeded](backup-of-damaged-files.md)
 - [A backup of nodes of an earlier release claimed to be verified](backup-of-old-nodes.md)
@@ -186,6 +187,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [Files that a command reported as written](files-after-power-loss.md)
 - [A machine that did not open at the first start after an upgrade cost its vote](first-open-after-upgrade.md)
 - [Tickets and imports of the first release](first-release-tickets-and-imports.md)
+- [A timeout of its first write ended a continuous backup](first-write-of-a-continuous-backup.md)
 - [A continuous backup joined two logs](follower-after-file-copy.md)
 - [Another cluster's cache replaced the topology](foreign-topology-cache.md)
 - [A frame that was lost as a partition healed made a call wait 5 s](frames-lost-at-heal.md)
@@ -219,6 +221,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [A missing history file passed the scrub and stopped the node](missing-history-file.md)
 - [A missing oldest segment was taken for an archived one](missing-oldest-segment.md)
 - [The monotonic clock followed a system clock after the year 2157](monotonic-clock-after-2157.md)
+- [A full, hung or damaged disk blocked moves](moves-blocked-by-disks.md)
 - [A gRPC client that named its codec lost its stream](named-codec-stream.md)
 - [The status said "tolerates -1 more failure(s)"](negative-failure-count.md)
 - [Two operators revoked each other](no-operator-left.md)
@@ -259,6 +262,8 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [The commands that `restore` printed lacked the archive](restore-omits-archive-flags.md)
 - [A restore issued the credentials of a later time, and dropped a second service credential](restored-credentials.md)
 - [A restored node exited when it had lost a replica's directory](restored-replica-without-backup.md)
+- [A full location never freed itself](retention-at-a-full-location.md)
+- [A leader with all its segments logged a retry that stopped its followers](retry-logged-by-a-leader-with-all-segments.md)
 - [`credential revoke` returned before a node had the revocation](revocation-returned-early.md)
 - [A revoked token sent a new request on an open call](revoked-open-request.md)
 - [The SDK kept a dead connection, or none](sdk-dead-connection.md)
@@ -290,6 +295,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [One undecided action blocked all players of a replaced session](stalled-revocation.md)
 - [A rack name with invalid UTF-8 broke the status](status-with-invalid-utf8.md)
 - [A disk without a free byte failed the stop, and a drain freed no space](stop-and-drain-on-a-full-disk.md)
+- [A peer ignored a superseded lineage if it knew the later one](superseded-lineage-not-recorded.md)
 - [A ticket paid once in each letter case](ticket-letter-case.md)
 - [An earlier release's ticket paid again in its folded spelling](ticket-of-an-earlier-spelling.md)
 - [Two more ways to pay a ticket twice](ticket-spellings.md)

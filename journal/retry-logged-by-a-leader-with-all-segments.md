@@ -15,3 +15,4 @@ that has deleted the segment then needs its `--archive` to replay the entry, and
 **Cost.** Nodes with `--archive` alone now pay that round trip too. Not measured.
 
 **Test.** `TestLeaderWithAllSegmentsLogsNoRepeatThatAFollowerMayHaveDropped` fails without the fix.
+`TestKnownIssueNodeWithoutItsArchiveExitsAtALoggedRepeat` shows what remains.

@@ -9,7 +9,10 @@ import (
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/cluster/replica"
+	"github.com/dovetailforge/meridian/internal/cluster/routing"
+	"github.com/dovetailforge/meridian/internal/ledger/command"
 	"github.com/dovetailforge/meridian/internal/storage/history"
+	"github.com/dovetailforge/meridian/internal/verify/knownissue"
 )
 
 type objectMap map[string][]byte
@@ -45,25 +48,32 @@ func (c *testCluster) reopenFirstShard(historyOptions history.Options, isEmpty b
 	group.server.SetLeadership(1)
 }
 
+// commitAndDropRequest returns a committed request whose record shard 1 has only in an archive.
+func (c *testCluster) commitAndDropRequest() (account uint64, oldRequest *meridianv1.Request) {
+	original := &history.Archive{Store: objectMap{}, IsRedundant: true}
+	c.reopenFirstShard(history.Options{Archive: original, SegmentBytes: 4096}, true)
+	account = c.newAccount(c.slotMap.Ranges[0].Slots)
+	oldRequest = c.newMint(account, account)
+	c.execute(oldRequest)
+	for range 500 {
+		c.execute(c.newMint(account, account))
+	}
+	c.groups[1].RequestCheckpoint()
+	c.environment.RunFor(time.Second)
+	for hasAdvanced := true; hasAdvanced; {
+		hasAdvanced, _ = original.Advance()
+	}
+	return account, oldRequest
+}
+
 func TestRepeatOfAnArchivedRequestFailsAloneWithoutTheArchiveFlags(t *testing.T) {
 	for name, archive := range map[string]*history.Archive{
 		"no archive":                 nil,
 		"unreachable, not redundant": {Store: objectMap{}, WaitBeforeRetry: func(error) bool { return false }},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c, original := newTestCluster(t), &history.Archive{Store: objectMap{}, IsRedundant: true}
-			c.reopenFirstShard(history.Options{Archive: original, SegmentBytes: 4096}, true)
-			account := c.newAccount(c.slotMap.Ranges[0].Slots)
-			oldRequest := c.newMint(account, account)
-			c.execute(oldRequest)
-			for range 500 {
-				c.execute(c.newMint(account, account))
-			}
-			c.groups[1].RequestCheckpoint()
-			c.environment.RunFor(time.Second)
-			for hasAdvanced := true; hasAdvanced; {
-				hasAdvanced, _ = original.Advance()
-			}
+			c := newTestCluster(t)
+			account, oldRequest := c.commitAndDropRequest()
 			c.reopenFirstShard(history.Options{Archive: archive}, false)
 			if call := c.waitForReply(c.start(oldRequest), time.Second); call.response.Error.GetCode() != meridianv1.Code_CODE_UNAVAILABLE {
 				t.Fatalf("the repeat has status %v and response %v, expected CODE_UNAVAILABLE", call.status, &call.response)
@@ -71,6 +81,20 @@ func TestRepeatOfAnArchivedRequestFailsAloneWithoutTheArchiveFlags(t *testing.T)
 			c.execute(c.newMint(account, account))
 		})
 	}
+}
+
+func TestKnownIssueNodeWithoutItsArchiveExitsAtALoggedRepeat(t *testing.T) {
+	c := newTestCluster(t)
+	_, oldRequest := c.commitAndDropRequest()
+	c.reopenFirstShard(history.Options{}, false)
+	var violation error
+	server := c.groups[1].server
+	server.options.Runtime = failureRuntime{server.options.Runtime, func(err error) { violation = err }}
+	compiled, _ := new(command.Compiler).Compile(oldRequest, "")
+	// A leader that has all segments logs the repeat without a lookup.
+	server.submitCalls([]routing.Call{{Slot: compiled.Slot, Class: routing.ClassInteractive, Deadline: maxDeadline, Payload: compiled.Append(nil), Sink: &testCall{}}})
+	c.environment.RunFor(time.Second)
+	knownissue.ExpectFailure(t, violation)
 }
 
 func TestLeaderWithAllSegmentsLogsNoRepeatThatAFollowerMayHaveDropped(t *testing.T) {
