@@ -144,6 +144,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [Wrong answers of the console and the status](console-wrong-answers.md)
 - [Contracts that could start but never complete](contract-step-limits.md)
 - [Where the documents of a3c38c8 contradicted each other](contradictions-in-the-docs.md)
+- [A courier offer committed although the escrow was outside the credential's scope](courier-offer-scope.md)
 - [A courier offer committed although no acceptance could](courier-offer-size.md)
 - [Expired credentials filled the table](credential-table-full.md)
 - [The cut of a first release's backup could be too high](cut-of-first-release-backup.md)
@@ -173,6 +174,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [An exchange took what was inside a requested stack](exchange-takes-cargo.md)
 - [Queries ran on after their deadline](expired-queries.md)
 - [An expired token opened a stream while the cluster's time was unknown](expired-token-after-restart.md)
+- [A resumed export erased a truncated archive](export-erased-a-truncated-archive.md)
 - [A resumed export erased a file that was no export](export-erased-an-archive.md)
 - [Resuming an export](export-resume.md)
 - [A resumed export truncated a large archive](export-truncated-a-large-archive.md)
@@ -180,6 +182,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [A replica gave up its vote at the first bad byte](failed-machines.md)
 - [Failed syncs of a snapshot and of a receipt were only logged](failed-storage-syncs.md)
 - [`list_orders` omitted a fee recipient's payable](fee-recipients-payable.md)
+- [After the upgrade, a retry of `set_book_fees` got code 105](fee-schedule-fingerprint.md)
 - [A feed stalled silently after its nodes were replaced](feed-after-node-replacement.md)
 - [The feed could not pass records that compress well](feed-of-compressible-records.md)
 - [The SDK's feed repeated a failure for ever, and knew only leaders](feed-retries-without-progress.md)
@@ -206,7 +209,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [The input of paused gRPC streams had no bound](input-of-paused-streams.md)
 - [An isolated node listed the credentials for a revoked operator](isolated-node-listed-credentials.md)
 - [An instance's closure answered a service's call](joined-calls-and-closures.md)
-- [The later of two contract steps got the code of its own account](late-contract-step.md)
+- [The later of two contract steps gets the code of its own account (open)](late-contract-step.md)
 - [A read that failed after 30 s was not repeated](late-failure-was-not-repeated.md)
 - [With many shards, actions were handed to a shard that was lost seconds ago](late-handoff-with-many-shards.md)
 - [Leads of the testers of a3c38c8](leads.md)
@@ -252,6 +255,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [A rebuild after a split filled the disk](rebuild-after-split.md)
 - [A rebuild filled the disk and never ended](rebuild-fills-disk.md)
 - [One instance's renewals took all session slots of a leader](renewals-took-all-session-slots.md)
+- [A program that followed the SDK's manual looped on code 105](request-id-conflict-loop.md)
 - [Requests were buffered and decoded outside every budget](request-input-budget.md)
 - [Resolve returned an instance's result to a service](resolve-of-a-shared-id.md)
 - [A plain restart counted as a reboot](restart-counted-as-reboot.md)
@@ -282,6 +286,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [`status --wait` succeeded with a dead replica](settled-with-a-dead-replica.md)
 - [Clients that offer both HTTP versions shared one inner connection](shared-proxy-connection.md)
 - [An instance could use up a service's request ID](shared-request-ids.md)
+- [Draws on one shared stack collapsed if they had an item precondition](shared-stack-collapse.md)
 - [A stopping node gave no reason to feeds and framed connections](shutdown-reason.md)
 - [The console called an unused link used](sign-in-link-called-used.md)
 - [Silent connections kept clients in the kernel's backlog](silent-connections-delay-accept.md)

@@ -1,11 +1,13 @@
 package shard
 
 import (
+	"fmt"
 	"math"
 	"testing"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
+	"github.com/dovetailforge/meridian/internal/verify/knownissue"
 )
 
 func (c *testCluster) newFeeSetting(actor uint64, commodity uint32, recipient uint64) *meridianv1.Request {
@@ -56,16 +58,34 @@ func TestIndexOfRecipientWaitsForFeeScheduleThatItsBookHasCommitted(t *testing.T
 	c.requireIndexedBook(read, commodity)
 }
 
-func TestSettlementIndexesTheBookOfAFeeScheduleOfVersion3(t *testing.T) {
-	c := newTestCluster(t)
+// tradeUnderScheduleOfVersion3 makes a fee of 10 payable to recipient.
+func (c *testCluster) tradeUnderScheduleOfVersion3() (commodity uint32, recipient uint64) {
 	c.entryVersion = command.EntryVersion3
-	buyer, commodity, recipient := c.newAccount(1, 1000), c.findCommodity(1), c.newAccount(2, 0)
+	buyer := c.newAccount(1, 1000)
+	commodity, recipient = c.findCommodity(1), c.newAccount(2, 0)
 	setting := c.compile(c.newFeeSetting(buyer, commodity, recipient))
 	setting.Number, setting.Legs = 0, setting.Legs[:1]
 	c.requireCode(c.submitCommand(setting), meridianv1.Code_CODE_OK)
 	c.entryVersion = EntryVersion
 	c.newMaker(3, commodity, 1000, 1)
 	c.execute(c.newBuy(buyer, commodity, 1000, 1))
+	return commodity, recipient
+}
+
+func TestKnownIssueFirstFeeOfAnEarlierScheduleIsUnlisted(t *testing.T) {
+	c := newTestCluster(t)
+	commodity, recipient := c.tradeUnderScheduleOfVersion3()
+	c.requireBalance(recipient, 0)
+	var violation error
+	if view := c.requireCode(c.submitIndexRead(recipient, true), meridianv1.Code_CODE_OK).Read.Accounts[0]; len(view.Orders) == 0 {
+		violation = fmt.Errorf("the order index of account %d lacks book %d, which owes it a fee", recipient, commodity)
+	}
+	knownissue.ExpectFailure(t, violation)
+}
+
+func TestSettlementIndexesTheBookOfAFeeScheduleOfVersion3(t *testing.T) {
+	c := newTestCluster(t)
+	commodity, recipient := c.tradeUnderScheduleOfVersion3()
 	c.tick(1, 50)
 	c.deliverAmong()
 	c.requireBalance(recipient, 10)
