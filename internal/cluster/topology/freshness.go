@@ -117,7 +117,7 @@ func (t *freshnessTracker) handleMessage(source platform.NodeID, message *meridi
 	}
 }
 
-// runTick asks a few peers for their changes, in turn, until the node has caught up and while no leader answers.
+// runTick asks a few peers for their changes, in turn, until the node has caught up and while no leader answers in time.
 func (t *freshnessTracker) runTick() {
 	a := t.agent
 	t.recordExpiry()
@@ -125,8 +125,10 @@ func (t *freshnessTracker) runTick() {
 		t.setValue(FreshnessCurrent)
 	}
 	isCurrent := a.GetFreshness() == FreshnessCurrent
+	// A leader's late answers reset attemptCount, but do not renew the trust.
+	isExpiring := time.Duration(t.expiryTime.Load())-a.options.Runtime.MonotonicTime() < a.GetSilenceTimeout()/2
 	// The leader has the first tick, and one attempt, to answer.
-	if a.tick < 2 || isCurrent && (a.attemptCount < 2 || a.tick < t.askTick) {
+	if a.tick < 2 || isCurrent && (a.attemptCount < 2 && !isExpiring || a.tick < t.askTick) {
 		return
 	}
 	t.askTick = a.tick + getReportTickCount(a.State())

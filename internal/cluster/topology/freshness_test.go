@@ -158,13 +158,15 @@ func TestDelayedMessagesDoNotKeepANodeCurrent(t *testing.T) {
 			for id := range c.nodes {
 				c.SetLinkDelay(platform.NodeID(delayed), platform.NodeID(id), delay)
 			}
-			c.RunFor(100 * time.Millisecond)
-		}
-		c.expectFreshness(delayed, FreshnessUnknown)
-		for id := range c.nodes {
-			if id != delayed {
-				c.expectFreshness(id, FreshnessCurrent)
+			for range 10 {
+				c.RunFor(10 * time.Millisecond)
+				for id := range c.nodes {
+					if id != delayed {
+						c.expectFreshness(id, FreshnessCurrent)
+					}
+				}
 			}
 		}
+		c.expectFreshness(delayed, FreshnessUnknown)
 	}
 }
