@@ -40,9 +40,8 @@ func (c *Client) Feed(ctx context.Context, request *meridianv1.FeedRequest, cons
 	reader := feedReader{client: c, request: cmp.Or(request.CloneVT(), new(meridianv1.FeedRequest)), consume: consume}
 	reader.request.AcceptRecordParts = true
 	var retryDeadline time.Time
-	for attempt := 0; ; attempt++ {
-		addresses := reader.listAddresses()
-		err := convertStatus(reader.readFromNode(ctx, addresses[attempt%len(addresses)]))
+	for {
+		err := convertStatus(reader.readFromNode(ctx, reader.selectAddress()))
 		switch {
 		case reader.consumeError != nil:
 			return reader.consumeError
@@ -55,7 +54,7 @@ func (c *Client) Feed(ctx context.Context, request *meridianv1.FeedRequest, cons
 			retryDeadline = time.Now().Add(finiteFeedRetryTimeout)
 		}
 		if request.GetStopAtPresent() && time.Now().After(retryDeadline) {
-			return fmt.Errorf("no node of %v has served the feed for %v: %w", addresses, finiteFeedRetryTimeout, err)
+			return fmt.Errorf("no node of %v has served the feed for %v: %w", slices.Concat(c.addresses, reader.listLearnedAddresses()), finiteFeedRetryTimeout, err)
 		}
 		if c.options.OnFeedRetry != nil && ctx.Err() == nil {
 			c.options.OnFeedRetry(err)
@@ -75,18 +74,30 @@ type feedReader struct {
 	consumeError error
 	// failureCount counts the attempts since the feed last advanced, or was idle for a whole timeout.
 	failureCount int
+	// These count the attempts on each kind of address.
+	configuredAttemptCount, learnedAttemptCount int
 	// learnedAddresses is from the latest routes or status.
 	learnedAddresses atomic.Pointer[[]string]
 }
 
-func (r *feedReader) listAddresses() []string {
-	addresses := slices.Clone(r.client.addresses)
-	if learned := r.learnedAddresses.Load(); learned != nil {
-		for _, address := range *learned {
-			addresses = append(removeAddress(addresses, address), address)
-		}
+// listLearnedAddresses omits the configured addresses.
+func (r *feedReader) listLearnedAddresses() []string {
+	learned := r.learnedAddresses.Load()
+	if learned == nil {
+		return nil
 	}
-	return addresses
+	return slices.DeleteFunc(slices.Clone(*learned), func(address string) bool { return slices.Contains(r.client.addresses, address) })
+}
+
+// selectAddress returns the address for the next attempt. The first retry and every second one after it take a configured address,
+// because a client behind a load balancer may reach no other.
+func (r *feedReader) selectAddress() string {
+	addresses, attemptCount := r.client.addresses, &r.configuredAttemptCount
+	if learned := r.listLearnedAddresses(); len(learned) > 0 && r.failureCount%2 == 0 {
+		addresses, attemptCount = learned, &r.learnedAttemptCount
+	}
+	*attemptCount++
+	return addresses[(*attemptCount-1)%len(addresses)]
 }
 
 // learnAddresses keeps learnedAddresses current until ctx ends, so that the feed outlasts the nodes of the credentials.

@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -74,5 +75,49 @@ func TestFeedOutlastsTheOnlyLeader(t *testing.T) {
 	status.address.Store(cluster.StartNode(gateway.Options{Queries: failingFeed{}}).Address)
 	if err := ledger.Feed(ctx, &meridianv1.FeedRequest{}, func(*meridianv1.FeedBatch) error { return nil }); err != nil {
 		t.Fatalf("Feed returned %v after the end of %s, expected the end of the other node's feed", err, leader.Address)
+	}
+}
+
+// interruptedFeed fails failureCount times, each after a call of waitForStatus, and then ends.
+type interruptedFeed struct {
+	gateway.Queries
+	failureCount  *atomic.Int64
+	waitForStatus func()
+}
+
+func (f interruptedFeed) Feed(context.Context, *meridianv1.FeedRequest, func(*meridianv1.FeedBatch) error) error {
+	if f.failureCount.Add(-1) < 0 {
+		return nil
+	}
+	f.waitForStatus()
+	return errors.New("the connection is lost")
+}
+
+// The learned address stands for one that a client behind a load balancer cannot reach.
+func TestFeedRetriesAConfiguredAddressBeforeALearnedOne(t *testing.T) {
+	t.Parallel()
+	cluster := gatewaytest.NewCluster(t)
+	ctx, cancel := context.WithTimeout(t.Context(), gatewaytest.Timeout)
+	defer cancel()
+	var callCount, failureCount atomic.Int64
+	failureCount.Store(1)
+	learned, endWait := context.WithCancel(ctx)
+	defer endWait()
+	status := &fixedStatus{onCall: func() {
+		if callCount.Add(1) == 2 { // The second call follows the response to the first.
+			endWait()
+		}
+	}}
+	feed := interruptedFeed{failureCount: &failureCount, waitForStatus: func() { <-learned.Done() }}
+	cluster.StartNode(gateway.Options{Queries: feed}, func(g *gateway.Gateway) {
+		meridianv1.RegisterClusterServer(g.Registrar(meridianv1.Role_ROLE_READER), status)
+	})
+	var retryCount int
+	ledger := cluster.Dial(client.Options{OnFeedRetry: func(error) { retryCount++ }})
+	learnedNode := cluster.StartNode(gateway.Options{Queries: idleFeed{}})
+	status.address.Store(learnedNode.Address)
+	learnedNode.Gateway.Close()
+	if err := ledger.Feed(ctx, &meridianv1.FeedRequest{}, func(*meridianv1.FeedBatch) error { return nil }); err != nil || retryCount != 1 {
+		t.Fatalf("Feed returned %v after %d retries, expected nil after 1", err, retryCount)
 	}
 }
