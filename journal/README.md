@@ -180,6 +180,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [A resumed export truncated a large archive](export-truncated-a-large-archive.md)
 - [A failed fsync of `topology` or `lineages` was only logged](failed-fsync-of-node-files.md)
 - [A replica gave up its vote at the first bad byte](failed-machines.md)
+- [A damaged replica released the entries that the only intact one needed](failed-replica-released-its-log.md)
 - [Failed syncs of a snapshot and of a receipt were only logged](failed-storage-syncs.md)
 - [`list_orders` omitted a fee recipient's payable](fee-recipients-payable.md)
 - [After the upgrade, a retry of `set_book_fees` got code 105](fee-schedule-fingerprint.md)

@@ -184,6 +184,10 @@ func (g *group) getSegmentForFollowers(lastSegment uint64) uint64 {
 	if g.host.disk.isFull {
 		return firstNeeded
 	}
+	if g.raft == nil || g.hasFailedMachine() {
+		// Without a machine there is no snapshot to send instead. Its checkpoint holds the later segments in any case.
+		return g.getSegmentAfter(g.replicatedIndex)
+	}
 	getSegmentWithinLimit := func(index uint64, limitBytes int64) uint64 {
 		return max(g.getSegmentAfter(index), lastSegment-min(lastSegment, uint64(limitBytes/tuning.SegmentBytes)))
 	}

@@ -37,21 +37,27 @@ func TestOnlyIntactMachineCatchesUpFromTheLogOfAFormerFollower(t *testing.T) {
 	c.waitUntilRepaired()
 }
 
+// newClusterWithLaggingNode returns a stopped cluster in which only node 3 is intact. It has valueCount values, and lacks missedCount.
+func newClusterWithLaggingNode(t *testing.T, valueCount, missedCount int) *testCluster {
+	c := newTestCluster(t, 1, 3, 3)
+	c.tuning.MaxLogBytes = 4 << 20
+	for _, n := range c.nodes {
+		n.Kill()
+	}
+	c.startNodes(c.nodes...)
+	c.writeValues(valueCount)
+	c.RunFor(time.Second)
+	c.nodes[2].Kill()
+	c.writeValues(missedCount)
+	c.damageCheckpoints(c.nodes[:2]...)
+	return c
+}
+
 // The first entry that the intact replica lacks is at each offset of a segment in turn.
 func TestOnlyIntactMachineCatchesUpFromTheFirstRetainedEntry(t *testing.T) {
 	for valueCount := 60; valueCount < 80; valueCount++ {
 		t.Run(fmt.Sprint(valueCount), func(t *testing.T) {
-			c := newTestCluster(t, 1, 3, 3)
-			c.tuning.MaxLogBytes = 4 << 20
-			for _, n := range c.nodes {
-				n.Kill()
-			}
-			c.startNodes(c.nodes...)
-			c.writeValues(valueCount)
-			c.RunFor(time.Second)
-			c.nodes[2].Kill()
-			c.writeValues(60)
-			c.damageCheckpoints(c.nodes[:2]...)
+			c := newClusterWithLaggingNode(t, valueCount, 60)
 			c.startNodes(c.nodes...)
 			c.waitUntilRepaired()
 		})
@@ -131,12 +137,42 @@ func TestLeaderWithLatentDamageTransfersToTheLogThatTheIntactMachineNeeds(t *tes
 	c.waitUntilRepaired()
 }
 
-func TestDamagedLeaderStaysIfNoLogHasWhatTheIntactMachineNeeds(t *testing.T) {
+// A leader retains up to four times MaxLogBytes for a member that gets a snapshot, so it can restart with a log beyond the limit.
+func TestFailedReplicaKeepsEntriesBeyondTheLogLimitForTheIntactOne(t *testing.T) {
+	c := newClusterWithLaggingNode(t, 60, 300)
+	c.tuning.MaxLogBytes = 128 << 10
+	c.startNodes(c.nodes[:2]...)
+	c.RunFor(5 * time.Second)
+	c.startNodes(c.nodes[2])
+	c.waitUntilRepaired()
+}
+
+// newClusterWithReleasedEntries returns a cluster in which only node 3 is intact, and no log has the entries that it lacks.
+func newClusterWithReleasedEntries(t *testing.T) *testCluster {
 	c := newTestCluster(t, 1, 3, 3)
 	c.nodes[2].Kill()
 	c.writeValues(1500)
 	c.damageCheckpoints(c.nodes[:2]...)
 	c.startNodes(c.nodes...)
+	return c
+}
+
+// checkCatchUp returns an error unless the machine of n has every acknowledged value within a minute.
+func (c *testCluster) checkCatchUp(n *testNode) error {
+	c.RunFor(time.Second)
+	if !c.RunUntil(func() bool { return slices.Equal(n.machines[testGroup].getValues(), c.acknowledged) }, time.Minute) {
+		return errors.New("the only intact replica has not caught up after a minute")
+	}
+	return nil
+}
+
+func TestKnownIssueOnlyIntactReplicaLagsBeyondEveryLog(t *testing.T) {
+	c := newClusterWithReleasedEntries(t)
+	knownissue.ExpectFailure(t, c.checkCatchUp(c.nodes[2]))
+}
+
+func TestDamagedLeaderStaysIfNoLogHasWhatTheIntactMachineNeeds(t *testing.T) {
+	c := newClusterWithReleasedEntries(t)
 	c.expectNoLeader(10*time.Second, c.nodes...)
 	g := c.nodes[0].host.groupsByID[testGroup]
 	term := g.hardState.term
@@ -152,10 +188,5 @@ func TestKnownIssueIntactReplicaNeedsTheLogOfAFailedFollower(t *testing.T) {
 	longer.reportCorruption()
 	c.RunFor(time.Second)
 	c.startNodes(c.nodes[2])
-	c.RunFor(time.Second)
-	var violation error
-	if !c.RunUntil(func() bool { return slices.Equal(c.nodes[2].machines[testGroup].getValues(), c.acknowledged) }, time.Minute) {
-		violation = errors.New("a follower's log has the entries that the intact replica lacks, but it has not caught up after a minute")
-	}
-	knownissue.ExpectFailure(t, violation)
+	knownissue.ExpectFailure(t, c.checkCatchUp(c.nodes[2]))
 }
