@@ -14,3 +14,5 @@ A limit on the read's timestamp would have saved those rounds. It keeps the seri
 **Cost.** By count of messages, a read of two shards takes 3 consensus rounds instead of 2, as in 6646bba, and one with participants 2 more than before. Latency was not measured.
 
 **Tests.** `TestReadThatWasHandedToLostShardIsCancelled`, `TestParticipantGivesUpReadOfLostCoordinator` and `TestReadIsNotAnsweredWithViewThatParticipantGaveUp`.
+
+An independent tester (a model) later measured a read of three shards. At a round trip of 300 ms it took 3.5 s, against 2.5 to 2.8 s with a3c38c8. At 500 ms it exceeded the default timeout of 5 s over HTTP, where a3c38c8 took 4.2 to 4.8 s.
