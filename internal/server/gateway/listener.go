@@ -24,6 +24,8 @@ const (
 	closeWriteTimeout = time.Second
 	acceptRetryDelay  = 50 * time.Millisecond
 	maxHeaderBytes    = 64 << 10
+	// maxKernelUnsentBytes lets the writes of an unsentMessage show the progress of a slow reader.
+	maxKernelUnsentBytes = 128 << 10
 )
 
 // Serve accepts TCP connections from listener, which it closes. It returns nil after Close.
@@ -72,7 +74,11 @@ func (g *Gateway) dispatchConnection(socket *clientConnection, grpcListener, htt
 		_ = socket.Close()
 		return
 	}
-	switch protocol := connection.ConnectionState().NegotiatedProtocol; {
+	protocol := connection.ConnectionState().NegotiatedProtocol
+	if protocol != wire.FramedProtocol {
+		socket.LimitUnsentBytes(maxKernelUnsentBytes)
+	}
+	switch {
 	case protocol == wire.FramedProtocol:
 		// A new goroutine does not keep the large stack that the handshake needed.
 		go g.serveFramed(connection, socket)

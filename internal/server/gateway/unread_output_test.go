@@ -1,9 +1,12 @@
 package gateway_test
 
 import (
+	"context"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -114,5 +117,32 @@ func TestSlowReaderOfManyUnaryResponsesKeepsItsConnection(t *testing.T) {
 			clock.time.Add(int64(3 * time.Second))
 			time.Sleep(checkWait)
 		}
+	}
+}
+
+func TestSlowJSONClientKeepsItsConnection(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux limits the unsent bytes of a socket")
+	}
+	shards, clock := newLargeShards(17<<20), &manualClock{}
+	cluster, node := startCluster(t, gateway.Options{Cluster: shards, Runtime: clock})
+	reader := issueCredentials(cluster, meridianv1.Role_ROLE_READER)
+	transport := &http.Transport{TLSClientConfig: mustSucceed(reader.NewTLSConfig()), DialContext: func(_ context.Context, network, address string) (net.Conn, error) {
+		socket := mustSucceed(net.Dial(network, address))
+		return socket, socket.(*net.TCPConn).SetReadBuffer(64 << 10)
+	}}
+	request := mustSucceed(http.NewRequestWithContext(t.Context(), http.MethodPost, "https://"+node.Address+"/v1/call", strings.NewReader(`{"read":{"accounts":[{"account":"7","wallets":true}]}}`)))
+	request.Header.Set("Authorization", "Bearer "+reader.Token)
+	response := mustSucceed(transport.RoundTrip(request))
+	defer response.Body.Close()
+	// Each part exceeds the receive buffer and the limit on unsent bytes, so its arrival implies a completed write.
+	const partBytes = 512 << 10
+	for range 3 {
+		time.Sleep(checkWait)
+		clock.time.Add(int64(4 * time.Second))
+		mustSucceed(io.CopyN(io.Discard, response.Body, partBytes))
+	}
+	if _, err := io.Copy(io.Discard, response.Body); err != nil {
+		t.Errorf("a client that reads %d bytes every 4 s got %v, expected the whole response", partBytes, err)
 	}
 }
