@@ -10,6 +10,7 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
@@ -28,8 +29,6 @@ const (
 	maxAttemptTimeout = time.Minute - time.Millisecond
 	// fullBatchBytes ends a batch. With one more request it is still below wire.MaxRequestBatchBytes.
 	fullBatchBytes = 128 << 10
-	// A ping precedes the first batch of largeBatchBytes, because a node reports a slow upload only to a caller that has pinged.
-	largeBatchBytes = 16 << 10
 )
 
 // link is an authenticated stream to one node.
@@ -46,8 +45,7 @@ type link struct {
 	cancel   context.CancelFunc
 	wakeup   chan struct{}
 	// isPingDue makes the writer send an empty batch.
-	isPingDue         atomic.Bool
-	hasSentLargeBatch atomic.Bool
+	isPingDue atomic.Bool
 	// leader is nil for the home link. A direct link has its own sendQueue, under the client's mutex.
 	leader    *leader
 	sendQueue []uint64
@@ -89,7 +87,7 @@ func (c *Client) openFramedStream(dialed *link) error {
 	}
 	context.AfterFunc(dialed.lifetime, func() { _ = socket.Close() })
 	config := c.tlsConfig.Clone()
-	config.NextProtos, config.DynamicRecordSizingDisabled = []string{wire.FramedProtocol}, true
+	config.NextProtos, config.DynamicRecordSizingDisabled = []string{wire.FramedProtocolWithUploadReports, wire.FramedProtocol}, true
 	dialed.socket = eventloop.NewSocket(socket)
 	dialed.tlsConnection = tls.Client(monitoredConnection{dialed.socket, &dialed.input}, config)
 	dialed.stream = wire.NewFramedStream(dialed.tlsConnection, wire.MaxResponseBatchBytes)
@@ -103,7 +101,7 @@ func (c *Client) openGRPCStream(dialed *link) (wire.Stream, error) {
 		return nil, err
 	}
 	context.AfterFunc(dialed.lifetime, func() { _ = connection.Close() })
-	exchange, err := meridianv1.NewLedgerClient(connection).Exchange(dialed.lifetime)
+	exchange, err := meridianv1.NewLedgerClient(connection).Exchange(metadata.AppendToOutgoingContext(dialed.lifetime, wire.UploadReportsKey, "true"))
 	if handshakeError := transport.handshakeError.Load(); err != nil && handshakeError != nil {
 		return nil, *handshakeError
 	} else if err != nil {
@@ -205,12 +203,7 @@ func (c *Client) writeBatch(target *link) (err error) {
 	var directLinks []*link
 	if batch.Bytes, directLinks = c.buildBatch(target, batch.Bytes, storage[:0]); len(batch.Bytes) > 0 {
 		c.events.flushEvents()
-		if len(batch.Bytes) >= largeBatchBytes && target.leader == nil && !target.hasSentLargeBatch.Swap(true) {
-			err = target.stream.Send(nil)
-		}
-		if err == nil {
-			err = target.stream.Send(batch.Bytes)
-		}
+		err = target.stream.Send(batch.Bytes)
 	}
 	if err == nil && target.isPingDue.Swap(false) {
 		err = target.stream.Send(nil)

@@ -6,6 +6,7 @@ import (
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
+	"github.com/dovetailforge/meridian/internal/server/gateway/gatewaytest"
 )
 
 // A ping waits behind the request, so the node has to show by itself that it is receiving.
@@ -22,11 +23,17 @@ func TestSlowUploadCausesNoFailover(t *testing.T) {
 			t.Fatal(err)
 		}
 		defer ledger.Close()
-		request := client.NewTransaction(client.Party{Account: 7}, "large").SetMetadata(make([]byte, 1<<20)).MintMoney(7, 1, 5).Request()
-		request.TimeoutMs = 10_000
-		_, err = ledger.Call(t.Context(), request)
+		transaction := client.NewTransaction(client.Party{Account: 7}, "large")
+		for range 1000 {
+			transaction.MintItem(client.Stack{Type: 1, Quantity: 1, Attributes: make([]byte, 1024)}, client.Destination{Account: 7})
+		}
+		request := transaction.Request()
+		request.TimeoutMs = 60_000
+		results := gatewaytest.Submit(t, ledger, request)
+		cluster.Nodes[0].ReceiveCall().Answer(&meridianv1.Response{})
+		results.Expect(t, client.OutcomeCommitted, codeOK)
 		if count := proxy.connectionCount.Load(); count > 1 {
-			t.Errorf("%d connections to a healthy node, and the call ended with %v", count, err)
+			t.Errorf("%d connections to a healthy node, expected 1", count)
 		}
 	})
 }

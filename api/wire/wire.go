@@ -15,6 +15,10 @@ const (
 	// The server's frames are ResponseBatch messages; the first is empty if it accepts the token. A
 	// Response with tag 0 gives the reason why the server closes the connection.
 	FramedProtocol = "meridian/1"
+	// FramedProtocolWithUploadReports is FramedProtocol for a caller that accepts empty batches while its large batch is arriving.
+	FramedProtocolWithUploadReports = "meridian/1+upload-reports"
+	// UploadReportsKey is the metadata in which a caller of Exchange asks for those batches, with the value "true".
+	UploadReportsKey = "meridian-upload-reports"
 	// FrameHeaderBytes is the size of a frame's length prefix.
 	FrameHeaderBytes = 4
 	// MaxRequestBatchBytes limits an encoded RequestBatch.

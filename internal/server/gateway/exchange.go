@@ -43,8 +43,7 @@ type exchange struct {
 	// drained is signalled when the writer has taken output.
 	drained       chan struct{}
 	isPingPending atomic.Bool
-	// hasPinged and uploadReportTime belong to the reader.
-	hasPinged        bool
+	// uploadReportTime belongs to the reader.
 	uploadReportTime time.Duration
 
 	mutex    sync.Mutex

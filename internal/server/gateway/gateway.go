@@ -24,7 +24,7 @@ import (
 	"github.com/dovetailforge/meridian/internal/server/auth"
 )
 
-// The ALPN names beside wire.FramedProtocol.
+// The ALPN names beside those of the framed protocol.
 const (
 	protocolHTTP1 = "http/1.1"
 	protocolHTTP2 = "h2"

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/reflection"
 	"google.golang.org/grpc/status"
 
@@ -129,6 +131,7 @@ func (s ledgerService) Exchange(stream meridianv1.Ledger_ExchangeServer) error {
 	err := errNotReady
 	if s.gateway.isReady() {
 		call := stream.(*grpc.GenericServerStream[meridianv1.RequestBatch, meridianv1.ResponseBatch]).ServerStream.(*grpcCall)
+		call.input.acceptsReports = slices.Contains(metadata.ValueFromIncomingContext(stream.Context(), wire.UploadReportsKey), "true")
 		err = s.gateway.serveExchange(stream.Context(), limitedStream{call, limitBytes}, &call.input, call.freedPartCount.Load)
 	}
 	if _, hasStatus := status.FromError(err); hasStatus {

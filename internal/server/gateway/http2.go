@@ -27,7 +27,7 @@ type offersHTTP1Key struct{}
 // configureProtocols returns a copy of config that prefers HTTP/2 to HTTP/1.1, since gRPC needs it.
 func configureProtocols(config *tls.Config) *tls.Config {
 	config = config.Clone()
-	config.NextProtos = []string{wire.FramedProtocol, protocolHTTP2, protocolHTTP1}
+	config.NextProtos = []string{wire.FramedProtocolWithUploadReports, wire.FramedProtocol, protocolHTTP2, protocolHTTP1}
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		*hello.Context().Value(offersHTTP1Key{}).(*bool) = slices.Contains(hello.SupportedProtos, protocolHTTP1)
 		hello.Conn.(*clientConnection).handshake.EndSilence()

@@ -24,13 +24,14 @@ type inputCharge struct {
 	ctx     context.Context
 	// charge is nil until a message has been large.
 	charge *admission.Charge
-	// reportPart, if set, is called while a message of at least inputPartBytes is arriving.
-	reportPart func()
+	// If the caller has asked for that with acceptsReports, reportPart is called while a message of at least inputPartBytes is arriving.
+	acceptsReports bool
+	reportPart     func()
 }
 
 // setSize replaces the charge by sizeBytes, or returns errInputBudget.
 func (c *inputCharge) setSize(sizeBytes int) error {
-	if sizeBytes >= inputPartBytes && c.reportPart != nil {
+	if sizeBytes >= inputPartBytes && c.acceptsReports {
 		c.reportPart()
 	}
 	if sizeBytes <= smallInputBytes {

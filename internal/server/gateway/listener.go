@@ -75,11 +75,12 @@ func (g *Gateway) dispatchConnection(socket *clientConnection, grpcListener, htt
 		return
 	}
 	protocol := connection.ConnectionState().NegotiatedProtocol
-	if protocol != wire.FramedProtocol {
+	isFramed := protocol == wire.FramedProtocol || protocol == wire.FramedProtocolWithUploadReports
+	if !isFramed {
 		socket.LimitUnsentBytes(maxKernelUnsentBytes)
 	}
 	switch {
-	case protocol == wire.FramedProtocol:
+	case isFramed:
 		// A new goroutine does not keep the large stack that the handshake needed.
 		go g.serveFramed(connection, socket)
 	case protocol == protocolHTTP2 && !offersHTTP1:
@@ -121,7 +122,7 @@ func (g *Gateway) serveFramedExchange(ctx context.Context, stream *wire.FramedSt
 	if err := stream.Send(nil); err != nil {
 		return err
 	}
-	input := &inputCharge{gateway: g, ctx: ctx}
+	input := &inputCharge{gateway: g, ctx: ctx, acceptsReports: tlsConnection.ConnectionState().NegotiatedProtocol == wire.FramedProtocolWithUploadReports}
 	stream.ChargeInput = input.setSize
 	if loop := g.selectEventLoop(); loop != nil {
 		loop.connectionCount.Add(1)

@@ -100,7 +100,6 @@ func (e *exchange) readBatches(stream wire.Stream) error {
 // its callers treat it like one that is paused.
 func (e *exchange) answerPing() {
 	const maxPeerSilence = 150 * time.Millisecond
-	e.hasPinged = true
 	if isCatchingUp := e.gateway.options.IsCatchingUp; isCatchingUp != nil && isCatchingUp() {
 		return
 	}
@@ -110,10 +109,10 @@ func (e *exchange) answerPing() {
 	}
 }
 
-// reportUpload answers the ping that may be waiting behind a large batch. A caller that has never pinged may not expect that.
+// reportUpload answers the ping that may be waiting behind a large batch.
 func (e *exchange) reportUpload() {
 	const minReportInterval = 50 * time.Millisecond
-	if now := e.gateway.options.Runtime.MonotonicTime(); e.hasPinged && now-e.uploadReportTime >= minReportInterval {
+	if now := e.gateway.options.Runtime.MonotonicTime(); now-e.uploadReportTime >= minReportInterval {
 		e.uploadReportTime = now
 		e.answerPing()
 	}
