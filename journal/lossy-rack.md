@@ -21,7 +21,7 @@
 Each row includes the earlier ones. The load average on 32 cores was 30 to 50 for the last row, and 85 to 160 for the others, so the last gain may be partly that of a quieter machine.
 One run of the third row waited 2.4 s just after the loss had ended, while a catch-up passed a relay on the only good link. That was not changed. The last eight waited at most 1.0 s there.
 
-**Cost.** A flag in each stamp. A node that has been lossy stays without clients and leaders for as long as one lossy link leaves it without the majority of some shard.
+**Cost.** A flag in each stamp. A node that has been lossy stays without clients and leaders for as long as one lossy link leaves it without the majority of some shard. Idle links [do not count](recovered-node-stays-isolated.md).
 
 **Tests.** `TestHalfWithoutAMajorityIsLossy`, `TestNodeThatBecomesLossyFailsItsCallsAndTellsItsPeers`, `TestHalfStaysLossyWhileOneOfItsLinksStalls`,
 `TestHalfStaysLossyWhileAllItsLossyLinksStall` and `TestMutedNodeReceivesNoRaftFrames`.

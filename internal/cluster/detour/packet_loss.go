@@ -12,8 +12,8 @@ const (
 	lossAssessmentInterval = 50 * time.Millisecond
 	// lossConfirmationCount consecutive assessments must agree, so that the peers have time to report losses of their own.
 	lossConfirmationCount = 3
-	// lossReportTimeout is how long a peer's lossReport counts, and lossyLinkReportTimeout one of a lossy link, which may
-	// deliver no further report for many seconds.
+	// lossReportTimeout is how long a peer's lossReport counts, and lossyLinkReportTimeout one of a lossy link that is
+	// monitored, which may deliver no further report for many seconds.
 	lossReportTimeout      = 3 * time.Second
 	lossyLinkReportTimeout = 15 * time.Second
 	// lossyHoldTime is how long the node counts as lossy after the last such assessment. Without clients and leaders it sends
@@ -49,9 +49,16 @@ type peerLoss struct {
 	isOutboundLossy, isLinkLossy atomic.Bool
 }
 
-func (l *peerLoss) hasReport(now time.Duration) bool {
-	age := now - time.Duration(l.reportTime.Load())
-	return age < lossReportTimeout || age < lossyLinkReportTimeout && lossReport(l.receivedReport.Load()).isLinkLossy()
+func (p *peer) hasReport(now time.Duration) bool {
+	age := now - time.Duration(p.loss.reportTime.Load())
+	return age < lossReportTimeout || age < lossyLinkReportTimeout && lossReport(p.loss.receivedReport.Load()).isLinkLossy() && p.isLinkMonitored()
+}
+
+// isLinkMonitored tells a link that delivers no report because it stalls from one that is idle.
+func (p *peer) isLinkMonitored() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.isMonitored
 }
 
 // nodeLoss is the result of the last assessment.
@@ -80,7 +87,7 @@ func (n *Network) isMuted(service platform.Service, now time.Duration) bool {
 func (n *Network) startMute(now time.Duration) {
 	n.loss.muteEndTime.Store(int64(now + muteTime))
 	for _, p := range n.peers.Load().ordered {
-		if p.loss.hasReport(now) {
+		if p.hasReport(now) {
 			p.announceMute(now)
 		}
 		n.reportLoss(p.id)
@@ -103,7 +110,7 @@ func (n *Network) assessLoss(now time.Duration) {
 	var linkCount, lossyLinkCount, betterPeerCount, worsePeerCount uint64
 	previousCount, hasPeerWithMajorities := n.loss.lossyLinkCount.Load(), false
 	for _, p := range n.peers.Load().ordered {
-		if !p.loss.hasReport(now) {
+		if !p.hasReport(now) {
 			p.loss.isLinkLossy.Store(false)
 			p.loss.isOutboundLossy.Store(false)
 			continue
@@ -125,7 +132,7 @@ func (n *Network) assessLoss(now time.Duration) {
 	hasEveryMajority, isReplaceable := n.assessMajorities(now)
 	n.loss.lacksMajority.Store(!hasEveryMajority)
 	switch {
-	case n.IsLossy() && !hasEveryMajority && hasPeerWithMajorities:
+	case n.IsLossy() && !hasEveryMajority && hasPeerWithMajorities && n.hasShardBehindFaultyLinks(now):
 		// A lossy link can outlast its report, so that the counts below would let the clients return.
 		n.loss.lossyEndTime.Store(int64(now + lossyHoldTime))
 	case !isReplaceable && 2*worsePeerCount > linkCount:
@@ -150,7 +157,7 @@ func (n *Network) assessMajorities(now time.Duration) (hasEveryMajority, isRepla
 		return hasNoLoss, false
 	}
 	peers := n.peers.Load().byID
-	hasReport := func(node platform.NodeID) bool { return peers[node] != nil && peers[node].loss.hasReport(now) }
+	hasReport := func(node platform.NodeID) bool { return peers[node] != nil && peers[node].hasReport(now) }
 	majorityCount, shardCount := n.CountMajorities(func(node platform.NodeID) bool {
 		return node == n.self || hasReport(node) && !peers[node].loss.isLinkLossy.Load()
 	})
@@ -161,6 +168,20 @@ func (n *Network) assessMajorities(now time.Duration) (hasEveryMajority, isRepla
 		return hasReport(node) && lossReport(peers[node].loss.receivedReport.Load())&flagLacksMajority == 0
 	})
 	return false, majorityCount == shardCount
+}
+
+// hasShardBehindFaultyLinks reports whether some shard has no majority without the nodes behind lossy or stalled links. An idle link
+// is neither: a node without clients and leaders exchanges no frames with the replicas of other shards.
+func (n *Network) hasShardBehindFaultyLinks(now time.Duration) bool {
+	if n.CountMajorities == nil {
+		return true
+	}
+	peers := n.peers.Load().byID
+	majorityCount, shardCount := n.CountMajorities(func(node platform.NodeID) bool {
+		p := peers[node]
+		return p == nil || !p.loss.isLinkLossy.Load() && (p.hasReport(now) || !p.isLinkMonitored())
+	})
+	return majorityCount < shardCount
 }
 
 func (p *peer) buildLossReport() lossReport {
