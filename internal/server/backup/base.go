@@ -244,22 +244,28 @@ func (r repository) deleteObsoleteObjects(oldestTime int64) error {
 	})
 }
 
-// findRetainedBase returns the newest base up to oldestTime that has all its objects, or nil.
+// findRetainedBase returns the newest base up to oldestTime that has all its objects and precedes another such base, or nil.
+// Two bases remain because verifyBase reads no part, so it accepts a base with damaged content.
 func (r repository) findRetainedBase(oldestTime int64) (*base, error) {
 	objects, err := r.listBases()
 	if err != nil {
 		return nil, err
 	}
+	hasLaterBase := false
 	for _, object := range slices.Backward(objects) {
 		candidate, err := r.readBase(object)
 		if err == nil {
-			if candidate.getTime() > oldestTime {
+			if hasLaterBase && candidate.getTime() > oldestTime {
 				continue
 			}
 			err = r.verifyBase(candidate)
 		}
-		if !errors.Is(err, errUnusable) {
+		switch {
+		case errors.Is(err, errUnusable):
+		case err != nil || hasLaterBase:
 			return candidate, err
+		default:
+			hasLaterBase = true
 		}
 	}
 	return nil, nil

@@ -84,6 +84,17 @@ func TestRetentionKeepsTheLastWholeBase(t *testing.T) {
 	r.requireNoError(errors.Join(r.prune(25), r.verifyParts(whole)))
 }
 
+func TestRetentionKeepsTwoWholeBases(t *testing.T) {
+	r := newTestRepository(t)
+	obsolete, earlier := r.addBase(position{1, 1}, 10, formatVersion), r.addBase(position{1, 2}, 20, formatVersion)
+	newest, partless := r.addBase(position{1, 3}, 30, formatVersion), r.addBase(position{1, 4}, 40, formatVersion)
+	r.requireNoError(r.store.DeleteObject(partless.getPartName(1, 0)))
+	r.requireNoError(errors.Join(r.prune(100), r.verifyParts(earlier), r.verifyParts(newest)))
+	if r.verifyParts(obsolete) == nil {
+		t.Fatal("a third base was kept")
+	}
+}
+
 func TestRestoreTakesTheLaterChainOfAForkedLocation(t *testing.T) {
 	r := newTestRepository(t)
 	r.addBase(position{1, 0}, 10, minFormatVersion)

@@ -17,7 +17,7 @@ import (
 func TestRetentionFreesALocationThatCannotBeWritten(t *testing.T) {
 	old, location := startCluster(t, localcluster.Options{ShardCount: 1}), t.TempDir()
 	follower := old.startFollower(location, "--base-interval=1s")
-	old.waitForObjects(location, "bases", 2)
+	old.waitForObjects(location, "bases", 3)
 	old.mintMoney(1, 77)
 	follower.stop()
 	baseCount := len(old.listObjects(location, "bases"))
@@ -39,7 +39,7 @@ func TestRetentionFreesALocationThatCannotBeWritten(t *testing.T) {
 		})
 	}
 	runUnwritable("24h", baseCount)
-	runUnwritable("1ms", 1)
+	runUnwritable("1ms", 2)
 	requireNoError(t, old.Stop())
 	restoreLocation(t, location).assertBalance(1, 77)
 }
