@@ -33,10 +33,15 @@ const (
 	writeSlots uint8 = iota
 	readSlots
 	querySlots
+	// lookupSlots are for the queries of requestLookup, which are part of an action but may wait for the archive.
+	lookupSlots
 	slotPoolCount
 )
 
-func selectSlotPool(commandType command.Type) uint8 {
+func selectSlotPool(commandType command.Type, sink routing.Sink) uint8 {
+	if _, isLookup := sink.(*requestLookup); isLookup {
+		return lookupSlots
+	}
 	switch commandType {
 	case command.TypeRead:
 		return readSlots
@@ -135,7 +140,7 @@ func (s *Server) submitCalls(calls []routing.Call) {
 
 func (p *proposer) admitCall(call routing.Call, now time.Duration) bool {
 	header := command.PeekHeader(call.Payload)
-	call.SlotPool = selectSlotPool(header.Type)
+	call.SlotPool = selectSlotPool(header.Type, call.Sink)
 	if p.outstanding[call.Class][call.SlotPool] >= classLimits[call.Class].outstandingCount || p.queuedBytes[call.Class] >= maxQueuedCallBytes ||
 		call.Commodity != 0 && p.bookOutstanding.Get(hashtable.ID(call.Commodity)) >= maxBookCallCount {
 		return false

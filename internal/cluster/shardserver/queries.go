@@ -97,7 +97,11 @@ func (s *Server) runQueries(source query.Source, calls ...routing.Call) {
 		source.History.MaxRecordBytes = largeRecordBytes
 	}
 	s.backgroundCount.Add(1)
-	limiter.startQuery(runtime, func() {
+	startQuery := limiter.startQuery
+	if calls[0].SlotPool == lookupSlots {
+		startQuery = limiter.startLookup
+	}
+	startQuery(runtime, func() {
 		needsLargeRecord := false
 		defer func() {
 			if !needsLargeRecord {

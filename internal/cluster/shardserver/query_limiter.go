@@ -7,8 +7,11 @@ import (
 	"github.com/dovetailforge/meridian/internal/base/platform"
 )
 
-// maxRunningQueryCount is below the number of background workers of any runtime.
-const maxRunningQueryCount = 12
+// The sum of these is below the number of background workers of any runtime.
+const (
+	maxRunningQueryCount = 12
+	maxLookupWorkerCount = 2
+)
 
 // A record can have over 20 MB, and each stage of its way to a client copies it. A node therefore runs the queries that need
 // a record above largeRecordBytes one at a time, and after each waits as long as it ran, plus largeResultByteTime for each byte of its result.
@@ -24,6 +27,9 @@ type QueryLimiter struct {
 	mutex        sync.Mutex
 	runningCount int
 	waiting      []func()
+	// waitingLookups are the queries of requestLookup. lookupWorkerCount workers run only those.
+	waitingLookups    []func()
+	lookupWorkerCount int
 	// largeQueries return the sizes of their results. The first is running or has just run, on largeQueue.
 	largeQueries []func() int
 	largeQueue   platform.Queue
@@ -61,6 +67,46 @@ func (l *QueryLimiter) takeNextQuery() (query func()) {
 	query, l.waiting[0] = l.waiting[0], nil
 	l.waiting = l.waiting[1:]
 	return query
+}
+
+// startLookup is startQuery for a lookup that an action waits for. It has workers of its own, so it does not wait for
+// other queries. Those workers may be waiting for the archive, so if all are busy it also takes a turn among the queries.
+func (l *QueryLimiter) startLookup(runtime platform.Runtime, lookup func()) {
+	if l == nil {
+		runtime.RunInBackground(lookup)
+		return
+	}
+	l.mutex.Lock()
+	if l.lookupWorkerCount == maxLookupWorkerCount {
+		l.waitingLookups = append(l.waitingLookups, lookup)
+		l.mutex.Unlock()
+		l.startQuery(runtime, func() {
+			if next := l.takeNextLookup(false); next != nil {
+				next()
+			}
+		})
+		return
+	}
+	l.lookupWorkerCount++
+	l.mutex.Unlock()
+	runtime.RunInBackground(func() {
+		for next := lookup; next != nil; next = l.takeNextLookup(true) {
+			next()
+		}
+	})
+}
+
+// takeNextLookup returns the oldest waiting lookup. Without one it returns nil, and releases the worker if isLookupWorker is true.
+func (l *QueryLimiter) takeNextLookup(isLookupWorker bool) (lookup func()) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if len(l.waitingLookups) > 0 {
+		lookup, l.waitingLookups[0] = l.waitingLookups[0], nil
+		l.waitingLookups = l.waitingLookups[1:]
+	} else if isLookupWorker {
+		l.lookupWorkerCount--
+	}
+	return lookup
 }
 
 // startLargeQuery runs query after the earlier large queries and their pauses.

@@ -32,6 +32,33 @@ func TestBlockedQueriesLeaveBackgroundWorkers(t *testing.T) {
 	})
 }
 
+func TestLookupsUseTheWorkersOfQueriesWhileTheirOwnAreBlocked(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		system := platform.NewSystem(func(err error) { t.Error(err) })
+		defer system.Stop()
+		var limiter QueryLimiter
+		archiveReady, results := make(chan struct{}), make(chan bool, 100)
+		defer close(archiveReady)
+		for range maxLookupWorkerCount {
+			limiter.startLookup(system, func() { <-archiveReady })
+		}
+		for range cap(results) {
+			limiter.startLookup(system, func() { results <- true })
+		}
+		if synctest.Wait(); len(results) != cap(results) {
+			t.Errorf("%d lookups have run, expected %d", len(results), cap(results))
+		}
+		for range 1000 {
+			limiter.startLookup(system, func() { <-archiveReady })
+		}
+		hasOtherTaskRun := false
+		system.RunInBackground(func() { hasOtherTaskRun = true })
+		if synctest.Wait(); !hasOtherTaskRun {
+			t.Error("a background task waits for the blocked lookups")
+		}
+	})
+}
+
 // bubbleRuntime has the simulated clock of a synctest bubble, which platform.System does not read.
 type bubbleRuntime struct {
 	platform.Runtime
