@@ -39,7 +39,7 @@ type Status struct {
 	// LacksSpace reports that a recently offered snapshot does not fit on the disk.
 	LacksSpace bool
 	// SyncLatency is a moving average of the time that a write takes to become durable, or the age of
-	// the oldest waiting write if that is greater.
+	// the oldest waiting write if that is greater. It is 0 after latencyExpiryTime without a write.
 	SyncLatency time.Duration
 	// FileStallTime is how long the work on replicas' directories and arriving snapshots has made no progress, or 0 if there is none.
 	FileStallTime time.Duration

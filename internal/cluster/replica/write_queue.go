@@ -7,6 +7,10 @@ import (
 	"github.com/dovetailforge/meridian/internal/storage/wal"
 )
 
+// latencyExpiryTime is the time without a write after which averageLatency is reset. Even an idle shard logs ticks more often.
+// A node without replicas writes nothing, and would get none while it reported the latency of a past stall.
+const latencyExpiryTime = 10 * time.Second
+
 // writeQueue tracks the loop's writes to the write-ahead log until they are durable.
 type writeQueue struct {
 	// records and firstSegment form the next append, which is atomic.
@@ -15,8 +19,8 @@ type writeQueue struct {
 	// pending lists the writes that are not durable, oldest first. flushedCount of them have been appended.
 	pending      []pendingWrite
 	flushedCount int
-	// averageLatency is a moving average of the time from flush to completion.
-	averageLatency time.Duration
+	// averageLatency is a moving average of the time from flush to completion. Its last sample is from completionTime.
+	averageLatency, completionTime time.Duration
 }
 
 type pendingWrite struct {
@@ -33,6 +37,9 @@ func (q *writeQueue) addRecords(done func([]wal.Location), records ...wal.Record
 }
 
 func (q *writeQueue) flush(log *wal.Log, now time.Duration) {
+	if q.flushedCount == 0 && now-q.completionTime >= latencyExpiryTime {
+		q.averageLatency = 0
+	}
 	for ; q.flushedCount < len(q.pending); q.flushedCount++ {
 		q.pending[q.flushedCount].flushTime = now
 	}
@@ -48,6 +55,7 @@ func (q *writeQueue) complete(locations []wal.Location, now time.Duration) {
 		return
 	}
 	q.averageLatency += (now - q.pending[0].flushTime - q.averageLatency) / 8
+	q.completionTime = now
 	completedCount := 0
 	for ; completedCount < len(q.pending) && q.pending[completedCount].recordCount <= len(locations); completedCount++ {
 		write := q.pending[completedCount]
