@@ -185,6 +185,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [`list_orders` omitted a fee recipient's payable](fee-recipients-payable.md)
 - [After the upgrade, a retry of `set_book_fees` got code 105](fee-schedule-fingerprint.md)
 - [A feed stalled silently after its nodes were replaced](feed-after-node-replacement.md)
+- [A feed behind a load balancer failed after one lost connection](feed-behind-load-balancer.md)
 - [The feed could not pass records that compress well](feed-of-compressible-records.md)
 - [The SDK's feed repeated a failure for ever, and knew only leaders](feed-retries-without-progress.md)
 - [The feed repeated calls that could not succeed, and waited without end](feed-timeouts.md)
@@ -213,6 +214,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [The later of two contract steps gets the code of its own account (open)](late-contract-step.md)
 - [A read that failed after 30 s was not repeated](late-failure-was-not-repeated.md)
 - [With many shards, actions were handed to a shard that was lost seconds ago](late-handoff-with-many-shards.md)
+- [A congested link into the topology leader made healthy nodes refuse calls](late-leader-expired-trust.md)
 - [Leads of the testers of a3c38c8](leads.md)
 - [Pages with one version showed a state that never existed](lease-version.md)
 - [Two more lookups confused the results of one request ID](lookups-of-a-shared-id.md)
@@ -255,9 +257,11 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [After a reboot, a superseded original stopped its copy](rebooted-original-evicted-its-copy.md)
 - [A rebuild after a split filled the disk](rebuild-after-split.md)
 - [A rebuild filled the disk and never ended](rebuild-fills-disk.md)
+- [A node that had recovered from packet loss stayed isolated](recovered-node-stays-isolated.md)
 - [One instance's renewals took all session slots of a leader](renewals-took-all-session-slots.md)
 - [A program that followed the SDK's manual looped on code 105](request-id-conflict-loop.md)
 - [Requests were buffered and decoded outside every budget](request-input-budget.md)
+- [History queries delayed actions on nodes with an archive](request-lookups-behind-history-queries.md)
 - [Resolve returned an instance's result to a service](resolve-of-a-shared-id.md)
 - [A plain restart counted as a reboot](restart-counted-as-reboot.md)
 - [A restarted or cut-off node accepted a revoked token](restart-forgot-revocation.md)
@@ -268,6 +272,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [A restore issued the credentials of a later time, and dropped a second service credential](restored-credentials.md)
 - [A restored node exited when it had lost a replica's directory](restored-replica-without-backup.md)
 - [A full location never freed itself](retention-at-a-full-location.md)
+- [A failed write deleted the last intact base](retention-left-one-base.md)
 - [A leader with all its segments logged a retry that stopped its followers](retry-logged-by-a-leader-with-all-segments.md)
 - [`credential revoke` returned before a node had the revocation](revocation-returned-early.md)
 - [A revoked token sent a new request on an open call](revoked-open-request.md)
@@ -292,6 +297,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [The console called an unused link used](sign-in-link-called-used.md)
 - [Silent connections kept clients in the kernel's backlog](silent-connections-delay-accept.md)
 - [Silent nodes stalled the backup of healthy shards](silent-nodes-stall-backup.md)
+- [A JSON client that read slowly was disconnected](slow-json-reader.md)
 - [The SDK left a healthy node during a slow upload](slow-upload.md)
 - [split retried a dead node](split-after-node-loss.md)
 - [A page with split_records exceeded 4 MiB](split-records-page-size.md)
@@ -302,6 +308,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [A rack name with invalid UTF-8 broke the status](status-with-invalid-utf8.md)
 - [A disk without a free byte failed the stop, and a drain freed no space](stop-and-drain-on-a-full-disk.md)
 - [A peer ignored a superseded lineage if it knew the later one](superseded-lineage-not-recorded.md)
+- [A node whose disk had recovered got no replica](sync-latency-of-an-idle-node.md)
 - [A ticket paid once in each letter case](ticket-letter-case.md)
 - [An earlier release's ticket paid again in its folded spelling](ticket-of-an-earlier-spelling.md)
 - [Two more ways to pay a ticket twice](ticket-spellings.md)
@@ -322,3 +329,4 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [A checkout under an unopened session got code 200 until its timeout](unopened-session.md)
 - [Unread feeds held gigabytes](unread-feed-memory.md)
 - [Unread unary gRPC responses had no bound](unread-unary-responses.md)
+- [A client that had pinged once got empty batches that it had not asked for](unsolicited-empty-batches.md)

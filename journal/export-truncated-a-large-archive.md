@@ -8,6 +8,9 @@
 
 **Fix.** Before damage is removed, the file must start like a record. If its first sector is damaged, everything from the first record on must be undamaged.
 
-**Cost.** An export whose first sector and a later one are both damaged is refused. It has nothing to keep.
+That also refused an export with several zeroed blocks, the first among them, which the original script for a power loss showed in 3 of 20 runs. A file that starts with a zeroed sector
+and has only text between its zeros is accepted again. The case "zeroed blocks" of `TestResumeAfterPowerLossGivesSameFile` fails without that.
+
+**Cost.** An export whose first sector and a later one are both damaged, one of them by random bytes, is refused. It has nothing to keep.
 
 **Test.** `TestResumeRefusesAnArchiveThatContainsAnExport`.

@@ -94,8 +94,13 @@ func TestResumeAfterPowerLossGivesSameFile(t *testing.T) {
 	requireNoError(t, WriteRecords(&expected, records))
 	random := rand.NewChaCha8([32]byte{})
 	damages := map[string]func(end []byte){
-		"zeroed end":    func(end []byte) { clear(end) },
-		"zeroed block":  func(end []byte) { clear(end[:min(len(end), blockBytes)]) },
+		"zeroed end":   func(end []byte) { clear(end) },
+		"zeroed block": func(end []byte) { clear(end[:min(len(end), blockBytes)]) },
+		"zeroed blocks": func(end []byte) {
+			for start := 0; start < len(end); start += 2 * blockBytes {
+				clear(end[start:min(len(end), start+blockBytes)])
+			}
+		},
 		"garbled block": func(end []byte) { _, _ = random.Read(end[:min(len(end), blockBytes)]) },
 	}
 	path := filepath.Join(t.TempDir(), "history.jsonl")

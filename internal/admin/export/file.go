@@ -127,7 +127,7 @@ func (f *File) findIntactSize() (int64, error) {
 		return 0, err
 	}
 	// Without an intact first sector, only the rest can show that the file is an export.
-	if !startsLikeRecord(prefix) || intactSize == 0 && !endsWithRecords(end) && len(bytes.Trim(end, "\x00")) > 0 {
+	if !startsLikeRecord(prefix) || intactSize == 0 && !endsWithRecords(end) && !isTextAfterZeroedSector(end) {
 		return 0, errors.New("the file does not start with a transaction record")
 	}
 	return intactSize, nil
@@ -135,6 +135,12 @@ func (f *File) findIntactSize() (int64, error) {
 
 func isControlCharacter(value byte) bool {
 	return value < ' ' && value != '\n' && value != '\r' && value != '\t'
+}
+
+// isTextAfterZeroedSector reports whether content starts with a sector of zeros, as no archive does, and has only text between its zeros.
+func isTextAfterZeroedSector(content []byte) bool {
+	return len(bytes.Trim(content[:min(len(content), sectorBytes)], "\x00")) == 0 &&
+		!slices.ContainsFunc(content, func(value byte) bool { return value != 0 && isControlCharacter(value) })
 }
 
 // endsWithRecords reports whether content has a record, and from there on only undamaged lines that start like a record.
