@@ -9,7 +9,8 @@
 **Fix.** Before damage is removed, the file must start like a record. If its first sector is damaged, everything from the first record on must be undamaged.
 
 That also refused an export with several zeroed blocks, the first among them, which the original script for a power loss showed in 3 of 20 runs. A file that starts with a zeroed sector
-and has only text between its zeros is accepted again. The case "zeroed blocks" of `TestResumeAfterPowerLossGivesSameFile` fails without that.
+and has only parts of records between its zeros is accepted again. The case "zeroed blocks" of `TestResumeAfterPowerLossGivesSameFile` fails without that. The first version accepted any text,
+and an independent tester (a model) had it empty a rotated log: see `TestResumeRefusesALogThatStartsWithZeros`.
 
 **Cost.** An export whose first sector and a later one are both damaged, one of them by random bytes, is refused. It has nothing to keep.
 

@@ -151,6 +151,11 @@ func TestResumeRefusesAnArchiveThatIsTruncatedInsideAnExport(t *testing.T) {
 	}
 }
 
+// A log that is rotated by copy and truncation starts with zeros.
+func TestResumeRefusesALogThatStartsWithZeros(t *testing.T) {
+	checkFileIsRefused(t, append(make([]byte, 8*sectorBytes), strings.Repeat("level=INFO msg=started\n", 100)...))
+}
+
 func checkFileIsRefused(t *testing.T, archive []byte) {
 	path := filepath.Join(t.TempDir(), "history.tar")
 	requireNoError(t, os.WriteFile(path, archive, 0o644))

@@ -127,7 +127,7 @@ func (f *File) findIntactSize() (int64, error) {
 		return 0, err
 	}
 	// Without an intact first sector, only the rest can show that the file is an export.
-	if !startsLikeRecord(prefix) || intactSize == 0 && !endsWithRecords(end) && !isTextAfterZeroedSector(end) {
+	if !startsLikeRecord(prefix) || intactSize == 0 && !endsWithRecords(end) && !hasOnlyRecordsAndZeros(end) {
 		return 0, errors.New("the file does not start with a transaction record")
 	}
 	return intactSize, nil
@@ -137,10 +137,18 @@ func isControlCharacter(value byte) bool {
 	return value < ' ' && value != '\n' && value != '\r' && value != '\t'
 }
 
-// isTextAfterZeroedSector reports whether content starts with a sector of zeros, as no archive does, and has only text between its zeros.
-func isTextAfterZeroedSector(content []byte) bool {
-	return len(bytes.Trim(content[:min(len(content), sectorBytes)], "\x00")) == 0 &&
-		!slices.ContainsFunc(content, func(value byte) bool { return value != 0 && isControlCharacter(value) })
+// hasOnlyRecordsAndZeros reports whether content starts with a sector of zeros, as no archive does, and has only parts of records between its zeros.
+func hasOnlyRecordsAndZeros(content []byte) bool {
+	if len(bytes.Trim(content[:min(len(content), sectorBytes)], "\x00")) > 0 {
+		return false
+	}
+	for part := range bytes.FieldsFuncSeq(content, func(value rune) bool { return value == 0 }) {
+		first, rest, isComplete := bytes.Cut(part, []byte("\n"))
+		if slices.ContainsFunc(part, isControlCharacter) || isComplete && len(first) > 0 && first[len(first)-1] != '}' || !hasOnlyRecords(rest) {
+			return false
+		}
+	}
+	return true
 }
 
 // endsWithRecords reports whether content has a record, and from there on only undamaged lines that start like a record.
@@ -153,7 +161,12 @@ func endsWithRecords(content []byte) bool {
 	if before := content[:start]; !bytes.HasSuffix(before, []byte("}\n")) && len(bytes.Trim(before, "\x00\n")) > 0 {
 		return false
 	}
-	for line := range bytes.Lines(content[start:]) {
+	return hasOnlyRecords(content[start:])
+}
+
+// hasOnlyRecords reports whether each line of content starts like a record.
+func hasOnlyRecords(content []byte) bool {
+	for line := range bytes.Lines(content) {
 		if !startsLikeRecord(line) {
 			return false
 		}
