@@ -39,6 +39,7 @@ package names of that day. The [docs](../README.md#documentation) describe the p
 ## Speed on one machine
 
 - [The baseline](baseline.md)
+- [What the fixes after a3c38c8 cost](cost-of-the-fixes.md)
 - [Speed on the 32-core machine](performance.md)
 - [Latency at 60,000 actions/s on 8 cores](latency.md)
 - [Stalls and background work](tail-latency.md)

@@ -12,3 +12,5 @@ An attempt in 8eb307d changed only the simulator, and allowed it a time that is 
 and clients have them, so they cannot be lowered afterwards.
 
 **Tests.** `TestKnownIssueMajorityWithDifferingClocksWaitsForTheTime`, `TestKnownIssueFallbackTimeIsBehindTheCorrectClocks` and `TestKnownIssueTimestampsStayAheadAfterMostClocksWere`.
+
+`ledger` seed 83002310 fails in this way at 3314a3a: all three clocks had jumped and the nodes had restarted, and the shard was refusing calls before the lasting cut began.

@@ -1,0 +1,21 @@
+# What the fixes after a3c38c8 cost
+
+`meridian bench peak --stored-scale 0 --duration 40s --seed 1` ran three times for each commit, alternating, on a 32-core AMD EPYC guest that ran nothing else. Every run committed
+59,900 to 60,030 actions/s, left none unknown, and passed the checker and the audit. The figures are in the order of the runs.
+
+| Commit | p50, ms | p99, ms | Worst window, ms | CPU, µs an action |
+|---|---|---|---|---|
+| a3c38c8 | 6.5, 6.4, 6.3 | 12.1, 11.3, 11.2 | 13.2, 12.2, 12.2 | 130, 119, 115 |
+| 3314a3a | 7.2, 7.3, 6.8 | 15.2, 13.2, 12.3 | 37.6, 15.3, 14.2 | 123, 124, 120 |
+
+The median p50 rose by 0.8 ms and the median p99 by 1.9 ms, both beyond the release's range. The median CPU rose by 3%, within it. Which fixes caused that was not measured.
+
+An earlier comparison, on a host with more steal, showed no difference beyond the release's range in CPU:
+
+| Commit | p50, ms | p99, ms | Worst window, ms | CPU, µs an action |
+|---|---|---|---|---|
+| a3c38c8 | 8.4, 9.3, 7.3 | 18.2, 18.4, 14.6 | 22.5, 21.8, 17.4 | 137, 131, 130 |
+| 3a03923 | 9.4, 9.5, 7.2 | 19.5, 18.8, 12.7 | 23.4, 22.7, 15.4 | 132, 134, 131 |
+
+**The heap.** `bench contended --scale 0.1 --stored-scale 0 --duration 10m` at 151c912 committed 8,200 actions/s. Each node's live heap grew from 483 to about 580 MiB. From the third sample to the last, the
+largest parts of the growth were the pages of accounts and the history's index in memory. The full rate was not run for that long.
