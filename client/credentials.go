@@ -93,15 +93,15 @@ func DialGRPC(address string, config *tls.Config, token string) (*grpc.ClientCon
 	return dialGRPCWithTransport(address, credentials.NewTLS(config), token)
 }
 
-func dialGRPCWithTransport(address string, transport credentials.TransportCredentials, token string) (*grpc.ClientConn, error) {
-	return grpc.NewClient("passthrough:///"+address,
+func dialGRPCWithTransport(address string, transport credentials.TransportCredentials, token string, options ...grpc.DialOption) (*grpc.ClientConn, error) {
+	return grpc.NewClient("passthrough:///"+address, append(options,
 		grpc.WithTransportCredentials(transport),
 		grpc.WithPerRPCCredentials(bearerToken(token)),
 		grpc.WithNoProxy(),
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: keepaliveInterval, Timeout: keepaliveTimeout}),
 		grpc.WithStaticStreamWindowSize(wire.WindowBytes),
 		grpc.WithStaticConnWindowSize(wire.WindowBytes),
-		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(wire.Codec{}), grpc.MaxCallRecvMsgSize(wire.MaxResponseBatchBytes)))
+		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(wire.Codec{}), grpc.MaxCallRecvMsgSize(wire.MaxResponseBatchBytes)))...)
 }
 
 type bearerToken string

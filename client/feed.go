@@ -6,11 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 )
@@ -135,8 +137,13 @@ func fetchNodeAddresses(ctx context.Context, connection *grpc.ClientConn) (addre
 	return addresses
 }
 
+// dialWithConnectTimeout keeps an unreachable address from using the timeout for a batch, which grows with each retry.
+func dialWithConnectTimeout(ctx context.Context, address string) (net.Conn, error) {
+	return (&net.Dialer{Timeout: connectTimeout}).DialContext(ctx, "tcp", address)
+}
+
 func (r *feedReader) readFromNode(ctx context.Context, address string) error {
-	connection, err := DialGRPC(address, r.client.tlsConfig, r.client.options.Credentials.Token)
+	connection, err := dialGRPCWithTransport(address, credentials.NewTLS(r.client.tlsConfig), r.client.options.Credentials.Token, grpc.WithContextDialer(dialWithConnectTimeout))
 	if err != nil {
 		return err
 	}
