@@ -187,6 +187,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [After the upgrade, a retry of `set_book_fees` got code 105](fee-schedule-fingerprint.md)
 - [A feed stalled silently after its nodes were replaced](feed-after-node-replacement.md)
 - [A feed behind a load balancer failed after one lost connection](feed-behind-load-balancer.md)
+- [The feed spent its retries on unreachable addresses](feed-connect-timeout.md)
 - [The feed could not pass records that compress well](feed-of-compressible-records.md)
 - [The SDK's feed repeated a failure for ever, and knew only leaders](feed-retries-without-progress.md)
 - [The feed repeated calls that could not succeed, and waited without end](feed-timeouts.md)
@@ -218,6 +219,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [A congested link into the topology leader made healthy nodes refuse calls](late-leader-expired-trust.md)
 - [Leads of the testers of a3c38c8](leads.md)
 - [Pages with one version showed a state that never existed](lease-version.md)
+- [Repeats of archived requests delay new actions (open)](lookups-behind-a-slow-archive.md)
 - [Two more lookups confused the results of one request ID](lookups-of-a-shared-id.md)
 - [A lossy link was no longer bypassed](lossy-link.md)
 - [A node whose links all lost packets kept its leaders and clients](lossy-node.md)
@@ -299,6 +301,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [Silent connections kept clients in the kernel's backlog](silent-connections-delay-accept.md)
 - [Silent nodes stalled the backup of healthy shards](silent-nodes-stall-backup.md)
 - [A JSON client that read slowly was disconnected](slow-json-reader.md)
+- [Slow JSON readers hold their credential's response budget (open)](slow-readers-hold-response-budget.md)
 - [The SDK left a healthy node during a slow upload](slow-upload.md)
 - [split retried a dead node](split-after-node-loss.md)
 - [A page with split_records exceeded 4 MiB](split-records-page-size.md)

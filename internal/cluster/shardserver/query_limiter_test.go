@@ -1,12 +1,14 @@
 package shardserver
 
 import (
+	"errors"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/dovetailforge/meridian/internal/base/platform"
+	"github.com/dovetailforge/meridian/internal/verify/knownissue"
 )
 
 func TestBlockedQueriesLeaveBackgroundWorkers(t *testing.T) {
@@ -85,5 +87,24 @@ func TestLargeQueriesArePacedByTheirResults(t *testing.T) {
 				t.Errorf("query %d started after %v of simulated time, expected %v", index, delay, expected)
 			}
 		}
+	})
+}
+
+func TestKnownIssueLookupOfANewRequestWaitsBehindArchiveReads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		system := platform.NewSystem(func(err error) { t.Error(err) })
+		defer system.Stop()
+		var limiter QueryLimiter
+		archiveReady, localResult := make(chan struct{}), make(chan bool, 1)
+		defer close(archiveReady)
+		for range maxLookupWorkerCount + maxRunningQueryCount {
+			limiter.startLookup(system, func() { <-archiveReady })
+		}
+		limiter.startLookup(system, func() { localResult <- true })
+		var violation error
+		if synctest.Wait(); len(localResult) == 0 {
+			violation = errors.New("a lookup that needs no archive waits for those that do")
+		}
+		knownissue.ExpectFailure(t, violation)
 	})
 }
