@@ -90,7 +90,7 @@ func (c *Connection) Send(frame []byte) {
 func (c *Connection) IsCongested() bool { return c.socket.countUnsentBytes() > 0 }
 
 // CountDrainedBytes returns a sum that grows while the peer of a congested connection reads.
-func (c *Connection) CountDrainedBytes() int64 { return c.socket.drainedBytes.Load() }
+func (c *Connection) CountDrainedBytes() int64 { return c.socket.CountDrainedBytes() }
 
 // ScheduleWrite requests a call of HandleWritable after delay. Of several requests, only the earliest has an effect.
 func (c *Connection) ScheduleWrite(delay time.Duration) {

@@ -37,8 +37,7 @@ type Socket struct {
 	// unsent is what the kernel has not accepted yet.
 	unsent            []byte
 	unsentRecordCount int
-	// drainedBytes counts the bytes that have left unsent.
-	drainedBytes atomic.Int64
+	drain             drainCounter
 	// Only the loop's goroutine changes isPaused and isClosed, so it reads them without mutex.
 	isPaused, isClosed bool
 }
@@ -105,6 +104,8 @@ func (s *Socket) Read(buffer []byte) (int, error) {
 // Write implements net.Conn. On an attached socket it never blocks.
 func (s *Socket) Write(data []byte) (int, error) {
 	if s.poller == nil {
+		s.drain.writeSequence.Add(1)
+		defer s.drain.writeSequence.Add(1)
 		return s.Conn.Write(data)
 	}
 	s.mutex.Lock()
@@ -125,6 +126,7 @@ func (s *Socket) Write(data []byte) (int, error) {
 	}
 	if len(remaining) > 0 {
 		s.unsent = append(s.unsent, remaining...)
+		s.drain.writeSequence.Add(1)
 		s.updateInterest()
 	}
 	return len(data), nil
@@ -143,7 +145,8 @@ func (s *Socket) sendUnsent() (err error) {
 	defer s.mutex.Unlock()
 	previousBytes := len(s.unsent)
 	s.unsent, err = s.sendPrefix(s.unsent)
-	if s.drainedBytes.Add(int64(previousBytes - len(s.unsent))); len(s.unsent) == 0 {
+	if s.drain.drainedBytes += int64(previousBytes - len(s.unsent)); previousBytes > 0 && len(s.unsent) == 0 {
+		s.drain.writeSequence.Add(1)
 		s.unsent, s.unsentRecordCount = nil, 0
 		s.updateInterest()
 	}

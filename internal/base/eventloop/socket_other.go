@@ -4,3 +4,5 @@ package eventloop
 
 // LimitUnsentBytes has an effect only on Linux.
 func (*Socket) LimitUnsentBytes(int) {}
+
+func (*Socket) getSendQueueBytes() int { return 0 }

@@ -24,8 +24,6 @@ const (
 	closeWriteTimeout = time.Second
 	acceptRetryDelay  = 50 * time.Millisecond
 	maxHeaderBytes    = 64 << 10
-	// maxKernelUnsentBytes lets the writes of an unsentMessage show the progress of a slow reader.
-	maxKernelUnsentBytes = 128 << 10
 )
 
 // Serve accepts TCP connections from listener, which it closes. It returns nil after Close.
@@ -74,13 +72,8 @@ func (g *Gateway) dispatchConnection(socket *clientConnection, grpcListener, htt
 		_ = socket.Close()
 		return
 	}
-	protocol := connection.ConnectionState().NegotiatedProtocol
-	isFramed := protocol == wire.FramedProtocol || protocol == wire.FramedProtocolWithUploadReports
-	if !isFramed {
-		socket.LimitUnsentBytes(maxKernelUnsentBytes)
-	}
-	switch {
-	case isFramed:
+	switch protocol := connection.ConnectionState().NegotiatedProtocol; {
+	case protocol == wire.FramedProtocol || protocol == wire.FramedProtocolWithUploadReports:
 		// A new goroutine does not keep the large stack that the handshake needed.
 		go g.serveFramed(connection, socket)
 	case protocol == protocolHTTP2 && !offersHTTP1:
@@ -131,7 +124,7 @@ func (g *Gateway) serveFramedExchange(ctx context.Context, stream *wire.FramedSt
 			return loop.serveExchange(ctx, connection, input)
 		}
 	}
-	return g.serveExchange(ctx, stream, input, func() int64 { return 0 })
+	return g.serveExchange(ctx, stream, input, socket.CountDrainedBytes)
 }
 
 // handoffListener passes connections whose handshake is complete to a server that expects a net.Listener.

@@ -20,12 +20,22 @@ import (
 	"github.com/dovetailforge/meridian/internal/verify/knownissue"
 )
 
-func TestKnownIssueSlowJSONReadersHoldTheResponseBudget(t *testing.T) {
+func TestSlowJSONReadersLeaveTheResponseBudget(t *testing.T) {
 	if runtime.GOOS != "linux" {
-		t.Skip("only Linux limits the unsent bytes of a socket")
+		t.Skip("the test needs the send buffer of Linux, which holds a response of 1 MiB")
 	}
-	const slowReaderCount = 31
-	shards, clock := newInventoryShards(), &manualClock{}
+	if err := readBesideSlowReaders(t, newInventoryShards(), 100); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestKnownIssueDownloadsAboveTheSendBufferHoldTheResponseBudget(t *testing.T) {
+	knownissue.ExpectFailure(t, readBesideSlowReaders(t, newLargeShards(15<<20), 2))
+}
+
+// readBesideSlowReaders returns an error if an inventory read is refused while slowReaderCount responses of its credential are unread.
+func readBesideSlowReaders(t *testing.T, shards *inventoryShards, slowReaderCount int) error {
+	clock := &manualClock{}
 	cluster, node := startCluster(t, gateway.Options{Cluster: shards, Runtime: clock})
 	reader := issueCredentials(cluster, meridianv1.Role_ROLE_READER)
 	transport := &http.Transport{TLSClientConfig: mustSucceed(reader.NewTLSConfig()), DialContext: func(_ context.Context, network, address string) (net.Conn, error) {
@@ -39,11 +49,13 @@ func TestKnownIssueSlowJSONReadersHoldTheResponseBudget(t *testing.T) {
 		return transport.RoundTrip(request)
 	}
 	var slowBodies []io.Reader
-	for range slowReaderCount {
-		body := mustSucceed(sendRead(`{"account":"7","wallets":true}`)).Body
-		defer body.Close()
-		slowBodies = append(slowBodies, body)
-		waitForHeldBytes(t, node, len(slowBodies)*len(shards.response))
+	for index := range slowReaderCount {
+		response := mustSucceed(sendRead(`{"account":"7","wallets":true}`))
+		defer response.Body.Close()
+		if response.StatusCode != http.StatusOK {
+			t.Fatalf("slow reader %d got status %d, expected 200", index, response.StatusCode)
+		}
+		slowBodies = append(slowBodies, response.Body)
 	}
 	responses := make(chan *meridianv1.Response, 1)
 	go func() {
@@ -61,7 +73,7 @@ func TestKnownIssueSlowJSONReadersHoldTheResponseBudget(t *testing.T) {
 	var violation error
 	if response := gatewaytest.Receive(t, responses); response.GetError().GetCode() == meridianv1.Code_CODE_OVERLOADED {
 		violation = fmt.Errorf("beside %d slow readers, an inventory read got %v", slowReaderCount, response.Error)
-	} else if response.Read == nil {
+	} else if response.Read == nil && response.Transaction == nil {
 		t.Fatalf("the inventory read got %v, expected a result or CODE_OVERLOADED", response)
 	}
 	for index, body := range slowBodies {
@@ -69,5 +81,5 @@ func TestKnownIssueSlowJSONReadersHoldTheResponseBudget(t *testing.T) {
 			t.Fatalf("slow reader %d got %v, expected the whole response", index, err)
 		}
 	}
-	knownissue.ExpectFailure(t, violation)
+	return violation
 }

@@ -122,7 +122,7 @@ func TestSlowReaderOfManyUnaryResponsesKeepsItsConnection(t *testing.T) {
 
 func TestSlowJSONClientKeepsItsConnection(t *testing.T) {
 	if runtime.GOOS != "linux" {
-		t.Skip("only Linux limits the unsent bytes of a socket")
+		t.Skip("only Linux reports the send queue of a socket")
 	}
 	shards, clock := newLargeShards(17<<20), &manualClock{}
 	cluster, node := startCluster(t, gateway.Options{Cluster: shards, Runtime: clock})
@@ -135,7 +135,7 @@ func TestSlowJSONClientKeepsItsConnection(t *testing.T) {
 	request.Header.Set("Authorization", "Bearer "+reader.Token)
 	response := mustSucceed(transport.RoundTrip(request))
 	defer response.Body.Close()
-	// Each part exceeds the receive buffer and the limit on unsent bytes, so its arrival implies a completed write.
+	// Each part exceeds the receive buffer, so its arrival implies that the send queue has shrunk.
 	const partBytes = 512 << 10
 	for range 3 {
 		time.Sleep(checkWait)
@@ -145,4 +145,45 @@ func TestSlowJSONClientKeepsItsConnection(t *testing.T) {
 	if _, err := io.Copy(io.Discard, response.Body); err != nil {
 		t.Errorf("a client that reads %d bytes every 4 s got %v, expected the whole response", partBytes, err)
 	}
+}
+
+func TestSlowFramedClientsKeepTheirConnections(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux reports the send queue of a socket")
+	}
+	shards, clock := newLargeShards(15<<20), &manualClock{}
+	cluster, node := startCluster(t, gateway.Options{Cluster: shards, Runtime: clock})
+	reader := issueCredentials(cluster, meridianv1.Role_ROLE_READER)
+	sendBatch := func(batch *meridianv1.RequestBatch) io.Reader {
+		connection := dialTLS(t, reader, wire.FramedProtocol)
+		mustSucceed(0, connection.NetConn().(*net.TCPConn).SetReadBuffer(64<<10))
+		mustSucceed(0, connection.SetDeadline(time.Now().Add(5*time.Minute)))
+		stream := wire.NewFramedStream(connection, wire.MaxResponseBatchBytes)
+		exchangeFrames(t, stream, []byte(reader.Token))
+		mustSucceed(0, stream.Send(mustSucceed(batch.MarshalVT())))
+		return connection
+	}
+	// Two streams without progress would exceed the limit on unread responses.
+	var slowConnections [2]io.Reader
+	for index := range slowConnections {
+		slowConnections[index] = sendBatch(&meridianv1.RequestBatch{Requests: []*meridianv1.Request{newWalletRead(1)}})
+		waitForHeldBytes(t, node, (index+1)*len(shards.response))
+	}
+	sendBatch(newLargestRead())
+	waitUntil(t, "a read lacks memory", func() bool { return getUsedBytes(node, admission.PoolDeferred) > 0 })
+	// Each part exceeds the receive buffer, and all are less than a third of the largest send buffer.
+	const partCount, partBytes = 3, 256 << 10
+	readParts := func(sizeBytes int64) {
+		for index, connection := range slowConnections {
+			if _, err := io.CopyN(io.Discard, connection, sizeBytes); err != nil {
+				t.Fatalf("client %d, which reads %d bytes every 4 s, got %v, expected the whole response", index, partBytes, err)
+			}
+		}
+	}
+	for range partCount {
+		time.Sleep(2 * checkWait)
+		clock.time.Add(int64(4 * time.Second))
+		readParts(partBytes)
+	}
+	readParts(int64(len(shards.response)) - partCount*partBytes)
 }
