@@ -4,11 +4,10 @@
 
 **How it showed.** A node passed on all 5,000 renewals of one location, and a leader has 4,096 slots. The renewals of other instances are then refused.
 
-**Cause.** The session budget counts bytes, and admits more calls than the leader and the router, which do not know the caller.
+**Cause.** The session budget counts bytes, and admits more calls than the leader and the router, which did not know the caller.
 
 **Fix.** A node has at most 32 calls of each type in flight for one credential and location. **Cost.** A lock and an allocation for each session call.
 
-**Still open.** A credential that floods 128 locations of one shard, or one through 128 nodes, still takes the slots, as it can those of checkouts, actions and reads. A limit for each credential was rejected: instances may share one,
-and a stalled shard would then block their renewals on healthy shards. A full fix passes the credential to the router and the leader, and was not built.
+**Rejected.** A limit for each credential in the gateway: instances may share one, and a stalled shard would then block their renewals on healthy shards. [The router and the leader](credential-took-all-session-slots.md) apply one for each shard.
 
-**Tests.** `TestRenewalsOfOneLocationLeaveTheSlotsOfOthers`, `TestKnownIssueOneCallerTakesAllSessionSlots`.
+**Test.** `TestRenewalsOfOneLocationLeaveTheSlotsOfOthers`.

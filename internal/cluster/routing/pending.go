@@ -15,7 +15,7 @@ const (
 )
 
 // maxPendingCounts bounds the calls that one node has pending on one shard. The sum fits a token's index.
-var maxPendingCounts = [ClassCount]int{ClassSession: 8192, ClassInteractive: 40960, ClassCheckout: 8192, ClassBulk: 4096}
+var maxPendingCounts = [ClassCount]int{ClassSession: sessionSlotCount, ClassInteractive: 40960, ClassCheckout: 8192, ClassBulk: 4096}
 
 // pendingCall is a call that has not been answered.
 type pendingCall struct {
@@ -28,11 +28,12 @@ type pendingCall struct {
 
 // pendingTable holds one shard's pending calls in reused elements. It is not safe for concurrent use.
 type pendingTable struct {
-	shard       command.ShardID
-	calls       []pendingCall
-	freeIndexes []uint16
-	sequence    uint32
-	usage       [ClassCount]struct{ callCount, byteCount int }
+	shard        command.ShardID
+	calls        []pendingCall
+	freeIndexes  []uint16
+	sequence     uint32
+	usage        [ClassCount]struct{ callCount, byteCount int }
+	sessionSlots SessionSlots
 }
 
 func (t *pendingTable) getCount() int { return len(t.calls) - len(t.freeIndexes) }
@@ -40,7 +41,8 @@ func (t *pendingTable) getCount() int { return len(t.calls) - len(t.freeIndexes)
 // add stores call and returns its token, or 0 if its class has no room.
 func (t *pendingTable) add(call *Call, node platform.NodeID) uint64 {
 	usage := &t.usage[call.Class]
-	if usage.callCount >= maxPendingCounts[call.Class] || usage.byteCount >= maxPendingBytesPerClass {
+	if usage.callCount >= maxPendingCounts[call.Class] || usage.byteCount >= maxPendingBytesPerClass ||
+		call.Class == ClassSession && !t.sessionSlots.AdmitCall(call) {
 		return 0
 	}
 	usage.callCount++
@@ -74,6 +76,9 @@ func (t *pendingTable) find(token uint64) *pendingCall {
 
 func (t *pendingTable) remove(call *pendingCall) {
 	usage := &t.usage[call.Class]
+	if call.Class == ClassSession {
+		t.sessionSlots.ReleaseCall(&call.Call)
+	}
 	usage.callCount--
 	usage.byteCount -= len(call.Payload)
 	t.freeIndexes = append(t.freeIndexes, uint16(call.token))

@@ -15,7 +15,8 @@ import (
 
 // classLimit bounds one admission class on one shard.
 type classLimit struct {
-	// outstandingCount is the most calls of each slot pool that are admitted and unanswered.
+	// outstandingCount is the most calls of each slot pool that are admitted and unanswered. It does not apply to the calls
+	// in routing.SessionSlots, which admits as many of one credential.
 	outstandingCount int
 	// entryCount and entryBytes bound the class's share of a log entry, which entrySizer chooses.
 	entryCount, entryBytes int
@@ -50,6 +51,11 @@ func selectSlotPool(commandType command.Type, sink routing.Sink) uint8 {
 	default:
 		return writeSlots
 	}
+}
+
+// usesSessionSlots reports whether call, whose SlotPool is set, opens, renews or closes a session.
+func usesSessionSlots(call *routing.Call) bool {
+	return call.Class == routing.ClassSession && call.SlotPool == writeSlots
 }
 
 const (
@@ -98,6 +104,7 @@ type proposer struct {
 	reads, confirming []routing.Call
 	isConfirming      bool
 	outstanding       [routing.ClassCount][slotPoolCount]int
+	sessionSlots      routing.SessionSlots
 	bookOutstanding   hashtable.Table[hashtable.ID, int32]
 	bulkThrottle      bulkThrottle
 }
@@ -141,11 +148,15 @@ func (s *Server) submitCalls(calls []routing.Call) {
 func (p *proposer) admitCall(call routing.Call, now time.Duration) bool {
 	header := command.PeekHeader(call.Payload)
 	call.SlotPool = selectSlotPool(header.Type, call.Sink)
-	if p.outstanding[call.Class][call.SlotPool] >= classLimits[call.Class].outstandingCount || p.queuedBytes[call.Class] >= maxQueuedCallBytes ||
+	isPoolFull := !usesSessionSlots(&call) && p.outstanding[call.Class][call.SlotPool] >= classLimits[call.Class].outstandingCount
+	if isPoolFull || p.queuedBytes[call.Class] >= maxQueuedCallBytes ||
 		call.Commodity != 0 && p.bookOutstanding.Get(hashtable.ID(call.Commodity)) >= maxBookCallCount {
 		return false
 	}
 	if !header.IsUnlogged() && !p.sizer.admitCall(call.Class, p.queuedBytes[call.Class], now) {
+		return false
+	}
+	if usesSessionSlots(&call) && !p.sessionSlots.AdmitCall(&call) {
 		return false
 	}
 	p.outstanding[call.Class][call.SlotPool]++
@@ -162,6 +173,9 @@ func (p *proposer) admitCall(call routing.Call, now time.Duration) bool {
 
 // releaseCall returns an answered call's place in its budgets. The caller holds the mutex.
 func (p *proposer) releaseCall(call *routing.Call) {
+	if usesSessionSlots(call) {
+		p.sessionSlots.ReleaseCall(call)
+	}
 	p.outstanding[call.Class][call.SlotPool]--
 	p.addBookCalls(call.Commodity, -1)
 }

@@ -28,19 +28,50 @@ func TestQueriesAndReadsLeaveTheSlotsOfActions(t *testing.T) {
 	}
 }
 
-func TestKnownIssueOneCallerTakesAllSessionSlots(t *testing.T) {
+func admitSessionCall(p *proposer, commandType command.Type, credentialID, location uint64) bool {
+	change := command.Command{Type: commandType, Actor: location, Session: command.Session{Location: location, Incarnation: 1}}
+	return p.admitCall(routing.Call{Class: routing.ClassSession, Caller: routing.MakeCaller(credentialID), Payload: change.Append(nil)}, 0)
+}
+
+func TestRepeatedRenewalsLeaveSessionSlotsToTheSameCredential(t *testing.T) {
 	p := newTestCluster(t).groups[1].server.proposer
-	admitRenewal := func(location uint64) bool {
-		renewal := command.Command{Type: command.TypeRenewSession, Session: command.Session{Location: location, Incarnation: 1}}
-		return p.admitCall(routing.Call{Class: routing.ClassSession, Payload: renewal.Append(nil)}, 0)
-	}
 	// A gateway passes on 32 renewals for each location of a credential.
 	for index := range uint64(classLimits[routing.ClassSession].outstandingCount) {
-		admitRenewal(1000 + index/32)
+		admitSessionCall(p, command.TypeRenewSession, 1, 1000+index/32)
+	}
+	if !admitSessionCall(p, command.TypeRenewSession, 1, 2) {
+		t.Error("the renewal of location 2 was refused beside 32 renewals of each of 128 locations, expected a slot")
+	}
+	if !admitSessionCall(p, command.TypeOpenSession, 1, 1000) {
+		t.Error("the open of location 1000 was refused beside its renewals, expected a slot")
+	}
+}
+
+func TestOneCredentialGetsHalfOfTheSessionSlots(t *testing.T) {
+	p := newTestCluster(t).groups[1].server.proposer
+	for index, expectedCount := range []uint64{4096, 2048, 1024} {
+		credentialID, admittedCount := uint64(index+1), uint64(0)
+		for admitSessionCall(p, command.TypeOpenSession, credentialID, admittedCount+1) {
+			admittedCount++
+		}
+		if admittedCount != expectedCount {
+			t.Errorf("%d opens of credential %d were admitted, expected %d", admittedCount, credentialID, expectedCount)
+		}
+	}
+}
+
+func TestKnownIssueOneCallerTakesAllCheckoutSlots(t *testing.T) {
+	p := newTestCluster(t).groups[1].server.proposer
+	admitCheckout := func(location, account uint64) bool {
+		checkout := command.Command{Type: command.TypeCheckout, Actor: account, Session: command.Session{Location: location, Incarnation: 1}}
+		return p.admitCall(routing.Call{Class: routing.ClassCheckout, Payload: checkout.Append(nil)}, 0)
+	}
+	for index := range uint64(classLimits[routing.ClassCheckout].outstandingCount) {
+		admitCheckout(1, 1000+index)
 	}
 	var violation error
-	if !admitRenewal(2) {
-		violation = errors.New("the renewal of location 2 was refused while the 128 locations of one caller held every slot")
+	if !admitCheckout(2, 7) {
+		violation = errors.New("the checkout of location 2 was refused while location 1 held every slot")
 	}
 	knownissue.ExpectFailure(t, violation)
 }

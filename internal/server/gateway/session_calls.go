@@ -9,7 +9,7 @@ import (
 )
 
 // maxSessionCallCount bounds the calls in flight of one sessionCallKey. The router and a shard's leader have fewer slots for
-// session calls than the session budget admits, so one instance could otherwise let the sessions of others expire.
+// session calls than the session budget admits, so one instance could otherwise queue thousands ahead of the others' renewals.
 const maxSessionCallCount = 32
 
 var tooManySessionCalls = newFailure(meridianv1.Code_CODE_OVERLOADED, "the location has %d such session calls in flight", maxSessionCallCount)

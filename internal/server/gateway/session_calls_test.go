@@ -37,3 +37,16 @@ func TestRenewalsOfOneLocationLeaveTheSlotsOfOthers(t *testing.T) {
 		countCodes(stream, renewalCount+1)
 	}
 }
+
+func TestSessionCallsIdentifyTheirCredential(t *testing.T) {
+	cluster, node := startCluster(t, gateway.Options{})
+	receiveRenewal := func() *gatewaytest.Call {
+		renewal := &meridianv1.RenewSession{Session: &meridianv1.Session{Location: 1, Incarnation: 1}}
+		request := &meridianv1.Request{Tag: 1, Body: &meridianv1.Request_RenewSession{RenewSession: renewal}}
+		mustSucceed(0, openExchangeWithRole(t, cluster, meridianv1.Role_ROLE_OPERATOR).Send(&meridianv1.RequestBatch{Requests: []*meridianv1.Request{request}}))
+		return node.ReceiveCall()
+	}
+	if first, second := receiveRenewal(), receiveRenewal(); first.Caller == second.Caller {
+		t.Errorf("the renewals of two credentials have caller %v, expected different callers", first.Caller)
+	}
+}

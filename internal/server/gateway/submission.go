@@ -230,6 +230,7 @@ func (s *submission) addCall(request *meridianv1.Request, call routing.Call) *me
 		compiled.SetResolver(credential)
 	}
 	if call.Class == routing.ClassSession {
+		call.Caller = routing.MakeCaller(credential.Id)
 		if call.Sink = s.gateway.sessionCalls.admitCall(sessionCallKey{credential.Id, compiled.Actor, compiled.Type}, call.Sink); call.Sink == nil {
 			s.overloadedCount++
 			return tooManySessionCalls
