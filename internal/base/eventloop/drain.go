@@ -30,7 +30,7 @@ func (s *Socket) CountDrainedBytes() int64 {
 	if sequence%2 == 0 || s.isClosed || time.Since(drain.sampleTime) < minDrainSampleInterval {
 		return drain.drainedBytes
 	}
-	queueBytes := s.getSendQueueBytes()
+	queueBytes := s.GetSendQueueBytes()
 	if sequence == drain.sampledSequence {
 		drain.drainedBytes += int64(max(0, drain.sampledQueueBytes-queueBytes))
 	}

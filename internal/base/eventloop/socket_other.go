@@ -5,4 +5,5 @@ package eventloop
 // LimitUnsentBytes has an effect only on Linux.
 func (*Socket) LimitUnsentBytes(int) {}
 
-func (*Socket) getSendQueueBytes() int { return 0 }
+// GetSendQueueBytes returns 0 except on Linux.
+func (*Socket) GetSendQueueBytes() int { return 0 }

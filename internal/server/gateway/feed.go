@@ -8,10 +8,6 @@ import (
 	"github.com/dovetailforge/meridian/internal/server/auth"
 )
 
-// maxFeedKernelUnsentBytes lets the sends of a feed show the progress of a slow reader. Other connections have no such limit,
-// because a response that the kernel does not take stays in the response budget.
-const maxFeedKernelUnsentBytes = 128 << 10
-
 var errFeedReplaced = refusalError{newFailure(meridianv1.Code_CODE_OVERLOADED,
 	"the node serves %d feeds, and gave this one to another caller: it was not read, or its credential had the most", admission.MaxFeedCount)}
 
@@ -25,7 +21,6 @@ func (g *Gateway) serveFeed(ctx context.Context, request *meridianv1.FeedRequest
 		return newFailure(meridianv1.Code_CODE_OVERLOADED, "the node already serves %d feeds, and the credential has its share", admission.MaxFeedCount)
 	}
 	defer g.feeds.RemoveFeed(feed)
-	getConnection(ctx).LimitUnsentBytes(maxFeedKernelUnsentBytes)
 	result := make(chan error, 1)
 	go func() {
 		result <- g.options.Queries.Feed(ctx, request, func(batch *meridianv1.FeedBatch) error {

@@ -96,6 +96,7 @@ type Gateway struct {
 	quotas        quotaTable
 	sessionCalls  sessionCallTable
 	unsent        unsentTable
+	sendBuffers   sendBufferTable
 	pausedStreams pausedStreamTable
 	counters      counters
 }

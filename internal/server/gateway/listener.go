@@ -72,8 +72,13 @@ func (g *Gateway) dispatchConnection(socket *clientConnection, grpcListener, htt
 		_ = socket.Close()
 		return
 	}
-	switch protocol := connection.ConnectionState().NegotiatedProtocol; {
-	case protocol == wire.FramedProtocol || protocol == wire.FramedProtocolWithUploadReports:
+	protocol := connection.ConnectionState().NegotiatedProtocol
+	isFramed := protocol == wire.FramedProtocol || protocol == wire.FramedProtocolWithUploadReports
+	if !isFramed {
+		socket.LimitUnsentBytes(maxKernelUnsentBytes)
+	}
+	switch {
+	case isFramed:
 		// A new goroutine does not keep the large stack that the handshake needed.
 		go g.serveFramed(connection, socket)
 	case protocol == protocolHTTP2 && !offersHTTP1:

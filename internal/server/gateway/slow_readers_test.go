@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/client"
 	"github.com/dovetailforge/meridian/internal/server/admission"
 	"github.com/dovetailforge/meridian/internal/server/gateway"
 	"github.com/dovetailforge/meridian/internal/server/gateway/gatewaytest"
@@ -38,16 +39,7 @@ func readBesideSlowReaders(t *testing.T, shards *inventoryShards, slowReaderCoun
 	clock := &manualClock{}
 	cluster, node := startCluster(t, gateway.Options{Cluster: shards, Runtime: clock})
 	reader := issueCredentials(cluster, meridianv1.Role_ROLE_READER)
-	transport := &http.Transport{TLSClientConfig: mustSucceed(reader.NewTLSConfig()), DialContext: func(_ context.Context, network, address string) (net.Conn, error) {
-		socket := mustSucceed(net.Dial(network, address))
-		return socket, socket.(*net.TCPConn).SetReadBuffer(64 << 10)
-	}}
-	defer transport.CloseIdleConnections()
-	sendRead := func(query string) (*http.Response, error) {
-		request := mustSucceed(http.NewRequestWithContext(t.Context(), http.MethodPost, "https://"+node.Address+"/v1/call", strings.NewReader(`{"read":{"accounts":[`+query+`]}}`)))
-		request.Header.Set("Authorization", "Bearer "+reader.Token)
-		return transport.RoundTrip(request)
-	}
+	sendRead := newJSONReader(t, reader)
 	var slowBodies []io.Reader
 	for index := range slowReaderCount {
 		response := mustSucceed(sendRead(`{"account":"7","wallets":true}`))
@@ -82,4 +74,42 @@ func readBesideSlowReaders(t *testing.T, shards *inventoryShards, slowReaderCoun
 		}
 	}
 	return violation
+}
+
+// newJSONReader returns a function that sends the read of one AccountQuery, on a connection with a small receive buffer.
+func newJSONReader(t *testing.T, reader *client.Credentials) func(query string) (*http.Response, error) {
+	transport := &http.Transport{TLSClientConfig: mustSucceed(reader.NewTLSConfig()), DialContext: func(_ context.Context, network, address string) (net.Conn, error) {
+		socket := mustSucceed(net.Dial(network, address))
+		return socket, socket.(*net.TCPConn).SetReadBuffer(64 << 10)
+	}}
+	t.Cleanup(transport.CloseIdleConnections)
+	return func(query string) (*http.Response, error) {
+		request := mustSucceed(http.NewRequestWithContext(t.Context(), http.MethodPost, "https://"+reader.Addresses[0]+"/v1/call", strings.NewReader(`{"read":{"accounts":[`+query+`]}}`)))
+		request.Header.Set("Authorization", "Bearer "+reader.Token)
+		return transport.RoundTrip(request)
+	}
+}
+
+func TestKernelTakesTheResponsesOfALimitedNumberOfConnections(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux limits the unsent bytes of a socket")
+	}
+	const sendBufferCount = 128
+	shards := newInventoryShards()
+	cluster, node := startCluster(t, gateway.Options{Cluster: shards, Runtime: &manualClock{}})
+	sendRead := newJSONReader(t, issueCredentials(cluster, meridianv1.Role_ROLE_READER))
+	// The second round shows that connections leave the table.
+	for range 2 {
+		var bodies []io.Closer
+		for range sendBufferCount + 2 {
+			bodies = append(bodies, mustSucceed(sendRead(`{"account":"7","wallets":true}`)).Body)
+		}
+		time.Sleep(checkWait)
+		waitForHeldBytes(t, node, 2*len(shards.response))
+		for _, body := range bodies {
+			_ = body.Close()
+		}
+		waitUntil(t, "all connections are closed", func() bool { return node.Gateway.Stats().ConnectionCount == 0 })
+		time.Sleep(checkWait)
+	}
 }
