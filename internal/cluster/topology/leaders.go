@@ -25,6 +25,22 @@ func (p *planner) canBecomeLeader(shard *meridianv1.GroupRecord, node uint32) bo
 	return p.canLead(node) && hasVoter(p.leaders[shard.Id], node) && findReplicaReport(p.observer.getReport(node), shard.Id).GetCurrent()
 }
 
+// canBalanceLeaderTo is canBecomeLeader for a transfer that only evens the load.
+func (p *planner) canBalanceLeaderTo(shard *meridianv1.GroupRecord, node uint32) bool {
+	return p.canBecomeLeader(shard, node) && !p.observer.hasSlowerDisk(node, getReplicaNode(p.leaders[shard.Id].ReplicaId))
+}
+
+// keepFasterLeaders prefers a shard's actual leader if the preferred one has a slower disk. The two would otherwise
+// transfer the leadership back and forth.
+func (p *planner) keepFasterLeaders() {
+	for _, shard := range p.Shards() {
+		leader := getReplicaNode(p.leaders[shard.Id].GetReplicaId())
+		if slices.Contains(shard.Placement, leader) && p.observer.hasSlowerDisk(shard.Placement[0], leader) && p.canBecomeLeader(shard, leader) {
+			p.setPreferredLeader(shard.Id, leader)
+		}
+	}
+}
+
 func (p *planner) setPreferredLeader(shard, node uint32) {
 	placement := p.editGroup(shard).Placement
 	index := slices.Index(placement, node)

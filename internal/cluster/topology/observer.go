@@ -13,10 +13,12 @@ const (
 	missedReportCount = 3
 	downTickCount     = 10
 	// A disk is slow once its sync time has been above minSlowSyncLatency, and slowSyncFactor times the
-	// median of the live nodes, for slowTickCount ticks.
+	// median of the live nodes that hold a shard, for slowTickCount ticks.
 	minSlowSyncLatency = 20 * time.Millisecond
 	slowSyncFactor     = 4
 	slowTickCount      = 20
+	// minTransferSyncLatency is the sync time from which a leader transfers to a faster follower by itself.
+	minTransferSyncLatency = 50 * time.Millisecond
 )
 
 // observer turns the nodes' reports into the controller's judgements. Times are in the Agent's ticks,
@@ -56,14 +58,14 @@ func (o *observer) recordReport(id uint32, report *meridianv1.NodeReport) {
 	}
 	hasReturned := node.report != nil && (!node.isLive || node.report.Incarnation != report.Incarnation)
 	// A node that this controller has not heard from has also returned, unless it is new.
-	if hasReturned || node.report == nil && len(report.Replicas) > 0 && o.hasWarmedUp() && !hasOnlyTopologyReplica(report) {
+	if hasReturned || node.report == nil && o.hasWarmedUp() && hasShardReplica(report) {
 		o.unsettleNode(node)
 	}
 	node.report, node.reportTick, node.isLive = report, o.tick, true
 }
 
-func hasOnlyTopologyReplica(report *meridianv1.NodeReport) bool {
-	return len(report.Replicas) == 1 && report.Replicas[0].Group == topologyGroupID
+func hasShardReplica(report *meridianv1.NodeReport) bool {
+	return slices.ContainsFunc(report.Replicas, func(replica *meridianv1.ReplicaReport) bool { return replica.Group != topologyGroupID })
 }
 
 func (o *observer) recordDisconnect(id uint32) {
@@ -80,15 +82,15 @@ func (o *observer) advance(tick, reportTickCount int64) {
 	o.tick, o.silenceTickCount = tick, missedReportCount*reportTickCount+downTickCount
 	var latencies []uint64
 	for _, node := range o.nodes {
-		if node.isLive = node.isLive && tick-node.reportTick <= o.silenceTickCount; node.isLive {
+		// A node without a shard writes almost nothing, so it reports about 0 whatever its disk is.
+		if node.isLive = node.isLive && tick-node.reportTick <= o.silenceTickCount; node.isLive && hasShardReplica(node.report) {
 			latencies = append(latencies, node.report.Usage.GetSyncLatencyUs())
 		}
 	}
-	if len(latencies) == 0 {
-		return
+	threshold := uint64(minSlowSyncLatency.Microseconds())
+	if slices.Sort(latencies); len(latencies) > 0 {
+		threshold = max(threshold, slowSyncFactor*latencies[(len(latencies)-1)/2])
 	}
-	slices.Sort(latencies)
-	threshold := max(uint64(minSlowSyncLatency.Microseconds()), slowSyncFactor*latencies[(len(latencies)-1)/2])
 	for _, node := range o.nodes {
 		if node.slowTickCount++; node.report.Usage.GetSyncLatencyUs() <= threshold {
 			node.slowTickCount = 0
@@ -97,6 +99,15 @@ func (o *observer) advance(tick, reportTickCount int64) {
 			o.unsettleNode(node)
 		}
 	}
+}
+
+// hasSlowerDisk reports whether node would pass a leadership back to other because of its sync time. That does not need a
+// disk that is slow by the median.
+func (o *observer) hasSlowerDisk(node, other uint32) bool {
+	getLatency := func(id uint32) time.Duration {
+		return time.Duration(o.getReport(id).GetUsage().GetSyncLatencyUs()) * time.Microsecond
+	}
+	return getLatency(node) > max(minTransferSyncLatency, getLatency(other)+minSlowSyncLatency)
 }
 
 // hasWarmedUp reports whether every live node has had time to report to this controller.

@@ -37,7 +37,8 @@ func (p *planner) plan() {
 		placer.balanceReplicas()
 		placer.balanceReplicasByChain()
 		p.replaceLeaders()
-		p.balanceLeaders(p.canBecomeLeader)
+		p.keepFasterLeaders()
+		p.balanceLeaders(p.canBalanceLeaderTo)
 		p.removeEmptyNodes()
 	}
 }

@@ -1,0 +1,55 @@
+package topology
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+)
+
+func TestNodesWithoutShardsDoNotLowerTheMedianSyncLatency(t *testing.T) {
+	o := newObserver(Tuning{TickInterval: 100 * time.Millisecond, SettleTime: testSettleTime}, 0)
+	shard, topology := []*meridianv1.ReplicaReport{{Group: 1}}, []*meridianv1.ReplicaReport{{Group: topologyGroupID}}
+	reports := []*meridianv1.NodeReport{
+		{Replicas: shard, Usage: &meridianv1.NodeUsage{SyncLatencyUs: 200_000}},
+		{Replicas: shard, Usage: &meridianv1.NodeUsage{SyncLatencyUs: 30_000}},
+		{Replicas: shard, Usage: &meridianv1.NodeUsage{SyncLatencyUs: 30_000}},
+		{Replicas: topology, Usage: &meridianv1.NodeUsage{SyncLatencyUs: 4_000}},
+		{Replicas: topology}, {Replicas: topology}, {},
+	}
+	for tick := range int64(2 * slowTickCount) {
+		for index, report := range reports {
+			o.recordReport(uint32(index+1), report)
+		}
+		o.advance(tick, 1)
+	}
+	for index := range reports {
+		if isHealthy, expected := o.isHealthy(uint32(index+1)), index > 0; isHealthy != expected {
+			t.Errorf("isHealthy(%d) is %v, expected %v", index+1, isHealthy, expected)
+		}
+	}
+}
+
+// The disk of node 1 is within slowSyncFactor of the median, but slow enough for its replica to give up the leadership.
+func TestLeadershipDoesNotReturnToASlowerDisk(t *testing.T) {
+	p := newTestPlanner(t, 3, 3, 3, 3)
+	p.plan()
+	shard := p.Shards()[slices.IndexFunc(p.Shards(), func(shard *meridianv1.GroupRecord) bool { return shard.Placement[0] == 1 })].Id
+	for _, step := range []struct {
+		syncLatencyUs       uint64
+		expectedLeaderCount int
+	}{{200_000, 0}, {200_000, 0}, {70_000, 1}} {
+		// The reports show node 2 as the leader, whichever node is preferred.
+		preferred := p.FindGroup(shard).Placement[0]
+		p.setPreferredLeader(shard, 2)
+		p.advance()
+		p.setPreferredLeader(shard, preferred)
+		for index, latencyUs := range []uint64{step.syncLatencyUs, 60_000, 60_000} {
+			p.observer.getReport(uint32(index + 1)).Usage = &meridianv1.NodeUsage{SyncLatencyUs: latencyUs}
+		}
+		if p.plan(); p.countLeaders()[1] != step.expectedLeaderCount {
+			t.Fatalf("step %+v: the leader counts are %v", step, p.countLeaders())
+		}
+	}
+}
