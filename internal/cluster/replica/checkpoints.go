@@ -184,12 +184,16 @@ func (g *group) getSegmentForFollowers(lastSegment uint64) uint64 {
 	if g.host.disk.isFull {
 		return firstNeeded
 	}
-	if g.raft == nil || g.hasFailedMachine() {
-		// Without a machine there is no snapshot to send instead. Its checkpoint holds the later segments in any case.
+	if g.raft == nil || g.hasFailedMachine() && !g.hasLeaderWithMachine() {
+		// No machine is known to have these entries, so the logs may be their only copy.
 		return g.getSegmentAfter(g.replicatedIndex)
 	}
 	getSegmentWithinLimit := func(index uint64, limitBytes int64) uint64 {
 		return max(g.getSegmentAfter(index), lastSegment-min(lastSegment, uint64(limitBytes/tuning.SegmentBytes)))
+	}
+	if g.hasFailedMachine() {
+		// It may have been the leader, with the higher limit. releaseSkippedEntries advances its checkpoint.
+		return getSegmentWithinLimit(g.replicatedIndex, 4*tuning.MaxLogBytes)
 	}
 	if !g.isLeader() {
 		return getSegmentWithinLimit(g.replicatedIndex, tuning.MaxLogBytes)

@@ -97,9 +97,14 @@ func (g *group) skipEntries(entries []*raftpb.Entry) {
 // releaseSkippedEntries lets the log be truncated as after a checkpoint, if the leader's machine has the entries.
 // Otherwise the log and the damaged files may be all that is left of them.
 func (g *group) releaseSkippedEntries() {
-	// A leader's first heartbeat precedes its first commit.
-	leader := g.getMember(g.leader)
-	if leader != nil && !g.isLeader() && g.dispatched.term == g.hardState.term && leader.damageLevel != damageFailed && g.incoming == nil {
+	if g.hasLeaderWithMachine() && g.incoming == nil {
 		g.noteCheckpoint(newCheckpoint(g.dispatched, g.configuration))
 	}
+}
+
+// hasLeaderWithMachine reports whether another replica leads, and its machine has not failed.
+func (g *group) hasLeaderWithMachine() bool {
+	// A leader's first heartbeat precedes its first commit.
+	leader := g.getMember(g.leader)
+	return leader != nil && !g.isLeader() && g.dispatched.term == g.hardState.term && leader.damageLevel != damageFailed
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -189,4 +190,49 @@ func TestKnownIssueIntactReplicaNeedsTheLogOfAFailedFollower(t *testing.T) {
 	c.RunFor(time.Second)
 	c.startNodes(c.nodes[2])
 	knownissue.ExpectFailure(t, c.checkCatchUp(c.nodes[2]))
+}
+
+// The leader's latent damage prevents the repair, and node 3 lacks every entry since it went down.
+func TestFailedReplicaLimitsTheLogThatItKeepsForAMemberThatIsDown(t *testing.T) {
+	for name, writtenGroup := range map[string]GroupID{"busy group": testGroup, "idle group": testGroup + 1} {
+		t.Run(name, func(t *testing.T) {
+			c := newTestCluster(t, 1, 3, 3)
+			c.bootstrapGroup(testGroup+1, c.nodes[:2])
+			c.nodes[2].Kill()
+			c.writeValues(5)
+			failed := c.nodes[1]
+			c.nodes[0].reportLatentDamage()
+			failed.reportCorruption()
+			c.writeLogBytes(writtenGroup, 8*c.tuning.MaxLogBytes)
+			if logBytes := failed.host.Status().LogBytes; failed.getStatus().State != StateFailed || logBytes > 5*c.tuning.MaxLogBytes {
+				t.Fatalf("status %+v with a log of %d bytes, expected a failed machine and at most %d", failed.getStatus(), logBytes, 5*c.tuning.MaxLogBytes)
+			}
+		})
+	}
+}
+
+func TestFailedReplicasKeepTheOnlyCopyOfEntriesWhileAnotherGroupWrites(t *testing.T) {
+	c := newClusterWithLaggingNode(t, 60, 300)
+	c.tuning.MaxLogBytes = 128 << 10
+	c.startNodes(c.nodes[:2]...)
+	c.bootstrapGroup(testGroup+1, c.nodes[:2])
+	c.writeLogBytes(testGroup+1, 16*c.tuning.MaxLogBytes)
+	c.startNodes(c.nodes[2])
+	c.waitUntilRepaired()
+}
+
+// writeLogBytes proposes entries of totalBytes to group.
+func (c *testCluster) writeLogBytes(group GroupID, totalBytes int64) {
+	const entryBytes = 16 << 10
+	for range totalBytes / entryBytes {
+		c.RunFor(20 * time.Millisecond)
+		var machine *listMachine
+		c.waitUntil("a leader is elected", func() bool {
+			return slices.ContainsFunc(c.nodes, func(n *testNode) bool {
+				machine = n.machines[group]
+				return machine != nil && machine.getLeadership() != 0
+			})
+		})
+		machine.group.Propose(machine.getLeadership(), bytes.Repeat([]byte("."), entryBytes))
+	}
 }
