@@ -50,7 +50,9 @@ func (g *group) noteDamage(err error) {
 // requestRebuild is called at each maintenance of a damaged replica.
 func (g *group) requestRebuild() {
 	g.expireIncomingSnapshot()
-	g.transferToVoterWithEarlierEntries()
+	for _, m := range g.members {
+		g.fetchReleasedEntries(m, 0)
+	}
 	switch {
 	case g.isLeader() && g.leading.leadership == 0:
 		g.transferToCompleteVoter()
@@ -75,33 +77,6 @@ func (g *group) transferToCompleteVoter() {
 		}
 	})
 	if target != 0 {
-		g.startTransfer(target)
-	}
-}
-
-// transferToVoterWithEarlierEntries starts a transfer if a less damaged member waits for a snapshot, which a damaged leader cannot
-// send, and a voter that is as damaged as the leader has retained the entries that the member lacks. Each such transfer goes to an
-// earlier firstIndex, so the leadership does not return.
-func (g *group) transferToVoterWithEarlierEntries() {
-	if g.processReady(); !g.isLeader() || g.leading.isTransferring || !g.election.transfers.isDue(g.host.now) {
-		return
-	}
-	var maxFirstIndex uint64
-	for _, m := range g.members {
-		if m.upload != nil && m.isActive() && m.damageLevel < g.damageLevel && m.lastIndex > 0 {
-			maxFirstIndex = max(maxFirstIndex, min(m.lastIndex+1, g.log.base.index))
-		}
-	}
-	var target ID
-	g.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		m := g.getMember(ID(id))
-		if m != nil && m.isActive() && m.damageLevel == g.damageLevel && m.firstIndex > 0 && m.firstIndex <= maxFirstIndex &&
-			!progress.IsLearner && progress.Match >= max(g.hardState.commit, g.leading.barrierIndex) {
-			target, maxFirstIndex = m.id, m.firstIndex
-		}
-	})
-	if target != 0 {
-		g.election.transfers.recordAttempt(g.host.now)
 		g.startTransfer(target)
 	}
 }

@@ -159,12 +159,9 @@ func (g *group) forgetLeader() {
 	g.step(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum()})
 }
 
-// canLead reports whether the replica may ask for votes.
-func (g *group) canLead() bool { return g.canLeadWithLog() && g.mayCampaignDespiteDamage() }
-
-// canLeadWithLog is canLead without regard to the machine. With a full disk a replica leads only to pass its log on: see mustResignForSpace.
-func (g *group) canLeadWithLog() bool {
-	return g.configuration.hasVoter(g.replica) && g.isTrusted() && (!g.host.disk.isFull || g.election.hasPeerBelowFloor)
+// canLead reports whether the replica may ask for votes. With a full disk it leads only to pass its log on: see mustResignForSpace.
+func (g *group) canLead() bool {
+	return g.configuration.hasVoter(g.replica) && g.isTrusted() && (!g.host.disk.isFull || g.election.hasPeerBelowFloor) && g.mayCampaignDespiteDamage()
 }
 
 func (g *group) campaignIfDue() {
@@ -189,9 +186,7 @@ func (g *group) admitElectionMessage(m *raftpb.Message) bool {
 	switch m.GetType() {
 	case raftpb.MsgTimeoutNow:
 		g.election.transferTerm = m.GetTerm() + 1
-		// A failed machine takes over only from another: see transferToVoterWithEarlierEntries.
-		leader := g.getMember(ID(m.GetFrom()))
-		return g.canLead() || g.canLeadWithLog() && leader != nil && leader.damageLevel == damageFailed
+		return g.canLead()
 	case raftpb.MsgPreVoteResp:
 		return m.GetReject() || !g.election.hasYielded && !g.isStalePreVoteGrant(m)
 	case raftpb.MsgVoteResp:

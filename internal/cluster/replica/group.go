@@ -192,6 +192,10 @@ func (g *group) handleCurrentTermMessage(m *message) {
 		g.handleSnapshotDone(m.from, m.number)
 	case messageDamaged:
 		g.handleDamaged(m.from)
+	case messageEntryQuery:
+		g.handleEntryQuery(m)
+	case messageEntryReply:
+		g.handleEntryReply(m.raft)
 	}
 }
 

@@ -128,7 +128,7 @@ func TestOnlyIntactMachineCatchesUpWhicheverFailedReplicaIsElected(t *testing.T)
 	}
 }
 
-func TestLeaderWithLatentDamageTransfersToTheLogThatTheIntactMachineNeeds(t *testing.T) {
+func TestLeaderWithLatentDamageUsesTheLogThatTheIntactMachineNeeds(t *testing.T) {
 	c, shorter, longer := newClusterWithUnequalLogs(t, 1, 0)
 	shorter.reportLatentDamage()
 	longer.reportLatentDamage()
@@ -182,14 +182,16 @@ func TestDamagedLeaderStaysIfNoLogHasWhatTheIntactMachineNeeds(t *testing.T) {
 	}
 }
 
-// A leader that serves does not transfer to a failed machine, which would stop the service for the whole catch-up.
-func TestKnownIssueIntactReplicaNeedsTheLogOfAFailedFollower(t *testing.T) {
+func TestIntactReplicaCatchesUpFromTheLogOfAFailedFollower(t *testing.T) {
 	c, shorter, longer := newClusterWithUnequalLogs(t, 1, 0)
 	shorter.reportLatentDamage()
 	longer.reportCorruption()
 	c.RunFor(time.Second)
 	c.startNodes(c.nodes[2])
-	knownissue.ExpectFailure(t, c.checkCatchUp(c.nodes[2]))
+	if err := c.checkCatchUp(c.nodes[2]); err != nil {
+		t.Fatal(err)
+	}
+	c.waitUntilRepaired()
 }
 
 // The leader's latent damage prevents the repair, and node 3 lacks every entry since it went down.

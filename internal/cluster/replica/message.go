@@ -49,7 +49,13 @@ const (
 	messageCheckpointQuery
 	// messageCheckpointReply: entry (a committed one), configuration (that at the entry, or a later one).
 	messageCheckpointReply
+	// messageEntryQuery asks for entries that the leader has released: term, number (the index before them), entry (the base of its log).
+	messageEntryQuery
+	// messageEntryReply: raft (a MsgApp of the query's term, with the first of those entries).
+	messageEntryReply
 )
+
+func (k messageKind) hasRaftMessage() bool { return k == messageRaft || k == messageEntryReply }
 
 // message is an element of a ServiceRaft frame.
 type message struct {
@@ -92,7 +98,7 @@ func (b *frameBuilder) addMessage(m *message) {
 	}
 	b.buffer = codec.AppendUint(append(b.buffer, byte(m.kind)), uint64(m.group))
 	b.buffer = codec.AppendUint(codec.AppendUint(b.buffer, uint64(m.from)), uint64(m.to))
-	if m.kind == messageRaft {
+	if m.kind.hasRaftMessage() {
 		b.addRaftMessage(m.raft)
 	} else {
 		b.buffer = codec.AppendUint(codec.AppendUint(codec.AppendUint(b.buffer, m.term), m.number), m.fenceTerm)
@@ -147,7 +153,7 @@ func decodeFrame(frame []byte, visit func(message)) error {
 	}
 	for reader.Len() > 0 {
 		m := message{kind: messageKind(reader.Byte()), group: GroupID(reader.Uint()), from: ID(reader.Uint()), to: ID(reader.Uint())}
-		if m.kind == messageRaft {
+		if m.kind.hasRaftMessage() {
 			m.raft = readRaftMessage(&reader, m.from, m.to)
 			m.term = m.raft.GetTerm()
 		} else {

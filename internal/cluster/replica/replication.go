@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
+	"github.com/dovetailforge/meridian/internal/base/platform"
 	"github.com/dovetailforge/meridian/internal/storage/wal"
 )
 
@@ -57,6 +58,7 @@ type memberProgress struct {
 	// damageLevel is that of the last heartbeat response or, on a follower, of the last heartbeat.
 	damageLevel damageLevel
 	catchUp     catchUp
+	fetch       entryFetch
 }
 
 func (m *member) isActive() bool { return m.hasResponded && m.silence < activeTimeout }
@@ -116,6 +118,7 @@ func (g *group) observeFollower(response *raftpb.Message) {
 	}
 	if response.GetType() == raftpb.MsgAppResp && !response.GetReject() {
 		g.endCatchUpIfDue(m, response.GetIndex())
+		g.fetchReleasedEntries(m, response.GetIndex())
 	}
 	if response.GetType() == raftpb.MsgHeartbeatResp {
 		g.observeDamageLevel(response)
@@ -161,7 +164,7 @@ func (g *group) sendAppend(request *raftpb.Message) {
 	if m.queuedAppendCount.Load() == 0 && !m.catchUp.isActive() && !slices.ContainsFunc(request.GetEntries(), isPlaceholder) {
 		g.sendMessage(message{kind: messageRaft, to: m.id, raft: request})
 	} else if m.queuedAppendCount.Load() < maxInflightCount {
-		g.queueAppend(m, request)
+		g.queueAppend(m, messageRaft, m.catchUp.getService(), request)
 	}
 }
 
@@ -173,7 +176,7 @@ func (g *group) isProbing(follower ID) (isProbing bool) {
 	return isProbing
 }
 
-func (g *group) queueAppend(m *member, request *raftpb.Message) {
+func (g *group) queueAppend(m *member, kind messageKind, service platform.Service, request *raftpb.Message) {
 	var locations []wal.Location
 	for _, entry := range request.GetEntries() {
 		if isPlaceholder(entry) {
@@ -184,8 +187,7 @@ func (g *group) queueAppend(m *member, request *raftpb.Message) {
 			locations = append(locations, slot.location)
 		}
 	}
-	h, queued := g.host, message{kind: messageRaft, group: g.id, from: g.replica, to: m.id, raft: request}
-	service := m.catchUp.getService()
+	h, queued := g.host, message{kind: kind, group: g.id, from: g.replica, to: m.id, raft: request}
 	m.queuedAppendCount.Add(1)
 	h.entryQueue.Post(func() {
 		defer m.queuedAppendCount.Add(-1)
