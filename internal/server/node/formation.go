@@ -40,7 +40,7 @@ func (p *process) prepareFormation(ctx context.Context, seeds []string) error {
 	callerID := auth.GetCredential(ctx).GetId()
 	method, _ := grpc.Method(ctx)
 	isJoin := auth.GetCredential(ctx).GetRole() == meridianv1.Role_ROLE_JOIN
-	isLeading := p.isFirstStart || p.hasJoined || agent.HasReachedLeader() && !p.awaitsJoin.Load()
+	isLeading := p.isFirstStart || p.hasJoined || agent.HasReachedLeader() && !p.awaitsJoin()
 	if state := agent.State(); !state.IsForming() || isLeading && state.FindCredential(callerID) != nil {
 		return nil
 	}
@@ -56,11 +56,19 @@ func (p *process) prepareFormation(ctx context.Context, seeds []string) error {
 	case state.FindCredential(callerID) == nil:
 		return status.Errorf(codes.Unavailable, "node %d has only files from before credential %d was created: start it with --join and the address of another node",
 			p.identity.Node, callerID)
-	case isJoin || method == meridianv1.Admin_CreateJoinToken_FullMethodName:
-		p.awaitsJoin.Store(!isJoin)
+	case isJoin:
+		p.nodeCountBeforeJoin.Store(0)
 		agent.AllowFormation()
-	case !agent.HasReachedLeader() || p.awaitsJoin.Load():
+	case method == meridianv1.Admin_CreateJoinToken_FullMethodName:
+		p.nodeCountBeforeJoin.Store(int64(len(state.Nodes)))
+		agent.AllowFormation()
+	case !agent.HasReachedLeader() || p.awaitsJoin():
 		return status.Errorf(codes.Unavailable, "node %d has only files from before the cluster was complete: it changes nothing until another node starts or joins", p.identity.Node)
 	}
 	return nil
+}
+
+// awaitsJoin reports whether a join token has started the formation, and no node has joined since, through this node or another.
+func (p *process) awaitsJoin() bool {
+	return int64(len(p.core.Agent().State().Nodes)) <= p.nodeCountBeforeJoin.Load()
 }
