@@ -6,10 +6,22 @@
 
 **Cause.** The leader had those entries, because it keeps four times the log's limit for a member that gets a snapshot. After its restart it was a follower, applied the plain limit, and released them.
 
-**Fix.** A replica whose machine has failed, or has not opened yet, keeps everything that the slowest member may lack. Its own checkpoint already holds the later segments, so that adds no growth. A full disk still releases them.
+**Fix.** A replica whose machine has failed, or has not opened yet, keeps everything that the slowest member may lack. A full disk still releases them.
 
 **Not fixed.** If the intact replica lagged by more than the limit of 4 GiB before the damage, no log has the entries. Keeping them without a limit would fill the disks during each long outage of one node.
 
-**Cost.** A damaged replica keeps up to 16 GiB of log until it is repaired, instead of 4 GiB.
+**Cost.** A damaged replica keeps up to 16 GiB of log until it is repaired, instead of 4 GiB. While its group has no leader with a working machine, only a full disk limits it.
 
 **Tests.** `TestFailedReplicaKeepsEntriesBeyondTheLogLimitForTheIntactOne` fails without the fix. The seed passes too, but takes another course. `TestKnownIssueOnlyIntactReplicaLagsBeyondEveryLog` shows what remains.
+
+## The fix let the log grow until the disk was full
+
+**Found by** a developer (a model), who reproduced an untried lead in a simulation.
+
+**How it showed.** One member was down, and the leader's latent damage prevented the repair of the failed one. That node's log reached 11 times the limit, which was all that the test wrote, whether this group or another wrote it.
+
+**Cause.** The fix assumed that the failed replica's checkpoint holds the later segments in any case. Under a leader with a working machine, that checkpoint advances.
+
+**Fix.** Under such a leader the limit is 16 GiB, the most that the replica can have kept as a leader. A limit in every case was rejected: without a working machine, the logs may be the only copy of the entries.
+
+**Tests.** `TestFailedReplicaLimitsTheLogThatItKeepsForAMemberThatIsDown` fails without the fix. `TestFailedReplicasKeepTheOnlyCopyOfEntriesWhileAnotherGroupWrites` checks the exception.

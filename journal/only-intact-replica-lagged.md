@@ -34,13 +34,15 @@ on a full disk. The shard recovered only if the first won the election.
 
 **Cause.** A damaged leader transferred only to a less damaged voter with the whole log. It did not know where the others' logs start.
 
-**Fix.** A heartbeat response has the first and the last index of its sender's log. If a less damaged member waits for a snapshot, the leader transfers to an equally damaged voter that has the member's next entry.
-A failed machine accepts a transfer from another failed one. The election is Raft's, unchanged. Rotating the leadership without the indexes was rejected, because it would never end if no log has the entry.
+**Fix.** A heartbeat response has the first and the last index of its sender's log. If a less damaged member waits for a snapshot, the leader fetches the entries from a member that has them,
+512 KiB at a time, and sends them on as its own appends. The source answers only if its log has the base of the leader's log, so by Raft's log matching these are the entries that the leader released.
 
-**Cost.** Two integers in each heartbeat response.
+**The first fix** (7ebd1f6) transferred the leadership to an equally damaged voter with the entries. That left a leader with latent damage and a failed follower unrepaired: a transfer to the follower would
+have stopped the service for the catch-up, and for good if the intact replica's disk is full. The fetch covers both cases, so the transfer is removed.
 
-**Not fixed.** A leader with latent damage does not transfer to a failed machine that has the entries, and a failed leader transfers to a voter with latent damage that lacks them. The shard then serves, but is not repaired.
-The opposite choice would stop the service for the catch-up, and for good if the intact replica's disk is full. `TestKnownIssueIntactReplicaNeedsTheLogOfAFailedFollower` shows it.
+**Cost.** Two integers in each heartbeat response, and two new messages, which are never sent to a node of an earlier release. The entries cross the network twice, with one append in flight.
+While the member accepts none, one append a second is wasted.
 
-**Tests.** `TestOnlyIntactMachineCatchesUpWhicheverFailedReplicaIsElected` and `TestLeaderWithLatentDamageTransfersToTheLogThatTheIntactMachineNeeds` fail without the fix.
-`TestDamagedLeaderStaysIfNoLogHasWhatTheIntactMachineNeeds` checks that the transfers end.
+**Tests.** `TestIntactReplicaCatchesUpFromTheLogOfAFailedFollower`, `TestFetchOfReleasedEntriesSurvivesARestartOfAnyNode`, `TestDamagedLeaderServesWhileTheIntactReplicaHasNoSpaceForFetchedEntries` and, on real
+processes, `TestOnlyIntactReplicaGetsItsEntriesFromAFailedFollower` fail without the fetch. `TestOnlyIntactMachineCatchesUpWhicheverFailedReplicaIsElected` and
+`TestLeaderWithLatentDamageUsesTheLogThatTheIntactMachineNeeds` cover equally damaged replicas.
