@@ -128,7 +128,7 @@ func newSealCommand() *cobra.Command {
 		cluster := backup.NewCluster(credentials)
 		defer cluster.Close()
 		if err := cluster.Seal(command.Context(), clusterID); err != nil {
-			return err
+			return fmt.Errorf("the seal is not complete (`meridian status` shows whether it has reached any shard): %w", err)
 		}
 		fmt.Fprintf(command.OutOrStdout(), "Cluster %s is sealed.\n", clusterID)
 		return nil

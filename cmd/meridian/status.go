@@ -67,7 +67,9 @@ func printStatus(output io.Writer, status *meridianv1.ClusterStatus) error {
 	} else if status.FailuresTolerated < 0 {
 		summary = "available, but a shard lacks a majority of healthy replicas; stop no node"
 	}
-	if status.Sealed {
+	if len(status.UnsealedShards) > 0 {
+		summary = "only partly sealed, and may still commit actions. For reads it is " + summary
+	} else if status.Sealed {
 		summary = "SEALED and commits no more actions. For reads it is " + summary
 	}
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)

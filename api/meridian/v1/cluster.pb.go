@@ -829,9 +829,11 @@ type ClusterStatus struct {
 	// Every replica and leader is where the topology places it, every replica is healthy, and no drain or removal is unfinished.
 	Settled bool `protobuf:"varint,10,opt,name=settled,proto3" json:"settled,omitempty"`
 	// `meridian seal` has reached at least one shard, which commits no more actions.
-	Sealed        bool `protobuf:"varint,11,opt,name=sealed,proto3" json:"sealed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Sealed bool `protobuf:"varint,11,opt,name=sealed,proto3" json:"sealed,omitempty"`
+	// If sealed is set, the shards that no live replica reports as sealed. They may still commit actions.
+	UnsealedShards []uint32 `protobuf:"varint,12,rep,packed,name=unsealed_shards,json=unsealedShards,proto3" json:"unsealed_shards,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
@@ -939,6 +941,13 @@ func (x *ClusterStatus) GetSealed() bool {
 		return x.Sealed
 	}
 	return false
+}
+
+func (x *ClusterStatus) GetUnsealedShards() []uint32 {
+	if x != nil {
+		return x.UnsealedShards
+	}
+	return nil
 }
 
 type NodeStatus struct {
@@ -1274,7 +1283,7 @@ const file_meridian_v1_cluster_proto_rawDesc = "" +
 	"\tauthority\x18\x02 \x01(\fR\tauthority\x121\n" +
 	"\btopology\x18\x03 \x01(\v2\x15.meridian.v1.TopologyR\btopology\x12\x14\n" +
 	"\x05seeds\x18\x04 \x03(\tR\x05seeds\"\x12\n" +
-	"\x10GetStatusRequest\"\xbb\x03\n" +
+	"\x10GetStatusRequest\"\xe4\x03\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12)\n" +
@@ -1288,7 +1297,8 @@ const file_meridian_v1_cluster_proto_rawDesc = "" +
 	"\x0etopology_group\x18\t \x01(\v2\x18.meridian.v1.GroupStatusR\rtopologyGroup\x12\x18\n" +
 	"\asettled\x18\n" +
 	" \x01(\bR\asettled\x12\x16\n" +
-	"\x06sealed\x18\v \x01(\bR\x06sealed\"\x8b\x02\n" +
+	"\x06sealed\x18\v \x01(\bR\x06sealed\x12'\n" +
+	"\x0funsealed_shards\x18\f \x03(\rR\x0eunsealedShards\"\x8b\x02\n" +
 	"\n" +
 	"NodeStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x125\n" +

@@ -187,6 +187,8 @@ type NodeUsage struct {
 	Sealed bool `protobuf:"varint,23,opt,name=sealed,proto3" json:"sealed,omitempty"`
 	// The writes to other nodes and to clients, and the batches from clients. Each is at least one network packet.
 	PacketsTotal uint64 `protobuf:"varint,24,opt,name=packets_total,json=packetsTotal,proto3" json:"packets_total,omitempty"`
+	// The shards whose replica on this node has applied the seal.
+	SealedShards []uint32 `protobuf:"varint,25,rep,packed,name=sealed_shards,json=sealedShards,proto3" json:"sealed_shards,omitempty"`
 	// The node's system clock minus the cluster's time. It is 0 while cluster_time_unknown is set.
 	ClockOffsetNs int64 `protobuf:"varint,30,opt,name=clock_offset_ns,json=clockOffsetNs,proto3" json:"clock_offset_ns,omitempty"`
 	// The node has not learned the cluster's time since it started, so the shards that it leads commit nothing.
@@ -367,6 +369,13 @@ func (x *NodeUsage) GetPacketsTotal() uint64 {
 		return x.PacketsTotal
 	}
 	return 0
+}
+
+func (x *NodeUsage) GetSealedShards() []uint32 {
+	if x != nil {
+		return x.SealedShards
+	}
+	return nil
 }
 
 func (x *NodeUsage) GetClockOffsetNs() int64 {
@@ -1930,7 +1939,7 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"\fpeer_address\x18\x01 \x01(\tR\vpeerAddress\x12%\n" +
 	"\x0eclient_address\x18\x02 \x01(\tR\rclientAddress\x12\x18\n" +
 	"\amachine\x18\x03 \x01(\tR\amachine\x12\x12\n" +
-	"\x04rack\x18\x04 \x01(\tR\x04rack\"\xf7\a\n" +
+	"\x04rack\x18\x04 \x01(\tR\x04rack\"\x9c\b\n" +
 	"\tNodeUsage\x12 \n" +
 	"\fcpu_ns_total\x18\x01 \x01(\x04R\n" +
 	"cpuNsTotal\x12\x1b\n" +
@@ -1955,7 +1964,8 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"readsTotal\x12%\n" +
 	"\x0elatency_counts\x18\x16 \x03(\x04R\rlatencyCounts\x12\x16\n" +
 	"\x06sealed\x18\x17 \x01(\bR\x06sealed\x12#\n" +
-	"\rpackets_total\x18\x18 \x01(\x04R\fpacketsTotal\x12&\n" +
+	"\rpackets_total\x18\x18 \x01(\x04R\fpacketsTotal\x12#\n" +
+	"\rsealed_shards\x18\x19 \x03(\rR\fsealedShards\x12&\n" +
 	"\x0fclock_offset_ns\x18\x1e \x01(\x03R\rclockOffsetNs\x120\n" +
 	"\x14cluster_time_unknown\x18\x1f \x01(\bR\x12clusterTimeUnknown\x12#\n" +
 	"\rarchive_error\x18  \x01(\tR\farchiveError\x12N\n" +

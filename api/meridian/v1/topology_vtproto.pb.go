@@ -72,6 +72,11 @@ func (m *NodeUsage) CloneVT() *NodeUsage {
 		copy(tmpContainer, rhs)
 		r.LatencyCounts = tmpContainer
 	}
+	if rhs := m.SealedShards; rhs != nil {
+		tmpContainer := make([]uint32, len(rhs))
+		copy(tmpContainer, rhs)
+		r.SealedShards = tmpContainer
+	}
 	if rhs := m.DuplicateProcesses; rhs != nil {
 		tmpContainer := make([]*DuplicateProcess, len(rhs))
 		for k, v := range rhs {
@@ -675,6 +680,15 @@ func (this *NodeUsage) EqualVT(that *NodeUsage) bool {
 	}
 	if this.PacketsTotal != that.PacketsTotal {
 		return false
+	}
+	if len(this.SealedShards) != len(that.SealedShards) {
+		return false
+	}
+	for i, vx := range this.SealedShards {
+		vy := that.SealedShards[i]
+		if vx != vy {
+			return false
+		}
 	}
 	if this.ClockOffsetNs != that.ClockOffsetNs {
 		return false
@@ -1694,6 +1708,28 @@ func (m *NodeUsage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
+	if len(m.SealedShards) > 0 {
+		var pksize2 int
+		for _, num := range m.SealedShards {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num := range m.SealedShards {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xca
+	}
 	if m.PacketsTotal != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PacketsTotal))
 		i--
@@ -1714,22 +1750,22 @@ func (m *NodeUsage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xb8
 	}
 	if len(m.LatencyCounts) > 0 {
-		var pksize2 int
+		var pksize4 int
 		for _, num := range m.LatencyCounts {
-			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+			pksize4 += protohelpers.SizeOfVarint(uint64(num))
 		}
-		i -= pksize2
-		j1 := i
+		i -= pksize4
+		j3 := i
 		for _, num := range m.LatencyCounts {
 			for num >= 1<<7 {
-				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				dAtA[j3] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
-				j1++
+				j3++
 			}
-			dAtA[j1] = uint8(num)
-			j1++
+			dAtA[j3] = uint8(num)
+			j3++
 		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize4))
 		i--
 		dAtA[i] = 0x1
 		i--
@@ -3354,6 +3390,13 @@ func (m *NodeUsage) SizeVT() (n int) {
 	if m.PacketsTotal != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.PacketsTotal))
 	}
+	if len(m.SealedShards) > 0 {
+		l = 0
+		for _, e := range m.SealedShards {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
 	if m.ClockOffsetNs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ClockOffsetNs))
 	}
@@ -4611,6 +4654,82 @@ func (m *NodeUsage) UnmarshalVT(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
+			}
+		case 25:
+			if wireType == 0 {
+				var v uint32
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint32(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.SealedShards = append(m.SealedShards, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.SealedShards) == 0 {
+					m.SealedShards = make([]uint32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint32(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.SealedShards = append(m.SealedShards, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field SealedShards", wireType)
 			}
 		case 30:
 			if wireType != 0 {

@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"errors"
-	"slices"
 	"sync"
 	"time"
 
@@ -107,7 +106,7 @@ func (s *adminService) AwaitDistribution(ctx context.Context) {
 func (s *adminService) GetStatus(ctx context.Context, _ *meridianv1.GetStatusRequest) (*meridianv1.ClusterStatus, error) {
 	return awaitResult(ctx, func(done func(*meridianv1.ClusterStatus, error)) {
 		s.agent.CollectStatus(func(collected *meridianv1.ClusterStatus) {
-			collected.Sealed = slices.ContainsFunc(collected.Nodes, func(node *meridianv1.NodeStatus) bool { return node.Usage.GetSealed() })
+			addSealStatus(collected)
 			collected.Warnings = append(collected.Warnings, listUsageWarnings(collected.Nodes)...)
 			done(collected, nil)
 		})

@@ -18,11 +18,13 @@ func (p *process) measureUsage(usage *meridianv1.NodeUsage) {
 	usage.ArchiveError = p.archiver.GetLastError()
 	// The core polls only once it runs, but that may be before the gateway exists.
 	if served := p.served.Load(); served != nil {
-		for _, server := range served.core.Servers() {
+		for shardID, server := range served.core.Servers() {
 			shardStats := server.Stats()
 			usage.ActionsCommittedTotal += shardStats.LeaderCommittedCount
 			usage.ReadsTotal += shardStats.ReadCount
-			usage.Sealed = usage.Sealed || shardStats.IsSealed
+			if shardStats.IsSealed {
+				usage.Sealed, usage.SealedShards = true, append(usage.SealedShards, uint32(shardID))
+			}
 		}
 		clientStats := served.gateway.Stats()
 		usage.PacketsTotal = stats.WriteCount + uint64(clientStats.RequestBatchCount+clientStats.ResponseBatchCount)

@@ -74,9 +74,10 @@ export async function renderCluster() {
   const latest = samples.at(-1), tolerated = status.failures_tolerated ?? 0;
   const members = nodes.filter((node) => node.state !== "NODE_STATE_REMOVED"), liveCount = members.filter((node) => node.live).length;
   const availability = status.available ? "Available" : "Unavailable";
+  const sealState = status.unsealed_shards?.length ? "Partly sealed" : "Sealed";
   return [
     createRow(
-      createFigure("Cluster", status.sealed ? "Sealed" : availability, status.available && !status.sealed ? "good" : "bad"),
+      createFigure("Cluster", status.sealed ? sealState : availability, status.available && !status.sealed ? "good" : "bad"),
       createFigure("Live nodes", `${liveCount} of ${members.length}`, liveCount === members.length ? "good" : "bad"),
       createFigure("Failures tolerated", String(Math.max(0, tolerated)), tolerated > 0 ? "good" : "bad"),
       createFigure("Actions per second", latest ? formatInteger(Math.round(latest.actionRate)) : "…"),
