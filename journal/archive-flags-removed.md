@@ -8,6 +8,6 @@
 **Fix.** It also looks them up if its history has deleted segments. Only that request fails, with code 200 and a message that names `--archive`, and a replica that opens without an archive that it needs logs an error.
 Refusing to start was the alternative, but it would stop a cluster that can serve everything else.
 
-**Cost.** Such a cluster pays the lookup, as it does with the flag. A node that has already logged such a request still needs `--archive` to start.
+**Cost.** Such a cluster pays the lookup, as it does with the flag. A replica that has already logged such a request needs `--archive` or [a snapshot](logged-repeat-without-an-archive.md).
 
 **Test.** `TestRepeatOfAnArchivedRequestFailsAloneWithoutTheArchiveFlags` fails without the fix.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"io"
 	"io/fs"
+	"strings"
 	"testing"
 	"time"
 
@@ -12,7 +13,6 @@ import (
 	"github.com/dovetailforge/meridian/internal/cluster/routing"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 	"github.com/dovetailforge/meridian/internal/storage/history"
-	"github.com/dovetailforge/meridian/internal/verify/knownissue"
 )
 
 type objectMap map[string][]byte
@@ -83,18 +83,34 @@ func TestRepeatOfAnArchivedRequestFailsAloneWithoutTheArchiveFlags(t *testing.T)
 	}
 }
 
-func TestKnownIssueNodeWithoutItsArchiveExitsAtALoggedRepeat(t *testing.T) {
+// corruptionRecorder keeps the error of ReportCorruption.
+type corruptionRecorder struct {
+	*testGroup
+	err error
+}
+
+func (r *corruptionRecorder) ReportCorruption(err error) { r.err = err }
+
+func TestLoggedRepeatFailsOnlyTheReplicaOfANodeWithoutItsArchive(t *testing.T) {
 	c := newTestCluster(t)
 	_, oldRequest := c.commitAndDropRequest()
 	c.reopenFirstShard(history.Options{}, false)
-	var violation error
-	server := c.groups[1].server
-	server.options.Runtime = failureRuntime{server.options.Runtime, func(err error) { violation = err }}
+	server, fatal := c.recordFatalError()
+	corruption := &corruptionRecorder{testGroup: c.groups[1]}
+	server.group = corruption
 	compiled, _ := new(command.Compiler).Compile(oldRequest, "")
 	// A leader that has all segments logs the repeat without a lookup.
 	server.submitCalls([]routing.Call{{Slot: compiled.Slot, Class: routing.ClassInteractive, Deadline: maxDeadline, Payload: compiled.Append(nil), Sink: &testCall{}}})
 	c.environment.RunFor(time.Second)
-	knownissue.ExpectFailure(t, violation)
+	if fatal.err != nil {
+		t.Fatalf("the node has stopped: %v", fatal.err)
+	}
+	if corruption.err == nil || !strings.Contains(corruption.err.Error(), "--archive") {
+		t.Errorf("the replica reported %v, expected an error that names --archive", corruption.err)
+	}
+	if count := server.Stats().CommittedCount; count != 0 {
+		t.Errorf("the replica has committed %d actions, expected 0", count)
+	}
 }
 
 func TestLeaderWithAllSegmentsLogsNoRepeatThatAFollowerMayHaveDropped(t *testing.T) {

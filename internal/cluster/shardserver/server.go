@@ -245,13 +245,15 @@ type failureRuntime struct {
 
 func (r failureRuntime) Fatal(err error) { r.fail(err) }
 
-// fail has a corrupt replica rebuilt from its peers, and stops the node for any other error.
+// fail has a corrupt replica rebuilt from its peers, and stops the node for any other error. A replica that
+// needs a deleted segment and has no archive counts as corrupt: a snapshot replaces the entry that it cannot execute.
 func (s *Server) fail(err error) {
 	if s.failed.Swap(true) {
 		return
 	}
 	s.cancelRun()
-	if err = fmt.Errorf("shard %d: %w", s.id, err); errors.Is(err, platform.ErrCorrupt) {
+	lacksSegment := errors.Is(err, history.ErrArchiveUnavailable) && s.options.History.Archive == nil
+	if err = fmt.Errorf("shard %d: %w", s.id, err); lacksSegment || errors.Is(err, platform.ErrCorrupt) {
 		s.group.ReportCorruption(err)
 	} else {
 		s.options.Runtime.Fatal(err)
