@@ -1,12 +1,24 @@
-# Repeats of archived requests delay new actions (open)
+# Repeats of archived requests delayed new actions
 
 **Found by** an independent tester (a model) of [the lookups' own workers](request-lookups-behind-history-queries.md).
 
 **How it showed.** With 300 ms for each read of the archive and 300 connections that repeat archived requests, every new mint with a random ID timed out after 5 s. With 60 connections it took 1.5 s.
 On a3c38c8 it took 0.2 s, because that refused the excess repeats at once. An archive that does not answer at all fails no new mint.
 
-**Cause**, by reading. All lookups share one queue. Since 13e17a0, reads of the archive wait for their turn, and occupy all 14 workers meanwhile.
+**Cause.** All lookups shared one queue. Since 13e17a0, reads of the archive wait for their turn, and occupied all 14 workers meanwhile.
 
-**No fix has been tried.** A lookup could search the local index first, and join the queries' queue only if it needs the archive.
+**Fix.** A lookup first reads only local files. If it needs a deleted segment, it runs again from a queue of its own, on at most 9 of the 12 workers of queries. That is one more than the archive's 8 reads, so that
+one lookup detects a hung archive and fails the rest. At most 1,024 wait on a node, because each holds one of the leader's slots for lookups.
 
-**Test.** `TestKnownIssueLookupOfANewRequestWaitsBehindArchiveReads` shows the shared queue.
+Median latency of a new mint on three nodes, one run each on a busy machine:
+
+| Latency of the archive | Connections that repeat | Before | After |
+|---|---|---|---|
+| 300 ms | 60 | 1,761 ms | 20 ms |
+| 300 ms | 300 | 4,836 ms | 21 ms |
+| No answer | 300 | 17 ms | 16 ms |
+
+**Cost.** A repeat of an archived request searches the index twice, and is refused as overload beyond that limit. The repeats are no faster: in the second row, three quarters time out before and after.
+History queries that read a slow archive can still occupy all 12 workers of queries.
+
+**Tests.** `TestRepeatsOfArchivedRequestsLeaveWorkersAndSlotsToNewRequests` fails without the fix. `TestLocalLookupsAndQueriesDoNotWaitBehindArchiveLookups` tests the queue.

@@ -49,7 +49,8 @@ type Source struct {
 var entryBufferPool = sync.Pool{New: func() any { return new(history.EntryBuffer) }}
 
 // Execute runs the payload of a command.TypeQuery command and returns the payload of its reply. It
-// blocks on file I/O. Its only errors are history.ErrLargeRecord and history.ErrDeadlineExceeded: the reply has any other.
+// blocks on file I/O. Its only errors are history.ErrLargeRecord, history.ErrArchiveReadNeeded and
+// history.ErrDeadlineExceeded: the reply has any other.
 func Execute(source Source, payload []byte) ([]byte, error) {
 	reply := shardReply{slots: source.Slots, clock: source.Clock, closedTimestamp: source.ClosedTimestamp}
 	source.buffer = entryBufferPool.Get().(*history.EntryBuffer)
@@ -62,7 +63,7 @@ func Execute(source Source, payload []byte) ([]byte, error) {
 	if err == nil {
 		err = source.runOperation(&request, &reply)
 	}
-	if errors.Is(err, history.ErrLargeRecord) || errors.Is(err, history.ErrDeadlineExceeded) {
+	if errors.Is(err, history.ErrLargeRecord) || errors.Is(err, history.ErrArchiveReadNeeded) || errors.Is(err, history.ErrDeadlineExceeded) {
 		return nil, err
 	}
 	if errors.Is(err, effect.ErrUnknownType) {

@@ -2,14 +2,55 @@ package shardserver
 
 import (
 	"testing"
+	"time"
 
 	"github.com/dovetailforge/meridian/internal/cluster/routing"
 	"github.com/dovetailforge/meridian/internal/storage/history"
 )
 
+// newSaturatedLimiter returns a limiter without a free worker for queries.
+func newSaturatedLimiter() *QueryLimiter {
+	return &QueryLimiter{queries: workerPool{runningCount: maxRunningQueryCount}}
+}
+
+func TestRepeatsOfArchivedRequestsLeaveWorkersAndSlotsToNewRequests(t *testing.T) {
+	c := newTestCluster(t)
+	account, oldRequest := c.commitAndDropRequest()
+	expected, server, limiter := c.execute(oldRequest).Action, c.groups[1].server, newSaturatedLimiter()
+	server.options.QueryLimiter = limiter
+	repeats := make([]*testCall, classLimits[routing.ClassInteractive].outstandingCount)
+	for index := range repeats {
+		repeats[index] = c.start(oldRequest)
+	}
+	c.environment.RunFor(time.Second)
+	c.execute(c.newMint(account, account))
+	for _, call := range repeats {
+		if call.isDone && call.status != routing.StatusOverloaded {
+			t.Fatalf("a repeat has status %v, expected no read of the archive on the workers of lookups", call.status)
+		}
+	}
+
+	c.runtime.RunInBackground(func() { limiter.runWorker(&limiter.queries, func() {}) })
+	c.environment.RunFor(time.Second)
+	answeredCount := 0
+	for _, call := range repeats {
+		if call.response.Action.EqualVT(expected) {
+			answeredCount++
+		} else if call.status != routing.StatusOverloaded {
+			t.Fatalf("a repeat has status %v and response %v, expected %v", call.status, &call.response, expected)
+		}
+	}
+	if expectedCount := maxRunningArchiveLookupCount + maxWaitingArchiveLookupCount; answeredCount != expectedCount {
+		t.Errorf("%d repeats have their result, expected %d", answeredCount, expectedCount)
+	}
+	if sourceCount, slotCount := server.backgroundCount.Load(), server.proposer.outstanding[routing.ClassInteractive][lookupSlots]; sourceCount != 0 || slotCount != 0 {
+		t.Errorf("%d sources and %d slots are in use, expected none", sourceCount, slotCount)
+	}
+}
+
 func TestActionWithALookupDoesNotWaitForQueries(t *testing.T) {
 	for name, saturateQueries := range map[string]func(*Server){
-		"workers": func(s *Server) { s.options.QueryLimiter = &QueryLimiter{runningCount: maxRunningQueryCount} },
+		"workers": func(s *Server) { s.options.QueryLimiter = newSaturatedLimiter() },
 		"slots": func(s *Server) {
 			for class := range routing.ClassCount {
 				s.proposer.outstanding[class][querySlots] = classLimits[class].outstandingCount

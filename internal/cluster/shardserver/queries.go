@@ -99,22 +99,34 @@ func (s *Server) runQueries(source query.Source, calls ...routing.Call) {
 	s.backgroundCount.Add(1)
 	startQuery := limiter.startQuery
 	if calls[0].SlotPool == lookupSlots {
-		startQuery = limiter.startLookup
+		startQuery, source.History.IsLocalOnly = limiter.startLookup, limiter != nil
 	}
-	startQuery(runtime, func() {
-		needsLargeRecord := false
-		defer func() {
-			if !needsLargeRecord {
-				s.closeSource(source)
-			}
-		}()
-		defer s.recoverFailedRead()
-		for _, call := range calls {
-			if _, needsLargeRecord = s.runQuery(source, call); needsLargeRecord {
-				limiter.startLargeQuery(runtime, func() int { return s.runLargeQuery(source, call) })
+	startQuery(runtime, func() { s.answerQueries(source, calls...) })
+}
+
+// answerQueries answers calls and closes source. If the call exceeds a limit of source.History, it passes both to another queue instead.
+func (s *Server) answerQueries(source query.Source, calls ...routing.Call) {
+	limiter, runtime := s.options.QueryLimiter, s.options.Runtime
+	isRequeued := false
+	defer func() {
+		if !isRequeued {
+			s.closeSource(source)
+		}
+	}()
+	defer s.recoverFailedRead()
+	for _, call := range calls {
+		switch _, limitError := s.runQuery(source, call); {
+		case errors.Is(limitError, history.ErrLargeRecord):
+			isRequeued = true
+			limiter.startLargeQuery(runtime, func() int { return s.runLargeQuery(source, call) })
+		case errors.Is(limitError, history.ErrArchiveReadNeeded):
+			source.History.IsLocalOnly = false
+			if isRequeued = limiter.startArchiveLookup(runtime, func() { s.answerQueries(source, call) }); !isRequeued {
+				s.proposer.refusedCount.Add(1)
+				s.proposer.answerCall(call, routing.StatusOverloaded, nil)
 			}
 		}
-	})
+	}
 }
 
 func (s *Server) closeSource(source query.Source) {
@@ -129,17 +141,17 @@ func (s *Server) closeSource(source query.Source) {
 func (s *Server) runLargeQuery(source query.Source, call routing.Call) (resultBytes int) {
 	defer s.closeSource(source)
 	defer s.recoverFailedRead()
-	source.History.MaxRecordBytes = 0
+	source.History.MaxRecordBytes, source.History.IsLocalOnly = 0, false
 	resultBytes, _ = s.runQuery(source, call)
 	return resultBytes
 }
 
-// runQuery answers call, unless it needs a record above source.History.MaxRecordBytes.
-func (s *Server) runQuery(source query.Source, call routing.Call) (resultBytes int, needsLargeRecord bool) {
+// runQuery answers call, unless it returns limitError: history.ErrLargeRecord or history.ErrArchiveReadNeeded.
+func (s *Server) runQuery(source query.Source, call routing.Call) (resultBytes int, limitError error) {
 	status := routing.StatusUnavailable
 	var result []byte
 	defer func() {
-		if !needsLargeRecord {
+		if limitError == nil {
 			s.proposer.answerCall(call, status, result)
 		}
 	}()
@@ -155,11 +167,14 @@ func (s *Server) runQuery(source query.Source, call routing.Call) (resultBytes i
 		source.History.SetDeadline(call.Deadline)
 		var err error
 		result, err = query.Execute(source, c.Payload)
-		if status, needsLargeRecord = routing.StatusAnswered, errors.Is(err, history.ErrLargeRecord); err != nil {
+		if errors.Is(err, history.ErrLargeRecord) || errors.Is(err, history.ErrArchiveReadNeeded) {
+			return 0, err
+		}
+		if status = routing.StatusAnswered; err != nil {
 			status = routing.StatusDeadlineExceeded
 		}
 	}
-	return len(result), needsLargeRecord
+	return len(result), nil
 }
 
 func (s *Server) failQueries(now time.Duration, status routing.Status) {

@@ -5,12 +5,21 @@ import (
 	"time"
 
 	"github.com/dovetailforge/meridian/internal/base/platform"
+	"github.com/dovetailforge/meridian/internal/storage/history"
 )
 
 // The sum of these is below the number of background workers of any runtime.
 const (
 	maxRunningQueryCount = 12
 	maxLookupWorkerCount = 2
+)
+
+const (
+	// maxRunningArchiveLookupCount is a part of maxRunningQueryCount. The lookup beyond the archive's
+	// own limit detects a stalled archive, and then fails the waiting lookups at once.
+	maxRunningArchiveLookupCount = history.MaxArchiveReadCount + 1
+	// maxWaitingArchiveLookupCount is below the outstandingCount of each class, so that lookupSlots remain for new requests.
+	maxWaitingArchiveLookupCount = 1024
 )
 
 // A record can have over 20 MB, and each stage of its way to a client copies it. A node therefore runs the queries that need
@@ -24,15 +33,31 @@ const (
 // not in the page cache wait for the disk, and checkpoints and logins must not queue behind them. The zero value
 // is ready, and is safe for concurrent use.
 type QueryLimiter struct {
-	mutex        sync.Mutex
-	runningCount int
-	waiting      []func()
+	mutex sync.Mutex
+	// Each worker of archiveLookups is one task of queries.
+	queries, archiveLookups workerPool
 	// waitingLookups are the queries of requestLookup. lookupWorkerCount workers run only those.
 	waitingLookups    []func()
 	lookupWorkerCount int
 	// largeQueries return the sizes of their results. The first is running or has just run, on largeQueue.
 	largeQueries []func() int
 	largeQueue   platform.Queue
+}
+
+// workerPool counts the workers of one kind of task, and holds the tasks that wait for one. QueryLimiter.mutex protects it.
+type workerPool struct {
+	runningCount int
+	waiting      []func()
+}
+
+// addTask queues task if the pool has maxRunningCount workers. Otherwise the caller must start a worker with it.
+func (p *workerPool) addTask(task func(), maxRunningCount int) (needsWorker bool) {
+	if p.runningCount == maxRunningCount {
+		p.waiting = append(p.waiting, task)
+		return false
+	}
+	p.runningCount++
+	return true
 }
 
 // startQuery runs query on a background worker of runtime, in the order of the calls. A nil limiter has no limit.
@@ -42,35 +67,47 @@ func (l *QueryLimiter) startQuery(runtime platform.Runtime, query func()) {
 		return
 	}
 	l.mutex.Lock()
-	if l.runningCount == maxRunningQueryCount {
-		l.waiting = append(l.waiting, query)
-		l.mutex.Unlock()
-		return
-	}
-	l.runningCount++
+	needsWorker := l.queries.addTask(query, maxRunningQueryCount)
 	l.mutex.Unlock()
-	runtime.RunInBackground(func() {
-		for next := query; next != nil; next = l.takeNextQuery() {
-			next()
-		}
-	})
+	if needsWorker {
+		runtime.RunInBackground(func() { l.runWorker(&l.queries, query) })
+	}
 }
 
-// takeNextQuery returns the oldest waiting query, or releases the worker and returns nil.
-func (l *QueryLimiter) takeNextQuery() (query func()) {
+// startArchiveLookup is startQuery for a lookup that reads the archive. It returns false if too many are waiting.
+func (l *QueryLimiter) startArchiveLookup(runtime platform.Runtime, lookup func()) (isAccepted bool) {
+	l.mutex.Lock()
+	isAccepted = len(l.archiveLookups.waiting) < maxWaitingArchiveLookupCount
+	needsWorker := isAccepted && l.archiveLookups.addTask(lookup, maxRunningArchiveLookupCount)
+	l.mutex.Unlock()
+	if needsWorker {
+		l.startQuery(runtime, func() { l.runWorker(&l.archiveLookups, lookup) })
+	}
+	return isAccepted
+}
+
+// runWorker runs firstTask, and then the waiting tasks of pool.
+func (l *QueryLimiter) runWorker(pool *workerPool, firstTask func()) {
+	for task := firstTask; task != nil; task = l.takeNextTask(pool) {
+		task()
+	}
+}
+
+// takeNextTask returns the oldest waiting task of pool, or releases the worker and returns nil.
+func (l *QueryLimiter) takeNextTask(pool *workerPool) (task func()) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if len(l.waiting) == 0 {
-		l.runningCount--
+	if len(pool.waiting) == 0 {
+		pool.runningCount--
 		return nil
 	}
-	query, l.waiting[0] = l.waiting[0], nil
-	l.waiting = l.waiting[1:]
-	return query
+	task, pool.waiting[0] = pool.waiting[0], nil
+	pool.waiting = pool.waiting[1:]
+	return task
 }
 
-// startLookup is startQuery for a lookup that an action waits for. It has workers of its own, so it does not wait for
-// other queries. Those workers may be waiting for the archive, so if all are busy it also takes a turn among the queries.
+// startLookup is startQuery for a lookup in local files that an action waits for. It has workers of its own, so it does not wait
+// for other queries. Those workers may be waiting for the disk, so if all are busy it also takes a turn among the queries.
 func (l *QueryLimiter) startLookup(runtime platform.Runtime, lookup func()) {
 	if l == nil {
 		runtime.RunInBackground(lookup)

@@ -1,14 +1,12 @@
 package shardserver
 
 import (
-	"errors"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/dovetailforge/meridian/internal/base/platform"
-	"github.com/dovetailforge/meridian/internal/verify/knownissue"
 )
 
 func TestBlockedQueriesLeaveBackgroundWorkers(t *testing.T) {
@@ -90,21 +88,20 @@ func TestLargeQueriesArePacedByTheirResults(t *testing.T) {
 	})
 }
 
-func TestKnownIssueLookupOfANewRequestWaitsBehindArchiveReads(t *testing.T) {
+func TestLocalLookupsAndQueriesDoNotWaitBehindArchiveLookups(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		system := platform.NewSystem(func(err error) { t.Error(err) })
 		defer system.Stop()
 		var limiter QueryLimiter
-		archiveReady, localResult := make(chan struct{}), make(chan bool, 1)
+		archiveReady, localResults := make(chan struct{}), make(chan bool, 2)
 		defer close(archiveReady)
-		for range maxLookupWorkerCount + maxRunningQueryCount {
-			limiter.startLookup(system, func() { <-archiveReady })
+		for range maxWaitingArchiveLookupCount {
+			limiter.startArchiveLookup(system, func() { <-archiveReady })
 		}
-		limiter.startLookup(system, func() { localResult <- true })
-		var violation error
-		if synctest.Wait(); len(localResult) == 0 {
-			violation = errors.New("a lookup that needs no archive waits for those that do")
+		limiter.startLookup(system, func() { localResults <- true })
+		limiter.startQuery(system, func() { localResults <- true })
+		if synctest.Wait(); len(localResults) != cap(localResults) {
+			t.Errorf("%d tasks that need no archive have run, expected %d", len(localResults), cap(localResults))
 		}
-		knownissue.ExpectFailure(t, violation)
 	})
 }

@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// maxArchiveReadCount bounds the background workers of a node that an unresponsive archive can occupy.
-	maxArchiveReadCount = 8
+	// MaxArchiveReadCount bounds the background workers of a node that an unresponsive archive can occupy.
+	MaxArchiveReadCount = 8
 	// maxArchiveReadWait is how long a read waits for one of those in progress to end.
 	maxArchiveReadWait = time.Second
 )
@@ -24,7 +24,7 @@ type readLimiter struct {
 
 // beginRead blocks for up to maxArchiveReadWait. Unless it fails, the caller calls endRead.
 func (l *readLimiter) beginRead() error {
-	l.initialization.Do(func() { l.reads = make(chan struct{}, maxArchiveReadCount) })
+	l.initialization.Do(func() { l.reads = make(chan struct{}, MaxArchiveReadCount) })
 	select {
 	case l.reads <- struct{}{}:
 		return nil
@@ -38,7 +38,7 @@ func (l *readLimiter) beginRead() error {
 			l.isStalled.Store(true)
 		}
 	}
-	return fmt.Errorf("%w: %d reads are in progress, and none has ended for %v", ErrArchiveUnavailable, maxArchiveReadCount, maxArchiveReadWait)
+	return fmt.Errorf("%w: %d reads are in progress, and none has ended for %v", ErrArchiveUnavailable, MaxArchiveReadCount, maxArchiveReadWait)
 }
 
 func (l *readLimiter) endRead() {

@@ -88,8 +88,8 @@ func (s slowStore) ReadObject(string, int64, int64, io.Writer) error {
 }
 
 func TestReadsWaitForABusyArchiveButNotForAnUnresponsiveOne(t *testing.T) {
-	const readCount = 2 * maxArchiveReadCount
-	for latency, expectedFailureCount := range map[time.Duration]int32{40 * time.Millisecond: 0, time.Minute: readCount - maxArchiveReadCount} {
+	const readCount = 2 * MaxArchiveReadCount
+	for latency, expectedFailureCount := range map[time.Duration]int32{40 * time.Millisecond: 0, time.Minute: readCount - MaxArchiveReadCount} {
 		synctest.Test(t, func(t *testing.T) {
 			segment := archivedSegment{archive: &Archive{Store: slowStore{latency: latency}}}
 			var reads sync.WaitGroup

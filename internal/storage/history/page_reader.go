@@ -80,6 +80,9 @@ func (r *pageReader) readPage(number uint64) (page, error) {
 }
 
 func (r *pageReader) readWindow() error {
+	if r.view.IsLocalOnly && r.windowPage < r.view.log.getFirstLocalPage() {
+		return ErrArchiveReadNeeded
+	}
 	err := r.view.log.segments.readPages(r.window, r.windowPage)
 	if r.view.treatsDamagedObjectAsCorrupt && errors.Is(err, errDamagedObject) {
 		return fmt.Errorf("the local file is missing, and %s: %w", err.Error(), platform.ErrCorrupt)

@@ -2,6 +2,7 @@ package history
 
 import (
 	"errors"
+	"fmt"
 	"math/bits"
 	"slices"
 	"time"
@@ -27,6 +28,8 @@ type View struct {
 	treatsDamagedObjectAsCorrupt bool
 	// MaxRecordBytes, if it is not 0, is the size of a body above which a read returns ErrLargeRecord.
 	MaxRecordBytes int
+	// IsLocalOnly makes a read of a deleted segment return ErrArchiveReadNeeded, unless the deletion is concurrent.
+	IsLocalOnly bool
 	// deadline and partialDeadline are monotonic times, or 0. SetDeadline describes them.
 	deadline, partialDeadline time.Duration
 }
@@ -53,6 +56,9 @@ func (v *View) hasPassed(deadline time.Duration) bool {
 
 // ErrLargeRecord reports a record above View.MaxRecordBytes. It does not stop the node.
 var ErrLargeRecord = errors.New("a record is larger than MaxRecordBytes")
+
+// ErrArchiveReadNeeded reports a read that View.IsLocalOnly has prevented. It does not stop the node.
+var ErrArchiveReadNeeded = fmt.Errorf("%w: the view has IsLocalOnly set", ErrArchiveUnavailable)
 
 // NewView returns a view of the records appended so far. The caller closes it.
 func (l *Log) NewView() *View {
