@@ -27,11 +27,16 @@ var configurationStatusCodes = []int{
 	http.StatusMethodNotAllowed, http.StatusNotImplemented,
 }
 
+// transientErrorCodes come with status 400, but report a request that stalled, was truncated or damaged in transit, or was throttled.
+var transientErrorCodes = []string{
+	"RequestTimeout", "RequestError", "IncompleteBody", "BadDigest", "XAmzContentSHA256Mismatch",
+	"Throttling", "ThrottlingException", "RequestLimitExceeded", "RequestThrottled",
+}
+
 // isConfigurationError reports whether a store has refused a call because of the location or its permissions, and not because of an outage.
 func isConfigurationError(err error) bool {
 	if response, isResponse := errors.AsType[minio.ErrorResponse](err); isResponse {
-		// S3 answers a stalled upload with status 400.
-		return slices.Contains(configurationStatusCodes, response.StatusCode) && response.Code != "RequestTimeout"
+		return slices.Contains(configurationStatusCodes, response.StatusCode) && !slices.Contains(transientErrorCodes, response.Code)
 	}
 	return errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS) || errors.Is(err, errors.ErrUnsupported)
 }
