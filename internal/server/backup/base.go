@@ -30,32 +30,51 @@ func (b base) getPartName(shard uint32, number int64) string {
 	return path.Join(basePartDirectory, fmt.Sprintf("%s.shard-%d.%06d", b.id, shard, number))
 }
 
-// writeBase stores a full backup of cluster. The increment at last must have been stored.
-func (r repository) writeBase(ctx context.Context, cluster *Cluster, last position, bytesPerSecond int64) (_ *base, err error) {
-	written := &base{id: last.String() + "-" + rand.Text()[:8], position: last}
-	deleteParts := func([]*meridianv1.ShardBackup) error {
-		return r.deleteObjects(basePartDirectory, func(name string) bool { return strings.HasPrefix(name, written.id) })
-	}
+// newBase names a base that begins after the increment at last, which must have been stored.
+func newBase(last position) *base {
+	return &base{id: last.String() + "-" + rand.Text()[:8], position: last}
+}
+
+// writeBase stores a full backup of cluster, and sets written.manifest. After an error the caller calls deleteFailedBase.
+func (r repository) writeBase(ctx context.Context, cluster *Cluster, written *base, bytesPerSecond int64) (err error) {
+	deleteParts := func([]*meridianv1.ShardBackup) error { return r.deleteParts(written) }
 	written.manifest, err = cluster.copyShards(ctx, transfer{bytesPerSecond: bytesPerSecond, deleteOutput: deleteParts, newWriter: func(shard uint32) shardWriter {
 		return &partWriter{store: r.store, base: written, shard: shard}
 	}})
 	if err != nil {
-		// A later base deletes what this leaves.
-		_ = deleteParts(nil)
-		return nil, err
+		return err
 	}
 	encoded, err := encodeManifest(written.manifest)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	if err := r.store.CreateObject(written.getManifestName(), encoded); err != nil {
-		return nil, err
+		return err
 	}
 	// Another command may have taken the parts for abandoned, or the increment at last may have been replaced.
 	if err = r.verifyBase(written); errors.Is(err, errUnusable) {
 		err = errors.Join(err, r.store.DeleteObject(written.getManifestName()))
 	}
-	return written, err
+	return err
+}
+
+func (r repository) deleteParts(source *base) error {
+	return r.deleteObjects(basePartDirectory, func(name string) bool { return strings.HasPrefix(name, source.id) })
+}
+
+// deleteFailedBase deletes the parts of a base whose writeBase has failed, unless the store has its manifest all the same.
+// That base is complete, and a retention may already have counted on it.
+func (r repository) deleteFailedBase(failed *base) error {
+	manifests, err := r.listBases()
+	if err != nil || failed.hasManifestIn(manifests) {
+		return err
+	}
+	return r.deleteParts(failed)
+}
+
+func (b base) hasManifestIn(manifests []archive.Object) bool {
+	name := b.getManifestName()
+	return slices.ContainsFunc(manifests, func(manifest archive.Object) bool { return manifest.Name == name })
 }
 
 // verifyBase returns the error of verifyParts or of verifyBasePosition.
@@ -239,8 +258,7 @@ func (r repository) deleteObsoleteObjects(oldestTime int64) error {
 	superseding, _ := parsePosition(manifests[len(manifests)-supersedingBaseCount].Name)
 	return r.deleteObjects(basePartDirectory, func(name string) bool {
 		id, _, _ := strings.Cut(name, ".")
-		manifestName := base{id: id}.getManifestName()
-		return id < superseding.String() && !slices.ContainsFunc(manifests, func(manifest archive.Object) bool { return manifest.Name == manifestName })
+		return id < superseding.String() && !base{id: id}.hasManifestIn(manifests)
 	})
 }
 

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"log/slog"
 	"slices"
 
 	"google.golang.org/grpc"
@@ -115,4 +116,10 @@ func (c *Cluster) EditReplies(addresses []string, editReply func(*meridianv1.Bac
 		}
 	}
 	return nil
+}
+
+// NewBaseTaker returns a function that makes one follower take a base of cluster in store, and reports whether that is complete.
+func NewBaseTaker(ctx context.Context, cluster *Cluster, store archive.Store) func() bool {
+	f := &follower{FollowOptions: FollowOptions{Logger: slog.New(slog.DiscardHandler)}, repository: repository{store}, reader: logReader{cluster: cluster}}
+	return func() bool { return f.takeBase(ctx, position{chain: 1}) != nil }
 }

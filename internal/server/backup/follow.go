@@ -12,6 +12,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -80,6 +81,8 @@ type follower struct {
 	cancelBase     context.CancelFunc
 	baseRetryDelay time.Duration
 	baseRetryTime  time.Time
+	// failedBases may still have parts in the store. Only takeBase uses it.
+	failedBases []*base
 }
 
 // Follow keeps a continuous backup of the cluster at options.Location, until ctx ends. It then stores a last increment.
@@ -337,14 +340,24 @@ func (f *follower) takeBase(ctx context.Context, last position) *base {
 	cluster := f.reader.cluster.cloneCluster()
 	defer cluster.Close()
 	f.Logger.Info("taking a base")
-	written, err := f.repository.writeBase(ctx, cluster, last, f.BaseBytesPerSecond)
-	if err != nil {
+	f.deleteFailedBases()
+	written := newBase(last)
+	if err := f.repository.writeBase(ctx, cluster, written, f.BaseBytesPerSecond); err != nil {
 		f.Logger.Warn("the base is incomplete", "error", err)
+		f.failedBases = append(f.failedBases, written)
+		f.deleteFailedBases()
 		return nil
 	}
 	f.Logger.Info("the base is complete", "base", written.id, "cut", FormatTime(written.getTime()))
 	f.applyRetention(written.getTime())
 	return written
+}
+
+// deleteFailedBases frees the space of f.failedBases, without which the next base may never fit. It stops at the first error.
+func (f *follower) deleteFailedBases() {
+	for len(f.failedBases) > 0 && f.repository.deleteFailedBase(f.failedBases[0]) == nil {
+		f.failedBases = slices.Delete(f.failedBases, 0, 1)
+	}
 }
 
 func (f *follower) finishBase(written *base) {

@@ -1,0 +1,64 @@
+package backup_test
+
+import (
+	"errors"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/dovetailforge/meridian/internal/admin/localcluster"
+	"github.com/dovetailforge/meridian/internal/server/backup"
+	"github.com/dovetailforge/meridian/internal/storage/archive"
+)
+
+// manifestFaultStore injects faults into the writes of manifests and into deletions.
+type manifestFaultStore struct {
+	archive.Store
+	refusesManifest, losesReply, refusesDeletion bool
+}
+
+func (s *manifestFaultStore) CreateObject(name string, content []byte) error {
+	switch isManifest := strings.HasPrefix(name, "bases/"); {
+	case isManifest && s.refusesManifest:
+		return syscall.ENOSPC
+	case isManifest && s.losesReply:
+		return errors.Join(s.Store.CreateObject(name, content), syscall.ECONNRESET)
+	}
+	return s.Store.CreateObject(name, content)
+}
+
+func (s *manifestFaultStore) DeleteObject(name string) error {
+	if s.refusesDeletion {
+		return syscall.ECONNRESET
+	}
+	return s.Store.DeleteObject(name)
+}
+
+func TestFailedBaseKeepsItsPartsOnlyIfItsManifestExists(t *testing.T) {
+	c, location := startCluster(t, localcluster.Options{ShardCount: 1}), t.TempDir()
+	credentials, err := c.LoadCredentials("operator")
+	requireNoError(t, err)
+	cluster, store := backup.NewCluster(credentials), new(manifestFaultStore)
+	defer cluster.Close()
+	directoryStore, err := archive.OpenStore(c.ctx, location)
+	requireNoError(t, err)
+	takeBase := backup.NewBaseTaker(c.ctx, cluster, store)
+	// Each base has one part.
+	for _, step := range []struct {
+		faults            manifestFaultStore
+		expectedPartCount int
+	}{
+		{manifestFaultStore{refusesManifest: true}, 0},
+		{manifestFaultStore{refusesManifest: true, refusesDeletion: true}, 1},
+		{manifestFaultStore{}, 1},
+		{manifestFaultStore{losesReply: true}, 2},
+		{manifestFaultStore{}, 3},
+	} {
+		*store = step.faults
+		store.Store = directoryStore
+		isComplete := takeBase()
+		if count := len(c.listObjects(location, "base-parts")); count != step.expectedPartCount || isComplete != (step.faults == manifestFaultStore{}) {
+			t.Fatalf("%+v: %d parts with isComplete = %t, expected %d", step.faults, count, isComplete, step.expectedPartCount)
+		}
+	}
+}
