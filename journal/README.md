@@ -148,6 +148,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [A courier offer committed although the escrow was outside the credential's scope](courier-offer-scope.md)
 - [A courier offer committed although no acceptance could](courier-offer-size.md)
 - [Expired credentials filled the table](credential-table-full.md)
+- [One credential took all session slots of a shard](credential-took-all-session-slots.md)
 - [The cut of a first release's backup could be too high](cut-of-first-release-backup.md)
 - [A leader that was cut off gave code 202 after 2.3 s](cut-off-leader-answers-late.md)
 - [A rack that was cut off passed health checks](cut-off-rack-stays-healthy.md)
@@ -192,9 +193,11 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [The SDK's feed repeated a failure for ever, and knew only leaders](feed-retries-without-progress.md)
 - [The feed repeated calls that could not succeed, and waited without end](feed-timeouts.md)
 - [Files that a command reported as written](files-after-power-loss.md)
+- [The first node refused changes after a join through another node](first-node-missed-a-join.md)
 - [A machine that did not open at the first start after an upgrade cost its vote](first-open-after-upgrade.md)
 - [Tickets and imports of the first release](first-release-tickets-and-imports.md)
 - [A timeout of its first write ended a continuous backup](first-write-of-a-continuous-backup.md)
+- [A truncated first upload ended a continuous backup](first-write-truncated-in-transit.md)
 - [A continuous backup joined two logs](follower-after-file-copy.md)
 - [Another cluster's cache replaced the topology](foreign-topology-cache.md)
 - [A frame that was lost as a partition healed made a call wait 5 s](frames-lost-at-heal.md)
@@ -217,9 +220,11 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [A read that failed after 30 s was not repeated](late-failure-was-not-repeated.md)
 - [With many shards, actions were handed to a shard that was lost seconds ago](late-handoff-with-many-shards.md)
 - [A congested link into the topology leader made healthy nodes refuse calls](late-leader-expired-trust.md)
+- [Leadership kept returning to a slow disk](leadership-returned-to-a-slow-disk.md)
 - [Leads of the testers of a3c38c8](leads.md)
 - [Pages with one version showed a state that never existed](lease-version.md)
-- [Repeats of archived requests delay new actions (open)](lookups-behind-a-slow-archive.md)
+- [A logged repeat stopped a node without its archive](logged-repeat-without-an-archive.md)
+- [Repeats of archived requests delayed new actions](lookups-behind-a-slow-archive.md)
 - [Two more lookups confused the results of one request ID](lookups-of-a-shared-id.md)
 - [A lossy link was no longer bypassed](lossy-link.md)
 - [A node whose links all lost packets kept its leaders and clients](lossy-node.md)
@@ -241,7 +246,9 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [The only intact replica could not catch up](only-intact-replica-lagged.md)
 - [Opening a replica needed the archive](open-needs-archive.md)
 - [A rebooted original whose network was late stopped its copy](original-with-a-late-network.md)
+- [`status` called a partly sealed cluster sealed](partial-seal.md)
 - [An order with a second lease delayed other makers' settlements](participant-of-lost-book.md)
+- [Each failed manifest left a whole base in the store](parts-of-a-failed-base.md)
 - [A peer accepted the original of a copied node](peer-accepted-superseded-original.md)
 - [An instance's copy joined a service's pending action](pending-beside-a-stored-result.md)
 - [The feed accepted a position of an abandoned restore](position-of-abandoned-restore.md)
@@ -296,12 +303,14 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [Clients that offer both HTTP versions shared one inner connection](shared-proxy-connection.md)
 - [An instance could use up a service's request ID](shared-request-ids.md)
 - [Draws on one shared stack collapsed if they had an item precondition](shared-stack-collapse.md)
+- [A short read of the archive is not damage (refuted)](short-read-of-the-archive.md)
 - [A stopping node gave no reason to feeds and framed connections](shutdown-reason.md)
 - [The console called an unused link used](sign-in-link-called-used.md)
 - [Silent connections kept clients in the kernel's backlog](silent-connections-delay-accept.md)
 - [Silent nodes stalled the backup of healthy shards](silent-nodes-stall-backup.md)
+- [A framed client that read slowly was disconnected](slow-framed-reader.md)
 - [A JSON client that read slowly was disconnected](slow-json-reader.md)
-- [Slow JSON readers hold their credential's response budget (open)](slow-readers-hold-response-budget.md)
+- [Slow JSON readers held their credential's response budget](slow-readers-hold-response-budget.md)
 - [The SDK left a healthy node during a slow upload](slow-upload.md)
 - [split retried a dead node](split-after-node-loss.md)
 - [A page with split_records exceeded 4 MiB](split-records-page-size.md)
