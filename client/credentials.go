@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"strconv"
 	"time"
@@ -17,6 +18,7 @@ import (
 	"google.golang.org/grpc/keepalive"
 
 	"github.com/dovetailforge/meridian/api/wire"
+	"github.com/dovetailforge/meridian/internal/base/dial"
 	"github.com/dovetailforge/meridian/internal/base/durable"
 )
 
@@ -90,18 +92,22 @@ const (
 
 // DialGRPC returns a gRPC connection to address that verifies the node with config and presents token.
 func DialGRPC(address string, config *tls.Config, token string) (*grpc.ClientConn, error) {
-	return dialGRPCWithTransport(address, credentials.NewTLS(config), token)
+	return dialGRPCWithTransport(address, credentials.NewTLS(config), token, 0)
 }
 
-func dialGRPCWithTransport(address string, transport credentials.TransportCredentials, token string, options ...grpc.DialOption) (*grpc.ClientConn, error) {
-	return grpc.NewClient("passthrough:///"+address, append(options,
+// dialGRPCWithTransport limits each TCP connection attempt to dialTimeout, or to gRPC's timeout if that is 0.
+func dialGRPCWithTransport(address string, transport credentials.TransportCredentials, token string, dialTimeout time.Duration) (*grpc.ClientConn, error) {
+	return grpc.NewClient("passthrough:///"+address,
+		grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
+			return dial.Dialer{Timeout: dialTimeout}.DialContext(ctx, "tcp", address)
+		}),
 		grpc.WithTransportCredentials(transport),
 		grpc.WithPerRPCCredentials(bearerToken(token)),
 		grpc.WithNoProxy(),
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: keepaliveInterval, Timeout: keepaliveTimeout}),
 		grpc.WithStaticStreamWindowSize(wire.WindowBytes),
 		grpc.WithStaticConnWindowSize(wire.WindowBytes),
-		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(wire.Codec{}), grpc.MaxCallRecvMsgSize(wire.MaxResponseBatchBytes)))...)
+		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(wire.Codec{}), grpc.MaxCallRecvMsgSize(wire.MaxResponseBatchBytes)))
 }
 
 type bearerToken string

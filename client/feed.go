@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -137,13 +136,9 @@ func fetchNodeAddresses(ctx context.Context, connection *grpc.ClientConn) (addre
 	return addresses
 }
 
-// dialWithConnectTimeout keeps an unreachable address from using the timeout for a batch, which grows with each retry.
-func dialWithConnectTimeout(ctx context.Context, address string) (net.Conn, error) {
-	return (&net.Dialer{Timeout: connectTimeout}).DialContext(ctx, "tcp", address)
-}
-
 func (r *feedReader) readFromNode(ctx context.Context, address string) error {
-	connection, err := dialGRPCWithTransport(address, credentials.NewTLS(r.client.tlsConfig), r.client.options.Credentials.Token, grpc.WithContextDialer(dialWithConnectTimeout))
+	// connectTimeout keeps an unreachable address from using the timeout for a batch, which grows with each retry.
+	connection, err := dialGRPCWithTransport(address, credentials.NewTLS(r.client.tlsConfig), r.client.options.Credentials.Token, connectTimeout)
 	if err != nil {
 		return err
 	}

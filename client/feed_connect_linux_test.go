@@ -12,9 +12,9 @@ import (
 )
 
 // listenWithFullBacklog returns an address at which Linux drops each SYN, as a machine without power does.
-func listenWithFullBacklog(t *testing.T) string {
+func listenWithFullBacklog(t *testing.T, address *net.TCPAddr) string {
 	t.Helper()
-	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	listener, err := net.ListenTCP("tcp", address)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -39,7 +39,7 @@ func TestFeedConnectTimeoutDoesNotGrowWithRetries(t *testing.T) {
 	t.Parallel()
 	// Without connectTimeout, the attempt lasts for gRPC's own timeout of 20 s.
 	const timeout = 19 * time.Second
-	address := listenWithFullBacklog(t)
+	address := listenWithFullBacklog(t, &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	ledger := &Client{addresses: []string{address}, tlsConfig: &tls.Config{MinVersion: tls.VersionTLS13}}
 	ledger.options.Credentials = &Credentials{}
 	reader := feedReader{client: ledger, request: &meridianv1.FeedRequest{}, failureCount: 10}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
-	"net"
 	"sync/atomic"
 	"time"
 
@@ -15,6 +14,7 @@ import (
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/api/wire"
+	"github.com/dovetailforge/meridian/internal/base/dial"
 	"github.com/dovetailforge/meridian/internal/base/eventloop"
 	"github.com/dovetailforge/meridian/internal/base/retry"
 )
@@ -81,7 +81,7 @@ func (c *Client) dialLink(ctx context.Context, address string) (*link, error) {
 }
 
 func (c *Client) openFramedStream(dialed *link) error {
-	socket, err := (&net.Dialer{Timeout: connectTimeout}).DialContext(dialed.lifetime, "tcp", dialed.address)
+	socket, err := dial.Dialer{Timeout: connectTimeout}.DialContext(dialed.lifetime, "tcp", dialed.address)
 	if err != nil {
 		return err
 	}
@@ -96,7 +96,7 @@ func (c *Client) openFramedStream(dialed *link) error {
 
 func (c *Client) openGRPCStream(dialed *link) (wire.Stream, error) {
 	transport := &monitoredCredentials{TransportCredentials: credentials.NewTLS(c.tlsConfig), monitor: &dialed.input}
-	connection, err := dialGRPCWithTransport(dialed.address, transport, c.options.Credentials.Token)
+	connection, err := dialGRPCWithTransport(dialed.address, transport, c.options.Credentials.Token, 0)
 	if err != nil {
 		return nil, err
 	}

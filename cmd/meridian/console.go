@@ -12,6 +12,7 @@ import (
 
 	"github.com/dovetailforge/meridian/client"
 	"github.com/dovetailforge/meridian/internal/base/clusterdir"
+	"github.com/dovetailforge/meridian/internal/base/dial"
 	"github.com/dovetailforge/meridian/internal/server/console"
 )
 
@@ -74,7 +75,8 @@ func createSignInCode(ctx context.Context, credentials *client.Credentials, addr
 		return "", err
 	}
 	request.Header.Set("Authorization", "Bearer "+credentials.Token)
-	response, err := (&http.Client{Transport: &http.Transport{TLSClientConfig: config, DisableKeepAlives: true}, Timeout: statusTimeout}).Do(request)
+	transport := &http.Transport{DialContext: dial.Dialer{}.DialContext, TLSClientConfig: config, DisableKeepAlives: true}
+	response, err := (&http.Client{Transport: transport, Timeout: statusTimeout}).Do(request)
 	if err != nil {
 		return "", err
 	}

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/dovetailforge/meridian/internal/base/dial"
 	"github.com/dovetailforge/meridian/internal/base/handshakes"
 	"github.com/dovetailforge/meridian/internal/base/platform"
 )
@@ -84,7 +85,7 @@ func (t *Transport) acquireDialSlot() (release func()) {
 }
 
 func (t *Transport) dialConnection(link *link, address string) (_ *connection, err error) {
-	socket, err := (&net.Dialer{Timeout: t.options.DeadTimeout, KeepAlive: -1}).DialContext(t.ctx, "tcp", address)
+	socket, err := dial.Dialer{Timeout: t.options.DeadTimeout, KeepAlive: -1}.DialContext(t.ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}

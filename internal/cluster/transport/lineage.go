@@ -8,9 +8,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"time"
 
+	"github.com/dovetailforge/meridian/internal/base/dial"
 	"github.com/dovetailforge/meridian/internal/base/platform"
 )
 
@@ -180,7 +180,7 @@ func IsNodeRunning(ctx context.Context, options Options, address string) bool {
 func probeNode(ctx context.Context, options Options, node platform.NodeID, address string, exchange func(*tls.Conn) bool) bool {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	socket, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	socket, err := dial.Dialer{}.DialContext(ctx, "tcp", address)
 	if err != nil {
 		return false
 	}

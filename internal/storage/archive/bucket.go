@@ -18,6 +18,8 @@ import (
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
+
+	"github.com/dovetailforge/meridian/internal/base/dial"
 )
 
 // A call times out once it has made no progress for requestTimeout, plus the time that its content takes at
@@ -26,6 +28,8 @@ const (
 	requestTimeout    = 5 * time.Second
 	minBytesPerSecond = 1 << 20
 	maxAttemptCount   = 3
+	// dialTimeout ends a dial that has outlasted its request.
+	dialTimeout = 30 * time.Second
 )
 
 // bucketStore is a Store in a bucket of an S3-compatible store.
@@ -48,8 +52,14 @@ func openBucket(ctx context.Context, location string) (*bucketStore, error) {
 	if parsed.Scheme != "http" && parsed.Scheme != "https" || parsed.Host == "" || bucket == "" || parsed.RawQuery != "" {
 		return nil, fmt.Errorf("%q: expected http(s)://HOST[:PORT]/BUCKET[/PREFIX]", location)
 	}
+	transport, err := minio.DefaultTransport(parsed.Scheme == "https")
+	if err != nil {
+		return nil, fmt.Errorf("%q: %w", location, err)
+	}
+	transport.DialContext = dial.Dialer{Timeout: dialTimeout}.DialContext
 	client, err := minio.New(parsed.Host, &minio.Options{
 		Creds: credentials.NewEnvAWS(), Secure: parsed.Scheme == "https", Region: os.Getenv("AWS_REGION"), MaxRetries: maxAttemptCount,
+		Transport: transport,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("%q: %w", location, err)

@@ -1,0 +1,47 @@
+package dial
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestLastOfManyAddressesIsTriedWithinTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const attemptCount = 20
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		expected, _ := net.Pipe()
+		late, latePeer := net.Pipe()
+		actual, err := raceAttempts(ctx, attemptCount, func(ctx context.Context, index int) (net.Conn, error) {
+			if index == attemptCount-1 {
+				return expected, ctx.Err()
+			}
+			<-ctx.Done()
+			return late, nil
+		})
+		if actual != expected || err != nil {
+			t.Fatalf("raceAttempts returned %v and error %v, expected the last connection", actual, err)
+		}
+		if _, err := latePeer.Read(make([]byte, 1)); !errors.Is(err, io.EOF) {
+			t.Errorf("the peer of an unused connection read error %v, expected EOF", err)
+		}
+	})
+}
+
+// The transport takes ECONNREFUSED as the end of a process, which an address that timed out leaves open.
+func TestErrorIsTimeoutOrThatOfFirstAddress(t *testing.T) {
+	for second, expected := range map[error]error{syscall.ENETUNREACH: syscall.ECONNREFUSED, context.DeadlineExceeded: context.DeadlineExceeded} {
+		_, err := raceAttempts(t.Context(), 2, func(_ context.Context, index int) (net.Conn, error) {
+			return nil, []error{syscall.ECONNREFUSED, second}[index]
+		})
+		if !errors.Is(err, expected) {
+			t.Errorf("with second error %v, raceAttempts returned %v, expected %v", second, err, expected)
+		}
+	}
+}
