@@ -10,4 +10,6 @@
 
 **Cost.** An export whose garbled start happens to end between two records is refused. It has nothing to keep.
 
+[A check against the cluster](export-resume-asks-the-cluster.md) has replaced this rule and its cost.
+
 **Test.** `TestResumeRefusesAnArchiveThatIsTruncatedInsideAnExport`.

@@ -10,4 +10,6 @@
 
 **Cost.** An export whose first sector and the start of a later line are both damaged is refused. It has nothing to keep, so it can be deleted.
 
+[A check against the cluster](export-resume-asks-the-cluster.md) has replaced this rule and its cost.
+
 **Test.** `TestResumeRefusesAnArchiveThatContainsAnExport`.

@@ -7,9 +7,8 @@ succeeded on one with zeros in its middle.
 
 **Cause.** The file was not locked, was synced only at its end, and only its last line was checked.
 
-**Fix.** The export holds a `flock`, and syncs after every 64 MiB. A resume looks for a control character in the last 64 MiB, which compact JSON never has, and
-truncates before that sector. Parsing each of those lines would find no more of this damage, and would truncate a file to which someone had added a note, which is
-still refused. A file of a3c38c8 had no such bound, so damage before its last 64 MiB is not found.
+**Fix.** The export holds a `flock`, and syncs after every 64 MiB. A resume looked for a control character in the last 64 MiB, and truncated before that sector.
+That missed other damage, so it now [parses those lines](export-resume-asks-the-cluster.md). A file of a3c38c8 had no such bound, so damage before its last 64 MiB is not found.
 
 **Cost.** A resume reads up to 64 MiB.
 

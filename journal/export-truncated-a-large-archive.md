@@ -14,4 +14,6 @@ and an independent tester (a model) had it empty a rotated log: see `TestResumeR
 
 **Cost.** An export whose first sector and a later one are both damaged, one of them by random bytes, is refused. It has nothing to keep.
 
+[A check against the cluster](export-resume-asks-the-cluster.md) has replaced this rule and its cost.
+
 **Test.** `TestResumeRefusesAnArchiveThatContainsAnExport`.

@@ -48,22 +48,33 @@ func newExportCommand() *cobra.Command {
 			return err
 		}
 		defer ledger.Close()
+		request.StopAtPresent = !follow
+		// An interrupt is the normal end of --follow.
+		ignoreInterrupt := func(err error) error {
+			if follow && command.Context().Err() != nil {
+				return nil
+			}
+			return err
+		}
 		output := command.OutOrStdout()
 		if outputPath != "" {
+			var resumeSource *export.Source
+			if resume {
+				resumeSource = &export.Source{Feed: ledger.Feed, Request: request}
+			}
 			var file *export.File
-			if file, err = export.OpenFile(outputPath, resume); err != nil {
-				return err
+			if file, err = export.OpenFile(command.Context(), outputPath, resumeSource); err != nil {
+				return ignoreInterrupt(err)
 			}
 			defer func() { err = errors.Join(err, file.Close()) }()
 			output, request.After = file, file.LastPosition
 		}
-		request.StopAtPresent = !follow
 		var recordCount int
 		err = ledger.Feed(command.Context(), request, func(batch *meridianv1.FeedBatch) error {
 			recordCount += len(batch.Records)
 			return export.WriteRecords(output, batch.Records)
 		})
-		if err != nil && (!follow || command.Context().Err() == nil) {
+		if ignoreInterrupt(err) != nil {
 			return err
 		}
 		fmt.Fprintf(command.ErrOrStderr(), "exported %d transactions\n", recordCount)

@@ -48,7 +48,7 @@ func TestResumeAfterAnyByteGivesSameFile(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "history.jsonl")
 	for _, length := range lengths {
 		requireNoError(t, os.WriteFile(path, expected.Bytes()[:length], 0o644))
-		file, err := OpenFile(path, true)
+		file, err := OpenFile(t.Context(), path, newSource(records))
 		requireNoError(t, err)
 		requireNoError(t, WriteRecords(file, records[file.LastPosition.GetTransactionId():]))
 		requireNoError(t, file.Close())
@@ -62,10 +62,10 @@ func TestOtherFilesAreNotChanged(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "notes.txt")
 	for _, content := range []string{"notes", "notes\n", "{}\n", "notes\n{", "\x00\x01binary", strings.Repeat("notes\n", 100) + "\x00"} {
 		requireNoError(t, os.WriteFile(path, []byte(content), 0o644))
-		for _, resume := range []bool{false, true} {
-			_, err := OpenFile(path, resume)
+		for _, source := range []*Source{nil, newSource(nil), newSource(createRecords(1000))} {
+			_, err := OpenFile(t.Context(), path, source)
 			if actual, _ := os.ReadFile(path); err == nil || string(actual) != content {
-				t.Errorf("OpenFile of %q with resume %t returned %v and left %q", content, resume, err, actual)
+				t.Errorf("OpenFile of %q with resume %t returned %v and left %q", content, source != nil, err, actual)
 			}
 		}
 	}
@@ -73,13 +73,13 @@ func TestOtherFilesAreNotChanged(t *testing.T) {
 
 func TestSecondExportOfOneFileIsRefused(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "history.jsonl")
-	first, err := OpenFile(path, true)
+	first, err := OpenFile(t.Context(), path, newSource(nil))
 	requireNoError(t, err)
-	if _, err := OpenFile(path, true); err == nil || !strings.Contains(err.Error(), "another export") {
+	if _, err := OpenFile(t.Context(), path, newSource(nil)); err == nil || !strings.Contains(err.Error(), "another export") {
 		t.Fatalf("the second OpenFile returned %v, expected a refusal", err)
 	}
 	requireNoError(t, first.Close())
-	second, err := OpenFile(path, true)
+	second, err := OpenFile(t.Context(), path, newSource(nil))
 	requireNoError(t, err)
 	requireNoError(t, second.Close())
 }
@@ -109,7 +109,7 @@ func TestResumeAfterPowerLossGivesSameFile(t *testing.T) {
 			content := bytes.Clone(expected.Bytes())
 			damage(content[offset:])
 			requireNoError(t, os.WriteFile(path, content, 0o644))
-			file, err := OpenFile(path, true)
+			file, err := OpenFile(t.Context(), path, newSource(records))
 			if err != nil {
 				t.Fatalf("%s at offset %d: %v", name, offset, err)
 			}
@@ -159,7 +159,7 @@ func TestResumeRefusesALogThatStartsWithZeros(t *testing.T) {
 func checkFileIsRefused(t *testing.T, archive []byte) {
 	path := filepath.Join(t.TempDir(), "history.tar")
 	requireNoError(t, os.WriteFile(path, archive, 0o644))
-	if file, err := OpenFile(path, true); err == nil {
+	if file, err := OpenFile(t.Context(), path, newSource(createRecords(1000))); err == nil {
 		t.Error("the archive was accepted as an export")
 		requireNoError(t, file.Close())
 	}

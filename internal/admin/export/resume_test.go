@@ -1,0 +1,112 @@
+package export
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+)
+
+func createRecords(count int) []*meridianv1.TransactionRecord {
+	records := make([]*meridianv1.TransactionRecord, count)
+	for index := range records {
+		records[index] = &meridianv1.TransactionRecord{Timestamp: 1 + int64(index), TransactionId: uint64(index + 1)}
+	}
+	return records
+}
+
+func newSource(records []*meridianv1.TransactionRecord) *Source {
+	return &Source{Feed: func(_ context.Context, request *meridianv1.FeedRequest, consume func(*meridianv1.FeedBatch) error) error {
+		var batch meridianv1.FeedBatch
+		for _, record := range records {
+			if comparePosition(record, request.After) > 0 && record.Timestamp >= request.StartTimestamp && (request.EndTimestamp == 0 || record.Timestamp < request.EndTimestamp) {
+				batch.Records = append(batch.Records, record)
+			}
+		}
+		return consume(&batch)
+	}}
+}
+
+func formatRecords(t *testing.T, records []*meridianv1.TransactionRecord) string {
+	var output strings.Builder
+	requireNoError(t, WriteRecords(&output, records))
+	return output.String()
+}
+
+func checkResumedContent(t *testing.T, source *Source, content, expected string) {
+	t.Helper()
+	path := filepath.Join(t.TempDir(), "history.jsonl")
+	requireNoError(t, os.WriteFile(path, []byte(content), 0o644))
+	file, err := OpenFile(t.Context(), path, source)
+	requireNoError(t, err)
+	request := &meridianv1.FeedRequest{After: file.LastPosition, StartTimestamp: source.Request.GetStartTimestamp()}
+	requireNoError(t, source.Feed(t.Context(), request, func(batch *meridianv1.FeedBatch) error { return WriteRecords(file, batch.Records) }))
+	requireNoError(t, file.Close())
+	if actual, err := os.ReadFile(path); err != nil || string(actual) != expected {
+		t.Errorf("resuming %d bytes gave %d other bytes and error %v, expected %d bytes", len(content), len(actual), err, len(expected))
+	}
+}
+
+func TestResumeRefusesFileThatClusterDoesNotConfirm(t *testing.T) {
+	const logLine, otherLine = `{"timestamp":"2027-01-09T07:00:00Z","level":"INFO"}` + "\n", `{"timestamp":"500","transaction_id":"7"}` + "\n"
+	exported := formatRecords(t, createRecords(10))
+	for name, content := range map[string]string{
+		"other cluster":                    otherLine,
+		"other cluster with partial end":   otherLine + linePrefix,
+		"other cluster with partial start": otherLine[:len(otherLine)-2],
+		"other cluster after damage":       exported + "\x00\n" + otherLine,
+		"rotated JSON log":                 strings.Repeat("\x00", 4096) + strings.Repeat(logLine, 100),
+		"JSON document":                    strings.TrimSpace(logLine),
+		"export after header":              "notes\x00\n" + exported,
+		"export with note":                 exported + "checked\n",
+		"repeated records":                 exported + exported,
+	} {
+		t.Run(name, func(t *testing.T) { checkFileIsRefused(t, []byte(content)) })
+	}
+}
+
+func TestResumeRemovesBlockWithoutControlCharacters(t *testing.T) {
+	const blockBytes = 4096
+	for _, metadataBytes := range []int{0, maxUnsyncedBytes / 100} {
+		records := createRecords(1000)
+		for _, record := range records[:100] {
+			record.Metadata = make([]byte, metadataBytes)
+		}
+		expected := formatRecords(t, records)
+		offset := (len(expected)/blockBytes - 3) * blockBytes
+		for _, pattern := range []string{"\xff", "level=INFO msg=started\n"} {
+			checkResumedContent(t, newSource(records), expected[:offset]+strings.Repeat(pattern, blockBytes)[:blockBytes]+expected[offset+blockBytes:], expected)
+		}
+	}
+}
+
+func TestResumeAcceptsPartialFirstLineOfFilteredExport(t *testing.T) {
+	records := createRecords(10)
+	source, expected := newSource(records), formatRecords(t, records[4:])
+	source.Request = &meridianv1.FeedRequest{StartTimestamp: records[4].Timestamp}
+	for _, length := range []int{1, len(linePrefix) + 3, strings.IndexByte(expected, '\n')} {
+		checkResumedContent(t, source, expected[:length], expected)
+		checkResumedContent(t, source, expected[:length]+strings.Repeat("\x00", 4096), expected)
+	}
+	checkResumedContent(t, newSource(records), expected[:strings.IndexByte(expected, '\n')], formatRecords(t, records))
+}
+
+func TestResumeDoesNotTruncateFileWhosePositionIsRefused(t *testing.T) {
+	records, refusal := createRecords(10), errors.New("the position is beyond the cut")
+	path, content := filepath.Join(t.TempDir(), "history.jsonl"), []byte(formatRecords(t, records)+linePrefix)
+	requireNoError(t, os.WriteFile(path, content, 0o644))
+	_, err := OpenFile(t.Context(), path, &Source{Feed: func(ctx context.Context, request *meridianv1.FeedRequest, consume func(*meridianv1.FeedBatch) error) error {
+		if request.After != nil {
+			return refusal
+		}
+		return newSource(records).Feed(ctx, request, consume)
+	}})
+	if actual, _ := os.ReadFile(path); !errors.Is(err, refusal) || !bytes.Equal(actual, content) {
+		t.Errorf("OpenFile returned %v and left %d of %d bytes, expected error %v and no change", err, len(actual), len(content), refusal)
+	}
+}
