@@ -78,13 +78,22 @@ func Read[T Terms](ctx context.Context, ledger *client.Client, escrow Escrow, co
 
 // addContract makes transaction mint a contract in escrow and move the issuer's goods into it. It returns the inside of the contract.
 func addContract[T Terms](transaction *client.Transaction, escrow Escrow, terms T, issuer uint64, goods []*meridianv1.Item) (client.Destination, error) {
+	inside, err := mintContract(transaction, escrow, terms)
+	addGoods(transaction, issuer, goods, inside)
+	return inside, err
+}
+
+// mintContract is addContract without goods.
+func mintContract[T Terms](transaction *client.Transaction, escrow Escrow, terms T) (client.Destination, error) {
 	attributes, err := encodeTerms(terms)
 	transaction.MintItem(client.Stack{Type: escrow.ContractType, Quantity: 1, Attributes: attributes}, client.Destination{Account: escrow.Account})
-	inside := client.Destination{Account: escrow.Account, ContainerID: transaction.ReferToCreatedItem()}
+	return client.Destination{Account: escrow.Account, ContainerID: transaction.ReferToCreatedItem()}, err
+}
+
+func addGoods(transaction *client.Transaction, issuer uint64, goods []*meridianv1.Item, inside client.Destination) {
 	for _, item := range goods {
 		transaction.RequireItemAndContents(issuer, item).MoveItem(issuer, item.Id, inside)
 	}
-	return inside, err
 }
 
 // beginStep starts a transaction that requires the contract unchanged.

@@ -24,11 +24,20 @@ type Exchange struct {
 
 func (Exchange) getKind() string { return "exchange" }
 
-// NewExchangeOffer puts goods, as the issuer read them, and the reward in escrow.
+// NewExchangeOffer puts goods, as the issuer read them, and the reward in escrow. It is rejected with code 415 if the
+// goods, contents included, and the requested stacks are more than 20,000 items together. An offer with both draws on the escrow.
 func NewExchangeOffer(issuer client.Party, escrow Escrow, terms Exchange, goods ...*meridianv1.Item) (*client.Transaction, error) {
 	terms.Issuer = issuer.Account
 	offer := client.NewTransaction(issuer, "exchange_offer")
-	_, err := addContract(offer, escrow, terms, issuer.Account, goods)
+	inside, err := mintContract(offer, escrow, terms)
+	if len(goods) > 0 {
+		// Only the ledger can count the goods' contents. Each move of the empty contract counts as one item, as a requested
+		// stack does in the acceptance, so the offer commits only if the acceptance is within the item limit.
+		for range terms.Requested {
+			offer.DrawOn(escrow.Account).MoveItem(escrow.Account, inside.ContainerID, client.Destination{Account: escrow.Account})
+		}
+	}
+	addGoods(offer, issuer.Account, goods, inside)
 	err = errors.Join(err, requireStepSize("acceptance", len(terms.Requested)+len(goods)+countPayments(terms.Price, terms.Reward)+1))
 	if err = errors.Join(err, requireNonNegative("Price", terms.Price, terms.Currency), requireStacks("Requested", terms.Requested)); err != nil {
 		return nil, err

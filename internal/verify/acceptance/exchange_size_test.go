@@ -1,7 +1,6 @@
 package acceptance
 
 import (
-	"errors"
 	"testing"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
@@ -9,10 +8,9 @@ import (
 	"github.com/dovetailforge/meridian/client/contract"
 	"github.com/dovetailforge/meridian/internal/admin/localcluster"
 	"github.com/dovetailforge/meridian/internal/admin/localcluster/clustertest"
-	"github.com/dovetailforge/meridian/internal/verify/knownissue"
 )
 
-func TestKnownIssueExchangeNearTheItemLimitCannotBeAccepted(t *testing.T) {
+func TestExchangeIsOfferedOnlyIfItsAcceptanceIsWithinTheItemLimit(t *testing.T) {
 	s := newScenario(t, clustertest.Start(t, localcluster.Options{ShardCount: shardCount}), true)
 	escrow, issuer, acceptor := s.createEscrow(), s.createPlayer(0), s.createPlayer(0)
 	stack := client.Stack{Type: s.commodity, Quantity: 1}
@@ -25,13 +23,10 @@ func TestKnownIssueExchangeNearTheItemLimitCannotBeAccepted(t *testing.T) {
 		}
 		s.commit(issuer.session, loot.Request())
 	}
-	terms := contract.Exchange{Requested: []client.Stack{stack, stack}}
-	open := offerContract[contract.Exchange](s, issuer, escrow, s.getRequest(contract.NewExchangeOffer(issuer.Party, escrow, terms, s.locateItem(crateID).Item)))
-	stackIDs := s.commit(acceptor.session, client.NewLoot(acceptor.Party, stack, stack).Request()).CreatedItemIds
-	acceptance := s.getRequest(contract.NewExchangeAcceptance(acceptor.Party, open, s.locateItem(stackIDs[0]).Item, s.locateItem(stackIDs[1]).Item))
-	_, violation := acceptor.session.Call(t.Context(), acceptance)
-	if failure := new(client.Error); violation != nil && (!errors.As(violation, &failure) || failure.Detail.GetCode() != meridianv1.Code_CODE_CAPACITY_EXCEEDED) {
-		t.Fatalf("the acceptance failed with %v, expected success or CODE_CAPACITY_EXCEEDED", violation)
+	newOffer := func(requested ...client.Stack) *meridianv1.Request {
+		return s.getRequest(contract.NewExchangeOffer(issuer.Party, escrow, contract.Exchange{Requested: requested}, s.locateItem(crateID).Item))
 	}
-	knownissue.ExpectFailure(t, violation)
+	s.expectCode(issuer.session, newOffer(stack, stack), meridianv1.Code_CODE_CAPACITY_EXCEEDED)
+	open := offerContract[contract.Exchange](s, issuer, escrow, newOffer(stack))
+	s.commit(acceptor.session, s.getRequest(contract.NewExchangeAcceptance(acceptor.Party, open, s.mintGoods(acceptor, 1))))
 }
