@@ -7,7 +7,7 @@
 **Cause.** `list_orders` finds books through the account's order index, on the account's shard. A fee becomes payable on the book's shard alone.
 
 **Fix.** `SetBookFees` has a leg on the recipient, and adds a permanent entry for the book to its index. Only `list_orders` reads that entry, so reads of the index and the history are as before.
-The settlement of a fee adds the entry too, for the schedules of earlier releases. Such a schedule's first payable after the upgrade is still unlisted, unless it is set again.
+The schedules of earlier releases are [indexed after the upgrade](fee-books-after-upgrade.md).
 
 | Rejected | Why |
 |---|---|
@@ -16,5 +16,4 @@ The settlement of a fee adds the entry too, for the schedules of earlier release
 
 **Cost.** `SetBookFees` needs the recipient's shard. A recipient's `list_orders` reads every book that ever paid it, and fails while one of their shards is down.
 
-**Tests.** `TestListOrdersHasAFeeRecipientsPayable`, `TestFeeScheduleIndexesItsBookInTheRecipient`, `TestIndexOfRecipientWaitsForFeeScheduleThatItsBookHasCommitted` and
-`TestSettlementIndexesTheBookOfAFeeScheduleOfVersion3`.
+**Tests.** `TestListOrdersHasAFeeRecipientsPayable`, `TestFeeScheduleIndexesItsBookInTheRecipient` and `TestIndexOfRecipientWaitsForFeeScheduleThatItsBookHasCommitted`.

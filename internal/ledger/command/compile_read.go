@@ -108,3 +108,13 @@ func (c *Command) IncludeFeeBooks() {
 		}
 	}
 }
+
+// IncludesFeeBooks reports whether IncludeFeeBooks has changed the read.
+func (c *Command) IncludesFeeBooks() bool {
+	for index := range c.Operations {
+		if c.Operations[index].Type == OperationReadOrders && c.Operations[index].Target != 0 {
+			return true
+		}
+	}
+	return false
+}

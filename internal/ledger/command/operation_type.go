@@ -35,7 +35,6 @@ const (
 
 	// OperationSettle delivers from the book Asset: Amount of money and Key units of goods. The account
 	// accepts as much of the money as fits its wallet. With Container, Amount is 0 and the leg is not a deposit.
-	// With a Target of 1, the account is the recipient of the book's fees.
 	OperationSettle OperationType = 13
 	// OperationCloseOrder removes the order Key of the book Asset from the account's order index.
 	// With Key 0, it subtracts Amount from the counter of the marker that leads to a payable.

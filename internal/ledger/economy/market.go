@@ -271,7 +271,4 @@ func (m *committer) deliverPayable(local *leg, operation *command.Operation, acc
 	if acceptedMoney < operation.Amount {
 		local.account.addPayableMarkers(operation.Asset, 1)
 	}
-	if operation.Target != 0 {
-		local.account.addFeeBook(operation.Asset)
-	}
 }

@@ -1,7 +1,9 @@
 package market
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
@@ -76,4 +78,35 @@ func (e *execution) setFees(c *command.Command) {
 	}
 	added := b.addEffect(e.effects, meridianv1.EffectType_EFFECT_TYPE_BOOK_FEES_SET, 0)
 	added.Flag, added.Amount, added.Quantity, added.Key = c.Flag, int64(b.fees.GetSaleRatePpm()), int64(b.fees.GetBrokerRatePpm()), b.fees.GetRecipient()
+}
+
+// FeeRecipient is an account to which the book of Commodity pays fees.
+type FeeRecipient struct {
+	Account   uint64
+	Commodity uint32
+}
+
+// ListFeeRecipients returns, sorted and possibly repeated, the recipients in accountSlots: those of the present schedules,
+// and those of replaced schedules that still have a payable. It loads no book.
+func (m *Market) ListFeeRecipients(accountSlots command.SlotRange) (recipients []FeeRecipient) {
+	addRecipient := func(account uint64, b *book) {
+		if account != 0 && accountSlots.Contains(command.AccountSlot(account)) {
+			recipients = append(recipients, FeeRecipient{account, b.commodity})
+		}
+	}
+	for _, b := range m.books.All() {
+		addRecipient(b.fees.GetRecipient(), b)
+	}
+	for _, queue := range append([]payableQueue{m.setAside}, m.queues...) {
+		for _, entry := range queue.getEntries() {
+			// Only a fee is payable without an order or a marker.
+			if t := entry.getTrader(); t != nil && t.markerCount == 0 && t.openOrders.first == noIndex && t.closedOrders.first == noIndex {
+				addRecipient(t.account, entry.book)
+			}
+		}
+	}
+	slices.SortFunc(recipients, func(left, right FeeRecipient) int {
+		return cmp.Or(cmp.Compare(left.Account, right.Account), cmp.Compare(left.Commodity, right.Commodity))
+	})
+	return recipients
 }

@@ -46,10 +46,6 @@ func (b *book) appendOperations(t *trader, c *command.Command) {
 	isEmpty := t.payable == payable{} && t.closedOrders.first == noIndex
 	if !t.money.IsZero() || !t.goods.IsZero() || isEmpty && b.market.entryVersion >= command.EntryVersion4 {
 		appendOperation(command.OperationSettle, t.money.Saturate(), uint64(t.goods.Saturate()))
-		if t.account == b.fees.GetRecipient() && b.market.entryVersion >= command.EntryVersion4 {
-			// A schedule of an earlier version has not indexed the book.
-			c.Operations[len(c.Operations)-1].Target = 1
-		}
 	}
 	// The account's index must lead to this book until the last of the proceeds is delivered.
 	if t.hasDeliveries && !b.appendDeliveries(t, c) || !t.money.FitsInt64() || !t.goods.FitsInt64() {

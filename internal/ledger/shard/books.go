@@ -9,7 +9,7 @@ import (
 func (s *Shard) decideLocally(f *fragment, creditLimit int64) (timestamp int64, refusal *meridianv1.Error) {
 	c := &f.command
 	if s.entryVersion < command.EntryVersion3 || c.ConfiguresBook() {
-		timestamp = s.clock.IssueTimestamp()
+		timestamp, refusal = s.clock.IssueTimestamp(), s.checkFeeRecipient(c)
 	} else if timestamp, refusal = s.issueUnexpiredTimestamp(c.Order.Commodity); refusal == nil && c.MayMatch() {
 		refusal = s.requireCheckedBook(c.Order.Commodity)
 	}

@@ -78,15 +78,16 @@ func (s *Shard) appendState(buffer []byte, sessionLocations []uint64) []byte {
 		buffer = s.appendFragment(buffer, s.findFragment(id))
 	}
 	// The state of the first release ends here.
-	if len(s.freezeJobs.byKey)+len(s.partialMessages) > 0 || s.isAnnounced {
+	hasVersion4State := s.isAnnounced || s.nextFeeBookSlot > 0
+	if len(s.freezeJobs.byKey)+len(s.partialMessages) > 0 || hasVersion4State {
 		buffer = s.freezeJobs.append(buffer)
 	}
-	if len(s.partialMessages) > 0 || s.isAnnounced {
+	if len(s.partialMessages) > 0 || hasVersion4State {
 		buffer = s.partialMessages.append(buffer)
 	}
 	// The state of the second release ends here.
-	if s.isAnnounced {
-		buffer = codec.AppendBool(buffer, true)
+	if hasVersion4State {
+		buffer = codec.AppendUint(codec.AppendBool(buffer, s.isAnnounced), uint64(s.nextFeeBookSlot))
 	}
 	return buffer
 }
@@ -134,6 +135,9 @@ func (s *Shard) decodeState(encoded []byte) (encodedFragments [][]byte, err erro
 		s.partialMessages.read(&reader)
 	}
 	s.isAnnounced = reader.Len() > 0 && reader.Bool()
+	if s.nextFeeBookSlot = 0; reader.Len() > 0 {
+		s.nextFeeBookSlot = command.Slot(reader.Uint())
+	}
 	return encodedFragments, reader.Err()
 }
 

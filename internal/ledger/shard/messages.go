@@ -61,6 +61,10 @@ const (
 	messageReadConfirmed messageType = 21
 	// messagePayeesBlocked precedes the refusal of a settlement, and carries its accounts that wait for a silent shard.
 	messagePayeesBlocked messageType = 22
+	// messageFeeBookRequest carries the sender's slots, and asks for the books that pay fees to their accounts.
+	messageFeeBookRequest messageType = 23
+	// messageFeeBookReply answers that with the sender's slots, and an account and a commodity for each such book.
+	messageFeeBookReply messageType = 24
 )
 
 // messageRole says what a message does with the fragments of its receiver. It is 0 for an unknown type.
@@ -97,6 +101,8 @@ var messageRoles = [256]messageRole{
 	messagePart:            usesNoFragment,
 	messageReadConfirmed:   usesNoFragment,
 	messagePayeesBlocked:   continuesFragment,
+	messageFeeBookRequest:  usesNoFragment,
+	messageFeeBookReply:    usesNoFragment,
 }
 
 // beginMessage returns the start of a message, in a buffer that the next call reuses.
@@ -150,6 +156,10 @@ func (s *Shard) executeMessage(source command.ShardID, message []byte) {
 		s.handleFreezeRequest(source, subject, &reader)
 	case messageFreezeReply:
 		s.handleFreezeReply(source, subject, &reader)
+	case messageFeeBookRequest:
+		s.handleFeeBookRequest(source, &reader)
+	case messageFeeBookReply:
+		s.handleFeeBookReply(&reader)
 	case messageSlotMap:
 		if slotMap := command.ReadSlotMap(&reader); reader.Err() == nil {
 			s.adoptSlotMap(slotMap)

@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"cmp"
+
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/ledger/economy"
 )
@@ -25,7 +27,7 @@ func (s *Shard) checkReadBudget(transactionID uint64) *meridianv1.Error {
 
 // evaluateRead is economy.Evaluate within the read budget.
 func (s *Shard) evaluateRead(f *fragment) (economy.Verdict, *meridianv1.Error) {
-	if refusal := s.checkReadBudget(f.id); refusal != nil {
+	if refusal := cmp.Or(s.checkFeeBooks(&f.command), s.checkReadBudget(f.id)); refusal != nil {
 		return economy.VerdictNo, refusal
 	}
 	verdict, refusal := s.economy.Evaluate(&f.command, f.plan)

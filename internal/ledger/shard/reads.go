@@ -12,6 +12,10 @@ import (
 // undecided transaction holds what c reads: another shard may have acknowledged that one already.
 // A read that MustLogRead must not be passed. The result is valid until the next call.
 func (s *Shard) TryRead(c *command.Command, response *meridianv1.Response) bool {
+	if response.Error = s.checkFeeBooks(c); response.Error != nil {
+		response.Timestamp, response.Read = 0, nil
+		return true
+	}
 	result := &s.scratch.readResult
 	result.Accounts, result.Book = result.Accounts[:0], nil
 	if c.UsesBook() {

@@ -142,6 +142,8 @@ type Shard struct {
 	entryExpiryCount int
 	// isAnnounced is true once announceShard has run.
 	isAnnounced bool
+	// nextFeeBookSlot is the first slot whose books may be missing in their fee recipients' order indexes, or command.SlotCount.
+	nextFeeBookSlot command.Slot
 
 	// economyWritten is true once the checkpoint in progress holds all of the economy.
 	economyWritten bool
@@ -189,7 +191,7 @@ type scratch struct {
 func Open(config Config) (*Shard, error) {
 	s := &Shard{
 		id: config.ID, slotMap: config.SlotMap, history: config.History, observer: config.Observer,
-		channels: channel.NewSet(config.ID), maxHandoffWaitMs: defaultMaxHandoffWaitMs,
+		channels: channel.NewSet(config.ID), maxHandoffWaitMs: defaultMaxHandoffWaitMs, nextFeeBookSlot: command.SlotCount,
 		limits:          Limits{cmp.Or(config.Limits.MaxLoggedViewBytes, defaultMaxLoggedViewBytes), cmp.Or(config.Limits.MaxMessageBytes, defaultMaxMessageBytes)},
 		partialMessages: partialMessages{}, unconfirmedReads: map[uint64]*unconfirmedRead{},
 		settling: map[command.ShardID]struct{}{}, sessions: newSessionTable(), blockedAccounts: map[uint64]command.ShardID{},
@@ -227,7 +229,9 @@ func Open(config Config) (*Shard, error) {
 
 // BeginEntry starts a log entry that has the format version and carries the leader's wallTime.
 func (s *Shard) BeginEntry(version byte, wallTime int64) {
-	s.entryVersion = version
+	if s.entryVersion = version; version < command.EntryVersion4 {
+		s.nextFeeBookSlot = 0
+	}
 	s.economy.SetEntryVersion(version)
 	s.market.SetEntryVersion(version)
 	s.clock.SetWallTime(wallTime)

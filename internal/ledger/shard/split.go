@@ -86,7 +86,7 @@ func (s *Shard) sendSlotMap(slotMap *command.SlotMap, skipped command.ShardID) {
 }
 
 // announceShard makes a child known to the shards that its parent may not reach, in its first entry of command.EntryVersion4. A
-// shard from an earlier version cannot tell whether it is a child.
+// shard from an earlier version cannot tell whether it is a child. That entry also starts the requests for fee books.
 func (s *Shard) announceShard() {
 	if s.isAnnounced || s.entryVersion < command.EntryVersion4 {
 		return
@@ -94,6 +94,7 @@ func (s *Shard) announceShard() {
 	if s.isAnnounced = true; s.slotMap.Version > 1 {
 		s.sendSlotMap(s.slotMap, 0)
 	}
+	s.requestFeeBooks()
 }
 
 // canStillDrain reports whether a split that is past its deadline should go on. A drain takes a number of consensus rounds, whose

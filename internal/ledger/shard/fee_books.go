@@ -1,0 +1,87 @@
+package shard
+
+import (
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/base/codec"
+	"github.com/dovetailforge/meridian/internal/ledger/command"
+)
+
+// Before command.EntryVersion4, a fee schedule left no entry in its recipient's order index. A shard with state of an
+// earlier version therefore asks each shard once, in slot order, for the books that pay fees to its accounts. Until
+// the last has answered, it cannot tell which accounts those are, and refuses the reads that include fee books.
+
+func (s *Shard) hasAllFeeBooks() bool { return s.nextFeeBookSlot == command.SlotCount }
+
+// checkFeeBooks returns the reason why the shard cannot serve the read c yet, or nil.
+func (s *Shard) checkFeeBooks(c *command.Command) *meridianv1.Error {
+	if s.hasAllFeeBooks() || !c.IncludesFeeBooks() {
+		return nil
+	}
+	return newUnavailableError("shard %d needs the fee recipients of shard %d, once after an upgrade", s.id, s.slotMap.FindShard(s.nextFeeBookSlot))
+}
+
+// checkFeeRecipient refuses a TypeSetBookFees that an earlier release compiled and left undecided. It has no leg on its
+// recipient, whose shard may have asked for the fee books already. Its retry is compiled again.
+func (s *Shard) checkFeeRecipient(c *command.Command) *meridianv1.Error {
+	if c.Type != command.TypeSetBookFees || s.entryVersion < command.EntryVersion4 {
+		return nil
+	}
+	if fees := new(meridianv1.BookFees); fees.UnmarshalVT(c.Payload) == nil && fees.Recipient != c.Number {
+		return newUnavailableError("the fees of book %d were submitted before an upgrade, without a leg on recipient %d", c.Order.Commodity, fees.Recipient)
+	}
+	return nil
+}
+
+// retryFeeBookRequest runs periodically, because a split or a restore can leave a request without a usable reply.
+func (s *Shard) retryFeeBookRequest() {
+	if s.isAnnounced && !s.hasAllFeeBooks() && s.checkSilence(s.slotMap.FindShard(s.nextFeeBookSlot)) == nil {
+		s.requestFeeBooks()
+	}
+}
+
+func (s *Shard) requestFeeBooks() {
+	switch {
+	case s.hasAllFeeBooks():
+	case s.slots.Contains(s.nextFeeBookSlot):
+		reader := codec.NewReader(s.appendFeeBooks(nil, s.slots))
+		s.handleFeeBookReply(&reader)
+	default:
+		s.sendMessage(s.slotMap.FindShard(s.nextFeeBookSlot), appendSlotRange(s.beginMessage(messageFeeBookRequest, 0, 0), s.slots))
+	}
+}
+
+func appendSlotRange(buffer []byte, slots command.SlotRange) []byte {
+	return appendUints(buffer, uint64(slots.First), uint64(slots.Last))
+}
+
+func readSlotRange(reader *codec.Reader) command.SlotRange {
+	return command.SlotRange{First: command.Slot(reader.Uint()), Last: command.Slot(reader.Uint())}
+}
+
+func (s *Shard) handleFeeBookRequest(source command.ShardID, reader *codec.Reader) {
+	s.sendMessage(source, s.appendFeeBooks(s.beginMessage(messageFeeBookReply, 0, s.clock.Value()), readSlotRange(reader)))
+}
+
+// appendFeeBooks appends the content of a messageFeeBookReply for the accounts of accountSlots.
+func (s *Shard) appendFeeBooks(buffer []byte, accountSlots command.SlotRange) []byte {
+	buffer = appendSlotRange(buffer, s.slots)
+	for _, recipient := range s.market.ListFeeRecipients(accountSlots) {
+		buffer = appendUints(buffer, recipient.Account, uint64(recipient.Commodity))
+	}
+	return buffer
+}
+
+// handleFeeBookReply ignores a duplicate, and the reply of a shard that no longer has the requested slot.
+func (s *Shard) handleFeeBookReply(reader *codec.Reader) {
+	bookSlots := readSlotRange(reader)
+	if !bookSlots.Contains(s.nextFeeBookSlot) {
+		return
+	}
+	for reader.Len() > 0 && reader.Err() == nil {
+		if account, commodity := reader.Uint(), uint32(reader.Uint()); s.slots.Contains(command.AccountSlot(account)) {
+			s.economy.AddFeeBook(account, commodity)
+		}
+	}
+	s.nextFeeBookSlot = bookSlots.Last + 1
+	s.requestFeeBooks()
+}
