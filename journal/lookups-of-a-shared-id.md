@@ -10,4 +10,4 @@
 The shard's duplicate check had [a third](pending-beside-a-stored-result.md). The other lookups select the right record: `resolve_request`, the lookups beyond a mint quota and in the archive, the provenance, and the
 IDs of tickets and imports.
 
-**Cost.** One field in the API. The checker does not judge a lookup that sets it.
+**Cost.** One field in the API.

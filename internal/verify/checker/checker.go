@@ -129,6 +129,7 @@ type verification struct {
 	records            *recordSet
 	requests           *requestTable
 	sessions           *sessionTable
+	transactionLookups map[uint64][]*transactionLookup
 }
 
 func newVerification(options Options, files []recordFile) (*verification, error) {
@@ -163,7 +164,7 @@ func (v *verification) checkHistory(history historySource) (*Report, error) {
 	if !v.neverUpgraded {
 		v.upgrade, v.secondUpgrade = v.findUpgradeBoundary(hasContentsVersion), v.findUpgradeBoundary(hasLeaseVersion)
 	}
-	v.sessions = v.indexSessions()
+	v.sessions, v.transactionLookups = v.indexSessions(), v.indexTransactionLookups()
 	for _, windows := range v.records.mentions.histories {
 		windows.prepareSearch()
 	}

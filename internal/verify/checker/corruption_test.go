@@ -199,7 +199,7 @@ func TestCheckerCatchesEachCorruption(t *testing.T) {
 	for _, testCase := range slices.Concat(
 		durabilityCorruptions, economyCorruptions, realTimeCorruptions, fencingCorruptions, marketAndHistoryCorruptions, validChanges,
 		timestampCorruptions, expiryCorruptions, freezeCorruptions, containerCorruptions, closureCorruptions, ticketCorruptions,
-		counterCorruptions, lookupCorruptions, sessionCorruptions, listUpgradeCases(),
+		counterCorruptions, lookupCorruptions, sessionCorruptions, notFoundCorruptions, listUpgradeCases(),
 	) {
 		t.Run(testCase.name, func(t *testing.T) {
 			changed := recorded.clone()

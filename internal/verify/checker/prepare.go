@@ -119,6 +119,7 @@ func (p *preparer) prepareTransaction(s *step, b *batch) {
 	default:
 		p.matchRequest(s)
 	}
+	p.matchTransactionLookups(s)
 	s.isAfterUpgrade = p.isAfterUpgrade(s.timestamp, s.invokeTime)
 	p.checkTransactionTimestamp(s, b.readTime)
 	p.checkReservedAccount(s)

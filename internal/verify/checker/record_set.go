@@ -19,6 +19,7 @@ const (
 	callAction
 	callResolve
 	callGetTransaction
+	callGetTransactionByID
 	callRead
 	callListOrders
 	callGetItem
@@ -45,6 +46,8 @@ type call struct {
 func (c *call) succeeded() bool { return c.code == 0 }
 func (c *call) isUnknown() bool { return c.code/100 == 2 }
 func (c *call) isFenced() bool  { return c.code/100 == 3 }
+
+func (c *call) isNotFound() bool { return meridianv1.Code(c.code) == meridianv1.Code_CODE_NOT_FOUND }
 
 // isRejected reports whether the response is a rejection that is stored under the request ID.
 func (c *call) isRejected() bool { return c.code/100 == 4 }
@@ -144,10 +147,14 @@ func (r *recordSet) classifyCall(c *call, found *mentions) error {
 	case *meridianv1.Request_ResolveRequest:
 		c.kind, c.key = callResolve, newRequestKey(body.ResolveRequest.GetActor(), body.ResolveRequest.GetRequestId())
 	case *meridianv1.Request_GetTransaction:
-		if body.GetTransaction.GetTransactionId() != 0 {
-			break // It may find an earlier record of the request ID, or none although the ID has one.
-		}
 		c.kind, c.key = callGetTransaction, newRequestKey(body.GetTransaction.GetActor(), body.GetTransaction.GetRequestId())
+		storedKind := r.getResponse(c).GetTransaction().GetKind()
+		if body.GetTransaction.GetTransactionId() != 0 || storedKind == kindOpenSession {
+			c.kind = callGetTransactionByID
+		}
+		if storedKind == kindImport {
+			found.accounts.add(body.GetTransaction.GetActor()) // The replay omits the imports of other accounts.
+		}
 	case *meridianv1.Request_Read:
 		c.kind = callRead
 		for _, query := range body.Read.GetAccounts() {

@@ -253,6 +253,7 @@ func (v *verification) checkCalls(r *replay) {
 	v.checkIdentifiers(r.preparers)
 	r.checkFrozenOrders()
 	r.checkTickets()
+	v.checkTransactionLookups()
 	v.checkSessionExpiries(r.partitions[0].locations)
 	runTasks(v.parallelism, len(v.requests.partitions), func(_, index int) {
 		for _, firstIndex := range v.requests.partitions[index].firstIndexes {
@@ -272,10 +273,12 @@ func (v *verification) checkCalls(r *replay) {
 			c := &v.records.calls[index]
 			v.checkResponseTimestamp(c)
 			switch {
-			case c.kind == callGetItem && meridianv1.Code(c.code) == meridianv1.Code_CODE_NOT_FOUND:
+			case c.kind == callGetItem && c.isNotFound():
 				if returnTime, found := creationTimes[v.records.getRequest(c).GetGetItem().GetItemId()]; found && v.precedes(returnTime, c.invokeTime) {
 					v.reportCall(PromiseSingleOwnership, c, "an item whose creation was acknowledged at %d was not found", returnTime)
 				}
+			case c.kind == callAction && c.isNotFound():
+				v.checkUnopenedSession(c)
 			case !c.succeeded():
 			case c.kind == callSession, c.kind == callRenewal:
 				v.checkSessionCall(c, r.partitions[0].locations)

@@ -153,7 +153,7 @@ func (v *verification) matchRequest(s *step) {
 			}
 		case c.isRejected() || c.isProvisional:
 			v.reportCall(PromiseAtMostOnce, c, "%v committed, but its request ID was rejected", s)
-		case isLate && (c.isFenced() || meridianv1.Code(c.code) == meridianv1.Code_CODE_NOT_FOUND):
+		case isLate && (c.isFenced() || c.isNotFound()):
 			v.reportCall(PromiseDurability, c, "a call after the acknowledgement of %v did not find its result", s)
 		}
 	}
@@ -170,15 +170,11 @@ func (v *verification) matchRequest(s *step) {
 }
 
 func (v *verification) compareAcknowledgement(s *step, c *call) {
-	response := v.records.getResponse(c)
 	if c.kind == callGetTransaction {
-		stored := response.GetTransaction()
-		if stored.GetTimestamp() != s.record.Timestamp || !areResultsEqual(stored.GetResult(), s.record.Result) ||
-			stored.GetKind() != s.record.Kind || digestEffects(stored.GetEffects()) != digestEffects(s.record.Effects) {
-			v.reportCall(PromiseHistory, c, "GetTransaction returned {%v}, but the history holds {%v}", stored, s.record)
-		}
+		v.compareStoredRecord(s, c)
 		return
 	}
+	response := v.records.getResponse(c)
 	if c.timestamp != s.record.Timestamp || !areResultsEqual(response.GetAction(), s.record.Result) ||
 		response.GetAction().GetTransactionId() != s.record.TransactionId {
 		v.reportCall(PromiseDurability, c, "the acknowledged result {%v} differs from {%v} of %v at timestamp %d",

@@ -165,6 +165,7 @@ func recordScenario(t *testing.T) *scenario {
 	run.sendExtremeValues()
 	run.sendAcknowledgedLookups()
 	run.sendSessionEnds()
+	run.sendNotFoundCalls()
 	run.sendLeases()
 	cluster.verify(t)
 

@@ -79,6 +79,14 @@ func (v *verification) checkSessionCall(c *call, locations locationTable) {
 	}
 }
 
+// checkUnopenedSession checks an action that got CODE_NOT_FOUND, which states that its session has not been opened.
+func (v *verification) checkUnopenedSession(c *call) {
+	action := v.records.getRequest(c).GetAction()
+	if open := v.sessions.openCalls[newSessionID(action.GetSession())]; action.GetCheckout() != nil && open != nil && v.precedes(open.returnTime, c.invokeTime) {
+		v.reportCall(PromiseDurability, c, "a checkout did not find the session that was acknowledged to the %v", v.describeCall(open))
+	}
+}
+
 // locationTable is the model of sessions, built from the history. Every partition has its own copy.
 type locationTable map[uint64]*location
 

@@ -1,0 +1,75 @@
+package checker_test
+
+import (
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/client"
+	"github.com/dovetailforge/meridian/internal/verify/checker"
+)
+
+const lookupActor, lateLocation = 7101, 7102
+
+func (r *scenarioRun) sendLookup(name string, expectedCode meridianv1.Code, actor uint64, requestID []byte, transactionID uint64) *meridianv1.TransactionRecord {
+	r.t.Helper()
+	lookup := &meridianv1.GetTransaction{Actor: actor, RequestId: requestID, TransactionId: transactionID}
+	return r.send(name, expectedCode, &meridianv1.Request{Body: &meridianv1.Request_GetTransaction{GetTransaction: lookup}}).GetTransaction()
+}
+
+// sendNotFoundCalls sends a checkout before and after the opening of its session, and lookups by transaction ID.
+func (r *scenarioRun) sendNotFoundCalls() {
+	const codeOK, codeNotFound = meridianv1.Code_CODE_OK, meridianv1.Code_CODE_NOT_FOUND
+	session := &meridianv1.Session{Location: lateLocation, Incarnation: 1}
+	r.send("early checkout", codeNotFound, setSession(session, client.NewCheckout(lookupActor, &meridianv1.Checkout{})))
+	open := &meridianv1.OpenSession{Location: lateLocation, RequestId: client.NewRequestID(), TimeoutMs: 3_600_000}
+	r.send("late open", codeOK, &meridianv1.Request{Body: &meridianv1.Request_OpenSession{OpenSession: open}})
+	r.sendLookup("open by ID", codeOK, lateLocation, open.RequestId, r.sendLookup("open lookup", codeOK, lateLocation, open.RequestId, 0).TransactionId)
+
+	checkout, mint := setSession(session, client.NewCheckout(lookupActor, &meridianv1.Checkout{})), newMoneyMint(lookupActor, 1)
+	checkoutID := r.commit("late checkout", checkout).TransactionId
+	sharedID := checkout.GetAction().RequestId
+	mint.GetAction().RequestId = sharedID
+	mintID := r.commit("mint with a shared ID", mint).TransactionId
+	r.sendLookup("checkout by ID", codeOK, lookupActor, sharedID, checkoutID)
+	r.sendLookup("mint by ID", codeOK, lookupActor, sharedID, mintID)
+
+	overdraft := newPayment(lookupActor, buyer, 2)
+	r.send("overdraft for a lookup", meridianv1.Code_CODE_INSUFFICIENT_FUNDS, overdraft)
+	rejectedID := overdraft.GetAction().RequestId
+	r.sendLookup("rejection by ID", codeOK, lookupActor, rejectedID, r.sendLookup("rejection lookup", codeOK, lookupActor, rejectedID, 0).TransactionId)
+	r.sendLookup("ID of another request", codeNotFound, lookupActor, rejectedID, mintID)
+}
+
+// overlapCall makes the call name start together with the call earlier.
+func (s *scenario) overlapCall(name, earlier string) {
+	request, _ := s.getEvents(name)
+	earlierRequest, _ := s.getEvents(earlier)
+	request.Time = earlierRequest.Time
+}
+
+var notFoundCorruptions = []corruption{
+	{name: "a lookup returns the other result of its request ID", expected: checker.PromiseHistory, isOnlyPromise: true, apply: func(s *scenario) {
+		s.getResponse("checkout by ID").Transaction = s.getResponse("mint by ID").Transaction
+	}},
+	{name: "a lookup returns a rejection with another transaction ID", expected: checker.PromiseHistory, isOnlyPromise: true, apply: func(s *scenario) {
+		s.getResponse("rejection by ID").Transaction.TransactionId++
+	}},
+	{name: "a lookup by ID lacks an effect", expected: checker.PromiseHistory, isOnlyPromise: true, apply: func(s *scenario) {
+		s.getResponse("mint by ID").Transaction.Effects = nil
+	}},
+	{name: "a lookup by ID returns a commit that the history lacks", expected: checker.PromiseDurability, isOnlyPromise: true, apply: func(s *scenario) {
+		s.getResponse("rejection by ID").Transaction.Error = nil
+	}},
+	{name: "a lookup by ID misses an acknowledged transaction", expected: checker.PromiseDurability, isOnlyPromise: true, apply: func(s *scenario) {
+		s.setCode("checkout by ID", meridianv1.Code_CODE_NOT_FOUND)
+	}},
+	{name: "a lookup by ID misses a concurrent transaction", apply: func(s *scenario) {
+		s.setCode("mint by ID", meridianv1.Code_CODE_NOT_FOUND)
+		s.overlapCall("mint by ID", "mint with a shared ID")
+	}},
+	{name: "a checkout misses an acknowledged session", expected: checker.PromiseDurability, isOnlyPromise: true, apply: func(s *scenario) {
+		s.delayCall("early checkout", "late open")
+	}},
+	{name: "a checkout misses a concurrently opened session", apply: func(s *scenario) {
+		s.delayCall("early checkout", "late open")
+		s.overlapCall("early checkout", "late open")
+	}},
+}

@@ -1,0 +1,67 @@
+package checker
+
+import (
+	"cmp"
+	"sync/atomic"
+)
+
+// transactionLookup is a GetTransaction call with a transaction_id. It is in no chain of the requestTable, because it
+// may find an earlier record of its request ID, or none although the ID has one. A call that found an ".open_session",
+// which has no chain, counts as a lookup of the ID that it returned.
+type transactionLookup struct {
+	call *call
+	// isCommitted is set once the history has shown that transaction under the call's request ID.
+	isCommitted atomic.Bool
+}
+
+// indexTransactionLookups returns the lookups by transaction ID.
+func (v *verification) indexTransactionLookups() map[uint64][]*transactionLookup {
+	lookups := map[uint64][]*transactionLookup{}
+	for index := range v.records.calls {
+		if c := &v.records.calls[index]; c.kind == callGetTransactionByID {
+			transactionID := cmp.Or(v.records.getRequest(c).GetGetTransaction().GetTransactionId(), v.records.getResponse(c).GetTransaction().GetTransactionId())
+			lookups[transactionID] = append(lookups[transactionID], &transactionLookup{call: c})
+		}
+	}
+	return lookups
+}
+
+// matchTransactionLookups compares the transaction of s with its lookups. It follows matchRequest, which sets s.returnTime.
+func (v *verification) matchTransactionLookups(s *step) {
+	for _, lookup := range v.transactionLookups[s.record.TransactionId] {
+		c := lookup.call
+		if c.key != newRequestKey(s.record.Actor, s.record.RequestId) {
+			continue
+		}
+		if lookup.isCommitted.Store(true); c.succeeded() {
+			v.compareStoredRecord(s, c)
+		} else if c.isNotFound() && v.precedes(s.returnTime, c.invokeTime) {
+			v.reportCall(PromiseDurability, c, "a lookup after the acknowledgement of %v did not find it", s)
+		}
+	}
+}
+
+// compareStoredRecord compares the transaction of s with the response of the successful GetTransaction call c.
+func (v *verification) compareStoredRecord(s *step, c *call) {
+	stored := v.records.getResponse(c).GetTransaction()
+	if stored.GetTimestamp() != s.record.Timestamp || !areResultsEqual(stored.GetResult(), s.record.Result) ||
+		stored.GetKind() != s.record.Kind || digestEffects(stored.GetEffects()) != digestEffects(s.record.Effects) {
+		v.reportCall(PromiseHistory, c, "GetTransaction returned {%v}, but the history holds {%v}", stored, s.record)
+	}
+}
+
+// checkTransactionLookups runs after the replay. The history holds no rejections, so only the IDs of one are checked.
+func (v *verification) checkTransactionLookups() {
+	for transactionID, lookups := range v.transactionLookups {
+		for _, lookup := range lookups {
+			c := lookup.call
+			switch stored := v.records.getResponse(c).GetTransaction(); {
+			case !c.succeeded():
+			case stored.GetTransactionId() != transactionID || newRequestKey(stored.GetActor(), stored.GetRequestId()) != c.key:
+				v.reportCall(PromiseHistory, c, "GetTransaction returned {%v}, which is not the requested record", stored)
+			case stored.GetError() == nil && !lookup.isCommitted.Load():
+				v.reportCall(PromiseDurability, c, "the history lacks a transaction that GetTransaction returned")
+			}
+		}
+	}
+}
