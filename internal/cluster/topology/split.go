@@ -75,8 +75,11 @@ func (d *draft) applySplit(parent *meridianv1.GroupRecord) {
 
 // startSplit plans the split of the shard that ends at lastSlot, and returns the child's ID.
 func (p *planner) startSplit(id, lastSlot uint32) (uint32, error) {
-	shard := p.FindGroup(id)
+	shard, splitting := p.FindGroup(id), p.findSplittingShard()
 	switch {
+	case splitting != nil && (id == splitting.Child.Id || id == splitting.Id && lastSlot == splitting.Child.FirstSlot-1):
+		// A status lists both halves before finishSplit has recorded them.
+		return 0, retryableError{fmt.Errorf("the split of shard %d is not recorded yet", splitting.Id)}
 	case shard == nil || id == topologyGroupID:
 		return 0, fmt.Errorf("shard %d does not exist", id)
 	case shard.LastSlot != lastSlot:
@@ -87,8 +90,8 @@ func (p *planner) startSplit(id, lastSlot uint32) (uint32, error) {
 		return 0, fmt.Errorf("shard %d has only slot %d", id, shard.FirstSlot)
 	case len(p.Shards()) >= MaxShardCount:
 		return 0, fmt.Errorf("the cluster has %d shards, which is the limit", len(p.Shards()))
-	case p.findSplittingShard() != nil:
-		return 0, retryableError{fmt.Errorf("shard %d is being split", p.findSplittingShard().Id)}
+	case splitting != nil:
+		return 0, retryableError{fmt.Errorf("shard %d is being split", splitting.Id)}
 	case !isInPlace(shard, findLeaders(p.State, p.observer.getReport)[id]) || slices.ContainsFunc(shard.Placement, func(node uint32) bool { return !p.observer.isLive(node) }):
 		return 0, retryableError{fmt.Errorf("shard %d has a replica that is down, behind or being moved", id)}
 	}
@@ -113,11 +116,19 @@ func (p *planner) findCompletedSplit(shard *meridianv1.GroupRecord, lastSlot uin
 	return 0, fmt.Errorf("last_slot %d: shard %d ends at slot %d", lastSlot, shard.Id, shard.LastSlot)
 }
 
-func (p *planner) finishSplit() {
-	parent := p.findSplittingShard()
+// findExecutedSplit returns the parent of the split in progress if a node reports a replica of its child, or else nil.
+func (s State) findExecutedSplit(getReport func(node uint32) *meridianv1.NodeReport) *meridianv1.GroupRecord {
+	parent := s.findSplittingShard()
 	if parent != nil && slices.ContainsFunc(ListHosts(parent), func(node platform.NodeID) bool {
-		return findReplicaReport(p.observer.getReport(uint32(node)), parent.Child.Id) != nil
+		return findReplicaReport(getReport(uint32(node)), parent.Child.Id) != nil
 	}) {
+		return parent
+	}
+	return nil
+}
+
+func (p *planner) finishSplit() {
+	if parent := p.findExecutedSplit(p.observer.getReport); parent != nil {
 		p.applySplit(parent)
 		p.logger.Info("split a shard", "shard", parent.Id, "new_shard", parent.Child.Id)
 	}

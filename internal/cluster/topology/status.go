@@ -49,7 +49,14 @@ func buildStatus(state State, reports map[uint32]*meridianv1.NodeReport) *meridi
 		ClusterId: state.Settings.ClusterId, TopologyVersion: state.Version, ReplicaCount: state.Settings.ReplicaCount,
 		Available: true, Settled: true, FailuresTolerated: int32(state.Settings.ReplicaCount / 2),
 	}
-	b := statusBuilder{state, reports, findLeaders(state, func(node uint32) *meridianv1.NodeReport { return reports[node] }), status}
+	getReport := func(node uint32) *meridianv1.NodeReport { return reports[node] }
+	if parent := state.findExecutedSplit(getReport); parent != nil {
+		// The child commits actions without the topology group, and backups and seals take their shards from the status.
+		next := newDraft(state)
+		next.applySplit(parent)
+		state, status.Settled = next.State, false
+	}
+	b := statusBuilder{state, reports, findLeaders(state, getReport), status}
 	for _, record := range state.Shards() {
 		shard := b.buildGroupStatus(record)
 		status.Shards = append(status.Shards, shard)

@@ -1,6 +1,7 @@
 package topology
 
 import (
+	"errors"
 	"strings"
 	"testing"
 	"time"
@@ -51,5 +52,36 @@ func TestUnavailableClusterDoesNotReportThatActionsCommit(t *testing.T) {
 	})
 	if warnings := strings.Join(status.Warnings, "\n"); !strings.Contains(warnings, "topology group has no leader") || strings.Contains(warnings, "actions commit") {
 		t.Errorf("the warnings of an unavailable cluster are:\n%s", warnings)
+	}
+}
+
+func TestStatusListsTheChildOfAnUnrecordedSplit(t *testing.T) {
+	p := newTestPlanner(t, 3, 3, 1, 3)
+	p.plan()
+	p.advance()
+	if _, err := p.startSplit(1, 16383); err != nil {
+		t.Fatal(err)
+	}
+	reports := map[uint32]*meridianv1.NodeReport{1: p.observer.getReport(1), 2: p.observer.getReport(2), 3: p.observer.getReport(3)}
+	if shards := buildStatus(p.State, reports).Shards; len(shards) != 1 {
+		t.Fatalf("the shards before any replica of the child exists are %v, expected 1", shards)
+	}
+	for _, report := range reports {
+		child := report.Replicas[0].CloneVT()
+		child.Group = 2
+		report.Replicas = []*meridianv1.ReplicaReport{report.Replicas[0], child, report.Replicas[1]}
+	}
+	original := p.CloneVT()
+	status := buildStatus(p.State, reports)
+	if len(status.Shards) != 2 || status.Shards[0].LastSlot != 8191 || status.Shards[1].FirstSlot != 8192 || status.Shards[1].Leader == 0 {
+		t.Fatalf("the shards are %v, expected both halves with their leaders", status.Shards)
+	}
+	if status.Settled || status.TopologyVersion != p.Version || !p.EqualVT(original) {
+		t.Errorf("settled is %v at version %d with topology %v, expected false and the unchanged topology %v", status.Settled, status.TopologyVersion, p.Topology, original)
+	}
+	for _, shard := range status.Shards {
+		if _, err := p.startSplit(shard.Id, shard.LastSlot); !errors.As(err, new(retryableError)) {
+			t.Errorf("the split of the listed shard %d returned %v, expected a retryable error", shard.Id, err)
+		}
 	}
 }

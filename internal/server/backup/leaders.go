@@ -134,7 +134,8 @@ func (c *Cluster) getStatus(ctx context.Context, address string) (*meridianv1.Cl
 	return current, nil
 }
 
-// mergeStatuses returns the nodes and the shards of the newest topology in statuses.
+// mergeStatuses returns the nodes of the newest topology in statuses, and the longest list of shards. Shards are never
+// removed, and a status lists the child of an unrecorded split only if its node reaches a replica of that child.
 func (c *Cluster) mergeStatuses(statuses []*meridianv1.ClusterStatus) (*clusterView, error) {
 	newest, isLive := statuses[0], map[uint32]bool{}
 	for _, current := range statuses {
@@ -160,7 +161,8 @@ func (c *Cluster) mergeStatuses(statuses []*meridianv1.ClusterStatus) (*clusterV
 			}
 		}
 	}
-	for _, shard := range newest.Shards {
+	longest := slices.MaxFunc(statuses, func(left, right *meridianv1.ClusterStatus) int { return len(left.Shards) - len(right.Shards) })
+	for _, shard := range longest.Shards {
 		view.leaders = append(view.leaders, mergeShardStatuses(shard.Id, statuses, liveNodes))
 	}
 	return view, nil
