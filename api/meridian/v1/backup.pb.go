@@ -34,7 +34,7 @@ const (
 	// The replies have the files. The node then verifies their checksums, during which it sends empty replies, and
 	// ends the stream, with DATA_LOSS if a file is damaged.
 	BackupStep_BACKUP_STEP_TRANSFER BackupStep = 4
-	// May be sent at any time, and has no reply.
+	// May be sent at any time once the response headers have meridian-backup-keepalive, and has no reply.
 	BackupStep_BACKUP_STEP_KEEPALIVE BackupStep = 5
 )
 

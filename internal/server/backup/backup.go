@@ -205,6 +205,9 @@ func (a *attempt) sendStep(index int, step meridianv1.BackupStep) {
 
 // sendKeepalives keeps a stream open until the attempt ends, also while it waits for the transfers of other shards.
 func (a *attempt) sendKeepalives(index int) {
+	if header, err := a.streams[index].Header(); err != nil || len(header.Get(keepaliveHeader)) == 0 {
+		return
+	}
 	for sleepFor(a.ctx, keepaliveInterval) == nil {
 		a.sendStep(index, meridianv1.BackupStep_BACKUP_STEP_KEEPALIVE)
 	}
