@@ -15,7 +15,6 @@ import (
 	"github.com/dovetailforge/meridian/internal/base/clusterdir"
 	"github.com/dovetailforge/meridian/internal/server/backup"
 	"github.com/dovetailforge/meridian/internal/server/node"
-	"github.com/dovetailforge/meridian/internal/storage/archive"
 	"github.com/dovetailforge/meridian/internal/storage/history"
 )
 
@@ -128,7 +127,7 @@ func (f *restoreFlags) replayBackup(command *cobra.Command, location string) (*b
 		},
 	}
 	if f.archiveLocation != "" {
-		if options.Archive, err = archive.OpenStore(ctx, f.archiveLocation); err != nil {
+		if options.Archive, err = backup.OpenRestoreStore(ctx, f.archiveLocation); err != nil {
 			return nil, fmt.Errorf("--archive: %w", err)
 		}
 	}

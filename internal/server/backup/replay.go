@@ -44,6 +44,8 @@ type replay struct {
 	directory string
 	options   shardserver.Options
 	shards    map[uint32]*replayedShard
+	// archiveStore is ReplayOptions.Archive.
+	archiveStore history.ObjectStore
 	// pending holds each shard's entries that were read and not applied. A shard is here before its parent has split.
 	pending map[uint32][]*meridianv1.ShardLog
 	// end is the cuts of the last increment, or nil.
@@ -126,7 +128,7 @@ func (p *RestorePoint) downloadBase(ctx context.Context, directory string) error
 func newReplay(ctx context.Context, system *platform.System, options ReplayOptions, shardCount int64) *replay {
 	const cacheDivisor = 16
 	r := &replay{ctx: ctx, directory: filepath.Join(options.Directory, replayDirectoryName), shards: map[uint32]*replayedShard{}, pending: map[uint32][]*meridianv1.ShardLog{}}
-	r.truncatedShards = map[uint32]bool{}
+	r.truncatedShards, r.archiveStore = map[uint32]bool{}, options.Archive
 	r.options = shardserver.Options{
 		Runtime: system, FS: vfs.Default, Cache: store.NewCache(options.ResidentBytes / cacheDivisor),
 		MemoryPool: shardserver.NewMemoryPool(options.ResidentBytes), MemoryLimitBytes: func() int64 { return options.ResidentBytes / shardCount },
@@ -141,12 +143,6 @@ func newReplay(ctx context.Context, system *platform.System, options ReplayOptio
 			r.mutex.Unlock()
 			done()
 		},
-	}
-	if options.Archive != nil {
-		r.options.History.Archive = &history.Archive{Store: options.Archive, WaitBeforeRetry: func(err error) bool {
-			system.Fatal(err)
-			return false
-		}}
 	}
 	return r
 }
@@ -192,7 +188,15 @@ func (r *replay) replayPoint(point *RestorePoint, manifest *meridianv1.BackupMan
 }
 
 func (r *replay) openShard(id uint32) error {
-	replayer, err := shardserver.OpenReplayer(r.options, command.ShardID(id), getShardDirectory(r.directory, id))
+	options := r.options
+	if r.archiveStore != nil {
+		// A shared Archive would fail a shard's read while those of other shards are slow or being repeated.
+		options.History.Archive = &history.Archive{Store: r.archiveStore, WaitBeforeRetry: func(err error) bool {
+			r.options.Runtime.Fatal(err)
+			return false
+		}}
+	}
+	replayer, err := shardserver.OpenReplayer(options, command.ShardID(id), getShardDirectory(r.directory, id))
 	if err != nil {
 		return err
 	}

@@ -55,14 +55,20 @@ type replayPlan struct {
 	hasLaterChain bool
 }
 
+// OpenRestoreStore is archive.OpenStore for a location that a restore reads. It repeats the failed reads of a bucket.
+func OpenRestoreStore(ctx context.Context, location string) (archive.Store, error) {
+	store, err := archive.OpenStore(ctx, location)
+	if err == nil && archive.IsBucketURL(location) {
+		store = retryingStore{store, ctx}
+	}
+	return store, err
+}
+
 // FindRestorePoint selects the base and the increments for untilTime, in Unix nanoseconds, in the continuous backup at location.
 func FindRestorePoint(ctx context.Context, location string, untilTime int64) (_ *RestorePoint, err error) {
 	point := &RestorePoint{untilTime: untilTime, unusableBases: map[string]error{}}
-	if point.repository.store, err = archive.OpenStore(ctx, location); err != nil {
+	if point.repository.store, err = OpenRestoreStore(ctx, location); err != nil {
 		return nil, err
-	}
-	if archive.IsBucketURL(location) {
-		point.repository.store = retryingStore{point.repository.store, ctx}
 	}
 	if err := point.selectPlan(); err != nil {
 		return nil, err
