@@ -5,7 +5,7 @@ An independent tester (a model) of the core found it. A location's shard had no 
 
 **Cause.** Only the parent sent the new slot map, through its own outbox.
 
-**Fix.** The child sends it too, in its first entry of version 4. A shard of an earlier release cannot tell whether it is a child, so in a cluster that has split, every shard sends its map once at the upgrade.
+**Fix.** The child [offers it](slot-maps-at-an-upgrade.md) too, in its first entry of version 4. A shard of an earlier release cannot tell whether it is a child, so in a cluster that has split, every shard offers its map once at the upgrade.
 That also repairs a cluster in this state. Until a map arrives, the leader adds to `unconfirmed_shards` the shards that its node knows to be split from an unconfirmed one. A close fails meanwhile, since the parent has not confirmed.
 
 Logging the router's map would have needed no message. But a backup's cut follows the channels, so it could then hold a shard that routes to a child, and a parent from before the split.

@@ -41,7 +41,7 @@ const (
 	messageFenceConfirmed messageType = 11
 	// messagePing only needs an acknowledgement, so that a silent shard is noticed.
 	messagePing messageType = 12
-	// messageSlotMap carries the slot map after the sender's split.
+	// messageSlotMap carries the slot map after the sender's split, or answers a messageSlotMapRequest.
 	messageSlotMap messageType = 13
 	// messageDecline returns the decision of a transaction that cannot commit at once.
 	messageDecline messageType = 14
@@ -65,6 +65,10 @@ const (
 	messageFeeBookRequest messageType = 23
 	// messageFeeBookReply answers that with the sender's slots, and an account and a commodity for each such book.
 	messageFeeBookReply messageType = 24
+	// messageSlotMapVersion has the version of the sender's slot map as its subject.
+	messageSlotMapVersion messageType = 25
+	// messageSlotMapRequest answers that if the receiver's own map is older.
+	messageSlotMapRequest messageType = 26
 )
 
 // messageRole says what a message does with the fragments of its receiver. It is 0 for an unknown type.
@@ -103,6 +107,8 @@ var messageRoles = [256]messageRole{
 	messagePayeesBlocked:   continuesFragment,
 	messageFeeBookRequest:  usesNoFragment,
 	messageFeeBookReply:    usesNoFragment,
+	messageSlotMapVersion:  usesNoFragment,
+	messageSlotMapRequest:  usesNoFragment,
 }
 
 // beginMessage returns the start of a message, in a buffer that the next call reuses.
@@ -160,6 +166,12 @@ func (s *Shard) executeMessage(source command.ShardID, message []byte) {
 		s.handleFeeBookRequest(source, &reader)
 	case messageFeeBookReply:
 		s.handleFeeBookReply(&reader)
+	case messageSlotMapVersion:
+		if subject > s.slotMap.Version {
+			s.sendMessage(source, s.beginMessage(messageSlotMapRequest, 0, 0))
+		}
+	case messageSlotMapRequest:
+		s.sendMessage(source, s.buildSlotMapMessage(s.slotMap))
 	case messageSlotMap:
 		if slotMap := command.ReadSlotMap(&reader); reader.Err() == nil {
 			s.adoptSlotMap(slotMap)

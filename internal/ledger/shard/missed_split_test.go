@@ -34,3 +34,18 @@ func TestShardThatMissedSplitFencesTheNewShardWithoutItsParent(t *testing.T) {
 		})
 	}
 }
+
+// Every shard announces itself to every other at an upgrade, so the size of an announcement must not depend on the number of shards.
+func TestAnnouncementAtAnUpgradeHasAConstantSize(t *testing.T) {
+	measureOutboxBytes := func(shardCount int) int {
+		c := newTestCluster(t)
+		upgraded := c.shards[1]
+		upgraded.slotMap, upgraded.isAnnounced = command.NewSlotMap(shardCount), false
+		upgraded.slotMap.Version = 2
+		c.tick(1, 1)
+		return upgraded.channels.GetOutboxBytes(2)
+	}
+	if smallBytes, largeBytes := measureOutboxBytes(3), measureOutboxBytes(512); smallBytes == 0 || largeBytes != smallBytes {
+		t.Fatalf("an announcement has %d bytes with 3 shards and %d with 512, expected the same size above 0", smallBytes, largeBytes)
+	}
+}

@@ -14,7 +14,7 @@ const splitTimeoutMs = 300
 //
 // The parent first refuses new cross-shard transactions until none of its own is undecided, which takes
 // a few consensus rounds, so no pending transaction has to move. It then takes the new slot map and sends
-// it to every shard, as the child does too. The child starts from a copy of the parent's state at that log entry, and so has
+// it to every shard, and the child offers it too. The child starts from a copy of the parent's state at that log entry, and so has
 // the leases, books, request IDs and history of its slots. A transaction that was routed by the old map
 // is refused and retried.
 type Split struct {
@@ -80,9 +80,13 @@ func (s *Shard) continueSplit() {
 func (s *Shard) sendSlotMap(slotMap *command.SlotMap, skipped command.ShardID) {
 	for _, shardRange := range slotMap.Ranges {
 		if shardRange.Shard != s.id && shardRange.Shard != skipped {
-			s.sendMessage(shardRange.Shard, slotMap.Append(s.beginMessage(messageSlotMap, 0, 0)))
+			s.sendMessage(shardRange.Shard, s.buildSlotMapMessage(slotMap))
 		}
 	}
+}
+
+func (s *Shard) buildSlotMapMessage(slotMap *command.SlotMap) []byte {
+	return slotMap.Append(s.beginMessage(messageSlotMap, 0, 0))
 }
 
 // announceShard makes a child known to the shards that its parent may not reach, in its first entry of command.EntryVersion4. A
@@ -92,7 +96,12 @@ func (s *Shard) announceShard() {
 		return
 	}
 	if s.isAnnounced = true; s.slotMap.Version > 1 {
-		s.sendSlotMap(s.slotMap, 0)
+		// After an upgrade every shard does this, so sending the map itself would take memory cubic in the number of shards.
+		for _, shardRange := range s.slotMap.Ranges {
+			if shardRange.Shard != s.id {
+				s.sendMessage(shardRange.Shard, s.beginMessage(messageSlotMapVersion, s.slotMap.Version, 0))
+			}
+		}
 	}
 	s.requestFeeBooks()
 }
