@@ -138,6 +138,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [Review of the tests that changed after a3c38c8](changed-tests.md)
 - [The test of traffic across an upgrade always failed](checker-across-upgrades.md)
 - [The checker missed a commit after a service's closure](checker-closure-of-a-shared-id.md)
+- [The checker ignored lookups by transaction ID, and code 106 of a checkout](checker-lookups-by-id.md)
 - [The first node created the cluster a second time](cluster-created-twice.md)
 - [A refused conditional write discarded a base, or ended the follower](conditional-write-conflicts.md)
 - [A console test depended on the benchmark's data](console-test-hidden-effect.md)
@@ -172,18 +173,21 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [A follower reported success for an empty location](emptied-backup-location.md)
 - [Payables of 0 stopped settlement](empty-payables.md)
 - [A scope that allowed contracts also allowed the checkout of their escrow](escrow-in-scope.md)
+- [An exchange near the item limit could be offered, but not accepted](exchange-item-limit.md)
 - [One stack served two requests of an exchange](exchange-repeated-stack.md)
 - [An exchange took what was inside a requested stack](exchange-takes-cargo.md)
 - [Queries ran on after their deadline](expired-queries.md)
 - [An expired token opened a stream while the cluster's time was unknown](expired-token-after-restart.md)
 - [A resumed export erased a truncated archive](export-erased-a-truncated-archive.md)
 - [A resumed export erased a file that was no export](export-erased-an-archive.md)
+- [A resumed export judged a file by its appearance](export-resume-asks-the-cluster.md)
 - [Resuming an export](export-resume.md)
 - [A resumed export truncated a large archive](export-truncated-a-large-archive.md)
 - [A failed fsync of `topology` or `lineages` was only logged](failed-fsync-of-node-files.md)
 - [A replica gave up its vote at the first bad byte](failed-machines.md)
 - [A damaged replica released the entries that the only intact one needed](failed-replica-released-its-log.md)
 - [Failed syncs of a snapshot and of a receipt were only logged](failed-storage-syncs.md)
+- [`list_orders` omitted the first fee of an earlier release's schedule](fee-books-after-upgrade.md)
 - [`list_orders` omitted a fee recipient's payable](fee-recipients-payable.md)
 - [After the upgrade, a retry of `set_book_fees` got code 105](fee-schedule-fingerprint.md)
 - [A feed stalled silently after its nodes were replaced](feed-after-node-replacement.md)
@@ -208,6 +212,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [A full disk with the longest log](full-disk-with-the-longest-log.md)
 - [A repeat of a future-dated request ID blocked its shard](future-request-ids.md)
 - [An idle channel handed an action to a shard that was long lost](handoff-to-lost-shard.md)
+- [Only the first IP address of a host name was tried](host-name-with-unreachable-address.md)
 - [A hung archive directory was never reported](hung-archive.md)
 - [A hung disk stopped revocations, the status and the controller](hung-disk-stopped-the-agent.md)
 - [Idempotency-Key worked neither from a web page nor at Ledger/Call](idempotency-key-paths.md)
@@ -216,6 +221,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [The input of paused gRPC streams had no bound](input-of-paused-streams.md)
 - [An isolated node listed the credentials for a revoked operator](isolated-node-listed-credentials.md)
 - [An instance's closure answered a service's call](joined-calls-and-closures.md)
+- [Large moves between shards had no memory budget](large-move-budget.md)
 - [The later of two contract steps gets the code of its own account (open)](late-contract-step.md)
 - [A read that failed after 30 s was not repeated](late-failure-was-not-repeated.md)
 - [With many shards, actions were handed to a shard that was lost seconds ago](late-handoff-with-many-shards.md)
@@ -308,6 +314,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [The console called an unused link used](sign-in-link-called-used.md)
 - [Silent connections kept clients in the kernel's backlog](silent-connections-delay-accept.md)
 - [Silent nodes stalled the backup of healthy shards](silent-nodes-stall-backup.md)
+- [The upgrade of a split cluster took memory cubic in its shards](slot-maps-at-an-upgrade.md)
 - [A framed client that read slowly was disconnected](slow-framed-reader.md)
 - [A JSON client that read slowly was disconnected](slow-json-reader.md)
 - [Slow JSON readers held their credential's response budget](slow-readers-hold-response-budget.md)
