@@ -36,6 +36,8 @@ type testNode struct {
 	applyDelay time.Duration
 	// isWaitingForSpace makes the node report that a write waits for disk space.
 	isWaitingForSpace bool
+	// lacksInitialState makes the open of an empty directory fail with ErrInitialStateUnavailable.
+	lacksInitialState bool
 }
 
 type slowMachine struct {
@@ -65,6 +67,15 @@ func (n countingNetwork) Send(destination platform.NodeID, service platform.Serv
 
 // newTestCluster starts nodeCount nodes, and testGroup on the first voterCount of them. Node 1 leads.
 func newTestCluster(t *testing.T, seed uint64, nodeCount, voterCount int) *testCluster {
+	c := newEmptyTestCluster(t, seed, nodeCount)
+	c.bootstrapGroup(testGroup, c.nodes[:voterCount])
+	c.writeValues(3)
+	c.waitUntilReplicated(c.nodes[:voterCount]...)
+	return c
+}
+
+// newEmptyTestCluster starts nodeCount nodes without a group.
+func newEmptyTestCluster(t *testing.T, seed uint64, nodeCount int) *testCluster {
 	c := &testCluster{Environment: environment.New(seed), t: t, tuning: Tuning{
 		SegmentBytes: 64 << 10, MaxLogBytes: 1 << 20, EntryCacheBytes: 4 << 10, SnapshotChunkBytes: 4 << 10,
 	}}
@@ -78,9 +89,6 @@ func newTestCluster(t *testing.T, seed uint64, nodeCount, voterCount int) *testC
 		c.nodes = append(c.nodes, n)
 	}
 	c.startNodes(c.nodes...)
-	c.bootstrapGroup(testGroup, c.nodes[:voterCount])
-	c.writeValues(3)
-	c.waitUntilReplicated(c.nodes[:voterCount]...)
 	return c
 }
 
@@ -112,6 +120,11 @@ func (c *testCluster) startNodes(nodes ...*testNode) {
 			NodeID: n.ID(), Runtime: process, Network: countingNetwork{process, n}, FS: process.FS(), Directory: testDirectory,
 			Positions: n.positions, Tuning: c.tuning, IsWaitingForSpace: func() bool { return n.isWaitingForSpace },
 			OpenMachine: func(id GroupID, directory string, _ []byte, group Group) (Machine, Checkpoint, error) {
+				if n.lacksInitialState {
+					if names, _ := process.FS().List(directory); len(names) == 0 {
+						return nil, Checkpoint{}, ErrInitialStateUnavailable
+					}
+				}
 				machine, checkpoint, err := openListMachine(process.FS(), directory, group)
 				if machines[id] = machine; n.applyDelay > 0 {
 					return slowMachine{machine, n}, checkpoint, err

@@ -46,6 +46,11 @@ type group struct {
 	// openTime is when the machine last began to open. For isOpenDeferred, see deferred_open.go.
 	openTime       time.Duration
 	isOpenDeferred bool
+	// isNewlyCreated is true if this process created the replica.
+	isNewlyCreated bool
+	// initialStateError is set while the replica waits for a peer, until initialStateDeadline: see initial_state.go.
+	initialStateError    error
+	initialStateDeadline time.Duration
 
 	// role, leader and lastEntry are as of the last raft.Ready. lastEntry may not be durable yet.
 	role      raft.StateType
@@ -131,6 +136,7 @@ func (g *group) runMaintenance() {
 	}
 	switch {
 	case g.raft == nil:
+		g.checkInitialStateDeadline()
 		g.deferBlockedOpen()
 		for _, node := range g.host.placements[g.id].nodes {
 			g.queryCheckpoint(node)
@@ -148,6 +154,9 @@ func (g *group) runMaintenance() {
 }
 
 func (g *group) handleMessage(m *message) {
+	if g.initialStateError != nil {
+		g.startWithoutInitialState()
+	}
 	if g.raft == nil {
 		g.handleMessageBeforeStart(m)
 		return

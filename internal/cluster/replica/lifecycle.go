@@ -40,6 +40,7 @@ func (h *Host) addGroup(id GroupID, stored storedReplica) *group {
 // createReplica adds a replica with an empty log, and opens it once it is durable.
 func (h *Host) createReplica(id GroupID, d descriptor, done func(*group)) {
 	g := h.addGroup(id, storedReplica{descriptor: d})
+	g.isNewlyCreated = true
 	g.write(func([]wal.Location) {
 		g.open()
 		done(g)
@@ -63,7 +64,6 @@ func (g *group) open() {
 	a, d, directory := &applier{group: g, queue: g.applyQueue}, g.descriptor, g.getDirectory()
 	g.applier, g.openTime = a, h.now
 	h.openMachineCount++
-	hasEntries := g.log.getLastIndex() > g.initial.index
 	a.postToMachine(func() {
 		var machine Machine
 		var checkpoint Checkpoint
@@ -71,8 +71,10 @@ func (g *group) open() {
 		if err == nil {
 			machine, checkpoint, err = h.options.OpenMachine(g.id, h.directories.getPath(directory), d.genesis, a)
 		}
-		if hasEntries && errors.Is(err, ErrInitialStateUnavailable) {
-			err = fmt.Errorf("the machine's files are missing: %w: %w", platform.ErrCorrupt, err)
+		if errors.Is(err, ErrInitialStateUnavailable) {
+			a.isStopped.Store(true)
+			a.postToLoop(func() { g.handleUnavailableInitialState(fmt.Errorf("open machine: %w", err)) })
+			return
 		}
 		if err != nil {
 			a.fail(fmt.Errorf("open machine: %w", err))
@@ -188,7 +190,7 @@ func (g *group) closeMachine(done func()) {
 // closeApplier closes the machine, then calls done on the loop.
 func (g *group) closeApplier(done func()) {
 	h, a := g.host, g.applier
-	g.applier, g.checkpoints = nil, checkpointState{}
+	g.applier, g.checkpoints, g.initialStateError = nil, checkpointState{}, nil
 	h.isStatusStale = true
 	if a == nil {
 		// An earlier call may still be closing the machine.

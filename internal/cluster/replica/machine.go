@@ -75,5 +75,5 @@ type Group interface {
 type OpenMachine func(id GroupID, directory string, genesis []byte, group Group) (Machine, Checkpoint, error)
 
 // ErrInitialStateUnavailable is an error of an OpenMachine function whose initial state depends on more than genesis.
-// A replica that has logged entries has had that state, so the host rebuilds it. Otherwise the node stops.
+// The host rebuilds the replica if its group has had that state. Otherwise the node stops.
 var ErrInitialStateUnavailable = errors.New("the initial state cannot be read")

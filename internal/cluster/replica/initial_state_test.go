@@ -1,0 +1,77 @@
+package replica
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/dovetailforge/meridian/internal/base/platform"
+)
+
+// expectInitialStateExit runs start, and returns the time until all of nodes have stopped with ErrInitialStateUnavailable.
+func (c *testCluster) expectInitialStateExit(nodes []*testNode, start func()) time.Duration {
+	exitCount := 0
+	for _, n := range nodes {
+		onExit := n.OnExit
+		n.lacksInitialState, n.OnExit = true, func(err error) {
+			if n.OnExit = onExit; errors.Is(err, ErrInitialStateUnavailable) {
+				exitCount, err = exitCount+1, nil
+			}
+			onExit(err)
+		}
+	}
+	start()
+	return c.waitUntil("the nodes stop", func() bool { return exitCount == len(nodes) })
+}
+
+// newClusterWithoutThirdState runs testGroup on two of its three voters. The third has stopped before it had the initial state.
+func newClusterWithoutThirdState(t *testing.T, nodeCount int) *testCluster {
+	c := newEmptyTestCluster(t, 1, nodeCount)
+	c.expectInitialStateExit(c.nodes[2:3], func() { c.bootstrapGroup(testGroup, c.nodes[:3]) })
+	c.writeValues(3)
+	return c
+}
+
+func TestMemberWithoutItsInitialStateGetsASnapshot(t *testing.T) {
+	for _, isRebooted := range []bool{false, true} {
+		c := newClusterWithoutThirdState(t, 3)
+		if isRebooted {
+			c.nodes[2].positions = &MemoryPositionStore{}
+		}
+		c.startNodes(c.nodes[2])
+		c.waitUntilRepaired()
+		c.RunFor(2 * initialStateTimeout)
+	}
+}
+
+func TestFormerMemberWithoutItsInitialStateIsDeleted(t *testing.T) {
+	for _, isInvited := range []bool{false, true} {
+		c := newClusterWithoutThirdState(t, 4)
+		leader, former := c.waitForLeader(c.nodes...), c.nodes[2]
+		leader.host.SetPlacement(testGroup, []platform.NodeID{1, 2, 4})
+		c.waitUntilReplicated(c.nodes[0], c.nodes[1], c.nodes[3])
+		if c.startNodes(former); isInvited {
+			leader.host.SetPlacement(testGroup, []platform.NodeID{1, 2, 3})
+			c.waitUntilReplicated(c.nodes[:3]...)
+		} else {
+			c.RunFor(time.Second)
+			former.host.RemoveReplica(testGroup, leader.getStatus().ConfigurationIndex)
+			c.waitUntil("the replica is deleted", func() bool { return former.getStatus().Replica == 0 })
+		}
+		c.RunFor(2 * initialStateTimeout)
+	}
+}
+
+func TestNodesStopWhileNoReplicaHasTheInitialState(t *testing.T) {
+	c := newEmptyTestCluster(t, 1, 3)
+	if elapsed := c.expectInitialStateExit(c.nodes, func() { c.bootstrapGroup(testGroup, c.nodes) }); elapsed > time.Second {
+		t.Fatalf("the nodes of a new group stopped after %v, expected at most 1 s", elapsed)
+	}
+	c.expectInitialStateExit(c.nodes, func() {
+		c.startNodes(c.nodes...)
+		c.RunFor(initialStateTimeout)
+	})
+	c.nodes[0].lacksInitialState = false
+	c.startNodes(c.nodes...)
+	c.waitUntilRepaired()
+}
