@@ -10,6 +10,6 @@ nor the topology group's leader, which had the only checks.
 
 **Fix.** The request is repeated until the node answers or the silence timeout has passed. Both services refuse calls while the node may lack a revocation.
 
-**Cost.** A revocation takes 2.1 s while any node is down. A node that reaches no other serves no backup, not even its log.
+**Cost.** A revocation takes 2.1 s while any node is down. A node that reaches no other serves no backup, except [its log to one that was connected before](last-node-refused-its-log.md).
 
 **Tests.** `TestRevocationWaitsForANodeThatRefusesConnections`, `TestIsolatedNodeRefusesARevokedOperator`.

@@ -161,6 +161,9 @@ type connectionAddress struct {
 // LocalAddr implements net.Conn.
 func (c *clientConnection) LocalAddr() net.Addr { return connectionAddress{c.Socket.LocalAddr(), c} }
 
+// GetConnectionContext returns a context that is the same for all calls on the connection of ctx, and ends when that closes.
+func GetConnectionContext(ctx context.Context) context.Context { return getConnection(ctx).ctx }
+
 // getConnection returns the connection of a gRPC call or of an HTTP request.
 func getConnection(ctx context.Context) *clientConnection {
 	if caller, isGRPC := peer.FromContext(ctx); isGRPC {

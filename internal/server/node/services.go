@@ -10,7 +10,6 @@ import (
 	"github.com/dovetailforge/meridian/internal/cluster/topology"
 	"github.com/dovetailforge/meridian/internal/server/audit"
 	"github.com/dovetailforge/meridian/internal/server/auth"
-	"github.com/dovetailforge/meridian/internal/server/backup"
 	"github.com/dovetailforge/meridian/internal/server/console"
 	"github.com/dovetailforge/meridian/internal/server/gateway"
 )
@@ -31,7 +30,7 @@ func (p *process) openGateway(config *tls.Config) {
 	meridianv1.RegisterMembershipServer(p.gateway.Registrar(meridianv1.Role_ROLE_JOIN), admin)
 	meridianv1.RegisterAuditorServer(p.gateway.Registrar(meridianv1.Role_ROLE_READER), audit.NewServer(queries))
 	meridianv1.RegisterAdminServer(operators, admin)
-	meridianv1.RegisterBackupsServer(operators, gatedBackups{service: &backup.Service{ListServers: p.core.Servers, Host: p.core.Host()}, agent: p.core.Agent()})
+	meridianv1.RegisterBackupsServer(operators, newGatedBackups(p.core))
 	meridianv1.RegisterCredentialsServer(operators, auth.NewService(p.verifier, admin))
 	metrics := &metricsCollector{scrubber: &p.scrubber, archiver: p.archiver, nodeID: platform.NodeID(p.identity.Node), core: p.core, gateway: p.gateway}
 	p.served.Store(metrics)
