@@ -12,6 +12,6 @@ With 8 callers that sent cross-shard mints, and two replicas killed, the restore
 
 A healthy shard that has logged a message from an entry that only the lost replicas knew to be committed still ends there. Its later entries were executed on that message, and a replay cannot leave it out. A survivor's uncommitted entries are not used, since nothing proves that they are the leader's.
 
-**Cost.** The restore keeps at most 512 MiB of entries that wait for a missing one, and then gives up their shards' later entries.
+**Cost.** The restore keeps about 512 MiB of entries that wait for another, and [reads later ones again](restore-dropped-waiting-entries.md) if it needs them.
 
 **Tests.** `TestHealthyShardIsBackedUpWhileAnotherHasNoLeader`, `TestRestoreOmitsTheEntriesThatDependOnAMissingShard`, `TestLongestCommittedLogIsReadWithoutALeader`.

@@ -123,3 +123,44 @@ func NewBaseTaker(ctx context.Context, cluster *Cluster, store archive.Store) fu
 	f := &follower{FollowOptions: FollowOptions{Logger: slog.New(slog.DiscardHandler)}, repository: repository{store}, reader: logReader{cluster: cluster}}
 	return func() bool { return f.takeBase(ctx, position{chain: 1}) != nil }
 }
+
+// SetMaxPendingBytes replaces defaultMaxPendingBytes.
+func (o *ReplayOptions) SetMaxPendingBytes(maxBytes int) { o.maxPendingBytes = maxBytes }
+
+// SortLogsByShard rewrites the increments after afterTime with one log each, those of the highest shard first, as in
+// a catch-up in which the logs advance at unequal rates. Only the last has cuts, and only if keepsLastCut.
+func SortLogsByShard(ctx context.Context, location string, afterTime int64, keepsLastCut bool) error {
+	point, err := FindRestorePoint(ctx, location, LatestTime)
+	if err != nil {
+		return err
+	}
+	var last *meridianv1.BackupIncrement
+	var rewritten []*meridianv1.BackupIncrement
+	at := point.base.position
+	err = point.readIncrements(func(increment *meridianv1.BackupIncrement, _ bool) (bool, error) {
+		if last = increment; rewritten == nil && increment.CompleteTime <= afterTime {
+			at = at.getNext()
+			return false, nil
+		}
+		for _, log := range increment.Logs {
+			rewritten = append(rewritten, &meridianv1.BackupIncrement{FormatVersion: formatVersion, ClusterId: point.ClusterID, Logs: []*meridianv1.ShardLog{log}})
+		}
+		return false, nil
+	})
+	if err != nil {
+		return err
+	}
+	slices.SortStableFunc(rewritten, func(left, right *meridianv1.BackupIncrement) int {
+		return int(right.Logs[0].Shard) - int(left.Logs[0].Shard)
+	})
+	if last.Logs = nil; keepsLastCut {
+		rewritten = append(rewritten, last)
+	}
+	err = point.repository.deleteObjects(incrementDirectory, func(name string) bool { return name > at.String() })
+	for _, increment := range rewritten {
+		if at = at.getNext(); err == nil {
+			_, err = point.repository.writeIncrement(at, increment)
+		}
+	}
+	return err
+}

@@ -36,6 +36,8 @@ type ReplayOptions struct {
 	Archive history.ObjectStore
 	// OnProgress, if set, receives the time that the replay has reached, in Unix nanoseconds.
 	OnProgress func(reachedTime int64)
+	// maxPendingBytes, if not 0, replaces defaultMaxPendingBytes.
+	maxPendingBytes int
 }
 
 // replay executes the logs of all shards in one process.
@@ -50,8 +52,8 @@ type replay struct {
 	pending map[uint32][]*meridianv1.ShardLog
 	// end is the cuts of the last increment, or nil.
 	end []*meridianv1.ShardCut
-	// truncatedShards holds the shards whose further increments are ignored, because too many of their entries are pending.
-	truncatedShards map[uint32]bool
+	// deferred has the logs that follow those in pending.
+	deferred deferredLogs
 
 	// children holds the shards that splits have created and that are not open yet.
 	mutex    sync.Mutex
@@ -77,6 +79,7 @@ func (p *RestorePoint) Replay(ctx context.Context, options ReplayOptions) (*Back
 	defer cancel(nil)
 	system := platform.NewSystem(cancel)
 	r := newReplay(ctx, system, options, int64(len(p.base.manifest.Shards)))
+	r.deferred = deferredLogs{point: p, maxPendingBytes: cmp.Or(options.maxPendingBytes, defaultMaxPendingBytes), nextIndexes: map[uint32]int{}}
 	var manifest *meridianv1.BackupManifest
 	if err = p.downloadBase(ctx, r.directory); err == nil {
 		manifest = p.base.manifest.CloneVT()
@@ -128,7 +131,7 @@ func (p *RestorePoint) downloadBase(ctx context.Context, directory string) error
 func newReplay(ctx context.Context, system *platform.System, options ReplayOptions, shardCount int64) *replay {
 	const cacheDivisor = 16
 	r := &replay{ctx: ctx, directory: filepath.Join(options.Directory, replayDirectoryName), shards: map[uint32]*replayedShard{}, pending: map[uint32][]*meridianv1.ShardLog{}}
-	r.truncatedShards, r.archiveStore = map[uint32]bool{}, options.Archive
+	r.archiveStore = options.Archive
 	r.options = shardserver.Options{
 		Runtime: system, FS: vfs.Default, Cache: store.NewCache(options.ResidentBytes / cacheDivisor),
 		MemoryPool: shardserver.NewMemoryPool(options.ResidentBytes), MemoryLimitBytes: func() int64 { return options.ResidentBytes / shardCount },
@@ -156,11 +159,7 @@ func (r *replay) replayPoint(point *RestorePoint, manifest *meridianv1.BackupMan
 	}
 	isBeyondCuts := point.completeCount == 0
 	err := point.readIncrements(func(increment *meridianv1.BackupIncrement, isLast bool) (bool, error) {
-		for _, log := range increment.Logs {
-			if !r.truncatedShards[log.Shard] {
-				r.pending[log.Shard] = append(r.pending[log.Shard], log)
-			}
-		}
+		r.addIncrement(increment)
 		if increment.Credentials != nil {
 			manifest.Credentials = point.selectCredentials(manifest.Credentials, increment)
 		}
@@ -237,7 +236,8 @@ func (r *replay) takeEntries(id uint32, isIncluded func(*meridianv1.LogEntry) bo
 }
 
 // advanceShards has each of ids apply the entries that its filter accepts, all at once, and opens the shards that they create.
-func (r *replay) advanceShards(ids []uint32, newFilter func(id uint32) func(*meridianv1.LogEntry) bool) (children []uint32, err error) {
+// It returns those, and the shards that have got a deferred log.
+func (r *replay) advanceShards(ids []uint32, newFilter func(id uint32) func(*meridianv1.LogEntry) bool) (_ []uint32, err error) {
 	batches := make([][]*meridianv1.LogEntry, len(ids))
 	for index, id := range ids {
 		if batches[index], err = r.takeEntries(id, newFilter(id)); err != nil {
@@ -248,14 +248,19 @@ func (r *replay) advanceShards(ids []uint32, newFilter func(id uint32) func(*mer
 		return r.shards[ids[index]].applyEntries(ctx, batches[index])
 	})
 	r.mutex.Lock()
-	children, r.children = r.children, nil
+	children := r.children
+	r.children = nil
 	r.mutex.Unlock()
 	for _, id := range children {
 		if err == nil {
 			err = r.openShard(id)
 		}
 	}
-	return children, err
+	if err != nil {
+		return nil, err
+	}
+	loadedIDs, err := r.loadDeferredLogs()
+	return append(children, loadedIDs...), err
 }
 
 // applyUntil applies each shard's pending entries up to the first that was proposed after untilTime, or that is beyond r.end.

@@ -9,9 +9,6 @@ import (
 	"github.com/dovetailforge/meridian/internal/ledger/channel"
 )
 
-// maxBlockedBytes bounds the memory for the entries that wait for those of an unavailable shard.
-const maxBlockedBytes = 512 << 20
-
 // applyIncompleteIncrement takes an increment that follows the last with cuts, whose logs are pending, and updates
 // manifest. No later increment is known to complete a cut, so an entry is applied only after those on which it depends.
 // The shards are thus consistent after every step, and end at the latest consistent cut.
@@ -23,7 +20,7 @@ func (r *replay) applyIncompleteIncrement(increment *meridianv1.BackupIncrement,
 		hasAdvanced = false
 		counts := indexChannelCounts(r.listCuts())
 		ids := slices.DeleteFunc(slices.Collect(maps.Keys(r.shards)), func(id uint32) bool { return len(r.pending[id]) == 0 })
-		_, err := r.advanceShards(ids, func(id uint32) func(*meridianv1.LogEntry) bool {
+		loadedIDs, err := r.advanceShards(ids, func(id uint32) func(*meridianv1.LogEntry) bool {
 			return func(entry *meridianv1.LogEntry) bool {
 				isReady := hasDependencies(id, entry, counts)
 				hasAdvanced = hasAdvanced || isReady
@@ -33,12 +30,12 @@ func (r *replay) applyIncompleteIncrement(increment *meridianv1.BackupIncrement,
 		if err != nil {
 			return err
 		}
+		hasAdvanced = hasAdvanced || len(loadedIDs) > 0
 	}
 	manifest.UnavailableShards = increment.UnavailableShards
 	for _, shard := range r.shards {
 		manifest.EndTime = max(manifest.EndTime, shard.lastEntryTime)
 	}
-	r.limitBlockedEntries()
 	return nil
 }
 
@@ -56,19 +53,4 @@ func hasDependencies(id uint32, entry *meridianv1.LogEntry, counts map[[2]uint32
 		})
 	})
 	return isReady
-}
-
-// limitBlockedEntries gives up the shards with pending entries, once those exceed maxBlockedBytes.
-func (r *replay) limitBlockedEntries() {
-	var blockedBytes int
-	for _, logs := range r.pending {
-		for _, log := range logs {
-			blockedBytes += log.SizeVT()
-		}
-	}
-	for id, logs := range r.pending {
-		if blockedBytes > maxBlockedBytes && len(logs) > 0 {
-			r.truncatedShards[id], r.pending[id] = true, nil
-		}
-	}
 }
