@@ -1,7 +1,6 @@
 package main
 
 import (
-	"context"
 	"fmt"
 	"math"
 	"slices"
@@ -27,7 +26,7 @@ func newNodeAdminCommands() []*cobra.Command {
 }
 
 // newNodeIDCommand returns a command whose one argument is a node ID.
-func newNodeIDCommand(name, description string, run func(command *cobra.Command, connection *grpc.ClientConn, node uint32) error) *cobra.Command {
+func newNodeIDCommand(name, description string, run func(command *cobra.Command, flags *connectionFlags, connection *grpc.ClientConn, node uint32) error) *cobra.Command {
 	command := &cobra.Command{Use: name + " NODE_ID", Short: description, Args: cobra.ExactArgs(1)}
 	flags := addConnectionFlags(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
@@ -35,15 +34,15 @@ func newNodeIDCommand(name, description string, run func(command *cobra.Command,
 		if err != nil {
 			return fmt.Errorf("node ID %q: expected a number from `meridian status`", arguments[0])
 		}
-		return flags.callGRPC(command.Context(), func(connection *grpc.ClientConn) error { return run(command, connection, uint32(node)) })
+		return flags.callGRPC(command.Context(), func(connection *grpc.ClientConn) error { return run(command, flags, connection, uint32(node)) })
 	}
 	return command
 }
 
 func newNodeStateCommand(name, description string, state meridianv1.NodeState) *cobra.Command {
 	noWait := state == meridianv1.NodeState_NODE_STATE_ACTIVE
-	command := newNodeIDCommand(name, description, func(command *cobra.Command, connection *grpc.ClientConn, node uint32) error {
-		_, err := meridianv1.NewAdminClient(connection).SetNodeState(command.Context(), &meridianv1.SetNodeStateRequest{Node: node, State: state})
+	command := newNodeIDCommand(name, description, func(command *cobra.Command, flags *connectionFlags, connection *grpc.ClientConn, node uint32) error {
+		response, err := meridianv1.NewAdminClient(connection).SetNodeState(command.Context(), &meridianv1.SetNodeStateRequest{Node: node, State: state})
 		if err != nil {
 			return err
 		}
@@ -52,8 +51,8 @@ func newNodeStateCommand(name, description string, state meridianv1.NodeState) *
 			return nil
 		}
 		var printedWarnings []string
-		err = waitForStatus(command.Context(), connection, func(status *meridianv1.ClusterStatus) bool {
-			if isNodeEmpty(status, node) {
+		err = waitForStatus(command, flags, func(status *meridianv1.ClusterStatus) bool {
+			if isNodeEmpty(status, node, response.TopologyVersion) {
 				return true
 			}
 			for _, warning := range status.Warnings {
@@ -75,8 +74,11 @@ func newNodeStateCommand(name, description string, state meridianv1.NodeState) *
 	return command
 }
 
-// isNodeEmpty reports whether node is gone, or is drained and neither is nor will be in any group.
-func isNodeEmpty(status *meridianv1.ClusterStatus, node uint32) bool {
+// isNodeEmpty reports whether node is gone, or is drained and neither is nor will be in any group, as of minTopologyVersion or later.
+func isNodeEmpty(status *meridianv1.ClusterStatus, node uint32, minTopologyVersion uint64) bool {
+	if status.TopologyVersion < minTopologyVersion {
+		return false
+	}
 	index := slices.IndexFunc(status.Nodes, func(candidate *meridianv1.NodeStatus) bool { return candidate.Id == node })
 	return index < 0 || status.Nodes[index].State == meridianv1.NodeState_NODE_STATE_DRAINING &&
 		!slices.ContainsFunc(append(status.Shards, status.TopologyGroup), func(group *meridianv1.GroupStatus) bool {
@@ -85,9 +87,9 @@ func isNodeEmpty(status *meridianv1.ClusterStatus, node uint32) bool {
 		})
 }
 
-func waitForStatus(ctx context.Context, connection *grpc.ClientConn, condition func(*meridianv1.ClusterStatus) bool) error {
+func waitForStatus(command *cobra.Command, flags *connectionFlags, condition func(*meridianv1.ClusterStatus) bool) error {
 	for {
-		status, err := meridianv1.NewClusterClient(connection).GetStatus(ctx, &meridianv1.GetStatusRequest{})
+		status, err := fetchStatusWithRetries(command, flags)
 		if err != nil || condition(status) {
 			return err
 		}
@@ -96,7 +98,7 @@ func waitForStatus(ctx context.Context, connection *grpc.ClientConn, condition f
 }
 
 func newConfirmDiskCommand() *cobra.Command {
-	command := newNodeIDCommand("confirm-disk", "Declare that a node's disk is not an old image", func(command *cobra.Command, connection *grpc.ClientConn, node uint32) error {
+	command := newNodeIDCommand("confirm-disk", "Declare that a node's disk is not an old image", func(command *cobra.Command, _ *connectionFlags, connection *grpc.ClientConn, node uint32) error {
 		_, err := meridianv1.NewAdminClient(connection).ConfirmDisk(command.Context(), &meridianv1.ConfirmDiskRequest{Node: node})
 		if err == nil {
 			fmt.Fprintf(command.OutOrStdout(), "The replicas of node %d vote again.\n", node)

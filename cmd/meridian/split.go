@@ -43,12 +43,8 @@ func newSplitCommand() *cobra.Command {
 }
 
 func splitShards(command *cobra.Command, flags *connectionFlags, shardID uint32, shardCount int) error {
-	var status *meridianv1.ClusterStatus
-	updateStatus := func(connection *grpc.ClientConn) (err error) {
-		status, err = meridianv1.NewClusterClient(connection).GetStatus(command.Context(), &meridianv1.GetStatusRequest{})
-		return err
-	}
-	if err := callUntilAvailable(command, flags, "read the status", updateStatus); err != nil {
+	status, err := fetchStatusWithRetries(command, flags)
+	if err != nil {
 		return err
 	}
 	if shardID != 0 {
@@ -67,7 +63,7 @@ func splitShards(command *cobra.Command, flags *connectionFlags, shardID uint32,
 		if err := splitShard(command, flags, widest); err != nil {
 			return err
 		}
-		if err := callUntilAvailable(command, flags, "read the status", updateStatus); err != nil {
+		if status, err = fetchStatusWithRetries(command, flags); err != nil {
 			return err
 		}
 	}

@@ -13,7 +13,13 @@ import (
 )
 
 func TestSplitContinuesOnAnotherNode(t *testing.T) {
-	cluster := clustertest.Start(t, localcluster.Options{NodeCount: 4, ShardCount: 2, NodeArguments: []string{"--dead-node-timeout", "3s"}})
+	runWhileFirstNodeDies(t, 4, "split", "--to", "4")
+}
+
+// runWhileFirstNodeDies kills the first of nodeCount nodes at the first output of a command, which must succeed.
+func runWhileFirstNodeDies(t *testing.T, nodeCount int, arguments ...string) {
+	t.Helper()
+	cluster := clustertest.Start(t, localcluster.Options{NodeCount: nodeCount, ShardCount: 2, NodeArguments: []string{"--dead-node-timeout", "3s"}})
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	defer cancel()
 	root, killFirstNode := newRootCommand(), sync.OnceValue(cluster.Nodes()[0].Kill)
@@ -23,7 +29,7 @@ func TestSplitContinuesOnAnotherNode(t *testing.T) {
 			t.Error(err)
 		}
 	}))
-	root.SetArgs([]string{"split", "--to", "4", "--cluster-dir", cluster.Directory(), "--address", strings.Join(cluster.Addresses(), ",")})
+	root.SetArgs(append(arguments, "--cluster-dir", cluster.Directory(), "--address", strings.Join(cluster.Addresses(), ",")))
 	if err := root.ExecuteContext(ctx); err != nil {
 		t.Fatal(err)
 	}

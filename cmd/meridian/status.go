@@ -60,6 +60,15 @@ func fetchStatus(ctx context.Context, flags *connectionFlags) (status *meridianv
 	return status, err
 }
 
+// fetchStatusWithRetries continues on another node if the one that it asks fails.
+func fetchStatusWithRetries(command *cobra.Command, flags *connectionFlags) (status *meridianv1.ClusterStatus, err error) {
+	err = callUntilAvailable(command, flags, "read the status", func(connection *grpc.ClientConn) (err error) {
+		status, err = meridianv1.NewClusterClient(connection).GetStatus(command.Context(), &meridianv1.GetStatusRequest{})
+		return err
+	})
+	return status, err
+}
+
 func printStatus(output io.Writer, status *meridianv1.ClusterStatus) error {
 	summary := fmt.Sprintf("available; every shard tolerates %d more failure(s)", status.FailuresTolerated)
 	if !status.Available {

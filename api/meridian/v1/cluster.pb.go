@@ -260,9 +260,11 @@ func (x *SetNodeStateRequest) GetState() NodeState {
 }
 
 type SetNodeStateResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A ClusterStatus with a lower topology_version is from before the call.
+	TopologyVersion uint64 `protobuf:"varint,1,opt,name=topology_version,json=topologyVersion,proto3" json:"topology_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *SetNodeStateResponse) Reset() {
@@ -293,6 +295,13 @@ func (x *SetNodeStateResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use SetNodeStateResponse.ProtoReflect.Descriptor instead.
 func (*SetNodeStateResponse) Descriptor() ([]byte, []int) {
 	return file_meridian_v1_cluster_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *SetNodeStateResponse) GetTopologyVersion() uint64 {
+	if x != nil {
+		return x.TopologyVersion
+	}
+	return 0
 }
 
 type ConfirmDiskRequest struct {
@@ -1257,8 +1266,9 @@ const file_meridian_v1_cluster_proto_rawDesc = "" +
 	"\x06age_ms\x18\x03 \x01(\x04R\x05ageMs\"W\n" +
 	"\x13SetNodeStateRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12,\n" +
-	"\x05state\x18\x02 \x01(\x0e2\x16.meridian.v1.NodeStateR\x05state\"\x16\n" +
-	"\x14SetNodeStateResponse\"(\n" +
+	"\x05state\x18\x02 \x01(\x0e2\x16.meridian.v1.NodeStateR\x05state\"A\n" +
+	"\x14SetNodeStateResponse\x12)\n" +
+	"\x10topology_version\x18\x01 \x01(\x04R\x0ftopologyVersion\"(\n" +
 	"\x12ConfirmDiskRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\"\x15\n" +
 	"\x13ConfirmDiskResponse\"F\n" +

@@ -87,6 +87,7 @@ func (m *SetNodeStateResponse) CloneVT() *SetNodeStateResponse {
 		return (*SetNodeStateResponse)(nil)
 	}
 	r := new(SetNodeStateResponse)
+	r.TopologyVersion = m.TopologyVersion
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -518,6 +519,9 @@ func (this *SetNodeStateResponse) EqualVT(that *SetNodeStateResponse) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
+		return false
+	}
+	if this.TopologyVersion != that.TopologyVersion {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1168,6 +1172,11 @@ func (m *SetNodeStateResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TopologyVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TopologyVersion))
+		i--
+		dAtA[i] = 0x8
 	}
 	return len(dAtA) - i, nil
 }
@@ -2097,6 +2106,9 @@ func (m *SetNodeStateResponse) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
+	if m.TopologyVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TopologyVersion))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2808,6 +2820,25 @@ func (m *SetNodeStateResponse) UnmarshalVT(dAtA []byte) error {
 			return fmt.Errorf("proto: SetNodeStateResponse: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TopologyVersion", wireType)
+			}
+			m.TopologyVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TopologyVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -119,7 +119,7 @@ func (s *adminService) SetNodeState(ctx context.Context, request *meridianv1.Set
 	}
 	body := &meridianv1.TopologyRequest_SetNodeState{SetNodeState: &meridianv1.NodeRecord{Id: request.Node, State: request.State}}
 	_, err := s.sendRequest(ctx, 0, &meridianv1.TopologyRequest{Body: body})
-	return &meridianv1.SetNodeStateResponse{}, err
+	return &meridianv1.SetNodeStateResponse{TopologyVersion: s.agent.State().Version}, err
 }
 
 func (s *adminService) ConfirmDisk(ctx context.Context, request *meridianv1.ConfirmDiskRequest) (*meridianv1.ConfirmDiskResponse, error) {
