@@ -122,6 +122,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [A damaged log record on the leader stopped the continuous backup](backup-and-damaged-log.md)
 - [One isolated node stopped every backup](backup-and-isolated-node.md)
 - [A backup during a move had no rows](backup-during-a-move.md)
+- [A backup lacked the child of a split that the topology group had not recorded](backup-during-unrecorded-split.md)
 - [A leader's hung read ended a backup, and blocked the next ones](backup-of-a-hung-leader.md)
 - [A leader that failed during the cut hung the backup](backup-of-a-stopped-replica.md)
 - [A backup copied a damaged file and succeeded](backup-of-damaged-files.md)
@@ -165,6 +166,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [Detours turned a short outage into a collapse](detours-under-congestion.md)
 - [A disk lost in a cluster's first second](disk-loss-during-formation.md)
 - [A disk without a free byte blocked the recovery from a power loss](disk-without-a-free-byte.md)
+- [`node drain` ended when the node that it polled died](drain-and-a-dead-node.md)
 - [A drain without a target, and a wrong rack](drain-and-wrong-rack.md)
 - [A service's retry of an instance's draw committed twice](draw-committed-twice.md)
 - [Draws on one wallet that ended unknown](draws-under-overload.md)
@@ -221,7 +223,9 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [The input of paused gRPC streams had no bound](input-of-paused-streams.md)
 - [An isolated node listed the credentials for a revoked operator](isolated-node-listed-credentials.md)
 - [An instance's closure answered a service's call](joined-calls-and-closures.md)
+- [Keepalives failed the backup of nodes of an earlier release](keepalive-to-old-nodes.md)
 - [Large moves between shards had no memory budget](large-move-budget.md)
+- [The last node refused its log to the continuous backup](last-node-refused-its-log.md)
 - [The later of two contract steps gets the code of its own account (open)](late-contract-step.md)
 - [A read that failed after 30 s was not repeated](late-failure-was-not-repeated.md)
 - [With many shards, actions were handed to a shard that was lost seconds ago](late-handoff-with-many-shards.md)
@@ -282,10 +286,13 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [A plain restart counted as a reboot](restart-counted-as-reboot.md)
 - [A restarted or cut-off node accepted a revoked token](restart-forgot-revocation.md)
 - [An order that expired before a restore defeated its identifier floor and its cut](restore-and-expired-orders.md)
+- [One failed read of the archive ended a restore](restore-archive-retry.md)
+- [A restore dropped stored entries after a catch-up during an outage](restore-dropped-waiting-entries.md)
 - [A restore could not use an intact base](restore-from-intact-base.md)
 - [One failed listing ended a restore](restore-listing-retry.md)
 - [The commands that `restore` printed lacked the archive](restore-omits-archive-flags.md)
 - [A restore issued the credentials of a later time, and dropped a second service credential](restored-credentials.md)
+- [A node that was killed during a restore exited at every start](restored-node-killed-during-its-copy.md)
 - [A restored node exited when it had lost a replica's directory](restored-replica-without-backup.md)
 - [A full location never freed itself](retention-at-a-full-location.md)
 - [A failed write deleted the last intact base](retention-left-one-base.md)
