@@ -24,3 +24,19 @@
 **Limit.** The controller makes this choice, so the transfers continue while the topology group has no leader, up to 16 s apart.
 
 **Tests.** `TestNodesWithoutShardsDoNotLowerTheMedianSyncLatency` and `TestLeadershipDoesNotReturnToASlowerDisk` fail without the fix.
+
+## All replicas of a shard counted as slow
+
+**Found by** another independent tester (a model) of the cluster, with two shards on six nodes under light load.
+
+**How it showed.** With the syncs of one shard's leader delayed by 250 ms and those of its followers by 50 ms, leadership returned to the slowest disk 6 times in 45 s.
+
+**Cause.** The other shard's nodes set the median, so all three disks counted as slow. The fix above preferred the actual leader only if that was healthy.
+
+**Fix.** If the preferred leader cannot lead and no healthy replica can replace it, the faster actual leader need only be active and have a writable disk. Leadership then returned 0 times, also with 200 and 25 ms (one run each).
+
+**Cost.** None known.
+
+**Limit.** The controller chooses only the shards' preferred leaders, not the topology group's. By the code, a slower disk that counts as healthy can also stay preferred while the actual leader is unhealthy, as for 10 s after its restart.
+
+**Test.** `TestLeadershipDoesNotReturnToTheSlowestOfSlowDisks` fails without the fix.

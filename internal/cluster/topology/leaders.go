@@ -35,7 +35,12 @@ func (p *planner) canBalanceLeaderTo(shard *meridianv1.GroupRecord, node uint32)
 func (p *planner) keepFasterLeaders() {
 	for _, shard := range p.Shards() {
 		leader := getReplicaNode(p.leaders[shard.Id].GetReplicaId())
-		if slices.Contains(shard.Placement, leader) && p.observer.hasSlowerDisk(shard.Placement[0], leader) && p.canBecomeLeader(shard, leader) {
+		if !slices.Contains(shard.Placement, leader) || !p.observer.hasSlowerDisk(shard.Placement[0], leader) {
+			continue
+		}
+		// A preferred leader that cannot lead remains only if replaceLeaders found no healthy replica, as when all disks count as slow.
+		isFallback := !p.canLead(shard.Placement[0]) && p.isActive(leader) && !isDiskUnwritable(p.observer.getReport(leader))
+		if isFallback || p.canBecomeLeader(shard, leader) {
 			p.setPreferredLeader(shard.Id, leader)
 		}
 	}

@@ -53,3 +53,31 @@ func TestLeadershipDoesNotReturnToASlowerDisk(t *testing.T) {
 		}
 	}
 }
+
+// The nodes of the other shard set the median, so all replicas of the first count as slow.
+func TestLeadershipDoesNotReturnToTheSlowestOfSlowDisks(t *testing.T) {
+	for _, isLeaderDiskFull := range []bool{false, true} {
+		p := newTestPlanner(t, 6, 6, 2, 3)
+		p.plan()
+		shard, placement := p.Shards()[0].Id, slices.Clone(p.Shards()[0].Placement)
+		slowest, leader := placement[0], placement[1]
+		p.setPreferredLeader(shard, leader)
+		p.advance()
+		p.setPreferredLeader(shard, slowest)
+		for index, latencyUs := range []uint64{250_000, 50_000, 50_000} {
+			p.observer.getReport(placement[index]).Usage = &meridianv1.NodeUsage{SyncLatencyUs: latencyUs}
+			p.observer.unsettleNode(p.observer.nodes[placement[index]])
+		}
+		expected := leader
+		if isLeaderDiskFull {
+			p.observer.getReport(leader).Usage.DiskFull, expected = true, slowest
+		}
+		if p.plan(); p.FindGroup(shard).Placement[0] != expected {
+			t.Fatalf("isLeaderDiskFull %v: the placement is %v, expected node %d first", isLeaderDiskFull, p.FindGroup(shard).Placement, expected)
+		}
+		p.draft = newDraft(p.State)
+		if p.plan(); p.changed {
+			t.Fatalf("isLeaderDiskFull %v: the same reports changed the topology again", isLeaderDiskFull)
+		}
+	}
+}
