@@ -27,6 +27,6 @@ dropped: a node that has reached no other refuses that command, since it cannot 
 
 **Limit.** `node join-token` at a cut-off image still adds one change to a second history, as a join does. States are still merged by their version numbers alone.
 
-**Cost.** A new cluster whose first node has rebooted or moved since `init` takes no credential change before the next join.
+**Cost.** A new cluster whose first node has [restarted](early-image-accepted-a-change.md), rebooted or moved since `init` takes no credential change before the next join.
 
 **Test.** `TestUnreachableImageRevokesNoCredential`.

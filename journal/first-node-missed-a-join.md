@@ -8,7 +8,7 @@
 
 The lead also asked whether node 1 could create the cluster again, or hang. By the code, neither: the wait only adds a search and a refusal, never refuses a join, and is ignored once the topology group has a second member.
 
-**Fix.** The node records the topology's node count with the token, and waits only until that count grows.
+**Fix.** The topology group's leader, which every join passes, ends the wait. The first fix compared the topology's node count with that at the token, and [took a replay of the log for a join](early-image-accepted-a-change.md).
 
 **Cost.** None.
 

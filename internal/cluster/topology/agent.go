@@ -26,6 +26,7 @@ type Agent struct {
 	queuedFrameCount   atomic.Int64
 	hasReachedLeader   atomic.Bool
 	isFormationAllowed atomic.Bool
+	hasAdmittedNode    atomic.Bool
 	// isLeaderNeeded is set by a request for the leader, whose sender has searched for the cluster, and by recordAnsweringRack.
 	isLeaderNeeded atomic.Bool
 

@@ -104,7 +104,7 @@ func (c *controller) proposeChanges(shouldPlan bool) {
 	c.proposed, c.queued = c.queued, nil
 	for index := range c.proposed {
 		queued := &c.proposed[index]
-		createdID, err := planner.applyRequest(queued.request)
+		createdID, err := c.applyRequest(planner, queued.request)
 		queued.response = &meridianv1.TopologyResponse{Id: queued.request.Id, CreatedId: createdID}
 		if err != nil {
 			queued.response.Error, queued.response.Retryable = err.Error(), errors.As(err, new(retryableError))

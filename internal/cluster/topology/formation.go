@@ -1,6 +1,7 @@
 package topology
 
 import (
+	"fmt"
 	"slices"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
@@ -20,6 +21,42 @@ func (s State) IsForming() bool {
 
 // AllowFormation declares that no other node is known to have continued the cluster that this node's files describe.
 func (a *Agent) AllowFormation() { a.isFormationAllowed.Store(true) }
+
+// HasAdmittedNode reports whether this process, as the topology group's leader, has added a node.
+func (a *Agent) HasAdmittedNode() bool { return a.hasAdmittedNode.Load() }
+
+// DescribeAwaitedJoin returns the refusal of a node whose files may be an early image.
+func (a *Agent) DescribeAwaitedJoin() error {
+	return fmt.Errorf("node %d has only files from before the cluster was complete: it changes nothing until another node starts or joins", a.options.NodeID)
+}
+
+// awaitsJoin reports whether this leader may be an early image: it needs no other voter to commit, and has admitted no node.
+// The State cannot tell, because it lags behind the log, lists learners as members, and has the joins from before the image.
+func (a *Agent) awaitsJoin() bool {
+	if !a.options.AwaitsFormation || a.HasAdmittedNode() {
+		return false
+	}
+	return !slices.ContainsFunc(a.host.Status().Groups, func(group replica.GroupStatus) bool {
+		return group.Group == replica.TopologyGroupID && slices.ContainsFunc(group.Members, func(member replica.MemberStatus) bool {
+			return !member.IsLearner && member.Replica.Node() != a.options.NodeID
+		})
+	})
+}
+
+// applyRequest passes request to planner, unless a second history could acknowledge it. A new join token is exempt, because
+// the first one may have expired.
+func (c *controller) applyRequest(planner *planner, request *meridianv1.TopologyRequest) (createdID uint32, err error) {
+	credential := request.GetPutCredential()
+	isNewJoinToken := credential.GetRole() == meridianv1.Role_ROLE_JOIN && !credential.GetRevoked()
+	if request.GetJoin() == nil && !isNewJoinToken && c.agent.awaitsJoin() {
+		return 0, retryableError{c.agent.DescribeAwaitedJoin()}
+	}
+	nodeCount := len(planner.Nodes)
+	if createdID, err = planner.applyRequest(request); len(planner.Nodes) > nodeCount {
+		c.agent.hasAdmittedNode.Store(true)
+	}
+	return createdID, err
+}
 
 // MayRecoverAlone is that of replica.HostOptions. A log that ends before the State's configuration is certainly old.
 func (a *Agent) MayRecoverAlone(group replica.GroupID, lastIndex uint64) bool {

@@ -1,6 +1,7 @@
 package topology
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -88,5 +89,56 @@ func TestFormationContinuesAfterARebootOfTheFirstNode(t *testing.T) {
 		c.RunFor(delay)
 		c.rebootNode(1, func() {})
 		c.waitUntilSettled(20 * time.Second)
+	}
+}
+
+func TestEarlyImageAcceptsNoChangeBeforeAJoin(t *testing.T) {
+	putCredential := func(c *testCluster, node uint32, credential *meridianv1.Credential) (err error) {
+		isAnswered := false
+		request := &meridianv1.TopologyRequest{Body: &meridianv1.TopologyRequest_PutCredential{PutCredential: credential}}
+		c.nodes[node].agent.SendRequest(0, request, 5*time.Second, func(_ *meridianv1.TopologyResponse, result error) { isAnswered, err = true, result })
+		c.RunUntil(func() bool { return isAnswered }, time.Minute)
+		return err
+	}
+	for name, runAfterToken := range map[string]func(*testCluster){
+		"token only": func(*testCluster) {},
+		"restart": func(c *testCluster) {
+			c.nodes[1].Kill()
+			c.startNode(1)
+		},
+		"refused join": func(c *testCluster) {
+			if _, err := c.sendRequest(0, newJoinRequest(newLocation(2, 3), 0)); err == nil {
+				c.t.Fatal("a join with join_key 0 succeeded")
+			}
+		},
+		"repeated join": func(c *testCluster) {
+			record := c.nodes[1].agent.State().FindNode(2)
+			if _, err := c.sendRequest(0, newJoinRequest(record.Location, record.JoinKey)); err != nil {
+				c.t.Fatal(err)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startUnformedCluster(t, 3)
+			c.joinNode(newLocation(1, 3))
+			// The join is in the log, but not yet in the cache file.
+			c.rebootNode(1, func() {})
+			c.nodes[1].agent.AllowFormation()
+			if err := putCredential(c, 1, &meridianv1.Credential{Id: 1, Role: meridianv1.Role_ROLE_JOIN}); err != nil {
+				t.Fatal(err)
+			}
+			runAfterToken(c)
+			revoked := &meridianv1.Credential{Id: 1, Role: meridianv1.Role_ROLE_JOIN, Revoked: true}
+			for node := uint32(1); node <= 2; node++ {
+				if err := putCredential(c, node, revoked); err == nil || !strings.Contains(err.Error(), "changes nothing until") {
+					t.Fatalf("the revocation through node %d returned %v, expected a refusal", node, err)
+				}
+			}
+			// The new node is in the rack of node 1, which so remains the only voter.
+			c.joinNode(newLocation(3, 3))
+			if err := putCredential(c, 2, revoked); err != nil {
+				t.Fatalf("the revocation after a join returned %v", err)
+			}
+		})
 	}
 }

@@ -42,7 +42,7 @@ type Options struct {
 	// HasMetPeers says that an earlier process of this node has had a connection to another node.
 	HasMetPeers bool
 	// AwaitsFormation makes MayRecoverAlone false until AllowFormation, or until another node has supplied its State
-	// and the group needs a leader.
+	// and the group needs a leader. As the only voter, the node then accepts only joins and join tokens until it has admitted a node.
 	AwaitsFormation bool
 	// EncodeGenesis returns the genesis of each of a cluster's initial shards.
 	EncodeGenesis func(settings *meridianv1.ClusterSettings) []byte

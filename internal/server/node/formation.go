@@ -34,14 +34,14 @@ func markInitialized(dataDirectory, clusterID string) {
 // prepareFormation precedes each request to the topology group. The first node's files may be an image from before the others
 // joined, so it leads that group alone only if it finds no sign of a later topology: at the addresses that it knows or at
 // seeds, in a message from another node, or in the caller's token. Any other node searches too, because its request
-// lets the first one lead. Until a join it accepts no other change than a new join token, because a second history would acknowledge it.
+// lets the first one lead. Only a join or a new join token starts the formation. Until a join, the leader refuses all other requests.
 func (p *process) prepareFormation(ctx context.Context, seeds []string) error {
 	agent := p.core.Agent()
 	callerID := auth.GetCredential(ctx).GetId()
 	method, _ := grpc.Method(ctx)
 	isJoin := auth.GetCredential(ctx).GetRole() == meridianv1.Role_ROLE_JOIN
-	isLeading := p.isFirstStart || p.hasJoined || agent.HasReachedLeader() && !p.awaitsJoin()
-	if state := agent.State(); !state.IsForming() || isLeading && state.FindCredential(callerID) != nil {
+	isSearchNeeded := !p.isFirstStart && !p.hasJoined && !agent.HasAdmittedNode()
+	if state := agent.State(); !state.IsForming() || !isSearchNeeded && state.FindCredential(callerID) != nil {
 		return nil
 	}
 	select {
@@ -56,19 +56,10 @@ func (p *process) prepareFormation(ctx context.Context, seeds []string) error {
 	case state.FindCredential(callerID) == nil:
 		return status.Errorf(codes.Unavailable, "node %d has only files from before credential %d was created: start it with --join and the address of another node",
 			p.identity.Node, callerID)
-	case isJoin:
-		p.nodeCountBeforeJoin.Store(0)
+	case isJoin || method == meridianv1.Admin_CreateJoinToken_FullMethodName:
 		agent.AllowFormation()
-	case method == meridianv1.Admin_CreateJoinToken_FullMethodName:
-		p.nodeCountBeforeJoin.Store(int64(len(state.Nodes)))
-		agent.AllowFormation()
-	case !agent.HasReachedLeader() || p.awaitsJoin():
-		return status.Errorf(codes.Unavailable, "node %d has only files from before the cluster was complete: it changes nothing until another node starts or joins", p.identity.Node)
+	case !agent.HasReachedLeader():
+		return status.Error(codes.Unavailable, agent.DescribeAwaitedJoin().Error())
 	}
 	return nil
-}
-
-// awaitsJoin reports whether a join token has started the formation, and no node has joined since, through this node or another.
-func (p *process) awaitsJoin() bool {
-	return int64(len(p.core.Agent().State().Nodes)) <= p.nodeCountBeforeJoin.Load()
 }

@@ -44,3 +44,24 @@ func TestFirstNodeAcceptsChangesAfterAJoinThroughAnotherNode(t *testing.T) {
 	_, err = admin.RecordBackup(c.ctx, &meridianv1.RecordBackupRequest{})
 	c.check(err)
 }
+
+func TestImageRefusesChangesAfterAJoinTokenAndARestart(t *testing.T) {
+	c := startCluster(t, localcluster.Options{ShardCount: 1})
+	first := c.restartImageAlone()
+	credentials, err := c.LoadCredentials("operator")
+	c.check(err)
+	dialAdmin := func() meridianv1.AdminClient {
+		connection, err := credentials.DialGRPC(first.ClientAddress)
+		c.check(err)
+		t.Cleanup(func() { connection.Close() })
+		return meridianv1.NewAdminClient(connection)
+	}
+	_, err = dialAdmin().CreateJoinToken(c.ctx, &meridianv1.CreateJoinTokenRequest{LifetimeSeconds: 600}, grpc.WaitForReady(true))
+	c.check(err)
+	c.check(first.Stop())
+	c.check(first.Restart())
+	_, err = dialAdmin().RecordBackup(c.ctx, &meridianv1.RecordBackupRequest{}, grpc.WaitForReady(true))
+	if err == nil || !strings.Contains(err.Error(), "changes nothing until") {
+		t.Fatalf("RecordBackup returned %v, expected a refusal", err)
+	}
+}

@@ -63,8 +63,6 @@ type process struct {
 	cached topology.State
 	// isFirstStart is set if no other process can have run from the directory since Init, and hasJoined if this one has joined.
 	isFirstStart, hasJoined bool
-	// nodeCountBeforeJoin is the topology's node count when a join token started the cluster's formation, or 0.
-	nodeCountBeforeJoin atomic.Int64
 	// startTime is the MonotonicTime of runtime at which the node began to exchange frames.
 	startTime time.Duration
 	// rendezvousToken is a join token for calls to other nodes.
