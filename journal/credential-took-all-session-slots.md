@@ -20,4 +20,4 @@ The queue is still in order of arrival: beside the floods, a renewal took up to 
 **Still open.** One credential can take the slots of checkouts, actions, reads and queries. Within one credential, a caller that names thousands of locations of a shard looks like as many instances, and can use up their share.
 
 **Tests.** `TestOneCredentialGetsHalfOfTheSessionSlots`, `TestRepeatedRenewalsLeaveSessionSlotsToTheSameCredential`, `TestOneCredentialLeavesSessionSlotsInTheRouterAndOnARemoteLeader`,
-`TestSessionCallsIdentifyTheirCredential`, `TestKnownIssueOneCallerTakesAllCheckoutSlots`.
+`TestSessionCallsIdentifyTheirCredential`, `TestKnownIssueOneCallerTakesAllCheckoutSlots`, `TestKnownIssueOneCallerTakesItsCredentialsSessionSlots`.

@@ -75,3 +75,18 @@ func TestKnownIssueOneCallerTakesAllCheckoutSlots(t *testing.T) {
 	}
 	knownissue.ExpectFailure(t, violation)
 }
+
+func TestKnownIssueOneCallerTakesItsCredentialsSessionSlots(t *testing.T) {
+	p := newTestCluster(t).groups[1].server.proposer
+	for index := range uint64(classLimits[routing.ClassSession].outstandingCount) {
+		admitSessionCall(p, command.TypeRenewSession, 1, 1000+index)
+	}
+	var violation error
+	if !admitSessionCall(p, command.TypeRenewSession, 1, 2) {
+		violation = errors.New("the renewal of location 2 was refused beside its credential's renewals of thousands of locations")
+	}
+	if !admitSessionCall(p, command.TypeRenewSession, 2, 3) {
+		t.Fatal("the renewal of credential 2 was refused, expected a slot")
+	}
+	knownissue.ExpectFailure(t, violation)
+}
