@@ -11,4 +11,4 @@
 
 A write deadline for JSON was not used, because it would also end a paused caller that harms nobody.
 
-**Cost.** A caller that reads a little every 5 s keeps its share. Progress was [at first](slow-framed-reader.md) seen only when the kernel's send buffer took more. Speed was not measured.
+**Cost.** A caller that reads a little every 5 s keeps its share. Except on [the framed protocol](slow-framed-reader.md), progress is seen only when the kernel's send buffer takes more. Speed was not measured.

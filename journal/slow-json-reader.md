@@ -9,6 +9,6 @@
 **Fix.** HTTP and gRPC connections set `TCP_NOTSENT_LOWAT` to 128 KiB, so a write returns after about 64 KiB have been sent. The socket's count of acknowledged bytes was not used, because
 HTTP/2 pings raise it while no response is read.
 
-**Cost.** More wakeups for a large response, and responses that the kernel used to hold counted toward the response budget, until [a later fix](slow-readers-hold-response-budget.md). A reader whose TCP window stays closed for 5 s still counts as frozen.
+**Cost.** More wakeups for a large response, and responses that the kernel used to hold now count toward the response budget. A reader whose TCP window stays closed for 5 s still counts as frozen.
 
 **Test.** `TestSlowJSONClientKeepsItsConnection`.

@@ -20,8 +20,8 @@ type drainCounter struct {
 	sampledQueueBytes int
 }
 
-// CountDrainedBytes returns a sum that grows if the peer reads while one write is blocked from one call to the next. So the
-// replies to HTTP/2 pings, which do not block, are not counted. It is safe for concurrent use, except with Loop.Attach.
+// CountDrainedBytes returns a sum that grows if the peer reads while one write is blocked from one call to the next.
+// It is safe for concurrent use, except with Loop.Attach.
 func (s *Socket) CountDrainedBytes() int64 {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -30,7 +30,7 @@ func (s *Socket) CountDrainedBytes() int64 {
 	if sequence%2 == 0 || s.isClosed || time.Since(drain.sampleTime) < minDrainSampleInterval {
 		return drain.drainedBytes
 	}
-	queueBytes := s.GetSendQueueBytes()
+	queueBytes := s.getSendQueueBytes()
 	if sequence == drain.sampledSequence {
 		drain.drainedBytes += int64(max(0, drain.sampledQueueBytes-queueBytes))
 	}

@@ -7,16 +7,15 @@ import (
 )
 
 // LimitUnsentBytes makes a write wait while the kernel holds sizeBytes that it has not sent, and continue at half of that.
-// With sizeBytes 0, a write waits until a third of a send buffer of megabytes is free. It has no effect on a socket that is not TCP.
+// Otherwise a write waits until a third of a send buffer of megabytes is free. It has no effect on a socket that is not TCP.
 func (s *Socket) LimitUnsentBytes(sizeBytes int) {
 	s.useDescriptor(func(descriptor int) {
 		_ = unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, sizeBytes)
 	})
 }
 
-// GetSendQueueBytes returns the bytes that the kernel has accepted and the peer has not acknowledged, or 0 after an error.
-// The caller must keep an attached socket open.
-func (s *Socket) GetSendQueueBytes() (sizeBytes int) {
+// getSendQueueBytes returns the bytes that the kernel has accepted and the peer has not acknowledged, or 0 after an error.
+func (s *Socket) getSendQueueBytes() (sizeBytes int) {
 	s.useDescriptor(func(descriptor int) {
 		if value, err := unix.IoctlGetUint32(descriptor, unix.SIOCOUTQ); err == nil {
 			sizeBytes = int(value)

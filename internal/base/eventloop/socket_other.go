@@ -5,5 +5,4 @@ package eventloop
 // LimitUnsentBytes has an effect only on Linux.
 func (*Socket) LimitUnsentBytes(int) {}
 
-// GetSendQueueBytes returns 0 except on Linux.
-func (*Socket) GetSendQueueBytes() int { return 0 }
+func (*Socket) getSendQueueBytes() int { return 0 }

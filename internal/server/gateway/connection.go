@@ -62,8 +62,6 @@ type clientConnection struct {
 	unsentBytes atomic.Int64
 	// progressTime is when the caller last read a part of a response that had been waiting.
 	progressTime atomic.Int64
-	// drainedBytes is the last result of CountDrainedBytes that updateProgressTime saw.
-	drainedBytes atomic.Int64
 	// responseGroup has those responses, and the reservations of the unary calls in flight.
 	responseGroup admission.ResponseGroup
 
@@ -105,14 +103,6 @@ func (c *clientConnection) acceptToken() {
 	if !c.hasToken.Swap(true) {
 		c.endTokenWait()
 	}
-}
-
-// updateProgressTime returns progressTime, which it sets to now if the caller has read from the kernel's backlog since the last call.
-func (c *clientConnection) updateProgressTime(now time.Duration) time.Duration {
-	if drainedBytes := c.CountDrainedBytes(); c.drainedBytes.Swap(drainedBytes) != drainedBytes {
-		c.progressTime.Store(int64(now))
-	}
-	return time.Duration(c.progressTime.Load())
 }
 
 // countTokenlessCall closes a connection without a token after maxTokenlessCallCount calls, each of which may hold a stream.

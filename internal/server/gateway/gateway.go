@@ -96,7 +96,6 @@ type Gateway struct {
 	quotas        quotaTable
 	sessionCalls  sessionCallTable
 	unsent        unsentTable
-	sendBuffers   sendBufferTable
 	pausedStreams pausedStreamTable
 	counters      counters
 }

@@ -132,7 +132,7 @@ func (s ledgerService) Exchange(stream meridianv1.Ledger_ExchangeServer) error {
 	if s.gateway.isReady() {
 		call := stream.(*grpc.GenericServerStream[meridianv1.RequestBatch, meridianv1.ResponseBatch]).ServerStream.(*grpcCall)
 		call.input.acceptsReports = slices.Contains(metadata.ValueFromIncomingContext(stream.Context(), wire.UploadReportsKey), "true")
-		err = s.gateway.serveExchange(stream.Context(), limitedStream{call, limitBytes}, &call.input, call.countProgress)
+		err = s.gateway.serveExchange(stream.Context(), limitedStream{call, limitBytes}, &call.input, call.freedPartCount.Load)
 	}
 	if _, hasStatus := status.FromError(err); hasStatus {
 		return err

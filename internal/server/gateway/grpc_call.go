@@ -115,11 +115,6 @@ func (c *grpcCall) sendUnary(response []byte) error {
 
 func (c *grpcCall) Context() context.Context { return c.ctx }
 
-// countProgress returns a sum that grows while the caller reads the call's messages, or the connection's backlog ahead of them.
-func (c *grpcCall) countProgress() int64 {
-	return c.freedPartCount.Load() + getConnection(c.ctx).CountDrainedBytes()
-}
-
 // checkContext returns the status of a call whose context has ended, or nil.
 func (c *grpcCall) checkContext() error {
 	cause := context.Cause(c.ctx)

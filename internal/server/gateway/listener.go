@@ -24,6 +24,8 @@ const (
 	closeWriteTimeout = time.Second
 	acceptRetryDelay  = 50 * time.Millisecond
 	maxHeaderBytes    = 64 << 10
+	// maxKernelUnsentBytes lets the writes of an unsentMessage show the progress of a slow reader.
+	maxKernelUnsentBytes = 128 << 10
 )
 
 // Serve accepts TCP connections from listener, which it closes. It returns nil after Close.

@@ -122,7 +122,7 @@ func TestSlowReaderOfManyUnaryResponsesKeepsItsConnection(t *testing.T) {
 
 func TestSlowJSONClientKeepsItsConnection(t *testing.T) {
 	if runtime.GOOS != "linux" {
-		t.Skip("only Linux reports the send queue of a socket")
+		t.Skip("only Linux limits the unsent bytes of a socket")
 	}
 	shards, clock := newLargeShards(17<<20), &manualClock{}
 	cluster, node := startCluster(t, gateway.Options{Cluster: shards, Runtime: clock})
@@ -135,7 +135,7 @@ func TestSlowJSONClientKeepsItsConnection(t *testing.T) {
 	request.Header.Set("Authorization", "Bearer "+reader.Token)
 	response := mustSucceed(transport.RoundTrip(request))
 	defer response.Body.Close()
-	// Each part exceeds the receive buffer, so its arrival implies that the send queue has shrunk.
+	// Each part exceeds the receive buffer and the limit on unsent bytes, so its arrival implies a completed write.
 	const partBytes = 512 << 10
 	for range 3 {
 		time.Sleep(checkWait)

@@ -19,7 +19,6 @@ const messagePartBytes = 32 << 10
 // unsentMessage is a response that gRPC has queued, or that is being written as JSON. gRPC keeps it after its call or stream has ended.
 type unsentMessage struct {
 	connection   *clientConnection
-	sendBuffers  *sendBufferTable
 	credentialID uint64
 	sizeBytes    int
 	clock        monotonicClock
@@ -34,12 +33,10 @@ type unsentMessage struct {
 }
 
 func (g *Gateway) newUnsentMessage(ctx context.Context, sizeBytes int) *unsentMessage {
-	message := &unsentMessage{
-		connection: getConnection(ctx), sendBuffers: &g.sendBuffers, credentialID: auth.GetCredential(ctx).GetId(), sizeBytes: sizeBytes,
+	return &unsentMessage{
+		connection: getConnection(ctx), credentialID: auth.GetCredential(ctx).GetId(), sizeBytes: sizeBytes,
 		clock: g.options.Runtime, createTime: g.options.Runtime.MonotonicTime(), released: make(chan struct{}),
 	}
-	g.sendBuffers.addMessage(message)
-	return message
 }
 
 // recordProgress notes that a part was written. A caller may read its responses one after another, so that counts for the whole
@@ -47,7 +44,6 @@ func (g *Gateway) newUnsentMessage(ctx context.Context, sizeBytes int) *unsentMe
 func (m *unsentMessage) recordProgress() {
 	if now := m.clock.MonotonicTime(); now-m.createTime >= unreadCheckInterval {
 		m.connection.progressTime.Store(int64(now))
-		m.sendBuffers.addMessage(m) // The table may have been full when the message was created.
 	}
 }
 

@@ -9,7 +9,6 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/peer"
 
-	"github.com/dovetailforge/meridian/internal/base/eventloop"
 	"github.com/dovetailforge/meridian/internal/base/platform"
 	"github.com/dovetailforge/meridian/internal/server/admission"
 )
@@ -36,7 +35,7 @@ func TestMessageThatIsDroppedAtAResetIsNotCharged(t *testing.T) {
 	for name, send := range map[string]func(*grpcCall, []byte) error{"call": (*grpcCall).sendUnary, "stream": (*grpcCall).Send} {
 		g := New(Options{Runtime: constantClock{}, TLS: &tls.Config{MinVersion: tls.VersionTLS13}})
 		t.Cleanup(g.Close)
-		caller := &peer.Peer{LocalAddr: connectionAddress{connection: &clientConnection{Socket: &eventloop.Socket{}, ctx: t.Context()}}}
+		caller := &peer.Peer{LocalAddr: connectionAddress{connection: &clientConnection{ctx: t.Context()}}}
 		ctx, cancel := context.WithCancel(peer.NewContext(t.Context(), caller))
 		_ = send(&grpcCall{ServerStream: resetStream{ctx: ctx, cancel: cancel}, gateway: g, ctx: ctx}, make([]byte, 1<<20))
 		if usedBytes := g.admission.GetStats().UsedBytes[admission.PoolResponses]; usedBytes != 0 {

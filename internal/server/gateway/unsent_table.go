@@ -87,7 +87,7 @@ func (t *unsentTable) listHolders(now time.Duration) (connections []unreadHolder
 	defer t.mutex.Unlock()
 	bytesByConnection := map[*clientConnection]int64{}
 	for message, chargeTime := range t.messages {
-		if now-max(chargeTime, message.connection.updateProgressTime(now)) >= maxUnreadTime {
+		if now-max(chargeTime, time.Duration(message.connection.progressTime.Load())) >= maxUnreadTime {
 			bytesByConnection[message.connection] += int64(message.sizeBytes)
 		}
 	}
