@@ -136,6 +136,8 @@ func (a *applier) applyBatch(batch *applyBatch) {
 		return
 	}
 	if err := batch.loadEntries(a.group.host.log); err != nil {
+		locations := batch.locations
+		a.group.host.inbox.addTask(func() { a.group.log.noteFailedRead(locations) })
 		a.fail(err)
 		return
 	}

@@ -52,6 +52,8 @@ type entryLog struct {
 	cachedBytes int64
 	// configurationChanges holds the retained entries that change the configuration. They are never evicted.
 	configurationChanges map[uint64]*raftpb.Entry
+	// firstIntactSegment is the segment after the last one in which a read may have found corruption, or 0.
+	firstIntactSegment uint64
 }
 
 type entrySlot struct {
@@ -141,7 +143,21 @@ func (l *entryLog) attachCheckpoint(checkpoint entryID) error {
 
 // dropSegments forgets the entries in the segments before firstSegment.
 func (l *entryLog) dropSegments(firstSegment uint64) {
-	l.dropSlots(sort.Search(len(l.slots), func(index int) bool { return l.slots[index].location.Segment >= firstSegment }))
+	l.dropSlots(l.countSlotsBefore(firstSegment))
+}
+
+func (l *entryLog) countSlotsBefore(segment uint64) int {
+	return sort.Search(len(l.slots), func(index int) bool { return l.slots[index].location.Segment >= segment })
+}
+
+// noteFailedRead notes that one of the entries at locations, which are in order and not empty, is unreadable.
+func (l *entryLog) noteFailedRead(locations []wal.Location) {
+	l.firstIntactSegment = max(l.firstIntactSegment, locations[len(locations)-1].Segment+1)
+}
+
+// dropDamagedSegments forgets the entries before firstIntactSegment, but none after lastIndex, which must be at least base.index.
+func (l *entryLog) dropDamagedSegments(lastIndex uint64) {
+	l.dropSlots(min(l.countSlotsBefore(l.firstIntactSegment), int(lastIndex-l.base.index)))
 }
 
 func (l *entryLog) dropSlots(count int) {

@@ -16,8 +16,13 @@ func (n *testNode) reportCorruption() {
 
 // flipCheckpointBit damages, or repairs, the checkpoint of an initial replica.
 func (c *testCluster) flipCheckpointBit(n *testNode) {
-	directory := directories{n.Disk().Files(), testDirectory}.getPath(replicaDirectory{testGroup, InitialID(n.ID()), 0})
-	if err := n.Disk().FlipBit(getListPath(directory), 0); err != nil {
+	paths := directories{n.Disk().Files(), testDirectory}
+	found, err := paths.listReplicas()
+	index := slices.IndexFunc(found, func(d replicaDirectory) bool { return d.group == testGroup && d.replica == InitialID(n.ID()) })
+	if index < 0 {
+		c.t.Fatalf("directories %v with error %v, expected one of the initial replica", found, err)
+	}
+	if err := n.Disk().FlipBit(getListPath(paths.getPath(found[index])), 0); err != nil {
 		c.t.Fatal(err)
 	}
 }

@@ -194,7 +194,10 @@ func (g *group) queueAppend(m *member, kind messageKind, service platform.Servic
 		data, err := readEntryData(h.log, locations)
 		if err != nil {
 			if !errors.Is(err, wal.ErrReleased) {
-				h.inbox.addTask(func() { g.handleStorageError(err) })
+				h.inbox.addTask(func() {
+					g.log.noteFailedRead(locations)
+					g.handleStorageError(err)
+				})
 			}
 			return
 		}

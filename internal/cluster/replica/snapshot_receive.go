@@ -163,13 +163,14 @@ func (g *group) switchDirectory(directoryID uint64, checkpoint Checkpoint, keeps
 	g.directoryID, g.checkpointIndex, g.checkpointMetadata = directoryID, checkpoint.Index, checkpoint.Metadata
 	records := []wal.Record{encodeDescriptor(g.id, g.descriptor)}
 	if keepsLog {
-		// The damage may have been in one of these entries.
-		g.log.dropSlots(int(checkpoint.Index - g.log.base.index))
+		// A member or a reader that lags may need the entries before the checkpoint.
+		g.log.dropDamagedSegments(checkpoint.Index)
+		records = append(records, encodeLogBase(g.id, g.log.base))
 	} else {
 		g.log, records = entryLog{}, append([]wal.Record{{Header: beginRecord(recordClearLog, g.id)}}, records...)
-	}
-	if last, _, err := decodeCheckpoint(checkpoint); err == nil {
-		records = append(records, encodeLogBase(g.id, last))
+		if last, _, err := decodeCheckpoint(checkpoint); err == nil {
+			records = append(records, encodeLogBase(g.id, last))
+		}
 	}
 	g.write(func([]wal.Location) {
 		g.afterClose(g.open)

@@ -10,6 +10,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/dovetailforge/meridian/internal/base/platform"
 	"github.com/dovetailforge/meridian/internal/storage/diskio"
@@ -20,6 +21,8 @@ const (
 	maxUploadCount = 2
 	// uploadTimeout is how long an offered snapshot may go without a request for a chunk.
 	uploadTimeout = 10 * time.Second
+	// logProgressTimeout is how long the first offer of a snapshot waits for a member's next acknowledgement: see postponeOffer.
+	logProgressTimeout = 2 * time.Second
 )
 
 // upload is a snapshot that a leader owes a member.
@@ -30,6 +33,10 @@ type upload struct {
 	checkpoint    entryID
 	configuration configuration
 	manifest      []byte
+	// matchIndex is the member's last acknowledged entry, first observed at matchTime. Both are updated only until isOffered.
+	matchIndex uint64
+	matchTime  time.Duration
+	isOffered  bool
 	// lastRequestTime, a time.Duration, is set by the snapshotServer.
 	lastRequestTime atomic.Int64
 }
@@ -69,8 +76,32 @@ func (g *group) canStartUpload() bool {
 	return g.host.uploadCount < maxUploadCount && g.canStartCheckpoint() && g.damage == nil && !g.hasUnreplicatedChild()
 }
 
+// postponeOffer reports whether m should first receive the entries up to its snapshot. A snapshot beyond m's log discards that log,
+// which another member that lags may need. The offer waits only while m's log advances.
+func (g *group) postponeOffer(m *member) bool {
+	u, now := m.upload, g.host.now
+	var isCatchingUp, hasLaggingPeer bool
+	g.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		switch {
+		case progress.Match >= u.checkpoint.index || progress.State == tracker.StateSnapshot:
+		case ID(id) != m.id:
+			hasLaggingPeer = true
+		default:
+			if isCatchingUp = true; progress.Match > u.matchIndex {
+				u.matchIndex, u.matchTime = progress.Match, now
+			}
+		}
+	})
+	return isCatchingUp && hasLaggingPeer && now-u.matchTime < logProgressTimeout
+}
+
 func (g *group) offerSnapshot(m *member) {
 	u := m.upload
+	if !u.isOffered && g.postponeOffer(m) {
+		u.lastRequestTime.Store(int64(g.host.now))
+		return
+	}
+	u.isOffered = true
 	g.sendMessage(message{
 		kind: messageSnapshotOffer, to: m.id, term: g.hardState.term, number: u.transferID,
 		entry: u.checkpoint, configuration: u.configuration, manifest: u.manifest,
@@ -123,7 +154,7 @@ func (g *group) finishExport(m *member, u *upload, last entryID, files manifest,
 	case g.hasUnreplicatedChild():
 		g.failUpload(m, errors.New("a split's child has not committed an entry yet"))
 	default:
-		u.checkpoint, u.manifest = last, files.encode()
+		u.checkpoint, u.manifest, u.matchTime = last, files.encode(), g.host.now
 		u.lastRequestTime.Store(int64(g.host.now))
 		g.logger.Info("sending a snapshot", "member", m.id.String(), "index", last.index, "bytes", files.getStreamBytes())
 		g.offerSnapshot(m)

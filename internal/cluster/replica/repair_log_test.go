@@ -1,0 +1,146 @@
+package replica
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+// repairInTurn damages each of nodes with reportDamage, and waits until a snapshot has replaced its files.
+func (c *testCluster) repairInTurn(reportDamage func(*testNode), nodes ...*testNode) {
+	c.t.Helper()
+	for _, n := range nodes {
+		reportDamage(n)
+		c.waitForSnapshot(n)
+	}
+}
+
+func (c *testCluster) waitForSnapshot(n *testNode) {
+	c.t.Helper()
+	c.waitUntil("the replica has installed a snapshot", func() bool { return n.host.Status().SnapshotsInstalled > 0 })
+	c.RunFor(2 * time.Second)
+}
+
+// The first entry that the intact replica lacks is at each offset of a segment in turn.
+func TestRepairKeepsTheLogForAMemberThatIsDown(t *testing.T) {
+	for name, reportDamage := range map[string]func(*testNode){"latent": (*testNode).reportLatentDamage, "failed": (*testNode).reportCorruption} {
+		for _, restarts := range []bool{false, true} {
+			for valueCount := 60; valueCount < 80; valueCount++ {
+				t.Run(fmt.Sprintf("%s, restart %t, %d values", name, restarts, valueCount), func(t *testing.T) {
+					c := newTestCluster(t, 1, 3, 3)
+					damaged, intact := c.nodes[:2], c.nodes[2]
+					c.writeValues(valueCount)
+					c.RunFor(time.Second)
+					intact.Kill()
+					c.writeValues(60)
+					c.repairInTurn(reportDamage, damaged...)
+					if c.writeValues(5); restarts {
+						c.damageCheckpoints(damaged...)
+						c.startNodes(damaged...)
+					} else {
+						reportDamage(damaged[0])
+						reportDamage(damaged[1])
+					}
+					c.startNodes(intact)
+					if err := c.checkCatchUp(intact); err != nil {
+						t.Fatal(err)
+					}
+					c.RunFor(5 * time.Second)
+					c.waitUntilRepaired()
+				})
+			}
+		}
+	}
+}
+
+func TestRepairKeepsTheLogForAReader(t *testing.T) {
+	const valueCount = 100
+	c := newTestCluster(t, 1, 3, 3)
+	c.RunFor(time.Second)
+	n := c.nodes[1]
+	afterIndex := n.getStatus().AppliedIndex
+	n.host.RetainEntries(1, map[GroupID]uint64{testGroup: afterIndex})
+	c.writeAndCheckpoint(valueCount)
+	c.repairInTurn((*testNode).reportLatentDamage, n)
+	if entryCount, err := c.readEntries(n, afterIndex); err != nil || entryCount != valueCount {
+		t.Fatalf("the replica has %d entries with error %v, expected %d", entryCount, err, valueCount)
+	}
+}
+
+// damageSegmentOfEntry damages each value in the segment of n's log that has the entry at index, and returns the segment's number.
+func (c *testCluster) damageSegmentOfEntry(n *testNode, index uint64) uint64 {
+	segment := n.host.groupsByID[testGroup].log.getSlot(index).location.Segment
+	for offset := int64(0); offset < c.tuning.SegmentBytes; offset += 512 {
+		if err := n.Disk().FlipBit(fmt.Sprintf("%s/%s/%012d.wal", testDirectory, logDirectoryName, segment), offset); err != nil {
+			c.t.Fatal(err)
+		}
+	}
+	return segment
+}
+
+func TestRepairReleasesTheLogUpToAnUnreadableSegment(t *testing.T) {
+	const unreadableIndex = 40
+	for name, readDamagedSegment := range map[string]func(c *testCluster, n *testNode) uint64{
+		"read for a follower": func(c *testCluster, n *testNode) uint64 {
+			c.startNodes(c.nodes[3])
+			return c.damageSegmentOfEntry(n, unreadableIndex)
+		},
+		"read for the machine": func(c *testCluster, n *testNode) uint64 {
+			n.Kill()
+			c.startNodes(n)
+			return c.damageSegmentOfEntry(n, unreadableIndex)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newTestCluster(t, 1, 5, 5)
+			n := c.nodes[0]
+			c.nodes[3].Kill()
+			c.nodes[4].Kill()
+			c.writeValues(100)
+			segment := readDamagedSegment(c, n)
+			if c.waitForSnapshot(n); n.host.firstSegment <= segment {
+				t.Fatalf("the log starts at segment %d, expected a segment after the unreadable %d", n.host.firstSegment, segment)
+			}
+			for _, other := range c.nodes {
+				other.Kill()
+			}
+			c.startNodes(c.nodes...)
+			c.waitUntilRepaired()
+		})
+	}
+}
+
+// Each of the four replicas lags when it asks for the repair, and a snapshot would arrive before the entries.
+func TestRepairOfAReplicaThatLagsKeepsTheLogForAMemberThatIsDown(t *testing.T) {
+	c := newTestCluster(t, 1, 5, 5)
+	damaged, intact := c.nodes[:4], c.nodes[4]
+	c.tuning.MaxLogBytes = 64 << 20
+	for _, n := range c.nodes {
+		n.Kill()
+	}
+	c.startNodes(damaged...)
+	c.writeValues(60)
+	for _, n := range damaged {
+		c.damageCheckpoints(n)
+		c.writeValues(60)
+		c.waitForLeader(c.nodes...).StallQueues("raft-entries", time.Second)
+		c.startNodes(n)
+		c.waitForSnapshot(n)
+	}
+	c.damageCheckpoints(damaged...)
+	c.startNodes(c.nodes...)
+	if err := c.checkCatchUp(intact); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestRepairProceedsIfTheLogOfTheDamagedReplicaDoesNotAdvance(t *testing.T) {
+	c := newTestCluster(t, 1, 5, 5)
+	leader, damaged := c.nodes[0], c.nodes[1]
+	c.nodes[4].Kill()
+	c.damageCheckpoints(damaged)
+	c.writeValues(60)
+	leader.StallQueues("raft-entries", time.Hour)
+	c.startNodes(damaged)
+	c.waitForSnapshot(damaged)
+}
