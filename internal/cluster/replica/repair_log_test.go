@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/dovetailforge/meridian/internal/verify/knownissue"
 )
 
 // repairInTurn damages each of nodes with reportDamage, and waits until a snapshot has replaced its files.
@@ -110,8 +112,9 @@ func TestRepairReleasesTheLogUpToAnUnreadableSegment(t *testing.T) {
 	}
 }
 
-// Each of the four replicas lags when it asks for the repair, and a snapshot would arrive before the entries.
-func TestRepairOfAReplicaThatLagsKeepsTheLogForAMemberThatIsDown(t *testing.T) {
+// checkCatchUpAfterRepairsOfLaggingReplicas repairs four replicas in turn, each while the entries that it lacks are delayed by
+// entryDelay. It then damages all four, and returns an error unless the fifth, which was down meanwhile, catches up.
+func checkCatchUpAfterRepairsOfLaggingReplicas(t *testing.T, entryDelay time.Duration) error {
 	c := newTestCluster(t, 1, 5, 5)
 	damaged, intact := c.nodes[:4], c.nodes[4]
 	c.tuning.MaxLogBytes = 64 << 20
@@ -123,15 +126,23 @@ func TestRepairOfAReplicaThatLagsKeepsTheLogForAMemberThatIsDown(t *testing.T) {
 	for _, n := range damaged {
 		c.damageCheckpoints(n)
 		c.writeValues(60)
-		c.waitForLeader(c.nodes...).StallQueues("raft-entries", time.Second)
+		c.waitForLeader(c.nodes...).StallQueues("raft-entries", entryDelay)
 		c.startNodes(n)
 		c.waitForSnapshot(n)
 	}
 	c.damageCheckpoints(damaged...)
 	c.startNodes(c.nodes...)
-	if err := c.checkCatchUp(intact); err != nil {
+	return c.checkCatchUp(intact)
+}
+
+func TestRepairOfAReplicaThatLagsKeepsTheLogForAMemberThatIsDown(t *testing.T) {
+	if err := checkCatchUpAfterRepairsOfLaggingReplicas(t, time.Second); err != nil {
 		t.Fatal(err)
 	}
+}
+
+func TestKnownIssueRepairsOfStalledReplicasDiscardEveryLog(t *testing.T) {
+	knownissue.ExpectFailure(t, checkCatchUpAfterRepairsOfLaggingReplicas(t, logProgressTimeout+time.Second))
 }
 
 func TestRepairProceedsIfTheLogOfTheDamagedReplicaDoesNotAdvance(t *testing.T) {

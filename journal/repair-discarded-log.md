@@ -1,0 +1,31 @@
+# A repair discarded the log that a lagging member needed
+
+**Found by** an independent tester (a model) of the cluster.
+
+**How it showed.** One node was down and missed 16,000 actions of 4 KB. Each of the other two replicas had a damaged history file in turn, and was repaired. Both were then damaged again, and the
+first node returned intact. The shard answered `NO_QUORUM`, also after a restart of all nodes. With latent damage and a lag of 40 actions it served, but no replica caught up or was repaired.
+
+**Cause.** A replica that installed a snapshot dropped every entry up to it, because the damage might have been in one of them. That ignored the entries
+[kept for a lagging member](only-intact-replica-lagged.md), and those kept for a continuous backup. It also stored the snapshot's entry as the log's base, so a replay gave up the first retained entry.
+
+**Fix.** A failed read of the log notes its segment. A repair drops only the entries up to that segment, if there is one, and stores the log's actual base.
+Dropping nothing was rejected: an unreadable entry would close the repaired machine again at its next read.
+
+**Cost.** A repair no longer frees the log while a member is down. Damage in a retained entry that has not been read yet needs another repair.
+
+**Tests.** `TestRepairKeepsTheLogForAMemberThatIsDown` (latent and failed, with and without a restart) and `TestRepairKeepsTheLogForAReader` fail without the fix.
+`TestRepairReleasesTheLogUpToAnUnreadableSegment` covers a damaged log.
+
+## A snapshot overtook the log of a damaged replica
+
+**Found by** the model that fixed the above, in a search for the same mistake, and reproduced in simulated time only.
+
+**Cause.** With five replicas, a damaged one can lag while another is down. If its snapshot arrived before the entries, its log lacked the snapshot's entry and was cleared. After four such repairs, no log had what the fifth replica lacked.
+
+**Fix.** While another member lacks the snapshot's entry too, the leader postpones its first offer until the damaged replica has that entry. It stops waiting after 2 s without an acknowledged entry,
+because a replica on a full disk accepts none until an offer makes it delete its damaged files. Such a replica still loses its log, as does one that lags beyond the leader's log.
+
+**Cost.** That repair waits for the log's catch-up, and meanwhile counts as one of the leader's two uploads.
+
+**Tests.** `TestRepairOfAReplicaThatLagsKeepsTheLogForAMemberThatIsDown` fails without the fix. `TestRepairProceedsIfTheLogOfTheDamagedReplicaDoesNotAdvance` covers the timeout, and
+`TestKnownIssueRepairsOfStalledReplicasDiscardEveryLog` shows what stays open.
