@@ -34,7 +34,7 @@ on a full disk. The shard recovered only if the first won the election.
 
 **Cause.** A damaged leader transferred only to a less damaged voter with the whole log. It did not know where the others' logs start.
 
-**Fix.** A heartbeat response has the first and the last index of its sender's log. If a less damaged member waits for a snapshot, the leader fetches the entries from a member that has them,
+**Fix.** A heartbeat response has the first and the last index of its sender's log. If a member waits for a snapshot, the leader fetches the entries from a member that has them,
 512 KiB at a time, and sends them on as its own appends. The source answers only if its log has the base of the leader's log, so by Raft's log matching these are the entries that the leader released.
 
 **The first fix** (7ebd1f6) transferred the leadership to an equally damaged voter with the entries. That left a leader with latent damage and a failed follower unrepaired: a transfer to the follower would
@@ -46,3 +46,15 @@ While the member accepts none, one append a second is wasted.
 **Tests.** `TestIntactReplicaCatchesUpFromTheLogOfAFailedFollower`, `TestFetchOfReleasedEntriesSurvivesARestartOfAnyNode`, `TestDamagedLeaderServesWhileTheIntactReplicaHasNoSpaceForFetchedEntries` and, on real
 processes, `TestOnlyIntactReplicaGetsItsEntriesFromAFailedFollower` fail without the fetch. `TestOnlyIntactMachineCatchesUpWhicheverFailedReplicaIsElected` and
 `TestLeaderWithLatentDamageUsesTheLogThatTheIntactMachineNeeds` cover equally damaged replicas.
+
+## The missing entries were in two overlapping logs
+
+**Found by** an independent tester (a model) of the cluster, by reading. It was reproduced in simulated time only.
+
+**Cause.** A source must have the base of the leader's log. With five replicas, the only log with the intact replica's next entry could end before that base. Its replica was damaged, so the leader fetched nothing for it.
+
+**Fix.** A damaged leader fetches for every member that needs it. The lagging source thus catches up first.
+
+**Cost.** The traffic of those fetches.
+
+**Test.** `TestIntactReplicaCatchesUpFromTwoOverlappingLogs`.

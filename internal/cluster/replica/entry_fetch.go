@@ -14,6 +14,7 @@ import (
 //
 // A damaged leader can send no snapshot, so a less damaged member that lacks entries from before the leader's log could never catch
 // up and repair the others. The leader fetches those entries from a member that has retained them, one append at a time, and sends them on.
+// It does so for a damaged member too, whose log may be the only one with still earlier entries, and which then becomes their source.
 //
 // The source answers only if its log has the base of the leader's log. Two logs with a common entry are equal up to it, so each
 // append is one that the leader could have sent before it released the entries.
@@ -29,7 +30,7 @@ type entryFetch struct {
 
 // fetchReleasedEntries requests the next entries for m, if it needs them. It is called at each maintenance and acknowledgement.
 func (g *group) fetchReleasedEntries(m *member, acknowledgedIndex uint64) {
-	if !g.isLeader() || m.upload == nil || !m.isActive() || m.damageLevel >= g.damageLevel || m.lastIndex == 0 {
+	if !g.isLeader() || m.upload == nil || !m.isActive() || g.damageLevel == damageNone || m.lastIndex == 0 {
 		return
 	}
 	var source *member

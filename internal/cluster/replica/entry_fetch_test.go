@@ -70,3 +70,32 @@ func TestDamagedLeaderServesWhileTheIntactReplicaHasNoSpaceForFetchedEntries(t *
 	c.waitUntilRebuilt(leader)
 	c.waitUntilRepaired()
 }
+
+// Only node 4 has the first entries that node 5 lacks, and only node 3 has those between the end of that log and the leader's.
+func TestIntactReplicaCatchesUpFromTwoOverlappingLogs(t *testing.T) {
+	c := newTestCluster(t, 1, 5, 5)
+	leader, earlier, intact := c.nodes[0], c.nodes[3], c.nodes[4]
+	c.RunFor(time.Second)
+	for _, n := range c.nodes {
+		n.Kill()
+	}
+	for index, maxLogBytes := range []int64{256 << 10, 256 << 10, 1 << 20, 8 << 20} {
+		c.tuning.MaxLogBytes = maxLogBytes
+		c.startNodes(c.nodes[index])
+	}
+	c.writeValues(300)
+	c.damageCheckpoints(earlier)
+	c.writeValues(150)
+	c.RunFor(time.Second)
+	leader.reportLatentDamage()
+	c.nodes[1].reportCorruption()
+	c.nodes[2].reportCorruption()
+	c.RunFor(time.Second)
+	c.writeValues(1)
+	c.startNodes(earlier, intact)
+	if err := c.checkCatchUp(intact); err != nil {
+		t.Fatal(err)
+	}
+	c.waitUntilRebuilt(leader)
+	c.waitUntilRepaired()
+}
