@@ -170,6 +170,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [A drain without a target, and a wrong rack](drain-and-wrong-rack.md)
 - [A service's retry of an instance's draw committed twice](draw-committed-twice.md)
 - [Draws on one wallet that ended unknown](draws-under-overload.md)
+- [An early image accepted a change after a join token](early-image-accepted-a-change.md)
 - [Early images of two nodes let the first lead alone](early-images-of-two-nodes.md)
 - [Queries that missed an acknowledged action](early-replies.md)
 - [A follower reported success for an empty location](emptied-backup-location.md)
@@ -212,6 +213,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [A frozen gRPC client kept the response budget of its credential](frozen-grpc-client.md)
 - [Frozen clients kept the response budget, and a slow one was disconnected](frozen-json-client-and-slow-readers.md)
 - [A full disk with the longest log](full-disk-with-the-longest-log.md)
+- [Full send buffers hid the progress of HTTP and gRPC readers](full-send-buffers-hid-slow-readers.md)
 - [A repeat of a future-dated request ID blocked its shard](future-request-ids.md)
 - [An idle channel handed an action to a shard that was long lost](handoff-to-lost-shard.md)
 - [Only the first IP address of a host name was tried](host-name-with-unreachable-address.md)
@@ -324,7 +326,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [The upgrade of a split cluster took memory cubic in its shards](slot-maps-at-an-upgrade.md)
 - [A framed client that read slowly was disconnected](slow-framed-reader.md)
 - [A JSON client that read slowly was disconnected](slow-json-reader.md)
-- [Slow JSON readers held their credential's response budget](slow-readers-hold-response-budget.md)
+- [Slow JSON readers hold their credential's response budget (open)](slow-readers-hold-response-budget.md)
 - [The SDK left a healthy node during a slow upload](slow-upload.md)
 - [split retried a dead node](split-after-node-loss.md)
 - [A page with split_records exceeded 4 MiB](split-records-page-size.md)
