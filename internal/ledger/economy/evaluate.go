@@ -36,7 +36,6 @@ type evaluator struct {
 	visitedItemCount int
 	rootItemIDs      []uint64
 	view             meridianv1.AccountView
-	largeMoveRefusal *meridianv1.Error
 }
 
 // Evaluate checks the guards of the local legs of c against the state and the reservations, and on
@@ -44,17 +43,8 @@ type evaluator struct {
 // with an error: a fence (3xx, checked first), a rejection (4xx), or CODE_UNAVAILABLE if a session is
 // draining or not yet known here. c must stay unchanged until plan is committed or released.
 func (e *Economy) Evaluate(c *command.Command, plan *Plan) (Verdict, *meridianv1.Error) {
-	return e.EvaluateWithinBudget(c, plan, nil)
-}
-
-// maxSmallMoveItemCount is the number of local items, contents included, that a command may move whatever the budget.
-const maxSmallMoveItemCount = 64
-
-// EvaluateWithinBudget is Evaluate. If largeMoveRefusal is not nil, it returns that error as soon as c exceeds
-// maxSmallMoveItemCount, so that the retries of a refused move cost little.
-func (e *Economy) EvaluateWithinBudget(c *command.Command, plan *Plan, largeMoveRefusal *meridianv1.Error) (Verdict, *meridianv1.Error) {
 	v := &e.evaluator
-	e.decidedPlan, v.largeMoveRefusal = nil, largeMoveRefusal
+	e.decidedPlan = nil
 	v.begin(c, plan)
 	err := v.checkGuards()
 	for _, counter := range v.counters {
@@ -198,9 +188,6 @@ func (v *evaluator) evaluateOperations() *meridianv1.Error {
 			if err := v.evaluateSource(source, int32(index), operation); err != nil {
 				return err
 			}
-		}
-		if v.largeMoveRefusal != nil && len(v.plan.vote.cargo) > maxSmallMoveItemCount {
-			return v.largeMoveRefusal
 		}
 		if err := v.evaluateTarget(int32(index), operation); err != nil {
 			return err

@@ -251,8 +251,6 @@ func (v *evaluator) collectSubtree(root int32) (err *meridianv1.Error) {
 			v.subtree = append(growByDoubling(v.subtree), subtreeNode{child, parent.depth + 1})
 			if v.visitedItemCount+len(v.subtree) > command.MaxTransactionItemCount {
 				err = newItemCountError(v.plan.legs[legIndex].accountID)
-			} else if v.visitedItemCount+len(v.subtree) > maxSmallMoveItemCount {
-				err = v.largeMoveRefusal
 			}
 			return err == nil
 		})

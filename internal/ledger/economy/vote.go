@@ -93,15 +93,6 @@ func (p *Plan) GetViewBytes() (viewBytes int) {
 	return viewBytes
 }
 
-// GetCargoBytes returns an estimate of the size of the items that the plan sends to other accounts.
-func (p *Plan) GetCargoBytes() (cargoBytes int) {
-	const fixedItemBytes = 64
-	for index := range p.vote.cargo {
-		cargoBytes += fixedItemBytes + len(p.vote.cargo[index].Attributes)
-	}
-	return cargoBytes
-}
-
 // TakeViews passes each encoded account view in the vote of a read to visit, and removes it from the vote.
 func (p *Plan) TakeViews(visit func(account uint64, view []byte)) {
 	for index, view := range p.vote.views {

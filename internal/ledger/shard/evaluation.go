@@ -50,7 +50,7 @@ func (s *Shard) checkGuards(f *fragment) (economy.Verdict, *meridianv1.Error) {
 	case f.command.Type == command.TypeFreezeAccount && s.blocksUnfreeze(&f.command):
 		return economy.VerdictNo, newUnconfirmedFreezeError(f.command.Actor)
 	case !f.isBarrier():
-		return s.economy.EvaluateWithinBudget(&f.command, f.plan, s.checkCargoBudget(f))
+		return s.economy.Evaluate(&f.command, f.plan)
 	case s.economy.HasReservations(f.command.Actor):
 		return economy.VerdictWait, nil
 	default:

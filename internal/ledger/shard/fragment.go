@@ -27,8 +27,6 @@ type fragment struct {
 	reserved       bool
 	voteClock      int64
 	previous, next *fragment
-	// cargoBytes is the plan's GetCargoBytes while the fragment is reserved.
-	cargoBytes int
 
 	// The remaining fields are used by the coordinator only, except that a queued decision awaits
 	// the coordinator's vote as that of its sole participant.
@@ -213,8 +211,6 @@ func (s *Shard) reserve(f *fragment) {
 		s.prefetchFreePlans()
 	}
 	s.readBudget.heldBytes += f.plan.GetViewBytes()
-	f.cargoBytes = f.plan.GetCargoBytes()
-	s.heldCargoBytes += f.cargoBytes
 }
 
 // release takes a fragment out of the queues and gives up its reservations. The fragment stays
@@ -225,7 +221,6 @@ func (s *Shard) release(f *fragment) {
 		s.economy.Release(&f.command, f.plan)
 		s.reserved.remove(f)
 		s.readBudget.heldBytes -= f.plan.GetViewBytes()
-		s.heldCargoBytes -= f.cargoBytes
 	}
 }
 

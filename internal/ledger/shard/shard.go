@@ -120,8 +120,6 @@ type Shard struct {
 	attempts   hashtable.Table[requestKey, *fragment]
 	reserved   fragmentList
 	readBudget readBudget
-	// heldCargoBytes is the sum of the reserved fragments' cargoBytes.
-	heldCargoBytes int
 	// unconfirmedReads is indexed by transaction ID.
 	unconfirmedReads map[uint64]*unconfirmedRead
 	// blockedAccounts maps an account to the silent shard that one of its reservations waits for.
