@@ -22,6 +22,11 @@ func (r *scenarioRun) sendNotFoundCalls() {
 	open := &meridianv1.OpenSession{Location: lateLocation, RequestId: client.NewRequestID(), TimeoutMs: 3_600_000}
 	r.send("late open", codeOK, &meridianv1.Request{Body: &meridianv1.Request_OpenSession{OpenSession: open}})
 	r.sendLookup("open by ID", codeOK, lateLocation, open.RequestId, r.sendLookup("open lookup", codeOK, lateLocation, open.RequestId, 0).TransactionId)
+	r.sendAs("instance", "open resolution", codeOK, client.NewResolve(lateLocation, open.RequestId))
+	sharedOpen := &meridianv1.OpenSession{Location: lateLocation + 1, RequestId: client.NewRequestID(), TimeoutMs: 3_600_000}
+	r.send("open with a shared ID", codeOK, &meridianv1.Request{Body: &meridianv1.Request_OpenSession{OpenSession: sharedOpen}})
+	r.sendAs("instance", "resolution of the open with a shared ID", codeOK, client.NewResolve(sharedOpen.Location, sharedOpen.RequestId))
+	r.commit("mint with the ID of an open", setRequestID(sharedOpen.RequestId, newMoneyMint(sharedOpen.Location, 1)))
 
 	checkout, mint := setSession(session, client.NewCheckout(lookupActor, &meridianv1.Checkout{})), newMoneyMint(lookupActor, 1)
 	checkoutID := r.commit("late checkout", checkout).TransactionId
@@ -46,6 +51,12 @@ func (s *scenario) overlapCall(name, earlier string) {
 }
 
 var notFoundCorruptions = []corruption{
+	{name: "a resolution of an open returns another incarnation", expected: checker.PromiseDurability, isOnlyPromise: true, apply: func(s *scenario) {
+		s.getResponse("open resolution").Action.Epoch++
+	}},
+	{name: "a resolution returns an open that the history lacks", expected: checker.PromiseDurability, isOnlyPromise: true, apply: func(s *scenario) {
+		s.getResponse("open resolution").Action.TransactionId++
+	}},
 	{name: "a lookup returns the other result of its request ID", expected: checker.PromiseHistory, isOnlyPromise: true, apply: func(s *scenario) {
 		s.getResponse("checkout by ID").Transaction = s.getResponse("mint by ID").Transaction
 	}},

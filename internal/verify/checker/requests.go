@@ -50,7 +50,10 @@ func newRequestTable(records *recordSet) *requestTable {
 	runTasks(count, count, func(_, partitionIndex int) {
 		partition, indexes := &table.partitions[partitionIndex], indexLists[partitionIndex]
 		partition.unrecorded = map[requestKey]uint64{}
-		if table.linkCalls(partition, indexes); table.separateChains(records, partition) {
+		if table.linkCalls(partition, indexes); table.detachSessionResolutions(records, partition) {
+			table.linkCalls(partition, indexes)
+		}
+		if table.separateChains(records, partition) {
 			table.linkCalls(partition, indexes)
 		}
 	})

@@ -7,11 +7,34 @@ import (
 
 // transactionLookup is a GetTransaction call with a transaction_id. It is in no chain of the requestTable, because it
 // may find an earlier record of its request ID, or none although the ID has one. A call that found an ".open_session",
-// which has no chain, counts as a lookup of the ID that it returned.
+// which has no chain, counts as a lookup of the ID that it returned, also if it is a ResolveRequest.
 type transactionLookup struct {
 	call *call
 	// isCommitted is set once the history has shown that transaction under the call's request ID.
 	isCommitted atomic.Bool
+}
+
+// detachSessionResolutions makes a transactionLookup of each ResolveRequest in partition that returned an epoch which no
+// checkout of its chain can have got, and reports whether there was one. That epoch is the incarnation of an OpenSession.
+func (t *requestTable) detachSessionResolutions(records *recordSet, partition *requestPartition) (isChanged bool) {
+	for _, firstIndex := range partition.firstIndexes {
+		for c := range t.iterateChain(firstIndex) {
+			if c.kind == callResolve && c.succeeded() && records.getResponse(c).GetAction().GetEpoch() != 0 && !t.hasPossibleCheckout(records, firstIndex) {
+				c.kind, isChanged = callGetTransactionByID, true
+			}
+		}
+	}
+	return isChanged
+}
+
+// hasPossibleCheckout reports whether the chain at firstIndex has a checkout that may have committed.
+func (t *requestTable) hasPossibleCheckout(records *recordSet, firstIndex int32) bool {
+	for c := range t.iterateChain(firstIndex) {
+		if (c.succeeded() || c.isUnknown()) && records.getRequest(c).GetAction().GetCheckout() != nil {
+			return true
+		}
+	}
+	return false
 }
 
 // indexTransactionLookups returns the lookups by transaction ID.
@@ -19,7 +42,9 @@ func (v *verification) indexTransactionLookups() map[uint64][]*transactionLookup
 	lookups := map[uint64][]*transactionLookup{}
 	for index := range v.records.calls {
 		if c := &v.records.calls[index]; c.kind == callGetTransactionByID {
-			transactionID := cmp.Or(v.records.getRequest(c).GetGetTransaction().GetTransactionId(), v.records.getResponse(c).GetTransaction().GetTransactionId())
+			response := v.records.getResponse(c)
+			transactionID := cmp.Or(v.records.getRequest(c).GetGetTransaction().GetTransactionId(),
+				response.GetTransaction().GetTransactionId(), response.GetAction().GetTransactionId())
 			lookups[transactionID] = append(lookups[transactionID], &transactionLookup{call: c})
 		}
 	}
@@ -33,9 +58,12 @@ func (v *verification) matchTransactionLookups(s *step) {
 		if c.key != newRequestKey(s.record.Actor, s.record.RequestId) {
 			continue
 		}
-		if lookup.isCommitted.Store(true); c.succeeded() {
+		switch lookup.isCommitted.Store(true); {
+		case v.records.getRequest(c).GetResolveRequest() != nil:
+			v.compareAcknowledgement(s, c)
+		case c.succeeded():
 			v.compareStoredRecord(s, c)
-		} else if c.isNotFound() && v.precedes(s.returnTime, c.invokeTime) {
+		case c.isNotFound() && v.precedes(s.returnTime, c.invokeTime):
 			v.reportCall(PromiseDurability, c, "a lookup after the acknowledgement of %v did not find it", s)
 		}
 	}
@@ -57,6 +85,10 @@ func (v *verification) checkTransactionLookups() {
 			c := lookup.call
 			switch stored := v.records.getResponse(c).GetTransaction(); {
 			case !c.succeeded():
+			case v.records.getRequest(c).GetResolveRequest() != nil:
+				if !lookup.isCommitted.Load() {
+					v.reportCall(PromiseDurability, c, "the history lacks a transaction that ResolveRequest returned")
+				}
 			case stored.GetTransactionId() != transactionID || newRequestKey(stored.GetActor(), stored.GetRequestId()) != c.key:
 				v.reportCall(PromiseHistory, c, "GetTransaction returned {%v}, which is not the requested record", stored)
 			case stored.GetError() == nil && !lookup.isCommitted.Load():
