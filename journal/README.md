@@ -281,6 +281,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [A rebuild filled the disk and never ended](rebuild-fills-disk.md)
 - [A node that had recovered from packet loss stayed isolated](recovered-node-stays-isolated.md)
 - [One instance's renewals took all session slots of a leader](renewals-took-all-session-slots.md)
+- [A repair discarded the log that a lagging member needed](repair-discarded-log.md)
 - [A program that followed the SDK's manual looped on code 105](request-id-conflict-loop.md)
 - [Requests were buffered and decoded outside every budget](request-input-budget.md)
 - [History queries delayed actions on nodes with an archive](request-lookups-behind-history-queries.md)
