@@ -7,10 +7,14 @@
 **Cause.** A base deleted its parts only after a failed transfer, and tried that once. Other parts stay [until two later bases are complete](prune-of-running-base.md), which never happens if they have filled the location.
 
 **Fix.** The command deletes the parts of each of its failed bases, and tries again before each later base until that succeeds. It keeps them if the store lists the manifest, as after a lost reply.
-The same run then leaves the parts of one base, which restores.
+It also keeps them after any failed write of the manifest, except one that a full file system has refused, since the store may complete that write later.
 
-**What remains.** The parts of a killed command still wait for two later bases or an operator, since they look like those of another running command.
+**A failed attempt.** The first fix (5962393) relied on the listing alone. An independent tester (a model) of the archive had a bucket take 7 s for a manifest. The upload timed out after 5 s,
+the listing lacked the manifest, and the parts were deleted. The manifest then appeared, and `restore` failed with "base-parts/… is missing".
+No delay before the listing would exclude that. Neither does a bucket's refusal, because its client repeats uploads.
 
-**Cost.** One more listing for each failed base. If the store creates a manifest after its write has failed and after that listing, the base lacks its parts, and counts as one that has lost an object.
+**What remains.** The parts of a killed command still wait for two later bases or an operator, since they look like those of another running command. So do those of a base whose manifest a bucket has not accepted.
 
-**Test.** `TestFailedBaseKeepsItsPartsOnlyIfItsManifestExists` fails without the fix.
+**Cost.** One more listing for each failed base.
+
+**Tests.** `TestFailedBaseKeepsItsPartsOnlyIfItsManifestExists` fails without the fix, and `TestBaseKeepsItsPartsIfItsManifestIsCreatedAfterATimeout` with the first one.

@@ -10,6 +10,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -49,6 +50,8 @@ func (r repository) writeBase(ctx context.Context, cluster *Cluster, written *ba
 		return err
 	}
 	if err := r.store.CreateObject(written.getManifestName(), encoded); err != nil {
+		// Only a full file system is a certain refusal. A bucket's error may answer the retry of an upload that is still in progress.
+		written.isManifestInDoubt = !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT)
 		return err
 	}
 	// Another command may have taken the parts for abandoned, or the increment at last may have been replaced.
@@ -62,9 +65,12 @@ func (r repository) deleteParts(source *base) error {
 	return r.deleteObjects(basePartDirectory, func(name string) bool { return strings.HasPrefix(name, source.id) })
 }
 
-// deleteFailedBase deletes the parts of a base whose writeBase has failed, unless the store has its manifest all the same.
+// deleteFailedBase deletes the parts of a base whose writeBase has failed, unless the store has or may yet create its manifest.
 // That base is complete, and a retention may already have counted on it.
 func (r repository) deleteFailedBase(failed *base) error {
+	if failed.isManifestInDoubt {
+		return nil
+	}
 	manifests, err := r.listBases()
 	if err != nil || failed.hasManifestIn(manifests) {
 		return err

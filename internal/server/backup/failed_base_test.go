@@ -1,6 +1,7 @@
 package backup_test
 
 import (
+	"context"
 	"errors"
 	"strings"
 	"syscall"
@@ -60,5 +61,37 @@ func TestFailedBaseKeepsItsPartsOnlyIfItsManifestExists(t *testing.T) {
 		if count := len(c.listObjects(location, "base-parts")); count != step.expectedPartCount || isComplete != (step.faults == manifestFaultStore{}) {
 			t.Fatalf("%+v: %d parts with isComplete = %t, expected %d", step.faults, count, isComplete, step.expectedPartCount)
 		}
+	}
+}
+
+// lateManifestStore fails the write of the first manifest with a timeout. completeWrite then creates that manifest.
+type lateManifestStore struct {
+	archive.Store
+	completeWrite func() error
+}
+
+func (s *lateManifestStore) CreateObject(name string, content []byte) error {
+	if s.completeWrite != nil || !strings.HasPrefix(name, "bases/") {
+		return s.Store.CreateObject(name, content)
+	}
+	s.completeWrite = func() error { return s.Store.CreateObject(name, content) }
+	return context.DeadlineExceeded
+}
+
+func TestBaseKeepsItsPartsIfItsManifestIsCreatedAfterATimeout(t *testing.T) {
+	c, location := startCluster(t, localcluster.Options{ShardCount: 1}), t.TempDir()
+	credentials, err := c.LoadCredentials("operator")
+	requireNoError(t, err)
+	cluster, store := backup.NewCluster(credentials), new(lateManifestStore)
+	defer cluster.Close()
+	store.Store, err = archive.OpenStore(c.ctx, location)
+	requireNoError(t, err)
+	takeBase := backup.NewBaseTaker(c.ctx, cluster, store)
+	if isFirstComplete, isSecondComplete := takeBase(), takeBase(); isFirstComplete || !isSecondComplete {
+		t.Fatalf("isComplete is %t and %t, expected false and true", isFirstComplete, isSecondComplete)
+	}
+	requireNoError(t, store.completeWrite())
+	if manifests, parts := c.listObjects(location, "bases"), c.listObjects(location, "base-parts"); len(parts) != len(manifests) {
+		t.Fatalf("the parts are %v, expected one for each of the manifests %v", parts, manifests)
 	}
 }

@@ -57,6 +57,8 @@ type base struct {
 	id       string
 	position position
 	manifest *meridianv1.BackupManifest
+	// isManifestInDoubt is true after a failed write of the manifest that the store may still complete, at any later time.
+	isManifestInDoubt bool
 }
 
 func (b base) getManifestName() string { return path.Join(baseDirectory, b.id+baseSuffix) }
