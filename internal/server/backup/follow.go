@@ -119,8 +119,12 @@ func Follow(ctx context.Context, credentials *client.Credentials, options Follow
 	if err != nil {
 		return err
 	}
-	// The exit status vouches for the store, which may have lost objects.
-	return f.recordBackup(workContext, f.reader.view.leaders[0].node, &f.storedState, stopTime)
+	return f.recordLastBackup(workContext, stopTime)
+}
+
+// recordLastBackup decides the exit status, which vouches for the store. No later check follows, so it repeats failed reads until ctx ends.
+func (f *follower) recordLastBackup(ctx context.Context, startTime time.Time) error {
+	return repository{retryingStore{f.repository.store, ctx}}.recordBackup(ctx, f.reader.view.leaders[0].node, &f.storedState, startTime)
 }
 
 // IsContinuous reports whether location is a bucket, or a directory to which Follow has written.
@@ -182,7 +186,7 @@ func (f *follower) startRecording(ctx context.Context, startTime time.Time) {
 	if asked, written := f.reader.view.leaders[0].node, f.storedState; !f.isRecording.Swap(true) {
 		f.reader.notifications.Go(func() {
 			defer f.isRecording.Store(false)
-			if f.recordBackup(ctx, asked, &written, startTime) != nil {
+			if f.repository.recordBackup(ctx, asked, &written, startTime) != nil {
 				f.isLoaded.Store(false)
 			}
 		})
@@ -191,8 +195,8 @@ func (f *follower) startRecording(ctx context.Context, startTime time.Time) {
 
 // recordBackup sets the cluster's metric to startTime, when the last increment of written began, if the store
 // still has every object that its restore needs. It is safe on any goroutine.
-func (f *follower) recordBackup(ctx context.Context, asked node, written *storedState, startTime time.Time) error {
-	state, err := f.repository.readState()
+func (r repository) recordBackup(ctx context.Context, asked node, written *storedState, startTime time.Time) error {
+	state, err := r.readState()
 	switch {
 	case err != nil:
 		return fmt.Errorf("read the continuous backup: %w", err)

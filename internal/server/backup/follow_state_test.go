@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"errors"
+	"io"
 	"io/fs"
 	"log/slog"
 	"net/http"
@@ -12,6 +13,8 @@ import (
 	"time"
 
 	"github.com/minio/minio-go/v7"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
@@ -76,5 +79,43 @@ func TestFirstWriteIsRepeatedUnlessItIsRefused(t *testing.T) {
 		if _, err := f.writeIncrement(position{1, 0}, &meridianv1.BackupIncrement{}); err == nil || isPermanent(err) != test.isRefusal {
 			t.Errorf("%#v: the error is %v, expected a permanent one: %t", test.err, err, test.isRefusal)
 		}
+	}
+}
+
+// intermittentStore fails every other read or listing.
+type intermittentStore struct {
+	archive.Store
+	callCount int
+}
+
+func (s *intermittentStore) ListObjects(directory, startAfter string) ([]archive.Object, error) {
+	if s.callCount++; s.callCount%2 == 1 {
+		return nil, syscall.ECONNRESET
+	}
+	return s.Store.ListObjects(directory, startAfter)
+}
+
+func (s *intermittentStore) ReadObject(name string, offset, length int64, output io.Writer) error {
+	if s.callCount++; s.callCount%2 == 1 {
+		return syscall.ECONNRESET
+	}
+	return s.Store.ReadObject(name, offset, length, output)
+}
+
+func TestLastCheckOfTheLocationRepeatsFailedReads(t *testing.T) {
+	r := newTestRepository(t)
+	stored := r.addBase(position{1, 0}, 10, minFormatVersion)
+	r.addIncrement(position{1, 0}, 10)
+	f := newTestFollower(t, r.store)
+	r.requireNoError(f.loadState())
+	// The closed connection fails the report of the metric at once.
+	connection, err := grpc.NewClient("passthrough:///unused", grpc.WithTransportCredentials(insecure.NewCredentials()))
+	r.requireNoError(err)
+	r.requireNoError(connection.Close())
+	f.repository.store, f.reader.view.leaders[0].connection = &intermittentStore{Store: r.store}, connection
+	r.requireNoError(f.recordLastBackup(t.Context(), time.Now()))
+	r.requireNoError(r.store.DeleteObject(stored.getPartName(1, 0)))
+	if err := f.recordLastBackup(t.Context(), time.Now()); !errors.Is(err, errUnusable) {
+		t.Fatalf("the error is %v without a part of the base, expected errUnusable", err)
 	}
 }
