@@ -17,7 +17,8 @@ func TestRepeatsOfArchivedRequestsLeaveWorkersAndSlotsToNewRequests(t *testing.T
 	c := newTestCluster(t)
 	account, oldRequest := c.commitAndDropRequest()
 	expected, server, limiter := c.execute(oldRequest).Action, c.groups[1].server, newSaturatedLimiter()
-	server.options.QueryLimiter = limiter
+	// No worker is free for a read of the archive.
+	server.options.QueryLimiter, limiter.busyArchiveQueueCount = limiter, archiveLookupQueueCount
 	repeats := make([]*testCall, classLimits[routing.ClassInteractive].outstandingCount)
 	for index := range repeats {
 		repeats[index] = c.start(oldRequest)
@@ -40,8 +41,8 @@ func TestRepeatsOfArchivedRequestsLeaveWorkersAndSlotsToNewRequests(t *testing.T
 			t.Fatalf("a repeat has status %v and response %v, expected %v", call.status, &call.response, expected)
 		}
 	}
-	if expectedCount := maxRunningArchiveLookupCount + maxWaitingArchiveLookupCount; answeredCount != expectedCount {
-		t.Errorf("%d repeats have their result, expected %d", answeredCount, expectedCount)
+	if answeredCount != maxWaitingArchiveLookupCount {
+		t.Errorf("%d repeats have their result, expected %d", answeredCount, maxWaitingArchiveLookupCount)
 	}
 	if sourceCount, slotCount := server.backgroundCount.Load(), server.proposer.outstanding[routing.ClassInteractive][lookupSlots]; sourceCount != 0 || slotCount != 0 {
 		t.Errorf("%d sources and %d slots are in use, expected none", sourceCount, slotCount)
@@ -66,5 +67,24 @@ func TestActionWithALookupDoesNotWaitForQueries(t *testing.T) {
 				c.execute(c.newMint(account, account))
 			}
 		})
+	}
+}
+
+func TestRepeatsOfAnArchivedRequestDoNotWaitForQueries(t *testing.T) {
+	c := newTestCluster(t)
+	_, oldRequest := c.commitAndDropRequest()
+	expected := c.execute(oldRequest).Action
+	c.groups[1].server.options.QueryLimiter = newSaturatedLimiter()
+	for _, repeatCount := range []int{1, 2 * maxRunningArchiveLookupCount, 1} {
+		repeats := make([]*testCall, repeatCount)
+		for index := range repeats {
+			repeats[index] = c.start(oldRequest)
+		}
+		c.environment.RunFor(time.Second)
+		for _, call := range repeats {
+			if !call.response.Action.EqualVT(expected) {
+				t.Fatalf("one of %d repeats has isDone = %t and response %v, expected %v", repeatCount, call.isDone, &call.response, expected)
+			}
+		}
 	}
 }

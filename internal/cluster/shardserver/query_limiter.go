@@ -15,9 +15,10 @@ const (
 )
 
 const (
-	// maxRunningArchiveLookupCount is a part of maxRunningQueryCount. The lookup beyond the archive's
-	// own limit detects a stalled archive, and then fails the waiting lookups at once.
+	// The lookup beyond the archive's own limit detects a stalled archive, and then fails the waiting lookups at once.
 	maxRunningArchiveLookupCount = history.MaxArchiveReadCount + 1
+	// archiveLookupQueueCount of those run on queues of their own, which need no background worker. The others are a part of maxRunningQueryCount.
+	archiveLookupQueueCount = 2
 	// maxWaitingArchiveLookupCount is below the outstandingCount of each class, so that lookupSlots remain for new requests.
 	maxWaitingArchiveLookupCount = 1024
 )
@@ -36,6 +37,9 @@ type QueryLimiter struct {
 	mutex sync.Mutex
 	// Each worker of archiveLookups is one task of queries.
 	queries, archiveLookups workerPool
+	// busyArchiveQueueCount queues also run the tasks of archiveLookups. idleArchiveQueues have done so before.
+	busyArchiveQueueCount int
+	idleArchiveQueues     []platform.Queue
 	// waitingLookups are the queries of requestLookup. lookupWorkerCount workers run only those.
 	waitingLookups    []func()
 	lookupWorkerCount int
@@ -60,6 +64,15 @@ func (p *workerPool) addTask(task func(), maxRunningCount int) (needsWorker bool
 	return true
 }
 
+// takeTask removes and returns the oldest waiting task, or returns nil.
+func (p *workerPool) takeTask() (task func()) {
+	if len(p.waiting) > 0 {
+		task, p.waiting[0] = p.waiting[0], nil
+		p.waiting = p.waiting[1:]
+	}
+	return task
+}
+
 // startQuery runs query on a background worker of runtime, in the order of the calls. A nil limiter has no limit.
 func (l *QueryLimiter) startQuery(runtime platform.Runtime, query func()) {
 	if l == nil {
@@ -74,16 +87,54 @@ func (l *QueryLimiter) startQuery(runtime platform.Runtime, query func()) {
 	}
 }
 
-// startArchiveLookup is startQuery for a lookup that reads the archive. It returns false if too many are waiting.
+// startArchiveLookup is startLookup for a lookup that reads the archive. It returns false if too many are waiting.
 func (l *QueryLimiter) startArchiveLookup(runtime platform.Runtime, lookup func()) (isAccepted bool) {
+	pool := &l.archiveLookups
 	l.mutex.Lock()
-	isAccepted = len(l.archiveLookups.waiting) < maxWaitingArchiveLookupCount
-	needsWorker := isAccepted && l.archiveLookups.addTask(lookup, maxRunningArchiveLookupCount)
+	if len(pool.waiting) == maxWaitingArchiveLookupCount {
+		l.mutex.Unlock()
+		return false
+	}
+	// The first free worker takes lookup. It is not bound to the one that starts here, which may wait behind queries.
+	pool.waiting = append(pool.waiting, lookup)
+	needsWorker := !l.startArchiveQueue(runtime) && pool.runningCount < maxRunningArchiveLookupCount-archiveLookupQueueCount
+	if needsWorker {
+		pool.runningCount++
+	}
 	l.mutex.Unlock()
 	if needsWorker {
-		l.startQuery(runtime, func() { l.runWorker(&l.archiveLookups, lookup) })
+		l.startQuery(runtime, func() { l.runWorker(pool, l.takeNextTask(pool)) })
 	}
-	return isAccepted
+	return true
+}
+
+// startArchiveQueue has a queue run the waiting tasks of archiveLookups, unless all queues are busy. The caller holds l.mutex.
+func (l *QueryLimiter) startArchiveQueue(runtime platform.Runtime) (isStarted bool) {
+	if l.busyArchiveQueueCount == archiveLookupQueueCount {
+		return false
+	}
+	if l.busyArchiveQueueCount++; len(l.idleArchiveQueues) == 0 {
+		l.idleArchiveQueues = append(l.idleArchiveQueues, runtime.NewQueue("archive lookups"))
+	}
+	queue := l.idleArchiveQueues[0]
+	l.idleArchiveQueues = l.idleArchiveQueues[1:]
+	queue.Post(func() { l.runArchiveQueue(queue) })
+	return true
+}
+
+// runArchiveQueue runs the oldest waiting task of archiveLookups and posts itself again, or releases queue.
+func (l *QueryLimiter) runArchiveQueue(queue platform.Queue) {
+	l.mutex.Lock()
+	lookup := l.archiveLookups.takeTask()
+	if lookup == nil {
+		l.busyArchiveQueueCount--
+		l.idleArchiveQueues = append(l.idleArchiveQueues, queue)
+	}
+	l.mutex.Unlock()
+	if lookup != nil {
+		lookup()
+		queue.Post(func() { l.runArchiveQueue(queue) })
+	}
 }
 
 // runWorker runs firstTask, and then the waiting tasks of pool.
@@ -97,12 +148,9 @@ func (l *QueryLimiter) runWorker(pool *workerPool, firstTask func()) {
 func (l *QueryLimiter) takeNextTask(pool *workerPool) (task func()) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if len(pool.waiting) == 0 {
+	if task = pool.takeTask(); task == nil {
 		pool.runningCount--
-		return nil
 	}
-	task, pool.waiting[0] = pool.waiting[0], nil
-	pool.waiting = pool.waiting[1:]
 	return task
 }
 
