@@ -13,6 +13,7 @@ Waiting, as for an unreachable archive, was not built: no archive can appear wit
 
 **What remains.** A node without `--archive` still exits if the open itself needs a deleted segment. Only [a directory of an earlier release](open-needs-archive.md) can.
 
-**Cost.** One snapshot. `status` reports a damaged file, and only the node's log names `--archive`.
+**Cost.** One snapshot for each such entry that the replica executes, so it fails again for as long as they keep coming. Repeats of `open_session` and freezes [did that](logged-repeats-stall-a-shard.md), and a leader that has never had an archive still can.
+`status` reports a damaged file, and only the node's log names `--archive`.
 
 **Test.** `TestLoggedRepeatFailsOnlyTheReplicaOfANodeWithoutItsArchive` fails without the fix.

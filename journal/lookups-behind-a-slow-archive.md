@@ -20,7 +20,7 @@ Median latency of a new mint on three nodes, one run each on a busy machine:
 
 **A regression of the first fix** (2ec3b10), found by an independent tester (a model) of the archive: all 9 workers were those of queries, so a repeat waited behind the history queries.
 With 300 ms for each read and 40 connections that listed archived history it took 2.6 s instead of 0.5 s, and with 300 connections 3 of 8 repeats timed out.
-The 2 goroutines are the fix. They are queues of the runtime, because 2 more background workers would leave none for checkpoints and logins.
+The 2 goroutines are the fix: the repeat takes 0.4 to 0.6 s with 40 and with 300 connections. They are queues of the runtime, because 2 more background workers would leave none for checkpoints and logins.
 
 **Cost.** A repeat of an archived request searches the index twice, and is refused as overload beyond that limit. The repeats are no faster: in the second row, three quarters time out before and after.
 History queries that read a slow archive can still occupy all 12 workers of queries. The repeats then run two at a time.

@@ -1,8 +1,6 @@
 package shardserver
 
 import (
-	"slices"
-
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/base/codec"
 	"github.com/dovetailforge/meridian/internal/cluster/query"
@@ -23,6 +21,8 @@ type requestLookup struct {
 	call    routing.Call
 	command command.Command
 	barrier command.Barrier
+	// state is of the same instant as the history that the query reads.
+	state shard.RepeatState
 }
 
 func (l *requestLookup) makeQuery() routing.Call {
@@ -48,6 +48,16 @@ func (s *Server) replaceOldRequests(calls []routing.Call) []routing.Call {
 	return replaced
 }
 
+// captureRepeatState sets requestLookup.state if call is such a query. A sealed shard refuses the repeats that need it,
+// and a restored one has yet to revoke its sessions, so both execute them.
+func (s *Server) captureRepeatState(call routing.Call) {
+	if lookup, isLookup := call.Sink.(*requestLookup); isLookup {
+		if lookup.state = (shard.RepeatState{}); !s.lifecycle.isSealed && !s.lifecycle.isRestored {
+			lookup.state = s.shard.CaptureRepeatState(&lookup.command)
+		}
+	}
+}
+
 // DeliverReply implements routing.Sink.
 func (l *requestLookup) DeliverReply(_ uint64, status routing.Status, payload []byte) {
 	if status != routing.StatusAnswered {
@@ -63,9 +73,8 @@ func (l *requestLookup) DeliverReply(_ uint64, status routing.Status, payload []
 		l.barrier = command.BarrierAccount
 		l.server.submitCalls([]routing.Call{l.makeQuery()})
 		return
-	case l.command.Type != command.TypeOpenSession && !slices.ContainsFunc(records, shard.IsFreezeRecord):
-		// The reply to a repeated OpenSession or freeze depends on the shard's present state.
-		response = shard.MakeStoredResponse(&l.command, records)
+	default:
+		response = l.state.MakeResponse(&l.command, records)
 	}
 	if response == nil {
 		l.server.submitCalls([]routing.Call{l.call})

@@ -57,6 +57,7 @@ func (s *Server) tryQuery(call routing.Call, c *command.Command) bool {
 		if c.Barrier == command.BarrierAccount && s.shard.HasReservations(c.Actor) {
 			return false
 		}
+		s.captureRepeatState(call)
 		s.runQueries(s.captureSource(), call)
 	}
 	return true

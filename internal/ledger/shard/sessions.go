@@ -205,11 +205,10 @@ func (s *Shard) awaitConfirmations(location uint64, state *session, added sessio
 	if added.waiter != 0 {
 		state.waiters = appendWaiter(state.waiters, added)
 	}
-	isAwaited := func(shard command.ShardID) bool { return s.channels.GetSilenceMs(shard) == 0 }
 	if len(state.waiters) == 0 {
 		return
 	}
-	if s.elapsedMs < state.confirmationDeadlineMs && slices.ContainsFunc(state.unconfirmed, isAwaited) {
+	if s.isAwaitingConfirmations(state) {
 		s.sessions.awaited[location] = struct{}{}
 		return
 	}
@@ -227,15 +226,25 @@ func (s *Shard) awaitConfirmations(location uint64, state *session, added sessio
 	state.waiters = nil
 }
 
+func (s *Shard) isAwaitingConfirmations(state *session) bool {
+	isAwaited := func(shard command.ShardID) bool { return s.channels.GetSilenceMs(shard) == 0 }
+	return s.elapsedMs < state.confirmationDeadlineMs && slices.ContainsFunc(state.unconfirmed, isAwaited)
+}
+
 func (s *Shard) describeSession(location, incarnation uint64, state *session) *meridianv1.Response {
 	response := s.beginResponse(s.clock.Value())
-	response.Session = &meridianv1.SessionResult{
+	response.Session = state.makeResult(location, incarnation)
+	return response
+}
+
+func (state *session) makeResult(location, incarnation uint64) *meridianv1.SessionResult {
+	result := &meridianv1.SessionResult{
 		Session: &meridianv1.Session{Location: location, Incarnation: incarnation}, TimeoutMs: uint32(state.timeoutMs),
 	}
 	for _, shard := range state.unconfirmed {
-		response.Session.UnconfirmedShards = append(response.Session.UnconfirmedShards, uint32(shard))
+		result.UnconfirmedShards = append(result.UnconfirmedShards, uint32(shard))
 	}
-	return response
+	return result
 }
 
 // checkSessions revokes the expired sessions, answers the waiters whose deadline has passed, and forgets the

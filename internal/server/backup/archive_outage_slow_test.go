@@ -25,15 +25,13 @@ func TestRestoreRepeatsFailedReadsOfTheArchive(t *testing.T) {
 	archiveDirectory, location := t.TempDir(), t.TempDir()
 	nodeArguments := []string{"--archive=" + archiveDirectory, "--archive-redundant", "--archive-local-size=0", "--history-segment-size=16KiB"}
 	old := startCluster(t, localcluster.Options{ShardCount: shardCount, NodeArguments: nodeArguments})
-	freezes := map[command.ShardID]*meridianv1.Request{}
-	for account, slotMap := uint64(1), command.NewSlotMap(shardCount); len(freezes) < shardCount; account++ {
+	mints := map[command.ShardID]*meridianv1.Request{}
+	for account, slotMap := uint64(1), command.NewSlotMap(shardCount); len(mints) < shardCount; account++ {
 		shard := slotMap.FindShard(command.AccountSlot(account))
-		if freezes[shard] != nil {
+		if mints[shard] != nil {
 			continue
 		}
-		freezes[shard] = newFreeze()
-		freezes[shard].GetAction().Actor = account
-		old.awaitFreeze(freezes[shard])
+		mints[shard] = old.prepareReusedID(account)
 		for range 40 {
 			metadata := make([]byte, 4000)
 			rand.Read(metadata)
@@ -56,10 +54,11 @@ func TestRestoreRepeatsFailedReadsOfTheArchive(t *testing.T) {
 	})
 	follower := old.startFollower(location)
 	old.waitUntilRestorable(location)
-	// The retries are then in one increment.
+	// The mints are then in one increment.
 	follower.stop()
-	for _, freeze := range freezes {
-		old.awaitFreeze(freeze)
+	for _, mint := range mints {
+		_, err := old.ledger.Call(old.ctx, mint)
+		requireNoError(t, err)
 	}
 	follower = old.startFollower(location)
 	old.waitUntilRestorable(location)

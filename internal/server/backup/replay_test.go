@@ -1,6 +1,7 @@
 package backup_test
 
 import (
+	"crypto/rand"
 	"fmt"
 	"path/filepath"
 	"strings"
@@ -12,12 +13,23 @@ import (
 	"github.com/dovetailforge/meridian/internal/admin/localcluster"
 )
 
+// prepareReusedID opens a session of account, and returns a mint with the same request ID. The leader
+// logs that mint, and its execution reads the session's record even if that is in the archive.
+func (c *testCluster) prepareReusedID(account uint64) *meridianv1.Request {
+	mint := client.NewTransaction(client.Party{Account: account}, "fund").MintMoney(account, 1, 1).Request()
+	open := &meridianv1.OpenSession{Location: account, RequestId: make([]byte, 16)}
+	rand.Read(open.RequestId)
+	_, err := c.ledger.Call(c.ctx, &meridianv1.Request{Body: &meridianv1.Request_OpenSession{OpenSession: open}})
+	requireNoError(c.t, err)
+	mint.GetAction().RequestId = open.RequestId
+	return mint
+}
+
 func TestReplayReadsOldResultsFromTheArchive(t *testing.T) {
 	archiveArgument, location := "--archive="+t.TempDir(), t.TempDir()
 	nodeArguments := []string{archiveArgument, "--archive-redundant", "--archive-local-size=0", "--history-segment-size=16KiB"}
 	old := startCluster(t, localcluster.Options{ShardCount: 1, NodeArguments: nodeArguments})
-	// The retry of a freeze is logged even if its result is in the archive.
-	freeze := newFreeze()
+	freeze, mint := newFreeze(), old.prepareReusedID(1)
 	expected := old.awaitFreeze(freeze)
 	for range 200 {
 		_, err := old.ledger.Call(old.ctx, client.NewTransaction(client.Party{Account: 1}, "fund").SetMetadata(make([]byte, 800)).MintMoney(1, 1, 1).Request())
@@ -36,6 +48,8 @@ func TestReplayReadsOldResultsFromTheArchive(t *testing.T) {
 	follower := old.startFollower(location)
 	old.waitUntilRestorable(location)
 	old.awaitFreeze(freeze)
+	_, err := old.ledger.Call(old.ctx, mint)
+	requireNoError(t, err)
 	follower.stop()
 	requireNoError(t, old.Stop())
 
