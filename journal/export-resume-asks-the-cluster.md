@@ -16,7 +16,7 @@
 - A file without an intact line is compared with a new export at equal offsets. The position of one line, or every byte other than zero, must agree.
   The header of an archive shifts all offsets. A partial first line is also accepted by its own position.
 
-Text after the last record, such as a note, is still refused. So are now records that repeat or are out of order.
+Records that repeat or are out of order are refused. These checks still erased added text, so [a later fix](export-resume-erased-added-text.md) replaced those of the removed bytes.
 
 **Options not taken.** The feed could look up every position, but a program may compute positions that no transaction has. Comparing every line with the feed
 would read 64 MiB of history at each resume, and would depend on the filters and the encoding of the run that wrote the line.

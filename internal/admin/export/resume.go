@@ -1,14 +1,13 @@
 package export
 
 import (
+	"bufio"
 	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
-	"regexp"
-	"unicode/utf8"
 
 	"google.golang.org/protobuf/encoding/protojson"
 
@@ -25,12 +24,6 @@ type Source struct {
 	Request *meridianv1.FeedRequest
 }
 
-// linePrefix starts every line of an export.
-const linePrefix = `{"timestamp":`
-
-// positionPattern matches the start of a line, which identifies its transaction.
-var positionPattern = regexp.MustCompile(`^\{"timestamp":"\d+","transaction_id":"\d+"`)
-
 // errStopFeed ends a feed that has given its answer.
 var errStopFeed = errors.New("the feed's consumer has stopped")
 
@@ -41,37 +34,32 @@ func (f *File) removeDamagedEnd(ctx context.Context, source *Source) error {
 	if err != nil {
 		return err
 	}
-	lines, err := parseLines(end)
+	intactBytes, last, err := parseIntactLines(end)
 	if err != nil {
 		return err
 	}
 	if offset > 0 {
-		start := make([]byte, sectorBytes)
-		if _, err := f.file.ReadAt(start, 0); err != nil {
+		if last == nil {
+			return fmt.Errorf("the line at offset %d is not a transaction record", offset)
+		}
+		firstLine, err := bufio.NewReader(io.NewSectionReader(f.file, 0, offset)).ReadBytes('\n')
+		if err != nil {
 			return err
 		}
-		if !positionPattern.Match(start) || lines.lastIntact == nil {
-			return fmt.Errorf("the line at offset 0 or %d is not a transaction record", offset)
+		if parseRecord(firstLine) == nil {
+			return errors.New("the line at offset 0 is not a transaction record")
 		}
 	}
-	if lines.lastIntact == nil {
-		err = source.confirmContent(ctx, end)
-	} else {
-		err = source.confirmPosition(ctx, lines.lastIntact)
+	if last != nil {
+		if err := source.confirmPosition(ctx, last); err != nil {
+			return err
+		}
 	}
-	if err != nil {
+	intactSize := offset + int64(intactBytes)
+	if err := source.confirmDamage(ctx, last, intactSize, end[intactBytes:]); err != nil {
 		return err
 	}
-	intactSize := offset + int64(lines.intactBytes)
-	if lines.last != lines.lastIntact {
-		// The cluster must be able to write the removed records again.
-		if err := source.confirmPosition(ctx, lines.last); err != nil {
-			return err
-		}
-	} else if isAppendedText(end[lines.intactBytes:]) {
-		return fmt.Errorf("the text at offset %d is not a transaction record", intactSize)
-	}
-	f.LastPosition = lines.lastIntact
+	f.LastPosition = last
 	return f.file.Truncate(intactSize)
 }
 
@@ -104,41 +92,34 @@ func (f *File) findLastLineOffset(size int64) (int64, error) {
 	}
 }
 
-type parsedLines struct {
-	// intactBytes is the size of the lines before the first that is not a complete record.
-	intactBytes int
-	// lastIntact is the position of the last of those lines, and last that of any record. Each is nil if there is none.
-	lastIntact, last *meridianv1.Position
+// parseIntactLines returns the size of the lines before the first that is not a complete record, and the position of the
+// last of them, or nil. It fails if they are not in ascending order.
+func parseIntactLines(content []byte) (intactBytes int, last *meridianv1.Position, err error) {
+	for line := range bytes.Lines(content) {
+		record := parseRecord(line)
+		if record == nil {
+			break
+		}
+		if comparePosition(record, last) <= 0 {
+			return 0, nil, fmt.Errorf("the record with timestamp %d and transaction_id %d is repeated or out of order", record.Timestamp, record.TransactionId)
+		}
+		intactBytes += len(line)
+		last = &meridianv1.Position{Timestamp: record.Timestamp, TransactionId: record.TransactionId, RestoreId: record.RestoreId}
+	}
+	return intactBytes, last, nil
 }
 
-// parseLines fails if the records of content are not in ascending order.
-func parseLines(content []byte) (lines parsedLines, err error) {
-	isIntact := true
-	for line := range bytes.Lines(content) {
-		var record meridianv1.TransactionRecord
-		if line[len(line)-1] != '\n' || protojson.Unmarshal(line, &record) != nil || record.Timestamp <= 0 {
-			isIntact = false
-			continue
-		}
-		if comparePosition(&record, lines.last) <= 0 {
-			return lines, fmt.Errorf("the record with timestamp %d and transaction_id %d is repeated or out of order", record.Timestamp, record.TransactionId)
-		}
-		lines.last = &meridianv1.Position{Timestamp: record.Timestamp, TransactionId: record.TransactionId, RestoreId: record.RestoreId}
-		if isIntact {
-			lines.intactBytes, lines.lastIntact = lines.intactBytes+len(line), lines.last
-		}
+// parseRecord returns nil unless line is a complete record with its newline.
+func parseRecord(line []byte) *meridianv1.TransactionRecord {
+	var record meridianv1.TransactionRecord
+	if !bytes.HasSuffix(line, []byte("\n")) || protojson.Unmarshal(line, &record) != nil || record.Timestamp <= 0 {
+		return nil
 	}
-	return lines, nil
+	return &record
 }
 
 func comparePosition(record *meridianv1.TransactionRecord, position *meridianv1.Position) int {
 	return cmp.Or(cmp.Compare(record.Timestamp, position.GetTimestamp()), cmp.Compare(record.TransactionId, position.GetTransactionId()))
-}
-
-// isAppendedText reports whether rest, which follows the last record, is text that no export has started, such as a note.
-func isAppendedText(rest []byte) bool {
-	length := min(len(rest), len(linePrefix))
-	return string(rest[:length]) != linePrefix[:length] && utf8.Valid(rest) && bytes.IndexByte(rest, 0) < 0
 }
 
 // confirmPosition fails unless the history has a transaction at position, and can be continued from it.
@@ -163,45 +144,6 @@ func (s *Source) confirmPosition(ctx context.Context, position *meridianv1.Posit
 	}
 	return err
 }
-
-// confirmContent compares a file that has no intact first line with a new export, at equal offsets. It fails unless
-// they have the position of one line in common, or differ only where content has zeros, or content starts with a position of the history.
-func (s *Source) confirmContent(ctx context.Context, content []byte) error {
-	if hasOnlyZeros(content) {
-		return nil
-	}
-	var first meridianv1.Position
-	hasFirstPosition := protojson.Unmarshal([]byte(string(positionPattern.Find(content))+"}"), &first) == nil
-	var line bytes.Buffer
-	var hasEqualPosition, hasOtherByte bool
-	request := &meridianv1.FeedRequest{StartTimestamp: s.Request.GetStartTimestamp(), SkipImports: s.Request.GetSkipImports(), StopAtPresent: true}
-	err := s.visitRecords(ctx, request, func(record *meridianv1.TransactionRecord) error {
-		line.Reset()
-		if err := encodeRecords(&line, []*meridianv1.TransactionRecord{record}); err != nil {
-			return err
-		}
-		position := positionPattern.Find(line.Bytes())
-		hasEqualPosition = position != nil && bytes.HasPrefix(content, position)
-		length := min(line.Len(), len(content))
-		for index, value := range content[:length] {
-			hasOtherByte = hasOtherByte || value != 0 && value != line.Bytes()[index]
-		}
-		if content = content[length:]; hasEqualPosition || len(content) == 0 {
-			return errStopFeed
-		}
-		return nil
-	})
-	if err == nil && !hasEqualPosition && (hasOtherByte || !hasOnlyZeros(content)) {
-		if hasFirstPosition {
-			// The file may have been started with other filters.
-			return s.confirmPosition(ctx, &first)
-		}
-		return errors.New("the file does not start with a transaction record, and does not match an export of this cluster with these --since and --skip-imports")
-	}
-	return err
-}
-
-func hasOnlyZeros(content []byte) bool { return len(bytes.TrimLeft(content, "\x00")) == 0 }
 
 // visitRecords calls visit with each record of request, until it returns an error. errStopFeed is not a failure.
 func (s *Source) visitRecords(ctx context.Context, request *meridianv1.FeedRequest, visit func(*meridianv1.TransactionRecord) error) error {

@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -108,5 +110,67 @@ func TestResumeDoesNotTruncateFileWhosePositionIsRefused(t *testing.T) {
 	}})
 	if actual, _ := os.ReadFile(path); !errors.Is(err, refusal) || !bytes.Equal(actual, content) {
 		t.Errorf("OpenFile returned %v and left %d of %d bytes, expected error %v and no change", err, len(actual), len(content), refusal)
+	}
+}
+
+func TestResumeRefusesAddedText(t *testing.T) {
+	// The history has 1000 records. The other counts end the file at, just after and far from a sector boundary.
+	recordCounts := []int{10, 1000}
+	for count, size := 1, 0; count < 1000; count++ {
+		if size += len(formatRecords(t, createRecords(count)[count-1:])); size%sectorBytes <= 1 {
+			recordCounts = append(recordCounts, count)
+		}
+	}
+	for _, count := range recordCounts {
+		exported := formatRecords(t, createRecords(count))
+		for name, content := range map[string]string{
+			"added field":          strings.ReplaceAll(exported, "}\n", `,"ticket":"T-1"}`+"\n"),
+			"JSON log":             exported + strings.Repeat(`{"timestamp":"2027-01-09T07:00:00Z"}`+"\n", 100),
+			"note on last line":    exported[:len(exported)-1] + " # checked\n",
+			"Latin-1 note":         exported + "gepr\xfcft\n",
+			"UTF-16 note":          exported + "\xff\xfeo\x00k\x00\n\x00",
+			"heading":              strings.Replace(exported, "\n", "\n# ticket T-1\n", 1),
+			"heading and note":     strings.Replace(exported, "\n", "\n# ticket T-1\n", 1) + "checked\n",
+			"note after torn line": exported + linePrefix + "checked\n",
+			"note after zeros":     exported + strings.Repeat("\x00", sectorBytes) + "checked\n",
+			"edit of equal length": strings.Replace(exported, `{"timestamp":"5"`, `# disputed: T-1 `, 1),
+		} {
+			t.Run(fmt.Sprintf("%s/%d", name, count), func(t *testing.T) { checkFileIsRefused(t, []byte(content)) })
+		}
+	}
+}
+
+func TestResumeAcceptsLargeFileWithWhiteSpace(t *testing.T) {
+	records := createRecords(101)
+	for _, record := range records {
+		record.Metadata = make([]byte, maxUnsyncedBytes/100)
+	}
+	content := strings.ReplaceAll(formatRecords(t, records[:100]), `":`, `": `)
+	checkResumedContent(t, newSource(records), content+linePrefix, content+formatRecords(t, records[100:]))
+}
+
+// A split changes the order of a record's effects in the feed.
+func TestResumeAcceptsEffectsInOtherOrder(t *testing.T) {
+	records := createRecords(3)
+	for _, record := range records {
+		for index := range 12 {
+			record.Effects = append(record.Effects, &meridianv1.Effect{Type: meridianv1.EffectType_EFFECT_TYPE_MONEY_MINTED, Amount: 1 << (3 * index)})
+		}
+	}
+	beforeSplit := formatRecords(t, records)
+	for _, record := range records {
+		slices.Reverse(record.Effects)
+	}
+	afterSplit := formatRecords(t, records)
+	for length := 0; length < len(beforeSplit)-sectorBytes; length += sectorBytes / 4 {
+		intactBytes := strings.LastIndexByte(beforeSplit[:length], '\n') + 1
+		expected := beforeSplit[:intactBytes] + afterSplit[intactBytes:]
+		checkResumedContent(t, newSource(records), beforeSplit[:length], expected)
+		if length%sectorBytes == 0 {
+			checkResumedContent(t, newSource(records), beforeSplit[:length]+strings.Repeat("\x00", sectorBytes)+beforeSplit[length+sectorBytes:], expected)
+		}
+	}
+	if newSource(records).confirmDamage(t.Context(), nil, 0, []byte(strings.ReplaceAll(beforeSplit, "amount", "amtuon"))) == nil {
+		t.Error("a renamed field of the effects was accepted as damage")
 	}
 }
