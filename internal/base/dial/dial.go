@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"slices"
 	"time"
 )
 
@@ -36,9 +37,27 @@ func (d Dialer) DialContext(ctx context.Context, network, address string) (net.C
 	if err != nil {
 		return nil, &net.OpError{Op: "dial", Net: network, Err: err}
 	}
+	ipAddresses = interleaveFamilies(ipAddresses)
 	return raceAttempts(ctx, len(ipAddresses), func(ctx context.Context, index int) (net.Conn, error) {
 		return dialer.DialContext(ctx, network, net.JoinHostPort(ipAddresses[index].String(), port))
 	})
+}
+
+// interleaveFamilies alternates between IPv6 and IPv4, so that an unreachable family delays the other by one attempt. It
+// keeps the first address, and the order within each family.
+func interleaveFamilies(addresses []net.IPAddr) []net.IPAddr {
+	var ordered, fallbacks []net.IPAddr
+	for _, address := range addresses {
+		if (address.IP.To4() == nil) == (addresses[0].IP.To4() == nil) {
+			ordered = append(ordered, address)
+		} else {
+			fallbacks = append(fallbacks, address)
+		}
+	}
+	for index, address := range fallbacks {
+		ordered = slices.Insert(ordered, min(2*index+1, len(ordered)), address)
+	}
+	return ordered
 }
 
 // raceAttempts calls connect for each index below attemptCount, after a delay or as soon as an earlier call fails. It

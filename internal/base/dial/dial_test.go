@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"strings"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -42,6 +43,27 @@ func TestErrorIsTimeoutOrThatOfFirstAddress(t *testing.T) {
 		})
 		if !errors.Is(err, expected) {
 			t.Errorf("with second error %v, raceAttempts returned %v, expected %v", second, err, expected)
+		}
+	}
+}
+
+func TestAddressFamiliesAlternate(t *testing.T) {
+	for input, expected := range map[string]string{
+		"":                                    "",
+		"::1 ::2 ::3":                         "::1 ::2 ::3",
+		"::1 ::2 ::3 ::4 127.0.0.1 127.0.0.2": "::1 127.0.0.1 ::2 127.0.0.2 ::3 ::4",
+		"127.0.0.1 ::1 ::2 ::3":               "127.0.0.1 ::1 ::2 ::3",
+	} {
+		var addresses []net.IPAddr
+		for field := range strings.FieldsSeq(input) {
+			addresses = append(addresses, net.IPAddr{IP: net.ParseIP(field)})
+		}
+		var actual []string
+		for _, address := range interleaveFamilies(addresses) {
+			actual = append(actual, address.String())
+		}
+		if strings.Join(actual, " ") != expected {
+			t.Errorf("interleaveFamilies(%s) returned %v, expected %s", input, actual, expected)
 		}
 	}
 }
