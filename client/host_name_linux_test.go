@@ -8,10 +8,12 @@ import (
 	"io"
 	"net"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/verify/knownissue"
 )
 
 // The resolver is replaced before any test starts, since their dials read it.
@@ -79,4 +81,40 @@ func TestHostNameWithUnreachableFirstAddressConnectsToSecond(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A node that is cut off from its peers accepts TCP connections, and refuses the client after that.
+func TestKnownIssueHostNameWithRefusingFirstAddressConnectsToSecond(t *testing.T) {
+	var connectionCounts [2]atomic.Int32
+	port := 0
+	for index := range connectionCounts {
+		listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, byte(2+index)), Port: port})
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { _ = listener.Close() })
+		port = listener.Addr().(*net.TCPAddr).Port
+		go func() {
+			for socket, err := listener.Accept(); err == nil; socket, err = listener.Accept() {
+				connectionCounts[index].Add(1)
+				_ = socket.Close()
+			}
+		}()
+	}
+	const dialCount = 40
+	address := fmt.Sprintf("ledger.test.:%d", port)
+	ledger := &Client{lifetime: t.Context(), addresses: []string{address}, tlsConfig: &tls.Config{ServerName: "ledger.test", MinVersion: tls.VersionTLS13}}
+	ledger.options = Options{Credentials: &Credentials{}, Protocol: ProtocolFramed}
+	for range dialCount {
+		_, _ = ledger.dialLink(t.Context(), address)
+	}
+	if connectionCounts[0].Load() == 0 {
+		t.Fatal("no dial reached the first IP address")
+	}
+	var violation error
+	// A dial that the scheduler delays can reach both addresses.
+	if count := connectionCounts[1].Load(); count < dialCount/4 {
+		violation = fmt.Errorf("%d of %d refused dials reached the second IP address", count, dialCount)
+	}
+	knownissue.ExpectFailure(t, violation)
 }
