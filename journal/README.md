@@ -140,6 +140,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [The test of traffic across an upgrade always failed](checker-across-upgrades.md)
 - [The checker missed a commit after a service's closure](checker-closure-of-a-shared-id.md)
 - [The checker ignored lookups by transaction ID, and code 106 of a checkout](checker-lookups-by-id.md)
+- [The checker reported a resolved `open_session` as a lost action](checker-resolved-sessions.md)
 - [The first node created the cluster a second time](cluster-created-twice.md)
 - [A refused conditional write discarded a base, or ended the follower](conditional-write-conflicts.md)
 - [A console test depended on the benchmark's data](console-test-hidden-effect.md)
@@ -184,6 +185,8 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [A resumed export erased a truncated archive](export-erased-a-truncated-archive.md)
 - [A resumed export erased a file that was no export](export-erased-an-archive.md)
 - [A resumed export judged a file by its appearance](export-resume-asks-the-cluster.md)
+- [A resumed export erased text that had been added to the file](export-resume-erased-added-text.md)
+- [A resumed export refused a large file whose JSON had spaces](export-resume-refused-white-space.md)
 - [Resuming an export](export-resume.md)
 - [A resumed export truncated a large archive](export-truncated-a-large-archive.md)
 - [A failed fsync of `topology` or `lineages` was only logged](failed-fsync-of-node-files.md)
@@ -216,7 +219,9 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [Full send buffers hid the progress of HTTP and gRPC readers](full-send-buffers-hid-slow-readers.md)
 - [A repeat of a future-dated request ID blocked its shard](future-request-ids.md)
 - [An idle channel handed an action to a shard that was long lost](handoff-to-lost-shard.md)
+- [A host name is unusable while its first node is cut off (open)](host-name-with-refusing-address.md)
 - [Only the first IP address of a host name was tried](host-name-with-unreachable-address.md)
+- [Unreachable IPv6 addresses delayed IPv4 beyond the timeout](host-name-with-unreachable-ipv6.md)
 - [A hung archive directory was never reported](hung-archive.md)
 - [A hung disk stopped revocations, the status and the controller](hung-disk-stopped-the-agent.md)
 - [Idempotency-Key worked neither from a web page nor at Ledger/Call](idempotency-key-paths.md)
@@ -226,7 +231,8 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [An isolated node listed the credentials for a revoked operator](isolated-node-listed-credentials.md)
 - [An instance's closure answered a service's call](joined-calls-and-closures.md)
 - [Keepalives failed the backup of nodes of an earlier release](keepalive-to-old-nodes.md)
-- [Large moves between shards had no memory budget](large-move-budget.md)
+- [Large moves have no memory budget: a reverted attempt](large-move-budget.md)
+- [One failed read made a complete backup exit with an error](last-check-of-a-continuous-backup.md)
 - [The last node refused its log to the continuous backup](last-node-refused-its-log.md)
 - [The later of two contract steps gets the code of its own account (open)](late-contract-step.md)
 - [A read that failed after 30 s was not repeated](late-failure-was-not-repeated.md)
@@ -236,6 +242,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [Leads of the testers of a3c38c8](leads.md)
 - [Pages with one version showed a state that never existed](lease-version.md)
 - [A logged repeat stopped a node without its archive](logged-repeat-without-an-archive.md)
+- [Repeats of archived `open_session` and freeze requests stalled the shard](logged-repeats-stall-a-shard.md)
 - [Repeats of archived requests delayed new actions](lookups-behind-a-slow-archive.md)
 - [Two more lookups confused the results of one request ID](lookups-of-a-shared-id.md)
 - [A lossy link was no longer bypassed](lossy-link.md)
