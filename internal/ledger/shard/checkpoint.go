@@ -78,7 +78,7 @@ func (s *Shard) appendState(buffer []byte, sessionLocations []uint64) []byte {
 		buffer = s.appendFragment(buffer, s.findFragment(id))
 	}
 	// The state of the first release ends here.
-	hasVersion4State := s.isAnnounced || s.nextFeeBookSlot > 0
+	hasVersion4State := s.isAnnounced || s.nextFeeBookSlot > 0 || len(s.indexedFeeBookSlots) > 0
 	if len(s.freezeJobs.byKey)+len(s.partialMessages) > 0 || hasVersion4State {
 		buffer = s.freezeJobs.append(buffer)
 	}
@@ -88,6 +88,9 @@ func (s *Shard) appendState(buffer []byte, sessionLocations []uint64) []byte {
 	// The state of the second release ends here.
 	if hasVersion4State {
 		buffer = codec.AppendUint(codec.AppendBool(buffer, s.isAnnounced), uint64(s.nextFeeBookSlot))
+		for _, slots := range s.indexedFeeBookSlots {
+			buffer = appendSlotRange(buffer, slots)
+		}
 	}
 	return buffer
 }
@@ -137,6 +140,9 @@ func (s *Shard) decodeState(encoded []byte) (encodedFragments [][]byte, err erro
 	s.isAnnounced = reader.Len() > 0 && reader.Bool()
 	if s.nextFeeBookSlot = 0; reader.Len() > 0 {
 		s.nextFeeBookSlot = command.Slot(reader.Uint())
+	}
+	for s.indexedFeeBookSlots = s.indexedFeeBookSlots[:0]; reader.Len() > 0 && reader.Err() == nil; {
+		s.indexedFeeBookSlots = append(s.indexedFeeBookSlots, readSlotRange(&reader))
 	}
 	return encodedFragments, reader.Err()
 }

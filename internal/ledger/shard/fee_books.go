@@ -1,13 +1,16 @@
 package shard
 
 import (
+	"cmp"
+	"slices"
+
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/base/codec"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 )
 
 // Before command.EntryVersion4, a fee schedule left no entry in its recipient's order index. A shard with state of an
-// earlier version therefore asks each shard once, in slot order, for the books that pay fees to its accounts. Until
+// earlier version therefore asks each shard once for the books that pay fees to its accounts. Until
 // the last has answered, it cannot tell which accounts those are, and refuses the reads that include fee books.
 
 func (s *Shard) hasAllFeeBooks() bool { return s.nextFeeBookSlot == command.SlotCount }
@@ -35,19 +38,33 @@ func (s *Shard) checkFeeRecipient(c *command.Command) *meridianv1.Error {
 // retryFeeBookRequest runs periodically, because a split or a restore can leave a request without a usable reply.
 func (s *Shard) retryFeeBookRequest() {
 	if s.isAnnounced && !s.hasAllFeeBooks() && s.checkSilence(s.slotMap.FindShard(s.nextFeeBookSlot)) == nil {
-		s.requestFeeBooks()
+		s.requestNextFeeBooks()
 	}
 }
 
+// requestFeeBooks asks all remaining shards at once. requestNextFeeBooks repeats the requests that get no usable reply.
 func (s *Shard) requestFeeBooks() {
+	for _, shardRange := range s.slotMap.Ranges {
+		if shardRange.Shard != s.id && shardRange.Slots.First > s.nextFeeBookSlot {
+			s.sendFeeBookRequest(shardRange.Shard)
+		}
+	}
+	s.requestNextFeeBooks()
+}
+
+func (s *Shard) requestNextFeeBooks() {
 	switch {
 	case s.hasAllFeeBooks():
 	case s.slots.Contains(s.nextFeeBookSlot):
 		reader := codec.NewReader(s.appendFeeBooks(nil, s.slots))
 		s.handleFeeBookReply(&reader)
 	default:
-		s.sendMessage(s.slotMap.FindShard(s.nextFeeBookSlot), appendSlotRange(s.beginMessage(messageFeeBookRequest, 0, 0), s.slots))
+		s.sendFeeBookRequest(s.slotMap.FindShard(s.nextFeeBookSlot))
 	}
+}
+
+func (s *Shard) sendFeeBookRequest(shard command.ShardID) {
+	s.sendMessage(shard, appendSlotRange(s.beginMessage(messageFeeBookRequest, 0, 0), s.slots))
 }
 
 func appendSlotRange(buffer []byte, slots command.SlotRange) []byte {
@@ -71,10 +88,10 @@ func (s *Shard) appendFeeBooks(buffer []byte, accountSlots command.SlotRange) []
 	return buffer
 }
 
-// handleFeeBookReply ignores a duplicate, and the reply of a shard that no longer has the requested slot.
+// handleFeeBookReply accepts replies in any order, and ignores one whose slots all precede nextFeeBookSlot.
 func (s *Shard) handleFeeBookReply(reader *codec.Reader) {
 	bookSlots := readSlotRange(reader)
-	if !bookSlots.Contains(s.nextFeeBookSlot) {
+	if bookSlots.Last < s.nextFeeBookSlot {
 		return
 	}
 	for reader.Len() > 0 && reader.Err() == nil {
@@ -82,6 +99,13 @@ func (s *Shard) handleFeeBookReply(reader *codec.Reader) {
 			s.economy.AddFeeBook(account, commodity)
 		}
 	}
-	s.nextFeeBookSlot = bookSlots.Last + 1
-	s.requestFeeBooks()
+	index, _ := slices.BinarySearchFunc(s.indexedFeeBookSlots, bookSlots, func(left, right command.SlotRange) int { return cmp.Compare(left.First, right.First) })
+	s.indexedFeeBookSlots = slices.Insert(s.indexedFeeBookSlots, index, bookSlots)
+	if bookSlots.First > s.nextFeeBookSlot {
+		return
+	}
+	for ; len(s.indexedFeeBookSlots) > 0 && s.indexedFeeBookSlots[0].First <= s.nextFeeBookSlot; s.indexedFeeBookSlots = s.indexedFeeBookSlots[1:] {
+		s.nextFeeBookSlot = max(s.nextFeeBookSlot, s.indexedFeeBookSlots[0].Last+1)
+	}
+	s.requestNextFeeBooks()
 }

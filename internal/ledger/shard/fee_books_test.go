@@ -168,3 +168,13 @@ func TestFeeScheduleThatWasUndecidedAtTheUpgradeIsRetried(t *testing.T) {
 	c.execute(setting)
 	c.requireIndexedBook(c.submitIndexRead(recipient, true), commodity)
 }
+
+func TestFeeBooksAreRequestedConcurrently(t *testing.T) {
+	c, commodity, recipient := newScheduleOfVersion3(t, 3, 2)
+	c.upgradeShards()
+	c.deliver(2, 3, 2)
+	c.requireCode(c.submitIndexRead(recipient, true), meridianv1.Code_CODE_UNAVAILABLE)
+	c.shards[2].restart()
+	c.deliver(2, 1, 2)
+	c.requireIndexedBook(c.submitIndexRead(recipient, true), commodity)
+}

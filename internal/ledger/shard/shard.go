@@ -144,6 +144,8 @@ type Shard struct {
 	isAnnounced bool
 	// nextFeeBookSlot is the first slot whose books may be missing in their fee recipients' order indexes, or command.SlotCount.
 	nextFeeBookSlot command.Slot
+	// indexedFeeBookSlots holds the slots of the replies beyond nextFeeBookSlot, sorted by First. They may overlap.
+	indexedFeeBookSlots []command.SlotRange
 
 	// economyWritten is true once the checkpoint in progress holds all of the economy.
 	economyWritten bool
@@ -230,7 +232,7 @@ func Open(config Config) (*Shard, error) {
 // BeginEntry starts a log entry that has the format version and carries the leader's wallTime.
 func (s *Shard) BeginEntry(version byte, wallTime int64) {
 	if s.entryVersion = version; version < command.EntryVersion4 {
-		s.nextFeeBookSlot = 0
+		s.nextFeeBookSlot, s.indexedFeeBookSlots = 0, nil
 	}
 	s.economy.SetEntryVersion(version)
 	s.market.SetEntryVersion(version)
