@@ -194,6 +194,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [A damaged replica released the entries that the only intact one needed](failed-replica-released-its-log.md)
 - [Failed syncs of a snapshot and of a receipt were only logged](failed-storage-syncs.md)
 - [`list_orders` omitted the first fee of an earlier release's schedule](fee-books-after-upgrade.md)
+- [With many shards, `list_orders` failed for minutes after an upgrade](fee-books-of-many-shards.md)
 - [`list_orders` omitted a fee recipient's payable](fee-recipients-payable.md)
 - [After the upgrade, a retry of `set_book_fees` got code 105](fee-schedule-fingerprint.md)
 - [A feed stalled silently after its nodes were replaced](feed-after-node-replacement.md)
