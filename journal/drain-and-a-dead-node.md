@@ -9,6 +9,9 @@
 **Fix.** It chooses a node for each poll, as `split` does. A stale node might not know of the drained one, which would look like its removal, so the command ignores a status
 that is older than the `topology_version` of the response. The request itself is not repeated, because a repeat could undo a later `node activate`.
 
-**Cost.** New connections for each poll.
+**The first version caused two bugs**, which an independent tester (a model) of the backup tools found. Each poll read the credentials again, which fails for a pipe, and a pause of 3 s of the only address
+ended the command. A command now keeps its credentials, and once it has reached a node, it waits 30 s for one to answer again. That applies to `split` too.
 
-**Tests.** `TestDrainContinuesOnAnotherNode` and `TestStatusFromBeforeADrainDoesNotEndIt`.
+**Cost.** New connections for each poll. Only the given addresses are tried.
+
+**Tests.** `TestDrainContinuesOnAnotherNode`, `TestDrainOutlastsItsCredentialsFileAndAPauseOfItsOnlyAddress` and `TestStatusFromBeforeADrainDoesNotEndIt`.

@@ -24,11 +24,15 @@ import (
 
 const connectTimeout = 2 * time.Second
 
+var errNoNodeAnswers = errors.New("no node answers")
+
 // connectionFlags says how a subcommand reaches a cluster. A flag overrides its environment variable.
 type connectionFlags struct {
 	addresses        []string
 	credentialsPath  string
 	clusterDirectory string
+	// connectedCredentials is set once dialGRPC has reached a node. credentialsPath may be a pipe, which cannot be read again.
+	connectedCredentials *client.Credentials
 }
 
 // addConnectionFlags adds the flags to command and its subcommands.
@@ -74,15 +78,18 @@ func (f *connectionFlags) dialLedger(ctx context.Context) (*client.Client, error
 }
 
 // dialGRPC returns a connection, which the caller closes, to the node that findLiveAddress chooses.
-func (f *connectionFlags) dialGRPC(ctx context.Context) (*grpc.ClientConn, error) {
-	credentials, err := f.loadCredentials()
-	if err != nil {
-		return nil, err
+func (f *connectionFlags) dialGRPC(ctx context.Context) (_ *grpc.ClientConn, err error) {
+	credentials := f.connectedCredentials
+	if credentials == nil {
+		if credentials, err = f.loadCredentials(); err != nil {
+			return nil, err
+		}
 	}
 	address, err := findLiveAddress(ctx, credentials)
 	if err != nil {
 		return nil, err
 	}
+	f.connectedCredentials = credentials
 	return credentials.DialGRPC(address)
 }
 
@@ -107,7 +114,7 @@ func findLiveAddress(ctx context.Context, credentials *client.Credentials) (stri
 		}
 	}
 	if fallbackAddress == "" {
-		return "", fmt.Errorf("no node answers at %s: %s", strings.Join(credentials.Addresses, ", "), status.Convert(lastError).Message())
+		return "", fmt.Errorf("%w at %s: %s", errNoNodeAnswers, strings.Join(credentials.Addresses, ", "), status.Convert(lastError).Message())
 	}
 	return fallbackAddress, nil
 }

@@ -4,18 +4,13 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/spf13/cobra"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
-	grpcstatus "google.golang.org/grpc/status"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/cluster/topology"
 )
-
-const splitRetryDelay = time.Second
 
 func newSplitCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -85,20 +80,4 @@ func splitShard(command *cobra.Command, flags *connectionFlags, shard *meridianv
 		}
 		return err
 	})
-}
-
-// callUntilAvailable repeats call while it is unavailable, and chooses a node for each attempt. It fails if no node answers.
-func callUntilAvailable(command *cobra.Command, flags *connectionFlags, purpose string, call func(*grpc.ClientConn) error) error {
-	for ; ; time.Sleep(splitRetryDelay) {
-		var code codes.Code
-		err := flags.callGRPC(command.Context(), func(connection *grpc.ClientConn) error {
-			err := call(connection)
-			code = grpcstatus.Code(err)
-			return err
-		})
-		if code != codes.Unavailable {
-			return err
-		}
-		fmt.Fprintf(command.ErrOrStderr(), "Waiting to %s: %v\n", purpose, err)
-	}
 }
