@@ -241,9 +241,12 @@ func (g *group) handleRaftMessage(m *raftpb.Message) {
 	g.step(m)
 }
 
-// acceptsEntries is false while the disk is full, the machine lags, or a snapshot waits for the pending writes. The leader then stops at its in-flight
-// limit, and resends once its probes are answered again.
+// acceptsEntries is false while the disk is full, the machine lags or has never had a state, or a snapshot waits for the pending writes. The leader
+// then stops at its in-flight limit, and resends once its probes are answered again.
 func (g *group) acceptsEntries() bool {
+	if g.hasNeverHadState() {
+		return false
+	}
 	return !g.host.disk.isFull && !g.isOpenDeferred && g.getApplyBacklogBytes() < 2*g.host.tuning.CheckpointLogBytes && !g.hasCompleteSnapshot()
 }
 

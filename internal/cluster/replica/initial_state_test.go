@@ -75,3 +75,31 @@ func TestNodesStopWhileNoReplicaHasTheInitialState(t *testing.T) {
 	c.startNodes(c.nodes...)
 	c.waitUntilRepaired()
 }
+
+func TestReplicaWithoutItsInitialStateCountsTowardNoCommit(t *testing.T) {
+	for _, voterCount := range []int{3, 5} {
+		for seed := range uint64(10) {
+			c := newEmptyTestCluster(t, seed, voterCount)
+			first, others := c.nodes[0], c.nodes[1:]
+			c.expectInitialStateExit(others, func() { c.bootstrapGroup(testGroup, c.nodes) })
+			// The snapshots wait, as behind those of other groups.
+			first.host.uploadCount += maxUploadCount
+			c.startNodes(others...)
+			c.expectNoLeader(10*time.Second, c.nodes...)
+
+			// The others have a quorum, but an entry in their logs would count as evidence of a state.
+			c.cutPower(first)
+			c.RunFor(10 * time.Second)
+			c.cutPower(others...)
+			c.startNodes(c.nodes...)
+			first.host.uploadCount += maxUploadCount
+			c.expectNoLeader(10*time.Second, c.nodes...)
+
+			first.host.uploadCount -= maxUploadCount
+			c.writeValues(1)
+			c.cutPower(first)
+			c.nodes = others
+			c.writeValues(1)
+		}
+	}
+}
