@@ -255,6 +255,8 @@ func (f *follower) refreshState() error {
 // error it lacks the entries of an unavailable shard, or the credentials.
 func (f *follower) storeIncrement(ctx context.Context) (*meridianv1.BackupIncrement, error) {
 	if err := f.refreshState(); err != nil {
+		// retainLogs must also reach the nodes that join while the store is unavailable.
+		_ = f.reader.updateView(ctx)
 		return nil, err
 	}
 	if f.baseResults != nil && (f.end == nil || f.basePosition.chain != f.last.chain || f.basePosition.sequence > f.last.sequence) {

@@ -308,7 +308,12 @@ func (r *logReader) retainLogs(ctx context.Context, readerID uint64, end chainEn
 		}
 	}
 	for _, asked := range r.view.nodes {
-		r.notify(ctx, func(ctx context.Context) { _, _ = asked.client.RetainLogs(ctx, request) })
+		r.notify(ctx, func(ctx context.Context) {
+			// gRPC's backoff grows to 120 s. Until this call reaches a restarted node, that would refuse its log as the last node.
+			if _, err := asked.client.RetainLogs(ctx, request); status.Code(err) == codes.Unavailable {
+				asked.connection.ResetConnectBackoff()
+			}
+		})
 	}
 }
 
