@@ -8,6 +8,6 @@
 
 **Fix.** A replica without a machine that has neither logged an entry nor installed a snapshot accepts no entries and does not campaign. It still votes, so a replica with the state can lead and send it a snapshot of the initial state. Its log stays empty until then, so the condition survives a restart without a new record.
 
-**Cost.** If a majority lacks the backup, a shard is unavailable until its snapshots have arrived.
+**Cost.** If a majority lacks the backup, a shard is unavailable until its snapshots have arrived. The first one waits for `logProgressTimeout`, 2 s, and a node sends two at a time: 12 shards of 8 MB took 24 s in one run.
 
 **Test.** `TestReplicaWithoutItsInitialStateCountsTowardNoCommit`.
