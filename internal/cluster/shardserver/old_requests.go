@@ -54,6 +54,7 @@ func (s *Server) captureRepeatState(call routing.Call) {
 	if lookup, isLookup := call.Sink.(*requestLookup); isLookup {
 		if lookup.state = (shard.RepeatState{}); !s.lifecycle.isSealed && !s.lifecycle.isRestored {
 			lookup.state = s.shard.CaptureRepeatState(&lookup.command)
+			s.addUnknownShards(lookup.state.LiveSession)
 		}
 	}
 }

@@ -104,9 +104,7 @@ type observer Server
 // Respond implements shard.Observer.
 func (o *observer) Respond(waiter shard.Waiter, response *meridianv1.Response) {
 	if call, found := o.waiters.remove(waiter); found {
-		if len(response.Session.GetUnconfirmedShards()) > 0 {
-			(*Server)(o).addUnknownShards(response.Session)
-		}
+		(*Server)(o).addUnknownShards(response.Session)
 		o.replies.addResponse(call, response)
 	}
 }

@@ -13,8 +13,8 @@ type RepeatState struct {
 	// isFreezeSettled and isSessionSettled are true if the execution of such a repeat would respond at once.
 	isFreezeSettled, isSessionSettled bool
 	timestamp                         int64
-	// liveSession is nil unless the actor is a location with a live session.
-	liveSession *meridianv1.SessionResult
+	// LiveSession is nil unless the actor is a location with a live session.
+	LiveSession *meridianv1.SessionResult
 }
 
 // CaptureRepeatState returns the present RepeatState for c. It does not change the shard.
@@ -25,9 +25,9 @@ func (s *Shard) CaptureRepeatState(c *command.Command) RepeatState {
 	case c.Type == command.TypeOpenSession:
 		state := s.sessions.byLocation[c.Actor]
 		if state != nil && state.isLive(state.opened) {
-			captured.liveSession = state.makeResult(c.Actor, state.opened)
+			captured.LiveSession = state.makeResult(c.Actor, state.opened)
 		}
-		captured.isSessionSettled = captured.liveSession == nil || !s.isAwaitingConfirmations(state)
+		captured.isSessionSettled = captured.LiveSession == nil || !s.isAwaitingConfirmations(state)
 	default:
 		captured.isFreezeSettled = s.freezeJobs.byKey[getCancellationKey(c.Actor)] == nil
 	}
@@ -45,8 +45,8 @@ func (r RepeatState) MakeResponse(c *command.Command, records []*meridianv1.Tran
 	if !isOpen || stored == nil || stored.Error != nil {
 		return stored
 	}
-	if incarnation := stored.Action.GetEpoch(); r.liveSession == nil || r.liveSession.Session.Incarnation != incarnation {
+	if incarnation := stored.Action.GetEpoch(); r.LiveSession == nil || r.LiveSession.Session.Incarnation != incarnation {
 		return &meridianv1.Response{Timestamp: r.timestamp, Error: newRevokedError(c.Actor, incarnation)}
 	}
-	return &meridianv1.Response{Timestamp: r.timestamp, Session: r.liveSession}
+	return &meridianv1.Response{Timestamp: r.timestamp, Session: r.LiveSession}
 }
