@@ -29,3 +29,15 @@ because a replica on a full disk accepts none until an offer makes it delete its
 
 **Tests.** `TestRepairOfAReplicaThatLagsKeepsTheLogForAMemberThatIsDown` fails without the fix. `TestRepairProceedsIfTheLogOfTheDamagedReplicaDoesNotAdvance` covers the timeout, and
 `TestKnownIssueRepairsOfStalledReplicasDiscardEveryLog` shows what stays open.
+
+## The leader released the entries that it waited to send
+
+**Found by** an independent tester (a model) of the cluster. A damaged replica that lagged by about 100 MiB more than a stopped one still lost its log in the repair.
+
+**Cause.** From the end of the export, the leader kept only the entries after the snapshot for that replica. It released the earlier ones, which ended the postponement.
+
+**Fix.** Until the first offer, the leader keeps all that the replica lacks, within the limit of any upload.
+
+**Cost.** The leader's log stays longer until that offer.
+
+**Test.** `TestLeaderKeepsTheLogWhileItPostponesASnapshot` fails without the fix.

@@ -202,6 +202,9 @@ func (g *group) getSegmentForFollowers(lastSegment uint64) uint64 {
 		m := g.getMember(ID(id))
 		index, limitBytes := progress.Match, tuning.MaxLogBytes
 		switch {
+		case m.upload != nil && !m.upload.isOffered:
+			// postponeOffer may wait for the entries before the snapshot.
+			limitBytes *= 4
 		case m.upload != nil:
 			index, limitBytes = max(index, m.upload.checkpoint.index), 4*limitBytes
 		case m.isCatchingUpFromSnapshot && m.isActive():

@@ -155,3 +155,26 @@ func TestRepairProceedsIfTheLogOfTheDamagedReplicaDoesNotAdvance(t *testing.T) {
 	c.startNodes(damaged)
 	c.waitForSnapshot(damaged)
 }
+
+func TestLeaderKeepsTheLogWhileItPostponesASnapshot(t *testing.T) {
+	c := newTestCluster(t, 1, 5, 5)
+	c.tuning.MaxLogBytes = 64 << 20
+	for _, n := range c.nodes {
+		n.Kill()
+	}
+	c.startNodes(c.nodes...)
+	damaged, intact := c.nodes[3], c.nodes[4]
+	c.writeValues(10)
+	c.damageCheckpoints(damaged)
+	c.writeValues(100)
+	c.RunFor(time.Second)
+	neededIndex := intact.getStatus().AppliedIndex + 1
+	intact.Kill()
+	c.writeValues(10)
+	c.waitForLeader(c.nodes...).StallQueues("raft-entries", logProgressTimeout*3/4)
+	c.startNodes(damaged)
+	c.waitForSnapshot(damaged)
+	if damaged.host.groupsByID[testGroup].log.getSlot(neededIndex) == nil {
+		t.Fatalf("the repaired replica lacks entry %d, which the stopped member needs", neededIndex)
+	}
+}
