@@ -58,6 +58,19 @@ func (c *controller) applyRequest(planner *planner, request *meridianv1.Topology
 	return createdID, err
 }
 
+// isRemovedByRackCorrection reports whether a join at location, which replaces a node of the same machine and names another rack,
+// removes node too. A leader that awaits a join refuses a request to remove node, whose rack would in turn block that join.
+func (p *planner) isRemovedByRackCorrection(node *meridianv1.NodeRecord, location *meridianv1.NodeLocation) bool {
+	hasRackConflict := func(other *meridianv1.NodeRecord) bool {
+		return other.State != meridianv1.NodeState_NODE_STATE_REMOVED && other.Location.GetMachine() == location.Machine && other.Location.GetRack() != location.Rack
+	}
+	isPredecessor := func(other *meridianv1.NodeRecord) bool {
+		return hasRackConflict(other) && other.Location.GetPeerAddress() == location.PeerAddress
+	}
+	return p.awaitsJoin && hasRackConflict(node) && !p.observer.isLive(node.Id) && slices.ContainsFunc(p.Nodes, isPredecessor) &&
+		!slices.ContainsFunc(p.Groups, func(group *meridianv1.GroupRecord) bool { return isHost(group, node.Id) })
+}
+
 // MayRecoverAlone is that of replica.HostOptions. A log that ends before the State's configuration is certainly old.
 func (a *Agent) MayRecoverAlone(group replica.GroupID, lastIndex uint64) bool {
 	hasSearched := a.isFormationAllowed.Load() || a.isLeaderNeeded.Load() && a.GetFreshness() == FreshnessCurrent

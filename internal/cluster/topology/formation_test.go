@@ -1,12 +1,14 @@
 package topology
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/cluster/replica"
+	"github.com/dovetailforge/meridian/internal/verify/knownissue"
 	"github.com/dovetailforge/meridian/internal/verify/simulator/environment"
 )
 
@@ -140,5 +142,106 @@ func TestEarlyImageAcceptsNoChangeBeforeAJoin(t *testing.T) {
 				t.Fatalf("the revocation after a join returned %v", err)
 			}
 		})
+	}
+}
+
+func (c *testCluster) putJoinToken(id uint64, isRevoked bool) {
+	c.t.Helper()
+	credential := &meridianv1.Credential{Id: id, Name: fmt.Sprint("join-", id), Role: meridianv1.Role_ROLE_JOIN, Revoked: isRevoked}
+	if _, err := c.sendRequest(0, &meridianv1.TopologyRequest{Body: &meridianv1.TopologyRequest_PutCredential{PutCredential: credential}}); err != nil {
+		c.t.Fatal(err)
+	}
+}
+
+// checkImageLearnsRevocation runs an early image of node 1 alone, where it creates tokenCount join tokens and must then change nothing.
+// It returns an error unless node 1 has the real cluster's revocation after the other nodes have started. With revokesFirst,
+// that revocation is the first change after the image, and so has the version of the image's first token.
+func checkImageLearnsRevocation(t *testing.T, tokenCount uint64, revokesFirst bool) error {
+	c := startUnformedCluster(t, 3)
+	c.putJoinToken(1, false)
+	c.joinNode(newLocation(1, 3))
+	c.RunFor(3 * time.Second)
+	first := c.nodes[1]
+	image := first.Disk().SaveImage()
+	if revokesFirst {
+		c.putJoinToken(1, true)
+	} else {
+		c.putJoinToken(100, false)
+	}
+	c.joinNode(newLocation(2, 3))
+	c.waitUntilSettled(10 * time.Second)
+	if !revokesFirst {
+		c.putJoinToken(1, true)
+	}
+	c.RunFor(time.Second)
+	c.nodes[2].Kill()
+	c.nodes[3].Kill()
+	c.rebootNode(1, func() { first.Disk().RestoreImage(image) })
+	first.agent.AllowFormation()
+	for index := range tokenCount {
+		c.putJoinToken(2+index, false)
+	}
+	version := first.agent.State().Version
+	if c.RunFor(2 * testDeadNodeTimeout); first.agent.State().Version != version {
+		t.Fatalf("the idle image advanced from version %d to %d", version, first.agent.State().Version)
+	}
+	c.startNode(2)
+	c.startNode(3)
+	if !c.RunUntil(func() bool { return first.agent.State().FindCredential(1).GetRevoked() }, 20*time.Second) {
+		return fmt.Errorf("node 1 lacks the revocation at version %d", first.agent.State().Version)
+	}
+	return nil
+}
+
+func TestIdleEarlyImageKeepsItsVersion(t *testing.T) {
+	if err := checkImageLearnsRevocation(t, 1, false); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestKnownIssueJoinTokensOfAnEarlyImageHideARevocation(t *testing.T) {
+	knownissue.ExpectFailure(t, checkImageLearnsRevocation(t, 30, false))
+}
+
+func TestKnownIssueJoinTokenOfAnEarlyImageHidesTheChangeOfItsVersion(t *testing.T) {
+	knownissue.ExpectFailure(t, checkImageLearnsRevocation(t, 1, true))
+}
+
+func TestJoinCorrectsTheRackOfAMachineAfterARestartOfTheFirstNode(t *testing.T) {
+	getLocation := func(index int, rack string) *meridianv1.NodeLocation {
+		location := newLocation(index, 3)
+		location.Machine, location.Rack = "machine2", rack
+		return location
+	}
+	for _, indexes := range [][]int{{2, 3}, {3, 2}} {
+		c := startUnformedCluster(t, 3)
+		expectRefusal := func(index int) {
+			t.Helper()
+			if _, err := c.sendRequest(0, newJoinRequest(getLocation(index, "rack2"), 1)); err == nil || !strings.Contains(err.Error(), "has declared that machine") {
+				t.Fatalf("the join at address %d returned %v, expected a refusal of its rack", index, err)
+			}
+		}
+		c.joinNode(newLocation(1, 3))
+		c.joinNode(getLocation(2, "rack1"))
+		c.joinNode(getLocation(3, "rack1"))
+		c.RunFor(3 * time.Second)
+		c.nodes[3].Kill()
+		c.rebootNode(1, func() {})
+		// Node 4 is live.
+		expectRefusal(2)
+		c.nodes[4].Kill()
+		c.RunFor(3 * time.Second)
+		// This join replaces no node.
+		expectRefusal(4)
+		c.rebootNode(1, func() {})
+		for _, index := range indexes {
+			c.joinNode(getLocation(index, "rack2"))
+		}
+		c.waitUntilSettled(20 * time.Second)
+		for id := uint32(3); id <= 4; id++ {
+			if state := c.findAgent().State().FindNode(id).State; state != meridianv1.NodeState_NODE_STATE_REMOVED {
+				t.Fatalf("node %d has state %v, expected removed", id, state)
+			}
+		}
 	}
 }
