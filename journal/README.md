@@ -123,6 +123,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [One isolated node stopped every backup](backup-and-isolated-node.md)
 - [A backup during a move had no rows](backup-during-a-move.md)
 - [A backup lacked the child of a split that the topology group had not recorded](backup-during-unrecorded-split.md)
+- [During a bucket outage the backup reconnected late to a restarted node](backup-lost-nodes-during-a-store-outage.md)
 - [A leader's hung read ended a backup, and blocked the next ones](backup-of-a-hung-leader.md)
 - [A leader that failed during the cut hung the backup](backup-of-a-stopped-replica.md)
 - [A backup copied a damaged file and succeeded](backup-of-damaged-files.md)
@@ -226,6 +227,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [A hung archive directory was never reported](hung-archive.md)
 - [A hung disk stopped revocations, the status and the controller](hung-disk-stopped-the-agent.md)
 - [Idempotency-Key worked neither from a web page nor at Ledger/Call](idempotency-key-paths.md)
+- [An idle early image advanced the topology's version](idle-image-advanced-the-topology.md)
 - [Three wrong answers of import](import-errors.md)
 - [An increment that was lost during a base made that base useless](increment-lost-during-a-base.md)
 - [The input of paused gRPC streams had no bound](input-of-paused-streams.md)
@@ -280,6 +282,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [A query's temporary failure had no retry delay](query-retry-delay.md)
 - [Requests and responses waited longer than documented](queue-and-linger-times.md)
 - [Mints that waited in a queue exceeded a quota](queued-mints-exceeded-a-quota.md)
+- [A wrong rack could not be corrected after a restart of the first node](rack-correction-was-blocked.md)
 - [The loss of a rack during a move](rack-loss-during-move.md)
 - [One reader took the response budget, or the queue of a leader](reader-takes-shared-capacity.md)
 - [Reads showed expired orders while the cluster's time was unknown](reads-without-the-time.md)
@@ -290,6 +293,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [A node that had recovered from packet loss stayed isolated](recovered-node-stays-isolated.md)
 - [One instance's renewals took all session slots of a leader](renewals-took-all-session-slots.md)
 - [A repair discarded the log that a lagging member needed](repair-discarded-log.md)
+- [A repeated `open_session` omitted an unconfirmed shard](repeat-omitted-an-unconfirmed-shard.md)
 - [A program that followed the SDK's manual looped on code 105](request-id-conflict-loop.md)
 - [Requests were buffered and decoded outside every budget](request-input-budget.md)
 - [History queries delayed actions on nodes with an archive](request-lookups-behind-history-queries.md)
@@ -305,6 +309,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [A restore issued the credentials of a later time, and dropped a second service credential](restored-credentials.md)
 - [A node that was killed during a restore exited at every start](restored-node-killed-during-its-copy.md)
 - [A restored node exited when it had lost a replica's directory](restored-replica-without-backup.md)
+- [A restored shard acknowledged actions while one replica had its state](restored-shard-committed-with-one-state.md)
 - [A full location never freed itself](retention-at-a-full-location.md)
 - [A failed write deleted the last intact base](retention-left-one-base.md)
 - [A leader with all its segments logged a retry that stopped its followers](retry-logged-by-a-leader-with-all-segments.md)
