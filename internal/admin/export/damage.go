@@ -40,7 +40,8 @@ func (s *Source) confirmDamage(ctx context.Context, last *meridianv1.Position, o
 		}
 		isReplaced := offsetInSector == 0 && end <= len(expected) && differsAtBothEnds(sector, expected[start:end])
 		// Inserted text shifts all later records. Appended text has no later record.
-		mayBeAddedText := end > alignedBytes && !isBinary(sector)
+		// A short last sector is classified together with the bytes before it.
+		mayBeAddedText := end > alignedBytes && !isBinary(content[max(end-sectorBytes, 0):end])
 		if !isExport || !isReplaced || mayBeAddedText {
 			return fmt.Errorf("the line at offset %d is not a transaction record, and the bytes from there are not an interrupted export of this cluster with these --since and --skip-imports; export to a new file", offset)
 		}
@@ -53,7 +54,9 @@ func (s *Source) confirmDamage(ctx context.Context, last *meridianv1.Position, o
 func (s *Source) readExpectedContent(ctx context.Context, last *meridianv1.Position, offset int64, content []byte) (expected []byte, alignedBytes int, err error) {
 	request := &meridianv1.FeedRequest{After: last, StartTimestamp: s.Request.GetStartTimestamp(), SkipImports: s.Request.GetSkipImports(), StopAtPresent: true}
 	var first meridianv1.Position
-	if !bytes.ContainsRune(content, '\n') && protojson.Unmarshal([]byte(string(positionPattern.Find(content))+"}"), &first) == nil {
+	// Zeros before other bytes may have replaced a newline.
+	isSingleLine := !bytes.ContainsAny(bytes.TrimRight(content, "\x00"), "\n\x00")
+	if isSingleLine && protojson.Unmarshal([]byte(string(positionPattern.Find(content))+"}"), &first) == nil {
 		// A single torn line names its record, which a run with other filters may have written.
 		request = &meridianv1.FeedRequest{StartTimestamp: first.Timestamp, StopAtPresent: true}
 	}
@@ -93,7 +96,7 @@ func copyEffectOrder(line, content []byte, offset int64) {
 	for end := start + 1; end <= limit; end++ {
 		// A fragment ends at the next object, or where damage can start or end.
 		if end == limit || content[end-1] == '{' || content[end] == 0 || (offset+int64(end))%sectorBytes == 0 {
-			if content[start] != 0 && bytes.Contains(effects, content[start:end]) {
+			if content[start] != 0 && !bytes.HasPrefix(line[start:], content[start:end]) && bytes.Contains(effects, content[start:end]) {
 				copy(line[start:], content[start:end])
 			}
 			start = end

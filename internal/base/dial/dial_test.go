@@ -10,6 +10,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/dovetailforge/meridian/internal/verify/knownissue"
 )
 
 func TestLastOfManyAddressesIsTriedWithinTimeout(t *testing.T) {
@@ -66,4 +68,19 @@ func TestAddressFamiliesAlternate(t *testing.T) {
 			t.Errorf("interleaveFamilies(%s) returned %v, expected %s", input, actual, expected)
 		}
 	}
+}
+
+// gRPC does not pass the deadline of a call to the dialer.
+func TestKnownIssueNinthAddressMissesCommandTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		time.AfterFunc(2*time.Second-time.Millisecond, cancel)
+		_, err := raceAttempts(ctx, 18, func(ctx context.Context, index int) (net.Conn, error) {
+			if index < 8 {
+				<-ctx.Done()
+			}
+			return &net.TCPConn{}, ctx.Err()
+		})
+		knownissue.ExpectFailure(t, err)
+	})
 }

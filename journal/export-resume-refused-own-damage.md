@@ -1,0 +1,13 @@
+# A resumed export was slow on, or refused, its own damage
+
+**Found by** an independent tester (a model) of the export. All three were regressions of [an earlier fix](export-resume-erased-added-text.md).
+
+| How it showed | Cause | Fix | Afterwards |
+|---|---|---|---|
+| A torn line of 6.5 MB took 266 s. | Each effect was searched in the whole line. | Skip those that are equal at their offset. | 1.3 s |
+| `--skip-imports` refused 10 of 37 files with a zeroed page. | A zeroed newline made two lines look like one, which is read without filters. | A single line has zeros only at its end. | 37 resume |
+| Up to 18 of 150 files with a random end were refused. | A short last sector did not look binary. | Classify the last 512 bytes. | 150 resume |
+
+**Limits.** The search stays quadratic if a split has reordered the effects. Text in a short last sector directly after a binary one is now removed with it.
+
+**Tests.** `TestResumeSkipsImportAfterZeroedNewline` and `TestResumeRemovesShortSectorAfterBinarySector`. The first fix changes only speed, and has no test.
