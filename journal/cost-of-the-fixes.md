@@ -17,5 +17,12 @@ An earlier comparison, on a host with more steal, showed no difference beyond th
 | a3c38c8 | 8.4, 9.3, 7.3 | 18.2, 18.4, 14.6 | 22.5, 21.8, 17.4 | 137, 131, 130 |
 | 3a03923 | 9.4, 9.5, 7.2 | 19.5, 18.8, 12.7 | 23.4, 22.7, 15.4 | 132, 134, 131 |
 
+A later comparison ran on a noisier host, where the guest's processors waited 50 to 306 s in each run. Both commits missed the 50 ms once, and the runs show no difference beyond that noise:
+
+| Commit | p50, ms | p99, ms | Worst window, ms | CPU, µs an action |
+|---|---|---|---|---|
+| a3c38c8 | 12.6, 7.4, 8.3 | 40.2, 16.5, 120.3 | 47.9, 22.4, 272.4 | 134, 124, 130 |
+| a47e3cc | 8.4, 7.2, 8.3 | 25.9, 12.5, 86.0 | 35.1, 15.3, 147.5 | 131, 120, 127 |
+
 **The heap.** `bench contended --scale 0.1 --stored-scale 0 --duration 10m` at 151c912 committed 8,200 actions/s. Each node's live heap grew from 483 to about 580 MiB. From the third sample to the last, the
 largest parts of the growth were the pages of accounts and the history's index in memory. The full rate was not run for that long.
