@@ -10,6 +10,9 @@ An independent tester (a model) of the ledger found it.
 **Fix.** Only a checkout and an `open_session` return an epoch. A resolution that returns one, while no recorded checkout with its request ID can have committed, is matched with the history by transaction ID.
 Its result and timestamp must equal that record's.
 
+A second tester (a model) showed that the alarm remained if a checkout reused the request ID and timed out, since the calls alone cannot tell which of the two was resolved.
+Such a resolution is now matched by transaction ID too, and counts as the checkout's acknowledgement only if that ID is the checkout's.
+
 **Cost.** The resolution of an unrecorded checkout is checked in the same way, so it no longer bounds that checkout's real-time interval.
 
-**Tests.** The scenario of `TestCheckerCatchesEachCorruption` has both correct cases, and `notFoundCorruptions` has two wrong responses.
+**Tests.** The scenario of `TestCheckerCatchesEachCorruption` has both correct cases, and `notFoundCorruptions` has the checkout with a timeout and three wrong responses.

@@ -27,6 +27,11 @@ func (r *scenarioRun) sendNotFoundCalls() {
 	r.send("open with a shared ID", codeOK, &meridianv1.Request{Body: &meridianv1.Request_OpenSession{OpenSession: sharedOpen}})
 	r.sendAs("instance", "resolution of the open with a shared ID", codeOK, client.NewResolve(sharedOpen.Location, sharedOpen.RequestId))
 	r.commit("mint with the ID of an open", setRequestID(sharedOpen.RequestId, newMoneyMint(sharedOpen.Location, 1)))
+	sendConflictingCheckout := func(name string, reused *meridianv1.OpenSession) {
+		r.send(name, meridianv1.Code_CODE_REQUEST_ID_CONFLICT, setRequestID(reused.RequestId, setSession(session, client.NewCheckout(reused.Location, &meridianv1.Checkout{}))))
+	}
+	sendConflictingCheckout("checkout with the ID of an open", open)
+	sendConflictingCheckout("checkout with the ID of an open and a mint", sharedOpen)
 
 	checkout, mint := setSession(session, client.NewCheckout(lookupActor, &meridianv1.Checkout{})), newMoneyMint(lookupActor, 1)
 	checkoutID := r.commit("late checkout", checkout).TransactionId
@@ -51,6 +56,14 @@ func (s *scenario) overlapCall(name, earlier string) {
 }
 
 var notFoundCorruptions = []corruption{
+	{name: "a checkout with the ID of a resolved open times out", apply: func(s *scenario) {
+		s.setCode("checkout with the ID of an open", meridianv1.Code_CODE_DEADLINE_EXCEEDED)
+		s.setCode("checkout with the ID of an open and a mint", meridianv1.Code_CODE_DEADLINE_EXCEEDED)
+	}},
+	{name: "the resolution of a checkout with a timeout is not in the history", expected: checker.PromiseDurability, isOnlyPromise: true, apply: func(s *scenario) {
+		s.setCode("checkout with the ID of an open", meridianv1.Code_CODE_DEADLINE_EXCEEDED)
+		s.getResponse("open resolution").Action.TransactionId++
+	}},
 	{name: "a resolution of an open returns another incarnation", expected: checker.PromiseDurability, isOnlyPromise: true, apply: func(s *scenario) {
 		s.getResponse("open resolution").Action.Epoch++
 	}},

@@ -142,6 +142,10 @@ func (v *verification) matchRequest(s *step) {
 		v.reportStep(PromiseAtMostOnce, s, "the history holds its request ID twice")
 	}
 	for c := range v.requests.iterateChain(firstIndex) {
+		if v.records.mayResolveOpenSession(c) && v.records.getResponse(c).GetAction().GetTransactionId() != record.TransactionId {
+			// Its transactionLookup checks it.
+			continue
+		}
 		if c.succeeded() && !c.isProvisional {
 			s.returnTime = min(s.returnTime, c.returnTime)
 			v.compareAcknowledgement(s, c)
@@ -331,7 +335,7 @@ func (v *verification) checkOutcomes(firstIndex int32) {
 			earlier = provisional
 		}
 		switch {
-		case c.succeeded() && !isCommitted:
+		case c.succeeded() && !isCommitted && !v.records.mayResolveOpenSession(c):
 			if c.kind != callGetTransaction || v.records.getResponse(c).GetTransaction().GetError() == nil {
 				v.reportCall(PromiseDurability, c, "the history lacks an acknowledged action")
 			}

@@ -37,11 +37,17 @@ func (t *requestTable) hasPossibleCheckout(records *recordSet, firstIndex int32)
 	return false
 }
 
+// mayResolveOpenSession reports whether c is a ResolveRequest whose result may be that of either a checkout in its chain
+// or an OpenSession. It stays in that chain, and is also a transactionLookup, so the history decides.
+func (r *recordSet) mayResolveOpenSession(c *call) bool {
+	return c.kind == callResolve && c.succeeded() && r.getResponse(c).GetAction().GetEpoch() != 0 && !r.getRequest(c).GetResolveRequest().GetWithoutSession()
+}
+
 // indexTransactionLookups returns the lookups by transaction ID.
 func (v *verification) indexTransactionLookups() map[uint64][]*transactionLookup {
 	lookups := map[uint64][]*transactionLookup{}
 	for index := range v.records.calls {
-		if c := &v.records.calls[index]; c.kind == callGetTransactionByID {
+		if c := &v.records.calls[index]; c.kind == callGetTransactionByID || v.records.mayResolveOpenSession(c) {
 			response := v.records.getResponse(c)
 			transactionID := cmp.Or(v.records.getRequest(c).GetGetTransaction().GetTransactionId(),
 				response.GetTransaction().GetTransactionId(), response.GetAction().GetTransactionId())
