@@ -10,6 +10,7 @@ import (
 	"github.com/dovetailforge/meridian/internal/admin/localcluster"
 	"github.com/dovetailforge/meridian/internal/server/backup"
 	"github.com/dovetailforge/meridian/internal/storage/archive"
+	"github.com/dovetailforge/meridian/internal/verify/knownissue"
 )
 
 // manifestFaultStore injects faults into the writes of manifests and into deletions.
@@ -94,4 +95,35 @@ func TestBaseKeepsItsPartsIfItsManifestIsCreatedAfterATimeout(t *testing.T) {
 	if manifests, parts := c.listObjects(location, "bases"), c.listObjects(location, "base-parts"); len(parts) != len(manifests) {
 		t.Fatalf("the parts are %v, expected one for each of the manifests %v", parts, manifests)
 	}
+}
+
+// singlePartStore has space for one part of a base.
+type singlePartStore struct{ archive.Store }
+
+func (s singlePartStore) CreateObject(name string, content []byte) error {
+	if parts, _ := s.ListObjects("base-parts", ""); len(parts) > 0 && strings.HasPrefix(name, "base-parts/") {
+		return syscall.EDQUOT
+	}
+	return s.Store.CreateObject(name, content)
+}
+
+func TestKnownIssueFailedManifestLeavesNoSpaceForLaterBases(t *testing.T) {
+	c := startCluster(t, localcluster.Options{ShardCount: 1})
+	credentials, err := c.LoadCredentials("operator")
+	requireNoError(t, err)
+	cluster, store := backup.NewCluster(credentials), new(lateManifestStore)
+	defer cluster.Close()
+	store.Store, err = archive.OpenStore(c.ctx, t.TempDir())
+	requireNoError(t, err)
+	takeBase := backup.NewBaseTaker(c.ctx, cluster, singlePartStore{store})
+	violation := errors.New("no base is complete after one failed write of a manifest, although the store has space for one")
+	for range 3 {
+		if takeBase() {
+			violation = nil
+		}
+	}
+	if store.completeWrite == nil {
+		t.Fatal("no base reached the write of its manifest")
+	}
+	knownissue.ExpectFailure(t, violation)
 }
