@@ -30,6 +30,9 @@ func TestRepeatsOfArchivedRequestsLeaveWorkersAndSlotsToNewRequests(t *testing.T
 			t.Fatalf("a repeat has status %v, expected no read of the archive on the workers of lookups", call.status)
 		}
 	}
+	if runningCount := limiter.busyArchiveQueueCount + limiter.archiveLookups.runningCount; runningCount != maxRunningArchiveLookupCount {
+		t.Errorf("the lookups have %d queues and workers, expected %d", runningCount, maxRunningArchiveLookupCount)
+	}
 
 	c.runtime.RunInBackground(func() { limiter.runWorker(&limiter.queries, func() {}) })
 	c.environment.RunFor(time.Second)
@@ -43,6 +46,9 @@ func TestRepeatsOfArchivedRequestsLeaveWorkersAndSlotsToNewRequests(t *testing.T
 	}
 	if answeredCount != maxWaitingArchiveLookupCount {
 		t.Errorf("%d repeats have their result, expected %d", answeredCount, maxWaitingArchiveLookupCount)
+	}
+	if runningCount := limiter.archiveLookups.runningCount; runningCount != 0 {
+		t.Errorf("the lookups still have %d workers, expected none", runningCount)
 	}
 	if sourceCount, slotCount := server.backgroundCount.Load(), server.proposer.outstanding[routing.ClassInteractive][lookupSlots]; sourceCount != 0 || slotCount != 0 {
 		t.Errorf("%d sources and %d slots are in use, expected none", sourceCount, slotCount)

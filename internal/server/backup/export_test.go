@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"bytes"
 	"context"
 	"log/slog"
 	"slices"
@@ -78,6 +79,34 @@ func RemoveShardEntries(ctx context.Context, location string, shard uint32, afte
 		}
 	}
 	return nil
+}
+
+// ReplaceRequestID rewrites the increments with newID in place of oldID, and returns the number of replacements.
+func ReplaceRequestID(ctx context.Context, location string, oldID, newID []byte) (replacedCount int, _ error) {
+	point, err := FindRestorePoint(ctx, location, LatestTime)
+	if err != nil {
+		return 0, err
+	}
+	for _, object := range point.increments {
+		increment, err := point.repository.readIncrement(object)
+		if err != nil {
+			return 0, err
+		}
+		for _, log := range increment.Logs {
+			for _, entry := range log.Entries {
+				replacedCount += bytes.Count(entry.Data, oldID)
+				entry.Data = bytes.ReplaceAll(entry.Data, oldID, newID)
+			}
+		}
+		at, _ := parsePosition(object.Name)
+		if err := point.repository.store.DeleteObject(object.Name); err != nil {
+			return 0, err
+		}
+		if _, err := point.repository.writeIncrement(at, increment); err != nil {
+			return 0, err
+		}
+	}
+	return replacedCount, nil
 }
 
 type editedStream struct {

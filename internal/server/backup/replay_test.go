@@ -11,6 +11,7 @@ import (
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
 	"github.com/dovetailforge/meridian/internal/admin/localcluster"
+	"github.com/dovetailforge/meridian/internal/server/backup"
 )
 
 // prepareReusedID opens a session of account, and returns a mint with the same request ID. The leader
@@ -31,6 +32,15 @@ func TestReplayReadsOldResultsFromTheArchive(t *testing.T) {
 	old := startCluster(t, localcluster.Options{ShardCount: 1, NodeArguments: nodeArguments})
 	freeze, mint := newFreeze(), old.prepareReusedID(1)
 	expected := old.awaitFreeze(freeze)
+	const duplicateAccount = 7001
+	archivedID, loggedID := client.NewRequestID(), client.NewRequestID()
+	mintWithID := func(requestID []byte) {
+		request := client.NewTransaction(client.Party{Account: duplicateAccount}, "fund").MintMoney(duplicateAccount, 1, 1).Request()
+		request.GetAction().RequestId = requestID
+		_, err := old.ledger.Call(old.ctx, request)
+		requireNoError(t, err)
+	}
+	mintWithID(archivedID)
 	for range 200 {
 		_, err := old.ledger.Call(old.ctx, client.NewTransaction(client.Party{Account: 1}, "fund").SetMetadata(make([]byte, 800)).MintMoney(1, 1, 1).Request())
 		requireNoError(t, err)
@@ -50,14 +60,25 @@ func TestReplayReadsOldResultsFromTheArchive(t *testing.T) {
 	old.awaitFreeze(freeze)
 	_, err := old.ledger.Call(old.ctx, mint)
 	requireNoError(t, err)
+	mintWithID(loggedID)
 	follower.stop()
 	requireNoError(t, old.Stop())
+	// The leader does not log the repeat of an archived mint, so the second mint becomes one in the increments.
+	if count, err := backup.ReplaceRequestID(old.ctx, location, loggedID, archivedID); err != nil || count == 0 {
+		t.Fatalf("replaced %d request IDs with error %v, expected at least 1", count, err)
+	}
 
 	assertCommandFails(t, "give the nodes' --archive", "restore", location, "--old-cluster-dead", "--cluster-dir", t.TempDir())
 	assertRestorePrintsArchiveFlags(t, 2, location, archiveArgument)
 	restored := startCluster(t, localcluster.Options{NodeArguments: nodeArguments, RestoreArguments: []string{location, "--old-cluster-dead", archiveArgument}})
 	if actual := restored.awaitFreeze(freeze); !actual.Action.EqualVT(expected.Action) {
 		t.Fatalf("the retry of an archived action returned %v, expected %v", actual, expected)
+	}
+	for index, expectedCode := range []meridianv1.Code{meridianv1.Code_CODE_OK, meridianv1.Code_CODE_INSUFFICIENT_FUNDS} {
+		payment := client.NewTransaction(client.Party{Account: duplicateAccount}, "pay").Pay(duplicateAccount, 1, 1, 1).Request()
+		if _, err := restored.ledger.Call(restored.ctx, payment); client.GetCode(err) != expectedCode {
+			t.Fatalf("payment %d returned %v, expected %v after one mint and its duplicate", index, err, expectedCode)
+		}
 	}
 	restored.run("audit")
 	directory := filepath.Join(t.TempDir(), "backup")
