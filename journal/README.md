@@ -187,6 +187,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [A resumed export erased a file that was no export](export-erased-an-archive.md)
 - [A resumed export judged a file by its appearance](export-resume-asks-the-cluster.md)
 - [A resumed export erased text that had been added to the file](export-resume-erased-added-text.md)
+- [A resumed export was slow on, or refused, its own damage](export-resume-refused-own-damage.md)
 - [A resumed export refused a large file whose JSON had spaces](export-resume-refused-white-space.md)
 - [Resuming an export](export-resume.md)
 - [A resumed export truncated a large archive](export-truncated-a-large-archive.md)

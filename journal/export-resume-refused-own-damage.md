@@ -9,5 +9,9 @@
 | Up to 18 of 150 files with a random end were refused. | A short last sector did not look binary. | Classify the last 512 bytes. | 150 resume |
 
 **Limits.** The search stays quadratic if a split has reordered the effects. Text in a short last sector directly after a binary one is now removed with it.
+A torn line with zeros in its middle, from a run with other filters, may be refused.
 
-**Tests.** `TestResumeSkipsImportAfterZeroedNewline` and `TestResumeRemovesShortSectorAfterBinarySector`. The first fix changes only speed, and has no test.
+**Open, with no fix tried.** `TestKnownIssueResumeRefusesTornLineAfterCut` and `TestKnownIssueNinthAddressMissesCommandTimeout` show the tester's two other finds. The comparison
+ignores a restore's cut, and eight delays of 250 ms use up a command's 2 s for a connection.
+
+**Tests.** `TestResumeCompletesTornLineWithManyEffects`, `TestResumeSkipsImportAfterZeroedNewline` and `TestResumeRemovesShortSectorAfterBinarySector`.

@@ -174,3 +174,13 @@ func TestResumeAcceptsEffectsInOtherOrder(t *testing.T) {
 		t.Error("a renamed field of the effects was accepted as damage")
 	}
 }
+
+// A search of the whole line for each effect would exceed the timeout of the test.
+func TestResumeCompletesTornLineWithManyEffects(t *testing.T) {
+	records := createRecords(2)
+	for index := range 300_000 {
+		records[1].Effects = append(records[1].Effects, &meridianv1.Effect{Type: meridianv1.EffectType_EFFECT_TYPE_MONEY_MINTED, Account: uint64(index)})
+	}
+	expected := formatRecords(t, records)
+	checkResumedContent(t, newSource(records), expected[:len(expected)-sectorBytes], expected)
+}
