@@ -8,7 +8,9 @@
 | `--skip-imports` refused 10 of 37 files with a zeroed page. | A zeroed newline made two lines look like one, which is read without filters. | A single line has zeros only at its end. | 37 resume |
 | Up to 18 of 150 files with a random end were refused. | A short last sector did not look binary. | Classify the last 512 bytes. | 150 resume |
 
-**Limits.** The search stays quadratic if a split has reordered the effects. Text in a short last sector directly after a binary one is now removed with it.
+A second tester (a model) measured 270 s for such a line after a split had reordered its effects. The search now uses a suffix array, and that case takes 0.7 s.
+
+**Limits.** Text in a short last sector directly after a binary one is now removed with it.
 A torn line with zeros in its middle, from a run with other filters, may be refused.
 
 **Open, with no fix tried.** `TestKnownIssueResumeRefusesTornLineAfterCut` and `TestKnownIssueNinthAddressMissesCommandTimeout` show the tester's two other finds. The comparison

@@ -5,8 +5,10 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"index/suffixarray"
 	"regexp"
 	"slices"
+	"sync"
 	"unicode/utf8"
 
 	"google.golang.org/protobuf/encoding/protojson"
@@ -92,11 +94,11 @@ func copyEffectOrder(line, content []byte, offset int64) {
 	effects := record.Effects[1 : len(record.Effects)-1]
 	start := bytes.Index(line, effects)
 	limit := min(start+len(effects), len(content))
-	effects = append(effects, ",{"...)
+	getIndex := sync.OnceValue(func() *suffixarray.Index { return suffixarray.New(append(effects, ",{"...)) })
 	for end := start + 1; end <= limit; end++ {
 		// A fragment ends at the next object, or where damage can start or end.
 		if end == limit || content[end-1] == '{' || content[end] == 0 || (offset+int64(end))%sectorBytes == 0 {
-			if content[start] != 0 && !bytes.HasPrefix(line[start:], content[start:end]) && bytes.Contains(effects, content[start:end]) {
+			if content[start] != 0 && !bytes.HasPrefix(line[start:], content[start:end]) && len(getIndex().Lookup(content[start:end], 1)) > 0 {
 				copy(line[start:], content[start:end])
 			}
 			start = end

@@ -181,6 +181,9 @@ func TestResumeCompletesTornLineWithManyEffects(t *testing.T) {
 	for index := range 300_000 {
 		records[1].Effects = append(records[1].Effects, &meridianv1.Effect{Type: meridianv1.EffectType_EFFECT_TYPE_MONEY_MINTED, Account: uint64(index)})
 	}
-	expected := formatRecords(t, records)
-	checkResumedContent(t, newSource(records), expected[:len(expected)-sectorBytes], expected)
+	beforeSplit := formatRecords(t, records)
+	torn := beforeSplit[:len(beforeSplit)-sectorBytes]
+	checkResumedContent(t, newSource(records), torn, beforeSplit)
+	slices.Reverse(records[1].Effects)
+	checkResumedContent(t, newSource(records), torn, formatRecords(t, records))
 }
