@@ -16,3 +16,6 @@ Such a resolution is now matched by transaction ID too, and counts as the checko
 **Cost.** The resolution of an unrecorded checkout is checked in the same way, so it no longer bounds that checkout's real-time interval.
 
 **Tests.** The scenario of `TestCheckerCatchesEachCorruption` has both correct cases, and `notFoundCorruptions` has the checkout with a timeout and three wrong responses.
+
+**Open.** A third tester (a model) got the same alarm when an instance set `without_session`, which has no effect for it. The checker applies the field to every caller, and a record
+does not hold the caller's role. No fix was tried. `TestKnownIssueCheckerRejectsAnInstancesResolutionWithoutSession` shows it.

@@ -36,6 +36,7 @@ func (r *scenarioRun) sendNotFoundCalls() {
 	checkout, mint := setSession(session, client.NewCheckout(lookupActor, &meridianv1.Checkout{})), newMoneyMint(lookupActor, 1)
 	checkoutID := r.commit("late checkout", checkout).TransactionId
 	sharedID := checkout.GetAction().RequestId
+	r.sendAs("instance", "checkout resolution", codeOK, client.NewResolve(lookupActor, sharedID))
 	mint.GetAction().RequestId = sharedID
 	mintID := r.commit("mint with a shared ID", mint).TransactionId
 	r.sendLookup("checkout by ID", codeOK, lookupActor, sharedID, checkoutID)
