@@ -10,8 +10,8 @@ import (
 )
 
 // A ping waits behind the request, so the node has to show by itself that it is receiving.
+// The test is not parallel with the package's others, which can stall the proxy and the node in this process.
 func TestSlowUploadCausesNoFailover(t *testing.T) {
-	t.Parallel()
 	runWithEachProtocol(t, func(t *testing.T, protocol client.Protocol, loop *client.EventLoop) {
 		t.Parallel()
 		proxy := slowProxy{uploadDelay: 200 * time.Millisecond}
