@@ -20,4 +20,4 @@ The tester's script passes the old binary with a flag that no longer exists, and
 One run of CI failed, beside other work that kept the load average of 32 cores near 100. The cluster of 6646bba had answered 26,841 of its 30,000 calls when the timeout of two minutes ended, before the upgrade.
 In two later runs at that load, it answered 170 to 730 calls/s in every 3 s, without a stall, and took about 80 s. The timeout so demanded 250 calls/s of a binary that can no longer change.
 
-That half now has the timeout for every 3,000 answers, as the other tests of this traffic have. The number of calls, the timeout of the half after the upgrade and all checks are unchanged.
+d2cbf51 gave that half the timeout for every 3,000 answers. That loosened a limit, and was undone, so the test can still fail on a machine that is overloaded like this.

@@ -85,10 +85,7 @@ func runTrafficAcrossUpgrade(t *testing.T, commit string) (traffic *trafficRun, 
 	t.Cleanup(func() { requireNoError(t, released.Stop()) })
 	traffic = startWorldTraffic(t, world, options.Directory, t.TempDir(), options.Binary)
 	defer traffic.stopCallers()
-	// The speed of the release is not under test, so the timeout of its 30,000 answers applies to each tenth.
-	for range 10 {
-		world.waitForAnswers(t, 3000)
-	}
+	world.waitForAnswers(t, 30_000)
 	traffic.setBinary(newBinary, func() {
 		requireNoError(t, released.Stop())
 		upgradeTime = time.Now()
