@@ -26,3 +26,14 @@ A later comparison ran on a noisier host, where the guest's processors waited 50
 
 **The heap.** `bench contended --scale 0.1 --stored-scale 0 --duration 10m` at 151c912 committed 8,200 actions/s. Each node's live heap grew from 483 to about 580 MiB. From the third sample to the last, the
 largest parts of the growth were the pages of accounts and the history's index in memory. The full rate was not run for that long.
+
+**The fault workloads.** `meridian bench NAME --stored-scale 0 --duration 40s` ran once for each at 1cea64f, on 32 otherwise idle cores. All passed the checker and the audit, and left no action unknown.
+
+| Workload | Committed, actions/s | p99, ms | Longest stall, ms |
+|---|---|---|---|
+| `market-crash` | 73,753 | 14 | 5 |
+| `frozen-instance` | 59,940 | 15 | 14 |
+| `rack-loss` | 59,763 | 65 | 73 |
+| `machine-loss` | 59,983 | 202 | 271 |
+| `quorum-loss` | 59,944 | 11,403 | 10,693 |
+| `gray-failures` | 59,947 | 561 | 774 |
