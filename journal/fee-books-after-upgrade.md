@@ -16,8 +16,7 @@ A book refuses an earlier release's undecided `SetBookFees` with code 200, so th
 **Cost.** After an upgrade, `list_orders` of every account needs each shard to have answered once, also in a cluster without fee recipients. No other request waits. A shard's state has two more fields,
 and there are two more messages.
 
-**Not covered**, by reading the code: a recipient whose schedule is replaced before the answer, while a settlement of its own last order in that book, built before the fee, is still undecided.
-Its fee is unlisted from that settlement to the next.
+An undecided settlement [could hide a recipient](fee-behind-an-undecided-settlement.md) from the first form of that answer.
 
 **Tests.** `TestFirstFeeOfAnEarlierScheduleIsListed`, `TestFeeThatWasPayableAtTheUpgradeIsNeverOmitted`, `TestFeeBooksAreIndexedAcrossASplit`, `TestDeltasReproduceTheIndexingOfFeeBooks` and
 `TestFeeScheduleThatWasUndecidedAtTheUpgradeIsRetried`.

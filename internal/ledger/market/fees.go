@@ -87,8 +87,22 @@ type FeeRecipient struct {
 }
 
 // ListFeeRecipients returns, sorted and possibly repeated, the recipients in accountSlots: those of the present schedules,
-// and those of replaced schedules that still have a payable. It loads no book.
-func (m *Market) ListFeeRecipients(accountSlots command.SlotRange) (recipients []FeeRecipient) {
+// and those of replaced schedules that still have a payable. settlements are the undecided ones. An account whose entries one of them
+// removes is included if more money stays payable, which may be a fee. It loads no book.
+func (m *Market) ListFeeRecipients(accountSlots command.SlotRange, settlements []*command.Command) (recipients []FeeRecipient) {
+	settledMoney, closesOrder := map[FeeRecipient]int64{}, map[FeeRecipient]bool{}
+	for _, settlement := range settlements {
+		for index := range settlement.Operations {
+			operation := &settlement.Operations[index]
+			switch payee := (FeeRecipient{operation.Account, operation.Asset}); {
+			case !accountSlots.Contains(command.AccountSlot(payee.Account)):
+			case operation.Type == command.OperationCloseOrder:
+				closesOrder[payee] = true
+			case operation.Container == 0:
+				settledMoney[payee] = operation.Amount
+			}
+		}
+	}
 	addRecipient := func(account uint64, b *book) {
 		if account != 0 && accountSlots.Contains(command.AccountSlot(account)) {
 			recipients = append(recipients, FeeRecipient{account, b.commodity})
@@ -99,8 +113,13 @@ func (m *Market) ListFeeRecipients(accountSlots command.SlotRange) (recipients [
 	}
 	for _, queue := range append([]payableQueue{m.setAside}, m.queues...) {
 		for _, entry := range queue.getEntries() {
+			t := entry.getTrader()
+			if t == nil || t.openOrders.first != noIndex {
+				continue
+			}
 			// Only a fee is payable without an order or a marker.
-			if t := entry.getTrader(); t != nil && t.markerCount == 0 && t.openOrders.first == noIndex && t.closedOrders.first == noIndex {
+			payee, isUnindexed := FeeRecipient{t.account, entry.book.commodity}, t.markerCount == 0 && t.closedOrders.first == noIndex
+			if isUnindexed || closesOrder[payee] && !t.money.IsAtMost(settledMoney[payee]) {
 				addRecipient(t.account, entry.book)
 			}
 		}

@@ -82,7 +82,13 @@ func (s *Shard) handleFeeBookRequest(source command.ShardID, reader *codec.Reade
 // appendFeeBooks appends the content of a messageFeeBookReply for the accounts of accountSlots.
 func (s *Shard) appendFeeBooks(buffer []byte, accountSlots command.SlotRange) []byte {
 	buffer = appendSlotRange(buffer, s.slots)
-	for _, recipient := range s.market.ListFeeRecipients(accountSlots) {
+	var settlements []*command.Command
+	for _, f := range s.fragments.All() {
+		if f.settlementShard != 0 {
+			settlements = append(settlements, &f.command)
+		}
+	}
+	for _, recipient := range s.market.ListFeeRecipients(accountSlots, settlements) {
 		buffer = appendUints(buffer, recipient.Account, uint64(recipient.Commodity))
 	}
 	return buffer

@@ -178,3 +178,28 @@ func TestFeeBooksAreRequestedConcurrently(t *testing.T) {
 	c.deliver(2, 1, 2)
 	c.requireIndexedBook(c.submitIndexRead(recipient, true), commodity)
 }
+
+func TestFeeIsListedAfterAnEarlierSettlementClosesTheRecipientsLastOrder(t *testing.T) {
+	c, commodity, _ := newScheduleOfVersion3(t, 1, 2)
+	recipient, maker := c.newMaker(2, commodity, 1000, 1), c.newMaker(2, commodity, 1000, 1)
+	setRecipient := func(account uint64) {
+		c.requireCode(c.submitFeeSettingOfVersion3(c.newFeeSetting(c.newAccount(1, 0), commodity, account)), meridianv1.Code_CODE_OK)
+	}
+	c.newMaker(1, commodity, 1000, 1)
+	buyer := c.newAccount(1, 3000)
+	c.execute(c.newBuy(buyer, commodity, 1000, 2))
+	// The settlement of both orders starts, and is undecided until shard 1 has listed its fee recipients.
+	c.tick(1, 50)
+	setRecipient(recipient)
+	c.requireCode(c.submit(c.newBuy(buyer, commodity, 1000, 1)), meridianv1.Code_CODE_OK)
+	setRecipient(0)
+	c.upgradeShards()
+	c.deliver(2, 1)
+	c.deliverAmong()
+	// The wallet has the proceeds, and the fee of 10 is still payable.
+	c.requireBalance(recipient, 990)
+	c.requireIndexedBook(c.submitIndexRead(recipient, true), commodity)
+	if view := c.requireCode(c.submitIndexRead(maker, true), meridianv1.Code_CODE_OK).Read.Accounts[0]; len(view.Orders) > 0 {
+		t.Errorf("a maker without a payable has the index %v, expected no entry", view.Orders)
+	}
+}
