@@ -275,6 +275,10 @@ func (l *Log) openSegment(number uint64) error {
 		return err
 	}
 	info, err := file.Stat()
+	if err == nil && info.Size() == 0 {
+		// Another process has deleted the spare, and OpenReadWrite has created it again.
+		err = l.segments.syncDirectory()
+	}
 	if err != nil {
 		return errors.Join(err, file.Close())
 	}

@@ -3,6 +3,7 @@ package wal
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"strconv"
 	"strings"
@@ -143,7 +144,7 @@ func (p *segmentPool) hasRoomForSpare(spareCount uint64) bool {
 }
 
 // retireSegment recycles or deletes the oldest file. Each change is synced before the next, so that a power
-// loss leaves no gap.
+// loss leaves no gap. The file is released, so it is no error if another process has deleted it.
 func (p *segmentPool) retireSegment(isRecycled bool) error {
 	var err error
 	if isRecycled {
@@ -151,7 +152,9 @@ func (p *segmentPool) retireSegment(isRecycled bool) error {
 	} else {
 		err = p.options.FS.Remove(p.getPath(p.first))
 	}
-	if err != nil {
+	if errors.Is(err, fs.ErrNotExist) {
+		isRecycled = false
+	} else if err != nil {
 		return err
 	}
 	if err := p.syncDirectory(); err != nil {
