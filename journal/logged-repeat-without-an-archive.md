@@ -11,7 +11,7 @@ after the leader was killed. With the leader killed first, the shard had no lead
 
 Waiting, as for an unreachable archive, was not built: no archive can appear without a restart, so the replica would never apply again.
 
-**What remains.** A node without `--archive` still exits if the open itself needs a deleted segment. Only [a directory of an earlier release](open-needs-archive.md) can.
+An open that needs a deleted segment is [now treated alike](open-without-a-usable-archive.md).
 
 **Cost.** One snapshot for each such entry that the replica executes, so it fails again for as long as they keep coming. Repeats of `open_session` and freezes [did that](logged-repeats-stall-a-shard.md), and a leader that has never had an archive still can.
 `status` reports a damaged file, and only the node's log names `--archive`.

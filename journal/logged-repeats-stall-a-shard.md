@@ -19,7 +19,7 @@ Three nodes, one run each on a busy machine:
 | Failures of a replica without `--archive` during 15 s of repeats | 25 | 0 |
 
 **What remains.** A repeat that must wait for the confirmations of other shards is still logged, as when the account has been frozen again and a book's shard is unavailable. So are the new requests that
-[history.md](../docs/history.md#archive) lists. Each of them blocks the apply queue for one read of the archive.
+[history.md](../docs/history.md#archive) lists. Their leader [keeps the record](second-read-of-an-archived-request.md), but a replica that executes one itself reads the archive on its apply queue.
 
 **Cost.** Two map lookups on the apply queue for each lookup of a request. Not measured.
 

@@ -2,6 +2,7 @@ package shardserver
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"io/fs"
 	"strings"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/base/platform"
 	"github.com/dovetailforge/meridian/internal/cluster/replica"
 	"github.com/dovetailforge/meridian/internal/cluster/routing"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
@@ -55,15 +57,20 @@ func (c *testCluster) commitAndDropRequest() (account uint64, oldRequest *meridi
 	account = c.newAccount(c.slotMap.Ranges[0].Slots)
 	oldRequest = c.newMint(account, account)
 	c.execute(oldRequest)
+	c.archiveFirstSegments(original, account)
+	return account, oldRequest
+}
+
+// archiveFirstSegments fills segments of shard 1 with mints of account, and advances archive until nothing is due.
+func (c *testCluster) archiveFirstSegments(archive *history.Archive, account uint64) {
 	for range 500 {
 		c.execute(c.newMint(account, account))
 	}
 	c.groups[1].RequestCheckpoint()
 	c.environment.RunFor(time.Second)
 	for hasAdvanced := true; hasAdvanced; {
-		hasAdvanced, _ = original.Advance()
+		hasAdvanced, _ = archive.Advance()
 	}
-	return account, oldRequest
 }
 
 func TestRepeatOfAnArchivedRequestFailsAloneWithoutTheArchiveFlags(t *testing.T) {
@@ -154,4 +161,29 @@ type proposalRecorder struct {
 func (r *proposalRecorder) Propose(leadership replica.Leadership, data []byte) {
 	r.proposed = append(r.proposed, data...)
 	r.testGroup.Propose(leadership, data)
+}
+
+func TestOpenThatNeedsADeletedSegmentWithoutAnArchiveReportsDamage(t *testing.T) {
+	c, archive := newTestCluster(t), &history.Archive{Store: objectMap{}}
+	c.reopenFirstShard(history.Options{Archive: archive, SegmentBytes: 4096, MemtablePostingCount: 1 << 24}, true)
+	c.archiveFirstSegments(archive, c.newAccount(c.slotMap.Ranges[0].Slots))
+	group := c.groups[1]
+	group.server.Close(func() {})
+	c.environment.RunFor(time.Second)
+	// An earlier release wrote no marker, and deleted segments that no run covered.
+	for _, name := range []string{"0000000000.dropped", "0000000000.segment"} {
+		if err := c.fs.Remove(c.fs.PathJoin(getDirectory(1), historyDirectoryName, name)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	options := group.server.options
+	options.History.Archive = nil
+	_, _, err := Open(options, 1, getDirectory(1), nil, group)
+	if !errors.Is(err, platform.ErrCorrupt) || !errors.Is(err, history.ErrArchiveUnavailable) || !strings.Contains(err.Error(), "--archive") {
+		t.Errorf("Open returned %v, expected ErrCorrupt and ErrArchiveUnavailable with the name --archive", err)
+	}
+	c.environment.RunFor(time.Second)
+	if _, _, err := Open(group.server.options, 1, getDirectory(1), nil, group); err != nil {
+		t.Errorf("Open with the archive returned %v, expected no error", err)
+	}
 }

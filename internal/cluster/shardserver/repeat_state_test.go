@@ -3,6 +3,7 @@ package shardserver
 import (
 	"bytes"
 	"errors"
+	"io"
 	"testing"
 	"time"
 
@@ -58,6 +59,45 @@ func TestRepeatedFreezeIsAnsweredWithoutALogEntry(t *testing.T) {
 	}
 }
 
+// readObserver calls onRead at each read of an objectMap.
+type readObserver struct {
+	objectMap
+	onRead func()
+}
+
+func (r *readObserver) ReadObject(name string, offset, length int64, output io.Writer) error {
+	r.onRead()
+	return r.objectMap.ReadObject(name, offset, length, output)
+}
+
+func TestLeaderExecutesActionUnderTheArchivedIDOfASessionWithoutReadingTheArchive(t *testing.T) {
+	c, readCount := newTestCluster(t), 0
+	store := &readObserver{objectMap{}, func() { readCount++ }}
+	archive := &history.Archive{Store: store, IsRedundant: true}
+	c.reopenFirstShard(history.Options{Archive: archive, SegmentBytes: 4096}, true)
+	location := c.newAccount(c.slotMap.Ranges[0].Slots)
+	open, mint := c.newOpenRequest(location), c.newMint(location, location)
+	c.execute(open)
+	c.archiveFirstSegments(archive, location)
+	mint.GetAction().RequestId = open.GetOpenSession().RequestId
+	expectedBalance := getBalance(c.execute(newWalletRead(location))) + 1
+	recorder := &proposalRecorder{testGroup: c.groups[1]}
+	recorder.server.group, readCount = recorder, 0
+	call := c.start(mint)
+	c.environment.RunUntil(func() bool { return bytes.Contains(recorder.proposed, mint.GetAction().RequestId) }, time.Second)
+	lookupReadCount := readCount
+	if c.waitForReply(call, time.Second); lookupReadCount == 0 || readCount != lookupReadCount {
+		t.Errorf("the lookup read the archive %d times and the execution %d times, expected at least 1 and 0", lookupReadCount, readCount-lookupReadCount)
+	}
+	if repeated := c.execute(mint); !repeated.EqualVT(&call.response) {
+		t.Errorf("the repeat has response %v, expected %v", repeated, &call.response)
+	}
+	if balance := getBalance(c.execute(newWalletRead(location))); balance != expectedBalance {
+		t.Errorf("the balance is %d, expected %d", balance, expectedBalance)
+	}
+}
+
+// Only the leader has the record from its lookup. A replica that replays the entry, or executes it without a delta, reads it.
 func TestKnownIssueActionUnderTheIDOfASessionReadsItsRecordOnTheApplyQueue(t *testing.T) {
 	c, location := newLookupCluster(t)
 	open, mint := c.newOpenRequest(location), c.newMint(location, location)

@@ -174,7 +174,7 @@ func Open(options Options, id replica.GroupID, directory string, genesis []byte,
 		}
 		if err != nil {
 			s.closeStorage(func() {})
-			err = fmt.Errorf("open shard %d in %s: %w", id, directory, err)
+			err = fmt.Errorf("open shard %d in %s: %w", id, directory, s.classifyFailure(err))
 		}
 		opened.Store(true)
 	}()
@@ -245,15 +245,22 @@ type failureRuntime struct {
 
 func (r failureRuntime) Fatal(err error) { r.fail(err) }
 
-// fail has a corrupt replica rebuilt from its peers, and stops the node for any other error. A replica that
-// needs a deleted segment and has no archive counts as corrupt: a snapshot replaces the entry that it cannot execute.
+// classifyFailure adds platform.ErrCorrupt to err if the replica needs a deleted segment and has no archive. A
+// snapshot then replaces the files that it cannot open, or the entry that it cannot execute.
+func (s *Server) classifyFailure(err error) error {
+	if errors.Is(err, history.ErrArchiveUnavailable) && s.options.History.Archive == nil {
+		return fmt.Errorf("%w: %w", err, platform.ErrCorrupt)
+	}
+	return err
+}
+
+// fail has a corrupt replica rebuilt from its peers, and stops the node for any other error.
 func (s *Server) fail(err error) {
 	if s.failed.Swap(true) {
 		return
 	}
 	s.cancelRun()
-	lacksSegment := errors.Is(err, history.ErrArchiveUnavailable) && s.options.History.Archive == nil
-	if err = fmt.Errorf("shard %d: %w", s.id, err); lacksSegment || errors.Is(err, platform.ErrCorrupt) {
+	if err = fmt.Errorf("shard %d: %w", s.id, s.classifyFailure(err)); errors.Is(err, platform.ErrCorrupt) {
 		s.group.ReportCorruption(err)
 	} else {
 		s.options.Runtime.Fatal(err)

@@ -64,6 +64,11 @@ func newContentReader(content []byte) *io.SectionReader {
 	return io.NewSectionReader(bytes.NewReader(content), 0, int64(len(content)))
 }
 
+// newTruncationError describes cause, the error of a read that found the object's end before endOffset.
+func newTruncationError(endOffset int64, cause error) error {
+	return fmt.Errorf("%w, expected at least %d bytes: %w", history.ErrTruncatedObject, endOffset, cause)
+}
+
 // OpenStore returns the store at location, whose calls fail once ctx has ended.
 func OpenStore(ctx context.Context, location string) (Store, error) {
 	if IsBucketURL(location) {

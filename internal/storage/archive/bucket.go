@@ -172,12 +172,18 @@ func (b *bucketStore) ReadObject(name string, offset, length int64, output io.Wr
 	if err := options.SetRange(offset, offset+length-1); err != nil {
 		return err
 	}
-	body, _, _, err := b.client.GetObject(ctx, b.bucket, path.Join(b.prefix, name), options)
-	if err != nil {
+	body, response, _, err := b.client.GetObject(ctx, b.bucket, path.Join(b.prefix, name), options)
+	if minio.ToErrorResponse(err).StatusCode == http.StatusRequestedRangeNotSatisfiable {
+		return newTruncationError(offset+length, err)
+	} else if err != nil {
 		return describeError(ctx, err)
 	}
 	defer body.Close()
 	_, err = io.CopyN(progressWriter{output, noteProgress}, body, length)
+	// Without a Content-Length, response.Size is -1, and a closed connection looks like the end of the body.
+	if errors.Is(err, io.EOF) && response.Size >= 0 && response.Size < length {
+		return newTruncationError(offset+length, err)
+	}
 	return describeError(ctx, err)
 }
 

@@ -91,7 +91,9 @@ func (d *directoryStore) ReadObject(name string, offset, length int64, output io
 		return err
 	}
 	defer file.Close()
-	_, err = io.CopyN(output, io.NewSectionReader(file, offset, length), length)
+	if _, err = io.CopyN(output, io.NewSectionReader(file, offset, length), length); errors.Is(err, io.EOF) {
+		return newTruncationError(offset+length, err)
+	}
 	return err
 }
 

@@ -24,7 +24,11 @@ import (
 // correct page from it. It is not the fault of the replica, so it does not stop the node.
 var ErrArchiveUnavailable = errors.New("the archive is unavailable")
 
-// errDamagedObject is the ErrArchiveUnavailable of an object that was read, and has a wrong page.
+// ErrTruncatedObject is wrapped by the error of an ObjectStore.ReadObject whose object ends before the requested
+// range does. An interrupted transfer has another error.
+var ErrTruncatedObject = errors.New("the object is truncated")
+
+// errDamagedObject is the ErrArchiveUnavailable of an object that was read, and is truncated or has a wrong page.
 var errDamagedObject = fmt.Errorf("%w", ErrArchiveUnavailable)
 
 // maxRequestLeadMs is how far a recent request ID may be ahead of the clock.
@@ -379,6 +383,8 @@ func (s archivedSegment) ReadAt(buffer []byte, offset int64) (int, error) {
 	cause := ErrArchiveUnavailable
 	if clear(buffer[copy(buffer, output.Bytes()):]); err == nil {
 		cause, err = errDamagedObject, verifyPages(buffer, s.firstPage+uint64(offset/pageBytes))
+	} else if errors.Is(err, ErrTruncatedObject) {
+		cause = errDamagedObject
 	}
 	if err != nil {
 		return 0, fmt.Errorf("%w: object %s: %s", cause, s.name, err.Error())

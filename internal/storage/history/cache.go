@@ -8,6 +8,8 @@ import "sync/atomic"
 type Cache struct {
 	slots     []atomic.Pointer[cachedNode]
 	lastRunID atomic.Uint64
+	requests  [cachedRequestCount]atomic.Pointer[cachedRequest]
+	lastLogID atomic.Uint64
 	sorters   spares[postingSorter]
 	memtables spares[memtable]
 }

@@ -36,6 +36,8 @@ const maxSpareBufferCount = 16
 //
 // Methods run on the apply queue unless their comment says otherwise.
 type Log struct {
+	// id is unique among the logs that have used cache.
+	id               uint64
 	runtime          platform.Runtime
 	directory        directory
 	cache            *Cache
@@ -66,6 +68,8 @@ type Log struct {
 	freezePostingCount int
 	freezePageNumber   uint64
 	recentRequests     recentRequests
+	// freezesAtSync is true from an Open that read the archive until the next Sync, whose state opens without it.
+	freezesAtSync bool
 	// maxLateness is the most by which the timestamp of a late record is below that of an earlier record.
 	maxLateness int64
 	// queuedPageCount is the number of pages that have been given to jobs.

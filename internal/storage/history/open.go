@@ -123,6 +123,7 @@ func newLog(options Options, opened state) *Log {
 	if l.cache == nil {
 		l.cache = NewCache(defaultCacheBytes)
 	}
+	l.id = l.cache.lastLogID.Add(1)
 	if l.reportDamage == nil {
 		l.reportDamage = l.runtime.Fatal
 	}
@@ -163,6 +164,7 @@ func (l *Log) restoreState(opened state) error {
 		l.updateVersion(func(next *version) { next.runs = append(next.runs, listed) })
 	}
 	l.freezePageNumber = l.getFreezePageNumber(indexedAddress.getPageNumber())
+	l.freezesAtSync = indexedAddress.getPageNumber() < l.getFirstLocalPage()
 	return l.rebuildMemtable(indexedAddress)
 }
 

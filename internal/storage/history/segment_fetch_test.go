@@ -3,6 +3,7 @@ package history
 import (
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"testing"
 
@@ -104,6 +105,46 @@ func TestOpenThatNeedsADamagedObjectReportsDamageUnlessTheArchiveIsRedundant(t *
 		if errors.Is(err, platform.ErrCorrupt) != testCase.isCorrupt || hasWaited == testCase.isCorrupt {
 			t.Errorf("%+v: Open returned %v with hasWaited %t, expected ErrCorrupt without a wait only if isCorrupt", testCase, err, hasWaited)
 		}
+	}
+}
+
+func TestCheckpointAfterAnOpenFromTheArchiveOpensWithoutIt(t *testing.T) {
+	f := newFixture(t, 8, 1<<20)
+	f.node.Kill()
+	f.options.Archive = &Archive{Store: &memoryStore{objects: map[string][]byte{}}}
+	f.start()
+	f.loseOldestSegment()
+	f.start()
+	f.saveCheckpoint()
+	requireNoError(t, f.log.Export(f.state, "export"))
+	options := f.options
+	options.Directory, options.Archive = "export", nil
+	_, err := Open(options, f.state)
+	requireNoError(t, err)
+	f.node.PowerOff()
+	f.start()
+	f.assertLog(f.log, f.records, 10)
+}
+
+// truncatedStore reports each object as truncated.
+type truncatedStore struct{ ObjectStore }
+
+func (truncatedStore) ReadObject(string, int64, int64, io.Writer) error { return ErrTruncatedObject }
+
+func TestOpenThatNeedsATruncatedObjectReportsDamage(t *testing.T) {
+	f := newFixture(t, 8, 1<<20)
+	f.node.Kill()
+	f.options.Archive = &Archive{Store: &memoryStore{objects: map[string][]byte{}}}
+	f.start()
+	f.loseOldestSegment()
+	process := f.node.Start()
+	f.options.FS, f.options.Runtime = process.FS(), process
+	f.options.Archive = &Archive{Store: truncatedStore{}, WaitBeforeRetry: func(err error) bool {
+		t.Errorf("Open waits after %v, expected no wait", err)
+		return false
+	}}
+	if _, err := Open(f.options, f.state); !errors.Is(err, platform.ErrCorrupt) {
+		t.Errorf("Open returned %v, expected ErrCorrupt", err)
 	}
 }
 

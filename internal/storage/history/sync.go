@@ -15,6 +15,10 @@ import (
 // Sync makes all records appended so far durable, without blocking, and then calls done on any goroutine
 // with the state from which Open recovers exactly those records.
 func (l *Log) Sync(done func(state []byte, err error)) {
+	if l.freezesAtSync && l.memtable.postingCount > 0 {
+		l.freezeMemtable()
+	}
+	l.freezesAtSync = false
 	synced := state{
 		pagesPerSegment: l.segments.pagesPerSegment,
 		pageCount:       l.tail.pageNumber,

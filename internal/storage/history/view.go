@@ -97,7 +97,7 @@ func (v *View) FindRequest(actor uint64, requestID command.RequestID) ([]*meridi
 	defer reader.release()
 	var records []*meridianv1.TransactionRecord
 	for _, address := range candidates {
-		entry, err := reader.readEntryAt(address)
+		entry, err := reader.readRequestEntry(address)
 		if err != nil {
 			return nil, v.log.reportReadError(err)
 		}
