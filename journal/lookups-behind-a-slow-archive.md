@@ -23,6 +23,8 @@ With 300 ms for each read and 40 connections that listed archived history it too
 The 2 goroutines are the fix: the repeat takes 0.4 to 0.6 s with 40 and with 300 connections. They are queues of the runtime, because 2 more background workers would leave none for checkpoints and logins.
 
 **Cost.** A repeat of an archived request searches the index twice, and is refused as overload beyond that limit. The repeats are no faster: in the second row, three quarters time out before and after.
-History queries that read a slow archive can still occupy all 12 workers of queries. The repeats then run two at a time.
+History queries that read a slow archive [now share those 7 workers](queries-behind-a-slow-archive.md).
 
 **Tests.** `TestRepeatsOfArchivedRequestsLeaveWorkersAndSlotsToNewRequests` fails without the fix, and `TestRepeatsOfAnArchivedRequestDoNotWaitForQueries` with the first one. `TestLocalLookupsAndQueriesDoNotWaitBehindArchiveLookups` tests the queue.
+An independent reviewer (a model) found that the first test, after the second fix, took the number of running lookups from counters, two of which it set itself. It now sets none of those, and counts concurrent answers.
+It fails with one worker more, one queue fewer, or workers that are counted but never started.

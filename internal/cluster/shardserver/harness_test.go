@@ -124,6 +124,8 @@ type testCall struct {
 	isDone   bool
 	status   routing.Status
 	response meridianv1.Response
+	// onAnswer, if set, is called at the end of a DeliverReply with routing.StatusAnswered.
+	onAnswer func()
 }
 
 func (call *testCall) DeliverReply(_ uint64, status routing.Status, payload []byte) {
@@ -131,6 +133,9 @@ func (call *testCall) DeliverReply(_ uint64, status routing.Status, payload []by
 		panic("a second or malformed reply")
 	}
 	call.isDone, call.status = true, status
+	if status == routing.StatusAnswered && call.onAnswer != nil {
+		call.onAnswer()
+	}
 }
 
 func (c *testCluster) submit(request *meridianv1.Request, class routing.Class, timeout time.Duration) *testCall {

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/dovetailforge/meridian/internal/base/platform"
 	"github.com/dovetailforge/meridian/internal/cluster/routing"
 	"github.com/dovetailforge/meridian/internal/storage/history"
 )
@@ -13,15 +14,43 @@ func newSaturatedLimiter() *QueryLimiter {
 	return &QueryLimiter{queries: workerPool{runningCount: maxRunningQueryCount}}
 }
 
+// pausedRuntime collects the tasks of its new queues in posted, and runs none.
+type pausedRuntime struct {
+	platform.Runtime
+	posted *workerPool
+}
+
+func (r pausedRuntime) NewQueue(string) platform.Queue { return pausedQueue{posted: r.posted} }
+
+type pausedQueue struct {
+	platform.Queue
+	posted *workerPool
+}
+
+func (q pausedQueue) Post(task func()) { q.posted.waiting = append(q.posted.waiting, task) }
+
 func TestRepeatsOfArchivedRequestsLeaveWorkersAndSlotsToNewRequests(t *testing.T) {
 	c := newTestCluster(t)
 	account, oldRequest := c.commitAndDropRequest()
 	expected, server, limiter := c.execute(oldRequest).Action, c.groups[1].server, newSaturatedLimiter()
 	// No worker is free for a read of the archive.
-	server.options.QueryLimiter, limiter.busyArchiveQueueCount = limiter, archiveLookupQueueCount
+	server.options.QueryLimiter, server.options.Runtime = limiter, pausedRuntime{c.runtime, &limiter.queries}
+	runPausedTasks := func() {
+		for task := limiter.queries.takeTask(); task != nil; task = limiter.queries.takeTask() {
+			task()
+		}
+	}
+	runningCount, maxRunningCount := 0, 0
 	repeats := make([]*testCall, classLimits[routing.ClassInteractive].outstandingCount)
 	for index := range repeats {
 		repeats[index] = c.start(oldRequest)
+		// An answer occupies its worker or queue until all others have started.
+		repeats[index].onAnswer = func() {
+			runningCount++
+			maxRunningCount = max(maxRunningCount, runningCount)
+			runPausedTasks()
+			runningCount--
+		}
 	}
 	c.environment.RunFor(time.Second)
 	c.execute(c.newMint(account, account))
@@ -30,12 +59,11 @@ func TestRepeatsOfArchivedRequestsLeaveWorkersAndSlotsToNewRequests(t *testing.T
 			t.Fatalf("a repeat has status %v, expected no read of the archive on the workers of lookups", call.status)
 		}
 	}
-	if runningCount := limiter.busyArchiveQueueCount + limiter.archiveLookups.runningCount; runningCount != maxRunningArchiveLookupCount {
-		t.Errorf("the lookups have %d queues and workers, expected %d", runningCount, maxRunningArchiveLookupCount)
-	}
 
-	c.runtime.RunInBackground(func() { limiter.runWorker(&limiter.queries, func() {}) })
-	c.environment.RunFor(time.Second)
+	c.runtime.RunInBackground(runPausedTasks)
+	if c.environment.RunFor(time.Second); maxRunningCount != maxRunningArchiveLookupCount {
+		t.Errorf("%d repeats were answered concurrently, expected %d", maxRunningCount, maxRunningArchiveLookupCount)
+	}
 	answeredCount := 0
 	for _, call := range repeats {
 		if call.response.Action.EqualVT(expected) {
@@ -47,8 +75,8 @@ func TestRepeatsOfArchivedRequestsLeaveWorkersAndSlotsToNewRequests(t *testing.T
 	if answeredCount != maxWaitingArchiveLookupCount {
 		t.Errorf("%d repeats have their result, expected %d", answeredCount, maxWaitingArchiveLookupCount)
 	}
-	if runningCount := limiter.archiveLookups.runningCount; runningCount != 0 {
-		t.Errorf("the lookups still have %d workers, expected none", runningCount)
+	if busyCount := limiter.archiveLookups.runningCount + limiter.archiveWorkerCount; busyCount != 0 {
+		t.Errorf("the lookups still have %d queues and workers, expected none", busyCount)
 	}
 	if sourceCount, slotCount := server.backgroundCount.Load(), server.proposer.outstanding[routing.ClassInteractive][lookupSlots]; sourceCount != 0 || slotCount != 0 {
 		t.Errorf("%d sources and %d slots are in use, expected none", sourceCount, slotCount)

@@ -94,13 +94,14 @@ func (s *Server) captureSource() query.Source {
 // runQueries answers calls from source in the background, and then closes source. Only a source with rows has several calls.
 func (s *Server) runQueries(source query.Source, calls ...routing.Call) {
 	limiter, runtime := s.options.QueryLimiter, s.options.Runtime
-	if limiter != nil && source.Rows == nil && calls[0].Class != routing.ClassBulk {
+	mayRequeue := limiter != nil && source.Rows == nil
+	if source.History.IsLocalOnly = mayRequeue; mayRequeue && calls[0].Class != routing.ClassBulk {
 		source.History.MaxRecordBytes = largeRecordBytes
 	}
 	s.backgroundCount.Add(1)
 	startQuery := limiter.startQuery
 	if calls[0].SlotPool == lookupSlots {
-		startQuery, source.History.IsLocalOnly = limiter.startLookup, limiter != nil
+		startQuery = limiter.startLookup
 	}
 	startQuery(runtime, func() { s.answerQueries(source, calls...) })
 }
@@ -122,7 +123,11 @@ func (s *Server) answerQueries(source query.Source, calls ...routing.Call) {
 			limiter.startLargeQuery(runtime, func() int { return s.runLargeQuery(source, call) })
 		case errors.Is(limitError, history.ErrArchiveReadNeeded):
 			source.History.IsLocalOnly = false
-			if isRequeued = limiter.startArchiveLookup(runtime, func() { s.answerQueries(source, call) }); !isRequeued {
+			startQuery := limiter.startArchiveQuery
+			if call.SlotPool == lookupSlots {
+				startQuery = limiter.startArchiveLookup
+			}
+			if isRequeued = startQuery(runtime, func() { s.answerQueries(source, call) }); !isRequeued {
 				s.proposer.refusedCount.Add(1)
 				s.proposer.answerCall(call, routing.StatusOverloaded, nil)
 			}

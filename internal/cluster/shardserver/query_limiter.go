@@ -5,22 +5,12 @@ import (
 	"time"
 
 	"github.com/dovetailforge/meridian/internal/base/platform"
-	"github.com/dovetailforge/meridian/internal/storage/history"
 )
 
 // The sum of these is below the number of background workers of any runtime.
 const (
 	maxRunningQueryCount = 12
 	maxLookupWorkerCount = 2
-)
-
-const (
-	// The lookup beyond the archive's own limit detects a stalled archive, and then fails the waiting lookups at once.
-	maxRunningArchiveLookupCount = history.MaxArchiveReadCount + 1
-	// archiveLookupQueueCount of those run on queues of their own, which need no background worker. The others are a part of maxRunningQueryCount.
-	archiveLookupQueueCount = 2
-	// maxWaitingArchiveLookupCount is below the outstandingCount of each class, so that lookupSlots remain for new requests.
-	maxWaitingArchiveLookupCount = 1024
 )
 
 // A record can have over 20 MB, and each stage of its way to a client copies it. A node therefore runs the queries that need
@@ -34,12 +24,12 @@ const (
 // not in the page cache wait for the disk, and checkpoints and logins must not queue behind them. The zero value
 // is ready, and is safe for concurrent use.
 type QueryLimiter struct {
-	mutex sync.Mutex
-	// Each worker of archiveLookups is one task of queries.
-	queries, archiveLookups workerPool
-	// busyArchiveQueueCount queues also run the tasks of archiveLookups. idleArchiveQueues have done so before.
-	busyArchiveQueueCount int
-	idleArchiveQueues     []platform.Queue
+	mutex   sync.Mutex
+	queries workerPool
+	// archiveLookups and archiveQueries hold the lookups and the other queries that have found that they need the archive.
+	archiveLookups, archiveQueries archivePool
+	// archiveWorkerCount tasks of queries run the tasks of both.
+	archiveWorkerCount int
 	// waitingLookups are the queries of requestLookup. lookupWorkerCount workers run only those.
 	waitingLookups    []func()
 	lookupWorkerCount int
@@ -84,56 +74,6 @@ func (l *QueryLimiter) startQuery(runtime platform.Runtime, query func()) {
 	l.mutex.Unlock()
 	if needsWorker {
 		runtime.RunInBackground(func() { l.runWorker(&l.queries, query) })
-	}
-}
-
-// startArchiveLookup is startLookup for a lookup that reads the archive. It returns false if too many are waiting.
-func (l *QueryLimiter) startArchiveLookup(runtime platform.Runtime, lookup func()) (isAccepted bool) {
-	pool := &l.archiveLookups
-	l.mutex.Lock()
-	if len(pool.waiting) == maxWaitingArchiveLookupCount {
-		l.mutex.Unlock()
-		return false
-	}
-	// The first free worker takes lookup. It is not bound to the one that starts here, which may wait behind queries.
-	pool.waiting = append(pool.waiting, lookup)
-	needsWorker := !l.startArchiveQueue(runtime) && pool.runningCount < maxRunningArchiveLookupCount-archiveLookupQueueCount
-	if needsWorker {
-		pool.runningCount++
-	}
-	l.mutex.Unlock()
-	if needsWorker {
-		l.startQuery(runtime, func() { l.runWorker(pool, l.takeNextTask(pool)) })
-	}
-	return true
-}
-
-// startArchiveQueue has a queue run the waiting tasks of archiveLookups, unless all queues are busy. The caller holds l.mutex.
-func (l *QueryLimiter) startArchiveQueue(runtime platform.Runtime) (isStarted bool) {
-	if l.busyArchiveQueueCount == archiveLookupQueueCount {
-		return false
-	}
-	if l.busyArchiveQueueCount++; len(l.idleArchiveQueues) == 0 {
-		l.idleArchiveQueues = append(l.idleArchiveQueues, runtime.NewQueue("archive lookups"))
-	}
-	queue := l.idleArchiveQueues[0]
-	l.idleArchiveQueues = l.idleArchiveQueues[1:]
-	queue.Post(func() { l.runArchiveQueue(queue) })
-	return true
-}
-
-// runArchiveQueue runs the oldest waiting task of archiveLookups and posts itself again, or releases queue.
-func (l *QueryLimiter) runArchiveQueue(queue platform.Queue) {
-	l.mutex.Lock()
-	lookup := l.archiveLookups.takeTask()
-	if lookup == nil {
-		l.busyArchiveQueueCount--
-		l.idleArchiveQueues = append(l.idleArchiveQueues, queue)
-	}
-	l.mutex.Unlock()
-	if lookup != nil {
-		lookup()
-		queue.Post(func() { l.runArchiveQueue(queue) })
 	}
 }
 
