@@ -8,6 +8,13 @@
 
 **Fix.** A replica without a machine that has neither logged an entry nor installed a snapshot accepts no entries and does not campaign. It still votes, so a replica with the state can lead and send it a snapshot of the initial state. Its log stays empty until then, so the condition survives a restart without a new record.
 
-**Cost.** If a majority lacks the backup, a shard is unavailable until its snapshots have arrived. The first one waits for `logProgressTimeout`, 2 s, and a node sends two at a time: 12 shards of 8 MB took 24 s in one run.
+**Cost.** If a majority lacks the backup, a shard is unavailable until its snapshots have arrived. A node sends two at a time ([measurements](initial-snapshot-was-postponed.md)).
 
-**Test.** `TestReplicaWithoutItsInitialStateCountsTowardNoCommit`.
+**Two leads that lose nothing.** An independent tester (a model) named both. Each was run once on three processes, of which two lacked the backup.
+
+| Lead | Result |
+|---|---|
+| The only replica with the state has latent damage, and so sends no snapshot | Reads and actions got `CODE_NO_QUORUM`, so the backup still had everything. After one other node was restarted with the backup, the shard served, the two other replicas were rebuilt, and the audit passed. |
+| The replicas without a state reboot, and then the first node is lost | Reads and actions got `CODE_NO_QUORUM`, and no empty shard served. With the backup the two still waited for the first node, as after any reboot during an outage, and `status` named `confirm-disk`. After that command the shard had every record. |
+
+**Tests.** `TestReplicaWithoutItsInitialStateCountsTowardNoCommit`. For the leads, `TestLatentDamageOfTheOnlyStateIsRepairedFromASecondInitialState` and `TestRebootedReplicasWithoutAStateCommitNothing`.

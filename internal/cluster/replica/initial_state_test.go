@@ -103,3 +103,60 @@ func TestReplicaWithoutItsInitialStateCountsTowardNoCommit(t *testing.T) {
 		}
 	}
 }
+
+// newClusterWithOneState returns three voters of testGroup. The last two have stopped, since they lack the initial state.
+func newClusterWithOneState(t *testing.T) *testCluster {
+	c := newEmptyTestCluster(t, 1, 3)
+	c.expectInitialStateExit(c.nodes[1:], func() { c.bootstrapGroup(testGroup, c.nodes) })
+	c.RunFor(time.Second)
+	return c
+}
+
+func (c *testCluster) waitUntilElected(n *testNode) {
+	c.t.Helper()
+	c.waitUntil("the replica is elected", func() bool { return n.getStatus().State == StateLeader })
+}
+
+func TestSnapshotOfTheInitialStateIsNotPostponed(t *testing.T) {
+	c := newClusterWithOneState(t)
+	c.startNodes(c.nodes[1:]...)
+	c.waitUntilElected(c.nodes[0])
+	if elapsed := c.waitUntil("the leader commits", func() bool { return findLeader(c.nodes) != nil }); elapsed >= logProgressTimeout/2 {
+		t.Fatalf("the first commit took %v of simulated time, expected less than %v", elapsed, logProgressTimeout/2)
+	}
+}
+
+func TestLatentDamageOfTheOnlyStateIsRepairedFromASecondInitialState(t *testing.T) {
+	c := newClusterWithOneState(t)
+	first, second := c.nodes[0], c.nodes[1]
+	first.reportLatentDamage()
+	c.startNodes(c.nodes[1:]...)
+	c.expectNoLeader(10*time.Second, c.nodes...)
+	second.Kill()
+	second.lacksInitialState = false
+	c.startNodes(second)
+	c.waitUntilRebuilt(first)
+	c.writeValues(1)
+}
+
+func TestRebootedReplicasWithoutAStateCommitNothing(t *testing.T) {
+	c := newClusterWithOneState(t)
+	first, others := c.nodes[0], c.nodes[1:]
+	first.host.uploadCount += maxUploadCount
+	c.startNodes(others...)
+	c.waitUntilElected(first)
+	c.cutPower(others...)
+	c.startNodes(others...)
+	c.expectNoLeader(10*time.Second, c.nodes...)
+	c.cutPower(first)
+	c.nodes = others
+	c.expectNoLeader(10*time.Second, others...)
+	for _, n := range others {
+		n.host.ConfirmDisk()
+	}
+	c.expectNoLeader(10*time.Second, others...)
+	others[0].Kill()
+	others[0].lacksInitialState = false
+	c.startNodes(others[0])
+	c.writeValues(1)
+}

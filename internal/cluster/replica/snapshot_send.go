@@ -86,6 +86,8 @@ func (g *group) postponeOffer(m *member) bool {
 		case progress.Match >= u.checkpoint.index || progress.State == tracker.StateSnapshot:
 		case ID(id) != m.id:
 			hasLaggingPeer = true
+		case m.damageLevel == damageFailed && progress.Match == 0 && m.lastIndex == g.initial.index:
+			// It has no entry to lose, and accepts none: see hasNeverHadState.
 		default:
 			if isCatchingUp = true; progress.Match > u.matchIndex {
 				u.matchIndex, u.matchTime = progress.Match, now
