@@ -13,9 +13,7 @@ It also keeps them after any failed write of the manifest, except one that a ful
 the listing lacked the manifest, and the parts were deleted. The manifest then appeared, and `restore` failed with "base-parts/… is missing".
 No delay before the listing would exclude that. Neither does a bucket's refusal, because its client repeats uploads.
 
-**What remains.** The parts of a killed command still wait for two later bases or an operator, since they look like those of another running command. So do those of a base whose manifest a bucket has not accepted.
-An independent tester (a model) showed that one such base ends all later ones in a bucket with space for 3.5 (`TestKnownIssueFailedManifestLeavesNoSpaceForLaterBases`).
-Repeating the manifest's write was considered and not built. The retention would also have to run before the next base, and it does not help while the bucket refuses that name, as the tester's did.
+**What remains.** The parts that it keeps [can fill a bucket](failed-manifest-filled-a-bucket.md).
 
 **Cost.** One more listing for each failed base.
 

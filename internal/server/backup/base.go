@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"path"
 	"slices"
 	"strings"
@@ -36,7 +37,7 @@ func newBase(last position) *base {
 	return &base{id: last.String() + "-" + rand.Text()[:8], position: last}
 }
 
-// writeBase stores a full backup of cluster, and sets written.manifest. After an error the caller calls deleteFailedBase.
+// writeBase stores a full backup of cluster, and sets written.manifest. After an error the caller calls deleteFailedBase or repeatManifest.
 func (r repository) writeBase(ctx context.Context, cluster *Cluster, written *base, bytesPerSecond int64) (err error) {
 	deleteParts := func([]*meridianv1.ShardBackup) error { return r.deleteParts(written) }
 	written.manifest, err = cluster.copyShards(ctx, transfer{bytesPerSecond: bytesPerSecond, deleteOutput: deleteParts, newWriter: func(shard uint32) shardWriter {
@@ -45,13 +46,18 @@ func (r repository) writeBase(ctx context.Context, cluster *Cluster, written *ba
 	if err != nil {
 		return err
 	}
+	return r.writeManifest(written)
+}
+
+// writeManifest completes a base whose parts are stored. It can be repeated.
+func (r repository) writeManifest(written *base) error {
 	encoded, err := encodeManifest(written.manifest)
 	if err != nil {
 		return err
 	}
-	if err := r.store.CreateObject(written.getManifestName(), encoded); err != nil {
+	if err := r.store.CreateObject(written.getManifestName(), encoded); err != nil && !errors.Is(err, fs.ErrExist) {
 		// Only a full file system is a certain refusal. A bucket's error may answer the retry of an upload that is still in progress.
-		written.isManifestInDoubt = !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT)
+		written.isManifestInDoubt = written.isManifestInDoubt || !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT)
 		return err
 	}
 	// Another command may have taken the parts for abandoned, or the increment at last may have been replaced.
@@ -61,16 +67,28 @@ func (r repository) writeBase(ctx context.Context, cluster *Cluster, written *ba
 	return err
 }
 
+// repeatManifest writes the manifest of a base that has isManifestInDoubt set. It returns errUnusable if that is of no use any more.
+func (r repository) repeatManifest(failed *base) error {
+	manifests, err := r.listBases()
+	if err != nil {
+		return err
+	}
+	if failed.hasManifestIn(manifests) || failed.isSupersededBy(manifests) {
+		return errUnusable
+	}
+	if err := r.verifyBase(failed); err != nil {
+		return err
+	}
+	return r.writeManifest(failed)
+}
+
 func (r repository) deleteParts(source *base) error {
 	return r.deleteObjects(basePartDirectory, func(name string) bool { return strings.HasPrefix(name, source.id) })
 }
 
-// deleteFailedBase deletes the parts of a base whose writeBase has failed, unless the store has or may yet create its manifest.
-// That base is complete, and a retention may already have counted on it.
+// deleteFailedBase deletes the parts of a base whose writeBase has failed, unless the store has its manifest.
+// That base is complete, and a retention may already have counted on it. failed.isManifestInDoubt must be false.
 func (r repository) deleteFailedBase(failed *base) error {
-	if failed.isManifestInDoubt {
-		return nil
-	}
 	manifests, err := r.listBases()
 	if err != nil || failed.hasManifestIn(manifests) {
 		return err
@@ -81,6 +99,15 @@ func (r repository) deleteFailedBase(failed *base) error {
 func (b base) hasManifestIn(manifests []archive.Object) bool {
 	name := b.getManifestName()
 	return slices.ContainsFunc(manifests, func(manifest archive.Object) bool { return manifest.Name == name })
+}
+
+// isSupersededBy reports whether manifests, a result of listBases, has supersedingBaseCount later bases.
+func (b base) isSupersededBy(manifests []archive.Object) bool {
+	if len(manifests) < supersedingBaseCount {
+		return false
+	}
+	superseding, _ := parsePosition(manifests[len(manifests)-supersedingBaseCount].Name)
+	return b.id < superseding.String()
 }
 
 // verifyBase returns the error of verifyParts or of verifyBasePosition.
@@ -261,10 +288,9 @@ func (r repository) deleteObsoleteObjects(oldestTime int64) error {
 	if err != nil || len(manifests) < supersedingBaseCount {
 		return err
 	}
-	superseding, _ := parsePosition(manifests[len(manifests)-supersedingBaseCount].Name)
 	return r.deleteObjects(basePartDirectory, func(name string) bool {
 		id, _, _ := strings.Cut(name, ".")
-		return id < superseding.String() && !base{id: id}.hasManifestIn(manifests)
+		return base{id: id}.isSupersededBy(manifests) && !base{id: id}.hasManifestIn(manifests)
 	})
 }
 

@@ -3,6 +3,8 @@ package backup_test
 import (
 	"context"
 	"errors"
+	"os"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -107,7 +109,7 @@ func (s singlePartStore) CreateObject(name string, content []byte) error {
 	return s.Store.CreateObject(name, content)
 }
 
-func TestKnownIssueFailedManifestLeavesNoSpaceForLaterBases(t *testing.T) {
+func TestFailedManifestIsRepeatedIfNoLaterBaseFits(t *testing.T) {
 	c := startCluster(t, localcluster.Options{ShardCount: 1})
 	credentials, err := c.LoadCredentials("operator")
 	requireNoError(t, err)
@@ -124,6 +126,44 @@ func TestKnownIssueFailedManifestLeavesNoSpaceForLaterBases(t *testing.T) {
 	}
 	if store.completeWrite == nil {
 		t.Fatal("no base reached the write of its manifest")
+	}
+	requireNoError(t, violation)
+}
+
+func TestFailedManifestIsNotRepeatedForATruncatedPart(t *testing.T) {
+	c, location := startCluster(t, localcluster.Options{ShardCount: 1}), t.TempDir()
+	credentials, err := c.LoadCredentials("operator")
+	requireNoError(t, err)
+	cluster, store := backup.NewCluster(credentials), new(lateManifestStore)
+	defer cluster.Close()
+	directoryStore, err := archive.OpenStore(c.ctx, location)
+	requireNoError(t, err)
+	store.Store = &manifestFaultStore{Store: directoryStore, refusesDeletion: true}
+	takeBase := backup.NewBaseTaker(c.ctx, cluster, singlePartStore{store})
+	takeBase()
+	requireNoError(t, os.Truncate(filepath.Join(location, c.listObjects(location, "base-parts")[0].Name), 1))
+	if isComplete, manifests := takeBase(), c.listObjects(location, "bases"); isComplete || len(manifests) > 0 {
+		t.Fatalf("isComplete is %t with the manifests %v, expected false and none", isComplete, manifests)
+	}
+}
+
+func TestKnownIssuePartsOfAnEarlierCommandLeaveNoSpaceForLaterBases(t *testing.T) {
+	c := startCluster(t, localcluster.Options{ShardCount: 1})
+	credentials, err := c.LoadCredentials("operator")
+	requireNoError(t, err)
+	cluster, store := backup.NewCluster(credentials), new(lateManifestStore)
+	defer cluster.Close()
+	store.Store, err = archive.OpenStore(c.ctx, t.TempDir())
+	requireNoError(t, err)
+	if backup.NewBaseTaker(c.ctx, cluster, singlePartStore{store})(); store.completeWrite == nil {
+		t.Fatal("the first command did not reach the write of its manifest")
+	}
+	takeBase := backup.NewBaseTaker(c.ctx, cluster, singlePartStore{store})
+	violation := errors.New("a restarted command completes no base, although the store has space for one")
+	for range 3 {
+		if takeBase() {
+			violation = nil
+		}
 	}
 	knownissue.ExpectFailure(t, violation)
 }

@@ -81,8 +81,8 @@ type follower struct {
 	cancelBase     context.CancelFunc
 	baseRetryDelay time.Duration
 	baseRetryTime  time.Time
-	// failedBases may still have parts in the store. Only takeBase uses it.
-	failedBases []*base
+	// failedBases may still have parts in the store. basesInDoubt keep all theirs: see base.isManifestInDoubt. Only takeBase uses both.
+	failedBases, basesInDoubt []*base
 }
 
 // Follow keeps a continuous backup of the cluster at options.Location, until ctx ends. It then stores a last increment.
@@ -341,7 +341,7 @@ func (f *follower) startBaseIfDue(ctx context.Context) {
 	}()
 }
 
-// takeBase returns nil after a failure.
+// takeBase returns the base that it has completed, which may be an earlier one, or nil.
 func (f *follower) takeBase(ctx context.Context, last position) *base {
 	cluster := f.reader.cluster.cloneCluster()
 	defer cluster.Close()
@@ -350,13 +350,37 @@ func (f *follower) takeBase(ctx context.Context, last position) *base {
 	written := newBase(last)
 	if err := f.repository.writeBase(ctx, cluster, written, f.BaseBytesPerSecond); err != nil {
 		f.Logger.Warn("the base is incomplete", "error", err)
+		if written.isManifestInDoubt {
+			f.basesInDoubt = append(f.basesInDoubt, written)
+			return nil
+		}
 		f.failedBases = append(f.failedBases, written)
 		f.deleteFailedBases()
-		return nil
+		if written = f.completeBaseInDoubt(ctx); written == nil {
+			return nil
+		}
 	}
 	f.Logger.Info("the base is complete", "base", written.id, "cut", FormatTime(written.getTime()))
 	f.applyRetention(written.getTime())
 	return written
+}
+
+// completeBaseInDoubt completes and returns the newest of f.basesInDoubt that is still of use, or returns nil. Their parts may be
+// what leaves no space for a new base, and only a further manifest lets the retention delete an older one.
+func (f *follower) completeBaseInDoubt(ctx context.Context) *base {
+	for len(f.basesInDoubt) > 0 && ctx.Err() == nil {
+		lastIndex := len(f.basesInDoubt) - 1
+		newest := f.basesInDoubt[lastIndex]
+		err := f.repository.repeatManifest(newest)
+		if err != nil && !errors.Is(err, errUnusable) {
+			f.Logger.Warn("the manifest of an earlier base cannot be written", "base", newest.id, "error", err)
+			return nil
+		}
+		if f.basesInDoubt = slices.Delete(f.basesInDoubt, lastIndex, lastIndex+1); err == nil {
+			return newest
+		}
+	}
+	return nil
 }
 
 // deleteFailedBases frees the space of f.failedBases, without which the next base may never fit. It stops at the first error.
