@@ -164,10 +164,13 @@ func (h *Host) releaseSegments() {
 		}
 		firstNeeded = min(firstNeeded, g.getSegmentForMachine(), g.getSegmentForFollowers(lastSegment), g.getSegmentForReaders(lastSegment))
 	}
+	for _, g := range h.removedReplicas {
+		firstNeeded = min(firstNeeded, g.getSegmentForReaders(lastSegment))
+	}
 	if firstNeeded <= h.firstSegment {
 		return
 	}
-	for _, g := range h.groups {
+	for _, g := range slices.Concat(h.groups, h.removedReplicas) {
 		g.log.dropSegments(firstNeeded)
 	}
 	h.firstSegment, h.writes.firstSegment = firstNeeded, firstNeeded

@@ -72,6 +72,8 @@ type Host struct {
 	placements      map[GroupID]placement
 	outbox          outbox
 	writes          writeQueue
+	// removedReplicas are stopped, and have committed entries that a reader may lack.
+	removedReplicas []*group
 	// logReaders holds the latest RetainEntries call of each reader.
 	logReaders map[uint64]logReader
 	// firstSegment is the oldest segment of the log that has not been released.

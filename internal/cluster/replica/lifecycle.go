@@ -239,6 +239,7 @@ func (g *group) stop(done func()) {
 // remove deletes a replica that is no longer a member.
 func (g *group) remove() {
 	g.logger.Info("deleting the replica")
+	g.keepLogForReaders()
 	g.endReplica(false)
 }
 

@@ -1,10 +1,12 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
 	"math"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -14,6 +16,7 @@ import (
 
 // A reader is a process outside the cluster that copies the committed entries of all shards, such as a continuous backup.
 // Every replica keeps the entries that it lacks, as a leader does for a follower, and within the same limit.
+// A new replica's log starts at its snapshot, so the host also keeps those of a removed replica, until it closes.
 
 // logReaderTimeout is the time after its last RetainEntries call at which a reader is forgotten.
 const logReaderTimeout = time.Hour
@@ -56,11 +59,38 @@ func (h *Host) RetainEntries(readerID uint64, indexes map[GroupID]uint64) {
 func (h *Host) updateLogReaders() {
 	maps.DeleteFunc(h.logReaders, func(_ uint64, reader logReader) bool { return h.now >= reader.deadline })
 	for _, g := range h.groups {
-		g.readerIndex = math.MaxUint64
-		for _, reader := range h.logReaders {
-			g.readerIndex = min(g.readerIndex, reader.indexes[g.id])
+		g.updateReaderIndex()
+	}
+	h.removedReplicas = slices.DeleteFunc(h.removedReplicas, func(g *group) bool {
+		// Without readers it stays until its segments are released, since a reader may not have found this node yet.
+		g.updateReaderIndex()
+		return g.log.base.index >= g.dispatched.index || g.hasReaders() && g.readerIndex >= g.dispatched.index
+	})
+}
+
+func (g *group) updateReaderIndex() {
+	g.readerIndex = math.MaxUint64
+	for _, reader := range g.host.logReaders {
+		g.readerIndex = min(g.readerIndex, reader.indexes[g.id])
+	}
+}
+
+// keepLogForReaders is called before a removed replica stops.
+func (g *group) keepLogForReaders() {
+	if g.raft != nil && !g.isSuspect && g.id != TopologyGroupID {
+		g.log.evictEntries(len(g.log.cache))
+		g.host.removedReplicas = append(g.host.removedReplicas, g)
+	}
+}
+
+// findRemovedReplica returns a removed replica of id that has the committed entry after afterIndex, as for FindEntries, or nil.
+func (h *Host) findRemovedReplica(id GroupID, afterIndex uint64) *group {
+	for _, g := range h.removedReplicas {
+		if index := cmp.Or(afterIndex, g.initial.index); g.id == id && g.log.base.index <= index && index < g.dispatched.index {
+			return g
 		}
 	}
+	return nil
 }
 
 func (g *group) hasReaders() bool { return len(g.host.logReaders) > 0 && g.id != TopologyGroupID }
@@ -85,14 +115,16 @@ func (g *group) getSegmentForReaders(lastSegment uint64) uint64 {
 
 // FindEntries passes done, on the host's queue, the entries of group after afterIndex and up to lastIndex, or the
 // first of them that reach maxBytes. An afterIndex of 0 stands for the index at which the group was created, and a
-// lastIndex of math.MaxUint64 for the last entry that the replica knows to be committed.
+// lastIndex of math.MaxUint64 for the last entry that the replica knows to be committed. The entries of a removed replica may end earlier.
 func (h *Host) FindEntries(group GroupID, afterIndex, lastIndex uint64, maxBytes int64, done func(*EntryRange, error)) {
 	h.postRequest(func() {
 		g := h.groupsByID[group]
 		if g != nil && lastIndex == math.MaxUint64 {
 			lastIndex = max(afterIndex, g.dispatched.index)
 		}
-		if g == nil || g.raft == nil || g.isSuspect || lastIndex > g.dispatched.index {
+		if removed := h.findRemovedReplica(group, afterIndex); removed != nil {
+			g, lastIndex = removed, min(lastIndex, removed.dispatched.index)
+		} else if g == nil || g.raft == nil || g.isSuspect || lastIndex > g.dispatched.index {
 			done(nil, fmt.Errorf("this node has no replica of group %d that has committed entry %d", group, lastIndex))
 			return
 		}

@@ -2,8 +2,11 @@ package replica
 
 import (
 	"errors"
+	"math"
 	"testing"
 	"time"
+
+	"github.com/dovetailforge/meridian/internal/base/platform"
 )
 
 // readEntries returns the number of the machine's entries that n has after afterIndex, which it reads in several parts.
@@ -69,6 +72,46 @@ func TestEveryReplicaKeepsEntriesForItsSlowestReader(t *testing.T) {
 				if _, err := c.readEntries(n, afterIndex); !errors.Is(err, ErrEntriesReleased) {
 					t.Fatalf("node %d returned error %v, expected ErrEntriesReleased", n.ID(), err)
 				}
+			}
+		})
+	}
+}
+
+func TestRemovedReplicaKeepsEntriesForAReader(t *testing.T) {
+	const valueCount = 100
+	for name, endRetention := range map[string]func(c *testCluster, n *testNode){
+		"the reader advances": func(_ *testCluster, n *testNode) {
+			n.host.RetainEntries(1, map[GroupID]uint64{testGroup: n.getStatus().AppliedIndex})
+		},
+		"the log reaches its limit": func(c *testCluster, _ *testNode) { c.writeAndCheckpoint(4 * valueCount) },
+		"the reader times out":      func(c *testCluster, _ *testNode) { c.RunFor(logReaderTimeout) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newTestCluster(t, 1, 4, 3)
+			moved := c.nodes[2]
+			afterIndex := moved.getStatus().AppliedIndex
+			moved.host.RetainEntries(1, map[GroupID]uint64{testGroup: afterIndex})
+			c.writeValues(3)
+			c.nodes[0].host.SetPlacement(testGroup, []platform.NodeID{1, 2, 4})
+			c.waitUntil("the replica is deleted", func() bool { return moved.getStatus().Replica == 0 })
+			// The entries of a new replica fill the node's log.
+			c.nodes[0].host.SetPlacement(testGroup, []platform.NodeID{1, 2, 3})
+			c.nodes = c.nodes[:3]
+			c.waitUntilReplicated(c.nodes...)
+			c.writeAndCheckpoint(valueCount)
+			var found *EntryRange
+			var err error
+			moved.host.FindEntries(testGroup, afterIndex, math.MaxUint64, 1<<20, func(result *EntryRange, failure error) { found, err = result, failure })
+			if c.RunFor(time.Second); err != nil {
+				t.Fatal(err)
+			}
+			if entries, err := found.Read(); err != nil || len(entries) != 3 {
+				t.Fatalf("the removed replica has %d entries with error %v, expected 3", len(entries), err)
+			}
+			endRetention(c, moved)
+			c.RunFor(2 * time.Second)
+			if _, err := c.readEntries(moved, afterIndex); !errors.Is(err, ErrEntriesReleased) || len(moved.host.removedReplicas) > 0 {
+				t.Fatalf("readEntries returned %v with %d removed replicas, expected ErrEntriesReleased and none", err, len(moved.host.removedReplicas))
 			}
 		})
 	}

@@ -216,7 +216,7 @@ func (r *logReader) readLogs(ctx context.Context, end chainEnd, positions []*mer
 			// A chain starts with the last entry of each shard, for its digest.
 			logs[index].LastIndex = max(lastIndex, 1) - 1
 		}
-		if err := found.readLog(ctx, logs[index], lastIndex, &totalBytes); err != nil && failures[index] == nil {
+		if err := found.readLog(ctx, logs[index], lastIndex, &totalBytes, r.view.nodes...); err != nil && failures[index] == nil {
 			failures[index] = fmt.Errorf("read the log of shard %d after index %d: %w", found.shard, logs[index].LastIndex, err)
 		}
 		return nil
@@ -225,11 +225,20 @@ func (r *logReader) readLogs(ctx context.Context, end chainEnd, positions []*mer
 }
 
 // readLog extends the empty log up to lastIndex, or less far once totalBytes, to which it adds, is too high. It makes
-// at least one call, which verifies log.LastEntry.
-func (l leader) readLog(ctx context.Context, log *meridianv1.ShardLog, lastIndex uint64, totalBytes *atomic.Int64) error {
-	startTime := time.Now()
-	for isFirst := true; isFirst || log.LastIndex < lastIndex && totalBytes.Load() < maxIncrementBytes; isFirst = false {
-		part, err := l.readLogPart(ctx, &meridianv1.ReadLogRequest{Shard: l.shard, AfterIndex: log.LastIndex, LastIndex: lastIndex, ExpectedEntry: log.LastEntry})
+// at least one call, which verifies log.LastEntry. It asks allNodes for entries that precede the logs of the present replicas.
+func (l leader) readLog(ctx context.Context, log *meridianv1.ShardLog, lastIndex uint64, totalBytes *atomic.Int64, allNodes ...node) error {
+	startTime, needsVerification := time.Now(), false
+	for isFirst := true; isFirst || needsVerification || log.LastIndex < lastIndex && totalBytes.Load() < maxIncrementBytes; isFirst = false {
+		request := &meridianv1.ReadLogRequest{Shard: l.shard, AfterIndex: log.LastIndex, LastIndex: lastIndex, ExpectedEntry: log.LastEntry}
+		part, err := l.readLogPart(ctx, request)
+		if needsVerification = false; status.Code(err) == codes.OutOfRange {
+			if part = readRemovedReplica(ctx, request, allNodes); part != nil {
+				// Only a present replica shows that the cluster still has this log.
+				err, needsVerification = nil, part.LastIndex >= lastIndex
+			} else if ctx.Err() != nil {
+				err = ctx.Err()
+			}
+		}
 		if err != nil {
 			return err
 		}
@@ -271,6 +280,16 @@ func (l leader) readLogPart(ctx context.Context, request *meridianv1.ReadLogRequ
 		return nil, leaderError
 	}
 	return nil, failure
+}
+
+// readRemovedReplica returns the next entries from the first of nodes that has kept them after a move, or nil.
+func readRemovedReplica(ctx context.Context, request *meridianv1.ReadLogRequest, nodes []node) *meridianv1.ShardLog {
+	for _, asked := range nodes {
+		if part, err := asked.callReadLog(ctx, request, minSilenceTimeout); err == nil && part.LastIndex > part.AfterIndex {
+			return part
+		}
+	}
+	return nil
 }
 
 // classifyReadError returns errLogReleased if leaderError means that the leader cannot continue the chain, or else leaderError.

@@ -70,3 +70,11 @@ func TestGrowingLogWithoutAKnownLeaderDoesNotDelayTheIncrement(t *testing.T) {
 		}
 	})
 }
+
+func TestLogOfARemovedReplicaMustJoinThatOfAPresentOne(t *testing.T) {
+	const lastIndex = 5
+	source, former := leader{node: node{client: fakeReplica{code: codes.OutOfRange}}}, node{client: fakeReplica{commitIndex: lastIndex}}
+	if err := source.readLog(t.Context(), new(meridianv1.ShardLog), lastIndex, new(atomic.Int64), former); !errors.Is(err, errLogReleased) {
+		t.Fatalf("readLog returned %v, expected errLogReleased", err)
+	}
+}

@@ -33,8 +33,8 @@ func (s *Service) GetLogPosition(ctx context.Context, request *meridianv1.GetLog
 
 // ReadLog implements meridianv1.BackupsServer.
 func (s *Service) ReadLog(ctx context.Context, request *meridianv1.ReadLogRequest) (*meridianv1.ShardLog, error) {
-	if _, err := s.findServer(request.Shard); err != nil {
-		return nil, err
+	if replica.GroupID(request.Shard) == replica.TopologyGroupID {
+		return nil, status.Errorf(codes.InvalidArgument, "group %d is not a shard", request.Shard)
 	}
 	if expected := request.ExpectedEntry; expected != nil {
 		log, err := s.readEntries(ctx, request.Shard, expected.Index-1, expected.Index)
