@@ -68,6 +68,9 @@ type Command struct {
 	Barrier Barrier
 	// IsWithoutSession is that of a meridianv1.ResolveRequest.
 	IsWithoutSession bool
+	// HasMoveLimit lets a shard refuse the transaction for the size of the items that it moves or burns. No command before
+	// EntryVersion4 has it, and Fingerprint omits it.
+	HasMoveLimit bool
 	// Slot routes the command: the slot of Actor, or of the book if there is no actor, or a query's slot.
 	Slot      Slot
 	Reason    uint32

@@ -25,6 +25,7 @@ const (
 	hasTimeWindow
 	hasOrderOptions
 	hasWithoutSession
+	hasMoveLimit
 	// firstUnknownPart follows the last bit.
 	firstUnknownPart
 )
@@ -73,6 +74,14 @@ func PeekRequestID(encoded []byte) (requestID RequestID, hasID bool) {
 	return requestID, hasID
 }
 
+// RemoveMoveLimit returns a copy of an encoded command without HasMoveLimit.
+func RemoveMoveLimit(encoded []byte) []byte {
+	reader := codec.NewReader(encoded)
+	result := append(make([]byte, 0, len(encoded)), reader.Raw(3)...)
+	result = codec.AppendUint(result, reader.Uint()&^hasMoveLimit)
+	return append(result, reader.Rest()...)
+}
+
 func readLeg(reader *codec.Reader, actor uint64) Leg {
 	return Leg{Account: reader.Uint() ^ actor, Epoch: reader.Uint(), Deposit: reader.Bool()}
 }
@@ -107,7 +116,7 @@ func (c *Command) Append(buffer []byte) []byte {
 		selectBit(c.Number != 0 || c.Barrier != 0, hasNumber) | selectBit(c.BookQuery != BookQuery{}, hasBookQuery) |
 		selectBit(len(c.Metadata) > 0, hasMetadata) | selectBit(len(c.Operator) > 0, hasOperator) |
 		selectBit(len(c.Payload) > 0, hasPayload) | selectBit(c.TimeWindow != TimeWindow{}, hasTimeWindow) |
-		selectBit(c.IsWithoutSession, hasWithoutSession)
+		selectBit(c.IsWithoutSession, hasWithoutSession) | selectBit(c.HasMoveLimit, hasMoveLimit)
 	buffer = binary.LittleEndian.AppendUint16(append(buffer, byte(c.Type)), uint16(c.Slot))
 	buffer = codec.AppendUint(codec.AppendUint(buffer, mask), c.Actor)
 	if mask&hasRequestID != 0 {
@@ -239,6 +248,7 @@ func (c *Command) Decode(encoded []byte) error {
 	c.Slot |= Slot(reader.Byte()) << 8
 	mask := reader.Uint()
 	c.Flag, c.IsWithoutSession, c.Actor = mask&hasFlag != 0, mask&hasWithoutSession != 0, reader.Uint()
+	c.HasMoveLimit = mask&hasMoveLimit != 0
 	if mask&hasRequestID != 0 {
 		copy(c.RequestID[:], reader.Raw(len(c.RequestID)))
 		c.Fingerprint = reader.Fixed64()

@@ -1,6 +1,8 @@
 package economy
 
 import (
+	"math"
+
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 )
@@ -36,6 +38,8 @@ type evaluator struct {
 	visitedItemCount int
 	rootItemIDs      []uint64
 	view             meridianv1.AccountView
+	// remainingMoveBytes is the unused part of the limit of EvaluateWithinLimit.
+	remainingMoveBytes int
 }
 
 // Evaluate checks the guards of the local legs of c against the state and the reservations, and on
@@ -43,8 +47,19 @@ type evaluator struct {
 // with an error: a fence (3xx, checked first), a rejection (4xx), or CODE_UNAVAILABLE if a session is
 // draining or not yet known here. c must stay unchanged until plan is committed or released.
 func (e *Economy) Evaluate(c *command.Command, plan *Plan) (Verdict, *meridianv1.Error) {
+	return e.evaluateCommand(c, plan, math.MaxInt)
+}
+
+// EvaluateWithinLimit is Evaluate that also returns the size of the local items that it has visited for moves and burns of
+// subtrees. As soon as that exceeds maxMovedBytes, it returns VerdictNo with LargeMoveMessage.
+func (e *Economy) EvaluateWithinLimit(c *command.Command, plan *Plan, maxMovedBytes int) (verdict Verdict, movedBytes int, refusal *meridianv1.Error) {
+	verdict, refusal = e.evaluateCommand(c, plan, maxMovedBytes)
+	return verdict, maxMovedBytes - e.evaluator.remainingMoveBytes, refusal
+}
+
+func (e *Economy) evaluateCommand(c *command.Command, plan *Plan, maxMovedBytes int) (Verdict, *meridianv1.Error) {
 	v := &e.evaluator
-	e.decidedPlan = nil
+	e.decidedPlan, v.remainingMoveBytes = nil, maxMovedBytes
 	v.begin(c, plan)
 	err := v.checkGuards()
 	for _, counter := range v.counters {

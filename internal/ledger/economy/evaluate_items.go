@@ -159,6 +159,9 @@ func (v *evaluator) splitItem(legIndex, operationIndex int32, operation *command
 	}
 	v.addItemStep(meridianv1.EffectType_EFFECT_TYPE_ITEM_SPLIT, operationIndex, index, stack.Quantity).relatedItemID = stack.ID
 	if isShipment(operation) {
+		if err := v.chargeMovedItem(&stack); err != nil {
+			return err
+		}
 		v.plan.vote.cargo = append(v.plan.vote.cargo, cargoItem{Item: stack})
 		v.addShipment(operationIndex, 1)
 		return nil

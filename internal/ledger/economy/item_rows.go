@@ -241,6 +241,7 @@ func (v *evaluator) checkEmpty(index int32) (err *meridianv1.Error) {
 func (v *evaluator) collectSubtree(root int32) (err *meridianv1.Error) {
 	legIndex := v.plan.items[root].leg
 	v.subtree = append(truncate(v.subtree), subtreeNode{row: root})
+	err = v.chargeMovedItem(&v.plan.items[root].Item)
 	for position := 0; position < len(v.subtree) && err == nil; position++ {
 		parent := v.subtree[position]
 		v.visitChildRows(parent.row, func(itemID uint64) bool {
@@ -251,6 +252,8 @@ func (v *evaluator) collectSubtree(root int32) (err *meridianv1.Error) {
 			v.subtree = append(growByDoubling(v.subtree), subtreeNode{child, parent.depth + 1})
 			if v.visitedItemCount+len(v.subtree) > command.MaxTransactionItemCount {
 				err = newItemCountError(v.plan.legs[legIndex].accountID)
+			} else {
+				err = v.chargeMovedItem(&v.plan.items[child].Item)
 			}
 			return err == nil
 		})

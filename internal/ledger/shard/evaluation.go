@@ -49,6 +49,8 @@ func (s *Shard) checkGuards(f *fragment) (economy.Verdict, *meridianv1.Error) {
 		return s.evaluateRead(f)
 	case f.command.Type == command.TypeFreezeAccount && s.blocksUnfreeze(&f.command):
 		return economy.VerdictNo, newUnconfirmedFreezeError(f.command.Actor)
+	case f.command.HasMoveLimit:
+		return s.evaluateLimitedMove(f)
 	case !f.isBarrier():
 		return s.economy.Evaluate(&f.command, f.plan)
 	case s.economy.HasReservations(f.command.Actor):

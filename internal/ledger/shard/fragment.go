@@ -211,6 +211,7 @@ func (s *Shard) reserve(f *fragment) {
 		s.prefetchFreePlans()
 	}
 	s.readBudget.heldBytes += f.plan.GetViewBytes()
+	s.moveBudget.heldBytes += f.plan.GetMovedBytes()
 }
 
 // release takes a fragment out of the queues and gives up its reservations. The fragment stays
@@ -221,6 +222,7 @@ func (s *Shard) release(f *fragment) {
 		s.economy.Release(&f.command, f.plan)
 		s.reserved.remove(f)
 		s.readBudget.heldBytes -= f.plan.GetViewBytes()
+		s.moveBudget.heldBytes -= f.plan.GetMovedBytes()
 	}
 }
 

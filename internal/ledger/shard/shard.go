@@ -120,6 +120,7 @@ type Shard struct {
 	attempts   hashtable.Table[requestKey, *fragment]
 	reserved   fragmentList
 	readBudget readBudget
+	moveBudget moveBudget
 	// unconfirmedReads is indexed by transaction ID.
 	unconfirmedReads map[uint64]*unconfirmedRead
 	// blockedAccounts maps an account to the silent shard that one of its reservations waits for.
@@ -237,7 +238,7 @@ func (s *Shard) BeginEntry(version byte, wallTime int64) {
 	s.economy.SetEntryVersion(version)
 	s.market.SetEntryVersion(version)
 	s.clock.SetWallTime(wallTime)
-	s.readBudget.entryBytes = 0
+	s.readBudget.entryBytes, s.moveBudget.entryBytes = 0, 0
 	s.prefetchFreePlans()
 	s.expireOrders()
 }

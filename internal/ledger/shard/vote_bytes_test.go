@@ -1,54 +1,97 @@
 package shard
 
 import (
-	"fmt"
 	"testing"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
-	"github.com/dovetailforge/meridian/internal/verify/knownissue"
+	"github.com/dovetailforge/meridian/internal/ledger/command"
+	"github.com/dovetailforge/meridian/internal/ledger/economy"
 )
 
-func TestKnownIssueVotesOfLargeMovesHaveNoBudget(t *testing.T) {
-	c := newTestCluster(t)
-	var moves []*meridianv1.Request
-	for range 2 * maxViewBytes / cargoBytes {
-		owner, receiver := c.newAccount(2, 0), c.newAccount(1, 0)
-		moves = append(moves, c.newTransaction(receiver, moveItem(owner, receiver, c.mintCargo(owner))))
-	}
-	for _, move := range moves {
-		c.submit(move)
-	}
-	c.deliver(1, 2)
-	var violation error
-	if sizeBytes := c.shards[2].Channels().GetOutboxBytes(1); sizeBytes > maxViewBytes+2*cargoBytes {
-		violation = fmt.Errorf("%d moves queued %d bytes of votes, expected a bound like the %d bytes of reads", len(moves), sizeBytes, maxViewBytes)
-	}
-	knownissue.ExpectFailure(t, violation)
+// compileWithMoveLimit returns the command that a gateway submits first for request.
+func (c *testCluster) compileWithMoveLimit(request *meridianv1.Request) *command.Command {
+	compiled := c.compile(request)
+	compiled.HasMoveLimit = economy.MayMoveItems(compiled)
+	return compiled
 }
 
-func TestKnownIssueLargeMovesWithinAShardHaveNoBudget(t *testing.T) {
+// submitLargeMoves gives shard 2 64 MiB to send to shard 1, in transactions of actorShard.
+func (c *testCluster) submitLargeMoves(actorShard command.ShardID) (moves []*meridianv1.Request, waiters []Waiter) {
+	for range 2 * maxViewBytes / cargoBytes {
+		owner, receiver := c.newAccount(2, 0), c.newAccount(1, 0)
+		moves = append(moves, c.newTransaction(c.newAccount(actorShard, 0), moveItem(owner, receiver, c.mintCargo(owner))))
+	}
+	for _, move := range moves {
+		waiters = append(waiters, c.submitCommand(c.compileWithMoveLimit(move)))
+	}
+	c.deliver(actorShard, 2)
+	return moves, waiters
+}
+
+func TestVotesOfLargeMovesHaveABudget(t *testing.T) {
+	runOnBothProtocols(t, func(t *testing.T, newCluster func(*testing.T) *testCluster) {
+		c := newCluster(t)
+		owner, receiver := c.newAccount(2, 0), c.newAccount(1, 0)
+		smallMove := c.newTransaction(receiver, moveItem(owner, receiver, c.mintItem(owner, 1, 1)))
+		moves, waiters := c.submitLargeMoves(1)
+		if sizeBytes := c.shards[2].Channels().GetOutboxBytes(1); sizeBytes > maxMoveBytes {
+			t.Fatalf("%d moves queued %d bytes of votes, expected at most %d", len(moves), sizeBytes, maxMoveBytes)
+		}
+		admittedWaiters := []Waiter{waiters[0], c.submitCommand(c.compileWithMoveLimit(smallMove))}
+		c.runTicks(2, testShardIDs...)
+		for _, waiter := range admittedWaiters {
+			c.requireCode(waiter, meridianv1.Code_CODE_OK)
+		}
+		if refusal := c.requireCode(waiters[len(moves)-1], meridianv1.Code_CODE_OVERLOADED).Error; refusal.Message != economy.LargeMoveMessage {
+			t.Errorf("the last move got %v, expected economy.LargeMoveMessage", refusal)
+		}
+		c.execute(moves[len(moves)-1])
+	})
+}
+
+func TestReservedMovesUseTheBudgetAfterARestart(t *testing.T) {
+	c := newTestCluster(t)
+	owner := c.newAccount(2, 0)
+	move := c.compileWithMoveLimit(c.newTransaction(owner, moveItem(owner, c.newAccount(2, 0), c.mintCargo(owner))))
+	c.submitLargeMoves(3)
+	c.deliver(3, 1, 3)
+	c.deliverAmong(2, 3)
+	c.shards[2].restart()
+	c.requireCode(c.submitCommand(move), meridianv1.Code_CODE_OVERLOADED)
+	c.runTicks(10, testShardIDs...)
+	c.requireCode(c.submitCommand(move), meridianv1.Code_CODE_OK)
+}
+
+func TestLargeMovesWithinAShardHaveABudget(t *testing.T) {
 	c := newTestCluster(t)
 	var moves [][]byte
-	for range 2 * maxViewBytes / cargoBytes {
-		owner, receiver := c.newAccount(1, 0), c.newAccount(1, 0)
-		moves = append(moves, c.compile(c.newTransaction(owner, moveItem(owner, receiver, c.mintCargo(owner)))).Append(nil))
+	addMove := func(owner, itemID uint64) {
+		moves = append(moves, c.compileWithMoveLimit(c.newTransaction(owner, moveItem(owner, c.newAccount(1, 0), itemID))).Append(nil))
 	}
+	for range 2 * maxViewBytes / cargoBytes {
+		owner := c.newAccount(1, 0)
+		addMove(owner, c.mintCargo(owner))
+	}
+	owner := c.newAccount(1, 0)
+	addMove(owner, c.mintItem(owner, 1, 1))
 	s := c.shards[1]
 	s.records = nil
-	var entryBytes, recordBytes int
 	s.applyEntry(func() {
 		for _, move := range moves {
 			c.waiterCount++
 			s.ApplyCommand(move, c.waiterCount)
-			entryBytes += len(move)
 		}
 	})
+	recordBytes := 0
 	for _, record := range s.records {
 		recordBytes += record.SizeVT()
 	}
-	var violation error
-	if recordBytes > maxViewBytes+2*cargoBytes {
-		violation = fmt.Errorf("an entry of %d bytes made %d bytes of records, expected a bound like the %d bytes of reads", entryBytes, recordBytes, maxViewBytes)
+	if recordBytes > maxMoveBytes {
+		t.Errorf("an entry of %d moves made %d bytes of records, expected at most %d", len(moves), recordBytes, maxMoveBytes)
 	}
-	knownissue.ExpectFailure(t, violation)
+	// The last move is small, and the next entry has a new budget.
+	c.requireCode(c.waiterCount, meridianv1.Code_CODE_OK)
+	c.waiterCount++
+	s.applyEntry(func() { s.ApplyCommand(moves[len(moves)-2], c.waiterCount) })
+	c.requireCode(c.waiterCount, meridianv1.Code_CODE_OK)
 }

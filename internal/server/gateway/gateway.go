@@ -95,6 +95,7 @@ type Gateway struct {
 	feeds         admission.FeedTable
 	quotas        quotaTable
 	sessionCalls  sessionCallTable
+	largeMoves    largeMoveQueue
 	unsent        unsentTable
 	pausedStreams pausedStreamTable
 	counters      counters

@@ -14,6 +14,7 @@ import (
 	"github.com/dovetailforge/meridian/api/wire"
 	"github.com/dovetailforge/meridian/internal/cluster/routing"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
+	"github.com/dovetailforge/meridian/internal/ledger/economy"
 	"github.com/dovetailforge/meridian/internal/server/admission"
 )
 
@@ -229,8 +230,8 @@ func (s *submission) addCall(request *meridianv1.Request, call routing.Call) *me
 	if compiled.Type == command.TypeResolve {
 		compiled.SetResolver(credential)
 	}
+	call.Caller = routing.MakeCaller(credential.Id)
 	if call.Class == routing.ClassSession {
-		call.Caller = routing.MakeCaller(credential.Id)
 		if call.Sink = s.gateway.sessionCalls.admitCall(sessionCallKey{credential.Id, compiled.Actor, compiled.Type}, call.Sink); call.Sink == nil {
 			s.overloadedCount++
 			return tooManySessionCalls
@@ -238,12 +239,16 @@ func (s *submission) addCall(request *meridianv1.Request, call routing.Call) *me
 	}
 	offset := len(s.payloads)
 	if failure = s.gateway.quotas.chargeMints(credential, compiled, s.gateway.options.Runtime); failure == nil {
+		compiled.HasMoveLimit = economy.MayMoveItems(compiled)
 		s.payloads = compiled.Append(s.payloads)
 	} else {
 		lookup, payload := newQuotaLookup(call.Sink, compiled, failure)
 		call.Sink, s.payloads = lookup, append(s.payloads, payload...)
 	}
 	call.Slot, call.Commodity, call.Payload = compiled.Slot, compiled.Order.Commodity, s.payloads[offset:]
+	if compiled.HasMoveLimit {
+		call.Sink = &limitedMove{exchange: s.exchange, call: call}
+	}
 	s.calls = append(s.calls, call)
 	return nil
 }
@@ -257,6 +262,9 @@ func (s *submission) submitCalls() {
 	for index := range s.calls {
 		length := len(s.calls[index].Payload)
 		s.calls[index].Payload, payloads = payloads[:length:length], payloads[length:]
+		if move, isMove := s.calls[index].Sink.(*limitedMove); isMove {
+			move.call.Payload = s.calls[index].Payload
+		}
 	}
 	s.gateway.options.Cluster.Submit(s.calls)
 	clear(s.calls)

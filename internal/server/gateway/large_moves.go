@@ -1,0 +1,136 @@
+package gateway
+
+import (
+	"bytes"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/dovetailforge/meridian/internal/cluster/routing"
+	"github.com/dovetailforge/meridian/internal/ledger/command"
+	"github.com/dovetailforge/meridian/internal/ledger/economy"
+)
+
+// maxLargeMoveTime is how long an unanswered large move delays the next. It may be waiting for a lost shard.
+const maxLargeMoveTime = 5 * time.Second
+
+var (
+	largeMoveMessage       = []byte(economy.LargeMoveMessage)
+	largeMoveDelayResponse = encodeQueueFailure("the transaction waited too long in the node's queue of large moves")
+)
+
+// limitedMove is the sink of a command with HasMoveLimit. Only the shards know the size of its items. If one refuses it for
+// that size, it has reserved nothing, and waits in the largeMoveQueue.
+type limitedMove struct {
+	exchange *exchange
+	// call has the exchange as its Sink.
+	call routing.Call
+	// timer ends the wait in the queue, and then the turn of the move. largeMoveQueue.mutex protects it.
+	timer *time.Timer
+}
+
+// DeliverReply implements routing.Sink.
+func (m *limitedMove) DeliverReply(token uint64, status routing.Status, payload []byte) {
+	// Another response with these bytes would only cause a repeat under the same request ID.
+	if bytes.Contains(payload, largeMoveMessage) {
+		m.exchange.gateway.largeMoves.addMove(m)
+	} else {
+		m.exchange.DeliverReply(token, status, payload)
+	}
+}
+
+// unlimitedMove is the sink of a limitedMove that has left the queue.
+type unlimitedMove limitedMove
+
+// DeliverReply implements routing.Sink.
+func (m *unlimitedMove) DeliverReply(token uint64, status routing.Status, payload []byte) {
+	m.exchange.DeliverReply(token, status, payload)
+	m.exchange.gateway.largeMoves.finishMove((*limitedMove)(m))
+}
+
+// largeMoveQueue submits one command at a time without HasMoveLimit. The credentials are served round-robin, and the moves of
+// each in the order of arrival. It is safe for concurrent use.
+type largeMoveQueue struct {
+	mutex   sync.Mutex
+	running *limitedMove
+	// waiting has a non-empty list for each credential.
+	waiting [][]*limitedMove
+}
+
+func (q *largeMoveQueue) findCredentialIndex(move *limitedMove) int {
+	return slices.IndexFunc(q.waiting, func(moves []*limitedMove) bool { return moves[0].call.Caller == move.call.Caller })
+}
+
+// addMove queues move for at most half of its remaining time, which leaves the other half for its execution.
+func (q *largeMoveQueue) addMove(move *limitedMove) {
+	// The copy also releases the payloads of the rest of the batch.
+	move.call.Payload = command.RemoveMoveLimit(move.call.Payload)
+	gateway := move.exchange.gateway
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if index := q.findCredentialIndex(move); index >= 0 {
+		q.waiting[index] = append(q.waiting[index], move)
+	} else {
+		q.waiting = append(q.waiting, []*limitedMove{move})
+	}
+	move.timer = time.AfterFunc((move.call.Deadline-gateway.options.Runtime.MonotonicTime())/2, func() {
+		if q.removeMove(move) {
+			gateway.counters.overloadedCount.Add(1)
+			move.exchange.finishRequest(move.call.Token, largeMoveDelayResponse, false)
+		}
+	})
+	q.startNextMove()
+}
+
+// removeMove reports whether move was waiting.
+func (q *largeMoveQueue) removeMove(move *limitedMove) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	index := q.findCredentialIndex(move)
+	if index < 0 {
+		return false
+	}
+	moveIndex := slices.Index(q.waiting[index], move)
+	if moveIndex < 0 {
+		return false
+	}
+	if q.waiting[index] = slices.Delete(q.waiting[index], moveIndex, moveIndex+1); len(q.waiting[index]) == 0 {
+		q.waiting = slices.Delete(q.waiting, index, index+1)
+	}
+	return true
+}
+
+// finishMove ends the turn of move, unless it has ended.
+func (q *largeMoveQueue) finishMove(move *limitedMove) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.running == move {
+		move.timer.Stop()
+		q.running = nil
+		q.startNextMove()
+	}
+}
+
+// startNextMove submits a waiting move if none is running. The caller holds the mutex.
+func (q *largeMoveQueue) startNextMove() {
+	if q.running != nil || len(q.waiting) == 0 {
+		return
+	}
+	move, remaining := q.waiting[0][0], q.waiting[0][1:]
+	q.waiting[0][0] = nil
+	if q.waiting = slices.Delete(q.waiting, 0, 1); len(remaining) > 0 {
+		q.waiting = append(q.waiting, remaining)
+	}
+	move.timer.Stop()
+	q.running, move.timer = move, time.AfterFunc(maxLargeMoveTime, func() { q.finishMove(move) })
+	call := move.call
+	call.Sink = (*unlimitedMove)(move)
+	// Submit may deliver the reply, which needs the mutex.
+	go func() {
+		if move.exchange.ctx.Err() != nil {
+			call.Sink.DeliverReply(call.Token, routing.StatusUnavailable, nil)
+		} else {
+			move.exchange.gateway.options.Cluster.Submit([]routing.Call{call})
+		}
+	}()
+}

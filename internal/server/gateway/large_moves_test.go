@@ -1,0 +1,76 @@
+package gateway_test
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/ledger/economy"
+	"github.com/dovetailforge/meridian/internal/server/gateway"
+	"github.com/dovetailforge/meridian/internal/server/gateway/gatewaytest"
+)
+
+// sendMove sends a move of actor, and returns its call.
+func sendMove(t *testing.T, node *gatewaytest.Node, stream meridianv1.Ledger_ExchangeClient, actor uint64, timeoutMs uint32) *gatewaytest.Call {
+	t.Helper()
+	move := &meridianv1.Operation{Body: &meridianv1.Operation_MoveItem{MoveItem: &meridianv1.MoveItem{Account: actor, ItemId: 1, ToAccount: 100}}}
+	action := &meridianv1.Action{
+		Actor: actor, RequestId: bytes.Repeat([]byte{1}, 16),
+		Body: &meridianv1.Action_Transaction{Transaction: &meridianv1.Transaction{Kind: "test", Operations: []*meridianv1.Operation{move}}},
+	}
+	request := &meridianv1.Request{Tag: actor, TimeoutMs: timeoutMs, Body: &meridianv1.Request_Action{Action: action}}
+	mustSucceed(0, stream.Send(&meridianv1.RequestBatch{Requests: []*meridianv1.Request{request}}))
+	return receiveMove(t, node, actor, true)
+}
+
+func receiveMove(t *testing.T, node *gatewaytest.Node, actor uint64, hasMoveLimit bool) *gatewaytest.Call {
+	t.Helper()
+	call := node.ReceiveCall()
+	if call.Command.Actor != actor || call.Command.HasMoveLimit != hasMoveLimit {
+		t.Fatalf("the call has actor %d and HasMoveLimit %t, expected %d and %t", call.Command.Actor, call.Command.HasMoveLimit, actor, hasMoveLimit)
+	}
+	return call
+}
+
+func refuseLargeMoves(calls ...*gatewaytest.Call) {
+	for _, call := range calls {
+		call.Answer(&meridianv1.Response{Error: &meridianv1.Error{Code: meridianv1.Code_CODE_OVERLOADED, Message: economy.LargeMoveMessage}})
+	}
+}
+
+func TestLargeMovesRunOneAtATimeAndAlternateBetweenCredentials(t *testing.T) {
+	cluster, node := startCluster(t, gateway.Options{})
+	first, second := openExchangeWithRole(t, cluster, meridianv1.Role_ROLE_SERVICE), openExchangeWithRole(t, cluster, meridianv1.Role_ROLE_SERVICE)
+	var calls []*gatewaytest.Call
+	for actor := range uint64(4) {
+		calls = append(calls, sendMove(t, node, first, actor+1, 60_000))
+	}
+	refuseLargeMoves(append(calls, sendMove(t, node, second, 5, 60_000))...)
+	for _, actor := range []uint64{1, 2, 5, 3, 4} {
+		call := receiveMove(t, node, actor, false)
+		if time.Sleep(10 * time.Millisecond); len(node.Calls) > 0 {
+			t.Fatalf("%d calls run beside the large move of actor %d, expected none", len(node.Calls), actor)
+		}
+		call.Answer(&meridianv1.Response{})
+	}
+	if okCount := countCodes(first, 4)[meridianv1.Code_CODE_OK] + countCodes(second, 1)[meridianv1.Code_CODE_OK]; okCount != 5 {
+		t.Errorf("%d moves succeeded, expected 5", okCount)
+	}
+}
+
+func TestUnansweredLargeMoveDelaysOthersForALimitedTime(t *testing.T) {
+	t.Parallel()
+	cluster, node := startCluster(t, gateway.Options{})
+	stream := openExchangeWithRole(t, cluster, meridianv1.Role_ROLE_SERVICE)
+	refuseLargeMoves(sendMove(t, node, stream, 1, 60_000), sendMove(t, node, stream, 2, 100), sendMove(t, node, stream, 3, 60_000))
+	unanswered := receiveMove(t, node, 1, false)
+	if counts := countCodes(stream, 1); counts[meridianv1.Code_CODE_OVERLOADED] != 1 {
+		t.Fatalf("the move with a timeout of 100 ms got %v, expected CODE_OVERLOADED", counts)
+	}
+	receiveMove(t, node, 3, false).Answer(&meridianv1.Response{})
+	unanswered.Answer(&meridianv1.Response{})
+	if counts := countCodes(stream, 2); counts[meridianv1.Code_CODE_OK] != 2 {
+		t.Errorf("the other moves got %v, expected CODE_OK twice", counts)
+	}
+}
