@@ -62,7 +62,7 @@ type Call struct {
 	SlotPool uint8
 	// Commodity is the book that the command uses, or 0. Each book has its own admission budget.
 	Commodity uint32
-	// Caller is set only in ClassSession, whose calls use no book.
+	// Caller selects the call's share of the limits of the router and the leader.
 	Caller Caller
 	// Deadline is on this node's platform.Runtime.MonotonicTime.
 	Deadline time.Duration

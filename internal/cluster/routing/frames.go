@@ -11,7 +11,7 @@ import (
 // The first byte of a ServiceCall frame. A ServiceChannel frame is a shard ID, then the packet.
 const (
 	// frameCalls has the sender's incarnation and a shard ID, then for each call its token, slot, class,
-	// budget key, remaining time in microseconds and payload.
+	// commodity, credential hash, remaining time in microseconds and payload.
 	frameCalls byte = iota + 1
 	// frameProbe has a shard ID, and asks for a frameHint.
 	frameProbe
@@ -28,14 +28,6 @@ const targetFrameBytes = 16 << 10
 // once a second, and one probe serves all of them.
 const emptyPacketInterval = 900 * time.Millisecond
 
-// getBudgetKey returns the field that selects the call's budget on the leader.
-func (c *Call) getBudgetKey() *uint32 {
-	if c.Class == ClassSession {
-		return &c.Caller.credentialHash
-	}
-	return &c.Commodity
-}
-
 // sendCalls sends calls to node, and returns those that the network dropped at once.
 func (r *Router) sendCalls(node platform.NodeID, shard command.ShardID, calls []Call, now time.Duration, scratch *scratch) []Call {
 	for len(calls) > 0 {
@@ -44,7 +36,8 @@ func (r *Router) sendCalls(node platform.NodeID, shard command.ShardID, calls []
 		for ; count < len(calls) && len(frame) < targetFrameBytes; count++ {
 			call := &calls[count]
 			frame = append(codec.AppendUint(codec.AppendFixed64(frame, call.Token), uint64(call.Slot)), byte(call.Class))
-			frame = codec.AppendInt(codec.AppendUint(frame, uint64(*call.getBudgetKey())), (call.Deadline - now).Microseconds())
+			frame = codec.AppendUint(codec.AppendUint(frame, uint64(call.Commodity)), uint64(call.Caller.credentialHash))
+			frame = codec.AppendInt(frame, (call.Deadline - now).Microseconds())
 			frame = codec.AppendBytes(frame, call.Payload)
 		}
 		if scratch.frame = frame; !scratch.sendFrame(r.options.Network, node, platform.ServiceCall, nil) {
@@ -101,10 +94,10 @@ func (r *Router) receiveCalls(source platform.NodeID, reader *codec.Reader) {
 	defer scratch.release()
 	now := r.options.Runtime.MonotonicTime()
 	for reader.Len() > 0 {
-		token, slot, class, budgetKey := reader.Fixed64(), reader.Uint(), Class(reader.Byte()), uint32(reader.Uint())
+		token, slot, class, commodity := reader.Fixed64(), reader.Uint(), Class(reader.Byte()), uint32(reader.Uint())
+		caller := Caller{credentialHash: uint32(reader.Uint())}
 		deadline := now + time.Duration(reader.Int())*time.Microsecond
-		call := Call{Slot: command.Slot(slot), Class: class, Deadline: deadline, Payload: reader.Bytes(), Sink: sink, Token: token}
-		*call.getBudgetKey() = budgetKey
+		call := Call{Slot: command.Slot(slot), Class: class, Commodity: commodity, Caller: caller, Deadline: deadline, Payload: reader.Bytes(), Sink: sink, Token: token}
 		scratch.calls = append(scratch.calls, call)
 		if slot >= command.SlotCount || class >= ClassCount {
 			reader.Fail()

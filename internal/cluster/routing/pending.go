@@ -14,8 +14,17 @@ const (
 	maxPendingBytesPerClass = 32 << 20
 )
 
-// maxPendingCounts bounds the calls that one node has pending on one shard. The sum fits a token's index.
+// maxPendingCounts holds the Limit.Base of the calls that one node has pending on one shard.
 var maxPendingCounts = [ClassCount]int{ClassSession: sessionSlotCount, ClassInteractive: 40960, ClassCheckout: 8192, ClassBulk: 4096}
+
+// reservedPendingCounts holds the Limit.Reserve of each class. With maxPendingCounts, they sum to the range of a token's index.
+var reservedPendingCounts = [ClassCount]int{ClassInteractive: 2048, ClassCheckout: 1024, ClassBulk: 1024}
+
+// The resources of a class in pendingTable.credentialUsage.
+const (
+	pendingCallsResource = iota
+	pendingBytesResource
+)
 
 // pendingCall is a call that has not been answered.
 type pendingCall struct {
@@ -34,19 +43,22 @@ type pendingTable struct {
 	sequence     uint32
 	usage        [ClassCount]struct{ callCount, byteCount int }
 	sessionSlots SessionSlots
+	// credentialUsage divides usage by credential.
+	credentialUsage [ClassCount]CredentialUsage
 }
 
 func (t *pendingTable) getCount() int { return len(t.calls) - len(t.freeIndexes) }
 
 // add stores call and returns its token, or 0 if its class has no room.
 func (t *pendingTable) add(call *Call, node platform.NodeID) uint64 {
-	usage := &t.usage[call.Class]
-	if usage.callCount >= maxPendingCounts[call.Class] || usage.byteCount >= maxPendingBytesPerClass ||
+	usage, credentials := &t.usage[call.Class], &t.credentialUsage[call.Class]
+	countLimit := Limit{Base: maxPendingCounts[call.Class], Reserve: reservedPendingCounts[call.Class]}
+	if !credentials.HasCapacity(call.Caller, pendingCallsResource, usage.callCount, countLimit) ||
+		!credentials.HasCapacity(call.Caller, pendingBytesResource, usage.byteCount, MakeLimit(maxPendingBytesPerClass)) ||
 		call.Class == ClassSession && !t.sessionSlots.AdmitCall(call) {
 		return 0
 	}
-	usage.callCount++
-	usage.byteCount += len(call.Payload)
+	t.addUsage(call, 1)
 	index := uint16(len(t.calls))
 	if last := len(t.freeIndexes) - 1; last >= 0 {
 		index, t.freeIndexes = t.freeIndexes[last], t.freeIndexes[:last]
@@ -57,6 +69,14 @@ func (t *pendingTable) add(call *Call, node platform.NodeID) uint64 {
 	token := uint64(t.shard)<<tokenShardShift | uint64(t.sequence)<<tokenSequenceShift | uint64(index)
 	t.calls[index] = pendingCall{Call: *call, token: token, node: node}
 	return token
+}
+
+func (t *pendingTable) addUsage(call *Call, callCount int) {
+	usage, credentials := &t.usage[call.Class], &t.credentialUsage[call.Class]
+	usage.callCount += callCount
+	usage.byteCount += callCount * len(call.Payload)
+	credentials.AddAmount(call.Caller, pendingCallsResource, callCount)
+	credentials.AddAmount(call.Caller, pendingBytesResource, callCount*len(call.Payload))
 }
 
 // prefetch starts to load the call with token into the CPU cache.
@@ -75,12 +95,10 @@ func (t *pendingTable) find(token uint64) *pendingCall {
 }
 
 func (t *pendingTable) remove(call *pendingCall) {
-	usage := &t.usage[call.Class]
 	if call.Class == ClassSession {
 		t.sessionSlots.ReleaseCall(&call.Call)
 	}
-	usage.callCount--
-	usage.byteCount -= len(call.Payload)
+	t.addUsage(&call.Call, -1)
 	t.freeIndexes = append(t.freeIndexes, uint16(call.token))
 	*call = pendingCall{}
 	if t.getCount() == 0 {

@@ -5,11 +5,11 @@ import "github.com/dovetailforge/meridian/internal/ledger/command"
 // sessionSlotCount bounds the session calls of one shard, in a router and on the leader.
 const sessionSlotCount = 8192
 
-// Caller identifies the sender of a session call by two hashes. Callers whose hashes collide only share their slots.
+// Caller identifies the sender of a call by two hashes. Callers whose hashes collide only share their slots.
 type Caller struct {
 	credentialHash uint32
 	// locationHash includes the type of the call, so that the renewals of an instance do not keep out its replacement.
-	// SessionSlots.AdmitCall sets it.
+	// SessionSlots.AdmitCall sets it, for session calls only.
 	locationHash uint32
 }
 
@@ -30,15 +30,15 @@ type SessionSlots struct {
 
 // AdmitCall reports whether call gets a slot, which ReleaseCall must then return.
 //
-// The calls of its credential count twice, so one credential gets half of the slots. A location that already has a call of
-// the type gets another only within half of that limit, which leaves the rest to the credential's other locations.
+// A credential's share is half of the slots that the others leave. A location that already has a call of the type gets
+// another only within half of that share, which leaves the rest to the credential's other locations.
 func (s *SessionSlots) AdmitCall(call *Call) bool {
-	header, limit := command.PeekHeader(call.Payload), sessionSlotCount
+	header, shareDivisor := command.PeekHeader(call.Payload), 2
 	call.Caller.locationHash = hashID(header.Actor) + uint32(header.Type)
 	if s.locationCounts[call.Caller] > 0 {
-		limit /= 2
+		shareDivisor = 4
 	}
-	if s.totalCount+s.credentialCounts[call.Caller.credentialHash] >= limit {
+	if ownCount := s.credentialCounts[call.Caller.credentialHash]; ownCount*shareDivisor >= sessionSlotCount-(s.totalCount-ownCount) {
 		return false
 	}
 	if s.credentialCounts == nil {

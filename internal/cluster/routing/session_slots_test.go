@@ -45,3 +45,34 @@ func TestOneCredentialLeavesSessionSlotsInTheRouterAndOnARemoteLeader(t *testing
 		c.RunFor(50 * time.Millisecond)
 	}
 }
+
+func TestOneCredentialLeavesCheckoutSlotsInTheRouter(t *testing.T) {
+	const floodCount, commodity = 10_000, 7
+	c := newTestCluster(t, 1)
+	c.expectAnswer(c.submit(gatewayID, routing.Call{}), 1, time.Second)
+	leader := c.servers[1]
+	leader.isStalled = true
+	// The second round shows that the answers free each credential's part.
+	for _, credentialIDs := range [][]uint64{{1, 2}, {2, 1}} {
+		for index, expectedCount := range []int{8192, 8192 + 512} {
+			caller := routing.MakeCaller(credentialIDs[index])
+			for range floodCount {
+				c.replies = append(c.replies, nil)
+				c.routers[gatewayID].Submit([]routing.Call{{
+					Class: routing.ClassCheckout, Commodity: commodity, Caller: caller,
+					Deadline: c.nodes[gatewayID].Process().MonotonicTime() + time.Minute, Payload: []byte{1}, Sink: c, Token: uint64(len(c.replies) - 1),
+				}})
+			}
+			c.RunFor(50 * time.Millisecond)
+			if last := leader.stalled[len(leader.stalled)-1]; len(leader.stalled) != expectedCount || last.Caller != caller || last.Commodity != commodity {
+				t.Fatalf("the leader has %d calls, the last with caller %v and commodity %d, expected %d, %v and %d",
+					len(leader.stalled), last.Caller, last.Commodity, expectedCount, caller, commodity)
+			}
+		}
+		for _, call := range leader.stalled {
+			call.Sink.DeliverReply(call.Token, routing.StatusAnswered, nil)
+		}
+		leader.stalled = nil
+		c.RunFor(50 * time.Millisecond)
+	}
+}

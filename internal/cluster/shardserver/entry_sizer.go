@@ -73,5 +73,9 @@ func (e *entrySizer) admitCall(class routing.Class, queuedBytes int, now time.Du
 		e.backlogStart[class] = now
 	}
 	return class == routing.ClassSession || class == routing.ClassBulk ||
-		now-e.backlogStart[class] < maxBacklogTime || queuedBytes <= maxBacklogEntryCount*e.getShareBytes(class)
+		now-e.backlogStart[class] < maxBacklogTime || queuedBytes <= e.getMaxBacklogBytes(class)
+}
+
+func (e *entrySizer) getMaxBacklogBytes(class routing.Class) int {
+	return maxBacklogEntryCount * e.getShareBytes(class)
 }

@@ -97,7 +97,7 @@ func (o *observer) CompleteRead(waiter shard.Waiter, transactionID uint64, c *co
 	addQuery := func(index int, account uint64, slot command.Slot) {
 		query := command.Command{Type: command.TypeQuery, Barrier: command.BarrierKeptView, Slot: slot, Actor: account, Number: transactionID}
 		queries = append(queries, routing.Call{
-			Slot: slot, Class: call.Class, Deadline: call.Deadline, Payload: query.Append(nil), Sink: fetch, Token: uint64(index),
+			Slot: slot, Class: call.Class, Caller: call.Caller, Deadline: call.Deadline, Payload: query.Append(nil), Sink: fetch, Token: uint64(index),
 		})
 	}
 	for index, leg := range c.Legs {

@@ -27,7 +27,7 @@ type requestLookup struct {
 
 func (l *requestLookup) makeQuery() routing.Call {
 	payload := query.EncodeRequestLookup(l.command.Actor, l.command.RequestID, l.barrier)
-	return routing.Call{Slot: l.call.Slot, Class: l.call.Class, Deadline: l.call.Deadline, Payload: payload, Sink: l}
+	return routing.Call{Slot: l.call.Slot, Class: l.call.Class, Caller: l.call.Caller, Deadline: l.call.Deadline, Payload: payload, Sink: l}
 }
 
 // replaceOldRequests returns calls with a query in place of each whose result some replica may have only in the archive.

@@ -15,8 +15,8 @@ import (
 
 // classLimit bounds one admission class on one shard.
 type classLimit struct {
-	// outstandingCount is the most calls of each slot pool that are admitted and unanswered. It does not apply to the calls
-	// in routing.SessionSlots, which admits as many of one credential.
+	// outstandingCount is the routing.Limit.Base of the admitted and unanswered calls of each slot pool. It does not apply to
+	// the calls in routing.SessionSlots, which admits as many of one credential.
 	outstandingCount int
 	// entryCount and entryBytes bound the class's share of a log entry, which entrySizer chooses.
 	entryCount, entryBytes int
@@ -59,13 +59,13 @@ func usesSessionSlots(call *routing.Call) bool {
 }
 
 const (
-	// maxBookCallCount is the most outstanding calls of one book, which all gateways together could otherwise exceed.
+	// maxBookCallCount is the routing.Limit.Base of the outstanding calls of one book, which all gateways together could otherwise exceed.
 	maxBookCallCount = 4096
 	// maxQueuedPacketBytes bounds the packets that wait for an entry. The sender retransmits the excess.
 	maxQueuedPacketBytes = 32 << 20
 	// entryPacketBytes is the packets' share of a log entry.
 	entryPacketBytes = 1 << 20
-	// maxQueuedCallBytes bounds the commands of one class that wait for an entry.
+	// maxQueuedCallBytes is the routing.Limit.Base of the commands of one class that wait for an entry.
 	maxQueuedCallBytes = 32 << 20
 	// maxEntriesInFlight lets a call join the log while earlier entries replicate. Once those hold
 	// maxPipelinedCallCount calls the shard is behind, and the backlog stays here, where classes have shares.
@@ -106,6 +106,7 @@ type proposer struct {
 	outstanding       [routing.ClassCount][slotPoolCount]int
 	sessionSlots      routing.SessionSlots
 	bookOutstanding   hashtable.Table[hashtable.ID, int32]
+	credentialUsage   credentialUsage
 	bulkThrottle      bulkThrottle
 }
 
@@ -148,25 +149,18 @@ func (s *Server) submitCalls(calls []routing.Call) {
 func (p *proposer) admitCall(call routing.Call, now time.Duration) bool {
 	header := command.PeekHeader(call.Payload)
 	call.SlotPool = selectSlotPool(header.Type, call.Sink)
-	isPoolFull := !usesSessionSlots(&call) && p.outstanding[call.Class][call.SlotPool] >= classLimits[call.Class].outstandingCount
-	if isPoolFull || p.queuedBytes[call.Class] >= maxQueuedCallBytes ||
-		call.Commodity != 0 && p.bookOutstanding.Get(hashtable.ID(call.Commodity)) >= maxBookCallCount {
-		return false
-	}
-	if !header.IsUnlogged() && !p.sizer.admitCall(call.Class, p.queuedBytes[call.Class], now) {
+	if !p.hasCapacity(&call) || !header.IsUnlogged() && !p.admitToBacklog(&call, now) {
 		return false
 	}
 	if usesSessionSlots(&call) && !p.sessionSlots.AdmitCall(&call) {
 		return false
 	}
-	p.outstanding[call.Class][call.SlotPool]++
-	p.addBookCalls(call.Commodity, 1)
+	p.addOutstandingCalls(&call, 1)
 	if _, isBarrier := call.Sink.(*barrierSink); header.IsUnlogged() && !isBarrier {
 		p.reads = append(p.reads, call)
 		return true
 	}
-	p.queued[call.Class] = append(p.queued[call.Class], call)
-	p.queuedBytes[call.Class] += len(call.Payload)
+	p.queueCall(call)
 	p.server.preloadActor(header)
 	return true
 }
@@ -176,19 +170,7 @@ func (p *proposer) releaseCall(call *routing.Call) {
 	if usesSessionSlots(call) {
 		p.sessionSlots.ReleaseCall(call)
 	}
-	p.outstanding[call.Class][call.SlotPool]--
-	p.addBookCalls(call.Commodity, -1)
-}
-
-func (p *proposer) addBookCalls(commodity uint32, change int32) {
-	if commodity == 0 {
-		return
-	}
-	if count := p.bookOutstanding.Get(hashtable.ID(commodity)) + change; count != 0 {
-		p.bookOutstanding.Set(hashtable.ID(commodity), count)
-	} else {
-		p.bookOutstanding.Delete(hashtable.ID(commodity))
-	}
+	p.addOutstandingCalls(call, -1)
 }
 
 // answerCall replies to an admitted call from outside the apply queue.
@@ -349,13 +331,14 @@ func (p *proposer) selectCalls(class routing.Class, expired *[]routing.Call) (si
 	count, shareBytes := 0, p.sizer.getShareBytes(class)
 	for ; count < min(len(queued), limit.entryCount) && size < shareBytes; count++ {
 		size += len(queued[count].Payload)
+		p.addQueuedBytes(&queued[count], -len(queued[count].Payload))
 		if queued[count].Deadline < now {
 			*expired = append(*expired, queued[count])
 		} else {
 			p.proposed = append(p.proposed, queued[count])
 		}
 	}
-	p.queued[class], p.queuedBytes[class] = slices.Delete(queued, 0, count), p.queuedBytes[class]-size
+	p.queued[class] = slices.Delete(queued, 0, count)
 	return size
 }
 
@@ -390,6 +373,7 @@ func (p *proposer) setLeadership(leadership replica.Leadership) (unlogged, propo
 	p.proposedReads, p.spareBuffers = nil, nil
 	clear(p.queued[:])
 	clear(p.queuedBytes[:])
+	clear(p.credentialUsage.queuedBytes[:])
 	p.bulkThrottle = bulkThrottle{}
 	return unlogged, proposed
 }

@@ -148,8 +148,7 @@ func (p *proposer) logRead(call routing.Call) {
 		p.answerCall(call, routing.StatusNotLeader, nil)
 		return
 	}
-	p.queued[call.Class] = append(p.queued[call.Class], call)
-	p.queuedBytes[call.Class] += len(call.Payload)
+	p.queueCall(call)
 	p.scheduleAndUnlock()
 }
 

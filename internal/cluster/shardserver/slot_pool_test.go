@@ -60,20 +60,75 @@ func TestOneCredentialGetsHalfOfTheSessionSlots(t *testing.T) {
 	}
 }
 
-func TestKnownIssueOneCallerTakesAllCheckoutSlots(t *testing.T) {
+func TestRepeatedSessionCallsAreLimitedByTheirOwnCredentialsShare(t *testing.T) {
 	p := newTestCluster(t).groups[1].server.proposer
-	admitCheckout := func(location, account uint64) bool {
-		checkout := command.Command{Type: command.TypeCheckout, Actor: account, Session: command.Session{Location: location, Incarnation: 1}}
-		return p.admitCall(routing.Call{Class: routing.ClassCheckout, Payload: checkout.Append(nil)}, 0)
+	for location := range uint64(classLimits[routing.ClassSession].outstandingCount) {
+		admitSessionCall(p, command.TypeRenewSession, 1, 1000+location)
 	}
-	for index := range uint64(classLimits[routing.ClassCheckout].outstandingCount) {
-		admitCheckout(1, 1000+index)
+	const expectedCount = 1024
+	if admittedCount := countAdmittedCalls(func() bool { return admitSessionCall(p, command.TypeRenewSession, 2, 1) }); admittedCount != expectedCount {
+		t.Errorf("%d renewals of one location of credential 2 were admitted, expected %d", admittedCount, expectedCount)
 	}
-	var violation error
-	if !admitCheckout(2, 7) {
-		violation = errors.New("the checkout of location 2 was refused while location 1 held every slot")
+}
+
+func countAdmittedCalls(admitCall func() bool) (admittedCount int) {
+	for admitCall() {
+		admittedCount++
 	}
-	knownissue.ExpectFailure(t, violation)
+	return admittedCount
+}
+
+func TestOneCredentialLeavesAReserveOfEachLimit(t *testing.T) {
+	for name, test := range map[string]struct {
+		class          routing.Class
+		command        command.Command
+		expectedCounts []int
+	}{
+		"checkouts": {routing.ClassCheckout, command.Command{Type: command.TypeCheckout}, []int{8192, 1024, 512}},
+		"actions":   {routing.ClassInteractive, command.Command{Type: command.TypeTransaction}, []int{16384, 2048, 1024}},
+		"reads":     {routing.ClassInteractive, command.Command{Type: command.TypeRead}, []int{16384, 2048, 1024}},
+		"queries":   {routing.ClassInteractive, command.Command{Type: command.TypeQuery}, []int{16384, 2048, 1024}},
+		"book":      {routing.ClassInteractive, command.Command{Type: command.TypePlaceOrder, Order: command.Order{Commodity: 7}}, []int{4096, 512, 256}},
+		"bytes":     {routing.ClassBulk, command.Command{Type: command.TypeImport, Payload: make([]byte, 1<<20)}, []int{32, 4, 2}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := newTestCluster(t).groups[1].server.proposer
+			call := routing.Call{Class: test.class, Commodity: test.command.Order.Commodity, Payload: test.command.Append(nil)}
+			for index, expectedCount := range test.expectedCounts {
+				call.Caller = routing.MakeCaller(uint64(index + 1))
+				if admittedCount := countAdmittedCalls(func() bool { return p.admitCall(call, 0) }); admittedCount != expectedCount {
+					t.Errorf("%d calls of credential %d were admitted, expected %d", admittedCount, index+1, expectedCount)
+				}
+			}
+		})
+	}
+}
+
+func TestStandingQueueOfOneCredentialAdmitsAnother(t *testing.T) {
+	const class = routing.ClassInteractive
+	p := newTestCluster(t).groups[1].server.proposer
+	call := routing.Call{Class: class, Payload: (&command.Command{Type: command.TypeTransaction, Metadata: make([]byte, 1000)}).Append(nil)}
+	for index := range 2 {
+		call.Caller = routing.MakeCaller(uint64(index + 1))
+		if index == 0 {
+			p.admitCall(call, 0)
+		}
+		countAdmittedCalls(func() bool { return p.admitCall(call, maxBacklogTime) })
+		queuedBytes, expectedBytes := p.credentialUsage.queuedBytes[class].GetAmount(call.Caller, 0), p.sizer.getMaxBacklogBytes(class)/(index+1)
+		if queuedBytes < expectedBytes || queuedBytes > expectedBytes+len(call.Payload) {
+			t.Errorf("credential %d queued %d bytes, expected %d and at most one more call", index+1, queuedBytes, expectedBytes)
+		}
+	}
+	var expired []routing.Call
+	for p.hasCalls(class) {
+		p.selectCalls(class, &expired)
+	}
+	for _, selected := range append(expired, p.proposed...) {
+		p.releaseCall(&selected)
+	}
+	if holderCount := p.credentialUsage.queuedBytes[class].GetHolderCount() + p.credentialUsage.slots[class].GetHolderCount(); holderCount != 0 {
+		t.Errorf("%d amounts remain after all calls were released, expected 0", holderCount)
+	}
 }
 
 func TestKnownIssueOneCallerTakesItsCredentialsSessionSlots(t *testing.T) {

@@ -73,6 +73,7 @@ func (p *queryPool) close() {
 func (t queryTask) answerQuery() {
 	encoded := wire.GetBuffer()
 	defer encoded.Release()
-	encoded.Bytes = t.exchange.gateway.options.Queries.AppendResponse(t.exchange.ctx, encoded.Bytes, t.request, t.timeout)
+	ctx := routing.WithCaller(t.exchange.ctx, routing.MakeCaller(t.exchange.credential.GetId()))
+	encoded.Bytes = t.exchange.gateway.options.Queries.AppendResponse(ctx, encoded.Bytes, t.request, t.timeout)
 	t.exchange.DeliverReply(t.token, routing.StatusAnswered, encoded.Bytes)
 }
