@@ -11,13 +11,13 @@
 
 **Cause.** The router and the leader counted session calls without knowing their caller.
 
-**Fix.** A session call carries a hash of its credential, in the frame's field for the commodity. The router and the leader each have 8,192 slots for a shard, in which a credential's own calls count
-twice. One credential so keeps the 4,096 that a leader had. A location's second call of a type gets a slot only within half of that limit.
+**Fix.** A session call carries a hash of its credential. The router and the leader each have 8,192 slots for a shard, in which a credential's own calls count
+twice. One credential so keeps the 4,096 that a leader had. A location's second call of a type gets a slot only within half of [its credential's share](repeated-session-calls-and-the-total.md).
 
 **Cost.** Every call takes 8 bytes more in memory, and a session call updates two maps in both places. Five rounds of 3,000 simultaneous opens of one credential took 57 to 173 ms, against 129 to 212 ms, and none was refused.
 The queue is still in order of arrival: beside the floods, a renewal took up to 0.56 s.
 
-**Still open.** One credential can take the slots of checkouts, actions, reads and queries. Within one credential, a caller that names thousands of locations of a shard looks like as many instances, and can use up their share.
+**Still open.** Within one credential, a caller that names thousands of locations of a shard looks like as many instances, and can use up their share.
 
 **Tests.** `TestOneCredentialGetsHalfOfTheSessionSlots`, `TestRepeatedRenewalsLeaveSessionSlotsToTheSameCredential`, `TestOneCredentialLeavesSessionSlotsInTheRouterAndOnARemoteLeader`,
-`TestSessionCallsIdentifyTheirCredential`, `TestKnownIssueOneCallerTakesAllCheckoutSlots`, `TestKnownIssueOneCallerTakesItsCredentialsSessionSlots`.
+`TestSessionCallsIdentifyTheirCredential`, `TestKnownIssueOneCallerTakesItsCredentialsSessionSlots`.

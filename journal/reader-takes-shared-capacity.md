@@ -6,6 +6,6 @@ An independent tester (a model) of stress and bad input held up to 123 of the 64
 
 **Fix.** What a credential holds above its half no longer counts against others, and its streams that are unread for 5 s are ended. A leader counts actions, reads and queries separately.
 
-**Still open.** A leader knows the credential [only of session calls](credential-took-all-session-slots.md), so one credential's other calls can still take the slots of their own kind.
+Within each kind, other credentials have [a reserve](credential-took-all-leader-slots.md).
 
-**Tests.** `TestUnreadStreamsAboveTheirShareBlockNobodyAndAreEnded`, `TestQueriesAndReadsLeaveTheSlotsOfActions`, `TestKnownIssueOneCallerTakesAllCheckoutSlots`.
+**Tests.** `TestUnreadStreamsAboveTheirShareBlockNobodyAndAreEnded`, `TestQueriesAndReadsLeaveTheSlotsOfActions`.

@@ -8,6 +8,6 @@ It was known from the design of admission. An independent tester (a model) of st
 
 The last batch of an `Exchange` stream escaped in the same way. Its writer now waits until a batch of 32 KiB or more has been written.
 
-**Still open.** The votes of large moves between shards have no budget either. [One attempt](large-move-budget.md) was reverted. `TestKnownIssueVotesOfLargeMovesHaveNoBudget` shows it.
+The votes of large moves between shards have [a budget of their own](large-move-budget.md).
 
 **Tests.** `TestUnreadUnaryResponsesAreCharged`, `TestLastUnreadBatchOfAGRPCStreamIsChargedUntilItIsFreed`.
