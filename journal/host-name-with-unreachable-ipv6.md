@@ -8,6 +8,6 @@
 
 **Fix.** The families alternate. Both commands then succeeded in 0.6 s.
 
-**Limit.** A serving address after 8 unreachable ones in that order still misses the 2 s of those commands.
+**Limit.** A serving address after 8 unreachable ones in that order missed the 2 s of those commands until [a later fix](ninth-address.md).
 
 **Test.** `TestAddressFamiliesAlternate`.

@@ -15,6 +15,10 @@ import (
 // maxAttemptDelay is the Connection Attempt Delay of Happy Eyeballs: the time after which the next address is also tried.
 const maxAttemptDelay = 250 * time.Millisecond
 
+// maxTotalAttemptDelay bounds the sum of those delays. gRPC does not pass the deadline of a call to the dialer, and
+// commands wait 2 s for a node.
+const maxTotalAttemptDelay = time.Second
+
 // Dialer has the options of net.Dialer with the same names.
 type Dialer struct {
 	Timeout, KeepAlive time.Duration
@@ -66,7 +70,7 @@ func raceAttempts(ctx context.Context, attemptCount int, connect func(ctx contex
 	if attemptCount == 0 {
 		return nil, errors.New("the host name has no IP address")
 	}
-	delay := maxAttemptDelay
+	delay := min(maxAttemptDelay, maxTotalAttemptDelay/time.Duration(attemptCount))
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		// The last attempt has at least half of the remaining time.
 		delay = min(delay, time.Until(deadline)/time.Duration(2*attemptCount))

@@ -10,8 +10,6 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"github.com/dovetailforge/meridian/internal/verify/knownissue"
 )
 
 func TestLastOfManyAddressesIsTriedWithinTimeout(t *testing.T) {
@@ -71,7 +69,7 @@ func TestAddressFamiliesAlternate(t *testing.T) {
 }
 
 // gRPC does not pass the deadline of a call to the dialer.
-func TestKnownIssueNinthAddressMissesCommandTimeout(t *testing.T) {
+func TestNinthAddressIsTriedWithinCommandTimeout(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		time.AfterFunc(2*time.Second-time.Millisecond, cancel)
@@ -81,6 +79,8 @@ func TestKnownIssueNinthAddressMissesCommandTimeout(t *testing.T) {
 			}
 			return &net.TCPConn{}, ctx.Err()
 		})
-		knownissue.ExpectFailure(t, err)
+		if err != nil {
+			t.Errorf("raceAttempts returned %v, expected the ninth connection", err)
+		}
 	})
 }
