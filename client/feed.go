@@ -17,7 +17,8 @@ import (
 )
 
 const (
-	// minFeedTimeout is the first limit on the wait for a feed batch. It doubles while the feed does not advance.
+	// minFeedTimeout is the first limit on the wait for a feed batch. It doubles while the feed does not advance,
+	// and applies again once the feed has advanced steadily for the longer timeout.
 	minFeedTimeout = 3 * time.Second
 	maxFeedTimeout = time.Minute
 	// maxFeedAttemptsPerTimeout bounds the nodes that are tried before it doubles.
@@ -148,12 +149,22 @@ func (r *feedReader) readFromNode(ctx context.Context, address string) error {
 	if !r.client.options.DisableRouting {
 		go r.learnAddresses(ctx, connection)
 	}
+	return r.readBatches(ctx, meridianv1.NewLedgerClient(connection))
+}
+
+// readBatches reads one stream of ledger, until it fails or exceeds the timeout for a batch.
+func (r *feedReader) readBatches(ctx context.Context, ledger meridianv1.LedgerClient) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	timeout := min(maxFeedTimeout, minFeedTimeout<<min(r.failureCount/min(len(r.client.addresses), maxFeedAttemptsPerTimeout), 8))
 	watchdog, startTime := time.AfterFunc(timeout, cancel), time.Now()
 	defer watchdog.Stop()
-	stream, err := meridianv1.NewLedgerClient(connection).Feed(ctx, r.request)
+	stream, err := ledger.Feed(ctx, r.request)
+	// steadyDuration is how long the feed has advanced since a batch took more than half of minFeedTimeout.
+	var steadyDuration time.Duration
 	for err == nil {
 		var batch *meridianv1.FeedBatch
+		waitStartTime := time.Now()
 		if batch, err = receiveWholeBatch(stream, func() { watchdog.Reset(timeout) }); err != nil {
 			break
 		}
@@ -162,6 +173,14 @@ func (r *feedReader) readFromNode(ctx context.Context, address string) error {
 		hasAdvanced := len(batch.Records) > 0 || batch.Position.GetTimestamp() > r.request.After.GetTimestamp()
 		if hasAdvanced || !r.request.StopAtPresent && time.Since(startTime) > timeout {
 			r.failureCount = 0
+		}
+		if waitDuration := time.Since(waitStartTime); waitDuration > minFeedTimeout/2 {
+			steadyDuration = 0
+		} else if hasAdvanced {
+			steadyDuration += waitDuration
+		}
+		if steadyDuration > timeout {
+			timeout = minFeedTimeout
 		}
 		if batch.Position != nil {
 			r.request.After = batch.Position.CloneVT()

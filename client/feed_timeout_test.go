@@ -4,9 +4,12 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"google.golang.org/grpc"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 )
@@ -23,6 +26,53 @@ func TestOnlyAFiniteFeedStopsRetrying(t *testing.T) {
 			err := ledger.Feed(ctx, &meridianv1.FeedRequest{StopAtPresent: stopAtPresent}, func(*meridianv1.FeedBatch) error { return nil })
 			if err == nil || errors.Is(err, ErrRejected) || (ctx.Err() == nil) != stopAtPresent {
 				t.Errorf("Feed with StopAtPresent %t returned %v while its context had error %v", stopAtPresent, err, ctx.Err())
+			}
+		})
+	}
+}
+
+// delayedLedger serves a feed that advances after each of delays, and is silent afterwards.
+type delayedLedger struct {
+	meridianv1.LedgerClient
+	grpc.ClientStream
+	delays    []time.Duration
+	cancelled <-chan struct{}
+}
+
+func (l *delayedLedger) Feed(ctx context.Context, _ *meridianv1.FeedRequest, _ ...grpc.CallOption) (meridianv1.Ledger_FeedClient, error) {
+	l.cancelled = ctx.Done()
+	return l, nil
+}
+
+func (l *delayedLedger) Recv() (*meridianv1.FeedBatch, error) {
+	var arrival <-chan time.Time
+	if len(l.delays) > 0 {
+		arrival, l.delays = time.After(l.delays[0]), l.delays[1:]
+	}
+	select {
+	case now := <-arrival:
+		return &meridianv1.FeedBatch{Position: &meridianv1.Position{Timestamp: now.UnixNano()}}, nil
+	case <-l.cancelled:
+		return nil, context.Canceled
+	}
+}
+
+func TestFeedTimeoutIsResetOnlyAfterSteadyProgress(t *testing.T) {
+	shortDelays := slices.Repeat([]time.Duration{100 * time.Millisecond}, 100)
+	for expected, delays := range map[time.Duration][]time.Duration{
+		minFeedTimeout: shortDelays,
+		maxFeedTimeout: append([]time.Duration{2 * minFeedTimeout}, shortDelays...),
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var lastBatchTime time.Time
+			reader := feedReader{client: &Client{addresses: []string{"node"}}, request: &meridianv1.FeedRequest{}, failureCount: 10}
+			reader.consume = func(*meridianv1.FeedBatch) error {
+				lastBatchTime = time.Now()
+				return nil
+			}
+			err := reader.readBatches(t.Context(), &delayedLedger{delays: slices.Repeat(delays, 10)})
+			if actual := time.Since(lastBatchTime); actual != expected {
+				t.Errorf("readBatches returned %v after %v of silence, expected %v", err, actual, expected)
 			}
 		})
 	}
