@@ -9,6 +9,7 @@ import (
 	"time"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/client"
 )
 
 const (
@@ -32,8 +33,6 @@ type historySlice struct {
 	// nextTimestamp. err is errSliceEnded unless the feed failed or reached the present.
 	nextTimestamp int64
 	err           error
-	// restoreID lets a later slice start between the cut of a restored backup and the start of its cluster.
-	restoreID uint32
 }
 
 var errSliceEnded = errors.New("end of the slice")
@@ -46,8 +45,18 @@ type slicePlan struct {
 	feedCount                     int
 }
 
-func getPositionAfter(timestamp int64, restoreID uint32) *meridianv1.Position {
-	return &meridianv1.Position{Timestamp: timestamp, TransactionId: math.MaxUint64, RestoreId: restoreID}
+// readFeedAfter passes the batches after timestamp to consume, up to the present. It tries a position first, because the first
+// release ignores start_timestamp. A restored cluster refuses that position between the cut of its backup and its start.
+func readFeedAfter(ctx context.Context, feed feedFunction, timestamp int64, consume func(*meridianv1.FeedBatch) error) error {
+	after, hasBatch := &meridianv1.Position{Timestamp: timestamp, TransactionId: math.MaxUint64}, false
+	err := feed(ctx, &meridianv1.FeedRequest{After: after, StopAtPresent: true}, func(batch *meridianv1.FeedBatch) error {
+		hasBatch = true
+		return consume(batch)
+	})
+	if hasBatch || client.GetCode(err) != meridianv1.Code_CODE_INVALID_ARGUMENT {
+		return err
+	}
+	return feed(ctx, &meridianv1.FeedRequest{StartTimestamp: timestamp + 1, StopAtPresent: true}, consume)
 }
 
 // planSlices chooses the time in which the recorded clients committed about sliceActionCount actions.
@@ -69,20 +78,19 @@ func (r *recordSet) planSlices(startTimestamp int64) slicePlan {
 // end, so it reads consecutive slices of time with several feeds at once.
 func streamHistory(ctx context.Context, feed feedFunction, plan slicePlan, consume func([]*meridianv1.TransactionRecord) error) error {
 	if plan.duration == 0 {
-		request := &meridianv1.FeedRequest{After: getPositionAfter(plan.startTimestamp, 0), StopAtPresent: true}
-		return feed(ctx, request, func(batch *meridianv1.FeedBatch) error { return consume(batch.Records) })
+		return readFeedAfter(ctx, feed, plan.startTimestamp, func(batch *meridianv1.FeedBatch) error { return consume(batch.Records) })
 	}
 	var readers sync.WaitGroup
 	defer readers.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var pending []*historySlice
-	startSlice := func(startTimestamp, lastTimestamp int64, restoreID uint32) {
+	startSlice := func(startTimestamp, lastTimestamp int64) {
 		slice := &historySlice{lastTimestamp: lastTimestamp, batches: make(chan []*meridianv1.TransactionRecord, maxSliceBatchCount)}
 		pending = append(pending, slice)
-		readers.Go(func() { slice.readFeed(ctx, feed, getPositionAfter(startTimestamp, restoreID)) })
+		readers.Go(func() { slice.readFeed(ctx, feed, startTimestamp) })
 	}
-	startSlice(plan.startTimestamp, plan.startTimestamp, 0) // This one only finds the first transaction.
+	startSlice(plan.startTimestamp, plan.startTimestamp) // This one only finds the first transaction.
 	for {
 		oldest := pending[0]
 		for records := range oldest.batches {
@@ -99,16 +107,15 @@ func streamHistory(ctx context.Context, feed feedFunction, plan slicePlan, consu
 			if end > plan.lastTimestamp {
 				end = never
 			}
-			startSlice(start, end, oldest.restoreID)
+			startSlice(start, end)
 		}
 		pending = pending[1:]
 	}
 }
 
-func (s *historySlice) readFeed(ctx context.Context, feed feedFunction, after *meridianv1.Position) {
+func (s *historySlice) readFeed(ctx context.Context, feed feedFunction, startTimestamp int64) {
 	defer close(s.batches)
-	s.err = feed(ctx, &meridianv1.FeedRequest{After: after, StopAtPresent: true}, func(batch *meridianv1.FeedBatch) error {
-		s.restoreID = batch.GetPosition().GetRestoreId()
+	s.err = readFeedAfter(ctx, feed, startTimestamp, func(batch *meridianv1.FeedBatch) error {
 		count := sort.Search(len(batch.Records), func(index int) bool { return batch.Records[index].Timestamp > s.lastTimestamp })
 		if count > 0 {
 			select {

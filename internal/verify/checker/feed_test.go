@@ -9,6 +9,7 @@ import (
 	"time"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/client"
 )
 
 // newScriptedFeed serves history in batches, and fails with failure before it sends failedRecord.
@@ -53,5 +54,28 @@ func TestSlicedFeedHasNoGapOrRepeat(t *testing.T) {
 				t.Errorf("plan %v: error %v, expected %v", plan, err, failure)
 			}
 		}
+	}
+}
+
+func TestSlicesStartBetweenCutAndStartOfRestore(t *testing.T) {
+	const cutTimestamp, startTimestamp = 40, 60
+	var history, actual []*meridianv1.TransactionRecord
+	for index := range 100 {
+		history = append(history, &meridianv1.TransactionRecord{Timestamp: int64(index + 1), TransactionId: uint64(index + 1)})
+	}
+	feed := func(ctx context.Context, request *meridianv1.FeedRequest, consume func(*meridianv1.FeedBatch) error) error {
+		timestamp := request.After.GetTimestamp()
+		if cutTimestamp < timestamp && timestamp < startTimestamp {
+			return &client.Error{Detail: &meridianv1.Error{Code: meridianv1.Code_CODE_INVALID_ARGUMENT}}
+		}
+		after := &meridianv1.Position{Timestamp: max(timestamp, request.StartTimestamp-1)}
+		return newScriptedFeed(history, nil, nil)(ctx, &meridianv1.FeedRequest{After: after}, consume)
+	}
+	err := streamHistory(t.Context(), feed, slicePlan{lastTimestamp: 100, duration: 5, feedCount: 3}, func(records []*meridianv1.TransactionRecord) error {
+		actual = append(actual, records...)
+		return nil
+	})
+	if err != nil || !slices.Equal(actual, history) {
+		t.Errorf("%d records and error %v, expected the %d of the history", len(actual), err, len(history))
 	}
 }
