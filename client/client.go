@@ -71,6 +71,7 @@ func New(options Options) (*Client, error) {
 	}
 	c := &Client{options: options, tlsConfig: tlsConfig, addresses: orderAddresses(&options), startTime: time.Now()}
 	c.events.recorder, c.router.isDisabled = options.Recorder, options.DisableRouting
+	c.events.role = parseTokenRole(options.Credentials.Token)
 	c.initializeRetries()
 	c.linkChanged, c.silenceTimeout = make(chan struct{}), addJitter(options.FailoverTimeout)
 	c.lifetime, c.cancel = context.WithCancel(context.Background())

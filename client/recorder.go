@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/api/wire"
 )
 
@@ -18,6 +19,7 @@ const (
 	eventRequestField
 	eventResponseField
 	eventAttemptCountField
+	eventRoleField
 )
 
 // Recorder writes the client record that `meridian verify` reads. Any number of clients may share one.
@@ -43,6 +45,7 @@ func (r *Recorder) Err() error {
 // eventLog buffers the events of one client. Its methods do nothing if recorder is nil.
 type eventLog struct {
 	recorder *Recorder
+	role     meridianv1.Role
 
 	// writeMutex is held during a Write, so flushEvents returns only when all earlier events are written.
 	writeMutex sync.Mutex
@@ -51,6 +54,15 @@ type eventLog struct {
 	mutex                   sync.Mutex
 	buffer                  []byte
 	lastCallID, callIDLimit uint64
+}
+
+// parseTokenRole returns the role that token claims, or ROLE_UNSPECIFIED if it is malformed.
+func parseTokenRole(token string) meridianv1.Role {
+	var credential meridianv1.Credential
+	if claims, _, isWellFormed := wire.DecodeToken(token); !isWellFormed || credential.UnmarshalVT(claims) != nil {
+		return meridianv1.Role_ROLE_UNSPECIFIED
+	}
+	return credential.Role
 }
 
 // recordRequest returns the call ID.
@@ -87,6 +99,9 @@ func (l *eventLog) appendEvent(callID uint64, unixNanoseconds int64, attemptCoun
 	var storage [48]byte
 	header := wire.AppendVarintField(storage[:0], eventCallIDField, callID)
 	header = wire.AppendVarintField(header, eventTimeField, uint64(unixNanoseconds))
+	if field == eventRequestField {
+		header = wire.AppendVarintField(header, eventRoleField, uint64(l.role))
+	}
 	if attemptCount != 0 {
 		header = wire.AppendVarintField(header, eventAttemptCountField, uint64(attemptCount))
 	}

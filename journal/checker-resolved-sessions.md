@@ -17,5 +17,4 @@ Such a resolution is now matched by transaction ID too, and counts as the checko
 
 **Tests.** The scenario of `TestCheckerCatchesEachCorruption` has both correct cases, and `notFoundCorruptions` has the checkout with a timeout and three wrong responses.
 
-**Open.** A third tester (a model) got the same alarm when an instance set `without_session`, which has no effect for it. The checker applies the field to every caller, and a record
-does not hold the caller's role. No fix was tried. `TestKnownIssueCheckerRejectsAnInstancesResolutionWithoutSession` shows it.
+A third tester (a model) got the same alarm [when an instance set `without_session`](checker-role-of-a-resolution.md).

@@ -35,7 +35,9 @@ type ClientEvent struct {
 	// The final response. A 2xx code means that the outcome is unknown.
 	Response *Response `protobuf:"bytes,4,opt,name=response,proto3" json:"response,omitempty"`
 	// In a response event: the number of attempts that were sent.
-	AttemptCount  uint32 `protobuf:"varint,5,opt,name=attempt_count,json=attemptCount,proto3" json:"attempt_count,omitempty"`
+	AttemptCount uint32 `protobuf:"varint,5,opt,name=attempt_count,json=attemptCount,proto3" json:"attempt_count,omitempty"`
+	// In a request event: the role of the caller. Unless it is ROLE_INSTANCE, the checker applies ResolveRequest.without_session.
+	Role          Role `protobuf:"varint,6,opt,name=role,proto3,enum=meridian.v1.Role" json:"role,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -105,17 +107,25 @@ func (x *ClientEvent) GetAttemptCount() uint32 {
 	return 0
 }
 
+func (x *ClientEvent) GetRole() Role {
+	if x != nil {
+		return x.Role
+	}
+	return Role_ROLE_UNSPECIFIED
+}
+
 var File_meridian_v1_record_proto protoreflect.FileDescriptor
 
 const file_meridian_v1_record_proto_rawDesc = "" +
 	"\n" +
-	"\x18meridian/v1/record.proto\x12\vmeridian.v1\x1a\x18meridian/v1/ledger.proto\"\xc2\x01\n" +
+	"\x18meridian/v1/record.proto\x12\vmeridian.v1\x1a\x1cmeridian/v1/credential.proto\x1a\x18meridian/v1/ledger.proto\"\xe9\x01\n" +
 	"\vClientEvent\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12.\n" +
 	"\arequest\x18\x03 \x01(\v2\x14.meridian.v1.RequestR\arequest\x121\n" +
 	"\bresponse\x18\x04 \x01(\v2\x15.meridian.v1.ResponseR\bresponse\x12#\n" +
-	"\rattempt_count\x18\x05 \x01(\rR\fattemptCountB>Z<github.com/dovetailforge/meridian/api/meridian/v1;meridianv1b\x06proto3"
+	"\rattempt_count\x18\x05 \x01(\rR\fattemptCount\x12%\n" +
+	"\x04role\x18\x06 \x01(\x0e2\x11.meridian.v1.RoleR\x04roleB>Z<github.com/dovetailforge/meridian/api/meridian/v1;meridianv1b\x06proto3"
 
 var (
 	file_meridian_v1_record_proto_rawDescOnce sync.Once
@@ -134,15 +144,17 @@ var file_meridian_v1_record_proto_goTypes = []any{
 	(*ClientEvent)(nil), // 0: meridian.v1.ClientEvent
 	(*Request)(nil),     // 1: meridian.v1.Request
 	(*Response)(nil),    // 2: meridian.v1.Response
+	(Role)(0),           // 3: meridian.v1.Role
 }
 var file_meridian_v1_record_proto_depIdxs = []int32{
 	1, // 0: meridian.v1.ClientEvent.request:type_name -> meridian.v1.Request
 	2, // 1: meridian.v1.ClientEvent.response:type_name -> meridian.v1.Response
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	3, // 2: meridian.v1.ClientEvent.role:type_name -> meridian.v1.Role
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_meridian_v1_record_proto_init() }
@@ -150,6 +162,7 @@ func file_meridian_v1_record_proto_init() {
 	if File_meridian_v1_record_proto != nil {
 		return
 	}
+	file_meridian_v1_credential_proto_init()
 	file_meridian_v1_ledger_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

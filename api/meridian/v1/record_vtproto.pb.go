@@ -29,6 +29,7 @@ func (m *ClientEvent) CloneVT() *ClientEvent {
 	r.Request = m.Request.CloneVT()
 	r.Response = m.Response.CloneVT()
 	r.AttemptCount = m.AttemptCount
+	r.Role = m.Role
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -59,6 +60,9 @@ func (this *ClientEvent) EqualVT(that *ClientEvent) bool {
 		return false
 	}
 	if this.AttemptCount != that.AttemptCount {
+		return false
+	}
+	if this.Role != that.Role {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -100,6 +104,11 @@ func (m *ClientEvent) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Role != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Role))
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.AttemptCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AttemptCount))
@@ -161,6 +170,9 @@ func (m *ClientEvent) SizeVT() (n int) {
 	}
 	if m.AttemptCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AttemptCount))
+	}
+	if m.Role != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Role))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -320,6 +332,25 @@ func (m *ClientEvent) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.AttemptCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Role", wireType)
+			}
+			m.Role = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Role |= Role(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

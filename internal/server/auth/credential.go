@@ -12,11 +12,11 @@ import (
 	"strings"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/api/wire"
 	"github.com/dovetailforge/meridian/client"
 )
 
 const (
-	tokenPrefix = "mt1."
 	// credentialIDBits keeps an ID exact as a JSON number.
 	credentialIDBits = 53
 	// MaxTokenBytes is above the length of every token that IssueToken returns.
@@ -105,7 +105,7 @@ func (a *Authority) IssueToken(credential *meridianv1.Credential) (string, error
 	if err != nil {
 		return "", err
 	}
-	return tokenPrefix + tokenEncoding.EncodeToString(append(claims, a.signClaims(claims)...)), nil
+	return wire.EncodeToken(claims, a.signClaims(claims)), nil
 }
 
 // IssueCredentials is IssueToken, with the result as a credentials file for the nodes at addresses.
@@ -125,12 +125,10 @@ func (a *Authority) signClaims(claims []byte) []byte {
 
 // parseToken checks only the signature of token.
 func (a *Authority) parseToken(token string) (*meridianv1.Credential, error) {
-	encoded, hasPrefix := strings.CutPrefix(token, tokenPrefix)
-	decoded, err := tokenEncoding.DecodeString(encoded)
-	if !hasPrefix || err != nil || len(decoded) < sha256.Size {
+	claims, signature, isWellFormed := wire.DecodeToken(token)
+	if !isWellFormed {
 		return nil, fmt.Errorf("%w: the token is missing or malformed", ErrUnauthenticated)
 	}
-	claims, signature := decoded[:len(decoded)-sha256.Size], decoded[len(decoded)-sha256.Size:]
 	credential := &meridianv1.Credential{}
 	if !hmac.Equal(signature, a.signClaims(claims)) || credential.UnmarshalVT(claims) != nil {
 		return nil, fmt.Errorf("%w: the token was not issued by cluster %s", ErrUnauthenticated, a.ClusterID())

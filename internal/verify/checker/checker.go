@@ -36,7 +36,7 @@ type Options struct {
 	// read that proves an upgrade may also follow that release's rules.
 	NeverUpgraded bool
 	// FindCredential, if set, returns the name and the role with which a call was sent, or nil. Records hold
-	// neither, and without them a closure's credential is compared only with that of other closures.
+	// no name, and without one a closure's credential is compared only with that of other closures.
 	FindCredential func(recordPath string, callID uint64) *meridianv1.Credential
 	// CompleteRecords states that the records hold every action ever sent to the cluster, imports aside.
 	// Any other transaction is then a violation.

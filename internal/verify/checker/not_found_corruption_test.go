@@ -56,7 +56,32 @@ func (s *scenario) overlapCall(name, earlier string) {
 	request.Time = earlierRequest.Time
 }
 
+// setWithoutSession sets that field in the ResolveRequest of the call name, and returns its request event.
+func (s *scenario) setWithoutSession(name string) *meridianv1.ClientEvent {
+	request, _ := s.getEvents(name)
+	request.Request.GetResolveRequest().WithoutSession = true
+	return request
+}
+
 var notFoundCorruptions = []corruption{
+	{name: "an instance sets without_session", apply: func(s *scenario) {
+		s.setWithoutSession("checkout resolution")
+		s.setWithoutSession("resolution of the open with a shared ID")
+	}},
+	{name: "an instance with without_session gets a result that the history lacks", expected: checker.PromiseDurability, isOnlyPromise: true, apply: func(s *scenario) {
+		s.setWithoutSession("checkout resolution")
+		s.getResponse("checkout resolution").Action.TransactionId++
+	}},
+	{name: "an instance with without_session gets another epoch", expected: checker.PromiseDurability, isOnlyPromise: true, apply: func(s *scenario) {
+		s.setWithoutSession("checkout resolution")
+		s.getResponse("checkout resolution").Action.Epoch++
+	}},
+	{name: "a service with without_session gets the result of a session", expected: checker.PromiseDurability, apply: func(s *scenario) {
+		s.setWithoutSession("checkout resolution").Role = meridianv1.Role_ROLE_SERVICE
+	}},
+	{name: "a resolution of a shared ID returns a result that the history lacks", expected: checker.PromiseDurability, isOnlyPromise: true, apply: func(s *scenario) {
+		s.getResponse("checkout resolution").Action.TransactionId++
+	}},
 	{name: "a checkout with the ID of a resolved open times out", apply: func(s *scenario) {
 		s.setCode("checkout with the ID of an open", meridianv1.Code_CODE_DEADLINE_EXCEEDED)
 		s.setCode("checkout with the ID of an open and a mint", meridianv1.Code_CODE_DEADLINE_EXCEEDED)

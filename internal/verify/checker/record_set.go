@@ -198,8 +198,12 @@ func (r *recordSet) decodeEvent(address eventAddress) (*meridianv1.ClientEvent, 
 	return event, nil
 }
 
+// getRequest clears without_session in the ResolveRequest of an instance, for which it has no effect.
 func (r *recordSet) getRequest(c *call) *meridianv1.Request {
 	event, _ := r.decodeEvent(c.request) // classifyCall has decoded it before.
+	if resolve := event.GetRequest().GetResolveRequest(); resolve != nil && event.Role == meridianv1.Role_ROLE_INSTANCE {
+		resolve.WithoutSession = false
+	}
 	return event.GetRequest()
 }
 

@@ -56,7 +56,12 @@ func separateChain(records *recordSet, chain []*call) bool {
 		case c.kind != callAction && c.isClosed():
 			c.key = getSessionlessKey(c.key) // A service's closure may follow a session's commit, but excludes any other.
 		case c.kind != callAction && (!isSessionless(requests[index]) || c.isUnknown() || hasSharedType && hasSeparateType):
-			c.kind = callOther // Its response may concern either request.
+			// Its response may concern either request, so only a transaction ID can match it with the history.
+			if c.kind == callResolve && c.succeeded() {
+				c.kind = callGetTransactionByID
+			} else {
+				c.kind = callOther
+			}
 		case c.kind != callAction && hasSharedType:
 			// The only action without a session has the type of a session's, so its calls are in the first chain.
 		case isSessionless(requests[index]):
