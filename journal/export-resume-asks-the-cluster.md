@@ -18,7 +18,7 @@
 
 Records that repeat or are out of order are refused. These checks still erased added text, so [a later fix](export-resume-erased-added-text.md) replaced those of the removed bytes.
 
-**Options not taken.** The feed could look up every position, but a program may compute positions that no transaction has. Comparing every line with the feed
+**Options not taken.** The feed could look up every position, but a program may compute positions that no transaction has ([a later fix](position-of-unrelated-cluster.md) allows for those). Comparing every line with the feed
 would read 64 MiB of history at each resume, and would depend on the filters and the encoding of the run that wrote the line.
 
 **Cost.** Two more short feed requests. Resuming a file of 80 MiB took 2.8 and 3.0 s instead of 0.2 s, on a machine with a load average of 100.

@@ -1044,8 +1044,10 @@ type BackupManifest struct {
 	// Only in the file, from format version 2 on. The hexadecimal digest of its JSON without white space between the
 	// tokens, and with 64 zeros as this value.
 	ManifestSha256 string `protobuf:"bytes,8,opt,name=manifest_sha256,json=manifestSha256,proto3" json:"manifest_sha256,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// That of ClusterStatus.
+	AncestorClusterIds []string `protobuf:"bytes,9,rep,name=ancestor_cluster_ids,json=ancestorClusterIds,proto3" json:"ancestor_cluster_ids,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *BackupManifest) Reset() {
@@ -1132,6 +1134,13 @@ func (x *BackupManifest) GetManifestSha256() string {
 		return x.ManifestSha256
 	}
 	return ""
+}
+
+func (x *BackupManifest) GetAncestorClusterIds() []string {
+	if x != nil {
+		return x.AncestorClusterIds
+	}
+	return nil
 }
 
 type ShardBackup struct {
@@ -1332,7 +1341,7 @@ const file_meridian_v1_backup_proto_rawDesc = "" +
 	"\n" +
 	"ends_chain\x18\n" +
 	" \x01(\bR\tendsChain\x12!\n" +
-	"\foffset_bytes\x18\v \x01(\x03R\voffsetBytes\"\xdb\x02\n" +
+	"\foffset_bytes\x18\v \x01(\x03R\voffsetBytes\"\x8d\x03\n" +
 	"\x0eBackupManifest\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -1342,7 +1351,8 @@ const file_meridian_v1_backup_proto_rawDesc = "" +
 	"\x06shards\x18\x05 \x03(\v2\x18.meridian.v1.ShardBackupR\x06shards\x129\n" +
 	"\vcredentials\x18\x06 \x03(\v2\x17.meridian.v1.CredentialR\vcredentials\x12-\n" +
 	"\x12unavailable_shards\x18\a \x03(\rR\x11unavailableShards\x12'\n" +
-	"\x0fmanifest_sha256\x18\b \x01(\tR\x0emanifestSha256\"e\n" +
+	"\x0fmanifest_sha256\x18\b \x01(\tR\x0emanifestSha256\x120\n" +
+	"\x14ancestor_cluster_ids\x18\t \x03(\tR\x12ancestorClusterIds\"e\n" +
 	"\vShardBackup\x12'\n" +
 	"\x03cut\x18\x01 \x01(\v2\x15.meridian.v1.ShardCutR\x03cut\x12-\n" +
 	"\x05files\x18\x02 \x03(\v2\x17.meridian.v1.BackupFileR\x05files\"W\n" +

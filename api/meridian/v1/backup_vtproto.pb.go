@@ -370,6 +370,11 @@ func (m *BackupManifest) CloneVT() *BackupManifest {
 		copy(tmpContainer, rhs)
 		r.UnavailableShards = tmpContainer
 	}
+	if rhs := m.AncestorClusterIds; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.AncestorClusterIds = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -935,6 +940,15 @@ func (this *BackupManifest) EqualVT(that *BackupManifest) bool {
 	}
 	if this.ManifestSha256 != that.ManifestSha256 {
 		return false
+	}
+	if len(this.AncestorClusterIds) != len(that.AncestorClusterIds) {
+		return false
+	}
+	for i, vx := range this.AncestorClusterIds {
+		vy := that.AncestorClusterIds[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1859,6 +1873,15 @@ func (m *BackupManifest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.AncestorClusterIds) > 0 {
+		for iNdEx := len(m.AncestorClusterIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.AncestorClusterIds[iNdEx])
+			copy(dAtA[i:], m.AncestorClusterIds[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.AncestorClusterIds[iNdEx])))
+			i--
+			dAtA[i] = 0x4a
+		}
+	}
 	if len(m.ManifestSha256) > 0 {
 		i -= len(m.ManifestSha256)
 		copy(dAtA[i:], m.ManifestSha256)
@@ -2406,6 +2429,12 @@ func (m *BackupManifest) SizeVT() (n int) {
 	l = len(m.ManifestSha256)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.AncestorClusterIds) > 0 {
+		for _, s := range m.AncestorClusterIds {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4750,6 +4779,38 @@ func (m *BackupManifest) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.ManifestSha256 = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AncestorClusterIds", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AncestorClusterIds = append(m.AncestorClusterIds, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

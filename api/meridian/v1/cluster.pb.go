@@ -841,8 +841,10 @@ type ClusterStatus struct {
 	Sealed bool `protobuf:"varint,11,opt,name=sealed,proto3" json:"sealed,omitempty"`
 	// If sealed is set, the shards that no live replica reports as sealed. They may still commit actions.
 	UnsealedShards []uint32 `protobuf:"varint,12,rep,packed,name=unsealed_shards,json=unsealedShards,proto3" json:"unsealed_shards,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The clusters whose history this one continues through restores, oldest first. It omits those before a restore by the first two releases.
+	AncestorClusterIds []string `protobuf:"bytes,13,rep,name=ancestor_cluster_ids,json=ancestorClusterIds,proto3" json:"ancestor_cluster_ids,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
@@ -955,6 +957,13 @@ func (x *ClusterStatus) GetSealed() bool {
 func (x *ClusterStatus) GetUnsealedShards() []uint32 {
 	if x != nil {
 		return x.UnsealedShards
+	}
+	return nil
+}
+
+func (x *ClusterStatus) GetAncestorClusterIds() []string {
+	if x != nil {
+		return x.AncestorClusterIds
 	}
 	return nil
 }
@@ -1293,7 +1302,7 @@ const file_meridian_v1_cluster_proto_rawDesc = "" +
 	"\tauthority\x18\x02 \x01(\fR\tauthority\x121\n" +
 	"\btopology\x18\x03 \x01(\v2\x15.meridian.v1.TopologyR\btopology\x12\x14\n" +
 	"\x05seeds\x18\x04 \x03(\tR\x05seeds\"\x12\n" +
-	"\x10GetStatusRequest\"\xe4\x03\n" +
+	"\x10GetStatusRequest\"\x96\x04\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12)\n" +
@@ -1308,7 +1317,8 @@ const file_meridian_v1_cluster_proto_rawDesc = "" +
 	"\asettled\x18\n" +
 	" \x01(\bR\asettled\x12\x16\n" +
 	"\x06sealed\x18\v \x01(\bR\x06sealed\x12'\n" +
-	"\x0funsealed_shards\x18\f \x03(\rR\x0eunsealedShards\"\x8b\x02\n" +
+	"\x0funsealed_shards\x18\f \x03(\rR\x0eunsealedShards\x120\n" +
+	"\x14ancestor_cluster_ids\x18\r \x03(\tR\x12ancestorClusterIds\"\x8b\x02\n" +
 	"\n" +
 	"NodeStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x125\n" +

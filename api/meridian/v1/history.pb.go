@@ -1037,8 +1037,8 @@ func (x *GetProvenance) GetOmitAncestors() bool {
 
 type FeedRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The feed starts after this position. Unset means the start of the history. A restored cluster refuses
-	// a position that the old cluster reached after the backup's cut, with CODE_INVALID_ARGUMENT.
+	// The feed starts after this position. Unset means the start of the history. CODE_INVALID_ARGUMENT refuses
+	// a position of an unrelated cluster, and after a restore one that the old cluster reached after the backup's cut.
 	After *Position `protobuf:"bytes,1,opt,name=after,proto3" json:"after,omitempty"`
 	// Ends the stream once it has every transaction that was acknowledged before the call.
 	StopAtPresent bool `protobuf:"varint,2,opt,name=stop_at_present,json=stopAtPresent,proto3" json:"stop_at_present,omitempty"`

@@ -662,9 +662,11 @@ type RestoreSource struct {
 	RestoreId uint32 `protobuf:"varint,4,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"`
 	// Set only by releases with log entries of version 3: the highest clock of the backup's shards, or its complete_time
 	// if that is lower.
-	CutTimestamp  int64 `protobuf:"varint,5,opt,name=cut_timestamp,json=cutTimestamp,proto3" json:"cut_timestamp,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CutTimestamp int64 `protobuf:"varint,5,opt,name=cut_timestamp,json=cutTimestamp,proto3" json:"cut_timestamp,omitempty"`
+	// The manifest's ancestor_cluster_ids, and then its cluster_id. Empty after a restore by the first two releases.
+	AncestorClusterIds []string `protobuf:"bytes,6,rep,name=ancestor_cluster_ids,json=ancestorClusterIds,proto3" json:"ancestor_cluster_ids,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *RestoreSource) Reset() {
@@ -730,6 +732,13 @@ func (x *RestoreSource) GetCutTimestamp() int64 {
 		return x.CutTimestamp
 	}
 	return 0
+}
+
+func (x *RestoreSource) GetAncestorClusterIds() []string {
+	if x != nil {
+		return x.AncestorClusterIds
+	}
+	return nil
 }
 
 type NodeRecord struct {
@@ -1989,14 +1998,15 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"\rreplica_count\x18\x02 \x01(\rR\freplicaCount\x12,\n" +
 	"\x12initial_node_count\x18\x03 \x01(\rR\x10initialNodeCount\x12.\n" +
 	"\x13initial_shard_count\x18\x04 \x01(\rR\x11initialShardCount\x124\n" +
-	"\arestore\x18\x05 \x01(\v2\x1a.meridian.v1.RestoreSourceR\arestore\"\xb5\x01\n" +
+	"\arestore\x18\x05 \x01(\v2\x1a.meridian.v1.RestoreSourceR\arestore\"\xe7\x01\n" +
 	"\rRestoreSource\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\tR\tdirectory\x12'\n" +
 	"\x0fmanifest_sha256\x18\x02 \x01(\fR\x0emanifestSha256\x12\x19\n" +
 	"\bslot_map\x18\x03 \x01(\fR\aslotMap\x12\x1d\n" +
 	"\n" +
 	"restore_id\x18\x04 \x01(\rR\trestoreId\x12#\n" +
-	"\rcut_timestamp\x18\x05 \x01(\x03R\fcutTimestamp\"\xfe\x01\n" +
+	"\rcut_timestamp\x18\x05 \x01(\x03R\fcutTimestamp\x120\n" +
+	"\x14ancestor_cluster_ids\x18\x06 \x03(\tR\x12ancestorClusterIds\"\xfe\x01\n" +
 	"\n" +
 	"NodeRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +

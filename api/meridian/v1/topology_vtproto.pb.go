@@ -195,6 +195,11 @@ func (m *RestoreSource) CloneVT() *RestoreSource {
 		copy(tmpBytes, rhs)
 		r.SlotMap = tmpBytes
 	}
+	if rhs := m.AncestorClusterIds; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.AncestorClusterIds = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -884,6 +889,15 @@ func (this *RestoreSource) EqualVT(that *RestoreSource) bool {
 	}
 	if this.CutTimestamp != that.CutTimestamp {
 		return false
+	}
+	if len(this.AncestorClusterIds) != len(that.AncestorClusterIds) {
+		return false
+	}
+	for i, vx := range this.AncestorClusterIds {
+		vy := that.AncestorClusterIds[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2123,6 +2137,15 @@ func (m *RestoreSource) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.AncestorClusterIds) > 0 {
+		for iNdEx := len(m.AncestorClusterIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.AncestorClusterIds[iNdEx])
+			copy(dAtA[i:], m.AncestorClusterIds[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.AncestorClusterIds[iNdEx])))
+			i--
+			dAtA[i] = 0x32
+		}
 	}
 	if m.CutTimestamp != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CutTimestamp))
@@ -3531,6 +3554,12 @@ func (m *RestoreSource) SizeVT() (n int) {
 	}
 	if m.CutTimestamp != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CutTimestamp))
+	}
+	if len(m.AncestorClusterIds) > 0 {
+		for _, s := range m.AncestorClusterIds {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5587,6 +5616,38 @@ func (m *RestoreSource) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AncestorClusterIds", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AncestorClusterIds = append(m.AncestorClusterIds, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -97,6 +97,11 @@ func (s *Source) runOperation(request *shardRequest, reply *shardReply) error {
 			}
 			return nil
 		})
+	case operationListPositions:
+		return s.History.Scan(request.minTimestamp-1, request.minTimestamp, func(entry history.Entry) error {
+			reply.entries = append(reply.entries, history.Entry{Position: entry.Position})
+			return nil
+		})
 	case operationListItems:
 		return s.listItemGroup(request, reply)
 	case operationTallyRows:

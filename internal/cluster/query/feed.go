@@ -98,9 +98,10 @@ func (s *Service) Feed(ctx context.Context, request *meridianv1.FeedRequest, sen
 		return f.produceBatches(ctx)
 	})
 	var decoder history.Decoder
+	originalID := s.computeOriginalID(lineage)
 	for encoded := range f.queue.batches {
 		decoder.Reset()
-		batch, err := encoded.decode(&decoder, lineage)
+		batch, err := encoded.decode(&decoder, lineage, originalID)
 		if err == nil {
 			err = send(batch)
 		}

@@ -28,7 +28,7 @@ type encodedBatch struct {
 	position history.Position
 }
 
-func (b encodedBatch) decode(decoder *history.Decoder, lineage Lineage) (*meridianv1.FeedBatch, error) {
+func (b encodedBatch) decode(decoder *history.Decoder, lineage Lineage, originalID uint32) (*meridianv1.FeedBatch, error) {
 	records := make([]*meridianv1.TransactionRecord, 0, len(b.parts))
 	for _, part := range b.parts {
 		record, err := decoder.Decode(part.Entry)
@@ -45,5 +45,5 @@ func (b encodedBatch) decode(decoder *history.Decoder, lineage Lineage) (*meridi
 	for _, record := range records {
 		record.RestoreId = lineage.getRecordRestoreID(record.Timestamp)
 	}
-	return &meridianv1.FeedBatch{Records: records, Position: lineage.exportFeedPosition(b.position)}, nil
+	return &meridianv1.FeedBatch{Records: records, Position: lineage.exportFeedPosition(b.position, originalID)}, nil
 }

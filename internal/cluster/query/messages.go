@@ -43,6 +43,8 @@ const (
 	operationTallySupply
 	// operationListItems is operationListItem for the sorted keys together.
 	operationListItems
+	// operationListPositions returns the entries at minTimestamp, without their bodies.
+	operationListPositions
 )
 
 // shardRequest is the payload of a command.TypeQuery command.

@@ -2,6 +2,7 @@ package query
 
 import (
 	"context"
+	"hash/crc32"
 	"math"
 	"slices"
 	"time"
@@ -14,7 +15,7 @@ import (
 )
 
 const (
-	// originalRestoreID stands for a cluster that was never restored.
+	// originalRestoreID stands for any cluster that was never restored. computeOriginalID identifies a single one.
 	originalRestoreID = 1
 	// MinRestoreID is the lowest Restore.ID.
 	MinRestoreID = 2
@@ -99,15 +100,32 @@ func (l Lineage) findOwnerID(timestamp int64) uint32 {
 	return l.getCurrentID()
 }
 
+// SetClusterIDs makes the feed distinguish its positions from those of unrelated clusters. It must precede any call of Feed.
+func (s *Service) SetClusterIDs(settings *meridianv1.ClusterSettings) {
+	s.clusterIDs = append(slices.Clone(settings.GetRestore().GetAncestorClusterIds()), settings.GetClusterId())
+}
+
+// computeOriginalID returns a hash of the ID of the cluster before the first restore of lineage, or originalRestoreID if
+// that cluster is not known. Consumers store the result in their positions, so the hash function must not change.
+func (s *Service) computeOriginalID(lineage Lineage) uint32 {
+	index := len(s.clusterIDs) - 1 - len(lineage)
+	if index < 0 {
+		return originalRestoreID
+	}
+	return max(crc32.ChecksumIEEE([]byte(s.clusterIDs[index])), MinRestoreID)
+}
+
 // exportFeedPosition returns position with the identity of its history. A position that follows all transactions of its
 // timestamp also has it in its transaction ID, which protects a program that stores only that and the timestamp.
-func (l Lineage) exportFeedPosition(position history.Position) *meridianv1.Position {
+func (l Lineage) exportFeedPosition(position history.Position, originalID uint32) *meridianv1.Position {
 	exported, ownerID := exportPosition(&position), l.findOwnerID(position.Timestamp)
+	if ownerID == originalRestoreID {
+		ownerID = originalID
+	} else {
+		exported.RestoreId = ownerID
+	}
 	if isEndOfTimestamp(position.TransactionID) {
 		exported.TransactionId = math.MaxUint64 - uint64(ownerID)
-	}
-	if ownerID != originalRestoreID {
-		exported.RestoreId = ownerID
 	}
 	return exported
 }
@@ -120,7 +138,9 @@ func isEndOfTimestamp(transactionID uint64) bool {
 func (s *Service) validatePosition(ctx context.Context, lineage Lineage, position *meridianv1.Position) (err error) {
 	timestamp, transactionID, restoreID := position.GetTimestamp(), position.GetTransactionId(), position.GetRestoreId()
 	if restoreID == 0 && isEndOfTimestamp(transactionID) {
-		restoreID = uint32(math.MaxUint64 - transactionID)
+		if restoreID = uint32(math.MaxUint64 - transactionID); restoreID == s.computeOriginalID(lineage) {
+			restoreID = originalRestoreID
+		}
 	}
 	ownIndex := lineage.findIndex(restoreID)
 	laterRestores := lineage[ownIndex+1:]
@@ -145,7 +165,9 @@ func (s *Service) validatePosition(ctx context.Context, lineage Lineage, positio
 	case transactionID == 0 || isEndOfTimestamp(transactionID):
 		isValid = timestamp >= restore.StartTimestamp
 	case timestamp > restore.LastTimestamp:
-		isValid, err = s.hasTransaction(ctx, importPosition(position))
+		var transactionIDs []uint64
+		transactionIDs, err = s.listTransactionIDs(ctx, timestamp)
+		isValid = slices.Contains(transactionIDs, transactionID)
 	}
 	if isValid || err != nil {
 		return err
@@ -159,22 +181,33 @@ func (s *Service) validatePosition(ctx context.Context, lineage Lineage, positio
 // Another restore may have an earlier cut, and transactions of its own before that of this cluster.
 func (s *Service) refuseOtherRestore(ctx context.Context, lineage Lineage, position *meridianv1.Position, restoreID uint32) error {
 	if transactionID := position.GetTransactionId(); restoreID == 0 {
-		if transactionID == 0 || isEndOfTimestamp(transactionID) || len(lineage) == 0 && transactionID < minRestoredTransactionID {
+		if transactionID == 0 || isEndOfTimestamp(transactionID) || position.Timestamp <= 0 {
 			return nil
 		}
-		if isFound, err := s.hasTransaction(ctx, importPosition(position)); isFound || err != nil {
+		transactionIDs, err := s.listTransactionIDs(ctx, position.Timestamp)
+		if err != nil || slices.Contains(transactionIDs, transactionID) {
 			return err
 		}
+		// A program may compute a position next to that of a record. Without a restore, the timestamp identifies the history.
+		if len(transactionIDs) > 0 && len(lineage) == 0 && transactionID < minRestoredTransactionID {
+			return nil
+		}
 	}
-	return newError(meridianv1.Code_CODE_INVALID_ARGUMENT, "the feed position with timestamp %d and transaction_id %d is of another restored cluster, "+
-		"beyond the cut of its backup: discard the transactions after that cut, and resume from the last one that remains",
+	return newError(meridianv1.Code_CODE_INVALID_ARGUMENT, "the feed position with timestamp %d and transaction_id %d is not of this cluster's history: "+
+		"if it is of an unrelated cluster, connect to that one or start a new feed; if it is of another restored cluster, "+
+		"discard the transactions beyond the cut of its backup, and resume from the last one that remains",
 		position.GetTimestamp(), position.GetTransactionId())
 }
 
-// hasTransaction reports whether any shard has a part at position.
-func (s *Service) hasTransaction(ctx context.Context, position history.Position) (bool, error) {
-	replies, err := s.queryEveryShard(ctx, shardRequest{operation: operationFindPart, before: position})
-	return slices.ContainsFunc(replies, func(reply *shardReply) bool { return len(reply.entries) > 0 }), err
+// listTransactionIDs returns the transaction ID of each part that any shard has at timestamp.
+func (s *Service) listTransactionIDs(ctx context.Context, timestamp int64) (transactionIDs []uint64, err error) {
+	replies, err := s.queryEveryShard(ctx, shardRequest{operation: operationListPositions, minTimestamp: timestamp})
+	for _, reply := range replies {
+		for _, entry := range reply.entries {
+			transactionIDs = append(transactionIDs, entry.TransactionID)
+		}
+	}
+	return transactionIDs, err
 }
 
 // describeShards returns a timestamp that is not below that of any acknowledged transaction, and the cluster's lineage.

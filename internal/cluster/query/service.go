@@ -33,6 +33,8 @@ type Service struct {
 	decoder *history.Decoder
 	// deadline is set only in a copy that runs one query, whose context has none.
 	deadline time.Duration
+	// clusterIDs has the known ancestors of the cluster, oldest first, and then the cluster itself.
+	clusterIDs []string
 }
 
 // NewService returns a Service that reaches the shards through cluster.

@@ -48,6 +48,7 @@ func buildStatus(state State, reports map[uint32]*meridianv1.NodeReport) *meridi
 	status := &meridianv1.ClusterStatus{
 		ClusterId: state.Settings.ClusterId, TopologyVersion: state.Version, ReplicaCount: state.Settings.ReplicaCount,
 		Available: true, Settled: true, FailuresTolerated: int32(state.Settings.ReplicaCount / 2),
+		AncestorClusterIds: state.Settings.GetRestore().GetAncestorClusterIds(),
 	}
 	getReport := func(node uint32) *meridianv1.NodeReport { return reports[node] }
 	if parent := state.findExecutedSplit(getReport); parent != nil {

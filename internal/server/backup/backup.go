@@ -150,7 +150,7 @@ func (a *attempt) cutShards(cluster *Cluster) (err error) {
 	if err != nil {
 		return err
 	}
-	a.manifest.ClusterId, a.leaders = view.clusterID, view.leaders
+	a.manifest.ClusterId, a.manifest.AncestorClusterIds, a.leaders = view.clusterID, view.ancestorClusterIDs, view.leaders
 	if a.manifest.Credentials, err = view.collectCredentials(a.ctx, a.leaders[0].node); err != nil {
 		return err
 	}

@@ -26,8 +26,9 @@ func (l leader) isKnown() bool { return l.client != nil }
 
 // clusterView is what the statuses of one or more nodes say together.
 type clusterView struct {
-	clusterID string
-	nodes     []node
+	clusterID          string
+	ancestorClusterIDs []string
+	nodes              []node
 	// topologyHosts is the nodes with a replica of the topology group, also those that no status shows as live.
 	topologyHosts []node
 	// leaders has one element for each shard, in slot order.
@@ -146,7 +147,7 @@ func (c *Cluster) mergeStatuses(statuses []*meridianv1.ClusterStatus) (*clusterV
 			isLive[listed.Id] = isLive[listed.Id] || listed.Live
 		}
 	}
-	view, liveNodes := &clusterView{clusterID: newest.ClusterId}, map[uint32]node{}
+	view, liveNodes := &clusterView{clusterID: newest.ClusterId, ancestorClusterIDs: newest.AncestorClusterIds}, map[uint32]node{}
 	for _, listed := range newest.Nodes {
 		if address := listed.Location.GetClientAddress(); address != "" {
 			connected, err := c.connect(address)

@@ -194,3 +194,23 @@ func TestPositionsInBackupOfFirstReleaseStayValid(t *testing.T) {
 	restored.assertPositions([]*meridianv1.Position{{Timestamp: stored[0].Timestamp, TransactionId: stored[0].TransactionId}, last},
 		[]*meridianv1.Position{{Timestamp: last.Timestamp + 1, TransactionId: last.TransactionId + 1<<16}})
 }
+
+func TestFeedRefusesPositionsOfAnUnrelatedCluster(t *testing.T) {
+	unrelated := startCluster(t, localcluster.Options{ShardCount: 1})
+	positions := unrelated.commitAndListPositions()
+	requireNoError(t, unrelated.Stop())
+	refused, times := positions[:3], positions[3:]
+
+	cluster := startCluster(t, localcluster.Options{ShardCount: 1})
+	own := cluster.commitAndListPositions()
+	secondRelease := &meridianv1.Position{Timestamp: own[1].Timestamp, TransactionId: math.MaxUint64 - 1}
+	valid := slices.Concat(own, times, []*meridianv1.Position{secondRelease})
+	cluster.assertPositions(valid, refused)
+	cluster.assertPositions([]*meridianv1.Position{{Timestamp: own[0].Timestamp, TransactionId: own[0].TransactionId - 1}}, nil)
+	for range 2 {
+		directory := cluster.takeBackup()
+		requireNoError(t, cluster.Stop())
+		cluster = restoreCluster(t, directory)
+		cluster.assertPositions(valid, refused)
+	}
+}

@@ -184,6 +184,7 @@ func (b *Backup) GetSource() *meridianv1.RestoreSource {
 	}
 	return &meridianv1.RestoreSource{
 		Directory: b.Directory, ManifestSha256: b.digest, SlotMap: slotMap.Append(nil),
-		RestoreId: query.MinRestoreID + rand.Uint32N(math.MaxUint32-query.MinRestoreID),
+		RestoreId:          query.MinRestoreID + rand.Uint32N(math.MaxUint32-query.MinRestoreID),
+		AncestorClusterIds: append(slices.Clone(b.Manifest.AncestorClusterIds), b.Manifest.ClusterId),
 	}
 }

@@ -18,6 +18,7 @@ import (
 func (p *process) openGateway(config *tls.Config) {
 	cluster := gatedCluster{p.core.Router(), p.core.Agent()}
 	queries := query.NewService(cluster, p.runtime)
+	queries.SetClusterIDs(p.core.Agent().State().Settings)
 	p.gateway = gateway.New(gateway.Options{
 		Cluster: cluster, Runtime: p.runtime, Queries: queries,
 		Verifier: p.verifier, TLS: config, IsReady: p.isReady, GetPeerSilence: p.transport.GetSilence, Logger: p.logger,
