@@ -13,7 +13,6 @@ A second tester (a model) measured 270 s for such a line after a split had reord
 **Limits.** Text in a short last sector directly after a binary one is now removed with it.
 A torn line with zeros in its middle, from a run with other filters, may be refused.
 
-**Open, with no fix tried.** `TestKnownIssueResumeRefusesTornLineAfterCut` and `TestKnownIssueNinthAddressMissesCommandTimeout` show the tester's two other finds. The comparison
-ignores a restore's cut, and eight delays of 250 ms use up a command's 2 s for a connection.
+The tester also found [a refusal that omitted a restore's cut](export-refusal-omitted-the-cut.md), and [a late ninth address](ninth-address.md).
 
 **Tests.** `TestResumeCompletesTornLineWithManyEffects`, `TestResumeSkipsImportAfterZeroedNewline` and `TestResumeRemovesShortSectorAfterBinarySector`.

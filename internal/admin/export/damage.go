@@ -2,6 +2,7 @@ package export
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -45,26 +46,50 @@ func (s *Source) confirmDamage(ctx context.Context, last *meridianv1.Position, o
 		// A short last sector is classified together with the bytes before it.
 		mayBeAddedText := end > alignedBytes && !isBinary(content[max(end-sectorBytes, 0):end])
 		if !isExport || !isReplaced || mayBeAddedText {
-			return fmt.Errorf("the line at offset %d is not a transaction record, and the bytes from there are not an interrupted export of this cluster with these --since and --skip-imports; export to a new file", offset)
+			return s.explainRefusal(ctx, offset, content)
 		}
 	}
 	return nil
+}
+
+// explainRefusal returns the error for content, which is at offset and differs from the history. It has the cluster's reason
+// for refusing the last position in content, if there is one, such as the cut of a restore.
+func (s *Source) explainRefusal(ctx context.Context, offset int64, content []byte) error {
+	var last *meridianv1.Position
+	for line := range bytes.Lines(content) {
+		last = cmp.Or(parsePosition(line), last)
+	}
+	if last != nil {
+		if err := s.confirmPosition(ctx, last); err != nil {
+			return fmt.Errorf("the line at offset %d is not a transaction record, and the cluster does not confirm the last position from there: %w", offset, err)
+		}
+	}
+	return fmt.Errorf("the line at offset %d is not a transaction record, and the bytes from there are not an interrupted export of this cluster with these --since and --skip-imports; export to a new file", offset)
+}
+
+// parsePosition returns the position at the start of line, which may be incomplete, or nil.
+func parsePosition(line []byte) *meridianv1.Position {
+	var position meridianv1.Position
+	if prefix := positionPattern.Find(line); prefix == nil || protojson.Unmarshal([]byte(string(prefix)+"}"), &position) != nil {
+		return nil
+	}
+	return &position
 }
 
 // readExpectedContent returns the export after last, until it is as long as content or the history ends. alignedBytes is
 // the end of the last position that both have at the same offset, or 0.
 func (s *Source) readExpectedContent(ctx context.Context, last *meridianv1.Position, offset int64, content []byte) (expected []byte, alignedBytes int, err error) {
 	request := &meridianv1.FeedRequest{After: last, StartTimestamp: s.Request.GetStartTimestamp(), SkipImports: s.Request.GetSkipImports(), StopAtPresent: true}
-	var first meridianv1.Position
+	var first *meridianv1.Position
 	// Zeros before other bytes may have replaced a newline.
 	isSingleLine := !bytes.ContainsAny(bytes.TrimRight(content, "\x00"), "\n\x00")
-	if isSingleLine && protojson.Unmarshal([]byte(string(positionPattern.Find(content))+"}"), &first) == nil {
+	if position := parsePosition(content); isSingleLine && position != nil {
 		// A single torn line names its record, which a run with other filters may have written.
-		request = &meridianv1.FeedRequest{StartTimestamp: first.Timestamp, StopAtPresent: true}
+		first, request = position, &meridianv1.FeedRequest{StartTimestamp: position.Timestamp, StopAtPresent: true}
 	}
 	var output bytes.Buffer
 	err = s.visitRecords(ctx, request, func(record *meridianv1.TransactionRecord) error {
-		if comparePosition(record, &first) < 0 {
+		if comparePosition(record, first) < 0 {
 			return nil
 		}
 		start := output.Len()

@@ -18,6 +18,8 @@ const (
 	maxUnsyncedBytes = 64 << 20
 	// sectorBytes divides the offset at which such damage starts, unless that is the end of the synced bytes.
 	sectorBytes = 512
+	// pageBytes is the unit of a write to the disk, so a power loss can also damage the synced bytes of the first unsynced page.
+	pageBytes = 4096
 )
 
 // File is an export that is locked and open for appending. Its last intact line is its only resume state.

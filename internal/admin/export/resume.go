@@ -40,7 +40,8 @@ func (f *File) removeDamagedEnd(ctx context.Context, source *Source) error {
 	}
 	if offset > 0 {
 		if last == nil {
-			return fmt.Errorf("the line at offset %d is not a transaction record", offset)
+			return fmt.Errorf("the line at offset %d is not a transaction record, and starts before the last %d MiB, the only part that --resume repairs; export to a new file",
+				offset, maxUnsyncedBytes>>20)
 		}
 		firstLine, err := bufio.NewReader(io.NewSectionReader(f.file, 0, offset)).ReadBytes('\n')
 		if err != nil {
@@ -69,7 +70,7 @@ func (f *File) readUnsyncedEnd() (offset int64, end []byte, err error) {
 	if err != nil {
 		return 0, nil, err
 	}
-	if offset, err = f.findLastLineOffset(max(size-maxUnsyncedBytes, 0) / sectorBytes * sectorBytes); err != nil {
+	if offset, err = f.findLastLineOffset(max(size-maxUnsyncedBytes, 0) / pageBytes * pageBytes); err != nil {
 		return 0, nil, err
 	}
 	end = make([]byte, size-offset)
@@ -124,15 +125,14 @@ func comparePosition(record *meridianv1.TransactionRecord, position *meridianv1.
 
 // confirmPosition fails unless the history has a transaction at position, and can be continued from it.
 func (s *Source) confirmPosition(ctx context.Context, position *meridianv1.Position) error {
-	// An export that follows the history waits for the cluster without a timeout.
-	stopAtPresent := s.Request.GetStopAtPresent()
+	// An export that follows the history waits for the first batch without a timeout, but not for a position in the future.
 	// A restored cluster refuses a position beyond its cut, also if it has that transaction.
-	request := &meridianv1.FeedRequest{After: position, EndTimestamp: position.Timestamp + 1, StopAtPresent: stopAtPresent}
-	if err := s.visitRecords(ctx, request, func(*meridianv1.TransactionRecord) error { return errStopFeed }); err != nil {
+	request := &meridianv1.FeedRequest{After: position, EndTimestamp: position.Timestamp + 1, StopAtPresent: s.Request.GetStopAtPresent()}
+	if err := s.Feed(ctx, request, func(*meridianv1.FeedBatch) error { return errStopFeed }); err != nil && !errors.Is(err, errStopFeed) {
 		return err
 	}
 	order := -1
-	request = &meridianv1.FeedRequest{StartTimestamp: position.Timestamp, EndTimestamp: position.Timestamp + 1, StopAtPresent: stopAtPresent}
+	request = &meridianv1.FeedRequest{StartTimestamp: position.Timestamp, EndTimestamp: position.Timestamp + 1, StopAtPresent: true}
 	err := s.visitRecords(ctx, request, func(record *meridianv1.TransactionRecord) error {
 		if order = comparePosition(record, position); order >= 0 {
 			return errStopFeed
