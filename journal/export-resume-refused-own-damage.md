@@ -9,6 +9,8 @@
 | Up to 18 of 150 files with a random end were refused. | A short last sector did not look binary. | Classify the last 512 bytes. | 150 resume |
 
 A second tester (a model) measured 270 s for such a line after a split had reordered its effects. The search now uses a suffix array, and that case takes 0.7 s.
+Without it, the test of 300,000 reversed effects exceeded Go's default timeout of 10 minutes. But 30,000 took 19 s of CPU time, which extrapolates to less than
+the 40 minutes of CI, so the test now has 600,000.
 
 **Limits.** Text in a short last sector directly after a binary one is now removed with it.
 A torn line with zeros in its middle, from a run with other filters, may be refused.

@@ -178,7 +178,7 @@ func TestResumeAcceptsEffectsInOtherOrder(t *testing.T) {
 // A search of the whole line for each effect would exceed the timeout of the test.
 func TestResumeCompletesTornLineWithManyEffects(t *testing.T) {
 	records := createRecords(2)
-	for index := range 300_000 {
+	for index := range 600_000 {
 		records[1].Effects = append(records[1].Effects, &meridianv1.Effect{Type: meridianv1.EffectType_EFFECT_TYPE_MONEY_MINTED, Account: uint64(index)})
 	}
 	beforeSplit := formatRecords(t, records)
