@@ -1,7 +1,6 @@
 package query_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -9,7 +8,6 @@ import (
 	"github.com/dovetailforge/meridian/internal/base/platform"
 	"github.com/dovetailforge/meridian/internal/cluster/query"
 	"github.com/dovetailforge/meridian/internal/cluster/routing"
-	"github.com/dovetailforge/meridian/internal/verify/knownissue"
 )
 
 // callerRecorder refuses every call, and keeps the Caller of the last.
@@ -28,13 +26,11 @@ func (r *callerRecorder) Submit(calls []routing.Call) {
 	}
 }
 
-func TestKnownIssueQueriesLackTheirCredential(t *testing.T) {
+func TestQueriesIdentifyTheirCredential(t *testing.T) {
 	recorder, expected := &callerRecorder{}, routing.MakeCaller(7)
 	request := &meridianv1.Request{Body: &meridianv1.Request_ListHistory{ListHistory: &meridianv1.ListHistory{Account: 1}}}
 	query.NewService(recorder, recorder).AppendResponse(routing.WithCaller(t.Context(), expected), nil, request, time.Minute)
-	var violation error
 	if recorder.lastCaller != expected {
-		violation = fmt.Errorf("the query's call has caller %v, expected %v", recorder.lastCaller, expected)
+		t.Errorf("the query's call has caller %v, expected %v", recorder.lastCaller, expected)
 	}
-	knownissue.ExpectFailure(t, violation)
 }

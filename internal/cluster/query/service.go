@@ -172,6 +172,7 @@ func (s *Service) submitCalls(ctx context.Context, calls ...routing.Call) ([][]b
 	deadline, sink := s.getDeadline(ctx), newReplySink(len(calls))
 	for index := range calls {
 		calls[index].Deadline, calls[index].Sink, calls[index].Token = deadline, sink, uint64(index)
+		calls[index].Caller = routing.GetCaller(ctx)
 	}
 	s.cluster.Submit(calls)
 	select {
