@@ -86,7 +86,7 @@ func (l Lineage) getCurrentID() uint32 {
 func (l Lineage) getRecordRestoreID(timestamp int64) uint32 {
 	for _, restore := range l {
 		if restore.CutTimestamp < timestamp && timestamp <= restore.LastTimestamp {
-			return l.getCurrentID()
+			return l.findOwnerID(timestamp)
 		}
 	}
 	return 0
