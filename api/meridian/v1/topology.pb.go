@@ -1169,8 +1169,12 @@ type ReplicaReport struct {
 	LacksSpace bool `protobuf:"varint,15,opt,name=lacks_space,json=lacksSpace,proto3" json:"lacks_space,omitempty"`
 	// The first log index of the leader's period of leadership. Only in the response to a poll.
 	LeadershipIndex uint64 `protobuf:"varint,16,opt,name=leadership_index,json=leadershipIndex,proto3" json:"leadership_index,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The replica of a restored shard has never had a state, because its node cannot read the backup.
+	LacksBackup bool `protobuf:"varint,17,opt,name=lacks_backup,json=lacksBackup,proto3" json:"lacks_backup,omitempty"`
+	// The cause of damaged is that the replica needs archived history, and its node has no archive.
+	LacksArchive  bool `protobuf:"varint,18,opt,name=lacks_archive,json=lacksArchive,proto3" json:"lacks_archive,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaReport) Reset() {
@@ -1313,6 +1317,20 @@ func (x *ReplicaReport) GetLeadershipIndex() uint64 {
 		return x.LeadershipIndex
 	}
 	return 0
+}
+
+func (x *ReplicaReport) GetLacksBackup() bool {
+	if x != nil {
+		return x.LacksBackup
+	}
+	return false
+}
+
+func (x *ReplicaReport) GetLacksArchive() bool {
+	if x != nil {
+		return x.LacksArchive
+	}
+	return false
 }
 
 type MemberReport struct {
@@ -2045,7 +2063,7 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"\blocation\x18\x02 \x01(\v2\x19.meridian.v1.NodeLocationR\blocation\x12,\n" +
 	"\x05usage\x18\x03 \x01(\v2\x16.meridian.v1.NodeUsageR\x05usage\x126\n" +
 	"\breplicas\x18\x04 \x03(\v2\x1a.meridian.v1.ReplicaReportR\breplicas\x12)\n" +
-	"\x10topology_version\x18\x05 \x01(\x04R\x0ftopologyVersion\"\x97\x04\n" +
+	"\x10topology_version\x18\x05 \x01(\x04R\x0ftopologyVersion\"\xdf\x04\n" +
 	"\rReplicaReport\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1d\n" +
 	"\n" +
@@ -2065,7 +2083,9 @@ const file_meridian_v1_topology_proto_rawDesc = "" +
 	"\x10changing_members\x18\x0e \x01(\bR\x0fchangingMembers\x12\x1f\n" +
 	"\vlacks_space\x18\x0f \x01(\bR\n" +
 	"lacksSpace\x12)\n" +
-	"\x10leadership_index\x18\x10 \x01(\x04R\x0fleadershipIndex\"\xd1\x01\n" +
+	"\x10leadership_index\x18\x10 \x01(\x04R\x0fleadershipIndex\x12!\n" +
+	"\flacks_backup\x18\x11 \x01(\bR\vlacksBackup\x12#\n" +
+	"\rlacks_archive\x18\x12 \x01(\bR\flacksArchive\"\xd1\x01\n" +
 	"\fMemberReport\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x18\n" +

@@ -356,6 +356,8 @@ func (m *ReplicaReport) CloneVT() *ReplicaReport {
 	r.ChangingMembers = m.ChangingMembers
 	r.LacksSpace = m.LacksSpace
 	r.LeadershipIndex = m.LeadershipIndex
+	r.LacksBackup = m.LacksBackup
+	r.LacksArchive = m.LacksArchive
 	if rhs := m.Members; rhs != nil {
 		tmpContainer := make([]*MemberReport, len(rhs))
 		for k, v := range rhs {
@@ -1179,6 +1181,12 @@ func (this *ReplicaReport) EqualVT(that *ReplicaReport) bool {
 		return false
 	}
 	if this.LeadershipIndex != that.LeadershipIndex {
+		return false
+	}
+	if this.LacksBackup != that.LacksBackup {
+		return false
+	}
+	if this.LacksArchive != that.LacksArchive {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2578,6 +2586,30 @@ func (m *ReplicaReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LacksArchive {
+		i--
+		if m.LacksArchive {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x90
+	}
+	if m.LacksBackup {
+		i--
+		if m.LacksBackup {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
+	}
 	if m.LeadershipIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeadershipIndex))
 		i--
@@ -3772,6 +3804,12 @@ func (m *ReplicaReport) SizeVT() (n int) {
 	}
 	if m.LeadershipIndex != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LeadershipIndex))
+	}
+	if m.LacksBackup {
+		n += 3
+	}
+	if m.LacksArchive {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7034,6 +7072,46 @@ func (m *ReplicaReport) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksBackup", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LacksBackup = bool(v != 0)
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksArchive", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LacksArchive = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

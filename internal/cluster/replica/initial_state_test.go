@@ -160,3 +160,15 @@ func TestRebootedReplicasWithoutAStateCommitNothing(t *testing.T) {
 	c.startNodes(others[0])
 	c.writeValues(1)
 }
+
+func TestStatusReportsAMissingInitialStateUntilASnapshot(t *testing.T) {
+	c := newClusterWithOneState(t)
+	first, second := c.nodes[0], c.nodes[1]
+	first.host.uploadCount += maxUploadCount
+	c.startNodes(c.nodes[1:]...)
+	if c.RunFor(5 * time.Second); first.getStatus().LacksInitialState || !second.getStatus().LacksInitialState {
+		t.Fatalf("the statuses are %+v and %+v, expected LacksInitialState only in the second", first.getStatus(), second.getStatus())
+	}
+	first.host.uploadCount -= maxUploadCount
+	c.waitUntil("the replica has a state", func() bool { return !second.getStatus().LacksInitialState })
+}

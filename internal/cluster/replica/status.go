@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -74,6 +75,10 @@ type GroupStatus struct {
 	IsBelowFloor bool
 	// IsDamaged reports that the replica has a damaged file, and waits for a snapshot.
 	IsDamaged bool
+	// Damage is the cause of IsDamaged.
+	Damage error
+	// LacksInitialState reports that the replica has never had a state, after ErrInitialStateUnavailable.
+	LacksInitialState bool
 	// LacksSpace reports that the replica needs a snapshot that does not fit on the disk.
 	LacksSpace bool
 	// IsServing reports that the replica leads, and has applied the first entry of its period of leadership.
@@ -151,6 +156,8 @@ func (g *group) getStatus() GroupStatus {
 		Members:            make([]MemberStatus, len(g.members)),
 		AwaitedProbes:      g.getAwaitedVoters(),
 		IsDamaged:          g.damage != nil && !g.isOpenDeferred,
+		Damage:             g.damage,
+		LacksInitialState:  g.initialStateError != nil || g.hasNeverHadState() && errors.Is(g.damage, ErrInitialStateUnavailable),
 		LacksSpace:         g.refused.isCurrent(g.host),
 		IsBelowFloor:       g.raft != nil && g.lastEntry.isBefore(g.floor),
 	}

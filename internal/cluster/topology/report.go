@@ -1,12 +1,14 @@
 package topology
 
 import (
+	"errors"
 	"slices"
 	"time"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/base/platform"
 	"github.com/dovetailforge/meridian/internal/cluster/replica"
+	"github.com/dovetailforge/meridian/internal/storage/history"
 )
 
 // hungDiskTimeout is the age of a waiting write from which a node gets no replica.
@@ -51,6 +53,8 @@ func (a *Agent) buildReplicaReport(group replica.GroupStatus, isPoll bool) *meri
 		Opening: group.State == replica.StateOpening || group.State == replica.StateEmpty || group.State == replica.StateFailed,
 		Damaged: group.IsDamaged, Stalled: a.isStalled(group), CommitIndex: group.CommitIndex, ConfigurationIndex: group.ConfigurationIndex,
 		ChangingMembers: group.IsChangingMembers, LacksSpace: group.LacksSpace,
+		// A replica with an archive waits for it, and does not fail.
+		LacksArchive: errors.Is(group.Damage, history.ErrArchiveUnavailable), LacksBackup: group.LacksInitialState,
 	}
 	if isPoll {
 		report.LeadershipIndex = group.LeadershipIndex

@@ -259,7 +259,13 @@ func (b *statusBuilder) addNodeWarnings(node *meridianv1.NodeStatus) {
 		if replica.LacksSpace {
 			b.addWarning("node %d has too little free space for its replica of shard %d: free some space, or add a node", node.Id, replica.Group)
 		}
-		if replica.Damaged {
+		switch {
+		case replica.LacksBackup:
+			b.addWarning("node %d cannot read the backup at %s, and waits for its shards from their other replicas: "+
+				"if this lasts, see its log for the cause, put the backup there and restart it", node.Id, b.state.Settings.GetRestore().GetDirectory())
+		case replica.LacksArchive:
+			b.addWarning("shard %d needs archived history on node %d, which has no --archive: restart it with the cluster's --archive", replica.Group, node.Id)
+		case replica.Damaged:
 			b.addWarning("shard %d has a damaged file on node %d: that replica is rebuilt once an undamaged one leads; check the disk", replica.Group, node.Id)
 		}
 		if !replica.Suspect || b.leaders[replica.Group] != nil {
