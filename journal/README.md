@@ -142,6 +142,8 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [The checker missed a commit after a service's closure](checker-closure-of-a-shared-id.md)
 - [The checker ignored lookups by transaction ID, and code 106 of a checkout](checker-lookups-by-id.md)
 - [The checker reported a resolved `open_session` as a lost action](checker-resolved-sessions.md)
+- [The checker applied `without_session` to an instance](checker-role-of-a-resolution.md)
+- [The checker could not read a history across a restore](checker-slices-at-a-restore.md)
 - [The first node created the cluster a second time](cluster-created-twice.md)
 - [A refused conditional write discarded a base, or ended the follower](conditional-write-conflicts.md)
 - [A console test depended on the benchmark's data](console-test-hidden-effect.md)
@@ -152,6 +154,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [A courier offer committed although the escrow was outside the credential's scope](courier-offer-scope.md)
 - [A courier offer committed although no acceptance could](courier-offer-size.md)
 - [Expired credentials filled the table](credential-table-full.md)
+- [One credential took all of a leader's slots](credential-took-all-leader-slots.md)
 - [One credential took all session slots of a shard](credential-took-all-session-slots.md)
 - [The cut of a first release's backup could be too high](cut-of-first-release-backup.md)
 - [A leader that was cut off gave code 202 after 2.3 s](cut-off-leader-answers-late.md)
@@ -164,6 +167,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [A node behind a congested link accepted a revoked token](delayed-messages-renewed-trust.md)
 - [A delayed copy of a revocation ended a later session](delayed-revocation.md)
 - [A delayed copy of a request undid a later one](delayed-topology-requests.md)
+- [A deleted segment of the write-ahead log stopped the node](deleted-log-segment.md)
 - [The descendants of an item named another action's item](descendants-of-a-shared-id.md)
 - [Detours turned a short outage into a collapse](detours-under-congestion.md)
 - [A disk lost in a cluster's first second](disk-loss-during-formation.md)
@@ -185,16 +189,21 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [An expired token opened a stream while the cluster's time was unknown](expired-token-after-restart.md)
 - [A resumed export erased a truncated archive](export-erased-a-truncated-archive.md)
 - [A resumed export erased a file that was no export](export-erased-an-archive.md)
+- [A refused export did not name the cut of a restore](export-refusal-omitted-the-cut.md)
 - [A resumed export judged a file by its appearance](export-resume-asks-the-cluster.md)
 - [A resumed export erased text that had been added to the file](export-resume-erased-added-text.md)
+- [A following export waited for a timestamp in the future](export-resume-future-timestamp.md)
+- [A resumed export refused damage in its last synced page](export-resume-last-synced-page.md)
 - [A resumed export was slow on, or refused, its own damage](export-resume-refused-own-damage.md)
 - [A resumed export refused a large file whose JSON had spaces](export-resume-refused-white-space.md)
 - [Resuming an export](export-resume.md)
 - [A resumed export truncated a large archive](export-truncated-a-large-archive.md)
 - [A failed fsync of `topology` or `lineages` was only logged](failed-fsync-of-node-files.md)
 - [A replica gave up its vote at the first bad byte](failed-machines.md)
+- [One failed manifest left a bucket no space for later bases](failed-manifest-filled-a-bucket.md)
 - [A damaged replica released the entries that the only intact one needed](failed-replica-released-its-log.md)
 - [Failed syncs of a snapshot and of a receipt were only logged](failed-storage-syncs.md)
+- [An undecided settlement hid a fee from `list_orders` after an upgrade](fee-behind-an-undecided-settlement.md)
 - [`list_orders` omitted the first fee of an earlier release's schedule](fee-books-after-upgrade.md)
 - [With many shards, `list_orders` failed for minutes after an upgrade](fee-books-of-many-shards.md)
 - [`list_orders` omitted a fee recipient's payable](fee-recipients-payable.md)
@@ -202,6 +211,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [A feed stalled silently after its nodes were replaced](feed-after-node-replacement.md)
 - [A feed behind a load balancer failed after one lost connection](feed-behind-load-balancer.md)
 - [The feed spent its retries on unreachable addresses](feed-connect-timeout.md)
+- [The SDK's feed kept its grown timeout](feed-kept-grown-timeout.md)
 - [The feed could not pass records that compress well](feed-of-compressible-records.md)
 - [The SDK's feed repeated a failure for ever, and knew only leaders](feed-retries-without-progress.md)
 - [The feed repeated calls that could not succeed, and waited without end](feed-timeouts.md)
@@ -231,14 +241,16 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [An idle early image advanced the topology's version](idle-image-advanced-the-topology.md)
 - [Three wrong answers of import](import-errors.md)
 - [An increment that was lost during a base made that base useless](increment-lost-during-a-base.md)
+- [A restored shard's first snapshot waited 2 s](initial-snapshot-was-postponed.md)
 - [The input of paused gRPC streams had no bound](input-of-paused-streams.md)
 - [An isolated node listed the credentials for a revoked operator](isolated-node-listed-credentials.md)
 - [An instance's closure answered a service's call](joined-calls-and-closures.md)
 - [Keepalives failed the backup of nodes of an earlier release](keepalive-to-old-nodes.md)
-- [Large moves have no memory budget: a reverted attempt](large-move-budget.md)
+- [Large moves had no memory budget](large-move-budget.md)
 - [One failed read made a complete backup exit with an error](last-check-of-a-continuous-backup.md)
 - [The last node refused its log to the continuous backup](last-node-refused-its-log.md)
 - [The later of two contract steps gets the code of its own account (open)](late-contract-step.md)
+- [A replica kept archived segments for 45 s (refuted)](late-deletion-of-archived-segments.md)
 - [A read that failed after 30 s was not repeated](late-failure-was-not-repeated.md)
 - [With many shards, actions were handed to a shard that was lost seconds ago](late-handoff-with-many-shards.md)
 - [A congested link into the topology leader made healthy nodes refuse calls](late-leader-expired-trust.md)
@@ -259,8 +271,10 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [A missing oldest segment was taken for an archived one](missing-oldest-segment.md)
 - [The monotonic clock followed a system clock after the year 2157](monotonic-clock-after-2157.md)
 - [A full, hung or damaged disk blocked moves](moves-blocked-by-disks.md)
+- [Moving all replicas during a store outage left a gap in the backup](moves-during-a-store-outage.md)
 - [A gRPC client that named its codec lost its stream](named-codec-stream.md)
 - [The status said "tolerates -1 more failure(s)"](negative-failure-count.md)
+- [Commands never tried the ninth IP address of a host name](ninth-address.md)
 - [Two operators revoked each other](no-operator-left.md)
 - [A stalled listing outlasted an outage, and a slow link failed every restore](object-store-timeouts.md)
 - [Zero-padded flags were octal](octal-flags.md)
@@ -268,6 +282,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [Large reads failed behind a one-way firewall rule](one-way-firewall.md)
 - [The only intact replica could not catch up](only-intact-replica-lagged.md)
 - [Opening a replica needed the archive](open-needs-archive.md)
+- [An open without a usable archive stopped the node, or never ended](open-without-a-usable-archive.md)
 - [A rebooted original whose network was late stopped its copy](original-with-a-late-network.md)
 - [`status` called a partly sealed cluster sealed](partial-seal.md)
 - [An order with a second lease delayed other makers' settlements](participant-of-lost-book.md)
@@ -275,10 +290,12 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [A peer accepted the original of a copied node](peer-accepted-superseded-original.md)
 - [An instance's copy joined a service's pending action](pending-beside-a-stored-result.md)
 - [The feed accepted a position of an abandoned restore](position-of-abandoned-restore.md)
+- [The feed accepted a position of an unrelated cluster](position-of-unrelated-cluster.md)
 - [The provenance of a large kill never returned a page](provenance-of-a-large-kill.md)
 - [The provenance named the wrong seller, and one merge twice](provenance-of-delivered-stacks.md)
 - [A provenance linked every input once for each output](provenance-of-many-outputs.md)
 - [A follower deleted the parts of another's base](prune-of-running-base.md)
+- [Queries of a slow archive delayed those of local history](queries-behind-a-slow-archive.md)
 - [A failed query had no Retry-After](query-retry-after.md)
 - [A query's temporary failure had no retry delay](query-retry-delay.md)
 - [Requests and responses waited longer than documented](queue-and-linger-times.md)
@@ -291,10 +308,12 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [After a reboot, a superseded original stopped its copy](rebooted-original-evicted-its-copy.md)
 - [A rebuild after a split filled the disk](rebuild-after-split.md)
 - [A rebuild filled the disk and never ended](rebuild-fills-disk.md)
+- [The feed refused a record's position at an earlier restore's cut](record-at-an-earlier-cut.md)
 - [A node that had recovered from packet loss stayed isolated](recovered-node-stays-isolated.md)
 - [One instance's renewals took all session slots of a leader](renewals-took-all-session-slots.md)
 - [A repair discarded the log that a lagging member needed](repair-discarded-log.md)
 - [A repeated `open_session` omitted an unconfirmed shard](repeat-omitted-an-unconfirmed-shard.md)
+- [One credential's session calls refused the repeated calls of all others](repeated-session-calls-and-the-total.md)
 - [A program that followed the SDK's manual looped on code 105](request-id-conflict-loop.md)
 - [Requests were buffered and decoded outside every budget](request-input-budget.md)
 - [History queries delayed actions on nodes with an archive](request-lookups-behind-history-queries.md)
@@ -328,6 +347,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [A client with short deadlines stayed on a paused node](sdk-silent-node.md)
 - [Two timeouts of the SDK that let no call finish](sdk-timeouts.md)
 - [A seal returned while actions were undecided](seal-with-undecided-actions.md)
+- [A leader read an archived record again on its apply queue](second-read-of-an-archived-request.md)
 - [Sessions expired early, and their timeout had no maximum](session-timeouts.md)
 - [`status --wait` succeeded with a dead replica](settled-with-a-dead-replica.md)
 - [Clients that offer both HTTP versions shared one inner connection](shared-proxy-connection.md)
@@ -349,6 +369,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [A node with an old topology never fetched a new one](stale-topology-never-fetched.md)
 - [Two stalled replicas blocked the rebuild of a shard](stalled-rebuilds.md)
 - [One undecided action blocked all players of a replaced session](stalled-revocation.md)
+- [`status` blamed the disk for a missing backup or `--archive`](status-blamed-the-disk.md)
 - [A rack name with invalid UTF-8 broke the status](status-with-invalid-utf8.md)
 - [A disk without a free byte failed the stop, and a drain freed no space](stop-and-drain-on-a-full-disk.md)
 - [A peer ignored a superseded lineage if it knew the later one](superseded-lineage-not-recorded.md)
