@@ -171,6 +171,8 @@ func (s *Source) chooseFilter(request *shardRequest) (history.Index, func(*merid
 		}
 	case operationListPlacement:
 		return history.IndexAccount, func(record *meridianv1.TransactionRecord) bool { return trimToPlacement(record, request.filter) }
+	case operationListPlacements:
+		return history.IndexAccount, func(record *meridianv1.TransactionRecord) bool { return trimToPlacement(record, request.keys...) }
 	}
 	return 0, nil
 }

@@ -45,6 +45,8 @@ const (
 	operationListItems
 	// operationListPositions returns the entries at minTimestamp, without their bodies.
 	operationListPositions
+	// operationListPlacements is operationListPlacement for the sorted transactions keys together.
+	operationListPlacements
 )
 
 // shardRequest is the payload of a command.TypeQuery command.

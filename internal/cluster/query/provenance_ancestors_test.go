@@ -146,3 +146,32 @@ func TestInputsOfATransactionAreLinkedOnceForAllItsOutputs(t *testing.T) {
 		t.Fatalf("%d allocations, expected fewer than the %d pairs of an input and an output", count, inputCount*outputCount)
 	}
 }
+
+func TestPlacementsOfOnePurchaseShareAScanOfTheSellersHistory(t *testing.T) {
+	const orderCount, maxCallCount = 300, 60
+	cluster := querytest.Start(t, 2)
+	cluster.Commit(newTransaction(3, "fund").MintMoney(3, 1, 1<<20).Request())
+	stacks := []uint64{mintStack(cluster, 1, orderCount), mintStack(cluster, 2, orderCount)}
+	for index := range orderCount {
+		seller := uint64(1 + index%2)
+		order := &meridianv1.PlaceOrder{Commodity: 1, Side: meridianv1.Side_SIDE_SELL, Price: 10, Quantity: 1, ItemId: stacks[index%2]}
+		if index%101 == 0 {
+			// Only its own placement leads to this stack.
+			order.ItemId = mintStack(cluster, seller, 1)
+		}
+		cluster.Commit(client.NewPlaceOrder(client.Party{Account: seller}, order))
+		cluster.Commit(newTransaction(seller, "bounty").MintMoney(seller, 1, 1).Request())
+	}
+	purchase := &meridianv1.PlaceOrder{Commodity: 1, Side: meridianv1.Side_SIDE_BUY, Price: 10, Quantity: orderCount}
+	bought := cluster.Commit(client.NewPlaceOrder(client.Party{Account: 3}, purchase)).Action.CreatedItemIds[0]
+	service, link := newLinkedService(t, cluster, nil)
+	cluster.Queries = service
+	for _, limit := range []uint32{1, 7, 1000} {
+		link.callCount.Store(0)
+		records := readProvenance(t, cluster, &meridianv1.GetProvenance{ItemId: bought, Limit: limit})
+		assertKindCounts(t, records, map[string]int{records[0].Kind: orderCount + 1, "mine": 5})
+	}
+	if callCount := link.callCount.Load(); callCount > maxCallCount {
+		t.Fatalf("a single page took %d calls, expected at most %d", callCount, maxCallCount)
+	}
+}

@@ -20,6 +20,9 @@ const (
 	minListingLength = 8
 )
 
+// groupOperations has the operations that list several traces of a kind in one scan.
+var groupOperations = map[traceKind]operation{traceItem: operationListItems, tracePlacement: operationListPlacements}
+
 // traceLoader reads the records of a provenance's traces from the shards, and keeps them for one page.
 type traceLoader struct {
 	service        *Service
@@ -140,14 +143,14 @@ func (l *traceLoader) loadListings(ctx context.Context, traces []*trace, missing
 }
 
 // selectUnloaded appends the last of candidates that have no listing to groups, and returns the candidates that it did not reach.
-// The item traces with the same account and bound form one group, and any other trace has its own.
+// The traces with the same kind, account and bound form one group if groupOperations has the kind. Any other trace has its own.
 func (l *traceLoader) selectUnloaded(groups [][]*trace, candidates []*trace) (_ [][]*trace, remaining []*trace) {
 	isSelected := map[traceKey]bool{}
 	for _, selected := range slices.Concat(groups...) {
 		isSelected[selected.traceKey] = true
 	}
-	// groupIndexes has the item traces' groups with the bound before, by account.
-	groupIndexes, before := map[uint64]int{}, history.Position{}
+	// groupIndexes has the groups with the bound before, by kind and account.
+	groupIndexes, before := map[traceKey]int{}, history.Position{}
 	for ; len(candidates) > 0; candidates = candidates[:len(candidates)-1] {
 		candidate := candidates[len(candidates)-1]
 		if candidate.before != before {
@@ -157,13 +160,14 @@ func (l *traceLoader) selectUnloaded(groups [][]*trace, candidates []*trace) (_ 
 			clear(groupIndexes)
 			before = candidate.before
 		}
-		switch index, hasGroup := groupIndexes[candidate.account]; {
+		groupKey := traceKey{kind: candidate.kind, account: candidate.account}
+		switch index, hasGroup := groupIndexes[groupKey]; {
 		case isSelected[candidate.traceKey] || l.findListing(candidate) != nil:
-		case hasGroup && candidate.kind == traceItem:
+		case hasGroup:
 			groups[index], isSelected[candidate.traceKey] = append(groups[index], candidate), true
 		case len(groups) < maxRoundListingCount:
-			if candidate.kind == traceItem {
-				groupIndexes[candidate.account] = len(groups)
+			if groupOperations[candidate.kind] != 0 {
+				groupIndexes[groupKey] = len(groups)
 			}
 			groups, isSelected[candidate.traceKey] = append(groups, []*trace{candidate}), true
 		}
@@ -175,7 +179,11 @@ func (l *traceLoader) selectUnloaded(groups [][]*trace, candidates []*trace) (_ 
 func (l *traceLoader) loadGroup(ctx context.Context, group []*trace, limit int) ([]*traceListing, error) {
 	to, request := group[0].makeRequest(limit)
 	if request.isPaged = true; len(group) > 1 {
-		request.operation = operationListItems
+		request.operation = groupOperations[group[0].kind]
+		if group[0].kind == tracePlacement {
+			// The scan ends at the last placement.
+			request.limit = min(limit, len(group))
+		}
 		for _, open := range group {
 			request.keys = append(request.keys, open.subject)
 		}
@@ -186,7 +194,12 @@ func (l *traceLoader) loadGroup(ctx context.Context, group []*trace, limit int) 
 		return nil, err
 	}
 	shares := map[uint64][]*meridianv1.TransactionRecord{group[0].subject: records}
-	if len(group) > 1 {
+	if request.operation == operationListPlacements {
+		clear(shares)
+		for index, record := range records {
+			shares[record.TransactionId] = records[index : index+1]
+		}
+	} else if len(group) > 1 {
 		shares = splitByItem(records)
 	}
 	listings := make([]*traceListing, len(group))

@@ -69,12 +69,13 @@ func isSellOrderRemoval(found *meridianv1.Effect) bool {
 	return found.Side == meridianv1.Side_SIDE_SELL && found.Type != meridianv1.EffectType_EFFECT_TYPE_ORDER_RESTED
 }
 
-// trimToPlacement reports whether record is the transaction transactionID, and keeps the stack that it offered for sale.
-func trimToPlacement(record *meridianv1.TransactionRecord, transactionID uint64) bool {
+// trimToPlacement reports whether record is one of the sorted transactionIDs, and keeps the stack that it offered for sale.
+func trimToPlacement(record *meridianv1.TransactionRecord, transactionIDs ...uint64) bool {
 	keepEffects(record, func(found *meridianv1.Effect) bool {
 		return found.Type == meridianv1.EffectType_EFFECT_TYPE_ITEM_TO_MARKET
 	})
-	return record.TransactionId == transactionID
+	_, isListed := slices.BinarySearch(transactionIDs, record.TransactionId)
+	return isListed
 }
 
 // trimToItem keeps the actor's fields, and drops an import's list of items.
