@@ -11,6 +11,6 @@ of two acceptances by a player who could pay once got code 401, not 403 or 406.
 
 The third stays open, after [a failed attempt](late-contract-step.md).
 
-**Cost.** One more operation in a courier's acceptance.
+**Cost.** One more operation in a courier's acceptance, [unless that exceeds the limit](courier-contract-of-earlier-release.md).
 
 **Tests.** `TestOfferIsRefusedIfALaterStepWouldBeTooLarge` and `TestGameMechanics/courier_carries_deep_goods`.

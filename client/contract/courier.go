@@ -9,6 +9,7 @@ import (
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
+	"github.com/dovetailforge/meridian/internal/ledger/command"
 )
 
 // Courier is the terms of a courier contract. The courier deposits Collateral and gets the goods in a package. For its
@@ -51,12 +52,17 @@ func NewCourierOffer(issuer client.Party, escrow Escrow, terms Courier, goods ..
 	// The contract is filled in the issuer's account and then sent, as the package is in the acceptance. Both steps
 	// therefore move equally many items, and the offer commits only if the acceptance is within that limit.
 	inside, err := addContract(offer, Escrow{Account: issuer.Account, ContractType: escrow.ContractType}, terms, issuer.Account, goods)
-	err = errors.Join(err, requireStepSize("acceptance", len(goods)+countPayments(terms.Collateral)+3))
+	err = errors.Join(err, requireStepSize("acceptance", countAcceptanceOperations(len(goods), terms.Collateral)))
 	if err = errors.Join(err, requireNonNegative("Collateral", terms.Collateral, terms.Currency)); err != nil {
 		return nil, err
 	}
 	offer.MintItem(client.Stack{Type: terms.PackageType, Quantity: 1}, inside).MoveItem(issuer.Account, inside.ContainerID, client.Destination{Account: escrow.Account})
 	return addPayments(offer, issuer.Account, escrow.Account, terms.Currency, terms.Reward), nil
+}
+
+// countAcceptanceOperations includes the update of the terms and two moves of the package.
+func countAcceptanceOperations(goodsCount int, collateral int64) int {
+	return goodsCount + countPayments(collateral) + 3
 }
 
 // splitContents returns the package and the goods of a contract that has not been accepted, or nil.
@@ -83,7 +89,10 @@ func NewCourierAcceptance(courier client.Party, open *Contract[Courier], contain
 	}
 	acceptance := open.beginStep(courier, "acceptance").RequireTime(time.Time{}, terms.Deadline).SetAttributes(escrow, open.Item.Id, attributes)
 	// Inside the contract, the package would put the goods one level deeper than the offer has shown to be possible.
-	acceptance.MoveItem(escrow, emptyPackage.Id, client.Destination{Account: escrow})
+	// The largest offers of release a3c38c8 leave no operation for this move.
+	if countAcceptanceOperations(len(goods), terms.Collateral) <= command.MaxOperationCount {
+		acceptance.MoveItem(escrow, emptyPackage.Id, client.Destination{Account: escrow})
+	}
 	for _, item := range goods {
 		acceptance.MoveItem(escrow, item.Id, client.Destination{Account: escrow, ContainerID: emptyPackage.Id})
 	}

@@ -1,6 +1,8 @@
 package acceptance
 
 import (
+	"encoding/json"
+	"slices"
 	"testing"
 	"time"
 
@@ -46,4 +48,31 @@ func TestCourierOfferCommitsOnlyIfItsInstanceMayDrawOnTheEscrow(t *testing.T) {
 	s.shareAccount(escrowParty)
 	open := offerContract[contract.Courier](s, issuer, escrow, s.getRequest(contract.NewCourierOffer(issuer.Party, escrow, terms, goods)))
 	s.commit(issuer.session, contract.NewCourierCancellation(issuer.Party, open).Request())
+}
+
+func TestLargestCourierContractsOfEarlierReleasesCanBeAccepted(t *testing.T) {
+	s := newScenario(t, clustertest.Start(t, localcluster.Options{ShardCount: shardCount}), true)
+	for goodsCount, collateral := range map[int]int64{997: 5, 998: 0} {
+		escrow, issuer, courier := s.createEscrow(), s.createPlayer(0), s.createPlayer(5)
+		stacks := slices.Repeat([]client.Stack{{Type: s.commodity, Quantity: 1}}, goodsCount)
+		itemIDs := s.commit(issuer.session, client.NewLoot(issuer.Party, stacks...).Request()).CreatedItemIds
+		terms := contract.Courier{
+			Issuer: issuer.Account, Recipient: issuer.Account, Currency: currency, Collateral: collateral,
+			Deadline: time.Now().Add(time.Hour), PackageType: packageType,
+		}
+		attributes, err := json.Marshal(map[string]any{"Kind": "courier", "Terms": terms})
+		s.requireNoError(err)
+		// This is the offer of release a3c38c8. NewCourierOffer refuses goodsCount.
+		offer := client.NewTransaction(issuer.Party, "courier_offer").
+			MintItem(client.Stack{Type: contractType, Quantity: 1, Attributes: attributes}, client.Destination{Account: escrow.Account})
+		inside := client.Destination{Account: escrow.Account, ContainerID: offer.ReferToCreatedItem()}
+		for _, itemID := range itemIDs {
+			offer.MoveItem(issuer.Account, itemID, inside)
+		}
+		open := offerContract[contract.Courier](s, issuer, escrow, offer.MintItem(client.Stack{Type: packageType, Quantity: 1}, inside).Request())
+		s.commit(courier.session, s.getRequest(contract.NewCourierAcceptance(courier.Party, open, 0)))
+		accepted := readContract[contract.Courier](s, escrow, open.Item.Id)
+		carried := s.locateItem(accepted.Terms.Shipment.PackageID).Item
+		s.commit(courier.session, s.getRequest(contract.NewCourierDelivery(courier.Party, accepted, carried)))
+	}
 }
