@@ -2,7 +2,9 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"fmt"
+	"math"
 
 	"github.com/spf13/cobra"
 
@@ -65,6 +67,11 @@ func (c *compensation) checkTicket(command *cobra.Command, ledger *client.Client
 	if err != nil {
 		return err
 	}
+	if c.isDryRun && !isRepeat {
+		if err := checkOverflow(ctx, ledger, request.GetAction()); err != nil {
+			return err
+		}
+	}
 	ticket := c.getTicketID()
 	var firstAccount uint64
 	if c.isDryRun {
@@ -83,6 +90,26 @@ func (c *compensation) checkTicket(command *cobra.Command, ledger *client.Client
 		_, err = ledger.Call(ctx, ticket.newDeclaration(kindTicketExtension, account))
 	}
 	return err
+}
+
+// checkOverflow fails if the mints of action would overflow one of its actor's current balances.
+func checkOverflow(ctx context.Context, ledger *client.Client, action *meridianv1.Action) error {
+	view, err := ledger.ReadAccount(ctx, &meridianv1.AccountQuery{Account: action.Actor, Wallets: true})
+	if err != nil {
+		return err
+	}
+	balances := map[uint32]int64{}
+	for _, wallet := range view.Wallets {
+		balances[wallet.Currency] = wallet.Balance
+	}
+	for _, operation := range action.GetTransaction().Operations {
+		currency, amount := operation.GetMintMoney().GetCurrency(), operation.GetMintMoney().GetAmount()
+		if amount > math.MaxInt64-balances[currency] {
+			return fmt.Errorf("%v: --money %d=%d would take the balance of %d above 2^63 - 1", meridianv1.Code_CODE_OVERFLOW, currency, amount, balances[currency])
+		}
+		balances[currency] += amount
+	}
+	return nil
 }
 
 func newCompensateCommand() *cobra.Command {

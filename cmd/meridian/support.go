@@ -51,6 +51,9 @@ func newSupportCommands() []*cobra.Command {
 // copy of either request can therefore revoke a later session.
 func closeLatestSession(ledger *client.Client, ctx context.Context, request *meridianv1.Request) (*meridianv1.Response, error) { //nolint:revive // It is a callFunction.
 	response, err := ledger.Call(ctx, request)
+	if client.GetCode(err) == meridianv1.Code_CODE_SESSION_REVOKED {
+		return nil, fmt.Errorf("location %d has never had a session, so nothing was revoked", request.GetCloseSession().Session.Location)
+	}
 	if latest := response.GetError().GetCurrentEpoch(); latest != 0 {
 		request.GetCloseSession().Session.Incarnation = latest
 		return ledger.Call(ctx, request)

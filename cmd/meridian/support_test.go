@@ -131,3 +131,26 @@ func fetchMetrics(t *testing.T, config *tls.Config, address, token string) strin
 	}
 	return string(body)
 }
+
+func TestDryRunFailsForExceededLimitsAndOverflows(t *testing.T) {
+	r := startCommandRunner(t)
+	const maxAmount = " --money 1=9223372036854775807"
+	r.expectOutput("transaction_id", "compensate 42 --ticket FULL"+maxAmount)
+	r.expectOutput("used for account 42 before.*Dry run", "compensate 42 --dry-run --ticket FULL"+maxAmount)
+	r.expectOutput("Dry run", "compensate 42 --dry-run --ticket A --money 2=1")
+	r.expectOutput("Dry run", "compensate 43 --dry-run --ticket A"+maxAmount)
+	for _, flag := range []string{" --dry-run", ""} {
+		for _, command := range []string{"compensate 42", "confiscate 42 --to 7"} {
+			r.expectOutput("error: .*LIMIT_EXCEEDED.*metadata", command+flag+" --money 2=1 --ticket "+strings.Repeat("A", 5000))
+			r.expectOutput("error: .*LIMIT_EXCEEDED.*operations", command+flag+" --ticket B"+strings.Repeat(" --item 1=1", 1001))
+		}
+		r.expectOutput("error: .*OVERFLOW", "compensate 42 --ticket C --money 1=1"+flag)
+		r.expectOutput("error: .*OVERFLOW", "compensate 43 --ticket D"+maxAmount+maxAmount+maxAmount+flag)
+	}
+	// The refused commands did not bind the ticket to account 42.
+	r.expectOutput("transaction_id", "compensate 43 --ticket B --item 1=1")
+}
+
+func TestRevokeSessionReportsALocationWithoutSessions(t *testing.T) {
+	startCommandRunner(t).expectOutput("^error: location 77 has never had a session", "revoke-session 77")
+}

@@ -13,6 +13,7 @@ import (
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
 	"github.com/dovetailforge/meridian/internal/admin/idempotency"
+	"github.com/dovetailforge/meridian/internal/ledger/command"
 )
 
 // ticketFlags holds the flags of a command that applies one transaction to an account under a ticket.
@@ -82,6 +83,16 @@ func (f *ticketFlags) setRequestID(command *cobra.Command, ledger *client.Client
 	return true, nil
 }
 
+// validateRequest applies the ledger's stateless checks to request, which has no request ID yet.
+func (f *ticketFlags) validateRequest(request *meridianv1.Request) error {
+	request = request.CloneVT()
+	request.GetAction().RequestId = f.getTicketID().makeRequestID(0)
+	if _, failure := new(command.Compiler).Compile(request, "operator"); failure != nil {
+		return &client.Error{Outcome: client.OutcomeRejected, Detail: failure}
+	}
+	return nil
+}
+
 // bindCommand adds the common flags to command, whose argument is the account, and returns its RunE. checkTicket
 // must set the ID of the request.
 func (f *ticketFlags) bindCommand(command *cobra.Command, newRequest func(account uint64) (*meridianv1.Request, error),
@@ -95,6 +106,9 @@ func (f *ticketFlags) bindCommand(command *cobra.Command, newRequest func(accoun
 		parser := &argumentParser{remaining: arguments}
 		request, err := newRequest(parser.takeAccount())
 		if err = errors.Join(parser.err, err); err != nil {
+			return err
+		}
+		if err := f.validateRequest(request); err != nil {
 			return err
 		}
 		ledger, err := connection.dialLedger(command.Context())
