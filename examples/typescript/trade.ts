@@ -109,3 +109,5 @@ if (first.transaction_id !== repeated.transaction_id) {
 const { read } = await callLedger({ read: { accounts: [{ account: seller, wallets: true }] } });
 console.log(`traded item ${itemId} in transaction ${first.transaction_id}; the seller has ${read?.accounts?.[0].wallets?.[0].balance}`);
 nodes.forEach((node) => node.close());
+// close() leaves a socket open if its TLS handshake is pending, as with a paused node. Exit once stdout is flushed.
+process.stdout.write("", () => process.exit());
