@@ -6,7 +6,7 @@
 
 **Cause.** It knew of the base and of the previous increment only from memory.
 
-**Fix.** Before each increment it reads the digest of the previous one. Before it sets the metric or exits with status 0, it reads the newest manifest, and lists that base's parts and all later increments. If one is missing it logs an error and takes a base. It does not read their content again.
+**Fix.** Before each increment it reads the digest of the previous one. Before it sets the metric or exits with status 0, it reads the newest manifest, and lists that base's parts and all later increments. If one is missing it logs an error and takes a base. It [probes their content](listed-but-unreadable-object.md), and does not read all of it again.
 
 **Cost.** One small read each second, and three listings every 30 s.
 

@@ -4,7 +4,7 @@
 
 **How it showed.** The newest base was older than `--retain` and had one flipped bit. The bucket refused writes for 2 s. Every other base was deleted, and no time could be restored.
 
-**Cause.** The retention used to be applied only as of a new base, which left that base and an earlier one. Applied as of the present, it left one, of which it checks only the names and sizes.
+**Cause.** The retention used to be applied only as of a new base, which left that base and an earlier one. Applied as of the present, it left one, of which it checked only the names and sizes.
 
 **Fix.** The retention always keeps the two newest bases that have all their objects. The same run then restores from the earlier base.
 Reading the whole base before each deletion was not built: it would still leave a single base, which may be damaged later.

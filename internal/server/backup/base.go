@@ -159,25 +159,33 @@ func (r repository) verifyBasePosition(source *base, objects []archive.Object) e
 
 // verifyParts returns errUnusable unless the store lists every part of source, with its size.
 func (r repository) verifyParts(source *base) error {
+	_, err := r.listParts(source)
+	return err
+}
+
+// listParts returns the parts of source, or the error of verifyParts.
+func (r repository) listParts(source *base) (parts []archive.Object, _ error) {
 	objects, err := r.store.ListObjects(basePartDirectory, path.Join(basePartDirectory, source.id))
 	if err != nil {
-		return err
+		return nil, err
 	}
-	sizes := map[string]int64{}
+	objectsByName := map[string]archive.Object{}
 	for _, object := range objects {
-		sizes[object.Name] = object.SizeBytes
+		objectsByName[object.Name] = object
 	}
 	for _, shard := range source.manifest.Shards {
 		for number, remainingBytes := int64(0), sumFileBytes(shard); remainingBytes > 0; number, remainingBytes = number+1, remainingBytes-basePartBytes {
 			name, expectedBytes := source.getPartName(shard.Cut.Shard, number), min(remainingBytes, basePartBytes)
-			if sizeBytes, isListed := sizes[name]; !isListed {
-				return unusableError{fmt.Errorf("%s is missing", name)}
-			} else if sizeBytes < expectedBytes {
-				return unusableError{fmt.Errorf("%s is damaged: it has %d bytes, expected %d", name, sizeBytes, expectedBytes)}
+			part, isListed := objectsByName[name]
+			if !isListed {
+				return nil, unusableError{fmt.Errorf("%s is missing", name)}
+			} else if part.SizeBytes < expectedBytes {
+				return nil, unusableError{fmt.Errorf("%s is damaged: it has %d bytes, expected %d", name, part.SizeBytes, expectedBytes)}
 			}
+			parts = append(parts, part)
 		}
 	}
-	return nil
+	return parts, nil
 }
 
 func sumFileBytes(shard *meridianv1.ShardBackup) (sizeBytes int64) {
@@ -265,7 +273,7 @@ func (r repository) downloadShard(ctx context.Context, source *base, shard *meri
 func (r repository) prune(oldestTime int64) error {
 	err := r.deleteObsoleteObjects(oldestTime)
 	for _, directory := range repositoryDirectories {
-		err = errors.Join(err, archive.DeleteAbandonedFiles(r.store, directory))
+		err = errors.Join(err, r.store.DeleteAbandonedFiles(directory))
 	}
 	return err
 }
@@ -295,7 +303,7 @@ func (r repository) deleteObsoleteObjects(oldestTime int64) error {
 }
 
 // findRetainedBase returns the newest base up to oldestTime that has all its objects and precedes another such base, or nil.
-// Two bases remain because verifyBase reads no part, so it accepts a base with damaged content.
+// Two bases remain because probeParts reads no part in full, so it may accept a base with damaged content.
 func (r repository) findRetainedBase(oldestTime int64) (*base, error) {
 	objects, err := r.listBases()
 	if err != nil {
@@ -308,7 +316,9 @@ func (r repository) findRetainedBase(oldestTime int64) (*base, error) {
 			if hasLaterBase && candidate.getTime() > oldestTime {
 				continue
 			}
-			err = r.verifyBase(candidate)
+			if err = r.verifyBase(candidate); err == nil {
+				err = r.probeParts(candidate)
+			}
 		}
 		switch {
 		case errors.Is(err, errUnusable):

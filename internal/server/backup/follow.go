@@ -59,6 +59,7 @@ type follower struct {
 	repository repository
 	reader     logReader
 	storedState
+	probes probeCache
 	// isLoaded is false if the store may differ from storedState, as after a failed write, whose object may exist all the same.
 	isLoaded atomic.Bool
 	// isRecording is true during a call of recordBackup in the background.
@@ -101,14 +102,16 @@ func Follow(ctx context.Context, credentials *client.Credentials, options Follow
 			return err
 		}
 	}
-	if f.repository.store, err = archive.OpenStore(workContext, options.Location); err != nil {
+	store, err := archive.OpenStore(workContext, options.Location)
+	if err != nil {
 		return err
 	}
+	f.repository.store = newDamageDetectingStore(store)
 	// A wrong address, credential or location is reported at once. Later failures are outages.
 	if f.reader.view, err = f.reader.cluster.findShards(ctx); err != nil {
 		return err
 	}
-	if err := f.loadState(); err != nil {
+	if err := f.loadState(); err != nil && !errors.Is(err, errObjectFailure) {
 		return fmt.Errorf("read the continuous backup: %w", err)
 	}
 	baseContext, cancelBase := context.WithCancel(ctx)
@@ -122,9 +125,9 @@ func Follow(ctx context.Context, credentials *client.Credentials, options Follow
 	return f.recordLastBackup(workContext, stopTime)
 }
 
-// recordLastBackup decides the exit status, which vouches for the store. No later check follows, so it repeats failed reads until ctx ends.
+// recordLastBackup decides the exit status, which vouches for the store.
 func (f *follower) recordLastBackup(ctx context.Context, startTime time.Time) error {
-	return repository{retryingStore{f.repository.store, ctx}}.recordBackup(ctx, f.reader.view.leaders[0].node, &f.storedState, startTime)
+	return f.recordBackup(ctx, f.reader.view.leaders[0].node, &f.storedState, startTime)
 }
 
 // IsContinuous reports whether location is a bucket, or a directory to which Follow has written.
@@ -138,6 +141,8 @@ func IsContinuous(location string) bool {
 func (f *follower) run(ctx, workContext context.Context) (time.Time, error) {
 	var warningTime, recordTime time.Time
 	var lastError error
+	recordContext, cancelRecording := context.WithCancel(workContext)
+	defer cancelRecording()
 	for {
 		startTime, isStopping := time.Now(), ctx.Err() != nil
 		stored, err := f.storeIncrement(workContext)
@@ -172,7 +177,7 @@ func (f *follower) run(ctx, workContext context.Context) (time.Time, error) {
 			return startTime, nil
 		}
 		if isCurrent && f.hasBaseInChain() && time.Since(recordTime) >= recordInterval {
-			f.startRecording(workContext, startTime)
+			f.startRecording(recordContext, startTime)
 			recordTime = startTime
 		}
 		if f.startBaseIfDue(ctx); isCurrent {
@@ -186,7 +191,7 @@ func (f *follower) startRecording(ctx context.Context, startTime time.Time) {
 	if asked, written := f.reader.view.leaders[0].node, f.storedState; !f.isRecording.Swap(true) {
 		f.reader.notifications.Go(func() {
 			defer f.isRecording.Store(false)
-			if f.repository.recordBackup(ctx, asked, &written, startTime) != nil {
+			if f.recordBackup(ctx, asked, &written, startTime) != nil {
 				f.isLoaded.Store(false)
 			}
 		})
@@ -194,9 +199,13 @@ func (f *follower) startRecording(ctx context.Context, startTime time.Time) {
 }
 
 // recordBackup sets the cluster's metric to startTime, when the last increment of written began, if the store
-// still has every object that its restore needs. It is safe on any goroutine.
-func (r repository) recordBackup(ctx context.Context, asked node, written *storedState, startTime time.Time) error {
-	state, err := r.readState()
+// still has every object that its restore needs. It repeats failed reads, and is safe on any goroutine.
+func (f *follower) recordBackup(ctx context.Context, asked node, written *storedState, startTime time.Time) error {
+	source := repository{retryingStore{f.repository.store, ctx}}
+	state, err := source.readState()
+	if err == nil && state.hasActionsOf(written) {
+		err = f.probes.probeObjects(ctx, source, state.neededObjects)
+	}
 	switch {
 	case err != nil:
 		return fmt.Errorf("read the continuous backup: %w", err)
@@ -225,6 +234,9 @@ func (f *follower) loadState() error {
 	}
 	if expectedID := f.reader.view.clusterID; state.clusterID != "" && state.clusterID != expectedID {
 		return permanentError{fmt.Errorf("it is of cluster %s, expected %s: give each cluster, also a restored one, its own location", state.clusterID, expectedID)}
+	}
+	if err := f.probes.findDamage(state.neededObjects); err != nil {
+		state.newestBase, state.damage = nil, err
 	}
 	if state.last.String() < f.last.String() {
 		state.damage = fmt.Errorf("%s is missing", f.last.getIncrementName())
@@ -361,7 +373,7 @@ func (f *follower) takeBase(ctx context.Context, last position) *base {
 		}
 	}
 	f.Logger.Info("the base is complete", "base", written.id, "cut", FormatTime(written.getTime()))
-	f.applyRetention(written.getTime())
+	f.applyRetention(ctx, written.getTime())
 	return written
 }
 

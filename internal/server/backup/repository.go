@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"path"
 	"slices"
@@ -83,13 +84,21 @@ func (r repository) readObject(object archive.Object) ([]byte, error) {
 		return nil, nil
 	}
 	content := bytes.NewBuffer(make([]byte, 0, object.SizeBytes+bytes.MinRead))
-	if err := r.store.ReadObject(object.Name, 0, object.SizeBytes, content); err != nil {
-		if err = fmt.Errorf("read %s: %w", object.Name, err); errors.Is(err, fs.ErrNotExist) {
-			return nil, unusableError{err}
-		}
+	if err := r.readRange(object.Name, 0, object.SizeBytes, content); err != nil {
 		return nil, err
 	}
 	return content.Bytes(), nil
+}
+
+func (r repository) readRange(name string, offset, length int64, output io.Writer) error {
+	err := r.store.ReadObject(name, offset, length, output)
+	if err == nil {
+		return nil
+	}
+	if err = fmt.Errorf("read %s: %w", name, err); errors.Is(err, fs.ErrNotExist) {
+		return unusableError{err}
+	}
+	return err
 }
 
 // listBases returns the manifests, oldest first. It ignores other objects, such as those that a file manager adds.

@@ -53,9 +53,11 @@ type replayPlan struct {
 	latestTime int64
 	// hasLaterChain is true if the location has increments after those of the base's chain.
 	hasLaterChain bool
+	// tailError is that of the first unusable increment after latestTime, or nil.
+	tailError error
 }
 
-// OpenRestoreStore is archive.OpenStore for a location that a restore reads. It repeats the failed reads of a bucket.
+// OpenRestoreStore is archive.OpenStore for the archive that a restore reads. It repeats the failed reads of a bucket.
 func OpenRestoreStore(ctx context.Context, location string) (archive.Store, error) {
 	store, err := archive.OpenStore(ctx, location)
 	if err == nil && archive.IsBucketURL(location) {
@@ -65,11 +67,17 @@ func OpenRestoreStore(ctx context.Context, location string) (archive.Store, erro
 }
 
 // FindRestorePoint selects the base and the increments for untilTime, in Unix nanoseconds, in the continuous backup at location.
-func FindRestorePoint(ctx context.Context, location string, untilTime int64) (_ *RestorePoint, err error) {
-	point := &RestorePoint{untilTime: untilTime, unusableBases: map[string]error{}}
-	if point.repository.store, err = OpenRestoreStore(ctx, location); err != nil {
+func FindRestorePoint(ctx context.Context, location string, untilTime int64) (*RestorePoint, error) {
+	store, err := archive.OpenStore(ctx, location)
+	if err != nil {
 		return nil, err
 	}
+	return findRestorePointIn(ctx, store, untilTime)
+}
+
+func findRestorePointIn(ctx context.Context, store archive.Store, untilTime int64) (*RestorePoint, error) {
+	point := &RestorePoint{untilTime: untilTime, unusableBases: map[string]error{}}
+	point.repository.store = retryingStore{newDamageDetectingStore(store), ctx}
 	if err := point.selectPlan(); err != nil {
 		return nil, err
 	}
@@ -113,7 +121,7 @@ func (p *RestorePoint) selectPlan() error {
 			return err
 		}
 		plan, err := p.planReplay(candidate)
-		if err != nil && (best.base == nil || !errors.Is(err, errUnusable)) {
+		if err != nil && (best.base == nil || !errors.Is(err, errUnusable) || errors.Is(err, errUnreadable)) {
 			return err
 		} else if err == nil && (best.base == nil || plan.latestTime > best.latestTime) {
 			best = plan
@@ -148,9 +156,9 @@ func (p *RestorePoint) verifyPlan(nextBase, skipped *base) error {
 		}
 		return nil
 	case nextBase != nil:
-		return fmt.Errorf("the backup has a gap: no time between %s and %s can be restored", formatExactTime(p.latestTime), formatExactTime(nextBase.getTime()))
+		return errors.Join(p.tailError, fmt.Errorf("the backup has a gap: no time between %s and %s can be restored", formatExactTime(p.latestTime), formatExactTime(nextBase.getTime())))
 	}
-	return fmt.Errorf("the latest time that can be restored is %s", formatExactTime(p.latestTime))
+	return errors.Join(p.tailError, fmt.Errorf("the latest time that can be restored is %s", formatExactTime(p.latestTime)))
 }
 
 // planReplay returns source with the later increments of its chain.
@@ -168,6 +176,7 @@ func (p *RestorePoint) planReplay(source *base) (plan replayPlan, err error) {
 		last, err := p.repository.readIncrement(plan.increments[plan.completeCount-1])
 		switch {
 		case errors.Is(err, errUnusable) && !isLatest:
+			plan.tailError = err
 			continue
 		case errors.Is(err, errUnusable):
 			return plan, fmt.Errorf("%w; an earlier time may still be restored with --until", err)

@@ -18,17 +18,18 @@ func (f *follower) startPruning(ctx context.Context) {
 	f.hasWriteFailed, f.pruneTime = false, time.Now()
 	f.reader.notifications.Go(func() {
 		defer f.isPruning.Store(false)
-		f.applyRetention(f.reader.cluster.readTime(ctx))
+		f.applyRetention(ctx, f.reader.cluster.readTime(ctx))
 	})
 }
 
 // applyRetention prunes the location as of clusterTime. For 0 it keeps every base. It is safe on any goroutine.
-func (f *follower) applyRetention(clusterTime int64) {
+func (f *follower) applyRetention(ctx context.Context, clusterTime int64) {
 	var oldestTime int64
 	if f.Retention > 0 {
 		oldestTime = clusterTime - int64(f.Retention)
 	}
-	if err := f.repository.prune(oldestTime); err != nil {
+	source := repository{readRetryingStore{f.repository.store, ctx}}
+	if err := source.prune(oldestTime); err != nil {
 		f.Logger.Warn("deleting old objects failed; it is tried again after the next base or failed write", "error", err)
 	}
 }

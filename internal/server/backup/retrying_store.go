@@ -21,6 +21,14 @@ type retryingStore struct {
 	ctx context.Context
 }
 
+// readRetryingStore is a retryingStore that does not repeat listings.
+type readRetryingStore retryingStore
+
+// ReadObject implements archive.Store.
+func (s readRetryingStore) ReadObject(name string, offset, length int64, output io.Writer) error {
+	return retryingStore(s).ReadObject(name, offset, length, output)
+}
+
 // configurationStatusCodes are a bucket's answers to a wrong name, region or credential, and to a request that it does not support.
 var configurationStatusCodes = []int{
 	http.StatusMovedPermanently, http.StatusBadRequest, http.StatusUnauthorized, http.StatusForbidden, http.StatusNotFound,
@@ -57,7 +65,7 @@ func (s retryingStore) ReadObject(name string, offset, length int64, output io.W
 	var content bytes.Buffer
 	_ = retryAttempt(s.ctx, func() error {
 		content.Reset()
-		if err = s.Store.ReadObject(name, offset, length, &content); errors.Is(err, fs.ErrNotExist) {
+		if err = s.Store.ReadObject(name, offset, length, &content); errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) || errors.Is(err, errUnusable) {
 			return nil
 		}
 		return err

@@ -16,6 +16,8 @@ type storedState struct {
 	// newestBase is nil unless its manifest is intact, and the store lists all its parts and all later increments of its chain,
 	// with their sizes.
 	newestBase *base
+	// neededObjects are those parts and increments, as of readState.
+	neededObjects []archive.Object
 	// last is the position of the last increment. lastDigest and completeTime are its own, or empty.
 	last         position
 	lastDigest   []byte
@@ -68,7 +70,8 @@ func (r repository) readState() (state storedState, _ error) {
 	if len(manifests) > 0 {
 		newest, err := r.readBase(manifests[len(manifests)-1])
 		if state.last = newest.position; err == nil {
-			state.clusterID, err = newest.manifest.ClusterId, r.verifyParts(newest)
+			state.clusterID = newest.manifest.ClusterId
+			state.neededObjects, err = r.listParts(newest)
 		}
 		if err == nil {
 			state.newestBase = newest
@@ -108,6 +111,7 @@ func (r repository) verifyIncrements(state *storedState, objects []archive.Objec
 	if err != nil || len(needed) == 0 {
 		return err
 	}
+	state.neededObjects = append(state.neededObjects, needed...)
 	increment, err := r.readIncrement(needed[0])
 	if err != nil || increment.FormatVersion == minFormatVersion {
 		return err

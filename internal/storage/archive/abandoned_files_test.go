@@ -21,7 +21,7 @@ func TestOnlyOldTemporaryFilesAreDeleted(t *testing.T) {
 		if err := errors.Join(err, os.WriteFile(filePath, nil, 0o600), os.Chtimes(filePath, time.Time{}, time.Now().Add(-test.age))); err != nil {
 			t.Fatal(err)
 		}
-		if err := errors.Join(DeleteAbandonedFiles(store, "missing"), DeleteAbandonedFiles(store, "")); err != nil {
+		if err := errors.Join(store.DeleteAbandonedFiles("missing"), store.DeleteAbandonedFiles("")); err != nil {
 			t.Fatal(err)
 		}
 		if _, err := os.Stat(filePath); errors.Is(err, fs.ErrNotExist) != test.isDeleted {

@@ -49,12 +49,17 @@ type Store interface {
 	ListObjects(directory, startAfter string) ([]Object, error)
 	// DeleteObject succeeds if the object does not exist.
 	DeleteObject(name string) error
+	// DeleteAbandonedFiles deletes the temporary files that interrupted writes have left in directory. Only a store
+	// in a file system has any. If the writer of one is only paused, its write fails.
+	DeleteAbandonedFiles(directory string) error
 }
 
 // Object is an element of a Store.
 type Object struct {
 	Name      string
 	SizeBytes int64
+	// ModificationTime is in Unix nanoseconds, on the store's clock.
+	ModificationTime int64
 }
 
 // IsBucketURL reports whether location names an S3-compatible store instead of a directory.
@@ -127,7 +132,7 @@ func Start(ctx context.Context, config Config, logger *slog.Logger) (*Archiver, 
 	go archiver.advanceArchive(ctx, logger)
 	go archiver.reportStalls(ctx, logger)
 	go func() {
-		if err := DeleteAbandonedFiles(store, ""); err != nil {
+		if err := store.DeleteAbandonedFiles(""); err != nil {
 			logger.Warn("cannot delete the temporary files of interrupted uploads from the archive", "error", err)
 		}
 	}()

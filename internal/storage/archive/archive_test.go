@@ -60,7 +60,10 @@ func checkListing(t *testing.T, location string) {
 	requireNoError(t, err)
 	assertListed := func(startAfter string, expected ...Object) {
 		t.Helper()
-		if actual, err := store.ListObjects("list", startAfter); err != nil || !slices.Equal(actual, expected) {
+		isExpected := func(actual, expected Object) bool {
+			return actual.Name == expected.Name && actual.SizeBytes == expected.SizeBytes && actual.ModificationTime > 0
+		}
+		if actual, err := store.ListObjects("list", startAfter); err != nil || !slices.EqualFunc(actual, expected, isExpected) {
 			t.Fatalf("ListObjects after %q returned %v and error %v, expected %v", startAfter, actual, err, expected)
 		}
 	}
@@ -71,12 +74,12 @@ func checkListing(t *testing.T, location string) {
 	if store.CreateObject("list/1", []byte("other content")) == nil {
 		t.Fatal("CreateObject replaced an object")
 	}
-	assertListed("", Object{"list/1", 6}, Object{"list/20", 7}, Object{"list/3", 6})
-	assertListed("list/2", Object{"list/20", 7}, Object{"list/3", 6})
+	assertListed("", Object{Name: "list/1", SizeBytes: 6}, Object{Name: "list/20", SizeBytes: 7}, Object{Name: "list/3", SizeBytes: 6})
+	assertListed("list/2", Object{Name: "list/20", SizeBytes: 7}, Object{Name: "list/3", SizeBytes: 6})
 	for range 2 {
 		requireNoError(t, store.DeleteObject("list/20"))
 	}
-	assertListed("list/1", Object{"list/3", 6})
+	assertListed("list/1", Object{Name: "list/3", SizeBytes: 6})
 }
 
 // archiveActions commits requests on a real cluster, and waits until its leader has deleted the first segments.

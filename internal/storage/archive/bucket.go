@@ -199,7 +199,7 @@ func (b *bucketStore) ListObjects(directory, startAfter string) (objects []Objec
 		if noteProgress(); listed.Err != nil {
 			return nil, describeError(ctx, listed.Err)
 		}
-		objects = append(objects, Object{path.Join(directory, path.Base(listed.Key)), listed.Size})
+		objects = append(objects, Object{path.Join(directory, path.Base(listed.Key)), listed.Size, listed.LastModified.UnixNano()})
 	}
 	return objects, context.Cause(ctx)
 }
@@ -210,3 +210,6 @@ func (b *bucketStore) DeleteObject(name string) error {
 	defer cancel()
 	return describeError(ctx, b.client.RemoveObject(ctx, b.bucket, path.Join(b.prefix, name), minio.RemoveObjectOptions{}))
 }
+
+// DeleteAbandonedFiles implements Store.
+func (*bucketStore) DeleteAbandonedFiles(string) error { return nil }

@@ -112,7 +112,7 @@ func (d *directoryStore) ListObjects(directory, startAfter string) (objects []Ob
 			continue
 		}
 		if info, err := entry.Info(); err == nil {
-			objects = append(objects, Object{name, info.Size()})
+			objects = append(objects, Object{name, info.Size(), info.ModTime().UnixNano()})
 		} else if !errors.Is(err, fs.ErrNotExist) {
 			return nil, err
 		}
@@ -131,13 +131,8 @@ func (d *directoryStore) DeleteObject(name string) error {
 	return nil
 }
 
-// DeleteAbandonedFiles deletes the temporary files that interrupted writes have left in directory. Only a store
-// in a file system has any. If the writer of one is only paused, its write fails.
-func DeleteAbandonedFiles(store Store, directory string) error {
-	d, isDirectory := store.(*directoryStore)
-	if !isDirectory {
-		return nil
-	}
+// DeleteAbandonedFiles implements Store.
+func (d *directoryStore) DeleteAbandonedFiles(directory string) error {
 	entries, err := os.ReadDir(filepath.Join(d.path, directory))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
