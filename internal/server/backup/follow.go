@@ -232,8 +232,8 @@ func (f *follower) loadState() error {
 	if err != nil {
 		return err
 	}
-	if expectedID := f.reader.view.clusterID; state.clusterID != "" && state.clusterID != expectedID {
-		return permanentError{fmt.Errorf("it is of cluster %s, expected %s: give each cluster, also a restored one, its own location", state.clusterID, expectedID)}
+	if err := state.verifyClusterID(f.reader.view.clusterID); err != nil {
+		return err
 	}
 	if err := f.probes.findDamage(state.neededObjects); err != nil {
 		state.newestBase, state.damage = nil, err
@@ -373,7 +373,7 @@ func (f *follower) takeBase(ctx context.Context, last position) *base {
 		}
 	}
 	f.Logger.Info("the base is complete", "base", written.id, "cut", FormatTime(written.getTime()))
-	f.applyRetention(ctx, written.getTime())
+	f.applyRetention(ctx, written.manifest.ClusterId, written.getTime())
 	return written
 }
 

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -16,20 +17,27 @@ func (f *follower) startPruning(ctx context.Context) {
 		return
 	}
 	f.hasWriteFailed, f.pruneTime = false, time.Now()
+	clusterID := f.reader.view.clusterID
 	f.reader.notifications.Go(func() {
 		defer f.isPruning.Store(false)
-		f.applyRetention(ctx, f.reader.cluster.readTime(ctx))
+		f.applyRetention(ctx, clusterID, f.reader.cluster.readTime(ctx))
 	})
 }
 
-// applyRetention prunes the location as of clusterTime. For 0 it keeps every base. It is safe on any goroutine.
-func (f *follower) applyRetention(ctx context.Context, clusterTime int64) {
+// applyRetention prunes the location as of clusterTime, unless it is of another cluster than clusterID.
+// For 0 it keeps every base. It is safe on any goroutine.
+func (f *follower) applyRetention(ctx context.Context, clusterID string, clusterTime int64) {
 	var oldestTime int64
 	if f.Retention > 0 {
 		oldestTime = clusterTime - int64(f.Retention)
 	}
+	// A failed listing ends the attempt, since the location may be of another cluster after an outage.
 	source := repository{readRetryingStore{f.repository.store, ctx}}
-	if err := source.prune(oldestTime); err != nil {
+	state, err := source.readState()
+	if err = cmp.Or(err, state.verifyClusterID(clusterID)); err == nil {
+		err = source.prune(oldestTime)
+	}
+	if err != nil {
 		f.Logger.Warn("deleting old objects failed; it is tried again after the next base or failed write", "error", err)
 	}
 }

@@ -31,6 +31,14 @@ type storedState struct {
 	damage error
 }
 
+// verifyClusterID returns a permanent error if the location is of another cluster than expectedID.
+func (s *storedState) verifyClusterID(expectedID string) error {
+	if s.clusterID != "" && s.clusterID != expectedID {
+		return permanentError{fmt.Errorf("it is of cluster %s, expected %s: give each cluster, also a restored one, its own location", s.clusterID, expectedID)}
+	}
+	return nil
+}
+
 func (s *storedState) hasBaseInChain() bool {
 	return s.newestBase != nil && s.newestBase.position.chain == s.last.chain
 }
