@@ -83,6 +83,20 @@ func TestRepeatsOfArchivedRequestsLeaveWorkersAndSlotsToNewRequests(t *testing.T
 	}
 }
 
+func TestArchiveWorkersWaitForAQueryWorkerAndRunTheWholeBacklog(t *testing.T) {
+	var queueTasks workerPool
+	limiter, finishedCount := newSaturatedLimiter(), 0
+	for range maxWaitingArchiveLookupCount {
+		limiter.startArchiveLookup(pausedRuntime{posted: &queueTasks}, func() { finishedCount++ })
+	}
+	if queueCount, workerCount := len(queueTasks.waiting), len(limiter.queries.waiting); queueCount != archiveLookupQueueCount || workerCount != maxArchiveWorkerCount {
+		t.Fatalf("the lookups started %d queues and %d workers, expected %d and %d", queueCount, workerCount, archiveLookupQueueCount, maxArchiveWorkerCount)
+	}
+	if limiter.queries.takeTask()(); finishedCount != maxWaitingArchiveLookupCount {
+		t.Errorf("one worker ran %d lookups, expected %d", finishedCount, maxWaitingArchiveLookupCount)
+	}
+}
+
 func TestActionWithALookupDoesNotWaitForQueries(t *testing.T) {
 	for name, saturateQueries := range map[string]func(*Server){
 		"workers": func(s *Server) { s.options.QueryLimiter = newSaturatedLimiter() },
