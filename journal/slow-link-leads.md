@@ -1,17 +1,6 @@
-# Four leads on slow links, slow disks and a warning
+# Three leads on slow links, slow disks and a warning
 
 **Found by** independent testers (models) of the cluster, as leads. Each was run on real processes of 1cea64f, on one machine. No code was changed.
-
-**Snapshots over slow links are several times slower than the link. Open, without a test.** A node with an empty directory fetched a snapshot of 6.2 MB through proxies that limit each connection's rate. One run each:
-
-| Limit | Time at that rate | Measured |
-|---|---|---|
-| 1,000 kB/s | 6 s | 33 s |
-| 250 kB/s | 25 s | Unfinished after 80 s |
-| 100 kB/s | 62 s | Unfinished after 80 s |
-
-No transfer was cancelled, and whether the slower ones finish was not measured. The likely cause, by reading: after two offers without a chunk, `download.repeatRequests` asks again for every missing chunk of its window of 8.
-Each new chunk resets that backoff, so copies of chunks that are still in transit fill the link. A fix would derive the delay from the observed time between chunks. It was not attempted.
 
 **A step to round trips of 500 ms: not reproduced.** In one run of 60 s with 3 nodes, 3 shards and one client for each shard, no group changed its leader, and no shard went 1.7 s without an acknowledged action.
 One follower of the topology group had no leader for 19 ms, within one term. Heavy load was not tried.

@@ -32,6 +32,8 @@ type testNode struct {
 	machines  map[GroupID]*listMachine
 	// sentFrameCount and sentBytes count the ServiceRaft frames of all the node's processes.
 	sentFrameCount, sentBytes int
+	// sentChunkCount counts the ServiceSnapshot frames with more than one byte of data.
+	sentChunkCount int
 	// applyDelay, if set at the node's start, is the time that its machines take for each batch of entries.
 	applyDelay time.Duration
 	// isWaitingForSpace makes the node report that a write waits for disk space.
@@ -61,6 +63,9 @@ func (n countingNetwork) Send(destination platform.NodeID, service platform.Serv
 		for _, part := range parts {
 			n.node.sentBytes += len(part)
 		}
+	}
+	if service == platform.ServiceSnapshot && len(parts[len(parts)-1]) > 1 {
+		n.node.sentChunkCount++
 	}
 	return n.Network.Send(destination, service, parts...)
 }

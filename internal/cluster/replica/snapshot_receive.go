@@ -49,7 +49,7 @@ func (g *group) handleSnapshotOffer(m *message) {
 		h, transferID := g.host, m.number
 		h.fileQueue.Post(func() {
 			if d := h.downloads[transferID]; d != nil {
-				d.repeatRequests()
+				d.probeForLostChunks()
 			}
 		})
 	case (!g.host.disk.isFull || g.canDeleteDamagedFiles()) && g.host.downloadCount < maxDownloadCount && !g.isWaitingToRetrySnapshot():
@@ -199,6 +199,7 @@ type download struct {
 	unsyncedBytes int
 	// idleOfferCount counts the offers since the last chunk.
 	idleOfferCount int
+	probe          chunkProbe
 }
 
 func (d *download) start() {
@@ -226,21 +227,9 @@ func (d *download) requestChunk(offset int64) {
 	chunk{transferID: d.transferID, offset: offset, length: d.getChunkBytes(offset)}.send(d.host.options.Network, d.source)
 }
 
-// repeatRequests is called for each offer. It asks again for the missing chunks after 2, 4, 8, 16, 32, ... idle offers.
-func (d *download) repeatRequests() {
-	d.idleOfferCount++
-	if count := d.idleOfferCount; count < 2 || count&(count-1) != 0 && count%16 != 0 {
-		return
-	}
-	for offset := d.offset; offset < d.requestedOffset; offset += d.getChunkBytes(offset) {
-		if d.chunks[offset] == nil {
-			d.requestChunk(offset)
-		}
-	}
-}
-
 func (d *download) handleChunk(c chunk) {
 	if c.offset < d.offset || c.offset >= d.requestedOffset || c.length != d.getChunkBytes(c.offset) {
+		d.handleProbeReply(c)
 		return
 	}
 	d.chunks[c.offset], d.idleOfferCount = c.data, 0

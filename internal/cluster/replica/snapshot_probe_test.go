@@ -1,0 +1,37 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/dovetailforge/meridian/internal/verify/simulator/environment"
+)
+
+// countSnapshotChunks repairs a follower, and returns the number of chunks that the leader sent.
+func countSnapshotChunks(t *testing.T, bytesPerSecond int64, conditions environment.Conditions) int {
+	t.Helper()
+	c := newTestCluster(t, 1, 3, 3)
+	c.writeValues(100)
+	leader, damaged := c.nodes[0], c.nodes[1]
+	leader.host.tuning.SnapshotBytesPerSecond = bytesPerSecond
+	c.SetConditions(conditions)
+	damaged.reportLatentDamage()
+	c.waitUntil("a snapshot is installed", func() bool { return damaged.host.Status().SnapshotsInstalled > 0 })
+	return leader.sentChunkCount
+}
+
+func TestOnlyLostChunksAreRequestedAgain(t *testing.T) {
+	const fastRate, slowRate = 200 << 20, 8 << 10
+	conditions := environment.Conditions{MinDelay: time.Millisecond, MaxDelay: time.Millisecond}
+	expected := countSnapshotChunks(t, fastRate, conditions)
+	if expected <= downloadWindow {
+		t.Fatalf("the snapshot has %d chunks, expected more than downloadWindow", expected)
+	}
+	if actual := countSnapshotChunks(t, slowRate, conditions); actual != expected {
+		t.Errorf("the leader sent %d chunks at %d bytes/s, expected %d", actual, slowRate, expected)
+	}
+	conditions.LossProbability = 0.2
+	if actual := countSnapshotChunks(t, slowRate, conditions); actual <= expected || actual > 2*expected {
+		t.Errorf("the leader sent %d chunks on a lossy link, expected %d to %d", actual, expected+1, 2*expected)
+	}
+}
