@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"slices"
 	"testing"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
@@ -94,4 +95,52 @@ func TestLargeMovesWithinAShardHaveABudget(t *testing.T) {
 	c.waiterCount++
 	s.applyEntry(func() { s.ApplyCommand(moves[len(moves)-2], c.waiterCount) })
 	c.requireCode(c.waiterCount, meridianv1.Code_CODE_OK)
+}
+
+func TestMoveThatAwaitsALostShardLeavesTheBudgetToOthers(t *testing.T) {
+	c := newTestCluster(t)
+	newMove := func(receiverShard command.ShardID, containerCount int) *meridianv1.Request {
+		owner, receiver := c.newAccount(1, 0), c.newAccount(receiverShard, 0)
+		var operations []*meridianv1.Operation
+		for range containerCount {
+			operations = append(operations, moveItem(owner, receiver, c.mintCargo(owner)))
+		}
+		return c.newTransaction(owner, operations...)
+	}
+	blockedMove, oversizedMove, moves := newMove(2, 2), newMove(1, 2), []*meridianv1.Request{newMove(1, 1), newMove(3, 1)}
+	blockedWaiter := c.submit(blockedMove)
+	c.runWithout(2)
+	for _, move := range moves {
+		if heldBytes := c.shards[1].moveBudget.heldBytes; heldBytes < maxMoveBytes {
+			t.Fatalf("the move to shard 2 holds %d bytes, expected at least %d", heldBytes, maxMoveBytes)
+		}
+		waiter := c.submitCommand(c.compileWithMoveLimit(move))
+		c.runWithout(2)
+		c.requireCode(waiter, meridianv1.Code_CODE_OK)
+		c.requireCode(c.submitCommand(c.compileWithMoveLimit(oversizedMove)), meridianv1.Code_CODE_OVERLOADED)
+		c.requirePending(blockedWaiter)
+		c.shards[1].restart()
+	}
+}
+
+func TestSubtreeBurnsAndSplitsHaveTheMoveLimit(t *testing.T) {
+	c := newTestCluster(t)
+	owner, receiver := c.newAccount(1, 0), c.newAccount(1, 0)
+	mint := &meridianv1.MintItem{Account: owner, Type: 1, Quantity: 1000, Attributes: make([]byte, command.MaxAttributeBytes)}
+	stackID := c.execute(c.newTransaction(owner, &meridianv1.Operation{Body: &meridianv1.Operation_MintItem{MintItem: mint}})).Action.CreatedItemIds[0]
+	split := &meridianv1.Operation_SplitItem{SplitItem: &meridianv1.SplitItem{Account: owner, ItemId: stackID, Quantity: 1, ToAccount: receiver}}
+	burn := &meridianv1.Operation_BurnItem{BurnItem: &meridianv1.BurnItem{Account: owner, ItemId: c.mintCargo(owner), All: true, WithContents: true}}
+	requests := []*meridianv1.Request{
+		c.newTransaction(owner, &meridianv1.Operation{Body: burn}),
+		c.newTransaction(owner, slices.Repeat([]*meridianv1.Operation{{Body: split}}, smallMoveBytes/command.MaxAttributeBytes)...),
+	}
+	// This move exhausts the budget until its packets are delivered.
+	sender, remoteReceiver := c.newAccount(1, 0), c.newAccount(2, 0)
+	c.submit(c.newTransaction(sender, moveItem(sender, remoteReceiver, c.mintCargo(sender)), moveItem(sender, remoteReceiver, c.mintCargo(sender))))
+	for _, expected := range []meridianv1.Code{meridianv1.Code_CODE_OVERLOADED, meridianv1.Code_CODE_OK} {
+		for _, request := range requests {
+			c.requireCode(c.submitCommand(c.compileWithMoveLimit(request)), expected)
+		}
+		c.runTicks(10, testShardIDs...)
+	}
 }
