@@ -55,5 +55,13 @@ A first version queued a slice of the gateway's scratch buffer, so a repeat logg
 **Cost.** A transaction that moves items takes one allocation in the gateway and one more byte in the log. One above the budget takes two attempts. The bound is one large move for each node that has clients,
 and is not part of `--memory-limit`: the nodes above, which were at their limit before the burst, exceeded it by 0.5 GiB. More nodes can direct more moves at one shard.
 
+The queue also serializes a burst of moves that are only a little above 64 KiB. 1,000 trades of 80 KB between two shards, sent at once, all committed in 4.3 s, against 0.5 s on 1cea64f, at a load average near 70.
+An independent tester (a model) of the fix measured 3.2 s against 0.5 s, and 13.8 s against 1.4 s with a round trip of 20 ms between nodes. Each figure is one run. Two remedies were considered and not built:
+
+- Running several queued moves up to a sum of bytes needs each move's size. A refusal does not have it, because the evaluation stops at the limit, and a container can grow before the repeat.
+- Repeating several at once with the limit, before the serial queue, adds a third attempt and a second wait to every move above 2 MiB.
+
+The same tester found two regressions, both fixed: [an outage held the budget](outage-held-move-budget.md), and [a large move starved](large-move-starved.md).
+
 **Tests.** `TestVotesOfLargeMovesHaveABudget`, `TestLargeMovesWithinAShardHaveABudget`, `TestReservedMovesUseTheBudgetAfterARestart`, `TestOppositeLargeTradesCommit`,
 `TestLargeMovesRunOneAtATimeAndAlternateBetweenCredentials`, `TestUnansweredLargeMoveDelaysOthersForALimitedTime`.

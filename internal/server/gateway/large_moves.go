@@ -53,12 +53,18 @@ func (m *unlimitedMove) DeliverReply(token uint64, status routing.Status, payloa
 type largeMoveQueue struct {
 	mutex   sync.Mutex
 	running *limitedMove
-	// waiting has a non-empty list for each credential.
-	waiting [][]*limitedMove
+	// waiting is in the order of the credentials' turns. A credential whose moves timed out keeps its position for a retry, until
+	// the queue is idle. Otherwise its only move would starve whenever a rotation takes longer than the move may wait.
+	waiting []credentialMoves
+}
+
+type credentialMoves struct {
+	caller routing.Caller
+	moves  []*limitedMove
 }
 
 func (q *largeMoveQueue) findCredentialIndex(move *limitedMove) int {
-	return slices.IndexFunc(q.waiting, func(moves []*limitedMove) bool { return moves[0].call.Caller == move.call.Caller })
+	return slices.IndexFunc(q.waiting, func(entry credentialMoves) bool { return entry.caller == move.call.Caller })
 }
 
 // addMove queues move for at most half of its remaining time, which leaves the other half for its execution.
@@ -69,9 +75,9 @@ func (q *largeMoveQueue) addMove(move *limitedMove) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if index := q.findCredentialIndex(move); index >= 0 {
-		q.waiting[index] = append(q.waiting[index], move)
+		q.waiting[index].moves = append(q.waiting[index].moves, move)
 	} else {
-		q.waiting = append(q.waiting, []*limitedMove{move})
+		q.waiting = append(q.waiting, credentialMoves{move.call.Caller, []*limitedMove{move}})
 	}
 	move.timer = time.AfterFunc((move.call.Deadline-gateway.options.Runtime.MonotonicTime())/2, func() {
 		if q.removeMove(move) {
@@ -90,13 +96,11 @@ func (q *largeMoveQueue) removeMove(move *limitedMove) bool {
 	if index < 0 {
 		return false
 	}
-	moveIndex := slices.Index(q.waiting[index], move)
+	moveIndex := slices.Index(q.waiting[index].moves, move)
 	if moveIndex < 0 {
 		return false
 	}
-	if q.waiting[index] = slices.Delete(q.waiting[index], moveIndex, moveIndex+1); len(q.waiting[index]) == 0 {
-		q.waiting = slices.Delete(q.waiting, index, index+1)
-	}
+	q.waiting[index].moves = slices.Delete(q.waiting[index].moves, moveIndex, moveIndex+1)
 	return true
 }
 
@@ -113,13 +117,18 @@ func (q *largeMoveQueue) finishMove(move *limitedMove) {
 
 // startNextMove submits a waiting move if none is running. The caller holds the mutex.
 func (q *largeMoveQueue) startNextMove() {
-	if q.running != nil || len(q.waiting) == 0 {
+	if q.running != nil {
 		return
 	}
-	move, remaining := q.waiting[0][0], q.waiting[0][1:]
-	q.waiting[0][0] = nil
-	if q.waiting = slices.Delete(q.waiting, 0, 1); len(remaining) > 0 {
-		q.waiting = append(q.waiting, remaining)
+	index := slices.IndexFunc(q.waiting, func(entry credentialMoves) bool { return len(entry.moves) > 0 })
+	if index < 0 {
+		q.waiting = nil
+		return
+	}
+	move, remaining := q.waiting[index].moves[0], q.waiting[index].moves[1:]
+	q.waiting[index].moves[0] = nil
+	if q.waiting = slices.Delete(q.waiting, index, index+1); len(remaining) > 0 {
+		q.waiting = append(q.waiting, credentialMoves{move.call.Caller, remaining})
 	}
 	move.timer.Stop()
 	q.running, move.timer = move, time.AfterFunc(maxLargeMoveTime, func() { q.finishMove(move) })

@@ -5,6 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/ledger/economy"
 	"github.com/dovetailforge/meridian/internal/server/gateway"
@@ -72,5 +75,43 @@ func TestUnansweredLargeMoveDelaysOthersForALimitedTime(t *testing.T) {
 	unanswered.Answer(&meridianv1.Response{})
 	if counts := countCodes(stream, 2); counts[meridianv1.Code_CODE_OK] != 2 {
 		t.Errorf("the other moves got %v, expected CODE_OK twice", counts)
+	}
+}
+
+func TestCredentialKeepsItsPositionAfterItsLargeMoveTimesOut(t *testing.T) {
+	cluster, node := startCluster(t, gateway.Options{})
+	busy, single := openExchangeWithRole(t, cluster, meridianv1.Role_ROLE_SERVICE), openExchangeWithRole(t, cluster, meridianv1.Role_ROLE_SERVICE)
+	refuseLargeMoves(sendMove(t, node, busy, 1, 60_000), sendMove(t, node, single, 9, 100), sendMove(t, node, busy, 2, 60_000), sendMove(t, node, busy, 3, 60_000))
+	if counts := countCodes(single, 1); counts[meridianv1.Code_CODE_OVERLOADED] != 1 {
+		t.Fatalf("the move with a timeout of 100 ms got %v, expected CODE_OVERLOADED", counts)
+	}
+	// The credential's turn comes before its retry.
+	receiveMove(t, node, 1, false).Answer(&meridianv1.Response{})
+	running := receiveMove(t, node, 2, false)
+	refuseLargeMoves(sendMove(t, node, single, 9, 60_000))
+	running.Answer(&meridianv1.Response{})
+	for _, actor := range []uint64{9, 3} {
+		receiveMove(t, node, actor, false).Answer(&meridianv1.Response{})
+	}
+}
+
+// openExchangeWithCredential issues credential, which sets its Id, and returns a stream of it.
+func openExchangeWithCredential(t *testing.T, cluster *gatewaytest.Cluster, credential *meridianv1.Credential) meridianv1.Ledger_ExchangeClient {
+	credentials := cluster.IssueCredentials(credential)
+	return mustSucceed(meridianv1.NewLedgerClient(dialGRPC(t, credentials, credentials.Token, "h2")).Exchange(newTimeoutContext(t)))
+}
+
+func TestQueuedMoveOfARevokedCredentialIsNotSubmitted(t *testing.T) {
+	cluster, node := startCluster(t, gateway.Options{})
+	credential := &meridianv1.Credential{Role: meridianv1.Role_ROLE_SERVICE}
+	revoked := openExchangeWithCredential(t, cluster, credential)
+	other := openExchangeWithRole(t, cluster, meridianv1.Role_ROLE_SERVICE)
+	refuseLargeMoves(sendMove(t, node, other, 1, 60_000), sendMove(t, node, revoked, 2, 60_000), sendMove(t, node, other, 3, 60_000))
+	cluster.Verifier.Revoke(credential.Id)
+	if _, err := revoked.Recv(); status.Code(err) != codes.Unauthenticated {
+		t.Fatalf("the stream of the revoked credential returned %v, expected Unauthenticated", err)
+	}
+	for _, actor := range []uint64{1, 3} {
+		receiveMove(t, node, actor, false).Answer(&meridianv1.Response{})
 	}
 }
