@@ -13,4 +13,7 @@ A standing queue admits a credential that holds less than an equal part of its l
 The queues are still in order of arrival: beside the flood, a checkout took up to 0.97 s. With `--scale 0.1 --stored-scale 0 --duration 20s`, `peak` committed 5,989 actions a second before and 6,014 after,
 and `overload` 10,504 and 10,439. All four are within 0.3% of the offered rate. The machine's load average was above 60, so their latencies and CPU times are not comparable.
 
-**Tests.** `TestOneCredentialLeavesAReserveOfEachLimit`, `TestStandingQueueOfOneCredentialAdmitsAnother`, `TestOneCredentialLeavesCheckoutSlotsInTheRouter`, `TestQueriesIdentifyTheirCredential`.
+**Tests.** `TestOneCredentialLeavesAReserveOfEachLimit`, `TestStandingQueueOfOneCredentialAdmitsAnother`, `TestOneCredentialLeavesCheckoutSlotsInTheRouter`, `TestQueriesIdentifyTheirCredential`,
+`TestCallsIdentifyTheirCredential`, `TestQueryContextIdentifiesItsCredential`.
+
+**Still open.** One location can take the checkout slots of its own credential: `TestKnownIssueOneCallerTakesItsCredentialsCheckoutSlots`.

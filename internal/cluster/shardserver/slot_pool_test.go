@@ -131,6 +131,25 @@ func TestStandingQueueOfOneCredentialAdmitsAnother(t *testing.T) {
 	}
 }
 
+func TestKnownIssueOneCallerTakesItsCredentialsCheckoutSlots(t *testing.T) {
+	p := newTestCluster(t).groups[1].server.proposer
+	admitCheckout := func(credentialID, location, account uint64) bool {
+		checkout := command.Command{Type: command.TypeCheckout, Actor: account, Session: command.Session{Location: location, Incarnation: 1}}
+		return p.admitCall(routing.Call{Class: routing.ClassCheckout, Caller: routing.MakeCaller(credentialID), Payload: checkout.Append(nil)}, 0)
+	}
+	for index := range uint64(classLimits[routing.ClassCheckout].outstandingCount) {
+		admitCheckout(1, 1, 1000+index)
+	}
+	var violation error
+	if !admitCheckout(1, 2, 7) {
+		violation = errors.New("the checkout of location 2 was refused while location 1 held every slot of their credential")
+	}
+	if !admitCheckout(2, 3, 8) {
+		t.Fatal("the checkout of credential 2 was refused, expected a slot")
+	}
+	knownissue.ExpectFailure(t, violation)
+}
+
 func TestKnownIssueOneCallerTakesItsCredentialsSessionSlots(t *testing.T) {
 	p := newTestCluster(t).groups[1].server.proposer
 	for index := range uint64(classLimits[routing.ClassSession].outstandingCount) {
