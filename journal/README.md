@@ -151,6 +151,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [Wrong answers of the console and the status](console-wrong-answers.md)
 - [Contracts that could start but never complete](contract-step-limits.md)
 - [Where the documents of a3c38c8 contradicted each other](contradictions-in-the-docs.md)
+- [The largest courier contracts of a3c38c8 could not be accepted](courier-contract-of-earlier-release.md)
 - [A courier offer committed although the escrow was outside the credential's scope](courier-offer-scope.md)
 - [A courier offer committed although no acceptance could](courier-offer-size.md)
 - [Expired credentials filled the table](credential-table-full.md)
@@ -176,6 +177,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [A drain without a target, and a wrong rack](drain-and-wrong-rack.md)
 - [A service's retry of an instance's draw committed twice](draw-committed-twice.md)
 - [Draws on one wallet that ended unknown](draws-under-overload.md)
+- [A dry run accepted compensations that the command refused](dry-run-limits.md)
 - [An early image accepted a change after a join token](early-image-accepted-a-change.md)
 - [Early images of two nodes let the first lead alone](early-images-of-two-nodes.md)
 - [Queries that missed an acknowledged action](early-replies.md)
@@ -257,6 +259,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [Leadership kept returning to a slow disk](leadership-returned-to-a-slow-disk.md)
 - [Leads of the testers of a3c38c8](leads.md)
 - [Pages with one version showed a state that never existed](lease-version.md)
+- [An object that was listed but unreadable stopped the backup and the restore](listed-but-unreadable-object.md)
 - [A logged repeat stopped a node without its archive](logged-repeat-without-an-archive.md)
 - [Repeats of archived `open_session` and freeze requests stalled the shard](logged-repeats-stall-a-shard.md)
 - [Repeats of archived requests delayed new actions](lookups-behind-a-slow-archive.md)
@@ -292,8 +295,10 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [The feed accepted a position of an abandoned restore](position-of-abandoned-restore.md)
 - [The feed accepted a position of an unrelated cluster](position-of-unrelated-cluster.md)
 - [The provenance of a large kill never returned a page](provenance-of-a-large-kill.md)
+- [A purchase's provenance scanned the seller's history once for each fill](provenance-of-busy-seller.md)
 - [The provenance named the wrong seller, and one merge twice](provenance-of-delivered-stacks.md)
 - [A provenance linked every input once for each output](provenance-of-many-outputs.md)
+- [A continuous backup could prune the location of another cluster](prune-of-another-cluster.md)
 - [A follower deleted the parts of another's base](prune-of-running-base.md)
 - [Queries of a slow archive delayed those of local history](queries-behind-a-slow-archive.md)
 - [A failed query had no Retry-After](query-retry-after.md)
@@ -334,6 +339,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [A failed write deleted the last intact base](retention-left-one-base.md)
 - [A leader with all its segments logged a retry that stopped its followers](retry-logged-by-a-leader-with-all-segments.md)
 - [`credential revoke` returned before a node had the revocation](revocation-returned-early.md)
+- [revoke-session reported an unknown outcome for a location without sessions](revocation-without-session.md)
 - [A revoked token sent a new request on an open call](revoked-open-request.md)
 - [The SDK kept a dead connection, or none](sdk-dead-connection.md)
 - [A delayed OpenSession revoked its own instance](sdk-delayed-open-session.md)
@@ -361,8 +367,10 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [The upgrade of a split cluster took memory cubic in its shards](slot-maps-at-an-upgrade.md)
 - [A framed client that read slowly was disconnected](slow-framed-reader.md)
 - [A JSON client that read slowly was disconnected](slow-json-reader.md)
+- [Three leads on slow links, slow disks and a warning](slow-link-leads.md)
 - [Slow JSON readers hold their credential's response budget (open)](slow-readers-hold-response-budget.md)
 - [The SDK left a healthy node during a slow upload](slow-upload.md)
+- [Duplicate chunks kept a snapshot from finishing on a slow link](snapshot-on-a-slow-link.md)
 - [split retried a dead node](split-after-node-loss.md)
 - [A page with split_records exceeded 4 MiB](split-records-page-size.md)
 - [Old clock samples counted as fresh](stale-clock-samples.md)
@@ -386,6 +394,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [Leadership transfers over slow links](transfers-over-slow-links.md)
 - [The follower vouched for a truncated increment](truncated-increment.md)
 - [Two followers forked one location](two-followers-fork.md)
+- [The TypeScript example did not exit while a node was paused](typescript-example-exit.md)
 - [Followers copy a leader's damaged memory](unchecked-deltas.md)
 - [A revocation succeeded before a shard had confirmed it](unconfirmed-revocation.md)
 - [The cluster's time cannot always be decided](undecided-time.md)

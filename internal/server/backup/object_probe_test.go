@@ -12,7 +12,47 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/dovetailforge/meridian/internal/storage/archive"
+	"github.com/dovetailforge/meridian/internal/verify/knownissue"
 )
+
+// newCheckedFollower returns a follower whose first check of the objects in r has succeeded.
+func newCheckedFollower(t *testing.T, r *testRepository) *follower {
+	t.Helper()
+	f := newTestFollower(t, r.store)
+	// The closed connection fails the report of the metric at once.
+	connection, err := grpc.NewClient("passthrough:///unused", grpc.WithTransportCredentials(insecure.NewCredentials()))
+	r.requireNoError(err)
+	f.reader.view.leaders[0].connection = connection
+	r.requireNoError(errors.Join(connection.Close(), f.loadState(), f.recordLastBackup(t.Context(), time.Now())))
+	return f
+}
+
+func TestKnownIssueRunningBackupMissesAChangedByte(t *testing.T) {
+	r := newTestRepository(t)
+	earlier, newest := r.addChain()
+	f := newCheckedFollower(t, r)
+	for _, name := range []string{earlier.getPartName(1, 0), newest.getPartName(1, 0)} {
+		r.requireNoError(errors.Join(r.store.DeleteObject(name), r.store.CreateObject(name, []byte{1})))
+	}
+	var violation error
+	if f.recordLastBackup(t.Context(), time.Now()) == nil {
+		violation = errors.New("the check succeeded although every base has a damaged part")
+	}
+	knownissue.ExpectFailure(t, violation)
+}
+
+func TestKnownIssueBackupWithoutAReadableObjectReportsAnOutage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newTestRepository(t)
+		name := r.addBase(position{1, 0}, 10, formatVersion).getManifestName()
+		source := repository{readRetryingStore{newDamageDetectingStore(failReads(r.store, io.ErrUnexpectedEOF, name)), t.Context()}}
+		var violation error
+		if err := source.readRange(name, 0, 1, io.Discard); !errors.Is(err, errUnreadable) {
+			violation = err
+		}
+		knownissue.ExpectFailure(t, violation)
+	})
+}
 
 func TestFollowerDetectsEachObjectThatIsLostAfterACheck(t *testing.T) {
 	names := []string{base{id: position{1, 1}.String() + "-TEST"}.getPartName(1, 0)}
@@ -23,12 +63,7 @@ func TestFollowerDetectsEachObjectThatIsLostAfterACheck(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			r := newTestRepository(t)
 			r.addChain()
-			f := newTestFollower(t, r.store)
-			// The closed connection fails the report of the metric at once.
-			connection, err := grpc.NewClient("passthrough:///unused", grpc.WithTransportCredentials(insecure.NewCredentials()))
-			r.requireNoError(err)
-			f.reader.view.leaders[0].connection = connection
-			r.requireNoError(errors.Join(connection.Close(), f.loadState(), f.recordLastBackup(t.Context(), time.Now())))
+			f := newCheckedFollower(t, r)
 			f.repository.store = newDamageDetectingStore(failReads(r.store, io.ErrUnexpectedEOF, name))
 			if err := f.recordLastBackup(t.Context(), time.Now()); !errors.Is(err, errUnreadable) {
 				t.Errorf("%s: the check returned %v, expected errUnreadable", name, err)
