@@ -249,6 +249,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [An instance's closure answered a service's call](joined-calls-and-closures.md)
 - [Keepalives failed the backup of nodes of an earlier release](keepalive-to-old-nodes.md)
 - [Large moves had no memory budget](large-move-budget.md)
+- [A credential's only large move starved](large-move-starved.md)
 - [One failed read made a complete backup exit with an error](last-check-of-a-continuous-backup.md)
 - [The last node refused its log to the continuous backup](last-node-refused-its-log.md)
 - [The later of two contract steps gets the code of its own account (open)](late-contract-step.md)
@@ -287,6 +288,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [Opening a replica needed the archive](open-needs-archive.md)
 - [An open without a usable archive stopped the node, or never ended](open-without-a-usable-archive.md)
 - [A rebooted original whose network was late stopped its copy](original-with-a-late-network.md)
+- [A move that waited for a lost shard held a healthy shard's move budget](outage-held-move-budget.md)
 - [`status` called a partly sealed cluster sealed](partial-seal.md)
 - [An order with a second lease delayed other makers' settlements](participant-of-lost-book.md)
 - [Each failed manifest left a whole base in the store](parts-of-a-failed-base.md)
