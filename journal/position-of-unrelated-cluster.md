@@ -18,5 +18,7 @@ suffices, so a position that a program computed next to a record's stays valid. 
 A cluster does not know the original's ID if a3c38c8 restored it or an ancestor, or backed up a restored ancestor. It then refuses a batch's position that has the hash,
 and the consumer must resume from its last record.
 
-**Test.** `TestFeedRefusesPositionsOfAnUnrelatedCluster`. On real processes, positions of batches and records from 6646bba and a3c38c8, with and without a restore by
+A restored cluster told an unrelated cluster's consumer only to discard its transactions beyond the cut. That error now names both causes.
+
+**Tests.** `TestFeedRefusesPositionsOfAnUnrelatedCluster`, `TestRefusalBeyondTheCutAllowsForAnUnrelatedCluster`. On real processes, positions of batches and records from 6646bba and a3c38c8, with and without a restore by
 those releases, stayed valid after the upgrade and two further restores. Those of an unrelated cluster were refused at each of these steps.

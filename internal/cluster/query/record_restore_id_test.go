@@ -1,6 +1,7 @@
 package query
 
 import (
+	"strings"
 	"testing"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
@@ -21,5 +22,13 @@ func TestRecordAtAnEarlierCutIsValidInEveryClusterWithItsHistory(t *testing.T) {
 		if err := new(Service).validatePosition(t.Context(), lineage, position); (err != nil) != (lineage == nil) {
 			t.Errorf("lineage %v returned %v, expected a refusal only by the original cluster", lineage, err)
 		}
+	}
+}
+
+func TestRefusalBeyondTheCutAllowsForAnUnrelatedCluster(t *testing.T) {
+	lineage := Lineage{{ID: 10, CutTimestamp: 100, LastTimestamp: 110, StartTimestamp: 150}}
+	err := new(Service).validatePosition(t.Context(), lineage, &meridianv1.Position{Timestamp: 120})
+	if err == nil || !strings.Contains(err.Error(), "beyond the cut") || !strings.Contains(err.Error(), "unrelated cluster") {
+		t.Errorf("the error is %v, expected one that names the cut and an unrelated cluster", err)
 	}
 }

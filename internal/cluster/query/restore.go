@@ -173,7 +173,8 @@ func (s *Service) validatePosition(ctx context.Context, lineage Lineage, positio
 		return err
 	}
 	return newError(meridianv1.Code_CODE_INVALID_ARGUMENT, "the feed position with timestamp %d and transaction_id %d is beyond the cut of the backup from "+
-		"which this cluster was restored: discard the transactions with timestamps above %d (%s), and resume from the last one that remains",
+		"which this cluster was restored: discard the transactions with timestamps above %d (%s), and resume from the last one that remains; "+
+		"if they are of an unrelated cluster, keep them and connect to that one",
 		timestamp, transactionID, restore.CutTimestamp, time.Unix(0, restore.CutTimestamp).UTC().Format(time.RFC3339Nano))
 }
 
