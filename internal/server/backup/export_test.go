@@ -153,6 +153,38 @@ func NewBaseTaker(ctx context.Context, cluster *Cluster, store archive.Store) fu
 	return func() bool { return f.takeBase(ctx, position{chain: 1}) != nil }
 }
 
+// NewPruningBaseTaker is NewBaseTaker with a later position for each base, and a retention that keeps only two bases.
+func NewPruningBaseTaker(ctx context.Context, cluster *Cluster, store archive.Store) func() bool {
+	f := &follower{FollowOptions: FollowOptions{Logger: slog.New(slog.DiscardHandler), Retention: 1}, repository: repository{store}, reader: logReader{cluster: cluster}}
+	last := position{chain: 1}
+	return func() bool {
+		last = last.getNext()
+		return f.takeBase(ctx, last) != nil
+	}
+}
+
+// DownloadBases verifies the files of every base with a manifest in store, and returns the sequences of their positions.
+func DownloadBases(ctx context.Context, store archive.Store, createDirectory func() string) (sequences []uint64, _ error) {
+	source := repository{store}
+	manifests, err := source.listBases()
+	if err != nil {
+		return nil, err
+	}
+	for _, manifest := range manifests {
+		stored, err := source.readBase(manifest)
+		if err != nil {
+			return nil, err
+		}
+		for _, shard := range stored.manifest.Shards {
+			if err := source.downloadShard(ctx, stored, shard, createDirectory()); err != nil {
+				return nil, err
+			}
+		}
+		sequences = append(sequences, stored.position.sequence)
+	}
+	return sequences, nil
+}
+
 // SetMaxPendingBytes replaces defaultMaxPendingBytes.
 func (o *ReplayOptions) SetMaxPendingBytes(maxBytes int) { o.maxPendingBytes = maxBytes }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -103,31 +104,44 @@ func TestBaseKeepsItsPartsIfItsManifestIsCreatedAfterATimeout(t *testing.T) {
 type singlePartStore struct{ archive.Store }
 
 func (s singlePartStore) CreateObject(name string, content []byte) error {
-	if parts, _ := s.ListObjects("base-parts", ""); len(parts) > 0 && strings.HasPrefix(name, "base-parts/") {
+	return partQuotaStore{s.Store, 1}.CreateObject(name, content)
+}
+
+// partQuotaStore has space for maxPartCount parts of bases.
+type partQuotaStore struct {
+	archive.Store
+	maxPartCount int
+}
+
+func (s partQuotaStore) CreateObject(name string, content []byte) error {
+	if parts, _ := s.ListObjects("base-parts", ""); len(parts) >= s.maxPartCount && strings.HasPrefix(name, "base-parts/") {
 		return syscall.EDQUOT
 	}
 	return s.Store.CreateObject(name, content)
 }
 
 func TestFailedManifestIsRepeatedIfNoLaterBaseFits(t *testing.T) {
-	c := startCluster(t, localcluster.Options{ShardCount: 1})
+	c, location := startCluster(t, localcluster.Options{ShardCount: 1}), t.TempDir()
 	credentials, err := c.LoadCredentials("operator")
 	requireNoError(t, err)
-	cluster, store := backup.NewCluster(credentials), new(lateManifestStore)
+	cluster, store := backup.NewCluster(credentials), &partQuotaStore{maxPartCount: 3}
 	defer cluster.Close()
-	store.Store, err = archive.OpenStore(c.ctx, t.TempDir())
+	directoryStore, err := archive.OpenStore(c.ctx, location)
 	requireNoError(t, err)
-	takeBase := backup.NewBaseTaker(c.ctx, cluster, singlePartStore{store})
-	violation := errors.New("no base is complete after one failed write of a manifest, although the store has space for one")
-	for range 3 {
-		if takeBase() {
-			violation = nil
+	takeBase := backup.NewPruningBaseTaker(c.ctx, cluster, store)
+	// Each base has one part. The manifest of base 3 times out, so base 4 does not fit and must complete base 3.
+	for index, expectedSequences := range [][]uint64{{1}, {1, 2}, {1, 2}, {2, 3}, {3, 5}, {5, 6}} {
+		hasTimeout := index+1 == 3
+		if store.Store = directoryStore; hasTimeout {
+			store.Store = &lateManifestStore{Store: directoryStore}
+		}
+		isComplete := takeBase()
+		sequences, err := backup.DownloadBases(c.ctx, directoryStore, t.TempDir)
+		if err != nil || isComplete == hasTimeout || !slices.Equal(sequences, expectedSequences) {
+			t.Fatalf("base %d: isComplete is %t and the store has the bases %v with error %v, expected %t and %v",
+				index+1, isComplete, sequences, err, !hasTimeout, expectedSequences)
 		}
 	}
-	if store.completeWrite == nil {
-		t.Fatal("no base reached the write of its manifest")
-	}
-	requireNoError(t, violation)
 }
 
 func TestFailedManifestIsNotRepeatedForATruncatedPart(t *testing.T) {
