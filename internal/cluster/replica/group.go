@@ -205,6 +205,8 @@ func (g *group) handleCurrentTermMessage(m *message) {
 		g.handleEntryQuery(m)
 	case messageEntryReply:
 		g.handleEntryReply(m.raft)
+	case messageLogReader:
+		g.host.inheritLogReader(m.number, time.Duration(m.entry.index))
 	}
 }
 

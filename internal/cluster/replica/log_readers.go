@@ -17,6 +17,7 @@ import (
 // A reader is a process outside the cluster that copies the committed entries of all shards, such as a continuous backup.
 // Every replica keeps the entries that it lacks, as a leader does for a follower, and within the same limit.
 // A new replica's log starts at its snapshot, so the host also keeps those of a removed replica, until it closes.
+// A snapshot's recipient inherits the sender's readers, because one that is down cannot call a node that has joined since.
 
 // logReaderTimeout is the time after its last RetainEntries call at which a reader is forgotten.
 const logReaderTimeout = time.Hour
@@ -46,13 +47,30 @@ type EntryRange struct {
 // RetainEntries keeps each shard's entries after its element of indexes, or all of them if it has none, until the
 // next call with readerID. The host keeps indexes, and forgets it when it closes.
 func (h *Host) RetainEntries(readerID uint64, indexes map[GroupID]uint64) {
-	h.postRequest(func() {
-		if h.logReaders == nil {
-			h.logReaders = map[uint64]logReader{}
+	h.postRequest(func() { h.setLogReader(readerID, logReader{indexes, h.now + logReaderTimeout}) })
+}
+
+func (h *Host) setLogReader(readerID uint64, reader logReader) {
+	if h.logReaders == nil {
+		h.logReaders = map[uint64]logReader{}
+	}
+	h.logReaders[readerID] = reader
+	h.updateLogReaders()
+}
+
+func (g *group) sendLogReaders(recipient ID) {
+	for _, readerID := range slices.Sorted(maps.Keys(g.host.logReaders)) {
+		if timeout := g.host.logReaders[readerID].deadline - g.host.now; timeout > 0 {
+			g.sendMessage(message{kind: messageLogReader, to: recipient, term: g.hardState.term, number: readerID, entry: entryID{index: uint64(timeout)}})
 		}
-		h.logReaders[readerID] = logReader{indexes, h.now + logReaderTimeout}
-		h.updateLogReaders()
-	})
+	}
+}
+
+// inheritLogReader keeps all entries for a reader that the host does not know, until its first RetainEntries call or for timeout.
+func (h *Host) inheritLogReader(readerID uint64, timeout time.Duration) {
+	if _, isKnown := h.logReaders[readerID]; !isKnown {
+		h.setLogReader(readerID, logReader{deadline: h.now + timeout})
+	}
 }
 
 // updateLogReaders forgets the readers that have timed out, and sets each group's readerIndex.

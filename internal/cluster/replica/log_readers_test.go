@@ -116,3 +116,36 @@ func TestRemovedReplicaKeepsEntriesForAReader(t *testing.T) {
 		})
 	}
 }
+
+func TestSnapshotRecipientKeepsEntriesForTheReadersOfItsSender(t *testing.T) {
+	const valueCount = 100
+	for name, endRetention := range map[string]func(c *testCluster, n *testNode){
+		"the reader advances": func(_ *testCluster, n *testNode) {
+			n.host.RetainEntries(1, map[GroupID]uint64{testGroup: n.getStatus().AppliedIndex})
+		},
+		"the sender's deadline passes": func(c *testCluster, _ *testNode) { c.RunFor(logReaderTimeout / 2) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newTestCluster(t, 1, 4, 3)
+			for _, n := range c.nodes[:3] {
+				n.host.RetainEntries(1, map[GroupID]uint64{testGroup: n.getStatus().AppliedIndex})
+			}
+			c.RunFor(logReaderTimeout / 2)
+			added, removed := c.nodes[3], c.nodes[2]
+			c.nodes[0].host.SetPlacement(testGroup, []platform.NodeID{1, 2, 4})
+			c.waitUntil("the replica is deleted", func() bool { return removed.getStatus().Replica == 0 })
+			c.nodes = []*testNode{c.nodes[0], c.nodes[1], added}
+			c.waitUntilReplicated(c.nodes...)
+			afterIndex := added.getStatus().AppliedIndex
+			c.writeAndCheckpoint(valueCount)
+			if entryCount, err := c.readEntries(added, afterIndex); err != nil || entryCount != valueCount {
+				t.Fatalf("the new replica has %d entries with error %v, expected %d", entryCount, err, valueCount)
+			}
+			endRetention(c, added)
+			c.RunFor(2 * time.Second)
+			if _, err := c.readEntries(added, afterIndex); !errors.Is(err, ErrEntriesReleased) {
+				t.Fatalf("readEntries returned %v, expected ErrEntriesReleased", err)
+			}
+		})
+	}
+}

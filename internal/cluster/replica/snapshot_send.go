@@ -104,6 +104,7 @@ func (g *group) offerSnapshot(m *member) {
 		return
 	}
 	u.isOffered = true
+	g.sendLogReaders(m.id)
 	g.sendMessage(message{
 		kind: messageSnapshotOffer, to: m.id, term: g.hardState.term, number: u.transferID,
 		entry: u.checkpoint, configuration: u.configuration, manifest: u.manifest,
