@@ -35,6 +35,8 @@ const (
 type Status struct {
 	// Groups lists the local replicas by ascending group ID.
 	Groups []GroupStatus
+	// RemovedCommitIndexes has, by group, the last committed entry of the removed replicas whose logs are kept for readers.
+	RemovedCommitIndexes map[GroupID]uint64
 	// DiskFull reports that the node accepts no entries for lack of disk space.
 	DiskFull bool
 	// LacksSpace reports that a recently offered snapshot does not fit on the disk.
@@ -117,6 +119,10 @@ func (h *Host) publishStatus() {
 	status.Groups = make([]GroupStatus, len(h.groups))
 	for index, g := range h.groups {
 		status.Groups[index] = g.getStatus()
+	}
+	status.RemovedCommitIndexes = make(map[GroupID]uint64, len(h.removedReplicas))
+	for _, g := range h.removedReplicas {
+		status.RemovedCommitIndexes[g.id] = max(status.RemovedCommitIndexes[g.id], g.dispatched.index)
 	}
 	h.status.Store(&status)
 	h.isStatusStale = false

@@ -59,6 +59,9 @@ func (d *failureDetector) newCallContext(ctx context.Context, timeout, silenceTi
 }
 
 func (d *failureDetector) isSilent(silenceTimeout time.Duration) bool {
+	if d == nil {
+		return false
+	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	return !d.silenceStartTime.IsZero() && time.Since(d.silenceStartTime) >= max(silenceTimeout, latencyMultiplier*d.peakLatency)

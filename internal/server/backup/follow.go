@@ -30,6 +30,8 @@ const (
 	maxBaseRetryDelay = 5 * time.Minute
 	// gapTimeout is how long no replica must have had the next entries before a new chain starts.
 	gapTimeout = 3 * time.Second
+	// maxGapTimeout bounds that wait while a node that may have the entries is silent.
+	maxGapTimeout = 20 * time.Second
 	// stopTimeout bounds the attempts to store the last increment.
 	stopTimeout = 10 * time.Second
 	// recordInterval is the time between two reports to the topology group, for the metric of the last backup.
@@ -75,6 +77,8 @@ type follower struct {
 	storedCredentials *meridianv1.CredentialList
 	// gapTime is when errLogReleased first occurred since the last increment.
 	gapTime time.Time
+	// missingAnswerTime is when errAnswerMissing last occurred.
+	missingAnswerTime time.Time
 
 	// baseResults is not nil while a base is taken, which began after the increment at basePosition.
 	baseResults    chan *base
@@ -282,7 +286,7 @@ func (f *follower) storeIncrement(ctx context.Context) (*meridianv1.BackupIncrem
 	if errors.Is(readError, errLogReleased) && f.end != nil {
 		// Another command may have stored the entries.
 		f.isLoaded.Store(false)
-		if f.gapTime = cmp.Or(f.gapTime, time.Now()); time.Since(f.gapTime) >= gapTimeout {
+		if f.confirmGap(readError) {
 			ending, err := f.endChain()
 			if err == nil {
 				f.Logger.Error("the backup has a gap: no later time can be restored until a new base is complete", "error", readError)
@@ -308,6 +312,16 @@ func (f *follower) storeIncrement(ctx context.Context) (*meridianv1.BackupIncrem
 		f.OnIncrement(sizeBytes, f.getRestorableTime())
 	}
 	return increment, readError
+}
+
+// confirmGap records readError, an errLogReleased, and reports whether the chain must end. A node that
+// answers again also gets gapTimeout, because it may refuse calls until it has reached its peers.
+func (f *follower) confirmGap(readError error) bool {
+	if f.gapTime = cmp.Or(f.gapTime, time.Now()); errors.Is(readError, errAnswerMissing) {
+		f.missingAnswerTime = time.Now()
+	}
+	elapsed := time.Since(f.gapTime)
+	return elapsed >= maxGapTimeout || min(elapsed, time.Since(f.missingAnswerTime)) >= gapTimeout
 }
 
 // endChain takes the chain's next name, so that no other command continues the chain once a later one exists.

@@ -16,7 +16,11 @@ import (
 
 // killFollowers kills all nodes but the first shard's leader. It returns a new connection to that, once it may lack a revocation.
 func (c *testCluster) killFollowers() meridianv1.BackupsClient {
-	survivor := c.findFirstLeader()
+	return c.killOtherNodes(c.findFirstLeader())
+}
+
+// killOtherNodes is killFollowers for any survivor.
+func (c *testCluster) killOtherNodes(survivor *localcluster.Node) meridianv1.BackupsClient {
 	for _, node := range c.Nodes() {
 		if node != survivor {
 			requireNoError(c.t, node.Kill())

@@ -36,6 +36,9 @@ const (
 // errLogReleased reports that the cluster no longer has the entries that would continue a chain.
 var errLogReleased = errors.New("no replica has the entries that follow the last increment")
 
+// errAnswerMissing accompanies errLogReleased while a node that is temporarily silent may have those entries.
+var errAnswerMissing = errors.New("a node that may have the entries does not answer")
+
 // chainEnd has, by shard, the log of a chain's last increment without its entries.
 type chainEnd map[uint32]*meridianv1.ShardLog
 
@@ -231,12 +234,15 @@ func (l leader) readLog(ctx context.Context, log *meridianv1.ShardLog, lastIndex
 	for isFirst := true; isFirst || needsVerification || log.LastIndex < lastIndex && totalBytes.Load() < maxIncrementBytes; isFirst = false {
 		request := &meridianv1.ReadLogRequest{Shard: l.shard, AfterIndex: log.LastIndex, LastIndex: lastIndex, ExpectedEntry: log.LastEntry}
 		part, err := l.readLogPart(ctx, request)
-		if needsVerification = false; status.Code(err) == codes.OutOfRange {
-			if part = readRemovedReplica(ctx, request, allNodes); part != nil {
+		if needsVerification = false; status.Code(err) == codes.OutOfRange || err != nil && !l.isKnown() {
+			var isAnswerMissing bool
+			if part, isAnswerMissing = readRemovedReplica(ctx, request, allNodes); part != nil {
 				// Only a present replica shows that the cluster still has this log.
 				err, needsVerification = nil, part.LastIndex >= lastIndex
 			} else if ctx.Err() != nil {
 				err = ctx.Err()
+			} else if isAnswerMissing {
+				err = fmt.Errorf("%w: %w", errAnswerMissing, err)
 			}
 		}
 		if err != nil {
@@ -282,14 +288,29 @@ func (l leader) readLogPart(ctx context.Context, request *meridianv1.ReadLogRequ
 	return nil, failure
 }
 
-// readRemovedReplica returns the next entries from the first of nodes that has kept them after a move, or nil.
-func readRemovedReplica(ctx context.Context, request *meridianv1.ReadLogRequest, nodes []node) *meridianv1.ShardLog {
+// readRemovedReplica returns the next entries from any of nodes that has kept them after a move, or nil.
+// isAnswerMissing reports that a node did not answer, and has been silent for less than maxGapTimeout.
+func readRemovedReplica(ctx context.Context, request *meridianv1.ReadLogRequest, nodes []node) (_ *meridianv1.ShardLog, isAnswerMissing bool) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var found atomic.Pointer[meridianv1.ShardLog]
+	var hasSilentNode atomic.Bool
+	var calls sync.WaitGroup
 	for _, asked := range nodes {
-		if part, err := asked.callReadLog(ctx, request, minSilenceTimeout); err == nil && part.LastIndex > part.AfterIndex {
-			return part
-		}
+		calls.Go(func() {
+			part, err := asked.callReadLog(ctx, request, minSilenceTimeout)
+			// A broken connection and a node without a replica both give codes.Unavailable, so the detector decides.
+			isSilent := status.Code(err) == codes.Canceled || status.Code(err) == codes.DeadlineExceeded || asked.detector.isSilent(minSilenceTimeout)
+			if err == nil && part.LastIndex > part.AfterIndex {
+				found.Store(part)
+				cancel()
+			} else if isSilent && !asked.detector.isSilent(maxGapTimeout) {
+				hasSilentNode.Store(true)
+			}
+		})
 	}
-	return nil
+	calls.Wait()
+	return found.Load(), found.Load() == nil && hasSilentNode.Load()
 }
 
 // classifyReadError returns errLogReleased if leaderError means that the leader cannot continue the chain, or else leaderError.

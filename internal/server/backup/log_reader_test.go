@@ -11,6 +11,7 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/status"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
@@ -76,5 +77,62 @@ func TestLogOfARemovedReplicaMustJoinThatOfAPresentOne(t *testing.T) {
 	source, former := leader{node: node{client: fakeReplica{code: codes.OutOfRange}}}, node{client: fakeReplica{commitIndex: lastIndex}}
 	if err := source.readLog(t.Context(), new(meridianv1.ShardLog), lastIndex, new(atomic.Int64), former); !errors.Is(err, errLogReleased) {
 		t.Fatalf("readLog returned %v, expected errLogReleased", err)
+	}
+}
+
+// silentReplica answers nothing before resumeTime. Until then its calls block, or fail at once if isDisconnected.
+type silentReplica struct {
+	fakeReplica
+	grpc_health_v1.HealthClient
+	resumeTime     time.Time
+	isDisconnected bool
+}
+
+func (r silentReplica) waitUntilResumed(ctx context.Context) error {
+	if !time.Now().Before(r.resumeTime) {
+		return nil
+	} else if r.isDisconnected {
+		return status.Error(codes.Unavailable, "injected failure")
+	}
+	return status.FromContextError(sleepFor(ctx, time.Until(r.resumeTime))).Err()
+}
+
+func (r silentReplica) Check(ctx context.Context, _ *grpc_health_v1.HealthCheckRequest, _ ...grpc.CallOption) (*grpc_health_v1.HealthCheckResponse, error) {
+	return nil, r.waitUntilResumed(ctx)
+}
+
+func (r silentReplica) ReadLog(ctx context.Context, request *meridianv1.ReadLogRequest, _ ...grpc.CallOption) (*meridianv1.ShardLog, error) {
+	if err := r.waitUntilResumed(ctx); err != nil {
+		return nil, err
+	}
+	return r.fakeReplica.ReadLog(ctx, request)
+}
+
+func TestGapWaitsForASilentNodeUpToATimeout(t *testing.T) {
+	for _, isDisconnected := range []bool{false, true} {
+		for silenceDuration, expectedEntryCount := range map[time.Duration]int{15 * time.Second: 3, time.Hour: 0} {
+			synctest.Test(t, func(t *testing.T) {
+				// The last health check must end within the test.
+				defer time.Sleep(2 * callTimeout)
+				f, log, startTime := new(follower), new(meridianv1.ShardLog), time.Now()
+				drained := silentReplica{fakeReplica: fakeReplica{commitIndex: 3}, resumeTime: startTime.Add(silenceDuration), isDisconnected: isDisconnected}
+				source, former := leader{node: node{client: fakeReplica{code: codes.OutOfRange}}}, node{client: drained, detector: &failureDetector{client: drained}}
+				for !f.confirmGap(source.readLog(t.Context(), log, 5, new(atomic.Int64), former)) {
+					time.Sleep(retryInterval)
+				}
+				if elapsed := time.Since(startTime); len(log.Entries) != expectedEntryCount || elapsed > maxGapTimeout+time.Second {
+					t.Errorf("silence of %v with isDisconnected = %t: %d entries after %v of simulated time, expected %d within %v",
+						silenceDuration, isDisconnected, len(log.Entries), elapsed, expectedEntryCount, maxGapTimeout)
+				}
+			})
+		}
+	}
+}
+
+func TestRemovedReplicaIsReadWithoutALeader(t *testing.T) {
+	source, log := leader{followers: []node{{client: fakeReplica{code: codes.OutOfRange}}}}, new(meridianv1.ShardLog)
+	err := source.readLog(t.Context(), log, math.MaxUint64, new(atomic.Int64), node{client: fakeReplica{commitIndex: 3}})
+	if errors.Is(err, errLogReleased) || len(log.Entries) != 3 {
+		t.Fatalf("the log is %v with error %v, expected 3 entries and no gap", log, err)
 	}
 }

@@ -76,8 +76,9 @@ func (g *logGrants) renewGrant(grant *logGrant) {
 
 // truncateLog removes the entries beyond the grant. It returns false if log is not empty and the grant covers none of it.
 func (g *logGrant) truncateLog(log *meridianv1.ShardLog) bool {
-	lastIndex := log.AfterIndex
-	for _, group := range g.status.Load().Groups {
+	status := g.status.Load()
+	lastIndex := max(log.AfterIndex, status.RemovedCommitIndexes[replica.GroupID(log.Shard)])
+	for _, group := range status.Groups {
 		if group.Group == replica.GroupID(log.Shard) {
 			lastIndex = max(lastIndex, group.CommitIndex)
 		}
