@@ -25,7 +25,7 @@ node of a forming cluster now searches before it sends one.
 **Fix.** Until a join, such a node refuses every change but a new join token. That exception is needed if the first token has expired before the first start. Requiring `confirm-disk` for it was tried and
 dropped: a node that has reached no other refuses that command, since it cannot check for a revocation.
 
-**Limit.** `node join-token` at a cut-off image still adds one change to a second history, as a join does. States are still merged by their version numbers alone, so [each token can hide a real change](idle-image-advanced-the-topology.md).
+**Limit.** `node join-token` at a cut-off image still adds one change to a second history, as a join does. The real cluster's [versions are higher](join-tokens-of-an-image-hid-changes.md), so a token hides no real change.
 
 **Cost.** A new cluster whose first node has [restarted](early-image-accepted-a-change.md), rebooted or moved since `init` takes no credential change before the next join.
 

@@ -11,7 +11,6 @@ After the real nodes had started, node 1 accepted a revoked token, and the topol
 
 **Cost.** A restart of such a leader restarts the count towards `--dead-node-timeout`.
 
-**Open.** Each join token of the image still takes a version. The image then lacks the real change of that version, even if that is a revocation or the join of a node that a placement names.
-With more tokens than the real cluster has had changes, it keeps its whole State. A fix needs States that identify their history, which changes the protocol, and was not attempted.
+**Limit.** Each join token of the image still takes a version, which is [lower than those of the real cluster](join-tokens-of-an-image-hid-changes.md).
 
-**Tests.** `TestIdleEarlyImageKeepsItsVersion` fails without the fix. `TestKnownIssueJoinTokenOfAnEarlyImageHidesTheChangeOfItsVersion` and `TestKnownIssueJoinTokensOfAnEarlyImageHideARevocation` show what stays open.
+**Test.** `TestIdleEarlyImageKeepsItsVersion` fails without the fix.

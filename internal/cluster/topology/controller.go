@@ -99,7 +99,7 @@ func (c *controller) proposeChanges(shouldPlan bool) {
 	if c.isProposing || !c.isAuthoritative() {
 		return
 	}
-	planner := &planner{draft: newDraft(c.state), observer: c.observer, logger: c.logger, awaitsJoin: c.agent.awaitsJoin()}
+	planner := &planner{draft: c.createDraft(), observer: c.observer, logger: c.logger, awaitsJoin: c.agent.awaitsJoin()}
 	planner.recordLocations()
 	c.proposed, c.queued = c.queued, nil
 	for index := range c.proposed {

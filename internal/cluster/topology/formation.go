@@ -13,6 +13,10 @@ import (
 // let it lead the group alone at any later time, give out node IDs again and create empty shards. So it does not create its
 // replica if it has had one, and a replica whose disk may be old stays suspect until the node has searched for the cluster.
 
+// firstReplicatedVersion is the version of the first change after the topology group has gained a second voter. A sole voter
+// counts from 1 and does not reach it.
+const firstReplicatedVersion = 1_000_000_000
+
 // IsForming reports whether the topology group is not yet known to have more than one member.
 func (s State) IsForming() bool {
 	group := s.FindGroup(topologyGroupID)
@@ -33,14 +37,36 @@ func (a *Agent) DescribeAwaitedJoin() error {
 // awaitsJoin reports whether this leader may be an early image: it needs no other voter to commit, and has admitted no node.
 // The State cannot tell, because it lags behind the log, lists learners as members, and has the joins from before the image.
 func (a *Agent) awaitsJoin() bool {
-	if !a.options.AwaitsFormation || a.HasAdmittedNode() {
-		return false
-	}
-	return !slices.ContainsFunc(a.host.Status().Groups, func(group replica.GroupStatus) bool {
+	return a.options.AwaitsFormation && !a.HasAdmittedNode() && !a.hasOtherVoter()
+}
+
+// hasOtherVoter reports whether this node's replica of the topology group knows a voter on another node.
+func (a *Agent) hasOtherVoter() bool {
+	return slices.ContainsFunc(a.host.Status().Groups, func(group replica.GroupStatus) bool {
 		return group.Group == replica.TopologyGroupID && slices.ContainsFunc(group.Members, func(member replica.MemberStatus) bool {
 			return !member.IsLearner && member.Replica.Node() != a.options.NodeID
 		})
 	})
+}
+
+// createDraft returns the draft of the next version. The one with firstReplicatedVersion contains every record, because an early
+// image may have used any lower version for a change of its own, and asks only for the records after its version.
+func (c *controller) createDraft() *draft {
+	next := newDraft(c.state)
+	if c.state.Version >= firstReplicatedVersion || !c.agent.hasOtherVoter() {
+		return next
+	}
+	next.Version = firstReplicatedVersion
+	for _, node := range c.state.Nodes {
+		next.editNode(node.Id)
+	}
+	for _, group := range c.state.Groups {
+		next.editGroup(group.Id)
+	}
+	for _, record := range c.state.Credentials {
+		next.putCredential(record.Credential)
+	}
+	return next
 }
 
 // applyRequest passes request to planner, unless a second history could acknowledge it. A new join token is exempt, because

@@ -153,10 +153,10 @@ func (c *testCluster) putJoinToken(id uint64, isRevoked bool) {
 	}
 }
 
-// checkImageLearnsRevocation runs an early image of node 1 alone, where it creates tokenCount join tokens and must then change nothing.
-// It returns an error unless node 1 has the real cluster's revocation after the other nodes have started. With revokesFirst,
+// startClusterWithImage runs an early image of node 1 alone, where it creates tokenCount join tokens and must then change nothing.
+// It then starts the other nodes, which have revoked credential 1. With revokesFirst,
 // that revocation is the first change after the image, and so has the version of the image's first token.
-func checkImageLearnsRevocation(t *testing.T, tokenCount uint64, revokesFirst bool) error {
+func startClusterWithImage(t *testing.T, tokenCount uint64, revokesFirst bool) *testCluster {
 	c := startUnformedCluster(t, 3)
 	c.putJoinToken(1, false)
 	c.joinNode(newLocation(1, 3))
@@ -187,6 +187,12 @@ func checkImageLearnsRevocation(t *testing.T, tokenCount uint64, revokesFirst bo
 	}
 	c.startNode(2)
 	c.startNode(3)
+	return c
+}
+
+func checkImageLearnsRevocation(t *testing.T, tokenCount uint64, revokesFirst bool) error {
+	c := startClusterWithImage(t, tokenCount, revokesFirst)
+	first := c.nodes[1]
 	if !c.RunUntil(func() bool { return first.agent.State().FindCredential(1).GetRevoked() }, 20*time.Second) {
 		return fmt.Errorf("node 1 lacks the revocation at version %d", first.agent.State().Version)
 	}
@@ -199,12 +205,26 @@ func TestIdleEarlyImageKeepsItsVersion(t *testing.T) {
 	}
 }
 
-func TestKnownIssueJoinTokensOfAnEarlyImageHideARevocation(t *testing.T) {
-	knownissue.ExpectFailure(t, checkImageLearnsRevocation(t, 30, false))
+func TestJoinTokensOfAnEarlyImageHideNoRevocation(t *testing.T) {
+	if err := checkImageLearnsRevocation(t, 30, false); err != nil {
+		t.Fatal(err)
+	}
 }
 
-func TestKnownIssueJoinTokenOfAnEarlyImageHidesTheChangeOfItsVersion(t *testing.T) {
-	knownissue.ExpectFailure(t, checkImageLearnsRevocation(t, 1, true))
+func TestJoinTokenOfAnEarlyImageDoesNotHideTheChangeOfItsVersion(t *testing.T) {
+	if err := checkImageLearnsRevocation(t, 1, true); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestKnownIssueEarlyImageWithALongerLogDoesNotCatchUp(t *testing.T) {
+	c := startClusterWithImage(t, 100, false)
+	c.RunFor(time.Minute)
+	var err error
+	if status := c.getStatus(); status.TopologyGroup.FailuresTolerated != 1 {
+		err = fmt.Errorf("the topology group tolerates no failure: %v", status.TopologyGroup)
+	}
+	knownissue.ExpectFailure(t, err)
 }
 
 func TestJoinCorrectsTheRackOfAMachineAfterARestartOfTheFirstNode(t *testing.T) {
