@@ -1,8 +1,13 @@
 package replica
 
 import (
+	"cmp"
+	"errors"
+	"slices"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/dovetailforge/meridian/internal/verify/simulator/environment"
 )
@@ -33,5 +38,26 @@ func TestOnlyLostChunksAreRequestedAgain(t *testing.T) {
 	conditions.LossProbability = 0.2
 	if actual := countSnapshotChunks(t, slowRate, conditions); actual <= expected || actual > 2*expected {
 		t.Errorf("the leader sent %d chunks on a lossy link, expected %d to %d", actual, expected+1, 2*expected)
+	}
+}
+
+func TestExportWithAnUnreadableChunkIsReplaced(t *testing.T) {
+	c := newTestCluster(t, 1, 3, 3)
+	c.writeValues(100)
+	leader, damaged := c.nodes[0], c.nodes[1]
+	leader.host.tuning.SnapshotBytesPerSecond = 100 << 10
+	damaged.reportLatentDamage()
+	c.waitUntil("a chunk is sent", func() bool { return leader.sentChunkCount > 0 })
+	files := leader.host.options.FS
+	for transferID, exported := range leader.host.snapshotServer.exports {
+		largest := slices.MaxFunc(exported.manifest, func(left, right manifestEntry) int { return cmp.Compare(left.length, right.length) })
+		// A new file replaces the hard link. The bytes that probes request stay readable.
+		path := files.PathJoin(leader.host.directories.getExportPath(transferID), largest.path)
+		if err := errors.Join(vfs.LimitedCopy(files, path, path+".new", largest.length/2), files.Rename(path+".new", path)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if elapsed := c.waitUntil("a snapshot is installed", func() bool { return damaged.host.Status().SnapshotsInstalled > 0 }); elapsed < uploadTimeout {
+		t.Errorf("the snapshot took %v, expected the first upload to time out", elapsed)
 	}
 }

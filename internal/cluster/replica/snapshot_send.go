@@ -250,7 +250,8 @@ func (s *snapshotServer) scheduleChunk(source platform.NodeID, request chunk) {
 		s.buffer = slices.Grow(s.buffer[:0], int(request.length))
 		request.data = s.buffer[:request.length]
 		if err := s.readChunk(e, request); err != nil {
-			// The upload times out, and the next one starts from a new export.
+			// With no request answered, not even a chunkProbe, the upload times out. The next one starts from a new export.
+			delete(s.exports, request.transferID)
 			s.host.logger.Warn("cannot read an exported snapshot", "error", err)
 			return
 		}
