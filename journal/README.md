@@ -175,6 +175,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [A disk without a free byte blocked the recovery from a power loss](disk-without-a-free-byte.md)
 - [`node drain` ended when the node that it polled died](drain-and-a-dead-node.md)
 - [A drain without a target, and a wrong rack](drain-and-wrong-rack.md)
+- [Without a leader, the backup did not read a drained node's entries](drained-node-of-a-leaderless-shard.md)
 - [A service's retry of an instance's draw committed twice](draw-committed-twice.md)
 - [Draws on one wallet that ended unknown](draws-under-overload.md)
 - [A dry run accepted compensations that the command refused](dry-run-limits.md)
@@ -246,6 +247,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [A restored shard's first snapshot waited 2 s](initial-snapshot-was-postponed.md)
 - [The input of paused gRPC streams had no bound](input-of-paused-streams.md)
 - [An isolated node listed the credentials for a revoked operator](isolated-node-listed-credentials.md)
+- [Join tokens of an early image hid real changes](join-tokens-of-an-image-hid-changes.md)
 - [An instance's closure answered a service's call](joined-calls-and-closures.md)
 - [Keepalives failed the backup of nodes of an earlier release](keepalive-to-old-nodes.md)
 - [Large moves had no memory budget](large-move-budget.md)
@@ -278,6 +280,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [Moving all replicas during a store outage left a gap in the backup](moves-during-a-store-outage.md)
 - [A gRPC client that named its codec lost its stream](named-codec-stream.md)
 - [The status said "tolerates -1 more failure(s)"](negative-failure-count.md)
+- [Nodes that joined while the backup was down kept no entries for it](new-nodes-kept-no-log-for-the-backup.md)
 - [Commands never tried the ninth IP address of a host name](ninth-address.md)
 - [Two operators revoked each other](no-operator-left.md)
 - [A stalled listing outlasted an outage, and a slow link failed every restore](object-store-timeouts.md)
@@ -296,6 +299,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [An instance's copy joined a service's pending action](pending-beside-a-stored-result.md)
 - [The feed accepted a position of an abandoned restore](position-of-abandoned-restore.md)
 - [The feed accepted a position of an unrelated cluster](position-of-unrelated-cluster.md)
+- [Probes kept an unreadable snapshot's upload alive](probes-kept-a-broken-upload.md)
 - [The provenance of a large kill never returned a page](provenance-of-a-large-kill.md)
 - [A purchase's provenance scanned the seller's history once for each fill](provenance-of-busy-seller.md)
 - [The provenance named the wrong seller, and one merge twice](provenance-of-delivered-stacks.md)
@@ -365,12 +369,14 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [A stopping node gave no reason to feeds and framed connections](shutdown-reason.md)
 - [The console called an unused link used](sign-in-link-called-used.md)
 - [Silent connections kept clients in the kernel's backlog](silent-connections-delay-accept.md)
+- [A drained node that was silent for seconds left a gap in the backup](silent-drained-node-left-a-gap.md)
 - [Silent nodes stalled the backup of healthy shards](silent-nodes-stall-backup.md)
 - [The upgrade of a split cluster took memory cubic in its shards](slot-maps-at-an-upgrade.md)
 - [A framed client that read slowly was disconnected](slow-framed-reader.md)
 - [A JSON client that read slowly was disconnected](slow-json-reader.md)
 - [Three leads on slow links, slow disks and a warning](slow-link-leads.md)
 - [Slow JSON readers hold their credential's response budget (open)](slow-readers-hold-response-budget.md)
+- [Large moves to a slow shard fail other moves (open)](slow-shard-holds-move-queue.md)
 - [The SDK left a healthy node during a slow upload](slow-upload.md)
 - [Duplicate chunks kept a snapshot from finishing on a slow link](snapshot-on-a-slow-link.md)
 - [split retried a dead node](split-after-node-loss.md)

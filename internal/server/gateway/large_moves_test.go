@@ -2,6 +2,7 @@ package gateway_test
 
 import (
 	"bytes"
+	"fmt"
 	"testing"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/dovetailforge/meridian/internal/ledger/economy"
 	"github.com/dovetailforge/meridian/internal/server/gateway"
 	"github.com/dovetailforge/meridian/internal/server/gateway/gatewaytest"
+	"github.com/dovetailforge/meridian/internal/verify/knownissue"
 )
 
 // sendMove sends a move of actor, and returns its call.
@@ -114,4 +116,21 @@ func TestQueuedMoveOfARevokedCredentialIsNotSubmitted(t *testing.T) {
 	for _, actor := range []uint64{1, 3} {
 		receiveMove(t, node, actor, false).Answer(&meridianv1.Response{})
 	}
+}
+
+func TestKnownIssueSlowLargeMoveFailsUnrelatedOnes(t *testing.T) {
+	cluster, node := startCluster(t, gateway.Options{})
+	slow, other := openExchangeWithRole(t, cluster, meridianv1.Role_ROLE_SERVICE), openExchangeWithRole(t, cluster, meridianv1.Role_ROLE_SERVICE)
+	refuseLargeMoves(sendMove(t, node, slow, 1, 60_000))
+	running := receiveMove(t, node, 1, false)
+	defer running.Answer(&meridianv1.Response{})
+	refuseLargeMoves(sendMove(t, node, other, 2, 1000))
+	var violation error
+	select {
+	case call := <-node.Calls:
+		call.Answer(&meridianv1.Response{})
+	case <-time.After(time.Second):
+		violation = fmt.Errorf("another credential's move was not submitted, and got %v", countCodes(other, 1))
+	}
+	knownissue.ExpectFailure(t, violation)
 }
