@@ -19,6 +19,7 @@ The periodic check and the retention compared only the listed sizes.
 
 An outage of a part of the store cannot be told from a loss, so each consequence is safe for both. The backup takes a base, and the retention keeps more.
 The restore warns and uses an earlier base of the chain, or fails with the object's name.
+That missed three cases, which were fixed later: [a takeover by another cluster](takeover-during-partial-outage.md), [a full location](unreadable-base-filled-the-location.md) and [cold storage](refused-part-stopped-retention.md).
 
 **Result.** In the tester's five cases, twice each, the restore has every mint. In one run, a proxy aborted the connection at 10% of its reads from MinIO, and the server was paused for 37 s.
 That caused no gap and no further base, and the restore had all 85 mints, as before the fix.

@@ -280,13 +280,21 @@ func (r repository) prune(oldestTime int64) error {
 
 func (r repository) deleteObsoleteObjects(oldestTime int64) error {
 	if oldestTime > 0 {
-		oldest, err := r.findRetainedBase(oldestTime)
+		oldest, obsoleteIDs, err := r.findRetainedBase(oldestTime)
 		if err != nil {
 			return err
 		}
 		if oldest != nil {
 			for _, directory := range repositoryDirectories {
 				if err := r.deleteObjects(directory, func(name string) bool { return name < oldest.position.String() }); err != nil {
+					return err
+				}
+			}
+		}
+		for _, id := range obsoleteIDs {
+			// The manifest is deleted last, so that the next prune completes an interrupted deletion.
+			for _, directory := range []string{basePartDirectory, baseDirectory} {
+				if err := r.deleteObjects(directory, func(name string) bool { return strings.HasPrefix(name, id+".") }); err != nil {
 					return err
 				}
 			}
@@ -304,29 +312,36 @@ func (r repository) deleteObsoleteObjects(oldestTime int64) error {
 
 // findRetainedBase returns the newest base up to oldestTime that has all its objects and precedes another such base, or nil.
 // Two bases remain because probeParts reads no part in full, so it may accept a base with damaged content.
-func (r repository) findRetainedBase(oldestTime int64) (*base, error) {
+// obsoleteIDs are the unusable bases between those two, if the later one is also up to oldestTime, so that no restore needs them.
+func (r repository) findRetainedBase(oldestTime int64) (_ *base, obsoleteIDs []string, _ error) {
 	objects, err := r.listBases()
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	hasLaterBase := false
+	var laterBase *base
 	for _, object := range slices.Backward(objects) {
 		candidate, err := r.readBase(object)
 		if err == nil {
-			if hasLaterBase && candidate.getTime() > oldestTime {
+			if laterBase != nil && candidate.getTime() > oldestTime {
 				continue
 			}
 			if err = r.verifyBase(candidate); err == nil {
-				err = r.probeParts(candidate)
+				if err = r.probeParts(candidate); laterBase != nil && isConfigurationError(err) {
+					// A bucket refuses reads of parts that it has moved to cold storage. They are not lost.
+					err = nil
+				}
 			}
 		}
 		switch {
 		case errors.Is(err, errUnusable):
-		case err != nil || hasLaterBase:
-			return candidate, err
+			if laterBase != nil && laterBase.getTime() <= oldestTime {
+				obsoleteIDs = append(obsoleteIDs, candidate.id)
+			}
+		case err != nil || laterBase != nil:
+			return candidate, obsoleteIDs, err
 		default:
-			hasLaterBase = true
+			laterBase = candidate
 		}
 	}
-	return nil, nil
+	return nil, nil, nil
 }

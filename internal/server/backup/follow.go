@@ -236,6 +236,8 @@ func (f *follower) loadState() error {
 	if err != nil {
 		return err
 	}
+	// A running follower has already verified or written the increment at f.last.
+	state.isClusterUnknown = state.isClusterUnknown && (!f.hasIncrement || state.last != f.last)
 	if err := state.verifyClusterID(f.reader.view.clusterID); err != nil {
 		return err
 	}

@@ -21,12 +21,12 @@ type retryingStore struct {
 	ctx context.Context
 }
 
-// readRetryingStore is a retryingStore that does not repeat listings.
+// readRetryingStore is a retryingStore that repeats neither listings nor reads that the store has refused.
 type readRetryingStore retryingStore
 
 // ReadObject implements archive.Store.
 func (s readRetryingStore) ReadObject(name string, offset, length int64, output io.Writer) error {
-	return retryingStore(s).ReadObject(name, offset, length, output)
+	return retryingStore(s).retryRead(objectRange{name, offset, length}, output, isConfigurationError)
 }
 
 // configurationStatusCodes are a bucket's answers to a wrong name, region or credential, and to a request that it does not support.
@@ -61,15 +61,28 @@ func (s retryingStore) ListObjects(directory, startAfter string) (objects []arch
 }
 
 // ReadObject implements archive.Store.
-func (s retryingStore) ReadObject(name string, offset, length int64, output io.Writer) (err error) {
+func (s retryingStore) ReadObject(name string, offset, length int64, output io.Writer) error {
+	return s.retryRead(objectRange{name, offset, length}, output, func(err error) bool { return errors.Is(err, fs.ErrPermission) })
+}
+
+// retryRead repeats a failed read, unless the object is missing or unusable, or isRefusal accepts the error.
+func (s retryingStore) retryRead(requested objectRange, output io.Writer, isRefusal func(error) bool) (err error) {
 	var content bytes.Buffer
-	_ = retryAttempt(s.ctx, func() error {
+	attemptCount := 0
+	attemptRead := func() error {
+		attemptCount++
 		content.Reset()
-		if err = s.Store.ReadObject(name, offset, length, &content); errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) || errors.Is(err, errUnusable) {
+		err = s.Store.ReadObject(requested.name, requested.offset, requested.length, &content)
+		if errors.Is(err, fs.ErrNotExist) || isRefusal(err) || errors.Is(err, errUnusable) {
 			return nil
 		}
 		return err
-	})
+	}
+	_ = retryAttempt(s.ctx, attemptRead)
+	// Reads that stall exceed retryTimeout with fewer failures than errUnreadable requires.
+	for attemptCount < minReadFailureCount && errors.Is(err, errObjectFailure) && s.ctx.Err() == nil {
+		_ = attemptRead()
+	}
 	if err == nil {
 		_, err = content.WriteTo(output)
 	}

@@ -13,6 +13,8 @@ import (
 type storedState struct {
 	clusterID string
 	readerID  uint64
+	// isClusterUnknown is true if the location has manifests or increments, and none of them is usable.
+	isClusterUnknown bool
 	// newestBase is nil unless its manifest is intact, and the store lists all its parts and all later increments of its chain,
 	// with their sizes.
 	newestBase *base
@@ -31,8 +33,11 @@ type storedState struct {
 	damage error
 }
 
-// verifyClusterID returns a permanent error if the location is of another cluster than expectedID.
+// verifyClusterID returns a permanent error if the location is of another cluster than expectedID, and an ordinary one if its cluster is unknown.
 func (s *storedState) verifyClusterID(expectedID string) error {
+	if s.isClusterUnknown {
+		return fmt.Errorf("its cluster is unknown, since no manifest or increment is intact: repair the store or use an empty location: %w", s.damage)
+	}
 	if s.clusterID != "" && s.clusterID != expectedID {
 		return permanentError{fmt.Errorf("it is of cluster %s, expected %s: give each cluster, also a restored one, its own location", s.clusterID, expectedID)}
 	}
@@ -69,8 +74,43 @@ func (s *storedState) advanceTo(at position, increment *meridianv1.BackupIncreme
 	}
 }
 
-// readState reads the newest manifest and the last increments, and lists the objects that lie between them.
-func (r repository) readState() (state storedState, _ error) {
+// readState is readNewestState, with the cluster ID of an earlier object if the newest ones are unusable.
+func (r repository) readState() (storedState, error) {
+	state, err := r.readNewestState()
+	if err == nil && state.clusterID == "" && state.damage != nil {
+		if state.clusterID, err = r.findClusterID(); errors.Is(err, errUnusable) {
+			state.isClusterUnknown, err = true, nil
+		}
+	}
+	return state, err
+}
+
+// findClusterID returns the ID in the newest usable manifest, or else in an increment. It returns errUnusable if there is none.
+func (r repository) findClusterID() (string, error) {
+	manifests, err := r.listBases()
+	if err != nil {
+		return "", err
+	}
+	for _, object := range slices.Backward(manifests) {
+		if found, err := r.readBase(object); !errors.Is(err, errUnusable) {
+			return found.manifest.GetClusterId(), err
+		}
+	}
+	increments, err := r.listIncrements(position{})
+	if err != nil {
+		return "", err
+	}
+	// The oldest come first: a power loss of the store takes the newest, and each unreadable one costs retryTimeout.
+	for _, object := range increments {
+		if increment, err := r.readIncrement(object); !errors.Is(err, errUnusable) {
+			return increment.GetClusterId(), err
+		}
+	}
+	return "", errUnusable
+}
+
+// readNewestState reads the newest manifest and the last increments, and lists the objects that lie between them.
+func (r repository) readNewestState() (state storedState, _ error) {
 	manifests, err := r.listBases()
 	if err != nil {
 		return state, err

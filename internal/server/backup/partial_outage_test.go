@@ -1,0 +1,118 @@
+package backup
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"os"
+	"path/filepath"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/verify/knownissue"
+)
+
+func TestClusterIDIsReadFromEarlierObjects(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newTestRepository(t)
+		for sequence := range uint64(3) {
+			_, err := r.writeIncrement(position{1, sequence}, &meridianv1.BackupIncrement{FormatVersion: formatVersion, ClusterId: "owner"})
+			r.requireNoError(err)
+		}
+		store := failReads(r.store, io.ErrUnexpectedEOF, r.addBase(position{1, 0}, 10, formatVersion).getManifestName(), position{1, 2}.getIncrementName())
+		for clusterID, isAccepted := range map[string]bool{"owner": true, "other": false} {
+			f := newTestFollower(t, readRetryingStore{newDamageDetectingStore(store), t.Context()})
+			f.reader.view.clusterID = clusterID
+			if err := f.loadState(); (err == nil) != isAccepted || isPermanent(err) == isAccepted {
+				t.Errorf("cluster %s: the error is %v, expected acceptance: %t", clusterID, err, isAccepted)
+			}
+		}
+	})
+}
+
+func TestLocationOfAnUnknownClusterIsContinuedOnlyByItsWriter(t *testing.T) {
+	r := newTestRepository(t)
+	writer := r.addLog(position{1, 0}, 0, 0)
+	r.requireNoError(os.Truncate(filepath.Join(r.location, writer.last.getIncrementName()), 1))
+	if newTestFollower(t, r.store).loadState() == nil {
+		t.Error("a new follower accepts a location without an intact object")
+	}
+	writer.Logger = slog.New(slog.DiscardHandler)
+	r.requireNoError(writer.loadState())
+}
+
+func TestRetentionDeletesAnExpiredUnreadableBaseBetweenIntactOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newTestRepository(t)
+		earlier, unreadable := r.addChain()
+		newest := r.addBase(position{1, 2}, 30, formatVersion)
+		store := newDamageDetectingStore(failReads(r.store, io.ErrUnexpectedEOF, unreadable.getPartName(1, 0)))
+		r.requireNoError(errors.Join(repository{readRetryingStore{store, t.Context()}}.prune(30), r.verifyParts(earlier), r.verifyParts(newest)))
+		manifests, err := r.listBases()
+		if r.requireNoError(err); len(manifests) != 2 || r.verifyParts(unreadable) == nil {
+			t.Errorf("base %s was kept; the manifests are %v", unreadable.id, manifests)
+		}
+	})
+}
+
+func TestRetentionCountsARefusedBaseOnlyBeforeAReadableOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, startTime := newTestRepository(t), time.Now()
+		obsolete, earlier := r.addChain()
+		newest := r.addBase(position{1, 2}, 30, formatVersion)
+		pruneWithRefusal := func(refused *base) error {
+			store := failReads(r.store, minio.ErrorResponse{StatusCode: http.StatusForbidden}, refused.getPartName(1, 0))
+			return repository{readRetryingStore{newDamageDetectingStore(store), t.Context()}}.prune(30)
+		}
+		if pruneWithRefusal(newest) == nil || r.verifyParts(obsolete) != nil {
+			t.Error("the retention counted the newest base without reading it")
+		}
+		r.requireNoError(errors.Join(pruneWithRefusal(earlier), r.verifyParts(earlier), r.verifyParts(newest)))
+		if isKept, elapsed := r.verifyParts(obsolete) == nil, time.Since(startTime); isKept || elapsed > 0 {
+			t.Errorf("isKept = %t after %v, expected a deletion without retries", isKept, elapsed)
+		}
+	})
+}
+
+func TestObjectWhoseReadsStallIsUnreadable(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newTestRepository(t)
+		_, newest := r.addChain()
+		store := readFaultStore{r.store, func(name string) error {
+			if name != newest.getPartName(1, 0) {
+				return nil
+			}
+			time.Sleep(retryTimeout + time.Second)
+			return os.ErrDeadlineExceeded
+		}}
+		err := retryingStore{newDamageDetectingStore(store), t.Context()}.ReadObject(newest.getPartName(1, 0), 0, 1, io.Discard)
+		if !errors.Is(err, errUnreadable) {
+			t.Errorf("the error is %v, expected errUnreadable", err)
+		}
+	})
+}
+
+func TestKnownIssueRestoreWaitsForEachUnreadableIncrementAfterItsTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, startTime := newTestRepository(t), time.Now()
+		r.addBase(position{1, 0}, 10, formatVersion)
+		var names []string
+		for sequence := range uint64(10) {
+			r.addIncrement(position{1, sequence}, 10+int64(sequence))
+			names = append(names, position{1, sequence}.getIncrementName())
+		}
+		_, err := findRestorePointIn(t.Context(), failReads(r.store, io.ErrUnexpectedEOF, names[6:]...), 12)
+		r.requireNoError(err)
+		var violation error
+		if elapsed := time.Since(startTime); elapsed > 2*retryTimeout {
+			violation = fmt.Errorf("the restore waited %v for 4 increments that it does not need", elapsed)
+		}
+		knownissue.ExpectFailure(t, violation)
+	})
+}
