@@ -11,6 +11,7 @@ import (
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/client"
 	"github.com/dovetailforge/meridian/internal/admin/idempotency"
+	"github.com/dovetailforge/meridian/internal/ledger/command"
 )
 
 // compensation holds the flags of `meridian compensate`.
@@ -21,6 +22,10 @@ type compensation struct {
 
 // newRequest returns the transaction that mints the compensation into account. It has no request ID.
 func (c *compensation) newRequest(account uint64) (*meridianv1.Request, error) {
+	if account == command.ReservedAccount {
+		// The compensation would have the actor and the request ID of the ticket's registration.
+		return nil, fmt.Errorf("account %d is reserved and cannot be compensated", account)
+	}
 	transaction, err := c.newTransaction(account, kindCompensation)
 	if err != nil {
 		return nil, err
@@ -68,7 +73,7 @@ func (c *compensation) checkTicket(command *cobra.Command, ledger *client.Client
 		return err
 	}
 	if c.isDryRun && !isRepeat {
-		if err := checkOverflow(ctx, ledger, request.GetAction()); err != nil {
+		if err := checkOverflow(ctx, ledger, request.GetAction(), account); err != nil {
 			return err
 		}
 	}
@@ -92,9 +97,9 @@ func (c *compensation) checkTicket(command *cobra.Command, ledger *client.Client
 	return err
 }
 
-// checkOverflow fails if the mints of action would overflow one of its actor's current balances.
-func checkOverflow(ctx context.Context, ledger *client.Client, action *meridianv1.Action) error {
-	view, err := ledger.ReadAccount(ctx, &meridianv1.AccountQuery{Account: action.Actor, Wallets: true})
+// checkOverflow fails if the mints and payments of action, which all go to recipient, would overflow one of its current balances.
+func checkOverflow(ctx context.Context, ledger *client.Client, action *meridianv1.Action, recipient uint64) error {
+	view, err := ledger.ReadAccount(ctx, &meridianv1.AccountQuery{Account: recipient, Wallets: true})
 	if err != nil {
 		return err
 	}
@@ -104,6 +109,9 @@ func checkOverflow(ctx context.Context, ledger *client.Client, action *meridianv
 	}
 	for _, operation := range action.GetTransaction().Operations {
 		currency, amount := operation.GetMintMoney().GetCurrency(), operation.GetMintMoney().GetAmount()
+		if payment := operation.GetPay(); payment != nil {
+			currency, amount = payment.Currency, payment.Amount
+		}
 		if amount > math.MaxInt64-balances[currency] {
 			return fmt.Errorf("%v: --money %d=%d would take the balance of %d above 2^63 - 1", meridianv1.Code_CODE_OVERFLOW, currency, amount, balances[currency])
 		}

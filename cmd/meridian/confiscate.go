@@ -58,8 +58,11 @@ func (c *confiscation) checkTicket(command *cobra.Command, ledger *client.Client
 		seed := kindConfiscation + ":" + ticket
 		return idempotency.Key{Actor: request.GetAction().Actor, Kind: kindConfiscation, MakeRequestID: seed.makeRequestID}
 	}
-	_, err := c.setRequestID(command, ledger, request, makeKey)
-	return err
+	isRepeat, err := c.setRequestID(command, ledger, request, makeKey)
+	if err != nil || isRepeat || !c.isDryRun {
+		return err
+	}
+	return checkOverflow(command.Context(), ledger, request.GetAction(), c.recipient)
 }
 
 func newConfiscateCommand() *cobra.Command {
