@@ -162,7 +162,7 @@ func (r *feedReader) readBatches(ctx context.Context, ledger meridianv1.LedgerCl
 	stream, err := ledger.Feed(ctx, r.request)
 	// steadyDuration is how long the feed has advanced since a batch took more than half of minFeedTimeout.
 	var steadyDuration time.Duration
-	for err == nil {
+	for previousBatchTime := startTime; err == nil; {
 		var batch *meridianv1.FeedBatch
 		waitStartTime := time.Now()
 		if batch, err = receiveWholeBatch(stream, func() { watchdog.Reset(timeout) }); err != nil {
@@ -174,11 +174,12 @@ func (r *feedReader) readBatches(ctx context.Context, ledger meridianv1.LedgerCl
 		if hasAdvanced || !r.request.StopAtPresent && time.Since(startTime) > timeout {
 			r.failureCount = 0
 		}
-		if waitDuration := time.Since(waitStartTime); waitDuration > minFeedTimeout/2 {
+		if time.Since(waitStartTime) > minFeedTimeout/2 {
 			steadyDuration = 0
 		} else if hasAdvanced {
-			steadyDuration += waitDuration
+			steadyDuration += time.Since(previousBatchTime)
 		}
+		previousBatchTime = time.Now()
 		if steadyDuration > timeout {
 			timeout = minFeedTimeout
 		}

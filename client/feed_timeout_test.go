@@ -77,3 +77,19 @@ func TestFeedTimeoutIsResetOnlyAfterSteadyProgress(t *testing.T) {
 		})
 	}
 }
+
+func TestFeedTimeoutIsResetForABusyConsumer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var lastBatchTime time.Time
+		reader := feedReader{client: &Client{addresses: []string{"node"}}, request: &meridianv1.FeedRequest{}, failureCount: 10}
+		reader.consume = func(*meridianv1.FeedBatch) error {
+			time.Sleep(100 * time.Millisecond)
+			lastBatchTime = time.Now()
+			return nil
+		}
+		err := reader.readBatches(t.Context(), &delayedLedger{delays: make([]time.Duration, 1000)})
+		if actual := time.Since(lastBatchTime); actual != minFeedTimeout {
+			t.Errorf("readBatches returned %v after %v of silence, expected %v", err, actual, minFeedTimeout)
+		}
+	})
+}

@@ -134,6 +134,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [One shard without a leader stopped the backup of all](backup-with-leaderless-shard.md)
 - [A follower took no base once its configured nodes were gone](base-and-lost-address.md)
 - [One blocked account stopped all settlements to its shard](blocked-payees.md)
+- [A busy consumer's feed kept its grown timeout](busy-consumer-kept-grown-timeout.md)
 - [A failed read blocked an account for a whole outage](cancellable-reads.md)
 - [Cancelled gRPC calls leaked the response budget](cancelled-calls-leak-budget.md)
 - [A catch-up on a nearly full link made calls wait for up to 36 s](catch-up-on-a-full-link.md)
@@ -179,6 +180,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [A service's retry of an instance's draw committed twice](draw-committed-twice.md)
 - [Draws on one wallet that ended unknown](draws-under-overload.md)
 - [A dry run accepted compensations that the command refused](dry-run-limits.md)
+- [Dry runs accepted three more refused commands (one is open)](dry-run-of-refused-commands.md)
 - [An early image accepted a change after a join token](early-image-accepted-a-change.md)
 - [Early images of two nodes let the first lead alone](early-images-of-two-nodes.md)
 - [Queries that missed an acknowledged action](early-replies.md)
@@ -300,6 +302,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [The feed accepted a position of an abandoned restore](position-of-abandoned-restore.md)
 - [The feed accepted a position of an unrelated cluster](position-of-unrelated-cluster.md)
 - [Probes kept an unreadable snapshot's upload alive](probes-kept-a-broken-upload.md)
+- [The order of effects in a provenance record depends on `limit` (open)](provenance-effect-order.md)
 - [The provenance of a large kill never returned a page](provenance-of-a-large-kill.md)
 - [A purchase's provenance scanned the seller's history once for each fill](provenance-of-busy-seller.md)
 - [The provenance named the wrong seller, and one merge twice](provenance-of-delivered-stacks.md)
@@ -321,6 +324,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [A rebuild filled the disk and never ended](rebuild-fills-disk.md)
 - [The feed refused a record's position at an earlier restore's cut](record-at-an-earlier-cut.md)
 - [A node that had recovered from packet loss stayed isolated](recovered-node-stays-isolated.md)
+- [Base parts in cold storage stopped the retention](refused-part-stopped-retention.md)
 - [One instance's renewals took all session slots of a leader](renewals-took-all-session-slots.md)
 - [A repair discarded the log that a lagging member needed](repair-discarded-log.md)
 - [A repeated `open_session` omitted an unconfirmed shard](repeat-omitted-an-unconfirmed-shard.md)
@@ -383,6 +387,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [A page with split_records exceeded 4 MiB](split-records-page-size.md)
 - [Old clock samples counted as fresh](stale-clock-samples.md)
 - [A node with an old topology never fetched a new one](stale-topology-never-fetched.md)
+- [A restore did not skip a base whose part stalled](stalled-base-part.md)
 - [Two stalled replicas blocked the rebuild of a shard](stalled-rebuilds.md)
 - [One undecided action blocked all players of a replaced session](stalled-revocation.md)
 - [`status` blamed the disk for a missing backup or `--archive`](status-blamed-the-disk.md)
@@ -390,6 +395,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [A disk without a free byte failed the stop, and a drain freed no space](stop-and-drain-on-a-full-disk.md)
 - [A peer ignored a superseded lineage if it knew the later one](superseded-lineage-not-recorded.md)
 - [A node whose disk had recovered got no replica](sync-latency-of-an-idle-node.md)
+- [Another cluster took a backup's location over during a partial outage](takeover-during-partial-outage.md)
 - [A ticket paid once in each letter case](ticket-letter-case.md)
 - [An earlier release's ticket paid again in its folded spelling](ticket-of-an-earlier-spelling.md)
 - [Two more ways to pay a ticket twice](ticket-spellings.md)
@@ -411,4 +417,6 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [A checkout under an unopened session got code 200 until its timeout](unopened-session.md)
 - [Unread feeds held gigabytes](unread-feed-memory.md)
 - [Unread unary gRPC responses had no bound](unread-unary-responses.md)
+- [One unreadable base left no space for later bases](unreadable-base-filled-the-location.md)
+- [Unreadable increments after `--until` delay a restore (open)](unreadable-increments-delay-restore.md)
 - [A client that had pinged once got empty batches that it had not asked for](unsolicited-empty-batches.md)

@@ -1,6 +1,6 @@
 # The SDK's feed kept its grown timeout
 
-**Found by** a model, as a lead. It was reproduced in a test, not on real processes.
+**Found by** an independent tester (a model) of the clients. That tester's script passes after 75 s of steady progress, and still fails after its default of 10 s.
 
 **How it showed.** After 10 failed attempts and 100 s of progress, a feed waited 60 s for a silent stream instead of 3 s.
 
