@@ -24,6 +24,13 @@ A later comparison ran on a noisier host, where the guest's processors waited 50
 | a3c38c8 | 12.6, 7.4, 8.3 | 40.2, 16.5, 120.3 | 47.9, 22.4, 272.4 | 134, 124, 130 |
 | a47e3cc | 8.4, 7.2, 8.3 | 25.9, 12.5, 86.0 | 35.1, 15.3, 147.5 | 131, 120, 127 |
 
+With the budgets for each credential, the median CPU is 5% above the release's, beyond its range. The latencies are within the noise of the host, where the processors waited 23 to 59 s in each run:
+
+| Commit | p50, ms | p99, ms | Worst window, ms | CPU, µs an action |
+|---|---|---|---|---|
+| a3c38c8 | 7.4, 7.2, 7.4 | 62.5, 15.5, 28.5 | 138.2, 19.7, 41.5 | 124, 119, 123 |
+| e908ed7 | 7.3, 7.4, 8.2 | 39.4, 24.3, 37.4 | 67.6, 34.8, 57.6 | 128, 132, 130 |
+
 **The heap.** `bench contended --scale 0.1 --stored-scale 0 --duration 10m` at 151c912 committed 8,200 actions/s. Each node's live heap grew from 483 to about 580 MiB. From the third sample to the last, the
 largest parts of the growth were the pages of accounts and the history's index in memory. The full rate was not run for that long.
 
