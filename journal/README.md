@@ -420,3 +420,4 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [One unreadable base left no space for later bases](unreadable-base-filled-the-location.md)
 - [Unreadable increments after `--until` delay a restore (open)](unreadable-increments-delay-restore.md)
 - [A client that had pinged once got empty batches that it had not asked for](unsolicited-empty-batches.md)
+- [The version step of a large topology exceeded a frame](version-step-exceeded-a-frame.md)

@@ -21,5 +21,8 @@ Only the leader's proposal differs: the formats, the protocol and the merge are 
 - After 30 tokens, that replica stayed `catching up`, also after a restart, so the topology group tolerated no further failure. With the fix it caught up after 1 and after 8 tokens.
 - If the real node 1 had rebooted between the image and the last join, an image with 8 tokens panicked on contact: `topology entry 16 has base version 6, expected 10`. Probably both histories used the same Raft term. The other nodes kept serving.
 
+A cluster of an earlier release is unprotected until that change. If an image with a higher version is among the nodes at the upgrade, the leader adopts it and never proposes one.
+`TestKnownIssueImageTokensHideARevocationOfAnEarlierRelease` shows the merge that fails. No fix was tried.
+
 **Tests.** `TestJoinTokensOfAnEarlyImageHideNoRevocation` and `TestJoinTokenOfAnEarlyImageDoesNotHideTheChangeOfItsVersion` fail without the fix.
 `TestKnownIssueEarlyImageWithALongerLogDoesNotCatchUp` shows the replica that does not catch up. The panic has no test.

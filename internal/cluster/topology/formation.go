@@ -17,6 +17,9 @@ import (
 // counts from 1 and does not reach it.
 const firstReplicatedVersion = 1_000_000_000
 
+// maxRepeatedStateBytes bounds the records that the entry with firstReplicatedVersion repeats, since it must fit in a frame.
+const maxRepeatedStateBytes = 16 << 20
+
 // IsForming reports whether the topology group is not yet known to have more than one member.
 func (s State) IsForming() bool {
 	group := s.FindGroup(topologyGroupID)
@@ -57,6 +60,9 @@ func (c *controller) createDraft() *draft {
 		return next
 	}
 	next.Version = firstReplicatedVersion
+	if c.state.SizeVT() > maxRepeatedStateBytes {
+		return next
+	}
 	for _, node := range c.state.Nodes {
 		next.editNode(node.Id)
 	}
