@@ -135,6 +135,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [A follower took no base once its configured nodes were gone](base-and-lost-address.md)
 - [One blocked account stopped all settlements to its shard](blocked-payees.md)
 - [A busy consumer's feed kept its grown timeout](busy-consumer-kept-grown-timeout.md)
+- [The frame of calls changed without a new protocol version](call-frame-without-a-version.md)
 - [A failed read blocked an account for a whole outage](cancellable-reads.md)
 - [Cancelled gRPC calls leaked the response budget](cancelled-calls-leak-budget.md)
 - [A catch-up on a nearly full link made calls wait for up to 36 s](catch-up-on-a-full-link.md)
