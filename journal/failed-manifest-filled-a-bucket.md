@@ -18,3 +18,4 @@ its parts look like those of another running command (`TestKnownIssuePartsOfAnEa
 
 **Tests.** `TestFailedManifestIsRepeatedIfNoLaterBaseFits` fails without the fix. It reads every base back from the store, and requires two further bases after the retention.
 Its first version checked only the returned value, and an independent tester (a model) showed that it passed without the write of the manifest. `TestFailedManifestIsNotRepeatedForATruncatedPart` covers the check.
+`TestFailedManifestOfTheFirstBaseIsRepeated` covers a location without any manifest.

@@ -144,6 +144,26 @@ func TestFailedManifestIsRepeatedIfNoLaterBaseFits(t *testing.T) {
 	}
 }
 
+func TestFailedManifestOfTheFirstBaseIsRepeated(t *testing.T) {
+	c := startCluster(t, localcluster.Options{ShardCount: 1})
+	credentials, err := c.LoadCredentials("operator")
+	requireNoError(t, err)
+	cluster, store := backup.NewCluster(credentials), new(lateManifestStore)
+	defer cluster.Close()
+	store.Store, err = archive.OpenStore(c.ctx, t.TempDir())
+	requireNoError(t, err)
+	takeBase := backup.NewPruningBaseTaker(c.ctx, cluster, singlePartStore{store})
+	// The manifest of base 1 times out, so base 2 does not fit and must complete base 1 at a location without a manifest.
+	for index, expectedSequences := range [][]uint64{nil, {1}} {
+		isComplete := takeBase()
+		sequences, err := backup.DownloadBases(c.ctx, store.Store, t.TempDir)
+		if err != nil || isComplete != (index > 0) || !slices.Equal(sequences, expectedSequences) {
+			t.Fatalf("base %d: isComplete is %t and the store has the bases %v with error %v, expected %t and %v",
+				index+1, isComplete, sequences, err, index > 0, expectedSequences)
+		}
+	}
+}
+
 func TestFailedManifestIsNotRepeatedForATruncatedPart(t *testing.T) {
 	c, location := startCluster(t, localcluster.Options{ShardCount: 1}), t.TempDir()
 	credentials, err := c.LoadCredentials("operator")
