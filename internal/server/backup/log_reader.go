@@ -36,7 +36,7 @@ const (
 // errLogReleased reports that the cluster no longer has the entries that would continue a chain.
 var errLogReleased = errors.New("no replica has the entries that follow the last increment")
 
-// errAnswerMissing accompanies errLogReleased while a node that is temporarily silent may have those entries.
+// errAnswerMissing accompanies errLogReleased while a node that is temporarily silent or partitioned may have those entries.
 var errAnswerMissing = errors.New("a node that may have the entries does not answer")
 
 // chainEnd has, by shard, the log of a chain's last increment without its entries.
@@ -289,7 +289,7 @@ func (l leader) readLogPart(ctx context.Context, request *meridianv1.ReadLogRequ
 }
 
 // readRemovedReplica returns the next entries from any of nodes that has kept them after a move, or nil.
-// isAnswerMissing reports that a node did not answer, and has been silent for less than maxGapTimeout.
+// isAnswerMissing reports that a node did not answer, and has been silent for less than maxGapTimeout, or that it refuses until it reaches a peer.
 func readRemovedReplica(ctx context.Context, request *meridianv1.ReadLogRequest, nodes []node) (_ *meridianv1.ShardLog, isAnswerMissing bool) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -304,7 +304,7 @@ func readRemovedReplica(ctx context.Context, request *meridianv1.ReadLogRequest,
 			if err == nil && part.LastIndex > part.AfterIndex {
 				found.Store(part)
 				cancel()
-			} else if isSilent && !asked.detector.isSilent(maxGapTimeout) {
+			} else if isSilent && !asked.detector.isSilent(maxGapTimeout) || errors.Is(err, ErrRevocationCheckUnavailable) {
 				hasSilentNode.Store(true)
 			}
 		})

@@ -136,3 +136,34 @@ func TestRemovedReplicaIsReadWithoutALeader(t *testing.T) {
 		t.Fatalf("the log is %v with error %v, expected 3 entries and no gap", log, err)
 	}
 }
+
+// partitionedReplica refuses every call before resumeTime, as a node that reaches no peer does.
+type partitionedReplica struct {
+	fakeReplica
+	resumeTime time.Time
+}
+
+func (r partitionedReplica) ReadLog(ctx context.Context, request *meridianv1.ReadLogRequest, _ ...grpc.CallOption) (*meridianv1.ShardLog, error) {
+	if time.Now().Before(r.resumeTime) {
+		// The text is literal because nodes of other versions send it.
+		return nil, status.Error(codes.Unavailable, "this node cannot check the credential for a revocation until it reaches another node")
+	}
+	return r.fakeReplica.ReadLog(ctx, request)
+}
+
+func TestGapWaitsForAPartitionedNodeUpToATimeout(t *testing.T) {
+	for partitionDuration, expectedEntryCount := range map[time.Duration]int{15 * time.Second: 3, time.Hour: 0} {
+		synctest.Test(t, func(t *testing.T) {
+			f, log, startTime := new(follower), new(meridianv1.ShardLog), time.Now()
+			source := leader{node: node{client: fakeReplica{code: codes.OutOfRange}}}
+			former := node{client: partitionedReplica{fakeReplica{commitIndex: 3}, startTime.Add(partitionDuration)}}
+			for !f.confirmGap(source.readLog(t.Context(), log, 5, new(atomic.Int64), former)) {
+				time.Sleep(retryInterval)
+			}
+			if elapsed := time.Since(startTime); len(log.Entries) != expectedEntryCount || elapsed > maxGapTimeout+time.Second {
+				t.Errorf("partition of %v: %d entries after %v of simulated time, expected %d within %v",
+					partitionDuration, len(log.Entries), elapsed, expectedEntryCount, maxGapTimeout)
+			}
+		})
+	}
+}

@@ -15,6 +15,10 @@ import (
 // logPartBytes is the size at which a reply to ReadLog takes no further entry.
 const logPartBytes = 1 << 20
 
+// ErrRevocationCheckUnavailable is a node's refusal of an operator's call while it may lack a revocation.
+// A continuous backup recognizes it by its code and message, so neither may change.
+var ErrRevocationCheckUnavailable = status.Error(codes.Unavailable, "this node cannot check the credential for a revocation until it reaches another node")
+
 // GetLogPosition implements meridianv1.BackupsServer.
 func (s *Service) GetLogPosition(ctx context.Context, request *meridianv1.GetLogPositionRequest) (*meridianv1.ShardCut, error) {
 	server, err := s.findServer(request.Shard)

@@ -5,12 +5,12 @@ import (
 	"errors"
 	"time"
 
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/cluster/routing"
 	"github.com/dovetailforge/meridian/internal/cluster/topology"
+	"github.com/dovetailforge/meridian/internal/server/backup"
 )
 
 const (
@@ -57,7 +57,7 @@ func (p *process) awaitRevocations(ctx context.Context, credential *meridianv1.C
 // the operators' calls that pass neither the router nor the topology group's leader.
 func checkRevocations(ctx context.Context, agent *topology.Agent) error {
 	if agent.GetFreshness() != topology.FreshnessCurrent {
-		return status.Error(codes.Unavailable, "this node cannot check the credential for a revocation until it reaches another node")
+		return backup.ErrRevocationCheckUnavailable
 	}
 	// A revocation that has arrived since the authentication has ended ctx.
 	return status.FromContextError(ctx.Err()).Err()
