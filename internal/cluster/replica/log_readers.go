@@ -66,6 +66,15 @@ func (g *group) sendLogReaders(recipient ID) {
 	}
 }
 
+// broadcastLogReaders sends the host's readers to the other voters, because a restarted leader has none to send with a snapshot.
+func (g *group) broadcastLogReaders() {
+	for _, voter := range g.configuration.voters {
+		if voter != g.replica {
+			g.sendLogReaders(voter)
+		}
+	}
+}
+
 // inheritLogReader keeps all entries for a reader that the host does not know, until its first RetainEntries call or for timeout.
 func (h *Host) inheritLogReader(readerID uint64, timeout time.Duration) {
 	if _, isKnown := h.logReaders[readerID]; !isKnown {
@@ -136,11 +145,11 @@ func (g *group) getSegmentForReaders(lastSegment uint64) uint64 {
 // lastIndex of math.MaxUint64 for the last entry that the replica knows to be committed. The entries of a removed replica may end earlier.
 func (h *Host) FindEntries(group GroupID, afterIndex, lastIndex uint64, maxBytes int64, done func(*EntryRange, error)) {
 	h.postRequest(func() {
-		g := h.groupsByID[group]
-		if g != nil && lastIndex == math.MaxUint64 {
+		g, removed := h.groupsByID[group], h.findRemovedReplica(group, afterIndex)
+		if g != nil && removed == nil && lastIndex == math.MaxUint64 {
 			lastIndex = max(afterIndex, g.dispatched.index)
 		}
-		if removed := h.findRemovedReplica(group, afterIndex); removed != nil {
+		if removed != nil {
 			g, lastIndex = removed, min(lastIndex, removed.dispatched.index)
 		} else if g == nil || g.raft == nil || g.isSuspect || lastIndex > g.dispatched.index {
 			done(nil, fmt.Errorf("this node has no replica of group %d that has committed entry %d", group, lastIndex))

@@ -149,3 +149,57 @@ func TestSnapshotRecipientKeepsEntriesForTheReadersOfItsSender(t *testing.T) {
 		})
 	}
 }
+
+func TestEmptyReplicaDoesNotHideTheEntriesOfARemovedOne(t *testing.T) {
+	c := newTestCluster(t, 1, 4, 3)
+	moved := c.nodes[2]
+	afterIndex := moved.getStatus().AppliedIndex
+	moved.host.RetainEntries(1, map[GroupID]uint64{testGroup: afterIndex})
+	c.writeValues(3)
+	c.nodes[0].host.SetPlacement(testGroup, []platform.NodeID{1, 2, 4})
+	c.waitUntil("the replica is deleted", func() bool { return moved.getStatus().Replica == 0 })
+	c.nodes[0].host.SetPlacement(testGroup, []platform.NodeID{1, 2, 3})
+	// The step is shorter than the snapshot's transfer.
+	for stepCount := 0; moved.host.groupsByID[testGroup] == nil && stepCount < 1e6; stepCount++ {
+		c.RunFor(10 * time.Microsecond)
+	}
+	var found *EntryRange
+	var err error
+	var isEmpty bool
+	moved.host.FindEntries(testGroup, afterIndex, math.MaxUint64, 1<<20, func(result *EntryRange, failure error) {
+		present := moved.host.groupsByID[testGroup]
+		found, err, isEmpty = result, failure, present != nil && present.dispatched.index <= afterIndex
+	})
+	if c.RunFor(time.Second); err != nil || !isEmpty {
+		t.Fatalf("FindEntries returned %v with isEmpty = %t, expected no error beside an empty replica", err, isEmpty)
+	}
+	if entries, err := found.Read(); err != nil || len(entries) != 3 {
+		t.Fatalf("the removed replica has %d entries with error %v, expected 3", len(entries), err)
+	}
+}
+
+func TestNewReplicaInheritsAReaderThatOnlyFollowersKnow(t *testing.T) {
+	const valueCount = 100
+	c := newTestCluster(t, 1, 4, 3)
+	// The leader, node 1, has no reader, as after a restart.
+	for _, n := range c.nodes[1:3] {
+		n.host.RetainEntries(1, map[GroupID]uint64{testGroup: n.getStatus().AppliedIndex})
+	}
+	c.RunFor(logReaderTimeout / 2)
+	added, removed := c.nodes[3], c.nodes[2]
+	c.nodes[0].host.SetPlacement(testGroup, []platform.NodeID{1, 2, 4})
+	c.waitUntil("the replica is deleted", func() bool { return removed.getStatus().Replica == 0 })
+	c.nodes = []*testNode{c.nodes[0], c.nodes[1], added}
+	c.waitUntilReplicated(c.nodes...)
+	afterIndex := added.getStatus().AppliedIndex
+	c.writeAndCheckpoint(valueCount)
+	if entryCount, err := c.readEntries(added, afterIndex); err != nil || entryCount != valueCount {
+		t.Fatalf("the new replica has %d entries with error %v, expected %d", entryCount, err, valueCount)
+	}
+	c.RunFor(logReaderTimeout / 2)
+	for _, n := range c.nodes {
+		if _, err := c.readEntries(n, afterIndex); !errors.Is(err, ErrEntriesReleased) {
+			t.Fatalf("node %d returned error %v after the reader's deadline, expected ErrEntriesReleased", n.ID(), err)
+		}
+	}
+}

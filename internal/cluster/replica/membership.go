@@ -76,6 +76,7 @@ func (g *group) applyConfigurationChange(entry *raftpb.Entry) {
 		panic(fmt.Sprintf("group %d: entry %d is not a configuration change: %v", g.id, entry.GetIndex(), err))
 	}
 	g.setConfiguration(newConfiguration(entry.GetIndex(), g.raft.ApplyConfChange(change)))
+	g.broadcastLogReaders()
 	if g.isLeader() {
 		g.leading.settleIndex = g.lastEntry.index + 1
 		g.proposeEmptyEntry()

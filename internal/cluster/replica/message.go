@@ -53,7 +53,7 @@ const (
 	messageEntryQuery
 	// messageEntryReply: raft (a MsgApp of the query's term, with the first of those entries).
 	messageEntryReply
-	// messageLogReader precedes a snapshot offer, once for each reader of the sender's host: term, number (the reader's ID),
+	// messageLogReader precedes a snapshot offer and follows a configuration change, once for each reader of the sender's host: term, number (the reader's ID),
 	// entry (its index is the nanoseconds until the reader's deadline). Earlier releases ignore it.
 	messageLogReader
 )
