@@ -6,6 +6,9 @@
 
 **Cause.** A refusal of [the retention's probe](listed-but-unreadable-object.md) ended the prune.
 
-**Fix.** For the earlier of the two bases that the retention counts, the listing suffices if the probe is refused. The later one must be readable, so that the last readable base is never deleted. A prune does not repeat a refused read.
+**Fix.** For the earlier of the two bases that the retention counts, the listing suffices if a read of a part or an increment is refused with `InvalidObjectState`. The later one must be readable, so that the last readable base is never deleted. A prune does not repeat a refused read.
 
-**Test.** `TestRetentionCountsARefusedBaseOnlyBeforeAReadableOne` fails without the fix.
+**The first fix had two faults**, which a second such tester found. It accepted every refusal, so after `AccessDenied` the retention deleted the only readable base of a retained time. Such a refusal now ends the prune with a warning.
+It also covered only parts, so an increment in cold storage at a base's position still stopped the retention.
+
+**Tests.** `TestRetentionCountsARefusedBaseOnlyBeforeAReadableOne`, `TestRetentionDoesNotCountABaseWhoseAccessIsDenied` and `TestRetentionCountsABaseWhoseIncrementsAreInColdStorage` each fail without their fix.

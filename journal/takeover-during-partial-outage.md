@@ -7,7 +7,7 @@
 **Cause.** The cluster ID came only from those two objects, and an empty ID was accepted. Damage to both had always had this effect. [The detection of unreadable objects](listed-but-unreadable-object.md) let an outage cause it.
 
 **Fix.** The ID is then read from any other manifest or increment. If none is intact, the command neither writes nor prunes: it exits at its start, and retries later on.
-Only a running command whose last increment is still the location's last continues.
+Only a running command whose last increment or [newest manifest](cluster-check-stopped-running-backup.md) is still the location's last continues.
 
 **Cost.** A cluster's own command also does not start on a location without an intact manifest or increment. Nothing can be restored from that.
 

@@ -319,17 +319,21 @@ func (r repository) findRetainedBase(oldestTime int64) (_ *base, obsoleteIDs []s
 		return nil, nil, err
 	}
 	var laterBase *base
+	// Parts and increments in cold storage are not lost, but laterBase must be readable.
+	ignoreColdStorage := func(err error) error {
+		if laterBase != nil && isColdStorageError(err) {
+			return nil
+		}
+		return err
+	}
 	for _, object := range slices.Backward(objects) {
 		candidate, err := r.readBase(object)
 		if err == nil {
 			if laterBase != nil && candidate.getTime() > oldestTime {
 				continue
 			}
-			if err = r.verifyBase(candidate); err == nil {
-				if err = r.probeParts(candidate); laterBase != nil && isConfigurationError(err) {
-					// A bucket refuses reads of parts that it has moved to cold storage. They are not lost.
-					err = nil
-				}
+			if err = ignoreColdStorage(r.verifyBase(candidate)); err == nil {
+				err = ignoreColdStorage(r.probeParts(candidate))
 			}
 		}
 		switch {

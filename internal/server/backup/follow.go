@@ -206,7 +206,7 @@ func (f *follower) startRecording(ctx context.Context, startTime time.Time) {
 // still has every object that its restore needs. It repeats failed reads, and is safe on any goroutine.
 func (f *follower) recordBackup(ctx context.Context, asked node, written *storedState, startTime time.Time) error {
 	source := repository{retryingStore{f.repository.store, ctx}}
-	state, err := source.readState()
+	state, err := source.readNewestState()
 	if err == nil && state.hasActionsOf(written) {
 		err = f.probes.probeObjects(ctx, source, state.neededObjects)
 	}
@@ -232,7 +232,7 @@ func (f *follower) waitUntil(ctx context.Context, deadline time.Time) {
 
 // loadState replaces f.storedState.
 func (f *follower) loadState() error {
-	state, err := f.repository.readState()
+	state, err := f.repository.readStateAfter(&f.storedState)
 	if err != nil {
 		return err
 	}

@@ -18,6 +18,8 @@ import (
 	"github.com/dovetailforge/meridian/internal/verify/knownissue"
 )
 
+var errColdStorage = minio.ErrorResponse{StatusCode: http.StatusForbidden, Code: "InvalidObjectState"}
+
 func TestClusterIDIsReadFromEarlierObjects(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newTestRepository(t)
@@ -67,7 +69,7 @@ func TestRetentionCountsARefusedBaseOnlyBeforeAReadableOne(t *testing.T) {
 		obsolete, earlier := r.addChain()
 		newest := r.addBase(position{1, 2}, 30, formatVersion)
 		pruneWithRefusal := func(refused *base) error {
-			store := failReads(r.store, minio.ErrorResponse{StatusCode: http.StatusForbidden}, refused.getPartName(1, 0))
+			store := failReads(r.store, errColdStorage, refused.getPartName(1, 0))
 			return repository{readRetryingStore{newDamageDetectingStore(store), t.Context()}}.prune(30)
 		}
 		if pruneWithRefusal(newest) == nil || r.verifyParts(obsolete) != nil {
@@ -78,6 +80,76 @@ func TestRetentionCountsARefusedBaseOnlyBeforeAReadableOne(t *testing.T) {
 			t.Errorf("isKept = %t after %v, expected a deletion without retries", isKept, elapsed)
 		}
 	})
+}
+
+func TestRetentionDoesNotCountABaseWhoseAccessIsDenied(t *testing.T) {
+	r := newTestRepository(t)
+	readable, denied := r.addChain()
+	r.addBase(position{1, 2}, 30, formatVersion)
+	store := failReads(r.store, minio.ErrorResponse{StatusCode: http.StatusForbidden, Code: "AccessDenied"}, denied.getPartName(1, 0))
+	if (repository{store}).prune(25) == nil {
+		t.Error("prune did not report the refusal")
+	}
+	r.requireNoError(r.verifyParts(readable))
+}
+
+func TestRetentionCountsABaseWhoseIncrementsAreInColdStorage(t *testing.T) {
+	r := newTestRepository(t)
+	obsolete, earlier := r.addChain()
+	r.addBase(position{1, 2}, 30, formatVersion)
+	r.requireNoError(repository{failReads(r.store, errColdStorage, earlier.position.getIncrementName())}.prune(30))
+	if r.requireNoError(r.verifyParts(earlier)); r.verifyParts(obsolete) == nil {
+		t.Errorf("base %s was kept", obsolete.id)
+	}
+}
+
+// truncateChain deletes the last increment of addChain, and truncates each other increment and manifest.
+func (r *testRepository) truncateChain() {
+	r.requireNoError(r.store.DeleteObject(position{1, 5}.getIncrementName()))
+	for _, directory := range []string{baseDirectory, incrementDirectory} {
+		objects, err := r.store.ListObjects(directory, "")
+		r.requireNoError(err)
+		for _, object := range objects {
+			r.requireNoError(os.Truncate(filepath.Join(r.location, object.Name), 0))
+		}
+	}
+}
+
+func TestFollowerContinuesOnlyItsOwnTruncatedLocation(t *testing.T) {
+	own, foreign := newTestRepository(t), newTestRepository(t)
+	own.addChain()
+	_, newest := foreign.addChain()
+	// The IDs of addChain are constant, unlike those of newBase.
+	foreign.requireNoError(os.Rename(filepath.Join(foreign.location, newest.getManifestName()), filepath.Join(foreign.location, newBase(newest.position).getManifestName())))
+	f := newTestFollower(t, own.store)
+	own.requireNoError(f.loadState())
+	own.truncateChain()
+	foreign.truncateChain()
+	if f.repository = foreign.repository; f.loadState() == nil {
+		t.Error("the follower accepts a location with other manifests")
+	}
+	f.repository = own.repository
+	own.requireNoError(f.loadState())
+}
+
+func TestKnownIssueTruncatedLocationWithoutItsNewestManifestStopsTheBackup(t *testing.T) {
+	r := newTestRepository(t)
+	_, newest := r.addChain()
+	f := newTestFollower(t, r.store)
+	r.requireNoError(f.loadState())
+	r.truncateChain()
+	r.requireNoError(r.store.DeleteObject(newest.getManifestName()))
+	knownissue.ExpectFailure(t, f.loadState())
+}
+
+func TestRunningFollowerDoesNotReadEarlierManifests(t *testing.T) {
+	r := newTestRepository(t)
+	earlier, newest := r.addChain()
+	f := newTestFollower(t, r.store)
+	r.requireNoError(f.loadState())
+	store := failReads(r.store, errUnreadable, newest.getManifestName(), f.last.getIncrementName())
+	f.repository.store = failReads(store, errObjectFailure, earlier.getManifestName())
+	r.requireNoError(f.loadState())
 }
 
 func TestObjectWhoseReadsStallIsUnreadable(t *testing.T) {

@@ -49,6 +49,12 @@ func isConfigurationError(err error) bool {
 	return errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS) || errors.Is(err, errors.ErrUnsupported)
 }
 
+// isColdStorageError reports whether a bucket has refused a read because it has moved the object to cold storage.
+func isColdStorageError(err error) bool {
+	response, isResponse := errors.AsType[minio.ErrorResponse](err)
+	return isResponse && response.Code == "InvalidObjectState"
+}
+
 // ListObjects implements archive.Store.
 func (s retryingStore) ListObjects(directory, startAfter string) (objects []archive.Object, err error) {
 	err = retryAttempt(s.ctx, func() (err error) {

@@ -20,6 +20,8 @@ type storedState struct {
 	newestBase *base
 	// neededObjects are those parts and increments, as of readState.
 	neededObjects []archive.Object
+	// newestBaseID is from the name of the newest manifest, even an unusable one. Its random suffix identifies the location.
+	newestBaseID string
 	// last is the position of the last increment. lastDigest and completeTime are its own, or empty.
 	last         position
 	lastDigest   []byte
@@ -76,9 +78,16 @@ func (s *storedState) advanceTo(at position, increment *meridianv1.BackupIncreme
 
 // readState is readNewestState, with the cluster ID of an earlier object if the newest ones are unusable.
 func (r repository) readState() (storedState, error) {
+	return r.readStateAfter(&storedState{})
+}
+
+// readStateAfter is readState, but does not search for the cluster ID while the newest manifest is that of earlier.
+func (r repository) readStateAfter(earlier *storedState) (storedState, error) {
 	state, err := r.readNewestState()
 	if err == nil && state.clusterID == "" && state.damage != nil {
-		if state.clusterID, err = r.findClusterID(); errors.Is(err, errUnusable) {
+		if state.newestBaseID != "" && state.newestBaseID == earlier.newestBaseID {
+			state.clusterID = earlier.clusterID
+		} else if state.clusterID, err = r.findClusterID(); errors.Is(err, errUnusable) {
 			state.isClusterUnknown, err = true, nil
 		}
 	}
@@ -117,7 +126,7 @@ func (r repository) readNewestState() (state storedState, _ error) {
 	}
 	if len(manifests) > 0 {
 		newest, err := r.readBase(manifests[len(manifests)-1])
-		if state.last = newest.position; err == nil {
+		if state.last, state.newestBaseID = newest.position, newest.id; err == nil {
 			state.clusterID = newest.manifest.ClusterId
 			state.neededObjects, err = r.listParts(newest)
 		}
