@@ -146,6 +146,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [The checker reported a resolved `open_session` as a lost action](checker-resolved-sessions.md)
 - [The checker applied `without_session` to an instance](checker-role-of-a-resolution.md)
 - [The checker could not read a history across a restore](checker-slices-at-a-restore.md)
+- [The search for a location's cluster ID stopped a running backup](cluster-check-stopped-running-backup.md)
 - [The first node created the cluster a second time](cluster-created-twice.md)
 - [A refused conditional write discarded a base, or ended the follower](conditional-write-conflicts.md)
 - [A console test depended on the benchmark's data](console-test-hidden-effect.md)
@@ -187,6 +188,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [Queries that missed an acknowledged action](early-replies.md)
 - [A follower reported success for an empty location](emptied-backup-location.md)
 - [Payables of 0 stopped settlement](empty-payables.md)
+- [An empty replica hid the log of a removed one](empty-replica-hid-a-removed-log.md)
 - [A scope that allowed contracts also allowed the checkout of their escrow](escrow-in-scope.md)
 - [An exchange near the item limit could be offered, but not accepted](exchange-item-limit.md)
 - [One stack served two requests of an exchange](exchange-repeated-stack.md)
@@ -297,6 +299,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [A move that waited for a lost shard held a healthy shard's move budget](outage-held-move-budget.md)
 - [`status` called a partly sealed cluster sealed](partial-seal.md)
 - [An order with a second lease delayed other makers' settlements](participant-of-lost-book.md)
+- [A partitioned drained node ended the chain after 3 s](partitioned-drained-node-left-a-gap.md)
 - [Each failed manifest left a whole base in the store](parts-of-a-failed-base.md)
 - [A peer accepted the original of a copied node](peer-accepted-superseded-original.md)
 - [An instance's copy joined a service's pending action](pending-beside-a-stored-result.md)
@@ -336,6 +339,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [Resolve returned an instance's result to a service](resolve-of-a-shared-id.md)
 - [A plain restart counted as a reboot](restart-counted-as-reboot.md)
 - [A restarted or cut-off node accepted a revoked token](restart-forgot-revocation.md)
+- [A restarted leader passed no reader to new nodes](restarted-leader-passed-no-reader.md)
 - [An order that expired before a restore defeated its identifier floor and its cut](restore-and-expired-orders.md)
 - [One failed read of the archive ended a restore](restore-archive-retry.md)
 - [A restore dropped stored entries after a catch-up during an outage](restore-dropped-waiting-entries.md)
