@@ -148,6 +148,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [The checker could not read a history across a restore](checker-slices-at-a-restore.md)
 - [The search for a location's cluster ID stopped a running backup](cluster-check-stopped-running-backup.md)
 - [The first node created the cluster a second time](cluster-created-twice.md)
+- [Manifests in cold storage stop the retention (open)](cold-manifests-stop-retention.md)
 - [A refused conditional write discarded a base, or ended the follower](conditional-write-conflicts.md)
 - [A console test depended on the benchmark's data](console-test-hidden-effect.md)
 - [The console's token outlived Sign out](console-token-after-sign-out.md)
@@ -398,6 +399,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [`status` blamed the disk for a missing backup or `--archive`](status-blamed-the-disk.md)
 - [A rack name with invalid UTF-8 broke the status](status-with-invalid-utf8.md)
 - [A disk without a free byte failed the stop, and a drain freed no space](stop-and-drain-on-a-full-disk.md)
+- [A store outage uses up the wait for a silent node (open)](store-outage-uses-gap-timeout.md)
 - [A peer ignored a superseded lineage if it knew the later one](superseded-lineage-not-recorded.md)
 - [A node whose disk had recovered got no replica](sync-latency-of-an-idle-node.md)
 - [Another cluster took a backup's location over during a partial outage](takeover-during-partial-outage.md)
@@ -424,5 +426,6 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [Unread unary gRPC responses had no bound](unread-unary-responses.md)
 - [One unreadable base left no space for later bases](unreadable-base-filled-the-location.md)
 - [Unreadable increments after `--until` delay a restore (open)](unreadable-increments-delay-restore.md)
+- [Unreadable manifests delay a backup's start (open)](unreadable-manifests-delay-start.md)
 - [A client that had pinged once got empty batches that it had not asked for](unsolicited-empty-batches.md)
 - [The version step of a large topology exceeded a frame](version-step-exceeded-a-frame.md)

@@ -188,3 +188,47 @@ func TestKnownIssueRestoreWaitsForEachUnreadableIncrementAfterItsTime(t *testing
 		knownissue.ExpectFailure(t, violation)
 	})
 }
+
+func TestKnownIssueManifestsInColdStorageStopTheRetention(t *testing.T) {
+	r := newTestRepository(t)
+	obsolete, earlier := r.addChain()
+	r.addBase(position{1, 2}, 30, formatVersion)
+	knownissue.ExpectFailure(t, repository{failReads(r.store, errColdStorage, obsolete.getManifestName(), earlier.getManifestName())}.prune(30))
+}
+
+func TestKnownIssueStartingBackupWaitsForEachUnreadableManifest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, startTime := newTestRepository(t), time.Now()
+		names := []string{position{1, 7}.getIncrementName()}
+		for sequence := range uint64(8) {
+			_, err := r.writeIncrement(position{1, sequence}, &meridianv1.BackupIncrement{FormatVersion: formatVersion, ClusterId: "owner"})
+			if r.requireNoError(err); sequence < 6 {
+				names = append(names, r.addBase(position{1, sequence}, 10, formatVersion).getManifestName())
+			}
+		}
+		_, err := repository{readRetryingStore{newDamageDetectingStore(failReads(r.store, io.ErrUnexpectedEOF, names...)), t.Context()}}.readState()
+		r.requireNoError(err)
+		var violation error
+		if elapsed := time.Since(startTime); elapsed > 4*retryTimeout {
+			violation = fmt.Errorf("readState took %v with 6 unreadable manifests", elapsed)
+		}
+		knownissue.ExpectFailure(t, violation)
+	})
+}
+
+func TestKnownIssueStoreOutageUsesUpTheWaitForASilentNode(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newTestFollower(t, newTestRepository(t).store)
+		f.confirmGap(errAnswerMissing)
+		// During an outage of the store, the follower asks no node. It loads its state afterwards.
+		time.Sleep(maxGapTimeout)
+		if err := f.loadState(); err != nil {
+			t.Fatal(err)
+		}
+		var violation error
+		if f.confirmGap(errAnswerMissing) {
+			violation = errors.New("the first missing answer after the outage ended the chain")
+		}
+		knownissue.ExpectFailure(t, violation)
+	})
+}
