@@ -252,6 +252,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [An increment that was lost during a base made that base useless](increment-lost-during-a-base.md)
 - [A restored shard's first snapshot waited 2 s](initial-snapshot-was-postponed.md)
 - [The input of paused gRPC streams had no bound](input-of-paused-streams.md)
+- [`inspect account --limit` does not bound wallets and orders (open)](inspect-limit.md)
 - [An isolated node listed the credentials for a revoked operator](isolated-node-listed-credentials.md)
 - [Join tokens of an early image hid real changes](join-tokens-of-an-image-hid-changes.md)
 - [An instance's closure answered a service's call](joined-calls-and-closures.md)

@@ -9,6 +9,6 @@ the stack's provenance reversed the two expiries, and with 3 or 100 it did not. 
 that order to the page boundaries.
 
 **Not fixed.** No fix was tried. A tie-break in `compareTraces` would not give execution order, since a trace lists only its own effects, without their
-indexes in the transaction. `docs/history.md` now refers to `get_transaction` for that order.
+indexes in the transaction.
 
 **Test.** `TestKnownIssueProvenanceEffectOrderDependsOnLimit`.
