@@ -34,8 +34,10 @@ type provenance struct {
 	knownTraces map[traceKey]*trace
 
 	records []*meridianv1.TransactionRecord
-	// The first completeCount records have their actors' fields, and sizeBytes is their size. The effects of the others are in reverse order.
+	// The first completeCount records have their effects and their actors' fields, and sizeBytes is their size.
 	completeCount, sizeBytes int
+	// pendingEffects has the effects of each of the other records.
+	pendingEffects []effectGroups
 }
 
 func (s *Service) getProvenance(ctx context.Context, request *meridianv1.GetProvenance, response *meridianv1.Response) error {
@@ -144,56 +146,38 @@ func (p *provenance) insertTrace(inserted *trace) {
 	p.traces = slices.Insert(p.traces, index, inserted)
 }
 
-// addEffects adds effects, of the transaction of part, to the page. They precede those of the traces that linked theirs.
+// addEffects adds effects, of the transaction of part, to the page.
 func (p *provenance) addEffects(part *meridianv1.TransactionRecord, effects []*meridianv1.Effect) {
 	if len(effects) == 0 {
 		return
 	}
 	if len(p.records) == 0 || history.GetPosition(p.records[len(p.records)-1]) != history.GetPosition(part) {
-		p.records = append(p.records, copyHeader(part, nil))
+		p.records, p.pendingEffects = append(p.records, copyHeader(part)), append(p.pendingEffects, effectGroups{})
 	}
 	last := &p.records[len(p.records)-1]
 	if (*last).Result == nil && part.Result != nil {
-		*last = copyHeader(part, (*last).Effects)
+		*last = copyHeader(part)
 	}
-	if effects[0].Type == meridianv1.EffectType_EFFECT_TYPE_ITEMS_IMPORTED && len((*last).Effects) > 0 {
-		// One effect stands for all the items of an import.
-		return
-	}
-	(*last).Effects = p.addReversedEffects((*last).Effects, effects)
+	p.pendingEffects[len(p.pendingEffects)-1].addEffects(effects)
 }
 
-// addReversedEffects appends effects to reversed, last first. If the item was merged into an ancestor, both report that merge,
-// and the ancestor's later effects follow it.
-func (p *provenance) addReversedEffects(reversed, effects []*meridianv1.Effect) []*meridianv1.Effect {
-	isMerge := func(found *meridianv1.Effect) bool {
-		return found.Type == meridianv1.EffectType_EFFECT_TYPE_ITEM_MERGED && found.RelatedItemId == p.itemID
-	}
-	slices.Reverse(effects)
-	if index := slices.IndexFunc(effects, isMerge); index >= 0 {
-		if knownIndex := slices.IndexFunc(reversed, isMerge); knownIndex >= 0 {
-			reversed, effects = slices.Insert(reversed, knownIndex, effects[:index]...), effects[index+1:]
-		}
-	}
-	return append(reversed, effects...)
-}
-
-// copyHeader returns a copy of record that has effects instead of its own.
-func copyHeader(record *meridianv1.TransactionRecord, effects []*meridianv1.Effect) *meridianv1.TransactionRecord {
+// copyHeader returns a copy of record without its effects.
+func copyHeader(record *meridianv1.TransactionRecord) *meridianv1.TransactionRecord {
 	own := record.Effects
 	record.Effects = nil
 	header := record.CloneVT()
-	record.Effects, header.Effects = own, effects
+	record.Effects = own
 	return header
 }
 
-// completeRecords adds the fields that only the actor's shard stores to the records that lack them.
+// completeRecords adds the effects, and the fields that only the actor's shard stores, to the records that lack them.
 func (p *provenance) completeRecords(ctx context.Context) error {
 	records := p.records[p.completeCount:]
-	err := p.loader.runCalls(ctx, len(records), func(ctx context.Context, index int) error {
+	err := p.loader.runCalls(ctx, len(records), func(ctx context.Context, index int) (err error) {
 		record := records[index]
-		if slices.Reverse(record.Effects); record.Actor == 0 || record.Result != nil {
-			return nil
+		record.Effects, err = p.loader.service.orderEffects(ctx, record, p.pendingEffects[index])
+		if err != nil || record.Actor == 0 || record.Result != nil {
+			return err
 		}
 		request := shardRequest{
 			operation: operationListPlacement, key: record.Actor, filter: record.TransactionId,
@@ -208,6 +192,6 @@ func (p *provenance) completeRecords(ctx context.Context) error {
 	for _, record := range records {
 		p.sizeBytes += record.SizeVT()
 	}
-	p.completeCount = len(p.records)
+	p.completeCount, p.pendingEffects = len(p.records), nil
 	return err
 }
