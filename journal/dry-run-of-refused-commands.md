@@ -1,4 +1,4 @@
-# Dry runs accepted three more refused commands (one is open)
+# Dry runs accepted three more refused commands
 
 **Found by** an independent tester (a model) of [the earlier fix](dry-run-limits.md).
 
@@ -10,9 +10,11 @@ The dry run of `confiscate` read neither account.
 
 **Fix.** `compensate` refuses the reserved account before it connects. The dry run of a new confiscation calls `checkOverflow` for the recipient.
 
-**Open.** That dry run still does not read the source account, so it misses the limit of 20,000 items, too low a balance, and an item that is gone or checked out.
-No fix was tried: it would repeat the ledger's rules in the CLI. `docs/support.md` lists these cases. The command is rejected whole.
+It also calls `checkSourceAccount`, which applies the operations in order to a copy of the source account. That finds more than 20,000 items, too low a
+balance or quantity, and an item that is gone, checked out or taken by an earlier `--item`. The API cannot evaluate an action without executing it, so
+these rules are repeated in the CLI, and the tests run each case both as a dry run and on the ledger.
 
-**Cost.** One read in a dry run.
+**Cost.** Two reads in a dry run, and with `--item` one more for each 1,000 items of the source account.
 
-**Tests.** `TestCompensationOfReservedAccountIsRefused`, `TestDryRunOfConfiscationFailsForOverflowOfRecipient` and `TestKnownIssueDryRunAcceptsConfiscationAboveItemLimit`.
+**Tests.** `TestCompensationOfReservedAccountIsRefused`, `TestDryRunOfConfiscationFailsForOverflowOfRecipient`, `TestDryRunRefusesConfiscationAboveItemLimit`
+and `TestDryRunOfConfiscationAgreesWithTheLedger`.

@@ -62,6 +62,9 @@ func (c *confiscation) checkTicket(command *cobra.Command, ledger *client.Client
 	if err != nil || isRepeat || !c.isDryRun {
 		return err
 	}
+	if err := checkSourceAccount(command.Context(), ledger, request.GetAction()); err != nil {
+		return err
+	}
 	return checkOverflow(command.Context(), ledger, request.GetAction(), c.recipient)
 }
 

@@ -27,6 +27,11 @@ type callFunction func(ledger *client.Client, ctx context.Context, request *meri
 func (r requestCommand) build() *cobra.Command { return r.buildWithCall((*client.Client).Call) }
 
 func (r requestCommand) buildWithCall(call callFunction) *cobra.Command {
+	return r.buildWithLimit(call, nil)
+}
+
+// buildWithLimit returns a command that bounds the lists of its read by *limit, unless limit is nil.
+func (r requestCommand) buildWithLimit(call callFunction, limit *uint32) *cobra.Command {
 	command := &cobra.Command{Use: r.use, Short: r.short, Args: cobra.ExactArgs(r.argumentCount)}
 	connection := addConnectionFlags(command)
 	asJSON := command.Flags().Bool("json", false, "print the response as JSON")
@@ -45,7 +50,9 @@ func (r requestCommand) buildWithCall(call callFunction) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		response.Tag = 0
+		if response.Tag = 0; limit != nil {
+			return printBoundedRead(command, response, *limit, *asJSON)
+		}
 		return printMessage(command, response, *asJSON)
 	}
 	return command
@@ -98,14 +105,17 @@ func newInspectCommand() *cobra.Command {
 	}
 	var limit uint32
 	var afterItemID uint64
-	command.PersistentFlags().Uint32Var(&limit, "limit", 50, "the most items, transactions, price levels or candles to show")
+	command.PersistentFlags().Uint32Var(&limit, "limit", 50, "the most wallets, orders, items, transactions, price levels or candles to show")
 	account := requestCommand{"account ACCOUNT", "Show an account's wallets, lease, orders and items", 1, func(p *argumentParser) *meridianv1.Request {
 		return client.NewRead(nil, &meridianv1.AccountQuery{
-			Account: p.takeAccount(), Wallets: true, Status: true, Orders: true, ItemLimit: limit, AfterItemId: afterItemID,
+			Account: p.takeAccount(), Wallets: true, Status: true, Orders: true, ItemLimit: getItemLimit(limit), AfterItemId: afterItemID,
 		})
-	}}.build()
+	}}.buildWithLimit((*client.Client).Call, &limit)
 	account.Flags().Uint64Var(&afterItemID, "after-item", 0, "list the items whose IDs are above this one")
-	command.AddCommand(account, newProvenanceCommand(&limit), newDescendantsCommand(&limit))
+	book := requestCommand{"book COMMODITY", "Show a book's depth and candles", 1, func(p *argumentParser) *meridianv1.Request {
+		return client.NewRead(newBookQuery(p.takeCommodity(), limit))
+	}}.buildWithLimit((*client.Client).Call, &limit)
+	command.AddCommand(account, book, newProvenanceCommand(&limit), newDescendantsCommand(&limit))
 	for _, subcommand := range []requestCommand{
 		{"history ACCOUNT", "Show an account's latest transactions", 1, func(p *argumentParser) *meridianv1.Request {
 			return &meridianv1.Request{Body: &meridianv1.Request_ListHistory{ListHistory: &meridianv1.ListHistory{Account: p.takeAccount(), Limit: limit}}}
@@ -118,9 +128,6 @@ func newInspectCommand() *cobra.Command {
 		}},
 		{"request ACCOUNT REQUEST_ID", "Show the result and effects of an actor's request", 2, func(p *argumentParser) *meridianv1.Request {
 			return &meridianv1.Request{Body: &meridianv1.Request_GetTransaction{GetTransaction: &meridianv1.GetTransaction{Actor: p.takeAccount(), RequestId: p.takeRequestID()}}}
-		}},
-		{"book COMMODITY", "Show a book's depth and candles", 1, func(p *argumentParser) *meridianv1.Request {
-			return client.NewRead(&meridianv1.BookQuery{Commodity: p.takeCommodity(), Depth: limit, CandleCount: limit})
 		}},
 	} {
 		command.AddCommand(subcommand.build())

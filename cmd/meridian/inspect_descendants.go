@@ -25,6 +25,8 @@ type descendantRow struct {
 	Quantity int64  `json:"quantity,string"`
 	// Outflows lists the effects by which units left the item other than in a split.
 	Outflows []string `json:"outflows"`
+	// HasMore is set in the last row of a list that --limit has truncated.
+	HasMore bool `json:"has_more,omitempty"`
 }
 
 func loadDescendantRow(ctx context.Context, ledger *client.Client, descendant *client.Descendant) (descendantRow, error) {
@@ -87,6 +89,7 @@ func newDescendantsCommand(limit *uint32) *cobra.Command {
 			}
 			if !*showsAll && *limit != 0 && len(rows) == int(*limit) {
 				fmt.Fprintf(command.ErrOrStderr(), "The trace goes on after these %d items; --all shows the rest.\n", *limit)
+				rows[len(rows)-1].HasMore = true
 				break
 			}
 			row, err := loadDescendantRow(ctx, ledger, descendant)

@@ -64,7 +64,7 @@ func TestDescendantsFollowSplitsMergesAndCrafts(t *testing.T) {
 		fmt.Sprintf("%d 10 split from %d 4 0 10 burned", second, pile),
 		fmt.Sprintf("%d 1 minted from %d 5 1 -", product, second))
 	f.expectDescendants(product, fmt.Sprintf("%d - 5 1 -", product))
-	f.expectOutput(fmt.Sprintf(`after these 2 items.*"item_id": "%d", "parent_id": "%d", "origin": "split"[^{]*$`, first, root),
+	f.expectOutput(fmt.Sprintf(`after these 2 items.*"item_id": "%d", "parent_id": "%d", "origin": "split"[^{]*"has_more": true[^{]*$`, first, root),
 		fmt.Sprintf("inspect descendants %d --limit 2 --json", root))
 	f.expectOutput(fmt.Sprintf("^ITEM.*%d 1 minted", product), fmt.Sprintf("inspect descendants %d --limit 2 --all", root))
 	f.expectOutput("error: .*NOT_FOUND", "inspect descendants 123456789")
