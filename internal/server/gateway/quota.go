@@ -1,7 +1,7 @@
 package gateway
 
 import (
-	"slices"
+	"math"
 	"sync"
 	"time"
 
@@ -27,16 +27,16 @@ type quotaTable struct {
 // quotaWindow holds the charges of the last minute, oldest first, and their sums.
 type quotaWindow struct {
 	charges          []quotaCharge
-	money, itemUnits float64
+	money, itemUnits uint64
 }
 
 // quotaCharge holds the amounts that were minted in one quotaInterval.
 type quotaCharge struct {
-	money, itemUnits float64
+	money, itemUnits uint64
 	expiryTime       time.Duration
 }
 
-func (w *quotaWindow) addCharge(money, itemUnits float64, now time.Duration) {
+func (w *quotaWindow) addCharge(money, itemUnits uint64, now time.Duration) {
 	expiryTime := now.Truncate(quotaInterval) + quotaInterval + time.Minute
 	if len(w.charges) == 0 || w.charges[len(w.charges)-1].expiryTime < expiryTime {
 		w.charges = append(w.charges, quotaCharge{expiryTime: expiryTime})
@@ -47,30 +47,28 @@ func (w *quotaWindow) addCharge(money, itemUnits float64, now time.Duration) {
 }
 
 func (w *quotaWindow) expireCharges(now time.Duration) {
-	if len(w.charges) == 0 || w.charges[0].expiryTime > now {
-		return
-	}
-	// The sums are recomputed, because subtraction would accumulate rounding errors.
-	*w = quotaWindow{charges: slices.DeleteFunc(w.charges, func(charge quotaCharge) bool { return charge.expiryTime <= now })}
-	for _, charge := range w.charges {
-		w.money, w.itemUnits = w.money+charge.money, w.itemUnits+charge.itemUnits
+	for ; len(w.charges) > 0 && w.charges[0].expiryTime <= now; w.charges = w.charges[1:] {
+		w.money, w.itemUnits = w.money-w.charges[0].money, w.itemUnits-w.charges[0].itemUnits
 	}
 }
 
+// addSaturating returns the sum, or math.MaxUint64, which exceeds every quota, if it overflows.
+func addSaturating(left, right uint64) uint64 { return left + min(right, math.MaxUint64-left) }
+
 // sumMints returns the money and the item units that compiled mints.
-func sumMints(compiled *command.Command) (money, itemUnits float64) {
+func sumMints(compiled *command.Command) (money, itemUnits uint64) {
 	for index := range compiled.Operations {
 		if operation := &compiled.Operations[index]; operation.Type.Has(command.MintsMoney) {
-			money += float64(operation.Amount)
+			money = addSaturating(money, uint64(operation.Amount))
 		} else if operation.Type.Has(command.MintsItems) {
-			itemUnits += float64(operation.Amount)
+			itemUnits = addSaturating(itemUnits, uint64(operation.Amount))
 		}
 	}
 	if compiled.Type == command.TypeImport {
 		columns := &meridianv1.ItemColumns{}
 		_ = columns.UnmarshalVT(compiled.Payload) // The compiler has encoded it.
 		for _, quantity := range columns.Quantities {
-			itemUnits += float64(quantity)
+			itemUnits = addSaturating(itemUnits, uint64(quantity))
 		}
 	}
 	return money, itemUnits
@@ -97,10 +95,10 @@ func (t *quotaTable) chargeMints(credential *meridianv1.Credential, compiled *co
 	defer t.mutex.Unlock()
 	now := clock.MonotonicTime()
 	window := t.refreshWindow(credential, now)
-	if window.money+money > float64(credential.MoneyQuota) {
+	if addSaturating(window.money, money) > uint64(credential.MoneyQuota) {
 		return newQuotaFailure(credential, "money", money, credential.MoneyQuota)
 	}
-	if window.itemUnits+itemUnits > float64(credential.ItemQuota) {
+	if addSaturating(window.itemUnits, itemUnits) > uint64(credential.ItemQuota) {
 		return newQuotaFailure(credential, "item units", itemUnits, credential.ItemQuota)
 	}
 	window.addCharge(money, itemUnits, now)
@@ -120,8 +118,8 @@ func (t *quotaTable) refreshWindow(credential *meridianv1.Credential, now time.D
 	return window
 }
 
-func newQuotaFailure(credential *meridianv1.Credential, unit string, minted float64, quota int64) *meridianv1.Error {
-	return newFailure(meridianv1.Code_CODE_QUOTA_EXCEEDED, "minting %.0f %s exceeds the quota of credential %q, %d a minute", minted, unit, credential.Name, quota)
+func newQuotaFailure(credential *meridianv1.Credential, unit string, minted uint64, quota int64) *meridianv1.Error {
+	return newFailure(meridianv1.Code_CODE_QUOTA_EXCEEDED, "minting %d %s exceeds the quota of credential %q, %d a minute", minted, unit, credential.Name, quota)
 }
 
 // quotaLookup is the sink of the query that replaces an action beyond a quota. The action may be a retry,
