@@ -51,6 +51,8 @@ Unless a row says otherwise, "fixed" rests on the journal file that it names and
 | ledger | Invalid UTF-8 in `note` breaks the history's JSON | Refuted by reading: a note is stored as `metadata`, which is bytes. A record's two strings, `kind` and `operator`, allow only ASCII |
 | ledger | Draws on one wallet over three shards end unknown | Not reproduced in four runs: [draws-under-overload.md](draws-under-overload.md). Not tried again |
 | gateway | A revoked token uses any JSON method or an open stream | Fixed: [revoked-open-request.md](revoked-open-request.md) |
+| gateway | A mint quota rounds amounts above 2^53 | Fixed: [mint-quota-rounding.md](mint-quota-rounding.md) |
+| gateway | A caller's data in a response matches the refusal of a large move | Fixed: [result-matched-move-refusal.md](result-matched-move-refusal.md) |
 | gateway | A mint quota allows twice its amount | Fixed: [mint-quota-window.md](mint-quota-window.md) |
 | SDK | An assigned ID is replaced in an action of another actor | Fixed: [sdk-replaced-request-id.md](sdk-replaced-request-id.md) |
 | SDK | `timeout_ms`, `RequestTimeout` and renewals never leave a silent node | Fixed, but the case behind a load balancer was not run again: [sdk-silent-node.md](sdk-silent-node.md) |

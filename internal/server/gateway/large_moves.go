@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/cluster/routing"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
 	"github.com/dovetailforge/meridian/internal/ledger/economy"
@@ -31,12 +32,20 @@ type limitedMove struct {
 
 // DeliverReply implements routing.Sink.
 func (m *limitedMove) DeliverReply(token uint64, status routing.Status, payload []byte) {
-	// Another response with these bytes would only cause a repeat under the same request ID.
-	if bytes.Contains(payload, largeMoveMessage) {
+	if isLargeMoveRefusal(payload) {
 		m.exchange.gateway.largeMoves.addMove(m)
 	} else {
 		m.exchange.DeliverReply(token, status, payload)
 	}
+}
+
+// isLargeMoveRefusal decodes only a payload that contains the message. The burned_amounts of a result can have the same bytes.
+func isLargeMoveRefusal(payload []byte) bool {
+	if !bytes.Contains(payload, largeMoveMessage) {
+		return false
+	}
+	response := &meridianv1.Response{}
+	return response.UnmarshalVT(payload) == nil && response.Error.GetMessage() == economy.LargeMoveMessage
 }
 
 // unlimitedMove is the sink of a limitedMove that has left the queue.

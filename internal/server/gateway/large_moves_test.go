@@ -134,3 +134,20 @@ func TestKnownIssueSlowLargeMoveFailsUnrelatedOnes(t *testing.T) {
 	}
 	knownissue.ExpectFailure(t, violation)
 }
+
+func TestResultThatEncodesTheRefusalMessageIsNotQueued(t *testing.T) {
+	cluster, node := startCluster(t, gateway.Options{})
+	stream := openExchangeWithRole(t, cluster, meridianv1.Role_ROLE_SERVICE)
+	// A packed amount below 128 is encoded as one byte of that value.
+	result := &meridianv1.ActionResult{}
+	for _, character := range economy.LargeMoveMessage {
+		result.BurnedAmounts = append(result.BurnedAmounts, int64(character))
+	}
+	committed, refused := sendMove(t, node, stream, 1, 60_000), sendMove(t, node, stream, 2, 60_000)
+	committed.Answer(&meridianv1.Response{Action: result})
+	refuseLargeMoves(refused)
+	receiveMove(t, node, 2, false).Answer(&meridianv1.Response{})
+	if counts := countCodes(stream, 2); counts[meridianv1.Code_CODE_OK] != 2 {
+		t.Errorf("the moves got %v, expected CODE_OK twice", counts)
+	}
+}
