@@ -9,6 +9,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -43,7 +44,7 @@ func runWithEachProtocol(t *testing.T, test func(t *testing.T, protocol client.P
 
 func startEventLoop(t *testing.T) *client.EventLoop {
 	loop, err := client.NewEventLoop()
-	if errors.Is(err, errors.ErrUnsupported) {
+	if runtime.GOOS != "linux" && errors.Is(err, errors.ErrUnsupported) {
 		t.Skip(err)
 	} else if err != nil {
 		t.Fatal(err)
