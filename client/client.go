@@ -17,6 +17,7 @@ import (
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/api/wire"
+	"github.com/dovetailforge/meridian/internal/base/dial"
 	"github.com/dovetailforge/meridian/internal/base/retry"
 )
 
@@ -31,6 +32,7 @@ type Client struct {
 	tlsConfig *tls.Config
 	// addresses starts with the preferred address.
 	addresses []string
+	rotation  dial.Rotation
 	startTime time.Time
 	lifetime  context.Context
 	cancel    context.CancelFunc

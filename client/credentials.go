@@ -92,14 +92,31 @@ const (
 
 // DialGRPC returns a gRPC connection to address that verifies the node with config and presents token.
 func DialGRPC(address string, config *tls.Config, token string) (*grpc.ClientConn, error) {
-	return dialGRPCWithTransport(address, credentials.NewTLS(config), token, 0)
+	rotation := &dial.Rotation{}
+	return dialGRPCWithTransport(address, rotatingCredentials{credentials.NewTLS(config), rotation, address}, token, dial.Dialer{Rotation: rotation})
 }
 
-// dialGRPCWithTransport limits each TCP connection attempt to dialTimeout, or to gRPC's timeout if that is 0.
-func dialGRPCWithTransport(address string, transport credentials.TransportCredentials, token string, dialTimeout time.Duration) (*grpc.ClientConn, error) {
+// rotatingCredentials makes gRPC reconnect to the next IP address of address after a failed handshake.
+type rotatingCredentials struct {
+	credentials.TransportCredentials
+	rotation *dial.Rotation
+	address  string
+}
+
+// ClientHandshake implements credentials.TransportCredentials.
+func (c rotatingCredentials) ClientHandshake(ctx context.Context, authority string, socket net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	connection, info, err := c.TransportCredentials.ClientHandshake(ctx, authority, socket)
+	if err != nil {
+		c.rotation.ReportFailure(c.address)
+	}
+	return connection, info, err
+}
+
+// dialGRPCWithTransport limits each TCP connection attempt to dialer.Timeout, or to gRPC's timeout if that is 0.
+func dialGRPCWithTransport(address string, transport credentials.TransportCredentials, token string, dialer dial.Dialer) (*grpc.ClientConn, error) {
 	return grpc.NewClient("passthrough:///"+address,
 		grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
-			return dial.Dialer{Timeout: dialTimeout}.DialContext(ctx, "tcp", address)
+			return dialer.DialContext(ctx, "tcp", address)
 		}),
 		grpc.WithTransportCredentials(transport),
 		grpc.WithPerRPCCredentials(bearerToken(token)),

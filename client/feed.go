@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/credentials"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/base/dial"
 )
 
 const (
@@ -78,6 +79,7 @@ type feedReader struct {
 	failureCount int
 	// These count the attempts on each kind of address.
 	configuredAttemptCount, learnedAttemptCount int
+	rotation                                    dial.Rotation
 	// learnedAddresses is from the latest routes or status.
 	learnedAddresses atomic.Pointer[[]string]
 }
@@ -139,11 +141,14 @@ func fetchNodeAddresses(ctx context.Context, connection *grpc.ClientConn) (addre
 
 func (r *feedReader) readFromNode(ctx context.Context, address string) error {
 	// connectTimeout keeps an unreachable address from using the timeout for a batch, which grows with each retry.
-	connection, err := dialGRPCWithTransport(address, credentials.NewTLS(r.client.tlsConfig), r.client.options.Credentials.Token, connectTimeout)
+	dialer := dial.Dialer{Timeout: connectTimeout, Rotation: &r.rotation}
+	connection, err := dialGRPCWithTransport(address, credentials.NewTLS(r.client.tlsConfig), r.client.options.Credentials.Token, dialer)
 	if err != nil {
 		return err
 	}
 	defer connection.Close()
+	// Another attempt follows only if this one fails.
+	defer r.rotation.ReportFailure(address)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	if !r.client.options.DisableRouting {

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
@@ -73,6 +74,9 @@ func (c *Client) dialLink(ctx context.Context, address string) (*link, error) {
 		err = ctx.Err()
 	}
 	if err != nil {
+		if !errors.Is(err, context.Canceled) {
+			c.rotation.ReportFailure(address)
+		}
 		dialed.cancel()
 		return nil, fmt.Errorf("connect to %s: %w", address, convertStatus(err))
 	}
@@ -81,7 +85,7 @@ func (c *Client) dialLink(ctx context.Context, address string) (*link, error) {
 }
 
 func (c *Client) openFramedStream(dialed *link) error {
-	socket, err := dial.Dialer{Timeout: connectTimeout}.DialContext(dialed.lifetime, "tcp", dialed.address)
+	socket, err := dial.Dialer{Timeout: connectTimeout, Rotation: &c.rotation}.DialContext(dialed.lifetime, "tcp", dialed.address)
 	if err != nil {
 		return err
 	}
@@ -96,7 +100,7 @@ func (c *Client) openFramedStream(dialed *link) error {
 
 func (c *Client) openGRPCStream(dialed *link) (wire.Stream, error) {
 	transport := &monitoredCredentials{TransportCredentials: credentials.NewTLS(c.tlsConfig), monitor: &dialed.input}
-	connection, err := dialGRPCWithTransport(dialed.address, transport, c.options.Credentials.Token, 0)
+	connection, err := dialGRPCWithTransport(dialed.address, transport, c.options.Credentials.Token, dial.Dialer{Rotation: &c.rotation})
 	if err != nil {
 		return nil, err
 	}

@@ -12,6 +12,6 @@ The SDK and the commands use it. So do the connections and probes between nodes 
 
 **Cost.** With several addresses and a round trip above the delay, a dial starts connections that it then closes.
 
-**Limit.** An address that accepts the connection and then stays silent, or [refuses the client](host-name-with-refusing-address.md), is still chosen.
+**Limit.** An address that accepts the connection and then stays silent, or refuses the client, was still chosen until [a later fix](host-name-with-refusing-address.md).
 
 **Tests.** `TestHostNameWithUnreachableFirstAddressConnectsToSecond` and `TestLastOfManyAddressesIsTriedWithinTimeout`.

@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -20,6 +21,7 @@ import (
 
 	"github.com/dovetailforge/meridian/client"
 	"github.com/dovetailforge/meridian/internal/base/clusterdir"
+	"github.com/dovetailforge/meridian/internal/base/dial"
 )
 
 const connectTimeout = 2 * time.Second
@@ -98,25 +100,60 @@ func findLiveAddress(ctx context.Context, credentials *client.Credentials) (stri
 	var fallbackAddress string
 	var lastError error
 	for _, address := range credentials.Addresses {
-		connection, err := credentials.DialGRPC(address)
-		if err != nil {
-			return "", err
-		}
-		checkContext, cancel := context.WithTimeout(ctx, connectTimeout)
-		health, err := grpc_health_v1.NewHealthClient(connection).Check(checkContext, &grpc_health_v1.HealthCheckRequest{})
-		cancel()
-		connection.Close()
-		if health.GetStatus() == grpc_health_v1.HealthCheckResponse_SERVING {
+		isServing, err := checkNodeHealth(ctx, credentials, address)
+		if isServing {
 			return address, nil
 		}
 		if lastError = err; err == nil {
 			fallbackAddress = cmp.Or(fallbackAddress, address)
 		}
 	}
+	if target := findServingIPAddress(ctx, credentials); target != "" {
+		return target, nil
+	}
 	if fallbackAddress == "" {
 		return "", fmt.Errorf("%w at %s: %s", errNoNodeAnswers, strings.Join(credentials.Addresses, ", "), status.Convert(lastError).Message())
 	}
 	return fallbackAddress, nil
+}
+
+// findServingIPAddress concurrently checks the IP addresses of each host name that has several, since a dial of the name
+// reaches only one. It returns the IP:port of a healthy node, or "" after at most connectTimeout.
+func findServingIPAddress(ctx context.Context, credentials *client.Credentials) (servingTarget string) {
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	var checks sync.WaitGroup
+	var selection sync.Once
+	checkTarget := func(target string) {
+		if isServing, _ := checkNodeHealth(ctx, credentials, target); isServing {
+			selection.Do(func() { servingTarget = target })
+			cancel()
+		}
+	}
+	for _, address := range credentials.Addresses {
+		checks.Go(func() {
+			if targets, _ := dial.ResolveAddress(ctx, address); len(targets) > 1 {
+				for _, target := range targets {
+					checks.Go(func() { checkTarget(target) })
+				}
+			}
+		})
+	}
+	checks.Wait()
+	return servingTarget
+}
+
+// checkNodeHealth returns an error unless the node at address answers within connectTimeout.
+func checkNodeHealth(ctx context.Context, credentials *client.Credentials, address string) (isServing bool, err error) {
+	connection, err := credentials.DialGRPC(address)
+	if err != nil {
+		return false, err
+	}
+	defer connection.Close()
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	health, err := grpc_health_v1.NewHealthClient(connection).Check(ctx, &grpc_health_v1.HealthCheckRequest{})
+	return health.GetStatus() == grpc_health_v1.HealthCheckResponse_SERVING, err
 }
 
 // callGRPC runs call on a new connection, and returns its error without gRPC's prefix.

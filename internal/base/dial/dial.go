@@ -19,9 +19,12 @@ const maxAttemptDelay = 250 * time.Millisecond
 // commands wait 2 s for a node.
 const maxTotalAttemptDelay = time.Second
 
-// Dialer has the options of net.Dialer with the same names.
+// Dialer holds the options of a dial.
 type Dialer struct {
+	// Timeout and KeepAlive are those of net.Dialer.
 	Timeout, KeepAlive time.Duration
+	// Rotation, if set, selects the IP address that is tried first.
+	Rotation *Rotation
 }
 
 // DialContext returns the first connection that any IP address of the host in address accepts. The error is a timeout if
@@ -32,19 +35,42 @@ func (d Dialer) DialContext(ctx context.Context, network, address string) (net.C
 		ctx, cancel = context.WithTimeout(ctx, d.Timeout)
 		defer cancel()
 	}
-	dialer := net.Dialer{KeepAlive: d.KeepAlive}
-	host, port, err := net.SplitHostPort(address)
-	if _, parseError := netip.ParseAddr(host); err != nil || host == "" || parseError == nil {
-		return dialer.DialContext(ctx, network, address)
-	}
-	ipAddresses, err := net.DefaultResolver.LookupIPAddr(ctx, host)
+	targets, err := ResolveAddress(ctx, address)
 	if err != nil {
 		return nil, &net.OpError{Op: "dial", Net: network, Err: err}
 	}
-	ipAddresses = interleaveFamilies(ipAddresses)
-	return raceAttempts(ctx, len(ipAddresses), func(ctx context.Context, index int) (net.Conn, error) {
-		return dialer.DialContext(ctx, network, net.JoinHostPort(ipAddresses[index].String(), port))
+	dialer := net.Dialer{KeepAlive: d.KeepAlive}
+	if len(targets) == 1 {
+		return dialer.DialContext(ctx, network, targets[0])
+	}
+	if d.Rotation != nil {
+		targets = d.Rotation.orderTargets(address, targets)
+	}
+	connection, err := raceAttempts(ctx, len(targets), func(ctx context.Context, index int) (net.Conn, error) {
+		return dialer.DialContext(ctx, network, targets[index])
 	})
+	if err == nil && d.Rotation != nil {
+		d.Rotation.recordConnection(address, connection.RemoteAddr().String())
+	}
+	return connection, err
+}
+
+// ResolveAddress returns an IP:port for each IP address of the host name in address, in the order in which to try them.
+// If address has no host name, it returns only address.
+func ResolveAddress(ctx context.Context, address string) ([]string, error) {
+	host, port, err := net.SplitHostPort(address)
+	if _, parseError := netip.ParseAddr(host); err != nil || host == "" || parseError == nil {
+		return []string{address}, nil
+	}
+	ipAddresses, err := net.DefaultResolver.LookupIPAddr(ctx, host)
+	if err != nil {
+		return nil, err
+	}
+	targets := make([]string, len(ipAddresses))
+	for index, ipAddress := range interleaveFamilies(ipAddresses) {
+		targets[index] = net.JoinHostPort(ipAddress.String(), port)
+	}
+	return targets, nil
 }
 
 // interleaveFamilies alternates between IPv6 and IPv4, so that an unreachable family delays the other by one attempt. It
