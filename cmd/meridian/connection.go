@@ -171,9 +171,13 @@ func (f *connectionFlags) callGRPC(ctx context.Context, call func(*grpc.ClientCo
 
 // printMessageJSON writes message to the command's standard output as indented JSON, with every field.
 func printMessageJSON(command *cobra.Command, message proto.Message) error {
-	encoded, err := protojson.MarshalOptions{UseProtoNames: true, EmitUnpopulated: true}.Marshal(message)
+	encoded, err := encodeMessageJSON(message)
 	if err != nil {
 		return err
 	}
 	return printJSON(command, json.RawMessage(encoded))
+}
+
+func encodeMessageJSON(message proto.Message) ([]byte, error) {
+	return protojson.MarshalOptions{UseProtoNames: true, EmitUnpopulated: true}.Marshal(message)
 }

@@ -5,8 +5,6 @@ import (
 	"fmt"
 
 	"github.com/spf13/cobra"
-	"google.golang.org/protobuf/encoding/protojson"
-	"google.golang.org/protobuf/proto"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/ledger/command"
@@ -80,8 +78,4 @@ func printBoundedRead(command *cobra.Command, response *meridianv1.Response, lim
 		encoded = fmt.Appendf(encoded[:len(encoded)-1], `,"has_more_%s":true}`, name)
 	}
 	return printJSON(command, json.RawMessage(encoded))
-}
-
-func encodeMessageJSON(message proto.Message) ([]byte, error) {
-	return protojson.MarshalOptions{UseProtoNames: true, EmitUnpopulated: true}.Marshal(message)
 }
