@@ -8,6 +8,6 @@
 
 **Fix.** A manifest's name has a random suffix. While the newest listed one is that of the last verified state, the command keeps the ID without a search.
 
-**Still open.** If no object is intact, and both the last increment and that manifest are missing, or there was no base yet, the command only warns until an operator empties the location. No name then distinguishes it from another cluster's.
+That missed [a location without that manifest](truncated-location-without-newest-manifest.md).
 
-**Tests.** `TestFollowerContinuesOnlyItsOwnTruncatedLocation` and `TestRunningFollowerDoesNotReadEarlierManifests` fail without the fix. The open case is `TestKnownIssueTruncatedLocationWithoutItsNewestManifestStopsTheBackup`.
+**Tests.** `TestFollowerContinuesOnlyItsOwnTruncatedLocation` and `TestRunningFollowerDoesNotReadEarlierManifests` fail without the fix.

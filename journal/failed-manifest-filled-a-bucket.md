@@ -15,6 +15,7 @@ Repeating the write before every next base was not built: where space suffices, 
 
 **What remains.** The tester's bucket refused that one name for ever, and then still no base completes. Nor does one if the command is restarted in between, or is killed during a base:
 its parts look like those of another running command (`TestKnownIssuePartsOfAnEarlierCommandLeaveNoSpaceForLaterBases`).
+Deleting them by age was not built: a running command may repeat their manifest at any later time, and its retention would then count on a base that is being deleted.
 
 **Tests.** `TestFailedManifestIsRepeatedIfNoLaterBaseFits` fails without the fix. It reads every base back from the store, and requires two further bases after the retention.
 Its first version checked only the returned value, and an independent tester (a model) showed that it passed without the write of the manifest. `TestFailedManifestIsNotRepeatedForATruncatedPart` covers the check.

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -313,12 +314,14 @@ func (r repository) deleteObsoleteObjects(oldestTime int64) error {
 // findRetainedBase returns the newest base up to oldestTime that has all its objects and precedes another such base, or nil.
 // Two bases remain because probeParts reads no part in full, so it may accept a base with damaged content.
 // obsoleteIDs are the unusable bases between those two, if the later one is also up to oldestTime, so that no restore needs them.
+// A base whose manifest is in cold storage cannot be verified, so it is returned only if a later base is also up to oldestTime.
 func (r repository) findRetainedBase(oldestTime int64) (_ *base, obsoleteIDs []string, _ error) {
 	objects, err := r.listBases()
 	if err != nil {
 		return nil, nil, err
 	}
 	var laterBase *base
+	hasExpiredColdBase := false
 	// Parts and increments in cold storage are not lost, but laterBase must be readable.
 	ignoreColdStorage := func(err error) error {
 		if laterBase != nil && isColdStorageError(err) {
@@ -337,6 +340,15 @@ func (r repository) findRetainedBase(oldestTime int64) (_ *base, obsoleteIDs []s
 			}
 		}
 		switch {
+		case laterBase != nil && isColdStorageError(err):
+			if laterBase.getTime() <= oldestTime {
+				return candidate, obsoleteIDs, nil
+			}
+			isExpired, err := r.isStoredBefore(object, oldestTime, laterBase)
+			if err != nil || isExpired && hasExpiredColdBase {
+				return candidate, obsoleteIDs, err
+			}
+			hasExpiredColdBase = hasExpiredColdBase || isExpired
 		case errors.Is(err, errUnusable):
 			if laterBase != nil && laterBase.getTime() <= oldestTime {
 				obsoleteIDs = append(obsoleteIDs, candidate.id)
@@ -348,4 +360,19 @@ func (r repository) findRetainedBase(oldestTime int64) (_ *base, obsoleteIDs []s
 		}
 	}
 	return nil, nil, nil
+}
+
+// isStoredBefore reports whether object was stored before clusterTime. The store's clock may be behind, and must not shorten
+// the retention. The increment at the position of reference, which was stored before that base's cut, bounds the difference.
+func (r repository) isStoredBefore(object archive.Object, clusterTime int64, reference *base) (bool, error) {
+	// A bucket may truncate its times to seconds.
+	storeTime := object.ModificationTime + int64(time.Second)
+	if storeTime > clusterTime {
+		return false, nil
+	}
+	increments, err := r.listIncrements(reference.position)
+	if err != nil || len(increments) == 0 || increments[0].Name != reference.position.getIncrementName() {
+		return false, err
+	}
+	return storeTime-increments[0].ModificationTime+reference.getTime() <= clusterTime, nil
 }

@@ -79,6 +79,10 @@ type follower struct {
 	gapTime time.Time
 	// missingAnswerTime is when errAnswerMissing last occurred.
 	missingAnswerTime time.Time
+	// logReadTime is when the nodes were last asked for their logs.
+	logReadTime time.Time
+	// readOutageTime is when refreshState began to fail as in an outage, or when prepareControlIncrement last acted on that.
+	readOutageTime time.Time
 
 	// baseResults is not nil while a base is taken, which began after the increment at basePosition.
 	baseResults    chan *base
@@ -236,8 +240,11 @@ func (f *follower) loadState() error {
 	if err != nil {
 		return err
 	}
-	// A running follower has already verified or written the increment at f.last.
-	state.isClusterUnknown = state.isClusterUnknown && (!f.hasIncrement || state.last != f.last)
+	// A running follower has already verified or written the increment at f.last. Earlier ones that are damaged and have no base are of no use.
+	isEmptied := len(state.manifestNames) == 0 && state.last.String() < f.last.String() && !errors.Is(state.damage, errUnreadable)
+	if f.hasIncrement && (state.last == f.last || isEmptied) {
+		state.isClusterUnknown = false
+	}
 	if err := state.verifyClusterID(f.reader.view.clusterID); err != nil {
 		return err
 	}
@@ -245,18 +252,23 @@ func (f *follower) loadState() error {
 		state.newestBase, state.damage = nil, err
 	}
 	if state.last.String() < f.last.String() {
-		state.damage = fmt.Errorf("%s is missing", f.last.getIncrementName())
+		state.damage = newMissingIncrementError(f.last)
 	}
-	if state.damage != nil && (f.damage == nil || f.damage.Error() != state.damage.Error()) {
-		f.Logger.Error("the location has lost an object: later times cannot be restored until a new base is complete", "error", state.damage)
-	}
-	if state.last != f.last {
+	f.logDamage(state.damage)
+	if f.excludeStoreWait(); state.last != f.last {
 		f.gapTime = time.Time{}
 	}
 	state.readerID = cmp.Or(state.readerID, f.readerID)
 	f.storedState, f.storedCredentials, f.hasIncrement = state, nil, f.hasIncrement || state.last != (position{})
 	f.isLoaded.Store(true)
 	return nil
+}
+
+// logDamage logs damage, unless it is nil or equals f.damage.
+func (f *follower) logDamage(damage error) {
+	if damage != nil && (f.damage == nil || f.damage.Error() != damage.Error()) {
+		f.Logger.Error("the location has lost an object: later times cannot be restored until a new base is complete", "error", damage)
+	}
 }
 
 // refreshState loads the state unless the store still has the last increment.
@@ -272,11 +284,20 @@ func (f *follower) refreshState() error {
 // storeIncrement returns the increment that it has stored, or nil. That reaches the present if it has cuts. With an
 // error it lacks the entries of an unavailable shard, or the credentials.
 func (f *follower) storeIncrement(ctx context.Context) (*meridianv1.BackupIncrement, error) {
-	if err := f.refreshState(); err != nil {
+	err := f.refreshState()
+	if f.prepareControlIncrement(err) {
+		stored, writeError := f.appendIncrement(ctx)
+		return stored, errors.Join(err, writeError)
+	} else if err != nil {
 		// retainLogs must also reach the nodes that join while the store is unavailable.
 		_ = f.reader.updateView(ctx)
 		return nil, err
 	}
+	return f.appendIncrement(ctx)
+}
+
+// appendIncrement is storeIncrement without the check of f.storedState.
+func (f *follower) appendIncrement(ctx context.Context) (*meridianv1.BackupIncrement, error) {
 	if f.baseResults != nil && (f.end == nil || f.basePosition.chain != f.last.chain || f.basePosition.sequence > f.last.sequence) {
 		// Its cut may be of another log than its chain, or precede the increment that replaces a lost one at its position.
 		f.cancelBase()
@@ -285,6 +306,7 @@ func (f *follower) storeIncrement(ctx context.Context) (*meridianv1.BackupIncrem
 		return f.endChain()
 	}
 	increment, readError := f.reader.readIncrement(ctx, f.end)
+	f.logReadTime = time.Now()
 	if errors.Is(readError, errLogReleased) && f.end != nil {
 		// Another command may have stored the entries.
 		f.isLoaded.Store(false)
@@ -324,6 +346,14 @@ func (f *follower) confirmGap(readError error) bool {
 	}
 	elapsed := time.Since(f.gapTime)
 	return elapsed >= maxGapTimeout || min(elapsed, time.Since(f.missingAnswerTime)) >= gapTimeout
+}
+
+// excludeStoreWait postpones the timeouts of confirmGap by the time in which no node was asked.
+// Up to gapTimeout of it counts, so that a gap is also confirmed if the store is always slow.
+func (f *follower) excludeStoreWait() {
+	if excess := min(time.Since(f.logReadTime), time.Since(f.gapTime)) - gapTimeout; excess > 0 && !f.gapTime.IsZero() {
+		f.gapTime, f.missingAnswerTime, f.logReadTime = f.gapTime.Add(excess), f.missingAnswerTime.Add(excess), f.logReadTime.Add(excess)
+	}
 }
 
 // endChain takes the chain's next name, so that no other command continues the chain once a later one exists.
@@ -420,7 +450,7 @@ func (f *follower) deleteFailedBases() {
 
 func (f *follower) finishBase(written *base) {
 	if f.baseResults = nil; written != nil {
-		f.baseRetryDelay = 0
+		f.baseRetryDelay, f.manifestNames = 0, append(f.manifestNames, written.getManifestName())
 		f.isLoaded.Store(false)
 		return
 	}

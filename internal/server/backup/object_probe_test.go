@@ -41,19 +41,6 @@ func TestKnownIssueRunningBackupMissesAChangedByte(t *testing.T) {
 	knownissue.ExpectFailure(t, violation)
 }
 
-func TestKnownIssueBackupWithoutAReadableObjectReportsAnOutage(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		r := newTestRepository(t)
-		name := r.addBase(position{1, 0}, 10, formatVersion).getManifestName()
-		source := repository{readRetryingStore{newDamageDetectingStore(failReads(r.store, io.ErrUnexpectedEOF, name)), t.Context()}}
-		var violation error
-		if err := source.readRange(name, 0, 1, io.Discard); !errors.Is(err, errUnreadable) {
-			violation = err
-		}
-		knownissue.ExpectFailure(t, violation)
-	})
-}
-
 func TestFollowerDetectsEachObjectThatIsLostAfterACheck(t *testing.T) {
 	names := []string{base{id: position{1, 1}.String() + "-TEST"}.getPartName(1, 0)}
 	for sequence := uint64(2); sequence <= 5; sequence++ {

@@ -2,7 +2,6 @@ package backup
 
 import (
 	"errors"
-	"fmt"
 	"io"
 	"log/slog"
 	"net/http"
@@ -15,7 +14,6 @@ import (
 	"github.com/minio/minio-go/v7"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
-	"github.com/dovetailforge/meridian/internal/verify/knownissue"
 )
 
 var errColdStorage = minio.ErrorResponse{StatusCode: http.StatusForbidden, Code: "InvalidObjectState"}
@@ -132,14 +130,35 @@ func TestFollowerContinuesOnlyItsOwnTruncatedLocation(t *testing.T) {
 	own.requireNoError(f.loadState())
 }
 
-func TestKnownIssueTruncatedLocationWithoutItsNewestManifestStopsTheBackup(t *testing.T) {
+func TestFollowerContinuesATruncatedLocationWithoutItsNewestManifest(t *testing.T) {
 	r := newTestRepository(t)
 	_, newest := r.addChain()
 	f := newTestFollower(t, r.store)
 	r.requireNoError(f.loadState())
 	r.truncateChain()
 	r.requireNoError(r.store.DeleteObject(newest.getManifestName()))
-	knownissue.ExpectFailure(t, f.loadState())
+	if r.requireNoError(f.loadState()); f.hasBaseInChain() {
+		t.Error("no new base is due")
+	}
+}
+
+func TestOnlyARunningFollowerContinuesATruncatedLocationWithoutManifests(t *testing.T) {
+	r := newTestRepository(t)
+	earlier, newest := r.addChain()
+	f := newTestFollower(t, r.store)
+	r.requireNoError(f.loadState())
+	r.requireNoError(errors.Join(r.store.DeleteObject(earlier.getManifestName()), r.store.DeleteObject(newest.getManifestName())))
+	r.truncateChain()
+	foreign := newTestRepository(t)
+	foreign.addLog(position{1, 0}, 0, 0)
+	if f.repository.store = failReads(foreign.store, errUnreadable, position{1, 0}.getIncrementName()); f.loadState() == nil {
+		t.Error("the follower accepts increments that may be intact")
+	}
+	if newTestFollower(t, r.store).loadState() == nil {
+		t.Error("a new follower accepts a location without an intact object")
+	}
+	f.repository = r.repository
+	r.requireNoError(f.loadState())
 }
 
 func TestRunningFollowerDoesNotReadEarlierManifests(t *testing.T) {
@@ -170,7 +189,7 @@ func TestObjectWhoseReadsStallIsUnreadable(t *testing.T) {
 	})
 }
 
-func TestKnownIssueRestoreWaitsForEachUnreadableIncrementAfterItsTime(t *testing.T) {
+func TestRestoreWaitsOnlyForIncrementsThatItNeeds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r, startTime := newTestRepository(t), time.Now()
 		r.addBase(position{1, 0}, 10, formatVersion)
@@ -179,24 +198,31 @@ func TestKnownIssueRestoreWaitsForEachUnreadableIncrementAfterItsTime(t *testing
 			r.addIncrement(position{1, sequence}, 10+int64(sequence))
 			names = append(names, position{1, sequence}.getIncrementName())
 		}
-		_, err := findRestorePointIn(t.Context(), failReads(r.store, io.ErrUnexpectedEOF, names[6:]...), 12)
-		r.requireNoError(err)
-		var violation error
-		if elapsed := time.Since(startTime); elapsed > 2*retryTimeout {
-			violation = fmt.Errorf("the restore waited %v for 4 increments that it does not need", elapsed)
+		store := failReads(r.store, io.ErrUnexpectedEOF, names[6:]...)
+		for _, untilTime := range []int64{12, 15} {
+			_, err := findRestorePointIn(t.Context(), store, untilTime)
+			r.requireNoError(err)
 		}
-		knownissue.ExpectFailure(t, violation)
+		if elapsed := time.Since(startTime); elapsed > 0 {
+			t.Errorf("the restores waited %v for 4 increments that they do not need", elapsed)
+		}
+		if _, err := findRestorePointIn(t.Context(), store, 16); !errors.Is(err, errUnreadable) {
+			t.Errorf("the error is %v for a time in an unreadable increment, expected errUnreadable", err)
+		}
+		recoveryTime := time.Now().Add(retryTimeout / 2)
+		point, err := findRestorePointIn(t.Context(), readFaultStore{r.store, func(name string) error {
+			if name >= names[6] && time.Now().Before(recoveryTime) {
+				return io.ErrUnexpectedEOF
+			}
+			return nil
+		}}, 16)
+		if r.requireNoError(err); len(point.increments) != 9 {
+			t.Errorf("%d increments after a transient failure, expected 9", len(point.increments))
+		}
 	})
 }
 
-func TestKnownIssueManifestsInColdStorageStopTheRetention(t *testing.T) {
-	r := newTestRepository(t)
-	obsolete, earlier := r.addChain()
-	r.addBase(position{1, 2}, 30, formatVersion)
-	knownissue.ExpectFailure(t, repository{failReads(r.store, errColdStorage, obsolete.getManifestName(), earlier.getManifestName())}.prune(30))
-}
-
-func TestKnownIssueStartingBackupWaitsForEachUnreadableManifest(t *testing.T) {
+func TestClusterIDSearchDoesNotWaitForUnreadableManifests(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r, startTime := newTestRepository(t), time.Now()
 		names := []string{position{1, 7}.getIncrementName()}
@@ -206,29 +232,42 @@ func TestKnownIssueStartingBackupWaitsForEachUnreadableManifest(t *testing.T) {
 				names = append(names, r.addBase(position{1, sequence}, 10, formatVersion).getManifestName())
 			}
 		}
-		_, err := repository{readRetryingStore{newDamageDetectingStore(failReads(r.store, io.ErrUnexpectedEOF, names...)), t.Context()}}.readState()
+		state, err := repository{readRetryingStore{newDamageDetectingStore(failReads(r.store, io.ErrUnexpectedEOF, names...)), t.Context()}}.readState()
 		r.requireNoError(err)
-		var violation error
-		if elapsed := time.Since(startTime); elapsed > 4*retryTimeout {
-			violation = fmt.Errorf("readState took %v with 6 unreadable manifests", elapsed)
+		if elapsed := time.Since(startTime); elapsed >= 3*retryTimeout || state.clusterID != "owner" {
+			t.Errorf("readState took %v with 6 unreadable manifests, and found cluster %q", elapsed, state.clusterID)
 		}
-		knownissue.ExpectFailure(t, violation)
 	})
 }
 
-func TestKnownIssueStoreOutageUsesUpTheWaitForASilentNode(t *testing.T) {
+func TestStoreOutageDoesNotCountTowardsTheGapTimeout(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := newTestFollower(t, newTestRepository(t).store)
+		r := newTestRepository(t)
+		f := newTestFollower(t, r.store)
 		f.confirmGap(errAnswerMissing)
 		// During an outage of the store, the follower asks no node. It loads its state afterwards.
 		time.Sleep(maxGapTimeout)
-		if err := f.loadState(); err != nil {
-			t.Fatal(err)
+		recoveryTime := time.Now()
+		for r.requireNoError(f.loadState()); !f.confirmGap(errAnswerMissing) && time.Since(recoveryTime) <= maxGapTimeout; r.requireNoError(f.loadState()) {
+			f.logReadTime = time.Now()
+			time.Sleep(retryInterval)
 		}
-		var violation error
-		if f.confirmGap(errAnswerMissing) {
-			violation = errors.New("the first missing answer after the outage ended the chain")
+		if elapsed := time.Since(recoveryTime); elapsed < maxGapTimeout-gapTimeout || elapsed > maxGapTimeout {
+			t.Errorf("the chain ended %v after the outage, expected %v to %v", elapsed, maxGapTimeout-gapTimeout, maxGapTimeout)
 		}
-		knownissue.ExpectFailure(t, violation)
+	})
+}
+
+func TestGapIsConfirmedWithASlowStore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newTestRepository(t)
+		f := newTestFollower(t, r.store)
+		for attemptCount := 1; !f.confirmGap(errAnswerMissing); attemptCount++ {
+			if f.logReadTime = time.Now(); attemptCount == 8 {
+				t.Fatalf("the chain has not ended after %d attempts", attemptCount)
+			}
+			time.Sleep(maxGapTimeout)
+			r.requireNoError(f.loadState())
+		}
 	})
 }

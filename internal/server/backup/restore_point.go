@@ -172,6 +172,9 @@ func (p *RestorePoint) planReplay(source *base) (plan replayPlan, err error) {
 		plan.increments, plan.hasLaterChain = plan.increments[:index], true
 	}
 	cuts, isLatest := listCuts(source.manifest), p.untilTime == LatestTime
+	if !isLatest {
+		plan.increments = p.trimUnreadableTail(plan.increments)
+	}
 	for plan.completeCount = len(plan.increments); plan.completeCount > 0; plan.completeCount-- {
 		last, err := p.repository.readIncrement(plan.increments[plan.completeCount-1])
 		switch {
@@ -194,6 +197,21 @@ func (p *RestorePoint) planReplay(source *base) (plan replayPlan, err error) {
 		plan.increments = plan.increments[:plan.completeCount]
 	}
 	return plan, nil
+}
+
+// trimUnreadableTail removes the last of increments whose first read fails, if an earlier one reaches untilTime. The replay ends there at the latest.
+func (p *RestorePoint) trimUnreadableTail(increments []archive.Object) []archive.Object {
+	for index, object := range slices.Backward(increments) {
+		increment, err := p.repository.disableRetries().readIncrement(object)
+		if errors.Is(err, errObjectFailure) || errors.Is(err, errUnusable) || err == nil && len(increment.Cuts) == 0 {
+			continue
+		}
+		if err == nil && increment.CompleteTime >= p.untilTime {
+			return increments[:index+1]
+		}
+		break
+	}
+	return increments
 }
 
 // prefetchCount increments are read ahead of the replay.
@@ -219,7 +237,7 @@ func (p *RestorePoint) readIncrements(consume func(increment *meridianv1.BackupI
 		read := <-results[0]
 		results = results[1:]
 		if expected = expected.getNext(); object.Name != expected.getIncrementName() {
-			read.err = unusableError{fmt.Errorf("%s is missing", expected.getIncrementName())}
+			read.err = newMissingIncrementError(expected)
 		} else if read.err == nil && read.increment.ClusterId != p.ClusterID {
 			read.err = unusableError{fmt.Errorf("%s is of cluster %s, expected %s", object.Name, read.increment.ClusterId, p.ClusterID)}
 		}

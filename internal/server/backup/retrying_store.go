@@ -29,6 +29,17 @@ func (s readRetryingStore) ReadObject(name string, offset, length int64, output 
 	return retryingStore(s).retryRead(objectRange{name, offset, length}, output, isConfigurationError)
 }
 
+// disableRetries returns a copy of r that does not repeat failed calls.
+func (r repository) disableRetries() repository {
+	switch store := r.store.(type) {
+	case retryingStore:
+		return repository{store.Store}
+	case readRetryingStore:
+		return repository{store.Store}
+	}
+	return r
+}
+
 // configurationStatusCodes are a bucket's answers to a wrong name, region or credential, and to a request that it does not support.
 var configurationStatusCodes = []int{
 	http.StatusMovedPermanently, http.StatusBadRequest, http.StatusUnauthorized, http.StatusForbidden, http.StatusNotFound,

@@ -20,8 +20,8 @@ type storedState struct {
 	newestBase *base
 	// neededObjects are those parts and increments, as of readState.
 	neededObjects []archive.Object
-	// newestBaseID is from the name of the newest manifest, even an unusable one. Its random suffix identifies the location.
-	newestBaseID string
+	// manifestNames includes those of unusable manifests. Their random suffixes identify the location.
+	manifestNames []string
 	// last is the position of the last increment. lastDigest and completeTime are its own, or empty.
 	last         position
 	lastDigest   []byte
@@ -81,11 +81,11 @@ func (r repository) readState() (storedState, error) {
 	return r.readStateAfter(&storedState{})
 }
 
-// readStateAfter is readState, but does not search for the cluster ID while the newest manifest is that of earlier.
+// readStateAfter is readState, but does not search for the cluster ID while the newest manifest is one of earlier.
 func (r repository) readStateAfter(earlier *storedState) (storedState, error) {
 	state, err := r.readNewestState()
 	if err == nil && state.clusterID == "" && state.damage != nil {
-		if state.newestBaseID != "" && state.newestBaseID == earlier.newestBaseID {
+		if count := len(state.manifestNames); count > 0 && slices.Contains(earlier.manifestNames, state.manifestNames[count-1]) {
 			state.clusterID = earlier.clusterID
 		} else if state.clusterID, err = r.findClusterID(); errors.Is(err, errUnusable) {
 			state.isClusterUnknown, err = true, nil
@@ -94,14 +94,23 @@ func (r repository) readStateAfter(earlier *storedState) (storedState, error) {
 	return state, err
 }
 
-// findClusterID returns the ID in the newest usable manifest, or else in an increment. It returns errUnusable if there is none.
+// findClusterID returns the ID in the newest readable manifest, or else in an increment. It returns errUnusable if all are unusable.
+// It reads each object once, since any other can replace one that fails.
 func (r repository) findClusterID() (string, error) {
+	source, searchError := r.disableRetries(), errUnusable
+	isSkipped := func(err error) bool {
+		if errors.Is(err, errObjectFailure) || isColdStorageError(err) {
+			searchError = err
+			return true
+		}
+		return errors.Is(err, errUnusable)
+	}
 	manifests, err := r.listBases()
 	if err != nil {
 		return "", err
 	}
 	for _, object := range slices.Backward(manifests) {
-		if found, err := r.readBase(object); !errors.Is(err, errUnusable) {
+		if found, err := source.readBase(object); !isSkipped(err) {
 			return found.manifest.GetClusterId(), err
 		}
 	}
@@ -109,13 +118,13 @@ func (r repository) findClusterID() (string, error) {
 	if err != nil {
 		return "", err
 	}
-	// The oldest come first: a power loss of the store takes the newest, and each unreadable one costs retryTimeout.
+	// The oldest come first: a power loss of the store takes the newest.
 	for _, object := range increments {
-		if increment, err := r.readIncrement(object); !errors.Is(err, errUnusable) {
+		if increment, err := source.readIncrement(object); !isSkipped(err) {
 			return increment.GetClusterId(), err
 		}
 	}
-	return "", errUnusable
+	return "", searchError
 }
 
 // readNewestState reads the newest manifest and the last increments, and lists the objects that lie between them.
@@ -124,9 +133,12 @@ func (r repository) readNewestState() (state storedState, _ error) {
 	if err != nil {
 		return state, err
 	}
+	for _, manifest := range manifests {
+		state.manifestNames = append(state.manifestNames, manifest.Name)
+	}
 	if len(manifests) > 0 {
 		newest, err := r.readBase(manifests[len(manifests)-1])
-		if state.last, state.newestBaseID = newest.position, newest.id; err == nil {
+		if state.last = newest.position; err == nil {
 			state.clusterID = newest.manifest.ClusterId
 			state.neededObjects, err = r.listParts(newest)
 		}
@@ -192,9 +204,13 @@ func selectIncrements(objects []archive.Object, first, last position) (selected 
 		}
 	}
 	if expected.sequence <= last.sequence {
-		return nil, unusableError{fmt.Errorf("%s is missing", expected.getIncrementName())}
+		return nil, newMissingIncrementError(expected)
 	}
 	return selected, nil
+}
+
+func newMissingIncrementError(at position) error {
+	return unusableError{fmt.Errorf("%s is missing", at.getIncrementName())}
 }
 
 // readChainEnd sets the fields of state that describe the last of objects.
