@@ -27,8 +27,7 @@ because a replica on a full disk accepts none until an offer makes it delete its
 
 **Cost.** That repair waits for the log's catch-up, and meanwhile counts as one of the leader's two uploads.
 
-**Tests.** `TestRepairOfAReplicaThatLagsKeepsTheLogForAMemberThatIsDown` fails without the fix. `TestRepairProceedsIfTheLogOfTheDamagedReplicaDoesNotAdvance` covers the timeout, and
-`TestKnownIssueRepairsOfStalledReplicasDiscardEveryLog` shows what stays open.
+**Tests.** `TestRepairOfAReplicaThatLagsKeepsTheLogForAMemberThatIsDown` fails without the fix. `TestRepairProceedsIfTheLogOfTheDamagedReplicaDoesNotAdvance` covers the timeout.
 
 ## The leader released the entries that it waited to send
 
@@ -41,3 +40,20 @@ because a replica on a full disk accepts none until an offer makes it delete its
 **Cost.** The leader's log stays longer until that offer.
 
 **Test.** `TestLeaderKeepsTheLogWhileItPostponesASnapshot` fails without the fix.
+
+## Repairs of stalled replicas discarded every log
+
+**Found by** the model that added the timeout of 2 s, in simulated time only.
+
+**Symptom.** With one of five replicas down, each of the other four was repaired while its entries stalled for 3 s. All four were then damaged again, and the intact fifth could not catch up.
+
+**Cause.** The timeout discarded a log even if it was the last one with the entries that the fifth lacked.
+
+**Fix.** The timeout applies only if the leader's log, or that of an active member which reaches the snapshot, has those entries too. It also applies if the damaged replica refuses entries, which it now
+says in its request. Removing the timeout was rejected: a full disk would never be repaired.
+
+**Cost.** The repair of the last such log lasts as long as the stall. Its upload is cancelled and exported again every 10 s, which frees the slot. The request uses a field that earlier releases send as 0 and ignore.
+
+**Limit.** A replica on a full disk still loses its log. Such a node keeps no entries for a lagging member in any case.
+
+**Tests.** `TestRepairsOfStalledReplicasKeepOneLog` fails without the fix. `TestLastLogDoesNotPostponeTheOfferToAFullDisk` covers the exception.

@@ -59,7 +59,11 @@ func (g *group) requestRebuild() {
 	case g.isLeader():
 		g.transferToCaughtUpVoter(func(*member) bool { return true })
 	case g.leader != 0:
-		g.sendMessage(message{kind: messageDamaged, to: g.leader, term: g.hardState.term})
+		request := message{kind: messageDamaged, to: g.leader, term: g.hardState.term}
+		if g.acceptsEntries() {
+			request.number = 1
+		}
+		g.sendMessage(request)
 	}
 }
 
@@ -81,8 +85,11 @@ func (g *group) transferToCompleteVoter() {
 	}
 }
 
-func (g *group) handleDamaged(id ID) {
+func (g *group) handleDamaged(request *message) {
 	if g.processReady(); g.isLeader() && g.damage == nil {
-		g.requestUpload(id)
+		g.requestUpload(request.from)
+		if m := g.getMember(request.from); m != nil {
+			m.upload.acceptsEntries = request.number == 1
+		}
 	}
 }

@@ -200,7 +200,7 @@ func (g *group) handleCurrentTermMessage(m *message) {
 	case messageSnapshotDone:
 		g.handleSnapshotDone(m.from, m.number)
 	case messageDamaged:
-		g.handleDamaged(m.from)
+		g.handleDamaged(m)
 	case messageEntryQuery:
 		g.handleEntryQuery(m)
 	case messageEntryReply:

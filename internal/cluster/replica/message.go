@@ -42,7 +42,7 @@ const (
 	messageSnapshotOffer
 	// messageSnapshotDone says that the sender durably holds the offered entry: term, number.
 	messageSnapshotDone
-	// messageDamaged tells the leader that the sender has damage: term.
+	// messageDamaged tells the leader that the sender has damage: term, number (1 if it accepts entries; earlier releases send 0 and ignore it).
 	messageDamaged
 	// messageCheckpointQuery goes to any replica of the group on the recipient's node: number (the sender's checkpointIndex),
 	// entry (from getCommitEvidence).

@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"testing"
 	"time"
-
-	"github.com/dovetailforge/meridian/internal/verify/knownissue"
 )
 
 // repairInTurn damages each of nodes with reportDamage, and waits until a snapshot has replaced its files.
@@ -112,27 +110,52 @@ func TestRepairReleasesTheLogUpToAnUnreadableSegment(t *testing.T) {
 	}
 }
 
-// checkCatchUpAfterRepairsOfLaggingReplicas repairs four replicas in turn, each while the entries that it lacks are delayed by
-// entryDelay. It then damages all four, and returns an error unless the fifth, which was down meanwhile, catches up.
-func checkCatchUpAfterRepairsOfLaggingReplicas(t *testing.T, entryDelay time.Duration) error {
+func newClusterWithFifthReplicaDown(t *testing.T) *testCluster {
 	c := newTestCluster(t, 1, 5, 5)
-	damaged, intact := c.nodes[:4], c.nodes[4]
 	c.tuning.MaxLogBytes = 64 << 20
 	for _, n := range c.nodes {
 		n.Kill()
 	}
-	c.startNodes(damaged...)
+	c.startNodes(c.nodes[:4]...)
 	c.writeValues(60)
+	return c
+}
+
+// restartDamagedAndLagging restarts n with a damaged checkpoint. The entries that it has missed are delayed by entryDelay.
+func (c *testCluster) restartDamagedAndLagging(n *testNode, entryDelay time.Duration) {
+	c.damageCheckpoints(n)
+	c.writeValues(60)
+	c.waitForLeader(c.nodes...).StallQueues("raft-entries", entryDelay)
+	c.startNodes(n)
+}
+
+// checkCatchUpAfterRepairsOfLaggingReplicas repairs four replicas in turn, each while the entries that it lacks are delayed by
+// entryDelay. It then damages all four, and returns an error unless the fifth, which was down meanwhile, catches up.
+func checkCatchUpAfterRepairsOfLaggingReplicas(t *testing.T, entryDelay time.Duration) error {
+	c := newClusterWithFifthReplicaDown(t)
+	damaged, intact := c.nodes[:4], c.nodes[4]
 	for _, n := range damaged {
-		c.damageCheckpoints(n)
-		c.writeValues(60)
-		c.waitForLeader(c.nodes...).StallQueues("raft-entries", entryDelay)
-		c.startNodes(n)
+		c.restartDamagedAndLagging(n, entryDelay)
 		c.waitForSnapshot(n)
 	}
 	c.damageCheckpoints(damaged...)
 	c.startNodes(c.nodes...)
 	return c.checkCatchUp(intact)
+}
+
+func TestLastLogDoesNotPostponeTheOfferToAFullDisk(t *testing.T) {
+	c := newClusterWithFifthReplicaDown(t)
+	for _, n := range c.nodes[:3] {
+		c.restartDamagedAndLagging(n, logProgressTimeout+time.Second)
+		c.waitForSnapshot(n)
+	}
+	full := c.nodes[3]
+	c.tuning.MinFreeDiskBytes = 1 << 62
+	c.restartDamagedAndLagging(full, 0)
+	c.waitUntil("an offer has deleted the damaged files", func() bool {
+		g := full.host.groupsByID[testGroup]
+		return g.deletedDirectory == g.getDirectory()
+	})
 }
 
 func TestRepairOfAReplicaThatLagsKeepsTheLogForAMemberThatIsDown(t *testing.T) {
@@ -141,8 +164,12 @@ func TestRepairOfAReplicaThatLagsKeepsTheLogForAMemberThatIsDown(t *testing.T) {
 	}
 }
 
-func TestKnownIssueRepairsOfStalledReplicasDiscardEveryLog(t *testing.T) {
-	knownissue.ExpectFailure(t, checkCatchUpAfterRepairsOfLaggingReplicas(t, logProgressTimeout+time.Second))
+func TestRepairsOfStalledReplicasKeepOneLog(t *testing.T) {
+	for _, entryDelay := range []time.Duration{logProgressTimeout + time.Second, 2 * uploadTimeout} {
+		if err := checkCatchUpAfterRepairsOfLaggingReplicas(t, entryDelay); err != nil {
+			t.Errorf("entries delayed by %v: %v", entryDelay, err)
+		}
+	}
 }
 
 func TestRepairProceedsIfTheLogOfTheDamagedReplicaDoesNotAdvance(t *testing.T) {

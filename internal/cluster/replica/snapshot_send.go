@@ -37,6 +37,8 @@ type upload struct {
 	matchIndex uint64
 	matchTime  time.Duration
 	isOffered  bool
+	// acceptsEntries is from the member's last messageDamaged.
+	acceptsEntries bool
 	// lastRequestTime, a time.Duration, is set by the snapshotServer.
 	lastRequestTime atomic.Int64
 }
@@ -77,15 +79,21 @@ func (g *group) canStartUpload() bool {
 }
 
 // postponeOffer reports whether m should first receive the entries up to its snapshot. A snapshot beyond m's log discards that log,
-// which another member that lags may need. The offer waits only while m's log advances.
+// which another member that lags may need. The offer waits while m's log advances. If no other log can replace it, the offer also
+// waits through a stall, unless m refuses entries: on a full disk, only the offer makes it delete its damaged files.
 func (g *group) postponeOffer(m *member) bool {
 	u, now := m.upload, g.host.now
-	var isCatchingUp, hasLaggingPeer bool
+	// neededIndex is the first entry that another member lacks, and retainedIndex the first of any log that reaches the snapshot.
+	isCatchingUp, neededIndex, retainedIndex := false, u.checkpoint.index+1, g.log.base.index+1
 	g.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		switch {
-		case progress.Match >= u.checkpoint.index || progress.State == tracker.StateSnapshot:
+		case progress.State == tracker.StateSnapshot:
+		case progress.Match >= u.checkpoint.index:
+			if peer := g.getMember(ID(id)); peer.isActive() && peer.firstIndex != 0 && peer.lastIndex >= u.checkpoint.index {
+				retainedIndex = min(retainedIndex, peer.firstIndex)
+			}
 		case ID(id) != m.id:
-			hasLaggingPeer = true
+			neededIndex = min(neededIndex, progress.Match+1)
 		case m.damageLevel == damageFailed && progress.Match == 0 && m.lastIndex == g.initial.index:
 			// It has no entry to lose, and accepts none: see hasNeverHadState.
 		default:
@@ -94,14 +102,19 @@ func (g *group) postponeOffer(m *member) bool {
 			}
 		}
 	})
-	return isCatchingUp && hasLaggingPeer && now-u.matchTime < logProgressTimeout
+	hasOnlyCopy := u.acceptsEntries && max(m.firstIndex, neededIndex) < retainedIndex
+	return isCatchingUp && neededIndex <= u.checkpoint.index && (now-u.matchTime < logProgressTimeout || hasOnlyCopy)
 }
 
 func (g *group) offerSnapshot(m *member) {
 	u := m.upload
-	if !u.isOffered && g.postponeOffer(m) {
+	if !u.isOffered {
+		if g.postponeOffer(m) {
+			// A stall of uploadTimeout releases the upload's slot, and the member asks again.
+			u.lastRequestTime.Store(int64(u.matchTime))
+			return
+		}
 		u.lastRequestTime.Store(int64(g.host.now))
-		return
 	}
 	u.isOffered = true
 	g.sendLogReaders(m.id)
