@@ -17,12 +17,27 @@ Only the leader's proposal differs: the formats, the protocol and the merge are 
 
 **Cost.** One log entry with the whole topology, once per cluster, which every node receives. `topology_version` has ten digits.
 
-**Open.** Node 1's cached topology keeps the records of the image's tokens. Its replica of the topology group also keeps the entries that the image committed. On real processes, before and after this fix:
-- After 30 tokens, that replica stayed `catching up`, also after a restart, so the topology group tolerated no further failure. With the fix it caught up after 1 and after 8 tokens.
-- If the real node 1 had rebooted between the image and the last join, an image with 8 tokens panicked on contact: `topology entry 16 has base version 6, expected 10`. Probably both histories used the same Raft term. The other nodes kept serving.
-
-A cluster of an earlier release is unprotected until that change. If an image with a higher version is among the nodes at the upgrade, the leader adopts it and never proposes one.
-`TestKnownIssueImageTokensHideARevocationOfAnEarlierRelease` shows the merge that fails. No fix was tried.
-
 **Tests.** `TestJoinTokensOfAnEarlyImageHideNoRevocation` and `TestJoinTokenOfAnEarlyImageDoesNotHideTheChangeOfItsVersion` fail without the fix.
-`TestKnownIssueEarlyImageWithALongerLogDoesNotCatchUp` shows the replica that does not catch up. The panic has no test.
+The image's replica of the topology group needed [a fix of its own](early-image-kept-its-log.md).
+
+## The step came too late, or lacked the records
+
+**Found by** the model that fixed the above.
+
+**Symptom.** An image that met a cluster of an earlier release at its upgrade accepted a revoked token. If its version was the higher one, the leader adopted it and never made the step.
+A topology of over 16 MiB makes the step without its records, which hid a revocation too.
+
+**Cause.** The image merged the real changes after its version into its own topology, and offered its own changes to the real nodes.
+
+**Fix.**
+- A restarted first node that knows no placed shard and no step asks for the whole topology, which replaces its own. It does not answer the report of a node that has a shard.
+- Before the step, the index of the topology group's configuration decides which of two topologies is newer. Tokens do not advance it.
+- A leader that lacks nothing but join tokens makes the step all the same, since a node can get those from a seed.
+
+**Cost.** Until the topology group has grown, each reply of another node to that node has the whole topology. No format or message changed.
+
+**Limit.** A node that has adopted the records of an image's tokens keeps them in its cache. The image's node must run this release.
+
+**Tests.** `TestImageTokensHideNoRevocationOfAnEarlierRelease`, `TestImageTokensHideNoRevocationOfALargeTopology` and `TestLeaderOfAnEarlierReleaseOvertakesAdoptedImageTokens` fail without the fix.
+The first replaces a test that passed one draft to a single node, with a whole cluster that makes no step. On real processes, an image with 30 tokens met a cluster of a3c38c8 at its upgrade:
+it accepted the revoked token before the fix, and refused it after.

@@ -163,10 +163,12 @@ func (g *group) handleMessage(m *message) {
 	}
 	isHeartbeat := m.kind == messageRaft && m.raft.GetType() == raftpb.MsgHeartbeat
 	switch {
+	case g.interceptVoterMessage(m):
 	case g.pendingWriteCount > maxPendingWriteCount && !isHeartbeat && !g.isLeader():
 	case m.kind == messageProbe:
 		g.handleProbe(m)
 	case m.kind == messageProbeReply:
+		g.confirmLearner(m)
 		g.handleProbeReply(m)
 	case m.kind == messageMembershipQuery:
 		g.handleMembershipQuery(m)
@@ -348,6 +350,9 @@ func (g *group) deliverResponses(responses []*raftpb.Message) {
 }
 
 func (g *group) sendRaftMessage(m *raftpb.Message) {
+	if g.withholdFromLearner(m) {
+		return
+	}
 	switch m.GetType() {
 	case raftpb.MsgApp:
 		g.sendAppend(m)

@@ -336,8 +336,13 @@ func (g *group) adoptCommit(term uint64, entry entryID) {
 	if !commitsChange || g.leader != 0 || g.isSuspect || term > g.hardState.term || g.pendingWriteCount > 0 || !g.log.hasEntry(entry) {
 		return
 	}
-	// The library takes a commit index only from a heartbeat. One without a sender leaves the replica without a leader.
-	g.step(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), Term: new(g.hardState.term), Commit: new(entry.index)})
+	g.advanceCommit(entry.index)
+}
+
+// advanceCommit commits the log up to index. The library takes a commit index only from a heartbeat. One without a sender leaves
+// the replica without a leader.
+func (g *group) advanceCommit(index uint64) {
+	g.step(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), Term: new(g.hardState.term), Commit: new(index)})
 }
 
 // handleRemoval deletes the replica if it was a member before a settled configuration that lacks it.

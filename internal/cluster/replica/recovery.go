@@ -56,6 +56,7 @@ func (g *group) startRecovery() {
 	g.recovery = &recoveryState{nonce: g.host.runtime.Random()}
 	// The committed entries in the log may change the configuration.
 	g.processReady()
+	g.commitChangeOfSoleVoter()
 	g.recovery.configuration = g.getKnownConfiguration()
 	g.advanceRecovery()
 }
@@ -137,6 +138,10 @@ func (g *group) handleProbe(m *message) {
 		committedTerm: g.dispatched.term,
 		isTrusted:     g.isTrusted(),
 		configuration: g.getKnownConfiguration(),
+	}
+	if g.mayBeEarlyImage() {
+		// No commit has depended on a learner, and a voter must not take its floor from a second history.
+		reply.entry, reply.committedTerm, reply.isTrusted, reply.configuration = g.floor, 0, false, g.initial
 	}
 	var records []wal.Record
 	if g.hardState != g.writtenHardState {

@@ -138,10 +138,10 @@ func (a *Agent) runTick() {
 // adoptState replaces the State with next if that is newer.
 func (a *Agent) adoptState(next State) {
 	previous := a.State()
-	if next.Version <= previous.Version {
+	if !next.isNewerThan(previous) {
 		return
 	}
-	changes := next.GetChanges(previous.Version)
+	changes := next.GetChanges(a.GetBaseVersion())
 	if !a.verifyEnums(changes) {
 		return
 	}
@@ -151,6 +151,15 @@ func (a *Agent) adoptState(next State) {
 	if a.host != nil {
 		a.reconciler.applyChanges(previous, changes)
 	}
+}
+
+// adoptChanges merges another node's changes, if they start at or before GetBaseVersion.
+func (a *Agent) adoptChanges(changes *meridianv1.Topology) {
+	base := a.State()
+	if a.mayHaveDiverged() {
+		base = State{&meridianv1.Topology{}}
+	}
+	a.adoptState(base.merge(changes))
 }
 
 // handleCommit takes each State of this node's replica of the topology group.
@@ -218,6 +227,10 @@ func (a *Agent) sendMessage(destination platform.NodeID, message *meridianv1.Top
 		a.queue.Post(func() { a.handleMessage(destination, message) })
 		return true
 	}
+	if (message.Report != nil || message.Request != nil) && a.mayHaveDiverged() {
+		// The reply must have every record. The message then does not show that its recipient has caught up.
+		message.Version, message.Authoritative, message.CacheLost = 0, false, true
+	}
 	return a.options.Network.Send(destination, platform.ServiceTopology, encodeMessage(message))
 }
 
@@ -250,9 +263,11 @@ func (a *Agent) receiveFrame(source platform.NodeID, frame []byte) {
 }
 
 func (a *Agent) handleMessage(source platform.NodeID, message *meridianv1.TopologyMessage) {
-	a.adoptState(a.State().merge(message.Update))
+	a.adoptChanges(message.Update)
 	a.freshness.handleMessage(source, message)
 	switch {
+	case message.Report != nil && a.showsFormedCluster(message):
+		// A reply could pass on the changes of an early image.
 	case message.Report != nil:
 		if a.controller != nil {
 			a.controller.handleReport(uint32(source), message)

@@ -60,8 +60,9 @@ func startController(agent *Agent, group replica.Group, leadership replica.Leade
 }
 
 // isAuthoritative is false once another node has supplied a version that this replica has not committed. Unless that is
-// the pending proposal, another leader has continued the topology, and the controller must change nothing.
-func (c *controller) isAuthoritative() bool { return c.state.Version >= c.agent.State().Version }
+// the pending proposal, another leader has continued the topology, and the controller must change nothing. The exception
+// is lacksOnlyImageTokens.
+func (c *controller) isAuthoritative() bool { return !c.agent.State().isNewerThan(c.state) }
 
 func (c *controller) handleReport(node uint32, message *meridianv1.TopologyMessage) {
 	c.observer.recordReport(node, message.Report)
@@ -96,7 +97,7 @@ func (c *controller) announceToSilentNodes() {
 
 // proposeChanges answers the queued requests and, with shouldPlan, also acts on the reports.
 func (c *controller) proposeChanges(shouldPlan bool) {
-	if c.isProposing || !c.isAuthoritative() {
+	if c.isProposing || !c.isAuthoritative() && !c.lacksOnlyImageTokens() {
 		return
 	}
 	planner := &planner{draft: c.createDraft(), observer: c.observer, logger: c.logger, awaitsJoin: c.agent.awaitsJoin()}

@@ -26,6 +26,50 @@ func (s State) IsForming() bool {
 	return len(group.Members) == 1 || len(group.Members) == 0 && len(group.InitialVoters) == 1
 }
 
+// isNewerThan compares versions, unless both are below firstReplicatedVersion. The join tokens of an early image can exceed the
+// version of a cluster of an earlier release, but not the index of its topology group's configuration, which never decreases.
+func (s State) isNewerThan(other State) bool {
+	index, otherIndex := s.FindGroup(topologyGroupID).GetConfigurationIndex(), other.FindGroup(topologyGroupID).GetConfigurationIndex()
+	if index != otherIndex && max(s.Version, other.Version) < firstReplicatedVersion {
+		return index > otherIndex
+	}
+	return s.Version > other.Version
+}
+
+// mayHaveDiverged reports whether the State may contain changes of an early image. Another node's State then replaces it whole.
+// A sole voter places no shard.
+func (a *Agent) mayHaveDiverged() bool {
+	state := a.State()
+	return a.options.AwaitsFormation && state.Version < firstReplicatedVersion && len(state.Groups[0].Placement) == 0 &&
+		slices.Index(state.FindGroup(topologyGroupID).Placement, uint32(a.options.NodeID)) == 0
+}
+
+// showsFormedCluster reports whether the sender of message knows a cluster that has formed since this node's State, whatever their versions.
+func (a *Agent) showsFormedCluster(message *meridianv1.TopologyMessage) bool {
+	hasOtherLeader := message.Leader != 0 && message.Leader != uint32(a.options.NodeID)
+	return a.mayHaveDiverged() && (hasOtherLeader && a.State().IsForming() || message.Report != nil && hasShardReplica(message.Report))
+}
+
+// GetBaseVersion returns the version after which this node needs another node's changes.
+func (a *Agent) GetBaseVersion() uint64 {
+	if a.mayHaveDiverged() {
+		return 0
+	}
+	return a.State().Version
+}
+
+// lacksOnlyImageTokens reports whether the Agent's State is ahead of the committed one by nothing but new join tokens, before
+// firstReplicatedVersion. They may come from an early image, and the step to that version overtakes them.
+func (c *controller) lacksOnlyImageTokens() bool {
+	changes := c.agent.State().GetChanges(c.state.Version)
+	return c.agent.hasOtherVoter() && changes.Version < firstReplicatedVersion && changes.Version > c.state.Version && len(changes.Nodes)+len(changes.Groups) == 0 &&
+		!slices.ContainsFunc(changes.Credentials, func(record *meridianv1.CredentialRecord) bool { return !isNewJoinToken(record.Credential) })
+}
+
+func isNewJoinToken(credential *meridianv1.Credential) bool {
+	return credential.GetRole() == meridianv1.Role_ROLE_JOIN && !credential.GetRevoked()
+}
+
 // AllowFormation declares that no other node is known to have continued the cluster that this node's files describe.
 func (a *Agent) AllowFormation() { a.isFormationAllowed.Store(true) }
 
@@ -78,9 +122,7 @@ func (c *controller) createDraft() *draft {
 // applyRequest passes request to planner, unless a second history could acknowledge it. A new join token is exempt, because
 // the first one may have expired.
 func (c *controller) applyRequest(planner *planner, request *meridianv1.TopologyRequest) (createdID uint32, err error) {
-	credential := request.GetPutCredential()
-	isNewJoinToken := credential.GetRole() == meridianv1.Role_ROLE_JOIN && !credential.GetRevoked()
-	if request.GetJoin() == nil && !isNewJoinToken && c.agent.awaitsJoin() {
+	if request.GetJoin() == nil && !isNewJoinToken(request.GetPutCredential()) && c.agent.awaitsJoin() {
 		return 0, retryableError{c.agent.DescribeAwaitedJoin()}
 	}
 	nodeCount := len(planner.Nodes)

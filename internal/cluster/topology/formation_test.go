@@ -8,7 +8,6 @@ import (
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/cluster/replica"
-	"github.com/dovetailforge/meridian/internal/verify/knownissue"
 	"github.com/dovetailforge/meridian/internal/verify/simulator/environment"
 )
 
@@ -91,6 +90,39 @@ func TestFormationContinuesAfterARebootOfTheFirstNode(t *testing.T) {
 		c.RunFor(delay)
 		c.rebootNode(1, func() {})
 		c.waitUntilSettled(20 * time.Second)
+	}
+}
+
+func TestFormationKeepsTheFirstReplicaThroughRestarts(t *testing.T) {
+	for name, restartNodes := range map[string]func(*testCluster){
+		"kill": func(c *testCluster) {
+			c.nodes[1].Kill()
+			c.startNode(1)
+		},
+		"reboot of all": func(c *testCluster) {
+			for id := range uint32(len(c.nodes)) {
+				c.rebootNode(id+1, func() {})
+			}
+		},
+		"kill, and reboot of node 2": func(c *testCluster) {
+			c.nodes[1].Kill()
+			c.rebootNode(2, func() {})
+			c.startNode(1)
+		},
+	} {
+		for _, replicaCount := range []int{3, 5} {
+			for delay := time.Duration(0); delay < 1500*time.Millisecond; delay += 37 * time.Millisecond {
+				t.Run(fmt.Sprintf("%s, %d replicas, after %v", name, replicaCount, delay), func(t *testing.T) {
+					c := startFormingCluster(t, replicaCount)
+					c.RunFor(delay)
+					restartNodes(c)
+					c.waitUntilSettled(20 * time.Second)
+					if groups := c.nodes[1].agent.host.Status().Groups; groups[len(groups)-1].Replica != replica.InitialID(1) {
+						t.Fatalf("node 1 has the replicas %+v, expected the initial one of the topology group", groups)
+					}
+				})
+			}
+		}
 	}
 }
 
@@ -217,14 +249,12 @@ func TestJoinTokenOfAnEarlyImageDoesNotHideTheChangeOfItsVersion(t *testing.T) {
 	}
 }
 
-func TestKnownIssueEarlyImageWithALongerLogDoesNotCatchUp(t *testing.T) {
+func TestEarlyImageWithALongerLogCatchesUp(t *testing.T) {
 	c := startClusterWithImage(t, 100, false)
 	c.RunFor(time.Minute)
-	var err error
 	if status := c.getStatus(); status.TopologyGroup.FailuresTolerated != 1 {
-		err = fmt.Errorf("the topology group tolerates no failure: %v", status.TopologyGroup)
+		t.Fatalf("the topology group tolerates no failure: %v", status.TopologyGroup)
 	}
-	knownissue.ExpectFailure(t, err)
 }
 
 func TestJoinCorrectsTheRackOfAMachineAfterARestartOfTheFirstNode(t *testing.T) {

@@ -95,7 +95,7 @@ func (t *freshnessTracker) handleMessage(source platform.NodeID, message *meridi
 	t.recordExpiry()
 	t.peerStamps[source] = message.Stamp
 	switch a := t.agent; {
-	case message.Version > a.State().Version:
+	case message.Version > a.State().Version, a.showsFormedCluster(message):
 		if a.tick >= t.fetchTick {
 			t.fetchTick = a.tick + 1
 			a.sendMessage(source, &meridianv1.TopologyMessage{Report: a.buildReport(false)})
@@ -156,10 +156,10 @@ func (s State) listPeers(self uint32) (peers []platform.NodeID) {
 	return slices.DeleteFunc(slices.Compact(peers), func(peer platform.NodeID) bool { return peer == platform.NodeID(self) })
 }
 
-// MergeChanges adopts changes, which another node's State.GetChanges returned, and then calls done on the Agent's queue.
+// MergeChanges adopts changes, which another node's State.GetChanges returned for GetBaseVersion, and then calls done on the Agent's queue.
 func (a *Agent) MergeChanges(changes *meridianv1.Topology, done func()) {
 	a.queue.Post(func() {
-		a.adoptState(a.State().merge(changes))
+		a.adoptChanges(changes)
 		done()
 	})
 }

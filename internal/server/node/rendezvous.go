@@ -109,7 +109,7 @@ func (p *process) findPeers(ctx context.Context) {
 // exchangeAddresses returns once the node has the addresses and the topology of each of seeds that answers.
 func (p *process) exchangeAddresses(ctx context.Context, seeds []string) {
 	agent, request := p.core.Agent(), p.addresses.list()
-	request.TopologyVersion = agent.State().Version
+	request.TopologyVersion = agent.GetBaseVersion()
 	p.askSeeds(ctx, seeds, request, rendezvousTimeout, func(response *meridianv1.PeerAddresses) {
 		p.addresses.merge(response)
 		merged := make(chan struct{})
