@@ -8,4 +8,6 @@ no payable from the books' shard reached any account of it again, also after a r
 **Fix.** From entry version 4, an empty payable makes an `OperationSettle` of 0. That also drains those that are stored, so a stalled cluster recovers at
 the upgrade. Not queueing them would have been a second rule for no further gain. Such a settlement has no effect and no record.
 
+**Cost.** One settlement for each empty payable, and a rule of entry version 4.
+
 **Test.** `TestFillsWithoutProceedsDoNotStopSettlement`, with fills of version 3 in a checkpoint and with new ones.

@@ -8,4 +8,6 @@ It was known from the security documents. An independent tester (a model) of str
 
 **Still open.** `init` cannot know a game's accounts, currencies or mint rates. Any default scope or quota would refuse programs that follow the released quick start, so its instance credential is unchanged.
 
+**Cost.** A new field of a scope, and an upgrade step for existing credentials.
+
 **Tests.** `TestSharedAccountOfAScopeCanBeDrawnOnButNotCheckedOut`, `TestKnownIssueInitialInstanceCredentialHasNoLimits`.

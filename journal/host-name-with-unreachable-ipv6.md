@@ -10,4 +10,6 @@
 
 **Limit.** A serving address after 8 unreachable ones in that order missed the 2 s of those commands until [a later fix](ninth-address.md).
 
+**Cost.** The resolver's order now holds only within each family.
+
 **Test.** `TestAddressFamiliesAlternate`.

@@ -6,4 +6,6 @@ An independent tester (a model) of the clients found both.
 
 **Fix.** The preflight allows `Content-Type` and `Idempotency-Key`, `Retry-After` is exposed, and both paths have one handler, whose errors carry the tag.
 
+**Cost.** None.
+
 **Test.** `TestIdempotencyKeyWorksOnBothPathsAndFromAWebPage`.

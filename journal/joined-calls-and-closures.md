@@ -14,4 +14,6 @@ the service was told that its action would never commit, although a copy without
 
 **Fix.** The joiners of an attempt that an instance closes get `CODE_UNAVAILABLE`, as those of a fenced attempt do. Their retry is judged by their own role.
 
+**Cost.** One retry for each such joiner.
+
 **Test.** `TestClosureOfInstanceDoesNotAnswerJoinedCallsOfService`.

@@ -6,4 +6,6 @@ Three independent testers (models) got status 503 without the header from querie
 
 **Fix.** The JSON writer falls back to the delay of the code.
 
+**Cost.** None.
+
 **Test.** `TestFailedQueryHasRetryAfter`.

@@ -6,4 +6,6 @@
 
 **Fix.** Both use `routing.GetRetryAfterMs`.
 
+**Cost.** None.
+
 **Test.** `TestTemporaryFailureOfAQueryHasARetryDelay`.

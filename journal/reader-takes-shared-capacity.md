@@ -8,4 +8,6 @@ An independent tester (a model) of stress and bad input held up to 123 of the 64
 
 Within each kind, other credentials have [a reserve](credential-took-all-leader-slots.md).
 
+**Cost.** A client whose stream is ended must reconnect.
+
 **Tests.** `TestUnreadStreamsAboveTheirShareBlockNobodyAndAreEnded`, `TestQueriesAndReadsLeaveTheSlotsOfActions`.

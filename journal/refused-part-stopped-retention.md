@@ -11,4 +11,6 @@
 **The first fix had two faults**, which a second such tester found. It accepted every refusal, so after `AccessDenied` the retention deleted the only readable base of a retained time. Such a refusal now ends the prune with a warning.
 It also covered only parts, so an increment in cold storage at a base's position still stopped the retention.
 
+**Cost.** A base in cold storage counts as retained without being read.
+
 **Tests.** `TestRetentionCountsARefusedBaseOnlyBeforeAReadableOne`, `TestRetentionDoesNotCountABaseWhoseAccessIsDenied` and `TestRetentionCountsABaseWhoseIncrementsAreInColdStorage` each fail without their fix.

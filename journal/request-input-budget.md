@@ -8,4 +8,6 @@ An independent tester (a model) of stress and bad input took a node to 2.1 GiB w
 
 The input of a stream that the node has stopped reading has [a limit of its own](input-of-paused-streams.md).
 
+**Cost.** An estimate for each request, which was not measured alone. Large requests wait while the budget is used.
+
 **Tests.** `TestRequestOfEmptyElementsIsRefusedBeforeItIsDecoded`, `TestInputIsChargedAsItArrives`.

@@ -9,4 +9,6 @@
 **Fix.** If a shard's files have the receipt of a segment without the segment, both commands get `--archive ARCHIVE --archive-redundant`.
 A backup does not hold the archive's location, so the operator fills that in.
 
+**Cost.** None.
+
 **Test.** `TestReplayReadsOldResultsFromTheArchive`, for a continuous and an ordinary backup.

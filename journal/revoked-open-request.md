@@ -6,4 +6,6 @@ An independent tester (a model) of stress and bad input sent the headers of a JS
 
 **Fix.** The gateway checks the context after each JSON body and each gRPC message, before each send and before it submits a unary request. It ends every gRPC stream when the context ends, whatever the handler waits for. No service needs a check of its own.
 
+**Cost.** A check of the context for each message, which was not measured alone.
+
 **Tests.** `TestBodyThatArrivesAfterTheRevocationIsRefused`, `TestRevocationEndsIdleStreamsAndUnfinishedCalls`.

@@ -10,5 +10,7 @@ A tester of overload noticed that `timeout_ms` could be 49 days, for which a rev
 
 `open_session` also had no fingerprint, so a reused request ID with another timeout succeeded. It now gets code 105, unless an earlier release stored the ID without one.
 
+**Cost.** Up to 250 ms until a session ends, a lower maximum, and rules of entry version 4.
+
 **Tests.** `TestSessionOutlivesTheTickThatBeganBeforeItsRenewal`, `TestSessionTimeoutIsAtMostAnHour` and `TestOpenSessionWithUsedRequestIDAndAnotherTimeoutConflicts`.
 With complete records, the checker reports an early expiry.

@@ -8,4 +8,6 @@
 
 **Fix.** A read that fails while other objects can be read gets at least three attempts.
 
+**Cost.** Up to two more attempts before an error.
+
 **Test.** `TestObjectWhoseReadsStallIsUnreadable` fails without the fix.

@@ -12,4 +12,6 @@ consumer's might. Showing the lease as live would have needed no record, but a c
 
 **What remains.** Another lease of that location in the same slot, one of 16,384, waits with the action: `TestKnownIssueHandedOffActionDelaysRevocationInItsSlot`.
 
+**Cost.** A rule of entry version 4, and the exceptions in the fence's row.
+
 **Tests.** `TestUndecidedActionDelaysTheRevocationOfItsOwnLeaseOnly`, `TestLaterPartialRevocationRestoresNoLease` and `TestUnloggedReadIsServedWhileAnotherLeaseOfItsSessionAwaitsLostShard`.

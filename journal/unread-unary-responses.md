@@ -10,4 +10,6 @@ The last batch of an `Exchange` stream escaped in the same way. Its writer now w
 
 The votes of large moves between shards have [a budget of their own](large-move-budget.md).
 
+**Cost.** Large reads of a credential wait for its unread responses.
+
 **Tests.** `TestUnreadUnaryResponsesAreCharged`, `TestLastUnreadBatchOfAGRPCStreamIsChargedUntilItIsFreed`.

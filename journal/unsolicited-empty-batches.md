@@ -8,4 +8,6 @@
 
 **Fix.** A caller asks for the reports with an ALPN name or with gRPC metadata, both of which released nodes ignore. A field of `RequestBatch` was not used, because they end the stream on an unknown one.
 
+**Cost.** One more ALPN name and one metadata key.
+
 **Test.** `TestCallerThatHasOnlyPingedGetsNoUploadReports`. `TestSlowUploadCausesNoFailover` now sends a valid action and expects its commit.
