@@ -148,7 +148,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [The checker could not read a history across a restore](checker-slices-at-a-restore.md)
 - [The search for a location's cluster ID stopped a running backup](cluster-check-stopped-running-backup.md)
 - [The first node created the cluster a second time](cluster-created-twice.md)
-- [Manifests in cold storage stop the retention (open)](cold-manifests-stop-retention.md)
+- [Manifests in cold storage stop the retention](cold-manifests-stop-retention.md)
 - [A refused conditional write discarded a base, or ended the follower](conditional-write-conflicts.md)
 - [A console test depended on the benchmark's data](console-test-hidden-effect.md)
 - [The console's token outlived Sign out](console-token-after-sign-out.md)
@@ -183,8 +183,9 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [A service's retry of an instance's draw committed twice](draw-committed-twice.md)
 - [Draws on one wallet that ended unknown](draws-under-overload.md)
 - [A dry run accepted compensations that the command refused](dry-run-limits.md)
-- [Dry runs accepted three more refused commands (one is open)](dry-run-of-refused-commands.md)
+- [Dry runs accepted three more refused commands](dry-run-of-refused-commands.md)
 - [An early image accepted a change after a join token](early-image-accepted-a-change.md)
+- [An early image kept the log of its second history](early-image-kept-its-log.md)
 - [Early images of two nodes let the first lead alone](early-images-of-two-nodes.md)
 - [Queries that missed an acknowledged action](early-replies.md)
 - [A follower reported success for an empty location](emptied-backup-location.md)
@@ -241,7 +242,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [Full send buffers hid the progress of HTTP and gRPC readers](full-send-buffers-hid-slow-readers.md)
 - [A repeat of a future-dated request ID blocked its shard](future-request-ids.md)
 - [An idle channel handed an action to a shard that was long lost](handoff-to-lost-shard.md)
-- [A host name is unusable while its first node is cut off (open)](host-name-with-refusing-address.md)
+- [A host name was unusable while its first node was cut off](host-name-with-refusing-address.md)
 - [Only the first IP address of a host name was tried](host-name-with-unreachable-address.md)
 - [Unreachable IPv6 addresses delayed IPv4 beyond the timeout](host-name-with-unreachable-ipv6.md)
 - [A hung archive directory was never reported](hung-archive.md)
@@ -252,7 +253,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [An increment that was lost during a base made that base useless](increment-lost-during-a-base.md)
 - [A restored shard's first snapshot waited 2 s](initial-snapshot-was-postponed.md)
 - [The input of paused gRPC streams had no bound](input-of-paused-streams.md)
-- [`inspect account --limit` does not bound wallets and orders (open)](inspect-limit.md)
+- [`inspect account --limit` did not bound wallets and orders](inspect-limit.md)
 - [An isolated node listed the credentials for a revoked operator](isolated-node-listed-credentials.md)
 - [Join tokens of an early image hid real changes](join-tokens-of-an-image-hid-changes.md)
 - [An instance's closure answered a service's call](joined-calls-and-closures.md)
@@ -270,6 +271,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [Leads of the testers of a3c38c8](leads.md)
 - [Pages with one version showed a state that never existed](lease-version.md)
 - [An object that was listed but unreadable stopped the backup and the restore](listed-but-unreadable-object.md)
+- [A location without a readable object looked like an outage for ever](location-without-a-readable-object.md)
 - [A logged repeat stopped a node without its archive](logged-repeat-without-an-archive.md)
 - [Repeats of archived `open_session` and freeze requests stalled the shard](logged-repeats-stall-a-shard.md)
 - [Repeats of archived requests delayed new actions](lookups-behind-a-slow-archive.md)
@@ -277,6 +279,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [A lossy link was no longer bypassed](lossy-link.md)
 - [A node whose links all lost packets kept its leaders and clients](lossy-node.md)
 - [A lossy rack with half of the nodes kept its leaders and clients](lossy-rack.md)
+- [A mint quota of 2^53 or more was inexact](mint-quota-rounding.md)
 - [A mint quota allowed twice its amount in a minute](mint-quota-window.md)
 - [A shard that missed a split never fenced the new shard](missed-split.md)
 - [A missing history directory stopped the node](missing-history-directory.md)
@@ -308,7 +311,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [The feed accepted a position of an abandoned restore](position-of-abandoned-restore.md)
 - [The feed accepted a position of an unrelated cluster](position-of-unrelated-cluster.md)
 - [Probes kept an unreadable snapshot's upload alive](probes-kept-a-broken-upload.md)
-- [The order of effects in a provenance record depends on `limit` (open)](provenance-effect-order.md)
+- [The order of effects in a provenance record depended on `limit`](provenance-effect-order.md)
 - [The provenance of a large kill never returned a page](provenance-of-a-large-kill.md)
 - [A purchase's provenance scanned the seller's history once for each fill](provenance-of-busy-seller.md)
 - [The provenance named the wrong seller, and one merge twice](provenance-of-delivered-stacks.md)
@@ -352,6 +355,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [A node that was killed during a restore exited at every start](restored-node-killed-during-its-copy.md)
 - [A restored node exited when it had lost a replica's directory](restored-replica-without-backup.md)
 - [A restored shard acknowledged actions while one replica had its state](restored-shard-committed-with-one-state.md)
+- [A committed move was taken for a refused one](result-matched-move-refusal.md)
 - [A full location never freed itself](retention-at-a-full-location.md)
 - [A failed write deleted the last intact base](retention-left-one-base.md)
 - [A leader with all its segments logged a retry that stopped its followers](retry-logged-by-a-leader-with-all-segments.md)
@@ -400,7 +404,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [`status` blamed the disk for a missing backup or `--archive`](status-blamed-the-disk.md)
 - [A rack name with invalid UTF-8 broke the status](status-with-invalid-utf8.md)
 - [A disk without a free byte failed the stop, and a drain freed no space](stop-and-drain-on-a-full-disk.md)
-- [A store outage uses up the wait for a silent node (open)](store-outage-uses-gap-timeout.md)
+- [A store outage uses up the wait for a silent node](store-outage-uses-gap-timeout.md)
 - [A peer ignored a superseded lineage if it knew the later one](superseded-lineage-not-recorded.md)
 - [A node whose disk had recovered got no replica](sync-latency-of-an-idle-node.md)
 - [Another cluster took a backup's location over during a partial outage](takeover-during-partial-outage.md)
@@ -415,6 +419,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [A torn block in a checkpoint destroyed a shard](torn-checkpoint-blocks.md)
 - [Leadership transfers over slow links](transfers-over-slow-links.md)
 - [The follower vouched for a truncated increment](truncated-increment.md)
+- [A truncated location without its newest manifest stopped the backup](truncated-location-without-newest-manifest.md)
 - [Two followers forked one location](two-followers-fork.md)
 - [The TypeScript example did not exit while a node was paused](typescript-example-exit.md)
 - [Followers copy a leader's damaged memory](unchecked-deltas.md)
@@ -426,7 +431,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [Unread feeds held gigabytes](unread-feed-memory.md)
 - [Unread unary gRPC responses had no bound](unread-unary-responses.md)
 - [One unreadable base left no space for later bases](unreadable-base-filled-the-location.md)
-- [Unreadable increments after `--until` delay a restore (open)](unreadable-increments-delay-restore.md)
-- [Unreadable manifests delay a backup's start (open)](unreadable-manifests-delay-start.md)
+- [Unreadable increments after `--until` delay a restore](unreadable-increments-delay-restore.md)
+- [Unreadable manifests delay a backup's start](unreadable-manifests-delay-start.md)
 - [A client that had pinged once got empty batches that it had not asked for](unsolicited-empty-batches.md)
 - [The version step of a large topology exceeded a frame](version-step-exceeded-a-frame.md)
