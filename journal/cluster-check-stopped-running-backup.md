@@ -10,4 +10,6 @@
 
 That missed [a location without that manifest](truncated-location-without-newest-manifest.md).
 
+**Cost.** None: it omits a search.
+
 **Tests.** `TestFollowerContinuesOnlyItsOwnTruncatedLocation` and `TestRunningFollowerDoesNotReadEarlierManifests` fail without the fix.

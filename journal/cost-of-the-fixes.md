@@ -32,7 +32,11 @@ With the budgets for each credential, the median CPU is 5% above the release's, 
 | e908ed7 | 7.3, 7.4, 8.2 | 39.4, 24.3, 37.4 | 67.6, 34.8, 57.6 | 128, 132, 130 |
 
 **The heap.** `bench contended --scale 0.1 --stored-scale 0 --duration 10m` at 151c912 committed 8,200 actions/s. Each node's live heap grew from 483 to about 580 MiB. From the third sample to the last, the
-largest parts of the growth were the pages of accounts and the history's index in memory. The full rate was not run for that long.
+largest parts of the growth were the pages of accounts and the history's index in memory.
+
+At the full rate, at a47c5fa and with `--skip-verification`, it committed 79,925 of 82,514 actions/s beside other load. From 53 s to 594 s the three nodes' live heaps grew from 3,394, 3,404 and 3,431 MiB to 4,017, 4,033 and 4,145 MiB.
+After 114 s, on the two nodes that were compared, about 400 MiB of the growth were the slabs of the ledger's state, and 70 MiB the history's cache of index nodes. The other load overloaded the machine from about 340 s to 480 s: the heaps peaked at
+4.9 GiB and fell again, and the run had 968,681 unknown outcomes. The audit balanced.
 
 **The fault workloads.** `meridian bench NAME --stored-scale 0 --duration 40s` ran once for each at 1cea64f, on 32 otherwise idle cores. All passed the checker and the audit, and left no action unknown.
 
