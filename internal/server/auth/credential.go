@@ -20,7 +20,7 @@ const (
 	// credentialIDBits keeps an ID exact as a JSON number.
 	credentialIDBits = 53
 	// MaxTokenBytes is above the length of every token that IssueToken returns.
-	MaxTokenBytes = 8192
+	MaxTokenBytes = 12 << 10
 )
 
 // ErrUnauthenticated is wrapped by every error that refuses a token.
