@@ -21,7 +21,7 @@ Beside the slow moves, three bursts sent 1,000 moves of 80 KB in all, within a h
 
 Neither removed the failures, and single runs at that load do not show that either reduces them. The first doubles the bound on running moves, and moves from two shards to the slow one would take both positions.
 The second changes a rule of the state machine, so it needs a new entry version. By reading, a refused large move still uses the whole budget of its log entry, and smaller moves to the slow shard still hold it.
-The unchanged build's peak is well above the 1,535 MiB of [the earlier measurement](large-move-budget.md). That was not profiled.
+The unchanged build's peak is well above the 1,535 MiB of [the earlier measurement](large-move-budget.md). That is [a separate issue](large-moves-exceed-memory-limit.md).
 
 **Not tried.** A budget for each peer shard, or a refusal that carries the move's size, so that the node can run small ones concurrently.
 

@@ -26,6 +26,8 @@ type limitedMove struct {
 	exchange *exchange
 	// call has the exchange as its Sink.
 	call routing.Call
+	// mintCharge is renewed when the move leaves the queue, because it mints only then.
+	mintCharge quotaCharge
 	// timer ends the wait in the queue, and then the turn of the move. largeMoveQueue.mutex protects it.
 	timer *time.Timer
 }
@@ -148,7 +150,9 @@ func (q *largeMoveQueue) startNextMove() {
 		if move.exchange.ctx.Err() != nil {
 			call.Sink.DeliverReply(call.Token, routing.StatusUnavailable, nil)
 		} else {
-			move.exchange.gateway.options.Cluster.Submit([]routing.Call{call})
+			gateway := move.exchange.gateway
+			gateway.quotas.renewCharge(move.exchange.credential, move.mintCharge, gateway.options.Runtime)
+			gateway.options.Cluster.Submit([]routing.Call{call})
 		}
 	}()
 }

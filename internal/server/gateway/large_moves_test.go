@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/base/platform"
 	"github.com/dovetailforge/meridian/internal/ledger/economy"
 	"github.com/dovetailforge/meridian/internal/server/gateway"
 	"github.com/dovetailforge/meridian/internal/server/gateway/gatewaytest"
@@ -150,4 +151,63 @@ func TestResultThatEncodesTheRefusalMessageIsNotQueued(t *testing.T) {
 	if counts := countCodes(stream, 2); counts[meridianv1.Code_CODE_OK] != 2 {
 		t.Errorf("the moves got %v, expected CODE_OK twice", counts)
 	}
+}
+
+func TestMintOfAQueuedMoveCountsFromItsSubmission(t *testing.T) {
+	const quota = 1000
+	clock := &manualClock{Runtime: platform.NewSystem(nil)}
+	cluster, node := startCluster(t, gateway.Options{Runtime: clock})
+	stream := openExchangeWithCredential(t, cluster, &meridianv1.Credential{Role: meridianv1.Role_ROLE_SERVICE, MoneyQuota: quota})
+	sendMint := func(amount int64, operations ...*meridianv1.Operation) *gatewaytest.Call {
+		request := gatewaytest.NewMint(2, amount)
+		request.Tag, request.TimeoutMs, request.GetAction().RequestId = 2, 60_000, bytes.Repeat([]byte{1}, 16)
+		transaction := request.GetAction().GetTransaction()
+		transaction.Operations = append(transaction.Operations, operations...)
+		mustSucceed(0, stream.Send(&meridianv1.RequestBatch{Requests: []*meridianv1.Request{request}}))
+		return node.ReceiveCall()
+	}
+	move := &meridianv1.Operation{Body: &meridianv1.Operation_MoveItem{MoveItem: &meridianv1.MoveItem{Account: 2, ItemId: 1, ToAccount: 100}}}
+	refuseLargeMoves(sendMove(t, node, stream, 1, 60_000), sendMint(quota-1, move))
+	clock.time.Store(int64(20 * time.Second))
+	for _, actor := range []uint64{1, 2} {
+		receiveMove(t, node, actor, false).Answer(&meridianv1.Response{})
+	}
+	for _, step := range []struct {
+		now         time.Duration
+		amount      int64
+		isSubmitted bool
+	}{{20 * time.Second, 1, true}, {79 * time.Second, 1, false}, {81 * time.Second, quota, true}} {
+		clock.time.Store(int64(step.now))
+		// A lookup of the request ID, which has no operations, replaces a mint beyond the quota.
+		call := sendMint(step.amount)
+		call.Answer(&meridianv1.Response{})
+		if isSubmitted := len(call.Command.Operations) > 0; isSubmitted != step.isSubmitted {
+			t.Errorf("mint of %d at %v: submitted %t, expected %t", step.amount, step.now, isSubmitted, step.isSubmitted)
+		}
+	}
+}
+
+// No shard refuses a command without HasMoveLimit for its size, so its replicas hold one large move for each gateway.
+func TestKnownIssueConcurrentLargeMovesGrowWithTheNodeCount(t *testing.T) {
+	const nodeCount = 3
+	cluster := gatewaytest.NewCluster(t)
+	var running []*gatewaytest.Call
+	for range nodeCount {
+		node := cluster.StartNode(gateway.Options{})
+		credentials := issueCredentials(cluster, meridianv1.Role_ROLE_SERVICE)
+		credentials.Addresses = []string{node.Address}
+		stream := mustSucceed(meridianv1.NewLedgerClient(dialGRPC(t, credentials, credentials.Token, "h2")).Exchange(newTimeoutContext(t)))
+		refuseLargeMoves(sendMove(t, node, stream, 1, 60_000))
+		if call := node.ReceiveCall(); !call.Command.HasMoveLimit {
+			running = append(running, call)
+		}
+	}
+	var violation error
+	if len(running) == nodeCount {
+		violation = fmt.Errorf("one shard has %d concurrent moves without a size limit from %d nodes", len(running), nodeCount)
+	}
+	for _, call := range running {
+		call.Answer(&meridianv1.Response{})
+	}
+	knownissue.ExpectFailure(t, violation)
 }

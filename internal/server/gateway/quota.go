@@ -36,7 +36,7 @@ type quotaCharge struct {
 	expiryTime       time.Duration
 }
 
-func (w *quotaWindow) addCharge(money, itemUnits uint64, now time.Duration) {
+func (w *quotaWindow) addCharge(money, itemUnits uint64, now time.Duration) quotaCharge {
 	expiryTime := now.Truncate(quotaInterval) + quotaInterval + time.Minute
 	if len(w.charges) == 0 || w.charges[len(w.charges)-1].expiryTime < expiryTime {
 		w.charges = append(w.charges, quotaCharge{expiryTime: expiryTime})
@@ -44,6 +44,7 @@ func (w *quotaWindow) addCharge(money, itemUnits uint64, now time.Duration) {
 	last := &w.charges[len(w.charges)-1]
 	last.money, last.itemUnits = last.money+money, last.itemUnits+itemUnits
 	w.money, w.itemUnits = w.money+money, w.itemUnits+itemUnits
+	return quotaCharge{money, itemUnits, expiryTime}
 }
 
 func (w *quotaWindow) expireCharges(now time.Duration) {
@@ -76,10 +77,10 @@ func sumMints(compiled *command.Command) (money, itemUnits uint64) {
 
 // chargeMints counts what compiled mints against the quotas of credential, unless that exceeds one.
 // Every attempt counts from now, whatever its result and however long it has waited.
-func (t *quotaTable) chargeMints(credential *meridianv1.Credential, compiled *command.Command, clock monotonicClock) *meridianv1.Error {
+func (t *quotaTable) chargeMints(credential *meridianv1.Credential, compiled *command.Command, clock monotonicClock) (quotaCharge, *meridianv1.Error) {
 	limitsMoney, limitsItems := credential.MoneyQuota != 0 || credential.ForbidMoneyMints, credential.ItemQuota != 0 || credential.ForbidItemMints
 	if !limitsMoney && !limitsItems {
-		return nil
+		return quotaCharge{}, nil
 	}
 	money, itemUnits := sumMints(compiled)
 	if !limitsMoney {
@@ -89,20 +90,38 @@ func (t *quotaTable) chargeMints(credential *meridianv1.Credential, compiled *co
 		itemUnits = 0
 	}
 	if money == 0 && itemUnits == 0 {
-		return nil
+		return quotaCharge{}, nil
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	now := clock.MonotonicTime()
 	window := t.refreshWindow(credential, now)
 	if addSaturating(window.money, money) > uint64(credential.MoneyQuota) {
-		return newQuotaFailure(credential, "money", money, credential.MoneyQuota)
+		return quotaCharge{}, newQuotaFailure(credential, "money", money, credential.MoneyQuota)
 	}
 	if addSaturating(window.itemUnits, itemUnits) > uint64(credential.ItemQuota) {
-		return newQuotaFailure(credential, "item units", itemUnits, credential.ItemQuota)
+		return quotaCharge{}, newQuotaFailure(credential, "item units", itemUnits, credential.ItemQuota)
 	}
-	window.addCharge(money, itemUnits, now)
-	return nil
+	return window.addCharge(money, itemUnits, now), nil
+}
+
+// renewCharge makes charge, a result of chargeMints, count from now. It ignores an expired charge, whose call is past its deadline.
+func (t *quotaTable) renewCharge(credential *meridianv1.Credential, charge quotaCharge, clock monotonicClock) {
+	if charge == (quotaCharge{}) {
+		return
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	now := clock.MonotonicTime()
+	window := t.refreshWindow(credential, now)
+	for index := range window.charges {
+		if previous := &window.charges[index]; previous.expiryTime == charge.expiryTime {
+			previous.money, previous.itemUnits = previous.money-charge.money, previous.itemUnits-charge.itemUnits
+			window.money, window.itemUnits = window.money-charge.money, window.itemUnits-charge.itemUnits
+			window.addCharge(charge.money, charge.itemUnits, now)
+			return
+		}
+	}
 }
 
 func (t *quotaTable) refreshWindow(credential *meridianv1.Credential, now time.Duration) *quotaWindow {

@@ -20,7 +20,7 @@ func TestNoMinuteHasMoreMintsThanTheQuota(t *testing.T) {
 		var table quotaTable
 		var mintTimes []time.Duration
 		for now := time.Duration(0); now < minuteCount*time.Minute; now += 7 * time.Millisecond {
-			if table.chargeMints(credential, &command.Command{Operations: []command.Operation{operation}}, fixedClock(now)) == nil {
+			if _, failure := table.chargeMints(credential, &command.Command{Operations: []command.Operation{operation}}, fixedClock(now)); failure == nil {
 				mintTimes = append(mintTimes, now)
 			}
 		}
@@ -54,7 +54,8 @@ func TestQuotaIsExactForLargeAmounts(t *testing.T) {
 				for _, amount := range amounts {
 					compiled.Operations = append(compiled.Operations, command.Operation{Type: operationType, Amount: amount})
 				}
-				return table.chargeMints(&meridianv1.Credential{Id: 1, MoneyQuota: test.quota, ItemQuota: test.quota}, compiled, fixedClock(0))
+				_, failure := table.chargeMints(&meridianv1.Credential{Id: 1, MoneyQuota: test.quota, ItemQuota: test.quota}, compiled, fixedClock(0))
+				return failure
 			}
 			for _, amount := range test.acceptedAmounts {
 				if failure := chargeAmounts(amount); failure != nil {

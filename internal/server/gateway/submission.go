@@ -238,7 +238,8 @@ func (s *submission) addCall(request *meridianv1.Request, call routing.Call) *me
 		}
 	}
 	offset := len(s.payloads)
-	if failure = s.gateway.quotas.chargeMints(credential, compiled, s.gateway.options.Runtime); failure == nil {
+	mintCharge, failure := s.gateway.quotas.chargeMints(credential, compiled, s.gateway.options.Runtime)
+	if failure == nil {
 		compiled.HasMoveLimit = economy.MayMoveItems(compiled)
 		s.payloads = compiled.Append(s.payloads)
 	} else {
@@ -247,7 +248,7 @@ func (s *submission) addCall(request *meridianv1.Request, call routing.Call) *me
 	}
 	call.Slot, call.Commodity, call.Payload = compiled.Slot, compiled.Order.Commodity, s.payloads[offset:]
 	if compiled.HasMoveLimit {
-		call.Sink = &limitedMove{exchange: s.exchange, call: call}
+		call.Sink = &limitedMove{exchange: s.exchange, call: call, mintCharge: mintCharge}
 	}
 	s.calls = append(s.calls, call)
 	return nil
