@@ -14,6 +14,16 @@
 
 **Tests.** `TestFailedReplicaKeepsEntriesBeyondTheLogLimitForTheIntactOne` fails without the fix. The seed passes too, but takes another course. `TestKnownIssueOnlyIntactReplicaLagsBeyondEveryLog` shows what remains.
 
+**A seed of what remains.** `replica` seed 95002035 fails for this reason at f7481da. Its log limit is three segments of 128 KiB. A trace of each release of segments, with an unchanged digest, shows:
+
+| Time | Event |
+|---|---|
+| 0.56 s | The log of node 3 stalls at entry 64 of group 1 and entry 16 of group 2. The other nodes store the next entries in segment 3. |
+| 1.21 to 1.40 s | Those four nodes, all undamaged, have reached segment 7 and release segment 3 at the limit. The earliest entries left are 74 and 21. |
+| 1.41 s | Their machines are damaged. The fault waits for a healthy cluster, but node 3 has lagged for less than a second and still counts as caught up. |
+
+The restarts release no further entry.
+
 ## The fix let the log grow until the disk was full
 
 **Found by** a developer (a model), who reproduced an untried lead in a simulation.
