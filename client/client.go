@@ -59,6 +59,7 @@ type Client struct {
 	// timerDeadline is when timer fires, or 0 if it is stopped.
 	timerDeadline time.Duration
 	failoverState
+	renewalLinkState
 	router router
 }
 
@@ -170,6 +171,9 @@ func (c *Client) submitCall(request *meridianv1.Request, handler Handler, sessio
 	c.expiryScanTime = min(c.expiryScanTime, added.deadline)
 	c.armTimer(now, min(now+c.getPingDelay(), added.deadline))
 	c.queueCall(added)
+	if kind == kindSession {
+		c.updateRenewalLink(added)
+	}
 	if flush {
 		c.wakeWriter()
 	}

@@ -112,6 +112,15 @@ func (c *Client) matchResponse(source *link, now time.Duration, response peekedR
 		c.observeCode(now, failure.GetCode())
 	}
 	answered := c.table.findCall(response.tag)
+	if answered != nil && c.isRenewalLink(source) {
+		if class == classSuccess {
+			return append(completions, c.completeCall(answered, failure.GetCode(), failure, response.encoded))
+		}
+		if class == classNoResult {
+			c.scheduleCopyRetry(response.tag, time.Duration(failure.RetryAfterMs)*time.Millisecond)
+		}
+		return completions
+	}
 	// The failure of an attempt that was given up says nothing of the present one.
 	if answered == nil || answered.state != stateSent || class != classSuccess && !answered.usesLink(source) {
 		return completions

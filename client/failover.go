@@ -88,16 +88,26 @@ func isCredentialError(err error) bool {
 func (c *Client) checkPreferredAddress(now time.Duration) {
 	if now >= c.preferredProbeTime && c.link.address != c.addresses[0] && !c.isProbing {
 		c.preferredProbeTime = now + addJitter(preferredProbeDelay)
-		c.startProbe(c.addresses[:1])
+		c.startProbe(c.addresses[:1], c.replaceLink)
 	}
 }
 
 // tryNextNode moves the client to the next node that answers, unless its link is younger than minLinkAge.
+// During a large transfer it moves only the renewal link.
 func (c *Client) tryNextNode(minLinkAge time.Duration) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.link != nil && c.cancelDial == nil && !c.isProbing && len(c.addresses) > 1 && c.getElapsedTime()-c.linkTime >= minLinkAge {
-		c.startProbe(c.listAddressesAfter(c.link.address))
+	if c.link == nil || c.cancelDial != nil || c.isProbing || c.getElapsedTime()-max(c.linkTime, c.renewalLinkTime) < minLinkAge {
+		return
+	}
+	address := c.link.address
+	if c.hasLargeTransfer() {
+		if c.renewalNode.link != nil {
+			address = c.renewalNode.address
+		}
+		c.startProbe(append(c.listAddressesAfter(address), address), c.replaceRenewalLink)
+	} else if len(c.addresses) > 1 {
+		c.startProbe(c.listAddressesAfter(address), c.replaceLink)
 	}
 }
 
@@ -107,13 +117,13 @@ func (c *Client) listAddressesAfter(address string) []string {
 	return slices.Concat(c.addresses[index+1:], c.addresses[:index])
 }
 
-func (c *Client) startProbe(addresses []string) {
+func (c *Client) startProbe(addresses []string, installLink func(*link)) {
 	c.isProbing = true
-	go c.probeAddresses(addresses)
+	go c.probeAddresses(addresses, installLink)
 }
 
-// probeAddresses replaces a link that works. It requires an answer to a ping, which a node gives only once it has caught up.
-func (c *Client) probeAddresses(addresses []string) {
+// probeAddresses passes a new link to installLink. It requires an answer to a ping, which a node gives only once it has caught up.
+func (c *Client) probeAddresses(addresses []string, installLink func(*link)) {
 	dialed, err := c.dialAnyAddress(c.lifetime, addresses, outageDialStagger)
 	if err == nil {
 		err = dialed.exchangePing(c.options.FailoverTimeout)
@@ -121,7 +131,7 @@ func (c *Client) probeAddresses(addresses []string) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.isProbing = false; err == nil && !c.isClosed {
-		c.replaceLink(dialed)
+		installLink(dialed)
 	}
 }
 

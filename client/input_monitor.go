@@ -15,9 +15,16 @@ const minFrameProgressBytes = 512
 type inputMonitor struct {
 	// unreportedBytes counts the bytes since the last whole frame or the last call of hasAdvancedInFrame.
 	unreportedBytes atomic.Int64
+	// frameBytes counts the bytes since the last whole frame.
+	frameBytes atomic.Int64
 }
 
-func (m *inputMonitor) endFrame() { m.unreportedBytes.Store(0) }
+func (m *inputMonitor) endFrame() {
+	m.unreportedBytes.Store(0)
+	m.frameBytes.Store(0)
+}
+
+func (m *inputMonitor) hasPartialFrame() bool { return m.frameBytes.Load() >= minFrameProgressBytes }
 
 func (m *inputMonitor) hasAdvancedInFrame() bool {
 	return m.unreportedBytes.Swap(0) >= minFrameProgressBytes
@@ -32,6 +39,7 @@ type monitoredConnection struct {
 func (c monitoredConnection) Read(buffer []byte) (int, error) {
 	byteCount, err := c.Conn.Read(buffer)
 	c.monitor.unreportedBytes.Add(int64(byteCount))
+	c.monitor.frameBytes.Add(int64(byteCount))
 	return byteCount, err
 }
 

@@ -253,10 +253,10 @@ func (c *Client) buildBatch(target *link, batch []byte, directLinks []*link) ([]
 
 // appendCalls moves calls from sendQueue, which belongs to target, to batch.
 func (c *Client) appendCalls(batch []byte, target *link, sendQueue *[]uint64, now time.Duration) []byte {
-	tags, takenCount := *sendQueue, 0
+	tags, takenCount, isCopy := *sendQueue, 0, c.isRenewalLink(target)
 	for ; takenCount < len(tags) && len(batch) < fullBatchBytes; takenCount++ {
 		queued := c.table.findCall(tags[takenCount])
-		if queued == nil || queued.deadline <= now || !queued.usesLink(target) {
+		if queued == nil || queued.deadline <= now || !isCopy && !queued.usesLink(target) {
 			continue
 		}
 		var storage [24]byte
@@ -268,8 +268,10 @@ func (c *Client) appendCalls(batch []byte, target *link, sendQueue *[]uint64, no
 		} else {
 			batch = wire.AppendElement(batch, queued.request, suffix)
 		}
-		queued.state = stateSent
-		queued.attemptCount++
+		if !isCopy {
+			queued.state = stateSent
+			queued.attemptCount++
+		}
 	}
 	if *sendQueue = tags[:copy(tags, tags[takenCount:])]; len(*sendQueue) > 0 {
 		target.wakeWriter()

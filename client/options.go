@@ -26,7 +26,7 @@ type Options struct {
 	// element of Credentials.Addresses.
 	PreferredAddress string
 	Protocol         Protocol
-	// DisableRouting keeps the client to one connection. By default it also connects to the nodes that lead shards, at the
+	// DisableRouting keeps calls other than renewals to one connection. By default the client also connects to the nodes that lead shards, at the
 	// addresses that they advertise, and sends calls straight to them. Set it if those are unreachable, as behind a load balancer.
 	DisableRouting bool
 	// ManualFlush makes Submit only queue requests, so that a Flush at the end of each game tick sends

@@ -13,6 +13,10 @@ import (
 )
 
 func openSession(t *testing.T, cluster *gatewaytest.Cluster, options client.SessionOptions) *client.Session {
+	return openClientSession(t, cluster, cluster.Dial(client.Options{}), options)
+}
+
+func openClientSession(t *testing.T, cluster *gatewaytest.Cluster, ledger *client.Client, options client.SessionOptions) *client.Session {
 	// The response may state a timeout above the gateway's maximum, which keeps renewals out of a test.
 	timeoutMs := uint32(cmp.Or(options.Timeout.Milliseconds(), command.DefaultSessionTimeoutMilliseconds))
 	options.Timeout = min(options.Timeout, time.Hour)
@@ -22,7 +26,7 @@ func openSession(t *testing.T, cluster *gatewaytest.Cluster, options client.Sess
 			Session: &meridianv1.Session{Location: options.Location, Incarnation: 3}, TimeoutMs: timeoutMs,
 		}})
 	}()
-	session, err := cluster.Dial(client.Options{}).OpenSession(t.Context(), options)
+	session, err := ledger.OpenSession(t.Context(), options)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -36,6 +36,8 @@ type slowProxy struct {
 	connectionCount, stalledCount atomic.Int64
 	// uploadDelay follows each 16 KiB that the client sends.
 	uploadDelay time.Duration
+	// downloadLimitBytes, unless 0, is the size after which a connection passes back nothing more.
+	downloadLimitBytes int
 }
 
 // start returns the address at which the proxy forwards to address.
@@ -58,9 +60,11 @@ func (p *slowProxy) start(t *testing.T, address string) string {
 			upstream.Close()
 		}()
 		buffer := make([]byte, 16<<10)
-		for byteCount := 0; err == nil; time.Sleep(20 * time.Millisecond) {
+		for byteCount, totalBytes := 0, 0; err == nil; time.Sleep(20 * time.Millisecond) {
 			if byteCount, err = upstream.Read(buffer); err == nil && number > p.stalledCount.Load() {
-				_, err = downstream.Write(buffer[:byteCount])
+				if totalBytes += byteCount; p.downloadLimitBytes == 0 || totalBytes <= p.downloadLimitBytes {
+					_, err = downstream.Write(buffer[:byteCount])
+				}
 			}
 		}
 	}

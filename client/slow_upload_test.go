@@ -9,6 +9,17 @@ import (
 	"github.com/dovetailforge/meridian/internal/server/gateway/gatewaytest"
 )
 
+// newLargeRequest returns an action of about 1 MB.
+func newLargeRequest() *meridianv1.Request {
+	transaction := client.NewTransaction(client.Party{Account: 7}, "large")
+	for range 1000 {
+		transaction.MintItem(client.Stack{Type: 1, Quantity: 1, Attributes: make([]byte, 1024)}, client.Destination{Account: 7})
+	}
+	request := transaction.Request()
+	request.TimeoutMs = 60_000
+	return request
+}
+
 // A ping waits behind the request, so the node has to show by itself that it is receiving.
 // The test is not parallel with the package's others, which can stall the proxy and the node in this process.
 func TestSlowUploadCausesNoFailover(t *testing.T) {
@@ -23,13 +34,7 @@ func TestSlowUploadCausesNoFailover(t *testing.T) {
 			t.Fatal(err)
 		}
 		defer ledger.Close()
-		transaction := client.NewTransaction(client.Party{Account: 7}, "large")
-		for range 1000 {
-			transaction.MintItem(client.Stack{Type: 1, Quantity: 1, Attributes: make([]byte, 1024)}, client.Destination{Account: 7})
-		}
-		request := transaction.Request()
-		request.TimeoutMs = 60_000
-		results := gatewaytest.Submit(t, ledger, request)
+		results := gatewaytest.Submit(t, ledger, newLargeRequest())
 		cluster.Nodes[0].ReceiveCall().Answer(&meridianv1.Response{})
 		results.Expect(t, client.OutcomeCommitted, codeOK)
 		if count := proxy.connectionCount.Load(); count > 1 {

@@ -1,0 +1,94 @@
+package client_test
+
+import (
+	"testing"
+	"time"
+
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/client"
+	"github.com/dovetailforge/meridian/internal/ledger/command"
+	"github.com/dovetailforge/meridian/internal/server/gateway/gatewaytest"
+)
+
+// dialWithSession returns a client that reaches the first node through proxyAddress, never suspects it, and renews every 1.5 s.
+func dialWithSession(t *testing.T, cluster *gatewaytest.Cluster, proxyAddress string, options client.Options) *client.Client {
+	cluster.Nodes[0].Address = proxyAddress
+	ledger := cluster.Dial(options)
+	openClientSession(t, cluster, ledger, client.SessionOptions{Location: 9, Timeout: 6 * time.Second})
+	return ledger
+}
+
+// answerRenewalsUntilCall returns the first call of node that is no renewal.
+func answerRenewalsUntilCall(node *gatewaytest.Node) *gatewaytest.Call {
+	for {
+		call := node.ReceiveCall()
+		if call.Command.Type != command.TypeRenewSession {
+			return call
+		}
+		call.Answer(&meridianv1.Response{})
+	}
+}
+
+// startLargeRead makes node answer a read with 5 MiB.
+func startLargeRead(t *testing.T, ledger *client.Client, node *gatewaytest.Node) gatewaytest.Results {
+	results := gatewaytest.Submit(t, ledger, client.NewRead(nil, &meridianv1.AccountQuery{Account: 7, ItemLimit: 1000}))
+	view := &meridianv1.AccountView{Items: []*meridianv1.Item{{Attributes: make([]byte, 5<<20)}}}
+	answerRenewalsUntilCall(node).Answer(&meridianv1.Response{Read: &meridianv1.ReadResult{Accounts: []*meridianv1.AccountView{view}}})
+	return results
+}
+
+func receiveRenewal(t *testing.T, node *gatewaytest.Node) *gatewaytest.Call {
+	t.Helper()
+	call := node.ReceiveCall()
+	if call.Command.Type != command.TypeRenewSession {
+		t.Fatalf("command of type %v on node %s, expected only renewals", call.Command.Type, node.Address)
+	}
+	return call
+}
+
+// checkOnlyRenewalsArrive expects a renewal on node, refuses it, and expects another.
+func checkOnlyRenewalsArrive(t *testing.T, node *gatewaytest.Node) {
+	receiveRenewal(t, node).Reject(meridianv1.Code_CODE_OVERLOADED)
+	receiveRenewal(t, node).Answer(&meridianv1.Response{})
+}
+
+func TestRenewalsDoNotAbortLargeResponse(t *testing.T) {
+	t.Parallel()
+	runWithEachProtocol(t, func(t *testing.T, protocol client.Protocol, loop *client.EventLoop) {
+		t.Parallel()
+		var proxy slowProxy
+		cluster := startCluster(t, 2)
+		ledger := dialWithSession(t, cluster, proxy.start(t, cluster.Nodes[0].Address), client.Options{Protocol: protocol, EventLoop: loop})
+		results := startLargeRead(t, ledger, cluster.Nodes[0])
+		checkOnlyRenewalsArrive(t, cluster.Nodes[1])
+		results.Expect(t, client.OutcomeCommitted, codeOK)
+	})
+}
+
+func TestRenewalsDoNotAbortLargeRequest(t *testing.T) {
+	t.Parallel()
+	runWithEachProtocol(t, func(t *testing.T, protocol client.Protocol, loop *client.EventLoop) {
+		t.Parallel()
+		proxy := slowProxy{uploadDelay: 100 * time.Millisecond}
+		cluster := startCluster(t, 2)
+		ledger := dialWithSession(t, cluster, proxy.start(t, cluster.Nodes[0].Address), client.Options{Protocol: protocol, EventLoop: loop})
+		results := gatewaytest.Submit(t, ledger, newLargeRequest())
+		checkOnlyRenewalsArrive(t, cluster.Nodes[1])
+		answerRenewalsUntilCall(cluster.Nodes[0]).Answer(&meridianv1.Response{})
+		results.Expect(t, client.OutcomeCommitted, codeOK)
+	})
+}
+
+func TestSessionIsRenewedIfNodeStallsWithinResponse(t *testing.T) {
+	t.Parallel()
+	runWithEachProtocol(t, func(t *testing.T, protocol client.Protocol, loop *client.EventLoop) {
+		t.Parallel()
+		proxy := slowProxy{downloadLimitBytes: 128 << 10}
+		cluster := startCluster(t, 2)
+		ledger := dialWithSession(t, cluster, proxy.start(t, cluster.Nodes[0].Address), client.Options{Protocol: protocol, EventLoop: loop, FailoverTimeout: 5 * time.Second})
+		results := startLargeRead(t, ledger, cluster.Nodes[0])
+		receiveRenewal(t, cluster.Nodes[1]).Answer(&meridianv1.Response{})
+		answerRenewalsUntilCall(cluster.Nodes[1]).Answer(&meridianv1.Response{})
+		results.Expect(t, client.OutcomeCommitted, codeOK)
+	})
+}
