@@ -260,6 +260,8 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [Keepalives failed the backup of nodes of an earlier release](keepalive-to-old-nodes.md)
 - [Large moves had no memory budget](large-move-budget.md)
 - [A credential's only large move starved](large-move-starved.md)
+- [Large moves through several nodes exceed the memory limit (open)](large-moves-exceed-memory-limit.md)
+- [The SDK could not connect with the largest tokens](large-scope-token-unusable.md)
 - [One failed read made a complete backup exit with an error](last-check-of-a-continuous-backup.md)
 - [The last node refused its log to the continuous backup](last-node-refused-its-log.md)
 - [The later of two contract steps gets the code of its own account (open)](late-contract-step.md)
@@ -323,6 +325,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [A query's temporary failure had no retry delay](query-retry-delay.md)
 - [Requests and responses waited longer than documented](queue-and-linger-times.md)
 - [Mints that waited in a queue exceeded a quota](queued-mints-exceeded-a-quota.md)
+- [A mint in a queued large move left the quota's window early](queued-move-doubles-quota.md)
 - [A wrong rack could not be corrected after a restart of the first node](rack-correction-was-blocked.md)
 - [The loss of a rack during a move](rack-loss-during-move.md)
 - [One reader took the response budget, or the queue of a leader](reader-takes-shared-capacity.md)
@@ -375,6 +378,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [Two timeouts of the SDK that let no call finish](sdk-timeouts.md)
 - [A seal returned while actions were undecided](seal-with-undecided-actions.md)
 - [A leader read an archived record again on its apply queue](second-read-of-an-archived-request.md)
+- [With an open session, a slow large response never arrived](session-aborted-large-response.md)
 - [Sessions expired early, and their timeout had no maximum](session-timeouts.md)
 - [`status --wait` succeeded with a dead replica](settled-with-a-dead-replica.md)
 - [Clients that offer both HTTP versions shared one inner connection](shared-proxy-connection.md)
@@ -429,6 +433,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [Unknown fields of session calls, closures and new credentials were ignored](unknown-fields-of-other-changes.md)
 - [A checkout under an unopened session got code 200 until its timeout](unopened-session.md)
 - [Unread feeds held gigabytes](unread-feed-memory.md)
+- [Feeds hold large records outside every budget (open)](unread-feeds-hold-large-records.md)
 - [Unread unary gRPC responses had no bound](unread-unary-responses.md)
 - [One unreadable base left no space for later bases](unreadable-base-filled-the-location.md)
 - [Unreadable increments after `--until` delay a restore](unreadable-increments-delay-restore.md)
