@@ -38,6 +38,8 @@ type provenance struct {
 	completeCount, sizeBytes int
 	// pendingEffects has the effects of each of the other records.
 	pendingEffects []effectGroups
+	// pendingBytes estimates the size of those records. It counts an effect once for each trace that reports it.
+	pendingBytes int
 }
 
 func (s *Service) getProvenance(ctx context.Context, request *meridianv1.GetProvenance, response *meridianv1.Response) error {
@@ -84,7 +86,8 @@ func (p *provenance) collectRecords(ctx context.Context) (err error) {
 	for hasLoaded := false; err == nil && len(p.traces) > 0; {
 		newest := p.traces[len(p.traces)-1]
 		isBetweenRecords := len(p.records) == 0 || newest.before.Compare(history.GetPosition(p.records[len(p.records)-1])) <= 0
-		if isBetweenRecords && len(p.records)-p.completeCount == headerBatchCount {
+		pendingCount := len(p.records) - p.completeCount
+		if isBetweenRecords && (pendingCount == headerBatchCount || pendingCount > 0 && p.sizeBytes+p.pendingBytes > maxProvenanceBytes) {
 			err = p.completeRecords(ctx)
 			continue
 		}
@@ -158,6 +161,9 @@ func (p *provenance) addEffects(part *meridianv1.TransactionRecord, effects []*m
 	if (*last).Result == nil && part.Result != nil {
 		*last = copyHeader(part)
 	}
+	for _, added := range effects {
+		p.pendingBytes += added.SizeVT()
+	}
 	p.pendingEffects[len(p.pendingEffects)-1].addEffects(effects)
 }
 
@@ -192,6 +198,6 @@ func (p *provenance) completeRecords(ctx context.Context) error {
 	for _, record := range records {
 		p.sizeBytes += record.SizeVT()
 	}
-	p.completeCount, p.pendingEffects = len(p.records), nil
+	p.completeCount, p.pendingEffects, p.pendingBytes = len(p.records), nil, 0
 	return err
 }

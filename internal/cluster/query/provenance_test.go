@@ -267,3 +267,35 @@ func TestItemsOfAdjacentLargeImportsHaveTheirOwnImport(t *testing.T) {
 		t.Fatalf("response %v for the ID after the last import, expected CODE_NOT_FOUND", response)
 	}
 }
+
+func TestProvenancePageOfLargeRecordsEndsAtSizeLimit(t *testing.T) {
+	const itemCount, tradeCount, maxPageBytes = 400, 8, 1 << 20
+	cluster := querytest.Start(t, 4)
+	container, load := mintStack(cluster, 1, 1), newTransaction(1, "load")
+	for range itemCount {
+		load.MintItem(client.Stack{Type: 2, Quantity: 1, Attributes: make([]byte, 900)}, client.Destination{Account: 1, ContainerID: container})
+	}
+	cluster.Commit(load.Request())
+	for owner := uint64(1); owner <= tradeCount; owner++ {
+		cluster.Commit(newTransaction(owner, "trade").MoveItem(owner, container, client.Destination{Account: owner + 1}).Request())
+	}
+	kill := newTransaction(tradeCount+1, "kill").MintItem(client.Stack{Type: 3, Quantity: 1}, client.Destination{Account: 99}).BurnWithContents(tradeCount+1, container)
+	request := &meridianv1.GetProvenance{ItemId: cluster.Commit(kill.Request()).Action.CreatedItemIds[0]}
+	var records []*meridianv1.TransactionRecord
+	for isFirst := true; isFirst || len(request.Cursor) > 0; isFirst = false {
+		response, pageBytes := runQuery(cluster, request), 0
+		if response.Error != nil {
+			t.Fatal(response.Error)
+		}
+		for index, record := range response.History.Records {
+			if pageBytes > maxPageBytes {
+				t.Fatalf("record %d of %d starts after %d bytes, expected at most %d", index, len(response.History.Records), pageBytes, maxPageBytes)
+			}
+			if pageBytes += record.SizeVT(); record.Kind == "trade" && len(record.Effects) != 2*(itemCount+1) {
+				t.Fatalf("a trade has %d effects, expected %d", len(record.Effects), 2*(itemCount+1))
+			}
+		}
+		records, request.Cursor = append(records, response.History.Records...), response.History.Cursor
+	}
+	assertKindCounts(t, records, map[string]int{"kill": 1, "trade": tradeCount, "load": 1, "mine": 1})
+}
