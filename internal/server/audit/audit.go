@@ -13,30 +13,30 @@ import (
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/cluster/query"
 	"github.com/dovetailforge/meridian/internal/cluster/query/tally"
+	"github.com/dovetailforge/meridian/internal/server/auth"
 )
 
 // Server implements the Auditor service.
 type Server struct {
 	meridianv1.UnimplementedAuditorServer
 	queries *query.Service
-	// running has room for one element, because each audit reads every row of the cluster.
-	running chan struct{}
-	supply  *supplyReader
+	// lock admits one audit at a time, because each audit reads every row of the cluster.
+	lock   *fairLock
+	supply *supplyReader
 }
 
 // NewServer returns a Server that reaches the shards through queries.
 func NewServer(queries *query.Service) *Server {
-	return &Server{queries: queries, running: make(chan struct{}, 1), supply: newSupplyReader(queries)}
+	return &Server{queries: queries, lock: newFairLock(), supply: newSupplyReader(queries)}
 }
 
-// Audit waits for this node's earlier audits, and runs one.
+// Audit waits for its credential's turn on this node, and runs one audit.
 func (s *Server) Audit(ctx context.Context, _ *meridianv1.AuditRequest) (*meridianv1.AuditReport, error) {
-	select {
-	case s.running <- struct{}{}:
-		defer func() { <-s.running }()
-	case <-ctx.Done():
-		return nil, status.FromContextError(ctx.Err()).Err()
+	releaseLock, err := s.lock.acquireLock(ctx, auth.GetCredential(ctx).GetId())
+	if err != nil {
+		return nil, status.FromContextError(err).Err()
 	}
+	defer releaseLock()
 	cut, err := s.queries.TallyCut(ctx)
 	if err != nil {
 		return nil, status.Errorf(codes.Unavailable, "the audit did not complete: %v", err)

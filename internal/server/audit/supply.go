@@ -8,13 +8,13 @@ import (
 	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
-	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/cluster/query"
 	"github.com/dovetailforge/meridian/internal/cluster/query/tally"
+	"github.com/dovetailforge/meridian/internal/server/auth"
 )
 
 const (
@@ -37,23 +37,24 @@ type cachedSupply struct {
 type supplyReader struct {
 	queries *query.Service
 	// lock admits one call at a time, and guards the fields below.
-	lock        *semaphore.Weighted
+	lock        *fairLock
 	cache       *simplelru.LRU[interval, cachedSupply]
 	cachedBytes int
 }
 
 func newSupplyReader(queries *query.Service) *supplyReader {
-	reader := &supplyReader{queries: queries, lock: semaphore.NewWeighted(1)}
+	reader := &supplyReader{queries: queries, lock: newFairLock()}
 	// NewLRU fails only for a size below 1.
 	reader.cache, _ = simplelru.NewLRU(maxCachedSupplyCount, func(_ interval, evicted cachedSupply) { reader.cachedBytes -= len(evicted.encoded) })
 	return reader
 }
 
 func (r *supplyReader) readChanges(ctx context.Context, key interval) (changes tally.SupplyChanges, through int64, err error) {
-	if err := r.lock.Acquire(ctx, 1); err != nil {
+	releaseLock, err := r.lock.acquireLock(ctx, auth.GetCredential(ctx).GetId())
+	if err != nil {
 		return nil, 0, err
 	}
-	defer r.lock.Release(1)
+	defer releaseLock()
 	changes, through = tally.SupplyChanges{}, key.after
 	if cached, isCached := r.cache.Get(key); isCached {
 		if through, err = cached.through, changes.AddEncoded(cached.encoded); err != nil || through == key.limit {
