@@ -120,7 +120,7 @@ func (s *Server) answerQueries(source query.Source, calls ...routing.Call) {
 		switch _, limitError := s.runQuery(source, call); {
 		case errors.Is(limitError, history.ErrLargeRecord):
 			isRequeued = true
-			limiter.startLargeQuery(runtime, func() int { return s.runLargeQuery(source, call) })
+			limiter.startLargeQuery(runtime, largeQueryKey{call.Caller, call.SlotPool}, func() int { return s.runLargeQuery(source, call) })
 		case errors.Is(limitError, history.ErrArchiveReadNeeded):
 			source.History.IsLocalOnly = false
 			startQuery := limiter.startArchiveQuery

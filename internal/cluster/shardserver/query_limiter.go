@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/dovetailforge/meridian/internal/base/platform"
+	"github.com/dovetailforge/meridian/internal/cluster/routing"
 )
 
 // The sum of these is below the number of background workers of any runtime.
@@ -18,6 +19,8 @@ const (
 const (
 	largeRecordBytes    = 1 << 20
 	largeResultByteTime = 8 * time.Nanosecond
+	// A largeQueryKey starts queries for largeQueryTimeSlice, so that a short or expired one does not cost it a round.
+	largeQueryTimeSlice = 100 * time.Millisecond
 )
 
 // QueryLimiter keeps a node's queries from occupying all its background workers. Queries of a history that is
@@ -33,9 +36,11 @@ type QueryLimiter struct {
 	// waitingLookups are the queries of requestLookup. lookupWorkerCount workers run only those.
 	waitingLookups    []func()
 	lookupWorkerCount int
-	// largeQueries return the sizes of their results. The first is running or has just run, on largeQueue.
-	largeQueries []func() int
-	largeQueue   platform.Queue
+	// largeQueries holds the waiting queries of each of largeQueryKeys. They return the sizes of their results.
+	largeQueries map[largeQueryKey][]func() int
+	// largeQueryKeys is in round-robin order. A query of the first is running or has just run, on largeQueue.
+	largeQueryKeys []largeQueryKey
+	largeQueue     platform.Queue
 }
 
 // workerPool counts the workers of one kind of task, and holds the tasks that wait for one. QueryLimiter.mutex protects it.
@@ -134,28 +139,57 @@ func (l *QueryLimiter) takeNextLookup(isLookupWorker bool) (lookup func()) {
 	return lookup
 }
 
-// startLargeQuery runs query after the earlier large queries and their pauses.
-func (l *QueryLimiter) startLargeQuery(runtime platform.Runtime, query func() (resultBytes int)) {
+// largeQueryKey separates the credentials, and the request ID lookups of each from its other queries.
+type largeQueryKey struct {
+	caller   routing.Caller
+	slotPool uint8
+}
+
+// startLargeQuery runs query after the earlier large queries of key. The keys with queries get time slices in round-robin order.
+func (l *QueryLimiter) startLargeQuery(runtime platform.Runtime, key largeQueryKey, query func() (resultBytes int)) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.largeQueue == nil {
-		l.largeQueue = runtime.NewQueue("large queries")
+		l.largeQueue, l.largeQueries = runtime.NewQueue("large queries"), map[largeQueryKey][]func() int{}
 	}
-	if l.largeQueries = append(l.largeQueries, query); len(l.largeQueries) == 1 {
-		l.largeQueue.Post(func() { l.runLargeQuery(runtime, query) })
+	if len(l.largeQueryKeys) == 0 {
+		l.largeQueue.Post(func() { l.runLargeQuery(runtime, 0) })
+	}
+	waiting, isScheduled := l.largeQueries[key]
+	if l.largeQueries[key] = append(waiting, query); !isScheduled {
+		l.largeQueryKeys = append(l.largeQueryKeys, key)
 	}
 }
 
-func (l *QueryLimiter) runLargeQuery(runtime platform.Runtime, query func() int) {
+// runLargeQuery runs the next large query, if any, and posts itself again. The first key has spent usedTime of its time slice.
+func (l *QueryLimiter) runLargeQuery(runtime platform.Runtime, usedTime time.Duration) {
+	query, usedTime := l.takeLargeQuery(usedTime)
+	if query == nil {
+		return
+	}
 	startTime := runtime.MonotonicTime()
 	pause := time.Duration(query()) * largeResultByteTime
-	l.largeQueue.PostAfter(pause+runtime.MonotonicTime()-startTime, func() {
-		l.mutex.Lock()
-		defer l.mutex.Unlock()
-		l.largeQueries[0] = nil
-		if l.largeQueries = l.largeQueries[1:]; len(l.largeQueries) > 0 {
-			next := l.largeQueries[0]
-			l.largeQueue.Post(func() { l.runLargeQuery(runtime, next) })
+	runTime := runtime.MonotonicTime() - startTime
+	pause += runTime
+	l.largeQueue.PostAfter(pause, func() { l.runLargeQuery(runtime, usedTime+runTime+pause) })
+}
+
+// takeLargeQuery returns the next large query and the time that its key has spent. It returns nil once largeQueryKeys is empty.
+func (l *QueryLimiter) takeLargeQuery(usedTime time.Duration) (func() int, time.Duration) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for ; len(l.largeQueryKeys) > 0; l.largeQueryKeys, usedTime = l.largeQueryKeys[1:], 0 {
+		key := l.largeQueryKeys[0]
+		switch waiting := l.largeQueries[key]; {
+		case len(waiting) == 0:
+			delete(l.largeQueries, key)
+		case usedTime >= largeQueryTimeSlice:
+			l.largeQueryKeys = append(l.largeQueryKeys, key)
+		default:
+			query := waiting[0]
+			waiting[0], l.largeQueries[key] = nil, waiting[1:]
+			return query, usedTime
 		}
-	})
+	}
+	return nil, 0
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/dovetailforge/meridian/internal/base/platform"
+	"github.com/dovetailforge/meridian/internal/cluster/routing"
 )
 
 func TestBlockedQueriesLeaveBackgroundWorkers(t *testing.T) {
@@ -75,7 +76,7 @@ func TestLargeQueriesArePacedByTheirResults(t *testing.T) {
 		var limiter QueryLimiter
 		startTime, delays := time.Now(), make(chan time.Duration, 3)
 		for range cap(delays) {
-			limiter.startLargeQuery(bubbleRuntime{system, startTime}, func() int {
+			limiter.startLargeQuery(bubbleRuntime{system, startTime}, largeQueryKey{}, func() int {
 				delays <- time.Since(startTime)
 				return resultBytes
 			})
@@ -86,6 +87,41 @@ func TestLargeQueriesArePacedByTheirResults(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestLargeQueriesWaitForOneTimeSliceOfAnotherBacklog(t *testing.T) {
+	readerKey := largeQueryKey{routing.MakeCaller(1), querySlots}
+	for _, key := range []largeQueryKey{{routing.MakeCaller(2), querySlots}, {readerKey.caller, lookupSlots}} {
+		synctest.Test(t, func(t *testing.T) {
+			const resultBytes, backlogCount, expiredCount = 20 << 20, 300, 50
+			system := platform.NewSystem(func(err error) { t.Error(err) })
+			defer system.Stop()
+			var limiter QueryLimiter
+			runtime, readerDelays, delays := bubbleRuntime{system, time.Now()}, make(chan time.Duration, backlogCount), make(chan time.Duration, 1)
+			for range backlogCount {
+				limiter.startLargeQuery(runtime, readerKey, func() int {
+					readerDelays <- runtime.MonotonicTime()
+					return resultBytes
+				})
+			}
+			// Expired queries have no result, and must not cost a time slice each.
+			for range expiredCount {
+				limiter.startLargeQuery(runtime, key, func() int { return 0 })
+			}
+			limiter.startLargeQuery(runtime, key, func() int {
+				delays <- runtime.MonotonicTime()
+				return 0
+			})
+			if delay, expected := <-delays, resultBytes*largeResultByteTime; delay != expected {
+				t.Errorf("the query of %v started after %v of simulated time, expected %v", key, delay, expected)
+			}
+			for index := range backlogCount {
+				if delay, expected := <-readerDelays, time.Duration(index)*resultBytes*largeResultByteTime; delay != expected {
+					t.Errorf("query %d of the backlog started after %v of simulated time, expected %v", index, delay, expected)
+				}
+			}
+		})
+	}
 }
 
 func TestLocalLookupsAndQueriesDoNotWaitBehindArchiveLookups(t *testing.T) {
