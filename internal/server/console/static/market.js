@@ -64,7 +64,7 @@ export async function renderBook([id]) {
   /** @type {{bids?: Message[], asks?: Message[], candles?: Message[], halted?: boolean}} */
   const { bids = [], asks = [], candles = [], halted } = (await callLedger({ read: { book: { commodity, depth: maxDepth, candle_count: maxCandleCount } } })).read.book;
   if (bids.length + asks.length + candles.length === 0 && !halted && !(await callLedger({ list_history: { commodity, limit: 1 } })).history?.records) {
-    return [createNoRecord(`Book ${commodity} has never had an order.`)];
+    return [createNoRecord(`Book ${commodity} has never had a resting order or a trade.`)];
   }
   const formatPrice = (/** @type {string | undefined} */ price) => (price ? formatInteger(price) : "None");
   return [

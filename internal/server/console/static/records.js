@@ -80,6 +80,14 @@ function createAccountList(accounts = []) {
   return accounts.length > 0 ? createExpandableList("div", accounts, (account) => createElement("span", {}, createLink("account", account), " ")) : "";
 }
 
+/** A rejection does not advance its shard's clock, which stands still while the shard is idle and starts at 0. @param {Message} record */
+function describeTime(record) {
+  if (!record.timestamp) {
+    return "Not recorded";
+  }
+  return record.error ? `At or after ${formatTime(record.timestamp)}` : formatTime(record.timestamp);
+}
+
 /** @param {string[]} parameters The actor, the request ID and, optionally, the transaction ID of one of its two results. */
 export async function renderTransaction([actor = "", requestID, transactionID]) {
   const lookup = { actor: parseID("Actor", actor), request_id: parseRequestID(requestID) };
@@ -90,7 +98,7 @@ export async function renderTransaction([actor = "", requestID, transactionID]) 
   const record = response.transaction, effects = listEffects(record);
   /** @type {Content[][]} */
   const fields = [
-    ["Time (UTC)", formatTime(record.timestamp)], ["Transaction ID", record.transaction_id], ["Request ID", requestID],
+    ["Time (UTC)", describeTime(record)], ["Transaction ID", record.transaction_id], ["Request ID", requestID],
     ["Rejection", record.error && `${formatEnum(record.error.code, "CODE_")}: ${record.error.message ?? ""}`], ["Details", listDetails(record).join(", ")],
     ["Session", record.session && `location ${record.session.location}, incarnation ${record.session.incarnation}`],
     ["Other accounts", createAccountList(record.other_accounts)], ["Related accounts", createAccountList(record.related_accounts)],
