@@ -71,3 +71,6 @@ Unless a row says otherwise, "fixed" rests on the journal file that it names and
 | backup | No test needs a base to be cancelled when the increment at its position is lost | Added `TestBaseIsCancelledIfTheIncrementAtItsPositionIsLost`, which fails without that condition |
 | topology | A superseded lineage is ignored if the later one is known | Fixed: [superseded-lineage-not-recorded.md](superseded-lineage-not-recorded.md) |
 | topology | An initial voter's full disk, a target's hung disk or two damaged shards block moves | Fixed: [moves-blocked-by-disks.md](moves-blocked-by-disks.md) |
+| backup | A failed listing of the credentials looks like an unchanged list | Fixed: [backup-missed-a-revocation.md](backup-missed-a-revocation.md) |
+| backup | A wrong clock of the backup machine gives too late a cut, or a wrong base | The cut is fixed: [restore-printed-the-backup-machines-time.md](restore-printed-the-backup-machines-time.md). The base is refuted by reading: the nodes' times select it |
+| backup | With about 75,000 archived segments a shard, a backup of 17 MiB took 60 s, and the restored cluster had not started after 60 s | Seen once, only read, and not changed. Each receipt is a file, whose copy takes two syncs. The transfer's timeout is for each reply, and a replica's copy has none. But a node must link its shards' files within 60 s, and verify each shard's within 60 s plus 1 s for each MiB. Neither step syncs each file, and the count at which they fail was not measured. At the default size, 75,000 segments are 4.6 TiB |

@@ -151,9 +151,6 @@ func (a *attempt) cutShards(cluster *Cluster) (err error) {
 		return err
 	}
 	a.manifest.ClusterId, a.manifest.AncestorClusterIds, a.leaders = view.clusterID, view.ancestorClusterIDs, view.leaders
-	if a.manifest.Credentials, err = view.collectCredentials(a.ctx, a.leaders[0].node); err != nil {
-		return err
-	}
 	a.streams = make([]grpc.BidiStreamingClient[meridianv1.BackupRequest, meridianv1.BackupReply], len(a.leaders))
 	a.sendMutexes = make([]sync.Mutex, len(a.leaders))
 	for index, found := range a.leaders {
@@ -175,6 +172,10 @@ func (a *attempt) cutShards(cluster *Cluster) (err error) {
 		return err
 	}
 	if err := errors.Join(verifyCoverage(cuts), verifyChannels(cuts)); err != nil {
+		return err
+	}
+	// The list must have every revocation before CompleteTime.
+	if a.manifest.Credentials, err = view.collectCredentials(a.ctx, a.leaders[0].node); err != nil {
 		return err
 	}
 	a.manifest.FormatVersion = getCommonFormatVersion(cuts)

@@ -20,8 +20,13 @@ func (v *clusterView) collectCredentials(ctx context.Context, shardLeader node) 
 	if err != nil {
 		return nil, err
 	}
+	return mergeCredentials(listed, listCredentialsOfMajority(ctx, v.topologyHosts)), ctx.Err()
+}
+
+// mergeCredentials returns the union of lists, in order of creation.
+func mergeCredentials(lists ...[]*meridianv1.Credential) []*meridianv1.Credential {
 	merged := map[uint64]*meridianv1.Credential{}
-	for _, credential := range append(listed, listCredentialsOfMajority(ctx, v.topologyHosts)...) {
+	for _, credential := range slices.Concat(lists...) {
 		// A revocation is the only change of a credential, and is permanent.
 		if !merged[credential.Id].GetRevoked() {
 			merged[credential.Id] = credential
@@ -29,7 +34,7 @@ func (v *clusterView) collectCredentials(ctx context.Context, shardLeader node) 
 	}
 	return slices.SortedFunc(maps.Values(merged), func(left, right *meridianv1.Credential) int {
 		return cmp.Or(cmp.Compare(left.CreateTime, right.CreateTime), cmp.Compare(left.Id, right.Id))
-	}), ctx.Err()
+	})
 }
 
 // listCredentialsOfMajority concatenates the lists of the first majority of hosts to answer, or of all that answer.

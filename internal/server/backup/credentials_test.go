@@ -28,14 +28,7 @@ func TestRestoreRecreatesCredentials(t *testing.T) {
 	create("zone", "--role=instance", "--locations=20-29")
 	scopes := old.listCredentials()
 	old.run("credential", "revoke", fmt.Sprint(scopes[slices.IndexFunc(scopes, func(scope *meridianv1.Credential) bool { return scope.Name == "stolen" })].Id))
-	old.waitUntil(func() error {
-		for _, address := range old.Addresses() {
-			if output, _ := runCommand(t, "credential", "list", "--cluster-dir", old.Directory(), "--address", address); !strings.Contains(output, "revoked") {
-				return fmt.Errorf("%s lists %s", address, output)
-			}
-		}
-		return nil
-	})
+	old.waitUntilAllNodesListARevocation()
 	follower.stop()
 	expected := describeScopes(slices.DeleteFunc(scopes, func(scope *meridianv1.Credential) bool { return scope.Name == "stolen" || scope.Name == "expired" }))
 
@@ -76,4 +69,15 @@ func describeScopes(credentials []*meridianv1.Credential) (scopes []string) {
 	}
 	slices.Sort(scopes)
 	return scopes
+}
+
+func (c *testCluster) waitUntilAllNodesListARevocation() {
+	c.waitUntil(func() error {
+		for _, address := range c.Addresses() {
+			if output, _ := runCommand(c.t, "credential", "list", "--cluster-dir", c.Directory(), "--address", address); !strings.Contains(output, "revoked") {
+				return fmt.Errorf("%s lists %s", address, output)
+			}
+		}
+		return nil
+	})
 }

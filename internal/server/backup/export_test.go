@@ -225,3 +225,32 @@ func SortLogsByShard(ctx context.Context, location string, afterTime int64, keep
 	}
 	return err
 }
+
+// EditNewestBase passes the manifest of the newest base at location through editManifest.
+func EditNewestBase(ctx context.Context, location string, editManifest func(*meridianv1.BackupManifest)) error {
+	point, err := FindRestorePoint(ctx, location, LatestTime)
+	if err != nil {
+		return err
+	}
+	if err := point.repository.store.DeleteObject(point.base.getManifestName()); err != nil {
+		return err
+	}
+	editManifest(point.base.manifest)
+	return point.repository.writeManifest(point.base)
+}
+
+// ReplaceIncrements replaces the increments after the newest base with one that precedes its cut and has only listed.
+func ReplaceIncrements(ctx context.Context, location string, listed *meridianv1.CredentialList) error {
+	point, err := FindRestorePoint(ctx, location, LatestTime)
+	if err != nil {
+		return err
+	}
+	first, cuts := point.base.position.getNext(), listCuts(point.base.manifest)
+	if err := point.repository.deleteObjects(incrementDirectory, func(name string) bool { return name >= first.String() }); err != nil {
+		return err
+	}
+	_, err = point.repository.writeIncrement(first, &meridianv1.BackupIncrement{
+		FormatVersion: formatVersion, ClusterId: point.ClusterID, Cuts: cuts, CompleteTime: point.base.getTime() - 1, Credentials: listed,
+	})
+	return err
+}

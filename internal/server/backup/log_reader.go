@@ -121,13 +121,14 @@ func (r *logReader) readIncrement(ctx context.Context, end chainEnd) (_ *meridia
 	}) {
 		return increment, nil
 	}
-	increment.Cuts, increment.Credentials = cuts, &meridianv1.CredentialList{}
-	increment.CompleteTime, _ = getTimeRange(cuts)
-	_, increment.EndTime = getTimeRange(positions)
-	if increment.Credentials.Credentials, err = r.view.collectCredentials(ctx, r.view.leaders[0].node); err != nil {
-		increment.Credentials = nil
+	credentials, err := r.view.collectCredentials(ctx, r.view.leaders[0].node)
+	if err != nil {
+		// With cuts, the absent list would mean that no credential has changed.
 		return increment, fmt.Errorf("list the credentials: %w", err)
 	}
+	increment.Cuts, increment.Credentials = cuts, &meridianv1.CredentialList{Credentials: credentials}
+	increment.CompleteTime, _ = getTimeRange(cuts)
+	_, increment.EndTime = getTimeRange(positions)
 	return increment, nil
 }
 

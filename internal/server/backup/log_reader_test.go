@@ -167,3 +167,25 @@ func TestGapWaitsForAPartitionedNodeUpToATimeout(t *testing.T) {
 		})
 	}
 }
+
+// fakeLeader leads the only shard.
+type fakeLeader struct{ fakeReplica }
+
+func (l fakeLeader) GetLogPosition(context.Context, *meridianv1.GetLogPositionRequest, ...grpc.CallOption) (*meridianv1.ShardCut, error) {
+	cut := newTestCut(10)
+	cut.Index = l.commitIndex
+	return cut, nil
+}
+
+func TestIncrementHasNoCutsIfTheCredentialListingFails(t *testing.T) {
+	view := startCredentialServers(t, new(meridianv1.CredentialList))
+	view.leaders[0].client = fakeLeader{fakeReplica{commitIndex: 5}}
+	if err := view.leaders[0].connection.Close(); err != nil {
+		t.Fatal(err)
+	}
+	reader := logReader{view: view, refreshTime: time.Now().Add(time.Hour)}
+	increment, err := reader.readIncrement(t.Context(), chainEnd{1: {Shard: 1}})
+	if err == nil || len(increment.GetLogs()) != 1 || len(increment.Logs[0].Entries) != 5 || len(increment.Cuts) > 0 || increment.CompleteTime != 0 {
+		t.Fatalf("readIncrement returned %v and %v, expected 5 entries without cuts, and an error", increment, err)
+	}
+}

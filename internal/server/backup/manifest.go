@@ -121,6 +121,8 @@ type Backup struct {
 	Manifest  *meridianv1.BackupManifest
 	// digest identifies the backup by its manifest's content.
 	digest []byte
+	// hasUnverifiedSeal is set by Replay for a sealed point whose base has minFormatVersion, which Manifest does not show.
+	hasUnverifiedSeal bool
 }
 
 // Open reads the manifest of the backup in directory.
@@ -156,7 +158,7 @@ func (b *Backup) IsSealed() bool { return areSealed(listCuts(b.Manifest)) }
 
 // MayHaveUndecidedActions reports whether the backup is sealed, but may have actions that the old cluster acknowledged after its cut.
 func (b *Backup) MayHaveUndecidedActions() bool {
-	return b.IsSealed() && b.Manifest.FormatVersion == minFormatVersion
+	return b.hasUnverifiedSeal || b.IsSealed() && b.Manifest.FormatVersion == minFormatVersion
 }
 
 // NeedsArchive reports whether a part of the backup's history is only in the archive of its cluster.

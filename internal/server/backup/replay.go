@@ -105,7 +105,11 @@ func (p *RestorePoint) Replay(ctx context.Context, options ReplayOptions) (*Back
 	if err := completeDirectory(options.Directory, manifest, isShared); err != nil {
 		return nil, err
 	}
-	return Open(options.Directory)
+	replayed, err := Open(options.Directory)
+	if err == nil {
+		replayed.hasUnverifiedSeal = p.IsSealed && p.base.manifest.FormatVersion == minFormatVersion
+	}
+	return replayed, err
 }
 
 // downloadBase fills directory with the shards of the point's base, or of an earlier one if that is damaged.
@@ -157,6 +161,9 @@ func (r *replay) replayPoint(point *RestorePoint, manifest *meridianv1.BackupMan
 			return err
 		}
 	}
+	// The base's own times are of the backup machine's clock, and its credentials were listed after its cut.
+	manifest.CompleteTime, manifest.EndTime = getTimeRange(listCuts(manifest))
+	manifest.Credentials = point.selectCredentials(nil, &meridianv1.BackupIncrement{Credentials: &meridianv1.CredentialList{Credentials: manifest.Credentials}})
 	isBeyondCuts := point.completeCount == 0
 	err := point.readIncrements(func(increment *meridianv1.BackupIncrement, isLast bool) (bool, error) {
 		r.addIncrement(increment)

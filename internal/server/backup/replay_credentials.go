@@ -20,5 +20,9 @@ func (p *RestorePoint) selectCredentials(previous []*meridianv1.Credential, incr
 			p.Warnings = append(p.Warnings, fmt.Errorf("credential %q is not restored: the backup does not say whether it was revoked before or after --until", credential.Name))
 		}
 	}
+	if min(p.untilTime, p.latestTime) <= p.base.getTime() {
+		// The point is the base's cut. increment may precede that, and no later list may follow.
+		return mergeCredentials(previous, listed)
+	}
 	return listed
 }

@@ -1,0 +1,131 @@
+package backup_test
+
+import (
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/admin/localcluster"
+	"github.com/dovetailforge/meridian/internal/server/backup"
+)
+
+func hasValidCredential(manifest *meridianv1.BackupManifest, name string) bool {
+	return slices.ContainsFunc(manifest.Credentials, func(listed *meridianv1.Credential) bool { return listed.Name == name && !listed.Revoked })
+}
+
+func (c *testCluster) takeContinuousBackup() (location string) {
+	location = c.t.TempDir()
+	follower := c.startFollower(location)
+	c.waitUntilRestorable(location)
+	follower.stop()
+	return location
+}
+
+// runRestore returns the replayed manifest and the output of `meridian restore`. It starts no node.
+func runRestore(t *testing.T, arguments ...string) (*meridianv1.BackupManifest, string) {
+	t.Helper()
+	directory := t.TempDir()
+	output, err := runCommand(t, append([]string{"restore", "--cluster-dir", directory}, arguments...)...)
+	if err != nil {
+		t.Fatalf("meridian restore %v: %v: %s", arguments, err, output)
+	}
+	replayed, err := backup.Open(filepath.Join(directory, "backup"))
+	requireNoError(t, err)
+	return replayed.Manifest, output
+}
+
+func TestBackupHasARevocationDuringItsPrepareStep(t *testing.T) {
+	c := startCluster(t, localcluster.Options{ShardCount: 1})
+	c.run("credential", "create", "stolen", "--role=service", "--output", filepath.Join(t.TempDir(), "created.json"))
+	credentials, err := c.LoadCredentials("operator")
+	requireNoError(t, err)
+	cluster := backup.NewCluster(credentials)
+	defer cluster.Close()
+	prepared, revoked, results := make(chan struct{}), make(chan struct{}), make(chan error, 1)
+	waitForRevocation := sync.OnceFunc(func() {
+		close(prepared)
+		<-revoked
+	})
+	requireNoError(t, cluster.EditReplies(c.Addresses(), func(*meridianv1.BackupReply) { waitForRevocation() }))
+	directory := t.TempDir()
+	go func() {
+		_, err := cluster.BackUp(c.ctx, backup.Options{Directory: directory})
+		results <- err
+	}()
+	select {
+	case <-prepared:
+	case err := <-results:
+		t.Fatalf("BackUp returned %v before its first reply", err)
+	}
+	c.revokeCredential("stolen")
+	c.waitUntilAllNodesListARevocation()
+	close(revoked)
+	requireNoError(t, <-results)
+	written, err := backup.Open(directory)
+	requireNoError(t, err)
+	if hasValidCredential(written.Manifest, "stolen") || len(written.Manifest.Credentials) == 0 {
+		t.Fatalf("the credentials are %v, expected stolen to be revoked", written.Manifest.Credentials)
+	}
+}
+
+func TestRestoreToTheCutOfABaseHasTheCredentialsOfThatTime(t *testing.T) {
+	location := startCluster(t, localcluster.Options{ShardCount: 1}).takeContinuousBackup()
+	var cutTime int64
+	earlier := new(meridianv1.CredentialList)
+	requireNoError(t, backup.EditNewestBase(t.Context(), location, func(manifest *meridianv1.BackupManifest) {
+		cutTime = manifest.Shards[0].Cut.Time
+		newCredential := func(id uint64, name string, createTime, revokeTime int64) *meridianv1.Credential {
+			return &meridianv1.Credential{Id: id, Name: name, Role: meridianv1.Role_ROLE_READER, CreateTime: createTime, Revoked: revokeTime > 0, RevokeTime: revokeTime}
+		}
+		earlier.Credentials = append(slices.Clone(manifest.Credentials), newCredential(1, "revoked-before", cutTime-2, 0))
+		manifest.Credentials = append(manifest.Credentials,
+			newCredential(1, "revoked-before", cutTime-2, cutTime-1), newCredential(2, "created-before", cutTime-1, 0),
+			newCredential(3, "revoked-after", cutTime-1, cutTime+1), newCredential(4, "created-after", cutTime+1, 0))
+	}))
+	for _, listed := range []*meridianv1.CredentialList{nil, earlier} {
+		requireNoError(t, backup.ReplaceIncrements(t.Context(), location, listed))
+		manifest, _ := runRestore(t, location, "--old-cluster-dead", formatUntil(cutTime))
+		for name, expected := range map[string]bool{"revoked-before": false, "created-before": true, "revoked-after": true, "created-after": false} {
+			if actual := hasValidCredential(manifest, name); actual != expected {
+				t.Errorf("with an earlier list: %v, %s is valid: %v, expected %v", listed != nil, name, actual, expected)
+			}
+		}
+		if manifest, _ = runRestore(t, location, "--old-cluster-dead"); hasValidCredential(manifest, "revoked-before") {
+			t.Errorf("with an earlier list: %v, revoked-before is valid without --until", listed != nil)
+		}
+	}
+}
+
+func TestReplayedCutIgnoresTheClockOfTheBackupMachine(t *testing.T) {
+	location := startCluster(t, localcluster.Options{ShardCount: 1}).takeContinuousBackup()
+	expected, _ := runRestore(t, location, "--old-cluster-dead")
+	requireNoError(t, backup.EditNewestBase(t.Context(), location, func(manifest *meridianv1.BackupManifest) {
+		manifest.CompleteTime += int64(time.Hour)
+		manifest.EndTime += int64(time.Hour)
+	}))
+	if actual, _ := runRestore(t, location, "--old-cluster-dead"); actual.CompleteTime != expected.CompleteTime || actual.EndTime != expected.EndTime {
+		t.Fatalf("the cut is from %d to %d, expected %d to %d", actual.CompleteTime, actual.EndTime, expected.CompleteTime, expected.EndTime)
+	}
+}
+
+func TestRestoreWarnsOfASealedContinuousBackupOfAnEarlierRelease(t *testing.T) {
+	c := startCluster(t, localcluster.Options{ShardCount: 1})
+	unsealed := c.takeContinuousBackup()
+	status, err := c.GetStatus(c.ctx)
+	requireNoError(t, err)
+	c.run("seal", "--cluster-id", status.ClusterId)
+	sealed := c.takeContinuousBackup()
+	for _, location := range []string{unsealed, sealed} {
+		for _, version := range []uint32{2, 1} {
+			requireNoError(t, backup.EditNewestBase(c.ctx, location, func(manifest *meridianv1.BackupManifest) { manifest.FormatVersion = version }))
+			_, output := runRestore(t, location, "--old-cluster-dead")
+			if expected := location == sealed && version == 1; strings.Contains(output, "undecided") != expected {
+				t.Errorf("with a base of format version %d, expected a warning: %v, in:\n%s", version, expected, output)
+			}
+		}
+	}
+}
