@@ -119,6 +119,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [A damaged segment replaced the only good copy in the archive](archive-object-overwritten.md)
 - [A search by time read the archive page by page](archive-search.md)
 - [Reads of several shards never succeeded over slow links](attempts-over-slow-links.md)
+- [Audits waited for the whole backlog of another credential](audit-queue-without-shares.md)
 - [A damaged log record on the leader stopped the continuous backup](backup-and-damaged-log.md)
 - [One isolated node stopped every backup](backup-and-isolated-node.md)
 - [A backup during a move had no rows](backup-during-a-move.md)
@@ -150,6 +151,8 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [The first node created the cluster a second time](cluster-created-twice.md)
 - [Manifests in cold storage stop the retention](cold-manifests-stop-retention.md)
 - [A refused conditional write discarded a base, or ended the follower](conditional-write-conflicts.md)
+- [The console said that a book had never had an order](console-book-without-order.md)
+- [The console failed on a closure, or showed a wrong time for it](console-closure-without-time.md)
 - [A console test depended on the benchmark's data](console-test-hidden-effect.md)
 - [The console's token outlived Sign out](console-token-after-sign-out.md)
 - [Wrong answers of the console and the status](console-wrong-answers.md)
@@ -313,11 +316,13 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [The feed accepted a position of an abandoned restore](position-of-abandoned-restore.md)
 - [The feed accepted a position of an unrelated cluster](position-of-unrelated-cluster.md)
 - [Probes kept an unreadable snapshot's upload alive](probes-kept-a-broken-upload.md)
+- [A provenance listed an arrival before its departure](provenance-arrival-before-departure.md)
 - [The order of effects in a provenance record depended on `limit`](provenance-effect-order.md)
 - [The provenance of a large kill never returned a page](provenance-of-a-large-kill.md)
 - [A purchase's provenance scanned the seller's history once for each fill](provenance-of-busy-seller.md)
 - [The provenance named the wrong seller, and one merge twice](provenance-of-delivered-stacks.md)
 - [A provenance linked every input once for each output](provenance-of-many-outputs.md)
+- [A provenance page had 28 MB instead of about 1 MiB](provenance-page-unbounded.md)
 - [A continuous backup could prune the location of another cluster](prune-of-another-cluster.md)
 - [A follower deleted the parts of another's base](prune-of-running-base.md)
 - [Queries of a slow archive delayed those of local history](queries-behind-a-slow-archive.md)
@@ -328,6 +333,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [A mint in a queued large move left the quota's window early](queued-move-doubles-quota.md)
 - [A wrong rack could not be corrected after a restart of the first node](rack-correction-was-blocked.md)
 - [The loss of a rack during a move](rack-loss-during-move.md)
+- [One reader blocked the large queries of other credentials](reader-starves-large-queries.md)
 - [One reader took the response budget, or the queue of a leader](reader-takes-shared-capacity.md)
 - [Reads showed expired orders while the cluster's time was unknown](reads-without-the-time.md)
 - [A reboot while another of three nodes is down](reboot-during-an-outage.md)

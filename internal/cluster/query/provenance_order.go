@@ -117,34 +117,45 @@ func (s *Service) readStoredEffects(ctx context.Context, record *meridianv1.Tran
 }
 
 // transferKey identifies an item, or the new stack of a split, that leaves sourceAccount.
-type transferKey struct{ itemID, sourceAccount uint64 }
+type transferKey struct {
+	itemID, sourceAccount uint64
+	isSplit               bool
+}
+
+// getDepartureKey returns the transfer that found starts, if it starts one.
+func getDepartureKey(found *meridianv1.Effect) (_ transferKey, isDeparture bool) {
+	if found.Type == meridianv1.EffectType_EFFECT_TYPE_ITEM_SPLIT {
+		return transferKey{found.RelatedItemId, found.Account, true}, true
+	}
+	return transferKey{found.ItemId, found.Account, false}, found.Type == meridianv1.EffectType_EFFECT_TYPE_ITEM_SENT
+}
 
 // interleaveEffects merges sequences, and keeps the order of each. It takes the head with the lowest rankEffect, and the first of equal ones.
 func interleaveEffects(sequences [][]*meridianv1.Effect) (effects []*meridianv1.Effect) {
-	isInTransit := map[transferKey]bool{}
+	isDeparturePending := map[transferKey]bool{}
+	for _, found := range slices.Concat(sequences...) {
+		if key, isDeparture := getDepartureKey(found); isDeparture {
+			isDeparturePending[key] = true
+		}
+	}
 	for {
 		if sequences = slices.DeleteFunc(sequences, func(sequence []*meridianv1.Effect) bool { return len(sequence) == 0 }); len(sequences) <= 1 {
 			return append(effects, slices.Concat(sequences...)...)
 		}
 		next := slices.MinFunc(sequences, func(left, right []*meridianv1.Effect) int {
-			return cmp.Compare(rankEffect(left[0], isInTransit), rankEffect(right[0], isInTransit))
+			return cmp.Compare(rankEffect(left[0], isDeparturePending), rankEffect(right[0], isDeparturePending))
 		})[0]
 		index := slices.IndexFunc(sequences, func(sequence []*meridianv1.Effect) bool { return sequence[0] == next })
 		effects, sequences[index] = append(effects, next), sequences[index][1:]
-		switch next.Type {
-		case meridianv1.EffectType_EFFECT_TYPE_ITEM_SENT:
-			isInTransit[transferKey{next.ItemId, next.Account}] = true
-		case meridianv1.EffectType_EFFECT_TYPE_ITEM_SPLIT:
-			isInTransit[transferKey{next.RelatedItemId, next.Account}] = true
-		case meridianv1.EffectType_EFFECT_TYPE_ITEM_RECEIVED, meridianv1.EffectType_EFFECT_TYPE_ITEM_SPLIT_CREATED:
-			delete(isInTransit, transferKey{next.ItemId, next.Counterparty})
+		if key, isDeparture := getDepartureKey(next); isDeparture {
+			delete(isDeparturePending, key)
 		}
 	}
 }
 
 // rankEffect orders the effects of different accounts and the book so that units leave their source before they reach their
 // destination: an offer precedes the book's effects, those and burns precede a new stack, and a departure precedes its arrival.
-func rankEffect(found *meridianv1.Effect, isInTransit map[transferKey]bool) int {
+func rankEffect(found *meridianv1.Effect, isDeparturePending map[transferKey]bool) int {
 	const (
 		rankReady = iota
 		rankBook
@@ -155,7 +166,7 @@ func rankEffect(found *meridianv1.Effect, isInTransit map[transferKey]bool) int 
 	case meridianv1.EffectType_EFFECT_TYPE_ITEM_MINTED, meridianv1.EffectType_EFFECT_TYPE_ITEM_FROM_MARKET:
 		return rankCreation
 	case meridianv1.EffectType_EFFECT_TYPE_ITEM_RECEIVED, meridianv1.EffectType_EFFECT_TYPE_ITEM_SPLIT_CREATED:
-		if !isInTransit[transferKey{found.ItemId, found.Counterparty}] {
+		if isDeparturePending[transferKey{found.ItemId, found.Counterparty, found.Type == meridianv1.EffectType_EFFECT_TYPE_ITEM_SPLIT_CREATED}] {
 			return rankBlocked
 		}
 	}

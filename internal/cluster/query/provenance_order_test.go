@@ -120,3 +120,25 @@ func assertDeparturesPrecedeArrivals(t *testing.T, record *meridianv1.Transactio
 		}
 	}
 }
+
+func TestProvenanceOfAStackThatIsSplitOffAndMovedInOneTransaction(t *testing.T) {
+	const sender = 5
+	cluster := querytest.Start(t, 1)
+	expected := []meridianv1.EffectType{meridianv1.EffectType_EFFECT_TYPE_ITEM_SPLIT_CREATED, meridianv1.EffectType_EFFECT_TYPE_ITEM_SENT, meridianv1.EffectType_EFFECT_TYPE_ITEM_RECEIVED}
+	for _, recipient := range []uint64{2, 8} {
+		trade := newTransaction(sender, "trade").SplitItem(sender, mintStack(cluster, sender, 50), 2, client.Destination{Account: sender})
+		trade.MoveItem(sender, trade.ReferToCreatedItem(), client.Destination{Account: recipient})
+		itemID := cluster.Commit(trade.Request()).Action.CreatedItemIds[0]
+		for _, omitAncestors := range []bool{false, true} {
+			var types []meridianv1.EffectType
+			for _, found := range readProvenance(t, cluster, &meridianv1.GetProvenance{ItemId: itemID, OmitAncestors: omitAncestors})[0].Effects {
+				if found.ItemId == itemID {
+					types = append(types, found.Type)
+				}
+			}
+			if !slices.Equal(types, expected) {
+				t.Errorf("with recipient %d and omit_ancestors %t the effects are %v, expected %v", recipient, omitAncestors, types, expected)
+			}
+		}
+	}
+}
