@@ -50,6 +50,9 @@ type feed struct {
 	clock       int64
 	queue       feedQueue
 	mergeBuffer []feedPart
+	// limiter may be nil.
+	limiter   LargeRecordLimiter
+	hasPermit bool
 }
 
 type feedCursor struct {
@@ -75,6 +78,7 @@ func (s *Service) Feed(ctx context.Context, request *meridianv1.FeedRequest, sen
 		return err
 	}
 	f := &feed{service: s, position: importPosition(request.GetAfter()), endTimestamp: math.MaxInt64, clock: clock, queue: newFeedQueue()}
+	f.limiter, _ = ctx.Value(limiterKey{}).(LargeRecordLimiter)
 	if request.GetStopAtPresent() {
 		f.endTimestamp = clock
 	}
@@ -110,6 +114,9 @@ func (s *Service) Feed(ctx context.Context, request *meridianv1.FeedRequest, sen
 			_ = producer.Wait()
 			return err
 		}
+		if getTotalBytes(encoded.parts) > feedRoundBytes {
+			decoder = history.Decoder{} // It would refer to the transaction after the permit is released.
+		}
 		f.queue.releaseBatch(encoded)
 	}
 	return producer.Wait()
@@ -120,7 +127,12 @@ func (f *feed) produceBatches(ctx context.Context) error {
 	var stalledTime time.Duration
 	for {
 		previous, startTime := f.findSlowestCursor().through, f.service.runtime.MonotonicTime()
-		if err := f.advanceCursors(ctx, previous); err != nil {
+		// A round that is not admitted still sends an empty batch, so that the caller does not time out.
+		isAdmitted, err := f.admitRound(ctx, previous)
+		if isAdmitted {
+			err = f.advanceCursors(ctx, previous)
+		}
+		if err != nil {
 			return err
 		}
 		slowest := f.findSlowestCursor()
@@ -134,7 +146,12 @@ func (f *feed) produceBatches(ctx context.Context) error {
 		if err := f.queueBatches(ctx, slowest.through); err != nil || slowest.through >= f.endTimestamp {
 			return err
 		}
-		if !slowest.hasBacklog {
+		if slowest.through > previous {
+			if err := f.releasePermit(ctx); err != nil {
+				return err
+			}
+		}
+		if !slowest.hasBacklog || !isAdmitted {
 			if err := f.service.sleep(ctx, feedPollInterval); err != nil {
 				return err
 			}
@@ -147,13 +164,8 @@ func (f *feed) findSlowestCursor() *feedCursor {
 }
 
 // advanceCursors runs one round: each cursor that has few unsent parts reads more. The parts up to the timestamp queuedThrough
-// are queued. A large record is read only once all before it are sent, so the feed holds one large transaction at a time.
+// are queued.
 func (f *feed) advanceCursors(ctx context.Context, queuedThrough int64) error {
-	if slices.ContainsFunc(f.cursors, func(cursor *feedCursor) bool { return cursor.largeRecordBytes != 0 && cursor.through == queuedThrough }) {
-		if err := f.queue.waitUntilSent(ctx); err != nil {
-			return err
-		}
-	}
 	scanBytes := max(minFeedScanBytes, feedRoundBytes/len(f.cursors))
 	remainders, clocks := make([]*feedCursor, len(f.cursors)), make([]int64, len(f.cursors))
 	group, ctx := errgroup.WithContext(ctx)

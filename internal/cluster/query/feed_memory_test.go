@@ -11,6 +11,7 @@ import (
 	"github.com/dovetailforge/meridian/internal/verify/knownissue"
 )
 
+// The trade has 280 KB as stored, so it needs no permit of a query.LargeRecordLimiter.
 func TestKnownIssueEachFeedHoldsACopyOfALargeRecord(t *testing.T) {
 	const itemCount, feedCount = 20_000, 32
 	cluster := querytest.Start(t, 2)

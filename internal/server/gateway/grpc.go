@@ -143,7 +143,13 @@ func (s ledgerService) Exchange(stream meridianv1.Ledger_ExchangeServer) error {
 func (s ledgerService) Feed(request *meridianv1.FeedRequest, stream meridianv1.Ledger_FeedServer) error {
 	limitBytes, failure := getReceiveLimit(stream.Context())
 	if failure == nil {
-		failure = s.gateway.serveFeed(stream.Context(), request, limitedFeed{stream.Send, limitBytes, request.AcceptRecordParts}.sendBatch, nil)
+		failure = s.gateway.serveFeed(stream.Context(), request, func(batch *meridianv1.FeedBatch, reportProgress func()) error {
+			sendPart := func(part *meridianv1.FeedBatch) error {
+				defer reportProgress()
+				return stream.Send(part)
+			}
+			return limitedFeed{sendPart, limitBytes, request.AcceptRecordParts}.sendBatch(batch)
+		}, nil)
 	}
 	return convertToStatus(failure)
 }

@@ -86,7 +86,7 @@ func (g *Gateway) handleCall(writer http.ResponseWriter, httpRequest *http.Reque
 			message := g.newUnsentMessage(ctx, len(encoded))
 			g.unsent.chargeMessage(message)
 			defer message.markReleased()
-			writer = progressWriter{writer, message}
+			writer = progressWriter{writer, messagePartBytes, message.recordProgress}
 		}
 		endCall() // This ends the call's own charge, which has no timeout.
 		if err := response.UnmarshalVT(encoded); err != nil {
@@ -131,9 +131,9 @@ func (g *Gateway) handleFeed(writer http.ResponseWriter, httpRequest *http.Reque
 		defer func() { time.AfterFunc(responseEndDelay, func() { g.reportingCount.Add(-1) }) }()
 		writer.Header().Set("Content-Type", "application/x-ndjson")
 		controller := http.NewResponseController(writer)
-		failure = g.serveFeed(httpRequest.Context(), request, func(batch *meridianv1.FeedBatch) error {
+		failure = g.serveFeed(httpRequest.Context(), request, func(batch *meridianv1.FeedBatch, reportProgress func()) error {
 			hasOutput = true
-			return errors.Join(writeJSONLine(writer, batch), controller.Flush())
+			return errors.Join(writeJSONLine(progressWriter{writer, recordPartBytes, reportProgress}, batch), controller.Flush())
 		}, func() { _ = controller.SetWriteDeadline(time.Now().Add(closeWriteTimeout)) })
 	}
 	if failure != nil && hasOutput {

@@ -97,19 +97,20 @@ type releaseHook struct {
 
 func (h *releaseHook) Put(*[]byte) { h.release() }
 
-// progressWriter writes the JSON of an unsentMessage in parts.
+// progressWriter writes JSON in parts of partBytes, and calls reportProgress after each.
 type progressWriter struct {
 	http.ResponseWriter
-	message *unsentMessage
+	partBytes      int
+	reportProgress func()
 }
 
 func (w progressWriter) Write(content []byte) (writtenBytes int, _ error) {
-	for part := range slices.Chunk(content, messagePartBytes) {
+	for part := range slices.Chunk(content, w.partBytes) {
 		byteCount, err := w.ResponseWriter.Write(part)
 		if writtenBytes += byteCount; err != nil {
 			return writtenBytes, err
 		}
-		w.message.recordProgress()
+		w.reportProgress()
 	}
 	return writtenBytes, nil
 }
