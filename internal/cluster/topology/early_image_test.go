@@ -6,6 +6,7 @@ import (
 	"time"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
+	"github.com/dovetailforge/meridian/internal/verify/knownissue"
 )
 
 // imageScenario describes an early image of node 1 that runs alone, and then meets the real cluster.
@@ -127,4 +128,55 @@ func TestFirstNodeReturnsFromEachStepOfThePromotion(t *testing.T) {
 			})
 		}
 	}
+}
+
+// restoreImagesOfVoterAndLearner restores node 1 and a learner, of 5 nodes, from before the promotion. They create tokenCount
+// join tokens before the other nodes start. It returns an error unless the cluster then settles.
+func restoreImagesOfVoterAndLearner(t *testing.T, tokenCount uint64) error {
+	c := startFormingCluster(t, 5)
+	first := c.nodes[1]
+	var learnerID uint32
+	if !c.RunUntil(func() bool {
+		for _, member := range first.agent.host.Status().Groups[0].Members {
+			if learnerID = uint32(member.Replica.Node()); learnerID != 1 && member.IsCaughtUp {
+				return true
+			}
+		}
+		return false
+	}, time.Minute) || first.agent.hasOtherVoter() {
+		t.Fatal("expected a sole voter with a learner that has caught up")
+	}
+	learner := c.nodes[learnerID]
+	firstImage, learnerImage := first.Disk().SaveImage(), learner.Disk().SaveImage()
+	c.waitUntilSettled(20 * time.Second)
+	for id := uint32(1); id <= 5; id++ {
+		c.nodes[id].Kill()
+	}
+	c.rebootNode(1, func() { first.Disk().RestoreImage(firstImage) })
+	c.rebootNode(learnerID, func() { learner.Disk().RestoreImage(learnerImage) })
+	for index := range tokenCount {
+		first.agent.AllowFormation()
+		c.putJoinToken(1+index, false)
+	}
+	c.RunFor(2 * time.Second)
+	for id := uint32(2); id <= 5; id++ {
+		if id != learnerID {
+			c.startNode(id)
+		}
+	}
+	c.RunFor(time.Minute)
+	if status := c.getStatus(); !isSettled(status) {
+		return fmt.Errorf("the cluster has not settled 1 minute after the images of nodes 1 and %d met it; topology group: %v", learnerID, status.TopologyGroup)
+	}
+	return nil
+}
+
+func TestIdleImagesOfVoterAndLearnerCatchUp(t *testing.T) {
+	if err := restoreImagesOfVoterAndLearner(t, 0); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestKnownIssueLearnerImageKeepsSecondHistory(t *testing.T) {
+	knownissue.ExpectFailure(t, restoreImagesOfVoterAndLearner(t, 40))
 }
