@@ -29,7 +29,7 @@ That caused no gap and no further base, and the restore had all 85 mints, as bef
 **Cost.** About five small reads for each increment. After a start, one for each 4 MiB or object since the newest base began: a command that is interrupted before those are done, and cannot finish them in 10 s, exits with status 1.
 If only the last increment is unavailable for over 30 s, the backup has a gap. A restore from a directory now also repeats a failed read for 30 s.
 
-**Not covered.** If no other manifest or increment can be read, or the listing itself fails, as with `EIO` from `lstat`, the commands report an outage. A running backup then [stores an object to read](location-without-a-readable-object.md).
+**Not covered.** If no other manifest or increment can be read, or the listing itself fails, as with `EIO` from `lstat`, the commands report an outage. A running backup then [takes no new base](location-without-a-readable-object.md).
 The running backup may miss a changed byte, or content that is lost after the first two minutes, until its next base.
 
 **Tests.** `TestFollowerDetectsEachObjectThatIsLostAfterACheck`, `TestRestoreSkipsABaseWithAnUnreadableManifest`, `TestUnreadableIncrementStopsTheRestoreWithItsName` and

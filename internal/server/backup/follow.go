@@ -81,8 +81,6 @@ type follower struct {
 	missingAnswerTime time.Time
 	// logReadTime is when the nodes were last asked for their logs.
 	logReadTime time.Time
-	// readOutageTime is when refreshState began to fail as in an outage, or when prepareControlIncrement last acted on that.
-	readOutageTime time.Time
 
 	// baseResults is not nil while a base is taken, which began after the increment at basePosition.
 	baseResults    chan *base
@@ -284,20 +282,11 @@ func (f *follower) refreshState() error {
 // storeIncrement returns the increment that it has stored, or nil. That reaches the present if it has cuts. With an
 // error it lacks the entries of an unavailable shard, or the credentials.
 func (f *follower) storeIncrement(ctx context.Context) (*meridianv1.BackupIncrement, error) {
-	err := f.refreshState()
-	if f.prepareControlIncrement(err) {
-		stored, writeError := f.appendIncrement(ctx)
-		return stored, errors.Join(err, writeError)
-	} else if err != nil {
+	if err := f.refreshState(); err != nil {
 		// retainLogs must also reach the nodes that join while the store is unavailable.
 		_ = f.reader.updateView(ctx)
 		return nil, err
 	}
-	return f.appendIncrement(ctx)
-}
-
-// appendIncrement is storeIncrement without the check of f.storedState.
-func (f *follower) appendIncrement(ctx context.Context) (*meridianv1.BackupIncrement, error) {
 	if f.baseResults != nil && (f.end == nil || f.basePosition.chain != f.last.chain || f.basePosition.sequence > f.last.sequence) {
 		// Its cut may be of another log than its chain, or precede the increment that replaces a lost one at its position.
 		f.cancelBase()
