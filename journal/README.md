@@ -125,6 +125,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [A backup during a move had no rows](backup-during-a-move.md)
 - [A backup lacked the child of a split that the topology group had not recorded](backup-during-unrecorded-split.md)
 - [During a bucket outage the backup reconnected late to a restarted node](backup-lost-nodes-during-a-store-outage.md)
+- [A backup lacked a revocation that preceded its cut](backup-missed-a-revocation.md)
 - [A leader's hung read ended a backup, and blocked the next ones](backup-of-a-hung-leader.md)
 - [A leader that failed during the cut hung the backup](backup-of-a-stopped-replica.md)
 - [A backup copied a damaged file and succeeded](backup-of-damaged-files.md)
@@ -158,6 +159,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [Wrong answers of the console and the status](console-wrong-answers.md)
 - [Contracts that could start but never complete](contract-step-limits.md)
 - [Where the documents of a3c38c8 contradicted each other](contradictions-in-the-docs.md)
+- [An increment stored during a read outage continued an ended chain](control-increment-continued-ended-chain.md)
 - [The largest courier contracts of a3c38c8 could not be accepted](courier-contract-of-earlier-release.md)
 - [A courier offer committed although the escrow was outside the credential's scope](courier-offer-scope.md)
 - [A courier offer committed although no acceptance could](courier-offer-size.md)
@@ -274,9 +276,10 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [A congested link into the topology leader made healthy nodes refuse calls](late-leader-expired-trust.md)
 - [Leadership kept returning to a slow disk](leadership-returned-to-a-slow-disk.md)
 - [Leads of the testers of a3c38c8](leads.md)
+- [A learner's image keeps the second history (open)](learner-image-keeps-second-history.md)
 - [Pages with one version showed a state that never existed](lease-version.md)
 - [An object that was listed but unreadable stopped the backup and the restore](listed-but-unreadable-object.md)
-- [A location without a readable object looked like an outage for ever](location-without-a-readable-object.md)
+- [A location without a readable object looks like an outage for ever (open)](location-without-a-readable-object.md)
 - [A logged repeat stopped a node without its archive](logged-repeat-without-an-archive.md)
 - [Repeats of archived `open_session` and freeze requests stalled the shard](logged-repeats-stall-a-shard.md)
 - [Repeats of archived requests delayed new actions](lookups-behind-a-slow-archive.md)
@@ -342,6 +345,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [A rebuild filled the disk and never ended](rebuild-fills-disk.md)
 - [The feed refused a record's position at an earlier restore's cut](record-at-an-earlier-cut.md)
 - [A node that had recovered from packet loss stayed isolated](recovered-node-stays-isolated.md)
+- [Objects that the store refuses to return prevent a new base (open)](refused-objects-prevent-new-base.md)
 - [Base parts in cold storage stopped the retention](refused-part-stopped-retention.md)
 - [One instance's renewals took all session slots of a leader](renewals-took-all-session-slots.md)
 - [A repair discarded the log that a lagging member needed](repair-discarded-log.md)
@@ -360,6 +364,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [A restore could not use an intact base](restore-from-intact-base.md)
 - [One failed listing ended a restore](restore-listing-retry.md)
 - [The commands that `restore` printed lacked the archive](restore-omits-archive-flags.md)
+- [A restore of a continuous backup printed too late a cut](restore-printed-the-backup-machines-time.md)
 - [A restore issued the credentials of a later time, and dropped a second service credential](restored-credentials.md)
 - [A node that was killed during a restore exited at every start](restored-node-killed-during-its-copy.md)
 - [A restored node exited when it had lost a replica's directory](restored-replica-without-backup.md)
@@ -383,6 +388,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [A client with short deadlines stayed on a paused node](sdk-silent-node.md)
 - [Two timeouts of the SDK that let no call finish](sdk-timeouts.md)
 - [A seal returned while actions were undecided](seal-with-undecided-actions.md)
+- [A sealed continuous backup of a3c38c8 was restored without the warning](sealed-continuous-backup-without-warning.md)
 - [A leader read an archived record again on its apply queue](second-read-of-an-archived-request.md)
 - [With an open session, a slow large response never arrived](session-aborted-large-response.md)
 - [Sessions expired early, and their timeout had no maximum](session-timeouts.md)
@@ -439,10 +445,11 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [Unknown fields of session calls, closures and new credentials were ignored](unknown-fields-of-other-changes.md)
 - [A checkout under an unopened session got code 200 until its timeout](unopened-session.md)
 - [Unread feeds held gigabytes](unread-feed-memory.md)
-- [Feeds hold large records outside every budget (open)](unread-feeds-hold-large-records.md)
+- [Feeds hold large records outside every budget (open below 2 MiB)](unread-feeds-hold-large-records.md)
 - [Unread unary gRPC responses had no bound](unread-unary-responses.md)
 - [One unreadable base left no space for later bases](unreadable-base-filled-the-location.md)
 - [Unreadable increments after `--until` delay a restore](unreadable-increments-delay-restore.md)
+- [Unreadable manifests after `--until` delay a restore (open)](unreadable-manifests-delay-restore.md)
 - [Unreadable manifests delay a backup's start](unreadable-manifests-delay-start.md)
 - [A client that had pinged once got empty batches that it had not asked for](unsolicited-empty-batches.md)
 - [The version step of a large topology exceeded a frame](version-step-exceeded-a-frame.md)
