@@ -167,6 +167,7 @@ func (r *feedReader) readBatches(ctx context.Context, ledger meridianv1.LedgerCl
 	stream, err := ledger.Feed(ctx, r.request)
 	// steadyDuration is how long the feed has advanced since a batch took more than half of minFeedTimeout.
 	var steadyDuration time.Duration
+	failureCountSinceAdvance := r.failureCount
 	for previousBatchTime := startTime; err == nil; {
 		var batch *meridianv1.FeedBatch
 		waitStartTime := time.Now()
@@ -178,6 +179,9 @@ func (r *feedReader) readBatches(ctx context.Context, ledger meridianv1.LedgerCl
 		hasAdvanced := len(batch.Records) > 0 || batch.Position.GetTimestamp() > r.request.After.GetTimestamp()
 		if hasAdvanced || !r.request.StopAtPresent && time.Since(startTime) > timeout {
 			r.failureCount = 0
+		}
+		if hasAdvanced {
+			failureCountSinceAdvance = 0
 		}
 		if time.Since(waitStartTime) > minFeedTimeout/2 {
 			steadyDuration = 0
@@ -194,6 +198,10 @@ func (r *feedReader) readBatches(ctx context.Context, ledger meridianv1.LedgerCl
 		r.consumeError = r.consume(batch)
 		err = r.consumeError
 		watchdog.Reset(timeout)
+	}
+	if ctx.Err() != nil {
+		// The empty batches may have been the wait for a large record, which needs a longer timeout.
+		r.failureCount = failureCountSinceAdvance
 	}
 	return err
 }

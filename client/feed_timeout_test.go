@@ -93,3 +93,21 @@ func TestFeedTimeoutIsResetForABusyConsumer(t *testing.T) {
 		}
 	})
 }
+
+// The batches precede After, so the feed does not advance, as while it waits for the permit for a large record.
+func TestFeedTimeoutAfterEmptyBatchesKeepsTheFailureCount(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const failureCount = 2
+		request := &meridianv1.FeedRequest{After: &meridianv1.Position{Timestamp: time.Now().Add(time.Hour).UnixNano()}}
+		reader := feedReader{client: &Client{addresses: []string{"node"}}, request: request, failureCount: failureCount}
+		after := request.After
+		reader.consume = func(*meridianv1.FeedBatch) error {
+			request.After = after
+			return nil
+		}
+		err := reader.readBatches(t.Context(), &delayedLedger{delays: slices.Repeat([]time.Duration{time.Second}, 60)})
+		if reader.failureCount != failureCount {
+			t.Errorf("readBatches returned %v with failureCount %d, expected %d", err, reader.failureCount, failureCount)
+		}
+	})
+}

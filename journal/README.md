@@ -453,3 +453,4 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [Unreadable manifests delay a backup's start](unreadable-manifests-delay-start.md)
 - [A client that had pinged once got empty batches that it had not asked for](unsolicited-empty-batches.md)
 - [The version step of a large topology exceeded a frame](version-step-exceeded-a-frame.md)
+- [A feed that waited for a permit never raised its timeout](waiting-feed-never-raised-its-timeout.md)
