@@ -16,4 +16,4 @@ In the simulation it had committed index 56 with the configuration of index 11, 
 - A replica could give up its ID if the leader has another term at one of its committed indexes. That misses histories that have used the same term.
 - A restarted sole voter could send no entries to learners. A formation could then not continue after a reboot.
 
-**Tests.** `TestKnownIssueLearnerImageKeepsSecondHistory`, and `TestIdleImagesOfVoterAndLearnerCatchUp` without the tokens. No test has the panic.
+**Tests.** `TestKnownIssueLearnerImageKeepsSecondHistory`, and `TestIdleImagesOfVoterAndLearnerCatchUp` without the tokens. `TestKnownIssueLearnerImagePanics` has the panic.

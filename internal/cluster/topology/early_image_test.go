@@ -2,6 +2,7 @@ package topology
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -132,7 +133,7 @@ func TestFirstNodeReturnsFromEachStepOfThePromotion(t *testing.T) {
 
 // restoreImagesOfVoterAndLearner restores node 1 and a learner, of 5 nodes, from before the promotion. They create tokenCount
 // join tokens before the other nodes start. It returns an error unless the cluster then settles.
-func restoreImagesOfVoterAndLearner(t *testing.T, tokenCount uint64) error {
+func restoreImagesOfVoterAndLearner(t *testing.T, tokenCount uint64, shouldRebootOriginals bool) error {
 	c := startFormingCluster(t, 5)
 	first := c.nodes[1]
 	var learnerID uint32
@@ -148,6 +149,11 @@ func restoreImagesOfVoterAndLearner(t *testing.T, tokenCount uint64) error {
 	}
 	learner := c.nodes[learnerID]
 	firstImage, learnerImage := first.Disk().SaveImage(), learner.Disk().SaveImage()
+	if shouldRebootOriginals {
+		c.rebootNode(1, func() {})
+		c.rebootNode(learnerID, func() {})
+		first.agent.AllowFormation()
+	}
 	c.waitUntilSettled(20 * time.Second)
 	for id := uint32(1); id <= 5; id++ {
 		c.nodes[id].Kill()
@@ -172,11 +178,24 @@ func restoreImagesOfVoterAndLearner(t *testing.T, tokenCount uint64) error {
 }
 
 func TestIdleImagesOfVoterAndLearnerCatchUp(t *testing.T) {
-	if err := restoreImagesOfVoterAndLearner(t, 0); err != nil {
+	if err := restoreImagesOfVoterAndLearner(t, 0, false); err != nil {
 		t.Fatal(err)
 	}
 }
 
 func TestKnownIssueLearnerImageKeepsSecondHistory(t *testing.T) {
-	knownissue.ExpectFailure(t, restoreImagesOfVoterAndLearner(t, 40))
+	knownissue.ExpectFailure(t, restoreImagesOfVoterAndLearner(t, 40, false))
+}
+
+func TestKnownIssueLearnerImagePanics(t *testing.T) {
+	defer func() {
+		var violation error
+		if cause := recover(); strings.Contains(fmt.Sprint(cause), "has base version") {
+			violation = fmt.Errorf("a node panicked: %v", cause)
+		} else if cause != nil {
+			panic(cause)
+		}
+		knownissue.ExpectFailure(t, violation)
+	}()
+	t.Log(restoreImagesOfVoterAndLearner(t, 7, true))
 }
