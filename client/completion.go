@@ -55,6 +55,8 @@ func (c *Client) matchResponses(source *link, batch []byte, completions []comple
 	}
 	if len(batch) == 0 && source == c.link {
 		c.recordLiveness(now)
+	} else if source == c.link && c.renewalNode.link != nil {
+		c.hasTransferEnded = true
 	}
 	responses := wire.Scanner{Remaining: batch}
 	var window [responseWindowCount]peekedResponse
@@ -113,12 +115,10 @@ func (c *Client) matchResponse(source *link, now time.Duration, response peekedR
 	}
 	answered := c.table.findCall(response.tag)
 	if answered != nil && c.isRenewalLink(source) {
-		if class == classSuccess {
+		if class != classNoResult {
 			return append(completions, c.completeCall(answered, failure.GetCode(), failure, response.encoded))
 		}
-		if class == classNoResult {
-			c.scheduleCopyRetry(response.tag, time.Duration(failure.RetryAfterMs)*time.Millisecond)
-		}
+		c.scheduleCopyRetry(response.tag, time.Duration(failure.RetryAfterMs)*time.Millisecond)
 		return completions
 	}
 	// The failure of an attempt that was given up says nothing of the present one.
@@ -136,6 +136,9 @@ func (c *Client) matchResponse(source *link, now time.Duration, response peekedR
 	}
 	if class != classNoResult {
 		c.retries.AddAnswer(answered.getRetryGroup(), isRetry)
+		if answered.isRenewal {
+			c.hasTransferEnded = false
+		}
 	}
 	return append(completions, c.completeCall(answered, failure.GetCode(), failure, response.encoded))
 }

@@ -101,7 +101,7 @@ func (c *Client) tryNextNode(minLinkAge time.Duration) {
 		return
 	}
 	address := c.link.address
-	if c.hasLargeTransfer() {
+	if c.shouldKeepHomeLink() {
 		if c.renewalNode.link != nil {
 			address = c.renewalNode.address
 		}
@@ -155,6 +155,7 @@ func (c *Client) replaceLink(next *link) {
 	}
 	now := c.getElapsedTime()
 	c.link, c.linkTime, c.preferredProbeTime = next, now, now+addJitter(preferredProbeDelay)
+	c.hasTransferEnded = false
 	c.recordProgress(now)
 	c.setConnectError(nil)
 	if next == nil {

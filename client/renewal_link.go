@@ -8,12 +8,21 @@ const minCopyRetryDelay = 100 * time.Millisecond
 // renewalLinkState is the part of Client, under its mutex, that keeps sessions alive during a large transfer.
 //
 // A renewal waits behind a large request or response on the home link, and replacing that link would restart the transfer.
-// So a second link carries a copy of each renewal. A copy does not change the state of its call, and only its success counts.
+// So a second link carries a copy of each renewal. A copy does not change the state of its call, and any code but 2xx ends the call.
 type renewalLinkState struct {
 	// renewalNode owns the link, which is read and closed like a direct link.
 	renewalNode leader
 	// renewalLinkTime is when the latest such link was opened.
 	renewalLinkTime time.Duration
+	// hasTransferEnded is set when the home link delivers responses while the renewal link is open.
+	// It is cleared when the home link answers a renewal in time, or is replaced.
+	hasTransferEnded bool
+}
+
+// shouldKeepHomeLink reports whether a failed renewal moves only the renewals. A saturated link always has a transfer
+// in progress, so only one transfer may delay the change to another node.
+func (c *Client) shouldKeepHomeLink() bool {
+	return (!c.hasTransferEnded || len(c.addresses) == 1) && c.hasLargeTransfer()
 }
 
 // hasLargeTransfer reports whether the home link has received part of a frame, or owes the first answer to a large request.
@@ -27,7 +36,7 @@ func (c *Client) hasLargeTransfer() bool {
 			return true
 		}
 	}
-	return c.link.input.hasPartialFrame()
+	return c.link.input.hasLargePartialFrame()
 }
 
 func (c *Client) isRenewalLink(target *link) bool { return target.leader == &c.renewalNode }
@@ -50,7 +59,7 @@ func (c *Client) closeRenewalLink() {
 
 // updateRenewalLink takes each new session call. It closes the renewal link if the transfer has ended.
 func (c *Client) updateRenewalLink(added *call) {
-	if c.renewalNode.link != nil && !c.hasLargeTransfer() {
+	if c.renewalNode.link != nil && !c.shouldKeepHomeLink() {
 		c.closeRenewalLink()
 	}
 	c.queueRenewalCopy(added)

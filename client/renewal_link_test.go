@@ -31,10 +31,25 @@ func answerRenewalsUntilCall(node *gatewaytest.Node) *gatewaytest.Call {
 
 // startLargeRead makes node answer a read with 5 MiB.
 func startLargeRead(t *testing.T, ledger *client.Client, node *gatewaytest.Node) gatewaytest.Results {
-	results := gatewaytest.Submit(t, ledger, client.NewRead(nil, &meridianv1.AccountQuery{Account: 7, ItemLimit: 1000}))
-	view := &meridianv1.AccountView{Items: []*meridianv1.Item{{Attributes: make([]byte, 5<<20)}}}
-	answerRenewalsUntilCall(node).Answer(&meridianv1.Response{Read: &meridianv1.ReadResult{Accounts: []*meridianv1.AccountView{view}}})
+	results := gatewaytest.Submit(t, ledger, newLargeRead())
+	answerRenewalsUntilCall(node).Answer(newLargeResponse())
 	return results
+}
+
+func newLargeRead() *meridianv1.Request {
+	return client.NewRead(nil, &meridianv1.AccountQuery{Account: 7, ItemLimit: 1000})
+}
+
+func newLargeResponse() *meridianv1.Response {
+	view := &meridianv1.AccountView{Items: []*meridianv1.Item{{Attributes: make([]byte, 5<<20)}}}
+	return &meridianv1.Response{Read: &meridianv1.ReadResult{Accounts: []*meridianv1.AccountView{view}}}
+}
+
+// answerCallsUntilResult requires a session whose renewals reach node.
+func answerCallsUntilResult(node *gatewaytest.Node, results gatewaytest.Results) {
+	for len(results) == 0 {
+		node.ReceiveCall().Answer(&meridianv1.Response{})
+	}
 }
 
 func receiveRenewal(t *testing.T, node *gatewaytest.Node) *gatewaytest.Call {
@@ -90,5 +105,64 @@ func TestSessionIsRenewedIfNodeStallsWithinResponse(t *testing.T) {
 		receiveRenewal(t, cluster.Nodes[1]).Answer(&meridianv1.Response{})
 		answerRenewalsUntilCall(cluster.Nodes[1]).Answer(&meridianv1.Response{})
 		results.Expect(t, client.OutcomeCommitted, codeOK)
+	})
+}
+
+func TestRenewalLinkReportsRevocation(t *testing.T) {
+	t.Parallel()
+	runWithEachProtocol(t, func(t *testing.T, protocol client.Protocol, loop *client.EventLoop) {
+		t.Parallel()
+		proxy := slowProxy{downloadLimitBytes: 128 << 10}
+		cluster := startCluster(t, 2)
+		cluster.Nodes[0].Address = proxy.start(t, cluster.Nodes[0].Address)
+		ledger, revocations := cluster.Dial(client.Options{Protocol: protocol, EventLoop: loop}), make(chan error, 1)
+		openClientSession(t, cluster, ledger, client.SessionOptions{Location: 9, Timeout: 6 * time.Second, OnRevoked: func(err error) { revocations <- err }})
+		startLargeRead(t, ledger, cluster.Nodes[0])
+		for timeout := time.After(gatewaytest.Timeout); ; {
+			select {
+			case call := <-cluster.Nodes[1].Calls:
+				call.Reject(meridianv1.Code_CODE_SESSION_REVOKED)
+			case err := <-revocations:
+				if client.GetCode(err) != meridianv1.Code_CODE_SESSION_REVOKED {
+					t.Fatalf("OnRevoked(%v), expected code 301", err)
+				}
+				return
+			case <-timeout:
+				t.Fatalf("OnRevoked did not run within %v", gatewaytest.Timeout)
+			}
+		}
+	})
+}
+
+func TestSmallPartialFrameDoesNotPreventNodeChange(t *testing.T) {
+	t.Parallel()
+	runWithEachProtocol(t, func(t *testing.T, protocol client.Protocol, loop *client.EventLoop) {
+		t.Parallel()
+		proxy := slowProxy{downloadLimitBytes: 32 << 10}
+		cluster := startCluster(t, 2)
+		ledger := dialWithSession(t, cluster, proxy.start(t, cluster.Nodes[0].Address), client.Options{Protocol: protocol, EventLoop: loop})
+		results := startLargeRead(t, ledger, cluster.Nodes[0])
+		answerCallsUntilResult(cluster.Nodes[1], results)
+		results.Expect(t, client.OutcomeCommitted, codeOK)
+	})
+}
+
+func TestSecondLargeResponseDoesNotPreventNodeChange(t *testing.T) {
+	t.Parallel()
+	runWithEachProtocol(t, func(t *testing.T, protocol client.Protocol, loop *client.EventLoop) {
+		t.Parallel()
+		proxy := slowProxy{downloadLimitBytes: 6 << 20}
+		cluster := startCluster(t, 2)
+		ledger := dialWithSession(t, cluster, proxy.start(t, cluster.Nodes[0].Address), client.Options{Protocol: protocol, EventLoop: loop})
+		secondResults := gatewaytest.Submit(t, ledger, newLargeRead())
+		secondCall := answerRenewalsUntilCall(cluster.Nodes[0])
+		firstResults := startLargeRead(t, ledger, cluster.Nodes[0])
+		receiveRenewal(t, cluster.Nodes[1]).Answer(&meridianv1.Response{})
+		secondCall.Answer(newLargeResponse())
+		answerCallsUntilResult(cluster.Nodes[1], secondResults)
+		if result := firstResults.Expect(t, client.OutcomeCommitted, codeOK); result.AttemptCount != 1 {
+			t.Errorf("AttemptCount of the first read is %d, expected 1", result.AttemptCount)
+		}
+		secondResults.Expect(t, client.OutcomeCommitted, codeOK)
 	})
 }
