@@ -148,6 +148,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [The checker reported a resolved `open_session` as a lost action](checker-resolved-sessions.md)
 - [The checker applied `without_session` to an instance](checker-role-of-a-resolution.md)
 - [The checker could not read a history across a restore](checker-slices-at-a-restore.md)
+- [A client with a session never left a node whose link was slow](client-stayed-on-slow-node.md)
 - [The search for a location's cluster ID stopped a running backup](cluster-check-stopped-running-backup.md)
 - [The first node created the cluster a second time](cluster-created-twice.md)
 - [Manifests in cold storage stop the retention](cold-manifests-stop-retention.md)
@@ -347,6 +348,7 @@ One file for each bug, in the order of their names: who found it, how it showed,
 - [A node that had recovered from packet loss stayed isolated](recovered-node-stays-isolated.md)
 - [Objects that the store refuses to return prevent a new base (open)](refused-objects-prevent-new-base.md)
 - [Base parts in cold storage stopped the retention](refused-part-stopped-retention.md)
+- [`OnRevoked` did not run while reads kept the link busy](renewal-link-hid-revocation.md)
 - [One instance's renewals took all session slots of a leader](renewals-took-all-session-slots.md)
 - [A repair discarded the log that a lagging member needed](repair-discarded-log.md)
 - [A repeated `open_session` omitted an unconfirmed shard](repeat-omitted-an-unconfirmed-shard.md)
