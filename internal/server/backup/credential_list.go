@@ -23,6 +23,22 @@ func (v *clusterView) collectCredentials(ctx context.Context, shardLeader node) 
 	return mergeCredentials(listed, listCredentialsOfMajority(ctx, v.topologyHosts)), ctx.Err()
 }
 
+// collectCredentialsAtAnyLeader calls collectCredentials once for each node that leads a shard, until that succeeds
+// or fails permanently. Every leader of v must be known.
+func (v *clusterView) collectCredentialsAtAnyLeader(ctx context.Context) (listed []*meridianv1.Credential, err error) {
+	failedAddresses := map[string]bool{}
+	for _, found := range v.leaders {
+		if failedAddresses[found.address] {
+			continue
+		}
+		if listed, err = v.collectCredentials(ctx, found.node); err == nil || isPermanent(err) {
+			break
+		}
+		failedAddresses[found.address] = true
+	}
+	return listed, err
+}
+
 // mergeCredentials returns the union of lists, in order of creation.
 func mergeCredentials(lists ...[]*meridianv1.Credential) []*meridianv1.Credential {
 	merged := map[uint64]*meridianv1.Credential{}

@@ -1,16 +1,18 @@
 package backup_test
 
 import (
+	"errors"
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	meridianv1 "github.com/dovetailforge/meridian/api/meridian/v1"
 	"github.com/dovetailforge/meridian/internal/admin/localcluster"
 	"github.com/dovetailforge/meridian/internal/server/backup"
+	"github.com/dovetailforge/meridian/internal/verify/knownissue"
 )
 
 func hasValidCredential(manifest *meridianv1.BackupManifest, name string) bool {
@@ -38,37 +40,47 @@ func runRestore(t *testing.T, arguments ...string) (*meridianv1.BackupManifest, 
 	return replayed.Manifest, output
 }
 
-func TestBackupHasARevocationDuringItsPrepareStep(t *testing.T) {
-	c := startCluster(t, localcluster.Options{ShardCount: 1})
-	c.run("credential", "create", "stolen", "--role=service", "--output", filepath.Join(t.TempDir(), "created.json"))
+// backUpWithPause takes a backup, and calls duringPause before that receives the reply with replyNumber, counted from 1.
+func (c *testCluster) backUpWithPause(replyNumber int32, duringPause func()) *meridianv1.BackupManifest {
 	credentials, err := c.LoadCredentials("operator")
-	requireNoError(t, err)
+	requireNoError(c.t, err)
 	cluster := backup.NewCluster(credentials)
 	defer cluster.Close()
-	prepared, revoked, results := make(chan struct{}), make(chan struct{}), make(chan error, 1)
-	waitForRevocation := sync.OnceFunc(func() {
-		close(prepared)
-		<-revoked
-	})
-	requireNoError(t, cluster.EditReplies(c.Addresses(), func(*meridianv1.BackupReply) { waitForRevocation() }))
-	directory := t.TempDir()
+	paused, resumed, results := make(chan struct{}), make(chan struct{}), make(chan error, 1)
+	var replyCount atomic.Int32
+	requireNoError(c.t, cluster.EditReplies(c.Addresses(), func(*meridianv1.BackupReply) {
+		if replyCount.Add(1) == replyNumber {
+			close(paused)
+			<-resumed
+		}
+	}))
+	directory := c.t.TempDir()
 	go func() {
 		_, err := cluster.BackUp(c.ctx, backup.Options{Directory: directory})
 		results <- err
 	}()
 	select {
-	case <-prepared:
+	case <-paused:
 	case err := <-results:
-		t.Fatalf("BackUp returned %v before its first reply", err)
+		c.t.Fatalf("BackUp returned %v before reply %d", err, replyNumber)
 	}
-	c.revokeCredential("stolen")
-	c.waitUntilAllNodesListARevocation()
-	close(revoked)
-	requireNoError(t, <-results)
+	duringPause()
+	close(resumed)
+	requireNoError(c.t, <-results)
 	written, err := backup.Open(directory)
-	requireNoError(t, err)
-	if hasValidCredential(written.Manifest, "stolen") || len(written.Manifest.Credentials) == 0 {
-		t.Fatalf("the credentials are %v, expected stolen to be revoked", written.Manifest.Credentials)
+	requireNoError(c.t, err)
+	return written.Manifest
+}
+
+func TestBackupHasARevocationDuringItsPrepareStep(t *testing.T) {
+	c := startCluster(t, localcluster.Options{ShardCount: 1})
+	c.run("credential", "create", "stolen", "--role=service", "--output", filepath.Join(t.TempDir(), "created.json"))
+	manifest := c.backUpWithPause(1, func() {
+		c.revokeCredential("stolen")
+		c.waitUntilAllNodesListARevocation()
+	})
+	if hasValidCredential(manifest, "stolen") || len(manifest.Credentials) == 0 {
+		t.Fatalf("the credentials are %v, expected stolen to be revoked", manifest.Credentials)
 	}
 }
 
@@ -128,4 +140,18 @@ func TestRestoreWarnsOfASealedContinuousBackupOfAnEarlierRelease(t *testing.T) {
 			}
 		}
 	}
+}
+
+// The listing must follow the cut to have every earlier revocation, and CreateTime is not of a shard's clock.
+func TestKnownIssueBackupHasACredentialCreatedAfterItsCut(t *testing.T) {
+	c := startCluster(t, localcluster.Options{ShardCount: 1})
+	const resumeReplyNumber = 3
+	manifest := c.backUpWithPause(resumeReplyNumber, func() {
+		c.run("credential", "create", "later", "--role=service", "--output", filepath.Join(t.TempDir(), "created.json"))
+	})
+	var violation error
+	if hasValidCredential(manifest, "later") {
+		violation = errors.New("the backup has a credential that was created after its cut")
+	}
+	knownissue.ExpectFailure(t, violation)
 }

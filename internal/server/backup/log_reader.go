@@ -121,7 +121,7 @@ func (r *logReader) readIncrement(ctx context.Context, end chainEnd) (_ *meridia
 	}) {
 		return increment, nil
 	}
-	credentials, err := r.view.collectCredentials(ctx, r.view.leaders[0].node)
+	credentials, err := r.view.collectCredentialsAtAnyLeader(ctx)
 	if err != nil {
 		// With cuts, the absent list would mean that no credential has changed.
 		return increment, fmt.Errorf("list the credentials: %w", err)

@@ -189,3 +189,31 @@ func TestIncrementHasNoCutsIfTheCredentialListingFails(t *testing.T) {
 		t.Fatalf("readIncrement returned %v and %v, expected 5 entries without cuts, and an error", increment, err)
 	}
 }
+
+// fakeRangeLeader leads a shard with the slots from firstSlot to lastSlot.
+type fakeRangeLeader struct {
+	fakeReplica
+	firstSlot, lastSlot uint32
+}
+
+func (l fakeRangeLeader) GetLogPosition(_ context.Context, request *meridianv1.GetLogPositionRequest, _ ...grpc.CallOption) (*meridianv1.ShardCut, error) {
+	return &meridianv1.ShardCut{Shard: request.Shard, FirstSlot: l.firstSlot, LastSlot: l.lastSlot, Index: l.commitIndex, Time: 10}, nil
+}
+
+func TestIncrementKeepsItsCutsIfTheFirstLeaderIsLostAfterItsLogWasRead(t *testing.T) {
+	stale := &meridianv1.CredentialList{Credentials: []*meridianv1.Credential{{Id: 9}}}
+	current := &meridianv1.CredentialList{Credentials: []*meridianv1.Credential{{Id: 9, Revoked: true}}}
+	view := startCredentialServers(t, stale, stale, current)
+	view.leaders = append(view.leaders, leader{shard: 2, node: view.topologyHosts[0]})
+	view.leaders[0].client = fakeRangeLeader{fakeReplica{commitIndex: 5}, 0, 0}
+	view.leaders[1].client = fakeRangeLeader{fakeReplica{commitIndex: 5}, 1, newTestCut(0).LastSlot}
+	if err := view.leaders[0].connection.Close(); err != nil {
+		t.Fatal(err)
+	}
+	reader := logReader{view: view, refreshTime: time.Now().Add(time.Hour)}
+	increment, err := reader.readIncrement(t.Context(), chainEnd{1: {Shard: 1}, 2: {Shard: 2}})
+	listed := increment.GetCredentials().GetCredentials()
+	if err != nil || len(increment.Cuts) != 2 || increment.CompleteTime != 10 || len(listed) != 1 || !listed[0].Revoked {
+		t.Fatalf("readIncrement returned %v and %v, expected 2 cuts at time 10 and a revoked credential", increment, err)
+	}
+}
